@@ -1,14 +1,20 @@
 # A repeated override counted with other times than its replies gave
 
-Status: fixed for a repeat of a stored change. Found by a tester (a model) while sending one versioned request through two nodes.
+Status: fixed. Found by a tester (a model) while sending one versioned request through two nodes.
 
 **Seen.** With no fault, the listed times were those of the second copy, 1.7 s later than either reply said. So a wait for `setUnixMs` never ended.
 
-**Cause.** Each node dates and stores its own copy, and the first that is read counts. The publisher and the nodes read the logs in different orders.
+**Cause.** Each node dated and stored its own copy, and the first that was read counted. The publisher and the nodes read the logs in different orders.
 
-**Fix.** A node that finds the version in the table stores no second copy.
+**Fix.** A node that finds the version in the table stores no second copy. That left copies that are on their way at once. No rule that only ranks
+those can make the first reply final, so the nodes now agree on the times as in Paxos ([`override_desk.h`](../../src/ingest/overrides/override_desk.h)). Its
+first step is the claim of a place, which used to be made only from 1,000 overrides on.
 
-**What stays.** Two copies that are on their way at once are both stored, and a reply may have the other's times. They differ by the time between the two
-calls. The logs have no common order, so no rule can make the first reply final.
+A node that dies between the two steps leaves its claim behind. Such a claim used to void its version after three minutes. It now waits while a voter is away and
+under 1,000 places are taken, or that voter could not [bring back](store-fork-rescue-gives-up.md) earlier overrides after a fork.
 
-**Test.** `LateChanges.NorDoesOneThatComesBeforeTheNextSnapshot`. **Cost.** None.
+**Tests.** `LateChanges.NorDoesOneThatComesBeforeTheNextSnapshot`, `CopiesThatAreOnTheirWayAtOnceAllGetTheTimesThatCount`,
+`ACopyThatWasHeldUpDoesNotChangeTheTimesOfOneThatOvertookIt` and `OverrideTable.AClaimThatWasLeftVoidsNoVersionWhileNamesAreSpared`.
+
+**Cost.** Each `SetOverride` takes one more write and read by a majority. Copies that keep getting in each other's way for 6 s fail with `unavailable`, and may be
+sent again. Overrides and claims have a new field, `ballot`. A leader or a node of 0.7.0 or earlier ignores it, and then the old bug can show.

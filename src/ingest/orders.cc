@@ -103,6 +103,12 @@ net::Task<Result<uint64_t>> OrderBook::version_for(uint64_t named, net::Exchange
   co_return version;
 }
 
+Result<uint64_t> OrderBook::ballot_above(uint64_t highest) {
+  const std::optional<size_t> place = own_place_();
+  if (!place) return error(Code::kUnavailable, "this node has left the store");
+  return last_ballot_ = snapshot::next_id(std::max(last_ballot_, highest), 0, *place);
+}
+
 net::Task<Result<>> OrderBook::append(pb::Order order) {
   const std::string bytes = order.SerializeAsString();
   const store::Part part{snapshot::orders_region(bulletin_.newest()->manifest), bytes};

@@ -37,6 +37,8 @@ class OrderBook {
 
   // The version for a request: the one that it names, or else a new one, if its caller is then still waiting.
   net::Task<Result<uint64_t>> version_for(uint64_t named, net::Exchange& exchange);
+  // One that no other call gives, on this node or another.
+  Result<uint64_t> ballot_above(uint64_t highest);
   // After `deadline_exceeded` the order may or may not be stored, and the message says so.
   net::Task<Result<>> append(snapshot::pb::Order order);
 
@@ -63,6 +65,7 @@ class OrderBook {
   const snapshot::Bulletin& bulletin_;
   const OwnPlace own_place_;
   uint64_t last_drawn_ = 0;
+  uint64_t last_ballot_ = 0;
   Orders last_read_;
   // The oldest first.
   std::vector<Waiter> waiters_;

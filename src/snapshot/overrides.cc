@@ -24,9 +24,14 @@ bool is_void(const pb::OverrideTable& table, uint64_t version) {
   return table.void_through() != 0 && version <= table.void_through();
 }
 
-bool is_outvoted(const pb::OverrideTable& table, std::string_view name, uint64_t version) {
+// A change's or a claim's place in the order of those with its name.
+using Turn = std::pair<uint64_t, uint64_t>;
+
+Turn turn_of(const auto& change) { return {change.version(), change.ballot()}; }
+
+bool is_outvoted(const pb::OverrideTable& table, std::string_view name, Turn turn) {
   const pb::Override* held = find_override(table, name);
-  return is_void(table, version) || (held != nullptr && held->version() >= version);
+  return is_void(table, turn.first) || (held != nullptr && turn_of(*held) >= turn);
 }
 
 void list_missing_roads(const pb::Override& entry, const std::string& served_map, v1::Override& listed) {
@@ -65,6 +70,21 @@ std::vector<RankByBlob> ranks_applied_later(const pb::Manifest& manifest) {
     }
   }
   return regions;
+}
+
+// Those that a seal still has for an override that has ended. Overrides with equal roads and speeds share a blob, which
+// a seal then has once for each.
+std::unordered_set<uint64_t> unlisted_blobs(const pb::Manifest& manifest) {
+  std::unordered_map<uint64_t, int> listed;
+  for (const pb::Override& entry : manifest.overrides().overrides()) ++listed[entry.blob()];
+  std::unordered_set<uint64_t> unlisted;
+  for (const pb::Seal& seal : manifest.seals()) {
+    std::unordered_map<uint64_t, int> uses;
+    for (const uint64_t blob : seal.overrides()) {
+      if (++uses[blob] > listed[blob]) unlisted.insert(blob);
+    }
+  }
+  return unlisted;
 }
 
 }  // namespace
@@ -135,7 +155,7 @@ void use_fit(pb::Override& entry, std::string_view map_id, std::string_view next
 }
 
 bool is_outvoted(const pb::OverrideTable& table, const pb::Override& change) {
-  return is_outvoted(table, change.about().name(), change.version());
+  return is_outvoted(table, change.about().name(), turn_of(change));
 }
 
 void enter_override(pb::OverrideTable& table, const pb::Override& change) {
@@ -144,7 +164,7 @@ void enter_override(pb::OverrideTable& table, const pb::Override& change) {
   auto& entries = *table.mutable_overrides();
   erase_if(entries, [&](const pb::Override& entry) { return entry.about().name() == name; });
   erase_if(*table.mutable_claims(),
-           [&](const pb::OverrideClaim& claim) { return claim.name() == name && claim.version() <= change.version(); });
+           [&](const pb::OverrideClaim& claim) { return claim.name() == name && turn_of(claim) <= turn_of(change); });
   const auto place = std::ranges::upper_bound(entries, change.version(), {}, &pb::Override::version) - entries.begin();
   *entries.Add() = change;
   std::rotate(entries.pointer_begin() + place, entries.pointer_end() - 1, entries.pointer_end());
@@ -152,9 +172,24 @@ void enter_override(pb::OverrideTable& table, const pb::Override& change) {
 
 void enter_claim(pb::OverrideTable& table, const pb::OverrideClaim& claim) {
   erase_if(*table.mutable_claims(), [&](const pb::OverrideClaim& held) {
-    return held.version() == claim.version() && held.name() == claim.name();
+    return turn_of(held) == turn_of(claim) && held.name() == claim.name();
   });
-  if (!claim.withdrawn() && !is_outvoted(table, claim.name(), claim.version())) *table.add_claims() = claim;
+  if (!claim.withdrawn() && !is_outvoted(table, claim.name(), turn_of(claim))) *table.add_claims() = claim;
+}
+
+const pb::Override* find_copy(const pb::OverrideTable& table, const pb::Override& change) {
+  const pb::Override* held = find_override(table, change.about().name());
+  return held != nullptr && held->version() == change.version() ? held : nullptr;
+}
+
+uint64_t highest_ballot(const pb::OverrideTable& table, const pb::Override& change) {
+  const pb::Override* copy = find_copy(table, change);
+  uint64_t highest = copy != nullptr ? copy->ballot() : 0;
+  for (const pb::OverrideClaim& claim : table.claims()) {
+    if (claim.version() == change.version() && claim.name() == change.about().name())
+      highest = std::max(highest, claim.ballot());
+  }
+  return highest;
 }
 
 size_t places_taken(const pb::OverrideTable& table, std::string_view but_for_name) {
@@ -173,6 +208,7 @@ uint64_t newest_stale_version(const pb::OverrideTable& table, int64_t unix_ms, s
     if (!is_active(entry) && entry.about().expires_unix_ms() < stale_before) stale.push_back(entry.version());
   }
   uint64_t newest = stale.size() > spared ? stale[stale.size() - spared - 1] : 0;
+  if (places_taken(table, "") < spared) return newest;
   for (const pb::OverrideClaim& claim : table.claims()) {
     if (claim.unix_ms() < stale_before) newest = std::max(newest, claim.version());
   }
@@ -217,17 +253,11 @@ std::vector<uint64_t> far_closures_for(const pb::OverrideTable& table, RegionId 
 
 void note_lingering(const pb::OverrideTable& before, pb::Manifest& manifest) {
   pb::OverrideTable& table = *manifest.mutable_overrides();
-  // Overrides with equal roads and speeds share a blob, which a seal then has once for each.
-  std::unordered_map<uint64_t, int> unlisted;
-  for (const pb::Seal& seal : manifest.seals()) {
-    std::unordered_map<uint64_t, int> uses;
-    for (const uint64_t blob : seal.overrides()) unlisted[blob] = std::max(unlisted[blob], ++uses[blob]);
-  }
-  for (const pb::Override& entry : table.overrides()) --unlisted[entry.blob()];
+  const std::unordered_set<uint64_t> unlisted = unlisted_blobs(manifest);
   table.clear_lingering();
   for (const auto* entries : {&before.overrides(), &before.lingering()}) {
     for (const pb::Override& entry : *entries) {
-      if (unlisted[entry.blob()] <= 0) continue;
+      if (!unlisted.contains(entry.blob())) continue;
       const pb::Override* present = find_override(table, entry.about().name());
       if (present != nullptr && present->blob() == entry.blob()) continue;
       pb::Override& lingering = *table.add_lingering();
@@ -252,7 +282,10 @@ v1::ListOverridesResponse list_overrides(const Snapshot& snapshot) {
     listed.set_in_effect(!entry.regions().empty() && std::ranges::all_of(entry.regions(), sealed_in));
     list_missing_roads(entry, snapshot.manifest.map(), listed);
   }
+  // A leader of 0.6.0 or earlier hands the lingering ones on for ever.
+  const std::unordered_set<uint64_t> unlisted = unlisted_blobs(snapshot.manifest);
   for (const pb::Override& entry : snapshot.manifest.overrides().lingering()) {
+    if (!unlisted.contains(entry.blob())) continue;
     if (std::ranges::count(list.overrides(), entry.about().name(), &v1::Override::name) > 0) continue;
     (*list.add_overrides() = entry.about()).set_in_effect(true);
   }

@@ -53,13 +53,17 @@ bool is_outvoted(const pb::OverrideTable& table, const pb::Override& change);
 // Enters a change, unless it is outvoted. Changes may come in any order.
 void enter_override(pb::OverrideTable& table, const pb::Override& change);
 void enter_claim(pb::OverrideTable& table, const pb::OverrideClaim& claim);
+// The table's entry if it has the change's name and version, or else null.
+const pb::Override* find_copy(const pb::OverrideTable& table, const pb::Override& change);
+// Among that entry and the claims of that name and version.
+uint64_t highest_ballot(const pb::OverrideTable& table, const pb::Override& change);
 // How many other names are active or claimed.
 size_t places_taken(const pb::OverrideTable& table, std::string_view but_for_name);
 
 // Ends the overrides whose time is up. Their names are kept, to outvote earlier changes that come late.
 void expire_overrides(pb::OverrideTable& table, int64_t unix_ms);
 // The highest version among the names and claims that have been kept for long enough. 0 if there are none.
-// The newest `spared` of those names do not count.
+// The newest `spared` of those names do not count, nor do claims while fewer places than that are taken.
 uint64_t newest_stale_version(const pb::OverrideTable& table, int64_t unix_ms, size_t spared = 0);
 // Forgets the names and claims up to a version, and passes over such changes from now on. Call it only once every one
 // that can ever be acknowledged has been entered.

@@ -119,6 +119,43 @@ TEST_F(LateChanges, NorDoesOneThatComesBeforeTheNextSnapshot) {
   }
 }
 
+TEST_F(LateChanges, CopiesThatAreOnTheirWayAtOnceAllGetTheTimesThatCount) {
+  for (size_t round = 0; round < 36; ++round) {
+    v1::SetOverrideRequest request = closure("works", draw(round % 3));
+    request.set_speed_kmh(10);
+    std::vector<int64_t> ends;
+    const auto note = [&](const Result<v1::SetOverrideResponse>& reply) {
+      ends.push_back(value_or_fail(reply).override().expires_unix_ms());
+    };
+    for (size_t copy = 0; copy < 3; ++copy, world_.run_for(2ms * (round / 3))) {
+      net::call(*cluster_.query, cluster_.ingest[(round + copy * (round % 2)) % 3]->url(), client::kSetOverride,
+                request, 10s, note);
+    }
+    world_.run_for(11s);
+    ASSERT_THAT(ends, testing::Each(table().overrides(0).about().expires_unix_ms())) << round;
+  }
+}
+
+// The first node stops at each moment of its call in turn, and goes on before or after the next snapshot.
+TEST_F(LateChanges, ACopyThatWasHeldUpDoesNotChangeTheTimesOfOneThatOvertookIt) {
+  for (size_t round = 0; round < 60; ++round) {
+    const size_t first = (std::ranges::find(cluster_.ingest, &cluster_.publisher()) - cluster_.ingest.begin() + 1) % 3;
+    v1::SetOverrideRequest request = closure("works", draw(first));
+    request.set_speed_kmh(10);
+    std::optional<Result<v1::SetOverrideResponse>> late;
+    net::call(*cluster_.query, cluster_.ingest[first]->url(), client::kSetOverride, request, 20s,
+              [&](const auto& reply) { late = reply; });
+    world_.run_for(1ms * round);
+    cluster_.ingest[first]->pause();
+    const auto reply = value_or_fail(call((first + 1 + round % 2) % 3, client::kSetOverride, request));
+    cluster_.ingest[first]->resume();
+    world_.run_for(12s);
+    const int64_t end = table().overrides(0).about().expires_unix_ms();
+    ASSERT_EQ(reply.override().expires_unix_ms(), end) << round;
+    ASSERT_TRUE(late && (!*late || (*late)->override().expires_unix_ms() == end)) << round;
+  }
+}
+
 TEST_F(LateChanges, AVersionThatWasNotDrawnForTheChangeIsRefused) {
   const uint64_t version = draw(0);
   EXPECT_THAT(call(1, client::kSetOverride, closure("works", version + 1)).error().message, HasSubstr("never drawn"));

@@ -54,6 +54,18 @@ TEST(OverrideTable, AnExpiredOverrideStaysGoneAndIsThenForgotten) {
   EXPECT_THAT(table.overrides(), IsEmpty());
 }
 
+// Or else a node that died while it set one would keep a voter that is away from bringing back earlier ones.
+TEST(OverrideTable, AClaimThatWasLeftVoidsNoVersionWhileNamesAreSpared) {
+  pb::OverrideTable table;
+  pb::OverrideClaim claim;
+  claim.set_name("works");
+  claim.set_version(7);
+  enter_claim(table, claim);
+  EXPECT_EQ(newest_stale_version(table, to_ms(1h), 2), 0);
+  EXPECT_EQ(newest_stale_version(table, to_ms(1h), 1), 7);
+  EXPECT_EQ(newest_stale_version(table, to_ms(1h)), 7);
+}
+
 TEST(OverrideList, OneThatIsSetAgainIsInEffectOnlyOnceTheSealHasItInItsNewPlace) {
   Snapshot snapshot;
   pb::OverrideTable& table = *snapshot.manifest.mutable_overrides();
@@ -94,6 +106,24 @@ TEST(OverrideList, OneThatIsSetAgainIsInEffectOnlyOnceTheSealHasItInItsNewPlace)
   reseal();
   enter(change("never set", 9, 0));
   EXPECT_THAT(in_effect(), ElementsAre("ignore", "market", "works"));
+}
+
+// A leader of 0.6.0 copies the field from one manifest to the next, as it does not know it.
+TEST(OverrideList, ARemovedOneIsListedOnlyWhileASealHasItWhoeverMadeTheManifest) {
+  Snapshot snapshot;
+  pb::OverrideTable& table = *snapshot.manifest.mutable_overrides();
+  pb::Seal& seal = *snapshot.manifest.add_seals();
+  for (const pb::Override& entry : {change("market", 1, 11), change("twin", 2, 11), change("works", 3, 12)}) {
+    enter_override(table, entry);
+    seal.add_overrides(entry.blob());
+  }
+  const pb::OverrideTable before = table;
+  enter_override(table, change("twin", 4, 0));
+  enter_override(table, change("works", 5, 0));
+  note_lingering(before, snapshot.manifest);
+  EXPECT_EQ(list_overrides(snapshot).overrides_size(), 3);
+  seal.mutable_overrides()->Truncate(1);
+  EXPECT_EQ(list_overrides(snapshot).overrides_size(), 1);
 }
 
 TEST(OverrideSpeeds, PartialFilesAddUpAndTheLaterWinsWhereTheyMeet) {

@@ -13,9 +13,9 @@ namespace {
 namespace pb = snapshot::pb;
 
 constexpr int kMaxPlanning = 64;
-// So far from the limit, all nodes together cannot reach it with what they are storing.
-constexpr size_t kClaimFrom = kMaxOverrides / 2;
-constexpr size_t kMostUnclaimed = 64;
+// How long a desk leaves a higher ballot to finish. It doubles each time.
+constexpr Duration kFirstYield = 50ms;
+constexpr Duration kLongestYield = 4s;
 // An end is dated by the later of clocks that disagree, so it may come this much too late.
 constexpr int64_t kMostDoubtMs = to_ms(1min);
 // A node that has just started has heard from its peers by then.
@@ -48,11 +48,24 @@ Result<> check_version(const pb::OverrideTable& table, const pb::Override& chang
                  "and give the change anew if it is still wanted",
                  change.version());
   }
-  const pb::Override* held = snapshot::find_override(table, change.about().name());
-  if (held != nullptr && held->version() == change.version() && held->request_hash() != change.request_hash()) {
+  const pb::Override* held = snapshot::find_copy(table, change);
+  if (held != nullptr && held->request_hash() != change.request_hash()) {
     return error(Code::kInvalidArgument, "version {} belongs to another change; draw one for each", change.version());
   }
   return {};
+}
+
+// Whether the table has a later version, or else a copy of the change with no higher claim beside it.
+bool is_settled(const pb::OverrideTable& table, const pb::Override& change) {
+  const pb::Override* held = snapshot::find_override(table, change.about().name());
+  if (held == nullptr || held->version() != change.version())
+    return held != nullptr && held->version() > change.version();
+  return held->ballot() == snapshot::highest_ballot(table, change);
+}
+
+tl::unexpected<Error> left_open(const Error& failure) {
+  if (failure.code == Code::kDeadlineExceeded) return tl::unexpected{failure};
+  return error(failure.code, "the change may or may not be made: {}", failure.message);
 }
 
 }  // namespace
@@ -102,16 +115,12 @@ net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverri
   const Result<> would_hold = co_await closures_.check_override(change, *before);
   if (!would_hold) co_return error(would_hold.error().code, "nothing is set: {}", would_hold.error().message);
 
-  // A second copy has other times, and a snapshot that meets both may take either.
-  const pb::Override* first = snapshot::find_override(before->overrides(), request.name());
-  Result<OrderBook::Orders> after = before;
-  if (first == nullptr || first->version() != change.override().version()) after = co_await store_within_limit(change);
+  const Result<OrderBook::Orders> after = co_await store_for_good(change);
   if (!after) co_return error_of(after);
   const Result<> holds = co_await closures_.check_override(change, **after);
   if (!holds) co_return error(holds.error().code, "the override is set, but may not last: {}", holds.error().message);
   // A repeat is answered with the times of the copy that counts.
-  const pb::Override* held = snapshot::find_override((*after)->overrides(), request.name());
-  if (held != nullptr && held->version() == change.override().version()) {
+  if (const pb::Override* held = snapshot::find_copy((*after)->overrides(), change.override())) {
     *planned->reply.mutable_override() = held->about();
   }
   const v1::Override& about = planned->reply.override();
@@ -191,35 +200,61 @@ net::Task<Result<>> OverrideDesk::number(pb::Override& change, const Request& re
   co_return check_version(table, change).and_then([&] { return check_names(table, change); });
 }
 
-net::Task<Result<OrderBook::Orders>> OverrideDesk::store_within_limit(const pb::Order& change) {
-  const pb::OverrideTable& table = book_.last_read()->overrides();
-  const std::string& name = change.override().about().name();
-  if (unclaimed_ < kMostUnclaimed && snapshot::places_taken(table, name) < kClaimFrom) {
-    ++unclaimed_;
-    Result<OrderBook::Orders> after = co_await store(change);
-    --unclaimed_;
-    co_return after;
+net::Task<Result<OrderBook::Orders>> OverrideDesk::store_for_good(pb::Order& change) {
+  const pb::Override& entry = change.override();
+  for (Duration yield = kFirstYield; yield <= kLongestYield; yield *= 2) {
+    const OrderBook::Orders before = book_.last_read();
+    const bool is_repeat = is_settled(before->overrides(), entry);
+    Result<OrderBook::Orders> after = before;
+    if (is_repeat) after = co_await book_.read();
+    if (!is_repeat) after = co_await bid(change);
+    if (!after) co_return yield == kFirstYield ? error_of(after) : left_open(after.error());
+    const pb::OverrideTable& table = (*after)->overrides();
+    if (const Result<> sound = check_version(table, entry); !sound) co_return error_of(sound);
+    const uint64_t stored = is_repeat ? snapshot::highest_ballot(before->overrides(), entry) : entry.ballot();
+    if (is_settled(table, entry) && snapshot::highest_ballot(table, entry) <= stored) co_return after;
+    co_await scope_.sleep(yield);
+    const Result<OrderBook::Orders> later = co_await book_.read();
+    if (!later) co_return left_open(later.error());
   }
-  if (const Result<> room = check_room(table, name); !room) co_return error_of(room);
-  const Result<> claimed = co_await claim_place(change.override());
-  if (!claimed) co_return error_of(claimed);
+  co_return left_open({Code::kUnavailable, "other copies of this request keep getting in its way"});
+}
+
+// Stores the change under a new ballot, unless there is a higher one by then, or it would make too many overrides.
+net::Task<Result<OrderBook::Orders>> OverrideDesk::bid(pb::Order& change) {
+  pb::Override& entry = *change.mutable_override();
+  const pb::OverrideTable& known = book_.last_read()->overrides();
+  const Result<uint64_t> ballot = check_room(known, entry.about().name()).and_then([&] {
+    return book_.ballot_above(snapshot::highest_ballot(known, entry));
+  });
+  if (!ballot) co_return error_of(ballot);
+  entry.set_ballot(*ballot);
+  const Result<OrderBook::Orders> claimed = co_await claim_place(entry);
+  if (!claimed) co_return claimed;
+  const pb::OverrideTable& table = (*claimed)->overrides();
+  if (snapshot::highest_ballot(table, entry) > *ballot || !check_version(table, entry)) co_return claimed;
+  if (const pb::Override* copy = snapshot::find_copy(table, entry)) {
+    entry.mutable_about()->set_set_unix_ms(copy->about().set_unix_ms());
+    entry.mutable_about()->set_expires_unix_ms(copy->about().expires_unix_ms());
+  }
   co_return co_await store(change);
 }
 
 // Each stores its claim and then reads the others', so of two that want the last place, at least one sees the other.
-net::Task<Result<>> OverrideDesk::claim_place(const pb::Override& change) {
+net::Task<Result<OrderBook::Orders>> OverrideDesk::claim_place(const pb::Override& change) {
   pb::Order notice;
   pb::OverrideClaim& claim = *notice.mutable_claim();
   claim.set_name(change.about().name());
   claim.set_version(change.version());
+  claim.set_ballot(change.ballot());
   claim.set_unix_ms(change.about().set_unix_ms());
   const Result<> stored = co_await book_.append(notice);
-  if (!stored) co_return stored;
+  if (!stored) co_return error_of(stored);
   const Result<OrderBook::Orders> orders = co_await book_.read();
   const Result<> room = orders.and_then([&](const auto& read) { return check_room(read->overrides(), claim.name()); });
   claim.set_withdrawn(true);
   if (!room) co_await book_.append(notice);  // If this fails, the claim ends with its version.
-  co_return room;
+  co_return room.map([&] { return *orders; });
 }
 
 net::Task<Result<OrderBook::Orders>> OverrideDesk::store(const pb::Order& change) {
@@ -227,7 +262,7 @@ net::Task<Result<OrderBook::Orders>> OverrideDesk::store(const pb::Order& change
   if (!stored) co_return error_of(stored);
   // Snapshots pass over the change if its version was refused before it was stored.
   const Result<OrderBook::Orders> after = co_await book_.read();
-  if (!after) co_return error(after.error().code, "the change may or may not be made: {}", after.error().message);
+  if (!after) co_return left_open(after.error());
   co_return check_version((*after)->overrides(), change.override()).map([&] { return *after; });
 }
 

@@ -17,6 +17,11 @@ constexpr size_t kMaxOverrideNames = 6'000;
 
 // Serves SetOverride, RemoveOverride and ListOverrides.
 //
+// Copies of one request may reach several desks at once, and each dates its own. They agree on one date as in Paxos. A
+// desk stores a claim with a new ballot, and then reads the orders. It stores its copy under that ballot, with the
+// times of any copy that it has read. A copy counts for good once a read that began after it was stored has no higher
+// ballot.
+//
 // Belongs to its loop, apart from the constructor. Borrows its arguments.
 class OverrideDesk {
  public:
@@ -37,10 +42,11 @@ class OverrideDesk {
   // Gives the change its version.
   template <typename Request>
   net::Task<Result<>> number(snapshot::pb::Override& change, const Request& request, net::Exchange& exchange);
-  // Stores a new override, unless that would make too many. Both return the orders as they are afterwards.
-  net::Task<Result<OrderBook::Orders>> store_within_limit(const snapshot::pb::Order& change);
+  // These return the orders as they are afterwards.
+  net::Task<Result<OrderBook::Orders>> store_for_good(snapshot::pb::Order& change);
+  net::Task<Result<OrderBook::Orders>> bid(snapshot::pb::Order& change);
   net::Task<Result<OrderBook::Orders>> store(const snapshot::pb::Order& change);
-  net::Task<Result<>> claim_place(const snapshot::pb::Override& change);
+  net::Task<Result<OrderBook::Orders>> claim_place(const snapshot::pb::Override& change);
 
   const map::Library& maps_;
   OrderBook& book_;
@@ -50,8 +56,6 @@ class OverrideDesk {
   const snapshot::Bulletin& bulletin_;
   const snapshot::Switcher& switcher_;
   int planning_ = 0;
-  // The overrides that are being stored without a claim.
-  size_t unclaimed_ = 0;
   net::Scope scope_;
 };
 
