@@ -7,8 +7,8 @@ Status: fixed. Found by a tester (a model) while replacing all ingest nodes afte
 **Cause.** A node kept the maps of its stored snapshots, but fetched only those that the newest one names.
 
 **Fix.** An ingest node also fetches those of its history, if it has the room. `members set` waits until a majority of the new members says that it
-awaits none. A node stops awaiting a map after 5 s in which no node had it, or it lacked the room. By the code, it fetches no old map while a staged one
-cannot be had, and the command then fails at its timeout.
+awaits none. A node stops awaiting a map after 5 s in which no node had it, or it lacked the room. At first it fetched no old map while a staged one
+could not be had, and the command then failed at its timeout. Old maps now give way only to a map that some node holds.
 
 **Tests.** `WithEveryIngestDiskReplaced` in `map_switch_test.py`, and `OldMaps` in `ingest_disks_test.py`.
 

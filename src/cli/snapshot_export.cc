@@ -14,12 +14,24 @@ struct Options {
   bool json = false;
 };
 
+// What a node last heard of is the newest only if a majority says so.
+SnapshotId newest_id(const snapshot::Reader& reader) {
+  const Result<snapshot::pb::SnapshotIds> kept = reader.kept_ids();
+  if (kept && !kept->may_lack_some()) return kept->ids().empty() ? 0 : *kept->ids().rbegin();
+  const SnapshotId last = value_or_fail(reader.find(0))->id();
+  fail(
+      Code::kUnavailable,
+      "the node cannot reach a majority of ingest nodes, so there may be a newer snapshot than its last; for that one, "
+      "run `kestrel snapshot export {}`",
+      last);
+}
+
 int export_snapshot(const Options& options) {
-  const SnapshotId wanted = options.id == "newest" ? 0 : parse_snapshot_id(options.id);
+  const SnapshotId named = options.id == "newest" ? 0 : parse_snapshot_id(options.id);
   ClusterMaps maps{options.maps, options.cluster};
   const snapshot::Reader reader{std::bind_front(&ClusterMaps::open, &maps), options.cluster.urls,
                                 options.cluster.credentials.read()};
-  const snapshot::WholeSnapshot whole = value_or_fail(reader.read(wanted));
+  const snapshot::WholeSnapshot whole = value_or_fail(reader.read(named != 0 ? named : newest_id(reader)));
   const snapshot::ExportedRows rows = snapshot::export_graph(whole, options.out);
   if (options.json) {
     fmt::print("{{\"snapshot\":\"{}\",\"map\":\"{}\",\"segments\":{},\"turns\":{}}}\n", whole.snapshot->id(),

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "snapshot/format.h"
+
 namespace kestrel::ingest {
 namespace {
 
@@ -92,12 +94,16 @@ net::Task<Result<>> Pipeline::complete(snapshot::pb::Manifest& manifest) {
 void Pipeline::add_to(cluster::pb::Report& report) const {
   adopted_.add_to(report);
   publisher_.add_to(report);
+  const auto status = replica_.status();
   if (const snapshot::SnapshotPtr snapshot = newest()) {
     report.set_snapshot(snapshot->id());
     report.set_famine(snapshot->places.famine().describe());
     *report.mutable_drained() = snapshot->manifest.drained();
     if (const std::optional<Instant> as_of = snapshot->as_of())
       report.set_snapshot_age_ms(to_ms(scope_.now() - *as_of));
+  } else if (status->newest_on_disk) {
+    *report.mutable_drained() =
+        snapshot::from_stored(*status->newest_on_disk).value_or(snapshot::pb::Manifest{}).drained();
   }
   const ProbeCounts probes = probe_counts();
   if (const auto percent = rejected_.look(probes.accepted + probes.ignored, probes.rejected, scope_.now())) {
@@ -106,7 +112,6 @@ void Pipeline::add_to(cluster::pb::Report& report) const {
   if (const auto percent = ignored_.look(probes.accepted, probes.ignored, scope_.now())) {
     report.add_feed_problems(fmt::format("{}% of probes are ignored, as their vehicle is no car", *percent));
   }
-  const auto status = replica_.status();
   for (const store::Backlog& backlog : status->backlog)
     report.set_backlog_bytes(report.backlog_bytes() + backlog.bytes);
   std::vector<std::string> warnings{switcher_.status().problem, status->fork_warning, status->disk_warning};

@@ -129,7 +129,7 @@ Result<> MapKeeper::tend(const std::stop_token& stop) {
   }
   folder_.reopen(maps.previous());
   folder_.reopen(maps.rollback_to());
-  if (outcome) fetch_for_history(stop);
+  fetch_for_history(stop);
   return outcome;
 }
 
@@ -183,7 +183,8 @@ Result<> MapKeeper::fetch(const std::string& map_id, const std::stop_token& stop
   return {};
 }
 
-// Old snapshots are only for export, so their maps ask for no room, and one that cannot be had is no problem.
+// Old snapshots are only for export, so their maps ask for no room, and one that cannot be had is no problem. They give
+// way to any other map that can be had.
 void MapKeeper::fetch_for_history(const std::stop_token& stop) {
   const auto store = store_status_();
   if (!store) return;
@@ -202,7 +203,8 @@ void MapKeeper::fetch_for_history(const std::stop_token& stop) {
     }
     const cluster::pb::Maps maps = known_maps();
     describe_shapes(maps);
-    return !stop.stop_requested() && missing(maps).empty() && folder_.room_wanted() == 0;
+    const auto is_held = [this](const std::string& id) { return !holders_of(*directory_.view(), id, {}).empty(); };
+    return !stop.stop_requested() && std::ranges::none_of(missing(maps), is_held) && folder_.room_wanted() == 0;
   };
   for (const auto& [key, stored] : store->maps) {
     auto& [id, next_try] = history_[key];
@@ -214,7 +216,8 @@ void MapKeeper::fetch_for_history(const std::stop_token& stop) {
       spdlog::info("map {} has been fetched for old snapshots", id);
     } catch (const Failure& failure) {
       if (next_try == Instant{}) spdlog::info("map {} of old snapshots is not fetched yet: {}", id, failure.what());
-      is_hopeless = failure.code() == Code::kNotFound || dynamic_cast<const NoRoom*>(&failure) != nullptr;
+      is_hopeless = failure.code() == Code::kNotFound || dynamic_cast<const NoRoom*>(&failure) != nullptr ||
+                    folder_.room_wanted() != 0;
     }
     next_try = BootClock::now() + kPauseAfterFailure;
     const std::lock_guard lock{mutex_};

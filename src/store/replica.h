@@ -48,6 +48,8 @@ struct ReplicaStatus {
   SnapshotId oldest_snapshot = 0;
   // Of the snapshots that are kept, with one manifest of each.
   std::map<MapKey, ManifestPtr> maps;
+  // Only a hint: it is there before a majority has answered, so it may be old, uncommitted or another cluster's.
+  ManifestPtr newest_on_disk;
   // Set while lack of room keeps the snapshots' history shorter than its budgeted time.
   std::optional<Duration> history_cut_to;
 

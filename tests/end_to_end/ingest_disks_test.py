@@ -217,6 +217,19 @@ class OldMaps(Nodes):
         succeed(*change)
         self.assertTrue(copy.is_file())
 
+    def test_a_staged_map_that_no_node_has_does_not_hold_them_up(self):
+        first = self.switch_twice()
+        lost = self.folder / "lost.map"
+        succeed("map", "build", self.folder / "a.osm.pbf", "--out", lost, "--region-segments", 500)
+        succeed("map", "stage", lost, "--url", self.url("i0"))
+        self.kill("i0", "q0")
+        for copy in self.folder.glob(f"*/maps/{json.loads(succeed('map', 'info', lost, '--json'))['id']}.map"):
+            copy.unlink()
+        self.start("i0", "i1", "q0", ingest=("i0", "i1"))
+        self.await_start("i1")
+        succeed("members", "set", "--url", self.url("i0"), "--ingest", self.urls("i0", "i1"), "--timeout", 40)
+        self.assertTrue((self.folder / f"i1/maps/{first}.map").is_file())
+
     def test_but_not_for_a_map_that_no_node_has(self):
         first = self.switch_twice()
         self.kill("i0")
@@ -225,6 +238,35 @@ class OldMaps(Nodes):
         self.await_start("i1")
         succeed("members", "set", "--url", self.url("i0"), "--ingest", self.urls("i0", "i1"))
         self.assertFalse((self.folder / f"i1/maps/{first}.map").exists())
+
+
+class Export(Nodes):
+    def test_a_node_without_a_majority_does_not_call_its_last_snapshot_the_newest(self):
+        self.found(("i0", "i1", "i2"), "q0")
+        self.await_snapshot_of_a_new_batch("i0")
+        export = ("--url", self.url("i0"), "--map", self.map, "--out", self.folder / "csv")
+        succeed("snapshot", "export", "newest", *export)
+        self.kill("i1", "i2")
+        refused = run("snapshot", "export", "newest", *export)
+        self.assertNotEqual(refused.returncode, 0)
+        succeed("snapshot", "export", re.search(r"export (\d+)", refused.stderr)[1], *export)
+
+
+class Drains(Nodes):
+    def test_one_holds_after_a_power_cut_before_a_majority_is_back(self):
+        self.found(("i0", "i1", "i2"), "q0")
+        self.start("q1")
+        wait_for("the drain", lambda: run("drain", "q1", "--url", self.url("i0")).returncode == 0)
+        self.await_snapshot_of_a_new_batch("i0")
+        self.kill(*self.running)
+        self.start("i0", "q0", "q1")
+
+        def holders():
+            nodes = json.loads(run("status", "--json", "--url", self.url("i0")).stdout or "{}").get("nodes", [])
+            return {one["node"]["name"]: ("regions" in one, "draining" in one["node"]) for one in nodes}
+
+        wanted = {"i0": (False, False), "q0": (True, False), "q1": (False, True)}
+        wait_for("q0 alone to hold the regions", lambda: holders() == wanted)
 
 
 class Replacement(Nodes):

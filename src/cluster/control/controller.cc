@@ -81,6 +81,11 @@ std::set<std::string> Controller::drained() const {
   std::set<std::string> names;
   for (const auto& [name, member] : roster_.members()) {
     if (member.says_drained) names.insert(name);
+    // That disk may be old, so its word takes no node out of service.
+    for (const std::string& named : member.report.drained()) {
+      const auto node = roster_.members().find(named);
+      if (node != roster_.members().end() && node->second.report.regions().empty()) names.insert(named);
+    }
   }
   return with_drains(std::move(names), drains_);
 }

@@ -406,6 +406,7 @@ void Node::report_status() {
       .disk_warning = disk_warning(free_bytes_, options_.budgets),
       .oldest_snapshot = catalog_.oldest_id(),
       .maps = catalog_.maps(),
+      .newest_on_disk = catalog_.newest(pb::STAGE_ACCEPTED),
       .history_cut_to = catalog_.history_cut_to(),
       .gaps = logs_.gaps(),
       .log_ends = logs_.synced_ends(),

@@ -1,0 +1,15 @@
+# After a power cut, a drained node was given regions
+
+Status: fixed. Found by a tester (a model) while cutting the power of all nodes.
+
+**Seen.** In 4 of 4 restarts of every node, the drained one was given all five regions, and had them until 3 s after a majority of ingest nodes was back. No answer was wrong.
+
+**Cause.** Drains are kept in snapshots, which a node gives out only once a majority has confirmed its disk. The leader places regions before that, to save time.
+
+**Fix.** Until then, an ingest node reports the drains in the newest manifest on its disk. Since that disk may be old, the leader heeds them only for nodes that serve no region.
+
+**What stays.** If no disk has opened by the first plan, or none that has the drain, the node holds regions until one has.
+
+**Test.** `Drains` in `ingest_disks_test.py`.
+
+**Cost.** A node whose drain was undone while that disk was away gets no regions until a majority is back.
