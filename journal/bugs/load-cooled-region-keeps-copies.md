@@ -16,3 +16,6 @@ earlier peaks, so it keeps the copies that had cooled before it. This has run on
 **Tests.** `Placement.ARegionThatHasCooledLosesItsExtraCopies` and `AHotRegionKeepsItsCopiesThroughAnOverloadAndAQuietSpell`.
 The old limit, 3 copies and one for every eight nodes, is below the number of teams, so the first allows one for each team in
 place of the 3.
+
+`ALightlyLoadedClusterDoesNotCopyItsHotRegionEverywhere` has not come back. It allowed 10 copies on 16 nodes that can each hold the map,
+and such nodes now all do so by design. On 16 small nodes its load gives 12 copies, which no test limits.

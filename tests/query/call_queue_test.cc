@@ -173,6 +173,14 @@ TEST(CallQueue, RefusesNothingAfterAStallWhenThereIsRoom) {
   }
 }
 
+TEST(CallQueue, ABriefStallCostsNoCallOfASteadyStreamOfTrips) {
+  Node node;
+  for (Duration at = 0s; at < 1s; at += 29us) node.expect(Urgency::kOrdinary, at);
+  node.stall(80ms);
+  node.run();
+  EXPECT_EQ(node.of[Urgency::kOrdinary].refused + node.of[Urgency::kOrdinary].expired, 0);
+}
+
 TEST(CallQueue, AStallCostsNoCallThatHasTheUsualDeadline) {
   for (const Duration stall : {80ms, 160ms, 250ms}) {
     Node node;

@@ -17,10 +17,10 @@ constexpr Duration kMovesOnWithin = 90s;
 class FaultRun {
  public:
   // With `keeps_nodes`, the cluster has at most three query nodes, and no node is ever replaced or loses its folder.
-  FaultRun(uint64_t seed, ServiceBug bug, bool keeps_nodes)
+  FaultRun(uint64_t seed, ServiceBug bug, bool keeps_nodes, Duration calm = 10s)
       : cluster_(seed, seed % 4 == 0 ? 5 : 3, kQueryNodes[seed % (keeps_nodes ? 3 : kQueryNodes.size())], bug),
         keeps_nodes_(keeps_nodes) {
-    world_.run_for(10s);
+    world_.run_for(calm);
     if (seed % 5 < 2) world_.network().set_weather({.most_delay = 40ms, .lost = 0.03, .straggling = 0.03});
   }
 
@@ -36,6 +36,18 @@ class FaultRun {
       std::ranges::copy(cluster_.violations(), std::back_inserter(faults_));
     }
     return faults_;
+  }
+
+  // Lets the faults pile up, and only then demands that a client sees a new snapshot.
+  std::vector<std::string> play_without_relief() {
+    for (int fault = 0; fault < 40; ++fault) {
+      world_.run_for(world_.between(0s, random_.chance(0.5) ? 500ms : 8s));
+      strike();
+    }
+    cluster_.heal();
+    const SnapshotId newest = cluster_.newest();
+    if (!world_.run_until([&] { return cluster_.highest_seen > newest; }, kMovesOnWithin)) return {"it is frozen"};
+    return cluster_.violations();
   }
 
  private:
@@ -227,6 +239,14 @@ INSTANTIATE_TEST_SUITE_P(, ServiceUnderFaults, testing::Range(uint64_t{0}, Servi
 
 TEST_P(ServiceUnderFaults, NoSnapshotGoesBackOrStays) { expect_no_fault(false); }
 TEST_P(ServiceUnderFaults, AnyOneOfThreeQueryNodesMovesOnWithNoOperator) { expect_no_fault(true); }
+
+TEST_P(ServiceUnderFaults, NoSnapshotGoesBackIfTheyBeginAtOnceAndPileUp) {
+  for (const uint64_t seed : seeds(24)) {
+    if (seed / 6 % kShares != GetParam()) continue;
+    EXPECT_THAT(FaultRun(seed, ServiceBug::kNone, false, 0s).play_without_relief(), testing::IsEmpty())
+        << "seed " << seed;
+  }
+}
 
 class PlantedServiceBug : public testing::TestWithParam<ServiceBug> {};
 INSTANTIATE_TEST_SUITE_P(, PlantedServiceBug,
