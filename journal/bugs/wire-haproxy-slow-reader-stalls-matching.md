@@ -1,6 +1,6 @@
 # Behind HAProxy, a caller that read a table slowly held up other callers
 
-Status: fixed, but for an overload and while no node is ready. Found by a tester (a model) while reading answers slowly through the balancers. It was in 0.5.0 too.
+Status: fixed for matching calls, large calls and detailed OSRM routes. Found by a tester (a model) while reading answers slowly through the balancers. It was in 0.5.0 too.
 
 **Seen.** Three callers each read a table of 1.3 MB at 20 kB/s. Over half of the others' matching calls then took over 300 ms, and up to 6.4 s.
 Behind nginx, or straight to a node, none did.
@@ -16,16 +16,16 @@ An engineer (a model) who tried to break this found that a short OSRM route coun
 a route of 330 kB, half of the others' trips took over 0.1 s, and up to 1.2 s. A route that asks for steps, annotations or GeoJSON now goes the way of
 a matching call, and the slowest trip took 0.01 s.
 
-Other routes still shared connections. With stand-in nodes and six callers not reading a route of 8 MB, 8 of 20 others' routes lost a try of 150 ms. A trip's
-tries now pass on no answer of over 64 kB either, and a route goes on to the long try. The slowest then took 0.05 s.
+**Still open.** Single trips, other routes, calls beyond the 1,000 in short tries, and calls while no node is ready still share connections whatever their answers' size.
+A slow reader there can hold up others of its kind. With stand-in nodes and six callers not reading a route of 8 MB, 8 of 20 others' routes lost a try of 150 ms.
 
-**Still open.** Calls beyond the 1,000 in short tries, and calls while no node is ready, share connections whatever their answers' size.
-A slow reader there can hold up others of its kind. Nodes would not cope with a connection for each.
+**Failed attempt.** Every route took the second pass, and went on to the long try if its answer was over 64 kB. That cured it. But with `bench/balancers` and HAProxy on one
+core, a call took about 25% more CPU, and 21% of matching calls failed in a burst. Without it, 1% failed in a burst 45% larger. Calls also went on failing after an overload. It was undone.
 
 **Test.** `test_callers_that_read_no_answer_hold_up_no_others` in `tests/end_to_end/balancers_test.py`, and
-`test_a_route_with_a_large_answer_is_not_taken_for_a_single_trip` in `balancer_tries_test.py`. `balancer_refusals_test.py` has
-`test_haproxy_gives_a_route_that_is_not_read_its_own_connection`, and the test after it is expected to fail.
+`test_a_route_with_a_large_answer_is_not_taken_for_a_single_trip` in `balancer_tries_test.py`.
+`test_haproxy_gives_a_route_that_is_not_read_its_own_connection` in `balancer_refusals_test.py` is expected to fail.
 
 **Cost.** A small query with an answer of over 64 kB is worked out twice. Large calls, and matching calls that miss their short tries, may open a
 connection to a node. HAProxy's file has one more list of nodes. At 2,900 calls a second HAProxy took about 150 µs for each, before and after, in one run.
-Routes pass through HAProxy twice.
+Detailed OSRM routes pass through HAProxy twice.
