@@ -16,6 +16,10 @@ ends when the patience does, and that run takes 2.1 s.
 Another tester (a model) found that `--patience 1` then failed 4 of 12 times with one of three ingest nodes frozen. The
 call still had 10 s, and so turned to a second node only after 1.25 s. Its deadline is now at most the patience.
 
-**Tests.** `Pusher.TellsOfAFailureWhileTheSourceIsSilent`, `Pusher.NoTryOutlastsThePatience`, `end_to_end.push_test`.
+A third tester (a model) found that a short patience still failed at the start, in a third of runs with a frozen node. A frozen first seed took a second, and
+the command waited for the grid of regions, which a push does not need. The other seeds are now asked after 250 ms, and the command goes on once it knows the nodes.
+A TLS handshake that broke off, as behind a forwarder whose node is down, was taken for a wrong certificate, and is now tried again.
+
+**Tests.** `TwoAddresses.AFrozenSeedDelaysTheFirstViewOnlyBriefly`, `Pusher.TellsOfAFailureWhileTheSourceIsSilent`, `Pusher.NoTryOutlastsThePatience`, `end_to_end.push_test`.
 
 **Cost.** A mistyped port now takes `--patience` to fail, with a warning each second.

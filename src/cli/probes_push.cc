@@ -77,7 +77,7 @@ void connect(client::Client& client, Duration patience) {
   const Instant deadline = BootClock::now() + patience;
   while (true) {
     const Result<> connected = client.connect(1s);
-    if (connected) return;
+    if (connected || client.knows_nodes()) return;
     const Error& cause = connected.error();
     const bool is_set_up_wrongly = !is_transient(cause.code) || cause.message.find(": TLS: ") != std::string::npos;
     if (is_set_up_wrongly || BootClock::now() >= deadline) {

@@ -268,6 +268,8 @@ Result<> Client::connect(Duration patience) {
   return {};
 }
 
+bool Client::knows_nodes() const { return !state_->views->view()->empty(); }
+
 net::Loop& Client::loop(unsigned thread) { return state_->workers.at(thread).thread.loop(); }
 
 SnapshotId Client::floor() const { return state_->floor; }

@@ -73,6 +73,8 @@ class Client {
 
   // Waits until the cluster's layout is known. Calls work before that, with one more hop.
   Result<> connect(Duration patience);
+  // Whether its nodes are known, which is all that pushes need of that.
+  bool knows_nodes() const;
 
   // The event loop of one of the client's threads, for work that should run there.
   net::Loop& loop(unsigned thread);

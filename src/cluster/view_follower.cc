@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kPeriod = 200ms;
 constexpr Duration kPauseAfterFailure = 20ms;
 constexpr Duration kTimeout = 1s;
+constexpr Duration kFirstSeedAwaited = 250ms;
 // A live controller makes new views all the time, so a source with none for this long is cut off from it.
 constexpr Duration kStale = 1s;
 // A minority's view is taken only once the majority has given no news for this long. That outlasts the end of a split,
@@ -27,6 +28,18 @@ ViewFollower::ViewFollower(net::Loop& loop, std::vector<std::string> seed_urls)
   last_news_ = scope_.now();
   scope_.spawn(follow());
   scope_.spawn(look_for_majority());
+  for (const std::string& url : seed_urls_) {
+    if (url != source_) scope_.spawn(stand_in_for_first_seed(url));
+  }
+}
+
+net::Task<> ViewFollower::stand_in_for_first_seed(std::string url) {
+  co_await scope_.sleep(kFirstSeedAwaited);
+  if (!view()->empty()) co_return;
+  Result<ClusterView> got = co_await fetch(url);
+  if (!got || !view()->empty() || !is_news(*got, url)) co_return;
+  take(std::move(*got));
+  source_ = url;
 }
 
 net::Task<> ViewFollower::follow() {

@@ -19,6 +19,7 @@ class ViewFollower : public ViewSource {
 
  private:
   net::Task<> follow();
+  net::Task<> stand_in_for_first_seed(std::string url);
   net::Task<> look_for_majority();
   net::Task<Result<ClusterView>> fetch(std::string url);
   bool is_of_own_cluster(const ClusterView& got) const;

@@ -54,6 +54,18 @@ TEST_F(TwoAddresses, OnlyASeedLeadsAClientToAnotherCluster) {
   EXPECT_EQ(cluster_after(10s), 9);
 }
 
+TEST_F(TwoAddresses, AFrozenSeedDelaysTheFirstViewOnlyBriefly) {
+  Machine& frozen = world.add_machine("http://frozen:1", [](Machine&) { return std::make_shared<int>(); });
+  world.run_for(1ms);
+  frozen.pause();
+  for (int i = 0; i < 20; ++i) {
+    client = &world.add_machine(fmt::format("http://client-{}:1", i), [this](Machine& machine) {
+      return std::make_shared<ViewFollower>(machine, std::vector<std::string>{"http://frozen:1", urls[0]});
+    });
+    EXPECT_EQ(cluster_after(400ms), 7);
+  }
+}
+
 TEST_F(TwoAddresses, AMinorityBindsNoClient) {
   is_minority = true;
   EXPECT_EQ(cluster_after(1s), 0);

@@ -4,6 +4,7 @@ import http.client
 import http.server
 import queue
 import re
+import socketserver
 import subprocess
 import tempfile
 import threading
@@ -78,6 +79,12 @@ class PushTest(unittest.TestCase):
         self.assertEqual(push.returncode, 3)
 
     def test_a_calls_deadline_is_within_the_patience_so_that_its_hedge_is_too(self):
+        self.assertLessEqual(self.timeout_of_first_push_ms(8), 8000)
+
+    def test_does_not_wait_for_what_only_queries_need(self):
+        self.assertGreater(self.timeout_of_first_push_ms(PATIENCE_S, unanswered="/GetRegionGrid"), 0)
+
+    def timeout_of_first_push_ms(self, patience_s, unanswered=()):
         self.start_cluster()
         real, timeouts = f"127.0.0.1:{self.port}", queue.SimpleQueue()
         self.port = free_ports()
@@ -92,6 +99,8 @@ class PushTest(unittest.TestCase):
                 body = self.rfile.read(int(self.headers["Content-Length"]))
                 if self.path.endswith("/PushProbes"):
                     return timeouts.put(int(self.headers["Connect-Timeout-Ms"]))
+                if self.path.endswith(unanswered):
+                    return None
                 node = http.client.HTTPConnection(real)
                 node.request("POST", self.path, body, {"Content-Type": self.headers["Content-Type"]})
                 with node.getresponse() as reply:
@@ -107,10 +116,10 @@ class PushTest(unittest.TestCase):
         server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", self.port), StandIn))
         threading.Thread(target=server.serve_forever).start()
         self.addCleanup(server.shutdown)
-        push = self.start_push(8)
+        push = self.start_push(patience_s)
         push.stdin.write(self.row())
         push.stdin.close()
-        self.assertLessEqual(timeouts.get(timeout=30), 8000)
+        return timeouts.get(timeout=30)
 
     def test_a_bad_row_cannot_command_the_terminal(self):
         for text in "d,\x1b[2J,1,2\n", "driver,time,lon,lat,\x1b_lat\n":
@@ -121,6 +130,15 @@ class PushTest(unittest.TestCase):
         self.start_cluster()
         push = self.start_push(86400, "https")
         self.assertIn("TLS", push.communicate(self.row(), timeout=PATIENCE_S)[1])
+
+    def test_waits_out_handshakes_that_break_off(self):
+        """As behind a forwarder whose node is down."""
+        server = self.enterContext(http.server.HTTPServer(("127.0.0.1", self.port), socketserver.BaseRequestHandler))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        push = self.start_push(86400, "https")
+        for _ in range(2):
+            self.assertIn("trying again", push.stderr.readline())
 
     def test_ends_on_a_quiet_stream_and_names_the_line(self):
         up = self.start_cluster()

@@ -73,7 +73,8 @@ void Wire::open(asio::ssl::stream_base::handshake_type side) {
   ErrorCode ignored;
   ignored = socket_.set_option(Tcp::no_delay{true}, ignored);
   const auto begin = [this, self = shared_from_this()](ErrorCode problem) {
-    if (problem) return close("TLS: " + problem.message());
+    const bool is_mismatch = problem.category() == asio::error::get_ssl_category();
+    if (problem) return close((is_mismatch ? "TLS: " : "the TLS handshake broke off: ") + problem.message());
     open_ = true;
     write_now();
     resume_reading();
