@@ -21,10 +21,14 @@ its record says, and inside the time allowed for recovery.
 
 **Fix.** A region that is 15 s behind yields no longer. An ingest node that is stopping adopts a region only if there is no other.
 
+A tester (a model) then found that a new owner counted as 0 s behind until it had caught up once, so it went on yielding. With both traffic nodes restarted
+in a burst, beside 16 busy loops on four cores, a batch waited 114 s, against 40 s with no restart. Beside 22 it waited 186 s. A new owner is now behind
+from its start. That includes the next map's owners in a switch.
+
 **Still open.** Matching takes about 3 µs a probe, so on crowded cores a burst still leaves its region over 30 s behind. The promise is 120 s. No test shows
 that, as it needs a shortage of real CPU.
 
-**Tests.** `Workers.ABacklogYieldsToOtherProgramsOnlyUntilItIsOverdue` and `Adopter.IsANodeThatIsStoppingOnlyIfThereIsNoOther`.
+**Tests.** `Workers.ABacklogYieldsToOtherProgramsOnlyUntilItIsOverdue`, `NewOwner.ThatHasNeverCaughtUpIsOverdueToo` and `Adopter.IsANodeThatIsStoppingOnlyIfThereIsNoOther`.
 
 **Cost.** An overdue region shares cores equally with its node's punctual regions, and with any query node on its machine. What that does to calls, or to a map
 switch under the mission load, was not measured. Ingest and traffic nodes have one more set of threads, which is mostly idle.

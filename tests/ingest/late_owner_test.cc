@@ -74,6 +74,19 @@ TEST(OwnerClock, FollowsAStepForwardAtOnceAndOneBackAtTheSecondRequest) {
   EXPECT_EQ(clock.take_step_ms(), 0);
 }
 
+TEST(NewOwner, ThatHasNeverCaughtUpIsOverdueToo) {
+  SimulatedCluster cluster{1};
+  cluster.assign({cluster.traffic[0]});
+  cluster.world.run_for(30s);
+  simulation::Machine* const slow = cluster.traffic[1];
+  slow->kill();
+  cluster.jobs[slow] = {.delay = 16s};
+  slow->start();
+  cluster.assign({slow});
+  cluster.world.run_for(30s);
+  EXPECT_THAT(cluster.jobs[slow].paces, testing::ElementsAre(Workers::Pace::kStarting, Workers::Pace::kOverdue));
+}
+
 TEST(LateSeal, KeepsARemovedOverrideListed) {
   SimulatedCluster cluster{1};
   const map::Map& map = SimulatedCluster::map();

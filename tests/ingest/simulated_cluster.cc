@@ -28,8 +28,9 @@ class SimulatedWorkers final : public Workers {
  public:
   SimulatedWorkers(Machine& machine, SimulatedCluster& cluster) : machine_(machine), jobs_(cluster.jobs[&machine]) {}
   int threads() const override { return 1; }
-  void start(Callback<void()> job, Pace /*pace*/) override {
+  void start(Callback<void()> job, Pace pace) override {
     ++jobs_.started;
+    jobs_.paces.insert(pace);
     machine_.after(jobs_.delay + machine_.world().between(1ms, 50ms), std::move(job));
   }
 

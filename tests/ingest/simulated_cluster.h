@@ -1,10 +1,12 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <vector>
 
 #include "cluster/directory.h"
 #include "ingest/history.h"
+#include "ingest/workers.h"
 #include "map/map.h"
 #include "simulation/world/faulty_disk.h"
 
@@ -26,6 +28,7 @@ class SimulatedCluster {
   struct Jobs {
     Duration delay{0};
     size_t started = 0;
+    std::set<Workers::Pace> paces;
   };
 
   // Returns once the cluster is initialized.

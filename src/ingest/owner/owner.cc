@@ -87,7 +87,7 @@ net::Future<std::invoke_result_t<Job&>> Owner::work(Job job) {
   };
   const bool is_live = has_sealed_ && !has_backlog_;
   const bool is_new = scope_.now() - started_ < timers::kLostOwnersProbesInSnapshotWithin;
-  const Workers::Pace behind = Workers::pace_at(scope_.now() - complete_as_of_.value_or(scope_.now()));
+  const Workers::Pace behind = Workers::pace_at(scope_.now() - complete_as_of_.value_or(started_));
   using enum Workers::Pace;
   return shop_.workers.run(shop_.loop, std::move(timed), is_live ? kLive : is_new ? kStarting : behind);
 }
