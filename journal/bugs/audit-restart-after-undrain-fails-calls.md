@@ -1,6 +1,6 @@
 # A query node's restart failed calls just after another's drain was undone
 
-Status: not reproduced with cores to spare. Found by a tester (a model) in [the check of the promises](../audit.md#checking-the-promises-for-070), with the whole cluster on four cores.
+Status: not reproduced with cores to spare, and probably [the stall](load-stall-at-full-load-fails-calls.md), which is partly fixed. Found by a tester (a model) in [the check of the promises](../audit.md#checking-the-promises-for-070), with the whole cluster on four cores.
 
 **Seen.** Once, with seed 2105 and chosen faults, 90 calls timed out or were refused as overload. A query node was stopping, 5 s after another had begun to
 take regions again. A restart should fail no call.
@@ -18,6 +18,12 @@ idle time in eight half-seconds of the 15 s around it, though the check saw some
 | Only the stop | Nine busy loops | 0, 42, 2 |
 
 The failures with a drain came in the first 5 s, while one starved node had all the calls, and none at the record's moment. In the simulation every region stays
-served, whenever the drain is undone. So nothing was changed.
+served, whenever the drain is undone.
 
-**Test.** `Undrain.LeavesEveryRegionServedWhileAnotherNodeStops` passes. The stall has its own test, which is expected to fail.
+The check then repeated the record's steps at its times, seven times on five cores, with the record's seed and clients. None of 163,086 calls failed.
+
+A simulated stall of 200 to 250 ms on busy nodes gave both of the record's errors, time-outs and the client's own refusal, and likewise spared the matching calls.
+The client's hedges had doubled the backlog. That is fixed, but the record has no count of hedges to show that it happened there.
+
+**Tests.** `Undrain.LeavesEveryRegionServedWhileAnotherNodeStops` and `ManyCallers.HedgesDoNotTurnAStallOfAllNodesIntoAnOverload` pass. What is left of the
+stall is `LongStall.OfAQuarterSecondAtSeventyPercentCostsNoCall`, which is expected to fail.

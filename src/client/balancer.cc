@@ -16,6 +16,8 @@ constexpr Duration kMinHedgeDelay = 4ms;
 constexpr Duration kMaxHedgeDelay = 25ms;
 // By now a working node has answered or refused, so a hedge replaces a lost call and needs no budget.
 constexpr Duration kLostAfter = 120ms;
+// With no reply at all for this long, every node is stalled.
+constexpr Duration kStalledAfter = 100ms;
 // An answer that takes this much longer than the quickest shows a queue.
 constexpr Duration kSlowAfter = 10ms;
 constexpr Duration kIdlenessShownFor = 1s;
@@ -90,6 +92,7 @@ struct Balancer::Call : CallLink {
   Duration time_allowed() const { return effort.deadline - made; }
   // A node that has been silent since the call was sent is mute by the time of the hedge.
   Duration patience() const { return hedge_delay * 3 / 4; }
+  bool is_trip() const { return effort.yields && effort.lane == net::Lane::kQuick; }
   bool is_large_query() const { return effort.lane == net::Lane::kBulk && destination.role == cluster::pb::QUERY; }
   bool is_stranded() const {
     return std::ranges::all_of(awaited, [](const Peer* peer) { return peer->health.is_lost(); });
@@ -172,11 +175,18 @@ void Balancer::hold_back(const CallPtr& call) {
   gate.shedder.set_long_wait(call->time_allowed() / 3);
   const bool has_room = call->effort.persist && gate.shedder.has_room_behind(gate.waiting.size());
   if (has_room) gate.waiting.push_back(call);
-  call->timer = scope_.after(has_room ? call->time_allowed() * 5 / 6 : 0ms, [call] {
-    --call->gate->calls;
-    const Error refusal = call->gate->refusal(call->made - BatchWindow::kOverdue);
-    std::exchange(call->done, nullptr)(tl::unexpected{refusal});
+  call->timer = scope_.after(has_room ? call->time_allowed() * 5 / 6 : 0ms, [this, call, has_room] {
+    const bool met_stall = stall_end_ > call->made || last_reply_ < scope_.now() - kStalledAfter;
+    if (!has_room || !call->is_trip() || !met_stall) return refuse(*call);
+    // In an overload, trips that were sent so late would only time out.
+    call->timer = scope_.after(call->time_allowed() * 7 / 60, [this, call] { refuse(*call); });
   });
+}
+
+void Balancer::refuse(Call& call) {
+  --call.gate->calls;
+  const Error refusal = call.gate->refusal(call.made - BatchWindow::kOverdue);
+  std::exchange(call.done, nullptr)(tl::unexpected{refusal});
 }
 
 void Balancer::let_waiting_through(Gate& gate) {
@@ -227,9 +237,9 @@ bool Balancer::attempt(const CallPtr& call, Takers takers) {
   if (peer == nullptr || (takers == Takers::kIdleOnly && !is_idle(*peer, now))) return false;
   // Then the stall is everybody's, and second copies of all the trips would double what it leaves to catch up on.
   const bool is_silent =
-      peer->in_flight > 0 && peer->health.is_silent_since(now - std::min(call->hedge_delay, kMaxHedgeDelay));
-  const bool is_trip = call->effort.yields && call->effort.lane == net::Lane::kQuick;
-  if (is_trip && !call->awaited.empty() && is_silent) return false;
+      peer->in_flight > 0 &&
+      (last_reply_ < call->started || peer->health.is_silent_since(now - std::min(call->hedge_delay, kMaxHedgeDelay)));
+  if (call->is_trip() && !call->awaited.empty() && is_silent) return false;
   if (call->is_large_query() && !call->awaited.empty() && peer->in_flight > 0 && peer->health.is_lost()) return false;
   if (peers_.cluster() != 0 && !std::exchange(call->names_cluster, true)) {
     call->request.headers.add(net::kClusterHeader, fmt::format_int{peers_.cluster()}.c_str());
@@ -297,7 +307,10 @@ bool Balancer::may_hedge(const Call& call) const {
   // In an overload every such call is slow, and unless its node is lost a hedge would only have it answered twice.
   if (gives_way(call) && was_heard_within(kLostAfter / 2)) return false;
   // Likewise if it is only queued on a node that answers others. Hedges would then spread the queue to every node.
-  if (call.effort.yields && now - call.started < kLostAfter && was_heard_within(kMinHedgeDelay)) return false;
+  // A stall leaves queues that are longer than usual.
+  const bool may_be_queued =
+      now - call.started < kLostAfter || (call.is_trip() && stall_end_ > now - Shedder::kOverloadAfter);
+  if (call.effort.yields && may_be_queued && was_heard_within(kMinHedgeDelay)) return false;
   // A second copy of a batch would fill the link that the first is waiting for. But a node that only passes it on, to
   // ingest nodes that have refused it, shows no progress by answering other calls.
   const auto is_at_work = [&](const Peer* peer) {
@@ -329,6 +342,10 @@ void Balancer::on_reply(const CallPtr& call, Peer& peer, Instant sent, Result<ne
   call->awaited.erase(std::ranges::find(call->awaited, &peer));
   const Instant now = scope_.now();
   peer.health.note(health_after(reply), now);
+  if (reply) {
+    const Instant quiet_since = std::max(std::exchange(last_reply_, now), sent);
+    if (call->effort.lane == net::Lane::kQuick && now - quiet_since > kStalledAfter) stall_end_ = now;
+  }
   const bool was_turned_away = reply && (reply->status == 429 || reply->status == 503);
   if (was_turned_away && call->destination.role == cluster::pb::INGEST) peer.health.note_no_room(now);
   const bool was_slow = call->effort.lane == net::Lane::kQuick && now - sent - kSlowAfter > least_latency_;

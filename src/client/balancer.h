@@ -91,6 +91,7 @@ class Balancer {
 
   Gate& gate_to(const Destination& destination, Instant now);
   void hold_back(const CallPtr& call);
+  void refuse(Call& call);
   void let_waiting_through(Gate& gate);
   void start(const CallPtr& call);
   enum class Takers { kAny, kIdleOnly };
@@ -116,6 +117,9 @@ class Balancer {
   Budget other_budget_;
   Duration usual_latency_ = 1ms;
   Duration least_latency_ = Duration::max();
+  // When any node last replied, and when one last did so after all had stalled.
+  Instant last_reply_ = Instant::min();
+  Instant stall_end_ = Instant::min();
   std::atomic<uint64_t> hedges_{0};
   std::atomic<uint64_t> retries_{0};
   net::Scope scope_;
