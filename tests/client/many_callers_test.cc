@@ -177,7 +177,7 @@ TEST_F(ManyCallers, AStallOfSomeNodesOrOfAllCostsNoCall) {
 }
 
 TEST_F(ManyCallers, CallersThatWaitForEachAnswerAreNotRefused) {
-  stall(machines, 1s, 100ms);
+  stall(machines, 1s, 150ms);
   keep_in_flight(128, 5s);
   EXPECT_EQ(failed, 0);
   EXPECT_GE(answered, 0.9 * 5 * kCapacity);
