@@ -1,4 +1,4 @@
-"""Every node is killed at once under probes and calls. Within 20 s of the new start, all answer and none is degraded."""
+"""Every node is killed at once under probes and calls. Within 20 s of the new start, all give fresh answers."""
 
 import os
 import signal
