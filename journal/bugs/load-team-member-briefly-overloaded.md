@@ -20,7 +20,7 @@ Averaging alone left the worst at 1.91. `Placement.LeftOverNodesReinforceTheTeam
 Still open: about one seed in six passes the old limit of 1.3 for a moment. A region with one copy in its team cannot shed
 a burst. `NoMemberOfATeamIsFarAboveTheMeanEvenForAMoment` is expected to fail.
 
-Other thresholds were tried over 40 seeds. Each made the worst case worse, so none was kept.
+Other thresholds were tried over 40 seeds. None made the worst case better, so none was kept.
 
 | Design | Seeds over 1.3 | Worst |
 |---|---|---|
@@ -29,3 +29,6 @@ Other thresholds were tried over 40 seeds. Each made the worst case worse, so no
 | The same at 0.9 and 0.75 | 18 | 1.57 |
 | A member gets help from 1.03 times the mean, not 1.06 | 2 | 1.79 |
 | A further copy from 1.0, and help from 1.04 | 9 | 1.84 |
+| A copy makes way for an overloaded region's if the rest would carry up to 0.95 or 1.15, not 1.05 | 7 | 1.36 |
+| A copy makes way for a denser region's only below 0.7, not 0.9 | 7 | 1.36 |
+| A member gets help after 2 s, not 0.5 | 14 | 1.95 |
