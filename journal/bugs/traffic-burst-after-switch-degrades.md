@@ -7,9 +7,8 @@ Status: fixed. Found by a tester (a model) while testing 0.5.0.
 **Cause.** Every living place forgot its usual volume at a switch, and took its first minute as usual.
 
 **Fix.** A place well inside its new region keeps its usual volume, so a collapse shows there too. At the edges, where
-the region hears another share, the old volume is the most that the first minute may teach. In a new cluster's first
-minute there is nothing to go by: a burst and then a usual feed give the same fixes as a usual feed and then a collapse,
-so that stays degraded. [The next minutes](traffic-second-minute-burst-becomes-usual.md) had a bug of their own.
+the region hears another share, the old volume is the most that the first minute may teach. A new cluster's
+[first minute](traffic-first-minute-burst-becomes-usual.md) and [the next ones](traffic-second-minute-burst-becomes-usual.md) had bugs of their own.
 
 **Tests.** `PlacesTest.ABurstJustAfterASwitchOfMapsDoesNotBecomeUsual`,
 `PlacesTest.ACollapseJustAfterASwitchOfMapsShows`.

@@ -1,13 +1,44 @@
-# One prompt phone makes a feed that was always late look fresh
+# One prompt phone made a feed that was always late look fresh
 
-Status: open. Found by a tester (a model) while trying to break the fixes for wrong clocks.
+Status: fixed. Found by a tester (a model) while trying to break the fixes for wrong clocks.
 
-**Seen.** In a new cluster, 60 cars' fixes come 200 s late, in a batch every 10 s, and one more car's come at once. Ages are 2 to 16 s, and no answer
-is degraded. Without that phone they are 205 to 215 s. With a batch every 4 s it does no harm.
+**Seen.** In a new cluster, 60 cars' fixes came 200 s late, in a batch every 10 s, and one more car's came at once. Ages were 2 to 16 s, and no answer
+was degraded. Without that phone they were 205 to 215 s. With a batch every 4 s it did no harm.
 
-**Cause,** by reading. A place's usual volume counts only fixes that are under 120 s late, so here it is the one phone's. A round between two batches holds
-only that phone, and dates the place.
+**Cause.** A place's usual volume counted only fixes that were under 120 s late, so here it was the one phone's. A round between two batches held
+only that phone, and dated the place.
 
-**Fix.** None has been tried.
+**Fix.** Late fixes count towards the usual volume where no prompt feed goes on. Three limits keep backlogs and extras out:
 
-**Test.** `BrokenFeed.OnePromptPhoneMakesNoFeedFreshThatWasAlwaysLate` is expected to fail.
+- A round counts for at most a minute's worth of them, by the times at which they were taken.
+- They can keep the volume up, but raise it only to 600 a minute. So four prompt cars are always enough.
+- If they end within a place's first five minutes while its prompt fixes go on, the volume is learned again.
+
+In the first seconds the volume is still small. So where late fixes gave a place its first time, a time that prompt phones gave is taken back
+once those are under a tenth of the volume.
+
+These are wrong ages on 100 random streets of each kind, with seeds on which nothing was tuned. Half had a change of owner. Late fixes came
+singly or in batches up to 60 s apart.
+
+| World | Before | After |
+|---|---|---|
+| A late feed, and one or two prompt phones | 54% | 1.2% |
+| The same, and the phones were first by under a minute | 72% | 38% |
+| A late feed stops, and one phone goes on | 100% | 22% |
+| A prompt feed turns late, but for a 15th or 30th of it | 72% | 11% |
+| A late feed alone, or one that catches up; a backlog after an outage; late extras beside a feed that is over a minute old | 0 to 0.2% | the same |
+| Old fixes are loaded before a feed begins | 0% | 0.2% |
+| Late extras from the first minute of 10 or 20 cars, or across a gap in a feed | 4.2% and 9.3% | the same |
+| Up to two minutes of late extras in the first minute of 1 to 6 cars | 0.4% | 3.9% |
+| The same, but they go on | 12% | 47% |
+
+The last row has the fixes of the second, with the opposite answer counted as right. In the second, the age grows from when the phones last were the
+place's feed, and is counted as wrong until it has reached the late feed's. In the third, a fall that leaves a fortieth becomes usual, as for any feed.
+
+**Tests.** `BrokenFeed.OnePromptPhoneMakesNoFeedFreshThatWasAlwaysLate` and `PlacesTest.NorDoesOneBetweenTheBatchesOfAFeedThatWasAlwaysLateWhoeverOwnsIt`.
+For the opposite case, `ButThatFeedIsFreshAsSoonAsItHasCaughtUp`, `LateExtrasInAFeedsFirstMinuteDoNotAgeIt` and `NorDoesALoneCarWaitLongAfterThem`.
+
+**Cost.** The last two rows: under four prompt cars are no feed beside ten times as many late ones that began in the same minute. A feed that was always
+late now raises the alarm for late feeds, and ages the routes that cross it. No format changed.
+
+**Failed attempt.** Without the third limit, and with 1,200 for 600, late extras in the first minute of 1 to 6 cars made 36% of ages wrong.

@@ -16,7 +16,7 @@ constexpr float kWaitMemoryS = 20;
 constexpr float kSparseWeight = 10;
 // By then a car that can be followed has sent a second fix.
 constexpr int64_t kTrustedForMs = 80'000;
-// Later fixes are a backlog, which says nothing of the usual volume.
+// Later fixes count towards the usual volume only where no prompt feed goes on.
 constexpr int64_t kTimelyMs = 120'000;
 constexpr int64_t kPromptMs = 30'000;
 constexpr int64_t kFedForMs = 20'000;
@@ -137,8 +137,10 @@ Places::Sum Places::Sum::of(Sample sample) {
   std::ranges::sort(lateness);
   std::ranges::sort(times, std::greater{});
   const auto fixes = static_cast<float>(sample.fixes);
+  const auto taken_over_s = static_cast<float>(times[times.size() / 4] - times[times.size() * 3 / 4]) * 2 / 1000;
   return {fixes,
           static_cast<float>(sample.timely),
+          static_cast<float>(sample.fixes - sample.timely) / std::max(taken_over_s / 60, 1.F),
           sample.prompt,
           sample.last_received_unix_ms,
           {{lateness[lateness.size() / 2], fixes}},
@@ -148,6 +150,7 @@ Places::Sum Places::Sum::of(Sample sample) {
 void Places::Sum::add(const Sum& more, float weight) {
   fixes += weight * more.fixes;
   timely += weight * more.timely;
+  late += weight * more.late;
   prompt.add(more.prompt, weight);
   received_unix_ms = std::max(received_unix_ms, more.received_unix_ms);
   for (const auto& [value, count] : more.lateness_ms) lateness_ms.emplace_back(value, weight * count);
@@ -211,7 +214,7 @@ void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix
   if (place.life.fills(counted.fixes + waking + kSparseWeight * heard.sparse, elapsed_s, usual))
     place.fed_ms = clock_ms_;
   const bool has_news = place.news.fills(counted.fixes, elapsed_s, std::max(usual, place.surge.per_minute()));
-  place.usual.add(counted.timely, elapsed_s);
+  place.usual.add(counted.timely, goes_on(place, counted, elapsed_s) ? 0 : counted.late, elapsed_s);
   place.surge.add(static_cast<float>(counted.prompt.fixes), elapsed_s, place.usual.per_minute());
   if (has_news) {
     date(place, counted, elapsed_s, now_unix_ms);
@@ -223,16 +226,26 @@ void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix
   }
 }
 
+// Old fixes that come beside a feed that goes on say nothing about it. A few prompt phones in a late feed are no such
+// feed, as the place's time then was not recent before, or they are too few.
+bool Places::goes_on(const Place& place, const Sum& heard, float elapsed_s) const {
+  return !place.undated && place.time_ms >= clock_ms_ - 2 * kPromptMs && place.usual.minutes() > 0 &&
+         heard.prompt.fixes > kLeastShare * place.usual.per_minute() / 60 * elapsed_s;
+}
+
 void Places::date(Place& place, Sum& heard, float elapsed_s, int64_t now_unix_ms) {
-  // Old fixes that come beside a feed that goes on say nothing about it. A few prompt phones in a late feed are no such
-  // feed, as the place's time then was not recent before, or they are too few.
-  const bool goes_on = !place.undated && place.time_ms >= clock_ms_ - 2 * kPromptMs && place.usual.minutes() > 0 &&
-                       heard.prompt.fixes > kLeastShare * place.usual.per_minute() / 60 * elapsed_s;
   int64_t own_unix_ms = heard.time_unix_ms();
-  if (goes_on && heard.prompt.fixes < 2.0 / 3 * heard.fixes)
+  if (goes_on(place, heard, elapsed_s) && heard.prompt.fixes < 2.0 / 3 * heard.fixes)
     own_unix_ms = std::max(own_unix_ms, heard.prompt.mean_unix_ms());
   const int64_t time_ms = clock_ms_ - std::max<int64_t>(now_unix_ms - own_unix_ms, 0);
+  if (time_ms < clock_ms_ - kTimelyMs && (place.late_time_ms || !place.time_ms))
+    place.late_time_ms = std::max(place.late_time_ms.value_or(time_ms), time_ms);
   if (std::exchange(place.undated, false) || time_ms > place.time_ms) place.time_ms = time_ms;
+  // While such a feed was too young to outweigh them, prompt phones may have given a time that does not hold.
+  if (place.late_time_ms && place.usual.is_late()) {
+    place.time_ms = place.late_time_ms;
+    if (time_ms > place.time_ms) return;
+  }
   if (std::exchange(newest_is_undated_, false) || time_ms > newest_ms_) {
     newest_ms_ = time_ms;
     newest_unix_ms_ = own_unix_ms;

@@ -114,6 +114,8 @@ class Places {
 
     float fixes = 0;
     float timely = 0;
+    // The others, or a minute's worth of them if they were taken over a longer time.
+    float late = 0;
     Prompt prompt;
     int64_t received_unix_ms = 0;
     // With each square's weight: its median lateness, and when all but its last few fixes had been taken.
@@ -145,6 +147,8 @@ class Places {
     // Both on `clock_ms_`: the fixes' time, which moves when `news` fills, and when `life` last filled.
     std::optional<int64_t> time_ms;
     std::optional<int64_t> fed_ms;
+    // If late fixes gave it its first time, the latest that such fixes have given.
+    std::optional<int64_t> late_time_ms;
     // When it last heard a first fix, or a followed one.
     int64_t heard_ms = 0;
     bool undated = false;
@@ -158,6 +162,7 @@ class Places {
   std::map<Square, Heard> spread_sources();
   bool has_roads(Square square);
   void judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix_ms);
+  bool goes_on(const Place& place, const Sum& heard, float elapsed_s) const;
   void date(Place& place, Sum& heard, float elapsed_s, int64_t now_unix_ms);
 
   map::Map map_;

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <vector>
 
+#include "traffic/steady_volume.h"
+
 namespace kestrel::traffic {
 
 // With less than this share of its usual volume, a place is starved.
@@ -20,18 +22,28 @@ class UsualVolume {
   UsualVolume(float per_minute, size_t minutes)
       : past_(std::min(minutes, kMinutes), per_minute),
         usual_(per_minute),
-        most_at_first_(per_minute > 0 ? per_minute : INFINITY) {}
+        most_at_first_(per_minute > 0 ? per_minute : INFINITY),
+        timely_(per_minute),
+        most_timely_(per_minute) {}
 
-  void add(float fixes, float elapsed_s) {
-    fixes_ += fixes;
+  // Late fixes can keep the volume up, but raise it only so far that four prompt cars are still enough.
+  void add(float timely_fixes, float late_fixes, float elapsed_s) {
+    timely_.add(timely_fixes, elapsed_s);
+    timely_fixes_ += timely_fixes;
+    most_timely_ = std::max(most_timely_, timely_fixes_);
+    late_fixes_ += late_fixes;
+    const float fixes = std::clamp(std::max(usual_, kMostIfLate), timely_fixes_, timely_fixes_ + late_fixes_);
     elapsed_s_ += elapsed_s;
-    if (past_.empty()) usual_ = std::max(usual_, std::min(fixes_, most_at_first_));
+    if (past_.empty()) usual_ = std::max(usual_, std::min(fixes, most_at_first_));
     if (elapsed_s_ < 60) return;
-    const float per_minute = fixes_ * 60 / elapsed_s_;
-    fixes_ = elapsed_s_ = 0;
+    const float per_minute = fixes * 60 / elapsed_s_;
+    timely_fixes_ = late_fixes_ = elapsed_s_ = 0;
     last_minute_ = per_minute;
+    const bool is_starved = per_minute < kLeastShare * usual_;
+    // The feed goes on as it was, so its first minute had a burst, or late extras that have soon ended.
+    if (is_starved && past_.size() < kFallMinutes && per_minute > kLeastShare * timely_.per_minute()) past_.clear();
     if (past_.empty()) return learn(std::min(per_minute, most_at_first_));
-    if (per_minute < kLeastShare * usual_) return starve(per_minute);
+    if (is_starved) return starve(per_minute);
     starved_.clear();
     learn(per_minute);
   }
@@ -39,6 +51,8 @@ class UsualVolume {
   float per_minute() const { return usual_; }
   // The usual volume, or that of the last whole minute if it was less.
   float lately_per_minute() const { return std::min(usual_, last_minute_); }
+  // Whether its timely fixes alone have never been enough.
+  bool is_late() const { return most_timely_ < kLeastShare * usual_; }
   size_t minutes() const { return past_.size(); }
   // For the next owner, part of a first minute counts as one. Otherwise a feed that stopped then would become usual.
   size_t minutes_begun() const { return past_.empty() && std::isinf(most_at_first_) && usual_ > 0 ? 1 : past_.size(); }
@@ -48,6 +62,7 @@ class UsualVolume {
   static constexpr size_t kFallMinutes = 5;
   static constexpr size_t kCollapseMinutes = 240;
   static constexpr float kSteepRise = 3;
+  static constexpr float kMostIfLate = 600;
   static constexpr float kLeastShareAfterFall = 1.F / 40;
 
   static float median_of(std::vector<float> volumes) {
@@ -80,7 +95,12 @@ class UsualVolume {
   float usual_ = 0;
   float most_at_first_ = INFINITY;
   float last_minute_ = INFINITY;
-  float fixes_ = 0;
+  SteadyVolume timely_;
+  // In any one minute.
+  float most_timely_ = 0;
+  // In this one.
+  float timely_fixes_ = 0;
+  float late_fixes_ = 0;
   float elapsed_s_ = 0;
   // The latest minutes, if it was starved in all of them.
   std::vector<float> starved_;

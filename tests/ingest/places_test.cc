@@ -3,6 +3,7 @@
 
 #include "ingest/loss_watch.h"
 #include "ingest/owner/tracker.h"
+#include "support/known_bug.h"
 #include "support/town.h"
 
 namespace kestrel::ingest {
@@ -20,6 +21,7 @@ class PlacesTest : public testing::Test {
     int cars = 0;
     bool is_parked = false;
     int late_s = 0;
+    int sends_every_s = 1;
   };
 
   // Every car sends a fix each fourth second, and a seal is made each fifth.
@@ -28,15 +30,21 @@ class PlacesTest : public testing::Test {
       ++second_;
       std::string part;
       for (const auto& [mark, fleet] : fleets_) {
-        for (int64_t car = second_ % 4; car < fleet.cars; car += 4) {
-          const double east_m = fleet.is_parked ? 0 : static_cast<double>((second_ * 10 + car * 37) % 900);
-          const traffic::Fix fix{static_cast<uint64_t>(mark * 100'000 + car), now_ms() - fleet.late_s * 1000,
-                                 Plane{town_.place(mark)}.to_coordinate({east_m, 0})};
-          traffic::pack_fix(fix, now_ms(), part);
-        }
+        if ((second_ - 1) % fleet.sends_every_s != 0) continue;
+        for (int ago_s = fleet.sends_every_s - 1; ago_s >= 0; --ago_s) pack(mark, fleet, ago_s, part);
       }
       take(part);
       if (second_ % 5 == 0) seal_ = tracker_->draft(now_ms()).seal;
+    }
+  }
+
+  void pack(char mark, const Fleet& fleet, int ago_s, std::string& part) const {
+    const int64_t second = second_ - ago_s + 3600;
+    for (int64_t car = second % 4; car < fleet.cars; car += 4) {
+      const double east_m = fleet.is_parked ? 0 : static_cast<double>((second * 10 + car * 37) % 900);
+      const traffic::Fix fix{static_cast<uint64_t>(mark * 100'000 + car), now_ms() - (fleet.late_s + ago_s) * 1000,
+                             Plane{town_.place(mark)}.to_coordinate({east_m, 0})};
+      traffic::pack_fix(fix, now_ms(), part);
     }
   }
 
@@ -262,6 +270,40 @@ TEST_F(PlacesTest, ABurstJustAfterASwitchOfMapsDoesNotBecomeUsual) {
   }
 }
 
+// The parameter is the second at which something happens.
+class FirstMinute : public PlacesTest, public testing::WithParamInterface<int> {
+ protected:
+  void burst_for(Duration duration) {
+    fleets_['A'] = {40};
+    run_for(std::chrono::seconds{GetParam()});
+    fleets_['A'] = {20'000};
+    run_for(duration);
+    fleets_['A'] = {40};
+  }
+};
+
+TEST_P(FirstMinute, AShortBurstDoesNotBecomeUsual) {
+  burst_for(10s);
+  run_for(std::chrono::seconds{180 - GetParam()});
+  EXPECT_LT(age_s('A'), 6);
+}
+
+TEST_P(FirstMinute, NorDoesALongOne) {
+  burst_for(1min);
+  run_for(4min);
+  test::expect_known_bug("traffic-first-minute-burst-becomes-usual", age_s('A') < 6);
+}
+
+TEST_P(FirstMinute, ButASenderThatUploadsSeldomIsMissed) {
+  fleets_ = {{'D', {4}}, {'E', {.cars = 400, .sends_every_s = 10 + GetParam()}}};
+  run_for(75s);
+  fleets_.erase('E');
+  run_for(11min);
+  EXPECT_GT(age_s('D'), 600);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FirstMinute, testing::Values(0, 10, 20, 25, 40, 50), testing::PrintToStringParamName());
+
 TEST_F(PlacesTest, NorDoesOneInTheNextMinutesOfAFeedOrAMap) {
   for (const bool is_after_switch : {false, true}) {
     if (is_after_switch) switch_maps(/*inside_region=*/false);
@@ -328,6 +370,42 @@ TEST_F(PlacesTest, AFewPromptPhonesMakeNoLateFeedFresh) {
   fleets_ = {{'D', {20}}, {'E', {.cars = 400, .late_s = 700}}};
   run_for(11min);
   EXPECT_NEAR(age_s('D'), 700, 6);
+}
+
+TEST_F(PlacesTest, NorDoesOneBetweenTheBatchesOfAFeedThatWasAlwaysLateWhoeverOwnsIt) {
+  fleets_ = {{'D', {1}}, {'E', {.cars = 60, .late_s = 700, .sends_every_s = 10}}};
+  run_for(10s);
+  for (int look = 1; look < 120; ++look) {
+    run_for(5s);
+    ASSERT_GT(age_s('D'), 695) << look;
+    if (look % 30 == 0) take_over();
+  }
+}
+
+TEST_F(PlacesTest, ButThatFeedIsFreshAsSoonAsItHasCaughtUp) {
+  fleets_ = {{'A', {.cars = 60, .late_s = 700, .sends_every_s = 10}}};
+  run_for(10min);
+  fleets_['A'] = {60};
+  run_for(20s);
+  EXPECT_LT(age_s('A'), 6);
+}
+
+TEST_F(PlacesTest, LateExtrasInAFeedsFirstMinuteDoNotAgeIt) {
+  fleets_ = {{'D', {8}}};
+  run_for(10s);
+  fleets_['E'] = {.cars = 2000, .late_s = 900, .sends_every_s = 10};
+  for (int look = 0; look < 60; ++look) {
+    run_for(5s);
+    ASSERT_LT(age_s('D'), 20) << look;
+  }
+}
+
+TEST_F(PlacesTest, NorDoesALoneCarWaitLongAfterThem) {
+  fleets_ = {{'D', {1}}, {'E', {.cars = 2000, .late_s = 900}}};
+  run_for(50s);
+  fleets_.erase('E');
+  run_for(90s);
+  EXPECT_LT(age_s('D'), 20);
 }
 
 TEST(LossWatch, SpeaksWhileMostProbesAreLost) {

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "map/geometry.h"
-#include "support/known_bug.h"
 #include "traffic/street.h"
 
 namespace kestrel::traffic {
@@ -64,7 +63,7 @@ TEST(BrokenFeed, OnePromptPhoneMakesNoFeedFreshThatWasAlwaysLate) {
     return age_ms_at(street, 340);
   };
   EXPECT_GT(age_ms(false), 190'000);
-  test::expect_known_bug("traffic-one-phone-hides-late-feed", age_ms(true) > 190'000);
+  EXPECT_GT(age_ms(true), 190'000);
 }
 
 TEST(BrokenFeed, AFeedOfFirstFixesIsTrustedOnlyUntilSecondOnesAreDue) {

@@ -1,0 +1,22 @@
+# A burst in a feed's first minute becomes its usual volume
+
+Status: partly fixed. Found by a tester (a model) while checking the promises under load.
+
+**Seen.** A burst came 20 to 33 s after a new cluster's feed began. The town's age then grew to the end of the run, though its feed went on as before.
+By the code it would have lasted an hour.
+
+**Cause.** With no past, the whole first minute was usual, however uneven it was.
+
+**Fix.** `SteadyVolume` is the greatest volume that a place has had twice, in steps of 15 s that are not next to each other. If a place is starved in its first five
+minutes, but still has a tenth of that, its usual volume is learned again. So the age grows for one or two minutes after a burst of up to 15 s, and is then right.
+
+On 100 random streets with a burst of 6 to 40 s in the first minute, wrong ages from the 200th second on fell from 75% to 31%. On 100 whose feed collapsed
+after 50 to 310 s, some with uploads only every minute, none was wrong before or after.
+
+**Open.** A burst of over 30 s still becomes usual, and one of over 15 s can. It gives the fixes of a sender that joins and then fails, which must be
+marked. A shorter one also stays if the region changes owner in those two minutes, as a seal has only the usual volume. Answers are then degraded
+needlessly, for up to an hour.
+
+**Tests.** `FirstMinute.AShortBurstDoesNotBecomeUsual`, and `ButASenderThatUploadsSeldomIsMissed` for the opposite case. `NorDoesALongOne` is expected to fail.
+
+**Cost.** A sender that fails within 45 s of its first upload, in a place's first minute, can be taken for a burst. No format changed.
