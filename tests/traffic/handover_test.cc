@@ -244,6 +244,43 @@ TEST(Handover, NorInTunnelsOrKerbLanesOrAfterAMinuteWithNone) {
   }
 }
 
+// As after a change of the secret.
+TEST(Handover, AStandstillOutlastsNewNamesForItsCarsUntilTheyLeave) {
+  for (const Road& road : {kMain, kSideStreet}) {
+    for (const int cars : {3, 6, 20}) {
+      for (const int down_s : {0, 60}) {
+        SCOPED_TRACE(testing::Message() << road << ", " << cars << " cars, down for " << down_s << " s");
+        Street street{road};
+        for (int place = 0; place < cars; ++place)
+          street.drive(street.queue(1100 - 8 * place, 99, 0.0, 0, 1800), 3 * place);
+        std::erase_if(street.uploads(), [&](const auto& one) { return one.first > 500 && one.first < 500 + down_s; });
+        for (auto& [at_s, fix] : street.uploads()) fix.driver += at_s > 500 ? 5000 : 0;
+        const double before_s = street.delays(450, 500).least_s;
+        ASSERT_GT(before_s, 100);
+        street.take_over();
+        EXPECT_GT(street.delays(505, 1800).least_s, before_s / 2);
+        EXPECT_LT(street.delays(2100, 2200).most_s, 30);
+      }
+    }
+  }
+}
+
+TEST(Handover, ButPhonesThatAreParkedBesideItDoNotTakeTheirPlace) {
+  // Either its cars go on reporting and then leave, or they fall silent and the phones are further down the road.
+  for (const bool fall_silent : {false, true}) {
+    Street street{kMain};
+    for (int place = 0; place < 4; ++place) {
+      street.drive(street.queue(1100 - 8 * place, 99, 0.0, 0, 700), 3 * place, {}, fall_silent ? 500 : 3000);
+      const double parked_m = (fall_silent ? 1180 : 1100) - 8 * place;
+      street.drive(street.queue(parked_m, 99, 0.0, -1e9), -300,
+                   {.sent = [](double second) { return second > 100 ? std::optional{second} : std::nullopt; }});
+    }
+    ASSERT_GT(street.delays(450, 500).least_s, 100);
+    street.take_over();
+    EXPECT_LT(street.delays(1100, 1500).most_s, 30) << fall_silent;
+  }
+}
+
 TEST(Handover, BatchesThatAreSentAgainChangeNothing) {
   for (uint64_t seed = 0; seed < kSeeds; ++seed) {
     RandomStreet scene{seed};

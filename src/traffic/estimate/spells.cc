@@ -113,6 +113,7 @@ constexpr int32_t kSameSpellS = 30;
 
 // A new owner, or a feed that is back, has had a fix of every car that it can follow after this long.
 constexpr int32_t kUnseenS = 75;
+constexpr float kRenamedWithinM = 15;
 
 // The clock starts here, so that no time is negative.
 constexpr float kClockStartS = 100'000;
@@ -170,6 +171,12 @@ bool have_overtakers_ceased(const Spell& spell) {
 bool stands_unpassed(const Spell& spell) {
   return spell.drove_in && !spell.got_away && !spell.is_off_road && spell.overtakers == 0 &&
          spell.heard - spell.moved > Spell::kLongestRedS;
+}
+
+// Whether a car that an earlier owner left held up has been silent ever since.
+bool is_unheard(const Spell& spell) {
+  return spell.heard <= static_cast<int32_t>(kClockStartS) && spell.silent_s > kUnseenS && spell.drove_in &&
+         !spell.got_away && !spell.is_pulling_away && !spell.has_lapsed() && !spell.marks.empty();
 }
 
 void forget_overtakers(Spell& spell) {
@@ -427,9 +434,12 @@ map::Position Spells::position_of(const Hold& hold) const {
   return {hold.segment, static_cast<uint16_t>((1 - ramp(hold.to_head_m, 0, length_m)) * map::Position::kEnd)};
 }
 
+map::Position Spells::last_position(const Spell& spell) const {
+  return {segments_[spell.marks.back().index], spell.marks.back().to};
+}
+
 bool Spells::is_near(const Spell& spell, map::Position position) const {
-  if (spell.marks.empty()) return false;
-  return metres_between(map_, {segments_[spell.marks.back().index], spell.marks.back().to}, position) < kNearM;
+  return !spell.marks.empty() && metres_between(map_, last_position(spell), position) < kNearM;
 }
 
 bool Spells::is_motorway(uint32_t index) const {
@@ -442,6 +452,31 @@ bool Spells::is_repeat(uint32_t driver, int32_t time) const {
   return std::any_of(first, end, [time](const auto& ended) {
     return time >= ended.second.since && time <= ended.second.until + kRepeatSlackS;
   });
+}
+
+// After a change of the secret every driver has a new name. So a phone that has come on where an inherited car stood,
+// which this owner has not heard, is that car. It must stay for longer than one that has only drawn up at a light.
+Spells::Entry* Spells::rename_unheard(uint32_t key, const Hold& hold) {
+  if (unheard_.empty() || hold.lasted_s <= Spell::kLongestRedS) return nullptr;
+  const map::Position position = position_of(hold);
+  Entry* nearest = nullptr;
+  float least_m = kRenamedWithinM + hold.error_m;
+  for (const SegmentId segment : {hold.segment, map::turned_round(map_, position).segment}) {
+    for (auto [found, end] = unheard_.equal_range(segment.value); found != end; ++found) {
+      Entry& entry = entries_[found->second];
+      if (!is_unheard(entry.spell) || seconds_ago(hold.age_s + hold.lasted_s) < entry.spell.heard) continue;
+      const float apart_m = metres_between(map_, last_position(entry.spell), position);
+      if (apart_m >= least_m) continue;
+      least_m = apart_m;
+      nearest = &entry;
+    }
+  }
+  if (nearest == nullptr) return nullptr;
+  Spell spell = nearest->spell;
+  spell.driver = hold.driver;
+  nearest->spell.got_away = true;
+  nearest->spell.marks.clear();
+  return &open(key, spell);
 }
 
 void Spells::add(const Hold& hold) {
@@ -457,6 +492,7 @@ void Spells::add(const Hold& hold) {
                               ((hold.is_first && hold.drove_in) || entry->spell.has_lapsed());
   if (may_be_another && (entry->spell.is_pulling_away || !is_near(entry->spell, position_of(hold))))
     close(*std::exchange(entry, {}));
+  if (entry == nullptr && !hold.drove_in) entry = rename_unheard(key, hold);
   if (entry == nullptr) {
     // A car that did not drive in is parked until it moves up, unless it is where nobody parks.
     const bool cannot_park = !hold.drove_in && is_motorway(segments_.index_of(hold.segment));
@@ -499,7 +535,7 @@ map::Position Spells::inherited_start(const Gap& gap) {
   uint32_t key = gap.driver;
   const Entry* const entry = find(key, since);
   if (entry != nullptr && !entry->spell.marks.empty() && entry->spell.heard >= since - kSameSpellS)
-    return {segments_[entry->spell.marks.back().index], entry->spell.marks.back().to};
+    return last_position(entry->spell);
   for (const map::Position end : {gap.to, gap.to_m_s < kHeadingSpeed ? map::turned_round(map_, gap.to) : gap.to}) {
     if (!segments_.contains(end.segment)) continue;
     const uint32_t index = segments_.index_of(end.segment);
@@ -861,6 +897,7 @@ std::vector<Spell> Spells::review(const Places& places, const WasJammed& was_jam
   constexpr size_t kAhead = 8;
   std::vector<Spell> spells;
   spells.reserve(entries_.size());
+  unheard_.clear();
   for (size_t number = 0; number < entries_.size(); ++number) {
     const Entry& later = entries_[std::min(number + 2 * kAhead, entries_.size() - 1)];
     prefetch(&later);
@@ -870,7 +907,9 @@ std::vector<Spell> Spells::review(const Places& places, const WasJammed& was_jam
     }
     if (!review(entries_[number].spell, places, was_jammed)) continue;
     if (spells.size() != number) entries_[spells.size()] = std::move(entries_[number]);
-    spells.emplace_back(entries_[spells.size()].spell).shift(-now());
+    const Spell& spell = entries_[spells.size()].spell;
+    if (is_unheard(spell)) unheard_.emplace(last_position(spell).segment.value, spells.size());
+    spells.emplace_back(spell).shift(-now());
   }
   entries_.resize(spells.size());
   rebuild_index();

@@ -105,6 +105,7 @@ class Spells {
   Entry* find(uint32_t& key, int32_t time);
 
   void load_ahead(const Hold& hold) const;
+  Entry* rename_unheard(uint32_t key, const Hold& hold);
   void add(const Hold& hold);
   void add(const Pass& pass);
   void add(const Getaway& getaway);
@@ -116,6 +117,7 @@ class Spells {
   // The parts of a corridor from one end of a gap to the other, with no times. Empty if the end does not lie ahead.
   std::vector<Spell::Mark> way_across(const Gap& gap) const;
   bool is_repeat(uint32_t driver, int32_t time) const;
+  map::Position last_position(const Spell& spell) const;
   bool is_near(const Spell& spell, map::Position position) const;
   map::Position position_of(const Hold& hold) const;
   bool has_gained_ground(const Spell& spell, const Hold& hold) const;
@@ -154,6 +156,8 @@ class Spells {
   std::unordered_multimap<uint32_t, EndedSpell> ended_;
   // By segment: the last time at which cars could join its jam unheard, as the feed was failing or had another owner.
   std::unordered_map<uint32_t, int32_t> unheard_jams_;
+  // By SegmentId: the numbers of the entries that were inherited, and whose cars have been silent since.
+  std::unordered_multimap<uint32_t, size_t> unheard_;
   // By segment.
   std::unordered_map<uint32_t, TunnelLanes> tunnel_lanes_;
   // Where the blind gaps since the last review began.
