@@ -13,3 +13,6 @@ forward, which is kept off the evidence's age. Every jitter added up in the same
 tester's cluster now gives 149 s for 149 s.
 
 **Cost.** A real step back reaches an owner one request later. A step forward before an owner's second request ages its evidence, as one between two owners does.
+
+**A lead that was no bug.** After a restart of all nodes, `Owner::date_fixes` can use an offset from a request that was held up. But the age is sent as of that request's
+arrival, and the leader counts it from when it sent the request, so the delay cancels. In 38 simulated restarts with owners paused for 3 or 8 s and a feed 100 s late, no age was under 100 s.
