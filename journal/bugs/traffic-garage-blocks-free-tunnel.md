@@ -42,7 +42,25 @@ that cars brake for, false ones stayed as they were, and missed ones went from 1
 **The third fix hid a blockage where only two or three rare probes had got through.** A tester (a model) found that while trying to break it. The table's figures presumed
 0.2 cars to have vanished before any is seen to, and that is now 0.04. On 100 streets of each kind, the first two rows rose from 0.3 and 0.2% to 1.1%, and missed answers with a probe
 every 100 to 150 s fell from 49% to 46%. `Tunnels.AlsoWhereOnlyTwoRareProbesHadGotThrough` tests it. If one car had also vanished among those few, the blockage is still hidden, and
-`AndOneHadSwitchedOffAtItsMouth` is expected to fail. Those are the counts of the third tester's free tunnels. Counting the run for longer than 10 minutes has not been tried.
+`AndOneHadSwitchedOffAtItsMouth` is expected to fail. Those are the counts of the third tester's free tunnels.
+
+**Fourth fix.** With a probe every 100 s or more, three were seldom overdue within 10 minutes, so a blockage showed late and flickered. Cars are now remembered for 30 minutes.
+Those older than 10 count while a later one is still awaited, if the whole run has under a 0.15% chance. These are 150 streets of each kind, on new seeds:
+
+| World | Before | After |
+|---|---|---|
+| Blocked, with a probe every 100 to 150 s | 46.4% | 27.5% |
+| The same, and one had switched off at the mouth | 59.6% | 47.8% |
+| Blocked | 15.6% | 13.1% |
+| Blocked, and 1.2 to 3 km long | 11.8% | 8.5% |
+| Blocked, with a garage | 20.9% | 21.3% |
+| Free, and probes stop driving the tunnel beside a garage | 13.6% | 13.2% |
+| Free after a blockage, and no more probes come | 17.9% | 18.6% |
+| Eight other kinds with no blockage | 0 to 2.8% | at most 0.1 points more |
+
+`Tunnels.AndStaysThoughProbesAreTooRareForThreeToBeAwaitedAtOnce` tests it. It does not reach `AndOneHadSwitchedOffAtItsMouth`, whose run has a chance of 3% even
+after eight cars. Forgiving one vanished car passed that test, but doubled the false blockages in the third tester's scenes, from 0.9% to 2.0%.
+Counting old cars at the usual 1.5% doubled them beside a garage with rare probes, from 2.0% to 4.1%.
 
 **Impossible.** A garage that begins to fill as probes stop driving the tunnel gives the fixes of a blockage.
 `Twins.AFlowThatStopsComingOutOfATunnelIsBlockedAndNotInAGarage` builds both worlds. The rest of the table is chance: with few probes, a run of cars
@@ -56,4 +74,4 @@ and `ButRareProbesThatComeAtRandomSeldomBlockIt`. For the opposite case, `ButABl
 `AndIfCarsComeAtRandom`. `NorDoesAGarageThatFillsOnlyAfterTheLastPasser` is expected to fail.
 
 **Cost.** With fixes over 10 s apart, only some cars count, so a blocked tunnel shows later. Cars that crawl into it are left to the rules for any jam.
-Seals keep the nameless times of cars that vanished in the 10 minutes before the last passer.
+Seals keep the nameless times of cars that vanished in the 10 minutes before the last passer, and for 30 minutes those of cars that vanished after it.

@@ -38,7 +38,7 @@ that are lost for a time, and false jams of up to 223 s. The tests leave out thr
 all of cars that are unheard at the change: a queue in an unmapped tunnel from which no car has yet come out, a tunnel whose
 blockage is under four minutes old, and tunnels whose feed is lost as well. These show a passage later, or up to four minutes.
 `BrokenFeed.AQueueThatFormsWhereCarsAreUnheardShowsAsSoonForANewOwner` is expected to fail. To mend them a seal would need every
-driver's last place. A switch of maps does not carry a tunnel's overdue cars or a lane's overtakers.
+driver's last place.
 
 **Failed attempt.** Replaying after outages of up to 40 s mended the kerb lanes for those, but `TrackerTest` requires that
 recovery from 25 s waits for no replay, and probes are kept for only 45 s.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "map/geometry.h"
@@ -26,14 +27,15 @@ void CarryOver::add(RegionId source, const Estimate& estimate) {
     const uint8_t evidence = estimate.evidence[segments.index_of(id)];
     const map::Wait wait = estimate.waits.empty() ? map::Wait{} : estimate.waits[segments.index_of(id)];
     if ((evidence == 0 && wait.seconds == 0) || speed.is_closed()) continue;
-    const map::Segment& segment = from_.segment(id);
-    if (!segment.has(map::Segment::kCopy) && is_near(segment.road)) carry(segment, speed, evidence, wait);
+    if (!from_.segment(id).has(map::Segment::kCopy)) carry(id, speed, evidence, wait);
   }
   lasting_.insert(lasting_.end(), estimate.lasting.begin(), estimate.lasting.end());
   ended_.insert(ended_.end(), estimate.ended.begin(), estimate.ended.end());
   drivers_.insert(drivers_.end(), estimate.drivers.begin(), estimate.drivers.end());
   heard_.insert(heard_.end(), estimate.heard.begin(), estimate.heard.end());
   for (const Spell& spell : estimate.spells) carry(spell, segments);
+  for (const SavedGate& gate : estimate.gates) carry(gate, segments);
+  for (const AwaitedCar& car : estimate.awaited) carry(car, segments);
 }
 
 // Spares the search for most roads of a neighbouring region.
@@ -43,12 +45,11 @@ bool CarryOver::is_near(RoadId road) const {
   });
 }
 
-void CarryOver::carry(const map::Segment& segment, map::Speed speed, uint8_t evidence, map::Wait wait) {
+void CarryOver::carry(SegmentId id, map::Speed speed, uint8_t evidence, map::Wait wait) {
   constexpr double kSameJunctionM = 15;
-  for (const map::Overlap& overlap : map::find_road(to_, map::OsmRoad::of(from_, segment.road))) {
-    const SegmentId found = segment.has(map::Segment::kReversed) ? overlap.backward : overlap.forward;
-    if (!segments_.contains(found)) continue;
-    const auto share = static_cast<float>(overlap.share_of_found);
+  const map::Segment& segment = from_.segment(id);
+  for (const auto& [found, share_of_found] : successors(id)) {
+    const auto share = static_cast<float>(share_of_found);
     Known& known = known_[segments_.index_of(found)];
     if (distance_m(from_.junction(segment.head), to_.junction(to_.segment(found).head)) < kSameJunctionM) {
       known.wait.seconds = std::max(known.wait.seconds, wait.seconds);
@@ -60,13 +61,24 @@ void CarryOver::carry(const map::Segment& segment, map::Speed speed, uint8_t evi
   }
 }
 
+CarryOver::Successors CarryOver::successors(SegmentId id) const {
+  Successors all;
+  const map::Segment& segment = from_.segment(id);
+  if (!is_near(segment.road)) return all;
+  for (const map::Overlap& overlap : map::find_road(to_, map::OsmRoad::of(from_, segment.road))) {
+    const SegmentId found = segment.has(map::Segment::kReversed) ? overlap.backward : overlap.forward;
+    if (segments_.contains(found)) all.emplace_back(found, overlap.share_of_found);
+  }
+  return all;
+}
+
 // The nearest place on any of some segments of the new map.
-std::optional<map::Position> CarryOver::carry(map::Position position, std::span<const SegmentId> onto) const {
+std::optional<map::Position> CarryOver::carry(map::Position position, const Successors& onto) const {
   constexpr float kMovedM = 50;
   std::array<map::NearRoad, 16> nearest;
   for (const map::NearRoad& road : map::roads_near(to_, map::pose_at(from_, position).place, kMovedM, nearest)) {
     for (const map::Position found : {road.forward_position(), road.backward_position()}) {
-      if (std::ranges::count(onto, found.segment) != 0) return found;
+      if (std::ranges::count(onto, found.segment, &Successors::value_type::first) != 0) return found;
     }
   }
   return std::nullopt;
@@ -76,13 +88,7 @@ std::optional<map::Position> CarryOver::carry(map::Position position, std::span<
 void CarryOver::carry(Spell spell, IdRange<SegmentId> source) {
   for (const Spell::Mark& mark : std::exchange(spell.marks, {})) {
     const SegmentId id = source[mark.index];
-    const map::Segment& segment = from_.segment(id);
-    if (!is_near(segment.road)) continue;
-    std::vector<SegmentId> onto;
-    for (const map::Overlap& overlap : map::find_road(to_, map::OsmRoad::of(from_, segment.road))) {
-      const SegmentId found = segment.has(map::Segment::kReversed) ? overlap.backward : overlap.forward;
-      if (segments_.contains(found)) onto.push_back(found);
-    }
+    const Successors onto = successors(id);
     for (const uint16_t offset : {mark.from, mark.to}) {
       const std::optional<map::Position> found = carry({id, offset}, onto);
       if (!found) continue;
@@ -97,9 +103,30 @@ void CarryOver::carry(Spell spell, IdRange<SegmentId> source) {
   if (!spell.marks.empty()) spells_.push_back(std::move(spell));
 }
 
+// Those who got through part of a segment may have turned off before a jam in the rest. In a tunnel they are heard only
+// once they are through.
+void CarryOver::carry(SavedGate gate, IdRange<SegmentId> source) {
+  constexpr double kWholeShare = 0.9;
+  const SegmentId id = source[gate.index];
+  for (const auto& [found, share] : successors(id)) {
+    gate.index = segments_.index_of(found);
+    if (share >= kWholeShare || from_.segment(id).has(map::Segment::kTunnel)) gates_.push_back(gate);
+  }
+}
+
+void CarryOver::carry(AwaitedCar car, IdRange<SegmentId> source) {
+  for (const SegmentId found : successors(source[car.index]) | std::views::keys) {
+    if (!to_.segment(found).has(map::Segment::kTunnel)) continue;
+    car.index = segments_.index_of(found);
+    return awaited_.push_back(car);
+  }
+}
+
 Estimate CarryOver::estimate() const {
   Estimate estimate{std::vector<map::Speed>(known_.size()), std::vector<uint8_t>(known_.size()), spells_,
                     std::vector<map::Wait>(known_.size()), lasting_};
+  estimate.gates = gates_;
+  estimate.awaited = awaited_;
   estimate.ended = ended_;
   estimate.drivers = drivers_;
   estimate.heard = heard_;

@@ -6,7 +6,7 @@
 #pragma once
 
 #include <optional>
-#include <span>
+#include <utility>
 #include <vector>
 
 #include "map/map.h"
@@ -17,7 +17,7 @@ namespace kestrel::traffic {
 
 // The parts of a segment that was cut each get its speed. Segments that were joined add up their times, with free flow
 // for any part of which nothing is known. Speeds with no evidence, which are priors and overrides, stay behind.
-// Drivers who are held up keep their places.
+// Drivers who are held up keep their places, and roads their passers and the cars that are overdue in them.
 //
 // Use from one thread at a time. Keeps copies of the maps, and 20 bytes for each segment of the region.
 class CarryOver {
@@ -40,10 +40,16 @@ class CarryOver {
     map::Wait wait;
   };
 
+  // The region's segments that lie on an old one, each with the share of its length that does.
+  using Successors = std::vector<std::pair<SegmentId, double>>;
+
   bool is_near(RoadId road) const;
-  void carry(const map::Segment& segment, map::Speed speed, uint8_t evidence, map::Wait wait);
-  std::optional<map::Position> carry(map::Position position, std::span<const SegmentId> onto) const;
+  Successors successors(SegmentId id) const;
+  void carry(SegmentId id, map::Speed speed, uint8_t evidence, map::Wait wait);
+  std::optional<map::Position> carry(map::Position position, const Successors& onto) const;
   void carry(Spell spell, IdRange<SegmentId> source);
+  void carry(SavedGate gate, IdRange<SegmentId> source);
+  void carry(AwaitedCar car, IdRange<SegmentId> source);
 
   map::Map from_;
   map::Map to_;
@@ -52,6 +58,8 @@ class CarryOver {
   std::vector<Known> known_;
   std::vector<LastingPace> lasting_;
   std::vector<Spell> spells_;
+  std::vector<SavedGate> gates_;
+  std::vector<AwaitedCar> awaited_;
   std::vector<EndedSpell> ended_;
   std::vector<KnownDriver> drivers_;
   std::vector<HeardTimes::Slots> heard_;

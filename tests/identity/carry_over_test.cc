@@ -78,6 +78,36 @@ TEST(CarryOver, AJamOnOnePartIsAJamOnTheWhole) {
   EXPECT_THAT(update.carried("ABC"), Pair(testing::DoubleNear(3.75, 0.25), kJamEvidence));
 }
 
+// What becomes of a gate and an overdue car on one segment: the names of the new segments that have each.
+using Names = std::vector<std::string>;
+std::pair<Names, Names> carry_tunnel_state(const DrawnOsm& old_osm, const DrawnOsm& new_osm, std::string_view name) {
+  const map::Map before = test::map_of(old_osm);
+  const map::Map after = test::map_of(new_osm);
+  Estimate old = uniform(before, RegionId{0}, {.kmh = 1});
+  old.gates = {{test::segment_named(before, name).value}};
+  old.awaited = {{test::segment_named(before, name).value}};
+  CarryOver carry{before, after, RegionId{0}};
+  carry.add(RegionId{0}, old);
+  const Estimate carried = carry.estimate();
+  std::pair<Names, Names> names;
+  for (const SavedGate& gate : carried.gates) names.first.push_back(test::name_of(after, SegmentId{gate.index}));
+  for (const AwaitedCar& car : carried.awaited) names.second.push_back(test::name_of(after, SegmentId{car.index}));
+  return names;
+}
+
+TEST(CarryOver, PassersCountForThePartsOfASegmentButNotForALongerOne) {
+  using testing::IsEmpty;
+  EXPECT_THAT(carry_tunnel_state(whole(), cut(), "ABC"), Pair(testing::UnorderedElementsAre("AB", "BC"), IsEmpty()));
+  EXPECT_THAT(carry_tunnel_state(cut(), whole(), "AB"), Pair(IsEmpty(), IsEmpty()));
+}
+
+TEST(CarryOver, ATunnelThatIsCutOrJoinedKeepsItsPassersAndEachOverdueCarOnce) {
+  const DrawnOsm tunnel = DrawnOsm{{"A B C", "  D  "}}.way("ABC", "tunnel=yes");
+  const DrawnOsm with_turn = DrawnOsm{tunnel}.way("BD");
+  EXPECT_THAT(carry_tunnel_state(tunnel, with_turn, "ABC"), Pair(testing::SizeIs(2), testing::SizeIs(1)));
+  EXPECT_THAT(carry_tunnel_state(with_turn, tunnel, "AB"), Pair(Names{"ABC"}, Names{"ABC"}));
+}
+
 // Every old segment is at 7 km/h.
 Estimate carry_into(const test::TwoWeeks& maps, RegionId region, const std::vector<RegionId>& sources) {
   CarryOver carry{maps.before, maps.after, region};

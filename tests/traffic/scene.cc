@@ -1,6 +1,7 @@
 #include "traffic/scene.h"
 
 #include "map/geometry.h"
+#include "traffic/carry_over.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -110,6 +111,13 @@ void Scene::take_over() {
   traffic_ = make_traffic();
   traffic_.restore(places, kStartUnixMs + second_ * 1000, false);
   value_or_fail(traffic_.restore(estimate_, kStartUnixMs + second_ * 1000));
+}
+
+void Scene::switch_maps() {
+  CarryOver carry{town_.map(), town_.map(), RegionId{0}};
+  carry.add(RegionId{0}, estimate_);
+  estimate_ = carry.estimate();
+  take_over();
 }
 
 void Scene::judge(const Match& match) {

@@ -57,6 +57,8 @@ class Scene {
   void stall_until(int second);
   // Replaces the estimator by one restored from the last estimate.
   void take_over();
+  // Likewise, but by way of a switch to a map with the same roads.
+  void switch_maps();
 
   // Over the whole segment, with the wait at its end.
   double kmh(std::string_view segment) const { return kmh(segment, estimate_); }

@@ -60,6 +60,18 @@ TEST(Tunnels, AndOneHadSwitchedOffAtItsMouth) {
   test::expect_known_bug("traffic-garage-blocks-free-tunnel", tunnel.delays(820, 1500).most_s > 200);
 }
 
+TEST(Tunnels, AndStaysThoughProbesAreTooRareForThreeToBeAwaitedAtOnce) {
+  for (const int gap_s : {150, 200}) {
+    Tunnel tunnel{kMain};
+    const Speeds speeds = tunnel.queue(1000, 99, 0.0, 5 * gap_s + 100);
+    for (int start_s = 0; start_s < 14 * gap_s; start_s += gap_s) tunnel.drive_through(speeds, start_s);
+    EXPECT_GT(tunnel.delays(10 * gap_s + 300, 13 * gap_s).least_s, 200) << gap_s;
+    tunnel.take_over();
+    EXPECT_GT(tunnel.delays(13 * gap_s + 5, 14 * gap_s).least_s, 200) << gap_s;
+    EXPECT_LT(tunnel.delays(14 * gap_s + 600, 14 * gap_s + 900).most_s, 30) << gap_s;
+  }
+}
+
 TEST(Tunnels, AndAlsoToAnOwnerThatSawNobodyGetThrough) {
   for (const int replaced_s : {330, 400}) {
     Tunnel tunnel{kMain};
@@ -68,6 +80,18 @@ TEST(Tunnels, AndAlsoToAnOwnerThatSawNobodyGetThrough) {
     tunnel.run_until(replaced_s);
     tunnel.take_over();
     EXPECT_GT(tunnel.delays(replaced_s + 380, 1200).least_s, 200) << replaced_s;
+  }
+}
+
+TEST(Tunnels, AndAcrossASwitchOfMaps) {
+  for (const int switched_s : {330, 550, 800}) {
+    Tunnel tunnel{kMain};
+    const Speeds speeds = tunnel.queue(1000, 99, 0.0, 300, 1500);
+    for (int start_s = 0; start_s < 1900; start_s += 15) tunnel.drive_through(speeds, start_s);
+    tunnel.run_until(switched_s);
+    tunnel.switch_maps();
+    EXPECT_GT(tunnel.delays(switched_s < 800 ? switched_s + 380 : 805, 1500).least_s, 200) << switched_s;
+    EXPECT_LT(tunnel.delays(1740, 1900).most_s, 30) << switched_s;
   }
 }
 
@@ -306,7 +330,7 @@ TEST(Tunnels, ButNotBecauseItsCarsTakeThatTurn) {
            return second < start_s + 160 || second > start_s + 285 ? std::optional{second} : std::nullopt;
          }});
   }
-  EXPECT_LT(tunnel.delays(5, 1500).most_s, 200);
+  EXPECT_LT(tunnel.delays(5, 1500).most_s, 30);
 }
 
 TEST(Tunnels, ABlockageShowsBeyondATurnThatOthersTake) {

@@ -30,7 +30,10 @@ constexpr float kMostLeaversShare = 0.5F;
 // And so many trips in a row must have less than this chance of ending there. Few tunnels have a garage at all.
 constexpr float kMostChance = 0.015F;
 constexpr float kPresumedLeavers = 0.04F;
-// A new owner is told of those who got through for this long.
+// Rare probes take longer to make such a run than any is awaited. Those that were given up count if it is this
+// unlikely.
+constexpr float kMostChanceIfRare = 0.0015F;
+// A new owner is told of those who got through for this long, and those who did not are remembered for as long.
 constexpr int32_t kUsedS = 1800;
 // A car that has come out tells of the queue behind it for this long.
 constexpr int32_t kJustOutS = 20;
@@ -136,9 +139,12 @@ std::vector<AwaitedCar> Tunnels::awaited() const {
   return all;
 }
 
+// On a new map, the tunnel may begin with another segment.
 void Tunnels::restore(const AwaitedCar& car) {
-  inside_[car.index].push_back({.heard = spells_.now() + car.heard});
-  crossings_[car.index] = {spells_.now(), car.crossing_s};
+  const uint32_t first = tunnel_at({segments_[car.index], 0}, 0);
+  if (first == Corridors::kEnd) return;
+  inside_[first].push_back({.heard = spells_.now() + car.heard});
+  crossings_[first] = {spells_.now(), car.crossing_s};
 }
 
 int32_t Tunnels::crossing_s(uint32_t first) const {
@@ -194,7 +200,8 @@ std::vector<Tunnels::Delay> Tunnels::review() {
         std::max((kNextFixS + free_s) / kLeastSpeedShare, static_cast<float>(crossing_s(first))) + kSpreadS;
     const int32_t oldest = now - std::max(kAwaitedS, static_cast<int32_t>(overdue_s + spread_s) + kAwaitedS / 2);
     for (Car& car : cars) car.is_passed = car.heard < passed;
-    std::erase_if(cars, [&](const Car& car) { return car.heard < (car.is_passed ? passed - kAwaitedS : oldest); });
+    const int32_t forgotten = std::min(oldest, now - kUsedS);
+    std::erase_if(cars, [&](const Car& car) { return car.heard < (car.is_passed ? passed - kAwaitedS : forgotten); });
     if (!can_hide_queue(way)) continue;
 
     std::vector<float> silent_s;
@@ -209,6 +216,10 @@ std::vector<Tunnels::Delay> Tunnels::review() {
       }
     }
     std::erase_if(silent_s, [overdue_s](float seconds) { return seconds < overdue_s; });
+    const auto is_given_up = [&](float seconds) { return seconds > static_cast<float>(now - oldest); };
+    if (std::ranges::all_of(silent_s, is_given_up) ||
+        chance_of_run(silent_s.size(), leavers, passers) > kMostChanceIfRare)
+      std::erase_if(silent_s, is_given_up);
     if (std::ssize(silent_s) < kOverdueCars) continue;
     const auto [least_s, most_s] = std::ranges::minmax(silent_s);
     if (most_s - least_s < spread_s) continue;
