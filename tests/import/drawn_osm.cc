@@ -9,8 +9,8 @@
 
 #include "base/text.h"
 #include "import/values.h"
-#include "map/schedule.h"
 #include "map/shut_gates.h"
+#include "support/maps.h"
 #include "support/temp_dir.h"
 
 namespace kestrel::import {
@@ -89,50 +89,29 @@ int64_t seconds_at(const std::string& time) {
   return timegm(&parts);
 }
 
-// What map/shut_gates.h does with a map. `in_force` has the segment and the turn of each rule.
-static void ban_needless_gates(const map::RoadNetwork& network, const std::function<bool(uint32_t)>& holds,
-                               std::set<std::pair<SegmentId, uint32_t>>& in_force) {
-  auto barred = in_force;
-  std::vector<map::TimedRule> gates;
-  for (const map::TimedRule& rule : network.timed_rules) {
-    if (rule.unless == map::TimedRule::kNone || !holds(rule.when)) continue;
-    const bool is_gate = network.schedules[rule.unless] == map::TimedRule::kNoWayRound;
-    if (is_gate) gates.push_back(rule);
-    if (is_gate || rule.unless == rule.when) barred.emplace(rule.segment, rule.turn);
-  }
-  const auto steps = [&](SegmentId from, std::vector<SegmentId>& next) {
-    for (uint32_t index = 0; const map::Turn& turn : network.turns_of(from)) {
-      if (!barred.contains({from, index++}) && !barred.contains({turn.to, map::TimedRule::kNone}))
-        next.push_back(turn.to);
-    }
-  };
-  for (const map::TimedRule& gate : gates) {
-    const SegmentId to = network.turns_of(gate.segment)[gate.turn].to;
-    SegmentId model = to;
-    while (network.segments[model].has(Segment::kZoneCopy)) model = SegmentId{model.value - 1};
-    if (map::has_way_round(gate.segment, to, model, steps)) in_force.emplace(gate.segment, gate.turn);
-  }
-}
-
 Streets Streets::at(const std::string& time) const {
-  const auto holds = [&](uint32_t schedule) {
-    return schedule != map::TimedRule::kNone &&
-           map::Schedule::parse(network.schedules[schedule]).value().holds({seconds_at(time)});
-  };
-  std::set<std::pair<SegmentId, uint32_t>> in_force;
-  for (const map::TimedRule& rule : network.timed_rules) {
-    if (holds(rule.when) && !holds(rule.unless)) in_force.emplace(rule.segment, rule.turn);
-  }
-  ban_needless_gates(network, holds, in_force);
+  if (network.timed_rules.empty()) return *this;
   Streets then = *this;
-  then.network.turns.clear();
-  for (const SegmentId id : network.segments.ids()) {
-    uint32_t index = 0;
-    for (const map::Turn& turn : network.turns_of(id)) {
-      if (in_force.contains({id, index++}) || in_force.contains({turn.to, map::TimedRule::kNone})) continue;
-      then.network.turns.push_back(turn);
+  then.network.time_zones = {"UTC"};
+  then.network.clock_changes = {map::ClockChange{}};
+  const map::Map map = test::make_map(then.network);
+  const map::InForce timed = map::rules_in_force(map, 1000 * seconds_at(time));
+  const map::InForce in_force = map::with_needless_gates_banned(map, timed, timed.closed);
+
+  // The map has numbered everything anew.
+  const map::Map::Arrays& arrays = map.arrays();
+  then.network = {};
+  for (const RoadId id : map.roads()) then.network.roads.add(map.road(id));
+  then.network.point_nodes.assign(arrays.point_nodes.begin(), arrays.point_nodes.end());
+  for (const SegmentId id : map.segments()) {
+    then.network.segments.add(map.segment(id));
+    for (uint32_t turn = arrays.first_turn[id.value]; turn < arrays.first_turn[id.value + 1]; ++turn) {
+      if (!std::ranges::binary_search(in_force.banned_turns, turn) &&
+          !std::ranges::binary_search(in_force.closed, arrays.turns[turn].to)) {
+        then.network.turns.push_back(arrays.turns[turn]);
+      }
     }
-    then.network.first_turn[id.value + 1] = then.network.turns.size();
+    then.network.first_turn.push_back(then.network.turns.size());
   }
   return then;
 }
