@@ -525,6 +525,26 @@ class CheckerTest(unittest.TestCase):
             edit(story.record.exports[0], connected=kept)
             self.assertEqual(story.broken_rules(), broken)
 
+    def test_the_main_network_keeps_only_what_a_detour_can_serve(self):
+        """Closing 5 shuts 15 in. A detour would keep that, and add the zone's 16 and 17."""
+        for name, kept, changed, is_right in [
+            ("no detour opens", 98, {5, 15}, True),
+            ("it opens", 101, {5, 16, 17}, True),
+            ("the road stays open", 100, set(), False),
+            ("it stays open beside the detour", 102, {16, 17}, False),
+            ("another zone opens too", 102, {5, 16, 17, 60}, False),
+            ("the detour hides the loss of another road", 100, {5, 16, 17, 77}, False),
+            ("it hides that exactly", 98, {5, 77}, False),
+            ("another road is closed in its place", 98, {76, 77}, False),
+        ]:
+            for at_first in (set(), {30, 77}):
+                with self.subTest(name, at_first=at_first):
+                    edit((story := Story()).survey, changed=[5, 15], may_keep=[15, 16, 17])
+                    closed, reopened = story.record.exports[:2]
+                    edit(closed, connected=kept, changed=sorted(changed ^ at_first))
+                    edit(reopened, changed=sorted(at_first))
+                    self.assertEqual("a_closure_takes_its_road_and_no_other" not in story.broken_rules(), is_right)
+
     def test_trouble_is_timed_from_a_faults_end_until_the_next_fault(self):
         faults = [Fault("kill", [], 10, 20), Fault("cut", [], 50, 60)]
         story = Story()

@@ -26,6 +26,7 @@ class Survey:
         # None if no such snapshot was exported. One with a smaller network still had an earlier closure.
         known = [truths[look.id] for look in open_looks if look.id in truths]
         self.truth = max(known, key=lambda truth: truth.connected or 0, default=None)
+        self.open_snapshot = next((look.snapshot for look in open_looks if truths.get(look.id) is self.truth), None)
 
     def is_near(self, point):
         end = point["lon"], point["lat"]
@@ -119,13 +120,18 @@ def times_round_a_closed_road_equal_dijkstra(record, _):
 
 @rule("closures")
 def a_closure_takes_its_road_and_no_other(record, _):
-    """Dijkstra would agree with an export in which too much is closed, or too little."""
-    connected = {one.snapshot: one.connected for one in record.exports if one.digest}
+    """Dijkstra would agree with an export in which too much is closed, or too little.
+
+    So the main network must be that of the open export without the road, but for what detours or a town's exit add.
+    """
+    exports = {one.snapshot: one for one in record.exports if one.digest}
     for survey in surveys(record):
         for look in survey.closure.on_first_map(survey.closed_looks):
-            if survey.truth and look.snapshot in connected:
-                kept, due = connected[look.snapshot], survey.truth.connected
-                yield case(kept == due, look.sent, look, "keeps", kept, "for", due)
+            if survey.truth and survey.open_snapshot in exports and look.snapshot in exports:
+                opened, closed, due = exports[survey.open_snapshot], exports[look.snapshot], survey.truth
+                odd = set(opened.changed) ^ set(due.changed) ^ set(closed.changed)
+                is_right = odd <= set(due.may_keep) and closed.connected == due.connected + len(odd)
+                yield case(is_right, look.sent, look, "keeps", closed.connected, "for", due.connected, sorted(odd)[:20])
 
 
 def looks_with_one_network(record):

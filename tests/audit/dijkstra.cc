@@ -6,10 +6,13 @@
 // A place is a count and then that many pairs of segment and offset. Each question gets one line:
 //   times TARGET N SOURCE...            the least time from each of N places to the place TARGET
 //   path FROM TO N SEGMENT...           the time along the segments, between two places of one position
-//   close N SEGMENT...                  with those closed: the size of the main network, then a count and the segments
-//                                       that no longer lead to it, then the segments that it no longer leads to
-// No way is -1. The first line, before any answer, has a digest of the graph, and the size of the main network.
+//   close N SEGMENT...                  with those closed: the size of the main network, and four lists. They have the
+//                                       segments that no longer lead to it, that it no longer leads to, that have left
+//                                       it or joined it, and that it may have besides (see `with_detours`)
+// No way is -1, and a list is a count and then that many segments. The first line, before any answer, has a digest of
+// the graph, the size of the main network, and the segments outside it.
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <fstream>
@@ -17,9 +20,11 @@
 #include <limits>
 #include <numeric>
 #include <queue>
+#include <ranges>
 #include <span>
 #include <stdexcept>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace {
@@ -27,6 +32,8 @@ namespace {
 using Segment = uint32_t;
 using Ms = int64_t;
 constexpr Ms kNoWay = std::numeric_limits<Ms>::max() / 2;
+// A part of the map that is this large may be let out over a closed road.
+constexpr size_t kTownSegments = 1000;
 
 struct Position {
   Segment segment = 0;
@@ -60,7 +67,10 @@ void read_rows(const std::filesystem::path& path, OnRow on_row) {
 class Graph {
  public:
   explicit Graph(const std::filesystem::path& folder) {
+    std::array<uint64_t, 3> last_road{};
     read_rows(folder / "segments.csv", [&](const std::vector<uint64_t>& row) {
+      const std::array road{row.at(2), row.at(3), row.at(4)};
+      is_copy_.push_back(std::exchange(last_road, road) == road);
       weight_ms_.resize(std::max<size_t>(weight_ms_.size(), row.at(0) + 1));
       weight_ms_[row[0]] = row.at(1);
       add_to_digest(row);
@@ -86,6 +96,20 @@ class Graph {
     return {turns_.data() + first_turn_.at(segment), turns_.data() + first_turn_.at(segment + 1)};
   }
 
+  // The segments of the same stretch of road in the same direction, which are listed together.
+  auto twins_of(Segment segment) const {
+    Segment first = segment, end = segment + 1;
+    while (is_copy_.at(first)) --first;
+    while (end < segments() && is_copy_[end]) ++end;
+    return std::views::iota(first, end);
+  }
+
+  void add(std::vector<Turn> turns) {
+    turns.insert(turns.end(), turns_.begin(), turns_.end());
+    group_by_destination(turns);
+    group_by_origin(turns);
+  }
+
  private:
   void add_to_digest(const std::vector<uint64_t>& row) {
     constexpr uint64_t kFnvPrime = 0x100000001b3;
@@ -109,6 +133,7 @@ class Graph {
   }
 
   std::vector<uint32_t> weight_ms_;
+  std::vector<bool> is_copy_;
   std::vector<uint32_t> first_next_;
   std::vector<Segment> next_;
   std::vector<uint32_t> first_turn_;
@@ -118,12 +143,15 @@ class Graph {
 
 // The segments that lead to one segment, and those that it leads to. Those in both lists are its network.
 struct Network {
+  bool has(Segment id) const { return leads_in[id] && is_reached[id]; }
+
   size_t size = 0;
   std::vector<bool> leads_in;
   std::vector<bool> is_reached;
 };
 
-std::vector<bool> flood(const Graph& graph, Segment start, const std::vector<Segment>& closed, bool forward) {
+std::vector<bool> flood(const Graph& graph, const std::vector<Segment>& starts, const std::vector<Segment>& closed,
+                        bool forward) {
   std::vector<bool> seen(graph.segments());
   for (const Segment segment : closed) seen.at(segment) = true;
   std::vector<Segment> open;
@@ -131,7 +159,7 @@ std::vector<bool> flood(const Graph& graph, Segment start, const std::vector<Seg
     if (!seen[segment]) open.push_back(segment);
     seen[segment] = true;
   };
-  for (visit(start); !open.empty();) {
+  for (std::ranges::for_each(starts, visit); !open.empty();) {
     const Segment segment = open.back();
     open.pop_back();
     if (forward) {
@@ -150,11 +178,55 @@ Network main_network(const Graph& graph, const std::vector<Segment>& closed = {}
   Network main;
   for (size_t tried = 0; tried < kTries && main.size * 2 <= graph.segments(); ++tried) {
     const auto start = static_cast<Segment>(graph.segments() * tried / kTries);
-    Network network{0, flood(graph, start, closed, false), flood(graph, start, closed, true)};
-    for (Segment id = 0; id < graph.segments(); ++id) network.size += network.leads_in[id] && network.is_reached[id];
+    Network network{0, flood(graph, {start}, closed, false), flood(graph, {start}, closed, true)};
+    for (Segment id = 0; id < graph.segments(); ++id) network.size += network.has(id);
     if (tried == 0 || network.size > main.size) main = std::move(network);
   }
   return main;
+}
+
+std::vector<Segment> segments_where(const Graph& graph, const auto& holds) {
+  std::vector<Segment> found;
+  std::ranges::copy_if(std::views::iota(Segment{0}, Segment(graph.segments())), std::back_inserter(found), holds);
+  return found;
+}
+
+// Adds every turn that docs/overrides.md may open for streets that are shut in or cut off. A road that is not for
+// through traffic is listed twice, and has no turn from where cars enter it to where they leave it. So such a turn is
+// one that twins of its segments have. It starts on a street that is shut in, or is a way in for one that has none.
+Graph with_detours(Graph graph, const std::vector<Segment>& closed, const Network& now,
+                   const std::vector<Segment>& shut_in, const std::vector<Segment>& cut_off) {
+  std::vector<Segment> barred = closed;
+  barred.insert(barred.end(), shut_in.begin(), shut_in.end());
+  const std::vector<bool> is_entered =
+      flood(graph, segments_where(graph, [&](Segment id) { return now.has(id); }), barred, true);
+  std::vector<Segment> lost = cut_off;
+  for (const std::vector<Segment>& streets : {shut_in, cut_off}) {
+    for (const Segment id : streets) {
+      const auto twins = graph.twins_of(id);
+      if (std::ranges::none_of(twins, [&](Segment twin) { return is_entered[twin]; })) {
+        lost.insert(lost.end(), twins.begin(), twins.end());
+      }
+    }
+  }
+  barred = segments_where(graph, [&](Segment id) { return now.is_reached[id]; });
+  barred.insert(barred.end(), closed.begin(), closed.end());
+  const std::vector<bool> leads_to_lost = flood(graph, lost, barred, false);
+  std::vector<Turn> turns;
+  for (const Segment from : shut_in) {
+    for (const Segment next : graph.after(from)) {
+      for (const Segment to : graph.twins_of(next)) turns.push_back({from, to});
+    }
+  }
+  for (const Segment to : segments_where(graph, [&](Segment id) { return leads_to_lost[id]; })) {
+    for (const Segment twin : graph.twins_of(to)) {
+      for (const Turn& turn : graph.turns_onto(twin)) {
+        for (const Segment from : graph.twins_of(turn.from)) turns.push_back({from, to});
+      }
+    }
+  }
+  graph.add(std::move(turns));
+  return graph;
 }
 
 bool is_just_ahead(Position from, Position to) { return from.segment == to.segment && from.offset <= to.offset; }
@@ -261,14 +333,18 @@ void answer_close(const Graph& graph, const Network& usual) {
   std::vector<Segment> closed(read_count());
   for (Segment& segment : closed) std::cin >> segment;
   const Network now = main_network(graph, closed);
-  std::vector<Segment> shut_in, cut_off;
-  for (Segment id = 0; id < graph.segments(); ++id) {
-    if (usual.leads_in[id] && !now.leads_in[id]) shut_in.push_back(id);
-    if (usual.is_reached[id] && !now.is_reached[id]) cut_off.push_back(id);
+  const auto shut_in = segments_where(graph, [&](Segment id) { return usual.leads_in[id] && !now.leads_in[id]; });
+  const auto cut_off = segments_where(graph, [&](Segment id) { return usual.is_reached[id] && !now.is_reached[id]; });
+  const auto changed = segments_where(graph, [&](Segment id) { return usual.has(id) != now.has(id); });
+  const Network most = main_network(with_detours(graph, closed, now, shut_in, cut_off), closed);
+  const bool has_exit = shut_in.size() >= kTownSegments;
+  const auto may_keep =
+      segments_where(graph, [&](Segment id) { return !now.has(id) && (most.has(id) || (has_exit && usual.has(id))); });
+  std::cout << now.size << ' ';
+  for (const std::vector<Segment>& list : {shut_in, cut_off, changed, may_keep}) {
+    std::cout << list.size() << ' ';
+    std::ranges::for_each(list, print);
   }
-  std::cout << now.size << ' ' << shut_in.size() << ' ';
-  std::ranges::for_each(shut_in, print);
-  std::ranges::for_each(cut_off, print);
 }
 
 }  // namespace
@@ -278,7 +354,9 @@ int main(int argc, char** argv) try {
   const Graph graph{argv[1]};
   Search search{graph};
   const Network usual = main_network(graph);
-  std::cout << graph.digest() << ' ' << usual.size << '\n';
+  std::cout << graph.digest() << ' ' << usual.size << ' ';
+  std::ranges::for_each(segments_where(graph, [&](Segment id) { return !usual.has(id); }), print);
+  std::cout << '\n';
   for (std::string question; std::cin >> question; std::cout << '\n') {
     if (question == "times") {
       answer_times(search);

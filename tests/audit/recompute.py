@@ -7,6 +7,7 @@ import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 
 from override_rules import open_road
 from record import Call, Export, Log, Scores, Truth, path_of, read_present_nodes
@@ -39,13 +40,14 @@ def questions_for(call):
 
 
 def solve(program, folder, calls):
-    """The digest of the graph exported to `folder`, the size of its main network, and a Truth for each call."""
+    """The digest of the graph exported to `folder`, the size of its main network, a Truth for each call, and the
+    segments outside that network."""
     questions = [[" ".join(map(str, question)) + "\n" for question in questions_for(call)] for call in calls]
     distinct = list(dict.fromkeys(question for some in questions for question in some))
     text = "".join(distinct)
     printed = subprocess.run([program, folder], input=text, stdout=subprocess.PIPE, text=True, check=True).stdout
     summary, *lines = printed.splitlines()
-    (digest, connected), answers, truths = (summary.split(), dict(zip(distinct, lines)), [])
+    (digest, connected, *outside), answers, truths = (summary.split(), dict(zip(distinct, lines)), [])
     for call, asked in zip(calls, questions):
         columns = [[int(word) for word in answers[question].split()] for question in asked]
         if call.method == "Route":
@@ -53,11 +55,13 @@ def solve(program, folder, calls):
             continue
         closing = {}
         if open_road(call):
-            kept, count, *lost = columns.pop()
-            closing = dict(connected=kept, shut_in=lost[:count], cut_off=lost[count:])
+            numbers = iter(columns.pop())
+            closing["connected"] = next(numbers)
+            for name in ("shut_in", "cut_off", "changed", "may_keep"):
+                closing[name] = list(islice(numbers, next(numbers)))
         times = [ms for row in zip(*columns) for ms in row]
         truths.append(Truth(call.id, times, **closing))
-    return digest, int(connected), truths
+    return digest, int(connected), truths, set(map(int, outside))
 
 
 def closures_in(calls):
@@ -77,6 +81,7 @@ class Recomputer:
         self._waiting = {}
         self._exported = []
         self._surveyed = set()
+        self._first_outside = {}
 
     def run(self):
         end = time.time() + self._options.seconds
@@ -134,7 +139,9 @@ class Recomputer:
             export.end = time.time()
             export.warnings = self._ingest_warnings(node["url"]) if export.error else []
             if not export.error:
-                export.digest, export.connected, truths = solve(self._options.dijkstra, folder, calls)
+                export.digest, export.connected, truths, outside = solve(self._options.dijkstra, folder, calls)
+                first = self._first_outside.setdefault(naming.reply["snapshot"]["map"], outside)
+                export.changed = sorted(outside ^ first)
                 for truth in truths:
                     self._truths.add(truth)
         self._exports.add(export)

@@ -99,6 +99,8 @@ class Export:
     connected: int = 0
     # After an error: each ingest node's warning in `kestrel status`.
     warnings: list = field(default_factory=list)
+    # The segments that have left the main network or joined it since the first export of this map.
+    changed: list = field(default_factory=list)
 
 
 @dataclass
@@ -114,6 +116,9 @@ class Truth:
     connected: int | None = None
     shut_in: list = field(default_factory=list)
     cut_off: list = field(default_factory=list)
+    # Those that leave it or join it, and those that it may have besides, by detours or a shut-in town's exit.
+    changed: list = field(default_factory=list)
+    may_keep: list = field(default_factory=list)
 
 
 @dataclass
