@@ -314,7 +314,8 @@ class Reference {
   }
 
   // What is usually reached from the public streets of a network must still be, and not only from within a large zone.
-  // Where it is no public street, a zone counts that is usually reached in that way too.
+  // Where it is no public street, a zone counts that is usually reached in that way too. A public street that a detour
+  // lets out must be reached from another public one, however it usually is.
   void find_reached(const Graph& all, const Flags& usual_networks, const Flags& networks) {
     Graph open = graph_of([&](uint32_t from, uint32_t to) { return !stuck_[from] && is_open(from, to); });
     const Flags usually = flood(all, where([&](uint32_t id) { return usual_networks[id] && is_public(id); }));
@@ -323,7 +324,10 @@ class Reference {
       if (from_streets[from]) continue;
       std::erase_if(open[from], [&](uint32_t to) { return usually[to] && (is_public(to) || !usually[from]); });
     }
-    reached_ = flood(open, networks);
+    const Flags entered = flood(open, networks);
+    const Flags from_others =
+        flood(open, where([&](uint32_t id) { return entered[id] && is_public(id) && !was_stuck_[id]; }));
+    reached_ = where([&](uint32_t id) { return was_stuck_[id] && is_public(id) ? from_others[id] : entered[id]; });
   }
 
   // Bellman and Ford's algorithm.

@@ -478,7 +478,7 @@ TEST_F(Placing, AStreetWithHoursIsNotTakenForReachedFromALargeZone) {
   const std::string zone = tag("access", "destination");
   grid({-2000, 0}, 21, 20);
   grid({1000, 0}, 20, 20, zone);
-  way({{0, 0}, {1000, 0}}, zone);
+  const int entrance = way({{0, 0}, {1000, 0}}, zone);
   const int way_in = way({{0, 400}, {200, 400}}, one_way);
   way({{200, 400}, {400, 400}, {600, 400}, {800, 400}});
   way({{200, 400}, {0, 500}}, one_way);
@@ -487,6 +487,8 @@ TEST_F(Placing, AStreetWithHoursIsNotTakenForReachedFromALargeZone) {
     gate_hours[{400, 400}] = hours;
     Traffic traffic = closing({way_in});
     for (const double x : {300, 700}) EXPECT_GT(traffic.metres({west_bank, at(x, 400)}), 0) << hours << ", " << x;
+    // With no detour left to take.
+    EXPECT_EQ(closing({way_in, entrance}).route({west_bank, at(300, 400)}).moved_size(), 1) << hours;
   }
 }
 
