@@ -35,6 +35,18 @@ originals (seeds 559 and 814), and the lifting of a ban (943). It dropped a way 
 These are now tried last, for the streets that are still cut off. With 10% of Malta's ways closed, 9,309 segments are cut off, for 9,312.
 A way in that only another leads to was opened even if that one stayed shut, and could then keep a useful one shut (1081). It now waits for it.
 
+**Chains of detours.** Seeds 5001 to 6299 had three more missed detours, each beside another that stayed shut.
+
+- In 5931, lifting a ban would have led to streets that another detour lets out. Such bans are now tried last too. Seeds 5001 to 5700 plan the same
+  number of stuck and cut-off segments as before.
+- In 5405, a way out is refused because it also leads to a cut-off street, which has no open way to compare with. An attempt followed passages on
+  through such streets. It mended that seed. Of 700 countries, 23 gained and 6 lost, one by 123 stuck segments, so it was not kept.
+- In 5123, a road counts as entered from streets whose way out then stays shut, and gets no way in of its own. An attempt listed that way in. It was
+  still refused, by the guard that keeps trips on their usual way in. That guard would have to be worked out anew for each choice of ways out, which was not tried.
+
+Both that remain leave a detour shut, so pickups are moved and drivers leave by the closed road. They are expected failures in
+`Reference.FindsNoDetourMissedInRareCountries`.
+
 **A region's border.** Whether a passage is a short cut depends on the speeds along the way by open roads. Where that lies in another region, it
 is sealed by another node at another time, and may be at any speed. The same choice is then right in one snapshot and wrong in the next, so a fix
 needs regions that seal together. An attempt let a way in serve streets whose closed road lies beyond the border, which needs no speeds from
@@ -65,11 +77,17 @@ those segments are entered by the zone, and no trip that has a way by public str
 
 The reference is told which detours are open. So on maps of one region with no town let out, `MissedDetours` tries up to six other turns that
 would serve a street, and fails if one is no short cut. It passes over passages of more than 500 segments. It catches a planner that lifts
-no ban, and one that is too cautious by half. `Reference.FindsNoDetourMissedInRareCountries` has the five seeds where it found one.
+no ban, and one that is too cautious by half. `Reference.FindsNoDetourMissedInRareCountries` has the seeds where it found one.
 
-The audit's `a_closure_takes_its_road_and_no_other` compares only the size of the main network, which a detour or a town's exit makes
-larger. So it can fail falsely, as it did on real exports with 2,436 for 2,408. A replacement (e3ea4e3) also named the segments that left, but a tester
-(a model) found that it passed any larger network where a detour is possible. It was taken out again, and the old rule stands until one is as strict.
+The audit's `a_closure_takes_its_road_and_no_other` compared only the size of the main network, which a detour or a town's exit makes
+larger. So it failed falsely, as with 2,436 for 2,408. A first replacement (e3ea4e3) passed any larger network where a detour is possible, and was
+taken out. The rule now compares the segments themselves. Beyond those that are due, it allows only what joins if every detour for the lost streets
+opens, or a town's exit. `audit_dijkstra` works that out from the open export alone.
+
+On real exports of Monaco and Malta under 93 single closures, the old rule failed 12 and the new one none. Faults were planted in those exports: another
+road closed (93 caught of 93), the road left open (65 of 65), and a far zone opened (91 of 93). A planted turn need not change the main network.
+An export does not show turns that hours ban. So the rule still fails falsely if a closure lifts a ban that has no open twin, as it did
+once in 39 closures on a map full of gates with hours.
 
 **Cost.** Two new fields in the stored barriers. While the closure lasts, a car may drive to the shut-in streets and back in order to
 turn round at a zone's only junction. A region with an open detour is planned twice, and again whenever one opens or shuts. Two or three times as many

@@ -28,8 +28,15 @@ as usual if only the zone's own cars came to them, so they lost their detour in.
 Moving those pickups would take them from the zone's own drivers. An attempt that moved all which cars from the streets had lost sent a trip of 400 m
 within a town with hours 950 m to another place, and was not kept.
 
+A point's place never depends on a call's other points. So such a pickup is either moved for the zone's drivers too, who can reach it, or out of reach for
+the others. Only a detour serves both, and one that is a short cut would draw through traffic.
+
+**How often.** It was not seen on Porto, Malta or Monaco, with 1% to 20% of the ways closed and up to 9,000 pickups each. The only pickups with no route from the
+main network were in towns whose way in was closed. In 60 random hamlets beside estates, under five sets of closures each, it showed once, for two pickups.
+
 **Tests.** `PlacingBehindAnEstate.*` (one has the expected failure), `Placing.ATownThatHoursMakeAZone*`,
 `HamletBehindLargeZone.*`, `Placing.AStreetWithHoursIsNotTakenForReachedFromALargeZone`, and the `Reference` tests, whose reference has the rule too.
+The reference also keeps its earlier demand that a public street which a detour lets out is reached from another public one.
 
 **Cost.** Two more searches in a plan, near the closures. While no detour is open, such a pickup is moved even for a driver in the
 large zone, who could get there. No format changes.

@@ -128,10 +128,10 @@ class Finder {
 
   std::set<TurnKey> turns_out() { return turns_out_of(freed_); }
 
-  // The bans whose lifting lets streets out, as if no other detour did.
+  // The bans whose lifting lets streets out, as if no other detour did. One may lead to streets that another lets out.
   std::set<TurnKey> lifts_out() {
     std::set<TurnKey> turns = turns_out_of({});
-    std::erase_if(turns, [&](TurnKey turn) { return !ground_.leaves(turn.to); });
+    std::erase_if(turns, [&](TurnKey turn) { return !ground_.leaves(turn.to) && !ground_.is_ruled_out(turn); });
     return turns;
   }
 

@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "closures/country.h"
 #include "closures/missed_detours.h"
+#include "support/known_bug.h"
 
 namespace kestrel::test {
 namespace {
@@ -243,12 +244,15 @@ TEST(Reference, AgreesOnCountries) {
 }
 
 TEST(Reference, FindsNoDetourMissedInRareCountries) {
-  for (const uint64_t seed : {559, 814, 943, 1045, 1081}) {
+  const auto missed_in = [](uint64_t seed) {
     RandomCountry country{seed};
     const Planned planned{country.map, country.closed, country.speeds(), country.ruled_out, country.liftable};
-    const MissedDetours missed{planned, country.closed, country.ruled_out, country.liftable};
-    EXPECT_THAT(missed.find(), testing::IsEmpty()) << seed;
-  }
+    return MissedDetours{planned, country.closed, country.ruled_out, country.liftable}.find();
+  };
+  for (const uint64_t seed : {559, 814, 943, 1045, 1081, 5931})
+    EXPECT_THAT(missed_in(seed), testing::IsEmpty()) << seed;
+  for (const uint64_t seed : {5123, 5405})
+    expect_known_bug("use-closure-ignores-service-road", missed_in(seed).empty());
 }
 
 TEST(Reference, AgreesOnNastyTowns) {
