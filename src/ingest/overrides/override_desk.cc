@@ -13,9 +13,7 @@ namespace {
 namespace pb = snapshot::pb;
 
 constexpr int kMaxPlanning = 64;
-// How long a desk leaves a higher ballot to finish. It doubles each time.
-constexpr Duration kFirstYield = 50ms;
-constexpr Duration kLongestYield = 4s;
+constexpr int kMostBids = 5;
 // An end is dated by the later of clocks that disagree, so it may come this much too late.
 constexpr int64_t kMostDoubtMs = to_ms(1min);
 // A node that has just started has heard from its peers by then.
@@ -202,20 +200,24 @@ net::Task<Result<>> OverrideDesk::number(pb::Override& change, const Request& re
 
 net::Task<Result<OrderBook::Orders>> OverrideDesk::store_for_good(pb::Order& change) {
   const pb::Override& entry = change.override();
-  for (Duration yield = kFirstYield; yield <= kLongestYield; yield *= 2) {
+  for (int round = 0; round < kMostBids; ++round) {
+    const Instant began = scope_.now();
     const OrderBook::Orders before = book_.last_read();
     const bool is_repeat = is_settled(before->overrides(), entry);
     Result<OrderBook::Orders> after = before;
     if (is_repeat) after = co_await book_.read();
     if (!is_repeat) after = co_await bid(change);
-    if (!after) co_return yield == kFirstYield ? error_of(after) : left_open(after.error());
+    if (!after) co_return round == 0 ? error_of(after) : left_open(after.error());
     const pb::OverrideTable& table = (*after)->overrides();
     if (const Result<> sound = check_version(table, entry); !sound) co_return error_of(sound);
     const uint64_t stored = is_repeat ? snapshot::highest_ballot(before->overrides(), entry) : entry.ballot();
     if (is_settled(table, entry) && snapshot::highest_ballot(table, entry) <= stored) co_return after;
-    co_await scope_.sleep(yield);
-    const Result<OrderBook::Orders> later = co_await book_.read();
-    if (!later) co_return left_open(later.error());
+    // The higher ballot gets time to finish, which takes about as long as this round did, or twice that.
+    const Instant until = scope_.now() + (scope_.now() - began) * (2 + round) + kPeersPause;
+    while (!is_settled(book_.last_read()->overrides(), entry) && scope_.now() < until) {
+      const Result<OrderBook::Orders> later = co_await book_.read();
+      if (!later) co_return left_open(later.error());
+    }
   }
   co_return left_open({Code::kUnavailable, "other copies of this request keep getting in its way"});
 }
