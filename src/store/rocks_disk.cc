@@ -1,6 +1,8 @@
 #include "store/rocks_disk.h"
 
+#include <fcntl.h>
 #include <rocksdb/env.h>
+#include <unistd.h>
 
 #include <array>
 #include <atomic>
@@ -13,6 +15,7 @@
 
 #include "base/hash.h"
 #include "base/remove_file.h"
+#include "base/scope_exit.h"
 #include "store/rocks/table.h"
 
 namespace kestrel::store {
@@ -29,6 +32,13 @@ Status sync_folder(const fs::path& folder) {
   std::unique_ptr<rocksdb::Directory> directory;
   const Status opened = env().NewDirectory(folder, &directory);
   return opened.ok() ? directory->Fsync() : opened;
+}
+
+Status sync_file_system(const fs::path& folder) {
+  const int descriptor = ::open(folder.c_str(), O_RDONLY | O_CLOEXEC);
+  const ScopeExit close{[descriptor] { ::close(descriptor); }};
+  if (descriptor >= 0 && ::syncfs(descriptor) == 0) return Status::OK();
+  return Status::IOError(folder.string(), std::generic_category().message(errno));
 }
 
 // Keys stand in both kinds of file as they are, except that a log has a header at the start of each block.
@@ -207,12 +217,20 @@ class RocksDisk final : public Disk {
     const std::unique_lock lock{table_mutex_};
     table_.reset();
     if (const Result<> ready = prepare_folders(afresh); !ready) return error_of(ready);
+    const bool had_table = env().FileExists(table_folder()).ok();
     auto table = std::make_unique<Table>();
     if (const Result<> opened = result_of(table->open(table_folder())); !opened) return error_of(opened);
     std::vector<rocksdb::Env::FileAttributes> listed;
     Status status = env().GetChildrenFileAttributes(files(), &listed);
+    // Programs that copy a folder sync nothing. To sync at every start would wait for all that others have written.
+    const std::string place = fmt::format("{:016x}", table->place());
+    std::string synced_place;
+    rocksdb::ReadFileToString(&env(), folder_ / "PLACE", &synced_place).PermitUncheckedError();
+    const bool may_be_copy = synced_place != place && (had_table || !listed.empty());
     for (const fs::path& folder : {table_folder(), files(), folder_, folder_.parent_path()})
-      status = status.ok() ? sync_folder(folder) : status;
+      status = !status.ok() ? status : may_be_copy ? sync_file_system(folder) : sync_folder(folder);
+    if (status.ok() && synced_place != place)
+      rocksdb::WriteStringToFile(&env(), place, folder_ / "PLACE").PermitUncheckedError();
     if (!status.ok()) return error(Code::kUnavailable, "{}", status.ToString());
 
     Opened opened{

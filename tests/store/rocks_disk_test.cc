@@ -28,13 +28,14 @@ std::atomic<int> partial_syncs_of_logs{0};
 std::atomic<bool> syncs_are_slow{false};
 std::atomic<int> syncs_under_way{0};
 std::atomic<bool> syncs_overlapped{false};
+std::atomic<int> syncs_of_file_systems{0};
 std::mutex removals_mutex;
 // The files that were synced after they had lost their name.
 std::set<std::string> synced_removals;
 
 }  // namespace
 
-// These three stand in for the C library's, for RocksDB too.
+// These four stand in for the C library's, for RocksDB too.
 extern "C" int stat(const char* path,
                     struct stat* facts) {  // NOLINT(readability-inconsistent-declaration-parameter-name)
   if (stats_until_failure.fetch_sub(1) != 0) return fstatat(AT_FDCWD, path, facts, 0);
@@ -63,6 +64,11 @@ extern "C" int fsync(int file) {  // NOLINT(readability-inconsistent-declaration
     synced_removals.insert(path.substr(0, path.rfind(' ')));
   }
   return static_cast<int>(syscall(SYS_fsync, file));
+}
+
+extern "C" int syncfs(int /*file*/) {
+  ++syncs_of_file_systems;
+  return 0;
 }
 
 namespace kestrel::store {
@@ -375,6 +381,31 @@ TEST_F(RocksDiskTest, TellsACopyOfItsFilesFromThemselves) {
   fs::rename(folder_ / "table", folder_ / "moved");
   fs::copy(folder_ / "moved", folder_ / "table");
   EXPECT_NE(value_or_fail(try_to_open()).place, place);
+}
+
+// `cp`, `rsync` and `tar` sync nothing.
+TEST_F(RocksDiskTest, SyncsFilesThatWereCopiedOnceBeforeItOpens) {
+  const auto syncs_to_open = [&](bool afresh) {
+    const int before = syncs_of_file_systems;
+    wait_for<Disk::Opened>([&](auto done) { disk_->open(afresh, std::move(done)); });
+    return syncs_of_file_systems > before;
+  };
+  const auto copy_table = [&] {
+    fs::remove_all(folder_ / "moved");
+    fs::rename(folder_ / "table", folder_ / "moved");
+    fs::copy(folder_ / "moved", folder_ / "table");
+  };
+  const int at_first = syncs_of_file_systems;
+  open();
+  EXPECT_EQ(syncs_of_file_systems, at_first);
+  EXPECT_FALSE(syncs_to_open(true));
+  wait_for<void>([&](auto done) { disk_->write_file("speeds", std::make_shared<std::string>("x"), std::move(done)); });
+  EXPECT_FALSE(syncs_to_open(false));
+  copy_table();
+  EXPECT_TRUE(syncs_to_open(false));
+  EXPECT_FALSE(syncs_to_open(false));
+  copy_table();
+  EXPECT_TRUE(syncs_to_open(true)) << "the blobs outlast a table that is set aside";
 }
 
 TEST_F(RocksDiskTest, SaysWhenItsFilesWereLastCopied) {
