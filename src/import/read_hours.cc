@@ -14,7 +14,10 @@ namespace {
 // An OSM value has at most 255 characters, and std::regex recurses on each.
 constexpr size_t kLongestText = 1024;
 
-bool is_known(const std::string& hours) { return map::OpeningHours::parse(hours).has_value(); }
+bool is_known(const std::string& hours) {
+  const std::optional<map::OpeningHours> parsed = map::OpeningHours::parse(hours);
+  return parsed && !parsed->is_ambiguous();
+}
 
 std::string without_seconds(const std::string& rule) {
   static const std::regex kSeconds{R"((\d:\d\d):\d\d)"};

@@ -156,6 +156,7 @@ class OpeningHours::Parser {
       require(first.year != 0);
       last = {.year = kLastYear};
     } else if (take("-")) {
+      if (first.day == 0 && !starts_date(0)) hours_.is_ambiguous_ = true;
       last = starts_date(0) ? date() : day_after(first, number(1, 31));
     }
     return range_of(first, last);
@@ -229,6 +230,7 @@ class OpeningHours::Parser {
   // "sunset-22:00" is empty when the sun sets later, so a span by the sun passes midnight only from evening to morning,
   // or from an event to the small hours.
   Span span() {
+    if (starts_dotted_date(0) && starts_dotted_date(4)) hours_.is_ambiguous_ = true;
     const Moment start = moment(24);
     require(take("-"));
     Moment end = moment(48);
@@ -277,6 +279,10 @@ class OpeningHours::Parser {
   bool starts_number(size_t ahead) const { return parse_number<int>(peek(ahead)).has_value(); }
   bool starts_year(size_t ahead) const { return starts_number(ahead) && peek(ahead).size() == 4; }
   bool starts_date(size_t ahead) const { return starts_year(ahead) || index_in(kMonths, peek(ahead), 3) >= 0; }
+  bool starts_dotted_date(size_t ahead) const {
+    const int month = parse_number<int>(peek(ahead + 2)).value_or(0);
+    return parse_number<int>(peek(ahead)).value_or(0) >= 1 && peek(ahead + 1) == "." && 1 <= month && month <= 12;
+  }
   bool starts_weekday(size_t ahead) const {
     return peek(ahead) == "ph" || peek(ahead) == "sh" || index_in(kWeekdays, peek(ahead), 2) >= 0;
   }

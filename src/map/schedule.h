@@ -29,6 +29,9 @@ class OpeningHours {
   // Only `holidays` count as public holidays (`PH`).
   bool holds(LocalTime time, Holidays holidays = {}) const;
   bool names_holidays() const { return names_holidays_; }
+  // Whether it may well mean other dates than it is read as, like "01.06-30.09" or "2027-02". Older maps hold such
+  // texts.
+  bool is_ambiguous() const { return is_ambiguous_; }
 
  private:
   // Both ends are included. It wraps round if `last` is below `first`.
@@ -73,6 +76,7 @@ class OpeningHours {
 
   std::vector<Rule> rules_;
   bool names_holidays_ = false;
+  bool is_ambiguous_ = false;
 };
 
 // Lines that each start with '+' or '-', and go on with any number of opening hours, with '&' between them. The last

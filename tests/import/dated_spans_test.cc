@@ -40,6 +40,18 @@ TEST(DatedSpans, AreRefusedUnlessBothEndsHaveADayAndATime) {
   }
 }
 
+TEST(DatedSpans, ThatCouldBeTimesOrOtherDatesAreReported) {
+  for (const std::string text : {"01.06-30.09", "1.1-1.3", "Mo-Fr 15.06-15.09", "2027-02", "Jun-15"}) {
+    Doubts doubts;
+    clauses_of("no @ (" + text + ")", doubts);
+    EXPECT_TRUE(doubts.unreadable) << text;
+    EXPECT_TRUE(map::Schedule::parse("+" + text)) << "a stored map may hold " << text;
+  }
+  for (const std::string text : {"07.10-16.30", "8.00-13.05", "00.05-12.10", "07:05-12:10", "Jan 05-15", "2027-2028"}) {
+    EXPECT_TRUE(hours_of("no @ (" + text + ")").holds({seconds_at("2027-01-06 12:00")})) << text;
+  }
+}
+
 // Random rules for a few days, each of which is also painted onto a calendar hour by hour.
 class PaintedRules {
  public:
