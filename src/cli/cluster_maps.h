@@ -26,10 +26,12 @@ class ClusterMaps {
   Result<map::Map> open(const std::string& id);
   // `file` appears whole and synced, or not at all.
   Result<> copy(const std::string& id, const std::filesystem::path& file) const;
+  // Not while another call runs.
+  void use(net::Credentials credentials) { credentials_ = std::move(credentials); }
 
  private:
   const std::vector<std::string> urls_;
-  const net::Credentials credentials_;
+  net::Credentials credentials_;
   std::map<std::string, std::filesystem::path> files_;
   std::mutex mutex_;
   std::map<std::string, map::Map> opened_;

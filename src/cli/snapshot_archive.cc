@@ -1,6 +1,8 @@
 #include <spdlog/spdlog.h>
 
+#include <optional>
 #include <set>
+#include <utility>
 
 #include "base/process.h"
 #include "cli/cluster_maps.h"
@@ -80,15 +82,24 @@ Result<> copy_new(const Options& options, const snapshot::Reader& reader, snapsh
 
 int follow(const Options& options) {
   StopSignals stop;
-  const ClusterMaps maps{options.maps, options.cluster};
+  ClusterMaps maps{options.maps, options.cluster};
   snapshot::ArchiveWriter archive{options.out, std::bind_front(&ClusterMaps::copy, &maps)};
-  const snapshot::Reader reader{std::bind_front(&snapshot::ArchiveWriter::keep_map, &archive), options.cluster.urls,
-                                options.cluster.credentials.read()};
-  value_or_fail(reader.find(0));  // A wrong address or token ends the command now. Later faults are waited out.
+  std::optional<snapshot::Reader> reader;
+  const auto read_token = [&] {
+    const net::Credentials credentials = options.cluster.credentials.read();
+    maps.use(credentials);
+    reader.emplace(std::bind_front(&snapshot::ArchiveWriter::keep_map, &archive), options.cluster.urls, credentials);
+  };
+  read_token();
+  value_or_fail(reader->find(0));  // A wrong address or token ends the command now. Later faults are waited out.
   Progress progress;
+  bool was_refused = false;
   do {
     try {
-      value_or_fail(copy_new(options, reader, archive, stop, progress));
+      if (std::exchange(was_refused, false)) read_token();
+      const Result<> copied = copy_new(options, *reader, archive, stop, progress);
+      was_refused = !copied && copied.error().code == Code::kUnauthenticated;
+      value_or_fail(copied);
     } catch (const std::runtime_error& problem) {  // A full disk too.
       if (options.once) throw;
       spdlog::warn("trying again: {}", problem.what());

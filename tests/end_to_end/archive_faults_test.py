@@ -1,12 +1,14 @@
-"""`snapshot archive` with a damaged map, a folder that it cannot write to, and a cluster without its majority."""
+"""`snapshot archive` with a damaged map, a folder that it cannot write to, a lost majority, and a changed token."""
 
 import os
 import signal
 import subprocess
+import tempfile
 import time
 import unittest
+from pathlib import Path
 
-from harness import ClusterTest, command, run, stop, succeed, wait_for
+from harness import ClusterTest, command, free_ports, run, stop, succeed, wait_for
 
 
 class ArchiveFaults(ClusterTest):
@@ -47,6 +49,43 @@ class ArchiveFaults(ClusterTest):
         self.assertNotEqual(done.returncode, 0)
         self.assertIn("snapshots may be missing", done.stderr)
         self.assertTrue(any(self.folder.glob("part/*/*.speeds")))
+
+
+class ChangedToken(unittest.TestCase):
+    def test_the_archive_goes_on_with_the_new_one(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        succeed("map", "generate", "--segments", 2000, "--metros", 1, "--out", folder / "small.osm.pbf")
+        succeed("map", "build", folder / "small.osm.pbf", "--out", folder / "small.map")
+        secret, token, port = folder / "secret", folder / "token", free_ports()
+        secret.write_text("the-secret-of-this-cluster")
+        cluster = "--url", f"http://127.0.0.1:{port}", "--token-file", token
+
+        def start(*words):
+            process = subprocess.Popen(command(*words))
+            self.addCleanup(stop, process)
+            return process
+
+        def start_cluster(text):
+            token.write_text(text)
+            up = "up", "--map", folder / "small.map", "--data", folder / "cluster", "--port", port
+            process = start(*up, "--secret-file", secret, "--admin-token-file", token, "--", "--snapshot-period", 1)
+            wait_for("the cluster", lambda: run("override", "list", *cluster).returncode == 0)
+            return process
+
+        def archived():
+            return len(list(folder.glob("archive/*/*.speeds")))
+
+        first = start_cluster("the-first-admin-token")
+        wait_for(
+            "a snapshot", lambda: not run("snapshot", "archive", *cluster, "--out", folder / "a", "--once").returncode
+        )
+        start("snapshot", "archive", *cluster, "--out", folder / "archive")
+        wait_for("an archived snapshot", archived)
+        stop(first)
+        before = archived()
+        start_cluster("the-second-admin-token")
+        # One more may have been on its way.
+        wait_for("newer snapshots", lambda: archived() > before + 1)
 
 
 if __name__ == "__main__":
