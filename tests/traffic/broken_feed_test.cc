@@ -257,12 +257,7 @@ TEST(BrokenFeed, ABatchCountsHoweverLongItWaited) {
       EXPECT_GT(street.delays(305 + outage_s, 305 + outage_s).least_s, 100) << late_s << " s, " << outage_s << " s";
       street.take_over();
       EXPECT_GT(street.delays(310 + outage_s, 400 + outage_s).least_s, 100) << late_s << " s, " << outage_s << " s";
-      const bool has_faded = street.delays(620 + outage_s, 625 + outage_s).most_s < 40;
-      if (late_s == 0) {
-        test::expect_known_bug("traffic-silent-jam-fades-late", has_faded);
-      } else {
-        EXPECT_TRUE(has_faded) << outage_s << " s";
-      }
+      EXPECT_LT(street.delays(620 + outage_s, 625 + outage_s).most_s, 40) << late_s << " s, " << outage_s << " s";
       EXPECT_LT(street.delays(630 + outage_s, 680 + outage_s).most_s, 40) << late_s << " s, " << outage_s << " s";
     }
   }

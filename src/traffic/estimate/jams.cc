@@ -16,9 +16,23 @@ constexpr float kSuspectPace = 2.5F;
 // A jam eases off over this share of the time that it has lasted, counting at most so much of that.
 constexpr float kEaseShare = 0.2F;
 constexpr float kEstablishedS = 120;
+// It does so this much faster, for this long, if it has already stood for minutes on the word of silent cars.
+constexpr float kLapsedHaste = 2;
+constexpr float kJustLapsedS = 60;
 // Ordinary traffic is seldom slower than this.
 constexpr float kDeepPace = 6;
 constexpr float kEvidencePerPassage = 16;
+
+// The segments, in order, whose cars have just been silent for too long.
+std::vector<uint32_t> just_lapsed(std::span<const Spell> spells) {
+  std::vector<uint32_t> indexes;
+  for (const Spell& spell : spells) {
+    if (!spell.has_lapsed() || spell.silent_s > Spell::kStandsS + kJustLapsedS) continue;
+    for (const Spell::Mark& mark : spell.marks) indexes.push_back(mark.index);
+  }
+  std::ranges::sort(indexes);
+  return indexes;
+}
 
 }  // namespace
 
@@ -100,7 +114,7 @@ std::vector<Jams::Jammed> Jams::find(const Places& places, Memory& memory) {
     if (gates.empty() || gates.back().index != car.index) gates.push_back(spells_.saved_gate(car.index));
   }
   std::erase_if(jammed, [](const Jammed& jam) { return jam.worst_pace < kQueuePace; });
-  ease_off(jammed, tunnels_.unheard_queues(memory.spells));
+  ease_off(jammed, tunnels_.unheard_queues(memory.spells), just_lapsed(memory.spells));
   last_ = jammed;
   std::ranges::sort(last_, {}, &Jammed::index);
   last_s_ = spells_.now();
@@ -121,7 +135,8 @@ void Jams::add_blocked_tunnels(const Places& places, std::vector<Jammed>& jammed
 
 // One estimate's doubt must not make a lasting jam flicker. So its delay fades, unless somebody has just got through.
 // In a tunnel, it takes a car that comes out to raise that doubt.
-void Jams::ease_off(std::vector<Jammed>& jammed, std::span<const uint32_t> unheard) const {
+void Jams::ease_off(std::vector<Jammed>& jammed, std::span<const uint32_t> unheard,
+                    std::span<const uint32_t> lapsed) const {
   std::ranges::sort(jammed, {}, &Jammed::index);
   const auto found = std::ssize(jammed);
   const auto elapsed_s = static_cast<float>(spells_.now() - last_s_);
@@ -130,7 +145,8 @@ void Jams::ease_off(std::vector<Jammed>& jammed, std::span<const uint32_t> unhea
     const bool goes_on = now != jammed.begin() + found && now->index == last.index;
     const bool stands =
         std::ranges::binary_search(unheard, last.index) || (goes_on && spells_.awaits_joiners(last.index));
-    const float fading_s = stands ? 0 : elapsed_s;
+    const bool has_lapsed = !goes_on && std::ranges::binary_search(lapsed, last.index);
+    const float fading_s = stands ? 0 : elapsed_s * (has_lapsed ? kLapsedHaste : 1);
     const float kept = faded(fading_s / (kEaseShare * last.lasted_s + 1) + spells_.gate(last.index).just_now);
     last.delay_s *= kept;
     last.worst_pace *= kept;

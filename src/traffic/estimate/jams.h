@@ -57,7 +57,7 @@ class Jams {
 
  private:
   void add_blocked_tunnels(const Places& places, std::vector<Jammed>& jammed);
-  void ease_off(std::vector<Jammed>& jammed, std::span<const uint32_t> unheard) const;
+  void ease_off(std::vector<Jammed>& jammed, std::span<const uint32_t> unheard, std::span<const uint32_t> lapsed) const;
   float free_m_s(uint32_t index) const;
   float pace_of(const Survey::Cell& cell, const Survey::Description& description) const;
   // Takes the cells of the survey's open queue.
