@@ -4,6 +4,7 @@
 #include "client/balancer.h"
 #include "client/methods.h"
 #include "simulation/world/world.h"
+#include "support/known_bug.h"
 #include "support/views.h"
 
 namespace kestrel::client {
@@ -290,6 +291,24 @@ TEST_F(Split, WithEveryIngestNodeFrozenFewBatchesAreRelayed) {
   repeat(3'000, 10ms, [&] { push(Destination::ingest_or_relay()); });
   world.run_for(11s);
   EXPECT_LT(relayed(), 1'000) << "most should be copies of the first second's";
+}
+
+TEST_F(Split, NoLargeCallIsSentWhileTripsAreRefusedUnsent) {
+  start_client({});
+  for (auto& [name, node] : nodes) node.cost = 10ms;
+  const auto trip = [&] {
+    Effort effort = Effort::quick(client->now() + 300ms);
+    effort.yields = true;
+    client->program<Balancer>()->call(kRegion, kMatrix, {}, effort, count_outcome());
+  };
+  repeat(3'000, 1ms, trip);
+  ASSERT_GT(failed[Code::kResourceExhausted], 500);
+  std::optional<bool> was_answered;
+  client->program<Balancer>()->call(kRegion, kMatrix, {}, Effort::bulk(client->now() + 10s),
+                                    [&](const auto& reply) { was_answered = reply.has_value(); });
+  repeat(3'000, 1ms, trip);
+  ASSERT_TRUE(was_answered.has_value());
+  test::expect_known_bug("client-large-calls-outlast-trips", !*was_answered);
 }
 
 TEST_F(Split, ARelayedBatchDoesNotWaitBehindOthers) {
