@@ -15,7 +15,8 @@ moves the failures to longer splits, and holds closures back for as long when th
 
 **Fix.** The client can tell, as the others answer it. Once a node with no lease has answered for a region that has no replica in its view, the C++
 client holds back any answer from a newer snapshot, and puts the call to the nodes that the view has lost. Its floor then stays where they can
-meet it. If they fail the call, it takes the first answer and moves on. In the same case no call failed during the split, and 12 did as it healed.
+meet it. If they fail the call, it takes the first answer and moves on. In the same case no call failed during the split, and 12 did as it healed. In four splits of the
+check with that seed, the library failed 80 matching calls, all in the two seconds in which one healed.
 
 **Still open.** A client that has seen the newer snapshot cannot go back, so it is refused for the other regions until the split heals. That is any client
 but the C++ library. It is that one too if it has not called for such a region in the last minute, if a receipt or its caller raises its floor, after

@@ -31,7 +31,8 @@ ready. A node that is ready gives gRPC errors as before, so a loss of the ingest
 A refusal followed by a failed connection then passed for a push that may be stored, so nginx now pairs each try's status with the bytes that it sent.
 
 **Still open.** HAProxy can repeat only what fits its buffer of 72 KiB, so a larger push or matrix that meets a frozen node fails after 35 s. Its buffers
-all have one size, and it takes one for the copy of each call that it may repeat, so 16 MiB was not tried. Ending the calls of a node that
+all have one size, and it takes one for the copy of each call that it may repeat, so a larger one costs every call. With 1 MiB, `bench/balancers` took 361 µs a call, against 145, and half of
+the matching calls failed at a load that had lost none. Ending the calls of a node that
 fails its check would only fail them sooner, and would also end those of a node that is stopping.
 
 **Tests.** `test_pushes_pass_a_node_that_is_cut_from_the_ingest_nodes` in `tests/end_to_end/balancers_test.py`, `Split/Relays.*` and the four tests
