@@ -35,16 +35,16 @@ originals (seeds 559 and 814), and the lifting of a ban (943). It dropped a way 
 These are now tried last, for the streets that are still cut off. With 10% of Malta's ways closed, 9,309 segments are cut off, for 9,312.
 A way in that only another leads to was opened even if that one stayed shut, and could then keep a useful one shut (1081). It now waits for it.
 
-**Chains of detours.** Seeds 5001 to 6299 had three more missed detours, each beside another that stayed shut.
+**Chains of detours.** Seeds 5001 to 6299 and 7001 to 8050 had four more missed detours, each beside another that stayed shut.
 
 - In 5931, lifting a ban would have led to streets that another detour lets out. Such bans are now tried last too. Seeds 5001 to 5700 plan the same
   number of stuck and cut-off segments as before.
 - In 5405, a way out is refused because it also leads to a cut-off street, which has no open way to compare with. An attempt followed passages on
   through such streets. It mended that seed. Of 700 countries, 23 gained and 6 lost, one by 123 stuck segments, so it was not kept.
-- In 5123, a road counts as entered from streets whose way out then stays shut, and gets no way in of its own. An attempt listed that way in. It was
+- In 5123 and 7888, a road counts as entered from streets whose way out then stays shut, and gets no way in of its own. An attempt listed that way in. It was
   still refused, by the guard that keeps trips on their usual way in. That guard would have to be worked out anew for each choice of ways out, which was not tried.
 
-Both that remain leave a detour shut, so pickups are moved and drivers leave by the closed road. They are expected failures in
+Those that remain leave a detour shut, so pickups are moved and drivers leave by the closed road. They are expected failures in
 `Reference.FindsNoDetourMissedInRareCountries`.
 
 **A region's border.** Whether a passage is a short cut depends on the speeds along the way by open roads. Where that lies in another region, it
@@ -84,8 +84,8 @@ larger. So it failed falsely, as with 2,436 for 2,408. A first replacement (e3ea
 taken out. The rule now compares the segments themselves. Beyond those that are due, it allows only what joins if every detour for the lost streets
 opens, or a town's exit. `audit_dijkstra` works that out from the open export alone.
 
-On real exports of Monaco and Malta under 93 single closures, the old rule failed 12 and the new one none. Faults were planted in those exports: another
-road closed (93 caught of 93), the road left open (65 of 65), and a far zone opened (91 of 93). A planted turn need not change the main network.
+On real exports of Monaco and Malta under 92 single closures, the old rule failed 26 and the new one none. Faults were planted in those exports: another
+road closed (92 caught of 92), the road left open (91 of 91), and a far zone opened (90 of 92). A planted turn need not change the main network.
 An export does not show turns that hours ban. So the rule still fails falsely if a closure lifts a ban that has no open twin, as it did
 once in 39 closures on a map full of gates with hours.
 

@@ -37,7 +37,7 @@ class Finder {
       ShutInTown town;
       opened_up_.clear();
       for (const ShutInTown::Exit& exit : exits_from(barred, piece.size)) {
-        town.candidates.push_back({exit, landings_from(exit.back())});
+        town.candidates.push_back({exit, landings_from(exit.back()), exits_beside(exit)});
       }
       if (town.candidates.empty() || !survey(piece, town)) continue;
       town.clashing_detours = clashing_with(piece, town, detours);
@@ -131,6 +131,18 @@ class Finder {
     return {landings.begin(), landings.end()};
   }
 
+  std::vector<ShutInTown::Candidate> exits_beside(ShutInTown::Exit exit) {
+    std::vector<ShutInTown::Candidate> beside;
+    const SegmentId from = exit.rbegin()[1], last = exit.back();
+    if (own_.contains(last)) return beside;
+    for (const Turn& turn : map_.turns(from)) {
+      if (turn.to == last || !ground_.is_open({turn.to, from})) continue;
+      exit.back() = turn.to;
+      beside.push_back({exit, landings_from(turn.to)});
+    }
+    return beside;
+  }
+
   // Those of `ahead` that a car can also come to from elsewhere than `start` and `ahead`.
   std::vector<SegmentId> entrances_of(std::span<const SegmentId> ahead, SegmentId start) {
     std::vector<SegmentId> entrances;
@@ -190,13 +202,15 @@ class Finder {
   // joined only to the town or only to the roads outside.
   std::vector<TurnKey> clashing_with(Reach::Piece piece, const ShutInTown& town, std::span<const Detour> detours) {
     Segments on_exits = opened_up_;
-    for (const auto& [exit, landings] : town.candidates) on_exits.insert(exit.begin() + 1, exit.end() - 1);
+    for (const ShutInTown::Candidate& one : town.candidates) on_exits.insert(one.exit.begin() + 1, one.exit.end() - 1);
     const auto is_outside = [&](SegmentId id) { return leads_to_larger(id, piece.size); };
     const auto is_inside = [&](SegmentId id) {
       return !networks_.is_joined(id) && networks_.piece_of(id).first_member == piece.first_member;
     };
-    const auto ends_all = [](const Detour& detour, const auto& holds) {
-      return std::ranges::all_of(detour.approaches, holds) && std::ranges::all_of(detour.landings, holds);
+    // A large zone may be the town, or the network outside. Its roads are among the inner ones.
+    const auto keeps_to = [](const Detour& detour, const auto& side, const auto& other_side) {
+      return std::ranges::all_of(detour.approaches, side) && std::ranges::all_of(detour.landings, side) &&
+             std::ranges::none_of(detour.inner, other_side);
     };
     const auto touches = [](const Detour& detour, const Segments& some) {
       const auto is_one = [&](SegmentId id) { return some.contains(id); };
@@ -204,14 +218,14 @@ class Finder {
     };
     Segments used_outside;
     for (const Detour& detour : detours) {
-      if (!ends_all(detour, is_outside)) continue;
+      if (!keeps_to(detour, is_outside, is_inside)) continue;
       used_outside.insert(detour.streets.begin(), detour.streets.end());
       used_outside.insert(detour.inner.begin(), detour.inner.end());
     }
     std::vector<TurnKey> clashing;
     for (const Detour& detour : detours) {
-      const bool keeps_to_one_side =
-          ends_all(detour, is_outside) || (ends_all(detour, is_inside) && !touches(detour, used_outside));
+      const bool keeps_to_one_side = keeps_to(detour, is_outside, is_inside) ||
+                                     (keeps_to(detour, is_inside, is_outside) && !touches(detour, used_outside));
       if (!keeps_to_one_side || touches(detour, on_exits)) clashing.push_back(detour.turn);
     }
     std::ranges::sort(clashing);

@@ -24,6 +24,8 @@ struct ShutInTown {
     Exit exit;
     // Where its cars first come onto roads that others can get to. Most often that is its own last segment.
     std::vector<SegmentId> landings;
+    // If its last turn is another region's: the same with each other turn there, as those cannot be banned.
+    std::vector<Candidate> beside;
   };
 
   // Shortest first.

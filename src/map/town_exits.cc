@@ -52,7 +52,8 @@ class Judge {
     };
     return std::ranges::all_of(town_.approaches, passes_by) &&
            std::ranges::all_of(town_.entrances, [&](SegmentId id) { return stays_in({exit.front(), id}); }) &&
-           std::ranges::all_of(town_.on_the_way_in, stays_in);
+           std::ranges::all_of(town_.on_the_way_in, stays_in) &&
+           std::ranges::all_of(candidate.beside, std::bind_front(&Judge::is_safe, this));
   }
 
  private:

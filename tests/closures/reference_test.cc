@@ -204,8 +204,10 @@ TEST(Reference, AgreesOnCountries) {
   size_t exits = 0, added = 0, detours = 0, shut_detours = 0;
   std::vector<uint64_t> seeds(seed_count(150));
   std::iota(seeds.begin(), seeds.end(), first_seed());
-  seeds.push_back(459);  // A zone's road is reached only by way of shut-in streets.
-  seeds.push_back(492);  // An exit ends in a zone that leads back into the town.
+  seeds.push_back(459);   // A zone's road is reached only by way of shut-in streets.
+  seeds.push_back(492);   // An exit ends in a zone that leads back into the town.
+  seeds.push_back(7024);  // An exit ends at another region's junction, which has a banned turn.
+  seeds.push_back(7116);  // A detour joins two large zones, of which one is let out.
   for (const uint64_t seed : seeds) {
     if (HasFailure()) break;
     SCOPED_TRACE(fmt::format("seed {}", seed));
@@ -251,7 +253,7 @@ TEST(Reference, FindsNoDetourMissedInRareCountries) {
   };
   for (const uint64_t seed : {559, 814, 943, 1045, 1081, 5931})
     EXPECT_THAT(missed_in(seed), testing::IsEmpty()) << seed;
-  for (const uint64_t seed : {5123, 5405})
+  for (const uint64_t seed : {5123, 5405, 7888})
     expect_known_bug("use-closure-ignores-service-road", missed_in(seed).empty());
 }
 
