@@ -25,7 +25,8 @@ wrong clock accepted then chose that clock. The balance must now be a tenth of a
 `NorFromOnePhoneThatOnlyItAcceptsInAFeedThatIsLate` tests it.
 
 Such a phone also left answers degraded. Its lone batch was stamped by the fast clock, and so dated its region's feed in the future, which counts as
-unknown. A fix now dates its place as if it had been received no later than the owner's present, and just as late. In a backlog such a batch also moved the matcher's present
+unknown. A fix that lies in the owner's future, and was received over a minute ahead, now dates no place. At first it counted as received just then, and a
+tester showed that ages were then too low for a batch that had waited while all clocks were set back. In a backlog such a batch also moved the matcher's present
 ahead, which wiped out the evidence. It no longer does. `OneFastPhone.*` and the two `TrackerTest.*AFastClockHasStamped*` test that.
 
 **What stays.** Of three clocks read that all differ, the middle one counts. With no witnesses, a feed over 30 s late, and a clock that is ahead by under an

@@ -147,12 +147,9 @@ class RegionTraffic::Parts {
     for (const uint8_t shard : arrivals_) {
       const Shard::Queued& one = shards_[shard].queued(taken[shard]++);
       heard_.add(one.fix, one.worth == Worth::kFollowed || one.worth == Worth::kSparse);
-      if (one.use != Use::kEvidence) continue;
-      // A fix that a fast clock has received is as late as that clock says, but cannot date its place in the future.
-      const int64_t lead_ms = std::max<int64_t>(one.received_unix_ms - *now_unix_ms_, 0);
-      Fix fix = one.fix;
-      fix.unix_ms -= lead_ms;
-      places_.add(fix, one.received_unix_ms - lead_ms, one.worth);
+      // Such a fix came by a fast clock, or has waited while the clocks were set back. Its age cannot be known.
+      const bool is_in_future = std::min(one.fix.unix_ms, one.received_unix_ms - kMostLeadMs) > *now_unix_ms_;
+      if (one.use == Use::kEvidence && !is_in_future) places_.add(one.fix, one.received_unix_ms, one.worth);
     }
     arrivals_.clear();
     std::ranges::for_each(shards_, &Shard::clear_queue);

@@ -25,6 +25,9 @@
 
 namespace kestrel::traffic {
 
+// A batch that was received later than that after the present has been stamped by another clock.
+constexpr int64_t kMostLeadMs = 60'000;
+
 // What a fix is used for. Those that a restored estimate already covers only rebuild tracks and duplicate detection.
 // Undated ones are evidence that makes no place fresh.
 enum class Use : uint8_t { kEvidence, kTracksOnly, kUndated };

@@ -68,13 +68,21 @@ TEST_F(TrackerTest, ANewOwnerOfAVeryBusyRegionReplaysNothing) {
   EXPECT_EQ(store::Coverage{tracker_.draft(kStartMs).seal.replay_from()}, up_to(1));
 }
 
-TEST_F(TrackerTest, ALateFeedThatAFastClockHasStampedIsStillLate) {
-  const int64_t received_ms = kStartMs + to_ms(1h);
-  std::string part;
-  traffic::pack_fix({.unix_ms = received_ms - to_ms(15min), .place = town_.place('A')}, received_ms, part);
-  const store::RegionRead read{.items = {{up_to(1).ends().front(), part}}, .coverage = up_to(1)};
-  tracker_.take({&read, 1}, kStartMs);
-  EXPECT_EQ(tracker_.draft(kStartMs).seal.fixes_unix_ms(), kStartMs - to_ms(15min));
+// It may as well have waited while all clocks were set back.
+TEST_F(TrackerTest, AFixThatAFastClockHasStampedDatesItsPlaceOnlyIfItIsNotInTheFuture) {
+  const auto date_from = [&](Duration received, Duration taken) {
+    Tracker tracker{town_.map(), RegionId{0}, 1, {}};
+    std::string part;
+    traffic::pack_fix({.unix_ms = kStartMs + to_ms(taken), .place = town_.place('A')}, kStartMs + to_ms(received),
+                      part);
+    const store::RegionRead read{.items = {{up_to(1).ends().front(), part}}, .coverage = up_to(1)};
+    tracker.take({&read, 1}, kStartMs);
+    return tracker.draft(kStartMs).seal.fixes_unix_ms();
+  };
+  EXPECT_EQ(date_from(20min, -15min), kStartMs - to_ms(15min));
+  EXPECT_EQ(date_from(20min, 5min), 0);
+  EXPECT_EQ(date_from(9min, 9min), 0);
+  EXPECT_EQ(date_from(0s, 4min), kStartMs);
 }
 
 TEST_F(TrackerTest, ABatchThatAFastClockHasStampedAgesNoEvidenceInABacklog) {

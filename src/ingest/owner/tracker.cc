@@ -19,8 +19,6 @@ constexpr uint64_t kManyBatches = 10'000;
 constexpr size_t kMaxQueuedFixes = 1'000'000;
 
 constexpr size_t kMaxHorizons = 512;
-// A batch that was received later than that after the present has been stamped by another clock.
-constexpr int64_t kMostLeadMs = 60'000;
 
 uint64_t batches_between(const store::Coverage& earlier, const store::Coverage& later) {
   uint64_t batches = 0;
@@ -96,7 +94,7 @@ size_t Tracker::add(const store::RegionRead::Item& item, int64_t unix_ms) {
   traffic_.add(unpacked_, *received_ms, replayed ? traffic::Use::kTracksOnly : use);
   fixes_taken_ += unpacked_.size();
   fixes_queued_ += unpacked_.size();
-  if (*received_ms <= unix_ms + kMostLeadMs)
+  if (*received_ms <= unix_ms + traffic::kMostLeadMs)
     input_unix_ms_ = fixes_queued_ == unpacked_.size() ? *received_ms : std::max(input_unix_ms_, *received_ms);
   return replayed ? 0 : unpacked_.size();
 }
