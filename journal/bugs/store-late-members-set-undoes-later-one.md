@@ -14,3 +14,6 @@ membership has been changed since. A command that still runs looks again and rep
 
 **Cost.** `ChangeMembers` has a new field, and both the command and the node must know it. A late request can still interrupt a change that is under way, whose
 command then fails and says so.
+
+**Also.** A tester (a model) saw a command that was overtaken while it waited for the leases wait out its timeout, and then name its own members as the present ones. After 5 s it
+now looks at the members, and fails if they are others. `Replacement` in `ingest_disks_test.py` tests that.

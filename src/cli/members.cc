@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include <map>
+#include <set>
 #include <thread>
 
 #include "cli/local_secret.h"
@@ -11,6 +12,7 @@
 #include "net/loop_thread.h"
 #include "node/map_keeper.h"
 #include "store/admin.h"
+#include "store/membership.h"
 
 namespace kestrel::cli {
 namespace {
@@ -131,11 +133,24 @@ void await_old_maps(const net::LoopThread& caller, const std::vector<std::string
   }
 }
 
+void check_not_overtaken(Caller& caller, const std::vector<std::string>& wanted) {
+  const auto members = store::wait_for(caller.scope, store::list_members(caller.scope, wanted));
+  if (!members) return;
+  std::set<std::string> voters;
+  for (const store::MemberState& member : *members) {
+    if (member.role != "learner") voters.insert(member.url);
+  }
+  const std::vector<std::string> urls = store::urls_of(value_or_fail(store::parse_members(wanted)));
+  if (voters != std::set<std::string>{urls.begin(), urls.end()})
+    fail(Code::kAborted, "another change of the ingest nodes has taken over; see `kestrel members list`");
+}
+
 int set(const Options& options) {
   Caller caller{options};
   caller.run(store::change_members(caller.scope, options.urls, options.ingest, from_seconds(options.timeout_s)));
   const Instant deadline = BootClock::now() + from_seconds(options.timeout_s);
-  const auto hand_over = value_or_fail(await_hand_over(caller.thread, options.ingest, deadline));
+  const auto hand_over = value_or_fail(
+      await_hand_over(caller.thread, options.ingest, deadline, [&] { check_not_overtaken(caller, options.ingest); }));
   const std::string members = fmt::format("{}", fmt::join(options.ingest, ", "));
   if (hand_over.needs_old_members() && hand_over.can_switch()) {
     fail(Code::kDeadlineExceeded,

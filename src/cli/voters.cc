@@ -61,7 +61,8 @@ Result<> declare_gone(const net::LoopThread& caller, const std::string& url, sna
 }
 
 Result<snapshot::pb::HandOverResponse> await_hand_over(const net::LoopThread& caller,
-                                                       const std::vector<std::string>& members, Instant deadline) {
+                                                       const std::vector<std::string>& members, Instant deadline,
+                                                       const std::function<void()>& check) {
   snapshot::pb::HandOverRequest request;
   for (const std::string& url : members) request.add_members(value_or_fail(net::Address::parse(url)).url());
   // Query nodes take a moment to find members that are new.
@@ -69,6 +70,7 @@ Result<snapshot::pb::HandOverResponse> await_hand_over(const net::LoopThread& ca
   for (size_t turn = 0;; std::this_thread::sleep_for(kPollPeriod)) {
     const auto reply = caller.call(members[turn % members.size()], snapshot::kHandOver, request, kCallTimeout);
     const Instant now = BootClock::now();
+    if (now > std::min(found_by, deadline) && (!reply || reply->needs_old_members())) check();
     if (reply && (!reply->needs_old_members() || (!reply->can_switch() && now > found_by) || now > deadline)) {
       return *reply;
     }

@@ -1,6 +1,7 @@
 // What commands ask of the voters that give leases on snapshots.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -14,8 +15,10 @@ Result<> declare_gone(const net::LoopThread& caller, const std::string& url, sna
                       Instant deadline);
 
 // After a change of members, waits until leases depend only on the new ones. Gives what they still depend on at the
-// deadline, or soon if the cluster has no query node for a switch.
+// deadline, or soon if the cluster has no query node for a switch. `check` is called while that takes long, and may
+// throw.
 Result<snapshot::pb::HandOverResponse> await_hand_over(const net::LoopThread& caller,
-                                                       const std::vector<std::string>& members, Instant deadline);
+                                                       const std::vector<std::string>& members, Instant deadline,
+                                                       const std::function<void()>& check);
 
 }  // namespace kestrel::cli

@@ -4,6 +4,7 @@ import contextlib
 import json
 import re
 import shutil
+import signal
 import subprocess
 import tempfile
 import time
@@ -271,6 +272,25 @@ class Drains(Nodes):
 
 class Replacement(Nodes):
     snapshot_period = 8
+
+    def test_a_change_that_is_overtaken_while_it_waits_for_the_leases_says_so(self):
+        self.found(("i0",), "q0")
+        self.start("i1", "i2", ingest=("i0", "i1", "i2"))
+        self.await_snapshot_of_a_new_batch("i0")
+        self.running["q0"].send_signal(signal.SIGSTOP)
+
+        def change_to(name):
+            self.await_start(name)
+            words = command("members", "set", "--url", self.urls("i0", "i1"), "--ingest", self.url(name))
+            process = self.enterContext(subprocess.Popen(words, stderr=subprocess.PIPE, text=True))
+            self.addCleanup(process.kill)
+            return process
+
+        first = change_to("i1")
+        only_i1 = [self.url("i1"), "voter", "serving"]
+        wait_for("the change", lambda: run("members", "list", "--url", self.url("i1")).stdout.split() == only_i1)
+        change_to("i2")
+        self.assertIn("another change", first.communicate(timeout=120)[1])
 
     def test_snapshots_go_on_though_the_old_node_stops_at_once(self):
         self.found(("i0",), "q0")
