@@ -29,8 +29,11 @@ Eight of 40 seeds still failed a few calls, all of which the client gave up hold
 has replied for 100 ms meanwhile. A sudden overload has no such silence, and is served as before. None of 104 seeds now fails a call.
 
 **Hedges made a stall an overload.** At lower loads the throttle holds nothing back, so most trips were sent twice: in the stall, to nodes that had not yet
-been silent for long, and after it, because they had waited 120 ms. Now, while no node has replied since a trip was sent, it is hedged only to a node that has no
-call in flight. For 700 ms after a stall it is not hedged away from a node that is replying. The second rule alone did not help.
+been silent for long, and after it, because they had waited 120 ms. Now, while no node has replied since a trip was sent, it is hedged only to a node that is not
+itself being waited for. For 700 ms after a stall it is not hedged away from a node that is replying. The second rule alone did not help.
+
+At first any call in flight counted as waiting. A tester (a model) found that a trip on a frozen node then timed out if the other was working on a large call.
+A sign of life from that node now counts, which `FrozenNode.IsNoStallOfAllWhileAnotherWorksOnALargeCall` tests.
 
 | All eight nodes stall, in simulation | Failed calls before, of one seed | Now, of eight seeds |
 |---|---|---|

@@ -236,9 +236,8 @@ bool Balancer::attempt(const CallPtr& call, Takers takers) {
   Peer* peer = peers_.choose(call->destination, past, now);
   if (peer == nullptr || (takers == Takers::kIdleOnly && !is_idle(*peer, now))) return false;
   // Then the stall is everybody's, and second copies of all the trips would double what it leaves to catch up on.
-  const bool is_silent =
-      peer->in_flight > 0 &&
-      (last_reply_ < call->started || peer->health.is_silent_since(now - std::min(call->hedge_delay, kMaxHedgeDelay)));
+  const Duration patience = last_reply_ < call->started ? 0ms : std::min(call->hedge_delay, kMaxHedgeDelay);
+  const bool is_silent = peer->in_flight > 0 && peer->health.is_silent_since(now - patience);
   if (call->is_trip() && !call->awaited.empty() && is_silent) return false;
   if (call->is_large_query() && !call->awaited.empty() && peer->in_flight > 0 && peer->health.is_lost()) return false;
   if (peers_.cluster() != 0 && !std::exchange(call->names_cluster, true)) {

@@ -214,6 +214,44 @@ TEST(LongStall, OfAQuarterSecondAtSeventyPercentCostsNoCall) {
                          std::ranges::all_of(std::views::iota(uint64_t{1}, uint64_t{41}), fails_no_call));
 }
 
+TEST(FrozenNode, IsNoStallOfAllWhileAnotherWorksOnALargeCall) {
+  simulation::World world{1};
+  const std::vector<std::string> urls{"http://node0:1", "http://node1:1"};
+  Machine* at_work = nullptr;
+  std::vector<Machine*> nodes;
+  nodes.reserve(urls.size());
+  for (const std::string& url : urls) {
+    nodes.push_back(&world.add_machine(url, [&](Machine& own) {
+      own.router().handle("GET", "/live", net::Access::kOpen, [](const auto& exchange) { exchange->respond({}); });
+      own.router().handle(kMatrix, [&](const auto& call) {
+        const bool is_large = call.request().sources_size() > 0;
+        if (is_large) at_work = &own;
+        own.after(is_large ? 5s : 1ms, [call] { call.reply(v1::MatrixResponse{}); });
+      });
+      return std::make_shared<int>();
+    }));
+  }
+  cluster::ViewSource views;
+  views.publish(test::query_view(urls, {{0, 1}}));
+  Machine& thread = world.add_machine("http://client:1",
+                                      [&](Machine& own) { return std::make_shared<Balancer>(own, views, Seeds{}); });
+  const auto call = [&](const v1::MatrixRequest& request, const Effort& effort, auto done) {
+    thread.program<Balancer>()->call(Destination::near(RegionId{0}), kMatrix, request, effort, done);
+  };
+  v1::MatrixRequest large;
+  large.add_sources();
+  call(large, Effort::bulk(thread.now() + 60s), [](const auto&) {});
+  world.run_for(1s);
+  nodes[at_work == nodes[0] ? 1 : 0]->pause();
+  Effort trip = Effort::quick(thread.now() + 300ms);
+  trip.yields = true;
+  bool is_answered = false;
+  call({}, trip, [&](const auto& reply) { is_answered = reply.has_value(); });
+  world.run_for(1s);
+  EXPECT_TRUE(is_answered);
+  world.shut_down();
+}
+
 TEST_F(ManyCallers, ALostHomeCostsNoCallAndLittleTime) {
   offer(0.5, 5s);
   const auto cut = [&](Machine& node) {
