@@ -23,7 +23,7 @@ its record says, and inside the time allowed for recovery.
 
 A tester (a model) then found that a new owner counted as 0 s behind until it had caught up once, so it went on yielding. With both traffic nodes restarted
 in a burst, beside 16 busy loops on four cores, a batch waited 114 s, against 40 s with no restart. Beside 22 it waited 186 s. A new owner is now behind
-from its start. That includes the next map's owners in a switch.
+from its start, and one run beside 16 gave 55 s. That includes the next map's owners in a switch.
 
 **Still open.** Matching takes about 3 µs a probe, so on crowded cores a burst still leaves its region over 30 s behind. The promise is 120 s. No test shows
 that, as it needs a shortage of real CPU.
@@ -35,4 +35,5 @@ switch under the mission load, was not measured. Ingest and traffic nodes have o
 
 **Seen again** by a tester (a model) on 25952be, with five idle cores for the whole cluster and its load: `--seed 3206 --seconds 150 --calm 22
 --faults burst:14,switch+burst:8,overload:14`. Answers were degraded from 23 to 40 s after a burst alone, and ages reached 91 s after one with
-a switch of maps. The logs showed no cause.
+a switch of maps. That was no backlog. In a repeat the owners had matched the burst within 15 s, and the age still grew for a minute. The burst had come in the
+feed's first minute, and [become its usual volume](traffic-first-minute-burst-becomes-usual.md).
