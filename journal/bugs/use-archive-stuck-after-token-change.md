@@ -6,6 +6,8 @@ Status: fixed. Found by a tester (a model) while changing tokens as the manual s
 
 **Fix.** After a refusal it reads the token's file again. Ending instead would stop it halfway through the nodes' restarts, while some still want the old token.
 
+The first form of this fix went on with a destroyed reader if that read failed, as with a half-written `--ca-file`. A second tester (a model) found it. The read is now repeated until it works.
+
 **Test.** `ChangedToken` in `archive_faults_test.py`.
 
 **Cost.** None.

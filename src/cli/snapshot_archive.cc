@@ -2,7 +2,6 @@
 
 #include <optional>
 #include <set>
-#include <utility>
 
 #include "base/process.h"
 #include "cli/cluster_maps.h"
@@ -96,7 +95,7 @@ int follow(const Options& options) {
   bool was_refused = false;
   do {
     try {
-      if (std::exchange(was_refused, false)) read_token();
+      if (was_refused) read_token();  // If this throws there may be no reader, until it works.
       const Result<> copied = copy_new(options, *reader, archive, stop, progress);
       was_refused = !copied && copied.error().code == Code::kUnauthenticated;
       value_or_fail(copied);

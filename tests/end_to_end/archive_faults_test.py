@@ -60,8 +60,13 @@ class ChangedToken(unittest.TestCase):
         secret.write_text("the-secret-of-this-cluster")
         cluster = "--url", f"http://127.0.0.1:{port}", "--token-file", token
 
-        def start(*words):
-            process = subprocess.Popen(command(*words))
+        authority, log = folder / "authority.pem", folder / "archive.log"
+        names = "-subj", "/CN=test", "-keyout", folder / "key.pem", "-out", authority
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", *names], check=True)
+        certificate = authority.read_text()
+
+        def start(*words, **streams):
+            process = subprocess.Popen(command(*words), **streams)
             self.addCleanup(stop, process)
             return process
 
@@ -79,11 +84,15 @@ class ChangedToken(unittest.TestCase):
         wait_for(
             "a snapshot", lambda: not run("snapshot", "archive", *cluster, "--out", folder / "a", "--once").returncode
         )
-        start("snapshot", "archive", *cluster, "--out", folder / "archive")
+        with log.open("w") as out:
+            start("snapshot", "archive", *cluster, "--ca-file", authority, "--out", folder / "archive", stderr=out)
         wait_for("an archived snapshot", archived)
         stop(first)
         before = archived()
+        authority.write_text("caught while it is being replaced too")
         start_cluster("the-second-admin-token")
+        wait_for("a failed read", lambda: "as trusted certificates" in log.read_text())
+        authority.write_text(certificate)
         # One more may have been on its way.
         wait_for("newer snapshots", lambda: archived() > before + 1)
 
