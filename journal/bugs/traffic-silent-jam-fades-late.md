@@ -11,4 +11,6 @@ under 40 s. The delay was 269 s until 285 s had passed, 54 s after 320 s and 325
 
 **Test.** `BrokenFeed.ABatchCountsHoweverLongItWaited` passes at its old limit.
 
-**Cost.** None was seen.
+**Cost.** None was seen. `bench/judge` with seed 88201 on Porto and Malta ran before and after this and the fixes for [late feeds](traffic-one-phone-hides-late-feed.md),
+[new secrets](traffic-new-secret-erases-standstill.md) and [quiet tunnels](traffic-garage-blocks-free-tunnel.md). In all 14 runs the same share of jams showed within 120 s, and
+false jams moved by at most 0.03 points. Both before and after, SUMO's Malta with 5% of cars as probes had 4% false where cars stand.
