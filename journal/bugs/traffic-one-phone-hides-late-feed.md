@@ -1,6 +1,6 @@
 # One prompt phone made a feed that was always late look fresh
 
-Status: fixed. Found by a tester (a model) while trying to break the fixes for wrong clocks.
+Status: fixed, at a cost. Found by a tester (a model) while trying to break the fixes for wrong clocks.
 
 **Seen.** In a new cluster, 60 cars' fixes came 200 s late, in a batch every 10 s, and one more car's came at once. Ages were 2 to 16 s, and no answer
 was degraded. Without that phone they were 205 to 215 s. With a batch every 4 s it did no harm.
@@ -40,5 +40,6 @@ For the opposite case, `ButThatFeedIsFreshAsSoonAsItHasCaughtUp`, `LateExtrasInA
 
 **Cost.** The last two rows: under four prompt cars are no feed beside ten times as many late ones that began in the same minute. A feed that was always
 late now raises the alarm for late feeds, and ages the routes that cross it. No format changed.
+`BrokenFeed.ButLateExtrasDoNotAgeTheFewPromptCarsThatBeganWithThem` is expected to fail.
 
 **Failed attempt.** Without the third limit, and with 1,200 for 600, late extras in the first minute of 1 to 6 cars made 36% of ages wrong.

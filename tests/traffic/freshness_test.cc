@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "map/geometry.h"
+#include "support/known_bug.h"
 #include "traffic/street.h"
 
 namespace kestrel::traffic {
@@ -64,6 +65,20 @@ TEST(BrokenFeed, OnePromptPhoneMakesNoFeedFreshThatWasAlwaysLate) {
   };
   EXPECT_GT(age_ms(false), 190'000);
   EXPECT_GT(age_ms(true), 190'000);
+}
+
+TEST(BrokenFeed, ButLateExtrasDoNotAgeTheFewPromptCarsThatBeganWithThem) {
+  const auto worst_age_ms = [](bool has_extras) {
+    Street street{kMain};
+    street.drive_every(60, street.free_flow(), 230, 600);
+    const Car late{.sent = [](double second) { return 200 + 10 * std::ceil(second / 10); }};
+    if (has_extras) street.drive_every(2, street.free_flow(), 0, 400, late);
+    int64_t worst_ms = 0;
+    for (int second = 250; second < 500; second += 5) worst_ms = std::max(worst_ms, age_ms_at(street, second));
+    return worst_ms;
+  };
+  EXPECT_LT(worst_age_ms(false), 20'000);
+  test::expect_known_bug("traffic-one-phone-hides-late-feed", worst_age_ms(true) < 20'000);
 }
 
 TEST(BrokenFeed, AFeedOfFirstFixesIsTrustedOnlyUntilSecondOnesAreDue) {
