@@ -13,10 +13,17 @@ minutes, but still has a tenth of that, its usual volume is learned again. So th
 On 100 random streets with a burst of 6 to 40 s in the first minute, wrong ages from the 200th second on fell from 75% to 31%. On 100 whose feed collapsed
 after 50 to 310 s, some with uploads only every minute, none was wrong before or after.
 
+That did not mend the check's seed 3206. It allows ages of 30 s, and its second burst passed for a sender's second upload. So where 400 cars have been
+heard for 10 s, `FirstBurst` holds back a fivefold rise in the first minute. The rise counts if it goes on for over 10 s, or comes again in that minute.
+In one run of that seed the greatest age then fell from 135 s to 19 s.
+
 **Open.** A burst of over 30 s still becomes usual, and one of over 15 s can. It gives the fixes of a sender that joins and then fails, which must be
-marked. A shorter one also stays if the region changes owner in those two minutes, as a seal has only the usual volume. Answers are then degraded
+marked. In a quieter place a shorter one also stays if the region changes owner in those two minutes, as a seal has only the usual volume. Answers are then degraded
 needlessly, for up to an hour.
 
 **Tests.** `FirstMinute.AShortBurstDoesNotBecomeUsual`, and `ButASenderThatUploadsSeldomIsMissed` for the opposite case. `NorDoesALongOne` is expected to fail.
+`BusyFirstMinute.*` has both sides for a busy place.
 
 **Cost.** A sender that fails within 45 s of its first upload, in a place's first minute, can be taken for a burst. No format changed.
+Beside 400 prompt cars, a far larger sender that joins in the first minute and uploads seldom can be treated as if it had joined in the second. If it fails
+within about five minutes, answers then stay as fresh as those cars. With the limit at 40 cars, that took the mark from 45 of 210 such cases, so it is 400.

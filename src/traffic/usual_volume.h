@@ -4,6 +4,7 @@
 #include <cmath>
 #include <vector>
 
+#include "traffic/first_burst.h"
 #include "traffic/steady_volume.h"
 
 namespace kestrel::traffic {
@@ -28,6 +29,7 @@ class UsualVolume {
 
   // Late fixes can keep the volume up, but raise it only so far that four prompt cars are still enough.
   void add(float timely_fixes, float late_fixes, float elapsed_s) {
+    if (past_.empty()) timely_fixes = first_burst_.filter(timely_fixes, elapsed_s);
     timely_.add(timely_fixes, elapsed_s);
     timely_fixes_ += timely_fixes;
     most_timely_ = std::max(most_timely_, timely_fixes_);
@@ -35,7 +37,7 @@ class UsualVolume {
     const float fixes = std::clamp(std::max(usual_, kMostIfLate), timely_fixes_, timely_fixes_ + late_fixes_);
     elapsed_s_ += elapsed_s;
     if (past_.empty()) usual_ = std::max(usual_, std::min(fixes, most_at_first_));
-    if (elapsed_s_ < 60) return;
+    if (elapsed_s_ < 60 || first_burst_.is_undecided()) return;
     const float per_minute = fixes * 60 / elapsed_s_;
     timely_fixes_ = late_fixes_ = elapsed_s_ = 0;
     last_minute_ = per_minute;
@@ -95,6 +97,7 @@ class UsualVolume {
   float usual_ = 0;
   float most_at_first_ = INFINITY;
   float last_minute_ = INFINITY;
+  FirstBurst first_burst_;
   SteadyVolume timely_;
   // In any one minute.
   float most_timely_ = 0;

@@ -372,6 +372,48 @@ TEST_F(PlacesTest, AFewPromptPhonesMakeNoLateFeedFresh) {
   EXPECT_NEAR(age_s('D'), 700, 6);
 }
 
+// The parameter is the second at which the fixes of a busy town rise steeply.
+class BusyFirstMinute : public PlacesTest, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    fleets_ = {{'D', {500}}};
+    run_for(std::chrono::seconds{GetParam()});
+  }
+};
+
+TEST_P(BusyFirstMinute, BurstsNeverAgeTheFeedWhoeverOwnsIt) {
+  for (int burst = 0; burst < 2; ++burst) {
+    fleets_['E'] = {90'000};
+    run_for(8s);
+    fleets_.erase('E');
+    for (int look = 0; look < 8; ++look) {
+      run_for(5s);
+      ASSERT_LT(age_s('D'), 6) << "after burst " << burst << ", look " << look;
+    }
+  }
+  take_over();
+  run_for(2min);
+  EXPECT_LT(age_s('D'), 6);
+}
+
+TEST_P(BusyFirstMinute, ButASenderThatJoinsAndFailsIsMissed) {
+  fleets_['E'] = {90'000};
+  run_for(1min);
+  fleets_.erase('E');
+  run_for(11min);
+  EXPECT_NEAR(age_s('D'), 660, 6);
+}
+
+TEST_P(BusyFirstMinute, AndSoIsOneThatUploadsSeldom) {
+  fleets_['E'] = {.cars = 90'000, .sends_every_s = 20};
+  run_for(80s);
+  fleets_.erase('E');
+  run_for(11min);
+  EXPECT_GT(age_s('D'), 655);
+}
+
+INSTANTIATE_TEST_SUITE_P(, BusyFirstMinute, testing::Values(18, 23, 35), testing::PrintToStringParamName());
+
 TEST_F(PlacesTest, NorDoesOneBetweenTheBatchesOfAFeedThatWasAlwaysLateWhoeverOwnsIt) {
   fleets_ = {{'D', {1}}, {'E', {.cars = 60, .late_s = 700, .sends_every_s = 10}}};
   run_for(10s);
