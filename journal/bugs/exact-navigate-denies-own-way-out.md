@@ -17,14 +17,15 @@ still do are placed on another road over 35 m away, as they would be with no clo
 **Cost.** One more snap for a driver who is off the route while anything is closed. Under a kept snapshot of 0.6.0, such a call now has no
 `problem` either.
 
-**With no heading.** Found by a tester (a model) while driving fresh routes among closures. A way out of a dead end may begin with a U-turn at
-its end. On the way back, a driver with no heading was taken to be on the first pass, facing into the closure, and got `closed`.
+**What is left: no heading.** Found by a tester (a model) while driving fresh routes among closures. A way out of a dead end may begin with a U-turn at
+its end, or be a loop that comes back to within 3 m of its first segment. On the way back, a driver with no heading is taken to be on the first pass, facing
+into the closure, and gets `closed` once. `best` is then a right way out. On Malta with 2% of the ways closed, that was 87 of 91,000 calls on fresh ways out.
 
-Such a driver now stays on a route that begins by turning round. `segmentsPassed` leaves one more segment in before a U-turn, so that a route
-which turns round later is not taken for one. On Malta with 2% of the ways closed, 16 of 92,000 calls on fresh ways out get `closed`, for 87.
-The cost falls on a driver with no heading whose route began in a dead end, facing in, before that closed. That driver now turns at its end.
-The tests are `Placing.NavigateLeavesADriverWithNoHeadingOnTheWayOutOfADeadEnd` and `NavigateTurnsBackADriverWithNoHeadingWhoIsToTurnRoundInAClosure`.
+A driver who has just entered that road on an older route sends the very same call, and must be turned back. So no rule suits both, and the safe answer stays.
 
-**What is left.** A way out may be a loop that comes back to within 3 m of its first segment. There a driver with no heading still gets `closed` once,
-and `best` is a right way out. A driver who has just entered that loop sends the very same call, and must be turned back. So no rule suits both, and the
-safe answer stays. `Placing.NavigateLeavesADriverWithNoHeadingOnAWayOutThatPassesItsStart` has the expected failure.
+**Attempt.** Such a driver stayed on a route that began by turning round, which left 16. To tell it from an older route, `segmentsPassed` left one more segment
+in before a U-turn. A tester (a model) found that this segment then held a driver with no heading on the first pass for all the next street, so that the time
+left grew. Without it, drivers would be sent on into a closure. Both are worse than the bug, so it was undone.
+
+`Placing.NavigateLeavesADriverWithNoHeadingOn*` have the expected failures. `NavigateTurnsBackADriverWithNoHeadingWhoIsToTurnRoundInAClosure` and
+`NavigateCountsDownForADriverWithNoHeadingAfterAUTurn` guard the two opposite cases.

@@ -295,17 +295,9 @@ bool NavigateJob::is_sent_on_from(map::Position at) const {
   return std::ranges::count(start.positions(), at) > 0;
 }
 
-bool NavigateJob::turns_round_after(size_t at) const {
-  return at + 1 < segments_.size() &&
-         map_.original_of(segments_[at + 1]) == map::opposite_of(map_, map_.original_of(segments_[at]));
-}
-
 std::optional<size_t> NavigateJob::start_of_way_out() const {
   if (!map::is_stuck(map_, costs_.barriers, map_.original_of(remainder_.segments.front()))) return std::nullopt;
-  const size_t behind = segments_.size() - remainder_.segments.size();
-  // A way out may begin by turning round. With no heading, a driver on the way back seems to be on its first segment.
-  if (behind == 0 && turns_round_after(0) && !client::has_heading(request_.position())) return 0;
-  for (size_t at = behind; at-- > 0;) {
+  for (size_t at = segments_.size() - remainder_.segments.size(); at-- > 0;) {
     if (std::ranges::count(map::open_turns(map_, costs_.barriers, segments_[at]), segments_[at + 1]) == 0) break;
     if (is_sent_on_from({map_.original_of(segments_[at]), map::Position::kEnd})) return at;
   }
@@ -346,9 +338,8 @@ void NavigateJob::measure(v1::Remainder& remainder) {
   std::ranges::unique_copy(line, std::back_inserter(places_passed_), {}, &Square::at);
   remainder.set_duration_ms(time_ms(remainder_));
   remainder.set_distance_m(static_cast<double>(remainder_.length_cm(map_)) / 100);
-  // The next call needs that start too, and must not take a route that turns round later for one that begins so.
-  const size_t passed = std::min(passed_, way_out.value_or(passed_));
-  remainder.set_segments_passed(passed > 0 && turns_round_after(passed) ? passed - 1 : passed);
+  // The next call needs that start too.
+  remainder.set_segments_passed(std::min(passed_, way_out.value_or(passed_)));
 }
 
 Result<v1::NavigateResponse> NavigateJob::reply() {

@@ -40,7 +40,6 @@ class NavigateJob {
   void prefer_earlier_pass(const map::Pin& driver, std::span<const map::Path> possible);
   // Whether a trip from there would set off forwards, and not turn round or start at a junction behind.
   bool is_sent_on_from(map::Position at) const;
-  bool turns_round_after(size_t at) const;
   // If the driver is following a way out of a closure: the index of an earlier segment from which it is the one given.
   std::optional<size_t> start_of_way_out() const;
   // Whether the driver is on a closed road, and is to leave it backwards.
