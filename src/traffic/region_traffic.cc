@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 #include <future>
+#include <unordered_set>
 #include <utility>
 
 #include "map/geometry.h"
@@ -66,7 +67,12 @@ class RegionTraffic::Parts {
     jams_.restore(estimate);
     held_jams_.restore(estimate);
     heard_.restore(estimate.heard);
-    for (const KnownDriver& known : estimate.drivers) shards_[shard_of(known.driver)].restore(known);
+    for (const KnownDriver& known : estimate.drivers) {
+      shards_[shard_of(known.driver)].restore(known);
+      old_names_.insert(known.driver);
+    }
+    restored_unix_ms_ = made_unix_ms;
+    jams_.set_may_be_renamed(!old_names_.empty());
     return {};
   }
 
@@ -77,6 +83,7 @@ class RegionTraffic::Parts {
   }
 
   void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
+    look_for_old_names(fixes, received_unix_ms);
     for (const Fix& fix : fixes) shards_[arrivals_.emplace_back(shard_of(fix.driver))].add(fix, received_unix_ms, use);
   }
 
@@ -140,6 +147,16 @@ class RegionTraffic::Parts {
   // By the low bits, which a driver's spare tracks share.
   uint8_t shard_of(DriverHash driver) const {
     return (mix64(static_cast<uint32_t>(driver)) >> 32) * shards_.size() >> 32;
+  }
+
+  // A new secret renames every driver, so one who is heard again shows that there is none.
+  void look_for_old_names(std::span<const Fix> fixes, int64_t received_unix_ms) {
+    // Fixes that came just after the last estimate may still have been named under the old one.
+    constexpr int64_t kUnsealedMs = 30'000;
+    if (old_names_.empty() || received_unix_ms < restored_unix_ms_ + kUnsealedMs) return;
+    if (std::ranges::none_of(fixes, [this](const Fix& fix) { return old_names_.contains(fix.driver); })) return;
+    old_names_.clear();
+    jams_.set_may_be_renamed(false);
   }
 
   void hear_arrivals() {
@@ -221,6 +238,9 @@ class RegionTraffic::Parts {
 
   std::optional<int64_t> now_unix_ms_;
   int64_t since_drop_ms_ = 0;
+  // The drivers that the earlier owner knew, until any of them is heard again.
+  std::unordered_set<DriverHash> old_names_;
+  int64_t restored_unix_ms_ = 0;
   // The shard of each queued fix.
   std::vector<uint8_t> arrivals_;
 };

@@ -245,6 +245,10 @@ TEST(Handover, NorInTunnelsOrKerbLanesOrAfterAMinuteWithNone) {
 }
 
 // As after a change of the secret.
+void rename_drivers_after(Street& street, double second) {
+  for (auto& [at_s, fix] : street.uploads()) fix.driver += at_s > second ? 5000 : 0;
+}
+
 TEST(Handover, AStandstillOutlastsNewNamesForItsCarsUntilTheyLeave) {
   for (const Road& road : {kMain, kSideStreet}) {
     for (const int cars : {3, 6, 20}) {
@@ -254,7 +258,7 @@ TEST(Handover, AStandstillOutlastsNewNamesForItsCarsUntilTheyLeave) {
         for (int place = 0; place < cars; ++place)
           street.drive(street.queue(1100 - 8 * place, 99, 0.0, 0, 1800), 3 * place);
         std::erase_if(street.uploads(), [&](const auto& one) { return one.first > 500 && one.first < 500 + down_s; });
-        for (auto& [at_s, fix] : street.uploads()) fix.driver += at_s > 500 ? 5000 : 0;
+        rename_drivers_after(street, 500);
         const double before_s = street.delays(450, 500).least_s;
         ASSERT_GT(before_s, 100);
         street.take_over();
@@ -279,6 +283,43 @@ TEST(Handover, ButPhonesThatAreParkedBesideItDoNotTakeTheirPlace) {
     street.take_over();
     EXPECT_LT(street.delays(1100, 1500).most_s, 30) << fall_silent;
   }
+}
+
+// Long after the cars of a standstill have fallen silent. Other phones have been parked among them all along.
+double delay_beside_parked_phones_s(double silent_s, bool are_renamed) {
+  Street street{kMain};
+  for (int place = 0; place < 6; ++place) {
+    street.drive(street.queue(1100 - 8 * place, 99, 0.0), 3 * place, {}, silent_s);
+    street.drive(street.queue(1100 - 8 * place, 99, 0.0, -1e9), -300,
+                 {.sent = [](double second) { return second > 0 ? std::optional{second} : std::nullopt; }});
+  }
+  if (are_renamed) rename_drivers_after(street, 500);
+  EXPECT_GT(street.delays(450, 500).least_s, 100);
+  street.take_over();
+  return street.delays(1000, 1500).most_s;
+}
+
+TEST(Handover, NorDoThoseAmongCarsThatHaveFallenSilentIfNamesStay) {
+  for (const int silent_s : {400, 490}) EXPECT_LT(delay_beside_parked_phones_s(silent_s, false), 30) << silent_s;
+}
+
+TEST(Handover, NorIfNamesChangeAfterThat) {
+  EXPECT_LT(delay_beside_parked_phones_s(400, true), 30);
+  test::expect_known_bug("traffic-new-secret-erases-standstill", delay_beside_parked_phones_s(490, true) < 30);
+}
+
+TEST(Handover, AStandstillThatDrivesOffUnderNewNamesEnds) {
+  const auto delay_s = [](bool are_renamed) {
+    Street street{kMain};
+    for (int place = 0; place < 6; ++place) street.drive(street.queue(1100 - 8 * place, 99, 0.0, 0, 502), 3 * place);
+    std::erase_if(street.uploads(), [](const auto& one) { return one.first > 500 && one.first < 530; });
+    if (are_renamed) rename_drivers_after(street, 500);
+    EXPECT_GT(street.delays(450, 500).least_s, 100);
+    street.take_over();
+    return street.delays(700, 1000).most_s;
+  };
+  EXPECT_LT(delay_s(false), 30);
+  test::expect_known_bug("traffic-new-secret-erases-standstill", delay_s(true) < 30);
 }
 
 TEST(Handover, BatchesThatAreSentAgainChangeNothing) {

@@ -51,6 +51,7 @@ class Jams {
 
   // Goes on from an earlier estimate. Call it first.
   void restore(const Estimate& estimate);
+  void set_may_be_renamed(bool may) { spells_.set_may_be_renamed(may); }
 
   // Returns the jammed segments, each once. Fills an empty `memory`.
   std::vector<Jammed> find(const Places& places, Memory& memory);

@@ -173,10 +173,11 @@ bool stands_unpassed(const Spell& spell) {
          spell.heard - spell.moved > Spell::kLongestRedS;
 }
 
-// Whether a car that an earlier owner left held up has been silent ever since.
+// Whether a car that an earlier owner heard to the last, and left held up, has been silent ever since.
 bool is_unheard(const Spell& spell) {
-  return spell.heard <= static_cast<int32_t>(kClockStartS) && spell.silent_s > kUnseenS && spell.drove_in &&
-         !spell.got_away && !spell.is_pulling_away && !spell.has_lapsed() && !spell.marks.empty();
+  const int32_t before_s = static_cast<int32_t>(kClockStartS) - spell.heard;
+  return before_s >= 0 && before_s <= kUnseenS && spell.silent_s > kUnseenS && spell.drove_in && !spell.got_away &&
+         !spell.is_pulling_away && !spell.has_lapsed() && !spell.marks.empty();
 }
 
 void forget_overtakers(Spell& spell) {
@@ -457,7 +458,7 @@ bool Spells::is_repeat(uint32_t driver, int32_t time) const {
 // After a change of the secret every driver has a new name. So a phone that has come on where an inherited car stood,
 // which this owner has not heard, is that car. It must stay for longer than one that has only drawn up at a light.
 Spells::Entry* Spells::rename_unheard(uint32_t key, const Hold& hold) {
-  if (unheard_.empty() || hold.lasted_s <= Spell::kLongestRedS) return nullptr;
+  if (!may_be_renamed_ || unheard_.empty() || hold.lasted_s <= Spell::kLongestRedS) return nullptr;
   const map::Position position = position_of(hold);
   Entry* nearest = nullptr;
   float least_m = kRenamedWithinM + hold.error_m;

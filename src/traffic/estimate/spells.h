@@ -67,6 +67,8 @@ class Spells {
   // Takes a spell whose times count from the present. Call it last.
   void restore(Spell spell);
   void restore(EndedSpell ended);
+  // Whether the drivers of those spells may now have other names.
+  void set_may_be_renamed(bool may) { may_be_renamed_ = may; }
 
  private:
   using Passer = Gate::Passer;
@@ -158,6 +160,7 @@ class Spells {
   std::unordered_map<uint32_t, int32_t> unheard_jams_;
   // By SegmentId: the numbers of the entries that were inherited, and whose cars have been silent since.
   std::unordered_multimap<uint32_t, size_t> unheard_;
+  bool may_be_renamed_ = false;
   // By segment.
   std::unordered_map<uint32_t, TunnelLanes> tunnel_lanes_;
   // Where the blind gaps since the last review began.
