@@ -11,7 +11,7 @@ only that phone, and dated the place.
 **Fix.** Late fixes count towards the usual volume where no prompt feed goes on. Three limits keep backlogs and extras out:
 
 - A round counts for at most a minute's worth of them, by the times at which they were taken.
-- They can keep the volume up, but raise it only to 600 a minute. So four prompt cars are always enough.
+- They can keep the volume up, but raise it only to 600 a minute. So 60 prompt fixes a minute are always enough, which is four cars at a fix every 4 s.
 - If they end within a place's first five minutes while its prompt fixes go on, the volume is learned again.
 
 In the first seconds the volume is still small. So where late fixes gave a place its first time, a time that prompt phones gave is taken back
@@ -38,8 +38,22 @@ place's feed, and is counted as wrong until it has reached the late feed's. In t
 **Tests.** `BrokenFeed.OnePromptPhoneMakesNoFeedFreshThatWasAlwaysLate` and `PlacesTest.NorDoesOneBetweenTheBatchesOfAFeedThatWasAlwaysLateWhoeverOwnsIt`.
 For the opposite case, `ButThatFeedIsFreshAsSoonAsItHasCaughtUp`, `LateExtrasInAFeedsFirstMinuteDoNotAgeIt` and `NorDoesALoneCarWaitLongAfterThem`.
 
-**Cost.** The last two rows: under four prompt cars are no feed beside ten times as many late ones that began in the same minute. A feed that was always
+**Cost.** The last two rows: under 60 prompt fixes a minute are no feed beside ten times as many late ones that began in the same minute. A feed that was always
 late now raises the alarm for late feeds, and ages the routes that cross it. No format changed.
 `BrokenFeed.ButLateExtrasDoNotAgeTheFewPromptCarsThatBeganWithThem` is expected to fail.
 
 **Failed attempt.** Without the third limit, and with 1,200 for 600, late extras in the first minute of 1 to 6 cars made 36% of ages wrong.
+
+**The fix aged healthy sparse feeds.** A tester (a model) found that while trying to break it. Beside 6 to 20 cars with a fix every 30 or 60 s, late extras counted
+in each round that had no prompt fix. After they had ended, the place looked collapsed for hours. Such a feed has less volume than one phone at 4 s, so a
+place now counts cars too. While it has heard four prompt ones in 80 s, in any of the squares that it hears:
+
+- Late fixes do not count if its time is recent.
+- A volume that only late fixes made is learned again after a whole minute without them.
+
+`BrokenFeed.LateExtrasDoNotAgeASparseFeedThatCameFirst` and `OneThatBeganWithThemIsFreshSoonAfterTheyEnd` test that, and `ButOnePhoneIsNoFeedAfterALateOneHasStopped`
+the opposite. On 60 new streets of each kind, the table's first four rows moved by under a point, and the third not at all. The cost is that four prompt phones
+make a place fresh within two minutes after its late feed has stopped.
+
+**Still open.** A seal does not say that a volume came from late fixes. So if the extras began in the feed's first minute, and the owner changes before the volume
+is learned again, their end still counts as a fall or a collapse. That half of `OneThatBeganWithThemIsFreshSoonAfterTheyEnd` is expected to fail.

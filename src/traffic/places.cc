@@ -98,7 +98,11 @@ void Places::Sample::add(const Fix& fix, int64_t received_unix_ms) {
     lateness_ms[slot] = static_cast<int32_t>(late_ms);
     own_unix_ms[slot] = received_unix_ms - late_ms;
   }
-  if (late_ms <= kPromptMs) prompt.add({1, static_cast<double>(received_unix_ms - late_ms)}, 1);
+  if (late_ms <= kPromptMs) {
+    ++prompt.fixes;
+    prompt.sum_unix_ms += static_cast<double>(received_unix_ms - late_ms);
+    prompt.cars.add(fix.driver, 0);
+  }
   timely += late_ms <= kTimelyMs;
   last_received_unix_ms = std::max(last_received_unix_ms, received_unix_ms);
 }
@@ -214,7 +218,7 @@ void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix
   if (place.life.fills(counted.fixes + waking + kSparseWeight * heard.sparse, elapsed_s, usual))
     place.fed_ms = clock_ms_;
   const bool has_news = place.news.fills(counted.fixes, elapsed_s, std::max(usual, place.surge.per_minute()));
-  place.usual.add(counted.timely, goes_on(place, counted, elapsed_s) ? 0 : counted.late, elapsed_s);
+  count_volume(place, counted, elapsed_s);
   place.surge.add(static_cast<float>(counted.prompt.fixes), elapsed_s, place.usual.per_minute());
   if (has_news) {
     date(place, counted, elapsed_s, now_unix_ms);
@@ -226,11 +230,22 @@ void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix
   }
 }
 
+// A sparse feed has rounds with no fix, and may have less volume than one phone. So it is told by its cars.
+void Places::count_volume(Place& place, const Sum& heard, float elapsed_s) const {
+  place.prompt_cars.add(heard.prompt.cars, clock_ms_);
+  const bool has_prompt_feed = place.prompt_cars.are_all_heard_since(clock_ms_ - kTrustedForMs);
+  const bool are_extras = goes_on(place, heard, elapsed_s) || (has_prompt_feed && is_recent(place));
+  place.usual.add(heard.timely, are_extras ? 0 : heard.late, elapsed_s, has_prompt_feed);
+}
+
+bool Places::is_recent(const Place& place) const {
+  return !place.undated && place.time_ms >= clock_ms_ - 2 * kPromptMs && place.usual.minutes() > 0;
+}
+
 // Old fixes that come beside a feed that goes on say nothing about it. A few prompt phones in a late feed are no such
 // feed, as the place's time then was not recent before, or they are too few.
 bool Places::goes_on(const Place& place, const Sum& heard, float elapsed_s) const {
-  return !place.undated && place.time_ms >= clock_ms_ - 2 * kPromptMs && place.usual.minutes() > 0 &&
-         heard.prompt.fixes > kLeastShare * place.usual.per_minute() / 60 * elapsed_s;
+  return is_recent(place) && heard.prompt.fixes > kLeastShare * place.usual.per_minute() / 60 * elapsed_s;
 }
 
 void Places::date(Place& place, Sum& heard, float elapsed_s, int64_t now_unix_ms) {

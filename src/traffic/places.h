@@ -11,6 +11,7 @@
 #include "base/square.h"
 #include "map/map.h"
 #include "traffic/fix.h"
+#include "traffic/latest_cars.h"
 #include "traffic/surge.h"
 #include "traffic/usual_volume.h"
 
@@ -70,11 +71,13 @@ class Places {
     void add(const Prompt& more, double weight) {
       fixes += weight * more.fixes;
       sum_unix_ms += weight * more.sum_unix_ms;
+      cars.add(more.cars, 0);
     }
     int64_t mean_unix_ms() const { return static_cast<int64_t>(sum_unix_ms / fixes); }
 
     double fixes = 0;
     double sum_unix_ms = 0;
+    LatestCars cars;
   };
 
   // Some of a round's fixes in one square.
@@ -142,6 +145,7 @@ class Places {
   struct Place {
     UsualVolume usual;
     Surge surge;
+    LatestCars prompt_cars;
     Gauge life;
     Gauge news;
     // Both on `clock_ms_`: the fixes' time, which moves when `news` fills, and when `life` last filled.
@@ -162,6 +166,8 @@ class Places {
   std::map<Square, Heard> spread_sources();
   bool has_roads(Square square);
   void judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix_ms);
+  void count_volume(Place& place, const Sum& heard, float elapsed_s) const;
+  bool is_recent(const Place& place) const;
   bool goes_on(const Place& place, const Sum& heard, float elapsed_s) const;
   void date(Place& place, Sum& heard, float elapsed_s, int64_t now_unix_ms);
 

@@ -27,8 +27,8 @@ class UsualVolume {
         timely_(per_minute),
         most_timely_(per_minute) {}
 
-  // Late fixes can keep the volume up, but raise it only so far that four prompt cars are still enough.
-  void add(float timely_fixes, float late_fixes, float elapsed_s) {
+  // Late fixes can keep the volume up, but raise it only so far that 60 prompt fixes a minute are still enough.
+  void add(float timely_fixes, float late_fixes, float elapsed_s, bool has_prompt_feed) {
     if (past_.empty()) timely_fixes = first_burst_.filter(timely_fixes, elapsed_s);
     timely_.add(timely_fixes, elapsed_s);
     timely_fixes_ += timely_fixes;
@@ -39,6 +39,8 @@ class UsualVolume {
     if (past_.empty()) usual_ = std::max(usual_, std::min(fixes, most_at_first_));
     if (elapsed_s_ < 60 || first_burst_.is_undecided()) return;
     const float per_minute = fixes * 60 / elapsed_s_;
+    // Late extras made the volume, and have ended.
+    if (has_prompt_feed && late_fixes_ == 0 && is_late()) past_.clear();
     timely_fixes_ = late_fixes_ = elapsed_s_ = 0;
     last_minute_ = per_minute;
     const bool is_starved = per_minute < kLeastShare * usual_;

@@ -15,6 +15,12 @@ int64_t age_ms_at(Street& street, int second) {
   return Scene::kStartUnixMs + int64_t{1000} * second - street.traffic().places().memory().newest_unix_ms;
 }
 
+int64_t worst_age_ms(Street& street, int from_s, int until_s) {
+  int64_t worst_ms = 0;
+  for (int second = from_s; second < until_s; second += 5) worst_ms = std::max(worst_ms, age_ms_at(street, second));
+  return worst_ms;
+}
+
 using Spoil = std::function<void(Fix&)>;
 
 std::map<std::string, Spoil> spoilers() {
@@ -68,17 +74,52 @@ TEST(BrokenFeed, OnePromptPhoneMakesNoFeedFreshThatWasAlwaysLate) {
 }
 
 TEST(BrokenFeed, ButLateExtrasDoNotAgeTheFewPromptCarsThatBeganWithThem) {
-  const auto worst_age_ms = [](bool has_extras) {
+  const auto age_ms = [](bool has_extras) {
     Street street{kMain};
     street.drive_every(60, street.free_flow(), 230, 600);
     const Car late{.sent = [](double second) { return 200 + 10 * std::ceil(second / 10); }};
     if (has_extras) street.drive_every(2, street.free_flow(), 0, 400, late);
-    int64_t worst_ms = 0;
-    for (int second = 250; second < 500; second += 5) worst_ms = std::max(worst_ms, age_ms_at(street, second));
-    return worst_ms;
+    return worst_age_ms(street, 250, 500);
   };
-  EXPECT_LT(worst_age_ms(false), 20'000);
-  test::expect_known_bug("traffic-one-phone-hides-late-feed", worst_age_ms(true) < 20'000);
+  EXPECT_LT(age_ms(false), 20'000);
+  test::expect_known_bug("traffic-one-phone-hides-late-feed", age_ms(true) < 20'000);
+}
+
+// About eight prompt cars send a fix every 30 s, and 50 others' fixes come 300 s late between two times.
+void drive_sparse_feed_with_extras(Street& street, double from_s, double until_s) {
+  const auto between = [](double late_s, double from_s, double until_s) {
+    return [=](double second) {
+      return second + late_s >= from_s && second + late_s < until_s ? std::optional{second + late_s} : std::nullopt;
+    };
+  };
+  street.drive_every(17, street.free_flow(), -150, 1000, {.every_s = 30, .sent = between(0, 0, 1000)});
+  street.drive_every(2.7, street.free_flow(), from_s - 450, until_s - 300, {.sent = between(300, from_s, until_s)});
+}
+
+TEST(BrokenFeed, LateExtrasDoNotAgeASparseFeedThatCameFirst) {
+  Street street{kMain};
+  drive_sparse_feed_with_extras(street, 100, 700);
+  EXPECT_LT(worst_age_ms(street, 100, 1000), 45'000);
+}
+
+TEST(BrokenFeed, OneThatBeganWithThemIsFreshSoonAfterTheyEnd) {
+  const auto age_ms = [](bool changes_owner) {
+    Street street{kMain};
+    drive_sparse_feed_with_extras(street, 10, 380);
+    street.run_until(350);
+    if (changes_owner) street.take_over();
+    return worst_age_ms(street, 510, 1000);
+  };
+  EXPECT_LT(age_ms(false), 45'000);
+  test::expect_known_bug("traffic-one-phone-hides-late-feed", age_ms(true) < 45'000);
+}
+
+TEST(BrokenFeed, ButOnePhoneIsNoFeedAfterALateOneHasStopped) {
+  Street street{kMain};
+  const Car late{.sent = [](double second) { return second < 200 ? std::optional{second + 200} : std::nullopt; }};
+  street.drive_every(2, street.free_flow(), -200, 200, late);
+  street.drive_every(133, street.free_flow(), 60, 1000);
+  EXPECT_GT(age_ms_at(street, 650), 400'000);
 }
 
 TEST(BrokenFeed, AFeedOfFirstFixesIsTrustedOnlyUntilSecondOnesAreDue) {
