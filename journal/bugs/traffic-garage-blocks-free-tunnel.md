@@ -62,6 +62,10 @@ Those older than 10 count while a later one is still awaited, if the whole run h
 after eight cars. Forgiving one vanished car passed that test, but doubled the false blockages in the third tester's scenes, from 0.9% to 2.0%.
 Counting old cars at the usual 1.5% doubled them beside a garage with rare probes, from 2.0% to 4.1%.
 
+**The fourth fix blocked free tunnels that had been busy.** A tester (a model) found that while trying to break it: after ten passers in two minutes, three phones that
+went off at the mouth within 30 minutes gave 541 s of delay. Old cars now count only where the passers were rare too, about one in 80 s at most.
+`Tunnels.ButRarePhonesThatGoOffDoNotBlockOneThatWasBusy` tests it. On 100 new streets of each kind, that cost 2.9, 1.9 and 0.8 points in the first three rows above.
+
 **Impossible.** A garage that begins to fill as probes stop driving the tunnel gives the fixes of a blockage.
 `Twins.AFlowThatStopsComingOutOfATunnelIsBlockedAndNotInAGarage` builds both worlds. The rest of the table is chance: with few probes, a run of cars
 into the garage looks like a blockage, and a blockage like such a run.

@@ -31,8 +31,9 @@ constexpr float kMostLeaversShare = 0.5F;
 constexpr float kMostChance = 0.015F;
 constexpr float kPresumedLeavers = 0.04F;
 // Rare probes take longer to make such a run than any is awaited. Those that were given up count if it is this
-// unlikely.
+// unlikely, and those who got through were rare too: about one in 80 s at most.
 constexpr float kMostChanceIfRare = 0.0015F;
+constexpr float kMostPassersIfRare = 5.5F;
 // A new owner is told of those who got through for this long, and those who did not are remembered for as long.
 constexpr int32_t kUsedS = 1800;
 // A car that has come out tells of the queue behind it for this long.
@@ -217,7 +218,7 @@ std::vector<Tunnels::Delay> Tunnels::review() {
     }
     std::erase_if(silent_s, [overdue_s](float seconds) { return seconds < overdue_s; });
     const auto is_given_up = [&](float seconds) { return seconds > static_cast<float>(now - oldest); };
-    if (std::ranges::all_of(silent_s, is_given_up) ||
+    if (std::ranges::all_of(silent_s, is_given_up) || passers > kMostPassersIfRare ||
         chance_of_run(silent_s.size(), leavers, passers) > kMostChanceIfRare)
       std::erase_if(silent_s, is_given_up);
     if (std::ssize(silent_s) < kOverdueCars) continue;
