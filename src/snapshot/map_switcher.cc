@@ -16,7 +16,8 @@ net::Task<Result<Snapshot>> MapSwitcher::try_switch(const Round& round, const pb
   }
   Result<pb::Manifest> next = co_await next_manifest(served, is_accepted);
   if (!next) co_return error_of(next);
-  std::vector<pb::SealRequest> requests = round.seal_requests(*next, served.map(), bridge_, calendar_.unix_ms());
+  std::vector<pb::SealRequest> requests =
+      round.seal_requests(*next, served.map(), bridge_, calendar_.unix_ms(), loop_.now());
   for (pb::SealRequest& request : requests) {
     if (const Result<> inherited = bridge_.inherit(served, request); !inherited) co_return error_of(inherited);
   }

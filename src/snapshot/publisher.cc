@@ -199,8 +199,9 @@ net::Task<Result<>> Publisher::seal_and_commit(const Round& round, const pb::Man
   // seals.
   const SnapshotPtr last = bulletin_.newest();
   const bool takes_over = round.basis.last_term() < manifest.term() && last && last->as_of();
-  const auto sealing = orders_->order(round.seal_requests(manifest, next_map(manifest), bridge_, calendar_.unix_ms()),
-                                      takes_over ? kFirstPatience : timers::seal_patience(period_), Haste::kPromised);
+  const auto sealing =
+      orders_->order(round.seal_requests(manifest, next_map(manifest), bridge_, calendar_.unix_ms(), scope_.now()),
+                     takes_over ? kFirstPatience : timers::seal_patience(period_), Haste::kPromised);
   // The first snapshot of another map must cover every order that the last one's seals have passed.
   Result<Snapshot> switched = error(Code::kUnavailable, "orders are still being entered");
   if (orders_covered(manifest).covers(round.basis.covered_anywhere()) ||
