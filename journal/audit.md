@@ -496,9 +496,8 @@ Each run on 25952be had five cores of its own. L3 and L7 there are [the cost of 
 B4 and B10 the old limit for a marked batch, and B13 and L6 [the burst](bugs/audit-burst-leaves-traffic-behind.md). No run showed a time that
 differed from Dijkstra, a lost batch, or an answer with no floor that went back.
 
-A tester (a model) read the changed tests. The reference for closures changed together with the planner, and is looser for one case: a street
-that is usually reached only from a large zone. The import tests now use their own copy of the rule for needless gates, so only the tests of
-placing cover the real one.
+A tester (a model) read the changed tests. The reference for closures had become looser for one case, and the import tests used their own copy of
+the rule for needless gates. Both were mended for 0.8.0.
 
 ## Checking the promises for 0.6.0
 
