@@ -28,9 +28,11 @@ ended in a zone opened a way back into the town that had not been counted.
 - Seed 7024: an exit ended at another region's junction, whose other turns cannot be banned. Only the exit's own last turn was judged. So a driver
   got round a banned turn at that junction by way of the closed road. Each open turn there is now judged, and the town is let out only if all are safe.
 - Seed 7116: the town and the network outside were large zones, and a detour led from one to the other. It counted as keeping to one side, as only its
-  public streets were looked at. A trip within the outer zone then took it, and came back by the closed road. Such a detour now stays shut while the town is let out.
+  public streets were looked at. A trip within the outer zone then took it, and came back by the closed road. Such a town is no longer let out.
 
-`Reference.AgreesOnCountries` has both seeds. In those cases the town is no longer let out, or the detour's pickups are moved.
+`Reference.AgreesOnCountries` has both seeds. The first fix of 7116 shut the detour instead. A tester (a model) showed on real nodes that drivers on its open
+streets could then go nowhere, and `Reference.FindsNoDriverTrappedOnTheOpenSideOfABridgeBetweenLargeZones` tests that. Keeping the town in costs more answers there,
+5,810 of 22,500 pairs against 670, but its drivers have no open way out. In 1,000 random countries it took away 15 of 174 exits.
 
 **Cost.** During such a jam, trips from the town are `unreachable`. So they are if the exit or the way past the town crosses a
 region's border, unless the way past is a single turn and the exit's only foreign turn is its last. Each change of exit lays the

@@ -40,6 +40,7 @@ class Finder {
         town.candidates.push_back({exit, landings_from(exit.back()), exits_beside(exit)});
       }
       if (town.candidates.empty() || !survey(piece, town)) continue;
+      if (std::ranges::any_of(detours, [&](const Detour& detour) { return joins_both_sides(detour, piece); })) continue;
       town.clashing_detours = clashing_with(piece, town, detours);
       towns.push_back(std::move(town));
     }
@@ -198,34 +199,44 @@ class Finder {
     return may_go_on();
   }
 
+  bool is_in_town(SegmentId id, Reach::Piece town) {
+    return !networks_.is_joined(id) && networks_.piece_of(id).first_member == town.first_member;
+  }
+
+  static bool ends_all(const Detour& detour, const auto& holds) {
+    return std::ranges::all_of(detour.approaches, holds) && std::ranges::all_of(detour.landings, holds);
+  }
+
+  // A large zone may be the town, or the network outside, and a detour may then lead from one to the other. With it
+  // open an exit could draw trips, and with it shut the drivers on its streets would have no way out.
+  bool joins_both_sides(const Detour& detour, Reach::Piece piece) {
+    const auto is_outside = [&](SegmentId id) { return leads_to_larger(id, piece.size); };
+    const auto is_inside = [&](SegmentId id) { return is_in_town(id, piece); };
+    return (ends_all(detour, is_outside) && std::ranges::any_of(detour.inner, is_inside)) ||
+           (ends_all(detour, is_inside) && std::ranges::any_of(detour.inner, is_outside));
+  }
+
   // A detour is no short cut. So it draws no trip over an exit if it keeps off the exits, and its streets are then
   // joined only to the town or only to the roads outside.
   std::vector<TurnKey> clashing_with(Reach::Piece piece, const ShutInTown& town, std::span<const Detour> detours) {
     Segments on_exits = opened_up_;
     for (const ShutInTown::Candidate& one : town.candidates) on_exits.insert(one.exit.begin() + 1, one.exit.end() - 1);
     const auto is_outside = [&](SegmentId id) { return leads_to_larger(id, piece.size); };
-    const auto is_inside = [&](SegmentId id) {
-      return !networks_.is_joined(id) && networks_.piece_of(id).first_member == piece.first_member;
-    };
-    // A large zone may be the town, or the network outside. Its roads are among the inner ones.
-    const auto keeps_to = [](const Detour& detour, const auto& side, const auto& other_side) {
-      return std::ranges::all_of(detour.approaches, side) && std::ranges::all_of(detour.landings, side) &&
-             std::ranges::none_of(detour.inner, other_side);
-    };
+    const auto is_inside = [&](SegmentId id) { return is_in_town(id, piece); };
     const auto touches = [](const Detour& detour, const Segments& some) {
       const auto is_one = [&](SegmentId id) { return some.contains(id); };
       return std::ranges::any_of(detour.streets, is_one) || std::ranges::any_of(detour.inner, is_one);
     };
     Segments used_outside;
     for (const Detour& detour : detours) {
-      if (!keeps_to(detour, is_outside, is_inside)) continue;
+      if (!ends_all(detour, is_outside)) continue;
       used_outside.insert(detour.streets.begin(), detour.streets.end());
       used_outside.insert(detour.inner.begin(), detour.inner.end());
     }
     std::vector<TurnKey> clashing;
     for (const Detour& detour : detours) {
-      const bool keeps_to_one_side = keeps_to(detour, is_outside, is_inside) ||
-                                     (keeps_to(detour, is_inside, is_outside) && !touches(detour, used_outside));
+      const bool keeps_to_one_side =
+          ends_all(detour, is_outside) || (ends_all(detour, is_inside) && !touches(detour, used_outside));
       if (!keeps_to_one_side || touches(detour, on_exits)) clashing.push_back(detour.turn);
     }
     std::ranges::sort(clashing);

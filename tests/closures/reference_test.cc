@@ -257,6 +257,22 @@ TEST(Reference, FindsNoDetourMissedInRareCountries) {
     expect_known_bug("use-closure-ignores-service-road", missed_in(seed).empty());
 }
 
+TEST(Reference, FindsNoDriverTrappedOnTheOpenSideOfABridgeBetweenLargeZones) {
+  RandomCountry country{7116};
+  const map::Map& map = country.map;
+  const Planned planned{map, country.closed, country.speeds(), country.ruled_out, country.liftable};
+  const Reference reference{map, country.closed, country.ruled_out, planned.detours};
+  const Graph allowed =
+      reference.graph_of([&](uint32_t from, uint32_t to) { return planned.allows(SegmentId{from}, SegmentId{to}); });
+  Flags out(allowed.size());
+  for (uint32_t id = 0; id < out.size(); ++id) out[id] = reference.leaves(id);
+  const Flags can = flood(reversed(allowed), out);
+  int trapped = 0;
+  for (const SegmentId id : map.segments())
+    trapped += !planned.weights[id].closed() && reference.usually_leaves(id.value) && !can[id.value];
+  EXPECT_EQ(trapped, 0);
+}
+
 TEST(Reference, AgreesOnNastyTowns) {
   for (uint64_t seed = first_seed(); seed < first_seed() + seed_count(300) && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
