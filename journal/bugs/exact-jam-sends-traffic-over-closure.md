@@ -32,7 +32,7 @@ ended in a zone opened a way back into the town that had not been counted.
 
 `Reference.AgreesOnCountries` has both seeds. The first fix of 7116 shut the detour instead. A tester (a model) showed on real nodes that drivers on its open
 streets could then go nowhere, and `Reference.FindsNoDriverTrappedOnTheOpenSideOfABridgeBetweenLargeZones` tests that. Keeping the town in costs more answers there,
-5,810 of 22,500 pairs against 670, but its drivers have no open way out. In 1,000 random countries it took away 15 of 174 exits.
+5,810 of 22,500 pairs against 670, but its drivers have no open way out. In 931 random countries it took away 15 of 174 exits.
 
 **Cost.** During such a jam, trips from the town are `unreachable`. So they are if the exit or the way past the town crosses a
 region's border, unless the way past is a single turn and the exit's only foreign turn is its last. Each change of exit lays the

@@ -44,7 +44,7 @@ A way in that only another leads to was opened even if that one stayed shut, and
 - In 5123 and 7888, a road counts as entered from streets whose way out then stays shut, and gets no way in of its own. An attempt listed that way in. It was
   still refused, by the guard that keeps trips on their usual way in. That guard would have to be worked out anew for each choice of ways out, which was not tried.
 
-Those that remain leave a detour shut, so pickups are moved and drivers leave by the closed road. They are expected failures in
+Of 931 seeds from 20001 on, 20198 and 20933 miss a detour too, and were not traced. Those that remain leave a detour shut, so pickups are moved and drivers leave by the closed road. They are expected failures in
 `Reference.FindsNoDetourMissedInRareCountries`.
 
 **A region's border.** Whether a passage is a short cut depends on the speeds along the way by open roads. Where that lies in another region, it

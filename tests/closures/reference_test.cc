@@ -253,7 +253,7 @@ TEST(Reference, FindsNoDetourMissedInRareCountries) {
   };
   for (const uint64_t seed : {559, 814, 943, 1045, 1081, 5931})
     EXPECT_THAT(missed_in(seed), testing::IsEmpty()) << seed;
-  for (const uint64_t seed : {5123, 5405, 7888})
+  for (const uint64_t seed : {5123, 5405, 7888, 20198, 20933})
     expect_known_bug("use-closure-ignores-service-road", missed_in(seed).empty());
 }
 
