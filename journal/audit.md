@@ -441,6 +441,32 @@ is as strict, and that record then keeps the rule.
 | `ShowSoonAfterTheThirdDriverAndSpareTheOtherDirection` | **Looser**, and the old one fails: a jam of 7.2 km/h is given 5. The road ahead must be under 27 km/h, and not 12 |
 | The judge leaves U-turns out of recorded sites | Sound, as the recording has no true time for one. But it lowers Porto's false jams from 0.69% to 0.20%, so compare models by one judge |
 
+## Checking the promises for 0.8.0
+
+The check ran as for 0.7.0, by testers (models) who wrote none of the code, and with no change to its rules. The first runs had four cores each of a crowded machine.
+
+| Seed | Commit | Broken, by the rules of 0.5.0 | Broken, by today's |
+|---|---|---|---|
+| 4101, 4102 | 2b0925f | None, but times were not judged, as `audit_dijkstra` had not been built | The same |
+| 4101 again | 2b0925f | None | None |
+| 4102 again | 2b0925f | M4 4, B4 2 | M4 4 |
+| 4103 | 2b0925f | L6 29,407, N8 5 | The same |
+| 4104, and 4106 with chosen faults | 2b0925f | B4 1, B10 1 | None |
+| 4107, with chosen faults | 8af0ea1 | B4 2, B10 2 | None |
+@@FINAL@@
+L6 was [a burst in the feed's first minute](bugs/traffic-first-minute-burst-becomes-usual.md). N8 was 12.6 s in a roll-back on cores with no idle time, and was not traced.
+B4 and B10 are the old limit for a marked batch.
+
+M4 was two marked jams that fell from 324 s to 259 s, where free flow is 52 s, in a roll-back after an outage of 135 s. Neither fault is needed. With none, 36 of 420 such
+jams eased as their cars stayed silent for up to two minutes while other probes came, and one of them from 324 s to 259 s. The check otherwise stops looking sooner. So
+that is the estimate of a silent jam, and no lost batch. Seed 3104 had the same figures.
+
+Those who changed the code ran it too. Seed 3206 broke B13, L6 and L5 on 2b0925f, B13 and L6 with 1ee7bf3, and with a58cc91 only O2, by 0.1 s
+[in a switch](bugs/override-late-while-owner-is-starved.md). Seed 3103 with splits alone broke L3 61 times with 5445bbf. Seeds 2105 and 5301 broke nothing.
+
+A tester (a model) read about 180 changes to tests since 0.5.0. Four had been loosened with no reason, and have their old form again. One of those showed
+[a bug](bugs/traffic-silent-jam-fades-late.md). The limit of 1/15 on Porto still has no recorded reason.
+
 ## Checking the promises for 0.7.0
 
 The method and the rules are [those for 0.6.0](#checking-the-promises-for-060), with 300 s of faults unless they were chosen. No rule changed.
@@ -488,7 +514,7 @@ A second series followed, with no change to the rules.
 | 3208, with a frozen traffic node and a burst | 25952be | B4 1, B10 1 | None |
 
 The machine was crowded during the runs on 2c4f31a, and other clusters shared the cores of the first four. Three were repeated only to tell
-that load from the product. Their time-outs of a second or two were not traced, nor was the B16 of 3104, a jam that went from 324 s to 259 s.
+that load from the product. Their time-outs of a second or two were not traced. The B16 of 3104 was a jam that went from 324 s to 259 s, [as in 4102](#checking-the-promises-for-080).
 B12 came from a cut of 137 s between all query nodes and all ingest nodes, with answers marked as degraded. The L3 of the splits is
 [a side that moves on without the whole map](bugs/service-split-moves-on-without-whole-map.md).
 

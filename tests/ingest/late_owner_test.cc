@@ -6,6 +6,7 @@
 #include "ingest/owner/owner_clock.h"
 #include "ingest/simulated_cluster.h"
 #include "snapshot/overrides.h"
+#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -40,6 +41,29 @@ TEST_P(WokenOwner, DoesNotGoOnFromARequestThatWaitedForIt) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, WokenOwner, testing::Values(62, 100), testing::PrintToStringParamName());
+
+TEST(StarvedOwner, HoldsUpNoOverride) {
+  const auto wait_for_override = [](Duration each_job_waits) {
+    SimulatedCluster cluster{1};
+    cluster.assign({cluster.traffic[0]});
+    cluster.world.run_for(30s);
+    for (auto& [machine, jobs] : cluster.jobs) jobs.delay = each_job_waits;
+    cluster.world.run_for(10s);
+    const map::Map& map = SimulatedCluster::map();
+    const SegmentId street = SimulatedCluster::street(3);
+    v1::SetOverrideRequest request;
+    request.set_name("closed");
+    request.set_duration_s(3600);
+    request.set_close(true);
+    request.mutable_roads()->add_ways(map.road(map.segment(street).road).osm_way);
+    value_or_fail(cluster.call(*cluster.ingest[0], client::kSetOverride, request));
+    const Instant acknowledged = cluster.world.now();
+    EXPECT_TRUE(cluster.world.run_until([&] { return cluster.speed(street).is_closed(); }, 1min));
+    return cluster.world.now() - acknowledged;
+  };
+  EXPECT_LE(wait_for_override(0s), 10s);
+  test::expect_known_bug("override-late-while-owner-is-starved", wait_for_override(4s) <= 10s);
+}
 
 // The parameter is how late each request is, in seconds. They are sent 20 s apart, and the calendar never steps.
 class HeldUpRequests : public testing::TestWithParam<std::vector<int>> {};
