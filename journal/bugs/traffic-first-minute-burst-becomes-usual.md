@@ -15,13 +15,16 @@ after 50 to 310 s, some with uploads only every minute, none was wrong before or
 
 That did not mend the check's seed 3206. It allows ages of 30 s, and its second burst passed for a sender's second upload. So where 400 cars have been
 heard for 10 s, `FirstBurst` holds back a fivefold rise in the first minute. The rise counts if it goes on for over 10 s, or comes again in that minute.
-In one run of that seed the greatest age then fell from 135 s to 19 s.
+In one run of that seed the greatest age then fell from 135 s to 19 s. That did not repeat: in a tester's run on 07f75cf, at least three squares were 146 s old and
+rising at the end. Its bursts came at the feed's seconds 25 and 71. The cause was not traced. By the code, a square with under 100 fixes a second is not covered, nor a burst
+that takes over 10 s to match.
 
 **Open.** A burst of over 30 s still becomes usual, and one of over 15 s can. It gives the fixes of a sender that joins and then fails, which must be
 marked. In a quieter place a shorter one also stays if the region changes owner in those two minutes, as a seal has only the usual volume. Answers are then degraded
 needlessly, for up to an hour.
 
-**Tests.** `FirstMinute.AShortBurstDoesNotBecomeUsual`, and `ButASenderThatUploadsSeldomIsMissed` for the opposite case. `NorDoesALongOne` is expected to fail.
+**Tests.** `FirstMinute.AShortBurstDoesNotBecomeUsual`, and `ButASenderThatUploadsSeldomIsMissed` for the opposite case. `NorDoesALongOne` is expected to fail, as is
+`PlacesTest.TwoShortBurstsInTheFirstMinutesOfASmallFeedDoNotBecomeUsual`.
 `BusyFirstMinute.*` has both sides for a busy place.
 
 **Cost.** A sender that fails within 45 s of its first upload, in a place's first minute, can be taken for a burst. No format changed.

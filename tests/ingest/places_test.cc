@@ -372,6 +372,20 @@ TEST_F(PlacesTest, AFewPromptPhonesMakeNoLateFeedFresh) {
   EXPECT_NEAR(age_s('D'), 700, 6);
 }
 
+TEST_F(PlacesTest, TwoShortBurstsInTheFirstMinutesOfASmallFeedDoNotBecomeUsual) {
+  fleets_ = {{'D', {100}}};
+  run_for(25s);
+  ASSERT_LT(age_s('D'), 6);
+  for (int burst = 0; burst < 2; ++burst) {
+    fleets_['E'] = {90'000};
+    run_for(14s);
+    fleets_.erase('E');
+    run_for(32s);
+  }
+  run_for(3min);
+  test::expect_known_bug("traffic-first-minute-burst-becomes-usual", age_s('D') < 6);
+}
+
 // The parameter is the second at which the fixes of a busy town rise steeply.
 class BusyFirstMinute : public PlacesTest, public testing::WithParamInterface<int> {
  protected:
