@@ -453,8 +453,15 @@ The check ran as for 0.7.0, by testers (models) who wrote none of the code, and 
 | 4103 | 2b0925f | L6 29,407, N8 5 | The same |
 | 4104, and 4106 with chosen faults | 2b0925f | B4 1, B10 1 | None |
 | 4107, with chosen faults | 8af0ea1 | B4 2, B10 2 | None |
-@@FINAL@@
-L6 was [a burst in the feed's first minute](bugs/traffic-first-minute-burst-becomes-usual.md). N8 was 12.6 s in a roll-back on cores with no idle time, and was not traced.
+| 4201 | 07f75cf | B13 1,934, L6 1,625 | The same |
+| 4202, and 4205 with old disks, power cuts and changes of members | 07f75cf | None | None |
+| 4203 | 07f75cf | B4 1, B10 2 | None |
+| 4204 | 07f75cf | B4 1, B10 1 | None |
+| 3206, with bursts, a switch and an overload | 07f75cf | B13 1,206, L6 7,059 | The same |
+
+Each run on 07f75cf had four cores of its own. No run showed a lost batch or an answer with no floor that went back, and none of about 193,000 times differed from Dijkstra.
+
+B13 and L6 in 4201 were [a burst in a switch](bugs/traffic-burst-in-switch-ages-feed.md). In 4103 and 3206 they were [a burst in the feed's first minute](bugs/traffic-first-minute-burst-becomes-usual.md). N8 was 12.6 s in a roll-back on cores with no idle time, and was not traced.
 B4 and B10 are the old limit for a marked batch.
 
 M4 was two marked jams that fell from 324 s to 259 s, where free flow is 52 s, in a roll-back after an outage of 135 s. Neither fault is needed. With none, 36 of 420 such
