@@ -30,3 +30,6 @@ needlessly, for up to an hour.
 **Cost.** A sender that fails within 45 s of its first upload, in a place's first minute, can be taken for a burst. No format changed.
 Beside 400 prompt cars, a far larger sender that joins in the first minute and uploads seldom can be treated as if it had joined in the second. If it fails
 within about five minutes, answers then stay as fresh as those cars. With the limit at 40 cars, that took the mark from 45 of 210 such cases, so it is 400.
+
+A tester (a model) saw the first cost on real nodes: 60 cars stopped after 28 to 42 s, two went on, and two minutes later the age was under 7 s, where 0.7.0 gave over 100.
+`PlacesTest.AFeedThatStopsAfterHalfAMinuteIsNoBurst` is expected to fail.

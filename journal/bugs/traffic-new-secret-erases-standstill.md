@@ -29,3 +29,7 @@ as strangers, so no crossing is measured for that long. `Tunnels.ALongQueueOutla
 `NorIfNamesChangeAfterThat` is expected to fail. A plain change of owner looks the same if none of the region's drivers is heard again.
 If the last seal is over 30 s older than the change of the secret, the standstill can still be lost.
 A sender that renames its drivers with no change of owner is not helped. No format changed.
+
+**A second change of owner.** A tester (a model) showed that the guard against false jams lets the first bug back, if the region changes owner again before the cars are renamed.
+That happened on 6 of 6 streets when the traffic node started 45 s late, or was killed after 90 s. The seal then knows the new names. The guard stays, as its bug needs only a restart.
+`Handover.AndASecondNewOwnerSoonAfterThat` is expected to fail.

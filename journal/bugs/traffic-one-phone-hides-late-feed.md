@@ -1,6 +1,6 @@
 # One prompt phone made a feed that was always late look fresh
 
-Status: fixed, at a cost. Found by a tester (a model) while trying to break the fixes for wrong clocks.
+Status: partly fixed. Found by a tester (a model) while trying to break the fixes for wrong clocks.
 
 **Seen.** In a new cluster, 60 cars' fixes came 200 s late, in a batch every 10 s, and one more car's came at once. Ages were 2 to 16 s, and no answer
 was degraded. Without that phone they were 205 to 215 s. With a batch every 4 s it did no harm.
@@ -57,3 +57,6 @@ make a place fresh within two minutes after its late feed has stopped.
 
 **Still open.** A seal does not say that a volume came from late fixes. So if the extras began in the feed's first minute, and the owner changes before the volume
 is learned again, their end still counts as a fall or a collapse. That half of `OneThatBeganWithThemIsFreshSoonAfterTheyEnd` is expected to fail.
+
+**Still open: batches of 90 s or more.** A tester (a model) found that two to six prompt cars still hide such a feed after about five minutes, on 9 of 9 streets. With batches of 30 s
+they do not. The cause was not traced, and no fix was tried. `PlacesTest.NorDoTwoIfItsBatchesAreMinutesApart` is expected to fail.

@@ -386,6 +386,15 @@ TEST_F(PlacesTest, TwoShortBurstsInTheFirstMinutesOfASmallFeedDoNotBecomeUsual) 
   test::expect_known_bug("traffic-first-minute-burst-becomes-usual", age_s('D') < 6);
 }
 
+TEST_F(PlacesTest, AFeedThatStopsAfterHalfAMinuteIsNoBurst) {
+  fleets_ = {{'D', {2}}, {'E', {60}}};
+  run_for(30s);
+  ASSERT_LT(age_s('D'), 6);
+  fleets_.erase('E');
+  run_for(2min);
+  test::expect_known_bug("traffic-first-minute-burst-becomes-usual", age_s('D') > 100);
+}
+
 // The parameter is the second at which the fixes of a busy town rise steeply.
 class BusyFirstMinute : public PlacesTest, public testing::WithParamInterface<int> {
  protected:
@@ -436,6 +445,19 @@ TEST_F(PlacesTest, NorDoesOneBetweenTheBatchesOfAFeedThatWasAlwaysLateWhoeverOwn
     ASSERT_GT(age_s('D'), 695) << look;
     if (look % 30 == 0) take_over();
   }
+}
+
+TEST_F(PlacesTest, NorDoTwoIfItsBatchesAreMinutesApart) {
+  fleets_ = {{'E', {.cars = 100, .late_s = 200, .sends_every_s = 120}}};
+  run_for(130s);
+  ASSERT_GT(age_s('D'), 195);
+  fleets_['D'] = {2};
+  double least_s = INFINITY;
+  for (int look = 0; look < 120; ++look) {
+    run_for(5s);
+    least_s = std::min(least_s, age_s('D'));
+  }
+  test::expect_known_bug("traffic-one-phone-hides-late-feed", least_s > 195);
 }
 
 TEST_F(PlacesTest, ButThatFeedIsFreshAsSoonAsItHasCaughtUp) {

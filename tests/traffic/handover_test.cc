@@ -269,6 +269,21 @@ TEST(Handover, AStandstillOutlastsNewNamesForItsCarsUntilTheyLeave) {
   }
 }
 
+TEST(Handover, AndASecondNewOwnerSoonAfterThat) {
+  const auto least_share = [](bool has_second_owner) {
+    Street street{kMain};
+    for (int place = 0; place < 6; ++place) street.drive(street.queue(1100 - 8 * place, 99, 0.0, 0, 1800), 3 * place);
+    rename_drivers_after(street, 500);
+    const double before_s = street.delays(450, 500).least_s;
+    street.take_over();
+    street.run_until(590);
+    if (has_second_owner) street.take_over();
+    return street.delays(595, 1800).least_s / before_s;
+  };
+  EXPECT_GT(least_share(false), 0.5);
+  test::expect_known_bug("traffic-new-secret-erases-standstill", least_share(true) > 0.5);
+}
+
 TEST(Handover, ButPhonesThatAreParkedBesideItDoNotTakeTheirPlace) {
   // Either its cars go on reporting and then leave, or they fall silent and the phones are further down the road.
   for (const bool fall_silent : {false, true}) {
