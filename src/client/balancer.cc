@@ -21,6 +21,8 @@ constexpr Duration kStalledAfter = 100ms;
 // An answer that takes this much longer than the quickest shows a queue.
 constexpr Duration kSlowAfter = 10ms;
 constexpr Duration kIdlenessShownFor = 1s;
+// Trips are refused in spells, between which a large call must not slip through.
+constexpr Duration kSheddingLasts = 1s;
 constexpr Duration kFirstPause = 10ms;
 constexpr Duration kMaxPause = 1s;
 constexpr uint32_t kMaxInFlight = 3;
@@ -37,6 +39,10 @@ Throttle::Outcome outcome_of(Duration delay, Duration patience) {
 Throttle::Outcome outcome_of(const Error& failure) {
   if (failure.code == Code::kResourceExhausted) return Throttle::Outcome::kRefused;
   return failure.code == Code::kDeadlineExceeded ? Throttle::Outcome::kLate : Throttle::Outcome::kInTime;
+}
+
+Error overloaded() {
+  return {Code::kResourceExhausted, "the query nodes are overloaded; slow down or add query nodes", 1s};
 }
 
 tl::unexpected<Error> closed() { return error(Code::kCanceled, "the client was closed"); }
@@ -124,6 +130,10 @@ void Balancer::send(const Destination& destination, net::Request request, const 
   const auto call =
       std::make_shared<Call>(Call{{}, destination, std::move(request), effort, std::move(done), budget, now});
   calls_.push_back(*call);
+  if (effort.is_shed_first && gate_to(destination, now).sheds_until > now) {
+    call->timer = scope_.after(0ms, [this, call] { finish(*call, tl::unexpected{overloaded()}); });
+    return;
+  }
   if (!effort.yields) return start(call);
   Gate& gate = *(call->gate = &gate_to(destination, now));
   ++gate.calls;
@@ -160,12 +170,22 @@ bool Balancer::Gate::admit(Instant now) {
 }
 
 Error Balancer::Gate::refusal(Instant waited_since) const {
-  if (!window) return {Code::kResourceExhausted, "the query nodes are overloaded; slow down or add query nodes", 1s};
+  if (!window) return overloaded();
   // This sender may be cut off, and another may do better.
   if (!window->has_moved_since(waited_since)) {
     return {Code::kUnavailable, "the ingest nodes have not confirmed earlier batches, so this one was not sent", 1s};
   }
   return {Code::kResourceExhausted, "probes are being sent faster than the ingest nodes take them", 1s};
+}
+
+void Balancer::Gate::note_answer(Instant now) {
+  if (std::exchange(last_answer, now) < now - kStalledAfter) first_answer = now;
+}
+
+// A stall and its backlog cost trips too, but large calls can wait those out.
+void Balancer::Gate::note_refusal(Instant now) {
+  const bool has_no_stall = last_answer >= now - kStalledAfter && first_answer < now - Shedder::kOverloadAfter;
+  if (has_no_stall && shedder.is_overloaded()) sheds_until = now + kSheddingLasts;
 }
 
 // Waiting rides out a burst, or a limit that a stall has caused. A call waits while an answer could still come in time.
@@ -185,6 +205,7 @@ void Balancer::hold_back(const CallPtr& call) {
 
 void Balancer::refuse(Call& call) {
   --call.gate->calls;
+  call.gate->note_refusal(scope_.now());
   const Error refusal = call.gate->refusal(call.made - BatchWindow::kOverdue);
   std::exchange(call.done, nullptr)(tl::unexpected{refusal});
 }
@@ -411,6 +432,7 @@ void Balancer::start_round_later(const CallPtr& call, Duration at_least) {
 // A call that was held back times out early, while it still waits at its node. It keeps its place for the usual time.
 void Balancer::leave_gate(const Call& call, const Result<net::Response>& result) {
   const auto outcome = result ? outcome_of(call.answer_delay, call.time_allowed()) : outcome_of(result.error());
+  if (result) call.gate->note_answer(scope_.now());
   if (std::optional<BatchWindow>& window = call.gate->window) {
     window->end(call.started);
     if (result) window->note_acknowledged(scope_.now());

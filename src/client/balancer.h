@@ -23,6 +23,10 @@ struct Effort {
   // once their query nodes are lost.
   static Effort quick(Instant deadline) { return {deadline, net::Lane::kQuick, true}; }
   static Effort bulk(Instant deadline) { return {deadline, net::Lane::kBulk, true}; }
+  // For a caller's large matrix or route.
+  static Effort large(Instant deadline) {
+    return {.deadline = deadline, .lane = net::Lane::kBulk, .persist = true, .is_shed_first = true};
+  }
   // Batches wait here while the ingest nodes are behind. In a connection they would be sent even after their deadline.
   static Effort push(Instant deadline) { return {deadline, net::Lane::kBulk, true, true, true, true}; }
   // For a change, which may be large, and of which each copy is stored.
@@ -40,6 +44,8 @@ struct Effort {
   bool yields = false;
   // Whether it stores something. It then fails with `deadline_exceeded` if any attempt may have been carried out.
   bool writes = false;
+  // Whether it fails unsent while an overload costs trips to the same nodes.
+  bool is_shed_first = false;
 };
 
 // Gets a call answered by one of the nodes that can answer it. It hedges a slow attempt and retries a failed one, all
@@ -78,6 +84,8 @@ class Balancer {
   struct Gate {
     bool admit(Instant now);
     Error refusal(Instant waited_since) const;
+    void note_answer(Instant now);
+    void note_refusal(Instant now);
 
     Throttle throttle;
     // Only for the ingest nodes.
@@ -87,6 +95,11 @@ class Balancer {
     std::deque<CallPtr> waiting;
     // Those that have not ended, whether they wait or not.
     size_t calls = 0;
+    // The last run of answers with no stall in it.
+    Instant first_answer = Instant::min();
+    Instant last_answer = Instant::min();
+    // Until when an overload counts as costing trips.
+    Instant sheds_until = Instant::min();
   };
 
   Gate& gate_to(const Destination& destination, Instant now);

@@ -52,6 +52,9 @@ Result<Out> decode(const Result<net::Response>& response, bool json) {
   return net::from_json(response->body, out, net::UnknownFields::kSkip).map([&] { return std::move(out); });
 }
 
+// Callers write Duration::max() for "no limit", which would overflow.
+Instant deadline_in(Duration time) { return BootClock::now() + std::min<Duration>(time, std::chrono::weeks{1}); }
+
 // Takes a token as it is read from its file.
 std::string checked_token(const std::string& given) {
   std::string token = given.substr(0, given.find_last_not_of(" \t\r\n") + 1);
@@ -140,10 +143,9 @@ struct Client::State {
   template <typename In, typename Out>
   void query(const net::Method<In, Out>& method, In request, Done<Out> done) {
     request.set_min_snapshot(std::max(request.min_snapshot(), floor.load()));
-    const Instant now = BootClock::now();
     const Urgency urgency = urgency_of(request);
-    Effort effort = urgency == Urgency::kBulk ? Effort::bulk(now + options.bulk_deadline)
-                                              : Effort::quick(now + options.query_deadline);
+    Effort effort = urgency == Urgency::kBulk ? Effort::large(deadline_in(options.bulk_deadline))
+                                              : Effort::quick(deadline_in(options.query_deadline));
     effort.yields = urgency == Urgency::kOrdinary;
     on_worker([=, this, request = std::move(request), reply = Reply<Out>{std::move(done)}](Worker& worker) mutable {
       auto accept = [this, &worker, least = request.min_snapshot(),
@@ -170,7 +172,7 @@ struct Client::State {
 
   template <typename Out>
   void to_ingest(net::Request request, bool json, Done<Out> done) {
-    const Instant deadline = BootClock::now() + options.push_deadline;
+    const Instant deadline = deadline_in(options.push_deadline);
     const Effort effort = request.path() == kPushProbes.path ? Effort::push(deadline) : Effort::bulk(deadline);
     on_worker([=, request = std::move(request), reply = Reply<Out>{std::move(done)}](Worker& worker) mutable {
       worker.balancer->send(Destination::ingest(), std::move(request), effort,
@@ -255,7 +257,7 @@ Result<v1::CheckReceiptResponse> Client::check_receipt(v1::CheckReceiptRequest r
 }
 
 Result<> Client::connect(Duration patience) {
-  const Instant deadline = BootClock::now() + patience;
+  const Instant deadline = deadline_in(patience);
   while (!state_->connected) {
     if (BootClock::now() >= deadline) {
       const std::string& url = state_->options.urls.front();

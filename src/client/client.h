@@ -32,6 +32,7 @@ struct Options {
   // Certificates that https nodes are checked against; the system's if empty.
   std::filesystem::path ca_file;
   // For a matching call, a small matrix or a route, retries included. Large ones (see is_bulk) get `bulk_deadline`.
+  // A time of over a week counts as a week.
   Duration query_deadline = 300ms;
   Duration bulk_deadline = 10s;
   Duration push_deadline = 10s;

@@ -25,6 +25,7 @@ struct FakeNode {
       response.mutable_snapshot()->set_id(**behaviour);
       call.reply(response);
     });
+    router.handle(kPushProbes, [](const auto& call) { call.reply(v1::PushProbesResponse{}); });
     server.start(router);
   }
   ~FakeNode() { server.stop(); }
@@ -75,6 +76,21 @@ TEST(Client, GivesUpAtItsDeadline) {
   FakeNode silent{std::nullopt};
   Client client{{.urls = {silent.server.url()}, .query_deadline = 50ms}};
   EXPECT_THAT(client.matrix({}), FailsWith(Code::kDeadlineExceeded, ""));
+}
+
+TEST(Client, TakesTheLongestDurationForADeadline) {
+  FakeNode node{1};
+  constexpr Duration kForEver = Duration::max();
+  Client client{
+      {.urls = {node.server.url()}, .query_deadline = kForEver, .bulk_deadline = kForEver, .push_deadline = kForEver}};
+  v1::MatrixRequest large;
+  for (int i = 0; i < 20; ++i) {
+    large.add_sources();
+    large.add_targets();
+  }
+  EXPECT_TRUE(client.matrix({}));
+  EXPECT_TRUE(client.matrix(large));
+  EXPECT_TRUE(client.push_probes({}));
 }
 
 TEST(Client, CancelsCallsWhenItIsClosed) {

@@ -4,7 +4,6 @@
 #include "client/balancer.h"
 #include "client/methods.h"
 #include "simulation/world/world.h"
-#include "support/known_bug.h"
 #include "support/views.h"
 
 namespace kestrel::client {
@@ -293,22 +292,56 @@ TEST_F(Split, WithEveryIngestNodeFrozenFewBatchesAreRelayed) {
   EXPECT_LT(relayed(), 1'000) << "most should be copies of the first second's";
 }
 
-TEST_F(Split, NoLargeCallIsSentWhileTripsAreRefusedUnsent) {
-  start_client({});
-  for (auto& [name, node] : nodes) node.cost = 10ms;
-  const auto trip = [&] {
-    Effort effort = Effort::quick(client->now() + 300ms);
-    effort.yields = true;
-    client->program<Balancer>()->call(kRegion, kMatrix, {}, effort, count_outcome());
-  };
-  repeat(3'000, 1ms, trip);
+// Three nodes that answer 300 trips a second together.
+class ManyTrips : public Split {
+ protected:
+  ManyTrips() {
+    start_client({});
+    for (auto& [name, node] : nodes) node.cost = 10ms;
+  }
+  void send_trips(int count, Duration pause) {
+    repeat(count, pause, [&] {
+      Effort effort = Effort::quick(client->now() + 300ms);
+      effort.yields = true;
+      client->program<Balancer>()->call(kRegion, kMatrix, {}, effort, count_outcome());
+    });
+  }
+  void send_large_call() {
+    client->program<Balancer>()->call(kRegion, kMatrix, {}, Effort::large(client->now() + 10s),
+                                      [&](const auto& reply) { large_calls_answered.push_back(reply.has_value()); });
+  }
+
+  std::vector<bool> large_calls_answered;
+};
+
+TEST_F(ManyTrips, NoLargeCallIsSentWhileTripsAreRefusedUnsent) {
+  send_trips(3'000, 1ms);
   ASSERT_GT(failed[Code::kResourceExhausted], 500);
-  std::optional<bool> was_answered;
-  client->program<Balancer>()->call(kRegion, kMatrix, {}, Effort::bulk(client->now() + 10s),
-                                    [&](const auto& reply) { was_answered = reply.has_value(); });
-  repeat(3'000, 1ms, trip);
-  ASSERT_TRUE(was_answered.has_value());
-  test::expect_known_bug("client-large-calls-outlast-trips", !*was_answered);
+  for (int i = 0; i < 30; ++i) {
+    send_large_call();
+    send_trips(100, 1ms);
+  }
+  EXPECT_EQ(large_calls_answered, std::vector<bool>(30, false));
+}
+
+TEST_F(ManyTrips, ButOneIsSoonAfterTheOverload) {
+  send_trips(3'000, 1ms);
+  send_trips(150, 10ms);
+  send_large_call();
+  world.run_for(1s);
+  EXPECT_THAT(large_calls_answered, testing::ElementsAre(true));
+}
+
+TEST_F(ManyTrips, AndLargeCallsRideOutAStallThatCostsTrips) {
+  send_trips(200, 5ms);
+  for (auto& [name, node] : nodes) node.free_at = world.now() + 2s;
+  for (int i = 0; i < 12; ++i) {
+    send_large_call();
+    send_trips(40, 5ms);
+  }
+  world.run_for(11s);
+  ASSERT_GT(failed[Code::kResourceExhausted], 100);
+  EXPECT_EQ(large_calls_answered, std::vector<bool>(12, true));
 }
 
 TEST_F(Split, ARelayedBatchDoesNotWaitBehindOthers) {

@@ -3,6 +3,7 @@
 import contextlib
 import http.server
 import json
+import math
 import os
 import pickle
 import signal
@@ -81,6 +82,9 @@ class PythonTransport(unittest.TestCase):
 
     def call(self, **request):
         return self.transport.call("Matrix", request, PATIENCE_S)
+
+    def test_a_timeout_may_be_endless(self):
+        self.assertIn("port", self.transport.call("Matrix", {}, math.inf))
 
     def test_a_forked_process_does_not_share_its_parents_connection(self):
         parents = self.call()

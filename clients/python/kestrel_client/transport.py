@@ -30,6 +30,8 @@ RETRIED_CODES = {"unavailable", "deadline_exceeded", "aborted"}
 LOCAL_CODES = {"unauthenticated", "permission_denied", "unimplemented", "unknown", "internal"}
 # A node's limit. A balancer may hang up on a larger body before the node's refusal is read.
 MAX_BODY_BYTES = 16 << 20
+# Sockets and locks cannot wait for math.inf.
+MAX_TIMEOUT_S = 7 * 86_400
 FIRST_PAUSE_S = 0.01
 # Retries after a refusal may add a tenth to the calls, so that they cannot keep an overload going.
 BUDGET_PER_CALL = 0.1
@@ -129,7 +131,7 @@ class Transport:
 
     def call(self, method: str, request: Json, timeout: float, *, writes: bool = False) -> Json:
         """A call that `writes` fails with deadline_exceeded if any attempt may have been carried out."""
-        deadline = time.monotonic() + timeout
+        deadline = time.monotonic() + min(timeout, MAX_TIMEOUT_S)
         body = json.dumps(request, separators=(",", ":"), allow_nan=False).encode()
         if len(body) > MAX_BODY_BYTES:
             message = f"a body of {len(body)} bytes is over the limit of {MAX_BODY_BYTES}; split the request"
