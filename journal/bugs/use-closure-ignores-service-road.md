@@ -35,23 +35,26 @@ originals (seeds 559 and 814), and the lifting of a ban (943). It dropped a way 
 These are now tried last, for the streets that are still cut off. With 10% of Malta's ways closed, 9,309 segments are cut off, for 9,312.
 A way in that only another leads to was opened even if that one stayed shut, and could then keep a useful one shut (1081). It now waits for it.
 
-**Chains of detours.** Seeds 5001 to 6299 and 7001 to 8050 had four more missed detours, each beside another that stayed shut.
+**Fourth fix: chains of detours.** Six of about 3,300 more seeds had a missed detour, each beside another. In 5931, lifting a ban would have led to streets that another
+detour lets out, and such bans are now tried last too. The rest had one cause: detours are listed as if all others were open, and were judged by that list.
 
-- In 5931, lifting a ban would have led to streets that another detour lets out. Such bans are now tried last too. Seeds 5001 to 5700 plan the same
-  number of stuck and cut-off segments as before.
-- In 5405, a way out is refused because it also leads to a cut-off street, which has no open way to compare with. An attempt followed passages on
-  through such streets. It mended that seed. Of 700 countries, 23 gained and 6 lost, one by 123 stuck segments, so it was not kept.
-- In 5123 and 7888, a road counts as entered from streets whose way out then stays shut, and gets no way in of its own. An attempt listed that way in. It was
-  still refused, by the guard that keeps trips on their usual way in. That guard would have to be worked out anew for each choice of ways out, which was not tried.
+| Seeds | What was taken for granted |
+|---|---|
+| 5123, 7888 | That a way out brings back a road's usual way in, though it stayed shut |
+| 5405 | That a passage ends at a cut-off street, which has no open way to compare with |
+| 20198 | That a street which is let out keeps its old way out over a banned turn |
+| 20933 | That a way in serves no pickup, though it leads to one by a way out |
 
-Of 931 seeds from 20001 on, 20198 and 20933 miss a detour too, and were not traced. Those that remain leave a detour shut, so pickups are moved and drivers leave by the closed road. They are expected failures in
-`Reference.FindsNoDetourMissedInRareCountries`.
+Once the choice is settled, each detour that is still needed gets a *second look*, by what is really open. An earlier attempt changed the first look instead. Of 700
+countries, 23 gained and 6 lost, as one detour can displace another. A second look only adds. On 1,200 new seeds (from 50001), 42 countries have
+fewer stuck segments and 32 fewer that are cut off. None lost a detour, an exit or a pickup, and the reference misses no detour, for one before.
 
 **A region's border.** Whether a passage is a short cut depends on the speeds along the way by open roads. Where that lies in another region, it
 is sealed by another node at another time, and may be at any speed. The same choice is then right in one snapshot and wrong in the next, so a fix
 needs regions that seal together. An attempt let a way in serve streets whose closed road lies beyond the border, which needs no speeds from
 there. On 700 random countries it opened 1,645 detours for 1,622, and the reference agreed. It does nothing for a hamlet whose way out crosses the
-border, as in the test, and was not kept.
+border, as in the test, and was not kept. A region also knows nothing of its neighbours' detours, so it moves a pickup that only one of those leads to. That is one segment
+in seed 51069, the only one of those 1,200 where the reference disagrees.
 
 **The bound.** Any landing may have a slow way by open roads, so a zone must be searched whole, and closures must not stall a seal. So some bound
 has to stay. An attempt raised that on one search from 20,000 segments to 50,000, and stopped each passage once it was slower than the open way.
@@ -77,7 +80,7 @@ those segments are entered by the zone, and no trip that has a way by public str
 
 The reference is told which detours are open. So on maps of one region with no town let out, `MissedDetours` tries up to six other turns that
 would serve a street, and fails if one is no short cut. It passes over passages of more than 500 segments. It catches a planner that lifts
-no ban, and one that is too cautious by half. `Reference.FindsNoDetourMissedInRareCountries` has the seeds where it found one.
+no ban, and one that is too cautious by half. `Reference.FindsNoDetourMissedInRareCountries` has the seeds where it found one, and all pass.
 
 The audit's `a_closure_takes_its_road_and_no_other` compared only the size of the main network, which a detour or a town's exit makes
 larger. So it failed falsely, as with 2,436 for 2,408. A first replacement (e3ea4e3) passed any larger network where a detour is possible, and was
@@ -91,4 +94,5 @@ once in 39 closures on a map full of gates with hours.
 
 **Cost.** Two new fields in the stored barriers. While the closure lasts, a car may drive to the shut-in streets and back in order to
 turn round at a zone's only junction. A region with an open detour is planned twice, and again whenever one opens or shuts. Two or three times as many
-detours are listed since the third fix, which adds up to a third to the time of a plan on Porto.
+detours are listed since the third fix, which adds up to a third to the time of a plan on Porto. Second looks make the list
+about 2.5 times as long again, within the same bound on steps. On Porto and Malta with 2% and 10% of the ways closed, plans took no longer.

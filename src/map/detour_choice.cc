@@ -22,55 +22,151 @@ class Judge {
                        [this](SegmentId id) { return weight_of_(id).ms(); }} {
     for (const auto [to, from] : barriers.added) by_open_roads_.also.emplace(from, to);
     by_passage_ = {[this](TurnKey turn) {
+                     if (heeds_lapsed_ && lapsed_.contains(turn)) return false;
                      return reopened_.contains(turn) || (by_open_roads_.passes(turn) && !is_stuck(turn.to));
                    },
                    [this](SegmentId id) { return is_inner(id) ? weight_of_(id).ms() : kNever; }, by_open_roads_.also};
   }
 
   // Whether it leads from open ground to open ground, as far as detours have been opened.
-  bool is_of_use(const Detour& detour) const {
-    return !is_stuck(detour.turn.to) && (detour.leads_out || !is_stuck(detour.turn.from)) &&
-           (!detour.follows_another || entered_.contains(detour.turn.from)) &&
+  bool is_of_use(const Detour& detour) {
+    if (is_stuck(detour.turn.to) || (!detour.leads_out && is_stuck(detour.turn.from))) return false;
+    if (detour.is_second_look) return detour.leads_out ? is_stuck(detour.turn.from) : gains_a_pickup(detour);
+    return (!detour.follows_another || entered_.contains(detour.turn.from)) &&
            (!detour.is_last_resort || is_needed(detour));
   }
 
-  // Any passage that it adds makes its turn, so the others need no second look.
+  void heed_lapsed() { heeds_lapsed_ = true; }
+
+  // It borrows the detour. A way out takes the place of the ways in that it spoils, except at a second look.
   bool open_if_safe(const Detour& detour) {
     if (steps_for_region_ == 0) return false;
-    std::vector<TurnKey> reopened;
-    std::ranges::copy_if(detour.reopened, std::back_inserter(reopened),
-                         [&](TurnKey turn) { return reopened_.insert(turn).second; });
-    steps_left_ = std::min(steps_for_region_, kMostStepsForDetour);
-    steps_for_region_ -= steps_left_;
-    const bool safe = is_safe(detour);
-    steps_for_region_ += steps_left_;
-    if (!safe) {
+    const std::vector<TurnKey> reopened = insert_new(detour.reopened, reopened_);
+    const std::vector<TurnKey> lapsed = insert_new(detour.lapsed, lapsed_);
+    const bool safe = is_safe_within(detour, steps_for_region_);
+    const std::vector<const Detour*> spoilt = safe ? spoilt_by(detour) : std::vector<const Detour*>{};
+    const auto goes_first = [&](const Detour* other) { return other->leads_out || detour.is_second_look; };
+    if (!safe || std::ranges::any_of(spoilt, goes_first)) {
       for (const TurnKey turn : reopened) reopened_.erase(turn);
+      for (const TurnKey turn : lapsed) lapsed_.erase(turn);
       return false;
     }
-    by_passage_.also.emplace(detour.turn.from, detour.turn.to);
-    (detour.leads_out ? freed_ : entered_).insert(detour.streets.begin(), detour.streets.end());
+    if (!spoilt.empty()) shut(spoilt);
+    open(detour);
     return true;
   }
 
+  bool is_open(const Detour& detour) const { return open_.contains(&detour); }
+
  private:
-  bool is_stuck(SegmentId id) const {
-    return std::ranges::binary_search(barriers_.stuck, id, {}, &Barriers::Stuck::segment) && !freed_.contains(id);
+  using Segments = std::set<SegmentId>;
+
+  static std::vector<TurnKey> insert_new(std::span<const TurnKey> turns, std::set<TurnKey>& into) {
+    std::vector<TurnKey> added;
+    std::ranges::copy_if(turns, std::back_inserter(added), [&](TurnKey turn) { return into.insert(turn).second; });
+    return added;
   }
+
+  bool was_stuck(SegmentId id) const {
+    return std::ranges::binary_search(barriers_.stuck, id, {}, &Barriers::Stuck::segment);
+  }
+  bool is_stuck(SegmentId id) const { return was_stuck(id) && !freed_.contains(id); }
+  bool was_cut_off(SegmentId id) const { return std::ranges::binary_search(barriers_.cut_off, map_.original_of(id)); }
   bool is_inner(SegmentId id) const { return std::ranges::binary_search(inner_, id); }
 
-  // It or one of its copies, which follow it.
-  bool is_entered(SegmentId original) const {
-    const auto next = entered_.lower_bound(original);
-    return next != entered_.end() && map_.original_of(*next) == original;
+  // Whether they have its original or any copy of that. Copies follow their original.
+  bool has_road(const Segments& segments, SegmentId id) const {
+    const auto next = segments.lower_bound(map_.original_of(id));
+    return next != segments.end() && map_.original_of(*next) == map_.original_of(id);
   }
   bool is_needed(const Detour& detour) const {
     if (detour.leads_out) return is_stuck(detour.turn.from);
-    if (detour.is_within_zone) return !is_entered(detour.turn.to);
-    return std::ranges::any_of(detour.streets, [&](SegmentId id) {
-      const SegmentId original = map_.original_of(id);
-      return !is_stuck(id) && std::ranges::binary_search(barriers_.cut_off, original) && !is_entered(original);
-    });
+    if (detour.is_within_zone) return !has_road(entered_, detour.turn.to);
+    return std::ranges::any_of(
+        detour.streets, [&](SegmentId id) { return !is_stuck(id) && was_cut_off(id) && !has_road(entered_, id); });
+  }
+
+  // `found`, and where cars can now drive from there, up to the ordinary streets. It uses up the region's steps.
+  Segments ahead_of(Segments found) {
+    std::vector<SegmentId> open{found.begin(), found.end()};
+    const auto add = [&](SegmentId id) {
+      if ((is_zoned(map_, id) || was_stuck(id) || was_cut_off(id)) && found.insert(id).second) open.push_back(id);
+    };
+    for (; !open.empty() && steps_for_region_ > 0; --steps_for_region_) {
+      const SegmentId from = open.back();
+      open.pop_back();
+      for (const Turn& turn : map_.turns(from)) {
+        if (by_passage_.passes({turn.to, from})) add(turn.to);
+      }
+      for (auto [next, end] = by_passage_.also.equal_range(from); next != end; ++next) add(next->second);
+    }
+    return found;
+  }
+
+  // What the open detours let cars get to.
+  const Segments& got_to() {
+    if (!got_to_) got_to_ = ahead_of(entries_);
+    return *got_to_;
+  }
+
+  bool gains_a_pickup(const Detour& detour) {
+    const auto is_lost = [&](SegmentId id) { return was_cut_off(id) && !has_road(got_to(), id); };
+    return (!detour.entries.empty() || got_to().contains(detour.turn.from)) &&
+           std::ranges::any_of(detour.inner, is_lost) && std::ranges::any_of(ahead_of({detour.turn.to}), is_lost);
+  }
+
+  void open(const Detour& detour) {
+    open_.insert(&detour);
+    by_passage_.also.emplace(detour.turn.from, detour.turn.to);
+    (detour.leads_out ? freed_ : entered_).insert(detour.streets.begin(), detour.streets.end());
+    entries_.insert(detour.entries.begin(), detour.entries.end());
+    got_to_.reset();
+  }
+
+  void shut(std::span<const Detour* const> ways_in) {
+    for (const Detour* way_in : ways_in) open_.erase(way_in);
+    by_passage_.also = by_open_roads_.also;
+    entered_.clear();
+    entries_.clear();
+    for (const Detour* other : std::exchange(open_, {})) open(*other);
+  }
+
+  // Where the streets that a way out would free lead besides, as onto a zone's copies.
+  std::vector<SegmentId> side_roads_of(const Detour& way_out) const {
+    std::vector<SegmentId> roads;
+    for (const SegmentId from : way_out.streets) {
+      for (const Turn& turn : map_.turns(from)) {
+        if (is_stuck(from) && !is_stuck(turn.to) && by_passage_.passes({turn.to, from})) roads.push_back(turn.to);
+      }
+    }
+    return roads;
+  }
+
+  // A passage that a detour adds makes its turn, or else leads over its streets and by a detour that is open already.
+  std::vector<const Detour*> spoilt_by(const Detour& detour) {
+    std::vector<const Detour*> spoilt;
+    if (!detour.leads_out) return spoilt;
+    const bool heeded = std::exchange(heeds_lapsed_, true);
+    const std::vector<SegmentId> side_roads = side_roads_of(detour);
+    for (const Detour* other : open_) {
+      const auto is_on_passage = [&](SegmentId id) {
+        return std::ranges::binary_search(other->inner, id) || std::ranges::binary_search(other->landings, id);
+      };
+      if (std::ranges::any_of(side_roads, is_on_passage) && std::ranges::any_of(detour.streets, is_on_passage) &&
+          !is_safe_within(*other, steps_for_spoilt_)) {
+        spoilt.push_back(other);
+      }
+    }
+    heeds_lapsed_ = heeded;
+    return spoilt;
+  }
+
+  bool is_safe_within(const Detour& detour, size_t& steps) {
+    steps_left_ = std::min(steps, kMostStepsForDetour);
+    steps -= steps_left_;
+    const bool safe = is_safe(detour);
+    steps += steps_left_;
+    return safe;
   }
 
   bool is_safe(const Detour& detour) {
@@ -102,13 +198,21 @@ class Judge {
   LazyTimes::Rule by_open_roads_;
   LazyTimes::Rule by_passage_;
   std::map<SegmentId, LazyTimes> open_times_;
+  std::set<const Detour*> open_;
   // By the detours that are open.
-  std::set<SegmentId> freed_;
-  std::set<SegmentId> entered_;
+  Segments freed_;
+  Segments entered_;
+  Segments entries_;
+  std::optional<Segments> got_to_;
   std::set<TurnKey> reopened_;
+  std::set<TurnKey> lapsed_;
+  // A first look counts passages over lapsed turns too. Without them it would open others, which could displace some.
+  bool heeds_lapsed_ = false;
   // Of the detour in hand.
   std::span<const SegmentId> inner_;
   size_t steps_for_region_ = kMostStepsForRegion;
+  // For judging open detours again, which must not starve those that are yet to be judged.
+  size_t steps_for_spoilt_ = kMostStepsForRegion;
   size_t steps_left_ = 0;
 };
 
@@ -117,13 +221,14 @@ class Judge {
 std::vector<Detour> choose_detours(const Map& map, RegionId region, const Barriers& barriers,
                                    std::span<const Detour> detours, const WeightOf& weight_of) {
   Judge judge{map, region, barriers, weight_of};
-  std::vector<std::optional<bool>> verdicts(detours.size());
+  std::vector<bool> is_judged(detours.size());
+  size_t first = 0, end = std::ranges::find_if(detours, &Detour::is_second_look) - detours.begin();
   const auto open_those = [&](const auto& fits) {
     bool has_opened = false;
-    for (size_t at = 0; at < detours.size(); ++at) {
-      if (verdicts[at] || !fits(detours[at]) || !judge.is_of_use(detours[at])) continue;
-      verdicts[at] = judge.open_if_safe(detours[at]);
-      has_opened = has_opened || *verdicts[at];
+    for (size_t at = first; at < end; ++at) {
+      if (is_judged[at] || !fits(detours[at]) || !judge.is_of_use(detours[at])) continue;
+      is_judged[at] = true;
+      has_opened = judge.open_if_safe(detours[at]) || has_opened;
     }
     return has_opened;
   };
@@ -132,10 +237,14 @@ std::vector<Detour> choose_detours(const Map& map, RegionId region, const Barrie
          open_those([](const Detour& one) { return one.leads_out; })) {
   }
   open_those([](const Detour& one) { return one.is_last_resort; });
-  std::vector<Detour> chosen;
-  for (size_t at = 0; at < detours.size(); ++at) {
-    if (verdicts[at].value_or(false)) chosen.push_back(detours[at]);
+  judge.heed_lapsed();
+  first = std::exchange(end, detours.size());
+  for (const bool leads_out : {true, false}) {
+    while (open_those([&](const Detour& one) { return one.leads_out == leads_out; })) {
+    }
   }
+  std::vector<Detour> chosen;
+  std::ranges::copy_if(detours, std::back_inserter(chosen), std::bind_front(&Judge::is_open, &judge));
   return chosen;
 }
 

@@ -40,10 +40,29 @@ class Finder {
     add_last_resorts(turns_within_zones(affected), &Finder::way_in);
     for (Detour& detour : std::span{detours_}.subspan(before)) detour.is_within_zone = true;
     std::ranges::move(take_with_passages(), std::back_inserter(kept));
+    add_second_looks(kept);
+    std::ranges::move(take_with_passages(), std::back_inserter(kept));
     return kept;
   }
 
  private:
+  // Of the detours so far, and of the ways in that were passed over because a way out would bring back the usual one.
+  void add_second_looks(std::span<const Detour> firsts) {
+    if (firsts.empty()) return;
+    const Segments entered = std::exchange(entered_, {}), regained = std::exchange(regained_, {});
+    const std::vector<SegmentId> ends = wanted();
+    entered_ = entered;
+    regained_ = regained;
+    std::set<TurnKey> outs, ins = turns_onto(ends);
+    ins.merge(turns_onto_originals(ends));
+    for (const Detour& first : firsts) {
+      if (!first.is_within_zone) (first.leads_out ? outs : ins).insert(first.turn);
+    }
+    add_all(outs, &Finder::way_out);
+    add_all(ins, &Finder::way_in);
+    for (Detour& detour : detours_) detour.is_second_look = true;
+  }
+
   std::vector<Detour> take_with_passages() {
     for (const Detour& detour : detours_) link(detour.turn);
     std::vector<Detour> kept;
@@ -161,20 +180,26 @@ class Finder {
       for (const SegmentId from : ground_.predecessors(to)) {
         if (is_lawful({to, from})) detour.reopened.push_back({to, from});
       }
+      if (is_entered_from_streets(to)) detour.entries.push_back(to);
+      for (const Turn& off : map_.turns(to)) {
+        if (ground_.is_ruled_out({off.to, to})) detour.lapsed.push_back({off.to, to});
+      }
     }
     std::ranges::sort(detour.reopened);
+    std::ranges::sort(detour.lapsed);
     return detour;
+  }
+
+  bool is_entered_from_streets(SegmentId to) {
+    return std::ranges::any_of(ground_.predecessors(to), [&](SegmentId from) {
+      return !is_stuck(from) && ground_.is_lawful({to, from}) && ground_.is_reached_from_streets(from);
+    });
   }
 
   // Streets that lacked only a way out are then entered as usual. Returns whether all are known.
   bool find_regained() {
     std::vector<SegmentId> open;
-    for (const SegmentId to : freed_) {
-      const auto leads_in = [&](SegmentId from) {
-        return is_open({to, from}) && ground_.is_reached_from_streets(from);
-      };
-      if (std::ranges::any_of(ground_.predecessors(to), leads_in)) open.push_back(to);
-    }
+    std::ranges::copy_if(freed_, std::back_inserter(open), std::bind_front(&Finder::is_entered_from_streets, this));
     const auto found = spread(open, ground_.forward([this](TurnKey one) { return is_open(one); }),
                               [&](SegmentId id) { return !ground_.is_reached(id); });
     if (found) regained_ = {found->begin(), found->end()};
@@ -202,9 +227,11 @@ class Finder {
     return wanted;
   }
 
-  std::set<TurnKey> turns_in() {
+  std::set<TurnKey> turns_in() { return turns_onto(wanted()); }
+
+  std::set<TurnKey> turns_onto(std::span<const SegmentId> ends) {
     std::set<TurnKey> turns;
-    for (const SegmentId to : wanted()) {
+    for (const SegmentId to : ends) {
       const auto is_alike = [&](const Turn& turn) { return model_of(map_, turn.to) == model_of(map_, to); };
       for (const SegmentId from : ground_.predecessors(to)) {
         if (!is_lawful_at_need({to, from})) continue;
@@ -226,8 +253,14 @@ class Finder {
   std::set<TurnKey> other_turns_in() {
     const Segments entered = std::exchange(entered_, {});
     const std::vector<SegmentId> ends = wanted();
-    std::set<TurnKey> turns = turns_in();
+    std::set<TurnKey> turns = turns_onto(ends);
     entered_ = entered;
+    turns.merge(turns_onto_originals(ends));
+    return turns;
+  }
+
+  std::set<TurnKey> turns_onto_originals(std::span<const SegmentId> ends) {
+    std::set<TurnKey> turns;
     for (const SegmentId to : ends) {
       const auto offer = [&](SegmentId from, SegmentId had) {
         const auto stands_for_it = [&](const Turn& turn) { return turn.to == to || turn.to == had; };
@@ -272,12 +305,15 @@ class Finder {
     auto streets = spread({turn.to}, ground_.forward([this](TurnKey one) { return is_open(one); }),
                           [&](SegmentId id) { return !ground_.is_reached(id); });
     if (!streets) return std::nullopt;
+    const bool is_got_to = ground_.is_reached(turn.from);
     return Detour{.turn = turn,
                   .streets = std::move(*streets),
-                  .follows_another = !ground_.is_reached(turn.from) && !regained_.contains(turn.from)};
+                  .follows_another = !is_got_to && !regained_.contains(turn.from),
+                  .entries = is_got_to ? std::vector{turn.to} : std::vector<SegmentId>{}};
   }
 
   void link(TurnKey turn) {
+    if (!linked_.insert(turn).second) return;
     ahead_.emplace(turn.from, turn.to);
     behind_.emplace(turn.to, turn.from);
   }
@@ -285,9 +321,10 @@ class Finder {
   // The ordinary streets at which a search from `start` ends. Nothing if it cannot be made within the region.
   // It adds the segments on the way to `inner`.
   std::optional<std::vector<SegmentId>> ends_from(SegmentId start, const Reach::Steps& steps, const Links& links,
-                                                  std::vector<SegmentId>& inner) {
+                                                  bool passes_unreached, std::vector<SegmentId>& inner) {
     const auto is_inner = [&](SegmentId id) {
-      return is_zoned(map_, id) || freed_.contains(id) || entered_.contains(id);
+      return is_zoned(map_, id) || freed_.contains(id) || entered_.contains(id) ||
+             (passes_unreached && !ground_.is_reached(id));
     };
     const auto inner_steps = [&](SegmentId id, std::vector<SegmentId>& next) {
       if (!is_inner(id)) return;
@@ -305,14 +342,14 @@ class Finder {
 
   bool list_passages(Detour& detour) {
     const auto open = [this](TurnKey turn) { return is_open(turn); };
-    auto landings = ends_from(detour.turn.to, ground_.forward(open), ahead_, detour.inner);
+    auto landings = ends_from(detour.turn.to, ground_.forward(open), ahead_, detour.is_second_look, detour.inner);
     if (!detour.leads_out) {
       std::ranges::copy_if(detour.inner, std::back_inserter(detour.regained),
                            [&](SegmentId id) { return regained_.contains(id); });
       // Whether it leads to them is known once the ways out are chosen.
       detour.is_last_resort = detour.is_last_resort || !detour.regained.empty();
     }
-    auto approaches = ends_from(detour.turn.from, ground_.backward(open), behind_, detour.inner);
+    auto approaches = ends_from(detour.turn.from, ground_.backward(open), behind_, false, detour.inner);
     if (!approaches || !landings) return false;
     std::ranges::sort(detour.inner);
     detour.approaches = std::move(*approaches);
@@ -334,6 +371,7 @@ class Finder {
   std::set<std::pair<TurnKey, bool>> tried_;
   bool may_lift_ = false;
   // All detours and spare turns, along them and against them.
+  std::set<TurnKey> linked_;
   Links ahead_;
   Links behind_;
   size_t steps_ = 0;

@@ -29,6 +29,13 @@ struct Detour {
   bool is_within_zone = false;
   // It is tried after the others, and only for streets that those leave shut in or cut off.
   bool is_last_resort = false;
+  // It is tried once all others are settled, and judged by what those have really opened. So it displaces none of them.
+  // Its passages go on through streets that no car gets to.
+  bool is_second_look = false;
+  // Where it lets on cars that need no other detour.
+  std::vector<SegmentId> entries;
+  // Of one that leads out: the turns off its streets that are ruled out. A stuck car may make one, and a freed one not.
+  std::vector<TurnKey> lapsed;
   // Of one that leads out: the turns onto its streets, which are banned while those are stuck.
   std::vector<TurnKey> reopened;
   // Of one that leads in: streets that lack only a way out. It must not draw trips off their usual way in.
@@ -39,9 +46,9 @@ struct Detour {
   std::vector<SegmentId> landings;
 };
 
-// In the order in which to try them. Other regions know nothing of them, so each lies wholly within the region, with
-// its passages and the closed roads that lead to it. `barriers` are those of `ground`. `liftable` ascends, and names
-// the turns that are ruled out only to through traffic.
+// In the order in which to try them, so the second looks come last. Other regions know nothing of them, so each lies
+// wholly within the region, with its passages and the closed roads that lead to it. `barriers` are those of `ground`.
+// `liftable` ascends, and names the turns that are ruled out only to through traffic.
 std::vector<Detour> find_detours(OpenGround& ground, RegionId region, std::span<const SegmentId> affected,
                                  const Barriers& barriers, std::span<const TurnKey> liftable);
 

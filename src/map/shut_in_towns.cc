@@ -15,6 +15,8 @@ constexpr uint32_t kMostInTown = 200'000;
 constexpr size_t kMostExits = 64;
 constexpr size_t kMostStepsForTown = 4'000'000;
 constexpr size_t kMostStepsForRegion = 8'000'000;
+// Going through so many of a sorted list takes about as long as a step of a search.
+constexpr size_t kComparedInStep = 16;
 
 using Segments = std::unordered_set<SegmentId>;
 
@@ -27,7 +29,10 @@ class Finder {
         ways_out_(ways_out),
         open_ahead_(ground.forward([this](TurnKey turn) { return ground_.is_open(turn); })),
         open_behind_(ground.backward([this](TurnKey turn) { return is_open_from_open(turn); })),
-        networks_(map_, {.steps = open_ahead_, .enough_size = kMostInTown + 1}) {}
+        networks_(map_, {.steps = open_ahead_, .enough_size = kMostInTown + 1}),
+        unentered_(map_, {.steps = ground.forward([this](TurnKey turn) {
+                     return ground_.is_open(turn) && !ground_.is_entered(turn.to);
+                   })}) {}
 
   std::vector<ShutInTown> find(std::span<const SegmentId> affected, std::span<const Detour> detours) && {
     std::vector<ShutInTown> towns;
@@ -36,12 +41,15 @@ class Finder {
       const Reach::Piece piece = networks_.piece_of(barred.front().from);
       ShutInTown town;
       opened_up_.clear();
+      leading_to_.clear();
       for (const ShutInTown::Exit& exit : exits_from(barred, piece.size)) {
-        town.candidates.push_back({exit, landings_from(exit.back()), exits_beside(exit)});
+        town.candidates.push_back(candidate_for(exit));
+        town.candidates.back().beside = exits_beside(exit);
       }
       if (town.candidates.empty() || !survey(piece, town)) continue;
-      if (std::ranges::any_of(detours, [&](const Detour& detour) { return joins_both_sides(detour, piece); })) continue;
-      town.clashing_detours = clashing_with(piece, town, detours);
+      const auto keeps_it_in = [&](const Detour& one) { return !one.is_second_look && joins_both_sides(one, piece); };
+      if (std::ranges::any_of(detours, keeps_it_in)) continue;
+      list_clashing(piece, detours, town);
       towns.push_back(std::move(town));
     }
     return towns;
@@ -117,19 +125,61 @@ class Finder {
     return sorted;
   }
 
-  std::vector<SegmentId> landings_from(SegmentId start) {
-    if (ground_.is_entered(start)) return {start};
-    opened_up_.insert(start);
-    std::set<SegmentId> landings;
+  ShutInTown::Candidate candidate_for(const ShutInTown::Exit& exit) {
+    const SegmentId start = exit.back();
+    if (ground_.is_entered(start)) return {exit, {start}};
+    std::set<SegmentId> landings, opened_up{start};
     spread({start}, open_ahead_, [&](SegmentId id) {
       if (ground_.is_entered(id)) {
         landings.insert(id);
         return false;
       }
-      opened_up_.insert(id);
+      opened_up.insert(id);
       return true;
     });
-    return {landings.begin(), landings.end()};
+    opened_up_.insert(opened_up.begin(), opened_up.end());
+    ShutInTown::Candidate candidate{exit, {landings.begin(), landings.end()}};
+    // Such a trip is judged up to the first road on the exit's way that its driver could get to without the exit. That
+    // is the way's first, or one where it enters another piece.
+    add_trips_to(start, {}, candidate.before_landings);
+    for (const SegmentId to : opened_up) {
+      std::vector<SegmentId> sources;
+      open_behind_(to, sources);
+      for (const SegmentId from : sources) {
+        if (sources.size() > 1 && opened_up.contains(from) &&
+            unentered_.piece_of(from).first_member != unentered_.piece_of(to).first_member) {
+          add_trips_to(to, leading_to(from), candidate.before_landings);
+        }
+      }
+    }
+    return candidate;
+  }
+
+  // With `to` itself, ascending.
+  std::span<const SegmentId> leading_to(SegmentId to) {
+    const auto [found, is_new] = leading_to_.try_emplace(to);
+    std::vector<SegmentId>& behind = found->second;
+    if (is_new) {
+      behind = spread({to}, open_behind_, [&](SegmentId id) { return id != to; });
+      behind.insert(std::ranges::lower_bound(behind, to), to);
+    }
+    return behind;
+  }
+
+  // From each other road that leads to `to`, and from which a car can also turn off for good.
+  void add_trips_to(SegmentId to, std::span<const SegmentId> except, std::vector<ShutInTown::Trip>& trips) {
+    if (!may_go_on()) return;
+    const std::span<const SegmentId> behind = leading_to(to);
+    steps_ += (behind.size() + except.size()) / kComparedInStep;
+    std::vector<SegmentId> starts;
+    std::ranges::set_difference(behind, except, std::back_inserter(starts));
+    for (const SegmentId from : starts) {
+      const auto turns_off = [&](const Turn& turn) {
+        return !std::ranges::binary_search(behind, turn.to) && ground_.is_open({turn.to, from}) &&
+               ground_.leaves(turn.to);
+      };
+      if (from != to && may_go_on() && std::ranges::any_of(map_.turns(from), turns_off)) trips.push_back({from, to});
+    }
   }
 
   std::vector<ShutInTown::Candidate> exits_beside(ShutInTown::Exit exit) {
@@ -139,7 +189,7 @@ class Finder {
     for (const Turn& turn : map_.turns(from)) {
       if (turn.to == last || !ground_.is_open({turn.to, from})) continue;
       exit.back() = turn.to;
-      beside.push_back({exit, landings_from(turn.to)});
+      beside.push_back(candidate_for(exit));
     }
     return beside;
   }
@@ -217,8 +267,9 @@ class Finder {
   }
 
   // A detour is no short cut. So it draws no trip over an exit if it keeps off the exits, and its streets are then
-  // joined only to the town or only to the roads outside.
-  std::vector<TurnKey> clashing_with(Reach::Piece piece, const ShutInTown& town, std::span<const Detour> detours) {
+  // joined only to the town or only to the roads outside. Of two that would join both, the one outside goes first,
+  // unless it is a second look.
+  void list_clashing(Reach::Piece piece, std::span<const Detour> detours, ShutInTown& town) {
     Segments on_exits = opened_up_;
     for (const ShutInTown::Candidate& one : town.candidates) on_exits.insert(one.exit.begin() + 1, one.exit.end() - 1);
     const auto is_outside = [&](SegmentId id) { return leads_to_larger(id, piece.size); };
@@ -227,20 +278,26 @@ class Finder {
       const auto is_one = [&](SegmentId id) { return some.contains(id); };
       return std::ranges::any_of(detour.streets, is_one) || std::ranges::any_of(detour.inner, is_one);
     };
-    Segments used_outside;
+    Segments used_outside, used_inside;
+    const auto use = [](const Detour& detour, Segments& used) {
+      used.insert(detour.streets.begin(), detour.streets.end());
+      used.insert(detour.inner.begin(), detour.inner.end());
+    };
     for (const Detour& detour : detours) {
-      if (!ends_all(detour, is_outside)) continue;
-      used_outside.insert(detour.streets.begin(), detour.streets.end());
-      used_outside.insert(detour.inner.begin(), detour.inner.end());
+      if (!detour.is_second_look && ends_all(detour, is_outside)) use(detour, used_outside);
     }
-    std::vector<TurnKey> clashing;
     for (const Detour& detour : detours) {
-      const bool keeps_to_one_side =
-          ends_all(detour, is_outside) || (ends_all(detour, is_inside) && !touches(detour, used_outside));
-      if (!keeps_to_one_side || touches(detour, on_exits)) clashing.push_back(detour.turn);
+      const bool lies_outside = ends_all(detour, is_outside);
+      const bool keeps_to_one_side = lies_outside ? !detour.is_second_look || !touches(detour, used_inside)
+                                                  : ends_all(detour, is_inside) && !touches(detour, used_outside);
+      if (keeps_to_one_side && !touches(detour, on_exits) && !joins_both_sides(detour, piece)) {
+        use(detour, lies_outside ? used_outside : used_inside);
+      } else {
+        (detour.is_second_look ? town.clashing_second_looks : town.clashing_detours).push_back(detour.turn);
+      }
     }
-    std::ranges::sort(clashing);
-    return clashing;
+    std::ranges::sort(town.clashing_detours);
+    std::ranges::sort(town.clashing_second_looks);
   }
 
   OpenGround& ground_;
@@ -250,8 +307,11 @@ class Finder {
   const Reach::Steps open_ahead_;
   const Reach::Steps open_behind_;
   Reach networks_;
+  // Its pieces are the strong components of the roads that no car gets to.
+  Reach unentered_;
   // What only the exits of the town in hand would let cars get to.
   Segments opened_up_;
+  std::map<SegmentId, std::vector<SegmentId>> leading_to_;
   size_t steps_ = 0;
   size_t most_steps_ = 0;
 };

@@ -24,6 +24,9 @@ struct ShutInTown {
     Exit exit;
     // Where its cars first come onto roads that others can get to. Most often that is its own last segment.
     std::vector<SegmentId> landings;
+    // Drivers may start on roads that no car gets to. From where they last have the choice to stay on those, to where
+    // the exit's cars join them.
+    std::vector<Trip> before_landings;
     // If its last turn is another region's: the same with each other turn there, as those cannot be banned.
     std::vector<Candidate> beside;
   };
@@ -40,6 +43,7 @@ struct ShutInTown {
   std::vector<Trip> on_the_way_in;
   // The turns of the detours that must stay shut while it is let out, as its exits are judged without them. Ascending.
   std::vector<TurnKey> clashing_detours;
+  std::vector<TurnKey> clashing_second_looks;
 };
 
 // The towns that have an exit in this region.

@@ -46,13 +46,16 @@ class Judge {
     };
     const auto stays_in = [&](ShutInTown::Trip trip) {
       const int64_t open_ms = times_from(surely_, trip.from).at_most(trip.to);
-      const int64_t out_ms = least_ms_over(exit, trip.from) + least_ms(exit.back());
-      return open_ms < kNever &&
-             open_ms < out_ms + times_from(after_exit_, exit.back()).at_least(trip.to, open_ms - out_ms + 1);
+      if (open_ms >= kNever) return false;
+      int64_t out_ms = least_ms_over(exit, trip.from, open_ms + 1);
+      if (trip.to == exit.back()) return open_ms < out_ms;
+      out_ms += least_ms(exit.back());
+      return open_ms < out_ms + times_from(after_exit_, exit.back()).at_least(trip.to, open_ms - out_ms + 1);
     };
     return std::ranges::all_of(town_.approaches, passes_by) &&
            std::ranges::all_of(town_.entrances, [&](SegmentId id) { return stays_in({exit.front(), id}); }) &&
            std::ranges::all_of(town_.on_the_way_in, stays_in) &&
+           std::ranges::all_of(candidate.before_landings, stays_in) &&
            std::ranges::all_of(candidate.beside, std::bind_front(&Judge::is_safe, this));
   }
 
@@ -70,10 +73,10 @@ class Judge {
     return (own_.contains(id) ? weight_of_(id) : map_.weight(id, kTopSpeed)).ms();
   }
 
-  // From the head of `start` to the tail of the exit's last segment.
-  int64_t least_ms_over(const ShutInTown::Exit& exit, SegmentId start) {
+  // From the head of `start` to the tail of the exit's last segment. From `limit_ms` on it may be too low.
+  int64_t least_ms_over(const ShutInTown::Exit& exit, SegmentId start, int64_t limit_ms = kNever) {
     const SegmentId first = exit.front();
-    int64_t ms = start == first ? 0 : times_from(before_exit_, start).at_least(first) + least_ms(first);
+    int64_t ms = start == first ? 0 : times_from(before_exit_, start).at_least(first, limit_ms) + least_ms(first);
     for (size_t at = 1; at < exit.size(); ++at) {
       ms += std::ranges::find(map_.turns(exit[at - 1]), exit[at], &Turn::to)->cost_ms;
       if (at + 1 < exit.size()) ms += least_ms(exit[at]);
@@ -128,8 +131,10 @@ std::vector<Detour> detours_beside(const BarrierPlan& plan, std::span<const Shut
   std::vector<Detour> detours = plan.detours;
   for (const ShutInTown& town : plan.towns) {
     if (std::ranges::none_of(town.candidates, is_chosen)) continue;
-    std::erase_if(detours,
-                  [&](const Detour& one) { return std::ranges::binary_search(town.clashing_detours, one.turn); });
+    std::erase_if(detours, [&](const Detour& one) {
+      return std::ranges::binary_search(one.is_second_look ? town.clashing_second_looks : town.clashing_detours,
+                                        one.turn);
+    });
   }
   return detours;
 }

@@ -9,7 +9,6 @@
 #include "base/random.h"
 #include "closures/country.h"
 #include "closures/missed_detours.h"
-#include "support/known_bug.h"
 
 namespace kestrel::test {
 namespace {
@@ -204,10 +203,12 @@ TEST(Reference, AgreesOnCountries) {
   size_t exits = 0, added = 0, detours = 0, shut_detours = 0;
   std::vector<uint64_t> seeds(seed_count(150));
   std::iota(seeds.begin(), seeds.end(), first_seed());
-  seeds.push_back(459);   // A zone's road is reached only by way of shut-in streets.
-  seeds.push_back(492);   // An exit ends in a zone that leads back into the town.
-  seeds.push_back(7024);  // An exit ends at another region's junction, which has a banned turn.
-  seeds.push_back(7116);  // A detour joins two large zones, of which one is let out.
+  seeds.push_back(459);    // A zone's road is reached only by way of shut-in streets.
+  seeds.push_back(492);    // An exit ends in a zone that leads back into the town.
+  seeds.push_back(7024);   // An exit ends at another region's junction, which has a banned turn.
+  seeds.push_back(7116);   // A detour joins two large zones, of which one is let out.
+  seeds.push_back(40583);  // A way out lets through traffic get to a way in that was opened before it.
+  seeds.push_back(40954);  // An exit ends on roads that only the drivers who start there get to.
   for (const uint64_t seed : seeds) {
     if (HasFailure()) break;
     SCOPED_TRACE(fmt::format("seed {}", seed));
@@ -251,10 +252,8 @@ TEST(Reference, FindsNoDetourMissedInRareCountries) {
     const Planned planned{country.map, country.closed, country.speeds(), country.ruled_out, country.liftable};
     return MissedDetours{planned, country.closed, country.ruled_out, country.liftable}.find();
   };
-  for (const uint64_t seed : {559, 814, 943, 1045, 1081, 5931})
+  for (const uint64_t seed : {559, 814, 943, 1045, 1081, 5123, 5405, 5931, 7888, 20198, 20933})
     EXPECT_THAT(missed_in(seed), testing::IsEmpty()) << seed;
-  for (const uint64_t seed : {5123, 5405, 7888, 20198, 20933})
-    expect_known_bug("use-closure-ignores-service-road", missed_in(seed).empty());
 }
 
 TEST(Reference, FindsNoDriverTrappedOnTheOpenSideOfABridgeBetweenLargeZones) {

@@ -76,6 +76,23 @@ TEST_F(LargeZone, IsNoWayOutForADriverBesideIt) {
   EXPECT_TRUE(planned.seconds({{-100, 1500}, {-60, 1500}}, {{-500, 500}, {-600, 500}}));
 }
 
+// Its only road is public, and closed on the way back. The way in is open, but leads to nothing except the zone's
+// copies.
+TEST(LargeZoneBehindAPublicRoad, IsReachedWhileOnlyTheWayBackIsClosed) {
+  const std::vector<Spot> road_back{{0, 1000}, {-500, 1000}};
+  Drawing drawing;
+  drawing.grid({-3000, 0}, 26, 26);
+  drawing.grid({0, 0}, 20, 20, [](Spot) { return kZone; });
+  drawing.road(road_back);
+  const auto is_reached = [&](uint32_t region_segments) {
+    const map::Map map = Drawing{drawing}.finish(region_segments);
+    const Planned planned{map, along(map, road_back)};
+    return planned.seconds({{-1000, 1000}, {-900, 1000}}, {{900, 1000}, {1000, 1000}}).has_value();
+  };
+  EXPECT_TRUE(is_reached(1'000'000));
+  expect_known_bug("use-closed-way-back-shuts-large-zone", is_reached(700));
+}
+
 TEST(LongClosures, WaysOutKeepTheirLength) {
   Drawing drawing;
   std::vector<Spot> road;
@@ -422,6 +439,20 @@ TEST_F(ShutInTown, IsNotLetOutWhileAJamWouldSendItsOwnTripsRoundOutside) {
   for (int east = 0; east <= 1900; east += 100) across = across + along(map, {{east, 1000}, {east, 1100}});
   const Planned planned{map, along(map, bridge_out), jam(across)};
   EXPECT_THAT(planned.seconds({{100, 1000}, {0, 1000}}, {{0, 1100}, {100, 1100}}), Optional(testing::Ge(359)));
+}
+
+// The exit ends in a village that has no other way in. Its drivers can leave for the mainland, and so get to the town.
+TEST_F(ShutInTown, IsNotLetOutWhileAJamWouldSendTripsInACutOffVillageThroughIt) {
+  const std::vector<Spot> closed_road{{0, 1000}, {-200, 1000}}, lane{{-300, 1000}, {-200, 1000}};
+  const std::vector<Spot> start{{-400, 1000}, {-300, 1000}}, end{{-200, 1000}, {-200, 900}};
+  drawing.road(closed_road, kOneWay);
+  drawing.road({{-200, 900}, {-200, 1000}, {-300, 1000}, {-400, 1000}});
+  drawing.road({{-400, 1000}, {-500, 1000}}, kOneWay);
+  drawing.road(bridge_in, kOneWay);
+  const map::Map map = std::move(drawing).finish();
+  EXPECT_TRUE(is_let_out({map, along(map, closed_road)}));
+  const Planned planned{map, along(map, closed_road), jam(along(map, lane))};
+  EXPECT_THAT(planned.seconds(start, end), Optional(testing::Ge(359)));
 }
 
 TEST_F(ShutInTown, WithTwoWaysInFarApartIsLetOutUnlessThatIsAShortcut) {
