@@ -13,10 +13,12 @@ constexpr int64_t kNever = LazyTimes::kNever;
 
 class Judge {
  public:
-  Judge(const Map& map, RegionId region, const Barriers& barriers, const WeightOf& weight_of)
+  Judge(const Map& map, RegionId region, const Barriers& barriers, std::span<const Detour> detours,
+        const WeightOf& weight_of)
       : map_(map),
         own_(map.region(region).segments),
         barriers_(barriers),
+        detours_(detours),
         weight_of_(weight_of),
         by_open_roads_{[this](TurnKey turn) { return own_.contains(turn.to) && !barriers_.bans(turn); },
                        [this](SegmentId id) { return weight_of_(id).ms(); }} {
@@ -45,8 +47,7 @@ class Judge {
     const std::vector<TurnKey> lapsed = insert_new(detour.lapsed, lapsed_);
     const bool safe = is_safe_within(detour, steps_for_region_);
     const std::vector<const Detour*> spoilt = safe ? spoilt_by(detour) : std::vector<const Detour*>{};
-    const auto goes_first = [&](const Detour* other) { return other->leads_out || detour.is_second_look; };
-    if (!safe || std::ranges::any_of(spoilt, goes_first)) {
+    if (!safe || (detour.is_second_look && !spoilt.empty())) {
       for (const TurnKey turn : reopened) reopened_.erase(turn);
       for (const TurnKey turn : lapsed) lapsed_.erase(turn);
       return false;
@@ -149,16 +150,26 @@ class Judge {
     const bool heeded = std::exchange(heeds_lapsed_, true);
     const std::vector<SegmentId> side_roads = side_roads_of(detour);
     for (const Detour* other : open_) {
+      // To shut one of two ways out would send its drivers over the closed road.
+      if (other->leads_out && !detour.is_second_look) continue;
       const auto is_on_passage = [&](SegmentId id) {
         return std::ranges::binary_search(other->inner, id) || std::ranges::binary_search(other->landings, id);
       };
       if (std::ranges::any_of(side_roads, is_on_passage) && std::ranges::any_of(detour.streets, is_on_passage) &&
-          !is_safe_within(*other, steps_for_spoilt_)) {
+          !is_safe_within(second_look_at(*other), steps_for_spoilt_)) {
         spoilt.push_back(other);
       }
     }
     heeds_lapsed_ = heeded;
     return spoilt;
+  }
+
+  // Or itself, if it has none.
+  const Detour& second_look_at(const Detour& detour) const {
+    const auto found = std::ranges::find_if(detours_, [&](const Detour& one) {
+      return one.is_second_look && one.turn == detour.turn && one.leads_out == detour.leads_out;
+    });
+    return found == detours_.end() ? detour : *found;
   }
 
   bool is_safe_within(const Detour& detour, size_t& steps) {
@@ -194,6 +205,7 @@ class Judge {
   const Map& map_;
   const IdRange<SegmentId> own_;
   const Barriers& barriers_;
+  const std::span<const Detour> detours_;
   const WeightOf& weight_of_;
   LazyTimes::Rule by_open_roads_;
   LazyTimes::Rule by_passage_;
@@ -220,7 +232,7 @@ class Judge {
 
 std::vector<Detour> choose_detours(const Map& map, RegionId region, const Barriers& barriers,
                                    std::span<const Detour> detours, const WeightOf& weight_of) {
-  Judge judge{map, region, barriers, weight_of};
+  Judge judge{map, region, barriers, detours, weight_of};
   std::vector<bool> is_judged(detours.size());
   size_t first = 0, end = std::ranges::find_if(detours, &Detour::is_second_look) - detours.begin();
   const auto open_those = [&](const auto& fits) {
