@@ -1,35 +1,52 @@
-# After a change of the secret, a standstill became free flow for good
+# After a change of the secret, jams were lost or outlasted their cars
 
-Status: fixed in part. Found by a tester (a model) while running an operator's tasks beside planted jams.
+Status: fixed, but for the cases under "Left". Found by testers (models) while running an operator's tasks beside planted jams.
 
-**Seen.** Lines of 3 to 20 cars stood and kept reporting. Five to seven minutes after a restart with a new secret, their delays were gone, and answers were fresh.
+**Seen.** Five to seven minutes after a restart with a new secret, standstills whose cars kept reporting were free flow. A first fix mended that only if the region
+kept its owner for two minutes. A standstill that drove off during the restart kept 700 to 1,420 s of delay. A tunnel's queue of 306 s vanished for 90 to 150 s.
+Parked phones kept up a jam whose cars had just fallen silent.
 
-**Cause.** Drivers' names are hashed under a key from the secret. The old names fell silent, and the new ones had stood since their phones came on, so they counted as parked.
+**Cause.** Drivers' names are hashed under a key from the secret, and no owner was told that they had changed. The first fix guessed it from who was heard again, kept that
+guess only in memory, and looked for the cars only where they had stood.
 
-**Fix.** A car that an owner has inherited in a hold-up, and has not heard in 75 s of a living feed, is taken to be the nearest phone that has come on
-since within 15 m and its GPS error, and has stood for 100 s.
+**Fix.** A seal has 16 bits that follow from the secret. An owner whose own differ marks the cars that are held up as renamed, and the seals keep those marks. A plain
+change of owner renames nothing. `RollCall` then accounts for each car:
 
-**Tests.** `Handover.AStandstillOutlastsNewNamesForItsCarsUntilTheyLeave`, and `ButPhonesThatAreParkedBesideItDoNotTakeTheirPlace` for the opposite case.
+- A phone that comes on at its place is that car, if none was parked there.
+- If some were, the car counts while the phones there outnumber those by half of the line. The seal has only their number.
+- It has left if two phones have driven off ahead, and none has come on at its place in 25 s. That is undone if one comes on later.
 
-**Failed attempt.** Without the 100 s, a car at a red light or a kerb took the place of one that had left in a gap of the feed. `Handover.ANewOwnerChangesNoVerdict` caught it.
+A stranger who comes out of a tunnel's queue took as long as the last car before the change, until cars that went in under new names come out.
 
-**The fix made false jams after a plain restart.** A tester (a model) found that while trying to break it: phones parked beside a jam whose cars had fallen silent took their
-places for good. Cars are now renamed only if the old owner heard them in its last 75 s, and only while no driver that its seal knew has been heard again. Fixes from the first 30 s after
-the seal do not count as that, since they may have been named under the old secret. `Handover.NorDoThoseAmongCarsThatHaveFallenSilentIfNamesStay` and `NorIfNamesChangeAfterThat` test it.
+These are wrong answers on 100 random streets of each kind, with seeds on which nothing was tuned. They had 3 to 20 cars, a fix every 2 to 30 s and 3 to 8 m of error.
+The feed was away for up to 60 s, and two in three had a second new owner within 200 s. The last column is the same streets with no new secret, before and after alike.
 
-**Still open, after a new secret.** The same tester found the next two, which 0.7.0 has too. Their causes were not traced, and no fix was tried.
+| World | Before | After | Same secret |
+|---|---|---|---|
+| A standstill | 31.9% | 3.1% | 1.8% |
+| The same, among parked phones | 32.8% | 4.6% | 4.0% |
+| Its feed is back 60 to 250 s after that of others | 33.6% | 7.2% | 0.3% |
+| It drives off in the restart | 26.2% | 1.4% | 2.1% |
+| The same, among parked phones | 49.2% | 4.1% | 3.9% |
+| It drives off later, among parked phones | 33.9% | 10.5% | 8.6% |
+| It has just fallen silent among parked phones | 47.8% | 10.1% | 13.9% |
+| A moving queue ends in the restart | 14.6% | 9.4% | 5.9% |
+| A queue in a tunnel | 13.1% | 1.8% | 0.7% |
+| It ends in the restart | 0.6% | 1.5% | 1.0% |
+| A blocked tunnel | 35.1% | 35.1% | 35.1% |
+| Seven other kinds, four of them with no jam | 0 to 1.9% | 0 to 0.9% | 0 to 0.4% |
 
-A standstill whose cars drive off during the restart or just after it keeps its delay, if no later probes come: 700 to 1,420 s, still there eight minutes on.
-Probably the old names are never heard to leave. `Handover.AStandstillThatDrivesOffUnderNewNamesEnds` is expected to fail.
+**Tests.** In `Handover`, the nine from `AStandstillOutlastsNewNamesForItsCarsUntilTheyLeave` to `AStandstillThatDrivesOffUnderNewNamesEnds`. Also
+`Tunnels.ALongQueueOutlastsNewNamesForItsCars` and `StoredEstimateTest.KeepsWhatANewSecretNeeds`.
 
-A steady queue of 306 s in a tunnel of 1.2 km shows as 3 to 8 s for 90 to 150 s, five minutes after the change. Probably the cars that were inside come out
-as strangers, so no crossing is measured for that long. `Tunnels.ALongQueueOutlastsNewNamesForItsCars` is expected to fail.
+**Failed attempts.** Renaming after any change of owner made false jams of parked phones. Counting the parked ones by road lost lines that stood at a junction.
 
-**Cost.** If a jam's cars all fall silent in the last 75 s before a new secret, and other phones are parked right beside them, these keep the jam up. That half of
-`NorIfNamesChangeAfterThat` is expected to fail. A plain change of owner looks the same if none of the region's drivers is heard again.
-If the last seal is over 30 s older than the change of the secret, the standstill can still be lost.
-A sender that renames its drivers with no change of owner is not helped. No format changed.
+**Left.** Nothing links a new name to an old one, so two cases give the fixes of their opposites:
 
-**A second change of owner.** A tester (a model) showed that the guard against false jams lets the first bug back, if the region changes owner again before the cars are renamed.
-That happened on 6 of 6 streets when the traffic node started 45 s late, or was killed after 90 s. The seal then knows the new names. The guard stays, as its bug needs only a restart.
-`Handover.AndASecondNewOwnerSoonAfterThat` is expected to fail.
+- Cars that halt during the restart look like phones that come on in parked cars, and count once they move up. `Handover.NorIsOneThatFormsWhileNamesChange` is expected to fail.
+- A line whose feed is back later than that of cars just ahead looks as if it had driven off, and is missed until it is heard.
+  `AndOneWhoseFeedIsBackLaterThanThatOfOthersIsNotLost` is expected to fail for that time.
+
+A line that has turned off its road before it is heard again stands like any whose cars fall silent. A secret that changes together with the upgrade from 0.7.0 is not noticed, nor is one change in 65,535.
+
+**Cost.** The evidence is still `KEV4`, with four fields that 0.7.0 ignores: two or three bytes for each car that is held up. An owner keeps the places of parked phones in memory for 75 s.

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <cmath>
 #include <future>
-#include <unordered_set>
 #include <utility>
 
 #include "map/geometry.h"
@@ -67,12 +66,8 @@ class RegionTraffic::Parts {
     jams_.restore(estimate);
     held_jams_.restore(estimate);
     heard_.restore(estimate.heard);
-    for (const KnownDriver& known : estimate.drivers) {
-      shards_[shard_of(known.driver)].restore(known);
-      old_names_.insert(known.driver);
-    }
-    restored_unix_ms_ = made_unix_ms;
-    jams_.set_may_be_renamed(!old_names_.empty());
+    for (const KnownDriver& known : estimate.drivers) shards_[shard_of(known.driver)].restore(known);
+    if (estimate.naming != 0 && estimate.naming != options_.naming) jams_.rename(estimate.drivers);
     return {};
   }
 
@@ -83,7 +78,6 @@ class RegionTraffic::Parts {
   }
 
   void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
-    look_for_old_names(fixes, received_unix_ms);
     for (const Fix& fix : fixes) shards_[arrivals_.emplace_back(shard_of(fix.driver))].add(fix, received_unix_ms, use);
   }
 
@@ -122,6 +116,8 @@ class RegionTraffic::Parts {
     estimate.gates = std::move(memory.gates);
     estimate.ended = std::move(memory.ended);
     estimate.awaited = std::move(memory.awaited);
+    estimate.naming = options_.naming;
+    estimate.renamed = jams_.renamed();
     estimate.heard = heard_.memory();
     for (const Shard& shard : shards_) shard.list_drivers(now_unix_ms_.value_or(0), estimate.drivers);
     for (const Jams::Jammed& jam : jammed) slow_down(jam, estimate);
@@ -147,16 +143,6 @@ class RegionTraffic::Parts {
   // By the low bits, which a driver's spare tracks share.
   uint8_t shard_of(DriverHash driver) const {
     return (mix64(static_cast<uint32_t>(driver)) >> 32) * shards_.size() >> 32;
-  }
-
-  // A new secret renames every driver, so one who is heard again shows that there is none.
-  void look_for_old_names(std::span<const Fix> fixes, int64_t received_unix_ms) {
-    // Fixes that came just after the last estimate may still have been named under the old one.
-    constexpr int64_t kUnsealedMs = 30'000;
-    if (old_names_.empty() || received_unix_ms < restored_unix_ms_ + kUnsealedMs) return;
-    if (std::ranges::none_of(fixes, [this](const Fix& fix) { return old_names_.contains(fix.driver); })) return;
-    old_names_.clear();
-    jams_.set_may_be_renamed(false);
   }
 
   void hear_arrivals() {
@@ -203,6 +189,10 @@ class RegionTraffic::Parts {
   }
 
   void collect(Matcher::Output& output) {
+    for (const FirstFix& fix : output.observations.first_fixes) {
+      if (const std::optional<Gap> gap = fix.is_stranger ? jams_.presumed_gap(fix) : std::nullopt)
+        output.observations.held.emplace(output.observations.held.begin(), *gap);
+    }
     for (auto& report : output.observations.held) {
       Gap* const gap = std::get_if<Gap>(&report);
       if (gap == nullptr) continue;
@@ -238,9 +228,6 @@ class RegionTraffic::Parts {
 
   std::optional<int64_t> now_unix_ms_;
   int64_t since_drop_ms_ = 0;
-  // The drivers that the earlier owner knew, until any of them is heard again.
-  std::unordered_set<DriverHash> old_names_;
-  int64_t restored_unix_ms_ = 0;
   // The shard of each queued fix.
   std::vector<uint8_t> arrivals_;
 };

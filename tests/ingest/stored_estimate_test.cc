@@ -52,6 +52,24 @@ TEST_F(StoredEstimateTest, KeepsTheDriversWhoAreHeldUp) {
   EXPECT_EQ(open(encode_evidence(estimate_)).value().spells, estimate_.spells);
 }
 
+TEST_F(StoredEstimateTest, KeepsWhatANewSecretNeeds) {
+  pb::Evidence older;
+  estimate_.spells = {{.driver = 2}};
+  ASSERT_TRUE(older.ParseFromString(encode_evidence(estimate_).substr(4)));
+  older.mutable_spells()->clear_parked();
+  older.mutable_spells()->clear_leavers();
+  EXPECT_EQ(open("KEV4" + older.SerializeAsString()).value().spells, estimate_.spells) << "as 0.7.0 wrote it";
+  EXPECT_EQ(open(encode_evidence(estimate_)).value().renamed, std::nullopt);
+
+  estimate_.spells = {{.driver = 2, .parked = 3.25F, .leavers = 1, .has_old_name = true}};
+  estimate_.naming = UINT16_MAX;
+  estimate_.renamed = -70;
+  const traffic::Estimate opened = open(encode_evidence(estimate_)).value();
+  EXPECT_EQ(opened.spells, estimate_.spells);
+  EXPECT_EQ(opened.naming, estimate_.naming);
+  EXPECT_EQ(opened.renamed, estimate_.renamed);
+}
+
 TEST_F(StoredEstimateTest, KeepsTheSpellsThatHaveEnded) {
   estimate_.ended = {{4'000'000'000, -500, -200}, {7, -90, -1}};
   EXPECT_EQ(open(encode_evidence(estimate_)).value().ended, estimate_.ended);

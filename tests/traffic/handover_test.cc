@@ -244,9 +244,10 @@ TEST(Handover, NorInTunnelsOrKerbLanesOrAfterAMinuteWithNone) {
   }
 }
 
-// As after a change of the secret.
+// The secret changes at the next change of owner, which must be at that time.
 void rename_drivers_after(Street& street, double second) {
   for (auto& [at_s, fix] : street.uploads()) fix.driver += at_s > second ? 5000 : 0;
+  street.change_secret();
 }
 
 TEST(Handover, AStandstillOutlastsNewNamesForItsCarsUntilTheyLeave) {
@@ -281,7 +282,7 @@ TEST(Handover, AndASecondNewOwnerSoonAfterThat) {
     return street.delays(595, 1800).least_s / before_s;
   };
   EXPECT_GT(least_share(false), 0.5);
-  test::expect_known_bug("traffic-new-secret-erases-standstill", least_share(true) > 0.5);
+  EXPECT_GT(least_share(true), 0.5);
 }
 
 TEST(Handover, ButPhonesThatAreParkedBesideItDoNotTakeTheirPlace) {
@@ -320,7 +321,55 @@ TEST(Handover, NorDoThoseAmongCarsThatHaveFallenSilentIfNamesStay) {
 
 TEST(Handover, NorIfNamesChangeAfterThat) {
   EXPECT_LT(delay_beside_parked_phones_s(400, true), 30);
-  test::expect_known_bug("traffic-new-secret-erases-standstill", delay_beside_parked_phones_s(490, true) < 30);
+  EXPECT_LT(delay_beside_parked_phones_s(490, true), 30);
+}
+
+TEST(Handover, ARenamedStandstillAmongParkedPhonesLastsUntilItsOwnCarsLeave) {
+  for (const int second_owner_s : {510, 545, 700}) {
+    SCOPED_TRACE(second_owner_s);
+    Street street{kMain};
+    for (int place = 0; place < 6; ++place) {
+      street.drive(street.queue(1100 - 8 * place, 99, 0.0, 0, 1500), 3 * place);
+      street.drive(street.queue(1100 - 8 * place, 99, 0.0, -1e9), -300,
+                   {.sent = [](double second) { return second > 0 ? std::optional{second} : std::nullopt; }});
+    }
+    rename_drivers_after(street, 500);
+    const double before_s = street.delays(450, 500).least_s;
+    const std::vector<Spell> before = street.estimate().spells;
+    street.take_over();
+    street.run_until(second_owner_s);
+    street.switch_maps();
+    EXPECT_GT(street.delays(second_owner_s + 5, 1500).least_s, before_s / 2);
+    for (const Spell& spell : street.estimate().spells)
+      EXPECT_EQ(std::ranges::count(before, spell.driver, &Spell::driver), 0) << "an old name is still sealed";
+    EXPECT_LT(street.delays(1650, 2200).most_s, 30);
+  }
+}
+
+TEST(Handover, AndOneWhoseFeedIsBackLaterThanThatOfOthersIsNotLost) {
+  Street street{kMain};
+  for (int place = 0; place < 6; ++place) street.halt(place, 100 + 3 * place);
+  std::erase_if(street.uploads(), [](const auto& one) { return one.first > 500 && one.first < 700; });
+  street.add_stream({.route = "HIJK", .phases = {{10}}}, 150, 10);
+  rename_drivers_after(street, 500);
+  const double before_s = street.delays(450, 500).least_s;
+  street.take_over();
+  test::expect_known_bug("traffic-new-secret-erases-standstill", street.delays(505, 735).least_s > before_s / 2);
+  EXPECT_GT(street.delays(740, 1500).least_s, before_s / 2);
+}
+
+TEST(Handover, NorIsOneThatFormsWhileNamesChange) {
+  const auto delay_s = [](bool are_renamed) {
+    Street street{kMain};
+    for (int place = 0; place < 6; ++place) street.halt(place, 510 + 3 * place);
+    std::erase_if(street.uploads(), [](const auto& one) { return one.first > 500 && one.first < 540; });
+    if (are_renamed) rename_drivers_after(street, 500);
+    street.run_until(500);
+    street.take_over();
+    return street.delays(700, 1000).least_s;
+  };
+  EXPECT_GT(delay_s(false), 100);
+  test::expect_known_bug("traffic-new-secret-erases-standstill", delay_s(true) > 100);
 }
 
 TEST(Handover, AStandstillThatDrivesOffUnderNewNamesEnds) {
@@ -334,7 +383,7 @@ TEST(Handover, AStandstillThatDrivesOffUnderNewNamesEnds) {
     return street.delays(700, 1000).most_s;
   };
   EXPECT_LT(delay_s(false), 30);
-  test::expect_known_bug("traffic-new-secret-erases-standstill", delay_s(true) < 30);
+  EXPECT_LT(delay_s(true), 30);
 }
 
 TEST(Handover, BatchesThatAreSentAgainChangeNothing) {

@@ -44,7 +44,9 @@ Scene::Scene(std::string_view drawing, const test::TownOptions& options, int thr
 }
 
 RegionTraffic Scene::make_traffic() {
-  return {town_.map(), RegionId{0}, {.threads = threads_, .on_match = [this](const Match& match) { judge(match); }}};
+  return {town_.map(),
+          RegionId{0},
+          {.threads = threads_, .on_match = [this](const Match& match) { judge(match); }, .naming = naming_}};
 }
 
 void Scene::add(const Car& car) {

@@ -86,11 +86,12 @@ TEST(Tunnels, ALongQueueOutlastsNewNamesForItsCars) {
     for (int start_s = 0; start_s < 1800; start_s += 20) tunnel.drive_through(speeds, start_s);
     for (auto& [at_s, fix] : tunnel.uploads()) fix.driver += are_renamed && at_s > 900 ? 5000 : 0;
     tunnel.run_until(900);
+    if (are_renamed) tunnel.change_secret();
     tunnel.take_over();
     return tunnel.delays(905, 1600).least_s;
   };
   EXPECT_GT(least_delay_s(false), 150);
-  test::expect_known_bug("traffic-new-secret-erases-standstill", least_delay_s(true) > 150);
+  EXPECT_GT(least_delay_s(true), 150);
 }
 
 TEST(Tunnels, AndAlsoToAnOwnerThatSawNobodyGetThrough) {

@@ -121,9 +121,9 @@ net::Task<Result<>> Owner::start_from(const pb::SealRequest& first) {
 
   // The largest region is the last to be ready, so it takes more than its share of the threads.
   auto job = [from = *from, map = map_, region = region_, threads = shop_.workers.threads(), sealer = sealer_,
-              start = start_at(first.previous(), first.unix_ms()), undated = first.undated(),
+              start = start_at(first.previous(), first.unix_ms()), undated = first.undated(), naming = shop_.naming,
               stored = std::move(stored)] {
-    const auto make_tracker = [&] { return std::make_shared<Tracker>(map, region, threads, start, undated); };
+    const auto make_tracker = [&] { return std::make_shared<Tracker>(map, region, threads, start, undated, naming); };
     if (stored && stored->empty()) return make_tracker();
     auto preparing = std::async(std::launch::async, [&] { sealer->prepare_after(start); });
     auto decoding = std::async(std::launch::async, [&] {

@@ -37,12 +37,13 @@ snapshot::pb::Seal start_at(snapshot::pb::Seal seal, int64_t unix_ms) {
   return seal;
 }
 
-Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start, bool undated)
+Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start, bool undated,
+                 traffic::Naming naming)
     : map_(map),
       region_(region),
       start_(start),
       sealed_(start.coverage()),
-      traffic_(map, region, {.threads = threads}),
+      traffic_(map, region, {.threads = threads, .naming = naming}),
       covered_(sealed_),
       input_unix_ms_(start.made_unix_ms()),
       matched_unix_ms_(input_unix_ms_),

@@ -29,7 +29,8 @@ class Tracker {
  public:
   // Goes on from `start`, which may be blank. Reading begins at its `replay_from`. With `undated`, only
   // batches that are stored after the first read make a place fresh.
-  Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start, bool undated = false);
+  Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start, bool undated = false,
+          traffic::Naming naming = 0);
 
   // Takes the speeds and evidence of `start`. Call it first, or not at all.
   Result<> restore(const traffic::Estimate& estimate) { return traffic_.restore(estimate, start_.made_unix_ms()); }

@@ -99,6 +99,12 @@ struct Gap {
   bool is_short = false;
 };
 
+// The first place that this owner has for a driver. As a gap it has no start and no length.
+struct FirstFix : Gap {
+  // Whether nothing at all was known of the driver.
+  bool is_stranger = false;
+};
+
 // A driver who was under way has not been heard for minutes.
 struct Vanished {
   map::Position position;
@@ -137,6 +143,7 @@ struct Observations {
     passes.clear();
     held.clear();
     vanished.clear();
+    first_fixes.clear();
   }
 
   std::vector<Passage> passages;
@@ -145,6 +152,7 @@ struct Observations {
   // Of those who have slowed, until they get away. Each driver's are in order.
   std::vector<std::variant<Hold, Pass, Getaway, Gap>> held;
   std::vector<Vanished> vanished;
+  std::vector<FirstFix> first_fixes;
 };
 
 // Calls visit(observation, its segment's record) for the observations on `segments`, loading the records ahead.

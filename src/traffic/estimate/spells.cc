@@ -113,7 +113,10 @@ constexpr int32_t kSameSpellS = 30;
 
 // A new owner, or a feed that is back, has had a fix of every car that it can follow after this long.
 constexpr int32_t kUnseenS = 75;
-constexpr float kRenamedWithinM = 15;
+// A car is looked for under a new name until it has been silent for this long.
+constexpr float kSoughtS = 2 * Spell::kStandsS;
+// The first fix of a car that has left a tunnel lies within this much driving.
+constexpr float kFirstFixS = 15;
 
 // The clock starts here, so that no time is negative.
 constexpr float kClockStartS = 100'000;
@@ -173,11 +176,14 @@ bool stands_unpassed(const Spell& spell) {
          spell.heard - spell.moved > Spell::kLongestRedS;
 }
 
-// Whether a car that an earlier owner heard to the last, and left held up, has been silent ever since.
-bool is_unheard(const Spell& spell) {
-  const int32_t before_s = static_cast<int32_t>(kClockStartS) - spell.heard;
-  return before_s >= 0 && before_s <= kUnseenS && spell.silent_s > kUnseenS && spell.drove_in && !spell.got_away &&
-         !spell.is_pulling_away && !spell.has_lapsed() && !spell.marks.empty();
+bool is_held(const Spell& spell) { return spell.drove_in && !spell.got_away && !spell.marks.empty(); }
+
+bool is_sought(const Spell& spell) { return spell.has_old_name && is_held(spell) && spell.silent_s < kSoughtS; }
+
+// The marks of the gap in which a spell spent most time. They all end when it does.
+std::span<const Spell::Mark> longest_gap(std::span<const Spell::Mark> marks) {
+  const auto longest = std::ranges::max_element(marks, {}, [](const auto& mark) { return mark.until - mark.since; });
+  return std::ranges::equal_range(marks, longest->until, {}, &Spell::Mark::until);
 }
 
 void forget_overtakers(Spell& spell) {
@@ -220,7 +226,8 @@ Spells::Spells(const map::Map& map, RegionId region, const Corridors& corridors)
       ramps_(map),
       index_(kSmallestIndex),
       now_s_(kClockStartS),
-      reviewed_s_(now()) {}
+      reviewed_s_(now()),
+      roll_call_(map, region, corridors, now()) {}
 
 float Spells::weight_of(const Spell& spell) const {
   const auto lasted_s = static_cast<float>(spell.heard - spell.since);
@@ -318,6 +325,12 @@ std::vector<Passage> Spells::add(const Observations& observations) {
       let_through(crossing);
     }
   });
+  for (const FirstFix& fix : observations.first_fixes) {
+    if (sought().empty() || !segments_.contains(fix.to.segment)) continue;
+    const int32_t time = seconds_ago(fix.age_s);
+    roll_call_.note_first_fix(fix.driver, {fix.to, map::pose_at(map_, fix.to).place, fix.error_m, time, time,
+                                           seconds_ago(fix.age_s - fix.late_s), fix.to_m_s < kHeadingSpeed});
+  }
   constexpr size_t kAhead = 8;
   const auto& held = observations.held;
   for (size_t i = 0; i < held.size(); ++i) {
@@ -354,6 +367,7 @@ void Spells::add(const Pass& pass) {
 
 void Spells::add(const Getaway& getaway) {
   const int32_t time = seconds_ago(getaway.age_s);
+  if (getaway.is_certain) roll_call_.note_getaway(getaway.driver);
   uint32_t key = getaway.driver;
   Entry* const entry = find(key, time);
   if (entry == nullptr || time < entry->spell.heard) return;
@@ -455,33 +469,53 @@ bool Spells::is_repeat(uint32_t driver, int32_t time) const {
   });
 }
 
-// After a change of the secret every driver has a new name. So a phone that has come on where an inherited car stood,
-// which this owner has not heard, is that car. It must stay for longer than one that has only drawn up at a light.
-Spells::Entry* Spells::rename_unheard(uint32_t key, const Hold& hold) {
-  if (!may_be_renamed_ || unheard_.empty() || hold.lasted_s <= Spell::kLongestRedS) return nullptr;
+RollCall::Phone Spells::phone_of(const Hold& hold) const {
   const map::Position position = position_of(hold);
-  Entry* nearest = nullptr;
-  float least_m = kRenamedWithinM + hold.error_m;
-  for (const SegmentId segment : {hold.segment, map::turned_round(map_, position).segment}) {
-    for (auto [found, end] = unheard_.equal_range(segment.value); found != end; ++found) {
-      Entry& entry = entries_[found->second];
-      if (!is_unheard(entry.spell) || seconds_ago(hold.age_s + hold.lasted_s) < entry.spell.heard) continue;
-      const float apart_m = metres_between(map_, last_position(entry.spell), position);
-      if (apart_m >= least_m) continue;
-      least_m = apart_m;
-      nearest = &entry;
-    }
+  return {position,
+          map::pose_at(map_, position).place,
+          hold.error_m,
+          seconds_ago(hold.age_s + hold.lasted_s),
+          seconds_ago(hold.age_s),
+          seconds_ago(hold.age_s - hold.late_s)};
+}
+
+const Nearby<size_t>& Spells::sought() {
+  if (sought_) return *sought_;
+  std::vector<std::pair<Coordinate, size_t>> all;
+  for (size_t number = 0; renamed_ && number < entries_.size(); ++number) {
+    if (is_sought(entries_[number].spell)) all.emplace_back(roll_call_.place_of(entries_[number].spell), number);
   }
-  if (nearest == nullptr) return nullptr;
+  return sought_.emplace(std::move(all));
+}
+
+// A phone that has come on where a renamed car stood is that car, unless others were parked there.
+Spells::Entry* Spells::inherit(uint32_t key, const Hold& hold) {
+  if (sought().empty()) return nullptr;
+  const RollCall::Phone phone = phone_of(hold);
+  Entry* nearest = nullptr;
+  float least_m = RollCall::reach_m(phone);
+  bool may_be_parked = false;
+  sought().for_each(phone.place, [&](size_t number, float apart_m) {
+    Entry& entry = entries_[number];
+    if (!is_sought(entry.spell)) return;
+    may_be_parked |= entry.spell.parked != 0;
+    if (apart_m >= least_m) return;
+    least_m = apart_m;
+    nearest = &entry;
+  });
+  if (nearest == nullptr || may_be_parked) return nullptr;
   Spell spell = nearest->spell;
-  spell.driver = hold.driver;
+  replaced_names_.insert(std::exchange(spell.driver, hold.driver));
+  spell.has_old_name = false;
+  spell.leavers = 0;
+  RollCall::skip_outage(spell, phone);
   nearest->spell.got_away = true;
   nearest->spell.marks.clear();
   return &open(key, spell);
 }
 
 void Spells::add(const Hold& hold) {
-  if (hold.late_s >= kOverdueS || !segments_.contains(hold.segment)) return;
+  if (hold.late_s >= kOverdueS || !segments_.contains(hold.segment) || replaced_names_.contains(hold.driver)) return;
   const int32_t time = seconds_ago(hold.age_s);
   const int32_t since = seconds_ago(hold.age_s + hold.lasted_s);
   uint32_t key = hold.driver;
@@ -493,10 +527,16 @@ void Spells::add(const Hold& hold) {
                               ((hold.is_first && hold.drove_in) || entry->spell.has_lapsed());
   if (may_be_another && (entry->spell.is_pulling_away || !is_near(entry->spell, position_of(hold))))
     close(*std::exchange(entry, {}));
-  if (entry == nullptr && !hold.drove_in) entry = rename_unheard(key, hold);
+  const bool has_old_name = old_names_.contains(hold.driver);
+  if (entry == nullptr && !hold.drove_in && !has_old_name) entry = inherit(key, hold);
+  // A car that did not drive in is parked until it moves up, unless it is where nobody parks.
+  const bool cannot_park = !hold.drove_in && is_motorway(segments_.index_of(hold.segment));
+  if (hold.drove_in || cannot_park || has_old_name || (entry != nullptr && entry->spell.drove_in)) {
+    roll_call_.forget(hold.driver);
+  } else {
+    roll_call_.note_standing(hold.driver, phone_of(hold));
+  }
   if (entry == nullptr) {
-    // A car that did not drive in is parked until it moves up, unless it is where nobody parks.
-    const bool cannot_park = !hold.drove_in && is_motorway(segments_.index_of(hold.segment));
     if (!hold.drove_in && hold.moved_up == 0 && !cannot_park) return;
     const auto unheard = unheard_jams_.find(segments_.index_of(hold.segment));
     const bool came_unseen = unheard != unheard_jams_.end() && since < unheard->second + kUnseenS;
@@ -506,7 +546,8 @@ void Spells::add(const Hold& hold) {
                         .moved = since,
                         .first_received = seconds_ago(hold.age_s - hold.late_s),
                         .passable = since,
-                        .drove_in = cannot_park || came_unseen});
+                        .drove_in = cannot_park || came_unseen,
+                        .has_old_name = has_old_name});
   }
   extend(*entry, hold);
 }
@@ -541,7 +582,9 @@ map::Position Spells::inherited_start(const Gap& gap) {
     if (!segments_.contains(end.segment)) continue;
     const uint32_t index = segments_.index_of(end.segment);
     const Place place{corridors_[index].corridor, corridors_.metres_at(index, end.offset)};
-    for (const auto& [first, last] : inherited_gaps_) {
+    for (const auto& marks : inherited_gaps_) {
+      const Spell::Mark& first = marks.front();
+      const Spell::Mark& last = marks.back();
       if (corridors_[first.index].corridor == place.first && corridors_[last.index].corridor == place.first &&
           place.second > corridors_.metres_at(first.index, first.from) &&
           place.second < corridors_.metres_at(last.index, last.to) + kNearM)
@@ -549,6 +592,34 @@ map::Position Spells::inherited_start(const Gap& gap) {
     }
   }
   return {};
+}
+
+// Nothing tells when it went in. So it took as long as the last car to come out, if that puts its entry before the new
+// names, and nobody has got through since.
+std::optional<Gap> Spells::presumed_gap(Gap stranger) const {
+  if (!renamed_ || !segments_.contains(stranger.to.segment)) return std::nullopt;
+  std::span<const Spell::Mark> latest;
+  const map::Position turned = stranger.to_m_s < kHeadingSpeed ? map::turned_round(map_, stranger.to) : stranger.to;
+  for (const map::Position end : {stranger.to, turned}) {
+    if (!segments_.contains(end.segment)) continue;
+    const uint32_t index = segments_.index_of(end.segment);
+    const float reach_m = std::max(kNearM, kFirstFixS * metres_per_second(map_.segment(end.segment).free_flow));
+    for (const auto& marks : inherited_gaps_) {
+      if (corridors_[marks.back().index].corridor != corridors_[index].corridor) continue;
+      const std::span<const Spell::Mark> way = longest_gap({marks.data(), marks.size()});
+      const float beyond_m =
+          corridors_.metres_at(index, end.offset) - corridors_.metres_at(way.back().index, way.back().to);
+      if (std::abs(beyond_m) < reach_m && (latest.empty() || way.back().until > latest.back().until)) latest = way;
+    }
+  }
+  if (latest.empty()) return std::nullopt;
+  for (const Spell::Mark& mark : latest) stranger.seconds += static_cast<float>(mark.until - mark.since);
+  const auto entered = latest.back().until - static_cast<int32_t>(stranger.seconds);
+  if (seconds_ago(stranger.age_s + stranger.seconds) > *renamed_ ||
+      gates_[latest[(latest.size() - 1) / 2].index].passers[0].entered > entered)
+    return std::nullopt;
+  stranger.from = {segments_[latest.front().index], latest.front().from};
+  return stranger;
 }
 
 // A car that is heard again further along the same road is taken to have kept to it.
@@ -890,15 +961,46 @@ std::vector<EndedSpell> Spells::ended() const {
   return all;
 }
 
+void Spells::call_roll() {
+  std::vector<Spell*> named;
+  std::vector<Spell*> sought;
+  for (Entry& entry : entries_) {
+    if (is_sought(entry.spell)) sought.push_back(&entry.spell);
+    if (is_held(entry.spell) && !entry.spell.has_old_name) named.push_back(&entry.spell);
+  }
+  roll_call_.call(named, sought, now());
+  // A spell that others stand in for may outlast its car, so it must not keep that car's name.
+  for (size_t number = 0; number < sought.size(); ++number) {
+    Spell& spell = *sought[number];
+    if (renamed_ && spell.received > *renamed_ + kUnseenS)
+      spell.driver = static_cast<uint32_t>(mix64(uint64_t{spell.marks.back().index} << 32 | number));
+  }
+  if (!renamed_ || now() - *renamed_ < kRememberedS || !sought.empty()) return;
+  renamed_.reset();
+  old_names_.clear();
+  replaced_names_.clear();
+}
+
+std::optional<int32_t> Spells::renamed() const { return renamed_ ? std::optional{*renamed_ - now()} : std::nullopt; }
+
+void Spells::rename(std::span<const KnownDriver> drivers) {
+  renamed_ = now();
+  for (const KnownDriver& known : drivers) old_names_.insert(static_cast<uint32_t>(known.driver));
+  // A car that had fallen silent before will not answer.
+  for (Entry& entry : entries_)
+    entry.spell.has_old_name |= entry.spell.silent_s <= kUnseenS && !entry.spell.is_pulling_away;
+}
+
 std::vector<Spell> Spells::review(const Places& places, const WasJammed& was_jammed) {
   for (const uint32_t index : std::exchange(blind_, {})) note_unheard_jam(index, was_jammed);
   find_ramp_queues();
   weigh_doubted();
+  call_roll();
   forget_few_overtakers();
   constexpr size_t kAhead = 8;
   std::vector<Spell> spells;
   spells.reserve(entries_.size());
-  unheard_.clear();
+  sought_.reset();
   for (size_t number = 0; number < entries_.size(); ++number) {
     const Entry& later = entries_[std::min(number + 2 * kAhead, entries_.size() - 1)];
     prefetch(&later);
@@ -909,7 +1011,6 @@ std::vector<Spell> Spells::review(const Places& places, const WasJammed& was_jam
     if (!review(entries_[number].spell, places, was_jammed)) continue;
     if (spells.size() != number) entries_[spells.size()] = std::move(entries_[number]);
     const Spell& spell = entries_[spells.size()].spell;
-    if (is_unheard(spell)) unheard_.emplace(last_position(spell).segment.value, spells.size());
     spells.emplace_back(spell).shift(-now());
   }
   entries_.resize(spells.size());
@@ -942,7 +1043,7 @@ void Spells::restore(const SavedGate& saved) {
 void Spells::restore(Spell spell) {
   spell.shift(now());
   if (!spell.got_away && !spell.marks.empty()) gates_[spell.marks.back().index].lead = spell.lead;
-  if (spell.crossed_gap && !spell.marks.empty()) inherited_gaps_.emplace_back(spell.marks.front(), spell.marks.back());
+  if (spell.crossed_gap && !spell.marks.empty()) inherited_gaps_.push_back(spell.marks);
   // Of a driver's two spells, the present one comes first.
   uint32_t key = spell.driver;
   if (find(key, INT32_MAX) != nullptr) key = ~key;

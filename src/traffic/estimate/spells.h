@@ -2,15 +2,20 @@
 
 #include <array>
 #include <functional>
+#include <optional>
 #include <span>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "map/map.h"
 #include "traffic/estimate/corridors.h"
 #include "traffic/estimate/lanes.h"
+#include "traffic/estimate/nearby.h"
 #include "traffic/estimate/observations.h"
 #include "traffic/estimate/ramps.h"
+#include "traffic/estimate/roll_call.h"
+#include "traffic/known_driver.h"
 #include "traffic/places.h"
 #include "traffic/spell.h"
 
@@ -57,6 +62,10 @@ class Spells {
   }
   // Where a gap began whose driver another owner last heard. Its segment is not valid if no spell tells.
   map::Position inherited_start(const Gap& gap);
+  // The gap of a stranger who may have gone into a tunnel's queue under an old name.
+  std::optional<Gap> presumed_gap(Gap stranger) const;
+  // When the drivers' names last changed, counting from the present, while that matters.
+  std::optional<int32_t> renamed() const;
 
   // Takes the fading count of a segment's ordinary passages. Call it first.
   void presume_passers(uint32_t index, float passages);
@@ -67,8 +76,10 @@ class Spells {
   // Takes a spell whose times count from the present. Call it last.
   void restore(Spell spell);
   void restore(EndedSpell ended);
-  // Whether the drivers of those spells may now have other names.
-  void set_may_be_renamed(bool may) { may_be_renamed_ = may; }
+  // Takes the time of an earlier change of names, which counts from the present.
+  void restore_renamed(int32_t time) { renamed_ = now() + time; }
+  // From now on, all of these drivers have other names. Call it after the rest.
+  void rename(std::span<const KnownDriver> drivers);
 
  private:
   using Passer = Gate::Passer;
@@ -107,7 +118,10 @@ class Spells {
   Entry* find(uint32_t& key, int32_t time);
 
   void load_ahead(const Hold& hold) const;
-  Entry* rename_unheard(uint32_t key, const Hold& hold);
+  RollCall::Phone phone_of(const Hold& hold) const;
+  Entry* inherit(uint32_t key, const Hold& hold);
+  const Nearby<size_t>& sought();
+  void call_roll();
   void add(const Hold& hold);
   void add(const Pass& pass);
   void add(const Getaway& getaway);
@@ -158,17 +172,21 @@ class Spells {
   std::unordered_multimap<uint32_t, EndedSpell> ended_;
   // By segment: the last time at which cars could join its jam unheard, as the feed was failing or had another owner.
   std::unordered_map<uint32_t, int32_t> unheard_jams_;
-  // By SegmentId: the numbers of the entries that were inherited, and whose cars have been silent since.
-  std::unordered_multimap<uint32_t, size_t> unheard_;
-  bool may_be_renamed_ = false;
+  // The numbers of the entries whose cars have yet to be found under new names. Unset once those have changed.
+  std::optional<Nearby<size_t>> sought_;
+  // Fixes under these names may still wait to be read. The second have been found under new ones.
+  std::unordered_set<uint32_t> old_names_;
+  std::unordered_set<uint32_t> replaced_names_;
+  std::optional<int32_t> renamed_;
   // By segment.
   std::unordered_map<uint32_t, TunnelLanes> tunnel_lanes_;
   // Where the blind gaps since the last review began.
   std::vector<uint32_t> blind_;
-  // The first and last marks of the restored spells that crossed a gap.
-  std::vector<std::pair<Spell::Mark, Spell::Mark>> inherited_gaps_;
+  // The marks of the restored spells that crossed a gap.
+  std::vector<decltype(Spell::marks)> inherited_gaps_;
   double now_s_;
   int32_t reviewed_s_;
+  RollCall roll_call_;
 };
 
 }  // namespace kestrel::traffic

@@ -226,6 +226,8 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_
   const bool goes_on = !has_jumped && continues(track, fix);
   std::optional<Parting> parting = goes_on ? std::nullopt : parting_before(track, fix);
   if (parting) parting->has_jumped = has_jumped;
+  const bool is_stranger = track.times.seen_unix_ms == 0;
+  const bool is_first = is_stranger || (parting && !parting->spot.piece.valid());
   track.times.note(fix.unix_ms);
   if (!goes_on) {
     track = {.driver = track.driver, .times = track.times, .clock = track.clock, .has_recalled = track.has_recalled};
@@ -261,6 +263,8 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_
                 .may_be_on_ramp = track.holds.is_in_spell() && may_be_on_ramp(graph_, track.hypotheses)};
   report(track, leg, use);
   if (parting) bridge(track, *parting, fix, sighting, leg, use);
+  if (is_first && use != Use::kTracksOnly && !leg.is_off_road)
+    output_.observations.first_fixes.push_back({gap_until(track, fix, leg), is_stranger});
   track.motion.follow(fix, sighting, leg.path, graph_[leg.path.to.piece].direction());
   list(fix, leg.path.to);
   if (leg.error_m > kVagueErrorM) return Worth::kNone;
@@ -301,19 +305,25 @@ void Matcher::bridge(Track& track, const Parting& parting, const Fix& fix, const
   track.holds.resume(is_gap);
   if (!is_gap && (!parting.known.stood || fix.unix_ms <= parting.unix_ms + 2 * FixTimes::kGapMs)) return;
   if (use == Use::kTracksOnly || leg.is_off_road || fix.unix_ms > parting.unix_ms + kLongestGapMs) return;
-  output_.observations.held.emplace_back(Gap{.from = knows_spot ? graph_.position_of(parting.spot) : map::Position{},
-                                             .to = graph_.position_of(leg.path.to),
-                                             .driver = static_cast<uint32_t>(track.driver),
-                                             .seconds = static_cast<float>(fix.unix_ms - parting.unix_ms) * 1e-3F,
-                                             .age_s = leg.age_s,
-                                             .late_s = leg.late_s,
-                                             .error_m = leg.error_m,
-                                             .to_m_s = leg.to_m_s,
-                                             .until_unix_ms = fix.unix_ms,
-                                             .is_usual = parting.was_alone(),
-                                             .is_blind = parting.has_jumped,
-                                             .stood = parting.known.stood || leg.is_standstill(leg.to_m_s),
-                                             .is_short = !is_gap});
+  Gap gap = gap_until(track, fix, leg);
+  if (knows_spot) gap.from = graph_.position_of(parting.spot);
+  gap.seconds = static_cast<float>(fix.unix_ms - parting.unix_ms) * 1e-3F;
+  gap.is_usual = parting.was_alone();
+  gap.is_blind = parting.has_jumped;
+  gap.stood |= parting.known.stood;
+  gap.is_short = !is_gap;
+  output_.observations.held.emplace_back(gap);
+}
+
+Gap Matcher::gap_until(const Track& track, const Fix& fix, const Leg& leg) const {
+  return {.to = graph_.position_of(leg.path.to),
+          .driver = static_cast<uint32_t>(track.driver),
+          .age_s = leg.age_s,
+          .late_s = leg.late_s,
+          .error_m = leg.error_m,
+          .to_m_s = leg.to_m_s,
+          .until_unix_ms = fix.unix_ms,
+          .stood = leg.is_standstill(leg.to_m_s)};
 }
 
 void Matcher::report(Track& track, const Leg& leg, Use use) {

@@ -92,6 +92,8 @@ class Matcher {
   bool search(Track& track, const Fix& fix, const Sighting& sighting);
   // Takes the first leg of a track that has a parting before it.
   void bridge(Track& track, const Parting& parting, const Fix& fix, const Sighting& sighting, const Leg& leg, Use use);
+  // With no start and no length.
+  Gap gap_until(const Track& track, const Fix& fix, const Leg& leg) const;
   void report(Track& track, const Leg& leg, Use use);
   void list(const Fix& fix, std::optional<Spot> spot);
 
