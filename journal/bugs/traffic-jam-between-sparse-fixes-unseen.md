@@ -25,19 +25,33 @@ Cars must also have been getting through at an eighth of the rate at which they 
 which SUMO's trips end were blocked, and false jams on other roads rose from 0.13% to 0.15%.
 
 That jam shows after about five minutes, as a driver is missed only after 2 to 4. In a long tunnel it takes five times a free crossing,
-and its cars are awaited for that much longer. Its delay is at most 10 minutes. A new owner goes on with the cars that are already missed.
+and its cars are awaited for that much longer. Its delay is at most 10 minutes, but for very long tunnels. A new owner goes on with the cars that are already missed.
 
 At first, tunnels with a turn underground were left out, and cars were awaited for only 10 minutes. A car that leaves by a turn is heard again or counts as
 [one that went into a garage](traffic-garage-blocks-free-tunnel.md), so the first rule could go. On 200 random streets with tunnels of 1.2 to 3 km, missed
 answers in a blockage fell from 81% to 12%, and false ones beside a garage went from 0.3% to 0.5%. The tests are
 `Tunnels.OneThatTakesMinutesToCrossShowsItsBlockage`, `AndSoDoesOneWithATurnUnderground` and `ButNotBecauseItsCarsTakeThatTurn`.
 
-Two blockages still do not show, and their tests are expected to fail:
+Two more blockages did not show. One lay beyond a turn that other probes kept taking, since passers were counted only at the mouth. They are now counted after each turn too,
+and only the rest of the tunnel is blocked. The other was in a tunnel that takes over five minutes to cross, where ten minutes of delay are no jam, or is over 5 km long, where
+no crossing was measured. A blockage there now costs 2.2 crossings, and a car that comes out after over 10 minutes is no longer awaited. Gaps of up to 25 km count if they are mostly underground.
 
-- One beyond a turn that other probes keep taking (`Tunnels.ABlockageShowsBeyondATurnThatOthersTake`). Those have got past the mouth, and nothing tells which way
-  the missing cars went.
-- One in a tunnel that takes over five minutes to cross (`ABlockageShowsInOneThatTakesOverFiveMinutesToCross`). Ten minutes of delay are no jam there. A higher
-  limit would overstate slow traffic, since a car that is unheard for over 10 minutes is not known to have come out.
+These are wrong answers on 100 random streets of each kind, with seeds on which nothing was tuned. Half had a change of owner. Long tunnels took 220 to 440 s to cross.
+
+| World | Before | After |
+|---|---|---|
+| Blocked beyond a turn | 96.9% | 6.9% |
+| Blocked before it | 7.4% | 6.0% |
+| A queue beyond it is overstated | 0.4% | 0.9% |
+| Free, with a turn, a garage and rare probes | 0.3% | 0.9% |
+| The same, and probes now take only the turn | 0.4% | 9.2% |
+| Long, and blocked | 87.1% | 3.3% |
+| Long, and slow traffic is overstated | 0% | 0.5% |
+| Seven other kinds | 0 to 8.4% | the same |
+
+The fifth row is the cost. Those are [the fixes of a blockage](traffic-garage-blocks-free-tunnel.md), as in a tunnel with no turn, and the next probe that gets through ends it.
+The tests are `Tunnels.ABlockageShowsBeyondATurnThatOthersTake`, `ABlockageShowsInOneThatTakesOverFiveMinutesToCross`, `AndInOneOfSixKilometres` and `ButSlowTrafficInSuchAOneIsNoBlockage`.
+A tunnel that takes over 10 minutes to cross in free flow has no known passers, so it is never blocked.
 
 **Impossible.** Where the map has no tunnel, those are the fixes of cars that drive into a garage.
 `Twins.CarsThatFallSilentWhereTheMapHasNoTunnelAreNoJam` builds both worlds. No jam is the safer answer, or every depot would be

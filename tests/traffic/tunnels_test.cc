@@ -364,12 +364,22 @@ TEST(Tunnels, ABlockageShowsBeyondATurnThatOthersTake) {
                   return second < start_s + 54 || second > start_s + 68 ? std::optional{second} : std::nullopt;
                 }});
   }
-  test::expect_known_bug("traffic-jam-between-sparse-fixes-unseen", tunnel.delays(700, 1200).least_s > 200);
+  EXPECT_GT(tunnel.delays(700, 1200).least_s, 200);
 }
 
 TEST(Tunnels, ABlockageShowsInOneThatTakesOverFiveMinutesToCross) {
-  test::expect_known_bug("traffic-jam-between-sparse-fixes-unseen",
-                         least_delay_if_blocked_s({.block_m = 2400, .has_tunnel = true}) > 400);
+  EXPECT_GT(least_delay_if_blocked_s({.block_m = 2400, .has_tunnel = true}), 400);
+}
+
+TEST(Tunnels, AndInOneOfSixKilometres) {
+  EXPECT_GT(least_delay_if_blocked_s({.block_m = 3000, .has_tunnel = true}), 400);
+}
+
+TEST(Tunnels, ButSlowTrafficInSuchAOneIsNoBlockage) {
+  Tunnel tunnel{kMain, {.block_m = 2400, .has_tunnel = true}};
+  const Speeds speeds = tunnel.queue(9600, 4800, kMain.m_s() / 2, 1200);
+  for (int start_s = 0; start_s < 4000; start_s += 30) tunnel.drive_through(speeds, start_s);
+  EXPECT_LT(tunnel.delays(5, 4000).most_s, 1.3 * tunnel.true_delay_s(speeds, 1200));
 }
 
 // As where it leads to a car park that the map lacks.

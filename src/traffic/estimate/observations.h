@@ -99,7 +99,7 @@ struct Gap {
   bool is_short = false;
 };
 
-// The first place that this owner has for a driver. As a gap it has no start and no length.
+// The first place that this owner has for a driver, or the first after too long for a gap. It has no start or length.
 struct FirstFix : Gap {
   // Whether nothing at all was known of the driver.
   bool is_stranger = false;

@@ -102,7 +102,9 @@ constexpr float kUndergroundShare = 0.25F;
 // But unless it is free, it disproves no queue within this time of a slow car that such a one had overtaken.
 constexpr int32_t kFasterLaneS = 100;
 constexpr float kSamePlaceM = 30;
+// On a longer way a car may have gone anywhere, unless most of it is underground.
 constexpr float kLongestGapM = 5000;
+constexpr float kLongestTunnelM = 25'000;
 constexpr float kStandingSpeed = 0.25F;
 constexpr float kHeadingSpeed = 1.5F;
 // A track that repeats a spell may report it up to this much later.
@@ -556,13 +558,18 @@ std::vector<Spell::Mark> Spells::way_across(const Gap& gap) const {
   const uint32_t last = segments_.index_of(gap.to.segment);
   uint32_t index = segments_.index_of(gap.from.segment);
   const float ahead_m = corridors_.metres_at(last, gap.to.offset) - corridors_.metres_at(index, gap.from.offset);
-  if (corridors_[index].corridor != corridors_[last].corridor || ahead_m <= 0 || ahead_m > kLongestGapM) return {};
+  if (corridors_[index].corridor != corridors_[last].corridor || ahead_m <= 0 || ahead_m > kLongestTunnelM) return {};
   std::vector<Spell::Mark> way{{index, gap.from.offset, map::Position::kEnd}};
   while (index != last) {
     index = corridors_[index].next[Corridors::kAhead];
     way.push_back({index, 0, map::Position::kEnd});
   }
   way.back().to = gap.to.offset;
+  float underground_m = 0;
+  for (const Spell::Mark& mark : way) {
+    if (map_.segment(segments_[mark.index]).has(map::Segment::kTunnel)) underground_m += corridors_.metres_of(mark);
+  }
+  if (ahead_m > kLongestGapM && 2 * underground_m < ahead_m) return {};
   return way;
 }
 

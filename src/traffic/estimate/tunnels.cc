@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "map/geometry.h"
 #include "traffic/arithmetic.h"
 
 namespace kestrel::traffic {
@@ -17,6 +18,8 @@ constexpr float kNextFixS = 10;
 constexpr float kOverduePace = 3;
 constexpr int32_t kAwaitedS = 600;
 constexpr int32_t kRoundingS = 2;
+// In a tunnel so long that this is no jam, a blockage costs so many crossings.
+constexpr float kLeastLostCrossings = 2.2F;
 // A tunnel is blocked once so many are overdue. They must have entered over a longer time than it now takes to approach
 // and cross it, by this much, as all who are in it when their feed fails fall silent together.
 constexpr ptrdiff_t kOverdueCars = 3;
@@ -52,15 +55,33 @@ float chance_of_run(size_t cars, float leavers, float passers) {
   return chance;
 }
 
+bool is_very_long(float free_s) { return (kOverduePace - 1) * free_s > kAwaitedS; }
+
 }  // namespace
 
 Tunnels::Tunnels(const map::Map& map, RegionId region, const Corridors& corridors, const Spells& spells)
     : map_(map), segments_(map.region(region).segments), corridors_(corridors), spells_(spells) {
   for (uint32_t index = 0; index < segments_.size(); ++index) {
-    if (is_tunnel(index) && !is_tunnel(corridors_[index].next[Corridors::kBehind]) &&
-        can_hide_queue(way_through(index)))
-      mouths_.push_back(index);
+    if (!is_tunnel(index) || is_tunnel(corridors_[index].next[Corridors::kBehind])) continue;
+    const std::vector<uint32_t> way = way_through(index);
+    if (!can_hide_queue(way)) continue;
+    for (const auto rest : rests_of(way)) mouths_.push_back(rest.front());
+    has_very_long_one_ |= is_very_long(free_flow_s(way));
   }
+}
+
+std::vector<std::span<const uint32_t>> Tunnels::rests_of(std::span<const uint32_t> way) const {
+  std::vector<std::span<const uint32_t>> rests;
+  for (size_t at = 0; at < way.size(); ++at) {
+    if (at == 0 || !corridors_.side_roads(way[at - 1]).empty()) rests.push_back(way.subspan(at));
+  }
+  return rests;
+}
+
+float Tunnels::free_flow_s(std::span<const uint32_t> way) const {
+  float seconds = 0;
+  for (const uint32_t index : way) seconds += free_flow_s(index);
+  return seconds;
 }
 
 bool Tunnels::can_hide_queue(const std::vector<uint32_t>& way) const {
@@ -135,7 +156,9 @@ std::vector<uint32_t> Tunnels::unheard_queues(std::span<const Spell> spells) con
 std::vector<AwaitedCar> Tunnels::awaited() const {
   std::vector<AwaitedCar> all;
   for (const auto& [first, cars] : inside_) {
-    for (const Car& car : cars) all.push_back({first, car.heard - spells_.now(), crossing_s(first)});
+    const std::vector<uint32_t> way = way_through(first);
+    const int32_t took_s = crossing_s(first, way.empty() ? first : rests_of(way).back().front());
+    for (const Car& car : cars) all.push_back({first, car.heard - spells_.now(), took_s});
   }
   return all;
 }
@@ -148,11 +171,9 @@ void Tunnels::restore(const AwaitedCar& car) {
   crossings_[first] = {spells_.now(), car.crossing_s};
 }
 
-int32_t Tunnels::crossing_s(uint32_t first) const {
+int32_t Tunnels::crossing_s(uint32_t first, uint32_t index) const {
   const auto last = crossings_.find(first);
-  const bool is_latest =
-      last != crossings_.end() && last->second.ended > spells_.now() + spells_.gate(first).passers[0].entered;
-  return is_latest ? last->second.seconds : 0;
+  return last != crossings_.end() && last->second.ended > passed_at(index) ? last->second.seconds : 0;
 }
 
 std::vector<uint32_t> Tunnels::way_through(uint32_t first) const {
@@ -173,62 +194,104 @@ void Tunnels::add(const Observations& observations) {
       inside_[first].push_back({car.driver, spells_.now() - static_cast<int32_t>(car.age_s)});
   }
   for (const auto& report : observations.held) {
-    const Gap* const gap = std::get_if<Gap>(&report);
-    const uint32_t first = gap != nullptr ? tunnel_at(gap->from, kApproachS) : Corridors::kEnd;
-    if (first == Corridors::kEnd) continue;
-    if (!gap->is_blind)
-      crossings_[first] = {spells_.now() - static_cast<int32_t>(gap->age_s), static_cast<int32_t>(gap->seconds)};
-    const auto found = inside_.find(first);
-    if (found == inside_.end()) continue;
-    // One that has come out leaves nobody ahead of it.
-    const int32_t heard = spells_.now() - static_cast<int32_t>(gap->age_s + gap->seconds);
-    std::erase_if(found->second, [&](const Car& car) {
-      return car.driver == gap->driver || (!car.is_passed && car.heard < heard + (car.driver == 0 ? kRoundingS : 0));
-    });
+    if (const Gap* const gap = std::get_if<Gap>(&report)) add(*gap);
   }
+  if (!has_very_long_one_ || inside_.empty()) return;
+  for (const FirstFix& fix : observations.first_fixes) add(fix);
+}
+
+void Tunnels::add(const Gap& gap) {
+  const uint32_t first = tunnel_at(gap.from, kApproachS);
+  if (first == Corridors::kEnd) return;
+  const bool may_have_turned = rests_of(way_through(first)).size() > 1 &&
+                               (!segments_.contains(gap.to.segment) ||
+                                corridors_[segments_.index_of(gap.to.segment)].corridor != corridors_[first].corridor);
+  const Crossing crossing{spells_.now() - static_cast<int32_t>(gap.age_s), static_cast<int32_t>(gap.seconds)};
+  if (!gap.is_blind && (!may_have_turned || crossing.seconds > crossings_[first].seconds)) crossings_[first] = crossing;
+  const auto found = inside_.find(first);
+  if (found == inside_.end()) return;
+  // One that has come out leaves nobody ahead of it.
+  const int32_t heard = spells_.now() - static_cast<int32_t>(gap.age_s + gap.seconds);
+  const auto was_ahead = [&](const Car& car) {
+    return !car.is_passed && car.heard < heard + (car.driver == 0 ? kRoundingS : 0);
+  };
+  for (Car& car : found->second) car.is_past_turn |= may_have_turned && was_ahead(car);
+  std::erase_if(found->second,
+                [&](const Car& car) { return car.driver == gap.driver || (!may_have_turned && was_ahead(car)); });
+}
+
+// Even slow traffic is unheard there for too long to make a gap, so its cars come out as if they were new.
+void Tunnels::add(const FirstFix& fix) {
+  map::Position mouth = mouth_before(fix.to);
+  if (!mouth.segment.valid() && fix.to_m_s < 0) mouth = mouth_before(map::turned_round(map_, fix.to));
+  const auto found = mouth.segment.valid() ? inside_.find(segments_.index_of(mouth.segment)) : inside_.end();
+  if (found == inside_.end() || !is_very_long(free_flow_s(way_through(found->first)))) return;
+  std::vector<Car>& cars = found->second;
+  const auto named = std::ranges::find(cars, fix.driver, &Car::driver);
+  int32_t heard = named != cars.end() ? named->heard : INT32_MAX;
+  for (const Car& car : cars) {
+    if (named == cars.end() && car.driver == 0 && !car.is_passed) heard = std::min(heard, car.heard);
+  }
+  if (heard != INT32_MAX) std::erase_if(cars, [=](const Car& car) { return !car.is_passed && car.heard <= heard; });
+}
+
+float Tunnels::spread_s(std::span<const uint32_t> way, uint32_t index) const {
+  const auto took_s = static_cast<float>(crossing_s(way.front(), index));
+  return std::max((kNextFixS + free_flow_s(way)) / kLeastSpeedShare, took_s) + kSpreadS;
+}
+
+int32_t Tunnels::oldest_awaited(std::span<const uint32_t> way, uint32_t index) const {
+  const auto shows_s = static_cast<int32_t>(kOverduePace * free_flow_s(way) + spread_s(way, index));
+  return spells_.now() - std::max(kAwaitedS, shows_s + kAwaitedS / 2);
+}
+
+float Tunnels::lost_s(std::span<const Car> cars, std::span<const uint32_t> way, uint32_t index) const {
+  const int32_t now = spells_.now();
+  const int32_t passed = passed_at(index);
+  const float free_s = free_flow_s(way);
+  std::vector<float> silent_s;
+  // Both counts are as of the last passer, and fade alike.
+  const float passers = spells_.last_passers_per_s(index) * Gate::kEarlierS;
+  float leavers = 0;
+  for (const Car& car : cars) {
+    if (car.heard < passed - kAwaitedS || (car.is_past_turn && index != rests_of(way).back().front())) continue;
+    if (car.heard < passed) {
+      leavers += std::exp(static_cast<float>(car.heard - passed) / Gate::kEarlierS);
+    } else if (static_cast<float>(now - car.heard) >= kOverduePace * free_s) {
+      silent_s.push_back(static_cast<float>(now - car.heard));
+    }
+  }
+  const auto awaited_s = static_cast<float>(now - oldest_awaited(way, index));
+  const auto is_given_up = [=](float seconds) { return seconds > awaited_s; };
+  if (std::ranges::all_of(silent_s, is_given_up) || passers > kMostPassersIfRare ||
+      chance_of_run(silent_s.size(), leavers, passers) > kMostChanceIfRare)
+    std::erase_if(silent_s, is_given_up);
+  if (std::ssize(silent_s) < kOverdueCars) return 0;
+  const auto [least_s, most_s] = std::ranges::minmax(silent_s);
+  if (most_s - least_s < spread_s(way, index)) return 0;
+  const float vanishers = static_cast<float>(silent_s.size() - 1) / (most_s - least_s) * Gate::kEarlierS;
+  if (passers < kLeastPassersShare * vanishers || leavers > kMostLeaversShare * vanishers) return 0;
+  if (chance_of_run(silent_s.size(), leavers, passers) > kMostChance) return 0;
+  return std::min(most_s - free_s, is_very_long(free_s) ? kLeastLostCrossings * free_s : kAwaitedS);
 }
 
 std::vector<Tunnels::Delay> Tunnels::review() {
-  const int32_t now = spells_.now();
   std::vector<Delay> delays;
   for (auto& [first, cars] : inside_) {
     const std::vector<uint32_t> way = way_through(first);
-    float free_s = 0;
-    for (const uint32_t index : way) free_s += free_flow_s(index);
-    const float overdue_s = kOverduePace * free_s;
-    const int32_t passed = now + spells_.gate(first).passers[0].entered;
-    const float spread_s =
-        std::max((kNextFixS + free_s) / kLeastSpeedShare, static_cast<float>(crossing_s(first))) + kSpreadS;
-    const int32_t oldest = now - std::max(kAwaitedS, static_cast<int32_t>(overdue_s + spread_s) + kAwaitedS / 2);
+    const auto rests = rests_of(way);
+    const uint32_t last = way.empty() ? first : rests.back().front();
+    const int32_t passed = std::min(passed_at(first), passed_at(last));
+    const int32_t forgotten = std::min(way.empty() ? INT32_MAX : oldest_awaited(way, last), spells_.now() - kUsedS);
     for (Car& car : cars) car.is_passed = car.heard < passed;
-    const int32_t forgotten = std::min(oldest, now - kUsedS);
     std::erase_if(cars, [&](const Car& car) { return car.heard < (car.is_passed ? passed - kAwaitedS : forgotten); });
     if (!can_hide_queue(way)) continue;
-
-    std::vector<float> silent_s;
-    // Both counts are as of the last passer, and fade alike.
-    const float passers = spells_.last_passers_per_s(first) * Gate::kEarlierS;
-    float leavers = 0;
-    for (const Car& car : cars) {
-      if (car.is_passed) {
-        leavers += std::exp(static_cast<float>(car.heard - passed) / Gate::kEarlierS);
-      } else {
-        silent_s.push_back(static_cast<float>(now - car.heard));
-      }
+    for (const auto rest : rests) {
+      const float seconds = lost_s(cars, way, rest.front());
+      if (seconds == 0) continue;
+      for (const uint32_t index : rest) delays.push_back({index, seconds / free_flow_s(rest) * free_flow_s(index)});
+      break;
     }
-    std::erase_if(silent_s, [overdue_s](float seconds) { return seconds < overdue_s; });
-    const auto is_given_up = [&](float seconds) { return seconds > static_cast<float>(now - oldest); };
-    if (std::ranges::all_of(silent_s, is_given_up) || passers > kMostPassersIfRare ||
-        chance_of_run(silent_s.size(), leavers, passers) > kMostChanceIfRare)
-      std::erase_if(silent_s, is_given_up);
-    if (std::ssize(silent_s) < kOverdueCars) continue;
-    const auto [least_s, most_s] = std::ranges::minmax(silent_s);
-    if (most_s - least_s < spread_s) continue;
-    const float vanishers = static_cast<float>(silent_s.size() - 1) / (most_s - least_s) * Gate::kEarlierS;
-    if (passers < kLeastPassersShare * vanishers || leavers > kMostLeaversShare * vanishers) continue;
-    if (chance_of_run(silent_s.size(), leavers, passers) > kMostChance) continue;
-    const float lost_s = std::min<float>(most_s - free_s, kAwaitedS);
-    for (const uint32_t index : way) delays.push_back({index, lost_s / free_s * free_flow_s(index)});
   }
   std::erase_if(inside_, [](const auto& tunnel) { return tunnel.second.empty(); });
   return delays;

@@ -45,6 +45,8 @@ class Tunnels {
     int32_t heard = 0;
     // A later car has got through, so this one's trip ended here.
     bool is_passed = false;
+    // A later car has come out by a turn, so this one got at least that far.
+    bool is_past_turn = false;
   };
 
   // The time for which a car that came out had been unheard.
@@ -59,16 +61,28 @@ class Tunnels {
   uint32_t tunnel_at(map::Position position, float approach_s) const;
   // Its segments. Empty if it ends underground, or in another region.
   std::vector<uint32_t> way_through(uint32_t first) const;
-  // For how long the last car to come out was unheard. 0 if another has since been heard to get through.
-  int32_t crossing_s(uint32_t first) const;
+  float free_flow_s(std::span<const uint32_t> way) const;
+  // The way from its mouth, and from each turn underground. Cars that take a turn say nothing of the rest.
+  std::vector<std::span<const uint32_t>> rests_of(std::span<const uint32_t> way) const;
+  // When the last car was heard to enter a segment that it got through.
+  int32_t passed_at(uint32_t index) const { return spells_.now() + spells_.gate(index).passers[0].entered; }
+  // For how long the last car to come out was unheard. 0 if another has since been heard to get through `index`.
+  int32_t crossing_s(uint32_t first, uint32_t index) const;
+  float spread_s(std::span<const uint32_t> way, uint32_t index) const;
+  int32_t oldest_awaited(std::span<const uint32_t> way, uint32_t index) const;
+  void add(const Gap& gap);
+  void add(const FirstFix& fix);
+  // What the cars have lost that are overdue from `index` on. 0 unless it is blocked there.
+  float lost_s(std::span<const Car> cars, std::span<const uint32_t> way, uint32_t index) const;
   bool can_hide_queue(const std::vector<uint32_t>& way) const;
 
   const map::Map& map_;
   IdRange<SegmentId> segments_;
   const Corridors& corridors_;
   const Spells& spells_;
-  // The first segments of the tunnels that can hide a queue.
+  // In the tunnels that can hide a queue: the first segments, and those after a turn.
   std::vector<uint32_t> mouths_;
+  bool has_very_long_one_ = false;
   // By the tunnel's first segment.
   std::map<uint32_t, std::vector<Car>> inside_;
   // Likewise, the latest of each.

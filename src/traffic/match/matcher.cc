@@ -227,7 +227,8 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_
   std::optional<Parting> parting = goes_on ? std::nullopt : parting_before(track, fix);
   if (parting) parting->has_jumped = has_jumped;
   const bool is_stranger = track.times.seen_unix_ms == 0;
-  const bool is_first = is_stranger || (parting && !parting->spot.piece.valid());
+  const bool is_first =
+      is_stranger || (parting && (!parting->spot.piece.valid() || fix.unix_ms > parting->unix_ms + kLongestGapMs));
   track.times.note(fix.unix_ms);
   if (!goes_on) {
     track = {.driver = track.driver, .times = track.times, .clock = track.clock, .has_recalled = track.has_recalled};
