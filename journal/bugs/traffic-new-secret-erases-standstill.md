@@ -36,7 +36,7 @@ The feed was away for up to 60 s, and two in three had a second new owner within
 | A blocked tunnel | 35.1% | 35.1% | 35.1% |
 | Seven other kinds, four of them with no jam | 0 to 1.9% | 0 to 0.9% | 0 to 0.4% |
 
-**Tests.** In `Handover`, the nine from `AStandstillOutlastsNewNamesForItsCarsUntilTheyLeave` to `AStandstillThatDrivesOffUnderNewNamesEnds`. Also
+**Tests.** In `Handover`, the ten from `AStandstillOutlastsNewNamesForItsCarsUntilTheyLeave` to `AndSoDoesOneThatWasJustPullingAway`. Also
 `Tunnels.ALongQueueOutlastsNewNamesForItsCars` and `StoredEstimateTest.KeepsWhatANewSecretNeeds`.
 
 **Failed attempts.** Renaming after any change of owner made false jams of parked phones. Counting the parked ones by road lost lines that stood at a junction.

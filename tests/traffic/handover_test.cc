@@ -386,6 +386,17 @@ TEST(Handover, AStandstillThatDrivesOffUnderNewNamesEnds) {
   EXPECT_LT(delay_s(true), 30);
 }
 
+TEST(Handover, AndSoDoesOneThatWasJustPullingAway) {
+  Street street{kMain};
+  for (int place = 0; place < 6; ++place)
+    street.drive(street.queue(1100 - 8 * place, 99, 0.0, 0, 493), 3 * place, {.every_s = 2});
+  rename_drivers_after(street, 500);
+  street.run_until(500);
+  ASSERT_TRUE(std::ranges::all_of(street.estimate().spells, &Spell::is_pulling_away));
+  street.take_over();
+  EXPECT_LT(street.delays(620, 1000).most_s, 30);
+}
+
 TEST(Handover, BatchesThatAreSentAgainChangeNothing) {
   for (uint64_t seed = 0; seed < kSeeds; ++seed) {
     RandomStreet scene{seed};

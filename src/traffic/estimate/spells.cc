@@ -994,8 +994,7 @@ void Spells::rename(std::span<const KnownDriver> drivers) {
   renamed_ = now();
   for (const KnownDriver& known : drivers) old_names_.insert(static_cast<uint32_t>(known.driver));
   // A car that had fallen silent before will not answer.
-  for (Entry& entry : entries_)
-    entry.spell.has_old_name |= entry.spell.silent_s <= kUnseenS && !entry.spell.is_pulling_away;
+  for (Entry& entry : entries_) entry.spell.has_old_name |= entry.spell.silent_s <= kUnseenS;
 }
 
 std::vector<Spell> Spells::review(const Places& places, const WasJammed& was_jammed) {
