@@ -49,7 +49,7 @@ These are wrong answers on 100 random streets of each kind, with seeds on which 
 | Long, and slow traffic is overstated | 0% | 0.5% |
 | Seven other kinds | 0 to 8.4% | the same |
 
-The fifth row is the cost. Those are [the fixes of a blockage](traffic-garage-blocks-free-tunnel.md), as in a tunnel with no turn, and the next probe that gets through ends it.
+`bench/judge` with seed 88211 on Malta gave the same table before and after. The fifth row is the cost. Those are [the fixes of a blockage](traffic-garage-blocks-free-tunnel.md), as in a tunnel with no turn, and the next probe that gets through ends it.
 The tests are `Tunnels.ABlockageShowsBeyondATurnThatOthersTake`, `ABlockageShowsInOneThatTakesOverFiveMinutesToCross`, `AndInOneOfSixKilometres` and `ButSlowTrafficInSuchAOneIsNoBlockage`.
 A tunnel that takes over 10 minutes to cross in free flow has no known passers, so it is never blocked.
 

@@ -23,23 +23,25 @@ The feed was away for up to 60 s, and two in three had a second new owner within
 
 | World | Before | After | Same secret |
 |---|---|---|---|
-| A standstill | 31.9% | 3.1% | 1.8% |
+| A standstill | 31.9% | 2.2% | 1.8% |
 | The same, among parked phones | 32.8% | 4.6% | 4.0% |
 | Its feed is back 60 to 250 s after that of others | 33.6% | 7.2% | 0.3% |
 | It drives off in the restart | 26.2% | 1.4% | 2.1% |
-| The same, among parked phones | 49.2% | 4.1% | 3.9% |
+| The same, among parked phones | 49.2% | 4.3% | 3.9% |
 | It drives off later, among parked phones | 33.9% | 10.5% | 8.6% |
 | It has just fallen silent among parked phones | 47.8% | 10.1% | 13.9% |
-| A moving queue ends in the restart | 14.6% | 9.4% | 5.9% |
+| A moving queue ends in the restart | 14.6% | 2.7% | 5.9% |
 | A queue in a tunnel | 13.1% | 1.8% | 0.7% |
 | It ends in the restart | 0.6% | 1.5% | 1.0% |
 | A blocked tunnel | 35.1% | 35.1% | 35.1% |
-| Seven other kinds, four of them with no jam | 0 to 1.9% | 0 to 0.9% | 0 to 0.4% |
+| Seven other kinds, five of them with no jam | 0 to 1.9% | 0 to 0.9% | 0 to 0.4% |
 
 **Tests.** In `Handover`, the ten from `AStandstillOutlastsNewNamesForItsCarsUntilTheyLeave` to `AndSoDoesOneThatWasJustPullingAway`. Also
 `Tunnels.ALongQueueOutlastsNewNamesForItsCars` and `StoredEstimateTest.KeepsWhatANewSecretNeeds`.
 
-**Failed attempts.** Renaming after any change of owner made false jams of parked phones. Counting the parked ones by road lost lines that stood at a junction.
+On a cluster with a new secret and a second new owner, two standstills and an unheard queue lasted, and one that drove off ended within 90 s. Before, all four were wrong.
+
+**Failed attempts.** Leaving out cars that were pulling away kept their jam for five minutes. Renaming after any change of owner made false jams of parked phones. Counting the parked ones by road lost lines that stood at a junction.
 
 **Left.** Nothing links a new name to an old one, so two cases give the fixes of their opposites:
 
