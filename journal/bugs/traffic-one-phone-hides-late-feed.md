@@ -55,8 +55,33 @@ place now counts cars too. While it has heard four prompt ones in 80 s, in any o
 the opposite. On 60 new streets of each kind, the table's first four rows moved by under a point, and the third not at all. The cost is that four prompt phones
 make a place fresh within two minutes after its late feed has stopped.
 
-**Still open.** A seal does not say that a volume came from late fixes. So if the extras began in the feed's first minute, and the owner changes before the volume
-is learned again, their end still counts as a fall or a collapse. That half of `OneThatBeganWithThemIsFreshSoonAfterTheyEnd` is expected to fail.
+**Batches of 90 s or more.** A tester (a model) found that two to six prompt cars still hid such a feed. A minute between two batches had no late fixes, so they
+were taken for extras that had ended, and the phones' volume was learned in their place. Now:
 
-**Still open: batches of 90 s or more.** A tester (a model) found that two to six prompt cars still hide such a feed after about five minutes, on 9 of 9 streets. With batches of 30 s
-they do not. The cause was not traced, and no fix was tried. `PlacesTest.NorDoTwoIfItsBatchesAreMinutesApart` is expected to fail.
+- A sender's next batch is awaited for as long as the last took to gather, up to 10 minutes, and 45 s more. Until then a starved minute is not judged.
+- Late fixes that came before any timely one raise the volume to 1,200 a minute, so it takes eight prompt cars to hide them.
+- A backlog that is replayed counts at the rate at which it was taken. Without that, the two rules above made 12% of a small feed's ages wrong after a replay.
+
+**A change of owner.** A seal did not say that a volume came from late fixes, so after a new owner their end counted as a collapse. `Places` in a seal has a new list,
+`doubts`, which says so. A seal without it opens as before.
+
+These are wrong ages on 100 random feeds of each kind, through a tracker and its seals, with seeds on which nothing was tuned. Half had changes of owner.
+
+| World | Before | After |
+|---|---|---|
+| Late batches 90 to 420 s apart, and one to three prompt phones, or up to six sparse ones | 54% | 0% |
+| The same with four to six phones, and with batches up to 60 s apart | 85% and 61% | 0% |
+| A late feed stops, and one phone goes on | 47% | 30% |
+| Late extras from the first minute of a sparse feed, counted from 130 s after their end | 15% | 0.1% |
+| The same for one to three cars | 38% | 26% |
+| The same two, with batches 120 or 180 s apart | 10% and 25% | 4% and 17% |
+| Old fixes are loaded before one to three cars begin | 22% | 8% |
+| A feed begins with a replay of its backlog | 2% | 0% |
+| Healthy feeds; backlogs after an outage; extras beside a town or an older feed | 0 to 3% | the same |
+
+The tests are `PlacesTest.NorDoTwoIfItsBatchesAreMinutesApart`, `NorDoSixWhoeverOwnsIt`, `AndSoIsASmallOneThatBeganWithItsBacklog` and
+`BrokenFeed.OneThatBeganWithThemIsFreshSoonAfterTheyEnd`. The cost is that extras which made a volume age the place until their next batch was due. With no change of owner,
+the last two kinds of extras and the load had no wrong ages before, and now have 4%, 13% and 8%.
+
+**Still open.** One to three prompt cars beside a late feed give the same fixes as a small feed with late extras. While both go on the place is old, which is wrong for the
+second. If the late fixes end within five minutes it is fresh, which is wrong for the first. After that it stays old. Eight prompt cars can hide a late feed, or four if they came first.

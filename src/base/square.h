@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <compare>
 #include <cstdint>
+#include <optional>
 
 #include "base/geo.h"
 
@@ -50,6 +51,27 @@ struct SquareFeed {
     float ago_s = 0;
   };
 
+  // A steep rise in its first minute that may yet be a burst or a sender.
+  struct Held {
+    float above_per_minute = 0;
+    float fixes = 0;
+    float cars = 0;
+    float lasted_s = 0;
+    float ago_s = 0;
+  };
+
+  // Why its usual volume may still be learned again.
+  struct Doubt {
+    // The most fixes under two minutes late that it has had in a minute, and the most that it has had twice.
+    float timely_per_minute = 0;
+    float steady_per_minute = 0;
+    // For how much longer a sender's next batch is awaited.
+    float awaited_s = 0;
+    // How much of its first minute has passed, or 0 once all has.
+    float first_s = 0;
+    Held held;
+  };
+
   Square square;
   // How far its time lies behind that of the region's newest square.
   int64_t lag_ms = 0;
@@ -59,6 +81,7 @@ struct SquareFeed {
   float usual_per_minute = 0;
   size_t minutes = 0;
   Rise rise;
+  std::optional<Doubt> doubt;
 };
 
 }  // namespace kestrel

@@ -85,6 +85,34 @@ Famine find_famine(const std::vector<Candidate>& all, float busiest) {
   return famine;
 }
 
+uint32_t pack_volume(float per_minute) { return std::lround(4 * std::log2(1 + per_minute)); }
+float unpack_volume(uint32_t packed) { return std::exp2(static_cast<float>(packed) / 4) - 1; }
+
+SquareFeed::Doubt doubt_of(const pb::Places::Doubt& stored) {
+  const pb::Places::Doubt::Held& held = stored.held();
+  return {unpack_volume(stored.timely()),
+          unpack_volume(stored.steady()),
+          static_cast<float>(stored.awaited_s()),
+          static_cast<float>(stored.first_s()),
+          {held.above_per_minute(), held.fixes(), held.cars(), held.lasted_s(), held.ago_s()}};
+}
+
+void add_doubt(const SquareFeed::Doubt& doubt, pb::Places& places) {
+  pb::Places::Doubt& stored = *places.add_doubts();
+  stored.set_entry(places.minutes_size() - 1);
+  stored.set_timely(pack_volume(doubt.timely_per_minute));
+  stored.set_steady(pack_volume(doubt.steady_per_minute));
+  stored.set_awaited_s(std::lround(doubt.awaited_s));
+  stored.set_first_s(std::lround(doubt.first_s));
+  if (doubt.held.fixes == 0) return;
+  pb::Places::Doubt::Held& held = *stored.mutable_held();
+  held.set_above_per_minute(doubt.held.above_per_minute);
+  held.set_fixes(doubt.held.fixes);
+  held.set_cars(doubt.held.cars);
+  held.set_lasted_s(doubt.held.lasted_s);
+  held.set_ago_s(doubt.held.ago_s);
+}
+
 }  // namespace
 
 std::vector<SquareFeed> places_of(const pb::Seal& seal) {
@@ -97,12 +125,15 @@ std::vector<SquareFeed> places_of(const pb::Seal& seal) {
   uint32_t key = 0;
   for (int i = 0; i < count; ++i) {
     places[i] = {Square{key += stored.square_steps(i)}, int64_t{stored.lag_ds(i)} * 100, stored.undated(i),
-                 std::exp2(static_cast<float>(stored.usual(i)) / 4) - 1, stored.minutes(i)};
+                 unpack_volume(stored.usual(i)), stored.minutes(i)};
   }
   for (const pb::Places::Rise& rise : stored.rises()) {
     if (rise.entry() >= places.size()) continue;
     places[rise.entry()].rise = {static_cast<float>(rise.per_minute()), static_cast<float>(rise.lasted_s()),
                                  static_cast<float>(rise.ago_s())};
+  }
+  for (const pb::Places::Doubt& doubt : stored.doubts()) {
+    if (doubt.entry() < places.size()) places[doubt.entry()].doubt = doubt_of(doubt);
   }
   return places;
 }
@@ -115,8 +146,9 @@ void set_places(std::span<const SquareFeed> places, pb::Seal& seal) {
     stored.add_square_steps(place.square.key - std::exchange(key, place.square.key));
     stored.add_lag_ds(std::min<int64_t>((place.lag_ms + 99) / 100, UINT32_MAX));
     stored.add_undated(place.undated);
-    stored.add_usual(std::lround(4 * std::log2(1 + place.usual_per_minute)));
+    stored.add_usual(pack_volume(place.usual_per_minute));
     stored.add_minutes(place.minutes);
+    if (place.doubt) add_doubt(*place.doubt, stored);
     if (place.rise.lasted_s == 0) continue;
     pb::Places::Rise& rise = *stored.add_rises();
     rise.set_entry(stored.minutes_size() - 1);
@@ -153,6 +185,7 @@ void inherit_places(std::span<const pb::Seal* const> sources, const std::functio
     if (one.silent_ms >= to_ms(timers::kStarvedAfter) / 3 || is_inside(place.square)) continue;
     place.minutes = 0;
     place.rise = {};
+    place.doubt.reset();
   }
   set_places(places, start);
 }

@@ -19,6 +19,9 @@ constexpr int64_t kTrustedForMs = 80'000;
 // Later fixes count towards the usual volume only where no prompt feed goes on.
 constexpr int64_t kTimelyMs = 120'000;
 constexpr int64_t kPromptMs = 30'000;
+constexpr int64_t kMomentMs = 2'000;
+// About three moments.
+constexpr float kEndS = 6;
 constexpr int64_t kFedForMs = 20'000;
 constexpr int64_t kStarvedAfterMs = to_ms(timers::kStarvedAfter);
 constexpr int64_t kForgottenAfterMs = 24 * 3'600'000;
@@ -49,14 +52,15 @@ void Places::restore(const Memory& memory, int64_t unix_ms) {
   for (const SquareFeed& entry : memory.entries) {
     const int64_t time_ms = *newest_ms_ - entry.lag_ms;
     const Gauge gauge{.waited_s = std::min(static_cast<float>(-time_ms) / 1000, kWaitMemoryS)};
-    places_[entry.square] = {.usual = {entry.usual_per_minute, entry.minutes},
-                             .surge = Surge{entry.rise},
-                             .life = gauge,
-                             .news = gauge,
-                             .time_ms = time_ms,
-                             .fed_ms = time_ms,
-                             .undated = entry.undated,
-                             .trusts_firsts = false};
+    Place& place = places_[entry.square] = {.usual = UsualVolume{entry},
+                                            .surge = Surge{entry.rise},
+                                            .life = gauge,
+                                            .news = gauge,
+                                            .time_ms = time_ms,
+                                            .fed_ms = time_ms,
+                                            .undated = entry.undated,
+                                            .trusts_firsts = false};
+    if (place.usual.is_late() && !entry.undated) place.late_time_ms = time_ms;
   }
 }
 
@@ -81,6 +85,25 @@ bool Places::Source::repeats_a_loner(const Fix& fix) {
   return false;
 }
 
+void Places::Source::note_moment(const Fix& fix, int64_t received_unix_ms) {
+  const int64_t number = received_unix_ms / kMomentMs;
+  Moment& moment = latest[static_cast<uint64_t>(number) % latest.size()];
+  if (number < moment.number) return;
+  if (number > moment.number) moment = {number};
+  ++moment.fixes;
+  if (received_unix_ms - fix.unix_ms > kPromptMs) return;
+  ++moment.prompt;
+  moment.sum_unix_ms += static_cast<double>(std::min(fix.unix_ms, received_unix_ms));
+}
+
+Places::Moment Places::Source::end_of_round(int64_t now_unix_ms) const {
+  Moment end;
+  for (const Moment& moment : latest) {
+    if (moment.number > now_unix_ms / kMomentMs - std::ssize(latest)) end.add(moment, 1);
+  }
+  return end;
+}
+
 Places::Source& Places::source_at(Square square) {
   auto& recent = recent_sources_[(square.row() & 31) * 32 + (square.column() & 31)];
   if (recent.first != square) {
@@ -103,6 +126,7 @@ void Places::Sample::add(const Fix& fix, int64_t received_unix_ms) {
     prompt.sum_unix_ms += static_cast<double>(received_unix_ms - late_ms);
     prompt.cars.add(fix.driver, 0);
   }
+  delays.add({late_ms <= kPromptMs ? INT64_MAX : late_ms, late_ms});
   timely += late_ms <= kTimelyMs;
   last_received_unix_ms = std::max(last_received_unix_ms, received_unix_ms);
 }
@@ -115,13 +139,14 @@ void Places::add(const Fix& fix, int64_t received_unix_ms, Worth worth) {
     ++source.sparse;
   } else {
     (worth == Worth::kFirst ? source.firsts : source.followed).add(fix, received_unix_ms);
+    if (worth != Worth::kFirst) source.note_moment(fix, received_unix_ms);
   }
 }
 
 void Places::close_round(int64_t now_unix_ms) {
   if (awaits_fixes_) round_began_ms_ = clock_ms_;
   const float elapsed_s = static_cast<float>(clock_ms_ - std::exchange(round_began_ms_, clock_ms_)) / 1000;
-  std::map<Square, Heard> heard = spread_sources();
+  std::map<Square, Heard> heard = spread_sources(now_unix_ms);
   awaits_fixes_ &= heard.empty();
   for (auto& [square, place] : places_) judge(place, heard[square], elapsed_s, now_unix_ms);
   for (auto& [square, fixes] : heard) {
@@ -146,6 +171,7 @@ Places::Sum Places::Sum::of(Sample sample) {
           static_cast<float>(sample.timely),
           static_cast<float>(sample.fixes - sample.timely) / std::max(taken_over_s / 60, 1.F),
           sample.prompt,
+          sample.delays,
           sample.last_received_unix_ms,
           {{lateness[lateness.size() / 2], fixes}},
           {{times[static_cast<size_t>(kLeastShare * static_cast<float>(times.size()))], fixes}}};
@@ -156,18 +182,20 @@ void Places::Sum::add(const Sum& more, float weight) {
   timely += weight * more.timely;
   late += weight * more.late;
   prompt.add(more.prompt, weight);
+  delays.add(more.delays);
   received_unix_ms = std::max(received_unix_ms, more.received_unix_ms);
   for (const auto& [value, count] : more.lateness_ms) lateness_ms.emplace_back(value, weight * count);
   for (const auto& [value, count] : more.own_unix_ms) own_unix_ms.emplace_back(value, weight * count);
 }
 
-std::map<Square, Places::Heard> Places::spread_sources() {
+std::map<Square, Places::Heard> Places::spread_sources(int64_t now_unix_ms) {
   std::map<Square, Heard> all;
   for (const auto& [square, index] : source_of_) {
     Source& source = sources_[index];
     if (source.followed.fixes + source.firsts.fixes + source.sparse == 0) continue;
     const Sum followed = Sum::of(source.followed);
     const Sum firsts = Sum::of(source.firsts);
+    const Moment end = source.end_of_round(now_unix_ms);
     const int near = columns_across(square, 1);
     const int far = columns_across(square, 2);
     for (int row = -2; row <= 2; ++row) {
@@ -176,6 +204,7 @@ std::map<Square, Places::Heard> Places::spread_sources() {
         Heard& heard = all[square.moved(row, column)];
         heard.followed.add(followed, weight);
         heard.firsts.add(firsts, weight);
+        heard.end.add(end, weight);
         heard.sparse += weight * static_cast<float>(source.sparse);
       }
     }
@@ -217,11 +246,13 @@ void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix
   if (counted.fixes + heard.firsts.fixes > 0) place.heard_ms = clock_ms_;
   if (place.life.fills(counted.fixes + waking + kSparseWeight * heard.sparse, elapsed_s, usual))
     place.fed_ms = clock_ms_;
-  const bool has_news = place.news.fills(counted.fixes, elapsed_s, std::max(usual, place.surge.per_minute()));
-  count_volume(place, counted, elapsed_s);
+  const float expected = std::max(usual, place.surge.per_minute());
+  const bool has_news = place.news.fills(counted.fixes, elapsed_s, expected);
+  count_volume(place, counted, heard.firsts.fixes, elapsed_s);
   place.surge.add(static_cast<float>(counted.prompt.fixes), elapsed_s, place.usual.per_minute());
   if (has_news) {
-    date(place, counted, elapsed_s, now_unix_ms);
+    const int64_t end_unix_ms = time_of_end(heard.end, elapsed_s, std::max(expected, place.usual.per_minute()));
+    date(place, counted, end_unix_ms, elapsed_s, now_unix_ms);
     place.trusts_firsts = false;
     place.trusted_ms = takes_firsts ? std::optional{clock_ms_} : std::nullopt;
   } else if (place.trusted_ms && clock_ms_ > *place.trusted_ms + kTrustedForMs) {
@@ -231,11 +262,17 @@ void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix
 }
 
 // A sparse feed has rounds with no fix, and may have less volume than one phone. So it is told by its cars.
-void Places::count_volume(Place& place, const Sum& heard, float elapsed_s) const {
+void Places::count_volume(Place& place, const Sum& heard, float new_cars, float elapsed_s) const {
   place.prompt_cars.add(heard.prompt.cars, clock_ms_);
   const bool has_prompt_feed = place.prompt_cars.are_all_heard_since(clock_ms_ - kTrustedForMs);
   const bool are_extras = goes_on(place, heard, elapsed_s) || (has_prompt_feed && is_recent(place));
-  place.usual.add(heard.timely, are_extras ? 0 : heard.late, elapsed_s, has_prompt_feed);
+  const float late = are_extras ? 0 : heard.late;
+  place.usual.add({.timely = {heard.timely, new_cars, static_cast<float>(heard.delays.most_ms) / 1000, elapsed_s},
+                   .late_fixes = late,
+                   .delayed_fixes = heard.timely - static_cast<float>(heard.prompt.fixes) + late,
+                   .taken_over_s = static_cast<float>(heard.delays.span_ms()) / 1000,
+                   .has_prompt_feed = has_prompt_feed,
+                   .late_came_first = place.late_time_ms || (!place.time_ms && heard.timely == 0)});
 }
 
 bool Places::is_recent(const Place& place) const {
@@ -248,8 +285,15 @@ bool Places::goes_on(const Place& place, const Sum& heard, float elapsed_s) cons
   return is_recent(place) && heard.prompt.fixes > kLeastShare * place.usual.per_minute() / 60 * elapsed_s;
 }
 
-void Places::date(Place& place, Sum& heard, float elapsed_s, int64_t now_unix_ms) {
-  int64_t own_unix_ms = heard.time_unix_ms();
+// An owner that clears a backlog has one long round, in which a burst would outweigh the feed that went on after it. So
+// its last seconds date a place too, if they would have as a round of their own. Otherwise this is 0.
+int64_t Places::time_of_end(const Moment& end, float elapsed_s, float per_minute) {
+  const bool is_feed = end.prompt > std::max<double>(2.0 / 3 * end.fixes, kLeastShare * per_minute / 60 * kEndS);
+  return elapsed_s > kEndS && per_minute > 0 && is_feed ? static_cast<int64_t>(end.sum_unix_ms / end.prompt) : 0;
+}
+
+void Places::date(Place& place, Sum& heard, int64_t end_unix_ms, float elapsed_s, int64_t now_unix_ms) {
+  int64_t own_unix_ms = std::max(heard.time_unix_ms(), end_unix_ms);
   if (goes_on(place, heard, elapsed_s) && heard.prompt.fixes < 2.0 / 3 * heard.fixes)
     own_unix_ms = std::max(own_unix_ms, heard.prompt.mean_unix_ms());
   const int64_t time_ms = clock_ms_ - std::max<int64_t>(now_unix_ms - own_unix_ms, 0);
@@ -288,7 +332,8 @@ Places::Memory Places::memory() const {
   Memory memory{newest_unix_ms_};
   for (const auto& [square, place] : places_) {
     memory.entries.push_back({square, std::max<int64_t>(*newest_ms_ - *place.time_ms, 0), place.undated,
-                              place.usual.per_minute(), place.usual.minutes_begun(), place.surge.rise()});
+                              place.usual.per_minute(), place.usual.minutes_begun(), place.surge.rise(),
+                              place.usual.doubt()});
   }
   return memory;
 }

@@ -80,6 +80,15 @@ class Places {
     LatestCars cars;
   };
 
+  // The least lateness of the fixes that are not prompt, and the greatest of any.
+  struct Delays {
+    void add(const Delays& more) { *this = {std::min(least_ms, more.least_ms), std::max(most_ms, more.most_ms)}; }
+    int64_t span_ms() const { return most_ms - std::min(least_ms, most_ms); }
+
+    int64_t least_ms = INT64_MAX;
+    int64_t most_ms = 0;
+  };
+
   // Some of a round's fixes in one square.
   struct Sample {
     void add(const Fix& fix, int64_t received_unix_ms);
@@ -87,15 +96,33 @@ class Places {
     uint32_t fixes = 0;
     uint32_t timely = 0;
     Prompt prompt;
+    Delays delays;
     int64_t last_received_unix_ms = 0;
     // Of an even choice of them.
     std::array<int32_t, 15> lateness_ms{};
     std::array<int64_t, 15> own_unix_ms{};
   };
 
+  // The followed fixes that were received within two seconds.
+  struct Moment {
+    void add(const Moment& more, double weight) {
+      fixes += weight * more.fixes;
+      prompt += weight * more.prompt;
+      sum_unix_ms += weight * more.sum_unix_ms;
+    }
+
+    int64_t number = 0;
+    double fixes = 0;
+    double prompt = 0;
+    // Of the prompt ones.
+    double sum_unix_ms = 0;
+  };
+
   // The fixes in one square.
   struct Source {
     bool repeats_a_loner(const Fix& fix);
+    void note_moment(const Fix& fix, int64_t received_unix_ms);
+    Moment end_of_round(int64_t now_unix_ms) const;
 
     struct Anchor {
       std::optional<DriverHash> driver;
@@ -107,6 +134,7 @@ class Places {
     Sample followed;
     Sample firsts;
     uint32_t sparse = 0;
+    std::array<Moment, 3> latest;
   };
 
   // Some samples together.
@@ -120,6 +148,7 @@ class Places {
     // The others, or a minute's worth of them if they were taken over a longer time.
     float late = 0;
     Prompt prompt;
+    Delays delays;
     int64_t received_unix_ms = 0;
     // With each square's weight: its median lateness, and when all but its last few fixes had been taken.
     std::vector<std::pair<int64_t, float>> lateness_ms;
@@ -131,6 +160,8 @@ class Places {
     Sum followed;
     Sum firsts;
     float sparse = 0;
+    // The round's last seconds.
+    Moment end;
   };
 
   // Fills up with a tenth of a volume, and then starts again.
@@ -163,13 +194,14 @@ class Places {
   };
 
   Source& source_at(Square square);
-  std::map<Square, Heard> spread_sources();
+  std::map<Square, Heard> spread_sources(int64_t now_unix_ms);
   bool has_roads(Square square);
   void judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix_ms);
-  void count_volume(Place& place, const Sum& heard, float elapsed_s) const;
+  void count_volume(Place& place, const Sum& heard, float new_cars, float elapsed_s) const;
   bool is_recent(const Place& place) const;
   bool goes_on(const Place& place, const Sum& heard, float elapsed_s) const;
-  void date(Place& place, Sum& heard, float elapsed_s, int64_t now_unix_ms);
+  static int64_t time_of_end(const Moment& end, float elapsed_s, float per_minute);
+  void date(Place& place, Sum& heard, int64_t end_unix_ms, float elapsed_s, int64_t now_unix_ms);
 
   map::Map map_;
   std::vector<Source> sources_;

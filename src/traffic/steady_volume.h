@@ -1,36 +1,49 @@
 #pragma once
 
 #include <algorithm>
-#include <utility>
+#include <vector>
 
 namespace kestrel::traffic {
 
-// The greatest volume that a place has had twice, in steps of a quarter of a minute that are not next to each other.
-// A short burst has none. A sender that uploads only now and then has one from its second upload on.
+// The greatest volume that a place has had twice, with more time between than a short burst takes. A sender that
+// uploads only now and then has one from its second upload on.
 class SteadyVolume {
  public:
   SteadyVolume() = default;
-  explicit SteadyVolume(float per_minute) : twice_(per_minute) {}
+  SteadyVolume(float twice_per_minute, float once_per_minute) : twice_(twice_per_minute), once_(once_per_minute) {}
 
   void add(float fixes, float elapsed_s) {
-    fixes_ += fixes;
-    elapsed_s_ += elapsed_s;
-    if (elapsed_s_ < kStepS) return;
-    const float per_minute = std::exchange(fixes_, 0) * 60 / std::exchange(elapsed_s_, 0);
-    twice_ = std::max(twice_, std::min(per_minute, most_before_last_));
-    most_before_last_ = std::max(most_before_last_, std::exchange(last_, per_minute));
+    float latest = fixes;
+    for (Round& round : rounds_) {
+      round.ago_s += elapsed_s;
+      if (round.ago_s < kStepS) latest += round.fixes;
+    }
+    const float per_minute = latest * 60 / std::max(elapsed_s, kStepS);
+    std::erase_if(rounds_, [this](const Round& round) {
+      const bool is_apart = round.ago_s >= kStepS + kApartS;
+      if (is_apart) once_ = std::max(once_, round.per_minute);
+      return is_apart;
+    });
+    twice_ = std::max(twice_, std::min(per_minute, once_));
+    if (fixes > 0) rounds_.push_back({fixes, per_minute});
   }
 
   float per_minute() const { return twice_; }
 
  private:
-  static constexpr float kStepS = 15;
+  static constexpr float kStepS = 14;
+  static constexpr float kApartS = 14;
+
+  struct Round {
+    float fixes = 0;
+    // In the step that ended with it.
+    float per_minute = 0;
+    float ago_s = 0;
+  };
 
   float twice_ = 0;
-  float most_before_last_ = 0;
-  float last_ = 0;
-  float fixes_ = 0;
-  float elapsed_s_ = 0;
+  float once_ = 0;
+  std::vector<Round> rounds_;
 };
 
 }  // namespace kestrel::traffic

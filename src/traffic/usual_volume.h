@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "traffic/first_burst.h"
@@ -18,38 +20,43 @@ constexpr float kLeastShare = 0.1F;
 // or one if the feed was young. Until then, and of silence, only one minute in each hour counts.
 class UsualVolume {
  public:
+  // What a place has heard in one round.
+  struct Round {
+    // Under two minutes late.
+    FirstBurst::Round timely;
+    float late_fixes = 0;
+    // Those of either kind that were not prompt, and over how long they had been taken.
+    float delayed_fixes = 0;
+    float taken_over_s = 0;
+    bool has_prompt_feed = false;
+    bool late_came_first = false;
+  };
+
   UsualVolume() = default;
   // With no minutes, the volume is only the most that the first minute may teach.
-  UsualVolume(float per_minute, size_t minutes)
-      : past_(std::min(minutes, kMinutes), per_minute),
-        usual_(per_minute),
-        most_at_first_(per_minute > 0 ? per_minute : INFINITY),
-        timely_(per_minute),
-        most_timely_(per_minute) {}
+  explicit UsualVolume(const SquareFeed& feed)
+      : UsualVolume(feed.usual_per_minute, feed.minutes,
+                    feed.doubt.value_or(SquareFeed::Doubt{feed.usual_per_minute, feed.usual_per_minute})) {}
 
-  // Late fixes can keep the volume up, but raise it only so far that 60 prompt fixes a minute are still enough.
-  void add(float timely_fixes, float late_fixes, float elapsed_s, bool has_prompt_feed) {
-    if (past_.empty()) timely_fixes = first_burst_.filter(timely_fixes, elapsed_s);
-    timely_.add(timely_fixes, elapsed_s);
+  void add(const Round& round) {
+    const auto [timely_fixes, has_lasted] = first_burst_.filter(round.timely, past_.empty());
+    if (has_lasted) {
+      past_.clear();
+      timely_ = {timely_fixes, timely_fixes};
+    }
+    // However long this round, as after an outage, a first minute teaches what it had before.
+    const float least = is_first_minute() ? usual_ : 0;
+    await_next_batch(round);
+    timely_.add(timely_fixes, round.timely.elapsed_s);
     timely_fixes_ += timely_fixes;
     most_timely_ = std::max(most_timely_, timely_fixes_);
-    late_fixes_ += late_fixes;
-    const float fixes = std::clamp(std::max(usual_, kMostIfLate), timely_fixes_, timely_fixes_ + late_fixes_);
-    elapsed_s_ += elapsed_s;
+    late_fixes_ += round.late_fixes / speed_of_replay(round);
+    elapsed_s_ += round.timely.elapsed_s;
+    // Late fixes can keep the volume up, but raise it only so far that a few prompt cars are still enough.
+    const float most_if_late = std::max(usual_, round.late_came_first ? kMostIfLateFirst : kMostIfLate);
+    const float fixes = std::clamp(most_if_late, timely_fixes_, timely_fixes_ + late_fixes_);
     if (past_.empty()) usual_ = std::max(usual_, std::min(fixes, most_at_first_));
-    if (elapsed_s_ < 60 || first_burst_.is_undecided()) return;
-    const float per_minute = fixes * 60 / elapsed_s_;
-    // Late extras made the volume, and have ended.
-    if (has_prompt_feed && late_fixes_ == 0 && is_late()) past_.clear();
-    timely_fixes_ = late_fixes_ = elapsed_s_ = 0;
-    last_minute_ = per_minute;
-    const bool is_starved = per_minute < kLeastShare * usual_;
-    // The feed goes on as it was, so its first minute had a burst, or late extras that have soon ended.
-    if (is_starved && past_.size() < kFallMinutes && per_minute > kLeastShare * timely_.per_minute()) past_.clear();
-    if (past_.empty()) return learn(std::min(per_minute, most_at_first_));
-    if (is_starved) return starve(per_minute);
-    starved_.clear();
-    learn(per_minute);
+    if (elapsed_s_ >= 60) end_minute(std::max(fixes * 60 / elapsed_s_, least), round.has_prompt_feed);
   }
 
   float per_minute() const { return usual_; }
@@ -59,15 +66,75 @@ class UsualVolume {
   bool is_late() const { return most_timely_ < kLeastShare * usual_; }
   size_t minutes() const { return past_.size(); }
   // For the next owner, part of a first minute counts as one. Otherwise a feed that stopped then would become usual.
-  size_t minutes_begun() const { return past_.empty() && std::isinf(most_at_first_) && usual_ > 0 ? 1 : past_.size(); }
+  size_t minutes_begun() const { return is_first_minute() ? 1 : past_.size(); }
+  std::optional<SquareFeed::Doubt> doubt() const {
+    const bool awaits_more = awaited_s_ > 0 || first_burst_.held().fixes > 0;
+    if (!is_first_minute() && !is_late() && !may_be_burst() && !awaits_more) return std::nullopt;
+    const float first_s = is_first_minute() ? std::max(elapsed_s_, 1.F) : 0;
+    return SquareFeed::Doubt{most_timely_, timely_.per_minute(), awaited_s_, first_s, first_burst_.held()};
+  }
 
  private:
   static constexpr size_t kMinutes = 30;
   static constexpr size_t kFallMinutes = 5;
   static constexpr size_t kCollapseMinutes = 240;
   static constexpr float kSteepRise = 3;
+  static constexpr float kSteepFall = 2;
   static constexpr float kMostIfLate = 600;
+  static constexpr float kMostIfLateFirst = 10 * SquareFeed::kSeveralCars;
+  // A minute's fixes may all come within one of its four steps.
+  static constexpr float kLeastShareOfSteady = 1.F / 6;
   static constexpr float kLeastShareAfterFall = 1.F / 40;
+  static constexpr float kBatchSlackS = 45;
+  static constexpr float kLongestBatchS = 600;
+
+  UsualVolume(float per_minute, size_t minutes, const SquareFeed::Doubt& doubt)
+      : past_(doubt.first_s > 0 ? 0 : std::min(minutes, kMinutes), per_minute),
+        usual_(per_minute),
+        most_at_first_(per_minute > 0 && minutes == 0 ? per_minute : INFINITY),
+        first_burst_(doubt),
+        timely_(doubt.steady_per_minute, doubt.timely_per_minute),
+        most_timely_(doubt.timely_per_minute),
+        awaited_s_(doubt.awaited_s),
+        timely_fixes_(doubt.first_s > 0 ? doubt.timely_per_minute : 0),
+        late_fixes_(doubt.first_s > 0 ? std::max(per_minute - timely_fixes_, 0.F) : 0),
+        elapsed_s_(doubt.first_s) {}
+
+  bool is_first_minute() const { return past_.empty() && std::isinf(most_at_first_) && usual_ > 0; }
+  bool may_be_burst() const { return past_.size() < kFallMinutes && timely_.per_minute() < usual_ / 2; }
+
+  // How many times faster than they were taken the fixes of a backlog come. Each round of one is less late than the
+  // last.
+  float speed_of_replay(const Round& round) {
+    const float last_s = std::exchange(least_late_s_, round.timely.oldest_s - round.taken_over_s);
+    if (round.timely.oldest_s > last_s + round.timely.elapsed_s) return 1;
+    return std::max(std::min(round.taken_over_s, 60.F) / std::max(round.timely.elapsed_s, 1.F), 1.F);
+  }
+
+  // A sender's batches are as far apart as it took to gather one. A far longer one is a backlog.
+  void await_next_batch(const Round& round) {
+    awaited_s_ = std::max(awaited_s_ - round.timely.elapsed_s, 0.F);
+    batch_s_ = round.delayed_fixes > usual_ / 4 ? batch_s_ + round.taken_over_s : 0;
+    if (batch_s_ > 0) awaited_s_ = batch_s_ > kLongestBatchS ? 0 : std::max(awaited_s_, batch_s_ + kBatchSlackS);
+  }
+
+  void end_minute(float per_minute, bool has_prompt_feed) {
+    const bool is_starved = per_minute < kLeastShare * usual_;
+    const bool have_extras_ended = has_prompt_feed && late_fixes_ == 0 && is_late();
+    timely_fixes_ = late_fixes_ = elapsed_s_ = 0;
+    last_minute_ = per_minute;
+    // A minute between two batches counts only once the second has come.
+    ++unjudged_minutes_;
+    if (awaited_s_ > 0 && !past_.empty() && (is_starved || have_extras_ended)) return;
+    const size_t minutes = std::exchange(unjudged_minutes_, 0);
+    // The feed goes on as it was, so its first minute had a burst, or late extras that have soon ended.
+    const bool was_burst = is_starved && may_be_burst() && per_minute > kLeastShareOfSteady * timely_.per_minute();
+    if (have_extras_ended || was_burst) past_.clear();
+    if (past_.empty()) return learn(std::min(per_minute, most_at_first_));
+    if (is_starved) return starve(per_minute);
+    starved_.clear();
+    for (size_t minute = 0; minute < minutes; ++minute) learn(per_minute);
+  }
 
   static float median_of(std::vector<float> volumes) {
     std::ranges::sort(volumes);
@@ -89,10 +156,10 @@ class UsualVolume {
   void learn(float per_minute) {
     if (past_.size() == kMinutes) past_.erase(past_.begin());
     past_.push_back(per_minute);
-    // However short the past, a steep rise must last for as long as a fall.
+    // However short the past, a steep rise or fall must last for five minutes.
     std::vector<float> padded = past_;
     padded.resize(std::max(past_.size(), 2 * kFallMinutes - 1), past_.front());
-    usual_ = std::min(median_of(past_), kSteepRise * median_of(padded));
+    usual_ = std::clamp(median_of(past_), median_of(padded) / kSteepFall, kSteepRise * median_of(padded));
   }
 
   std::vector<float> past_;
@@ -103,7 +170,13 @@ class UsualVolume {
   SteadyVolume timely_;
   // In any one minute.
   float most_timely_ = 0;
-  // In this one.
+  // How long it took to gather the batch that is coming in, and for how much longer the next is awaited.
+  float batch_s_ = 0;
+  float awaited_s_ = 0;
+  // Of the last round's delayed fixes.
+  float least_late_s_ = 0;
+  size_t unjudged_minutes_ = 0;
+  // In this minute.
   float timely_fixes_ = 0;
   float late_fixes_ = 0;
   float elapsed_s_ = 0;

@@ -34,7 +34,7 @@ class PlacesTest : public testing::Test {
         for (int ago_s = fleet.sends_every_s - 1; ago_s >= 0; --ago_s) pack(mark, fleet, ago_s, part);
       }
       take(part);
-      if (second_ % 5 == 0) seal_ = tracker_->draft(now_ms()).seal;
+      if (second_ % 5 == 0 && !is_behind_) seal_ = tracker_->draft(now_ms()).seal;
     }
   }
 
@@ -86,6 +86,8 @@ class PlacesTest : public testing::Test {
   std::optional<Tracker> tracker_{std::in_place, town_.map(), RegionId{0}, 1, snapshot::pb::Seal{}};
   std::map<char, Fleet> fleets_{{'A', {400}}};
   snapshot::pb::Seal seal_;
+  // The owner then makes no seals.
+  bool is_behind_ = false;
   int64_t second_ = 0;
   int64_t calendar_step_ms_ = 0;
 };
@@ -347,6 +349,26 @@ TEST_F(PlacesTest, BurstsThatKeepComingNeverAgeAHealthyFeed) {
   }
 }
 
+// A new owner takes a burst and the next 24 s in one round. The parameters say whether it starts from a switch of maps,
+// and whether the feed collapsed after the burst.
+class LongRound : public PlacesTest, public testing::WithParamInterface<std::tuple<bool, bool>> {};
+
+TEST_P(LongRound, IsDatedByTheFeedThatFollowsItsBurst) {
+  const auto [is_switch, collapses] = GetParam();
+  run_for(3min);
+  is_switch ? switch_maps(/*inside_region=*/false) : take_over();
+  is_behind_ = true;
+  fleets_['B'] = {.cars = 10'000, .sends_every_s = 60};
+  run_for(1s);
+  fleets_ = {{'A', {collapses ? 4 : 400}}};
+  run_for(23s);
+  is_behind_ = false;
+  run_for(1s);
+  EXPECT_TRUE(collapses ? age_s('A') >= 24 : age_s('A') < 6) << age_s('A');
+}
+
+INSTANTIATE_TEST_SUITE_P(, LongRound, testing::Combine(testing::Bool(), testing::Bool()));
+
 TEST_F(PlacesTest, ACollapseJustAfterASwitchOfMapsShows) {
   run_for(3min);
   switch_maps(/*inside_region=*/true);
@@ -383,7 +405,7 @@ TEST_F(PlacesTest, TwoShortBurstsInTheFirstMinutesOfASmallFeedDoNotBecomeUsual) 
     run_for(32s);
   }
   run_for(3min);
-  test::expect_known_bug("traffic-first-minute-burst-becomes-usual", age_s('D') < 6);
+  EXPECT_LT(age_s('D'), 6);
 }
 
 TEST_F(PlacesTest, AFeedThatStopsAfterHalfAMinuteIsNoBurst) {
@@ -392,7 +414,55 @@ TEST_F(PlacesTest, AFeedThatStopsAfterHalfAMinuteIsNoBurst) {
   ASSERT_LT(age_s('D'), 6);
   fleets_.erase('E');
   run_for(2min);
-  test::expect_known_bug("traffic-first-minute-burst-becomes-usual", age_s('D') > 100);
+  EXPECT_GT(age_s('D'), 100);
+}
+
+TEST_F(PlacesTest, NorDoesTheMinuteInWhichAYoungFeedStopsMakeItsCollapseUsual) {
+  fleets_ = {{'D', {2}}};
+  run_for(15s);
+  fleets_['E'] = {75};
+  run_for(53s);
+  fleets_.erase('E');
+  run_for(4min);
+  EXPECT_GT(age_s('D'), 230);
+}
+
+TEST_F(PlacesTest, ANewOwnerCarriesOnWithAFirstMinute) {
+  fleets_ = {{'D', {2}}};
+  run_for(15s);
+  take_over();
+  fleets_['E'] = {200};
+  run_for(1min);
+  fleets_.erase('E');
+  run_for(11min);
+  EXPECT_GT(age_s('D'), 650);
+}
+
+TEST_F(PlacesTest, AndForgetsItsBurst) {
+  fleets_ = {{'D', {4}}, {'E', {2000}}};
+  run_for(10s);
+  fleets_.erase('E');
+  run_for(70s);
+  take_over();
+  run_for(90s);
+  EXPECT_LT(age_s('D'), 6);
+}
+
+TEST_F(PlacesTest, TwoCrowdsThatUploadTheirLastMinuteAreNoSenderWhoeverOwnsThem) {
+  fleets_ = {{'D', {20}}};
+  for (const auto& [mark, wait] : {std::pair{'E', 23s}, {'F', 5s}}) {
+    run_for(wait);
+    std::string part;
+    for (int ago_s = 59; ago_s >= 0; --ago_s) pack(mark, {4000}, ago_s, part);
+    ++second_;
+    take(part);
+    run_for(21s);
+    take_over();
+    run_for(20s);
+    EXPECT_LT(age_s('D'), 10) << mark;
+  }
+  run_for(3min);
+  EXPECT_LT(age_s('D'), 10);
 }
 
 // The parameter is the second at which the fixes of a busy town rise steeply.
@@ -457,7 +527,18 @@ TEST_F(PlacesTest, NorDoTwoIfItsBatchesAreMinutesApart) {
     run_for(5s);
     least_s = std::min(least_s, age_s('D'));
   }
-  test::expect_known_bug("traffic-one-phone-hides-late-feed", least_s > 195);
+  EXPECT_GT(least_s, 195);
+}
+
+TEST_F(PlacesTest, NorDoSixWhoeverOwnsIt) {
+  fleets_ = {{'E', {.cars = 100, .late_s = 200, .sends_every_s = 180}}};
+  run_for(20s);
+  fleets_['D'] = {6};
+  for (int look = 1; look < 240; ++look) {
+    run_for(5s);
+    ASSERT_GT(age_s('D'), 195) << look;
+    if (look % 50 == 0) take_over();
+  }
 }
 
 TEST_F(PlacesTest, ButThatFeedIsFreshAsSoonAsItHasCaughtUp) {
@@ -466,6 +547,18 @@ TEST_F(PlacesTest, ButThatFeedIsFreshAsSoonAsItHasCaughtUp) {
   fleets_['A'] = {60};
   run_for(20s);
   EXPECT_LT(age_s('A'), 6);
+}
+
+TEST_F(PlacesTest, AndSoIsASmallOneThatBeganWithItsBacklog) {
+  fleets_.clear();
+  for (int ago_s = 1800; ago_s > 0; run_for(1s)) {
+    std::string part;
+    for (int step = 0; step < 15; ++step) pack('A', {3}, --ago_s, part);
+    take(part);
+  }
+  fleets_['A'] = {3};
+  run_for(20s);
+  EXPECT_LT(age_s('A'), 10);
 }
 
 TEST_F(PlacesTest, LateExtrasInAFeedsFirstMinuteDoNotAgeIt) {

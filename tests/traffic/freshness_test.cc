@@ -111,7 +111,7 @@ TEST(BrokenFeed, OneThatBeganWithThemIsFreshSoonAfterTheyEnd) {
     return worst_age_ms(street, 510, 1000);
   };
   EXPECT_LT(age_ms(false), 45'000);
-  test::expect_known_bug("traffic-one-phone-hides-late-feed", age_ms(true) < 45'000);
+  EXPECT_LT(age_ms(true), 45'000);
 }
 
 TEST(BrokenFeed, ButOnePhoneIsNoFeedAfterALateOneHasStopped) {
