@@ -95,4 +95,5 @@ once in 39 closures on a map full of gates with hours.
 **Cost.** Two new fields in the stored barriers. While the closure lasts, a car may drive to the shut-in streets and back in order to
 turn round at a zone's only junction. A region with an open detour is planned twice, and again whenever one opens or shuts. Two or three times as many
 detours are listed since the third fix, which adds up to a third to the time of a plan on Porto. Second looks make the list
-about 2.5 times as long again, within the same bound on steps. On Porto and Malta with 2% and 10% of the ways closed, plans took no longer.
+about 2.5 times as long again, within the same bound on steps. On a busy machine, plans took up to a third more CPU, on the random countries and on Porto and Malta
+with 2% and 10% of the ways closed.
