@@ -81,6 +81,7 @@ snapshot::Switcher::Hooks Pipeline::switcher_hooks() {
   };
   return {.members = [this] { return replica_.status()->voters; },
           .is_member = is_member,
+          .epochs = [this] { return replica_.status()->epochs; },
           .is_up_to_date = is_up_to_date,
           .committed = [this](SnapshotId id) { return id == 0 ? bulletin_.newest() : bulletin_.recent(id); },
           .hurry = [this] { publisher_.hurry(); }};

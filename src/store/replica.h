@@ -38,6 +38,8 @@ struct ReplicaStatus {
   std::vector<std::string> members;
   // Those of them that have a vote, in the old set or the new one during a change. Learners have none.
   std::vector<std::string> voters;
+  // By URL, the latest start of each ingest node that this node knows of. Later starts have higher numbers.
+  std::map<std::string, uint64_t> epochs;
   // Regions beyond its end have none.
   IdVector<RegionId, Backlog> backlog;
   uint64_t probe_bytes = 0;

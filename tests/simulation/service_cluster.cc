@@ -34,6 +34,7 @@ struct ServiceCluster::IngestNode {
         switcher(machine, machine.router(), voter, views,
                  {.members = [&] { return cluster.host(machine).members; },
                   .is_member = [this] { return is_member; },
+                  .epochs = [] { return snapshot::Epochs{}; },
                   .is_up_to_date = [this] { return is_member; },
                   .committed = [this, &cluster](SnapshotId id) -> SnapshotPtr {
                     if (id == 0) id = known;

@@ -8,6 +8,9 @@ namespace {
 // Two machines' clocks may differ in rate by one part in so many, which is twice what ntpd allows.
 constexpr int kDriftParts = 500;
 
+// Within this time, an ingest node's grants name an epoch that its store has heard of.
+constexpr Duration kEpochsNamedWithin = 500ms;
+
 // Bounds on what a duration on another node's clock is on this one's.
 Duration at_least(Duration theirs) { return theirs - theirs / kDriftParts; }
 Duration at_most(Duration theirs) { return theirs + theirs / kDriftParts; }
@@ -68,6 +71,7 @@ pb::Note Leases::request(Instant now) const {
   note.set_target(target_);
   note.set_wants_grant(is_query_node_);
   note.set_is_member(is_member_);
+  if (stands_in_from_ > now) note.set_stands_in_after_ns((stands_in_from_ - now).count());
   departures_.write(note, now);
   return note;
 }
@@ -79,30 +83,42 @@ pb::Note Leases::reply_to(const pb::Note& request, Instant now) {
     granted_until_ = now + kLease;
     reply.set_grants(true);
     reply.set_previous(previous_);
+    reply.set_epoch(epoch_);
+    reply.mutable_others_epochs()->insert(others_epochs_.begin(), others_epochs_.end());
   }
   return reply;
 }
 
 void Leases::hear_reply(const pb::Note& reply, Instant request_sent, Instant now) {
   if (reply.grants()) {
+    Grants& its = grants_[reply.sender().life()];
+    if (request_sent >= its.asked) {
+      its.asked = request_sent;
+      its.epoch = reply.epoch();
+      its.others_epochs = {reply.others_epochs().begin(), reply.others_epochs().end()};
+    }
     const auto extend = [&](SnapshotId id, Duration length) {
-      Instant& until = grants_[reply.sender().life()].try_emplace(id, Instant::min()).first->second;
+      Instant& until = its.until.try_emplace(id, Instant::min()).first->second;
       until = std::max(until, request_sent + at_least(length));
     };
     if (reply.own().within_ns() > 0) extend(reply.previous(), Duration{reply.own().within_ns()});
     extend(reply.own().snapshot(), kLease);
     // One that has only just ended still tells for how long calls should wait.
     for (auto& [life, grants] : grants_) {
-      std::erase_if(grants, [&](const auto& grant) { return grant.second + kLongestDoubt < now; });
+      std::erase_if(grants.until, [&](const auto& grant) { return grant.second + kLongestDoubt < now; });
     }
-    std::erase_if(grants_, [](const auto& entry) { return entry.second.empty(); });
+    std::erase_if(grants_, [](const auto& entry) { return entry.second.until.empty(); });
   }
   hear(reply, now);
 }
 
 void Leases::hear(const pb::Note& note, Instant now) {
   of_life_[note.sender().life()].add(note.own(), now);
-  if (note.is_member()) of_member_[note.sender().url()].add(note.own(), now);
+  if (note.is_member()) {
+    pb::Clearance for_earlier_lives = note.own();
+    for_earlier_lives.set_within_ns(std::max(note.own().within_ns(), static_cast<int64_t>(note.stands_in_after_ns())));
+    of_member_[note.sender().url()].add(for_earlier_lives, now);
+  }
   departures_.hear(note, now);
   of_ingest_nodes_.add(note.ingest(), now);
   of_all_.add(note.all(), now);
@@ -130,6 +146,16 @@ void Leases::add_left(uint64_t life, Instant now) {
 void Leases::miss(std::span<const pb::Voter> voters, Instant now) {
   departures_.miss(voters, now);
   settle(now);
+}
+
+// The nodes that it caught up from may just have given grants that do not name its epoch.
+void Leases::set_member(bool is_member, Epochs epochs, Instant now) {
+  if (is_member && !is_member_) stands_in_from_ = now + at_most(kLease + kEpochsNamedWithin);
+  is_member_ = is_member;
+  if (epochs.empty()) return;
+  const auto own = epochs.extract(self_.url());
+  if (is_member && own) epoch_ = own.mapped();
+  others_epochs_ = std::move(epochs);
 }
 
 // Query nodes stop only after the ingest nodes have, so that they can go on alone whenever those fail.
@@ -163,7 +189,8 @@ Instant Leases::stopped(const pb::Voter& voter, bool is_query_node, SnapshotId i
   Instant by = said(of_life_, voter.life());
   if (!is_query_node) {
     const bool is_here = is_member_ && voter.url() == self_.url();
-    by = std::min(by, is_here ? said(of_life_, self_.life()) : said(of_member_, voter.url()));
+    by =
+        std::min(by, is_here ? std::max(said(of_life_, self_.life()), stands_in_from_) : said(of_member_, voter.url()));
   }
   if (const auto gone = departures_.known_since(voter.life())) by = std::min(by, *gone + at_most(kLease));
   return by;
@@ -187,12 +214,19 @@ bool Leases::is_spent(const pb::Voter& voter, Instant now) const {
 
 bool Leases::awaits_query_nodes() const { return of_ingest_nodes_.newest() >= newest() && of_all_.newest() < newest(); }
 
+bool Leases::is_superseded(const std::string& url, uint64_t epoch) const {
+  return epoch != 0 && std::ranges::any_of(grants_, [&](const auto& entry) {
+           const auto known = entry.second.others_epochs.find(url);
+           return known != entry.second.others_epochs.end() && known->second > epoch;
+         });
+}
+
 Instant Leases::lease_until(SnapshotId id, bool from_query_nodes_too) const {
   const InstantOf granted = [&](const pb::Voter& voter) {
     Instant until = Instant::min();
     const auto grants = grants_.find(voter.life());
-    if (grants == grants_.end()) return until;
-    for (const auto& [on, end] : grants->second) {
+    if (grants == grants_.end() || is_superseded(voter.url(), grants->second.epoch)) return until;
+    for (const auto& [on, end] : grants->second.until) {
       if (on <= id) until = std::max(until, end);
     }
     return until;

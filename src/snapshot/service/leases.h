@@ -9,6 +9,10 @@
 // expired that no group can still give a lease. So any one query voter lets it go on. From then on no node can answer
 // from an older snapshot, and only then may an answer name the new one.
 //
+// An ingest node speaks for earlier lives at its URL, though one may still run beyond a cut. Each majority that such a
+// life could be part of has a node that the later one caught up from. That node's grant names the later epoch, and so
+// cancels the earlier life's.
+//
 // Nodes exchange what they know in *notes*. That knowledge only grows and no switch is undone. So notes may be lost,
 // late or repeated, and any node can finish a switch that another began. A *life* is one run of a node's process.
 #pragma once
@@ -24,6 +28,9 @@
 namespace kestrel::snapshot {
 
 using timers::kLease;
+
+// By URL: the latest start in the store that an ingest node knows of.
+using Epochs = std::map<std::string, uint64_t>;
 
 class Leases {
  public:
@@ -43,7 +50,7 @@ class Leases {
   // Asks in its notes whether these voters are gone.
   void miss(std::span<const pb::Voter> voters, Instant now);
   // Whether the store counts this node as the member at its URL.
-  void set_member(bool is_member) { is_member_ = is_member; }
+  void set_member(bool is_member, Epochs epochs, Instant now);
 
   Timetable timetable(Instant now) const;
   const pb::Voter& self() const { return self_; }
@@ -79,12 +86,22 @@ class Leases {
     std::map<SnapshotId, Instant> by_;
   };
 
+  // What one life has granted.
+  struct Grants {
+    std::map<SnapshotId, Instant> until;
+    // From its reply to the latest request.
+    Instant asked = Instant::min();
+    uint64_t epoch = 0;
+    Epochs others_epochs;
+  };
+
   void hear(const pb::Note& note, Instant now);
   void settle(Instant now);
   void stop_granting_before(SnapshotId id, Instant now);
   // By when the voter's grants on snapshots before `id` have ended. Instant::max() if it is not known.
   Instant stopped(const pb::Voter& voter, bool is_query_node, SnapshotId id) const;
   void clear(Clearances& clearances, bool by_query_nodes);
+  bool is_superseded(const std::string& url, uint64_t epoch) const;
   Instant lease_until(SnapshotId id, bool from_query_nodes_too) const;
 
   const pb::Voter self_;
@@ -97,11 +114,14 @@ class Leases {
   // By URL. The store lets only one node be the member there, and a restarted node waits out its last life's grants.
   std::map<std::string, Clearances> of_member_;
   Departures departures_;
-  // The grants that this node holds, by the grantor's life and then by snapshot.
-  std::map<uint64_t, std::map<SnapshotId, Instant>> grants_;
+  // The grants that this node holds, by the grantor's life.
+  std::map<uint64_t, Grants> grants_;
 
   // As a grantor.
   bool is_member_ = false;
+  Instant stands_in_from_ = Instant::min();
+  uint64_t epoch_ = 0;
+  Epochs others_epochs_;
   SnapshotId granting_ = 0;
   SnapshotId previous_ = 0;
   Instant older_until_;

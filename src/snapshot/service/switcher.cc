@@ -90,7 +90,9 @@ void Switcher::resign() {
 }
 
 void Switcher::tick() {
-  leases_.set_member(hooks_.is_member());
+  // In this order, a node that was a member in an earlier epoch does not seem to be one in the next.
+  Epochs epochs = hooks_.epochs();
+  leases_.set_member(hooks_.is_member(), std::move(epochs), scope_.now());
   if (scope_.now() < started_ + kListenFirst) return;
   const Timetable table = leases_.timetable(scope_.now());
   choose_target(table);

@@ -28,6 +28,8 @@ class Switcher {
     std::function<std::vector<std::string>()> members;
     // Whether this node counts in the store, and hears a majority there.
     std::function<bool()> is_member;
+    // Empty while the store is not open.
+    std::function<Epochs()> epochs;
     // Whether it is a member, and `committed` has the newest snapshot that its store has.
     std::function<bool()> is_up_to_date;
     // A committed snapshot, or for id 0 the newest. Null if it is not known.

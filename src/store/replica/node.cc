@@ -391,6 +391,8 @@ void Node::report_status() {
   }
   uncovered_bytes_ = logs_.uncovered_bytes();
   free_bytes_ = disk_.free_bytes();
+  std::map<std::string, uint64_t> epochs;
+  for (const Member& member : roster_.membership().everyone()) epochs[member.url] = roster_.seen(member.id).epoch;
   status_ = std::make_shared<const ReplicaStatus>(ReplicaStatus{
       .counts = check_is_fit().has_value(),
       .state = state(),
@@ -399,6 +401,7 @@ void Node::report_status() {
       .hears_all = phase_ == Phase::kCounting && peers_.hears_all_voters(),
       .members = urls_of(roster_.membership().everyone()),
       .voters = urls_of(roster_.membership().all_voters()),
+      .epochs = std::move(epochs),
       .backlog = logs_.backlog(),
       .probe_bytes = logs_.bytes(),
       .blob_bytes = blobs_.bytes(),

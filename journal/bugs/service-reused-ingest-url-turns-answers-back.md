@@ -1,0 +1,16 @@
+# Answers went back after a blank ingest node was started at the URL of one that still ran
+
+Status: fixed. Found by a tester (a model) while reading the rules of leases.
+
+**Seen.** An ingest node was cut from all but one query node. Its address moved, and a blank node rebuilt there. Before the next switch, the network split
+between the two, each with one other ingest node. The old one's query node stayed ready, and answered from the old snapshot while the other side moved on. That was 5 of 5 runs.
+
+**Cause.** An ingest node speaks for earlier runs at its URL, so the new node and one peer cleared the switch. But the old run and the other peer still gave a lease.
+
+**Fix.** A grant names the store's epochs that its sender knows. A holder does not count a run whose epoch another grant shows to be superseded. Every majority has a node that
+the new one caught up from. That node's earlier grants must end first, so the new one speaks for earlier runs only from 2 s after it has caught up. The tester's case passed 3 of 3 runs.
+
+**Tests.** `ReusedIngestUrl.*` in `tests/snapshot/leases_test.cc`. Each half of the fix has one that fails without it.
+
+**Cost.** Notes have three more fields, and nodes of 0.7.0 give no protection. A switch that needs a restarted ingest node can wait 2 s, unless its last run is known
+to be gone. A node that reopens its store gives no lease until it has caught up. The fix assumes that a peer's grants name a new epoch within 500 ms of its store hearing of it.

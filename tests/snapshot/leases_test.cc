@@ -1,0 +1,106 @@
+#include "snapshot/service/leases.h"
+
+#include <gtest/gtest.h>
+
+namespace kestrel::snapshot {
+namespace {
+
+pb::Voter voter(const std::string& url, uint64_t life) {
+  pb::Voter one;
+  one.set_url(url);
+  one.set_life(life);
+  return one;
+}
+
+// Three ingest nodes are the only voters, and snapshot 1 is in service.
+class ReusedIngestUrl : public testing::Test {
+ protected:
+  ReusedIngestUrl() {
+    for (Leases* node : {&old, &witness, &third}) {
+      node->set_member(true, first_epochs, now);
+      node->begin(switch_to(1), now);
+    }
+    for (int round = 0; round < 2; ++round) {
+      for (Leases* node : {&old, &witness, &third}) ask(near, *node);
+      for (Leases* node : {&old, &witness, &third}) ask(far, *node);
+    }
+    now += 10s;
+  }
+
+  pb::Switch switch_to(SnapshotId id) const {
+    pb::Switch to;
+    to.set_snapshot(id);
+    pb::VoterGroup& group = *to.mutable_electorate()->add_current();
+    for (const Leases* node : {&old, &witness, &third}) *group.add_voters() = node->self();
+    return to;
+  }
+  void ask(Leases& asker, Leases& asked) const { asker.hear_reply(asked.reply_to(asker.request(now), now), now, now); }
+  bool near_answers_from_the_old_snapshot() const {
+    const Timetable::Slot slot = near.timetable(now).current;
+    return slot.snapshot == 1 && slot.is_sure(now);
+  }
+
+  // The network splits just as a node that was started at the first one's URL has caught up, and its side switches.
+  void expect_one_snapshot_in_service(Duration witness_lag) {
+    Leases successor{voter("a", 6), false, now - 5s};
+    successor.set_member(true, later_epochs, now);
+    successor.begin(switch_to(2), now);
+    for (const Instant split = now; now < split + 5s; now += 10ms) {
+      if (now >= split + witness_lag) witness.set_member(true, later_epochs, now);
+      ask(successor, third);
+      for (Leases* node : {&successor, &third}) ask(far, *node);
+      for (Leases* node : {&old, &witness}) ask(near, *node);
+      const bool has_switched =
+          far.timetable(now).current.snapshot == 2 || successor.timetable(now).current.snapshot == 2;
+      ASSERT_FALSE(has_switched && near_answers_from_the_old_snapshot()) << to_ms(now - split) << " ms after the split";
+    }
+    EXPECT_EQ(far.timetable(now).current.snapshot, 2);
+  }
+
+  const Epochs first_epochs{{"a", 10}, {"b", 10}, {"c", 10}};
+  const Epochs later_epochs{{"a", 20}, {"b", 10}, {"c", 10}};
+  Instant now{1h};
+  Leases old{voter("a", 1), false, now};
+  Leases witness{voter("b", 2), false, now};
+  Leases third{voter("c", 3), false, now};
+  Leases near{voter("q", 4), true, now};
+  Leases far{voter("r", 5), true, now};
+};
+
+TEST_F(ReusedIngestUrl, TheNodeThatWasReplacedGivesNoLease) { expect_one_snapshot_in_service(0ms); }
+
+TEST_F(ReusedIngestUrl, NorDoGrantsFromBeforeTheWitnessKnewOutlastTheSwitch) {
+  third.begin(switch_to(2), now - 5s);
+  for (Leases* node : {&old, &witness}) ask(near, *node);
+  ASSERT_TRUE(near_answers_from_the_old_snapshot());
+  // The witness is not heard again.
+  Leases successor{voter("a", 6), false, now - 5s};
+  successor.set_member(true, later_epochs, now);
+  ask(successor, third);
+  for (Leases* node : {&successor, &third}) ask(far, *node);
+  for (; near_answers_from_the_old_snapshot(); now += 10ms) {
+    for (const Leases* node : {&successor, &third, &far}) ASSERT_NE(node->timetable(now).current.snapshot, 2);
+  }
+}
+
+TEST_F(ReusedIngestUrl, NorThoseOfAWitnessThatIsSlowToSaySo) { expect_one_snapshot_in_service(400ms); }
+
+TEST_F(ReusedIngestUrl, ButANodeThatHasCaughtUpAgainInTheSameProcessGrants) {
+  witness.set_member(true, later_epochs, now);
+  for (const bool has_caught_up : {false, true}) {
+    old.set_member(has_caught_up, later_epochs, now);
+    for (Leases* node : {&old, &witness}) ask(near, *node);
+    EXPECT_EQ(near_answers_from_the_old_snapshot(), has_caught_up);
+  }
+}
+
+TEST_F(ReusedIngestUrl, AndSoDoesOneThatNamesNoEpoch) {
+  Leases earlier_release{old.self(), false, now - 5s};
+  earlier_release.begin(switch_to(1), now - 5s);
+  witness.set_member(true, later_epochs, now);
+  for (Leases* node : {&earlier_release, &witness}) ask(near, *node);
+  EXPECT_TRUE(near_answers_from_the_old_snapshot());
+}
+
+}  // namespace
+}  // namespace kestrel::snapshot
