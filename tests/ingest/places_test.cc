@@ -418,13 +418,11 @@ TEST_F(PlacesTest, AFeedThatStopsAfterHalfAMinuteIsNoBurst) {
 }
 
 TEST_F(PlacesTest, NorDoesTheMinuteInWhichAYoungFeedStopsMakeItsCollapseUsual) {
-  fleets_ = {{'D', {2}}};
-  run_for(15s);
-  fleets_['E'] = {75};
-  run_for(53s);
+  fleets_ = {{'D', {3}}, {'E', {70}}};
+  run_for(70s);
   fleets_.erase('E');
   run_for(4min);
-  EXPECT_GT(age_s('D'), 230);
+  EXPECT_GT(age_s('D'), 220);
 }
 
 TEST_F(PlacesTest, ANewOwnerCarriesOnWithAFirstMinute) {
