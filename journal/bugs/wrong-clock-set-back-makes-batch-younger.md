@@ -7,14 +7,19 @@ of 64 s before, and the answer was not marked under `--degraded-after 45`. 0.7.0
 
 **Cause.** A batch has only stamps of the calendar. Those of a step that is shorter than its wait do not lie in the future, so nothing showed them to be wrong.
 
-**Fix.** The leader knows the age of each region's latest fixes on a clock that does not step. If the calendar makes them over 10 s younger, its requests are
-`undated`, as after a restart of every node. A new owner then lets only later batches make a place fresh. The tester's case now gives degraded answers. So did one run of it on 0.7.0, so it does not always show the bug.
+**Fix.** The leader knows the age of each region's latest fixes on a clock that does not step, and so how far the calendar has been set back. A new owner
+counts the last seal's places and the waiting batches as that much older. An owner that goes on follows a step back only at its second request. It
+says how old the fixes are by its own calendar, and the leader takes the greater age.
 
-**Test.** `AllClocks.ThatAreSetBackInAPauseMakeNoWaitingBatchFresh`.
+**Failed attempts.** At first a step of over 10 s made every age unknown to a new owner. A second tester (a model) showed that this degraded a quiet region
+when a leader's clock was 30 s behind while a node was away. It also missed smaller steps, and owners that went on. Having the leader add the step until the
+region was complete again failed too: a stuck owner brought the old stamps back after an adopter had caught up.
 
-**Cost.** After such a step, a region that changes owner is degraded until its next probes come. A smaller step cannot be told from the time that ages take
-to pass between nodes, and can still make an age too low by that much.
+**What stays.** An owner that has followed the step, and still has batches from before it to match, dates them too young by up to the step. A step
+of under a second cannot be told from the time that ages take to pass between nodes. A new owner is told of no step in a region that had no fixes before.
 
-**The fix can degrade a quiet region needlessly.** A second tester (a model) found that, in 4 of 4 runs. With one ingest node away, a leader that restarts with a clock 15 or 30 s behind
-trusts its own, and takes that for a step. If the owner then changes, a region with no new probes is degraded until some come. The fix stays, as the old bug passed
-stale traffic off as fresh. `OneSlowClock.ThatLeadsWhileANodeIsAwayDegradesNoQuietRegion` is expected to fail.
+**Tests.** `AllClocks.ThatAreSetBackInAPauseMakeNoWaitingBatchFresh`, `OneSlowClock.ThatLeadsWhileANodeIsAwayDegradesNoQuietRegion`,
+`WaitingBatch.LooksNoYoungerForAStepBack` and `StepBack.MakesNoSilentTownYoungerUnderANewOwner`. `StepBack.NorUnderAnOwnerThatWasBehind` is expected to fail.
+
+**Cost.** Batches that come just after a step can look older by that step, until the next probes. `SealRequest` and `Ages` each have a new field. An owner
+of 0.7.0 ignores the first, and still takes every age for unknown after a step of over 10 s.

@@ -35,9 +35,13 @@ bool Announcer::announce(Snapshot snapshot) {
   for (const RegionId region : snapshot.freshness.ids()) {
     Freshness& freshness = snapshot.freshness[region];
     const int64_t fixes_unix_ms = snapshot.seal(region).fixes_unix_ms();
+    const std::optional<Instant> by_owner = std::exchange(freshness.fixes_by_owner, std::nullopt);
     if (freshness.fixes_as_of) continue;  // Its owner has dated them.
     if (earlier && can_date_fixes(*earlier, snapshot, region)) {
       freshness.fixes_as_of = instant_of(fixes_unix_ms, calendar_.unix_ms(), scope_.now());
+      // They may have waited while the calendar was set back.
+      if (by_owner && freshness.fixes_as_of > *by_owner + std::chrono::milliseconds{kLeastStepMs})
+        freshness.fixes_as_of = by_owner;
     } else {
       awaits_dating |= fixes_unix_ms != 0;
     }

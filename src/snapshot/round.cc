@@ -7,19 +7,12 @@
 namespace kestrel::snapshot {
 namespace {
 
+// An owner that ignores `set_back_ms` can only doubt every time, which a small step is not worth.
+constexpr int64_t kUndatedFromMs = 10'000;
+
 // Whether the region has not been complete since every node restarted.
 bool is_undated(const SnapshotPtr& heard, const pb::Manifest& manifest, RegionId region) {
   return !heard || (heard->manifest.map() == manifest.map() && !heard->freshness[region].complete_as_of);
-}
-
-// Whether the calendar has been set back since the region's latest fixes were dated.
-bool is_set_back(const SnapshotPtr& heard, const pb::Manifest& manifest, RegionId region, int64_t unix_ms,
-                 Instant now) {
-  // More than hops between nodes add to an age.
-  constexpr int64_t kLeastStepMs = 10'000;
-  if (!heard || heard->manifest.map() != manifest.map()) return false;
-  const std::optional<Instant> as_of = heard->freshness[region].fixes_as_of;
-  return as_of && to_ms(now - *as_of) - (unix_ms - heard->seal(region).fixes_unix_ms()) > kLeastStepMs;
 }
 
 }  // namespace
@@ -41,8 +34,11 @@ std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, 
     request.set_hold_ms(to_ms(period + timers::kOwnersHold));
     *request.mutable_selection() = bridge.selection(manifest, region);
     request.set_other_map(std::string{other_map});
-    request.set_undated(!is_blank(previous) &&
-                        (is_undated(heard, manifest, region) || is_set_back(heard, manifest, region, unix_ms, now)));
+    if (is_blank(previous)) continue;
+    const bool undated = is_undated(heard, manifest, region);
+    if (!undated && heard->manifest.map() == manifest.map())
+      request.set_set_back_ms(heard->set_back_ms(region, unix_ms, now));
+    request.set_undated(undated || request.set_back_ms() > kUndatedFromMs);
   }
   return requests;
 }

@@ -33,6 +33,7 @@ pb::Ages to_ages(const Freshness& freshness, Instant request_arrived) {
   pb::Ages ages;
   if (freshness.complete_as_of) ages.set_complete_ms(age_ms(*freshness.complete_as_of));
   if (freshness.fixes_as_of) ages.set_fixes_ms(age_ms(*freshness.fixes_as_of));
+  if (freshness.fixes_by_owner) ages.set_fixes_by_owner_ms(age_ms(*freshness.fixes_by_owner));
   return ages;
 }
 
@@ -40,6 +41,7 @@ Freshness from_ages(const pb::Ages& ages, Instant request_sent) {
   Freshness freshness;
   if (ages.has_complete_ms()) freshness.complete_as_of = request_sent - milliseconds{ages.complete_ms()};
   if (ages.has_fixes_ms()) freshness.fixes_as_of = request_sent - milliseconds{ages.fixes_ms()};
+  if (ages.has_fixes_by_owner_ms()) freshness.fixes_by_owner = request_sent - milliseconds{ages.fixes_by_owner_ms()};
   return freshness;
 }
 
@@ -48,6 +50,12 @@ std::optional<Instant> Snapshot::as_of() const {
   // An empty optional is less than any instant.
   for (const Freshness& region : freshness) oldest = std::min(oldest, region.as_of());
   return oldest;
+}
+
+int64_t Snapshot::set_back_ms(RegionId region, int64_t unix_ms, Instant now) const {
+  const std::optional<Instant> dated = freshness[region].fixes_as_of;
+  const int64_t step_ms = dated ? to_ms(now - *dated) - (unix_ms - seal(region).fixes_unix_ms()) : 0;
+  return step_ms > kLeastStepMs ? step_ms : 0;
 }
 
 void Snapshot::index_places() {

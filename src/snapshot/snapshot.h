@@ -15,6 +15,9 @@ namespace kestrel::snapshot {
 // Traffic older than this makes an answer degraded, unless a node is told to be stricter.
 constexpr Duration kDegradedAfter = 10min;
 
+// A smaller step of the calendar cannot be told from the time that an age takes to pass between nodes.
+constexpr int64_t kLeastStepMs = 1'000;
+
 // How recent one region's traffic is, on this machine's BootClock. Either instant may be unknown.
 struct Freshness {
   // The older of the two. Empty if either is unknown.
@@ -27,6 +30,8 @@ struct Freshness {
   std::optional<Instant> complete_as_of;
   // The newest time of any of its places. Unknown if it has never had a fix.
   std::optional<Instant> fixes_as_of;
+  // Until the snapshot is announced: that time by the owner's calendar, which follows a step back only later.
+  std::optional<Instant> fixes_by_owner;
 };
 
 // Instants mean nothing on another machine, so a reply gives each as the time from it to the request's arrival, and the
@@ -44,6 +49,8 @@ struct Snapshot {
   const pb::Seal& seal(RegionId region) const { return manifest.seals(static_cast<int>(region.value)); }
   // The oldest region's instant. Empty if any is unknown.
   std::optional<Instant> as_of() const;
+  // How far a calendar that says `unix_ms` has been set back since the region's latest fixes were dated, or 0.
+  int64_t set_back_ms(RegionId region, int64_t unix_ms, Instant now) const;
   size_t regions_sealed_by(std::string_view url) const;
   // Fills `places`. The Bulletin calls it once `freshness` is final.
   void index_places();

@@ -71,9 +71,10 @@ class RegionTraffic::Parts {
     return {};
   }
 
-  void restore(const Places::Memory& places, int64_t made_unix_ms, bool undated) {
+  void restore(const Places::Memory& places, int64_t made_unix_ms, bool undated, int64_t set_back_ms) {
     now_unix_ms_ = made_unix_ms;
-    places_.restore(places, made_unix_ms);
+    set_back_ms_ = set_back_ms;
+    places_.restore(places, made_unix_ms + set_back_ms);
     if (undated) places_.doubt_times();
   }
 
@@ -150,12 +151,19 @@ class RegionTraffic::Parts {
     for (const uint8_t shard : arrivals_) {
       const Shard::Queued& one = shards_[shard].queued(taken[shard]++);
       heard_.add(one.fix, one.worth == Worth::kFollowed || one.worth == Worth::kSparse);
-      // Such a fix came by a fast clock, or has waited while the clocks were set back. Its age cannot be known.
-      const bool is_in_future = std::min(one.fix.unix_ms, one.received_unix_ms - kMostLeadMs) > *now_unix_ms_;
-      if (one.use == Use::kEvidence && !is_in_future) places_.add(one.fix, one.received_unix_ms, one.worth);
+      if (one.use == Use::kEvidence) date_place(one, 0);
+      if (one.use == Use::kBackdated) date_place(one, set_back_ms_);
     }
     arrivals_.clear();
     std::ranges::for_each(shards_, &Shard::clear_queue);
+  }
+
+  void date_place(Shard::Queued one, int64_t older_by_ms) {
+    one.fix.unix_ms -= older_by_ms;
+    one.received_unix_ms -= older_by_ms;
+    // Such a fix came by a fast clock, or has waited while the clocks were set back. Its age cannot be known.
+    const bool is_in_future = std::min(one.fix.unix_ms, one.received_unix_ms - kMostLeadMs) > *now_unix_ms_;
+    if (!is_in_future) places_.add(one.fix, one.received_unix_ms, one.worth);
   }
 
   // A jam's delay includes the standing at the lights, which stays a wait.
@@ -227,6 +235,7 @@ class RegionTraffic::Parts {
   Counts counts_;
 
   std::optional<int64_t> now_unix_ms_;
+  int64_t set_back_ms_ = 0;
   int64_t since_drop_ms_ = 0;
   // The shard of each queued fix.
   std::vector<uint8_t> arrivals_;
@@ -242,8 +251,8 @@ RegionTraffic::~RegionTraffic() = default;
 Result<> RegionTraffic::restore(const Estimate& estimate, int64_t made_unix_ms) {
   return parts_->restore(estimate, made_unix_ms);
 }
-void RegionTraffic::restore(const Places::Memory& places, int64_t made_unix_ms, bool undated) {
-  parts_->restore(places, made_unix_ms, undated);
+void RegionTraffic::restore(const Places::Memory& places, int64_t made_unix_ms, bool undated, int64_t set_back_ms) {
+  parts_->restore(places, made_unix_ms, undated, set_back_ms);
 }
 void RegionTraffic::add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
   parts_->add(fixes, received_unix_ms, use);

@@ -29,8 +29,8 @@ namespace kestrel::traffic {
 constexpr int64_t kMostLeadMs = 60'000;
 
 // What a fix is used for. Those that a restored estimate already covers only rebuild tracks and duplicate detection.
-// Undated ones are evidence that makes no place fresh.
-enum class Use : uint8_t { kEvidence, kTracksOnly, kUndated };
+// Undated ones are evidence that makes no place fresh. Backdated ones may be from before the calendar was set back.
+enum class Use : uint8_t { kEvidence, kTracksOnly, kUndated, kBackdated };
 
 // The matcher's decision on one fix.
 struct Match {
@@ -98,8 +98,9 @@ class RegionTraffic {
 
   // Continues from an estimate made at `made_unix_ms`. Call it first. Fails if the sizes are not the region's.
   Result<> restore(const Estimate& estimate, int64_t made_unix_ms);
-  // Likewise. With `undated`, the calendar may have been set back since.
-  void restore(const Places::Memory& places, int64_t made_unix_ms, bool undated);
+  // Likewise. With `undated`, the calendar may have been set back since by any time. Otherwise that is at most
+  // `set_back_ms`, by which these places and backdated fixes count as older.
+  void restore(const Places::Memory& places, int64_t made_unix_ms, bool undated, int64_t set_back_ms = 0);
 
   // Queues fixes for the next `advance`: in any order, with repeats, from any place. `received_unix_ms` is when the
   // cluster got them. The caller bounds the queue: a few hundred thousand fixes for one `advance` work best.

@@ -35,7 +35,8 @@ void History::check_ages(const snapshot::Snapshot& snapshot, const simulation::M
   // Calendars are compared over the network, so they agree only to within a slow round trip's half.
   constexpr Duration kCalendarError = 1100ms;
   for (const RegionId region : snapshot.freshness.ids()) {
-    const auto& [complete_as_of, fixes_as_of] = snapshot.freshness[region];
+    const std::optional<Instant> complete_as_of = snapshot.freshness[region].complete_as_of;
+    const std::optional<Instant> fixes_as_of = snapshot.freshness[region].fixes_as_of;
     if (fixes_as_of) {
       EXPECT_LE(to_ms(heard_by.true_time_of(*fixes_as_of) - latest_fixes_), to_ms(kCalendarError))
           << "region " << region.value << " claims later fixes than were sent";

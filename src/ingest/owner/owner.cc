@@ -21,6 +21,8 @@ constexpr Duration kFirstCatchUp = 1500ms;
 constexpr Duration kOutageAfter = 10s;
 constexpr uint64_t kFewFixes = 5'000;
 
+bool is_undated(const pb::SealRequest& request) { return request.undated() && request.set_back_ms() == 0; }
+
 net::Task<> put_blob(store::StoreClient& store, std::string blob, net::Future<Result<store::BlobHash>> done) {
   Result<store::BlobHash> stored = co_await store.put_blob(std::move(blob));
   done.set(std::move(stored));
@@ -56,7 +58,7 @@ Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
 void Owner::ask(const SealCall& call) {
   if (waiting_) waiting_->reply(error(Code::kAborted, "a later request has taken its place"));
   waiting_ = call;
-  if (!call.request().undated()) undated_fixes_unix_ms_.reset();
+  if (!is_undated(call.request())) undated_fixes_unix_ms_.reset();
   reader_.select(call.request().selection());
   hold_ = std::chrono::milliseconds{call.request().hold_ms()};
   wanted_until_ = scope_.now() + hold_;
@@ -121,9 +123,11 @@ net::Task<Result<>> Owner::start_from(const pb::SealRequest& first) {
 
   // The largest region is the last to be ready, so it takes more than its share of the threads.
   auto job = [from = *from, map = map_, region = region_, threads = shop_.workers.threads(), sealer = sealer_,
-              start = start_at(first.previous(), first.unix_ms()), undated = first.undated(), naming = shop_.naming,
-              stored = std::move(stored)] {
-    const auto make_tracker = [&] { return std::make_shared<Tracker>(map, region, threads, start, undated, naming); };
+              start = start_at(first.previous(), first.unix_ms()), undated = is_undated(first),
+              naming = shop_.naming, set_back_ms = first.set_back_ms(), stored = std::move(stored)] {
+    const auto make_tracker = [&] {
+      return std::make_shared<Tracker>(map, region, threads, start, undated, naming, set_back_ms);
+    };
     if (stored && stored->empty()) return make_tracker();
     auto preparing = std::async(std::launch::async, [&] { sealer->prepare_after(start); });
     auto decoding = std::async(std::launch::async, [&] {
@@ -194,14 +198,18 @@ net::Task<> Owner::start_seal() {
   scope_.spawn(finish_seal(std::move(call), std::move(draft)));
 }
 
-std::optional<Instant> Owner::date_fixes(const pb::Seal& seal) const {
-  if (!undated_fixes_unix_ms_ || undated_fixes_unix_ms_ == seal.fixes_unix_ms()) return std::nullopt;
-  return scope_.now() - std::chrono::milliseconds{std::max<int64_t>(unix_ms() - seal.fixes_unix_ms(), 0)};
+snapshot::Freshness Owner::freshness_of(const Draft& draft) const {
+  const int64_t fixes_unix_ms = draft.seal.fixes_unix_ms();
+  const Instant dated = scope_.now() - std::chrono::milliseconds{std::max<int64_t>(unix_ms() - fixes_unix_ms, 0)};
+  snapshot::Freshness freshness{.complete_as_of = draft.complete_as_of};
+  if (undated_fixes_unix_ms_ && undated_fixes_unix_ms_ != fixes_unix_ms) freshness.fixes_as_of = dated;
+  if (fixes_unix_ms != 0) freshness.fixes_by_owner = dated;
+  return freshness;
 }
 
 net::Task<> Owner::finish_seal(SealCall call, Draft draft) {
   pb::SealReply reply;
-  *reply.mutable_ages() = snapshot::to_ages({draft.complete_as_of, date_fixes(draft.seal)}, call.exchange().arrived());
+  *reply.mutable_ages() = snapshot::to_ages(freshness_of(draft), call.exchange().arrived());
   Result<pb::Seal> seal = co_await store_seal(call.request(), std::move(draft));
   sealing_ = false;
   if (!seal) co_return call.reply(error_of(seal));

@@ -64,7 +64,7 @@ class Owner {
   net::Task<Result<>> start_from(const snapshot::pb::SealRequest& first);
   net::Task<Result<>> match_next();
   bool can_seal() const;
-  std::optional<Instant> date_fixes(const snapshot::pb::Seal& seal) const;
+  snapshot::Freshness freshness_of(const Draft& draft) const;
   net::Task<> start_seal();
   net::Task<> finish_seal(SealCall call, Draft draft);
   net::Task<Result<snapshot::pb::Seal>> store_seal(const snapshot::pb::SealRequest& request, Draft draft);

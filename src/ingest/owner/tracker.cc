@@ -38,7 +38,7 @@ snapshot::pb::Seal start_at(snapshot::pb::Seal seal, int64_t unix_ms) {
 }
 
 Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start, bool undated,
-                 traffic::Naming naming)
+                 traffic::Naming naming, int64_t set_back_ms)
     : map_(map),
       region_(region),
       start_(start),
@@ -47,9 +47,11 @@ Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapsh
       covered_(sealed_),
       input_unix_ms_(start.made_unix_ms()),
       matched_unix_ms_(input_unix_ms_),
-      undated_(undated) {
+      use_of_waiting_(undated           ? traffic::Use::kUndated
+                      : set_back_ms > 0 ? traffic::Use::kBackdated
+                                        : traffic::Use::kEvidence) {
   if (start.made_unix_ms() != 0) {
-    traffic_.restore({start.fixes_unix_ms(), snapshot::places_of(start)}, start.made_unix_ms(), undated);
+    traffic_.restore({start.fixes_unix_ms(), snapshot::places_of(start)}, start.made_unix_ms(), undated, set_back_ms);
   }
   checkpoints_.push_back({store::Coverage{start.replay_from()}});
 }
@@ -91,7 +93,7 @@ size_t Tracker::add(const store::RegionRead::Item& item, int64_t unix_ms) {
   const bool replayed = sealed_.covers(item.receipt);
   const bool is_new = first_ends_ && !first_ends_->covers(item.receipt);
   has_new_batch_ |= is_new;
-  const traffic::Use use = undated_ && !is_new ? traffic::Use::kUndated : traffic::Use::kEvidence;
+  const traffic::Use use = is_new ? traffic::Use::kEvidence : use_of_waiting_;
   traffic_.add(unpacked_, *received_ms, replayed ? traffic::Use::kTracksOnly : use);
   fixes_taken_ += unpacked_.size();
   fixes_queued_ += unpacked_.size();

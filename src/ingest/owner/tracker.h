@@ -28,9 +28,10 @@ snapshot::pb::Seal start_at(snapshot::pb::Seal seal, int64_t unix_ms);
 class Tracker {
  public:
   // Goes on from `start`, which may be blank. Reading begins at its `replay_from`. With `undated`, only
-  // batches that are stored after the first read make a place fresh.
+  // batches that are stored after the first read make a place fresh. Otherwise the earlier ones, and `start`, count
+  // as `set_back_ms` older than they say.
   Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start, bool undated = false,
-          traffic::Naming naming = 0);
+          traffic::Naming naming = 0, int64_t set_back_ms = 0);
 
   // Takes the speeds and evidence of `start`. Call it first, or not at all.
   Result<> restore(const traffic::Estimate& estimate) { return traffic_.restore(estimate, start_.made_unix_ms()); }
@@ -47,7 +48,7 @@ class Tracker {
   std::optional<Instant> complete_as_of() const { return complete_as_of_; }
 
   // Whether it was started undated, and has seen no batch arrive yet.
-  bool awaits_new_batch() const { return undated_ && !has_new_batch_; }
+  bool awaits_new_batch() const { return use_of_waiting_ == traffic::Use::kUndated && !has_new_batch_; }
   traffic::Counts counts() const { return traffic_.counts(); }
 
   Draft draft(int64_t unix_ms);
@@ -85,7 +86,8 @@ class Tracker {
   std::vector<traffic::Fix> unpacked_;
   bool has_new_fixes_ = false;
 
-  const bool undated_;
+  // Of the batches that were stored before it began.
+  const traffic::Use use_of_waiting_;
   // Where the logs ended when it began.
   std::optional<store::Coverage> first_ends_;
   bool has_new_batch_ = false;
