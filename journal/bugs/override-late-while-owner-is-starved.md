@@ -1,13 +1,19 @@
 # On crowded cores an override took up to 16 s to show during a map switch
 
-Status: open. Found by a tester (a model) while trying to break the fix for a new owner's priority. The promise is 10 s.
+Status: fixed. Found by a tester (a model) while trying to break the fix for a new owner's priority. The promise is 10 s.
 
 **Seen.** A cluster with 1 M segments, 80,000 drivers and one traffic thread had two cores, beside 12 busy loops. An override took at most 8.6 s before a switch, and
 15.1 s in it. With 0.7.0 it took 9.3 and 16.1 s. Beside 4 loops and with half the drivers, it took at most 8.4 s. No call failed.
 
-**Cause.** An override reaches answers in its region's next seal, which the owner makes on the thread that matches probes. In a switch that thread also matches them
-on the second map. This is from the leader's log and the threads' use of CPU, and was not traced further.
+**Cause.** An override reached answers only in its region's next seal. That takes three jobs, after the three of a seal that is under way, and each
+queues behind the matching of every region of both maps.
 
-**Not fixed.** No fix was tried. Another node would have to write the override into the region's last seal.
+**Fix.** If a region's seal lacks a change of overrides for half a second, the leader asks its maker for a *reseal*: the last seal's traffic under the new
+overrides. That is one job, on a thread that does no matching. It counts as no progress of the owner, and is dropped if it would take the region back.
 
-**Test.** `StarvedOwner.HoldsUpNoOverride` is expected to fail. It makes each job wait 4 s, also on the ingest nodes, which would otherwise step in.
+The job still needs CPU, as do the leader and the query nodes. An owner that has made no seal yet, or runs 0.7.0, cannot reseal.
+
+**Tests.** `StarvedOwner.HoldsUpNoOverride` and `StarvedOwners.*` make each job wait 4 s, also on the ingest nodes. `Workers.RunAnUrgentJobWhileEveryLiveThreadIsBusy`.
+
+**Cost.** A new call between nodes, `Reseal`. An owner keeps its last estimate, which is 3 bytes a segment and its lists of drivers, and copies it for each seal. A change
+of overrides can cost a region one more seal, and a late seal that it overtakes is not used.

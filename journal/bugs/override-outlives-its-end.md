@@ -6,7 +6,7 @@ Status: open. Found by a tester (a model) while testing 0.5.0.
 20 s after its end.
 
 **Cause.** An override ends only with a snapshot in which its regions are sealed anew. That waits for a majority of
-disks with room, and for owners that a burst keeps busy.
+disks with room, and it also waited for [owners that a burst keeps busy](override-late-while-owner-is-starved.md).
 
 **Tried.** With one disk of three filling at a random moment, the leader's included, the end came within 10 s in 60
 seeds of the simulation. So that alone is not the cause, and the run's own delay was not reproduced. With every disk
@@ -16,7 +16,7 @@ and one snapshot would give two answers.
 **Why it cannot be fixed there.** An id stands for one set of weights for ever, so the weights without the override need a new id. That id
 must be on a majority of disks before an answer names it, or a power cut could give it to other weights. Disks that take no write cannot hold
 it. Committing it ahead of time does not help: every later snapshot needs a higher id, so each would have to come with a twin for every end of
-an override that lies ahead, sealed and stored in full. Room that is set aside for it was weighed, and not built: a node already keeps 256 MiB from
-itself, so only another program can fill the disk, and that would take the room as soon as it was given up. What is left is to refuse calls, which is worse than a road that stays closed.
+an override that lies ahead, sealed and stored in full. Room that is set aside would only put the case off: a node already keeps 256 MiB from
+itself, any reserve is used up by enough ends, and a full disk that copies on write refuses even writes in place. What is left is to refuse calls, which is worse than a road that stays closed.
 
 **Tests.** `OverrideEnd.ComesOnTimeWithAMinorityOfDisksFull` passes. `ComesOnTimeWithEveryDiskFull` is expected to fail.

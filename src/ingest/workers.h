@@ -14,8 +14,9 @@ class Workers {
  public:
   // Catching up takes all the threads that it can get for seconds, and must not make a punctual region late. A new
   // owner's first seconds have threads of their own too, but do not yield: other programs on the machine would starve
-  // them. For the same reason a region that is overdue yields no longer.
-  enum class Pace { kLive, kStarting, kCatchingUp, kOverdue };
+  // them. For the same reason a region that is overdue yields no longer. An urgent job waits behind no matching,
+  // but only one runs at a time.
+  enum class Pace { kLive, kStarting, kCatchingUp, kOverdue, kUrgent };
 
   // For a region that is catching up, and was last complete this long ago.
   static constexpr Pace pace_at(Duration lag) { return lag < 15s ? Pace::kCatchingUp : Pace::kOverdue; }

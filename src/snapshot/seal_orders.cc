@@ -16,16 +16,21 @@ constexpr Duration kSealTimeout = 20s;
 constexpr Duration kOfferLasts = 40s;
 // How long a new worker that has yet to catch up is left alone before it is asked again.
 constexpr Duration kAskAgainAfter = 1s;
+// How long a change of overrides waits for a region's next seal, before it goes into the last one.
+constexpr Duration kResealAfter = 500ms;
 
 }  // namespace
 
 bool SealOrders::Region::lacks_overrides() const {
-  return !std::ranges::equal((offer ? offer->seal : request.previous()).overrides(), request.overrides());
+  return !std::ranges::equal(latest().overrides(), request.overrides());
 }
 
 SealOrders::SealOrders(net::Loop& loop, const cluster::ViewSource& views, const Calendar& calendar, Duration period)
     : views_(views), calendar_(calendar), crews_(period), scope_(loop) {
-  scope_.every(timers::kLeaderTick, [this] { start_new_workers(); });
+  scope_.every(timers::kLeaderTick, [this] {
+    start_new_workers();
+    if (haste_ == Haste::kPromised) ask_for_reseals();
+  });
 }
 
 net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> requests, Duration patience, Haste haste) {
@@ -41,6 +46,7 @@ net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> reque
     region.request = std::move(requests[id.value]);
     region.awaited = 0;
     region.delivered = false;
+    if (region.reseal_from) region.reseal_from = scope_.now() + kResealAfter;
     crews_.review(id, *view, scope_.now());
     for (Worker* worker : crews_[id].workers()) {
       // A new worker's first seal is probably about to come.
@@ -92,6 +98,7 @@ bool SealOrders::have_latecomers_arrived() const {
 
 void SealOrders::reset() {
   regions_.clear();
+  forgotten_round_ = round_;
   crews_.reset();
   has_latecomer_ = lacked_overrides_ = false;
 }
@@ -148,6 +155,34 @@ void SealOrders::ask(RegionId id, Worker& asked) {
     end_round_if_done();
   };
   scope_.call(asked.url, kSeal, request, kSealTimeout, std::move(on_reply));
+}
+
+// A reseal shows no progress, so neither the crews nor the round hear of it.
+void SealOrders::ask_for_reseals() {
+  for (const RegionId id : regions_.ids()) {
+    Region& region = regions_[id];
+    if (!region.reseal_from || scope_.now() < region.reseal_from || !region.lacks_overrides()) continue;
+    const auto workers = crews_[id].workers();
+    const auto late = std::ranges::find_if(
+        workers, [&](const Worker* one) { return one->asking && owner_at(one->url) == region.latest().owner(); });
+    if (late == workers.end()) continue;
+    region.reseal_from.reset();
+    auto on_reply = [this, id, round = round_, sent = scope_.now()](const Result<pb::SealReply>& reply) {
+      if (round <= forgotten_round_) return;
+      regions_[id].reseal_from = scope_.now() + kResealAfter;
+      if (reply) take_reseal(id, {reply->seal(), from_ages(reply->ages(), sent), sent, round});
+    };
+    scope_.call((*late)->url, kReseal, region.request, kSealTimeout, std::move(on_reply));
+  }
+}
+
+void SealOrders::take_reseal(RegionId id, Offer offer) {
+  Region& region = regions_[id];
+  const store::Coverage coverage{offer.seal.coverage()};
+  const bool goes_back = offer.seal.made_unix_ms() < region.latest().made_unix_ms() ||
+                         !coverage.covers(store::Coverage{region.latest().coverage()}) ||
+                         !coverage.covers(store::Coverage{region.request.at_least()});
+  if (!goes_back && (!region.offer || offer.round > region.offer->round)) region.offer = std::move(offer);
 }
 
 // Returns whether the offer shows progress.

@@ -50,6 +50,7 @@ class SealOrders {
  private:
   struct Region {
     bool is_catching_up() const { return offer && !offer->freshness.complete_as_of; }
+    const pb::Seal& latest() const { return offer ? offer->seal : request.previous(); }
     bool lacks_overrides() const;
 
     pb::SealRequest request;
@@ -60,11 +61,15 @@ class SealOrders {
     // Since the round began, a seal has come that advances the region, and after a restart also tells its age.
     bool delivered = false;
     bool missed = false;
+    // Empty while a reseal is on its way.
+    std::optional<Instant> reseal_from = Instant{};
   };
 
   void start_new_workers();
   void ask_between_rounds(RegionId id, Worker& worker);
   void ask(RegionId id, Worker& asked);
+  void ask_for_reseals();
+  void take_reseal(RegionId id, Offer offer);
   bool take_offer(RegionId id, Worker& worker, Offer offer, const store::Coverage& at_least);
   void log_late_regions() const;
   void end_round_if_done();
@@ -77,6 +82,8 @@ class SealOrders {
   IdVector<RegionId, Region> regions_;
   uint64_t layout_followed_ = 0;
   uint64_t round_ = 0;
+  // The last round before `regions_` was cleared.
+  uint64_t forgotten_round_ = 0;
   bool has_latecomer_ = false;
   bool lacked_overrides_ = false;
   net::Future<std::monostate> round_done_;

@@ -6,7 +6,6 @@
 #include "ingest/owner/owner_clock.h"
 #include "ingest/simulated_cluster.h"
 #include "snapshot/overrides.h"
-#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -62,8 +61,41 @@ TEST(StarvedOwner, HoldsUpNoOverride) {
     return cluster.world.now() - acknowledged;
   };
   EXPECT_LE(wait_for_override(0s), 10s);
-  test::expect_known_bug("override-late-while-owner-is-starved", wait_for_override(4s) <= 10s);
+  EXPECT_LE(wait_for_override(4s), 10s);
 }
+
+// The parameter is the seed.
+class StarvedOwners : public testing::TestWithParam<int> {};
+
+TEST_P(StarvedOwners, ShowEachChangeOnTimeAndForGoodWhileTrafficGoesOn) {
+  SimulatedCluster cluster{static_cast<uint64_t>(GetParam())};
+  simulation::World& world = cluster.world;
+  cluster.assign({cluster.traffic[0]});
+  world.run_for(30s);
+  for (auto& [machine, jobs] : cluster.jobs) jobs.delay = 4s;
+  const Instant starved = world.now();
+  const map::Map& map = SimulatedCluster::map();
+  const SegmentId street = SimulatedCluster::street(3);
+  const auto is_used = [&] { return !cluster.newest()->seal(map.region_of(street)).overrides().empty(); };
+  v1::SetOverrideRequest slow;
+  slow.set_name("slow");
+  slow.set_duration_s(3600);
+  slow.set_speed_kmh(5);
+  slow.mutable_roads()->add_ways(map.road(map.segment(street).road).osm_way);
+  v1::RemoveOverrideRequest removal;
+  removal.set_name("slow");
+  world.run_for(10s);
+  for (const bool is_set : {true, false, true, false}) {
+    ASSERT_TRUE(is_set ? cluster.call(*cluster.ingest[0], client::kSetOverride, slow).has_value()
+                       : cluster.call(*cluster.ingest[0], client::kRemoveOverride, removal).has_value());
+    ASSERT_TRUE(world.run_until([&] { return is_used() == is_set; }, 10s));
+    EXPECT_EQ(cluster.speed(street).kmh() == 5, is_set);
+    EXPECT_FALSE(world.run_until([&] { return is_used() != is_set; }, world.between(1s, 25s)));
+  }
+  EXPECT_LT(cluster.longest_wait(starved), 60s);
+}
+
+INSTANTIATE_TEST_SUITE_P(, StarvedOwners, testing::Range(1, 5), testing::PrintToStringParamName());
 
 // The parameter is how late each request is, in seconds. They are sent 20 s apart, and the calendar never steps.
 class HeldUpRequests : public testing::TestWithParam<std::vector<int>> {};

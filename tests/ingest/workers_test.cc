@@ -30,6 +30,16 @@ TEST(Workers, ABacklogYieldsToOtherProgramsOnlyUntilItIsOverdue) {
   EXPECT_EQ(niceness_at(20s), own);
 }
 
+TEST(Workers, RunAnUrgentJobWhileEveryLiveThreadIsBusy) {
+  std::latch released{1};
+  std::promise<void> ran;
+  const std::unique_ptr<Workers> workers = make_worker_threads(1);
+  workers->start([&] { released.wait(); }, Workers::Pace::kLive);
+  workers->start([&] { ran.set_value(); }, Workers::Pace::kUrgent);
+  EXPECT_EQ(ran.get_future().wait_for(1min), std::future_status::ready);
+  released.count_down();
+}
+
 TEST(Workers, RunLiveJobsWhileEveryThreadIsCatchingUp) {
   std::latch released{1};
   std::promise<void> ran;

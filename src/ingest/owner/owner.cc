@@ -82,7 +82,7 @@ void Owner::add_to(cluster::pb::Report& all) {
 }
 
 template <typename Job>
-net::Future<std::invoke_result_t<Job&>> Owner::work(Job job) {
+net::Future<std::invoke_result_t<Job&>> Owner::work(Job job, bool is_urgent) {
   auto timed = [&loop = shop_.loop, busy_s = busy_s_, job = std::move(job)]() mutable {
     const ScopeExit charge{[&, started = loop.now()] { *busy_s += to_seconds(loop.now() - started); }};
     return job();
@@ -91,7 +91,8 @@ net::Future<std::invoke_result_t<Job&>> Owner::work(Job job) {
   const bool is_new = scope_.now() - started_ < timers::kLostOwnersProbesInSnapshotWithin;
   const Workers::Pace behind = Workers::pace_at(scope_.now() - complete_as_of_.value_or(started_));
   using enum Workers::Pace;
-  return shop_.workers.run(shop_.loop, std::move(timed), is_live ? kLive : is_new ? kStarting : behind);
+  const Workers::Pace pace = is_live ? kLive : is_new ? kStarting : behind;
+  return shop_.workers.run(shop_.loop, std::move(timed), is_urgent ? kUrgent : pace);
 }
 
 net::Task<> Owner::run(pb::SealRequest first) {
@@ -198,43 +199,61 @@ net::Task<> Owner::start_seal() {
   scope_.spawn(finish_seal(std::move(call), std::move(draft)));
 }
 
-snapshot::Freshness Owner::freshness_of(const Draft& draft) const {
-  const int64_t fixes_unix_ms = draft.seal.fixes_unix_ms();
+snapshot::Freshness Owner::freshness_of(const pb::Seal& seal, std::optional<Instant> complete_as_of) const {
+  const int64_t fixes_unix_ms = seal.fixes_unix_ms();
   const Instant dated = scope_.now() - std::chrono::milliseconds{std::max<int64_t>(unix_ms() - fixes_unix_ms, 0)};
-  snapshot::Freshness freshness{.complete_as_of = draft.complete_as_of};
+  snapshot::Freshness freshness{.complete_as_of = complete_as_of};
   if (undated_fixes_unix_ms_ && undated_fixes_unix_ms_ != fixes_unix_ms) freshness.fixes_as_of = dated;
   if (fixes_unix_ms != 0) freshness.fixes_by_owner = dated;
   return freshness;
 }
 
 net::Task<> Owner::finish_seal(SealCall call, Draft draft) {
-  pb::SealReply reply;
-  *reply.mutable_ages() = snapshot::to_ages(freshness_of(draft), call.exchange().arrived());
-  Result<pb::Seal> seal = co_await store_seal(call.request(), std::move(draft));
+  sealing_overrides_.emplace(call.request().overrides().begin(), call.request().overrides().end());
+  const Result<pb::SealReply> reply = co_await store_seal(call, std::move(draft));
+  sealing_overrides_.reset();
   sealing_ = false;
-  if (!seal) co_return call.reply(error_of(seal));
-  has_sealed_ = true;
-  *seal->mutable_overrides() = call.request().overrides();
-  seal->set_owner(shop_.node_hash);
-  seal->set_fixes_per_s(shop_.throughput.fixes_per_s());
-  *reply.mutable_seal() = std::move(*seal);
-  call.reply(reply);
+  has_sealed_ |= reply.has_value();
+  reply ? call.reply(*reply) : call.reply(error_of(reply));
 }
 
-net::Task<Result<pb::Seal>> Owner::store_seal(const pb::SealRequest& request, Draft draft) {
-  const Result<> loaded = co_await load_overrides(request);
+void Owner::reseal(const SealCall& call) {
+  if (!has_sealed_) return call.reply(error(Code::kAborted, "the region has no seal from this node yet"));
+  if (sealing_overrides_ && std::ranges::equal(*sealing_overrides_, call.request().overrides()))
+    return call.reply(error(Code::kAborted, "a seal with these overrides is nearly done"));
+  scope_.spawn(finish_reseal(call));
+}
+
+net::Task<> Owner::finish_reseal(SealCall call) {
+  const Result<pb::SealReply> reply = co_await store_seal(call, std::nullopt);
+  reply ? call.reply(*reply) : call.reply(error_of(reply));
+}
+
+// With no draft, it seals the last one again.
+net::Task<Result<pb::SealReply>> Owner::store_seal(const SealCall& call, std::optional<Draft> draft) {
+  const pb::SealRequest& request = call.request();
+  Result<std::vector<OverrideSpeeds>> loaded = co_await load_overrides(request);
   if (!loaded) co_return error_of(loaded);
-  auto job = [sealer = sealer_, draft = std::move(draft), overrides = overrides_,
+  const bool is_urgent = !draft;
+  auto job = [sealer = sealer_, draft = std::move(draft), overrides = std::move(*loaded),
               previous = request.rewrite() ? pb::Seal{} : request.previous()]() mutable {
-    return sealer->seal(std::move(draft), overrides, previous);
+    return draft ? sealer->seal(std::move(*draft), overrides, previous) : sealer->reseal(overrides, previous);
   };
-  Sealed sealed = co_await work(std::move(job));
+  Sealed sealed = co_await work(std::move(job), is_urgent);
   const Result<> stored = co_await store_blobs(std::move(sealed.new_blobs));
   if (!stored) co_return error_of(stored);
-  co_return std::move(sealed.seal);
+
+  pb::SealReply reply;
+  *reply.mutable_ages() =
+      snapshot::to_ages(freshness_of(sealed.seal, sealed.complete_as_of), call.exchange().arrived());
+  pb::Seal& seal = *reply.mutable_seal() = std::move(sealed.seal);
+  *seal.mutable_overrides() = request.overrides();
+  seal.set_owner(shop_.node_hash);
+  seal.set_fixes_per_s(shop_.throughput.fixes_per_s());
+  co_return reply;
 }
 
-net::Task<Result<>> Owner::load_overrides(const pb::SealRequest& request) {
+net::Task<Result<std::vector<OverrideSpeeds>>> Owner::load_overrides(const pb::SealRequest& request) {
   std::vector<OverrideSpeeds> wanted;
   std::vector<store::BlobHash> hashes{request.overrides().begin(), request.overrides().end()};
   hashes.insert(hashes.end(), request.far_closures().begin(), request.far_closures().end());
@@ -251,9 +270,8 @@ net::Task<Result<>> Owner::load_overrides(const pb::SealRequest& request) {
     }
     wanted.push_back(std::move(held));
   }
-  overrides_ = std::move(wanted);
   std::erase_if(shop_.overrides, [](const auto& entry) { return entry.second.expired(); });
-  co_return Result<>{};
+  co_return wanted;
 }
 
 net::Task<Result<>> Owner::store_blobs(std::vector<std::string> blobs) {

@@ -46,6 +46,8 @@ class Owner {
 
   // Answers once the seal's blobs are stored. A request that is still waiting is aborted.
   void ask(const SealCall& call);
+  // Likewise, but with the last seal's traffic, so that it waits for no matching.
+  void reseal(const SealCall& call);
   // True once nobody has asked for a while although the store was up, or once it has fallen so far behind that it must
   // start again.
   bool is_finished() const { return gave_up_ || scope_.now() > wanted_until_; }
@@ -64,15 +66,16 @@ class Owner {
   net::Task<Result<>> start_from(const snapshot::pb::SealRequest& first);
   net::Task<Result<>> match_next();
   bool can_seal() const;
-  snapshot::Freshness freshness_of(const Draft& draft) const;
+  snapshot::Freshness freshness_of(const snapshot::pb::Seal& seal, std::optional<Instant> complete_as_of) const;
   net::Task<> start_seal();
   net::Task<> finish_seal(SealCall call, Draft draft);
-  net::Task<Result<snapshot::pb::Seal>> store_seal(const snapshot::pb::SealRequest& request, Draft draft);
-  net::Task<Result<>> load_overrides(const snapshot::pb::SealRequest& request);
+  net::Task<> finish_reseal(SealCall call);
+  net::Task<Result<snapshot::pb::SealReply>> store_seal(const SealCall& call, std::optional<Draft> draft);
+  net::Task<Result<std::vector<OverrideSpeeds>>> load_overrides(const snapshot::pb::SealRequest& request);
   net::Task<Result<>> store_blobs(std::vector<std::string> blobs);
   int64_t unix_ms() const { return clock_.unix_ms(scope_.now()); }
   template <typename Job>
-  net::Future<std::invoke_result_t<Job&>> work(Job job);
+  net::Future<std::invoke_result_t<Job&>> work(Job job, bool is_urgent = false);
 
   Workshop& shop_;
   const map::Map map_;
@@ -84,7 +87,6 @@ class Owner {
   // Workers use these while a coroutine waits for them.
   std::shared_ptr<Tracker> tracker_;
   std::shared_ptr<Sealer> sealer_;
-  std::vector<OverrideSpeeds> overrides_;
 
   std::optional<SealCall> waiting_;
   Duration hold_{};
@@ -95,6 +97,8 @@ class Owner {
   const Instant started_ = shop_.loop.now();
   bool has_sealed_ = false;
   bool sealing_ = false;
+  // Those of the seal that is being made from its draft.
+  std::optional<std::vector<uint64_t>> sealing_overrides_;
 
   // While every request has been undated: the fixes' time that it started from. Any other is from batches seen to
   // arrive.

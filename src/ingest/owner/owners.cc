@@ -16,6 +16,7 @@ Owners::Owners(net::Loop& loop, net::Router& router, const map::Library& maps, s
                Workers& workers, std::string_view self_url, std::string_view secret)
     : shop_{maps, loop, store, workers, snapshot::owner_at(self_url), naming_under(secret)}, scope_(loop) {
   scope_.serve(router, snapshot::kSeal, [this](const SealCall& call) { on_request(call); });
+  scope_.serve(router, snapshot::kReseal, [this](const SealCall& call) { on_reseal(call); });
   scope_.every(kTidyEvery, [this] { tidy_and_report(); });
 }
 
@@ -42,6 +43,12 @@ void Owners::on_request(const SealCall& call) {
   }
   owners_.erase(key);
   owners_.try_emplace(key, shop_, *map, call);
+}
+
+void Owners::on_reseal(const SealCall& call) {
+  const auto owner = owners_.find({call.request().map(), RegionId{call.request().region()}});
+  if (owner == owners_.end()) return call.reply(error(Code::kAborted, "this node does not work on that region"));
+  owner->second.reseal(call);
 }
 
 void Owners::tidy_and_report() {

@@ -20,6 +20,7 @@ class Owners {
 
  private:
   void on_request(const SealCall& call);
+  void on_reseal(const SealCall& call);
   void tidy_and_report();
 
   Workshop shop_;

@@ -16,7 +16,19 @@ void Sealer::resume(const snapshot::pb::Seal& previous, const traffic::Estimate&
 }
 
 Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {
+  const std::lock_guard lock{mutex_};
   steady_.apply(draft.estimate, draft.seal.made_unix_ms());
+  last_ = std::move(draft);
+  return seal_last(overrides, previous);
+}
+
+Sealed Sealer::reseal(const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {
+  const std::lock_guard lock{mutex_};
+  return seal_last(overrides, previous);
+}
+
+Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {
+  Draft draft = last_;
   std::vector<map::Speed>& speeds = draft.estimate.speeds;
   std::vector<uint8_t>& evidence = draft.estimate.evidence;
   std::vector<map::Wait>& waits = draft.estimate.waits;
@@ -33,7 +45,7 @@ Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, c
     return map_.weight(id, speeds[at]).with(waits.empty() ? map::Wait{} : waits[at]);
   });
 
-  Sealed sealed{.seal = std::move(draft.seal)};
+  Sealed sealed{.seal = std::move(draft.seal), .complete_as_of = draft.complete_as_of};
   const auto add_blob = [&sealed](std::string blob, store::BlobHash previous_hash) {
     const store::BlobHash hash = hash64(blob);
     if (hash != previous_hash) sealed.new_blobs.push_back(std::move(blob));

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,9 +18,10 @@ struct Sealed {
   snapshot::pb::Seal seal;
   // Without those that the previous seal names too.
   std::vector<std::string> new_blobs;
+  std::optional<Instant> complete_as_of;
 };
 
-// Makes the blobs of one region's seals. It does no I/O. Use it from one thread at a time.
+// Makes the blobs of one region's seals. It does no I/O. Use it from one thread at a time, apart from reseal().
 class Sealer {
  public:
   Sealer(map::Map map, RegionId region)
@@ -29,13 +32,19 @@ class Sealer {
   // `estimate` is what that seal stores. It may be called at the same time as prepare_after().
   void resume(const snapshot::pb::Seal& previous, const traffic::Estimate& estimate);
   Sealed seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous);
+  // The last draft again, under other overrides. Call it only after a seal().
+  Sealed reseal(const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous);
 
  private:
+  Sealed seal_last(const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous);
   bool has_border() const { return !map_.entries(region_).empty() && !map_.exits(region_).empty(); }
   std::string border_of(const std::vector<map::Speed>& speeds, const std::vector<map::Wait>& waits);
 
   const map::Map map_;
   const RegionId region_;
+  std::mutex mutex_;
+  // With steady speeds.
+  Draft last_;
   traffic::SteadySpeeds steady_;
   BarrierKeeper keeper_;
   // Built when first needed, which a region with no traffic may never do.
