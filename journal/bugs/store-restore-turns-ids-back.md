@@ -1,6 +1,6 @@
 # Soon after a salvage, restoring all folders turned snapshot ids back
 
-Status: partly fixed. Found by a tester (a model) while restoring a cold backup after a salvage.
+Status: partly fixed, and the rest is impossible. Found by a tester (a model) while restoring a cold backup after a salvage.
 
 **Seen.** Ids fell by 17 minutes' worth, and calls with a floor were refused until the calendar caught up.
 
@@ -11,12 +11,17 @@ Status: partly fixed. Found by a tester (a model) while restoring a cold backup 
 **What stays.** Ids that had skipped twice, or followed clocks that were over 17 minutes ahead, can still be above the new ones if the backup is from
 before that and no running node names them. Nothing that is left then knows of them.
 
-**Why no rule can mend that.** Take one backup and one calendar, and two pasts. In one the clocks were right, and in the other they were all ahead for a moment
-after the backup. The restored nodes see the same in both, so they draw the same id, and the moment's lead can be chosen to exceed it. A longer skip
-only moves the limit, and two skips pass it again. Query nodes could keep their highest id on disk. That was not built: it helps only where their folders outlast
-what made the ingest folders need a restore, and only once they are heard.
+**Why no rule can mend that.** Let every other node have lost its state too, and restore one backup twice: run A with the calendar at T, and run B with it a day later.
+
+1. If A comes first, all clocks were right and the second restore is a day later. B's ids must then be above A's.
+2. If B comes first, its clocks were a day ahead and have been corrected. A's ids must then be above B's.
+3. Each run starts from the same files, clocks and messages in both orders, so it draws the same ids in both. One of the orders must fail. With random ids, one fails at least half the time.
+
+The rule chosen serves the first order, in which nothing but the disks went wrong. A longer skip, or a limit on how fast ids may follow the calendar, is such a rule too. Only
+memory from outside the backup breaks the third step, and a running query node's is used. A query node's folder would move the case to the loss of those folders, which need no backup.
 
 **Tests.** `DiskStory.WhatARestoreOfAllFoldersLostIsRememberedThroughManyStarts` and `OneCopiedFolderAmongSoundOnesIsNoRestore`.
-`SnapshotIds.DoNotGoBackAfterARestoreOfAllFolders` passes with clocks that were 10 minutes ahead, and has the expected failure with a day.
+`SnapshotIds.AfterARestoreCannotDependOnWhatRanSinceTheBackup` runs both orders. `DoNotGoBackAfterARestoreOfAllFolders` passes with clocks that were 10 minutes
+ahead, and has the expected failure with a day.
 
 **Cost.** After all folders have been copied, as to new disks, ids run up to 17 minutes ahead of the calendar.
