@@ -7,6 +7,7 @@
 #include "ingest/simulated_cluster.h"
 #include "snapshot/map_history.h"
 #include "snapshot/methods.h"
+#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -204,6 +205,37 @@ TEST_P(MapSwitch, OfAClosureAndASwitchThatWouldReopenItAtMostOnePasses) {
   world_.run_for(6s);
   EXPECT_EQ(cluster_.newest()->manifest.maps().order().proposals_size(), 0);
   EXPECT_THAT(outcomes, testing::IsSupersetOf({std::pair{true, false}, std::pair{false, true}}));
+}
+
+TEST_P(MapSwitch, AnOrderWhoseNodeDiesWhileCheckingItHoldsUpNoClosure) {
+  OrderMapRequest staging, switching;
+  staging.set_stage(SimulatedCluster::shorter_map().id());
+  switching.set_switch_to(staging.stage());
+  order(staging);
+  const auto close = [&](size_t block) {
+    v1::SetOverrideRequest closing;
+    closing.set_name(fmt::format("block-{}", block));
+    closing.set_duration_s(3600);
+    closing.set_close(true);
+    closing.mutable_roads()->add_ways(old_.road(old_.segment(SimulatedCluster::street(block)).road).osm_way);
+    return cluster_.call(*cluster_.ingest[0], client::kSetOverride, closing);
+  };
+  // The check of this one waits for a worker.
+  value_or_fail(close(3));
+  world_.run_for(10s);
+  cluster_.jobs[cluster_.ingest[1]].delay = 1min;
+  net::call(*cluster_.query, cluster_.ingest[1]->url(), snapshot::kOrderMap, switching, 10s, [](const auto&) {});
+  world_.run_for(2s);
+  cluster_.ingest[1]->kill();
+  cluster_.jobs[cluster_.ingest[1]].delay = 0s;
+  world_.run_for(5min);
+  ASSERT_EQ(snapshot::next_map(cluster_.newest()->manifest), "");
+
+  const auto closed = close(14);
+  test::expect_known_bug("map-order-interrupted-refuses-closures", closed.has_value());
+  if (!closed) {
+    EXPECT_THAT(closed.error().message, HasSubstr("interrupted"));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MapSwitch, testing::ValuesIn(simulation::seeds(4)));

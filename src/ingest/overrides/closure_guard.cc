@@ -73,6 +73,12 @@ net::Task<Result<>> ClosureGuard::check_override(const pb::Order& change, const 
     const Result<std::string> ways = co_await lost_ways(change.map(), map_id, change.roads());
     if (!ways) co_return error_of(ways);
     if (ways->empty()) continue;
+    if (map_id != final_map(orders)) {
+      co_return error(Code::kFailedPrecondition,
+                      "an order to switch to map {} is being checked or was interrupted, and that map lacks {}; close "
+                      "it with --box, or give that order again and close it after the switch",
+                      map_id, *ways);
+    }
     co_return error(Code::kFailedPrecondition,
                     "the cluster was told to switch to map {}, which lacks {}, so a road that was drawn anew would "
                     "reopen; close it with --box, or after the switch",
