@@ -38,10 +38,10 @@ TEST(Http2, AnswersBehindAClosedWindowAreCappedAndSoonDropped) {
   EXPECT_EQ(status_for_another(), 200);
 }
 
-TEST(Http2, AShortTryIsNotAnsweredBeforeItsCallerHasAcknowledgedTheSettings) {
+void expect_no_answer_before_acknowledgement(const Field& field) {
   EchoServer echo;
   RawClient client{echo.start()};
-  const std::vector<Field> fields{{"content-type", "application/json"}, {"kestrel-short-try-ms", "100"}};
+  const std::vector<Field> fields{{"content-type", "application/json"}, field};
   const auto call = [&](uint32_t stream, const std::string& words) {
     return header(stream, "POST", kEcho.path, fields) +
            frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, stream, R"({"receipt":")" + words + R"("})");
@@ -50,9 +50,17 @@ TEST(Http2, AShortTryIsNotAnsweredBeforeItsCallerHasAcknowledgedTheSettings) {
   for (int round = 0; round < 2; ++round) {
     EXPECT_THAT(client.send(ping()).read(ping(NGHTTP2_FLAG_ACK)), testing::Not(HasSubstr("first")));
   }
-  if (HasFailure()) return;
+  if (testing::Test::HasFailure()) return;
   EXPECT_THAT(client.send(frame(NGHTTP2_SETTINGS, NGHTTP2_FLAG_ACK, 0)).read("first"), HasSubstr("first"));
   EXPECT_THAT(client.send(call(3, "second")).read("second"), HasSubstr("second"));
+}
+
+TEST(Http2, AShortTryIsNotAnsweredBeforeItsCallerHasAcknowledgedTheSettings) {
+  expect_no_answer_before_acknowledgement({"kestrel-short-try-ms", "100"});
+}
+
+TEST(Http2, ACallForAReadyNodeIsNotAnsweredBeforeItsCallerHasAcknowledgedTheSettings) {
+  expect_no_answer_before_acknowledgement({"kestrel-if-ready", "1"});
 }
 
 // Only an HTTP error has a body, and so spells out its code.
@@ -67,7 +75,8 @@ TEST(Http2, ANodeThatIsNotReadyGivesHttpErrorsToABalancerThatAsks) {
     return header(stream, "POST", path, {{"content-type", "application/grpc"}, {field, "1"}}) +
            frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, stream, grpc::with_prefix(text("words").SerializeAsString()));
   };
-  client.send(preface(65'535) + call(1, kFail.path) + call(3, kHold.path) + call(5, kEcho.path));
+  client.send(preface(65'535) + frame(NGHTTP2_SETTINGS, NGHTTP2_FLAG_ACK, 0));
+  client.send(call(1, kFail.path) + call(3, kHold.path) + call(5, kEcho.path));
   EXPECT_THAT(client.read("words"), testing::Not(HasSubstr("unavailable")));
 
   is_ready = false;

@@ -145,8 +145,10 @@ void Http2Server::on_frame(const nghttp2_frame& frame) {
   if (stream == nullptr) return;
   stream->has_whole_request |= http2::ends_stream(frame);
   if (stream->stage == Stage::kHeader && frame.hd.type == NGHTTP2_HEADERS) take_header(*stream);
-  // nginx ends no answer while it owes the acknowledgement, and its short try may run out in between.
-  if (stream->ticket.short_try_ms && id_of(stream->ticket) == kFirstStream && !are_settings_acknowledged_) return;
+  // nginx ends no answer while it owes the acknowledgement, and its short try may run out in between. After a
+  // refusal, it sends the one that it owes to the next node, which breaks that connection.
+  const bool may_go_elsewhere = stream->ticket.short_try_ms || stream->ticket.needs_readiness;
+  if (may_go_elsewhere && id_of(stream->ticket) == kFirstStream && !are_settings_acknowledged_) return;
   if (stream->stage == Stage::kBody && stream->has_whole_request) take_request(*stream);
 }
 
