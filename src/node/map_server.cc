@@ -52,7 +52,9 @@ void MapServer::append_to_upload(const pb::UploadMapRequest& request) {
     upload_.emplace(folder_.place_for(request.map()), request.map(), request.chunk().file_bytes(),
                     folder_.reserve_bytes());
   if (!upload_ || upload_->map_id() != request.map() || upload_->next_index() != request.index()) {
-    fail(Code::kAborted, "the upload was interrupted by another, or by a restart of the node; start it again");
+    fail(Code::kAborted,
+         "the upload was interrupted by another or by a restart of the node, or a balancer spread it over several "
+         "nodes; start it again, with the URL of one node");
   }
   value_or_fail(upload_->append(request.chunk()));
   if (!upload_->is_whole()) return;

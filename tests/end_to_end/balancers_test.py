@@ -23,7 +23,7 @@ from urllib.parse import urlsplit
 
 import grpc
 from balancers import DEPLOY, start_haproxy, start_nginx
-from harness import KESTREL, PATIENCE_S, command, free_ports, get, post, stop, succeed, wait_for
+from harness import KESTREL, PATIENCE_S, command, free_ports, get, post, run, stop, succeed, wait_for
 from known_bug import expect_known_bug
 
 sys.path.append(str(Path(__file__).parents[1] / "faults"))
@@ -204,6 +204,15 @@ class Balancers(unittest.TestCase):
                 self.assertEqual(
                     remove(b"\n\x05works", metadata=[("authorization", self.headers["Authorization"])]), b""
                 )
+
+    def test_staging_a_map_through_a_balancer_says_to_name_a_node(self):
+        osm, other = self.folder / "other.osm.pbf", self.folder / "other.map"
+        succeed("map", "generate", "--segments", 40000, "--metros", 3, "--seed", 6, "--out", osm)
+        succeed("map", "build", osm, "--out", other)
+        for url in [url for via, url in self.start_both(self.direct) if via == "http"]:
+            done = run("map", "stage", other, "--url", url, "--token-file", self.cluster.secret_file)
+            self.assertEqual(done.returncode, 1)
+            self.assertRegex(done.stderr, "a balancer.*the URL of one node")
 
     def send(self, url, method, body):
         """Gives the connection, from which the reply can be read."""
