@@ -124,7 +124,7 @@ class Refusals(unittest.TestCase):
     def setUp(self):
         self.port = free_ports()
         self.nodes = range(self.port + 4, self.port + 7)
-        self.script = []
+        self.script, self.metadata = [], []
         # These go before the script, by the length of nginx's try.
         self.statuses_by_try = {}
 
@@ -304,11 +304,43 @@ class Refusals(unittest.TestCase):
             caller.result()
         self.assertEqual(statuses, {200})
 
+    def test_a_reload_of_haproxy_fails_no_call(self):
+        def reload_under_the_call():
+            reload()
+            time.sleep(1)
+            return 200
+
+        def passes(urls):
+            with contextlib.suppress(ConnectionError):
+                return send(urls, MATRIX, 50_000)[0] == 200
+
+        def start_another(*flags):
+            process = subprocess.Popen([*self.process.args, *flags])
+            self.addCleanup(stop, process)
+            return process
+
+        self.next_step = reload_under_the_call
+        self.start_http_nodes(self.nodes)
+        with self.balancer(start_haproxy, "default-server proto h2") as urls:
+            stop(self.process)
+            master = start_another("-W")
+            wait_for("the balancer", lambda: get(urls["http"] + "/ready")[0])
+            reload = functools.partial(master.send_signal, signal.SIGUSR2)
+            self.assertTrue(passes(urls))
+            stop(master)
+
+            plain = start_another()
+            wait_for("the balancer", lambda: get(urls["http"] + "/ready")[0])
+            reload = functools.partial(start_another, "-sf", str(plain.pid))
+            expect_known_bug("wire-haproxy-reload-crashes", passes(urls), always_shows=False)
+
     def start_grpc_node(self, port, **more_handlers):
         def push(_, context):
             step = self.next_step()
             if step is HANG_UP:
                 relay.hang_up()
+            elif step == FROZEN:
+                wait_for("the try to end", lambda: not context.is_active())
             elif step != grpc.StatusCode.OK:
                 context.abort(step, REASON)
             return b"receipt"
@@ -326,6 +358,7 @@ class Refusals(unittest.TestCase):
         self.addCleanup(relay.shutdown)
         node.start()
         self.addCleanup(node.stop, None)
+        return relay
 
     def test_grpc_callers_are_told_the_same(self):
         for port in self.nodes:
@@ -347,6 +380,73 @@ class Refusals(unittest.TestCase):
                         else:
                             self.assertIn(REASON, call.details())
 
+    def grpc_call(self, urls, path=PUSH, request=ROUTE_REQUEST, timeout_s=BEFORE_A_LONG_TRY_ENDS_S):
+        """Gives the call, which has ended."""
+        with grpc.insecure_channel(urlsplit(urls["grpc"]).netloc) as channel:
+            options = {"metadata": self.metadata, "wait_for_ready": True}
+            call = channel.unary_unary(path).future(request, timeout=timeout_s, **options)
+            call.code()
+            return call
+
+    def test_nginx_soon_takes_a_push_past_a_frozen_node(self):
+        self.start_http_nodes(self.nodes)
+        for script, status in [([FROZEN, 200], 200), ([FROZEN, 429], 504), ([FROZEN, FROZEN, 503], 504)]:
+            start = time.monotonic()
+            self.assertEqual(self.push(start_nginx, script)[0], status, script)
+            self.assertLess(time.monotonic() - start, BEFORE_A_LONG_TRY_ENDS_S)
+
+    def test_nginx_soon_takes_a_grpc_push_past_a_frozen_node(self):
+        for port in self.nodes:
+            self.start_grpc_node(port)
+        code = grpc.StatusCode
+        with self.balancer(start_nginx, "") as urls:
+            for silent_tries in (1, 3):
+                self.script = [FROZEN] * silent_tries + [code.OK]
+                self.assertEqual(self.grpc_call(urls).result(), b"receipt")
+                self.script = [FROZEN] * silent_tries + [code.UNAVAILABLE]
+                call = self.grpc_call(urls)
+                self.assertEqual(call.code(), code.DEADLINE_EXCEEDED)
+                self.assertIn(REASON, call.details())
+
+    def test_nginx_repeats_a_grpc_push_only_on_new_connections(self):
+        """It would garble one that went on from a kept connection to a new one."""
+        peers = []
+
+        def push(_, context):
+            if self.next_step() == FROZEN:
+                wait_for("the try to end", lambda: not context.is_active())
+            else:
+                peers.append(context.peer())
+            return b""
+
+        self.nodes = self.nodes[:1]
+        self.start_grpc_node(self.nodes[0], PushProbes=push)
+        with self.balancer(start_nginx, "") as urls, grpc.insecure_channel(urlsplit(urls["grpc"]).netloc) as channel:
+            for silent_tries in (1, 2) * 2:
+                self.script = [FROZEN] * silent_tries + [grpc.StatusCode.OK]
+                channel.unary_unary(PUSH)(b"batch", timeout=PATIENCE_S, wait_for_ready=True)
+        self.assertEqual(len(set(peers)), len(peers))
+
+    def test_nginx_moves_a_long_grpc_try_from_a_kept_connection_to_a_new_one(self):
+        def matrix(index, _, context):
+            if "kestrel-short-try-ms" in dict(context.invocation_metadata()):
+                wait_for("the try to end", lambda: not context.is_active())
+            elif self.next_step() is HANG_UP:
+                relays[1 - index].hang_up()
+                time.sleep(0.1)
+                relays[index].hang_up()
+            return b"answer"
+
+        self.nodes = self.nodes[:2]
+        relays = [self.start_grpc_node(port, Matrix=functools.partial(matrix, i)) for i, port in enumerate(self.nodes)]
+        with self.balancer(start_nginx, "") as urls, grpc.insecure_channel(urlsplit(urls["grpc"]).netloc) as channel:
+            self.script = [grpc.StatusCode.OK]
+            for _ in range(4):
+                channel.unary_unary(MATRIX)(b"call", timeout=PATIENCE_S, wait_for_ready=True)
+            self.script = [HANG_UP, grpc.StatusCode.OK]
+            code = channel.unary_unary(MATRIX).future(b"call", timeout=5).code()
+        expect_known_bug("wire-nginx-garbles-repeated-grpc-call", code == grpc.StatusCode.OK, always_shows=False)
+
     def start_lone_node(self, port):
         """A real one that reaches no other."""
         folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
@@ -358,6 +458,7 @@ class Refusals(unittest.TestCase):
         self.addCleanup(node.kill)
         wait_for("the node", lambda: node.poll() is not None or get(f"http://127.0.0.1:{port}/live")[0])
         self.assertIsNone(node.poll())
+        self.metadata = [("authorization", as_admin()["Authorization"])]
 
     def push_and_route_behind_nginx(self, times):
         """Gives the calls, which have ended. They skip the short tries, whose outcome depends on the machine."""
@@ -366,7 +467,7 @@ class Refusals(unittest.TestCase):
         settings.write_text(settings.read_text().replace("limit_conn short_tries 1000;", "return 418;"))
         start = functools.partial(start_nginx, deploy=deploy)
         with self.balancer(start, "") as urls, grpc.insecure_channel(urlsplit(urls["grpc"]).netloc) as channel:
-            options = {"metadata": [("authorization", as_admin()["Authorization"])], "wait_for_ready": True}
+            options = {"metadata": self.metadata, "wait_for_ready": True}
             for path in (PUSH, ROUTE) * times:
                 call = channel.unary_unary(path).future(ROUTE_REQUEST, timeout=PATIENCE_S, **options)
                 call.code()
@@ -385,6 +486,51 @@ class Refusals(unittest.TestCase):
         self.assertEqual((push.code(), route.code()), (grpc.StatusCode.UNAVAILABLE,) * 2)
         self.assertIn("cannot reach", push.details())
         self.assertIn("no node that could answer", route.details())
+
+    def start_lone_node_that_passes_checks(self, ports):
+        """As in the moments before HAProxy notices that it is cut off."""
+        self.start_lone_node(self.port + 8)
+        for port in ports:
+            relay = self.enterContext(Relay(port, self.port + 8))
+            threading.Thread(target=relay.serve_forever, args=[0.02]).start()
+            self.addCleanup(relay.shutdown)
+
+    def test_haproxy_takes_grpc_calls_past_a_node_that_is_cut_off(self):
+        self.script = [grpc.StatusCode.OK]
+        self.start_lone_node_that_passes_checks(self.nodes[:1])
+        for port in self.nodes[1:]:
+            self.start_grpc_node(port, Matrix=lambda *_: b"answer")
+        # A source and a target, 350 times.
+        matrix = 350 * (ROUTE_REQUEST[:20] + b"\x12" + ROUTE_REQUEST[1:20])
+        with self.balancer(start_haproxy, "") as urls, ThreadPoolExecutor(6) as pool:
+            self.assertEqual({self.grpc_call(urls).code() for _ in range(6)}, {grpc.StatusCode.OK})
+            codes = set(pool.map(lambda _: self.grpc_call(urls, MATRIX, matrix, timeout_s=5).code(), range(6)))
+        self.assertLessEqual(
+            codes, {grpc.StatusCode.OK, grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED}
+        )
+        expect_known_bug("wire-haproxy-grpc-fails-on-cut-node", codes == {grpc.StatusCode.OK}, always_shows=False)
+
+    def test_haproxy_calls_no_repeated_grpc_push_refused(self):
+        def expect_doubt(urls):
+            call = self.grpc_call(urls)
+            self.assertEqual(call.code(), grpc.StatusCode.DEADLINE_EXCEEDED, call.details())
+            self.assertIn("may or may not", call.details())
+
+        self.start_lone_node_that_passes_checks(self.nodes)
+        with self.balancer(start_haproxy, "") as urls:
+            expect_doubt(urls)
+        # The last reply is now HAProxy's own.
+        self.nodes = [self.port + 9]
+        relay = self.start_grpc_node(self.nodes[0])
+
+        def die():
+            relay.shutdown()
+            relay.socket.close()
+            return HANG_UP
+
+        self.next_step = die
+        with self.balancer(start_haproxy, "") as urls:
+            expect_doubt(urls)
 
     def test_nginx_doubts_only_a_push_whose_failed_try_was_sent(self):
         self.start_http_nodes(self.nodes[1:])
