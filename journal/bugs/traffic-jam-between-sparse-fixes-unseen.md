@@ -60,3 +60,8 @@ one. `BrokenFeed.ABlockedTunnelShows`, whose map has no tunnel, is expected to f
 **Left.** With a fix every 90 to 120 s a
 long queue is overstated about twice and outlasts its end by up to six minutes, and one of 100 m is mostly missed. Such a
 place is degraded after ten minutes. The fix first caused [jams after a jump of the clock](traffic-clock-jump-makes-jams.md).
+`BrokenFeed.AndIsNotOverstatedUnderThem` is expected to fail.
+
+**Failed attempt.** The time of a gap into or out of a queue is spread over its whole way, most of which may be free. It was put only on the
+stretch that the car's speed in the queue explains, and half as much again. On 300 random streets with a fix every 90 to 120 s and untuned seeds, answers of over
+1.5 times the delay fell from 49.6% to 41.0%, and in stop and go from 46.3% to 42.0%. But those of under half rose from 3.6% to 4.4%, and from 8.8% to 9.0%. It was undone.

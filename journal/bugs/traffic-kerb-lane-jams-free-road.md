@@ -29,7 +29,17 @@ one before, there is no jam while they keep coming. The lane then adds at most 4
 `Twins.ACreepThatIsSeldomPassedIsAQueueAndNotAKerbLane` builds both worlds. The jam is the safer answer, as most probes do lose that
 time. `PlainJams.AndSoDoesOneThatIsSeldomPassed` is expected to fail. Passers that come at random leave such gaps now and then.
 
-A new owner does not know who kept to a road's line, so a side lane's queue can show until the next probe passes.
+**Left.** A new owner does not know who kept to a road's line, so a side lane's queue can show until the next probe passes.
+`PlainJams.AndDoesSoForANewOwner` is expected to fail.
+
+**Failed attempt.** The seal had when a line was last driven, and how often, wherever cars were held up beside it. That hid more real queues, so it was undone.
+These are wrong answers in the five minutes after a change of owner, on 300 random streets of each kind with untuned seeds.
+
+| World | Steady owner | New owner | With the attempt |
+|---|---|---|---|
+| A side lane jams its free road | 15.2% | 20.6% | 15.8% |
+| A new queue on a diversion is missed | 39.1% | 37.8% | 42.2% |
+| A new queue on the road is missed, beside a side lane's | 19.3% | 14.7% | 16.4% |
 
 **No bug.** The tester also saw 58 s beside the side lane. Those taxis drove the whole road at 70% of free flow.
 

@@ -32,16 +32,35 @@ A standing car's wait now leaves out such a gap of 40 to 75 s too.
 **Tests.** Those two, `BrokenFeed.AQueueInATunnelOutlastsANewOwner`, `CarsAtAKerbAreNoJamForANewOwnerWhenTheFeedIsBack` and
 `NorAreTheyForANewOwnerWhoMissesAPasserInAShortGap`.
 
+**A young blockage** showed late, since a seal had a tunnel's cars only once their tracks were dropped, after 2 to 4 minutes. It now has
+those that have been silent for 75 s, still without names. An owner's own verdicts do not use them. The tests are
+`Tunnels.AndAsSoonIfItsOwnerChangesBeforeItsCarsAreMissed` and `Privacy.ASealAwaitsOnlyCarsThatHaveLongBeenSilentInATunnel`.
+
+These are 200 random streets of each kind, with seeds on which nothing was tuned. The owner changed within four minutes of the event.
+
+| World | Steady owner | Before | After |
+|---|---|---|---|
+| Mean time until a blockage shows | 393 s | 502 s | 434 s |
+| Wrong answers at a garage, once probes stop driving through | 8.3% | 11.1% | 8.7% |
+| The same, with rare probes that drive through | 0.8% | 0.6% | 0.7% |
+| Seven other kinds with no lasting blockage | 0 to 3.8% | 0 to 2.8% | the same |
+
+On 1,500 more streets the third row was 0.7% before and after. With fixes 60 to 150 s late, a garage beside many passers went from 0.0 to 0.1%.
+
 **Left.** In 39 of 1,800 random streets a delay still differs by more than twice for some time. Most are kerb lanes, as when a
 passer is missed in an outage of over 20 s, and phones with no heading or speed. Five of the second test's 270 are expected to fail: standstills
 that are lost for a time, and false jams of up to 223 s. The tests leave out three cases,
 all of cars that are unheard at the change: a queue in an unmapped tunnel from which no car has yet come out, a tunnel whose
 blockage is under four minutes old, and tunnels whose feed is lost as well. These show a passage later, or up to four minutes.
-`BrokenFeed.AQueueThatFormsWhereCarsAreUnheardShowsAsSoonForANewOwner` is expected to fail. To mend them a seal would need every
-driver's last place.
+`BrokenFeed.AQueueThatFormsWhereCarsAreUnheardShowsAsSoonForANewOwner` and `Tunnels.OrBeforeEnoughOfThemHaveBeenSilentForLong` are
+expected to fail. To mend them a seal would need the last places of drivers who may be driving freely.
 
 **Failed attempt.** Replaying after outages of up to 40 s mended the kerb lanes for those, but `TrackerTest` requires that
 recovery from 25 s waits for no replay, and probes are kept for only 45 s.
+
+For an unmapped tunnel, a new owner began a gap where three other cars had just fallen silent on that road. On 200 random streets, missed
+answers fell from 53.8% to 45.8%, against 38.7% for a steady owner. But false jams rose from 24.8% to 26.3% on a road with a garage, rare passers and
+drivers who switch off for a break. It was undone.
 
 Nor did it help to let a new owner miss one passer of a kerb lane's run. Of 400 random kerb lanes, 35 changed their verdict without that, 32 with a gap of 130 s
 allowed, and 35 with 160 s. In about a third of the last it is the steady owner that is wrong, after a gap in the feed.

@@ -46,3 +46,12 @@ The last two rows are its cost. With 100 s in place of 150 the fifth was a point
 standing ones lost two thirds of the gain, and saved little.
 
 **Left.** Where both stand, only their places tell the two lines apart. `Ramps.NorIfBothStand` is expected to fail.
+
+A further attempt kept the cars that are matched to the motorway on it, if three had stood for a minute with their own fixes near its line. Each form
+jammed free motorways, so it was undone. These are wrong answers on 300 random streets of each kind, with untuned seeds, 8 to 30 cars on the ramp and no passers.
+
+| World | Without it | Within 40% of the way to the ramp | Within 20% |
+|---|---|---|---|
+| Both stand | 22.2% | 5.6% | 10.1% |
+| Only the ramp stands | 0.0% | 3.7% | 0.9% |
+| Only the ramp stops and goes | 2.3% | 2.9% | 2.3% |

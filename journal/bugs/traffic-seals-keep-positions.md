@@ -30,7 +30,7 @@ the files but not the secret, and was not built.
 
 **What changed.** A car that is in no jam is forgotten after 30 minutes even while the feed is down. It had been kept all
 night. No release had that. What a seal has since gained for [new owners](traffic-new-owner-changes-verdicts.md) ties no other
-driver to a place (`Privacy.ASealDoesNotTellWhereADriverWasWhoWasNotHeldUp`), but for cars that are overdue in a tunnel. Those have
+driver to a place (`Privacy.ASealDoesNotTellWhereADriverWasWhoWasNotHeldUp`), but for cars that have been silent in a tunnel for over 75 s. Those have
 no names, though their times could be matched with the drivers'.
 
 **Tests.** `Privacy.AnEstimateNamesNoDriverWhoHasBeenSilentForAMinute` has the expected failure.

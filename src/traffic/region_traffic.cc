@@ -107,7 +107,9 @@ class RegionTraffic::Parts {
     places_.close_round(now_unix_ms_.value_or(0));
     heard_.trim(now_unix_ms_.value_or(0));
     Jams::Memory memory;
-    const std::vector<Jams::Jammed> jammed = jams_.find(places_, memory);
+    std::vector<Vanished> silent;
+    for (const Shard& shard : shards_) shard.list_silent(now_unix_ms_.value_or(0), silent);
+    const std::vector<Jams::Jammed> jammed = jams_.find(places_, silent, memory);
     // What was learned in a jam would outlast it. But in a starved place, it shows that somebody got through.
     for (const Jams::Jammed& jam : jammed) {
       if (jam.is_deep && !held_jams_.is_starved(places_, jam.index)) flow_.forget(jam.index);

@@ -142,7 +142,7 @@ struct SavedGate {
   uint32_t overtakers = 0;
 };
 
-// A car that is overdue in a tunnel. It has no name.
+// A car that has long been silent in a tunnel. It has no name.
 struct AwaitedCar {
   bool operator==(const AwaitedCar&) const = default;
 

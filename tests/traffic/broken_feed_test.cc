@@ -365,6 +365,14 @@ TEST(BrokenFeed, AQueueShowsUnderFixesThatAreFarApart) {
   }
 }
 
+TEST(BrokenFeed, AndIsNotOverstatedUnderThem) {
+  Street street{kMain};
+  const Speeds speeds = street.queue(900, 300, 1);
+  street.drive_every(15, speeds, 0, 1200, {.every_s = 120});
+  test::expect_known_bug("traffic-jam-between-sparse-fixes-unseen",
+                         street.delays(700, 1200).most_s < 1.5 * street.true_delay_s(speeds, 0));
+}
+
 // Drives a car that has no fixes from `from_m` to 1,250 m.
 void drive_through_tunnel(Street& street, const Speeds& speeds, double start_s, double from_m = 850) {
   const double enters_s = start_s + from_m / kMain.m_s();

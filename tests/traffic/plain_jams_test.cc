@@ -283,6 +283,20 @@ TEST(PlainJams, AQueueInALongSideLaneLeavesItsRoadFree) {
   }
 }
 
+TEST(PlainJams, AndDoesSoForANewOwner) {
+  const auto most_delay_s = [](bool changes_owner) {
+    Street street{kMain};
+    const Car taxi{.north_m = [](double at_m) { return -std::clamp(std::min(at_m - 770, 1260 - at_m), 0.0, 30.0); }};
+    street.drive_every(20, street.queue(1100, 100, 0.5), 0, 1200, taxi);
+    street.drive_every(250, street.free_flow(), 0, 1200);
+    street.run_until(600);
+    if (changes_owner) street.take_over();
+    return street.delays(605, 900).most_s;
+  };
+  EXPECT_LT(most_delay_s(false), 30);
+  test::expect_known_bug("traffic-kerb-lane-jams-free-road", most_delay_s(true) < 30);
+}
+
 TEST(PlainJams, AQueueOnADiversionBesideItsRoadShows) {
   const auto least_delay_s = [](bool was_line_driven) {
     Street street{kMain};

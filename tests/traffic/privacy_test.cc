@@ -40,6 +40,19 @@ TEST(Privacy, ASealDoesNotTellWhereADriverWasWhoWasNotHeldUp) {
   EXPECT_EQ(drivers("ABCDEF"), drivers("KJIHGF"));
 }
 
+TEST(Privacy, ASealAwaitsOnlyCarsThatHaveLongBeenSilentInATunnel) {
+  Street street{kMain, {.has_tunnel = true}};
+  // One is last heard far before the tunnel, and one at its mouth.
+  street.drive(street.free_flow(), 30, {}, 53);
+  street.drive(street.free_flow(), 0, {}, 53);
+  street.run_until(120);
+  EXPECT_TRUE(street.estimate().awaited.empty());
+  street.run_until(135);
+  EXPECT_EQ(street.estimate().awaited.size(), 1);
+  street.run_until(300);
+  EXPECT_EQ(street.estimate().awaited.size(), 1);
+}
+
 // Why no seal can keep that promise for those who were. Two pasts differ only in which drivers stood in which of two
 // jams. The same fixes after a power cut must end one jam or the other, so what is stored tells who stood where.
 TEST(Privacy, TheRightVerdictDependsOnWhereSilentDriversStood) {

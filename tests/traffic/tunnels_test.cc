@@ -105,6 +105,26 @@ TEST(Tunnels, AndAlsoToAnOwnerThatSawNobodyGetThrough) {
   }
 }
 
+// For how long a blockage from 300 s on goes unseen. The owner changes at `changed_s`, unless that is 0.
+int unseen_s(int changed_s) {
+  Tunnel tunnel{kMain};
+  const Speeds speeds = tunnel.queue(1000, 99, 0.0, 300);
+  for (int start_s = 0; start_s < 900; start_s += 15) tunnel.drive_through(speeds, start_s);
+  int second = 300;
+  for (; second < 900 && tunnel.delays(second, second).most_s < 100; second += 5) {
+    if (second == changed_s) tunnel.take_over();
+  }
+  return second - 300;
+}
+
+TEST(Tunnels, AndAsSoonIfItsOwnerChangesBeforeItsCarsAreMissed) {
+  for (const int changed_s : {460, 475, 520}) EXPECT_LE(unseen_s(changed_s), unseen_s(0)) << changed_s;
+}
+
+TEST(Tunnels, OrBeforeEnoughOfThemHaveBeenSilentForLong) {
+  test::expect_known_bug("traffic-new-owner-changes-verdicts", unseen_s(420) <= unseen_s(0) + 30);
+}
+
 TEST(Tunnels, AndAcrossASwitchOfMaps) {
   for (const int switched_s : {330, 550, 800}) {
     Tunnel tunnel{kMain};

@@ -74,7 +74,7 @@ map::Position Jams::inherited_start(const Gap& gap) {
   return mouth.segment.valid() || gap.to_m_s >= 0 ? mouth : tunnels_.mouth_before(map::turned_round(map_, gap.to));
 }
 
-std::vector<Jams::Jammed> Jams::find(const Places& places, Memory& memory) {
+std::vector<Jams::Jammed> Jams::find(const Places& places, std::span<const Vanished> silent, Memory& memory) {
   const auto was_jammed = [this](uint32_t index) {
     return std::ranges::binary_search(last_, index, {}, &Jammed::index);
   };
@@ -110,7 +110,7 @@ std::vector<Jams::Jammed> Jams::find(const Places& places, Memory& memory) {
   // A gate that is listed again later is restored from there.
   const std::vector<SavedGate> mouths = tunnels_.used_gates();
   gates.insert(gates.begin(), mouths.begin(), mouths.end());
-  memory.awaited = tunnels_.awaited();
+  memory.awaited = tunnels_.awaited(silent);
   for (const AwaitedCar& car : memory.awaited) {
     if (gates.empty() || gates.back().index != car.index) gates.push_back(spells_.saved_gate(car.index));
   }

@@ -58,8 +58,8 @@ class Jams {
   // As in an Estimate.
   std::optional<int32_t> renamed() const { return spells_.renamed(); }
 
-  // Returns the jammed segments, each once. Fills an empty `memory`.
-  std::vector<Jammed> find(const Places& places, Memory& memory);
+  // Returns the jammed segments, each once. Fills an empty `memory`, which alone depends on the `silent` cars.
+  std::vector<Jammed> find(const Places& places, std::span<const Vanished> silent, Memory& memory);
 
  private:
   void add_blocked_tunnels(const Places& places, std::vector<Jammed>& jammed);

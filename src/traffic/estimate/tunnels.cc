@@ -153,9 +153,11 @@ std::vector<uint32_t> Tunnels::unheard_queues(std::span<const Spell> spells) con
   return unheard;
 }
 
-std::vector<AwaitedCar> Tunnels::awaited() const {
+std::vector<AwaitedCar> Tunnels::awaited(std::span<const Vanished> silent) const {
+  Inside inside = inside_;
+  add(silent, inside);
   std::vector<AwaitedCar> all;
-  for (const auto& [first, cars] : inside_) {
+  for (const auto& [first, cars] : inside) {
     const std::vector<uint32_t> way = way_through(first);
     const int32_t took_s = crossing_s(first, way.empty() ? first : rests_of(way).back().front());
     for (const Car& car : cars) all.push_back({first, car.heard - spells_.now(), took_s});
@@ -187,12 +189,16 @@ std::vector<uint32_t> Tunnels::way_through(uint32_t first) const {
   return way;
 }
 
-void Tunnels::add(const Observations& observations) {
-  for (const Vanished& car : observations.vanished) {
+void Tunnels::add(std::span<const Vanished> cars, Inside& inside) const {
+  for (const Vanished& car : cars) {
     const uint32_t first = tunnel_at(car.position, kNextFixS);
     if (first != Corridors::kEnd)
-      inside_[first].push_back({car.driver, spells_.now() - static_cast<int32_t>(car.age_s)});
+      inside[first].push_back({car.driver, spells_.now() - static_cast<int32_t>(car.age_s)});
   }
+}
+
+void Tunnels::add(const Observations& observations) {
+  add(observations.vanished, inside_);
   for (const auto& report : observations.held) {
     if (const Gap* const gap = std::get_if<Gap>(&report)) add(*gap);
   }

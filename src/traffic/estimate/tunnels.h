@@ -31,8 +31,9 @@ class Tunnels {
   // The mouth of the tunnel that a car at this place has just left. Its segment is not valid if there is none.
   map::Position mouth_before(map::Position position) const;
 
-  // With times that count from the present.
-  std::vector<AwaitedCar> awaited() const;
+  // With times that count from the present. It includes those of the `silent` cars, which have yet to be reported as
+  // vanished, that have gone into a tunnel.
+  std::vector<AwaitedCar> awaited(std::span<const Vanished> silent) const;
   // Likewise: when and how often cars have lately got through each tunnel, but not who.
   std::vector<SavedGate> used_gates() const;
   void restore(const AwaitedCar& car);
@@ -48,6 +49,9 @@ class Tunnels {
     // A later car has come out by a turn, so this one got at least that far.
     bool is_past_turn = false;
   };
+
+  // By the tunnel's first segment.
+  using Inside = std::map<uint32_t, std::vector<Car>>;
 
   // The time for which a car that came out had been unheard.
   struct Crossing {
@@ -70,6 +74,7 @@ class Tunnels {
   int32_t crossing_s(uint32_t first, uint32_t index) const;
   float spread_s(std::span<const uint32_t> way, uint32_t index) const;
   int32_t oldest_awaited(std::span<const uint32_t> way, uint32_t index) const;
+  void add(std::span<const Vanished> cars, Inside& inside) const;
   void add(const Gap& gap);
   void add(const FirstFix& fix);
   // What the cars have lost that are overdue from `index` on. 0 unless it is blocked there.
@@ -83,9 +88,8 @@ class Tunnels {
   // In the tunnels that can hide a queue: the first segments, and those after a turn.
   std::vector<uint32_t> mouths_;
   bool has_very_long_one_ = false;
-  // By the tunnel's first segment.
-  std::map<uint32_t, std::vector<Car>> inside_;
-  // Likewise, the latest of each.
+  Inside inside_;
+  // The latest of each tunnel, by its first segment.
   std::map<uint32_t, Crossing> crossings_;
 };
 

@@ -168,11 +168,21 @@ void Matcher::part_from(Track& track) {
   partings_[track.driver] = *parting;
 }
 
-void Matcher::report_vanished(const Track& track, int64_t now_unix_ms) {
-  if (track.hypotheses.empty() || !track.holds.has_driven() || track.holds.is_in_spell()) return;
+std::optional<Vanished> Matcher::vanished(const Track& track, int64_t now_unix_ms) const {
+  if (track.hypotheses.empty() || !track.holds.has_driven() || track.holds.is_in_spell()) return std::nullopt;
   const float age_s = static_cast<float>(std::max<int64_t>(now_unix_ms - track.motion.unix_ms(), 0)) * 1e-3F;
-  output_.observations.vanished.push_back(
-      {graph_.position_of(track.hypotheses[0].spot), static_cast<uint32_t>(track.driver), age_s});
+  return Vanished{graph_.position_of(track.hypotheses[0].spot), static_cast<uint32_t>(track.driver), age_s};
+}
+
+void Matcher::report_vanished(const Track& track, int64_t now_unix_ms) {
+  if (const auto car = vanished(track, now_unix_ms)) output_.observations.vanished.push_back(*car);
+}
+
+void Matcher::list_silent(std::span<const Track> tracks, int64_t now_unix_ms, std::vector<Vanished>& out) const {
+  for (const Track& track : tracks) {
+    if (now_unix_ms - track.times.seen_unix_ms <= kLongestLegMs) continue;
+    if (const auto car = vanished(track, now_unix_ms)) out.push_back(*car);
+  }
 }
 
 void Matcher::age_partings() {

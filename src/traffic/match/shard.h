@@ -33,6 +33,9 @@ class Shard {
   void list_drivers(int64_t now_unix_ms, std::vector<KnownDriver>& out) const {
     matcher_.list_drivers(tracks_, now_unix_ms, out);
   }
+  void list_silent(int64_t now_unix_ms, std::vector<Vanished>& out) const {
+    matcher_.list_silent(tracks_, now_unix_ms, out);
+  }
   void restore(const KnownDriver& known) { matcher_.restore(known); }
 
   size_t track_count() const { return tracks_.size(); }
