@@ -24,6 +24,7 @@ constexpr Duration kOrdersTime = 1s;
 // How long it waits for the store to give it orders that an accepted manifest counts.
 constexpr Duration kOrdersPatience = 3s;
 constexpr Duration kReadPause = 20ms;
+constexpr size_t kMostKnownIds = 1000;
 
 // More ids than 12 days take at one a second, and 17 minutes of the calendar.
 constexpr SnapshotId kLostIds = SnapshotId{1} << (20 + kPublisherBits);
@@ -124,6 +125,11 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
   Result<Basis> basis = Basis::from(*accepted, maps_.initial());
   if (!basis) co_return error_of(basis);
   stored_term_ = std::max(stored_term_.load(), basis->last_term());
+  if (note_manifests(*accepted)) {
+    // The seals that this node has ordered may cover more than that leader's, and yet have older overrides.
+    stand_down();
+    if (kind == Kind::kExtra) co_return error(Code::kAborted, "another leader has published");
+  }
   if (basis->last_term() > mandate.term) co_return error(Code::kAborted, "a leader with a later term has published");
 
   // The id is drawn first, so that a round that is paused from here on loses to any that began later. The calendar
@@ -142,6 +148,15 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
     co_return error(Code::kAborted, "the map is being switched");
   }
   co_return co_await commit_seals(round, manifest);
+}
+
+bool Publisher::note_manifests(const store::Accepted& accepted) {
+  bool has_news = false;
+  for (const store::ManifestPtr& manifest : accepted.furthest) has_news |= known_ids_.insert(manifest->id).second;
+  if (const store::ManifestPtr& committed = accepted.newest_committed)
+    has_news |= known_ids_.insert(committed->id).second;
+  while (known_ids_.size() > kMostKnownIds) known_ids_.erase(known_ids_.begin());
+  return has_news;
 }
 
 pb::Manifest Publisher::begin_manifest(const Basis& basis, const cluster::Mandate& mandate, SnapshotId id) const {
@@ -228,6 +243,7 @@ net::Task<Result<>> Publisher::commit_seals(const Round& round, const pb::Manife
 net::Task<Result<>> Publisher::commit(const Round& round, Snapshot snapshot) {
   note_lingering(round.basis.committed().overrides(), snapshot.manifest);
   store::Manifest stored = to_stored(snapshot.manifest);
+  known_ids_.insert(stored.id);
   // One that was accepted during the round may name voters that this one lacks.
   stored.seen_below = round.basis.last_id() + 1;
   const Result<> committed = co_await store_.commit(std::move(stored));

@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/leadership.h"
@@ -49,6 +50,8 @@ class Publisher {
   void share_verdicts();
   net::Task<> publish_on_schedule(const cluster::Mandate& mandate);
   net::Task<Result<>> publish(const cluster::Mandate& mandate, Kind kind);
+  // Returns whether another leader has published since this node last looked.
+  bool note_manifests(const store::Accepted& accepted);
   pb::Manifest begin_manifest(const Basis& basis, const cluster::Mandate& mandate, SnapshotId id) const;
   net::Task<Result<>> enter_orders(const Basis& basis, pb::Manifest& manifest);
   net::Task<Result<OrdersRead>> read_orders(const Basis& basis, pb::Manifest& manifest);
@@ -72,6 +75,8 @@ class Publisher {
   MapSwitcher switcher_;
   ClosureWatch closures_;
   std::unique_ptr<SealOrders> orders_;
+  // Of the newest manifests that this node has seen in the store, or tried to commit.
+  std::set<SnapshotId> known_ids_;
 
   Instant next_round_;
   Instant last_commit_;
