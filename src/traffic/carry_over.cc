@@ -11,6 +11,21 @@
 #include "map/snap.h"
 
 namespace kestrel::traffic {
+namespace {
+
+// Takes two spells of one driver. Regions are sealed at different times, so the times of two copies differ a little.
+bool are_one(const Spell& a, const Spell& b) {
+  return std::abs(a.since - b.since) <= Spell::kUnreportedS ||
+         std::min(a.heard, b.heard) - std::max(a.since, b.since) > Spell::kUnreportedS;
+}
+
+// The copy that was heard last knows most of the car. The other may know more of its way.
+void merge(Spell other, Spell& kept) {
+  if (other.heard > kept.heard) std::swap(other, kept);
+  for (const Spell::Mark& mark : other.marks) add_mark(kept, mark);
+}
+
+}  // namespace
 
 CarryOver::CarryOver(map::Map from, map::Map to, RegionId region)
     : from_(std::move(from)),
@@ -29,10 +44,16 @@ void CarryOver::add(RegionId source, const Estimate& estimate) {
     if ((evidence == 0 && wait.seconds == 0) || speed.is_closed()) continue;
     if (!from_.segment(id).has(map::Segment::kCopy)) carry(id, speed, evidence, wait);
   }
-  lasting_.insert(lasting_.end(), estimate.lasting.begin(), estimate.lasting.end());
+  for (const LastingPace& one : estimate.lasting) {
+    Lasting& lasting = lasting_[{one.row, one.column, one.group}];
+    lasting.pace.add(one.pace, one.weight);
+    lasting.most_weight = std::max(lasting.most_weight, one.weight);
+  }
   ended_.insert(ended_.end(), estimate.ended.begin(), estimate.ended.end());
   drivers_.insert(drivers_.end(), estimate.drivers.begin(), estimate.drivers.end());
-  heard_.insert(heard_.end(), estimate.heard.begin(), estimate.heard.end());
+  for (const HeardTimes::Slots& heard : estimate.heard) {
+    if (heard.square == Square{} || is_near(map::RegionGrid::corners_in(heard.square))) heard_.push_back(heard);
+  }
   // Regions can differ only while some have yet to seal under a new secret.
   if (estimate.naming != 0) naming_ = estimate.naming;
   renamed_ = std::max(renamed_, estimate.renamed);
@@ -41,11 +62,9 @@ void CarryOver::add(RegionId source, const Estimate& estimate) {
   for (const AwaitedCar& car : estimate.awaited) carry(car, segments);
 }
 
-// Spares the search for most roads of a neighbouring region.
-bool CarryOver::is_near(RoadId road) const {
-  return std::ranges::any_of(from_.points(road), [this](Coordinate point) {
-    return std::ranges::count(to_.region_grid().near(point), region_) != 0;
-  });
+bool CarryOver::is_near(std::span<const Coordinate> points) const {
+  return std::ranges::any_of(
+      points, [this](Coordinate point) { return std::ranges::count(to_.region_grid().near(point), region_) != 0; });
 }
 
 void CarryOver::carry(SegmentId id, map::Speed speed, uint8_t evidence, map::Wait wait) {
@@ -65,12 +84,19 @@ void CarryOver::carry(SegmentId id, map::Speed speed, uint8_t evidence, map::Wai
 }
 
 CarryOver::Successors CarryOver::successors(SegmentId id) const {
+  Successors all = successors_in_any_region(id);
+  std::erase_if(all, [this](const auto& successor) { return !segments_.contains(successor.first); });
+  return all;
+}
+
+CarryOver::Successors CarryOver::successors_in_any_region(SegmentId id) const {
   Successors all;
   const map::Segment& segment = from_.segment(id);
-  if (!is_near(segment.road)) return all;
+  // Spares the search for most roads of a neighbouring region.
+  if (!is_near(from_.points(segment.road))) return all;
   for (const map::Overlap& overlap : map::find_road(to_, map::OsmRoad::of(from_, segment.road))) {
     const SegmentId found = segment.has(map::Segment::kReversed) ? overlap.backward : overlap.forward;
-    if (segments_.contains(found)) all.emplace_back(found, overlap.share_of_found);
+    if (found.valid()) all.emplace_back(found, overlap.share_of_found);
   }
   return all;
 }
@@ -103,7 +129,19 @@ void CarryOver::carry(Spell spell, IdRange<SegmentId> source) {
       last.until = mark.until;
     }
   }
-  if (!spell.marks.empty()) spells_.push_back(std::move(spell));
+  if (!spell.marks.empty()) keep(std::move(spell));
+}
+
+// A driver who is held up at a border has a spell on either side. Of a driver's spells, the latest comes first.
+void CarryOver::keep(Spell spell) {
+  std::vector<size_t>& numbers = spells_of_[spell.driver];
+  const auto copy = std::ranges::find_if(numbers, [&](size_t number) { return are_one(spells_[number], spell); });
+  if (copy != numbers.end()) return merge(std::move(spell), spells_[*copy]);
+  for (const size_t number : numbers) {
+    if (spell.heard > spells_[number].heard) std::swap(spell, spells_[number]);
+  }
+  numbers.push_back(spells_.size());
+  spells_.push_back(std::move(spell));
 }
 
 // Those who got through part of a segment may have turned off before a jam in the rest. In a tunnel they are heard only
@@ -113,22 +151,36 @@ void CarryOver::carry(SavedGate gate, IdRange<SegmentId> source) {
   const SegmentId id = source[gate.index];
   for (const auto& [found, share] : successors(id)) {
     gate.index = segments_.index_of(found);
-    if (share >= kWholeShare || from_.segment(id).has(map::Segment::kTunnel)) gates_.push_back(gate);
+    if (share < kWholeShare && !from_.segment(id).has(map::Segment::kTunnel)) continue;
+    SavedGate& kept = gates_.try_emplace(gate.index, gate).first->second;
+    // Where a tunnel's parts were joined, the whole was last passed no later than any of them.
+    if (gate.gate.passers[0].entered < kept.gate.passers[0].entered) kept = gate;
   }
 }
 
+// It has no name by which copies could be merged. So only the region with the tunnel's first part takes it.
 void CarryOver::carry(AwaitedCar car, IdRange<SegmentId> source) {
-  for (const SegmentId found : successors(source[car.index]) | std::views::keys) {
-    if (!to_.segment(found).has(map::Segment::kTunnel)) continue;
-    car.index = segments_.index_of(found);
-    return awaited_.push_back(car);
-  }
+  const SegmentId id = source[car.index];
+  Successors parts = successors_in_any_region(id);
+  std::erase_if(parts, [this](const auto& part) { return !to_.segment(part.first).has(map::Segment::kTunnel); });
+  const auto first = std::ranges::min_element(parts, {}, [&](const auto& part) {
+    return distance_m(from_.junction(from_.segment(id).tail), to_.junction(to_.segment(part.first).tail));
+  });
+  if (first == parts.end() || !segments_.contains(first->first)) return;
+  car.index = segments_.index_of(first->first);
+  awaited_.push_back(car);
 }
 
 Estimate CarryOver::estimate() const {
   Estimate estimate{std::vector<map::Speed>(known_.size()), std::vector<uint8_t>(known_.size()), spells_,
-                    std::vector<map::Wait>(known_.size()), lasting_};
-  estimate.gates = gates_;
+                    std::vector<map::Wait>(known_.size())};
+  // Regions that share a patch may have inherited the same driving, so their weights do not add up.
+  for (const auto& [key, lasting] : lasting_) {
+    const auto [row, column, group] = key;
+    if (lasting.most_weight > 0)
+      estimate.lasting.push_back({row, column, group, lasting.pace.sum / lasting.pace.weight, lasting.most_weight});
+  }
+  std::ranges::copy(gates_ | std::views::values, std::back_inserter(estimate.gates));
   estimate.awaited = awaited_;
   estimate.ended = ended_;
   estimate.drivers = drivers_;

@@ -5,19 +5,25 @@
 //   traffic.restore(carry.estimate(), made_unix_ms);
 #pragma once
 
+#include <map>
 #include <optional>
+#include <span>
+#include <tuple>
+#include <unordered_map>
 #include <utility>
 #include <vector>
 
 #include "map/map.h"
 #include "map/mixed_speed.h"
+#include "traffic/estimate/zones.h"
 #include "traffic/region_traffic.h"
 
 namespace kestrel::traffic {
 
 // The parts of a segment that was cut each get its speed. Segments that were joined add up their times, with free flow
 // for any part of which nothing is known. Speeds with no evidence, which are priors and overrides, stay behind.
-// Drivers who are held up keep their places, and roads their passers and the cars that are overdue in them.
+// Drivers who are held up keep their places, and roads their passers and the cars that are overdue in them. What
+// several regions hold counts once: `RegionTraffic::restore` merges ended spells, drivers and heard times.
 //
 // Use from one thread at a time. Keeps copies of the maps, and 20 bytes for each segment of the region.
 class CarryOver {
@@ -40,14 +46,22 @@ class CarryOver {
     map::Wait wait;
   };
 
+  struct Lasting {
+    Tally pace;
+    float most_weight = 0;
+  };
+
   // The region's segments that lie on an old one, each with the share of its length that does.
   using Successors = std::vector<std::pair<SegmentId, double>>;
 
-  bool is_near(RoadId road) const;
+  bool is_near(std::span<const Coordinate> points) const;
   Successors successors(SegmentId id) const;
+  // Likewise with those of other regions, for a segment near this one.
+  Successors successors_in_any_region(SegmentId id) const;
   void carry(SegmentId id, map::Speed speed, uint8_t evidence, map::Wait wait);
   std::optional<map::Position> carry(map::Position position, const Successors& onto) const;
   void carry(Spell spell, IdRange<SegmentId> source);
+  void keep(Spell spell);
   void carry(SavedGate gate, IdRange<SegmentId> source);
   void carry(AwaitedCar car, IdRange<SegmentId> source);
 
@@ -56,9 +70,12 @@ class CarryOver {
   RegionId region_;
   IdRange<SegmentId> segments_;
   std::vector<Known> known_;
-  std::vector<LastingPace> lasting_;
+  // By row, column and group.
+  std::map<std::tuple<int32_t, int32_t, uint32_t>, Lasting> lasting_;
   std::vector<Spell> spells_;
-  std::vector<SavedGate> gates_;
+  // The numbers of each driver's spells.
+  std::unordered_map<uint32_t, std::vector<size_t>> spells_of_;
+  std::map<uint32_t, SavedGate> gates_;
   std::vector<AwaitedCar> awaited_;
   std::vector<EndedSpell> ended_;
   std::vector<KnownDriver> drivers_;

@@ -1,6 +1,7 @@
 // What is known of the drivers who are held up. It is all that a region's next owner needs to keep its jams.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
@@ -98,6 +99,17 @@ struct Spell {
   // The last is where the driver was last slow.
   boost::container::small_vector<Mark, 3> marks;
 };
+
+// Marks stay in order of time, with one for each segment.
+inline void add_mark(Spell& spell, Spell::Mark mark) {
+  const auto found = std::ranges::find(spell.marks, mark.index, &Spell::Mark::index);
+  if (found != spell.marks.end()) {
+    mark = {mark.index, std::min(mark.from, found->from), std::max(mark.to, found->to),
+            std::min(mark.since, found->since), std::max(mark.until, found->until)};
+    spell.marks.erase(found);
+  }
+  spell.marks.insert(std::ranges::upper_bound(spell.marks, mark.until, {}, &Spell::Mark::until), mark);
+}
 
 // A spell that is over. Its fixes say nothing new if they are sent again.
 struct EndedSpell {

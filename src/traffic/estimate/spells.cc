@@ -150,17 +150,6 @@ auto in_line(const std::vector<std::pair<Place, Car>>& cars, Place place) {
   return std::ranges::subrange(from(-kLineM), from(kLineM));
 }
 
-// Marks stay in order of time, with one for each segment.
-void add_mark(Spell& spell, Spell::Mark mark) {
-  const auto found = std::ranges::find(spell.marks, mark.index, &Spell::Mark::index);
-  if (found != spell.marks.end()) {
-    mark = {mark.index, std::min(mark.from, found->from), std::max(mark.to, found->to),
-            std::min(mark.since, found->since), std::max(mark.until, found->until)};
-    spell.marks.erase(found);
-  }
-  spell.marks.insert(std::ranges::upper_bound(spell.marks, mark.until, {}, &Spell::Mark::until), mark);
-}
-
 bool has_lane_filled(const Spell& spell) {
   const int32_t ran_s = spell.overtaken - spell.since;
   return spell.is_aside() && ran_s < kLaneFillsS &&
@@ -1056,8 +1045,16 @@ void Spells::restore(Spell spell) {
   open(key, std::move(spell));
 }
 
+// After a switch of maps, several regions may have known it, each with slightly different times.
 void Spells::restore(EndedSpell ended) {
-  ended_.emplace(ended.driver, EndedSpell{ended.driver, ended.since + now(), ended.until + now()});
+  ended = {ended.driver, ended.since + now(), ended.until + now()};
+  for (auto [at, end] = ended_.equal_range(ended.driver); at != end;) {
+    const EndedSpell other = at->second;
+    const bool overlaps = std::max(ended.since, other.since) <= std::min(ended.until, other.until) + kRepeatSlackS;
+    if (overlaps) ended = {ended.driver, std::min(ended.since, other.since), std::max(ended.until, other.until)};
+    at = overlaps ? ended_.erase(at) : std::next(at);
+  }
+  ended_.emplace(ended.driver, ended);
 }
 
 }  // namespace kestrel::traffic
