@@ -74,17 +74,47 @@ std::vector<RankByBlob> ranks_applied_later(const pb::Manifest& manifest) {
 
 // Those that a seal still has for an override that has ended. Overrides with equal roads and speeds share a blob, which
 // a seal then has once for each.
-std::unordered_set<uint64_t> unlisted_blobs(const pb::Manifest& manifest) {
+std::unordered_set<uint64_t> unlisted_blobs(const pb::OverrideTable& table, const auto& seals) {
   std::unordered_map<uint64_t, int> listed;
-  for (const pb::Override& entry : manifest.overrides().overrides()) ++listed[entry.blob()];
+  for (const pb::Override& entry : table.overrides()) ++listed[entry.blob()];
   std::unordered_set<uint64_t> unlisted;
-  for (const pb::Seal& seal : manifest.seals()) {
+  for (const auto& seal : seals) {
     std::unordered_map<uint64_t, int> uses;
     for (const uint64_t blob : seal.overrides()) {
       if (++uses[blob] > listed[blob]) unlisted.insert(blob);
     }
   }
   return unlisted;
+}
+
+// The overrides that `before` knew, that `table` lacks, and that one of the seals has.
+auto ended_in(const auto& seals, const pb::OverrideTable& before, const pb::OverrideTable& table) {
+  const std::unordered_set<uint64_t> unlisted = unlisted_blobs(table, seals);
+  google::protobuf::RepeatedPtrField<pb::Override> all;
+  for (const auto* entries : {&before.overrides(), &before.lingering(), &before.looming()}) {
+    for (const pb::Override& entry : *entries) {
+      const auto is_same = [&](const pb::Override& other) {
+        return other.blob() == entry.blob() && other.version() == entry.version() &&
+               other.about().name() == entry.about().name();
+      };
+      if (!unlisted.contains(entry.blob()) || std::ranges::any_of(all, is_same)) continue;
+      const pb::Override* present = find_override(table, entry.about().name());
+      if (present != nullptr && present->blob() == entry.blob()) continue;
+      pb::Override& ended = *all.Add();
+      *ended.mutable_about() = entry.about();
+      ended.set_blob(entry.blob());
+      ended.set_version(entry.version());
+    }
+  }
+  return all;
+}
+
+void list_looming(const pb::Manifest& manifest, v1::ListOverridesResponse& list) {
+  if (manifest.overrides().looming_in() != manifest.id()) return;
+  for (const pb::Override& entry : manifest.overrides().looming()) {
+    if (std::ranges::count(list.overrides(), entry.about().name(), &v1::Override::name) == 0)
+      (*list.add_overrides() = entry.about()).set_in_effect(false);
+  }
 }
 
 }  // namespace
@@ -253,19 +283,13 @@ std::vector<uint64_t> far_closures_for(const pb::OverrideTable& table, RegionId 
 
 void note_lingering(const pb::OverrideTable& before, pb::Manifest& manifest) {
   pb::OverrideTable& table = *manifest.mutable_overrides();
-  const std::unordered_set<uint64_t> unlisted = unlisted_blobs(manifest);
-  table.clear_lingering();
-  for (const auto* entries : {&before.overrides(), &before.lingering()}) {
-    for (const pb::Override& entry : *entries) {
-      if (!unlisted.contains(entry.blob())) continue;
-      const pb::Override* present = find_override(table, entry.about().name());
-      if (present != nullptr && present->blob() == entry.blob()) continue;
-      pb::Override& lingering = *table.add_lingering();
-      *lingering.mutable_about() = entry.about();
-      lingering.set_blob(entry.blob());
-      lingering.set_version(entry.version());
-    }
-  }
+  *table.mutable_lingering() = ended_in(manifest.seals(), before, table);
+}
+
+void note_looming(const pb::OverrideTable& before, std::span<const pb::Seal> to_come, pb::Manifest& manifest) {
+  pb::OverrideTable& table = *manifest.mutable_overrides();
+  *table.mutable_looming() = ended_in(to_come, before, table);
+  table.set_looming_in(table.looming().empty() ? 0 : manifest.id());
 }
 
 v1::ListOverridesResponse list_overrides(const Snapshot& snapshot) {
@@ -283,7 +307,8 @@ v1::ListOverridesResponse list_overrides(const Snapshot& snapshot) {
     list_missing_roads(entry, snapshot.manifest.map(), listed);
   }
   // A leader of 0.6.0 or earlier hands the lingering ones on for ever.
-  const std::unordered_set<uint64_t> unlisted = unlisted_blobs(snapshot.manifest);
+  const std::unordered_set<uint64_t> unlisted =
+      unlisted_blobs(snapshot.manifest.overrides(), snapshot.manifest.seals());
   for (const pb::Override& entry : snapshot.manifest.overrides().lingering()) {
     if (!unlisted.contains(entry.blob())) continue;
     if (std::ranges::count(list.overrides(), entry.about().name(), &v1::Override::name) > 0) continue;
@@ -302,6 +327,8 @@ v1::ListOverridesResponse list_overrides(const Snapshot& newest, const Snapshot*
     one.set_in_effect(same && same.mapped()->in_effect() && same.mapped()->set_unix_ms() == one.set_unix_ms());
   }
   for (const auto& [name, one] : only_served) *list.add_overrides() = *one;
+  list_looming(newest.manifest, list);
+  if (in_service != nullptr) list_looming(in_service->manifest, list);
   return list;
 }
 

@@ -76,11 +76,13 @@ std::vector<uint64_t> far_closures_for(const pb::OverrideTable& table, RegionId 
 
 // Call it once the manifest has its seals. `before` is the table of the one that it builds on.
 void note_lingering(const pb::OverrideTable& before, pb::Manifest& manifest);
+// Likewise for the seals that may yet go into a later manifest.
+void note_looming(const pb::OverrideTable& before, std::span<const pb::Seal> to_come, pb::Manifest& manifest);
 
 // The active overrides, as users see them.
 v1::ListOverridesResponse list_overrides(const Snapshot& snapshot);
 // The same for an operator: an override is in effect only if the snapshot in service has it, and stays listed until
-// that has lost it. `in_service` is null if there is none.
+// that has lost it and no late seal can bring it back. `in_service` is null if there is none.
 v1::ListOverridesResponse list_overrides(const Snapshot& newest, const Snapshot* in_service);
 
 }  // namespace kestrel::snapshot

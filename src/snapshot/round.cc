@@ -60,6 +60,7 @@ Result<Snapshot> Round::with_seals(pb::Manifest manifest, const SealOrders& orde
       return error(Code::kUnavailable, "waiting for the regions' seals");
     }
   }
+  note_looming(basis.committed().overrides(), orders.seals_to_come(), manifest);
   return Snapshot{std::move(manifest), std::move(freshness)};
 }
 

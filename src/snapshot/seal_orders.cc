@@ -69,6 +69,15 @@ std::optional<Offer> SealOrders::best(RegionId region, const store::Coverage& at
   return usable ? offer : std::nullopt;
 }
 
+std::vector<pb::Seal> SealOrders::seals_to_come() const {
+  std::vector<pb::Seal> seals;
+  for (const auto& [number, asked] : unanswered_) {
+    const std::optional<Offer>& offer = regions_[asked.region].offer;
+    if (!offer || asked.round >= offer->round) seals.push_back(asked.seal);
+  }
+  return seals;
+}
+
 bool SealOrders::all_have_started() const {
   return !regions_.empty() && std::ranges::all_of(regions_, [](const Region& one) { return one.offer.has_value(); });
 }
@@ -98,9 +107,21 @@ bool SealOrders::have_latecomers_arrived() const {
 
 void SealOrders::reset() {
   regions_.clear();
+  unanswered_.clear();
   forgotten_round_ = round_;
   crews_.reset();
   has_latecomer_ = lacked_overrides_ = false;
+}
+
+void SealOrders::send(const auto& method, RegionId id, const std::string& url, auto on_reply) {
+  const pb::SealRequest& request = regions_[id].request;
+  Unanswered& asked = unanswered_[++calls_] = {id, round_};
+  *asked.seal.mutable_overrides() = request.overrides();
+  scope_.call(url, method, request, kSealTimeout,
+              [this, number = calls_, on_reply = std::move(on_reply)](const Result<pb::SealReply>& reply) {
+                unanswered_.erase(number);
+                on_reply(reply);
+              });
 }
 
 // A large region takes seconds to restore and replay, so neither its start nor its end waits for the next round.
@@ -154,7 +175,7 @@ void SealOrders::ask(RegionId id, Worker& asked) {
     region.awaited = advanced ? 0 : std::max(0, region.awaited - 1);
     end_round_if_done();
   };
-  scope_.call(asked.url, kSeal, request, kSealTimeout, std::move(on_reply));
+  send(kSeal, id, asked.url, std::move(on_reply));
 }
 
 // A reseal shows no progress, so neither the crews nor the round hear of it.
@@ -172,7 +193,7 @@ void SealOrders::ask_for_reseals() {
       regions_[id].reseal_from = scope_.now() + kResealAfter;
       if (reply) take_reseal(id, {reply->seal(), from_ages(reply->ages(), sent), sent, round});
     };
-    scope_.call((*late)->url, kReseal, region.request, kSealTimeout, std::move(on_reply));
+    send(kReseal, id, (*late)->url, std::move(on_reply));
   }
 }
 

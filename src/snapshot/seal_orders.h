@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -32,6 +33,8 @@ class SealOrders {
   net::Future<std::monostate> order(std::vector<pb::SealRequest> requests, Duration patience, Haste haste);
   // The furthest new seal of a region, if one covers `at_least`. It stays until a later one comes, or it is too old.
   std::optional<Offer> best(RegionId region, const store::Coverage& at_least) const;
+  // One for each unanswered request whose seal could still become the best. They have only their overrides.
+  std::vector<pb::Seal> seals_to_come() const;
   bool are_for(std::string_view map_id) const { return map_ == key_of_map(map_id); }
   // Whether every region has been sealed at some time; and whether each has a seal that meets its latest request.
   bool all_have_started() const;
@@ -65,6 +68,14 @@ class SealOrders {
     std::optional<Instant> reseal_from = Instant{};
   };
 
+  struct Unanswered {
+    RegionId region;
+    uint64_t round = 0;
+    pb::Seal seal;
+  };
+
+  // Sends the region's request.
+  void send(const auto& method, RegionId id, const std::string& url, auto on_reply);
   void start_new_workers();
   void ask_between_rounds(RegionId id, Worker& worker);
   void ask(RegionId id, Worker& asked);
@@ -80,6 +91,9 @@ class SealOrders {
   Haste haste_ = Haste::kPromised;
   Crews crews_;
   IdVector<RegionId, Region> regions_;
+  // By the number of the call.
+  std::map<uint64_t, Unanswered> unanswered_;
+  uint64_t calls_ = 0;
   uint64_t layout_followed_ = 0;
   uint64_t round_ = 0;
   // The last round before `regions_` was cleared.

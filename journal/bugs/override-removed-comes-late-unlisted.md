@@ -1,0 +1,19 @@
+# A removed closure came into effect after it had left the list
+
+Status: fixed. Found by a tester (a model) with a starved traffic node.
+
+**Seen.** A closure was set, and removed a period later. The list was empty, and only then did answers go round it.
+
+**Cause.** A manifest kept an ended override only if one of its own seals had it. A seal that had been ordered with
+the override could arrive a round later.
+
+**Fix.** The leader knows its unanswered requests. A manifest also keeps the ended overrides that those name, and the
+list shows them as not in effect. Dropping such seals instead would stall a slow region whose overrides often change.
+
+**Test.** `BriefOverride.IsNeverUsedOnceItHasLeftTheList`.
+
+**Cost.** `OverrideTable` has two new fields, which are usually empty. While an owner is silent, a removed override can
+stay listed until another takes over or the request times out.
+
+**Limits**, from reading. The list can still miss an override that no committed manifest had, or that comes in a seal
+ordered before a switch of maps.
