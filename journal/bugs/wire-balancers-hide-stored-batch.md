@@ -1,6 +1,6 @@
 # Behind the shipped balancers, a stored batch was reported as refused
 
-Status: fixed. Found by a tester (a model) while trying to break [the fix for lost pushes](wire-balancers-lose-pushes.md).
+Status: partly fixed. Found by a tester (a model) while trying to break [the fix for lost pushes](wire-balancers-lose-pushes.md).
 
 **Seen.** The ingest nodes were cut from each other, and a push was sent at once. HAProxy and nginx gave 503 `unavailable`
 after 28 s. After the heal, the batch's jam showed. A query node itself gave 504 "may or may not be stored", and so did
@@ -25,4 +25,6 @@ passes a push to itself, and the inner pass asks the outer one for the other rep
 message. A 429 to a repeated push can become a 504 with no `Retry-After`. nginx takes two more ports on 127.0.0.1, and
 handles each push twice. That was not timed.
 
-**Limit.** gRPC libraries read a balancer's own HTTP error as `UNAVAILABLE`, as they do any broken call.
+**Still open.** gRPC libraries read a balancer's own HTTP error as `UNAVAILABLE`, as they do any broken call. If the node hangs up on every try,
+HAProxy resets the caller's stream with `REFUSED_STREAM`, which they read in the same way. Such a batch may be stored.
+`test_haproxy_calls_no_grpc_push_refused_whose_every_try_was_broken_off` in `balancer_refusals_test.py` shows the reset, and is expected to fail.

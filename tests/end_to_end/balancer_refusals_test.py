@@ -532,6 +532,22 @@ class Refusals(unittest.TestCase):
         with self.balancer(start_haproxy, "") as urls:
             expect_doubt(urls)
 
+    def test_haproxy_calls_no_grpc_push_refused_whose_every_try_was_broken_off(self):
+        tries = []
+
+        def hang_up():
+            tries.append(None)
+            return HANG_UP
+
+        self.next_step = hang_up
+        for port in self.nodes:
+            self.start_grpc_node(port)
+        with self.balancer(start_haproxy, "") as urls:
+            call = self.grpc_call(urls)
+        self.assertTrue(tries, "no node got the batch")
+        self.assertIn(call.code(), (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED), call.details())
+        expect_known_bug("wire-balancers-hide-stored-batch", call.code() == grpc.StatusCode.DEADLINE_EXCEEDED)
+
     def test_nginx_doubts_only_a_push_whose_failed_try_was_sent(self):
         self.start_http_nodes(self.nodes[1:])
         with self.balancer(start_nginx, "") as urls:
