@@ -7,8 +7,11 @@ between the two, each with one other ingest node. The old one's query node staye
 
 **Cause.** An ingest node speaks for earlier runs at its URL, so the new node and one peer cleared the switch. But the old run and the other peer still gave a lease.
 
-**Fix.** A grant names the store's epochs that its sender knows. A holder does not count a run whose epoch another grant shows to be superseded. Every majority has a node that
+**Fix.** A grant names the store's epochs that its sender knows. A holder does not count a run's grant together with one that names a later epoch at its URL. Every majority has a node that
 the new one caught up from. That node's earlier grants must end first, so the new one speaks for earlier runs only from 2 s after it has caught up. The tester's case passed 3 of 3 runs.
+
+**The first form of the fix stalled calls.** A tester (a model) found that restarts of ingest nodes held up every query for up to 1.7 s. A later epoch cancelled grants that
+the dead run had already given, and a switch could be set 2 s ahead, beyond the query voters' grants. Earlier grants now run out together, and the new node waits its first 500 ms in silence.
 
 **Tests.** `ReusedIngestUrl.*` in `tests/snapshot/leases_test.cc`. Each half of the fix has one that fails without it.
 

@@ -46,6 +46,7 @@ class ReusedIngestUrl : public testing::Test {
     successor.set_member(true, later_epochs, now);
     successor.begin(switch_to(2), now);
     for (const Instant split = now; now < split + 5s; now += 10ms) {
+      successor.set_member(true, later_epochs, now);
       if (now >= split + witness_lag) witness.set_member(true, later_epochs, now);
       ask(successor, third);
       for (Leases* node : {&successor, &third}) ask(far, *node);
@@ -75,15 +76,44 @@ TEST_F(ReusedIngestUrl, NorDoGrantsFromBeforeTheWitnessKnewOutlastTheSwitch) {
   ASSERT_TRUE(near_answers_from_the_old_snapshot());
   // The witness is not heard again.
   Leases successor{voter("a", 6), false, now - 5s};
-  successor.set_member(true, later_epochs, now);
-  ask(successor, third);
-  for (Leases* node : {&successor, &third}) ask(far, *node);
   for (; near_answers_from_the_old_snapshot(); now += 10ms) {
+    successor.set_member(true, later_epochs, now);
+    ask(successor, third);
+    for (Leases* node : {&successor, &third}) ask(far, *node);
     for (const Leases* node : {&successor, &third, &far}) ASSERT_NE(node->timetable(now).current.snapshot, 2);
   }
 }
 
 TEST_F(ReusedIngestUrl, NorThoseOfAWitnessThatIsSlowToSaySo) { expect_one_snapshot_in_service(400ms); }
+
+TEST_F(ReusedIngestUrl, NorDoesAnEarlierGrantOfItsOwnOnceTheWitnessIsHeardAgain) {
+  witness.set_member(true, later_epochs, now);
+  ask(near, old);
+  now += 250ms;
+  ask(near, witness);
+  EXPECT_FALSE(near_answers_from_the_old_snapshot());
+}
+
+TEST_F(ReusedIngestUrl, ButARestartCutsNoLeaseShort) {
+  for (Leases* node : {&old, &witness}) ask(near, *node);
+  const Instant ends = near.timetable(now).current.lease_until;
+  now += 250ms;
+  witness.set_member(true, later_epochs, now);
+  ask(near, witness);
+  EXPECT_GT(ends, now);
+  EXPECT_EQ(near.timetable(now).current.lease_until, ends);
+}
+
+// The query voters stop granting when they hear of the switch's instant, and their grants last for one lease.
+TEST_F(ReusedIngestUrl, NorIsASwitchSetForOverALeaseAhead) {
+  third.begin(switch_to(2), now - 5s);
+  Leases successor{voter("a", 6), false, now - 5s};
+  for (; far.timetable(now).next.snapshot != 2 && now < Instant{2h}; now += 10ms) {
+    successor.set_member(true, later_epochs, now);
+    for (Leases* node : {&third, &successor}) ask(far, *node);
+  }
+  EXPECT_LE(far.timetable(now).next.from, now + kLease + 10ms);
+}
 
 TEST_F(ReusedIngestUrl, ButANodeThatHasCaughtUpAgainInTheSameProcessGrants) {
   witness.set_member(true, later_epochs, now);

@@ -1,6 +1,7 @@
 #include "snapshot/service/leases.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace kestrel::snapshot {
 namespace {
@@ -14,6 +15,11 @@ constexpr Duration kEpochsNamedWithin = 500ms;
 // Bounds on what a duration on another node's clock is on this one's.
 Duration at_least(Duration theirs) { return theirs - theirs / kDriftParts; }
 Duration at_most(Duration theirs) { return theirs + theirs / kDriftParts; }
+
+bool is_later_in(const Epochs& named, const std::string& url, uint64_t epoch) {
+  const auto found = named.find(url);
+  return found != named.end() && found->second > epoch;
+}
 
 pb::Voter as_others_know(pb::Voter self) {
   if (self.has_process()) self.mutable_process()->clear_ended_runs();
@@ -95,17 +101,20 @@ void Leases::hear_reply(const pb::Note& reply, Instant request_sent, Instant now
     if (request_sent >= its.asked) {
       its.asked = request_sent;
       its.epoch = reply.epoch();
-      its.others_epochs = {reply.others_epochs().begin(), reply.others_epochs().end()};
     }
+    auto& by_snapshot = its.until[Epochs{reply.others_epochs().begin(), reply.others_epochs().end()}];
     const auto extend = [&](SnapshotId id, Duration length) {
-      Instant& until = its.until.try_emplace(id, Instant::min()).first->second;
+      Instant& until = by_snapshot.try_emplace(id, Instant::min()).first->second;
       until = std::max(until, request_sent + at_least(length));
     };
     if (reply.own().within_ns() > 0) extend(reply.previous(), Duration{reply.own().within_ns()});
     extend(reply.own().snapshot(), kLease);
     // One that has only just ended still tells for how long calls should wait.
     for (auto& [life, grants] : grants_) {
-      std::erase_if(grants.until, [&](const auto& grant) { return grant.second + kLongestDoubt < now; });
+      for (auto& [named, ends] : grants.until) {
+        std::erase_if(ends, [&](const auto& grant) { return grant.second + kLongestDoubt < now; });
+      }
+      std::erase_if(grants.until, [](const auto& entry) { return entry.second.empty(); });
     }
     std::erase_if(grants_, [](const auto& entry) { return entry.second.until.empty(); });
   }
@@ -148,10 +157,12 @@ void Leases::miss(std::span<const pb::Voter> voters, Instant now) {
   settle(now);
 }
 
-// The nodes that it caught up from may just have given grants that do not name its epoch.
+// The nodes that it caught up from may just have given grants that do not name its epoch. It promises
+// nothing over a lease ahead, as the query voters' grants would end before that.
 void Leases::set_member(bool is_member, Epochs epochs, Instant now) {
-  if (is_member && !is_member_) stands_in_from_ = now + at_most(kLease + kEpochsNamedWithin);
-  is_member_ = is_member;
+  counts_since_ = is_member ? std::min(counts_since_, now) : Instant::max();
+  const bool was_member = std::exchange(is_member_, counts_since_ <= now - kEpochsNamedWithin);
+  if (is_member_ && !was_member) stands_in_from_ = now + at_most(kLease);
   if (epochs.empty()) return;
   const auto own = epochs.extract(self_.url());
   if (is_member && own) epoch_ = own.mapped();
@@ -214,29 +225,59 @@ bool Leases::is_spent(const pb::Voter& voter, Instant now) const {
 
 bool Leases::awaits_query_nodes() const { return of_ingest_nodes_.newest() >= newest() && of_all_.newest() < newest(); }
 
-bool Leases::is_superseded(const std::string& url, uint64_t epoch) const {
-  return epoch != 0 && std::ranges::any_of(grants_, [&](const auto& entry) {
-           const auto known = entry.second.others_epochs.find(url);
-           return known != entry.second.others_epochs.end() && known->second > epoch;
-         });
+Instant Leases::granted_until(const pb::Voter& voter, SnapshotId id, const Epochs& beside) const {
+  Instant until = Instant::min();
+  const auto grants = grants_.find(voter.life());
+  if (grants == grants_.end()) return until;
+  for (const auto& [named, by_snapshot] : grants->second.until) {
+    if (std::ranges::any_of(beside, [&](const auto& one) { return is_later_in(named, one.first, one.second); }))
+      continue;
+    for (const auto& [on, end] : by_snapshot) {
+      if (on <= id) until = std::max(until, end);
+    }
+  }
+  return until;
+}
+
+Epochs Leases::superseded_in(const pb::VoterGroup& group) const {
+  Epochs superseded;
+  for (const pb::Voter& voter : group.voters()) {
+    const auto its = grants_.find(voter.life());
+    if (its == grants_.end() || its->second.epoch == 0) continue;
+    for (const Grants& others : grants_ | std::views::values) {
+      for (const Epochs& named : others.until | std::views::keys) {
+        if (is_later_in(named, voter.url(), its->second.epoch)) superseded[voter.url()] = its->second.epoch;
+      }
+    }
+  }
+  return superseded;
+}
+
+// A superseded voter still counts beside the grants from before that was known, so a restart cuts no lease short.
+// Each choice of such voters is tried. Usually there is none.
+Instant Leases::lease_until(const pb::VoterGroup& group, SnapshotId id) const {
+  const Epochs superseded = superseded_in(group);
+  Instant until = Instant::min();
+  for (uint32_t choice = 0; choice < 1U << superseded.size(); ++choice) {
+    Epochs counted;
+    for (uint32_t place = 0; const auto& one : superseded) {
+      if ((choice >> place++ & 1) != 0) counted.insert(one);
+    }
+    const InstantOf granted = [&](const pb::Voter& voter) {
+      const bool is_left_out = superseded.contains(voter.url()) && !counted.contains(voter.url());
+      return is_left_out ? Instant::min() : granted_until(voter, id, counted);
+    };
+    until = std::max(until, deciding_instant(group, granted));
+  }
+  return until;
 }
 
 Instant Leases::lease_until(SnapshotId id, bool from_query_nodes_too) const {
-  const InstantOf granted = [&](const pb::Voter& voter) {
-    Instant until = Instant::min();
-    const auto grants = grants_.find(voter.life());
-    if (grants == grants_.end() || is_superseded(voter.url(), grants->second.epoch)) return until;
-    for (const auto& [on, end] : grants->second.until) {
-      if (on <= id) until = std::max(until, end);
-    }
-    return until;
-  };
   Instant until = Instant::min();
   const auto known = switches_.find(id);
   if (known == switches_.end()) return until;
   for (const pb::VoterGroup& group : known->second.current()) {
-    if (group.of_query_nodes() && !from_query_nodes_too) continue;
-    until = std::max(until, deciding_instant(group, granted));
+    if (!group.of_query_nodes() || from_query_nodes_too) until = std::max(until, lease_until(group, id));
   }
   return until;
 }

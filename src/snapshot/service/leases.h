@@ -11,7 +11,7 @@
 //
 // An ingest node speaks for earlier lives at its URL, though one may still run beyond a cut. Each majority that such a
 // life could be part of has a node that the later one caught up from. That node's grant names the later epoch, and so
-// cancels the earlier life's.
+// makes no lease together with the earlier life's.
 //
 // Nodes exchange what they know in *notes*. That knowledge only grows and no switch is undone. So notes may be lost,
 // late or repeated, and any node can finish a switch that another began. A *life* is one run of a node's process.
@@ -88,11 +88,11 @@ class Leases {
 
   // What one life has granted.
   struct Grants {
-    std::map<SnapshotId, Instant> until;
-    // From its reply to the latest request.
-    Instant asked = Instant::min();
+    // By the epochs that they name at the other URLs, and then by snapshot.
+    std::map<Epochs, std::map<SnapshotId, Instant>> until;
+    // Its own, from its reply to the latest request.
     uint64_t epoch = 0;
-    Epochs others_epochs;
+    Instant asked = Instant::min();
   };
 
   void hear(const pb::Note& note, Instant now);
@@ -101,7 +101,11 @@ class Leases {
   // By when the voter's grants on snapshots before `id` have ended. Instant::max() if it is not known.
   Instant stopped(const pb::Voter& voter, bool is_query_node, SnapshotId id) const;
   void clear(Clearances& clearances, bool by_query_nodes);
-  bool is_superseded(const std::string& url, uint64_t epoch) const;
+  // Counts only those of the voter's grants that name no later epochs than these.
+  Instant granted_until(const pb::Voter& voter, SnapshotId id, const Epochs& beside) const;
+  // The epochs of those voters of whom another's grant names a later one.
+  Epochs superseded_in(const pb::VoterGroup& group) const;
+  Instant lease_until(const pb::VoterGroup& group, SnapshotId id) const;
   Instant lease_until(SnapshotId id, bool from_query_nodes_too) const;
 
   const pb::Voter self_;
@@ -119,6 +123,7 @@ class Leases {
 
   // As a grantor.
   bool is_member_ = false;
+  Instant counts_since_ = Instant::max();
   Instant stands_in_from_ = Instant::min();
   uint64_t epoch_ = 0;
   Epochs others_epochs_;
