@@ -53,6 +53,10 @@ These are wrong answers on 100 random streets of each kind, with seeds on which 
 The tests are `Tunnels.ABlockageShowsBeyondATurnThatOthersTake`, `ABlockageShowsInOneThatTakesOverFiveMinutesToCross`, `AndInOneOfSixKilometres` and `ButSlowTrafficInSuchAOneIsNoBlockage`.
 A tunnel that takes over 10 minutes to cross in free flow has no known passers, so it is never blocked.
 
+A tester (a model) found that this blocked a free tunnel after one change of owner, with 560 to 850 s for a true 147 s. The cars that a new owner awaits have no names, so those that
+came out by the turn stayed overdue. A later car that takes the turn now clears them, unless they had been silent for three times as long as it at the change. So a blockage beyond
+a turn that takes minutes may have to be learnt again. Six kinds of street above, each with a change of owner, were wrong as often as before. The test is `Tunnels.NorIfTheyAreStillInItWhenTheOwnerChanges`.
+
 **Impossible.** Where the map has no tunnel, those are the fixes of cars that drive into a garage.
 `Twins.CarsThatFallSilentWhereTheMapHasNoTunnelAreNoJam` builds both worlds. No jam is the safer answer, or every depot would be
 one. `BrokenFeed.ABlockedTunnelShows`, whose map has no tunnel, is expected to fail.

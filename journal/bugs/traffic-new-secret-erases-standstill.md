@@ -41,13 +41,31 @@ The feed was away for up to 60 s, and two in three had a second new owner within
 
 On a cluster with a new secret and a second new owner, two standstills and an unheard queue lasted, and one that drove off ended within 90 s. Before, all four were wrong.
 
+**A fault of that fix.** A tester (a model) found that the number of parked phones was frozen at the change. Parked phones that went off erased a standstill whose
+cars kept reporting, and ones that came on kept a jam whose cars had driven off. Now the number follows them: it rises with any phones beyond the line's own, and falls with those
+that go silent while nothing there moves. Phones missing after a restart of under 40 s were parked ones too, if the car stood and was heard to the last. A line that
+has answered and then driven off is sought no more. These are wrong answers on 100 fresh streets of each kind, all among parked phones:
+
+| World | No `RollCall` | Frozen number | Now |
+|---|---|---|---|
+| A standstill, and parked phones go off | 36.3% | 31.1% | 19.5% |
+| A standstill, and they keep coming on and going off | 32.9% | 13.8% | 16.7% |
+| It drives off, and more come on | 15.5% | 62.4% | 8.0% |
+| All its own phones go off after the change | 39.3% | 22.3% | 68.4% |
+| Five other kinds | 30 to 51% | 4 to 23% | within 0.7 points of that |
+
+The tests are `Handover.AlsoIfSomeOfThosePhonesGoOff`, `NorIfMorePhonesComeOn`, `EvenAtTheTailOfALongLineWhereNoneWasParked` and, for the opposite, `NorIfItCreepsAwayOrLeavesInTheRestart`.
+
 **Failed attempts.** Leaving out cars that were pulling away kept their jam for five minutes. Renaming after any change of owner made false jams of parked phones. Counting the parked ones by road lost lines that stood at a junction.
 
-**Left.** Nothing links a new name to an old one, so two cases give the fixes of their opposites:
+**Left.** Nothing links a new name to an old one, so three cases give the fixes of their opposites:
 
 - Cars that halt during the restart look like phones that come on in parked cars, and count once they move up. `Handover.NorIsOneThatFormsWhileNamesChange` is expected to fail.
 - A line whose feed is back later than that of cars just ahead looks as if it had driven off, and is missed until it is heard.
   `AndOneWhoseFeedIsBackLaterThanThatOfOthersIsNotLost` is expected to fail for that time.
+- A line whose own phones all go off looks like parked phones that do, which is the fourth row above. If parked ones remain, at least half as many as its cars, its jam stays until two drivers
+  get through, or its cars count as parked after two hours. `ButNotIfItsOwnGoOff` is expected to fail. The opposite error is worse: those cars were last heard standing, and a passer mends this one,
+  while nothing brings back a standstill that was taken for parked phones.
 
 A line that has turned off its road before it is heard again stands like any whose cars fall silent. A secret that changes together with the upgrade from 0.7.0 is not noticed, nor is one change in 65,535.
 

@@ -346,6 +346,87 @@ TEST(Handover, ARenamedStandstillAmongParkedPhonesLastsUntilItsOwnCarsLeave) {
   }
 }
 
+// Phones in cars that are parked by a line at 1,100 m, which are on between two times.
+void park(Street& street, int phones, double on_s, double off_s = 3000) {
+  for (int place = 0; place < phones; ++place) {
+    street.drive(street.queue(1100 - 8 * place, 99, 0.0, -1e9), -300,
+                 {.sent = [=](double second) { return second > on_s ? std::optional{second} : std::nullopt; }}, off_s);
+  }
+}
+
+TEST(Handover, AlsoIfSomeOfThosePhonesGoOff) {
+  for (const int off_s : {495, 565, 800}) {
+    Street street{kMain};
+    for (int place = 0; place < 4; ++place) street.drive(street.queue(1100 - 8 * place, 99, 0.0, 0, 1500), 3 * place);
+    park(street, 4, 0);
+    park(street, 4, 0, off_s);
+    rename_drivers_after(street, 500);
+    const double before_s = street.delays(450, 500).least_s;
+    ASSERT_GT(before_s, 100);
+    street.take_over();
+    EXPECT_GT(street.delays(505, 1500).least_s, before_s / 2) << off_s;
+    EXPECT_LT(street.delays(1650, 2200).most_s, 30) << off_s;
+  }
+}
+
+TEST(Handover, ButNotIfItsOwnGoOff) {
+  Street street{kMain};
+  for (int place = 0; place < 4; ++place) street.drive(street.queue(1100 - 8 * place, 99, 0.0), 3 * place, {}, 800);
+  park(street, 8, 0);
+  rename_drivers_after(street, 500);
+  street.run_until(500);
+  street.take_over();
+  test::expect_known_bug("traffic-new-secret-erases-standstill", street.delays(1300, 1500).most_s < 30);
+  for (const int second : {1600, 1620}) street.pass_at(second);
+  EXPECT_LT(street.delays(1700, 2000).most_s, 30);
+}
+
+TEST(Handover, NorIfItCreepsAwayOrLeavesInTheRestart) {
+  for (const int creeps_s : {0, 100}) {
+    for (const int leaves_s : {502, 520, 560, 640}) {
+      Street street{kMain};
+      for (int place = 0; place < 4; ++place) {
+        const Speeds speeds = [=](double, double second) { return second < leaves_s ? 0 : 2; };
+        const Speeds stands = street.queue(1100 - 8 * place, 999, speeds, 0, leaves_s + creeps_s);
+        street.drive(stands, 3 * place);
+      }
+      park(street, 8, 0);
+      std::erase_if(street.uploads(), [](const auto& one) { return one.first > 500 && one.first < 530; });
+      rename_drivers_after(street, 500);
+      ASSERT_GT(street.delays(450, 500).least_s, 100);
+      street.take_over();
+      EXPECT_LT(street.delays(1200, 1500).most_s, 30) << creeps_s << ", " << leaves_s;
+    }
+  }
+}
+
+TEST(Handover, NorIfMorePhonesComeOn) {
+  for (const int on_s : {600, 680, 710, 730, 850}) {
+    Street street{kMain};
+    for (int place = 0; place < 3; ++place) street.drive(street.queue(1100 - 8 * place, 99, 0.0, 0, 700), 3 * place);
+    park(street, 1, 0);
+    park(street, 3, on_s);
+    rename_drivers_after(street, 500);
+    street.run_until(500);
+    street.take_over();
+    EXPECT_GT(street.delays(505, 700).least_s, 100) << on_s;
+    EXPECT_LT(street.delays(850, 1500).most_s, 30) << on_s;
+  }
+}
+
+TEST(Handover, EvenAtTheTailOfALongLineWhereNoneWasParked) {
+  Street street{kMain};
+  for (int place = 0; place < 12; ++place) street.drive(street.queue(1180 - 8 * place, 99, 0.0, 0, 700), 3 * place);
+  street.drive(street.queue(1180, 99, 0.0, -1e9), -300,
+               {.sent = [](double second) { return second > 0 ? std::optional{second} : std::nullopt; }});
+  park(street, 8, 620);
+  rename_drivers_after(street, 500);
+  street.run_until(500);
+  street.take_over();
+  EXPECT_GT(street.delays(505, 700).least_s, 100);
+  EXPECT_LT(street.delays(850, 1500).most_s, 30);
+}
+
 TEST(Handover, AndOneWhoseFeedIsBackLaterThanThatOfOthersIsNotLost) {
   Street street{kMain};
   for (int place = 0; place < 6; ++place) street.halt(place, 100 + 3 * place);

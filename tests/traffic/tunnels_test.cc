@@ -375,6 +375,22 @@ TEST(Tunnels, ButNotBecauseItsCarsTakeThatTurn) {
   EXPECT_LT(tunnel.delays(5, 1500).most_s, 30);
 }
 
+TEST(Tunnels, NorIfTheyAreStillInItWhenTheOwnerChanges) {
+  Tunnel tunnel{kMain, {.block_m = 600, .has_tunnel = true, .has_turn_in_tunnel = true}};
+  for (int start_s = 0; start_s < 400; start_s += 15) tunnel.drive_through(tunnel.free_flow(), start_s);
+  for (int start_s = 7; start_s < 1500; start_s += 15) {
+    tunnel.add({.route = "ABCDEFP",
+                .start_s = 1.0 * start_s,
+                .phases = {{15, 200}, {0.1, 220}, {2}},
+                .sent = [start_s](double second) {
+                  return second < start_s + 160 || second > start_s + 420 ? std::optional{second} : std::nullopt;
+                }});
+  }
+  tunnel.run_until(850);
+  tunnel.take_over();
+  EXPECT_LT(tunnel.delays(855, 1500).most_s, 30);
+}
+
 TEST(Tunnels, ABlockageShowsBeyondATurnThatOthersTake) {
   Tunnel tunnel{kMain, {.has_tunnel = true, .has_turn_in_tunnel = true}};
   const Speeds speeds = tunnel.queue(1100, 99, 0.0, 300);
@@ -384,7 +400,9 @@ TEST(Tunnels, ABlockageShowsBeyondATurnThatOthersTake) {
                   return second < start_s + 54 || second > start_s + 68 ? std::optional{second} : std::nullopt;
                 }});
   }
-  EXPECT_GT(tunnel.delays(700, 1200).least_s, 200);
+  EXPECT_GT(tunnel.delays(700, 900).least_s, 200);
+  tunnel.take_over();
+  EXPECT_GT(tunnel.delays(905, 1200).least_s, 200);
 }
 
 TEST(Tunnels, ABlockageShowsInOneThatTakesOverFiveMinutesToCross) {

@@ -24,6 +24,7 @@ class RollCall {
     int32_t heard = 0;
     int32_t received = 0;
     bool may_face_back = true;
+    bool has_moved = false;
   };
 
   RollCall(const map::Map& map, RegionId region, const Corridors& corridors, int32_t now)
@@ -32,6 +33,7 @@ class RollCall {
   void note_standing(uint32_t driver, const Phone& phone) { phones_[driver] = phone; }
   // Only needed while some car is sought.
   void note_first_fix(uint32_t driver, const Phone& phone);
+  void note_pulling_away(uint32_t driver);
   void note_getaway(uint32_t driver);
   // Takes one that is known to be traffic.
   void forget(uint32_t driver) { phones_.erase(driver); }
@@ -45,12 +47,13 @@ class RollCall {
 
   // Takes spells that are going on, and have marks. Counts the phones that are parked by those with present names. One
   // that is sought is heard while phones stand in for it, and ends once its line has driven off.
-  void call(std::span<Spell* const> named, std::span<Spell* const> sought, int32_t now);
+  void call(std::span<Spell* const> named, std::span<Spell* const> sought, int32_t renamed, int32_t now);
 
  private:
   struct Crowd;
 
   void count_leavers(Spell& spell) const;
+  static void recount_parked(Spell& spell, const Crowd& crowd, float expected, int32_t renamed, int32_t now);
   void call(Spell& spell, const Crowd& crowd, float expected, int32_t now) const;
 
   const map::Map& map_;

@@ -358,6 +358,7 @@ void Spells::add(const Pass& pass) {
 
 void Spells::add(const Getaway& getaway) {
   const int32_t time = seconds_ago(getaway.age_s);
+  roll_call_.note_pulling_away(getaway.driver);
   if (getaway.is_certain) roll_call_.note_getaway(getaway.driver);
   uint32_t key = getaway.driver;
   Entry* const entry = find(key, time);
@@ -462,12 +463,13 @@ bool Spells::is_repeat(uint32_t driver, int32_t time) const {
 
 RollCall::Phone Spells::phone_of(const Hold& hold) const {
   const map::Position position = position_of(hold);
-  return {position,
-          map::pose_at(map_, position).place,
-          hold.error_m,
-          seconds_ago(hold.age_s + hold.lasted_s),
-          seconds_ago(hold.age_s),
-          seconds_ago(hold.age_s - hold.late_s)};
+  return {.position = position,
+          .place = map::pose_at(map_, position).place,
+          .error_m = hold.error_m,
+          .since = seconds_ago(hold.age_s + hold.lasted_s),
+          .heard = seconds_ago(hold.age_s),
+          .received = seconds_ago(hold.age_s - hold.late_s),
+          .has_moved = hold.moved_up != 0 || hold.creeping != 0};
 }
 
 const Nearby<size_t>& Spells::sought() {
@@ -964,7 +966,7 @@ void Spells::call_roll() {
     if (is_sought(entry.spell)) sought.push_back(&entry.spell);
     if (is_held(entry.spell) && !entry.spell.has_old_name) named.push_back(&entry.spell);
   }
-  roll_call_.call(named, sought, now());
+  roll_call_.call(named, sought, renamed_.value_or(now()), now());
   // A spell that others stand in for may outlast its car, so it must not keep that car's name.
   for (size_t number = 0; number < sought.size(); ++number) {
     Spell& spell = *sought[number];

@@ -18,6 +18,8 @@ constexpr float kNextFixS = 10;
 constexpr float kOverduePace = 3;
 constexpr int32_t kAwaitedS = 600;
 constexpr int32_t kRoundingS = 2;
+// A car that has been silent for so many times as long as one that took a turn has not taken it.
+constexpr int32_t kOverdueTurns = 3;
 // In a tunnel so long that this is no jam, a blockage costs so many crossings.
 constexpr float kLeastLostCrossings = 2.2F;
 // A tunnel is blocked once so many are overdue. They must have entered over a longer time than it now takes to approach
@@ -171,6 +173,7 @@ void Tunnels::restore(const AwaitedCar& car) {
   if (first == Corridors::kEnd) return;
   inside_[first].push_back({.heard = spells_.now() + car.heard});
   crossings_[first] = {spells_.now(), car.crossing_s};
+  restored_ = spells_.now();
 }
 
 int32_t Tunnels::crossing_s(uint32_t first, uint32_t index) const {
@@ -222,8 +225,12 @@ void Tunnels::add(const Gap& gap) {
     return !car.is_passed && car.heard < heard + (car.driver == 0 ? kRoundingS : 0);
   };
   for (Car& car : found->second) car.is_past_turn |= may_have_turned && was_ahead(car);
+  // Nothing tells when a car with no name comes out by the turn. But if it was long overdue there, it did not take it.
+  const auto may_be_out = [&](const Car& car) {
+    return !may_have_turned || (car.driver == 0 && restored_ - car.heard < kOverdueTurns * crossing.seconds);
+  };
   std::erase_if(found->second,
-                [&](const Car& car) { return car.driver == gap.driver || (!may_have_turned && was_ahead(car)); });
+                [&](const Car& car) { return car.driver == gap.driver || (may_be_out(car) && was_ahead(car)); });
 }
 
 // Even slow traffic is unheard there for too long to make a gap, so its cars come out as if they were new.

@@ -89,6 +89,8 @@ class Tunnels {
   std::vector<uint32_t> mouths_;
   bool has_very_long_one_ = false;
   Inside inside_;
+  // When the cars that another owner heard were taken over.
+  int32_t restored_ = 0;
   // The latest of each tunnel, by its first segment.
   std::map<uint32_t, Crossing> crossings_;
 };
