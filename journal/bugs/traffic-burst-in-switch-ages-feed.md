@@ -18,5 +18,7 @@ Seals from reruns of the seed show a round that was complete to second 84 and da
 
 **The likelier cause.** A tester (a model) traced another in a rerun, where a live square was 68 s old. The burst tripled a young feed's usual volume, and one new region inherited
 that while the others had inherited the earlier one. It heard under a tenth of it, so its time stood for its first minute. But with over four times their volume it alone had a say.
+An inherited volume now takes the say from no other region. `PlacesTest.ButNotOneThatHasOnlyInheritedItsVolume` tests that. The cost is that a collapse at a region's edge
+in a new map's first minute can be hidden by a neighbour that still hears its own share.
 
 **Open.** In a young feed, a burst can triple the volume of the region that is busy with it, which then alone dates a square that others hear live. Answers were 36 s old so in one rerun.

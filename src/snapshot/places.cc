@@ -50,7 +50,8 @@ void choose(std::vector<Candidate>& all) {
   std::vector<Slot> slots(2 * all.size() + 1);
   for (const Candidate& one : all) {
     Slot& slot = slot_of(slots, one.place.square);
-    slot = {one.place.square, std::max(slot.most_usual, one.place.usual_per_minute)};
+    // With no minutes a volume is inherited, and its region may hear far less.
+    slot = {one.place.square, std::max(slot.most_usual, one.place.minutes > 0 ? one.place.usual_per_minute : 0)};
   }
   const auto recency = [](const Candidate& one) { return std::tuple{one.as_of, !one.place.undated, -one.silent_ms}; };
   for (const Candidate& one : all) {

@@ -248,6 +248,17 @@ TEST_F(PlacesTest, OnABorderTheRegionThatUsuallyHearsThePlaceDecides) {
   EXPECT_GT(age_s('A', {busy}), 650);
 }
 
+TEST_F(PlacesTest, ButNotOneThatHasOnlyInheritedItsVolume) {
+  run_for(2min);
+  switch_maps(/*inside_region=*/false);
+  const snapshot::pb::Seal heir = seal_;
+  seal_ = {};
+  take_over();
+  fleets_['A'] = {40};
+  run_for(45s);
+  EXPECT_LT(age_s('A', {heir}), 5);
+}
+
 TEST_F(PlacesTest, ASwitchOfMapsKeepsAStarvedPlaceOld) {
   fleets_['C'] = {20};
   run_for(3min);
