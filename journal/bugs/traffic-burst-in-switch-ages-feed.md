@@ -22,3 +22,4 @@ An inherited volume now takes the say from no other region. `PlacesTest.ButNotOn
 in a new map's first minute can be hidden by a neighbour that still hears its own share.
 
 **Open.** In a young feed, a burst can triple the volume of the region that is busy with it, which then alone dates a square that others hear live. Answers were 36 s old so in one rerun.
+No test shows this.
