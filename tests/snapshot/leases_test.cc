@@ -41,13 +41,13 @@ class ReusedIngestUrl : public testing::Test {
   }
 
   // The network splits just as a node that was started at the first one's URL has caught up, and its side switches.
-  void expect_one_snapshot_in_service(Duration witness_lag) {
+  void expect_one_snapshot_in_service() {
     Leases successor{voter("a", 6), false, now - 5s};
     successor.set_member(true, later_epochs, now);
     successor.begin(switch_to(2), now);
     for (const Instant split = now; now < split + 5s; now += 10ms) {
       successor.set_member(true, later_epochs, now);
-      if (now >= split + witness_lag) witness.set_member(true, later_epochs, now);
+      witness.set_member(true, later_epochs, now);
       ask(successor, third);
       for (Leases* node : {&successor, &third}) ask(far, *node);
       for (Leases* node : {&old, &witness}) ask(near, *node);
@@ -68,7 +68,7 @@ class ReusedIngestUrl : public testing::Test {
   Leases far{voter("r", 5), true, now};
 };
 
-TEST_F(ReusedIngestUrl, TheNodeThatWasReplacedGivesNoLease) { expect_one_snapshot_in_service(0ms); }
+TEST_F(ReusedIngestUrl, TheNodeThatWasReplacedGivesNoLease) { expect_one_snapshot_in_service(); }
 
 TEST_F(ReusedIngestUrl, NorDoGrantsFromBeforeTheWitnessKnewOutlastTheSwitch) {
   third.begin(switch_to(2), now - 5s);
@@ -83,8 +83,6 @@ TEST_F(ReusedIngestUrl, NorDoGrantsFromBeforeTheWitnessKnewOutlastTheSwitch) {
     for (const Leases* node : {&successor, &third, &far}) ASSERT_NE(node->timetable(now).current.snapshot, 2);
   }
 }
-
-TEST_F(ReusedIngestUrl, NorThoseOfAWitnessThatIsSlowToSaySo) { expect_one_snapshot_in_service(400ms); }
 
 TEST_F(ReusedIngestUrl, NorDoesAnEarlierGrantOfItsOwnOnceTheWitnessIsHeardAgain) {
   witness.set_member(true, later_epochs, now);

@@ -9,9 +9,6 @@ namespace {
 // Two machines' clocks may differ in rate by one part in so many, which is twice what ntpd allows.
 constexpr int kDriftParts = 500;
 
-// Within this time, an ingest node's grants name an epoch that its store has heard of.
-constexpr Duration kEpochsNamedWithin = 500ms;
-
 // Bounds on what a duration on another node's clock is on this one's.
 Duration at_least(Duration theirs) { return theirs - theirs / kDriftParts; }
 Duration at_most(Duration theirs) { return theirs + theirs / kDriftParts; }
@@ -157,12 +154,10 @@ void Leases::miss(std::span<const pb::Voter> voters, Instant now) {
   settle(now);
 }
 
-// The nodes that it caught up from may just have given grants that do not name its epoch. It promises
-// nothing over a lease ahead, as the query voters' grants would end before that.
+// The nodes that it caught up from may just have given grants that do not name its epoch.
 void Leases::set_member(bool is_member, Epochs epochs, Instant now) {
-  counts_since_ = is_member ? std::min(counts_since_, now) : Instant::max();
-  const bool was_member = std::exchange(is_member_, counts_since_ <= now - kEpochsNamedWithin);
-  if (is_member_ && !was_member) stands_in_from_ = now + at_most(kLease);
+  if (is_member && !is_member_) stands_in_from_ = now + at_most(kLease);
+  is_member_ = is_member;
   if (epochs.empty()) return;
   const auto own = epochs.extract(self_.url());
   if (is_member && own) epoch_ = own.mapped();

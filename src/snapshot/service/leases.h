@@ -49,7 +49,7 @@ class Leases {
   void add_left(uint64_t life, Instant now);
   // Asks in its notes whether these voters are gone.
   void miss(std::span<const pb::Voter> voters, Instant now);
-  // Whether the store counts this node as the member at its URL.
+  // Whether the store counts this node as the member at its URL. The epochs must be renewed before each reply.
   void set_member(bool is_member, Epochs epochs, Instant now);
 
   Timetable timetable(Instant now) const;
@@ -123,7 +123,6 @@ class Leases {
 
   // As a grantor.
   bool is_member_ = false;
-  Instant counts_since_ = Instant::max();
   Instant stands_in_from_ = Instant::min();
   uint64_t epoch_ = 0;
   Epochs others_epochs_;

@@ -61,6 +61,7 @@ Switcher::Switcher(net::Loop& loop, net::Router& router, const pb::Voter& self, 
       query_node_heard_ = scope_.now();
     }
     wait_.hear(note, scope_.now());
+    ask_store();
     pb::Note reply = leases_.reply_to(note, scope_.now());
     wait_.write(reply, scope_.now());
     const SnapshotPtr newest = hooks_.committed(0);
@@ -89,10 +90,14 @@ void Switcher::resign() {
   });
 }
 
-void Switcher::tick() {
+void Switcher::ask_store() {
   // In this order, a node that was a member in an earlier epoch does not seem to be one in the next.
   Epochs epochs = hooks_.epochs();
   leases_.set_member(hooks_.is_member(), std::move(epochs), scope_.now());
+}
+
+void Switcher::tick() {
+  ask_store();
   if (scope_.now() < started_ + kListenFirst) return;
   const Timetable table = leases_.timetable(scope_.now());
   choose_target(table);

@@ -69,6 +69,7 @@ class Switcher {
   void resign();
 
  private:
+  void ask_store();
   void tick();
   void choose_target(const Timetable& table);
   void await_staging();

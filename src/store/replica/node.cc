@@ -70,6 +70,9 @@ Node::Node(net::Loop& loop, Disk& disk, const ReplicaOptions& options, Random& r
       storage_(scope_, disk, [this](const Error& failure) { restart(start_after(failure)); }),
       scope_(loop) {
   peers_.on_news = [this] { writer_.acknowledge(); };
+  roster_.on_news = [this] {
+    if (!ended_) report_epochs();
+  };
   peers_.on_superseded = [this] { restart({.cause = "a peer remembers a later start of this node"}); };
   catalog_.on_published = [this](const ManifestPtr& manifest) {
     logs_.cover(manifest);
@@ -391,8 +394,6 @@ void Node::report_status() {
   }
   uncovered_bytes_ = logs_.uncovered_bytes();
   free_bytes_ = disk_.free_bytes();
-  std::map<std::string, uint64_t> epochs;
-  for (const Member& member : roster_.membership().everyone()) epochs[member.url] = roster_.seen(member.id).epoch;
   status_ = std::make_shared<const ReplicaStatus>(ReplicaStatus{
       .counts = check_is_fit().has_value(),
       .state = state(),
@@ -401,7 +402,7 @@ void Node::report_status() {
       .hears_all = phase_ == Phase::kCounting && peers_.hears_all_voters(),
       .members = urls_of(roster_.membership().everyone()),
       .voters = urls_of(roster_.membership().all_voters()),
-      .epochs = std::move(epochs),
+      .epochs = epochs(),
       .backlog = logs_.backlog(),
       .probe_bytes = logs_.bytes(),
       .blob_bytes = blobs_.bytes(),
@@ -419,6 +420,19 @@ void Node::report_status() {
       .fork_warning = forks_.warning(),
   });
   listener_.on_status(status_);
+}
+
+// A peer that catches up from this node relies on its grants naming the peer's epoch from then on.
+void Node::report_epochs() {
+  ReplicaStatus status = status_ ? *status_ : ReplicaStatus{.state = state()};
+  status.epochs = epochs();
+  listener_.on_status(std::make_shared<const ReplicaStatus>(std::move(status)));
+}
+
+std::map<std::string, uint64_t> Node::epochs() const {
+  std::map<std::string, uint64_t> epochs;
+  for (const Member& member : roster_.membership().everyone()) epochs[member.url] = roster_.seen(member.id).epoch;
+  return epochs;
 }
 
 void Node::set_state(std::string state) {

@@ -106,6 +106,8 @@ class Node {
   // So that the probes in snapshots can leave the table even if it is damaged, and no peer runs.
   void leave_note();
   void report_status();
+  void report_epochs();
+  std::map<std::string, uint64_t> epochs() const;
   void set_state(std::string state);
   std::string state() const;
   Result<> check_is_fit() const;

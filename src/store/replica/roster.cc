@@ -236,7 +236,9 @@ void Roster::merge(const pb::Roster& other) {
     copied_ = false;
     must_save = true;
   }
-  if (must_save) save();
+  if (!must_save) return;
+  save();
+  on_news();
 }
 
 void Roster::save_sequences() {

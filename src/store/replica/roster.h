@@ -25,6 +25,8 @@ class Roster {
 
   // Runs when a merge shows that a member has taken a disk to be sound that this node has seen get further.
   std::function<void(MemberId)> on_fork;
+  // Runs when a merge has brought more than sequences, such as a member's later epoch.
+  std::function<void()> on_news = [] {};
 
   // A disk that was written at another URL gives a blank roster. What the opening found against the disk is stored by
   // this, which must come before any other write: that wipes out the signs.
