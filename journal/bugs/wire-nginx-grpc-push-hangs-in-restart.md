@@ -7,9 +7,9 @@ Status: fixed. Found by a tester (a model) while restarting three query nodes in
 **Cause.** A node that was not ready refused a call on a new connection before nginx had acknowledged its settings. nginx 1.22 then sends that
 acknowledgement to the next node, which breaks the connection. This is inferred from byte counts.
 
-**Fix.** A connection's first call waits for the acknowledgement if it has `Kestrel-If-Ready`, as a short try does. With the
-[short tries for pushes](wire-nginx-keeps-frozen-node.md), 4 of 43,510 still hung, from [a second cause](wire-nginx-garbles-repeated-grpc-call.md). With both cured,
-none of 42,749 failed in four runs, and the slowest took 0.2 s.
+**Fix.** A connection's first call waits for the acknowledgement if it has `Kestrel-If-Ready`, as a short try does. After that,
+4 of 43,510 still hung, from [a second cause](wire-nginx-garbles-repeated-grpc-call.md). That was with the [short tries for pushes](wire-nginx-keeps-frozen-node.md), which are gone.
+Without them, and with both causes cured, none of 32,845 failed in three runs.
 
 **Test.** `Http2.ACallForAReadyNodeIsNotAnsweredBeforeItsCallerHasAcknowledgedTheSettings`.
 

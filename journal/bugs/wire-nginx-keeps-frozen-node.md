@@ -1,16 +1,24 @@
-# Behind nginx, a third of the pushes failed for as long as a query node was frozen
+# Behind nginx, a third of the pushes fail for as long as a query node is frozen
 
-Status: fixed. Found by a tester (a model) with one Python client, while one of three query nodes was frozen for 60 s.
+Status: open. Found by a tester (a model) with one Python client, while one of three query nodes was frozen for 60 s.
 
 **Seen.** From 5 s on, 5 of 15 pushes failed with `deadline_exceeded`.
 
-**Cause.** A push's first try took 35 s. The client hangs up after 10 s, which nginx does not count against the node, so it kept its turn.
+**Cause.** A push's first try takes 35 s. The client hangs up after 10 s, which nginx does not count against the node, so it keeps its turn.
 
-**Fix.** A push first gets tries of 1 s. Only 32 at once do, so that the tries cannot [keep an outage going](wire-balancers-lose-pushes.md). With more in flight,
-the frozen node gets a push only while it holds the fewest. None of 180 pushes failed in the same freeze. After 35 s with every ingest node frozen, pushes worked again
-at the thaw, and none that had been tried twice was called refused. That was not tried on narrow links.
+**Failed attempts.** Up to 32 pushes at once first got tries of 1 s, and none of 180 failed in the same freeze. But a push that needs over 1 s was then sent three times,
+or four over gRPC, which kept it over 1 s. Another tester (a model) showed that this [collapse](../push-collapse.md) is worse than the bug, so the tries were taken out.
+Giving them only to pushes under 10 kB cured the narrow links, but not the slow disks.
 
-**Tests.** `test_nginx_soon_takes_a_push_past_a_frozen_node` and `test_nginx_soon_takes_a_grpc_push_past_a_frozen_node` in `tests/end_to_end/balancer_refusals_test.py`.
+| Failed pushes | Without short tries | With them | With them under 10 kB |
+|---|---|---|---|
+| Narrow links, gRPC | 0 of 240 | 171 of 210, and the links were still full 67 s after the thaw | As without |
+| Narrow links, HTTP | 5, and normal after 60 s | 54, and no recovery | As without |
+| Slow disks, gRPC, two runs of 400 | 0 and 0 | 123 and 8 | 82 and 125 |
 
-**Cost.** A push that needs more than 1 s is sent twice more and takes 2 s longer, or three times and 3 s over gRPC. If it is then refused, it gets `deadline_exceeded`.
-While a node is frozen, the pushes that meet it take 1 or 2 s.
+Narrow links: three pushes of 316 kB a second used 46% of the ingest nodes' links of 10 Mbit/s, and those nodes were frozen for 3 s.
+Other runs without short tries had a few failures and a slow recovery too.
+Slow disks: ten pushes of 8 kB a second, and 500 ms for each sync. The caller waited for 10 s and never retried.
+
+**Tests.** `test_nginx_soon_takes_a_push_past_a_frozen_node` and `test_nginx_soon_takes_a_grpc_push_past_a_frozen_node` in `tests/end_to_end/balancer_refusals_test.py`
+are expected to fail.

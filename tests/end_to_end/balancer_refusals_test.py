@@ -36,6 +36,8 @@ SLOW_ANSWER = "slow"
 FROZEN = "frozen"
 # A long try takes 35 s.
 BEFORE_A_LONG_TRY_ENDS_S = 30
+# Half of what the Python client waits.
+SOON_S = 5
 ESTABLISHED = "01"
 CODES = {
     200: "",
@@ -111,10 +113,10 @@ class Relay(socketserver.ThreadingTCPServer):
                 caller.shutdown(socket.SHUT_RDWR)
 
 
-def send(urls, path, size):
+def send(urls, path, size, timeout_s=PATIENCE_S):
     """Gives the status, Retry-After and the body."""
     address = urlsplit(urls["http"]).netloc
-    with contextlib.closing(http.client.HTTPConnection(address, timeout=PATIENCE_S)) as connection:
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=timeout_s)) as connection:
         connection.request("POST", path, b" " * size)
         reply = connection.getresponse()
         return reply.status, reply.getheader("Retry-After"), reply.read()
@@ -132,9 +134,9 @@ class Refusals(unittest.TestCase):
         """The last step is repeated."""
         return self.script.pop(0) if len(self.script) > 1 else self.script[0]
 
-    def start_http_nodes(self, ports):
+    def start_http_nodes(self, ports, handler=Node):
         for port in ports:
-            node = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", port), Node))
+            node = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", port), handler))
             node.next_step, node.statuses_by_try = self.next_step, self.statuses_by_try
             threading.Thread(target=node.serve_forever, args=[0.02]).start()
             self.addCleanup(node.shutdown)
@@ -390,42 +392,46 @@ class Refusals(unittest.TestCase):
 
     def test_nginx_soon_takes_a_push_past_a_frozen_node(self):
         self.start_http_nodes(self.nodes)
-        for script, status in [([FROZEN, 200], 200), ([FROZEN, 429], 504), ([FROZEN, FROZEN, 503], 504)]:
-            start = time.monotonic()
-            self.assertEqual(self.push(start_nginx, script)[0], status, script)
-            self.assertLess(time.monotonic() - start, BEFORE_A_LONG_TRY_ENDS_S)
+        self.script, status = [FROZEN, 200], None
+        with self.balancer(start_nginx, "") as urls:
+            with contextlib.suppress(TimeoutError):
+                status = send(urls, PUSH, 10, SOON_S)[0]
+            self.assertNotIn(FROZEN, self.script, "no node got the batch")
+            self.assertEqual(send(urls, PUSH, 10)[0], 200)
+        self.assertIn(status, (200, None))
+        expect_known_bug("wire-nginx-keeps-frozen-node", status == 200)
 
     def test_nginx_soon_takes_a_grpc_push_past_a_frozen_node(self):
         for port in self.nodes:
             self.start_grpc_node(port)
-        code = grpc.StatusCode
+        self.script = [FROZEN, grpc.StatusCode.OK]
         with self.balancer(start_nginx, "") as urls:
-            for silent_tries in (1, 3):
-                self.script = [FROZEN] * silent_tries + [code.OK]
-                self.assertEqual(self.grpc_call(urls).result(), b"receipt")
-                self.script = [FROZEN] * silent_tries + [code.UNAVAILABLE]
-                call = self.grpc_call(urls)
-                self.assertEqual(call.code(), code.DEADLINE_EXCEEDED)
-                self.assertIn(REASON, call.details())
+            code = self.grpc_call(urls, timeout_s=SOON_S).code()
+            self.assertNotIn(FROZEN, self.script, "no node got the batch")
+            self.assertEqual(self.grpc_call(urls).result(), b"receipt")
+        self.assertIn(code, (grpc.StatusCode.OK, grpc.StatusCode.DEADLINE_EXCEEDED))
+        expect_known_bug("wire-nginx-keeps-frozen-node", code == grpc.StatusCode.OK)
 
     def test_nginx_repeats_a_grpc_push_only_on_new_connections(self):
         """It would garble one that went on from a kept connection to a new one."""
         peers = []
 
         def push(_, context):
-            if self.next_step() == FROZEN:
-                wait_for("the try to end", lambda: not context.is_active())
+            if self.next_step() is HANG_UP:
+                relay.hang_up()
             else:
                 peers.append(context.peer())
             return b""
 
         self.nodes = self.nodes[:1]
-        self.start_grpc_node(self.nodes[0], PushProbes=push)
+        relay = self.start_grpc_node(self.nodes[0], PushProbes=push)
+        self.script = [HANG_UP, grpc.StatusCode.OK]
         with self.balancer(start_nginx, "") as urls, grpc.insecure_channel(urlsplit(urls["grpc"]).netloc) as channel:
-            for silent_tries in (1, 2) * 2:
-                self.script = [FROZEN] * silent_tries + [grpc.StatusCode.OK]
+            for _ in range(3):
                 channel.unary_unary(PUSH)(b"batch", timeout=PATIENCE_S, wait_for_ready=True)
-        self.assertEqual(len(set(peers)), len(peers))
+        repeat, second, third = peers
+        self.assertNotEqual(repeat, second)
+        self.assertEqual(second, third)
 
     def test_nginx_moves_a_long_grpc_try_from_a_kept_connection_to_a_new_one(self):
         def matrix(index, _, context):
@@ -503,34 +509,53 @@ class Refusals(unittest.TestCase):
         # A source and a target, 350 times.
         matrix = 350 * (ROUTE_REQUEST[:20] + b"\x12" + ROUTE_REQUEST[1:20])
         with self.balancer(start_haproxy, "") as urls, ThreadPoolExecutor(6) as pool:
-            self.assertEqual({self.grpc_call(urls).code() for _ in range(6)}, {grpc.StatusCode.OK})
+            pushes = list(pool.map(lambda _: self.grpc_call(urls, timeout_s=PATIENCE_S), range(6)))
             codes = set(pool.map(lambda _: self.grpc_call(urls, MATRIX, matrix, timeout_s=5).code(), range(6)))
+        failed = [push for push in pushes if push.code() != grpc.StatusCode.OK]
+        self.assertLess(len(failed), len(pushes))
+        for push in failed:
+            self.assertIn("cannot reach", push.details())
+        expect_known_bug("wire-haproxy-grpc-fails-on-cut-node", not failed, always_shows=False)
         self.assertLessEqual(
             codes, {grpc.StatusCode.OK, grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED}
         )
         expect_known_bug("wire-haproxy-grpc-fails-on-cut-node", codes == {grpc.StatusCode.OK}, always_shows=False)
 
-    def test_haproxy_calls_no_repeated_grpc_push_refused(self):
-        def expect_doubt(urls):
+    def test_haproxy_calls_no_stored_grpc_batch_refused_when_no_node_is_ready(self):
+        stored = threading.Event()
+
+        class CutOffAfterStoring(Node):
+            protocol_version = "HTTP/1.1"
+
+            def do_GET(self):
+                self.reply(503 if stored.is_set() else 200)
+
+            def do_POST(self):
+                while self.rfile.readline() not in (b"0\r\n", b""):
+                    pass
+                self.rfile.readline()
+                code = self.server.next_step()
+                if code == grpc.StatusCode.DEADLINE_EXCEEDED:
+                    stored.set()
+                    wait_for("the checks to fail", lambda: "No server" in get(urls["http"] + "/ready")[1])
+                    if "Kestrel-If-Ready" in self.headers:
+                        return self.reply(504)
+                self.send_response(200)
+                self.send_header("Content-Type", "application/grpc")
+                self.send_header("grpc-status", code.value[0])
+                self.send_header("Content-Length", 0)
+                self.end_headers()
+
+        self.start_http_nodes(self.nodes, CutOffAfterStoring)
+        with self.balancer(start_haproxy, "default-server proto h2") as urls:
+            # HAProxy resets the caller's stream only after a try on a kept connection, so these open some.
+            self.script = [grpc.StatusCode.RESOURCE_EXHAUSTED]
+            for _ in range(18):
+                self.assertEqual(self.grpc_call(urls).code(), grpc.StatusCode.RESOURCE_EXHAUSTED)
+            self.script = [grpc.StatusCode.DEADLINE_EXCEEDED]
             call = self.grpc_call(urls)
-            self.assertEqual(call.code(), grpc.StatusCode.DEADLINE_EXCEEDED, call.details())
-            self.assertIn("may or may not", call.details())
-
-        self.start_lone_node_that_passes_checks(self.nodes)
-        with self.balancer(start_haproxy, "") as urls:
-            expect_doubt(urls)
-        # The last reply is now HAProxy's own.
-        self.nodes = [self.port + 9]
-        relay = self.start_grpc_node(self.nodes[0])
-
-        def die():
-            relay.shutdown()
-            relay.socket.close()
-            return HANG_UP
-
-        self.next_step = die
-        with self.balancer(start_haproxy, "") as urls:
-            expect_doubt(urls)
+        self.assertTrue(stored.is_set())
+        self.assertEqual(call.code(), grpc.StatusCode.DEADLINE_EXCEEDED, call.details())
 
     def test_haproxy_calls_no_grpc_push_refused_whose_every_try_was_broken_off(self):
         tries = []
