@@ -58,7 +58,7 @@ The tests are `Handover.AlsoIfSomeOfThosePhonesGoOff`, `NorIfMorePhonesComeOn`, 
 
 **Failed attempts.** Leaving out cars that were pulling away kept their jam for five minutes. Renaming after any change of owner made false jams of parked phones. Counting the parked ones by road lost lines that stood at a junction.
 
-**Left.** Nothing links a new name to an old one, so three cases give the fixes of their opposites:
+**Left.** Nothing links a new name to an old one, so these cases give the fixes of their opposites:
 
 - Cars that halt during the restart look like phones that come on in parked cars, and count once they move up. `Handover.NorIsOneThatFormsWhileNamesChange` is expected to fail.
 - A line whose feed is back later than that of cars just ahead looks as if it had driven off, and is missed until it is heard.
@@ -66,6 +66,11 @@ The tests are `Handover.AlsoIfSomeOfThosePhonesGoOff`, `NorIfMorePhonesComeOn`, 
 - A line whose own phones all go off looks like parked phones that do, which is the fourth row above. If parked ones remain, at least half as many as its cars, its jam stays until two drivers
   get through, or its cars count as parked after two hours. `ButNotIfItsOwnGoOff` is expected to fail. The opposite error is worse: those cars were last heard standing, and a passer mends this one,
   while nothing brings back a standstill that was taken for parked phones.
+- Parked phones that go off just before a restart of over 40 s look like a line that has left unheard. `EvenJustBeforeALongRestart` is expected to fail. The tester's standstill is still lost
+  in a rolling change of 75 s, five minutes later, though not if all nodes restart at once. That the length is the cause there has not been shown.
+- Phones that come on within ten minutes where a line left in the restart look like that line with a late feed, and bring its jam back. `OrMinutesAfterItLeftInTheRestart` is expected to fail.
+
+The tester found the last two. `RollCall` stays, as without it 30% or more of the answers were wrong in most kinds of street with parked phones.
 
 A line that has turned off its road before it is heard again stands like any whose cars fall silent. A secret that changes together with the upgrade from 0.7.0 is not noticed, nor is one change in 65,535.
 

@@ -369,6 +369,18 @@ TEST(Handover, AlsoIfSomeOfThosePhonesGoOff) {
   }
 }
 
+TEST(Handover, EvenJustBeforeALongRestart) {
+  Street street{kMain};
+  for (int place = 0; place < 4; ++place) street.drive(street.queue(1100 - 8 * place, 99, 0.0), 3 * place);
+  park(street, 4, 0);
+  park(street, 4, 0, 495);
+  std::erase_if(street.uploads(), [](const auto& one) { return one.first > 500 && one.first < 570; });
+  rename_drivers_after(street, 500);
+  ASSERT_GT(street.delays(450, 500).least_s, 100);
+  street.take_over();
+  test::expect_known_bug("traffic-new-secret-erases-standstill", street.delays(505, 1500).least_s > 100);
+}
+
 TEST(Handover, ButNotIfItsOwnGoOff) {
   Street street{kMain};
   for (int place = 0; place < 4; ++place) street.drive(street.queue(1100 - 8 * place, 99, 0.0), 3 * place, {}, 800);
@@ -425,6 +437,17 @@ TEST(Handover, EvenAtTheTailOfALongLineWhereNoneWasParked) {
   street.take_over();
   EXPECT_GT(street.delays(505, 700).least_s, 100);
   EXPECT_LT(street.delays(850, 1500).most_s, 30);
+}
+
+TEST(Handover, OrMinutesAfterItLeftInTheRestart) {
+  Street street{kMain};
+  for (int place = 0; place < 3; ++place) street.drive(street.queue(1100 - 8 * place, 99, 0.0, 0, 502), 3 * place);
+  park(street, 3, 700);
+  std::erase_if(street.uploads(), [](const auto& one) { return one.first > 500 && one.first < 530; });
+  rename_drivers_after(street, 500);
+  street.run_until(500);
+  street.take_over();
+  test::expect_known_bug("traffic-new-secret-erases-standstill", street.delays(850, 1500).most_s < 30);
 }
 
 TEST(Handover, AndOneWhoseFeedIsBackLaterThanThatOfOthersIsNotLost) {
