@@ -9,6 +9,10 @@ namespace {
 // Two machines' clocks may differ in rate by one part in so many, which is twice what ntpd allows.
 constexpr int kDriftParts = 500;
 
+// A node that restarts at once waits so long before it helps to begin a switch. By then the holders have missed its
+// last life and turned to the query voters, whose grants carry them to the end of that switch.
+constexpr Duration kMemberAfter = 500ms;
+
 // Bounds on what a duration on another node's clock is on this one's.
 Duration at_least(Duration theirs) { return theirs - theirs / kDriftParts; }
 Duration at_most(Duration theirs) { return theirs + theirs / kDriftParts; }
@@ -156,8 +160,9 @@ void Leases::miss(std::span<const pb::Voter> voters, Instant now) {
 
 // The nodes that it caught up from may just have given grants that do not name its epoch.
 void Leases::set_member(bool is_member, Epochs epochs, Instant now) {
-  if (is_member && !is_member_) stands_in_from_ = now + at_most(kLease);
-  is_member_ = is_member;
+  counts_since_ = is_member ? std::min(counts_since_, now) : Instant::max();
+  const bool was_member = std::exchange(is_member_, counts_since_ <= now - kMemberAfter);
+  if (is_member_ && !was_member) stands_in_from_ = now + at_most(kLease);
   if (epochs.empty()) return;
   const auto own = epochs.extract(self_.url());
   if (is_member && own) epoch_ = own.mapped();

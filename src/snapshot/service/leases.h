@@ -123,6 +123,7 @@ class Leases {
 
   // As a grantor.
   bool is_member_ = false;
+  Instant counts_since_ = Instant::max();
   Instant stands_in_from_ = Instant::min();
   uint64_t epoch_ = 0;
   Epochs others_epochs_;
