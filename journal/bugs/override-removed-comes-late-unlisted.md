@@ -15,5 +15,9 @@ list shows them as not in effect. Dropping such seals instead would stall a slow
 **Cost.** `OverrideTable` has two new fields, which are usually empty. While an owner is silent, a removed override can
 stay listed until another takes over or the request times out.
 
+**A second gap.** The list went by the newest snapshot and the one in service, and missed an override that only one between them had. One list in 90 rounds of
+cuts and restarts lacked an override that was in use, on a node that had just restarted. That this gap was its cause is a guess. The list now takes in those snapshots too
+(`OverrideList.OneThatOnlyASnapshotOnItsWayIntoServiceHasIsListed`).
+
 **Limits**, from reading. The list can still miss an override that no committed manifest had, or that comes in a seal
 ordered before a switch of maps.

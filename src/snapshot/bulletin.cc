@@ -70,6 +70,13 @@ SnapshotPtr Bulletin::recent(SnapshotId id) const {
   return found == recent_.end() ? nullptr : *found;
 }
 
+std::vector<SnapshotPtr> Bulletin::between(SnapshotId after, SnapshotId before) const {
+  std::vector<SnapshotPtr> found;
+  std::ranges::copy_if(recent_, std::back_inserter(found),
+                       [&](const SnapshotPtr& one) { return one->id() > after && one->id() < before; });
+  return found;
+}
+
 std::vector<std::string> Bulletin::sources(size_t turn) const {
   std::vector<std::string> urls;
   urls.reserve(sources_.size());

@@ -28,6 +28,8 @@ class Bulletin {
   void on_newest(std::function<void(const SnapshotPtr&)> listener);
   // Null unless it is one of the last few dozen.
   SnapshotPtr recent(SnapshotId id) const;
+  // Those that are still held between two ids.
+  std::vector<SnapshotPtr> between(SnapshotId after, SnapshotId before) const;
   // Those that have answered lately come first, and `turn` picks among them.
   std::vector<std::string> sources(size_t turn) const;
 

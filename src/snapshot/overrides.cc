@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -317,7 +318,8 @@ v1::ListOverridesResponse list_overrides(const Snapshot& snapshot) {
   return list;
 }
 
-v1::ListOverridesResponse list_overrides(const Snapshot& newest, const Snapshot* in_service) {
+v1::ListOverridesResponse list_overrides(const Snapshot& newest, const Snapshot* in_service,
+                                         std::span<const SnapshotPtr> between) {
   v1::ListOverridesResponse list = list_overrides(newest);
   const v1::ListOverridesResponse served = in_service != nullptr ? list_overrides(*in_service) : decltype(list){};
   std::map<std::string_view, const v1::Override*> only_served;
@@ -327,6 +329,14 @@ v1::ListOverridesResponse list_overrides(const Snapshot& newest, const Snapshot*
     one.set_in_effect(same && same.mapped()->in_effect() && same.mapped()->set_unix_ms() == one.set_unix_ms());
   }
   for (const auto& [name, one] : only_served) *list.add_overrides() = *one;
+  std::set<std::string> names;
+  for (const v1::Override& one : list.overrides()) names.insert(one.name());
+  for (const SnapshotPtr& snapshot : between) {
+    const v1::ListOverridesResponse its = list_overrides(*snapshot);
+    for (const v1::Override& one : its.overrides()) {
+      if (names.insert(one.name()).second) (*list.add_overrides() = one).set_in_effect(false);
+    }
+  }
   list_looming(newest.manifest, list);
   if (in_service != nullptr) list_looming(in_service->manifest, list);
   return list;

@@ -82,7 +82,9 @@ void note_looming(const pb::OverrideTable& before, std::span<const pb::Seal> to_
 // The active overrides, as users see them.
 v1::ListOverridesResponse list_overrides(const Snapshot& snapshot);
 // The same for an operator: an override is in effect only if the snapshot in service has it, and stays listed until
-// that has lost it and no late seal can bring it back. `in_service` is null if there is none.
-v1::ListOverridesResponse list_overrides(const Snapshot& newest, const Snapshot* in_service);
+// that has lost it and no late seal can bring it back. `in_service` is null if there is none. Any snapshot
+// `between` the two may yet be served.
+v1::ListOverridesResponse list_overrides(const Snapshot& newest, const Snapshot* in_service,
+                                         std::span<const SnapshotPtr> between = {});
 
 }  // namespace kestrel::snapshot

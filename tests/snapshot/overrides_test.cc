@@ -108,6 +108,17 @@ TEST(OverrideList, OneThatIsSetAgainIsInEffectOnlyOnceTheSealHasItInItsNewPlace)
   EXPECT_THAT(in_effect(), ElementsAre("ignore", "market", "works"));
 }
 
+TEST(OverrideList, OneThatOnlyASnapshotOnItsWayIntoServiceHasIsListed) {
+  const Snapshot without;
+  const auto with = std::make_shared<Snapshot>();
+  enter_override(*with->manifest.mutable_overrides(), change("brief", 1, 11));
+  with->manifest.add_seals()->add_overrides(11);
+  const v1::ListOverridesResponse list = list_overrides(without, &without, std::vector<SnapshotPtr>{with, with});
+  ASSERT_EQ(list.overrides_size(), 1);
+  EXPECT_EQ(list.overrides(0).name(), "brief");
+  EXPECT_FALSE(list.overrides(0).in_effect());
+}
+
 // A leader of 0.6.0 copies the field from one manifest to the next, as it does not know it.
 TEST(OverrideList, ARemovedOneIsListedOnlyWhileASealHasItWhoeverMadeTheManifest) {
   Snapshot snapshot;

@@ -157,7 +157,11 @@ net::Task<Result<v1::ListOverridesResponse>> OverrideDesk::list() {
     if (!known) co_return error(Code::kUnavailable, "this node has no snapshot yet");
     const bool is_sure = scope_.now() < service.sure_until;
     was_always_sure &= is_sure;
-    if (is_sure && service.in_service) co_return snapshot::list_overrides(*known, service.in_service.get());
+    const auto list_beside = [&](const snapshot::SnapshotPtr& served) {
+      return snapshot::list_overrides(*known, served.get(),
+                                      bulletin_.between(served ? served->id() : known->id(), known->id()));
+    };
+    if (is_sure && service.in_service) co_return list_beside(service.in_service);
     if (scope_.now() < until) continue;
     if (!is_sure) {
       co_return error(Code::kUnavailable, "this node does not hear most ingest nodes, so its list may be old");
@@ -165,7 +169,7 @@ net::Task<Result<v1::ListOverridesResponse>> OverrideDesk::list() {
     if (!service.in_use || (*service.in_use && !was_always_sure)) {
       co_return error(Code::kUnavailable, "this node cannot tell which overrides the query nodes use");
     }
-    co_return snapshot::list_overrides(*known, service.in_use->get());
+    co_return list_beside(*service.in_use);
   }
 }
 
