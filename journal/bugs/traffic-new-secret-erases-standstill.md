@@ -73,5 +73,6 @@ The tests are `Handover.AlsoIfSomeOfThosePhonesGoOff`, `NorIfMorePhonesComeOn`, 
 The tester found the last two. `RollCall` stays, as without it 30% or more of the answers were wrong in most kinds of street with parked phones.
 
 A line that has turned off its road before it is heard again stands like any whose cars fall silent. A secret that changes together with the upgrade from 0.7.0 is not noticed, nor is one change in 65,535.
+`NorIsOneWhoseNewNamesGoUnnoticed` is expected to fail.
 
 **Cost.** The evidence is still `KEV4`, with four fields that 0.7.0 ignores: two or three bytes for each car that is held up. An owner keeps the places of parked phones in memory for 75 s.

@@ -245,9 +245,9 @@ TEST(Handover, NorInTunnelsOrKerbLanesOrAfterAMinuteWithNone) {
 }
 
 // The secret changes at the next change of owner, which must be at that time.
-void rename_drivers_after(Street& street, double second) {
+void rename_drivers_after(Street& street, double second, bool is_noticed = true) {
   for (auto& [at_s, fix] : street.uploads()) fix.driver += at_s > second ? 5000 : 0;
-  street.change_secret();
+  if (is_noticed) street.change_secret();
 }
 
 TEST(Handover, AStandstillOutlastsNewNamesForItsCarsUntilTheyLeave) {
@@ -474,6 +474,20 @@ TEST(Handover, NorIsOneThatFormsWhileNamesChange) {
   };
   EXPECT_GT(delay_s(false), 100);
   test::expect_known_bug("traffic-new-secret-erases-standstill", delay_s(true) > 100);
+}
+
+// As when the last seal is of a release that did not name its secret.
+TEST(Handover, NorIsOneWhoseNewNamesGoUnnoticed) {
+  const auto delay_s = [](bool is_noticed) {
+    Street street{kMain};
+    for (int place = 0; place < 6; ++place) street.halt(place, 3 * place);
+    rename_drivers_after(street, 500, is_noticed);
+    street.run_until(500);
+    street.take_over();
+    return street.delays(505, 1200).least_s;
+  };
+  EXPECT_GT(delay_s(true), 100);
+  test::expect_known_bug("traffic-new-secret-erases-standstill", delay_s(false) > 100);
 }
 
 TEST(Handover, AStandstillThatDrivesOffUnderNewNamesEnds) {
