@@ -83,5 +83,29 @@ The tests are `PlacesTest.NorDoTwoIfItsBatchesAreMinutesApart`, `NorDoSixWhoever
 `BrokenFeed.OneThatBeganWithThemIsFreshSoonAfterTheyEnd`. The cost is that extras which made a volume age the place until their next batch was due. With no change of owner,
 the last two kinds of extras and the load had no wrong ages before, and now have 4%, 13% and 8%.
 
+**A backlog was awaited like a batch.** Found by a tester (a model). One upload of eight minutes of history, in the first minute of three to seven prompt cars, aged the
+place for about ten minutes. If it came before them, answers were degraded meanwhile. Until a second batch is due, nothing tells it from a late feed's first. So a part of that fix is undone:
+a young place with three prompt cars does not wait for over five more minutes. `Places/OneUpload.*` tests that, and `TwoPhonesHideNoLateFeedWhoseBatchesAreAsLongAsABacklog` the opposite.
+
+**A batch in chunks passed for a replay.** Found by a tester (a model). Batches of 60 to 300 s, each uploaded over 15 to 40 s, counted for a fraction of their volume, so one to three
+phones hid them. Now a minute has the rate at which its chunks were taken. A batch is measured across pauses of 10 s, and a minute with only its first chunks is not judged.
+`Places/ChunkedBatches.*` tests that.
+
+These are wrong ages, measured as in the last table.
+
+| World | Before | After |
+|---|---|---|
+| Batches in chunks, and one to three phones, with a seal every 5 s and every 2 s | 5% and 16% | 2% and 1% |
+| One upload of 380 to 590 s in the first minute of three to seven cars, counted from second 200 | 39% | 2% |
+| The same, of 100 to 380 s | 15% | 14% |
+| Late batches 90 to 420 s apart, and one to three phones, up to six sparse ones, or four to six | 0% | 1%, 6% and 11% |
+| All other kinds | | within half a point |
+
+The fourth row is the cost, all of it from batches 420 s apart.
+
+**Expected failures.** Three prompt cars hide a late feed whose batches are over about six minutes apart (`PlacesTest.NorDoFive`). A shorter upload still ages a small young feed for as
+long as it took to gather, and up to two minutes more (`OneUpload.AShorterOneIsForgottenOnceNoSecondHasCome`). The limit of five minutes only trades one for the other.
+A new owner knows only the rest of a batch that is coming in, so it may stop waiting too soon (`NorAreTheyIfTheOwnerChangesInTheMiddleOfOne`). No fix for that was tried.
+
 **Still open.** One to three prompt cars beside a late feed give the same fixes as a small feed with late extras. While both go on the place is old, which is wrong for the
 second. If the late fixes end within five minutes it is fresh, which is wrong for the first. After that it stays old. Eight prompt cars can hide a late feed, or four if they came first.

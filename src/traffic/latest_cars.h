@@ -11,6 +11,8 @@ namespace kestrel::traffic {
 // The last four different cars that were heard. That many are a feed, however seldom each of them reports.
 class LatestCars {
  public:
+  static constexpr int kFeed = 4;
+
   void add(DriverHash driver, int64_t heard_ms) {
     auto* car = std::ranges::find(cars_, driver, &Car::driver);
     if (car == cars_.end()) car = std::ranges::min_element(cars_, {}, &Car::heard_ms);
@@ -23,8 +25,8 @@ class LatestCars {
     }
   }
 
-  bool are_all_heard_since(int64_t since_ms) const {
-    return std::ranges::all_of(cars_, [=](const Car& car) { return car.heard_ms >= since_ms; });
+  int heard_since(int64_t since_ms) const {
+    return static_cast<int>(std::ranges::count_if(cars_, [=](const Car& car) { return car.heard_ms >= since_ms; }));
   }
 
  private:
@@ -34,7 +36,7 @@ class LatestCars {
     int64_t heard_ms = kNever;
   };
 
-  std::array<Car, 4> cars_;
+  std::array<Car, kFeed> cars_;
 };
 
 }  // namespace kestrel::traffic

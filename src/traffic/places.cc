@@ -264,14 +264,14 @@ void Places::judge(Place& place, Heard& heard, float elapsed_s, int64_t now_unix
 // A sparse feed has rounds with no fix, and may have less volume than one phone. So it is told by its cars.
 void Places::count_volume(Place& place, const Sum& heard, float new_cars, float elapsed_s) const {
   place.prompt_cars.add(heard.prompt.cars, clock_ms_);
-  const bool has_prompt_feed = place.prompt_cars.are_all_heard_since(clock_ms_ - kTrustedForMs);
-  const bool are_extras = goes_on(place, heard, elapsed_s) || (has_prompt_feed && is_recent(place));
+  const int prompt_cars = place.prompt_cars.heard_since(clock_ms_ - kTrustedForMs);
+  const bool are_extras = goes_on(place, heard, elapsed_s) || (prompt_cars == LatestCars::kFeed && is_recent(place));
   const float late = are_extras ? 0 : heard.late;
   place.usual.add({.timely = {heard.timely, new_cars, static_cast<float>(heard.delays.most_ms) / 1000, elapsed_s},
                    .late_fixes = late,
                    .delayed_fixes = heard.timely - static_cast<float>(heard.prompt.fixes) + late,
                    .taken_over_s = static_cast<float>(heard.delays.span_ms()) / 1000,
-                   .has_prompt_feed = has_prompt_feed,
+                   .prompt_cars = prompt_cars,
                    .late_came_first = place.late_time_ms || (!place.time_ms && heard.timely == 0)});
 }
 

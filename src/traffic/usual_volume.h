@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "traffic/first_burst.h"
+#include "traffic/latest_cars.h"
 #include "traffic/steady_volume.h"
 
 namespace kestrel::traffic {
@@ -28,7 +29,8 @@ class UsualVolume {
     // Those of either kind that were not prompt, and over how long they had been taken.
     float delayed_fixes = 0;
     float taken_over_s = 0;
-    bool has_prompt_feed = false;
+    // Of the latest cars.
+    int prompt_cars = 0;
     bool late_came_first = false;
   };
 
@@ -50,13 +52,13 @@ class UsualVolume {
     timely_.add(timely_fixes, round.timely.elapsed_s);
     timely_fixes_ += timely_fixes;
     most_timely_ = std::max(most_timely_, timely_fixes_);
-    late_fixes_ += round.late_fixes / speed_of_replay(round);
+    count_late(round);
     elapsed_s_ += round.timely.elapsed_s;
     // Late fixes can keep the volume up, but raise it only so far that a few prompt cars are still enough.
     const float most_if_late = std::max(usual_, round.late_came_first ? kMostIfLateFirst : kMostIfLate);
     const float fixes = std::clamp(most_if_late, timely_fixes_, timely_fixes_ + late_fixes_);
     if (past_.empty()) usual_ = std::max(usual_, std::min(fixes, most_at_first_));
-    if (elapsed_s_ >= 60) end_minute(std::max(fixes * 60 / elapsed_s_, least), round.has_prompt_feed);
+    if (elapsed_s_ >= 60) end_minute(std::max(fixes * 60 / elapsed_s_, least), round.prompt_cars);
   }
 
   float per_minute() const { return usual_; }
@@ -86,7 +88,10 @@ class UsualVolume {
   static constexpr float kLeastShareOfSteady = 1.F / 6;
   static constexpr float kLeastShareAfterFall = 1.F / 40;
   static constexpr float kBatchSlackS = 45;
+  static constexpr float kChunkPauseS = 10;
   static constexpr float kLongestBatchS = 600;
+  static constexpr float kLongestFirstWaitS = 300;
+  static constexpr int kFewPhones = 2;
 
   UsualVolume(float per_minute, size_t minutes, const SquareFeed::Doubt& doubt)
       : past_(doubt.first_s > 0 ? 0 : std::min(minutes, kMinutes), per_minute),
@@ -103,29 +108,40 @@ class UsualVolume {
   bool is_first_minute() const { return past_.empty() && std::isinf(most_at_first_) && usual_ > 0; }
   bool may_be_burst() const { return past_.size() < kFallMinutes && timely_.per_minute() < usual_ / 2; }
 
-  // How many times faster than they were taken the fixes of a backlog come. Each round of one is less late than the
-  // last.
-  float speed_of_replay(const Round& round) {
+  // A backlog, or a batch in chunks, comes faster than it was taken, and each round of it is less late than the last.
+  // It counts at the rate at which it was taken, however little of the minute it fills.
+  void count_late(const Round& round) {
     const float last_s = std::exchange(least_late_s_, round.timely.oldest_s - round.taken_over_s);
-    if (round.timely.oldest_s > last_s + round.timely.elapsed_s) return 1;
-    return std::max(std::min(round.taken_over_s, 60.F) / std::max(round.timely.elapsed_s, 1.F), 1.F);
+    const float taken_s = std::min(round.taken_over_s, 60.F);
+    const bool is_replay =
+        round.timely.oldest_s <= last_s + round.timely.elapsed_s && taken_s > std::max(round.timely.elapsed_s, 1.F);
+    late_fixes_ = is_replay ? std::max(late_fixes_, round.late_fixes * 60 / taken_s) : late_fixes_ + round.late_fixes;
   }
 
   // A sender's batches are as far apart as it took to gather one. A far longer one is a backlog.
   void await_next_batch(const Round& round) {
     awaited_s_ = std::max(awaited_s_ - round.timely.elapsed_s, 0.F);
-    batch_s_ = round.delayed_fixes > usual_ / 4 ? batch_s_ + round.taken_over_s : 0;
-    if (batch_s_ > 0) awaited_s_ = batch_s_ > kLongestBatchS ? 0 : std::max(awaited_s_, batch_s_ + kBatchSlackS);
+    chunk_ago_s_ += round.timely.elapsed_s;
+    // A quarter of a minute's volume, or twice the usual rate.
+    if (round.delayed_fixes <= usual_ * std::clamp(round.timely.elapsed_s / 30, 1.F / 30, 1.F / 4)) return;
+    if (std::exchange(chunk_ago_s_, 0) > round.timely.elapsed_s + kChunkPauseS) batch_oldest_s_ = 0;
+    batch_oldest_s_ = std::max(batch_oldest_s_, round.timely.oldest_s);
+    const float batch_s = batch_oldest_s_ - round.timely.oldest_s + round.taken_over_s;
+    awaited_s_ = batch_s > kLongestBatchS ? 0 : std::max(awaited_s_, batch_s + kBatchSlackS);
   }
 
-  void end_minute(float per_minute, bool has_prompt_feed) {
+  void end_minute(float per_minute, int prompt_cars) {
     const bool is_starved = per_minute < kLeastShare * usual_;
-    const bool have_extras_ended = has_prompt_feed && late_fixes_ == 0 && is_late();
+    const bool have_extras_ended = prompt_cars == LatestCars::kFeed && late_fixes_ == 0 && is_late();
     timely_fixes_ = late_fixes_ = elapsed_s_ = 0;
     last_minute_ = per_minute;
-    // A minute between two batches counts only once the second has come.
+    // Beside a young prompt feed, so long a batch is more likely a backlog that comes once.
+    if (awaited_s_ > kLongestFirstWaitS && is_starved && past_.size() < kFallMinutes && prompt_cars > kFewPhones)
+      awaited_s_ = 0;
+    // A minute between two batches, or with only the first chunks of one, counts only once the second has come.
+    const bool lacks_batch = is_starved || have_extras_ended || (is_late() && per_minute < usual_ / 2);
     ++unjudged_minutes_;
-    if (awaited_s_ > 0 && !past_.empty() && (is_starved || have_extras_ended)) return;
+    if (awaited_s_ > 0 && !past_.empty() && lacks_batch) return;
     const size_t minutes = std::exchange(unjudged_minutes_, 0);
     // The feed goes on as it was, so its first minute had a burst, or late extras that have soon ended.
     const bool was_burst = is_starved && may_be_burst() && per_minute > kLeastShareOfSteady * timely_.per_minute();
@@ -170,8 +186,10 @@ class UsualVolume {
   SteadyVolume timely_;
   // In any one minute.
   float most_timely_ = 0;
-  // How long it took to gather the batch that is coming in, and for how much longer the next is awaited.
-  float batch_s_ = 0;
+  // Of the latest batch: how late its oldest fix was, and how long ago a part of it came.
+  float batch_oldest_s_ = 0;
+  float chunk_ago_s_ = 0;
+  // For how much longer the next is awaited.
   float awaited_s_ = 0;
   // Of the last round's delayed fixes.
   float least_late_s_ = 0;

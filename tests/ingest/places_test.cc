@@ -22,6 +22,8 @@ class PlacesTest : public testing::Test {
     bool is_parked = false;
     int late_s = 0;
     int sends_every_s = 1;
+    // One a second, the oldest first.
+    int chunks = 1;
   };
 
   // Every car sends a fix each fourth second, and a seal is made each fifth.
@@ -30,11 +32,14 @@ class PlacesTest : public testing::Test {
       ++second_;
       std::string part;
       for (const auto& [mark, fleet] : fleets_) {
-        if ((second_ - 1) % fleet.sends_every_s != 0) continue;
-        for (int ago_s = fleet.sends_every_s - 1; ago_s >= 0; --ago_s) pack(mark, fleet, ago_s, part);
+        const auto chunk = static_cast<int>((second_ - 1) % fleet.sends_every_s);
+        for (int step = 0; step < fleet.sends_every_s; ++step) {
+          if (step * fleet.chunks / fleet.sends_every_s == chunk)
+            pack(mark, fleet, chunk + fleet.sends_every_s - 1 - step, part);
+        }
       }
       take(part);
-      if (second_ % 5 == 0 && !is_behind_) seal_ = tracker_->draft(now_ms()).seal;
+      if (second_ % round_s_ == 0 && !is_behind_) seal_ = tracker_->draft(now_ms()).seal;
     }
   }
 
@@ -88,6 +93,7 @@ class PlacesTest : public testing::Test {
   snapshot::pb::Seal seal_;
   // The owner then makes no seals.
   bool is_behind_ = false;
+  int round_s_ = 5;
   int64_t second_ = 0;
   int64_t calendar_step_ms_ = 0;
 };
@@ -586,6 +592,85 @@ TEST_F(PlacesTest, NorDoesALoneCarWaitLongAfterThem) {
   fleets_.erase('E');
   run_for(90s);
   EXPECT_LT(age_s('D'), 20);
+}
+
+// The parameters are the seconds between two batches, and the chunks of each.
+class ChunkedBatches : public PlacesTest, public testing::WithParamInterface<std::pair<int, int>> {};
+
+TEST_P(ChunkedBatches, AreNotHiddenByPromptPhones) {
+  const auto [every_s, chunks] = GetParam();
+  round_s_ = 2;
+  fleets_ = {{'E', {.cars = 60, .late_s = 200, .sends_every_s = every_s, .chunks = chunks}}};
+  run_for(20s);
+  fleets_['D'] = {3};
+  for (int look = 0; look < 240; ++look) {
+    run_for(5s);
+    ASSERT_GT(age_s('D'), 195) << look;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Places, ChunkedBatches,
+                         testing::Values(std::pair{60, 15}, std::pair{120, 20}, std::pair{120, 40}, std::pair{180, 30},
+                                         std::pair{300, 40}));
+
+TEST_F(PlacesTest, NorAreTheyIfTheOwnerChangesInTheMiddleOfOne) {
+  fleets_ = {{'E', {.cars = 150, .late_s = 200, .sends_every_s = 300, .chunks = 60}}};
+  run_for(30s);
+  take_over();
+  fleets_['D'] = {3};
+  run_for(265s);
+  test::expect_known_bug("traffic-one-phone-hides-late-feed", age_s('D') > 195);
+}
+
+// The parameter is the number of prompt cars.
+class OneUpload : public PlacesTest, public testing::WithParamInterface<int> {
+ protected:
+  void upload(int history_s, int late_s) {
+    std::string part;
+    for (int ago_s = history_s - 1; ago_s >= 0; --ago_s) pack('E', {.cars = 100, .late_s = late_s}, ago_s, part);
+    ++second_;
+    take(part);
+  }
+};
+
+TEST_P(OneUpload, OfLongHistoryBeforeASmallFeedIsSoonForgotten) {
+  fleets_ = {{'D', {GetParam()}}};
+  upload(500, 200);
+  run_for(135s);
+  EXPECT_LT(age_s('D'), 10);
+}
+
+TEST_P(OneUpload, AndSoIsOneInItsFirstMinuteWhoeverOwnsIt) {
+  fleets_ = {{'D', {GetParam()}}};
+  run_for(5s);
+  upload(480, 0);
+  run_for(40s);
+  take_over();
+  run_for(100s);
+  EXPECT_LT(age_s('D'), 10);
+}
+
+TEST_P(OneUpload, AShorterOneIsForgottenOnceNoSecondHasCome) {
+  fleets_ = {{'D', {GetParam()}}};
+  upload(240, 200);
+  run_for(135s);
+  test::expect_known_bug("traffic-one-phone-hides-late-feed", age_s('D') < 10);
+  run_for(3min);
+  EXPECT_LT(age_s('D'), 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(Places, OneUpload, testing::Values(3, 5, 7), testing::PrintToStringParamName());
+
+TEST_F(PlacesTest, TwoPhonesHideNoLateFeedWhoseBatchesAreAsLongAsABacklog) {
+  fleets_ = {{'D', {2}}, {'E', {.cars = 100, .late_s = 200, .sends_every_s = 480}}};
+  run_for(15min);
+  EXPECT_GT(age_s('D'), 195);
+}
+
+TEST_F(PlacesTest, NorDoFive) {
+  fleets_ = {{'D', {5}}, {'E', {.cars = 100, .late_s = 200, .sends_every_s = 480}}};
+  run_for(15min);
+  test::expect_known_bug("traffic-one-phone-hides-late-feed", age_s('D') > 195);
 }
 
 TEST(LossWatch, SpeaksWhileMostProbesAreLost) {
