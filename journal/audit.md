@@ -474,6 +474,35 @@ Those who changed the code ran it too. Seed 3206 broke B13, L6 and L5 on 2b0925f
 A tester (a model) read about 180 changes to tests since 0.5.0. Four had been loosened with no reason, and have their old form again. One of those showed
 [a bug](bugs/traffic-silent-jam-fades-late.md). The limit of 1/15 on Porto still has no recorded reason.
 
+### After more fixes
+
+These runs shared a crowded machine. The only change to the check is b0aea33, which a tester (a model) found as strict.
+
+| Seed | Commit | Broken, by the rules of 0.5.0 | Broken, by today's |
+|---|---|---|---|
+| 6101 | 45e486a | R2 1, B4 4, B10 4 | R2 1 |
+| 6102 | 45e486a | L3 48 | L3 4 |
+| 6103, 6104 | 45e486a | None | None |
+| 6105, with the recorder of 0.5.0 | 45e486a | None | S5 10 |
+| 6106, with members, drains, power cuts, bad disks and switches | 45e486a | B4 1, B10 1 | None |
+| 3103, with five splits | 45e486a | L3 604 | L3 383 |
+| 3206, with bursts, a switch and an overload | 45e486a | B13 3,119, L6 9,939, C1 1 | The same |
+| 4201 | 45e486a | B4 4, B10 2, R5 19 | None |
+| 4201, its first 75 s, four times | 45e486a | None twice. On three cores, B13 twice and L6 once | The same |
+| 4201, with three bursts in switches and a traffic node killed, twice | 45e486a | As today's, and B4 and B10 | B13, L6, N8 and O2 in both, O3 in one |
+| 4201, the last of those rounds alone | 45e486a | None | None |
+| 4201, the first two | 2b0925f | B13 447, N8 3 | The same |
+| 6107 | ee8ff75 | L3 41, B4 1, B10 1 | L3 24 |
+| 6201 | 0289bc2 | B4 3, B10 3 | None |
+| 6202, with cut-off leaders, restarts, switches and bursts | 0289bc2 | As today's, and B4 6, B10 4 | B13 169, L6 3,580, N8 1, O1 4 |
+| 6202, its switches alone | 45e486a | B13 72, L6 3,639, N8 12 | The same |
+
+No run showed a lost batch, a wrong time, or an answer with no floor that went back. R2 was the check restarting a node that it had removed. L3 is
+[the split](bugs/service-split-moves-on-without-whole-map.md), which in 6107 was not traced. O1 was a closure that took 10.6 s. B13, L6, N8, O2 and O3 came with
+[bursts on full cores](bugs/audit-burst-leaves-traffic-behind.md), and in 3206 with a burst in the first minute. S5, R5 and C1 were not traced.
+
+A developer's run of 3206 on three crowded cores, after the fixes for ages, still broke B13, L6, N8 and O2, mostly by a region's backlog.
+
 ## Checking the promises for 0.7.0
 
 The method and the rules are [those for 0.6.0](#checking-the-promises-for-060), with 300 s of faults unless they were chosen. No rule changed.

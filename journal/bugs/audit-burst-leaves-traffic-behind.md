@@ -37,3 +37,7 @@ switch under the mission load, was not measured. Ingest and traffic nodes have o
 --faults burst:14,switch+burst:8,overload:14`. Answers were degraded from 23 to 40 s after a burst alone, and ages reached 91 s after one with
 a switch of maps. That was no backlog. In a repeat the owners had matched the burst within 15 s, and the age still grew for a minute. The burst had come in the
 feed's first minute, and [become its usual volume](traffic-first-minute-burst-becomes-usual.md).
+
+**Bursts in switches.** A tester (a model) ran three bursts, each in a switch of maps, on four cores, and killed a traffic node in the third. That switch took 194 and 239 s, ages
+reached 74 s, and overrides took over 10 s. The same round alone took 30 s. Between bursts the traffic nodes' CPU had grown tenfold, which was not profiled, and adopters then competed with
+them. 0.7.0 was already slower in the second round. No fix was tried.
