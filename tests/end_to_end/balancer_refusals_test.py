@@ -418,20 +418,20 @@ class Refusals(unittest.TestCase):
 
         def push(_, context):
             if self.next_step() is HANG_UP:
-                relay.hang_up()
+                relay.callers[-1].shutdown(socket.SHUT_RDWR)
             else:
                 peers.append(context.peer())
             return b""
 
         self.nodes = self.nodes[:1]
         relay = self.start_grpc_node(self.nodes[0], PushProbes=push)
-        self.script = [HANG_UP, grpc.StatusCode.OK]
+        self.script = [HANG_UP, grpc.StatusCode.OK] * 2
         with self.balancer(start_nginx, "") as urls, grpc.insecure_channel(urlsplit(urls["grpc"]).netloc) as channel:
-            for _ in range(3):
+            for _ in range(4):
                 channel.unary_unary(PUSH)(b"batch", timeout=PATIENCE_S, wait_for_ready=True)
-        repeat, second, third = peers
-        self.assertNotEqual(repeat, second)
-        self.assertEqual(second, third)
+        *repeats, first_try, next_first_try = peers
+        self.assertEqual(len({*repeats, first_try}), 3)
+        self.assertEqual(first_try, next_first_try)
 
     def test_nginx_moves_a_long_grpc_try_from_a_kept_connection_to_a_new_one(self):
         def matrix(index, _, context):
