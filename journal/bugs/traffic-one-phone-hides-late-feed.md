@@ -103,6 +103,10 @@ These are wrong ages, measured as in the last table.
 
 The fourth row is the cost, all of it from batches 420 s apart.
 
+**The wait also put off the end of a shift.** Found by a tester (a model). A fall to 5% just after a backlog became usual only five minutes after the wait, so answers were degraded.
+A timely feed's starved minutes now count once the wait is over. `PlacesTest.EvenIfABacklogCameJustBefore` tests that, and 21 kinds of random feeds did not change.
+By the code, a backlog of over about eight minutes can still degrade an older feed for up to two minutes. That has no test.
+
 **Expected failures.** Three prompt cars hide a late feed whose batches are over about six minutes apart (`PlacesTest.NorDoFive`). A shorter upload still ages a small young feed for as
 long as it took to gather, and up to two minutes more (`OneUpload.AShorterOneIsForgottenOnceNoSecondHasCome`). The limit of five minutes only trades one for the other.
 A new owner knows only the rest of a batch that is coming in, so it may stop waiting too soon (`NorAreTheyIfTheOwnerChangesInTheMiddleOfOne`). No fix for that was tried.

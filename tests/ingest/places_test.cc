@@ -175,6 +175,18 @@ TEST_F(PlacesTest, TheEndOfAShiftIsUsualBeforeAnswersAreDegraded) {
   EXPECT_LT(age_s('A'), 15);
 }
 
+TEST_F(PlacesTest, EvenIfABacklogCameJustBefore) {
+  fleets_ = {{'D', {200}}};
+  run_for(10min);
+  std::string part;
+  for (int ago_s = 399; ago_s >= 0; --ago_s) pack('E', {200}, ago_s, part);
+  ++second_;
+  take(part);
+  fleets_['D'].cars /= 20;
+  run_for(9min);
+  EXPECT_LT(age_s('D'), 15);
+}
+
 TEST_F(PlacesTest, ALastingFallBecomesUsualOnlyAfterHours) {
   run_for(8min);
   fleets_['A'] = {4};
@@ -392,6 +404,14 @@ TEST_F(PlacesTest, ACollapseJustAfterASwitchOfMapsShows) {
   fleets_['A'] = {4};
   run_for(11min);
   EXPECT_NEAR(age_s('A'), 660, 6);
+}
+
+TEST_F(PlacesTest, AndAtARegionsEdge) {
+  run_for(3min);
+  switch_maps(/*inside_region=*/false);
+  fleets_['A'] = {4};
+  run_for(11min);
+  test::expect_known_bug("traffic-switch-hides-collapse-at-edge", age_s('A') > 600);
 }
 
 TEST_F(PlacesTest, OldFixesBesideALivingFeedDoNotAgeIt) {
