@@ -72,6 +72,12 @@ The tests are `Handover.AlsoIfSomeOfThosePhonesGoOff`, `NorIfMorePhonesComeOn`, 
 
 The tester found the last two. `RollCall` stays, as without it 30% or more of the answers were wrong in most kinds of street with parked phones.
 
+Another tester (a model) found two more on a cluster, both of which were right before `RollCall`. No fix was tried, and the causes are from reading.
+
+- Three parked cars that drive off beside a standstill of four pass for the line, which is then lost: 160 s for a true 980 s. `ARenamedStandstillOutlastsParkedCarsThatDriveOff` is expected to fail.
+- Parked phones that are silent for 140 s leave the count. If the line drives off meanwhile, they stand in for it once they are back: 590 or 970 s for a true 150 s.
+  `OneThatHasLeftIsNotBroughtBackByParkedPhonesThatWereSilent` is expected to fail.
+
 A line that has turned off its road before it is heard again stands like any whose cars fall silent. A secret that changes together with the upgrade from 0.7.0 is not noticed, nor is one change in 65,535.
 `NorIsOneWhoseNewNamesGoUnnoticed` is expected to fail.
 

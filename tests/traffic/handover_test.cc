@@ -450,6 +450,44 @@ TEST(Handover, OrMinutesAfterItLeftInTheRestart) {
   test::expect_known_bug("traffic-new-secret-erases-standstill", street.delays(850, 1500).most_s < 30);
 }
 
+TEST(Handover, ARenamedStandstillOutlastsParkedCarsThatDriveOff) {
+  const auto least_delay_s = [](bool are_renamed) {
+    Street street{kMain};
+    for (int place = 0; place < 4; ++place) street.drive(street.queue(1100 - 8 * place, 99, 0.0), 3 * place);
+    for (int place = 0; place < 3; ++place) {
+      street.drive(street.queue(1100 - 8 * place, 99, 0.0, -1e9, 600), -300,
+                   {.sent = [](double second) { return second > 0 ? std::optional{second} : std::nullopt; }});
+    }
+    if (are_renamed) rename_drivers_after(street, 500);
+    street.run_until(500);
+    street.take_over();
+    EXPECT_GT(street.delays(505, 595).least_s, 100);
+    return street.delays(700, 1200).least_s;
+  };
+  EXPECT_GT(least_delay_s(false), 100);
+  test::expect_known_bug("traffic-new-secret-erases-standstill", least_delay_s(true) > 100);
+}
+
+TEST(Handover, OneThatHasLeftIsNotBroughtBackByParkedPhonesThatWereSilent) {
+  const auto most_delay_s = [](bool are_renamed) {
+    Street street{kMain};
+    const auto sent = [](double second) {
+      return second > 0 && (second < 540 || second > 680) ? std::optional{second} : std::nullopt;
+    };
+    for (int place = 0; place < 4; ++place) {
+      street.drive(street.queue(1100 - 8 * place, 99, 0.0, 0, 630), 3 * place);
+      street.drive(street.queue(1100 - 8 * place, 99, 0.0, -1e9), -300, {.sent = sent});
+    }
+    if (are_renamed) rename_drivers_after(street, 500);
+    street.run_until(500);
+    street.take_over();
+    EXPECT_GT(street.delays(505, 625).least_s, 100);
+    return street.delays(850, 1200).most_s;
+  };
+  EXPECT_LT(most_delay_s(false), 30);
+  test::expect_known_bug("traffic-new-secret-erases-standstill", most_delay_s(true) < 30);
+}
+
 TEST(Handover, AndOneWhoseFeedIsBackLaterThanThatOfOthersIsNotLost) {
   Street street{kMain};
   for (int place = 0; place < 6; ++place) street.halt(place, 100 + 3 * place);
