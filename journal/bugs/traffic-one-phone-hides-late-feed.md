@@ -103,9 +103,12 @@ These are wrong ages, measured as in the last table.
 
 The fourth row is the cost, all of it from batches 420 s apart.
 
-**The wait also put off the end of a shift.** Found by a tester (a model). A fall to 5% just after a backlog became usual only five minutes after the wait, so answers were degraded.
-A timely feed's starved minutes now count once the wait is over. `PlacesTest.EvenIfABacklogCameJustBefore` tests that, and 21 kinds of random feeds did not change.
-By the code, a backlog of over about eight minutes can still degrade an older feed for up to two minutes. That has no test.
+**The wait also puts off the end of a shift.** Found by a tester (a model). A fall to 5% just after a backlog becomes usual only five minutes after the wait, so answers can be degraded meanwhile.
+Counting the starved minutes once the wait was over cured that. But another tester (a model) showed that one better minute then made a collapse usual for good, so it was undone.
+`PlacesTest.EvenIfABacklogCameJustBefore` is expected to fail, and `ButOneBetterMinuteDoesNotMakeACollapseUsual` guards the opposite. The wait stays, as without it stale traffic was marked fresh.
+
+That tester also found that three prompt cars still hide a late feed whose batches of minutes are uploaded newest first, or take 100 s to upload. No fix was tried.
+`NorIfTheirNewestChunkComesFirst` and `NorIfEachTakesLongToUpload` are expected to fail.
 
 **Expected failures.** Three prompt cars hide a late feed whose batches are over about six minutes apart (`PlacesTest.NorDoFive`). A shorter upload still ages a small young feed for as
 long as it took to gather, and up to two minutes more (`OneUpload.AShorterOneIsForgottenOnceNoSecondHasCome`). The limit of five minutes only trades one for the other.

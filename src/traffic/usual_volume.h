@@ -147,10 +147,9 @@ class UsualVolume {
     const bool was_burst = is_starved && may_be_burst() && per_minute > kLeastShareOfSteady * timely_.per_minute();
     if (have_extras_ended || was_burst) past_.clear();
     if (past_.empty()) return learn(std::min(per_minute, most_at_first_));
-    if (!is_starved) starved_.clear();
-    // A timely feed's fall began before the wait. What outlives a late feed may be only a few phones.
-    const size_t counted = !is_starved ? minutes : is_late() ? 1 : std::min(minutes, kFallMinutes);
-    for (size_t minute = 0; minute < counted; ++minute) is_starved ? starve(per_minute) : learn(per_minute);
+    if (is_starved) return starve(per_minute);
+    starved_.clear();
+    for (size_t minute = 0; minute < minutes; ++minute) learn(per_minute);
   }
 
   static float median_of(std::vector<float> volumes) {

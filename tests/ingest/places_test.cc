@@ -22,8 +22,9 @@ class PlacesTest : public testing::Test {
     bool is_parked = false;
     int late_s = 0;
     int sends_every_s = 1;
-    // One a second, the oldest first.
+    // One a second.
     int chunks = 1;
+    bool newest_first = false;
   };
 
   // Every car sends a fix each fourth second, and a seal is made each fifth.
@@ -34,7 +35,8 @@ class PlacesTest : public testing::Test {
       for (const auto& [mark, fleet] : fleets_) {
         const auto chunk = static_cast<int>((second_ - 1) % fleet.sends_every_s);
         for (int step = 0; step < fleet.sends_every_s; ++step) {
-          if (step * fleet.chunks / fleet.sends_every_s == chunk)
+          const int from_oldest = step * fleet.chunks / fleet.sends_every_s;
+          if ((fleet.newest_first ? fleet.chunks - 1 - from_oldest : from_oldest) == chunk)
             pack(mark, fleet, chunk + fleet.sends_every_s - 1 - step, part);
         }
       }
@@ -184,7 +186,24 @@ TEST_F(PlacesTest, EvenIfABacklogCameJustBefore) {
   take(part);
   fleets_['D'].cars /= 20;
   run_for(9min);
-  EXPECT_LT(age_s('D'), 15);
+  test::expect_known_bug("traffic-one-phone-hides-late-feed", age_s('D') < 15);
+}
+
+TEST_F(PlacesTest, ButOneBetterMinuteDoesNotMakeACollapseUsual) {
+  fleets_ = {{'D', {200}}};
+  run_for(10min);
+  std::string part;
+  for (int ago_s = 370; ago_s >= 0; --ago_s) pack('E', {200}, ago_s, part);
+  ++second_;
+  take(part);
+  fleets_['D'] = {2};
+  run_for(6min);
+  EXPECT_GT(age_s('D'), 300);
+  fleets_['D'] = {10};
+  run_for(1min);
+  fleets_['D'] = {2};
+  run_for(5min);
+  EXPECT_GT(age_s('D'), 240);
 }
 
 TEST_F(PlacesTest, ALastingFallBecomesUsualOnlyAfterHours) {
@@ -639,6 +658,25 @@ TEST_F(PlacesTest, NorAreTheyIfTheOwnerChangesInTheMiddleOfOne) {
   take_over();
   fleets_['D'] = {3};
   run_for(265s);
+  test::expect_known_bug("traffic-one-phone-hides-late-feed", age_s('D') > 195);
+}
+
+TEST_F(PlacesTest, NorIfTheirNewestChunkComesFirst) {
+  fleets_ = {{'E', {.cars = 60, .late_s = 200, .sends_every_s = 180, .chunks = 20, .newest_first = true}}};
+  run_for(20s);
+  fleets_['D'] = {3};
+  EXPECT_GT(age_s('D'), 195);
+  run_for(5min);
+  test::expect_known_bug("traffic-one-phone-hides-late-feed", age_s('D') > 195);
+}
+
+TEST_F(PlacesTest, NorIfEachTakesLongToUpload) {
+  fleets_ = {{'E', {.cars = 60, .late_s = 200, .sends_every_s = 240, .chunks = 100}}};
+  run_for(20s);
+  fleets_['D'] = {3};
+  run_for(2min);
+  EXPECT_GT(age_s('D'), 195);
+  run_for(5min);
   test::expect_known_bug("traffic-one-phone-hides-late-feed", age_s('D') > 195);
 }
 
