@@ -107,8 +107,9 @@ The fourth row is the cost, all of it from batches 420 s apart.
 Counting the starved minutes once the wait was over cured that. But another tester (a model) showed that one better minute then made a collapse usual for good, so it was undone.
 `PlacesTest.EvenIfABacklogCameJustBefore` is expected to fail, and `ButOneBetterMinuteDoesNotMakeACollapseUsual` guards the opposite. The wait stays, as without it stale traffic was marked fresh.
 
-That tester also found that three prompt cars still hide a late feed whose batches of minutes are uploaded newest first, or take 100 s to upload. No fix was tried.
-`NorIfTheirNewestChunkComesFirst` and `NorIfEachTakesLongToUpload` are expected to fail.
+That tester also found that three prompt cars still hide a late feed whose batches of minutes are uploaded newest first, slowly or with pauses, or come beside one straggler. No fix was tried.
+`NorIfTheirNewestChunkComesFirst`, `NorIfEachTakesLongToUpload`, `NorIfLongPausesPartTheirChunks` and `NorIfOneStragglerSendsBetweenThem` are expected to fail.
+A prompt feed that turns into late batches, beside a twentieth that stays prompt, looks fresh too. That may be the fall that becomes usual, and has no test.
 
 **Expected failures.** Three prompt cars hide a late feed whose batches are over about six minutes apart (`PlacesTest.NorDoFive`). A shorter upload still ages a small young feed for as
 long as it took to gather, and up to two minutes more (`OneUpload.AShorterOneIsForgottenOnceNoSecondHasCome`). The limit of five minutes only trades one for the other.

@@ -22,8 +22,8 @@ class PlacesTest : public testing::Test {
     bool is_parked = false;
     int late_s = 0;
     int sends_every_s = 1;
-    // One a second.
     int chunks = 1;
+    int chunks_apart_s = 1;
     bool newest_first = false;
   };
 
@@ -36,7 +36,7 @@ class PlacesTest : public testing::Test {
         const auto chunk = static_cast<int>((second_ - 1) % fleet.sends_every_s);
         for (int step = 0; step < fleet.sends_every_s; ++step) {
           const int from_oldest = step * fleet.chunks / fleet.sends_every_s;
-          if ((fleet.newest_first ? fleet.chunks - 1 - from_oldest : from_oldest) == chunk)
+          if ((fleet.newest_first ? fleet.chunks - 1 - from_oldest : from_oldest) * fleet.chunks_apart_s == chunk)
             pack(mark, fleet, chunk + fleet.sends_every_s - 1 - step, part);
         }
       }
@@ -678,6 +678,26 @@ TEST_F(PlacesTest, NorIfEachTakesLongToUpload) {
   EXPECT_GT(age_s('D'), 195);
   run_for(5min);
   test::expect_known_bug("traffic-one-phone-hides-late-feed", age_s('D') > 195);
+}
+
+TEST_F(PlacesTest, NorIfLongPausesPartTheirChunks) {
+  fleets_ = {{'E', {.cars = 60, .late_s = 200, .sends_every_s = 240, .chunks = 4, .chunks_apart_s = 20}}};
+  run_for(20s);
+  fleets_['D'] = {3};
+  run_for(1min);
+  EXPECT_GT(age_s('D'), 195);
+  run_for(6min);
+  test::expect_known_bug("traffic-one-phone-hides-late-feed", age_s('D') > 195);
+}
+
+TEST_F(PlacesTest, NorIfOneStragglerSendsBetweenThem) {
+  fleets_ = {{'E', {.cars = 60, .late_s = 200, .sends_every_s = 330}}, {'F', {.cars = 1, .late_s = 130}}};
+  run_for(20s);
+  fleets_['D'] = {3};
+  run_for(30s);
+  EXPECT_GT(age_s('D'), 120);
+  run_for(9min);
+  test::expect_known_bug("traffic-one-phone-hides-late-feed", age_s('D') > 120);
 }
 
 // The parameter is the number of prompt cars.
