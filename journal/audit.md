@@ -496,10 +496,17 @@ These runs shared a crowded machine. The only change to the check is b0aea33, wh
 | 6201 | 0289bc2 | B4 3, B10 3 | None |
 | 6202, with cut-off leaders, restarts, switches and bursts | 0289bc2 | As today's, and B4 6, B10 4 | B13 169, L6 3,580, N8 1, O1 4 |
 | 6202, its switches alone | 45e486a | B13 72, L6 3,639, N8 12 | The same |
+| 6301 | dc4b6b9 | L3 69 | None |
+| 6302 | dc4b6b9 | L7 316, B4 1, B10 1 | None |
+| 6303 | dc4b6b9 | L6 13,922 | The same |
+| 6304 | dc4b6b9 | B4 3, B10 3 | None |
 
 No run showed a lost batch, a wrong time, or an answer with no floor that went back. R2 was the check restarting a node that it had removed. L3 is
 [the split](bugs/service-split-moves-on-without-whole-map.md), which in 6107 was not traced. O1 was a closure that took 10.6 s. B13, L6, N8, O2 and O3 came with
 [bursts on full cores](bugs/audit-burst-leaves-traffic-behind.md), and in 3206 with a burst in the first minute. S5, R5 and C1 were not traced.
+
+The product has not changed since dc4b6b9. L6 in 6303 was probably [a burst in a rise](bugs/traffic-burst-in-rise-ages-feed.md). L7 in 6302, and by its faults L3 in 6301, were calls refused
+when a query voter was lost together with the ingest majority. In 6303 and 6304, one round each gave a new member an empty disk in place of an old one, as it had no copy.
 
 A developer's run of 3206 on three crowded cores, after the fixes for ages, still broke B13, L6, N8 and O2, mostly by a region's backlog.
 

@@ -385,6 +385,19 @@ TEST_F(PlacesTest, ASenderThatOutlastsABurstAndFailsIsMissedForFiveMinutesWhoeve
   }
 }
 
+TEST_F(PlacesTest, NorDoesABurstAgeOneThatHasJustGrown) {
+  fleets_['A'] = {20};
+  run_for(65s);
+  fleets_['A'] = {400};
+  run_for(130s);
+  EXPECT_LT(age_s('A'), 6);
+  fleets_['A'] = {400'000};
+  run_for(10s);
+  fleets_['A'] = {400};
+  run_for(150s);
+  test::expect_known_bug("traffic-burst-in-rise-ages-feed", age_s('A') < 20);
+}
+
 TEST_F(PlacesTest, BurstsThatKeepComingNeverAgeAHealthyFeed) {
   fleets_['A'] = {40};
   run_for(10min);
