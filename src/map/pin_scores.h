@@ -39,6 +39,12 @@ class PinScores {
   const Vicinity& vicinity() const { return vicinity_; }
   const Aim& aim() const { return aim_; }
 
+  float distance_m(Coordinate place) const {
+    const float east = wrap_x(int64_t{place.x} - pin_.place.x) * vicinity_.metres_per_x();
+    const float north = (place.y - pin_.place.y) * Vicinity::kMetresPerY;
+    return std::sqrt(east * east + north * north);
+  }
+
   // From 1 for a step in the direction of the pin's heading to -1 for one in the opposite direction.
   float agreement(const Step& step) const {
     return std::clamp((step.east * aim_.east + step.north * aim_.north) * step.per_metre, -1.0F, 1.0F);

@@ -33,6 +33,9 @@ struct Pin {
   const SnapRule* rule = &kSnapRule;
   // Set if a trip starts here. The pin is then a car, which cannot walk past a bollard or a ban as a rider can.
   const MapBarriers* starts_under = nullptr;
+  // If its segment is valid, an original that the pin is known to be on, which spares the search. Without a heading the
+  // pin gets the road's other direction too. One outside the radius counts for nothing.
+  Position road;
 };
 
 // Where a pin was placed: one direction of a road, both, or the ways into and out of a junction.
@@ -57,10 +60,18 @@ struct Snap {
   float distance_m = 0;
   uint32_t count = 0;
   std::array<Position, kMaxPositions> slots;
+  // Of Pin::starts_under, placing has asked only about these segments and the turns onto them.
+  IdRange<SegmentId> asked_about;
+};
+
+struct Snapping {
+  const Pin* pin;
+  Snap* snap;
 };
 
 // Places each pin alone, and writes snaps[i] for pins[i]. A batch is faster only because its cache misses overlap.
 void snap(const Map& map, std::span<const Pin> pins, std::span<Snap> snaps);
+void snap_each(const Map& map, std::span<const Snapping> all);
 Snap snap(const Map& map, const Pin& pin);
 
 // Appends the positions where a trip to a snapped pin may end: its own, and the same places on their segments' copies.

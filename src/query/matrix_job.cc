@@ -32,16 +32,13 @@ void list_placements(const Side& side, std::span<const map::Snap> snaps,
   }
 }
 
-Snaps place_all(const Placer& placer, const v1::MatrixRequest& request, MovedPoints& moved) {
+Snaps clear_all(const overlay::Costs& costs, const v1::MatrixRequest& request, Snapped& snapped, MovedPoints& moved) {
   const int sources = request.sources_size();
-  Snaps snaps = placer.snap_all(sources, request.sources(), request.targets());
-  for (int i = 0; i < sources; ++i) {
-    placer.clear_barriers(request.sources(i), Role::kStart, snaps[i], "source", i, moved);
-  }
+  for (int i = 0; i < sources; ++i) snapped.clear_barriers(costs, i, Role::kStart, "source", i, moved);
   for (int i = 0; i < request.targets_size(); ++i) {
-    placer.clear_barriers(request.targets(i), Role::kEnd, snaps[sources + i], "target", i, moved);
+    snapped.clear_barriers(costs, sources + i, Role::kEnd, "target", i, moved);
   }
-  return snaps;
+  return std::move(snapped.snaps);
 }
 
 std::string why_no_way_from(const overlay::Costs& costs, const map::Snap& source) {
@@ -65,9 +62,13 @@ double furthest_m(const Snaps& snaps, Coordinate from) {
 
 MatrixJob::MatrixJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule,
                      const snapshot::PlaceIndex* places)
+    : MatrixJob(costs, request, Placer{costs, rule}.snap_all(request), places) {}
+
+MatrixJob::MatrixJob(const overlay::Costs& costs, const Request& request, Snapped&& snapped,
+                     const snapshot::PlaceIndex* places)
     : costs_(costs),
       request_(request),
-      snaps_(place_all({costs, rule}, request, moved_)),
+      snaps_(clear_all(costs, request, snapped, moved_)),
       sources_(costs.map(), source_snaps(), overlay::Direction::kFromSource),
       targets_(costs.map(), target_snaps(), overlay::Direction::kToTarget),
       places_(places),

@@ -15,6 +15,8 @@ class MatrixJob {
   // Borrows `places` too. Without them, it passes none.
   MatrixJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule = map::kSnapRule,
             const snapshot::PlaceIndex* places = nullptr);
+  // For a request whose points have been snapped under these costs.
+  MatrixJob(const overlay::Costs& costs, const Request& request, Snapped&& snapped, const snapshot::PlaceIndex* places);
 
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);

@@ -14,28 +14,42 @@ map::Pin Placer::pin_of(const v1::Point& point, Role role) const {
   return pin;
 }
 
-Snaps Placer::snap_all(int starts, const Points& points, const Points& more) const {
-  costs_.map().check_not_overwritten();
-  // Pins and ends are built where they will lie. Copying a struct whose fields have just been stored stalls the core.
-  ShortList<map::Pin, 64> pins(points.size() + more.size(), boost::container::default_init);
-  map::Pin* pin = pins.data();
-  for (const Points* list : {&points, &more}) {
-    for (const v1::Point& point : *list) {
-      new (pin++) map::Pin{pin_of(point, starts-- > 0 ? Role::kStart : Role::kEnd)};
-    }
-  }
-  Snaps snaps(pins.size(), boost::container::default_init);
-  map::snap(costs_.map(), span_of(pins), {snaps.data(), snaps.size()});
-  return snaps;
+Snapped Placer::snap_all(const CallPoints& call) const {
+  Snapped snapped;
+  snap_all({&call, 1}, {&snapped, 1});
+  return snapped;
 }
 
-void Placer::clear_barriers(const v1::Point& point, Role role, map::Snap& snap, std::string_view side, int index,
-                            MovedPoints& moved) const {
-  if (!costs_.barriers.any()) return;
+void Placer::snap_all(std::span<const CallPoints> calls, std::span<Snapped> snapped) const {
+  costs_.map().check_not_overwritten();
+  ShortList<map::Snapping, 128> searches;
+  for (size_t call = 0; call < calls.size(); ++call) {
+    const auto& [lists, starts] = calls[call];
+    auto& [pins, snaps] = snapped[call];
+    // Pins and ends are built where they will lie. Copying a struct whose fields have just been stored stalls the core.
+    pins.resize(lists[0]->size() + (lists[1] == nullptr ? 0 : lists[1]->size()), boost::container::default_init);
+    snaps.resize(pins.size(), boost::container::default_init);
+    int at = 0;
+    for (const Points* list : lists) {
+      if (list == nullptr) continue;
+      for (const v1::Point& point : *list) {
+        new (&pins[at]) map::Pin{pin_of(point, at < starts ? Role::kStart : Role::kEnd)};
+        searches.push_back({&pins[at], &snaps[at]});
+        ++at;
+      }
+    }
+  }
+  map::snap_each(costs_.map(), span_of(searches));
+}
+
+void Snapped::clear_barriers(const overlay::Costs& costs, size_t point, Role role, std::string_view side, int index,
+                             MovedPoints& moved) {
+  if (!costs.barriers.any()) return;
   const auto clear = role == Role::kStart ? closures::start_clear_of
                      : role == Role::kEnd ? closures::end_clear_of
                                           : closures::waypoint_clear_of;
-  if (!clear(costs_.map(), costs_.barriers, pin_of(point, role), snap)) return;
+  map::Snap& snap = snaps[point];
+  if (!clear(costs.map(), costs.barriers, pins[point], snap)) return;
   v1::Moved& entry = *moved.Add();
   entry.set_side(std::string{side});
   entry.set_index(index);

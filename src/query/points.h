@@ -24,17 +24,36 @@ std::span<const T> span_of(const ShortList<T, kInPlace>& list) {
 
 enum class Role : uint8_t { kStart, kWaypoint, kEnd };
 
-// Places a call's points under one snapshot. Borrows its costs.
+// The points of one call. Borrows its request.
+struct CallPoints {
+  CallPoints(const v1::MatrixRequest& call) : lists{&call.sources(), &call.targets()}, starts(call.sources_size()) {}
+  CallPoints(const v1::RouteRequest& call) : lists{&call.points()}, starts(1) {}
+
+  // The second may be null.
+  std::array<const Points*, 2> lists;
+  // So many come first where trips start.
+  int starts;
+};
+
+// A call's points on their roads, before barriers have moved any. It is good under the snapshot of its Placer.
+struct Snapped {
+  // Moves a point as the barriers require, and lists it in `moved` if its place has changed.
+  void clear_barriers(const overlay::Costs& costs, size_t point, Role role, std::string_view side, int index,
+                      MovedPoints& moved);
+
+  ShortList<map::Pin, 2> pins;
+  Snaps snaps;
+};
+
+// Places points under one snapshot. Borrows its costs.
 class Placer {
  public:
   Placer(const overlay::Costs& costs, const map::SnapRule& rule) : costs_(costs), rule_(rule) {}
 
   map::Pin pin_of(const v1::Point& point, Role role) const;
-  // The first `starts` points are where trips start. Those of `more` follow, and their cache misses overlap.
-  Snaps snap_all(int starts, const Points& points, const Points& more = {}) const;
-  // Moves a point as the barriers require, and lists it in `moved` if its place has changed.
-  void clear_barriers(const v1::Point& point, Role role, map::Snap& snap, std::string_view side, int index,
-                      MovedPoints& moved) const;
+  Snapped snap_all(const CallPoints& call) const;
+  // Writes snapped[i] for calls[i]. The cache misses of all their points overlap.
+  void snap_all(std::span<const CallPoints> calls, std::span<Snapped> snapped) const;
 
  private:
   const overlay::Costs& costs_;

@@ -63,13 +63,15 @@ Error off_map_error(int index, const v1::Point& point) {
 
 RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule,
                    const EditStart& edit_start)
+    : RouteJob(costs, request, Placer{costs, rule}.snap_all(request), edit_start) {}
+
+RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, Snapped&& snapped, const EditStart& edit_start)
     : costs_(costs), map_(costs.map()), request_(request) {
-  const Placer placer{costs, rule};
-  Snaps snaps = placer.snap_all(1, request.points());
+  Snaps& snaps = snapped.snaps;
   if (edit_start.snapped) edit_start.snapped(snaps.front());
   for (int point = 0; point < request.points_size(); ++point) {
     const Role role = point == 0 ? Role::kStart : point + 1 == request.points_size() ? Role::kEnd : Role::kWaypoint;
-    placer.clear_barriers(request.points(point), role, snaps[point], "point", point, moved_);
+    snapped.clear_barriers(costs, point, role, "point", point, moved_);
     if (point == 0 && edit_start.cleared) edit_start.cleared(snaps.front());
     add_stops(costs.barriers, point, snaps[point]);
   }

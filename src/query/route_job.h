@@ -22,6 +22,8 @@ class RouteJob {
 
   RouteJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule = map::kSnapRule,
            const EditStart& edit_start = {});
+  // For a request whose points have been snapped under these costs.
+  RouteJob(const overlay::Costs& costs, const Request& request, Snapped&& snapped, const EditStart& edit_start = {});
 
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);

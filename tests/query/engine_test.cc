@@ -225,7 +225,7 @@ TEST(Engine, NothingIsWorkedOutFromAMapThatWasCopiedOver) {
   const map::Map& map = staged.costs.map();
   overlay::Search search;
   const testing::ExitedWithCode failed{1};
-  EXPECT_EXIT(Placer(staged.costs, map::kSnapRule).snap_all(0, {}), failed, "overwritten while in use");
+  EXPECT_EXIT(Placer(staged.costs, map::kSnapRule).snap_all({}, {}), failed, "overwritten while in use");
   EXPECT_EXIT(std::ignore = work_on(pb::BlockRequest{}, staged, search), failed, "overwritten while in use");
   EXPECT_EXIT(std::ignore = work_on(pb::WeighRequest{}, staged, search), failed, "overwritten while in use");
   EXPECT_EXIT(stage(map, 2, [](SegmentId) { return map::Speed::from_kmh(18); }), failed, "overwritten while in use");
