@@ -490,9 +490,8 @@ Neither seed was run again, so it is not proved. Both kept every rule on exactne
 
 ### Coincident roads
 
-Roads that tie exactly should all count. Two that lie on one line, but are drawn in opposite directions, are each measured from their own start in floats, so rounding decides.
-Of 95 pickups beside one such pair, 63 got both roads, 19 one and 13 the other. The measuring is as in 0.8.0. This is a fault in the product, and is not fixed. The harness now
-notes just this form, with the point square to both roads, and fails no run for it. **That makes E6 weaker,** and `MISSING_TWIN` should go with the fault.
+Roads that tie exactly should all count. Two that lie on one line, but are drawn in opposite directions, were each measured from their own start in floats, so rounding decided.
+Of 95 pickups beside one such pair, 63 got both roads, 19 one and 13 the other. That is how 0.8.0 measures. It is [mended](snapping.md#coincident-roads), and E6 is strict again.
 
 ### False alarms
 

@@ -21,6 +21,13 @@ No node crashed.
 
 - **A plain route ignored gates.** With no positions asked for, it took a short cut past the search for detours: 981 s in Porto, where
   the matrix had 101 s. That hit 39 of 15,130 pairs, and none of 6,475 after the fix. `verify` had agreed with every recorded call.
+  That short cut needs labels, so `RandomClosures.*` caught it only once its worlds had them.
+- **A driver at the end of a closed bridge got no time to the shut-in village ahead.** In Monaco, with ways 123008093 and 122969447
+  closed, 18 m earlier it was 11 s. The village's own street had been ranked as a way off the bridge, and its direction that ends there won.
+  A driver now keeps the shut-in streets at their junction, beside the way off.
+- **A route with a waypoint was `not_found` though each leg had an answer.** All three points were shut in, and the waypoint was moved to
+  where the driver could not get. Leaving it in place whenever the driver is shut in would fail one in a shut-in town, whose waypoint is
+  in a trap. So the search gets both places, and prefers the waypoint's own.
 - **Lines of holidays were misread.** `not,2027-01-08` and `2027-01-08,false` added the day, and `2027-01-08,US,CA` added it in New York.
   They now fail the build.
 - **Uploads that go backwards degraded a healthy place.** Each phone uploaded every two minutes, newest fix first, a fix a second. The age is now about 230 s.
@@ -69,12 +76,8 @@ These are on Monaco's extract. Points are longitude, latitude and heading.
 
 | Closed ways | Call | What happens |
 |---|---|---|
-| 123008093, 122969447 | From 7.3604164, 43.729788, 88 to 7.3618696, 43.7298315 | The driver is at the end of a closed bridge, and gets no time to a pickup in the shut-in village ahead. 18 m earlier it is 11 s, and 7 m later 9 s. `start_on_shut_in_road` keeps only the position that faces the bridge |
 | 176395396, 176757512, 120114109, 177380385, 200998964, 176082025, 120114107 | `Route`, then `Navigate`, from 7.4170423, 43.7317571 to 7.4170036, 43.7313977 | The route takes 106 s, and `Navigate` answers `not_found`. Probably the heading that `start_of_best` lends puts the driver on a shut-in road. With a twelfth of the ways closed, that happens to one trip in 3,000. 0.8.0 answered |
 | 176075907, 164338230, 159170522, 120062665 | The same, from 7.4184656, 43.7342598, 293.4 to 7.4822326, 43.765497 | `Navigate` takes the driver to be 15 segments on, and gives 711 s for 782 s. So did 0.8.0 |
-
-A route with a waypoint can also be `not_found` though each leg has an answer. That was seen once, with all three points shut in. The waypoint
-cannot be left for the main network, so it is moved to where the driver cannot get.
 
 ### A place that is read as a name
 

@@ -106,6 +106,13 @@ was too noisy to tell the three gains apart. Marking private and short roads in 
 Old load records hold answers under the first rule, which is therefore kept as a second set of numbers. With today's
 rule, 150 of 310 calls of such a record differed; with its own, none.
 
+## Coincident roads
+
+Two roads on one line tied only if they were drawn in the same direction. Version 4 measures every piece from its
+southern end, and the map's builder cuts a long line from that end too. The alternative was a tolerance for parallel
+pieces, which would also serve lines of over about 130 m in older map files. It needs a second pass and one more threshold,
+so it was not built.
+
 ## Places where no car waits
 
 A penalty of 15 m for motorways and ferries lost to ordinary geometry: a quay 35 m from its road, or a flyover of

@@ -122,6 +122,12 @@ bool start_on_closed_road(const map::Map& map, const map::MapBarriers& barriers,
     return beyond_cm ? uint64_t{*beyond_cm} + segment.length_cm - part_cm(segment, at.offset) + 1 : 0;
   };
   const auto rank = [&](map::Position at) { return std::pair{leads_nowhere(map, pin, at), way_out_cm(at)}; };
+  // At a junction it may also stand at shut-in streets. They are no way off, but it can get to what lies in them.
+  map::Snap shut_in;
+  for (const map::Position at : snap.positions()) {
+    if (pin.rule->version >= 4 && is_shut_in(map, barriers, at.segment)) shut_in.add(at);
+  }
+  snap.drop_unless_all([&](map::Position at) { return std::ranges::count(shut_in.positions(), at) > 0; });
   map::Position best = snap.slots.front();
   const auto wins_tie = [&](map::Position way) {
     return pin.rule->version >= 4 && rank(way) == rank(best) &&
@@ -144,6 +150,7 @@ bool start_on_closed_road(const map::Map& map, const map::MapBarriers& barriers,
   }
   snap.count = 1;
   snap.slots.front() = best;
+  for (const map::Position at : shut_in.positions()) snap.add(at);
   return false;
 }
 
@@ -209,6 +216,15 @@ bool end_clear_of(const map::Map& map, const map::MapBarriers& barriers, const m
 
 bool waypoint_clear_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin, map::Snap& snap) {
   return arrive_clear_of(map, barriers, pin, map::Visit::kGoesOn, snap);
+}
+
+std::optional<map::Snap> shut_in_waypoint(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin,
+                                          map::Snap snap) {
+  const auto is_cut_off = [&](map::Position at) { return barriers.is_cut_off(map, at.segment); };
+  const auto is_in_trap = [&](map::Position at) { return is_trap(map, barriers, at.segment); };
+  if (pin.rule->version < 4 || !snap.drop_unless_all(is_cut_off) || std::ranges::none_of(snap.positions(), is_in_trap))
+    return std::nullopt;
+  return snap;
 }
 
 }  // namespace kestrel::closures

@@ -22,4 +22,9 @@ bool end_clear_of(const map::Map& map, const map::MapBarriers& barriers, const m
 // Likewise for a trip that goes on, and so must keep out of a zone that it could leave only by a closed road.
 bool waypoint_clear_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin, map::Snap& snap);
 
+// For a waypoint that cars can get to but not leave for a main network, the positions that a pickup there has. A route
+// keeps to them if it can go on from there, and else takes those of waypoint_clear_of.
+std::optional<map::Snap> shut_in_waypoint(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin,
+                                          map::Snap snap);
+
 }  // namespace kestrel::closures

@@ -21,7 +21,8 @@ constexpr hn::CappedTag<float, 16> kFloats;
 constexpr hn::RebindToSigned<decltype(kFloats)> kInts;
 using Floats = hn::Vec<decltype(kFloats)>;
 
-// Measures one vector of pieces from `first` on, and calls use(square, share, step_east, step_north).
+// Measures one vector of pieces from `first` on, and calls use(square, share, step_east, step_north). The step may
+// point either way.
 template <typename Use>
 HWY_INLINE void measure_lanes(const uint32_t* starts, const uint32_t* ends, size_t first, const Viewpoint& from,
                               Use use) {
@@ -29,8 +30,13 @@ HWY_INLINE void measure_lanes(const uint32_t* starts, const uint32_t* ends, size
   const auto metres_per_y = hn::Set(kFloats, static_cast<float>(kMetresPerUnit));
   const auto from_x = hn::Set(kInts, from.x);
   const auto from_y = hn::Set(kInts, from.y);
-  const auto start = hn::LoadU(kInts, reinterpret_cast<const int32_t*>(starts + first));
-  const auto end = hn::LoadU(kInts, reinterpret_cast<const int32_t*>(ends + first));
+  const auto drawn_from = hn::LoadU(kInts, reinterpret_cast<const int32_t*>(starts + first));
+  const auto drawn_to = hn::LoadU(kInts, reinterpret_cast<const int32_t*>(ends + first));
+  // With this bit flipped, words ascend northwards and then eastwards.
+  const auto x_sign = hn::Set(kInts, 0x8000), compared = hn::Set(kInts, -int{from.is_either_way});
+  const auto is_turned = ((drawn_from & compared) ^ x_sign) > ((drawn_to & compared) ^ x_sign);
+  const auto start = hn::IfThenElse(is_turned, drawn_to, drawn_from);
+  const auto end = hn::IfThenElse(is_turned, drawn_from, drawn_to);
   // Whole units stay exact as floats, so pieces that meet at their nearest place tie exactly.
   const auto x = hn::ConvertTo(kFloats, hn::ShiftRight<16>(hn::ShiftLeft<16>(start)) - from_x);
   const auto y = hn::ConvertTo(kFloats, hn::ShiftRight<16>(start) - from_y);
@@ -44,7 +50,8 @@ HWY_INLINE void measure_lanes(const uint32_t* starts, const uint32_t* ends, size
   const auto east = (x + share * step_x) * metres_per_x;
   const auto north = (y + share * step_y) * metres_per_y;
   const auto square = east * east + north * north;
-  use(square, share, step_east, step_north);
+  use(square, hn::IfThenElse(hn::RebindMask(kFloats, is_turned), hn::Set(kFloats, 1.0F) - share, share), step_east,
+      step_north);
 }
 
 HWY_INLINE uint64_t bits_of(hn::Mask<decltype(kFloats)> mask) {

@@ -14,6 +14,8 @@ struct Viewpoint {
   int32_t x;
   int32_t y;
   float metres_per_x;
+  // Measures each piece from its southern end, so that two which are drawn in opposite directions tie exactly.
+  bool is_either_way;
 };
 
 // For each of a batch of pieces, its place nearest to a viewpoint.

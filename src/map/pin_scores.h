@@ -30,7 +30,10 @@ inline void prefetch_segments(const Map& map, const TilePieces& pieces, size_t i
 class PinScores {
  public:
   PinScores(const Map& map, const Pin& pin)
-      : map_(map), pin_(pin), vicinity_(pin.place), penalties_(pin.heading ? pin.rule->moving : pin.rule->standing) {
+      : map_(map),
+        pin_(pin),
+        vicinity_(pin.place, pin.rule->version >= 4),
+        penalties_(pin.heading ? pin.rule->moving : pin.rule->standing) {
     if (!pin.heading) return;
     aim_ = {static_cast<float>(cos_degrees(*pin.heading - 90.0)), static_cast<float>(cos_degrees(*pin.heading)),
             kCrosswiseM};

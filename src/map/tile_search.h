@@ -140,9 +140,11 @@ class Vicinity {
   static constexpr auto kMetresPerY = static_cast<float>(kMetresPerUnit);
 
   Vicinity() = default;
-  explicit Vicinity(Coordinate place)
+  // See Viewpoint.
+  explicit Vicinity(Coordinate place, bool is_either_way = false)
       : place_(place),
-        metres_per_x_(static_cast<float>(kMetresPerUnit * std::max(squeeze_at(place.y), kLeastSqueeze))) {}
+        metres_per_x_(static_cast<float>(kMetresPerUnit * std::max(squeeze_at(place.y), kLeastSqueeze))),
+        is_either_way_(is_either_way) {}
 
   Coordinate place() const { return place_; }
   float metres_per_x() const { return metres_per_x_; }
@@ -155,7 +157,7 @@ class Vicinity {
   }
 
   Viewpoint viewpoint(const Tile& tile) const {
-    return {static_cast<int32_t>(place_.x - tile.centre_x), place_.y - tile.centre_y, metres_per_x_};
+    return {static_cast<int32_t>(place_.x - tile.centre_x), place_.y - tile.centre_y, metres_per_x_, is_either_way_};
   }
 
   // A radius within which the tile holds every piece. Negative for a place outside it.
@@ -254,6 +256,7 @@ class Vicinity {
 
   Coordinate place_;
   float metres_per_x_ = kMetresPerY;
+  bool is_either_way_ = false;
 };
 
 }  // namespace kestrel::map

@@ -65,7 +65,7 @@ Snap departures_after(const Map& map, const MapBarriers& barriers, const Snap& s
       if (own == at || (is_link && own.segment == at.segment)) departures.add(own);
     }
     const Position turned = turned_round(map, at);
-    if (turned.segment.valid() && !is_trap(map, barriers, turned.segment)) reach(turned);
+    if (turned.segment.valid() && !is_closed(map, barriers, turned.segment)) reach(turned);
     if (is_link) reach({at.segment, Position::kEnd});
     if (at.offset != Position::kEnd) continue;
     for (const SegmentId to : open_turns(map, barriers, at.segment)) reach({map.original_of(to), 0});

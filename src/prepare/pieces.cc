@@ -45,12 +45,18 @@ void for_each_piece(const map::RoadNetwork& network, RoadId road, Emit emit) {
     const int32_t units = std::max(std::abs(wrap_x(int64_t{to.x} - from.x)), std::abs(to.y - from.y));
     // Rounding may lengthen a piece by one unit.
     const int32_t count = units / (map::kMaxPieceUnits - 1) + 1;
+    // A line is cut at the same places whichever way it is drawn.
+    const auto cut_at = [&](int32_t part) {
+      return std::pair{from.y, from.x} < std::pair{to.y, to.x}
+                 ? map::between(from, to, static_cast<double>(part) / count)
+                 : map::between(to, from, static_cast<double>(count - part) / count);
+    };
     for (int32_t part = 0; part < count; ++part) {
       const double start = static_cast<double>(part) / count;
       const double end = static_cast<double>(part + 1) / count;
-      emit_on_both_sides({map::between(from, to, start), map::between(from, to, end), road,
-                          offset_at(done_m + step_m * start), offset_at(done_m + step_m * end)},
-                         emit);
+      emit_on_both_sides(
+          {cut_at(part), cut_at(part + 1), road, offset_at(done_m + step_m * start), offset_at(done_m + step_m * end)},
+          emit);
     }
     done_m += step_m;
   }

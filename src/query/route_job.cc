@@ -4,6 +4,7 @@
 
 #include "base/square.h"
 #include "closures/arrival_copies.h"
+#include "closures/open_places.h"
 #include "map/geometry.h"
 #include "map/path.h"
 
@@ -71,6 +72,10 @@ RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, Snapped&
   if (edit_start.snapped) edit_start.snapped(snaps.front());
   for (int point = 0; point < request.points_size(); ++point) {
     const Role role = point == 0 ? Role::kStart : point + 1 == request.points_size() ? Role::kEnd : Role::kWaypoint;
+    if (role == Role::kWaypoint) {
+      const auto shut_in = closures::shut_in_waypoint(map_, costs.barriers, snapped.pins[point], snaps[point]);
+      if (shut_in) add_stops(costs.barriers, point, *shut_in, true);
+    }
     snapped.clear_barriers(costs, point, role, "point", point, moved_);
     if (point == 0 && edit_start.cleared) edit_start.cleared(snaps.front());
     add_stops(costs.barriers, point, snaps[point]);
@@ -89,15 +94,15 @@ void RouteJob::add_legs() {
   }
 }
 
-void RouteJob::add_stops(const map::MapBarriers& barriers, int point, const map::Snap& snap) {
+void RouteJob::add_stops(const map::MapBarriers& barriers, int point, const map::Snap& snap, bool is_shut_in) {
   if (point == 0 || point + 1 == request_.points_size() || !snap.placed()) {
     stops_.push_back({point, snap, snap});
   } else if (request_.continue_straight()) {
     for (map::Pass& pass : map::passes_at(map_, map::outside_gates(map_, barriers, snap)))
-      stops_.push_back({point, snap, snap, std::move(pass)});
+      stops_.push_back({point, snap, snap, std::move(pass), is_shut_in});
   } else {
     for (const map::Halt& halt : map::halts_at(map_, barriers, map::outside_gates(map_, barriers, snap)))
-      stops_.push_back({point, halt.arrivals, halt.departures});
+      stops_.push_back({point, halt.arrivals, halt.departures, {}, is_shut_in});
   }
 }
 
@@ -168,6 +173,9 @@ net::Task<Result<>> RouteJob::solve(AcrossRegions& regions) {
 
 Result<std::vector<const RouteJob::Leg*>> RouteJob::fastest_legs() const {
   struct Arrival {
+    auto rank() const { return std::pair{-shut_in_stops, time_ms}; }
+
+    int shut_in_stops = 0;
     uint64_t time_ms = 0;
     const Leg* by = nullptr;
   };
@@ -176,8 +184,9 @@ Result<std::vector<const RouteJob::Leg*>> RouteJob::fastest_legs() const {
   int reached = 0;
   for (const Leg& leg : legs_) {
     if (!leg.route || !arrivals[leg.from]) continue;
-    const uint64_t time_ms = arrivals[leg.from]->time_ms + leg.route->time_ms;
-    if (!arrivals[leg.to] || time_ms < arrivals[leg.to]->time_ms) arrivals[leg.to] = Arrival{time_ms, &leg};
+    const Arrival arrival{arrivals[leg.from]->shut_in_stops + int{stops_[leg.to].is_shut_in},
+                          arrivals[leg.from]->time_ms + leg.route->time_ms, &leg};
+    if (!arrivals[leg.to] || arrival.rank() < arrivals[leg.to]->rank()) arrivals[leg.to] = arrival;
     reached = stops_[leg.to].point;
   }
   if (!arrivals.back()) {
@@ -229,7 +238,9 @@ Result<v1::RouteResponse> RouteJob::reply() {
     }
   }
   if (time_ms >= overlay::kNoPath) return error(Code::kNotFound, "the route takes over 24 days; split it");
-  *response->mutable_moved() = moved_;
+  for (const v1::Moved& point : moved_) {
+    if (point.index() == 0 || !stops_[(*legs)[point.index() - 1]->to].is_shut_in) *response->add_moved() = point;
+  }
   response->set_duration_ms(time_ms);
   response->set_distance_m(static_cast<double>(length_cm) / 100);
   std::ranges::unique_copy(line, std::back_inserter(passed_), {}, &Square::at);

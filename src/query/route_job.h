@@ -44,6 +44,8 @@ class RouteJob {
     map::Snap snap;
     map::Snap departure;
     std::optional<map::Pass> pass;
+    // See closures::shut_in_waypoint.
+    bool is_shut_in = false;
   };
   struct Leg {
     // Indexes of stops.
@@ -58,7 +60,7 @@ class RouteJob {
     std::vector<map::Weight> weights;
   };
 
-  void add_stops(const map::MapBarriers& barriers, int point, const map::Snap& snap);
+  void add_stops(const map::MapBarriers& barriers, int point, const map::Snap& snap, bool is_shut_in = false);
   void add_legs();
   Side side_of(const Stop& stop, overlay::Direction direction) const;
   // Both find the leg's route, as solve_here() and solve() do all.
@@ -66,7 +68,7 @@ class RouteJob {
   static net::Task<Result<>> find(const overlay::Costs& costs, AcrossRegions& regions, Leg& leg);
   bool needs_only_a_line() const;
   v1::RouteResponse reply_from_line();
-  // The legs of the fastest way past every point, in driving order.
+  // The legs, in driving order, of the fastest way past every point that has the most shut-in stops.
   Result<std::vector<const Leg*>> fastest_legs() const;
 
   const overlay::Costs& costs_;

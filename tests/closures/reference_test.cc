@@ -11,6 +11,7 @@
 #include "map/geometry.h"
 #include "map/open_turns.h"
 #include "overlay/all_costs.h"
+#include "overlay/labels.h"
 #include "query/matrix_job.h"
 #include "query/route_job.h"
 #include "tools/check/answers.h"
@@ -68,6 +69,11 @@ class World {
     weights.clear();
     for (const SegmentId id : conditions.map.segments()) weights.add(conditions.weight(id));
     costs_ = all_costs(conditions.map, weights, overlay::RegionLayout::kLeafSegments, conditions.barriers);
+  }
+  void add_labels() {
+    for (const auto& costs : costs_.regions) {
+      costs_.labels.add(make_labels(std::make_shared<overlay::LabelLayout>(costs->shared_layout(), 128), costs));
+    }
   }
   template <query::Job J>
   Result<typename J::Response> ask(const typename J::Request& request) {
@@ -225,7 +231,6 @@ class RandomClosures : public testing::TestWithParam<uint64_t> {
         expect_times_of_reference(world, reference, reply);
         world.verify(call);
       }
-      expect_plain_routes(world, request, reply);
       ASSERT_TRUE(turns_of(world) == whole_turns);
       for (int pair = 0; pair < reply.durations_ms_size(); ++pair) {
         ASSERT_EQ(reply.durations_ms(pair), whole.durations_ms(pair))
@@ -236,10 +241,12 @@ class RandomClosures : public testing::TestWithParam<uint64_t> {
         expect_route(world, request, reply, source,
                      static_cast<int>(Random{seed + source, map.regions().size()}.below(kPoints)));
       }
+      if (&map == maps.data()) world.add_labels();
+      expect_plain_routes(world, request, reply);
     }
   }
 
-  // A route that asks for no details is searched in another way.
+  // A route that asks for no details is searched in another way, where there are labels.
   static void expect_plain_routes(World& world, const v1::MatrixRequest& points, const v1::MatrixResponse& matrix) {
     for (int pair = 0; pair < matrix.durations_ms_size(); ++pair) {
       v1::RouteRequest request;

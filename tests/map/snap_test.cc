@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "base/random.h"
 #include "map/geometry.h"
+#include "support/maps.h"
+#include "support/network_builder.h"
 #include "support/town.h"
 
 namespace kestrel::map {
@@ -49,6 +52,38 @@ TEST(Snap, AHeadingPicksTheDirectionUnlessItIsCrosswise) {
   EXPECT_THAT(roads_for(town, '1', {.heading = kEast}), ElementsAre("AB"));
   EXPECT_THAT(roads_for(town, '1', {.heading = kWest + 50}), ElementsAre("BA"));
   EXPECT_THAT(roads_for(town, '1', {.heading = kNorth + 10}), UnorderedElementsAre("AB", "BA"));
+}
+
+TEST(Snap, TakesBothOfTwoRoadsOnOneLineThatAreDrawnInOppositeDirections) {
+  const Plane plane{Coordinate::from_degrees(10, 45)};
+  Random random{1};
+  for (int round = 0; round < 20; ++round) {
+    const Metres end{random.uniform(-300, 300), random.uniform(100, 400)};
+    test::NetworkBuilder builder;
+    const JunctionId one = builder.add_junction(plane.to_coordinate({}));
+    const JunctionId other = builder.add_junction(plane.to_coordinate(end));
+    builder.add_road(one, other);
+    builder.add_road(other, one);
+    const Map map = test::make_map(std::move(builder).finish());
+    for (int point = 0; point < 100; ++point) {
+      const double share = random.uniform(0.25, 0.75);
+      Pin pin{plane.to_coordinate({share * end.east + random.uniform(-15, 15), share * end.north})};
+      ASSERT_EQ(snap(map, pin).count, 4) << round;
+      pin.heading = heading_between(map.junction(one), map.junction(other)) + random.uniform(0, 20);
+      ASSERT_EQ(snap(map, pin).count, 2) << round;
+    }
+  }
+}
+
+TEST(Snap, APinThatKnowsItsRoadStaysOnItWithinItsRadius) {
+  const Town town{R"(
+    A-1-B
+    |   |
+    C---D)"};
+  const Position road = town.position("CD", 0.5);
+  EXPECT_THAT(roads_for(town, '1', {.heading = kEast, .road = road}), ElementsAre("CD"));
+  EXPECT_THAT(roads_for(town, '1', {.road = road}), UnorderedElementsAre("CD", "DC"));
+  EXPECT_THAT(roads_for(town, '1', {.heading = kEast, .radius_m = 90, .road = road}), ElementsAre("AB"));
 }
 
 TEST(Snap, AHeadingPicksTheCarriageway) {

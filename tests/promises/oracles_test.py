@@ -5,7 +5,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from oracles.snapping import LAST_OFFSET, MISSING_TWIN, Candidate, Snap, score
+from oracles.snapping import LAST_OFFSET, Candidate, Snap, score
 from oracles.truth import Truth
 
 UNITS_PER_M = 1e7 / 111_195
@@ -124,9 +124,9 @@ def faults(places, roads=(FORWARD, BACKWARD, COPY), is_target=False, stated_m=8,
 
 
 class RuleTest(unittest.TestCase):
-    def test_a_missing_tie_is_the_known_one_only_square_to_a_road_that_is_drawn_the_other_way(self):
+    def test_a_missing_tie_is_a_fault_also_with_a_road_that_is_drawn_the_other_way(self):
         twin = FORWARD._replace(segment=8, road=4, is_against_points=True)
-        self.assertEqual(faults([FORWARD], [FORWARD, twin]), [MISSING_TWIN])
+        self.assertEqual(faults([FORWARD], [FORWARD, twin]), [MISSING])
         self.assertEqual(faults([FORWARD], [FORWARD, BACKWARD, twin]), [MISSING])
         self.assertEqual(faults([FORWARD], [each._replace(right_m=7) for each in (FORWARD, twin)]), [MISSING])
 

@@ -2,94 +2,13 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
-#include "closures/country.h"
 #include "closures/reference.h"
-#include "map/geometry.h"
 #include "map/open_turns.h"
-#include "overlay/all_costs.h"
-#include "overlay/labels.h"
-#include "query/matrix_job.h"
-#include "query/navigate_job.h"
-#include "query/route_job.h"
-#include "support/maps.h"
+#include "query/closures.h"
 #include "support/town.h"
-#include "tools/check/answers.h"
 
 namespace kestrel::query {
 namespace {
-
-// A snapshot at free flow. Its barriers go through their bytes, as they do in a cluster.
-class Closures {
- public:
-  Closures(const map::Map& map, std::vector<SegmentId> closed, std::vector<map::TurnKey> ruled_out = {})
-      : conditions_{map} {
-    std::ranges::sort(closed);
-    std::ranges::sort(ruled_out);
-    test::Weights weights;
-    for (const SegmentId id : map.segments()) {
-      conditions_.speeds.add(std::ranges::binary_search(closed, id) ? map::Speed::closed() : map.segment(id).free_flow);
-      weights.add(conditions_.weight(id));
-    }
-    conditions_.barriers = test::all_barriers(map, {closed, ruled_out});
-    costs_ = test::all_costs(map, weights, overlay::RegionLayout::kLeafSegments, conditions_.barriers);
-  }
-
-  const snapshot::Conditions& conditions() const { return conditions_; }
-
-  void add_labels() {
-    for (const auto& costs : costs_.regions) {
-      costs_.labels.add(make_labels(std::make_shared<overlay::LabelLayout>(costs->shared_layout(), 128), costs));
-    }
-  }
-  Result<v1::NavigateResponse> navigate(const v1::NavigateRequest& request) { return solve<NavigateJob>(request); }
-
-  // Both have the checker recompute the answer.
-  v1::MatrixResponse matrix(v1::MatrixRequest request) {
-    request.set_with_positions(true);
-    sim::pb::RecordLine call;
-    *call.mutable_matrix()->mutable_answer() = value_or_fail(solve<MatrixJob>(request));
-    *call.mutable_matrix()->mutable_request() = request;
-    recompute(call);
-    return call.matrix().answer();
-  }
-  Result<v1::RouteResponse> route(const std::vector<v1::Point>& points) {
-    sim::pb::RecordLine call;
-    v1::RouteRequest& request = *call.mutable_route()->mutable_request();
-    request.mutable_points()->Add(points.begin(), points.end());
-    request.set_with_positions(true);
-    Result<v1::RouteResponse> answer = solve<RouteJob>(request);
-    if (answer) *call.mutable_route()->mutable_answer() = *answer;
-    recompute(call);
-    return answer;
-  }
-
- private:
-  template <Job J>
-  Result<typename J::Response> solve(const typename J::Request& request) {
-    J job{costs_, request};
-    EXPECT_TRUE(job.solve_here(costs_, search_));
-    return job.reply();
-  }
-  void recompute(const sim::pb::RecordLine& call) {
-    const check::Arrivals arrivals{conditions_.map};
-    check::Dijkstra dijkstra{arrivals};
-    const auto checked = check::check_answer(conditions_.map, conditions_, dijkstra, call);
-    EXPECT_TRUE(checked) << checked.error().message;
-  }
-
-  snapshot::Conditions conditions_;
-  overlay::Costs costs_;
-  overlay::Search search_;
-};
-
-v1::Point point_on(const map::Map& map, map::Position position, bool with_heading) {
-  const map::Pose pose = map::pose_at(map, position);
-  v1::Point point;
-  point.set_lon(pose.place.lon());
-  point.set_lat(pose.place.lat());
-  if (with_heading) point.set_heading(pose.heading);
-  return point;
-}
 
 // B-P-Q-C is the high street, with two dead ends off it. Every short road takes 10 s.
 class HighStreet : public testing::TestWithParam<uint32_t> {
@@ -166,6 +85,19 @@ TEST_P(HighStreet, ASideStreetThatIsShutInIsNeitherLeftNorEntered) {
   EXPECT_EQ(all_closed().route({at("AB", 0.5), at("SP", 0.5)})->moved_size(), 1);
 }
 
+TEST_P(HighStreet, AWaypointThatIsShutInStaysIfTheRouteCanGoOnFromThere) {
+  Closures closures = closing({"PB", "QC"});
+  for (const auto& [start, seconds] : {std::pair{at("BP", 0.5, true), 5 + 5}, {at("AB", 0.5, true), 5 + 10 + 5}}) {
+    const auto within = closures.route({start, at("PS", 0.5), at("QT", 0.5)});
+    ASSERT_TRUE(within);
+    EXPECT_NEAR(within->duration_ms(), 1000 * (seconds + 5 + 10 + 5), 100);
+    EXPECT_EQ(within->moved_size(), 0);
+  }
+  const auto out_again = closures.route({at("WX", 0.5), at("PS", 0.5), at("WA", 0.5), at("PS", 0.5), at("QT", 0.5)});
+  ASSERT_EQ(value_or_fail(out_again).moved_size(), 1);
+  EXPECT_EQ(out_again->moved(0).index(), 1);
+}
+
 TEST_P(HighStreet, ABannedTurnIsNotMade) {
   const map::TurnKey turn{town.segment("BP"), town.segment("AB")};
   EXPECT_EQ(seconds(closing({}), at("AB", 0.5, true), at("CD", 0.5)), 5 + 30 + 5);
@@ -173,6 +105,28 @@ TEST_P(HighStreet, ABannedTurnIsNotMade) {
 }
 
 INSTANTIATE_TEST_SUITE_P(RegionsOfUpTo, HighStreet, testing::Values(1000, 8));
+
+// P-Q is the bridge. The village Q-R-S can be entered from D, and not left.
+TEST(Barriers, ADriverAtTheEndOfAClosedBridgeGetsToTheShutInVillageAhead) {
+  const test::Town town{R"(
+    T-U-V-W-X
+    | | | | |
+    A-B-C-E-D
+    |       v
+    O-P-Q-R-S)"};
+  for (const bool can_go_back : {false, true}) {
+    std::vector closed{town.segment("PQ"), town.segment("QP")};
+    if (!can_go_back) closed.push_back(town.segment("OA"));
+    Closures closures{town.map(), closed};
+    v1::MatrixRequest request;
+    *request.add_sources() = point_on(town.map(), town.position("PQ", 0.98), true);
+    for (const char* name : {"QR", "AB"})
+      *request.add_targets() = point_on(town.map(), town.position(name, 0.5), false);
+    const v1::MatrixResponse reply = closures.matrix(request);
+    EXPECT_NEAR(reply.durations_ms(0), 5000, 100);
+    EXPECT_EQ(reply.durations_ms(1) > 0, can_go_back);
+  }
+}
 
 TEST(Barriers, AnswersEqualDijkstraAndEnterNoClosedRoadFromOpenGround) {
   for (uint64_t seed = 1; seed <= 60 && !HasFailure(); ++seed) {

@@ -81,14 +81,18 @@ class Checker {
       if (stated.segment_count() == 0 || stated.segment_count() > left.size())
         return difference("leg {} lacks its path", i);
       const std::span<const SegmentId> path = left.first(stated.segment_count());
-      const std::vector<Stop> stops = stops_for(request, i + 1);
-      const auto stop =
-          std::ranges::find_if(stops, [&](const Stop& one) { return is_among(stated.end(), one.arrivals); });
-      if (!is_among(stated.start(), starts) || stop == stops.end()) {
+      Positions departures;
+      bool arrives = false;
+      for (const Stop& stop : stops_for(request, i + 1)) {
+        if (!is_among(stated.end(), stop.arrivals)) continue;
+        arrives = true;
+        std::ranges::copy(stop.departures, std::back_inserter(departures));
+      }
+      if (!is_among(stated.start(), starts) || !arrives) {
         return difference("leg {}: it does not start and end where {}", i,
                           i > 0 ? "the last one ended and the map places its point" : "the map places its points");
       }
-      starts = stop->departures;
+      starts = std::move(departures);
       const Result<Drive> drive = leg(stated, path);
       if (!drive) return difference("leg {}: {}", i, drive.error().message);
       total = {total.time_ms + drive->time_ms, total.length_cm + drive->length_cm};
@@ -146,21 +150,25 @@ class Checker {
   // The least time past all points.
   int64_t least_ms(const v1::RouteRequest& request) {
     if (request.points().empty()) return kNoAnswer;
-    std::vector<std::pair<int64_t, Positions>> cars{
-        {0, departures_at(map_, request.points(0), rule_, weights_.barriers())}};
+    // Less one for each shut-in stop, and then the time.
+    using Cost = std::pair<int, int64_t>;
+    constexpr Cost kNever{1, 0};
+    std::vector<std::pair<Cost, Positions>> cars{
+        {{}, departures_at(map_, request.points(0), rule_, weights_.barriers())}};
     for (int i = 1; i < request.points_size(); ++i) {
-      std::vector<std::pair<int64_t, Positions>> arrived;
+      std::vector<std::pair<Cost, Positions>> arrived;
       for (const Stop& stop : stops_for(request, i)) {
-        int64_t least_ms = INT64_MAX;
-        for (const auto& [before_ms, starts] : cars) {
+        Cost least = kNever;
+        for (const auto& [before, starts] : cars) {
           const int64_t leg_ms = dijkstra_.time_ms(weights_, starts, stop.arrivals);
-          if (leg_ms != kNoAnswer) least_ms = std::min(least_ms, before_ms + leg_ms);
+          if (leg_ms != kNoAnswer)
+            least = std::min(least, {before.first - int{stop.is_shut_in}, before.second + leg_ms});
         }
-        if (least_ms != INT64_MAX) arrived.emplace_back(least_ms, stop.departures);
+        if (least != kNever) arrived.emplace_back(least, stop.departures);
       }
       cars = std::move(arrived);
     }
-    return cars.empty() ? kNoAnswer : std::ranges::min(cars | std::views::keys);
+    return cars.empty() ? kNoAnswer : std::ranges::min(cars | std::views::keys).second;
   }
 
   static Result<> is_least(int64_t stated_ms, int64_t least_ms) {

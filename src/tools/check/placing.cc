@@ -7,11 +7,16 @@
 namespace kestrel::check {
 namespace {
 
+map::Pin pin_of(const v1::Point& point, const map::SnapRule& rule) {
+  map::Pin pin = client::pin_of(point);
+  pin.rule = &rule;
+  return pin;
+}
+
 map::Snap place(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
                 const map::MapBarriers& barriers, decltype(closures::start_clear_of)* clear) {
   if (!Coordinate::in_range(point.lon(), point.lat())) return {};
-  map::Pin pin = client::pin_of(point);
-  pin.rule = &rule;
+  map::Pin pin = pin_of(point, rule);
   pin.starts_under = clear == closures::start_clear_of ? &barriers : nullptr;
   map::Snap snap = map::snap(map, pin);
   clear(map, barriers, pin, snap);
@@ -41,13 +46,21 @@ Positions arrivals_at(const map::Map& map, const v1::Point& point, const map::Sn
 
 std::vector<Stop> stops_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
                            const map::MapBarriers& barriers, bool goes_straight) {
-  const map::Snap snap =
-      map::outside_gates(map, barriers, place(map, point, rule, barriers, closures::waypoint_clear_of));
-  if (goes_straight) return straight_through(map, arrivals_of(map, barriers, snap));
   std::vector<Stop> stops;
-  for (const map::Halt& halt : map::halts_at(map, barriers, snap)) {
-    stops.push_back({arrivals_of(map, barriers, halt.arrivals), departures_of(halt.departures)});
-  }
+  const auto add_stops = [&](const map::Snap& placed) {
+    const map::Snap snap = map::outside_gates(map, barriers, placed);
+    if (goes_straight) {
+      std::ranges::copy(straight_through(map, arrivals_of(map, barriers, snap)), std::back_inserter(stops));
+      return;
+    }
+    for (const map::Halt& halt : map::halts_at(map, barriers, snap)) {
+      stops.push_back({arrivals_of(map, barriers, halt.arrivals), departures_of(halt.departures)});
+    }
+  };
+  const map::Pin pin = pin_of(point, rule);
+  if (const auto shut_in = closures::shut_in_waypoint(map, barriers, pin, map::snap(map, pin))) add_stops(*shut_in);
+  for (Stop& stop : stops) stop.is_shut_in = true;
+  add_stops(place(map, point, rule, barriers, closures::waypoint_clear_of));
   return stops;
 }
 

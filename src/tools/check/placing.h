@@ -17,6 +17,8 @@ Positions arrivals_at(const map::Map& map, const v1::Point& point, const map::Sn
 struct Stop {
   Positions arrivals;
   Positions departures;
+  // A route takes as many of these as it can.
+  bool is_shut_in = false;
 };
 std::vector<Stop> stops_at(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
                            const map::MapBarriers& barriers, bool goes_straight);

@@ -23,8 +23,6 @@ AS_NEAR_M = 2
 HAIRPIN_COSINE = -0.766
 MOST_POSITIONS = 16
 LAST_OFFSET = 65535
-# A known issue: of two roads on one line that are drawn in opposite directions, rounding can leave one out.
-MISSING_TWIN = "missing reversed twin"
 
 
 class Candidate(NamedTuple):
@@ -61,11 +59,6 @@ class Candidate(NamedTuple):
     @property
     def doubt_along_m(self):
         return ALONG_M + 2 * self.length_m / LAST_OFFSET
-
-    def is_reversed_twin_of(self, other):
-        """Whether the point is square to both, on opposite sides as they are drawn."""
-        own, others = (each.right_m * (-1 if each.is_against_points else 1) for each in (self, other))
-        return max(abs(own + others), abs(abs(own) - self.distance_m)) < EXACT_TIE_M < self.distance_m
 
     def is_at(self, position):
         off_m = abs(position.get("offset", 0) / LAST_OFFSET - self.share) * self.length_m
@@ -239,11 +232,10 @@ class Snap:
         places += [each._replace(segment=segment, share=share) for each, segment, share in joined]
         return any(each.is_at(position) for each in places)
 
-    def has_all_its_positions(self, but_twins=False):
+    def has_all_its_positions(self):
         for winner in self.winners:
             # At a junction, only the road that wins the tie gives a source any outcome.
             ties = [winner] if not self.is_target and self.is_at_a_junction() else self.ties_with(winner)
-            ties = [each for each in ties if not (but_twins and each.is_reversed_twin_of(winner))]
             if {each.road for each in ties} == {each.road for each in ties if self.has_all_of(each)}:
                 return True
         return not self.winners or len(self.positions) >= MOST_POSITIONS
@@ -256,8 +248,7 @@ class Snap:
         elif barred.isdisjoint(each.segment for each in allowed):
             holds = {"wrong road": all(any(each.is_at(at) for each in allowed) for at in self.positions)}
             if self.whole:
-                lack = MISSING_TWIN if self.has_all_its_positions(but_twins=True) else "missing position"
-                holds[lack] = self.has_all_its_positions()
+                holds["missing position"] = self.has_all_its_positions()
                 holds["wrongly listed"] = self.is_unplaced == (not self.positions) == (not self.winners)
                 holds["wrong distance"] = not self.positions or any(
                     abs(each.distance_m - stated_m) <= DOUBT_M for each in allowed

@@ -1,6 +1,5 @@
 """The promises that answers are exact, whole and in order. They hold whatever fails."""
 from judge import Highest
-from oracles.snapping import MISSING_TWIN
 
 
 def snapshots(judge):
@@ -71,10 +70,7 @@ def exactness(judge):
     for x in judge.record.of("no-route"):
         judge.holds("E2", x.ms == -1, x, "a route was not found, and a matrix has a time")
     for x in judge.record.of("placed"):
-        wrong = [faults for faults, *_ in x.wrong if faults != [MISSING_TWIN]]
-        judge.holds("E6", not wrong, x, str(wrong[:1]), cases=x.points, misses=len(wrong))
-        if twins := len(x.wrong) - len(wrong):
-            judge.note("a known issue under E6: points that got one of two coincident roads", x, misses=twins)
+        judge.holds("E6", not x.wrong, x, str(x.wrong[0][0] if x.wrong else ""), cases=x.points, misses=len(x.wrong))
     for x in judge.record.of("recomputed"):
         judge.holds("B2", x.got == x.true, x, cases=len(x.got))
         if x.walked:
