@@ -49,6 +49,22 @@ TEST_P(SeatStory, ANewNodeMovesOnIfEveryVoterDiedInTheMiddleOfASwitch) {
   EXPECT_TRUE(is_fresh_within(cluster.add_query_node(), 70s));
 }
 
+TEST_P(SeatStory, LeadersThatEachReachAnotherNewNodeDoNotSeatThoseInTurnForEver) {
+  cluster.stop(query);
+  settle();
+  ingest[2]->cut_power();
+  Machine* drained = cluster.add_query_node();
+  cluster.drained = {drained->url()};
+  cluster.host(*drained).staging_time = 15s;
+  for (Machine* leader : {ingest[0], ingest[1]}) {
+    Machine* hidden = cluster.add_query_node();
+    cluster.cut({leader}, {hidden});
+    cluster.cut({hidden}, {leader});
+  }
+  world.run_for(60s);
+  EXPECT_TRUE(is_fresh_within(drained, 120s));
+}
+
 TEST_P(SeatStory, SeatsExpireWhileNoQueryNodeRunsAndThatOutlastsARestart) {
   lose_query_nodes();
   world.run_for(75s);

@@ -268,12 +268,24 @@ bool Switcher::will_stop(const pb::Voter& voter, const pb::VoterGroup& group, In
          (group.of_query_nodes() ? contacts_.answered(voter) : contacts_.answered_for(voter)) >= since;
 }
 
+// New query voters are seated only by a leader that can stop all earlier ones. Otherwise leaders that each reach other
+// query nodes could seat those in turn, so that no group expires and no node can stop them all.
 pb::Electorate Switcher::next_electorate(const pb::Manifest& manifest, SnapshotId id) const {
+  const pb::VoterGroup& seated = current_group(manifest.electorate(), true);
+  const pb::VoterGroup wanted = wanted_query_nodes(manifest.electorate());
+  const bool is_too_soon =
+      wanted.voters().empty() ? without_candidates_ < kRetiredAfter : scope_.now() < started_ + Contacts::kListenFirst;
+  if (is_too_soon || has_same_voters(wanted, seated)) return electorate_with(seated, manifest, id);
+  pb::Electorate next = electorate_with(wanted, manifest, id);
+  const bool awaits_seats = std::ranges::any_of(next.former(), [this](const pb::VoterGroup& group) {
+    return group.of_query_nodes() && !can_stop(group, scope_.now() - kUnansweredAfter);
+  });
+  return awaits_seats ? electorate_with({}, manifest, id) : next;
+}
+
+pb::Electorate Switcher::electorate_with(const pb::VoterGroup& query_nodes, const pb::Manifest& manifest,
+                                         SnapshotId id) const {
   pb::Electorate electorate = manifest.electorate();
-  pb::VoterGroup query_nodes = wanted_query_nodes(electorate);
-  const bool is_too_soon = query_nodes.voters().empty() ? without_candidates_ < kRetiredAfter
-                                                        : scope_.now() < started_ + Contacts::kListenFirst;
-  if (is_too_soon) query_nodes = current_group(electorate, true);
   std::vector groups{wanted_ingest_nodes(electorate), query_nodes};
   std::erase_if(groups, [](const pb::VoterGroup& group) { return group.voters().empty(); });
   renew(electorate, groups,

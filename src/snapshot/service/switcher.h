@@ -103,6 +103,7 @@ class Switcher {
 
   // That of snapshot `id`, if it has the manifest's level and follows its electorate.
   pb::Electorate next_electorate(const pb::Manifest& manifest, SnapshotId id) const;
+  pb::Electorate electorate_with(const pb::VoterGroup& query_nodes, const pb::Manifest& manifest, SnapshotId id) const;
   pb::VoterGroup wanted_ingest_nodes(const pb::Electorate& before) const;
   pb::VoterGroup wanted_query_nodes(const pb::Electorate& before) const;
 
