@@ -82,4 +82,5 @@ These are on Monaco's extract. Points are longitude, latitude and heading.
 ### A place that is read as a name
 
 Any text in a line of holidays may be the day's name. So `2027-01-08, California`, `2027-01-08, España` and `2027-01-08 PT ANO NOVO`
-hold in the whole map, and so does a line of JSON with a zone. The build warns only if the map has several countries.
+hold in the whole map, and so does a line of JSON with a zone. The build warned only if the map had several countries.
+Such a line now fails the build of a map with several time zones. Within one zone the text is still the day's name, as the manual says.

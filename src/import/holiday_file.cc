@@ -180,6 +180,7 @@ class Reader {
       places.push_back(found.str(1));
     static const std::regex kMeantAsPlace{R"([A-Z]{3}|\w+/\w+|[a-z]{2}( [a-z]{2})+)"};
     if (!name.empty() && (column == Column::kPlace || std::regex_match(name, kMeantAsPlace))) refuse_place(name);
+    if (!name.empty()) given.guessed_name = cell;
     // Such as "ST PATRICK'S DAY".
     if (!name.empty() && std::ranges::none_of(cell, [](char letter) { return 'a' <= letter && letter <= 'z'; })) return;
     for (const std::string& place : places) {

@@ -33,6 +33,8 @@ struct GivenHoliday {
   std::vector<std::string_view> countries;
   std::vector<ZoneId> zones;
   std::vector<Circle> circles;
+  // Text that was taken for the day's name, though no header says so.
+  std::string guessed_name;
   // Such as "days.txt line 3".
   std::string source;
 };

@@ -112,6 +112,21 @@ void add_locale(map::RoadNetwork& network, const Setting& setting, const LocalOp
   network.locales.add(locale);
 }
 
+// "2027-03-31, California" must not close a road in New York.
+void refuse_unclear_places(const std::vector<GivenHoliday>& holidays, const std::vector<Setting>& settings) {
+  std::set<ZoneId> zones;
+  for (const Setting& setting : settings) {
+    if (!world().zones[setting.zone].country.empty()) zones.insert(setting.zone);
+  }
+  for (const GivenHoliday& holiday : holidays) {
+    if (zones.size() < 2 || !holiday.is_everywhere() || holiday.guessed_name.empty()) continue;
+    fail(Code::kInvalidArgument,
+         R"({}: "{:.40}" is no known place, and the map has several time zones. If it is the day's name, put it )"
+         R"(after a #, or begin the file with a header such as "date,name")",
+         holiday.source, holiday.guessed_name);
+  }
+}
+
 void warn_about(const std::vector<GivenHoliday>& holidays, const std::vector<Setting>& settings, Report& report) {
   const auto warn = [&](const auto& is_odd, std::string_view why) {
     const auto first = std::ranges::find_if(holidays, is_odd);
@@ -138,6 +153,7 @@ void warn_about(const std::vector<GivenHoliday>& holidays, const std::vector<Set
 void add_locales(map::RoadNetwork& network, const LocalOptions& options, Report& report) {
   const std::vector<Circle> circles = circles_of(options.holidays);
   const std::vector<Setting> settings = sort_junctions(network, options, circles);
+  refuse_unclear_places(options.holidays, settings);
   network.locales.clear();
   network.time_zones.clear();
   for (const Setting& setting : settings) add_locale(network, setting, options);

@@ -180,6 +180,19 @@ TEST(GivenHolidays, HoldWhereTheySayOnTopOfEachCountrys) {
   EXPECT_THAT(streets.report.warnings, ElementsAre(HasSubstr("days line 8"), HasSubstr("all of ES, PT, US")));
 }
 
+TEST(GivenHolidays, WithTextThatMayBeAnUnknownPlaceAreRefusedInAMapOfSeveralZones) {
+  for (const char* line : {"2027-01-08, California", "2027-01-08, España", "2027-01-08 PT ANO NOVO"}) {
+    const auto build = [&] { towns({"New York", "Los Angeles"}, "", {.holidays = holidays_in(line)}); };
+    EXPECT_THAT(build, testing::ThrowsMessage<Failure>(HasSubstr("is no known place"))) << line;
+  }
+  for (const char* lines : {"date,name\n2027-01-08, Founders' Day", "2027-01-08, US, Founders' Day"}) {
+    const Streets streets = towns({"New York", "Los Angeles"}, "", {.holidays = holidays_in(lines)});
+    EXPECT_EQ(on_holiday_at(test::make_map(streets.network), "2027-01-08 18:00").size(), 2) << lines;
+  }
+  const Streets one = towns({"Porto"}, "", {.holidays = holidays_in("2027-01-08, Founders' Day")});
+  EXPECT_THAT(on_holiday_at(test::make_map(one.network), "2027-01-08 12:00"), ElementsAre("Porto"));
+}
+
 TEST(GivenHolidays, SettleADayThatOnlyPartsOfTheCountryKeep) {
   const auto closed = [](const char* hours, const LocalOptions& local) {
     const Streets streets = towns({"Berlin", "Munich"}, fmt::format("access:conditional=no @ ({})", hours), local);
