@@ -1,6 +1,7 @@
 #include "ingest/intake/admission.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/timers.h"
 #include "traffic/fix.h"
@@ -18,16 +19,21 @@ Admission::Admission(const IdVector<RegionId, store::Backlog>& backlog, const sn
     const bool known = newest != nullptr && newest->freshness.ids().contains(region);
     return known ? newest->seal(region) : snapshot::pb::Seal::default_instance();
   };
-  for (const RegionId region : backlog.ids()) {
-    // An owner's regions take turns, so a smaller backlog waits for only as much of a larger one.
-    uint64_t bytes = 0;
-    for (const RegionId other : backlog.ids()) {
-      if (seal_of(other).owner() == seal_of(region).owner())
-        bytes += std::min(backlog[other].bytes, backlog[region].bytes);
+  std::map<uint64_t, std::vector<RegionId>> by_owner;
+  for (const RegionId region : backlog.ids()) by_owner[seal_of(region).owner()].push_back(region);
+  time_to_clear_.resize(backlog.size());
+  for (auto& [owner, regions] : by_owner) {
+    // An owner's regions take turns, so each waits for all of a smaller backlog, and for its own size of a larger one.
+    std::ranges::sort(regions, {}, [&](RegionId region) { return backlog[region].bytes; });
+    uint64_t smaller_bytes = 0;
+    size_t not_smaller = regions.size();
+    for (const RegionId region : regions) {
+      const uint64_t bytes = smaller_bytes + backlog[region].bytes * not_smaller--;
+      smaller_bytes += backlog[region].bytes;
+      const uint32_t measured = seal_of(region).fixes_per_s();
+      const double fixes = static_cast<double>(bytes) / traffic::kPackedFixBytes;
+      time_to_clear_[region] = from_seconds(fixes / (measured != 0 ? measured : kAssumedFixesPerS));
     }
-    const uint32_t measured = seal_of(region).fixes_per_s();
-    const double fixes = static_cast<double>(bytes) / traffic::kPackedFixBytes;
-    time_to_clear_.push_back(from_seconds(fixes / (measured != 0 ? measured : kAssumedFixesPerS)));
   }
 }
 
