@@ -473,7 +473,7 @@ that A9 judged after ten minutes of a spoiled feed were marked, or rid of their 
 Z1 never broke, but 9202 excused over 250 matching calls that passed 300 ms just as a zone came back, with the machine stalled or no core idle. So Z1 is not shown for that moment.
 `check-all` was not run as a whole. Nor were an upgrade, Kafka, wrong clocks, TLS, `members salvage` or separate machines.
 
-S6 is the [known](lost-data.md#what-stays) receipt that says `data_loss` after a restored volume. Those batches showed in answers.
+S6 is the [known](lost-data.md#receipts) receipt that says `data_loss` after a restored volume. Those batches showed in answers.
 
 ### The time limits in 9102
 

@@ -33,13 +33,27 @@ Pushes are refused too. An acknowledged batch is promised to affect answers with
 member has started twice takes a missing id to be from before `init`. Starting from copies of all folders used to count as acceptance. It no longer does,
 as whoever moves folders to new disks believes that nothing is lost.
 
+## Receipts
+
+A batch that the restored node had itself received lies in a gap of its log, and its receipt failed with `data_loss` for good, even once the batch counted again. It can come back in two
+ways. The peer appends it to its own log, under another position. Or the peer has trimmed it, and the snapshots go on from the peer's manifests, which have it.
+
+| Option | Outcome |
+|---|---|
+| Close the gap once the peer is back | Calls a batch covered before its copy has been read, and also one that only a passed-over manifest had |
+| Put the entries back at their old positions | Readers are past them |
+| Record each batch's new position | Up to a minute of batches, in every header |
+| Record one *rescue*: a stretch of the old log, and a position in the peer's that follows all of its copies | Chosen. About 80 bytes in each header after a fork |
+
+The peer announces the rescue as it notices the fork, so that news travels no later than the manifests that end the stop. It vouches for the trimmed part only if the first manifest
+beyond the gap was built on one that covered that part. A stopped store calls nothing lost, nor does a node in its first 5 s, when a query node may be about to stop it.
+At first the returning peer's own receipts could fail too, when its trimmed logs arrived before its manifests. So a stopped store writes nothing off.
+
 ## What stays
 
 - With no running query node that was given a lost snapshot, the two nodes get the same messages as if the third had died when the volume was
   snapshotted. In that case they must go on, so they do in both. `LostData.GoesUnseenIfEveryWitnessIsLostToo` is the expected failure.
 - The same holds while such nodes are cut off and new ones serve. The store stops once it hears one, but cannot take back a snapshot that it has given out.
-- A batch that the restored node had itself received comes back under another position, so its receipt fails with `data_loss` although it counts. Sending it again is harmless.
-  At first the returning peer's own receipts could fail too, when its trimmed logs arrived before its manifests. A stopped store now writes nothing off.
 - A leader of 0.8.0 publishes regardless. The newer nodes then treat the id as passed over.
 
 ## Tests and cost

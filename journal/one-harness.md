@@ -41,8 +41,8 @@ feeds of their own, which fail at one moment and stay so while the node faults g
 | A restored volume | O1, O4, B16 | Confirmed overrides, a closure and jams that had shown were lost |
 | All query nodes replaced | L15 | No fresh snapshot in 180 s |
 
-Since a store that has lost data stops, a restored volume costs no override, and its batches show once their other holder is back. But their receipts can
-still say `data_loss`. That is S6, which CI lets pass as known.
+Since a store that has lost data stops, a restored volume costs no override, and its batches show once their other holder is back. Their receipts went on
+saying `data_loss`, which broke S6, until they were made to [follow the batches](lost-data.md#receipts).
 
 ## Wrong guesses
 

@@ -56,6 +56,19 @@ struct Gap {
   MemberId writer;
 };
 
+// What one node brings back of the batches that a writer forgot at its start `epoch`.
+struct Rescue {
+  bool is_under_way() const { return successor.position == Position{}; }
+  bool holds(Position position) const { return position > after && position <= through; }
+
+  MemberId writer;
+  uint64_t epoch = 0;
+  // In the rescuer's log. A snapshot that covers it has the writer's batches in (after, through].
+  Receipt successor;
+  Position after;
+  Position through;
+};
+
 // How far into each log someone has got: one position for each node that has ever been an ingest node.
 // The default covers nothing.
 class Coverage {

@@ -195,6 +195,23 @@ bool ReplicaStatus::has_lost(const Receipt& receipt, Instant now) const {
          std::ranges::any_of(gaps, [&](const Gap& gap) { return gap.holds(receipt); });
 }
 
+Result<Receipt> ReplicaStatus::follow(Receipt receipt, Instant now) const {
+  bool may_come_back = false;
+  // They are in the order of their forks, so a successor that was lost in turn is followed too.
+  for (const Rescue& rescue : rescues) {
+    if (rescue.writer != receipt.writer || rescue.epoch <= receipt.position.epoch || !has_lost(receipt, now)) continue;
+    const auto lost_it_earlier = [&](const Gap& gap) { return gap.holds(receipt) && gap.before.epoch < rescue.epoch; };
+    if (std::ranges::any_of(gaps, lost_it_earlier)) continue;
+    may_come_back |= rescue.is_under_way();
+    if (rescue.holds(receipt.position)) receipt = rescue.successor;
+  }
+  if (!has_lost(receipt, now)) return receipt;
+  if (may_come_back) return tl::unexpected{Error{Code::kUnavailable, "an ingest node is bringing batches back", 1s}};
+  return error(Code::kDataLoss,
+               "snapshots may lack this batch, as an ingest node went on from an old copy of its disk or was "
+               "salvaged; send it again");
+}
+
 Result<> ReplicaStatus::check_whole() const {
   if (missing == 0) return {};
   return tl::unexpected{Error{

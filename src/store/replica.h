@@ -24,6 +24,9 @@ struct Backlog {
 struct ReplicaStatus {
   // Whether a fork, a salvage or a restore has lost the batch, or left it unread.
   bool has_lost(const Receipt& receipt, Instant now) const;
+  // The receipt that a snapshot must cover to have the batch: the same, unless the batch was lost and a peer has
+  // brought it back. Fails with `unavailable` while a peer is at that, and with `data_loss` if none has it.
+  Result<Receipt> follow(Receipt receipt, Instant now) const;
   // Fails with `unavailable`, and what an operator can do, while the store is stopped for a missing snapshot. Nothing
   // new may then be acknowledged. Appends still work, as a peer needs them to bring back what was lost.
   Result<> check_whole() const;
@@ -63,6 +66,7 @@ struct ReplicaStatus {
 
   // A receipt in one of these names a batch that the snapshots have passed over, whatever a coverage says.
   std::vector<Gap> gaps;
+  std::vector<Rescue> rescues;
   // After a salvage or a restore, no log but the open ones will get beyond its end. Empty if there was neither.
   Coverage log_ends;
   std::optional<std::set<MemberId>> open_logs;

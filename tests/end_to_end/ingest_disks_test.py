@@ -114,13 +114,13 @@ class Disks(Nodes):
         self.slow_all_roads("i1")
         slow = wait_for("slow roads", lambda: (ms := self.trip_ms("q0")) != usual and ms)
         self.await_snapshot_of_a_new_batch("i0")
-        forgotten = self.push("i1")
+        self.forgotten = {"receipt": self.push("i1")}
         self.kill("i0", "i1")
 
         self.restore_as_a_volume("i1", backup)
         self.start("i1", "i2")
         self.await_stop("i1")
-        self.assertEqual(self.ask("i1", "CheckReceipt", {"receipt": forgotten}).get("code"), "data_loss")
+        self.assertEqual(self.ask("i1", "CheckReceipt", self.forgotten).get("code"), "unavailable")
         self.assertIn(self.trip_ms("q0"), (slow, None))
         return usual, slow
 
@@ -137,12 +137,14 @@ class Disks(Nodes):
         wait_for("the override", lambda: self.ask("i1", "ListOverrides", {}).get("overrides"))
         self.await_snapshot_of_a_new_batch("i0")
         self.assertEqual(wait_for("an answer", lambda: self.trip_ms("q0")), slow)
+        wait_for("the forgotten batch", lambda: self.ask("i1", "CheckReceipt", self.forgotten).get("snapshotId"))
 
     def test_a_stopped_store_goes_on_with_its_members_once_the_loss_is_accepted(self):
         usual, _ = self.lose_an_override()
         done = succeed("members", "salvage", "--url", self.url("i1"), "--accept-data-loss", "--json")
         self.assertCountEqual(json.loads(done)["ingest"], map(self.url, ("i0", "i1", "i2")))
         self.await_snapshot_of_a_new_batch("i2")
+        self.assertEqual(self.ask("i2", "CheckReceipt", self.forgotten).get("code"), "data_loss")
         wait_for("answers without the override", lambda: self.trip_ms("q0") == usual)
 
     def test_a_backup_of_the_only_ingest_node_stops_until_the_loss_is_accepted(self):

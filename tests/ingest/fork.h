@@ -32,6 +32,10 @@ class Fork {
   }
   // Owners that run on still have what they read on the lost side.
   void begin_other_side(bool owners_run_on = false, bool is_only_cut_off = false) {
+    restore_volume(owners_run_on, is_only_cut_off);
+    world.run_for(30s);
+  }
+  void restore_volume(bool owners_run_on = false, bool is_only_cut_off = false) {
     restored.cut_power();
     if (!is_only_cut_off) returning.cut_power();
     for (Machine* other : {&restored, &lagging, cluster.traffic[0], cluster.traffic[1], cluster.query}) {
@@ -40,7 +44,6 @@ class Fork {
     for (Machine* machine : owners_run_on ? std::vector<Machine*>{} : cluster.traffic) restart(*machine, 0s);
     disk.contents() = volume_;
     for (Machine* machine : {&restored, &lagging}) machine->start();
-    world.run_for(30s);
   }
   void cut_from_returning(const Machine& other) {
     world.network().cut(returning, other);

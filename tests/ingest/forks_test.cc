@@ -175,6 +175,19 @@ TEST(Forks, ASwitchOfMapsComesBackOnlyIfItReopensNoClosedRoad) {
   }
 }
 
+TEST(Forks, AReceiptCountsAgainOnceItsBatchIsStoredAgain) {
+  Fork fork{1};
+  fork.begin_lost_side();
+  const v1::CheckReceiptRequest receipt = fork.push(fork.restored);
+  fork.begin_other_side();
+  EXPECT_EQ(fork.cluster.call(fork.lagging, client::kCheckReceipt, receipt).error().code, Code::kDataLoss);
+  const SnapshotId without_it = fork.cluster.newest()->id();
+  fork.returning.start();
+  fork.world.run_for(30s);
+  for (simulation::Machine* node : fork.cluster.ingest)
+    EXPECT_GT(value_or_fail(fork.cluster.call(*node, client::kCheckReceipt, receipt)).snapshot_id(), without_it);
+}
+
 TEST(Forks, NoReceiptCallsABatchCoveredThatOnlyALostSnapshotRead) {
   Fork fork{1};
   fork.begin_lost_side();

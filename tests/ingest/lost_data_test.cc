@@ -118,15 +118,33 @@ TEST_P(LostData, StopsTheStoreUntilThePeerIsBack) {
   expect_peer_to_bring_it_back();
 }
 
-TEST_P(LostData, IsNotReportedForABatchThatThePeerBringsBack) {
-  const v1::CheckReceiptRequest receipt = push(returning);
+TEST_P(LostData, IsNeverReportedForABatchThatThePeerBringsBack) {
+  std::vector receipts{push(returning), push(restored)};
   world.run_for(15s);
-  lose_data();
+  // No snapshot has these two.
+  for (Machine* node : {&returning, &restored}) receipts.push_back(push(*node));
+  const auto watch = [&](Duration time) {
+    for (const Instant end = world.now() + time; world.now() < end; world.run_for(50ms)) {
+      const size_t which = world.random().below(receipts.size());
+      Machine& node = *cluster.ingest[world.random().below(3)];
+      if (!node.is_up()) continue;
+      const auto reply = cluster.call(node, client::kCheckReceipt, receipts[which]);
+      ASSERT_TRUE(reply || reply.error().code != Code::kDataLoss) << which << " at " << to_ms(end - world.now());
+    }
+  };
+  restore_volume();
+  watch(30s);
   returning.start();
-  world.run_for(30s);
+  for (size_t starts = world.random().below(4); starts > 0; --starts) {
+    watch(world.between(0s, 3s));
+    restart(*cluster.ingest[world.random().below(3)], 0s);
+  }
+  watch(1min);
   for (Machine* node : cluster.ingest) {
-    const auto reply = cluster.call(*node, client::kCheckReceipt, receipt);
-    EXPECT_TRUE(reply && reply->snapshot_id() != 0) << node->url();
+    for (const v1::CheckReceiptRequest& receipt : receipts) {
+      const auto reply = cluster.call(*node, client::kCheckReceipt, receipt);
+      EXPECT_TRUE(reply && reply->snapshot_id() != 0) << node->url();
+    }
   }
 }
 

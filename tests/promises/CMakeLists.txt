@@ -29,8 +29,7 @@ short_run(power none 1 --seed 2
           --faults minority+kill_query:8,switch+freeze_leader:8,wipe+most_query:8,power:3)
 short_run(disks loose 0.2 --seed 4 --query 3
           --faults kill_query+unplug_ingest:6,switch+wipe+freeze_traffic:6,mute_zone:6,old_disk:6,switch+power:6)
-# After a volume is restored, a receipt can call a batch lost that counts. See journal/one-harness.md.
-short_run(pools loose 0.2 --seed 1 --ingest 3 --query 3 --known S6
+short_run(pools loose 0.2 --seed 1 --ingest 3 --query 3
           --faults restored_volume:15,lose_all_query:1)
 short_run(feeds loose 0.2 --seed 5 --ingest 3 --query 3 --feeds-fail 110
           --faults none:60,kill_zone:8,unplug_zone:8,none:15)

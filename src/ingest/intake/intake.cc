@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kSwitchPatience = 1s;
 constexpr Duration kSwitchPause = 10ms;
+constexpr Duration kWitnessesHeardWithin = 5s;
 
 // Another node may have said that the batch is covered.
 tl::unexpected<Error> cannot_tell() {
@@ -27,6 +28,7 @@ Intake::Intake(net::Loop& loop, net::Router& router, const map::Library& maps, s
       secrets_(std::move(secrets)),
       switcher_(switcher),
       cars_(std::move(cars)),
+      last_unfit_(loop.now()),
       scope_(loop) {
   router.handle_call(client::kPushProbes.path, client::kPushProbes.access,
                      [this](const auto& exchange) { push(exchange); });
@@ -108,21 +110,22 @@ net::Task<> Intake::answer(net::Call<v1::CheckReceiptRequest, v1::CheckReceiptRe
 }
 
 std::optional<Result<v1::CheckReceiptResponse>> Intake::check(const v1::CheckReceiptRequest& request) const {
-  const Result<BatchReceipt> receipt = BatchReceipt::parse(request.receipt());
+  Result<BatchReceipt> receipt = BatchReceipt::parse(request.receipt());
   if (!receipt) return error_of(receipt);
   const auto status = replica_.status();
-  if (status->has_lost(receipt->stored, scope_.now())) {
-    return error(Code::kDataLoss,
-                 "snapshots may lack this batch, as an ingest node went on from an old copy of its disk or was "
-                 "salvaged; send it again");
-  }
-  // Until it has caught up, it may not have heard of a gap.
+  // Until it has caught up, it may not have heard of a gap, or of a rescue.
   if (!status->counts) return tl::unexpected{Error{Code::kUnavailable, "this ingest node is " + status->state, 500ms}};
   if (const Result<> whole = status->check_whole(); !whole) return error_of(whole);
   const snapshot::SnapshotPtr newest = bulletin_.newest();
   const snapshot::Switcher::Status service = switcher_.status();
-  const bool is_committed = newest && receipt->is_covered_by(*newest);
   const bool is_sure = service.is_sure(scope_.now());
+  const Result<store::Receipt> stored = status->follow(receipt->stored, scope_.now());
+  // A query node that has not been heard yet may stop the store, which then waits for the batch.
+  const bool may_stop = scope_.now() < last_unfit_.load() + kWitnessesHeardWithin || !replica_.is_whole();
+  if (!stored) return may_stop ? cannot_tell() : error_of(stored);
+  const bool has_moved = *stored != receipt->stored;
+  receipt->stored = *stored;
+  const bool is_committed = newest && receipt->is_covered_by(*newest);
   v1::CheckReceiptResponse response;
   if (service.in_service && receipt->is_covered_by(*service.in_service)) {
     response.set_snapshot_id(service.in_service->id());
@@ -130,7 +133,7 @@ std::optional<Result<v1::CheckReceiptResponse>> Intake::check(const v1::CheckRec
     // A node that hears no query node may itself be the one that is cut off.
     response.set_snapshot_id(newest->id());
     response.set_not_in_service(true);
-  } else if (!is_sure || (!service.in_service && (is_committed || !is_up_to_date(newest)))) {
+  } else if (has_moved || !is_sure || (!service.in_service && (is_committed || !is_up_to_date(newest)))) {
     return cannot_tell();
   } else if ((service.given_in_stall && receipt->is_covered_by(*service.given_in_stall)) ||
              (scope_.now() >= service.unswitched_until &&
@@ -172,7 +175,9 @@ ProbeCounts Intake::counts() const {
 }
 
 void Intake::refresh() {
-  Admission admission{replica_.status()->backlog, bulletin_.newest().get()};
+  const auto status = replica_.status();
+  if (!status->counts) last_unfit_ = scope_.now();
+  Admission admission{status->backlog, bulletin_.newest().get()};
   const std::lock_guard lock{mutex_};
   admission_ = std::move(admission);
 }

@@ -56,6 +56,8 @@ class Intake {
   const CarLabels cars_;
 
   SparseDrivers sparse_drivers_;
+  // When the replica was last seen not to count.
+  std::atomic<Instant> last_unfit_;
 
   mutable std::mutex mutex_;
   Admission admission_;

@@ -93,6 +93,15 @@ ManifestPtr Catalog::passing_over(SnapshotId id) const {
   return nullptr;
 }
 
+ManifestPtr Catalog::last_before(const Receipt& receipt) const {
+  const auto first = std::ranges::find_if(
+      manifests_, [&](const auto& held) { return held.second.manifest->covered_anywhere().covers(receipt); });
+  if (first == manifests_.end()) return nullptr;
+  const SnapshotId id = first->second.manifest->seen_below - 1;
+  const auto basis = manifests_.lower_bound({id, 0});
+  return basis != manifests_.end() && basis->first.id == id ? basis->second.manifest : nullptr;
+}
+
 std::vector<SnapshotId> Catalog::committed_ids() const {
   std::vector<SnapshotId> ids;
   for (const auto& [key, held] : manifests_) {

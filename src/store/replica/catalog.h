@@ -48,6 +48,8 @@ class Catalog {
   ManifestPtr committed(SnapshotId id) const;
   // A committed one whose maker had seen nothing from `id` on, though its own id is higher.
   ManifestPtr passing_over(SnapshotId id) const;
+  // The one on which the first manifest was built that covers `receipt` in any region.
+  ManifestPtr last_before(const Receipt& receipt) const;
   // Of any stage. 0 if there is none.
   SnapshotId newest_id() const { return manifests_.empty() ? 0 : manifests_.rbegin()->first.id; }
   std::vector<SnapshotId> committed_ids() const;

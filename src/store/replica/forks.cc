@@ -11,6 +11,12 @@ constexpr Duration kCheckPeriod = 50ms;
 constexpr Duration kRetryPause = 500ms;
 constexpr Duration kWarnFor = 1h;
 
+net::Future<Result<Receipt>> outcome_of(const Forks::Append& append, Entry entry) {
+  net::Future<Result<Receipt>> outcome;
+  append(std::move(entry), [outcome](Result<Receipt> stored) { outcome.set(std::move(stored)); });
+  return outcome;
+}
+
 }  // namespace
 
 Forks::Forks(net::Scope& scope, Storage& storage, Roster& roster, Logs& logs, Catalog& catalog, Snapshots& snapshots,
@@ -61,6 +67,7 @@ void Forks::note(MemberId member) {
                   "orders and the newest batches that it lacked, and its log names any order that it cannot",
                   found == members.end() ? "an ingest node" : found->url));
   keep_newest_manifest();
+  roster_.note_rescue({.writer = member, .epoch = roster_.forks().at(member), .successor = {roster_.self().id}});
   scope_.spawn(put_by(member));
 }
 
@@ -98,6 +105,10 @@ net::Task<> Forks::put_by(MemberId writer) {
     after = page.through;
     co_await storage_.synced();
   }
+  pb::LogBounds bounds;
+  wire::save(log.floor(), *bounds.mutable_floor());
+  wire::save(log.end(), *bounds.mutable_end());
+  storage_.put(keys::make(keys::kPutByBounds, {writer.value, epoch}), bounds.SerializeAsString());
   may_have_entries_ = true;
   roster_.forget_fork(writer);
 }
@@ -110,11 +121,11 @@ net::Task<> Forks::append_again(Append append) {
     co_await scope_.sleep(kRetryPause);
     while (std::exchange(may_have_entries_, false)) {
       const Storage::Rows rows = co_await storage_.scan(first_key, end_key, kPageBytes);
-      std::vector<net::Future<Result<Receipt>>> appending(rows.size());
-      for (size_t row = 0; row < rows.size(); ++row) {
-        Result<Entry> entry = Entry::parse(rows[row].value);
+      std::vector<net::Future<Result<Receipt>>> appending;
+      for (const Disk::Row& row : rows) {
+        Result<Entry> entry = Entry::parse(row.value);
         if (!entry) co_return storage_.fail(entry.error());
-        append(std::move(*entry), [done = appending[row]](Result<Receipt> outcome) { done.set(std::move(outcome)); });
+        appending.push_back(outcome_of(append, std::move(*entry)));
       }
       bool has_failed = false;
       for (size_t row = 0; row < rows.size(); ++row) {
@@ -126,7 +137,32 @@ net::Task<> Forks::append_again(Append append) {
       may_have_entries_ |= !rows.empty();
       if (has_failed) break;
     }
+    const std::vector<Rescue> rescues = roster_.rescues();
+    for (const Rescue& rescue : rescues) {
+      if (may_have_entries_ || !roster_.forks().empty()) break;
+      if (rescue.is_under_way() && rescue.successor.writer == roster_.self().id) co_await finish_rescue(rescue, append);
+    }
   }
+}
+
+// The entries that this copy had trimmed are back only if the snapshots went on from one that covered them. That shows
+// once a snapshot has passed over the gap. If this node has lost its disk meanwhile, it vouches for nothing.
+net::Task<> Forks::finish_rescue(Rescue rescue, Append append) {
+  const Receipt beyond_gap{rescue.writer, {rescue.epoch, 0}};
+  if (!logs_.covered_anywhere().covers(beyond_gap)) co_return;
+  const Result<Receipt> successor = co_await outcome_of(append, Entry{std::span<const Part>{}});
+  if (!successor) co_return;
+  rescue.successor = *successor;
+  const std::string key = keys::make(keys::kPutByBounds, {rescue.writer.value, rescue.epoch});
+  const Storage::Rows rows = co_await storage_.scan(key, keys::after(key), kPageBytes);
+  if (pb::LogBounds bounds; !rows.empty() && bounds.ParseFromString(rows[0].value)) {
+    const Position floor = wire::position_in(bounds.floor());
+    const ManifestPtr basis = catalog_.last_before(beyond_gap);
+    if (!basis || basis->covered_everywhere().of(rescue.writer) < floor) rescue.after = floor;
+    rescue.through = wire::position_in(bounds.end());
+  }
+  roster_.note_rescue(rescue);
+  storage_.erase(key, keys::after(key));
 }
 
 // A floor comes from a manifest that a majority knew to be committed. So if a majority now knows none that covers it,

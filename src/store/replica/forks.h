@@ -9,7 +9,8 @@
 //     own.
 //   - Its logs may be trimmed beyond what the manifests since the fork cover. Readers are let past those floors.
 //
-// What the snapshots pass over is noted in the roster as a *loss*, so that no receipt is taken for covered.
+// What the snapshots pass over is noted in the roster as a *loss*, so that no receipt is taken for covered. What
+// comes back is noted as a *rescue*, which leads from the forgotten batches' receipts to one that stands in for them.
 #pragma once
 
 #include "store/replica/missing_snapshots.h"
@@ -42,6 +43,7 @@ class Forks {
   void warn(std::string words);
   net::Task<> put_by(MemberId writer);
   net::Task<> append_again(Append append);
+  net::Task<> finish_rescue(Rescue rescue, Append append);
   net::Task<> write_off_floors();
 
   net::Scope& scope_;

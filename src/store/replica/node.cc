@@ -52,6 +52,15 @@ Disk::IsNeeded read_note(const std::string& note) {
   return std::bind_front(is_uncovered_entry, Coverage{covered});
 }
 
+// A node that has been removed will not finish its own.
+std::vector<Rescue> live_rescues(const Roster& roster) {
+  std::vector<Rescue> rescues = roster.rescues();
+  std::erase_if(rescues, [&](const Rescue& rescue) {
+    return rescue.is_under_way() && !roster.membership().lists(rescue.successor.writer);
+  });
+  return rescues;
+}
+
 Node::Start start_after(const Error& failure) {
   if (failure.code != Code::kDataLoss)
     return {.delay = kDiskRetryPause, .cause = "the disk failed: " + failure.message};
@@ -451,6 +460,7 @@ void Node::report_status() {
       .newest_on_disk = catalog_.newest(pb::STAGE_ACCEPTED),
       .history_cut_to = catalog_.history_cut_to(),
       .gaps = logs_.gaps(),
+      .rescues = live_rescues(roster_),
       .log_ends = logs_.synced_ends(),
       .open_logs = phase_ == Phase::kCounting ? roster_.open_logs() : std::nullopt,
       .open_logs_until = std::min(scope_.now(), peers_.quorum_heard()) + 3 * kStatusPeriod,

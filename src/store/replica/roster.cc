@@ -89,6 +89,7 @@ void Roster::describe(pb::Roster& roster) const {
   }
   roster.set_salvaged_after(salvaged_after_);
   if (missing_.ByteSizeLong() != 0) *roster.mutable_missing() = missing_;
+  rescues_.describe(roster);
   for (const Gap& loss : losses_) {
     pb::Loss& described = *roster.add_losses();
     described.set_writer(loss.writer.value);
@@ -157,6 +158,10 @@ void Roster::forget_fork(MemberId member) {
 
 void Roster::note_loss(const Gap& loss) {
   if (add_loss(loss)) save();
+}
+
+void Roster::note_rescue(const Rescue& rescue) {
+  if (rescues_.add(rescue)) save();
 }
 
 void Roster::note_missing(const pb::Missing& missing) {
@@ -303,6 +308,7 @@ bool Roster::merge_losses(const pb::Roster& other) {
   bool has_news = other.salvaged_after() > salvaged_after_;
   salvaged_after_ = std::max(salvaged_after_, other.salvaged_after());
   has_news |= merge_missing(other.missing());
+  has_news |= rescues_.merge(other);
   for (const pb::Loss& loss : other.losses())
     has_news |= add_loss({wire::position_in(loss.before()), wire::position_in(loss.after()), MemberId{loss.writer()}});
   return has_news;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "store/membership.h"
+#include "store/replica/rescues.h"
 #include "store/replica/starts.h"
 #include "store/replica/storage.h"
 #include "store/wire.h"
@@ -67,6 +68,8 @@ class Roster {
   // The newest stretches of the logs that a fork or a salvage has left unread.
   const std::set<Gap>& losses() const { return losses_; }
   void note_loss(const Gap& loss);
+  std::vector<Rescue> rescues() const { return rescues_.all(); }
+  void note_rescue(const Rescue& rescue);
 
   const pb::Missing& missing() const { return missing_; }
   void note_missing(const pb::Missing& missing);
@@ -127,6 +130,7 @@ class Roster {
   std::map<MemberId, uint64_t> salvaged_in_;
   SnapshotId salvaged_after_ = 0;
   std::set<Gap> losses_;
+  Rescues rescues_;
   pb::Missing missing_;
   std::map<MemberId, uint64_t> forks_;
   std::map<MemberId, Cutoff> cutoffs_;

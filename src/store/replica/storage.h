@@ -15,6 +15,7 @@ constexpr char kRoster = 'N';
 constexpr char kSequence = 'S';
 constexpr char kLogBounds = 'B';
 constexpr char kEntry = Disk::kBulkPrefix;
+constexpr char kPutByBounds = 'P';
 constexpr char kManifest = 'M';
 constexpr char kLeftBehind = 'X';
 
