@@ -1,6 +1,7 @@
 #include "api/connect_api.h"
 
 #include "api/floor.h"
+#include "client/batches.h"
 #include "client/error_details.h"
 #include "client/methods.h"
 #include "snapshot/methods.h"
@@ -34,6 +35,31 @@ void serve_query(net::Router& router, const net::Method<In, Out>& method, Front&
   });
 }
 
+// What all of its results' snapshots have in common.
+v1::Snapshot snapshot_of(const v1::BatchResponse& batch) {
+  const auto lacks_lease = [](const v1::BatchResult& result) {
+    if (!result.has_error()) return result.matrix().snapshot().no_lease() || result.route().snapshot().no_lease();
+    return client::detail_of<v1::Snapshot>(client::error_in(result.error())).value_or(v1::Snapshot{}).no_lease();
+  };
+  v1::Snapshot snapshot;
+  snapshot.set_id(batch.snapshot_id());
+  snapshot.set_no_lease(std::any_of(batch.results().begin(), batch.results().end(), lacks_lease));
+  return snapshot;
+}
+
+void serve_batches(net::Router& router, Front& front) {
+  router.handle_call(client::kBatch.path, client::kBatch.access, [&front](const net::ExchangePtr& exchange) {
+    const net::Call<v1::BatchRequest, v1::BatchResponse> call{exchange};
+    front.decode(exchange, call.request(), [&front, call] {
+      front.answer(client::kBatch, call.exchange(), call.request(),
+                   [&front, call](const Result<v1::BatchResponse>& answer) {
+                     front.count(call.exchange(), call.request(), answer);
+                     answer ? call.reply(*answer, headers_of(snapshot_of(*answer))) : call.reply(error_of(answer));
+                   });
+    });
+  });
+}
+
 client::pb::GetRegionGridResponse grid_of(const map::Map& map) {
   client::pb::GetRegionGridResponse grid;
   grid.set_map(map.id());
@@ -46,6 +72,7 @@ client::pb::GetRegionGridResponse grid_of(const map::Map& map) {
 void serve_connect_api(net::Router& router, Front& front, const std::function<bool()>& is_unfit) {
 #define KESTREL_SERVE(Name) serve_query(router, client::k##Name, front);
   KESTREL_FOR_EACH_QUERY(KESTREL_SERVE)
+  serve_batches(router, front);
   const auto forward = [&front](const net::ExchangePtr& exchange) { front.forward_to_ingest(exchange); };
   // A node or the client library tries the others itself, so no call goes round in a circle.
   const auto needs_help = [is_unfit](const net::Exchange& exchange) {
@@ -62,8 +89,8 @@ void serve_connect_api(net::Router& router, Front& front, const std::function<bo
   pass_on_change(client::kSetOverride);
   pass_on_change(client::kRemoveOverride);
   pass_on_change(snapshot::kOrderMap);
-  for (const std::string_view path :
-       {query::kLabel.path, query::kBlock.path, query::kLeg.path, query::kFill.path, query::kWeigh.path}) {
+  for (const std::string_view path : {query::kLabel.path, query::kBlock.path, query::kLeg.path, query::kFill.path,
+                                      query::kWeigh.path, query::kShare.path}) {
     if (router.handles("POST", path)) continue;
     router.handle_call(path, net::Access::kNode, [&front](const auto& exchange) { front.forward_piece(exchange); });
   }

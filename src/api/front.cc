@@ -1,6 +1,7 @@
 #include "api/front.h"
 
 #include "api/floor.h"
+#include "client/batches.h"
 #include "client/changes.h"
 #include "client/error_details.h"
 #include "client/methods.h"
@@ -22,24 +23,75 @@ constexpr Duration kDoubtPause = 500us;
 constexpr Duration kFloorPause = 20ms;
 // How long a node whose lease has lapsed looks for one that has a lease. Its caller must have time left to do the same.
 constexpr Duration kLapsedPatience = 25ms;
+// A floor that is more snapshots than this ahead will not come while a batch waits.
+constexpr SnapshotId kFloorsInReach = 8;
+// As JSON it takes about 0.2 ms.
+constexpr size_t kMostBytesDecodedAtOnce = 48 << 10;
+// By the numbers that they are counted under.
+constexpr std::array kBatchedPaths{client::kMatrix.path, client::kRoute.path};
 
 constexpr std::string_view kUnsure = "this node cannot be sure which snapshot is in service, for lack of a lease";
 
 tl::unexpected<Error> unsure() { return error(Code::kUnavailable, "{}", kUnsure); }
 bool is_for_lack_of_lease(const Error& refusal) { return refusal.message.ends_with(kUnsure); }
 
+void mark_no_lease(auto& answer) { answer.mutable_snapshot()->set_no_lease(true); }
+
+void mark_no_lease(Error& failure) {
+  std::optional<v1::Snapshot> snapshot = client::detail_of<v1::Snapshot>(failure);
+  if (!snapshot) return;
+  snapshot->set_no_lease(true);
+  client::set_detail(failure, *snapshot);
+}
+
+void mark_no_lease(v1::BatchResponse& batch) {
+  for (v1::BatchResult& result : *batch.mutable_results()) {
+    if (result.has_matrix()) mark_no_lease(*result.mutable_matrix());
+    if (result.has_route()) mark_no_lease(*result.mutable_route());
+    if (!result.has_error()) continue;
+    Error failure = client::error_in(result.error());
+    mark_no_lease(failure);
+    client::set_result(failure, result);
+  }
+}
+
 template <typename Out>
 query::Done<Out> with_no_lease(query::Done<Out> done) {
   return [done = std::move(done)](Result<Out> answer) mutable {
-    if (answer) {
-      answer->mutable_snapshot()->set_no_lease(true);
-    } else if (std::optional<v1::Snapshot> snapshot = client::detail_of<v1::Snapshot>(answer.error())) {
-      snapshot->set_no_lease(true);
-      client::set_detail(answer.error(), *snapshot);
-    }
+    answer ? mark_no_lease(*answer) : mark_no_lease(answer.error());
     done(std::move(answer));
   };
 }
+
+SnapshotId own_floor(const v1::BatchCall& call) {
+  return client::with_request(call, [](const auto& request) { return request.min_snapshot(); });
+}
+
+// The floor that a request waits for. In a batch, a call whose own is out of reach fails alone.
+SnapshotId awaited_floor(const auto& request, SnapshotId /*served*/) { return request.min_snapshot(); }
+SnapshotId awaited_floor(const v1::BatchRequest& batch, SnapshotId served) {
+  SnapshotId floor = batch.min_snapshot();
+  for (const v1::BatchCall& call : batch.calls()) {
+    if (served == 0 || own_floor(call) <= served + kFloorsInReach) floor = std::max(floor, own_floor(call));
+  }
+  return floor;
+}
+
+// One call's floor does not let another be answered without a lease.
+bool has_floor(const auto& request) { return request.min_snapshot() != 0; }
+bool has_floor(const v1::BatchRequest& batch) {
+  return batch.min_snapshot() != 0 || std::all_of(batch.calls().begin(), batch.calls().end(), own_floor);
+}
+
+query::Terms for_engine(const query::Terms& terms, const auto& /*request*/, const net::Exchange& /*exchange*/) {
+  return terms;
+}
+query::BatchTerms for_engine(const query::Terms& terms, const v1::BatchRequest& /*request*/,
+                             const net::Exchange& exchange) {
+  return {terms, exchange.request().headers.find(client::kGatheredHeader).has_value()};
+}
+
+int status_of(Code code) { return net::error_response({code}).status; }
 
 Instant ingest_deadline(const net::Exchange& exchange) {
   return std::min(exchange.deadline(), exchange.arrived() + kIngestPatience);
@@ -100,12 +152,12 @@ void Front::answer(const net::Method<In, Out>& method, const net::Exchange& exch
   const bool bulk = client::is_bulk(request);
   PerLoop& own = per_loop_.at(&exchange.loop());
   const Served& served = served_now(own);
-  const SnapshotId floor = std::max(request.min_snapshot(), floor_of(exchange));
+  request.set_min_snapshot(std::max(request.min_snapshot(), floor_of(exchange)));
+  const SnapshotId floor = awaited_floor(request, served.snapshot);
   const Duration patience = bulk ? kBulkPatience : floor > served.snapshot ? kStagingPatience : kQuickPatience;
   const query::Terms terms{.floor = floor,
                            .home = served.home_of(request),
                            .deadline = std::min(exchange.deadline(), exchange.arrived() + patience)};
-  request.set_min_snapshot(floor);
   queries_ != nullptr ? answer_or_wait(method, exchange, request, terms, std::move(done))
                       : pass_on(method, exchange, request, terms, std::move(done));
 }
@@ -127,13 +179,14 @@ void Front::answer_or_wait(const net::Method<In, Out>& method, const net::Exchan
     return;
   }
   terms.in_service = slot.snapshot;
-  if (is_sure) terms.floor = std::max(terms.floor, slot.snapshot);
-  if (terms.floor == 0 && queries_->answers_without_lease()) terms.floor = 1;
+  const bool may_answer = is_sure || has_floor(request) || queries_->answers_without_lease();
+  terms.floor = may_answer ? std::max<SnapshotId>(terms.floor, is_sure ? slot.snapshot : 1) : 0;
 
   // A node or the client library does its own retrying, so its call is never passed on from one query node to another.
   const bool retries = exchange.session().multiplexed;
   if (terms.floor != 0 && (retries || queries_->is_at_home(terms))) {
-    return queries_->answer(exchange, request, terms, is_sure ? std::move(done) : with_no_lease<Out>(std::move(done)));
+    return queries_->answer(exchange, request, for_engine(terms, request, exchange),
+                            is_sure ? std::move(done) : with_no_lease<Out>(std::move(done)));
   }
   if (retries) return done(unsure());
   const bool needs_lease = !is_sure && (terms.floor == 0 || terms.floor > slot.snapshot);
@@ -170,6 +223,45 @@ void Front::pass_on(const net::Method<In, Out>& method, const net::Exchange& exc
   template void Front::answer(decltype(client::k##Name)&, const net::Exchange&, v1::Name##Request&, \
                               query::Done<v1::Name##Response>);
 KESTREL_FOR_EACH_QUERY(KESTREL_ANSWER)
+KESTREL_ANSWER(Batch)
+
+void Front::decode(const net::ExchangePtr& exchange, google::protobuf::Message& request, Callback<void()> then) {
+  if (queries_ == nullptr || exchange->request().body.size() <= kMostBytesDecodedAtOnce) {
+    const Result<> decoded = exchange->decode(request);
+    return decoded ? then() : exchange->fail(decoded.error());
+  }
+  floor_of(*exchange);  // Only now can its failure become the call's.
+  const net::Scope& scope = per_loop_.at(&exchange->loop()).scope;
+  queries_->run_aside(*exchange,
+                      [&scope, exchange, &request, then = std::move(then)](const Result<>& admitted) mutable {
+                        const Result<> decoded = admitted.and_then([&] { return exchange->decode(request); });
+                        decoded ? scope.post(std::move(then)) : exchange->fail(decoded.error());
+                      });
+}
+
+void Front::count(const net::Exchange& exchange, const v1::BatchRequest& batch,
+                  const Result<v1::BatchResponse>& answer) {
+  net::CallCounter& counter = per_loop_.at(&exchange.loop()).batched_calls;
+  const Duration took = exchange.loop().now() - exchange.arrived();
+  const int of_batch = answer ? 200 : status_of(answer.error().code);
+  for (int call = 0; call < batch.calls_size(); ++call) {
+    int status = of_batch;
+    if (answer && answer->results(call).has_error()) {
+      const Code code = code_named(answer->results(call).error().code());
+      if (code == Code::kAborted) continue;  // It comes again, alone.
+      status = status_of(code);
+    }
+    counter.count(batch.calls(call).has_route() ? 1 : 0, status, took);
+  }
+}
+
+net::CallCountsByRoute Front::with_batched_calls(net::CallCountsByRoute others) const {
+  for (const auto& [loop, own] : per_loop_) {
+    const std::vector<net::CallCounts> counts = own.batched_calls.read();
+    for (size_t kind = 0; kind < counts.size(); ++kind) others[std::string{kBatchedPaths.at(kind)}].add(counts[kind]);
+  }
+  return others;
+}
 
 void Front::forward_to_ingest(const net::ExchangePtr& exchange) {
   const net::Request& original = exchange->request();

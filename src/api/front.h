@@ -5,6 +5,7 @@
 
 #include "client/balancer.h"
 #include "cluster/directory.h"
+#include "net/call_counts.h"
 #include "query/query_role.h"
 
 namespace kestrel::api {
@@ -27,6 +28,14 @@ class Front {
   template <typename In, typename Out>
   void answer(const net::Method<In, Out>& method, const net::Exchange& exchange, In& request,
               std::type_identity_t<query::Done<Out>> done);
+
+  // Decodes the exchange's request, and if that works calls `then` on its loop. A query node decodes a large body on a
+  // thread for large calls.
+  void decode(const net::ExchangePtr& exchange, google::protobuf::Message& request, Callback<void()> then);
+
+  // The calls in batches, as if each had come alone. Both may be called from any thread.
+  void count(const net::Exchange& exchange, const v1::BatchRequest& batch, const Result<v1::BatchResponse>& answer);
+  net::CallCountsByRoute with_batched_calls(net::CallCountsByRoute others) const;
 
   // Passes a request on to an ingest node as it is, and its response back. A query node that is cut from the ingest
   // nodes goes through another.
@@ -59,6 +68,7 @@ class Front {
     client::Balancer to_ingest;
     std::optional<Served> served;
     std::optional<snapshot::LeaseHolder::Reader> lease;
+    net::CallCounter batched_calls;
     net::Scope scope;
   };
 

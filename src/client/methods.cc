@@ -1,5 +1,9 @@
 #include "client/methods.h"
 
+#include <algorithm>
+
+#include "client/batches.h"
+
 namespace kestrel::client {
 namespace {
 
@@ -18,6 +22,31 @@ RegionId first_region(const map::RegionGrid& grid, const Points& points) {
 }
 
 }  // namespace
+
+uint32_t work_of(const v1::MatrixRequest& request) {
+  const uint32_t pairs = static_cast<uint32_t>(request.sources_size()) * request.targets_size();
+  return (1 + pairs / 7) * (request.with_distances() ? 2 : 1);
+}
+
+uint32_t work_of(const v1::RouteRequest& request) {
+  return std::max(request.points_size() - 1, 1) * (request.continue_straight() ? 6 : 3);
+}
+
+uint32_t work_of(const v1::BatchRequest& request) {
+  uint32_t work = 0;
+  for (const v1::BatchCall& call : request.calls()) {
+    work += with_request(call, [](const auto& one) { return is_bulk(one) ? kMostQuickWork + 1 : work_of(one); });
+    if (work > kMostQuickWork) break;
+  }
+  return work;
+}
+
+Urgency urgency_of(const v1::BatchRequest& request) {
+  if (is_bulk(request)) return Urgency::kBulk;
+  const auto is_matching = [](const v1::BatchCall& call) { return urgency_of(call.matrix()) == Urgency::kMatching; };
+  return std::all_of(request.calls().begin(), request.calls().end(), is_matching) ? Urgency::kMatching
+                                                                                  : Urgency::kOrdinary;
+}
 
 bool is_bulk(const v1::MatrixRequest& request) {
   // Distances cost about ten times as much as times. A matching call stays quick with them.
@@ -42,6 +71,11 @@ RegionId home_region(const map::RegionGrid& grid, const v1::RouteRequest& reques
 
 RegionId home_region(const map::RegionGrid& grid, const v1::NavigateRequest& request) {
   return region_at(grid, request.position());
+}
+
+RegionId home_region(const map::RegionGrid& grid, const v1::BatchRequest& request) {
+  if (request.calls().empty()) return {};
+  return with_request(request.calls(0), [&](const auto& first) { return home_region(grid, first); });
 }
 
 RegionId far_region(const map::RegionGrid& grid, const v1::MatrixRequest& request) {

@@ -16,6 +16,8 @@ namespace kestrel::client {
   constexpr net::Method<v1::Name##Request, v1::Name##Response> k##Name{"/kestrel.v1.Kestrel/" #Name, \
                                                                        net::Access::kQuery};
 KESTREL_FOR_EACH_QUERY(KESTREL_NAME_QUERY)
+// It is served like them, but has no job of its own.
+KESTREL_NAME_QUERY(Batch)
 #undef KESTREL_NAME_QUERY
 
 constexpr net::Method<v1::PushProbesRequest, v1::PushProbesResponse> kPushProbes{
@@ -41,11 +43,22 @@ constexpr std::string_view kNoLeaseHeader = "Kestrel-No-Lease";
 constexpr std::string_view kPassOnHeader = "Kestrel-Pass-On";
 // On a call that a query node passes on. If another query node gets it, that one tries once, and does not let it wait.
 constexpr std::string_view kRelayedHeader = "Kestrel-Relayed";
+// On a Batch of calls that were made apart. One that needs another node gets `aborted`, and so holds up no other.
+constexpr std::string_view kGatheredHeader = "Kestrel-Gathered";
+
+// What a small call costs a node, roughly, counted in single trips.
+uint32_t work_of(const v1::MatrixRequest& request);
+uint32_t work_of(const v1::RouteRequest& request);
+// Counts only until it is over kMostQuickWork, as it is with any large call.
+uint32_t work_of(const v1::BatchRequest& request);
+// About 0.4 ms. A batch of more is a large call.
+constexpr uint32_t kMostQuickWork = 64;
 
 // Whether a call is too large to share a thread, or a deadline, with matching calls.
 bool is_bulk(const v1::MatrixRequest& request);
 bool is_bulk(const v1::RouteRequest& request);
 bool is_bulk(const v1::NavigateRequest& request);
+inline bool is_bulk(const v1::BatchRequest& request) { return work_of(request) > kMostQuickWork; }
 
 // In an overload, the less urgent calls are refused first.
 enum class Urgency { kBulk, kOrdinary, kMatching };
@@ -58,15 +71,19 @@ Urgency urgency_of(const Request& request) {
   }
   return Urgency::kOrdinary;
 }
+// A small batch of matching calls, and of nothing else, is as urgent as they are.
+Urgency urgency_of(const v1::BatchRequest& request);
 
 // The region whose replicas can best answer a call. Only a guess, and not valid if the call is far from any road.
 RegionId home_region(const map::RegionGrid& grid, const v1::MatrixRequest& request);
 RegionId home_region(const map::RegionGrid& grid, const v1::RouteRequest& request);
 RegionId home_region(const map::RegionGrid& grid, const v1::NavigateRequest& request);
+RegionId home_region(const map::RegionGrid& grid, const v1::BatchRequest& request);
 
 // The region at a call's other end, likewise. A replica that holds it too answers without asking another.
 RegionId far_region(const map::RegionGrid& grid, const v1::MatrixRequest& request);
 RegionId far_region(const map::RegionGrid& grid, const v1::RouteRequest& request);
 RegionId far_region(const map::RegionGrid& grid, const v1::NavigateRequest& request);
+inline RegionId far_region(const map::RegionGrid& /*grid*/, const v1::BatchRequest& /*request*/) { return {}; }
 
 }  // namespace kestrel::client

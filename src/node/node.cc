@@ -162,7 +162,8 @@ void Node::serve_monitoring() {
   });
   net::serve_health(router_, "kestrel.v1.Kestrel", [this] { return is_ready(); });
   router_.handle("GET", "/metrics", net::Access::kView, [this](const net::ExchangePtr& exchange) {
-    exchange->respond(net::make_response(200, kMetricsType, metrics_text(vitals(), server_.calls(), BootClock::now())));
+    const net::CallCountsByRoute calls = front_->with_batched_calls(server_.calls());
+    exchange->respond(net::make_response(200, kMetricsType, metrics_text(vitals(), calls, BootClock::now())));
   });
 }
 

@@ -26,6 +26,13 @@ void paste(const pb::BlockResponse& block, const std::vector<uint32_t>& parts, b
 
 }  // namespace
 
+void send_piece(client::Balancer& replicas, Home site, net::Request piece, bool is_bulk, Instant deadline,
+                Callback<void(Result<net::Response>)> done) {
+  piece.target += fmt::format("?{}.{}{}", site.map_key.value, site.region.value, is_bulk ? kBulkMark : "");
+  replicas.send(client::Destination::holder_of(site.region).on(site.map_key), std::move(piece),
+                {deadline, is_bulk ? net::Lane::kBulk : net::Lane::kQuick, false}, std::move(done));
+}
+
 net::Lane lane_of_piece(const net::Request& piece) {
   return piece.target.ends_with(kBulkMark) ? net::Lane::kBulk : net::Lane::kQuick;
 }
@@ -50,17 +57,9 @@ AcrossRegions::PartsBySite AcrossRegions::by_site(const Side& side) const {
 template <typename In, typename Out>
 net::Future<Result<Out>> AcrossRegions::ask(Site site, const net::Method<In, Out>& method, In request) {
   request.set_snapshot(staged_.id());
+  if (site != kHere) return ask_holders(replicas_, {staged_.map_key, site}, method, request, deadline_);
   net::Future<Result<Out>> reply;
-  if (site == kHere) {
-    reply.set(work_on(request, staged_, search_));
-  } else {
-    // One round only: if no replica has this snapshot, the caller starts again.
-    const client::Effort effort{deadline_, is_bulk(request) ? net::Lane::kBulk : net::Lane::kQuick, false};
-    net::Request encoded = net::encode_request(method.path, request);
-    encoded.target += fmt::format("?{}.{}{}", staged_.map_key.value, site.value, is_bulk(request) ? kBulkMark : "");
-    replicas_.send(client::Destination::holder_of(site).on(staged_.map_key), std::move(encoded), effort,
-                   [reply](const Result<net::Response>& response) { reply.set(net::decode_response<Out>(response)); });
-  }
+  reply.set(work_on(request, staged_, search_));
   return reply;
 }
 

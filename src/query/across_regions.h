@@ -46,6 +46,19 @@ class AcrossRegions {
   Instant deadline_;
 };
 
+void send_piece(client::Balancer& replicas, Home site, net::Request piece, bool is_bulk, Instant deadline,
+                Callback<void(Result<net::Response>)> done);
+
+// Asks a region's replicas, for one round only: if none has the piece's snapshot, the caller starts again.
+template <typename In, typename Out>
+net::Future<Result<Out>> ask_holders(client::Balancer& replicas, Home site, const net::Method<In, Out>& method,
+                                     const In& piece, Instant deadline) {
+  net::Future<Result<Out>> reply;
+  send_piece(replicas, site, net::encode_request(method.path, piece), is_bulk(piece), deadline,
+             [reply](const Result<net::Response>& response) { reply.set(net::decode_response<Out>(response)); });
+  return reply;
+}
+
 // Where a piece is going, for a node that passes it on. Its URL ends in `?MAP.REGION`.
 Result<client::Destination> holders_of_piece(const net::Request& piece);
 net::Lane lane_of_piece(const net::Request& piece);

@@ -1,8 +1,6 @@
 #include "query/engine.h"
 
-#include "client/error_details.h"
 #include "client/methods.h"
-#include "query/citation.h"
 #include "query/matrix_job.h"
 #include "query/navigate_job.h"
 #include "query/route_job.h"
@@ -28,27 +26,38 @@ NavigateJob job_for(const Staged& staged, const v1::NavigateRequest& call) {
   return {staged.costs, call, rule_of(staged)};
 }
 
-size_t distances_in(const v1::MatrixResponse& response) { return response.distances_m_size(); }
-size_t distances_in(const auto&) { return 0; }
-
 Error no_snapshot(const Shelf& shelf, SnapshotId floor) {
   const StagedPtr newest = shelf.choose(0);
   if (!newest) return {Code::kUnavailable, "this node has no snapshot yet"};
-  return {Code::kUnavailable,
-          fmt::format("snapshot {} or later is asked for, and this node's newest is {}", floor, newest->id())};
+  return below_floor(floor, newest->id());
+}
+
+// A silent region fails only its own calls, so the others' results need time to travel.
+Instant deadline_of_pieces(Instant of_batch, Instant now) { return of_batch - (of_batch - now) / 10; }
+
+net::Task<> finish_share(BatchJob job, Instant deadline, Done<v1::BatchResponse> done) {
+  const Result<> finished = co_await job.finish(deadline);
+  finished ? done(job.take_reply()) : done(error_of(finished));
 }
 
 }  // namespace
 
 Engine::Engine(net::Loop& loop, const Shelf& shelf, const cluster::ViewSource& views, Duration degraded_after)
-    : shelf_(shelf), degraded_after_(degraded_after), replicas_(loop, views, {.detours = true}), scope_(loop) {}
+    : shelf_(shelf), replier_(degraded_after), replicas_(loop, views, {.detours = true}), scope_(loop) {}
+
+std::optional<Duration> Engine::pause_before(int restart, Instant deadline) const {
+  const bool is_quick = restart <= kQuickRestarts;
+  if (scope_.now() + (is_quick ? 0ms : kLeastTimeToWait) >= deadline) return std::nullopt;
+  return restart == 0 ? 0ms : is_quick ? kRestartPause : kWaitPause;
+}
 
 template <typename In, typename Out>
 void Engine::answer(const In& request, const Terms& terms, Done<Out> done) {
   const StagedPtr staged = shelf_.choose(terms.floor, terms.in_service);
   if (!staged) return done(tl::unexpected{no_snapshot(shelf_, terms.floor)});
   auto job = job_for(*staged, request);
-  if (job.solve_here(staged->costs, search_)) return done(reply(job, *staged, request.refuse_degraded()));
+  if (job.solve_here(staged->costs, search_))
+    return done(replier_.reply(job, *staged, request.refuse_degraded(), scope_.now()));
   scope_.spawn(run_across_regions(request, std::move(job), staged, terms, std::move(done)));
 }
 
@@ -57,17 +66,14 @@ net::Task<> Engine::run_across_regions(const typename J::Request& request, J fir
                                        Done<typename J::Response> done) {
   PinnedJob<J> work{pinned, std::move(first)};
   Error failure = no_snapshot(shelf_, terms.floor);
-  for (int restart = 0; scope_.now() + (restart > kQuickRestarts ? kLeastTimeToWait : 0ms) < terms.deadline;
-       ++restart) {
-    if (restart > 0) co_await scope_.sleep(restart > kQuickRestarts ? kWaitPause : kRestartPause);
+  for (int restart = 0; const std::optional<Duration> pause = pause_before(restart, terms.deadline); ++restart) {
+    if (restart > 0) co_await scope_.sleep(*pause);
     const Result<> solved = co_await solve_under_newest(request, work, terms);
-    if (solved) co_return done(reply(*work.job, *work.staged, request.refuse_degraded()));
+    if (solved) co_return done(replier_.reply(*work.job, *work.staged, request.refuse_degraded(), scope_.now()));
     failure = solved.error();
     if (failure.code != Code::kAborted) break;
   }
-  if (failure.code != Code::kResourceExhausted) failure.code = Code::kUnavailable;
-  failure.message = "a region of this call cannot answer: " + failure.message;
-  done(tl::unexpected{std::move(failure)});
+  done(tl::unexpected{for_lack_of_region(std::move(failure))});
 }
 
 // Replicas drop a snapshot soon after the switch from it, so the call may have to move to the next.
@@ -83,26 +89,46 @@ net::Task<Result<>> Engine::solve_under_newest(const typename J::Request& reques
   co_return co_await work.job->solve(regions);
 }
 
-template <Job J>
-Result<typename J::Response> Engine::reply(J& job, const Staged& staged, bool refuse_degraded) {
-  Result<typename J::Response> response = job.reply();
-  // "No route" is an answer too, and rests on every region.
-  v1::Snapshot of_error;
-  v1::Snapshot& citation = response ? *response->mutable_snapshot() : of_error;
-  places_.clear();
-  job.append_places(places_);
-  const Grounds grounds{response ? job.regions_used() : std::span<const RegionId>{}, places_, job.places_passed()};
-  if (++replies_ % LabelDemand::kSampling == 0 && staged.demand && grounds.regions.size() == 1) {
-    staged.demand->add_sample(grounds.regions.front(), places_.size(), distances_in(*response));
+void Engine::answer(const v1::BatchRequest& request, const BatchTerms& terms, Done<v1::BatchResponse> done) {
+  StagedPtr staged = shelf_.choose(terms.floor, terms.in_service);
+  if (!staged) return done(tl::unexpected{no_snapshot(shelf_, terms.floor)});
+  BatchJob job{std::move(staged), request, batch_tools()};
+  if (terms.at_once) {
+    static const Error kNotAtOnce{Code::kAborted, "this call needs another node; send it alone"};
+    job.start();
+    return done(job.take_reply(kNotAtOnce));
   }
-  cite(*staged.snapshot, grounds, scope_.now(), degraded_after_, citation);
-  if (citation.degraded() && refuse_degraded) {
-    response = error(Code::kUnavailable, "the answer would be degraded: {}", citation.degraded_reason());
-  } else if (!response) {
-    response.error().message += fmt::format(" (snapshot {}{})", citation.id(), citation.degraded() ? ", degraded" : "");
-    client::set_detail(response.error(), citation);
+  const Terms of_pieces{terms.floor, terms.home, deadline_of_pieces(terms.deadline, scope_.now()), terms.in_service};
+  job.start_with_shares(of_pieces.deadline);
+  if (!job.has_open_calls()) return done(job.take_reply());
+  scope_.spawn(finish_batch(request, std::move(job), of_pieces, std::move(done)));
+}
+
+// All results have one snapshot. So they are kept while replicas are waited for, but not if this node moves on.
+net::Task<> Engine::finish_batch(const v1::BatchRequest& request, BatchJob first, Terms terms,
+                                 Done<v1::BatchResponse> done) {
+  std::optional<BatchJob> job{std::move(first)};
+  for (int restart = 1;; ++restart) {
+    const Result<> finished = co_await job->finish(terms.deadline);
+    if (finished) co_return done(job->take_reply());
+    if (finished.error().code != Code::kAborted) co_return done(error_of(finished));
+    const std::optional<Duration> pause = pause_before(restart, terms.deadline);
+    if (!pause) co_return done(tl::unexpected{for_lack_of_region(finished.error())});
+    co_await scope_.sleep(*pause);
+    const StagedPtr staged = shelf_.choose(job->snapshot() + 1, terms.in_service);
+    if (staged) job.emplace(staged, request, batch_tools());
+    job->start_with_shares(terms.deadline);
   }
-  return response;
+}
+
+void Engine::answer_share(const pb::ShareRequest& share, StagedPtr staged, Instant deadline,
+                          Done<v1::BatchResponse> done) {
+  if (const RegionId region{share.region()}; !staged->costs.regions.ids().contains(region) || !staged->holds(region))
+    return done(error(Code::kAborted, "a replica lacks region {} under snapshot {}", region, staged->id()));
+  BatchJob job{std::move(staged), share.batch(), batch_tools()};
+  job.start();
+  if (!job.has_open_calls()) return done(job.take_reply());
+  scope_.spawn(finish_share(std::move(job), deadline_of_pieces(deadline, scope_.now()), std::move(done)));
 }
 
 #define KESTREL_ANSWER(Name) \

@@ -2,13 +2,18 @@
 
 #include "client/balancer.h"
 #include "kestrel/v1/kestrel.pb.h"
-#include "query/job.h"
+#include "query/batch_job.h"
 #include "query/shelf.h"
 
 namespace kestrel::query {
 
 template <typename Response>
 using Done = Callback<void(Result<Response>)>;
+
+// A Batch's terms. With `at_once`, a call that needs another node gets `aborted`, and so holds up no other.
+struct BatchTerms : Terms {
+  bool at_once = false;
+};
 
 // Answers calls on one loop, each under one pinned snapshot. A call that needs only held regions is answered at once;
 // any other waits for the replicas of the regions that it lacks, and starts again whole if they lack its snapshot.
@@ -19,6 +24,9 @@ class Engine {
   // For Matrix, Route and Navigate. The request has passed check_request, and lives as long as `done` does.
   template <typename In, typename Out>
   void answer(const In& request, const Terms& terms, Done<Out> done);
+  void answer(const v1::BatchRequest& request, const BatchTerms& terms, Done<v1::BatchResponse> done);
+  // For a part of another node's batch, under that node's snapshot. Fails with `aborted` as any piece does.
+  void answer_share(const pb::ShareRequest& share, StagedPtr staged, Instant deadline, Done<v1::BatchResponse> done);
 
   net::Loop& loop() const { return scope_.loop(); }
   overlay::Search& search() { return search_; }
@@ -37,15 +45,14 @@ class Engine {
   template <Job J>
   net::Task<> run_across_regions(const typename J::Request& request, J first, StagedPtr pinned, Terms terms,
                                  Done<typename J::Response> done);
-  template <Job J>
-  Result<typename J::Response> reply(J& job, const Staged& staged, bool refuse_degraded);
+  net::Task<> finish_batch(const v1::BatchRequest& request, BatchJob first, Terms terms, Done<v1::BatchResponse> done);
+  BatchJob::Tools batch_tools() { return {search_, replier_, replicas_, scope_}; }
+  // Nothing if the call should fail instead.
+  std::optional<Duration> pause_before(int restart, Instant deadline) const;
 
   const Shelf& shelf_;
-  const Duration degraded_after_;
   overlay::Search search_;
-  // Scratch space.
-  std::vector<Coordinate> places_;
-  uint32_t replies_ = 0;
+  Replier replier_;
   client::Balancer replicas_;
   net::Scope scope_;
 };

@@ -61,6 +61,30 @@ Result<> check_request(const v1::RouteRequest& request) {
   return check_metric(request);
 }
 
+Result<> check_request(const v1::BatchRequest& request) {
+  int64_t points = 0;
+  int64_t pairs = 0;
+  int64_t legs = 0;
+  for (const v1::BatchCall& call : request.calls()) {
+    const int64_t sources = call.matrix().sources_size();
+    const int64_t targets = call.matrix().targets_size();
+    const int stops = call.route().points_size();
+    const bool fails_alone =
+        sources * targets > kMaxMatrixPairs || std::max(sources, targets) > kMaxMatrixSide || stops > kMaxRoutePoints;
+    if (fails_alone) continue;
+    points += sources + targets + stops;
+    pairs += sources * targets;
+    legs += std::max(stops - 1, 0);
+  }
+  using Count = std::tuple<const char*, int64_t, int64_t>;
+  for (const auto& [what, count, most] :
+       {Count{"calls", request.calls_size(), kMaxBatchCalls}, Count{"points", points, kMaxBatchPoints},
+        Count{"pairs", pairs, kMaxMatrixPairs}, Count{"legs of routes", legs, kMaxBatchLegs}}) {
+    if (count > most) return error(Code::kInvalidArgument, "a batch of {} {} exceeds {}; split it", count, what, most);
+  }
+  return {};
+}
+
 Result<> check_request(const v1::NavigateRequest& request) {
   if (request.segments().empty() || request.segments_size() > kMaxRouteSegments || request.map().empty()) {
     return error(Code::kInvalidArgument, "give the route's 1 to {} `segments`, and its snapshot's `map`",

@@ -18,6 +18,8 @@ std::vector<std::string> ingest_urls_of(const cluster::Directory& directory) {
   return urls;
 }
 
+tl::unexpected<Error> lacks(SnapshotId id) { return error(Code::kAborted, "a replica lacks snapshot {}", id); }
+
 }  // namespace
 
 struct QueryRole::Worker {
@@ -63,6 +65,7 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
   serve_peers(router, kLeg);
   serve_peers(router, kFill);
   serve_peers(router, kWeigh);
+  serve_shares(router);
   feed_.serve(router);
 
   feed_.on_newest([this](const snapshot::SnapshotPtr&) { stager_.wake(); });
@@ -94,6 +97,11 @@ void QueryRole::schedule(const net::Exchange& exchange, Urgency urgency, const T
                  });
 }
 
+void QueryRole::run_aside(const net::Exchange& exchange, Callback<void(Result<>)> work) {
+  schedule(exchange, Urgency::kBulk, {.deadline = exchange.deadline()},
+           [work = std::move(work)](const Result<Engine*>& engine) { work(engine.map([](const Engine*) {})); });
+}
+
 void QueryRole::run_in_bulk(const Terms& terms, Work work) {
   Worker& bulk =
       **std::ranges::min_element(bulk_workers_, {}, [](const auto& worker) { return worker->queued.load(); });
@@ -123,12 +131,27 @@ template <typename In, typename Out>
 void QueryRole::serve_peers(net::Router& router, const net::Method<In, Out>& method) {
   router.handle(method, [this](net::Call<In, Out> call) {
     const StagedPtr staged = shelf_.find(call.request().snapshot());
-    if (!staged) return call.reply(error(Code::kAborted, "a replica lacks snapshot {}", call.request().snapshot()));
+    if (!staged) return call.reply(lacks(call.request().snapshot()));
     const Terms terms{0, {staged->map_key, region_of(staged->costs.map(), call.request())}, call.deadline()};
     const Urgency urgency = is_bulk(call.request()) ? Urgency::kBulk : Urgency::kMatching;
     schedule(call.exchange(), urgency, terms, [call, staged](const Result<Engine*>& engine) {
       if (!engine) return call.reply(error_of(engine));
       call.reply(work_on(call.request(), *staged, (*engine)->search()));
+    });
+  });
+}
+
+void QueryRole::serve_shares(net::Router& router) {
+  router.handle(kShare, [this](const net::Call<pb::ShareRequest, v1::BatchResponse>& call) {
+    const pb::ShareRequest& share = call.request();
+    const StagedPtr staged = shelf_.find(share.snapshot());
+    if (!staged) return call.reply(lacks(share.snapshot()));
+    const Terms terms{0, {staged->map_key, RegionId{share.region()}}, call.deadline()};
+    const Urgency urgency = share.bulk() ? Urgency::kBulk : Urgency::kMatching;
+    schedule(call.exchange(), urgency, terms, [call, staged](const Result<Engine*>& engine) {
+      if (!engine) return call.reply(error_of(engine));
+      (*engine)->answer_share(call.request(), staged, call.deadline(),
+                              [call](const Result<v1::BatchResponse>& results) { call.reply(results); });
     });
   });
 }

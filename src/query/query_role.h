@@ -51,7 +51,8 @@ class QueryRole {
 
   // Call it on the exchange's loop. `done` may be called on another thread. See Engine::answer.
   template <typename In, typename Out>
-  void answer(const net::Exchange& exchange, const In& request, const Terms& terms, Done<Out> done) {
+  void answer(const net::Exchange& exchange, const In& request, const std::derived_from<Terms> auto& terms,
+              Done<Out> done) {
     schedule(exchange, client::urgency_of(request), terms,
              [&request, terms, done = std::move(done)](const Result<Engine*>& engine) mutable {
                if (!engine) return done(error_of(engine));
@@ -72,6 +73,9 @@ class QueryRole {
              });
   }
 
+  // Runs `work` on a thread for large calls, or has it refused. Otherwise like `answer`.
+  void run_aside(const net::Exchange& exchange, Callback<void(Result<>)> work);
+
  private:
   struct Worker;
   // Gets an engine to work with, or the reason why the call is refused.
@@ -82,6 +86,7 @@ class QueryRole {
   void run(Worker& worker, RegionId region, const Work& work, Instant start);
   template <typename In, typename Out>
   void serve_peers(net::Router& router, const net::Method<In, Out>& method);
+  void serve_shares(net::Router& router);
   void follow(const cluster::ClusterView& view, const std::string& self_name);
   void tell_staging(const std::string& machine);
   std::vector<RegionId> ready_regions(const std::string& map_id) const;

@@ -13,6 +13,8 @@ constexpr net::Method<pb::BlockRequest, pb::BlockResponse> kBlock{"/kestrel.quer
 constexpr net::Method<pb::LegRequest, pb::LegResponse> kLeg{"/kestrel.query.pb.Region/Leg"};
 constexpr net::Method<pb::FillRequest, pb::FillResponse> kFill{"/kestrel.query.pb.Region/Fill"};
 constexpr net::Method<pb::WeighRequest, pb::WeighResponse> kWeigh{"/kestrel.query.pb.Region/Weigh"};
+// See Engine::answer_share.
+constexpr net::Method<pb::ShareRequest, v1::BatchResponse> kShare{"/kestrel.query.pb.Region/Share"};
 
 Result<pb::LabelResponse> work_on(const pb::LabelRequest& request, const Staged& staged, overlay::Search& search);
 Result<pb::BlockResponse> work_on(const pb::BlockRequest& request, const Staged& staged, overlay::Search& search);
@@ -26,6 +28,7 @@ std::optional<std::vector<map::Weight>> held_weights(const overlay::Costs& costs
 // Whether a piece is too large to share a thread with matching calls.
 bool is_bulk(const pb::LabelRequest& request);
 bool is_bulk(const pb::BlockRequest& request);
+inline bool is_bulk(const pb::ShareRequest& request) { return request.bulk(); }
 template <typename Request>
 bool is_bulk(const Request& /*request*/) {
   return false;

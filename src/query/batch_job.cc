@@ -1,0 +1,175 @@
+#include "query/batch_job.h"
+
+#include "client/batches.h"
+#include "client/methods.h"
+#include "query/limits.h"
+#include "query/matrix_job.h"
+#include "query/route_job.h"
+#include "snapshot/format.h"
+
+namespace kestrel::query {
+namespace {
+
+using client::set_result;
+using client::with_request;
+
+// Enough for misses to overlap, and so few that what they load is still near when it is used.
+constexpr int kPointsTogether = 64;
+// Their pieces go before other nodes' trips, so a batch must not send thousands at once.
+constexpr size_t kCrossingCallsAtOnce = 16;
+
+Placer placer_of(const Staged& staged) { return {staged.costs, snapshot::snap_rule_of(staged.snapshot->manifest)}; }
+
+MatrixJob job_for(const Staged& staged, const v1::MatrixRequest& call, Snapped&& points) {
+  return {staged.costs, call, std::move(points), &staged.snapshot->places};
+}
+RouteJob job_for(const Staged& staged, const v1::RouteRequest& call, Snapped&& points) {
+  return {staged.costs, call, std::move(points)};
+}
+
+int points_in(const v1::BatchCall& call) {
+  return call.has_route() ? call.route().points_size() : call.matrix().sources_size() + call.matrix().targets_size();
+}
+
+bool is_open(const v1::BatchResult& result) { return result.result_case() == v1::BatchResult::RESULT_NOT_SET; }
+
+}  // namespace
+
+BatchJob::BatchJob(StagedPtr staged, const v1::BatchRequest& request, const Tools& tools)
+    : staged_(std::move(staged)), request_(request), tools_(tools) {
+  response_.set_snapshot_id(staged_->id());
+  response_.mutable_results()->Reserve(request.calls_size());
+  for (int call = 0; call < request.calls_size(); ++call) response_.add_results();
+}
+
+// Returns those that stay open.
+BatchJob::Indexes BatchJob::check_open_calls() {
+  const auto check = [this](const auto& request) {
+    Result<> checked = check_request(request);
+    if (checked && request.min_snapshot() > snapshot())
+      checked = tl::unexpected{below_floor(request.min_snapshot(), snapshot())};
+    return checked;
+  };
+  Indexes sound;
+  sound.reserve(request_.calls_size());
+  for (int call = 0; call < request_.calls_size(); ++call) {
+    if (!is_open(result(call))) continue;
+    const bool is_empty = request_.calls(call).call_case() == v1::BatchCall::CALL_NOT_SET;
+    const Result<> checked = is_empty ? error(Code::kInvalidArgument, "a call must have a `matrix` or a `route`")
+                                      : with_request(request_.calls(call), check);
+    checked ? sound.push_back(call) : set_result(checked.error(), result(call));
+  }
+  return sound;
+}
+
+void BatchJob::start() { solve_here(check_open_calls()); }
+
+void BatchJob::start_with_shares(Instant deadline) {
+  const map::RegionGrid& grid = staged_->costs.map().region_grid();
+  const auto home_of = [&](const auto& request) { return client::home_region(grid, request); };
+  std::map<RegionId, Indexes> away;
+  Indexes here = check_open_calls();
+  std::erase_if(here, [&](int call) {
+    const RegionId home = with_request(request_.calls(call), home_of);
+    if (!home.valid() || staged_->holds(home)) return false;
+    away[home].push_back(call);
+    return true;
+  });
+  for (auto& [region, calls] : away) send_share(region, std::move(calls), deadline);
+  solve_here(here);
+}
+
+void BatchJob::send_share(RegionId region, Indexes calls, Instant deadline) {
+  pb::ShareRequest share;
+  share.set_snapshot(snapshot());
+  share.set_region(region.value);
+  share.set_bulk(client::is_bulk(request_));
+  for (const int call : calls) *share.mutable_batch()->add_calls() = request_.calls(call);
+  shares_.push_back(
+      {std::move(calls), ask_holders(tools_.replicas, {staged_->map_key, region}, kShare, share, deadline)});
+}
+
+void BatchJob::accept(const Indexes& calls, Result<v1::BatchResponse> share) {
+  if (share) {
+    KESTREL_CHECK(std::cmp_equal(share->results_size(), calls.size()));
+    for (int i = 0; i < share->results_size(); ++i) result(calls[i]).Swap(share->mutable_results(i));
+  } else if (is_transient(share.error().code)) {
+    for (const int call : calls) note_failure(call, share.error());
+  } else {  // A node of 0.8.0 takes only pieces.
+    crossing_.insert(crossing_.end(), calls.begin(), calls.end());
+  }
+}
+
+void BatchJob::solve_here(std::span<const int> calls) {
+  while (!calls.empty()) {
+    size_t count = 0;
+    for (int points = 0; count < calls.size() && points < kPointsTogether; ++count)
+      points += points_in(request_.calls(calls[count]));
+    solve_together(calls.first(count));
+    calls = calls.subspan(count);
+  }
+}
+
+void BatchJob::solve_together(std::span<const int> calls) {
+  ShortList<CallPoints, kPointsTogether / 2> points;
+  for (const int call : calls) with_request(request_.calls(call), [&](const auto& one) { points.emplace_back(one); });
+  ShortList<Snapped, kPointsTogether / 2> snapped(calls.size(), boost::container::default_init);
+  placer_of(*staged_).snap_all(span_of(points), {snapped.data(), snapped.size()});
+
+  for (size_t i = 0; i < calls.size(); ++i) {
+    const int call = calls[i];
+    with_request(request_.calls(call), [&](const auto& request) {
+      auto job = job_for(*staged_, request, std::move(snapped[i]));
+      if (!job.solve_here(staged_->costs, tools_.search)) return crossing_.push_back(call);
+      set_result(tools_.replier.reply(job, *staged_, request.refuse_degraded(), tools_.scope.now()), result(call));
+    });
+  }
+}
+
+net::Task<Result<>> BatchJob::finish(Instant deadline) {
+  outcome_ = {};
+  // Shares that were turned down add to the crossing calls.
+  while (has_open_calls() && tools_.scope.now() < deadline) {
+    const std::vector<net::Future<std::monostate>> lanes(std::min(crossing_.size(), kCrossingCallsAtOnce));
+    for (const auto& ended : lanes) tools_.scope.spawn(work_off_crossing_calls(deadline, ended));
+    for (const Share& share : shares_) accept(share.calls, co_await share.reply);
+    shares_.clear();
+    for (const auto& ended : lanes) co_await ended;
+    if (!outcome_) crossing_.clear();
+  }
+  if (has_open_calls()) co_return error(Code::kDeadlineExceeded, "the batch's calls across regions took too long");
+  co_return outcome_;
+}
+
+net::Task<> BatchJob::work_off_crossing_calls(Instant deadline, net::Future<std::monostate> ended) {
+  while (!crossing_.empty() && outcome_ && tools_.scope.now() < deadline) {
+    const int call = crossing_.back();
+    crossing_.pop_back();
+    net::Task<> solving = with_request(request_.calls(call), [this, call, deadline](const auto& request) {
+      return solve_across_regions(call, request, deadline);
+    });
+    co_await std::move(solving);
+  }
+  ended.set({});
+}
+
+template <typename Request>
+net::Task<> BatchJob::solve_across_regions(int call, const Request& request, Instant deadline) {
+  auto job = job_for(*staged_, request, placer_of(*staged_).snap_all(request));
+  AcrossRegions regions{*staged_, tools_.search, tools_.replicas, deadline};
+  const Result<> solved = co_await job.solve(regions);
+  if (!solved) co_return note_failure(call, solved.error());
+  set_result(tools_.replier.reply(job, *staged_, request.refuse_degraded(), tools_.scope.now()), result(call));
+}
+
+void BatchJob::note_failure(int call, const Error& piece) {
+  if (piece.code != Code::kAborted) return set_result(for_lack_of_region(piece), result(call));
+  outcome_ = tl::unexpected{piece};
+}
+
+v1::BatchResponse BatchJob::take_reply(const Error& failure) {
+  for (const int call : crossing_) set_result(failure, result(call));
+  return std::move(response_);
+}
+
+}  // namespace kestrel::query

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "query/replier.h"
+
+namespace kestrel::query {
+
+// The calls of a Batch under one snapshot. Each is answered by the job that would answer it alone, but a few dozen at a
+// time are placed together, so that their cache misses overlap. A call is *open* until it has its result.
+//
+// Call start(), and unless that leaves none open, finish(). After `aborted` both may be called again. Borrows the
+// request and the tools.
+class BatchJob {
+ public:
+  // Those of one loop.
+  struct Tools {
+    overlay::Search& search;
+    Replier& replier;
+    client::Balancer& replicas;
+    net::Scope& scope;
+  };
+
+  BatchJob(StagedPtr staged, const v1::BatchRequest& request, const Tools& tools);
+
+  SnapshotId snapshot() const { return staged_->id(); }
+  bool has_open_calls() const { return !shares_.empty() || !crossing_.empty(); }
+
+  // Answers the open calls that need only held regions.
+  void start();
+  // The same, but the calls that belong to a region which is not held first go to its replicas, as one *share*.
+  void start_with_shares(Instant deadline);
+  // Waits for the shares, and works on the other open calls with the replicas that they need. A call whose region
+  // cannot answer gets that error. Fails with `aborted` if replicas lack the snapshot.
+  net::Task<Result<>> finish(Instant deadline);
+
+  // Any call that is still open gets `failure`.
+  v1::BatchResponse take_reply(const Error& failure = {});
+
+ private:
+  // Of calls.
+  using Indexes = std::vector<int>;
+  struct Share {
+    Indexes calls;
+    net::Future<Result<v1::BatchResponse>> reply;
+  };
+
+  v1::BatchResult& result(int call) { return *response_.mutable_results(call); }
+  Indexes check_open_calls();
+  void send_share(RegionId region, Indexes calls, Instant deadline);
+  void accept(const Indexes& calls, Result<v1::BatchResponse> share);
+  void solve_here(std::span<const int> calls);
+  void solve_together(std::span<const int> calls);
+  net::Task<> work_off_crossing_calls(Instant deadline, net::Future<std::monostate> ended);
+  template <typename Request>
+  net::Task<> solve_across_regions(int call, const Request& request, Instant deadline);
+  void note_failure(int call, const Error& piece);
+
+  StagedPtr staged_;
+  const v1::BatchRequest& request_;
+  Tools tools_;
+  v1::BatchResponse response_;
+  std::vector<Share> shares_;
+  // Open calls that need a region which is not held, and that are in no share.
+  Indexes crossing_;
+  Result<> outcome_;
+};
+
+}  // namespace kestrel::query

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "query/citation.h"
+#include "query/job.h"
+
+namespace kestrel::query {
+
+// Turns a solved job into its answer, which names its snapshot and its age. Holds scratch space, so it is for one
+// thread.
+class Replier {
+ public:
+  explicit Replier(Duration degraded_after) : degraded_after_(degraded_after) {}
+
+  template <Job J>
+  Result<typename J::Response> reply(J& job, const Staged& staged, bool refuse_degraded, Instant now) {
+    Result<typename J::Response> response = job.reply();
+    places_.clear();
+    job.append_places(places_);
+    // "No route" is an answer too, and rests on every region.
+    const Grounds grounds{response ? job.regions_used() : std::span<const RegionId>{}, places_, job.places_passed()};
+    if (!response) {
+      cite_in(response.error(), staged, grounds, refuse_degraded, now);
+      return response;
+    }
+    if (++replies_ % LabelDemand::kSampling == 0 && staged.demand && grounds.regions.size() == 1) {
+      staged.demand->add_sample(grounds.regions.front(), places_.size(), distances_in(*response));
+    }
+    cite(*staged.snapshot, grounds, now, degraded_after_, *response->mutable_snapshot());
+    if (refuse_degraded && response->snapshot().degraded()) response = tl::unexpected{refusal_of(response->snapshot())};
+    return response;
+  }
+
+ private:
+  static size_t distances_in(const v1::MatrixResponse& response) { return response.distances_m_size(); }
+  static size_t distances_in(const auto& /*response*/) { return 0; }
+  static Error refusal_of(const v1::Snapshot& degraded);
+  void cite_in(Error& answer, const Staged& staged, const Grounds& grounds, bool refuse_degraded, Instant now) const;
+
+  const Duration degraded_after_;
+  std::vector<Coordinate> places_;
+  uint32_t replies_ = 0;
+};
+
+// For a call whose floor is above the newest snapshot that the node may use.
+Error below_floor(SnapshotId floor, SnapshotId newest);
+// What a call fails with, if a piece of it has failed so for good.
+Error for_lack_of_region(Error piece);
+
+}  // namespace kestrel::query
