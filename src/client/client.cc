@@ -53,6 +53,10 @@ Result<Out> decode(const Result<net::Response>& response, bool json) {
   return net::from_json(response->body, out, net::UnknownFields::kSkip).map([&] { return std::move(out); });
 }
 
+Result<MetricId> metric_to_require(const auto& request) { return metric_of(request); }
+// A node that has Batch refuses what it does not know.
+Result<MetricId> metric_to_require(const v1::BatchRequest& /*request*/) { return {}; }
+
 // A node of 0.8.0 ignores the fields that choose a metric, and answers for a car that leaves now.
 template <typename Out>
 void require_metric(Result<Out>& answer, MetricId asked) {
@@ -158,14 +162,20 @@ struct Client::State {
     Effort effort = urgency == Urgency::kBulk ? Effort::large(deadline_in(options.bulk_deadline))
                                               : Effort::quick(deadline_in(options.query_deadline));
     effort.yields = urgency == Urgency::kOrdinary;
+    effort.floor = request.min_snapshot();
+    if constexpr (std::is_same_v<In, v1::MatrixRequest> || std::is_same_v<In, v1::RouteRequest>) {
+      if (urgency != Urgency::kBulk && !options.json) effort.work = work_of(request);
+    }
     on_worker([=, this, request = std::move(request), reply = Reply<Out>{std::move(done)}](Worker& worker) mutable {
-      const Result<MetricId> metric = metric_of(request);
+      const Result<MetricId> metric = metric_to_require(request);
       if (!metric) return reply(error_of(metric));
       auto accept = [this, &worker, least = request.min_snapshot(), asked = *metric,
                      reply = std::move(reply)](const Result<net::Response>& response) mutable {
         Result<Out> answer = past_floor(decode<Out>(response, options.json), least);
-        require_metric(answer, asked);
-        if (answer) worker.grids.note_answer(answer->snapshot());
+        if constexpr (!std::is_same_v<Out, v1::BatchResponse>) {
+          require_metric(answer, asked);
+          if (answer) worker.grids.note_answer(answer->snapshot());
+        }
         reply(std::move(answer));
       };
       const MapGrid& by = worker.grids.current();
@@ -233,6 +243,10 @@ void Client::navigate(v1::NavigateRequest request, Done<v1::NavigateResponse> do
   state_->query(kNavigate, std::move(request), std::move(done));
 }
 
+void Client::batch(v1::BatchRequest request, Done<v1::BatchResponse> done) {
+  state_->query(kBatch, std::move(request), std::move(done));
+}
+
 void Client::push_probes(v1::PushProbesRequest request, Done<v1::PushProbesResponse> done) {
   state_->to_ingest(state_->encode(kPushProbes.path, request), state_->options.json, std::move(done));
 }
@@ -260,6 +274,10 @@ Result<v1::RouteResponse> Client::route(v1::RouteRequest request) {
 
 Result<v1::NavigateResponse> Client::navigate(v1::NavigateRequest request) {
   return wait_for<v1::NavigateResponse>([&](auto done) { navigate(std::move(request), std::move(done)); });
+}
+
+Result<v1::BatchResponse> Client::batch(v1::BatchRequest request) {
+  return wait_for<v1::BatchResponse>([&](auto done) { batch(std::move(request), std::move(done)); });
 }
 
 Result<v1::PushProbesResponse> Client::push_probes(v1::PushProbesRequest request) {

@@ -4,7 +4,8 @@
 //   const kestrel::Result<kestrel::v1::MatrixResponse> times = client.matrix(request);
 //
 // It sends each call straight to a node of its thread's home team, hedges and retries within one deadline, and never
-// accepts a snapshot older than one that it had received before the call began.
+// accepts a snapshot older than one that it had received before the call began. Small matrices and routes that are made
+// at the same time travel to their node as one Batch, which changes nothing but their cost.
 #pragma once
 
 #include <filesystem>
@@ -62,6 +63,7 @@ class Client {
   Result<v1::MatrixResponse> matrix(v1::MatrixRequest request);
   Result<v1::RouteResponse> route(v1::RouteRequest request);
   Result<v1::NavigateResponse> navigate(v1::NavigateRequest request);
+  Result<v1::BatchResponse> batch(v1::BatchRequest request);
   Result<v1::PushProbesResponse> push_probes(v1::PushProbesRequest request);
   Result<v1::CheckReceiptResponse> check_receipt(v1::CheckReceiptRequest request);
 
@@ -69,6 +71,7 @@ class Client {
   void matrix(v1::MatrixRequest request, Done<v1::MatrixResponse> done);
   void route(v1::RouteRequest request, Done<v1::RouteResponse> done);
   void navigate(v1::NavigateRequest request, Done<v1::NavigateResponse> done);
+  void batch(v1::BatchRequest request, Done<v1::BatchResponse> done);
   void push_probes(v1::PushProbesRequest request, Done<v1::PushProbesResponse> done);
   void check_receipt(v1::CheckReceiptRequest request, Done<v1::CheckReceiptResponse> done);
   // The same for a PushProbesRequest that is already serialized as protobuf.

@@ -32,5 +32,8 @@ std::optional<SnapshotId> snapshot_id_of(const Result<Response>& reply) {
   const std::optional<v1::Snapshot> snapshot = detail_of<v1::Snapshot>(reply.error());
   return snapshot ? std::optional{snapshot->id()} : std::nullopt;
 }
+inline std::optional<SnapshotId> snapshot_id_of(const Result<v1::BatchResponse>& reply) {
+  return reply ? std::optional{reply->snapshot_id()} : std::nullopt;
+}
 
 }  // namespace kestrel::client

@@ -137,6 +137,11 @@ uint64_t NodeChooser::replica_set(const Destination& destination, Instant now) {
   return region.valid() ? replica_sets_[region.value] : 0;
 }
 
+bool NodeChooser::holds_both_ends(const Peer& peer, const Destination& destination) const {
+  return std::ranges::binary_search(peer.regions, number_of(destination.map, destination.region)) &&
+         std::ranges::binary_search(peer.regions, number_of(destination.map, destination.also));
+}
+
 Peer* NodeChooser::choose(const Destination& destination, const Past& past, Instant now) {
   Peer* chosen = choose_directly(destination, past, now);
   // A mute node still gets one call at a time, which shows when it is back.

@@ -55,6 +55,8 @@ struct Peer {
   Health health;
   // When it last answered without a lease, while that counts against it.
   std::optional<Instant> lacked_lease;
+  // It has turned down a Batch, and gets single calls until then.
+  Instant lacks_batch_until;
 };
 
 // What a call has been through.
@@ -109,6 +111,8 @@ class NodeChooser {
   Peer* choose(const Destination& destination, const Past& past, Instant now);
   // The same number for destinations that have the same replicas, and so are overloaded together.
   uint64_t replica_set(const Destination& destination, Instant now);
+  // Whether the node is a replica of the destination's regions, by the view by which it was chosen.
+  bool holds_both_ends(const Peer& peer, const Destination& destination) const;
   // Whether a call may take a detour, because no node that it has tried gives any sign of life.
   bool is_cut_from(std::span<Peer* const> tried, Instant now, Duration patience) const;
   // That of the view by which the last node was chosen.

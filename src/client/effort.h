@@ -1,0 +1,44 @@
+#pragma once
+
+#include "base/ids.h"
+#include "net/loop.h"
+
+namespace kestrel::client {
+
+// How hard to try with one call. Every call must be safe to carry out twice in a row.
+struct Effort {
+  // Short calls are hedged after a few times their usual latency; others after a share of their deadline, or
+  // once their query nodes are lost.
+  static Effort quick(Instant deadline) { return {deadline, net::Lane::kQuick, true}; }
+  static Effort bulk(Instant deadline) { return {deadline, net::Lane::kBulk, true}; }
+  // For a caller's large matrix or route.
+  static Effort large(Instant deadline) {
+    return {.deadline = deadline, .lane = net::Lane::kBulk, .persist = true, .is_shed_first = true};
+  }
+  // Batches wait here while the ingest nodes are behind. In a connection they would be sent even after their deadline.
+  static Effort push(Instant deadline) { return {deadline, net::Lane::kBulk, true, true, true, true}; }
+  // For a change, which may be large, and of which each copy is stored.
+  static Effort unhedged(Instant deadline) { return {deadline, net::Lane::kBulk, true, false, false, true}; }
+
+  // As a matching call is.
+  bool is_urgent() const { return lane == net::Lane::kQuick && !yields; }
+
+  Instant deadline;
+  net::Lane lane;
+  // Whether to go round again once every candidate has failed, and to wait if it is held back.
+  bool persist;
+  bool hedge = true;
+  // Whether it may wait, and fail unsent, while its nodes are overloaded.
+  bool yields = false;
+  // Whether it stores something. It then fails with `deadline_exceeded` if any attempt may have been carried out.
+  bool writes = false;
+  // Whether it fails unsent while an overload costs trips to the same nodes.
+  bool is_shed_first = false;
+  // If set, tells the refusals that no wait will mend. The call does not persist if it meets only those.
+  bool (*is_lasting)(const Error&) = nullptr;
+  // For a small matrix or route in protobuf, which may then travel in a Batch: its work_of(), and its floor.
+  uint32_t work = 0;
+  SnapshotId floor = 0;
+};
+
+}  // namespace kestrel::client
