@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "map/geometry.h"
 #include "map/snap.h"
 
 #include "base/hot_path.h"
@@ -9,13 +10,11 @@
 namespace kestrel::match {
 namespace {
 
-// Costs are negative log likelihoods. Hypotheses that cost a beam more than the best are dropped, and the worse the
-// GPS, the longer a poor one takes to prove wrong.
-constexpr float kBeam = 6;
+// Costs are negative log likelihoods. The worse the GPS, the longer a poor hypothesis takes to prove wrong.
 constexpr float kBeamPerErrorM = 0.1F;
-constexpr size_t kMaxHypotheses = 12;
-// Nothing that costs more explains a fix.
+// Nothing that costs more explains a fix. The way across a gap of minutes may have many turns.
 constexpr float kHopeless = 30;
+constexpr float kHopelessPerS = 0.4F;
 
 constexpr float kRightAngleCost = 1.5F;
 constexpr float kUTurnCost = 2;
@@ -39,17 +38,15 @@ constexpr float kDetourMPerS = 1.5F;
 constexpr float kTurnedFit = 0.5F;
 
 // These bound the search. Errors are standard deviations.
-constexpr size_t kMaxPiecesVisited = 300;
-constexpr float kLongGapS = 6;
 constexpr float kSlackErrors = 1.5F;
 constexpr float kFarthestErrors = 5;
 constexpr float kSettledMissCost = 4;
 constexpr float kSettledFitCost = 1;
-constexpr float kSettledErrors = 1.2F;
 constexpr float kFarthestRoadM = 100;
-constexpr size_t kRoadsLookedAt = 12;
+constexpr size_t kMostRoads = 32;
 
 constexpr float kUnknownAlongVariance = 1e5;
+constexpr float kMostTravelVariance = 5000;
 
 // 0 for primary roads and above.
 float class_rank(const Piece& piece) {
@@ -71,24 +68,30 @@ constexpr auto kCheapestFirst = [](const auto& a, const auto& b) { return a.boun
 
 void BeamSearch::start(const Sighting& sighting) {
   sighting_ = sighting;
-  beam_ = kBeam + kBeamPerErrorM * sighting.error_m;
+  beam_ = breadth_.beam + kBeamPerErrorM * sighting.error_m;
   cost_per_detour_m_ = 1 / (kDetourM + kDetourMPerS * sighting.elapsed_s);
-  best_cost_ = limit_ = kHopeless;
+  best_cost_ = limit_ = hopeless_ = kHopeless + (lineage_ != nullptr ? kHopelessPerS * sighting.elapsed_s : 0);
   candidate_count_ = 0;
+  if (lineage_ != nullptr) lineage_->start_fix();
 }
 
 void BeamSearch::expect(const Forecast& forecast) {
   forecast_ = forecast;
+  if (growing_ != nullptr) {
+    forecast_.travel_variance = std::min(forecast.travel_variance, kMostTravelVariance);
+    squeeze_ = std::sqrt(kMostTravelVariance / std::max(forecast.travel_variance, kMostTravelVariance));
+    pieces_queued_ += frontier_.size();
+  }
   slack_m_ = kSlackErrors * std::sqrt(forecast_.step_variance());
   origins_.clear();
   frontier_.clear();
-  is_heap_ = sighting_.elapsed_s > kLongGapS;
+  is_heap_ = sighting_.elapsed_s > breadth_.long_gap_s;
   taken_ = 0;
   ++search_;
 }
 
 KESTREL_HOT_PATH void BeamSearch::follow_roads(std::span<const Hypothesis> parents, const Forecast& forecast,
-                                               float extra_cost) {
+                                               float extra_cost, Account account) {
   expect(forecast);
   const float farthest_m = forecast.travel_m +
                            kFarthestErrors * std::sqrt(forecast.travel_variance + forecast_.step_variance()) +
@@ -96,21 +99,48 @@ KESTREL_HOT_PATH void BeamSearch::follow_roads(std::span<const Hypothesis> paren
   for (const Hypothesis& parent : parents) {
     const float cost = parent.cost + extra_cost;
     if (cost > limit_) break;
+    if (!parent.spot.piece.valid()) continue;
     const Piece& piece = graph_[parent.spot.piece];
-    const Belief belief = parent.belief.predicted(forecast);
+    const Belief belief = parent.belief.predicted(forecast_);
     const Vec place = sighting_.frame.to_metres(piece.start) + piece.direction() * parent.spot.along_m;
     const float chord_m = (place + belief.bias).length();
     if (chord_m > farthest_m) continue;
     origins_.push_back({parent.spot, belief, place, chord_m, fit_cost(piece)});
-    visit({cost, cost, -parent.spot.along_m, parent.spot.piece, Turns{}, static_cast<uint32_t>(origins_.size() - 1)});
+    const auto origin = static_cast<uint32_t>(origins_.size() - 1);
+    const Lineage::Way way = lineage_ != nullptr ? lineage_->set_out(&parent - parents.data(), account) : 0;
+    visit({cost, cost, -parent.spot.along_m, parent.spot.piece, Turns{}, origin, way});
   }
   while (const std::optional<Reach> reach = next_reach()) {
     if (reach->bound <= limit_ && first_visit(reach->piece)) visit(*reach);
   }
 }
 
+void BeamSearch::turn_round(std::span<const Hypothesis> parents, const Forecast& forecast, float extra_cost) {
+  turned_.clear();
+  for (Hypothesis parent : parents) {
+    if (parent.cost + extra_cost > limit_) break;
+    const map::Position back = map::turned_round(graph_.map(), graph_.position_of(parent.spot));
+    parent.spot = back.segment.valid() ? spot_at(back) : Spot{};
+    parent.belief.along_bias = -parent.belief.along_bias;
+    turned_.push_back(parent);
+  }
+  follow_roads(turned_, forecast, extra_cost, Account::kTurnsRound);
+}
+
+Spot BeamSearch::spot_at(map::Position position) {
+  if (growing_ != nullptr) growing_->grow_at(graph_.map().segment(position.segment).tail);
+  return graph_.spot_at(position);
+}
+
+[[gnu::noinline]] void BeamSearch::grow_beyond(PieceId last) {
+  growing_->grow_beyond(last);
+  if (graph_.size() <= visits_.size()) return;
+  visits_.resize(std::bit_ceil(graph_.size()));
+  visit_mask_ = visits_.size() - 1;
+}
+
 std::optional<BeamSearch::Reach> BeamSearch::next_reach() {
-  if (++taken_ > kMaxPiecesVisited) return std::nullopt;
+  if (++taken_ > breadth_.pieces) return std::nullopt;
   if (!is_heap_) return taken_ <= frontier_.size() ? std::optional{frontier_[taken_ - 1]} : std::nullopt;
   if (frontier_.empty() || frontier_.front().bound > limit_) return std::nullopt;
   std::ranges::pop_heap(frontier_, kCheapestFirst);
@@ -120,7 +150,7 @@ std::optional<BeamSearch::Reach> BeamSearch::next_reach() {
 }
 
 bool BeamSearch::first_visit(PieceId piece) {
-  Visit& slot = visits_[piece.value % visits_.size()];
+  Visit& slot = visits_[piece.value & visit_mask_];
   if (slot.search == search_ && slot.piece == piece) return false;
   slot = {piece, search_};
   return true;
@@ -141,17 +171,20 @@ bool BeamSearch::place_on(const Reach& reach, Vec start) {
   if (reach.cost + fit > limit_) return false;
 
   const Vec direction = piece.direction();
-  const float expected_m = forecast_.travel_m - reach.driven_m;
+  float expected_m = forecast_.travel_m - reach.driven_m;
+  if (squeeze_ < 1) [[unlikely]]
+    expected_m -= (1 - squeeze_) * (expected_m + (start + origin.belief.bias).dot(direction));
   const Vec miss = -(start + direction * expected_m + origin.belief.bias);
   const Correction correction{origin.belief, direction, miss, forecast_.noise_variance};
   const float free_m = expected_m + correction.shift_m();
-  // Unless the heading shows the turn, the piece before stands for a car that has not got this far.
-  const bool falls_short = free_m < 0 && has_moved_on && fit > origin.fit_cost - kTurnedFit;
+  // Unless the heading shows the turn, the piece before stands for a car that has not got this far. That is quicker,
+  // but can lose a slow car at a hairpin.
+  const bool falls_short = free_m < 0 && has_moved_on && fit > origin.fit_cost - kTurnedFit && growing_ == nullptr;
   if (!falls_short) offer(reach, correction, reach.cost + fit + correction.cost(), free_m, start);
 
   const float left_m = piece.length_m - free_m;
   return correction.cost() < kSettledMissCost && fit < kSettledFitCost && left_m > 0 &&
-         square(left_m) > square(kSettledErrors) * correction.along_variance();
+         square(left_m) > square(breadth_.settled_errors) * correction.along_variance();
 }
 
 // `free_m` is where the car would be if the piece had no ends.
@@ -173,6 +206,7 @@ void BeamSearch::offer(const Reach& reach, const Correction& correction, float c
   Hypothesis* const candidate = cost <= limit_ ? claim(piece.segment, cost) : nullptr;
   if (candidate == nullptr) return;
 
+  if (lineage_ != nullptr) candidate_ways_[candidate - candidates_.data()] = reach.way;
   candidate->spot = {reach.piece, along_m};
   candidate->belief = correction.posterior(origin.belief, clamped_m);
   if (clamped_m != 0) candidate->spot.along_m += candidate->belief.confine(clamped_m, piece.length_m);
@@ -180,7 +214,7 @@ void BeamSearch::offer(const Reach& reach, const Correction& correction, float c
   best_path_ = {origin.spot, candidate->spot, reach.turns, reach.driven_m + candidate->spot.along_m};
   best_cost_ = cost;
   best_miss_cost_ = correction.cost();
-  limit_ = std::min(cost + beam_, kHopeless);
+  limit_ = std::min(cost + beam_, hopeless_);
 }
 
 // How ill a piece suits the car's heading and speed, and how rarely cars are on such a road.
@@ -206,17 +240,25 @@ void BeamSearch::branch(const Reach& reach, Vec end) {
   const float driven_m = reach.driven_m + piece.length_m;
   const float shortest_m = driven_m + std::max(0.F, (end + origin.belief.bias).length() - slack_m_);
   const float detour_m = std::max(0.F, shortest_m - origin.chord_m);
-  const float too_far_m = std::max(0.F, shortest_m - forecast_.travel_m);
+  const float too_far_m = std::max(0.F, shortest_m - forecast_.travel_m) * squeeze_;
   const float ahead = detour_m * cost_per_detour_m_ + square(too_far_m) / (2 * origin.belief.along_variance);
-  if (reach.cost + ahead > limit_ || reach.turns.is_full()) return;
+  if (reach.cost + ahead > limit_ || (reach.turns.is_full() && growing_ == nullptr)) return;
+  if (piece.next_count == 0 && growing_ != nullptr) [[unlikely]]
+    grow_beyond(reach.piece);
+  queue_next(reach, driven_m, ahead);
+}
 
+void BeamSearch::queue_next(const Reach& reach, float driven_m, float ahead) {
+  const Piece& piece = graph_[reach.piece];
   for (uint32_t choice = 0; choice < piece.next_count; ++choice) {
     const PieceId next = piece.next(choice);
     const float cost = reach.cost + (piece.ends_segment ? turn_cost(piece, choice, graph_[next]) : 0);
     if (cost + ahead > limit_) continue;
     // Above 0, which marks the origin's own piece.
     const float onward_m = std::max(driven_m, 1e-3F);
-    frontier_.push_back({cost + ahead, cost, onward_m, next, reach.turns.then(piece, choice), reach.origin});
+    const bool is_noted = lineage_ != nullptr && piece.ends_segment;
+    const Lineage::Way way = is_noted ? lineage_->enter(reach.way, graph_[next].segment) : reach.way;
+    frontier_.push_back({cost + ahead, cost, onward_m, next, reach.turns.then(piece, choice), reach.origin, way});
     if (is_heap_) std::ranges::push_heap(frontier_, kCheapestFirst);
   }
 }
@@ -227,20 +269,21 @@ void BeamSearch::look_around(float noise_variance, float extra_cost) {
   const float bias_variance = square(sighting_.error_m) - noise_variance;
   origins_.push_back({.belief = {.along_variance = kUnknownAlongVariance, .xx = bias_variance, .yy = bias_variance}});
   const float radius_m = std::min(sighting_.error_m * std::sqrt(2 * (limit_ - extra_cost)), kFarthestRoadM);
-  std::array<map::NearRoad, kRoadsLookedAt> nearest;
+  std::array<map::NearRoad, kMostRoads> nearest;
   const std::span<const map::NearRoad> roads =
-      map::roads_near(graph_.map(), sighting_.frame.origin(), radius_m, nearest);
+      map::roads_near(graph_.map(), sighting_.frame.origin(), radius_m, std::span{nearest}.first(breadth_.roads));
+  const Lineage::Way way = lineage_ != nullptr ? lineage_->set_out(0, Account::kFound) : 0;
   for (const map::NearRoad& road : roads) graph_.load_ahead(road.forward.valid() ? road.forward : road.backward);
   for (const map::NearRoad& road : roads) {
     if (extra_cost + square(road.distance_m / sighting_.error_m) / 2 > limit_) return;
     for (const map::Position position : {road.forward_position(), road.backward_position()}) {
       if (!position.segment.valid()) continue;
-      const Spot spot = graph_.spot_at(position);
+      const Spot spot = spot_at(position);
       // A road beyond the rim is nearer than all that are left.
       if (!spot.piece.valid()) return;
       const Piece& piece = graph_[spot.piece];
       const float cost = extra_cost + class_rank(piece) * kSeedCostPerClass;
-      place_on({cost, cost, -spot.along_m, spot.piece}, sighting_.frame.to_metres(piece.start));
+      place_on({cost, cost, -spot.along_m, spot.piece, Turns{}, 0, way}, sighting_.frame.to_metres(piece.start));
     }
   }
 }
@@ -266,8 +309,12 @@ KESTREL_HOT_PATH void BeamSearch::finish(std::vector<Hypothesis>& survivors) {
     count += candidates_[slot].cost <= beam_;
   }
   std::sort(order.begin(), order.begin() + count);
-  survivors.resize(std::min(count, kMaxHypotheses));
+  survivors.resize(std::min(count, breadth_.hypotheses));
   for (size_t i = 0; i < survivors.size(); ++i) survivors[i] = candidates_[order[i] % kMaxCandidates];
+  if (lineage_ == nullptr) return;
+  lineage_->start_generation();
+  for (size_t i = 0; i < survivors.size(); ++i)
+    lineage_->keep(candidate_ways_[order[i] % kMaxCandidates], survivors[i].spot);
 }
 
 }  // namespace kestrel::match

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "match/hypothesis.h"
+#include "match/lineage.h"
 
 namespace kestrel::match {
 
@@ -27,6 +28,21 @@ struct Sighting {
   float elapsed_s = 0;
 };
 
+// How widely a search looks. The defaults are for following every driver all the time.
+struct Breadth {
+  // Hypotheses that cost this much more than the best are dropped.
+  float beam = 6;
+  size_t hypotheses = 12;
+  // For one fix.
+  size_t pieces = 300;
+  // Where a car is looked for. At most 32.
+  size_t roads = 12;
+  // After a longer gap, pieces are taken cheapest first. Where few are in reach, taking them in turn is quicker.
+  float long_gap_s = 6;
+  // The search goes no further where a car fits well, so many standard deviations before a piece's end.
+  float settled_errors = 1.2F;
+};
+
 // One step of the hidden Markov model: from a driver's hypotheses and a new fix to the next hypotheses.
 //
 // It walks the roads onward from where the car may have been, so one short search finds the candidates and the paths
@@ -34,11 +50,17 @@ struct Sighting {
 class BeamSearch {
  public:
   explicit BeamSearch(const PieceGraph& graph) : graph_(graph) {}
+  // Grows a graph of no region as it goes, and takes gaps of any length. Borrows the lineage, which may be null.
+  BeamSearch(PieceGraph& graph, const Breadth& breadth, Lineage* lineage)
+      : graph_(graph), growing_(&graph), lineage_(lineage), breadth_(breadth) {}
 
   void start(const Sighting& sighting);
 
   // Adds the places that the parents, which are best first, can drive to. Every one costs `extra_cost` more.
-  void follow_roads(std::span<const Hypothesis> parents, const Forecast& forecast, float extra_cost);
+  void follow_roads(std::span<const Hypothesis> parents, const Forecast& forecast, float extra_cost,
+                    Account account = Account::kDrivesOn);
+  // The same for parents that first turn round in their road.
+  void turn_round(std::span<const Hypothesis> parents, const Forecast& forecast, float extra_cost);
   // Adds the roads near the fix, whether or not a path leads there.
   void look_around(float noise_variance, float extra_cost);
 
@@ -47,6 +69,9 @@ class BeamSearch {
   // These two need something found. The second is the part of the cost that is due to the fix's place alone.
   const Path& best_path() const { return best_path_; }
   float best_miss_cost() const { return best_miss_cost_; }
+
+  // A measure of the work so far.
+  size_t pieces_queued() const { return pieces_queued_; }
 
   // Replaces `survivors` with the hypotheses that are worth keeping, best first.
   void finish(std::vector<Hypothesis>& survivors);
@@ -73,6 +98,7 @@ class BeamSearch {
     PieceId piece;
     Turns turns;
     uint32_t origin = 0;
+    Lineage::Way way = 0;
   };
   struct Visit {
     PieceId piece;
@@ -86,6 +112,9 @@ class BeamSearch {
   void offer(const Reach& reach, const Correction& correction, float cost, float free_m, Vec start);
   std::optional<Reach> next_reach();
   void branch(const Reach& reach, Vec end);
+  void queue_next(const Reach& reach, float driven_m, float ahead);
+  Spot spot_at(map::Position position);
+  void grow_beyond(PieceId last);
   bool first_visit(PieceId piece);
   float fit_cost(const Piece& piece) const;
   float halt_cost(const Piece& piece, float along_m, float variance) const;
@@ -93,25 +122,35 @@ class BeamSearch {
   Hypothesis* claim(SegmentId segment, float cost);
 
   const PieceGraph& graph_;
+  PieceGraph* growing_ = nullptr;
+  Lineage* lineage_ = nullptr;
+  Breadth breadth_;
   Sighting sighting_;
+  float hopeless_ = 0;
   float beam_ = 0;
   float cost_per_detour_m_ = 0;
 
   Forecast forecast_;
+  // Below 1 where the doubt about the travel is too great for floats. Misses along the road shrink in its place.
+  float squeeze_ = 1;
   // How much nearer than it seems the fix may be.
   float slack_m_ = 0;
   std::vector<Origin> origins_;
-  // A heap after a long gap. After a short one few pieces are in reach, and taking them in turn is quicker.
+  std::vector<Hypothesis> turned_;
+  // A heap after a long gap.
   std::vector<Reach> frontier_;
   bool is_heap_ = false;
   size_t taken_ = 0;
-  // Forgets a piece when another takes its slot, which only costs time.
-  std::array<Visit, 512> visits_{};
+  size_t pieces_queued_ = 0;
+  // Forgets a piece when another takes its slot, which only costs time. A growing graph has a slot for each.
+  uint32_t visit_mask_ = 511;
+  std::vector<Visit> visits_ = std::vector<Visit>(visit_mask_ + 1);
   uint32_t search_ = 0;
 
   // One for each segment.
   std::array<Hypothesis, kMaxCandidates> candidates_;
   std::array<SegmentId, kMaxCandidates> candidate_segments_;
+  std::array<Lineage::Way, kMaxCandidates> candidate_ways_;
   size_t candidate_count_ = 0;
   Path best_path_;
   float best_cost_ = 0;

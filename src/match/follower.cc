@@ -16,6 +16,17 @@ constexpr float kWildCost = 12;
 constexpr float kSuspectErrors = 2.5F;
 constexpr float kMovingSpeed = 1.5F;
 
+// These are for a search with a lineage, in which they all compete. The true way across a long gap costs much too.
+constexpr float kTurnRoundCost = 8;
+constexpr float kStrayCost = 9;
+constexpr float kStrayErrorM = 100;
+constexpr float kJumpCost = 24;
+constexpr float kJumpCostPerS = 0.2F;
+
+constexpr float kHeldDegrees = 35;
+constexpr float kHeldSpeed = 4;
+constexpr float kHeldWeight = 10;
+
 constexpr float kLongestRestS = 6;
 constexpr float kRestErrors = 2;
 constexpr float kBlindRestErrors = 1;
@@ -24,6 +35,16 @@ constexpr uint8_t kMostRests = 6;
 bool is_far_off(const Hypothesis& best, const Sighting& sighting) {
   const Vec bias = best.belief.bias;
   return bias.dot(bias) > square(kSuspectErrors * sighting.error_m) && sighting.speed_m_s > kMovingSpeed;
+}
+
+// A short or sparse trace tells little of the speed, and the straight line between two fixes more.
+float least_travel_m(const Motion& motion, const Fix& fix, const Sighting& sighting) {
+  constexpr float kSpeedsTellForS = 10;
+  constexpr float kMostSpeedingUp = 3;
+  constexpr float kTopSpeed = 50;
+  if (std::min(fix.speed_m_s, motion.reported_m_s()) >= 0 && sighting.elapsed_s <= kSpeedsTellForS) return 0;
+  const float most_m_s = std::min(motion.speed_m_s() + kMostSpeedingUp * sighting.elapsed_s, kTopSpeed);
+  return std::min(motion.step_to(sighting.frame).length(), most_m_s * sighting.elapsed_s);
 }
 
 // A speedometer shows no creep that is slow enough.
@@ -55,7 +76,7 @@ void Trace::restart() {
 }
 
 KESTREL_HOT_PATH std::optional<Move> Follower::follow(Trace& trace, const Fix& fix, bool has_long_stood) {
-  if (!trace.reaches(fix.unix_ms)) trace.restart();
+  if (!trace.reaches(fix.unix_ms) && lineage_ == nullptr) trace.restart();
   Motion& motion = trace.motion_;
   Sighting sighting{.frame = motion.frame_at(fix.place),
                     .previous_error_m = trace.receiver_.error_m(),
@@ -70,6 +91,7 @@ KESTREL_HOT_PATH std::optional<Move> Follower::follow(Trace& trace, const Fix& f
   if (!credit.believes_speed() && motion.reported_m_s() >= 0) motion.correct_speed(step.length() / sighting.elapsed_s);
   const Fix believed = credit.believed(fix);
   motion.add_movement(believed, trace.receiver_, sighting);
+  if (is_anywhere_) trust_held_heading(fix, sighting);
 
   const bool rests = is_at_rest(trace, believed, sighting, has_long_stood);
   trace.rests_ = rests ? trace.rests_ + 1 : 0;
@@ -104,6 +126,30 @@ bool Follower::is_at_rest(const Trace& trace, const Fix& fix, const Sighting& si
          !has_crept_on(graph_, trace.hypotheses_[0].spot, sighting);
 }
 
+// A receiver that stands gives any heading, or else holds its last. One that stays put is of the second kind.
+[[gnu::noinline]] void Follower::trust_held_heading(const Fix& fix, Sighting& sighting) {
+  const float before = std::exchange(last_heading_, fix.heading);
+  const bool is_held = sighting.elapsed_s > 0 && std::min(before, fix.heading) > 0 &&
+                       heading_difference(before, fix.heading) < kHeldDegrees;
+  if (!is_held || sighting.speed_m_s > kHeldSpeed) return;
+  sighting.heading = heading_vector(fix.heading);
+  sighting.heading_weight = std::max(sighting.heading_weight, kHeldWeight);
+}
+
+// Later fixes may bear these out, so each is tried if it could be within the beam.
+[[gnu::noinline]] void Follower::try_other_accounts(const Trace& trace, const Sighting& sighting,
+                                                    const Forecast& usual) {
+  search_.turn_round(trace.hypotheses(), usual, kTurnRoundCost);
+  if (search_.best_cost() > kStrayCost / 2) {
+    Forecast stray = usual;
+    stray.noise_variance = square(kStrayErrorM);
+    search_.follow_roads(trace.hypotheses(), stray, kStrayCost, Account::kStray);
+  }
+  const bool is_unsure = lineage_->generations() == 1 || is_far_off(trace.hypotheses_[0], sighting);
+  search_.look_around(usual.noise_variance,
+                      (is_unsure ? kRestartCost : kJumpCost) + kJumpCostPerS * sighting.elapsed_s);
+}
+
 bool Follower::search(Trace& trace, const Fix& fix, const Sighting& sighting) {
   const float noise_variance = Receiver::fresh(sighting.error_m).noise_variance;
   search_.start(sighting);
@@ -112,8 +158,14 @@ bool Follower::search(Trace& trace, const Fix& fix, const Sighting& sighting) {
     return search_.has_found();
   }
 
-  search_.follow_roads(trace.hypotheses_, trace.motion_.usual_forecast(fix, sighting, trace.receiver_), 0);
+  Forecast usual = trace.motion_.usual_forecast(fix, sighting, trace.receiver_);
+  if (is_anywhere_) usual.travel_m = std::max(usual.travel_m, least_travel_m(trace.motion_, fix, sighting));
+  search_.follow_roads(trace.hypotheses_, usual, 0);
   trace.receiver_.learn(search_.has_found() ? search_.best_miss_cost() : search_.best_cost());
+  if (lineage_ != nullptr) {
+    try_other_accounts(trace, sighting, usual);
+    return search_.has_found();
+  }
   if (search_.best_cost() > kLooseCost)
     search_.follow_roads(trace.hypotheses_, trace.motion_.loose_forecast(sighting), kLooseCost);
 

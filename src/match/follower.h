@@ -84,18 +84,28 @@ class Trace {
 class Follower {
  public:
   explicit Follower(const PieceGraph& graph) : graph_(graph), search_(graph) {}
+  // Follows one car at a time anywhere on the map, over a graph that grows. A move's path is then not to be walked.
+  // With a lineage it follows across any gap, and keeps the rarer accounts of a fix among its hypotheses.
+  Follower(PieceGraph& graph, const Breadth& breadth, Lineage* lineage = nullptr)
+      : graph_(graph), search_(graph, breadth, lineage), lineage_(lineage), is_anywhere_(true) {}
 
   // Nothing for a stray, or a fix that is near no road. A car that `has_long_stood` takes more to stir, which saves
   // most of the searches for those that are parked.
   std::optional<Move> follow(Trace& trace, const Fix& fix, bool has_long_stood = false);
+  size_t pieces_queued() const { return search_.pieces_queued(); }
 
  private:
   bool is_at_rest(const Trace& trace, const Fix& fix, const Sighting& sighting, bool has_long_stood) const;
   // Whether the fix has a place.
   bool search(Trace& trace, const Fix& fix, const Sighting& sighting);
+  void trust_held_heading(const Fix& fix, Sighting& sighting);
+  void try_other_accounts(const Trace& trace, const Sighting& sighting, const Forecast& usual);
 
   const PieceGraph& graph_;
   BeamSearch search_;
+  const Lineage* lineage_ = nullptr;
+  float last_heading_ = Fix::kUnknown;
+  bool is_anywhere_ = false;
 };
 
 }  // namespace kestrel::match

@@ -91,25 +91,29 @@ uint32_t turn_code(uint32_t cost_ms) {
   return code;
 }
 
+// First the opening piece of each segment that leaves the junction, then the rest of each.
+void append_pieces(const map::Map& map, JunctionId junction, auto& pieces) {
+  size_t opening = pieces.size();
+  for (const SegmentId id : map.leaving(junction)) {
+    if (is_original(map, id)) pieces.emplace_back();
+  }
+  for (const SegmentId id : map.leaving(junction)) {
+    if (!is_original(map, id)) continue;
+    size_t point = 0;
+    pieces[opening] = cut_piece(map, id, point);
+    for (size_t last = opening++; !pieces[last].ends_segment; last = pieces.size() - 1) {
+      pieces[last].first_next = PieceId{pieces.size()};
+      pieces[last].next_count = 1;
+      pieces.push_back(cut_piece(map, id, point));
+    }
+  }
+}
+
 // The pieces of some junctions, numbered from 0.
 struct Run {
-  // First the opening piece of each segment that leaves the junction, then the rest of each.
   void add(const map::Map& map, JunctionId junction) {
-    size_t opening = pieces.size();
-    firsts.push_back(opening);
-    for (const SegmentId id : map.leaving(junction)) {
-      if (is_original(map, id)) pieces.emplace_back();
-    }
-    for (const SegmentId id : map.leaving(junction)) {
-      if (!is_original(map, id)) continue;
-      size_t point = 0;
-      pieces[opening] = cut_piece(map, id, point);
-      for (size_t last = opening++; !pieces[last].ends_segment; last = pieces.size() - 1) {
-        pieces[last].first_next = PieceId{pieces.size()};
-        pieces[last].next_count = 1;
-        pieces.push_back(cut_piece(map, id, point));
-      }
-    }
+    firsts.push_back(pieces.size());
+    append_pieces(map, junction, pieces);
   }
 
   std::vector<Piece> pieces;
@@ -120,7 +124,8 @@ struct Run {
 }  // namespace
 
 // A new owner waits for this, so runs of junctions are cut on all threads. The rim is the last run.
-PieceGraph::PieceGraph(const map::Map& map, RegionId region) : map_(map), junctions_(map.region(region).junctions) {
+PieceGraph::PieceGraph(const map::Map& map, RegionId region)
+    : own_map_(std::make_unique<map::Map>(map)), map_(*own_map_), junctions_(map.region(region).junctions) {
   constexpr size_t kJunctionsPerRun = 4096;
   std::vector<Run> runs(junctions_.size() / kJunctionsPerRun + 2);
   std::set<JunctionId> rim;
@@ -149,6 +154,15 @@ PieceGraph::PieceGraph(const map::Map& map, RegionId region) : map_(map), juncti
   tbb::parallel_for(size_t{0}, count, [this](size_t index) {
     if (pieces_[index].ends_segment) link_turns(pieces_[index]);
   });
+}
+
+void PieceGraph::grow_at(JunctionId junction) {
+  if (rim_first_.try_emplace(junction, pieces_.size()).second) append_pieces(map_, junction, pieces_);
+}
+
+void PieceGraph::grow_beyond(PieceId last) {
+  grow_at(map_.segment(at(last).segment).head);
+  link_turns(pieces_[last.value]);
 }
 
 void PieceGraph::link_turns(Piece& last) const {

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <memory>
 #include <unordered_map>
 #include <vector>
 
@@ -52,10 +53,18 @@ struct Spot {
 };
 
 // Holds the region's segments and a rim of other regions' around them, so that a car next door is not pulled onto our
-// roads and one that arrives is already being followed. Immutable.
+// roads and one that arrives is already being followed. Such a graph is immutable.
+//
+// One of no region starts empty, and grows wherever on the map a search goes. It borrows the map.
 class PieceGraph {
  public:
   PieceGraph(const map::Map& map, RegionId region);
+  explicit PieceGraph(const map::Map& map) : map_(map) {}
+
+  // Add the segments that leave a junction, or that follow a segment's last piece. Pieces keep their ids, but move.
+  void grow_at(JunctionId junction);
+  void grow_beyond(PieceId last);
+  size_t size() const { return pieces_.size(); }
 
   const map::Map& map() const { return map_; }
   const Piece& operator[](PieceId id) const { return pieces_[id.value]; }
@@ -75,7 +84,8 @@ class PieceGraph {
   const Piece& at(PieceId id) const { return pieces_[id.value]; }
   void link_turns(Piece& last) const;
 
-  map::Map map_;
+  std::unique_ptr<const map::Map> own_map_;
+  const map::Map& map_;
   IdRange<JunctionId> junctions_;
   HugeVector<Piece> pieces_;
   std::vector<PieceId> own_first_;

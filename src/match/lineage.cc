@@ -1,0 +1,33 @@
+#include "match/lineage.h"
+
+#include <algorithm>
+
+namespace kestrel::match {
+
+Lineage::Way Lineage::set_out(size_t rank, Account account) {
+  links_.push_back({.from = static_cast<uint32_t>(best_step_ + rank), .account = account});
+  return links_.size() - 1;
+}
+
+void Lineage::start_generation() {
+  best_step_ = steps_.size();
+  ++generations_;
+}
+
+void Lineage::keep(Way way, Spot spot) {
+  const auto first = static_cast<uint32_t>(entered_.size());
+  for (; links_[way].segment.valid(); way = links_[way].from) entered_.push_back(links_[way].segment);
+  std::reverse(entered_.begin() + first, entered_.end());
+  const auto count = static_cast<uint32_t>(entered_.size() - first);
+  steps_.push_back({generations_ - 1, links_[way].account, spot, links_[way].from, first, count});
+}
+
+std::vector<Lineage::Step> Lineage::best_steps() const {
+  if (steps_.empty()) return {};
+  std::vector<Step> steps{steps_[best_step_]};
+  while (steps.back().generation > 0) steps.push_back(steps_[steps.back().parent]);
+  std::ranges::reverse(steps);
+  return steps;
+}
+
+}  // namespace kestrel::match

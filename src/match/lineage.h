@@ -1,0 +1,70 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "match/piece_graph.h"
+
+namespace kestrel::match {
+
+// How a hypothesis explains its fix.
+enum class Account : uint8_t {
+  kDrivesOn,
+  // In the road, where the fix before was taken.
+  kTurnsRound,
+  // The car drives on, and the fix is far off.
+  kStray,
+  // No path leads here from its parent, which was the best.
+  kFound,
+};
+
+// Where each hypothesis of a search came from, so that a trace's last fix can decide the path to all the others.
+class Lineage {
+ public:
+  // A way from one hypothesis of the fix before. Good until the next fix starts.
+  using Way = uint32_t;
+
+  struct Step {
+    // Counts the fixes that have had survivors.
+    uint32_t generation = 0;
+    Account account = Account::kFound;
+    Spot spot;
+    uint32_t parent = 0;
+    uint32_t first_entered = 0;
+    uint32_t entered_count = 0;
+  };
+
+  // The search calls these. `rank` is the parent's place among the survivors, which are kept best first.
+  void start_fix() { links_.clear(); }
+  Way set_out(size_t rank, Account account);
+  Way enter(Way from, SegmentId segment) {
+    links_.push_back({segment, from});
+    return links_.size() - 1;
+  }
+  void start_generation();
+  void keep(Way way, Spot spot);
+
+  uint32_t generations() const { return generations_; }
+  // The steps that lead to the best hypothesis, one of each generation.
+  std::vector<Step> best_steps() const;
+  // In driving order, without the one that the car turned round onto.
+  std::span<const SegmentId> entered_in(const Step& step) const {
+    return std::span{entered_}.subspan(step.first_entered, step.entered_count);
+  }
+
+ private:
+  // A way's first link has no segment, and comes `from` a step.
+  struct Link {
+    SegmentId segment;
+    uint32_t from = 0;
+    Account account = Account::kDrivesOn;
+  };
+
+  std::vector<Link> links_;
+  std::vector<Step> steps_;
+  std::vector<SegmentId> entered_;
+  uint32_t best_step_ = 0;
+  uint32_t generations_ = 0;
+};
+
+}  // namespace kestrel::match

@@ -1,0 +1,74 @@
+#include "match/tidy.h"
+
+#include <algorithm>
+
+#include "match/vec.h"
+
+namespace kestrel::match {
+namespace {
+
+// Fixes with no time between them are taken to be driven at this speed, in m/s.
+constexpr double kUsualSpeed = 9;
+// Of a longer time between two fixes than this, and than the straight line takes at this speed, the car stood the rest.
+constexpr double kLongestIdleS = 90;
+constexpr double kSlowSpeed = 5;
+// A spike lies further off than this in m/s² explains, by so many of the trace's median swerves, and by so much more.
+constexpr float kMostSwerving = 1.3F;
+constexpr float kSpikeMedians = 3;
+constexpr float kLeastSpikeM = 5;
+
+double driving_s(const Fix& from, const Fix& to) {
+  const double elapsed_s = static_cast<double>(to.unix_ms - from.unix_ms) / 1000;
+  if (elapsed_s > 0 && elapsed_s <= kLongestIdleS) return elapsed_s;
+  const double step_m = distance_m(from.place, to.place);
+  return elapsed_s == 0 ? 1 + step_m / kUsualSpeed : std::min(elapsed_s, kLongestIdleS + step_m / kSlowSpeed);
+}
+
+// How far a fix lies from where a steady drive between its neighbours would put it, and how far driving can explain.
+struct Swerve {
+  float off_m = 0;
+  float drivable_m = 0;
+};
+
+Swerve swerve_of(const Fix& before, const Fix& fix, const Fix& after) {
+  const Frame frame{fix.place, Frame::metres_per_x_at(fix.place)};
+  const float to_s = static_cast<float>(fix.unix_ms - before.unix_ms) / 1000;
+  const float from_s = static_cast<float>(after.unix_ms - fix.unix_ms) / 1000;
+  const Vec steady =
+      (frame.to_metres(before.place) * from_s + frame.to_metres(after.place) * to_s) * (1 / (to_s + from_s));
+  return {steady.length(), kMostSwerving * to_s * from_s / 2};
+}
+
+void drop_spikes(std::vector<TidyFix>& fixes) {
+  if (fixes.size() < 3) return;
+  std::vector<Swerve> swerves(fixes.size());
+  for (size_t at = 1; at + 1 < fixes.size(); ++at) swerves[at] = swerve_of(fixes[at - 1], fixes[at], fixes[at + 1]);
+  std::vector<Swerve> sorted = swerves;
+  const auto median = sorted.begin() + std::ssize(sorted) / 2;
+  std::ranges::nth_element(sorted, median, {}, &Swerve::off_m);
+  size_t kept = 1;
+  for (size_t at = 1; at < fixes.size(); ++at) {
+    const float off_m = swerves[at].off_m;
+    const bool is_spike = off_m > swerves[at].drivable_m + kSpikeMedians * median->off_m + kLeastSpikeM &&
+                          off_m > std::max(swerves[at - 1].off_m, swerves[at + 1].off_m);
+    if (!is_spike) fixes[kept++] = fixes[at];
+  }
+  fixes.resize(kept);
+}
+
+}  // namespace
+
+std::vector<TidyFix> tidied(std::span<const Fix> fixes) {
+  std::vector<TidyFix> tidy;
+  tidy.reserve(fixes.size());
+  int64_t unix_ms = 1;
+  for (uint32_t index = 0; index < fixes.size(); ++index) {
+    if (index > 0) unix_ms += std::llround(1000 * driving_s(fixes[index - 1], fixes[index]));
+    tidy.push_back({fixes[index], index});
+    tidy.back().unix_ms = unix_ms;
+  }
+  drop_spikes(tidy);
+  return tidy;
+}
+
+}  // namespace kestrel::match

@@ -1,0 +1,20 @@
+// Readies a whole trace for following. Nothing here knows any road.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "match/fix.h"
+
+namespace kestrel::match {
+
+struct TidyFix : Fix {
+  // Among those that were given.
+  uint32_t index = 0;
+};
+
+// Gives the fixes times that rise, with no long stands between them, and leaves out those that no car could have got
+// to and back from. The times that are given must not fall.
+std::vector<TidyFix> tidied(std::span<const Fix> fixes);
+
+}  // namespace kestrel::match

@@ -1,0 +1,70 @@
+#include "match/trail.h"
+
+#include "map/geometry.h"
+#include "match/follower.h"
+
+namespace kestrel::match {
+namespace {
+
+constexpr Breadth kBreadth{.beam = 5, .hypotheses = 8, .long_gap_s = 0};
+
+// GPS error persists, so fixes tell more the further they are apart. Those that are kept get sparser with their age.
+constexpr size_t kMostFixes = 7;
+constexpr int64_t kLeastStepMs = 2500;
+constexpr int64_t kStepPercentOfAge = 40;
+
+// A trail shows which way a car faces only if the other way costs this much more.
+constexpr float kFacingCost = 0.1F;
+
+std::vector<Fix> telling_fixes(std::span<const Fix> fixes) {
+  std::vector<Fix> kept;
+  kept.reserve(kMostFixes);
+  for (auto fix = fixes.rbegin(); fix != fixes.rend() && kept.size() < kMostFixes; ++fix) {
+    if (!kept.empty()) {
+      const int64_t step_ms = kept.back().unix_ms - fix->unix_ms;
+      if (step_ms > kLongestMoveMs) break;
+      if (step_ms < kLeastStepMs + (kept.front().unix_ms - kept.back().unix_ms) * kStepPercentOfAge / 100) continue;
+    }
+    kept.push_back(*fix);
+  }
+  std::ranges::reverse(kept);
+  return kept;
+}
+
+}  // namespace
+
+std::vector<Whereabouts> follow_trail(const map::Map& map, std::span<const Fix> fixes) {
+  const std::vector<Fix> telling = telling_fixes(fixes);
+  if (telling.size() < 2) return {};
+  PieceGraph graph{map};
+  Follower follower{graph, kBreadth};
+  Trace trace;
+  bool is_placed = false;
+  for (const Fix& fix : telling) {
+    if (trace.is_news(fix)) is_placed = follower.follow(trace, fix).has_value();
+  }
+  if (!is_placed) return {};
+  std::vector<Whereabouts> places;
+  places.reserve(trace.hypotheses().size());
+  for (const Hypothesis& one : trace.hypotheses()) places.push_back({graph.position_of(one.spot), one.cost});
+  return places;
+}
+
+map::Pin pin_at(const map::Map& map, std::span<const Whereabouts> places, map::Pin pin) {
+  if (places.empty()) return pin;
+  pin.road = places.front().position;
+  const SegmentId opposite = map::opposite_of(map, pin.road.segment);
+  const auto faces_back = [&](const Whereabouts& one) {
+    return one.position.segment == opposite && one.cost < kFacingCost;
+  };
+  double heading = map::pose_at(map, pin.road).heading;
+  if (std::ranges::any_of(places, faces_back)) {
+    if (!pin.heading) return pin;
+    if (heading_difference(heading, *pin.heading) > 90) pin.road = map::turned_round(map, pin.road);
+    heading = map::pose_at(map, pin.road).heading;
+  }
+  pin.heading = heading;
+  return pin;
+}
+
+}  // namespace kestrel::match

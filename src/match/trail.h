@@ -1,0 +1,26 @@
+// Places a driver by the last few fixes. The result depends on the map and the fixes alone. See journal/trails.md.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "map/snap.h"
+#include "match/fix.h"
+
+namespace kestrel::match {
+
+// One place where a driver may be.
+struct Whereabouts {
+  map::Position position;
+  // Negative log likelihood, relative to the likeliest.
+  float cost = 0;
+};
+
+// Takes fixes whose times rise, of which the last is the driver's now. Likeliest first, and empty if they tell no more
+// than that one does alone.
+std::vector<Whereabouts> follow_trail(const map::Map& map, std::span<const Fix> fixes);
+
+// The pin of a driver who is at the first of some places. Snapping puts it there, facing as the car does.
+map::Pin pin_at(const map::Map& map, std::span<const Whereabouts> places, map::Pin pin);
+
+}  // namespace kestrel::match

@@ -1,0 +1,54 @@
+// The path that a whole trace was driven on. It depends on the map and the fixes alone. See
+// journal/trips-from-traces.md.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "map/path.h"
+#include "match/fix.h"
+
+namespace kestrel::match {
+
+// Where on the path a fix was taken.
+struct Mark {
+  // How the car came here from the mark before.
+  enum class Way : uint8_t {
+    kFollowed,
+    // These two take the likeliest roads: for long there were no fixes, or only fixes that fit no road.
+    kNoFixes,
+    kOffRoad,
+    // The path jumps.
+    kNoRoad,
+  };
+
+  uint32_t fix = 0;
+  // Into the trip's segments.
+  uint32_t segment_index = 0;
+  map::Position position;
+  Way way = Way::kFollowed;
+  // The path goes on from the same place on the next segment.
+  bool turns_round = false;
+  // From the first mark. A jump counts as a straight line.
+  uint64_t driven_cm = 0;
+};
+
+struct Trip {
+  // The way to a mark from the one before, unless the path jumps there.
+  map::Path path_to(size_t mark) const;
+  uint64_t length_cm() const { return marks.empty() ? 0 : marks.back().driven_cm; }
+
+  // Originals, in driving order.
+  std::vector<SegmentId> segments;
+  // One for each fix that was not left out. Empty if no fix is near a road.
+  std::vector<Mark> marks;
+  // Roughly the chance that the length is right to 2% or 50 m.
+  float confidence = 0;
+};
+
+// The fixes' times must not fall, or must all be 0 if they are not known. Fails with `invalid_argument` if the search
+// grows too large. Where the map lacks the road that was driven, one that `keeps_to_roads` drives round and does not
+// jump.
+Result<Trip> match_trip(const map::Map& map, std::span<const Fix> fixes, bool keeps_to_roads = false);
+
+}  // namespace kestrel::match
