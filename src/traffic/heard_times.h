@@ -37,9 +37,16 @@ class HeardTimes {
   std::vector<Slots> memory() const;
   void restore(std::span<const Slots> memory);
 
+  void keep(auto& keeper) {
+    keeper(squares_, anywhere_, latest_);
+    keeper.sparse(recent_, [](const Recent& recent) { return recent.slot != 0; });
+  }
+
  private:
   using SlotSet = boost::container::flat_set<int32_t>;
   struct Heard {
+    void keep(auto& keeper) { keeper(slots, spread); }
+
     SlotSet slots;
     SlotSet spread;
   };

@@ -99,6 +99,12 @@ class Places {
   Memory memory() const;
   std::map<RegionId, News> news() const;
 
+  void keep(auto& keeper) {
+    for (auto& [square, place] : places_)
+      keeper(place.settled, place.usual, place.minutes, place.time, place.undated, place.fed);
+    keeper(census_, jam_heard_, heard_, now_unix_ms_, forgotten_until_, doubts_sightings_, newest_, newest_unix_ms_);
+  }
+
  private:
   // Times are Unix seconds.
   struct Place {

@@ -40,6 +40,7 @@ class RegionTraffic::Parts {
   // A new owner waits for this, so the three large parts are made side by side.
   Parts(const map::Map& map, RegionId region, Options options, std::future<PieceGraph> graph, std::future<Flow> flow)
       : map_(map),
+        region_(region),
         segments_(map.region(region).segments),
         options_(std::move(options)),
         arena_(std::max(options_.threads, 1)),
@@ -76,6 +77,17 @@ class RegionTraffic::Parts {
     now_unix_ms_ = made_unix_ms;
     set_back_ms_ = set_back_ms;
     places_.restore(places, made_unix_ms, undated, set_back_ms);
+  }
+
+  void keep(Keeper& keeper) {
+    for (Shard& shard : shards_) keeper(shard);
+    keeper(jams_, silent_lines_, places_, heard_, flow_, held_jams_, now_unix_ms_, set_back_ms_, since_drop_ms_);
+  }
+
+  void doubt_times(bool undated, int64_t set_back_ms) {
+    const Places trusted = std::exchange(places_, Places{map_, region_, options_.usual});
+    restore(trusted.times(), now_unix_ms_.value_or(0), undated, set_back_ms);
+    places_.restore(trusted.memory());
   }
 
   void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
@@ -229,6 +241,7 @@ class RegionTraffic::Parts {
   }
 
   map::Map map_;
+  RegionId region_;
   IdRange<SegmentId> segments_;
   Options options_;
   tbb::task_arena arena_;
@@ -263,6 +276,8 @@ Result<> RegionTraffic::restore(const Estimate& estimate, int64_t made_unix_ms) 
 void RegionTraffic::restore(const Places::Times& places, int64_t made_unix_ms, bool undated, int64_t set_back_ms) {
   parts_->restore(places, made_unix_ms, undated, set_back_ms);
 }
+void RegionTraffic::keep(Keeper& keeper) { parts_->keep(keeper); }
+void RegionTraffic::doubt_times(bool undated, int64_t set_back_ms) { parts_->doubt_times(undated, set_back_ms); }
 void RegionTraffic::add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
   parts_->add(fixes, received_unix_ms, use);
 }

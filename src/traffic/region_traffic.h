@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/keeper.h"
 #include "map/map.h"
 #include "traffic/fix.h"
 #include "traffic/heard_times.h"
@@ -98,6 +99,11 @@ class RegionTraffic {
   // Call it before that. With `undated`, the calendar may have been set back since by any time. Otherwise that is at
   // most `set_back_ms`, by which these places and backdated fixes count as older.
   void restore(const Places::Times& places, int64_t made_unix_ms, bool undated, int64_t set_back_ms = 0);
+  // Saves all of its state, or loads it in place of any `restore`. The same calls then give the same speeds as from
+  // the one that saved. No fixes may be queued.
+  void keep(Keeper& keeper);
+  // For loaded state, what those two arguments of `restore` do.
+  void doubt_times(bool undated, int64_t set_back_ms);
 
   // Queues fixes for the next `advance`: in any order, with repeats, from any place. `received_unix_ms` is when the
   // cluster got them. The caller bounds the queue: a few hundred thousand fixes for one `advance` work best.

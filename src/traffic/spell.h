@@ -44,6 +44,11 @@ struct Spell {
       mark.until += seconds;
     }
   }
+  void keep(auto& keeper) {
+    keeper(driver, since, heard, moved, first_received, received, passable, silent_s, spent_s, gained_m, creeping,
+           moved_up, overtakers, overtaker, overtaken, overtaking_s, lead, error_m, drove_in, is_pulling_away, got_away,
+           is_off_road, crossed_gap, marks);
+  }
 
   // How long evidence stands if nothing contradicts it.
   static constexpr int32_t kStandsS = 300;
@@ -106,7 +111,7 @@ inline void add_mark(Spell& spell, Spell::Mark mark) {
 
 // A spell that is over. Its fixes say nothing new if they are sent again.
 struct EndedSpell {
-  bool operator==(const EndedSpell&) const = default;
+  auto operator<=>(const EndedSpell&) const = default;
 
   uint32_t driver = 0;
   int32_t since = 0;

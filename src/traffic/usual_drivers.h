@@ -20,6 +20,7 @@ struct UsualDrivers {
   uint32_t at(int64_t minute) const;
   // Takes each minute once, in order. `set` is the operator's number, if there is one.
   void learn(int64_t minute, uint32_t drivers, std::optional<uint32_t> set);
+  void keep(auto& keeper) { keeper(minutes_learned, last_minute, hour, week, pending_drivers, pending_minutes); }
 
   uint32_t minutes_learned = 0;
   int64_t last_minute = 0;

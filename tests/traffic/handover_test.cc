@@ -244,6 +244,23 @@ TEST(Handover, NorInTunnelsOrKerbLanesOrAfterAMinuteWithNone) {
   }
 }
 
+// This fails if a class's `keep` leaves out some of its state.
+TEST(Handover, SavedAndLoadedStateGivesTheSameBytes) {
+  for (uint64_t seed = 0; seed < 90; ++seed) {
+    RandomStreet steady{seed};
+    RandomStreet handed_on{seed};
+    for (int second = kRoundS; second <= kSeconds; second += kRoundS) {
+      const auto bytes_of = [second](Street& street) {
+        street.run_until(second);
+        const Estimate& estimate = street.estimate();
+        return std::pair{ingest::replaceable_part(estimate), ingest::encode_evidence(estimate)};
+      };
+      ASSERT_TRUE(bytes_of(handed_on.street()) == bytes_of(steady.street())) << steady.about() << ": at " << second;
+      handed_on.street().take_over_exactly();
+    }
+  }
+}
+
 TEST(Handover, AStandstillOutlastsARestartUntilItsCarsLeave) {
   for (const Road& road : {kMain, kSideStreet}) {
     for (const int cars : {3, 6, 20}) {

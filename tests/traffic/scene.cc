@@ -113,6 +113,15 @@ void Scene::take_over() {
   value_or_fail(traffic_.restore(estimate_, kStartUnixMs + second_ * 1000));
 }
 
+void Scene::take_over_exactly() {
+  Keeper saved = Keeper::saving();
+  saved(traffic_);
+  traffic_ = make_traffic();
+  Keeper loaded = Keeper::loading(saved.bytes());
+  loaded(traffic_);
+  KESTREL_CHECK(loaded.has_loaded_all());
+}
+
 void Scene::switch_maps() {
   CarryOver carry{town_.map(), town_.map(), RegionId{0}};
   carry.add(RegionId{0}, estimate_);

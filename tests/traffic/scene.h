@@ -57,6 +57,8 @@ class Scene {
   void stall_until(int second);
   // Replaces the estimator by one restored from the last estimate.
   void take_over();
+  // By one that has loaded all of its state.
+  void take_over_exactly();
   // As take_over(), but by way of a switch to a map with the same roads.
   void switch_maps();
 

@@ -39,6 +39,8 @@ class Flow {
   // Evidence does not fade where the feed is away, so the last speeds stand there.
   Estimate estimate(const Places& places);
 
+  void keep(auto& keeper) { keeper(roads_, zones_, unfaded_s_); }
+
  private:
   struct alignas(32) Road {
     float free_flow_s() const { return length_m / metres_per_second(free_flow); }

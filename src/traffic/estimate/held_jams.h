@@ -26,6 +26,8 @@ class HeldJams {
   // For Places::note_jams.
   std::map<Square, int64_t> ages_s(int32_t now) const;
 
+  void keep(auto& keeper) { keeper(jams_, grace_until_); }
+
  private:
   struct Jam {
     uint32_t index = 0;

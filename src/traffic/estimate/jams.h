@@ -58,6 +58,8 @@ class Jams {
   // Returns the jammed segments, each once. Fills an empty `memory`, which alone depends on the `silent` cars.
   std::vector<Jammed> find(const Places& places, std::span<const Vanished> silent, Memory& memory);
 
+  void keep(auto& keeper) { keeper(spells_, tunnels_, last_, last_s_); }
+
  private:
   void add_blocked_tunnels(const Places& places, std::vector<Jammed>& jammed);
   void ease_off(std::vector<Jammed>& jammed, std::span<const uint32_t> unheard, std::span<const uint32_t> lapsed) const;

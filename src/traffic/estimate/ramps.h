@@ -54,6 +54,8 @@ class Ramps {
   // Adds a report of a car that is matched to `position`.
   void note_side(const Hold& hold, map::Position position, Side& side) const;
 
+  void keep(auto& keeper) { keeper(besides_); }
+
  private:
   struct Beside {
     map::Position position;

@@ -63,6 +63,12 @@ class Spells {
   void restore(Spell spell);
   void restore(EndedSpell ended);
 
+  void keep(auto& keeper) {
+    keeper.sparse(gates_, [](const Gate& gate) { return gate != Gate{}; });
+    keeper(ramps_, on_ramps_, doubted_, underground_, entries_, index_, ended_, unheard_jams_, tunnel_lanes_, blind_,
+           inherited_gaps_, now_s_, reviewed_s_);
+  }
+
  private:
   // A fix that the cluster got later than this raises no jam.
   static constexpr int32_t kOverdueS = 600;
@@ -94,6 +100,8 @@ class Spells {
     int32_t overtaken_left = 0;
   };
   struct Entry {
+    void keep(auto& keeper) { keeper(spell, key, run, side, is_on_ramp); }
+
     Spell spell;
     // The driver, or its complement for a late upload of an earlier spell.
     uint32_t key = 0;

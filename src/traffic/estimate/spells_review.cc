@@ -67,6 +67,7 @@ bool Spells::review(Spell& spell, const Places& places, const WasJammed& was_jam
 std::vector<EndedSpell> Spells::ended() const {
   std::vector<EndedSpell> all;
   for (const auto& [driver, ended] : ended_) all.push_back({driver, ended.since - now(), ended.until - now()});
+  std::ranges::sort(all);
   return all;
 }
 

@@ -40,6 +40,8 @@ class Tunnels {
   std::vector<SavedGate> used_gates() const;
   void restore(const AwaitedCar& car);
 
+  void keep(auto& keeper) { keeper(inside_, restored_, crossings_); }
+
  private:
   struct Car {
     // 0 if another owner heard it.

@@ -89,6 +89,12 @@ class Zones {
   // Passes over those of patches that the region does not have.
   void restore(std::span<const LastingPace> lasting);
 
+  void keep(auto& keeper) {
+    for (Zone& zone : zones_)
+      keeper(zone.evidence, zone.pace, zone.lone, zone.queued_s, zone.wait_share, zone.faded_s, zone.unfaded_s);
+    for (Patch& patch : patches_) keeper(patch.recent, patch.lasting, patch.queueing, patch.faded_s);
+  }
+
  private:
   struct Patch {
     struct Neighbour {

@@ -112,6 +112,15 @@ bool Track::has_driven_from(Coordinate place) const {
   return is_under_way(*this) || moved_m > kDrivenM + kDrivenErrors * error_m;
 }
 
+void Track::keep(Keeper& keeper) {
+  std::array<uint8_t, 4> flags{doubts, has_recalled, is_heard_standing, is_halting};
+  keeper(driver, times, clock, flags, trace, meter, holds);
+  doubts = flags[0];
+  has_recalled = flags[1] != 0;
+  is_heard_standing = flags[2] != 0;
+  is_halting = flags[3] != 0;
+}
+
 bool Matcher::Parting::was_alone() const {
   return unix_ms == known.times.gap_until_unix_ms && unix_ms - known.times.gap_from_unix_ms > kLongestMoveMs;
 }

@@ -4,6 +4,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/keeper.h"
 #include "match/follower.h"
 #include "traffic/match/hold_meter.h"
 #include "traffic/match/sender_clock.h"
@@ -21,6 +22,7 @@ struct alignas(64) Track {
   int64_t unix_ms() const { return trace.motion().unix_ms(); }
   // Whether its car, which was at that place before its latest fix, has come along the roads and is not just parked.
   bool has_driven_from(Coordinate place) const;
+  void keep(Keeper& keeper);
 
   DriverHash driver = 0;
   FixTimes times;
@@ -74,6 +76,8 @@ class Matcher {
 
   // The caller takes from it what it has used.
   Output& output() { return output_; }
+
+  void keep(auto& keeper) { keeper(partings_); }
 
  private:
   // Where a car was last heard.

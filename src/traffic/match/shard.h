@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -46,6 +47,11 @@ class Shard {
 
   size_t track_count() const { return tracks_.size(); }
   Matcher::Output& output() { return matcher_.output(); }
+
+  void keep(auto& keeper) {
+    keeper(matcher_, tracks_, presences_, was_heard_);
+    if (keeper.is_loading()) rebuild_index(std::bit_ceil(2 * tracks_.size() + index_.size()));
+  }
 
  private:
   // A queued fix and its track, ordered by track and then by arrival.

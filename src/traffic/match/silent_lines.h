@@ -31,6 +31,8 @@ class SilentLines {
   // Takes all of a region's silent cars, and reports the standing that has been borne out since the last call.
   Observations review(std::span<const SilentCar> silent);
 
+  void keep(auto& keeper) { keeper(reported_s_); }
+
  private:
   const PieceGraph& graph_;
   // For each driver, how much of its silence has been reported.

@@ -1,0 +1,120 @@
+// Saves an object's state bit for bit, loads it into a new object, or only measures it. One list serves all three:
+//
+//   class Gates {
+//    public:
+//     void keep(auto& keeper) { keeper(now_s_, passers_by_segment_); }
+//
+// The bytes mirror the classes, so only the release that saved them may load them.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+namespace kestrel {
+
+class Keeper {
+ public:
+  static Keeper measuring() { return Keeper{Mode::kMeasuring}; }
+  static Keeper saving() { return Keeper{Mode::kSaving}; }
+  // Takes what `bytes` gave.
+  static Keeper loading(std::span<const uint8_t> bytes);
+
+  // Takes objects with a `keep`, plain values with no pointers, and pairs, vectors, sets and maps of any of these.
+  void operator()(auto&... values) { (visit(values), ...); }
+  // For a large array that is made anew with its object, and of which few items have changed since.
+  template <typename Array>
+  void sparse(Array& items, auto has_changed);
+
+  // For an object that rebuilds an index after it is loaded.
+  bool is_loading() const { return mode_ == Mode::kLoading; }
+  size_t size() const { return size_; }
+  // What was saved, in an order that compresses well.
+  std::vector<uint8_t> bytes() const;
+  // Whether loading took all the bytes, and wanted no more. If not, the objects are of no use.
+  bool has_loaded_all() const;
+
+ private:
+  enum class Mode : uint8_t { kMeasuring, kSaving, kLoading };
+  // Plain values of one size, end to end.
+  struct Table {
+    std::vector<uint8_t> rows;
+    size_t loaded = 0;
+  };
+
+  explicit Keeper(Mode mode) : mode_(mode) {}
+
+  void copy(void* values, size_t width, size_t count) {
+    size_ += width * count;
+    if (mode_ != Mode::kMeasuring && count != 0) copy({static_cast<uint8_t*>(values), width * count}, width);
+  }
+  void copy(std::span<uint8_t> bytes, size_t width);
+  size_t count(size_t items);
+  template <typename T>
+  void visit(T& value);
+  template <typename Item, typename Set>
+  void visit_keyed(Set& items);
+
+  Mode mode_;
+  // By the size of their values.
+  std::map<uint32_t, Table> tables_;
+  size_t size_ = 0;
+  size_t loadable_ = 0;
+  bool has_run_out_ = false;
+};
+
+template <typename Array>
+void Keeper::sparse(Array& items, auto has_changed) {
+  std::vector<uint32_t> steps;
+  for (size_t index = 0, last = 0; !is_loading() && index < items.size(); ++index) {
+    if (!has_changed(items[index])) continue;
+    steps.push_back(index - last);
+    last = index;
+  }
+  visit(steps);
+  for (size_t index = 0; const uint32_t step : steps) {
+    has_run_out_ |= (index += step) >= items.size();
+    if (!has_run_out_) visit(items[index]);
+  }
+}
+
+template <typename T>
+void Keeper::visit(T& value) {
+  if constexpr (requires { value.keep(*this); }) {
+    value.keep(*this);
+  } else if constexpr (std::is_trivially_copyable_v<T>) {
+    static_assert(!std::is_pointer_v<T>);
+    copy(&value, sizeof(T), 1);
+  } else if constexpr (requires { value.second; }) {
+    (*this)(value.first, value.second);
+  } else if constexpr (requires { typename T::mapped_type; }) {
+    visit_keyed<std::pair<typename T::key_type, typename T::mapped_type>>(value);
+  } else if constexpr (requires { typename T::key_type; }) {
+    visit_keyed<typename T::key_type>(value);
+  } else {
+    using Item = typename T::value_type;
+    value.resize(count(value.size()));
+    if constexpr (std::is_same_v<Item, bool>) {
+      std::vector<uint8_t> flags(value.begin(), value.end());
+      copy(flags.data(), 1, flags.size());
+      value.assign(flags.begin(), flags.end());
+    } else if constexpr (std::is_trivially_copyable_v<Item> && !requires(Item item) { item.keep(*this); }) {
+      copy(value.data(), sizeof(Item), value.size());
+    } else {
+      for (Item& item : value) visit(item);
+    }
+  }
+}
+
+// A hashed one may come back in another order.
+template <typename Item, typename Set>
+void Keeper::visit_keyed(Set& items) {
+  std::vector<Item> listed(items.begin(), items.end());
+  visit(listed);
+  if (!is_loading()) return;
+  items.clear();
+  items.insert(std::make_move_iterator(listed.begin()), std::make_move_iterator(listed.end()));
+}
+
+}  // namespace kestrel
