@@ -13,6 +13,15 @@ Exits with 1 if any call failed.)";
 constexpr double kCallsPerThread = 30'000;
 // Their calls share no system call, and cost over twice as much.
 constexpr double kStockCallsPerThread = 18'000;
+// Such a thread is busy for a third of the time, and so is seldom late.
+constexpr double kMatchingCallsPerThread = 7'000;
+// So that a tick's calls are sent within about 50 ms.
+constexpr double kBurstCallsPerThread = 5'000;
+constexpr double kBatchedTripsPerThread = 100'000;
+constexpr double kMatrixPairsPerThread = 1'000'000;
+// Their searches touch far more memory than a cache holds.
+constexpr double kMostHintedCalls = 20'000;
+constexpr int kContinentMovesEveryS = 60;
 constexpr double kMostCallsPerSecond = 1e8;
 
 struct Options {
@@ -21,6 +30,8 @@ struct Options {
   sim::SessionOptions session;
   sim::LoadOptions load;
   double scale = 0.1;
+  bool continent = false;
+  bool hints = false;
   std::optional<double> matching;
   std::optional<double> travel_times;
   std::optional<double> routes;
@@ -29,6 +40,7 @@ struct Options {
   double deadline_ms = 300;
   std::filesystem::path record;
   std::optional<unsigned> threads;
+  std::optional<unsigned> matching_threads;
   std::string via = "library";
   sim::OrdinaryClients clients;
   bool send_json = false;
@@ -36,23 +48,56 @@ struct Options {
 };
 
 sim::Rates rates_of(const Options& options) {
-  const sim::Rates mission;
-  const sim::Rates rates{options.matching.value_or(mission.matching * options.scale),
-                         options.travel_times.value_or(mission.travel_times * options.scale),
-                         options.routes.value_or(mission.routes * options.scale)};
-  if (rates.total() < 0.01 && (!options.load.dispatch || options.load.in_flight > 0 || rates.total() > 0)) {
+  sim::Rates rates = (options.continent ? sim::Rates::continent() : sim::Rates{}).times(options.scale);
+  rates.matching = options.matching.value_or(rates.matching);
+  rates.travel_times = options.travel_times.value_or(rates.travel_times);
+  rates.routes = options.routes.value_or(rates.routes);
+  const bool has_ticks = options.load.dispatch || rates.burst_matching > 0;
+  if (rates.singles() < 0.01 && (!has_ticks || options.load.in_flight > 0 || rates.singles() > 0)) {
     fail(Code::kInvalidArgument, "the rates come to {} calls a second; raise --scale or a stream's rate",
-         rates.total());
+         rates.singles());
   }
   return rates;
 }
 
-std::unique_ptr<sim::Service> connect(const Options& options, const sim::Rates& rates) {
+unsigned threads_for(double busy) { return static_cast<unsigned>(std::min(std::ceil(busy), 64.0)); }
+
+unsigned threads_for_singles(const Options& options, const sim::Rates& rates) {
+  const double per_thread = options.via == "library" ? kCallsPerThread : kStockCallsPerThread;
+  return options.threads.value_or(std::max(threads_for(rates.singles() / per_thread), 1U));
+}
+
+unsigned threads_for_matching(const Options& options, const sim::Rates& rates) {
+  const bool is_apart = !options.threads && options.load.in_flight == 0 && threads_for_singles(options, rates) > 1;
+  return options.matching_threads.value_or(is_apart ? threads_for(rates.matching / kMatchingCallsPerThread) : 0);
+}
+
+sim::LoadOptions settings_of(const Options& options) {
+  sim::LoadOptions settings = options.load;
+  const sim::Rates& rates = settings.rates = rates_of(options);
+  const double busy =
+      std::max({rates.burst_matching / kBurstCallsPerThread, rates.batched_trips / kBatchedTripsPerThread,
+                rates.matrix_pairs / kMatrixPairsPerThread, settings.dispatch ? 1.0 : 0.0});
+  settings.bulk_threads = threads_for(busy);
+  settings.matching_threads = threads_for_matching(options, rates);
+  const double in_10_s = settings.in_flight > 0 ? kMostHintedCalls : 10 * (rates.matching + rates.burst_matching);
+  if (options.hints) settings.hinted_calls = static_cast<size_t>(std::min(std::ceil(in_10_s), kMostHintedCalls));
+  return settings;
+}
+
+// The continent's hot spot goes round the largest metros, for a day at most.
+sim::SessionOptions with_moves(sim::SessionOptions session, const sim::Places& places) {
+  const size_t metros = std::min<size_t>(places.metros().size(), 4);
+  for (int move = 1; move * kContinentMovesEveryS < 86'400; ++move)
+    session.timed_orders.push_back(fmt::format("{} hot metro={}", move * kContinentMovesEveryS, 1 + move % metros));
+  return session;
+}
+
+std::unique_ptr<sim::Service> connect(const Options& options, const sim::LoadOptions& settings) {
   client::Options cluster = options.cluster.for_client();
   cluster.json = options.send_json;
   cluster.query_deadline = from_seconds(options.deadline_ms / 1000);
-  const double per_thread = options.via == "library" ? kCallsPerThread : kStockCallsPerThread;
-  cluster.threads = options.threads.value_or(std::clamp(std::ceil(rates.total() / per_thread), 1.0, 64.0));
+  cluster.threads = threads_for_singles(options, settings.rates) + settings.matching_threads + settings.bulk_threads;
   if (options.osrm) return sim::connect_to_osrm(cluster);
   if (options.via == "library") return sim::connect_to_kestrel(cluster);
   if (options.via == "grpc" && options.send_json) fail(Code::kInvalidArgument, "--send-json does not go with gRPC");
@@ -78,18 +123,18 @@ int run_load(const Options& options) {
   // What an order leaves out stays as it is.
   const sim::Grammar grammar{{"hot", {{"metro", 0, 1, 1000}, {"share", -1, 0, 1}}},
                              {"rate", {{"times", 1, 0.01, 100}}}};
-  sim::Session session{options.session, grammar, "travel times"};
-  sim::LoadOptions settings = options.load;
-  settings.rates = rates_of(options);
-  std::optional<sim::RecordWriter> record;
-  if (!options.record.empty()) settings.record = &record.emplace(options.record);
+  sim::LoadOptions settings = settings_of(options);
   const map::Map map = map::Map::open(options.map);
   const sim::Places places{map};
+  sim::Session session{options.continent ? with_moves(options.session, places) : options.session, grammar,
+                       "travel times"};
+  std::optional<sim::RecordWriter> record;
+  if (!options.record.empty()) settings.record = &record.emplace(options.record);
   sim::Demand demand{places};
   demand.set_hot_share(options.hot_share);
   if (!options.hot_place.empty()) value_or_fail(demand.move_hot_spot(value_or_fail(parse_place(options.hot_place))));
 
-  sim::Load load{demand, connect(options, settings.rates), settings};
+  sim::Load load{demand, connect(options, settings), settings};
   const Duration ran = session.run(load.meter(), [&](const auto& order) { return obey(order, places, demand, load); });
   load.finish();
   const sim::pb::Report summary = load.meter().summary(ran);
@@ -100,9 +145,23 @@ int run_load(const Options& options) {
 
 void add_mix_options(CLI::App& app, Options& options) {
   const CLI::Validator rate = between(0, kMostCallsPerSecond);
-  app.add_option("--scale", options.scale, "Share of the mission's 145,200 calls a second")
+  app.add_option("--scale", options.scale, "Share of the mission's 145,200 calls a second, or of the continent's")
       ->check(between(0, 1000))
       ->capture_default_str();
+  // Measures ten times the mission's travel times. Off, as that takes a large cluster. Turn it on to size one. See
+  // journal/batches.md, also for the next three.
+  CLI::Option* continent =
+      app.add_flag("--continent", options.continent,
+                   "4 M travel times a second, with bursts and matrices every 2 s, batches, and a hot spot that moves");
+  app.add_option("--bulk-batch", options.load.bulk_batch, "Calls in each Batch of its bursts and batched trips")
+      ->check(between(1, 2'000))
+      ->capture_default_str()
+      ->needs(continent);
+  app.add_option("--batch", options.load.batch, "Send the single calls in batches of this many")
+      ->check(between(1, 2'000));
+  // Saves the node placing the drivers. Off, as calls are then drawn from at most 20,000. Turn it on if your callers
+  // send hints.
+  app.add_flag("--hints", options.hints, "The drivers of matching calls have hints, which are fetched first");
   app.add_option("--matching", options.matching, "Matching calls a second, whatever the scale")->check(rate);
   app.add_option("--travel-times", options.travel_times, "Single travel times a second, likewise")->check(rate);
   app.add_option("--routes", options.routes, "Routes a second, likewise")->check(rate);
@@ -164,12 +223,19 @@ void add_options(CLI::App& app, Options& options) {
   app.add_flag("--send-json", options.send_json, "Send JSON in place of protobuf");
   // Sends the same load to OSRM's API. Off, as such answers cannot be recorded for `verify`. Turn it on to compare
   // with OSRM. The gain is not measured. See journal/load-and-verify.md.
-  app.add_flag("--osrm", options.osrm, "The URL serves OSRM's /table and /route")->excludes(record, via);
+  app.add_flag("--osrm", options.osrm, "The URL serves OSRM's /table and /route")
+      ->excludes(record, via, "--continent", "--batch", "--hints");
   app.add_option("--deadline-ms", options.deadline_ms, "After which a call has failed")
       ->check(between(1, 600'000))
       ->capture_default_str();
-  app.add_option("--threads", options.threads, "By default one for 30,000 calls a second, or 18,000 of stock clients")
+  app.add_option("--threads", options.threads,
+                 "For the single calls. By default one for 30,000 a second, or 18,000 of stock clients")
       ->check(between(1, 256));
+  app.add_option("--matching-threads", options.matching_threads,
+                 "Further threads, with connections of their own, for single matching calls. By default one for 7,000 "
+                 "a second, if the tool chooses several --threads")
+      ->check(between(0, 256))
+      ->excludes("--saturate");
   app.footer(kOrderHelp);
 }
 

@@ -39,7 +39,7 @@ class Batches(ClusterTest):
 
         def call():
             near = draw.choice(self.middles)
-            terms = {"withPositions": draw.random() < 0.3, "refuseDegraded": draw.random() < 0.05}
+            terms = {"withPositions": draw.random() < 0.3}
             if draw.random() < 0.4:
                 return {"route": {"points": [point(near) for _ in range(draw.choice([1, 2, 2, 2, 4]))], **terms}}
             sizes = draw.choice([(1, 1), (1, 1), (20, 1), (3, 4), (12, 12), (0, 1)])
@@ -88,6 +88,24 @@ class Batches(ClusterTest):
         self.assertGreaterEqual(int(near["matrix"]["snapshot"]["id"]), next_id)
         self.assertEqual(timeless(plain), timeless(near))
         self.assertEqual((far["error"]["code"], empty["error"]["code"]), ("unavailable", "invalid_argument"))
+
+    def test_only_the_call_that_asks_for_it_is_refused_a_degraded_answer(self):
+        strict = {"matrix": self.trip["matrix"] | {"refuseDegraded": True}}
+        refused, answered = self.call("Batch", {"calls": [strict, self.trip]})["results"]
+        self.assertIn("would be degraded", refused["error"]["message"])
+        self.assertTrue(answered["matrix"]["snapshot"]["degraded"])
+
+    def test_the_continents_mix_is_answered_exactly_through_every_interface(self):
+        target = ["--map", self.map, "--url", self.url, "--record", self.folder / "continent", "--json"]
+        mix = ["--continent", "--scale", 0.002, "--hints", "--batch", 3, "--seconds", 3, "--deadline-ms", 60_000]
+        for via in ["library"], ["grpc", "--clients", 4], ["http", "--clients", 4, "--send-json"]:
+            summary = json.loads(succeed("load", *target, *mix, "--via", *via).splitlines()[-1])
+            self.assertLess(
+                {"matching", "burst", "batched trip", "dispatch"}, {one["name"] for one in summary["timings"]}
+            )
+            verdict = json.loads(succeed("verify", *target))
+            self.assertEqual(verdict["different"], 0)
+            self.assertGreater(verdict["checked"], 10)
 
     def test_the_largest_batch_is_answered_and_a_larger_one_is_told_its_limit(self):
         results = self.call("Batch", {"calls": [self.trip] * 10_000})["results"]

@@ -1,139 +1,116 @@
 #include "tools/sim/load.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <future>
+#include <numeric>
 #include <thread>
+#include <variant>
 
 #include "base/priority.h"
-#include "client/error_details.h"
-#include "net/loop.h"
 
 namespace kestrel::sim {
 namespace {
 
-enum Stream { kMatching, kTravelTime, kRoute, kDispatch, kStreams };
-constexpr std::array kStreamNames{"matching", "travel time", "route", "dispatch"};
-
 constexpr Duration kTolerableLateness = 5ms;
 // Waking for each call would cost more than the call. The wait counts in its time.
 constexpr Duration kShortestSleep = 100us;
+// A busy thread with no matching calls is not woken by replies either, as each wake-up costs it and the node as much as
+// a call. It sends and reads once in this time, which counts in its calls' times.
+constexpr Duration kNap = 200us;
 // Replies must be read too, however far behind the schedule is.
-constexpr int kMostCallsInARow = 32;
+constexpr Duration kLongestSending = 250us;
 constexpr Duration kTooLateToSend = 1s;
 // Trips are cheaper to draw in bulk, but a move of the hot spot must show at once and the loop must not stall.
 constexpr Duration kDrawAhead = 20ms;
 constexpr double kMostTripsAhead = 32;
 
-constexpr Duration kDispatchPeriod = 2s;
-constexpr std::array<std::pair<int, int>, 4> kDispatchSizes{{{25, 25}, {100, 100}, {500, 200}, {1, 2000}}};
-// Checking a matrix takes a search for each point of its shorter side.
-constexpr int kMostRecordedPairs = 2000;
-constexpr size_t kMostUnrecorded = 10'000;
+constexpr Duration kTick = 2s;
+using Size = std::pair<int, int>;
+constexpr std::array<Size, 4> kDispatchSizes{{{25, 25}, {100, 100}, {500, 200}, {1, 2000}}};
+// Each has the same share of a tick's pairs.
+constexpr std::array<Size, 3> kMatrixSizes{{{25, 25}, {100, 100}, {500, 200}}};
 
-int pairs_in(const v1::MatrixRequest& request) { return request.sources_size() * request.targets_size(); }
-int pairs_in(const v1::RouteRequest& /*request*/) { return 1; }
-
-// That no road joins two points is an answer.
-template <typename Response>
-bool is_answer(const Result<Response>& reply) {
-  return reply || (std::is_same_v<Response, v1::RouteResponse> && reply.error().code == Code::kNotFound);
-}
-
-pb::RecordLine line_of(const v1::MatrixRequest& request, const Result<v1::MatrixResponse>& reply,
-                       SnapshotId /*newest*/) {
-  pb::RecordLine line;
-  *line.mutable_matrix()->mutable_request() = request;
-  *line.mutable_matrix()->mutable_answer() = *reply;
-  return line;
-}
-
-pb::RecordLine line_of(const v1::RouteRequest& request, const Result<v1::RouteResponse>& reply, SnapshotId newest) {
-  pb::RecordLine line;
-  *line.mutable_route()->mutable_request() = request;
-  if (reply) *line.mutable_route()->mutable_answer() = *reply;
-  if (!reply) line.mutable_route()->set_nearby_snapshot(client::snapshot_id_of(reply).value_or(newest));
-  return line;
-}
+Error too_late() { return {Code::kAborted, "not sent, as this tool was a second behind"}; }
 
 }  // namespace
 
-// One thread's share of the load. Everything but the constructor and idle() runs on that thread's loop.
-class Load::Caller {
+// One thread's share of the requests that come at random. All but the constructor runs on its caller's loop.
+class Load::Arrivals {
  public:
-  Caller(Load& load, unsigned thread, const std::array<Gauge*, kStreams>& gauges)
-      : load_(load),
-        options_(load.options_),
-        service_(*load.service_),
-        thread_(thread),
-        threads_(service_.threads()),
-        loop_(service_.loop(thread)),
-        gauges_(gauges),
-        random_(options_.seed, thread) {
-    loop_.post([this] { start(); });
+  // `rates` count calls, of which each request has `batch`.
+  Arrivals(Load& load, Caller& caller, const std::array<double, kStreams>& rates, unsigned batch, Random random)
+      : load_(load), caller_(caller), batch_(batch), random_(random) {
+    std::partial_sum(rates.begin(), rates.end(), rates_up_to_.begin());
   }
 
-  bool idle() const { return in_flight_ == 0; }
+  void start(bool naps) {
+    naps_ = naps;
+    caller_.loop().post([this] {
+      next_due_ = BootClock::now();
+      if (rates_up_to_.back() > 0) call_what_is_due();
+    });
+  }
+
+  void keep_one_in_flight() {
+    if (!load_.stopping_) call_any(BootClock::now(), [this] { keep_one_in_flight(); });
+  }
 
  private:
-  void start() {
-    ask_for_slice(Slice::kShortest);
-    next_due_ = BootClock::now();
-    for (unsigned slot = thread_; slot < options_.in_flight; slot += threads_) call_any(next_due_);
-    if (options_.in_flight == 0 && options_.rates.total() > 0) call_what_is_due();
-    if (options_.dispatch && thread_ == 0) dispatch(BootClock::now());
-  }
-
   void call_what_is_due() {
     if (load_.stopping_) return;
     const Instant woke = BootClock::now();
-    for (int calls = 0; calls < kMostCallsInARow && next_due_ <= woke; ++calls) {
-      const Duration lateness = BootClock::now() - next_due_;
-      load_.meter_.lateness().add(lateness);
-      if (lateness < kTooLateToSend) {
-        call_any(next_due_);
-      } else {
-        gauges_[any_stream()]->add_failure({Code::kAborted, "not sent, as this tool was a second behind"});
-      }
-      next_due_ += from_seconds(-std::log(1 - random_.uniform()) / calls_per_second());
+    for (Instant now = woke; next_due_ <= woke && now < woke + kLongestSending; now = BootClock::now()) {
+      load_.meter_.lateness().add(now - next_due_);
+      now - next_due_ < kTooLateToSend ? call_any(next_due_)
+                                       : load_.results_.gauge(any_stream()).add_failure(too_late(), batch_);
+      next_due_ += from_seconds(-std::log(1 - random_.uniform()) * batch_ / calls_per_second());
     }
-    loop_.at(next_due_ <= woke ? woke : std::max(next_due_, woke + kShortestSleep), [this] { call_what_is_due(); });
-  }
-
-  void dispatch(Instant last) {
-    const Instant due = last + kDispatchPeriod;
-    loop_.at(due, [this, due] {
-      if (load_.stopping_) return;
-      for (const auto& [drivers, pickups] : kDispatchSizes) {
-        call(kDispatch, load_.demand_.dispatch(drivers, pickups, random_), due);
-      }
-      dispatch(due);
+    net::Loop& loop = caller_.loop();
+    const auto again = [this] { call_what_is_due(); };
+    if (next_due_ <= woke) return loop.post(again);
+    if (!naps_ || next_due_ > woke + kNap) {
+      loop.at(std::max(next_due_, woke + kShortestSleep), again);
+      return;
+    }
+    loop.post([&loop, again, until = woke + kNap] {
+      loop.flush();
+      std::this_thread::sleep_for(until - BootClock::now());
+      loop.post(again);
     });
   }
 
   Stream any_stream() {
-    const Rates& rates = options_.rates;
-    const double drawn = random_.uniform(0, rates.total());
-    return drawn < rates.matching ? kMatching : drawn < rates.matching + rates.travel_times ? kTravelTime : kRoute;
+    const double drawn = random_.uniform() * rates_up_to_.back();
+    return static_cast<Stream>(std::ranges::upper_bound(rates_up_to_, drawn) - rates_up_to_.begin());
   }
 
-  void call_any(Instant due) {
+  void call_any(Instant due, std::function<void()> then = {}) {
     const Stream stream = any_stream();
-    if (stream == kMatching) call(stream, next_matching(), due);
-    if (stream == kTravelTime) call(stream, next_trip().travel_time(), due);
-    if (stream == kRoute) call(stream, next_trip().route(), due);
+    if (batch_ > 1) return caller_.call(stream, next_batch(stream), due, std::move(then));
+    if (stream == kRoute) return caller_.call(stream, next_trip().route(), due, std::move(then));
+    caller_.call(stream, next_matrix(stream), due, std::move(then));
   }
 
-  v1::MatrixRequest next_matching() {
-    v1::MatrixRequest request = load_.demand_.matching(random_);
-    request.set_with_distances(options_.with_distances);
-    return request;
+  v1::BatchRequest next_batch(Stream stream) {
+    v1::BatchRequest batch;
+    for (unsigned call = 0; call < batch_; ++call) {
+      if (stream == kRoute) {
+        *batch.add_calls()->mutable_route() = next_trip().route();
+      } else {
+        *batch.add_calls()->mutable_matrix() = next_matrix(stream);
+      }
+    }
+    return batch;
+  }
+
+  v1::MatrixRequest next_matrix(Stream stream) {
+    return stream == kMatching ? load_.matching_.draw(random_) : next_trip().travel_time();
   }
 
   Trip next_trip() {
     if (trips_.empty()) {
-      const double soon = options_.in_flight > 0 ? kMostTripsAhead : calls_per_second() * to_seconds(kDrawAhead);
+      const double soon = load_.options_.in_flight > 0 ? kMostTripsAhead : calls_per_second() * to_seconds(kDrawAhead);
       trips_ = load_.demand_.trips(static_cast<size_t>(std::clamp(soon, 1.0, kMostTripsAhead)), random_);
     }
     const Trip trip = trips_.back();
@@ -141,62 +118,149 @@ class Load::Caller {
     return trip;
   }
 
-  double calls_per_second() const { return options_.rates.total() * load_.factor_ / threads_; }
-
-  template <typename Request>
-  void call(Stream stream, Request request, Instant due) {
-    const int pairs = pairs_in(request);
-    std::shared_ptr<const Request> recorded;
-    if (pairs <= kMostRecordedPairs && takes_sample(stream, due)) {
-      request.set_with_positions(true);
-      recorded = std::make_shared<const Request>(request);
-    }
-    ++in_flight_;
-    using Response =
-        std::conditional_t<std::is_same_v<Request, v1::RouteRequest>, v1::RouteResponse, v1::MatrixResponse>;
-    Service::Done<Response> done = [this, stream, due, pairs, recorded](const Result<Response>& reply) {
-      if (is_answer(reply)) {
-        gauges_[stream]->add(BootClock::now() - due);
-        load_.meter_.count_items(pairs);
-        if (recorded) load_.record(line_of(*recorded, reply, service_.snapshot(thread_)));
-      } else {
-        gauges_[stream]->add_failure(reply.error());
-      }
-      if (options_.in_flight > 0 && stream != kDispatch && !load_.stopping_) call_any(BootClock::now());
-      --in_flight_;
-    };
-    service_.call(thread_, std::move(request), std::move(done));
-  }
-
-  bool takes_sample(Stream stream, Instant now) {
-    if (options_.record == nullptr || now < next_sample_[stream]) return false;
-    const Duration period = stream == kDispatch ? 10s : from_seconds(3 * threads_ / options_.recorded_per_second);
-    next_sample_[stream] = std::max(next_sample_[stream], now - period) + period;
-    return true;
-  }
+  double calls_per_second() const { return rates_up_to_.back() * load_.factor_; }
 
   Load& load_;
-  const LoadOptions& options_;
-  Service& service_;
-  unsigned thread_;
-  unsigned threads_;
-  net::Loop& loop_;
-  std::array<Gauge*, kStreams> gauges_;
+  Caller& caller_;
+  std::array<double, kStreams> rates_up_to_{};
+  unsigned batch_;
+  bool naps_ = false;
   Random random_;
   std::vector<Trip> trips_;
   Instant next_due_;
-  std::array<Instant, kStreams> next_sample_{};
-  std::atomic<size_t> in_flight_ = 0;
+};
+
+// One thread's share of the calls that are due together, at each tick. They are drawn in the second before it. All but
+// the constructor runs on its caller's loop.
+class Load::Ticks {
+ public:
+  Ticks(Load& load, Caller& caller, double share, bool sends_dispatch, Instant start, Random random)
+      : load_(load), caller_(caller), share_(share), sends_dispatch_(sends_dispatch), due_(start), random_(random) {
+    caller_.loop().post([this] { await_next(); });
+  }
+
+ private:
+  struct Drawn {
+    Stream stream;
+    std::variant<v1::MatrixRequest, v1::BatchRequest> request;
+  };
+
+  void await_next() {
+    due_ += kTick;
+    caller_.loop().at(due_ - kTick / 2, [this] {
+      if (load_.stopping_) return;
+      draw_burst();
+      draw_matrices();
+      caller_.loop().at(due_, [this] { send_some(); });
+    });
+  }
+
+  // How many calls this tick has of a kind, of which a fraction may be owed from earlier ones.
+  int calls_at(double per_second, double& owed) const {
+    double whole = 0;
+    owed = std::modf(owed + per_second * share_ * load_.factor_ * to_seconds(kTick), &whole);
+    return static_cast<int>(whole);
+  }
+
+  void draw_burst() {
+    const auto together = static_cast<int>(load_.options_.bulk_batch);
+    for (int left = calls_at(load_.options_.rates.burst_matching, owed_calls_); left > 0; left -= together) {
+      if (together == 1) {
+        drawn_.push_back({kBurst, load_.matching_.draw(random_)});
+        continue;
+      }
+      v1::BatchRequest batch;
+      while (batch.calls_size() < std::min(left, together))
+        *batch.add_calls()->mutable_matrix() = load_.matching_.draw(random_);
+      drawn_.push_back({kBurst, std::move(batch)});
+    }
+  }
+
+  void draw_matrices() {
+    const auto draw = [this](Size size) {
+      drawn_.push_back({kDispatch, load_.demand_.dispatch(size.first, size.second, random_)});
+    };
+    if (sends_dispatch_) std::ranges::for_each(kDispatchSizes, draw);
+    for (size_t kind = 0; kind < kMatrixSizes.size(); ++kind) {
+      const Size size = kMatrixSizes[kind];
+      const double per_second = load_.options_.rates.matrix_pairs / kMatrixSizes.size() / size.first / size.second;
+      for (int left = calls_at(per_second, owed_matrices_[kind]); left > 0; --left) draw(size);
+    }
+  }
+
+  void send_some() {
+    if (load_.stopping_) return;
+    for (const Instant end = BootClock::now() + kLongestSending; !drawn_.empty() && BootClock::now() < end;
+         drawn_.pop_front()) {
+      Drawn& next = drawn_.front();
+      std::visit([&](auto& request) { caller_.call(next.stream, std::move(request), due_); }, next.request);
+    }
+    drawn_.empty() ? await_next() : caller_.loop().post([this] { send_some(); });
+  }
+
+  Load& load_;
+  Caller& caller_;
+  const double share_;
+  const bool sends_dispatch_;
+  Instant due_;
+  Random random_;
+  double owed_calls_ = random_.uniform();
+  std::array<double, kMatrixSizes.size()> owed_matrices_{random_.uniform(), random_.uniform(), random_.uniform()};
+  std::deque<Drawn> drawn_;
 };
 
 Load::Load(const Demand& demand, std::unique_ptr<Service> service, const LoadOptions& options)
-    : demand_(demand), options_(options), meter_(kTolerableLateness), service_(std::move(service)) {
-  std::array<Gauge*, kStreams> gauges{};
-  for (size_t stream = 0; stream < kStreams; ++stream) gauges[stream] = &meter_.add_gauge(kStreamNames[stream]);
+    : demand_(demand),
+      options_(options),
+      matching_(demand, options.with_distances),
+      meter_(kTolerableLateness),
+      results_(meter_, options.record, options.recorded_per_second / 3),
+      service_(std::move(service)) {
   service_->count_in(meter_);
+  matching_.fetch_hints(*service_, options.hinted_calls, options.seed);
   meter_.start();
-  for (unsigned thread = 0; thread < service_->threads(); ++thread) {
-    callers_.push_back(std::make_unique<Caller>(*this, thread, gauges));
+  const unsigned for_bulk = std::min(options.bulk_threads, service_->threads() - 1);
+  const unsigned for_matching = std::min(options.matching_threads, service_->threads() - 1 - for_bulk);
+  const bool is_apart = for_matching > 0;
+  Rates others = options.rates;
+  const Rates matching{is_apart ? std::exchange(others.matching, 0) : 0, 0, 0};
+  const std::vector<Caller*> usual = add_callers(service_->threads() - for_bulk - for_matching, is_apart);
+  start_single_calls(usual, others, is_apart);
+  start_single_calls(add_callers(for_matching, false), matching, false);
+  start_bulk_calls(for_bulk > 0 ? add_callers(for_bulk, true) : std::vector{usual.front()});
+}
+
+std::vector<Caller*> Load::add_callers(unsigned count, bool give_way) {
+  std::vector<Caller*> added(count);
+  for (Caller*& caller : added) {
+    caller = &callers_.emplace_back(*service_, callers_.size(), count, results_);
+    caller->loop().post([give_way] { give_way ? yield_to_calls() : ask_for_slice(Slice::kShortest); });
+  }
+  return added;
+}
+
+void Load::start_single_calls(std::span<Caller* const> callers, const Rates& rates, bool nap) {
+  const Rates each = rates.times(1.0 / std::max<double>(callers.size(), 1));
+  const std::array<double, kStreams> by_stream{each.matching, each.travel_times, each.routes};
+  for (size_t first_slot = 0; Caller * caller : callers) {
+    Arrivals& arrivals =
+        *arrivals_.emplace_back(std::make_unique<Arrivals>(*this, *caller, by_stream, options_.batch, next_random()));
+    if (options_.in_flight == 0) arrivals.start(nap);
+    for (size_t slot = first_slot++; slot < options_.in_flight; slot += callers.size())
+      caller->loop().post([&arrivals] { arrivals.keep_one_in_flight(); });
+  }
+}
+
+void Load::start_bulk_calls(std::span<Caller* const> callers) {
+  const Instant start = BootClock::now();
+  const double share = 1.0 / static_cast<double>(callers.size());
+  std::array<double, kStreams> rates{};
+  rates[kBatchedTrip] = options_.rates.batched_trips * share;
+  for (Caller* caller : callers) {
+    arrivals_.push_back(std::make_unique<Arrivals>(*this, *caller, rates, options_.bulk_batch, next_random()));
+    arrivals_.back()->start(false);
+    const bool sends_dispatch = options_.dispatch && caller == callers.front();
+    ticks_.push_back(std::make_unique<Ticks>(*this, *caller, share, sends_dispatch, start, next_random()));
   }
 }
 
@@ -204,22 +268,14 @@ Load::~Load() { finish(); }
 
 void Load::finish() {
   stopping_ = true;
-  for (unsigned thread = 0; thread < callers_.size(); ++thread) {
+  for (const Caller& caller : callers_) {
     // Once the loop has run this, it starts no more calls. Those in flight all have deadlines.
     const auto noticed = std::make_shared<std::promise<void>>();
-    service_->loop(thread).post([noticed] { noticed->set_value(); });
+    caller.loop().post([noticed] { noticed->set_value(); });
     noticed->get_future().wait();
-    while (!callers_[thread]->idle()) std::this_thread::sleep_for(1ms);
+    while (!caller.idle()) std::this_thread::sleep_for(1ms);
   }
-  recorder_.run([] {});
-}
-
-void Load::record(pb::RecordLine line) {
-  if (++unrecorded_ > kMostUnrecorded) recorder_.run([] {});
-  recorder_.loop().post([this, line = std::move(line)] {
-    options_.record->write(line);
-    --unrecorded_;
-  });
+  results_.wait_for_record();
 }
 
 }  // namespace kestrel::sim

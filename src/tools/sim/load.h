@@ -2,24 +2,34 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <vector>
 
-#include "net/loop_thread.h"
-#include "tools/sim/demand.h"
-#include "tools/sim/meter.h"
-#include "tools/sim/record.h"
-#include "tools/sim/service.h"
+#include "tools/sim/caller.h"
+#include "tools/sim/matching_calls.h"
 
 namespace kestrel::sim {
 
 // Calls a second. The defaults are the mission's.
 struct Rates {
-  double total() const { return matching + travel_times + routes; }
+  // 4 M travel times a second.
+  static Rates continent() { return {26'000, 80'000, 60'000, 260'000, 26'000, 1'000'000}; }
+
+  Rates times(double factor) const {
+    return {matching * factor,      travel_times * factor,   routes * factor,
+            batched_trips * factor, burst_matching * factor, matrix_pairs * factor};
+  }
+  double singles() const { return matching + travel_times + routes; }
 
   double matching = 5'200;
   double travel_times = 80'000;
   double routes = 60'000;
+  // The rest are the *bulk* streams.
+  double batched_trips = 0;
+  // These two come all together, every 2 s. The matrices are from 25 x 25 to 500 x 200.
+  double burst_matching = 0;
+  double matrix_pairs = 0;
 };
 
 struct LoadOptions {
@@ -28,10 +38,20 @@ struct LoadOptions {
   bool dispatch = false;
   // Matching calls ask for distances too.
   bool with_distances = false;
-  // If not 0, the loop is closed: this many calls are always in flight, and the rates only set the mix.
+  // If not 0, matching calls are drawn from so many, whose drivers have hints.
+  size_t hinted_calls = 0;
+  // How many calls go in one Batch: of the single streams, and of the bulk ones. With 1 they go alone.
+  unsigned batch = 1;
+  unsigned bulk_batch = 100;
+  // So many of the service's threads are kept for the bulk streams, which would make single calls late. Likewise for
+  // single matching calls, to which all other threads then give way.
+  unsigned bulk_threads = 0;
+  unsigned matching_threads = 0;
+  // If not 0, the single streams' loop is closed: this many requests are always in flight, and the rates only set the
+  // mix.
   unsigned in_flight = 0;
   uint64_t seed = 1;
-  // Where to record calls, and how many a second, in equal parts from the three streams.
+  // Where to record calls, and how many a second, a third of which is each stream's share.
   RecordWriter* record = nullptr;
   double recorded_per_second = 20;
 };
@@ -51,19 +71,24 @@ class Load {
   Meter& meter() { return meter_; }
 
  private:
-  class Caller;
+  class Arrivals;
+  class Ticks;
 
-  void record(pb::RecordLine line);
+  std::vector<Caller*> add_callers(unsigned count, bool give_way);
+  void start_single_calls(std::span<Caller* const> callers, const Rates& rates, bool nap);
+  void start_bulk_calls(std::span<Caller* const> callers);
+  Random next_random() const { return Random{options_.seed, arrivals_.size() + ticks_.size()}; }
 
   const Demand& demand_;
   LoadOptions options_;
+  MatchingCalls matching_;
   Meter meter_;
+  Results results_;
   std::atomic<double> factor_ = 1;
   std::atomic<bool> stopping_ = false;
-  std::vector<std::unique_ptr<Caller>> callers_;
-  std::atomic<size_t> unrecorded_ = 0;
-  // A write to a busy disk can block for longer than a call may take.
-  net::LoopThread recorder_{"record"};
+  std::deque<Caller> callers_;
+  std::vector<std::unique_ptr<Arrivals>> arrivals_;
+  std::vector<std::unique_ptr<Ticks>> ticks_;
   // Last, so that its threads end before anything that they use.
   std::unique_ptr<Service> service_;
 };

@@ -16,17 +16,18 @@ std::string milliseconds(double ms) { return std::isinf(ms) ? "miss" : fmt::form
 
 }  // namespace
 
-void Histogram::add(Duration duration) {
+void Histogram::add(Duration duration, uint64_t events) {
   const auto ns = static_cast<uint64_t>(std::max<int64_t>(duration.count(), 0));
   const int dropped = std::max(0, static_cast<int>(std::bit_width(ns)) - kFineBits - 1);
-  ++buckets_[(static_cast<size_t>(dropped) << kFineBits) + (ns >> dropped)];
-  ++count_;
+  buckets_[(static_cast<size_t>(dropped) << kFineBits) + (ns >> dropped)] += events;
+  count_ += events;
 }
 
-void Histogram::add_failure(const Error& error) {
+void Histogram::add_failure(const Error& error, uint64_t events) {
   Failures& failures = failures_[error.code];
-  if (failures.count++ == 0) failures.first_message = error.message;
-  ++count_;
+  if (failures.count == 0) failures.first_message = error.message;
+  failures.count += events;
+  count_ += events;
 }
 
 void Histogram::merge(const Histogram& other) {
@@ -73,16 +74,16 @@ Gauge::Tally& Gauge::tally_of_this_thread() {
   return tallies_[thread % kTallies];
 }
 
-void Gauge::add(Duration duration) {
+void Gauge::add(Duration duration, uint64_t events) {
   Tally& tally = tally_of_this_thread();
   const std::lock_guard lock{tally.mutex};
-  tally.window.add(duration);
+  tally.window.add(duration, events);
 }
 
-void Gauge::add_failure(const Error& error) {
+void Gauge::add_failure(const Error& error, uint64_t events) {
   Tally& tally = tally_of_this_thread();
   const std::lock_guard lock{tally.mutex};
-  tally.window.add_failure(error);
+  tally.window.add_failure(error, events);
 }
 
 Histogram Gauge::take_window() {

@@ -19,8 +19,8 @@ namespace kestrel::sim {
 // Durations, each rounded up by at most 1.6%, and failures, which rank above them all.
 class Histogram {
  public:
-  void add(Duration duration);
-  void add_failure(const Error& error);
+  void add(Duration duration, uint64_t events = 1);
+  void add_failure(const Error& error, uint64_t events = 1);
   void merge(const Histogram& other);
 
   uint64_t count() const { return count_; }
@@ -45,8 +45,8 @@ class Gauge {
  public:
   explicit Gauge(std::string name) : name_(std::move(name)) {}
 
-  void add(Duration duration);
-  void add_failure(const Error& error);
+  void add(Duration duration, uint64_t events = 1);
+  void add_failure(const Error& error, uint64_t events = 1);
 
  private:
   friend class Meter;

@@ -86,6 +86,9 @@ class OrdinaryService final : public Service {
   void call(unsigned thread, v1::RouteRequest request, Done<v1::RouteResponse> done) override {
     call(threads_[thread], client::kRoute, request, std::move(done));
   }
+  void call(unsigned thread, v1::BatchRequest request, Done<v1::BatchResponse> done) override {
+    call(threads_[thread], client::kBatch, request, std::move(done));
+  }
   SnapshotId snapshot(unsigned thread) const override { return threads_[thread].newest; }
   void count_in(Meter& meter) override { meter_ = &meter; }
 

@@ -64,6 +64,9 @@ class OsrmService final : public Service {
   void call(unsigned thread, v1::RouteRequest request, Done<v1::RouteResponse> done) override {
     get(thread, osrm_target(request), options_.query_deadline, std::move(done));
   }
+  void call(unsigned thread, v1::BatchRequest /*request*/, Done<v1::BatchResponse> done) override {
+    loop(thread).post([done = std::move(done)] { done(error(Code::kUnimplemented, "OSRM's API has no batches")); });
+  }
   SnapshotId snapshot(unsigned /*thread*/) const override { return 0; }
 
  private:

@@ -17,6 +17,9 @@ class KestrelService final : public Service {
   void call(unsigned /*thread*/, v1::RouteRequest request, Done<v1::RouteResponse> done) override {
     client_.route(std::move(request), std::move(done));
   }
+  void call(unsigned /*thread*/, v1::BatchRequest request, Done<v1::BatchResponse> done) override {
+    client_.batch(std::move(request), std::move(done));
+  }
   SnapshotId snapshot(unsigned /*thread*/) const override { return client_.floor(); }
 
  private:
