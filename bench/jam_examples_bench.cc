@@ -119,14 +119,16 @@ class Examples {
   // As a new owner would, so that the examples rest on nothing but the seal.
   void survey(RegionId region) {
     const traffic::Estimate estimate = engine_.traffic().seal(region);
-    traffic::Spells spells{map_, region, corridors_[region]};
+    traffic::Spells spells{map_, corridors_[region]};
     for (const traffic::SavedGate& gate : estimate.gates) spells.restore(gate);
     for (const traffic::Spell& spell : estimate.spells) spells.restore(spell);
-    Survey survey{map_, region, corridors_[region], spells};
+    Survey survey{map_, corridors_[region], spells};
     survey.take(estimate.spells);
+    Survey::View view{survey};
     for (size_t queue = 0; queue < survey.queue_count(); ++queue) {
-      for (const Survey::Cell& cell : survey.open(queue))
-        add(map_.region(region).segments[cell.index], cell, survey.describe(cell));
+      view.open(queue);
+      for (const Survey::Cell& cell : survey.cells(queue))
+        add(corridors_[region].segments()[cell.index], cell, view.describe(cell));
     }
   }
 

@@ -299,7 +299,7 @@ Hypothesis* BeamSearch::claim(SegmentId segment, float cost) {
   return &candidates_[slot];
 }
 
-KESTREL_HOT_PATH void BeamSearch::finish(std::vector<Hypothesis>& survivors) {
+KESTREL_HOT_PATH void BeamSearch::finish(Hypotheses& survivors) {
   // Costs above slots: floats that are not negative sort as their bits do.
   std::array<uint32_t, kMaxCandidates> order;
   size_t count = 0;
@@ -309,6 +309,12 @@ KESTREL_HOT_PATH void BeamSearch::finish(std::vector<Hypothesis>& survivors) {
     count += candidates_[slot].cost <= beam_;
   }
   std::sort(order.begin(), order.begin() + count);
+  // Nothing else brings them back from the heap.
+  if (count <= Hypotheses::static_capacity && survivors.size() > Hypotheses::static_capacity) {
+    std::destroy_at(&survivors);
+    std::construct_at(&survivors);
+  }
+  survivors.clear();
   survivors.resize(std::min(count, breadth_.hypotheses));
   for (size_t i = 0; i < survivors.size(); ++i) survivors[i] = candidates_[order[i] % kMaxCandidates];
   if (lineage_ == nullptr) return;

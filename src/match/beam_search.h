@@ -74,7 +74,7 @@ class BeamSearch {
   size_t pieces_queued() const { return pieces_queued_; }
 
   // Replaces `survivors` with the hypotheses that are worth keeping, best first.
-  void finish(std::vector<Hypothesis>& survivors);
+  void finish(Hypotheses& survivors);
 
  private:
   static constexpr size_t kMaxCandidates = 64;

@@ -160,14 +160,14 @@ bool Follower::search(Trace& trace, const Fix& fix, const Sighting& sighting) {
 
   Forecast usual = trace.motion_.usual_forecast(fix, sighting, trace.receiver_);
   if (is_anywhere_) usual.travel_m = std::max(usual.travel_m, least_travel_m(trace.motion_, fix, sighting));
-  search_.follow_roads(trace.hypotheses_, usual, 0);
+  search_.follow_roads(trace.hypotheses(), usual, 0);
   trace.receiver_.learn(search_.has_found() ? search_.best_miss_cost() : search_.best_cost());
   if (lineage_ != nullptr) {
     try_other_accounts(trace, sighting, usual);
     return search_.has_found();
   }
   if (search_.best_cost() > kLooseCost)
-    search_.follow_roads(trace.hypotheses_, trace.motion_.loose_forecast(sighting), kLooseCost);
+    search_.follow_roads(trace.hypotheses(), trace.motion_.loose_forecast(sighting), kLooseCost);
 
   // One wild fix is a stray. When the next is wild too, the car is not where we thought, or has turned in the road.
   const bool is_wild = search_.best_cost() > kWildCost;

@@ -60,7 +60,7 @@ class Trace {
   void restart();
 
   // Where the car may be, best first. Empty while it is on no known road.
-  std::span<const Hypothesis> hypotheses() const { return hypotheses_; }
+  std::span<const Hypothesis> hypotheses() const { return {hypotheses_.data(), hypotheses_.size()}; }
   const Motion& motion() const { return motion_; }
   const Receiver& receiver() const { return receiver_; }
 
@@ -69,7 +69,7 @@ class Trace {
  private:
   friend class Follower;
 
-  std::vector<Hypothesis> hypotheses_;
+  Hypotheses hypotheses_;
   // The next lies partly in its padding.
   [[no_unique_address]] Motion motion_;
   Credit credit_;

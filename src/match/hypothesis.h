@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bit>
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 
 #include "match/filter.h"
@@ -15,6 +16,9 @@ struct Hypothesis {
   // Negative log likelihood, relative to the driver's best hypothesis.
   float cost = 0;
 };
+
+// Six in seven drivers have no more than fit in place.
+using Hypotheses = boost::container::small_vector<Hypothesis, 3>;
 
 // The choice made at the end of each piece of a path, behind a leading 1 bit. A bend in a road takes no bits.
 class Turns {

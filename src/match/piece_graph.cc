@@ -34,25 +34,6 @@ void for_regions_near(const map::Map& map, RegionId region, Visit visit) {
   }
 }
 
-// Other regions' junctions whose fixes this region also gets, and those that a road joins to it.
-std::set<JunctionId> rim_of(const map::Map& map, RegionId region) {
-  std::set<JunctionId> rim;
-  for (const SegmentId entry : map.entries(region)) rim.insert(map.segment(entry).tail);
-  for (const SegmentId exit : map.exits(region)) rim.insert(map.segment(exit).head);
-
-  std::set<RegionId> neighbours;
-  for_regions_near(map, region, [&](JunctionId, std::span<const RegionId> near) {
-    if (near.size() > 1) neighbours.insert(near.begin(), near.end());
-  });
-  neighbours.erase(region);
-  for (const RegionId neighbour : neighbours) {
-    for_regions_near(map, neighbour, [&](JunctionId junction, std::span<const RegionId> near) {
-      if (std::ranges::find(near, region) != near.end()) rim.insert(junction);
-    });
-  }
-  return rim;
-}
-
 bool is_straight(const map::SegmentPoints& points, size_t first, size_t last, const Frame& frame) {
   const Vec line = frame.to_metres(points[last]);
   for (size_t i = first + 1; i < last; ++i) {
@@ -122,6 +103,24 @@ struct Run {
 };
 
 }  // namespace
+
+std::set<JunctionId> rim_of(const map::Map& map, RegionId region) {
+  std::set<JunctionId> rim;
+  for (const SegmentId entry : map.entries(region)) rim.insert(map.segment(entry).tail);
+  for (const SegmentId exit : map.exits(region)) rim.insert(map.segment(exit).head);
+
+  std::set<RegionId> neighbours;
+  for_regions_near(map, region, [&](JunctionId, std::span<const RegionId> near) {
+    if (near.size() > 1) neighbours.insert(near.begin(), near.end());
+  });
+  neighbours.erase(region);
+  for (const RegionId neighbour : neighbours) {
+    for_regions_near(map, neighbour, [&](JunctionId junction, std::span<const RegionId> near) {
+      if (std::ranges::find(near, region) != near.end()) rim.insert(junction);
+    });
+  }
+  return rim;
+}
 
 // A new owner waits for this, so runs of junctions are cut on all threads. The rim is the last run.
 PieceGraph::PieceGraph(const map::Map& map, RegionId region)

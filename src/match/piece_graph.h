@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -51,6 +52,9 @@ struct Spot {
   PieceId piece;
   float along_m = 0;
 };
+
+// Other regions' junctions whose fixes this region also gets, and those that a road joins to it.
+std::set<JunctionId> rim_of(const map::Map& map, RegionId region);
 
 // Holds the region's segments and a rim of other regions' around them, so that a car next door is not pulled onto our
 // roads and one that arrives is already being followed. Such a graph is immutable.

@@ -1,7 +1,6 @@
 // A straight road of eight blocks of 200 m that lies in several regions, each with an owner of its own.
 #include <gtest/gtest.h>
 
-#include "support/known_bug.h"
 #include "traffic/scene.h"
 
 namespace kestrel::traffic {
@@ -72,7 +71,7 @@ TEST_F(Borders, AShortStandstillShowsBeforeOne) {
 TEST_F(Borders, AShortStandstillShowsAcrossOne) {
   halt_at(border_m() + 15);
   EXPECT_LT(delay_after_s(30), 30);
-  test::expect_known_bug("traffic-border-hides-short-standstill", delay_after_s(400) > 300);
+  EXPECT_GT(delay_after_s(400), 300);
   halt_at(border_m() - 60);
   EXPECT_GT(delay_after_s(400), 300) << "with three more cars on one side";
 }

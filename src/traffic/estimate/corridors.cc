@@ -1,11 +1,10 @@
 #include "traffic/estimate/corridors.h"
 
-#include <tbb/parallel_for.h>
-
 #include <utility>
 
 #include "map/geometry.h"
 #include "match/vec.h"
+#include "traffic/in_parts.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -39,7 +38,7 @@ float fit(const map::Map& map, SegmentId from, SegmentId to, float metres_per_x)
 }
 
 // How well its best continuation fits, and which that is.
-std::pair<float, uint32_t> best_ahead(const map::Map& map, IdRange<SegmentId> segments, SegmentId id) {
+std::pair<float, uint32_t> best_ahead(const map::Map& map, const WatchedSegments& segments, SegmentId id) {
   std::pair<float, uint32_t> best{kLeastFit, Corridors::kEnd};
   if (map.segment(id).has(map::Segment::kCopy)) return best;
   const float metres_per_x = match::Frame::metres_per_x_at(map.junction(map.segment(id).head));
@@ -53,23 +52,23 @@ std::pair<float, uint32_t> best_ahead(const map::Map& map, IdRange<SegmentId> se
 }  // namespace
 
 // Each segment picks its best continuation, and where several pick the same one, the best of them keeps it.
-Corridors::Corridors(const map::Map& map, RegionId region) {
-  const IdRange<SegmentId> segments = map.region(region).segments;
-  std::vector<std::pair<float, uint32_t>> picks(segments.size());
-  tbb::parallel_for(size_t{0}, picks.size(),
-                    [&](size_t index) { picks[index] = best_ahead(map, segments, segments[index]); });
-  links_.resize(segments.size());
-  std::vector<float> fit_behind(segments.size(), kLeastFit);
-  for (const SegmentId id : segments) {
-    links_[segments.index_of(id)].length_m = static_cast<float>(map.segment(id).length_cm) / 100;
-    if (map.segment(id).road_class <= map::RoadClass::kTrunk && !map.segment(id).has(map::Segment::kLink))
-      links_[segments.index_of(id)].halts = kNever;
-    const auto [best_fit, ahead] = picks[segments.index_of(id)];
-    if (ahead == kEnd || best_fit <= fit_behind[ahead]) continue;
-    if (const uint32_t rival = links_[ahead].next[kBehind]; rival != kEnd) links_[rival].next[kAhead] = kEnd;
-    fit_behind[ahead] = best_fit;
-    links_[ahead].next[kBehind] = segments.index_of(id);
-    links_[segments.index_of(id)].next[kAhead] = ahead;
+Corridors::Corridors(const map::Map& map, RegionId region) : segments_(map, region), links_(segments_.size()) {
+  constexpr size_t kSegmentsPerPart = 8192;
+  std::vector<std::pair<float, uint32_t>> picks(links_.size());
+  in_parts(picks.size(), kSegmentsPerPart, [&](size_t first, size_t end) {
+    for (size_t index = first; index < end; ++index) picks[index] = best_ahead(map, segments_, segments_[index]);
+  });
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    const map::Segment& segment = map.segment(segments_[index]);
+    links_[index].length_m = static_cast<float>(segment.length_cm) / 100;
+    if (segment.road_class <= map::RoadClass::kTrunk && !segment.has(map::Segment::kLink)) links_[index].halts = kNever;
+    const auto [best_fit, ahead] = picks[index];
+    if (ahead == kEnd) continue;
+    const uint32_t rival = links_[ahead].next[kBehind];
+    if (best_fit <= (rival == kEnd ? kLeastFit : picks[rival].first)) continue;
+    if (rival != kEnd) links_[rival].next[kAhead] = kEnd;
+    links_[ahead].next[kBehind] = index;
+    links_[index].next[kAhead] = ahead;
   }
   for (uint32_t index = 0; index < links_.size(); ++index) {
     if (links_[index].next[kBehind] == kEnd) measure(index);
@@ -79,25 +78,24 @@ Corridors::Corridors(const map::Map& map, RegionId region) {
     links_[std::exchange(links_[index].next[kBehind], kEnd)].next[kAhead] = kEnd;
     measure(index);
   }
-  for (const SegmentId id : segments) {
-    if (map.segment(id).has(map::Segment::kSignal)) note_lights(segments.index_of(id));
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    if (map.segment(segments_[index]).has(map::Segment::kSignal)) note_lights(index);
+    list_side_roads(map, index);
   }
-  list_neighbours(map, segments);
+  side_roads_.shrink_to_fit();
 }
 
-void Corridors::list_neighbours(const map::Map& map, IdRange<SegmentId> segments) {
-  for (const SegmentId id : segments) {
-    const map::Segment& segment = map.segment(id);
-    if (segment.has(map::Segment::kCopy)) continue;
-    Link& link = links_[segments.index_of(id)];
-    link.first_side_road = side_roads_.size();
-    for (const map::Turn& turn : map.turns(id)) {
-      const SegmentId to = map.original_of(turn.to);
-      if (!segments.contains(to) || segments.index_of(to) == link.next[kAhead]) continue;
-      if (map.segment(to).road != segment.road) side_roads_.push_back(segments.index_of(to));
-    }
-    link.side_roads = static_cast<uint8_t>(side_roads_.size() - link.first_side_road);
+void Corridors::list_side_roads(const map::Map& map, uint32_t index) {
+  const map::Segment& segment = map.segment(segments_[index]);
+  if (segment.has(map::Segment::kCopy)) return;
+  Link& link = links_[index];
+  link.first_side_road = side_roads_.size();
+  for (const map::Turn& turn : map.turns(segments_[index])) {
+    const SegmentId to = map.original_of(turn.to);
+    if (!segments_.contains(to) || segments_.index_of(to) == link.next[kAhead]) continue;
+    if (map.segment(to).road != segment.road) side_roads_.push_back(segments_.index_of(to));
   }
+  link.side_roads = static_cast<uint8_t>(side_roads_.size() - link.first_side_road);
 }
 
 uint32_t Corridors::segment_at(uint32_t near, float at_m) const {

@@ -7,18 +7,21 @@
 
 #include "base/huge_pages.h"
 #include "map/map.h"
+#include "traffic/estimate/watched_segments.h"
 #include "traffic/spell.h"
 
 namespace kestrel::traffic {
 
-// Chains a region's segments into the roads that a driver would call one: a jam runs along these. Segments are counted
-// from the region's first, and only originals are chained. A ring is cut somewhere.
+// Chains a region's watched segments into the roads that a driver would call one: a jam runs along these.
+// Only originals are chained. A ring is cut somewhere.
 class Corridors {
  public:
   static constexpr uint32_t kEnd = UINT32_MAX;
   enum Way : uint8_t { kAhead, kBehind };
 
   Corridors(const map::Map& map, RegionId region);
+
+  const WatchedSegments& segments() const { return segments_; }
 
   // Why a car would halt on a segment if there were no jam.
   enum Halts : uint8_t { kNever, kAtKerb, kForLights };
@@ -55,9 +58,9 @@ class Corridors {
  private:
   void measure(uint32_t first);
   void note_lights(uint32_t at);
+  void list_side_roads(const map::Map& map, uint32_t index);
 
-  void list_neighbours(const map::Map& map, IdRange<SegmentId> segments);
-
+  WatchedSegments segments_;
   HugeVector<Link> links_;
   std::vector<uint32_t> side_roads_;
 };

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/hot_path.h"
+#include "traffic/in_parts.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -51,19 +52,32 @@ float Flow::Road::mean_wait_s(const Zones::Zone& zone) const {
   return wait_s.mean_with(zone.wait_share[group] * free_flow_s(), wait_prior_weight());
 }
 
-Flow::Flow(const map::Map& map, RegionId region) : segments_(map.region(region).segments), zones_(map, region) {
-  roads_.reserve(segments_.size());
-  for (const SegmentId id : segments_) {
-    const map::Segment& segment = map.segment(id);
-    roads_.push_back({.length_m = std::max(static_cast<float>(segment.length_cm) / 100, 0.1F),
-                      .free_flow = segment.free_flow,
-                      .group = group_of(segment.road_class),
-                      .signal = segment.has(map::Segment::kSignal)});
+Flow::Flow(const map::Map& map, RegionId region)
+    : map_(map), segments_(map.region(region).segments), roads_(segments_.size()), zones_(map, region) {
+  free_flow_.reserve(segments_.size());
+  for (const SegmentId id : segments_) free_flow_.push_back(map.segment(id).free_flow);
+}
+
+Flow::Road Flow::new_road(uint32_t index, const Zones::Zone& zone) const {
+  const map::Segment& segment = map_.segment(segments_[index]);
+  return {.length_m = std::max(static_cast<float>(segment.length_cm) / 100, 0.1F),
+          .expected_1024ths = static_cast<uint16_t>(zone.pace[group_of(segment.road_class)] * 1024),
+          .free_flow = segment.free_flow,
+          .group = group_of(segment.road_class),
+          .signal = segment.has(map::Segment::kSignal)};
+}
+
+[[gnu::noinline]] void Flow::add_roads_around(uint32_t index) {
+  const uint32_t first = index - index % kBlockItems;
+  const Zones::Zone* zone = &zones_.of(first);
+  for (index = first; index < std::min(first + kBlockItems, segments_.size()); ++index) {
+    if (index == zone->end_segment) ++zone;
+    roads_.edit(index) = new_road(index, *zone);
   }
 }
 
 KESTREL_HOT_PATH void Flow::add(const std::vector<Passage>& passages) {
-  for_each_in(segments_, passages, roads_, [this](const Passage& passage, Road& road) { add(passage, road); });
+  roads_.for_each_on(segments_, passages, [this](const Passage& one, uint32_t index) { add(one, road_at(index)); });
 }
 
 void Flow::add(const Passage& passage, Road& road) {
@@ -137,9 +151,10 @@ float Flow::admit(Road& road, float weight) {
 void Flow::restore(const Estimate& estimate) {
   zones_.restore(estimate.lasting);
   const auto for_known = [&](auto take) {
-    for (size_t index = 0; index < roads_.size(); ++index) {
+    for (size_t index = 0; index < segments_.size(); ++index) {
+      if (estimate.evidence[index] == 0 && (estimate.waits.empty() || estimate.waits[index].seconds == 0)) continue;
       if (estimate.evidence[index] > kMostEvidence || estimate.speeds[index].is_closed()) continue;
-      Road& road = roads_[index];
+      Road& road = road_at(index);
       take(road, index, road.length_m / metres_per_second(estimate.speeds[index]), weight_of(estimate.evidence[index]));
     }
   };
@@ -176,27 +191,42 @@ Estimate Flow::estimate(const Places& places) {
 
 // One pass over the roads, with the zones' paces from the estimate before.
 Estimate Flow::estimate_zones(const std::function<float(Zones::Zone&)>& seconds_to_fade) {
-  Estimate estimate{std::vector<map::Speed>(roads_.size()), std::vector<uint8_t>(roads_.size())};
-  estimate.waits.resize(roads_.size());
-  for (Zones::Zone& zone : zones_.all()) {
-    zone.faded_s = seconds_to_fade(zone);
-    estimate_zone(zone, estimate);
-  }
+  constexpr size_t kZonesPerPart = 1000;
+  Estimate estimate{free_flow_, std::vector<uint8_t>(segments_.size())};
+  estimate.waits.resize(segments_.size());
+  in_parts(zones_.all().size(), kZonesPerPart, [&](size_t first, size_t end) {
+    for (Zones::Zone& zone : zones_.all().subspan(first, end - first)) {
+      zone.faded_s = seconds_to_fade(zone);
+      estimate_zone(zone, estimate);
+    }
+  });
   zones_.settle(kPaceMemoryS);
   estimate.lasting = zones_.lasting();
   return estimate;
 }
 
-KESTREL_HOT_PATH void Flow::estimate_zone(Zones::Zone& zone, Estimate& out) {
+void Flow::estimate_zone(Zones::Zone& zone, Estimate& out) {
+  for (uint32_t first = zone.first_segment, count = 0; first < zone.end_segment; first += count) {
+    count = std::min(kBlockItems - first % kBlockItems, zone.end_segment - first);
+    if (roads_.has_block_of(first)) {
+      if (first % kBlockItems == 0 && first + kBlockItems < segments_.size())
+        prefetch_all(roads_[first + kBlockItems], kBlockItems);
+      estimate_roads({&roads_.edit(first), count}, first, zone, out);
+    } else if (zone.pace != Zones::Paces{1, 1, 1} || zone.wait_share != Zones::Paces{}) {
+      std::array<Road, kBlockItems> undriven;
+      for (uint32_t at = 0; at < count; ++at) undriven[at] = new_road(first + at, zone);
+      estimate_roads({undriven.data(), count}, first, zone, out);
+    }
+  }
+}
+
+KESTREL_HOT_PATH void Flow::estimate_roads(std::span<Road> roads, uint32_t first, Zones::Zone& zone, Estimate& out) {
   const float pace_kept = std::exp(-zone.faded_s / kPaceMemoryS);
   const float wait_kept = std::exp(-zone.faded_s / kWaitMemoryS);
   const auto weight_kept = static_cast<uint32_t>(pace_kept * 256);
-  const std::span<Road> roads = roads_;
-  const std::span<map::Speed> speeds = out.speeds;
-  const std::span<uint8_t> evidence = out.evidence;
-  const std::span<map::Wait> waits = out.waits;
-  for (uint32_t index = zone.first_segment, end = zone.end_segment; index < end; ++index) {
-    Road& road = roads[index];
+  std::array<float, kBlockItems> length_m, moving_s, wait_s, weights;
+  for (size_t at = 0; at < roads.size(); ++at) {
+    Road& road = roads[at];
     zone.lone[road.group].add(road.pace.weight <= kFewCars ? 1 : 0, road.pace.weight * road.free_flow_s());
     road.jammed -= static_cast<uint8_t>(road.jammed != 0);
     road.pace.fade(pace_kept);
@@ -211,13 +241,22 @@ KESTREL_HOT_PATH void Flow::estimate_zone(Zones::Zone& zone, Estimate& out) {
     const float pace = (road.pace.sum + zone.pace[road.group] * kPacePriorWeight) * scale;
     road.expected_1024ths = static_cast<uint16_t>(pace * 1024);
 
-    const float moving_s = pace * road.free_flow_s();
-    const float wait_s = road.mean_wait_s(zone);
+    length_m[at] = road.length_m;
+    moving_s[at] = pace * road.free_flow_s();
+    wait_s[at] = road.mean_wait_s(zone);
+    weights[at] = road.pace.weight;
+  }
+  // A loop of its own is done in lanes.
+  map::Speed* __restrict const speeds = &out.speeds[first];
+  map::Wait* __restrict const waits = &out.waits[first];
+  uint8_t* __restrict const evidence = &out.evidence[first];
+  for (size_t at = 0; at < roads.size(); ++at) {
     // A wait has whole seconds and no sign, so the rest of it is spread over the road.
-    waits[index].seconds = static_cast<uint8_t>(std::clamp<float>(wait_s + 0.5F, 0, map::Wait::kMaxSeconds));
-    const float rest_s = wait_s - static_cast<float>(waits[index].seconds);
-    speeds[index] = map::Speed::from_kmh(3.6F * road.length_m / std::max(moving_s + rest_s, moving_s / 2));
-    evidence[index] = static_cast<uint8_t>(std::min<float>(road.pace.weight * kEvidencePerWeight, kMostEvidence));
+    const auto seconds = static_cast<uint8_t>(std::clamp<float>(wait_s[at] + 0.5F, 0, map::Wait::kMaxSeconds));
+    const float rest_s = wait_s[at] - static_cast<float>(seconds);
+    waits[at].seconds = seconds;
+    speeds[at] = map::Speed::from_kmh(3.6F * length_m[at] / std::max(moving_s[at] + rest_s, moving_s[at] / 2));
+    evidence[at] = static_cast<uint8_t>(std::min<float>(weights[at] * kEvidencePerWeight, kMostEvidence));
   }
 }
 

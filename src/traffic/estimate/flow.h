@@ -7,6 +7,7 @@
 #include "traffic/estimate/observations.h"
 #include "traffic/estimate/zones.h"
 #include "traffic/region_traffic.h"
+#include "traffic/sparse_array.h"
 
 namespace kestrel::traffic {
 
@@ -16,7 +17,7 @@ namespace kestrel::traffic {
 // A segment's time is its moving time, which changes by the minute, plus the wait at its end, which varies so much from
 // car to car that it is averaged for far longer. The wait is net of what the router charges for the turn, and is the
 // segment's own, as lights differ too much to stand in for each other. Only queues that one driver alone saw are
-// shared.
+// shared. Borrows the map.
 class Flow {
  public:
   static constexpr uint8_t kMostEvidence = 254;
@@ -32,8 +33,8 @@ class Flow {
   void restore(const Estimate& estimate);
   // Drops the recent evidence on a jammed segment. It is counted from the region's first.
   void forget(uint32_t index) {
-    roads_[index].pace = {};
-    roads_[index].jammed = 2;
+    road_at(index).pace = {};
+    road_at(index).jammed = 2;
   }
 
   // Evidence does not fade where the feed is away, so the last speeds stand there.
@@ -43,6 +44,7 @@ class Flow {
 
  private:
   struct alignas(32) Road {
+    bool operator==(const Road&) const = default;
     float free_flow_s() const { return length_m / metres_per_second(free_flow); }
     float expected_pace() const { return static_cast<float>(expected_1024ths) / 1024; }
     float wait_prior_weight() const;
@@ -66,6 +68,13 @@ class Flow {
   };
   static_assert(sizeof(Road) == 32);
 
+  // With no evidence.
+  Road new_road(uint32_t index, const Zones::Zone& zone) const;
+  Road& road_at(uint32_t index) {
+    if (!roads_.has_block_of(index)) add_roads_around(index);
+    return roads_.edit(index);
+  }
+  void add_roads_around(uint32_t index);
   void add(const Passage& passage, Road& road);
   void add_lone_queue(const Passage& passage, float free_flow_s, const Road& road);
   static void add_wait(const Passage& passage, float wait_s, float trust, Road& road);
@@ -73,9 +82,13 @@ class Flow {
   static float admit(Road& road, float weight);
   Estimate estimate_zones(const std::function<float(Zones::Zone&)>& seconds_to_fade);
   void estimate_zone(Zones::Zone& zone, Estimate& out);
+  // Takes at most a block of them, which begin at segment `first`.
+  static void estimate_roads(std::span<Road> roads, uint32_t first, Zones::Zone& zone, Estimate& out);
 
+  const map::Map& map_;
   IdRange<SegmentId> segments_;
-  HugeVector<Road> roads_;
+  std::vector<map::Speed> free_flow_;
+  SparseArray<Road> roads_;
   Zones zones_;
   // Evidence fades when an estimate is made.
   float unfaded_s_ = 0;

@@ -5,6 +5,7 @@
 #include "map/geometry.h"
 #include "traffic/arithmetic.h"
 #include "traffic/estimate/delay_model.h"
+#include "traffic/in_parts.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -45,11 +46,10 @@ int32_t newest_fix_of(std::span<const Trace> traces) {
 
 Jams::Jams(const map::Map& map, RegionId region)
     : map_(map),
-      segments_(map.region(region).segments),
       corridors_(map, region),
-      spells_(map, region, corridors_),
-      survey_(map, region, corridors_, spells_),
-      tunnels_(map, region, corridors_, spells_) {}
+      spells_(map, corridors_),
+      survey_(map, corridors_, spells_),
+      tunnels_(map, corridors_, spells_) {}
 
 void Jams::restore(const Estimate& estimate) {
   for (uint32_t index = 0; index < estimate.evidence.size(); ++index) {
@@ -80,55 +80,80 @@ map::Position Jams::inherited_start(const Gap& gap) {
   return mouth.segment.valid() || gap.to_m_s >= 0 ? mouth : tunnels_.mouth_before(map::turned_round(map_, gap.to));
 }
 
-std::vector<Jams::Jammed> Jams::find(const Places& places, std::span<const Vanished> silent, Memory& memory) {
-  const auto was_jammed = [this](uint32_t index) {
-    return std::ranges::binary_search(last_, index, {}, &Jammed::index);
-  };
-  const auto has_lasted = [this](uint32_t index) {
-    const auto last = std::ranges::lower_bound(last_, index, {}, &Jammed::index);
-    return last != last_.end() && last->index == index && last->lasted_s >= kEstablishedS / 2;
-  };
-  memory.spells = spells_.review(places, was_jammed);
-  memory.ended = spells_.ended();
-  survey_.take(memory.spells);
+const Jams::Jammed* Jams::last_at(uint32_t index) const {
+  const auto last = std::ranges::lower_bound(last_, index, {}, &Jammed::index);
+  return last != last_.end() && last->index == index ? &*last : nullptr;
+}
 
-  std::vector<SavedGate>& gates = memory.gates;
-  gates.reserve(survey_.cell_count());
-  std::vector<Jammed> jammed;
-  for (size_t queue = 0; queue < survey_.queue_count(); ++queue) {
-    const std::span<const Survey::Cell> cells = survey_.open(queue);
-    for (const Survey::Cell& cell : cells) {
-      if (gates.empty() || gates.back().index != cell.index) gates.push_back(spells_.saved_gate(cell.index));
-    }
-    const bool was_jam = std::ranges::any_of(cells, was_jammed, &Survey::Cell::index);
-    const Bounds bounds{corridors_, spells_, survey_.traces(queue), survey_.weight_beside(queue),
-                        std::ranges::any_of(cells, has_lasted, &Survey::Cell::index)};
-    // Waiting starts no jam, but nor does it end one.
-    if (bounds.only_waits() && !was_jam) continue;
-    // Most queues are no jam, which shows where their cars are.
-    const auto is_slow = [&](const Survey::Cell& cell) {
-      return cell.has_car && pace_of(cell, survey_.describe(cell)) >= kSuspectPace;
-    };
-    if (!bounds.is_proven() && std::ranges::none_of(cells, is_slow)) continue;
-    const size_t before = jammed.size();
-    add_delays(cells, bounds, jammed);
-    const int32_t heard = now() + newest_fix_of(survey_.traces(queue));
-    for (Jammed& jam : std::span{jammed}.subspan(before)) jam.heard = heard;
-  }
+std::vector<Jams::Jammed> Jams::find(const Places& places, std::span<const Vanished> silent, Memory& memory) {
+  memory.spells = spells_.review(places, [this](uint32_t index) { return last_at(index) != nullptr; });
+  survey_.take(memory.spells);
+  std::vector<Jammed> jammed = judge_queues();
   add_blocked_tunnels(places, jammed);
-  // A gate that is listed again later is restored from there.
-  const std::vector<SavedGate> mouths = tunnels_.used_gates();
-  gates.insert(gates.begin(), mouths.begin(), mouths.end());
-  memory.awaited = tunnels_.awaited(silent);
-  for (const AwaitedCar& car : memory.awaited) {
-    if (gates.empty() || gates.back().index != car.index) gates.push_back(spells_.saved_gate(car.index));
-  }
   std::erase_if(jammed, [](const Jammed& jam) { return jam.worst_pace < kQueuePace; });
   ease_off(jammed, tunnels_.unheard_queues(memory.spells), just_lapsed(memory.spells));
   last_ = jammed;
   std::ranges::sort(last_, {}, &Jammed::index);
   last_s_ = spells_.now();
+  summarize(silent, memory);
+  std::erase_if(jammed, [this](const Jammed& jam) { return !segments_.is_own(jam.index); });
   return jammed;
+}
+
+void Jams::summarize(std::span<const Vanished> silent, Memory& out) const {
+  out.ended = spells_.ended();
+  out.awaited = tunnels_.awaited(silent);
+  // A gate that is listed again later is restored from there.
+  out.gates = tunnels_.used_gates();
+  const auto save_gate = [&](uint32_t index) {
+    if (out.gates.empty() || out.gates.back().index != index) out.gates.push_back({index, spells_.gate(index)});
+  };
+  std::ranges::for_each(survey_.all_cells(), save_gate, &Survey::Cell::index);
+  std::ranges::for_each(out.awaited, save_gate, &AwaitedCar::index);
+
+  const auto is_on_rim = [this](const auto& one) { return !segments_.is_own(one.index); };
+  std::erase_if(out.gates, is_on_rim);
+  std::erase_if(out.awaited, is_on_rim);
+  std::erase_if(out.spells,
+                [&](const Spell& one) { return !one.marks.empty() && std::ranges::all_of(one.marks, is_on_rim); });
+  for (Spell& one : out.spells) one.marks.erase(std::ranges::remove_if(one.marks, is_on_rim).begin(), one.marks.end());
+}
+
+std::vector<Jams::Jammed> Jams::judge_queues() const {
+  constexpr size_t kQueuesPerPart = 128;
+  std::vector<std::vector<Jammed>> parts(survey_.queue_count() / kQueuesPerPart + 1);
+  in_parts(survey_.queue_count(), kQueuesPerPart, [&](size_t first, size_t end) {
+    Survey::View view{survey_};
+    for (size_t queue = first; queue < end; ++queue) judge(queue, view, parts[first / kQueuesPerPart]);
+  });
+  std::vector<Jammed> jammed;
+  for (const std::vector<Jammed>& part : parts) jammed.insert(jammed.end(), part.begin(), part.end());
+  return jammed;
+}
+
+void Jams::judge(size_t queue, Survey::View& view, std::vector<Jammed>& jammed) const {
+  const std::span<const Survey::Cell> cells = survey_.cells(queue);
+  const std::span<const Trace> traces = survey_.queue(queue).traces;
+  bool was_jam = false;
+  bool has_lasted = false;
+  for (const Survey::Cell& cell : cells) {
+    const Jammed* const last = last_at(cell.index);
+    was_jam |= last != nullptr;
+    has_lasted |= last != nullptr && last->lasted_s >= kEstablishedS / 2;
+  }
+  const Bounds bounds{corridors_, spells_, traces, survey_.queue(queue).weight_beside, has_lasted};
+  // Waiting starts no jam, but nor does it end one.
+  if (bounds.only_waits() && !was_jam) return;
+  view.open(queue);
+  // Most queues are no jam, which shows where their cars are.
+  const auto is_slow = [&](const Survey::Cell& cell) {
+    return cell.has_car && pace_of(cell, view.describe(cell)) >= kSuspectPace;
+  };
+  if (!bounds.is_proven() && std::ranges::none_of(cells, is_slow)) return;
+  const size_t before = jammed.size();
+  add_delays(cells, view, bounds, jammed);
+  const int32_t heard = now() + newest_fix_of(traces);
+  for (Jammed& jam : std::span{jammed}.subspan(before)) jam.heard = heard;
 }
 
 void Jams::add_blocked_tunnels(const Places& places, std::vector<Jammed>& jammed) {
@@ -178,10 +203,11 @@ float Jams::pace_of(const Survey::Cell& cell, const Survey::Description& descrip
   return 1 + lost_seconds_per_metre(description) * free_m_s(cell.index);
 }
 
-void Jams::add_delays(std::span<const Survey::Cell> cells, const Bounds& bounds, std::vector<Jammed>& jammed) const {
+void Jams::add_delays(std::span<const Survey::Cell> cells, const Survey::View& view, const Bounds& bounds,
+                      std::vector<Jammed>& jammed) const {
   std::vector<CellDelay> delays;
   for (const Survey::Cell& cell : cells) {
-    const Survey::Description description = survey_.describe(cell);
+    const Survey::Description description = view.describe(cell);
     delays.push_back({cell.from_m, cell.length_m, free_m_s(cell.index), description.measured_s_per_m,
                       lost_seconds_per_metre(description) * cell.length_m});
   }

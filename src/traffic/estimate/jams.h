@@ -61,16 +61,21 @@ class Jams {
   void keep(auto& keeper) { keeper(spells_, tunnels_, last_, last_s_); }
 
  private:
+  void summarize(std::span<const Vanished> silent, Memory& out) const;
   void add_blocked_tunnels(const Places& places, std::vector<Jammed>& jammed);
   void ease_off(std::vector<Jammed>& jammed, std::span<const uint32_t> unheard, std::span<const uint32_t> lapsed) const;
   float free_m_s(uint32_t index) const;
   float pace_of(const Survey::Cell& cell, const Survey::Description& description) const;
-  // Takes the cells of the survey's open queue.
-  void add_delays(std::span<const Survey::Cell> cells, const Bounds& bounds, std::vector<Jammed>& jammed) const;
+  const Jammed* last_at(uint32_t index) const;
+  std::vector<Jammed> judge_queues() const;
+  // Adds its segments, if it is a jam.
+  void judge(size_t queue, Survey::View& view, std::vector<Jammed>& jammed) const;
+  void add_delays(std::span<const Survey::Cell> cells, const Survey::View& view, const Bounds& bounds,
+                  std::vector<Jammed>& jammed) const;
 
   const map::Map& map_;
-  IdRange<SegmentId> segments_;
   Corridors corridors_;
+  const WatchedSegments& segments_ = corridors_.segments();
   Spells spells_;
   Survey survey_;
   Tunnels tunnels_;

@@ -36,12 +36,8 @@ float margin_m(const Trace& trace) { return kMarginM + kCreepMarginM * trace.spe
 
 }  // namespace
 
-Queues::Queues(const map::Map& map, RegionId region, const Corridors& corridors, const Spells& spells)
-    : map_(map),
-      segments_(map.region(region).segments),
-      corridors_(corridors),
-      spells_(spells),
-      owners_(segments_.size()) {}
+Queues::Queues(const Corridors& corridors, const Spells& spells)
+    : corridors_(corridors), spells_(spells), owners_(corridors.segments().size()) {}
 
 void Queues::list_traces(std::span<const Spell> reviewed) {
   traces_.clear();
@@ -137,7 +133,7 @@ void Queues::cover(Candidate& candidate, uint32_t owner) {
     prefetch(corridors_.side_roads(index).data());
     spells_.load_ahead(index);
     covered_.push_back(index);
-    owners_[index] = owner;
+    owners_.edit(index) = owner;
   }
   candidate.end_covered = covered_.size();
 }
@@ -171,7 +167,7 @@ void Queues::join_round_corners(std::span<Candidate> candidates) {
       }
     }
   }
-  for (const uint32_t index : covered_) owners_[index] = 0;
+  for (const uint32_t index : covered_) owners_.edit(index) = 0;
 }
 
 std::vector<Queue> Queues::find(std::span<const Spell> reviewed) {

@@ -39,7 +39,7 @@ struct Queue {
 // Every queue rests on at least two drivers, so one device cannot make one. Borrows its arguments.
 class Queues {
  public:
-  Queues(const map::Map& map, RegionId region, const Corridors& corridors, const Spells& spells);
+  Queues(const Corridors& corridors, const Spells& spells);
 
   // The result borrows `reviewed`, and lasts until the next call.
   std::vector<Queue> find(std::span<const Spell> reviewed);
@@ -63,8 +63,6 @@ class Queues {
   void cover(Candidate& candidate, uint32_t owner);
   void join_round_corners(std::span<Candidate> candidates);
 
-  const map::Map& map_;
-  IdRange<SegmentId> segments_;
   const Corridors& corridors_;
   const Spells& spells_;
   std::vector<Trace> traces_;
@@ -72,7 +70,7 @@ class Queues {
   std::deque<Spell> caught_up_;
   std::vector<uint32_t> covered_;
   // The number of the candidate on each segment, plus one. All 0 between calls.
-  std::vector<uint32_t> owners_;
+  SparseArray<uint32_t> owners_;
 };
 
 }  // namespace kestrel::traffic

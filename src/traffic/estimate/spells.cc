@@ -58,9 +58,9 @@ bool follows(const map::Segment& from, const map::Segment& to) { return from.hea
 
 }  // namespace
 
-Spells::Spells(const map::Map& map, RegionId region, const Corridors& corridors)
+Spells::Spells(const map::Map& map, const Corridors& corridors)
     : map_(map),
-      segments_(map.region(region).segments),
+      segments_(corridors.segments()),
       corridors_(corridors),
       gates_(segments_.size()),
       ramps_(map),
@@ -118,7 +118,7 @@ Spells::Entry* Spells::find(uint32_t& key, int32_t time) {
 }
 
 std::vector<Passage> Spells::add(const Observations& observations) {
-  for_each_in(segments_, observations.passes, gates_, [this](const Pass& pass, Gate&) {
+  gates_.for_each_on(segments_, observations.passes, [this](const Pass& pass, uint32_t) {
     const Crossing crossing = crossing_of(pass);
     if (corridors_[crossing.index].halts == Corridors::kNever && ramps_.ramp_beside(pass.segment).valid()) {
       doubted_.push_back({pass, crossing});
@@ -312,7 +312,7 @@ void Spells::close(Entry& entry) {
 
 void Spells::restore(Spell spell) {
   spell.shift(now());
-  if (!spell.got_away && !spell.marks.empty()) gates_[spell.marks.back().index].lead = spell.lead;
+  if (!spell.got_away && !spell.marks.empty()) gates_.edit(spell.marks.back().index).lead = spell.lead;
   if (spell.crossed_gap && !spell.marks.empty()) inherited_gaps_.push_back(spell.marks);
   // Of a driver's two spells, the present one comes first.
   uint32_t key = spell.driver;

@@ -11,6 +11,7 @@
 #include "traffic/estimate/observations.h"
 #include "traffic/estimate/ramps.h"
 #include "traffic/places.h"
+#include "traffic/sparse_array.h"
 #include "traffic/spell.h"
 
 namespace kestrel::traffic {
@@ -19,7 +20,7 @@ namespace kestrel::traffic {
 // Every observation counts for its own time, whenever it arrives. Borrows the map and the corridors.
 class Spells {
  public:
-  Spells(const map::Map& map, RegionId region, const Corridors& corridors);
+  Spells(const map::Map& map, const Corridors& corridors);
 
   // Takes observations on any segments, and keeps the region's. Returns the passages that cars made unheard in tunnels.
   std::vector<Passage> add(const Observations& observations);
@@ -46,10 +47,9 @@ class Spells {
   bool is_on_ramp(const Passage& passage) const;
   // Nobody halts there of their own accord, or for a signal.
   bool is_motorway(uint32_t index) const;
-  void load_ahead(uint32_t index) const { prefetch(&gates_[index]); }
+  void load_ahead(uint32_t index) const { prefetch_all(gates_[index]); }
   // With times that count from the present.
   Gate gate(uint32_t index) const;
-  SavedGate saved_gate(uint32_t index) const { return {index, gate(index)}; }
   // Where a gap began whose driver another owner last heard. Its segment is not valid if no spell tells.
   map::Position inherited_start(const Gap& gap);
 
@@ -64,9 +64,8 @@ class Spells {
   void restore(EndedSpell ended);
 
   void keep(auto& keeper) {
-    keeper.sparse(gates_, [](const Gate& gate) { return gate != Gate{}; });
-    keeper(ramps_, on_ramps_, doubted_, underground_, entries_, index_, ended_, unheard_jams_, tunnel_lanes_, blind_,
-           inherited_gaps_, now_s_, reviewed_s_);
+    keeper(gates_, ramps_, on_ramps_, doubted_, underground_, entries_, index_, ended_, unheard_jams_, tunnel_lanes_,
+           blind_, inherited_gaps_, now_s_, reviewed_s_);
   }
 
  private:
@@ -155,17 +154,17 @@ class Spells {
   bool review(Spell& spell, const Places& places, const WasJammed& was_jammed);
 
   const map::Map& map_;
-  IdRange<SegmentId> segments_;
+  const WatchedSegments& segments_;
   const Corridors& corridors_;
-  HugeVector<Gate> gates_;
+  SparseArray<Gate> gates_;
   Ramps ramps_;
   // The segments and drivers of the entries that are on a ramp, in order.
   std::vector<std::pair<SegmentId, DriverTag>> on_ramps_;
   std::vector<Doubted> doubted_;
   std::vector<Passage> underground_;
-  std::vector<Entry> entries_;
+  HugeVector<Entry> entries_;
   // Open addressing. A slot has a key above its latest entry's number plus one, and 0 is free.
-  std::vector<uint64_t> index_;
+  HugeVector<uint64_t> index_;
   // By driver.
   std::unordered_multimap<uint32_t, EndedSpell> ended_;
   // By segment: the last time at which cars could join its jam unheard, as the feed was failing or had another owner.

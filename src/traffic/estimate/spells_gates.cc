@@ -86,9 +86,10 @@ Spells::Crossing Spells::crossing_of(const Pass& pass) const {
 }
 
 void Spells::let_through(const Crossing& crossing) {
-  auto& [later, earlier] = gates_[crossing.index].passers;
-  if (later.driver != crossing.passer.driver) count(crossing.passer, gates_[crossing.index]);
-  uint8_t& lead = gates_[crossing.index].lead;
+  Gate& gate = gates_.edit(crossing.index);
+  auto& [later, earlier] = gate.passers;
+  if (later.driver != crossing.passer.driver) count(crossing.passer, gate);
+  uint8_t& lead = gate.lead;
   lead = static_cast<uint8_t>(std::min<float>(lead + kLeadPerPasser, kMostLead));
   Passer& slot = later.driver == crossing.passer.driver ? later : earlier;
   if ((crossing.is_certain || lead >= kLeadNeeded) && crossing.passer.entered > slot.entered) slot = crossing.passer;
@@ -96,22 +97,22 @@ void Spells::let_through(const Crossing& crossing) {
 }
 
 void Spells::wear_lead(uint32_t index, float weight, float held_s) {
-  uint8_t& lead = gates_[index].lead;
+  uint8_t& lead = gates_.edit(index).lead;
   lead -= static_cast<uint8_t>(std::min<float>(lead, kLeadPerHeldS * weight * held_s));
 }
 
 // One passage is a full lead, as leads do not fade.
 void Spells::presume_passers(uint32_t index, float passages) {
-  gates_[index] = {.counted = now(),
-                   .just_now = passages * kJustNowS / kLatelyS,
-                   .lately = passages,
-                   .earlier = passages * Gate::kEarlierS / kLatelyS};
-  gates_[index].lead = static_cast<uint8_t>(kMostLead * std::min(passages, 1.F));
+  gates_.edit(index) = {.counted = now(),
+                        .just_now = passages * kJustNowS / kLatelyS,
+                        .lately = passages,
+                        .earlier = passages * Gate::kEarlierS / kLatelyS};
+  gates_.edit(index).lead = static_cast<uint8_t>(kMostLead * std::min(passages, 1.F));
 }
 
 void Spells::restore(const SavedGate& saved) {
-  gates_[saved.index] = saved.gate;
-  shift(gates_[saved.index], now());
+  gates_.edit(saved.index) = saved.gate;
+  shift(gates_.edit(saved.index), now());
 }
 
 }  // namespace kestrel::traffic

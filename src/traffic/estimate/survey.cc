@@ -18,6 +18,9 @@ constexpr float kCellM = 60;
 constexpr float kNearM = 60;
 constexpr float kFarM = 240;
 constexpr float kSideM = 150;
+// A road that lies round two corners is left out if it counts for less.
+constexpr float kLeastShare = 0.01F;
+constexpr std::array kWays{Corridors::kAhead, Corridors::kBehind};
 // A road may be this many times slower than its held cars have been, down to the least speed of a snapshot.
 constexpr float kSlack = 2;
 constexpr float kStandstillSPerM = 7.2F;
@@ -75,84 +78,122 @@ float plainness(const std::array<Pool, Survey::kWindows>& windows) {
   return ramp(cars, kFewestCars, kEnoughCars);
 }
 
+size_t cell_at(std::span<const Survey::Cell> cells, float at_m) {
+  return std::ranges::lower_bound(cells.subspan(1), at_m, {}, &Survey::Cell::from_m) - cells.begin() - 1;
+}
+
+// Calls visit(cell, the next one that way from it) so that what lies that way is known first.
+void sweep(size_t cells, Corridors::Way way, auto visit) {
+  for (size_t step = 1; step < cells; ++step)
+    way == Corridors::kAhead ? visit(cells - 1 - step, cells - step) : visit(step, step - 1);
+}
+
 }  // namespace
 
-Survey::Survey(const map::Map& map, RegionId region, const Corridors& corridors, const Spells& spells)
+Survey::Survey(const map::Map& map, const Corridors& corridors, const Spells& spells)
     : map_(map),
-      segments_(map.region(region).segments),
       corridors_(corridors),
       spells_(spells),
-      queues_(map, region, corridors, spells),
-      first_cells_(segments_.size()) {}
+      queues_(corridors, spells),
+      first_cells_(corridors.segments().size()) {}
 
-KESTREL_HOT_PATH void Survey::take(std::span<const Spell> reviewed) {
-  for (const Cell& cell : cells_) first_cells_[cell.index] = 0;
+void Survey::take(std::span<const Spell> reviewed) {
   runs_.clear();
   cells_.clear();
-  pools_.clear();
-  for (const Queue& queue : queues_.find(reviewed)) {
-    const auto first = static_cast<uint32_t>(cells_.size());
-    add_cells(queue);
-    runs_.push_back({first, static_cast<uint32_t>(cells_.size()), queue.weight, queue.weight_beside, queue.traces});
-    add_traces(queue, runs_.back());
-  }
+  for (const Queue& queue : queues_.find(reviewed)) add_run(queue);
   find_corners();
-  // Each round looks one corner further.
-  for (int round = 0; round < 2; ++round) {
-    for (const Run& run : runs_) {
-      if (run.exits.empty() && run.entries.empty()) continue;
-      if (round > 0 && (run.exits.empty() || run.entries.empty())) continue;
-      pool(run);
-      tell_corners(run);
-    }
-  }
+  for (const Cell& cell : cells_) first_cells_.edit(cell.index) = 0;
+  pooled_ = std::vector<PooledRun>(runs_.size());
 }
 
 // A segment is cut into equal parts, and the queue takes those whose middles it covers.
-void Survey::add_cells(const Queue& queue) {
+void Survey::add_run(const Queue& queue) {
+  const auto first = static_cast<uint32_t>(cells_.size());
   for (uint32_t index = queue.first; index != Corridors::kEnd && corridors_[index].start_m < queue.to_m;
        index = corridors_[index].next[Corridors::kAhead]) {
     const Corridors::Link& link = corridors_[index];
-    prefetch(&map_.segment(segments_[index]));
     const int parts = 1 + static_cast<int>(link.length_m / kCellM);
     const float length_m = link.length_m / static_cast<float>(parts);
-    Pool road = Pool::of_road(spells_.gate(index), length_m);
     for (int part = 0; part < parts; ++part) {
       const float from_m = link.start_m + static_cast<float>(part) * length_m;
       if (from_m + length_m / 2 < queue.from_m || from_m + length_m / 2 >= queue.to_m) continue;
-      cells_.push_back({index, from_m, from_m - link.start_m, length_m});
-      road[kLights] = link.has_lights && part + 1 == parts ? 1 : 0;
-      pools_.push_back(road);
-      if (first_cells_[index] == 0) first_cells_[index] = cells_.size();
+      cells_.push_back({index, from_m, from_m - link.start_m, length_m, static_cast<uint32_t>(runs_.size())});
+      if (first_cells_[index] == 0) first_cells_.edit(index) = cells_.size();
+    }
+  }
+  const Run& run = runs_.emplace_back(queue, first, static_cast<uint32_t>(cells_.size()));
+  for (const Trace& trace : queue.traces) {
+    if (trace.is_last()) cells_[first + cell_at(cells_of(run), trace.to_m)].has_car = true;
+  }
+}
+
+void Survey::find_corners() {
+  auto& [exits, entries] = corners_;
+  exits.clear();
+  entries.clear();
+  for (uint32_t cell = 0; cell < cells_.size(); ++cell) {
+    const Cell& from = cells_[cell];
+    if (from.from_m + from.length_m < corridors_[from.index].end_m() - 1) continue;
+    for (const uint32_t next : corridors_.side_roads(from.index)) {
+      if (first_cells_[next] == 0 || cells_[first_cells_[next] - 1].along_m != 0) continue;
+      exits.push_back({cell, first_cells_[next] - 1});
+      entries.push_back({first_cells_[next] - 1, cell});
+    }
+  }
+  std::ranges::sort(entries);
+  for (const Corridors::Way way : kWays) {
+    auto end = corners_[way].begin();
+    for (Run& run : runs_) {
+      const auto first = end;
+      while (end != corners_[way].end() && end->cell < run.end) ++end;
+      run.corners[way] = {first, end};
     }
   }
 }
 
-uint32_t Survey::cell_at(const Run& run, float at_m) const {
-  const auto cells = std::ranges::subrange(cells_.begin() + run.first + 1, cells_.begin() + run.end);
-  return std::ranges::lower_bound(cells, at_m, {}, &Cell::from_m) - cells_.begin() - 1;
+std::span<const Survey::Pooled> Survey::pooled(size_t queue) const {
+  std::call_once(pooled_[queue].is_made, [&] { pooled_[queue].cells = pool(runs_[queue]); });
+  return pooled_[queue].cells;
 }
 
-void Survey::add_traces(const Queue& queue, const Run& run) {
+KESTREL_HOT_PATH std::vector<Survey::Pooled> Survey::pool(const Run& run) const {
+  const std::span<const Cell> cells = cells_of(run);
+  std::vector<Pooled> pools(cells.size());
+  for (size_t at = 0; at < cells.size(); ++at) {
+    const Cell& cell = cells[at];
+    const Corridors::Link& link = corridors_[cell.index];
+    pools[at].here = Pool::of_road(spells_.gate(cell.index), cell.length_m);
+    pools[at].here[kLights] = link.has_lights && cell.along_m + 1.5F * cell.length_m >= link.length_m ? 1 : 0;
+  }
+  add_traces(run, pools);
+  for (const Corridors::Way way : kWays) {
+    sweep(cells.size(), way, [&](size_t at, size_t next) {
+      pools[at].far[way] = pools[next].far[way].past(pools[next].here, faded(cells[next].length_m * (1 / kFarM)));
+    });
+  }
+  return pools;
+}
+
+void Survey::add_traces(const Run& run, std::span<Pooled> pools) const {
+  const std::span<const Cell> cells = cells_of(run);
   boost::container::small_vector<const Trace*, 64> held;
-  for (const Trace& trace : queue.traces) {
+  for (const Trace& trace : run.queue.traces) {
     const Spell& spell = *trace.spell;
-    const uint32_t last = cell_at(run, trace.to_m);
-    cells_[last].has_car |= trace.is_last();
-    if (trace.is_last() && spell.got_away) pools_[last].add_getaway(spell);
+    const size_t last = cell_at(cells, trace.to_m);
+    if (trace.is_last() && spell.got_away) pools[last].here.add_getaway(spell);
     if (trace.is_last() && !spell.got_away) held.push_back(&trace);
     if (spell.is_aside() || !spell.drove_in) continue;
-    const uint32_t first = cell_at(run, trace.from_m);
-    for (uint32_t cell = first; cell <= last; ++cell) {
-      const float from_m = cell == first ? trace.from_m : cells_[cell].from_m;
-      const float to_m = cell == last ? trace.to_m : cells_[cell + 1].from_m;
-      pools_[cell].add_trail(trace, first == last ? 1 : (to_m - from_m) / (trace.to_m - trace.from_m));
+    const size_t first = cell_at(cells, trace.from_m);
+    for (size_t cell = first; cell <= last; ++cell) {
+      const float from_m = cell == first ? trace.from_m : cells[cell].from_m;
+      const float to_m = cell == last ? trace.to_m : cells[cell + 1].from_m;
+      pools[cell].here.add_trail(trace, first == last ? 1 : (to_m - from_m) / (trace.to_m - trace.from_m));
     }
   }
-  add_held_cars({held.data(), held.size()}, run);
+  add_held_cars({held.data(), held.size()}, run, pools);
 }
 
-void Survey::add_held_cars(std::span<const Trace*> held, const Run& run) {
+void Survey::add_held_cars(std::span<const Trace*> held, const Run& run, std::span<Pooled> pools) const {
   std::ranges::sort(held, {}, [](const Trace* t) { return std::pair{-t->to_m, t->spell->driver}; });
   int32_t latest_ahead = INT32_MIN;
   auto ahead = held.begin();
@@ -162,85 +203,59 @@ void Survey::add_held_cars(std::span<const Trace*> held, const Run& run) {
     const Spell& spell = *trace->spell;
     float came_m = 0;
     for (const Spell::Mark& mark : spell.marks) came_m += corridors_.metres_of(mark);
-    const int32_t heard = spell.heard > -kUnheardS ? spell.heard : others_heard(run.traces, *trace);
-    pools_[cell_at(run, trace->to_m)].add_held_car(spell, came_m, latest_ahead > spell.since + kLaterS, heard);
+    const int32_t heard = spell.heard > -kUnheardS ? spell.heard : others_heard(run.queue.traces, *trace);
+    Pool& pool = pools[cell_at(cells_of(run), trace->to_m)].here;
+    pool.add_held_car(spell, came_m, latest_ahead > spell.since + kLaterS, heard);
   }
 }
 
-void Survey::find_corners() {
-  corners_.clear();
-  for (uint32_t cell = 0; cell < cells_.size(); ++cell) {
-    const Cell& from = cells_[cell];
-    if (from.from_m + from.length_m < corridors_[from.index].end_m() - 1) continue;
-    for (const uint32_t next : corridors_.side_roads(from.index)) {
-      if (first_cells_[next] != 0 && cells_[first_cells_[next] - 1].along_m == 0)
-        corners_.push_back({cell, first_cells_[next] - 1});
-    }
-  }
-  entries_.clear();
-  for (Corner& corner : corners_) entries_.push_back(&corner);
-  std::ranges::sort(entries_, {}, [](const Corner* corner) { return std::pair{corner->to, corner->from}; });
-
-  auto exit = corners_.begin();
-  auto entry = entries_.begin();
-  for (Run& run : runs_) {
-    const auto first_exit = exit;
-    const auto first_entry = entry;
-    while (exit != corners_.end() && exit->from < run.end) ++exit;
-    while (entry != entries_.end() && (*entry)->to < run.end) ++entry;
-    run.exits = {first_exit, exit};
-    run.entries = {first_entry, entry};
-  }
-}
-
-// Sweeps along the queue once each way.
-void Survey::pool(const Run& run) {
-  open_ = &run;
-  windows_.resize(std::max<size_t>(windows_.size(), run.end - run.first));
-  const auto carry = [&](uint32_t from, uint32_t to, Window just, Window far, Window side) {
-    const Windows& last = windows_[from - run.first];
-    Windows& next = windows_[to - run.first];
-    next[just] = last[just].past(pools_[from], faded(cells_[from].length_m * (1 / kNearM)));
-    next[far] = last[far].past(pools_[from], faded(cells_[from].length_m * (1 / kFarM)));
-    next[side] = last[side].past({}, faded(cells_[from].length_m * (1 / kSideM)));
+// It looks round one more corner.
+Pool Survey::seen_from(uint32_t cell, Corridors::Way way) const {
+  const auto add_road_from = [&](uint32_t from, float share, Pool& sums) {
+    const Pooled& there = pooled(cells_[from].queue)[from - runs_[cells_[from].queue].first];
+    sums.add(there.here, share);
+    sums.add(there.far[way], share);
   };
-  for (const Window window : {kJustBehind, kBehind, kEntries}) windows_[0][window] = {};
-  auto entry = run.entries.begin();
-  for (uint32_t cell = run.first; cell < run.end; ++cell) {
-    if (cell > run.first) carry(cell - 1, cell, kJustBehind, kBehind, kEntries);
-    Windows& windows = windows_[cell - run.first];
-    windows[kHere] = pools_[cell];
-    for (; entry != run.entries.end() && (*entry)->to == cell; ++entry) windows[kEntries].add((*entry)->backward);
+  Pool sums;
+  add_road_from(cell, 1, sums);
+  for (const Corner& corner : runs_[cells_[cell].queue].corners[way]) {
+    if (way == Corridors::kAhead ? corner.cell < cell : corner.cell > cell) continue;
+    float share = 0.5F;
+    for (uint32_t at = corner.cell; at != cell && share > kLeastShare; at < cell ? ++at : --at)
+      share *= faded(cells_[at].length_m * (1 / kSideM));
+    if (share > kLeastShare) add_road_from(corner.other, share, sums);
   }
-  for (const Window window : {kJustAhead, kAhead, kExits}) windows_[run.end - run.first - 1][window] = {};
-  auto exit = run.exits.rbegin();
-  for (uint32_t cell = run.end; cell-- > run.first;) {
-    if (cell + 1 < run.end) carry(cell + 1, cell, kJustAhead, kAhead, kExits);
-    for (; exit != run.exits.rend() && exit->from == cell; ++exit) windows_[cell - run.first][kExits].add(exit->onward);
+  return sums;
+}
+
+KESTREL_HOT_PATH void Survey::View::open(size_t queue) {
+  const Run& run = survey_.runs_[queue];
+  const std::span<const Cell> cells = survey_.cells_of(run);
+  for (const Cell& cell : cells) prefetch(&survey_.map_.segment(survey_.corridors_.segments()[cell.index]));
+  const std::span<const Pooled> pools = survey_.pooled(queue);
+  windows_.assign(cells.size(), {});
+  for (const Corridors::Way way : kWays) {
+    const Window just = way == Corridors::kAhead ? kJustAhead : kJustBehind;
+    const Window side = way == Corridors::kAhead ? kExits : kEntries;
+    for (const Corner& corner : run.corners[way])
+      windows_[corner.cell - run.first][side].add(survey_.seen_from(corner.other, way));
+    sweep(cells.size(), way, [&](size_t at, size_t next) {
+      windows_[at][just] = windows_[next][just].past(pools[next].here, faded(cells[next].length_m * (1 / kNearM)));
+      windows_[at][side].add(windows_[next][side], faded(cells[next].length_m * (1 / kSideM)));
+    });
+  }
+  for (size_t at = 0; at < cells.size(); ++at) {
+    windows_[at][kHere] = pools[at].here;
+    windows_[at][kAhead] = pools[at].far[Corridors::kAhead];
+    windows_[at][kBehind] = pools[at].far[Corridors::kBehind];
   }
 }
 
-void Survey::tell_corners(const Run& run) {
-  const auto seen_from = [&](uint32_t cell, Window far, Window side) {
-    const Windows& windows = windows_[cell - run.first];
-    Pool sums = windows[kHere];
-    sums.add(windows[far]);
-    sums.add(windows[side], 0.5F);
-    return sums;
-  };
-  for (Corner& corner : run.exits) corner.backward = seen_from(corner.from, kBehind, kEntries);
-  for (Corner* corner : run.entries) corner->onward = seen_from(corner->to, kAhead, kExits);
-}
-
-KESTREL_HOT_PATH std::span<const Survey::Cell> Survey::open(size_t queue) {
-  pool(runs_[queue]);
-  return std::span{cells_}.subspan(open_->first, open_->end - open_->first);
-}
-
-KESTREL_HOT_PATH Survey::Description Survey::describe(const Cell& cell) const {
-  const Windows& windows = windows_[&cell - &cells_[open_->first]];
-  const Corridors::Link& link = corridors_[cell.index];
-  const map::Segment& segment = map_.segment(segments_[cell.index]);
+KESTREL_HOT_PATH Survey::Description Survey::View::describe(const Cell& cell) const {
+  const Run& run = survey_.runs_[cell.queue];
+  const auto& windows = windows_[&cell - &survey_.cells_[run.first]];
+  const Corridors::Link& link = survey_.corridors_[cell.index];
+  const map::Segment& segment = survey_.map_.segment(survey_.corridors_.segments()[cell.index]);
   const auto flag = [](bool is_so) { return is_so ? 1.F : 0.F; };
   const std::array<float, kRoadFacts> facts{metres_per_second(segment.free_flow),
                                             link.length_m / Pool::kUnitM,
@@ -255,9 +270,9 @@ KESTREL_HOT_PATH Survey::Description Survey::describe(const Cell& cell) const {
                                             flag(link.side_roads != 0),
                                             flag(link.next[Corridors::kAhead] == Corridors::kEnd),
                                             flag(link.next[Corridors::kBehind] == Corridors::kEnd),
-                                            spells_.lead_of_passers(cell.index),
-                                            open_->weight,
-                                            open_->weight_beside};
+                                            survey_.spells_.lead_of_passers(cell.index),
+                                            run.queue.weight,
+                                            run.queue.weight_beside};
   Description out;
   auto at = out.inputs.begin();
   for (const Pool& pool : windows) at = std::ranges::transform(pool.sums, at, compressed).out;

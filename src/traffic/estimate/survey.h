@@ -2,10 +2,12 @@
 #pragma once
 
 #include <array>
+#include <mutex>
 #include <span>
 #include <vector>
 
 #include "traffic/estimate/pool.h"
+#include "traffic/sparse_array.h"
 
 namespace kestrel::traffic {
 
@@ -19,6 +21,7 @@ class Survey {
     float from_m = 0;
     float along_m = 0;
     float length_m = 0;
+    uint32_t queue = 0;
     // Whether a held car is on it, or got away from it.
     bool has_car = false;
   };
@@ -36,65 +39,81 @@ class Survey {
     float most_s_per_m = 0;
   };
 
-  Survey(const map::Map& map, RegionId region, const Corridors& corridors, const Spells& spells);
+  class View;
 
-  // Takes what Spells::review returned, and replaces the last survey.
+  Survey(const map::Map& map, const Corridors& corridors, const Spells& spells);
+
+  // Takes what Spells::review returned, and replaces the last survey. Nothing is pooled until a view needs it.
   void take(std::span<const Spell> reviewed);
-  size_t cell_count() const { return cells_.size(); }
   size_t queue_count() const { return runs_.size(); }
-  std::span<const Trace> traces(size_t queue) const { return runs_[queue].traces; }
-  float weight_beside(size_t queue) const { return runs_[queue].weight_beside; }
-  // Turns to one queue, and returns its cells in driving order.
-  std::span<const Cell> open(size_t queue);
-  // Takes one of the open queue's cells.
-  Description describe(const Cell& cell) const;
+  const Queue& queue(size_t number) const { return runs_[number].queue; }
+  // In driving order.
+  std::span<const Cell> cells(size_t queue) const { return cells_of(runs_[queue]); }
+  std::span<const Cell> all_cells() const { return cells_; }
 
  private:
-  // From a cell to one that a turn off its corridor leads to.
+  // From a cell to one that a turn off its corridor leads to, or comes from.
   struct Corner {
-    uint32_t from = 0;
-    uint32_t to = 0;
-    // What lies beyond it, and before it.
-    Pool onward;
-    Pool backward;
+    auto operator<=>(const Corner&) const = default;
+
+    uint32_t cell = 0;
+    uint32_t other = 0;
   };
-  // A queue's cells, and its places in `corners_` and in `entries_`.
+  // A queue, its places in `cells_`, and by Corridors::Way its corners.
   struct Run {
+    Queue queue;
     uint32_t first = 0;
     uint32_t end = 0;
-    float weight = 0;
-    float weight_beside = 0;
-    std::span<const Trace> traces;
-    std::span<Corner> exits;
-    std::span<Corner*> entries;
+    std::array<std::span<const Corner>, 2> corners;
   };
-  using Windows = std::array<Pool, kWindows>;
+  // What is on a cell, and by Corridors::Way what lies beyond it in its queue.
+  struct Pooled {
+    Pool here;
+    std::array<Pool, 2> far;
+  };
+  struct PooledRun {
+    std::once_flag is_made;
+    std::vector<Pooled> cells;
+  };
 
-  void add_cells(const Queue& queue);
-  void add_traces(const Queue& queue, const Run& run);
-  void add_held_cars(std::span<const Trace*> held, const Run& run);
-  uint32_t cell_at(const Run& run, float at_m) const;
+  std::span<const Cell> cells_of(const Run& run) const { return {cells_.data() + run.first, run.end - run.first}; }
+  void add_run(const Queue& queue);
   void find_corners();
-  void pool(const Run& run);
-  void tell_corners(const Run& run);
+  // Any thread may call these two.
+  std::span<const Pooled> pooled(size_t queue) const;
+  // What a car that turns into a cell finds on it and ahead, or what one that turns out of it has left behind.
+  Pool seen_from(uint32_t cell, Corridors::Way way) const;
+  std::vector<Pooled> pool(const Run& run) const;
+  void add_traces(const Run& run, std::span<Pooled> pools) const;
+  void add_held_cars(std::span<const Trace*> held, const Run& run, std::span<Pooled> pools) const;
 
   const map::Map& map_;
-  IdRange<SegmentId> segments_;
   const Corridors& corridors_;
   const Spells& spells_;
   Queues queues_;
   std::vector<Run> runs_;
   std::vector<Cell> cells_;
-  // What is on each cell.
-  std::vector<Pool> pools_;
-  // In order of where they are from, and of where they lead.
-  std::vector<Corner> corners_;
-  std::vector<Corner*> entries_;
-  // For each cell of the open queue.
-  const Run* open_ = nullptr;
-  std::vector<Windows> windows_;
+  // By Corridors::Way, in order.
+  std::array<std::vector<Corner>, 2> corners_;
+  // By queue.
+  mutable std::vector<PooledRun> pooled_;
   // The first cell on each segment, plus one, or 0.
-  std::vector<uint32_t> first_cells_;
+  SparseArray<uint32_t> first_cells_;
+};
+
+// Describes the cells of one queue at a time. Borrows the survey. Each thread needs its own.
+class Survey::View {
+ public:
+  explicit View(const Survey& survey) : survey_(survey) {}
+
+  void open(size_t queue);
+  // Takes one of the open queue's cells.
+  Description describe(const Cell& cell) const;
+
+ private:
+  const Survey& survey_;
+  // By cell.
+  std::vector<std::array<Pool, kWindows>> windows_;
 };
 
 }  // namespace kestrel::traffic

@@ -61,8 +61,8 @@ bool is_very_long(float free_s) { return (kOverduePace - 1) * free_s > kAwaitedS
 
 }  // namespace
 
-Tunnels::Tunnels(const map::Map& map, RegionId region, const Corridors& corridors, const Spells& spells)
-    : map_(map), segments_(map.region(region).segments), corridors_(corridors), spells_(spells) {
+Tunnels::Tunnels(const map::Map& map, const Corridors& corridors, const Spells& spells)
+    : map_(map), segments_(corridors.segments()), corridors_(corridors), spells_(spells) {
   for (uint32_t index = 0; index < segments_.size(); ++index) {
     if (!is_tunnel(index) || is_tunnel(corridors_[index].next[Corridors::kBehind])) continue;
     const std::vector<uint32_t> way = way_through(index);

@@ -14,14 +14,13 @@ namespace kestrel::traffic {
 class Tunnels {
  public:
   struct Delay {
-    // Counted from the region's first segment.
     uint32_t index = 0;
     float seconds = 0;
     // When the last car went in.
     int32_t heard = 0;
   };
 
-  Tunnels(const map::Map& map, RegionId region, const Corridors& corridors, const Spells& spells);
+  Tunnels(const map::Map& map, const Corridors& corridors, const Spells& spells);
 
   // Takes observations on any segments, and keeps the region's.
   void add(const Observations& observations);
@@ -86,7 +85,7 @@ class Tunnels {
   bool can_hide_queue(const std::vector<uint32_t>& way) const;
 
   const map::Map& map_;
-  IdRange<SegmentId> segments_;
+  const WatchedSegments& segments_;
   const Corridors& corridors_;
   const Spells& spells_;
   // In the tunnels that can hide a queue: the first segments, and those after a turn.

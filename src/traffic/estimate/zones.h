@@ -21,6 +21,7 @@ inline RoadGroup group_of(map::RoadClass road_class) {
 
 // A weighted mean that is still being summed.
 struct Tally {
+  bool operator==(const Tally&) const = default;
   void add(float value, float value_weight) {
     sum += value * value_weight;
     weight += value_weight;

@@ -15,7 +15,7 @@
 namespace kestrel::traffic {
 
 // All that is known of one driver.
-struct alignas(64) Track {
+struct Track {
   bool is_on_road() const { return !trace.hypotheses().empty(); }
   // These two are of its latest matched fix.
   Spot spot() const { return trace.hypotheses()[0].spot; }
@@ -39,7 +39,7 @@ struct alignas(64) Track {
   TripMeter meter;
   HoldMeter holds;
 };
-static_assert(sizeof(Track) == 256);
+static_assert(sizeof(Track) <= 400);
 
 // Follows drivers along the roads, one fix at a time, and reports what they did.
 // Borrows the graph. Holds scratch space: use one per thread.

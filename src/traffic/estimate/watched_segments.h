@@ -1,0 +1,34 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "match/piece_graph.h"
+
+namespace kestrel::traffic {
+
+// Numbers the segments on which a region's owner looks for jams: first the region's own, in order, and then those of
+// its rim. So the owners on both sides of a border see all of a short queue that lies across it.
+class WatchedSegments {
+ public:
+  WatchedSegments(const map::Map& map, RegionId region) : own_(map.region(region).segments) {
+    for (const JunctionId junction : match::rim_of(map, region)) {
+      for (const SegmentId id : map.leaving(junction)) rim_.push_back(id);
+    }
+  }
+
+  uint32_t size() const { return own_.size() + rim_.size(); }
+  bool is_own(uint32_t index) const { return index < own_.size(); }
+  bool contains(SegmentId id) const { return own_.contains(id) || std::ranges::binary_search(rim_, id); }
+  uint32_t index_of(SegmentId id) const {
+    return own_.contains(id) ? own_.index_of(id) : own_.size() + (std::ranges::lower_bound(rim_, id) - rim_.begin());
+  }
+  SegmentId operator[](uint32_t index) const { return is_own(index) ? own_[index] : rim_[index - own_.size()]; }
+
+ private:
+  IdRange<SegmentId> own_;
+  // Ascending.
+  std::vector<SegmentId> rim_;
+};
+
+}  // namespace kestrel::traffic
