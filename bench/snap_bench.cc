@@ -1,11 +1,17 @@
 // `kestrel_bench snap`: the spatial index on one thread. Each point is looked up once, so caches are as cold as in
-// service. Each line of output is a name and nanoseconds a point.
+// service. Each line of output is a name and CPU nanoseconds a point. With one seed, `digest` changes only if placing
+// does.
+#include <bit>
+#include <ctime>
 #include <random>
 
-#include "base/clock.h"
+#include "base/hash.h"
 #include "cli/command.h"
+#include "client/points.h"
+#include "map/barriers.h"
 #include "map/geometry.h"
-#include "map/snap.h"
+#include "map/hints.h"
+#include "tools/sim/demand.h"
 #include "tools/sim/places.h"
 
 namespace kestrel::bench {
@@ -26,7 +32,11 @@ class SnapBench {
 
   void run() {
     fmt::print("map {} segments {} seed {}\n", map_.id(), map_.segments().size(), options_.seed);
-    time("matching_ns", matching_pins(), kCallPins, [this](auto pins) { return snap(pins); });
+    const std::vector<map::Pin> matching = matching_pins();
+    time("matching_ns", matching, kCallPins, [this](auto pins) { return snap(pins); });
+    time_hints(matching);
+    time("matching_without_headings_ns", without_headings(matching_pins()), kCallPins,
+         [this](auto pins) { return snap(pins); });
     time("single_ns", scattered_pins(10), 1, [this](auto pins) { return snap(pins); });
     time("pair_ns", scattered_pins(10), 2, [this](auto pins) { return snap(pins); });
     time("pair_without_headings_ns", without_headings(scattered_pins(10)), 2, [this](auto pins) { return snap(pins); });
@@ -37,6 +47,7 @@ class SnapBench {
     }
     time("regions_ns", scattered_pins(5), 1,
          [this](auto pins) { return map_.region_grid().near(pins[0].place).size(); });
+    fmt::print("digest {:016x}\n", digest_);
   }
 
  private:
@@ -46,16 +57,28 @@ class SnapBench {
             pose.heading + 15 * random_.normal()};
   }
 
+  // Those of the load tool's matching calls.
   std::vector<map::Pin> matching_pins() {
+    const sim::Demand demand{places_};
     std::vector<map::Pin> pins;
     while (pins.size() < options_.calls * kCallPins) {
-      const map::Position pickup = places_.anywhere(random_);
-      const Coordinate place = driver_at(pickup, 20).place;
-      pins.push_back({place});
-      while (pins.size() % kCallPins != 0)
-        pins.push_back(driver_at(places_.around(place, 0, 3000, random_).value_or(pickup), 6));
+      const v1::MatrixRequest call = demand.matching(random_);
+      for (const v1::Point& driver : call.sources())
+        pins.emplace_back(client::pin_of(driver)).starts_under = &no_barriers_;
+      pins.push_back(client::pin_of(call.targets(0)));
     }
     return pins;
+  }
+
+  void time_hints(const std::vector<map::Pin>& all) {
+    std::vector<std::string> hints(all.size());
+    std::ranges::transform(all, hints.begin(),
+                           [&](const map::Pin& pin) { return map::hint_for(map_, pin, pin, map::snap(map_, pin)); });
+    time("matching_with_hints_ns", all, 1, [&](std::span<const map::Pin> pins) {
+      map::Pin pin = pins[0];
+      map::take_hint(map_, hints[pins.data() - all.data()], pin, snaps_[0]);
+      return snaps_[0].count;
+    });
   }
 
   std::vector<map::Pin> scattered_pins(double error_m) {
@@ -72,7 +95,12 @@ class SnapBench {
   size_t snap(std::span<const map::Pin> pins) {
     map::snap(map_, pins, snaps_);
     size_t found = 0;
-    for (size_t index = 0; index < pins.size(); ++index) found += snaps_[index].count;
+    for (size_t index = 0; index < pins.size(); ++index) {
+      const map::Snap& snap = snaps_[index];
+      found += snap.count;
+      digest_ = digest_ * 31 + std::bit_cast<uint64_t>(snap.place) + std::bit_cast<uint32_t>(snap.distance_m);
+      for (const map::Position at : snap.positions()) digest_ += mix64(uint64_t{at.segment.value} << 16 | at.offset);
+    }
     return found;
   }
 
@@ -87,9 +115,9 @@ class SnapBench {
   static void time(std::string_view name, const std::vector<map::Pin>& pins, size_t batch, LookUp look_up) {
     size_t done = 0;
     size_t found = 0;
-    const Instant start = BootClock::now();
+    const std::clock_t start = std::clock();
     for (; done + batch <= pins.size(); done += batch) found += look_up(std::span{pins}.subspan(done, batch));
-    fmt::print("{} {:.0f} found_a_point {:.2f}\n", name, to_seconds(BootClock::now() - start) * 1e9 / done,
+    fmt::print("{} {:.0f} found_a_point {:.2f}\n", name, (std::clock() - start) * (1e9 / CLOCKS_PER_SEC) / done,
                static_cast<double>(found) / done);
   }
 
@@ -97,7 +125,9 @@ class SnapBench {
   map::Map map_;
   sim::Places places_;
   Random random_;
+  const map::MapBarriers no_barriers_;
   std::array<map::Snap, kCallPins> snaps_;
+  uint64_t digest_ = 0;
 };
 
 int run(const Options& options) {

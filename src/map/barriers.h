@@ -102,6 +102,24 @@ class MapBarriers {
     return here != nullptr && std::ranges::binary_search(here->cut_off, original);
   }
 
+  // Whether any of the segments is stuck, or has a turn onto it that is banned or added.
+  bool touch(const Map& map, IdRange<SegmentId> ids) const {
+    const auto has_one = [&](const auto& list, auto segment_of) {
+      const auto found = std::ranges::lower_bound(list, ids.first, {}, segment_of);
+      return found != list.end() && (*found).*segment_of < ids.last;
+    };
+    for (SegmentId next = ids.first; any_ && next < ids.last;) {
+      const RegionId region = map.region_of(next);
+      const Barriers* const here = of(region).get();
+      if (here != nullptr && (has_one(here->banned, &TurnKey::to) || has_one(here->added, &TurnKey::to) ||
+                              has_one(here->stuck, &Barriers::Stuck::segment))) {
+        return true;
+      }
+      next = map.region(region).segments.last;
+    }
+    return false;
+  }
+
   bool has_approaches() const { return has_approaches_; }
   std::span<const TurnKey> approaches_onto(const Map& map, SegmentId id) const {
     const Barriers* const here = has_approaches_ ? at(map, id) : nullptr;

@@ -36,6 +36,8 @@ struct Pin {
   // If its segment is valid, an original that the pin is known to be on, which spares the search. Without a heading the
   // pin gets the road's other direction too. One outside the radius counts for nothing.
   Position road;
+  // A hash of the earlier fixes that say which road and heading it has, or 0 if it has none.
+  uint32_t trail = 0;
 };
 
 // Where a pin was placed: one direction of a road, both, or the ways into and out of a junction.

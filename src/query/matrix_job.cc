@@ -18,11 +18,12 @@ void list_point(google::protobuf::RepeatedPtrField<v1::Unplaced>& list, const Si
   point.set_reason(std::move(reason));
 }
 
-void list_placements(const Side& side, std::span<const map::Snap> snaps,
+void list_placements(const Side& side, std::span<const map::Snap> snaps, std::span<const std::string> hints,
                      google::protobuf::RepeatedPtrField<v1::Placement>& placements) {
   for (const map::Snap& snap : snaps) {
     v1::Placement& placement = *placements.Add();
     if (!snap.placed()) continue;
+    placement.set_hint(hints[placements.size() - 1]);
     placement.set_lon(snap.place.lon());
     placement.set_lat(snap.place.lat());
     placement.set_distance_m(std::round(snap.distance_m * 100.0) / 100);
@@ -69,6 +70,7 @@ MatrixJob::MatrixJob(const overlay::Costs& costs, const Request& request, Snappe
     : costs_(costs),
       request_(request),
       snaps_(clear_all(costs, request, snapped, moved_)),
+      hints_(std::move(snapped.hints)),
       sources_(costs.map(), source_snaps(), overlay::Direction::kFromSource),
       targets_(costs.map(), target_snaps(), overlay::Direction::kToTarget),
       places_(places),
@@ -192,8 +194,9 @@ Result<v1::MatrixResponse> MatrixJob::reply() {
   }
   response->mutable_moved()->Swap(&moved_);
   if (request_.with_positions()) {
-    list_placements(sources_, source_snaps(), *response->mutable_source_positions());
-    list_placements(targets_, target_snaps(), *response->mutable_target_positions());
+    list_placements(sources_, source_snaps(), hints_, *response->mutable_source_positions());
+    list_placements(targets_, target_snaps(), std::span{hints_}.last(targets_.point_count()),
+                    *response->mutable_target_positions());
     for (const Part& part : targets_.parts()) {
       to_wire(closures::on_arrival_copies(costs_.map(), costs_.barriers, targets_.positions(part)),
               *response->mutable_target_positions(static_cast<int>(part.point))->mutable_positions());

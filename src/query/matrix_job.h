@@ -44,6 +44,7 @@ class MatrixJob {
   MovedPoints moved_;
   // The sources' and then the targets'.
   Snaps snaps_;
+  std::vector<std::string> hints_;
   Side sources_;
   Side targets_;
   const snapshot::PlaceIndex* places_;

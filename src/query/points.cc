@@ -2,15 +2,68 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "closures/open_places.h"
+#include "map/hints.h"
 #include "query/limits.h"
 
 namespace kestrel::query {
+namespace {
 
-map::Pin Placer::pin_of(const v1::Point& point, Role role) const {
+// Calls visit(point, its index, its role). A waypoint is snapped as an end is.
+void for_each_point(const CallPoints& call, const auto& visit) {
+  int index = 0;
+  for (const Points* list : call.lists) {
+    if (list == nullptr) continue;
+    for (const v1::Point& point : *list) {
+      visit(point, index, index < call.starts ? Role::kStart : Role::kEnd);
+      ++index;
+    }
+  }
+}
+
+// Never 0.
+uint32_t hash_of_trail(const v1::Point& point) {
+  uint64_t hash = 0;
+  const auto add = [&](const auto& fix) {
+    const auto given = [](bool has, double number) { return has ? number : NAN; };
+    const std::array numbers{static_cast<double>(fix.unix_ms()),
+                             fix.lon(),
+                             fix.lat(),
+                             given(fix.has_heading(), fix.heading()),
+                             given(fix.has_speed(), fix.speed()),
+                             given(fix.has_accuracy(), fix.accuracy())};
+    hash = hash64({reinterpret_cast<const char*>(numbers.data()), sizeof numbers}, hash);
+  };
+  for (const v1::Fix& fix : point.trail()) {
+    add(fix);
+    hash = hash64(fix.vehicle(), hash);
+  }
+  add(point);
+  return hash | 1;
+}
+
+}  // namespace
+
+map::Pin Placer::asked_pin(const v1::Point& point, Role role) const {
   map::Pin pin = client::pin_of(point);
   pin.rule = &rule_;
   pin.starts_under = role == Role::kStart ? &costs_.barriers : nullptr;
+  if (!point.trail().empty()) pin.trail = hash_of_trail(point);
+  return pin;
+}
+
+bool Placer::complete(const v1::Point& point, map::Pin& pin, map::Snap& snap) const {
+  const map::HintGives given = point.hint().empty() || !client::is_sound(point)
+                                   ? map::HintGives::kNothing
+                                   : map::take_hint(costs_.map(), point.hint(), pin, snap);
+  return given == map::HintGives::kPinAndSnap;
+}
+
+map::Pin Placer::pin_of(const v1::Point& point, Role role) const {
+  map::Pin pin = asked_pin(point, role);
+  map::Snap unused;
+  complete(point, pin, unused);
   return pin;
 }
 
@@ -24,22 +77,25 @@ void Placer::snap_all(std::span<const CallPoints> calls, std::span<Snapped> snap
   costs_.map().check_not_overwritten();
   ShortList<map::Snapping, 128> searches;
   for (size_t call = 0; call < calls.size(); ++call) {
-    const auto& [lists, starts] = calls[call];
-    auto& [pins, snaps] = snapped[call];
+    const std::array<const Points*, 2>& lists = calls[call].lists;
+    Snapped& out = snapped[call];
     // Pins and ends are built where they will lie. Copying a struct whose fields have just been stored stalls the core.
-    pins.resize(lists[0]->size() + (lists[1] == nullptr ? 0 : lists[1]->size()), boost::container::default_init);
-    snaps.resize(pins.size(), boost::container::default_init);
-    int at = 0;
-    for (const Points* list : lists) {
-      if (list == nullptr) continue;
-      for (const v1::Point& point : *list) {
-        new (&pins[at]) map::Pin{pin_of(point, at < starts ? Role::kStart : Role::kEnd)};
-        searches.push_back({&pins[at], &snaps[at]});
-        ++at;
-      }
-    }
+    out.pins.resize(lists[0]->size() + (lists[1] == nullptr ? 0 : lists[1]->size()), boost::container::default_init);
+    out.snaps.resize(out.pins.size(), boost::container::default_init);
+    for_each_point(calls[call], [&](const v1::Point& point, int index, Role role) {
+      map::Pin* const pin = new (&out.pins[index]) map::Pin{asked_pin(point, role)};
+      if (!complete(point, *pin, out.snaps[index])) searches.push_back({pin, &out.snaps[index]});
+    });
   }
   map::snap_each(costs_.map(), span_of(searches));
+  for (size_t call = 0; call < calls.size(); ++call) {
+    Snapped& out = snapped[call];
+    out.hints.resize(calls[call].wants_hints ? out.pins.size() : 0);
+    if (out.hints.empty()) continue;
+    for_each_point(calls[call], [&](const v1::Point& point, int index, Role role) {
+      out.hints[index] = map::hint_for(costs_.map(), asked_pin(point, role), out.pins[index], out.snaps[index]);
+    });
+  }
 }
 
 void Snapped::clear_barriers(const overlay::Costs& costs, size_t point, Role role, std::string_view side, int index,

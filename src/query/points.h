@@ -26,13 +26,16 @@ enum class Role : uint8_t { kStart, kWaypoint, kEnd };
 
 // The points of one call. Borrows its request.
 struct CallPoints {
-  CallPoints(const v1::MatrixRequest& call) : lists{&call.sources(), &call.targets()}, starts(call.sources_size()) {}
-  CallPoints(const v1::RouteRequest& call) : lists{&call.points()}, starts(1) {}
+  CallPoints(const v1::MatrixRequest& call)
+      : lists{&call.sources(), &call.targets()}, starts(call.sources_size()), wants_hints(call.with_positions()) {}
+  CallPoints(const v1::RouteRequest& call)
+      : lists{&call.points()}, starts(1), wants_hints(call.with_positions() || call.with_segment_times()) {}
 
   // The second may be null.
   std::array<const Points*, 2> lists;
   // So many come first where trips start.
   int starts;
+  bool wants_hints;
 };
 
 // A call's points on their roads, before barriers have moved any. It is good under the snapshot of its Placer.
@@ -43,6 +46,8 @@ struct Snapped {
 
   ShortList<map::Pin, 2> pins;
   Snaps snaps;
+  // For the reply. Empty unless it wants them.
+  std::vector<std::string> hints;
 };
 
 // Places points under one snapshot. Borrows its costs.
@@ -50,12 +55,17 @@ class Placer {
  public:
   Placer(const overlay::Costs& costs, const map::SnapRule& rule) : costs_(costs), rule_(rule) {}
 
+  // With what the point's trail says, or its hint in place of that.
   map::Pin pin_of(const v1::Point& point, Role role) const;
   Snapped snap_all(const CallPoints& call) const;
   // Writes snapped[i] for calls[i]. The cache misses of all their points overlap.
   void snap_all(std::span<const CallPoints> calls, std::span<Snapped> snapped) const;
 
  private:
+  map::Pin asked_pin(const v1::Point& point, Role role) const;
+  // Completes an asked pin. Returns whether the point's hint has given the snap too.
+  bool complete(const v1::Point& point, map::Pin& pin, map::Snap& snap) const;
+
   const overlay::Costs& costs_;
   const map::SnapRule& rule_;
 };

@@ -67,7 +67,7 @@ RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, const ma
     : RouteJob(costs, request, Placer{costs, rule}.snap_all(request), edit_start) {}
 
 RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, Snapped&& snapped, const EditStart& edit_start)
-    : costs_(costs), map_(costs.map()), request_(request) {
+    : costs_(costs), map_(costs.map()), request_(request), hints_(std::move(snapped.hints)) {
   Snaps& snaps = snapped.snaps;
   if (edit_start.snapped) edit_start.snapped(snaps.front());
   for (int point = 0; point < request.points_size(); ++point) {
@@ -241,6 +241,8 @@ Result<v1::RouteResponse> RouteJob::reply() {
   for (const v1::Moved& point : moved_) {
     if (point.index() == 0 || !stops_[(*legs)[point.index() - 1]->to].is_shut_in) *response->add_moved() = point;
   }
+  // During an upgrade there are none, and an old node that passes the reply on would not know the field.
+  if (!hints_.empty() && !hints_.front().empty()) response->mutable_hints()->Add(hints_.begin(), hints_.end());
   response->set_duration_ms(time_ms);
   response->set_distance_m(static_cast<double>(length_cm) / 100);
   std::ranges::unique_copy(line, std::back_inserter(passed_), {}, &Square::at);

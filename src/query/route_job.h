@@ -74,6 +74,7 @@ class RouteJob {
   const overlay::Costs& costs_;
   const map::Map& map_;
   const Request& request_;
+  std::vector<std::string> hints_;
   MovedPoints moved_;
   // By point.
   ShortList<Stop, 2> stops_;

@@ -38,6 +38,25 @@ class Osrm(ClusterTest):
                 self.assertAlmostEqual(table["durations"][row][0], matrix["durationsMs"][row] / 1000, delta=0.051)
                 self.assertAlmostEqual(table["distances"][row][0], matrix["distancesM"][row], delta=0.051)
 
+    def test_hints_change_no_answer_whether_they_fit_or_not(self):
+        for service, points, answer in (("table", "sources", "durations"), ("route", "waypoints", "routes")):
+            plain = self.get(f"/{service}/v1/car/{self.places}")
+            hints = [point["hint"] for point in plain[points]]
+            self.assertEqual(len(set(hints) - {""}), 3)
+            for url in self.urls:
+                for sent in (hints, hints[::-1], hints[:2], ["%ff", "", "x" * 88]):
+                    hinted = self.get(f"/{service}/v1/car/{self.places}?hints={';'.join(sent)}", url)
+                    self.assertEqual((hinted[points], hinted[answer]), (plain[points], plain[answer]))
+
+    def test_a_native_hint_changes_no_answer_on_any_node(self):
+        plain = self.call("Matrix", {"sources": self.points, "targets": self.points, "withPositions": True})
+        hinted = {
+            f"{side}s": [point | {"hint": at["hint"]} for point, at in zip(self.points, plain[f"{side}Positions"])]
+            for side in ("source", "target")
+        }
+        for url in self.urls:
+            self.assertEqual(self.call("Matrix", hinted, url)["durationsMs"], plain["durationsMs"])
+
     def test_a_large_table_is_the_same_wherever_it_is_sent(self):
         for home in self.middles:
             places = ";".join("{lon},{lat}".format(**point) for point in [home, *self.points * 4])

@@ -40,7 +40,8 @@ void Nearest::write(Writer& json, const map::Map& map, const v1::MatrixResponse&
   if (skip_waypoints_) return;
   const map::Position first = client::position_of(answer.source_positions(0).positions(0));
   const auto write_road = [&](map::Position position) {
-    write_waypoint(json, map, request.sources(0), position, with_hints_);
+    const std::string_view hint = answer.source_positions(0).hint();
+    write_waypoint(json, map, request.sources(0), position, with_hints_, position == first ? hint : "");
     const std::vector<Piece> pieces = pieces_of(map, position.segment, position.offset, position.offset);
     json.key("nodes").plain(fmt::format("[{},{}]", pieces[0].from_node, pieces[0].to_node));
   };

@@ -101,7 +101,8 @@ void Route::write(Writer& json, const map::Map& map, const v1::RouteResponse& an
   json.key("waypoints").array(waypoints_, [&](size_t index) {
     const int point = static_cast<int>(index);
     const map::Position position = closures::on_map(map, driven_position(answer, point));
-    json.object([&] { write_waypoint(json, map, request.points(point), position, with_hints_); });
+    const std::string_view hint = answer.hints().empty() ? std::string_view{} : answer.hints(point);
+    json.object([&] { write_waypoint(json, map, request.points(point), position, with_hints_, hint); });
   });
 }
 

@@ -11,8 +11,10 @@ void write_waypoints(Writer& json, const map::Map& map, const query::Points& ask
                      const google::protobuf::RepeatedPtrField<v1::Placement>& placements, bool with_hints) {
   json.array([&] {
     for (int i = 0; i < asked.size(); ++i) {
-      json.object(
-          [&] { write_waypoint(json, map, asked[i], client::position_of(placements[i].positions(0)), with_hints); });
+      json.object([&] {
+        write_waypoint(json, map, asked[i], client::position_of(placements[i].positions(0)), with_hints,
+                       placements[i].hint());
+      });
     }
   });
 }

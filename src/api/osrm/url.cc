@@ -81,9 +81,8 @@ Url::Url(const net::Request& request) {
   // stops where a car cannot turn round, and for a guess where a pair has no route. The gains are not measured. The
   // nearest journal entry is journal/assumptions.md.
   skip_waypoints_ = take_flag("skip_waypoints");
-  // Hints only save OSRM its snapping, and Kestrel snaps to any road that a car may use.
-  take("hints");
   with_hints_ = take_choice("generate_hints", {"true", "false"}) == "true";
+  // Kestrel snaps to any road that a car may use.
   take_choice("snapping", {"default", "any"});
   take_choice("exclude", {""});
 }
@@ -155,6 +154,11 @@ void Url::take_point_options() {
     point.set_curb(value == "curb");
     return value == "curb" || value == "unrestricted";
   });
+  // No hint fails a call, and a message's text must be UTF-8.
+  const std::string list = take("hints").value_or("");
+  if (list.empty() || !std::ranges::all_of(list, [](uint8_t byte) { return byte < 128; })) return;
+  const std::vector<std::string_view> hints = split(list, ';');
+  for (size_t i = 0; i < std::min(hints.size(), points_.size()); ++i) points_[i].set_hint(std::string{hints[i]});
 }
 
 std::optional<std::string> Url::take(std::string_view name) {

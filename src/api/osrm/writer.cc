@@ -25,9 +25,10 @@ void Writer::number(double value, uint32_t per_unit) {
   text_.append(digits.data(), end - digits.data());
 }
 
-void write_waypoint(Writer& json, const map::Map& map, const v1::Point& asked, map::Position position, bool with_hint) {
+void write_waypoint(Writer& json, const map::Map& map, const v1::Point& asked, map::Position position, bool with_hint,
+                    std::string_view hint) {
   const Coordinate place = map::pose_at(map, position).place;
-  if (with_hint) json.key("hint").text("");
+  if (with_hint) json.key("hint").text(hint);
   json.key("location").location(place);
   json.key("name").text(map.name(map.segment(position.segment).road));
   json.key("distance").number(distance_m(place, client::place_of(asked)));

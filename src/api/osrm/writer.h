@@ -74,7 +74,8 @@ class Writer {
 };
 
 // The members of a waypoint: where on a segment `asked` was placed.
-void write_waypoint(Writer& json, const map::Map& map, const v1::Point& asked, map::Position position, bool with_hint);
+void write_waypoint(Writer& json, const map::Map& map, const v1::Point& asked, map::Position position, bool with_hint,
+                    std::string_view hint = {});
 
 // The member `off_road`, if any of a call's points is far from its road. `coordinate_of` gives such a point's index in
 // the URL.

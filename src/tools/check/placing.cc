@@ -2,21 +2,25 @@
 
 #include "client/points.h"
 #include "closures/open_places.h"
+#include "map/hints.h"
 #include "map/waypoints.h"
 
 namespace kestrel::check {
 namespace {
 
-map::Pin pin_of(const v1::Point& point, const map::SnapRule& rule) {
+// Of a hint it takes only what the trail said, and so the point is placed anew.
+map::Pin pin_of(const map::Map& map, const v1::Point& point, const map::SnapRule& rule) {
   map::Pin pin = client::pin_of(point);
   pin.rule = &rule;
+  if (map::Snap unused; point.trail().empty() && client::is_sound(point))
+    map::take_hint(map, point.hint(), pin, unused);
   return pin;
 }
 
 map::Snap place(const map::Map& map, const v1::Point& point, const map::SnapRule& rule,
                 const map::MapBarriers& barriers, decltype(closures::start_clear_of)* clear) {
   if (!Coordinate::in_range(point.lon(), point.lat())) return {};
-  map::Pin pin = pin_of(point, rule);
+  map::Pin pin = pin_of(map, point, rule);
   pin.starts_under = clear == closures::start_clear_of ? &barriers : nullptr;
   map::Snap snap = map::snap(map, pin);
   clear(map, barriers, pin, snap);
@@ -57,7 +61,7 @@ std::vector<Stop> stops_at(const map::Map& map, const v1::Point& point, const ma
       stops.push_back({arrivals_of(map, barriers, halt.arrivals), departures_of(halt.departures)});
     }
   };
-  const map::Pin pin = pin_of(point, rule);
+  const map::Pin pin = pin_of(map, point, rule);
   if (const auto shut_in = closures::shut_in_waypoint(map, barriers, pin, map::snap(map, pin))) add_stops(*shut_in);
   for (Stop& stop : stops) stop.is_shut_in = true;
   add_stops(place(map, point, rule, barriers, closures::waypoint_clear_of));

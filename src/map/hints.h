@@ -1,0 +1,31 @@
+// A hint is text that holds how a pin was placed, so that a later call need not search again. It holds nothing that
+// depends on barriers. Its checksum covers the map, the rule and the pin. That is no secret, so a made-up hint can name
+// any roads, as a made-up point can.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "map/snap.h"
+
+namespace kestrel::map {
+
+// Of letters, digits, '-' and '_'. `pin` is `asked` after its trail has been followed, and `snap` is where it went,
+// before barriers have moved it. Empty for a pin off the map, and under the rules that had no hints.
+std::string hint_for(const Map& map, const Pin& asked, const Pin& pin, const Snap& snap);
+
+enum class HintGives : uint8_t {
+  kNothing,
+  // The pin still has to be snapped: it has another role now, or barriers touch its junction.
+  kPin,
+  kPinAndSnap,
+};
+
+// Takes a pin as it is asked for. One with no trail gets what the hint's trail said, and one with another trail gets
+// nothing. The snap is void unless it is given.
+HintGives take_hint(const Map& map, std::string_view hint, Pin& pin, Snap& snap);
+
+// Ends the fields of a hint with their checksum.
+std::string with_checksum(const Map& map, const Pin& asked, std::string fields);
+
+}  // namespace kestrel::map
