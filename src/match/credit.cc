@@ -5,8 +5,8 @@
 namespace kestrel::match {
 namespace {
 
-// A device that gives no speed, and has had only one place, may be repeating an old reading for this long.
-constexpr uint8_t kUntriedOldForS = 40;
+// A device that gives no speed may be repeating an old or rounded reading for this long.
+constexpr uint8_t kLeastOldForS = 40;
 // In so many seconds t from a standstill, a car gets no further than the first plus the lesser of the others.
 constexpr float kStartM = 10;
 constexpr float kStartMPerS2 = 1.25F;
@@ -23,8 +23,7 @@ uint8_t whole_seconds(float seconds) { return static_cast<uint8_t>(std::min(seco
 
 bool Repeats::shows_standing(const Fix& fix, float elapsed_s) {
   repeated_s_ = whole_seconds(static_cast<float>(stood_s_) + std::max(std::round(elapsed_s), 1.F));
-  const uint8_t untried_s = fix.speed_m_s < 0 ? kUntriedOldForS : 0;
-  if (repeated_s_ <= (old_for_s_ == kUntried ? untried_s : old_for_s_)) return false;
+  if (repeated_s_ <= old_for_s_ || (fix.speed_m_s < 0 && repeated_s_ <= kLeastOldForS)) return false;
   stood_s_ = repeated_s_;
   return true;
 }
@@ -32,7 +31,6 @@ bool Repeats::shows_standing(const Fix& fix, float elapsed_s) {
 void Repeats::moves_on(float step_m, float elapsed_s) {
   const float between_places_s = static_cast<float>(stood_s_) + elapsed_s;
   const float since_repeat_s = std::max(between_places_s - static_cast<float>(repeated_s_), 0.F);
-  if (old_for_s_ == kUntried) old_for_s_ = 0;
   if (step_m > kUnderWaySpeed * between_places_s) {
     const bool has_leapt = step_m > kStartM + since_repeat_s * std::min(kStartMPerS2 * since_repeat_s, kStartSpeed);
     old_for_s_ = whole_seconds(std::max(kOldForKept * static_cast<float>(old_for_s_),

@@ -87,20 +87,23 @@ std::optional<int64_t> time_of_quorum(std::span<const SquareCensus* const> squar
 }
 
 std::vector<uint32_t> drivers_by_minute(std::span<const SquareCensus* const> squares, int64_t first_minute,
-                                        size_t minutes) {
+                                        size_t minutes, bool by_history) {
   std::vector<uint32_t> by_tick((minutes + 1) * kTicksPerMinute);
-  std::vector<uint32_t> too_late(by_tick.size());
+  std::vector<uint32_t> history(by_tick.size());
   for (const SquareCensus* square : squares) {
     for (const auto& [key, drivers] : square->under_way) {
       const auto tick = static_cast<size_t>(key.first - first_minute * kTicksPerMinute);
-      if (tick < by_tick.size()) ((key.second & SquareCensus::kTooLate) != 0 ? too_late : by_tick)[tick] += drivers;
+      if (tick < by_tick.size()) ((key.second & SquareCensus::kHistory) != 0 ? history : by_tick)[tick] += drivers;
     }
   }
-  for (size_t tick = 0; tick < by_tick.size(); ++tick) by_tick[tick] += by_tick[tick] != 0 ? too_late[tick] : 0;
   std::vector<uint32_t> by_minute(minutes);
   for (size_t tick = 0; tick < minutes * kTicksPerMinute; ++tick) {
     uint32_t& most = by_minute[tick / kTicksPerMinute];
     most = std::max(most, std::ranges::min(std::span{by_tick}.subspan(tick, kTicksPerMinute + 1)));
+  }
+  for (size_t minute = 0; by_history && minute < minutes; ++minute) {
+    if (by_minute[minute] == 0)
+      by_minute[minute] = std::ranges::max(std::span{history}.subspan(minute * kTicksPerMinute, kTicksPerMinute));
   }
   return by_minute;
 }

@@ -20,11 +20,11 @@ struct SquareCensus {
   static constexpr int kTagBits = 20;
   // The drivers under way are counted at each multiple of this, which is a tick.
   static constexpr int64_t kTickS = 10;
-  // A later fix does not count towards them.
-  static constexpr int64_t kLatestS = 20 * 60;
-  // Set in the name of a count of fixes that came too late to make a place fresh. They can show that the prompt drivers
-  // were few, but are no feed by themselves.
-  static constexpr uint32_t kTooLate = 1;
+  // A later fix counts towards them as if it were this late.
+  static constexpr int64_t kLatestS = 18 * 60;
+  // Set in the name of a count of what drivers brought with them, as in UnderWay. That may be one upload, or the start
+  // of a late feed.
+  static constexpr uint32_t kHistory = 1;
   bool operator==(const SquareCensus&) const = default;
 
   void sight(DriverHash driver, int64_t second);
@@ -43,6 +43,8 @@ struct SquareCensus {
 struct UnderWay {
   int32_t lasted_ms = 0;
   int32_t ended_after_fix_ms = 0;
+  // Whether the driver was first received under a minute before. What is then over a minute old is history.
+  bool is_new = false;
 };
 
 // By the squares' keys.
@@ -54,8 +56,8 @@ void merge(const Census& from, Census& into);
 std::optional<int64_t> time_of_quorum(std::span<const SquareCensus* const> squares, uint32_t quorum);
 
 // For each of `minutes` minutes from `first_minute` on: the most drivers that were under way throughout 60 s that began
-// in it.
+// in it. With `by_history`, a minute that had none has the most at any tick of history.
 std::vector<uint32_t> drivers_by_minute(std::span<const SquareCensus* const> squares, int64_t first_minute,
-                                        size_t minutes);
+                                        size_t minutes, bool by_history);
 
 }  // namespace kestrel::traffic

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <cstdint>
 
 #include "traffic/fix.h"
@@ -21,16 +23,25 @@ struct FixTimes {
     }
     if (unix_ms > seen_unix_ms) seen_unix_ms = unix_ms;
   }
+  // A fix that comes before its time shows a fast clock, and only one that is on time shows that it was put right.
+  void note_lateness(float late_s) {
+    constexpr float kOnTimeS = 15;
+    lead_s = std::abs(late_s) < kOnTimeS ? 0 : std::max<int64_t>(lead_s, static_cast<int64_t>(-late_s));
+  }
 
   // Of the latest fix, matched or not.
   int64_t seen_unix_ms = 0;
   // The latest long time without a fix, which may be all time before the first.
   int64_t gap_from_unix_ms = 0;
-  int64_t gap_until_unix_ms = 0;
+  int64_t gap_until_unix_ms : 48 = 0;
+  // The clock is at least this far ahead, so each fix is that much older than it says.
+  int64_t lead_s : 16 = 0;
 };
 
 // What outlasts a driver's track, also in a seal. So it must not tell where the driver was.
 struct KnownDriver {
+  // The time between two sweeps of silent tracks.
+  static constexpr int64_t kSweepMs = 120'000;
   bool operator==(const KnownDriver&) const = default;
 
   DriverHash driver = 0;

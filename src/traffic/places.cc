@@ -17,10 +17,10 @@ constexpr int64_t kFreshS = to_ms(timers::kOldestUnmarked) / 1000;
 constexpr int64_t kStarvedAfterS = to_ms(timers::kStarvedAfter) / 1000;
 // That leaves a minute for the seal to come into service and be replaced.
 constexpr int64_t kOldJamS = kFreshS - 60;
-constexpr int64_t kLatestS = SquareCensus::kLatestS;
-// A minute's drivers depend on the next minute's ticks too.
-constexpr int64_t kOpenMinutes = kLatestS / 60 + 2;
+// A fix tells of the minute or two before it, and a minute's drivers depend on the next minute's ticks too.
+constexpr int64_t kOpenMinutes = SquareCensus::kLatestS / 60 + 4;
 constexpr int64_t kFedForS = 20;
+constexpr int64_t kStillAfterS = 15;
 
 // As far to the east and west as to the north and south.
 std::vector<Square> squares_near(Square middle, int more_columns = 0) {
@@ -112,7 +112,8 @@ void Places::pass_time(int64_t now_unix_ms) {
   // Less is the difference between two nodes' readings of the calendar.
   if (now_unix_ms <= now_unix_ms_ - 1000) skip_time(now_unix_ms - now_unix_ms_);
   if (const int64_t minutes = std::min(now_unix_ms / 60'000 - now() / 60, kOpenMinutes); minutes > 0) {
-    for (auto& [square, place] : places_) learn(census_near(square), minutes, place, place.settled);
+    for (auto& [square, place] : places_)
+      place.settled = learned(census_near(square), place, minutes, /*by_history=*/false);
   }
   now_unix_ms_ = std::max(now_unix_ms_, now_unix_ms);
 }
@@ -146,8 +147,8 @@ void Places::add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay
   const int64_t end_ms = std::min(fix.unix_ms + under_way.ended_after_fix_ms, latest_ms);
   for (int64_t tick = end_ms / 1000 / kTickS; tick * kTickS * 1000 > end_ms - under_way.lasted_ms; --tick) {
     const int64_t late_s = received_unix_ms / 1000 - tick * kTickS;
-    if (late_s > kLatestS || map_.region_grid().at(fix.place) != region_) return;
-    ++square.under_way[{tick, late_s > kFreshS ? counter_ | SquareCensus::kTooLate : counter_}];
+    if (map_.region_grid().at(fix.place) != region_) return;
+    ++square.under_way[{tick, under_way.is_new && late_s >= 60 ? counter_ | SquareCensus::kHistory : counter_}];
   }
 }
 
@@ -164,13 +165,15 @@ std::vector<const SquareCensus*> Places::census_near(Square square) const {
   return all;
 }
 
-// Teaches `usual` so many of the open minutes.
-void Places::learn(std::span<const SquareCensus* const> near, int64_t minutes, const Place& place,
-                   UsualDrivers& usual) const {
-  if (near.empty()) return;
+// What is settled, and so many of the open minutes. History never settles, so one upload cannot become usual.
+UsualDrivers Places::learned(std::span<const SquareCensus* const> near, const Place& place, int64_t minutes,
+                             bool by_history) const {
+  UsualDrivers usual = place.settled;
+  if (near.empty()) return usual;
   int64_t minute = first_open_minute();
-  for (const uint32_t drivers : drivers_by_minute(near, minute, minutes))
+  for (const uint32_t drivers : drivers_by_minute(near, minute, minutes, by_history))
     usual.learn(minute++, drivers, place.set_drivers);
+  return usual;
 }
 
 void Places::close_round() {
@@ -191,8 +194,7 @@ void Places::close_round() {
 
 void Places::date(Square square, Place& place) {
   const std::vector<const SquareCensus*> near = census_near(square);
-  UsualDrivers usual = place.settled;
-  learn(near, kOpenMinutes, place, usual);
+  const UsualDrivers usual = learned(near, place, kOpenMinutes, /*by_history=*/true);
   place.usual = place.set_drivers.value_or(usual.at(now() / 60));
   place.minutes = place.set_drivers ? SquareFeed::kSettledMinutes : usual.hour.size();
 
@@ -216,9 +218,11 @@ const Places::Place& Places::place_at(Square square) const {
 
 bool Places::is_fed(Square square) const { return place_at(square).fed >= now() - kFedForS; }
 
-bool Places::is_starved(Square square) const {
+bool Places::is_starved(Square square) const { return was_still(square, kStarvedAfterS - kStillAfterS); }
+
+bool Places::was_still(Square square, int64_t fix_age_s) const {
   const Place& place = place_at(square);
-  return place.usual >= SquareFeed::kSeveralDrivers && place.time < now() - kStarvedAfterS;
+  return place.usual >= SquareFeed::kSeveralDrivers && place.time < now() - fix_age_s - kStillAfterS;
 }
 
 bool Places::has_outlived(Square square, int64_t jam_age_s) const {

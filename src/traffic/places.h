@@ -87,6 +87,8 @@ class Places {
   bool is_fed(Square square) const;
   // Whether it usually has several drivers, and is over a minute old.
   bool is_starved(Square square) const;
+  // Whether it usually has several drivers, and they had ceased to move well before a fix of that age.
+  bool was_still(Square square, int64_t fix_age_s) const;
   // Whether a jam there must go, if its newest fix is that old. One that may stay is never in an unmarked answer for
   // over ten minutes, provided that `note_jams` hears of it.
   bool has_outlived(Square square, int64_t jam_age_s) const;
@@ -125,7 +127,8 @@ class Places {
   int64_t first_open_minute() const;
   const Place& place_at(Square square) const;
   std::vector<const SquareCensus*> census_near(Square square) const;
-  void learn(std::span<const SquareCensus* const> near, int64_t minutes, const Place& place, UsualDrivers& usual) const;
+  UsualDrivers learned(std::span<const SquareCensus* const> near, const Place& place, int64_t minutes,
+                       bool by_history) const;
   void date(Square square, Place& place);
 
   map::Map map_;

@@ -23,7 +23,6 @@ constexpr size_t kSegmentsPerShard = 40'000;
 constexpr size_t kMaxShards = 16;
 // Threads that are woken for less, about 80 ms of work, spend more time spinning than they save.
 constexpr size_t kFixesWorthThreads = 80'000;
-constexpr int64_t kTrackLastsMs = 120'000;
 // A bigger step of the clock is taken for a step, not for time that has passed.
 constexpr int64_t kLongestRoundMs = 600'000;
 static_assert(kJamEvidence > Flow::kMostEvidence);
@@ -98,7 +97,7 @@ class RegionTraffic::Parts {
 
   void advance(int64_t now_unix_ms) {
     const int64_t elapsed_ms = pass_time(now_unix_ms);
-    const bool drops_tracks = (since_drop_ms_ += elapsed_ms) >= kTrackLastsMs;
+    const bool drops_tracks = (since_drop_ms_ += elapsed_ms) >= KnownDriver::kSweepMs;
     if (drops_tracks) since_drop_ms_ = 0;
     const auto advance_shard = [&](Shard& shard) {
       shard.advance(now_unix_ms);
@@ -220,7 +219,14 @@ class RegionTraffic::Parts {
     gap.is_blind |= !gap.is_usual && heard_.was_silent(from, to, since_unix_ms, gap.until_unix_ms, !gap.stood);
   }
 
+  // A gateway that has lost its phones may go on sending their last places. Nobody is then heard to move.
+  bool may_be_frozen(const Hold* hold) const {
+    return hold != nullptr && hold->is_repeat &&
+           places_.was_still(Square::at(map_.junction(map_.segment(hold->segment).tail)), std::lround(hold->age_s));
+  }
+
   void collect(Matcher::Output& output) {
+    std::erase_if(output.observations.held, [this](const auto& one) { return may_be_frozen(std::get_if<Hold>(&one)); });
     for (auto& report : output.observations.held) {
       Gap* const gap = std::get_if<Gap>(&report);
       if (gap == nullptr) continue;

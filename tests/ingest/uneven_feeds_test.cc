@@ -1,6 +1,5 @@
 // The ages of places under bursts, late senders and uploads of history.
 #include "ingest/fed_towns.h"
-#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -163,13 +162,18 @@ TEST_F(LateFeed, ShowsAtOnceBesideATwentiethThatStaysPrompt) {
   EXPECT_GE(ages_during(30min, 'D').first, 700);
 }
 
-TEST_F(LateFeed, ThatWasNeverPromptShowsOnceItTellsOfAMinuteWithPromptCars) {
-  fleets_ = {{'D', {20}}, {'E', {.cars = 400, .late_s = 700}}};
-  run_for(11min);
-  test::expect_known_bug("traffic-young-feed-hides-its-loss", age_s('D') > 600);
-  run_for(700s + 90s - 11min);
-  EXPECT_GT(ages_during(30min, 'D').first, 600);
+// The parameter is by how many seconds.
+class AlwaysLateFeed : public FedTowns, public testing::WithParamInterface<int> {};
+
+TEST_P(AlwaysLateFeed, ShowsFromItsStartBesideATwentiethThatIsPrompt) {
+  fleets_ = {{'D', {20}}, {'E', {.cars = 400, .late_s = GetParam()}}};
+  run_for(15s);
+  EXPECT_GT(ages_during(10min, 'D').first, 600);
+  take_over();
+  EXPECT_GT(ages_during(35min, 'D').first, 600);
 }
+
+INSTANTIATE_TEST_SUITE_P(, AlwaysLateFeed, testing::Values(700, 900, 1500, 3400), testing::PrintToStringParamName());
 
 TEST_F(LateFeed, IsNotHiddenByOnePromptPhoneWhoeverOwnsIt) {
   fleets_ = {{'D', {1}}, {'E', {.cars = 60, .late_s = 700, .sends_every_s = 10}}};
@@ -201,10 +205,12 @@ TEST_F(Uploads, ASmallFeedThatBeganWithItsBacklogIsFresh) {
   EXPECT_LT(age_s('A'), 10);
 }
 
-TEST_F(Uploads, FromBeforeALivingFeedDoesNotAgeIt) {
+// Until its next batch is overdue, it may be the first of a late feed.
+TEST_F(Uploads, OneFromBeforeALivingFeedAgesItOnlyForItsFirstMinutes) {
   fleets_ = {{'D', {8}}};
   run_for(10s);
-  fleets_['E'] = {.cars = 2000, .late_s = 900, .sends_every_s = 10};
+  upload('E', {.cars = 200, .late_s = 100}, 1800);
+  run_for(23min);
   EXPECT_LT(ages_during(11min, 'D').second, 6);
   fleets_['D'] = {1};
   run_for(11min);
@@ -223,7 +229,7 @@ TEST_F(Uploads, OneThatCoversMostOfAYoungFeedsLifeDoesNotAgeIt) {
   fleets_ = {{'D', {5}}};
   run_for(12min);
   upload('E', {100}, 500);
-  test::expect_known_bug("traffic-upload-ages-young-feed", ages_during(25min, 'D').second < 15);
+  EXPECT_LT(ages_during(25min, 'D').second, 15);
 }
 
 TEST_F(Uploads, OneLargeUploadDoesNotAgeAFeedThatHadRunForLongerBeforeIt) {
@@ -270,9 +276,7 @@ TEST_P(FirstLateBatch, IsNotHiddenByPromptCarsThatStartJustAfterIt) {
   fleets_ = {{'E', {.cars = 60, .late_s = 200, .sends_every_s = every_s, .chunks = chunks}}};
   run_for(20s);
   fleets_['D'] = {3};
-  const double least_s = ages_during(20min, 'D').first;
-  if (every_s == 60) return test::expect_known_bug("traffic-young-feed-hides-its-loss", least_s > 195);
-  EXPECT_GT(least_s, 195);
+  EXPECT_GT(ages_during(20min, 'D').first, 195);
 }
 
 INSTANTIATE_TEST_SUITE_P(, FirstLateBatch,

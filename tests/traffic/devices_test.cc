@@ -150,20 +150,94 @@ TEST(Devices, DriversWhoStopInLineAndThenSwitchOffAreNoJam) {
   EXPECT_LT(street.delays(5, 500).most_s, 45);
 }
 
-// One time in six, the first three halt in line by chance.
-TEST(Devices, CarsThatFallSilentHereAndThereAtADropOffAreSeldomAJam) {
-  int slowed = 0;
-  for (uint64_t seed = 1; seed <= 20; ++seed) {
-    Street street{kMain};
-    Random random{seed};
-    for (int car = 0; car < 35; ++car) street.drive(street.queue(random.uniform(800, 1100), 99, 0.0), 12 * car);
-    const auto until_it_stands = [](std::vector<Fix>& fixes) {
-      fixes.erase(std::ranges::find_if(fixes, [](const Fix& fix) { return fix.speed_m_s < 1; }), fixes.end());
-    };
-    send_through(until_it_stands, street);
-    slowed += street.delays(5, 500).most_s >= 45 ? 1 : 0;
+TEST(Devices, CarsThatFallSilentHereAndThereAtADropOffAreNoJam) {
+  const auto until_it_stands = [](std::vector<Fix>& fixes) {
+    fixes.erase(std::ranges::find_if(fixes, [](const Fix& fix) { return fix.speed_m_s < 1; }), fixes.end());
+  };
+  for (const int gap_s : {5, 12, 30, 60}) {
+    for (uint64_t seed = 1; seed <= 50; ++seed) {
+      Street street{kMain};
+      Random random{seed};
+      for (int car = 0; car < 35; ++car)
+        street.drive(street.queue(random.uniform(800, 1100), 99, 0.0), gap_s * car, {}, gap_s * car + 100);
+      send_through(until_it_stands, street);
+      EXPECT_LT(street.delays(5, 35 * gap_s + 100).most_s, 45) << "every " << gap_s << " s, seed " << seed;
+    }
   }
-  EXPECT_LE(slowed, 20 / 6);
+}
+
+TEST(Devices, AGatewayThatFreezesAndRepeatsTheLastPlacesMakesNoJam) {
+  const auto frozen_from_400 = [](std::vector<Fix>& fixes) {
+    if (std::erase_if(fixes, [](const Fix& fix) { return fix.unix_ms > Scene::kStartUnixMs + 400'000; }) == 0) return;
+    for (int repeat = 0; repeat < 150 && !fixes.empty(); ++repeat)
+      fixes.emplace_back(Fix{fixes.back()}).unix_ms += 4000;
+  };
+  for (const Road& road : {kMotorway, kMain, kSideStreet}) {
+    for (const bool has_sensors : {false, true}) {
+      for (const int red_s : {0, 50}) {
+        if (red_s != 0 && road.road_class == map::RoadClass::kMotorway) continue;
+        Street street{road, {.has_lights = red_s != 0}};
+        street.drive_past_signal(red_s, 40, 3, 400, {.has_sensors = has_sensors});
+        send_through(frozen_from_400, street);
+        const double before_s = street.delays(300, 400).most_s;
+        EXPECT_LT(street.delays(405, 1000).most_s, before_s + 30) << road << ", " << has_sensors << ", " << red_s;
+      }
+    }
+  }
+}
+
+TEST(Devices, SlowTrafficTakesItsTimeThoughPlacesAreRoundedOrVague) {
+  const Device four_decimals = [](std::vector<Fix>& fixes) {
+    const auto rounded = [](double degrees) { return std::round(degrees * 1e4) / 1e4; };
+    for (Fix& fix : fixes)
+      fix = {fix.driver, fix.unix_ms, Coordinate::from_degrees(rounded(fix.place.lon()), rounded(fix.place.lat()))};
+  };
+  const Device vague = [](std::vector<Fix>& fixes) {
+    for (Fix& fix : fixes) fix = {fix.driver, fix.unix_ms, fix.place, fix.heading, 0, 30};
+  };
+  for (const auto& [every_s, device] : {std::pair{1.0, four_decimals}, {4.0, vague}}) {
+    for (const double m_s : {6.3, 7.5, 10.0}) {
+      Street street{kMain};
+      const Speeds speeds = [m_s](double, double) { return m_s; };
+      street.drive_every(12, speeds, 0, 500, {.every_s = every_s});
+      send_through(device, street);
+      const Street::Range delays = street.delays(400, 500);
+      const double true_s = street.true_delay_s(speeds, 0);
+      EXPECT_GT(delays.least_s, true_s - 30) << m_s << " m/s, every " << every_s;
+      EXPECT_LT(delays.most_s, true_s + 60) << m_s << " m/s, every " << every_s;
+    }
+  }
+}
+
+TEST(Devices, AFirstPlaceThatWasAlreadyOldMakesNoRoadFaster) {
+  for (const size_t times : {5, 8, 15}) {
+    Street street{kMain};
+    street.drive_every(7, street.free_flow(), -200, 300);
+    send_through(sending_each_place(times), street);
+    street.uploads().erase(street.uploads().begin(), street.uploads().lower_bound(0));
+    EXPECT_GT(street.delays(5, 300).least_s, -12) << times << " times";
+  }
+}
+
+TEST(Devices, OldFixesUnderAFastClockMakeNoPlaceFreshWhoeverOwnsIt) {
+  for (const bool is_repeat : {false, true}) {
+    for (const int late_s : {200, 500, 660, 730, 850}) {
+      Street street{kMain};
+      street.drive_every(6, street.queue(0, 2000, 7), 0, 190, {.clock_ahead_s = 280});
+      for (const auto& [at_s, fix] : std::exchange(street.uploads(), {})) {
+        if (at_s < 200) street.upload(fix, at_s);
+        if (is_repeat == (at_s < 200)) street.upload(fix, late_s + std::max(at_s, 200.0));
+      }
+      const auto time_ms = [&] { return street.traffic().places().times().newest_unix_ms - Scene::kStartUnixMs; };
+      street.run_until(300);
+      EXPECT_GT(time_ms(), 190'000);
+      street.take_over();
+      // One phone keeps the region's feed alive.
+      street.drive(street.queue(100, 99, 0.0), 300);
+      street.run_until(200 + late_s + 20);
+      EXPECT_LT(time_ms(), 225'000) << late_s << " s late, " << is_repeat;
+    }
+  }
 }
 
 TEST(Devices, FixesThatAreSentAgainUnderAFastClockChangeNothing) {

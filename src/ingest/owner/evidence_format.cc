@@ -22,7 +22,7 @@ constexpr std::string_view kBeneathMagic = "KBN1";
 constexpr float kSixteenths = 16;
 constexpr float kHundredths = 100;
 enum SpellFlag : uint32_t { kDroveIn = 1, kGotAway = 2, kIsPullingAway = 4, kIsOffRoad = 8, kCrossedGap = 16 };
-enum DriverFlag : uint32_t { kHasDriven = 1, kStood = 2, kHasGap = 4, kAgeUnit = 8 };
+enum DriverFlag : uint32_t { kHasDriven = 1, kStood = 2, kHasGap = 4, kAgeUnit = 8, kLeadUnit = 256 * kAgeUnit };
 constexpr int64_t kMsPerTenth = 100;
 // Fixes that fill an older gap are too late to raise a jam.
 constexpr int64_t kOldestGapMs = 600'000;
@@ -240,7 +240,8 @@ void encode(std::vector<traffic::KnownDriver> all, pb::KnownDrivers& out) {
   for (const auto& [driver, times, age, has_driven, stood] : all) {
     const bool has_gap = times.gap_until_unix_ms > times.seen_unix_ms - kOldestGapMs;
     out.add_driver_steps(driver - std::exchange(last, driver));
-    out.add_flags(has_driven * kHasDriven | stood * kStood | has_gap * kHasGap | age * kAgeUnit);
+    out.add_flags(has_driven * kHasDriven | stood * kStood | has_gap * kHasGap | age * kAgeUnit |
+                  times.lead_s * kLeadUnit);
     out.add_seen(out.seen_unix_ds() - times.seen_unix_ms / kMsPerTenth);
     if (!has_gap) continue;
     out.add_gap_ended((times.seen_unix_ms - times.gap_until_unix_ms) / kMsPerTenth);
@@ -264,6 +265,7 @@ std::vector<traffic::KnownDriver> decode(const pb::KnownDrivers& in) {
   for (int i = 0, gap = 0; i < in.driver_steps_size(); ++i) {
     const uint32_t flags = in.flags(i);
     traffic::FixTimes times{before(seen_unix_ms, in.seen(i))};
+    times.lead_s = static_cast<int16_t>(flags / kLeadUnit % INT16_MAX);
     if ((flags & kHasGap) != 0) {
       times.gap_until_unix_ms = before(times.seen_unix_ms, in.gap_ended(gap));
       times.gap_from_unix_ms = in.gap_lasted(gap) == 0 ? 0 : before(times.gap_until_unix_ms, in.gap_lasted(gap));

@@ -69,6 +69,7 @@ struct Hold {
   // Whether it has driven so far like that, that the road may not be where the map has it.
   bool drove_off_road = false;
   // These are as in a Leg.
+  bool is_repeat = false;
   bool may_be_on_ramp = false;
   float left_m = 0;
 };

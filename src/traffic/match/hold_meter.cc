@@ -283,6 +283,7 @@ Hold HoldMeter::report(const Leg& leg) {
           .is_blind = is_blind(leg),
           .is_off_road = leg.is_off_road,
           .drove_off_road = off_road_m_ >= kMisplacedRoadM,
+          .is_repeat = leg.is_repeat(),
           .may_be_on_ramp = leg.may_be_on_ramp,
           .left_m = leg.left_m};
 }

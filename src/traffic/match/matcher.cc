@@ -14,7 +14,8 @@ using match::kLongestMoveMs;
 constexpr int64_t kLongestGapMs = 600'000;
 // After this, nor does it matter that the car drove before.
 constexpr int64_t kLongestSilenceMs = 1'800'000;
-constexpr int kOldestParting = 5;
+// A driver is remembered until a repeat of its last fix would be too old to count, by its own clock.
+constexpr int64_t kRememberedMs = 600'000;
 constexpr size_t kFewDrivers = 1000;
 // A car has driven during a gap if it is this far away after it, plus so many GPS errors.
 constexpr float kDrivenM = 40;
@@ -73,6 +74,8 @@ Leg leg_of(const PieceGraph& graph, const Track& track, const match::Move& move)
   const float off_road_m = std::max(kOffRoadM, kOffRoadErrors * track.trace.receiver().claimed_m());
   Leg leg{move};
   leg.driver = static_cast<DriverTag>(track.driver);
+  leg.is_first = !track.holds.has_driven();
+  leg.lately_m_s = track.trace.motion().speed_m_s();
   leg.left_m = left_of(graph, track.spot(), move.frame);
   leg.is_off_road = lies_beyond(graph, track.spot(), move.frame, off_road_m);
   leg.may_be_on_ramp = track.holds.is_in_spell() && may_be_on_ramp(graph, track.trace.hypotheses());
@@ -192,7 +195,10 @@ void Matcher::list_halted(std::span<const Track> tracks, int64_t now_unix_ms, st
 
 void Matcher::age_partings() {
   for (auto& [driver, parting] : partings_) ++parting.known.age;
-  std::erase_if(partings_, [](const auto& entry) { return entry.second.known.age >= kOldestParting; });
+  std::erase_if(partings_, [](const auto& entry) {
+    const KnownDriver& known = entry.second.known;
+    return known.age * KnownDriver::kSweepMs >= kRememberedMs + int64_t{1000} * known.times.lead_s;
+  });
 }
 
 // A broken feed may have a new driver for each fix. Such drivers have made no evidence, and are then left out.
@@ -263,8 +269,9 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_
     return Worth::kNone;
   }
   Leg leg = leg_of(graph_, track, *move);
-  leg.age_s = static_cast<float>(std::max<int64_t>(0, now_unix_ms - fix.unix_ms)) * 1e-3F;
-  leg.late_s = std::max(late_s, 0.F);
+  leg.age_s =
+      static_cast<float>(std::max<int64_t>(0, now_unix_ms - fix.unix_ms + int64_t{1000} * track.times.lead_s)) * 1e-3F;
+  leg.late_s = std::max(late_s + static_cast<float>(track.times.lead_s), 0.F);
   report(track, leg, use);
   if (parting) bridge(track, *parting, fix, leg, use);
   if (is_first && use != Use::kTracksOnly && !leg.is_off_road)
@@ -274,7 +281,7 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_
   if (is_vague(fix.place, leg.error_m)) return Worth::kNone;
   if (!goes_on) return parting && parting->was_alone() ? Worth::kSparse : Worth::kFirst;
   if (!bears_out(track, leg)) return Worth::kNone;
-  return is_under_way(track) ? Worth::kFollowed : Worth::kStill;
+  return is_under_way(track) && !leg.is_repeat() ? Worth::kFollowed : Worth::kStill;
 }
 
 void Matcher::bridge(Track& track, const Parting& parting, const Fix& fix, const Leg& leg, Use use) {

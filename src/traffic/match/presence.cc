@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/timers.h"
 #include "match/follower.h"
 
 namespace kestrel::traffic {
@@ -22,7 +21,10 @@ Presence::Presence(int64_t seen_unix_ms, int64_t received_unix_ms)
   static_assert(Ticks{}.size() * SquareCensus::kTickS > SquareCensus::kLatestS);
 }
 
-UnderWay Presence::add(int64_t unix_ms, int64_t received_unix_ms, int64_t leg_ms, bool drove_on) {
+UnderWay Presence::add(int64_t fix_unix_ms, int64_t received_unix_ms, int64_t leg_ms, bool drove_on) {
+  // All of a very late batch falls on one tick, so it reaches back as far as any leg.
+  const int64_t unix_ms = std::max(fix_unix_ms, received_unix_ms - SquareCensus::kLatestS * 1000);
+  if (unix_ms != fix_unix_ms && leg_ms != 0) leg_ms = match::kLongestMoveMs;
   const int64_t tick = unix_ms / kTickMs;
   if (tick > newest_) {
     heard_ <<= tick - newest_;
@@ -36,11 +38,8 @@ UnderWay Presence::add(int64_t unix_ms, int64_t received_unix_ms, int64_t leg_ms
   int64_t until = tick;
   while (from > earliest && mark(counted_, from)) --from;
   while (until < latest && mark(counted_, until + 1)) ++until;
-
-  // A fix that is too late to make a place fresh counts only as the sign of a late feed.
-  const bool is_too_late = received_unix_ms - unix_ms > to_ms(timers::kOldestUnmarked);
-  if (is_too_late && received_unix_ms - met_unix_ms_ < kShortestFeedMs) return {};
-  return {static_cast<int32_t>((until - from) * kTickMs), static_cast<int32_t>(until * kTickMs - unix_ms)};
+  return {static_cast<int32_t>((until - from) * kTickMs), static_cast<int32_t>(until * kTickMs - fix_unix_ms),
+          received_unix_ms - met_unix_ms_ < kShortestFeedMs};
 }
 
 bool Presence::mark(Ticks& ticks, int64_t tick) const {

@@ -15,7 +15,7 @@ class Presence {
 
   // Returns what a fix adds. `leg_ms` is the time for which the car was followed to it, or 0. One that `drove_on` from
   // there to fixes that came earlier was under way between this fix's neighbours in time too.
-  UnderWay add(int64_t unix_ms, int64_t received_unix_ms, int64_t leg_ms, bool drove_on);
+  UnderWay add(int64_t fix_unix_ms, int64_t received_unix_ms, int64_t leg_ms, bool drove_on);
 
  private:
   using Ticks = std::bitset<128>;

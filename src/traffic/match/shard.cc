@@ -53,17 +53,22 @@ void Shard::advance(int64_t now_unix_ms) {
 
 void Shard::follow(Queued& one, uint32_t track, int64_t now_unix_ms) {
   auto& [fix, received_unix_ms, use, worth, under_way] = one;
-  const int64_t seen_unix_ms = matcher_.times_of(tracks_[track], use).seen_unix_ms;
+  FixTimes times = matcher_.times_of(tracks_[track], use);
   const float late_s = static_cast<float>(received_unix_ms - fix.unix_ms) * 1e-3F;
+  times.note_lateness(late_s);
   Track& followed = tracks_[track_for(fix, track, use)];
   const int64_t leg_ms = fix.unix_ms - followed.unix_ms();
+  followed.times.lead_s = times.lead_s;
   worth = matcher_.follow(followed, fix, late_s, use, now_unix_ms);
   if (use == Use::kTracksOnly) return;
 
   std::optional<Presence>& presence = presences_[track];
-  if (!presence) presence.emplace(seen_unix_ms, received_unix_ms);
-  under_way = presence->add(fix.unix_ms, received_unix_ms, worth == Worth::kFollowed ? leg_ms : 0,
-                            fix.unix_ms < seen_unix_ms && tracks_[track].has_driven_from(fix.place));
+  const int64_t lead_ms = int64_t{1000} * times.lead_s;
+  if (!presence) presence.emplace(times.seen_unix_ms, received_unix_ms + lead_ms);
+  under_way = presence->add(fix.unix_ms, received_unix_ms + lead_ms, worth == Worth::kFollowed ? leg_ms : 0,
+                            fix.unix_ms < times.seen_unix_ms && tracks_[track].has_driven_from(fix.place));
+  // It dates its place as if it had come at once.
+  if (lead_ms != 0) received_unix_ms = std::min(received_unix_ms, fix.unix_ms - lead_ms);
 }
 
 bool Shard::is_superseded(size_t job) const {

@@ -14,12 +14,11 @@ constexpr float kSameWayCosine = 0.7F;
 constexpr float kAsideM = 15;
 constexpr float kAsidePerM = 0.25F;
 constexpr float kCarM = 4;
-// One car may park behind another by chance.
-constexpr int kJoiners = 2;
+// A few cars may park behind one another by chance.
+constexpr int kJoiners = 4;
+constexpr int kJoinersPerPassed = 2;
 // A car may have rolled on this far after its last fix.
 constexpr float kUnheardM = 8;
-// So one is surely past another only by this much.
-constexpr float kPassedM = 2 * kUnheardM + kCarM;
 // One that was last heard this near a tunnel may be in it.
 constexpr float kMouthM = 60;
 
@@ -32,6 +31,8 @@ struct Placed : SilentCar {
 
   Coordinate place;
   match::Vec direction;
+  // Whether a later car has got as far.
+  bool is_passed = false;
 };
 
 bool leads_underground(const PieceGraph& graph, Spot spot, float metres) {
@@ -45,14 +46,11 @@ bool leads_underground(const PieceGraph& graph, Spot spot, float metres) {
   return false;
 }
 
-// How much of a car's silence the others bear out. None if a later one has got as far as it. Each earlier one that it
-// has passed itself shows that silence here means a phone going off, as at a drop-off.
-float borne_out_s(const Placed& car, std::span<const Placed> cars) {
+// Calls `take` with each car that is in line with one, and how far behind that it is.
+void for_each_in_line(const Placed& car, std::span<const Placed> cars, const auto& take) {
   const match::Frame frame{car.place, match::Frame::metres_per_x_at(car.place)};
   const auto reach = static_cast<int64_t>(kLineM / frame.metres_per_x());
   const auto [own_band, x] = car.key();
-  int joiners = 0;
-  float least_silent_s = car.silent_s;
   for (const int32_t band : {own_band - 1, own_band, own_band + 1}) {
     for (auto other = std::ranges::lower_bound(cars, Key{band, x - reach}, {}, &Placed::key);
          other != cars.end() && other->key() <= Key{band, x + reach}; ++other) {
@@ -60,17 +58,28 @@ float borne_out_s(const Placed& car, std::span<const Placed> cars) {
       const match::Vec apart = frame.to_metres(other->place);
       const float behind_m = -apart.dot(car.direction);
       const float aside_m = (apart + car.direction * behind_m).length();
-      if (std::abs(behind_m) > kLineM || aside_m > kAsideM + kAsidePerM * std::abs(behind_m)) continue;
-      if (other->silent_s >= car.silent_s) {
-        if (behind_m >= kPassedM && other->silent_s > car.silent_s + SilentCar::kLeastS) joiners -= kJoiners;
-        continue;
-      }
-      // Two lanes fill side by side.
-      if (behind_m < kCarM && other->silent_s < car.silent_s - SilentCar::kLeastS) return 0;
-      joiners += behind_m >= kCarM;
-      least_silent_s = std::min(least_silent_s, other->silent_s);
+      if (std::abs(behind_m) <= kLineM && aside_m <= kAsideM + kAsidePerM * std::abs(behind_m)) take(*other, behind_m);
     }
   }
+}
+
+// Two lanes fill side by side, so a car that came at much the same time does not count.
+void note_if_passed(Placed& car, std::span<const Placed> cars) {
+  for_each_in_line(car, cars, [&car](const Placed& other, float behind_m) {
+    car.is_passed |= behind_m < kCarM && other.silent_s < car.silent_s - SilentCar::kLeastS;
+  });
+}
+
+// How much of a car's silence the others bear out. Each that was passed shows that silence here means a phone going
+// off, as at a drop-off.
+float borne_out_s(const Placed& car, std::span<const Placed> cars) {
+  if (car.is_passed) return 0;
+  int joiners = 0;
+  float least_silent_s = car.silent_s;
+  for_each_in_line(car, cars, [&](const Placed& other, float behind_m) {
+    joiners += other.is_passed ? -kJoinersPerPassed : int{other.silent_s < car.silent_s && behind_m >= kCarM};
+    least_silent_s = std::min(least_silent_s, other.silent_s);
+  });
   return joiners < kJoiners ? 0 : car.silent_s - least_silent_s + SilentCar::kLeastS;
 }
 
@@ -95,6 +104,7 @@ Observations SilentLines::review(std::span<const SilentCar> silent) {
     cars.push_back(
         {car, map::pose_at(graph_.map(), graph_.position_of(car.spot)).place, graph_[car.spot.piece].direction()});
   std::ranges::sort(cars, {}, [](const Placed& car) { return std::pair{car.key(), car.driver}; });
+  for (Placed& car : cars) note_if_passed(car, cars);
 
   // A shorter halt is measured by the car's own track when it moves again.
   constexpr float kFollowedS = match::kLongestMoveMs / 1000.F;

@@ -14,10 +14,13 @@ constexpr float kBriefStopS = 5;
 constexpr float kUnderWayJitters = 10;
 // The doubt in a speed, in m/s, at which a passage counts half.
 constexpr float kTrustedDoubt = 1.5F;
+// A long passage is surer than its legs. Its own speed is not used for that, as slow cars would then count for more.
+constexpr float kUsualSpeed = 15;
 // With more error, a car may be in the next street.
 constexpr float kCertainErrorM = 16;
-// Slower than this, beyond what GPS error explains, is standing.
+// Slower than this, beyond what GPS error explains, is standing. But error does not keep a car at the second.
 constexpr float kStandingSpeed = 0.4F;
+constexpr float kRollingSpeed = 3;
 
 // How a leg's time divides. A piece's moving time is `s_per_m` for each metre plus `pace` times its free-flow time.
 // Distances and times are signed: GPS error takes back on one leg what it added on another.
@@ -27,6 +30,11 @@ struct Split {
   float stood_s = 0;
   SegmentId stood_on;
 };
+
+bool may_stand(const Leg& leg) {
+  const bool rolls_on = leg.lately_m_s > kRollingSpeed && leg.path.length_m > kRollingSpeed * leg.elapsed_s;
+  return !rolls_on && leg.path.length_m < leg.jitter_m + kStandingSpeed * leg.elapsed_s;
+}
 
 Split split_time(const PieceGraph& graph, const Leg& leg, float cruise_m_s) {
   Split split;
@@ -42,7 +50,7 @@ Split split_time(const PieceGraph& graph, const Leg& leg, float cruise_m_s) {
   if ((leg.has_speedometer() || saw_a_stop) && cruise_m_s > 0) {
     split.s_per_m = 1 / cruise_m_s;
     split.stood_s = leg.elapsed_s - leg.path.length_m * split.s_per_m;
-  } else if (leg.path.length_m < leg.jitter_m + kStandingSpeed * leg.elapsed_s || free_flow_s <= 0) {
+  } else if (may_stand(leg) || free_flow_s <= 0) {
     split.pace = 1;
     split.stood_s = leg.elapsed_s - free_flow_s;
   } else {
@@ -51,11 +59,17 @@ Split split_time(const PieceGraph& graph, const Leg& leg, float cruise_m_s) {
   return split;
 }
 
+// Nothing tells for how long a device had been repeating the first place that is heard of it.
+bool may_begin_at_old_place(const PieceGraph& graph, const Leg& leg) {
+  return leg.is_first && !leg.has_speedometer() &&
+         leg.path.length_m > graph[leg.path.to.piece].free_flow_m_s() * leg.elapsed_s;
+}
+
 }  // namespace
 
 KESTREL_HOT_PATH void TripMeter::add(const PieceGraph& graph, const Leg& leg, const HoldMeter& sense,
                                      std::vector<Passage>& out) {
-  if (!leg.path.is_known() || !sense.has_driven()) {
+  if (!leg.path.is_known() || !sense.has_driven() || may_begin_at_old_place(graph, leg)) {
     *this = {};
     return;
   }
@@ -117,7 +131,8 @@ void TripMeter::flush(Passage& passage, const Leg& leg, std::vector<Passage>& ou
   if (passage.segment.valid() && passage.driven_m > 0) {
     passage.age_s += leg.age_s;
     passage.driver = leg.driver;
-    passage.trust = 1 / (1 + square(leg.speed_doubt_m_s() * (1 / kTrustedDoubt)));
+    const float doubt_m_s = std::min(leg.speed_doubt_m_s(), kUsualSpeed * leg.error_m / passage.driven_m);
+    passage.trust = 1 / (1 + square(doubt_m_s * (1 / kTrustedDoubt)));
     out.push_back(passage);
   }
   passage = {};
