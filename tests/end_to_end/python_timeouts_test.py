@@ -10,6 +10,7 @@ from kestrel_client import Client  # noqa: E402
 from kestrel_client.transport import Transport  # noqa: E402
 
 POINT = (1, 2)
+SNAPSHOT = mock.Mock(map="map")
 
 
 class Sent(Exception):
@@ -24,7 +25,7 @@ class Timeouts(unittest.TestCase):
             (100, lambda size: client.matrix([POINT] * size, POINT)),
             (5, lambda size: client.matrix([POINT] * size, [POINT] * 2, distances=True)),
             (8, lambda size: client.route([POINT] * size)),
-            (10_000, lambda size: client.navigate(POINT, POINT, mock.Mock(segments=[0] * size))),
+            (10_000, lambda size: client.navigate(POINT, POINT, mock.Mock(segments=[0] * size, snapshot=SNAPSHOT))),
         ]:
             for size, timeout in [(most_quick, 1), (most_quick + 1, 2)]:
                 self.assertRaises(Sent, call, size)

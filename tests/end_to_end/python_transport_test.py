@@ -25,6 +25,13 @@ from kestrel_client import Client  # noqa: E402
 from kestrel_client.transport import KestrelError, Transport  # noqa: E402
 
 
+class JsonTransport(Transport):
+    """The transport carries any bytes, and JSON is easier to read here."""
+
+    def call(self, method, request, timeout, **options):
+        return json.loads(Transport.call(self, method, json.dumps(request).encode(), timeout, **options))
+
+
 class Handler(http.server.BaseHTTPRequestHandler):
     """Gives the server's `replies` in turn, and after those the caller's port."""
 
@@ -38,6 +45,9 @@ class Handler(http.server.BaseHTTPRequestHandler):
         usual = 200, json.dumps({"port": self.client_address[1]} | self.server.extra)
         status, body, *headers = self.server.replies.pop(0) if self.server.replies else usual
         self.send_response(status)
+        self.send_header("Content-Type", "application/proto")
+        if snapshot := self.server.extra.get("snapshot"):
+            headers += [("Kestrel-Snapshot", snapshot["id"])] + [("Kestrel-No-Lease", "1")] * ("noLease" in snapshot)
         for header in headers:
             self.send_header(*header)
         self.send_header("Content-Length", str(len(body)))
@@ -77,7 +87,7 @@ class PythonTransport(unittest.TestCase):
     def transport_to(self, *servers, token=None):
         """It tries them in this order."""
         with mock.patch("random.randrange", return_value=0):
-            transport = Transport([f"127.0.0.1:{server.server_port}" for server in servers], token, None)
+            transport = JsonTransport([f"127.0.0.1:{server.server_port}" for server in servers], token, None)
         self.addCleanup(transport.close)
         return transport
 
@@ -88,7 +98,7 @@ class PythonTransport(unittest.TestCase):
         """A client in zone b, as a function that makes a call and says which zone answered it."""
         urls = {zone: [f"127.0.0.1:{server.server_port}" for server in some] for zone, some in servers.items()}
         transport = self.enterContext(Client(urls, zone="b"))._transport
-        return lambda: transport.call("Matrix", {}, PATIENCE_S)["zone"]
+        return lambda: JsonTransport.call(transport, "Matrix", {}, PATIENCE_S)["zone"]
 
     def test_calls_stay_in_the_zone_leave_it_at_a_failure_and_come_back(self):
         near = [self.serve(zone="b") for _ in range(3)]
@@ -212,7 +222,7 @@ from kestrel_client.transport import Transport
 class Buffer:
     transport = Transport(["127.0.0.1:{self.server.server_port}"], None, None)
     def __del__(self):
-        print(self.transport.call("PushProbes", {{}}, {PATIENCE_S}, writes=True))
+        print(self.transport.call("PushProbes", b"{{}}", {PATIENCE_S}, writes=True))
 buffer = Buffer()
 """
         out = subprocess.check_output([sys.executable, "-Bc", program], cwd=CLIENT, text=True, timeout=PATIENCE_S)

@@ -7,19 +7,23 @@ import threading
 import unittest
 from pathlib import Path
 
+from google.protobuf import json_format
 from harness import PATIENCE_S
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "clients/python"))
 from kestrel_client import Client  # noqa: E402
 from kestrel_client.answers import Receipt  # noqa: E402
+from kestrel_client.messages import pb  # noqa: E402
 
 
 class Handler(http.server.BaseHTTPRequestHandler):
     """Gives back the receipt as the reply."""
 
     def do_POST(self):
-        body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["receipt"].encode()
+        request = pb.CheckReceiptRequest.FromString(self.rfile.read(int(self.headers["Content-Length"])))
+        body = json_format.Parse(request.receipt, pb.CheckReceiptResponse()).SerializeToString()
         self.send_response(200)
+        self.send_header("Content-Type", "application/proto")
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)

@@ -1,7 +1,22 @@
 """Exact travel times under live traffic from a Kestrel cluster."""
 
-from .answers import Matrix, Navigation, Probe, Receipt, Route, Snapshot
+from .answers import Matrix, Navigation, Receipt, Route, Snapshot, Trace
+from .calls import Fix, MatrixCall, Point, Probe, RouteCall
 from .client import Client
 from .transport import KestrelError
 
-__all__ = ["Client", "KestrelError", "Matrix", "Navigation", "Probe", "Receipt", "Route", "Snapshot"]
+__all__ = [
+    "Client",
+    "Fix",
+    "KestrelError",
+    "Matrix",
+    "MatrixCall",
+    "Navigation",
+    "Point",
+    "Probe",
+    "Receipt",
+    "Route",
+    "RouteCall",
+    "Snapshot",
+    "Trace",
+]

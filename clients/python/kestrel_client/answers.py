@@ -1,12 +1,12 @@
-"""What the calls take and give. Times are in seconds and distances in metres."""
+"""What the calls give. Times are in seconds and distances in metres."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
-from typing import TypedDict
 
 import numpy as np
 import numpy.typing as npt
 
-from .transport import Json
+from .messages import Message
 
 Floats = npt.NDArray[np.float64]
 
@@ -22,27 +22,25 @@ class Snapshot:
     metric: str = ""
 
     @staticmethod
-    def read(reply: Json) -> "Snapshot":
-        cited = reply["snapshot"]
-        age = int(cited.get("ageMs", 0)) / 1000
-        degraded = cited.get("degraded", False), cited.get("degradedReason", "")
-        return Snapshot(int(cited["id"]), age, *degraded, cited["map"], cited.get("metric", ""))
+    def read(reply: Message) -> "Snapshot":
+        cited = reply.snapshot
+        return Snapshot(cited.id, cited.age_ms / 1000, cited.degraded, cited.degraded_reason, cited.map, cited.metric)
 
 
 # By ("source", "target" or "point", index).
 Moves = dict[tuple[str, int], tuple[float, float]]
 
 
-def read_moves(reply: Json) -> Moves:
-    return {(at["side"], at.get("index", 0)): (at.get("lon", 0), at.get("lat", 0)) for at in reply.get("moved", [])}
+def read_moves(reply: Message) -> Moves:
+    return {(at.side, at.index): (at.lon, at.lat) for at in reply.moved}
 
 
 # The time on foot between each point that is far from its road and that road. No duration includes it.
 Walks = dict[tuple[str, int], float]
 
 
-def read_walks(reply: Json) -> Walks:
-    return {(at["side"], at.get("index", 0)): at["durationMs"] / 1000 for at in reply.get("offRoad", [])}
+def read_walks(reply: Message) -> Walks:
+    return {(at.side, at.index): at.duration_ms / 1000 for at in reply.off_road}
 
 
 @dataclass(frozen=True)
@@ -57,18 +55,37 @@ class Matrix:
     # The new (lon, lat) of each point that a closure has moved.
     moved: Moves = field(default_factory=dict)
     off_road: Walks = field(default_factory=dict)
+    # If they were asked for: each point's `hint`.
+    source_hints: list[str] = field(default_factory=list, repr=False)
+    target_hints: list[str] = field(default_factory=list, repr=False)
 
     @staticmethod
-    def read(reply: Json, rows: int) -> "Matrix":
-        def table(values: list[float], unit: float) -> Floats:
-            numbers = np.array(values, dtype=np.float64).reshape(rows, -1)
+    def read(reply: Message, rows: int) -> "Matrix":
+        def table(values: Sequence[float], unit: float) -> Floats:
+            numbers = np.fromiter(values, np.float64, len(values)).reshape(rows, -1)
             return np.where(numbers < 0, np.inf, numbers / unit)
 
-        distances = table(reply["distancesM"], 1) if "distancesM" in reply else None
-        listed = reply.get("unplaced", []) + reply.get("unreachable", [])
-        problems = {(point["side"], point.get("index", 0)): point["reason"] for point in listed}
-        durations = table(reply["durationsMs"], 1000)
-        return Matrix(Snapshot.read(reply), durations, distances, problems, read_moves(reply), read_walks(reply))
+        return Matrix(
+            Snapshot.read(reply),
+            table(reply.durations_ms, 1000),
+            table(reply.distances_m, 1) if reply.distances_m else None,
+            {(point.side, point.index): point.reason for point in (*reply.unplaced, *reply.unreachable)},
+            read_moves(reply),
+            read_walks(reply),
+            [placement.hint for placement in reply.source_positions],
+            [placement.hint for placement in reply.target_positions],
+        )
+
+
+def _decode(polyline: str) -> Floats:
+    groups = np.frombuffer(polyline.encode(), dtype=np.uint8).astype(np.int64) - 63
+    # A number is groups of five bits, the lowest first, and ends with a group below 32.
+    sizes = np.diff(np.flatnonzero(groups < 32), prepend=-1)
+    starts = sizes.cumsum() - sizes
+    shifts = 5 * (np.arange(len(groups)) - starts.repeat(sizes))
+    zigzags = np.add.reduceat((groups & 31) << shifts, starts)
+    lat_lon: Floats = ((zigzags >> 1) ^ -(zigzags & 1)).reshape(-1, 2).cumsum(axis=0) / 1e6
+    return lat_lon[:, ::-1]
 
 
 @dataclass(frozen=True)
@@ -81,29 +98,22 @@ class Route:
     segments: list[int] = field(repr=False)
     moved: Moves = field(default_factory=dict)
     off_road: Walks = field(default_factory=dict)
+    # Each point's `hint`.
+    hints: list[str] = field(default_factory=list, repr=False)
 
     @property
     def coordinates(self) -> Floats:
         """The line, as rows of (lon, lat)."""
-        groups = np.frombuffer(self.polyline.encode(), dtype=np.uint8).astype(np.int64) - 63
-        # A number is groups of five bits, the lowest first, and ends with a group below 32.
-        sizes = np.diff(np.flatnonzero(groups < 32), prepend=-1)
-        starts = sizes.cumsum() - sizes
-        shifts = 5 * (np.arange(len(groups)) - starts.repeat(sizes))
-        zigzags = np.add.reduceat((groups & 31) << shifts, starts)
-        lat_lon: Floats = ((zigzags >> 1) ^ -(zigzags & 1)).reshape(-1, 2).cumsum(axis=0) / 1e6
-        return lat_lon[:, ::-1]
+        return _decode(self.polyline)
 
     def without_first(self, segments: int) -> "Route":
         """For the next call to `navigate`. Only `segments` changes."""
         return replace(self, segments=self.segments[segments:])
 
     @staticmethod
-    def read(reply: Json, snapshot: Snapshot) -> "Route":
-        duration = reply.get("durationMs", 0) / 1000
-        line, segments = reply["polyline"], reply.get("segments", [])
-        distance = reply.get("distanceM", 0.0)
-        return Route(snapshot, duration, distance, line, segments, read_moves(reply), read_walks(reply))
+    def read(reply: Message, snapshot: Snapshot) -> "Route":
+        path = reply.duration_ms / 1000, reply.distance_m, reply.polyline, list(reply.segments)
+        return Route(snapshot, *path, read_moves(reply), read_walks(reply), list(reply.hints))
 
 
 @dataclass(frozen=True)
@@ -118,27 +128,34 @@ class Navigation:
     segments_passed: int = 0
 
     @staticmethod
-    def read(reply: Json) -> "Navigation":
+    def read(reply: Message) -> "Navigation":
         snapshot = Snapshot.read(reply)
-        problem = reply["current"].get("problem", "")
-        remaining = None if problem else reply["current"].get("durationMs", 0) / 1000
-        best = Route.read(reply["best"], snapshot)
-        passed = reply["current"].get("segmentsPassed", 0)
-        return Navigation(snapshot, remaining, problem, best, reply.get("changeRoute", False), passed)
+        current, best = reply.current, Route.read(reply.best, snapshot)
+        remaining = None if current.problem else current.duration_ms / 1000
+        return Navigation(snapshot, remaining, current.problem, best, reply.change_route, current.segments_passed)
 
 
-class _Fix(TypedDict):
-    driver: str | int
-    unix_ms: float
-    lon: float
-    lat: float
+@dataclass(frozen=True)
+class Trace:
+    """The path on which a car made its fixes."""
 
+    snapshot: Snapshot
+    distance: float
+    # From 0 to 1.
+    confidence: float
+    # As in Route.
+    polyline: str = field(repr=False)
+    # Why the way between two fixes is not known, by their indexes.
+    gaps: dict[tuple[int, int], str]
 
-class Probe(_Fix, total=False):
-    heading: float
-    speed: float
-    accuracy: float
-    vehicle: str
+    @property
+    def coordinates(self) -> Floats:
+        return _decode(self.polyline)
+
+    @staticmethod
+    def read(reply: Message) -> "Trace":
+        gaps = {(gap.from_index, gap.to_index): gap.reason for gap in reply.gaps}
+        return Trace(Snapshot.read(reply), reply.distance_m, reply.confidence, reply.polyline, gaps)
 
 
 @dataclass(frozen=True)
@@ -151,6 +168,6 @@ class Receipt:
     ignored: int = 0
 
     @staticmethod
-    def read(reply: Json) -> "Receipt":
-        rejected = {probe.get("index", 0): probe["reason"] for probe in reply.get("rejected", [])}
-        return Receipt(reply.get("receipt", ""), reply.get("accepted", 0), rejected, reply.get("ignored", 0))
+    def read(reply: Message) -> "Receipt":
+        rejected = {probe.index: probe.reason for probe in reply.rejected}
+        return Receipt(reply.receipt, reply.accepted, rejected, reply.ignored)

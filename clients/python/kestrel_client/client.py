@@ -1,25 +1,15 @@
 """The calls."""
 
-import math
-import operator
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any
 
-import numpy as np
-import numpy.typing as npt
-
-from .answers import Matrix, Navigation, Probe, Receipt, Route, Snapshot
-from .transport import LOCK, Json, KestrelError, Transport
+from .answers import Matrix, Navigation, Receipt, Route, Snapshot, Trace
+from .calls import Fix, MatrixCall, Points, Probe, Query, RouteCall, checked, fields_of, fields_of_points, on_wire
+from .gatherer import MAX_WORK, Gatherer, batch_of
+from .messages import Message, decode_reply, outcome_of, pb
+from .transport import LOCK, KestrelError, Transport
 
 # Nodes queue larger calls behind each other.
-MAX_QUICK_PAIRS = 100
-MAX_QUICK_STOPS = 8
 MAX_QUICK_SEGMENTS = 10_000
-# So that ids may be numbers, and times may come from time.time() * 1000.
-_WIRE_TYPES: dict[str, type] = {"driver": str, "unix_ms": int}
-_POINT = ("lon", "lat", "heading")
-# On the wire, a coordinate that is left out would mean 0.
-_NOWHERE: Json = {"lon": "NaN", "lat": "NaN"}
 
 Urls = str | Sequence[str]
 
@@ -38,33 +28,21 @@ def _split_by_zone(urls: Urls | Mapping[str, Urls], zone: str | None) -> tuple[l
     return near, [url for name, some in urls.items() if name != zone for url in _listed(some)]
 
 
-def _points(name: str, points: npt.ArrayLike) -> list[Json]:
-    if isinstance(points, (list, tuple)) and set(map(operator.length_hint, points)) == {2, 3}:
-        points = [[*row, math.nan][:3] for row in points]
-    rows = np.atleast_2d(np.asarray(points, dtype=np.float64))
-    if rows.ndim != 2 or rows.shape[1] not in (2, 3):
-        raise ValueError(f"{name} must be rows of (lon, lat) or (lon, lat, heading), not of shape {rows.shape}")
-    lists: Any = rows.tolist()  # NumPy 2's types do not know that there are two dimensions.
-    return [_NOWHERE | {field: value for field, value in zip(_POINT, row) if math.isfinite(value)} for row in lists]
-
-
-def _probe(probe: Probe) -> Json:
-    """Leaves out what is unknown, and leaves what is wrong for the cluster to reject, so that the rest is kept."""
-    fields = dict(_NOWHERE)
-    for name, given in probe.items():
-        value: Any = given.item() if isinstance(given, np.generic) else given
-        if isinstance(value, float) and not math.isfinite(value):
-            value = None
-        if value is not None:
-            fields[name] = _WIRE_TYPES[name](value) if name in _WIRE_TYPES else value
-    return fields
+def _read_result(result: Message, query: Query) -> Matrix | Route | KestrelError:
+    reply = outcome_of(result)
+    if isinstance(reply, KestrelError):
+        return reply
+    if query.method == "Route":
+        return Route.read(reply, Snapshot.read(reply))
+    return Matrix.read(reply, len(query.request.sources))
 
 
 class Client:
     """Calls a cluster through any of `urls`. Safe to share between threads, which then share one snapshot floor.
 
-    A point is (lon, lat) or (lon, lat, heading), where a heading of NaN is unknown. Points are a list or an array of
-    them, or one alone. Every call is retried on the other URLs until its timeout, and then raises KestrelError.
+    A point is (lon, lat), (lon, lat, heading) or a Point, where a heading of NaN is unknown. Points are a list or an
+    array of them, or one alone. Every call is retried on the other URLs until its timeout, and then raises
+    KestrelError. Small calls that many threads make at once travel together.
 
     `urls` may be a dict with the URLs of each zone. Calls then go to those of the caller's `zone` while they work.
     """
@@ -82,10 +60,11 @@ class Client:
         # to none. Turn it on where a stale time is worse, as in a fare. See journal/defaults.md.
         refuse_degraded: bool = False,
     ) -> None:
-        """`bulk_timeout` is for probes, for matrices of over 100 pairs, or 10 with distances to several targets, for
-        routes of over 8 points, and for navigating along over 10,000 segments."""
+        """`bulk_timeout` is for probes, traces and large batches, for matrices of over 100 pairs, or 10 with distances
+        to several targets, for routes of over 8 points, and for navigating along over 10,000 segments."""
         near, far = _split_by_zone(urls, zone)
         self._transport = Transport(near + far, token, ca_file, near=len(near))
+        self._gatherer = Gatherer(self._transport)
         self._timeout = timeout
         self._bulk_timeout = bulk_timeout
         self._refuse_degraded = refuse_degraded
@@ -111,59 +90,84 @@ class Client:
 
     # `distances` adds each pair's length. Off, as a matching call then takes 172 to 180 µs of a node's CPU, against 73
     # to 83. Turn it on if you rank or price by distance. See journal/matching-call.md.
+    # `hints` adds each point's hint, which saves a node placing that point again. Off, as it enlarges the reply. Turn
+    # it on if the same points come in several calls. See journal/batches.md.
     def matrix(
-        self, sources: npt.ArrayLike, targets: npt.ArrayLike, *, distances: bool = False, profile: str = "car"
+        self, sources: Points, targets: Points, *, distances: bool = False, hints: bool = False, profile: str = "car"
     ) -> Matrix:
-        rows, columns = _points("sources", sources), _points("targets", targets)
-        request = {"sources": rows, "targets": columns, "withDistances": distances}
-        work = len(rows) * len(columns) * (10 if distances and len(columns) > 1 else 1)
-        return Matrix.read(self._query("Matrix", request, profile, work > MAX_QUICK_PAIRS), len(rows))
+        query = MatrixCall(sources, targets, distances, hints, profile).query()
+        return Matrix.read(self._ask(query), len(query.request.sources))
 
-    def route(self, points: npt.ArrayLike, *, profile: str = "car") -> Route:
-        stops = _points("points", points)
-        reply = self._query("Route", {"points": stops, "withPositions": True}, profile, len(stops) > MAX_QUICK_STOPS)
+    def route(self, points: Points, *, profile: str = "car") -> Route:
+        reply = self._ask(RouteCall(points, profile).query())
         return Route.read(reply, Snapshot.read(reply))
+
+    def batch(self, calls: Iterable[MatrixCall | RouteCall]) -> list[Matrix | Route | KestrelError]:
+        """Each call's answer, or the error that it would raise alone. All are under one snapshot."""
+        queries = [call.query() for call in calls]
+        for query in queries:
+            query.request.refuse_degraded = self._refuse_degraded
+        request = batch_of(queries)
+        request.min_snapshot = self._floor
+        is_bulk = any(query.is_bulk for query in queries) or sum(query.work for query in queries) > MAX_WORK
+        reply = self._call("Batch", request, self._bulk_timeout if is_bulk else self._timeout)
+        self.raise_floor(reply.snapshot_id)
+        return [_read_result(result, query) for result, query in zip(reply.results, queries, strict=True)]
 
     def navigate(
         self,
-        position: npt.ArrayLike,
-        destination: npt.ArrayLike,
+        position: Points,
+        destination: Points,
         route: Route,
         *,
         min_saving: float | None = None,
         profile: str = "car",
     ) -> Navigation:
         """`min_saving` is how many seconds the best route must save for `change_route` to be set."""
-        (start,), (end,) = _points("position", position), _points("destination", destination)
-        request: Json = {"position": start, "destination": end, "segments": route.segments, "map": route.snapshot.map}
-        if min_saving is not None:
-            request["minSavingMs"] = round(min_saving * 1000)
-        return Navigation.read(self._query("Navigate", request, profile, len(route.segments) > MAX_QUICK_SEGMENTS))
+        (start,), (end,) = fields_of_points("position", position), fields_of_points("destination", destination)
+        with checked():
+            request = pb.NavigateRequest(position=start, destination=end, segments=route.segments)
+            request.map, request.profile = route.snapshot.map, on_wire(profile)
+            if min_saving is not None:
+                request.min_saving_ms = round(min_saving * 1000)
+        has_trails = bool(request.position.trail) or request.position.HasField("accuracy")
+        is_bulk = len(route.segments) > MAX_QUICK_SEGMENTS
+        return Navigation.read(self._ask(Query("Navigate", request, is_bulk, has_trails=has_trails)))
+
+    def match(self, fixes: Iterable[Fix], *, profile: str = "car") -> Trace:
+        """The path of a whole trip of any date, whose fixes are oldest first."""
+        listed = list(fixes)
+        with checked():
+            request = pb.MatchRequest(fixes=[fields_of(fix) for fix in listed], profile=on_wire(profile))
+        return Trace.read(self._ask(Query("Match", request, is_bulk=True)))
 
     def push_probes(self, probes: Iterable[Probe]) -> Receipt:
         """Returns once a majority of ingest nodes has synced the accepted probes."""
-        request = {"probes": [_probe(probe) for probe in probes]}
-        return Receipt.read(self._transport.call("PushProbes", request, self._bulk_timeout, writes=True))
+        listed = list(probes)
+        with checked():
+            request = pb.PushProbesRequest(probes=[fields_of(probe) for probe in listed])
+        return Receipt.read(self._call("PushProbes", request, self._bulk_timeout, writes=True))
 
     def check_receipt(self, receipt: Receipt) -> int | None:
         """The id of a published snapshot that covers the batch, if one does yet."""
-        reply = self._transport.call("CheckReceipt", {"receipt": receipt.receipt}, self._bulk_timeout)
-        if "snapshotId" in reply and not reply.get("notInService"):
-            self.raise_floor(int(reply["snapshotId"]))
-        return int(reply["snapshotId"]) if "snapshotId" in reply else None
+        reply = self._call("CheckReceipt", pb.CheckReceiptRequest(receipt=receipt.receipt), self._bulk_timeout)
+        if not reply.not_in_service:
+            self.raise_floor(reply.snapshot_id)
+        return int(reply.snapshot_id) if reply.HasField("snapshot_id") else None
 
-    def _query(self, method: str, request: Json, profile: str, is_bulk: bool) -> Json:
-        terms = {"minSnapshot": str(self._floor), "refuseDegraded": self._refuse_degraded}
-        metric = "" if profile == "car" else profile
-        if metric:
-            terms["profile"] = profile
-        timeout = self._bulk_timeout if is_bulk else self._timeout
+    def _call(self, method: str, request: Message, timeout: float, *, writes: bool = False) -> Message:
+        return decode_reply(method, self._transport.call(method, request.SerializeToString(), timeout, writes=writes))
+
+    def _ask(self, query: Query) -> Message:
+        query.request.min_snapshot, query.request.refuse_degraded = self._floor, self._refuse_degraded
         try:
-            reply = self._transport.call(method, request | terms, timeout)
+            reply = self._gatherer.call(query, self._bulk_timeout if query.is_bulk else self._timeout)
         except KestrelError as failure:
             self.raise_floor(failure.snapshot_id or 0)
             raise
-        self.raise_floor(int(reply["snapshot"]["id"]))
-        if reply["snapshot"].get("metric", "") != metric:
+        self.raise_floor(reply.snapshot.id)
+        if (metric := query.request.profile) != reply.snapshot.metric:
             raise KestrelError("failed_precondition", f"a node did not answer under the metric '{metric}'")
+        if query.has_trails and not reply.snapshot.with_trails:
+            raise KestrelError("failed_precondition", "a node ignored a trail or an accuracy; upgrade the cluster")
         return reply

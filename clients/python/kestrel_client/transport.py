@@ -12,12 +12,12 @@ import sys
 import threading
 import time
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NamedTuple
 from urllib.parse import SplitResult, urlsplit
 
 from .connection import Connection
 
-Json = dict[str, Any]
+PROTO = "application/proto"
 
 CODES = """canceled unknown invalid_argument deadline_exceeded not_found already_exists permission_denied
     resource_exhausted failed_precondition aborted out_of_range unimplemented internal unavailable data_loss
@@ -70,7 +70,15 @@ class _BrokenOff(KestrelError):
     """The request was sent, and no reply came."""
 
 
-Outcomes = queue.SimpleQueue[tuple[int, Json | KestrelError]]
+class _Reply(NamedTuple):
+    body: bytes
+    # None unless it names a snapshot.
+    lacks_lease: bool | None
+
+
+# The method, the body and the headers.
+_Request = tuple[str, bytes, dict[str, str]]
+Outcomes = queue.SimpleQueue[tuple[int, _Reply | KestrelError]]
 
 
 def _telling(cause: KestrelError, failures: list[KestrelError], writes: bool, is_awaited: bool) -> KestrelError:
@@ -122,7 +130,7 @@ class Transport:
         self._nodes = [_parse_url(url) for url in urls]
         if not self._nodes:
             raise ValueError("give one or more URLs such as http://127.0.0.1:8470")
-        self._headers = {"Content-Type": "application/json"} | _authorization(token)
+        self._headers = {"Content-Type": PROTO} | _authorization(token)
         uses_tls = any(node.scheme == "https" for node in self._nodes)
         self._tls = ssl.create_default_context(cafile=ca_file) if uses_tls else None
         self._idle: list[list[Connection]] = [[] for _ in self._nodes]
@@ -133,10 +141,13 @@ class Transport:
         self._scouted = self._preferred
         self._next_scout = 0.0
 
-    def call(self, method: str, request: Json, timeout: float, *, writes: bool = False) -> Json:
-        """A call that `writes` fails with deadline_exceeded if any attempt may have been carried out."""
+    def call(
+        self, method: str, body: bytes, timeout: float, *, writes: bool = False, is_gathered: bool = False
+    ) -> bytes:
+        """A call that `writes` fails with deadline_exceeded if any attempt may have been carried out. A batch that
+        `is_gathered` fails as soon as a node turns it down, as that node may take its calls singly."""
         deadline = time.monotonic() + min(timeout, MAX_TIMEOUT_S)
-        body = json.dumps(request, separators=(",", ":"), allow_nan=False).encode()
+        headers = self._headers | ({"Kestrel-Gathered": "1"} if is_gathered else {})
         if len(body) > MAX_BODY_BYTES:
             message = f"a body of {len(body)} bytes is over the limit of {MAX_BODY_BYTES}; split the request"
             raise KestrelError("invalid_argument", message)
@@ -158,20 +169,21 @@ class Transport:
                 due = (now + deadline) / 2 if untried else math.inf
                 if is_coming_home:
                     due, is_coming_home = min(due, now + HEAD_START_S), False
-                self._start(awaited[-1], method, body, deadline, due, outcomes)
+                self._start(awaited[-1], (method, body, headers), deadline, due, outcomes)
             try:
                 node, outcome = outcomes.get(timeout=min(due, deadline) - now)
             except queue.Empty:
                 continue
             awaited.remove(node)
             if not isinstance(outcome, KestrelError):
-                if "snapshot" in outcome:
-                    self._preferred, self._lacks_lease = node, outcome["snapshot"].get("noLease", False)
+                if outcome.lacks_lease is not None:
+                    self._preferred, self._lacks_lease = node, outcome.lacks_lease
                 elif node < self._near:
                     self._preferred = node
-                return outcome
+                return outcome.body
             failures.append(outcome)
-            if outcome.code not in RETRIED_CODES | LOCAL_CODES and outcome.retry_after is None:
+            tried_again = RETRIED_CODES if is_gathered else RETRIED_CODES | LOCAL_CODES
+            if outcome.code not in tried_again and outcome.retry_after is None:
                 raise _telling(outcome, failures, writes, bool(awaited)) from outcome.__cause__
             is_refused = any(failure.code in LOCAL_CODES for failure in failures)
             if (is_refused and not untried) or not self._may_retry(outcome):
@@ -229,12 +241,12 @@ class Transport:
                 return self._idle[node].pop()
         return Connection(self._nodes[node], self._tls, deadline)
 
-    def _start(self, node: int, method: str, body: bytes, deadline: float, next_due: float, outcomes: Outcomes) -> None:
+    def _start(self, node: int, request: _Request, deadline: float, next_due: float, outcomes: Outcomes) -> None:
         """On a thread, so that a slow attempt can still win, and a look-up, which takes no timeout, be left behind."""
 
         def attempt(until: float) -> None:
             try:
-                outcomes.put((node, self._attempt(node, method, body, until)))
+                outcomes.put((node, self._attempt(node, request, until)))
             except KestrelError as failure:
                 outcomes.put((node, failure))
 
@@ -244,15 +256,17 @@ class Transport:
                 return threading.Thread(target=attempt, args=[deadline], daemon=True).start()
         attempt(min(next_due, deadline))
 
-    def _attempt(self, node: int, method: str, body: bytes, deadline: float) -> Json:
+    def _attempt(self, node: int, request: _Request, deadline: float) -> _Reply:
+        method, body, headers = request
         patience = deadline - time.monotonic()
         # The node is told to give up a little sooner, so that its reason arrives in time.
-        headers = self._headers | {"Connect-Timeout-Ms": str(max(1, int(patience * 900)))}
+        headers = headers | {"Connect-Timeout-Ms": str(max(1, int(patience * 900)))}
         connection = None
         try:
             connection = self._connection(node, deadline)
             response, content = connection.post(f"/kestrel.v1.Kestrel/{method}", body, headers, deadline)
-            reply: Json | None = json.loads(content) if response.status == 200 else None
+            if response.status == 200 and response.headers.get_content_type() != PROTO:
+                raise ValueError("the reply is not protobuf")
         except (OSError, http.client.HTTPException, ValueError) as cause:
             if connection:
                 connection.close()
@@ -268,8 +282,10 @@ class Transport:
         else:
             with LOCK:
                 self._idle[node].append(connection)
-        if reply is None:
-            if response.getheader("Kestrel-Snapshot"):  # "No route" is an answer too.
-                self._preferred, self._lacks_lease = node, response.getheader("Kestrel-No-Lease") is not None
+        is_answer = response.getheader("Kestrel-Snapshot") is not None  # "No route" is one too.
+        lacks_lease = response.getheader("Kestrel-No-Lease") is not None
+        if response.status != 200:
+            if is_answer:
+                self._preferred, self._lacks_lease = node, lacks_lease
             raise _error_in(response, content)
-        return reply
+        return _Reply(content, lacks_lease if is_answer else None)

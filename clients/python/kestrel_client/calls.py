@@ -1,0 +1,155 @@
+"""What the calls take, and how it becomes their requests."""
+
+import contextlib
+import math
+import operator
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, TypedDict
+
+import numpy as np
+import numpy.typing as npt
+
+from .messages import Message, pb
+from .transport import KestrelError
+
+# So that ids may be numbers, and times may come from time.time() * 1000. Other fields are floats.
+_FIELD_TYPES: dict[str, type] = {"driver": str, "vehicle": str, "unix_ms": int}
+
+
+class _Place(TypedDict):
+    unix_ms: float
+    lon: float
+    lat: float
+
+
+class Fix(_Place, total=False):
+    heading: float
+    speed: float
+    accuracy: float
+    vehicle: str
+
+
+class Probe(Fix):
+    driver: str | int
+
+
+@dataclass(frozen=True)
+class Point:
+    """For a point that has more than (lon, lat, heading)."""
+
+    lon: float
+    lat: float
+    heading: float | None = None
+    # This point's hint from an earlier answer.
+    hint: str = ""
+    # The driver's earlier fixes, oldest first. The rest count with a trail, and are as in a fix.
+    trail: Sequence[Fix] = ()
+    unix_ms: float | None = None
+    speed: float | None = None
+    accuracy: float | None = None
+
+
+Points = npt.ArrayLike | Point | Sequence[Point | npt.ArrayLike]
+
+
+@contextlib.contextmanager
+def checked() -> Iterator[None]:
+    """What does not fit a message is refused as a node would refuse it."""
+    try:
+        yield
+    except (TypeError, ValueError) as cause:
+        raise KestrelError("invalid_argument", str(cause)) from cause
+
+
+def fields_of(fix: Mapping[str, Any]) -> dict[str, Any]:
+    """Leaves out what is unknown, and leaves what is wrong for the cluster to reject, so that the rest is kept."""
+    # On the wire, a coordinate that is left out would mean 0.
+    fields = {"lon": math.nan, "lat": math.nan}
+    for name, value in fix.items():
+        if value is not None and (not isinstance(value, (float, np.floating)) or math.isfinite(value)):
+            name = "unix_ms" if name == "unixMs" else name
+            fields[name] = _FIELD_TYPES.get(name, float)(value)
+    return fields
+
+
+def _fields_of_point(point: Point) -> dict[str, Any]:
+    with checked():
+        own = fields_of(vars(point) | {"hint": None, "trail": None})
+        return own | {"hint": point.hint, "trail": [pb.Fix(**fields_of(fix)) for fix in point.trail]}
+
+
+def fields_of_points(name: str, points: Points) -> list[dict[str, Any]]:
+    given: Any = points
+    if isinstance(given, Point):
+        return [_fields_of_point(given)]
+    if isinstance(given, (list, tuple)):
+        if any(isinstance(one, Point) for one in given):
+            return [fields for one in given for fields in fields_of_points(name, one)]
+        if set(map(operator.length_hint, given)) == {2, 3}:
+            given = [[*row, math.nan][:3] for row in given]
+    rows = np.atleast_2d(np.asarray(given, dtype=np.float64))
+    if rows.ndim != 2 or rows.shape[1] not in (2, 3):
+        raise ValueError(f"{name} must be rows of (lon, lat) or (lon, lat, heading), not of shape {rows.shape}")
+    lists: Any = rows.tolist()  # NumPy 2's types do not know that there are two dimensions.
+    return [
+        {"lon": row[0], "lat": row[1], "heading": row[2] if len(row) == 3 and math.isfinite(row[2]) else None}
+        for row in lists
+    ]
+
+
+@dataclass
+class Query:
+    """A request, and what the nodes make of its size."""
+
+    method: str
+    request: Message
+    # Nodes queue larger calls behind each other.
+    is_bulk: bool
+    # What it costs a node, in single trips. 0 if it cannot be in a batch.
+    work: int = 0
+    is_matching: bool = False
+    # Whether it has what a node of 0.8.0 would ignore.
+    has_trails: bool = False
+
+
+def _trail_fixes(points: list[dict[str, Any]]) -> int:
+    return sum(len(point["trail"]) for point in points if "trail" in point)
+
+
+def on_wire(profile: str) -> str:
+    return "" if profile == "car" else profile
+
+
+@dataclass(frozen=True)
+class MatrixCall:
+    """The arguments of Client.matrix, for a batch."""
+
+    sources: Points
+    targets: Points
+    distances: bool = False
+    hints: bool = False
+    profile: str = "car"
+
+    def query(self) -> Query:
+        rows, columns = fields_of_points("sources", self.sources), fields_of_points("targets", self.targets)
+        request = pb.MatrixRequest(sources=rows, targets=columns, profile=on_wire(self.profile))
+        request.with_distances, request.with_positions = bool(self.distances), bool(self.hints)
+        pairs, fixes = len(rows) * len(columns), _trail_fixes(rows + columns)
+        is_bulk = pairs > (10 if self.distances and len(columns) > 1 else 100)
+        work = (1 + pairs // 7) * (2 if self.distances else 1) + fixes
+        return Query("Matrix", request, is_bulk, work, len(rows) > 1 and len(columns) == 1, fixes > 0)
+
+
+@dataclass(frozen=True)
+class RouteCall:
+    """The arguments of Client.route, for a batch."""
+
+    points: Points
+    profile: str = "car"
+
+    def query(self) -> Query:
+        stops = fields_of_points("points", self.points)
+        request = pb.RouteRequest(points=stops, with_positions=True, profile=on_wire(self.profile))
+        fixes = _trail_fixes(stops)
+        return Query("Route", request, len(stops) > 8, 3 * max(len(stops) - 1, 1) + fixes, has_trails=fixes > 0)
