@@ -58,6 +58,13 @@ struct TestNode {
     serve(kLeg);
     serve(kFill);
     serve(kWeigh);
+    router.handle(kShare, [this](const auto& call) {
+      if (lacks_batch) return call.reply(error(Code::kUnimplemented, "no such method"));
+      const StagedPtr staged = shelf.find(call.request().snapshot());
+      if (!staged) return call.reply(error(Code::kAborted, "no such snapshot"));
+      engine.answer_share(call.request(), staged, call.deadline(),
+                          [call](const Result<v1::BatchResponse>& results) { call.reply(results); });
+    });
     server.start(router);
   }
   ~TestNode() { server.stop(); }
@@ -84,7 +91,7 @@ struct TestNode {
   template <typename Response, typename Request>
   Result<Response> ask(const Request& request) {
     const auto answer = std::make_shared<std::promise<Result<Response>>>();
-    const Terms terms{request.min_snapshot(), {}, BootClock::now() + patience};
+    const BatchTerms terms{{request.min_snapshot(), {}, BootClock::now() + patience}};
     server.loop(0).post([&] {
       engine.answer(request, terms,
                     Done<Response>{[answer](Result<Response> got) { answer->set_value(std::move(got)); }});
@@ -93,7 +100,9 @@ struct TestNode {
   }
   Result<v1::MatrixResponse> matrix(const v1::MatrixRequest& request) { return ask<v1::MatrixResponse>(request); }
   Result<v1::RouteResponse> route(const v1::RouteRequest& request) { return ask<v1::RouteResponse>(request); }
+  Result<v1::BatchResponse> batch(const v1::BatchRequest& request) { return ask<v1::BatchResponse>(request); }
 
+  std::atomic<bool> lacks_batch = false;
   Duration patience = net::kPatience;
   Shelf shelf;
   net::Router router;
@@ -281,6 +290,76 @@ TEST_F(Street, StartsAgainOnTheNextMapOnceReplicasHaveDroppedTheLast) {
   const auto answer = cluster.nodes[0].matrix(trip);
   ASSERT_TRUE(answer) << answer.error().message;
   EXPECT_NEAR(answer->durations_ms(0), 220'000, 400);
+}
+
+// Along the street from its start, and then from each junction to the next.
+class StreetBatch : public Street {
+ protected:
+  StreetBatch() {
+    for (const char to : std::string{"BCDEFGHIJKL"}) {
+      for (const char from : {'A', static_cast<char>(to - 1)}) {
+        v1::MatrixRequest& call = *batch.add_calls()->mutable_matrix();
+        *call.add_sources() = point_at(town.place(from));
+        *call.add_targets() = point_at(town.place(to));
+      }
+    }
+  }
+
+  // Returns how many calls have failed.
+  int expect_answers_of_whole_node(const Result<v1::BatchResponse>& answer) {
+    const v1::BatchResponse results = value_or_fail(answer);
+    int failed = 0;
+    for (int call = 0; call < batch.calls_size(); ++call) {
+      if (results.results(call).has_error()) {
+        EXPECT_EQ(results.results(call).error().code(), "unavailable");
+        ++failed;
+        continue;
+      }
+      const v1::MatrixResponse alone = *cluster.whole().matrix(batch.calls(call).matrix());
+      EXPECT_EQ(results.results(call).matrix().durations_ms(0), alone.durations_ms(0));
+      EXPECT_EQ(results.results(call).matrix().snapshot().id(), alone.snapshot().id());
+    }
+    return failed;
+  }
+
+  v1::BatchRequest batch;
+};
+
+TEST_F(StreetBatch, StartsAgainWholeOnTheNextMapOnceAReplicaHasDroppedTheLast) {
+  const test::Town next{"A-B-C-D-E-F-G-H-I-J-K-L", {.build = {.region_segments = 10, .leaf_junctions = 2}}};
+  Staged switched = stage(next.map(), 2, [](SegmentId) { return map::Speed::from_kmh(18); });
+  switched.map_key = key_of_map(next.map().id());
+  for (const uint32_t node : {0, 1}) cluster.put(node, at_kmh(1, 36));
+  cluster.put(TestCluster::kShards, switched);
+  const std::jthread late_switch{[&] {
+    std::this_thread::sleep_for(100ms);
+    cluster.nodes[0].put(switched, [](RegionId) { return true; });
+  }};
+  EXPECT_EQ(expect_answers_of_whole_node(cluster.nodes[0].batch(batch)), 0);
+}
+
+TEST_F(StreetBatch, WaitsForAReplicaToStageItsSnapshot) {
+  for (const uint32_t node : {0, 1, 3}) cluster.put(node, at_kmh(2, 18));
+  const std::jthread slow_replica{[&] {
+    std::this_thread::sleep_for(100ms);
+    cluster.put(2, at_kmh(2, 18));
+  }};
+  EXPECT_EQ(expect_answers_of_whole_node(cluster.nodes[0].batch(batch)), 0);
+}
+
+TEST_F(StreetBatch, AsksAReplicaThatLacksBatchForPieces) {
+  cluster.put(at_kmh(1, 36));
+  cluster.nodes[1].lacks_batch = true;
+  EXPECT_EQ(expect_answers_of_whole_node(cluster.nodes[0].batch(batch)), 0);
+}
+
+TEST_F(StreetBatch, ARegionThatIsDownFailsOnlyTheCallsThatFailAlone) {
+  cluster.put(at_kmh(1, 36));
+  cluster.nodes[1].server.stop();
+  const auto fails_alone = [&](const v1::BatchCall& call) { return !cluster.nodes[0].matrix(call.matrix()); };
+  const auto failing = std::count_if(batch.calls().begin(), batch.calls().end(), fails_alone);
+  EXPECT_THAT(failing, testing::AllOf(testing::Gt(0), testing::Lt(batch.calls_size())));
+  EXPECT_EQ(expect_answers_of_whole_node(cluster.nodes[0].batch(batch)), failing);
 }
 
 TEST_F(Street, ANodeThatASwitchHasLeftBehindPassesCallsOn) {
