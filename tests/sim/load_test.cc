@@ -16,7 +16,7 @@ using test::city;
 
 Coordinate place_of(const v1::Point& point) { return Coordinate::from_degrees(point.lon(), point.lat()); }
 
-// Answers matrices after 20 ms, and refuses routes.
+// Answers matrices after 20 ms, refuses routes, and gives a batch no results.
 class SlowService final : public Service {
  public:
   unsigned threads() const override { return 1; }
@@ -26,6 +26,9 @@ class SlowService final : public Service {
   }
   void call(unsigned /*thread*/, v1::RouteRequest /*request*/, Done<v1::RouteResponse> done) override {
     answer([this, done] { done(tl::unexpected{refusal}); });
+  }
+  void call(unsigned /*thread*/, v1::BatchRequest /*request*/, Done<v1::BatchResponse> done) override {
+    answer([done] { done(v1::BatchResponse{}); });
   }
   SnapshotId snapshot(unsigned /*thread*/) const override { return 1; }
 
