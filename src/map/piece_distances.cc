@@ -73,6 +73,17 @@ uint64_t measure(const uint32_t* starts, const uint32_t* ends, size_t count, con
   return within & ~uint64_t{0} >> (PieceDistances::kMaxPieces - count);
 }
 
+uint64_t ending_at(const uint32_t* starts, const uint32_t* ends, size_t count, uint32_t word) {
+  constexpr hn::RebindToUnsigned<decltype(kFloats)> kWords;
+  const auto wanted = hn::Set(kWords, word);
+  uint64_t found = 0;
+  for (size_t first = 0; first < count; first += hn::Lanes(kWords)) {
+    const auto is_end = hn::Or(hn::LoadU(kWords, starts + first) == wanted, hn::LoadU(kWords, ends + first) == wanted);
+    found |= bits_of(hn::RebindMask(kFloats, is_end)) << first;
+  }
+  return found & ~uint64_t{0} >> (PieceDistances::kMaxPieces - count);
+}
+
 // The steps are those of PinScores, in its order, so that they round alike.
 HWY_INLINE void search_tile(Likeliest& search) {
   const auto one = hn::Set(kFloats, 1.0F), none = hn::Set(kFloats, std::numeric_limits<float>::max());
@@ -137,10 +148,15 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace kestrel::map {
 
+HWY_EXPORT(ending_at);
 HWY_EXPORT(measure);
 HWY_EXPORT(search_tiles);
 
 void find_likeliest(std::span<Likeliest> searches) { HWY_DYNAMIC_DISPATCH(search_tiles)(searches); }
+
+uint64_t pieces_ending_at(const uint32_t* starts, const uint32_t* ends, size_t count, uint32_t word) {
+  return HWY_DYNAMIC_DISPATCH(ending_at)(starts, ends, count, word);
+}
 
 uint64_t measure_pieces(const uint32_t* starts, const uint32_t* ends, size_t count, const Viewpoint& from,
                         float limit_m2, PieceDistances& distances) {

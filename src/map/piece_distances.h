@@ -31,6 +31,9 @@ struct PieceDistances {
 uint64_t measure_pieces(const uint32_t* starts, const uint32_t* ends, size_t count, const Viewpoint& from,
                         float limit_m2, PieceDistances& distances);
 
+// Likewise, returns a bit for each that has this word for its start or its end.
+uint64_t pieces_ending_at(const uint32_t* starts, const uint32_t* ends, size_t count, uint32_t word);
+
 // A unit vector, and the penalty of a piece at right angles to it. All are 0 for a pin without a heading.
 struct Aim {
   float east = 0;

@@ -17,13 +17,10 @@ struct Step {
   float per_metre = 0;
 };
 
-// Starts loading both of a piece's segments.
-inline void prefetch_segments(const Map& map, const TilePieces& pieces, size_t index) {
-  for (const PieceRow row : {kForwardRow, kBackwardRow}) {
-    const Segment* segment = map.arrays().segments.data() + (pieces.row(row)[index] & WayWord::kSegmentMask);
-    prefetch(segment);
-    prefetch(&segment->flags);
-  }
+// The least length that so many units of offset have on a piece's road. The spare unit and tenth cover rounding.
+inline float at_least_m(const NearPiece& piece, const Step& step, uint16_t units) {
+  const uint32_t offsets = piece.word(kOffsetsRow);
+  return 0.9F * units / (static_cast<float>((offsets >> 16) - (offsets & 0xffff) + 1) * step.per_metre);
 }
 
 // Borrows the map and the pin.

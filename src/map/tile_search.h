@@ -120,6 +120,10 @@ struct NearPiece {
     const Coordinate last = pieces.point(kEndRow, index);
     return {last.x - first.x, last.y - first.y};
   }
+  // For kStartRow or kEndRow.
+  bool ends_road_at(PieceRow end) const {
+    return static_cast<uint16_t>((word(kOffsetsRow) ^ uint32_t{Position::kEnd} << 16) >> 16 * end) == 0;
+  }
   // Along the forward segment.
   uint16_t offset() const {
     const auto first = static_cast<float>(word(kOffsetsRow) & 0xffff);
@@ -133,6 +137,26 @@ struct NearPiece {
   float square_m2;
   float share;
 };
+
+// Calls visit(NearPiece, kStartRow or kEndRow) for the pieces that start or end at a place. They are not measured.
+template <typename Visit>
+void for_each_piece_at(const Tiles& tiles, Coordinate place, Visit visit) {
+  const auto open = [&](const Tile& tile) {
+    const TilePieces pieces{tiles, tile.index};
+    const uint32_t word =
+        static_cast<uint16_t>(place.x - tile.centre_x) | static_cast<uint32_t>(place.y - tile.centre_y) << 16;
+    for (size_t first = 0; first < pieces.size(); first += PieceDistances::kMaxPieces) {
+      const size_t count = std::min(pieces.size() - first, PieceDistances::kMaxPieces);
+      uint64_t found = pieces_ending_at(pieces.row(kStartRow) + first, pieces.row(kEndRow) + first, count, word);
+      for (; found != 0; found &= found - 1) {
+        const NearPiece piece{.pieces = pieces, .index = first + std::countr_zero(found)};
+        visit(piece, piece.word(kStartRow) == word ? kStartRow : kEndRow);
+      }
+    }
+  };
+  if (std::abs(place.x) >= kHalfTurnUnits) return for_each_tile(tiles, {place.x, place.x, place.y, place.y}, open);
+  if (const std::optional<Tile> tile = tile_at(tiles, place)) open(*tile);
+}
 
 // Searches around one place, on a flat map that is true at its latitude.
 class Vicinity {

@@ -5,8 +5,9 @@
 #include <set>
 
 #include "base/random.h"
+#include "map/barriers.h"
 #include "map/geometry.h"
-#include "map/snap.h"
+#include "map/snap_junction.h"
 #include "map/snap_rule.h"
 #include "support/maps.h"
 
@@ -191,6 +192,28 @@ TEST_P(SnapTwin, RoadsNearAreTheNearest) {
     }
     const double covered_m = found.size() == slots.size() ? found.back().distance_m : radius_m;
     for (const auto& [road, away_m] : distances) EXPECT_GT(away_m, covered_m - kToleranceM) << "trial " << trial;
+  }
+}
+
+TEST_P(SnapTwin, ADriverAtAPlainCrossingGetsWhatTheWholeRuleGives) {
+  const MapBarriers none;
+  for (const Map& map : {map_, test::make_map(test::grid_network(10, 10))}) {
+    for (int round = 0; round < 20'000; ++round) {
+      const auto near_end = static_cast<uint16_t>(random_.below(8000) - 4000);
+      const Pose pose = pose_at(map, {SegmentId{random_.below(map.segments().size())}, near_end});
+      Pin pin{.place = Plane{pose.place}.to_coordinate({random_.uniform(-4, 4), random_.uniform(-4, 4)}),
+              .heading = pose.heading + 30 * random_.normal(),
+              .radius_m = random_.chance(0.1) ? 5 : Pin::kDefaultRadiusM,
+              .rule = &kWithoutJunctions,
+              .starts_under = &none};
+      Snap expected = snap(map, pin);
+      pin.rule = &kSnapRule;
+      if (expected.placed()) move_to_junction(map, pin, {map, pin}, expected);
+      const Snap placed = snap(map, pin);
+      ASSERT_TRUE(std::ranges::equal(placed.positions(), expected.positions())) << round;
+      ASSERT_EQ(std::tie(placed.place, placed.distance_m), std::tie(expected.place, expected.distance_m)) << round;
+      for (const SegmentId id : expected.asked_about) ASSERT_TRUE(placed.asked_about.contains(id)) << round;
+    }
   }
 }
 
