@@ -158,6 +158,8 @@ class OverlayBench {
     const Engine drawn = [this](const Call& call) { return std::vector{draw_route(call.sources[0], call.targets[0])}; };
     run("route_with_line", calls * 5, drawn, [this] { return workload_.trip(); });
     run("10x10", calls / 20, times, [this] { return workload_.dispatch(10, 10); });
+    run("10x10_distances", calls / 20, lengths, [this] { return workload_.dispatch(10, 10); });
+    run("500x200_distances", calls / 2000, lengths, [this] { return workload_.dispatch(500, 200); });
     run("500x200", calls / 500, times, [this] { return workload_.dispatch(500, 200); });
     run("1000x1000", calls / 2000, times, [this] { return workload_.metro_table(1000, 1000); });
     run("1000x1000_distances", calls / 10'000, lengths, [this] { return workload_.metro_table(1000, 1000); });

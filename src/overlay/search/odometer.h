@@ -19,7 +19,11 @@ class Odometer {
   uint64_t length_of(const LeafPath& path, const Step& target);
   // Of a summit's reach from the source and its crossing.
   uint64_t length_to_summit(const Summit& summit) { return length_of(summit.source) + length_of(summit.crossing); }
+  // For a part that will not be asked for again.
+  uint64_t measure(const Crossing& crossing);
+  uint64_t measure(Reach reach);
 
+  const map::Map& map() const { return *map_; }
   // Ascending: the regions that the paths since reset() pass through from an entry to an exit.
   const std::vector<RegionId>& regions() const { return regions_; }
 
@@ -32,8 +36,6 @@ class Odometer {
   };
 
   uint64_t remember(const void* owner, uint64_t places, const auto& measure);
-  uint64_t measure(const Crossing& crossing);
-  uint64_t measure(Reach reach);
   uint64_t length_to_target(const Step& target, uint32_t vertex);
   uint64_t walked_length() const;
 

@@ -5,12 +5,15 @@
 
 #include "overlay/cells/scratch_times.h"
 #include "overlay/search/joint_climb.h"
+#include "overlay/search/joint_lengths.h"
 #include "overlay/search/region_set.h"
 
 namespace kestrel::overlay {
 namespace {
 
-constexpr uint64_t kUnknown = ~uint64_t{0};
+using Sum = JointLengths::Sum;
+
+constexpr Sum kUnknown = ~Sum{0};
 // The climbs of so many ends are planned and loaded together, and still fit the cache when they run.
 constexpr size_t kLoadedEnds = 12;
 constexpr uint32_t kLoadedSegments = 1 << 14;
@@ -27,10 +30,11 @@ struct Block {
   kernels::Scratch to_cut;
   kernels::Scratch to_targets;
   // If paths are traced: a row for each target, with the lengths from the cut that are known so far.
-  Rows<uint64_t> lengths_from_cut;
+  Rows<Sum> lengths_from_cut;
 };
 
-// Until the search ends, the matrix's columns are in cell order.
+// Until the search ends, the matrix's columns are in cell order, and each length is two Sums, up to the cut and from
+// it.
 class TableSearch {
  public:
   TableSearch(const Costs& costs, size_t columns, Arena& arena, Odometer& odometer, Matrix& matrix)
@@ -44,6 +48,9 @@ class TableSearch {
     odometer_.reset(costs_.map(), &costs_, with_lengths());
     // Later cells overwrite earlier ones, so a tie goes to the last in postorder, as in a search for one pair.
     for (const auto& [from, to] : useful_cells_) trace_paths(from, to);
+    lengths_.measure();
+    for (uint64_t& length : matrix_.lengths_cm)
+      length = lengths_.length_cm(length >> 32) + lengths_.length_cm(static_cast<Sum>(length));
     add_regions(matrix_.regions, odometer_.regions());
 
     restore_columns(matrix_.times_ms, columns);
@@ -152,7 +159,7 @@ class TableSearch {
     if (cell.kind == Cell::kLeaf) {
       return for_each_leaf_path(sources, targets, [this](size_t pair, const LeafPath& path, const Step& target) {
         if (path.time != matrix_.times_ms[pair] || path.time == kNoPath) return;
-        matrix_.lengths_cm[pair] = odometer_.length_of(path, target);
+        matrix_.lengths_cm[pair] = lengths_.new_sum(odometer_.length_of(path, target));
       });
     }
     for_each_run(sources, targets, [this](const Block& block, size_t row, Run run) {
@@ -169,12 +176,24 @@ class TableSearch {
 
     const Step &source = *block.sources[row].step, &target = *block.targets[column].step;
     const uint32_t place = kernels::find_sum(block.to_cut[row], target.inner + block.cut.first, block.cut.size, time);
-    uint64_t &to_cut = lengths_to_cut_[place], &from_cut = block.lengths_from_cut[column][place];
+    Sum &to_cut = lengths_to_cut_[place], &from_cut = block.lengths_from_cut[column][place];
     if (to_cut == kUnknown) {
-      to_cut = odometer_.length_to_summit(summit_at(source, target, block.cut.first + place, block.to_cut[row][place]));
+      const Summit summit = summit_at(source, target, block.cut.first + place, block.to_cut[row][place]);
+      to_cut = follow(summit.source, summit.crossing);
     }
-    if (from_cut == kUnknown) from_cut = odometer_.length_of(reach_of_child(target, block.cut.first + place));
-    if (with_lengths()) matrix_.lengths_cm[pair] = to_cut + from_cut;
+    if (from_cut == kUnknown) from_cut = follow(reach_of_child(target, block.cut.first + place));
+    if (with_lengths()) matrix_.lengths_cm[pair] = uint64_t{to_cut} << 32 | from_cut;
+  }
+
+  // Without lengths, it only notes the regions that the parts pass through.
+  Sum follow(const auto&... parts) {
+    if (!with_lengths()) {
+      (odometer_.length_of(parts), ...);
+      return JointLengths::kZero;
+    }
+    const Sum sum = lengths_.new_sum();
+    (lengths_.add(sum, parts), ...);
+    return sum;
   }
 
   bool holds_unlisted_region(const Cell& cell) const {
@@ -235,7 +254,7 @@ class TableSearch {
       ++block.runs.back().size;
     }
     if (tracing_) {
-      block.lengths_from_cut = {arena_.take<uint64_t>(targets.size() * block.cut.size), block.cut.size};
+      block.lengths_from_cut = {arena_.take<Sum>(targets.size() * block.cut.size), block.cut.size};
       std::fill_n(block.lengths_from_cut.first, targets.size() * block.cut.size, kUnknown);
     }
     return block;
@@ -249,7 +268,8 @@ class TableSearch {
   bool tracing_ = false;
   // In postorder, the sources and targets of each cell that may hold a pair's path.
   std::vector<std::pair<Members, Members>> useful_cells_;
-  std::vector<uint64_t> lengths_to_cut_;
+  std::vector<Sum> lengths_to_cut_;
+  JointLengths lengths_{odometer_};
 };
 
 }  // namespace
