@@ -55,6 +55,28 @@ By `/usr/bin/time kestrel map build`, reading the OSM file included, on a shared
 The first three rows are from before the branch-free search below. At 20 M, reading took 16 s and cutting 36 s.
 Opening that map, with every checksum and the file in the page cache, takes 0.12 s and 0.46 CPU seconds.
 
+## Cutting large cells by levels
+
+On a connected map the flow's searches were 82% of the build's CPU time, grew faster than the map, and kept four cores busy at the top. A cell of over
+20,000 junctions is now coarsened, by merging neighbours along the thickest arcs, until it is that small. It is cut there in eight directions. The best three are
+refined at each finer level by the same series of cuts, within a band that holds a tenth of each side.
+
+*Climb* is here the mean over junctions of the squared cuts above them. The map is `--continent --segments 4000000 --seed 5`, and the machine had a load average of 70.
+
+| Cut directly up to | Band | Directions, and those refined | Climb | Porto's | Cutting, s | The build's CPU, s |
+|---|---|---|---|---|---|---|
+| Any size, as in 0.8.0 | | 4 | 117,247 | 5,163 | 72 | 129 |
+| 5,000 | 0.1 | 4, within 1.3 of the best | 122,823 | | 7.5 | 38 |
+| 5,000 | 0.2 | 4, within 1.3 | 121,613 | 5,482 | 8.5 | 47 |
+| 2,000 | 0.15 | 8, 4 | 119,893 | 5,661 | 6.6 | 38 |
+| 10,000 | 0.2 | 8, 3 | 121,794 | 5,152 | 8.5 | 44 |
+| **20,000** | **0.1** | **8, 3** | 122,099 | 5,146 | 6.3 | 42 |
+
+So cuts are about 2% wider on the generated map, whatever the setting, and the same on Porto. Neither a wider band nor more directions won that back.
+
+With that, the continent of 120 M segments took 683 s and 1,900 CPU s in one run, at a load average of 80. Its own memory peaked at 22 GB, and at 34 GB with
+the finished file mapped. Its 31 regions have 133 to 511 entries. Reading took 308 s, of which 110 went on ways' tags, so those are now read in parallel.
+
 ## Wrong guesses
 
 - That weighing balance more would cost cut size. It took a level off the depth and left the climb as it was.

@@ -4,6 +4,7 @@
 #include <tbb/parallel_sort.h>
 
 #include <algorithm>
+#include <osmium/memory/buffer.hpp>
 #include <osmium/osm.hpp>
 #include <unordered_map>
 
@@ -27,25 +28,8 @@ class WayCollector {
 
   void add(const osmium::Way& way) {
     if (!is_route(way.tags())) return;
-    Doubts doubts;
-    const OrSkipped<ReadWay> read = way_rules(way.tags(), doubts);
-    if (!read) return report_.skip(read.error(), way.id());
-    tell(doubts, "ways", way.id(), report_);
-    const auto is_timed = [](const WayRules::Direction& one) { return (one.flags & map::Segment::kTimed) != 0; };
-    if (std::ranges::any_of(read->rules.directions, is_timed)) extract_.timed_ways.emplace(way.id(), read->timings);
-    const size_t first = node_ids_.size();
-    for (const osmium::NodeRef& node : way.nodes()) {
-      if (node_ids_.size() == first || node_ids_.back() != node.ref()) node_ids_.push_back(node.ref());
-    }
-    if (node_ids_.size() - first < 2) {
-      node_ids_.resize(first);
-      return report_.skip("ways with fewer than two nodes", way.id());
-    }
-    extract_.ways.push_back({.id = way.id(),
-                             .first_node = static_cast<uint32_t>(first),
-                             .node_count = static_cast<uint32_t>(node_ids_.size() - first),
-                             .name = name_index(road_name(way.tags())),
-                             .rules = read->rules});
+    unread_.push_back(way);
+    if (unread_.committed() > kBatchBytes) read_batch();
   }
 
   void add(const osmium::Relation& relation) {
@@ -73,6 +57,7 @@ class WayCollector {
 
   // Everything but the nodes' places and rules.
   Extract finish() && {
+    read_batch();
     if (node_ids_.size() >= NodeIndex::kNone / 2) {
       fail(Code::kInvalidArgument, "the roads have {} nodes, too many for one map; cut out a part", node_ids_.size());
     }
@@ -85,6 +70,39 @@ class WayCollector {
   }
 
  private:
+  static constexpr size_t kBatchBytes = size_t{4} << 20;
+
+  // Reading the tags is most of the work, so it is done in parallel.
+  void read_batch() {
+    std::vector<const osmium::Way*> ways;
+    for (const osmium::Way& way : unread_.select<osmium::Way>()) ways.push_back(&way);
+    std::vector<OrSkipped<ReadWay>> rules(ways.size());
+    std::vector<Doubts> doubts(ways.size());
+    tbb::parallel_for(size_t{0}, ways.size(), [&](size_t i) { rules[i] = way_rules(ways[i]->tags(), doubts[i]); });
+    for (size_t i = 0; i < ways.size(); ++i) add_read(*ways[i], rules[i], doubts[i]);
+    unread_.clear();
+  }
+
+  void add_read(const osmium::Way& way, const OrSkipped<ReadWay>& read, const Doubts& doubts) {
+    if (!read) return report_.skip(read.error(), way.id());
+    tell(doubts, "ways", way.id(), report_);
+    const auto is_timed = [](const WayRules::Direction& one) { return (one.flags & map::Segment::kTimed) != 0; };
+    if (std::ranges::any_of(read->rules.directions, is_timed)) extract_.timed_ways.emplace(way.id(), read->timings);
+    const size_t first = node_ids_.size();
+    for (const osmium::NodeRef& node : way.nodes()) {
+      if (node_ids_.size() == first || node_ids_.back() != node.ref()) node_ids_.push_back(node.ref());
+    }
+    if (node_ids_.size() - first < 2) {
+      node_ids_.resize(first);
+      return report_.skip("ways with fewer than two nodes", way.id());
+    }
+    extract_.ways.push_back({.id = way.id(),
+                             .first_node = static_cast<uint32_t>(first),
+                             .node_count = static_cast<uint32_t>(node_ids_.size() - first),
+                             .name = name_index(road_name(way.tags())),
+                             .rules = read->rules});
+  }
+
   void add_ferry(const osmium::Relation& relation) {
     FerryRelation& ferry = extract_.ferries.emplace_back(FerryRelation{relation.id(), ferry_rules(relation.tags())});
     for (const osmium::RelationMember& member : relation.members()) {
@@ -122,6 +140,7 @@ class WayCollector {
 
   Report& report_;
   Extract extract_;
+  osmium::memory::Buffer unread_{kBatchBytes};
   std::vector<int64_t> node_ids_;
   std::unordered_map<std::string, uint32_t> name_indexes_{{"", 0}};
 };

@@ -1,6 +1,9 @@
 // Inertial flow with growing terminals, after FlowCutter. In each of a few directions, the nodes at the two ends of the
 // graph are the first terminals. The smaller side then grows across its cut, again and again, which gives a series of
 // ever larger and more even minimum cuts. The best of all series wins.
+//
+// The flow's cost grows faster than the graph. So a large graph is coarsened and cut there, and at each finer level
+// the cut may move only within a band.
 #include "prepare/bisect.h"
 
 #include <tbb/parallel_for.h>
@@ -8,7 +11,9 @@
 #include <algorithm>
 #include <atomic>
 #include <limits>
+#include <optional>
 
+#include "prepare/coarsen.h"
 #include "prepare/flow.h"
 #include "prepare/inertia.h"
 
@@ -19,41 +24,91 @@ namespace {
 constexpr double kFirstShare = 0.15;
 // A side that must raise the flow to grow takes one in this many of the nodes beyond its cut at once.
 constexpr size_t kPierceOneIn = 16;
-constexpr size_t kDirectionCount = 4;
-constexpr uint32_t kMinParallelNodes = 20'000;
+// A graph that is cut directly tries only so many.
+constexpr size_t kDirectDirections = 4;
+// A graph of more nodes is coarsened.
+constexpr uint32_t kMostDirectNodes = 20'000;
+// The share of each side's nodes that the band takes.
+constexpr double kBandShare = 0.1;
+// How many of the best directions go on to the next finer level.
+constexpr int kRefinedDirections = 3;
+
+constexpr double kNoCost = std::numeric_limits<double>::infinity();
 
 struct Cut {
-  double cost = std::numeric_limits<double>::infinity();
-  Side side = kLeft;
-  std::vector<Node> members;
+  double cost = kNoCost;
+  std::vector<Side> sides;
 };
 
-// The series of cuts in one direction.
+// The side that each node starts on, if any.
+using Terminals = std::vector<std::optional<Side>>;
+
+Terminals ends_along(const CutGraph& graph, Metres direction) {
+  std::vector<Rank> ranks = ranks_along(graph.places, direction);
+  const auto count = std::max<size_t>(1, graph.size() * kFirstShare);
+  std::ranges::nth_element(ranks, ranks.begin() + (count - 1));
+  std::nth_element(ranks.begin() + count, ranks.end() - count, ranks.end());
+  Terminals terminals(graph.size());
+  for (const Rank rank : std::span{ranks}.first(count)) terminals[index_of(rank)] = kLeft;
+  for (const Rank rank : std::span{ranks}.last(count)) terminals[index_of(rank)] = kRight;
+  return terminals;
+}
+
+// The nodes of the finer graph, but for those in a band along a cut of the coarse one.
+Terminals beyond_band(const Coarsened& coarse, std::span<const Side> sides) {
+  Terminals clusters{sides.begin(), sides.end()};
+  std::array<size_t, 2> room{};
+  for (const Side side : {kLeft, kRight}) room[side] = std::ranges::count(sides, side) * kBandShare;
+  std::vector<Node> band;
+  const auto take = [&](Node node) {
+    if (!clusters[node] || room[sides[node]] == 0) return;
+    --room[sides[node]];
+    clusters[node].reset();
+    band.push_back(node);
+  };
+  for (Node node = 0; node < sides.size(); ++node) {
+    const auto is_cut = [&](CutGraph::Arc arc) { return sides[arc.head] != sides[node]; };
+    if (std::ranges::any_of(coarse.graph.arcs_of(node), is_cut)) take(node);
+  }
+  for (size_t done = 0; done < band.size();) {
+    for (const CutGraph::Arc arc : coarse.graph.arcs_of(band[done++])) take(arc.head);
+  }
+  Terminals terminals(coarse.cluster_of.size());
+  std::ranges::transform(coarse.cluster_of, terminals.begin(), [&](Node cluster) { return clusters[cluster]; });
+  return terminals;
+}
+
+// The series of cuts from one pair of terminal sets.
 class Cutter {
  public:
-  Cutter(const CutGraph& graph, Metres direction)
-      : graph_(graph), ranks_(ranks_along(graph.places, direction)), flow_(graph) {}
+  Cutter(const CutGraph& graph, Metres direction) : graph_(graph), rank_of_(graph.places, direction), flow_(graph) {}
 
-  // Stops when no later cut can match `best_cost`, which all directions share. Only cuts that lose anyway are skipped,
+  // Stops when no later cut can match `best_cost`, which directions may share. Only cuts that lose anyway are skipped,
   // so the winner does not depend on timing.
-  Cut best_cut(std::atomic<double>& best_cost) {
-    add_first_terminals();
+  Cut best_cut(const Terminals& first, std::atomic<double>& best_cost) {
+    size_t total = 0;
+    for (Node node = 0; node < graph_.size(); ++node) {
+      total += graph_.weight(node);
+      if (const std::optional<Side> side = first[node]) flow_.add_terminal(*side, node);
+    }
+    flow_.saturate(kLeft);
     Cut best;
+    Side best_side = kLeft;
     size_t best_size = 0;
-    while (cut_cost(flow_.value(), graph_.size() / 2.0, graph_.size()) <= best_cost) {
-      const Side side = flow_.reach_size(kLeft) <= flow_.reach_size(kRight) ? kLeft : kRight;
+    while (cut_cost(flow_.value(), total / 2.0, total) <= best_cost) {
+      const Side side = flow_.reach_weight(kLeft) <= flow_.reach_weight(kRight) ? kLeft : kRight;
       settle(side);
-      const size_t size = flow_.terminals(side).size();
-      const double cost = cut_cost(flow_.value(), size, graph_.size());
+      const double cost = cut_cost(flow_.value(), flow_.reach_weight(side), total);
       if (cost < best.cost) {
-        best = {.cost = cost, .side = side};
-        best_size = size;
+        best.cost = cost;
+        best_side = side;
+        best_size = flow_.terminals(side).size();
         for (double seen = best_cost; cost < seen && !best_cost.compare_exchange_weak(seen, cost);) continue;
       }
-      if (2 * size + 1 >= graph_.size() || !grow(side)) break;
+      if (2 * flow_.reach_weight(side) + 1 >= total || !grow(side)) break;
     }
-    const std::span<const Node> members = flow_.terminals(best.side).first(best_size);
-    best.members.assign(members.begin(), members.end());
+    best.sides.assign(graph_.size(), other(best_side));
+    for (const Node node : flow_.terminals(best_side).first(best_size)) best.sides[node] = best_side;
     return best;
   }
 
@@ -67,20 +122,6 @@ class Cutter {
     // Where take_stray goes on.
     Node next_stray = 0;
   };
-
-  void add_first_terminals() {
-    const auto count = std::max<size_t>(1, graph_.size() * kFirstShare);
-    std::vector<Rank> sorted = ranks_;
-    std::ranges::nth_element(sorted, sorted.begin() + (count - 1));
-    const Rank last_left = sorted[count - 1];
-    std::nth_element(sorted.begin() + count, sorted.end() - count, sorted.end());
-    const Rank first_right = sorted[sorted.size() - count];
-    for (Node node = 0; node < graph_.size(); ++node) {
-      if (ranks_[node] <= last_left) flow_.add_terminal(kLeft, node);
-      if (ranks_[node] >= first_right) flow_.add_terminal(kRight, node);
-    }
-    flow_.saturate(kLeft);
-  }
 
   void settle(Side side) {
     flow_.settle(side);
@@ -116,7 +157,7 @@ class Cutter {
     std::vector<Node>& contested = fringes_[side].contested;
     std::erase_if(contested, [&](Node node) { return !flow_.is_free(node); });
     if (contested.empty()) return false;
-    std::ranges::sort(contested, {}, [&](Node node) { return side == kLeft ? ranks_[node] : -ranks_[node]; });
+    std::ranges::sort(contested, {}, [&](Node node) { return side == kLeft ? rank_of_(node) : -rank_of_(node); });
     contested.erase(std::ranges::unique(contested).begin(), contested.end());
     for (const Node node : std::span{contested}.first(1 + contested.size() / kPierceOneIn))
       flow_.add_terminal(side, node);
@@ -139,26 +180,52 @@ class Cutter {
   }
 
   const CutGraph& graph_;
-  std::vector<Rank> ranks_;
+  Ranker rank_of_;
   Flow flow_;
   std::array<Fringe, 2> fringes_;
 };
 
+using Cuts = std::array<Cut, kDirections.size()>;
+
+bool is_worth_refining(const Cuts& cuts, size_t index) {
+  const double cost = cuts[index].cost;
+  const bool is_repeat = std::ranges::find(cuts, cost, &Cut::cost) != &cuts[index];
+  const auto better = std::ranges::count_if(cuts, [cost](const Cut& cut) { return cut.cost < cost; });
+  return !is_repeat && cost != kNoCost && better < kRefinedDirections;
+}
+
+// The best cut in each direction, or none for a direction that was not refined.
+Cuts cut_by_levels(const CutGraph& graph) {
+  std::optional<Coarsened> coarse;
+  if (graph.size() > kMostDirectNodes) coarse = coarsen(graph);
+  // Nodes with no arcs cannot be merged.
+  if (coarse && 2 * coarse->graph.size() > graph.size()) coarse.reset();
+  const Cuts rough = coarse ? cut_by_levels(coarse->graph) : Cuts{};
+  Cuts cuts;
+  const auto cut_along = [&](size_t index) {
+    if (coarse && !is_worth_refining(rough, index)) return;
+    const Metres direction = kDirections[index];
+    const Terminals first = coarse ? beyond_band(*coarse, rough[index].sides) : ends_along(graph, direction);
+    std::atomic<double> own_best = kNoCost;
+    cuts[index] = Cutter{graph, direction}.best_cut(first, own_best);
+  };
+  tbb::parallel_for(size_t{0}, cuts.size(), cut_along);
+  return cuts;
+}
+
+Cuts cut_directly(const CutGraph& graph) {
+  Cuts cuts;
+  std::atomic<double> best_cost = kNoCost;
+  for (size_t index = 0; index < kDirectDirections; ++index)
+    cuts[index] = Cutter{graph, kDirections[index]}.best_cut(ends_along(graph, kDirections[index]), best_cost);
+  return cuts;
+}
+
 }  // namespace
 
 std::vector<Side> bisect(const CutGraph& graph) {
-  std::array<Cut, kDirectionCount> cuts;
-  std::atomic<double> best_cost = std::numeric_limits<double>::infinity();
-  const auto cut_along = [&](size_t index) { cuts[index] = Cutter{graph, kDirections[index]}.best_cut(best_cost); };
-  if (graph.size() >= kMinParallelNodes) {
-    tbb::parallel_for(size_t{0}, cuts.size(), cut_along);
-  } else {
-    for (size_t index = 0; index < cuts.size(); ++index) cut_along(index);
-  }
-  const Cut& best = *std::ranges::min_element(cuts, {}, &Cut::cost);
-  std::vector<Side> sides(graph.size(), other(best.side));
-  for (const Node node : best.members) sides[node] = best.side;
-  return sides;
+  Cuts cuts = graph.size() > kMostDirectNodes ? cut_by_levels(graph) : cut_directly(graph);
+  return std::move(std::ranges::min_element(cuts, {}, &Cut::cost)->sides);
 }
 
 }  // namespace kestrel::prepare

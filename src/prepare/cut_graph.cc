@@ -48,10 +48,10 @@ std::vector<uint64_t> sorted_links(const map::RoadNetwork& network, const IdVect
 
 CutGraph CutGraph::of(const map::RoadNetwork& network) {
   CutGraph graph{.junctions = in_morton_order(network.junctions)};
-  IdVector<JunctionId, Node> node_of(graph.size());
-  for (Node node = 0; node < graph.size(); ++node) {
-    node_of[graph.junctions[node]] = node;
-    graph.places.push_back(network.junctions[graph.junctions[node]]);
+  IdVector<JunctionId, Node> node_of(network.junctions.size());
+  for (const JunctionId junction : graph.junctions) {
+    node_of[junction] = graph.size();
+    graph.places.push_back(network.junctions[junction]);
   }
   const std::vector<uint64_t> links = sorted_links(network, node_of);
   graph.first_arc.resize(graph.size() + 1);

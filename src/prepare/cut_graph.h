@@ -27,14 +27,17 @@ struct CutGraph {
   // Nodes go along a space-filling curve, so that searches stay in cache.
   static CutGraph of(const map::RoadNetwork& network);
 
-  uint32_t size() const { return junctions.size(); }
+  uint32_t size() const { return places.size(); }
+  uint32_t weight(Node node) const { return weights.empty() ? 1 : weights[node]; }
   std::span<const Arc> arcs_of(Node node) const {
     return {arcs.data() + first_arc[node], arcs.data() + first_arc[node + 1]};
   }
   // The graph of each side, with nodes in the same order.
   std::array<CutGraph, 2> split(std::span<const Side> sides) const;
 
+  // A coarsened graph has no `junctions`, and only it has `weights`: how many junctions each node stands for.
   std::vector<JunctionId> junctions;
+  std::vector<uint32_t> weights;
   std::vector<Coordinate> places;
   std::vector<uint32_t> first_arc{0};
   std::vector<Arc> arcs;

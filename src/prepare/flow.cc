@@ -16,6 +16,7 @@ void Flow::add_terminal(Side side, Node node) {
   ends_[side].distance[node] = 0;
   ends_[other(side)].distance[node] = kOpposed;
   ends_[side].terminals.push_back(node);
+  ends_[side].terminals_weight += graph_.weight(node);
   ends_[side].open.push_back(node);
 }
 
@@ -23,6 +24,7 @@ void Flow::annex(Side side, Node node) {
   settle(side);
   add_terminal(side, node);
   flood(side);
+  weigh_reach(side);
 }
 
 // Like Dinic's algorithm, but a round pushes from every terminal, however far, so there are far fewer rounds.
@@ -42,12 +44,20 @@ void Flow::saturate(Side side) {
     flood(other(side));
   } while (push_round());
   flood(side);
+  weigh_reach(kLeft);
+  weigh_reach(kRight);
+}
+
+void Flow::weigh_reach(Side side) {
+  End& end = ends_[side];
+  end.reached_weight = 0;
+  for (const Node node : end.reached()) end.reached_weight += graph_.weight(node);
 }
 
 void Flow::settle(Side side) {
   End& end = ends_[side];
   for (const Node node : end.reached()) add_terminal(side, node);
-  end.reached_count = 0;
+  end.reached_count = end.reached_weight = 0;
   end.open.clear();
 }
 

@@ -29,7 +29,7 @@ class Flow {
   bool is_free(Node node) const { return !is_terminal(kLeft, node) && !is_terminal(kRight, node); }
   bool is_terminal(Side side, Node node) const { return ends_[side].distance[node] == 0; }
   bool reaches(Side side, Node node) const { return ends_[side].distance[node] < kOpposed; }
-  size_t reach_size(Side side) const { return ends_[side].terminals.size() + ends_[side].reached_count; }
+  size_t reach_weight(Side side) const { return ends_[side].terminals_weight + ends_[side].reached_weight; }
   // In the order in which they were added.
   std::span<const Node> terminals(Side side) const { return ends_[side].terminals; }
 
@@ -49,6 +49,8 @@ class Flow {
     std::vector<Node> open;
     std::vector<Node> queue;
     size_t reached_count = 0;
+    size_t terminals_weight = 0;
+    size_t reached_weight = 0;
   };
 
   // How much more can go along an arc, away from `side`.
@@ -56,6 +58,7 @@ class Flow {
     return graph_.arcs[arc].capacity - (side == kLeft ? flow_[arc] : -flow_[arc]);
   }
   void flood(Side side);
+  void weigh_reach(Side side);
   bool push_from(Side side, Node terminal);
   bool find_path(Side side, uint32_t first_arc);
   void fill_path(Side side, Node terminal);

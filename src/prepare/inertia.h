@@ -18,17 +18,32 @@ constexpr std::array<Metres, 8> kDirections{{{1, 0}, {0, 1}, {1, 1}, {1, -1}, {1
 using Rank = int64_t;
 constexpr uint32_t index_of(Rank rank) { return static_cast<uint32_t>(rank); }
 
-inline std::vector<Rank> ranks_along(std::span<const Coordinate> places, Metres direction) {
-  const Coordinate origin = places.front();
-  const double scale = 1 / (std::abs(direction.east) + std::abs(direction.north));
-  const double per_x = direction.east * map::squeeze_at(origin.y) * scale;
-  const double per_y = direction.north * scale;
-  std::vector<Rank> ranks(places.size());
-  for (uint32_t index = 0; index < places.size(); ++index) {
-    const Coordinate place = places[index];
-    const double along = wrap_x(int64_t{place.x} - origin.x) * per_x + (place.y - origin.y) * per_y;
-    ranks[index] = static_cast<Rank>(along) * (Rank{1} << 32) + index;
+// Borrows the places.
+class Ranker {
+ public:
+  Ranker(std::span<const Coordinate> places, Metres direction) : places_(places) {
+    const double scale = 1 / (std::abs(direction.east) + std::abs(direction.north));
+    per_x_ = direction.east * map::squeeze_at(places.front().y) * scale;
+    per_y_ = direction.north * scale;
   }
+
+  Rank operator()(uint32_t index) const {
+    const Coordinate origin = places_.front();
+    const Coordinate place = places_[index];
+    const double along = wrap_x(int64_t{place.x} - origin.x) * per_x_ + (place.y - origin.y) * per_y_;
+    return static_cast<Rank>(along) * (Rank{1} << 32) + index;
+  }
+
+ private:
+  std::span<const Coordinate> places_;
+  double per_x_;
+  double per_y_;
+};
+
+inline std::vector<Rank> ranks_along(std::span<const Coordinate> places, Metres direction) {
+  const Ranker rank_of{places, direction};
+  std::vector<Rank> ranks(places.size());
+  for (uint32_t index = 0; index < places.size(); ++index) ranks[index] = rank_of(index);
   return ranks;
 }
 

@@ -3,6 +3,7 @@
 #include "base/random.h"
 #include "import/read_osm.h"
 #include "prepare/bisect.h"
+#include "prepare/coarsen.h"
 #include "prepare/flow.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
@@ -60,6 +61,29 @@ TEST(Bisect, HalvesAGridAcrossItsWidth) {
   const std::vector<Side> sides = bisect(graph);
   EXPECT_EQ(capacity_of(graph, [&](Node node) { return sides[node]; }), 20);
   EXPECT_EQ(std::ranges::count(sides, kLeft), 200);
+}
+
+TEST(Bisect, HalvesALargeGridAcrossItsWidthToo) {
+  const CutGraph graph = CutGraph::of(test::grid_network(600, 300));
+  const std::vector<Side> sides = bisect(graph);
+  EXPECT_EQ(capacity_of(graph, [&](Node node) { return sides[node]; }), 600);
+  EXPECT_NEAR(std::ranges::count(sides, kLeft), 90'000, 3000);
+}
+
+TEST(Coarsen, KeepsTheJunctionsCountAndTheSizeOfEveryCut) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    const CutGraph graph = CutGraph::of(test::random_network(seed, 400));
+    const Coarsened coarse = coarsen(graph);
+    EXPECT_LT(3 * coarse.graph.size(), graph.size());
+    Random random{seed};
+    std::vector<Side> sides;
+    for (Node cluster = 0; cluster < coarse.graph.size(); ++cluster) {
+      EXPECT_EQ(coarse.graph.weight(cluster), std::ranges::count(coarse.cluster_of, cluster));
+      sides.push_back(random.chance(0.5) ? kLeft : kRight);
+    }
+    EXPECT_EQ(capacity_of(coarse.graph, [&](Node cluster) { return sides[cluster]; }),
+              capacity_of(graph, [&](Node node) { return sides[coarse.cluster_of[node]]; }));
+  }
 }
 
 // Square towns with blocks of 100 m, in a row from west to east.
