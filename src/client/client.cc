@@ -169,11 +169,13 @@ struct Client::State {
     on_worker([=, this, request = std::move(request), reply = Reply<Out>{std::move(done)}](Worker& worker) mutable {
       const Result<MetricId> metric = metric_to_require(request);
       if (!metric) return reply(error_of(metric));
-      auto accept = [this, &worker, least = request.min_snapshot(), asked = *metric,
+      auto accept = [this, &worker, least = request.min_snapshot(), asked = *metric, trails = has_trails(request),
                      reply = std::move(reply)](const Result<net::Response>& response) mutable {
         Result<Out> answer = past_floor(decode<Out>(response, options.json), least);
         if constexpr (!std::is_same_v<Out, v1::BatchResponse>) {
           require_metric(answer, asked);
+          if (trails && answer && !answer->snapshot().with_trails())
+            answer = error(Code::kFailedPrecondition, "a node ignored a trail or an accuracy; upgrade the cluster");
           if (answer) worker.grids.note_answer(answer->snapshot());
         }
         reply(std::move(answer));
@@ -243,6 +245,10 @@ void Client::navigate(v1::NavigateRequest request, Done<v1::NavigateResponse> do
   state_->query(kNavigate, std::move(request), std::move(done));
 }
 
+void Client::match(v1::MatchRequest request, Done<v1::MatchResponse> done) {
+  state_->query(kMatch, std::move(request), std::move(done));
+}
+
 void Client::batch(v1::BatchRequest request, Done<v1::BatchResponse> done) {
   state_->query(kBatch, std::move(request), std::move(done));
 }
@@ -274,6 +280,10 @@ Result<v1::RouteResponse> Client::route(v1::RouteRequest request) {
 
 Result<v1::NavigateResponse> Client::navigate(v1::NavigateRequest request) {
   return wait_for<v1::NavigateResponse>([&](auto done) { navigate(std::move(request), std::move(done)); });
+}
+
+Result<v1::MatchResponse> Client::match(v1::MatchRequest request) {
+  return wait_for<v1::MatchResponse>([&](auto done) { match(std::move(request), std::move(done)); });
 }
 
 Result<v1::BatchResponse> Client::batch(v1::BatchRequest request) {

@@ -63,6 +63,7 @@ class Client {
   Result<v1::MatrixResponse> matrix(v1::MatrixRequest request);
   Result<v1::RouteResponse> route(v1::RouteRequest request);
   Result<v1::NavigateResponse> navigate(v1::NavigateRequest request);
+  Result<v1::MatchResponse> match(v1::MatchRequest request);
   Result<v1::BatchResponse> batch(v1::BatchRequest request);
   Result<v1::PushProbesResponse> push_probes(v1::PushProbesRequest request);
   Result<v1::CheckReceiptResponse> check_receipt(v1::CheckReceiptRequest request);
@@ -71,6 +72,7 @@ class Client {
   void matrix(v1::MatrixRequest request, Done<v1::MatrixResponse> done);
   void route(v1::RouteRequest request, Done<v1::RouteResponse> done);
   void navigate(v1::NavigateRequest request, Done<v1::NavigateResponse> done);
+  void match(v1::MatchRequest request, Done<v1::MatchResponse> done);
   void batch(v1::BatchRequest request, Done<v1::BatchResponse> done);
   void push_probes(v1::PushProbesRequest request, Done<v1::PushProbesResponse> done);
   void check_receipt(v1::CheckReceiptRequest request, Done<v1::CheckReceiptResponse> done);

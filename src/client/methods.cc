@@ -9,27 +9,44 @@ namespace {
 
 using Points = google::protobuf::RepeatedPtrField<v1::Point>;
 
-RegionId region_at(const map::RegionGrid& grid, const v1::Point& point) {
+RegionId region_at(const map::RegionGrid& grid, const auto& point) {
   if (!Coordinate::in_range(point.lon(), point.lat())) return {};
   return grid.at(Coordinate::from_degrees(point.lon(), point.lat()));
 }
 
-RegionId first_region(const map::RegionGrid& grid, const Points& points) {
-  for (const v1::Point& point : points) {
+RegionId first_region(const map::RegionGrid& grid, const auto& points) {
+  for (const auto& point : points) {
     if (const RegionId region = region_at(grid, point); region.valid()) return region;
   }
   return {};
 }
 
+constexpr uint32_t kWorkOfTrail = 3;
+
+uint32_t trails_in(const Points& points) {
+  return std::count_if(points.begin(), points.end(), [](const v1::Point& point) { return !point.trail().empty(); });
+}
+uint32_t trails_in(const v1::MatrixRequest& request) {
+  return trails_in(request.sources()) + trails_in(request.targets());
+}
+
 }  // namespace
+
+bool has_trails(const v1::MatrixRequest& request) { return trails_in(request) > 0; }
+bool has_trails(const v1::RouteRequest& request) { return trails_in(request.points()) > 0; }
+bool has_trails(const v1::NavigateRequest& request) {
+  return !request.position().trail().empty() || request.position().has_accuracy() ||
+         !request.destination().trail().empty();
+}
 
 uint32_t work_of(const v1::MatrixRequest& request) {
   const uint32_t pairs = static_cast<uint32_t>(request.sources_size()) * request.targets_size();
-  return (1 + pairs / 7) * (request.with_distances() ? 2 : 1);
+  return (1 + pairs / 7) * (request.with_distances() ? 2 : 1) + kWorkOfTrail * trails_in(request);
 }
 
 uint32_t work_of(const v1::RouteRequest& request) {
-  return std::max(request.points_size() - 1, 1) * (request.continue_straight() ? 6 : 3);
+  return std::max(request.points_size() - 1, 1) * (request.continue_straight() ? 6 : 3) +
+         kWorkOfTrail * trails_in(request.points());
 }
 
 uint32_t work_of(const v1::BatchRequest& request) {
@@ -52,7 +69,8 @@ bool is_bulk(const v1::MatrixRequest& request) {
   // Distances cost about ten times as much as times. A matching call stays quick with them.
   const int64_t most_pairs = request.with_distances() && request.targets_size() > 1 ? 10 : 100;
   return int64_t{request.sources_size()} * request.targets_size() > most_pairs ||
-         request.sources_size() + request.targets_size() > 101;
+         request.sources_size() + request.targets_size() > 101 ||
+         (request.targets_size() > 1 && kWorkOfTrail * trails_in(request) > kMostQuickWork);
 }
 
 bool is_bulk(const v1::RouteRequest& request) { return request.points_size() > (request.continue_straight() ? 3 : 8); }
@@ -71,6 +89,10 @@ RegionId home_region(const map::RegionGrid& grid, const v1::RouteRequest& reques
 
 RegionId home_region(const map::RegionGrid& grid, const v1::NavigateRequest& request) {
   return region_at(grid, request.position());
+}
+
+RegionId home_region(const map::RegionGrid& grid, const v1::MatchRequest& request) {
+  return first_region(grid, request.fixes());
 }
 
 RegionId home_region(const map::RegionGrid& grid, const v1::BatchRequest& request) {

@@ -10,7 +10,7 @@ namespace kestrel::client {
 
 // The table of queries: the calls that are answered under a snapshot. A line here gives a query its constant, such as
 // kMatrix, and has every node serve it. What is its own goes into methods.cc, query/limits.cc and its query::Job.
-#define KESTREL_FOR_EACH_QUERY(DO) DO(Matrix) DO(Route) DO(Navigate)
+#define KESTREL_FOR_EACH_QUERY(DO) DO(Matrix) DO(Route) DO(Navigate) DO(Match)
 
 #define KESTREL_NAME_QUERY(Name)                                                                     \
   constexpr net::Method<v1::Name##Request, v1::Name##Response> k##Name{"/kestrel.v1.Kestrel/" #Name, \
@@ -46,6 +46,12 @@ constexpr std::string_view kRelayedHeader = "Kestrel-Relayed";
 // On a Batch of calls that were made apart. One that needs another node gets `aborted`, and so holds up no other.
 constexpr std::string_view kGatheredHeader = "Kestrel-Gathered";
 
+// Whether a call has a trail, or in Navigate an accuracy. A node of 0.8.0 would ignore those.
+bool has_trails(const v1::MatrixRequest& request);
+bool has_trails(const v1::RouteRequest& request);
+bool has_trails(const v1::NavigateRequest& request);
+bool has_trails(const auto& /*request*/) { return false; }
+
 // What a small call costs a node, roughly, counted in single trips.
 uint32_t work_of(const v1::MatrixRequest& request);
 uint32_t work_of(const v1::RouteRequest& request);
@@ -58,6 +64,7 @@ constexpr uint32_t kMostQuickWork = 64;
 bool is_bulk(const v1::MatrixRequest& request);
 bool is_bulk(const v1::RouteRequest& request);
 bool is_bulk(const v1::NavigateRequest& request);
+inline bool is_bulk(const v1::MatchRequest& /*request*/) { return true; }
 inline bool is_bulk(const v1::BatchRequest& request) { return work_of(request) > kMostQuickWork; }
 
 // In an overload, the less urgent calls are refused first.
@@ -78,12 +85,14 @@ Urgency urgency_of(const v1::BatchRequest& request);
 RegionId home_region(const map::RegionGrid& grid, const v1::MatrixRequest& request);
 RegionId home_region(const map::RegionGrid& grid, const v1::RouteRequest& request);
 RegionId home_region(const map::RegionGrid& grid, const v1::NavigateRequest& request);
+RegionId home_region(const map::RegionGrid& grid, const v1::MatchRequest& request);
 RegionId home_region(const map::RegionGrid& grid, const v1::BatchRequest& request);
 
 // The region at a call's other end, likewise. A replica that holds it too answers without asking another.
 RegionId far_region(const map::RegionGrid& grid, const v1::MatrixRequest& request);
 RegionId far_region(const map::RegionGrid& grid, const v1::RouteRequest& request);
 RegionId far_region(const map::RegionGrid& grid, const v1::NavigateRequest& request);
+inline RegionId far_region(const map::RegionGrid& /*grid*/, const v1::MatchRequest& /*request*/) { return {}; }
 inline RegionId far_region(const map::RegionGrid& /*grid*/, const v1::BatchRequest& /*request*/) { return {}; }
 
 }  // namespace kestrel::client

@@ -13,7 +13,7 @@ constexpr double kUsualSpeed = 9;
 constexpr double kLongestIdleS = 90;
 constexpr double kSlowSpeed = 5;
 // A spike lies further off than this in m/s² explains, by so many of the trace's median swerves, and by so much more.
-constexpr float kMostSwerving = 1.3F;
+constexpr float kMostSwerving = 1.5F;
 constexpr float kSpikeMedians = 3;
 constexpr float kLeastSpikeM = 5;
 
@@ -40,20 +40,23 @@ Swerve swerve_of(const Fix& before, const Fix& fix, const Fix& after) {
 }
 
 void drop_spikes(std::vector<TidyFix>& fixes) {
-  if (fixes.size() < 3) return;
+  if (fixes.size() < 4) return;
   std::vector<Swerve> swerves(fixes.size());
   for (size_t at = 1; at + 1 < fixes.size(); ++at) swerves[at] = swerve_of(fixes[at - 1], fixes[at], fixes[at + 1]);
   std::vector<Swerve> sorted = swerves;
   const auto median = sorted.begin() + std::ssize(sorted) / 2;
   std::ranges::nth_element(sorted, median, {}, &Swerve::off_m);
-  size_t kept = 1;
-  for (size_t at = 1; at < fixes.size(); ++at) {
+  std::vector<bool> is_spike(fixes.size());
+  const size_t last = fixes.size() - 1;
+  for (size_t at = 1; at < last; ++at) {
     const float off_m = swerves[at].off_m;
-    const bool is_spike = off_m > swerves[at].drivable_m + kSpikeMedians * median->off_m + kLeastSpikeM &&
-                          off_m > std::max(swerves[at - 1].off_m, swerves[at + 1].off_m);
-    if (!is_spike) fixes[kept++] = fixes[at];
+    const float beside_m = std::max(swerves[at - 1].off_m, swerves[at + 1].off_m);
+    if (off_m <= std::max(beside_m, swerves[at].drivable_m + kSpikeMedians * median->off_m + kLeastSpikeM)) continue;
+    // A spike makes its neighbours swerve half as far, and one at an end shows only so.
+    const bool is_lone = beside_m < off_m / 4;
+    is_spike[is_lone && at == 1 ? 0 : is_lone && at + 1 == last ? last : at] = true;
   }
-  fixes.resize(kept);
+  std::erase_if(fixes, [&](const TidyFix& fix) { return is_spike[fix.index]; });
 }
 
 }  // namespace

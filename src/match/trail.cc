@@ -6,15 +6,36 @@
 namespace kestrel::match {
 namespace {
 
-constexpr Breadth kBreadth{.beam = 5, .hypotheses = 8, .long_gap_s = 0};
+constexpr Breadth kBreadth{.beam = 5, .hypotheses = 8, .pieces = 150, .long_gap_s = 0};
 
 // GPS error persists, so fixes tell more the further they are apart. Those that are kept get sparser with their age.
 constexpr size_t kMostFixes = 7;
+constexpr int64_t kOldestMs = 90'000;
 constexpr int64_t kLeastStepMs = 2500;
 constexpr int64_t kStepPercentOfAge = 40;
 
 // A trail shows which way a car faces only if the other way costs this much more.
 constexpr float kFacingCost = 0.1F;
+
+// A thread keeps the roads that its last trails were on, which changes no result. So many pieces take about 12 MB.
+constexpr size_t kMostPiecesKept = 250'000;
+
+struct Workspace {
+  explicit Workspace(const map::Map& on) : map(&on), map_id(on.id()), graph(on) {}
+
+  // It may be gone.
+  const map::Map* map;
+  std::string map_id;
+  PieceGraph graph;
+  Follower follower{graph, kBreadth};
+};
+
+Workspace& workspace_for(const map::Map& map) {
+  thread_local std::unique_ptr<Workspace> kept;
+  if (!kept || kept->map != &map || kept->map_id != map.id() || kept->graph.size() > kMostPiecesKept)
+    kept = std::make_unique<Workspace>(map);
+  return *kept;
+}
 
 std::vector<Fix> telling_fixes(std::span<const Fix> fixes) {
   std::vector<Fix> kept;
@@ -22,7 +43,7 @@ std::vector<Fix> telling_fixes(std::span<const Fix> fixes) {
   for (auto fix = fixes.rbegin(); fix != fixes.rend() && kept.size() < kMostFixes; ++fix) {
     if (!kept.empty()) {
       const int64_t step_ms = kept.back().unix_ms - fix->unix_ms;
-      if (step_ms > kLongestMoveMs) break;
+      if (step_ms > kLongestMoveMs || kept.front().unix_ms - fix->unix_ms > kOldestMs) break;
       if (step_ms < kLeastStepMs + (kept.front().unix_ms - kept.back().unix_ms) * kStepPercentOfAge / 100) continue;
     }
     kept.push_back(*fix);
@@ -36,17 +57,16 @@ std::vector<Fix> telling_fixes(std::span<const Fix> fixes) {
 std::vector<Whereabouts> follow_trail(const map::Map& map, std::span<const Fix> fixes) {
   const std::vector<Fix> telling = telling_fixes(fixes);
   if (telling.size() < 2) return {};
-  PieceGraph graph{map};
-  Follower follower{graph, kBreadth};
+  Workspace& workspace = workspace_for(map);
   Trace trace;
   bool is_placed = false;
   for (const Fix& fix : telling) {
-    if (trace.is_news(fix)) is_placed = follower.follow(trace, fix).has_value();
+    if (trace.is_news(fix)) is_placed = workspace.follower.follow(trace, fix).has_value();
   }
   if (!is_placed) return {};
   std::vector<Whereabouts> places;
   places.reserve(trace.hypotheses().size());
-  for (const Hypothesis& one : trace.hypotheses()) places.push_back({graph.position_of(one.spot), one.cost});
+  for (const Hypothesis& one : trace.hypotheses()) places.push_back({workspace.graph.position_of(one.spot), one.cost});
   return places;
 }
 

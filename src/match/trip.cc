@@ -139,6 +139,7 @@ class Tracer {
     }
     // A fix that no road joins to any other is a stray.
     if (trip.marks.size() == first_mark + 1) trip.marks.pop_back();
+    if (!trip.marks.empty()) trip.marks.back().turns_round = false;
     if (first_mark > 0 && first_mark < trip.marks.size()) trip.marks[first_mark].way = Mark::Way::kNoRoad;
     trip.segments.resize(trip.marks.empty() ? 0 : trip.marks.back().segment_index + 1);
   }

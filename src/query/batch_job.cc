@@ -121,7 +121,7 @@ void BatchJob::solve_together(std::span<const int> calls) {
     with_request(request_.calls(call), [&](const auto& request) {
       auto job = job_for(*staged_, request, std::move(snapped[i]));
       if (!job.solve_here(staged_->costs, tools_.search)) return crossing_.push_back(call);
-      set_result(tools_.replier.reply(job, *staged_, request.refuse_degraded(), tools_.scope.now()), result(call));
+      set_result(tools_.replier.reply(job, *staged_, request, tools_.scope.now()), result(call));
     });
   }
 }
@@ -159,7 +159,7 @@ net::Task<> BatchJob::solve_across_regions(int call, const Request& request, Ins
   AcrossRegions regions{*staged_, tools_.search, tools_.replicas, deadline};
   const Result<> solved = co_await job.solve(regions);
   if (!solved) co_return note_failure(call, solved.error());
-  set_result(tools_.replier.reply(job, *staged_, request.refuse_degraded(), tools_.scope.now()), result(call));
+  set_result(tools_.replier.reply(job, *staged_, request, tools_.scope.now()), result(call));
 }
 
 void BatchJob::note_failure(int call, const Error& piece) {

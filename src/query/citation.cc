@@ -26,6 +26,9 @@ std::string reason_in_jams(const snapshot::Snapshot& snapshot, RegionId region, 
 
 void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Duration degraded_after,
           v1::Snapshot& citation) {
+  citation.set_id(snapshot.id());
+  citation.set_map(snapshot.manifest.map());
+  if (!grounds.uses_traffic) return;
   const snapshot::PlaceIndex::Oldest places = snapshot.places.oldest_of(grounds.points, grounds.passed);
   Instant oldest = std::min(now, places.as_of);
   std::string reason;
@@ -45,8 +48,6 @@ void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Dura
     citation.set_degraded(true);
     citation.set_degraded_reason(std::move(reason));
   }
-  citation.set_id(snapshot.id());
-  citation.set_map(snapshot.manifest.map());
   citation.set_age_ms(to_ms(now - oldest));
 }
 

@@ -17,6 +17,8 @@ struct Grounds {
   std::span<const Coordinate> points;
   // A point in each place that its route passes.
   std::span<const Coordinate> passed;
+  // If not, the answer has no age.
+  bool uses_traffic = true;
 };
 
 // Names the snapshot and the answer's age, which is the greatest of its places' ages and the age of the processing. It

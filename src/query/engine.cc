@@ -1,6 +1,7 @@
 #include "query/engine.h"
 
 #include "client/methods.h"
+#include "query/match_job.h"
 #include "query/matrix_job.h"
 #include "query/navigate_job.h"
 #include "query/route_job.h"
@@ -25,6 +26,7 @@ RouteJob job_for(const Staged& staged, const v1::RouteRequest& call) { return {s
 NavigateJob job_for(const Staged& staged, const v1::NavigateRequest& call) {
   return {staged.costs, call, rule_of(staged)};
 }
+MatchJob job_for(const Staged& staged, const v1::MatchRequest& call) { return {staged.costs, call}; }
 
 Error no_snapshot(const Shelf& shelf, SnapshotId floor) {
   const StagedPtr newest = shelf.choose(0);
@@ -56,8 +58,7 @@ void Engine::answer(const In& request, const Terms& terms, Done<Out> done) {
   const StagedPtr staged = shelf_.choose(terms.floor, terms.in_service);
   if (!staged) return done(tl::unexpected{no_snapshot(shelf_, terms.floor)});
   auto job = job_for(*staged, request);
-  if (job.solve_here(staged->costs, search_))
-    return done(replier_.reply(job, *staged, request.refuse_degraded(), scope_.now()));
+  if (job.solve_here(staged->costs, search_)) return done(replier_.reply(job, *staged, request, scope_.now()));
   scope_.spawn(run_across_regions(request, std::move(job), staged, terms, std::move(done)));
 }
 
@@ -69,7 +70,7 @@ net::Task<> Engine::run_across_regions(const typename J::Request& request, J fir
   for (int restart = 0; const std::optional<Duration> pause = pause_before(restart, terms.deadline); ++restart) {
     if (restart > 0) co_await scope_.sleep(*pause);
     const Result<> solved = co_await solve_under_newest(request, work, terms);
-    if (solved) co_return done(replier_.reply(*work.job, *work.staged, request.refuse_degraded(), scope_.now()));
+    if (solved) co_return done(replier_.reply(*work.job, *work.staged, request, scope_.now()));
     failure = solved.error();
     if (failure.code != Code::kAborted) break;
   }

@@ -32,6 +32,18 @@ Result<> check_side(std::string_view field, const Points& points) {
   return error(Code::kInvalidArgument, "{}[0]: {}", field, problem_with(points[0]));
 }
 
+Result<> check_fix(const v1::Fix& fix, int64_t before_ms) {
+  // As seconds, the first two are the years 2001 and 2286.
+  constexpr int64_t kFirstSeconds = 1e9, kLastSeconds = 1e10, kLastMs = 1e13;
+  if (!Coordinate::in_range(fix.lon(), fix.lat()))
+    return error(Code::kInvalidArgument, "lon {} and lat {} must be numbers within ±180 and ±90", fix.lon(), fix.lat());
+  if (fix.unix_ms() < 0 || fix.unix_ms() > kLastMs || (fix.unix_ms() > kFirstSeconds && fix.unix_ms() < kLastSeconds))
+    return error(Code::kInvalidArgument, "unixMs {} must be in milliseconds since 1970", fix.unix_ms());
+  if (fix.unix_ms() >= before_ms) return {};
+  return error(Code::kInvalidArgument, "unixMs {} is below that of the fix before; give the oldest first",
+               fix.unix_ms());
+}
+
 }  // namespace
 
 std::string problem_with(const v1::Point& point) {
@@ -83,6 +95,17 @@ Result<> check_request(const v1::BatchRequest& request) {
     if (count > most) return error(Code::kInvalidArgument, "a batch of {} {} exceeds {}; split it", count, what, most);
   }
   return {};
+}
+
+Result<> check_request(const v1::MatchRequest& request) {
+  const auto& fixes = request.fixes();
+  if (fixes.size() < 2 || fixes.size() > kMaxMatchFixes)
+    return error(Code::kInvalidArgument, "fixes: has {}, and must have from 2 to {}", fixes.size(), kMaxMatchFixes);
+  for (int i = 0; i < fixes.size(); ++i) {
+    if (const Result<> sound = check_fix(fixes[i], i == 0 ? 0 : fixes[i - 1].unix_ms()); !sound)
+      return error(Code::kInvalidArgument, "fixes[{}]: {}", i, sound.error().message);
+  }
+  return check_metric(request);
 }
 
 Result<> check_request(const v1::NavigateRequest& request) {

@@ -3,7 +3,6 @@
 #include <cmath>
 #include <limits>
 #include <numbers>
-#include <set>
 
 #include "base/square.h"
 #include "closures/arrival_copies.h"
@@ -14,7 +13,6 @@
 namespace kestrel::query {
 namespace {
 
-constexpr float kOnRouteWithinM = 35;
 // Two places on a route are different passes if the way between them is longer than this.
 constexpr float kOtherPassM = 2 * kOnRouteWithinM;
 // A fix that fits one pass so much better than another may still be a GPS error.
@@ -28,7 +26,7 @@ constexpr uint32_t kMinSavingShare = 20;
 
 // A point with no heading avoids motorways and tunnels, so a driver who would be put beside the route gets its heading.
 v1::Point start_of_best(const map::Map& map, const Placer& placer, v1::Point driver, const map::Path& remainder) {
-  if (client::has_heading(driver) || remainder.segments.empty()) return driver;
+  if (client::has_heading(driver) || !driver.trail().empty() || remainder.segments.empty()) return driver;
   const map::Position on_route{map.original_of(remainder.segments.front()), remainder.start_offset};
   const map::Snap snap = map::snap(map, placer.pin_of(driver, Role::kStart));
   if (std::ranges::count(snap.positions(), on_route.segment, &map::Position::segment) == 0) {
@@ -47,12 +45,12 @@ std::unique_ptr<v1::RouteRequest> best_route_request(const map::Map& map, const 
 }
 
 // Where a pin may be, likeliest first: where it snaps, and then anywhere close by.
-std::vector<map::NearPosition> candidates(const map::Map& map, const map::Pin& pin) {
+std::vector<map::NearPosition> candidates(const map::Map& map, const map::Pin& pin, float within_m) {
   const map::Snap snap = map::snap(map, pin);
   std::vector<map::NearPosition> found;
   constexpr float kBeforeAllM = -1;
   for (const map::Position position : snap.positions()) found.push_back({position, kBeforeAllM});
-  std::ranges::copy(map::positions_near(map, pin, kOnRouteWithinM), std::back_inserter(found));
+  std::ranges::copy(map::positions_near(map, pin, within_m), std::back_inserter(found));
   return found;
 }
 
@@ -72,34 +70,16 @@ std::optional<map::Path> ahead_of(const map::Map& map, const map::Path& route, s
   return {{segments, route.end_offset, route.end_offset}};
 }
 
-// Whether a car that drives on from the end of a route, and does not turn round, soon comes to a place.
-bool is_just_beyond(const map::Map& map, const map::Path& route, map::Position place) {
-  constexpr auto kMostCm = static_cast<uint64_t>(100 * kOnRouteWithinM);
-  const SegmentId last = map.original_of(route.segments.back());
-  const auto from_end_cm = [&](uint16_t offset) {
-    return map::Path{route.segments.last(1), route.end_offset, offset}.length_cm(map);
-  };
-  if (place.segment == last) return place.offset > route.end_offset && from_end_cm(place.offset) <= kMostCm;
-  // By the way to their heads.
-  std::set<std::pair<uint64_t, SegmentId>> open{{from_end_cm(map::Position::kEnd), last}};
-  std::set<SegmentId> seen;
-  while (!open.empty() && open.begin()->first <= kMostCm) {
-    const auto [gone_cm, from] = open.extract(open.begin()).value();
-    if (!seen.insert(from).second) continue;
-    for (const map::Turn& turn : map.turns(from)) {
-      const SegmentId to = map.original_of(turn.to);
-      if (to == map::opposite_of(map, from)) continue;
-      if (to == place.segment) return gone_cm + map::part_cm(map.segment(to), place.offset) <= kMostCm;
-      open.emplace(gone_cm + map.segment(to).length_cm, to);
-    }
-  }
-  return false;
-}
-
 // Whether a driver is on a road just beyond the route's end, and clearly not at any place that has more of it ahead.
 bool has_passed_end(const map::Map& map, const map::Path& route, const map::Pin& driver,
                     std::span<const map::NearPosition> places, std::span<const map::Path> possible) {
   if (!driver.heading && driver.rule->version < 4) return false;
+  if (driver.road.segment.valid()) {
+    const auto has_more = [&](const map::Path& ahead) {
+      return map.original_of(ahead.segments.front()) == driver.road.segment && ahead.length_cm(map) > 0;
+    };
+    return std::ranges::none_of(possible, has_more) && is_just_beyond(map, route, driver.road);
+  }
   const float margin_m = driver.heading ? kClearlyBetterM : kClearlyNearerM;
   double most_m = kOnRouteWithinM;
   for (const map::Path& ahead : possible) {
@@ -129,7 +109,7 @@ NavigateJob::NavigateJob(const overlay::Costs& costs, const Request& request, co
 // Snapping favours a street over a tunnel, and a ferry over an island, but the route tells where the driver is.
 void NavigateJob::keep_to_route(map::Snap& start) const {
   if (remainder_.segments.empty() || !start.placed()) return;
-  const map::Pin driver = client::pin_of(request_.position());
+  const map::Pin& driver = driver_.pin;
   const map::Position on_route{map_.original_of(remainder_.segments.front()), remainder_.start_offset};
   const auto is_likelier = [&](map::Position at) {
     return std::ranges::count(segments_, at.segment, [&](SegmentId id) { return map_.original_of(id); }) > 0 ||
@@ -137,7 +117,7 @@ void NavigateJob::keep_to_route(map::Snap& start) const {
   };
   if (std::ranges::any_of(start.positions(), is_likelier)) return;
   const Coordinate place = map::pose_at(map_, on_route).place;
-  start = {place, static_cast<float>(distance_m(driver.place, place)), 1, {on_route}};
+  start = {place, static_cast<float>(distance_m(client::place_of(request_.position()), place)), 1, {on_route}};
 }
 
 void NavigateJob::bind(map::Snap& start) {
@@ -165,7 +145,7 @@ Result<std::string_view> NavigateJob::find_remainder() {
     }
   }
   const map::Pin destination = Placer{costs_, rule_}.pin_of(request_.destination(), Role::kEnd);
-  std::vector<map::NearPosition> ends = candidates(map_, destination);
+  std::vector<map::NearPosition> ends = candidates(map_, destination, kOnRouteWithinM);
   if (map::Snap moved = map::snap(map_, destination); costs_.barriers.any()) {
     closures::end_clear_of(map_, costs_.barriers, destination, moved);
     for (const map::Position position : moved.positions()) ends.push_back({position});
@@ -174,14 +154,35 @@ Result<std::string_view> NavigateJob::find_remainder() {
                                      [](const map::NearPosition& one) { return one.position.segment; });
   if (end == ends.end()) return "other_destination";
   const map::Path route{segments_, 0, end->position.offset};
-  map::Pin driver = client::pin_of(request_.position());
+  const v1::Point& fix = request_.position();
+  const map::Position hinted =
+      fix.trail().empty() ? Placer{costs_, rule_}.pin_of(fix, Role::kStart).road : map::Position{};
+  driver_ = fit_driver(map_, fix, hinted, route);
+  map::Pin driver = driver_.pin;
   // A driver is under way, with a heading or without, and at a place along the route rather than at a junction.
   const map::SnapRule under_way{.moving = map::kSnapRule.moving, .version = std::max(rule_.version, 3U)};
   driver.rule = &under_way;
   driver.starts_under = &costs_.barriers;
-  find_driver(route, driver, candidates(map_, driver));
+  find_driver(route, driver, candidates(map_, driver, driver_.within_m));
   if (remainder_.segments.empty()) find_driver(route, driver, starts_in_closure());
+  if (rule_.version >= 4 && fix.trail().empty()) prefer_start(route);
   return remainder_.segments.empty() ? "off_route" : "";
+}
+
+// At a junction or a closure a trip may start on another road than the driver's nearest, and come by that one later.
+void NavigateJob::prefer_start(const map::Path& route) {
+  if (remainder_.segments.size() + 1 >= segments_.size() && !remainder_.segments.empty()) return;
+  const map::Pin pin = Placer{costs_, rule_}.pin_of(request_.position(), Role::kStart);
+  map::Snap start = map::snap(map_, pin);
+  if (costs_.barriers.any()) closures::start_clear_of(map_, costs_.barriers, pin, start);
+  const auto first = std::ranges::find(start.positions(), map_.original_of(segments_.front()), &map::Position::segment);
+  if (first == start.positions().end() || 100 * start.distance_m > map::kOneJunctionCm) return;
+  const std::optional<map::Path> whole = ahead_of(map_, route, 0, *first);
+  if (!whole ||
+      (!remainder_.segments.empty() && whole->length_cm(map_) <= remainder_.length_cm(map_) + 100 * kOtherPassM))
+    return;
+  remainder_ = least_remainder_ = *whole;
+  passed_ = 0;
 }
 
 std::vector<map::NearPosition> NavigateJob::starts_in_closure() const {
@@ -222,7 +223,7 @@ void NavigateJob::find_driver(const map::Path& route, const map::Pin& driver,
     remainder_ = least_remainder_ = {route.segments.last(1), route.end_offset, route.end_offset};
     passed_ = std::min(passed_, segments_.size() - 1);
   } else if (!possible.empty()) {
-    prefer_earlier_pass(driver, possible);
+    if (!driver_.is_followed()) prefer_earlier_pass(driver, possible);
     if (rule_.version >= 4) skip_mouth_of_way_out(driver, possible);
   }
 }
@@ -261,8 +262,10 @@ bool NavigateJob::solve_here(const overlay::Costs& costs, overlay::Search& searc
   std::optional<std::vector<map::Weight>> weights = held_weights(costs, remainder_.segments);
   if (!weights) return false;
   weights_ = std::move(*weights);
-  return best_->solve_here(costs, search) && (!needs_unbinding() || best_->solve_here(costs, search)) &&
-         (!needs_confirming() || from_route_->solve_here(costs, search));
+  do {
+    if (!best_->solve_here(costs, search)) return false;
+  } while (needs_freer_start());
+  return !needs_confirming() || from_route_->solve_here(costs, search);
 }
 
 net::Task<Result<>> NavigateJob::solve(AcrossRegions& regions) {
@@ -270,21 +273,26 @@ net::Task<Result<>> NavigateJob::solve(AcrossRegions& regions) {
   if (!weights) co_return error_of(weights);
   weights_ = std::move(*weights);
   Result<> solved = co_await best_->solve(regions);
-  if (solved && needs_unbinding()) solved = co_await best_->solve(regions);
+  while (solved && needs_freer_start()) solved = co_await best_->solve(regions);
   if (!solved || !needs_confirming()) co_return solved;
   co_return co_await from_route_->solve(regions);
 }
 
-bool NavigateJob::needs_unbinding() {
-  if (!is_bound_ || !costs_.barriers.any() || best_->reply()) return false;
-  is_bound_ = false;
-  best_.emplace(costs_, *best_request_, rule_,
-                RouteJob::EditStart{.snapped = std::bind_front(&NavigateJob::keep_to_route, this)});
+bool NavigateJob::needs_freer_start() {
+  best_route_ = best_->reply();
+  if (best_route_) return false;
+  if (std::exchange(is_bound_, false) && costs_.barriers.any()) {
+    best_.emplace(costs_, *best_request_, rule_,
+                  RouteJob::EditStart{.snapped = std::bind_front(&NavigateJob::keep_to_route, this)});
+    return true;
+  }
+  if (rule_.version < 4 || remainder_.segments.empty() || std::exchange(starts_as_route_, true)) return false;
+  *best_request_->mutable_points(0) = request_.position();
+  best_.emplace(costs_, *best_request_, rule_);
   return true;
 }
 
 bool NavigateJob::needs_confirming() {
-  best_route_ = best_->reply();
   from_route_.reset();
   if (!best_route_ || remainder_.segments.empty() || !saves_enough(*best_route_)) return false;
   map::Snap start{.place = client::place_of(request_.position())};

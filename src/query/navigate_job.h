@@ -1,6 +1,7 @@
 #pragma once
 
 #include "map/path.h"
+#include "query/driver_fit.h"
 #include "query/route_job.h"
 
 namespace kestrel::query {
@@ -29,13 +30,14 @@ class NavigateJob {
   void keep_to_route(map::Snap& start) const;
   // Keeps a driver who is partway through a restriction via ways to it, unless barriers have shut them in there.
   void bind(map::Snap& start);
-  // Makes `best_` anew, unbound, if barriers have left no lawful route.
-  bool needs_unbinding();
-  // Takes the best route's answer, and makes `from_route_` if that has to confirm a saving.
+  // Takes the best route's answer. If there is none, it makes `best_` anew: unbound, and at last just as Route would.
+  bool needs_freer_start();
+  // Makes `from_route_` if that has to confirm a saving.
   bool needs_confirming();
   // Where a trip starts for a driver who is shut in, which may be the other way round or at a junction behind.
   std::vector<map::NearPosition> starts_in_closure() const;
   void find_driver(const map::Path& route, const map::Pin& driver, std::span<const map::NearPosition> places);
+  void prefer_start(const map::Path& route);
   // `possible` has what would be left of the route at each place where the driver may be.
   void prefer_earlier_pass(const map::Pin& driver, std::span<const map::Path> possible);
   void skip_mouth_of_way_out(const map::Pin& driver, std::span<const map::Path> possible);
@@ -57,6 +59,7 @@ class NavigateJob {
   const map::SnapRule& rule_;
   // The map's own, in place of arrival copies, which another snapshot may lack.
   std::vector<SegmentId> segments_;
+  DriverFit driver_;
   // A tail of `segments_`, and empty if there is a problem.
   map::Path remainder_;
   // A tail of that: what is left if the driver is at the last of several equally likely places.
@@ -68,6 +71,7 @@ class NavigateJob {
   std::optional<RouteJob> best_;
   // It starts on the copy that the driver is on.
   bool is_bound_ = false;
+  bool starts_as_route_ = false;
   Result<v1::RouteResponse> best_route_;
   // The best route from the driver's place on their own. A GPS error may put `best_` on another road, or the other way
   // round, with a saving that the driver cannot have.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "client/fixes.h"
 #include "closures/open_places.h"
 #include "map/hints.h"
 #include "query/limits.h"
@@ -57,6 +58,7 @@ bool Placer::complete(const v1::Point& point, map::Pin& pin, map::Snap& snap) co
   const map::HintGives given = point.hint().empty() || !client::is_sound(point)
                                    ? map::HintGives::kNothing
                                    : map::take_hint(costs_.map(), point.hint(), pin, snap);
+  if (given == map::HintGives::kNothing && !point.trail().empty()) client::follow_trail(costs_.map(), point, pin);
   return given == map::HintGives::kPinAndSnap;
 }
 

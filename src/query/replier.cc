@@ -1,8 +1,11 @@
 #include "query/replier.h"
 
 #include "client/error_details.h"
+#include "snapshot/format.h"
 
 namespace kestrel::query {
+
+bool Replier::heeds_trails(const Staged& staged) { return snapshot::level_of(staged.snapshot->manifest) >= 1; }
 
 Error Replier::refusal_of(const v1::Snapshot& degraded) {
   return {Code::kUnavailable, fmt::format("the answer would be degraded: {}", degraded.degraded_reason())};

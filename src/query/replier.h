@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/methods.h"
 #include "query/citation.h"
 #include "query/job.h"
 
@@ -12,12 +13,17 @@ class Replier {
   explicit Replier(Duration degraded_after) : degraded_after_(degraded_after) {}
 
   template <Job J>
-  Result<typename J::Response> reply(J& job, const Staged& staged, bool refuse_degraded, Instant now) {
+  Result<typename J::Response> reply(J& job, const Staged& staged, const typename J::Request& request, Instant now) {
+    const bool refuse_degraded = request.refuse_degraded();
+    const bool has_trails = client::has_trails(request);
+    if (has_trails && !heeds_trails(staged))
+      return error(Code::kFailedPrecondition, "a trail or an accuracy needs 0.9.0 on every node; finish the upgrade");
     Result<typename J::Response> response = job.reply();
     places_.clear();
     job.append_places(places_);
     // "No route" is an answer too, and rests on every region.
-    const Grounds grounds{response ? job.regions_used() : std::span<const RegionId>{}, places_, job.places_passed()};
+    const Grounds grounds{response ? job.regions_used() : std::span<const RegionId>{}, places_, job.places_passed(),
+                          !std::is_same_v<typename J::Request, v1::MatchRequest>};
     if (!response) {
       cite_in(response.error(), staged, grounds, refuse_degraded, now);
       return response;
@@ -26,6 +32,7 @@ class Replier {
       staged.demand->add_sample(grounds.regions.front(), places_.size(), distances_in(*response));
     }
     cite(*staged.snapshot, grounds, now, degraded_after_, *response->mutable_snapshot());
+    response->mutable_snapshot()->set_with_trails(has_trails);
     if (refuse_degraded && response->snapshot().degraded()) response = tl::unexpected{refusal_of(response->snapshot())};
     return response;
   }
@@ -33,6 +40,7 @@ class Replier {
  private:
   static size_t distances_in(const v1::MatrixResponse& response) { return response.distances_m_size(); }
   static size_t distances_in(const auto& /*response*/) { return 0; }
+  static bool heeds_trails(const Staged& staged);
   static Error refusal_of(const v1::Snapshot& degraded);
   void cite_in(Error& answer, const Staged& staged, const Grounds& grounds, bool refuse_degraded, Instant now) const;
 

@@ -77,7 +77,8 @@ std::vector<Leg> legs_of(const map::Map& map, const v1::RouteResponse& route) {
     Leg& leg = legs.emplace_back();
     uint32_t first_turn_ms = 0;
     for (size_t at = 0; at < path.segments.size(); ++at) {
-      const uint32_t turn_ms = path.turn_ms(map, at).value();
+      // A trace may take a banned turn.
+      const uint32_t turn_ms = path.turn_ms(map, at).value_or(0);
       if (path.from(at) == path.to(at) && (!leg.empty() || at + 1 < path.segments.size())) {
         first_turn_ms += route.segment_times_ms(static_cast<int>(first + at));
         continue;

@@ -1,6 +1,7 @@
 #include "api/osrm/services.h"
 
 #include "api/floor.h"
+#include "api/osrm/match.h"
 #include "api/osrm/nearest.h"
 #include "api/osrm/route.h"
 #include "api/osrm/table.h"
@@ -21,11 +22,11 @@ net::Response refusal_response(const Refusal& refusal) {
 
 // What is wrong with the call is HTTP 400, as in OSRM. What is wrong with the cluster keeps its status, so that callers
 // know to retry.
-net::Response failure_response(const Error& failure) {
+net::Response failure_response(const Error& failure, std::string_view not_found) {
   if (failure.code == Code::kInvalidArgument) return refusal_response({"TooBig", failure.message});
   if (failure.code != Code::kNotFound) return net::error_response(failure);
   const std::optional<v1::Unplaced> point = client::detail_of<v1::Unplaced>(failure);
-  net::Response response = refusal_response(point ? unplaced(point->index()) : Refusal{"NoRoute", failure.message});
+  net::Response response = refusal_response(point ? unplaced(point->index()) : Refusal{not_found, failure.message});
   if (const std::optional<v1::Snapshot> snapshot = client::detail_of<v1::Snapshot>(failure))
     add_snapshot_header(response.headers, snapshot->id());
   return response;
@@ -60,7 +61,8 @@ void start(const net::ExchangePtr& exchange, Front& front) {
     try {
       const Result<map::Map> map =
           answer.and_then([&](const auto& it) { return front.maps().find(it.snapshot().map()); });
-      exchange->respond(map ? answer_response(*service, *map, *answer) : failure_response(map.error()));
+      exchange->respond(map ? answer_response(*service, *map, *answer)
+                            : failure_response(map.error(), std::is_same_v<Service, Match> ? "NoMatch" : "NoRoute"));
     } catch (const Refusal& refusal) {
       exchange->respond(refusal_response(refusal));
     }
@@ -83,6 +85,7 @@ void serve(net::Router& router, std::string_view prefix, Front& front) {
 void serve(net::Router& router, Front& front) {
   serve<Table>(router, "/table/*", front);
   serve<Route>(router, "/route/*", front);
+  serve<Match>(router, "/match/*", front);
   serve<Nearest>(router, "/nearest/*", front);
   router.handle("GET", "/*/v1/*", net::Access::kQuery, [](const net::ExchangePtr& exchange) {
     const std::string_view name = split(exchange->request().path(), '/')[1];

@@ -1,6 +1,6 @@
 #include "tools/check/placing.h"
 
-#include "client/points.h"
+#include "client/fixes.h"
 #include "closures/open_places.h"
 #include "map/hints.h"
 #include "map/waypoints.h"
@@ -14,6 +14,7 @@ map::Pin pin_of(const map::Map& map, const v1::Point& point, const map::SnapRule
   pin.rule = &rule;
   if (map::Snap unused; point.trail().empty() && client::is_sound(point))
     map::take_hint(map, point.hint(), pin, unused);
+  if (!point.trail().empty()) client::follow_trail(map, point, pin);
   return pin;
 }
 

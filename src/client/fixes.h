@@ -1,0 +1,63 @@
+// The public messages' fixes and trails, in the matcher's own terms.
+#pragma once
+
+#include <ranges>
+
+#include "client/points.h"
+#include "match/trail.h"
+
+namespace kestrel::client {
+
+// Only so many of a trail's last fixes are read.
+constexpr int kMostTrailFixes = 64;
+
+// Of a fix or a point, whose coordinates must be in range. The rest is only evidence, and nonsense counts as none.
+match::Fix fix_of(const auto& message) {
+  constexpr double kMostSpeed = 150;
+  constexpr double kWorstAccuracyM = 500;
+  match::Fix fix{message.unix_ms(), place_of(message)};
+  if (has_heading(message)) fix.heading = heading_of(message);
+  if (message.has_speed() && message.speed() >= 0 && message.speed() <= kMostSpeed) fix.speed_m_s = message.speed();
+  if (message.accuracy() > 0) fix.accuracy_m = std::min(message.accuracy(), kWorstAccuracyM);
+  return fix;
+}
+
+void write_fix(const match::Fix& fix, auto& message) {
+  message.set_unix_ms(fix.unix_ms);
+  message.set_lon(fix.place.lon());
+  message.set_lat(fix.place.lat());
+  if (fix.heading >= 0) message.set_heading(fix.heading);
+  if (fix.speed_m_s >= 0) message.set_speed(fix.speed_m_s);
+  if (fix.accuracy_m >= 0) message.set_accuracy(fix.accuracy_m);
+}
+
+// A point's trail and then the point, with times that rise. One phone must not fail a matching call, so fixes that are
+// out of range or of order are left out. A point with no time follows its trail as that one's last fix did.
+inline std::vector<match::Fix> fixes_of(const v1::Point& point) {
+  constexpr int64_t kUsualStepMs = 4000;
+  constexpr int64_t kLastMs = int64_t{1} << 60;
+  std::vector<match::Fix> fixes;
+  if (!is_sound(point)) return fixes;
+  const int first = std::max(0, point.trail_size() - kMostTrailFixes);
+  fixes.reserve(point.trail_size() - first + 1);
+  const bool has_time = point.unix_ms() > 0 && point.unix_ms() < kLastMs;
+  for (const v1::Fix& fix : point.trail() | std::views::drop(first)) {
+    const bool is_in_order = fix.unix_ms() > (fixes.empty() ? 0 : fixes.back().unix_ms) &&
+                             fix.unix_ms() < (has_time ? point.unix_ms() : kLastMs);
+    if (is_in_order && Coordinate::in_range(fix.lon(), fix.lat())) fixes.push_back(fix_of(fix));
+  }
+  match::Fix now = fix_of(point);
+  if (!has_time && !fixes.empty()) {
+    const int64_t last_ms = fixes.back().unix_ms;
+    now.unix_ms = last_ms + (fixes.size() > 1 ? last_ms - fixes[fixes.size() - 2].unix_ms : kUsualStepMs);
+  }
+  fixes.push_back(now);
+  return fixes;
+}
+
+// Gives a point's pin the road and the heading that its trail shows.
+inline void follow_trail(const map::Map& map, const v1::Point& point, map::Pin& pin) {
+  pin = match::pin_at(map, match::follow_trail(map, fixes_of(point)), pin);
+}
+
+}  // namespace kestrel::client

@@ -1,0 +1,28 @@
+// What a driver's fix, accuracy and trail say about where on a route the driver is.
+#pragma once
+
+#include "kestrel/v1/kestrel.pb.h"
+#include "map/path.h"
+#include "map/snap.h"
+
+namespace kestrel::query {
+
+// With no accuracy, and at least.
+constexpr float kOnRouteWithinM = 35;
+
+struct DriverFit {
+  // Whether the trail puts the driver on the route, or just beyond its end. The pin is then exactly there.
+  bool is_followed() const { return pin.road.segment.valid(); }
+
+  map::Pin pin;
+  // The route may be this far from the pin.
+  float within_m = kOnRouteWithinM;
+};
+
+// `hinted` is the road that the point's hint has kept of a trail, if any.
+DriverFit fit_driver(const map::Map& map, const v1::Point& driver, map::Position hinted, const map::Path& route);
+
+// Whether a car that drives on from the end of a route, and does not turn round, soon comes to a place.
+bool is_just_beyond(const map::Map& map, const map::Path& route, map::Position place);
+
+}  // namespace kestrel::query

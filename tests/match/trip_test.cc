@@ -1,0 +1,142 @@
+#include "match/trip.h"
+
+#include "match/drawn_drives.h"
+#include "support/maps.h"
+
+namespace kestrel::match {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Way = Mark::Way;
+
+// Every block is 400 m long. The map lacks a road from D to X.
+class Trips : public testing::Test {
+ protected:
+  void match(bool keeps_to_roads = false) {
+    trip_ = value_or_fail(match_trip(town_.map(), car_.fixes, keeps_to_roads));
+  }
+  double metres() const { return static_cast<double>(trip_.length_cm()) / 100; }
+  std::vector<std::string> path() const {
+    std::vector<std::string> names(trip_.segments.size());
+    std::ranges::transform(trip_.segments, names.begin(), [&](SegmentId id) { return town_.name(id); });
+    return names;
+  }
+  std::vector<Way> gaps() const {
+    std::vector<Way> ways;
+    for (const Mark& mark : trip_.marks) {
+      if (mark.way != Way::kFollowed) ways.push_back(mark.way);
+    }
+    return ways;
+  }
+
+  const test::Town town_{R"(
+    A-B-C-D X-Y-Z
+    | | | | |
+    E-F-G-H-W)",
+                         {.column_m = 200, .row_m = 200, .banned = {"BCG"}, .build = {.region_segments = 8}}};
+  test::Drive car_{town_};
+  Trip trip_;
+};
+
+TEST_F(Trips, ATraceGivesItsPathAndLengthAcrossRegionsAndABannedTurn) {
+  car_.along("AB", 0.5).along("BC").along("CG").along("GH", 0, 0.5);
+  match();
+  EXPECT_THAT(path(), ElementsAre("AB", "BC", "CG", "GH"));
+  EXPECT_NE(town_.map().region_of(trip_.segments.front()), town_.map().region_of(trip_.segments.back()));
+  EXPECT_NEAR(metres(), 1200, 15);
+  EXPECT_THAT(gaps(), IsEmpty());
+  EXPECT_GT(trip_.confidence, 0.95);
+}
+
+TEST_F(Trips, ATraceNeedsNoTimes) {
+  for (Fix& fix : car_.along("AB", 0.5).along("BF").along("FG", 0, 0.5).fixes) fix.unix_ms = 0;
+  match();
+  EXPECT_NEAR(metres(), 800, 15);
+}
+
+TEST_F(Trips, AStopAddsNoLengthWhetherItsFixesDriftOrCease) {
+  car_.gps = {10, test::Gps::Gives::kPlace, car_.random};
+  car_.along("AB", 0.5).stand(600).along("BC", 0, 0.5).unix_ms += 86'400'000;
+  car_.along("BC", 0.5).along("CD", 0, 0.5);
+  match();
+  EXPECT_THAT(path(), ElementsAre("AB", "BC", "CD"));
+  EXPECT_NEAR(metres(), 800, 40);
+  EXPECT_THAT(gaps(), IsEmpty());
+}
+
+TEST_F(Trips, ACarThatTurnsInTheRoadIsNotSentToTheNextJunction) {
+  car_.along("AB", 0.5).along("BC", 0, 0.5).stand(4).along("CB", 0.5).along("BF", 0, 0.5);
+  match();
+  EXPECT_THAT(path(), ElementsAre("AB", "BC", "CB", "BF"));
+  EXPECT_NEAR(metres(), 800, 25);
+}
+
+TEST_F(Trips, OutliersAreLeftOutAloneInPairsAndAtTheEnds) {
+  car_.along("AB", 0.1).along("BC").along("CD", 0, 0.9);
+  for (const size_t index : {0, 6, 14, 15, 28}) test::shift(car_.fixes.at(index), {0, -400});
+  car_.fixes[20].place = {};
+  match();
+  EXPECT_THAT(path(), ElementsAre("AB", "BC", "CD"));
+  EXPECT_NEAR(metres(), 1040, 15);
+}
+
+TEST_F(Trips, ATunnelIsCrossedByRoadAndListed) {
+  car_.along("AB", 0.5).along("BC").along("CD").along("DH").along("HW", 0, 0.5);
+  car_.fixes.erase(car_.fixes.begin() + 8, car_.fixes.end() - 10);
+  match();
+  EXPECT_THAT(path(), ElementsAre("AB", "BC", "CD", "DH", "HW"));
+  EXPECT_THAT(gaps(), ElementsAre(Way::kNoFixes));
+  EXPECT_LT(trip_.confidence, 0.8);
+}
+
+TEST_F(Trips, ARoadThatTheMapLacksIsJumpedUnlessTheTripKeepsToRoads) {
+  car_.along("BC", 0.5).along("CD");
+  for (int step = 1; step <= 10; ++step) car_.add({Plane{town_.place('D')}.to_coordinate({40.0 * step, 0})});
+  car_.along("XY").along("YZ", 0, 0.5);
+  match();
+  EXPECT_NEAR(metres(), 1600, 25);
+  EXPECT_THAT(gaps(), ElementsAre(Way::kNoRoad));
+  match(true);
+  EXPECT_NEAR(metres(), 2400, 25);
+  EXPECT_THAT(gaps(), ElementsAre(Way::kOffRoad));
+}
+
+TEST_F(Trips, FixesFarFromAnyRoadHaveNoPath) {
+  for (Fix& fix : car_.along("AB").fixes) test::shift(fix, {0, 5000});
+  match();
+  EXPECT_THAT(trip_.marks, IsEmpty());
+}
+
+TEST(RandomTrips, AnyFixesGiveAPathWhoseSegmentsJoinAndRunForwards) {
+  size_t steps = 0;
+  for (uint64_t seed = 1; seed <= 120; ++seed) {
+    const map::Map map = test::random_map(1 + seed / 10);
+    if (map.segments().empty()) continue;
+    Random random{seed};
+    std::vector<Fix> fixes{{1, map.junction(JunctionId{0})}};
+    const auto any = [&](double most) { return static_cast<float>(random.uniform(-most, most)); };
+    while (fixes.size() < 100) {
+      const Coordinate near = Plane{fixes.back().place}.to_coordinate({any(seed % 90), any(seed % 90)});
+      const Coordinate place =
+          random.chance(0.05) ? map.junction(JunctionId{random.below(map.junctions().size())}) : near;
+      const auto step_ms = static_cast<int64_t>(random.below(uint64_t{1} << random.below(24)));
+      fixes.push_back({fixes.back().unix_ms + step_ms, place, any(360), any(20), any(100)});
+    }
+    const Trip trip = value_or_fail(match_trip(map, fixes, seed % 2 == 0));
+    ASSERT_TRUE(trip.confidence >= 0 && trip.confidence <= 1) << seed;
+    for (size_t mark = 1; mark < trip.marks.size(); ++mark, ++steps) {
+      ASSERT_GT(trip.marks[mark].fix, trip.marks[mark - 1].fix) << seed;
+      if (trip.marks[mark].way == Way::kNoRoad) continue;
+      const map::Path path = trip.path_to(mark);
+      ASSERT_EQ(path.segments.back(), trip.marks[mark].position.segment) << seed;
+      ASSERT_TRUE(path.segments.size() > 1 || path.start_offset <= path.end_offset) << seed;
+      for (size_t at = 1; at < path.segments.size(); ++at)
+        ASSERT_EQ(map.segment(path.segments[at - 1]).head, map.segment(path.segments[at]).tail) << seed;
+    }
+  }
+  EXPECT_GT(steps, 5000);
+}
+
+}  // namespace
+}  // namespace kestrel::match
