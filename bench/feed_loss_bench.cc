@@ -128,7 +128,7 @@ class Matchers {
         ++queued;
       }
       shard.advance(now_ms);
-      for (size_t i = 0; i < queued; ++i) matched.push_back({shard.queued(i), region});
+      for (size_t i = 0; i < queued; ++i) matched.push_back({shard.queue()[i], region});
       shard.clear_queue();
       shard.output().observations.clear();
     }

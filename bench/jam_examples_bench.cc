@@ -123,7 +123,7 @@ class Examples {
     for (const traffic::SavedGate& gate : estimate.gates) spells.restore(gate);
     for (const traffic::Spell& spell : estimate.spells) spells.restore(spell);
     Survey survey{map_, corridors_[region], spells};
-    survey.take(estimate.spells);
+    survey.take(spells.reviewed().on_road);
     Survey::View view{survey};
     for (size_t queue = 0; queue < survey.queue_count(); ++queue) {
       view.open(queue);

@@ -144,7 +144,7 @@ class TrafficBench {
         for (const RegionId region : map_.regions()) totals.fixes += match(parts[region], regions_[region]);
       });
       if (now_ms_ % kEstimateEveryMs == 0)
-        totals.estimating.add([&] { std::ranges::for_each(regions_, [](auto& region) { region.estimate(); }); });
+        totals.estimating.add([&] { std::ranges::for_each(regions_, &traffic::RegionTraffic::estimate_speeds); });
     }
     return totals;
   }

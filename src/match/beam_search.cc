@@ -310,7 +310,7 @@ KESTREL_HOT_PATH void BeamSearch::finish(Hypotheses& survivors) {
   }
   std::sort(order.begin(), order.begin() + count);
   // Nothing else brings them back from the heap.
-  if (count <= Hypotheses::static_capacity && survivors.size() > Hypotheses::static_capacity) {
+  if (count <= Hypotheses::static_capacity && survivors.capacity() > Hypotheses::static_capacity) {
     std::destroy_at(&survivors);
     std::construct_at(&survivors);
   }

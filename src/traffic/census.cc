@@ -15,10 +15,11 @@ int64_t second_of(int64_t sighting) { return sighting >> SquareCensus::kTagBits;
 // Counts different drivers by their highest tags: the more drivers, the closer those lie to the top.
 class Sample {
  public:
+  bool rejects(int64_t sighting) const { return tags_.size() == kSample && (sighting & (kTags - 1)) <= tags_.back(); }
   // Returns whether that changed the sample.
   bool add(int64_t sighting) {
     const int64_t tag = sighting & (kTags - 1);
-    if (tags_.size() == kSample && tag <= tags_.back()) return false;
+    if (rejects(sighting)) return false;
     const auto at = std::ranges::lower_bound(tags_, tag, std::greater{});
     if (at != tags_.end() && *at == tag) return false;
     tags_.insert(at, tag);
@@ -37,12 +38,23 @@ class Sample {
 
 }  // namespace
 
-void SquareCensus::sight(DriverHash driver, int64_t second) {
-  const int64_t sighting = second * kTags + static_cast<int64_t>(mix64(driver) >> (64 - kTagBits));
-  const auto at = std::ranges::lower_bound(sightings, sighting);
-  const auto later = static_cast<size_t>(sightings.end() - at);
-  if ((later >= kSample && second_of(at[kSample - 1]) == second) || (later != 0 && *at == sighting)) return;
-  sightings.insert(at, sighting);
+// In a busy square, the newest few seconds make nearly all of the rest needless before it is sorted.
+void SquareCensus::sight(std::vector<int64_t> more) {
+  constexpr int kNewestSeconds = 3;
+  Sample sample;
+  SquareCensus needed;
+  for (int pass = 0; pass < kNewestSeconds && more.size() > 2 * kSample; ++pass) {
+    std::erase_if(more, [&, newest = second_of(std::ranges::max(more))](int64_t sighting) {
+      if (sample.rejects(sighting)) return true;
+      if (second_of(sighting) == newest && sample.add(sighting)) needed.sightings.push_back(sighting);
+      return second_of(sighting) == newest;
+    });
+  }
+  std::vector<int64_t>& all = needed.sightings;
+  all.insert(all.end(), more.begin(), more.end());
+  std::ranges::sort(all);
+  all.erase(std::ranges::unique(all).begin(), all.end());
+  merge(needed);
 }
 
 void SquareCensus::merge(const SquareCensus& other) {

@@ -27,7 +27,11 @@ struct SquareCensus {
   static constexpr uint32_t kHistory = 1;
   bool operator==(const SquareCensus&) const = default;
 
-  void sight(DriverHash driver, int64_t second);
+  static int64_t sighting_of(DriverHash driver, int64_t second) {
+    return (second << kTagBits) + static_cast<int64_t>(mix64(driver) >> (64 - kTagBits));
+  }
+  // Takes them in any order.
+  void sight(std::vector<int64_t> more);
   void merge(const SquareCensus& other);
   // Also drops the sightings that no count can need.
   void forget_before(int64_t second, int64_t tick);

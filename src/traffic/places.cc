@@ -21,6 +21,7 @@ constexpr int64_t kOldJamS = kFreshS - 60;
 constexpr int64_t kOpenMinutes = SquareCensus::kLatestS / 60 + 4;
 constexpr int64_t kFedForS = 20;
 constexpr int64_t kStillAfterS = 15;
+constexpr size_t kMostUncounted = 8192;
 
 // As far to the east and west as to the north and south.
 std::vector<Square> squares_near(Square middle, int more_columns = 0) {
@@ -119,6 +120,7 @@ void Places::pass_time(int64_t now_unix_ms) {
 }
 
 void Places::skip_time(int64_t step_ms) {
+  count_sightings();
   const int64_t step_s = std::chrono::floor<std::chrono::seconds>(step_ms * 1ms).count();
   now_unix_ms_ += step_ms;
   doubts_sightings_ |= step_ms < 0;
@@ -139,16 +141,18 @@ void Places::skip_time(int64_t step_ms) {
 
 void Places::add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay under_way) {
   const uint32_t key = Square::at(fix.place).key;
-  if (worth != Worth::kNone) heard_.insert(key);
-  if (worth != Worth::kFollowed && under_way.lasted_ms == 0) return;
-  SquareCensus& square = census_[key];
   const int64_t latest_ms = std::min(received_unix_ms, now_unix_ms_);
-  if (worth == Worth::kFollowed) square.sight(fix.driver, std::min(fix.unix_ms, latest_ms) / 1000);
+  if (worth != Worth::kNone) {
+    std::vector<int64_t>& sightings = heard_[key];
+    if (worth == Worth::kFollowed)
+      sightings.push_back(SquareCensus::sighting_of(fix.driver, std::min(fix.unix_ms, latest_ms) / 1000));
+    if (sightings.size() == kMostUncounted) census_[key].sight(std::exchange(sightings, {}));
+  }
   const int64_t end_ms = std::min(fix.unix_ms + under_way.ended_after_fix_ms, latest_ms);
   for (int64_t tick = end_ms / 1000 / kTickS; tick * kTickS * 1000 > end_ms - under_way.lasted_ms; --tick) {
     const int64_t late_s = received_unix_ms / 1000 - tick * kTickS;
     if (map_.region_grid().at(fix.place) != region_) return;
-    ++square.under_way[{tick, under_way.is_new && late_s >= 60 ? counter_ | SquareCensus::kHistory : counter_}];
+    ++census_[key].under_way[{tick, under_way.is_new && late_s >= 60 ? counter_ | SquareCensus::kHistory : counter_}];
   }
 }
 
@@ -176,7 +180,14 @@ UsualDrivers Places::learned(std::span<const SquareCensus* const> near, const Pl
   return usual;
 }
 
+void Places::count_sightings() {
+  for (auto& [key, sightings] : heard_) {
+    if (!sightings.empty()) census_[key].sight(std::exchange(sightings, {}));
+  }
+}
+
 void Places::close_round() {
+  count_sightings();
   std::optional<int64_t> newest;
   for (auto& [square, place] : places_) {
     date(square, place);

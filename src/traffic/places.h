@@ -3,7 +3,7 @@
 
 #include <map>
 #include <optional>
-#include <unordered_set>
+#include <unordered_map>
 #include <vector>
 
 #include "base/square.h"
@@ -129,6 +129,7 @@ class Places {
   std::vector<const SquareCensus*> census_near(Square square) const;
   UsualDrivers learned(std::span<const SquareCensus* const> near, const Place& place, int64_t minutes,
                        bool by_history) const;
+  void count_sightings();
   void date(Square square, Place& place);
 
   map::Map map_;
@@ -139,8 +140,8 @@ class Places {
   std::map<Square, Place> places_;
   Census census_;
   std::map<Square, int64_t> jam_heard_;
-  // The keys of the squares that have had a fix in this round.
-  std::unordered_set<uint32_t> heard_;
+  // By key: the squares that have had a fix in this round, with the sightings that the census has yet to take.
+  std::unordered_map<uint32_t, std::vector<int64_t>> heard_;
 
   int64_t now_unix_ms_ = 0;
   // The census lacks sightings up to this second that an earlier owner had.

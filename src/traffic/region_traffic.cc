@@ -1,56 +1,43 @@
 #include "traffic/region_traffic.h"
 
-#include <tbb/parallel_for_each.h>
+#include <tbb/parallel_invoke.h>
 #include <tbb/task_arena.h>
 
 #include <algorithm>
 #include <cmath>
-#include <future>
 #include <utility>
 
 #include "map/geometry.h"
 #include "traffic/estimate/flow.h"
 #include "traffic/estimate/held_jams.h"
 #include "traffic/estimate/jams.h"
-#include "traffic/match/shard.h"
+#include "traffic/match/drivers.h"
 
 namespace kestrel::traffic {
 namespace {
 
-// The number of shards follows from the region alone, so that the order in which evidence is summed does not depend on
-// the number of threads.
-constexpr size_t kSegmentsPerShard = 40'000;
-constexpr size_t kMaxShards = 16;
-// Threads that are woken for less, about 80 ms of work, spend more time spinning than they save.
-constexpr size_t kFixesWorthThreads = 80'000;
 // A bigger step of the clock is taken for a step, not for time that has passed.
 constexpr int64_t kLongestRoundMs = 600'000;
 static_assert(kJamEvidence > Flow::kMostEvidence);
 
-template <typename Part>
-std::future<Part> make_aside(const map::Map& map, RegionId region) {
-  return std::async(std::launch::async, [&map, region] { return Part{map, region}; });
+bool knows_of_cars(const Estimate& estimate) {
+  return !estimate.drivers.empty() || !estimate.spells.empty() || !estimate.gates.empty() || !estimate.ended.empty() ||
+         !estimate.awaited.empty() || std::ranges::any_of(estimate.evidence, std::identity{});
 }
 
 }  // namespace
 
 class RegionTraffic::Parts {
  public:
-  // A new owner waits for this, so the three large parts are made side by side.
-  Parts(const map::Map& map, RegionId region, Options options, std::future<PieceGraph> graph, std::future<Flow> flow)
+  Parts(const map::Map& map, RegionId region, Options options)
       : map_(map),
         region_(region),
         segments_(map.region(region).segments),
         options_(std::move(options)),
         arena_(std::max(options_.threads, 1)),
-        jams_(map_, region),
-        graph_(graph.get()),
         places_(map_, region, options_.usual),
-        flow_(flow.get()),
+        flow_(map_, region),
         held_jams_(map_, region, places_) {
-    const size_t shards = std::min(segments_.size() / kSegmentsPerShard + 2, kMaxShards);
-    shards_.reserve(shards);
-    for (size_t i = 0; i < shards; ++i) shards_.emplace_back(graph_, options_.on_match != nullptr);
     for (const SegmentId id : segments_) {
       if (map.segment(id).has(map::Segment::kCopy)) copies_.push_back(segments_.index_of(id));
     }
@@ -62,13 +49,15 @@ class RegionTraffic::Parts {
                    estimate.speeds.size(), estimate.evidence.size(), segments_.size());
     }
     now_unix_ms_ = made_unix_ms;
-    flow_.restore(estimate);
-    jams_.restore(estimate);
+    arena_.execute([&] { flow_.restore(estimate); });
     places_.pass_time(made_unix_ms);
     places_.restore(estimate.places);
-    held_jams_.restore(estimate, jams_.now());
     heard_.restore(estimate.heard);
-    for (const KnownDriver& known : estimate.drivers) shards_[shard_of(known.driver)].restore(known);
+    if (!knows_of_cars(estimate)) return {};
+    wake();
+    jams_->restore(estimate);
+    held_jams_.restore(estimate, jams_->now());
+    for (const KnownDriver& known : estimate.drivers) drivers_->restore(known);
     return {};
   }
 
@@ -76,11 +65,13 @@ class RegionTraffic::Parts {
     now_unix_ms_ = made_unix_ms;
     set_back_ms_ = set_back_ms;
     places_.restore(places, made_unix_ms, undated, set_back_ms);
+    // The caller may decode the estimate meanwhile.
+    if (places.newest_unix_ms != 0) wake();
   }
 
   void keep(Keeper& keeper) {
-    for (Shard& shard : shards_) keeper(shard);
-    keeper(jams_, silent_lines_, places_, heard_, flow_, held_jams_, now_unix_ms_, set_back_ms_, since_drop_ms_);
+    wake();
+    keeper(*drivers_, *jams_, places_, heard_, flow_, held_jams_, now_unix_ms_, set_back_ms_, since_drop_ms_);
   }
 
   void doubt_times(bool undated, int64_t set_back_ms) {
@@ -90,7 +81,9 @@ class RegionTraffic::Parts {
   }
 
   void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
-    for (const Fix& fix : fixes) shards_[arrivals_.emplace_back(shard_of(fix.driver))].add(fix, received_unix_ms, use);
+    if (fixes.empty()) return;
+    wake();
+    drivers_->add(fixes, received_unix_ms, use);
   }
 
   void add(const Places::News& news) { places_.add(news); }
@@ -99,17 +92,11 @@ class RegionTraffic::Parts {
     const int64_t elapsed_ms = pass_time(now_unix_ms);
     const bool drops_tracks = (since_drop_ms_ += elapsed_ms) >= KnownDriver::kSweepMs;
     if (drops_tracks) since_drop_ms_ = 0;
-    const auto advance_shard = [&](Shard& shard) {
-      shard.advance(now_unix_ms);
-      if (drops_tracks) shard.drop_silent_tracks(now_unix_ms);
-    };
-    if (arrivals_.size() < kFixesWorthThreads) {
-      std::ranges::for_each(shards_, advance_shard);
-    } else {
-      arena_.execute([&] { tbb::parallel_for_each(shards_, advance_shard); });
-    }
-    hear_arrivals();
-    for (Shard& shard : shards_) collect(shard.output());
+    if (!drivers_) return;
+    arena_.execute([&] {
+      drivers_->advance(now_unix_ms, drops_tracks);
+      collect();
+    });
   }
 
   void skip_time(int64_t step_ms) {
@@ -120,34 +107,11 @@ class RegionTraffic::Parts {
 
   void backdate_by(int64_t set_back_ms) { set_back_ms_ = set_back_ms; }
 
-  Estimate estimate() {
+  Estimate estimate_speeds() {
     places_.close_round();
     heard_.trim(now_unix_ms_.value_or(0));
-    std::vector<SilentCar> halted;
-    for (const Shard& shard : shards_) shard.list_halted(now_unix_ms_.value_or(0), halted);
-    jams_.add(silent_lines_.review(halted));
-    Jams::Memory memory;
-    std::vector<Vanished> silent;
-    for (const Shard& shard : shards_) shard.list_silent(now_unix_ms_.value_or(0), silent);
-    std::vector<Jams::Jammed> jammed = jams_.find(places_, silent, memory);
-    std::erase_if(jammed, [this](const Jams::Jammed& jam) {
-      return places_.has_outlived(held_jams_.square_of(jam.index), jams_.now() - jam.heard);
-    });
-    // What was learned in a jam would outlast it. But in a starved place, it shows that somebody got through.
-    for (const Jams::Jammed& jam : jammed) {
-      if (jam.is_deep && !places_.is_starved(held_jams_.square_of(jam.index))) flow_.forget(jam.index);
-    }
-    Estimate estimate = flow_.estimate(places_);
-    estimate.spells = std::move(memory.spells);
-    estimate.gates = std::move(memory.gates);
-    estimate.ended = std::move(memory.ended);
-    estimate.awaited = std::move(memory.awaited);
-    estimate.heard = heard_.memory();
-    for (const Shard& shard : shards_) shard.list_drivers(now_unix_ms_.value_or(0), estimate.drivers);
-    for (const Jams::Jammed& jam : jammed) slow_down(jam, estimate);
-    held_jams_.apply(jammed, jams_.now(), estimate);
-    places_.note_jams(held_jams_.ages_s(jams_.now()));
-    estimate.places = places_.memory();
+    Estimate estimate = arena_.execute([this] { return jams_ ? estimate_with_jams() : flow_.estimate(places_); });
+    places_.note_jams(held_jams_.ages_s(jams_ ? jams_->now() : 0));
     for (const uint32_t copy : copies_) {
       estimate.speeds[copy] = estimate.speeds[copy - 1];
       estimate.waits[copy] = estimate.waits[copy - 1];
@@ -156,30 +120,87 @@ class RegionTraffic::Parts {
     return estimate;
   }
 
+  void summarize(Estimate& estimate) const {
+    estimate.lasting = flow_.lasting();
+    estimate.heard = heard_.memory();
+    estimate.places = places_.memory();
+    if (!drivers_) return;
+    std::vector<Vanished> silent;
+    for (const Shard& shard : drivers_->shards()) {
+      shard.list_drivers(now_unix_ms_.value_or(0), estimate.drivers);
+      shard.list_silent(now_unix_ms_.value_or(0), silent);
+    }
+    jams_->summarize(silent, estimate);
+  }
+
   const Places& places() const { return places_; }
 
   Counts counts() const {
     Counts counts = counts_;
-    for (const Shard& shard : shards_) counts.tracks += shard.track_count();
+    if (!drivers_) return counts;
+    for (const Shard& shard : drivers_->shards()) counts.tracks += shard.track_count();
     return counts;
   }
 
  private:
-  // By the low bits, which a driver's spare tracks share.
-  uint8_t shard_of(DriverHash driver) const {
-    return (mix64(static_cast<uint32_t>(driver)) >> 32) * shards_.size() >> 32;
+  void wake() {
+    if (drivers_) return;
+    arena_.execute([this] {
+      tbb::parallel_invoke(
+          [this] { drivers_ = std::make_unique<Drivers>(map_, region_, options_.on_match != nullptr); },
+          [this] { jams_ = std::make_unique<Jams>(map_, region_); });
+    });
   }
 
-  void hear_arrivals() {
-    std::array<size_t, kMaxShards> taken{};
-    for (const uint8_t shard : arrivals_) {
-      const Shard::Queued& one = shards_[shard].queued(taken[shard]++);
-      heard_.add(one.fix, one.worth == Worth::kFollowed || one.worth == Worth::kSparse);
+  Estimate estimate_with_jams() {
+    jams_->add(drivers_->review_silence(now_unix_ms_.value_or(0)));
+    std::vector<Jams::Jammed> jammed = jams_->find(places_);
+    std::erase_if(jammed, [this](const Jams::Jammed& jam) {
+      return places_.has_outlived(held_jams_.square_of(jam.index), jams_->now() - jam.heard);
+    });
+    // What was learned in a jam would outlast it. But in a starved place, it shows that somebody got through.
+    for (const Jams::Jammed& jam : jammed) {
+      if (jam.is_deep && !places_.is_starved(held_jams_.square_of(jam.index))) flow_.forget(jam.index);
+    }
+    Estimate estimate = flow_.estimate(places_);
+    for (const Jams::Jammed& jam : jammed) slow_down(jam, estimate);
+    held_jams_.apply(jammed, jams_->now(), estimate);
+    return estimate;
+  }
+
+  // The three steps change nothing that another of them reads.
+  void collect() {
+    std::vector<Passage> underground;
+    const auto tell_places = [this] {
+      for (const Shard& shard : drivers_->shards()) date_places(shard.queue());
+    };
+    const auto tell_flow = [this] {
+      for (Shard& shard : drivers_->shards()) add_passages(shard.output().observations.passages);
+    };
+    const auto tell_jams = [&] {
+      drivers_->for_each_arrival([this](const Shard::Queued& one) {
+        heard_.add(one.fix, one.worth == Worth::kFollowed || one.worth == Worth::kSparse);
+      });
+      for (Shard& shard : drivers_->shards())
+        std::ranges::copy(add_holds(shard.output().observations), std::back_inserter(underground));
+    };
+    if (drivers_->is_queue_worth_threads()) {
+      tbb::parallel_invoke(tell_places, tell_flow, tell_jams);
+    } else {
+      tell_places();
+      tell_flow();
+      tell_jams();
+    }
+    flow_.add(underground);
+    drivers_->clear_queue();
+    for (Shard& shard : drivers_->shards()) count_and_clear(shard.output());
+  }
+
+  void date_places(std::span<const Shard::Queued> fixes) {
+    for (const Shard::Queued& one : fixes) {
       if (one.use == Use::kEvidence) date_place(one, 0);
       if (one.use == Use::kBackdated) date_place(one, set_back_ms_);
     }
-    arrivals_.clear();
-    std::ranges::for_each(shards_, &Shard::clear_queue);
   }
 
   void date_place(Shard::Queued one, int64_t older_by_ms) {
@@ -208,7 +229,7 @@ class RegionTraffic::Parts {
         std::clamp<int64_t>(now_unix_ms - now_unix_ms_.value_or(now_unix_ms), 0, kLongestRoundMs);
     now_unix_ms_ = now_unix_ms;
     flow_.pass_time(static_cast<float>(elapsed_ms) / 1000);
-    jams_.pass_time(static_cast<float>(elapsed_ms) / 1000);
+    if (jams_) jams_->pass_time(static_cast<float>(elapsed_ms) / 1000);
     return elapsed_ms;
   }
 
@@ -225,17 +246,24 @@ class RegionTraffic::Parts {
            places_.was_still(Square::at(map_.junction(map_.segment(hold->segment).tail)), std::lround(hold->age_s));
   }
 
-  void collect(Matcher::Output& output) {
-    std::erase_if(output.observations.held, [this](const auto& one) { return may_be_frozen(std::get_if<Hold>(&one)); });
-    for (auto& report : output.observations.held) {
+  // Returns the passages that cars made unheard.
+  std::vector<Passage> add_holds(Observations& observations) {
+    std::erase_if(observations.held, [this](const auto& one) { return may_be_frozen(std::get_if<Hold>(&one)); });
+    for (auto& report : observations.held) {
       Gap* const gap = std::get_if<Gap>(&report);
       if (gap == nullptr) continue;
-      if (!gap->from.segment.valid()) gap->from = jams_.inherited_start(*gap);
+      if (!gap->from.segment.valid()) gap->from = jams_->inherited_start(*gap);
       if (gap->from.segment.valid()) mark_if_blind(*gap);
     }
-    std::erase_if(output.observations.passages, [this](const Passage& passage) { return jams_.is_on_ramp(passage); });
-    flow_.add(output.observations.passages);
-    flow_.add(jams_.add(output.observations));
+    return jams_->add(observations);
+  }
+
+  void add_passages(std::vector<Passage>& passages) {
+    std::erase_if(passages, [this](const Passage& passage) { return jams_->is_on_ramp(passage); });
+    flow_.add(passages);
+  }
+
+  void count_and_clear(Matcher::Output& output) {
     for (const Match& match : output.matches) options_.on_match(match);
     counts_.fixes += output.counts.fixes;
     counts_.matched += output.counts.matched;
@@ -251,10 +279,9 @@ class RegionTraffic::Parts {
   IdRange<SegmentId> segments_;
   Options options_;
   tbb::task_arena arena_;
-  Jams jams_;
-  PieceGraph graph_;
-  std::vector<Shard> shards_;
-  SilentLines silent_lines_{graph_};
+  // These two hold most of the memory, and are made once there is a driver.
+  std::unique_ptr<Drivers> drivers_;
+  std::unique_ptr<Jams> jams_;
   Places places_;
   HeardTimes heard_;
   Flow flow_;
@@ -265,13 +292,10 @@ class RegionTraffic::Parts {
   std::optional<int64_t> now_unix_ms_;
   int64_t set_back_ms_ = 0;
   int64_t since_drop_ms_ = 0;
-  // The shard of each queued fix.
-  std::vector<uint8_t> arrivals_;
 };
 
 RegionTraffic::RegionTraffic(const map::Map& map, RegionId region, Options options)
-    : parts_(std::make_unique<Parts>(map, region, std::move(options), make_aside<PieceGraph>(map, region),
-                                     make_aside<Flow>(map, region))) {}
+    : parts_(std::make_unique<Parts>(map, region, std::move(options))) {}
 RegionTraffic::RegionTraffic(RegionTraffic&&) noexcept = default;
 RegionTraffic& RegionTraffic::operator=(RegionTraffic&&) noexcept = default;
 RegionTraffic::~RegionTraffic() = default;
@@ -291,7 +315,13 @@ void RegionTraffic::add(const Places::News& news) { parts_->add(news); }
 void RegionTraffic::advance(int64_t now_unix_ms) { parts_->advance(now_unix_ms); }
 void RegionTraffic::skip_time(int64_t step_ms) { parts_->skip_time(step_ms); }
 void RegionTraffic::backdate_by(int64_t set_back_ms) { parts_->backdate_by(set_back_ms); }
-Estimate RegionTraffic::estimate() { return parts_->estimate(); }
+Estimate RegionTraffic::estimate_speeds() { return parts_->estimate_speeds(); }
+void RegionTraffic::summarize(Estimate& estimate) const { parts_->summarize(estimate); }
+Estimate RegionTraffic::estimate() {
+  Estimate estimate = estimate_speeds();
+  summarize(estimate);
+  return estimate;
+}
 const Places& RegionTraffic::places() const { return parts_->places(); }
 Counts RegionTraffic::counts() const { return parts_->counts(); }
 

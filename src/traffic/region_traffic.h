@@ -88,7 +88,7 @@ class RegionTraffic {
     UsualSettings usual;
   };
 
-  // Starts at free flow. Keeps a copy of `map`.
+  // Starts at free flow. Keeps a copy of `map`. It takes little memory until it hears of a driver.
   RegionTraffic(const map::Map& map, RegionId region, Options options);
   RegionTraffic(RegionTraffic&&) noexcept;
   RegionTraffic& operator=(RegionTraffic&&) noexcept;
@@ -121,7 +121,11 @@ class RegionTraffic {
   // From now on, backdated fixes count as this much older.
   void backdate_by(int64_t set_back_ms);
 
-  // The speeds as of the last `advance`.
+  // As of the last `advance`, with only the speeds, the waits and the evidence.
+  Estimate estimate_speeds();
+  // Adds the rest, which only `restore` needs. Call it before any more is added.
+  void summarize(Estimate& estimate) const;
+  // Both in turn.
   Estimate estimate();
 
   // As of the last `estimate`.

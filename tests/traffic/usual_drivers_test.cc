@@ -85,7 +85,7 @@ TEST(Census, FindsASmallQuorumExactlyAndALargeOneWithinItsError) {
       const auto second = static_cast<int64_t>(random.below(600));
       newest[driver] = std::max(newest[driver], second);
       SquareCensus& square = squares[random.below(2)];
-      square.sight(driver, second);
+      square.sight({SquareCensus::sighting_of(driver, second)});
       if (fix % 100 == 0) square.forget_before(0, 0);
     }
     const auto since = [&](int64_t second) {
@@ -99,6 +99,22 @@ TEST(Census, FindsASmallQuorumExactlyAndALargeOneWithinItsError) {
     squared_errors += std::pow(static_cast<double>(since(time_of_quorum(both, 250).value())) / 250 - 1, 2);
   }
   EXPECT_LT(std::sqrt(squared_errors / kSeeds), 0.22);
+}
+
+TEST(Census, TakesManySightingsAtOnceAsItDoesOneByOne) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    Random random{seed};
+    std::vector<int64_t> all(1000);
+    for (int64_t& one : all)
+      one = SquareCensus::sighting_of(random.below(20 * seed), static_cast<int64_t>(random.below(1 + seed % 9)));
+    SquareCensus at_once;
+    SquareCensus one_by_one;
+    at_once.sight(all);
+    for (const int64_t one : all) one_by_one.sight({one});
+    at_once.forget_before(0, 0);
+    one_by_one.forget_before(0, 0);
+    EXPECT_EQ(at_once, one_by_one) << "seed " << seed;
+  }
 }
 
 }  // namespace

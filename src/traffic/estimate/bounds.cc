@@ -72,10 +72,11 @@ constexpr float kLongestSlotM = 11;
 int32_t lasted_s(const Spell& spell) { return spell.heard - spell.since; }
 
 // One who gets past a car soon after it has stopped starts its wait anew.
-bool is_waiting(const Spell& spell) {
+bool is_waiting(const Trace& trace) {
+  const Spell& spell = *trace.spell;
   if (spell.creeping > kSureCreep || spell.moved_up > kSureMove) return false;
   const bool was_passed_early = spell.overtakers != 0 && spell.overtaken - spell.since < Spell::kLongestRedS;
-  const int32_t until = spell.is_pulling_away ? spell.heard : std::min(spell.heard + Spell::kUnreportedS, 0);
+  const int32_t until = spell.is_pulling_away ? spell.heard : std::min(spell.heard + Spell::kUnreportedS, trace.now);
   return spell.is_aside() || until - (was_passed_early ? spell.overtaken : spell.since) <= Spell::kLongestRedS;
 }
 
@@ -83,9 +84,10 @@ bool is_traffic(const Spell& spell) { return spell.drove_in && !spell.is_aside()
 
 bool was_seen_to_leave(const Spell& spell) { return spell.got_away && spell.is_pulling_away; }
 
-bool has_got_through(const Spell& spell) {
+bool has_got_through(const Trace& trace) {
+  const Spell& spell = *trace.spell;
   return was_seen_to_leave(spell) && is_traffic(spell) && spell.moved_up > kSureMove && lasted_s(spell) >= kQueuedS &&
-         spell.heard > -kOutflowS;
+         trace.age_s(spell.heard) < kOutflowS;
 }
 
 // What a queue's cars have done, in all.
@@ -122,7 +124,7 @@ struct Cars {
 void Cars::add(const Trace& trace, const Spells& spells) {
   const Spell& spell = *trace.spell;
   ++all;
-  not_waiting += spells.is_motorway(trace.mark->index) || !is_waiting(spell);
+  not_waiting += spells.is_motorway(trace.mark->index) || !is_waiting(trace);
   if (!is_traffic(spell)) {
     ++aside;
     return;
@@ -137,10 +139,10 @@ void Cars::add(const Trace& trace, const Spells& spells) {
   longest_s = std::max(longest_s, lasted_s(spell));
   spent_s += spell.spent_s;
   gained_m += spell.gained_m;
-  if (has_got_through(spell)) {
+  if (has_got_through(trace)) {
     ++through;
     longest_through_s = std::max(longest_through_s, lasted_s(spell));
-    outflow_age_s = std::min(outflow_age_s, -spell.heard);
+    outflow_age_s = std::min(outflow_age_s, trace.age_s(spell.heard));
   }
   if (spell.got_away) return;
   held += !spell.is_pulling_away;
@@ -173,14 +175,12 @@ struct Losses {
   std::array<std::pair<int32_t, float>, 2> latest{{{INT32_MIN, 0}, {INT32_MIN, 0}}};
 };
 
-// A trail ages from when its car left it. While the car is on it, or has fallen silent, it does not.
 void Losses::add(const Trace& trace, float lost_s) {
-  const int32_t age_s = std::max((trace.spell->got_away ? 0 : trace.spell->heard) - trace.mark->until, 0);
-  const float share = faded(static_cast<float>(age_s) / kTrailMemoryS);
+  const float share = faded(trace.trail_age_s() / kTrailMemoryS);
   sum_s += share * lost_s;
   weight += share;
   ++cars;
-  latest[1] = std::max(latest[1], {trace.mark->until, lost_s});
+  latest[1] = std::max(latest[1], {-trace.age_s(trace.mark->until), lost_s});
   if (latest[1] > latest[0]) std::swap(latest[0], latest[1]);
 }
 
@@ -188,7 +188,7 @@ void Losses::add(const Trace& trace, float lost_s) {
 float seconds_on(const Trace& trace) {
   const Spell& spell = *trace.spell;
   const Spell::Mark& mark = *trace.mark;
-  const int32_t until = trace.is_last() ? mark.until : std::max(mark.until, std::next(&mark)->since);
+  const int32_t until = trace.is_last ? mark.until : std::max(mark.until, std::next(&mark)->since);
   return static_cast<float>(until - spell.began(mark));
 }
 
@@ -201,12 +201,12 @@ float overlap_m(const CellDelay& cell, float from_m, float to_m) {
 // Only the cells that a car has left behind count. If it has got away, it has lost nothing on those ahead.
 void add_trail(const Trace& trace, std::span<const CellDelay> cells, std::span<Losses> losses) {
   constexpr float kLeastM = 0.5F;
-  const bool has_left = !trace.is_last() || trace.spell->got_away;
+  const bool has_left = !trace.is_last || trace.spell->got_away;
   const float to_m = std::max(trace.to_m, trace.from_m + 2 * kLeastM);
   const float s_per_m = seconds_on(trace) / (to_m - trace.from_m);
   for (auto cell = std::ranges::lower_bound(cells, trace.from_m + kLeastM, {}, end_m); cell != cells.end(); ++cell) {
     if (!has_left && end_m(*cell) > to_m) return;
-    if (cell->from_m >= to_m - kLeastM && !(trace.is_last() && was_seen_to_leave(*trace.spell))) return;
+    if (cell->from_m >= to_m - kLeastM && !(trace.is_last && was_seen_to_leave(*trace.spell))) return;
     losses[cell - cells.begin()].add(
         trace, overlap_m(*cell, trace.from_m, to_m) * std::max(s_per_m - 1 / cell->free_m_s, 0.F));
   }
@@ -225,7 +225,7 @@ Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const
   const Spell* previous = nullptr;
   for (const Trace& trace : traces) {
     if (std::exchange(previous, trace.spell) != trace.spell) cars.add(trace, spells);
-    left_from_inside += trace.is_last() && has_got_through(*trace.spell) && trace.to_m < head_m_ - kHeadM;
+    left_from_inside += trace.is_last && has_got_through(trace) && trace.to_m < head_m_ - kHeadM;
   }
 
   const uint32_t behind =

@@ -201,7 +201,6 @@ Estimate Flow::estimate_zones(const std::function<float(Zones::Zone&)>& seconds_
     }
   });
   zones_.settle(kPaceMemoryS);
-  estimate.lasting = zones_.lasting();
   return estimate;
 }
 

@@ -39,6 +39,7 @@ class Flow {
 
   // Evidence does not fade where the feed is away, so the last speeds stand there.
   Estimate estimate(const Places& places);
+  std::vector<LastingPace> lasting() const { return zones_.lasting(); }
 
   void keep(auto& keeper) { keeper(roads_, zones_, unfaded_s_); }
 

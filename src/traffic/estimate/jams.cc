@@ -25,20 +25,19 @@ constexpr float kDeepPace = 6;
 constexpr float kEvidencePerPassage = 16;
 
 // The segments, in order, whose cars have just been silent for too long.
-std::vector<uint32_t> just_lapsed(std::span<const Spell> spells) {
+std::vector<uint32_t> just_lapsed(std::span<const Spell* const> spells) {
   std::vector<uint32_t> indexes;
-  for (const Spell& spell : spells) {
-    if (!spell.has_lapsed() || spell.silent_s > Spell::kStandsS + kJustLapsedS) continue;
-    for (const Spell::Mark& mark : spell.marks) indexes.push_back(mark.index);
+  for (const Spell* spell : spells) {
+    if (spell->silent_s > Spell::kStandsS + kJustLapsedS) continue;
+    for (const Spell::Mark& mark : spell->marks) indexes.push_back(mark.index);
   }
   std::ranges::sort(indexes);
   return indexes;
 }
 
-// Counted from the present.
 int32_t newest_fix_of(std::span<const Trace> traces) {
   int32_t newest = Gate::kNever;
-  for (const Trace& trace : traces) newest = std::max(newest, trace.spell->heard - trace.spell->lag_s());
+  for (const Trace& trace : traces) newest = std::max(newest, trace.spell->heard);
   return newest;
 }
 
@@ -85,22 +84,23 @@ const Jams::Jammed* Jams::last_at(uint32_t index) const {
   return last != last_.end() && last->index == index ? &*last : nullptr;
 }
 
-std::vector<Jams::Jammed> Jams::find(const Places& places, std::span<const Vanished> silent, Memory& memory) {
-  memory.spells = spells_.review(places, [this](uint32_t index) { return last_at(index) != nullptr; });
-  survey_.take(memory.spells);
+std::vector<Jams::Jammed> Jams::find(const Places& places) {
+  const Spells::Reviewed reviewed =
+      spells_.review(places, [this](uint32_t index) { return last_at(index) != nullptr; });
+  survey_.take(reviewed.on_road);
   std::vector<Jammed> jammed = judge_queues();
   add_blocked_tunnels(places, jammed);
   std::erase_if(jammed, [](const Jammed& jam) { return jam.worst_pace < kQueuePace; });
-  ease_off(jammed, tunnels_.unheard_queues(memory.spells), just_lapsed(memory.spells));
+  ease_off(jammed, tunnels_.unheard_queues(reviewed.across_gaps), just_lapsed(reviewed.lapsed));
   last_ = jammed;
   std::ranges::sort(last_, {}, &Jammed::index);
   last_s_ = spells_.now();
-  summarize(silent, memory);
   std::erase_if(jammed, [this](const Jammed& jam) { return !segments_.is_own(jam.index); });
   return jammed;
 }
 
-void Jams::summarize(std::span<const Vanished> silent, Memory& out) const {
+void Jams::summarize(std::span<const Vanished> silent, Estimate& out) const {
+  out.spells = spells_.all();
   out.ended = spells_.ended();
   out.awaited = tunnels_.awaited(silent);
   // A gate that is listed again later is restored from there.
@@ -124,7 +124,10 @@ std::vector<Jams::Jammed> Jams::judge_queues() const {
   std::vector<std::vector<Jammed>> parts(survey_.queue_count() / kQueuesPerPart + 1);
   in_parts(survey_.queue_count(), kQueuesPerPart, [&](size_t first, size_t end) {
     Survey::View view{survey_};
-    for (size_t queue = first; queue < end; ++queue) judge(queue, view, parts[first / kQueuesPerPart]);
+    for (size_t queue = first; queue < end; ++queue) {
+      if (queue + 1 < end) survey_.load_ahead(queue + 1);
+      judge(queue, view, parts[first / kQueuesPerPart]);
+    }
   });
   std::vector<Jammed> jammed;
   for (const std::vector<Jammed>& part : parts) jammed.insert(jammed.end(), part.begin(), part.end());
@@ -152,7 +155,7 @@ void Jams::judge(size_t queue, Survey::View& view, std::vector<Jammed>& jammed) 
   if (!bounds.is_proven() && std::ranges::none_of(cells, is_slow)) return;
   const size_t before = jammed.size();
   add_delays(cells, view, bounds, jammed);
-  const int32_t heard = now() + newest_fix_of(traces);
+  const int32_t heard = newest_fix_of(traces);
   for (Jammed& jam : std::span{jammed}.subspan(before)) jam.heard = heard;
 }
 

@@ -30,14 +30,6 @@ class Jams {
     int32_t heard = INT32_MIN;
   };
 
-  // What `restore` needs, as in an Estimate.
-  struct Memory {
-    std::vector<Spell> spells;
-    std::vector<SavedGate> gates;
-    std::vector<EndedSpell> ended;
-    std::vector<AwaitedCar> awaited;
-  };
-
   Jams(const map::Map& map, RegionId region);
 
   // Takes observations on any segments, and keeps the region's. Returns the passages that cars made unheard in tunnels.
@@ -55,13 +47,14 @@ class Jams {
   // Goes on from an earlier estimate. Call it first.
   void restore(const Estimate& estimate);
 
-  // Returns the jammed segments, each once. Fills an empty `memory`, which alone depends on the `silent` cars.
-  std::vector<Jammed> find(const Places& places, std::span<const Vanished> silent, Memory& memory);
+  // Returns the region's jammed segments, each once.
+  std::vector<Jammed> find(const Places& places);
+  // Adds what `restore` needs, as of that call. It leaves out the rim.
+  void summarize(std::span<const Vanished> silent, Estimate& out) const;
 
   void keep(auto& keeper) { keeper(spells_, tunnels_, last_, last_s_); }
 
  private:
-  void summarize(std::span<const Vanished> silent, Memory& out) const;
   void add_blocked_tunnels(const Places& places, std::vector<Jammed>& jammed);
   void ease_off(std::vector<Jammed>& jammed, std::span<const uint32_t> unheard, std::span<const uint32_t> lapsed) const;
   float free_m_s(uint32_t index) const;

@@ -1,14 +1,11 @@
 // What the matcher tells the estimator. A pace is a time divided by the free-flow time: 1 is free flow, 4 a jam.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <variant>
 #include <vector>
 
-#include "base/huge_pages.h"
 #include "base/ids.h"
-#include "base/prefetch.h"
 #include "map/map.h"
 
 namespace kestrel::traffic {
@@ -128,6 +125,8 @@ struct Pass {
   float age_s = 0;
   // False where GPS is so poor that the driver may have been in the next street, or its track began on the segment.
   bool is_certain = true;
+  // A motorway, a trunk road, or a link of one.
+  bool is_on_highway = false;
   // How far to the left of the road its fixes were on average, and their error.
   float left_m = 0;
   float error_m = 1;
@@ -150,18 +149,5 @@ struct Observations {
   std::vector<Vanished> vanished;
   std::vector<FirstFix> first_fixes;
 };
-
-// Calls visit(observation, its segment's record) for the observations on `segments`, loading the records ahead.
-template <typename Observation, typename Record, typename Visit>
-void for_each_in(IdRange<SegmentId> segments, const std::vector<Observation>& observations, HugeVector<Record>& records,
-                 Visit visit) {
-  constexpr size_t kAhead = 16;
-  for (size_t i = 0; i < observations.size(); ++i) {
-    const SegmentId later = observations[std::min(i + kAhead, observations.size() - 1)].segment;
-    if (segments.contains(later)) prefetch(&records[segments.index_of(later)]);
-    if (segments.contains(observations[i].segment))
-      visit(observations[i], records[segments.index_of(observations[i].segment)]);
-  }
-}
 
 }  // namespace kestrel::traffic

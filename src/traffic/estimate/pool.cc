@@ -65,17 +65,16 @@ void Pool::add_held_car(const Spell& spell, float came_m, bool is_out_of_order, 
   add(kGained, gained);
 }
 
-void Pool::add_getaway(const Spell& spell) {
-  const float age_s = std::max(seconds(spell.heard, 0), 0.F);
+void Pool::add_getaway(const Trace& trace) {
+  const Spell& spell = *trace.spell;
+  const float age_s = std::max(seconds(spell.heard, trace.now), 0.F);
   sums[kGotAway] += faded(age_s / kLateS);
   sums[kGotAwayLate] += faded(age_s / kLateS) * ramp(seconds(spell.since, spell.heard), 45, 180);
   sums[kJustGotAway] += faded(age_s / kFreshS);
 }
 
-// A trail ages from when its car left it. While the car is on it, or has fallen silent, it does not.
 void Pool::add_trail(const Trace& trace, float share) {
-  const Spell& spell = *trace.spell;
-  const float age_s = std::max(seconds(trace.mark->until, spell.got_away ? 0 : spell.heard), 0.F);
+  const float age_s = trace.trail_age_s();
   const float distance = share * (trace.to_m - trace.from_m) / kUnitM;
   const float time = share * std::min(seconds(trace.mark->since, trace.mark->until), 300.F) / kUnitS;
   sums[kTrail] += distance * faded(age_s / kLateS);

@@ -67,11 +67,12 @@ struct alignas(32) Pool {
   static constexpr float kUnitS = 30;
   static constexpr float kUnitM = 30;
 
-  // With no cars held on it. The gate's times, and those of the spells below, count from the present.
+  // With no cars held on it. The gate's times count from the present.
   static Pool of_road(const Gate& gate, float length_m);
-  // `came_m` is how far the car has come in its spell, and `heard` is when two other cars near it last were.
+  // `came_m` is how far the car has come in its spell, and `heard` is when two other cars near it last were, by
+  // its own clock.
   void add_held_car(const Spell& spell, float came_m, bool is_out_of_order, int32_t heard);
-  void add_getaway(const Spell& spell);
+  void add_getaway(const Trace& trace);
   // `share` of the trace lies on this road.
   void add_trail(const Trace& trace, float share);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <tuple>
 
 #include "traffic/arithmetic.h"
@@ -28,51 +29,56 @@ constexpr float kCornerM = 60;
 // It is over this long after its last probe car has left.
 constexpr int32_t kOutlastsS = 90;
 
-bool is_fresh(const Trace& trace) {
-  return (trace.is_last() && !trace.spell->got_away) || -trace.mark->until < kOutlastsS;
-}
-
-float margin_m(const Trace& trace) { return kMarginM + kCreepMarginM * trace.spell->creeping; }
-
 }  // namespace
 
 Queues::Queues(const Corridors& corridors, const Spells& spells)
     : corridors_(corridors), spells_(spells), owners_(corridors.segments().size()) {}
 
-void Queues::list_traces(std::span<const Spell> reviewed) {
+void Queues::list_traces(std::span<const Spell* const> reviewed) {
   traces_.clear();
-  caught_up_.clear();
-  for (const Spell& given : reviewed) {
-    constexpr ptrdiff_t kAhead = 8;
-    for (const Spell::Mark& mark : (&given)[std::min(kAhead, &reviewed.back() - &given)].marks) {
+  for (size_t number = 0; number < reviewed.size(); ++number) {
+    constexpr size_t kAhead = 6;
+    const auto later = [&](size_t steps) { return reviewed[std::min(number + steps * kAhead, reviewed.size() - 1)]; };
+    prefetch_all(*later(3));
+    prefetch(later(2)->marks.data());
+    for (const Spell::Mark& mark : later(1)->marks) {
       prefetch(&corridors_[mark.index]);
       spells_.load_ahead(mark.index);
     }
-    if (given.is_parked() || given.has_lapsed() || given.is_off_road) continue;
-    if (given.lag_s() != 0) caught_up_.emplace_back(given).shift(given.lag_s());
-    const Spell& spell = given.lag_s() != 0 ? caught_up_.back() : given;
+    const Spell& spell = *reviewed[number];
     const float weight = spells_.weight_of(spell) * (spell.is_aside() ? kAsideShare : 1);
-    for (const Spell::Mark& mark : spell.marks) {
-      const auto metres = [&](float offset) { return corridors_.metres_at(mark.index, offset); };
-      Trace trace{corridors_[mark.index].corridor, metres(mark.from), metres(mark.to), weight, &mark, &spell};
-      if (spell.got_away || !trace.is_last())
-        trace.weight *= 1 - ramp(static_cast<float>(-mark.until), kFreshS, kStaleS);
-      trace.weight *= 1 - (1 - kLeadShare) * spells_.lead_of_passers(mark.index);
-      traces_.push_back(trace);
-    }
+    for (const Spell::Mark& mark : spell.marks) traces_.push_back(trace_of(spell, mark, weight));
   }
   // Floats that are not negative sort as their bits do.
-  std::ranges::sort(traces_, {},
-                    [](const Trace& t) { return uint64_t{t.corridor} << 32 | std::bit_cast<uint32_t>(t.from_m); });
+  const auto key = [](const Trace& t) { return uint64_t{t.corridor} << 32 | std::bit_cast<uint32_t>(t.from_m); };
+  boost::sort::pdqsort_branchless(traces_.begin(), traces_.end(), [&](auto& a, auto& b) { return key(a) < key(b); });
+}
+
+Trace Queues::trace_of(const Spell& spell, const Spell::Mark& mark, float weight) const {
+  Trace trace{.corridor = corridors_[mark.index].corridor,
+              .from_m = corridors_.metres_at(mark.index, mark.from),
+              .to_m = corridors_.metres_at(mark.index, mark.to),
+              .weight = weight,
+              .mark = &mark,
+              .spell = &spell,
+              .driver = spell.driver,
+              .now = spells_.now() - spell.lag_s(),
+              .margin_m = kMarginM + kCreepMarginM * spell.creeping,
+              .is_last = &mark == &spell.marks.back()};
+  const bool has_left = spell.got_away || !trace.is_last;
+  trace.is_fresh = !has_left || trace.age_s(mark.until) < kOutlastsS;
+  if (has_left) trace.weight *= 1 - ramp(static_cast<float>(trace.age_s(mark.until)), kFreshS, kStaleS);
+  trace.weight *= 1 - (1 - kLeadShare) * spells_.lead_of_passers(mark.index);
+  return trace;
 }
 
 // Takes the traces that lie within the margins, and keeps each driver's heaviest spell.
 Queues::Candidate Queues::candidate_of(std::span<Trace> traces, float from_m, float to_m) const {
   Candidate candidate{{.first = traces.front().mark->index, .from_m = from_m, .to_m = to_m}, to_m, from_m};
-  std::ranges::sort(traces, {}, [](const Trace& t) { return std::tuple{t.spell->driver, -t.weight, t.spell, t.mark}; });
+  std::ranges::sort(traces, {}, [](const Trace& t) { return std::tuple{t.driver, -t.weight, t.spell, t.mark}; });
   size_t kept = 0;
   for (const Trace trace : traces) {
-    if (kept == 0 || trace.spell->driver != traces[kept - 1].spell->driver) {
+    if (kept == 0 || trace.driver != traces[kept - 1].driver) {
       candidate.queue.weight += trace.weight;
       candidate.second_weight = std::max(candidate.second_weight, std::min(trace.weight, candidate.heaviest.weight));
       if (trace.weight > candidate.heaviest.weight) candidate.heaviest = trace;
@@ -98,7 +104,7 @@ std::vector<Queues::Candidate> Queues::list_candidates() {
   std::vector<Extent> extents;
   for (const Trace& trace : traces_) {
     if (trace.weight < kLeastWeight) continue;
-    Extent extent{trace.corridor, trace.from_m - margin_m(trace), trace.to_m + margin_m(trace), trace.weight};
+    Extent extent{trace.corridor, trace.from_m - trace.margin_m, trace.to_m + trace.margin_m, trace.weight};
     while (!extents.empty() && extents.back().corridor == extent.corridor && extents.back().to_m >= extent.from_m) {
       const Extent& last = extents.back();
       extent = {extent.corridor, std::min(last.from_m, extent.from_m), std::max(last.to_m, extent.to_m),
@@ -140,7 +146,7 @@ void Queues::cover(Candidate& candidate, uint32_t owner) {
 
 void Queues::join_round_corners(std::span<Candidate> candidates) {
   const auto meet = [](Candidate& one, const Candidate& other) {
-    const bool is_same_driver = one.heaviest.spell->driver == other.heaviest.spell->driver;
+    const bool is_same_driver = one.heaviest.driver == other.heaviest.driver;
     const float weight = other.queue.weight - (is_same_driver ? other.heaviest.weight : 0);
     one.queue.weight_beside = std::max(one.queue.weight_beside, weight);
   };
@@ -170,7 +176,7 @@ void Queues::join_round_corners(std::span<Candidate> candidates) {
   for (const uint32_t index : covered_) owners_.edit(index) = 0;
 }
 
-std::vector<Queue> Queues::find(std::span<const Spell> reviewed) {
+std::vector<Queue> Queues::find(std::span<const Spell* const> reviewed) {
   list_traces(reviewed);
   std::vector<Candidate> candidates = list_candidates();
   join_round_corners(candidates);
@@ -179,7 +185,7 @@ std::vector<Queue> Queues::find(std::span<const Spell> reviewed) {
     const Queue& queue = candidate.queue;
     if (queue.weight + queue.weight_beside < kQueueWeight) continue;
     if (std::max(candidate.second_weight, queue.weight_beside) < kLeastWeight) continue;
-    if (std::ranges::any_of(queue.traces, is_fresh)) queues.push_back(queue);
+    if (std::ranges::any_of(queue.traces, &Trace::is_fresh)) queues.push_back(queue);
   }
   return queues;
 }

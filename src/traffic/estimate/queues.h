@@ -1,7 +1,6 @@
 // Where drivers are held up near one another. Only such places are surveyed for a jam.
 #pragma once
 
-#include <deque>
 #include <span>
 #include <vector>
 
@@ -10,9 +9,14 @@
 
 namespace kestrel::traffic {
 
-// A spell's mark, measured along its corridor. Its times count from the present, by its own clock if it lags.
+// A spell's mark, measured along its corridor. It has all that is needed to find queues, as the spells lie scattered.
 struct Trace {
-  bool is_last() const { return mark == &spell->marks.back(); }
+  // How long ago one of its spell's times was.
+  int32_t age_s(int32_t time) const { return now - time; }
+  // It ages from when its car left it. While the car is on it, or has fallen silent, it does not.
+  float trail_age_s() const {
+    return static_cast<float>(std::max((spell->got_away ? now : spell->heard) - mark->until, 0));
+  }
 
   uint32_t corridor = 0;
   float from_m = 0;
@@ -21,6 +25,14 @@ struct Trace {
   float weight = 0;
   const Spell::Mark* mark = nullptr;
   const Spell* spell = nullptr;
+  uint32_t driver = 0;
+  // The present, by its spell's own clock if that lags.
+  int32_t now = 0;
+  // How far a queue may reach beyond it.
+  float margin_m = 0;
+  bool is_last = false;
+  // Whether its car is on it, or has not long left.
+  bool is_fresh = false;
 };
 
 // A stretch of one corridor that may be jammed, with a margin. No two overlap.
@@ -42,7 +54,7 @@ class Queues {
   Queues(const Corridors& corridors, const Spells& spells);
 
   // The result borrows `reviewed`, and lasts until the next call.
-  std::vector<Queue> find(std::span<const Spell> reviewed);
+  std::vector<Queue> find(std::span<const Spell* const> reviewed);
 
  private:
   struct Candidate {
@@ -57,7 +69,8 @@ class Queues {
     uint32_t end_covered = 0;
   };
 
-  void list_traces(std::span<const Spell> reviewed);
+  void list_traces(std::span<const Spell* const> reviewed);
+  Trace trace_of(const Spell& spell, const Spell::Mark& mark, float weight) const;
   std::vector<Candidate> list_candidates();
   Candidate candidate_of(std::span<Trace> traces, float from_m, float to_m) const;
   void cover(Candidate& candidate, uint32_t owner);
@@ -66,8 +79,6 @@ class Queues {
   const Corridors& corridors_;
   const Spells& spells_;
   std::vector<Trace> traces_;
-  // Copies of the spells that lag, brought up to the present.
-  std::deque<Spell> caught_up_;
   std::vector<uint32_t> covered_;
   // The number of the candidate on each segment, plus one. All 0 between calls.
   SparseArray<uint32_t> owners_;

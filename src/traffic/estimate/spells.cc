@@ -120,31 +120,40 @@ Spells::Entry* Spells::find(uint32_t& key, int32_t time) {
 std::vector<Passage> Spells::add(const Observations& observations) {
   gates_.for_each_on(segments_, observations.passes, [this](const Pass& pass, uint32_t) {
     const Crossing crossing = crossing_of(pass);
-    if (corridors_[crossing.index].halts == Corridors::kNever && ramps_.ramp_beside(pass.segment).valid()) {
+    if (pass.is_on_highway && corridors_[crossing.index].halts == Corridors::kNever &&
+        ramps_.ramp_beside(pass.segment).valid()) {
       doubted_.push_back({pass, crossing});
     } else {
       let_through(crossing);
     }
   });
-  constexpr size_t kAhead = 8;
-  const auto& held = observations.held;
-  for (size_t i = 0; i < held.size(); ++i) {
-    if (const Hold* later = std::get_if<Hold>(&held[std::min(i + 2 * kAhead, held.size() - 1)]))
-      prefetch(&index_[mix64(later->driver) & (index_.size() - 1)]);
-    if (const Hold* later = std::get_if<Hold>(&held[std::min(i + kAhead, held.size() - 1)])) load_ahead(*later);
-    std::visit([this](const auto& report) { add(report); }, held[i]);
+  for (size_t at = 0; at < observations.held.size(); ++at) {
+    load_ahead(observations, at);
+    std::visit([this](const auto& report) { add(report); }, observations.held[at]);
   }
   return std::exchange(underground_, {});
 }
 
-void Spells::load_ahead(const Hold& hold) const {
-  if (const auto number = static_cast<uint32_t>(index_[slot_of(hold.driver)]); number != 0) {
-    prefetch(&entries_[number - 1]);
-    prefetch(&entries_[number - 1].key);
-  }
-  if (!hold.drove_in || !segments_.contains(hold.segment)) return;
-  prefetch(&corridors_[segments_.index_of(hold.segment)]);
-  prefetch(&gates_[segments_.index_of(hold.segment)]);
+// A report needs its driver's slot, then its entry, and then that one's last mark.
+void Spells::load_ahead(const Observations& observations, size_t at) const {
+  constexpr size_t kAhead = 6;
+  const auto later = [&](size_t steps) -> auto& {
+    return observations.held[std::min(at + steps * kAhead, observations.held.size() - 1)];
+  };
+  const auto driver = [&](size_t steps) {
+    return std::visit([](auto& report) { return report.driver; }, later(steps));
+  };
+  const auto number = [&](size_t steps) { return static_cast<uint32_t>(index_[slot_of(driver(steps))]); };
+  prefetch(&index_[mix64(driver(3)) & (index_.size() - 1)]);
+  if (const uint32_t entry = number(2); entry != 0) prefetch_all(entries_[entry - 1]);
+  const Hold* const hold = std::get_if<Hold>(&later(1));
+  if (hold == nullptr || !segments_.contains(hold->segment)) return;
+  prefetch(&corridors_[segments_.index_of(hold->segment)]);
+  if (!hold->drove_in) return;
+  load_ahead(segments_.index_of(hold->segment));
+  prefetch(&map_.segment(hold->segment));
+  if (const uint32_t entry = number(1); entry != 0 && !entries_[entry - 1].spell.marks.empty())
+    prefetch(&entries_[entry - 1].spell.marks.back());
 }
 
 void Spells::add(const Pass& pass) {
@@ -182,8 +191,8 @@ bool Spells::is_motorway(uint32_t index) const {
 
 bool Spells::is_repeat(uint32_t driver, int32_t time) const {
   const auto [first, end] = ended_.equal_range(driver);
-  return std::any_of(first, end, [time](const auto& ended) {
-    return time >= ended.second.since && time <= ended.second.until + kRepeatSlackS;
+  return std::any_of(first, end, [&](const auto& ended) {
+    return !is_forgotten(ended.second) && time >= ended.second.since && time <= ended.second.until + kRepeatSlackS;
   });
 }
 

@@ -29,8 +29,20 @@ class Spells {
 
   // Whether a segment was in a jam at the last review.
   using WasJammed = std::function<bool(uint32_t index)>;
-  // Drops what is disproved or too old, and returns the rest, with times that count from the present.
-  std::vector<Spell> review(const Places& places, const WasJammed& was_jammed);
+  // They last until more is added.
+  struct Reviewed {
+    void add(const Spell& spell);
+
+    // Those that can be part of a queue.
+    std::vector<const Spell*> on_road;
+    std::vector<const Spell*> lapsed;
+    std::vector<const Spell*> across_gaps;
+  };
+  // Drops what is disproved or too old.
+  Reviewed review(const Places& places, const WasJammed& was_jammed);
+  Reviewed reviewed() const;
+  // With times that count from the present.
+  std::vector<Spell> all() const;
   // Those that a batch could repeat, likewise.
   std::vector<EndedSpell> ended() const;
   // From 0 to 1: how unlike an ordinary stop a spell is, if nobody has got past it.
@@ -118,7 +130,7 @@ class Spells {
   // Null if the driver has no spell that is going on. Turns `key` into that of the spell which `time` belongs to.
   Entry* find(uint32_t& key, int32_t time);
 
-  void load_ahead(const Hold& hold) const;
+  void load_ahead(const Observations& observations, size_t at) const;
   void add(const Hold& hold);
   void add(const Pass& pass);
   void add(const Getaway& getaway);
@@ -129,6 +141,7 @@ class Spells {
   float free_flow_s(const Spell::Mark& mark) const;
   // The parts of a corridor from one end of a gap to the other, with no times. Empty if the end does not lie ahead.
   std::vector<Spell::Mark> way_across(const Gap& gap) const;
+  bool is_forgotten(const EndedSpell& ended) const { return ended.until < reviewed_s_ - kOverdueS; }
   bool is_repeat(uint32_t driver, int32_t time) const;
   map::Position last_position(const Spell& spell) const;
   bool is_near(const Spell& spell, map::Position position) const;

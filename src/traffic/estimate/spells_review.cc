@@ -66,39 +66,66 @@ bool Spells::review(Spell& spell, const Places& places, const WasJammed& was_jam
 
 std::vector<EndedSpell> Spells::ended() const {
   std::vector<EndedSpell> all;
-  for (const auto& [driver, ended] : ended_) all.push_back({driver, ended.since - now(), ended.until - now()});
+  for (const auto& [driver, ended] : ended_) {
+    if (!is_forgotten(ended)) all.push_back({driver, ended.since - now(), ended.until - now()});
+  }
   std::ranges::sort(all);
   return all;
 }
 
-std::vector<Spell> Spells::review(const Places& places, const WasJammed& was_jammed) {
+// Of a driver's two spells, the present one comes first.
+std::vector<Spell> Spells::all() const {
+  std::vector<Spell> present;
+  std::vector<Spell> earlier;
+  present.reserve(entries_.size());
+  for (const Entry& entry : entries_)
+    (entry.key == entry.spell.driver ? present : earlier).emplace_back(entry.spell).shift(-now());
+  present.insert(present.end(), earlier.begin(), earlier.end());
+  return present;
+}
+
+void Spells::Reviewed::add(const Spell& spell) {
+  if (spell.marks.empty()) return;
+  if (spell.crossed_gap) across_gaps.push_back(&spell);
+  if (spell.has_lapsed()) return lapsed.push_back(&spell);
+  if (!spell.is_parked() && !spell.is_off_road) on_road.push_back(&spell);
+}
+
+Spells::Reviewed Spells::reviewed() const {
+  Reviewed reviewed;
+  for (const Entry& entry : entries_) reviewed.add(entry.spell);
+  return reviewed;
+}
+
+Spells::Reviewed Spells::review(const Places& places, const WasJammed& was_jammed) {
   for (const uint32_t index : std::exchange(blind_, {})) note_unheard_jam(index, was_jammed);
   find_ramp_queues();
   weigh_doubted();
   forget_few_overtakers();
   constexpr size_t kAhead = 8;
-  std::vector<Spell> spells;
-  spells.reserve(entries_.size());
-  for (size_t number = 0; number < entries_.size(); ++number) {
-    const Entry& later = entries_[std::min(number + 2 * kAhead, entries_.size() - 1)];
-    prefetch(&later);
-    prefetch(&later.key);
-    for (const Spell::Mark& mark : entries_[std::min(number + kAhead, entries_.size() - 1)].spell.marks) {
-      prefetch(&gates_[mark.index]);
+  Reviewed reviewed;
+  for (size_t number = 0; number < entries_.size();) {
+    const auto later = [&](size_t steps) -> auto& {
+      return entries_[std::min(number + steps * kAhead, entries_.size() - 1)];
+    };
+    prefetch_all(later(3));
+    prefetch(later(2).spell.marks.data());
+    for (const Spell::Mark& mark : later(1).spell.marks) prefetch(&gates_[mark.index]);
+    if (review(entries_[number].spell, places, was_jammed)) {
+      reviewed.add(entries_[number++].spell);
+    } else {
+      std::swap(entries_[number], entries_.back());
+      entries_.pop_back();
     }
-    if (!review(entries_[number].spell, places, was_jammed)) continue;
-    if (spells.size() != number) entries_[spells.size()] = std::move(entries_[number]);
-    const Spell& spell = entries_[spells.size()].spell;
-    spells.emplace_back(spell).shift(-now());
   }
-  entries_.resize(spells.size());
   rebuild_index();
-  std::erase_if(ended_, [this](const auto& ended) { return ended.second.until < now() - kOverdueS; });
+  if (now() / 60 != reviewed_s_ / 60)
+    std::erase_if(ended_, [this](const auto& ended) { return is_forgotten(ended.second); });
   std::erase_if(unheard_jams_, [this](const auto& jam) { return jam.second < now() - Spell::kStandsS; });
   std::erase_if(tunnel_lanes_,
                 [this](const auto& lanes) { return lanes.second.faster_entered < now() - 2 * kOverdueS; });
   reviewed_s_ = now();
-  return spells;
+  return reviewed;
 }
 
 }  // namespace kestrel::traffic

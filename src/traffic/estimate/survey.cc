@@ -18,8 +18,6 @@ constexpr float kCellM = 60;
 constexpr float kNearM = 60;
 constexpr float kFarM = 240;
 constexpr float kSideM = 150;
-// A road that lies round two corners is left out if it counts for less.
-constexpr float kLeastShare = 0.01F;
 constexpr std::array kWays{Corridors::kAhead, Corridors::kBehind};
 // A road may be this many times slower than its held cars have been, down to the least speed of a snapshot.
 constexpr float kSlack = 2;
@@ -38,14 +36,16 @@ float compressed(float sum) {
   return static_cast<float>(bits - std::bit_cast<int32_t>(1.F)) * 0x1p-23F;
 }
 
-// When the second latest of the cars near one was heard.
+// When the second latest of the cars near one was heard, by that one's clock.
 int32_t others_heard(std::span<const Trace> traces, const Trace& car) {
-  const Spell* latest = car.spell;
-  int32_t second = car.spell->heard;
+  const auto heard = [&](const Trace& one) { return car.now - one.age_s(one.spell->heard); };
+  const Trace* latest = &car;
+  int32_t second = heard(car);
   for (const Trace& other : traces) {
-    if (other.spell == latest || other.from_m > car.to_m + kNeighbourM || other.to_m < car.to_m - kNeighbourM) continue;
-    second = std::max(second, std::min(other.spell->heard, latest->heard));
-    if (other.spell->heard > latest->heard) latest = other.spell;
+    if (other.spell == latest->spell || other.from_m > car.to_m + kNeighbourM || other.to_m < car.to_m - kNeighbourM)
+      continue;
+    second = std::max(second, std::min(heard(other), heard(*latest)));
+    if (heard(other) > heard(*latest)) latest = &other;
   }
   return second;
 }
@@ -82,11 +82,39 @@ size_t cell_at(std::span<const Survey::Cell> cells, float at_m) {
   return std::ranges::lower_bound(cells.subspan(1), at_m, {}, &Survey::Cell::from_m) - cells.begin() - 1;
 }
 
-// Calls visit(cell, the next one that way from it) so that what lies that way is known first.
-void sweep(size_t cells, Corridors::Way way, auto visit) {
-  for (size_t step = 1; step < cells; ++step)
-    way == Corridors::kAhead ? visit(cells - 1 - step, cells - step) : visit(step, step - 1);
+Corridors::Way opposite(Corridors::Way way) {
+  return way == Corridors::kAhead ? Corridors::kBehind : Corridors::kAhead;
 }
+
+// A sweep begins at the end that lies that way.
+size_t swept(size_t step, size_t count, Corridors::Way way) {
+  return way == Corridors::kAhead ? count - 1 - step : step;
+}
+
+// Calls take(cell's place, sums) with what lies that way from each cell, fading over `reach_m`.
+void pool_road(std::span<const Survey::Cell> cells, std::span<const Pool> here, Corridors::Way way, float reach_m,
+               auto take) {
+  Pool sums;
+  for (size_t step = 0; step < cells.size(); ++step) {
+    const size_t at = swept(step, cells.size(), way);
+    take(at, sums);
+    sums = sums.past(here[at], faded(cells[at].length_m * (1 / reach_m)));
+  }
+}
+
+// Meets a queue's corners in the order of a sweep.
+template <typename Corner>
+struct CornerSweep {
+  // Calls `take` with the place of each at that cell.
+  void at(size_t cell, auto take) {
+    for (; met < corners.size() && corners[swept(met, corners.size(), way)].cell == cell; ++met)
+      take(swept(met, corners.size(), way));
+  }
+
+  std::span<const Corner> corners;
+  Corridors::Way way = Corridors::kAhead;
+  size_t met = 0;
+};
 
 }  // namespace
 
@@ -97,13 +125,24 @@ Survey::Survey(const map::Map& map, const Corridors& corridors, const Spells& sp
       queues_(corridors, spells),
       first_cells_(corridors.segments().size()) {}
 
-void Survey::take(std::span<const Spell> reviewed) {
+void Survey::take(std::span<const Spell* const> reviewed) {
   runs_.clear();
   cells_.clear();
   for (const Queue& queue : queues_.find(reviewed)) add_run(queue);
   find_corners();
   for (const Cell& cell : cells_) first_cells_.edit(cell.index) = 0;
-  pooled_ = std::vector<PooledRun>(runs_.size());
+  pools_ = std::vector<Pools>(runs_.size());
+}
+
+void Survey::load_ahead(size_t queue) const {
+  for (const Trace& trace : runs_[queue].queue.traces) {
+    prefetch_all(*trace.spell);
+    prefetch(trace.mark);
+  }
+  for (const Cell& cell : cells(queue)) {
+    prefetch(&corridors_[cell.index]);
+    spells_.load_ahead(cell.index);
+  }
 }
 
 // A segment is cut into equal parts, and the queue takes those whose middles it covers.
@@ -123,7 +162,7 @@ void Survey::add_run(const Queue& queue) {
   }
   const Run& run = runs_.emplace_back(queue, first, static_cast<uint32_t>(cells_.size()));
   for (const Trace& trace : queue.traces) {
-    if (trace.is_last()) cells_[first + cell_at(cells_of(run), trace.to_m)].has_car = true;
+    if (trace.is_last) cells_[first + cell_at(cells_of(run), trace.to_m)].has_car = true;
   }
 }
 
@@ -136,11 +175,12 @@ void Survey::find_corners() {
     if (from.from_m + from.length_m < corridors_[from.index].end_m() - 1) continue;
     for (const uint32_t next : corridors_.side_roads(from.index)) {
       if (first_cells_[next] == 0 || cells_[first_cells_[next] - 1].along_m != 0) continue;
+      entries.push_back({first_cells_[next] - 1, cell, static_cast<uint32_t>(exits.size())});
       exits.push_back({cell, first_cells_[next] - 1});
-      entries.push_back({first_cells_[next] - 1, cell});
     }
   }
   std::ranges::sort(entries);
+  for (uint32_t entry = 0; entry < entries.size(); ++entry) exits[entries[entry].twin].twin = entry;
   for (const Corridors::Way way : kWays) {
     auto end = corners_[way].begin();
     for (Run& run : runs_) {
@@ -151,103 +191,117 @@ void Survey::find_corners() {
   }
 }
 
-std::span<const Survey::Pooled> Survey::pooled(size_t queue) const {
-  std::call_once(pooled_[queue].is_made, [&] { pooled_[queue].cells = pool(runs_[queue]); });
-  return pooled_[queue].cells;
+const Survey::Pools& Survey::own_pools(size_t queue) const {
+  std::call_once(pools_[queue].has_own, [&] { make_own(runs_[queue], pools_[queue]); });
+  return pools_[queue];
 }
 
-KESTREL_HOT_PATH std::vector<Survey::Pooled> Survey::pool(const Run& run) const {
-  const std::span<const Cell> cells = cells_of(run);
-  std::vector<Pooled> pools(cells.size());
-  for (size_t at = 0; at < cells.size(); ++at) {
-    const Cell& cell = cells[at];
-    const Corridors::Link& link = corridors_[cell.index];
-    pools[at].here = Pool::of_road(spells_.gate(cell.index), cell.length_m);
-    pools[at].here[kLights] = link.has_lights && cell.along_m + 1.5F * cell.length_m >= link.length_m ? 1 : 0;
+const Survey::Pools& Survey::all_pools(size_t queue) const {
+  std::call_once(pools_[queue].has_all, [&] {
+    pools_[queue].all = own_pools(queue).own;
+    make_all(runs_[queue], pools_[queue]);
+  });
+  return pools_[queue];
+}
+
+[[gnu::noinline]] const Pool& Survey::beyond(const Corner& corner, Corridors::Way way, bool looks_further) const {
+  const uint32_t queue = cells_[corner.other].queue;
+  const Corridors::Way back = opposite(way);
+  const auto& pools = looks_further ? all_pools(queue).all : own_pools(queue).own;
+  return pools[back][&corners_[back][corner.twin] - runs_[queue].corners[back].data()];
+}
+
+void Survey::pool_corners(const Run& run, Corridors::Way way, bool looks_further, auto take) const {
+  Pool sums;
+  CornerSweep<Corner> sweep{run.corners[way], way};
+  for (size_t step = 0; step < run.end - run.first; ++step) {
+    const size_t at = swept(step, run.end - run.first, way);
+    sweep.at(run.first + at, [&](size_t corner) { sums.add(beyond(sweep.corners[corner], way, looks_further)); });
+    take(at, sums);
+    sums = sums.past({}, faded(cells_[run.first + at].length_m * (1 / kSideM)));
   }
-  add_traces(run, pools);
+}
+
+KESTREL_HOT_PATH void Survey::make_own(const Run& run, Pools& pools) const {
+  load_ahead(&run - runs_.data());
+  pools.here.reserve(run.end - run.first);
+  for (const Cell& cell : cells_of(run)) {
+    const Corridors::Link& link = corridors_[cell.index];
+    Pool& road = pools.here.emplace_back(Pool::of_road(spells_.gate(cell.index), cell.length_m));
+    road[kLights] = link.has_lights && cell.along_m + 1.5F * cell.length_m >= link.length_m ? 1 : 0;
+  }
+  add_traces(run, pools.here);
   for (const Corridors::Way way : kWays) {
-    sweep(cells.size(), way, [&](size_t at, size_t next) {
-      pools[at].far[way] = pools[next].far[way].past(pools[next].here, faded(cells[next].length_m * (1 / kFarM)));
+    if (run.corners[way].empty()) continue;
+    pools.own[way].resize(run.corners[way].size());
+    CornerSweep<Corner> sweep{run.corners[way], opposite(way)};
+    pool_road(cells_of(run), pools.here, opposite(way), kFarM, [&](size_t at, const Pool& far) {
+      sweep.at(run.first + at, [&](size_t corner) { (pools.own[way][corner] = far).add(pools.here[at]); });
     });
   }
-  return pools;
 }
 
-void Survey::add_traces(const Run& run, std::span<Pooled> pools) const {
+KESTREL_HOT_PATH void Survey::make_all(const Run& run, Pools& pools) const {
+  for (const Corridors::Way way : kWays) {
+    if (run.corners[way].empty() || run.corners[opposite(way)].empty()) return;
+    CornerSweep<Corner> sweep{run.corners[way], opposite(way)};
+    pool_corners(run, opposite(way), false, [&](size_t at, const Pool& side) {
+      sweep.at(run.first + at, [&](size_t corner) { pools.all[way][corner].add(side, 0.5F); });
+    });
+  }
+}
+
+void Survey::add_traces(const Run& run, std::span<Pool> pools) const {
   const std::span<const Cell> cells = cells_of(run);
   boost::container::small_vector<const Trace*, 64> held;
   for (const Trace& trace : run.queue.traces) {
     const Spell& spell = *trace.spell;
     const size_t last = cell_at(cells, trace.to_m);
-    if (trace.is_last() && spell.got_away) pools[last].here.add_getaway(spell);
-    if (trace.is_last() && !spell.got_away) held.push_back(&trace);
+    if (trace.is_last && spell.got_away) pools[last].add_getaway(trace);
+    if (trace.is_last && !spell.got_away) held.push_back(&trace);
     if (spell.is_aside() || !spell.drove_in) continue;
     const size_t first = cell_at(cells, trace.from_m);
     for (size_t cell = first; cell <= last; ++cell) {
       const float from_m = cell == first ? trace.from_m : cells[cell].from_m;
       const float to_m = cell == last ? trace.to_m : cells[cell + 1].from_m;
-      pools[cell].here.add_trail(trace, first == last ? 1 : (to_m - from_m) / (trace.to_m - trace.from_m));
+      pools[cell].add_trail(trace, first == last ? 1 : (to_m - from_m) / (trace.to_m - trace.from_m));
     }
   }
   add_held_cars({held.data(), held.size()}, run, pools);
 }
 
-void Survey::add_held_cars(std::span<const Trace*> held, const Run& run, std::span<Pooled> pools) const {
-  std::ranges::sort(held, {}, [](const Trace* t) { return std::pair{-t->to_m, t->spell->driver}; });
+void Survey::add_held_cars(std::span<const Trace*> held, const Run& run, std::span<Pool> pools) const {
+  std::ranges::sort(held, {}, [](const Trace* t) { return std::pair{-t->to_m, t->driver}; });
   int32_t latest_ahead = INT32_MIN;
   auto ahead = held.begin();
   for (const Trace* trace : held) {
     for (; (*ahead)->to_m > trace->to_m + kFurtherM; ++ahead)
-      latest_ahead = std::max(latest_ahead, (*ahead)->spell->since);
+      latest_ahead = std::max(latest_ahead, -(*ahead)->age_s((*ahead)->spell->since));
     const Spell& spell = *trace->spell;
     float came_m = 0;
     for (const Spell::Mark& mark : spell.marks) came_m += corridors_.metres_of(mark);
-    const int32_t heard = spell.heard > -kUnheardS ? spell.heard : others_heard(run.queue.traces, *trace);
-    Pool& pool = pools[cell_at(cells_of(run), trace->to_m)].here;
-    pool.add_held_car(spell, came_m, latest_ahead > spell.since + kLaterS, heard);
+    const int32_t heard = trace->age_s(spell.heard) < kUnheardS ? spell.heard : others_heard(run.queue.traces, *trace);
+    Pool& pool = pools[cell_at(cells_of(run), trace->to_m)];
+    pool.add_held_car(spell, came_m, latest_ahead > kLaterS - trace->age_s(spell.since), heard);
   }
-}
-
-// It looks round one more corner.
-Pool Survey::seen_from(uint32_t cell, Corridors::Way way) const {
-  const auto add_road_from = [&](uint32_t from, float share, Pool& sums) {
-    const Pooled& there = pooled(cells_[from].queue)[from - runs_[cells_[from].queue].first];
-    sums.add(there.here, share);
-    sums.add(there.far[way], share);
-  };
-  Pool sums;
-  add_road_from(cell, 1, sums);
-  for (const Corner& corner : runs_[cells_[cell].queue].corners[way]) {
-    if (way == Corridors::kAhead ? corner.cell < cell : corner.cell > cell) continue;
-    float share = 0.5F;
-    for (uint32_t at = corner.cell; at != cell && share > kLeastShare; at < cell ? ++at : --at)
-      share *= faded(cells_[at].length_m * (1 / kSideM));
-    if (share > kLeastShare) add_road_from(corner.other, share, sums);
-  }
-  return sums;
 }
 
 KESTREL_HOT_PATH void Survey::View::open(size_t queue) {
   const Run& run = survey_.runs_[queue];
   const std::span<const Cell> cells = survey_.cells_of(run);
   for (const Cell& cell : cells) prefetch(&survey_.map_.segment(survey_.corridors_.segments()[cell.index]));
-  const std::span<const Pooled> pools = survey_.pooled(queue);
-  windows_.assign(cells.size(), {});
+  const std::span<const Pool> here = survey_.own_pools(queue).here;
+  windows_.resize(std::max(windows_.size(), cells.size()));
+  for (size_t at = 0; at < cells.size(); ++at) windows_[at][kHere] = here[at];
   for (const Corridors::Way way : kWays) {
-    const Window just = way == Corridors::kAhead ? kJustAhead : kJustBehind;
-    const Window side = way == Corridors::kAhead ? kExits : kEntries;
-    for (const Corner& corner : run.corners[way])
-      windows_[corner.cell - run.first][side].add(survey_.seen_from(corner.other, way));
-    sweep(cells.size(), way, [&](size_t at, size_t next) {
-      windows_[at][just] = windows_[next][just].past(pools[next].here, faded(cells[next].length_m * (1 / kNearM)));
-      windows_[at][side].add(windows_[next][side], faded(cells[next].length_m * (1 / kSideM)));
-    });
-  }
-  for (size_t at = 0; at < cells.size(); ++at) {
-    windows_[at][kHere] = pools[at].here;
-    windows_[at][kAhead] = pools[at].far[Corridors::kAhead];
-    windows_[at][kBehind] = pools[at].far[Corridors::kBehind];
+    const auto into = [&](Window ahead, Window behind) {
+      return [&, window = way == Corridors::kAhead ? ahead : behind](size_t at, const Pool& sums) {
+        windows_[at][window] = sums;
+      };
+    };
+    pool_road(cells, here, way, kNearM, into(kJustAhead, kJustBehind));
+    pool_road(cells, here, way, kFarM, into(kAhead, kBehind));
+    survey_.pool_corners(run, way, true, into(kExits, kEntries));
   }
 }
 

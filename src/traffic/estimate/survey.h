@@ -43,13 +43,14 @@ class Survey {
 
   Survey(const map::Map& map, const Corridors& corridors, const Spells& spells);
 
-  // Takes what Spells::review returned, and replaces the last survey. Nothing is pooled until a view needs it.
-  void take(std::span<const Spell> reviewed);
+  // Takes the spells that are on a road, and replaces the last survey. Nothing is pooled until a view needs it.
+  void take(std::span<const Spell* const> reviewed);
   size_t queue_count() const { return runs_.size(); }
   const Queue& queue(size_t number) const { return runs_[number].queue; }
   // In driving order.
   std::span<const Cell> cells(size_t queue) const { return cells_of(runs_[queue]); }
   std::span<const Cell> all_cells() const { return cells_; }
+  void load_ahead(size_t queue) const;
 
  private:
   // From a cell to one that a turn off its corridor leads to, or comes from.
@@ -58,6 +59,8 @@ class Survey {
 
     uint32_t cell = 0;
     uint32_t other = 0;
+    // Its place among the corners of the other way, where it runs from that cell to this one.
+    uint32_t twin = 0;
   };
   // A queue, its places in `cells_`, and by Corridors::Way its corners.
   struct Run {
@@ -66,26 +69,31 @@ class Survey {
     uint32_t end = 0;
     std::array<std::span<const Corner>, 2> corners;
   };
-  // What is on a cell, and by Corridors::Way what lies beyond it in its queue.
-  struct Pooled {
-    Pool here;
-    std::array<Pool, 2> far;
-  };
-  struct PooledRun {
-    std::once_flag is_made;
-    std::vector<Pooled> cells;
+  // A queue's pools, which are made when first needed.
+  struct Pools {
+    std::once_flag has_own;
+    // By cell.
+    std::vector<Pool> here;
+    // By Corridors::Way and corner: what the queue round that corner sees of this one.
+    std::array<std::vector<Pool>, 2> own;
+    std::once_flag has_all;
+    // Likewise, with what lies round one more corner.
+    std::array<std::vector<Pool>, 2> all;
   };
 
   std::span<const Cell> cells_of(const Run& run) const { return {cells_.data() + run.first, run.end - run.first}; }
   void add_run(const Queue& queue);
   void find_corners();
-  // Any thread may call these two.
-  std::span<const Pooled> pooled(size_t queue) const;
-  // What a car that turns into a cell finds on it and ahead, or what one that turns out of it has left behind.
-  Pool seen_from(uint32_t cell, Corridors::Way way) const;
-  std::vector<Pooled> pool(const Run& run) const;
-  void add_traces(const Run& run, std::span<Pooled> pools) const;
-  void add_held_cars(std::span<const Trace*> held, const Run& run, std::span<Pooled> pools) const;
+  // Any thread may call these three.
+  const Pools& own_pools(size_t queue) const;
+  const Pools& all_pools(size_t queue) const;
+  const Pool& beyond(const Corner& corner, Corridors::Way way, bool looks_further) const;
+  void make_own(const Run& run, Pools& pools) const;
+  void make_all(const Run& run, Pools& pools) const;
+  // Calls take(cell's place in the queue, sums) with what lies round the corners that way from each cell.
+  void pool_corners(const Run& run, Corridors::Way way, bool looks_further, auto take) const;
+  void add_traces(const Run& run, std::span<Pool> pools) const;
+  void add_held_cars(std::span<const Trace*> held, const Run& run, std::span<Pool> pools) const;
 
   const map::Map& map_;
   const Corridors& corridors_;
@@ -96,7 +104,7 @@ class Survey {
   // By Corridors::Way, in order.
   std::array<std::vector<Corner>, 2> corners_;
   // By queue.
-  mutable std::vector<PooledRun> pooled_;
+  mutable std::vector<Pools> pools_;
   // The first cell on each segment, plus one, or 0.
   SparseArray<uint32_t> first_cells_;
 };

@@ -135,17 +135,16 @@ map::Position Tunnels::mouth_before(map::Position position) const {
   return {segments_[tunnel_at({segments_[index], 0}, 0)], 0};
 }
 
-std::vector<uint32_t> Tunnels::unheard_queues(std::span<const Spell> spells) const {
+std::vector<uint32_t> Tunnels::unheard_queues(std::span<const Spell* const> spells) const {
   std::map<uint32_t, int32_t> last_exits;
-  for (const Spell& spell : spells) {
-    if (!spell.crossed_gap) continue;
-    const auto inside = std::ranges::find_if(spell.marks, [this](const auto& mark) { return is_tunnel(mark.index); });
-    if (inside == spell.marks.end()) continue;
+  for (const Spell* spell : spells) {
+    const auto inside = std::ranges::find_if(spell->marks, [this](const auto& mark) { return is_tunnel(mark.index); });
+    if (inside == spell->marks.end()) continue;
     // All parts of a gap end when it does.
-    for (const Spell::Mark& mark : spell.marks) {
+    for (const Spell::Mark& mark : spell->marks) {
       if (mark.until != inside->until) continue;
       int32_t& last = last_exits.try_emplace(mark.index, INT32_MIN).first->second;
-      last = std::max(last, mark.until + spell.lag_s());
+      last = std::max(last, mark.until + spell->lag_s() - spells_.now());
     }
   }
   std::vector<uint32_t> unheard;

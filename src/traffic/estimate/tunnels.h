@@ -27,8 +27,8 @@ class Tunnels {
   // Returns what the cars that nobody has got past have lost so far, on each blocked segment.
   std::vector<Delay> review();
   // The segments, in order, on which the last car to come out had queued, and of which there is no news since. Takes
-  // reviewed spells.
-  std::vector<uint32_t> unheard_queues(std::span<const Spell> spells) const;
+  // the spells that crossed a gap.
+  std::vector<uint32_t> unheard_queues(std::span<const Spell* const> spells) const;
   // The mouth of the tunnel that a car at this place has just left. Its segment is not valid if there is none.
   map::Position mouth_before(map::Position position) const;
 

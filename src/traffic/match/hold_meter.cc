@@ -143,7 +143,14 @@ void HoldMeter::list_passes(const PieceGraph& graph, const Leg& leg, uint32_t dr
     if (piece.segment == entered_) {
       const bool is_certain = saw_entry_ && leg.error_m < kCertainErrorM;
       const float side_m = static_cast<float>(left_cm_) / 100;
-      const Pass pass{piece.segment, driver, entered_s_ - ago_s, leg.age_s + ago_s, is_certain, side_m, leg.error_m};
+      const Pass pass{piece.segment,
+                      driver,
+                      entered_s_ - ago_s,
+                      leg.age_s + ago_s,
+                      is_certain,
+                      piece.road_class <= map::RoadClass::kTrunk,
+                      side_m,
+                      leg.error_m};
       if (spell_.is_reported) {
         out.held.emplace_back(pass);
       } else if (s_per_m * piece.free_flow_m_s() < kSlowPace) {

@@ -183,13 +183,14 @@ void Matcher::list_silent(std::span<const Track> tracks, int64_t now_unix_ms, st
   }
 }
 
-void Matcher::list_halted(std::span<const Track> tracks, int64_t now_unix_ms, std::vector<SilentCar>& out) const {
+void Matcher::list_halted(std::span<const Track* const> tracks, int64_t now_unix_ms,
+                          std::vector<SilentCar>& out) const {
   const auto add = [&](DriverHash driver, int64_t unix_ms, auto spot) {
     const float silent_s = static_cast<float>(now_unix_ms - unix_ms) * 1e-3F;
     if (silent_s >= SilentCar::kLeastS && silent_s < SilentCar::kMostS)
       out.push_back({static_cast<uint32_t>(driver), spot(), silent_s});
   };
-  for (const Track& track : tracks) add(track.driver, halted_unix_ms(track), [&] { return track.spot(); });
+  for (const Track* track : tracks) add(track->driver, halted_unix_ms(*track), [&] { return track->spot(); });
   for (const auto& [driver, parting] : partings_) add(driver, parting.halted_unix_ms, [&] { return parting.spot; });
 }
 

@@ -67,7 +67,7 @@ class Matcher {
   // Adds the cars under way that have been silent for too long to be followed, though their tracks are not yet dropped.
   void list_silent(std::span<const Track> tracks, int64_t now_unix_ms, std::vector<Vanished>& out) const;
   // Adds the cars, of these tracks or of dropped ones, whose silence may mean that they stand.
-  void list_halted(std::span<const Track> tracks, int64_t now_unix_ms, std::vector<SilentCar>& out) const;
+  void list_halted(std::span<const Track* const> tracks, int64_t now_unix_ms, std::vector<SilentCar>& out) const;
 
   // Adds the drivers of these tracks, and those who have none and could still come back.
   void list_drivers(std::span<const Track> tracks, int64_t now_unix_ms, std::vector<KnownDriver>& out) const;

@@ -5,7 +5,7 @@
 #include <bit>
 #include <numeric>
 
-#include "base/prefetch.h"
+#include "traffic/prefetch_all.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -24,11 +24,6 @@ constexpr size_t kFixesToRebuild = 2;
 constexpr size_t kSlowFixesToRebuild = 5;
 constexpr float kFastSpeed = 8;
 constexpr DriverHash kSpareTracks = 7;
-
-void prefetch_all(const void* start, size_t bytes) {
-  for (size_t at = 0; at < bytes; at += 64) prefetch(static_cast<const char*>(start) + at);
-  if (bytes > 0) prefetch(static_cast<const char*>(start) + bytes - 1);
-}
 
 }  // namespace
 
@@ -60,6 +55,7 @@ void Shard::follow(Queued& one, uint32_t track, int64_t now_unix_ms) {
   const int64_t leg_ms = fix.unix_ms - followed.unix_ms();
   followed.times.lead_s = times.lead_s;
   worth = matcher_.follow(followed, fix, late_s, use, now_unix_ms);
+  is_halting_[&followed - tracks_.data()] = followed.is_halting;
   if (use == Use::kTracksOnly) return;
 
   std::optional<Presence>& presence = presences_[track];
@@ -104,6 +100,7 @@ uint32_t Shard::find_or_add(DriverHash driver) {
   presences_.reserve(tracks_.capacity());
   presences_.emplace_back();
   was_heard_.push_back(true);
+  is_halting_.push_back(false);
   KESTREL_CHECK(tracks_.size() <= kTrackMask);
   index_[slot] = driver << kTrackBits | tracks_.size();
   if (2 * tracks_.size() > index_.size()) rebuild_index(2 * index_.size());
@@ -154,21 +151,32 @@ void Shard::plan_jobs() {
 // once the one before has loaded, so four later fixes are each brought one step nearer.
 void Shard::prefetch_for(size_t job) const {
   const auto later = [&](size_t strides) { return jobs_[std::min(job + strides * kStride, jobs_.size() - 1)]; };
-  prefetch_all(&tracks_[later(4).track], sizeof(Track));
-  prefetch_all(&presences_[later(4).track], sizeof(presences_[0]));
-  prefetch_all(&queue_[later(4).queued], sizeof(Queued));
+  prefetch_all(tracks_[later(4).track]);
+  prefetch_all(presences_[later(4).track]);
+  prefetch_all(queue_[later(4).queued]);
   // Of a settled car, only the best hypothesis is likely to be read. Of others, only the best few drive on.
   const auto likely = [&](size_t strides, size_t most) {
     const Track& track = tracks_[later(strides).track];
     const auto all = track.trace.hypotheses();
     return all.first(std::min(all.size(), track.holds.is_settled() ? 1 : most));
   };
-  prefetch_all(likely(3, SIZE_MAX).data(), likely(3, SIZE_MAX).size_bytes());
+  const auto all = tracks_[later(3).track].trace.hypotheses();
+  if (all.size() > match::Hypotheses::static_capacity) prefetch_all(all[0], likely(3, SIZE_MAX).size());
   for (const match::Hypothesis& hypothesis : likely(2, SIZE_MAX)) prefetch(&graph_[hypothesis.spot.piece]);
   for (const match::Hypothesis& hypothesis : likely(1, kDrivingOn)) {
     const Piece& piece = graph_[hypothesis.spot.piece];
-    prefetch_all(&graph_[piece.first_next], piece.next_count * sizeof(Piece));
+    prefetch(&graph_[piece.first_next]);
+    prefetch(&graph_[piece.next(piece.next_count / 2)]);
+    prefetch(&graph_[piece.next(std::max(piece.next_count - 1, 0))]);
   }
+}
+
+void Shard::list_halted(int64_t now_unix_ms, std::vector<SilentCar>& out) const {
+  std::vector<const Track*> halting;
+  for (size_t track = 0; track < tracks_.size(); ++track) {
+    if (is_halting_[track]) halting.push_back(&tracks_[track]);
+  }
+  matcher_.list_halted(halting, now_unix_ms, out);
 }
 
 void Shard::drop_silent_tracks(int64_t now_unix_ms) {
@@ -178,7 +186,9 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
   for (size_t track = 0; track < tracks_.size(); ++track) {
     if (was_heard_[track]) {
       presences_[kept] = presences_[track];
-      std::swap(tracks_[kept++], tracks_[track]);
+      is_halting_[kept] = is_halting_[track];
+      if (kept != track) tracks_[kept] = std::move(tracks_[track]);
+      ++kept;
     } else {
       matcher_.report_vanished(tracks_[track], now_unix_ms);
       matcher_.part_from(tracks_[track]);

@@ -29,7 +29,7 @@ class Shard {
   // Matches the queued fixes. They stay until the queue is cleared.
   void advance(int64_t now_unix_ms);
   // In the order in which they were added.
-  const Queued& queued(size_t number) const { return queue_[number]; }
+  std::span<const Queued> queue() const { return queue_; }
   void clear_queue() { queue_.clear(); }
   // Drops the tracks that have had no fix since the last call.
   void drop_silent_tracks(int64_t now_unix_ms);
@@ -40,16 +40,14 @@ class Shard {
   void list_silent(int64_t now_unix_ms, std::vector<Vanished>& out) const {
     matcher_.list_silent(tracks_, now_unix_ms, out);
   }
-  void list_halted(int64_t now_unix_ms, std::vector<SilentCar>& out) const {
-    matcher_.list_halted(tracks_, now_unix_ms, out);
-  }
+  void list_halted(int64_t now_unix_ms, std::vector<SilentCar>& out) const;
   void restore(const KnownDriver& known) { matcher_.restore(known); }
 
   size_t track_count() const { return tracks_.size(); }
   Matcher::Output& output() { return matcher_.output(); }
 
   void keep(auto& keeper) {
-    keeper(matcher_, tracks_, presences_, was_heard_);
+    keeper(matcher_, tracks_, presences_, was_heard_, is_halting_);
     if (keeper.is_loading()) rebuild_index(std::bit_ceil(2 * tracks_.size() + index_.size()));
   }
 
@@ -71,16 +69,18 @@ class Shard {
 
   const PieceGraph& graph_;
   Matcher matcher_;
-  std::vector<Queued> queue_;
+  HugeVector<Queued> queue_;
   std::vector<Job> jobs_;
   std::vector<Job> sort_space_;
 
   // Open addressing. An entry is a driver's hash above its track's number plus one, and 0 is free.
   HugeVector<uint64_t> index_;
   HugeVector<Track> tracks_;
-  // These two are by track.
+  // These are by track.
   HugeVector<std::optional<Presence>> presences_;
   std::vector<bool> was_heard_;
+  // As in the track, so that a review reads only those few.
+  std::vector<bool> is_halting_;
 };
 
 }  // namespace kestrel::traffic

@@ -1,0 +1,43 @@
+#include "traffic/match/drivers.h"
+
+#include <tbb/parallel_for_each.h>
+
+namespace kestrel::traffic {
+
+Drivers::Drivers(const map::Map& map, RegionId region, bool lists_matches) : graph_(map, region) {
+  constexpr size_t kSegmentsPerShard = 40'000;
+  const size_t shards = std::min(map.region(region).segments.size() / kSegmentsPerShard + 2, kMaxShards);
+  shards_.reserve(shards);
+  for (size_t i = 0; i < shards; ++i) shards_.emplace_back(graph_, lists_matches);
+}
+
+void Drivers::add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
+  for (const Fix& fix : fixes) shards_[arrivals_.emplace_back(shard_of(fix.driver))].add(fix, received_unix_ms, use);
+}
+
+void Drivers::advance(int64_t now_unix_ms, bool drops_silent_tracks) {
+  const auto advance_shard = [&](Shard& shard) {
+    shard.advance(now_unix_ms);
+    if (drops_silent_tracks) shard.drop_silent_tracks(now_unix_ms);
+  };
+  if (is_queue_worth_threads()) return tbb::parallel_for_each(shards_, advance_shard);
+  std::ranges::for_each(shards_, advance_shard);
+}
+
+void Drivers::clear_queue() {
+  arrivals_.clear();
+  std::ranges::for_each(shards_, &Shard::clear_queue);
+}
+
+Observations Drivers::review_silence(int64_t now_unix_ms) {
+  std::vector<SilentCar> halted;
+  for (const Shard& shard : shards_) shard.list_halted(now_unix_ms, halted);
+  return silent_lines_.review(halted);
+}
+
+void Drivers::keep(Keeper& keeper) {
+  for (Shard& shard : shards_) keeper(shard);
+  keeper(silent_lines_);
+}
+
+}  // namespace kestrel::traffic

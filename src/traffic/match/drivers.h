@@ -1,0 +1,59 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/prefetch.h"
+#include "traffic/match/shard.h"
+
+namespace kestrel::traffic {
+
+// All of a region's drivers, in shards. Their number follows from the region alone, so that the order in which evidence
+// is summed does not depend on the number of threads.
+class Drivers {
+ public:
+  Drivers(const map::Map& map, RegionId region, bool lists_matches);
+
+  void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use);
+  // Threads that are woken for less than about 80 ms of work spend more time spinning than they save.
+  bool is_queue_worth_threads() const { return arrivals_.size() >= 80'000; }
+  // Matches the queued fixes, on the threads of the caller's arena. They stay until the queue is cleared.
+  void advance(int64_t now_unix_ms, bool drops_silent_tracks);
+  // Calls `take` with each Shard::Queued, in the order in which they were added.
+  void for_each_arrival(auto take) const;
+  void clear_queue();
+  std::span<Shard> shards() { return shards_; }
+  std::span<const Shard> shards() const { return shards_; }
+
+  // The standing that silent cars have borne out since the last call.
+  Observations review_silence(int64_t now_unix_ms);
+
+  void restore(const KnownDriver& known) { shards_[shard_of(known.driver)].restore(known); }
+  void keep(Keeper& keeper);
+
+ private:
+  static constexpr size_t kMaxShards = 16;
+
+  // By the low bits, which a driver's spare tracks share.
+  uint8_t shard_of(DriverHash driver) const {
+    return (mix64(static_cast<uint32_t>(driver)) >> 32) * shards_.size() >> 32;
+  }
+
+  PieceGraph graph_;
+  std::vector<Shard> shards_;
+  SilentLines silent_lines_{graph_};
+  // The shard of each queued fix.
+  std::vector<uint8_t> arrivals_;
+};
+
+void Drivers::for_each_arrival(auto take) const {
+  constexpr size_t kAhead = 4;
+  std::array<size_t, kMaxShards> taken{};
+  for (const uint8_t shard : arrivals_) {
+    const std::span<const Shard::Queued> queue = shards_[shard].queue();
+    prefetch(&queue[std::min(taken[shard] + kAhead, queue.size() - 1)]);
+    take(queue[taken[shard]++]);
+  }
+}
+
+}  // namespace kestrel::traffic
