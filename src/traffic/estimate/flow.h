@@ -86,7 +86,7 @@ class Flow {
   // Takes at most a block of them, which begin at segment `first`.
   static void estimate_roads(std::span<Road> roads, uint32_t first, Zones::Zone& zone, Estimate& out);
 
-  const map::Map& map_;
+  map::Map map_;
   IdRange<SegmentId> segments_;
   std::vector<map::Speed> free_flow_;
   SparseArray<Road> roads_;
