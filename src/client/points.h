@@ -28,10 +28,13 @@ inline bool is_sound(const v1::Point& point) {
 
 // A point that is not sound gets a pin that reaches no road.
 inline map::Pin pin_of(const v1::Point& point) {
-  if (!is_sound(point)) return {.place = Coordinate::from_degrees(0, 90), .radius_m = 0};
-  map::Pin pin{.place = place_of(point), .curb = point.curb()};
+  // With one object to return, it is built in the caller's place.
+  map::Pin pin{.place = Coordinate::from_degrees(0, 90), .radius_m = 0};
+  if (!is_sound(point)) return pin;
+  pin.place = place_of(point);
+  pin.curb = point.curb();
   if (has_heading(point)) pin.heading = heading_of(point);
-  if (point.has_radius_m()) pin.radius_m = static_cast<float>(point.radius_m());
+  pin.radius_m = point.has_radius_m() ? static_cast<float>(point.radius_m()) : map::Pin::kDefaultRadiusM;
   return pin;
 }
 

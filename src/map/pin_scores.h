@@ -68,12 +68,14 @@ class PinScores {
            step.per_metre;
   }
 
+  // Most pins have a heading and are on a street, and those are spared the load of a segment.
+  bool minds_kind_of(uint32_t way) const { return !pin_.heading || (way & WayWord::kNoStopping) != 0; }
+
   // For one of a piece's way words.
   float penalty_m(uint32_t way, float agreement) const {
     if ((way & WayWord::kAbsent) != 0) return std::numeric_limits<float>::infinity();
     const float fixed_m = stranded_penalty_m(way) + ((way & WayWord::kTunnel) != 0 ? penalties_.tunnel_m : 0);
-    // Most pins have a heading and are on a street, and those are spared the load of a segment.
-    if (pin_.heading && (way & WayWord::kNoStopping) == 0) return fixed_m + kCrosswiseM * (1 - agreement);
+    if (!minds_kind_of(way)) return fixed_m + kCrosswiseM * (1 - agreement);
     return fixed_m + kind_penalty_m(map_.segment(WayWord::segment(way))) +
            (pin_.heading ? kCrosswiseM * (1 - agreement) : 0);
   }

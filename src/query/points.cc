@@ -83,7 +83,9 @@ void Placer::snap_all(std::span<const CallPoints> calls, std::span<Snapped> snap
     Snapped& out = snapped[call];
     // Pins and ends are built where they will lie. Copying a struct whose fields have just been stored stalls the core.
     out.pins.resize(lists[0]->size() + (lists[1] == nullptr ? 0 : lists[1]->size()), boost::container::default_init);
-    out.snaps.resize(out.pins.size(), boost::container::default_init);
+    // A copy takes a few vector stores, and a new one a loop over its slots.
+    static constexpr map::Snap kNowhere;
+    out.snaps.assign(out.pins.size(), kNowhere);
     for_each_point(calls[call], [&](const v1::Point& point, int index, Role role) {
       map::Pin* const pin = new (&out.pins[index]) map::Pin{asked_pin(point, role)};
       if (!complete(point, *pin, out.snaps[index])) searches.push_back({pin, &out.snaps[index]});
