@@ -4,12 +4,14 @@
 #include "client/batches.h"
 #include "client/error_details.h"
 #include "client/methods.h"
+#include "snapshot/backup.h"
 #include "snapshot/methods.h"
 
 namespace kestrel::api {
 namespace {
 
 constexpr std::pair<std::string_view, net::Access> kIngestNodeMethods[] = {
+    {snapshot::kTakeBackup.path, snapshot::kTakeBackup.access},
     {client::kPushProbes.path, client::kPushProbes.access},
     {client::kCheckReceipt.path, client::kCheckReceipt.access},
     {client::kDrawVersion.path, client::kDrawVersion.access},

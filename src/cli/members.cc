@@ -7,6 +7,7 @@
 
 #include "cli/local_secret.h"
 #include "cli/output.h"
+#include "cli/restore.h"
 #include "cli/security_options.h"
 #include "cli/voters.h"
 #include "net/loop_thread.h"
@@ -20,6 +21,7 @@ namespace {
 struct Options {
   std::vector<std::string> urls;
   std::vector<std::string> ingest;
+  std::optional<std::filesystem::path> backup;
   double timeout_s = 0;
   bool json = false;
   CredentialOptions credentials;
@@ -82,9 +84,18 @@ int init(const Options& options) {
   check_all_or_none_in_clear(options.ingest);
   // The nodes that it waits for may be this user's first, and have yet to make it.
   if (options.credentials.token_file.empty()) make_secret_if_missing(local_secret_path());
+  const Duration timeout = from_seconds(options.timeout_s);
+  std::optional<Restore> restore;
+  if (options.backup) restore.emplace(*options.backup, options.ingest, timeout);
   Caller caller{options};
-  const bool made = caller.run(store::init(caller.scope, options.ingest, from_seconds(options.timeout_s)));
-  const char* outcome = made ? "Made a new cluster." : "These nodes already have a cluster; nothing was changed.";
+  const bool made =
+      restore ? restore->await_nodes(caller.thread) : caller.run(store::init(caller.scope, options.ingest, timeout));
+  if (restore && made) {
+    caller.run(store::init(caller.scope, options.ingest, timeout, store::Origin::kBackup));
+    restore->finish(caller.thread);
+  }
+  const char* success = restore ? "Restored the backup." : "Made a new cluster.";
+  const char* outcome = made ? success : "These nodes already have a cluster; nothing was changed.";
   fmt::print("{}\n", options.json ? fmt::format(R"({{"made":{}}})", made) : outcome);
   return kExitOk;
 }
@@ -196,6 +207,7 @@ int salvage(const Options& options) {
 void add_init_options(CLI::App& app, Options& options) {
   add_common(app, options);
   add_ingest(app, options, 60);
+  app.add_option("--from", options.backup, "A folder from `kestrel backup`. Start the nodes with the map in it");
 }
 
 void add_list_options(CLI::App& app, Options& options) {

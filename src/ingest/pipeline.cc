@@ -59,6 +59,7 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
       overrides_(loop, router, maps, orders_, workers, closures_, calendar_, bulletin_, switcher_),
       map_orders_(loop, router, maps, orders_, closures_),
       rescue_(loop, replica, store_, bulletin_, orders_, map_orders_),
+      backups_(loop, router, maps, replica, store_, calendar_, bulletin_, orders_),
       scope_(loop) {
   bulletin_.serve(router);
   relay_.serve(router);
@@ -93,9 +94,11 @@ snapshot::Switcher::Hooks Pipeline::switcher_hooks() {
 }
 
 net::Task<Result<>> Pipeline::complete(snapshot::pb::Manifest& manifest) {
+  const Result<> restored = co_await backups_.restore_into(manifest);
+  if (!restored) co_return restored;
   switcher_.enrol(manifest);
   wrap_driver_key(manifest, secrets_, replica_.status()->cluster);
-  return fitter_.fit(manifest);
+  co_return co_await fitter_.fit(manifest);
 }
 
 void Pipeline::add_to(cluster::pb::Report& report) const {

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/timers.h"
+#include "ingest/backup_desk.h"
 #include "ingest/intake/intake.h"
 #include "ingest/loss_watch.h"
 #include "ingest/map_desk.h"
@@ -66,6 +67,7 @@ class Pipeline {
   OverrideDesk overrides_;
   MapDesk map_orders_;
   OverrideRescue rescue_;
+  BackupDesk backups_;
   // Only the one thread that reports uses these. A fleet may well be mostly bicycles.
   mutable LossWatch rejected_;
   mutable LossWatch ignored_{95};

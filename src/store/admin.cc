@@ -38,10 +38,12 @@ bool are_one_cluster(const Hellos& hellos) {
 bool is_worth_retrying(const Error& failure) { return is_silence(failure.code) || failure.code == Code::kAborted; }
 
 // Each node refuses if it has taken data or restarted since its hello. If some do, the next round starts afresh.
-net::Task<> found_cluster(net::Scope& scope, const std::vector<std::string>& urls, const Hellos& hellos) {
+net::Task<> found_cluster(net::Scope& scope, const std::vector<std::string>& urls, const Hellos& hellos,
+                          Origin origin) {
   pb::InitRequest request;
   request.mutable_members()->Add(urls.begin(), urls.end());
   for (const Result<pb::HelloReply>& hello : hellos) request.set_cluster(mix64(request.cluster() ^ hello->nonce()) | 1);
+  if (origin == Origin::kBackup) request.set_cluster((request.cluster() - 1) | 2);
   std::vector<net::Future<Result<pb::Nothing>>> calls;
   for (size_t index = 0; index < urls.size(); ++index) {
     request.set_nonce(hellos[index]->nonce());
@@ -85,7 +87,7 @@ net::Task<bool> is_copying(net::Scope& scope, std::string url, std::optional<uin
 
 }  // namespace
 
-net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, Duration timeout) {
+net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, Duration timeout, Origin origin) {
   const Result<Members> members = parse_members(urls);
   if (!members) co_return error_of(members);
   urls = urls_of(*members);
@@ -110,7 +112,7 @@ net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, D
         co_return error(Code::kFailedPrecondition, "{} is {}; start it at that address, or empty its data folder",
                         (*moved)->roster().url(), (*moved)->state());
       }
-      co_await found_cluster(scope, urls, hellos);
+      co_await found_cluster(scope, urls, hellos, origin);
       founded = true;
       ready = error(Code::kUnavailable, "the ingest nodes did not take up the new cluster");
     }

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "ingest/orders.h"
+#include "map/library.h"
+#include "snapshot/backup.h"
+
+namespace kestrel::ingest {
+
+// Gives out backups, and takes the one that a cluster begins with.
+//
+// A cluster's id says whether it was made for a restore. Such a cluster makes no snapshot until its leader has the
+// backup, so no answer can lack a closure. The backup is kept only in memory, and is sent again to a node that
+// restarts.
+//
+// Belongs to its loop, apart from the constructor. Borrows its arguments.
+class BackupDesk {
+ public:
+  BackupDesk(net::Loop& loop, net::Router& router, const map::Library& maps, const store::Replica& replica,
+             store::StoreClient& store, const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin,
+             OrderBook& book);
+
+  // Enters the backup if this is the first manifest of a restored cluster, and else does nothing.
+  net::Task<Result<>> restore_into(snapshot::pb::Manifest& manifest);
+
+ private:
+  net::Task<> answer(net::Call<snapshot::pb::Empty, snapshot::pb::Backup> call);
+  net::Task<Result<snapshot::pb::Backup>> take();
+  Result<snapshot::pb::RestoreReply> receive(const snapshot::pb::RestoreRequest& request);
+
+  const map::Library& maps_;
+  const store::Replica& replica_;
+  store::StoreClient& store_;
+  const snapshot::Calendar& calendar_;
+  const snapshot::Bulletin& bulletin_;
+  OrderBook& book_;
+  std::string arriving_;
+  std::shared_ptr<const snapshot::pb::Backup> backup_;
+  net::Scope scope_;
+};
+
+}  // namespace kestrel::ingest

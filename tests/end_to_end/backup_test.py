@@ -1,0 +1,117 @@
+"""A backup brings a cluster back at other addresses, with its closures."""
+
+import itertools
+import json
+import shutil
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+from harness import KESTREL, free_ports, post, succeed, wait_for
+from local_cluster import LocalCluster
+
+METRES_PER_DEGREE = 111_195
+BRIEF_S = 12
+
+
+def at(metres):
+    return {"lon": 10 + metres / METRES_PER_DEGREE, "lat": 0.01}
+
+
+def call(cluster, method, body):
+    """An empty reply if the node refuses, or is not up."""
+    headers = {"Authorization": f"Bearer {cluster.secret_file.read_text()}"}
+    try:
+        status, reply = post(cluster.nodes["query-0"].url, method, body, headers=headers)
+    except ConnectionError:
+        return {}
+    return reply if status == 200 else {}
+
+
+def ask(cluster):
+    return call(cluster, "Matrix", {"sources": [at(100)], "targets": [at(700), at(1900)]})
+
+
+class Backup(unittest.TestCase):
+    def build_map(self, name, kind):
+        """Five roads in a row. A bypass goes round the third."""
+        nodes = [f'<node id="{n + 1}" lon="{at(400 * n)["lon"]:.7f}" lat="0.01"/>' for n in range(6)]
+        nodes.append(f'<node id="7" lon="{at(1000)["lon"]:.7f}" lat="0.02"/>')
+        tag = f'<tag k="highway" v="{kind}"/></way>'
+        ways = [f'<way id="{n}"><nd ref="{n}"/><nd ref="{n + 1}"/>{tag}' for n in range(1, 6)]
+        ways.append(f'<way id="6"><nd ref="3"/><nd ref="7"/><nd ref="4"/>{tag}')
+        (self.folder / "road.osm").write_text(f'<osm version="0.6">{"".join(nodes + ways)}</osm>')
+        succeed("map", "build", self.folder / "road.osm", "--out", self.folder / name)
+        return self.folder / name
+
+    def new_cluster(self, name, map_file):
+        (self.folder / name).mkdir()
+        flags = ["--snapshot-period", "1"]
+        cluster = LocalCluster(Path(KESTREL).parent, map_file, self.folder / name, self.ports, flags)
+        self.addCleanup(lambda: cluster.stop(cluster.everyone()))
+        return cluster
+
+    def start_blank(self, name, map_file):
+        cluster = self.new_cluster(name, map_file)
+        cluster.members = [cluster.add("ingest") for _ in range(3)]
+        cluster.start([*cluster.members, cluster.add("query")])
+        return cluster
+
+    def do(self, cluster, *words):
+        done = cluster.command(*words, "--url", cluster.nodes["query-0"].url)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        return done.stdout
+
+    def restore(self, cluster, folder, *flags):
+        return cluster.command("init", "--ingest", cluster.urls(cluster.members), "--from", folder, *flags)
+
+    def test_the_first_answer_after_a_restore_has_the_overrides_and_a_higher_id(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        self.ports = itertools.count(free_ports(), 2)
+        backup = self.folder / "backup"
+        first_map = self.build_map("first.map", "residential")
+        old = self.new_cluster("old", first_map)
+        old.bring_up({"ingest": 3, "query": 1})
+        self.do(old, "map", "stage", self.build_map("second.map", "primary"))
+        self.do(old, "map", "switch")
+        free = wait_for("an answer", lambda: ask(old))["durationsMs"]
+        for name, way, seconds, action in [
+            ("works", 2, 3600, {"speedKmh": 5}),
+            ("marathon", 3, 3600, {"close": True}),
+            ("brief", 4, BRIEF_S, {"speedKmh": 5}),
+        ]:
+            order = {"name": name, "durationS": seconds, "roads": {"ways": [way]}, **action}
+            self.assertTrue(call(old, "SetOverride", order))
+        brief_ends = time.time() + BRIEF_S
+        saved = json.loads(self.do(old, "backup", "--out", backup, "--json"))
+
+        wrong = self.start_blank("wrong", first_map)
+        self.assertIn(Path(saved["map"]).name, self.restore(wrong, backup).stderr)
+        wrong.stop(wrong.everyone())
+        new = self.start_blank("new", Path(saved["map"]))
+        damaged = shutil.copytree(backup, self.folder / "damaged")
+        (damaged / "state").write_bytes((backup / "state").read_bytes()[:-1])
+        self.assertIn("damaged", self.restore(new, damaged).stderr)
+        self.assertIn("cannot read", self.restore(new, self.folder).stderr)
+
+        wait_for("the brief override's end", lambda: time.time() > brief_ends)
+        wait_for("its removal", lambda: len(call(old, "ListOverrides", {}).get("overrides", [])) == 2)
+        newest = int(call(old, "ListOverrides", {})["snapshotId"])
+        last = wait_for("an answer", lambda: (got := ask(old)) and int(got["snapshot"]["id"]) > newest and got)
+        self.assertGreater(last["durationsMs"][1] - last["durationsMs"][0], free[1] - free[0] + 100_000)
+        old.stop(old.everyone())
+
+        self.assertIn("Restored", self.restore(new, backup).stdout)
+        first = wait_for("an answer", lambda: ask(new))
+        self.assertEqual(first["durationsMs"], last["durationsMs"])
+        self.assertGreater(int(first["snapshot"]["id"]), int(last["snapshot"]["id"]))
+
+        for name in ("works", "marathon"):
+            self.assertTrue(call(new, "RemoveOverride", {"name": name})["wasListed"])
+        self.assertIn("nothing was changed", self.restore(new, backup).stdout)
+        wait_for("the open road", lambda: ask(new).get("durationsMs") == free)
+
+
+if __name__ == "__main__":
+    unittest.main()
