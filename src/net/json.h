@@ -15,7 +15,7 @@ std::string to_json(const google::protobuf::Message& message);
 
 enum class UnknownFields { kRefuse, kSkip };
 
-// Sets the fields that `json` names. Fails with `invalid_argument`, naming the field, as in
+// Replaces the contents of `message`. Fails with `invalid_argument`, naming the field, as in
 // "sources[3].lon: expected a number".
 Result<> from_json(std::string_view json, google::protobuf::Message& message,
                    UnknownFields unknown = UnknownFields::kRefuse);

@@ -1,6 +1,10 @@
+#include <google/protobuf/wire_format_lite.h>
 #include <simdjson.h>
 
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <cmath>
+#include <cstring>
 #include <limits>
 #include <optional>
 #include <utility>
@@ -8,14 +12,16 @@
 #include "base/text.h"
 #include "net/base64.h"
 #include "net/json.h"
+#include "net/message_shape.h"
 
 namespace kestrel::net {
 namespace {
 
-using google::protobuf::Descriptor;
 using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
-using google::protobuf::Reflection;
+using google::protobuf::io::CodedOutputStream;
+using Wire = google::protobuf::internal::WireFormatLite;
+using Field = MessageShape::Field;
 using Json = simdjson::dom::element;
 
 template <typename T>
@@ -31,7 +37,7 @@ std::optional<T> as_quoted(Json json) {
 }
 
 template <std::floating_point T>
-std::optional<T> as_number(Json json) {
+[[gnu::always_inline]] inline std::optional<T> as_number(Json json) {
   const std::optional<double> value = json.is_string() ? as_quoted<double>(json) : as<double>(json);
   if (!value || (std::isfinite(*value) && std::abs(*value) > std::numeric_limits<T>::max())) return std::nullopt;
   return static_cast<T>(*value);
@@ -50,6 +56,13 @@ std::optional<T> as_number(Json json) {
   return narrow(static_cast<int64_t>(*real));
 }
 
+template <typename T>
+constexpr std::string_view kind_of_number() {
+  if (std::is_floating_point_v<T>) return "a number";
+  if (std::is_signed_v<T>) return sizeof(T) == 4 ? "a whole number of 32 bits" : "a whole number of 64 bits";
+  return sizeof(T) == 4 ? "a whole number from 0 to 2^32 - 1" : "a whole number from 0 to 2^64 - 1";
+}
+
 std::optional<std::string> as_text(Json json) {
   const auto text = as<std::string_view>(json);
   return text ? std::optional{std::string{*text}} : std::nullopt;
@@ -63,110 +76,213 @@ std::optional<int> as_enum(Json json, const FieldDescriptor& field) {
   return value != nullptr ? std::optional{value->number()} : std::nullopt;
 }
 
-const FieldDescriptor* field_named(const Descriptor& type, std::string_view name) {
-  for (int i = 0; i < type.field_count(); ++i) {
-    if (type.field(i)->json_name() == name || type.field(i)->name() == name) return type.field(i);
+// Names are short, and most differ at once.
+bool is_same(std::string_view a, std::string_view b) {
+  return a.size() == b.size() && std::ranges::mismatch(a, b).in1 == a.end();
+}
+
+const Field* field_named(const MessageShape& shape, std::string_view name) {
+  for (const Field& field : shape.fields) {
+    if (is_same(field.json_name, name)) return &field;
+  }
+  for (const Field& field : shape.fields) {
+    if (field.descriptor->name() == name) return &field;
   }
   return nullptr;
 }
 
-std::string field_names(const Descriptor& type) {
+std::string field_names(const MessageShape& shape) {
   std::string names;
-  for (int i = 0; i < type.field_count(); ++i) names += (i == 0 ? "" : ", ") + type.field(i)->json_name();
+  for (const Field& field : shape.fields) names.append(names.empty() ? "" : ", ").append(field.json_name);
   return names;
 }
+
+// Protobuf's wire format. Writing that and having the generated code parse it is faster than setting each value.
+class Encoder {
+ public:
+  // The buffer's size is the room in it.
+  explicit Encoder(std::string& buffer) : buffer_(buffer) {}
+
+  std::string_view bytes() const { return {buffer_.data(), size_}; }
+
+  template <auto Write, typename T>
+  void add(uint32_t tag, T number) {
+    end_at(Write(number, after_tag(tag, 0)));
+  }
+  void add_text(uint32_t tag, std::string_view text) {
+    uint8_t* const start = CodedOutputStream::WriteVarint64ToArray(text.size(), after_tag(tag, text.size()));
+    end_at(std::ranges::copy(text, start).out);
+  }
+
+  void erase(size_t start, size_t length) {
+    std::memmove(at(start), at(start + length), size_ - start - length);
+    size_ -= length;
+  }
+
+  // Returns what to give to close().
+  size_t open(uint32_t tag) {
+    end_at(after_tag(tag, 0) + 1);
+    return size_;
+  }
+  void close(size_t start) {
+    const size_t length = size_ - start;
+    if (const size_t more = CodedOutputStream::VarintSize64(length) - 1; more > 0) {
+      make_room(more);
+      std::memmove(at(start + more), at(start), length);
+      size_ += more;
+    }
+    CodedOutputStream::WriteVarint64ToArray(length, at(start - 1));
+  }
+
+ private:
+  static constexpr size_t kTagAndNumberBytes = 15;
+
+  uint8_t* at(size_t offset) { return reinterpret_cast<uint8_t*>(buffer_.data()) + offset; }
+  void end_at(const uint8_t* end) { size_ = end - at(0); }
+  void make_room(size_t bytes) {
+    if (size_ + bytes > buffer_.size()) buffer_.resize(size_ + size_ / 2 + bytes);
+  }
+  uint8_t* after_tag(uint32_t tag, size_t text_bytes) {
+    make_room(kTagAndNumberBytes + text_bytes);
+    return CodedOutputStream::WriteTagToArray(tag, at(size_));
+  }
+
+  std::string& buffer_;
+  size_t size_ = 0;
+};
 
 // Each method returns false on a problem, and the path to it is put together on the way out.
 class Reader {
  public:
-  explicit Reader(UnknownFields unknown) : unknown_(unknown) {}
+  Reader(UnknownFields unknown, Encoder& out) : unknown_(unknown), out_(out) {}
 
   std::string problem() const { return fmt::format("{}: {}", path_.empty() ? "the body" : path_.substr(1), problem_); }
 
-  bool read_message(Json json, Message& message) {
-    const auto object = as<simdjson::dom::object>(json);
-    if (!object) return refuse("expected an object");
-    const Descriptor& type = *message.GetDescriptor();
-    const Reflection& reflection = *message.GetReflection();
-    for (const auto [name, value] : *object) {
-      const FieldDescriptor* field = field_named(type, name);
-      const bool fine = field != nullptr ? read_field(value, {message, reflection, *field})
+  bool read_message(Json json, const MessageShape& shape) {
+    simdjson::dom::object object;
+    if (json.get(object) != simdjson::SUCCESS) return refuse("expected an object");
+    Givens givens;
+    for (const auto [name, value] : object) {
+      const Field* field = field_named(shape, name);
+      const bool fine = field != nullptr ? read_field(value, *field, givens)
                                          : unknown_ == UnknownFields::kSkip ||
-                                               refuse("no such field; the fields are " + field_names(type));
+                                               refuse("no such field; the fields are " + field_names(shape));
       if (!fine) return within(fmt::format(".{}", name.substr(0, 80)));
     }
     return true;
   }
 
  private:
-  struct Slot {
-    Message& message;
-    const Reflection& reflection;
-    const FieldDescriptor& field;
+  // A list, a message or a choice that an object has had, and its place in the output.
+  struct Given {
+    const Field* field;
+    size_t start;
+    size_t length;
   };
+  using Givens = boost::container::small_vector<Given, 4>;
 
-  bool read_field(Json json, const Slot& slot) {
+  bool read_field(Json json, const Field& field, Givens& givens) {
     if (json.is_null()) return true;
-    const auto& [message, reflection, field] = slot;
-    if (const auto* choice = field.real_containing_oneof()) {
-      const FieldDescriptor* chosen = reflection.GetOneofFieldDescriptor(message, choice);
-      if (chosen != nullptr && chosen != &field) return refuse("cannot be given with " + chosen->json_name());
-    }
-    // Of a field that comes twice the last counts, where adding to it would join the two.
-    if (field.is_repeated() || field.message_type() != nullptr) reflection.ClearField(&message, &field);
-    if (!field.is_repeated()) return read_value(json, slot);
-    const auto list = as<simdjson::dom::array>(json);
-    if (!list) return refuse("expected a list");
+    if (!field.is_repeated && field.inner == nullptr && !field.is_in_oneof) return read_value(json, field);
+    if (field.is_in_oneof && !check_only_choice(field, givens)) return false;
+    drop_earlier(field, givens);
+    const size_t start = out_.bytes().size();
+    const bool fine = field.is_repeated ? read_list(json, field) : read_value(json, field);
+    givens.push_back({&field, start, out_.bytes().size() - start});
+    return fine;
+  }
+
+  bool check_only_choice(const Field& field, const Givens& givens) {
+    const auto rival = std::ranges::find_if(givens, [&](const Given& given) {
+      return given.field != &field &&
+             given.field->descriptor->containing_oneof() == field.descriptor->containing_oneof();
+    });
+    return rival == givens.end() || refuse(fmt::format("cannot be given with {}", rival->field->json_name));
+  }
+
+  // Of a field that comes twice the last counts, where the wire format would join the two.
+  void drop_earlier(const Field& field, Givens& givens) {
+    const auto earlier =
+        std::find_if(givens.begin(), givens.end(), [&](const Given& one) { return one.field == &field; });
+    if (earlier == givens.end()) return;
+    const size_t length = earlier->length;
+    out_.erase(earlier->start, length);
+    for (auto later = givens.erase(earlier); later != givens.end(); ++later) later->start -= length;
+  }
+
+  bool read_list(Json json, const Field& field) {
+    simdjson::dom::array list;
+    if (json.get(list) != simdjson::SUCCESS) return refuse("expected a list");
     size_t index = 0;
-    for (const Json item : *list) {
-      if (!read_value(item, slot)) return within(fmt::format("[{}]", index));
+    for (const Json item : list) {
+      if (!read_value(item, field)) return within(fmt::format("[{}]", index));
       ++index;
     }
     return true;
   }
 
-  bool read_value(Json json, const Slot& slot) {
-    const auto& [message, reflection, field] = slot;
-    using R = Reflection;
-    switch (field.cpp_type()) {
-      case FieldDescriptor::CPPTYPE_INT32:
-        return store(slot, as_number<int32_t>(json), &R::SetInt32, &R::AddInt32, "a whole number of 32 bits");
-      case FieldDescriptor::CPPTYPE_UINT32:
-        return store(slot, as_number<uint32_t>(json), &R::SetUInt32, &R::AddUInt32,
-                     "a whole number from 0 to 2^32 - 1");
-      case FieldDescriptor::CPPTYPE_INT64:
-        return store(slot, as_number<int64_t>(json), &R::SetInt64, &R::AddInt64, "a whole number of 64 bits");
-      case FieldDescriptor::CPPTYPE_UINT64:
-        return store(slot, as_number<uint64_t>(json), &R::SetUInt64, &R::AddUInt64,
-                     "a whole number from 0 to 2^64 - 1");
-      case FieldDescriptor::CPPTYPE_FLOAT:
-        return store(slot, as_number<float>(json), &R::SetFloat, &R::AddFloat, "a number");
-      case FieldDescriptor::CPPTYPE_DOUBLE:
-        return store(slot, as_number<double>(json), &R::SetDouble, &R::AddDouble, "a number");
-      case FieldDescriptor::CPPTYPE_BOOL:
-        return store(slot, as<bool>(json), &R::SetBool, &R::AddBool, "true or false");
-      case FieldDescriptor::CPPTYPE_ENUM:
-        return store(slot, as_enum(json, field), &R::SetEnumValue, &R::AddEnumValue, "one of the field's named values");
-      case FieldDescriptor::CPPTYPE_STRING:
-        return field.type() == FieldDescriptor::TYPE_BYTES
-                   ? store(slot, as_bytes(json), &R::SetString, &R::AddString, "a string of base64")
-                   : store(slot, as_text(json), &R::SetString, &R::AddString, "a string");
-      case FieldDescriptor::CPPTYPE_MESSAGE:
+  bool read_value(Json json, const Field& field) {
+    switch (field.type) {
+      case FieldDescriptor::TYPE_DOUBLE:
+        return read_number<double, Wire::WriteDoubleNoTagToArray>(json, field);
+      case FieldDescriptor::TYPE_FLOAT:
+        return read_number<float, Wire::WriteFloatNoTagToArray>(json, field);
+      case FieldDescriptor::TYPE_INT32:
+        return read_number<int32_t, Wire::WriteInt32NoTagToArray>(json, field);
+      case FieldDescriptor::TYPE_SINT32:
+        return read_number<int32_t, Wire::WriteSInt32NoTagToArray>(json, field);
+      case FieldDescriptor::TYPE_SFIXED32:
+        return read_number<int32_t, Wire::WriteSFixed32NoTagToArray>(json, field);
+      case FieldDescriptor::TYPE_UINT32:
+        return read_number<uint32_t, Wire::WriteUInt32NoTagToArray>(json, field);
+      case FieldDescriptor::TYPE_FIXED32:
+        return read_number<uint32_t, Wire::WriteFixed32NoTagToArray>(json, field);
+      case FieldDescriptor::TYPE_INT64:
+        return read_number<int64_t, Wire::WriteInt64NoTagToArray>(json, field);
+      case FieldDescriptor::TYPE_SINT64:
+        return read_number<int64_t, Wire::WriteSInt64NoTagToArray>(json, field);
+      case FieldDescriptor::TYPE_SFIXED64:
+        return read_number<int64_t, Wire::WriteSFixed64NoTagToArray>(json, field);
+      case FieldDescriptor::TYPE_UINT64:
+        return read_number<uint64_t, Wire::WriteUInt64NoTagToArray>(json, field);
+      case FieldDescriptor::TYPE_FIXED64:
+        return read_number<uint64_t, Wire::WriteFixed64NoTagToArray>(json, field);
+      case FieldDescriptor::TYPE_BOOL:
+        return store<bool, Wire::WriteBoolNoTagToArray>(field, as<bool>(json), "true or false");
+      case FieldDescriptor::TYPE_ENUM:
+        return store<int, Wire::WriteEnumNoTagToArray>(field, as_enum(json, *field.descriptor),
+                                                       "one of the field's named values");
+      case FieldDescriptor::TYPE_STRING:
+        return store_text(field, as<std::string_view>(json), "a string");
+      case FieldDescriptor::TYPE_BYTES:
+        return store_text(field, as_bytes(json), "a string of base64");
+      case FieldDescriptor::TYPE_GROUP:
+      case FieldDescriptor::TYPE_MESSAGE:
         break;
     }
-    return read_message(json, field.is_repeated() ? *reflection.AddMessage(&message, &field)
-                                                  : *reflection.MutableMessage(&message, &field));
+    const size_t start = out_.open(field.tag);
+    const bool fine = read_message(json, *field.inner);
+    out_.close(start);
+    return fine;
   }
 
-  template <typename T>
-  using Setter = void (Reflection::*)(Message*, const FieldDescriptor*, T) const;
-
-  template <typename T>
-  bool store(const Slot& slot, std::optional<T> value, Setter<T> set, Setter<T> add, std::string_view expected) {
-    if (!value) return refuse(fmt::format("expected {}", expected));
-    (slot.reflection.*(slot.field.is_repeated() ? add : set))(&slot.message, &slot.field, std::move(*value));
-    return true;
+  template <typename T, uint8_t* (*Write)(T, uint8_t*)>
+  bool read_number(Json json, const Field& field) {
+    return store<T, Write>(field, as_number<T>(json), kind_of_number<T>());
   }
+
+  template <typename T, uint8_t* (*Write)(T, uint8_t*)>
+  bool store(const Field& field, std::optional<T> value, std::string_view expected) {
+    if (value) out_.add<Write>(field.tag, *value);
+    return value || expect(expected);
+  }
+
+  bool store_text(const Field& field, std::optional<std::string_view> text, std::string_view expected) {
+    if (text) out_.add_text(field.tag, *text);
+    return text || expect(expected);
+  }
+
+  [[gnu::cold]] bool expect(std::string_view expected) { return refuse(fmt::format("expected {}", expected)); }
 
   bool refuse(std::string problem) {
     problem_ = std::move(problem);
@@ -179,8 +295,14 @@ class Reader {
   }
 
   UnknownFields unknown_;
+  Encoder& out_;
   std::string path_;
   std::string problem_;
+};
+
+struct Scratch {
+  simdjson::dom::parser parser;
+  std::string encoded;
 };
 
 }  // namespace
@@ -188,14 +310,21 @@ class Reader {
 Result<> from_json(std::string_view json, Message& message, UnknownFields unknown) {
   // A parser keeps a dozen times its largest input, so only small inputs share one.
   constexpr size_t kSmallBytes = size_t{256} << 10;
-  thread_local simdjson::dom::parser shared;
-  simdjson::dom::parser own;
+  thread_local Scratch shared;
+  Scratch own;
+  Scratch& scratch = json.size() <= kSmallBytes ? shared : own;
   Json root;
-  if (const auto problem = (json.size() <= kSmallBytes ? shared : own).parse(json.data(), json.size()).get(root)) {
+  if (const auto problem = scratch.parser.parse(json.data(), json.size()).get(root)) {
     return error(Code::kInvalidArgument, "malformed JSON: {}", simdjson::error_message(problem));
   }
-  Reader reader{unknown};
-  if (!reader.read_message(root, message)) return error(Code::kInvalidArgument, "{}", reader.problem());
+  Encoder encoder{scratch.encoded};
+  Reader reader{unknown, encoder};
+  if (!reader.read_message(root, MessageShape::of(*message.GetDescriptor()))) {
+    return error(Code::kInvalidArgument, "{}", reader.problem());
+  }
+  if (!message.ParseFromArray(encoder.bytes().data(), static_cast<int>(encoder.bytes().size()))) {
+    return error(Code::kInvalidArgument, "the body is nested too deeply");
+  }
   return {};
 }
 

@@ -1,11 +1,14 @@
 #include <fmt/compile.h>
 #include <simdjson.h>
 
+#include <algorithm>
 #include <array>
+#include <charconv>
 #include <cmath>
 
 #include "net/base64.h"
 #include "net/json.h"
+#include "net/message_shape.h"
 
 namespace kestrel::net {
 namespace {
@@ -33,7 +36,7 @@ void append_number(std::string& out, T number) {
   if (kQuoted) out += '"';
 }
 
-void append_message(std::string& out, const Message& message);
+void append_message(std::string& out, const Message& message, const MessageShape& shape);
 
 // One value of a field: its only one, or else the one at `index`.
 struct Value {
@@ -45,11 +48,12 @@ struct Value {
   const Message& message;
   const Reflection& reflection;
   const FieldDescriptor& field;
+  const MessageShape* inner;
   int index = -1;
 };
 
 void append_value(std::string& out, const Value& value) {
-  const auto& [message, reflection, field, index] = value;
+  const auto& [message, reflection, field, inner, index] = value;
   switch (field.cpp_type()) {
     case FieldDescriptor::CPPTYPE_INT32:
       return append_number(out, value.get(&Reflection::GetInt32, &Reflection::GetRepeatedInt32));
@@ -76,8 +80,10 @@ void append_value(std::string& out, const Value& value) {
       return append_json_string(out, field.type() == FieldDescriptor::TYPE_BYTES ? to_base64(text) : text);
     }
     case FieldDescriptor::CPPTYPE_MESSAGE:
-      return append_message(out, index < 0 ? reflection.GetMessage(message, &field)
-                                           : reflection.GetRepeatedMessage(message, &field, index));
+      return append_message(
+          out,
+          index < 0 ? reflection.GetMessage(message, &field) : reflection.GetRepeatedMessage(message, &field, index),
+          *inner);
   }
 }
 
@@ -89,18 +95,42 @@ void append_list(std::string& out, Value value, int count) {
   out += ']';
 }
 
-void append_message(std::string& out, const Message& message) {
-  const Reflection& reflection = *message.GetReflection();
-  const auto& type = *message.GetDescriptor();
+// A matrix's million numbers are taken all at once. Protobuf's newer way to do so makes a virtual call for each.
+template <typename T>
+void append_numbers(std::string& out, const Value& value) {
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
+  const auto& numbers = value.reflection.GetRepeatedField<T>(value.message, &value.field);
+#pragma GCC diagnostic pop
+  constexpr size_t kInAPiece = 256;
+  constexpr size_t kLongest = sizeof "-2147483648";
+  std::array<char, kInAPiece * kLongest> piece;
+  out += '[';
+  for (auto next = numbers.begin(); next != numbers.end();) {
+    char* end = piece.data();
+    for (size_t left = kInAPiece; left > 0 && next != numbers.end(); --left) {
+      end = std::to_chars(end, end + kLongest, *next++).ptr;
+      *end++ = ',';
+    }
+    out.append(piece.data(), end - piece.data());
+  }
+  out.back() = ']';
+}
+
+void append_field(std::string& out, const Value& value, int count) {
+  if (!value.field.is_repeated()) return append_value(out, value);
+  if (value.field.cpp_type() == FieldDescriptor::CPPTYPE_INT32) return append_numbers<int32_t>(out, value);
+  if (value.field.cpp_type() == FieldDescriptor::CPPTYPE_UINT32) return append_numbers<uint32_t>(out, value);
+  append_list(out, value, count);
+}
+
+void append_message(std::string& out, const Message& message, const MessageShape& shape) {
   out += '{';
-  for (int i = 0; i < type.field_count(); ++i) {
-    const FieldDescriptor& field = *type.field(i);
-    const int count =
-        field.is_repeated() ? reflection.FieldSize(message, &field) : reflection.HasField(message, &field);
+  for (const MessageShape::Field& field : shape.fields) {
+    const int count = shape.count(message, field);
     if (count == 0) continue;
-    out.append(out.back() == '{' ? "\"" : ",\"").append(field.json_name()).append("\":");
-    const Value value{message, reflection, field};
-    field.is_repeated() ? append_list(out, value, count) : append_value(out, value);
+    out.append(out.back() == '{' ? "\"" : ",\"").append(field.json_name).append("\":");
+    append_field(out, {message, *shape.reflection, *field.descriptor, field.inner}, count);
   }
   out += '}';
 }
@@ -111,13 +141,17 @@ std::string to_json(const Message& message) {
   constexpr size_t kUsualBytes = 512;
   std::string out;
   out.reserve(kUsualBytes);
-  append_message(out, message);
+  append_message(out, message, MessageShape::of(*message.GetDescriptor()));
   return out;
 }
 
 void append_json_string(std::string& out, std::string_view text) {
-  const bool is_utf8 = simdjson::validate_utf8(text);
+  const auto is_plain = [](char c) { return c >= ' ' && c <= '~' && c != '"' && c != '\\'; };
+  const size_t plain = std::ranges::find_if_not(text, is_plain) - text.begin();
   out += '"';
+  out += text.substr(0, plain);
+  text.remove_prefix(plain);
+  const bool is_utf8 = text.empty() || simdjson::validate_utf8(text);
   for (const char c : text) {
     const auto byte = static_cast<uint8_t>(c);
     if (c == '"' || c == '\\') out += '\\';
