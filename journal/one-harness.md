@@ -72,4 +72,4 @@ shared cores: nodes refused about 900 calls in seconds when no core was idle. So
 ## Expected failures
 
 Seven expectations passed whether or not their bug showed. Five showed it in 4 of 4 runs and one in 2 of 4, so those now provoke it up to 20 times, and fail if it
-never shows. The seventh, for [a restart behind nginx](bugs/wire-nginx-restart-loses-calls.md), showed it in 2 of 12, and was removed.
+never shows. The seventh, for [a restart behind nginx](balancers.md#nginx-near-full-load), showed it in 2 of 12, and was removed.

@@ -20,5 +20,5 @@ Narrow links: three pushes of 316 kB a second used 46% of the ingest nodes' link
 Other runs without short tries had a few failures and a slow recovery too.
 Slow disks: ten pushes of 8 kB a second, and 500 ms for each sync. The caller waited for 10 s and never retried.
 
-**Tests.** `test_nginx_soon_takes_a_push_past_a_frozen_node` and `test_nginx_soon_takes_a_grpc_push_past_a_frozen_node` in `tests/end_to_end/balancer_refusals_test.py`
-are expected to fail.
+**Tests.** `test_nginx_soon_takes_a_push_past_a_frozen_node` in `tests/end_to_end/balancer_refusals_test.py`
+is expected to fail.

@@ -6,7 +6,6 @@ import http.client
 import http.server
 import json
 import select
-import shutil
 import signal
 import socket
 import socketserver
@@ -27,24 +26,20 @@ from known_bug import TRIES, expect_known_bug
 
 PUSH = "/kestrel.v1.Kestrel/PushProbes"
 MATRIX = "/kestrel.v1.Kestrel/Matrix"
-ROUTE = "/kestrel.v1.Kestrel/Route"
 NAVIGATE = "/kestrel.v1.Kestrel/Navigate"
 # Two points, each at 1° E 1° N.
 ROUTE_REQUEST = 2 * (b"\n\x12" + struct.pack("<BdBd", 9, 1, 17, 1))
 HANG_UP = None
-SLOW_ANSWER = "slow"
 FROZEN = "frozen"
 # A long try takes 35 s.
 BEFORE_A_LONG_TRY_ENDS_S = 30
 # Half of what the Python client waits.
 SOON_S = 5
-ESTABLISHED = "01"
 CODES = {
     200: "",
     400: "invalid_argument",
     401: "unauthenticated",
     403: "permission_denied",
-    412: "",
     429: "resource_exhausted",
     500: "internal",
     503: "unavailable",
@@ -60,23 +55,19 @@ class Node(http.server.BaseHTTPRequestHandler):
 
     def do_POST(self):
         self.rfile.read(int(self.headers["Content-Length"]))
-        by_try = self.server.statuses_by_try
-        status = by_try.get(self.headers["Kestrel-Short-Try-Ms"]) or self.server.next_step()
-        if status == SLOW_ANSWER:
-            self.reply(412) if "Kestrel-Short-Try-Ms" in self.headers else self.reply(200, pause_s=0.5)
-        elif status == FROZEN:
+        status = self.server.next_step()
+        if status == FROZEN:
             self.rfile.read()
         elif status is not HANG_UP:
             self.reply(status)
 
-    def reply(self, status, pause_s=0):
+    def reply(self, status):
         body = json.dumps({"code": CODES[status], "message": REASON}).encode()
         self.send_response(status)
         self.send_header("Content-Length", len(body))
         if status == 429:
             self.send_header("Retry-After", 7)
         self.end_headers()
-        time.sleep(pause_s)
         self.wfile.write(body)
 
     def handle(self):
@@ -127,8 +118,6 @@ class Refusals(unittest.TestCase):
         self.port = free_ports()
         self.nodes = range(self.port + 4, self.port + 7)
         self.script, self.metadata = [], []
-        # These go before the script, by the length of nginx's try.
-        self.statuses_by_try = {}
 
     def next_step(self):
         """The last step is repeated."""
@@ -137,7 +126,7 @@ class Refusals(unittest.TestCase):
     def start_http_nodes(self, ports, handler=Node):
         for port in ports:
             node = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", port), handler))
-            node.next_step, node.statuses_by_try = self.next_step, self.statuses_by_try
+            node.next_step = self.next_step
             threading.Thread(target=node.serve_forever, args=[0.02]).start()
             self.addCleanup(node.shutdown)
 
@@ -163,8 +152,10 @@ class Refusals(unittest.TestCase):
 
     def test_a_refusal_does_not_hide_an_earlier_try(self):
         self.start_http_nodes(self.nodes)
-        for start in BALANCERS:
-            for script in ([504, 503], [504, 429], [503, 504, 503], [504, 500], [HANG_UP, 503], [HANG_UP, 429]):
+        broken_off = [[HANG_UP, 503], [HANG_UP, 429]]
+        repeated = [[504, 503], [504, 429], [503, 504, 503], [504, 500]]
+        for start, scripts in (start_haproxy, broken_off + repeated), (start_nginx, broken_off):
+            for script in scripts:
                 with self.subTest(start=start.__name__, script=script):
                     status, _, body = self.push(start, script)
                     self.assertEqual((status, json.loads(body)["code"]), (504, "deadline_exceeded"))
@@ -183,38 +174,16 @@ class Refusals(unittest.TestCase):
 
     def test_a_large_call_passes_a_node_that_gives_no_reply(self):
         self.start_http_nodes(self.nodes)
+        self.assertEqual(self.push(start_nginx, [HANG_UP, 200], 200_000, MATRIX)[0], 200)
         for path in (PUSH, MATRIX):
-            self.assertEqual(self.push(start_nginx, [HANG_UP, 200], 200_000, path)[0], 200)
             self.assertEqual(self.push(start_haproxy, [HANG_UP, 200], 50_000, path)[0], 200)
             status = self.push(start_haproxy, [HANG_UP, 200], 200_000, path)[0]
             self.assertIn(status, (200, 502, 504))
             expect_known_bug("wire-balancers-lose-pushes", status == 200)
 
-    def test_a_large_query_passes_a_node_that_refuses_it(self):
+    def test_haproxy_takes_a_large_query_past_a_node_that_refuses_it(self):
         self.start_http_nodes(self.nodes)
-        for start in BALANCERS:
-            self.assertEqual(self.push(start, [503, 200], 50_000, MATRIX)[0], 200, start.__name__)
-
-    def test_nginx_cuts_off_no_answer_that_takes_long_to_come_in(self):
-        self.start_http_nodes(self.nodes)
-        status, _, body = self.push(start_nginx, [SLOW_ANSWER], path=MATRIX)
-        self.assertEqual((status, json.loads(body)["message"]), (200, REASON))
-
-    def test_nginx_takes_a_large_answer_past_a_frozen_node(self):
-        self.start_http_nodes(self.nodes)
-        self.statuses_by_try.update({"100": 412, None: 429})
-
-        def passes_soon(urls):
-            self.script, start = [FROZEN, 200], time.monotonic()
-            return send(urls, MATRIX, 10)[0] == 200 and time.monotonic() - start < BEFORE_A_LONG_TRY_ENDS_S
-
-        # On a busy machine a call can miss its short tries, and get the long one's 429.
-        with self.balancer(start_nginx, "") as urls:
-            self.assertTrue(any(passes_soon(urls) for _ in range(50)))
-
-    def test_nginx_takes_a_huge_answer_past_a_frozen_node(self):
-        self.statuses_by_try["1000"] = 412
-        self.test_nginx_takes_a_large_answer_past_a_frozen_node()
+        self.assertEqual(self.push(start_haproxy, [503, 200], 50_000, MATRIX)[0], 200)
 
     def test_large_queries_that_every_node_refuses_keep_no_other_from_a_node(self):
         self.start_http_nodes(self.nodes)
@@ -247,8 +216,9 @@ class Refusals(unittest.TestCase):
 
     def test_other_replies_pass_unchanged(self):
         self.start_http_nodes(self.nodes)
-        for start in BALANCERS:
-            for script in ([200], [429], [500], [504], [504, 200], [504, 503, 200], [504, 400]):
+        single, repeated = [[200], [429], [500], [504]], [[504, 200], [504, 503, 200], [504, 400]]
+        for start, scripts in (start_haproxy, single + repeated), (start_nginx, single):
+            for script in scripts:
                 with self.subTest(start=start.__name__, script=script):
                     status, retry_after, body = self.push(start, script)
                     self.assertEqual((status, retry_after), (script[-1], "7" if script == [429] else None))
@@ -265,8 +235,10 @@ class Refusals(unittest.TestCase):
         for start in BALANCERS:
             for status in (401, 403):
                 self.assertEqual(self.push(start, [status])[0], status)
-                for earlier in ([HANG_UP], [504], [503, HANG_UP], [HANG_UP, 503]):
+                for earlier in ([HANG_UP], [504], [HANG_UP, 503]):
                     self.assertEqual(self.push(start, [*earlier, status])[0], 504, (start.__name__, earlier))
+        for status in (401, 403):
+            self.assertEqual(self.push(start_haproxy, [503, HANG_UP, status])[0], 504)
 
     def test_haproxy_passes_on_a_wrong_token_after_a_repeat(self):
         self.start_http_nodes(self.nodes)
@@ -348,8 +320,6 @@ class Refusals(unittest.TestCase):
             step = self.next_step()
             if step is HANG_UP:
                 relay.hang_up()
-            elif step == FROZEN:
-                wait_for("the try to end", lambda: not context.is_active())
             elif step != grpc.StatusCode.OK:
                 context.abort(step, REASON)
             return b"receipt"
@@ -374,11 +344,11 @@ class Refusals(unittest.TestCase):
             self.start_grpc_node(port)
         code = grpc.StatusCode
         cases = [([each], each) for each in (code.OK, code.UNAVAILABLE, code.RESOURCE_EXHAUSTED)]
-        cases += [([HANG_UP, each], each) for each in (code.OK, code.INVALID_ARGUMENT)]
+        repeated = [([HANG_UP, each], each) for each in (code.OK, code.INVALID_ARGUMENT)]
         refusals = (code.UNAVAILABLE, code.RESOURCE_EXHAUSTED, code.UNAUTHENTICATED, code.PERMISSION_DENIED)
-        cases += [([HANG_UP, each], code.DEADLINE_EXCEEDED) for each in refusals]
-        for start in BALANCERS:
-            for script, expected in cases:
+        repeated += [([HANG_UP, each], code.DEADLINE_EXCEEDED) for each in refusals]
+        for start, its_cases in (start_haproxy, cases + repeated), (start_nginx, cases):
+            for script, expected in its_cases:
                 with self.subTest(start=start.__name__, script=script), self.balancer(start, "") as urls:
                     self.script = list(script)
                     with grpc.insecure_channel(urlsplit(urls["grpc"]).netloc) as channel:
@@ -408,61 +378,6 @@ class Refusals(unittest.TestCase):
         self.assertIn(status, (200, None))
         expect_known_bug("wire-nginx-keeps-frozen-node", status == 200)
 
-    def test_nginx_soon_takes_a_grpc_push_past_a_frozen_node(self):
-        for port in self.nodes:
-            self.start_grpc_node(port)
-        self.script = [FROZEN, grpc.StatusCode.OK]
-        with self.balancer(start_nginx, "") as urls:
-            code = self.grpc_call(urls, timeout_s=SOON_S).code()
-            self.assertNotIn(FROZEN, self.script, "no node got the batch")
-            self.assertEqual(self.grpc_call(urls).result(), b"receipt")
-        self.assertIn(code, (grpc.StatusCode.OK, grpc.StatusCode.DEADLINE_EXCEEDED))
-        expect_known_bug("wire-nginx-keeps-frozen-node", code == grpc.StatusCode.OK)
-
-    def test_nginx_repeats_a_grpc_push_only_on_new_connections(self):
-        """It would garble one that went on from a kept connection to a new one."""
-        peers = []
-
-        def push(_, context):
-            if self.next_step() is HANG_UP:
-                relay.callers[-1].shutdown(socket.SHUT_RDWR)
-            else:
-                peers.append(context.peer())
-            return b""
-
-        self.nodes = self.nodes[:1]
-        relay = self.start_grpc_node(self.nodes[0], PushProbes=push)
-        self.script = [HANG_UP, grpc.StatusCode.OK] * 2
-        with self.balancer(start_nginx, "") as urls, grpc.insecure_channel(urlsplit(urls["grpc"]).netloc) as channel:
-            for _ in range(4):
-                channel.unary_unary(PUSH)(b"batch", timeout=PATIENCE_S, wait_for_ready=True)
-        *repeats, first_try, next_first_try = peers
-        self.assertEqual(len({*repeats, first_try}), 3)
-        self.assertEqual(first_try, next_first_try)
-
-    def test_nginx_moves_a_long_grpc_try_from_a_kept_connection_to_a_new_one(self):
-        def matrix(index, _, context):
-            if "kestrel-short-try-ms" in dict(context.invocation_metadata()):
-                wait_for("the try to end", lambda: not context.is_active())
-            elif self.next_step() is HANG_UP:
-                relays[1 - index].hang_up()
-                time.sleep(0.1)
-                relays[index].hang_up()
-            return b"answer"
-
-        self.nodes = self.nodes[:2]
-        relays = [self.start_grpc_node(port, Matrix=functools.partial(matrix, i)) for i, port in enumerate(self.nodes)]
-
-        def passes():
-            with self.balancer(start_nginx, "") as to, grpc.insecure_channel(urlsplit(to["grpc"]).netloc) as channel:
-                self.script = [grpc.StatusCode.OK]
-                for _ in range(4):
-                    channel.unary_unary(MATRIX)(b"call", timeout=PATIENCE_S, wait_for_ready=True)
-                self.script = [HANG_UP, grpc.StatusCode.OK]
-                return channel.unary_unary(MATRIX).future(b"call", timeout=5).code() == grpc.StatusCode.OK
-
-        expect_known_bug("wire-nginx-garbles-repeated-grpc-call", all(passes() for _ in range(TRIES)))
-
     def start_lone_node(self, port):
         """A real one that reaches no other."""
         folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
@@ -475,33 +390,6 @@ class Refusals(unittest.TestCase):
         wait_for("the node", lambda: node.poll() is not None or get(f"http://127.0.0.1:{port}/live")[0])
         self.assertIsNone(node.poll())
         self.metadata = [("authorization", as_admin()["Authorization"])]
-
-    def push_and_route_behind_nginx(self, times):
-        """Gives the calls, which have ended. They skip the short tries, whose outcome depends on the machine."""
-        deploy = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
-        settings = shutil.copytree(DEPLOY / "nginx", deploy / "nginx") / "nginx.conf"
-        settings.write_text(settings.read_text().replace("limit_conn short_tries 1000;", "return 418;"))
-        start = functools.partial(start_nginx, deploy=deploy)
-        with self.balancer(start, "") as urls, grpc.insecure_channel(urlsplit(urls["grpc"]).netloc) as channel:
-            options = {"metadata": self.metadata, "wait_for_ready": True}
-            for path in (PUSH, ROUTE) * times:
-                call = channel.unary_unary(path).future(ROUTE_REQUEST, timeout=PATIENCE_S, **options)
-                call.code()
-                yield call
-
-    def test_nginx_takes_grpc_calls_past_a_node_that_is_cut_off(self):
-        self.script = [grpc.StatusCode.OK]
-        self.start_lone_node(self.nodes[0])
-        for port in self.nodes[1:]:
-            self.start_grpc_node(port, Route=lambda *_: b"answer")
-        self.assertEqual({call.code() for call in self.push_and_route_behind_nginx(6)}, {grpc.StatusCode.OK})
-
-    def test_nginx_takes_grpc_calls_to_any_node_if_none_is_ready(self):
-        self.start_lone_node(self.nodes[0])
-        push, route = self.push_and_route_behind_nginx(1)
-        self.assertEqual((push.code(), route.code()), (grpc.StatusCode.UNAVAILABLE,) * 2)
-        self.assertIn("cannot reach", push.details())
-        self.assertIn("no node that could answer", route.details())
 
     def start_lone_node_that_passes_checks(self, ports):
         """As in the moments before HAProxy notices that it is cut off."""
@@ -595,7 +483,7 @@ class Refusals(unittest.TestCase):
     def test_nginx_doubts_only_a_push_whose_failed_try_was_sent(self):
         self.start_http_nodes(self.nodes[1:])
         with self.balancer(start_nginx, "") as urls:
-            for script, status in [([503], 503), ([503, HANG_UP, 503], 504)]:
+            for script, status in [([503], 503), ([HANG_UP, 503], 504)]:
                 for _ in range(3):
                     self.script = list(script)
                     self.assertEqual(send(urls, PUSH, 10)[0], status, script)
@@ -633,34 +521,9 @@ class Refusals(unittest.TestCase):
         for port in self.nodes:
             self.start_grpc_node(port)
 
-        def codes_behind(start):
-            """On a busy machine a call can miss its short tries for lack of a header, so it makes several."""
-            with self.balancer(start, "") as urls, grpc.insecure_channel(urlsplit(urls["grpc"]).netloc) as channel:
-                matrix = channel.unary_unary(MATRIX)
-                for _ in range(20):
-                    yield matrix.future(b" " * 300, timeout=PATIENCE_S, wait_for_ready=True).code()
-
-        with contextlib.closing(codes_behind(start_haproxy)) as codes:
-            self.assertEqual(next(codes), grpc.StatusCode.OK)
-        with contextlib.closing(codes_behind(start_nginx)) as codes:
-            expect_known_bug("wire-nginx-cuts-grpc-answer", grpc.StatusCode.INTERNAL not in codes)
-
-    def test_nginx_takes_a_grpc_push_straight_to_its_node(self):
-        """A reload could close a connection from nginx to itself under a reply, though only for one push in many."""
-        for port in self.nodes:
-            self.start_grpc_node(port)
-        sockets = []
-
-        def note_sockets():
-            sockets.extend(line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
-            return grpc.StatusCode.OK
-
-        self.next_step = note_sockets
-        with self.balancer(start_nginx, "") as urls, grpc.insecure_channel(urlsplit(urls["grpc"]).netloc) as channel:
-            channel.unary_unary(PUSH)(b"batch", timeout=PATIENCE_S, wait_for_ready=True)
-        called_ports = {int(remote.split(":")[1], 16) for _, _, remote, state, *_ in sockets if state == ESTABLISHED}
-        self.assertTrue(called_ports & set(self.nodes))
-        self.assertEqual(called_ports & {self.port + 2, self.port + 3}, set())
+        for start in BALANCERS:
+            with self.balancer(start, "") as urls:
+                self.assertEqual({self.grpc_call(urls, MATRIX, b" " * 300).result() for _ in range(3)}, {b"answer"})
 
 
 if __name__ == "__main__":

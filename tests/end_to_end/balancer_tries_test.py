@@ -72,9 +72,9 @@ class Tries(unittest.TestCase):
         first = free_ports()
         cls.first_ports = itertools.cycle(range(first, first + 245, 7))
 
-    def each_way(self, hangs_up, nodes_down=0):
+    def each_way(self, hangs_up, nodes_down=0, balancers=(start_haproxy, start_nginx)):
         """Each has a balancer and nodes of its own, and a count of the tries that reach them."""
-        for start in (start_haproxy, start_nginx):
+        for start in balancers:
             for via in ("http", "grpc"):
                 with contextlib.ExitStack() as stack:
                     folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-")))
@@ -90,9 +90,9 @@ class Tries(unittest.TestCase):
                     wait_for("the balancer", lambda: process.poll() is not None or listens(urls[via]))
                     yield f"{start.__name__} by {via}", via, urls[via], tries
 
-    def test_a_small_query_leaves_a_silent_node_after_a_short_try(self):
+    def test_haproxy_takes_a_small_query_from_a_silent_node_after_a_short_try(self):
         for body in (MARK, MARK.ljust(2000)):
-            for way, via, url, tries in self.each_way(hangs_up=False):
+            for way, via, url, tries in self.each_way(hangs_up=False, balancers=[start_haproxy]):
                 threading.Thread(target=call, args=[via, url, SERVICE + "Matrix", body], daemon=True).start()
                 self.assertTrue(tries.acquire(timeout=PATIENCE_S), way)
                 self.assertTrue(tries.acquire(timeout=BEFORE_A_LONG_TRY_ENDS_S), way)
@@ -104,9 +104,13 @@ class Tries(unittest.TestCase):
             counts[way] = len(list(iter(lambda: tries.acquire(blocking=False), False)))
         return counts
 
-    def test_a_push_is_sent_again(self):
-        counts = self.count_tries(SERVICE + "PushProbes")
+    def test_haproxy_sends_a_push_again(self):
+        counts = self.count_tries(SERVICE + "PushProbes", balancers=[start_haproxy])
         self.assertGreater(min(counts.values()), 1, counts)
+
+    def test_nginx_sends_a_push_only_once(self):
+        counts = self.count_tries(SERVICE + "PushProbes", balancers=[start_nginx])
+        self.assertEqual(set(counts.values()), {1}, counts)
 
     def test_a_table_is_not_taken_for_a_single_trip_by_a_question_mark_in_its_polyline(self):
         counts = self.count_tries("/table/v1/car/polyline(ab?" + "cd" * 2000 + ")")

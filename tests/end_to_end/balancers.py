@@ -29,14 +29,13 @@ def start_haproxy(programs, folder, port, addresses, settings=None, deploy=DEPLO
 
 
 def start_nginx(programs, folder, port, addresses, deploy=DEPLOY):
-    """Likewise. It takes the next three ports too."""
+    """Likewise. It takes the next port too."""
     nodes = (deploy / "nginx/kestrel-nodes.conf").read_text()
     (folder / "kestrel-nodes.conf").write_text(with_nodes(nodes, addresses))
     folders = "".join(f"{kind}_temp_path .;" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
     settings = (deploy / "nginx/nginx.conf").read_text().replace("http {", "http {" + folders)
     settings = settings.replace("worker_processes auto", f"worker_processes {len(os.sched_getaffinity(0))}")
     settings = settings.replace("listen 8480", f"listen 127.0.0.1:{port}")
-    settings = re.sub(r"(?<=127\.0\.0\.1:)848([23])\b", lambda own: str(port + int(own[1])), settings)
     (folder / "nginx.conf").write_text(settings.replace("listen 8481", f"listen 127.0.0.1:{port + 1}"))
     as_a_test = f"daemon off; pid nginx.pid; user {folder.owner()};"
     process = subprocess.Popen(

@@ -1,4 +1,5 @@
-"""Clients that never retry lose no matching call behind the shipped settings, whatever befalls a query node.
+"""Clients that never retry lose no matching call behind HAProxy, whatever befalls a query node.
+Behind nginx they lose none to a restart, and over HTTP none to a kill.
 
 How soon they are tried again is for balancer_tries_test.py, since a busy machine can send any call to its long try.
 """
@@ -114,7 +115,8 @@ class Balancers(unittest.TestCase):
 
     def test_a_node_is_killed(self):
         self.addCleanup(self.cluster.start, self.queries[:1])
-        with self.calls(self.start_both(self.direct)):
+        *repeating, _nginx_by_grpc = self.start_both(self.direct)
+        with self.calls(repeating):
             # So that it dies with calls in its hands.
             self.cluster.send(self.queries[:1], signal.SIGSTOP)
             time.sleep(0.05)
@@ -122,7 +124,7 @@ class Balancers(unittest.TestCase):
 
     def test_a_node_is_frozen(self):
         self.addCleanup(self.cluster.send, self.queries[1:2], signal.SIGCONT)
-        with self.calls(self.start_both(self.direct)):
+        with self.calls(self.start(start_haproxy, self.port, self.direct)):
             self.cluster.send(self.queries[1:2], signal.SIGSTOP)
 
     def test_a_node_is_cut_off(self):
@@ -130,7 +132,7 @@ class Balancers(unittest.TestCase):
         links = frozenset(pairs + [pair[::-1] for pair in pairs])
         # During a cut every link is slow to take a new connection, so the other nodes are called directly.
         linked = f"127.0.0.1:{self.cluster.nodes[self.queries[2]].public_port}"
-        with self.calls(self.start_both([*self.direct[:2], linked])):
+        with self.calls(self.start(start_haproxy, self.port, [*self.direct[:2], linked])):
             self.cluster.links.cut(links)
             self.addCleanup(self.cluster.links.mend, links)
 
@@ -308,18 +310,17 @@ class Balancers(unittest.TestCase):
             self.assertEqual(self.send(url, "Matrix", question).getresponse().status, 200)
 
     def test_a_large_push_passes_a_frozen_node(self):
-        urls = [url for via, url in self.start_both(self.direct) if via == "http"]
+        url = dict(self.start(start_haproxy, self.port, self.direct))["http"]
         batch = self.batch(3000)
         self.addCleanup(self.cluster.send, self.queries[:1], signal.SIGCONT)
 
         def passes_haproxy():
-            # So that the balancers have connections to every node.
-            for connection in [self.send(url, "PushProbes", batch) for url in urls * 6]:
+            # So that it has connections to every node.
+            for connection in [self.send(url, "PushProbes", batch) for _ in range(6)]:
                 self.assertEqual(connection.getresponse().status, 200)
             self.cluster.send(self.queries[:1], signal.SIGSTOP)
-            by_haproxy, by_nginx = ([self.send(url, "PushProbes", batch) for _ in range(4)] for url in urls)
-            self.assertEqual({connection.getresponse().status for connection in by_nginx}, {200})
-            statuses = {connection.getresponse().status for connection in by_haproxy}
+            sent = [self.send(url, "PushProbes", batch) for _ in range(4)]
+            statuses = {connection.getresponse().status for connection in sent}
             self.cluster.send(self.queries[:1], signal.SIGCONT)
             wait_for("the node to be ready", lambda: self.cluster.is_ready(self.queries[0]))
             return statuses == {200}
@@ -332,23 +333,6 @@ class Balancers(unittest.TestCase):
         from kestrel.v1.kestrel_pb2 import MatrixRequest, MatrixResponse
 
         return MatrixRequest, MatrixResponse
-
-    def test_nginx_gives_a_long_try_to_an_answer_that_a_node_gives_up(self):
-        MatrixRequest, MatrixResponse = self.matrix_messages()
-        points = [self.middle] * 400
-        request = MatrixRequest(sources=points, targets=points, with_distances=True).SerializeToString()
-        metadata = [("authorization", self.headers["Authorization"])]
-
-        def matrix(address, *more):
-            with grpc.insecure_channel(address) as channel:
-                call = channel.unary_unary("/kestrel.v1.Kestrel/Matrix")
-                return MatrixResponse.FromString(call(request, metadata=[*metadata, *more], timeout=PATIENCE_S))
-
-        with self.assertRaisesRegex(grpc.RpcError, "412"):
-            matrix(self.direct[0], ("kestrel-short-try-ms", "100"))
-        url = dict(self.start(start_nginx, self.port + 1, self.direct))["grpc"]
-        for _ in range(10):
-            self.assertEqual(len(matrix(urlsplit(url).netloc).durations_ms), 400 * 400)
 
     def test_the_grpc_service_config_rides_out_a_kill(self):
         options = [("grpc.service_config", (DEPLOY / "grpc/service_config.json").read_text())]
