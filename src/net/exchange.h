@@ -9,27 +9,9 @@
 #include <memory>
 
 #include "net/loop.h"
+#include "net/session.h"
 
 namespace kestrel::net {
-
-// What the requests of one connection share.
-struct Session {
-  // True if the caller is Kestrel's own transport, whose connections carry many clients' calls.
-  std::atomic<bool> multiplexed{false};
-
-  // The rest is only for the connection's own thread.
-  bool is_http2 = false;
-  // A handler that is short of time sets these. The connection is not read until then, so that its calls gather.
-  Instant rests_until;
-  // While reading takes all of the loop's time, the connection is read after those that do not yield.
-  bool yields = false;
-  // An HTTP/2 caller is allowed no new stream until then.
-  Instant shut_until;
-  // Its loop has all the plain HTTP/1.1 callers that it can use, so new ones should stay in the lobby.
-  bool is_among_too_many = false;
-
-  bool carries_one_call_at_a_time() const { return !is_http2 && !multiplexed.load(std::memory_order_relaxed); }
-};
 
 // May be kept, and answered later from any thread. Only the first answer counts, and an exchange that is dropped
 // unanswered answers `unavailable`.

@@ -1,7 +1,5 @@
 #include "net/grpc.h"
 
-#include <zlib.h>
-
 #include <algorithm>
 #include <array>
 #include <charconv>
@@ -10,6 +8,7 @@
 
 #include "net/base64.h"
 #include "net/grpc.pb.h"
+#include "net/gzip.h"
 
 namespace kestrel::net::grpc {
 namespace {
@@ -31,32 +30,6 @@ size_t announced_length(std::string_view body) {
   return length;
 }
 
-Result<std::string> inflated(std::string_view packed, size_t max_bytes) {
-  constexpr int kGzipOrZlib = MAX_WBITS + 32;
-  z_stream stream{};
-  KESTREL_CHECK(inflateInit2(&stream, kGzipOrZlib) == Z_OK);
-  stream.next_in = reinterpret_cast<Bytef*>(const_cast<char*>(packed.data()));
-  stream.avail_in = packed.size();
-  std::string message;
-  int state = Z_OK;
-  while (state == Z_OK && stream.total_out <= max_bytes) {
-    message.resize(std::min(max_bytes + 1, 2 * (message.size() + packed.size()) + 1));
-    stream.next_out = reinterpret_cast<Bytef*>(&message[stream.total_out]);
-    stream.avail_out = message.size() - stream.total_out;
-    state = inflate(&stream, Z_NO_FLUSH);
-  }
-  message.resize(stream.total_out);
-  message.shrink_to_fit();
-  inflateEnd(&stream);
-  if (message.size() > max_bytes) {
-    return error(Code::kInvalidArgument, "the message inflates to over the limit of {} bytes; split the request",
-                 max_bytes);
-  }
-  if (state != Z_STREAM_END || stream.avail_in > 0)
-    return error(Code::kInvalidArgument, "the message does not inflate");
-  return message;
-}
-
 std::string_view shortened(std::string_view text) {
   size_t length = std::min(text.size(), kLongestErrorMessage);
   while (length > 0 && length < text.size() && (text[length] & 0xC0) == 0x80) --length;  // Within a UTF-8 character.
@@ -64,13 +37,15 @@ std::string_view shortened(std::string_view text) {
 }
 
 std::string escaped(std::string_view text) {
+  const auto is_plain = [](char c) { return c >= ' ' && c <= '~' && c != '%'; };
   std::string out;
-  for (const char c : text) {
-    const bool is_plain = c >= ' ' && c <= '~' && c != '%';
-    is_plain ? out += c : out += fmt::format("%{:02X}", static_cast<uint8_t>(c));
-  }
   // A field may not end in a space.
-  return out.substr(0, out.find_last_not_of(' ') + 1);
+  for (text = text.substr(0, text.find_last_not_of(' ') + 1); !text.empty();) {
+    const size_t plain = std::ranges::find_if_not(text, is_plain) - text.begin();
+    plain > 0 ? out += text.substr(0, plain) : out += fmt::format("%{:02X}", static_cast<uint8_t>(text[0]));
+    text.remove_prefix(std::max<size_t>(plain, 1));
+  }
+  return out;
 }
 
 std::string unescaped(std::string_view text) {

@@ -6,7 +6,6 @@
 namespace kestrel::net::grpc {
 
 constexpr std::string_view kType = "application/grpc";
-constexpr std::string_view kAcceptedEncodings = "identity,deflate,gzip";
 // A flag for compression, and the length.
 constexpr size_t kPrefixBytes = 5;
 

@@ -1,5 +1,7 @@
 #include "net/health.h"
 
+#include <mutex>
+
 #include "net/excerpt.h"
 #include "net/grpc.pb.h"
 
@@ -9,6 +11,28 @@ namespace {
 using State = pb::HealthCheckResponse;
 constexpr Method<pb::HealthCheckRequest, State> kCheck{kHealthCheckPath, Access::kOpen};
 constexpr Method<pb::HealthCheckRequest, State> kWatch{kHealthWatchPath, Access::kOpen};
+
+// Lets thousands who ask at one instant, on any thread, share one look at the node.
+class Readiness {
+ public:
+  explicit Readiness(std::function<bool()> look) : look_(std::move(look)) {}
+
+  bool at(Instant now) {
+    constexpr Duration kShelfLife = 20ms;
+    const std::lock_guard lock{mutex_};
+    if (now >= expires_) {
+      is_ready_ = look_();
+      expires_ = now + kShelfLife;
+    }
+    return is_ready_;
+  }
+
+ private:
+  const std::function<bool()> look_;
+  std::mutex mutex_;
+  bool is_ready_ = false;
+  Instant expires_;
+};
 
 class Health {
  public:
@@ -28,16 +52,6 @@ class Health {
 };
 
 }  // namespace
-
-bool Readiness::at(Instant now) {
-  constexpr Duration kShelfLife = 20ms;
-  const std::lock_guard lock{mutex_};
-  if (now >= expires_) {
-    is_ready_ = look_();
-    expires_ = now + kShelfLife;
-  }
-  return is_ready_;
-}
 
 void serve_health(Router& router, std::string service, std::function<bool()> is_ready) {
   const auto health = std::make_shared<Health>(std::move(service), std::move(is_ready));

@@ -115,11 +115,15 @@ Response make_response(int status, std::string_view content_type, std::string bo
 }
 
 Response error_response(const Error& error) {
-  std::string body = fmt::format(R"({{"code":"{}","message":)", code_name(error.code));
+  constexpr size_t kFrameBytes = 48;
+  std::string body;
+  body.reserve(kFrameBytes + error.message.size());
+  body.append(R"({"code":")").append(code_name(error.code)).append(R"(","message":)");
   append_json_string(body, error.message);
   append_details(body, error.details);
   body += '}';
   Response response = make_response(kStatusOfCode.at(static_cast<size_t>(error.code)), kJsonType, std::move(body));
+  if (error.code == Code::kUnauthenticated) response.headers.add("WWW-Authenticate", R"(Bearer realm="kestrel")");
   if (error.retry_after > 0ms) {
     response.headers.add("Retry-After",
                          std::to_string(std::chrono::ceil<std::chrono::seconds>(error.retry_after).count()));

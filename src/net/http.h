@@ -14,13 +14,8 @@ constexpr std::string_view kProtoType = "application/proto";
 constexpr std::string_view kJsonType = "application/json";
 constexpr std::string_view kTextType = "text/plain; charset=utf-8";
 constexpr std::string_view kTimeoutHeader = "Connect-Timeout-Ms";
-// From a balancer that cuts off an answer which is not through by then. One that might not be is replaced by this
-// status, even in gRPC, so that the balancer can still make a longer try.
-constexpr std::string_view kShortTryHeader = "Kestrel-Short-Try-Ms";
-constexpr int kNeedsLongTry = 412;
-// From a balancer that checks no health. A node that is not ready refuses the call, and does not hide its 503 or 504 in
-// a gRPC status, so that the balancer can try another.
-constexpr std::string_view kIfReadyHeader = "Kestrel-If-Ready";
+// Marks a request whose response may overtake earlier ones, and comes back on that response.
+constexpr std::string_view kCallHeader = "Kestrel-Call";
 
 // Header fields, kept as they are on the wire. Names are compared without regard to case.
 class Headers {
@@ -67,8 +62,6 @@ struct Response {
   int status = 200;
   Headers headers;
   std::string body;
-  // Then it is sent as it is, even in reply to a gRPC call.
-  bool is_for_balancer = false;
 };
 
 Response make_response(int status, std::string_view content_type, std::string body);

@@ -83,12 +83,23 @@ const std::vector<Router::Route>* Router::routes_by_prefix(std::string_view path
   return routes;
 }
 
-Result<const Router::Route*> Router::find(std::string_view verb, std::string_view path) const {
+const std::vector<Router::Route>* Router::routes_of(std::string_view path) const {
   const auto found = exact_.find(path);
   const std::vector<Route>* routes = found != exact_.end() ? &found->second : routes_by_prefix(path);
-  if (routes == nullptr && path.find('/', 1) != std::string_view::npos) {
-    routes = routes_by_prefix(fmt::format("/*{}", path.substr(path.find('/', 1))));
-  }
+  if (routes != nullptr || path.find('/', 1) == std::string_view::npos) return routes;
+  return routes_by_prefix(fmt::format("/*{}", path.substr(path.find('/', 1))));
+}
+
+std::string Router::verbs_of(std::string_view path) const {
+  const std::vector<Route>* routes = routes_of(path);
+  if (routes == nullptr) return "";
+  std::string verbs;
+  for (const Route& route : *routes) verbs += ", " + (route.verb == "GET" ? "GET, HEAD" : route.verb);
+  return verbs.substr(2);
+}
+
+Result<const Router::Route*> Router::find(std::string_view verb, std::string_view path) const {
+  const std::vector<Route>* routes = routes_of(path);
   if (routes == nullptr) {
     return error(verb == "POST" ? Code::kUnimplemented : Code::kNotFound, "this node has no {}", excerpt(path));
   }

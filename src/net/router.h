@@ -63,6 +63,8 @@ class Router {
   std::optional<Access> access_of(std::string_view verb, std::string_view path) const;
 
   Result<const Route*> find(std::string_view verb, std::string_view path) const;
+  // As in an Allow field. Empty if the path has no route.
+  std::string verbs_of(std::string_view path) const;
   // Each route's path as it was added. The first is "other", which stands for requests that have no route.
   const std::vector<std::string>& paths() const { return paths_; }
 
@@ -72,8 +74,16 @@ class Router {
   static void run(const Route& route, const ExchangePtr& exchange);
 
  private:
-  using Table = std::map<std::string, std::vector<Route>, std::less<>>;
+  // Paths share long beginnings, so their lengths tell them apart sooner.
+  struct ShorterFirst {
+    using is_transparent = void;
+    bool operator()(std::string_view a, std::string_view b) const {
+      return a.size() != b.size() ? a.size() < b.size() : a < b;
+    }
+  };
+  using Table = std::map<std::string, std::vector<Route>, ShorterFirst>;
 
+  const std::vector<Route>* routes_of(std::string_view path) const;
   const std::vector<Route>* routes_by_prefix(std::string_view path) const;
 
   Table exact_;

@@ -7,39 +7,13 @@
 #include <limits>
 #include <unordered_map>
 
-#include "net/asio/lobby.h"
 #include "net/asio/server_connection.h"
+#include "net/asio/tcp_state.h"
 #include "net/asio/tls.h"
 #include "net/loop_thread.h"
 
 namespace kestrel::net {
 namespace {
-
-// Paces a loop's new connections by its rounds. A timer's event queues behind those of all sockets that are ready.
-class Newcomers {
- public:
-  // These two are for the accepting thread.
-  bool has_room() const { return count_ < (is_behind_ ? kMostWhenBehind : kMostInARound); }
-  void expect() { ++count_; }
-
-  void start(AsioLoop& loop) {
-    if (started_++ > 0) return;
-    const Instant due = loop.now() + (loop.is_round_long() ? kSlowRound : 1ms);
-    loop.at(due, [this, &loop, due] {
-      is_behind_ = loop.now() - due > kSlowRound || loop.is_round_long();
-      count_ -= std::exchange(started_, 0);
-    });
-  }
-
- private:
-  static constexpr size_t kMostInARound = 128;
-  static constexpr size_t kMostWhenBehind = 8;
-  static constexpr Duration kSlowRound = 25ms;
-
-  std::atomic<size_t> count_{0};
-  std::atomic<bool> is_behind_{false};
-  size_t started_ = 0;
-};
 
 struct Worker {
   Worker(const std::string& name, const ServerOptions& options) : census(options), thread(name, options.credentials) {}
@@ -48,14 +22,13 @@ struct Worker {
     return thread.run([this] { return std::ranges::any_of(census.started, &ServerConnection::has_plain_call); });
   }
 
-  bool has_room() const { return newcomers.has_room() && BootClock::now() >= census.full_until.load(); }
+  bool has_room() const { return census.door.has_room(BootClock::now()); }
 
   void send_callers_away() const {
     thread.run([this] { std::ranges::for_each(census.started, &ServerConnection::go_away); });
   }
 
   Census census;
-  Newcomers newcomers;
   LoopThread thread;
 };
 
@@ -131,8 +104,12 @@ class Listener : public std::enable_shared_from_this<Listener> {
 
   void accept() {
     if (!acceptor_.is_open()) return;
-    if (!take_waiting()) {  // Out of files, most likely, so an immediate retry would spin.
-      loop_.after(50ms, [self = shared_from_this()] { self->accept(); });
+    // If not, it is out of files, most likely, so an immediate retry would spin.
+    const bool has_taken_all = take_waiting();
+    lobby_.review(loop_.now());
+    if (!has_taken_all || lobby_.size() > 0) {
+      std::this_thread::sleep_for(Lobby::kReviewPeriod);  // With a timer, each new connection would still wake it.
+      loop_.post([self = shared_from_this()] { self->accept(); });
       return;
     }
     acceptor_.async_wait(Tcp::acceptor::wait_read, [self = shared_from_this()](ErrorCode) { self->accept(); });
@@ -153,18 +130,9 @@ class Listener : public std::enable_shared_from_this<Listener> {
       arrivals_[accepted] = ++accepted_count_;
       lobby_.add(accepted, loop_.now());
       if (connections() + lobby_.size() > most_sockets_) lobby_.close_oldest();
-      review_lobby();
+      lobby_.review(loop_.now());
     }
     return errno == EAGAIN;
-  }
-
-  void review_lobby() {
-    lobby_.review(loop_.now());
-    if (lobby_.size() == 0 || std::exchange(is_review_due_, true)) return;
-    loop_.after(1ms, [self = shared_from_this()] {
-      self->is_review_due_ = false;
-      self->review_lobby();
-    });
   }
 
   size_t connections() const {
@@ -188,11 +156,11 @@ class Listener : public std::enable_shared_from_this<Listener> {
       return;
     }
     ++worker.census.connections;
-    worker.newcomers.expect();
+    worker.census.door.expect();
     auto connection = std::make_shared<ServerConnection>(loop, std::move(socket), service_, worker.census,
                                                          is_beyond_limit, arrivals_.at(accepted));
     loop.post([&worker, &loop, connection = std::move(connection)] {
-      worker.newcomers.start(loop);
+      worker.census.door.pass(loop, loop.rounds());
       connection->start();
     });
   }
@@ -206,9 +174,8 @@ class Listener : public std::enable_shared_from_this<Listener> {
   std::unordered_map<int, uint64_t> arrivals_;
   Tcp::acceptor acceptor_;
   Tcp::endpoint endpoint_;
-  Lobby lobby_{urgent_paths(service_.options), [this] { return freest_worker().has_room(); },
+  Lobby lobby_{tcp::lobby_sockets(), urgent_paths(service_.options), [this] { return freest_worker().has_room(); },
                [this](int accepted) { hand_over(accepted); }};
-  bool is_review_due_ = false;
 };
 
 }  // namespace
@@ -251,10 +218,9 @@ size_t Server::loop_count() const { return parts_->workers.size(); }
 
 Loop& Server::loop(size_t index) const { return parts_->workers.at(index).thread.loop(); }
 
-void Server::start(const Router& router, std::function<bool()> is_ready) {
+void Server::start(const Router& router) {
   KESTREL_CHECK(parts_->listener != nullptr);
   parts_->service.router = &router;
-  parts_->service.readiness.emplace(std::move(is_ready));
   parts_->started_listener = parts_->listener;
   parts_->accepting.loop().post([listener = std::move(parts_->listener)] { listener->accept(); });
 }

@@ -52,8 +52,8 @@ class Server {
   size_t loop_count() const;
   Loop& loop(size_t index) const;
 
-  // The router must stay as it is until stop(). `is_ready` is asked for calls that have kIfReadyHeader.
-  void start(const Router& router, std::function<bool()> is_ready = [] { return true; });
+  // The router must stay as it is until stop().
+  void start(const Router& router);
   // Since start(), for the routes that have been called. Any thread may ask.
   CallCountsByRoute calls() const;
 

@@ -117,7 +117,7 @@ Node::Node(NodeOptions options)
   directory_.add_reporter(cluster::CpuReporter{});
   directory_.add_reporter([this](cluster::pb::Report& report) { complete_report(report); });
   router_.keep_to_cluster(cluster_, store::kCallsOfAnyCluster);
-  server_.start(router_, [this] { return is_ready(); });
+  server_.start(router_);
   spdlog::info("{} has map {}, and serves at {}", options.name, map_folder_.library().initial().id(),
                directory_.self().url());
 }

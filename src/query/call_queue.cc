@@ -11,15 +11,10 @@ namespace {
 constexpr size_t kFewMatchingCalls = 256;
 // A batch job may keep this many in flight for good, and get every answer.
 constexpr size_t kFewPlainCalls = 512;
-// Rests grow by a quarter of the time that passes, which is slower than a stall's backlog shrinks at 70% load.
-constexpr int kTimeToRestGrowth = 4;
-constexpr int kTimeToRestDecline = 2;
-// Among fewer resting connections, shutting one is too coarse a step.
-constexpr int kLeastCrowd = 50;
-// A shut shows only a round later, so a round must not shut all whose calls it refuses.
-constexpr int kRefusedReadsForAShut = 3;
-constexpr int kShutTimes = 64;
-constexpr Duration kMatchingRemembered = 10s;
+// A line this long is no burden, however few calls have been answered lately.
+constexpr size_t kShortLine = 256;
+// So a channel's rest is at its longest when the line is, in an overload.
+constexpr int kRestToWait = 2;
 
 template <typename T>
 T take_first(std::deque<T>& line) {
@@ -51,42 +46,48 @@ Result<Instant> CallQueue::admit(net::Session& caller, Urgency urgency, Instant 
   has_unsent_matching_ |= urgency == Urgency::kMatching;
   ++round_.calls;
   matching_in_turn_ += urgency == Urgency::kMatching ? 1 : 0;
-  caller.yields = urgency != Urgency::kMatching && caller.carries_one_call_at_a_time();
-  caller.is_among_too_many = plain_.size() > kEnoughPlainCalls;
-  if (urgency == Urgency::kMatching && caller.rests_until != Instant{}) last_matching_among_trips_ = now;
+  net::Restraints& restraints = caller.restraints;
+  restraints.yields = urgency != Urgency::kMatching && caller.carries_one_call_at_a_time();
+  restraints.is_among_too_many = plain_.size() > kEnoughPlainCalls;
   if (now >= deadline) return expired();
-  const bool begins_rest =
-      urgency == Urgency::kOrdinary && caller.is_http2 && rest_ > 0s && caller.rests_until <= turn_start_;
-  if (begins_rest) hold_back(caller, deadline, now);
-  if (has_room_for(caller, urgency, now)) return now;
-  if (begins_rest) consider_shutting(caller, now);
-  return overloaded();
+  const bool has_room = has_room_for(caller, urgency, now);
+  if (caller.is_http2 && urgency == Urgency::kMatching) channels_.note_matching(restraints, now);
+  if (caller.is_http2 && urgency == Urgency::kOrdinary) hold_back(restraints, !has_room, deadline, now);
+  return has_room ? Result<Instant>{now} : overloaded();
 }
 
-void CallQueue::consider_shutting(net::Session& caller, Instant now) {
-  const bool is_in_crowd = last_rest_end_ - now > kLeastCrowd * kReadingGap;
-  // Where callers mix the kinds, any channel may bring a matching call next.
-  const bool is_spared = last_matching_among_trips_ > now - kMatchingRemembered;
-  if (!is_in_crowd || is_spared || caller.shut_until > now || ++refused_reads_ % kRefusedReadsForAShut != 0) return;
-  // Those that are shut together must not open together.
-  caller.shut_until = now + kShutTime / 2 + kShutTime * (refused_reads_ % kShutTimes) / kShutTimes;
-  last_shut_end_ = std::max(last_shut_end_, caller.shut_until);
+void CallQueue::hold_back(net::Restraints& channel, bool is_refused, Instant deadline, Instant now) {
+  channels_.note_trip(channel, now);
+  const Duration rest = kRestToWait * (wait_ - client::Shedder::kShortWait);
+  if (rest > 0s && channel.rests_until <= turn_start_) {
+    channels_.begin_rest(channel, std::min({rest, kLongestWait - wait_in(sharing_, now), (deadline - now) / 3}), now);
+  }
+  if (!is_refused) return;
+  const bool had_shut_some = channels_.has_shut_some();
+  channels_.note_refusal(channel, now);
+  if (!had_shut_some) review_channels();
+}
+
+void CallQueue::review_channels() {
+  if (!channels_.has_shut_some()) return;
+  loop_.after(net::Channels::kReviewPeriod, [this] {
+    const Instant now = loop_.now();
+    const bool is_idle = !is_in_turn_ && now - turn_end_ >= kSlice;
+    channels_.review(is_idle || wait_ < client::Shedder::kShortWait, now);
+    review_channels();
+  });
 }
 
 // An overload is not over while callers are shut out.
 void CallQueue::note_wait(Duration wait, Instant now) {
-  shedder_.note_wait(now < last_shut_end_ ? std::max(wait, client::Shedder::kShortWait) : wait, now);
-}
-
-void CallQueue::hold_back(net::Session& caller, Instant deadline, Instant now) {
-  last_rest_end_ = std::clamp(last_rest_end_ + kReadingGap, now, now + rest_);
-  caller.rests_until = std::min(last_rest_end_, now + (deadline - now) / 3);
+  shedder_.note_wait(channels_.has_shut_some() ? std::max(wait, client::Shedder::kShortWait) : wait, now);
 }
 
 bool CallQueue::has_room_for(const net::Session& caller, Urgency urgency, Instant now) const {
   if (urgency == Urgency::kBulk) return !shedder_.is_overloaded();
   if (urgency == Urgency::kOrdinary) {
-    return caller.carries_one_call_at_a_time() || shedder_.has_room_behind(sharing_.size());
+    return caller.carries_one_call_at_a_time() || sharing_.size() < kShortLine ||
+           shedder_.has_room_behind(sharing_.size());
   }
   if (matching_in_turn_ <= kFewMatchingCalls) return true;
   // Too many matching calls make each turn longer than the last. After a stall the turns get shorter.
@@ -120,15 +121,8 @@ void CallQueue::end_one_call(Instant now) {
   if (now - call.since > kLongestWait) return call.work(overloaded());
   ++answers_since_refusal_;
   shedder_.note_served(now);
+  channels_.note_answer();
   call.work(now);
-}
-
-void CallQueue::adjust_rest(Instant now) {
-  const Duration passed = now - turn_end_;
-  const bool is_behind = std::max(oldest_wait(now), round_.reading) > client::Shedder::kShortWait;
-  // A long turn may be a stall.
-  rest_ += is_behind ? std::min(passed, kLongestSliceWhenBehind) / kTimeToRestGrowth : -passed / kTimeToRestDecline;
-  rest_ = std::clamp<Duration>(rest_, 0s, kLongestRest);
 }
 
 // What is posted runs once the loop has done all that is ready now.
@@ -137,7 +131,7 @@ void CallQueue::start_turn(Instant now) {
   turn_start_ = slice_end_ = now;
   matching_in_turn_ = 0;
   if (is_empty() && now - turn_end_ >= client::Shedder::kShortWait) {
-    last_turn_ = 0s;
+    last_turn_ = wait_ = 0s;
     note_wait(0s, now);
   }
   loop_.post([this] { end_turn(); });
@@ -147,13 +141,13 @@ void CallQueue::end_turn() {
   is_in_turn_ = false;
   send_if_due(loop_.now());
   const Instant now = loop_.now();
-  adjust_rest(now);
   turn_end_ = now;
   last_turn_ = now - turn_start_;
   // Calls have waited in the sockets, where they cannot be seen, for as long as the turn took.
   // And behind a long line of plain calls, more wait in their pools.
   const Duration wait_in_pools = plain_.size() > kFewPlainCalls ? kLongestWait : 0s;
   note_wait(std::max({oldest_wait(now), last_turn_, wait_in_pools}), now);
+  wait_ = std::max(wait_in(sharing_, now), round_.reading + (now - slice_end_));
   const Duration length = slice_length(now);
   if (is_empty()) return;
   if (!is_in_turn_) start_turn(now);

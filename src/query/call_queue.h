@@ -6,6 +6,7 @@
 #include "client/methods.h"
 #include "client/shedder.h"
 #include "net/exchange.h"
+#include "net/overload/channels.h"
 
 namespace kestrel::query {
 
@@ -21,9 +22,7 @@ using client::Urgency;
 // only if they alone are too many. A call with a packet of its own costs a third as much to refuse as to answer, so
 // how the excess is kept away depends on the caller (journal/overload.md):
 // - The library slows down by itself. It is refused at once.
-// - An HTTP/2 connection that brings trips is read in slow rounds, so that its calls share packets. If that is not
-//   enough, some of a crowd of them are shut for a few seconds. A small limit on streams would not do: each call that
-//   times out frees a stream for the next, so all would still be sent.
+// - HTTP/2 connections rest, and are shut. See Channels.
 // - Of plain HTTP/1.1 calls the newest go first. The others are refused late, since their connections bring no more
 //   meanwhile, but before their callers give up and connect again. Pools that would open ever more connections get
 //   none.
@@ -46,12 +45,6 @@ class CallQueue {
   static constexpr Duration kLongestHold = 3ms;
   // What a stall of 300 ms leaves at 70% load. With its time in the network, a call that waits longer is too late.
   static constexpr Duration kLongestWait = 220ms;
-  // With the queue's wait in an overload, this leaves a call half of the usual deadline.
-  static constexpr Duration kLongestRest = 100ms;
-  // Resting connections are read this far apart. So a few busy ones, such as a balancer's, hardly rest at all.
-  static constexpr Duration kReadingGap = 200us;
-  // On average. It is long, as a connection that opens again brings all the calls that have not yet timed out.
-  static constexpr Duration kShutTime = 2s;
   // With so many plain calls waiting no new connection is wanted, and with the most the oldest is refused.
   static constexpr size_t kEnoughPlainCalls = 1'024;
   static constexpr size_t kMostPlainCalls = 4'096;
@@ -85,8 +78,8 @@ class CallQueue {
   };
 
   Result<Instant> admit(net::Session& caller, Urgency urgency, Instant deadline);
-  void hold_back(net::Session& caller, Instant deadline, Instant now);
-  void consider_shutting(net::Session& caller, Instant now);
+  void hold_back(net::Restraints& channel, bool is_refused, Instant deadline, Instant now);
+  void review_channels();
   void note_wait(Duration wait, Instant now);
   bool has_room_for(const net::Session& caller, Urgency urgency, Instant now) const;
   bool is_empty() const { return sharing_.empty() && plain_.empty(); }
@@ -95,7 +88,6 @@ class CallQueue {
   bool is_plain_refusal_due(Instant now) const;
   Waiting take_next(Instant now);
   void end_one_call(Instant now);
-  void adjust_rest(Instant now);
   void start_turn(Instant now);
   void end_turn();
   Duration slice_length(Instant now);
@@ -109,12 +101,9 @@ class CallQueue {
   Line plain_;
   bool took_plain_last_ = false;
   int64_t answers_since_refusal_ = 0;
-  // The longest that a connection rests now, and when the last to begin a rest will be read.
-  Duration rest_{};
-  Instant last_rest_end_;
-  int64_t refused_reads_ = 0;
-  Instant last_shut_end_;
-  Instant last_matching_among_trips_ = Instant::min();
+  net::Channels channels_;
+  // How long a call waits at present, in its socket and here.
+  Duration wait_{};
   // In a turn the loop does all that is ready.
   bool is_in_turn_ = false;
   Instant turn_start_;

@@ -101,6 +101,7 @@ class ClusterTest(unittest.TestCase):
     """Shares one cluster, on a map of three metros in several regions, between the tests of a class."""
 
     node_flags = ()
+    query_nodes = 4
     traffic_nodes = 1
 
     @classmethod
@@ -120,7 +121,7 @@ class ClusterTest(unittest.TestCase):
 
         data = cls.folder / "cluster"
         cls.port = free_ports()
-        size = ["--query", 4, "--traffic", cls.traffic_nodes]
+        size = ["--query", cls.query_nodes, "--traffic", cls.traffic_nodes]
         words = ["up", "--map", cls.map, "--data", data, *size, "--port", cls.port]
         cls.launcher = up = subprocess.Popen(command(*words, *(["--", *cls.node_flags] if cls.node_flags else [])))
         cls.addClassCleanup(stop, up)

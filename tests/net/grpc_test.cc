@@ -101,7 +101,7 @@ TEST(Grpc, CallsThatGatherWhileAConnectionRestsAreReadTogetherEvenUnderTls) {
   EchoServer echo{{.security = {.certificate_file = own.certificate, .key_file = own.key}}};
   echo.router.handle(Method<Text, Text>{"/test/Trip", Access::kQuery}, [&](const TextCall& call) {
     reads.insert(call.exchange().arrived());
-    call.exchange().session().rests_until = call.exchange().arrived() + kRest;
+    call.exchange().session().restraints.rests_until = call.exchange().arrived() + kRest;
     call.reply(call.request());
   });
   Caller caller{echo.start(), {"", own.certificate}};
@@ -118,7 +118,7 @@ TEST(Grpc, AShutChannelKeepsItsCallsUntilItIsOpenedAgain) {
   constexpr Duration kShut = 1s;
   EchoServer echo;
   echo.router.handle(Method<Text, Text>{"/test/Shut", Access::kQuery}, [&](const TextCall& call) {
-    call.exchange().session().shut_until = call.exchange().arrived() + kShut;
+    call.loop().after(kShut, call.exchange().session().restraints.shut());
     call.reply(call.request());
   });
   Caller caller{echo.start()};

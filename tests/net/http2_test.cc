@@ -38,53 +38,23 @@ TEST(Http2, AnswersBehindAClosedWindowAreCappedAndSoonDropped) {
   EXPECT_EQ(status_for_another(), 200);
 }
 
-void expect_no_answer_before_acknowledgement(const Field& field) {
+TEST(Http2, CallsThatCrossAShutOrIgnoreItAreStillTaken) {
   EchoServer echo;
+  constexpr Method<Text, Text> kShut{"/test/Shut", Access::kQuery};
+  echo.router.handle(kShut, [](const TextCall& call) {
+    call.exchange().session().restraints.shut();
+    call.reply(call.request());
+  });
   RawClient client{echo.start()};
-  const std::vector<Field> fields{{"content-type", "application/json"}, field};
   const auto call = [&](uint32_t stream, const std::string& words) {
-    return header(stream, "POST", kEcho.path, fields) +
+    return header(stream, "POST", kShut.path, {{"content-type", "application/json"}}) +
            frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, stream, R"({"receipt":")" + words + R"("})");
   };
-  client.send(preface(65'535) + call(1, "first"));
-  for (int round = 0; round < 2; ++round) {
-    EXPECT_THAT(client.send(ping()).read(ping(NGHTTP2_FLAG_ACK)), testing::Not(HasSubstr("first")));
-  }
-  if (testing::Test::HasFailure()) return;
-  EXPECT_THAT(client.send(frame(NGHTTP2_SETTINGS, NGHTTP2_FLAG_ACK, 0)).read("first"), HasSubstr("first"));
-  EXPECT_THAT(client.send(call(3, "second")).read("second"), HasSubstr("second"));
-}
-
-TEST(Http2, AShortTryIsNotAnsweredBeforeItsCallerHasAcknowledgedTheSettings) {
-  expect_no_answer_before_acknowledgement({"kestrel-short-try-ms", "100"});
-}
-
-TEST(Http2, ACallForAReadyNodeIsNotAnsweredBeforeItsCallerHasAcknowledgedTheSettings) {
-  expect_no_answer_before_acknowledgement({"kestrel-if-ready", "1"});
-}
-
-// Only an HTTP error has a body, and so spells out its code.
-TEST(Http2, ANodeThatIsNotReadyGivesHttpErrorsToABalancerThatAsks) {
-  std::atomic<bool> is_ready{true};
-  EchoServer echo;
-  constexpr Method<Text, Text> kFail{"/test/Fail", Access::kQuery};
-  echo.router.handle(kFail, [](const TextCall& call) { call.reply(error(Code::kUnavailable, "degraded")); });
-  echo.server.start(echo.router, [&] { return is_ready.load(); });
-  RawClient client{echo.server.url()};
-  const auto call = [](uint32_t stream, std::string_view path, const char* field = "kestrel-if-ready") {
-    return header(stream, "POST", path, {{"content-type", "application/grpc"}, {field, "1"}}) +
-           frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, stream, grpc::with_prefix(text("words").SerializeAsString()));
-  };
-  client.send(preface(65'535) + frame(NGHTTP2_SETTINGS, NGHTTP2_FLAG_ACK, 0));
-  client.send(call(1, kFail.path) + call(3, kHold.path) + call(5, kEcho.path));
-  EXPECT_THAT(client.read("words"), testing::Not(HasSubstr("unavailable")));
-
-  is_ready = false;
-  std::this_thread::sleep_for(50ms);  // Longer than a look at the node lasts.
-  echo.held.get_future().get().reply(error(Code::kDeadlineExceeded, "cut off"));
-  EXPECT_THAT(client.read("deadline_exceeded"), HasSubstr("deadline_exceeded"));
-  EXPECT_THAT(client.send(call(7, kEcho.path)).read("unavailable"), HasSubstr("unavailable"));
-  EXPECT_THAT(client.send(call(9, kEcho.path, "other")).read("words"), HasSubstr("words"));
+  const std::string no_streams = frame(NGHTTP2_SETTINGS, 0, 0, std::string{"\0\3\0\0\0\0", 6});
+  client.send(preface(65'535) + call(1, "first") + call(3, "crossing"));
+  EXPECT_THAT(client.read("crossing"), testing::AllOf(HasSubstr(no_streams), HasSubstr("crossing")));
+  const std::string acknowledgement = frame(NGHTTP2_SETTINGS, NGHTTP2_FLAG_ACK, 0);
+  EXPECT_THAT(client.send(acknowledgement + acknowledgement + call(5, "late")).read("late"), HasSubstr("late"));
 }
 
 TEST(Http2, UnfinishedRequestsShareOneAllowance) {

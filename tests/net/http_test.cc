@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "net/echo_server.h"
+#include "net/gzip.h"
 #include "net/raw_client.h"
 
 namespace kestrel::net {
@@ -166,7 +167,8 @@ TEST_F(HttpTest, NamesWhatIsWrongWithARequest) {
       {"POST /test/Echo HTTP/1.1\r\n\r\n", "send application/json or application/proto"},
       {"POST /test/Echo HTTP/1.1\r\nContent-Type: application/proto\r\nContent-Length: 1\r\n\r\n\xfe",
        "not a valid kestrel.v1"},
-      {post("{}", "Content-Encoding: gzip\r\n"), "compressed requests are not supported"},
+      {post("{}", "Content-Encoding: gzip\r\n"), "does not inflate"},
+      {post("{}", "Content-Encoding: br\r\n"), "send one of identity,deflate,gzip"},
       {"POST /test/Echo HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n" + post(kOne), "malformed HTTP"},
       {post("{}", "Content-Length: 7\r\n"), "malformed HTTP"},
       {post("{}", "Long: " + std::string(2'000, 'x') + "\r\n"), "longer than 1000 bytes"},
@@ -178,21 +180,48 @@ TEST_F(HttpTest, NamesWhatIsWrongWithARequest) {
   EXPECT_THAT(answer_to(post(kOne)), EndsWith(kOne));
 }
 
-TEST_F(HttpTest, GivesUpALargeAnswerThatAShortTryMightCutOff) {
-  const std::string large = fmt::format(R"({{"receipt":"{}"}})", std::string(150'000, 'x'));
-  EXPECT_THAT(answer_to(post(large, "Kestrel-Short-Try-Ms: 10\r\n") + post(kOne)),
-              AllOf(StartsWith("HTTP/1.1 412"), HasSubstr("Content-Length: 0\r\n\r\nHTTP/1.1 200"), EndsWith(kOne)));
-  EXPECT_THAT(answer_to(post(large, "Kestrel-Short-Try-Ms: 600000\r\n")), StartsWith(kOk));
-  EXPECT_THAT(answer_to(post(kOne, "Kestrel-Short-Try-Ms: 0\r\n")), StartsWith(kOk));
+TEST_F(HttpTest, AWrongVerbGets405WithTheVerbsThatAreAllowed) {
+  EXPECT_THAT(answer_to("GET /test/Echo HTTP/1.1\r\n\r\n"),
+              AllOf(StartsWith("HTTP/1.1 405"), HasSubstr("\r\nAllow: POST\r\n"), HasSubstr("unimplemented")));
 }
 
-TEST_F(HttpTest, GivesUpALargeAnswerThatIsReadyLateInAShortTry) {
+TEST(Http, AMissingTokenGets401WithTheScheme) {
+  EXPECT_THAT(error_response({Code::kUnauthenticated, "no token"}).headers.text(),
+              HasSubstr("WWW-Authenticate: Bearer "));
+}
+
+TEST_F(HttpTest, InflatesACompressedRequestWithinTheLimitOnBodies) {
+  const auto gzipped_call = [](size_t bytes) {
+    Response packed = make_response(200, kJsonType, std::string(bytes, ' ') + std::string{kOne});
+    gzip_if_large(packed);
+    return post(packed.body, "Content-Encoding: gzip\r\n");
+  };
+  EXPECT_THAT(answer_to(gzipped_call(50'000)), EndsWith(kOne));
+  EXPECT_THAT(answer_to(gzipped_call(17'000'000) + post(kOne)), AllOf(HasSubstr("over the limit"), EndsWith(kOne)));
+}
+
+TEST_F(HttpTest, CompressesALargeAnswerFromAnotherThreadForACallerThatAcceptsGzip) {
   RawClient client{url};
-  client.send(post("{}", "Kestrel-Short-Try-Ms: 100\r\n", kHold.path));
-  const TextCall call = echo.held.get_future().get();
-  std::this_thread::sleep_for(60ms);
-  call.reply(text(std::string(20'000, 'x')));
-  EXPECT_THAT(client.read("\r\n"), StartsWith("HTTP/1.1 412"));
+  client.send(post("{}", "Accept-Encoding: br, gzip;q=0.5\r\n", kHold.path) + post(kOne));
+  const std::string words(50'000, 'x');
+  echo.held.get_future().get().reply(text(words));
+  const std::string both = client.read(kOne);
+  EXPECT_THAT(both, HasSubstr("\r\nContent-Encoding: gzip\r\n"));
+  const size_t start = both.find("\r\n\r\n") + 4;
+  EXPECT_EQ(inflated(both.substr(start, both.rfind("HTTP/1.1") - start), 2 * words.size()).value_or(""),
+            fmt::format(R"({{"receipt":"{}"}})", words));
+}
+
+TEST(Http, OnlyACallerThatNamesGzipWithAWeightAboveZeroAcceptsIt) {
+  for (const auto& [field, accepts] : {std::pair{"GZIP", true},
+                                       {"deflate , gzip ; q=1.0", true},
+                                       {"gzip;q=0", false},
+                                       {"identity", false},
+                                       {"", false}}) {
+    Request request;
+    request.headers.add("Accept-Encoding", field);
+    EXPECT_EQ(accepts_gzip(request), accepts) << field;
+  }
 }
 
 TEST_F(HttpTest, KeepsTheConnectionAfterASmallRefusal) {

@@ -1,4 +1,4 @@
-#include "net/asio/lobby.h"
+#include "net/overload/lobby.h"
 
 #include <net/if.h>
 #include <sched.h>
@@ -12,6 +12,7 @@
 #include <fstream>
 #include <thread>
 
+#include "net/asio/tcp_state.h"
 #include "net/echo_server.h"
 #include "net/raw_client.h"
 #include "support/known_bug.h"
@@ -45,7 +46,8 @@ struct LobbyTest : testing::Test {
   size_t room = 0;
   std::vector<int> open;
   std::vector<int> let_in;
-  Lobby lobby{{"/live"},
+  Lobby lobby{tcp::lobby_sockets(),
+              {"/live"},
               [this] { return let_in.size() < room; },
               [this](int socket) {
                 let_in.push_back(socket);
@@ -162,7 +164,7 @@ TEST(Overload, ManyPlainConnectionsDoNotHoldUpTheLibrarysForAWholeRound) {
         loop.end_round();
       });
     }
-    exchange->session().yields = true;
+    exchange->session().restraints.yields = true;
     std::this_thread::sleep_for(500us);
     exchange->respond({});
     if (++trips > 4 * kCallers) return;

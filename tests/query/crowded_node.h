@@ -101,7 +101,10 @@ class CrowdedNode final : public net::Loop {
       });
     }
   }
-  net::TimerId at(Instant /*due*/, Callback<void()> /*work*/) override { return {}; }
+  net::TimerId at(Instant due, Callback<void()> work) override {
+    events_.emplace(due, std::move(work));
+    return {};
+  }
   void cancel(net::TimerId /*timer*/) override {}
   void send(std::string_view /*url*/, net::Request /*request*/, Duration /*timeout*/, net::Lane /*lane*/,
             Callback<void(Result<net::Response>)> /*done*/) override {}
@@ -128,24 +131,34 @@ class CrowdedNode final : public net::Loop {
     net::Session session;
     std::vector<Call*> unread;
     std::vector<Call*> unwritten;
+    bool is_shut = false;
   };
+
+  Connection& connect(Client& client) {
+    Connection& connection = connections_.emplace_back(client);
+    connection.session.restraints.shut = [this, &connection]() -> net::Restraints::Reopen {
+      if (std::exchange(connection.is_shut, true)) return nullptr;
+      return [this, &connection] {
+        connection.is_shut = false;
+        send_what_fits(connection.client, now_);
+      };
+    };
+    return connection;
+  }
 
   void send_what_fits(Client& client, Instant at) {
     for (; !client.unsent.empty() && client.in_flight < client.kind.most_in_flight; client.unsent.pop_front()) {
       Call& call = *client.unsent.front();
       if (at >= call.made + kPatience) continue;
-      if (client.free.empty()) client.free.push_back(&connections_.emplace_back(client));
+      if (client.free.empty()) client.free.push_back(&connect(client));
       Connection& connection = *client.free.back();
-      if (const Instant opens = connection.session.shut_until; at < opens) {
-        events_.emplace(opens, [this, &client, opens] { send_what_fits(client, opens); });
-        return;
-      }
+      if (connection.is_shut) return;
       if (!client.kind.is_http2) client.free.pop_back();
       ++client.in_flight;
       call.sent = at;
       connection.unread.push_back(&call);
       if (connection.unread.size() > 1) continue;
-      events_.emplace(std::max(at, connection.session.rests_until),
+      events_.emplace(std::max(at, connection.session.restraints.rests_until),
                       [this, &connection] { ready_.push_back(&connection); });
     }
   }

@@ -41,6 +41,7 @@ struct Crowd {
 class HeldBack : public testing::TestWithParam<Crowd> {};
 INSTANTIATE_TEST_SUITE_P(Overload, HeldBack,
                          testing::Values(Crowd{"Channels", CrowdedNode::channels(1'000)},
+                                         Crowd{"FewChannels", CrowdedNode::channels(12)},
                                          Crowd{"SmallPools", CrowdedNode::pools(1'000, 1)},
                                          Crowd{"LargePools", CrowdedNode::pools(64, 16)}),
                          [](const auto& test) { return test.param.name; });
@@ -64,8 +65,7 @@ TEST_P(HeldBack, AllIsWellSoonAfterTheOverload) {
   node.offer(crowd, Urgency::kOrdinary, 3, 0s, 2s);
   node.offer(crowd, Urgency::kOrdinary, 0.5, 2s, 6s);
   node.run();
-  const Duration recovery = GetParam().callers.is_http2 ? 3500ms : 1000ms;
-  EXPECT_LT(slowest_ms(node.made(Urgency::kOrdinary, 2s + recovery, 6s)), 10);
+  EXPECT_LT(slowest_ms(node.made(Urgency::kOrdinary, 3s, 6s)), 10);
 }
 
 // Reading all of these calls would leave no time for any.
@@ -95,6 +95,17 @@ TEST(Overload, MatchingCallsThatShareChannelsWithTripsAreLateButServed) {
   node.offer(offer_trips(node, CrowdedNode::channels(1'000), 3), Urgency::kMatching, 0.1, 0s, kLength);
   node.run();
   EXPECT_LT(slowest_ms(node.made(Urgency::kMatching, 0s, kLength)), 150);
+}
+
+TEST(Overload, AChannelThatMixesTheKindsIsNeverShutAndInTheEndSparesNoOther) {
+  CrowdedNode node;
+  const size_t dispatch = node.add(CrowdedNode::channels(1));
+  for (const Urgency urgency : {Urgency::kMatching, Urgency::kOrdinary}) node.offer(dispatch, urgency, 0.01, 0s, 13s);
+  node.offer(node.add(CrowdedNode::channels(1'000)), Urgency::kOrdinary, 4, 11s, 13s);
+  node.run();
+  const std::vector<Call> trips = node.made(Urgency::kOrdinary, 12s, 12'700ms);
+  EXPECT_GT(std::ranges::count(trips, Instant::max(), &Call::sent), trips.size() / 3);
+  EXPECT_LT(slowest_ms(node.made(Urgency::kMatching, 0s, 13s)), 150);
 }
 
 // HAProxy gives a matching call 80 ms.

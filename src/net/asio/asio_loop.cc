@@ -78,19 +78,6 @@ void AsioLoop::give_back(std::string buffer) {
   buffers_.push_back(std::move(buffer));
 }
 
-void AsioLoop::count_read(Instant previous_read) {
-  ++reads_in_round_;
-  if (previous_read <= round_start_) ++first_reads_;
-}
-
-std::optional<size_t> AsioLoop::end_round() {
-  const bool goes_on = std::exchange(first_reads_, 0) >= kReadsOfAFullTurn || waiters_.needs_several_turns();
-  is_round_long_ = goes_on && now() - round_start_ > kLongRound;
-  if (goes_on) return std::nullopt;
-  round_start_ = now();
-  return std::exchange(reads_in_round_, 0);
-}
-
 void AsioLoop::run() {
   mailbox_->claim_this_thread();
   const auto keep_running = asio::make_work_guard(*io_);

@@ -10,6 +10,7 @@
 #include "net/asio/turn_queue.h"
 #include "net/loop.h"
 #include "net/napper.h"
+#include "net/overload/rounds.h"
 #include "net/security.h"
 
 namespace kestrel::net {
@@ -53,16 +54,13 @@ class AsioLoop final : public Loop {
 
   void flush() override;
   void hold_writes(bool is_held) override { are_writes_held_ = is_held; }
-  std::optional<size_t> end_round() override;
-  void count_read(Instant previous_read);
+  std::optional<size_t> end_round() override { return rounds_.end_turn(now(), waiters_.needs_several_turns()); }
 
-  // Sockets are read in the order in which they became ready, so thousands with one call each hold up all others.
-  // While a round is long, those wait here before they read on, and only so many do that in each turn.
-  bool is_round_long() const { return is_round_long_; }
+  Rounds& rounds() { return rounds_; }
+  // For these two see Rounds.
   void wait_for_turn(size_t last_read_bytes, Callback<void()> read_on) {
-    waiters_.add(std::move(read_on), 1 + last_read_bytes / kBytesOfAWaiter);
+    waiters_.add(std::move(read_on), 1 + last_read_bytes / Rounds::kBytesOfAWaiter);
   }
-  // A TLS handshake takes as long as dozens of calls, so a crowd of them waits here too.
   void wait_to_shake_hands(Callback<void()> begin) { handshakes_.add(std::move(begin)); }
 
   // Has the wire write at the end of this turn, or at a flush() before that.
@@ -83,17 +81,6 @@ class AsioLoop final : public Loop {
   void close();
 
  private:
-  // Asio takes 128 events from each poll, and a few are not reads.
-  static constexpr size_t kReadsOfAFullTurn = 120;
-
-  // A matching call can wait out one such round and the next.
-  static constexpr Duration kLongRound = 100ms;
-  // Fewer, so that the sockets that are ready dwindle.
-  static constexpr size_t kWaitersInATurn = 64;
-  // One whose reads are longer counts as several.
-  static constexpr size_t kBytesOfAWaiter = 1024;
-  static constexpr size_t kHandshakesInATurn = 4;
-
   void set_alarm(Instant due);
   void run_due_timers();
 
@@ -109,13 +96,9 @@ class AsioLoop final : public Loop {
   bool are_writes_held_ = false;
   std::vector<std::string> buffers_;
   Napper napper_;
-  Instant round_start_;
-  size_t reads_in_round_ = 0;
-  // In this turn, of connections that the round had not read.
-  size_t first_reads_ = 0;
-  bool is_round_long_ = false;
-  TurnQueue waiters_{*io_, kWaitersInATurn};
-  TurnQueue handshakes_{*io_, kHandshakesInATurn};
+  Rounds rounds_;
+  TurnQueue waiters_{*io_, Rounds::kWaitersInATurn};
+  TurnQueue handshakes_{*io_, Rounds::kHandshakesInATurn};
   std::unique_ptr<ConnectionPool> pool_;
 };
 

@@ -10,6 +10,8 @@ namespace {
 constexpr uint32_t kMaxHeaderBytes = 64 << 10;
 // The most that a grpc-timeout has digits for.
 constexpr int64_t kLongestTimeoutMs = 99'999'999;
+// An overloaded node is silent on a channel that it has shut, and a stock client waits for it.
+constexpr Duration kLongestShut = 20s;
 
 }  // namespace
 
@@ -51,7 +53,10 @@ void GrpcConnection::send(const Request& request, Duration timeout, Done done) {
 }
 
 void GrpcConnection::give_up(int32_t stream) {
-  if (loop().now() - std::max(last_read(), busy_since_) >= kLongestSilence) retired_ = true;
+  const bool is_shut =
+      nghttp2_session_get_remote_settings(session_.get(), NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS) == 0;
+  const Duration silence = loop().now() - std::max(last_read(), busy_since_);
+  if (silence >= (is_shut ? kLongestShut : kLongestSilence)) retired_ = true;
   nghttp2_submit_rst_stream(session_.get(), NGHTTP2_FLAG_NONE, stream, NGHTTP2_CANCEL);
   write_soon();
   finish(stream, error(Code::kDeadlineExceeded, "{} did not answer in time", address_.url()));

@@ -5,6 +5,7 @@
 #include <boost/beast/http/status.hpp>
 
 #include "net/cors.h"
+#include "net/gzip.h"
 
 namespace kestrel::net {
 namespace {
@@ -87,14 +88,18 @@ void Http1Server::take_header() {
 }
 
 Result<> Http1Server::make_room_for_body() {
-  if (parser_->is_encoded) return error(Code::kUnimplemented, "compressed requests are not supported; send identity");
+  if (!parser_->encoding.empty()) {
+    const Result<bool> compressed = is_compressed("Content-Encoding", parser_->encoding);
+    if (!compressed) return error_of(compressed);
+    ticket_.is_compressed = *compressed;
+  }
   const uint64_t size = parser_->content_length().value_or(0);
   const uint64_t reserved = ticket_.granted == Access::kNode ? size : std::min(size, kFirstBodyBytes);
   return hold_body(size, reserved).map([&] { parser_->message.body.reserve(reserved); });
 }
 
 Result<> Http1Server::hold_body(size_t size, size_t capacity) {
-  if (Result<> fits = ServerConnection::check_body_size(size, ticket_); !fits) return fits;
+  if (Result<> fits = ticket_.check_body_size(size); !fits) return fits;
   return connection_.hold_input(capacity, ticket_.granted);
 }
 

@@ -9,6 +9,8 @@ constexpr uint32_t kStreamWindowBytes = 4 << 20;
 constexpr int32_t kConnectionWindowBytes = 1 << 30;
 // Short, since a small message can get ahead of a large one only between writes.
 constexpr size_t kWriteBytes = size_t{128} << 10;
+constexpr std::string_view kEmptySettings{"\0\0\0\4\0\0\0\0\0", 9};
+constexpr std::string_view kNoStreamsSettings{"\0\0\6\4\0\0\0\0\0\0\3\0\0\0\0", 15};
 
 Events& events_of(void* user_data) { return *static_cast<Events*>(user_data); }
 std::string_view text(const uint8_t* bytes, size_t size) { return {reinterpret_cast<const char*>(bytes), size}; }
@@ -99,12 +101,22 @@ Result<> Session::receive(std::string_view bytes) {
   return error(Code::kInvalidArgument, "malformed HTTP/2: {}", nghttp2_strerror(static_cast<int>(outcome)));
 }
 
+// If nghttp2 knew of this limit, it would reset the streams that cross it, and end the connection for a later one. So
+// it gets an empty frame, whose acknowledgement it then expects, and send() fills that in.
+void Session::ask_for_no_streams() { nghttp2_submit_settings(session_, NGHTTP2_FLAG_NONE, nullptr, 0); }
+
+void Session::limit_streams(uint32_t most) {
+  const nghttp2_settings_entry limit{NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, most};
+  nghttp2_submit_settings(session_, NGHTTP2_FLAG_NONE, &limit, 1);
+}
+
 void Session::send(std::string& out) {
   while (out.size() < kWriteBytes) {
     const uint8_t* bytes = nullptr;
     const ssize_t size = nghttp2_session_mem_send(session_, &bytes);
     if (size <= 0) return;
-    out.append(text(bytes, size));
+    const std::string_view frame = text(bytes, size);
+    out.append(frame == kEmptySettings ? kNoStreamsSettings : frame);
   }
 }
 

@@ -70,6 +70,9 @@ class Session {
   Result<> receive(std::string_view bytes);
   // Appends frames to `out` until there are none, or it is long enough for one write.
   void send(std::string& out);
+  // Tells the peer to open no stream until the limit is set again. Those that it opens all the same are taken.
+  void ask_for_no_streams();
+  void limit_streams(uint32_t most);
   bool wants_to_send() const { return nghttp2_session_want_write(session_) != 0; }
   bool is_over() const { return nghttp2_session_want_read(session_) == 0 && !wants_to_send(); }
 

@@ -7,6 +7,7 @@
 
 #include "net/cors.h"
 #include "net/grpc.h"
+#include "net/gzip.h"
 #include "net/health.h"
 
 namespace kestrel::net {
@@ -26,7 +27,6 @@ constexpr Duration kWatchPeriod = 250ms;
 // One byte can repeat a field of 4 KiB. A stranger's headers may take this many times its bytes, after a start.
 constexpr size_t kMostHeaderGrowth = 32;
 constexpr size_t kFirstHeaderBytes = size_t{256} << 10;
-constexpr int32_t kFirstStream = 1;
 
 int32_t id_of(const Ticket& ticket) { return static_cast<int32_t>(ticket.call); }
 
@@ -42,23 +42,21 @@ size_t Http2Server::on_bytes(std::string_view bytes) {
   if (bytes.empty()) return 0;
   unframed_bytes_ += bytes.size();
   if (const Result<> received = session_.receive(bytes); !received) connection_.close(received.error().message);
-  if (!is_shut_ && connection_.shut_until() > connection_.last_read()) shut_for_a_while();
   if (session_.wants_to_send()) connection_.write_soon();
   return bytes.size();
 }
 
-void Http2Server::shut_for_a_while() {
+Restraints::Reopen Http2Server::shut() {
+  if (is_shut_) return nullptr;
   set_shut(true);
-  connection_.loop().at(connection_.shut_until(), [this, alive = connection_.weak_from_this()] {
+  return [this, alive = connection_.weak_from_this()] {
     if (const auto connection = alive.lock()) set_shut(false);
-  });
+  };
 }
 
 void Http2Server::set_shut(bool is_shut) {
   is_shut_ = is_shut;
-  const nghttp2_settings_entry limit{NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS,
-                                     static_cast<uint32_t>(is_shut ? 0 : kMostUnanswered)};
-  nghttp2_submit_settings(session_.get(), NGHTTP2_FLAG_NONE, &limit, 1);
+  is_shut ? session_.ask_for_no_streams() : session_.limit_streams(kMostUnanswered);
   connection_.write_soon();
 }
 
@@ -123,13 +121,19 @@ void Http2Server::on_field(int32_t /*id*/, std::string_view name, std::string_vi
     request.headers.add(name, stream.grpc_type.value_or(value));
   } else if (name.starts_with("grpc-")) {
     take_grpc_field(stream, name, value);
-  } else if (name == "content-encoding" && value != "identity") {
-    stream.flaw = Error{Code::kUnimplemented, "compressed requests are not supported; send identity"};
+  } else if (name == "content-encoding") {
+    stream.ticket.is_compressed = take_encoding(stream, name, value);
   } else if (name == "content-length") {
     stream.content_length = parse_unsigned(value).value_or(0);
   } else if (!name.starts_with(':') && name != "te" && name != "user-agent") {
     request.headers.add(name, value);
   }
+}
+
+bool Http2Server::take_encoding(Stream& stream, std::string_view name, std::string_view value) {
+  const Result<bool> compressed = is_compressed(name, value);
+  if (!compressed) stream.flaw = compressed.error();
+  return compressed.value_or(false);
 }
 
 void Http2Server::take_grpc_field(Stream& stream, std::string_view name, std::string_view value) {
@@ -142,11 +146,7 @@ void Http2Server::take_grpc_field(Stream& stream, std::string_view name, std::st
     stream.flaw =
         error(Code::kInvalidArgument, "grpc-timeout is '{}'; send one like 300m", value.substr(0, 40)).value();
   } else if (name == "grpc-encoding") {
-    stream.may_be_compressed = value == "gzip" || value == "deflate";
-    if (stream.may_be_compressed || value == "identity") return;
-    stream.flaw = error(Code::kUnimplemented, "grpc-encoding is '{}'; send one of {}", value.substr(0, 40),
-                        grpc::kAcceptedEncodings)
-                      .value();
+    stream.may_be_compressed = take_encoding(stream, name, value);
   }
 }
 
@@ -156,16 +156,10 @@ void Http2Server::on_frame(const nghttp2_frame& frame) {
   if (is_ping_answer) take_ping_answer(std::bit_cast<uint64_t>(frame.ping.opaque_data));
   if (frame.hd.type == NGHTTP2_RST_STREAM) watch_window();
   if (frame.hd.type == NGHTTP2_WINDOW_UPDATE && frame.hd.stream_id == 0) window_doubted_at_.reset();
-  const bool acknowledges = frame.hd.type == NGHTTP2_SETTINGS && (frame.hd.flags & NGHTTP2_FLAG_ACK) != 0;
-  are_settings_acknowledged_ |= acknowledges;
-  Stream* stream = find(acknowledges ? kFirstStream : frame.hd.stream_id);
+  Stream* stream = find(frame.hd.stream_id);
   if (stream == nullptr) return;
   stream->has_whole_request |= http2::ends_stream(frame);
   if (stream->stage == Stage::kHeader && frame.hd.type == NGHTTP2_HEADERS) take_header(*stream);
-  // nginx ends no answer while it owes the acknowledgement, and its short try may run out in between. After a
-  // refusal, it sends the one that it owes to the next node, which breaks that connection.
-  const bool may_go_elsewhere = stream->ticket.short_try_ms || stream->ticket.needs_readiness;
-  if (may_go_elsewhere && id_of(stream->ticket) == kFirstStream && !are_settings_acknowledged_) return;
   if (stream->stage == Stage::kBody && stream->has_whole_request) take_request(*stream);
 }
 
@@ -224,7 +218,7 @@ void Http2Server::take_header(Stream& stream) {
 
 Result<> Http2Server::check_body_size(const Stream& stream, size_t size) {
   const size_t prefix = stream.grpc_type ? std::min(size, grpc::kPrefixBytes) : 0;
-  return ServerConnection::check_body_size(size - prefix, stream.ticket);
+  return stream.ticket.check_body_size(size - prefix);
 }
 
 void Http2Server::on_data(int32_t id, std::string_view bytes) {
@@ -273,7 +267,6 @@ void Http2Server::write(const Ticket& ticket, Response response) {
   if (stream == nullptr) return;  // The caller has cancelled it.
   stream->stage = Stage::kResponse;
   if (ticket.origin != nullptr) add_sharing_fields(response.headers, *ticket.origin);
-  if (response.is_for_balancer) stream->grpc_type.reset();
   if (!stream->grpc_type) {
     write_plain(*stream, response);
     if (!ticket.head_only) stream->response.bytes = std::move(response.body);
@@ -320,7 +313,7 @@ void Http2Server::write_grpc_error(Stream& stream, Error error) {
     return;
   }
   fields.add_fixed(":status", "200").add_fixed("content-type", grpc::kType);
-  submit(stream, fields.add_fixed("grpc-accept-encoding", grpc::kAcceptedEncodings).add_all(trailers), false);
+  submit(stream, fields.add_fixed("grpc-accept-encoding", kAcceptedEncodings).add_all(trailers), false);
 }
 
 void Http2Server::submit(Stream& stream, const http2::Fields& fields, bool has_body) {

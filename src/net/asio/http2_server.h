@@ -28,6 +28,9 @@ class Http2Server final : public Protocol, private http2::Events {
   void go_away() override;
   void say_farewell() override;
 
+  // See Restraints::shut.
+  Restraints::Reopen shut();
+
  private:
   enum class Stage { kHeader, kBody, kHandler, kWatching, kResponse };
   // A GOAWAY is announced first, so that calls which are already on their way are still taken.
@@ -65,8 +68,8 @@ class Http2Server final : public Protocol, private http2::Events {
   ssize_t fill_body(int32_t id, std::span<uint8_t> room, uint32_t& flags) override;
 
   Stream* find(int32_t id);
+  static bool take_encoding(Stream& stream, std::string_view name, std::string_view value);
   static void take_grpc_field(Stream& stream, std::string_view name, std::string_view value);
-  void shut_for_a_while();
   void set_shut(bool is_shut);
   void watch_window();
   void take_ping_answer(uint64_t id);
@@ -100,7 +103,6 @@ class Http2Server final : public Protocol, private http2::Events {
   size_t output_bytes_ = 0;
   // When a stream was reset with the connection's window shut, if that has not opened since.
   std::optional<Instant> window_doubted_at_;
-  bool are_settings_acknowledged_ = false;
   bool is_shut_ = false;
   Farewell farewell_ = Farewell::kNone;
   http2::Session session_;

@@ -38,11 +38,14 @@ class Parser final : public boost::beast::http::basic_parser<std::is_same_v<Mess
   // From kCallHeader, or 0.
   uint64_t call = 0;
   bool expects_continue = false;
-  bool is_encoded = false;
+  // From a request's Content-Encoding.
+  std::string encoding;
 
  private:
   using Text = boost::beast::string_view;
   using Field = boost::beast::http::field;
+
+  static constexpr size_t kLongestEncoding = 15;
 
   static std::string_view view(Text text) { return {text.data(), text.size()}; }
   // A client that is set to use a proxy sends the whole URL.
@@ -69,9 +72,10 @@ class Parser final : public boost::beast::http::basic_parser<std::is_same_v<Mess
     }
     // Fields about this one hop are left out, so that a message can be passed on as it is.
     if (field == Field::content_length || field == Field::transfer_encoding || field == Field::connection) return;
-    if (field == Field::content_encoding) is_encoded = value != "identity";
     if (field == Field::expect) {
       expects_continue = true;
+    } else if (field == Field::content_encoding && std::is_same_v<Message, Request>) {
+      encoding = view(value).substr(0, kLongestEncoding);
     } else if (equal_ignoring_case(view(name), kCallHeader)) {
       call = parse_unsigned(view(value)).value_or(0);
     } else {

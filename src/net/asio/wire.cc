@@ -103,7 +103,7 @@ void Wire::read() {
     if (tls_) count += take_further_records(filled_ + count);
     filled_ += count;
     moved_ += count;
-    loop_.count_read(std::exchange(last_read_, loop_.now()));
+    loop_.rounds().count_read(std::exchange(last_read_, loop_.now()));
     reading_ = false;
     resume_reading();
   };

@@ -8,9 +8,6 @@
 
 namespace kestrel::net {
 
-// Marks a request whose response may overtake earlier ones, and comes back on that response.
-constexpr std::string_view kCallHeader = "Kestrel-Call";
-
 // After an outage TCP may back off for minutes, where a new connection would get through at once.
 constexpr Duration kLongestSilence = 1s;
 

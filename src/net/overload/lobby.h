@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -24,9 +25,22 @@ class Lobby {
   static constexpr Duration kLongestPlainWait = 5s;
   // Among fewer, a caller that has ended its side may still be waiting to read, as a shell script does.
   static constexpr size_t kCrowd = 128;
+  // While sockets wait here, new ones are accepted only this often. Waking for each would cost more than all the rest.
+  static constexpr Duration kReviewPeriod = 2ms;
+
+  // All the I/O that it needs.
+  struct Sockets {
+    // Copies the first bytes, and leaves them to be read.
+    std::function<size_t(int, std::span<char>)> peek;
+    // Whether the caller has ended its side, which a reset does too.
+    std::function<bool(int)> has_ended;
+    std::function<bool(int)> is_reset;
+    std::function<void(int)> close;
+  };
 
   // `let_in` takes the socket over.
-  Lobby(std::vector<std::string> urgent_paths, std::function<bool()> has_room, std::function<void(int)> let_in);
+  Lobby(Sockets sockets, std::vector<std::string> urgent_paths, std::function<bool()> has_room,
+        std::function<void(int)> let_in);
   Lobby(const Lobby&) = delete;
   ~Lobby();
 
@@ -48,6 +62,7 @@ class Lobby {
   void let_in_older(std::deque<Waiting>& queue, Instant than);
   void let_in_unless_gone(int socket);
 
+  Sockets sockets_;
   std::vector<std::string> urgent_paths_;
   std::function<bool()> has_room_;
   std::function<void(int)> let_in_;

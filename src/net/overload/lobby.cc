@@ -1,13 +1,9 @@
-#include "net/asio/lobby.h"
-
-#include <poll.h>
-#include <sys/socket.h>
-#include <unistd.h>
+#include "net/overload/lobby.h"
 
 #include <algorithm>
 #include <array>
 
-#include "net/asio/wire.h"
+#include "net/http.h"
 
 namespace kestrel::net {
 namespace {
@@ -26,8 +22,12 @@ bool is_larger_than_a_trip(std::string_view start) {
 
 }  // namespace
 
-Lobby::Lobby(std::vector<std::string> urgent_paths, std::function<bool()> has_room, std::function<void(int)> let_in)
-    : urgent_paths_(std::move(urgent_paths)), has_room_(std::move(has_room)), let_in_(std::move(let_in)) {}
+Lobby::Lobby(Sockets sockets, std::vector<std::string> urgent_paths, std::function<bool()> has_room,
+             std::function<void(int)> let_in)
+    : sockets_(std::move(sockets)),
+      urgent_paths_(std::move(urgent_paths)),
+      has_room_(std::move(has_room)),
+      let_in_(std::move(let_in)) {}
 
 Lobby::~Lobby() {
   while (close_oldest()) {
@@ -58,15 +58,14 @@ void Lobby::let_all_in() {
 bool Lobby::close_oldest() {
   std::deque<Waiting>& queue = !plain_.empty() ? plain_ : !unknown_.empty() ? unknown_ : unseen_;
   if (queue.empty()) return false;
-  close(queue.front().socket);
+  sockets_.close(queue.front().socket);
   queue.pop_front();
   return true;
 }
 
 void Lobby::take_first_look(const Waiting& one) {
   std::array<char, 1024> buffer;
-  const ssize_t count = recv(one.socket, buffer.data(), buffer.size(), MSG_PEEK | MSG_DONTWAIT);
-  const std::string_view start{buffer.data(), static_cast<size_t>(std::max<ssize_t>(count, 0))};
+  const std::string_view start{buffer.data(), sockets_.peek(one.socket, buffer)};
   const std::string_view target = start.substr(start.find(' ') + 1);
   const bool is_urgent = start.starts_with("PRI ") || start.find(kCallHeader) != std::string_view::npos ||
                          std::ranges::count(urgent_paths_, target.substr(0, target.find_first_of(" ?"))) > 0;
@@ -75,13 +74,8 @@ void Lobby::take_first_look(const Waiting& one) {
 }
 
 void Lobby::let_in_unless_gone(int socket) {
-  // A reset is reported whatever is asked for.
-  pollfd state{.fd = socket, .events = static_cast<int16_t>(size() >= kCrowd ? POLLRDHUP : 0)};
-  if (poll(&state, 1, 0) > 0) {
-    close(socket);
-  } else {
-    let_in_(socket);
-  }
+  const bool is_gone = size() >= kCrowd ? sockets_.has_ended(socket) : sockets_.is_reset(socket);
+  is_gone ? sockets_.close(socket) : let_in_(socket);
 }
 
 }  // namespace kestrel::net

@@ -1,0 +1,49 @@
+#include "net/asio/tcp_state.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+namespace kestrel::net::tcp {
+namespace {
+
+// A reset is reported whatever is asked for.
+bool reports(int socket, int16_t events) {
+  pollfd state{.fd = socket, .events = events};
+  return poll(&state, 1, 0) > 0;
+}
+
+size_t peek(int socket, std::span<char> room) {
+  return std::max<ssize_t>(recv(socket, room.data(), room.size(), MSG_PEEK | MSG_DONTWAIT), 0);
+}
+
+}  // namespace
+
+size_t undelivered_bytes(int socket) {
+  int bytes = 0;
+  return ioctl(socket, TIOCOUTQ, &bytes) == 0 ? bytes : 0;
+}
+
+bool is_open(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_state != TCP_CLOSE;
+}
+
+bool has_ended(int socket) { return reports(socket, POLLRDHUP); }
+
+void limit_unsent(int socket, size_t bytes) {
+  const int limit = static_cast<int>(bytes);
+  setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &limit, sizeof limit);
+}
+
+Lobby::Sockets lobby_sockets() {
+  return {.peek = peek,
+          .has_ended = has_ended,
+          .is_reset = [](int socket) { return reports(socket, 0); },
+          .close = [](int socket) { close(socket); }};
+}
+
+}  // namespace kestrel::net::tcp

@@ -1,0 +1,22 @@
+// What the kernel knows of a connected socket. Nothing here waits.
+#pragma once
+
+#include <cstddef>
+
+#include "net/overload/lobby.h"
+
+namespace kestrel::net::tcp {
+
+// Written, and not yet taken by the peer's TCP.
+size_t undelivered_bytes(int socket);
+// False once the peer has answered with a reset.
+bool is_open(int socket);
+// Whether the peer has ended its side, or reset the connection.
+bool has_ended(int socket);
+// Limits what the kernel takes beyond what it can send. 0 lifts the limit.
+void limit_unsent(int socket, size_t bytes);
+
+// The real sockets, for a Lobby.
+Lobby::Sockets lobby_sockets();
+
+}  // namespace kestrel::net::tcp

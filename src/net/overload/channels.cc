@@ -1,0 +1,52 @@
+#include "net/overload/channels.h"
+
+#include <algorithm>
+
+namespace kestrel::net {
+namespace {
+
+constexpr Duration kMixingRemembered = 10s;
+constexpr size_t kReviewsToOpenAll = 64;
+
+}  // namespace
+
+void Channels::note_matching(Restraints& channel, Instant now) {
+  if (!std::exchange(channel.has_brought_matching, true) && channel.has_brought_trips) last_found_mixing_ = now;
+}
+
+void Channels::note_trip(Restraints& channel, Instant now) {
+  if (!std::exchange(channel.has_brought_trips, true) && channel.has_brought_matching) last_found_mixing_ = now;
+}
+
+void Channels::begin_rest(Restraints& channel, Duration longest, Instant now) {
+  last_rest_end_ = std::clamp(last_rest_end_ + kReadingGap, now, now + kLongestRest);
+  channel.rests_until = std::min(last_rest_end_, now + longest);
+}
+
+void Channels::note_refusal(Restraints& channel, Instant now) {
+  if (answers_ >= kAnswersForAFreeRefusal) {
+    answers_ -= kAnswersForAFreeRefusal;
+    return;
+  }
+  // While channels keep turning out to mix the kinds, any may bring a matching call next.
+  if (channel.has_brought_matching || last_found_mixing_ > now - kMixingRemembered) return;
+  if (shut_.empty()) {
+    reviewed_ = now;
+    most_shut_ = 0;
+    openings_due_ = 0;
+  }
+  if (Restraints::Reopen reopen = channel.shut()) shut_.push_back(std::move(reopen));
+}
+
+void Channels::review(bool is_short_of_work, Instant now) {
+  const Duration passed = now - std::exchange(reviewed_, now);
+  most_shut_ = std::max(most_shut_, shut_.size());
+  const size_t wanted = is_short_of_work ? 1 + most_shut_ / kReviewsToOpenAll : 0;
+  openings_due_ += static_cast<double>(wanted) + to_seconds(passed * std::ssize(shut_)) / to_seconds(kShutTime);
+  for (; openings_due_ >= 1 && !shut_.empty(); shut_.pop_front()) {
+    shut_.front()();
+    --openings_due_;
+  }
+}
+
+}  // namespace kestrel::net

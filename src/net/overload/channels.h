@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+
+#include "net/overload/restraints.h"
+
+namespace kestrel::net {
+
+// Keeps the excess of one loop's HTTP/2 connections with their callers. Reading and refusing a call costs a third of
+// an answer, so refusals alone leave nothing at three times the capacity.
+//
+// While calls wait, a channel that brings trips rests between reads, so that its calls share packets. Once more than a
+// few trips are refused, each refusal also shuts its channel. Channels open again in turn, and sooner whenever the loop
+// runs short of work, so shutting too many costs nothing. A small limit on streams would not do: each call that times
+// out frees a stream for the next, so all would still be sent.
+class Channels {
+ public:
+  // With the queue's wait in an overload, this leaves a call half of the usual deadline.
+  static constexpr Duration kLongestRest = 100ms;
+  // Resting connections are read this far apart. So a few busy ones, such as a balancer's, hardly rest at all.
+  static constexpr Duration kReadingGap = 200us;
+  // On average, while the loop is busy. It is long, as a channel that opens brings all calls that have not timed out.
+  static constexpr Duration kShutTime = 2s;
+  static constexpr Duration kReviewPeriod = 5ms;
+  // So few refusals cost little, and let their callers try another node.
+  static constexpr int kAnswersForAFreeRefusal = 16;
+
+  void note_matching(Restraints& channel, Instant now);
+  void note_trip(Restraints& channel, Instant now);
+  void note_answer() { answers_ += answers_ < kMostAnswersSaved ? 1 : 0; }
+  void note_refusal(Restraints& channel, Instant now);
+  void begin_rest(Restraints& channel, Duration longest, Instant now);
+
+  // While this holds, call review() in each period.
+  bool has_shut_some() const { return !shut_.empty(); }
+  void review(bool is_short_of_work, Instant now);
+
+ private:
+  static constexpr int kMostAnswersSaved = 64 * kAnswersForAFreeRefusal;
+
+  Instant last_rest_end_;
+  // When a channel last turned out to bring both kinds of call.
+  Instant last_found_mixing_ = Instant::min();
+  int answers_ = 0;
+  // The first to be shut is first.
+  std::deque<Restraints::Reopen> shut_;
+  // Since none was.
+  size_t most_shut_ = 0;
+  Instant reviewed_;
+  double openings_due_ = 0;
+};
+
+}  // namespace kestrel::net

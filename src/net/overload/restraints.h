@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "base/callback.h"
+#include "base/clock.h"
+
+namespace kestrel::net {
+
+// How one connection is held back. The classes in this folder decide, with no I/O, and the connection obeys.
+struct Restraints {
+  using Reopen = Callback<void()>;
+
+  // After a read: nothing if the connection may read on, and else when it joins those that are read in turn.
+  std::optional<Instant> end_of_pause(Instant now, bool is_round_long, bool may_have_more) const {
+    if (rests_until > now) return may_have_more ? now : rests_until;
+    return yields && is_round_long ? std::optional{now} : std::nullopt;
+  }
+
+  // It is not read until then, so that its calls gather.
+  Instant rests_until;
+  // While reading takes all of the loop's time, it is read after those that do not yield.
+  bool yields = false;
+  // Its loop has all the plain HTTP/1.1 callers that it can use, so new ones should stay in the lobby.
+  bool is_among_too_many = false;
+
+  // The rest is for HTTP/2.
+  bool has_brought_trips = false;
+  bool has_brought_matching = false;
+  // Set by the connection. Allows its caller no new stream until the result is called, which is safe once the
+  // connection has ended too. Gives nothing if it is shut already.
+  Callback<Reopen()> shut;
+};
+
+}  // namespace kestrel::net
