@@ -5,3 +5,5 @@ add_executable(kestrel_bench ${sources} ${PROJECT_SOURCE_DIR}/src/cli/main.cc
 target_compile_definitions(kestrel_bench PRIVATE KESTREL_VERSION="${PROJECT_VERSION}")
 target_include_directories(kestrel_bench PRIVATE ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(kestrel_bench PRIVATE kestrel_experiments kestrel_cluster kestrel_proto kestrel_check kestrel_ingest kestrel_probes kestrel_query kestrel_sim kestrel_store kestrel_test_support CLI11::CLI11)
+
+add_test(NAME bench.counts COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/counts --programs ${CMAKE_BINARY_DIR})

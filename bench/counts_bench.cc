@@ -1,0 +1,143 @@
+// `kestrel_bench counts`: the work that bench/counts has Callgrind count. It is the same in every run.
+#include <tbb/global_control.h>
+#include <valgrind/callgrind.h>
+
+#include "bench/workload.h"
+#include "cli/command.h"
+#include "net/loop_thread.h"
+#include "overlay/labels.h"
+#include "query/engine.h"
+#include "snapshot/format.h"
+#include "tools/check/score/local_engine.h"
+#include "tools/sim/simulation.h"
+
+namespace kestrel::bench {
+namespace {
+
+constexpr uint64_t kSeed = 1;
+
+struct Options {
+  std::filesystem::path map;
+};
+
+// The first call of `work` warms up. The second is counted, and returns how many things it did.
+void count(std::string_view name, const std::function<size_t()>& work) {
+  work();
+  CALLGRIND_START_INSTRUMENTATION;
+  const std::string label = fmt::format("{} {}", name, work());
+  CALLGRIND_DUMP_STATS_AT(label.c_str());
+  CALLGRIND_STOP_INSTRUMENTATION;
+}
+
+// From unpacked fixes to each snapshot's weights.
+void count_probes(const map::Map& map) {
+  constexpr int64_t kStartMs = 1'800'000'000'000;
+  constexpr int kSeconds = 30;
+  const sim::Places places{map};
+  sim::World world{places, kSeed};
+  sim::PopulationOptions population{.threads = 1};
+  population.drivers = map.segments().size() / 30;
+  std::vector<std::vector<traffic::Fix>> fixes(size_t{2} * kSeconds);
+  const auto fleets = sim::split_into_fleets(population);
+  for (const sim::FleetOptions& options : fleets.front()) {
+    sim::Fleet fleet{world, options, kStartMs};
+    for (int64_t now_ms = kStartMs; std::vector<traffic::Fix> & of_second : fixes) {
+      std::vector<sim::Upload> uploads;
+      fleet.advance(now_ms += 1000, uploads);
+      for (const sim::Upload& upload : uploads) {
+        if (const auto fix = check::stored_fix(upload, now_ms)) of_second.push_back(*fix);
+      }
+    }
+  }
+  traffic::MapTraffic traffic{map, [](RegionId, const auto&) {}};
+  int64_t second = 0;
+  count("probe", [&] {
+    size_t probes = 0;
+    for (const int64_t last = second + kSeconds; second < last;) {
+      const std::vector<traffic::Fix>& batch = fixes[second++];
+      probes += batch.size();
+      traffic.advance(batch, kStartMs + 1000 * second);
+      if (second % 5 == 0) KESTREL_CHECK(!traffic.weights().empty());
+    }
+    return probes;
+  });
+}
+
+query::StagedPtr stage(const map::Map& map) {
+  const IdVector<SegmentId, map::Speed> speeds = Workload{map, kSeed}.speeds(0);
+  const auto snapshot = std::make_shared<snapshot::Snapshot>();
+  snapshot->manifest.set_id(1);
+  snapshot->manifest.set_version(snapshot::kManifestVersion);
+  query::Staged staged{snapshot};
+  overlay::Borders borders;
+  for (const RegionId region : map.regions()) {
+    const IdRange<SegmentId> segments = map.region(region).segments;
+    const auto layout = std::make_shared<const overlay::RegionLayout>(map, region);
+    const auto costs = customize(layout, std::span{&speeds[segments.first], segments.size()});
+    staged.costs.regions.add(costs);
+    staged.costs.labels.add(make_labels(std::make_shared<overlay::LabelLayout>(layout), costs));
+    borders.add(std::make_shared<const overlay::BorderCosts>(border_costs(*costs)));
+    snapshot->freshness.add({BootClock::now(), BootClock::now()});
+    std::set<Square> squares;
+    for (const SegmentId id : segments) squares.insert(Square::at(map.junction(map.segment(id).tail)));
+    std::vector<SquareFeed> feeds(squares.size());
+    std::ranges::transform(squares, feeds.begin(), [](Square square) { return SquareFeed{square}; });
+    snapshot::set_places(feeds, *snapshot->manifest.add_seals());
+  }
+  snapshot->index_places();
+  staged.costs.top = customize(std::make_shared<const overlay::TopLayout>(map), borders);
+  return std::make_shared<const query::Staged>(std::move(staged));
+}
+
+// From a request's protobuf bytes to its reply's.
+template <typename Response>
+void count_calls(std::string_view name, size_t calls, query::Engine& engine, const auto& draw) {
+  std::vector<std::string> bodies(2 * calls);
+  std::ranges::generate(bodies, [&] { return draw().SerializeAsString(); });
+  auto body = bodies.begin();
+  count(name, [&] {
+    size_t answered = 0;
+    for (const auto last = body + static_cast<ptrdiff_t>(calls); body != last; ++body) {
+      decltype(draw()) request;
+      KESTREL_CHECK(request.ParseFromString(*body));
+      engine.answer(request, query::Terms{.deadline = BootClock::now() + 1h},
+                    query::Done<Response>{[&](const Result<Response>& reply) {
+                      if (reply && !reply->SerializeAsString().empty()) ++answered;
+                    }});
+    }
+    KESTREL_CHECK(answered > calls * 9 / 10);
+    return calls;
+  });
+}
+
+int run(const Options& options) {
+  const tbb::global_control one_thread{tbb::global_control::max_allowed_parallelism, 1};
+  const map::Map map = map::Map::open(options.map);
+  count_probes(map);
+
+  query::Shelf shelf;
+  shelf.put(stage(map));
+  shelf.set_in_service(1);
+  const sim::Places places{map};
+  const sim::Demand demand{places};
+  const cluster::ViewSource views;
+  net::LoopThread thread{"calls"};
+  query::Engine engine{thread.loop(), shelf, views, 10min};
+  thread.run([&] {
+    Random random{kSeed};
+    count_calls<v1::MatrixResponse>("matching", 200, engine, [&] { return demand.matching(random); });
+    count_calls<v1::MatrixResponse>("trip", 1500, engine, [&] { return demand.travel_time(random); });
+    count_calls<v1::RouteResponse>("route", 1000, engine, [&] { return demand.route(random); });
+  });
+  thread.stop();
+  return cli::kExitOk;
+}
+
+void add_options(CLI::App& app, Options& options) {
+  app.add_option("--map", options.map, "A map from `kestrel map build`")->required();
+}
+
+const cli::Command kCounts{"counts", "Do the work that bench/counts counts", add_options, run};
+
+}  // namespace
+}  // namespace kestrel::bench
