@@ -29,15 +29,17 @@ struct Options {
 
 struct Phones {
   std::string name() const {
-    constexpr std::array kNames{"place only", "accuracy", "no heading", "heading"};
-    return fmt::format("{:2} m, {:10}", error_m, kNames[static_cast<size_t>(gives)]);
+    constexpr std::array kNames{"place only", "accuracy", "no heading", "heading", "wild heading"};
+    return fmt::format("{:2} m, {:12}", error_m, kNames[static_cast<size_t>(gives)]);
   }
 
   double error_m;
   Gives gives;
 };
-constexpr Phones kPhones[] = {{4, Gives::kHeading}, {15, Gives::kHeading}, {30, Gives::kHeading}, {4, Gives::kPlace},
-                              {15, Gives::kSpeed},  {15, Gives::kPlace},   {30, Gives::kAccuracy}};
+constexpr Phones kPhones[] = {{4, Gives::kHeading},     {15, Gives::kHeading},  {30, Gives::kHeading},
+                              {4, Gives::kPlace},       {15, Gives::kSpeed},    {15, Gives::kPlace},
+                              {30, Gives::kSpeed},      {30, Gives::kAccuracy}, {30, Gives::kPlace},
+                              {15, Gives::kWildHeading}};
 
 // The last of some fixes, with up to `trail` of those before it.
 v1::Point point_of(std::span<const match::Fix> fixes, size_t trail) {

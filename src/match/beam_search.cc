@@ -38,6 +38,7 @@ constexpr float kDetourMPerS = 1.5F;
 constexpr float kTurnedFit = 0.5F;
 
 // These bound the search. Errors are standard deviations.
+constexpr float kWideGapS = 90;
 constexpr float kSlackErrors = 1.5F;
 constexpr float kFarthestErrors = 5;
 constexpr float kSettledMissCost = 4;
@@ -75,9 +76,11 @@ void BeamSearch::start(const Sighting& sighting) {
   if (lineage_ != nullptr) lineage_->start_fix();
 }
 
+template <bool kGrows>
 void BeamSearch::expect(const Forecast& forecast) {
   forecast_ = forecast;
-  if (growing_ != nullptr) {
+  if (kGrows) {
+    most_taken_ = breadth_.pieces * static_cast<size_t>(square(std::clamp(sighting_.elapsed_s / kWideGapS, 1.F, 5.F)));
     forecast_.travel_variance = std::min(forecast.travel_variance, kMostTravelVariance);
     squeeze_ = std::sqrt(kMostTravelVariance / std::max(forecast.travel_variance, kMostTravelVariance));
     pieces_queued_ += frontier_.size();
@@ -92,14 +95,21 @@ void BeamSearch::expect(const Forecast& forecast) {
 
 KESTREL_HOT_PATH void BeamSearch::follow_roads(std::span<const Hypothesis> parents, const Forecast& forecast,
                                                float extra_cost, Account account) {
-  expect(forecast);
+  growing_ == nullptr ? drive_from<false>(parents, forecast, extra_cost, account)
+                      : drive_from<true>(parents, forecast, extra_cost, account);
+}
+
+template <bool kGrows>
+void BeamSearch::drive_from(std::span<const Hypothesis> parents, const Forecast& forecast, float extra_cost,
+                            Account account) {
+  expect<kGrows>(forecast);
   const float farthest_m = forecast.travel_m +
                            kFarthestErrors * std::sqrt(forecast.travel_variance + forecast_.step_variance()) +
                            sighting_.error_m;
   for (const Hypothesis& parent : parents) {
     const float cost = parent.cost + extra_cost;
     if (cost > limit_) break;
-    if (!parent.spot.piece.valid()) continue;
+    if (kGrows && !parent.spot.piece.valid()) continue;
     const Piece& piece = graph_[parent.spot.piece];
     const Belief belief = parent.belief.predicted(forecast_);
     const Vec place = sighting_.frame.to_metres(piece.start) + piece.direction() * parent.spot.along_m;
@@ -107,11 +117,11 @@ KESTREL_HOT_PATH void BeamSearch::follow_roads(std::span<const Hypothesis> paren
     if (chord_m > farthest_m) continue;
     origins_.push_back({parent.spot, belief, place, chord_m, fit_cost(piece)});
     const auto origin = static_cast<uint32_t>(origins_.size() - 1);
-    const Lineage::Way way = lineage_ != nullptr ? lineage_->set_out(&parent - parents.data(), account) : 0;
-    visit({cost, cost, -parent.spot.along_m, parent.spot.piece, Turns{}, origin, way});
+    const Lineage::Way way = kGrows && lineage_ != nullptr ? lineage_->set_out(&parent - parents.data(), account) : 0;
+    visit<kGrows>({cost, cost, -parent.spot.along_m, parent.spot.piece, Turns{}, origin, way});
   }
   while (const std::optional<Reach> reach = next_reach()) {
-    if (reach->bound <= limit_ && first_visit(reach->piece)) visit(*reach);
+    if (reach->bound <= limit_ && first_visit<kGrows>(reach->piece)) visit<kGrows>(*reach);
   }
 }
 
@@ -132,13 +142,6 @@ Spot BeamSearch::spot_at(map::Position position) {
   return graph_.spot_at(position);
 }
 
-[[gnu::noinline]] void BeamSearch::grow_beyond(PieceId last) {
-  growing_->grow_beyond(last);
-  if (graph_.size() <= visits_.size()) return;
-  visits_.resize(std::bit_ceil(graph_.size()));
-  visit_mask_ = visits_.size() - 1;
-}
-
 std::optional<BeamSearch::Reach> BeamSearch::next_reach() {
   if (++taken_ > breadth_.pieces) return std::nullopt;
   if (!is_heap_) return taken_ <= frontier_.size() ? std::optional{frontier_[taken_ - 1]} : std::nullopt;
@@ -149,20 +152,24 @@ std::optional<BeamSearch::Reach> BeamSearch::next_reach() {
   return cheapest;
 }
 
+template <bool kGrows>
 bool BeamSearch::first_visit(PieceId piece) {
-  Visit& slot = visits_[piece.value & visit_mask_];
+  if (kGrows && piece.value >= visits_.size()) visits_.resize(std::bit_ceil(graph_.size()));
+  Visit& slot = visits_[kGrows ? piece.value : piece.value % kVisitSlots];
   if (slot.search == search_ && slot.piece == piece) return false;
   slot = {piece, search_};
   return true;
 }
 
+template <bool kGrows>
 void BeamSearch::visit(const Reach& reach) {
   const Piece& piece = graph_[reach.piece];
   const Vec start = sighting_.frame.to_metres(piece.start);
-  if (!place_on(reach, start)) branch(reach, start + piece.direction() * piece.length_m);
+  if (!place_on<kGrows>(reach, start)) branch<kGrows>(reach, start + piece.direction() * piece.length_m);
 }
 
 // Offers the likeliest place on a piece.
+template <bool kGrows>
 bool BeamSearch::place_on(const Reach& reach, Vec start) {
   const Piece& piece = graph_[reach.piece];
   const Origin& origin = origins_[reach.origin];
@@ -172,15 +179,14 @@ bool BeamSearch::place_on(const Reach& reach, Vec start) {
 
   const Vec direction = piece.direction();
   float expected_m = forecast_.travel_m - reach.driven_m;
-  if (squeeze_ < 1) [[unlikely]]
-    expected_m -= (1 - squeeze_) * (expected_m + (start + origin.belief.bias).dot(direction));
+  if (kGrows && squeeze_ < 1) expected_m -= (1 - squeeze_) * (expected_m + (start + origin.belief.bias).dot(direction));
   const Vec miss = -(start + direction * expected_m + origin.belief.bias);
   const Correction correction{origin.belief, direction, miss, forecast_.noise_variance};
   const float free_m = expected_m + correction.shift_m();
   // Unless the heading shows the turn, the piece before stands for a car that has not got this far. That is quicker,
   // but can lose a slow car at a hairpin.
-  const bool falls_short = free_m < 0 && has_moved_on && fit > origin.fit_cost - kTurnedFit && growing_ == nullptr;
-  if (!falls_short) offer(reach, correction, reach.cost + fit + correction.cost(), free_m, start);
+  const bool falls_short = free_m < 0 && has_moved_on && fit > origin.fit_cost - kTurnedFit && !kGrows;
+  if (!falls_short) offer<kGrows>(reach, correction, reach.cost + fit + correction.cost(), free_m, start);
 
   const float left_m = piece.length_m - free_m;
   return correction.cost() < kSettledMissCost && fit < kSettledFitCost && left_m > 0 &&
@@ -188,6 +194,7 @@ bool BeamSearch::place_on(const Reach& reach, Vec start) {
 }
 
 // `free_m` is where the car would be if the piece had no ends.
+template <bool kGrows>
 void BeamSearch::offer(const Reach& reach, const Correction& correction, float cost, float free_m, Vec start) {
   const Piece& piece = graph_[reach.piece];
   const Origin& origin = origins_[reach.origin];
@@ -206,7 +213,7 @@ void BeamSearch::offer(const Reach& reach, const Correction& correction, float c
   Hypothesis* const candidate = cost <= limit_ ? claim(piece.segment, cost) : nullptr;
   if (candidate == nullptr) return;
 
-  if (lineage_ != nullptr) candidate_ways_[candidate - candidates_.data()] = reach.way;
+  if (kGrows) candidate_ways_[candidate - candidates_.data()] = reach.way;
   candidate->spot = {reach.piece, along_m};
   candidate->belief = correction.posterior(origin.belief, clamped_m);
   if (clamped_m != 0) candidate->spot.along_m += candidate->belief.confine(clamped_m, piece.length_m);
@@ -234,6 +241,7 @@ float BeamSearch::halt_cost(const Piece& piece, float along_m, float variance) c
 }
 
 // Queues the pieces that follow, unless driving on from `end` is too long a way round to the fix.
+template <bool kGrows>
 void BeamSearch::branch(const Reach& reach, Vec end) {
   const Origin& origin = origins_[reach.origin];
   const Piece& piece = graph_[reach.piece];
@@ -242,12 +250,12 @@ void BeamSearch::branch(const Reach& reach, Vec end) {
   const float detour_m = std::max(0.F, shortest_m - origin.chord_m);
   const float too_far_m = std::max(0.F, shortest_m - forecast_.travel_m) * squeeze_;
   const float ahead = detour_m * cost_per_detour_m_ + square(too_far_m) / (2 * origin.belief.along_variance);
-  if (reach.cost + ahead > limit_ || (reach.turns.is_full() && growing_ == nullptr)) return;
-  if (piece.next_count == 0 && growing_ != nullptr) [[unlikely]]
-    grow_beyond(reach.piece);
-  queue_next(reach, driven_m, ahead);
+  if (reach.cost + ahead > limit_ || (reach.turns.is_full() && !kGrows)) return;
+  if (kGrows && piece.next_count == 0) growing_->grow_beyond(reach.piece);
+  queue_next<kGrows>(reach, driven_m, ahead);
 }
 
+template <bool kGrows>
 void BeamSearch::queue_next(const Reach& reach, float driven_m, float ahead) {
   const Piece& piece = graph_[reach.piece];
   for (uint32_t choice = 0; choice < piece.next_count; ++choice) {
@@ -256,7 +264,7 @@ void BeamSearch::queue_next(const Reach& reach, float driven_m, float ahead) {
     if (cost + ahead > limit_) continue;
     // Above 0, which marks the origin's own piece.
     const float onward_m = std::max(driven_m, 1e-3F);
-    const bool is_noted = lineage_ != nullptr && piece.ends_segment;
+    const bool is_noted = kGrows && lineage_ != nullptr && piece.ends_segment;
     const Lineage::Way way = is_noted ? lineage_->enter(reach.way, graph_[next].segment) : reach.way;
     frontier_.push_back({cost + ahead, cost, onward_m, next, reach.turns.then(piece, choice), reach.origin, way});
     if (is_heap_) std::ranges::push_heap(frontier_, kCheapestFirst);
@@ -265,7 +273,12 @@ void BeamSearch::queue_next(const Reach& reach, float driven_m, float ahead) {
 
 void BeamSearch::look_around(float noise_variance, float extra_cost) {
   if (extra_cost > limit_) return;
-  expect({.noise_variance = noise_variance});
+  growing_ == nullptr ? seed<false>(noise_variance, extra_cost) : seed<true>(noise_variance, extra_cost);
+}
+
+template <bool kGrows>
+void BeamSearch::seed(float noise_variance, float extra_cost) {
+  expect<kGrows>({.noise_variance = noise_variance});
   const float bias_variance = square(sighting_.error_m) - noise_variance;
   origins_.push_back({.belief = {.along_variance = kUnknownAlongVariance, .xx = bias_variance, .yy = bias_variance}});
   const float radius_m = std::min(sighting_.error_m * std::sqrt(2 * (limit_ - extra_cost)), kFarthestRoadM);
@@ -283,7 +296,8 @@ void BeamSearch::look_around(float noise_variance, float extra_cost) {
       if (!spot.piece.valid()) return;
       const Piece& piece = graph_[spot.piece];
       const float cost = extra_cost + class_rank(piece) * kSeedCostPerClass;
-      place_on({cost, cost, -spot.along_m, spot.piece, Turns{}, 0, way}, sighting_.frame.to_metres(piece.start));
+      place_on<kGrows>({cost, cost, -spot.along_m, spot.piece, Turns{}, 0, way},
+                       sighting_.frame.to_metres(piece.start));
     }
   }
 }

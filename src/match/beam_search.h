@@ -33,7 +33,7 @@ struct Breadth {
   // Hypotheses that cost this much more than the best are dropped.
   float beam = 6;
   size_t hypotheses = 12;
-  // For one fix.
+  // For one fix. A gap of minutes gets more.
   size_t pieces = 300;
   // Where a car is looked for. At most 32.
   size_t roads = 12;
@@ -78,6 +78,7 @@ class BeamSearch {
 
  private:
   static constexpr size_t kMaxCandidates = 64;
+  static constexpr size_t kVisitSlots = 512;
 
   // A parent, carried forward in time.
   struct Origin {
@@ -105,16 +106,27 @@ class BeamSearch {
     uint32_t search = 0;
   };
 
+  // These are compiled twice, so that a region's search pays nothing for what only a growing graph's needs.
+  template <bool kGrows>
+  void drive_from(std::span<const Hypothesis> parents, const Forecast& forecast, float extra_cost, Account account);
+  template <bool kGrows>
+  void seed(float noise_variance, float extra_cost);
+  template <bool kGrows>
   void expect(const Forecast& forecast);
+  template <bool kGrows>
   void visit(const Reach& reach);
   // True if the car fits so well, and so far from the piece's end, that going on is pointless.
+  template <bool kGrows>
   bool place_on(const Reach& reach, Vec start);
+  template <bool kGrows>
   void offer(const Reach& reach, const Correction& correction, float cost, float free_m, Vec start);
   std::optional<Reach> next_reach();
+  template <bool kGrows>
   void branch(const Reach& reach, Vec end);
+  template <bool kGrows>
   void queue_next(const Reach& reach, float driven_m, float ahead);
   Spot spot_at(map::Position position);
-  void grow_beyond(PieceId last);
+  template <bool kGrows>
   bool first_visit(PieceId piece);
   float fit_cost(const Piece& piece) const;
   float halt_cost(const Piece& piece, float along_m, float variance) const;
@@ -141,10 +153,10 @@ class BeamSearch {
   std::vector<Reach> frontier_;
   bool is_heap_ = false;
   size_t taken_ = 0;
+  size_t most_taken_ = breadth_.pieces;
   size_t pieces_queued_ = 0;
   // Forgets a piece when another takes its slot, which only costs time. A growing graph has a slot for each.
-  uint32_t visit_mask_ = 511;
-  std::vector<Visit> visits_ = std::vector<Visit>(visit_mask_ + 1);
+  std::vector<Visit> visits_ = std::vector<Visit>(kVisitSlots);
   uint32_t search_ = 0;
 
   // One for each segment.

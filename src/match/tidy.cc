@@ -12,6 +12,8 @@ constexpr double kUsualSpeed = 9;
 // Of a longer time between two fixes than this, and than the straight line takes at this speed, the car stood the rest.
 constexpr double kLongestIdleS = 90;
 constexpr double kSlowSpeed = 5;
+// Closer fixes share nearly all of their error, and would walk a standing car about.
+constexpr int64_t kLeastStepMs = 3500;
 // A spike lies further off than this in m/s² explains, by so many of the trace's median swerves, and by so much more.
 constexpr float kMostSwerving = 1.5F;
 constexpr float kSpikeMedians = 3;
@@ -46,7 +48,7 @@ void drop_spikes(std::vector<TidyFix>& fixes) {
   std::vector<Swerve> sorted = swerves;
   const auto median = sorted.begin() + std::ssize(sorted) / 2;
   std::ranges::nth_element(sorted, median, {}, &Swerve::off_m);
-  std::vector<bool> is_spike(fixes.size());
+  std::vector<bool> is_spike(fixes.back().index + 1);
   const size_t last = fixes.size() - 1;
   for (size_t at = 1; at < last; ++at) {
     const float off_m = swerves[at].off_m;
@@ -54,7 +56,7 @@ void drop_spikes(std::vector<TidyFix>& fixes) {
     if (off_m <= std::max(beside_m, swerves[at].drivable_m + kSpikeMedians * median->off_m + kLeastSpikeM)) continue;
     // A spike makes its neighbours swerve half as far, and one at an end shows only so.
     const bool is_lone = beside_m < off_m / 4;
-    is_spike[is_lone && at == 1 ? 0 : is_lone && at + 1 == last ? last : at] = true;
+    is_spike[fixes[is_lone && at == 1 ? 0 : is_lone && at + 1 == last ? last : at].index] = true;
   }
   std::erase_if(fixes, [&](const TidyFix& fix) { return is_spike[fix.index]; });
 }
@@ -67,6 +69,7 @@ std::vector<TidyFix> tidied(std::span<const Fix> fixes) {
   int64_t unix_ms = 1;
   for (uint32_t index = 0; index < fixes.size(); ++index) {
     if (index > 0) unix_ms += std::llround(1000 * driving_s(fixes[index - 1], fixes[index]));
+    if (index > 0 && index + 1 < fixes.size() && unix_ms < tidy.back().unix_ms + kLeastStepMs) continue;
     tidy.push_back({fixes[index], index});
     tidy.back().unix_ms = unix_ms;
   }

@@ -13,8 +13,8 @@ struct TidyFix : Fix {
   uint32_t index = 0;
 };
 
-// Gives the fixes times that rise, with no long stands between them, and leaves out those that no car could have got
-// to and back from. The times that are given must not fall.
+// Gives the fixes times that rise, with no long stands between them, and thins them. Leaves out those that no car
+// could have got to and back from. The times that are given must not fall.
 std::vector<TidyFix> tidied(std::span<const Fix> fixes);
 
 }  // namespace kestrel::match

@@ -6,13 +6,16 @@
 namespace kestrel::match {
 namespace {
 
-constexpr Breadth kBreadth{.beam = 5, .hypotheses = 8, .pieces = 150, .long_gap_s = 0};
+constexpr Breadth kBreadth{.beam = 5, .pieces = 150, .long_gap_s = 0};
 
 // GPS error persists, so fixes tell more the further they are apart. Those that are kept get sparser with their age.
+// Without headings it takes more.
 constexpr size_t kMostFixes = 7;
+constexpr size_t kMostBlindFixes = 10;
 constexpr int64_t kOldestMs = 90'000;
 constexpr int64_t kLeastStepMs = 2500;
 constexpr int64_t kStepPercentOfAge = 40;
+constexpr int64_t kBlindStepPercentOfAge = 20;
 
 // A trail shows which way a car faces only if the other way costs this much more.
 constexpr float kFacingCost = 0.1F;
@@ -38,13 +41,16 @@ Workspace& workspace_for(const map::Map& map) {
 }
 
 std::vector<Fix> telling_fixes(std::span<const Fix> fixes) {
+  const bool is_blind = std::ranges::all_of(fixes, [](const Fix& fix) { return fix.heading <= 0; });
+  const size_t most = is_blind ? kMostBlindFixes : kMostFixes;
+  const int64_t percent = is_blind ? kBlindStepPercentOfAge : kStepPercentOfAge;
   std::vector<Fix> kept;
-  kept.reserve(kMostFixes);
-  for (auto fix = fixes.rbegin(); fix != fixes.rend() && kept.size() < kMostFixes; ++fix) {
+  kept.reserve(most);
+  for (auto fix = fixes.rbegin(); fix != fixes.rend() && kept.size() < most; ++fix) {
     if (!kept.empty()) {
       const int64_t step_ms = kept.back().unix_ms - fix->unix_ms;
       if (step_ms > kLongestMoveMs || kept.front().unix_ms - fix->unix_ms > kOldestMs) break;
-      if (step_ms < kLeastStepMs + (kept.front().unix_ms - kept.back().unix_ms) * kStepPercentOfAge / 100) continue;
+      if (step_ms < kLeastStepMs + (kept.front().unix_ms - kept.back().unix_ms) * percent / 100) continue;
     }
     kept.push_back(*fix);
   }

@@ -20,6 +20,8 @@ constexpr uint64_t kAnyDetourCm = 500'000;
 // A step that takes longer and leads further is a gap.
 constexpr int64_t kGapMs = 45'000;
 constexpr uint64_t kGapCm = 10'000;
+// So is a shorter one, if several fixes were left out in it.
+constexpr int64_t kOffRoadMs = 10'000;
 
 // The standard deviation of a length grows with the metres to an end that was left out, with those that a step leads
 // and leads off its straight line, and with the seconds in which a car turns round or is on no road.
@@ -148,7 +150,7 @@ class Tracer {
   Lineage lineage_;
   Follower follower_{
       graph_,
-      {.beam = 10, .hypotheses = 16, .pieces = 50'000, .roads = 24, .long_gap_s = 0, .settled_errors = 2.5F},
+      {.beam = 10, .hypotheses = 16, .pieces = 3000, .roads = 24, .long_gap_s = 0, .settled_errors = 2.5F},
       &lineage_};
   std::vector<Placed> placed_;
 };
@@ -169,7 +171,7 @@ void judge(const map::Map& map, std::span<const Fix> fixes, Trip& trip) {
     const int64_t step_ms = fixes[to.fix].unix_ms - fixes[from.fix].unix_ms;
     if (!jumps_to(to) && step_cm > kGapCm) {
       if (step_ms > kGapMs) to.way = Mark::Way::kNoFixes;
-      if (to.fix > from.fix + 2) to.way = Mark::Way::kOffRoad;
+      if (to.fix > from.fix + 2 && (step_ms == 0 || step_ms > kOffRoadMs)) to.way = Mark::Way::kOffRoad;
     }
     const double step_m = static_cast<double>(step_cm) / 100;
     const double bent_m = jumps_to(to) ? step_m : step_m - chord_m(map, from, to);
@@ -178,6 +180,30 @@ void judge(const map::Map& map, std::span<const Fix> fixes, Trip& trip) {
   }
   const double fair_m = std::max(50.0, 0.02 * static_cast<double>(trip.length_cm()) / 100);
   trip.confidence = std::erf(fair_m / std::sqrt(2 * variance + 1));
+}
+
+// Gives a mark to each fix that was not followed, if it lies near where a steady drive along the path would put it.
+void mark_the_rest(const map::Map& map, std::span<const Fix> fixes, Trip& trip) {
+  constexpr double kNearM = 60;
+  const size_t followed = trip.marks.size();
+  for (size_t mark = 1; mark < followed; ++mark) {
+    const Mark from = trip.marks[mark - 1], to = trip.marks[mark];
+    if (to.way != Mark::Way::kFollowed) continue;
+    const map::Path path = trip.path_to(mark);
+    size_t at = 0;
+    uint64_t before_cm = 0;
+    for (uint32_t fix = from.fix + 1; fix < to.fix; ++fix) {
+      const uint64_t cm = (to.driven_cm - from.driven_cm) * (fix - from.fix) / (to.fix - from.fix);
+      while (before_cm + path.length_cm(map, at) < cm) before_cm += path.length_cm(map, at++);
+      const uint64_t onward = (path.to(at) - path.from(at)) * (cm - before_cm) / std::max(1U, path.length_cm(map, at));
+      const map::Position position{path.segments[at], static_cast<uint16_t>(path.from(at) + onward)};
+      if (distance_m(pose_at(map, position).place, fixes[fix].place) > kNearM) continue;
+      const auto index = static_cast<uint32_t>(&path.segments[at] - trip.segments.data());
+      trip.marks.push_back(
+          {.fix = fix, .segment_index = index, .position = position, .driven_cm = from.driven_cm + cm});
+    }
+  }
+  std::ranges::sort(trip.marks, {}, &Mark::fix);
 }
 
 }  // namespace
@@ -205,6 +231,7 @@ Result<Trip> match_trip(const map::Map& map, std::span<const Fix> fixes, bool ke
   if (tracer.is_spent())
     return error(Code::kInvalidArgument, "fixes: too many are far apart or far from any road; split the trace");
   judge(map, fixes, trip);
+  mark_the_rest(map, fixes, trip);
   return trip;
 }
 

@@ -55,6 +55,16 @@ TEST_F(Trips, ATraceNeedsNoTimes) {
   EXPECT_NEAR(metres(), 800, 15);
 }
 
+TEST_F(Trips, EachOfManyFixesASecondGetsItsOwnPlace) {
+  for (int metres = 100; metres < 700; metres += 2) {
+    const map::Position position = town_.position(metres < 400 ? "AB" : "BF", metres % 400 / 400.0);
+    car_.fixes.push_back({car_.unix_ms += 200, map::pose_at(town_.map(), position).place});
+  }
+  match();
+  ASSERT_EQ(trip_.marks.size(), car_.fixes.size());
+  for (const Mark& mark : trip_.marks) EXPECT_NEAR(mark.driven_cm / 100.0, 2 * mark.fix, 5);
+}
+
 TEST_F(Trips, AStopAddsNoLengthWhetherItsFixesDriftOrCease) {
   car_.gps = {10, test::Gps::Gives::kPlace, car_.random};
   car_.along("AB", 0.5).stand(600).along("BC", 0, 0.5).unix_ms += 86'400'000;

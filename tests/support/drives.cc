@@ -76,7 +76,9 @@ match::Fix Gps::read(const map::Pose& pose, double speed_m_s, int64_t unix_ms) {
   unix_ms_ = unix_ms;
   const double accuracy_m = 1.5 * error_m_ * random_.uniform(0.5, 1.5);
   const double reported_m_s = std::max(0.0, speed_m_s + 0.5 * random_.normal());
-  const double heading = std::fmod(pose.heading + 360 + 10 * random_.normal(), 360);
+  const bool is_wild = most_ == Gives::kWildHeading && speed_m_s < 1;
+  const double heading =
+      std::fmod(pose.heading + 360 + (is_wild ? random_.uniform(0, 360) : 10 * random_.normal()), 360);
   const auto given = [&](Gives field, double value) {
     return most_ >= field ? static_cast<float>(value) : match::Fix::kUnknown;
   };

@@ -23,7 +23,8 @@ std::vector<Moment> drive(const map::Map& map, std::span<const map::Path> paths,
 // Its error drifts with a memory of 30 s. Headings are 10 degrees off, speeds 0.5 m/s, and accuracies up to a half.
 class Gps {
  public:
-  enum class Gives : uint8_t { kPlace, kAccuracy, kSpeed, kHeading };
+  // A wild heading is random while the car stands.
+  enum class Gives : uint8_t { kPlace, kAccuracy, kSpeed, kHeading, kWildHeading };
 
   // `error_m` is the standard deviation on each axis. It gives `most`, and all that comes before that.
   Gps(double error_m, Gives most, Random& random);
