@@ -99,6 +99,11 @@ Matrix Search::matrix(const Costs& costs, std::span<const End> sources, std::spa
   return matrix;
 }
 
+void Search::expect(const Costs& costs, std::span<const ComingTrip> trips) {
+  scratch_->arena.clear();
+  expect_at_hubs(costs, trips, scratch_->arena);
+}
+
 std::optional<Route> Search::route(const Costs& costs, const End& source, const End& target) {
   return scratch_->trips.route(costs, source, target);
 }

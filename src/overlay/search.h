@@ -102,6 +102,13 @@ struct Stretch {
 // length, even if its labels had no lengths.
 void splice(const map::Map& map, Route& route, std::span<const Stretch> stretches);
 
+// A single trip that is about to be searched, by the first segment of each end.
+struct ComingTrip {
+  SegmentId source;
+  SegmentId target;
+  bool needs_path = false;
+};
+
 // Holds scratch space and nothing of a snapshot, so keep one for each thread and use it for any costs.
 class Search {
  public:
@@ -110,6 +117,9 @@ class Search {
 
   // Picks the method that suits the matrix's shape. Lengths cost several times as much as times alone.
   Matrix matrix(const Costs& costs, std::span<const End> sources, std::span<const End> targets, bool with_lengths);
+
+  // Starts loading what these trips' searches will read, so that their cache misses overlap. It changes no answer.
+  void expect(const Costs& costs, std::span<const ComingTrip> trips);
 
   // Nothing if there is no path. A label without lengths leaves its stretch out of the route's length.
   std::optional<Route> route(const Costs& costs, const End& source, const End& target);

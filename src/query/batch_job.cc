@@ -115,6 +115,7 @@ void BatchJob::solve_together(std::span<const int> calls) {
   for (const int call : calls) with_request(request_.calls(call), [&](const auto& one) { points.emplace_back(one); });
   ShortList<Snapped, kPointsTogether / 2> snapped(calls.size(), boost::container::default_init);
   placer_of(*staged_).snap_all(span_of(points), {snapped.data(), snapped.size()});
+  expect_trips(calls, span_of(snapped));
 
   for (size_t i = 0; i < calls.size(); ++i) {
     const int call = calls[i];
@@ -124,6 +125,18 @@ void BatchJob::solve_together(std::span<const int> calls) {
       set_result(tools_.replier.reply(job, *staged_, request, tools_.scope.now()), result(call));
     });
   }
+}
+
+void BatchJob::expect_trips(std::span<const int> calls, std::span<const Snapped> snapped) {
+  ShortList<overlay::ComingTrip, kPointsTogether / 2> trips;
+  for (size_t i = 0; i < calls.size(); ++i) {
+    const Snaps& ends = snapped[i].snaps;
+    if (ends.size() != 2 || !ends[0].placed() || !ends[1].placed()) continue;
+    const v1::BatchCall& call = request_.calls(calls[i]);
+    trips.push_back({ends[0].positions().front().segment, ends[1].positions().front().segment,
+                     call.has_route() || call.matrix().with_distances()});
+  }
+  tools_.search.expect(staged_->costs, span_of(trips));
 }
 
 net::Task<Result<>> BatchJob::finish(Instant deadline) {

@@ -49,6 +49,7 @@ class BatchJob {
   void accept(const Indexes& calls, Result<v1::BatchResponse> share);
   void solve_here(std::span<const int> calls);
   void solve_together(std::span<const int> calls);
+  void expect_trips(std::span<const int> calls, std::span<const Snapped> snapped);
   net::Task<> work_off_crossing_calls(Instant deadline, net::Future<std::monostate> ended);
   template <typename Request>
   net::Task<> solve_across_regions(int call, const Request& request, Instant deadline);

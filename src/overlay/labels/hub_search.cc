@@ -169,4 +169,35 @@ std::optional<HubMeeting> meet_at_hub(const Costs& costs, const End& source, con
   return best;
 }
 
+// Each loop takes one of meet_at_hub's first dependent steps for all the trips. Its later ones overlap well already.
+void expect_at_hubs(const Costs& costs, std::span<const ComingTrip> trips, Arena& arena) {
+  struct Expected : ComingTrip {
+    const RegionLabels* labels;
+    const BlockLeaf* source_leaf;
+    const BlockLeaf* target_leaf;
+  };
+  if (costs.labels.empty()) return;
+  std::span all{arena.take<Expected>(trips.size()), 0};
+  for (const ComingTrip& trip : trips) {
+    const RegionLabels* const labels = costs.labels[costs.map().region_of(trip.source)].get();
+    if (labels == nullptr || !labels->blocks().segments.contains(trip.target)) continue;
+    for (const SegmentId end : {trip.source, trip.target}) labels->blocks().prefetch_leaf_of(end);
+    all = {all.data(), all.size() + 1};
+    all.back() = {trip, labels};
+  }
+  for (Expected& trip : all) {
+    prefetch(trip.source_leaf = &trip.labels->blocks().leaf_of(trip.source));
+    prefetch(trip.target_leaf = &trip.labels->blocks().leaf_of(trip.target));
+  }
+  for (const Expected& trip : all) {
+    const Blocks& blocks = trip.labels->blocks();
+    touch_blocks(*trip.labels, *trip.source_leaf, *trip.target_leaf, trip.needs_path);
+    prefetch_exactly(&blocks.blocks[trip.source_leaf->block], sizeof(Block));
+    prefetch_exactly(&blocks.blocks[trip.target_leaf->block], sizeof(Block));
+    prefetch_cells(blocks, *trip.target_leaf);
+    trip.needs_path ? prefetch_cells(blocks, *trip.source_leaf)
+                    : prefetch_leaving(*trip.labels, *trip.source_leaf, trip.source);
+  }
+}
+
 }  // namespace kestrel::overlay

@@ -25,5 +25,7 @@ struct HubMeeting {
 // path that leaves the region might be as fast. With `for_path` both ends climb. What it returns lies in the arena.
 std::optional<HubMeeting> meet_at_hub(const Costs& costs, const End& source, const End& target, bool for_path,
                                       Arena& arena);
+// See Search::expect.
+void expect_at_hubs(const Costs& costs, std::span<const ComingTrip> trips, Arena& arena);
 
 }  // namespace kestrel::overlay
