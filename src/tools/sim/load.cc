@@ -234,7 +234,8 @@ std::vector<Caller*> Load::add_callers(unsigned count, bool give_way) {
   std::vector<Caller*> added(count);
   for (Caller*& caller : added) {
     caller = &callers_.emplace_back(*service_, callers_.size(), count, results_);
-    caller->loop().post([give_way] { give_way ? yield_to_calls() : ask_for_slice(Slice::kShortest); });
+    // A lower priority would starve the others, where the tool shares its cores.
+    if (!give_way) caller->loop().post([] { ask_for_slice(Slice::kShortest); });
   }
   return added;
 }
