@@ -117,6 +117,15 @@ class PythonBatches(ClusterTest):
         again = self.client.matrix([*hinted[:-1], self.places[-1]], Point(*self.places[0], hint=first.target_hints[0]))
         self.assertEqual(again.durations.tolist(), first.durations.tolist())
 
+    def test_a_routes_own_line_serves_as_a_trace_and_as_a_trail(self):
+        route = self.client.route([self.places[0], (self.places[0][0] + 0.01, self.places[0][1])])
+        fixes = [
+            {"lon": lon, "lat": lat, "unix_ms": 1e12 + 10_000 * at} for at, (lon, lat) in enumerate(route.coordinates)
+        ]
+        self.assertAlmostEqual(self.client.match(fixes).distance / route.distance, 1, delta=0.05)
+        driver = Point(**fixes[4], trail=fixes[:4])
+        self.assertLess(self.client.matrix(driver, route.coordinates[-1]).durations[0, 0], route.duration)
+
     def test_its_messages_are_those_of_the_api(self):
         described = self.folder / "api.binpb"
         subprocess.run(["protoc", f"-I{ROOT}/proto", f"-o{described}", "kestrel/v1/kestrel.proto"], check=True)

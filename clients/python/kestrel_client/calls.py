@@ -13,6 +13,8 @@ import numpy.typing as npt
 from .messages import Message, pb
 from .transport import KestrelError
 
+# A node takes a batch of more work for a large call.
+MAX_WORK = 64
 # So that ids may be numbers, and times may come from time.time() * 1000. Other fields are floats.
 _FIELD_TYPES: dict[str, type] = {"driver": str, "vehicle": str, "unix_ms": int}
 
@@ -113,8 +115,8 @@ class Query:
     has_trails: bool = False
 
 
-def _trail_fixes(points: list[dict[str, Any]]) -> int:
-    return sum(len(point["trail"]) for point in points if "trail" in point)
+def _work_of_trails(points: list[dict[str, Any]]) -> int:
+    return sum(3 for point in points if point.get("trail"))
 
 
 def on_wire(profile: str) -> str:
@@ -135,10 +137,12 @@ class MatrixCall:
         rows, columns = fields_of_points("sources", self.sources), fields_of_points("targets", self.targets)
         request = pb.MatrixRequest(sources=rows, targets=columns, profile=on_wire(self.profile))
         request.with_distances, request.with_positions = bool(self.distances), bool(self.hints)
-        pairs, fixes = len(rows) * len(columns), _trail_fixes(rows + columns)
-        is_bulk = pairs > (10 if self.distances and len(columns) > 1 else 100)
-        work = (1 + pairs // 7) * (2 if self.distances else 1) + fixes
-        return Query("Matrix", request, is_bulk, work, len(rows) > 1 and len(columns) == 1, fixes > 0)
+        pairs, of_trails = len(rows) * len(columns), _work_of_trails(rows + columns)
+        is_bulk = pairs > (10 if self.distances and len(columns) > 1 else 100) or (
+            len(columns) > 1 and of_trails > MAX_WORK
+        )
+        work = (1 + pairs // 7) * (2 if self.distances else 1) + of_trails
+        return Query("Matrix", request, is_bulk, work, len(rows) > 1 and len(columns) == 1, of_trails > 0)
 
 
 @dataclass(frozen=True)
@@ -151,5 +155,5 @@ class RouteCall:
     def query(self) -> Query:
         stops = fields_of_points("points", self.points)
         request = pb.RouteRequest(points=stops, with_positions=True, profile=on_wire(self.profile))
-        fixes = _trail_fixes(stops)
-        return Query("Route", request, len(stops) > 8, 3 * max(len(stops) - 1, 1) + fixes, has_trails=fixes > 0)
+        of_trails = _work_of_trails(stops)
+        return Query("Route", request, len(stops) > 8, 3 * max(len(stops) - 1, 1) + of_trails, has_trails=of_trails > 0)

@@ -3,8 +3,20 @@
 from collections.abc import Iterable, Mapping, Sequence
 
 from .answers import Matrix, Navigation, Receipt, Route, Snapshot, Trace
-from .calls import Fix, MatrixCall, Points, Probe, Query, RouteCall, checked, fields_of, fields_of_points, on_wire
-from .gatherer import MAX_WORK, Gatherer, batch_of
+from .calls import (
+    MAX_WORK,
+    Fix,
+    MatrixCall,
+    Points,
+    Probe,
+    Query,
+    RouteCall,
+    checked,
+    fields_of,
+    fields_of_points,
+    on_wire,
+)
+from .gatherer import Gatherer, batch_of
 from .messages import Message, decode_reply, outcome_of, pb
 from .transport import LOCK, KestrelError, Transport
 
@@ -130,15 +142,18 @@ class Client:
             request.map, request.profile = route.snapshot.map, on_wire(profile)
             if min_saving is not None:
                 request.min_saving_ms = round(min_saving * 1000)
-        has_trails = bool(request.position.trail) or request.position.HasField("accuracy")
+        has_trails = bool(request.position.trail or request.destination.trail) or request.position.HasField("accuracy")
         is_bulk = len(route.segments) > MAX_QUICK_SEGMENTS
         return Navigation.read(self._ask(Query("Navigate", request, is_bulk, has_trails=has_trails)))
 
-    def match(self, fixes: Iterable[Fix], *, profile: str = "car") -> Trace:
+    # `keep_to_roads` drives round where the map lacks a road, so that nearly every trace is in one piece. Off, as a
+    # fare would include the detour. Turn it on for directions. See journal/trips-from-traces.md.
+    def match(self, fixes: Iterable[Fix], *, keep_to_roads: bool = False, profile: str = "car") -> Trace:
         """The path of a whole trip of any date, whose fixes are oldest first."""
         listed = list(fixes)
         with checked():
             request = pb.MatchRequest(fixes=[fields_of(fix) for fix in listed], profile=on_wire(profile))
+            request.keep_to_roads = keep_to_roads
         return Trace.read(self._ask(Query("Match", request, is_bulk=True)))
 
     def push_probes(self, probes: Iterable[Probe]) -> Receipt:

@@ -6,7 +6,7 @@ import threading
 import time
 from dataclasses import dataclass, field
 
-from .calls import Query
+from .calls import MAX_WORK, Query
 from .messages import Message, decode_reply, outcome_of, pb
 from .transport import LOCK, MAX_TIMEOUT_S, RETRIED_CODES, KestrelError, Transport
 
@@ -14,8 +14,6 @@ from .transport import LOCK, MAX_TIMEOUT_S, RETRIED_CODES, KestrelError, Transpo
 MAX_UNDER_WAY = 3
 # Otherwise it waits until one of those ends, but no longer than this, and takes along the calls that come meanwhile.
 MAX_WAIT_S = 0.001
-# A node takes a batch of more work for a large call.
-MAX_WORK = 64
 # After a node has turned down a batch. By then it may have been upgraded.
 SINGLE_CALLS_S = 10.0
 
