@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/huge_pages.h"
+#include "base/prefetch.h"
 #include "map/map.h"
 #include "traffic/estimate/watched_segments.h"
 #include "traffic/spell.h"
@@ -51,6 +52,11 @@ class Corridors {
   // The segments that a car may turn onto from this one, other than by keeping to its corridor or turning back.
   std::span<const uint32_t> side_roads(uint32_t index) const {
     return std::span{side_roads_}.subspan(links_[index].first_side_road, links_[index].side_roads);
+  }
+  // Starts to load the side roads of some segments, and the links of those that come after.
+  void load_ahead(std::span<const uint32_t> next, std::span<const uint32_t> later) const {
+    for (const uint32_t index : later) prefetch(&links_[index]);
+    for (const uint32_t index : next) prefetch(side_roads(index).data());
   }
   // The segment at a place on the corridor of `near`, or at its nearer end.
   uint32_t segment_at(uint32_t near, float at_m) const;

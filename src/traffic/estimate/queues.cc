@@ -74,7 +74,7 @@ Trace Queues::trace_of(const Spell& spell, const Spell::Mark& mark, float weight
 
 // Takes the traces that lie within the margins, and keeps each driver's heaviest spell.
 Queues::Candidate Queues::candidate_of(std::span<Trace> traces, float from_m, float to_m) const {
-  Candidate candidate{{.first = traces.front().mark->index, .from_m = from_m, .to_m = to_m}, to_m, from_m};
+  Candidate candidate{{.from_m = from_m, .to_m = to_m}, to_m, from_m};
   std::ranges::sort(traces, {}, [](const Trace& t) { return std::tuple{t.driver, -t.weight, t.spell, t.mark}; });
   size_t kept = 0;
   for (const Trace trace : traces) {
@@ -130,18 +130,50 @@ std::vector<Queues::Candidate> Queues::list_candidates() {
   return candidates;
 }
 
-void Queues::cover(Candidate& candidate, uint32_t owner) {
-  Queue& queue = candidate.queue;
-  queue.first = corridors_.segment_at(queue.first, queue.from_m);
-  candidate.first_covered = covered_.size();
-  for (uint32_t index = queue.first; index != Corridors::kEnd && corridors_[index].start_m < queue.to_m;
-       index = corridors_[index].next[Corridors::kAhead]) {
-    prefetch(corridors_.side_roads(index).data());
-    spells_.load_ahead(index);
-    covered_.push_back(index);
-    owners_.edit(index) = owner;
+// Each step of a walk waits for memory, so the candidates of a group first take theirs in turns.
+void Queues::cover(std::span<Candidate> candidates) {
+  constexpr size_t kGroup = 32;
+  covered_.clear();
+  std::vector<size_t> starts;
+  for (size_t first = 0; first < candidates.size(); first += kGroup) {
+    const std::span<Candidate> group = candidates.subspan(first, std::min(kGroup, candidates.size() - first));
+    load_links(group);
+    for (const Candidate& candidate : group) {
+      starts.push_back(covered_.size());
+      for (uint32_t index = corridors_.segment_at(candidate.heaviest.mark->index, candidate.queue.from_m);
+           index != Corridors::kEnd && corridors_[index].start_m < candidate.queue.to_m;
+           index = corridors_[index].next[Corridors::kAhead]) {
+        covered_.push_back(index);
+        owners_.edit(index) = starts.size();
+      }
+    }
   }
-  candidate.end_covered = covered_.size();
+  starts.push_back(covered_.size());
+  for (size_t at = 0; at < candidates.size(); ++at)
+    candidates[at].queue.segments = std::span{covered_}.subspan(starts[at], starts[at + 1] - starts[at]);
+}
+
+void Queues::load_links(std::span<const Candidate> group) const {
+  struct Walk {
+    uint32_t index = 0;
+    Corridors::Way way = Corridors::kAhead;
+    const Queue* queue = nullptr;
+  };
+  std::vector<Walk> walks;
+  for (const Candidate& one : group) {
+    for (const auto way : {Corridors::kAhead, Corridors::kBehind})
+      walks.push_back({one.heaviest.mark->index, way, &one.queue});
+  }
+  while (!walks.empty()) {
+    for (const Walk& walk : walks) prefetch(&corridors_[walk.index]);
+    for (Walk& walk : walks) {
+      const Corridors::Link& link = corridors_[walk.index];
+      const bool goes_on =
+          walk.way == Corridors::kAhead ? link.end_m() < walk.queue->to_m : link.start_m > walk.queue->from_m;
+      walk.index = goes_on ? link.next[walk.way] : Corridors::kEnd;
+    }
+    std::erase_if(walks, [](const Walk& walk) { return walk.index == Corridors::kEnd; });
+  }
 }
 
 void Queues::join_round_corners(std::span<Candidate> candidates) {
@@ -150,18 +182,13 @@ void Queues::join_round_corners(std::span<Candidate> candidates) {
     const float weight = other.queue.weight - (is_same_driver ? other.heaviest.weight : 0);
     one.queue.weight_beside = std::max(one.queue.weight_beside, weight);
   };
-  covered_.clear();
-  for (uint32_t number = 0; number < candidates.size(); ++number) {
-    constexpr size_t kAhead = 4;
-    const Corridors::Link& later = corridors_[candidates[std::min(number + kAhead, candidates.size() - 1)].queue.first];
-    for (const uint32_t next : later.next) {
-      if (next != Corridors::kEnd) prefetch(&corridors_[next]);
-    }
-    cover(candidates[number], number + 1);
-  }
-  for (Candidate& behind : candidates) {
-    for (uint32_t at = behind.first_covered; at < behind.end_covered; ++at) {
-      const uint32_t index = covered_[at];
+  for (size_t number = 0; number < candidates.size(); ++number) {
+    const auto later = [&](size_t by) {
+      return candidates[std::min(number + by, candidates.size() - 1)].queue.segments;
+    };
+    corridors_.load_ahead(later(2), later(4));
+    Candidate& behind = candidates[number];
+    for (const uint32_t index : behind.queue.segments) {
       const float at_m = corridors_[index].end_m();
       if (at_m < behind.tail_m - kCornerM || at_m > behind.head_m + kCornerM) continue;
       for (const uint32_t next : corridors_.side_roads(index)) {
@@ -179,6 +206,7 @@ void Queues::join_round_corners(std::span<Candidate> candidates) {
 std::vector<Queue> Queues::find(std::span<const Spell* const> reviewed) {
   list_traces(reviewed);
   std::vector<Candidate> candidates = list_candidates();
+  cover(candidates);
   join_round_corners(candidates);
   std::vector<Queue> queues;
   for (const Candidate& candidate : candidates) {

@@ -39,8 +39,8 @@ struct Trace {
 struct Queue {
   // Of one spell for each driver, in no order.
   std::span<const Trace> traces;
-  // The segment on which it begins.
-  uint32_t first = 0;
+  // In driving order.
+  std::span<const uint32_t> segments;
   float from_m = 0;
   float to_m = 0;
   // Its drivers' weights, and those of the heaviest queue that it meets round a corner.
@@ -64,21 +64,20 @@ class Queues {
     float head_m = 0;
     Trace heaviest;
     float second_weight = 0;
-    // Its segments are these of `covered_`.
-    uint32_t first_covered = 0;
-    uint32_t end_covered = 0;
   };
 
   void list_traces(std::span<const Spell* const> reviewed);
   Trace trace_of(const Spell& spell, const Spell::Mark& mark, float weight) const;
   std::vector<Candidate> list_candidates();
   Candidate candidate_of(std::span<Trace> traces, float from_m, float to_m) const;
-  void cover(Candidate& candidate, uint32_t owner);
+  void cover(std::span<Candidate> candidates);
+  void load_links(std::span<const Candidate> group) const;
   void join_round_corners(std::span<Candidate> candidates);
 
   const Corridors& corridors_;
   const Spells& spells_;
-  std::vector<Trace> traces_;
+  HugeVector<Trace> traces_;
+  // The candidates' segments, end to end.
   std::vector<uint32_t> covered_;
   // The number of the candidate on each segment, plus one. All 0 between calls.
   SparseArray<uint32_t> owners_;

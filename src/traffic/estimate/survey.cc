@@ -102,13 +102,18 @@ void pool_road(std::span<const Survey::Cell> cells, std::span<const Pool> here, 
   }
 }
 
+// It keeps no pools, and little more room than is needed.
+void make_room(size_t count, HugeVector<Pool>& pools) {
+  if (count > pools.size() || count < pools.size() / 2) pools = HugeVector<Pool>(count + count / 8);
+}
+
 // Meets a queue's corners in the order of a sweep.
 template <typename Corner>
 struct CornerSweep {
-  // Calls `take` with the place of each at that cell.
+  // Calls `take` with each at that cell.
   void at(size_t cell, auto take) {
     for (; met < corners.size() && corners[swept(met, corners.size(), way)].cell == cell; ++met)
-      take(swept(met, corners.size(), way));
+      take(corners[swept(met, corners.size(), way)]);
   }
 
   std::span<const Corner> corners;
@@ -128,10 +133,23 @@ Survey::Survey(const map::Map& map, const Corridors& corridors, const Spells& sp
 void Survey::take(std::span<const Spell* const> reviewed) {
   runs_.clear();
   cells_.clear();
-  for (const Queue& queue : queues_.find(reviewed)) add_run(queue);
-  find_corners();
+  const std::vector<Queue> queues = queues_.find(reviewed);
+  std::vector<Turn> turns;
+  for (size_t number = 0; number < queues.size(); ++number) {
+    const auto later = [&](size_t by) { return queues[std::min(number + by, queues.size() - 1)].segments; };
+    corridors_.load_ahead(later(2), later(4));
+    add_run(queues[number]);
+    add_turns(runs_.back(), turns);
+  }
+  find_corners(turns);
   for (const Cell& cell : cells_) first_cells_.edit(cell.index) = 0;
-  pools_ = std::vector<Pools>(runs_.size());
+  make_room(cells_.size(), pools_.here);
+  for (const Corridors::Way way : kWays) {
+    make_room(corners_[way].size(), pools_.own[way]);
+    make_room(corners_[way].size(), pools_.all[way]);
+  }
+  pools_.has_own = std::vector<std::once_flag>(runs_.size());
+  pools_.has_all = std::vector<std::once_flag>(runs_.size());
 }
 
 void Survey::load_ahead(size_t queue) const {
@@ -148,8 +166,7 @@ void Survey::load_ahead(size_t queue) const {
 // A segment is cut into equal parts, and the queue takes those whose middles it covers.
 void Survey::add_run(const Queue& queue) {
   const auto first = static_cast<uint32_t>(cells_.size());
-  for (uint32_t index = queue.first; index != Corridors::kEnd && corridors_[index].start_m < queue.to_m;
-       index = corridors_[index].next[Corridors::kAhead]) {
+  for (const uint32_t index : queue.segments) {
     const Corridors::Link& link = corridors_[index];
     const int parts = 1 + static_cast<int>(link.length_m / kCellM);
     const float length_m = link.length_m / static_cast<float>(parts);
@@ -157,7 +174,7 @@ void Survey::add_run(const Queue& queue) {
       const float from_m = link.start_m + static_cast<float>(part) * length_m;
       if (from_m + length_m / 2 < queue.from_m || from_m + length_m / 2 >= queue.to_m) continue;
       cells_.push_back({index, from_m, from_m - link.start_m, length_m, static_cast<uint32_t>(runs_.size())});
-      if (first_cells_[index] == 0) first_cells_.edit(index) = cells_.size();
+      if (part == 0) first_cells_.edit(index) = cells_.size();
     }
   }
   const Run& run = runs_.emplace_back(queue, first, static_cast<uint32_t>(cells_.size()));
@@ -166,21 +183,28 @@ void Survey::add_run(const Queue& queue) {
   }
 }
 
-void Survey::find_corners() {
+void Survey::add_turns(const Run& run, std::vector<Turn>& turns) const {
+  for (uint32_t cell = run.first; cell < run.end; ++cell) {
+    const Cell& from = cells_[cell];
+    if (from.from_m + from.length_m < corridors_[from.index].end_m() - 1) continue;
+    for (const uint32_t next : corridors_.side_roads(from.index)) turns.push_back({cell, next});
+  }
+}
+
+void Survey::find_corners(std::span<const Turn> turns) {
+  constexpr size_t kAhead = 32;
   auto& [exits, entries] = corners_;
   exits.clear();
   entries.clear();
-  for (uint32_t cell = 0; cell < cells_.size(); ++cell) {
-    const Cell& from = cells_[cell];
-    if (from.from_m + from.length_m < corridors_[from.index].end_m() - 1) continue;
-    for (const uint32_t next : corridors_.side_roads(from.index)) {
-      if (first_cells_[next] == 0 || cells_[first_cells_[next] - 1].along_m != 0) continue;
-      entries.push_back({first_cells_[next] - 1, cell, static_cast<uint32_t>(exits.size())});
-      exits.push_back({cell, first_cells_[next] - 1});
-    }
+  for (size_t at = 0; at < turns.size(); ++at) {
+    prefetch(&first_cells_[turns[std::min(at + kAhead, turns.size() - 1)].onto]);
+    const uint32_t found = first_cells_[turns[at].onto];
+    if (found == 0) continue;
+    const auto number = static_cast<uint32_t>(exits.size());
+    exits.push_back({turns[at].cell, found - 1, number});
+    entries.push_back({found - 1, turns[at].cell, number});
   }
   std::ranges::sort(entries);
-  for (uint32_t entry = 0; entry < entries.size(); ++entry) exits[entries[entry].twin].twin = entry;
   for (const Corridors::Way way : kWays) {
     auto end = corners_[way].begin();
     for (Run& run : runs_) {
@@ -191,24 +215,16 @@ void Survey::find_corners() {
   }
 }
 
-const Survey::Pools& Survey::own_pools(size_t queue) const {
-  std::call_once(pools_[queue].has_own, [&] { make_own(runs_[queue], pools_[queue]); });
-  return pools_[queue];
-}
-
-const Survey::Pools& Survey::all_pools(size_t queue) const {
-  std::call_once(pools_[queue].has_all, [&] {
-    pools_[queue].all = own_pools(queue).own;
-    make_all(runs_[queue], pools_[queue]);
-  });
-  return pools_[queue];
+void Survey::need_own(size_t queue) const {
+  std::call_once(pools_.has_own[queue], [&] { make_own(runs_[queue]); });
 }
 
 [[gnu::noinline]] const Pool& Survey::beyond(const Corner& corner, Corridors::Way way, bool looks_further) const {
   const uint32_t queue = cells_[corner.other].queue;
-  const Corridors::Way back = opposite(way);
-  const auto& pools = looks_further ? all_pools(queue).all : own_pools(queue).own;
-  return pools[back][&corners_[back][corner.twin] - runs_[queue].corners[back].data()];
+  need_own(queue);
+  if (!looks_further) return pools_.own[opposite(way)][corner.number];
+  std::call_once(pools_.has_all[queue], [&] { make_all(runs_[queue]); });
+  return pools_.all[opposite(way)][corner.number];
 }
 
 void Survey::pool_corners(const Run& run, Corridors::Way way, bool looks_further, auto take) const {
@@ -216,37 +232,39 @@ void Survey::pool_corners(const Run& run, Corridors::Way way, bool looks_further
   CornerSweep<Corner> sweep{run.corners[way], way};
   for (size_t step = 0; step < run.end - run.first; ++step) {
     const size_t at = swept(step, run.end - run.first, way);
-    sweep.at(run.first + at, [&](size_t corner) { sums.add(beyond(sweep.corners[corner], way, looks_further)); });
+    sweep.at(run.first + at, [&](const Corner& corner) { sums.add(beyond(corner, way, looks_further)); });
     take(at, sums);
     sums = sums.past({}, faded(cells_[run.first + at].length_m * (1 / kSideM)));
   }
 }
 
-KESTREL_HOT_PATH void Survey::make_own(const Run& run, Pools& pools) const {
+KESTREL_HOT_PATH void Survey::make_own(const Run& run) const {
   load_ahead(&run - runs_.data());
-  pools.here.reserve(run.end - run.first);
+  const std::span<Pool> here = std::span{pools_.here}.subspan(run.first, run.end - run.first);
   for (const Cell& cell : cells_of(run)) {
     const Corridors::Link& link = corridors_[cell.index];
-    Pool& road = pools.here.emplace_back(Pool::of_road(spells_.gate(cell.index), cell.length_m));
+    Pool& road = pools_.here[&cell - cells_.data()];
+    road = Pool::of_road(spells_.gate(cell.index), cell.length_m);
     road[kLights] = link.has_lights && cell.along_m + 1.5F * cell.length_m >= link.length_m ? 1 : 0;
   }
-  add_traces(run, pools.here);
+  add_traces(run, here);
   for (const Corridors::Way way : kWays) {
     if (run.corners[way].empty()) continue;
-    pools.own[way].resize(run.corners[way].size());
     CornerSweep<Corner> sweep{run.corners[way], opposite(way)};
-    pool_road(cells_of(run), pools.here, opposite(way), kFarM, [&](size_t at, const Pool& far) {
-      sweep.at(run.first + at, [&](size_t corner) { (pools.own[way][corner] = far).add(pools.here[at]); });
+    pool_road(cells_of(run), here, opposite(way), kFarM, [&](size_t at, const Pool& far) {
+      sweep.at(run.first + at, [&](const Corner& corner) { (pools_.own[way][corner.number] = far).add(here[at]); });
     });
   }
 }
 
-KESTREL_HOT_PATH void Survey::make_all(const Run& run, Pools& pools) const {
+KESTREL_HOT_PATH void Survey::make_all(const Run& run) const {
   for (const Corridors::Way way : kWays) {
-    if (run.corners[way].empty() || run.corners[opposite(way)].empty()) return;
+    if (run.corners[way].empty()) continue;
     CornerSweep<Corner> sweep{run.corners[way], opposite(way)};
     pool_corners(run, opposite(way), false, [&](size_t at, const Pool& side) {
-      sweep.at(run.first + at, [&](size_t corner) { pools.all[way][corner].add(side, 0.5F); });
+      sweep.at(run.first + at, [&](const Corner& corner) {
+        (pools_.all[way][corner.number] = pools_.own[way][corner.number]).add(side, 0.5F);
+      });
     });
   }
 }
@@ -290,7 +308,8 @@ KESTREL_HOT_PATH void Survey::View::open(size_t queue) {
   const Run& run = survey_.runs_[queue];
   const std::span<const Cell> cells = survey_.cells_of(run);
   for (const Cell& cell : cells) prefetch(&survey_.map_.segment(survey_.corridors_.segments()[cell.index]));
-  const std::span<const Pool> here = survey_.own_pools(queue).here;
+  survey_.need_own(queue);
+  const std::span<const Pool> here = std::span{survey_.pools_.here}.subspan(run.first, cells.size());
   windows_.resize(std::max(windows_.size(), cells.size()));
   for (size_t at = 0; at < cells.size(); ++at) windows_[at][kHere] = here[at];
   for (const Corridors::Way way : kWays) {

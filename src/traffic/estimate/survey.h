@@ -53,14 +53,19 @@ class Survey {
   void load_ahead(size_t queue) const;
 
  private:
+  // From a cell onto a segment that leaves its corridor.
+  struct Turn {
+    uint32_t cell = 0;
+    uint32_t onto = 0;
+  };
   // From a cell to one that a turn off its corridor leads to, or comes from.
   struct Corner {
     auto operator<=>(const Corner&) const = default;
 
     uint32_t cell = 0;
     uint32_t other = 0;
-    // Its place among the corners of the other way, where it runs from that cell to this one.
-    uint32_t twin = 0;
+    // It has the same number from either side.
+    uint32_t number = 0;
   };
   // A queue, its places in `cells_`, and by Corridors::Way its corners.
   struct Run {
@@ -69,27 +74,28 @@ class Survey {
     uint32_t end = 0;
     std::array<std::span<const Corner>, 2> corners;
   };
-  // A queue's pools, which are made when first needed.
+  // Each queue's are made when first needed.
   struct Pools {
-    std::once_flag has_own;
     // By cell.
-    std::vector<Pool> here;
-    // By Corridors::Way and corner: what the queue round that corner sees of this one.
-    std::array<std::vector<Pool>, 2> own;
-    std::once_flag has_all;
+    HugeVector<Pool> here;
+    // By Corridors::Way and corner: what the queue round that corner sees of the corner's own.
+    std::array<HugeVector<Pool>, 2> own;
     // Likewise, with what lies round one more corner.
-    std::array<std::vector<Pool>, 2> all;
+    std::array<HugeVector<Pool>, 2> all;
+    // By queue. The first stands for `here` too.
+    std::vector<std::once_flag> has_own;
+    std::vector<std::once_flag> has_all;
   };
 
   std::span<const Cell> cells_of(const Run& run) const { return {cells_.data() + run.first, run.end - run.first}; }
   void add_run(const Queue& queue);
-  void find_corners();
-  // Any thread may call these three.
-  const Pools& own_pools(size_t queue) const;
-  const Pools& all_pools(size_t queue) const;
+  void add_turns(const Run& run, std::vector<Turn>& turns) const;
+  void find_corners(std::span<const Turn> turns);
+  // Any thread may call these two.
+  void need_own(size_t queue) const;
   const Pool& beyond(const Corner& corner, Corridors::Way way, bool looks_further) const;
-  void make_own(const Run& run, Pools& pools) const;
-  void make_all(const Run& run, Pools& pools) const;
+  void make_own(const Run& run) const;
+  void make_all(const Run& run) const;
   // Calls take(cell's place in the queue, sums) with what lies round the corners that way from each cell.
   void pool_corners(const Run& run, Corridors::Way way, bool looks_further, auto take) const;
   void add_traces(const Run& run, std::span<Pool> pools) const;
@@ -103,9 +109,8 @@ class Survey {
   std::vector<Cell> cells_;
   // By Corridors::Way, in order.
   std::array<std::vector<Corner>, 2> corners_;
-  // By queue.
-  mutable std::vector<Pools> pools_;
-  // The first cell on each segment, plus one, or 0.
+  mutable Pools pools_;
+  // The cell at the start of each segment, plus one, or 0.
   SparseArray<uint32_t> first_cells_;
 };
 

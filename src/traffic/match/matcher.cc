@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/hot_path.h"
+#include "base/prefetch.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -190,7 +191,11 @@ void Matcher::list_halted(std::span<const Track* const> tracks, int64_t now_unix
     if (silent_s >= SilentCar::kLeastS && silent_s < SilentCar::kMostS)
       out.push_back({static_cast<uint32_t>(driver), spot(), silent_s});
   };
-  for (const Track* track : tracks) add(track->driver, halted_unix_ms(*track), [&] { return track->spot(); });
+  for (size_t at = 0; at < tracks.size(); ++at) {
+    constexpr size_t kAhead = 16;
+    prefetch(&tracks[std::min(at + kAhead, tracks.size() - 1)]->times);
+    add(tracks[at]->driver, halted_unix_ms(*tracks[at]), [&] { return tracks[at]->spot(); });
+  }
   for (const auto& [driver, parting] : partings_) add(driver, parting.halted_unix_ms, [&] { return parting.spot; });
 }
 

@@ -13,8 +13,8 @@ namespace {
 constexpr int kTrackBits = 64 - kDriverBits;
 constexpr uint64_t kTrackMask = (uint64_t{1} << kTrackBits) - 1;
 constexpr size_t kSmallestIndex = 64;
-// How many fixes lie between one step of prefetching and the next.
-constexpr size_t kStride = 4;
+// Loads overlap only if they are started close together, so they are started for so many fixes at once.
+constexpr size_t kGroup = 16;
 constexpr size_t kDrivingOn = 3;
 // So many are matched in about 20 ms. A whole replay also knows where each passer entered its segment.
 constexpr size_t kFewFixes = 20'000;
@@ -34,7 +34,7 @@ void Shard::advance(int64_t now_unix_ms) {
   if (queue_.empty()) return;
   plan_jobs();
   for (size_t i = 0; i < jobs_.size(); ++i) {
-    prefetch_for(i);
+    if (i % kGroup == 0) load_ahead(i);
     Queued& one = queue_[jobs_[i].queued];
     const uint32_t track = jobs_[i].track;
     was_heard_[track] = true;
@@ -120,7 +120,7 @@ void Shard::rebuild_index(size_t capacity) {
 void Shard::plan_jobs() {
   jobs_.resize(queue_.size());
   for (uint32_t i = 0; i < queue_.size(); ++i) {
-    if (i + 4 * kStride < queue_.size()) prefetch(&index_[home_of(queue_[i + 4 * kStride].fix.driver)]);
+    if (i + kGroup < queue_.size()) prefetch(&index_[home_of(queue_[i + kGroup].fix.driver)]);
     jobs_[i] = {find_or_add(queue_[i].fix.driver), i};
   }
 
@@ -148,26 +148,36 @@ void Shard::plan_jobs() {
 }
 
 // A fix needs its track, the track's hypotheses, their pieces and the pieces after those. Each address is known only
-// once the one before has loaded, so four later fixes are each brought one step nearer.
-void Shard::prefetch_for(size_t job) const {
-  const auto later = [&](size_t strides) { return jobs_[std::min(job + strides * kStride, jobs_.size() - 1)]; };
-  prefetch_all(tracks_[later(4).track]);
-  prefetch_all(presences_[later(4).track]);
-  prefetch_all(queue_[later(4).queued]);
+// once the one before has loaded, so four later groups are each brought one step nearer.
+void Shard::load_ahead(size_t job) const {
+  const auto group = [&](size_t ahead) {
+    const std::span<const Job> rest = std::span{jobs_}.subspan(std::min(job + ahead * kGroup, jobs_.size()));
+    return rest.first(std::min(kGroup, rest.size()));
+  };
   // Of a settled car, only the best hypothesis is likely to be read. Of others, only the best few drive on.
-  const auto likely = [&](size_t strides, size_t most) {
-    const Track& track = tracks_[later(strides).track];
+  const auto likely = [&](const Job& one, size_t most) {
+    const Track& track = tracks_[one.track];
     const auto all = track.trace.hypotheses();
     return all.first(std::min(all.size(), track.holds.is_settled() ? 1 : most));
   };
-  const auto all = tracks_[later(3).track].trace.hypotheses();
-  if (all.size() > match::Hypotheses::static_capacity) prefetch_all(all[0], likely(3, SIZE_MAX).size());
-  for (const match::Hypothesis& hypothesis : likely(2, SIZE_MAX)) prefetch(&graph_[hypothesis.spot.piece]);
-  for (const match::Hypothesis& hypothesis : likely(1, kDrivingOn)) {
-    const Piece& piece = graph_[hypothesis.spot.piece];
-    prefetch(&graph_[piece.first_next]);
-    prefetch(&graph_[piece.next(piece.next_count / 2)]);
-    prefetch(&graph_[piece.next(std::max(piece.next_count - 1, 0))]);
+  for (const Job& one : group(0)) {
+    for (const match::Hypothesis& hypothesis : likely(one, kDrivingOn)) {
+      const Piece& piece = graph_[hypothesis.spot.piece];
+      for (const int choice : {0, piece.next_count / 2, std::max(piece.next_count - 1, 0)})
+        prefetch(&graph_[piece.next(choice)]);
+    }
+  }
+  for (const Job& one : group(1)) {
+    for (const match::Hypothesis& hypothesis : likely(one, SIZE_MAX)) prefetch(&graph_[hypothesis.spot.piece]);
+  }
+  for (const Job& one : group(2)) {
+    const auto all = tracks_[one.track].trace.hypotheses();
+    if (all.size() > match::Hypotheses::static_capacity) prefetch_all(all[0], likely(one, SIZE_MAX).size());
+  }
+  for (const Job& one : group(3)) {
+    prefetch_all(tracks_[one.track]);
+    prefetch_all(presences_[one.track]);
+    prefetch_all(queue_[one.queued]);
   }
 }
 

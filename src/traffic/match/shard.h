@@ -65,7 +65,7 @@ class Shard {
   uint32_t track_for(const Fix& fix, uint32_t track, Use use);
   void rebuild_index(size_t capacity);
   void plan_jobs();
-  void prefetch_for(size_t job) const;
+  void load_ahead(size_t job) const;
 
   const PieceGraph& graph_;
   Matcher matcher_;
