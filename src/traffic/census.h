@@ -32,6 +32,10 @@ struct SquareCensus {
   }
   // Takes them in any order.
   void sight(std::vector<int64_t> more);
+  void count_under_way(int64_t tick, uint32_t name) {
+    const bool is_latest = !under_way.empty() && under_way.rbegin()->first == std::pair{tick, name};
+    ++(is_latest ? under_way.rbegin()->second : under_way[{tick, name}]);
+  }
   void merge(const SquareCensus& other);
   // Also drops the sightings that no count can need.
   void forget_before(int64_t second, int64_t tick);
@@ -46,9 +50,9 @@ struct SquareCensus {
 // A time for which a fix shows that its driver was under way, and which no other fix has shown.
 struct UnderWay {
   int32_t lasted_ms = 0;
-  int32_t ended_after_fix_ms = 0;
+  int32_t ended_after_fix_ms : 31 = 0;
   // Whether the driver was first received under a minute before. What is then over a minute old is history.
-  bool is_new = false;
+  bool is_new : 1 = false;
 };
 
 // By the squares' keys.

@@ -152,7 +152,7 @@ void Places::add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay
   for (int64_t tick = end_ms / 1000 / kTickS; tick * kTickS * 1000 > end_ms - under_way.lasted_ms; --tick) {
     const int64_t late_s = received_unix_ms / 1000 - tick * kTickS;
     if (map_.region_grid().at(fix.place) != region_) return;
-    ++census_[key].under_way[{tick, under_way.is_new && late_s >= 60 ? counter_ | SquareCensus::kHistory : counter_}];
+    census_[key].count_under_way(tick, under_way.is_new && late_s >= 60 ? counter_ | SquareCensus::kHistory : counter_);
   }
 }
 

@@ -1,8 +1,5 @@
 #include "traffic/region_traffic.h"
 
-#include <tbb/parallel_invoke.h>
-#include <tbb/task_arena.h>
-
 #include <algorithm>
 #include <cmath>
 #include <utility>
@@ -34,9 +31,9 @@ class RegionTraffic::Parts {
         region_(region),
         segments_(map.region(region).segments),
         options_(std::move(options)),
-        arena_(std::max(options_.threads, 1)),
+        threads_(options_.threads, options_.plain_threads),
         places_(map_, region, options_.usual),
-        flow_(map_, region),
+        flow_(map_, region, threads_),
         held_jams_(map_, region, places_) {
     for (const SegmentId id : segments_) {
       if (map.segment(id).has(map::Segment::kCopy)) copies_.push_back(segments_.index_of(id));
@@ -49,7 +46,7 @@ class RegionTraffic::Parts {
                    estimate.speeds.size(), estimate.evidence.size(), segments_.size());
     }
     now_unix_ms_ = made_unix_ms;
-    arena_.execute([&] { flow_.restore(estimate); });
+    flow_.restore(estimate);
     places_.pass_time(made_unix_ms);
     places_.restore(estimate.places);
     heard_.restore(estimate.heard);
@@ -93,10 +90,8 @@ class RegionTraffic::Parts {
     const bool drops_tracks = (since_drop_ms_ += elapsed_ms) >= KnownDriver::kSweepMs;
     if (drops_tracks) since_drop_ms_ = 0;
     if (!drivers_) return;
-    arena_.execute([&] {
-      drivers_->advance(now_unix_ms, drops_tracks);
-      collect();
-    });
+    drivers_->advance(now_unix_ms, drops_tracks, threads_);
+    collect();
   }
 
   void skip_time(int64_t step_ms) {
@@ -110,7 +105,7 @@ class RegionTraffic::Parts {
   Estimate estimate_speeds() {
     places_.close_round();
     heard_.trim(now_unix_ms_.value_or(0));
-    Estimate estimate = arena_.execute([this] { return jams_ ? estimate_with_jams() : flow_.estimate(places_); });
+    Estimate estimate = jams_ ? estimate_with_jams() : flow_.estimate(places_);
     places_.note_jams(held_jams_.ages_s(jams_ ? jams_->now() : 0));
     for (const uint32_t copy : copies_) {
       estimate.speeds[copy] = estimate.speeds[copy - 1];
@@ -145,16 +140,17 @@ class RegionTraffic::Parts {
  private:
   void wake() {
     if (drivers_) return;
-    arena_.execute([this] {
-      tbb::parallel_invoke(
-          [this] { drivers_ = std::make_unique<Drivers>(map_, region_, options_.on_match != nullptr); },
-          [this] { jams_ = std::make_unique<Jams>(map_, region_); });
-    });
+    constexpr size_t kNsPerSegment = 300;
+    const auto make_drivers = [this] {
+      drivers_ = std::make_unique<Drivers>(map_, region_, options_.on_match != nullptr);
+    };
+    const auto make_jams = [this] { jams_ = std::make_unique<Jams>(map_, region_); };
+    threads_.share(segments_.size() * kNsPerSegment, {make_drivers, make_jams});
   }
 
   Estimate estimate_with_jams() {
     jams_->add(drivers_->review_silence(now_unix_ms_.value_or(0)));
-    std::vector<Jams::Jammed> jammed = jams_->find(places_);
+    std::vector<Jams::Jammed> jammed = jams_->find(places_, threads_);
     std::erase_if(jammed, [this](const Jams::Jammed& jam) {
       return places_.has_outlived(held_jams_.square_of(jam.index), jams_->now() - jam.heard);
     });
@@ -184,13 +180,8 @@ class RegionTraffic::Parts {
       for (Shard& shard : drivers_->shards())
         std::ranges::copy(add_holds(shard.output().observations), std::back_inserter(underground));
     };
-    if (drivers_->is_queue_worth_threads()) {
-      tbb::parallel_invoke(tell_places, tell_flow, tell_jams);
-    } else {
-      tell_places();
-      tell_flow();
-      tell_jams();
-    }
+    constexpr size_t kNsPerFix = 300;
+    threads_.share(drivers_->queued() * kNsPerFix, {tell_places, tell_flow, tell_jams});
     flow_.add(underground);
     drivers_->clear_queue();
     for (Shard& shard : drivers_->shards()) count_and_clear(shard.output());
@@ -278,7 +269,7 @@ class RegionTraffic::Parts {
   RegionId region_;
   IdRange<SegmentId> segments_;
   Options options_;
-  tbb::task_arena arena_;
+  Threads threads_;
   // These two hold most of the memory, and are made once there is a driver.
   std::unique_ptr<Drivers> drivers_;
   std::unique_ptr<Jams> jams_;

@@ -86,6 +86,8 @@ class RegionTraffic {
     // If set, hears of each fix that is not stale, from inside `advance` and on its thread.
     std::function<void(const Match&)> on_match;
     UsualSettings usual;
+    // As in Threads.
+    bool plain_threads = false;
   };
 
   // Starts at free flow. Keeps a copy of `map`. It takes little memory until it hears of a driver.

@@ -1,10 +1,11 @@
 #include "traffic/estimate/corridors.h"
 
+#include <tbb/parallel_for.h>
+
 #include <utility>
 
 #include "map/geometry.h"
 #include "match/vec.h"
-#include "traffic/in_parts.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -53,11 +54,9 @@ std::pair<float, uint32_t> best_ahead(const map::Map& map, const WatchedSegments
 
 // Each segment picks its best continuation, and where several pick the same one, the best of them keeps it.
 Corridors::Corridors(const map::Map& map, RegionId region) : segments_(map, region), links_(segments_.size()) {
-  constexpr size_t kSegmentsPerPart = 8192;
   std::vector<std::pair<float, uint32_t>> picks(links_.size());
-  in_parts(picks.size(), kSegmentsPerPart, [&](size_t first, size_t end) {
-    for (size_t index = first; index < end; ++index) picks[index] = best_ahead(map, segments_, segments_[index]);
-  });
+  tbb::parallel_for(size_t{0}, picks.size(),
+                    [&](size_t index) { picks[index] = best_ahead(map, segments_, segments_[index]); });
   for (uint32_t index = 0; index < links_.size(); ++index) {
     const map::Segment& segment = map.segment(segments_[index]);
     links_[index].length_m = static_cast<float>(segment.length_cm) / 100;

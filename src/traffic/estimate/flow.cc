@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "base/hot_path.h"
-#include "traffic/in_parts.h"
+#include "traffic/threads.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -52,8 +52,12 @@ float Flow::Road::mean_wait_s(const Zones::Zone& zone) const {
   return wait_s.mean_with(zone.wait_share[group] * free_flow_s(), wait_prior_weight());
 }
 
-Flow::Flow(const map::Map& map, RegionId region)
-    : map_(map), segments_(map.region(region).segments), roads_(segments_.size()), zones_(map, region) {
+Flow::Flow(const map::Map& map, RegionId region, Threads& threads)
+    : map_(map),
+      threads_(threads),
+      segments_(map.region(region).segments),
+      roads_(segments_.size()),
+      zones_(map, region) {
   free_flow_.reserve(segments_.size());
   for (const SegmentId id : segments_) free_flow_.push_back(map.segment(id).free_flow);
 }
@@ -191,10 +195,10 @@ Estimate Flow::estimate(const Places& places) {
 
 // One pass over the roads, with the zones' paces from the estimate before.
 Estimate Flow::estimate_zones(const std::function<float(Zones::Zone&)>& seconds_to_fade) {
-  constexpr size_t kZonesPerPart = 1000;
+  constexpr size_t kNsPerSegment = 20;
   Estimate estimate{free_flow_, std::vector<uint8_t>(segments_.size())};
   estimate.waits.resize(segments_.size());
-  in_parts(zones_.all().size(), kZonesPerPart, [&](size_t first, size_t end) {
+  threads_.share(zones_.all().size(), segments_.size() * kNsPerSegment, [&](size_t first, size_t end) {
     for (Zones::Zone& zone : zones_.all().subspan(first, end - first)) {
       zone.faded_s = seconds_to_fade(zone);
       estimate_zone(zone, estimate);

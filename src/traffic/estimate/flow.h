@@ -11,18 +11,20 @@
 
 namespace kestrel::traffic {
 
+class Threads;
+
 // Ordinary traffic: each segment's mean time, from those who drove it and from the roads around it. It moves smoothly
 // and no driver alone can pull it far. Standstills and sudden, deep slowdowns are left to Jams.
 //
 // A segment's time is its moving time, which changes by the minute, plus the wait at its end, which varies so much from
 // car to car that it is averaged for far longer. The wait is net of what the router charges for the turn, and is the
 // segment's own, as lights differ too much to stand in for each other. Only queues that one driver alone saw are
-// shared. Borrows the map.
+// shared. Borrows the map and the threads.
 class Flow {
  public:
   static constexpr uint8_t kMostEvidence = 254;
 
-  Flow(const map::Map& map, RegionId region);
+  Flow(const map::Map& map, RegionId region, Threads& threads);
 
   // Takes passages on any segments, and keeps the region's.
   void add(const std::vector<Passage>& passages);
@@ -87,6 +89,7 @@ class Flow {
   static void estimate_roads(std::span<Road> roads, uint32_t first, Zones::Zone& zone, Estimate& out);
 
   map::Map map_;
+  Threads& threads_;
   IdRange<SegmentId> segments_;
   std::vector<map::Speed> free_flow_;
   SparseArray<Road> roads_;

@@ -5,7 +5,7 @@
 #include "map/geometry.h"
 #include "traffic/arithmetic.h"
 #include "traffic/estimate/delay_model.h"
-#include "traffic/in_parts.h"
+#include "traffic/threads.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -84,11 +84,11 @@ const Jams::Jammed* Jams::last_at(uint32_t index) const {
   return last != last_.end() && last->index == index ? &*last : nullptr;
 }
 
-std::vector<Jams::Jammed> Jams::find(const Places& places) {
+std::vector<Jams::Jammed> Jams::find(const Places& places, Threads& threads) {
   const Spells::Reviewed reviewed =
       spells_.review(places, [this](uint32_t index) { return last_at(index) != nullptr; });
   survey_.take(reviewed.on_road);
-  std::vector<Jammed> jammed = judge_queues();
+  std::vector<Jammed> jammed = judge_queues(threads);
   add_blocked_tunnels(places, jammed);
   std::erase_if(jammed, [](const Jammed& jam) { return jam.worst_pace < kQueuePace; });
   ease_off(jammed, tunnels_.unheard_queues(reviewed.across_gaps), just_lapsed(reviewed.lapsed));
@@ -119,14 +119,14 @@ void Jams::summarize(std::span<const Vanished> silent, Estimate& out) const {
   for (Spell& one : out.spells) one.marks.erase(std::ranges::remove_if(one.marks, is_on_rim).begin(), one.marks.end());
 }
 
-std::vector<Jams::Jammed> Jams::judge_queues() const {
-  constexpr size_t kQueuesPerPart = 128;
-  std::vector<std::vector<Jammed>> parts(survey_.queue_count() / kQueuesPerPart + 1);
-  in_parts(survey_.queue_count(), kQueuesPerPart, [&](size_t first, size_t end) {
+std::vector<Jams::Jammed> Jams::judge_queues(Threads& threads) const {
+  constexpr size_t kNsPerQueue = 10'000;
+  std::vector<std::vector<Jammed>> parts(survey_.queue_count());
+  threads.share(parts.size(), parts.size() * kNsPerQueue, [&](size_t first, size_t end) {
     Survey::View view{survey_};
     for (size_t queue = first; queue < end; ++queue) {
       if (queue + 1 < end) survey_.load_ahead(queue + 1);
-      judge(queue, view, parts[first / kQueuesPerPart]);
+      judge(queue, view, parts[queue]);
     }
   });
   std::vector<Jammed> jammed;

@@ -10,6 +10,8 @@
 
 namespace kestrel::traffic {
 
+class Threads;
+
 // Estimates the delay wherever several drivers are held up near one another. It surveys those roads, and asks the delay
 // model about each cell, within what their cars have measured. It takes two drivers to make a queue and two to disprove
 // one, so one device can do neither. Segments are counted from the region's first. Borrows the map.
@@ -48,7 +50,7 @@ class Jams {
   void restore(const Estimate& estimate);
 
   // Returns the region's jammed segments, each once.
-  std::vector<Jammed> find(const Places& places);
+  std::vector<Jammed> find(const Places& places, Threads& threads);
   // Adds what `restore` needs, as of that call. It leaves out the rim.
   void summarize(std::span<const Vanished> silent, Estimate& out) const;
 
@@ -60,7 +62,7 @@ class Jams {
   float free_m_s(uint32_t index) const;
   float pace_of(const Survey::Cell& cell, const Survey::Description& description) const;
   const Jammed* last_at(uint32_t index) const;
-  std::vector<Jammed> judge_queues() const;
+  std::vector<Jammed> judge_queues(Threads& threads) const;
   // Adds its segments, if it is a jam.
   void judge(size_t queue, Survey::View& view, std::vector<Jammed>& jammed) const;
   void add_delays(std::span<const Survey::Cell> cells, const Survey::View& view, const Bounds& bounds,

@@ -1,6 +1,6 @@
 #include "traffic/match/drivers.h"
 
-#include <tbb/parallel_for_each.h>
+#include <algorithm>
 
 namespace kestrel::traffic {
 
@@ -15,13 +15,14 @@ void Drivers::add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use)
   for (const Fix& fix : fixes) shards_[arrivals_.emplace_back(shard_of(fix.driver))].add(fix, received_unix_ms, use);
 }
 
-void Drivers::advance(int64_t now_unix_ms, bool drops_silent_tracks) {
-  const auto advance_shard = [&](Shard& shard) {
-    shard.advance(now_unix_ms);
-    if (drops_silent_tracks) shard.drop_silent_tracks(now_unix_ms);
-  };
-  if (is_queue_worth_threads()) return tbb::parallel_for_each(shards_, advance_shard);
-  std::ranges::for_each(shards_, advance_shard);
+void Drivers::advance(int64_t now_unix_ms, bool drops_silent_tracks, Threads& threads) {
+  constexpr size_t kNsPerFix = 800;
+  threads.share(shards_.size(), queued() * kNsPerFix, [&](size_t first, size_t end) {
+    for (Shard& shard : shards().subspan(first, end - first)) {
+      shard.advance(now_unix_ms);
+      if (drops_silent_tracks) shard.drop_silent_tracks(now_unix_ms);
+    }
+  });
 }
 
 void Drivers::clear_queue() {

@@ -5,6 +5,7 @@
 
 #include "base/prefetch.h"
 #include "traffic/match/shard.h"
+#include "traffic/threads.h"
 
 namespace kestrel::traffic {
 
@@ -15,10 +16,9 @@ class Drivers {
   Drivers(const map::Map& map, RegionId region, bool lists_matches);
 
   void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use);
-  // Threads that are woken for less than about 80 ms of work spend more time spinning than they save.
-  bool is_queue_worth_threads() const { return arrivals_.size() >= 80'000; }
-  // Matches the queued fixes, on the threads of the caller's arena. They stay until the queue is cleared.
-  void advance(int64_t now_unix_ms, bool drops_silent_tracks);
+  size_t queued() const { return arrivals_.size(); }
+  // Matches the queued fixes. They stay until the queue is cleared.
+  void advance(int64_t now_unix_ms, bool drops_silent_tracks, Threads& threads);
   // Calls `take` with each Shard::Queued, in the order in which they were added.
   void for_each_arrival(auto take) const;
   void clear_queue();

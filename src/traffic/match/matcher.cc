@@ -253,7 +253,8 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_
       track.trace.receiver().claimed_m() == 0 ? 0 : std::max<int64_t>(fix.unix_ms - track.times.seen_unix_ms, 0);
   const bool has_jumped = track.clock.has_jumped(static_cast<float>(elapsed_ms) * 1e-3F, late_s);
   const bool goes_on = !has_jumped && track.trace.reaches(fix.unix_ms);
-  std::optional<Parting> parting = goes_on ? std::nullopt : parting_before(track, fix);
+  std::optional<Parting> parting;
+  if (!goes_on) parting = parting_before(track, fix);
   if (parting) parting->has_jumped = has_jumped;
   const bool is_stranger = track.times.seen_unix_ms == 0;
   const bool is_first =
