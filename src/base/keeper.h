@@ -8,6 +8,7 @@
 #pragma once
 
 #include <cstdint>
+#include <cstring>
 #include <map>
 #include <span>
 #include <vector>
@@ -53,6 +54,8 @@ class Keeper {
   size_t count(size_t items);
   template <typename T>
   void visit(T& value);
+  template <typename T>
+  void visit_plain(std::span<T> values);
   template <typename Item, typename Set>
   void visit_keyed(Set& items);
 
@@ -85,7 +88,7 @@ void Keeper::visit(T& value) {
     value.keep(*this);
   } else if constexpr (std::is_trivially_copyable_v<T>) {
     static_assert(!std::is_pointer_v<T>);
-    copy(&value, sizeof(T), 1);
+    visit_plain(std::span{&value, 1});
   } else if constexpr (requires { value.second; }) {
     (*this)(value.first, value.second);
   } else if constexpr (requires { typename T::mapped_type; }) {
@@ -100,10 +103,25 @@ void Keeper::visit(T& value) {
       copy(flags.data(), 1, flags.size());
       value.assign(flags.begin(), flags.end());
     } else if constexpr (std::is_trivially_copyable_v<Item> && !requires(Item item) { item.keep(*this); }) {
-      copy(value.data(), sizeof(Item), value.size());
+      visit_plain(std::span{value.data(), value.size()});
     } else {
       for (Item& item : value) visit(item);
     }
+  }
+}
+
+// Padding, and an empty optional, hold whatever was in that memory before. They are saved as zeros.
+template <typename T>
+void Keeper::visit_plain(std::span<T> values) {
+  if (mode_ != Mode::kSaving) return copy(values.data(), sizeof(T), values.size());
+  for (T value : values) {
+#if __has_builtin(__builtin_clear_padding)
+    __builtin_clear_padding(&value);
+#endif
+    if constexpr (requires { value.has_value(); }) {
+      if (!value.has_value()) std::memset(static_cast<void*>(&value), 0, sizeof value);
+    }
+    copy(&value, sizeof value, 1);
   }
 }
 

@@ -33,6 +33,11 @@ uint64_t segments_in(const map::Library& maps, const Holdings& holdings) {
   return segments;
 }
 
+bool has_same_speeds(const Staged& last, const snapshot::Snapshot& next, RegionId region) {
+  return last.holds(region) &&
+         snapshot::speed_blobs(last.snapshot->seal(region)) == snapshot::speed_blobs(next.seal(region));
+}
+
 }  // namespace
 
 Stager::Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shelf, int threads, uint64_t max_segments,
@@ -180,14 +185,20 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
                   [&](RegionId region) { return !last->holds(region) && !std::ranges::binary_search(built, region); });
   }
   if (same && same->regions() == regions) return {};
+  if (std::exchange(kept_map_, map->id()) != map->id()) {
+    speeds_.assign(map->regions().size(), {});
+    borders_.assign(map->regions().size(), nullptr);
+    border_hashes_.assign(map->regions().size(), 0);
+  }
   // Each region's speeds spread down a tree of their own, so they come far sooner together than in turn. A map's
   // first snapshot waits for layouts, longer than the speeds would be kept.
-  std::vector<RegionId> changed = regions;
-  std::erase_if(changed, [&](RegionId region) {
-    return last == nullptr ||
-           (last->holds(region) && last->snapshot->seal(region).speeds() == snapshot->seal(region).speeds());
-  });
-  feed_.prefetch_speeds(*snapshot, changed);
+  for (const RegionId region : map->regions()) {
+    if (!std::ranges::binary_search(regions, region)) {
+      speeds_[region] = {};
+    } else if (last != nullptr && !has_same_speeds(*last, *snapshot, region)) {
+      feed_.prefetch(*snapshot, region, speeds_[region]);
+    }
+  }
   const auto top = top_costs(*map, *snapshot, last);
   if (!top) return error_of(top);
   next.costs.top = *top;
@@ -236,10 +247,6 @@ Result<std::shared_ptr<const overlay::TopCosts>> Stager::top_costs(const map::Ma
                                                                    const snapshot::Snapshot& snapshot,
                                                                    const Staged* last) {
   if (last != nullptr && last->id() == snapshot.id()) return last->costs.top;
-  if (std::exchange(borders_map_, map.id()) != map.id()) {
-    borders_.assign(map.regions().size(), nullptr);
-    border_hashes_.assign(map.regions().size(), 0);
-  }
   std::vector<RegionId> changed;
   for (const RegionId region : map.regions()) {
     if (!borders_[region] || border_hashes_[region] != snapshot.seal(region).border()) changed.push_back(region);
@@ -259,13 +266,11 @@ Result<std::shared_ptr<const overlay::RegionCosts>> Stager::region_costs(const m
                                                                          RegionId region, const Staged* last) {
   const snapshot::Snapshot& snapshot = *next.snapshot;
   const std::shared_ptr<const map::Barriers>& barriers = next.costs.barriers.of(region);
-  if (last != nullptr && last->holds(region) && last->costs.barriers.of(region) == barriers &&
-      last->snapshot->seal(region).speeds() == snapshot.seal(region).speeds()) {
+  if (last != nullptr && has_same_speeds(*last, snapshot, region) && last->costs.barriers.of(region) == barriers)
     return last->costs.regions[region];
-  }
-  const Result<snapshot::RegionSpeeds> speeds = feed_.speeds(map, snapshot, region);
-  if (!speeds) return error_of(speeds);
-  return overlay::customize(layouts_.region(map, region, barriers), speeds->speeds, speeds->waits,
+  if (const Result<> updated = feed_.update(map, snapshot, region, speeds_[region]); !updated) return error_of(updated);
+  const auto& [speeds, waits] = speeds_[region].values();
+  return overlay::customize(layouts_.region(map, region, barriers), speeds, waits,
                             last != nullptr ? last->costs.regions[region] : nullptr);
 }
 

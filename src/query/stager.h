@@ -56,7 +56,9 @@ class Stager {
   Layouts layouts_;
   // Only stage_wanted touches these.
   LabelKeeper labels_;
-  std::string borders_map_;
+  // The next three are of this map.
+  std::string kept_map_;
+  IdVector<RegionId, snapshot::SealedSpeeds> speeds_;
   overlay::Borders borders_;
   IdVector<RegionId, uint64_t> border_hashes_;
 

@@ -9,6 +9,8 @@ namespace kestrel::snapshot {
 
 // One entry for each of a region's segments. `waits` is empty if there are none.
 struct RegionSpeeds {
+  bool operator==(const RegionSpeeds&) const = default;
+
   std::vector<map::Speed> speeds;
   std::vector<map::Wait> waits;
 };

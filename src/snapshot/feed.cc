@@ -18,11 +18,10 @@ std::vector<std::string> current_sources(const FeedOptions& options) {
 }
 
 net::Task<Result<std::vector<store::Bytes>>> fetch_all(Relay& relay, std::vector<pb::GetBlobRequest> requests) {
-  constexpr size_t kMaxInFlight = 32;
   std::vector<net::Future<Result<store::Bytes>>> started;
   std::vector<store::Bytes> blobs;
   while (blobs.size() < requests.size()) {
-    while (started.size() < std::min(requests.size(), blobs.size() + kMaxInFlight)) {
+    while (started.size() < std::min(requests.size(), blobs.size() + kMostBlobsInBundle)) {
       started.push_back(relay.blob(requests[started.size()]));
     }
     const Result<store::Bytes> blob = co_await started[blobs.size()];
@@ -33,15 +32,17 @@ net::Task<Result<std::vector<store::Bytes>>> fetch_all(Relay& relay, std::vector
 }
 
 // The relay keeps them. A failure is met again by whoever wants the blob.
-net::Task<> prefetch(Relay& relay, std::vector<pb::GetBlobRequest> requests) {
+net::Task<> fetch_ahead(Relay& relay, std::vector<pb::GetBlobRequest> requests) {
   std::ignore = co_await fetch_all(relay, std::move(requests));
 }
 
-pb::GetBlobRequest speeds_request(const Snapshot& snapshot, RegionId region) {
-  pb::GetBlobRequest request;
-  request.set_hash(snapshot.seal(region).speeds());
-  request.set_region(region.value);
-  return request;
+std::vector<pb::GetBlobRequest> speeds_requests(const Snapshot& snapshot, RegionId region, const SealedSpeeds& known) {
+  std::vector<pb::GetBlobRequest> requests;
+  for (const store::BlobHash hash : known.lacking(speed_blobs(snapshot.seal(region)))) {
+    requests.emplace_back().set_hash(hash);
+    requests.back().set_region(region.value);
+  }
+  return requests;
 }
 
 // Puts the call off until the task runs on the loop.
@@ -106,16 +107,22 @@ Result<SnapshotPtr> Feed::find(SnapshotId id) const { return parts_->wait_for(pa
 Result<pb::SnapshotIds> Feed::kept_ids() const { return parts_->wait_for(list(parts_->origin)); }
 
 Result<RegionSpeeds> Feed::speeds(const map::Map& map, const Snapshot& snapshot, RegionId region) const {
-  if (const Result<> same = check_map(snapshot.manifest, map.id()); !same) return error_of(same);
-  const auto blobs = parts_->wait_for(fetch_all(parts_->relay, {speeds_request(snapshot, region)}));
-  if (!blobs) return error_of(blobs);
-  return decode_speeds(map, region, *blobs->front());
+  SealedSpeeds known;
+  return update(map, snapshot, region, known).map([&] { return known.values(); });
 }
 
-void Feed::prefetch_speeds(const Snapshot& snapshot, std::span<const RegionId> regions) const {
-  std::vector<pb::GetBlobRequest> requests;
-  for (const RegionId region : regions) requests.push_back(speeds_request(snapshot, region));
-  parts_->scope.spawn(prefetch(parts_->relay, std::move(requests)));
+Result<> Feed::update(const map::Map& map, const Snapshot& snapshot, RegionId region, SealedSpeeds& known) const {
+  if (const Result<> same = check_map(snapshot.manifest, map.id()); !same) return same;
+  const auto blobs = parts_->wait_for(fetch_all(parts_->relay, speeds_requests(snapshot, region, known)));
+  if (!blobs) return error_of(blobs);
+  for (const store::Bytes& blob : *blobs) {
+    if (const Result<> added = known.add(map, region, *blob); !added) return added;
+  }
+  return {};
+}
+
+void Feed::prefetch(const Snapshot& snapshot, RegionId region, const SealedSpeeds& known) const {
+  parts_->scope.spawn(fetch_ahead(parts_->relay, speeds_requests(snapshot, region, known)));
 }
 
 Result<std::vector<std::string>> Feed::borders(const Snapshot& snapshot, std::span<const RegionId> regions) const {

@@ -8,7 +8,7 @@
 
 #include "cluster/view_source.h"
 #include "net/router.h"
-#include "snapshot/conditions.h"
+#include "snapshot/sealed_speeds.h"
 #include "snapshot/snapshot.h"
 
 namespace kestrel::snapshot {
@@ -48,8 +48,10 @@ class Feed {
   Result<pb::SnapshotIds> kept_ids() const;
   // One for each of the region's segments, overrides included. Fails as check_map does.
   Result<RegionSpeeds> speeds(const map::Map& map, const Snapshot& snapshot, RegionId region) const;
-  // Starts to fetch speeds that will be asked for within seconds, and returns at once.
-  void prefetch_speeds(const Snapshot& snapshot, std::span<const RegionId> regions) const;
+  // Brings `known` to that snapshot, and fetches only what it lacks.
+  Result<> update(const map::Map& map, const Snapshot& snapshot, RegionId region, SealedSpeeds& known) const;
+  // Starts to fetch what that will ask for within seconds, and returns at once.
+  void prefetch(const Snapshot& snapshot, RegionId region, const SealedSpeeds& known) const;
   // For overlay::BorderCosts::from_bytes: one for each of `regions`, all fetched at once.
   Result<std::vector<std::string>> borders(const Snapshot& snapshot, std::span<const RegionId> regions) const;
   // Null if the region has none.

@@ -4,6 +4,7 @@
 
 #include "snapshot/map_history.h"
 #include "snapshot/packed_bytes.h"
+#include "snapshot/sealed_speeds.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -25,14 +26,56 @@ SnapshotId next_id(SnapshotId last, int64_t unix_ms, size_t publisher) {
   return (tick << kPublisherBits) | publisher_of(publisher);
 }
 
+pb::Checkpoint checkpoint_of(const pb::Seal& seal) {
+  if (seal.has_checkpoint()) return seal.checkpoint();
+  pb::Checkpoint own;
+  own.set_speeds(seal.speeds());
+  *own.mutable_speed_changes() = seal.speed_changes();
+  *own.mutable_coverage() = seal.coverage();
+  own.set_made_unix_ms(seal.made_unix_ms());
+  return own;
+}
+
+pb::Inheritance::Source source_of(const pb::Seal& seal, RegionId region) {
+  const pb::Checkpoint checkpoint = checkpoint_of(seal);
+  pb::Inheritance::Source source;
+  source.set_region(region.value);
+  source.set_speeds(checkpoint.speeds());
+  *source.mutable_speed_changes() = checkpoint.speed_changes();
+  source.set_evidence(seal.evidence());
+  return source;
+}
+
+std::vector<store::BlobHash> blobs_for_answers(const pb::Seal& seal) {
+  std::vector<store::BlobHash> blobs = speed_blobs(seal);
+  blobs.push_back(seal.border());
+  if (seal.barriers() != 0) blobs.push_back(seal.barriers());
+  return blobs;
+}
+
+std::vector<store::BlobHash> blobs_for_owners(const pb::Seal& seal) {
+  const pb::Checkpoint& checkpoint = seal.checkpoint();
+  std::vector<store::BlobHash> blobs = speed_blobs(checkpoint);
+  blobs.insert(blobs.end(), checkpoint.state().begin(), checkpoint.state().end());
+  blobs.push_back(checkpoint.steps());
+  std::erase_if(blobs, [named = speed_blobs(seal)](store::BlobHash blob) {
+    return blob == 0 || std::ranges::count(named, blob) != 0;
+  });
+  blobs.push_back(seal.evidence());
+  return blobs;
+}
+
 store::Manifest to_stored(const pb::Manifest& manifest) {
   store::Manifest stored{.id = manifest.id(), .payload = manifest.SerializeAsString(), .map = stored_key(manifest)};
   stored.term = manifest.term();
   for (const pb::Seal& seal : manifest.seals()) {
     stored.coverage.emplace_back(seal.coverage());
-    stored.blobs.insert(stored.blobs.end(), {seal.speeds(), seal.border()});
-    if (seal.barriers() != 0) stored.blobs.push_back(seal.barriers());
-    stored.recent_blobs.push_back(seal.evidence());
+    std::ranges::copy(blobs_for_answers(seal), std::back_inserter(stored.blobs));
+    std::ranges::copy(blobs_for_owners(seal), std::back_inserter(stored.recent_blobs));
+    if (!seal.has_checkpoint()) continue;
+    const store::Coverage start{seal.checkpoint().coverage()};
+    if (!stored.replayed_from) stored.replayed_from = start;
+    stored.replayed_from->intersect(start);
   }
   stored.coverage.emplace_back(manifest.overrides().coverage());
   for (const pb::Override& entry : manifest.overrides().overrides()) {

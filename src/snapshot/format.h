@@ -46,6 +46,13 @@ Result<Snapshot> from_reply(pb::SnapshotReply reply, Instant request_sent);
 
 // Has never been sealed, as in the request for a region's first seal.
 inline bool is_blank(const pb::Seal& seal) { return seal.speeds() == 0; }
+// The seal's own moment, if it names no earlier one.
+pb::Checkpoint checkpoint_of(const pb::Seal& seal);
+// The speeds and evidence of that moment.
+pb::Inheritance::Source source_of(const pb::Seal& seal, RegionId region);
+// Those that answers rest on, and those that only the next owner needs.
+std::vector<store::BlobHash> blobs_for_answers(const pb::Seal& seal);
+std::vector<store::BlobHash> blobs_for_owners(const pb::Seal& seal);
 
 // Both hold one byte for each of a region's segments. Decoding fails on a foreign version or a wrong size.
 std::string encode_speeds(const map::Map& map, RegionId region, std::span<const map::Speed> speeds,

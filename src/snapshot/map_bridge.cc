@@ -17,8 +17,15 @@ constexpr size_t kMostPairs = 4;
 pb::Seal earliest_of(const std::vector<const pb::Seal*>& seals) {
   store::Coverage coverage{seals.front()->coverage()};
   store::Coverage replay_from{seals.front()->replay_from()};
+  store::Coverage checked = coverage;
   pb::Seal earliest;
   for (const pb::Seal* seal : seals) {
+    if (seal->has_checkpoint()) {
+      pb::Checkpoint& checkpoint = *earliest.mutable_checkpoint();
+      checked.intersect(store::Coverage{seal->checkpoint().coverage()});
+      checked.save(*checkpoint.mutable_coverage());
+      checkpoint.set_made_unix_ms(std::max(checkpoint.made_unix_ms(), seal->checkpoint().made_unix_ms()));
+    }
     coverage.intersect(store::Coverage{seal->coverage()});
     replay_from.intersect(store::Coverage{seal->replay_from()});
     earliest.set_made_unix_ms(std::max(earliest.made_unix_ms(), seal->made_unix_ms()));
@@ -67,11 +74,7 @@ Result<> MapBridge::inherit(const pb::Manifest& served, pb::SealRequest& request
   inheritance.set_map(served.map());
   for (const RegionId region : (*found)->all) {
     const pb::Seal& seal = *seals.emplace_back(&seal_of(region));
-    if (is_blank(seal)) continue;
-    pb::Inheritance::Source& source = *inheritance.add_sources();
-    source.set_region(region.value);
-    source.set_speeds(seal.speeds());
-    source.set_evidence(seal.evidence());
+    if (!is_blank(seal)) *inheritance.add_sources() = source_of(seal, region);
   }
   *request.mutable_previous() = earliest_of(seals);
   if ((*found)->main.valid()) request.mutable_previous()->set_fixes_unix_ms(seal_of((*found)->main).fixes_unix_ms());

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kKeepBlobs = 8s;
 constexpr size_t kMaxKeptBytes = size_t{128} << 20;
+constexpr size_t kMostBytesInBundle = size_t{4} << 20;
 
 }  // namespace
 
@@ -74,12 +75,22 @@ net::Task<> Relay::answer(net::Call<pb::Empty, pb::SnapshotIds> call) {
 }
 
 net::Task<> Relay::answer(net::Call<pb::GetBlobRequest, pb::GetBlobReply> call) {
-  const Result<store::Bytes> found = co_await blob(call.request());
-  call.reply(found.map([](const store::Bytes& bytes) {
-    pb::GetBlobReply reply;
-    reply.set_blob(*bytes);
-    return reply;
-  }));
+  std::vector fetches{blob(call.request())};
+  for (const pb::GetBlobRequest& more : call.request().more()) {
+    if (fetches.size() < kMostBlobsInBundle) fetches.push_back(blob(more));
+  }
+  const Result<store::Bytes> first = co_await fetches.front();
+  if (!first) co_return call.reply(error_of(first));
+  pb::GetBlobReply reply;
+  reply.set_blob(**first);
+  for (size_t next = 1, bytes = reply.blob().size(); next < fetches.size(); ++next) {
+    const Result<store::Bytes> found = co_await fetches[next];
+    if (!found) break;
+    bytes += (*found)->size();
+    if (bytes > kMostBytesInBundle) break;
+    reply.add_more(**found);
+  }
+  call.reply(reply);
 }
 
 }  // namespace kestrel::snapshot

@@ -11,6 +11,8 @@
 
 namespace kestrel::snapshot {
 
+constexpr size_t kMostBlobsInBundle = 256;
+
 // Where a node gets what it does not hold: the store on an ingest node, and other nodes elsewhere.
 class Origin {
  public:

@@ -16,6 +16,7 @@ constexpr Duration kShunParent = 10s;
 constexpr Duration kSourceTimeout = 6s;
 // A source that has just frozen still looks lively. Waiting it out would leave this node behind the other replicas.
 constexpr Duration kAskNextAfter = 400ms;
+constexpr Duration kGatherBundleFor = 2ms;
 
 // Calls to several sources. The first answer wins.
 template <typename Out>
@@ -35,10 +36,16 @@ struct Race {
   net::Future<Result<Out>> outcome;
 };
 
-Result<std::string> checked_blob(Result<pb::GetBlobReply> reply, store::BlobHash hash) {
+// They are for the first of the request's blobs.
+Result<std::vector<std::string>> checked_blobs(Result<pb::GetBlobReply> reply, const pb::GetBlobRequest& request) {
   if (!reply) return error_of(reply);
-  if (hash64(reply->blob()) != hash) return error(Code::kDataLoss, "the blob {:016x} was damaged on its way", hash);
-  return std::move(*reply->mutable_blob());
+  std::vector<std::string> blobs;
+  for (int more = -1; more < std::min(reply->more_size(), request.more_size()); ++more) {
+    const store::BlobHash hash = (more < 0 ? request : request.more(more)).hash();
+    blobs.push_back(std::move(*(more < 0 ? reply->mutable_blob() : reply->mutable_more(more))));
+    if (hash64(blobs.back()) != hash) return error(Code::kDataLoss, "the blob {:016x} was damaged on its way", hash);
+  }
+  return blobs;
 }
 
 }  // namespace
@@ -57,11 +64,10 @@ const cluster::pb::Node* parent_in_tree(const cluster::ClusterView& view, const 
   for (const cluster::pb::Node* node : tree) zones.insert(node->zone());
   const size_t roots = (kTreeRoots + zones.size() - 1) / zones.size();
   std::erase_if(tree, [zone](const cluster::pb::Node* node) { return node->zone() != zone; });
-  const uint64_t salt = request.has_region() ? request.region() + 1 : 0;
-  std::ranges::sort(tree, {}, [salt](const cluster::pb::Node* node) { return hash64(node->name(), salt); });
+  std::ranges::sort(tree, {}, [](const cluster::pb::Node* node) { return hash64(node->name()); });
   const size_t rank = std::ranges::find(tree, self_name, &cluster::pb::Node::name) - tree.begin();
   // Nodes that are loading the region or lag on it may be many, so they too spare the ingest nodes.
-  if (rank == tree.size()) return tree.size() > roots ? tree[hash64(self_name, salt) % tree.size()] : nullptr;
+  if (rank == tree.size()) return tree.size() > roots ? tree[hash64(self_name) % tree.size()] : nullptr;
   return rank < roots ? nullptr : tree[(rank - roots) / kTreeFanOut];
 }
 
@@ -94,13 +100,45 @@ net::Task<Result<Snapshot>> RemoteOrigin::snapshot(SnapshotId id) {
 net::Task<Result<pb::SnapshotIds>> RemoteOrigin::ids() { return ask_sources(kListSnapshots, {}, lists_asked_++); }
 
 net::Task<Result<std::string>> RemoteOrigin::blob(pb::GetBlobRequest request) {
-  if (const std::string parent = usable_parent(request); !parent.empty()) {
-    Result<pb::GetBlobReply> reply = co_await scope_.call(parent, kGetBlob, request, kParentTimeout);
-    if (Result<std::string> blob = checked_blob(std::move(reply), request.hash())) co_return blob;
-    shunned_[parent] = scope_.now() + kShunParent;
+  if (unsent_.empty()) scope_.after(kGatherBundleFor, [this] { send_bundles(); });
+  const net::Future<Result<std::string>> blob;
+  unsent_.push_back({std::move(request), blob});
+  unsent_.back().request.clear_more();
+  co_return co_await blob;
+}
+
+void RemoteOrigin::send_bundles() {
+  std::map<std::pair<bool, uint32_t>, std::string> parents_by_region;
+  std::map<std::string, std::vector<Wanted>> bundles;
+  for (Wanted& wanted : std::exchange(unsent_, {})) {
+    const auto [parent, is_new] = parents_by_region.try_emplace({wanted.request.has_region(), wanted.request.region()});
+    if (is_new) parent->second = usable_parent(wanted.request);
+    bundles[parent->second].push_back(std::move(wanted));
   }
-  Result<pb::GetBlobReply> reply = co_await ask_sources(kGetBlob, request, request.hash());
-  co_return checked_blob(std::move(reply), request.hash());
+  for (auto& [parent, bundle] : bundles) scope_.spawn(fetch_bundle(parent, std::move(bundle)));
+}
+
+net::Task<> RemoteOrigin::fetch_bundle(std::string parent, std::vector<Wanted> bundle) {
+  for (auto next = bundle.begin(); next != bundle.end();) {
+    pb::GetBlobRequest request = next->request;
+    for (auto more = next + 1; more != bundle.end() && more - next < ptrdiff_t{kMostBlobsInBundle}; ++more)
+      *request.add_more() = more->request;
+    Result<pb::GetBlobReply> reply;
+    if (parent.empty()) {
+      reply = co_await ask_sources(kGetBlob, request, request.hash());
+    } else {
+      reply = co_await scope_.call(parent, kGetBlob, request, kParentTimeout);
+    }
+    if (Result<std::vector<std::string>> blobs = checked_blobs(std::move(reply), request)) {
+      for (std::string& blob : *blobs) next++->blob.set(std::move(blob));
+    } else if (!parent.empty()) {
+      shunned_[std::exchange(parent, {})] = scope_.now() + kShunParent;
+    } else {
+      // A source that answers has said nothing of the rest.
+      const auto end = is_silence(blobs.error().code) ? bundle.end() : next + 1;
+      while (next != end) next++->blob.set(error_of(blobs));
+    }
+  }
 }
 
 std::string RemoteOrigin::usable_parent(const pb::GetBlobRequest& request) {

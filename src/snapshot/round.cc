@@ -9,6 +9,8 @@ namespace {
 
 // An owner that ignores `set_back_ms` can only doubt every time, which a small step is not worth.
 constexpr int64_t kUndatedFromMs = 10'000;
+// While all owners' states together are smaller, checkpoints have them whole. See journal/checkpoints.md.
+constexpr uint64_t kMostStateBytes = uint64_t{64} << 20;
 
 // Whether the region has not been complete since every node restarted.
 bool is_undated(const SnapshotPtr& heard, const pb::Manifest& manifest, RegionId region) {
@@ -19,6 +21,8 @@ bool is_undated(const SnapshotPtr& heard, const pb::Manifest& manifest, RegionId
 
 std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, std::string_view other_map,
                                                   MapBridge& bridge, int64_t unix_ms, Instant now) const {
+  uint64_t state_bytes = 0;
+  for (const pb::Seal& seal : manifest.seals()) state_bytes += seal.checkpoint().state_bytes();
   std::vector<pb::SealRequest> requests;
   for (const pb::Seal& previous : manifest.seals()) {
     const RegionId region{requests.size()};
@@ -30,6 +34,8 @@ std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, 
     for (const uint64_t blob : overrides_for(manifest.overrides(), region)) request.add_overrides(blob);
     for (const uint64_t blob : far_closures_for(manifest.overrides(), region)) request.add_far_closures(blob);
     request.set_level(level_of(manifest));
+    request.set_state_room(kMostStateBytes -
+                           std::min(kMostStateBytes, state_bytes - previous.checkpoint().state_bytes()));
     request.set_unix_ms(unix_ms);
     request.set_rewrite(blobs_lost.has_value());
     request.set_hold_ms(to_ms(period + timers::kOwnersHold));

@@ -14,7 +14,8 @@ Manifest Manifest::from(const pb::Manifest& stored) {
           .payload = stored.payload(),
           .map = MapKey{stored.map()},
           .term = stored.term(),
-          .seen_below = stored.seen_below()};
+          .seen_below = stored.seen_below(),
+          .replayed_from = stored.has_replayed_from() ? std::optional{Coverage{stored.replayed_from()}} : std::nullopt};
 }
 
 void Manifest::save(pb::Manifest& stored) const {
@@ -27,6 +28,7 @@ void Manifest::save(pb::Manifest& stored) const {
   stored.set_map(map.value);
   stored.set_term(term);
   stored.set_seen_below(seen_below);
+  if (replayed_from) replayed_from->save(*stored.mutable_replayed_from());
 }
 
 bool Manifest::follows(const Manifest& earlier) const {
@@ -40,6 +42,12 @@ Coverage Manifest::covered_everywhere() const {
   if (coverage.empty()) return {};
   Coverage common = coverage.front();
   for (const Coverage& region : coverage) common.intersect(region);
+  return common;
+}
+
+Coverage Manifest::dispensable() const {
+  Coverage common = covered_everywhere();
+  if (replayed_from) common.intersect(*replayed_from);
   return common;
 }
 

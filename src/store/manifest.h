@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,8 @@ struct Manifest {
   bool follows(const Manifest& earlier) const;
   // What every region covers. Batches within it are in the snapshot, and may be trimmed once it is committed.
   Coverage covered_everywhere() const;
+  // The part of that which no new owner would read either.
+  Coverage dispensable() const;
   // What at least one region covers.
   Coverage covered_anywhere() const;
 
@@ -42,6 +45,8 @@ struct Manifest {
   uint64_t term = 0;
   // Unless it is 0, its maker built on no manifest with this id or a higher one, and so it follows none.
   SnapshotId seen_below = 0;
+  // New owners match the later batches again, so those are kept for as long as there is room.
+  std::optional<Coverage> replayed_from;
 };
 
 using ManifestPtr = std::shared_ptr<const Manifest>;

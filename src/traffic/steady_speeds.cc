@@ -9,8 +9,6 @@ namespace {
 
 // A change is large if it doubles or halves a segment's time, and by more than this.
 constexpr uint32_t kLargeMs = 10'000;
-// The refresh makes up only so much of the time that a region had no owner.
-constexpr int64_t kResumedStepMs = 5000;
 
 // Needs no look at the map, and is false for nearly all segments. A large change moves the speed by over a half or the
 // wait by over 4 s.
@@ -23,14 +21,12 @@ int64_t phase_of(int64_t ms) { return std::max<int64_t>(ms, 0) % SteadySpeeds::k
 
 }  // namespace
 
-void SteadySpeeds::resume(const Estimate& sealed, int64_t made_unix_ms) {
-  if (sealed.speeds.size() < kLeastSegments || sealed.waits.empty()) return;
-  speeds_ = sealed.speeds;
-  waits_ = sealed.waits;
+void SteadySpeeds::resume(const std::vector<map::Speed>& speeds, const std::vector<map::Wait>& waits,
+                          int64_t made_unix_ms) {
+  if (speeds.size() < kLeastSegments || waits.empty()) return;
+  speeds_ = speeds;
+  waits_ = waits;
   last_unix_ms_ = made_unix_ms;
-  sweep_ms_ = phase_of(made_unix_ms);
-  has_resumed_ = true;
-  note_jams(sealed);
   for (uint32_t index = 0; index < speeds_.size(); ++index) {
     if (speeds_[index].is_closed()) jammed_.push_back(index);
   }
@@ -40,37 +36,34 @@ void SteadySpeeds::apply(Estimate& estimate, int64_t unix_ms) {
   if (estimate.speeds.size() < kLeastSegments) return;
   const int64_t step_ms = last_unix_ms_ ? unix_ms - *last_unix_ms_ : kRefreshMs;
   if (step_ms < 0 || step_ms >= kRefreshMs) {
-    sweep_ms_ = phase_of(unix_ms);
     speeds_ = estimate.speeds;
     waits_ = estimate.waits;
   } else {
-    refresh(estimate, has_resumed_ ? std::min(step_ms, kResumedStepMs) : step_ms);
+    refresh(estimate, *last_unix_ms_, unix_ms);
     pass_urgent(estimate);
     estimate.speeds = speeds_;
     estimate.waits = waits_;
   }
   last_unix_ms_ = unix_ms;
-  has_resumed_ = false;
-  note_jams(estimate);
+  jammed_ = jammed_in(estimate);
 }
 
-void SteadySpeeds::note_jams(const Estimate& estimate) {
-  jammed_.clear();
+std::vector<uint32_t> jammed_in(const Estimate& estimate) {
+  std::vector<uint32_t> jammed;
   const std::span<const uint8_t> evidence = estimate.evidence;
-  for (auto at = evidence.begin(); (at = std::find(at, evidence.end(), kJamEvidence)) != evidence.end(); ++at) {
-    jammed_.push_back(at - evidence.begin());
-  }
+  for (auto at = evidence.begin(); (at = std::find(at, evidence.end(), kJamEvidence)) != evidence.end(); ++at)
+    jammed.push_back(at - evidence.begin());
+  return jammed;
 }
 
-void SteadySpeeds::refresh(const Estimate& estimate, int64_t step_ms) {
-  const auto index_at = [&](int64_t sweep_ms) { return sweep_ms * std::ssize(speeds_) / kRefreshMs; };
+void SteadySpeeds::refresh(const Estimate& estimate, int64_t since_unix_ms, int64_t unix_ms) {
+  const auto index_at = [&](int64_t ms) { return phase_of(ms) * std::ssize(speeds_) / kRefreshMs; };
   const auto pass = [&](int64_t first, int64_t end) {
     std::copy(estimate.speeds.begin() + first, estimate.speeds.begin() + end, speeds_.begin() + first);
     std::copy(estimate.waits.begin() + first, estimate.waits.begin() + end, waits_.begin() + first);
   };
-  const int64_t first = index_at(sweep_ms_);
-  sweep_ms_ = phase_of(sweep_ms_ + step_ms);
-  const int64_t end = index_at(sweep_ms_);
+  const int64_t first = index_at(since_unix_ms);
+  const int64_t end = index_at(unix_ms);
   if (first <= end) return pass(first, end);
   pass(first, std::ssize(speeds_));
   pass(0, end);

@@ -7,6 +7,9 @@
 
 namespace kestrel::traffic {
 
+// Counted from the region's first segment.
+std::vector<uint32_t> jammed_in(const Estimate& estimate);
+
 // Holds back the small changes in a region's estimates, so that most cells keep their costs from one snapshot to the
 // next. A change to a jam and any large change pass at once, and all the rest once in kRefreshMs. That refresh sweeps
 // through the region, so each snapshot changes about as many cells.
@@ -20,23 +23,21 @@ class SteadySpeeds {
 
   // Goes on from an earlier owner's seal, which must include no override, so that the first seal changes no more cells
   // than any other. Call it first, or not at all.
-  void resume(const Estimate& sealed, int64_t made_unix_ms);
+  void resume(const std::vector<map::Speed>& speeds, const std::vector<map::Wait>& waits, int64_t made_unix_ms);
+  // Takes the segments that were jammed then, so that the end of those jams passes at once too.
+  void note_jams(std::span<const uint32_t> jammed) { jammed_.insert(jammed_.end(), jammed.begin(), jammed.end()); }
 
   // Puts back the speeds and waits that it last let pass, where they are close enough. The clock may step either way.
   void apply(Estimate& estimate, int64_t unix_ms);
 
  private:
-  void refresh(const Estimate& estimate, int64_t step_ms);
-  void note_jams(const Estimate& estimate);
+  void refresh(const Estimate& estimate, int64_t since_unix_ms, int64_t unix_ms);
   void pass_urgent(const Estimate& estimate);
   bool is_large_change(const Estimate& estimate, uint32_t index) const;
 
   map::Map map_;
   RegionId region_;
   std::optional<int64_t> last_unix_ms_;
-  // How far the refresh has got, from 0 to kRefreshMs.
-  int64_t sweep_ms_ = 0;
-  bool has_resumed_ = false;
   std::vector<map::Speed> speeds_;
   std::vector<map::Wait> waits_;
   // The segments that were jammed or closed in the last estimate.

@@ -19,7 +19,7 @@ void LiveSpeeds::advance() {
 std::optional<map::Speed> LiveSpeeds::of(SegmentId id) {
   const RegionId region = map_.region_of(id);
   if (!regions_[region].asked && snapshot_ != nullptr) fetch(region);
-  const std::vector<map::Speed>& speeds = regions_[region].speeds;
+  const std::vector<map::Speed>& speeds = regions_[region].speeds.values().speeds;
   if (speeds.empty()) return std::nullopt;
   return speeds[map_.region(region).segments.index_of(id)];
 }
@@ -28,10 +28,7 @@ void LiveSpeeds::fetch(RegionId id) {
   Region& region = regions_[id];
   region.asked = true;
   if (snapshot_->manifest.map() != map_.id()) return;
-  const uint64_t hash = snapshot_->seal(id).speeds();
-  if (hash == region.hash && !region.speeds.empty()) return;
-  region.hash = hash;
-  region.speeds = feed_.speeds(map_, *snapshot_, id).value_or(snapshot::RegionSpeeds{}).speeds;
+  if (!feed_.update(map_, *snapshot_, id, region.speeds)) region.speeds = {};
 }
 
 }  // namespace kestrel::web

@@ -9,7 +9,7 @@
 
 namespace kestrel::web {
 
-// The newest snapshot's speeds, fetched a region at a time as they are asked for. Holds at most a byte a segment.
+// The newest snapshot's speeds, fetched a region at a time as they are asked for. Holds at most two bytes a segment.
 // For one thread, which it blocks for bounded times. Borrows the map.
 class LiveSpeeds {
  public:
@@ -24,9 +24,7 @@ class LiveSpeeds {
  private:
   struct Region {
     bool asked = false;
-    // Names the speeds.
-    uint64_t hash = 0;
-    std::vector<map::Speed> speeds;
+    snapshot::SealedSpeeds speeds;
   };
 
   void fetch(RegionId id);

@@ -202,7 +202,8 @@ TEST(Forks, NorOneThatItsWriterForgotManyStartsAgo) {
   Fork fork{1};
   fork.begin_lost_side();
   const v1::CheckReceiptRequest receipt = fork.push(fork.restored);
-  fork.world.run_for(20s);
+  // Until a checkpoint covers the batch, the returning node keeps it, and would store it again.
+  fork.world.run_for(40s);
   fork.begin_other_side();
   for (int start = 0; start < 8; ++start) fork.restart(fork.restored, 8s);
   fork.returning.start();

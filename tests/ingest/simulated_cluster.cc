@@ -274,10 +274,13 @@ const map::Map& SimulatedCluster::newest_map() const {
 map::Speed SimulatedCluster::speed(SegmentId segment) {
   const map::Map& on = newest_map();
   const RegionId region = on.region_of(segment);
-  snapshot::pb::GetBlobRequest request;
-  request.set_hash(newest()->seal(region).speeds());
-  const std::string blob = value_or_fail(call(*query, snapshot::kGetBlob, request)).blob();
-  return value_or_fail(snapshot::decode_speeds(on, region, blob)).speeds[on.region(region).segments.index_of(segment)];
+  snapshot::SealedSpeeds sealed;
+  for (const store::BlobHash hash : snapshot::speed_blobs(newest()->seal(region))) {
+    snapshot::pb::GetBlobRequest request;
+    request.set_hash(hash);
+    value_or_fail(sealed.add(on, region, value_or_fail(call(*query, snapshot::kGetBlob, request)).blob()));
+  }
+  return sealed.values().speeds[on.region(region).segments.index_of(segment)];
 }
 
 std::string SimulatedCluster::degraded_reason() const {

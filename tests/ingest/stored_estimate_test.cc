@@ -1,4 +1,4 @@
-#include "ingest/owner/stored_estimate.h"
+#include "ingest/owner/evidence_format.h"
 
 #include <gtest/gtest.h>
 
@@ -15,7 +15,7 @@ class StoredEstimateTest : public testing::Test {
  protected:
   Result<traffic::Estimate> open(const std::string& evidence) const {
     const std::string speeds = snapshot::encode_speeds(town_.map(), RegionId{0}, estimate_.speeds, {});
-    return estimate_from(town_.map(), {{RegionId{0}, speeds, evidence}}, town_.map(), RegionId{0});
+    return decode_estimate(town_.map(), {RegionId{0}, speeds, evidence});
   }
 
   const test::Town town_{"A---B---C"};

@@ -58,12 +58,13 @@ TEST_F(SteadySpeedsTest, ANewOwnerChangesLittleButLiftsJamsAndClosures) {
   stored.speeds[kLate] = map::Speed::closed();
   stored.evidence[kLate + 1] = kJamEvidence;
   steady_ = SteadySpeeds{large_map(), RegionId{0}};
-  steady_.resume(stored, 0);
+  steady_.resume(stored.speeds, stored.waits, 0);
+  steady_.note_jams(jammed_in(stored));
   now_.speeds.assign(now_.speeds.size(), map::Speed::from_kmh(25));
-  const Estimate first = sealed_at(20'000);
+  const Estimate first = sealed_at(5000);
   EXPECT_EQ(std::ranges::count(first.speeds, now_.speeds[0]), now_.speeds.size() / 6 + 2);
   EXPECT_TRUE(first.speeds[kLate] == now_.speeds[0] && first.speeds[kLate + 1] == now_.speeds[0]);
-  EXPECT_TRUE(sealed_at(45'000).speeds == now_.speeds);
+  EXPECT_TRUE(sealed_at(30'000).speeds == now_.speeds);
 }
 
 TEST_F(SteadySpeedsTest, LargeChangesPassAtOnce) {

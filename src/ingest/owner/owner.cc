@@ -6,13 +6,11 @@
 
 #include "base/scope_exit.h"
 #include "base/timers.h"
-#include "ingest/owner/stored_estimate.h"
+#include "ingest/owner/succession.h"
 #include "snapshot/format.h"
 
 namespace kestrel::ingest {
 namespace {
-
-namespace pb = snapshot::pb;
 
 // How long a seal waits for the owner to catch up. The first waits longer, for the replay.
 constexpr Duration kCatchUp = 300ms;
@@ -21,22 +19,27 @@ constexpr Duration kFirstCatchUp = 1500ms;
 constexpr Duration kOutageAfter = 10s;
 constexpr uint64_t kFewFixes = 5'000;
 
-bool is_undated(const pb::SealRequest& request) { return request.undated() && request.set_back_ms() == 0; }
+template <typename T>
+net::Task<> fulfil(net::Task<T> task, net::Future<T> done) {
+  T result = co_await task;
+  done.set(std::move(result));
+}
 
-net::Task<> put_blob(store::StoreClient& store, std::string blob, net::Future<Result<store::BlobHash>> done) {
-  Result<store::BlobHash> stored = co_await store.put_blob(std::move(blob));
-  done.set(std::move(stored));
+// Lets it run beside others.
+template <typename T>
+net::Future<T> start(net::Scope& scope, net::Task<T> task) {
+  const net::Future<T> done;
+  scope.spawn(fulfil(std::move(task), done));
+  return done;
 }
 
 // A request can wait for minutes in the socket of a paused node, and its seal's blobs are then gone without being lost.
-net::Task<Result<>> check_is_newest(store::StoreClient& store, const pb::Seal& seal) {
+net::Task<Result<>> check_is_named(store::StoreClient& store, store::BlobHash blob) {
   const Result<store::Accepted> accepted = co_await store.accepted();
   if (!accepted) co_return error_of(accepted);
   const store::ManifestPtr& newest = accepted->newest_committed;
-  const auto is_named = [&](store::BlobHash blob) {
-    return blob == 0 || std::ranges::count(newest->blobs, blob) + std::ranges::count(newest->recent_blobs, blob) > 0;
-  };
-  if (!newest || (is_named(seal.speeds()) && is_named(seal.evidence()))) co_return Result<>{};
+  if (!newest || std::ranges::count(newest->blobs, blob) + std::ranges::count(newest->recent_blobs, blob) > 0)
+    co_return Result<>{};
   co_return error(Code::kAborted, "the seal to go on from has been replaced");
 }
 
@@ -95,7 +98,7 @@ net::Future<std::invoke_result_t<Job&>> Owner::work(Job job, bool is_urgent) {
   return shop_.workers.run(shop_.loop, std::move(timed), is_urgent ? kUrgent : pace);
 }
 
-net::Task<> Owner::run(pb::SealRequest first) {
+net::Task<> Owner::run(snapshot::pb::SealRequest first) {
   Result<> going = co_await start_from(first);
   while (going) {
     going = co_await match_next();
@@ -107,43 +110,32 @@ net::Task<> Owner::run(pb::SealRequest first) {
 }
 
 // The blobs are fetched before any work, which may have to queue: evidence is kept for only a few snapshots.
-net::Task<Result<>> Owner::start_from(const pb::SealRequest& first) {
+net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first) {
   const bool inherits = snapshot::is_blank(first.previous()) && first.has_inheritance();
   const Result<map::Map> from = inherits ? shop_.maps.find(first.inheritance().map()) : map_;
   if (!from) co_return error_of(from);
-  Result<std::vector<StoredEstimate>> stored = co_await fetch_estimates(shop_.store, sources_for(first));
-  if (!stored && (inherits || is_silence(stored.error().code))) co_return error_of(stored);
-  if (!stored) {
-    const Result<> is_newest = co_await check_is_newest(shop_.store, first.previous());
-    if (!is_newest) co_return is_newest;
+  // The largest region is the last to be ready, so it takes more than its share of the threads.
+  Succession succession{first, map_, *from, shop_.workers.threads(), shop_.usual};
+  std::map<store::BlobHash, net::Future<Result<std::string>>> gets;
+  for (const store::BlobHash hash : succession.wanted()) {
+    if (!gets.contains(hash)) gets[hash] = start(scope_, shop_.store.get_blob(hash));
+  }
+  for (const auto& [hash, get] : gets) {
+    Result<std::string> blob = co_await get;
+    if (blob) {
+      succession.blobs[hash] = std::move(*blob);
+      continue;
+    }
+    if (inherits || is_silence(blob.error().code)) co_return error_of(blob);
+    const Result<> is_named = co_await check_is_named(shop_.store, hash);
+    if (!is_named) co_return is_named;
   }
   // A region's age is unknown until it has got as far as the logs reached at its first read. After an outage they grow
   // fast, so that read does not wait for the restore.
   const Result<> reading = co_await reader_.read(true);
   if (!reading) co_return reading;
 
-  // The largest region is the last to be ready, so it takes more than its share of the threads.
-  auto job = [from = *from, map = map_, region = region_, threads = shop_.workers.threads(), sealer = sealer_,
-              start = start_at(first.previous(), first.unix_ms()), undated = is_undated(first),
-              set_back_ms = first.set_back_ms(), usual = shop_.usual, stored = std::move(stored)] {
-    const auto make_tracker = [&] {
-      return std::make_shared<Tracker>(map, region, threads, start, undated, set_back_ms, usual);
-    };
-    if (stored && stored->empty()) return make_tracker();
-    auto preparing = std::async(std::launch::async, [&] { sealer->prepare_after(start); });
-    auto decoding = std::async(std::launch::async, [&] {
-      return stored.and_then([&](const auto& all) { return estimate_from(from, all, map, region); });
-    });
-    auto tracker = make_tracker();
-    const Result<> restored = decoding.get().and_then([&](const auto& estimate) {
-      sealer->resume(start, estimate);
-      return tracker->restore(estimate);
-    });
-    // New probes rebuild the speeds within a minute or two, which beats never sealing again.
-    if (!restored) spdlog::warn("region {} starts from free flow: {}", region, restored.error().message);
-    preparing.get();
-    return tracker;
-  };
+  auto job = [succession = std::move(succession), sealer = sealer_] { return succession.start(*sealer); };
   tracker_ = co_await work(std::move(job));
   co_return co_await reader_.read(can_seal());
 }
@@ -195,13 +187,15 @@ bool Owner::can_seal() const {
 net::Task<> Owner::start_seal() {
   SealCall call = *std::exchange(waiting_, std::nullopt);
   sealing_ = true;
-  std::vector<std::string> news{call.request().news().begin(), call.request().news().end()};
-  auto job = [tracker = tracker_, now = unix_ms(), news = std::move(news)] { return tracker->draft(now, news); };
+  auto job = [tracker = tracker_, sealer = sealer_, now = unix_ms(), request = call.request()] {
+    const std::vector<std::string> news{request.news().begin(), request.news().end()};
+    return tracker->draft(now, news, sealer->keeping_for(request));
+  };
   Draft draft = co_await work(std::move(job));
   scope_.spawn(finish_seal(std::move(call), std::move(draft)));
 }
 
-snapshot::Freshness Owner::freshness_of(const pb::Seal& seal, std::optional<Instant> complete_as_of) const {
+snapshot::Freshness Owner::freshness_of(const snapshot::pb::Seal& seal, std::optional<Instant> complete_as_of) const {
   const int64_t fixes_unix_ms = seal.fixes_unix_ms();
   const Instant dated = scope_.now() - std::chrono::milliseconds{std::max<int64_t>(unix_ms() - fixes_unix_ms, 0)};
   snapshot::Freshness freshness{.complete_as_of = complete_as_of};
@@ -213,7 +207,7 @@ snapshot::Freshness Owner::freshness_of(const pb::Seal& seal, std::optional<Inst
 net::Task<> Owner::finish_seal(SealCall call, Draft draft) {
   sealing_overrides_.emplace(call.request().overrides().begin(), call.request().overrides().end());
   std::map<RegionId, std::string> news = std::move(draft.news);
-  Result<pb::SealReply> reply = co_await store_seal(call, std::move(draft));
+  Result<snapshot::pb::SealReply> reply = co_await store_seal(call, std::move(draft));
   sealing_overrides_.reset();
   sealing_ = false;
   if (!reply) co_return call.reply(error_of(reply));
@@ -230,36 +224,36 @@ void Owner::reseal(const SealCall& call) {
 }
 
 net::Task<> Owner::finish_reseal(SealCall call) {
-  const Result<pb::SealReply> reply = co_await store_seal(call, std::nullopt);
+  const Result<snapshot::pb::SealReply> reply = co_await store_seal(call, std::nullopt);
   reply ? call.reply(*reply) : call.reply(error_of(reply));
 }
 
 // With no draft, it seals the last one again.
-net::Task<Result<pb::SealReply>> Owner::store_seal(const SealCall& call, std::optional<Draft> draft) {
-  const pb::SealRequest& request = call.request();
+net::Task<Result<snapshot::pb::SealReply>> Owner::store_seal(const SealCall& call, std::optional<Draft> draft) {
+  const snapshot::pb::SealRequest& request = call.request();
   Result<std::vector<OverrideSpeeds>> loaded = co_await load_overrides(request);
   if (!loaded) co_return error_of(loaded);
   const bool is_urgent = !draft;
   sealer_->set_level(request.level());
   auto job = [sealer = sealer_, draft = std::move(draft), overrides = std::move(*loaded),
-              previous = request.rewrite() ? pb::Seal{} : request.previous()]() mutable {
+              previous = request.rewrite() ? snapshot::pb::Seal{} : request.previous()]() mutable {
     return draft ? sealer->seal(std::move(*draft), overrides, previous) : sealer->reseal(overrides, previous);
   };
   Sealed sealed = co_await work(std::move(job), is_urgent);
   const Result<> stored = co_await store_blobs(std::move(sealed.new_blobs));
   if (!stored) co_return error_of(stored);
 
-  pb::SealReply reply;
+  snapshot::pb::SealReply reply;
   *reply.mutable_ages() =
       snapshot::to_ages(freshness_of(sealed.seal, sealed.complete_as_of), call.exchange().arrived());
-  pb::Seal& seal = *reply.mutable_seal() = std::move(sealed.seal);
+  snapshot::pb::Seal& seal = *reply.mutable_seal() = std::move(sealed.seal);
   *seal.mutable_overrides() = request.overrides();
   seal.set_owner(shop_.node_hash);
   seal.set_fixes_per_s(shop_.throughput.fixes_per_s());
   co_return reply;
 }
 
-net::Task<Result<std::vector<OverrideSpeeds>>> Owner::load_overrides(const pb::SealRequest& request) {
+net::Task<Result<std::vector<OverrideSpeeds>>> Owner::load_overrides(const snapshot::pb::SealRequest& request) {
   std::vector<OverrideSpeeds> wanted;
   std::vector<store::BlobHash> hashes{request.overrides().begin(), request.overrides().end()};
   hashes.insert(hashes.end(), request.far_closures().begin(), request.far_closures().end());
@@ -281,8 +275,9 @@ net::Task<Result<std::vector<OverrideSpeeds>>> Owner::load_overrides(const pb::S
 }
 
 net::Task<Result<>> Owner::store_blobs(std::vector<std::string> blobs) {
-  std::vector<net::Future<Result<store::BlobHash>>> puts(blobs.size());
-  for (size_t i = 0; i < blobs.size(); ++i) scope_.spawn(put_blob(shop_.store, std::move(blobs[i]), puts[i]));
+  std::vector<net::Future<Result<store::BlobHash>>> puts;
+  puts.reserve(blobs.size());
+  for (std::string& blob : blobs) puts.push_back(start(scope_, shop_.store.put_blob(std::move(blob))));
   for (const auto& put : puts) {
     const Result<store::BlobHash> stored = co_await put;
     if (!stored) co_return error_of(stored);

@@ -19,7 +19,12 @@ size_t bytes_in(const store::RegionRead& read) { return fixes_in(read) * traffic
 }  // namespace
 
 RegionReader::RegionReader(net::Loop& loop, ReadLanes& lanes, RegionId region, const snapshot::pb::Seal& start)
-    : lanes_(lanes), region_(region), sealed_(start.coverage()), cursor_(start.replay_from()), scope_(loop) {}
+    : lanes_(lanes),
+      region_(region),
+      sealed_(start.coverage()),
+      started_(loop.now()),
+      cursor_(start.replay_from()),
+      scope_(loop) {}
 
 net::Task<Result<>> RegionReader::read(bool urgent) {
   const bool is_behind = behind_since_ || !cursor_.covers(sealed_);
@@ -37,6 +42,8 @@ net::Task<Result<>> RegionReader::read(bool urgent) {
   if (read->skipped && (cursor_.covers(sealed_) || !sealed_.covers(read->skipped_to))) {
     co_return error(Code::kAborted, "another owner has got further, and the probes in between are trimmed");
   }
+  // If the logs end short of the seal, as after a salvage, the rest will never come.
+  if (read->complete_as_of >= started_) read->coverage.extend(sealed_);
   keep_logs_in_step(*read, cursor_);
   cursor_ = read->coverage;
   unread_bytes_ = read->unread_bytes;

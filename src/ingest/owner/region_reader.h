@@ -48,6 +48,7 @@ class RegionReader {
   ReadLanes& lanes_;
   const RegionId region_;
   const store::Coverage sealed_;
+  const Instant started_;
   store::Coverage cursor_;
   store::pb::Selection selection_;
   std::deque<store::RegionRead> queue_;

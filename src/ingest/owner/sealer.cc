@@ -1,22 +1,52 @@
 #include "ingest/owner/sealer.h"
 
+#include <future>
+
 #include "base/hash.h"
+#include "ingest/owner/checkpoint_format.h"
 #include "ingest/owner/evidence_format.h"
 #include "snapshot/format.h"
 
 namespace kestrel::ingest {
+namespace {
+
+constexpr size_t kMostKeptSpeeds = 4;
+
+store::BlobHash add_blob(std::string blob, auto& blobs) {
+  const store::BlobHash hash = hash64(blob);
+  blobs[hash] = std::make_shared<const std::string>(std::move(blob));
+  return hash;
+}
+
+}  // namespace
 
 void Sealer::prepare_after(const snapshot::pb::Seal& previous) {
   if (previous.barriers() != 0 || !has_border()) return;
   layout_ = std::make_shared<const overlay::RegionLayout>(map_, region_, nullptr);
 }
 
-void Sealer::resume(const snapshot::pb::Seal& previous, const traffic::Estimate& estimate) {
-  if (!snapshot::is_blank(previous) && previous.overrides().empty()) steady_.resume(estimate, previous.made_unix_ms());
+void Sealer::resume(const snapshot::pb::Seal& previous, snapshot::SealedSpeeds speeds) {
+  if (previous.overrides().empty())
+    steady_.resume(speeds.values().speeds, speeds.values().waits, previous.made_unix_ms());
+  speeds_.push_back(std::move(speeds));
+}
+
+Keeping Sealer::keeping_for(const snapshot::pb::SealRequest& request) {
+  if (request.level() < 1) return {};
+  const std::lock_guard lock{mutex_};
+  std::vector<store::BlobHash> stored = snapshot::blobs_for_answers(request.previous());
+  std::ranges::copy(snapshot::blobs_for_owners(request.previous()), std::back_inserter(stored));
+  const bool is_at_hand = std::ranges::all_of(snapshot::speed_blobs(checked_), [&](store::BlobHash blob) {
+    return checked_blobs_.contains(blob) || std::ranges::count(stored, blob) != 0;
+  });
+  // The next map's regions inherit from several, and would count some batches twice if their checkpoints differed.
+  return {.may_put_off = is_at_hand && !request.rewrite() && request.other_map().empty(),
+          .state_room = request.state_room()};
 }
 
 Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {
   const std::lock_guard lock{mutex_};
+  if (last_.estimate.speeds.empty()) steady_.note_jams(draft.jammed_before);
   steady_.apply(draft.estimate, draft.seal.made_unix_ms());
   last_ = std::move(draft);
   return seal_last(overrides, previous);
@@ -36,7 +66,8 @@ Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const sna
   keeper_.update(overrides, draft.seal.made_unix_ms(),
                  level_ >= 1 ? closures::Readers::kCurrent : closures::Readers::kOfAnyRelease);
   std::vector<uint8_t> beneath;
-  if (!overrides.empty() || !keeper_.closed_by_rules().empty()) beneath = replaceable_part(draft.estimate);
+  if (last_.is_checkpoint && (!overrides.empty() || !keeper_.closed_by_rules().empty()))
+    beneath = replaceable_part(draft.estimate);
   for (const OverrideSpeeds& set : overrides)
     snapshot::apply_override(*set, segments, speeds, evidence, waits, last_.estimate.speeds);
   for (const SegmentId id : keeper_.closed_by_rules()) {
@@ -44,18 +75,66 @@ Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const sna
   }
 
   Sealed sealed{.seal = std::move(draft.seal), .complete_as_of = draft.complete_as_of};
-  const auto add_blob = [&sealed](std::string blob, store::BlobHash previous_hash) {
-    const store::BlobHash hash = hash64(blob);
-    if (hash != previous_hash) sealed.new_blobs.push_back(std::move(blob));
-    return hash;
-  };
   snapshot::pb::Seal& seal = sealed.seal;
-  seal.set_speeds(add_blob(snapshot::encode_speeds(map_, region_, speeds, waits), previous.speeds()));
-  seal.set_evidence(add_blob(encode_evidence(draft.estimate, std::move(beneath)), previous.evidence()));
-  seal.set_barriers(keeper_.barriers() ? add_blob(keeper_.blob(), previous.barriers()) : 0);
-  const bool is_same = seal.speeds() == previous.speeds() && seal.barriers() == previous.barriers();
-  seal.set_border(is_same ? previous.border() : add_blob(border_of(speeds, waits), previous.border()));
+  Blobs blobs;
+  seal_speeds({speeds, waits}, previous, seal, blobs);
+  // It takes about as long as the border.
+  std::future<void> checking;
+  if (last_.is_checkpoint) {
+    checking = std::async(std::launch::async, [&, seal, blobs] {
+      make_checkpoint(encode_evidence(draft.estimate, std::move(beneath)), seal, blobs);
+    });
+  }
+  seal.set_barriers(keeper_.barriers() ? add_blob(keeper_.blob(), blobs) : 0);
+  const bool is_same =
+      snapshot::speed_blobs(seal) == snapshot::speed_blobs(previous) && seal.barriers() == previous.barriers();
+  seal.set_border(is_same ? previous.border() : add_blob(border_of(speeds, waits), blobs));
+  if (checking.valid()) checking.get();
+  name_checkpoint(seal, blobs);
+
+  for (const store::BlobHash stored : snapshot::blobs_for_answers(previous)) blobs.erase(stored);
+  for (const store::BlobHash stored : snapshot::blobs_for_owners(previous)) blobs.erase(stored);
+  for (const auto& [hash, blob] : blobs) sealed.new_blobs.push_back(*blob);
   return sealed;
+}
+
+void Sealer::seal_speeds(snapshot::RegionSpeeds speeds, const snapshot::pb::Seal& previous, snapshot::pb::Seal& seal,
+                         Blobs& blobs) {
+  const auto known = std::ranges::find(speeds_, snapshot::speed_blobs(previous), &snapshot::SealedSpeeds::blobs);
+  snapshot::SealedSpeeds next;
+  if (known != speeds_.end()) {
+    speeds_.erase(speeds_.begin(), known);
+    if (speeds_.front().values() == speeds) return speeds_.front().name_in(seal);
+    next = speeds_.front();
+  }
+  add_blob(next.move_to(map_, region_, std::move(speeds), level_ >= 1), blobs);
+  next.name_in(seal);
+  if (speeds_.size() == kMostKeptSpeeds) speeds_.pop_front();
+  speeds_.push_back(std::move(next));
+}
+
+void Sealer::make_checkpoint(const std::string& evidence, const snapshot::pb::Seal& seal, const Blobs& speeds) {
+  checked_ = seal;
+  checked_blobs_ = speeds;
+  if (level_ < 1) return checked_.set_evidence(add_blob(evidence, checked_blobs_));
+  checked_.set_evidence(add_blob(pack_evidence(evidence), checked_blobs_));
+  snapshot::pb::Checkpoint& checkpoint = *checked_.mutable_checkpoint() = snapshot::checkpoint_of(seal);
+  checkpoint.set_state_bytes(last_.state_bytes);
+  if (const auto state = std::exchange(last_.state, nullptr)) {
+    checkpoint.set_release(own_release());
+    for (std::string& blob : encode_state(*state)) checkpoint.add_state(add_blob(std::move(blob), checked_blobs_));
+  }
+  // It names its own speeds, so it serves a reseal as it is.
+  last_.is_checkpoint = false;
+}
+
+void Sealer::name_checkpoint(snapshot::pb::Seal& seal, Blobs& blobs) const {
+  blobs.insert(checked_blobs_.begin(), checked_blobs_.end());
+  seal.set_evidence(checked_.evidence());
+  *seal.mutable_replay_from() = checked_.replay_from();
+  if (last_.is_checkpoint) return;
+  *seal.mutable_checkpoint() = snapshot::checkpoint_of(checked_);
+  if (last_.steps) seal.mutable_checkpoint()->set_steps(add_blob(encode_steps(*last_.steps), blobs));
 }
 
 std::string Sealer::border_of(const std::vector<map::Speed>& speeds, const std::vector<map::Wait>& waits) {

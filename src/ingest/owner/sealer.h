@@ -11,6 +11,7 @@
 #include "ingest/owner/barrier_keeper.h"
 #include "ingest/owner/tracker.h"
 #include "overlay/costs.h"
+#include "snapshot/sealed_speeds.h"
 #include "traffic/steady_speeds.h"
 
 namespace kestrel::ingest {
@@ -31,16 +32,24 @@ class Sealer {
 
   // Does ahead what it can for the seal that will follow this one.
   void prepare_after(const snapshot::pb::Seal& previous);
-  // `estimate` is what that seal stores. It may be called at the same time as prepare_after().
-  void resume(const snapshot::pb::Seal& previous, const traffic::Estimate& estimate);
+  // `speeds` are that seal's.
+  void resume(const snapshot::pb::Seal& previous, snapshot::SealedSpeeds speeds);
   // The cluster's, for the seals that follow. It may be called from any thread.
   void set_level(FeatureLevel level) { level_ = level; }
+  // For the draft that is to meet this request.
+  Keeping keeping_for(const snapshot::pb::SealRequest& request);
   Sealed seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous);
   // The last draft again, under other overrides. Call it only after a seal().
   Sealed reseal(const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous);
 
  private:
+  using Blobs = std::map<store::BlobHash, store::Bytes>;
+
   Sealed seal_last(const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous);
+  void seal_speeds(snapshot::RegionSpeeds speeds, const snapshot::pb::Seal& previous, snapshot::pb::Seal& seal,
+                   Blobs& blobs);
+  void make_checkpoint(const std::string& evidence, const snapshot::pb::Seal& seal, const Blobs& speeds);
+  void name_checkpoint(snapshot::pb::Seal& seal, Blobs& blobs) const;
   bool has_border() const { return !map_.entries(region_).empty() && !map_.exits(region_).empty(); }
   std::string border_of(const std::vector<map::Speed>& speeds, const std::vector<map::Wait>& waits);
 
@@ -50,6 +59,11 @@ class Sealer {
   std::mutex mutex_;
   // With steady speeds.
   Draft last_;
+  // Those of the previous seal, and of later ones that may yet be committed. Oldest first.
+  std::deque<snapshot::SealedSpeeds> speeds_;
+  // The seal that was made at the last checkpoint, and its blobs. Any of them may have failed to be stored.
+  snapshot::pb::Seal checked_;
+  Blobs checked_blobs_;
   traffic::SteadySpeeds steady_;
   BarrierKeeper keeper_;
   // Built when first needed, which a region with no traffic may never do.

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "ingest/owner/replay.h"
 #include "snapshot/snapshot.h"
 #include "store/store_client.h"
 #include "traffic/region_traffic.h"
@@ -14,12 +15,30 @@ namespace kestrel::ingest {
 
 // A region's live traffic at one moment.
 struct Draft {
+  // In the estimate before, which may be another owner's.
+  std::vector<uint32_t> jammed_before;
   traffic::Estimate estimate;
   // Its coverage and times, with no blobs yet.
   snapshot::pb::Seal seal;
   std::optional<Instant> complete_as_of;
   // As in a SealReply.
   std::map<RegionId, std::string> news;
+
+  // Whether the next owner is to start from this moment. If so it has the size of the whole state, and that state if
+  // there was room.
+  bool is_checkpoint = true;
+  uint64_t state_bytes = 0;
+  std::shared_ptr<const Keeper> state;
+  // Since the last checkpoint, if that had the state.
+  std::optional<pb::Steps> steps;
+};
+
+// What a seal is to keep for the region's next owner.
+struct Keeping {
+  // Whether an earlier checkpoint will do.
+  bool may_put_off = false;
+  // As in a SealRequest. Without it the state is not even measured.
+  std::optional<uint64_t> state_room;
 };
 
 // Where a new owner starts from `seal`. If that is old it replays nothing: tracks from before so long a gap help no
@@ -30,20 +49,23 @@ snapshot::pb::Seal start_at(snapshot::pb::Seal seal, int64_t unix_ms);
 // clock. Use it from one thread at a time.
 class Tracker {
  public:
-  // Goes on from `start`, which may be blank. Reading begins at its `replay_from`. With `undated`, only
-  // batches that are stored after the first read make a place fresh. Otherwise the earlier ones, and `start`, count
-  // as `set_back_ms` older than they say.
+  // Goes on from the checkpoint of `start`, which may be blank. Reading begins at its `replay_from`. With `undated`,
+  // only batches that are stored after the first read make a place fresh. Otherwise the earlier ones, and `start`,
+  // count as `set_back_ms` older than they say.
   Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start, bool undated = false,
           int64_t set_back_ms = 0, const traffic::UsualSettings& usual = {});
 
-  // Takes the speeds and evidence of `start`. Call it first, or not at all.
-  Result<> restore(const traffic::Estimate& estimate) { return traffic_.restore(estimate, start_.made_unix_ms()); }
+  // Call one of these first, or neither. This takes the checkpoint's speeds and evidence.
+  Result<> restore(const traffic::Estimate& estimate);
+  // This takes its whole state. Once it has read as far as `start`, it is then just as the last owner was. If it
+  // fails, the tracker is of no use.
+  Result<> load(Keeper state, const pb::Steps& steps);
 
   // Matches one or more successive reads, and returns how many of their fixes were not replayed.
   size_t take(std::span<const store::RegionRead> reads, int64_t unix_ms);
 
   // The calendar has stepped forward, which must not age the evidence.
-  void skip_time(int64_t step_ms) { traffic_.skip_time(step_ms); }
+  void skip_time(int64_t step_ms);
   // It has stepped back, at the latest at `by`. Batches that were stored until then count as that much older.
   void set_back(int64_t step_ms, Instant by);
 
@@ -57,24 +79,32 @@ class Tracker {
   traffic::Counts counts() const { return traffic_.counts(); }
 
   // `news` is as in a SealRequest.
-  Draft draft(int64_t unix_ms, std::span<const std::string> news = {});
+  Draft draft(int64_t unix_ms, std::span<const std::string> news = {}, Keeping keeping = {});
 
  private:
-  // A place that a later owner could replay from.
-  struct Checkpoint {
+  // A place that a later owner could replay from, to rebuild tracks.
+  struct Milestone {
     store::Coverage coverage;
     int64_t unix_ms = 0;
     uint64_t fixes_taken = 0;
   };
 
+  size_t match(std::span<const store::RegionRead> reads, int64_t unix_ms);
+  void repeat(const Replay::Turn& turn);
+  // Leaves the region's fixes in `unpacked_`, and returns when they were received if there are any.
+  std::optional<int64_t> unpack(const store::RegionRead::Item& item);
   size_t add(const store::RegionRead::Item& item, int64_t unix_ms);
   void advance();
+  traffic::Estimate end_round(const auto& news);
+  void keep_for_next_owner(Draft& draft, Keeping keeping);
+  // For what no step can tell the next owner.
+  void call_for_checkpoint();
   void note_horizon(const std::optional<store::Horizon>& horizon);
   const store::Coverage& replay_from(int64_t unix_ms);
 
   const map::Map map_;
   const RegionId region_;
-  const snapshot::pb::Seal start_;
+  const snapshot::pb::Checkpoint start_;
   const store::Coverage sealed_;
   traffic::RegionTraffic traffic_;
 
@@ -85,9 +115,17 @@ class Tracker {
   std::optional<Instant> complete_as_of_;
   // Where the logs ended at earlier reads, oldest first, as far as that is not yet covered.
   std::deque<store::Horizon> horizons_;
-  std::deque<Checkpoint> checkpoints_;
+  std::deque<Milestone> milestones_;
   uint64_t fixes_taken_ = 0;
   size_t fixes_queued_ = 0;
+
+  bool has_loaded_ = false;
+  std::optional<Replay> replay_;
+  // In the last estimate.
+  std::vector<uint32_t> jammed_;
+  // The period in which the last checkpoint was made, unless the next is called for.
+  std::optional<int64_t> checked_period_;
+  std::optional<pb::Steps> steps_;
 
   std::vector<traffic::Fix> unpacked_;
   bool has_new_fixes_ = false;

@@ -98,9 +98,11 @@ void Logs::trim(bool short_of_space) {
 
   Coverage floors;
   uint64_t kept_bytes = bytes();
+  const Coverage dispensable = committed_ ? committed_->dispensable() : covered_;
   for (const auto& [stretch, writer] : covered) {
-    const bool expired = scope_.now() - stretch->arrived > budgets_.probe_time;
-    if (!expired && !short_of_space && kept_bytes <= budgets_.probe_bytes) break;
+    const bool has_room = !short_of_space && kept_bytes <= budgets_.probe_bytes;
+    if (has_room && scope_.now() - stretch->arrived <= budgets_.probe_time) break;
+    if (has_room && stretch->last > dispensable.of(writer)) continue;
     floors.extend(Receipt{writer, stretch->last});
     kept_bytes -= stretch->bytes;
   }

@@ -217,7 +217,7 @@ net::Task<> Node::open(const Start& start) {
   // Every probe that is kept must be checked, and a cold disk gives only a few seconds' worth a second. So those that a
   // snapshot covers are dropped. New owners replay them from the other nodes, or do without.
   const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED);
-  const Coverage covered = newest ? newest->covered_everywhere() : Coverage{};
+  const Coverage covered = newest ? newest->dispensable() : Coverage{};
   co_await logs_.load(covered);
   co_await forks_.load();
   co_await storage_.synced();

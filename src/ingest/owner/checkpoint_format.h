@@ -1,0 +1,29 @@
+// The blobs of a checkpoint. snapshot.proto gives their bytes.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/keeper.h"
+#include "ingest/owner/steps.pb.h"
+#include "snapshot/snapshot.pb.h"
+
+namespace kestrel::ingest {
+
+// For Checkpoint::release.
+std::string own_release();
+inline bool has_own_state(const snapshot::pb::Checkpoint& checkpoint) { return checkpoint.release() == own_release(); }
+
+// Compresses a blob of evidence_format.h. Unpacking takes one that was not compressed too.
+std::string pack_evidence(std::string_view evidence);
+Result<std::string> unpack_evidence(std::string_view blob);
+
+std::vector<std::string> encode_state(const Keeper& saved);
+Result<Keeper> decode_state(std::span<const std::string_view> blobs);
+
+std::string encode_steps(const pb::Steps& steps);
+Result<pb::Steps> decode_steps(std::string_view blob);
+
+}  // namespace kestrel::ingest

@@ -1,0 +1,130 @@
+#include "ingest/owner/succession.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "ingest/owner/checkpoint_format.h"
+#include "ingest/owner/evidence_format.h"
+#include "snapshot/format.h"
+#include "traffic/carry_over.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using Source = snapshot::pb::Inheritance::Source;
+
+// The region's own checkpoint if it has one, and else those that it inherits from, if any.
+std::vector<Source> sources_for(const snapshot::pb::SealRequest& request) {
+  const auto& inherited = request.inheritance().sources();
+  if (snapshot::is_blank(request.previous())) return {inherited.begin(), inherited.end()};
+  return {snapshot::source_of(request.previous(), RegionId{request.region()})};
+}
+
+Result<std::vector<std::string_view>> find(const Succession& start, const auto& hashes) {
+  std::vector<std::string_view> blobs;
+  for (const store::BlobHash hash : hashes) {
+    const auto found = start.blobs.find(hash);
+    if (found == start.blobs.end()) return error(Code::kNotFound, "the blob {:016x} is lost", hash);
+    blobs.emplace_back(found->second);
+  }
+  return blobs;
+}
+
+Result<snapshot::SealedSpeeds> speeds_of(const Succession& start, RegionId region, const auto& seal) {
+  const auto blobs = find(start, snapshot::speed_blobs(seal));
+  if (!blobs) return error_of(blobs);
+  snapshot::SealedSpeeds speeds;
+  for (const std::string_view blob : *blobs) {
+    if (const Result<> added = speeds.add(start.from, region, blob); !added) return error_of(added);
+  }
+  return speeds;
+}
+
+Result<traffic::Estimate> estimate_of(const Succession& start, const Source& source) {
+  const RegionId region{source.region()};
+  const Result<snapshot::SealedSpeeds> speeds = speeds_of(start, region, source);
+  if (!speeds) return error_of(speeds);
+  Result<std::string> evidence =
+      find(start, std::array{source.evidence()}).and_then([](const auto& one) { return unpack_evidence(one[0]); });
+  if (!evidence) return error_of(evidence);
+  const auto& [values, waits] = speeds->values();
+  return decode_estimate(start.from,
+                         {region, snapshot::encode_speeds(start.from, region, values, waits), std::move(*evidence)});
+}
+
+Result<traffic::Estimate> estimate_of(const Succession& start) {
+  const std::vector<Source> sources = sources_for(start.request);
+  if (start.from.id() == start.map.id()) return estimate_of(start, sources.front());
+  traffic::CarryOver carry{start.from, start.map, RegionId{start.request.region()}};
+  for (const Source& source : sources) {
+    const Result<traffic::Estimate> estimate = estimate_of(start, source);
+    if (!estimate) return estimate;
+    carry.add(RegionId{source.region()}, *estimate);
+  }
+  return carry.estimate();
+}
+
+Result<> load_state(const Succession& start, Tracker& tracker) {
+  const snapshot::pb::Checkpoint& checkpoint = start.request.previous().checkpoint();
+  const Result<pb::Steps> steps =
+      find(start, std::array{checkpoint.steps()}).and_then([](const auto& one) { return decode_steps(one[0]); });
+  if (!steps) return error_of(steps);
+  return find(start, checkpoint.state()).and_then(decode_state).and_then([&](Keeper state) {
+    return tracker.load(std::move(state), *steps);
+  });
+}
+
+std::shared_ptr<Tracker> start_tracker(const Succession& start) {
+  const snapshot::pb::SealRequest& request = start.request;
+  const RegionId region{request.region()};
+  const auto make = [&] {
+    return std::make_shared<Tracker>(start.map, region, start.threads, start_at(request.previous(), request.unix_ms()),
+                                     is_undated(request), request.set_back_ms(), start.usual);
+  };
+  if (sources_for(request).empty()) return make();
+  if (has_own_state(request.previous().checkpoint())) {
+    std::shared_ptr<Tracker> tracker = make();
+    const Result<> loaded = load_state(start, *tracker);
+    if (loaded) return tracker;
+    spdlog::warn("region {} starts from its evidence alone: {}", region, loaded.error().message);
+  }
+  auto decoding = std::async(std::launch::async, [&] { return estimate_of(start); });
+  std::shared_ptr<Tracker> tracker = make();
+  const Result<> restored = decoding.get().and_then([&](const auto& estimate) { return tracker->restore(estimate); });
+  // New probes rebuild the speeds within a minute or two, which beats never sealing again.
+  if (!restored) spdlog::warn("region {} starts from free flow: {}", region, restored.error().message);
+  return tracker;
+}
+
+}  // namespace
+
+std::vector<store::BlobHash> Succession::wanted() const {
+  std::vector<store::BlobHash> hashes;
+  const auto add = [&](const auto& more) { hashes.insert(hashes.end(), more.begin(), more.end()); };
+  for (const Source& source : sources_for(request)) {
+    add(snapshot::speed_blobs(source));
+    hashes.push_back(source.evidence());
+  }
+  if (!snapshot::is_blank(request.previous())) add(snapshot::speed_blobs(request.previous()));
+  if (const snapshot::pb::Checkpoint& checkpoint = request.previous().checkpoint(); has_own_state(checkpoint)) {
+    add(checkpoint.state());
+    hashes.push_back(checkpoint.steps());
+  }
+  return hashes;
+}
+
+std::shared_ptr<Tracker> Succession::start(Sealer& sealer) const {
+  const snapshot::pb::Seal& previous = request.previous();
+  if (sources_for(request).empty()) return start_tracker(*this);
+  auto preparing = std::async(std::launch::async, [&] {
+    sealer.prepare_after(previous);
+    auto speeds = speeds_of(*this, RegionId{request.region()}, previous);
+    if (speeds) sealer.resume(previous, std::move(*speeds));
+  });
+  std::shared_ptr<Tracker> tracker = start_tracker(*this);
+  preparing.get();
+  return tracker;
+}
+
+}  // namespace kestrel::ingest

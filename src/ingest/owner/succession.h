@@ -1,0 +1,35 @@
+// How a new owner goes on from the last seal.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "ingest/owner/sealer.h"
+#include "ingest/owner/tracker.h"
+
+namespace kestrel::ingest {
+
+inline bool is_undated(const snapshot::pb::SealRequest& request) {
+  return request.undated() && request.set_back_ms() == 0;
+}
+
+// It takes the best that there is: the last owner's whole state, or its evidence, or that of another map's regions, or
+// else free flow. It does no I/O.
+struct Succession {
+  // Some may repeat.
+  std::vector<store::BlobHash> wanted() const;
+  // Also readies a new sealer. Either may take seconds.
+  std::shared_ptr<Tracker> start(Sealer& sealer) const;
+
+  snapshot::pb::SealRequest request;
+  map::Map map;
+  // The map that it inherits from, or else the same.
+  map::Map from;
+  int threads = 1;
+  traffic::UsualSettings usual;
+  // Those of the wanted ones that are not lost.
+  std::map<store::BlobHash, std::string> blobs;
+};
+
+}  // namespace kestrel::ingest

@@ -1,0 +1,200 @@
+// Real trackers and sealers, which pass each other nothing but stored seals.
+#include "ingest/owner/succession.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+#include "map/geometry.h"
+#include "snapshot/format.h"
+#include "support/maps.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using snapshot::pb::Seal;
+
+constexpr RegionId kRegion{0};
+constexpr int kSeconds = 200;
+constexpr int kLogs = 3;
+
+int64_t unix_ms(int second) { return 1'800'000'000'000 + int64_t{1000} * second; }
+
+// Large enough for small changes to be held back.
+const map::Map& city() {
+  static const map::Map map = test::make_map(test::grid_network(130, 130), {.region_segments = 100'000});
+  return map;
+}
+
+// By second and log. Cars go straight on in fours, and some of those halt for good.
+const std::vector<std::array<std::string, kLogs>>& batches() {
+  static const auto all = [] {
+    std::vector<std::array<std::string, kLogs>> parts(kSeconds + 1);
+    Random random{1};
+    for (traffic::DriverHash first = 0; first < 400; first += 4) {
+      const auto start = map::pose_at(city(), {SegmentId(random.below(city().segments().size())), 0});
+      const double halts_s = random.chance(0.3) ? random.uniform(20, 100) : 1e9;
+      const double m_s = random.uniform(4, 12);
+      for (int second = 1; second <= kSeconds; ++second) {
+        const int car = second % 4;
+        const double east_m = m_s * std::min<double>(second, halts_s) - 8 * car;
+        const traffic::Fix fix{first + car, unix_ms(second),
+                               Plane{start.place}.to_coordinate({east_m, random.uniform(-3, 3)}), 90,
+                               second < halts_s ? static_cast<float>(m_s) : 0};
+        traffic::pack_fix(fix, unix_ms(second), parts[second][random.below(kLogs)]);
+      }
+    }
+    return parts;
+  }();
+  return all;
+}
+
+class Region {
+ public:
+  explicit Region(uint64_t state_room, FeatureLevel level = 1) {
+    request.set_level(level);
+    request.set_state_room(state_room);
+    change_owner();
+  }
+
+  void change_owner() {
+    request.set_unix_ms(unix_ms(second_));
+    sealer_.emplace(city(), kRegion);
+    tracker_ = Succession{request, city(), city(), 2, {}, blobs}.start(*sealer_);
+    // It reads in other pieces than the last owner did.
+    const int from = static_cast<int>(store::Coverage{seal().replay_from()}.of(store::MemberId{0}).index);
+    for (int read = from; read < second_; read += 7) take(read, std::min(read + 7, second_));
+    if (from == second_ && from > 0) take(from, from);
+  }
+
+  const Seal& run_until(int second) {
+    while (second_ < second) {
+      ++second_;
+      take(second_ - 1, second_);
+      if (second_ % 5 == 0) make_seal();
+    }
+    return seal();
+  }
+
+  const Seal& seal() const { return request.previous(); }
+  const snapshot::RegionSpeeds& speeds() const { return reader_.values(); }
+  size_t jammed() const { return jammed_; }
+
+  snapshot::pb::SealRequest request;
+  // Only those that the last seal names.
+  std::map<store::BlobHash, std::string> blobs;
+  size_t bytes_sent = 0;
+
+ private:
+  void take(int after, int until) {
+    store::RegionRead read{.more = until < second_};
+    for (int log = 0; log < kLogs; ++log) {
+      const auto receipt = [log](int second) {
+        return store::Receipt{store::MemberId(log), {1, static_cast<uint64_t>(second)}};
+      };
+      for (int second = after + 1; second <= until; ++second)
+        read.items.push_back({receipt(second), batches()[second][log]});
+      read.coverage.extend(receipt(until));
+    }
+    tracker_->take({&read, 1}, unix_ms(second_));
+  }
+
+  void make_seal() {
+    sealer_->set_level(request.level());
+    Draft draft = tracker_->draft(unix_ms(second_), {}, sealer_->keeping_for(request));
+    jammed_ = traffic::jammed_in(draft.estimate).size();
+    const Sealed sealed = sealer_->seal(std::move(draft), {}, request.rewrite() ? Seal{} : seal());
+    auto stored = std::exchange(blobs, {});
+    for (const std::string& blob : sealed.new_blobs) bytes_sent += (stored[hash64(blob)] = blob).size();
+    *request.mutable_previous() = sealed.seal;
+    for (const auto& named : {snapshot::blobs_for_answers(seal()), snapshot::blobs_for_owners(seal())}) {
+      for (const store::BlobHash hash : named) blobs[hash] = stored.at(hash);
+    }
+    for (const store::BlobHash hash : reader_.lacking(snapshot::speed_blobs(seal())))
+      value_or_fail(reader_.add(city(), kRegion, blobs.at(hash)));
+  }
+
+  int second_ = 0;
+  std::optional<Sealer> sealer_;
+  std::shared_ptr<Tracker> tracker_;
+  snapshot::SealedSpeeds reader_;
+  size_t jammed_ = 0;
+};
+
+constexpr uint64_t kAmpleRoom = uint64_t{1} << 30;
+
+TEST(Succession, ANewOwnerSealsTheSameBytesAsTheOldOneWouldHave) {
+  Region steady{kAmpleRoom};
+  Region changing{kAmpleRoom};
+  for (int second = 5; second <= kSeconds; second += 5) {
+    SCOPED_TRACE(second);
+    steady.run_until(second);
+    changing.run_until(second);
+    ASSERT_EQ(snapshot::blobs_for_answers(changing.seal()), snapshot::blobs_for_answers(steady.seal()));
+    ASSERT_EQ(changing.seal().places().SerializeAsString(), steady.seal().places().SerializeAsString());
+    ASSERT_EQ(changing.seal().fixes_unix_ms(), steady.seal().fixes_unix_ms());
+    ASSERT_TRUE(second % 30 != 0 || changing.seal().evidence() == steady.seal().evidence());
+    if (std::ranges::count(std::array{25, 60, 75, 80, 85, 145, 160, 175}, second) != 0) changing.change_owner();
+  }
+  EXPECT_GT(steady.jammed(), 10);
+}
+
+TEST(Succession, WithoutTheWholeStateANewOwnerFindsTheJamsThatFormedSinceTheCheckpoint) {
+  enum Reason : uint8_t { kNoRoom, kOtherRelease, kLostBlob, kOtherBuild };
+  for (const Reason reason : {kNoRoom, kOtherRelease, kLostBlob, kOtherBuild}) {
+    SCOPED_TRACE(static_cast<int>(reason));
+    Region region{reason == kNoRoom ? 0 : kAmpleRoom};
+    region.run_until(150);
+    const size_t at_checkpoint = region.jammed();
+    region.run_until(175);
+    const size_t before = region.jammed();
+    ASSERT_GT(before, at_checkpoint + 2);
+    snapshot::pb::Checkpoint& checkpoint = *region.request.mutable_previous()->mutable_checkpoint();
+    ASSERT_EQ(checkpoint.state().empty(), reason == kNoRoom);
+    if (reason == kOtherRelease) checkpoint.set_release("9.9.9");
+    if (reason == kLostBlob) region.blobs.erase(checkpoint.steps());
+    if (reason == kOtherBuild) checkpoint.clear_state();
+    region.change_owner();
+    region.run_until(180);
+    EXPECT_GE(region.jammed(), before);
+  }
+}
+
+TEST(Succession, ChangesGiveTheSameSpeedsAsWholeSealsInAThirdOfTheBytes) {
+  Region whole{0, 0};
+  Region changes{0};
+  for (int second = 5; second <= kSeconds; second += 5) {
+    ASSERT_FALSE(whole.run_until(second).has_checkpoint() || whole.seal().speed_changes_size() > 0);
+    ASSERT_LT(changes.run_until(second).speed_changes_size(), 36);
+    ASSERT_TRUE(changes.speeds() == whole.speeds()) << second;
+  }
+  EXPECT_LT(changes.bytes_sent, whole.bytes_sent / 3);
+}
+
+TEST(Succession, ASealThatIsRewrittenNeedsNoEarlierBlob) {
+  Region steady{kAmpleRoom};
+  Region emptied{kAmpleRoom};
+  emptied.run_until(70);
+  emptied.blobs.clear();
+  emptied.request.set_rewrite(true);
+  emptied.run_until(75);
+  emptied.change_owner();
+  emptied.run_until(80);
+  steady.run_until(80);
+  EXPECT_TRUE(emptied.speeds() == steady.speeds());
+}
+
+TEST(Succession, ChangesThatDoNotFitAreRefusedAndChangeNothing) {
+  Region region{0};
+  ASSERT_GT(region.run_until(100).speed_changes_size(), 0);
+  const std::string& changes = region.blobs.at(region.seal().speed_changes(0));
+  snapshot::SealedSpeeds speeds;
+  EXPECT_FALSE(speeds.add(city(), kRegion, changes));
+  ASSERT_TRUE(speeds.add(city(), kRegion, region.blobs.at(region.seal().speeds())));
+  const snapshot::RegionSpeeds before = speeds.values();
+  for (size_t size = 0; size < changes.size(); size += 7)
+    EXPECT_FALSE(speeds.add(city(), kRegion, changes.substr(0, size)));
+  EXPECT_TRUE(speeds.values() == before && speeds.blobs().size() == 1);
+}
+
+}  // namespace
+}  // namespace kestrel::ingest
