@@ -34,8 +34,12 @@ net::Task<> OverrideRescue::run() {
     co_await scope_.sleep(kCheckPeriod);
     const store::ManifestPtr left_behind = replica_.status()->left_behind;
     if (!left_behind || !bulletin_.newest()) continue;
-    Result<> rescued = co_await rescue(*left_behind);
-    if (rescued) rescued = co_await await_snapshot_of_all_orders();
+    // An order that only this node's log still has seems present, and yet the next snapshot may pass over it.
+    Result<> rescued;
+    for (int pass = 0; pass < 2 && rescued; ++pass) {
+      rescued = co_await rescue(*left_behind);
+      if (rescued) rescued = co_await await_snapshot_of_all_orders();
+    }
     if (rescued) replica_.forget_left_behind(left_behind->id);
   }
 }
