@@ -205,7 +205,7 @@ traffic::Estimate Tracker::end_round(const auto& news) {
     step.set_ends_round(true);
     step.mutable_news()->Assign(news.begin(), news.end());
   }
-  traffic::Estimate estimate = traffic_.estimate();
+  traffic::Estimate estimate = traffic_.estimate_speeds();
   jammed_ = traffic::jammed_in(estimate);
   return estimate;
 }
@@ -230,20 +230,22 @@ void Tracker::keep_for_next_owner(Draft& draft, Keeping keeping) {
   const int64_t period =
       (draft.seal.made_unix_ms() + region_.value * to_ms(timers::kSnapshotPeriod)) / kCheckpointPeriodMs;
   draft.is_checkpoint = std::exchange(checked_period_, period) != period || !keeping.may_put_off;
-  if (draft.is_checkpoint) steps_.reset();
-  // Where nobody has been heard, the evidence is all that there is.
-  if (draft.is_checkpoint && keeping.state_room && (has_loaded_ || fixes_taken_ > 0)) {
-    const auto kept_by = [this](Keeper keeper) {
-      keeper(traffic_, jammed_);
-      return keeper;
-    };
-    draft.state_bytes = kept_by(Keeper::measuring()).size();
-    if (draft.state_bytes <= keeping.state_room) {
-      draft.state = std::make_shared<const Keeper>(kept_by(Keeper::saving()));
-      steps_.emplace();
-    }
+  if (draft.is_checkpoint) {
+    traffic_.summarize(draft.estimate);
+    // Where nobody has been heard, the evidence is all that there is.
+    if (keeping.state_room && (has_loaded_ || fixes_taken_ > 0)) save_state(draft, *keeping.state_room);
+    steps_ = draft.state ? std::optional{pb::Steps{}} : std::nullopt;
   }
   draft.steps = steps_;
+}
+
+void Tracker::save_state(Draft& draft, uint64_t room) {
+  const auto kept_by = [this](Keeper keeper) {
+    keeper(traffic_, jammed_);
+    return keeper;
+  };
+  draft.state_bytes = kept_by(Keeper::measuring()).size();
+  if (draft.state_bytes <= room) draft.state = std::make_shared<const Keeper>(kept_by(Keeper::saving()));
 }
 
 const store::Coverage& Tracker::replay_from(int64_t unix_ms) {

@@ -97,6 +97,7 @@ class Tracker {
   void advance();
   traffic::Estimate end_round(const auto& news);
   void keep_for_next_owner(Draft& draft, Keeping keeping);
+  void save_state(Draft& draft, uint64_t room);
   // For what no step can tell the next owner.
   void call_for_checkpoint();
   void note_horizon(const std::optional<store::Horizon>& horizon);
