@@ -26,6 +26,9 @@ The placings of 2 M points were the same before and after on each of the 20 M ma
 junctions, with every version of the rule, kerbs and small radii. A lone pair gained nothing: its median went from 3.0 to 3.2 µs, as a pin
 near a tile's edge now waits for one more miss.
 
+With closures, each position was also looked up in the barriers' lists. A bit for each 64 segments now rules most of that out. With 473 segments
+closed on the 2 M map, the look-ups fell from 3.3% of a node's samples to 1.4%, and from 3.9% to 1.7% with hints in batches (one profile each).
+
 ## No table of junctions
 
 A word for each piece, with its road's length and whether each end is a plain crossing, would take about 100 MB on the 20 M map. The first bound shows

@@ -61,6 +61,7 @@ class MapBarriers {
   }
   void set(RegionId region, std::shared_ptr<const Barriers> barriers) {
     regions_.resize(std::max<size_t>(regions_.size(), region.value + 1));
+    if (barriers) mark_runs_of(*barriers);
     regions_[region] = std::move(barriers);
     any_ = std::ranges::any_of(regions_, [](const auto& one) { return one != nullptr; });
     adds_any_ = std::ranges::any_of(regions_, [](const auto& one) { return one && !one->added.empty(); });
@@ -91,7 +92,7 @@ class MapBarriers {
   }
   // Nothing unless the segment is stuck.
   std::optional<uint32_t> way_out_cm(const Map& map, SegmentId id) const {
-    const Barriers* const here = at(map, id);
+    const Barriers* const here = may_touch({id, id.next()}) ? at(map, id) : nullptr;
     if (here == nullptr) return std::nullopt;
     const auto found = std::ranges::lower_bound(here->stuck, id, {}, &Barriers::Stuck::segment);
     if (found == here->stuck.end() || found->segment != id) return std::nullopt;
@@ -104,11 +105,12 @@ class MapBarriers {
 
   // Whether any of the segments is stuck, or has a turn onto it that is banned or added.
   bool touch(const Map& map, IdRange<SegmentId> ids) const {
+    if (!may_touch(ids)) return false;
     const auto has_one = [&](const auto& list, auto segment_of) {
       const auto found = std::ranges::lower_bound(list, ids.first, {}, segment_of);
       return found != list.end() && (*found).*segment_of < ids.last;
     };
-    for (SegmentId next = ids.first; any_ && next < ids.last;) {
+    for (SegmentId next = ids.first; next < ids.last;) {
       const RegionId region = map.region_of(next);
       const Barriers* const here = of(region).get();
       if (here != nullptr && (has_one(here->banned, &TurnKey::to) || has_one(here->added, &TurnKey::to) ||
@@ -132,9 +134,28 @@ class MapBarriers {
   }
 
  private:
+  static constexpr uint32_t kRunSegments = 64;
+
+  void mark_runs_of(const Barriers& barriers) {
+    const auto mark = [&](SegmentId id) {
+      if (id.value / kRunSegments >= touched_runs_.size()) touched_runs_.resize(id.value / kRunSegments + 1);
+      touched_runs_[id.value / kRunSegments] = true;
+    };
+    std::ranges::for_each(barriers.stuck, mark, &Barriers::Stuck::segment);
+    for (const auto* turns : {&barriers.banned, &barriers.added}) std::ranges::for_each(*turns, mark, &TurnKey::to);
+  }
+  bool may_touch(IdRange<SegmentId> ids) const {
+    for (size_t run = ids.first.value / kRunSegments; run < touched_runs_.size() && run * kRunSegments < ids.last.value;
+         ++run) {
+      if (touched_runs_[run]) return true;
+    }
+    return false;
+  }
   const Barriers* at(const Map& map, SegmentId id) const { return any_ ? of(map.region_of(id)).get() : nullptr; }
 
   IdVector<RegionId, std::shared_ptr<const Barriers>> regions_;
+  // Nearly all of a call's points are far from any barrier, and this spares them the searches of the lists.
+  std::vector<bool> touched_runs_;
   bool any_ = false;
   bool adds_any_ = false;
   bool has_approaches_ = false;
