@@ -26,8 +26,8 @@ class Disk {
   // An old table cannot be opened, so this gets the bytes from each place where a bulk key may start, on any thread.
   using IsNeeded = std::function<bool(std::string_view)>;
 
-  // Keys start with a letter. Those that start with this hold large values, which are written and erased in order and
-  // not kept for long.
+  // Keys start with a letter other than F. Those that start with this hold large values, which are written and erased
+  // in order and not kept for long.
   static constexpr char kBulkPrefix = 'L';
 
   // Sets `key`, or if there is no value erases the keys in [key, until).

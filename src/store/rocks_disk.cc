@@ -16,23 +16,18 @@
 #include "base/hash.h"
 #include "base/scope_exit.h"
 #include "store/file_system.h"
-#include "store/rocks/table.h"
+#include "store/logged/folder_medium.h"
+#include "store/logged/logged_table.h"
 
 namespace kestrel::store {
 namespace {
 
 namespace fs = std::filesystem;
 using rocks::result_of;
-using rocks::Table;
+using rocks::sync_folder;
 using rocksdb::Status;
 
 rocksdb::Env& env() { return *rocksdb::Env::Default(); }
-
-Status sync_folder(const fs::path& folder) {
-  std::unique_ptr<rocksdb::Directory> directory;
-  const Status opened = env().NewDirectory(folder, &directory);
-  return opened.ok() ? directory->Fsync() : opened;
-}
 
 Status sync_file_system(const fs::path& folder) {
   const int descriptor = ::open(folder.c_str(), O_RDONLY | O_CLOEXEC);
@@ -41,13 +36,14 @@ Status sync_file_system(const fs::path& folder) {
   return Status::IOError(folder.string(), std::generic_category().message(errno));
 }
 
-// Keys stand in both kinds of file as they are, except that a log has a header at the start of each block.
+// Keys stand in every kind of file as they are, except that RocksDB's log has a header at the start of each block.
 bool holds_only_unneeded_rows(const fs::path& file, const Disk::IsNeeded& is_needed) {
   constexpr size_t kLogBlockBytes = 32 << 10;
   constexpr size_t kLogHeaderBytes = 7;
   const bool is_log = file.extension() == ".log";
   std::string bytes;
-  if ((!is_log && file.extension() != ".blob") || !rocksdb::ReadFileToString(&env(), file, &bytes).ok()) return false;
+  const bool may_hold_rows = is_log || file.extension() == ".blob" || file.extension() == logged::kSegmentExtension;
+  if (!may_hold_rows || !rocksdb::ReadFileToString(&env(), file, &bytes).ok()) return false;
   if (is_log) {
     std::string records;
     for (size_t block = 0; block + kLogHeaderBytes < bytes.size(); block += kLogBlockBytes)
@@ -77,6 +73,17 @@ std::optional<std::string> note_in(const fs::path& table) {
   std::string note = bytes.substr(std::min(kChecksumBytes, bytes.size()));
   return with_checksum(note) == bytes ? std::optional{std::move(note)} : std::nullopt;
 }
+
+struct Table {
+  explicit Table(fs::path folder) : medium(std::move(folder)) {}
+
+  Result<> open() {
+    return medium.open().and_then([this] { return log.emplace(medium, medium.place()).open(); });
+  }
+
+  logged::FolderMedium medium;
+  std::optional<logged::LoggedTable> log;
+};
 
 class RocksDisk final : public Disk {
  public:
@@ -123,17 +130,13 @@ class RocksDisk final : public Disk {
 
   void write(std::vector<Change> changes, Done<> done) override {
     run(table_writer_, std::move(done), [this, changes = std::move(changes)] {
-      Result<> written = with_table([&](Table& table) { return result_of(table.write(changes)); });
-      for (const Change& change : changes) {
-        if (change.key[0] == kBulkPrefix) has_bulk_changed_ = true;
-      }
-      return written;
+      return with_table([&](Table& table) { return table.log->write(changes); });
     });
   }
 
   void scan(std::string from, std::string until, size_t max_bytes, Done<std::vector<Row>> done) override {
     run(readers_, std::move(done), [this, from = std::move(from), until = std::move(until), max_bytes] {
-      return with_table([&](Table& table) { return table.scan(from, until, max_bytes); });
+      return with_table([&](Table& table) { return table.log->scan(from, until, max_bytes); });
     });
   }
 
@@ -141,7 +144,7 @@ class RocksDisk final : public Disk {
     if (is_purging_.exchange(true)) return;
     boost::asio::post(cleaner_, [this] {
       const std::shared_lock lock{table_mutex_};
-      if (table_ && has_bulk_changed_.exchange(false)) table_->purge();
+      if (table_) table_->log->purge();
       is_purging_ = false;
     });
   }
@@ -213,12 +216,12 @@ class RocksDisk final : public Disk {
     table_.reset();
     if (const Result<> ready = prepare_folders(afresh); !ready) return error_of(ready);
     const bool had_table = env().FileExists(table_folder()).ok();
-    auto table = std::make_unique<Table>();
-    if (const Result<> opened = result_of(table->open(table_folder())); !opened) return error_of(opened);
+    auto table = std::make_unique<Table>(table_folder());
+    if (const Result<> opened = table->open(); !opened) return error_of(opened);
     std::vector<rocksdb::Env::FileAttributes> listed;
     Status status = env().GetChildrenFileAttributes(files(), &listed);
     // Programs that copy a folder sync nothing. To sync at every start would wait for all that others have written.
-    const std::string place = fmt::format("{:016x}", table->place());
+    const std::string place = fmt::format("{:016x}", table->medium.place());
     std::string synced_place;
     rocksdb::ReadFileToString(&env(), folder_ / "PLACE", &synced_place).PermitUncheckedError();
     const bool may_be_copy = synced_place != place && (had_table || !listed.empty());
@@ -228,8 +231,9 @@ class RocksDisk final : public Disk {
       rocksdb::WriteStringToFile(&env(), place, folder_ / "PLACE").PermitUncheckedError();
     if (!status.ok()) return error(Code::kUnavailable, "{}", status.ToString());
 
-    Opened opened{
-        .lost_writes = table->lost_writes(), .place = table->place(), .placed_unix_ms = table->placed_unix_ms()};
+    Opened opened{.lost_writes = table->log->lost_writes(),
+                  .place = table->medium.place(),
+                  .placed_unix_ms = table->medium.placed_unix_ms()};
     for (const auto& file : listed) opened.files.push_back({file.name, file.size_bytes});
     opened.lacks_journal = lacks_journal(folder_);
     table_ = std::move(table);
@@ -253,8 +257,6 @@ class RocksDisk final : public Disk {
   const fs::path folder_;
   std::shared_mutex table_mutex_;
   std::unique_ptr<Table> table_;
-  // An earlier run may have left some.
-  std::atomic<bool> has_bulk_changed_{true};
   std::atomic<bool> is_purging_{false};
   // Each may hand work to those before it, and they stop in reverse.
   Threads cleaner_{1};

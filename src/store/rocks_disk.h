@@ -8,7 +8,7 @@
 
 namespace kestrel::store {
 
-// A Disk in `folder`: RocksDB for the table, with group commit, and plain files. It works on threads of its own, and
+// A Disk in `folder`: a log over RocksDB for the table, and plain files. It works on threads of its own, and
 // must be destroyed before `loop`.
 std::unique_ptr<Disk> make_rocks_disk(net::Loop& loop, const std::filesystem::path& folder);
 

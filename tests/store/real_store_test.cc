@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "store/local_store.h"
+#include "store/rocks/table.h"
 #include "support/temp_dir.h"
 
 namespace kestrel::store {
@@ -78,12 +79,12 @@ class RealStore : public testing::Test {
     EXPECT_THAT(read_all(kNorth), ElementsAre(std::string(100'000, 'x')));
   }
 
-  fs::path newest_file(size_t node, std::string_view extension) const {
-    fs::path newest;
+  fs::path largest_segment(size_t node) const {
+    std::map<uintmax_t, fs::path> by_size;
     for (const auto& file : fs::directory_iterator{store_.folder(node) / "table"}) {
-      if (file.path().extension() == extension) newest = std::max(newest, file.path());
+      if (file.path().extension() == ".segment") by_size[file.file_size()] = file;
     }
-    return newest;
+    return by_size.rbegin()->second;
   }
 
   static void garble(const fs::path& file) {
@@ -155,25 +156,43 @@ TEST_F(RealStore, RebuildsAnEmptyDisk) {
   expect_node_1_rebuilds();
 }
 
-TEST_F(RealStore, RebuildsADiskWhoseWriteAheadLogIsGarbled) {
+TEST_F(RealStore, RebuildsADiskWhoseLogIsGarbled) {
   acknowledge_without_node_2();
-  garble(newest_file(1, ".log"));
+  garble(largest_segment(1));
   expect_node_1_rebuilds();
 }
 
-TEST_F(RealStore, RebuildsADiskWhoseWriteAheadLogIsCutShort) {
+TEST_F(RealStore, RebuildsADiskWhoseLogIsCutShort) {
   acknowledge_without_node_2();
-  fs::resize_file(newest_file(1, ".log"), 50'000);
+  fs::resize_file(largest_segment(1), 50'000);
   expect_node_1_rebuilds();
 }
 
 TEST_F(RealStore, RebuildsADiskWhoseProbesAreGarbled) {
   acknowledge_without_node_2();
-  store_.start(1);  // Opening moves the probes out of the write-ahead log.
+  store_.start(1);  // After the checkpoint of this opening, the segment is not replayed.
   ASSERT_TRUE(comes_to_say(1, "waiting for a majority"));
   store_.stop(1);
-  garble(newest_file(1, ".blob"));
+  garble(largest_segment(1));
   expect_node_1_rebuilds();
+}
+
+TEST_F(RealStore, LeavesDataInAnotherFormatAlone) {
+  append(0, {{kNorth, "n1"}});
+  store_.stop(0);
+  const auto rows_after = [&](const std::vector<Disk::Change>& changes) {
+    rocks::Table table;
+    KESTREL_CHECK(table.open(store_.folder(0) / "table").ok() && table.write(changes).ok());
+    std::map<std::string, std::string> rows;
+    for (const Disk::Row& row : value_or_fail(table.scan("%", "z", SIZE_MAX))) rows[row.key] = row.value;
+    return rows;
+  };
+  const auto before = rows_after({{"F", std::make_shared<const std::string>("kestrel store 3")}});
+  store_.start(0);
+  EXPECT_TRUE(LocalStore::eventually(
+      [&] { return store_.replica(0).status()->state.find("'kestrel store 3'") != std::string::npos; }));
+  store_.stop(0);
+  EXPECT_EQ(rows_after({}), before);
 }
 
 TEST_F(RealStore, GetsOverHarmToAnyOneFile) {

@@ -1,4 +1,3 @@
-// RocksDB opens without complaint when writes are missing from the middle of its history. The disk must notice.
 #include "store/rocks_disk.h"
 
 #include <fcntl.h>
@@ -14,6 +13,7 @@
 #include <thread>
 
 #include "net/loop_thread.h"
+#include "store/rocks/table.h"
 #include "support/temp_dir.h"
 
 namespace {
@@ -84,7 +84,6 @@ class RocksDiskTest : public testing::Test {
     return rows.empty() ? 0 : rows[0].value.size();
   }
 
-  fs::path newest_log() const { return *files_named(".log").rbegin(); }
   static std::string contents_of(const fs::path& file) {
     std::ifstream stream{file, std::ios::binary};
     return {std::istreambuf_iterator<char>{stream}, {}};
@@ -95,19 +94,6 @@ class RocksDiskTest : public testing::Test {
     wait_for<void>([&](auto done) { disk_->write({{key, value}}, std::move(done)); });
   }
 
-  // Leaves the disk closed, with row "A" only in the older of two write-ahead logs, and returns that log.
-  fs::path write_two_logs() {
-    open();
-    put("A");
-    put("L1", 40 << 20);
-    put("B");
-    put("C");
-    disk_.reset();
-    const std::set<fs::path> logs = files_named(".log");
-    EXPECT_EQ(logs.size(), 2);
-    return *logs.begin();
-  }
-
   std::set<fs::path> files_named(std::string_view part) const {
     std::set<fs::path> found;
     for (const fs::directory_entry& file : fs::directory_iterator{folder_ / "table"}) {
@@ -116,113 +102,26 @@ class RocksDiskTest : public testing::Test {
     return found;
   }
 
+  // Sets the table aside, and gives what is left of the files with its bulk rows.
+  std::string sift(const Disk::IsNeeded& is_needed) {
+    disk_ = make_rocks_disk(thread_.loop(), folder_.path());
+    wait_for<Disk::Opened>([&](auto done) { disk_->open(true, std::move(done)); });
+    std::promise<void> sifted;
+    // The disk lets go of the function when it has finished.
+    std::shared_ptr<void> until_done{nullptr, [&](void*) { sifted.set_value(); }};
+    disk_->sift_old_tables([&, held = std::move(until_done)](std::string_view key) { return is_needed(key); });
+    sifted.get_future().wait();
+    std::string left;
+    for (const fs::directory_entry& file : fs::recursive_directory_iterator{folder_ / "set-aside"}) {
+      if (std::set<fs::path>{".blob", ".log", ".segment"}.contains(file.path().extension())) left += contents_of(file);
+    }
+    return left;
+  }
+
   test::TempDir folder_;
   net::LoopThread thread_{"disk"};
   std::unique_ptr<Disk> disk_;
 };
-
-TEST_F(RocksDiskTest, ReportsNoLossOnASoundDisk) {
-  write_two_logs();
-  EXPECT_FALSE(open());
-  wait_for<void>([&](auto done) { disk_->write({{.key = "L", .until = "L9"}}, std::move(done)); });
-  put("D");
-  EXPECT_FALSE(open());
-}
-
-TEST_F(RocksDiskTest, NoticesThatAnOlderLogIsGone) {
-  fs::remove(write_two_logs());
-  EXPECT_TRUE(open());
-}
-
-TEST_F(RocksDiskTest, NoticesThatAnOlderLogIsEmptyUntilItIsWrittenToAgain) {
-  fs::resize_file(write_two_logs(), 0);
-  EXPECT_TRUE(open());
-  EXPECT_TRUE(open());
-  put("D");
-  EXPECT_FALSE(open());
-}
-
-TEST_F(RocksDiskTest, NoticesThatTheManifestHasForgottenAFlush) {
-  open();
-  const fs::path manifest = *files_named("MANIFEST").rbegin();
-  const uintmax_t unflushed_bytes = fs::file_size(manifest);
-  // The log's limit makes RocksDB flush both families, and delete the oldest logs.
-  put("A");
-  const fs::path first_log = *files_named(".log").begin();
-  for (int write = 0; write < 50 && fs::exists(first_log); ++write) put("L1", 20 << 20);
-  ASSERT_FALSE(fs::exists(first_log));
-  put("B");
-  disk_.reset();
-  fs::resize_file(manifest, unflushed_bytes);
-  EXPECT_TRUE(open());
-}
-
-TEST_F(RocksDiskTest, TrustsATableFromBeforeWritesWereChained) {
-  rocksdb::Options options;
-  options.create_if_missing = true;
-  rocksdb::DB* old = nullptr;
-  ASSERT_TRUE(rocksdb::DB::Open(options, folder_ / "table", &old).ok());
-  EXPECT_TRUE(old->Put({}, "A", "x").ok());
-  delete old;
-  EXPECT_FALSE(open());
-  put("B");
-  EXPECT_FALSE(open());
-}
-
-// As a power cut leaves them on a file system with no journal. No synced write is missing, and all nodes may meet this
-// at once.
-TEST_F(RocksDiskTest, PassesOverRecordsOfAnEarlierLog) {
-  open();
-  put("A", 1);
-  const std::string stale = contents_of(newest_log());
-  put("A", 2);
-  for (const size_t writes_before : {0, 1, 3}) {
-    open();
-    for (size_t write = 0; write < writes_before; ++write) put("B");
-    disk_.reset();
-    std::ofstream{newest_log(), std::ios::binary | std::ios::app} << stale;
-    EXPECT_FALSE(open()) << writes_before;
-    EXPECT_EQ(size_of("A"), 2);
-  }
-}
-
-TEST_F(RocksDiskTest, NoticesThatRecordsOfAnEarlierLogStandInPlaceOfSyncedOnes) {
-  open();
-  put("A");
-  const std::string stale = contents_of(newest_log());
-  open();
-  put("B");
-  const std::string kept = contents_of(newest_log());
-  put("C");
-  disk_.reset();
-  std::ofstream{newest_log(), std::ios::binary} << kept << stale;
-  EXPECT_TRUE(open());
-}
-
-TEST_F(RocksDiskTest, OpensALogWhoseRecordsAppearTwice) {
-  open();
-  put("A");
-  put("B");
-  disk_.reset();
-  const std::string records = contents_of(newest_log());
-  std::ofstream{newest_log(), std::ios::binary | std::ios::app} << records;
-  std::ofstream{folder_ / "table/000099.log", std::ios::binary} << records;
-  EXPECT_FALSE(open());
-  EXPECT_EQ(size_of("B"), 1);
-}
-
-TEST_F(RocksDiskTest, SyncsItsMarkOnlyWhenThatGoesDown) {
-  open();
-  for (int write = 0; write < 9; ++write) put("A");
-  disk_.reset();
-  fs::resize_file(newest_log(), 0);
-  ASSERT_TRUE(open());
-  syncs_of_the_mark = 0;
-  put("B");
-  EXPECT_EQ(syncs_of_the_mark, 1);
-  put("C");
-  EXPECT_EQ(syncs_of_the_mark, 1);
-}
 
 TEST_F(RocksDiskTest, TakesNoFailedStatForDamage) {
   open();
@@ -268,18 +167,6 @@ TEST_F(RocksDiskTest, SyncsFilesSideBySideAndOpensOnlyOnceAllAreWritten) {
   EXPECT_EQ(wait_for<Disk::Opened>([&](auto done) { disk_->open(false, std::move(done)); }).files.size(), kFiles - 1);
   syncs_are_slow = false;
   EXPECT_TRUE(syncs_overlapped);
-}
-
-// As a crash of 0.7.0 or 0.8.0 leaves it.
-TEST_F(RocksDiskTest, OpensALogThatEndsInZeros) {
-  open();
-  put("A");
-  put("L1", 1 << 20);
-  put("L2", 40 << 10);
-  disk_.reset();
-  fs::resize_file(newest_log(), 16 << 20);
-  EXPECT_FALSE(open());
-  EXPECT_EQ(size_of("L2"), 40 << 10);
 }
 
 TEST_F(RocksDiskTest, TellsACopyOfItsFilesFromThemselves) {
@@ -334,7 +221,201 @@ TEST_F(RocksDiskTest, SaysWhenItsFilesWereLastCopied) {
   EXPECT_GT(value_or_fail(try_to_open()).placed_unix_ms, made);
 }
 
-TEST_F(RocksDiskTest, SiftsOutOfAnOldTableOnlyTheFilesThatAreNotNeeded) {
+TEST_F(RocksDiskTest, SiftsOutOfAnOldTableOnlyTheSegmentsThatAreNotNeeded) {
+  for (const char* key : {"Lcovered", "Lneeded"}) {
+    open();
+    put(key, 100);
+  }
+  const std::string left = sift([](std::string_view key) { return key.starts_with("Lneeded"); });
+  EXPECT_EQ(left.find("Lcovered"), std::string::npos);
+  EXPECT_NE(left.find("Lneeded"), std::string::npos);
+}
+
+TEST_F(RocksDiskTest, KeepsAWriteThatIsLargerThanItsBuffer) {
+  open();
+  put("L1", (9 << 20) + 1);
+  put("L2", 0);
+  EXPECT_FALSE(open());
+  EXPECT_EQ(size_of("L1"), (9 << 20) + 1);
+}
+
+TEST_F(RocksDiskTest, TakesZerosOrOldRecordsAtTheEndOfASegmentForNoLoss) {
+  for (const bool are_zeros : {false, true}) {
+    open();
+    put("A", 1);
+    const fs::path segment = *files_named(".segment").rbegin();
+    const std::string tail = are_zeros ? std::string(10'000, '\0') : contents_of(segment);
+    put("A", 2);
+    std::ofstream{segment, std::ios::binary | std::ios::app} << tail;
+    EXPECT_FALSE(open());
+    EXPECT_EQ(size_of("A"), 2);
+  }
+}
+
+TEST_F(RocksDiskTest, NoticesThatASegmentIsShortOrGoneUntilItIsWrittenToAgain) {
+  for (const bool is_gone : {false, true}) {
+    open();
+    put("A");
+    const fs::path segment = *files_named(".segment").rbegin();
+    const uintmax_t one_record = fs::file_size(segment);
+    put("B");
+    fs::resize_file(segment, one_record);
+    if (is_gone) fs::remove(segment);
+    EXPECT_TRUE(open());
+    fs::remove(folder_ / "table/APPENDED");
+    EXPECT_TRUE(open());
+    put("C");
+    EXPECT_FALSE(open());
+  }
+}
+
+// The database beneath the log, which was the whole table up to 0.8.0. RocksDB opens without complaint when writes are
+// missing from the middle of its history. The table must notice.
+class RocksTableTest : public RocksDiskTest {
+ protected:
+  // Whether it admits to a loss.
+  bool open() {
+    KESTREL_CHECK(table_.emplace().open(folder_ / "table").ok());
+    return table_->lost_writes();
+  }
+  void put(const std::string& key, size_t bytes = 1) {
+    KESTREL_CHECK(table_->write({{key, std::make_shared<const std::string>(bytes, 'x')}}).ok());
+  }
+  size_t size_of(const std::string& key) { return value_or_fail(table_->scan(key, key + "!", 1)).at(0).value.size(); }
+  fs::path newest_log() const { return *files_named(".log").rbegin(); }
+
+  // Leaves the table closed, with row "A" only in the older of two write-ahead logs, and returns that log.
+  fs::path write_two_logs() {
+    open();
+    put("A");
+    put("L1", 40 << 20);
+    put("B");
+    put("C");
+    table_.reset();
+    const std::set<fs::path> logs = files_named(".log");
+    EXPECT_EQ(logs.size(), 2);
+    return *logs.begin();
+  }
+
+  std::optional<rocks::Table> table_;
+};
+
+TEST_F(RocksTableTest, ReportsNoLossOnASoundDisk) {
+  write_two_logs();
+  EXPECT_FALSE(open());
+  EXPECT_TRUE(table_->write({{.key = "L", .until = "L9"}}).ok());
+  put("D");
+  EXPECT_FALSE(open());
+}
+
+TEST_F(RocksTableTest, NoticesThatAnOlderLogIsGone) {
+  fs::remove(write_two_logs());
+  EXPECT_TRUE(open());
+}
+
+TEST_F(RocksTableTest, NoticesThatAnOlderLogIsEmptyUntilItIsWrittenToAgain) {
+  fs::resize_file(write_two_logs(), 0);
+  EXPECT_TRUE(open());
+  EXPECT_TRUE(open());
+  put("D");
+  EXPECT_FALSE(open());
+}
+
+TEST_F(RocksTableTest, NoticesThatTheManifestHasForgottenAFlush) {
+  open();
+  const fs::path manifest = *files_named("MANIFEST").rbegin();
+  const uintmax_t unflushed_bytes = fs::file_size(manifest);
+  // The log's limit makes RocksDB flush both families, and delete the oldest logs.
+  put("A");
+  const fs::path first_log = *files_named(".log").begin();
+  for (int write = 0; write < 50 && fs::exists(first_log); ++write) put("L1", 20 << 20);
+  ASSERT_FALSE(fs::exists(first_log));
+  put("B");
+  table_.reset();
+  fs::resize_file(manifest, unflushed_bytes);
+  EXPECT_TRUE(open());
+}
+
+TEST_F(RocksTableTest, TrustsATableFromBeforeWritesWereChained) {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  rocksdb::DB* old = nullptr;
+  ASSERT_TRUE(rocksdb::DB::Open(options, folder_ / "table", &old).ok());
+  EXPECT_TRUE(old->Put({}, "A", "x").ok());
+  delete old;
+  EXPECT_FALSE(open());
+  put("B");
+  EXPECT_FALSE(open());
+}
+
+// As a power cut leaves them on a file system with no journal. No synced write is missing, and all nodes may meet this
+// at once.
+TEST_F(RocksTableTest, PassesOverRecordsOfAnEarlierLog) {
+  open();
+  put("A", 1);
+  const std::string stale = contents_of(newest_log());
+  put("A", 2);
+  for (const size_t writes_before : {0, 1, 3}) {
+    open();
+    for (size_t write = 0; write < writes_before; ++write) put("B");
+    table_.reset();
+    std::ofstream{newest_log(), std::ios::binary | std::ios::app} << stale;
+    EXPECT_FALSE(open()) << writes_before;
+    EXPECT_EQ(size_of("A"), 2);
+  }
+}
+
+TEST_F(RocksTableTest, NoticesThatRecordsOfAnEarlierLogStandInPlaceOfSyncedOnes) {
+  open();
+  put("A");
+  const std::string stale = contents_of(newest_log());
+  open();
+  put("B");
+  const std::string kept = contents_of(newest_log());
+  put("C");
+  table_.reset();
+  std::ofstream{newest_log(), std::ios::binary} << kept << stale;
+  EXPECT_TRUE(open());
+}
+
+TEST_F(RocksTableTest, OpensALogWhoseRecordsAppearTwice) {
+  open();
+  put("A");
+  put("B");
+  table_.reset();
+  const std::string records = contents_of(newest_log());
+  std::ofstream{newest_log(), std::ios::binary | std::ios::app} << records;
+  std::ofstream{folder_ / "table/000099.log", std::ios::binary} << records;
+  EXPECT_FALSE(open());
+  EXPECT_EQ(size_of("B"), 1);
+}
+
+TEST_F(RocksTableTest, SyncsItsMarkOnlyWhenThatGoesDown) {
+  open();
+  for (int write = 0; write < 9; ++write) put("A");
+  table_.reset();
+  fs::resize_file(newest_log(), 0);
+  ASSERT_TRUE(open());
+  syncs_of_the_mark = 0;
+  put("B");
+  EXPECT_EQ(syncs_of_the_mark, 1);
+  put("C");
+  EXPECT_EQ(syncs_of_the_mark, 1);
+}
+
+// As a crash of 0.7.0 or 0.8.0 leaves it.
+TEST_F(RocksTableTest, OpensALogThatEndsInZeros) {
+  open();
+  put("A");
+  put("L1", 1 << 20);
+  put("L2", 40 << 10);
+  table_.reset();
+  fs::resize_file(newest_log(), 16 << 20);
+  EXPECT_FALSE(open());
+  EXPECT_EQ(size_of("L2"), 40 << 10);
+}
+
+TEST_F(RocksTableTest, SiftsOutOfAnOldTableOnlyTheFilesThatAreNotNeeded) {
   open();
   put("Lcovered", 100);
   open();
@@ -343,22 +424,28 @@ TEST_F(RocksDiskTest, SiftsOutOfAnOldTableOnlyTheFilesThatAreNotNeeded) {
   // This key lies across the end of the log's first block.
   const std::string long_key = "Lneeded" + std::string(40'000, 'k') + "!";
   put(long_key);
-  wait_for<Disk::Opened>([&](auto done) { disk_->open(true, std::move(done)); });
-
-  std::promise<void> sifted;
-  // The disk lets go of the function when it has finished.
-  std::shared_ptr<void> until_done{nullptr, [&](void*) { sifted.set_value(); }};
-  disk_->sift_old_tables([&, held = std::move(until_done)](std::string_view key) {
-    return key.starts_with("Lneeded-in") || key.starts_with(long_key);
-  });
-  sifted.get_future().wait();
-  std::string left;
-  for (const fs::directory_entry& file : fs::recursive_directory_iterator{folder_ / "set-aside"}) {
-    if (file.path().extension() == ".blob" || file.path().extension() == ".log") left += contents_of(file);
-  }
+  table_.reset();
+  const std::string left =
+      sift([&](std::string_view key) { return key.starts_with("Lneeded-in") || key.starts_with(long_key); });
   EXPECT_EQ(left.find("Lcovered"), std::string::npos);
   EXPECT_NE(left.find("Lneeded-in-a-blob-file"), std::string::npos);
   EXPECT_NE(left.find("Lneededkkk"), std::string::npos);
+}
+
+TEST_F(RocksTableTest, OpensWholeUnderALogAndItsErasedRowsLeaveTheFiles) {
+  open();
+  ASSERT_TRUE(table_->write({{"F", std::make_shared<const std::string>("kestrel store 1")}}).ok());
+  put("L1", 5000);
+  table_.reset();
+  EXPECT_FALSE(RocksDiskTest::open());
+  EXPECT_EQ(RocksDiskTest::size_of("L1"), 5000);
+  ASSERT_FALSE(files_named(".blob").empty());
+  wait_for<void>([&](auto done) { disk_->write({{.key = "L", .until = "L9"}}, std::move(done)); });
+  disk_->purge();
+  while (!files_named(".blob").empty()) std::this_thread::sleep_for(10ms);
+  disk_.reset();
+  open();
+  EXPECT_EQ(value_or_fail(table_->scan("F", "G", 1)).at(0).value, "kestrel store 2") << "or 0.8.0 would run on it";
 }
 
 }  // namespace

@@ -5,7 +5,6 @@
 namespace kestrel::store {
 namespace {
 
-constexpr std::string_view kFormatName = "kestrel store 1";
 // A sync costs about the same whatever it holds, so under load they are spaced out. Pushes then slow down with them.
 constexpr Duration kSyncInterval = 4ms;
 constexpr Duration kHangsAfter = 10s;
@@ -40,12 +39,6 @@ net::Task<Disk::Opened> Storage::open(bool afresh) {
   disk_.open(afresh, deliver_to(opening));
   Disk::Opened opened = co_await opening;
 
-  const Rows format = co_await scan_all(keys::kFormat);
-  if (!format.empty() && format[0].value != kFormatName) {
-    fail({Code::kFailedPrecondition,
-          fmt::format("the data is in the format '{}' and this program reads '{}'; run the version that wrote it",
-                      format[0].value, kFormatName)});
-  }
   const Rows sequence = co_await scan_all(keys::kSequence);
   if (!sequence.empty()) sequence_ = keys::number_in(sequence[0].value, 0);
   co_return opened;
@@ -108,7 +101,6 @@ void Storage::write_next() {
   last_write_ = scope_.now();
   writing_ = std::exchange(next_, {});
   std::vector<Disk::Change>& changes = writing_->changes;
-  if (sequence_ == 0) changes.push_back({keys::make(keys::kFormat), share(std::string{kFormatName})});
   if (writing_->advances_sequence) {
     changes.push_back({keys::make(keys::kSequence), share(keys::make(keys::kSequence, {sequence_ + 1}))});
   }

@@ -10,7 +10,6 @@ namespace kestrel::store {
 
 // The first byte of every key in the table.
 namespace keys {
-constexpr char kFormat = 'F';
 constexpr char kRoster = 'N';
 constexpr char kSequence = 'S';
 constexpr char kLogBounds = 'B';
@@ -37,7 +36,6 @@ class Storage {
 
   Storage(net::Scope& scope, Disk& disk, std::function<void(const Error&)> on_failure);
 
-  // Also checks the format.
   net::Task<Disk::Opened> open(bool afresh);
   net::Future<Rows> scan(std::string from, std::string until, size_t max_bytes);
   net::Future<Rows> scan_all(char kind);

@@ -51,7 +51,8 @@ rocksdb::ColumnFamilyOptions small_row_options() {
   return options;
 }
 
-// Values go to blob files, which compaction never rewrites: it deletes a file once all of its keys are erased.
+// Only releases up to 0.8.0 put values here. They went to blob files, which compaction never rewrites: it deletes a
+// file once all of its keys are erased.
 rocksdb::ColumnFamilyOptions bulk_options() {
   rocksdb::ColumnFamilyOptions options;
   options.compression = rocksdb::kNoCompression;
@@ -95,6 +96,12 @@ Result<> result_of(const Status& status) {
   const bool damaged =
       (status.IsCorruption() && !wraps_failed_call(status)) || status.IsNotFound() || status.IsPathNotFound();
   return error(damaged ? Code::kDataLoss : Code::kUnavailable, "{}", status.ToString());
+}
+
+Status sync_folder(const std::filesystem::path& folder) {
+  std::unique_ptr<rocksdb::Directory> directory;
+  const Status opened = rocksdb::Env::Default()->NewDirectory(folder, &directory);
+  return opened.ok() ? directory->Fsync() : opened;
 }
 
 Table::~Table() {

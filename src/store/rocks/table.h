@@ -12,7 +12,9 @@ namespace kestrel::store::rocks {
 // Damage and missing files are `data_loss`, and any other failure is `unavailable`.
 Result<> result_of(const rocksdb::Status& status);
 
-// One opening of the database that holds a Disk's table. Its calls block, and only one thread may write.
+rocksdb::Status sync_folder(const std::filesystem::path& folder);
+
+// One opening of the database beneath a Disk's log. Its calls block, and only one thread may write.
 class Table {
  public:
   ~Table();

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "base/hash.h"
 #include "simulation/store/faults.h"
 #include "simulation/store/publisher.h"
 
@@ -35,6 +36,7 @@ class Run {
         cluster_(seed, members_, kNodes - members_, budgets_) {
     for (StoreCluster::Node& node : cluster_.nodes()) {
       node.disk.set_sync_time(world_.random().chance(0.8) ? 3ms : 40ms);
+      node.disk.use_log(hash64(node.machine->url(), seed));
       if (trouble == Trouble::kLyingDisks) node.disk.lie_about_syncs();
     }
     send_batches();

@@ -382,17 +382,6 @@ TEST_F(StoreStory, AFullDiskRefusesAndRecoversByItself) {
   EXPECT_TRUE(cluster_->disk_holds(kA, receipt));
 }
 
-TEST_F(StoreStory, DataInAnotherFormatIsLeftAlone) {
-  machine(kA).kill();
-  FaultyDisk::Contents& disk = cluster_->node(kA).disk.contents();
-  disk.table["F"] = std::make_shared<const std::string>("kestrel store 2");
-  const auto before = disk.table;
-  machine(kA).start();
-  wait(10s);
-  EXPECT_THAT(cluster_->append(kA).error().message, HasSubstr("'kestrel store 2'"));
-  EXPECT_EQ(disk.table, before);
-}
-
 TEST_F(StoreStory, ADeadNodeIsReplacedWithNoBatchRefused) {
   begin(3, 1);
   machine(kC).cut_power();

@@ -6,6 +6,7 @@ void FaultyDisk::attach(Machine& machine) {
   machine_ = &machine;
   if (!before_recent_writes_.empty()) contents_ = before_recent_writes_.front().second;
   before_recent_writes_.clear();
+  if (const auto changes = std::exchange(unfinished_, {})) log_->break_off(*changes);
 }
 
 void FaultyDisk::stall(Duration duration) {
@@ -30,6 +31,7 @@ void FaultyDisk::open(bool afresh, Done<Opened> done) {
   table_queue_end_ = std::max(table_queue_end_, file_queue_end_);
   enqueue(table_queue_end_, std::move(done), [this, afresh]() -> Result<Opened> {
     if (afresh) contents_ = {.files = contents_.files};
+    if (log_seeds_) open_log();
     Opened opened{
         .lost_writes = contents_.lost_writes, .place = contents_.place, .placed_unix_ms = contents_.placed_unix_ms};
     for (const auto& [name, bytes] : contents_.files) opened.files.push_back({name, bytes->size()});
@@ -38,11 +40,16 @@ void FaultyDisk::open(bool afresh, Done<Opened> done) {
 }
 
 void FaultyDisk::write(std::vector<Change> changes, Done<> done) {
+  if (log_) unfinished_ = changes;
   enqueue(table_queue_end_, std::move(done), [this, changes = std::move(changes)]() -> Result<> {
-    if (full_) return error(Code::kUnavailable, "no space left");
-    const bool fails = std::exchange(fails_next_write_, false);
-    if (!fails || world_.random().chance(0.5)) apply(changes);
-    if (fails) return error(Code::kUnavailable, "the sync failed");
+    unfinished_.reset();
+    const bool fails = full_ || std::exchange(fails_next_write_, false);
+    if (!fails || (!full_ && world_.random().chance(0.5))) {
+      apply(changes);
+    } else if (log_) {
+      log_->break_off(changes);
+    }
+    if (fails) return error(Code::kUnavailable, "{}", full_ ? "no space left" : "the sync failed");
     return {};
   });
 }
@@ -53,12 +60,18 @@ void FaultyDisk::apply(const std::vector<Change>& changes) {
     before_recent_writes_.emplace_back(world_.now(), contents_);
   }
   contents_.lost_writes = false;
-  auto& table = contents_.table;
-  for (const auto& [key, value, until] : changes) {
-    KESTREL_CHECK(value || key <= until);
-    if (value) table[key] = value;
-    if (!value) table.erase(table.lower_bound(key), table.lower_bound(until));
-  }
+  apply_changes(changes, contents_.table);
+  if (log_) log_->write(changes);
+}
+
+void FaultyDisk::open_log() {
+  if (!log_ || log_->rows() != contents_.table) log_ = std::make_unique<CheckedTable>(contents_.table, (*log_seeds_)());
+  log_->open();
+  contents_.table = log_->rows();
+}
+
+void FaultyDisk::purge() {
+  if (log_) log_->purge();
 }
 
 void FaultyDisk::scan(std::string from, std::string until, size_t max_bytes, Done<std::vector<Row>> done) {
@@ -66,13 +79,8 @@ void FaultyDisk::scan(std::string from, std::string until, size_t max_bytes, Don
   enqueue(at_once, std::move(done),
           [this, from = std::move(from), until = std::move(until), max_bytes]() -> Result<std::vector<Row>> {
             if (contents_.damaged && from[0] == kBulkPrefix) return error(Code::kDataLoss, "a checksum does not match");
-            std::vector<Row> rows;
-            size_t bytes = 0;
-            for (auto row = contents_.table.lower_bound(from);
-                 row != contents_.table.end() && row->first < until && bytes < max_bytes; ++row) {
-              bytes += rows.emplace_back(Row{row->first, *row->second}).value.size();
-            }
-            return rows;
+            if (log_) log_->check_scan(from, until, max_bytes);
+            return scan_table(contents_.table, from, until, max_bytes);
           });
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "simulation/world/checked_table.h"
 #include "simulation/world/world.h"
 #include "store/disk.h"
 
@@ -14,7 +15,7 @@ class FaultyDisk final : public store::Disk {
  public:
   // All that survives a restart. Change it only while the program is down.
   struct Contents {
-    std::map<std::string, store::Bytes> table;
+    Table table;
     std::map<std::string, store::Bytes> files;
     // Reading the table fails until it is set aside.
     bool damaged = false;
@@ -37,6 +38,9 @@ class FaultyDisk final : public store::Disk {
   void set_capacity(uint64_t bytes) { capacity_ = bytes; }
   void stall(Duration duration);
   void set_sync_time(Duration most) { most_sync_time_ = most; }
+  // Keeps the table in the real log too, whose writes and checkpoints then tear when the program ends. Contents that
+  // are put in from outside are taken to be from a release with no log.
+  void use_log(uint64_t seed) { log_seeds_.emplace(seed); }
   // A planted bug: writes are reported as synced, but those of the last second are lost when the program ends.
   void lie_about_syncs() { lies_ = true; }
 
@@ -44,6 +48,7 @@ class FaultyDisk final : public store::Disk {
   void discard_old_tables() override {}
   void write(std::vector<Change> changes, Done<> done) override;
   void scan(std::string from, std::string until, size_t max_bytes, Done<std::vector<Row>> done) override;
+  void purge() override;
   void write_file(std::string name, store::Bytes bytes, Done<> done) override;
   void read_file(std::string name, Done<std::string> done) override;
   void remove_file(std::string name) override;
@@ -54,6 +59,7 @@ class FaultyDisk final : public store::Disk {
   template <typename T, typename Work>
   void enqueue(Instant& queue_end, Done<T> done, Work work);
   void apply(const std::vector<Change>& changes);
+  void open_log();
 
   World& world_;
   Machine* machine_ = nullptr;
@@ -65,6 +71,10 @@ class FaultyDisk final : public store::Disk {
   bool full_ = false;
   uint64_t capacity_ = uint64_t{1} << 40;
   bool lies_ = false;
+  std::optional<Random> log_seeds_;
+  std::unique_ptr<CheckedTable> log_;
+  // The write that is under way.
+  std::optional<std::vector<Change>> unfinished_;
   std::deque<std::pair<Instant, Contents>> before_recent_writes_;
 };
 
