@@ -47,6 +47,7 @@ ways. The peer appends it to its own log, under another position. Or the peer ha
 
 The peer announces the rescue as it notices the fork, so that news travels no later than the manifests that end the stop. It vouches for the trimmed part only if the first manifest
 beyond the gap was built on one that covered that part. A stopped store calls nothing lost, nor does a node in its first 5 s, when a query node may be about to stop it.
+Once the promises' checker could follow these batches, it found that the first snapshot after the stop lacked them, and still gave a fresh age. So publishers now wait, for up to 15 s, until the peer has stored them.
 At first the returning peer's own receipts could fail too, when its trimmed logs arrived before its manifests. So a stopped store writes nothing off.
 
 ## What stays

@@ -58,7 +58,7 @@ struct Gap {
 
 // What one node brings back of the batches that a writer forgot at its start `epoch`.
 struct Rescue {
-  bool is_under_way() const { return successor.position == Position{}; }
+  bool is_storing() const { return successor.position == Position{}; }
   bool holds(Position position) const { return position > after && position <= through; }
 
   MemberId writer;
@@ -67,6 +67,8 @@ struct Rescue {
   Receipt successor;
   Position after;
   Position through;
+  // Until then that stretch is empty.
+  bool is_finished = false;
 };
 
 // How far into each log someone has got: one position for each node that has ever been an ingest node.

@@ -202,7 +202,7 @@ Result<Receipt> ReplicaStatus::follow(Receipt receipt, Instant now) const {
     if (rescue.writer != receipt.writer || rescue.epoch <= receipt.position.epoch || !has_lost(receipt, now)) continue;
     const auto lost_it_earlier = [&](const Gap& gap) { return gap.holds(receipt) && gap.before.epoch < rescue.epoch; };
     if (std::ranges::any_of(gaps, lost_it_earlier)) continue;
-    may_come_back |= rescue.is_under_way();
+    may_come_back |= !rescue.is_finished;
     if (rescue.holds(receipt.position)) receipt = rescue.successor;
   }
   if (!has_lost(receipt, now)) return receipt;

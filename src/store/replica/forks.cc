@@ -140,7 +140,7 @@ net::Task<> Forks::append_again(Append append) {
     const std::vector<Rescue> rescues = roster_.rescues();
     for (const Rescue& rescue : rescues) {
       if (may_have_entries_ || !roster_.forks().empty()) break;
-      if (rescue.is_under_way() && rescue.successor.writer == roster_.self().id) co_await finish_rescue(rescue, append);
+      if (!rescue.is_finished && rescue.successor.writer == roster_.self().id) co_await finish_rescue(rescue, append);
     }
   }
 }
@@ -148,11 +148,14 @@ net::Task<> Forks::append_again(Append append) {
 // The entries that this copy had trimmed are back only if the snapshots went on from one that covered them. That shows
 // once a snapshot has passed over the gap. If this node has lost its disk meanwhile, it vouches for nothing.
 net::Task<> Forks::finish_rescue(Rescue rescue, Append append) {
+  if (rescue.is_storing()) {
+    const Result<Receipt> successor = co_await outcome_of(append, Entry{std::span<const Part>{}});
+    if (!successor) co_return;
+    rescue.successor = *successor;
+    roster_.note_rescue(rescue);
+  }
   const Receipt beyond_gap{rescue.writer, {rescue.epoch, 0}};
   if (!logs_.covered_anywhere().covers(beyond_gap)) co_return;
-  const Result<Receipt> successor = co_await outcome_of(append, Entry{std::span<const Part>{}});
-  if (!successor) co_return;
-  rescue.successor = *successor;
   const std::string key = keys::make(keys::kPutByBounds, {rescue.writer.value, rescue.epoch});
   const Storage::Rows rows = co_await storage_.scan(key, keys::after(key), kPageBytes);
   if (pb::LogBounds bounds; !rows.empty() && bounds.ParseFromString(rows[0].value)) {
@@ -161,6 +164,7 @@ net::Task<> Forks::finish_rescue(Rescue rescue, Append append) {
     if (!basis || basis->covered_everywhere().of(rescue.writer) < floor) rescue.after = floor;
     rescue.through = wire::position_in(bounds.end());
   }
+  rescue.is_finished = true;
   roster_.note_rescue(rescue);
   storage_.erase(key, keys::after(key));
 }

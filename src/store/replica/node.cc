@@ -56,7 +56,7 @@ Disk::IsNeeded read_note(const std::string& note) {
 std::vector<Rescue> live_rescues(const Roster& roster) {
   std::vector<Rescue> rescues = roster.rescues();
   std::erase_if(rescues, [&](const Rescue& rescue) {
-    return rescue.is_under_way() && !roster.membership().lists(rescue.successor.writer);
+    return !rescue.is_finished && !roster.membership().lists(rescue.successor.writer);
   });
   return rescues;
 }

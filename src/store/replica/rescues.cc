@@ -24,12 +24,13 @@ void Rescues::describe(pb::Roster& roster) const {
     wire::save(rescue.successor.position, *described.mutable_successor());
     wire::save(rescue.after, *described.mutable_after());
     wire::save(rescue.through, *described.mutable_through());
+    described.set_is_finished(rescue.is_finished);
   }
 }
 
 bool Rescues::add(const Rescue& rescue) {
   const std::tuple key{rescue.epoch, rescue.writer, rescue.successor.writer};
-  const auto rank = [](const Rescue& one) { return std::tie(one.through, one.successor); };
+  const auto rank = [](const Rescue& one) { return std::tie(one.is_finished, one.through, one.successor); };
   if (rescues_.contains(key) && rank(rescue) <= rank(rescues_.at(key))) return false;
   rescues_[key] = rescue;
   if (rescues_.size() > kMostRescues) rescues_.erase(rescues_.begin());
@@ -43,7 +44,8 @@ bool Rescues::merge(const pb::Roster& other) {
                      .epoch = theirs.epoch(),
                      .successor = {MemberId{theirs.rescuer()}, wire::position_in(theirs.successor())},
                      .after = wire::position_in(theirs.after()),
-                     .through = wire::position_in(theirs.through())});
+                     .through = wire::position_in(theirs.through()),
+                     .is_finished = theirs.is_finished()});
   }
   return has_news;
 }

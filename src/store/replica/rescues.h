@@ -8,7 +8,7 @@
 
 namespace kestrel::store {
 
-// The newest rescues that a node knows of. Lists merge in any order, as a finished rescue replaces one under way.
+// The newest rescues that a node knows of. Lists merge in any order, as a rescue replaces its earlier stages.
 class Rescues {
  public:
   std::vector<Rescue> all() const;

@@ -10,6 +10,7 @@ constexpr Duration kShareTimeout = 2s;
 constexpr Duration kListTimeout = 1s;
 // These may have to fetch blobs.
 constexpr Duration kVoteTimeout = 5s;
+constexpr Duration kRescuePatience = 15s;
 constexpr Duration kFollowPeriod = 1s;
 constexpr Duration kBackfillPeriod = 3s;
 
@@ -92,6 +93,15 @@ net::Task<Result<pb::Blob>> Snapshots::on_get_blob(pb::BlobName& name) {
 net::Task<Result<pb::AcceptedReply>> Snapshots::on_accepted(pb::Nothing&) {
   const Result<> learnt = co_await learn_newest();
   if (!learnt) co_return error_of(learnt);
+
+  // A snapshot without the batches that are on their way back would claim to be fresher than it is.
+  if (!std::ranges::any_of(roster_.rescues(), &Rescue::is_storing)) {
+    rescue_awaited_since_.reset();
+  } else {
+    rescue_awaited_since_ = rescue_awaited_since_.value_or(scope_.now());
+    if (scope_.now() < *rescue_awaited_since_ + kRescuePatience)
+      co_return error(Code::kUnavailable, "an ingest node is bringing batches back");
+  }
 
   pb::AcceptedReply reply;
   reply.set_salvaged_after(roster_.salvaged_after());

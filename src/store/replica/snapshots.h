@@ -45,6 +45,7 @@ class Snapshots {
   MemberLinks& peers_;
   Catalog& catalog_;
   Blobs& blobs_;
+  std::optional<Instant> rescue_awaited_since_;
   bool holds_history_ = false;
   bool lacks_manifests_ = false;
 };

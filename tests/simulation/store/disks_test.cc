@@ -766,6 +766,20 @@ TEST_F(DiskStory, AfterAForkThePeerThatReturnsStoresAgainWhatWasForgotten) {
   EXPECT_FALSE(status(kB)->left_behind || status(kC)->left_behind);
 }
 
+TEST_F(DiskStory, AfterAForkNoPublisherBuildsOnThePeersManifestBeforeItsBatchesAreBack) {
+  Manifest before;
+  fork([&] {
+    before = seal(1);
+    ASSERT_TRUE(commit(before));
+    append(kB);
+  });
+  machine(kA).start();
+  for (Result<store::Accepted> accepted; !accepted || accepted->furthest.empty(); wait(10ms))
+    accepted = cluster_->run(client_->accepted());
+  wait(100ms);
+  EXPECT_THAT(read_on(before.coverage[kNorth]), ElementsAre("0"));
+}
+
 TEST_F(DiskStory, AfterAForkReadersGetPastWhatOnlyALostSnapshotCovered) {
   fork([&] {
     append(kA);
