@@ -85,6 +85,8 @@ class StoreClient::Nodes {
   }
 
   void prefer(std::vector<std::string> urls) { near_ = std::move(urls); }
+  // Spreads calls over the nodes, unless some are in the caller's zone.
+  size_t next_turn() { return near_.empty() ? turns_++ : 0; }
 
   // Tries each node once, until one gives a reply that is taken. Failing that, gives the first reply.
   template <typename In, typename Out>
@@ -205,6 +207,7 @@ class StoreClient::Nodes {
   // Those that counted when last asked, and have not failed since.
   std::set<std::string> working_;
   std::map<std::string, Instant> failed_at_;
+  size_t turns_ = 0;
   OwnCopy own_copy_;
   Instant next_refresh_ = Instant::min();
   net::Scope scope_;
@@ -259,7 +262,9 @@ net::Task<Result<std::vector<RegionRead>>> StoreClient::read_from(std::vector<Cu
 net::Task<Result<BlobHash>> StoreClient::put_blob(std::string bytes, Duration timeout) {
   pb::Blob blob;
   blob.set_data(std::move(bytes));
-  const Result<pb::BlobName> name = co_await nodes_->call(wire::kPutBlob, blob, timeout);
+  // The node that takes a blob sends it to all the others.
+  const size_t turn = own_url_.empty() ? nodes_->next_turn() : 0;
+  const Result<pb::BlobName> name = co_await nodes_->call(wire::kPutBlob, blob, timeout, {}, turn);
   if (!name) co_return error_of(name);
   if (name->hash() != hash64(blob.data()))
     co_return error(Code::kDataLoss, "a blob was damaged on its way to the store");

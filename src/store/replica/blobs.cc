@@ -41,19 +41,25 @@ std::vector<BlobHash> Blobs::hashes() const {
 
 net::Task<Result<BlobHash>> Blobs::put(std::string bytes) {
   const BlobHash hash = hash64(bytes);
-  if (renew(hash)) co_return hash;
+  const Result<> stored = co_await store(hash, std::make_shared<const std::string>(std::move(bytes)));
+  co_return stored.map([hash] { return hash; });
+}
+
+void Blobs::offer(BlobHash hash, const Bytes& bytes) { offered_[hash] = bytes; }
+
+net::Task<Result<>> Blobs::store(BlobHash hash, Bytes bytes) {
+  if (renew(hash)) co_return Result<>{};
   // A caller that has given up on a slow disk tries the other nodes, which ask this one to hold the blob again.
   const auto wait = writes_.join(hash);
   if (wait.is_first) {
     const Result<> written = co_await write(hash, std::move(bytes));
     writes_.finish(hash, written);
   }
-  const Result<> outcome = co_await wait.outcome;
-  co_return outcome.map([hash] { return hash; });
+  co_return co_await wait.outcome;
 }
 
-net::Task<Result<>> Blobs::write(BlobHash hash, std::string bytes) {
-  const uint64_t size = bytes.size();
+net::Task<Result<>> Blobs::write(BlobHash hash, Bytes bytes) {
+  const uint64_t size = bytes->size();
   // Blobs may take half of the reserve, because only a new snapshot lets probes be trimmed.
   if (unsynced_bytes_ > kMaxUnsyncedBytes || disk_.free_bytes() < budgets_.reserve_bytes / 2 + size) {
     co_return error(Code::kResourceExhausted, "an ingest node's disk is too full or too slow for a blob of {} bytes",
@@ -61,7 +67,7 @@ net::Task<Result<>> Blobs::write(BlobHash hash, std::string bytes) {
   }
   const net::Future<Result<>> writing;
   unsynced_bytes_ += size;
-  disk_.write_file(file_name(hash), std::make_shared<const std::string>(std::move(bytes)), deliver_to(scope_, writing));
+  disk_.write_file(file_name(hash), bytes, deliver_to(scope_, writing));
   const Result<> written = co_await writing;
   unsynced_bytes_ -= size;
   if (!written) co_return error(Code::kUnavailable, "cannot store a blob: {}", written.error().message);
@@ -71,6 +77,7 @@ net::Task<Result<>> Blobs::write(BlobHash hash, std::string bytes) {
 }
 
 net::Task<Result<std::string>> Blobs::get(BlobHash hash) {
+  if (const Bytes offered = on_offer(hash)) co_return *offered;
   if (held_.contains(hash)) {
     const bool was_checked = has(hash);
     const net::Future<Result<std::string>> reading;
@@ -99,6 +106,7 @@ net::Task<Result<>> Blobs::hold(BlobHash hash, MemberId first) {
 }
 
 void Blobs::trim(const std::vector<BlobHash>& named) {
+  std::erase_if(offered_, [](const auto& offer) { return offer.second.expired(); });
   const std::unordered_set<BlobHash> kept{named.begin(), named.end()};
   const Instant too_old = scope_.now() - budgets_.unnamed_blob_time;
   std::vector<BlobHash> unwanted;
@@ -114,6 +122,7 @@ bool Blobs::renew(BlobHash hash) {
 }
 
 net::Task<Result<>> Blobs::fetch(BlobHash hash, MemberId first) {
+  if (const Bytes offered = on_offer(hash)) co_return co_await store(hash, offered);
   const Result<std::string> own = co_await get(hash);
   if (has(hash)) co_return Result<>{};
   std::optional<Error> doubt;

@@ -25,6 +25,8 @@ class Blobs {
   std::vector<BlobHash> hashes() const;
 
   net::Task<Result<BlobHash>> put(std::string bytes);
+  // While the caller keeps the bytes, get() and hold() take them from memory.
+  void offer(BlobHash hash, const Bytes& bytes);
   // A file that turns out damaged is dropped, and so fetched again later.
   net::Task<Result<std::string>> get(BlobHash hash);
   // Checks the blob, or else fetches it, asking `first` first. Keeps it for at least the time of an unnamed one.
@@ -41,7 +43,9 @@ class Blobs {
   };
 
   bool renew(BlobHash hash);
-  net::Task<Result<>> write(BlobHash hash, std::string bytes);
+  Bytes on_offer(BlobHash hash) const { return offered_.contains(hash) ? offered_.at(hash).lock() : nullptr; }
+  net::Task<Result<>> store(BlobHash hash, Bytes bytes);
+  net::Task<Result<>> write(BlobHash hash, Bytes bytes);
   net::Task<Result<>> fetch(BlobHash hash, MemberId first);
   void remove(BlobHash hash);
 
@@ -50,6 +54,7 @@ class Blobs {
   const MemberLinks& peers_;
   const Budgets& budgets_;
   std::map<BlobHash, Held> held_;
+  std::map<BlobHash, Bytes::weak_type> offered_;
   uint64_t bytes_ = 0;
   uint64_t unsynced_bytes_ = 0;
   net::SharedFetches<BlobHash, Result<>> fetches_;

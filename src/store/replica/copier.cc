@@ -9,6 +9,9 @@ constexpr Duration kSlowPushSilence = 5s;
 constexpr Duration kSlownessRemembered = 20s;
 constexpr Duration kRetryPause = 50ms;
 constexpr Duration kSlowLinkTimeout = 3s;
+constexpr Duration kEarlyReplyAfter = 50ms;
+// A node whose disk takes longer confirms no batch in time, so it falls silent, and peers refuse batches at once.
+constexpr Duration kSlowestUsefulSync = 2s;
 
 // Short for a heartbeat, so that a link that heals is soon used again, but long enough for a page on a slow one.
 Duration push_timeout(const pb::PushRequest& request, const PagePace& pace) {
@@ -59,10 +62,27 @@ net::Task<Result<pb::PeerReply>> Copier::on_push(pb::PushRequest& request) {
     take(*request.mutable_page());
   }
   // A piece that completes no entry has written nothing.
-  if (!request.page().has_piece() || !request.page().entries().empty()) co_await storage_.synced();
+  if (!request.page().has_piece() || !request.page().entries().empty()) {
+    const net::Future<std::monostate> due = request.takes_early_reply() ? synced_or_slow() : storage_.synced();
+    co_await due;
+  }
+  const MemberId sender = sender_of(request.header());
   pb::PeerReply reply;
-  *reply.mutable_held() = sources_[sender_of(request.header())].pieces.held();
+  *reply.mutable_held() = sources_[sender].pieces.held();
+  if (request.takes_early_reply()) wire::save(logs_.of(sender).end(), *reply.mutable_received());
   co_return reply;
+}
+
+net::Future<std::monostate> Copier::synced_or_slow() {
+  net::Future<std::monostate> due;
+  const net::TimerId timer = scope_.after(kEarlyReplyAfter, [this, due] {
+    if (storage_.busy_for() < kSlowestUsefulSync) due.set({});
+  });
+  storage_.after_sync([this, due, timer] {
+    scope_.cancel(timer);
+    due.set({});
+  });
+  return due;
 }
 
 net::Task<Result<pb::PullReply>> Copier::on_pull(pb::PullRequest& request) {
@@ -81,7 +101,7 @@ void Copier::take(pb::Page& page) {
 
 net::Task<> Copier::push_to(Member member) {
   const MemberId self = roster_.self().id;
-  const auto their_end = [&] { return peers_.view_of(member.id).ends.of(self); };
+  const auto their_end = [&] { return peers_.received_by(member.id); };
   PagePace& pace = paces_[member.id];
   bool answering = false;
   std::optional<pb::Piece> held;
@@ -89,6 +109,7 @@ net::Task<> Copier::push_to(Member member) {
   while (roster_.membership().lists(member.id)) {
     const Position from = their_end();
     pb::PushRequest request;
+    request.set_takes_early_reply(true);
     if (answering && from < logs_.of(self).end()) {
       *request.mutable_page() = co_await logs_.page_for_peer(self, from, pace.bytes());
       if (held && cutting.is_due(from, scope_.now())) cut_to_size(*request.mutable_page(), pace.bytes(), *held);
@@ -97,6 +118,7 @@ net::Task<> Copier::push_to(Member member) {
     const Instant sent = scope_.now();
     const auto reply = co_await peers_.call(member, wire::kPush, request, push_timeout(request, pace));
     answering = reply.has_value();
+    peers_.note_received(member.id, answering ? wire::position_in(reply->received()) : Position{});
     answering ? pace.note_answer(request.page().ByteSizeLong(), scope_.now() - sent) : pace.note_failure();
     if (!answering) peers_.mark_down(member.id);
     if (!answering && request.has_page()) cutting.note_failure(scope_.now());

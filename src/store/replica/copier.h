@@ -10,6 +10,9 @@ namespace kestrel::store {
 
 // Spreads the logs. A writer pushes its own to each peer, one page at a time, so a slow peer costs no memory. An empty
 // push is the heartbeat. A log that nobody is pushing is pulled from whoever has more of it.
+//
+// A push is answered once it is synced, or early if the disk is slow. Further pages then join the next sync, and a
+// later header confirms them.
 class Copier {
  public:
   Copier(net::Scope& scope, Storage& storage, const Roster& roster, MemberLinks& peers, Logs& logs);
@@ -37,6 +40,7 @@ class Copier {
   };
 
   void take(pb::Page& page);
+  net::Future<std::monostate> synced_or_slow();
   net::Task<> push_to(Member member);
   net::Task<> pull(MemberId writer);
   // The peers that are up and have more of this log, unless its writer is pushing it. Only peers whose copy has reached

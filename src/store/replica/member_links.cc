@@ -79,6 +79,22 @@ Position MemberLinks::held_by_quorum(MemberId writer, uint64_t epoch) const {
   });
 }
 
+Position MemberLinks::received_by(MemberId member) const {
+  const Position synced = view_of(member).ends.of(roster_.self().id);
+  return received_.contains(member) ? std::max(synced, received_.at(member)) : synced;
+}
+
+Position MemberLinks::received_by_quorum() const {
+  return roster_.membership().reached_by_quorum<Position>(
+      [this](MemberId member) { return member == roster_.self().id ? Position{UINT64_MAX} : received_by(member); });
+}
+
+void MemberLinks::note_received(MemberId member, Position end) {
+  const bool is_news = end > received_by(member);
+  received_[member] = end;
+  if (is_news) on_news();
+}
+
 bool MemberLinks::still_stands(const pb::Header& header) const {
   return epoch_of(header) >= roster_.seen(sender_of(header)).epoch;
 }

@@ -31,7 +31,7 @@ class MemberLinks {
 
   MemberLinks(net::Scope& scope, Roster& roster, const Logs& logs) : scope_(scope), roster_(roster), logs_(logs) {}
 
-  // Runs after every header that was taken in.
+  // Runs after every header that was taken in, and after note_received().
   std::function<void()> on_news;
   // Runs if a peer knows of a later start of this node. This start must then confirm no more writes.
   std::function<void()> on_superseded;
@@ -57,6 +57,11 @@ class MemberLinks {
   // The highest position in one epoch of a log that a quorum has synced. A copy that has moved on to a later epoch may
   // have left the end of this one out, so it is not counted.
   Position held_by_quorum(MemberId writer, uint64_t epoch) const;
+
+  // How much of this node's own log a member has, synced or not. This only paces the writing, and confirms nothing.
+  Position received_by(MemberId member) const;
+  Position received_by_quorum() const;
+  void note_received(MemberId member, Position end);
 
   // False once the sender is known to have restarted. It may have lost its disk, so its earlier replies prove nothing.
   bool still_stands(const pb::Header& header) const;
@@ -146,6 +151,7 @@ class MemberLinks {
   bool counts_ = false;
   uint64_t serial_ = 0;
   std::map<MemberId, Peer> peers_;
+  std::map<MemberId, Position> received_;
 };
 
 inline MemberId sender_of(const pb::Header& header) { return member_at(header.roster().url()); }

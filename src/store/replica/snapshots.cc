@@ -69,16 +69,18 @@ net::Task<Result<pb::ShareReply>> Snapshots::on_share(pb::ShareRequest& request)
   co_return reply;
 }
 
-// Peers fetch the blob from here, so that nothing large waits in a queue for one that is frozen.
+// Peers fetch the blob from here, so that nothing large waits in a queue for one that is frozen. All write it at
+// once, so a slow disk here holds up no majority.
 net::Task<Result<pb::BlobName>> Snapshots::on_put_blob(pb::Blob& blob) {
-  const Result<BlobHash> hash = co_await blobs_.put(std::move(*blob.mutable_data()));
-  if (!hash) co_return error_of(hash);
+  const Bytes bytes = std::make_shared<const std::string>(std::move(*blob.mutable_data()));
+  const BlobHash hash = hash64(*bytes);
+  blobs_.offer(hash, bytes);
   pb::HoldRequest request;
-  request.set_blob(*hash);
+  request.set_blob(hash);
   const auto held = co_await peers_.poll(wire::kHold, request, kVoteTimeout, peers_.quorum());
   if (!held) co_return error(Code::kUnavailable, "no majority stored the blob: {}", held.error().message);
   pb::BlobName name;
-  name.set_hash(*hash);
+  name.set_hash(hash);
   co_return name;
 }
 

@@ -85,7 +85,9 @@ net::Future<std::monostate> Storage::synced() {
 
 bool Storage::is_congested() const { return next_.bytes + (writing_ ? writing_->bytes : 0) > kMaxUnsyncedBytes; }
 
-bool Storage::hangs() const { return writing_ && !failed_ && scope_.now() - last_write_ > kHangsAfter; }
+Duration Storage::busy_for() const { return writing_ ? scope_.now() - last_write_ : Duration{}; }
+
+bool Storage::hangs() const { return !failed_ && busy_for() > kHangsAfter; }
 
 void Storage::add(Disk::Change change) {
   if (next_.changes.empty() && !writing_) schedule_write();

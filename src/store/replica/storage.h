@@ -56,6 +56,8 @@ class Storage {
   uint64_t sequence() const { return sequence_; }
   // So much is waiting for the disk that no more probes should be taken.
   bool is_congested() const;
+  // For how long a write has been under way.
+  Duration busy_for() const;
   // A write has been under way for so long that the disk must be taken to have failed, until it ends.
   bool hangs() const;
 

@@ -22,13 +22,17 @@ void Writer::append(Entry batch, Done done) {
 
 void Writer::write_held() {
   const Instant now = scope_.now();
-  while (!held_.empty() && window_.has_room(now)) {
+  while (!held_.empty() && link_window_.has_room(now) && disk_window_.has_room(now)) {
     Held next = take_oldest_held();
     const size_t bytes = next.batch.bytes().size();
     const Position position = write(std::move(next.batch));
-    window_.note_written(position, bytes);
+    link_window_.note_written(position, bytes);
+    disk_window_.note_written(position, bytes);
     waiting_.push_back({position, now + kQuorumTimeout, std::move(next.done)});
-    storage_.after_sync([this] { acknowledge(); });
+    storage_.after_sync([this] {
+      // Once for all the batches of a sync.
+      if (!std::exchange(is_acknowledging_due_, true)) scope_.post([this] { acknowledge(); });
+    });
   }
 }
 
@@ -39,13 +43,15 @@ Writer::Held Writer::take_oldest_held() {
   return oldest;
 }
 
-bool Writer::is_congested() const { return held_bytes_ + window_.unconfirmed_bytes() > kMaxWaitingBytes; }
+bool Writer::is_congested() const { return held_bytes_ + disk_window_.unconfirmed_bytes() > kMaxWaitingBytes; }
 
 void Writer::acknowledge() {
-  if (window_.is_empty()) return;
+  is_acknowledging_due_ = false;
+  if (disk_window_.is_empty()) return;
   const MemberId self = roster_.self().id;
   const Position held = peers_.held_by_quorum(self, roster_.epoch());
-  window_.note_confirmed(held, scope_.now());
+  disk_window_.note_confirmed(held, scope_.now());
+  link_window_.note_confirmed(peers_.received_by_quorum(), scope_.now());
   while (!waiting_.empty() && waiting_.front().position <= held)
     finish_oldest(Receipt{self, waiting_.front().position});
   write_held();

@@ -10,8 +10,8 @@ namespace kestrel::store {
 // Writes this node's own log, and acknowledges each batch once any quorum has synced it.
 //
 // A log is copied in order, so all that is in it delays later batches, even once its senders have been told of a
-// time-out. It therefore runs ahead of the quorum by only about what that confirms in a second. Further batches are
-// held until there is room, or are refused.
+// time-out. It therefore runs ahead of the quorum by only about what that receives in a second, and syncs in 2.5 s.
+// Further batches are held until there is room, or are refused.
 class Writer {
  public:
   using Done = Callback<void(Result<Receipt>)>;
@@ -57,7 +57,9 @@ class Writer {
   std::deque<Held> held_;
   uint64_t held_bytes_ = 0;
   std::deque<Waiting> waiting_;
-  WriteWindow window_;
+  bool is_acknowledging_due_ = false;
+  WriteWindow link_window_{1s, uint64_t{128} << 10};
+  WriteWindow disk_window_{3s, uint64_t{1} << 20};
 };
 
 }  // namespace kestrel::store

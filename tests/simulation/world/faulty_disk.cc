@@ -16,7 +16,7 @@ void FaultyDisk::stall(Duration duration) {
 
 template <typename T, typename Work>
 void FaultyDisk::enqueue(Instant& queue_end, Done<T> done, Work work) {
-  queue_end = std::max(queue_end, world_.now()) + world_.between(50us, most_sync_time_);
+  queue_end = std::max(queue_end, world_.now()) + world_.between(least_sync_time_, most_sync_time_);
   Machine& machine = *machine_;
   world_.after(queue_end - world_.now(), [this, &machine, life = machine.life(), done = std::move(done),
                                           work = std::move(work)]() mutable {

@@ -37,7 +37,10 @@ class FaultyDisk final : public store::Disk {
   // Only files count against it.
   void set_capacity(uint64_t bytes) { capacity_ = bytes; }
   void stall(Duration duration);
-  void set_sync_time(Duration most) { most_sync_time_ = most; }
+  void set_sync_time(Duration most, Duration least = 50us) {
+    most_sync_time_ = most;
+    least_sync_time_ = least;
+  }
   // Keeps the table in the real log too, whose writes and checkpoints then tear when the program ends. Contents that
   // are put in from outside are taken to be from a release with no log.
   void use_log(uint64_t seed) { log_seeds_.emplace(seed); }
@@ -66,6 +69,7 @@ class FaultyDisk final : public store::Disk {
   Contents contents_;
   Instant table_queue_end_;
   Instant file_queue_end_;
+  Duration least_sync_time_ = 50us;
   Duration most_sync_time_ = 3ms;
   bool fails_next_write_ = false;
   bool full_ = false;
