@@ -70,10 +70,13 @@ std::span<const RegionId> RegionGrid::near(Coordinate place) const {
   const std::span<const Run> runs = runs_in(place.y >> kSquareBits);
   const int column = place.x >> kSquareBits;
   if (runs.empty()) return {};
-  const std::span lasts = std::span{last_columns_}.subspan(runs.data() - runs_.data(), runs.size());
-  const auto run = runs.begin() + (std::ranges::lower_bound(lasts, column) - lasts.begin());
-  if (run == runs.end() || run->first_column > column) return {};
-  return regions_of(*run);
+  // A binary search with no branch on the columns, which would be guessed wrong half of the time.
+  size_t index = runs.data() - runs_.data();
+  for (size_t left = runs.size(); left > 1; left -= left / 2)
+    index += static_cast<size_t>(last_columns_[index + left / 2 - 1] < column) * (left / 2);
+  const Run& run = runs_[index];
+  if (column < run.first_column || column > run.last_column) return {};
+  return regions_of(run);
 }
 
 std::vector<RegionId> RegionGrid::overlapping(const RegionGrid& other, RegionId region) const {

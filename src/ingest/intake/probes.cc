@@ -1,6 +1,7 @@
 #include "ingest/intake/probes.h"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <cmath>
 #include <protozero/pbf_reader.hpp>
 
@@ -18,13 +19,11 @@ constexpr float kUsualWorkS = 5e-6F;
 static_assert(to_ms(kMaxProbeAge) <= traffic::kPackedTimeRangeMs);
 
 template <typename... Args>
-tl::unexpected<Error> reject(fmt::format_string<Args...> format, Args&&... args) {
+[[gnu::cold, gnu::noinline]] tl::unexpected<Error> reject(fmt::format_string<Args...> format, Args&&... args) {
   return error(Code::kInvalidArgument, format, std::forward<Args>(args)...);
 }
 
-float if_given(bool present, double value) {
-  return present && value >= 0 ? static_cast<float>(std::min(value, 1e6)) : traffic::Fix::kUnknown;
-}
+float if_given(double value) { return value >= 0 ? static_cast<float>(std::min(value, 1e6)) : traffic::Fix::kUnknown; }
 
 Result<> check_time(int64_t unix_ms, int64_t now_unix_ms) {
   if (unix_ms > now_unix_ms + to_ms(kMaxProbeLead)) {
@@ -44,47 +43,98 @@ tl::unexpected<Error> too_many(int count) {
 
 constexpr auto kBytes = protozero::pbf_wire_type::length_delimited;
 
+// A probe that borrows its text.
+struct ProbeView {
+  std::string_view driver;
+  std::string_view vehicle;
+  int64_t unix_ms = 0;
+  double lon = 0;
+  double lat = 0;
+  // As phones send them when they have none.
+  double degrees = client::kNoHeading;
+  double speed = -1;
+  double accuracy = -1;
+
+  // For client/points.h.
+  static bool has_heading() { return true; }
+  double heading() const { return degrees; }
+};
+
+ProbeView view_of(const v1::Probe& probe) {
+  ProbeView view{probe.driver(), probe.vehicle(), probe.unix_ms(), probe.lon(), probe.lat()};
+  if (probe.has_heading()) view.degrees = probe.heading();
+  if (probe.has_speed()) view.speed = probe.speed();
+  if (probe.has_accuracy()) view.accuracy = probe.accuracy();
+  return view;
+}
+
 // Throws a protozero::exception if the probe is malformed.
-Result<> read_probe(protozero::pbf_reader fields, v1::Probe& probe) {
+Result<> read_probe(protozero::pbf_reader fields, ProbeView& probe) {
   using protozero::tag_and_type;
   using v1::Probe;
   constexpr auto kDouble = protozero::pbf_wire_type::fixed64;
-  const auto read_text = [&](std::string& text) {
+  const auto read_text = [&] {
     const protozero::data_view view = fields.get_view();
-    text.assign(view.data(), view.size());
+    return std::string_view{view.data(), view.size()};
   };
-  probe.Clear();
   while (fields.next()) {
     switch (fields.tag_and_type()) {
       case tag_and_type(Probe::kDriverFieldNumber, kBytes):
-        read_text(*probe.mutable_driver());
+        probe.driver = read_text();
         break;
       case tag_and_type(Probe::kUnixMsFieldNumber, protozero::pbf_wire_type::varint):
-        probe.set_unix_ms(fields.get_int64());
+        probe.unix_ms = fields.get_int64();
         break;
       case tag_and_type(Probe::kLonFieldNumber, kDouble):
-        probe.set_lon(fields.get_double());
+        probe.lon = fields.get_double();
         break;
       case tag_and_type(Probe::kLatFieldNumber, kDouble):
-        probe.set_lat(fields.get_double());
+        probe.lat = fields.get_double();
         break;
       case tag_and_type(Probe::kHeadingFieldNumber, kDouble):
-        probe.set_heading(fields.get_double());
+        probe.degrees = fields.get_double();
         break;
       case tag_and_type(Probe::kSpeedFieldNumber, kDouble):
-        probe.set_speed(fields.get_double());
+        probe.speed = fields.get_double();
         break;
       case tag_and_type(Probe::kAccuracyFieldNumber, kDouble):
-        probe.set_accuracy(fields.get_double());
+        probe.accuracy = fields.get_double();
         break;
       case tag_and_type(Probe::kVehicleFieldNumber, kBytes):
-        read_text(*probe.mutable_vehicle());
+        probe.vehicle = read_text();
         break;
       default:
-        return net::unknown_field(static_cast<int>(fields.tag()), probe);
+        return net::unknown_field(static_cast<int>(fields.tag()), Probe::default_instance());
     }
   }
   return {};
+}
+
+Result<> check(const ProbeView& probe, int64_t now_unix_ms) {
+  if (probe.driver.empty()) return reject("driver is missing");
+  if (probe.driver.size() > kMaxDriverBytes) return reject("driver is longer than {} bytes", kMaxDriverBytes);
+  if (!Coordinate::in_range(probe.lon, probe.lat)) {
+    return reject("lon {} must be within -180 to 180, and lat {} within -90 to 90", probe.lon, probe.lat);
+  }
+  if (probe.lon == 0 && probe.lat == 0) return reject("lon and lat are both 0, as from a device with no position");
+  if (Result<> timely = check_time(probe.unix_ms, now_unix_ms); !timely) return timely;
+  if (!(std::abs(probe.speed) <= kMaxSpeedMS)) {
+    return reject("speed {} must be within 0 to {} m/s", probe.speed, kMaxSpeedMS);
+  }
+  if (!std::isfinite(probe.accuracy)) return reject("accuracy {} must be a number of metres", probe.accuracy);
+  return {};
+}
+
+// It must have passed check().
+traffic::Fix fix_of(const ProbeView& probe, const DriverHasher& hash_driver) {
+  return {
+      .driver = hash_driver(probe.driver),
+      .unix_ms = probe.unix_ms,
+      .place = Coordinate::from_degrees(probe.lon, probe.lat),
+      .heading = client::has_heading(probe) ? client::heading_of(probe) : traffic::Fix::kUnknown,
+      .speed_m_s = if_given(probe.speed),
+      .accuracy_m = if_given(probe.accuracy),
+  };
 }
 
 // Sorts one batch's probes into its regions' parts. A thread may have only one at a time.
@@ -102,16 +152,14 @@ class Packer {
     for (std::string& part : packed_) part.clear();
   }
 
-  void add(const v1::Probe& probe) {
-    if (const Result<> packed = pack(probe); !packed) {
-      v1::Rejected& rejected = *reply_.add_rejected();
-      rejected.set_index(count_);
-      rejected.set_reason(packed.error().message);
-    }
-    ++count_;
+  // Its text must last until finish().
+  void add(const ProbeView& probe) {
+    waiting_.push_back(probe);
+    if (waiting_.size() == kGroup) pack_waiting();
   }
 
   PackedBatch finish(MapKey stored_key) {
+    pack_waiting();
     reply_.set_accepted(count_ - reply_.rejected_size());
     std::vector<RegionId> regions;
     std::vector<store::Part> parts;
@@ -129,23 +177,43 @@ class Packer {
   }
 
  private:
+  static constexpr size_t kGroup = 64;
+
   // Kept between batches for the sake of their capacity.
   static IdVector<RegionId, std::string>& thread_parts() {
     thread_local IdVector<RegionId, std::string> parts;
     return parts;
   }
 
-  Result<> pack(const v1::Probe& probe) {
-    const Result<traffic::Fix> fix = to_fix(probe, now_unix_ms_, hash_driver_);
-    if (!fix) return error_of(fix);
-    const std::span<const RegionId> near = regions_for(map_, *fix);
-    if (near.empty()) return reject("off the map: no road is near lon {}, lat {}", probe.lon(), probe.lat());
-    if (!cars_.has(probe.vehicle())) {
-      ignore(probe.vehicle());
+  // The regions are looked up in a loop of their own, so that the cache misses overlap.
+  void pack_waiting() {
+    const map::RegionGrid& grid = map_.region_grid();
+    std::array<std::span<const RegionId>, kGroup> near;
+    for (size_t i = 0; i < waiting_.size(); ++i) {
+      const ProbeView& probe = waiting_[i];
+      if (Coordinate::in_range(probe.lon, probe.lat))
+        near[i] = grid.near(Coordinate::from_degrees(probe.lon, probe.lat));
+    }
+    for (size_t i = 0; i < waiting_.size(); ++i, ++count_) {
+      const Result<> packed = pack(waiting_[i], near[i]);
+      if (packed) continue;
+      v1::Rejected& rejected = *reply_.add_rejected();
+      rejected.set_index(count_);
+      rejected.set_reason(packed.error().message);
+    }
+    waiting_.clear();
+  }
+
+  Result<> pack(const ProbeView& probe, std::span<const RegionId> near) {
+    if (Result<> sound = check(probe, now_unix_ms_); !sound) return sound;
+    if (near.empty()) return reject("off the map: no road is near lon {}, lat {}", probe.lon, probe.lat);
+    if (!cars_.has(probe.vehicle)) {
+      ignore(probe.vehicle);
       return {};
     }
-    for (const RegionId region : near) traffic::pack_fix(*fix, now_unix_ms_, packed_[region]);
-    if (const float seconds = sparse_ != nullptr ? sparse_->extra_work_s(*fix, now_unix_ms_) : 0; seconds > 0) {
+    const traffic::Fix fix = fix_of(probe, hash_driver_);
+    for (const RegionId region : near) traffic::pack_fix(fix, now_unix_ms_, packed_[region]);
+    if (const float seconds = sparse_ != nullptr ? sparse_->extra_work_s(fix, now_unix_ms_) : 0; seconds > 0) {
       for (const RegionId region : near) extra_work_s_[region] += seconds;
     }
     return {};
@@ -165,6 +233,7 @@ class Packer {
   SparseDrivers* sparse_;
   const CarLabels& cars_;
   IdVector<RegionId, std::string>& packed_;
+  boost::container::static_vector<ProbeView, kGroup> waiting_;
   std::map<RegionId, float> extra_work_s_;
   v1::PushProbesResponse reply_;
   int count_ = 0;
@@ -173,29 +242,8 @@ class Packer {
 }  // namespace
 
 Result<traffic::Fix> to_fix(const v1::Probe& probe, int64_t now_unix_ms, const DriverHasher& hash_driver) {
-  if (probe.driver().empty()) return reject("driver is missing");
-  if (probe.driver().size() > kMaxDriverBytes) return reject("driver is longer than {} bytes", kMaxDriverBytes);
-  if (!Coordinate::in_range(probe.lon(), probe.lat())) {
-    return reject("lon {} must be within -180 to 180, and lat {} within -90 to 90", probe.lon(), probe.lat());
-  }
-  if (probe.lon() == 0 && probe.lat() == 0) return reject("lon and lat are both 0, as from a device with no position");
-  if (const Result<> timely = check_time(probe.unix_ms(), now_unix_ms); !timely) return error_of(timely);
-  if (!(std::abs(probe.speed()) <= kMaxSpeedMS)) {
-    return reject("speed {} must be within 0 to {} m/s", probe.speed(), kMaxSpeedMS);
-  }
-  if (!std::isfinite(probe.accuracy())) return reject("accuracy {} must be a number of metres", probe.accuracy());
-  return traffic::Fix{
-      .driver = hash_driver(probe.driver()),
-      .unix_ms = probe.unix_ms(),
-      .place = Coordinate::from_degrees(probe.lon(), probe.lat()),
-      .heading = client::has_heading(probe) ? client::heading_of(probe) : traffic::Fix::kUnknown,
-      .speed_m_s = if_given(probe.has_speed(), probe.speed()),
-      .accuracy_m = if_given(probe.has_accuracy(), probe.accuracy()),
-  };
-}
-
-std::span<const RegionId> regions_for(const map::Map& map, const traffic::Fix& fix) {
-  return map.region_grid().near(fix.place);
+  const ProbeView view = view_of(probe);
+  return check(view, now_unix_ms).map([&] { return fix_of(view, hash_driver); });
 }
 
 Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, int64_t now_unix_ms,
@@ -203,7 +251,7 @@ Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest&
                                const CarLabels& cars) {
   if (request.probes_size() > kMaxProbesInBatch) return too_many(request.probes_size());
   Packer packer{map, now_unix_ms, hash_driver, sparse, cars};
-  for (const v1::Probe& probe : request.probes()) packer.add(probe);
+  for (const v1::Probe& probe : request.probes()) packer.add(view_of(probe));
   return packer.finish(stored_key);
 }
 
@@ -211,7 +259,6 @@ Result<PackedBatch> pack_encoded_batch(const map::Map& map, std::string_view req
                                        MapKey stored_key, const DriverHasher& hash_driver, SparseDrivers* sparse,
                                        const CarLabels& cars) {
   Packer packer{map, now_unix_ms, hash_driver, sparse, cars};
-  v1::Probe probe;
   int count = 0;
   try {
     protozero::pbf_reader fields{request.data(), request.size()};
@@ -220,6 +267,7 @@ Result<PackedBatch> pack_encoded_batch(const map::Map& map, std::string_view req
         return net::unknown_field(static_cast<int>(fields.tag()), v1::PushProbesRequest::default_instance());
       const protozero::pbf_reader encoded = fields.get_message();
       if (++count > kMaxProbesInBatch) continue;
+      ProbeView probe;
       if (const Result<> read = read_probe(encoded, probe); !read) return error_of(read);
       packer.add(probe);
     }

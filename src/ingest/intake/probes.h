@@ -26,9 +26,6 @@ constexpr Duration kMaxProbeLead = 5min;
 // negative speed or accuracy when they have none, so that is no error.
 Result<traffic::Fix> to_fix(const v1::Probe& probe, int64_t now_unix_ms, const DriverHasher& hash_driver = {});
 
-// The regions that get a fix: more than one near a border, and none off the map.
-std::span<const RegionId> regions_for(const map::Map& map, const traffic::Fix& fix);
-
 struct PackedBatch {
   store::Entry entry;
   // Those with a part in the entry, ascending.
