@@ -4,7 +4,7 @@
 // and an index, and the writer takes a higher epoch each time that it starts. A *receipt* is a writer and a position. A
 // *coverage* has one position for each writer, and covers everything at or before it, earlier epochs included.
 //
-// A writer appends a batch to its own copy and pushes it to each peer (copier.h). Each node syncs at most once in 4 ms.
+// A writer appends a batch to its own copy and pushes it to each peer (copier.h). Each node syncs every 4 to 16 ms.
 // The batch is acknowledged when any majority has synced it, with or without the writer. A batch is one entry, so every
 // reader gets all of it or none.
 //

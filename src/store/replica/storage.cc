@@ -6,7 +6,12 @@ namespace kestrel::store {
 namespace {
 
 // A sync costs about the same whatever it holds, so under load they are spaced out. Pushes then slow down with them.
-constexpr Duration kSyncInterval = 4ms;
+// Senders that wait for each reply get no more into a later one, so the spacing grows only with the batches in each.
+constexpr Duration kLeastSyncInterval = 4ms;
+constexpr Duration kSyncIntervalPerBatch = 1ms;
+constexpr Duration kMostSyncInterval = 16ms;
+// Beside so many bytes, the sync's own cost is small.
+constexpr uint64_t kLargeWriteBytes = uint64_t{1} << 20;
 constexpr Duration kHangsAfter = 10s;
 constexpr uint64_t kMaxUnsyncedBytes = uint64_t{64} << 20;
 
@@ -95,7 +100,7 @@ void Storage::add(Disk::Change change) {
 }
 
 void Storage::schedule_write() {
-  scope_.after(last_write_ + kSyncInterval - scope_.now(), [this] { write_next(); });
+  scope_.after(last_write_ + sync_interval_ - scope_.now(), [this] { write_next(); });
 }
 
 void Storage::write_next() {
@@ -103,6 +108,10 @@ void Storage::write_next() {
   last_write_ = scope_.now();
   writing_ = std::exchange(next_, {});
   std::vector<Disk::Change>& changes = writing_->changes;
+  const auto is_batch = [](const Disk::Change& change) { return change.value && change.key[0] == keys::kEntry; };
+  const int64_t batches = writing_->bytes < kLargeWriteBytes ? std::ranges::count_if(changes, is_batch) : 0;
+  const Duration wanted = std::clamp(batches * kSyncIntervalPerBatch, kLeastSyncInterval, kMostSyncInterval);
+  sync_interval_ += (wanted - sync_interval_) / 4;
   if (writing_->advances_sequence) {
     changes.push_back({keys::make(keys::kSequence), share(keys::make(keys::kSequence, {sequence_ + 1}))});
   }

@@ -91,6 +91,7 @@ class Storage {
   std::optional<Group> writing_;
   Group next_;
   Instant last_write_;
+  Duration sync_interval_{0};
 };
 
 }  // namespace kestrel::store
