@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <set>
 
@@ -28,6 +29,9 @@ class BatchWindow {
     acknowledged_.push_back(now);
     last_answer_ = now;
   }
+  // How long a node has lately taken over a batch. It rises at once, and falls slowly.
+  Duration usual_latency() const { return usual_latency_; }
+  void note_latency(Duration took) { usual_latency_ = std::max(took, usual_latency_ + (took - usual_latency_) / 8); }
   void note_refused(Instant now) { last_answer_ = now; }
 
  private:
@@ -41,6 +45,7 @@ class BatchWindow {
 
   std::multiset<Instant> started_;
   std::deque<Instant> acknowledged_;
+  Duration usual_latency_ = kOverdue;
   Instant last_answer_ = Instant::min();
 };
 

@@ -116,6 +116,7 @@ void Gates::leave(const PendingCall& call, const Result<net::Response>& result) 
   if (std::optional<BatchWindow>& window = call.gate->window) {
     window->end(call.started);
     if (result) window->note_acknowledged(scope_.now());
+    if (result) window->note_latency(call.answer_delay + pace_.least_latency);
     if (outcome == Throttle::Outcome::kRefused) window->note_refused(scope_.now());
   }
   const auto free_place = [this, &gate = *call.gate, outcome, started = call.started] {

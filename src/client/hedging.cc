@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kMinHedgeDelay = 4ms;
 // A silent node is first waited for no longer than this, which leaves room for two more hedges within 300 ms.
 constexpr Duration kMaxHedgeDelay = 25ms;
+constexpr Duration kMinPushHedgeDelay = 200ms;
 constexpr uint32_t kMaxInFlight = 3;
 
 }  // namespace
@@ -16,8 +17,9 @@ Duration first_hedge_delay(const PendingCall& call, const Pace& pace) {
   // A batch of probes that had to wait meets slow nodes, and a copy would only slow them more.
   const bool is_push = call.gate != nullptr && call.gate->window;
   if (is_push && call.started - call.made > BatchWindow::kOverdue) return call.time_allowed() / 3;
-  return call.effort.lane == net::Lane::kQuick ? std::clamp(4 * pace.usual_latency, kMinHedgeDelay, kMaxHedgeDelay)
-                                               : std::max((call.effort.deadline - call.started) / 8, kMaxHedgeDelay);
+  if (call.effort.lane == net::Lane::kQuick) return std::clamp(4 * pace.usual_latency, kMinHedgeDelay, kMaxHedgeDelay);
+  const Duration share = std::max((call.effort.deadline - call.started) / 8, kMaxHedgeDelay);
+  return is_push ? std::min(share, kMinPushHedgeDelay + 3 * call.gate->window->usual_latency()) : share;
 }
 
 bool may_hedge(const PendingCall& call, const NodeChooser& peers, const Pace& pace, Instant now) {
