@@ -51,7 +51,7 @@ struct ReplicaStatus {
   uint64_t probe_bytes = 0;
   uint64_t blob_bytes = 0;
   uint64_t free_bytes = 0;
-  // For the operator. Empty while there is room enough.
+  // For the operator. Empty while the disk has room enough, and is not slow.
   std::string disk_warning;
   bool lacks_journal = false;
   SnapshotId oldest_snapshot = 0;

@@ -14,6 +14,7 @@ constexpr Duration kTrimPeriod = 2s;
 constexpr Duration kSiftPeriod = 5s;
 constexpr Duration kRetryPause = 100ms;
 constexpr Duration kDiskRetryPause = 1s;
+constexpr Duration kSlowSync = 250ms;
 
 template <typename... Args>
 tl::unexpected<Error> refusal(Code code, std::chrono::milliseconds retry_after, fmt::format_string<Args...> format,
@@ -25,8 +26,10 @@ tl::unexpected<Error> unavailable(const std::string& url, const std::string& sta
   return refusal(Code::kUnavailable, 500ms, "the ingest node {} is {}", url, state);
 }
 
-std::string disk_warning(uint64_t free_bytes, const Budgets& budgets) {
-  if (free_bytes >= 3 * budgets.reserve_bytes) return "";
+std::string disk_warning(uint64_t free_bytes, const Budgets& budgets, Duration sync_time) {
+  if (free_bytes >= 3 * budgets.reserve_bytes) {
+    return sync_time < kSlowSync ? "" : fmt::format("its disk is slow: a sync takes {} ms", to_ms(sync_time));
+  }
   return fmt::format("its disk has only {} MiB free{}; free some space", free_bytes >> 20,
                      free_bytes < budgets.reserve_bytes ? ", so it refuses batches" : "");
 }
@@ -453,7 +456,7 @@ void Node::report_status() {
       .probe_bytes = logs_.bytes(),
       .blob_bytes = blobs_.bytes(),
       .free_bytes = free_bytes_,
-      .disk_warning = disk_warning(free_bytes_, options_.budgets),
+      .disk_warning = disk_warning(free_bytes_, options_.budgets, storage_.usual_sync_time()),
       .lacks_journal = lacks_journal_,
       .oldest_snapshot = catalog_.oldest_id(),
       .maps = catalog_.maps(),

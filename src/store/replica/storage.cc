@@ -1,5 +1,6 @@
 #include "store/replica/storage.h"
 
+#include <algorithm>
 #include <limits>
 
 namespace kestrel::store {
@@ -92,6 +93,12 @@ bool Storage::is_congested() const { return next_.bytes + (writing_ ? writing_->
 
 Duration Storage::busy_for() const { return writing_ ? scope_.now() - last_write_ : Duration{}; }
 
+Duration Storage::usual_sync_time() const {
+  auto times = sync_times_;
+  std::ranges::sort(times);
+  return times[times.size() / 2];
+}
+
 bool Storage::hangs() const { return !failed_ && busy_for() > kHangsAfter; }
 
 void Storage::add(Disk::Change change) {
@@ -121,6 +128,7 @@ void Storage::write_next() {
 void Storage::on_written(const Result<>& result) {
   if (!result) fail(result.error());
   if (failed_) return;
+  sync_times_[syncs_++ % sync_times_.size()] = busy_for();
   sequence_ += writing_->advances_sequence;
   // A waiter may add others, which must not pass the ones before them.
   for (size_t index = 0; index < writing_->waiters.size(); ++index) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 
@@ -58,6 +59,8 @@ class Storage {
   bool is_congested() const;
   // For how long a write has been under way.
   Duration busy_for() const;
+  // The median of the last few writes.
+  Duration usual_sync_time() const;
   // A write has been under way for so long that the disk must be taken to have failed, until it ends.
   bool hangs() const;
 
@@ -91,6 +94,8 @@ class Storage {
   std::optional<Group> writing_;
   Group next_;
   Instant last_write_;
+  std::array<Duration, 5> sync_times_{};
+  size_t syncs_ = 0;
   Duration sync_interval_{0};
 };
 

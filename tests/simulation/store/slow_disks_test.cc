@@ -38,6 +38,16 @@ TEST_F(StoreStory, ABareMajorityWithASlowDiskCommitsSnapshots) {
   }
 }
 
+TEST_F(StoreStory, ASlowDiskIsNamedWhileItIsSlow) {
+  const auto warning_with = [&](Duration sync_time) {
+    cluster_->node(kA).disk.set_sync_time(sync_time + 1ms, sync_time);
+    for (int batch = 0; batch < 8; ++batch, wait(1s)) append(kB);
+    return cluster_->node(kA).replica().status()->disk_warning;
+  };
+  EXPECT_THAT(warning_with(400ms), HasSubstr("its disk is slow"));
+  EXPECT_EQ(warning_with(20ms), "");
+}
+
 TEST_F(StoreStory, OneSlowDiskOfThreeHoldsUpNoBlob) {
   wait(5s);
   cluster_->node(kA).disk.set_sync_time(1050ms, 1s);
