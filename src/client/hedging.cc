@@ -11,15 +11,16 @@ constexpr Duration kMaxHedgeDelay = 25ms;
 constexpr Duration kMinPushHedgeDelay = 200ms;
 constexpr uint32_t kMaxInFlight = 3;
 
+bool is_push(const PendingCall& call) { return call.gate != nullptr && call.gate->window; }
+
 }  // namespace
 
 Duration first_hedge_delay(const PendingCall& call, const Pace& pace) {
   // A batch of probes that had to wait meets slow nodes, and a copy would only slow them more.
-  const bool is_push = call.gate != nullptr && call.gate->window;
-  if (is_push && call.started - call.made > BatchWindow::kOverdue) return call.time_allowed() / 3;
+  if (is_push(call) && call.started - call.made > BatchWindow::kOverdue) return call.time_allowed() / 3;
   if (call.effort.lane == net::Lane::kQuick) return std::clamp(4 * pace.usual_latency, kMinHedgeDelay, kMaxHedgeDelay);
   const Duration share = std::max((call.effort.deadline - call.started) / 8, kMaxHedgeDelay);
-  return is_push ? std::min(share, kMinPushHedgeDelay + 3 * call.gate->window->usual_latency()) : share;
+  return is_push(call) ? std::min(share, kMinPushHedgeDelay + 3 * call.gate->window->usual_latency()) : share;
 }
 
 bool may_hedge(const PendingCall& call, const NodeChooser& peers, const Pace& pace, Instant now) {
@@ -43,6 +44,9 @@ bool may_hedge(const PendingCall& call, const NodeChooser& peers, const Pace& pa
     return false;
   }
   const size_t in_flight = call.awaited.size();
+  // A batch keeps its last attempts until it shows which nodes are out of reach.
+  const Duration until_known = std::min(BatchWindow::kOverdue, call.time_allowed() / 4);
+  if (is_push(call) && in_flight > 1 && now - call.started < until_known) return false;
   const bool is_cut =
       in_flight <= kMaxInFlight && peers.is_cut_from({call.tried.data(), call.tried.size()}, now, call.patience());
   // A node may still be at work on a large call, so that gets one detour only.

@@ -265,6 +265,20 @@ TEST_P(Relays, AQueryNodeThatIsCutFromTheIngestNodesPushesThroughAnotherUntilThe
 
 INSTANTIATE_TEST_SUITE_P(Split, Relays, testing::Combine(testing::Values(3, 5), testing::Values(5, 100, 2'500)));
 
+TEST_F(Split, NoBatchWaitsHalfASecondForAnIngestNodeThatVanishes) {
+  start_client({});
+  repeat(300, 10ms, [&] { push(); });
+  cut_client_from({"i0"});
+  int sent = 300;
+  repeat(300, 10ms, [&] {
+    ++sent;
+    client->program<Balancer>()->call(
+        Destination::ingest(), kPushProbes, {}, Effort::push(client->now() + 10s),
+        [this, made = world.now()](const auto& reply) { answered += reply && world.now() - made < 500ms; });
+  });
+  expect_all_answered(sent);
+}
+
 TEST_F(Split, AQueryNodeThatReachesOnlyAMinorityPushesThroughAnother) {
   start_client({});
   nodes["i0"].failure = kNoMajority;
