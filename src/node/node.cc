@@ -169,6 +169,7 @@ void Node::serve_monitoring() {
 
 void Node::complete_report(cluster::pb::Report& report) {
   report.set_stopping(stopping_);
+  *report.mutable_symptoms() = symptoms_.totals();
   map_keeper_->add_to(report);
   const std::lock_guard lock{report_mutex_};
   last_report_ = report;

@@ -13,6 +13,7 @@
 #include "node/arrival.h"
 #include "node/map_keeper.h"
 #include "node/map_server.h"
+#include "node/symptoms.h"
 #include "node/vitals.h"
 #include "snapshot/service/process.h"
 #include "store/cluster_finder.h"
@@ -74,6 +75,7 @@ class Node {
   mutable std::mutex report_mutex_;
   std::optional<cluster::pb::Report> last_report_;
   Arrival arrival_;
+  SymptomCounter symptoms_;
 
   net::Router router_;
   net::Server server_;

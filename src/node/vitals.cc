@@ -18,6 +18,8 @@ std::vector<std::string> Vitals::reasons_not_ready() const {
   if (self.role() == cluster::pb::QUERY && bare > 0) {
     reasons.push_back(fmt::format("{} of {} regions have no replica", bare, layout.regions_size()));
   }
+  if (!layout.avoided().empty() && layout.avoided() == self.name())
+    reasons.emplace_back("it is sick; see `kestrel status`");
   if (arriving && reasons.empty()) reasons.emplace_back("it is taking on its regions");
   return reasons;
 }

@@ -63,6 +63,7 @@ bool Controller::is_ready_to_plan(Instant now) {
 
 void Controller::plan(Instant now) {
   const std::vector<const Member*> before = std::exchange(living_, roster_.call_roll(now, drained()));
+  sick_.observe(living_, now);
   roster_.take_verdicts_of(options_.self.name());
   for (const Member* member : before) {
     if (!member->alive) spdlog::warn("{} has gone silent", member->node.name());
@@ -101,6 +102,8 @@ pb::Layout Controller::layout() const {
     silent.set_role(member.node.role());
     silent.set_url(member.node.url());
   }
+  // A cluster that has just lost nodes needs all the others, and those resend to the lost.
+  if (layout.silent().empty()) layout.set_avoided(sick_.avoided());
   maps_.write(layout);
   return layout;
 }
@@ -168,6 +171,7 @@ pb::Status Controller::status(Instant now, std::span<const std::string> members)
     const pb::Node* seen = view_.find(one.node().name());
     one.mutable_node()->set_team(seen == nullptr ? 0 : seen->team());
   }
+  for (std::string& line : sick_.describe()) status.add_problems(std::move(line));
   status.set_map(maps_.answering(in_service_));
   status.set_map_progress(maps_.progress(living_, in_service_));
   status.set_controller(options_.self.name());

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cluster/control/map_planner.h"
+#include "cluster/control/sick_nodes.h"
 #include "cluster/directory.h"
 
 namespace kestrel::cluster {
@@ -41,6 +42,7 @@ class Controller {
   // Of that term.
   Drains drains_;
   MapPlanner maps_;
+  SickNodes sick_;
   // The newest that any node has reported to be in service.
   SnapshotId in_service_;
 
