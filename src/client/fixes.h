@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "client/points.h"
+#include "match/tidy.h"
 #include "match/trail.h"
 
 namespace kestrel::client {
@@ -52,6 +53,7 @@ inline std::vector<match::Fix> fixes_of(const v1::Point& point) {
     now.unix_ms = last_ms + (fixes.size() > 1 ? last_ms - fixes[fixes.size() - 2].unix_ms : kUsualStepMs);
   }
   fixes.push_back(now);
+  match::drop_wild_headings(fixes);
   return fixes;
 }
 

@@ -63,7 +63,27 @@ void drop_spikes(std::vector<TidyFix>& fixes) {
 
 }  // namespace
 
-std::vector<TidyFix> tidied(std::span<const Fix> fixes) {
+void drop_wild_headings(std::span<Fix> fixes) {
+  constexpr float kStandingSpeed = 2;
+  constexpr double kWildDegrees = 55;
+  const auto stands = [](const Fix& fix) { return fix.speed_m_s >= 0 && fix.speed_m_s < kStandingSpeed; };
+  int steps = 0;
+  int wild = 0;
+  for (size_t at = 1; at < fixes.size(); ++at) {
+    if (!stands(fixes[at]) || std::min(fixes[at - 1].heading, fixes[at].heading) < 0) continue;
+    ++steps;
+    wild +=
+        heading_difference(fixes[at - 1].heading, fixes[at].heading) > kWildDegrees && stands(fixes[at - 1]) ? 1 : 0;
+  }
+  if (4 * wild <= steps) return;
+  for (Fix& fix : fixes) {
+    if (stands(fix)) fix.heading = Fix::kUnknown;
+  }
+}
+
+std::vector<TidyFix> tidied(std::span<const Fix> given) {
+  std::vector<Fix> fixes{given.begin(), given.end()};
+  drop_wild_headings(fixes);
   std::vector<TidyFix> tidy;
   tidy.reserve(fixes.size());
   int64_t unix_ms = 1;

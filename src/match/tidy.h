@@ -1,4 +1,4 @@
-// Readies a whole trace for following. Nothing here knows any road.
+// Readies fixes for following. Nothing here knows any road.
 #pragma once
 
 #include <span>
@@ -12,6 +12,9 @@ struct TidyFix : Fix {
   // Among those that were given.
   uint32_t index = 0;
 };
+
+// Some receivers hold their heading while the car stands, and others give any. Takes it off the fixes of the second.
+void drop_wild_headings(std::span<Fix> fixes);
 
 // Gives the fixes times that rise, with no long stands between them, and thins them. Leaves out those that no car
 // could have got to and back from. The times that are given must not fall.

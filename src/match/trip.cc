@@ -7,8 +7,8 @@
 namespace kestrel::match {
 namespace {
 
-// About two seconds of work.
-constexpr size_t kMostPiecesQueued = 20'000'000;
+// Two to four seconds of work.
+constexpr size_t kMostPiecesQueued = 8'000'000;
 
 // To mend a jump, the fixes within each of these times of it are left out in turn. Those up to the last are followed.
 constexpr std::array<int64_t, 3> kMendingMs{5'000, 20'000, 50'000};

@@ -16,6 +16,8 @@ constexpr float kPoorAccuracyM = 22;
 constexpr float kMostWithinM = 200;
 
 constexpr float kAlikeCost = 1;
+// The heading of a slower car may be anything.
+constexpr double kHeadingSpeed = 2.5;
 
 // Claims are rough, so those of the last fixes are averaged.
 std::optional<float> accuracy_m(std::span<const match::Fix> fixes) {
@@ -55,6 +57,7 @@ DriverFit fit_driver(const map::Map& map, const v1::Point& driver, map::Position
   const float reach_m = places.empty() ? kSpareM + kAccuracies * claimed_m.value_or(0)
                                        : kSpareWithTrailM + kAccuracies * claimed_m.value_or(kPoorAccuracyM);
   DriverFit fit{client::pin_of(driver), std::clamp(reach_m, kOnRouteWithinM, kMostWithinM)};
+  if (driver.has_speed() && driver.speed() >= 0 && driver.speed() < kHeadingSpeed) fit.pin.heading.reset();
   if (places.empty() && hinted.segment.valid()) places.push_back({hinted});
   const std::optional<map::Position> on_route = likeliest_on(map, route, places);
   if (!on_route) return fit;

@@ -78,6 +78,15 @@ TEST(Client, RefusesAnAnswerUnderAnotherMetricThanItAskedFor) {
   EXPECT_THAT(client.matrix(request), FailsWith(Code::kInvalidArgument, "car, taxi, motorbike, bicycle"));
 }
 
+TEST(Client, RefusesAnAnswerThatHasIgnoredATrail) {
+  std::deque<FakeNode> nodes;
+  nodes.emplace_back(1);
+  Client client{options_for(nodes)};
+  v1::MatrixRequest request;
+  request.add_sources()->add_trail();
+  EXPECT_THAT(client.matrix(request), FailsWith(Code::kFailedPrecondition, "ignored a trail"));
+}
+
 TEST(Client, IsRefusedForAFieldThatTheNodeDoesNotKnowAtAnyDepth) {
   std::deque<FakeNode> nodes;
   nodes.emplace_back(1);

@@ -884,6 +884,43 @@ TEST(RandomPlacing, NavigateAcceptsTheRouteThatADriverInAClosureHasJustGot) {
   EXPECT_GT(drivers, 500);
 }
 
+class NavigatingInMonaco : public testing::Test {
+ protected:
+  void SetUp() override {
+    const auto file = test::real_data("maps/monaco.osm.pbf");
+    if (!file) GTEST_SKIP() << "KESTREL_REAL_DATA is not set";
+    map_ = test::make_map(import::read_osm(*file).network);
+  }
+
+  void expect_whole_route_left(const std::set<int64_t>& closed_ways, const v1::Point& driver, Coordinate goal) const {
+    std::vector<SegmentId> closed;
+    for (const SegmentId id : map_.segments()) {
+      if (closed_ways.contains(map_.road(map_.segment(id).road).osm_way)) closed.push_back(id);
+    }
+    Traffic traffic{map_, closed};
+    const v1::RouteResponse route = traffic.route({driver, point_at(goal)});
+    const v1::NavigateResponse reply = traffic.navigate(route, driver, point_at(goal));
+    EXPECT_FALSE(reply.change_route());
+    EXPECT_EQ(reply.best().duration_ms(), route.duration_ms());
+    EXPECT_NEAR(reply.current().distance_m(), route.distance_m(), 20);
+  }
+
+ private:
+  map::Map map_;
+};
+
+TEST_F(NavigatingInMonaco, ADriverWithNoHeadingBesideAShutInRoadGetsARoute) {
+  expect_whole_route_left({176395396, 176757512, 120114109, 177380385, 200998964, 176082025, 120114107},
+                          point_at(Coordinate::from_degrees(7.4170423, 43.7317571)),
+                          Coordinate::from_degrees(7.4170036, 43.7313977));
+}
+
+TEST_F(NavigatingInMonaco, ADriverAtTheStartIsNotTakenForOneOnALaterPass) {
+  expect_whole_route_left({176075907, 164338230, 159170522, 120062665},
+                          point_at(Coordinate::from_degrees(7.4184656, 43.7342598), 293.4),
+                          Coordinate::from_degrees(7.4822326, 43.765497));
+}
+
 TEST(RandomPlacing, EachLegStartsWhereTheLastHasEnded) {
   int joins = 0;
   for (uint64_t seed = 1; seed <= 100 && !testing::Test::HasFailure(); ++seed) {
