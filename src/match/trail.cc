@@ -78,6 +78,8 @@ std::vector<Whereabouts> follow_trail(const map::Map& map, std::span<const Fix> 
 
 map::Pin pin_at(const map::Map& map, std::span<const Whereabouts> places, map::Pin pin) {
   if (places.empty()) return pin;
+  // Snapping knows when to take a car off roads that join no others.
+  if (map.segment(places.front().position.segment).has(map::Segment::kIsland)) return pin;
   pin.road = places.front().position;
   const SegmentId opposite = map::opposite_of(map, pin.road.segment);
   const auto faces_back = [&](const Whereabouts& one) {

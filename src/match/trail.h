@@ -20,7 +20,7 @@ struct Whereabouts {
 // than that one does alone.
 std::vector<Whereabouts> follow_trail(const map::Map& map, std::span<const Fix> fixes);
 
-// The pin of a driver who is at the first of some places. Snapping puts it there, facing as the car does.
+// The pin of a driver who is at the first of some places. Snapping puts it exactly there, facing as the car does.
 map::Pin pin_at(const map::Map& map, std::span<const Whereabouts> places, map::Pin pin);
 
 }  // namespace kestrel::match

@@ -91,6 +91,13 @@ TEST_F(Trails, ATrailKeepsADriverOffANearerStreet) {
   EXPECT_NEAR(seconds(driver(), '2'), 48, 2);
 }
 
+TEST_F(Trails, ADriverJustPastAJunctionCannotTurnThere) {
+  car_.along("AB").along("BC", 0, 0.4 / 7);
+  for (match::Fix& fix : car_.fixes) test::shift(fix, {-35, 0});
+  EXPECT_THAT(check::departures_at(town_.map(), driver()),
+              testing::ElementsAre(testing::Field(&map::Position::segment, town_.segment("BC"))));
+}
+
 TEST_F(Trails, ACarThatHasNotMovedFacesEitherWayOrAsItsHeadingSays) {
   car_.add({town_.place('1')});
   car_.stand(40);
