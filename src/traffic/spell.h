@@ -130,12 +130,17 @@ struct Gate {
   static constexpr int32_t kNever = -1'000'000;
   // The time over which `earlier` fades.
   static constexpr float kEarlierS = 400;
+  static constexpr uint8_t kOvertakingPassers = 3;
   bool operator==(const Gate&) const = default;
 
   // The latest two who surely did, the later one first.
   std::array<Passer, 2> passers;
   // How far passers have lately outnumbered those held up.
   uint8_t lead = 0;
+  // It is kOvertakingPassers when one has got past a held car, and one less with each further passer.
+  uint8_t overtaking = 0;
+  // Whether the latest who drove through freely kept to the line that the map has for the road.
+  bool is_line_driven = false;
   // As of the time `counted`: how many, in three counts that fade ever more slowly.
   int32_t counted = 0;
   float just_now = 0;

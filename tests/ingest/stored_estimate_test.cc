@@ -92,7 +92,7 @@ TEST_F(StoredEstimateTest, KeepsTheCarsThatAreOverdueInATunnel) {
 }
 
 TEST_F(StoredEstimateTest, KeepsWhoHasGotThroughNearThem) {
-  estimate_.gates = {{3, {{{{-70, 12345, 314}, {-90, 7, 12}}}, 200, 0, 0.25F, 2, 11.5F}}, {0, {}}};
+  estimate_.gates = {{3, {{{{-70, 12345, 314}, {-90, 7, 12}}}, 200, 2, false, 0, 0.25F, 2, 11.5F}}, {0, {}}};
   EXPECT_EQ(open(encode_evidence(estimate_)).value().gates, estimate_.gates);
   pb::Evidence older;
   ASSERT_TRUE(older.ParseFromString(encode_evidence(estimate_).substr(4)));
@@ -100,7 +100,7 @@ TEST_F(StoredEstimateTest, KeepsWhoHasGotThroughNearThem) {
   older.mutable_gates()->clear_driver_before();
   older.mutable_gates()->clear_took_s_before();
   older.mutable_gates()->clear_overtakers();
-  estimate_.gates[0] = {3, {{{{-70, 12345, 314}}}, 200, 0, 0.25F, 2, 11.5F}};
+  estimate_.gates[0] = {3, {{{{-70, 12345, 314}}}, 200, 0, false, 0, 0.25F, 2, 11.5F}};
   EXPECT_EQ(open("KEV4" + older.SerializeAsString()).value().gates, estimate_.gates) << "as 0.6.0 wrote it";
   estimate_.gates[0].index = 4;
   EXPECT_EQ(open(encode_evidence(estimate_)).error().code, Code::kDataLoss);

@@ -109,6 +109,19 @@ TEST(Devices, AStandstillShowsThoughEachCarRepeatsItsPlace) {
   EXPECT_GT(street.delays(250, 400).least_s, 100);
 }
 
+TEST(Devices, AndAlsoWhereNobodyElseMovesIfTheySayThatTheyStand) {
+  Street street{kMain};
+  for (int car = 0; car < 30; ++car) street.halt(car, 200 + car / 3.0);
+  const auto pinned = [](std::vector<Fix>& fixes) {
+    for (size_t i = 1; i < fixes.size(); ++i) {
+      if (fixes[i - 1].speed_m_s == 0) fixes[i].place = fixes[i - 1].place;
+    }
+  };
+  street.drive_every(5, street.free_flow(), 0, 70);
+  send_through(pinned, street);
+  EXPECT_GT(street.delays(330, 600).least_s, 100);
+}
+
 TEST(Devices, AStandstillShowsThoughItsCarsAreSilent) {
   for (const Road& road : {kMain, kMotorway, kSideStreet}) {
     Street street{road};

@@ -268,8 +268,7 @@ TEST(PlainJams, AKerbLaneWhoseCarsSoonLeaveLeavesItsRoadFree) {
       most_s = std::max(most_s, street.delays(420, 1200).most_s);
     }
   }
-  EXPECT_LT(most_s, 250);
-  test::expect_known_bug("traffic-kerb-lane-jams-free-road", most_s < 40);
+  EXPECT_LT(most_s, 40);
 }
 
 TEST(PlainJams, AQueueInALongSideLaneLeavesItsRoadFree) {
@@ -280,9 +279,7 @@ TEST(PlainJams, AQueueInALongSideLaneLeavesItsRoadFree) {
     street.drive_every(passer_gap_s, street.free_flow(), 0, 1200);
     return street.delays(420, 1200).most_s;
   };
-  EXPECT_LT(most_delay_s(20), 30);
-  for (const int passer_gap_s : {120, 250})
-    test::expect_known_bug("traffic-kerb-lane-jams-free-road", most_delay_s(passer_gap_s) < 30);
+  for (const int passer_gap_s : {20, 120, 250}) EXPECT_LT(most_delay_s(passer_gap_s), 30) << passer_gap_s;
 }
 
 TEST(PlainJams, AQueueShowsOnceItsFreeLaneHasClosed) {

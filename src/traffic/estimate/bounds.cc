@@ -44,6 +44,8 @@ constexpr float kLaterPresumedS = 30;
 // time while it is new. See journal/real-trips.md.
 constexpr float kCrawlSPerM = 0.35F;
 constexpr float kNewQueueS = 200;
+// A longer one counts as several, so its price depends little on where the borders of regions cut it.
+constexpr float kLongQueueM = 800;
 
 // A car has got through if it queued for this long. That tells of the queue for the second time.
 constexpr int32_t kQueuedS = 30;
@@ -63,11 +65,8 @@ constexpr float kTrailMemoryS = 90;
 
 // It is a rank if more than this share of its cars were passed, or never drove in.
 constexpr float kMostAsideShare = 0.15F;
-// So is a long and slow single file that leaves no room for any but probe cars, where cars may halt. But a lasting jam
-// does not turn into one by growing, while it has no such car.
-constexpr int kRankCars = 15;
-constexpr float kShortestCarM = 5;
-constexpr float kLongestSlotM = 11;
+// In a shorter lane, cars may leave before a second passer comes.
+constexpr float kShortLaneM = 100;
 
 int32_t lasted_s(const Spell& spell) { return spell.heard - spell.since; }
 
@@ -95,7 +94,7 @@ struct Cars {
   // Takes one trace of each spell.
   void add(const Trace& trace, const Spells& spells);
   float speed_m_s() const { return gained_m / spent_s; }
-  bool is_rank(float length_m, Corridors::Halts halts, bool is_lasting_jam) const;
+  bool is_rank() const;
 
   int all = 0;
   int not_waiting = 0;
@@ -152,13 +151,9 @@ void Cars::add(const Trace& trace, const Spells& spells) {
   stillest_s = std::max(stillest_s, spell.heard - spell.moved);
 }
 
-bool Cars::is_rank(float length_m, Corridors::Halts halts, bool is_lasting_jam) const {
+bool Cars::is_rank() const {
   const int passed = aside + (has_two_passers ? passed_once : 0);
-  if (static_cast<float>(passed) > kMostAsideShare * static_cast<float>(all)) return true;
-  if (is_lasting_jam && aside + passed_once == 0) return false;
-  if (halts == Corridors::kNever || held < kRankCars || speed_m_s() > Spell::kRankSpeed) return false;
-  const float slot_m = length_m / static_cast<float>(held);
-  return slot_m > kShortestCarM && slot_m < kLongestSlotM;
+  return static_cast<float>(passed) > kMostAsideShare * static_cast<float>(all);
 }
 
 // What cars have lost on one cell.
@@ -214,8 +209,7 @@ void add_trail(const Trace& trace, std::span<const CellDelay> cells, std::span<L
 
 }  // namespace
 
-Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const Trace> traces, float weight_beside,
-               bool is_lasting_jam)
+Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const Trace> traces, float weight_beside)
     : traces_(traces) {
   const Trace& head = *std::ranges::max_element(traces, {}, &Trace::to_m);
   head_m_ = head.to_m;
@@ -228,6 +222,12 @@ Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const
     left_from_inside += trace.is_last && has_got_through(trace) && trace.to_m < head_m_ - kHeadM;
   }
 
+  has_free_lane_ = head_m_ - tail_m_ < kShortLaneM && std::ranges::all_of(
+                                                          traces,
+                                                          [&](const Trace& trace) {
+                                                            return spells.is_often_passed(trace.mark->index) &&
+                                                                   spells.gate(trace.mark->index).overtaking != 0;
+                                                          });
   const uint32_t behind =
       corridors.segment_at(head.mark->index, head_m_ - kPastLightErrors * static_cast<float>(head.spell->error_m));
   const bool is_at_lights =
@@ -251,8 +251,7 @@ Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const
   }
   has_outflow_ = cars.through != 0;
   const bool has_dissolved = cars.held == 0 && (left_from_inside >= 2 || outflow_age_s > kFreshOutflowS);
-  is_proven_ = has_outflow_ && !has_dissolved &&
-               !cars.is_rank(head_m_ - tail_m_, corridors[head.mark->index].halts, is_lasting_jam);
+  is_proven_ = has_outflow_ && !has_dissolved && !cars.is_rank();
 }
 
 void Bounds::apply(std::span<CellDelay> cells) const {
@@ -284,7 +283,8 @@ void Bounds::limit_by_age(std::span<CellDelay> cells) const {
   const auto crawl_s = [](const CellDelay& cell) { return std::min(cell.lost_s, kCrawlSPerM * cell.length_m); };
   float beyond_s = 0.01F;
   for (const CellDelay& cell : cells) beyond_s += cell.lost_s - crawl_s(cell);
-  const float kept = std::min(std::max(kNewQueueS, longest_s_) / beyond_s, 1.F);
+  const float queues = std::max((head_m_ - tail_m_) / kLongQueueM, 1.F);
+  const float kept = std::min(queues * std::max(kNewQueueS, longest_s_) / beyond_s, 1.F);
   for (CellDelay& cell : cells) cell.lost_s = std::lerp(crawl_s(cell), cell.lost_s, kept);
 }
 

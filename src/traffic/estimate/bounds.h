@@ -21,12 +21,12 @@ struct CellDelay {
 // The bounds of one queue. Borrows the traces.
 class Bounds {
  public:
-  // `is_lasting_jam` is whether the estimates have had a jam there for a minute.
-  Bounds(const Corridors& corridors, const Spells& spells, std::span<const Trace> traces, float weight_beside,
-         bool is_lasting_jam);
+  Bounds(const Corridors& corridors, const Spells& spells, std::span<const Trace> traces, float weight_beside);
 
   // Whether its cars have done nothing that they would not do at a kerb or a red light.
   bool only_waits() const { return only_waits_; }
+  // Whether it is short, and others keep getting past its cars.
+  bool has_free_lane() const { return has_free_lane_; }
   // Whether cars have lately queued through it, and it is no rank.
   bool is_proven() const { return is_proven_; }
 
@@ -52,6 +52,7 @@ class Bounds {
   float longest_s_ = 0;
   bool may_be_red_light_ = false;
   bool only_waits_ = false;
+  bool has_free_lane_ = false;
   bool has_outflow_ = false;
   bool is_proven_ = false;
 };

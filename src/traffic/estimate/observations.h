@@ -65,9 +65,9 @@ struct Hold {
   bool is_off_road = false;
   // Whether it has driven so far like that, that the road may not be where the map has it.
   bool drove_off_road = false;
-  // These are as in a Leg.
+  // Whether only a repeated place shows it, with no speed, or with that of a wait at lights.
   bool is_repeat = false;
-  bool may_be_on_ramp = false;
+  // As in a Leg.
   float left_m = 0;
 };
 

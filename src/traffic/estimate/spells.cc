@@ -44,8 +44,8 @@ constexpr float kOvertakenShare = 0.62F;
 // A spell that weighs less when it ends was an ordinary stop.
 constexpr float kOrdinaryWeight = 0.55F;
 
-// A slow car that may be on a ramp is, if another has driven along the motorway within this time.
-constexpr int32_t kMotorwayFlowsS = 90;
+// A passer has kept to its road's line if it was this near on average.
+constexpr float kOnLineM = 8;
 
 // A track that repeats a spell may report it up to this much later.
 constexpr int32_t kRepeatSlackS = 8;
@@ -118,7 +118,8 @@ Spells::Entry* Spells::find(uint32_t& key, int32_t time) {
 }
 
 std::vector<Passage> Spells::add(const Observations& observations) {
-  gates_.for_each_on(segments_, observations.passes, [this](const Pass& pass, uint32_t) {
+  gates_.for_each_on(segments_, observations.passes, [this](const Pass& pass, uint32_t index) {
+    if (pass.is_certain) gates_.edit(index).is_line_driven = std::abs(pass.left_m) < kOnLineM;
     const Crossing crossing = crossing_of(pass);
     if (pass.is_on_highway && corridors_[crossing.index].halts == Corridors::kNever &&
         ramps_.ramp_beside(pass.segment).valid()) {
@@ -239,8 +240,9 @@ bool Spells::has_gained_ground(const Spell& spell, const Hold& hold) const {
 
 bool Spells::is_off_road(const Hold& hold, int32_t time) const {
   const uint32_t index = segments_.index_of(hold.segment);
-  if (hold.is_off_road && !hold.drove_off_road) return true;
-  return hold.may_be_on_ramp && gates_[index].passers[0].entered > time - kMotorwayFlowsS;
+  const Gate& gate = gates_[index];
+  const bool was_line_driven = gate.is_line_driven && gate.passers[0].entered > time - Spell::kStandsS;
+  return hold.is_off_road && (!hold.drove_off_road || (was_line_driven && !have_passers_ceased(index)));
 }
 
 void Spells::extend(Entry& entry, const Hold& hold) {

@@ -45,6 +45,7 @@ void count(const Gate::Passer& passer, Gate& gate) {
   gate.just_now += faded(age_s * (1 / kJustNowS));
   gate.lately += faded(age_s * (1 / kLatelyS));
   gate.earlier += 1;
+  if (gate.overtaking != 0) --gate.overtaking;
 }
 
 }  // namespace

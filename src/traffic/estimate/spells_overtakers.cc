@@ -62,6 +62,7 @@ void Spells::count_overtakers(Spell& spell) {
       if (spell.overtakers++ != 0) spell.overtaking_s += passer.entered - spell.overtaken;
       spell.overtaker = passer.driver;
       spell.overtaken = passer.entered;
+      if (spell.outruns_a_rank()) gates_.edit(mark.index).overtaking = Gate::kOvertakingPassers;
     }
   }
   if (has_lane_filled(spell)) forget_overtakers(spell);

@@ -126,6 +126,7 @@ void HoldMeter::add(const PieceGraph& graph, const Leg& leg, uint32_t driver, Ob
   hold.segment = piece.segment;
   hold.to_head_m = graph.to_head_m(leg.path.to);
   hold.driver = driver;
+  hold.is_repeat = leg.is_repeat() && (leg.to_m_s < 0 || graph.map().segment(piece.segment).has(map::Segment::kSignal));
   out.held.emplace_back(hold);
 }
 
@@ -290,8 +291,6 @@ Hold HoldMeter::report(const Leg& leg) {
           .is_blind = is_blind(leg),
           .is_off_road = leg.is_off_road,
           .drove_off_road = off_road_m_ >= kMisplacedRoadM,
-          .is_repeat = leg.is_repeat(),
-          .may_be_on_ramp = leg.may_be_on_ramp,
           .left_m = leg.left_m};
 }
 

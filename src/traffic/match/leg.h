@@ -36,8 +36,6 @@ struct Leg : match::Move {
   bool is_first = false;
   // Whether it ends further from the road than GPS error explains.
   bool is_off_road = false;
-  // Whether a slow car on a motorway may instead be on a ramp beside it.
-  bool may_be_on_ramp = false;
 };
 
 }  // namespace kestrel::traffic

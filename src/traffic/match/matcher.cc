@@ -26,9 +26,6 @@ constexpr float kDrivenErrors = 4;
 constexpr float kOffRoadM = 24;
 constexpr float kOffRoadErrors = 4;
 
-// It may be on a ramp if that is no less likely than this.
-constexpr float kRampDoubtCost = 4;
-
 // A car may halt before its next fix is due if it is this slow, and has lost so much of its speed or is held up.
 constexpr float kHaltingSpeed = 10;
 constexpr float kHaltingShare = 0.8F;
@@ -60,16 +57,6 @@ float left_of(const PieceGraph& graph, Spot spot, const match::Frame& frame) {
   return frame.to_metres(piece.start).dot({piece.direction().y, -piece.direction().x});
 }
 
-// A queue on a ramp lies within GPS error of the motorway beside it.
-bool may_be_on_ramp(const PieceGraph& graph, std::span<const match::Hypothesis> hypotheses) {
-  const auto is_on_ramp = [&](const match::Hypothesis& one) {
-    return graph.map().segment(graph[one.spot.piece].segment).has(map::Segment::kLink);
-  };
-  return graph[hypotheses[0].spot.piece].road_class == map::RoadClass::kMotorway && !is_on_ramp(hypotheses[0]) &&
-         std::ranges::any_of(
-             hypotheses, [&](const match::Hypothesis& one) { return one.cost < kRampDoubtCost && is_on_ramp(one); });
-}
-
 // Without its ages.
 Leg leg_of(const PieceGraph& graph, const Track& track, const match::Move& move) {
   const float off_road_m = std::max(kOffRoadM, kOffRoadErrors * track.trace.receiver().claimed_m());
@@ -79,7 +66,6 @@ Leg leg_of(const PieceGraph& graph, const Track& track, const match::Move& move)
   leg.lately_m_s = track.trace.motion().speed_m_s();
   leg.left_m = left_of(graph, track.spot(), move.frame);
   leg.is_off_road = lies_beyond(graph, track.spot(), move.frame, off_road_m);
-  leg.may_be_on_ramp = track.holds.is_in_spell() && may_be_on_ramp(graph, track.trace.hypotheses());
   return leg;
 }
 
