@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "query/glance.h"
+
 namespace kestrel::query {
 namespace {
 
@@ -15,6 +17,12 @@ constexpr size_t kFewPlainCalls = 512;
 constexpr size_t kShortLine = 256;
 // So a channel's rest is at its longest when the line is, in an overload.
 constexpr int kRestToWait = 2;
+// However long the line is.
+constexpr Duration kLeastRest = 50ms;
+// A prompt line that never empties means that its pools are queueing. So it slowly loses connections until it does.
+constexpr size_t kMostPromptCalls = 128;
+constexpr Duration kLongestPromptSpell = 20ms;
+constexpr int kPromptCallsForABenching = 64;
 
 template <typename T>
 T take_first(std::deque<T>& line) {
@@ -42,26 +50,54 @@ tl::unexpected<Error> overloaded() {
 
 Result<Instant> CallQueue::admit(net::Session& caller, Urgency urgency, Instant deadline) {
   const Instant now = loop_.now();
+  const bool has_room = note_arrival(caller, urgency, deadline, now);
+  if (now >= deadline) return expired();
+  return has_room ? Result<Instant>{now} : overloaded();
+}
+
+bool CallQueue::note_arrival(net::Session& caller, Urgency urgency, Instant deadline, Instant now) {
   if (!is_in_turn_) start_turn(now);
   has_unsent_matching_ |= urgency == Urgency::kMatching;
   ++round_.calls;
   matching_in_turn_ += urgency == Urgency::kMatching ? 1 : 0;
   net::Restraints& restraints = caller.restraints;
-  restraints.yields = urgency != Urgency::kMatching && caller.carries_one_call_at_a_time();
+  restraints.yields = urgency != Urgency::kMatching && !caller.multiplexed.load(std::memory_order_relaxed);
   restraints.is_among_too_many = plain_.size() > kEnoughPlainCalls;
-  if (now >= deadline) return expired();
   const bool has_room = has_room_for(caller, urgency, now);
   if (caller.is_http2 && urgency == Urgency::kMatching) channels_.note_matching(restraints, now);
-  if (caller.is_http2 && urgency == Urgency::kOrdinary) hold_back(restraints, !has_room, deadline, now);
-  return has_room ? Result<Instant>{now} : overloaded();
+  if (caller.is_http2 && urgency == Urgency::kOrdinary) hold_back(caller, !has_room, deadline, now);
+  return has_room;
 }
 
-void CallQueue::hold_back(net::Restraints& channel, bool is_refused, Instant deadline, Instant now) {
-  channels_.note_trip(channel, now);
-  const Duration rest = kRestToWait * (wait_ - client::Shedder::kShortWait);
-  if (rest > 0s && channel.rests_until <= turn_start_) {
-    channels_.begin_rest(channel, std::min({rest, kLongestWait - wait_in(sharing_, now), (deadline - now) / 3}), now);
+const net::Response* CallQueue::turn_away(net::Session& channel, const net::Request& request) {
+  static const net::Response refusal = net::error_response(overloaded().value());
+  if (has_room_to_share() || !is_surely_no_matching_call(request)) return nullptr;
+  note_arrival(channel, Urgency::kOrdinary, Instant::max(), loop_.now());
+  return &refusal;
+}
+
+CallQueue::Line& CallQueue::line_for(net::Session& caller, Instant now) {
+  if (!caller.carries_one_call_at_a_time()) return sharing_;
+  bool& is_benched = caller.restraints.is_benched;
+  is_benched &= shedder_.is_overloaded();
+  if (!shedder_.is_overloaded() || is_benched) return plain_;
+  if (prompt_.empty()) prompt_since_ = now;
+  const bool is_lasting = now - prompt_since_ > kLongestPromptSpell;
+  is_benched =
+      prompt_.size() >= kMostPromptCalls || (is_lasting && ++lasting_prompt_calls_ % kPromptCallsForABenching == 0);
+  return is_benched ? plain_ : prompt_;
+}
+
+void CallQueue::hold_back(net::Session& caller, bool is_refused, Instant deadline, Instant now) {
+  net::Restraints& channel = caller.restraints;
+  if (!channel.turn_away) {
+    channel.turn_away = [this, &caller](const net::Request& request) { return turn_away(caller, request); };
   }
+  channels_.note_trip(channel, now);
+  Duration rest = std::min(kRestToWait * (wait_ - client::Shedder::kShortWait), (deadline - now) / 3);
+  // After a stall, the calls that gather must still get through the line in time.
+  if (!shedder_.is_overloaded()) rest = std::min(rest, kLongestWait + kLeastRest - wait_in(sharing_, now));
+  if (rest > 0s && channel.rests_until <= turn_start_) channels_.begin_rest(channel, rest, now);
   if (!is_refused) return;
   const bool had_shut_some = channels_.has_shut_some();
   channels_.note_refusal(channel, now);
@@ -83,11 +119,14 @@ void CallQueue::note_wait(Duration wait, Instant now) {
   shedder_.note_wait(channels_.has_shut_some() ? std::max(wait, client::Shedder::kShortWait) : wait, now);
 }
 
+bool CallQueue::has_room_to_share() const {
+  return sharing_.size() < kShortLine || shedder_.has_room_behind(sharing_.size());
+}
+
 bool CallQueue::has_room_for(const net::Session& caller, Urgency urgency, Instant now) const {
   if (urgency == Urgency::kBulk) return !shedder_.is_overloaded();
   if (urgency == Urgency::kOrdinary) {
-    return caller.carries_one_call_at_a_time() || sharing_.size() < kShortLine ||
-           shedder_.has_room_behind(sharing_.size());
+    return caller.carries_one_call_at_a_time() || has_room_to_share();
   }
   if (matching_in_turn_ <= kFewMatchingCalls) return true;
   // Too many matching calls make each turn longer than the last. After a stall the turns get shorter.
@@ -101,19 +140,25 @@ bool CallQueue::is_plain_refusal_due(Instant now) const {
   return plain_.size() > kMostPlainCalls || wait_in(plain_, now) > (may_be_early ? kEarlyRefusalAfter : kLongestWait);
 }
 
-// In an overload the two lines take turns. A plain call has then spent most of its time in its caller's pool, so only a
-// prompt answer is of use.
+// In an overload the two kinds take turns. A benched call has spent most of its time in its caller's pool, so only the
+// newest is of use.
 CallQueue::Waiting CallQueue::take_next(Instant now) {
   const bool is_overloaded = shedder_.is_overloaded();
-  const bool prefers_plain = is_overloaded ? !took_plain_last_ : wait_in(plain_, now) > wait_in(sharing_, now);
-  took_plain_last_ = sharing_.empty() || (prefers_plain && !plain_.empty());
+  const bool prefers_plain = is_overloaded
+                                 ? !took_plain_last_
+                                 : std::max(wait_in(plain_, now), wait_in(prompt_, now)) > wait_in(sharing_, now);
+  took_plain_last_ = sharing_.empty() || (prefers_plain && has_plain_calls());
   if (!took_plain_last_) return take_first(sharing_);
-  return is_overloaded ? take_last(plain_) : take_first(plain_);
+  if (!prompt_.empty()) return take_first(prompt_);
+  if (!is_overloaded) return take_first(plain_);
+  plain_.back().caller->is_benched = false;
+  return take_last(plain_);
 }
 
 void CallQueue::end_one_call(Instant now) {
   if (is_plain_refusal_due(now)) {
     answers_since_refusal_ = 0;
+    plain_.front().caller->is_benched = true;
     return take_first(plain_).work(overloaded());
   }
   const Waiting call = take_next(now);
@@ -169,7 +214,7 @@ Duration CallQueue::slice_length(Instant now) {
 }
 
 void CallQueue::send_if_due(Instant now) {
-  const Duration wait = plain_.empty() ? wait_in(sharing_, now) : 0s;
+  const Duration wait = has_plain_calls() ? 0s : wait_in(sharing_, now);
   loop_.hold_writes(!is_empty());
   if (!std::exchange(has_unsent_matching_, false) && now - last_sent_ < std::min(wait / kHoldsInAWait, kLongestHold)) {
     return;

@@ -23,7 +23,8 @@ using client::Urgency;
 // how the excess is kept away depends on the caller (journal/overload.md):
 // - The library slows down by itself. It is refused at once.
 // - HTTP/2 connections rest, and are shut. See Channels.
-// - Of plain HTTP/1.1 calls the newest go first. The others are refused late, since their connections bring no more
+// - As many plain HTTP/1.1 connections as keep the loop busy are answered promptly, so that their pools have no queue
+//   in which calls grow stale. The others are benched. Their calls are refused late, since they bring no more
 //   meanwhile, but before their callers give up and connect again. Pools that would open ever more connections get
 //   none.
 // So a connection that brings only matching calls is never held up.
@@ -54,18 +55,20 @@ class CallQueue {
 
   explicit CallQueue(net::Loop& loop) : loop_(loop) {}
 
-  // Calls `work` once, now or later. It is for a bulk call's work to move to another thread.
+  // Calls `work` once, now or later, and the caller must last until then. It is for a bulk call's work to move to
+  // another thread.
   template <typename F>
   void add(net::Session& caller, Urgency urgency, Instant deadline, F work) {
     const Result<Instant> now = admit(caller, urgency, deadline);
     if (!now || urgency != Urgency::kOrdinary || (is_empty() && *now - turn_start_ < kSlice)) return work(now);
-    (caller.carries_one_call_at_a_time() ? plain_ : sharing_).push_back({*now, deadline, std::move(work)});
+    line_for(caller, *now).push_back({*now, deadline, &caller.restraints, std::move(work)});
   }
 
  private:
   struct Waiting {
     Instant since;
     Instant deadline;
+    net::Restraints* caller;
     Work work;
   };
   // The oldest is first.
@@ -78,11 +81,17 @@ class CallQueue {
   };
 
   Result<Instant> admit(net::Session& caller, Urgency urgency, Instant deadline);
-  void hold_back(net::Restraints& channel, bool is_refused, Instant deadline, Instant now);
+  // Returns whether there is room for the call.
+  bool note_arrival(net::Session& caller, Urgency urgency, Instant deadline, Instant now);
+  const net::Response* turn_away(net::Session& channel, const net::Request& request);
+  Line& line_for(net::Session& caller, Instant now);
+  void hold_back(net::Session& caller, bool is_refused, Instant deadline, Instant now);
   void review_channels();
   void note_wait(Duration wait, Instant now);
   bool has_room_for(const net::Session& caller, Urgency urgency, Instant now) const;
-  bool is_empty() const { return sharing_.empty() && plain_.empty(); }
+  bool is_empty() const { return sharing_.empty() && !has_plain_calls(); }
+  bool has_plain_calls() const { return !plain_.empty() || !prompt_.empty(); }
+  bool has_room_to_share() const;
   static Duration wait_in(const Line& line, Instant now) { return line.empty() ? 0s : now - line.front().since; }
   Duration oldest_wait(Instant now) const { return std::max(wait_in(sharing_, now), wait_in(plain_, now)); }
   bool is_plain_refusal_due(Instant now) const;
@@ -99,6 +108,10 @@ class CallQueue {
   // Trips and routes from connections that carry many calls at a time, and from the others.
   Line sharing_;
   Line plain_;
+  // In an overload, the plain calls of connections that are not benched.
+  Line prompt_;
+  Instant prompt_since_;
+  int64_t lasting_prompt_calls_ = 0;
   bool took_plain_last_ = false;
   int64_t answers_since_refusal_ = 0;
   net::Channels channels_;

@@ -27,8 +27,29 @@ constexpr Duration kWatchPeriod = 250ms;
 // One byte can repeat a field of 4 KiB. A stranger's headers may take this many times its bytes, after a start.
 constexpr size_t kMostHeaderGrowth = 32;
 constexpr size_t kFirstHeaderBytes = size_t{256} << 10;
+// About as many trips as malloc keeps free blocks of one size.
+constexpr size_t kPieceBytes = 512;
 
 int32_t id_of(const Ticket& ticket) { return static_cast<int32_t>(ticket.call); }
+
+// In an overload nearly every failure is the same as the last.
+const Headers& trailers_of(const Response& failed, std::optional<uint64_t> timeout_ms) {
+  thread_local struct {
+    Response failed;
+    Error error;
+    std::optional<std::chrono::milliseconds> wait;
+    Headers trailers;
+  } last;
+  if (failed.status != last.failed.status || failed.body != last.failed.body ||
+      failed.headers.text() != last.failed.headers.text()) {
+    last = {failed, error_in(failed)};
+  }
+  const auto wait = timeout_ms ? grpc::pushback(last.error.retry_after, *timeout_ms) : last.error.retry_after;
+  if (std::exchange(last.wait, wait) != wait) {
+    last.trailers = grpc::trailers_of({last.error.code, last.error.message, wait, last.error.details});
+  }
+  return last.trailers;
+}
 
 }  // namespace
 
@@ -40,8 +61,13 @@ Http2Server::Http2Server(ServerConnection& connection)
 
 size_t Http2Server::on_bytes(std::string_view bytes) {
   if (bytes.empty()) return 0;
-  unframed_bytes_ += bytes.size();
-  if (const Result<> received = session_.receive(bytes); !received) connection_.close(received.error().message);
+  for (size_t at = 0; at < bytes.size() && !connection_.is_closed(); at += kPieceBytes) {
+    const std::string_view piece = bytes.substr(at, kPieceBytes);
+    unframed_bytes_ += piece.size();
+    if (const Result<> received = session_.receive(piece); !received) connection_.close(received.error().message);
+    // Their streams end with that, and the next calls get memory that is still in the cache.
+    if (std::exchange(has_turned_away_, false) && !connection_.is_closed()) session_.send(connection_.outbox());
+  }
   if (session_.wants_to_send()) connection_.write_soon();
   return bytes.size();
 }
@@ -231,6 +257,15 @@ void Http2Server::on_data(int32_t id, std::string_view bytes) {
   if (!fits) refuse(*stream, error_response(fits.error()));
 }
 
+bool Http2Server::turn_away(Stream& stream) {
+  const auto& ask = connection_.restraints().turn_away;
+  const bool is_readable_query = stream.ticket.granted == Access::kQuery && !stream.ticket.is_compressed;
+  const Response* refusal = ask && is_readable_query ? ask(stream.request) : nullptr;
+  if (refusal == nullptr) return false;
+  refuse(stream, *refusal);
+  return has_turned_away_ = true;
+}
+
 void Http2Server::take_request(Stream& stream) {
   if (stream.grpc_type) {
     const size_t limit = stream.ticket.granted == Access::kOpen ? kLargestOpenBodyBytes : stream.ticket.max_body_bytes;
@@ -238,6 +273,7 @@ void Http2Server::take_request(Stream& stream) {
     if (!whole) return refuse(stream, error_response(whole.error()));
     if (stream.request.target == kHealthWatchPath) return start_watching(stream);
   }
+  if (turn_away(stream)) return;
   hold_input(stream, 0);
   stream.stage = Stage::kHandler;
   connection_.dispatch(stream.ticket, std::move(stream.request));
@@ -273,7 +309,7 @@ void Http2Server::write(const Ticket& ticket, Response response) {
   } else if (response.status == 200) {
     write_grpc(*stream, response);
   } else {
-    write_grpc_error(*stream, error_in(response));
+    write_grpc_error(*stream, response);
   }
   stream->last_moved = connection_.loop().now();
   stream->output_bytes = kStreamBytes + stream->response.bytes.size();
@@ -303,9 +339,8 @@ void Http2Server::write_grpc(Stream& stream, const Response& response) {
 }
 
 // As trailers alone, since a gRPC client retries only a call that has had no header.
-void Http2Server::write_grpc_error(Stream& stream, Error error) {
-  if (stream.grpc_timeout_ms) error.retry_after = grpc::pushback(error.retry_after, *stream.grpc_timeout_ms);
-  const Headers trailers = grpc::trailers_of(error);
+void Http2Server::write_grpc_error(Stream& stream, const Response& failed) {
+  const Headers& trailers = trailers_of(failed, stream.grpc_timeout_ms);
   http2::Fields fields;
   if (stream.has_response_header) {
     fields.add_all(trailers);

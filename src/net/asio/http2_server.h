@@ -76,12 +76,13 @@ class Http2Server final : public Protocol, private http2::Events {
   void take_header(Stream& stream);
   static Result<> check_body_size(const Stream& stream, size_t size);
   void take_request(Stream& stream);
+  bool turn_away(Stream& stream);
   Result<> hold_input(Stream& stream, size_t bytes);
   void refuse(Stream& stream, Response refusal);
 
   void write_plain(Stream& stream, const Response& response);
   void write_grpc(Stream& stream, const Response& response);
-  void write_grpc_error(Stream& stream, Error error);
+  void write_grpc_error(Stream& stream, const Response& failed);
   void submit(Stream& stream, const http2::Fields& fields, bool has_body);
   void start_watching(Stream& stream);
   void watch_health(int32_t id);
@@ -104,6 +105,8 @@ class Http2Server final : public Protocol, private http2::Events {
   // When a stream was reset with the connection's window shut, if that has not opened since.
   std::optional<Instant> window_doubted_at_;
   bool is_shut_ = false;
+  // A call was turned away in the piece being read.
+  bool has_turned_away_ = false;
   Farewell farewell_ = Farewell::kNone;
   http2::Session session_;
 };

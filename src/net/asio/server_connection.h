@@ -36,6 +36,7 @@ class ServerConnection final : public Wire {
   bool is_beyond_limit() const { return beyond_limit_; }
   bool is_stranger() const { return memory_.is_stranger(); }
   bool is_multiplexed() const { return session_->multiplexed; }
+  const Restraints& restraints() const { return session_->restraints; }
   bool is_closing() const { return closing_; }
   bool wants_bytes() const override;
   // Whether the caller leaves answers unread while the node is short of room for them.

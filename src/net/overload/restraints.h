@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "base/callback.h"
-#include "base/clock.h"
+#include "net/http.h"
 
 namespace kestrel::net {
 
@@ -23,8 +23,12 @@ struct Restraints {
   bool yields = false;
   // Its loop has all the plain HTTP/1.1 callers that it can use, so new ones should stay in the lobby.
   bool is_among_too_many = false;
+  // In an overload, its plain calls are answered only when no others wait.
+  bool is_benched = false;
 
   // The rest is for HTTP/2.
+  // If set, it is asked before a query is decoded, and gives its refusal or null.
+  Callback<const Response*(const Request&)> turn_away;
   bool has_brought_trips = false;
   bool has_brought_matching = false;
   // Set by the connection. Allows its caller no new stream until the result is called, which is safe once the
