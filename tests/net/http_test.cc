@@ -197,7 +197,7 @@ TEST_F(HttpTest, InflatesACompressedRequestWithinTheLimitOnBodies) {
     return post(packed.body, "Content-Encoding: gzip\r\n");
   };
   EXPECT_THAT(answer_to(gzipped_call(50'000)), EndsWith(kOne));
-  EXPECT_THAT(answer_to(gzipped_call(17'000'000) + post(kOne)), AllOf(HasSubstr("over the limit"), EndsWith(kOne)));
+  EXPECT_THAT(answer_to(gzipped_call(200'000) + post(kOne)), AllOf(HasSubstr("inflates to over"), EndsWith(kOne)));
 }
 
 TEST_F(HttpTest, CompressesALargeAnswerFromAnotherThreadForACallerThatAcceptsGzip) {
