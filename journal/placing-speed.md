@@ -62,3 +62,11 @@ price is that a hint of another map leaves the point with neither. `verify` take
 
 Hints are not signed. A key would have to be shared by all nodes and change with the secret, and a caller who can make up a hint can as well
 make up coordinates. Closures apply afterwards in either case. `RandomHints.*` sends 36,000 routes with made-up hints that have the right checksum.
+
+## The whole call
+
+The aims were 0.6 of 0.8.0's CPU for a matching call, and 0.35 with hints in a batch. Placing alone cannot reach them: by the figures above it
+saves about 11 µs of 95, or 26 with hints, and the search takes 37.
+
+Six pairs of runs each compared a node's answering threads with 0.8.0's, on the 2 M map with no probes. They gave 0.70 to 1.08, and 0.45 to 0.83 with
+hints in batches of 8. The load average was 80 to 140 on 32 cores, and 0.8.0 itself took 86 to 120 µs, so they show little but that neither aim was met.
