@@ -1,8 +1,11 @@
 #include "ingest/owner/sealer.h"
 
+#include <tbb/task_arena.h>
+
 #include <future>
 
 #include "base/hash.h"
+#include "base/memory.h"
 #include "ingest/owner/checkpoint_format.h"
 #include "ingest/owner/evidence_format.h"
 #include "snapshot/format.h"
@@ -11,6 +14,8 @@ namespace kestrel::ingest {
 namespace {
 
 constexpr size_t kMostKeptSpeeds = 4;
+// A smaller region's border takes under 40 ms, and threads that are woken for it spin for longer than they work.
+constexpr size_t kSegmentsWorthThreads = 600'000;
 
 store::BlobHash add_blob(std::string blob, auto& blobs) {
   const store::BlobHash hash = hash64(blob);
@@ -91,6 +96,13 @@ Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const sna
   seal.set_border(is_same ? previous.border() : add_blob(border_of(speeds, waits), blobs));
   if (checking.valid()) checking.get();
   name_checkpoint(seal, blobs);
+  // The overlay would be most of the memory of a region in which nothing happens.
+  if (layout_ && is_same && overrides.empty() && seal.fixes_unix_ms() == 0 &&
+      std::ranges::none_of(evidence, std::identity{})) {
+    layout_.reset();
+    costs_.reset();
+    release_free_memory();
+  }
 
   for (const store::BlobHash stored : snapshot::blobs_for_answers(previous)) blobs.erase(stored);
   for (const store::BlobHash stored : snapshot::blobs_for_owners(previous)) blobs.erase(stored);
@@ -145,8 +157,11 @@ std::string Sealer::border_of(const std::vector<map::Speed>& speeds, const std::
   } else if (layout_->barriers() != keeper_.barriers()) {
     layout_ = std::make_shared<const overlay::RegionLayout>(*layout_, keeper_.barriers());
   }
-  costs_ = overlay::customize(layout_, speeds, waits, std::move(costs_));
-  return overlay::border_costs(*costs_).to_bytes();
+  const auto update = [&] {
+    costs_ = overlay::customize(layout_, speeds, waits, std::move(costs_));
+    return overlay::border_costs(*costs_).to_bytes();
+  };
+  return speeds.size() < kSegmentsWorthThreads ? tbb::task_arena{1}.execute(update) : update();
 }
 
 }  // namespace kestrel::ingest
