@@ -115,11 +115,12 @@ std::optional<map::Position> CarryOver::carry(map::Position position, const Succ
 void CarryOver::carry(Spell spell, IdRange<SegmentId> source) {
   for (const Spell::Mark& mark : std::exchange(spell.marks, {})) {
     const SegmentId id = source[mark.index];
-    const Successors onto = successors(id);
+    Successors onto = successors_in_any_region(id);
+    std::erase_if(onto, [this](const auto& successor) { return !watched_.contains(successor.first); });
     for (const uint16_t offset : {mark.from, mark.to}) {
       const std::optional<map::Position> found = carry({id, offset}, onto);
       if (!found) continue;
-      const uint32_t index = segments_.index_of(found->segment);
+      const uint32_t index = watched_.index_of(found->segment);
       if (spell.marks.empty() || spell.marks.back().index != index)
         spell.marks.push_back({index, found->offset, found->offset, mark.since, mark.until});
       Spell::Mark& last = spell.marks.back();
@@ -127,7 +128,9 @@ void CarryOver::carry(Spell spell, IdRange<SegmentId> source) {
       last.until = mark.until;
     }
   }
-  if (!spell.marks.empty()) keep(std::move(spell));
+  if (spell.marks.empty()) return;
+  watched_.drop_marks_on_rim(spell);
+  keep(std::move(spell));
 }
 
 // A driver who is held up at a border has a spell on either side. Of a driver's spells, the latest comes first.

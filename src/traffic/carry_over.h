@@ -15,6 +15,7 @@
 
 #include "map/map.h"
 #include "map/mixed_speed.h"
+#include "traffic/estimate/watched_segments.h"
 #include "traffic/estimate/zones.h"
 #include "traffic/region_traffic.h"
 
@@ -69,6 +70,7 @@ class CarryOver {
   map::Map to_;
   RegionId region_;
   IdRange<SegmentId> segments_;
+  WatchedSegments watched_{to_, region_};
   std::vector<Known> known_;
   // By row, column and group.
   std::map<std::tuple<int32_t, int32_t, uint32_t>, Lasting> lasting_;

@@ -114,9 +114,7 @@ void Jams::summarize(std::span<const Vanished> silent, Estimate& out) const {
   const auto is_on_rim = [this](const auto& one) { return !segments_.is_own(one.index); };
   std::erase_if(out.gates, is_on_rim);
   std::erase_if(out.awaited, is_on_rim);
-  std::erase_if(out.spells,
-                [&](const Spell& one) { return !one.marks.empty() && std::ranges::all_of(one.marks, is_on_rim); });
-  for (Spell& one : out.spells) one.marks.erase(std::ranges::remove_if(one.marks, is_on_rim).begin(), one.marks.end());
+  for (Spell& spell : out.spells) segments_.drop_marks_on_rim(spell);
 }
 
 std::vector<Jams::Jammed> Jams::judge_queues(Threads& threads) const {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "match/piece_graph.h"
+#include "traffic/spell.h"
 
 namespace kestrel::traffic {
 
@@ -24,6 +25,13 @@ class WatchedSegments {
     return own_.contains(id) ? own_.index_of(id) : own_.size() + (std::ranges::lower_bound(rim_, id) - rim_.begin());
   }
   SegmentId operator[](uint32_t index) const { return is_own(index) ? own_[index] : rim_[index - own_.size()]; }
+
+  // An Estimate names only the region's own segments. A spell that is left with no mark must stay, or its car would
+  // seem to have overtaken those behind it. Its next fix places it again.
+  void drop_marks_on_rim(Spell& spell) const {
+    const auto on_rim = std::ranges::remove_if(spell.marks, [this](const auto& mark) { return !is_own(mark.index); });
+    spell.marks.erase(on_rim.begin(), on_rim.end());
+  }
 
  private:
   IdRange<SegmentId> own_;
