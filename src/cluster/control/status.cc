@@ -59,7 +59,9 @@ void add_regions(pb::Status& status, const Placement& served, NodesByName& nodes
 void add_node_problems(pb::Status& status, std::span<const std::string> ingest_urls) {
   for (const pb::NodeStatus& one : status.nodes()) {
     const std::string& name = one.node().name();
-    if (!one.alive() && !one.node().draining()) {
+    // An ingest node is missed however it went.
+    const bool has_left = one.node().draining() || (one.report().stopping() && one.node().role() != pb::INGEST);
+    if (!one.alive() && !has_left) {
       status.add_problems(fmt::format("{} has been silent for {} s", name, one.silent_ms() / 1000));
     } else if (one.alive() && !one.report().problem().empty()) {
       status.add_problems(fmt::format("{}: {}", name, one.report().problem()));
