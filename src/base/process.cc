@@ -24,6 +24,12 @@ sigset_t stop_signals() {
   return signals;
 }
 
+// Runs on a thread that does not hold the signals back. It does from now on, and the signal is sent again.
+void pass_on(int number, siginfo_t* /*info*/, void* context) {
+  sigaddset(&static_cast<ucontext_t*>(context)->uc_sigmask, number);
+  kill(getpid(), number);
+}
+
 // Runs between fork and exec, where nothing may allocate.
 [[noreturn]] void become(char* const* argv, int output, pid_t parent) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -90,6 +96,10 @@ const std::optional<std::string>& ChildProcess::ending(Duration patience) {
 StopSignals::StopSignals() {
   const sigset_t signals = stop_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  struct sigaction action = {};
+  action.sa_sigaction = pass_on;
+  action.sa_flags = SA_SIGINFO | SA_RESTART;
+  for (const int number : {SIGINT, SIGTERM}) sigaction(number, &action, nullptr);
 }
 
 bool StopSignals::wait(Duration patience) {

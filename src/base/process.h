@@ -36,7 +36,7 @@ class ChildProcess {
   std::optional<std::string> ending_;
 };
 
-// Holds SIGINT and SIGTERM back, to be waited for. Make it before any other thread starts.
+// Holds SIGINT and SIGTERM back, to be waited for. That also goes for threads that are running already.
 class StopSignals {
  public:
   StopSignals();
