@@ -73,6 +73,7 @@ Trace simulate(Trips& trips, const Options& options, int interval_s, Trouble tro
 
 std::string as_json(const Trace& trace, int interval_s, Trouble trouble) {
   std::vector<std::string> fixes;
+  fixes.reserve(trace.fixes.size());
   for (const match::Fix& fix : trace.fixes)
     fixes.push_back(fmt::format("[{},{},{}]", fix.place.lon(), fix.place.lat(), fix.unix_ms / 1000));
   return fmt::format(R"({{"interval":{},"trouble":"{}","metres":{:.1f},"fixes":[{}]}})", interval_s,

@@ -72,7 +72,7 @@ a device that has never leapt, even if it stops from 43 km/h on the spot. With s
 
 ### At the edge of shut-in streets
 
-These are on Monaco's extract. Points are longitude, latitude and heading.
+These are on Monaco's extract. Points are longitude, latitude and heading. Both are mended, and `NavigatingInMonaco` tests them.
 
 | Closed ways | Call | What happens |
 |---|---|---|

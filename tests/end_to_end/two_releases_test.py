@@ -98,8 +98,12 @@ class TwoReleases(ClusterTest):
         succeed("map", "build", self.osm, "--out", self.folder / "new.map")
         stage = ("map", "stage", self.folder / "new.map", "--url", self.url)
         self.assertIn("first upgrade every node", run(*stage).stderr)
+        with_trail = {"sources": [self.middles[0] | {"trail": self.middles[:1]}], "targets": self.middles[:1]}
+        upgraded = next(node["url"] for node in self.nodes if node["role"] == "query")
+        self.assertIn("finish the upgrade", post(upgraded, "Matrix", with_trail)[1]["message"])
         process = self.upgrade(last)
         wait_for("the level to rise", lambda: self.status()["level"] == 1)
+        wait_for("a trail to count", lambda: post(upgraded, "Matrix", with_trail)[0] == 200)
         succeed(*stage)
         return last, process
 
