@@ -84,4 +84,31 @@ An app that stops sending as its trip ends looks like a phone that reports only 
 cars always lay in line by chance, and made a jam. In a real line no car has passed an earlier one, so each such pass now takes away two of a car's joiners.
 Of 20 drawn drop-offs with a car every 12 s, 13 were slowed by 45 s or more, and by up to 467 s. Now 2 are, by 90 s. The test's limit was set after seeing that.
 
-On running clusters it is reduced and not cured: 7 of 48 such roads were jammed, against 32 before, and the worst still answered 495 s for a trip of 152 s. 0.8.0 gave 153 s.
+On running clusters that only reduced it: 7 of 48 such roads were jammed, against 32 before, and the worst still answered 495 s for a trip of 152 s. 0.8.0 gave 153 s.
+
+That rule counted only the cars that one had passed itself, so the first of three in line by chance escaped it. Now every passed car in the line
+counts against all, and it takes four joiners. Of 200 drawn drop-offs with a car every 5 to 60 s, 70 were jammed, and now none is.
+A standstill of fewer than six silent cars no longer shows.
+
+## A frozen gateway
+
+A gateway that repeats each driver's last place with a new time added up to 1,200 s to a drawn road.
+
+| Option | Verdict |
+|---|---|
+| Disbelieve a car that stops on the spot | Not built. It leaves the slow cars and those at lights, and loses a real halt between sparse fixes |
+| Take every repeat with no speed for silence | Not built. Phones that pin their place are common, and their standstill would need six cars |
+| Drop repeats once the place is starved | Too late: 7 of 10 scenes were still jammed |
+| Drop them once nobody has moved there for 15 s (chosen) | None was, with a car every 3 s. A motorway with one every 6 s still was |
+
+A repeat no longer dates a place. A speed of 0 is believed except at lights, as all of a place's cars may be in one standstill.
+Nothing tells a frozen sender from a standstill while another sender's cars move nearby, until two of those pass.
+
+## Coarse and old places
+
+A leg shorter than GPS jitter counted as standing, and long stands are left out, so a slow car with vague or frequent fixes looked fast.
+Such a leg is now driving if it and the car's recent speed are both over 3 m/s. A passage was also trusted only as far as its last leg, though
+its error is spread over its whole length. Under an `accuracy` of 30 and a speed of 0, a delay of 184 s was answered as 130 to 145 s,
+with the first change as 141 to 155, and with both as 158 to 169. Going by the recent speed alone made stops at a kerb slow their road.
+
+The first place that is heard of a device may already be old, which made its first leg too fast. That leg is dropped if it beats free flow with no speedometer.

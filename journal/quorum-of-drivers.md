@@ -41,9 +41,7 @@ It stands in for each missing day of the week, so a young and an old cluster hav
 with drivers. Otherwise a shift that ends each evening would never be expected.
 
 A large feed that falls after 90 s, and a crowd of 90 s in a new cluster's first minutes, are the same fixes. Both are now
-degraded, and `--usual-drivers` is the way out. A feed that has always been over ten minutes late beside a few prompt cars at
-first looks like another fleet's backfill. Such fixes count only in minutes that had prompt cars too, which tells the two apart
-once the late feed reaches them.
+degraded, and `--usual-drivers` is the way out.
 
 Ticks were first 20 s apart, so a feed with a fix every 4 s had to last about 85 s to be surely usual. With 10 s that is about 75 s,
 for twice the counts in a census. Ticks of 5 s would double them again to gain 5 s.
@@ -77,10 +75,32 @@ of 20 minutes for good.
 | A minute also counts by the usual of ten minutes before | A prompt sender would have to last five minutes longer for its loss to show |
 | Minutes that counted when they passed stay counted | A late sender stays hidden for twice as long |
 | A driver's first batch never outvotes others | The size of batches would change ages, and a fleet that uploads whole trips would never be usual |
-| Fixes over ten minutes late count only once their driver has been received for a minute (chosen) | |
+| Fixes over ten minutes late count only once their driver has been received for a minute | It still added ten minutes, and [degraded a feed of under 22](bugs/traffic-upload-ages-young-feed.md) for days |
 
-Those count only to show a late feed, which one upload is not. It so adds about ten minutes, which a feed of 22 outvotes.
-[A younger feed can still be degraded](bugs/traffic-upload-ages-young-feed.md), which is the safe side.
+### History and late feeds
+
+Fixes over ten minutes late first counted only in minutes that had prompt cars too, and those over 20 not at all. That kept a fleet fresh
+beside another's backfill, but hid a feed that was late from its start. The two are the same fixes, and doubt must degrade, so
+both rules are gone. A fix now counts however late it is, as if at most 18 minutes.
+
+What tells an upload from a late feed is that a second batch follows. So what comes in a driver's first minute, and is over a minute old,
+is history. It stands in for minutes that have no other drivers, by its fullest tick, and never settles. A first late batch then
+counts at once, and an upload does no harm beside a living feed, and none after 22 minutes before a new one. The price is that a backfill
+which runs for minutes degrades a young cluster. Counting drivers only by when they are received would be simpler, but leaves a late
+feed unseen until its second batch.
+
+### Fast clocks
+
+A fix was dated by the earlier of its stamp and its receipt. Under a clock 280 s fast, any that came late or again looked that much younger.
+
+| Option | Why not |
+|---|---|
+| Remember every driver five minutes longer | Stops repeats, but not new fixes that come late, and enlarges every seal |
+| Take each fix that is over five minutes late as five older | Degrades true clocks at half the limit |
+| Keep the most by which a driver's fix has come early, and keep such a driver that much longer (chosen) | |
+
+A fix within 15 s of its stamp clears that lead, or a clock that is put right would age its driver for good. So a delay that grows slowly
+through the lead is taken for that, and a driver who was never prompt has none.
 
 ### Rounded places
 

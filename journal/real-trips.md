@@ -66,7 +66,7 @@ of 0.8.0, and then this one, which also checks devices' speeds against their pos
 
 The misses: an error of at most 0.85 among Porto's short incidents; 8% over twice among Malta's at 15%; at most 10% more time
 lost in both calm worlds at 15%; and 95% shown in nine runs of twelve, as with 0.8.0. No bound can show a jam that the
-model does not find. The model is still fitted to the old judge, so a refit is what to try next.
+model does not find. [A refit](#refitting) did not mend that.
 
 ## Which rules stay
 
@@ -86,3 +86,55 @@ runs on seed 1, which none was tuned on.
 We deleted the rule for ramp queues on these means, and put it back. All of its gain is among Porto's short incidents, where
 answers over twice the real time rose from 7.5% to 8.4% without it. The deleted rules have a price that no world shows: in
 drawn scenes, a short creeping kerb lane or a taxi lane 30 m off now adds up to 240 s to a road that others drive freely.
+
+## Each rule by itself
+
+Six runs on seed 4: each world of both maps, half with 5% sending and half with 15%. With all rules the error is 105.8 s, 89.3% of jams show, and
+false jams are 0.116% and 0.037%. Time lost was not measured here. The last column has the drawn scenes that then fail.
+
+| Without | Error, s | Shown, % | Scenes that fail | Verdict |
+|---|---|---|---|---|
+| Doubting a slow car that may be on a ramp | 105.9 | 89.3 | None | Deleted |
+| Taking a long single file for a rank | 105.9 | 89.3 | None | Deleted |
+| Following what cars lost | 101.4 | 89.3 | 19: lasting queues are lost or far too cheap | Stays |
+| Easing off | 104.2 | 89.1 | 8: standing jams drop out | Stays |
+| The wait before standing cars count | 105.3 | 90.5 | 13: kerbs become jams | Stays |
+| The limit on road beyond a queue's cars | 106.3 | 89.5 | 2 | Stays |
+| The limit at red lights; lines of cars on ramps | 105.8 | 89.5; 89.3 | 2 each: false jams | Stay |
+| The floor for plain standstills | 105.8 | 89.3 | 8: a standstill does not show | Stays |
+| Few overtakers; a lane that fills; long lines; passers beside ramps; lanes in tunnels; inherited gaps | 105.8 | 89.3 to 89.4 | 1 or 2 each: a jam does not show | Stay, for the promise |
+| Hasty fading | 105.8 | 89.3 | 1: an old jam stays | Stays |
+
+## Kerb and side lanes
+
+Probes can tell these scenes, so a jam there is a wrong answer. Without memory it could not be mended: asking for two different overtakers among the
+queue's cars left five of six lanes jammed, and asking for none hid a real creep right after ordinary traffic. So a gate notes whether one of its
+last three passers overtook, and whether the last kept to the mapped line. Both fit in its padding, and the score does not move.
+
+## Long queues
+
+Regions now watch a rim beyond their borders, so a long queue is no longer cut into parts with 200 s each. A drawn standstill of 3 km then rose from under
+6 km/h to 7. So the bound is for each 800 m. That length was chosen to restore the scene, as 1,000 m did not quite. With the two deletions it costs 0.6 s of error.
+
+## Refitting
+
+The network was trained on from its weights, on seeds 1 to 3 of both maps, with scripted scenes and our own world. A miss was the judge's: under half of the delay
+or 60 s. Later fits also paid for each second too many. These are the same six runs, and [the patch](../experiments/refit_jams.patch) has the fit.
+
+| Model | Error, s | Most over twice, % | Time lost, s | Shown, % | False where cars stand; elsewhere, % | Scenes that fail |
+|---|---|---|---|---|---|---|
+| As it is (kept) | 105.8 | 8.8 | 48.9 | 89.3 | 0.12; 0.037 | 0 |
+| A: misses cost 4, for 1.4 | 110.8 | 9.9 | | 93.2 | 0.23; 0.061 | 13 |
+| Misses cost 12 | 114.1 | 10.6 | | 93.3 | 0.30; 0.082 | |
+| Misses 2.5, a second too many 0.005 | 102.9 | 8.8 | | 89.7 | 0.22; 0.034 | 7 |
+| B: misses 4, a second 0.02 | 100.6 | 8.0 | 47.9 | 89.7 | 0.21; 0.025 | 9 |
+| B at a twentieth of the rate, with more weight on scenes and ranks | 100.7 | 7.8 | | 87.3 | 0.11; 0.023 | 3 |
+| Half way to A | 107.2 | 9.0 | 48.6 | 92.0 | 0.13; 0.044 | 4 |
+| Half way to B | 102.0 | 8.2 | 48.3 | 90.0 | 0.12; 0.029 | 6 |
+| As it is, with a floor of 80% of what cars lost, for 95% | 103.4 | 8.1 | 48.6 | 89.3 | 0.11; 0.036 | 1 |
+| As it is, at most 1.4 times the cars' pace, for 2 | 100.6 | 7.8 | | 87.3 | 0.11; 0.027 | |
+| Nearly every surveyed cell at its upper bound | 134.2 | 16.0 | | 94.5 | 1.56; 0.288 | |
+
+By the last row, no weights reach 95% within today's bounds, even with ten times the false jams. Surveying lighter queues gave 89.6%, and older ones 89.4%.
+Nearly all misses are moving queues, many with a probe every few minutes. Each fit trades one target for another, and fails drawn scenes:
+B loses a creep of 990 s altogether. So the weights stay. Those scenes are not among the examples, and adding them is what to try next.

@@ -1,7 +1,7 @@
 # A creeping kerb lane or side lane jammed the free road beside it
 
-Status: open again. Most of the fix below was deleted, as it gained nothing [by real trips](../real-trips.md#which-rules-stay). A short kerb lane now adds up to 238 s, and a side lane 195 s,
-where 0.8.0 added under 40. `PlainJams.AKerbLaneWhoseCarsSoonLeaveLeavesItsRoadFree` and `AQueueInALongSideLaneLeavesItsRoadFree` are expected to fail. The rest of this entry is of 0.8.0.
+Status: fixed. The fix below was [deleted](../real-trips.md#which-rules-stay), and a kerb lane then added up to 238 s and a side lane 195 s.
+[Two bytes of a gate](../real-trips.md#kerb-and-side-lanes) now do its work. The rest of this entry is of 0.8.0.
 
 Found by a tester (a model) while trying to break the fixes for
 [rare passers](traffic-rare-passer-erases-queue.md) and [misplaced roads](traffic-road-beside-its-line.md), which caused it.

@@ -1,6 +1,6 @@
 # A new cluster's feed can be mostly lost or late, and pass as fresh
 
-Status: open. Found by a tester (a model) who ran 0.8.0's tests of ages on [the quorum of drivers](../quorum-of-drivers.md). 0.8.0 marked all three.
+Status: open for the first row, and [fixed](../quorum-of-drivers.md#history-and-late-feeds) for the others. Found by a tester (a model) who ran 0.8.0's tests of ages on [the quorum of drivers](../quorum-of-drivers.md). 0.8.0 marked all three.
 
 | Feed | Age given | Right age |
 |---|---|---|
@@ -8,14 +8,10 @@ Status: open. Found by a tester (a model) who ran 0.8.0's tests of ages on [the 
 | 400 cars that are 700 s late from the start, beside 20 prompt ones | 0 s after 11 minutes; right after 790 s | 700 s |
 | A first batch of 60 s that is 200 s late, and then three prompt cars | 3 s, between the first two batches | Over 200 s |
 
-**Why they stay.** The first and the last are, to within a tick of 10 s, a burst of one minute. That must not become usual, as its place would
+**Why the first stays.** It is, to within a tick of 10 s, a burst of one minute. That must not become usual, as its place would
 be degraded for four days. 0.8.0 could afford to guess, since it forgot a fall after five minutes. A loss after 75 s was missed too, while ticks were 20 s apart.
-
-The second has the same fixes as a small fleet beside another's backfill, which must stay fresh (`Uploads.FromBeforeALivingFeedDoesNotAgeIt`).
-0.8.0 told them apart by which sender came first, so the order of two batches decided. By own times they differ only once the late fixes reach a minute
-that had prompt cars. Until then it is as a feed that was mostly lost from its start, which no rule can know.
 
 **Way round.** `--usual-drivers`.
 
-**Tests.** `LateFeed.ThatWasNeverPromptShowsOnceItTellsOfAMinuteWithPromptCars` and the first case of `FirstLateBatch.*` each have an expected failure.
+**Tests.** `AlwaysLateFeed.*` and `FirstLateBatch.*` pass.
 `YoungFeed.ThatFallsToAHundredthAfter75SecondsIsOld` passes.
