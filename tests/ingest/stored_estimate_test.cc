@@ -92,7 +92,7 @@ TEST_F(StoredEstimateTest, KeepsTheCarsThatAreOverdueInATunnel) {
 }
 
 TEST_F(StoredEstimateTest, KeepsWhoHasGotThroughNearThem) {
-  estimate_.gates = {{3, {{{{-70, 12345, 314}, {-90, 7, 12}}}, 200, 2, false, 0, 0.25F, 2, 11.5F}}, {0, {}}};
+  estimate_.gates = {{3, {{{{-70, 12345, 314}, {-90, 7, 12}}}, 200, 3, false, 0, 0.25F, 2, 11.5F}}, {0, {}}};
   EXPECT_EQ(open(encode_evidence(estimate_)).value().gates, estimate_.gates);
   pb::Evidence older;
   ASSERT_TRUE(older.ParseFromString(encode_evidence(estimate_).substr(4)));

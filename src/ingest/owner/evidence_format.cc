@@ -156,7 +156,7 @@ void encode(std::span<const traffic::SavedGate> all, pb::Gates& out) {
     out.add_entered_before(entered(before));
     out.add_driver_before(before.driver);
     out.add_took_s_before(before.took_s);
-    out.add_overtakers(gate.overtaking);
+    out.add_overtakers(gate.overtaking != 0 ? 1 : 0);
     out.add_lead(gate.lead);
     out.add_just_now(std::lround(gate.just_now * kSixteenths));
     out.add_lately(std::lround(gate.lately * kSixteenths));
@@ -193,7 +193,7 @@ std::vector<traffic::SavedGate> decode(const pb::Gates& in) {
                    {{passer(in.entered(i), in.driver(i), in.took_s(i)),
                      passer(in.entered_before(i), in.driver_before(i), in.took_s_before(i))},
                     static_cast<uint8_t>(in.lead(i)),
-                    static_cast<uint8_t>(std::min<uint32_t>(in.overtakers(i), traffic::Gate::kOvertakingPassers)),
+                    in.overtakers(i) != 0 ? traffic::Gate::kOvertakingPassers : uint8_t{0},
                     false,
                     0,
                     count(in.just_now(i)),
