@@ -114,7 +114,7 @@ last three passers overtook, and whether the last kept to the mapped line. Both 
 ## Long queues
 
 Regions now watch a rim beyond their borders, so a long queue is no longer cut into parts with 200 s each. A drawn standstill of 3 km then rose from under
-6 km/h to 7. So the bound is for each 800 m. That length was chosen to restore the scene, as 1,000 m did not quite. With the two deletions it costs 0.6 s of error.
+6 km/h to 7. So the bound is for each 700 m. That length was chosen to restore the scene, as 800 m did not quite. With the two deletions, 800 m cost 0.6 s of error.
 
 ## Refitting
 

@@ -45,7 +45,7 @@ constexpr float kLaterPresumedS = 30;
 constexpr float kCrawlSPerM = 0.35F;
 constexpr float kNewQueueS = 200;
 // A longer one counts as several, so its price depends little on where the borders of regions cut it.
-constexpr float kLongQueueM = 800;
+constexpr float kLongQueueM = 700;
 
 // A car has got through if it queued for this long. That tells of the queue for the second time.
 constexpr int32_t kQueuedS = 30;
