@@ -1,6 +1,7 @@
 # A new owner dropped a tunnel's queue, and jammed a free road at a kerb
 
-Status: partly fixed. Found by a tester (a model) while restarting the traffic node under queues in tunnels and gaps in the feed.
+Status: fixed where [checkpoints have the whole state](../checkpoints.md). What follows holds where they have only a summary.
+Found by a tester (a model) while restarting the traffic node under queues in tunnels and gaps in the feed.
 
 **How it showed.** A lasting queue of 185 s in a tunnel was answered as 0 s from two to three minutes after a restart. With
 six cars at a kerb and a passer every 45 s, a restart during a gap in the feed gave a free road 343 to 703 s of delay for

@@ -10,7 +10,7 @@ namespace {
 // An owner that ignores `set_back_ms` can only doubt every time, which a small step is not worth.
 constexpr int64_t kUndatedFromMs = 10'000;
 // While all owners' states together are smaller, checkpoints have them whole. See journal/checkpoints.md.
-constexpr uint64_t kMostStateBytes = uint64_t{64} << 20;
+constexpr uint64_t kMostStateBytes = uint64_t{128} << 20;
 
 // Whether the region has not been complete since every node restarted.
 bool is_undated(const SnapshotPtr& heard, const pb::Manifest& manifest, RegionId region) {

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "base/hash.h"
 #include "net/loop_thread.h"
 #include "net/server.h"
 #include "snapshot/format.h"
@@ -56,6 +57,45 @@ TEST(Feed, ASnapshotThatWasMissedComesWithTheAgesOfItsPlaces) {
   ASSERT_TRUE(found) << found.error().message;
   EXPECT_FALSE((*found)->places.oldest_of(std::array{town.centre()}).unknown);
 }
+
+// Fetches the borders of 100 regions.
+int calls_for_borders(bool source_knows_bundles) {
+  Snapshot snapshot;
+  std::vector<RegionId> regions;
+  std::vector<std::string> borders;
+  std::map<uint64_t, std::string> blobs;
+  for (const RegionId region : IdRange<RegionId>{RegionId{0}, RegionId{100}}) {
+    regions.push_back(region);
+    const std::string& border = borders.emplace_back(std::to_string(region.value));
+    blobs[hash64(border)] = border;
+    snapshot.manifest.add_seals()->set_border(hash64(border));
+  }
+  std::atomic<int> calls = 0;
+  net::Router router;
+  router.handle(kGetBlob, [&](const auto& call) {
+    ++calls;
+    pb::GetBlobReply reply;
+    reply.set_blob(blobs.at(call.request().hash()));
+    for (const pb::GetBlobRequest& more : call.request().more()) {
+      if (source_knows_bundles) reply.add_more(blobs.at(more.hash()));
+    }
+    call.reply(reply);
+  });
+  net::Server source{{}};
+  source.start(router);
+
+  net::LoopThread thread{"feed"};
+  const Feed feed{thread.loop(), {.source_urls = {source.url()}}};
+  const Result<std::vector<std::string>> fetched = feed.borders(snapshot, regions);
+  thread.stop();
+  source.stop();
+  EXPECT_TRUE(fetched && *fetched == borders);
+  return calls;
+}
+
+TEST(Feed, BlobsThatAreWantedAtOnceComeInOneCall) { EXPECT_EQ(calls_for_borders(true), 1); }
+
+TEST(Feed, ASourceThatIgnoresBundlesIsAskedForEachBlob) { EXPECT_EQ(calls_for_borders(false), 100); }
 
 }  // namespace
 }  // namespace kestrel::snapshot

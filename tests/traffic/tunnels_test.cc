@@ -96,19 +96,23 @@ TEST(Tunnels, AndAlsoToAnOwnerThatSawNobodyGetThrough) {
 }
 
 // For how long a blockage from 300 s on goes unseen. The owner changes at `changed_s`, unless that is 0.
-int unseen_s(int changed_s) {
+int unseen_s(int changed_s, void (Scene::*change)() = &Scene::take_over) {
   Tunnel tunnel{kMain};
   const Speeds speeds = tunnel.queue(1000, 99, 0.0, 300);
   for (int start_s = 0; start_s < 900; start_s += 15) tunnel.drive_through(speeds, start_s);
   int second = 300;
   for (; second < 900 && tunnel.delays(second, second).most_s < 100; second += 5) {
-    if (second == changed_s) tunnel.take_over();
+    if (second == changed_s) (tunnel.*change)();
   }
   return second - 300;
 }
 
 TEST(Tunnels, AndAsSoonIfItsOwnerChangesBeforeItsCarsAreMissed) {
   for (const int changed_s : {460, 475, 520}) EXPECT_LE(unseen_s(changed_s), unseen_s(0)) << changed_s;
+}
+
+TEST(Tunnels, ABlockageShowsAsSoonForANewOwnerWithTheWholeState) {
+  EXPECT_EQ(unseen_s(420, &Scene::take_over_exactly), unseen_s(0));
 }
 
 TEST(Tunnels, OrBeforeEnoughOfThemHaveBeenSilentForLong) {
