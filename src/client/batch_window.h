@@ -5,12 +5,14 @@
 #include <set>
 
 #include "base/clock.h"
+#include "net/sync_wait.h"
 
 namespace kestrel::client {
 
 // Once a batch is overdue, keeps no more in flight than the ingest nodes have acknowledged in the last second. More
 // would fill the links that replication needs, time out there, and be sent again. A Throttle learns of that only as
-// calls end, which for batches is ten seconds too late.
+// calls end, which for batches is ten seconds too late. Batches that wait for a slow disk fill no link, so that time is
+// added to the second.
 class BatchWindow {
  public:
   static constexpr Duration kOverdue = 1s;
@@ -32,20 +34,23 @@ class BatchWindow {
   // How long a node has lately taken over a batch. It rises at once, and falls slowly.
   Duration usual_latency() const { return usual_latency_; }
   void note_latency(Duration took) { usual_latency_ = std::max(took, usual_latency_ + (took - usual_latency_) / 8); }
+  void note_time_at_disks(Duration time) { time_at_disks_ = time; }
   void note_refused(Instant now) { last_answer_ = now; }
 
  private:
   void forget_old(Instant now) {
-    while (!acknowledged_.empty() && acknowledged_.front() < now - kOverdue) acknowledged_.pop_front();
+    while (!acknowledged_.empty() && acknowledged_.front() < now - kOverdue - net::kMostTimeAtDisks)
+      acknowledged_.pop_front();
   }
   size_t lately_acknowledged(Instant now) {
     forget_old(now);
-    return acknowledged_.size();
+    return acknowledged_.end() - std::ranges::lower_bound(acknowledged_, now - kOverdue - time_at_disks_);
   }
 
   std::multiset<Instant> started_;
   std::deque<Instant> acknowledged_;
   Duration usual_latency_ = kOverdue;
+  Duration time_at_disks_{0};
   Instant last_answer_ = Instant::min();
 };
 

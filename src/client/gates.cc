@@ -111,11 +111,15 @@ void Gates::let_waiting_through(Gate& gate) {
 
 // A call that was held back times out early, while it still waits at its node. It keeps its place for the usual time.
 void Gates::leave(const PendingCall& call, const Result<net::Response>& result) {
-  const auto outcome = result ? outcome_of(call.answer_delay, call.time_allowed()) : outcome_of(result.error());
+  std::optional<BatchWindow>& window = call.gate->window;
+  const Duration at_disks = window && result ? net::time_at_disks(*result) : 0s;
+  const auto outcome =
+      result ? outcome_of(call.answer_delay - at_disks, call.time_allowed()) : outcome_of(result.error());
   if (result) call.gate->note_answer(scope_.now());
-  if (std::optional<BatchWindow>& window = call.gate->window) {
+  if (window) {
     window->end(call.started);
     if (result) window->note_acknowledged(scope_.now());
+    if (result) window->note_time_at_disks(at_disks);
     if (result) window->note_latency(call.answer_delay + pace_.least_latency);
     if (outcome == Throttle::Outcome::kRefused) window->note_refused(scope_.now());
   }

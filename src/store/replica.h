@@ -53,6 +53,8 @@ struct ReplicaStatus {
   uint64_t free_bytes = 0;
   // For the operator. Empty while the disk has room enough, and is not slow.
   std::string disk_warning;
+  // How long a batch that a majority had received has last waited for their disks.
+  Duration sync_wait{0};
   bool lacks_journal = false;
   SnapshotId oldest_snapshot = 0;
   // Of the snapshots that are kept, with one manifest of each.

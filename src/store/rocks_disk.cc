@@ -4,13 +4,13 @@
 #include <rocksdb/env.h>
 #include <unistd.h>
 
-#include <array>
 #include <atomic>
 #include <mutex>
 #include <shared_mutex>
 #include <utility>
 // Boost 1.74 needs <utility> first.
 #include <boost/asio/post.hpp>
+#include <boost/asio/strand.hpp>
 #include <boost/asio/thread_pool.hpp>
 
 #include "base/hash.h"
@@ -87,14 +87,16 @@ struct Table {
 
 class RocksDisk final : public Disk {
  public:
-  RocksDisk(net::Loop& loop, const fs::path& folder) : loop_(loop), folder_(fs::absolute(folder)) {}
+  RocksDisk(net::Loop& loop, const fs::path& folder) : loop_(loop), folder_(fs::absolute(folder)) {
+    while (lanes_.size() < kLanes) lanes_.emplace_back(file_writers_.get_executor());
+  }
 
   void open(bool afresh, Done<Opened> done) override {
     // The listing must come after every file that was under way, so the last lane to get here goes on.
     const auto opening = std::make_shared<Done<Opened>>(std::move(done));
     const auto lanes_left = std::make_shared<std::atomic<size_t>>(lanes_.size());
     for (Lane& lane : lanes_) {
-      boost::asio::post(lane.thread, [this, afresh, opening, lanes_left] {
+      boost::asio::post(lane, [this, afresh, opening, lanes_left] {
         if (--*lanes_left == 0) run(table_writer_, std::move(*opening), [this, afresh] { return reopen(afresh); });
       });
     }
@@ -112,7 +114,7 @@ class RocksDisk final : public Disk {
   }
 
   void leave_note(std::string note) override {
-    boost::asio::post(lanes_[0].thread, [this, note = std::move(note)] {
+    boost::asio::post(lanes_[0], [this, note = std::move(note)] {
       const std::shared_lock lock{table_mutex_};
       rocksdb::WriteStringToFile(&env(), with_checksum(note), table_folder() / "NOTE").PermitUncheckedError();
     });
@@ -151,7 +153,7 @@ class RocksDisk final : public Disk {
 
   void write_file(std::string name, Bytes bytes, Done<> done) override {
     const size_t lane = lane_of(name);
-    run(lanes_[lane].thread, std::move(done), [this, lane, name = std::move(name), bytes = std::move(bytes)] {
+    run(lanes_[lane], std::move(done), [this, lane, name = std::move(name), bytes = std::move(bytes)] {
       const fs::path unfinished = folder_ / fmt::format("unfinished-{}", lane);
       // A file that is left there is never written to, as it may have another name.
       Status status = env().DeleteFile(unfinished);
@@ -177,7 +179,7 @@ class RocksDisk final : public Disk {
 
   void remove_file(std::string name) override {
     // A file that stays is listed at the next start, and removed then.
-    boost::asio::post(lanes_[lane_of(name)].thread, [path = files() / name] { ::unlink(path.c_str()); });
+    boost::asio::post(lanes_[lane_of(name)], [path = files() / name] { ::unlink(path.c_str()); });
   }
 
   uint64_t free_bytes() const override {
@@ -187,10 +189,10 @@ class RocksDisk final : public Disk {
 
  private:
   using Threads = boost::asio::thread_pool;
+  // Keeps the work on one name in order.
+  using Lane = boost::asio::strand<Threads::executor_type>;
 
-  struct Lane {
-    Threads thread{1};
-  };
+  static constexpr size_t kLanes = 1024;
 
   size_t lane_of(const std::string& name) const { return hash64(name) % lanes_.size(); }
   fs::path table_folder() const { return folder_ / "table"; }
@@ -198,7 +200,7 @@ class RocksDisk final : public Disk {
   fs::path files() const { return folder_ / "blobs"; }
 
   template <typename T, typename Work>
-  void run(Threads& threads, Done<T> done, Work work) {
+  void run(auto& threads, Done<T> done, Work work) {
     boost::asio::post(threads, [this, done = std::move(done), work = std::move(work)]() mutable {
       loop_.post([done = std::move(done), result = work()]() mutable { done(std::move(result)); });
     });
@@ -264,7 +266,8 @@ class RocksDisk final : public Disk {
   Threads table_writer_{1};
   // Each file takes two syncs, and a snapshot has several for each region. One at a time, a slow disk would fall
   // behind.
-  std::array<Lane, 16> lanes_;
+  Threads file_writers_{64};
+  std::vector<Lane> lanes_;
 };
 
 }  // namespace

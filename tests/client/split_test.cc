@@ -22,6 +22,7 @@ struct Node {
   // A node that passes batches on to a side without a majority keeps them.
   bool keeps_batches = false;
   Instant free_at;
+  Duration sync_time{0};
   int calls = 0;
   Machine* machine = nullptr;
 };
@@ -67,7 +68,10 @@ class Split : public testing::Test {
     net::Headers headers;
     if (!node.has_lease) headers.add(kNoLeaseHeader, "1");
     node.free_at = std::max(node.free_at, world.now()) + node.cost;
-    node.machine->after(node.free_at - world.now(), [call, headers] { call.reply(Out{}, headers); });
+    if (node.sync_time > 0s) headers.add(net::kSyncWaitHeader, std::to_string(to_ms(node.sync_time)));
+    const Duration at_disk =
+        node.sync_time > 0s ? 2 * node.sync_time - world.now().time_since_epoch() % node.sync_time : 0s;
+    node.machine->after(node.free_at - world.now() + at_disk, [call, headers] { call.reply(Out{}, headers); });
   }
 
   // Each query node is a team, and all but q3 hold the one region.
@@ -277,6 +281,14 @@ TEST_F(Split, NoBatchWaitsHalfASecondForAnIngestNodeThatVanishes) {
         [this, made = world.now()](const auto& reply) { answered += reply && world.now() - made < 500ms; });
   });
   expect_all_answered(sent);
+}
+
+TEST_F(Split, BatchesThatWaitForSlowDisksHoldBackNoOthers) {
+  start_client({});
+  repeat(500, 10ms, [&] { push(); });
+  for (const char* name : {"i0", "i1", "i2"}) nodes[name].sync_time = 1s;
+  repeat(3000, 10ms, [&] { push(); });
+  expect_all_answered(3500);
 }
 
 TEST_F(Split, AQueryNodeThatReachesOnlyAMinorityPushesThroughAnother) {

@@ -150,7 +150,7 @@ TEST_F(RocksDiskTest, WritesNoFileThroughASecondNameOfAnother) {
   };
   open();
   write_file("first");
-  for (int lane = 0; lane < 100; ++lane)
+  for (int lane = 0; lane < 2000; ++lane)
     fs::create_hard_link(folder_ / "blobs/first", folder_ / fmt::format("unfinished-{}", lane));
   open();
   write_file("second");

@@ -2,6 +2,7 @@
 
 #include "client/methods.h"
 #include "ingest/intake/receipt.h"
+#include "net/sync_wait.h"
 #include "snapshot/format.h"
 
 namespace kestrel::ingest {
@@ -9,6 +10,7 @@ namespace {
 
 constexpr Duration kSwitchPatience = 1s;
 constexpr Duration kSwitchPause = 10ms;
+constexpr Duration kSyncWaitWorthTelling = 100ms;
 constexpr Duration kWitnessesHeardWithin = 5s;
 
 // Another node may have said that the batch is covered.
@@ -75,7 +77,11 @@ void Intake::push(const net::ExchangePtr& exchange) {
     count(reply);
     reply.set_receipt(BatchReceipt{*stored, std::move(regions), map}.text());
     // Encoding the reply and freeing the request are no work for the replica's loop.
-    exchange->loop().post([exchange, reply = std::move(reply)] { exchange->respond(reply, {}); });
+    exchange->loop().post([exchange, reply = std::move(reply), wait = replica_.status()->sync_wait] {
+      net::Headers headers;
+      if (wait >= kSyncWaitWorthTelling) headers.add(net::kSyncWaitHeader, std::to_string(to_ms(wait)));
+      exchange->respond(reply, std::move(headers));
+    });
   };
   replica_.append(std::move(batch->entry), std::move(acknowledge));
 }

@@ -9,6 +9,7 @@
 #include "net/asio/tcp_state.h"
 #include "net/cors.h"
 #include "net/gzip.h"
+#include "net/sync_wait.h"
 
 namespace kestrel::net {
 namespace {
@@ -145,7 +146,8 @@ void ServerConnection::charge_output() {
 bool ServerConnection::wants_bytes() const {
   if (closing_ || !protocol_) return true;
   if (gives_way_) return false;
-  if (!paced_since_.empty() && !has_queries_ && last_read() - *paced_since_.begin() > kOverdue) return false;
+  if (!paced_since_.empty() && !has_queries_ && last_read() - *paced_since_.begin() > kOverdue + time_at_disks_)
+    return false;
   return unanswered_ < kMostUnanswered && unsent_bytes() < kMostUnsentBytes && protocol_->wants_bytes();
 }
 
@@ -264,7 +266,10 @@ void ServerConnection::answer(Ticket ticket, Response response) {
 void ServerConnection::respond(const Ticket& ticket, Response response) {
   const Instant now = loop().now();
   --unanswered_;
-  if (ticket.is_paced) paced_since_.erase(paced_since_.find(ticket.arrived));
+  if (ticket.is_paced) {
+    paced_since_.erase(paced_since_.find(ticket.arrived));
+    time_at_disks_ = time_at_disks(response);
+  }
   const bool may_refuse = Allowances::may_refuse_response(ticket.granted) && response.body.size() > kRefusalBytes;
   if (may_refuse && !is_closed() && !memory_.make_room_for_response(response.body.size(), all_output_bytes(), now)) {
     response = error_response({Code::kResourceExhausted, "too many large answers are waiting to be read", 1s});

@@ -103,6 +103,7 @@ class ServerConnection final : public Wire {
   size_t unanswered_ = 0;
   // When each unanswered call of a paced method came. A connection that carries queries is never held up for them.
   std::multiset<Instant> paced_since_;
+  Duration time_at_disks_{0};
   bool has_queries_ = false;
   bool gives_way_ = false;
   bool closing_ = false;

@@ -457,6 +457,7 @@ void Node::report_status() {
       .blob_bytes = blobs_.bytes(),
       .free_bytes = free_bytes_,
       .disk_warning = disk_warning(free_bytes_, options_.budgets, storage_.usual_sync_time()),
+      .sync_wait = writer_.sync_wait(),
       .lacks_journal = lacks_journal_,
       .oldest_snapshot = catalog_.oldest_id(),
       .maps = catalog_.maps(),

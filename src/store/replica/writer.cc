@@ -45,13 +45,21 @@ Writer::Held Writer::take_oldest_held() {
 
 bool Writer::is_congested() const { return held_bytes_ + disk_window_.unconfirmed_bytes() > kMaxWaitingBytes; }
 
+Duration Writer::sync_wait() const { return std::max(last_sync_wait_, timed_ ? scope_.now() - timed_->time : 0s); }
+
 void Writer::acknowledge() {
   is_acknowledging_due_ = false;
   if (disk_window_.is_empty()) return;
   const MemberId self = roster_.self().id;
   const Position held = peers_.held_by_quorum(self, roster_.epoch());
   disk_window_.note_confirmed(held, scope_.now());
-  link_window_.note_confirmed(peers_.received_by_quorum(), scope_.now());
+  const Position received = std::min(peers_.received_by_quorum(), logs_.of(self).end());
+  link_window_.note_confirmed(received, scope_.now());
+  if (timed_ && timed_->position <= held) last_sync_wait_ = scope_.now() - std::exchange(timed_, {})->time;
+  if (!timed_ && received > held) timed_ = {received, scope_.now()};
+  // Entries that are synced promptly are never seen in between.
+  if (!waiting_.empty() && waiting_.front().position <= held)
+    last_sync_wait_ = std::min(last_sync_wait_, scope_.now() + kQuorumTimeout - waiting_.front().deadline);
   while (!waiting_.empty() && waiting_.front().position <= held)
     finish_oldest(Receipt{self, waiting_.front().position});
   write_held();

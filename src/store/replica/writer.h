@@ -24,6 +24,8 @@ class Writer {
   void append(Entry batch, Done done);
   // So much is waiting for a quorum that no more should be taken.
   bool is_congested() const;
+  // How long an entry that a quorum has received is waiting for its disks, or the last one did if that is longer.
+  Duration sync_wait() const;
 
   // Call it when a copy may have grown.
   void acknowledge();
@@ -43,6 +45,11 @@ class Writer {
     Done done;
   };
 
+  struct Arrival {
+    Position position;
+    Instant time;
+  };
+
   Position write(Entry entry);
   void write_held();
   Held take_oldest_held();
@@ -57,6 +64,8 @@ class Writer {
   std::deque<Held> held_;
   uint64_t held_bytes_ = 0;
   std::deque<Waiting> waiting_;
+  std::optional<Arrival> timed_;
+  Duration last_sync_wait_{0};
   bool is_acknowledging_due_ = false;
   WriteWindow link_window_{1s, uint64_t{128} << 10};
   WriteWindow disk_window_{3s, uint64_t{1} << 20};
