@@ -1,0 +1,90 @@
+# What a probe costs a traffic node
+
+## The problem
+
+At the mission's load a traffic node of 0.8.0 took 2.7 µs for a probe, and 330 bytes for each segment before any driver
+came. Only matching ran on several threads, so one metro could not take a million probes a second. The targets were a
+third of that CPU; 66 bytes a segment when idle; 12 GB for 60 M segments and 6 M drivers; and that metro on 8 cores.
+
+## Results
+
+Each is one run of `bench/probe_costs`, with the whole cluster and the simulator on four cores that other work used too.
+The two releases ran at the same time for the CPU row. Memory is the traffic node's, without the map.
+
+| | 0.8.0 | Now | Target |
+|---|---|---|---|
+| CPU for a probe after five minutes; 2 M segments, 584,000 drivers | 3.52 µs | 2.75 µs | A third: **missed** |
+| Memory then | 1,783 MB | 1,735 MB | |
+| Memory with no drivers, 2 M; 20 M | 672; 7,032 MB | 69; 528 MB | 4 GB at 60 M, where this would be 1.6 |
+| Memory after 90 s of 500,000 drivers, 20 M | | 7,595 MB | 12 GB at 60 M with 6 M, where this would be near 30: **missed** |
+| One metro of 2 M segments, 4 M drivers, one ingest node, 90 s | | All of 983,000 a second, on 1.6 cores, in a snapshot within 13.8 s | 10 s on 8 cores: not measured |
+
+The CPU row was not measured at 20 M with 6 M drivers. With 500,000 there, a probe took 5.6 µs: where probes are thin but
+everywhere, each round's work for each segment is still most of the cost.
+
+## The profile and the roofline
+
+A real node, on 2 M segments with 584,000 drivers, in its fifth minute, on a busy machine. The total was 4,100 ns a probe.
+In its second minute it was 2,650: spells pile up for five minutes, so shorter runs flatter.
+
+| Part, of the 40 hottest functions | ns |
+|---|---|
+| The search along roads, and the filter | 620 |
+| Waiting for tracks, hypotheses and pieces | 310 |
+| Surveying queues, and the model | 310 |
+| The allocator | 250 |
+| The census and its tables | 240 |
+| Keeping and reviewing spells | 220 |
+| Listing, sorting and encoding drivers for each seal | 220 |
+| Ordinary speeds | 100 |
+
+The other 1,800 ns lie in functions of under 90 ns each. No single change could give much.
+
+A search has 2.1 parents, visits 4.5 pieces, makes 4.0 Kalman corrections and keeps 2.5 of them. 63% of drivers have one
+hypothesis, and 86% at most three. A fix touches about 25 cache lines that no cache holds: 7 of its track, 8 of pieces, and
+the rest of roads, gates, spells and queues. At 17 ns for an overlapped miss that is 0.4 µs, and the scalar search is
+another 0.3 µs on an idle core. So matching alone has a floor of about 0.7 µs in this layout, if the two do not overlap, and
+the target of 0.9 leaves almost nothing for estimating and sealing. It needs the search in lanes across drivers, and fewer
+queues to survey: a metro of 2 M segments has 153,000 spells, 14,700 queues and 150,000 cells in each round.
+
+## What was changed
+
+Shares are of `kestrel_bench traffic` on that metro, in its fifth minute. They are steadier than times on a shared machine.
+
+| Change | Before | After |
+|---|---|---|
+| The summary for a new owner is made on request, and queues read spells in place | Review 4.0%, lists 4.6% | 1.5%, and none |
+| The census takes a round's sightings at once, newest seconds first | 2.8% | 0.8% |
+| Arrivals are loaded ahead | 4.3% | 0.7% |
+| A queue is pooled only if it or a neighbour is judged, in sweeps | 10.5% (first attempt) | 8.4% |
+| Pools lie in flat arrays, and corridors are walked once, 32 queues in turns | 9.5% | 4% |
+| Three hypotheses lie in the track, and loads start for 16 fixes at once | 10.8% | 5.8% |
+
+- **Threads.** Zones and queues are shared out, and places, flow and jams take a batch side by side. Pools used to pass
+  round corners in the order of the queues. Now each looks round exactly two, so any order gives the same bits. On five SUMO
+  worlds that moved the judge's mean error by -0.05 to +0.2 s, and the share of jams shown not at all.
+- **Memory.** Roads and gates are allocated in blocks of 64 segments, when one is first driven. Pieces and corridors, 90
+  bytes a segment, are built at a region's first fix. That fix waits for them, at 0.3 CPU seconds for a million segments.
+  A region with no fixes and no overrides also drops its overlay, which takes as long to build again.
+- **Borders.** Three cars that stood across a border cost 90 s, where they cost 707 s inside a region, as neither owner had
+  three. Counting a neighbour's cars as if on one's own road charged some lines twice, up to 1,053 s. Now each owner runs
+  the whole jam logic on its rim, at least 250 m wide, and charges only its own segments. A summary drops the rim's marks.
+  At first it dropped their spells too. Those cars then came back as later ones that stood ahead, and a restart lost the jam.
+  A longer queue is still seen only in part, and ordinary speeds still pool within one region.
+- **TSan** hides every race that has a frame of TBB, so one test runs the same loops on plain threads.
+
+## Wrong guesses, and what was not built
+
+| Idea | Result |
+|---|---|
+| Matching in order of place, for locality | 1,356 ns against 1,399 with 16 shards, and 1,474 with one |
+| Huge pages for the whole heap | 1,336 ns against 1,246 |
+| Giving large blocks back to the system at once | 1,433 MB against 1,735, but 2.97 µs against 2.75, in separate runs. Not adopted; worth a quiet machine |
+| Summing the second corner for each first one, with no stored sweep | Square in a queue's corners: 6.7% by itself |
+| Estimating while the next batch is matched | Not built. It saves no CPU, and a seal waits for its estimate either way |
+| Updating only zones with a new passage | Not built. At the mission's density nearly all have one, and the pass is 3%. It would pay for thin fleets |
+| The search in lanes | Not built. It is a fifth of the work, and its branches differ from driver to driver |
+
+With drivers everywhere, sparse state saves nothing: pieces, corridors, gates and roads are 170 bytes a segment. The overlay
+that a seal needs for its few border costs is about 140 more. The memory target needs that overlay off the traffic nodes,
+and pieces and corridors in the map file.
