@@ -149,6 +149,51 @@ The wait of 1.5 s showed no gain in stalls and failed a simulated test, so it wa
 A refusal used to ask gRPC for a wait of 1 s, so a call with 300 ms tried no other node. The wait is now at most a tenth of the timeout.
 Retries thus happen in an overload too, which is why the service config throttles them.
 
+## Opening on demand
+
+Profiles of the node's core in an overload showed what the design above got wrong. A refusal that follows other work finds its connection out of the cache, and
+took up to 35 µs where an answer took 70. Reading comes first, so it took all the time.
+
+| Seen | Change | Gain, in single runs |
+|---|---|---|
+| With channels shut for a fixed time the node was 13% idle, and a stall's shuts outlasted it by seconds | Each refusal shuts its channel, and channels open as soon as the line is short. A rest follows from the present wait | 31% to 89% at twice. Twelve channels at three times: 5% to 77% |
+| Python's gRPC client got `UNAVAILABLE`, as nghttp2 reset the streams that crossed a shut | nghttp2 is not told of the limit | None fails so. Python and Node.js keep their one connection |
+| The accepting thread took 19% of the core, since each connection woke it, even while it waited for a timer | It sleeps while the lobby has any | 9% |
+| Mixed channels cannot be shut. On idle cores they got 15% and 3%, and at three times 35% of the matching calls on other connections failed | A long line had cancelled their rests, which was a bug. Trips are now also turned away before they are decoded, with kept trailers, and their channels yield | See below |
+| Answering the newest first held every pool in turn, so each kept a queue | The same connections stay benched | Refusals for each answer: 0.26 to 0.15 for pools of 1, 0.45 to 0.38 for pools of 2, and 0.57 to 0.28 for 100 pools of 16 |
+
+Our load tool had taken a shut channel for a dead one, and opened 750 connections a second. Stock clients do not, so it no longer does.
+`shut_channels_test.py` has HAProxy shut too. Its callers see no other error, but its throughput was not measured.
+
+In turn with 0.8.0, by `bench/overload --seconds 4` at 2 M segments. The machine's load average was 40 to 145 on 32 cores, the tool was often late, and the capacity
+varied by a third. Shares over 100% come from that and from shared packets.
+
+| Callers | 0.8.0, at 2 and 3 times, % | Now | Seconds to be normal after a stall, 0.8.0 | Now |
+|---|---|---|---|---|
+| 1,000 channels | 117, 45, 29; 113, 0, 36 | 108, 115, 119; 116, 94, 178 | 0.25, 1.75, 2.75 | 0.35, 0.35, 0.35 |
+| Pools of 1 | 10, 44, 20; 9, 2, 30 | 64, 83, 73; 79, 78, 86 | 2.75, 1.05, 0.35 | 2.75, 1.85, 1.85 |
+| Pools of 4 | 0, 0, 56; 0, 0, 0 | 67, 50, 69; 30, 44, 77 | 2.75, 0.45, 0.95 | 2.65, 1.45, 0.95 |
+| 1,000 channels with three retries | | 129; 124 | | |
+| 1,000 mixed channels | | 44, 43; 27, 31 | | |
+| 12 channels | | 71; 38 | | |
+| The library | | 104; 82 | | |
+
+A run ends 2.75 s after its stall, so that figure means no recovery was seen. No matching call failed now, on its own connections or on mixed channels.
+On idle cores, before the last two changes, 1,000 channels got 76% and 137% at twice, and 77% and 125% at three times. The worse run did not recover from its stall.
+
+**The aims are met for many channels, and missed for pools, few channels and mixed channels.** HTTP/1.1 has no way to hold a call back. Each held connection costs a refusal every
+220 ms or a new connection every 300, and a refusal's packets cost about 0.4 of an answer. So with half of 1,000 connections held, a node of 20,000 calls a second can
+serve 95%. With 4,000 held it could serve 64%, and with no bound 33% at twice. Those are sums: a bare server's refusals have still not been timed.
+A stall's backlog takes 0.51 s to fall under 30 ms if no call is given up, and pools pay for new connections on top.
+
+| Left out | Why |
+|---|---|
+| New connections until 4,096 plain calls wait, 128 in each round, and none beyond 256 in an overload | Pools of 16 fell from 33% to 6% |
+| None once 256 wait, or 512 in an overload | 100 pools of 16 fell from 50% to 6% |
+
+Two gaps follow from the code, and were not measured. Pools with under 512 connections in all look like a batch job, so the node sees no overload while their calls grow stale.
+And a call that a node passes on to another skips the queue, so only the balancer's throttle holds it back.
+
 ## Memory is an overload too
 
 Of 36 query nodes of 4 GiB at 60 M segments, the first three to join were given the whole map, and ran out of memory.

@@ -54,6 +54,13 @@ Protobuf 3.21's converter took 92 to 150 µs to read a matching call and write i
 protobuf's reflection took 10 to 16 µs in the same runs. That was near enough to the aim of 15 µs that code for each
 message was not written. Protobuf's converter remains as the slow twin in the tests.
 
+Reflection later turned out to cost more for each value than parsing it. The reader now writes protobuf's wire format, which the generated code parses, and each type is
+looked up once. For a matching call in JSON, a node's user time outside the engine went from 0.46, 0.52 and 0.47 of the engine's to 0.34, 0.38 and 0.36, in three profiles
+taken in turn. That is about 7% of the call. The same look-up in the check for unknown fields gained a protobuf call nothing that we could measure.
+
+What is left of a call's transport is mostly `send`. At part load, with 110 HTTP/1.1 clients on loopback, that is 29% of the answering thread, and nearly half of it
+wakes the caller. Reading takes 4%, polling 4%, and libc, mostly allocating, 5%. No function of our own transport has over 0.6%. So only fewer packets gain much, as with `Batch`.
+
 ## A frozen peer
 
 A call whose deadline has passed stays on its connection as a marker, because a server that answers in turn would
