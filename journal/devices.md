@@ -88,7 +88,8 @@ On running clusters that only reduced it: 7 of 48 such roads were jammed, agains
 
 That rule counted only the cars that one had passed itself, so the first of three in line by chance escaped it. Now every passed car in the line
 counts against all, and it takes four joiners. Of 200 drawn drop-offs with a car every 5 to 60 s, 70 were jammed, and now none is.
-A standstill of fewer than six silent cars no longer shows.
+On a running cluster none of 72 roads was. But a standstill of fewer than six silent cars no longer shows, and one under a filter of 10 m,
+sampled each second, was at times missing after 160 s, where it had been steady.
 
 ## A frozen gateway
 
@@ -110,5 +111,8 @@ A leg shorter than GPS jitter counted as standing, and long stands are left out,
 Such a leg is now driving if it and the car's recent speed are both over 3 m/s. A passage was also trusted only as far as its last leg, though
 its error is spread over its whole length. Under an `accuracy` of 30 and a speed of 0, a delay of 184 s was answered as 130 to 145 s,
 with the first change as 141 to 155, and with both as 158 to 169. Going by the recent speed alone made stops at a kerb slow their road.
+
+A running cluster then still answered 174 to 237 s for 360 s at 18 km/h, and 226 to 370 s with four decimals: such a car is never sure to have driven.
+Its passages now count while it keeps above 1.5 m/s. That gives 265 to 318 s and 357 to 408 s, so the second errs on the slow side.
 
 The first place that is heard of a device may already be old, which made its first leg too fast. That leg is dropped if it beats free flow with no speedometer.

@@ -95,7 +95,7 @@ false jams are 0.116% and 0.037%. Time lost was not measured here. The last colu
 | Without | Error, s | Shown, % | Scenes that fail | Verdict |
 |---|---|---|---|---|
 | Doubting a slow car that may be on a ramp | 105.9 | 89.3 | None | Deleted |
-| Taking a long single file for a rank | 105.9 | 89.3 | None | Deleted |
+| Taking a long single file for a rank | 105.9 | 89.3 | None | Deleted, and put back: on seed 5 it cuts the error past ranks from 64 s to 54 |
 | Following what cars lost | 101.4 | 89.3 | 19: lasting queues are lost or far too cheap | Stays |
 | Easing off | 104.2 | 89.1 | 8: standing jams drop out | Stays |
 | The wait before standing cars count | 105.3 | 90.5 | 13: kerbs become jams | Stays |
@@ -114,7 +114,7 @@ last three passers overtook, and whether the last kept to the mapped line. Both 
 ## Long queues
 
 Regions now watch a rim beyond their borders, so a long queue is no longer cut into parts with 200 s each. A drawn standstill of 3 km then rose from under
-6 km/h to 7. So the bound is for each 700 m. That length was chosen to restore the scene, as 800 m did not quite. With the two deletions, 800 m cost 0.6 s of error.
+6 km/h to 7. So the bound is for each 700 m. That length was chosen to restore the scene, as 800 m did not quite. Without the first two rules above, 800 m cost 0.6 s of error.
 
 ## Refitting
 
@@ -138,3 +138,9 @@ or 60 s. Later fits also paid for each second too many. These are the same six r
 By the last row, no weights reach 95% within today's bounds, even with ten times the false jams. Surveying lighter queues gave 89.6%, and older ones 89.4%.
 Nearly all misses are moving queues, many with a probe every few minutes. Each fit trades one target for another, and fails drawn scenes:
 B loses a creep of 990 s altogether. So the weights stay. Those scenes are not among the examples, and adding them is what to try next.
+
+## On a new seed
+
+Seed 5 was recorded after all that, and decided only that the rule for ranks came back. [The docs](../docs/traffic.md#accuracy-in-the-simulated-world) have its twelve runs.
+The error is under 0.85 in each, as on seed 4; seed 3 had missed that, and was not run again. Time lost is at most 6% more than with no bound, which stands in for 0.8.0, and 9% on seed 4.
+Answers over twice the real time miss 8% among Porto's short incidents, and no run shows 95% of its jams.

@@ -209,7 +209,7 @@ TEST(Devices, SlowTrafficTakesItsTimeThoughPlacesAreRoundedOrVague) {
     for (Fix& fix : fixes) fix = {fix.driver, fix.unix_ms, fix.place, fix.heading, 0, 30};
   };
   for (const auto& [every_s, device] : {std::pair{1.0, four_decimals}, {4.0, vague}}) {
-    for (const double m_s : {6.3, 7.5, 10.0}) {
+    for (const double m_s : {5.2, 6.3, 7.5, 10.0}) {
       Street street{kMain};
       const Speeds speeds = [m_s](double, double) { return m_s; };
       street.drive_every(12, speeds, 0, 500, {.every_s = every_s});
@@ -217,7 +217,7 @@ TEST(Devices, SlowTrafficTakesItsTimeThoughPlacesAreRoundedOrVague) {
       const Street::Range delays = street.delays(400, 500);
       const double true_s = street.true_delay_s(speeds, 0);
       EXPECT_GT(delays.least_s, true_s - 30) << m_s << " m/s, every " << every_s;
-      EXPECT_LT(delays.most_s, true_s + 60) << m_s << " m/s, every " << every_s;
+      EXPECT_LT(delays.most_s, true_s + 75) << m_s << " m/s, every " << every_s;
     }
   }
 }

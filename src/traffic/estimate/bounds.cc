@@ -65,6 +65,11 @@ constexpr float kTrailMemoryS = 90;
 
 // It is a rank if more than this share of its cars were passed, or never drove in.
 constexpr float kMostAsideShare = 0.15F;
+// So is a long and slow single file that leaves no room for any but probe cars, where cars may halt. But a lasting jam
+// does not turn into one by growing, while it has no such car.
+constexpr int kRankCars = 15;
+constexpr float kShortestCarM = 5;
+constexpr float kLongestSlotM = 11;
 // In a shorter lane, cars may leave before a second passer comes.
 constexpr float kShortLaneM = 100;
 
@@ -94,7 +99,7 @@ struct Cars {
   // Takes one trace of each spell.
   void add(const Trace& trace, const Spells& spells);
   float speed_m_s() const { return gained_m / spent_s; }
-  bool is_rank() const;
+  bool is_rank(float length_m, Corridors::Halts halts, bool is_lasting_jam) const;
 
   int all = 0;
   int not_waiting = 0;
@@ -151,9 +156,13 @@ void Cars::add(const Trace& trace, const Spells& spells) {
   stillest_s = std::max(stillest_s, spell.heard - spell.moved);
 }
 
-bool Cars::is_rank() const {
+bool Cars::is_rank(float length_m, Corridors::Halts halts, bool is_lasting_jam) const {
   const int passed = aside + (has_two_passers ? passed_once : 0);
-  return static_cast<float>(passed) > kMostAsideShare * static_cast<float>(all);
+  if (static_cast<float>(passed) > kMostAsideShare * static_cast<float>(all)) return true;
+  if (is_lasting_jam && aside + passed_once == 0) return false;
+  if (halts == Corridors::kNever || held < kRankCars || speed_m_s() > Spell::kRankSpeed) return false;
+  const float slot_m = length_m / static_cast<float>(held);
+  return slot_m > kShortestCarM && slot_m < kLongestSlotM;
 }
 
 // What cars have lost on one cell.
@@ -209,7 +218,8 @@ void add_trail(const Trace& trace, std::span<const CellDelay> cells, std::span<L
 
 }  // namespace
 
-Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const Trace> traces, float weight_beside)
+Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const Trace> traces, float weight_beside,
+               bool is_lasting_jam)
     : traces_(traces) {
   const Trace& head = *std::ranges::max_element(traces, {}, &Trace::to_m);
   head_m_ = head.to_m;
@@ -251,7 +261,8 @@ Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const
   }
   has_outflow_ = cars.through != 0;
   const bool has_dissolved = cars.held == 0 && (left_from_inside >= 2 || outflow_age_s > kFreshOutflowS);
-  is_proven_ = has_outflow_ && !has_dissolved && !cars.is_rank();
+  is_proven_ = has_outflow_ && !has_dissolved &&
+               !cars.is_rank(head_m_ - tail_m_, corridors[head.mark->index].halts, is_lasting_jam);
 }
 
 void Bounds::apply(std::span<CellDelay> cells) const {

@@ -21,7 +21,9 @@ struct CellDelay {
 // The bounds of one queue. Borrows the traces.
 class Bounds {
  public:
-  Bounds(const Corridors& corridors, const Spells& spells, std::span<const Trace> traces, float weight_beside);
+  // `is_lasting_jam` is whether the estimates have had a jam there for a minute.
+  Bounds(const Corridors& corridors, const Spells& spells, std::span<const Trace> traces, float weight_beside,
+         bool is_lasting_jam);
 
   // Whether its cars have done nothing that they would not do at a kerb or a red light.
   bool only_waits() const { return only_waits_; }

@@ -135,9 +135,14 @@ std::vector<Jams::Jammed> Jams::judge_queues(Threads& threads) const {
 void Jams::judge(size_t queue, Survey::View& view, std::vector<Jammed>& jammed) const {
   const std::span<const Survey::Cell> cells = survey_.cells(queue);
   const std::span<const Trace> traces = survey_.queue(queue).traces;
-  const bool was_jam =
-      std::ranges::any_of(cells, [this](const Survey::Cell& cell) { return last_at(cell.index) != nullptr; });
-  const Bounds bounds{corridors_, spells_, traces, survey_.queue(queue).weight_beside};
+  bool was_jam = false;
+  bool has_lasted = false;
+  for (const Survey::Cell& cell : cells) {
+    const Jammed* const last = last_at(cell.index);
+    was_jam |= last != nullptr;
+    has_lasted |= last != nullptr && last->lasted_s >= kEstablishedS / 2;
+  }
+  const Bounds bounds{corridors_, spells_, traces, survey_.queue(queue).weight_beside, has_lasted};
   if (bounds.has_free_lane()) return;
   // Waiting starts no jam, but nor does it end one.
   if (bounds.only_waits() && !was_jam) return;

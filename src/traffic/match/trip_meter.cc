@@ -69,7 +69,9 @@ bool may_begin_at_old_place(const PieceGraph& graph, const Leg& leg) {
 
 KESTREL_HOT_PATH void TripMeter::add(const PieceGraph& graph, const Leg& leg, const HoldMeter& sense,
                                      std::vector<Passage>& out) {
-  if (!leg.path.is_known() || !sense.has_driven() || may_begin_at_old_place(graph, leg)) {
+  // With no speedometer, a slow car may never be sure to have driven. A parked one soon falls below this.
+  const bool may_drive = sense.has_driven() || (leg.to_m_s < 0 && leg.lately_m_s > kRollingSpeed / 2);
+  if (!leg.path.is_known() || !may_drive || may_begin_at_old_place(graph, leg)) {
     *this = {};
     return;
   }
