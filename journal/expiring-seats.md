@@ -95,6 +95,8 @@ drift and upgrades. A seed takes about 9 s of CPU for all five kinds of run.
   each reached a query node that the other did not. Each seated its own, so no group was retired for 60 s, and neither leader could stop both. Now a leader
   seats new voters only if it can stop all earlier ones, and else seats none. That costs nothing, as a seat is of use only once its snapshot is in service.
   Seating only nodes that hear most ingest nodes was weighed, but two such nodes may still share only an ingest node that is cut off.
+  After that, about 1,570 of the seeds 4001 to 6100 ran `NoSnapshotGoesBackOrStays`, and one failed (5095). It was no freeze: `status` blamed the seats of a switch
+  that had been given up for a newer one. It no longer does.
 - The first runs with long cuts froze in 8 of 24 seeds. The simulated store lets a member commit across a cut, to be harder on safety than the real one.
   That member kept seating the voters beside it. It now stops while a run waits for seats to expire.
 - With expiry, the planted bugs "folders prove nothing" and "farewells are not said" were caught by no seed, since snapshots moved on within the 90 s anyway.

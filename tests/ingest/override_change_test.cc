@@ -23,9 +23,9 @@ class Overrides : public testing::Test {
  protected:
   static v1::SetOverrideRequest request_of(const std::string& json) {
     v1::SetOverrideRequest request;
-    request.set_name("works");
-    request.set_duration_s(60);
     value_or_fail(net::from_json("{" + json + "}", request));
+    if (json.find("name") == std::string::npos) request.set_name("works");
+    if (json.find("duration") == std::string::npos) request.set_duration_s(60);
     return request;
   }
   static v1::SetOverrideRequest speed_file(const std::string& text) {

@@ -415,6 +415,8 @@ std::string Switcher::describe_lost_voters() const {
   std::set<std::string> expiring;
   std::set<std::string> lasting;
   const Instant since = scope_.now() - kUnansweredAfter;
+  // A switch that is stuck is given up for the newest snapshot.
+  if (const SnapshotPtr newest = hooks_.committed(0); newest && can_switch_to(*newest, since)) return "";
   for (const pb::VoterGroup& group : known_groups()) {
     if (can_stop(group, since)) continue;
     for (const pb::Voter& voter : group.voters()) {
