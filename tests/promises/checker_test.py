@@ -83,6 +83,12 @@ class Story(Record):
         )
         self.add("verified", "verified", 901, checked=9, different=0)
         self.add("twin", "twin", 30, native=[749, -1], osrm=[700, -1])
+        self.add("results", "batch", 30, of=7, asked=3, ids=[7, None, 7])
+        for how in "batch", "hints":
+            self.add(f"alike by {how}", "alike", 30, how=how, differences={})
+        for how in "hint", "heading":
+            self.add(f"trail and {how}", "trail", 30, how=how, heeded=True, ms=90_000, twin=90_000)
+        self.add("trace", "trace", 30, driven=280, metres=281)
         self.add("no route", "no-route", 30, ms=-1)
         self.add("placed", "placed", 30, points=9, wrong=[])
         for t in 30, 60:
@@ -200,6 +206,14 @@ FLAWS = [
     ("E3", ["push"], dict(status=429, code="resource_exhausted")),
     ("E4", ["call 170"], dict(t1=174)),
     ("E6", ["placed"], dict(wrong=[[["wrong road"]]])),
+    ("G1", ["results"], dict(ids=[7, 7])),
+    ("G1", ["results"], dict(ids=[7, 8, 7])),
+    ("G2", ["alike by batch"], dict(differences={"durationMs": [5, 6]})),
+    ("G3", ["alike by hints"], dict(differences={"moved": [[MOVED], None]})),
+    ("G3", ["trail and hint"], dict(twin=90_001)),
+    ("G4", ["trail and heading"], dict(ms=30_000)),
+    ("G4", ["trail and heading"], dict(heeded=None)),
+    ("G5", ["trace"], dict(metres=300)),
     ("L5", ["call 10"], FAIL),
     ("L5", ["push"], FAIL),
     ("L5", ["library"], dict(name="route", failed=1)),

@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 IDLE_S = 5
+STATUS_OF = dict(invalid_argument=400, not_found=404, resource_exhausted=429, unavailable=503, deadline_exceeded=504)
 
 
 @functools.cache
@@ -18,14 +19,23 @@ def token():
 class Reply:
     """A status of 0 means that none came."""
 
-    def __init__(self, status, body, headers, t0):
-        self.status, self.body, self.headers, self.t0, self.t1 = status, body, headers, t0, time.time()
+    def __init__(self, status, body, headers, t0, batch=None):
+        self.status, self.body, self.headers, self.t0 = status, body, headers, t0
+        self.in_batch, self.t1 = bool(batch), batch.t1 if batch else time.time()
         self.ok = status == 200
         self.snap = body.get("snapshot", {})
         self.id = int(self.snap.get("id", 0))
         self.age = int(self.snap.get("ageMs", 0))
         self.degraded = bool(self.snap.get("degraded"))
         self.ms = [int(ms) for ms in body.get("durationsMs", [])]
+
+    def results(self):
+        """Those of a batch, each as the reply to a call of its own."""
+        parts = (part for result in self.body.get("results", []) for part in result.items())
+        return [
+            Reply(STATUS_OF.get(body["code"], 500) if kind == "error" else 200, body, self.headers, self.t0, self)
+            for kind, body in parts
+        ]
 
 
 class Connection:

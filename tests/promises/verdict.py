@@ -7,7 +7,8 @@ from pathlib import Path
 from judge import RECOVERY, Judge
 from rules import answers, overrides, service, traffic
 
-RULES = [answers.snapshots, answers.exactness, traffic.ages, traffic.feeds, traffic.marked_batches]
+RULES = [answers.snapshots, answers.exactness, answers.batches_and_trails]
+RULES += [traffic.ages, traffic.feeds, traffic.marked_batches]
 RULES += [overrides.overrides, overrides.ledger, overrides.closures]
 RULES += [service.errors, service.availability, service.tools, service.operations, service.meaningful]
 PROMISES = dict(

@@ -4,6 +4,7 @@ from clients.common import GROUP
 from clients.overrides import closures, overrides
 from clients.probes import feeds, marks
 from clients.sampler import exact
+from clients.trails import trails
 from clients.watch import watch
 
 GROUPS = {
@@ -12,7 +13,7 @@ GROUPS = {
     "libraries": [libraries],
     "probes": [marks, feeds],
     "overrides": [overrides, closures],
-    "exact": [exact],
+    "exact": [exact, trails],
     "watch": [watch],
 }
 for thread in [thread for start in GROUPS[GROUP] for thread in start()]:

@@ -3,15 +3,20 @@ import random
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-from clients.common import FOLDER, QUERY, RUN, URL, WORLD, Roamer, going, log, note, thread
-from connection import Connection, token
+from clients.common import FOLDER, QUERY, RUN, URL, WORLD, Roamer, batch, going, log, note, thread, with_hints
+from connection import STATUS_OF, Connection, token
 from programs import PROJECT
 from world import DOWNTOWN, point
 
 CALLS = WORLD["calls"]
 MIX = ["near"] * 3 + ["matching"] * 4 + ["across", "far", "town"]
-STATUS_OF = dict(invalid_argument=400, not_found=404, resource_exhausted=429, unavailable=503, deadline_exceeded=504)
+FRONTS = ["matrix"] * 5 + ["osrm table", "batch", "hints"]
+# Calls at once, which is enough for the Python client to gather some into a batch.
+GATHERED = 16
+# For each call and each map that has answered it, the request with that map's hints.
+hinted = {name: {} for name in CALLS}
 
 
 def osrm_path(service, request, refuse=False):
@@ -40,8 +45,21 @@ def ask(call, client, name, floor=0, in_header=False):
     terms = {"refuseDegraded": refuse, **({} if in_header else {"minSnapshot": str(floor)})}
     floor_header = {"Kestrel-Snapshot": floor and str(floor)}
     headers, (start, *others), (end,) = floor_header if in_header else {}, request["sources"], request["targets"]
-    front = random.choice(["matrix"] * 5 + ["osrm table"] + ["route", "route", "navigate", "osrm route"] * (not others))
-    if front == "matrix":
+    front = random.choice(FRONTS + ["route", "route", "navigate", "osrm route"] * (not others))
+    asked = dict(client=client, floor=floor or None, refuse=refuse or None)
+    if front == "batch":
+        names = [name, *random.choices(list(CALLS), k=random.randrange(4))]
+        shared = {"minSnapshot": terms.pop("minSnapshot", "0")} if random.random() < 0.5 else {}
+        node, results = batch(call, [("Matrix", CALLS[x] | terms) for x in names], headers, **shared)
+        for each, r in zip(names, results):
+            note("call", node, r, **asked, front=front, name=each, **times(each, r.ms))
+        return max(results, key=lambda r: r.id)
+    if front == "hints":
+        known = random.choice([request, *hinted[name].values()])
+        node, r = call("Matrix", {**known, **terms, "withPositions": known is request}, headers)
+        if (ms := r.ms) and known is request:
+            hinted[name][r.snap["map"]] = with_hints(request, r.body)
+    elif front == "matrix":
         node, r = call("Matrix", {**request, **terms}, headers)
         ms = r.ms
     elif front == "route":
@@ -55,8 +73,7 @@ def ask(call, client, name, floor=0, in_header=False):
     else:
         node, r = call(osrm_path(front.split()[1], request, refuse), None, floor_header)
         front, ms = "osrm", osrm_ms(r.body)
-    asked = dict(client=client, front=front, name=name, floor=floor or None, refuse=refuse or None)
-    note("call", node, r, **asked, version=r.body.get("data_version"), **times(name, ms))
+    note("call", node, r, **asked, front=front, name=name, version=r.body.get("data_version"), **times(name, ms))
     return r
 
 
@@ -148,16 +165,22 @@ def libraries():
         log("call", **asked, t1=time.time(), status=STATUS_OF.get(code, 500), code=code, error=message[:200])
 
     def python():
-        client = Client([URL[n] for n in QUERY], token=token())
-        while going():
+        client, pool = Client([URL[n] for n in QUERY], token=token()), ThreadPoolExecutor(GATHERED)
+
+        def call(caller):
             name = random.choice(MIX)
-            asked = dict(client="python", front="python", node="python", name=name, t0=time.time(), floor=client.floor)
+            asked = dict(client=caller, front="python", node="python", name=name, t0=time.time(), floor=client.floor)
             try:
                 m = client.matrix(*([(p["lon"], p["lat"]) for p in side] for side in CALLS[name].values()))
                 ms = [round(x * 1000) if x < 1e9 else -1 for x in m.durations.flatten().tolist()]
                 answered(asked, m.snapshot, round(m.snapshot.age * 1000), ms, next_floor=client.floor)
             except KestrelError as e:
                 failed(asked, e.code, e.message)
+
+        while going():
+            call("python")
+            if random.random() < 0.05:
+                list(pool.map(call, [f"python-{i}" for i in range(GATHERED)]))
             time.sleep(random.expovariate(30))
 
     def stub(node):

@@ -62,9 +62,33 @@ def note(e, node, r, **more):
             code=r.body.get("code"),
             error=str(r.body.get("message") or r.body)[:200],
             retry_after=r.headers.get("Retry-After"),
+            in_batch=r.in_batch or None,
             **more,
         )
     log(e, node=node, t0=r.t0, t1=r.t1, status=r.status, **more)
+
+
+def batch(call, calls, headers={}, **terms):
+    """Sends pairs of method and request as one. Gives the node, and for each call its result or the batch's error."""
+    node, r = call("Batch", {"calls": [{method.lower(): body} for method, body in calls], **terms}, headers)
+    results = r.results() if r.ok else [r] * len(calls)
+    if r.ok:
+        ids = [x.id if x.ok else None for x in results]
+        log("batch", node=node, t0=r.t0, t1=r.t1, of=int(r.body.get("snapshotId", 0)), asked=len(calls), ids=ids)
+    return node, results
+
+
+def with_hints(request, reply):
+    """The same request, with the hints of an earlier reply to it."""
+    hints = {
+        f"{side}s": [x.get("hint", "") for x in reply.get(f"{side}Positions", [])] for side in ("source", "target")
+    }
+    hints["points"] = reply.get("hints")
+    return request | {
+        side: [{**p, "hint": hint} for p, hint in zip(request[side], some, strict=True)]
+        for side, some in hints.items()
+        if some
+    }
 
 
 class Roamer:

@@ -4,7 +4,7 @@ import random
 import time
 
 from clients.callers import osrm_ms, osrm_path
-from clients.common import FOLDER, PARKS, URL, WORLD, Roamer, log, note, pause, thread
+from clients.common import FOLDER, PARKS, URL, WORLD, Roamer, batch, log, note, pause, thread, with_hints
 from connection import once
 from oracles.snapping import score, snaps_of
 from oracles.truth import Truth
@@ -42,6 +42,11 @@ def random_call():
     legs = random.choice((1, 1, 1, 2, 3, 5))
     later = [random_point(first, 4000) if random.random() < 0.8 else random_point() for _ in range(legs)]
     return "Route", {"points": [first, *later], "withSegmentTimes": True}
+
+
+def differences(a, b):
+    """Between two replies under one snapshot, apart from their ages."""
+    return {k: [a.get(k), b.get(k)] for k in (a | b).keys() - {"snapshot"} if a.get(k) != b.get(k)}
 
 
 def drawn_m(polyline):
@@ -111,10 +116,12 @@ def exact():
     roamer = Roamer(timeout=4)
 
     def call(method, body, is_wanted=False):
-        node, r = roamer.call(method, body)
+        return keep("sampler", method, body, *roamer.call(method, body), is_wanted)
+
+    def keep(client, method, body, node, r, is_wanted=False):
         asked = len(body["points"]) - 1 if method == "Route" else len(body["sources"]) * len(body["targets"])
         cells = len(r.body.get("legs", [])) if method == "Route" else len(r.ms)
-        note("call", node, r, client="sampler", front=method.lower(), name="random", asked=asked, cells=cells)
+        note("call", node, r, client=client, front=method.lower(), name="random", asked=asked, cells=cells)
         if r.ok:
             map_of[r.id] = r.snap["map"]
             is_new = first_seen.setdefault(r.id, r.t1) > r.t1 - SETTLED_S + 1
@@ -136,6 +143,31 @@ def exact():
                 _, twin = roamer.call(osrm_path("table", body), None)
                 if twin.id == r.id:
                     log("twin", t=twin.t1, of=r.id, osrm=osrm_ms(twin.body), native=r.ms)
+
+    def sample_batches():
+        """A batch has new calls, and an earlier one both with its hints and without. Some are then sent alone."""
+        own, earlier = Roamer(timeout=4), []
+
+        def compare(how, request, a, b):
+            if {a.status, b.status} <= {200, 404}:
+                found = differences(a.body, b.body)
+                log("alike", t=b.t1, of=a.id, how=how, differences=found, request=request if found else None)
+
+        while pause(1):
+            calls = [random_call() for _ in range(random.choice((1, 3, 3, 20)))]
+            old = random.choice(earlier) if earlier else []
+            node, results = batch(own.call, calls + old)
+            if len(results) != len(calls + old):
+                continue
+            for (method, body), r in zip(calls[:2], results):
+                if (alone := own.call(method, body)[1]).ok and alone.id == max(x.id for x in results):
+                    compare("batch", body, r, alone)
+            (method, body), r = calls[0], results[0]
+            if r.ok:
+                keep("batcher", method, body, node, r)
+                earlier.append([(method, body), (method, with_hints(body, r.body))])
+            if old:
+                compare("hints", old[1][1], *results[-2:])
 
     def export(id):
         node, t0 = random.choice(list(URL)), time.time()
@@ -181,4 +213,4 @@ def exact():
                 truth.close()
             pause(0 if due else 3)
 
-    return [thread(sample), thread(audit)]
+    return [thread(sample), thread(sample_batches), thread(audit)]

@@ -49,6 +49,20 @@ def rounds_to(ms, osrm_ms):
     return abs(ms - osrm_ms) <= 50 and (ms < 0) == (osrm_ms < 0)
 
 
+def batches_and_trails(judge):
+    for x in judge.record.of("batch"):
+        judge.holds("G1", len(x.ids) == x.asked and set(x.ids) <= {x.of, None}, x)
+    for x in judge.record.of("alike"):
+        judge.holds("G2" if x.how == "batch" else "G3", not x.differences, x)
+    for x in judge.record.of("trail"):
+        if x.how == "hint":
+            judge.holds("G3", x.ms == x.twin, x)
+        else:  # A second is a few metres. The other direction is a minute off.
+            judge.holds("G4", x.heeded and abs(x.ms - x.twin) <= 1000, x)
+    for x in judge.record.of("trace"):
+        judge.holds("G5", abs(x.metres - x.driven) <= 0.02 * x.driven, x)
+
+
 def exactness(judge):
     same, hashes = {}, {}
     for a in judge.answers:

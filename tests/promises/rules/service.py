@@ -33,7 +33,7 @@ def errors(judge):
             judge.holds("E1", c.code == CODES.get(c.status) or c.front == "osrm" and c.status in CODES, c)
         if c.status == 404 and c.name != "random" and c.question != "way out":
             judge.holds("E2", False, c)
-        if c.status == 429 and c.front not in ("grpc", "python"):
+        if c.status == 429 and c.front not in ("grpc", "python") and not c.in_batch:
             judge.holds("E3", c.retry_after, c)
         if c.e == "call" and waits_long(c) and (state := judge.at(c)).callable(c.node) and not state.loaded:
             judge.timely("E4", c.t1 - c.t0 < (10.5 if c.floor else 3.5), c)
@@ -58,7 +58,7 @@ def availability(judge):
         state, ok = judge.at(c), c.status in (200, 404) or c.code == "data_loss"
         if c.refuse:  # It may rightly fail. L6 judges whether answers should have been degraded.
             continue
-        if c.client == "python":
+        if c.front == "python":
             if not state.loaded and len(state.struck_query) <= 1 and len(state.leased) >= len(state.query) - 1:
                 judge.timely("C2", ok, c)
         elif state.calm and c.node not in state.down:
