@@ -50,7 +50,7 @@ Each program ran three times, in turn, on four cores of a busy machine.
 I had guessed that the log would be most of the gain. It was the smaller part, as a push or a sync costs about the same whatever it carries. The spacing is 1 ms for each batch in a sync, so a sender
 with four batches in flight is no slower. One with 5 to 16 small ones is held near 1,000 a second.
 
-Whole nodes (`bench/ingest`, 2 M segments, 590,000 probes a second, the large seals of 0.8.0) went from 2.65 µs a probe to 2.21 with the log, in one run each. Shorter runs there varied too much to use.
+Whole nodes (`bench/ingest`, 2 M segments, 590,000 probes a second, the large seals of 0.8.0) went from 2.65 µs a probe to 2.21 with the log, in one run each. With the small seals on both sides, all steps together took it from 2.03 to 1.70, also in one run each. The spacing does not begin at that rate, and one program ranged from 1.47 to 2.07.
 Probes are now also decoded in place, and their regions found in groups without branches; that was not timed by itself. **Whole nodes have not been timed at 20 M segments and the full rate.**
 
 What is left is mostly the kernel's wake-ups, and building and parsing the roster in every push.
