@@ -141,6 +141,7 @@ class Story(Record):
         self.answer("speed again", "register", 436, register=0, value=31)
         self.answer("expired", "register", 475, register=0, value="free")
         self.add("", "entry", 400, entry=1)
+        self.add("restored", "restored", 401, of=99, times=[43_200], kept=[1])
         for t in 415, 433:
             self.add(f"list {t}", "list", t, of=snapshot_at(t), kept=[1], listed={"0": [int(t > 420), True]})
 
@@ -268,6 +269,10 @@ FLAWS = [
     ("S8", ["command"], dict(name="members", code=1)),
     ("S9", ["command"], dict(name="init", code=1)),
     ("S12", ["push"], dict(counts=[3, 1, []])),
+    ("S16", ["command"], dict(name="backup", code=1)),
+    ("S16", ["restored"], dict(kept=[])),
+    ("S16", ["restored"], dict(times=[FREE_FLOW_MS])),
+    ("S16", ["restored"], dict(of=63)),
     ("V1", ["explained"], dict(ms=None)),
     ("V2", ["explained"], dict(ms=701)),
     ("X1", ["stranger"], dict(status=200)),

@@ -5,8 +5,9 @@ import threading
 import time
 
 from programs import cli, in_background, say
+from restore import restore
 
-ROUTINE = "switch restart drain members".split()
+ROUTINE = "switch restart drain members backup".split()
 
 
 class Routine:
@@ -157,6 +158,17 @@ class Routine:
             self.command("init", "init", "--ingest", self.nodes.urls(new))
 
         return self.beside("members", job)
+
+    def backup(self):
+        def job():
+            folder = self.nodes.disk("backup")
+            with self.routine("backup"):
+                begun = time.time()
+                while not self.command("backup", "backup", "--url", self.via(), "--out", folder):
+                    begun = time.time()
+                restore(self.nodes, self.tools, self.log, self.world["parks"][4][5], folder, begun)
+
+        return self.beside("backup", job)
 
     def finish(self):
         for node, since in self.absent_since.items():

@@ -83,6 +83,12 @@ def ledger(judge):
         if judge.at(x).calm:
             lacking = sorted({c.entry for c in entries if c.t1 < x.t0 - 10} - set(x.kept))
             judge.timely("O2", not lacking, x, f"the overrides {lacking} are not in effect")
+    for x in judge.record.of("restored"):
+        due = {c.entry for c in entries if c.t1 < x.t0}
+        judge.holds("S16", due <= set(x.kept), x, f"the backup lacks the overrides {sorted(due - set(x.kept))}")
+        if due:  # They set 30 km/h on a trip of 360 m.
+            judge.holds("S16", x.times and abs(x.times[0] - 43_200) < 400, x, "the first answer lacks the overrides")
+        judge.holds("S16", all(a.id < x.of for a in judge.answers if a.t1 < x.t0), x, "ids went back")
 
 
 def listed(points):

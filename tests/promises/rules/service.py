@@ -165,7 +165,7 @@ def tools(judge):
 def operations(judge):
     for x in judge.record.of("command"):
         state = judge.at(x)
-        id = {"drain": "R3", "undrain": "R3", "members": "S8", "init": "S9"}.get(x.name, "M3")
+        id = {"drain": "R3", "undrain": "R3", "members": "S8", "init": "S9", "backup": "S16"}.get(x.name, "M3")
         # A command that fails is run again, and gets the code -1 if it never succeeds.
         if x.code == 0 or state.calm or x.code == -1:
             (judge.holds if x.code == -1 or x.name == "init" else judge.timely)(id, x.code == 0, x)
