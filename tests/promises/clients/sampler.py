@@ -1,6 +1,8 @@
 """Random calls, and what the oracles say of their answers."""
+import base64
 import itertools
 import random
+import re
 import time
 
 from clients.callers import osrm_ms, osrm_path
@@ -15,6 +17,8 @@ OFF_THE_MAP = point((0.5, -89))
 MAPS = {each["id"]: each for each in WORLD["maps"]}
 # By then few more answers will name a snapshot.
 SETTLED_S = 9
+# The first field of an encoded Snapshot. Its age and marks may differ from moment to moment.
+ENCODED_ID = re.compile(rb"\x08[\x80-\xff]*.", re.S)
 
 
 def random_point(near=None, within_m=1500):
@@ -44,8 +48,14 @@ def random_call():
     return "Route", {"points": [first, *later], "withSegmentTimes": True}
 
 
-def differences(a, b):
+def ageless(detail):
+    value = base64.b64decode(detail["value"] + "==")
+    return detail["type"], (ENCODED_ID.match(value)[0] if detail["type"].endswith(".Snapshot") else value).hex()
+
+
+def differences(*replies):
     """Between two replies under one snapshot, apart from their ages."""
+    a, b = (x | {"details": list(map(ageless, x.get("details", [])))} for x in replies)
     return {k: [a.get(k), b.get(k)] for k in (a | b).keys() - {"snapshot"} if a.get(k) != b.get(k)}
 
 
