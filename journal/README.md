@@ -13,11 +13,13 @@ untuned study that came before this code.
 | [Closures](closures.md), [locales](locales.md) | Bans that depend on no speeds; each place's clock, holidays and driving side |
 | [Cells](cells.md), [regions](regions.md) | How the map is cut, and where sharding stops |
 | [Snapping](snapping.md) | The spatial index, and which road a point gets |
+| [Placing's speed](placing-speed.md), [trails](trails.md), [trips from traces](trips-from-traces.md) | Hints, and no table of junctions; placing by the last fixes; `Match` beside Valhalla |
 | [Map switch](map-switch.md), [OSM identity](osm-identity.md) | Changing maps under load; carrying speeds and overrides over |
 | **Searches** | |
 | [Overlay](overlay.md), [its rivals](overlay-rivals.md) | Dense matrices for every bisection, against a sparse hierarchy and a multilevel Dijkstra |
 | [Block labels](block-labels.md), [the rest of a call](rest-of-a-call.md), [cheap snapshots](cheap-snapshots.md) | Hub labels on mid-level cells; snapping, distances and tables; customizing only what changed |
 | [The matching call](matching-call.md), [trips and routes](trips-and-routes.md), [shared snapshots](shared-snapshots.md) | Hubs in vectors, and distances by labels; naps, fibers and io_uring; sharing cells and label columns |
+| [Batches](batches.md), [lengths of a table](table-lengths.md), [counts](counts.md) | Many calls in one; unpacking paths cell by cell; budgets of instructions in CI |
 | [Calls across regions](calls-across-regions.md) | Exact answers from nodes that each hold a part |
 | [Baseline](baseline.md), [feature times](feature-times.md) | What later versions are measured against; the slow paths beside the main one |
 | [Timings](timings.md), [peers](peers.md), [feature table](feature-table.md) | Releases timed in turn; Kestrel beside OSRM and RoutingKit; every call and tool |
@@ -29,6 +31,7 @@ untuned study that came before this code.
 | [A quorum of drivers](quorum-of-drivers.md), [devices](devices.md) | Ages by five sentences; believing a phone as far as its positions bear it out |
 | [Real trips](real-trips.md), [the drivers' key](driver-key.md) | The judge, the bound on jams, and which rules stay; hashes that outlast a secret |
 | [Probe backlog](probe-backlog.md), [takeovers under load](takeover-under-load.md), [recovery that never ended](push-collapse.md) | Bursts; taking over a region without overloading the store; retried batches that starved replication |
+| [What a probe costs](probe-costs.md), [checkpoints](checkpoints.md), [the probe log](probe-log.md) | Work that follows the probes; small seals and takeovers; a plain log against RocksDB |
 | **Cluster** | |
 | [Majority store](majority-store.md), [publishing](publishing.md) | Durable probes with no leader; who makes a snapshot, and how old it is |
 | [One switch](one-switch.md), [one leader](one-leader.md), [etcd](etcd.md) | Snapshots that never go back for any client; who decides, and why etcd went |
@@ -41,6 +44,7 @@ untuned study that came before this code.
 | **Operating** | |
 | [Defaults](defaults.md), [hardening](hardening.md) | Which caveats became safe defaults; vehicles, tokens on loopback, and budgets for clients |
 | [Operations](operations.md), [packaging](packaging.md), [live map](live-map.md) | Metrics, stopping and limits; the packages; tiles of live speeds |
+| [Backups](backup.md), [sick nodes](sick-nodes.md), [slow disks](slow-disks.md), [balancers](balancers.md) | A restore's first snapshot; nodes that run badly; plain settings for nginx |
 | [Kafka](kafka.md) | Committing an offset only for what is stored |
 | **Checking** | |
 | [One fault harness](one-harness.md) | One list of promises, one recorder and one checker |
