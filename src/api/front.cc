@@ -23,6 +23,9 @@ constexpr Duration kDoubtPause = 500us;
 constexpr Duration kFloorPause = 20ms;
 // How long a node whose lease has lapsed looks for one that has a lease. Its caller must have time left to do the same.
 constexpr Duration kLapsedPatience = 25ms;
+// A node that has just started has its first lease within a few round trips, and as yet knows no other node to ask.
+constexpr Duration kFirstLeasePatience = 1s;
+constexpr Duration kFirstLeasePause = 2ms;
 // A floor that is more snapshots than this ahead will not come while a batch waits.
 constexpr SnapshotId kFloorsInReach = 8;
 // As JSON it takes about 0.2 ms.
@@ -171,6 +174,7 @@ void Front::answer_or_wait(const net::Method<In, Out>& method, const net::Exchan
   const bool is_sure = slot.is_sure(now);
   Duration pause = 0ms;
   if (!is_sure && !slot.has_lapsed(now)) pause = kDoubtPause + (now - slot.lease_until) / 4;
+  if (!is_sure && now < started_ + kFirstLeasePatience && !exchange.session().multiplexed) pause = kFirstLeasePause;
   if (is_sure && terms.floor > slot.snapshot && queries_->has_heard_of(terms.floor)) pause = kFloorPause;
   if (pause > 0ms && now + pause < terms.deadline) {
     own.scope.after(pause, [this, &method, &exchange, &request, terms, done = std::move(done)]() mutable {

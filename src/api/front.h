@@ -90,6 +90,7 @@ class Front {
   const map::Library& maps_;
   const cluster::Directory& directory_;
   query::QueryRole* const queries_;
+  const Instant started_ = BootClock::now();
   std::map<const net::Loop*, PerLoop> per_loop_;
 };
 

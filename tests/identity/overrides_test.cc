@@ -16,9 +16,9 @@ using testing::Pair;
 
 snapshot::pb::Order plan(const map::Map& map, const std::string& json) {
   v1::SetOverrideRequest request;
+  value_or_fail(net::from_json("{" + json + "}", request));
   request.set_name("works");
   request.set_duration_s(60);
-  value_or_fail(net::from_json("{" + json + "}", request));
   return value_or_fail(plan_override(map, request, 0)).change;
 }
 
