@@ -102,12 +102,19 @@ void Logs::trim(bool short_of_space) {
   for (const auto& [stretch, writer] : covered) {
     const bool has_room = !short_of_space && kept_bytes <= budgets_.probe_bytes;
     if (has_room && scope_.now() - stretch->arrived <= budgets_.probe_time) break;
-    if (has_room && stretch->last > dispensable.of(writer)) continue;
+    if (has_room && stretch->last > dispensable.of(writer) && scope_.now() - stretch->arrived <= kKeptForReplay)
+      continue;
     floors.extend(Receipt{writer, stretch->last});
     kept_bytes -= stretch->bytes;
   }
   for (const Receipt& floor : floors.ends()) {
     if (!is_frozen(floor.writer)) of(floor.writer).trim(floor.position);
+  }
+}
+
+void Logs::drop(const Coverage& covered) {
+  for (auto& [writer, log] : logs_) {
+    if (!roster_.forks().contains(writer)) log.trim(std::min(covered.of(writer), log.end()));
   }
 }
 

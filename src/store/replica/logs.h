@@ -29,6 +29,9 @@
 
 namespace kestrel::store {
 
+// Probes that a snapshot covers wait no longer for a checkpoint, which never comes while there is no majority.
+constexpr Duration kKeptForReplay = 45s;
+
 // This node's copies of all the logs, within their budgets.
 class Logs {
  public:
@@ -67,6 +70,8 @@ class Logs {
   MapKey committed_map() const { return committed_ ? committed_->map : kFirstMap; }
   // Drops covered entries that are out of time or room, oldest first.
   void trim(bool short_of_space);
+  // For a node that has yet to join. A published snapshot must cover so much.
+  void drop(const Coverage& covered);
   void shrink_caches();
 
   IdVector<RegionId, Backlog> backlog() const;

@@ -225,6 +225,9 @@ net::Task<> Node::open(const Start& start) {
   co_await forks_.load();
   co_await storage_.synced();
   phase_ = Phase::kSurveying;
+  scope_.after(kKeptForReplay, [this, newest] {
+    if (newest && phase_ == Phase::kSurveying) logs_.drop(newest->covered_everywhere());
+  });
   disk_.sift_by_notes(read_note);
   scope_.spawn(sift_old_tables());
   scope_.every(kTrimPeriod, [this] { storage_.after_sync([this] { disk_.purge(); }); });
