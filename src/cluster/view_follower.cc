@@ -27,12 +27,13 @@ ViewFollower::ViewFollower(net::Loop& loop, std::vector<std::string> seed_urls, 
       random_(loop.now().time_since_epoch().count()),
       scope_(loop) {
   KESTREL_CHECK(!seed_urls_.empty());
-  source_ = pick_source();
+  // Once the first task is spawned, the members belong to the loop.
+  const std::string first = source_ = pick_source();
   last_news_ = scope_.now();
   scope_.spawn(follow());
   scope_.spawn(look_for_majority());
   for (const std::string& url : seed_urls_) {
-    if (url != source_) scope_.spawn(stand_in_for_first_seed(url));
+    if (url != first) scope_.spawn(stand_in_for_first_seed(url));
   }
 }
 
