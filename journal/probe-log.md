@@ -54,3 +54,9 @@ Whole nodes (`bench/ingest`, 2 M segments, 590,000 probes a second, the large se
 Probes are now also decoded in place, and their regions found in groups without branches; that was not timed by itself. **Whole nodes have not been timed at 20 M segments and the full rate.**
 
 What is left is mostly the kernel's wake-ups, and building and parsing the roster in every push.
+
+## Probes between a checkpoint and a seal
+
+Two fault runs lost jams that had shown, after a takeover. A node that catches up was spared every batch that a snapshot covers, but a new owner needs all since the last
+checkpoint. A reader turns from a node that has skipped some, yet a replay starts before the history does, so every node had. A node that catches up now copies from the
+checkpoints on, which is up to 30 s more. Both seeds then kept their jams. Such probes are kept for at most two minutes, or else a lost majority would keep them for ever.

@@ -52,7 +52,7 @@ uint64_t Logs::bytes() const {
 
 net::Task<pb::Page> Logs::page_for_peer(MemberId writer, Position after, size_t max_bytes) {
   Log& log = of(writer);
-  const Log::Page read = co_await log.read(std::max(after, covered_.of(writer)), log.end(), max_bytes);
+  const Log::Page read = co_await log.read(std::max(after, dispensable_.of(writer)), log.end(), max_bytes);
   pb::Page page;
   page.set_writer(writer.value);
   wire::save(read.after, *page.mutable_after());
@@ -83,6 +83,7 @@ void Logs::take(pb::Page& page) {
 
 void Logs::cover(ManifestPtr committed) {
   covered_ = committed->covered_everywhere();
+  dispensable_ = committed->dispensable();
   covered_anywhere_.extend(committed->covered_anywhere());
   committed_ = std::move(committed);
 }
@@ -98,11 +99,10 @@ void Logs::trim(bool short_of_space) {
 
   Coverage floors;
   uint64_t kept_bytes = bytes();
-  const Coverage dispensable = committed_ ? committed_->dispensable() : covered_;
   for (const auto& [stretch, writer] : covered) {
     const bool has_room = !short_of_space && kept_bytes <= budgets_.probe_bytes;
     if (has_room && scope_.now() - stretch->arrived <= budgets_.probe_time) break;
-    if (has_room && stretch->last > dispensable.of(writer) && scope_.now() - stretch->arrived <= kKeptForReplay)
+    if (has_room && stretch->last > dispensable_.of(writer) && scope_.now() - stretch->arrived <= kKeptForReplay)
       continue;
     floors.extend(Receipt{writer, stretch->last});
     kept_bytes -= stretch->bytes;

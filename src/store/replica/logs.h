@@ -30,7 +30,9 @@
 namespace kestrel::store {
 
 // Probes that a snapshot covers wait no longer for a checkpoint, which never comes while there is no majority.
-constexpr Duration kKeptForReplay = 45s;
+constexpr Duration kKeptForReplay = 2min;
+// The same from the start of a node that cannot join, and does not know how old its probes are.
+constexpr Duration kKeptAfterStart = 45s;
 
 // This node's copies of all the logs, within their budgets.
 class Logs {
@@ -90,6 +92,8 @@ class Logs {
   const Budgets& budgets_;
   std::map<MemberId, Log> logs_;
   ManifestPtr committed_;
+  // What no new owner will match again. A peer that catches up is spared only that.
+  Coverage dispensable_;
   Coverage covered_;
   Coverage covered_anywhere_;
   Coverage written_off_;

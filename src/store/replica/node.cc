@@ -225,7 +225,7 @@ net::Task<> Node::open(const Start& start) {
   co_await forks_.load();
   co_await storage_.synced();
   phase_ = Phase::kSurveying;
-  scope_.after(kKeptForReplay, [this, newest] {
+  scope_.after(kKeptAfterStart, [this, newest] {
     if (newest && phase_ == Phase::kSurveying) logs_.drop(newest->covered_everywhere());
   });
   disk_.sift_by_notes(read_note);
