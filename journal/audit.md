@@ -204,7 +204,7 @@ Two recorded calls were refused as overloaded just then. That is inside the 20 s
 **No time was wrong, no batch was lost and no client went back, but one promise was broken.** After every machine had lost
 power, answers were degraded until 21.8 s after the start, and not 20. **This run had no network partition.**
 
-The run took 20 minutes at commit c3d700b, under the [mission load](../docs/scale.md) on 20 M segments, with
+The run took 20 minutes at commit c3d700b, under the [mission load](../docs/measurements.md) on 20 M segments, with
 `--degraded-after 40`. It had 3 ingest nodes of 4 cores, 2 traffic nodes of 8 and 8 query nodes of 4, each on a shared AMD
 EPYC virtual machine with 8 GB for its data. The load made 180 M calls and 1.9 M pushes, and the recorded clients 171,336
 calls. No burst was ordered.
@@ -632,7 +632,7 @@ the rule for needless gates. Both were mended for 0.8.0.
 
 ## Checking the promises for 0.6.0
 
-[The check](../docs/fault-testing.md) was run by testers (models) who wrote none of the code, with each node in a network of its own on one
+[The check](../tests/README.md) was run by testers (models) who wrote none of the code, with each node in a network of its own on one
 machine. Each seed ran once, for 360 s of faults, or 300 s from seed 1301 on, unless its faults were chosen. No run showed a time that differed from Dijkstra, a lost batch, or
 an answer with no floor that went back.
 

@@ -1,7 +1,7 @@
 # The baseline
 
 The tag `baseline` is commit `0e171fd`: the first whole Kestrel. Later versions are measured against it, in turn and on
-one machine, with the frozen maps of `bench/maps` and the commands on [the performance page](../docs/performance.md).
+one machine, with the frozen maps of `bench/maps` and the commands on [the page of measurements](../docs/measurements.md).
 
 Figures are the median and range of three runs on an idle 32-core VM with a Zen 3 EPYC (AVX2), unless marked.
 

@@ -1,6 +1,6 @@
 # What each feature costs
 
-These measurements are from before 0.3.0. [Running the benchmarks](../docs/benchmarks.md) says how to repeat them.
+These measurements are from before 0.3.0. [The manual](../docs/developing.md#benchmarks) says how to repeat them.
 
 Every feature, through every interface, on inputs that nothing was tuned to. Use it to compare features with each other:
 a single caller wakes a cold thread for each call, so a small call costs several times what it does under load.

@@ -6,7 +6,7 @@ Fixes 1 to 30 s apart, with an error that persists, must land on the right road 
 at 35 m, at a million fixes a second a core. OSRM's matcher does 62,000 (the starting design's measurement). The first
 version was committed before the simulated world's GPS model, and tuned only afterwards, on seeds 1 to 9 of Porto and of
 the generated map of 200 k segments. Figures here are for seed 1 and a fix every 4 s, as **generated / Porto**, on a
-sample of the drivers. [The manual](../docs/traffic.md) has those for other seeds.
+sample of the drivers. [A later entry](manual.md#accuracy-of-matching) has those for other seeds.
 
 ## Decisions
 

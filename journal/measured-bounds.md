@@ -10,7 +10,7 @@ made standstills of [red lights](bugs/traffic-red-light-shows-as-standstill.md) 
 ## The choice
 
 The network is unchanged. `Bounds` holds its guess to what the cars measured, as
-[the manual](../docs/traffic.md#from-roads-to-speeds) lists. The other option was to go back to the
+[a later entry](manual.md#bounds-on-a-jam) lists. The other option was to go back to the
 [queue rules](queues.md). They were not scored again: they had been worse on nearly every measure, and the bounds mend the
 plain cases.
 

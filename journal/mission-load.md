@@ -1,7 +1,7 @@
 # Holding the mission load
 
 Each part had been tuned alone. This is what the whole cluster showed on separate machines, in the order it was found.
-`docs/scale.md` has the present figures.
+`docs/measurements.md` has the present figures.
 
 ## The first failure was the test's
 

@@ -72,7 +72,7 @@ namespace each, and then on five VMs. The VMs had no systemd, so a shell functio
 | A .deb made on Debian 13 would have claimed to run on 12 | It asks for the builder's C library |
 | A node that held two maps would have given its regions' series twice | It adds them up |
 | The limit on connections had been tried only without TLS. With it each takes 70 kB | Stated. At that rate 16,384 would not fit the tests' cap of 1.5 GiB |
-| The first snapshot after a switch had 49 to 70 of 144,000 segments over three times slower than the one before, against 3 to 11 otherwise | It comes with any new owner: see [traffic](../docs/traffic.md). After the fix there, 17 and 18 |
+| The first snapshot after a switch had 49 to 70 of 144,000 segments over three times slower than the one before, against 3 to 11 otherwise | It comes with any new owner: see [checkpoints](../docs/snapshots.md#checkpoints). After the fix there, 17 and 18 |
 | On the VMs, `kestrel load` failed 170 to 353 calls as it started | The client's [window](overload.md) took its own TLS handshakes for an overload. We first blamed the tools that started beside it, but starting them apart changed nothing. On one machine it never showed |
 
 With two of three ingest nodes stopped, Prometheus fired `KestrelNoMajority` after 33 s and `KestrelSnapshotOld` after

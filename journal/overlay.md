@@ -2,7 +2,7 @@
 
 Our own figures are from a shared 32-core AMD EPYC VM with AVX-512, which other builds kept at a load of 10 to 100. The same binary
 varied by a factor of two, so they compare runs made side by side, and counts of words read are the better evidence.
-Quiet figures are in [the performance page](../docs/performance.md). The map has 20 M segments unless named.
+Quiet figures are in [timings](timings.md). The map has 20 M segments unless named.
 
 ## The prototype
 

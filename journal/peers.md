@@ -1,6 +1,6 @@
 # Beside other engines
 
-These measurements are from before 0.3.0. [Running the benchmarks](../docs/benchmarks.md) says how to repeat them.
+These measurements are from before 0.3.0. [The manual](../docs/developing.md#benchmarks) says how to repeat them.
 
 On one core, Kestrel answers at least 91 times as many matching calls as OSRM on each map measured, 25 to 74 times as many
 single trips, and 15 to 29 times as many routes. Its 50-to-1 search is 13 to 61 times as fast as RoutingKit's on

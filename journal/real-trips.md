@@ -141,6 +141,6 @@ B loses a creep of 990 s altogether. So the weights stay. Those scenes are not a
 
 ## On a new seed
 
-Seed 5 was recorded after all that, and decided only that the rule for ranks came back. [The docs](../docs/traffic.md#accuracy-in-the-simulated-world) have its twelve runs.
+Seed 5 was recorded after all that, and decided only that the rule for ranks came back. [The docs](../docs/measurements.md#accuracy) have its twelve runs.
 The error is under 0.85 in each, as on seed 4; seed 3 had missed that, and was not run again. Time lost is at most 6% more than with no bound, which stands in for 0.8.0, and 9% on seed 4.
 Answers over twice the real time miss 8% among Porto's short incidents, and no run shows 95% of its jams.

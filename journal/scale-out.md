@@ -1,7 +1,7 @@
 # Teams, labels and ordinary clients on separate machines
 
 The question was whether whole copies and home nodes scale in a straight line, and whether ordinary clients get the
-mission load without a failed call. [Scale](../docs/scale.md) has the method and the closing figures. This page has the
+mission load without a failed call. [Measurements](../docs/measurements.md#on-many-machines) has the method and the closing figures. This page has the
 commits, the comparisons with 0.3.0, and the runs that went worse. Four clusters ran at once on up to 125 machines.
 The hosts grew busier during the hour: the same load tool took 1.0 cores at first and 1.8 later. So compare only runs
 that are next to each other in a table.
@@ -346,7 +346,7 @@ Four query nodes served 70% of the mission's calls: 11,000 a second through each
 
 ## The runs for 0.5.0
 
-These machines were Zen 5. [Scale](../docs/scale.md) has the tables.
+These machines were Zen 5.
 
 | Run | Build | Notes |
 |---|---|---|
@@ -361,3 +361,28 @@ and those four hold 5,062 of the failures. A loop that sleeps for 5 ms on that m
 host had not paused it. Either its tunnel or the node stalled. Twelve other nodes ran the same code without that, but the bare
 round trip was timed to another machine, so we cannot clear the node. In most other windows one calling machine timed out at
 several nodes, and in two of those the bare round trip stalled too, for up to 897 ms. No overload fed itself.
+
+### Their tables
+
+Rates are those of the last 40 s of 70. For every four nodes, one machine of 4 cores kept 1,024 calls in flight through the library.
+
+| Query nodes | Calls/s | Travel times/s | Of linear | Failed calls | From commit until all nodes have a snapshot, s |
+|---|---|---|---|---|---|
+| 4 | 70,900 | 196,000 | 100% | 0 | 1.3 to 2.1 |
+| 16 | 284,000 | 773,000 | 100% | 46, none matching | 2.0 to 2.4 |
+| 52 | 927,000 | 2.6 M | 100% | 0 | 1.7 to 2.4 |
+
+The targets of 90% and 3 s are met at these sizes. **64 and 200 nodes have not been run**, as that many machines were not
+available. At these nodes' rate, 200 would answer about 10 M travel times a second, against a target of 12 M.
+
+For failures, nine query nodes of 4 cores served 12,000 calls a second through each of four balancers, and the rest of the mission's through the library.
+One node was killed and one frozen, for 10 s each. Then two were restarted in turn.
+
+| Through | Failed matching calls | Other failed calls | Slowest matching call |
+|---|---|---|---|
+| HAProxy, over HTTP/1.1 and gRPC | 0 | 0 | 102 ms |
+| nginx, likewise | **12**, on one balancer between the restarts | 588 | |
+| The library | 0 | 0 | 58 ms |
+
+- The library's matching p99 was 4 to 30 ms by calling machine and window, with or without a fault. The target is 15 ms.
+- When the busiest region's owner was killed, a new one sealed its probes after **11 s**, against a target of 10 s.

@@ -5,7 +5,7 @@
 A jam must show within 30 s of its third driver, nine times in ten, while parked cars, ranks, red lights and lying devices
 make under 0.5% of control answers wrong. A segment gets a few probes a minute at best. Figures are from `kestrel score`
 on tuning seeds (1 to 9) of Porto and the generated map, averaged over 2 to 12 runs, so rows of different tables do not
-compare exactly. [The manual](../docs/traffic.md) has those for other seeds.
+compare exactly. [The manual](../docs/measurements.md#accuracy) has those for other seeds.
 
 ## Two estimators
 

@@ -6,7 +6,7 @@ Labels and cheaper snapshots were meant to halve the CPU of a call and of the wh
 calls take 1.3 to 1.8 times less CPU (2.9 with distances), and the cluster takes 0.75 of the cores.
 
 Old and new ran alternately, three times each, on a VM with 32 threads of a Zen 3 EPYC (AVX2), with the commands in
-[Performance](../docs/performance.md). Every run is listed, in order. The newer scripts and load tool drove both sides. Each
+[Measurements](../docs/measurements.md). Every run is listed, in order. The newer scripts and load tool drove both sides. Each
 side built its own maps and verified its own answers in `bench/calls`. In `bench/one_machine` the newer `verify` checks both, and
 disagrees with half of 0.3.0's answers, since the versions place points differently.
 
@@ -193,7 +193,7 @@ Through HTTP, with speeds changing, one thread answers about 7,000 matching call
 second. Of the project's targets, those for map matching, memory and `map build` are met on that map. Most others are
 missed, by 1.2 to 3 times.
 
-[Beside other engines](peers.md) compares Kestrel with OSRM, RoutingKit and two rival designs. [Scale](../docs/scale.md) has the
+[Beside other engines](peers.md) compares Kestrel with OSRM, RoutingKit and two rival designs. [Measurements](../docs/measurements.md#on-many-machines) has the
 whole cluster under load.
 
 ### How it was measured
@@ -309,5 +309,19 @@ The journal has every attempt with its numbers, under [the overlay](overlay.md) 
 | The whole run, which differs mostly in the cluster's first start, s | 111, 102, 102 | 131, 113, 122 |
 
 Which fixes cost the CPU was not traced. The first start is slower at least in part because each node now copies the map into its
-folder: 20 GB for nine nodes on one disk. A later start copies nothing. [docs/performance.md](../docs/performance.md#recovery-from-a-power-cut)
+folder: 20 GB for nine nodes on one disk. A later start copies nothing. The next table
 has both starts, timed apart. The 3 s more until answers are fresh after a power cut were not traced.
+
+    bench/power_cut --map build/maps/20m.map --scale 0.5 --before 60 --after 40
+
+Three nodes of each role share an otherwise idle machine of 32 hardware threads with all of the mission's probes and half
+of its calls. Every node is killed, and started again 28 s later. Their files stay in the page cache, so a real start
+also has to read the map. The releases ran in turn, three times each.
+
+| | 0.5.0 | 0.6.0 (`98501a2`) |
+|---|---|---|
+| Failed calls in the minute before, of 4.4 M | 0 | 0 |
+| From the start to the last failed call, s | 9.4 (8.4-9.5) | 9.6 (7.6-9.6) |
+| To the last failed push, s | 0.9 (0.6-1.6) | 2.0 (1.7-2.7) |
+| To the last degraded answer, s | 12.6 (10.7-12.9) | 15.5 (13.6-16.5) |
+| The cluster's first start, s | 6.7 (6.3-8.3) | 25.4 (18.6-25.6) |

@@ -22,7 +22,7 @@ One node on one core had 1.5 times its capacity from 1,000 pools, for 12 s a run
 
 Each slow one spent its second in `connect`, and the kernel counted `ListenOverflows` only in those two runs.
 
-**Fix.** A node asks for as long a queue as the machine allows. [Scale](../../docs/scale.md) gives the setting.
+**Fix.** A node asks for as long a queue as the machine allows. [The manual](../../docs/cluster.md#sizing) gives the setting.
 
 **Still open.** The default stays 4,096. Several sockets on one port would each have a queue. That was not built, as it needs `SO_REUSEPORT`,
 with which a second node could take the same port unnoticed.

@@ -11,4 +11,4 @@ Status: fixed. Found by a tester (a model) while testing 0.5.0.
 | An empty line before an HTTP/1.1 request got 400 | It is ignored | `HttpTest.IgnoresEmptyLinesBetweenRequests` |
 | Behind HAProxy, Python reported a body over 16 MiB as `deadline_exceeded` | It is refused unsent | `test_a_request_over_the_nodes_limit_is_refused_unsent` |
 
-One HTTP/2 field of over 64 KiB still ends the connection, because nghttp2 cannot decode past it. docs/security.md says so.
+One HTTP/2 field of over 64 KiB still ends the connection, because nghttp2 cannot decode past it.

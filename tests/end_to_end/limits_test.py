@@ -1,4 +1,4 @@
-"""The limits of docs/security.md, at and just beyond each, on nodes whose memory and CPU time are capped."""
+"""The limits of docs/api.md, at and just beyond each, on nodes whose memory and CPU time are capped."""
 
 import contextlib
 import http.client
