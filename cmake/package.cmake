@@ -13,8 +13,11 @@ install(FILES src/import/world/README.md DESTINATION share/doc/kestrel/licenses 
 install(DIRECTORY proto/kestrel DESTINATION share/kestrel/proto)
 install(DIRECTORY deploy/prometheus deploy/grafana deploy/haproxy deploy/nginx deploy/grpc DESTINATION share/kestrel/deploy)
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system)
+install(FILES clients/python/pyproject.toml DESTINATION share/kestrel/clients/python)
+install(DIRECTORY clients/python/kestrel_client DESTINATION share/kestrel/clients/python PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY docs DESTINATION share/doc/kestrel)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/kestrel)
+install(SCRIPT cmake/relink_docs.cmake)
 install(CODE "set(program $<TARGET_FILE:kestrel>)\nset(home ${home})")
 install(SCRIPT cmake/bundle_libraries.cmake)
 
