@@ -64,6 +64,18 @@ there. That takes 56 bytes a driver. They are not sealed. A new owner takes all 
 adds nothing, and nor does the rest of an upload that was under way. Such a fix dates a place only if it was followed, which can only
 make an age greater.
 
+That left phones that upload every two minutes, newest first and one fix at a time. Each fix began a track, so none was followed and the age grew
+without end. One run had shown an age of about 230 s, and was taken for a cure. Two more runs, of a build from before the rules for [history](#history-and-late-feeds), did not.
+
+| Option | Why not |
+|---|---|
+| Let an overtaken fix date its place | The place would be fresh with no speeds measured |
+| Keep such fixes until the gap closes | More positions in checkpoints |
+| Once three or more tracks hold one fix each, and span 50 s or are all eight, the oldest follows the others' fixes (chosen) | |
+
+That needs no new state, and `bench/counts` does not move. Only the newest part of each upload gives speeds, and an upload of two fixes gives none.
+`BackwardUploads.*` test it.
+
 ### Uploads of history
 
 By its own times, an upload is a sender that joined and failed. One of 500 s outvoted the 500 s before it, and degraded a feed

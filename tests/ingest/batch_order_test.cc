@@ -24,6 +24,23 @@ TEST_P(BatchOrder, NewestChunksFirstGiveTheSameAgeFromTheStartWhoeverOwnsThem) {
 INSTANTIATE_TEST_SUITE_P(, BatchOrder,
                          testing::Values(std::pair{90, 10}, std::pair{120, 4}, std::pair{180, 20}, std::pair{480, 50}));
 
+// The parameter is the seconds between two uploads.
+class BackwardUploads : public FedTowns, public testing::WithParamInterface<int> {};
+
+TEST_P(BackwardUploads, OfOneFixAtATimeKeepAPlaceFreshWhoeverOwnsItUntilTheirCarsPark) {
+  fleets_ = {{'E', {3}}};
+  run_for(4min);
+  fleets_['E'] = {.cars = 3, .sends_every_s = GetParam(), .chunks = GetParam() / 4, .newest_first = true};
+  fleets_['D'] = fleets_['E'];
+  for (int owner = 0; owner < 3; ++owner, take_over())
+    EXPECT_LT(ages_during(7min, 'D').second, 2 * GetParam() + 60) << owner;
+  fleets_['D'].is_parked = fleets_['E'].is_parked = true;
+  run_for(15min);
+  EXPECT_GT(age_s('D'), 600);
+}
+
+INSTANTIATE_TEST_SUITE_P(, BackwardUploads, testing::Values(80, 120, 240), testing::PrintToStringParamName());
+
 // The parameters are how long ago the upload ends, and its length, in seconds.
 class OldFixes : public FedTowns, public testing::WithParamInterface<std::pair<int, int>> {};
 

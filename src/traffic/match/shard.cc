@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <numeric>
+#include <ranges>
 
 #include "traffic/prefetch_all.h"
 
@@ -24,6 +25,8 @@ constexpr size_t kFixesToRebuild = 2;
 constexpr size_t kSlowFixesToRebuild = 5;
 constexpr float kFastSpeed = 8;
 constexpr DriverHash kSpareTracks = 7;
+// So much of a drive gives speeds.
+constexpr int64_t kTellingMs = 50'000;
 
 }  // namespace
 
@@ -63,8 +66,39 @@ void Shard::follow(Queued& one, uint32_t track, int64_t now_unix_ms) {
   if (!presence) presence.emplace(times.seen_unix_ms, received_unix_ms + lead_ms);
   under_way = presence->add(fix.unix_ms, received_unix_ms + lead_ms, worth == Worth::kFollowed ? leg_ms : 0,
                             fix.unix_ms < times.seen_unix_ms && tracks_[track].has_driven_from(fix.place));
+  if (&followed != &tracks_[track] && follow_later_fixes(followed, one, now_unix_ms)) worth = Worth::kFollowed;
   // It dates its place as if it had come at once.
   if (lead_ms != 0) received_unix_ms = std::min(received_unix_ms, fix.unix_ms - lead_ms);
+}
+
+// Fixes that come one by one, newest first, each start a track. The oldest of those takes the others in order of time.
+// Returns whether its car was under way.
+bool Shard::follow_later_fixes(Track& oldest, const Queued& one, int64_t now_unix_ms) {
+  const DriverHash spare = (oldest.driver ^ one.fix.driver) >> 32;
+  std::array<Fix, kSpareTracks + 1> fixes;
+  for (DriverHash number = 0; number <= spare; ++number) {
+    const Track& track = tracks_[find_or_add(one.fix.driver ^ number << 32)];
+    if (!track.is_on_road() || track.unix_ms() != track.times.gap_until_unix_ms ||
+        track.unix_ms() - track.times.gap_from_unix_ms <= match::kLongestMoveMs) {
+      return false;
+    }
+    const match::Motion& motion = track.trace.motion();
+    fixes[number] = {one.fix.driver, motion.unix_ms(),      motion.place(),
+                     Fix::kUnknown,  motion.reported_m_s(), one.fix.accuracy_m};
+  }
+  if (spare < 2 || (spare < kSpareTracks && fixes[0].unix_ms - oldest.unix_ms() < kTellingMs)) return false;
+
+  const auto [counts, listed] = std::pair{output().counts, output().matches.size()};
+  bool was_under_way = false;
+  for (const Fix& fix : std::span{fixes}.first(spare) | std::views::reverse) {
+    const float late_s = static_cast<float>(one.received_unix_ms - fix.unix_ms) * 1e-3F;
+    was_under_way = matcher_.follow(oldest, fix, late_s, one.use, now_unix_ms) == Worth::kFollowed;
+  }
+  // Each was counted and listed when it came.
+  output().counts = counts;
+  output().matches.resize(listed);
+  is_halting_[&oldest - tracks_.data()] = oldest.is_halting;
+  return was_under_way;
 }
 
 bool Shard::is_superseded(size_t job) const {

@@ -61,6 +61,7 @@ class Shard {
   size_t home_of(DriverHash driver) const;
   uint32_t find_or_add(DriverHash driver);
   void follow(Queued& one, uint32_t track, int64_t now_unix_ms);
+  bool follow_later_fixes(Track& oldest, const Queued& one, int64_t now_unix_ms);
   bool is_superseded(size_t job) const;
   uint32_t track_for(const Fix& fix, uint32_t track, Use use);
   void rebuild_index(size_t capacity);
