@@ -9,11 +9,11 @@ Of the merged fault harness it compared the runs in CI, the old rules of `tests/
 | Change | Now |
 |---|---|
 | The fixture for ages gave a new owner freed memory to replay | Mended. It had hidden that [an upload can degrade a young feed](bugs/traffic-upload-ages-young-feed.md) |
-| A young feed got 85 s for 75, prompt cars came at second 80 for 20, and a late feed was looked at after 790 s for 660 | The old forms are back. The first is now fixed, and two are [expected failures](bugs/traffic-young-feed-hides-its-loss.md) |
+| A young feed got 85 s for 75, prompt cars came at second 80 for 20, and a late feed was looked at after 790 s for 660 | The old forms are back. All three are now [fixed](bugs/traffic-young-feed-hides-its-loss.md) |
 | A sender of newest chunks first got three ordinary minutes, and its known issue went | It failed even so, and [that is fixed](bugs/traffic-newest-first-hides-late-feed.md) |
 | Rounded fixes left the list of useless ones | Back. They kept a place fresh, and [that is fixed](bugs/traffic-rounded-fixes-keep-place-fresh.md) |
 | Two crowds' uploads moved 35 s further apart, and a step of the calendar shrank from an hour to a minute | The old forms are back, and pass |
-| Two tests of kerb and side lanes went with their rules. Probes can tell those scenes, and no world of the judge has a side lane | Back, as [expected failures](bugs/traffic-kerb-lane-jams-free-road.md) |
+| Two tests of kerb and side lanes went with their rules. Probes can tell those scenes, and no world of the judge has a side lane | Back, and since [fixed](bugs/traffic-kerb-lane-jams-free-road.md) |
 | Random closures had 40 countries for 150, and 150 towns for 300 | The old numbers, in five shares |
 | A plan for one closed street may read half of the map, a limit set after a quarter had failed | It must list under 100 things again. What it reads [grows with the map](bugs/load-plan-depends-on-far-roads.md), an expected failure |
 | No run in CI could fail for a matching call that was lost with one query node dead and an ingest node cut off | `promises.run.disks` begins with that round |
@@ -32,9 +32,35 @@ Of the merged fault harness it compared the runs in CI, the old rules of `tests/
 | Ties between clocks; ids under a slow clock with no witness; file systems with no journal | The guesses were deleted on purpose. The one loss is a known issue |
 | The simulation waits 150 s for 90 where seats must expire; `members forget` in `voters_test.py` | It has no operator now, and a new check forbids waiting without need. Other tests hold the 90 s on real nodes. The proof by process id was deleted on purpose |
 | `promises.run.power` went back from loose timing to none after a failure | Those are its old load, timing, seed and rounds. The form that failed was in no release |
-| `--known S6` | It lets only one rule pass, on receipts after a restored volume. The batch must still show. Nothing fails once that bug is gone |
+| `--known S6` | It let one rule pass, on receipts after a restored volume. That bug and the option are gone |
 | N9 holds only in calm | No release promised it. In CI only a miss of 15 s on end fails it |
 | Expected failures that try 20 times | Stricter: they could not fail before |
 | A refusal in an overload may take 250 ms, for 60 | On purpose, to keep the excess with its callers |
 | Porto's drivers with no heading under GPS noise | The limit stays, as an [expected failure](bugs/use-no-heading-beside-barrier.md) with a guard at twice that. 0.8.0 met it only by its sample |
 | Time zones, holidays, vehicle labels, odd headings and bad rows | The old tests demanded the bugs. Replaced as strictly |
+
+## After the log, the checkpoints and plain nginx
+
+Another tester (a model), who wrote none of them, read every change to an existing test after e8c2d5af.
+
+| Weakened without cause | Now |
+|---|---|
+| RocksDB's tests of lost files moved beneath the log, so none showed that the disk passes such a loss on | One does. Another harms each file in four ways, and wants every row or an admitted loss. Both pass |
+| A node with data in another format no longer had to refuse a batch with that reason | Back, and passes |
+| Plain routes under random closures ran with labels in place of without, on each seed's first map | Both |
+| A slow HTTP answer and a large gRPC one through nginx went with the short tries, though they need none | Back, and pass |
+| The loss from a backfill had no test, and the test of one upload skipped its first 23 minutes | Both are [expected failures](bugs/traffic-upload-ages-young-feed.md) |
+| The planted bugs `frozen-age` and `no-floor` no longer applied | Mended. They, the new `no-sync` and the log's six were run, and each was caught |
+
+| Changed with cause | Verdict |
+|---|---|
+| A feed that is 900 s late beside a few prompt cars had to be fresh | It is the scene of `AlwaysLateFeed`, which must degrade. A loss, towards degraded answers |
+| nginx no longer passes a frozen, cut-off or refusing node, or repeats pushes and gRPC calls | A loss against 0.8.0, on purpose. Three expected failures stand for [these](bugs/wire-nginx-passes-failures-on.md) and [the frozen node](bugs/wire-nginx-keeps-frozen-node.md). HAProxy's assertions are all there |
+| A fork's lost side runs 40 s for 20 | After 20 s the batch is now stored again, so its receipt is right to count. A new test has the old timing and seed, and finds the batch on the restored disk |
+| A new owner's first seal comes after 5 s for 20 | The rule that it tested made owners differ. A new test wants the old owner's speeds after 20 s |
+| A stopped store calls a receipt `unavailable`, for `data_loss` | The batch can come back. Both outcomes are now asserted |
+| The store's simulation runs over the real log | Stricter, with the same seeds |
+| A long queue's bound is for each 700 m, chosen so that an unchanged test passes | The system changed, not the test, but [one scene chose the number](real-trips.md#long-queues). On the judge's seed 5 (both maps, short and long jams, 15% of cars) the rule raises the mean error from 141.8 s to 143.9, and jams shown from 92.6% to 92.8%. It stays, as a long standstill would be too cheap |
+| Three new tests of devices have limits that were set after seeing the results | They guard against worse, and prove no target. What their first forms showed of vague places and frozen gateways is in the known issues |
+| A refusal inside a batch needs no `Retry-After`; errors are compared without their snapshot's age | A result has no headers, and ages differ from moment to moment. Single calls are checked as before |
+| `kestrel load --via grpc` no longer reconnects a shut channel; `snap` and `traffic` time other things | Stock channels do not either, which a test shows. Figures from before and after do not compare |

@@ -1,6 +1,6 @@
 # One large upload of history can degrade a young, healthy feed
 
-Status: fixed for an upload that takes under a minute. A slower one is a late feed that failed, and is marked. Found by a tester (a model). Its test had passed only because the fixture lost the upload.
+Status: fixed for an upload that takes under a minute, beside a living feed. A slower one is a late feed that failed, and is marked. Found by a tester (a model). Its test had passed only because the fixture lost the upload.
 
 **Seen.** Five cars had sent for 20 minutes, when 500 s of a hundred other cars' history came in one batch, ending 200 s before. The place's age then grew
 for as long as it was watched, to 1,700 s. 0.8.0 forgot such an upload in 135 s.
@@ -11,3 +11,6 @@ before them, so they become the median. Later minutes have under a quarter of th
 **Fix.** [History never settles](../quorum-of-drivers.md#history-and-late-feeds).
 
 **Tests.** `Uploads.OneThatCoversMostOfAYoungFeedsLifeDoesNotAgeIt` and `OneLargeUploadDoesNotAgeAFeedThatIsOlderThanIt`.
+
+**Open.** History from before a cluster's first prompt fixes looks like a late feed. One upload of it degrades its place for up to 22 minutes, and a backfill
+that runs for minutes does for days. `OneFromBeforeALivingFeedAgesItOnlyForItsFirstMinutes` and `ABackfillFromBeforeALivingFeedDoesNotAgeItOnceItHasEnded` are expected to fail on that.

@@ -241,7 +241,9 @@ class RandomClosures : public testing::TestWithParam<uint64_t> {
         expect_route(world, request, reply, source,
                      static_cast<int>(Random{seed + source, map.regions().size()}.below(kPoints)));
       }
-      if (&map == maps.data()) world.add_labels();
+      expect_plain_routes(world, request, reply);
+      if (&map != maps.data()) continue;
+      world.add_labels();
       expect_plain_routes(world, request, reply);
     }
   }

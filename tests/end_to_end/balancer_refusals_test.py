@@ -30,6 +30,7 @@ NAVIGATE = "/kestrel.v1.Kestrel/Navigate"
 # Two points, each at 1° E 1° N.
 ROUTE_REQUEST = 2 * (b"\n\x12" + struct.pack("<BdBd", 9, 1, 17, 1))
 HANG_UP = None
+SLOW_ANSWER = "slow"
 FROZEN = "frozen"
 # A long try takes 35 s.
 BEFORE_A_LONG_TRY_ENDS_S = 30
@@ -56,18 +57,21 @@ class Node(http.server.BaseHTTPRequestHandler):
     def do_POST(self):
         self.rfile.read(int(self.headers["Content-Length"]))
         status = self.server.next_step()
-        if status == FROZEN:
+        if status == SLOW_ANSWER:
+            self.reply(200, pause_s=0.5)
+        elif status == FROZEN:
             self.rfile.read()
         elif status is not HANG_UP:
             self.reply(status)
 
-    def reply(self, status):
+    def reply(self, status, pause_s=0):
         body = json.dumps({"code": CODES[status], "message": REASON}).encode()
         self.send_response(status)
         self.send_header("Content-Length", len(body))
         if status == 429:
             self.send_header("Retry-After", 7)
         self.end_headers()
+        time.sleep(pause_s)
         self.wfile.write(body)
 
     def handle(self):
@@ -181,9 +185,17 @@ class Refusals(unittest.TestCase):
             self.assertIn(status, (200, 502, 504))
             expect_known_bug("wire-balancers-lose-pushes", status == 200)
 
-    def test_haproxy_takes_a_large_query_past_a_node_that_refuses_it(self):
+    def test_a_large_query_passes_a_node_that_refuses_it(self):
         self.start_http_nodes(self.nodes)
         self.assertEqual(self.push(start_haproxy, [503, 200], 50_000, MATRIX)[0], 200)
+        status = self.push(start_nginx, [503, 200], 50_000, MATRIX)[0]
+        self.assertIn(status, (200, 503))
+        expect_known_bug("wire-nginx-passes-failures-on", status == 200)
+
+    def test_nginx_cuts_off_no_answer_that_takes_long_to_come_in(self):
+        self.start_http_nodes(self.nodes)
+        status, _, body = self.push(start_nginx, [SLOW_ANSWER], path=MATRIX)
+        self.assertEqual((status, json.loads(body)["message"]), (200, REASON))
 
     def test_large_queries_that_every_node_refuses_keep_no_other_from_a_node(self):
         self.start_http_nodes(self.nodes)
@@ -366,6 +378,17 @@ class Refusals(unittest.TestCase):
             call = channel.unary_unary(path).future(request, timeout=timeout_s, **options)
             call.code()
             return call
+
+    def test_nginx_takes_a_grpc_call_past_a_node_that_hangs_up(self):
+        for port in self.nodes:
+            self.start_grpc_node(port)
+        self.script = [HANG_UP, grpc.StatusCode.OK]
+        with self.balancer(start_nginx, "") as urls:
+            code = self.grpc_call(urls).code()
+            self.assertEqual(self.grpc_call(urls).result(), b"receipt")
+        # The shipped service config retries this code.
+        self.assertIn(code, (grpc.StatusCode.OK, grpc.StatusCode.UNAVAILABLE))
+        expect_known_bug("wire-nginx-passes-failures-on", code == grpc.StatusCode.OK)
 
     def test_nginx_soon_takes_a_push_past_a_frozen_node(self):
         self.start_http_nodes(self.nodes)

@@ -334,6 +334,17 @@ class Balancers(unittest.TestCase):
 
         return MatrixRequest, MatrixResponse
 
+    def test_a_large_grpc_answer_comes_whole_through_nginx(self):
+        MatrixRequest, MatrixResponse = self.matrix_messages()
+        points = [self.middle] * 400
+        request = MatrixRequest(sources=points, targets=points, with_distances=True).SerializeToString()
+        options = {"metadata": [("authorization", self.headers["Authorization"])], "timeout": PATIENCE_S}
+        url = dict(self.start(start_nginx, self.port + 1, self.direct))["grpc"]
+        for _ in range(10):
+            with grpc.insecure_channel(urlsplit(url).netloc) as channel:
+                answer = channel.unary_unary("/kestrel.v1.Kestrel/Matrix")(request, **options)
+            self.assertEqual(len(MatrixResponse.FromString(answer).durations_ms), 400 * 400)
+
     def test_the_grpc_service_config_rides_out_a_kill(self):
         options = [("grpc.service_config", (DEPLOY / "grpc/service_config.json").read_text())]
         channel = self.enterContext(grpc.insecure_channel("ipv4:" + ",".join(self.direct), options))

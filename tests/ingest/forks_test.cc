@@ -2,8 +2,11 @@
 #include <gmock/gmock.h>
 
 #include "ingest/fork.h"
+#include "ingest/intake/receipt.h"
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
+#include "store/entry.h"
+#include "store/replica/storage.h"
 #include "support/known_bug.h"
 
 namespace kestrel::ingest {
@@ -214,6 +217,33 @@ TEST(Forks, NorOneThatItsWriterForgotManyStartsAgo) {
   const v1::CheckReceiptRequest later = fork.push(fork.restored);
   fork.world.run_for(40s);
   EXPECT_NE(value_or_fail(fork.cluster.call(fork.lagging, client::kCheckReceipt, later)).snapshot_id(), 0);
+}
+
+TEST(Forks, OneThatNoCheckpointCoveredCountsOnlyOnceItIsStoredAgain) {
+  Fork fork{1};
+  fork.begin_lost_side();
+  const v1::CheckReceiptRequest receipt = fork.push(fork.restored);
+  const auto [writer, at] = BatchReceipt::parse(receipt.receipt()).value().stored;
+  const std::string key = store::keys::make(store::keys::kEntry, {writer.value, at.epoch, at.index});
+  const store::Entry batch = store::Entry::parse(*fork.disk.contents().table.at(key)).value();
+  const auto is_stored = [&] {
+    return std::ranges::any_of(fork.disk.contents().table, [&](const auto& row) {
+      return row.second->find(batch.part(0).bytes) != std::string::npos;
+    });
+  };
+  fork.world.run_for(20s);
+  fork.begin_other_side();
+  for (int start = 0; start < 8; ++start) fork.restart(fork.restored, 8s);
+  EXPECT_EQ(fork.cluster.call(fork.lagging, client::kCheckReceipt, receipt).error().code, Code::kDataLoss);
+  EXPECT_FALSE(is_stored());
+  fork.returning.start();
+  ASSERT_TRUE(fork.world.run_until(is_stored, 20s));
+  const SnapshotId without_it = fork.cluster.newest()->id();
+  fork.world.run_for(20s);
+  for (int start = 0; start <= 8; ++start, fork.restart(fork.restored, 8s)) {
+    for (Machine* node : fork.cluster.ingest)
+      EXPECT_GT(value_or_fail(fork.cluster.call(*node, client::kCheckReceipt, receipt)).snapshot_id(), without_it);
+  }
 }
 
 }  // namespace

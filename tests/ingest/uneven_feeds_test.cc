@@ -1,5 +1,6 @@
 // The ages of places under bursts, late senders and uploads of history.
 #include "ingest/fed_towns.h"
+#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -210,11 +211,24 @@ TEST_F(Uploads, OneFromBeforeALivingFeedAgesItOnlyForItsFirstMinutes) {
   fleets_ = {{'D', {8}}};
   run_for(10s);
   upload('E', {.cars = 200, .late_s = 100}, 1800);
-  run_for(23min);
+  test::expect_known_bug("traffic-upload-ages-young-feed", ages_during(23min, 'D').second < 6);
   EXPECT_LT(ages_during(11min, 'D').second, 6);
   fleets_['D'] = {1};
   run_for(11min);
   EXPECT_GT(age_s('D'), 600);
+}
+
+TEST_F(Uploads, ABackfillFromBeforeALivingFeedDoesNotAgeItOnceItHasEnded) {
+  fleets_ = {{'D', {8}}};
+  run_for(10s);
+  fleets_['E'] = {.cars = 2000, .late_s = 900, .sends_every_s = 10};
+  run_for(11min);
+  fleets_.erase('E');
+  run_for(40min);
+  test::expect_known_bug("traffic-upload-ages-young-feed", age_s('D') < 6);
+  usual_ = {{.drivers = 8}};
+  take_over();
+  EXPECT_LT(ages_during(1min, 'D').second, 6);
 }
 
 TEST_F(Uploads, OneLargeUploadDoesNotAgeAFeedThatIsOlderThanIt) {

@@ -189,8 +189,8 @@ TEST_F(RealStore, LeavesDataInAnotherFormatAlone) {
   };
   const auto before = rows_after({{"F", std::make_shared<const std::string>("kestrel store 3")}});
   store_.start(0);
-  EXPECT_TRUE(LocalStore::eventually(
-      [&] { return store_.replica(0).status()->state.find("'kestrel store 3'") != std::string::npos; }));
+  EXPECT_TRUE(comes_to_say(0, "'kestrel store 3'"));
+  EXPECT_THAT(store_.append(0, {{kNorth, "refused"}}).error().message, HasSubstr("'kestrel store 3'"));
   store_.stop(0);
   EXPECT_EQ(rows_after({}), before);
 }

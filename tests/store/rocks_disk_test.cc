@@ -269,6 +269,35 @@ TEST_F(RocksDiskTest, NoticesThatASegmentIsShortOrGoneUntilItIsWrittenToAgain) {
   }
 }
 
+TEST_F(RocksDiskTest, HasEveryRowOrAdmitsALossAfterHarmToAnyOneFile) {
+  for (const std::string number : {"1", "2", "3"}) {
+    open();
+    put("A" + number);
+    put("L" + number, 5000);
+  }
+  disk_.reset();
+  fs::copy(folder_ / "table", folder_ / "sound");
+  for (const fs::path& file : files_named("")) {
+    const std::string whole = contents_of(folder_ / "sound" / file.filename());
+    const size_t half = whole.size() / 2;
+    const std::string garbled = std::string{whole}.replace(half, 7, "garbage");
+    for (const auto& left : std::vector<std::optional<std::string>>{std::nullopt, "", whole.substr(0, half), garbled}) {
+      SCOPED_TRACE(fmt::format("{} with {} bytes", file.filename().string(), left ? std::ssize(*left) : -1));
+      disk_.reset();
+      fs::remove_all(folder_ / "table");
+      fs::copy(folder_ / "sound", folder_ / "table");
+      fs::remove(file);
+      if (left) std::ofstream{file, std::ios::binary} << *left;
+      if (const Result<Disk::Opened> opened = try_to_open(); !opened || opened->lost_writes) continue;
+      for (const std::string prefix : {"A", "L"}) {
+        const auto rows = outcome_of<std::vector<Disk::Row>>(
+            [&](auto done) { disk_->scan(prefix + "0", prefix + "9", SIZE_MAX, std::move(done)); });
+        EXPECT_TRUE(rows ? rows->size() == 3 : rows.error().code == Code::kDataLoss) << prefix;
+      }
+    }
+  }
+}
+
 // The database beneath the log, which was the whole table up to 0.8.0. RocksDB opens without complaint when writes are
 // missing from the middle of its history. The table must notice.
 class RocksTableTest : public RocksDiskTest {
@@ -430,6 +459,14 @@ TEST_F(RocksTableTest, SiftsOutOfAnOldTableOnlyTheFilesThatAreNotNeeded) {
   EXPECT_EQ(left.find("Lcovered"), std::string::npos);
   EXPECT_NE(left.find("Lneeded-in-a-blob-file"), std::string::npos);
   EXPECT_NE(left.find("Lneededkkk"), std::string::npos);
+}
+
+TEST_F(RocksTableTest, TheLogAboveItReportsItsLossUntilThatIsWrittenToAgain) {
+  fs::resize_file(write_two_logs(), 0);
+  EXPECT_TRUE(RocksDiskTest::open());
+  EXPECT_TRUE(RocksDiskTest::open());
+  RocksDiskTest::put("D");
+  EXPECT_FALSE(RocksDiskTest::open());
 }
 
 TEST_F(RocksTableTest, OpensWholeUnderALogAndItsErasedRowsLeaveTheFiles) {

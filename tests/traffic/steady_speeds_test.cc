@@ -67,6 +67,16 @@ TEST_F(SteadySpeedsTest, ANewOwnerChangesLittleButLiftsJamsAndClosures) {
   EXPECT_TRUE(sealed_at(30'000).speeds == now_.speeds);
 }
 
+TEST_F(SteadySpeedsTest, AfterAGapANewOwnerPassesNoMoreThanTheOldOneWouldHave) {
+  SteadySpeeds successor{large_map(), RegionId{0}};
+  successor.resume(now_.speeds, now_.waits, 0);
+  now_.speeds.assign(now_.speeds.size(), map::Speed::from_kmh(25));
+  Estimate first = now_;
+  successor.apply(first, 20'000);
+  EXPECT_EQ(std::ranges::count(first.speeds, now_.speeds[0]), now_.speeds.size() * 2 / 3);
+  EXPECT_TRUE(first.speeds == sealed_at(20'000).speeds);
+}
+
 TEST_F(SteadySpeedsTest, LargeChangesPassAtOnce) {
   now_.speeds[kLate] = map::Speed::from_kmh(2);
   now_.waits[kLate + 6].seconds = 100;
