@@ -1,7 +1,10 @@
 #include "match/tidy.h"
 
 #include <algorithm>
+#include <array>
+#include <optional>
 
+#include "match/arithmetic.h"
 #include "match/vec.h"
 
 namespace kestrel::match {
@@ -18,6 +21,10 @@ constexpr int64_t kLeastStepMs = 3500;
 constexpr float kMostSwerving = 1.5F;
 constexpr float kSpikeMedians = 3;
 constexpr float kLeastSpikeM = 5;
+// A car stood if the fixes of this long lie so near to their middle, and those of the two halves so near to each other.
+constexpr int64_t kStandMs = 60'000;
+constexpr float kStandScatterM = 35;
+constexpr float kStandDriftM = 45;
 
 double driving_s(const Fix& from, const Fix& to) {
   const double elapsed_s = static_cast<double>(to.unix_ms - from.unix_ms) / 1000;
@@ -61,6 +68,58 @@ void drop_spikes(std::vector<TidyFix>& fixes) {
   std::erase_if(fixes, [&](const TidyFix& fix) { return is_spike[fix.index]; });
 }
 
+// Many devices give a speed of 0 for none.
+void drop_nil_speeds(std::span<TidyFix> fixes) {
+  if (std::ranges::any_of(fixes, [](const Fix& fix) { return fix.speed_m_s > 0; })) return;
+  for (Fix& fix : fixes) fix.speed_m_s = Fix::kUnknown;
+}
+
+// The middle of some fixes, if they scatter about it and get nowhere.
+std::optional<Coordinate> place_of_stand(std::span<const TidyFix> fixes) {
+  const Plane plane{fixes.front().place};
+  std::array<Vec, 2> halves{};
+  float mean_square = 0;
+  const size_t half = fixes.size() / 2;
+  for (size_t at = 0; at < 2 * half; ++at) {
+    const auto [east, north] = plane.to_metres(fixes[at].place);
+    const Vec place{static_cast<float>(east), static_cast<float>(north)};
+    halves[at / half] = halves[at / half] + place * (1 / static_cast<float>(half));
+    mean_square += place.dot(place) / static_cast<float>(2 * half);
+  }
+  const Vec middle = (halves[0] + halves[1]) * 0.5F;
+  if ((halves[0] - halves[1]).length() > kStandDriftM || mean_square - middle.dot(middle) > square(kStandScatterM))
+    return std::nullopt;
+  return plane.to_coordinate({middle.x, middle.y});
+}
+
+// With no speeds, GPS error drives a waiting car up and down. So a stand keeps only its first and last stretch, which
+// hold the ways in and out, and one fix for each in which it has crept on.
+void fold_stands(std::vector<TidyFix>& fixes) {
+  struct Stretch {
+    std::span<const TidyFix> fixes;
+    std::optional<Coordinate> stand;
+  };
+  std::vector<Stretch> stretches;
+  for (auto first = fixes.begin(), end = first; first != fixes.end(); first = end) {
+    end = std::ranges::lower_bound(first, fixes.end(), first->unix_ms + kStandMs, {}, &Fix::unix_ms);
+    const bool can_tell = end - first >= 4 && std::all_of(first, end, [](const Fix& fix) { return fix.speed_m_s < 0; });
+    stretches.push_back({{first, end}, can_tell ? place_of_stand({first, end}) : std::nullopt});
+  }
+  std::vector<TidyFix> folded;
+  int64_t saved_ms = 0;
+  for (size_t at = 0; at < stretches.size(); ++at) {
+    const auto& [own, stand] = stretches[at];
+    const bool folds =
+        at > 0 && at + 1 < stretches.size() && stretches[at - 1].stand && stand && stretches[at + 1].stand;
+    for (const TidyFix& fix : own.first(folds ? 1 : own.size())) folded.emplace_back(fix).unix_ms -= saved_ms;
+    if (!folds) continue;
+    folded.back().place = *stand;
+    folded.back().speed_m_s = 0;
+    saved_ms += own.back().unix_ms - own.front().unix_ms;
+  }
+  fixes = std::move(folded);
+}
+
 }  // namespace
 
 void drop_wild_headings(std::span<Fix> fixes) {
@@ -94,6 +153,8 @@ std::vector<TidyFix> tidied(std::span<const Fix> given) {
     tidy.back().unix_ms = unix_ms;
   }
   drop_spikes(tidy);
+  drop_nil_speeds(tidy);
+  fold_stands(tidy);
   return tidy;
 }
 

@@ -24,7 +24,8 @@ constexpr uint64_t kGapCm = 10'000;
 constexpr int64_t kOffRoadMs = 10'000;
 
 // The standard deviation of a length grows with the metres to an end that was left out, with those that a step leads
-// and leads off its straight line, and with the seconds in which a car turns round or is on no road.
+// and leads off its straight line, and with the seconds in which a car turns round or is on no road. Each end adds
+// its own accuracy.
 constexpr float kDoubtPerLeftOutM = 0.5F;
 constexpr float kDoubtPerM = 0.01F;
 constexpr float kDoubtPerBentM = 0.25F;
@@ -164,6 +165,7 @@ void judge(const map::Map& map, std::span<const Fix> fixes, Trip& trip) {
   double variance =
       square(left_out_m(fixes.front(), trip.marks.front())) + square(left_out_m(fixes.back(), trip.marks.back()));
   variance *= square(kDoubtPerLeftOutM);
+  for (const Mark& end : {trip.marks.front(), trip.marks.back()}) variance += square(fixes[end.fix].accuracy_m);
   for (size_t at = 1; at < trip.marks.size(); ++at) {
     const Mark& from = trip.marks[at - 1];
     Mark& to = trip.marks[at];

@@ -75,6 +75,39 @@ TEST_F(Trips, AStopAddsNoLengthWhetherItsFixesDriftOrCease) {
   EXPECT_THAT(gaps(), IsEmpty());
 }
 
+TEST_F(Trips, AnHoursWaitAtAJunctionUnderPoorGpsAddsLittle) {
+  constexpr int kTrips = 30;
+  car_.gps = {15, test::Gps::Gives::kPlace, car_.random};
+  double sum_m = 0;
+  for (int trip = 0; trip < kTrips; ++trip) {
+    car_.fixes.clear();
+    car_.along("EF", 0.5).stand(3600).along("FG").along("GH", 0, 0.5);
+    match();
+    sum_m += std::abs(metres() - 800);
+  }
+  EXPECT_LT(sum_m / kTrips, 50);
+}
+
+TEST_F(Trips, ASpeedThatIsAlwaysZeroMeansNone) {
+  car_.along("AB", 0.5).along("BF").along("FG").along("GC").along("CD", 0, 0.5);
+  const std::vector<Fix> quick = std::exchange(car_.fixes, {});
+  for (size_t at = 1; at < quick.size(); ++at) {
+    const Plane plane{quick[at - 1].place};
+    const auto [east, north] = plane.to_metres(quick[at].place);
+    for (int step = 0; step < 5; ++step) car_.add({plane.to_coordinate({east * step / 5, north * step / 5})});
+  }
+  for (Fix& fix : car_.fixes) fix.speed_m_s = 0;
+  match();
+  EXPECT_THAT(path(), ElementsAre("AB", "BF", "FG", "GC", "CD"));
+  EXPECT_NEAR(metres(), 1600, 25);
+}
+
+TEST_F(Trips, VagueFixesGiveLittleConfidence) {
+  for (Fix& fix : car_.along("AB").along("BF").along("FG").fixes) fix.accuracy_m = 200;
+  match();
+  EXPECT_THAT(trip_.confidence, testing::AllOf(testing::Gt(0), testing::Lt(0.3)));
+}
+
 TEST_F(Trips, ACarThatTurnsInTheRoadIsNotSentToTheNextJunction) {
   car_.along("AB", 0.5).along("BC", 0, 0.5).stand(4).along("CB", 0.5).along("BF", 0, 0.5);
   match();
