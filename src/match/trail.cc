@@ -17,6 +17,10 @@ constexpr int64_t kLeastStepMs = 2500;
 constexpr int64_t kStepPercentOfAge = 40;
 constexpr int64_t kBlindStepPercentOfAge = 20;
 
+// A car waits once it has stayed this near for this long. In a longer time between fixes it may have been anywhere.
+constexpr double kWaitWithinM = 60;
+constexpr int64_t kArrivalMs = 30'000;
+
 // A trail shows which way a car faces only if the other way costs this much more.
 constexpr float kFacingCost = 0.1F;
 
@@ -40,6 +44,19 @@ Workspace& workspace_for(const map::Map& map) {
   return *kept;
 }
 
+// A car that waits faces as it came. So the last fix is moved up to the start of a long wait, if there is one.
+std::optional<std::vector<Fix>> without_wait(std::span<const Fix> fixes) {
+  const auto is_away = [&](const Fix& fix) { return distance_m(fix.place, fixes.back().place) > kWaitWithinM; };
+  const auto away = std::find_if(fixes.rbegin(), fixes.rend(), is_away);
+  if (away == fixes.rend() || fixes.back().unix_ms - away->unix_ms < 2 * kArrivalMs) return std::nullopt;
+  const auto is_gap = [](const Fix& from, const Fix& to) { return to.unix_ms - from.unix_ms > kArrivalMs; };
+  if (std::adjacent_find(away.base(), fixes.end(), is_gap) != fixes.end()) return std::nullopt;
+  const auto rest = std::ranges::upper_bound(fixes, away->unix_ms + kArrivalMs, {}, &Fix::unix_ms);
+  std::vector<Fix> kept{fixes.begin(), rest};
+  kept.emplace_back(fixes.back()).unix_ms = rest->unix_ms;
+  return kept;
+}
+
 std::vector<Fix> telling_fixes(std::span<const Fix> fixes) {
   const bool is_blind = std::ranges::all_of(fixes, [](const Fix& fix) { return fix.heading <= 0; });
   const size_t most = is_blind ? kMostBlindFixes : kMostFixes;
@@ -61,7 +78,8 @@ std::vector<Fix> telling_fixes(std::span<const Fix> fixes) {
 }  // namespace
 
 std::vector<Whereabouts> follow_trail(const map::Map& map, std::span<const Fix> fixes) {
-  const std::vector<Fix> telling = telling_fixes(fixes);
+  const std::optional<std::vector<Fix>> shortened = without_wait(fixes);
+  const std::vector<Fix> telling = telling_fixes(shortened ? *shortened : fixes);
   if (telling.size() < 2) return {};
   Workspace& workspace = workspace_for(map);
   Trace trace;

@@ -84,6 +84,11 @@ TEST_F(Trails, ATrailShowsThatADriverWithNoHeadingHasPassedThePickup) {
   EXPECT_NEAR(seconds(driver(), '1'), 12 + 20 + 20, 1);
 }
 
+TEST_F(Trails, ACarThatHasWaitedForMinutesFacesAsItCame) {
+  car_.along("AB", 0, 0.7).stand(200);
+  EXPECT_NEAR(seconds(driver(), '1'), 12 + 20 + 20, 1);
+}
+
 TEST_F(Trails, ATrailKeepsADriverOffANearerStreet) {
   car_.along("BC", 0, 0.6);
   drift({0, -22});
