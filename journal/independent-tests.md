@@ -84,3 +84,43 @@ These are on Monaco's extract. Points are longitude, latitude and heading. Both 
 Any text in a line of holidays may be the day's name. So `2027-01-08, California`, `2027-01-08, España` and `2027-01-08 PT ANO NOVO`
 hold in the whole map, and so does a line of JSON with a zone. The build warned only if the map had several countries.
 Such a line now fails the build of a map with several time zones. Within one zone the text is still the day's name, as the manual says.
+
+## Batches, hints, traces, backups and the new log
+
+A second set of tests, again single runs on small clusters, whose scripts were not kept. No node crashed.
+
+| Subject | Inputs | What held |
+|---|---|---|
+| Batches, hints and trails | Porto in 9 regions on four nodes, three with part of the map. 100 closed boxes that changed every 3 s, and a map switch. Trails shuffled, repeated, cut, untimed or with wild numbers | 30,000 calls had the same reply on a second try at any node, with older hints, and in a batch. 18,000 pairs had `Route`'s time, and its distance if asked |
+| Gathering | 32 Python threads and the C++ library, while a node was killed and another frozen | 34,000 Python calls, 24,000 of them gathered, had their answer or error as alone. No C++ call failed, and 904 sampled ones were exact |
+| `Match` and OSRM's | 1,700 odd traces, and 20,000 random, parked or offshore fixes | Lines, legs, steps and annotations agreed in length. The worst took 6 s of CPU |
+| Backups | 12 MB of speed files. 17 taken around a map switch, and others with a node dead or frozen. Six restores, five with the command and nodes killed. TLS and tokens | Each restore had the same 1,600 times, and a higher id. A damaged map in the folder failed the next backup |
+| The store and seals | Folders of 0.8.0, then 17 rounds of killing some or all nodes, and filling one to three disks, under pushes | 4,099 receipts were covered, and each override had its last confirmed value. No id went back, and answers were exact |
+| Feeds | 20 kinds, each on a free road, in a standstill, in a crawl and at a drop-off | Late feeds and fast or erratic clocks showed each jam, and no false one |
+| gzip | Cut, padded, empty, and 1 GB packed | Each got a clear error. So does a valid stream of two members |
+
+### Mended
+
+`Match` got 100 trips of 1 to 4 km in Porto, with a fix every 4 s and GPS error that persists for 30 s. *Fair* is within 2% or 50 m.
+The limits of a stand were chosen on these trips. On Malta with another seed, `kestrel_bench traces` went from 95.5% to 95.9% at 4 s.
+
+| Case | Before | After |
+|---|---|---|
+| Fair trips with a speed of 0 for none, at 2 m/s and 5 m of error; at 8 m/s and 15 m | 19; 66 | 100; 96 |
+| Fair trips with no speeds, 15 m of error and a wait of 10 minutes; of an hour | 81; 45 | 96; 90 |
+| Fair trips that creep at 0.5 m/s; at 1 m/s | 100; 94 | 98; 98 |
+| Trips over 10% off with a confidence over 0.8, at a stated accuracy of 90 m | 34 | 0 |
+| Of 1,000 drivers with a trail of bare places, who have stood two minutes: times over 30 s off | 339 | 55 |
+| A free road of 152 s, after a gateway freezes and gives its repeats a speed of 0 | 1,169 s | Free |
+
+A stand now keeps one fix a minute. Dropping those too was worse (87 after an hour), and so were stretches of two minutes (83).
+
+### Left open
+
+- With no speeds and 25 m of error, a wait of 10 minutes still makes 28 of 100 trips over 10% off, with high confidence.
+- The cars that stand at a drop-off when a gateway freezes show as a jam of over 500 s.
+- The usual drivers are [taken over from 0.8.0's count of fixes](quorum-of-drivers.md#seals-of-080), parked phones' included. After 1,000 of those had
+  flooded it, a place at the edge of a healthy fleet of 1,500 "usually had 2,185", and was still ageing five minutes later.
+- A trail whose times are missing, or in seconds, is ignored, though the reply has `withTrails`. `Match` finds no path if times are seconds from 0.
+- A trail with a speed of 0 for none can place a slow driver worse than its heading alone: 50 against 35 of 1,000.
+- Near closures, `Navigate` called a new route `closed` for 4 of 6,500 drivers with odd trails. That was not traced.
