@@ -30,7 +30,7 @@ No node crashed.
   in a trap. So the search gets both places, and prefers the waypoint's own.
 - **Lines of holidays were misread.** `not,2027-01-08` and `2027-01-08,false` added the day, and `2027-01-08,US,CA` added it in New York.
   They now fail the build.
-- **Uploads that go backwards degraded a healthy place.** Each phone uploaded every two minutes, newest fix first, a fix a second. The age is now about 230 s.
+- **Uploads that go backwards degraded a healthy place.** Each phone uploaded every two minutes, newest fix first, a fix a second. [The first cure was none](quorum-of-drivers.md#fixes-out-of-order), and a later one follows such fixes.
 
 ## Open
 
