@@ -18,18 +18,30 @@ namespace kestrel {
 class Keeper {
  public:
   static Keeper measuring() { return Keeper{Mode::kMeasuring}; }
-  static Keeper saving() { return Keeper{Mode::kSaving}; }
+  static Keeper saving() { return Keeper{Mode::kSaving, true}; }
+  // Saves even what must not be stored, so that a test can tell whether a `keep` lists every member.
+  static Keeper saving_unredacted() { return Keeper{Mode::kSaving}; }
   // Takes what `bytes` gave.
   static Keeper loading(std::span<const uint8_t> bytes);
 
   // Takes objects with a `keep`, plain values with no pointers, and pairs, vectors, sets and maps of any of these.
   void operator()(auto&... values) { (visit(values), ...); }
+  // Saves a copy of the value, from which `redact` has taken what must not be stored.
+  template <typename T>
+  void redacted(T& value, auto redact) {
+    if (!redacts_) return visit(value);
+    T stored = value;
+    redact(stored);
+    visit(stored);
+  }
   // For a large array that is made anew with its object, and of which few items have changed since.
   template <typename Array>
   void sparse(Array& items, auto has_changed);
 
   // For an object that rebuilds an index after it is loaded.
   bool is_loading() const { return mode_ == Mode::kLoading; }
+  // For one that leaves something out of what is stored.
+  bool redacts() const { return redacts_; }
   size_t size() const { return size_; }
   // What was saved, in an order that compresses well.
   std::vector<uint8_t> bytes() const;
@@ -44,7 +56,7 @@ class Keeper {
     size_t loaded = 0;
   };
 
-  explicit Keeper(Mode mode) : mode_(mode) {}
+  explicit Keeper(Mode mode, bool redacts = false) : mode_(mode), redacts_(redacts) {}
 
   void copy(void* values, size_t width, size_t count) {
     size_ += width * count;
@@ -60,6 +72,7 @@ class Keeper {
   void visit_keyed(Set& items);
 
   Mode mode_;
+  bool redacts_;
   // By the size of their values.
   std::map<uint32_t, Table> tables_;
   size_t size_ = 0;

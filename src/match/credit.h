@@ -16,6 +16,8 @@ class Credit {
   // Takes the next fix, and the straight line and the time to it from the one before, which are 0 if there is none.
   void weigh(const Fix& fix, Vec step, float elapsed_s, float error_m);
 
+  void forget_way() { way_east_ = way_north_ = 0; }
+
   bool believes_speed() const { return speed_doubt_ < kDisbelief; }
   // The fix without what is not believed.
   Fix believed(Fix fix) const {

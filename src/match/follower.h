@@ -58,6 +58,8 @@ class Trace {
   }
   // Forgets where the car was, but not how far its device can be believed.
   void restart();
+  // Forgets only from where it came to its latest fix.
+  void forget_way() { credit_.forget_way(); }
 
   // Where the car may be, best first. Empty while it is on no known road.
   std::span<const Hypothesis> hypotheses() const { return {hypotheses_.data(), hypotheses_.size()}; }

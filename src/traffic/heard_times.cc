@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "map/geometry.h"
+#include "traffic/privacy.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -36,10 +37,9 @@ void HeardTimes::add(const Fix& fix, bool is_under_way) {
   Recent& recent = recent_[(square.row() & 31) * 32 + (square.column() & 31)];
   if (recent.square != square) recent = {square};
   if (std::exchange(recent.slot, slot) != slot) squares_[square].slots.insert(slot);
-  const Fix before = std::exchange(recent.fix, fix);
-  if (recent.spread == slot || std::abs(fix.unix_ms - before.unix_ms) > kAtOnceMs ||
-      distance_m(before.place, fix.place) < kFarApartM)
-    return;
+  const Coordinate before = std::exchange(recent.place, fix.place);
+  const int64_t apart_ms = std::abs(fix.unix_ms - std::exchange(recent.unix_ms, fix.unix_ms));
+  if (recent.spread == slot || apart_ms > kAtOnceMs || distance_m(before, fix.place) < kFarApartM) return;
   recent.spread = slot;
   squares_[square].spread.insert(slot);
 }
@@ -56,6 +56,17 @@ void HeardTimes::restore(std::span<const Slots> memory) {
     (square == Square{} ? anywhere_ : squares_[square].slots).insert(slots.begin(), slots.end());
     if (!spread.empty()) squares_[square].spread.insert(spread.begin(), spread.end());
   }
+}
+
+// A fix's time would tell whose it was.
+void HeardTimes::keep(Keeper& keeper, int64_t now_unix_ms) {
+  keeper(squares_, anywhere_, latest_);
+  std::vector<Recent> stored = recent_;
+  for (Recent& recent : stored) {
+    if (!is_within(kWayKeptS, recent.unix_ms, now_unix_ms))
+      recent = {.square = recent.square, .slot = recent.slot, .spread = recent.spread};
+  }
+  keeper.sparse(keeper.redacts() ? stored : recent_, [](const Recent& recent) { return recent.slot != 0; });
 }
 
 void HeardTimes::trim(int64_t now_unix_ms) {

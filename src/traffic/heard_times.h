@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/keeper.h"
 #include "base/square.h"
 #include "traffic/fix.h"
 
@@ -37,10 +38,7 @@ class HeardTimes {
   std::vector<Slots> memory() const;
   void restore(std::span<const Slots> memory);
 
-  void keep(auto& keeper) {
-    keeper(squares_, anywhere_, latest_);
-    keeper.sparse(recent_, [](const Recent& recent) { return recent.slot != 0; });
-  }
+  void keep(Keeper& keeper, int64_t now_unix_ms);
 
  private:
   using SlotSet = boost::container::flat_set<int32_t>;
@@ -50,10 +48,11 @@ class HeardTimes {
     SlotSet slots;
     SlotSet spread;
   };
-  // A square's latest fix, and the latest slots that were added for it.
+  // A square's latest fix without its driver, and the latest slots that were added for it.
   struct Recent {
     Square square;
-    Fix fix;
+    Coordinate place;
+    int64_t unix_ms = 0;
     int32_t slot = 0;
     int32_t spread = 0;
   };

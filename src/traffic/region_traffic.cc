@@ -68,7 +68,10 @@ class RegionTraffic::Parts {
 
   void keep(Keeper& keeper) {
     wake();
-    keeper(*drivers_, *jams_, places_, heard_, flow_, held_jams_, now_unix_ms_, set_back_ms_, since_drop_ms_);
+    drivers_->keep(keeper, now_unix_ms_.value_or(0));
+    flow_.keep(keeper, keeper.redacts() ? drivers_->whereabouts(now_unix_ms_.value_or(0)) : Whereabouts{});
+    heard_.keep(keeper, now_unix_ms_.value_or(0));
+    keeper(*jams_, places_, held_jams_, now_unix_ms_, set_back_ms_, since_drop_ms_);
   }
 
   void doubt_times(bool undated, int64_t set_back_ms) {

@@ -102,7 +102,7 @@ class RegionTraffic {
   // most `set_back_ms`, by which these places and backdated fixes count as older.
   void restore(const Places::Times& places, int64_t made_unix_ms, bool undated, int64_t set_back_ms = 0);
   // Saves all of its state, or loads it in place of any `restore`. The same calls then give the same speeds as from
-  // the one that saved. No fixes may be queued.
+  // the one that saved, but for what traffic/privacy.h keeps out. No fixes may be queued.
   void keep(Keeper& keeper);
   // For loaded state, what those two arguments of `restore` do.
   void doubt_times(bool undated, int64_t set_back_ms);

@@ -40,13 +40,14 @@ class SparseArray {
     }
   }
 
-  void keep(auto& keeper) {
+  // Calls redact(index, item) with a copy of each item that is to be saved.
+  void keep(auto& keeper, auto redact) {
     for (uint32_t first = 0; first < blocks_.size() * kBlockItems; first += kBlockItems) {
       std::bitset<kBlockItems> used;
       for (uint32_t at = 0; at < kBlockItems && has_block_of(first); ++at) used[at] = (*this)[first + at] != T{};
       keeper(used);
       for (uint32_t at = 0; at < kBlockItems && used.any(); ++at) {
-        if (used[at]) keeper(edit(first + at));
+        if (used[at]) keeper.redacted(edit(first + at), [&](T& item) { redact(first + at, item); });
       }
     }
   }

@@ -256,7 +256,24 @@ TEST(Handover, SavedAndLoadedStateGivesTheSameBytes) {
         return std::pair{ingest::replaceable_part(estimate), ingest::encode_evidence(estimate)};
       };
       ASSERT_TRUE(bytes_of(handed_on.street()) == bytes_of(steady.street())) << steady.about() << ": at " << second;
-      handed_on.street().take_over_exactly();
+      handed_on.street().take_over_by(Keeper::saving_unredacted());
+    }
+  }
+}
+
+TEST(Handover, WhatACheckpointLeavesOutForPrivacyChangesNoDelay) {
+  for (uint64_t seed = 0; seed < 90; ++seed) {
+    RandomStreet steady{seed};
+    RandomStreet handed_on{seed};
+    const std::array changes{handed_on.some_round(), handed_on.some_round(), handed_on.some_round()};
+    for (int second = kRoundS; second <= kSeconds; second += kRoundS) {
+      const auto delay_s = [second](Street& street) {
+        street.run_until(second);
+        return street.delay_s(street.estimate());
+      };
+      const double steady_s = delay_s(steady.street());
+      EXPECT_NEAR(delay_s(handed_on.street()), steady_s, 2 + steady_s / 50) << steady.about() << ": at " << second;
+      if (std::ranges::count(changes, second) != 0) handed_on.street().take_over_exactly();
     }
   }
 }

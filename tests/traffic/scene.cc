@@ -113,8 +113,7 @@ void Scene::take_over() {
   value_or_fail(traffic_.restore(estimate_, kStartUnixMs + second_ * 1000));
 }
 
-void Scene::take_over_exactly() {
-  Keeper saved = Keeper::saving();
+void Scene::take_over_by(Keeper saved) {
   saved(traffic_);
   traffic_ = make_traffic();
   Keeper loaded = Keeper::loading(saved.bytes());

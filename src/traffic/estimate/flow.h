@@ -6,6 +6,7 @@
 #include "traffic/arithmetic.h"
 #include "traffic/estimate/observations.h"
 #include "traffic/estimate/zones.h"
+#include "traffic/privacy.h"
 #include "traffic/region_traffic.h"
 #include "traffic/sparse_array.h"
 
@@ -43,7 +44,8 @@ class Flow {
   Estimate estimate(const Places& places);
   std::vector<LastingPace> lasting() const { return zones_.lasting(); }
 
-  void keep(auto& keeper) { keeper(roads_, zones_, unfaded_s_); }
+  // A road is saved with the tags of only those drivers who are still on it. They are in order.
+  void keep(Keeper& keeper, const Whereabouts& present);
 
  private:
   struct alignas(32) Road {

@@ -113,6 +113,7 @@ void Jams::summarize(std::span<const Vanished> silent, Estimate& out) const {
 
   const auto is_on_rim = [this](const auto& one) { return !segments_.is_own(one.index); };
   std::erase_if(out.gates, is_on_rim);
+  spells_.redact(out.gates);
   std::erase_if(out.awaited, is_on_rim);
   for (Spell& spell : out.spells) segments_.drop_marks_on_rim(spell);
 }

@@ -6,11 +6,13 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/keeper.h"
 #include "map/map.h"
 #include "traffic/estimate/corridors.h"
 #include "traffic/estimate/observations.h"
 #include "traffic/estimate/ramps.h"
 #include "traffic/places.h"
+#include "traffic/privacy.h"
 #include "traffic/sparse_array.h"
 #include "traffic/spell.h"
 
@@ -75,10 +77,9 @@ class Spells {
   void restore(Spell spell);
   void restore(EndedSpell ended);
 
-  void keep(auto& keeper) {
-    keeper(gates_, ramps_, on_ramps_, doubted_, underground_, entries_, index_, ended_, unheard_jams_, tunnel_lanes_,
-           blind_, inherited_gaps_, now_s_, reviewed_s_);
-  }
+  void keep(Keeper& keeper);
+  // Leaves only those passers named who have just passed, or are the last to have got past a car that is held up there.
+  void redact(std::span<SavedGate> gates) const;
 
  private:
   // A fix that the cluster got later than this raises no jam.
@@ -153,6 +154,9 @@ class Spells {
   void note_side(Entry& entry, const Hold& hold) const;
   void close(Entry& entry);
   Crossing crossing_of(const Pass& pass) const;
+  // In order.
+  Whereabouts last_overtakers() const;
+  void redact(uint32_t index, Gate& gate, int32_t time, const Whereabouts& overtakers) const;
   void let_through(const Crossing& crossing);
   void wear_lead(uint32_t index, float weight, float held_s);
   bool have_passers_ceased(uint32_t index) const;

@@ -111,6 +111,37 @@ void Spells::presume_passers(uint32_t index, float passages) {
   gates_.edit(index).lead = static_cast<uint8_t>(kMostLead * std::min(passages, 1.F));
 }
 
+Whereabouts Spells::last_overtakers() const {
+  Whereabouts all;
+  for (const Entry& entry : entries_) {
+    if (entry.spell.overtakers == 0) continue;
+    for (const Spell::Mark& mark : entry.spell.marks) all.emplace_back(segments_[mark.index], entry.spell.overtaker);
+  }
+  std::ranges::sort(all);
+  return all;
+}
+
+// Without its name, an overtaker would count again on each of the held car's segments.
+void Spells::redact(uint32_t index, Gate& gate, int32_t time, const Whereabouts& overtakers) const {
+  for (Passer& passer : gate.passers) {
+    const bool is_gone = passer.entered != Gate::kNever && passer.entered + passer.took_s < time - kWayKeptS;
+    if (is_gone && !std::ranges::binary_search(overtakers, std::pair{segments_[index], passer.driver}))
+      passer.driver = kNameless;
+  }
+}
+
+void Spells::redact(std::span<SavedGate> gates) const {
+  const Whereabouts overtakers = last_overtakers();
+  for (auto& [index, gate] : gates) redact(index, gate, 0, overtakers);
+}
+
+void Spells::keep(Keeper& keeper) {
+  const Whereabouts overtakers = keeper.redacts() ? last_overtakers() : Whereabouts{};
+  gates_.keep(keeper, [&](uint32_t index, Gate& gate) { redact(index, gate, now(), overtakers); });
+  keeper(ramps_, on_ramps_, doubted_, underground_, entries_, index_, ended_, unheard_jams_, tunnel_lanes_, blind_,
+         inherited_gaps_, now_s_, reviewed_s_);
+}
+
 void Spells::restore(const SavedGate& saved) {
   gates_.edit(saved.index) = saved.gate;
   shift(gates_.edit(saved.index), now());

@@ -39,7 +39,7 @@ class Tunnels {
   std::vector<SavedGate> used_gates() const;
   void restore(const AwaitedCar& car);
 
-  void keep(auto& keeper) { keeper(inside_, restored_, crossings_); }
+  void keep(Keeper& keeper);
 
  private:
   struct Car {

@@ -36,9 +36,16 @@ Observations Drivers::review_silence(int64_t now_unix_ms) {
   return silent_lines_.review(halted);
 }
 
-void Drivers::keep(Keeper& keeper) {
-  for (Shard& shard : shards_) keeper(shard);
+void Drivers::keep(Keeper& keeper, int64_t now_unix_ms) {
+  for (Shard& shard : shards_) shard.keep(keeper, now_unix_ms);
   keeper(silent_lines_);
+}
+
+Whereabouts Drivers::whereabouts(int64_t now_unix_ms) const {
+  Whereabouts all;
+  for (const Shard& shard : shards_) shard.list_whereabouts(now_unix_ms, all);
+  std::ranges::sort(all);
+  return all;
 }
 
 }  // namespace kestrel::traffic

@@ -29,7 +29,9 @@ class Drivers {
   Observations review_silence(int64_t now_unix_ms);
 
   void restore(const KnownDriver& known) { shards_[shard_of(known.driver)].restore(known); }
-  void keep(Keeper& keeper);
+  void keep(Keeper& keeper, int64_t now_unix_ms);
+  // In order.
+  Whereabouts whereabouts(int64_t now_unix_ms) const;
 
  private:
   static constexpr size_t kMaxShards = 16;

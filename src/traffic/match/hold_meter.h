@@ -24,6 +24,10 @@ class HoldMeter {
     has_driven_ = true;
     if (after_gap) entered_ = {};
   }
+  // Forgets where the car was before its latest fix, unless that was in a hold-up that it has reported.
+  void forget_way() {
+    if (!spell_.is_reported) spell_.shift = {};
+  }
 
  private:
   struct Spell {

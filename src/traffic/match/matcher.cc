@@ -77,9 +77,7 @@ void note_halting(Track& track, const Leg& leg, float before_m_s) {
                      (m_s < kHaltingShare * before_m_s || track.holds.is_in_spell());
 }
 
-int64_t halted_unix_ms(const Track& track) {
-  return track.is_halting ? track.times.seen_unix_ms + static_cast<int64_t>(1000 * track.clock.least_late_s()) : 0;
-}
+int64_t halted_unix_ms(const Track& track) { return track.is_halting ? track.heard_unix_ms() : 0; }
 
 void doubt(Track& track) { track.doubts += track.doubts < kMostDoubts; }
 
@@ -100,6 +98,19 @@ bool Track::has_driven_from(Coordinate place) const {
   if (!is_on_road() || is_vague(place, error_m)) return false;
   const float moved_m = trace.motion().step_to(trace.motion().frame_at(place)).length();
   return is_under_way(*this) || moved_m > kDrivenM + kDrivenErrors * error_m;
+}
+
+void Track::restart() {
+  trace.restart();
+  doubts = 0;
+  meter = {};
+  holds = {};
+}
+
+void Track::forget_way() {
+  trace.forget_way();
+  meter.forget_way();
+  holds.forget_way();
 }
 
 void Track::keep(Keeper& keeper) {
@@ -123,7 +134,7 @@ KnownDriver Matcher::known_of(const Track& track) {
 
 std::optional<Matcher::Parting> Matcher::parting_of(const Track& track) {
   if (!track.is_on_road()) return std::nullopt;
-  return Parting{known_of(track), track.spot(), track.unix_ms(), false, halted_unix_ms(track)};
+  return Parting{known_of(track), track.spot(), track.unix_ms(), false, halted_unix_ms(track), track.placed_unix_ms()};
 }
 
 const FixTimes& Matcher::times_of(const Track& track, Use use) const {
@@ -217,6 +228,15 @@ void Matcher::restore(const KnownDriver& known) {
   if (known.times.seen_unix_ms > parting.unix_ms) parting = {.known = known, .unix_ms = known.times.seen_unix_ms};
 }
 
+void Matcher::keep(Keeper& keeper, int64_t now_unix_ms) {
+  keeper.redacted(partings_, [=](auto& partings) {
+    for (auto& [driver, parting] : partings) {
+      if (!is_within(kLastFixKeptS, parting.placed_unix_ms, now_unix_ms))
+        parting = {.known = parting.known, .unix_ms = parting.unix_ms};
+    }
+  });
+}
+
 std::optional<Matcher::Parting> Matcher::parting_before(const Track& track, const Fix& fix) {
   std::optional<Parting> parting = parting_of(track);
   if (const auto dropped = partings_.find(track.driver); track.has_recalled && dropped != partings_.end())
@@ -246,12 +266,7 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_
   const bool is_first =
       is_stranger || (parting && (!parting->spot.piece.valid() || fix.unix_ms > parting->unix_ms + kLongestGapMs));
   track.times.note(fix.unix_ms);
-  if (!goes_on) {
-    track.trace.restart();
-    track.doubts = 0;
-    track.meter = {};
-    track.holds = {};
-  }
+  if (!goes_on) track.restart();
 
   const float before_m_s = track.trace.motion().speed_m_s();
   const std::optional<match::Move> move = follower_.follow(track.trace, reading, track.holds.is_settled());

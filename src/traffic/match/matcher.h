@@ -10,6 +10,7 @@
 #include "traffic/match/sender_clock.h"
 #include "traffic/match/silent_lines.h"
 #include "traffic/match/trip_meter.h"
+#include "traffic/privacy.h"
 #include "traffic/region_traffic.h"
 
 namespace kestrel::traffic {
@@ -22,6 +23,16 @@ struct Track {
   int64_t unix_ms() const { return trace.motion().unix_ms(); }
   // Whether its car, which was at that place before its latest fix, has come along the roads and is not just parked.
   bool has_driven_from(Coordinate place) const;
+  // Its latest fix's time, by the cluster's clock.
+  int64_t heard_unix_ms() const { return times.seen_unix_ms + static_cast<int64_t>(1000 * clock.least_late_s()); }
+  // Likewise of the latest that was matched.
+  int64_t placed_unix_ms() const { return heard_unix_ms() - (times.seen_unix_ms - unix_ms()); }
+  bool may_store_way(int64_t now_unix_ms) const { return is_within(kWayKeptS, placed_unix_ms(), now_unix_ms); }
+  bool may_store_fix(int64_t now_unix_ms) const { return is_within(kLastFixKeptS, placed_unix_ms(), now_unix_ms); }
+  // Leaves no place at all.
+  void restart();
+  // Leaves no place but its latest matched fix, and the segment that it was then on.
+  void forget_way();
   void keep(Keeper& keeper);
 
   DriverHash driver = 0;
@@ -77,7 +88,7 @@ class Matcher {
   // The caller takes from it what it has used.
   Output& output() { return output_; }
 
-  void keep(auto& keeper) { keeper(partings_); }
+  void keep(Keeper& keeper, int64_t now_unix_ms);
 
  private:
   // Where a car was last heard.
@@ -93,6 +104,8 @@ class Matcher {
     bool has_jumped = false;
     // By the cluster's clock, if its silence may mean that it stands. Else 0.
     int64_t halted_unix_ms = 0;
+    // As in its track.
+    int64_t placed_unix_ms = 0;
   };
 
   // Gives a track what is known of its driver from before, at the first fix that is news.

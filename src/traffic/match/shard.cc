@@ -223,6 +223,27 @@ void Shard::list_halted(int64_t now_unix_ms, std::vector<SilentCar>& out) const 
   matcher_.list_halted(halting, now_unix_ms, out);
 }
 
+void Shard::list_whereabouts(int64_t now_unix_ms, Whereabouts& out) const {
+  for (const Track& track : tracks_) {
+    const auto [previous, current] = track.meter.segments();
+    if (track.may_store_way(now_unix_ms)) out.emplace_back(previous, static_cast<DriverTag>(track.driver));
+    if (track.may_store_fix(now_unix_ms)) out.emplace_back(current, static_cast<DriverTag>(track.driver));
+  }
+}
+
+void Shard::keep(Keeper& keeper, int64_t now_unix_ms) {
+  matcher_.keep(keeper, now_unix_ms);
+  keeper.redacted(tracks_, [=](HugeVector<Track>& tracks) {
+    for (Track& track : tracks) {
+      if (!track.may_store_way(now_unix_ms)) track.forget_way();
+      // Sweeps leave such a track after an outage, or while its fixes fit no road.
+      if (track.unix_ms() != 0 && !track.may_store_fix(now_unix_ms)) track.restart();
+    }
+  });
+  keeper(presences_, was_heard_, is_halting_);
+  if (keeper.is_loading()) rebuild_index(std::bit_ceil(2 * tracks_.size() + index_.size()));
+}
+
 void Shard::drop_silent_tracks(int64_t now_unix_ms) {
   // Cars that stop while the whole feed is away must not pass for parked ones when it is back.
   if (std::ranges::count(was_heard_, true) != 0) matcher_.age_partings();

@@ -41,15 +41,13 @@ class Shard {
     matcher_.list_silent(tracks_, now_unix_ms, out);
   }
   void list_halted(int64_t now_unix_ms, std::vector<SilentCar>& out) const;
+  void list_whereabouts(int64_t now_unix_ms, Whereabouts& out) const;
   void restore(const KnownDriver& known) { matcher_.restore(known); }
 
   size_t track_count() const { return tracks_.size(); }
   Matcher::Output& output() { return matcher_.output(); }
 
-  void keep(auto& keeper) {
-    keeper(matcher_, tracks_, presences_, was_heard_, is_halting_);
-    if (keeper.is_loading()) rebuild_index(std::bit_ceil(2 * tracks_.size() + index_.size()));
-  }
+  void keep(Keeper& keeper, int64_t now_unix_ms);
 
  private:
   // A queued fix and its track, ordered by track and then by arrival.

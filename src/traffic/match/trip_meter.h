@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "traffic/match/hold_meter.h"
@@ -11,6 +12,10 @@ class TripMeter {
  public:
   // Reports nothing of a car that has driven nowhere yet: it is parked, and only its GPS error moves.
   void add(const PieceGraph& graph, const Leg& leg, const HoldMeter& sense, std::vector<Passage>& out);
+  // Those whose passages it has yet to report. Either may be invalid.
+  std::array<SegmentId, 2> segments() const { return {previous_.segment, current_.segment}; }
+  // Leaves only the passage that it is in.
+  void forget_way() { previous_ = {}; }
 
  private:
   void resume_on(SegmentId segment);
