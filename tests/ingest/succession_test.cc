@@ -159,6 +159,14 @@ TEST(Succession, WithoutTheWholeStateANewOwnerFindsTheJamsThatFormedSinceTheChec
   }
 }
 
+TEST(Succession, ANewOwnerAsksForNoProbesThatTheStoreHasDropped) {
+  Region region{0};
+  for (int second = 60; second <= 120; second += 5) {
+    const Seal start = start_at(region.run_until(second), unix_ms(second + 1));
+    EXPECT_GE(store::Coverage{start.replay_from()}.of(store::MemberId{0}).index, second - 45U);
+  }
+}
+
 TEST(Succession, ChangesGiveTheSameSpeedsAsWholeSealsInAThirdOfTheBytes) {
   Region whole{0, 0};
   Region changes{0};

@@ -39,8 +39,9 @@ uint64_t batches_between(const store::Coverage& earlier, const store::Coverage& 
 }  // namespace
 
 snapshot::pb::Seal start_at(snapshot::pb::Seal seal, int64_t unix_ms) {
-  if (seal.made_unix_ms() != 0 && unix_ms - seal.made_unix_ms() > kReplayWithinMs) {
-    *seal.mutable_replay_from() = snapshot::checkpoint_of(seal).coverage();
+  const snapshot::pb::Checkpoint checkpoint = snapshot::checkpoint_of(seal);
+  if (checkpoint.made_unix_ms() != 0 && unix_ms - checkpoint.made_unix_ms() > kReplayWithinMs) {
+    *seal.mutable_replay_from() = checkpoint.coverage();
   }
   return seal;
 }

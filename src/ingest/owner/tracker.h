@@ -41,8 +41,8 @@ struct Keeping {
   std::optional<uint64_t> state_room;
 };
 
-// Where a new owner starts from `seal`. If that is old it replays nothing: tracks from before so long a gap help no
-// match, and would delay the recovery from an outage.
+// Where a new owner starts from `seal`. If its checkpoint is old, it replays nothing from before that: the store has
+// dropped some of those probes, and the rest would delay an owner that has much to catch up on.
 snapshot::pb::Seal start_at(snapshot::pb::Seal seal, int64_t unix_ms);
 
 // Feeds one region's reads to the matcher, and keeps track of what its speeds cover. It does no I/O and reads no
