@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "overlay/cells/leaf_sweeps.h"
 #include "overlay/cells/scratch_times.h"
 
 namespace kestrel::overlay {
@@ -39,7 +40,7 @@ void start_from_targets(Step& step, Arena& arena) {
     }
   }
 
-  auto* const fork_ms = arena.take<kernels::ForkTimes>(leaf->fork_count);
+  auto* const fork_ms = arena.take<kernels::ForkTimes>(leaf->fork_count + kLineWords);
   kernels::time_forks(fork_ms, *leaf.cell, leaf.weights());
   const auto relax = [=](uint32_t i) {
     const uint32_t* const to = times + forks[i].first_to;
@@ -50,7 +51,7 @@ void start_from_targets(Step& step, Arena& arena) {
     times[forks[i].from] = after;
     return before ^ after;
   };
-  for (uint32_t changed = 1; changed != 0;) {
+  for (uint32_t changed = kernels::sweep_small_leaf(*leaf.cell, fork_ms, times) ? 0 : 1; changed != 0;) {
     changed = 0;
     for (const uint16_t i : leaf->sweep_order()) changed |= relax(i);
   }
