@@ -319,6 +319,18 @@ TEST_P(EveryWidth, NastyMaps) {
   EXPECT_GT(lines_by_labels, 1000);
 }
 
+TEST_P(EveryWidth, NastyMapsWhoseTurnsAreOutOfOrder) {
+  for_each_seed(40, [](uint64_t seed) {
+    map::RoadNetwork network = test::random_network(seed);
+    for (const SegmentId id : network.segments.ids()) {
+      const std::span turns{network.turns.data() + network.first_turn[id.value],
+                            network.turns.data() + network.first_turn[id.value + 1]};
+      if (!turns.empty()) std::ranges::rotate(turns, turns.begin() + 1);
+    }
+    Trial{test::make_map(std::move(network)), seed, 14}.run();
+  });
+}
+
 TEST_P(EveryWidth, GridsWithWideCutsAndManyTies) {
   for_each_seed(10, [](uint64_t seed) {
     const prepare::BuildOptions options{.region_segments = 600U << seed % 5, .leaf_junctions = 4U << seed % 4};

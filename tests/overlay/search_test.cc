@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 
 #include "overlay/all_costs.h"
+#include "support/maps.h"
+#include "support/network_builder.h"
 #include "support/town.h"
 
 namespace kestrel::overlay {
@@ -51,6 +53,36 @@ TEST(Search, GoesRoundTheBlockToAPointJustBehind) {
   EXPECT_NEAR(streets.time(streets.at("AB", 0.4), streets.at("AB", 0.6)), 2'000, 5);
   EXPECT_NEAR(streets.time(streets.at("AB", 0.6), streets.at("AB", 0.4)), 38'000, 20);
   EXPECT_EQ(streets.time(streets.at("AB", 0.6), streets.at("AB", 0.6)), 0);
+}
+
+// From AB, the way on by D and the way back by A reach CE at the same time.
+//
+//   A-B
+//   | |
+// E-C-D
+TEST(Search, TakesTheMapsFirstOfTwoTiedTurnsInALeaf) {
+  for (const bool are_reversed : {false, true}) {
+    test::NetworkBuilder builder;
+    const auto at = [&](int x, int y) { return builder.add_junction(Coordinate::from_degrees(x / 1e3, y / 1e3)); };
+    const JunctionId a = at(1, 1), b = at(2, 1), c = at(1, 0), d = at(2, 0), e = at(0, 0);
+    for (const auto& [tail, head] : {std::pair{a, b}, {b, d}, {d, c}, {a, c}, {c, e}}) builder.add_road(tail, head);
+    map::RoadNetwork network = std::move(builder).finish([](const auto&, const auto&) { return 0U; });
+    if (are_reversed) std::swap(network.turns[0], network.turns[1]);
+    const map::Map map = test::make_map(network);
+    const auto middle_of = [&](JunctionId tail, JunctionId head) {
+      for (const SegmentId id : map.segments()) {
+        if (map.junction(map.segment(id).tail) == network.junctions[tail] &&
+            map.junction(map.segment(id).head) == network.junctions[head])
+          return Positions{{id, map::Position::kEnd / 2}};
+      }
+      return Positions{};
+    };
+    test::Weights weights = test::free_flow_weights(map);
+    std::ranges::fill(weights, map::Weight{10'000});
+    const Positions from = middle_of(a, b), to = middle_of(c, e);
+    const Route route = Search{}.route(test::all_costs(map, weights), {from}, {to}).value();
+    EXPECT_EQ(route.segments.at(1), middle_of(b, are_reversed ? d : a).at(0).segment);
+  }
 }
 
 TEST(Search, LetsADriverLeaveAClosedRoadAndNobodyEnter) {

@@ -46,7 +46,7 @@ struct Run {
 struct Fork {
   static constexpr uint32_t kWays = 4;
   static constexpr uint16_t kBanned = 0xffff;
-  static constexpr uint32_t kBaseMs = 256;
+  static constexpr uint32_t kBaseMs = 512;
 
   // The time of a turn and of `onto_ms` more, or kNoPath.
   uint32_t time_of(uint32_t way, uint32_t onto_ms) const {
@@ -55,7 +55,9 @@ struct Fork {
   }
 
   std::array<uint16_t, kWays> extra_ms{kBanned, kBanned, kBanned, kBanned};
-  uint16_t base = 0;
+  uint16_t base : 15 = 0;
+  // Whether way 0 comes after the others in the map, and so loses a tie with them.
+  uint16_t has_late_way : 1 = 0;
   uint16_t from = 0;
   uint16_t first_to = 0;
   // The vertex's next fork, or 0.

@@ -39,6 +39,13 @@ HWY_INLINE auto times_of_ways(const Fork& fork, const uint32_t* weights, size_t 
   return hn::IfThenElse(hn::Eq(extra, hn::Set(kWaysTag, Fork::kBanned)), no_path, hn::Min(time, no_path));
 }
 
+template <typename D>
+HWY_INLINE uint64_t bits_of(D tag, decltype(hn::FirstN(tag, 0)) mask) {
+  std::array<uint8_t, 8> bytes{};
+  hn::StoreMaskBits(tag, mask, bytes.data());
+  return std::bit_cast<uint64_t>(bytes);
+}
+
 // For each byte, the places of its set bits.
 inline constexpr auto kSetBits = [] {
   std::array<std::array<uint8_t, 8>, 256> table{};

@@ -38,6 +38,22 @@ bool add_turn(Fork& fork, uint32_t to, uint32_t cost_ms) {
   return true;
 }
 
+// A segment's last turn, such as its U-turn, often leads onto an earlier segment than the others do. Moves the only
+// turn of `last` to the front of the fork before it, if it fits.
+bool add_late_way(Fork& fork, const Fork& last) {
+  const uint32_t shift = fork.first_to - last.first_to;
+  const auto is_free = [](const Fork& of, size_t last_ways) {
+    return std::ranges::all_of(std::span{of.extra_ms}.last(last_ways), [](uint16_t ms) { return ms == Fork::kBanned; });
+  };
+  if (shift == 0 || shift >= Fork::kWays || last.base != fork.base) return false;
+  if (!is_free(fork, shift) || !is_free(last, Fork::kWays - 1)) return false;
+  Fork both = last;
+  std::copy_n(fork.extra_ms.begin(), Fork::kWays - shift, both.extra_ms.begin() + shift);
+  both.has_late_way = 1;
+  fork = both;
+  return true;
+}
+
 }  // namespace
 
 TurnChanges::TurnChanges(const map::Barriers* barriers, IdRange<SegmentId> onto) {
@@ -69,11 +85,12 @@ void LeafForks::for_each_fork(size_t vertex, const auto& use) const {
     }
     if (fork.extra_ms != Fork{}.extra_ms) use(fork);
   };
-  std::optional<Fork> fork;
+  std::optional<Fork> before, fork;
   const auto take = [&](const map::Turn& turn) {
     const uint32_t to = segments_.index_of(turn.to);
     if (fork && add_turn(*fork, to, turn.cost_ms)) return;
-    if (fork) use_unbanned(*fork);
+    if (before) use_unbanned(*before);
+    before = fork;
     fork = {.base = static_cast<uint16_t>(turn.cost_ms < Fork::kBanned ? 0 : turn.cost_ms / Fork::kBaseMs),
             .from = static_cast<uint16_t>(vertex),
             .first_to = static_cast<uint16_t>(to)};
@@ -83,6 +100,8 @@ void LeafForks::for_each_fork(size_t vertex, const auto& use) const {
   for (const auto [to, from] : changes_.added) {
     if (from == id) take({to, map::turn_cost_ms(map_, from, to).value()});
   }
+  if (before && add_late_way(*before, *fork)) fork.reset();
+  if (before) use_unbanned(*before);
   if (fork) use_unbanned(*fork);
 }
 

@@ -34,13 +34,6 @@ HWY_INLINE Vector padded(Vector times, uint32_t first, uint32_t size) {
 
 HWY_INLINE uint32_t least_lane(Vector times) { return hn::GetLane(hn::MinOfLanes(kTag, times)); }
 
-template <typename D>
-HWY_INLINE uint64_t bits_of(D tag, decltype(hn::FirstN(tag, 0)) mask) {
-  std::array<uint8_t, 8> bytes{};
-  hn::StoreMaskBits(tag, mask, bytes.data());
-  return std::bit_cast<uint64_t>(bytes);
-}
-
 // Loads the labels from `first` on, of any column of one height. A load waits for every cache line that it spans, even
 // with those lanes masked off, so a column's last vectors are loaded from further back.
 class LabelLoader {

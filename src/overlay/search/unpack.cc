@@ -150,11 +150,13 @@ HWY_INLINE uint32_t next_vertex(CellCosts leaf, uint32_t from, uint32_t time, St
   for (const Fork* fork = &leaf->forks[from];; fork = &leaf->forks[fork->more]) {
     const auto onwards = [&](uint32_t way) { return times[sooner(fork->first_to + way, last)]; };
     const ForkTimes rest{onwards(0), onwards(1), onwards(2), onwards(3)};
+    uint32_t found = 0;
     for (uint32_t way = 0; way < Fork::kWays; way += hn::Lanes(kWaysTag)) {
       const auto sums = times_of_ways(*fork, leaf.weights(), way) + hn::LoadU(kWaysTag, &rest[way]);
-      const intptr_t found = hn::FindFirstTrue(kWaysTag, hn::Eq(sums, hn::Set(kWaysTag, time)));
-      if (found >= 0) return fork->first_to + way + found;
+      found |= bits_of(kWaysTag, hn::Eq(sums, hn::Set(kWaysTag, time))) << way;
     }
+    const uint32_t loses = fork->has_late_way & static_cast<uint32_t>(found > 1);
+    if (found != 0) return fork->first_to + std::countr_zero(found & ~loses);
     KESTREL_CHECK(fork->more != 0);
   }
 }
