@@ -45,6 +45,7 @@ untuned study that came before this code.
 | [Defaults](defaults.md), [hardening](hardening.md) | Which caveats became safe defaults; vehicles, tokens on loopback, and budgets for clients |
 | [Operations](operations.md), [packaging](packaging.md), [live map](live-map.md) | Metrics, stopping and limits; the packages; tiles of live speeds |
 | [Backups](backup.md), [sick nodes](sick-nodes.md), [slow disks](slow-disks.md), [balancers](balancers.md) | A restore's first snapshot; nodes that run badly; plain settings for nginx |
+| [The manual](manual.md) | Its shape, and the finer rules that left it |
 | [Kafka](kafka.md) | Committing an offset only for what is stored |
 | **Checking** | |
 | [One fault harness](one-harness.md) | One list of promises, one recorder and one checker |
