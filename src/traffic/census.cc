@@ -43,6 +43,7 @@ void SquareCensus::sight(std::vector<int64_t> more) {
   constexpr int kNewestSeconds = 3;
   Sample sample;
   SquareCensus needed;
+  needed.sightings.reserve(std::min(more.size(), kNewestSeconds * kSample));
   for (int pass = 0; pass < kNewestSeconds && more.size() > 2 * kSample; ++pass) {
     std::erase_if(more, [&, newest = second_of(std::ranges::max(more))](int64_t sighting) {
       if (sample.rejects(sighting)) return true;
@@ -59,6 +60,7 @@ void SquareCensus::sight(std::vector<int64_t> more) {
 
 void SquareCensus::merge(const SquareCensus& other) {
   std::vector<int64_t> both;
+  both.reserve(sightings.size() + other.sightings.size());
   std::ranges::set_union(sightings, other.sightings, std::back_inserter(both));
   sightings = std::move(both);
   for (const auto& [key, drivers] : other.under_way) {
@@ -83,6 +85,7 @@ void merge(const Census& from, Census& into) {
 
 std::optional<int64_t> time_of_quorum(std::span<const SquareCensus* const> squares, uint32_t quorum) {
   std::vector<std::span<const int64_t>> unread;
+  unread.reserve(squares.size());
   for (const SquareCensus* square : squares) unread.emplace_back(square->sightings);
   Sample sample;
   while (true) {

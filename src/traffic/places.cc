@@ -139,20 +139,36 @@ void Places::skip_time(int64_t step_ms) {
   }
 }
 
-void Places::add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay under_way) {
-  const uint32_t key = Square::at(fix.place).key;
-  const int64_t latest_ms = std::min(received_unix_ms, now_unix_ms_);
+std::vector<int64_t>& Places::Batch::sightings_of(Found& found) {
+  constexpr size_t kFirstRoom = 120;
+  if (found.sightings == nullptr) {
+    found.sightings = &places_.heard_[found.square.key];
+    found.sightings->reserve(kFirstRoom);
+  }
+  return *found.sightings;
+}
+
+SquareCensus& Places::Batch::census_of(Found& found) {
+  if (found.census == nullptr) found.census = &places_.census_[found.square.key];
+  return *found.census;
+}
+
+void Places::Batch::add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay under_way) {
+  const Square square = Square::at(fix.place);
+  Found& found = found_[square.row() & 15][square.column() & 15];
+  if (found.square != square) found = {square};
+  const int64_t latest_ms = std::min(received_unix_ms, places_.now_unix_ms_);
   if (worth != Worth::kNone) {
-    std::vector<int64_t>& sightings = heard_[key];
+    std::vector<int64_t>& sightings = sightings_of(found);
     if (worth == Worth::kFollowed)
       sightings.push_back(SquareCensus::sighting_of(fix.driver, std::min(fix.unix_ms, latest_ms) / 1000));
-    if (sightings.size() == kMostUncounted) census_[key].sight(std::exchange(sightings, {}));
+    if (sightings.size() == kMostUncounted) census_of(found).sight(std::exchange(sightings, {}));
   }
   const int64_t end_ms = std::min(fix.unix_ms + under_way.ended_after_fix_ms, latest_ms);
   for (int64_t tick = end_ms / 1000 / kTickS; tick * kTickS * 1000 > end_ms - under_way.lasted_ms; --tick) {
-    const int64_t late_s = received_unix_ms / 1000 - tick * kTickS;
-    if (map_.region_grid().at(fix.place) != region_) return;
-    census_[key].count_under_way(tick, under_way.is_new && late_s >= 60 ? counter_ | SquareCensus::kHistory : counter_);
+    if (places_.map_.region_grid().at(fix.place) != places_.region_) return;
+    const bool is_history = under_way.is_new && received_unix_ms / 1000 - tick * kTickS >= 60;
+    census_of(found).count_under_way(tick, places_.counter_ | (is_history ? SquareCensus::kHistory : 0));
   }
 }
 
@@ -163,7 +179,9 @@ void Places::add(const News& news) {
 
 std::vector<const SquareCensus*> Places::census_near(Square square) const {
   std::vector<const SquareCensus*> all;
-  for (const Square near : squares_near(square)) {
+  const std::vector<Square> squares = squares_near(square);
+  all.reserve(squares.size());
+  for (const Square near : squares) {
     if (const auto found = census_.find(near.key); found != census_.end()) all.push_back(&found->second);
   }
   return all;

@@ -1,6 +1,7 @@
 // How old the feed is in each place of a region. It does no I/O and reads no clock.
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <unordered_map>
@@ -66,6 +67,8 @@ class Places {
     Census census;
   };
 
+  class Batch;
+
   Places(map::Map map, RegionId region, const UsualSettings& settings = {});
 
   // Call these first, in this order. `made_unix_ms` is the time from which `pass_time` goes on. With `undated`, the
@@ -77,8 +80,6 @@ class Places {
   void pass_time(int64_t now_unix_ms);
   // The calendar has stepped by this much, which is no time that has passed.
   void skip_time(int64_t step_ms);
-  // Takes each fix once, in any order.
-  void add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay under_way);
   void add(const News& news);
   // Dates every place. The rest is as of the last call.
   void close_round();
@@ -150,6 +151,30 @@ class Places {
   bool doubts_sightings_ = false;
   std::optional<int64_t> newest_;
   int64_t newest_unix_ms_ = 0;
+};
+
+// Adds fixes to the places, which it borrows. Nothing else may change them between its calls.
+class Places::Batch {
+ public:
+  explicit Batch(Places& places) : places_(places) {}
+
+  // Takes each fix once, in any order.
+  void add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay under_way);
+
+ private:
+  // What has been looked up of one square.
+  struct Found {
+    Square square;
+    std::vector<int64_t>* sightings = nullptr;
+    SquareCensus* census = nullptr;
+  };
+
+  std::vector<int64_t>& sightings_of(Found& found);
+  SquareCensus& census_of(Found& found);
+
+  Places& places_;
+  // By the low bits of row and column.
+  std::array<std::array<Found, 16>, 16> found_;
 };
 
 }  // namespace kestrel::traffic

@@ -171,7 +171,8 @@ class RegionTraffic::Parts {
   void collect() {
     std::vector<Passage> underground;
     const auto tell_places = [this] {
-      for (const Shard& shard : drivers_->shards()) date_places(shard.queue());
+      Places::Batch batch{places_};
+      for (const Shard& shard : drivers_->shards()) date_places(shard.queue(), batch);
     };
     const auto tell_flow = [this] {
       for (Shard& shard : drivers_->shards()) add_passages(shard.output().observations.passages);
@@ -190,19 +191,19 @@ class RegionTraffic::Parts {
     for (Shard& shard : drivers_->shards()) count_and_clear(shard.output());
   }
 
-  void date_places(std::span<const Shard::Queued> fixes) {
+  void date_places(std::span<const Shard::Queued> fixes, Places::Batch& batch) const {
     for (const Shard::Queued& one : fixes) {
-      if (one.use == Use::kEvidence) date_place(one, 0);
-      if (one.use == Use::kBackdated) date_place(one, set_back_ms_);
+      if (one.use == Use::kEvidence) date_place(one, 0, batch);
+      if (one.use == Use::kBackdated) date_place(one, set_back_ms_, batch);
     }
   }
 
-  void date_place(Shard::Queued one, int64_t older_by_ms) {
+  void date_place(Shard::Queued one, int64_t older_by_ms, Places::Batch& batch) const {
     one.fix.unix_ms -= older_by_ms;
     one.received_unix_ms -= older_by_ms;
     // Such a fix came by a fast clock, or has waited while the clocks were set back. Its age cannot be known.
     const bool is_in_future = std::min(one.fix.unix_ms, one.received_unix_ms - kMostLeadMs) > *now_unix_ms_;
-    if (!is_in_future) places_.add(one.fix, one.received_unix_ms, one.worth, one.under_way);
+    if (!is_in_future) batch.add(one.fix, one.received_unix_ms, one.worth, one.under_way);
   }
 
   // A jam's delay includes the standing at the lights, which stays a wait.

@@ -209,6 +209,7 @@ float Jams::pace_of(const Survey::Cell& cell, const Survey::Description& descrip
 void Jams::add_delays(std::span<const Survey::Cell> cells, const Survey::View& view, const Bounds& bounds,
                       std::vector<Jammed>& jammed) const {
   std::vector<CellDelay> delays;
+  delays.reserve(cells.size());
   for (const Survey::Cell& cell : cells) {
     const Survey::Description description = view.describe(cell);
     delays.push_back({cell.from_m, cell.length_m, free_m_s(cell.index), description.measured_s_per_m,
