@@ -45,6 +45,7 @@ constexpr float kSettledMissCost = 4;
 constexpr float kSettledFitCost = 1;
 constexpr float kFarthestRoadM = 100;
 constexpr size_t kMostRoads = 32;
+constexpr size_t kRoomStep = 6;
 
 constexpr float kUnknownAlongVariance = 1e5;
 constexpr float kMostTravelVariance = 5000;
@@ -302,39 +303,57 @@ void BeamSearch::seed(float noise_variance, float extra_cost) {
   }
 }
 
+// The processor would guess wrong where a search of the candidates ends, so that is left for when low bits clash.
+size_t BeamSearch::slot_of(SegmentId segment) const {
+  const size_t latest = latest_slots_[segment.value % latest_slots_.size()];
+  const uint32_t difference = candidate_segments_[latest].value ^ segment.value;
+  const uint32_t lowest_different_bit = difference & -difference;
+  if (lowest_different_bit < latest_slots_.size() && candidate_count_ < kMaxCandidates) [[likely]]
+    return std::min(latest + kMaxCandidates * static_cast<size_t>(difference != 0), candidate_count_);
+  const std::span taken{candidate_segments_.data(), candidate_count_};
+  return std::ranges::find(taken, segment) - taken.begin();
+}
+
 Hypothesis* BeamSearch::claim(SegmentId segment, float cost) {
-  const std::span<SegmentId> taken{candidate_segments_.data(), candidate_count_};
-  size_t slot = std::ranges::find(taken, segment) - taken.begin();
+  size_t slot = slot_of(segment);
   if (slot == kMaxCandidates) slot = std::ranges::max_element(candidates_, {}, &Hypothesis::cost) - candidates_.begin();
   if (slot < candidate_count_ && candidates_[slot].cost <= cost) return nullptr;
   candidate_count_ = std::max(candidate_count_, slot + 1);
   candidate_segments_[slot] = segment;
+  latest_slots_[segment.value % latest_slots_.size()] = static_cast<uint16_t>(slot);
   candidates_[slot].cost = cost;
   return &candidates_[slot];
 }
 
 KESTREL_HOT_PATH void BeamSearch::finish(Hypotheses& survivors) {
   // Costs above slots: floats that are not negative sort as their bits do.
-  std::array<uint32_t, kMaxCandidates> order;
+  std::array<uint32_t, kMaxCandidates> keys;
   size_t count = 0;
   for (uint32_t slot = 0; slot < candidate_count_; ++slot) {
     candidates_[slot].cost -= best_cost_;
-    order[count] = (std::bit_cast<uint32_t>(candidates_[slot].cost) & ~(kMaxCandidates - 1)) | slot;
+    keys[count] = (std::bit_cast<uint32_t>(candidates_[slot].cost) & ~(kMaxCandidates - 1)) | slot;
     count += candidates_[slot].cost <= beam_;
   }
-  std::sort(order.begin(), order.begin() + count);
+  std::array<uint32_t, kMaxCandidates> order;
+  for (const uint32_t key : std::span{keys}.first(count)) {
+    uint32_t rank = 0;
+    for (const uint32_t other : std::span{keys}.first(count)) rank += other < key;
+    order[rank] = key % kMaxCandidates;
+  }
   // Nothing else brings them back from the heap.
   if (count <= Hypotheses::static_capacity && survivors.capacity() > Hypotheses::static_capacity) {
     std::destroy_at(&survivors);
     std::construct_at(&survivors);
   }
   survivors.clear();
-  survivors.resize(std::min(count, breadth_.hypotheses));
-  for (size_t i = 0; i < survivors.size(); ++i) survivors[i] = candidates_[order[i] % kMaxCandidates];
+  count = std::min(count, breadth_.hypotheses);
+  // Blocks of few sizes pass from one driver to the next.
+  if (count > survivors.capacity()) survivors.reserve((count + kRoomStep - 1) / kRoomStep * kRoomStep);
+  survivors.resize(count);
+  for (size_t i = 0; i < survivors.size(); ++i) survivors[i] = candidates_[order[i]];
   if (lineage_ == nullptr) return;
   lineage_->start_generation();
-  for (size_t i = 0; i < survivors.size(); ++i)
-    lineage_->keep(candidate_ways_[order[i] % kMaxCandidates], survivors[i].spot);
+  for (size_t i = 0; i < survivors.size(); ++i) lineage_->keep(candidate_ways_[order[i]], survivors[i].spot);
 }
 
 }  // namespace kestrel::match

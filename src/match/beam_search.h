@@ -130,6 +130,8 @@ class BeamSearch {
   bool first_visit(PieceId piece);
   float fit_cost(const Piece& piece) const;
   float halt_cost(const Piece& piece, float along_m, float variance) const;
+  // The count of candidates if it has none.
+  size_t slot_of(SegmentId segment) const;
   // Where to write a candidate, or null if its segment has a better one.
   Hypothesis* claim(SegmentId segment, float cost);
 
@@ -163,6 +165,8 @@ class BeamSearch {
   std::array<Hypothesis, kMaxCandidates> candidates_;
   std::array<SegmentId, kMaxCandidates> candidate_segments_;
   std::array<Lineage::Way, kMaxCandidates> candidate_ways_;
+  // By a segment's low bits: the latest candidate that had them, which may be of an earlier fix.
+  std::array<uint16_t, 1024> latest_slots_{};
   size_t candidate_count_ = 0;
   Path best_path_;
   float best_cost_ = 0;
