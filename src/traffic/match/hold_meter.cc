@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/hot_path.h"
+
 namespace kestrel::traffic {
 namespace {
 
@@ -86,7 +88,7 @@ float gain_m(const Leg& leg) {
 
 }  // namespace
 
-void HoldMeter::add(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out) {
+KESTREL_HOT_PATH void HoldMeter::add(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out) {
   spell_.shift = spell_.shift + leg.step;
   if (!spell_.is_on) note_stay(leg);
   if (!leg.path.is_known()) {
@@ -166,7 +168,8 @@ void HoldMeter::list_passes(const PieceGraph& graph, const Leg& leg, uint32_t dr
 
 void HoldMeter::note_side(const Leg& leg) {
   const float share = leg.elapsed_s / std::max(entered_s_, leg.elapsed_s);
-  const float left_cm = std::lerp(static_cast<float>(left_cm_), 100 * leg.left_m, share);
+  // std::lerp would branch on the signs, which are random.
+  const float left_cm = share * (100 * leg.left_m) + (1 - share) * static_cast<float>(left_cm_);
   left_cm_ = static_cast<int16_t>(std::clamp<float>(left_cm, INT16_MIN, INT16_MAX));
 }
 
