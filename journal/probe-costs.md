@@ -79,7 +79,7 @@ Shares are of `kestrel_bench traffic` on that metro, in its fifth minute. They a
 |---|---|
 | Matching in order of place, for locality | 1,356 ns against 1,399 with 16 shards, and 1,474 with one |
 | Huge pages for the whole heap | 1,336 ns against 1,246 |
-| Giving large blocks back to the system at once | 1,433 MB against 1,735, but 2.97 µs against 2.75, in separate runs. Not adopted; worth a quiet machine |
+| Giving large blocks back to the system at once | 1,433 MB against 1,735, but 2.97 µs against 2.75, in separate runs. Side by side, 1,401 against 1,706 and 2.72 against 2.57. Not adopted |
 | Summing the second corner for each first one, with no stored sweep | Square in a queue's corners: 6.7% by itself |
 | Estimating while the next batch is matched | Not built. It saves no CPU, and a seal waits for its estimate either way |
 | Updating only zones with a new passage | Not built. At the mission's density nearly all have one, and the pass is 3%. It would pay for thin fleets |
@@ -88,3 +88,38 @@ Shares are of `kestrel_bench traffic` on that metro, in its fifth minute. They a
 With drivers everywhere, sparse state saves nothing: pieces, corridors, gates and roads are 170 bytes a segment. The overlay
 that a seal needs for its few border costs is about 140 more. The memory target needs that overlay off the traffic nodes,
 and pieces and corridors in the map file.
+
+## Down the flat profile
+
+With what they call, a real node's parts were: matching 41%, of which the search is 16; handing its results to places,
+flow and jams 12%; estimating 23%; sealing 8%, of which the overlay is 6; checkpoints about 4%; and the network 4%.
+Matching and estimating take 6,400 instructions a fix, and the search 1,540 of them. So a search that cost nothing would
+leave 0.65 of 0.8.0's CPU. A third is out of reach of any change that keeps the present models.
+
+Old and new ran at the same time on a busy machine. The node is one run of `bench/probe_costs`, on 2 M segments with
+584,000 drivers, in its fourth minute. The rest is `kestrel_bench traffic` on 200,000 segments, with all variants
+sharing one core, three or four times. That gives ratios to about 2% where times vary by 30%.
+
+| All of the changes that were kept | Before | After |
+|---|---|---|
+| A node's CPU for a probe | 2.82 µs | 2.70 µs |
+| Its memory | 1,794 MB | 1,754 MB |
+| Matching, ns a fix | 1,197; 1,303; 1,360 | 1,134; 1,201; 1,249 |
+| Estimating, ns a fix | 665; 724; 745 | 651; 706; 736 |
+
+The hash of the speeds is as before, with AVX2 and with AVX-512. So is the whole score of the one SUMO world that was run.
+
+| Change | Its own gain | Kept |
+|---|---|---|
+| A square is looked up once a batch; candidates are found by a table and ranked by counting; hypotheses take blocks of two sizes | 3 to 4% of matching, timed together | Yes |
+| The hold meter is a hot path, without `std::lerp` | 1 to 3% of matching | Yes |
+| Hot paths are compiled for AVX-512 too | 0 to 3% of matching, 2 to 7% of estimating | Yes |
+| Large vectors lie outside the heap | The 2% of memory above | Yes |
+| Drivers are sorted by speed, heading, error, hold and number of hypotheses | None at first: the search gained 5%, and tracks then missed the cache though they had been loaded ahead. Loading them twice left 1 to 4% of matching | No, as it changes the speeds: `drivers_by_kind.patch` |
+| The pass over the roads in lanes, with 50,000 drivers on 2 M segments | 1 to 7% of estimating. With any column of bytes, g++ used few lanes or none, and the pass was up to 65% slower | No, for its length: `roads_in_lanes.patch` |
+| Loading ahead in groups of 4, twice over, or by real loads | None | No |
+| No vectors for straight-line code in the matcher | From 2% faster to 8% slower | No |
+
+The wrong guess was that the matcher waits for branches that a driver's kind would predict. Its hottest lines follow the
+filter's divisions and square roots, on whose results the next branch depends. Only searches of several drivers in step
+would hide that. That was not built: by estimate it gains 6% of a node, for a second copy of the search.
