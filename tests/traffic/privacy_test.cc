@@ -1,74 +1,78 @@
-// Two drivers take two parallel streets. A checkpoint tells nothing of who took which if swapping them changes no byte.
 #include <gtest/gtest.h>
 
-#include "map/geometry.h"
-#include "traffic/match/shard.h"
-#include "traffic/scene.h"
+#include "support/known_bug.h"
+#include "support/town.h"
+#include "traffic/street.h"
 
 namespace kestrel::traffic {
 namespace {
 
-constexpr std::string_view kStreets = R"(
-A-B-C-D-E
-|
-F-G-H-I-J
-|
-K-L-M-N-O)";
-constexpr int kDrivenS = 60;
-
-Fix fix_on(const test::Town& town, DriverHash driver, std::string_view street, double metres, int second) {
-  const map::Position position = town.position(street.substr(metres / 200, 2), std::fmod(metres, 200) / 200);
-  return {driver, Scene::kStartUnixMs + int64_t{1000} * second, map::pose_at(town.map(), position).place, 90, 10, 10};
-}
-
-// With `meet_s`, both are then heard once more on a third street.
-bool tells_who_drove_where(const Keeper& keeper, int second, std::optional<int> meet_s = {}) {
-  const auto bytes = [&](std::array<std::string_view, 2> streets) {
-    Scene scene{kStreets, main_roads()};
-    for (const DriverHash driver : {1, 2}) {
-      for (int at = 0; at <= kDrivenS; at += 4)
-        scene.upload(fix_on(scene.town(), driver, streets[driver - 1], 10 * at, at), at);
-      if (meet_s) scene.upload(fix_on(scene.town(), driver, "KLMNO", 100, *meet_s), *meet_s);
-    }
-    scene.run_until(second);
-    Keeper saved = keeper;
-    saved(scene.traffic());
-    return saved.bytes();
+TEST(Privacy, AnEstimateNamesNoDriverWhoHasBeenSilentForAMinute) {
+  constexpr int64_t kStartMs = 1'800'000'000'000;
+  const test::Town town{"A>>>>>B"};
+  RegionTraffic traffic{town.map(), RegionId{0}, {}};
+  const auto names_a_driver = [&] {
+    return std::ranges::any_of(traffic.estimate().spells, [](const Spell& spell) { return spell.driver != 0; });
   };
-  return bytes({"ABCDE", "FGHIJ"}) != bytes({"FGHIJ", "ABCDE"});
-}
-
-TEST(Privacy, ACheckpointDoesNotTellByWhichRoadsADriverCame) {
-  EXPECT_TRUE(tells_who_drove_where(Keeper::saving_unredacted(), 150, 145));
-  EXPECT_FALSE(tells_who_drove_where(Keeper::saving(), 150, 145));
-}
-
-TEST(Privacy, NorItsLastFixAfterEightMinutesThoughTheFeedIsDown) {
-  EXPECT_TRUE(tells_who_drove_where(Keeper::saving(), kDrivenS + 470));
-  EXPECT_FALSE(tells_who_drove_where(Keeper::saving(), kDrivenS + 485));
-  EXPECT_TRUE(tells_who_drove_where(Keeper::saving_unredacted(), kDrivenS + 485));
-}
-
-TEST(Privacy, NorTheLastLegOfADriverWhoHasFallenSilent) {
-  const test::Town town{kStreets, main_roads()};
-  const PieceGraph graph{town.map(), RegionId{0}};
-  const int64_t last_unix_ms = Scene::kStartUnixMs + int64_t{1000} * kDrivenS;
-  Shard shard{graph, false};
-  // It ends just past D, so that its passage of CD is still held back.
-  for (int at = 0; at <= kDrivenS; at += 4) {
-    const Fix fix = fix_on(town, 1, "ABCDE", 4 + 10 * at, at);
-    shard.add(fix, fix.unix_ms, Use::kEvidence);
+  double east_m = 0;
+  int64_t now_ms = kStartMs;
+  for (int fix = 0; fix < 25; ++fix) {
+    const float m_s = fix < 5 ? 10 : 0.5;
+    const Fix one{17, now_ms += 4000, Plane{town.place('A')}.to_coordinate({east_m += 4 * m_s, 0}), 90, m_s, 4};
+    traffic.add({&one, 1}, now_ms, Use::kEvidence);
+    traffic.advance(now_ms);
   }
-  shard.advance(last_unix_ms);
-  for (const int64_t silent_ms : {10'000, 16'000}) {
-    Keeper saved = Keeper::saving();
-    shard.keep(saved, last_unix_ms + silent_ms);
-    Keeper loading = Keeper::loading(saved.bytes());
-    Shard loaded{graph, false};
-    loaded.keep(loading, 0);
-    Whereabouts way;
-    loaded.list_whereabouts(last_unix_ms, way);
-    EXPECT_EQ(std::ranges::count(way, std::pair{town.segment("CD"), DriverTag{1}}), silent_ms == 10'000 ? 1 : 0);
+  ASSERT_TRUE(names_a_driver());
+  traffic.advance(now_ms + 65'000);
+  test::expect_known_bug("traffic-seals-keep-positions", !names_a_driver());
+}
+
+TEST(Privacy, ASealDoesNotTellWhereADriverWasWhoWasNotHeldUp) {
+  const auto drivers = [](const std::string& route) {
+    Street street{kMain};
+    street.add({.route = route, .phases = {{15, 50}}, .driver = 17});
+    street.run_until(130);
+    Estimate named = street.estimate();
+    EXPECT_EQ(named.drivers.size(), 1);
+    EXPECT_TRUE(named.spells.empty() && named.gates.empty() && named.ended.empty());
+    return named.drivers;
+  };
+  EXPECT_EQ(drivers("ABCDEF"), drivers("KJIHGF"));
+}
+
+TEST(Privacy, ASealAwaitsOnlyCarsThatHaveLongBeenSilentInATunnel) {
+  Street street{kMain, {.has_tunnel = true}};
+  // One is last heard far before the tunnel, and one at its mouth.
+  street.drive(street.free_flow(), 30, {}, 53);
+  street.drive(street.free_flow(), 0, {}, 53);
+  street.run_until(120);
+  EXPECT_TRUE(street.estimate().awaited.empty());
+  street.run_until(135);
+  EXPECT_EQ(street.estimate().awaited.size(), 1);
+  street.run_until(300);
+  EXPECT_EQ(street.estimate().awaited.size(), 1);
+}
+
+// Why no seal can keep that promise for those who were. Two pasts differ only in which drivers stood in which of two
+// jams. The same fixes after a power cut must end one jam or the other, so what is stored tells who stood where.
+TEST(Privacy, TheRightVerdictDependsOnWhereSilentDriversStood) {
+  for (const bool are_swapped : {false, true}) {
+    Street street{kMain};
+    for (int place = 0; place < 4; ++place) {
+      for (const bool is_east : {false, true}) {
+        const DriverHash driver = 10 + 2 * place + (is_east != are_swapped);
+        street.drive(street.queue((is_east ? 1700 : 500) - 8 * place, 99, 0.0), 3 * place, {.driver = driver}, 300);
+      }
+      street.add({.route = "OEDCBA",
+                  .start_s = 390. + place,
+                  .phases = {{15}},
+                  .driver = static_cast<DriverHash>(10 + 2 * place)});
+    }
+    street.run_until(385);
+    street.take_over();
+    street.run_until(540);
+    EXPECT_EQ(street.kmh("CD") > 30, !are_swapped) << street.kmh("CD");
+    EXPECT_EQ(street.kmh("IJ") > 30, are_swapped) << street.kmh("IJ");
   }
 }
 

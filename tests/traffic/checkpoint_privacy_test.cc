@@ -1,0 +1,76 @@
+// Two drivers take two parallel streets. A checkpoint tells nothing of who took which if swapping them changes no byte.
+#include <gtest/gtest.h>
+
+#include "map/geometry.h"
+#include "traffic/match/shard.h"
+#include "traffic/scene.h"
+
+namespace kestrel::traffic {
+namespace {
+
+constexpr std::string_view kStreets = R"(
+A-B-C-D-E
+|
+F-G-H-I-J
+|
+K-L-M-N-O)";
+constexpr int kDrivenS = 60;
+
+Fix fix_on(const test::Town& town, DriverHash driver, std::string_view street, double metres, int second) {
+  const map::Position position = town.position(street.substr(metres / 200, 2), std::fmod(metres, 200) / 200);
+  return {driver, Scene::kStartUnixMs + int64_t{1000} * second, map::pose_at(town.map(), position).place, 90, 10, 10};
+}
+
+// With `meet_s`, both are then heard once more on a third street.
+bool tells_who_drove_where(const Keeper& keeper, int second, std::optional<int> meet_s = {}) {
+  const auto bytes = [&](std::array<std::string_view, 2> streets) {
+    Scene scene{kStreets, main_roads()};
+    for (const DriverHash driver : {1, 2}) {
+      for (int at = 0; at <= kDrivenS; at += 4)
+        scene.upload(fix_on(scene.town(), driver, streets[driver - 1], 10 * at, at), at);
+      if (meet_s) scene.upload(fix_on(scene.town(), driver, "KLMNO", 100, *meet_s), *meet_s);
+    }
+    scene.run_until(second);
+    Keeper saved = keeper;
+    saved(scene.traffic());
+    return saved.bytes();
+  };
+  return bytes({"ABCDE", "FGHIJ"}) != bytes({"FGHIJ", "ABCDE"});
+}
+
+TEST(Privacy, ACheckpointDoesNotTellByWhichRoadsADriverCame) {
+  EXPECT_TRUE(tells_who_drove_where(Keeper::saving_unredacted(), 150, 145));
+  EXPECT_FALSE(tells_who_drove_where(Keeper::saving(), 150, 145));
+}
+
+TEST(Privacy, NorItsLastFixAfterEightMinutesThoughTheFeedIsDown) {
+  EXPECT_TRUE(tells_who_drove_where(Keeper::saving(), kDrivenS + 470));
+  EXPECT_FALSE(tells_who_drove_where(Keeper::saving(), kDrivenS + 485));
+  EXPECT_TRUE(tells_who_drove_where(Keeper::saving_unredacted(), kDrivenS + 485));
+}
+
+TEST(Privacy, NorTheLastLegOfADriverWhoHasFallenSilent) {
+  const test::Town town{kStreets, main_roads()};
+  const PieceGraph graph{town.map(), RegionId{0}};
+  const int64_t last_unix_ms = Scene::kStartUnixMs + int64_t{1000} * kDrivenS;
+  Shard shard{graph, false};
+  // It ends just past D, so that its passage of CD is still held back.
+  for (int at = 0; at <= kDrivenS; at += 4) {
+    const Fix fix = fix_on(town, 1, "ABCDE", 4 + 10 * at, at);
+    shard.add(fix, fix.unix_ms, Use::kEvidence);
+  }
+  shard.advance(last_unix_ms);
+  for (const int64_t silent_ms : {10'000, 16'000}) {
+    Keeper saved = Keeper::saving();
+    shard.keep(saved, last_unix_ms + silent_ms);
+    Keeper loading = Keeper::loading(saved.bytes());
+    Shard loaded{graph, false};
+    loaded.keep(loading, 0);
+    Whereabouts way;
+    loaded.list_whereabouts(last_unix_ms, way);
+    EXPECT_EQ(std::ranges::count(way, std::pair{town.segment("CD"), DriverTag{1}}), silent_ms == 10'000 ? 1 : 0);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::traffic
