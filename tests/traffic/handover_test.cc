@@ -261,7 +261,9 @@ TEST(Handover, SavedAndLoadedStateGivesTheSameBytes) {
   }
 }
 
-TEST(Handover, WhatACheckpointLeavesOutForPrivacyChangesNoDelay) {
+// The most by which a delay differs from a steady owner's, after three takeovers or one in every round.
+double most_change_by_checkpoints_s(bool in_every_round) {
+  double most_s = 0;
   for (uint64_t seed = 0; seed < 90; ++seed) {
     RandomStreet steady{seed};
     RandomStreet handed_on{seed};
@@ -272,10 +274,17 @@ TEST(Handover, WhatACheckpointLeavesOutForPrivacyChangesNoDelay) {
         return street.delay_s(street.estimate());
       };
       const double steady_s = delay_s(steady.street());
-      EXPECT_NEAR(delay_s(handed_on.street()), steady_s, 2 + steady_s / 50) << steady.about() << ": at " << second;
-      if (std::ranges::count(changes, second) != 0) handed_on.street().take_over_exactly();
+      most_s = std::max(most_s, std::abs(delay_s(handed_on.street()) - steady_s));
+      if (in_every_round || std::ranges::count(changes, second) != 0) handed_on.street().take_over_exactly();
     }
   }
+  return most_s;
+}
+
+TEST(Handover, WhatACheckpointLeavesOutForPrivacyChangesNoDelay) { EXPECT_LT(most_change_by_checkpoints_s(false), 1); }
+
+TEST(Handover, NorIfTheOwnerChangesInEveryRound) {
+  test::expect_known_bug("traffic-new-owner-changes-verdicts", most_change_by_checkpoints_s(true) < 1);
 }
 
 TEST(Handover, AStandstillOutlastsARestartUntilItsCarsLeave) {
