@@ -195,10 +195,34 @@ TEST(Forks, NoReceiptCallsABatchCoveredThatOnlyALostSnapshotRead) {
   Fork fork{1};
   fork.begin_lost_side();
   const v1::CheckReceiptRequest receipt = fork.push(fork.returning);
-  fork.world.run_for(20s);
+  // Until a checkpoint covers the batch, its writer would bring it back.
+  fork.world.run_for(40s);
   fork.begin_other_side();
   fork.returning.start();
   fork.expect_never_covered(receipt, 40s);
+}
+
+TEST(Forks, ABatchThatItsWriterBringsBackIsCoveredOnlyOnceAnOwnerHasReadIt) {
+  Fork fork{1};
+  fork.cluster.drivers.sending = false;
+  fork.world.run_for(90s);
+  const auto is_read = [&] { return std::ranges::any_of(fork.cluster.traffic, SimulatedCluster::has_read_a_fix); };
+  fork.begin_lost_side();
+  const v1::CheckReceiptRequest receipt = fork.push(fork.returning);
+  fork.world.run_for(20s);
+  ASSERT_TRUE(is_read());
+  fork.begin_other_side();
+  ASSERT_FALSE(is_read());
+  fork.returning.start();
+  const SnapshotId last_before = fork.cluster.newest()->id();
+  for (const Instant end = fork.world.now() + 40s; fork.world.now() < end; fork.world.run_for(100ms)) {
+    for (Machine* node : {&fork.restored, &fork.lagging}) {
+      const auto reply = fork.cluster.call(*node, client::kCheckReceipt, receipt);
+      ASSERT_TRUE(!reply || reply->snapshot_id() == 0 || (reply->snapshot_id() > last_before && is_read()));
+    }
+  }
+  for (Machine* node : fork.cluster.ingest)
+    EXPECT_GT(value_or_fail(fork.cluster.call(*node, client::kCheckReceipt, receipt)).snapshot_id(), last_before);
 }
 
 TEST(Forks, NorOneThatItsWriterForgotManyStartsAgo) {

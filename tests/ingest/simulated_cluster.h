@@ -52,6 +52,7 @@ class SimulatedCluster {
   simulation::Machine& add_voting_query_node();
   // The newest snapshot to which that node has heard of a switch.
   static SnapshotId switched_to(simulation::Machine& voting_node);
+  static bool has_read_a_fix(simulation::Machine* traffic_node);
   void cut_sender_from(const simulation::Machine& node) { world.network().block_calls(*sender_, node); }
 
   // What the query node has.
