@@ -58,7 +58,7 @@ Another tester (a model), who wrote none of them, read every change to an existi
 |---|---|
 | A feed that is 900 s late beside a few prompt cars had to be fresh | It is the scene of `AlwaysLateFeed`, which must degrade. A loss, towards degraded answers |
 | nginx no longer passes a frozen, cut-off or refusing node, or repeats pushes and gRPC calls | A loss against 0.8.0, on purpose. Three expected failures stand for [these](bugs/wire-nginx-passes-failures-on.md) and [the frozen node](bugs/wire-nginx-keeps-frozen-node.md). HAProxy's assertions are all there |
-| A fork's lost side runs 40 s for 20 | After 20 s the batch is now stored again, so its receipt is right to count. A new test has the old timing and seed, and finds the batch on the restored disk |
+| In two tests, a fork's lost side runs 40 s for 20 | After 20 s the batch now comes back, so its receipt is right to count. New tests keep the 20 s and the seed. One finds the batch on the restored disk, and in the other the receipt names no snapshot from before an owner read it |
 | A new owner's first seal comes after 5 s for 20 | The rule that it tested made owners differ. A new test wants the old owner's speeds after 20 s |
 | A stopped store calls a receipt `unavailable`, for `data_loss` | The batch can come back. Both outcomes are now asserted |
 | The store's simulation runs over the real log | Stricter, with the same seeds |

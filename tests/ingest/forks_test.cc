@@ -214,8 +214,9 @@ TEST(Forks, ABatchThatItsWriterBringsBackIsCoveredOnlyOnceAnOwnerHasReadIt) {
   fork.begin_other_side();
   ASSERT_FALSE(is_read());
   fork.returning.start();
-  const SnapshotId last_before = fork.cluster.newest()->id();
+  SnapshotId last_before = fork.cluster.newest()->id();
   for (const Instant end = fork.world.now() + 40s; fork.world.now() < end; fork.world.run_for(100ms)) {
+    if (!is_read()) last_before = fork.cluster.newest()->id();
     for (Machine* node : {&fork.restored, &fork.lagging}) {
       const auto reply = fork.cluster.call(*node, client::kCheckReceipt, receipt);
       ASSERT_TRUE(!reply || reply->snapshot_id() == 0 || (reply->snapshot_id() > last_before && is_read()));
