@@ -97,12 +97,12 @@ A gateway that repeats each driver's last place with a new time added up to 1,20
 
 | Option | Verdict |
 |---|---|
-| Disbelieve a car that stops on the spot | Not enough. It leaves the slow cars and those at lights, and loses a real halt between sparse fixes. So only its speed is disbelieved |
+| Disbelieve a car that stops on the spot | Not built. It leaves the slow cars and those at lights, and loses a real halt between sparse fixes |
 | Take every repeat with no speed for silence | Not built. Phones that pin their place are common, and their standstill would need six cars |
 | Drop repeats once the place is starved | Too late: 7 of 10 scenes were still jammed |
 | Drop them once nobody has moved there for 15 s (chosen) | None was, with a car every 3 s. A motorway with one every 6 s still was |
 
-A repeat no longer dates a place. A speed of 0 is believed except at lights and after a halt on the spot, as all of a place's cars may be in one standstill.
+A repeat no longer dates a place. A speed of 0 is believed except at lights, as all of a place's cars may be in one standstill.
 Nothing tells a frozen sender from a standstill while another sender's cars move nearby, until two of those pass.
 
 ## Coarse and old places

@@ -53,13 +53,6 @@ bool has_crept_on(const PieceGraph& graph, Spot spot, const Sighting& sighting) 
   return -sighting.frame.to_metres(piece.start).dot(piece.direction()) > spot.along_m + sighting.error_m;
 }
 
-// No car halts on the spot, so such a speed was made up by whoever repeats the place.
-Fix without_sudden_halt(const Motion& motion, Fix fix) {
-  if (fix.place == motion.place() && (motion.reported_m_s() > kMovingSpeed || motion.reported_m_s() < 0))
-    fix.speed_m_s = Fix::kUnknown;
-  return fix;
-}
-
 }  // namespace
 
 bool Trace::is_news(const Fix& fix) {
@@ -67,7 +60,7 @@ bool Trace::is_news(const Fix& fix) {
   if (fix.place == motion_.place()) {
     // No car that drives stays put.
     const bool drives = std::min(fix.speed_m_s, motion_.reported_m_s()) > kMovingSpeed;
-    return !drives && repeats_.shows_standing(without_sudden_halt(motion_, fix), motion_.seconds_to(fix));
+    return !drives && repeats_.shows_standing(fix, motion_.seconds_to(fix));
   }
   if (repeats_.is_in_doubt())
     repeats_.moves_on(motion_.step_to(motion_.frame_at(fix.place)).length(), motion_.seconds_to(fix));
@@ -96,7 +89,7 @@ KESTREL_HOT_PATH std::optional<Move> Follower::follow(Trace& trace, const Fix& f
   Credit credit = trace.credit_;
   credit.weigh(fix, step, sighting.elapsed_s, sighting.error_m);
   if (!credit.believes_speed() && motion.reported_m_s() >= 0) motion.correct_speed(step.length() / sighting.elapsed_s);
-  const Fix believed = without_sudden_halt(motion, credit.believed(fix));
+  const Fix believed = credit.believed(fix);
   motion.add_movement(believed, trace.receiver_, sighting);
   if (is_anywhere_) trust_held_heading(fix, sighting);
 

@@ -179,12 +179,12 @@ TEST(Devices, CarsThatFallSilentHereAndThereAtADropOffAreNoJam) {
   }
 }
 
-void frozen_from_400(std::vector<Fix>& fixes) {
-  if (std::erase_if(fixes, [](const Fix& fix) { return fix.unix_ms > Scene::kStartUnixMs + 400'000; }) == 0) return;
-  for (int repeat = 0; repeat < 150 && !fixes.empty(); ++repeat) fixes.emplace_back(Fix{fixes.back()}).unix_ms += 4000;
-}
-
 TEST(Devices, AGatewayThatFreezesAndRepeatsTheLastPlacesMakesNoJam) {
+  const auto frozen_from_400 = [](std::vector<Fix>& fixes) {
+    if (std::erase_if(fixes, [](const Fix& fix) { return fix.unix_ms > Scene::kStartUnixMs + 400'000; }) == 0) return;
+    for (int repeat = 0; repeat < 150 && !fixes.empty(); ++repeat)
+      fixes.emplace_back(Fix{fixes.back()}).unix_ms += 4000;
+  };
   for (const Road& road : {kMotorway, kMain, kSideStreet}) {
     for (const bool has_sensors : {false, true}) {
       for (const int red_s : {0, 50}) {
@@ -196,20 +196,6 @@ TEST(Devices, AGatewayThatFreezesAndRepeatsTheLastPlacesMakesNoJam) {
         EXPECT_LT(street.delays(405, 1000).most_s, before_s + 30) << road << ", " << has_sensors << ", " << red_s;
       }
     }
-  }
-}
-
-TEST(Devices, NorOneThatGivesItsRepeatsASpeedOfZero) {
-  const auto gateway = [](std::vector<Fix>& fixes) {
-    frozen_from_400(fixes);
-    for (Fix& fix : fixes) fix.speed_m_s = fix.unix_ms > Scene::kStartUnixMs + 400'000 ? 0 : fix.speed_m_s;
-  };
-  for (const Road& road : {kMotorway, kMain, kSideStreet}) {
-    Street street{road};
-    street.drive_past_signal(0, 40, 3, 400, {.has_sensors = true});
-    send_through(gateway, street);
-    const double before_s = street.delays(300, 400).most_s;
-    EXPECT_LT(street.delays(405, 1000).most_s, before_s + 30) << road;
   }
 }
 
