@@ -116,3 +116,8 @@ A running cluster then still answered 174 to 237 s for 360 s at 18 km/h, and 226
 Its passages now count while it keeps above 1.5 m/s. That gives 265 to 318 s and 357 to 408 s, so the second errs on the slow side.
 
 The first place that is heard of a device may already be old, which made its first leg too fast. That leg is dropped if it beats free flow with no speedometer.
+
+## A speed of 0 where a car was driving
+
+A frozen gateway that sets its repeats' speed to 0 turned a free road of 152 s into 1,169. Taking such a fix for one with no speed (00fe660a) mended that. But a real
+standstill was then lost after a restart and a map switch, in all four seeds of `MapSwitch.AStandstillOutlastsARestartOfItsOwnersAndASwitch`. So it was taken out again.

@@ -117,8 +117,11 @@ std::vector<uint32_t> drivers_by_minute(std::span<const SquareCensus* const> squ
     most = std::max(most, std::ranges::min(std::span{by_tick}.subspan(tick, kTicksPerMinute + 1)));
   }
   for (size_t minute = 0; by_history && minute < minutes; ++minute) {
-    if (by_minute[minute] == 0)
-      by_minute[minute] = std::ranges::max(std::span{history}.subspan(minute * kTicksPerMinute, kTicksPerMinute));
+    // History counts where no prompt feed was, also in the minute in which one began.
+    const bool had_no_feed = by_minute[minute] == 0;
+    for (size_t tick = minute * kTicksPerMinute; tick < (minute + 1) * kTicksPerMinute; ++tick) {
+      if (had_no_feed || by_tick[tick] == 0) by_minute[minute] = std::max(by_minute[minute], history[tick]);
+    }
   }
   return by_minute;
 }
