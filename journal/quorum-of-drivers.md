@@ -156,3 +156,9 @@ busy to show a cost of a few percent.
   news then made a silent place that much younger. The simulation's check of ages caught it.
 - That eight drivers are enough for an alarm after 75 s, as 120 fixes a minute had been. Cabs send once a minute, and the alarm
   was on for 1.3% to 2.0% of a healthy fortnight. A smaller place now waits longer, which leaves 0.2% to 0.3%.
+
+## History in the minute in which a feed begins
+
+`ages_test` failed once: a feed that began with 90 s of history fell to 5% seconds later, and stayed fresh. By reading, its history counted only in minutes with no prompt
+count, so it was ignored if the prompt fixes began in the same minute. It now counts at each tick that has no prompt fix. That cause is not confirmed: started at six
+different seconds of a minute, the test passed with the old code as with the new.
