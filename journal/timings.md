@@ -325,3 +325,60 @@ also has to read the map. The releases ran in turn, three times each.
 | To the last failed push, s | 0.9 (0.6-1.6) | 2.0 (1.7-2.7) |
 | To the last degraded answer, s | 12.6 (10.7-12.9) | 15.5 (13.6-16.5) |
 | The cluster's first start, s | 6.7 (6.3-8.3) | 25.4 (18.6-25.6) |
+
+## The matching call against 0.8.0
+
+0.8.0 (33a2b686) and 42aa9c66 ran in turn, three times each, on an idle machine of 32 cores (AMD EPYC, virtual). Both were built with
+`scripts/build`, and 0.8.0 made the map. The script and the caller are those of 42aa9c66, which also ran the kind `batched_matching_hints`.
+
+    kestrel map generate --segments 20000000 --seed 1 --out 20m.osm.pbf
+    kestrel map build 20m.osm.pbf --out 20m.map
+    bench/calls 20m.map --kestrel PROGRAM --tools NEWER_PROGRAM --seconds 5 --kinds matching matching_distances
+
+| | 0.8.0 | 42aa9c66 | Ratio of medians |
+|---|---|---|---|
+| Matching, µs answering | 99.35, 99.57, 113.2 | 102.6, 140.9, 86.0 | 1.03 |
+| With distances, µs answering | 197.6, 218.8, 211.0 | 195.9, 182.6, 194.5 | 0.92 |
+| 8 together with hints, µs answering | | 85.97, 55.17, 61.62 | 0.62 of 0.8.0's single call |
+| Matching, µs with labels | 139.6, 109.3, 138.4 | 119.1, 181.7, 100.3 | 0.86 |
+| With distances, µs with labels | 231.5, 237.3, 245.4 | 225.8, 204.8, 227.0 | 0.95 |
+| 8 together with hints, µs with labels | | 108.9, 62.27, 72.18 | 0.52 of 0.8.0's single call |
+| Matching, calls a second | 9,822; 9,776; 8,637 | 9,552; 6,969; 11,358 | |
+| With distances, calls a second | 5,022; 4,536; 4,713 | 5,078; 5,415; 5,118 | |
+| 8 together with hints, calls a second | | 11,494; 18,016; 16,203 | |
+| Cores with no calls | 0.074, 0.162, 0.073 | 0.077, 0.095, 0.064 | |
+| Memory without the map, MB | 4,512; 4,559; 4,520 | 4,494; 4,489; 4,496 | |
+| Calls verified; none differed from Dijkstra | 114, 111, 115 | 115, 112, 115 | |
+| Seconds that all cores together waited for the host | 0.1, 13.3, 0.1 | 6.4, 4.5, 0.2 | |
+
+The single matching call shows no gain: its ranges overlap by both measures. With distances they do not overlap, narrowly. Windows of 5 s are noisy,
+and three runs waited for the host. Whether that caused the 140.9 and the 85.97 was not traced.
+
+`map build` of that file took 52.8 s, and 333 s of CPU, in 0.8.0. In 42aa9c66 it took 34.4 s and 215 s. That is one run each.
+Before the next benchmark, 0.8.0 took 56.7 s and 346 s.
+
+## A probe against 0.8.0
+
+0.8.0 and ad6c7107 ran in turn, three times each, on an idle machine of 32 cores (AMD EPYC, virtual, without AVX-512). Builds and map were made as above.
+The script is that of ad6c7107, and each side used its own simulator.
+
+    bench/probe_costs --map 20m.map --kestrel PROGRAM --up '--query 1 --traffic 4' --simulate '--drivers 6000000' --idle 3 --seconds 80 --timed 30
+
+| Each role's nodes together | 0.8.0 | ad6c7107 | Ratio of medians |
+|---|---|---|---|
+| Traffic, µs a probe | 2.98, 2.76, 3.03 | 1.92, 2.02, 1.98 | 0.66 |
+| Ingest, µs a probe | 1.64, 1.38, 1.59 | 0.69, 0.75, 0.74 | 0.47 |
+| Query, µs a probe | 0.15, 0.11, 0.12 | 0.10, 0.10, 0.10 | 0.83 |
+| Traffic, idle MB | 8,195; 7,532; 7,470 | 691; 753; 710 | 0.09 |
+| Ingest, idle MB | 43, 42, 43 | 67, 66, 67 | 1.56 |
+| Query, idle MB | 2,425; 2,426; 2,425 | 2,378; 2,377; 2,377 | 0.98 |
+| Traffic, MB at the end | 21,196; 21,283; 21,683 | 18,068; 18,176; 18,085 | 0.85 |
+| Ingest, MB at the end | 4,583; 4,569; 4,647 | 4,309; 4,416; 4,227 | 0.94 |
+| Query, MB at the end | 3,338; 3,404; 3,406 | 3,280; 3,286; 3,256 | 0.96 |
+| Probes a second; none failed | 1,478,427; 1,478,488; 1,478,245 | 1,474,128; 1,473,601; 1,473,854 | |
+| Slowest receipt, s | 0.09, 0.05, 0.06 | 0.05, 0.05, 0.05 | |
+| Slowest way into a snapshot, s | 15.03, 9.93, 14.90 | 8.05, 8.25, 8.19 | 0.55 |
+| Seconds that all cores together waited for the host | 1.9, 1.2, 5.4 | 0.7, 1.4, 1.0 | |
+
+The traffic nodes miss both targets: a third of the CPU, and 12 GB, which was set for a map three times as large. Only seconds 50 to 80 of driving count.
+Spells pile up for five minutes, so these runs flatter both sides.
