@@ -503,6 +503,52 @@ Of 95 pickups beside one such pair, 63 got both roads, 19 one and 13 the other. 
 
 N10 and L16 are new rules. S3 now judges a batch that any node has refused, and not only an ingest node.
 
+### With batches, checkpoints and the plain log
+
+The list gained G1 to G5 (`Batch`, hints, trails and `Match`), S15 (checkpoints), S16 (backups) and R7 (sick nodes). S15 is judged only through B4, B16 and A8, and R7 not at all.
+The tester (a model) again wrote none of the product. Other work shared the cores up to ad6c7107.
+
+| Seed | Commit | Nodes | Pace | Faults | Broken |
+|---|---|---|---|---|---|
+| 9402 | 981df03e | 3, 6* | Loose, 0.2 | Cuts, two switches, a power cut | N5 6,722, B7 4 and V2 3, all slips in a draft of the recorder. L5 1, as every node was slow for 2 s |
+| 9404 | 981df03e | 3, 3 | Loose, 0.2 | A cut, four bad disks, two switches and a power cut, under `--without-lease answer` | None |
+| 9408 | 981df03e | 3, 3 | Loose, 0.2 | A backup and a killed leader | None |
+| 9412 | 06c1ace8 | 3, 3 | Loose, 0.2 | Six bad disks, two backups, new members, two switches, two power cuts | [B16 35, M4 8](#jams-lost-after-a-catch-up), [A8 851](#a-young-feed-and-two-power-cuts), G3 1 |
+| 9416 | 06c1ace8 | 3, 3 | Loose, 0.2 | Two power cuts in the first 110 s | A8 304 |
+| 9422 | 06c1ace8 | 3, 6* | Strict, 1 | Random, for 1,450 s | [N8 3, O1 1, O2 1](#late-in-a-switch), [L3 1](#a-zone-that-thaws), G3 1 |
+| 9424, 9428 | 5e94b45f, with more logging | 3, 3 | None, 0.1 | Power cuts, and in 9428 a wiped disk | None |
+| 9432 | 26ffa8a2 | 3, 3 | None, 0.1 | Those that had lost jams | None |
+| 9436 | 26ffa8a2 | 3, 3 | None, 0.1 | 69 s and 127 s with no majority | Only `check`, as under a quarter of the looks were answered |
+| 9442 | aa28faec | 3, 6* | Strict, 1 | Four lost zones | [Z1 88, L3 192](#a-zone-that-thaws) |
+@@ROWS
+
+Eight more runs were stopped in their first minute, to free the machine, and were not judged.
+G3 was a false alarm: the snapshots in two errors' details differed by 1 ms of age. The rule now compares their ids, as it does for answers.
+
+@@SUM
+#### Jams lost after a catch-up
+
+A new owner matches the batches since the checkpoint again. An ingest node that had caught up was not sent those, as a snapshot covered them. An owner that read from it
+lost the jams that they had shown. CI's `power` and `feeds` broke B16 too. It is mended in 2a5cf346.
+
+One case is left, found by reading and not seen in a run. If every node has trimmed some of a read, the owner takes the first reply, and not the fullest.
+
+#### A young feed and two power cuts
+
+Towns that had lost 95% of their feed 129 s before were answered unmarked, with an age of 6 s. Probes that wait out a restart of all ingest nodes are undated, and so are not counted as drivers under way.
+Only an unbroken minute makes drivers usual, and two restarts had left none. That cause was found by reading, and 9416 was made to test it. It widens [a known issue](bugs/traffic-young-feed-hides-its-loss.md).
+
+#### Late in a switch
+
+9422 had 47 faults in 26 minutes, at the full load on six cores. Its four switches and roll-backs all met faults, and took 45 to 115 s. In two of them, 20 to 30 s after the faults' end, three batches
+waited 12.6 to 14.7 s, and two overrides 10.2 and 10.3 s. Both overrides then showed, so O1 was no loss. Only one of the two had followed a burst. The cause was not traced.
+
+#### A zone that thaws
+
+In 9442, a zone woke after 14 s. For the next 0.7 s all four other query nodes took up to 0.5 s over a call, and 88 matching calls missed their 300 ms. The machine had not stalled.
+Zones that came back from a kill or a cut cost the library's matching calls at most 52 ms. In 9422 one call was refused as overloaded, 0.4 s after a query node woke.
+@@ZONE
+
 ## Checking the promises for 0.8.0
 
 The check ran as for 0.7.0, by testers (models) who wrote none of the code, and with no change to its rules. The first runs had four cores each of a crowded machine.
