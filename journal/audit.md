@@ -520,12 +520,20 @@ The tester (a model) again wrote none of the product. Other work shared the core
 | 9432 | 26ffa8a2 | 3, 3 | None, 0.1 | Those that had lost jams | None |
 | 9436 | 26ffa8a2 | 3, 3 | None, 0.1 | 69 s and 127 s with no majority | Only `check`, as under a quarter of the looks were answered |
 | 9442 | aa28faec | 3, 6* | Strict, 1 | Four lost zones | [Z1 88, L3 192](#a-zone-that-thaws) |
-@@ROWS
+| 9601 | d1256749 | 5, 5 | Strict, 1 | Two lost zones, a killed query node, a split, a power cut | L3 11 |
+| 9602 | d1256749 | 3, 6* | Strict, 1 | Four frozen zones | None |
+| 9603 | d1256749 | 5, 6* | Loose, 0.2 | A foreign, a restored and full disks, a lost pool | None |
+| 9604 | d1256749 | 3, 3 | Strict, 1 | A switch, a burst, a roll-back | [N8 12, O2 2, O3 3](#late-in-a-switch) |
+| 9608 | d1256749 | 3, 3 | Loose, 0.2 | Three bad disks, two backups, new members, two switches, a power cut | None |
+| 9612 | d1256749 | 3, 3 | Loose, 0.2 | A cut zone, kills, a wiped disk and no majority, under `--without-lease answer` | None |
 
 Eight more runs were stopped in their first minute, to free the machine, and were not judged.
 G3 was a false alarm: the snapshots in two errors' details differed by 1 ms of age. The rule now compares their ids, as it does for answers.
 
-@@SUM
+The six runs on d1256749 each had about three minutes of faults, and four to ten cores of their own. None lost a batch, a jam or an override. None of 889,000 answers went back where it may not,
+and none of 59,900 times differed from Dijkstra. They were too short for A9. In 9601, calls with a floor were refused or timed out 6 to 8 s into a split. In the three that were read, the node was on the side with most query nodes but no ingest majority, and the floor was of the other side. It could give no right answer, so the rule may be too strict. It is unchanged.
+No run tried an upgrade, wrong clocks, sick nodes, separate machines or a fleet too large for whole checkpoints.
+
 #### Jams lost after a catch-up
 
 A new owner matches the batches since the checkpoint again. An ingest node that had caught up was not sent those, as a snapshot covered them. An owner that read from it
@@ -542,12 +550,13 @@ Only an unbroken minute makes drivers usual, and two restarts had left none. Tha
 
 9422 had 47 faults in 26 minutes, at the full load on six cores. Its four switches and roll-backs all met faults, and took 45 to 115 s. In two of them, 20 to 30 s after the faults' end, three batches
 waited 12.6 to 14.7 s, and two overrides 10.2 and 10.3 s. Both overrides then showed, so O1 was no loss. Only one of the two had followed a burst. The cause was not traced.
+In 9604 a quiet switch took about 14 s, and a roll-back that began 30 s [after a burst](bugs/audit-burst-leaves-traffic-behind.md) about 67 s.
 
 #### A zone that thaws
 
 In 9442, a zone woke after 14 s. For the next 0.7 s all four other query nodes took up to 0.5 s over a call, and 88 matching calls missed their 300 ms. The machine had not stalled.
 Zones that came back from a kill or a cut cost the library's matching calls at most 52 ms. In 9422 one call was refused as overloaded, 0.4 s after a query node woke.
-@@ZONE
+The cause was not traced; a guess is that woken nodes pass on the calls that had queued up. 9442 had five shared cores. With ten of its own, 9602 missed nothing in four such thaws.
 
 ## Checking the promises for 0.8.0
 
