@@ -91,6 +91,7 @@ void Caller::count(const Sent& sent, const Result<Response>& reply) {
     return results_.gauge(sent.stream).add_failure(reply.error());
   results_.gauge(sent.stream).add(BootClock::now() - sent.due);
   results_.meter().count_items(sent.pairs);
+  if (reply) count_age(sent.stream, reply->snapshot());
   if (sent.samples.empty()) return;
   v1::BatchResult result;
   client::set_result(Result<Response>{reply}, result);
@@ -114,12 +115,17 @@ void Caller::count(const Sent& sent, const Result<v1::BatchResponse>& reply) {
   for (const v1::BatchResult& result : reply->results()) {
     if (has_failed(result)) gauge.add_failure(client::error_in(result.error()));
     answered += has_failed(result) ? 0 : 1;
+    if (result.has_matrix()) count_age(sent.stream, result.matrix().snapshot());
   }
   gauge.add(BootClock::now() - sent.due, answered);
   results_.meter().count_items(int64_t{sent.pairs} * answered / sent.calls);
   for (const auto& [index, line] : sent.samples) {
     if (!has_failed(reply->results(index))) record(line, reply->results(index));
   }
+}
+
+void Caller::count_age(Stream stream, const v1::Snapshot& cited) {
+  if (stream == kMatching || stream == kBurst) results_.meter().count_age(cited.age_ms(), cited.degraded());
 }
 
 void Caller::record(pb::RecordLine line, const v1::BatchResult& result) {

@@ -59,6 +59,7 @@ class Caller {
   template <typename Response>
   void count(const Sent& sent, const Result<Response>& reply);
   void count(const Sent& sent, const Result<v1::BatchResponse>& reply);
+  void count_age(Stream stream, const v1::Snapshot& cited);
   void record(pb::RecordLine line, const v1::BatchResult& result);
 
   Service& service_;

@@ -95,8 +95,14 @@ Histogram Gauge::take_window() {
   return window;
 }
 
+void Meter::count_age(uint64_t age_ms, bool degraded) {
+  if (degraded) degraded_.fetch_add(1, std::memory_order_relaxed);
+  uint64_t oldest = window_oldest_ms_;
+  while (oldest < age_ms && !window_oldest_ms_.compare_exchange_weak(oldest, age_ms)) continue;
+}
+
 Meter::Mark Meter::mark() const {
-  return {BootClock::now(), static_cast<double>(std::clock()) / CLOCKS_PER_SEC, items_.load(), went_back_.load()};
+  return {BootClock::now(), static_cast<double>(std::clock()) / CLOCKS_PER_SEC, items_, went_back_, degraded_};
 }
 
 void Meter::start() { run_start_ = window_start_ = mark(); }
@@ -109,6 +115,7 @@ pb::Report Meter::report_since(const Mark& since, double seconds) const {
   report.set_busy_cores((now.cpu_s - since.cpu_s) / seconds);
   report.set_items_per_second((now.items - since.items) / seconds);
   report.set_went_back(now.went_back - since.went_back);
+  report.set_degraded(now.degraded - since.degraded);
   return report;
 }
 
@@ -116,6 +123,8 @@ pb::Report Meter::close_window() {
   const double seconds = to_seconds(BootClock::now() - window_start_.time);
   pb::Report report = report_since(window_start_, seconds);
   window_start_ = mark();
+  report.set_oldest_age_s(window_oldest_ms_.exchange(0) / 1000.0);
+  run_oldest_s_ = std::max(run_oldest_s_, report.oldest_age_s());
   const auto close = [&](Gauge& gauge) {
     const Histogram window = gauge.take_window();
     gauge.total_.merge(window);
@@ -135,6 +144,7 @@ pb::Report Meter::summary(Duration sent_for) {
   close_window();
   pb::Report report = report_since(run_start_, to_seconds(sent_for));
   report.set_summary(true);
+  report.set_oldest_age_s(run_oldest_s_);
   report.set_tool_is_limit(ever_late_);
   const auto sum_up = [&](const Gauge& gauge) {
     if (gauge.total_.count() == 0) return;
@@ -166,6 +176,7 @@ std::string to_text(const pb::Report& report, std::string_view items) {
   if (report.went_back() > 0) {
     text += fmt::format("  {:.0f} answers had an older snapshot than their client had seen\n", report.went_back());
   }
+  if (report.degraded() > 0) text += fmt::format("  {:.0f} matching calls were degraded\n", report.degraded());
   for (const pb::JamTiming& jam : report.jams()) {
     text += fmt::format("  jam of {:.0f} m at {:.5f},{:.5f}, costing {:.0f} s: {}\n", jam.length_m(), jam.lon(),
                         jam.lat(), jam.true_delay_s(),

@@ -80,6 +80,7 @@ class Meter {
   Gauge& lateness() { return lateness_; }
   void count_items(uint64_t count) { items_.fetch_add(count, std::memory_order_relaxed); }
   void count_went_back() { went_back_.fetch_add(1, std::memory_order_relaxed); }
+  void count_age(uint64_t age_ms, bool degraded);
 
   // These are for one thread. The run's clock starts at `start`.
   void start();
@@ -93,6 +94,7 @@ class Meter {
     double cpu_s = 0;
     uint64_t items = 0;
     uint64_t went_back = 0;
+    uint64_t degraded = 0;
   };
   Mark mark() const;
   pb::Report report_since(const Mark& since, double seconds) const;
@@ -102,6 +104,9 @@ class Meter {
   Gauge lateness_{"own lateness"};
   std::atomic<uint64_t> items_ = 0;
   std::atomic<uint64_t> went_back_ = 0;
+  std::atomic<uint64_t> degraded_ = 0;
+  std::atomic<uint64_t> window_oldest_ms_ = 0;
+  double run_oldest_s_ = 0;
   Mark run_start_;
   Mark window_start_;
   bool ever_late_ = false;
