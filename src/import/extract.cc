@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "import/osm_objects.h"
+#include "import/read_signs.h"
 
 namespace kestrel::import {
 namespace {
@@ -99,7 +100,7 @@ class WayCollector {
     extract_.ways.push_back({.id = way.id(),
                              .first_node = static_cast<uint32_t>(first),
                              .node_count = static_cast<uint32_t>(node_ids_.size() - first),
-                             .name = name_index(road_name(way.tags())),
+                             .name = name_index(way_signs(way.tags())),
                              .rules = read->rules});
   }
 
@@ -112,8 +113,8 @@ class WayCollector {
     }
   }
 
-  uint32_t name_index(std::string_view name) {
-    return name_indexes_.try_emplace(std::string{name}, name_indexes_.size()).first->second;
+  uint32_t name_index(std::string name) {
+    return name_indexes_.try_emplace(std::move(name), name_indexes_.size()).first->second;
   }
 
   // Alphabetically, so that the file's order leaves no trace.
@@ -155,12 +156,24 @@ Extract read_ways(const OsmFile& file, const Progress& progress, Report& report)
   return std::move(collector).finish();
 }
 
+// Gives each ramp the signs of the exit where it starts.
+void sign_ramps(const std::map<NodeIndex, std::string>& exits, Extract& extract) {
+  for (Way& way : extract.ways) {
+    if ((way.rules.directions[kForward].flags & map::Segment::kLink) == 0) continue;
+    const auto exit = exits.find(extract.nodes_of(way).front());
+    if (exit == exits.end()) continue;
+    extract.names.push_back(with_exit(extract.names[way.name], exit->second));
+    way.name = extract.names.size() - 1;
+  }
+}
+
 void read_nodes(const OsmFile& file, const Progress& progress, Extract& extract, Report& report) {
   extract.nodes.resize(extract.node_ids.size());
   // The first wanted node at or after the last one read. In a sorted file it saves nearly every search.
   const auto begin = extract.node_ids.begin();
   const auto end = extract.node_ids.end();
   auto next = begin;
+  std::map<NodeIndex, std::string> exits;
   file.for_each_object(osmium::osm_entity_bits::node, progress, [&](const osmium::OSMObject& object) {
     const int64_t id = object.id();
     if ((next != end && *next < id) || (next != begin && next[-1] >= id)) next = std::lower_bound(begin, end, id);
@@ -173,7 +186,9 @@ void read_nodes(const OsmFile& file, const Progress& progress, Extract& extract,
     tell(doubts, "barriers", id, report);
     extract.nodes[index] = {{place.x(), place.y()}, read.rules, true};
     if (read.rules.kind == NodeRules::Kind::kTimedGate) extract.timed_gates.emplace(index, read.shut);
+    if (std::string signs = exit_signs(object.tags()); !signs.empty()) exits.emplace(index, std::move(signs));
   });
+  sign_ramps(exits, extract);
 }
 
 // OSM cuts a way at the antimeridian, and gives it twin nodes at 180 degrees east and west. The eastern one serves

@@ -17,6 +17,7 @@
 #include "map/locale.h"
 #include "map/region_grid.h"
 #include "map/roads.h"
+#include "map/signs.h"
 #include "map/tiles.h"
 
 namespace kestrel::map {
@@ -116,9 +117,10 @@ class Map {
   // A road's points and their OSM nodes, in the way's direction. See Segment::kReversed.
   std::span<const Coordinate> points(RoadId id) const { return of_road(arrays_.points, id); }
   std::span<const int64_t> point_nodes(RoadId id) const { return of_road(arrays_.point_nodes, id); }
-  std::string_view name(RoadId id) const {
+  std::string_view name(RoadId id) const { return signs(id).name; }
+  Signs signs(RoadId id) const {
     const uint32_t* bytes = &arrays_.first_name_byte[road(id).name];
-    return {arrays_.name_bytes.data() + bytes[0], bytes[1] - bytes[0]};
+    return Signs::unpack({arrays_.name_bytes.data() + bytes[0], bytes[1] - bytes[0]});
   }
 
   IdRange<CellId> cells() const { return arrays_.cells.ids(); }

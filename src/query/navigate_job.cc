@@ -137,6 +137,8 @@ void NavigateJob::bind(map::Snap& start) {
 }
 
 Result<std::string_view> NavigateJob::find_remainder() {
+  if (!request_.stops().empty() || request_.with_steps())
+    return error(Code::kUnimplemented, "`stops` and `withSteps` are not supported");
   if (request_.map() != map_.id()) return "other_map";
   for (size_t at = 0; at < segments_.size(); ++at) {
     if (!map_.segments().contains(segments_[at]) || (at > 0 && !map::Path{segments_}.turn_ms(map_, at - 1))) {

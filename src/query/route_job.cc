@@ -212,6 +212,8 @@ v1::RouteResponse RouteJob::reply_from_line() {
 }
 
 Result<v1::RouteResponse> RouteJob::reply() {
+  if (request_.alternatives() > 0 || request_.with_steps())
+    return error(Code::kUnimplemented, "`alternatives` and `withSteps` are not supported");
   if (line_) return reply_from_line();
   for (const Stop& stop : stops_) {
     if (!stop.snap.placed()) return tl::unexpected{off_map_error(stop.point, request_.points(stop.point))};
