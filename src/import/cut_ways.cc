@@ -108,13 +108,14 @@ class Cutter {
       const JunctionId head = junction_at_[reversed ? nodes.front() : nodes.back()];
       const int flags = rules.flags | (kinds_[head] == NodeRules::Kind::kGate ? Segment::kGateAhead : 0) |
                         (reversed ? Segment::kReversed : 0) | (meets_signal(nodes, direction) ? Segment::kSignal : 0);
-      network_.segments.add({.tail = junction_at_[reversed ? nodes.back() : nodes.front()],
-                             .head = head,
-                             .road = road,
-                             .length_cm = length_cm,
-                             .flags = static_cast<uint16_t>(flags),
-                             .road_class = way.rules.road_class,
-                             .free_flow = timetabled_speed(way).value_or(rules.free_flow)});
+      network_.segments.add(Segment{.tail = junction_at_[reversed ? nodes.back() : nodes.front()],
+                                    .head = head,
+                                    .road = road,
+                                    .length_cm = length_cm,
+                                    .flags = static_cast<uint16_t>(flags),
+                                    .road_class = way.rules.road_class,
+                                    .has_toll = rules.has_toll,
+                                    .free_flow = timetabled_speed(way).value_or(rules.free_flow)});
     }
   }
 

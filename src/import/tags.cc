@@ -145,6 +145,11 @@ uint16_t flags_of(const Tags& tags) {
          (tags.says_yes("tunnel") && tags.get("tunnel") != "building_passage" ? Segment::kTunnel : 0);
 }
 
+bool has_toll(const Tags& tags, std::string_view direction) {
+  return is_one_of(tags.first_of({"toll:motorcar", "toll:motor_vehicle", "toll:vehicle", "toll"}, direction),
+                   {"yes", "true", "1"});
+}
+
 double free_flow_kmh(const Tags& tags, const Highway& highway, size_t direction) {
   const std::optional<double> limit = limit_kmh(tags, kDirectionSuffixes[direction]);
   const bool winding = (flags_of(tags) & (Segment::kLink | Segment::kRoundabout)) != 0;
@@ -262,7 +267,8 @@ OrSkipped<ReadWay> way_rules(const osmium::TagList& list, Doubts& doubts) {
     read.rules.directions[direction] = {
         .open = true,
         .free_flow = map::Speed::from_kmh(free_flow_kmh(tags, *highway, direction)),
-        .flags = static_cast<uint16_t>(flags_of(tags) | flags_of(most, read.timings[direction]))};
+        .flags = static_cast<uint16_t>(flags_of(tags) | flags_of(most, read.timings[direction])),
+        .has_toll = has_toll(tags, suffix)};
   }
   if (std::ranges::none_of(read.rules.directions, &WayRules::Direction::open) ||
       is_closed_outright(tags, highway->road_class)) {

@@ -32,6 +32,7 @@ struct WayRules {
     bool open = false;
     map::Speed free_flow;
     uint16_t flags = 0;  // Of map::Segment.
+    bool has_toll = false;
   };
 
   std::array<Direction, 2> directions;

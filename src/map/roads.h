@@ -66,7 +66,9 @@ struct Segment {
   RoadId road;
   uint32_t length_cm = 0;
   uint16_t flags = 0;
-  RoadClass road_class = RoadClass::kResidential;
+  RoadClass road_class : 7 = RoadClass::kResidential;
+  // Maps before version 4 do not know their tolls.
+  bool has_toll : 1 = false;
   // What a car averages with no traffic. Never closed.
   Speed free_flow = Speed::from_kmh(30);
 };

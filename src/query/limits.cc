@@ -11,6 +11,15 @@ namespace {
 using Points = google::protobuf::RepeatedPtrField<v1::Point>;
 
 Result<> check_metric(const auto& request) {
+  const auto refused = [](const char* field) { return error(Code::kUnimplemented, "{}: is not supported", field); };
+  if (!request.avoid().empty()) return refused("avoid");
+  if (request.depart_unix_ms() != 0) return refused("departUnixMs");
+  if constexpr (requires { request.arrive_unix_ms(); }) {
+    if (request.arrive_unix_ms() != 0) return refused("arriveUnixMs");
+  }
+  if constexpr (requires { request.with_range(); }) {
+    if (request.with_range()) return refused("withRange");
+  }
   if (metric_of(request) == MetricId{}) return {};
   return error(Code::kInvalidArgument, "profile: must be one that the map has, which are: car");
 }

@@ -80,7 +80,7 @@ TEST(Generate, ACountryHasEveryKindOfRoad) {
     EXPECT_TRUE(std::ranges::any_of(network.segments, [&](const Segment& road) { return road.has(flag); })) << flag;
   }
   for (const RoadClass kind : {RoadClass::kMotorway, RoadClass::kPrimary, RoadClass::kService}) {
-    EXPECT_GT(std::ranges::count(network.segments, kind, &Segment::road_class), 500);
+    EXPECT_GT(std::ranges::count(network.segments, kind, [](const Segment& one) { return one.road_class; }), 500);
   }
   EXPECT_GT(report.restrictions, 500);
   EXPECT_FALSE(network.drives_on_left(JunctionId{0}));

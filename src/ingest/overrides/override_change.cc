@@ -48,6 +48,8 @@ Result<> check_request(const Request& request) {
   if (action == snapshot::kSpeedFileAction && request.roads().ByteSizeLong() != 0) {
     return error(Code::kInvalidArgument, "a speed file names its own roads; leave out roads");
   }
+  if (!request.profiles().empty()) return error(Code::kUnimplemented, "profiles: is not supported");
+  if (request.start_unix_ms() != 0) return error(Code::kUnimplemented, "startUnixMs: is not supported");
   if (request.note().size() > kMaxOverrideNoteBytes) {
     return error(Code::kInvalidArgument, "note is longer than {} bytes", kMaxOverrideNoteBytes);
   }

@@ -200,6 +200,7 @@ class Drawing {
               {"maxspeed", use <= LandUse::kFarmland ? "130"
                            : use < LandUse::kOldTown ? "100"
                                                      : "80"}};
+    if (which_ % 2 == 0) tags.emplace_back("toll", "yes");
     if (levels_[station] == Level::kBridge) tags.insert(tags.end(), {{"bridge", "yes"}, {"layer", "1"}});
     if (levels_[station] == Level::kTunnel) tags.insert(tags.end(), {{"tunnel", "yes"}, {"layer", "-1"}});
     return tags;

@@ -66,7 +66,8 @@ struct Segment {
   uint32_t road;
   uint32_t length_cm;
   uint16_t flags;
-  uint8_t road_class;
+  uint8_t road_class : 7;
+  uint8_t has_toll : 1;
   uint8_t speed;
 };
 
