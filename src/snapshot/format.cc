@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "snapshot/forecast.h"
 #include "snapshot/map_history.h"
 #include "snapshot/packed_bytes.h"
 #include "snapshot/sealed_speeds.h"
@@ -43,6 +44,7 @@ pb::Inheritance::Source source_of(const pb::Seal& seal, RegionId region) {
   source.set_speeds(checkpoint.speeds());
   *source.mutable_speed_changes() = checkpoint.speed_changes();
   source.set_evidence(seal.evidence());
+  if (seal.has_week()) *source.mutable_week() = seal.week();
   return source;
 }
 
@@ -71,6 +73,7 @@ store::Manifest to_stored(const pb::Manifest& manifest) {
   for (const pb::Seal& seal : manifest.seals()) {
     stored.coverage.emplace_back(seal.coverage());
     std::ranges::copy(blobs_for_answers(seal), std::back_inserter(stored.blobs));
+    std::ranges::copy(blobs_of(seal.week()), std::back_inserter(stored.blobs));
     std::ranges::copy(blobs_for_owners(seal), std::back_inserter(stored.recent_blobs));
     if (!seal.has_checkpoint()) continue;
     const store::Coverage start{seal.checkpoint().coverage()};
@@ -79,7 +82,7 @@ store::Manifest to_stored(const pb::Manifest& manifest) {
   }
   stored.coverage.emplace_back(manifest.overrides().coverage());
   for (const pb::Override& entry : manifest.overrides().overrides()) {
-    if (entry.blob() != 0) stored.recent_blobs.push_back(entry.blob());
+    if (entry.blob() != 0) stored.blobs.push_back(entry.blob());
     stored.recent_blobs.insert(stored.recent_blobs.end(), entry.roads().begin(), entry.roads().end());
     for (const pb::OverrideFit& fit : entry.fits()) {
       if (fit.blob() != entry.blob()) stored.recent_blobs.push_back(fit.blob());

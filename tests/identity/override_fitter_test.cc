@@ -128,8 +128,9 @@ TEST_F(OverrideFitterTest, TheStoredManifestKeepsEveryBlobThatASwitchNeeds) {
   stage();
   ASSERT_TRUE(publish());
   const pb::Override& entry = manifest_.overrides().overrides(0);
+  EXPECT_THAT(snapshot::to_stored(manifest_).blobs, testing::Contains(entry.blob()));
   EXPECT_THAT(snapshot::to_stored(manifest_).recent_blobs,
-              testing::IsSupersetOf({entry.blob(), entry.roads(0), snapshot::find_fit(entry, after_.id())->blob()}));
+              testing::IsSupersetOf({entry.roads(0), snapshot::find_fit(entry, after_.id())->blob()}));
 }
 
 TEST_F(OverrideFitterTest, LostRoadsAndFitsAreMadeAgainFromTheServedSegments) {

@@ -1,0 +1,1 @@
+kestrel_module(history kestrel_map TBB::tbb)

@@ -1,0 +1,26 @@
+// A region's week as blobs. week.proto gives their bytes.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "history/week.h"
+#include "snapshot/forecast.h"
+
+namespace kestrel::snapshot {
+
+using Blobs = std::map<store::BlobHash, store::Bytes>;
+// Borrows them.
+BlobSource source_of(const Blobs& blobs);
+
+// With only its patches and sources.
+Result<history::Week> load_week_index(const map::Map& map, const pb::Week& stored, const BlobSource& blobs);
+// With its roads too, and those parts of the day.
+Result<history::Week> load_week(const map::Map& map, RegionId region, const pb::Week& stored, const BlobSource& blobs,
+                                history::DayParts parts = ~history::DayParts{});
+// Adds its blobs, and names them in `stored`. Other parts of the day stay as they are there.
+void save_week(const history::Week& week, pb::Week& stored, Blobs& blobs,
+               history::DayParts parts = ~history::DayParts{});
+
+}  // namespace kestrel::snapshot
