@@ -9,6 +9,8 @@ namespace kestrel::node {
 namespace {
 
 constexpr uint64_t kChunkBytes = 1 << 20;
+// Linux caches a file in huge pages only if it is written so, and calls read all over the map (journal/served-call.md).
+constexpr uint64_t kChunksInWrite = 2;
 // One sync of the whole file would hold up the acknowledgements of an ingest node on the same disk.
 constexpr uint64_t kChunksInSync = 16;
 // An ingest node can spare old snapshots, which go from 1.5 GiB. Below this it also gives up the probes that a region's
@@ -43,7 +45,7 @@ ChunkWriter::ChunkWriter(const std::filesystem::path& file, std::string map_id, 
       out_(std::fopen(draft_.path().c_str(), "we"), std::fclose),
       map_id_(std::move(map_id)),
       file_bytes_(file_bytes) {
-  if (!out_) draft_.fail_to_write();
+  if (!out_ || std::setvbuf(out_.get(), nullptr, _IONBF, 0) != 0) draft_.fail_to_write();
   const uint64_t free_bytes = std::filesystem::space(draft_.path()).available;
   const uint64_t spare_bytes = std::max(reserve_bytes, std::min(reserve_bytes + file_bytes, kSpareBytes));
   if (free_bytes < file_bytes || free_bytes - file_bytes < spare_bytes) {
@@ -57,14 +59,17 @@ ChunkWriter::ChunkWriter(const std::filesystem::path& file, std::string map_id, 
 
 Result<> ChunkWriter::append(const pb::MapChunk& chunk) {
   const std::string& content = chunk.content();
-  if (hash64(content) != chunk.hash() || content.size() != std::min(kChunkBytes, file_bytes_ - written_bytes_)) {
+  if (hash64(content) != chunk.hash() || content.size() != std::min(kChunkBytes, file_bytes_ - taken_bytes_)) {
     return error(Code::kDataLoss, "chunk {} of map {} arrived damaged", next_index_, map_id_);
   }
-  written_bytes_ += content.size();
-  if (std::fwrite(content.data(), 1, content.size(), out_.get()) != content.size() || std::fflush(out_.get()) != 0 ||
-      (++next_index_ % kChunksInSync == 0 && fdatasync(fileno(out_.get())) != 0)) {
+  taken_bytes_ += content.size();
+  unwritten_ += content;
+  if (++next_index_ % kChunksInWrite != 0 && !is_whole()) return {};
+  if (std::fwrite(unwritten_.data(), 1, unwritten_.size(), out_.get()) != unwritten_.size() ||
+      (next_index_ % kChunksInSync == 0 && fdatasync(fileno(out_.get())) != 0)) {
     draft_.fail_to_write();
   }
+  unwritten_.clear();
   return {};
 }
 

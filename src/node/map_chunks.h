@@ -47,8 +47,8 @@ class ChunkWriter {
 
   const std::string& map_id() const { return map_id_; }
   uint64_t next_index() const { return next_index_; }
-  double share_done() const { return static_cast<double>(written_bytes_) / static_cast<double>(file_bytes_); }
-  bool is_whole() const { return written_bytes_ == file_bytes_; }
+  double share_done() const { return static_cast<double>(taken_bytes_) / static_cast<double>(file_bytes_); }
+  bool is_whole() const { return taken_bytes_ == file_bytes_; }
 
   // Fails, and can go on, if the chunk is damaged.
   Result<> append(const pb::MapChunk& chunk);
@@ -59,8 +59,9 @@ class ChunkWriter {
   std::unique_ptr<FILE, int (*)(FILE*)> out_;
   std::string map_id_;
   uint64_t file_bytes_;
-  uint64_t written_bytes_ = 0;
+  uint64_t taken_bytes_ = 0;
   uint64_t next_index_ = 0;
+  std::string unwritten_;
 };
 
 }  // namespace kestrel::node
