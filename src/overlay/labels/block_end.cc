@@ -19,6 +19,16 @@ void prefetch_cells(const Blocks& blocks, const BlockLeaf& leaf) {
   for (const uint8_t step : leaf.steps) prefetch(cell += step);
 }
 
+void touch_climb(const RegionLabels& labels, const BlockLeaf& leaf) {
+  CellCosts cell{labels.blocks().cells + leaf.block_cell, labels.words()};
+  for (const uint8_t step : leaf.steps) {
+    prefetch(cell->places);
+    prefetch(cell.matrices());
+    cell.cell += step;
+  }
+  if (cell->kind == Cell::kLeaf) prefetch(cell->forks);
+}
+
 std::span<BlockEnd> split_by_block(const Blocks& blocks, std::span<const map::Position> positions, bool climbs,
                                    Arena& arena) {
   const std::span sorted = sorted_positions(positions, arena);
@@ -48,12 +58,6 @@ void leave_by_tables(const RegionLabels& labels, BlockEnd& source, Arena& arena)
                                            labels.table(leaf), leaf.exits);
   }
   source.times = times;
-}
-
-void finish_climb(BlockEnd& end, Arena& arena) {
-  end.step->run(arena, kNoLimit);
-  end.times = end.step->boundary;
-  end.least = kernels::pad_times(end.step->boundary, end.block->boundary[end.step->by]);
 }
 
 }  // namespace kestrel::overlay

@@ -24,12 +24,21 @@ const RegionLabels* labels_at(const Costs& costs, const End& end);
 // Each starts loading what the next reads, so do one for all ends before the next.
 void prefetch_leaves(const Blocks& blocks, std::span<const map::Position> positions);
 void prefetch_cells(const Blocks& blocks, const BlockLeaf& leaf);
+// Asks for one line of each page that a climb from the leaf reads.
+void touch_climb(const RegionLabels& labels, const BlockLeaf& leaf);
 std::span<BlockEnd> split_by_block(const Blocks& blocks, std::span<const map::Position> positions, bool climbs,
                                    Arena& arena);
 
 // A climb can be unpacked into a path. Plan it with plan_climbs() between these two.
 Step* start_climb(const RegionLabels& labels, BlockEnd& end, Boundary by, Arena& arena);
-void finish_climb(BlockEnd& end, Arena& arena);
+void finish_climb(BlockEnd& end, Arena& arena, const auto& before_each_step) {
+  end.step->run(arena, kNoLimit, before_each_step);
+  end.times = end.step->boundary;
+  end.least = kernels::pad_times(end.step->boundary, end.block->boundary[end.step->by]);
+}
+inline void finish_climb(BlockEnd& end, Arena& arena) {
+  finish_climb(end, arena, [] {});
+}
 
 // From the head of a leaf's segment to the leaf's exits.
 inline const uint32_t* row_of(const RegionLabels& labels, const BlockLeaf& leaf, SegmentId id) {
@@ -40,7 +49,7 @@ inline const uint32_t* row_of(const RegionLabels& labels, const BlockLeaf& leaf,
 inline void prefetch_leaving(const RegionLabels& labels, const BlockLeaf& leaf, SegmentId id) {
   prefetch(labels.words() + labels.blocks().segments.index_of(id));
   prefetch_exactly(row_of(labels, leaf, id), leaf.exits * sizeof(uint32_t));
-  labels.table(leaf).prefetch(0, std::max<size_t>(leaf.exits, 1));
+  labels.table(leaf).prefetch(leaf.exits);
 }
 struct Departure {
   Departure(const RegionLabels& labels, const BlockLeaf& leaf, map::Position source)

@@ -105,16 +105,6 @@ void touch_blocks(const RegionLabels& labels, const BlockLeaf& source, const Blo
   prefetch(for_path ? static_cast<const void*>(blocks.cells + source.block_cell) : labels.table(source).first);
 }
 
-void touch_climb(const RegionLabels& labels, const BlockLeaf& leaf) {
-  CellCosts cell{labels.blocks().cells + leaf.block_cell, labels.words()};
-  for (const uint8_t step : leaf.steps) {
-    prefetch(cell->places);
-    prefetch(cell.matrices());
-    cell.cell += step;
-  }
-  if (cell->kind == Cell::kLeaf) prefetch(cell->forks);
-}
-
 void touch_insides(const RegionLabels& labels, const BlockLeaf& source, const BlockLeaf& target, bool for_path) {
   const Blocks& blocks = labels.blocks();
   const Block &from = blocks.blocks[source.block], &to = blocks.blocks[target.block];

@@ -24,7 +24,8 @@ struct LabelFan {
   struct Foot {
     map::Position position;
     uint32_t source = 0;
-    uint32_t least = 0;
+    // Where its table starts in the queue of loads.
+    uint32_t first_line = 0;
     const BlockLeaf* leaf = nullptr;
     // Padded: to its block's exits.
     uint32_t* times = nullptr;

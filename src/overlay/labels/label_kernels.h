@@ -17,10 +17,11 @@ namespace kestrel::overlay::kernels {
 struct Columns {
   size_t bytes() const { return kLabelBytes * height; }
   const uint8_t* operator[](size_t column) const { return first + column * bytes(); }
-  // Starts loading all that the kernels read of some columns, which for a short one is a whole vector.
-  void prefetch(size_t column, size_t count = 1) const {
-    prefetch_exactly((*this)[column], (count - 1) * bytes() + std::max(bytes() + 3, kCacheLine));
+  // All that the kernels read of the first columns, which for a short one is a whole vector.
+  std::span<const uint8_t> bytes_of(size_t count) const {
+    return {first, count * bytes() + std::max(bytes() + 3, kCacheLine) - bytes()};
   }
+  void prefetch(size_t count) const { prefetch_exactly(first, bytes_of(count).size()); }
 
   const uint8_t* first = nullptr;
   uint32_t height = 0;
@@ -34,7 +35,6 @@ inline uint32_t label_at(const uint8_t* column, uint32_t place) {
 
 // A hub's times are its labels plus the offset. A sum of kFar or more stands for any such time.
 struct Column {
-  Column operator+(uint32_t time) const { return {labels, offset + time}; }
   uint32_t operator[](uint32_t place) const { return label_at(labels, place) + offset; }
 
   const uint8_t* labels = nullptr;
@@ -48,8 +48,13 @@ struct HubColumns {
     std::memcpy(&ref, refs + hub * kRefBytes, sizeof ref);
     return {refs + (ref & kFar), static_cast<uint32_t>(ref >> 8 * kLabelBytes) & kFar};
   }
-  void prefetch_refs(Run hubs) const { prefetch_exactly(refs + hubs.first * kRefBytes, hubs.size * kRefBytes + 2); }
-  void prefetch(size_t hub) const { Columns{(*this)[hub].labels, height}.prefetch(0); }
+  std::span<const uint8_t> refs_of(Run hubs) const {
+    return {refs + hubs.first * kRefBytes, hubs.size * kRefBytes + 2};
+  }
+  // Of those that the kernels read of a column.
+  uint32_t last_byte() const { return Columns{refs, height}.bytes_of(1).size() - 1; }
+  void prefetch_refs(Run hubs) const { prefetch_exactly(refs_of(hubs).data(), refs_of(hubs).size()); }
+  void prefetch(size_t hub) const { Columns{(*this)[hub].labels, height}.prefetch(1); }
 
   const uint8_t* refs = nullptr;
   uint32_t height = 0;

@@ -70,7 +70,10 @@ struct Panel {
     for (uint32_t v = 0; v < kVectors; ++v) loaders[v] = {first + v * kLanes, height};
   }
 
-  // Calls use(i, the least of kFar and of column(k)[i] over k < count) for each vector, padded.
+  // Where a vector starts in the column.
+  size_t at(uint32_t vector) const { return first + size_t{vector} * kLanes; }
+
+  // Calls use(v, the least of kFar and of column(k) over k < count) for each vector v, padded.
   HWY_INLINE void relax(uint32_t count, const auto& column, const auto& use) const {
     Vector best[kVectors];
 #pragma GCC unroll 4
@@ -83,7 +86,15 @@ struct Panel {
     }
     best[kVectors - 1] = padded(best[kVectors - 1], first + (kVectors - 1) * kLanes, height);
 #pragma GCC unroll 4
-    for (uint32_t v = 0; v < kVectors; ++v) use(first + v * kLanes, best[v]);
+    for (uint32_t v = 0; v < kVectors; ++v) use(v, best[v]);
+  }
+
+  // Likewise for leave_by_table().
+  HWY_INLINE void leave(uint32_t start, std::span<const uint32_t> row, Columns table, const auto& use) const {
+    const Vector to_head = hn::Set(kTag, sooner(start, kFar));
+    relax(
+        row.size(), [=](uint32_t k) { return Column{table[k], row[k]}; },
+        [&](uint32_t v, Vector best) HWY_ATTR { use(v, hn::Min(best + to_head, hn::Set(kTag, kNoPath))); });
   }
 
   HWY_INLINE uint32_t join(const uint32_t* times, const uint8_t* column) const {
@@ -122,14 +133,11 @@ inline uint32_t leave_by_table(uint32_t* out, bool lowers, uint32_t start, const
                                uint32_t count) {
   Vector least = hn::Set(kTag, kNoPath);
   for_each_panel(table.height, [&](const auto& panel) HWY_ATTR {
-    panel.relax(
-        count, [=](uint32_t k) { return Column{table[k], row[k]}; },
-        [&](uint32_t i, Vector best) HWY_ATTR {
-          Vector some = hn::Min(best + hn::Set(kTag, sooner(start, kFar)), hn::Set(kTag, kNoPath));
-          if (lowers) some = hn::Min(some, hn::Load(kTag, out + i));
-          hn::Store(some, kTag, out + i);
-          least = hn::Min(least, some);
-        });
+    panel.leave(start, {row, count}, table, [&](uint32_t v, Vector some) HWY_ATTR {
+      if (lowers) some = hn::Min(some, hn::Load(kTag, out + panel.at(v)));
+      hn::Store(some, kTag, out + panel.at(v));
+      least = hn::Min(least, some);
+    });
   });
   return least_lane(least);
 }

@@ -55,6 +55,7 @@ class RegionLabels {
   const RegionCosts& costs() const { return *costs_; }
   // Those of the region's costs.
   const uint32_t* words() const { return words_; }
+  const uint8_t* heap() const { return bytes_; }
   CellCosts cell_of(const Block& block) const { return {block.cell, words_}; }
 
   const uint8_t* floors(const Block& block, Boundary by) const { return bytes_ + block.floors(by); }

@@ -130,11 +130,7 @@ void Step::extend(uint32_t limit) const {
 }
 
 void Step::run(Arena& arena, uint32_t limit) {
-  for (Step* child : children) {
-    if (child != nullptr) child->run(arena, limit);
-  }
-  gather(arena);
-  extend(limit);
+  run(arena, limit, [] {});
 }
 
 std::span<const map::Position> sorted_positions(std::span<const map::Position> positions, Arena& arena) {

@@ -29,6 +29,14 @@ struct Step {
   void extend(uint32_t limit) const;
   // Does both, for this step and all below it.
   void run(Arena& arena, uint32_t limit);
+  void run(Arena& arena, uint32_t limit, const auto& before_each) {
+    for (Step* child : children) {
+      if (child != nullptr) child->run(arena, limit, before_each);
+    }
+    before_each();
+    gather(arena);
+    extend(limit);
+  }
 
   // The part of the cut that the children have times for.
   Run cut_part() const {
