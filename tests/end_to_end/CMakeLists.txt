@@ -5,6 +5,10 @@ foreach(file IN LISTS tests)
   add_test(NAME end_to_end.${name} COMMAND /usr/bin/python3 -B ${file})
   set_tests_properties(end_to_end.${name} PROPERTIES ENVIRONMENT KESTREL=$<TARGET_FILE:kestrel> TIMEOUT 900 PROCESSORS 2)
 endforeach()
+# These take minutes. A new build has no times to go by, and would start some of them last.
+foreach(name ingest_disks map_switch one_snapshot voters balancers ages up timed_rules upgrade cases live_map)
+  set_tests_properties(end_to_end.${name}_test PROPERTIES COST 300)
+endforeach()
 
 add_library(shifted_calendar MODULE shifted_calendar.cc)
 set_target_properties(shifted_calendar PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR} CXX_VISIBILITY_PRESET default)
