@@ -5,14 +5,9 @@
 #include <string>
 #include <string_view>
 
-#include "base/error.h"
+#include "base/profile.h"
 
 namespace kestrel {
-
-enum class Profile : uint8_t { kCar, kTaxi, kMotorbike, kBicycle };
-
-// No name is a car's. Fails with `invalid_argument`.
-Result<Profile> parse_profile(std::string_view name);
 
 // A default-made one is the live metric: a car that leaves now.
 struct MetricId {

@@ -1,5 +1,7 @@
 #include "map/map.h"
 
+#include <fmt/ranges.h>
+
 #include <cstdio>
 #include <cstdlib>
 #include <mutex>
@@ -9,6 +11,24 @@
 #include "map/map_file.h"
 
 namespace kestrel::map {
+namespace {
+
+ProfileEnds ends_of(const Map::Arrays& whole, Profile profile) {
+  if (const auto index = static_cast<size_t>(profile); index < whole.profiles.size()) return whole.profiles[index];
+  const auto end = [](const auto& array) { return static_cast<uint32_t>(array.size()); };
+  return {end(whole.regions), end(whole.region_grid), end(whole.tiles.blocks), end(whole.tiles.first_piece),
+          whole.tiles.words.size()};
+}
+
+Tiles tiles_between(const Tiles& whole, const ProfileEnds& start, const ProfileEnds& end) {
+  static constexpr std::array<Block, 1> kNoBlocks{};
+  if (start.blocks == end.blocks) return {.blocks = kNoBlocks};
+  return {whole.blocks.first(end.blocks).subspan(start.blocks),
+          whole.first_piece.first(end.first_piece).subspan(start.first_piece),
+          whole.words.first(end.words).subspan(start.words)};
+}
+
+}  // namespace
 
 // Keeps a file mapped, and known to checks that fail.
 class Map::OpenFile {
@@ -56,17 +76,62 @@ class Map::OpenFile {
 
 Map Map::open(const std::filesystem::path& file) {
   const MapFile read = read_map_file(file);
-  const std::string_view grid_bytes{read.arrays.region_grid.data(), read.arrays.region_grid.size()};
   Map map;
   map.file_ = std::make_shared<const OpenFile>(read, file);
   map.checksum_in_file_ = read.checksum_in_file;
   map.checksum_ = read.checksum;
   map.id_ = map_id_of(read.checksum);
   map.arrays_ = read.arrays;
-  map.region_grid_ = std::make_shared<RegionGrid>(value_or_fail(RegionGrid::from_bytes(grid_bytes)));
   map.version_ = read.version;
   map.inbound_ = std::make_shared<const std::vector<SegmentId>>(inbound_segments(map));
-  return map;
+  return map.make_views();
+}
+
+Map Map::make_views() const {
+  const auto views = std::make_shared<Views>();
+  ProfileEnds start;
+  for (const Profile profile : kProfiles) {
+    const ProfileEnds end = ends_of(arrays_, profile);
+    Map& view = views->maps[profile] = *this;
+    view.views_.all = views.get();
+    view.profile_ = profile;
+    view.arrays_.tiles = tiles_between(arrays_.tiles, start, end);
+    const auto grid = view.arrays_.region_grid = arrays_.region_grid.first(end.region_grid).subspan(start.region_grid);
+    if (end.regions > start.regions) {
+      view.own_regions_ = {RegionId{start.regions}, RegionId{end.regions}};
+      view.own_segments_ = {region(RegionId{start.regions}).segments.first,
+                            region(RegionId{end.regions - 1}).segments.last};
+      views->grids[profile] = value_or_fail(RegionGrid::from_bytes({grid.data(), grid.size()}));
+    }
+    start = end;
+  }
+  return views->maps[Profile::kCar];
+}
+
+Map::ViewsRef::ViewsRef(const ViewsRef& other)
+    : all(other.all), share(all == nullptr ? nullptr : all->shared_from_this()) {}
+
+std::vector<Profile> Map::profiles() const {
+  std::vector<Profile> all;
+  std::ranges::copy_if(kProfiles, std::back_inserter(all), [this](Profile one) { return has(one); });
+  return all;
+}
+
+Result<Profile> Map::profile_named(std::string_view name) const {
+  if (Result<Profile> profile = parse_profile(name); profile && has(*profile)) return profile;
+  std::vector<std::string_view> names;
+  for (const Profile profile : profiles()) names.push_back(name_of(profile));
+  return error(Code::kInvalidArgument, "profile: must be one that the map has, which are: {}", fmt::join(names, ", "));
+}
+
+Profile Map::profile_of(RegionId id) const {
+  return *std::find_if(kProfiles.begin(), kProfiles.end() - 1,
+                       [&](Profile one) { return regions_of(one).contains(id); });
+}
+
+Profile Map::profile_of(SegmentId id) const {
+  return *std::find_if(kProfiles.begin(), kProfiles.end() - 1,
+                       [&](Profile one) { return segments_of(one).contains(id); });
 }
 
 void Map::exit_as_overwritten() const { file_->exit_as_overwritten(); }

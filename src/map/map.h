@@ -2,6 +2,9 @@
 //
 // Junctions are numbered in cell order and segments by their tail, so every cell and every region is one range of
 // junctions and one range of segments. A segment belongs to its tail's cell.
+//
+// Each profile has a graph of its own, which is a run of regions that no turn leaves. Ids count through all profiles,
+// so only look-ups by coordinate need to know of them.
 #pragma once
 
 #include <algorithm>
@@ -14,6 +17,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/profile.h"
 #include "map/locale.h"
 #include "map/region_grid.h"
 #include "map/roads.h"
@@ -40,6 +44,15 @@ struct Region {
   uint32_t first_entry = 0;
   uint32_t first_exit = 0;
   uint32_t end_exit = 0;
+};
+
+// Where one profile's part of each of these arrays ends, and the next profile's starts.
+struct ProfileEnds {
+  uint32_t regions = 0;
+  uint32_t region_grid = 0;
+  uint32_t blocks = 0;
+  uint32_t first_piece = 0;
+  uint64_t words = 0;
 };
 
 // A file has been read, and is no whole map of this format.
@@ -76,6 +89,8 @@ class Map {
     IdSpan<LocaleId, const Locale> locales;
     std::span<const uint16_t> junction_locales;  // For locale_in.
     std::span<const Holiday> holidays;
+    // In the order of Profile. Empty if the map has only cars.
+    std::span<const ProfileEnds> profiles;
   };
 
   // Checks the version and every checksum. Throws UnsoundFile, or another Failure if the file cannot be read.
@@ -89,6 +104,22 @@ class Map {
 
   // A hash of the whole content, as 16 hex digits.
   const std::string& id() const { return id_; }
+
+  // The same map, but with that profile's tiles and region grid, so that all look-ups by coordinate find its roads.
+  // They find none if the map lacks the profile. `open` gives the car's.
+  const Map& of(Profile profile) const;
+  const Map& of(RegionId id) const { return of(profile_of(id)); }
+  const Map& of(SegmentId id) const { return of(profile_of(id)); }
+  Profile profile() const { return profile_; }
+
+  bool has(Profile profile) const { return !regions_of(profile).empty(); }
+  std::vector<Profile> profiles() const;
+  // Fails with `invalid_argument`, and lists those that it has, unless it has the one of that name.
+  Result<Profile> profile_named(std::string_view name) const;
+  IdRange<RegionId> regions_of(Profile profile) const { return of(profile).own_regions_; }
+  IdRange<SegmentId> segments_of(Profile profile) const { return of(profile).own_segments_; }
+  Profile profile_of(RegionId id) const;
+  Profile profile_of(SegmentId id) const;
 
   IdRange<JunctionId> junctions() const { return arrays_.junctions.ids(); }
   Coordinate junction(JunctionId id) const { return arrays_.junctions[id]; }
@@ -141,7 +172,8 @@ class Map {
   }
 
   // Which regions lie at or near a coordinate.
-  const RegionGrid& region_grid() const { return *region_grid_; }
+  const RegionGrid& region_grid() const { return region_grids()[profile_]; }
+  const RegionGrids& region_grids() const;
 
   IdRange<LocaleId> locales() const { return arrays_.locales.ids(); }
   const Locale& locale(LocaleId id) const { return arrays_.locales[id]; }
@@ -161,6 +193,21 @@ class Map {
     return all.subspan(road(id).first_point, road(id.next()).first_point - road(id).first_point);
   }
   class OpenFile;
+  struct Views;
+  // Shares in owning the views, except within them, where that would be a cycle. A copy always does.
+  struct ViewsRef {
+    ViewsRef() = default;
+    ViewsRef(const ViewsRef& other);
+    ViewsRef(ViewsRef&&) = default;
+    ViewsRef& operator=(const ViewsRef& other) { return *this = ViewsRef{other}; }
+    ViewsRef& operator=(ViewsRef&&) = default;
+
+    const Views* all = nullptr;
+    std::shared_ptr<const Views> share;
+  };
+
+  // Of a map with the file's whole arrays. Returns the car's.
+  Map make_views() const;
   [[noreturn]] void exit_as_overwritten() const;
 
   std::shared_ptr<const OpenFile> file_;
@@ -168,9 +215,20 @@ class Map {
   uint64_t checksum_ = 0;
   std::string id_;
   Arrays arrays_;
-  std::shared_ptr<const RegionGrid> region_grid_;
+  ViewsRef views_;
+  Profile profile_ = Profile::kCar;
+  IdRange<RegionId> own_regions_;
+  IdRange<SegmentId> own_segments_;
   std::shared_ptr<const std::vector<SegmentId>> inbound_;
   uint32_t version_ = 0;
 };
+
+struct Map::Views : std::enable_shared_from_this<Views> {
+  ByProfile<Map> maps;
+  RegionGrids grids;
+};
+
+inline const Map& Map::of(Profile profile) const { return views_.all->maps[profile]; }
+inline const RegionGrids& Map::region_grids() const { return views_.all->grids; }
 
 }  // namespace kestrel::map

@@ -82,6 +82,7 @@ size_t for_each_section(Arrays& arrays, Visit visit) {
   visit(index++, "locales", arrays.locales);
   visit(index++, "junction_locales", arrays.junction_locales);
   visit(index++, "holidays", arrays.holidays);
+  visit(index++, "profiles", arrays.profiles);
   return index;
 }
 

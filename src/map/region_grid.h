@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/geo.h"
 #include "base/ids.h"
+#include "base/profile.h"
 #include "base/square.h"
 
 namespace kestrel::map {
@@ -73,5 +74,8 @@ class RegionGrid {
   // For each row from the first run's on, and one more: where its runs start.
   std::vector<uint32_t> first_run_;
 };
+
+// Empty for the profiles that a map lacks.
+using RegionGrids = ByProfile<RegionGrid>;
 
 }  // namespace kestrel::map

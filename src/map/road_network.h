@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/profile.h"
 #include "map/locale.h"
 #include "map/roads.h"
 
@@ -27,8 +28,13 @@ struct RoadNetwork {
   }
   LocaleId locale_of(JunctionId id) const { return locale_in(junction_locales, id); }
   bool drives_on_left(JunctionId id) const { return locales[locale_of(id)].drives_on_left != 0; }
+  IdRange<JunctionId> junctions_of(Profile profile) const;
+  // Adds the graph of a later profile than any so far. Its locales must begin with this network's.
+  void append(Profile profile, RoadNetwork more);
 
   IdVector<JunctionId, Coordinate> junctions;
+  // Ascending. No road joins two profiles' junctions.
+  ByProfile<size_t> first_junction{{0, SIZE_MAX, SIZE_MAX, SIZE_MAX}};
   // A road's points end where the next road's begin, and the last road's at the end of `points`.
   IdVector<RoadId, Road> roads;
   std::vector<Coordinate> points;

@@ -22,6 +22,9 @@ enum class RoadClass : uint8_t {
   kFerry,
 };
 
+// A bicycle is pushed along the segments whose free flow is no more than this.
+constexpr Speed kPushingSpeed = Speed::from_kmh(4);
+
 // The piece of one OSM way between two junctions. Its points run in the way's direction and include both ends.
 struct Road {
   int64_t osm_way = 0;
@@ -66,7 +69,9 @@ struct Segment {
   RoadId road;
   uint32_t length_cm = 0;
   uint16_t flags = 0;
-  RoadClass road_class : 7 = RoadClass::kResidential;
+  RoadClass road_class : 6 = RoadClass::kResidential;
+  // Its profile may use a bus lane here, beside the cars.
+  bool has_own_lane : 1 = false;
   // Maps before version 4 do not know their tolls.
   bool has_toll : 1 = false;
   // What a car averages with no traffic. Never closed.

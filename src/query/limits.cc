@@ -24,8 +24,28 @@ Result<> check_metric(const auto& request) {
   return error(Code::kInvalidArgument, "profile: must be one that the map has, which are: car");
 }
 
+Result<> check_has_no_profile(std::string_view field, const v1::Point& point) {
+  if (point.profile().empty()) return {};
+  return error(Code::kInvalidArgument, "{}: only a source of a matrix may have a profile of its own", field);
+}
+
+Result<> check_have_no_profiles(std::string_view field, const Points& points) {
+  for (const v1::Point& point : points) {
+    if (!point.profile().empty()) return check_has_no_profile(field, point);
+  }
+  return {};
+}
+
+Result<> check_own_profiles(const Points& sources) {
+  for (int i = 0; i < sources.size(); ++i) {
+    if (sources[i].profile().empty()) continue;
+    return error(Code::kUnimplemented, "sources[{}]: a profile of its own is not supported", i);
+  }
+  return {};
+}
+
 Result<> check_point(std::string_view field, bool given, const v1::Point& point) {
-  if (given && client::is_sound(point)) return {};
+  if (given && client::is_sound(point)) return check_has_no_profile(field, point);
   return error(Code::kInvalidArgument, "{}: {}", field, given ? problem_with(point) : "is missing");
 }
 
@@ -68,6 +88,8 @@ Result<> check_request(const v1::MatrixRequest& request) {
   }
   if (Result<> sound = check_side("sources", request.sources()); !sound) return sound;
   if (Result<> sound = check_side("targets", request.targets()); !sound) return sound;
+  if (Result<> sound = check_own_profiles(request.sources()); !sound) return sound;
+  if (Result<> sound = check_have_no_profiles("targets", request.targets()); !sound) return sound;
   return check_metric(request);
 }
 
@@ -75,6 +97,7 @@ Result<> check_request(const v1::RouteRequest& request) {
   const Points& points = request.points();
   const int most = request.continue_straight() ? kMaxStraightRoutePoints : kMaxRoutePoints;
   if (Result<> counted = check_count("points", points, 2, most); !counted) return counted;
+  if (Result<> sound = check_have_no_profiles("points", points); !sound) return sound;
   for (int i = 0; i < points.size(); ++i) {
     if (!client::is_sound(points[i]))
       return error(Code::kInvalidArgument, "points[{}]: {}", i, problem_with(points[i]));
