@@ -12,6 +12,7 @@ namespace {
 struct Options {
   std::string id;
   std::filesystem::path archive;
+  std::string metric;
   std::string from;
   std::string to;
   bool json = false;
@@ -30,7 +31,8 @@ v1::Point point_of(const std::string& text) {
 int explain(const Options& options) {
   const v1::Point from = point_of(options.from);
   const v1::Point to = point_of(options.to);
-  const snapshot::Archived archived = snapshot::read_archived(options.archive, parse_snapshot_id(options.id));
+  const snapshot::Archived archived = snapshot::read_archived(options.archive, parse_snapshot_id(options.id),
+                                                              value_or_fail(MetricId::parse(options.metric)));
   const check::pb::Explanation explanation = value_or_fail(check::explain(archived, from, to));
   fmt::print("{}", options.json ? net::to_json(explanation) + '\n' : check::explanation_text(explanation));
   return kExitOk;
@@ -39,6 +41,7 @@ int explain(const Options& options) {
 void add_options(CLI::App& app, Options& options) {
   app.add_option("ID", options.id, "The snapshot that the answer named")->required();
   app.add_option("--archive", options.archive, "The folder of `kestrel snapshot archive`")->required();
+  app.add_option("--metric", options.metric, "The metric that the answer named, if any");
   app.add_option("--from", options.from, "LON,LAT[,HEADING], or the call's point as JSON")->required();
   app.add_option("--to", options.to, "Likewise")->required();
   app.add_flag("--json", options.json, "Print JSON");

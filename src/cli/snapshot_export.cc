@@ -8,6 +8,7 @@ namespace {
 
 struct Options {
   std::string id;
+  std::string metric;
   ClusterOptions cluster;
   std::vector<std::filesystem::path> maps;
   std::filesystem::path out;
@@ -28,10 +29,12 @@ SnapshotId newest_id(const snapshot::Reader& reader) {
 
 int export_snapshot(const Options& options) {
   const SnapshotId named = options.id == "newest" ? 0 : parse_snapshot_id(options.id);
+  const MetricId metric = value_or_fail(MetricId::parse(options.metric));
   ClusterMaps maps{options.maps, options.cluster};
   const snapshot::Reader reader{std::bind_front(&ClusterMaps::open, &maps), options.cluster.urls,
                                 options.cluster.credentials.read()};
-  const snapshot::WholeSnapshot whole = value_or_fail(reader.read(named != 0 ? named : newest_id(reader)));
+  snapshot::WholeSnapshot whole = value_or_fail(reader.read(named != 0 ? named : newest_id(reader)));
+  if (!metric.has_live_costs()) whole = value_or_fail(whole.under(metric));
   const snapshot::ExportedRows rows = snapshot::export_graph(whole, options.out);
   if (options.json) {
     fmt::print("{{\"snapshot\":\"{}\",\"map\":\"{}\",\"segments\":{},\"turns\":{}}}\n", whole.snapshot->id(),
@@ -45,6 +48,7 @@ int export_snapshot(const Options& options) {
 
 void add_options(CLI::App& app, Options& options) {
   app.add_option("ID", options.id, "The snapshot that an answer names, or 'newest'")->required();
+  app.add_option("--metric", options.metric, "The metric that the answer names, if any");
   options.cluster.add_to(app)->default_val(kLocalUrl);
   add_maps_option(app, options.maps);
   app.add_option("--out", options.out, "The folder for segments.csv and turns.csv")->required();

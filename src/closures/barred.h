@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/metric.h"
 #include "map/barriers.h"
 #include "map/timed_rules.h"
 
@@ -18,7 +19,15 @@ struct Barred {
   std::vector<map::TurnKey> liftable;
   // Turns that are allowed, but pass a gate or enter a road that its hours shut.
   std::vector<map::TurnKey> shut;
+  // Roads of these kinds are closed too.
+  Avoid avoid;
 };
+
+inline bool is_avoided(const map::Segment& segment, Avoid avoid) {
+  return (avoid.has(Avoid::kToll) && segment.has_toll) ||
+         (avoid.has(Avoid::kMotorway) && segment.road_class == map::RoadClass::kMotorway) ||
+         (avoid.has(Avoid::kFerry) && segment.road_class == map::RoadClass::kFerry);
+}
 
 // `closed` are the segments that overrides close, with their copies.
 Barred barred_by(const map::Map& map, std::vector<SegmentId> closed, const map::InForce& rules);

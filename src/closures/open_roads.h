@@ -32,9 +32,11 @@ class OpenRoads {
 
   const map::Map& map() const { return map_; }
 
-  bool is_closed(SegmentId id) { return has(id, kClosed); }
+  bool is_closed(SegmentId id) {
+    return has(id, kClosed) || (barred_.avoid.any() && is_avoided(map_.segment(id), barred_.avoid));
+  }
   // It is closed, or a turn onto it is ruled out.
-  bool is_barred(SegmentId id) { return has(id, kClosed) || has(id, kEndsRuledTurn); }
+  bool is_barred(SegmentId id) { return is_closed(id) || has(id, kEndsRuledTurn); }
   bool is_ruled_out(map::TurnKey turn);
   // Of one of the map's own turns.
   bool is_open(map::TurnKey turn) { return !is_closed(turn.from) && !is_closed(turn.to) && !is_ruled_out(turn); }

@@ -25,49 +25,57 @@ std::array<Coordinate, 4> corners_of_rules(const Map& map) {
 // verdict, or two entrances on either side of a border could each be barred in favour of the other.
 class Judge {
  public:
-  Judge(const Map& map, int64_t unix_s)
+  Judge(const Map& map, int64_t unix_s, int minutes)
       : map_(map),
         unix_s_(unix_s),
+        minutes_(minutes),
         texts_(split({map.arrays().schedules.data(), map.arrays().schedules.size()}, '\0')),
         corners_(corners_of_rules(map)),
         verdicts_(texts_.size()) {}
 
   bool is_in_force(const TimedRule& rule) {
-    return holds(rule.when) && (rule.unless == TimedRule::kNone || !holds(rule.unless));
+    const uint32_t when = minutes_of(rule.when);
+    return when != 0 && (rule.unless == TimedRule::kNone || (when & ~minutes_of(rule.unless)) != 0);
   }
   bool asks_for_way_round(const TimedRule& rule) const {
     return rule.unless != TimedRule::kNone && texts_[rule.unless] == TimedRule::kNoWayRound;
   }
   bool says_shut(const TimedRule& rule) {
-    return (rule.unless == rule.when || asks_for_way_round(rule)) && holds(rule.when);
+    return (rule.unless == rule.when || asks_for_way_round(rule)) && minutes_of(rule.when) != 0;
   }
 
  private:
-  bool holds(uint32_t index) {
+  // A bit for each minute in which a schedule holds.
+  uint32_t minutes_of(uint32_t index) {
     if (!verdicts_[index]) {
       const std::optional<Schedule> schedule = Schedule::parse(texts_[index]);
       KESTREL_CHECK(schedule.has_value());
-      verdicts_[index] = schedule->has_sites() ? holds_at_its_sites(*schedule) : holds_anywhere(*schedule);
+      verdicts_[index] = 0;
+      for (int minute = 0; minute < minutes_; ++minute) {
+        const int64_t unix_s = unix_s_ + int64_t{minute} * 60;
+        if (schedule->has_sites() ? holds_at_its_sites(*schedule, unix_s) : holds_anywhere(*schedule, unix_s))
+          *verdicts_[index] |= 1U << minute;
+      }
     }
     return *verdicts_[index];
   }
 
-  bool holds_at_its_sites(const Schedule& schedule) const {
+  bool holds_at_its_sites(const Schedule& schedule, int64_t unix_s) const {
     return schedule.holds([&](const Schedule::Site& site) {
-      const LocalTime time = local_time(map_, site.locale, unix_s_);
-      return std::pair{time, sun_times(site.place, unix_s_, static_cast<int32_t>(time.seconds - unix_s_))};
+      const LocalTime time = local_time(map_, site.locale, unix_s);
+      return std::pair{time, sun_times(site.place, unix_s, static_cast<int32_t>(time.seconds - unix_s))};
     });
   }
 
   // Files before version 4 do not say where each zone is. So this tries them all, under the sun of each corner.
-  bool holds_anywhere(const Schedule& schedule) const {
+  bool holds_anywhere(const Schedule& schedule, int64_t unix_s) const {
     for (uint32_t zone = 0; zone <= map_.arrays().clock_changes.back().zone; ++zone) {
-      const int32_t offset_s = utc_offset_s(map_, zone, unix_s_);
-      LocalTime time{unix_s_ + offset_s};
+      const int32_t offset_s = utc_offset_s(map_, zone, unix_s);
+      LocalTime time{unix_s + offset_s};
       time.today = is_common_holiday(schedule.sure_holidays(), time.date());
       time.yesterday = is_common_holiday(schedule.sure_holidays(), time.date() - std::chrono::days{1});
       for (const Coordinate corner : corners_) {
-        const SunTimes sun = sun_times(corner, unix_s_, offset_s);
+        const SunTimes sun = sun_times(corner, unix_s, offset_s);
         if (schedule.holds([&](const Schedule::Site&) { return std::pair{time, sun}; })) return true;
       }
     }
@@ -76,9 +84,10 @@ class Judge {
 
   const Map& map_;
   int64_t unix_s_;
+  int minutes_;
   std::vector<std::string_view> texts_;
   std::array<Coordinate, 4> corners_;
-  std::vector<std::optional<bool>> verdicts_;
+  std::vector<std::optional<uint32_t>> verdicts_;
 };
 
 }  // namespace
@@ -88,8 +97,8 @@ SegmentId start_of_turn(const Map& map, uint32_t turn) {
   return SegmentId(std::ranges::upper_bound(first_turn, turn) - first_turn.begin() - 1);
 }
 
-InForce rules_in_force(const Map& map, int64_t unix_ms) {
-  Judge judge{map, unix_ms / 1000};
+InForce rules_in_force(const Map& map, int64_t unix_ms, int minutes) {
+  Judge judge{map, unix_ms / 1000, minutes};
   InForce in_force;
   std::vector<uint32_t> banned_to_all;
   for (const TimedRule& rule : map.arrays().timed_rules) {

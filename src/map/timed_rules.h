@@ -32,6 +32,7 @@ SegmentId start_of_turn(const Map& map, uint32_t turn);
 
 // Each rule goes by the clock, the holidays and the sun of its own place, and starts and ends on whole minutes. Depends
 // on the map's bytes alone, so every node gets the same.
-InForce rules_in_force(const Map& map, int64_t unix_ms);
+// It gives what is in force in any of so many minutes from then on, which are at most 32.
+InForce rules_in_force(const Map& map, int64_t unix_ms, int minutes = 1);
 
 }  // namespace kestrel::map

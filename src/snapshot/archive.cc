@@ -12,6 +12,7 @@
 #include "base/hash.h"
 #include "snapshot/barrier_format.h"
 #include "snapshot/format.h"
+#include "snapshot/metric_recipe.h"
 #include "snapshot/overrides.h"
 #include "snapshot/packed_bytes.h"
 
@@ -31,6 +32,14 @@ std::string day_of(int64_t unix_ms) { return fmt::format("{:%F}", fmt::gmtime(un
 
 fs::path snapshot_file(const fs::path& folder, SnapshotId id) {
   return folder / day_of(rough_unix_ms_of(id)) / fmt::format("{}.speeds", id);
+}
+
+fs::path manifest_file(const fs::path& folder, SnapshotId id) {
+  return snapshot_file(folder, id).replace_extension(".manifest");
+}
+
+fs::path blob_file(const fs::path& folder, SnapshotId id, store::BlobHash hash) {
+  return snapshot_file(folder, id).replace_filename(fmt::format("{:016x}.blob", hash));
 }
 
 fs::path map_file_of(const fs::path& folder, const std::string& map_id) {
@@ -107,21 +116,46 @@ bool apply(const pb::ArchivedSnapshot& stored, Conditions& conditions) {
 }
 
 // The file appears whole and synced, or not at all.
-void write_file(const fs::path& file, const pb::ArchivedSnapshot& stored) {
+void write_file(const fs::path& file, std::string_view bytes) {
   fs::create_directories(file.parent_path());
   const DraftFile draft{file};
   std::ofstream out{draft.path(), std::ios::binary};
-  if (!stored.SerializeToOstream(&out) || !out.flush()) draft.fail_to_write();
+  if (!(out << bytes) || !out.flush()) draft.fail_to_write();
   draft.put_in_place(DraftFile::kSynced);
 }
 
-pb::ArchivedSnapshot read_file(const fs::path& folder, SnapshotId id) {
-  const fs::path file = snapshot_file(folder, id);
+template <typename Message>
+Message read_file(const fs::path& file, SnapshotId id) {
   std::ifstream in{file, std::ios::binary};
   if (!in) fail(Code::kNotFound, "cannot read snapshot {} from {}: {}", id, file.string(), std::strerror(errno));
-  pb::ArchivedSnapshot stored;
+  Message stored;
   if (!stored.ParseFromIstream(&in) || stored.id() != id) fail(Code::kDataLoss, "{} is damaged", file.string());
   return stored;
+}
+
+pb::ArchivedSnapshot read_snapshot(const fs::path& folder, SnapshotId id) {
+  return read_file<pb::ArchivedSnapshot>(snapshot_file(folder, id), id);
+}
+
+Result<store::Bytes> read_blob(const fs::path& folder, SnapshotId id, store::BlobHash hash) {
+  const fs::path file = blob_file(folder, id, hash);
+  std::ifstream in{file, std::ios::binary};
+  auto blob = std::make_shared<const std::string>(std::istreambuf_iterator<char>{in}, std::istreambuf_iterator<char>{});
+  if (hash64(*blob) != hash) return error(Code::kDataLoss, "{} is missing or damaged", file.string());
+  return blob;
+}
+
+// Without what is secret, or large and of no use to a metric.
+pb::Manifest for_metrics(pb::Manifest manifest) {
+  manifest.clear_driver_key();
+  manifest.clear_electorate();
+  for (pb::Seal& seal : *manifest.mutable_seals()) {
+    seal.clear_places();
+    seal.clear_coverage();
+    seal.clear_replay_from();
+    seal.clear_checkpoint();
+  }
+  return manifest;
 }
 
 }  // namespace
@@ -174,7 +208,18 @@ size_t ArchiveWriter::add(WholeSnapshot whole) {
   }
   stored.set_rules_hash(rules_hash_of(whole));
   *stored.mutable_overrides() = list_overrides(snapshot);
-  write_file(file, stored);
+  write_file(manifest_file(folder_, snapshot.id()), for_metrics(snapshot.manifest).SerializeAsString());
+  for (const store::BlobHash hash : blobs_for_metrics(snapshot.manifest)) {
+    const fs::path copy = blob_file(folder_, snapshot.id(), hash);
+    if (fs::exists(copy)) continue;
+    const Result<store::Bytes> blob = whole.blobs(hash);
+    if (!blob && blob.error().code == Code::kNotFound) {
+      spdlog::warn("departures under snapshot {} cannot be explained: {}", snapshot.id(), blob.error().message);
+    } else {
+      write_file(copy, *value_or_fail(blob));
+    }
+  }
+  write_file(file, stored.SerializeAsString());
 
   last_id_ = snapshot.id();
   last_ = std::move(whole);
@@ -191,17 +236,18 @@ void ArchiveWriter::remove_old_days(SnapshotId newest, int64_t now_unix_ms, int 
     DraftFile::remove_abandoned(folder);
     // Whatever else a user has put there stays.
     for (const fs::path& file : std::vector<fs::path>{fs::directory_iterator{folder}, {}}) {
-      if (file.extension() == ".speeds") fs::remove(file);
+      if (file.extension() == ".speeds" || file.extension() == ".manifest" || file.extension() == ".blob")
+        fs::remove(file);
     }
     if (fs::is_empty(folder)) fs::remove(folder);
   }
 }
 
-Archived read_archived(const fs::path& folder, SnapshotId id) {
-  std::vector<pb::ArchivedSnapshot> chain{read_file(folder, id)};
+Archived read_archived(const fs::path& folder, SnapshotId id, const MetricId& metric) {
+  std::vector<pb::ArchivedSnapshot> chain{read_snapshot(folder, id)};
   // Files that were written again can make a chain longer than kMaxChainLength, and a damaged one can close it.
   while (chain.back().base() != 0 && std::ranges::count(chain, chain.back().base(), &pb::ArchivedSnapshot::id) == 0) {
-    chain.push_back(read_file(folder, chain.back().base()));
+    chain.push_back(read_snapshot(folder, chain.back().base()));
   }
 
   Archived archived{free_flow(map::Map::open(map_file_of(folder, chain.front().map()))), chain.front().overrides()};
@@ -211,6 +257,11 @@ Archived read_archived(const fs::path& folder, SnapshotId id) {
       fail(Code::kDataLoss, "{} is damaged, or of a later format", snapshot_file(folder, chain.back().id()).string());
     }
   }
+  if (metric.has_live_costs()) return archived;
+  const auto manifest = read_file<pb::Manifest>(manifest_file(folder, id), id);
+  Conditions& conditions = archived;
+  conditions =
+      value_or_fail(conditions_under(metric, std::move(conditions), manifest, std::bind_front(read_blob, folder, id)));
   return archived;
 }
 

@@ -1,5 +1,8 @@
 // A folder that keeps snapshots and their maps for longer than the cluster does, so that an answer can be audited with
 // no cluster at hand. Each day's folder stands alone, and may be moved or deleted.
+//
+// Beside each ID.speeds (see snapshot.proto) is ID.manifest, a Manifest with what other metrics follow from. The blobs
+// of its overrides and weeks are in that day's folder as HASH.blob.
 #pragma once
 
 #include <filesystem>
@@ -48,6 +51,6 @@ struct Archived : Conditions {
 };
 
 // Throws a Failure that names the file that is missing or damaged.
-Archived read_archived(const std::filesystem::path& folder, SnapshotId id);
+Archived read_archived(const std::filesystem::path& folder, SnapshotId id, const MetricId& metric = {});
 
 }  // namespace kestrel::snapshot

@@ -137,12 +137,15 @@ Result<std::vector<std::string>> Feed::borders(const Snapshot& snapshot, std::sp
 
 Result<std::shared_ptr<const map::Barriers>> Feed::barriers(const map::Map& map, const Snapshot& snapshot,
                                                             RegionId region) const {
+  const store::BlobHash hash = snapshot.seal(region).barriers();
+  if (hash == 0) return nullptr;
+  return blob(hash).and_then([&](const store::Bytes& bytes) { return decode_barriers(map, *bytes); });
+}
+
+Result<store::Bytes> Feed::blob(store::BlobHash hash) const {
   pb::GetBlobRequest request;
-  request.set_hash(snapshot.seal(region).barriers());
-  if (request.hash() == 0) return nullptr;
-  const auto blobs = parts_->wait_for(fetch_all(parts_->relay, {request}));
-  if (!blobs) return error_of(blobs);
-  return decode_barriers(map, *blobs->front());
+  request.set_hash(hash);
+  return parts_->wait_for(fetch_all(parts_->relay, {request})).map([](const auto& blobs) { return blobs.front(); });
 }
 
 }  // namespace kestrel::snapshot

@@ -10,6 +10,7 @@
 #include "net/router.h"
 #include "snapshot/sealed_speeds.h"
 #include "snapshot/snapshot.h"
+#include "store/disk.h"
 
 namespace kestrel::snapshot {
 
@@ -57,6 +58,7 @@ class Feed {
   // Null if the region has none.
   Result<std::shared_ptr<const map::Barriers>> barriers(const map::Map& map, const Snapshot& snapshot,
                                                         RegionId region) const;
+  Result<store::Bytes> blob(store::BlobHash hash) const;
 
  private:
   struct Parts;

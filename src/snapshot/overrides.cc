@@ -19,10 +19,6 @@ void erase_if(google::protobuf::RepeatedPtrField<T>& items, Predicate unwanted) 
   items.erase(std::remove_if(items.begin(), items.end(), unwanted), items.end());
 }
 
-bool concerns(const pb::Override& entry, RegionId region) {
-  return std::binary_search(entry.regions().begin(), entry.regions().end(), region.value);
-}
-
 bool is_void(const pb::OverrideTable& table, uint64_t version) {
   return table.void_through() != 0 && version <= table.void_through();
 }
@@ -60,7 +56,8 @@ std::vector<RankByBlob> ranks_applied_later(const pb::Manifest& manifest) {
   RankByBlob highest;
   for (const auto* entries : {&manifest.overrides().overrides(), &manifest.overrides().lingering()}) {
     for (const pb::Override& entry : *entries) {
-      if (entry.version() != 0) highest[entry.blob()] = std::max(highest[entry.blob()], rank_of(entry));
+      if (entry.version() != 0 && !is_pending(entry))
+        highest[entry.blob()] = std::max(highest[entry.blob()], rank_of(entry));
     }
   }
   std::vector<RankByBlob> regions;
@@ -79,7 +76,7 @@ std::vector<RankByBlob> ranks_applied_later(const pb::Manifest& manifest) {
 // a seal then has once for each.
 std::unordered_set<uint64_t> unlisted_blobs(const pb::OverrideTable& table, const auto& seals) {
   std::unordered_map<uint64_t, int> listed;
-  for (const pb::Override& entry : table.overrides()) ++listed[entry.blob()];
+  for (const pb::Override& entry : table.overrides()) listed[entry.blob()] += is_pending(entry) ? 0 : 1;
   std::unordered_set<uint64_t> unlisted;
   for (const auto& seal : seals) {
     std::unordered_map<uint64_t, int> uses;
@@ -168,6 +165,10 @@ void apply_override(std::span<const SetSpeed> speeds, IdRange<SegmentId> region,
     if (!next->yields_to_jams) region_evidence[index] = 0;
     if (!yields && !region_waits.empty()) region_waits[index] = {};
   }
+}
+
+bool concerns(const pb::Override& entry, RegionId region) {
+  return std::binary_search(entry.regions().begin(), entry.regions().end(), region.value);
 }
 
 const pb::Override* find_override(const pb::OverrideTable& table, std::string_view name) {
@@ -268,6 +269,7 @@ void void_versions(pb::OverrideTable& table, uint64_t through) {
 
 void expire_overrides(pb::OverrideTable& table, int64_t unix_ms) {
   for (pb::Override& entry : *table.mutable_overrides()) {
+    if (is_pending(entry) && entry.about().start_unix_ms() <= unix_ms) entry.mutable_about()->set_in_effect(true);
     if (entry.about().expires_unix_ms() > unix_ms) continue;
     entry.clear_blob();
     entry.clear_regions();
@@ -276,13 +278,20 @@ void expire_overrides(pb::OverrideTable& table, int64_t unix_ms) {
   }
 }
 
-std::vector<uint64_t> overrides_for(const pb::OverrideTable& table, RegionId region) {
-  std::vector<uint64_t> blobs;
+std::vector<const pb::Override*> overrides_in_order(const pb::OverrideTable& table) {
+  std::vector<const pb::Override*> entries;
   for (const bool ignoring : {true, false}) {
     for (const pb::Override& entry : table.overrides()) {
-      if ((entry.about().action() == kIgnoreLiveAction) != ignoring) continue;
-      if (concerns(entry, region)) blobs.push_back(entry.blob());
+      if (is_active(entry) && (entry.about().action() == kIgnoreLiveAction) == ignoring) entries.push_back(&entry);
     }
+  }
+  return entries;
+}
+
+std::vector<uint64_t> overrides_for(const pb::OverrideTable& table, RegionId region) {
+  std::vector<uint64_t> blobs;
+  for (const pb::Override* entry : overrides_in_order(table)) {
+    if (!is_pending(*entry) && concerns(*entry, region)) blobs.push_back(entry->blob());
   }
   return blobs;
 }
@@ -290,7 +299,8 @@ std::vector<uint64_t> overrides_for(const pb::OverrideTable& table, RegionId reg
 std::vector<uint64_t> far_closures_for(const pb::OverrideTable& table, RegionId region) {
   std::vector<uint64_t> blobs;
   for (const pb::Override& entry : table.overrides()) {
-    if (is_active(entry) && may_close(entry) && !concerns(entry, region)) blobs.push_back(entry.blob());
+    if (is_active(entry) && !is_pending(entry) && may_close(entry) && !concerns(entry, region))
+      blobs.push_back(entry.blob());
   }
   return blobs;
 }
@@ -317,7 +327,8 @@ v1::ListOverridesResponse list_overrides(const Snapshot& snapshot) {
       return later.contains(entry.blob()) && later.at(entry.blob()) >= rank_of(entry);
     };
     v1::Override& listed = *list.add_overrides() = entry.about();
-    listed.set_in_effect(!entry.regions().empty() && std::ranges::all_of(entry.regions(), sealed_in));
+    listed.set_in_effect(!is_pending(entry) && !entry.regions().empty() &&
+                         std::ranges::all_of(entry.regions(), sealed_in));
     list_missing_roads(entry, snapshot.manifest.map(), listed);
   }
   // A leader of 0.6.0 or earlier hands the lingering ones on for ever.

@@ -37,11 +37,16 @@ void apply_override(std::span<const SetSpeed> speeds, IdRange<SegmentId> region,
                     std::span<uint8_t> region_evidence, std::span<map::Wait> region_waits = {},
                     std::span<const map::Speed> live_speeds = {});
 
-// Neither removed nor expired.
+// Neither removed nor expired. It may be pending.
 inline bool is_active(const pb::Override& entry) { return entry.blob() != 0; }
+// It is yet to start, so no seal has it. In the table, `in_effect` says only that a start has come.
+inline bool is_pending(const pb::Override& entry) {
+  return entry.about().start_unix_ms() != 0 && !entry.about().in_effect();
+}
 inline bool may_close(const pb::Override& entry) {
   return entry.about().action() == kCloseAction || entry.about().action() == kSpeedFileAction;
 }
+bool concerns(const pb::Override& entry, RegionId region);
 const pb::Override* find_override(const pb::OverrideTable& table, std::string_view name);
 
 // Null if the override has not been fitted to that map.
@@ -63,7 +68,8 @@ uint64_t highest_ballot(const pb::OverrideTable& table, const pb::Override& chan
 // How many other names are active or claimed.
 size_t places_taken(const pb::OverrideTable& table, std::string_view but_for_name);
 
-// Ends the overrides whose time is up. Their names are kept, to outvote earlier changes that come late.
+// Starts the overrides whose time has come, and ends those whose time is up. Their names are kept, to outvote earlier
+// changes that come late.
 void expire_overrides(pb::OverrideTable& table, int64_t unix_ms);
 // The highest version among the names and claims that have been kept for long enough. 0 if there are none.
 // The newest `spared` of those names do not count, nor do claims while fewer places than that are taken.
@@ -72,6 +78,8 @@ uint64_t newest_stale_version(const pb::OverrideTable& table, int64_t unix_ms, s
 // that can ever be acknowledged has been entered.
 void void_versions(pb::OverrideTable& table, uint64_t through);
 
+// The active ones, in the order in which they apply.
+std::vector<const pb::Override*> overrides_in_order(const pb::OverrideTable& table);
 // The blobs to apply to a region, in order.
 std::vector<uint64_t> overrides_for(const pb::OverrideTable& table, RegionId region);
 // The blobs of the other overrides that may close a road.

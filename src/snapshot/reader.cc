@@ -1,6 +1,14 @@
 #include "snapshot/reader.h"
 
+#include "snapshot/metric_recipe.h"
+
 namespace kestrel::snapshot {
+
+Result<WholeSnapshot> WholeSnapshot::under(const MetricId& metric) const {
+  return conditions_under(metric, *this, snapshot->manifest, blobs).map([this](Conditions conditions) {
+    return WholeSnapshot{std::move(conditions), snapshot, blobs};
+  });
+}
 
 Reader::Reader(MapSource maps, std::vector<std::string> urls, const net::Credentials& credentials)
     : maps_(std::move(maps)),
@@ -17,7 +25,7 @@ Result<WholeSnapshot> Reader::read(SnapshotId id) const {
   if (!map)
     return error(map.error().code, "snapshot {} is of map {}: {}", (*snapshot)->id(), map_id, map.error().message);
 
-  WholeSnapshot whole{{*map}, *snapshot};
+  WholeSnapshot whole{{*map}, *snapshot, std::bind_front(&Feed::blob, &feed_)};
   whole.speeds.reserve(map->segments().size());
   whole.waits.reserve(map->segments().size());
   for (const RegionId region : map->regions()) {

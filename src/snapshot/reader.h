@@ -5,15 +5,22 @@
 #include <string>
 #include <vector>
 
+#include "base/metric.h"
 #include "map/map.h"
 #include "net/loop_thread.h"
 #include "snapshot/feed.h"
+#include "snapshot/forecast.h"
 
 namespace kestrel::snapshot {
 
 // A snapshot with all that it takes to recompute its answers.
 struct WholeSnapshot : Conditions {
+  // Takes the live metric to another. Fails as conditions_under does.
+  Result<WholeSnapshot> under(const MetricId& metric) const;
+
   SnapshotPtr snapshot;
+  // It may borrow the Reader.
+  BlobSource blobs;
 };
 
 // Gives the map with an id.

@@ -49,11 +49,24 @@ Result<> check_request(const Request& request) {
     return error(Code::kInvalidArgument, "a speed file names its own roads; leave out roads");
   }
   if (!request.profiles().empty()) return error(Code::kUnimplemented, "profiles: is not supported");
-  if (request.start_unix_ms() != 0) return error(Code::kUnimplemented, "startUnixMs: is not supported");
   if (request.note().size() > kMaxOverrideNoteBytes) {
     return error(Code::kInvalidArgument, "note is longer than {} bytes", kMaxOverrideNoteBytes);
   }
   return check_name(request.name());
+}
+
+int64_t end_of(const Request& request, int64_t now_unix_ms) {
+  return (request.start_unix_ms() != 0 ? request.start_unix_ms() : now_unix_ms) + int64_t{request.duration_s()} * 1000;
+}
+
+Result<> check_start(const Request& request, int64_t now_unix_ms) {
+  if (request.start_unix_ms() <= now_unix_ms + to_ms(kMaxOverrideDuration) &&
+      end_of(request, now_unix_ms) > now_unix_ms)
+    return {};
+  return error(
+      Code::kInvalidArgument,
+      "startUnixMs {} must be in milliseconds, at most a year ahead, and not so early that the override is over",
+      request.start_unix_ms());
 }
 
 v1::Override describe(const Request& request, int64_t unix_ms) {
@@ -62,7 +75,8 @@ v1::Override describe(const Request& request, int64_t unix_ms) {
   about.set_action(std::string{action_of(request)});
   if (request.speed_kmh() > 0) about.set_speed_kmh(map::Speed::from_kmh(request.speed_kmh()).kmh());
   about.set_set_unix_ms(unix_ms);
-  about.set_expires_unix_ms(unix_ms + int64_t{request.duration_s()} * 1000);
+  about.set_start_unix_ms(request.start_unix_ms());
+  about.set_expires_unix_ms(end_of(request, unix_ms));
   about.set_note(request.note());
   return about;
 }
@@ -96,6 +110,7 @@ Result<Speeds> speeds_of_file(const map::Map& map, const Request& request, v1::S
 
 Result<PlannedOverride> plan_override(const map::Map& map, const Request& request, int64_t unix_ms) {
   if (const Result<> sound = check_request(request); !sound) return error_of(sound);
+  if (const Result<> sound = check_start(request, unix_ms); !sound) return error_of(sound);
   PlannedOverride planned;
   snapshot::pb::Order& change = planned.change;
   snapshot::pb::Override& entry = *change.mutable_override();

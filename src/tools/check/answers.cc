@@ -41,25 +41,31 @@ class Checker {
 
   Coverage coverage() const { return {pairs_, pairs_without_answer_, regions_.size() > 1}; }
 
-  Result<> matrix(const v1::MatrixRequest& request, const v1::MatrixResponse& answer) {
-    const auto sources = place_side("source", request.sources(), answer.source_positions(), departures_at);
-    if (!sources) return error_of(sources);
-    const auto targets = place_side("target", request.targets(), answer.target_positions(), arrivals_at);
-    if (!targets) return error_of(targets);
+  std::vector<int64_t> least_times(const sim::pb::RecordLine& call) {
+    if (call.has_route()) return {least_ms(call.route().request())};
+    const v1::MatrixRequest& request = call.matrix().request();
+    return dijkstra_.matrix(weights_, place_side(request.sources(), departures_at),
+                            place_side(request.targets(), arrivals_at));
+  }
+
+  Result<> matrix(const v1::MatrixRequest& request, const v1::MatrixResponse& answer, std::span<const int64_t> times) {
+    const std::vector<Positions> sources = place_side(request.sources(), departures_at);
+    if (Result<> right = is_placed_so("source", sources, answer.source_positions()); !right) return right;
+    const std::vector<Positions> targets = place_side(request.targets(), arrivals_at);
+    if (Result<> right = is_placed_so("target", targets, answer.target_positions()); !right) return right;
     const auto is_unplaced = [](const Positions& positions) { return positions.empty(); };
-    const auto unplaced = std::ranges::count_if(*sources, is_unplaced) + std::ranges::count_if(*targets, is_unplaced);
+    const auto unplaced = std::ranges::count_if(sources, is_unplaced) + std::ranges::count_if(targets, is_unplaced);
     if (unplaced != answer.unplaced_size()) {
       return difference("{} points are listed as off the map, but {} are", answer.unplaced_size(), unplaced);
     }
 
-    const std::vector<int64_t> times = dijkstra_.matrix(weights_, *sources, *targets);
     if (std::ssize(times) != answer.durations_ms_size()) {
       return difference("{} times for {} pairs", answer.durations_ms_size(), times.size());
     }
     for (size_t pair = 0; pair < times.size(); ++pair) {
       if (times[pair] == answer.durations_ms(static_cast<int>(pair))) continue;
-      return difference("source {} to target {}: answered {} ms, but Dijkstra finds {}", pair / targets->size(),
-                        pair % targets->size(), answer.durations_ms(static_cast<int>(pair)), times[pair]);
+      return difference("source {} to target {}: answered {} ms, but Dijkstra finds {}", pair / targets.size(),
+                        pair % targets.size(), answer.durations_ms(static_cast<int>(pair)), times[pair]);
     }
     pairs_ = times.size();
     pairs_without_answer_ = std::ranges::count(times, kNoAnswer);
@@ -118,15 +124,20 @@ class Checker {
  private:
   SegmentId on_map(SegmentId id) const { return closures::on_map(map_, id); }
 
-  Result<std::vector<Positions>> place_side(std::string_view side, const Repeated<v1::Point>& points,
-                                            const Repeated<v1::Placement>& stated,
-                                            Positions (*place)(const map::Map&, const v1::Point&, const map::SnapRule&,
-                                                               const map::MapBarriers&)) {
-    if (stated.size() != points.size())
-      return difference("{} placements for {} {}s", stated.size(), points.size(), side);
+  std::vector<Positions> place_side(const Repeated<v1::Point>& points,
+                                    Positions (*place)(const map::Map&, const v1::Point&, const map::SnapRule&,
+                                                       const map::MapBarriers&)) const {
     std::vector<Positions> placed;
-    for (int i = 0; i < points.size(); ++i) {
-      const Positions& positions = placed.emplace_back(place(map_, points[i], rule_, weights_.barriers()));
+    for (const v1::Point& point : points) placed.push_back(place(map_, point, rule_, weights_.barriers()));
+    return placed;
+  }
+
+  Result<> is_placed_so(std::string_view side, std::span<const Positions> placed,
+                        const Repeated<v1::Placement>& stated) {
+    if (stated.size() != std::ssize(placed))
+      return difference("{} placements for {} {}s", stated.size(), placed.size(), side);
+    for (int i = 0; i < stated.size(); ++i) {
+      const Positions& positions = placed[i];
       const auto is_right = [&](const v1::Position& position) { return is_among(position, positions); };
       if (stated[i].positions_size() != std::ssize(positions) ||
           !std::ranges::all_of(stated[i].positions(), is_right)) {
@@ -134,7 +145,7 @@ class Checker {
       }
       for (const map::Position position : positions) regions_.insert(map_.region_of(on_map(position.segment)));
     }
-    return placed;
+    return {};
   }
 
   // The ways to pass any point but the first.
@@ -235,14 +246,23 @@ class Checker {
 }  // namespace
 
 Result<Coverage> check_answer(const map::Map& map, const Weights& weights, Dijkstra& dijkstra,
-                              const sim::pb::RecordLine& call, const map::SnapRule& rule) {
+                              const sim::pb::RecordLine& call, const map::SnapRule& rule,
+                              std::span<const int64_t> times) {
   // The releases that wrote the first two versions followed their own rules, under any snapshot of theirs.
   const bool is_old = rule.version < 3 && (call.record_version() == 1 || call.record_version() == 2);
   Checker checker{map, weights, dijkstra, is_old ? map::snap_rule_of(call.record_version()) : rule, is_old};
-  const Result<> checked = call.has_matrix()           ? checker.matrix(call.matrix().request(), call.matrix().answer())
-                           : call.route().has_answer() ? checker.route(call.route().request(), call.route().answer())
-                                                       : checker.no_route(call.route().request());
+  const std::vector<int64_t> least =
+      call.has_matrix() && times.empty() ? checker.least_times(call) : std::vector<int64_t>{};
+  const Result<> checked =
+      call.has_matrix() ? checker.matrix(call.matrix().request(), call.matrix().answer(), times.empty() ? least : times)
+      : call.route().has_answer() ? checker.route(call.route().request(), call.route().answer())
+                                  : checker.no_route(call.route().request());
   return checked.map([&] { return checker.coverage(); });
+}
+
+std::vector<int64_t> least_times(const map::Map& map, const Weights& weights, Dijkstra& dijkstra,
+                                 const sim::pb::RecordLine& call, const map::SnapRule& rule) {
+  return Checker{map, weights, dijkstra, rule, false}.least_times(call);
 }
 
 SnapshotId snapshot_of(const sim::pb::RecordLine& call) {

@@ -18,9 +18,14 @@ struct Coverage {
 
 // Each point must be where the map places it, and each time the least possible, or -1 where there is none. A route's
 // path must also be legal, and have its stated time, distance and line. The error describes the first difference.
-// The rule is that of the call's snapshot.
+// The rule is that of the call's snapshot. A matrix under several metrics needs its right `times` given.
 Result<Coverage> check_answer(const map::Map& map, const Weights& weights, Dijkstra& dijkstra,
-                              const sim::pb::RecordLine& call, const map::SnapRule& rule = map::kSnapRule);
+                              const sim::pb::RecordLine& call, const map::SnapRule& rule = map::kSnapRule,
+                              std::span<const int64_t> times = {});
+
+// For each pair of a matrix, or else for the whole route.
+std::vector<int64_t> least_times(const map::Map& map, const Weights& weights, Dijkstra& dijkstra,
+                                 const sim::pb::RecordLine& call, const map::SnapRule& rule);
 
 // The snapshot that a call was answered under.
 SnapshotId snapshot_of(const sim::pb::RecordLine& call);

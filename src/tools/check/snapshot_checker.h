@@ -27,10 +27,16 @@ class SnapshotChecker {
  public:
   explicit SnapshotChecker(SharedArrivals& arrivals) : shared_(arrivals) {}
 
-  // As check_answer. The answer must also name the map of its snapshot.
-  Result<Coverage> check(const snapshot::WholeSnapshot& snapshot, const sim::pb::RecordLine& call);
+  // Gives the call's snapshot under a metric. It may throw.
+  using Under = std::function<std::shared_ptr<const snapshot::WholeSnapshot>(const MetricId&)>;
+
+  // As check_answer. The answer must also name the map of its snapshot, and for each trip the metric that follows from
+  // the request.
+  Result<Coverage> check(const Under& under, const sim::pb::RecordLine& call);
 
  private:
+  void use(const map::Map& map);
+
   SharedArrivals& shared_;
   // For the map of the last call.
   std::string map_id_;

@@ -28,18 +28,31 @@ class SnapshotCache {
  public:
   SnapshotCache(const SnapshotSource& source, Duration patience) : source_(source), patience_(patience) {}
 
-  std::shared_future<Result<snapshot::WholeSnapshot>> get(SnapshotId id) {
-    const std::lock_guard lock{mutex_};
-    if (const auto found = kept_.find(id); found != kept_.end()) return found->second;
-    if (kept_.size() == kSnapshotsKept) kept_.erase(kept_.begin());
-    return kept_[id] = std::async(std::launch::deferred, &SnapshotCache::fetch, this, id);
+  using Whole = std::shared_ptr<const snapshot::WholeSnapshot>;
+
+  Result<Whole> get(SnapshotId id, const MetricId& metric) {
+    std::unique_lock lock{mutex_};
+    if (!kept_.contains({id, metric})) {
+      if (kept_.size() == kSnapshotsKept) kept_.erase(kept_.begin());
+      kept_[{id, metric}] = std::async(std::launch::deferred, &SnapshotCache::fetch, this, id, metric);
+    }
+    const std::shared_future<Result<Whole>> fetched = kept_.at({id, metric});
+    lock.unlock();
+    return fetched.get();
   }
 
  private:
+  Result<Whole> read(SnapshotId id, const MetricId& metric) {
+    const auto under_metric = [&](const Whole& live) { return live->under(metric); };
+    Result<snapshot::WholeSnapshot> whole = metric.has_live_costs() ? source_(id) : get(id, {}).and_then(under_metric);
+    if (!whole) return error_of(whole);
+    return std::make_shared<const snapshot::WholeSnapshot>(std::move(*whole));
+  }
+
   // The patience is for a whole outage, and not for each snapshot in it.
-  Result<snapshot::WholeSnapshot> fetch(SnapshotId id) {
+  Result<Whole> fetch(SnapshotId id, const MetricId& metric) {
     for (;; std::this_thread::sleep_for(kPollPeriod)) {
-      Result<snapshot::WholeSnapshot> snapshot = source_(id);
+      Result<Whole> snapshot = read(id, metric);
       if (snapshot || !is_transient(snapshot.error().code)) {
         away_since_ = Instant::max();
         return snapshot;
@@ -56,7 +69,7 @@ class SnapshotCache {
   const Duration patience_;
   std::atomic<Instant> away_since_{Instant::max()};
   std::mutex mutex_;
-  std::map<SnapshotId, std::shared_future<Result<snapshot::WholeSnapshot>>> kept_;
+  std::map<std::pair<SnapshotId, MetricId>, std::shared_future<Result<Whole>>> kept_;
 };
 
 struct NumberedCall {
@@ -82,9 +95,12 @@ class Verifier {
         note_checked(*next, error(Code::kDataLoss, "the answer names no snapshot"));
         continue;
       }
-      const auto fetched = cache_.get(id);
-      const Result<snapshot::WholeSnapshot>& snapshot = fetched.get();
-      snapshot ? note_checked(*next, checker.check(*snapshot, next->call)) : note_unchecked(snapshot.error());
+      const auto under = [&](const MetricId& metric) { return value_or_fail(cache_.get(id, metric)); };
+      try {
+        note_checked(*next, checker.check(under, next->call));
+      } catch (const Failure& failure) {
+        note_unchecked({failure.code(), failure.what()});
+      }
     }
   }
 

@@ -1,0 +1,166 @@
+#include "snapshot/metric_recipe.h"
+
+#include <tbb/parallel_for.h>
+
+#include "base/hash.h"
+#include "closures/plan_keeper.h"
+#include "map/open_turns.h"
+#include "snapshot/format.h"
+#include "snapshot/overrides.h"
+#include "snapshot/sealed_speeds.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+bool is_in_force_in(const pb::Override& entry, TimeSlot slot) {
+  const v1::Override& about = entry.about();
+  return is_active(entry) && about.start_unix_ms() < slot.end_unix_ms() && about.expires_unix_ms() > slot.start_unix_ms;
+}
+
+Result<std::vector<SetSpeed>> speeds_set_by(const pb::Override& entry, const BlobSource& blobs) {
+  return blobs(entry.blob()).and_then([](const store::Bytes& blob) { return decode_override(*blob); });
+}
+
+// The seals say what is closed, and they may be behind the table of overrides.
+std::vector<SegmentId> closed_under(const map::Map& map, const map::MapBarriers& barriers) {
+  std::vector<SegmentId> closed;
+  for (const RegionId region : map.regions()) {
+    if (!barriers.of(region)) continue;
+    for (const map::Barriers::Stuck& stuck : barriers.of(region)->stuck) {
+      if (map::is_closed(map, barriers, stuck.segment)) closed.push_back(stuck.segment);
+    }
+  }
+  return closed;
+}
+
+Result<std::vector<SegmentId>> closed_in(TimeSlot slot, const pb::OverrideTable& table, const BlobSource& blobs) {
+  std::vector<SegmentId> closed;
+  for (const pb::Override& entry : table.overrides()) {
+    if (!may_close(entry) || !is_in_force_in(entry, slot)) continue;
+    const Result<std::vector<SetSpeed>> speeds = speeds_set_by(entry, blobs);
+    if (!speeds) return error_of(speeds);
+    for (const SetSpeed& set : *speeds) {
+      if (set.speed.is_closed()) closed.push_back(set.segment);
+    }
+  }
+  return closed;
+}
+
+// Writes the region's speeds and waits over the live ones, and returns its barriers.
+Result<std::shared_ptr<const map::Barriers>> convert_region(const MetricRecipe& recipe, RegionId region,
+                                                            Conditions& conditions) {
+  const IdRange<SegmentId> own = recipe.map.region(region).segments;
+  const auto speeds = conditions.speeds.begin() + own.first.value;
+  const auto waits = conditions.waits.begin() + own.first.value;
+  Result<RegionSpeeds> made = recipe.speeds(region, {{speeds, speeds + own.size()}, {waits, waits + own.size()}});
+  if (!made) return error_of(made);
+  made->waits.resize(own.size());
+  std::ranges::copy(made->speeds, speeds);
+  std::ranges::copy(made->waits, waits);
+  return recipe.barred(region).map([&](const closures::Barred& barred) {
+    closures::PlanKeeper plan{recipe.map, region};
+    plan.update(barred);
+    return std::shared_ptr{plan.barriers()};
+  });
+}
+
+}  // namespace
+
+Result<> check_metric(const map::Map& map, const pb::Manifest& manifest, const MetricId& metric) {
+  if (!metric.has_live_costs() && level_of(manifest) < 1)
+    return error(Code::kFailedPrecondition, "avoid and a trip's time need 0.9.0 on every node; finish the upgrade");
+  if (metric.avoid.has(Avoid::kToll) && map.version() < 4)
+    return error(Code::kFailedPrecondition, "avoid: a map from before 0.9.0 knows no tolls; build it again");
+  return {};
+}
+
+uint64_t metric_key(const pb::Manifest& manifest, RegionId region, const MetricId& metric) {
+  uint64_t key = hash64(manifest.map());
+  const auto add = [&key](uint64_t value) { key = mix64(key + value); };
+  if (!metric.slot) {
+    const pb::Seal& seal = manifest.seals(static_cast<int>(region.value));
+    std::ranges::for_each(speed_blobs(seal), add);
+    std::ranges::for_each(manifest.seals(), add, &pb::Seal::barriers);
+    add(seal.made_unix_ms() / to_ms(1min));
+    return key;
+  }
+  const ForecastBasis basis = forecast_basis(manifest, region, metric.slot->start_unix_ms);
+  add(basis.key);
+  for (const pb::Override* entry : overrides_in_order(manifest.overrides())) {
+    const bool is_own = concerns(*entry, region);
+    if (is_in_force_in(*entry, *metric.slot) && (is_own || may_close(*entry))) add(entry->blob());
+    if (basis.uses_today && is_own && !is_pending(*entry)) add(~entry->blob());
+  }
+  return key;
+}
+
+Result<closures::Barred> MetricRecipe::barred(RegionId region) const {
+  Result<std::vector<SegmentId>> closed =
+      metric.slot ? closed_in(*metric.slot, manifest.overrides(), blobs) : closed_under(map, live_barriers);
+  if (!closed) return error_of(closed);
+  const map::InForce rules =
+      metric.slot ? map::rules_in_force(map, metric.slot->start_unix_ms, TimeSlot::kMinutes)
+                  : map::rules_in_force(map, manifest.seals(static_cast<int>(region.value)).made_unix_ms());
+  closures::Barred barred = closures::barred_by(map, std::move(*closed), rules);
+  barred.avoid = metric.avoid;
+  return barred;
+}
+
+Result<RegionSpeeds> MetricRecipe::speeds(RegionId region, RegionSpeeds live) const {
+  if (!metric.slot) return live;
+  const IdRange<SegmentId> own = map.region(region).segments;
+  const bool uses_today = forecast_basis(manifest, region, metric.slot->start_unix_ms).uses_today;
+  live.waits.resize(own.size());
+  std::vector<std::vector<SetSpeed>> in_force;
+  for (const pb::Override* entry : overrides_in_order(manifest.overrides())) {
+    const bool is_in_force = is_in_force_in(*entry, *metric.slot);
+    if (!concerns(*entry, region) || (!is_in_force && (!uses_today || is_pending(*entry)))) continue;
+    Result<std::vector<SetSpeed>> speeds = speeds_set_by(*entry, blobs);
+    if (!speeds) return error_of(speeds);
+    // A vendor's speeds tell of today's traffic, and fade with it.
+    std::erase_if(*speeds, [&](const SetSpeed& set) {
+      return !own.contains(set.segment) ||
+             (set.yields_to_jams && !set.speed.is_closed() && entry->about().start_unix_ms() == 0);
+    });
+    // An operator's do not, and the forecast takes nothing from a closed road.
+    if (!is_pending(*entry)) {
+      for (const SetSpeed& set : *speeds) live.speeds[own.index_of(set.segment)] = map::Speed::closed();
+    }
+    for (SetSpeed& set : *speeds) set.yields_to_jams = false;
+    if (is_in_force) in_force.push_back(std::move(*speeds));
+  }
+  Result<RegionSpeeds> made = forecast(map, manifest, region, metric.slot->start_unix_ms, live, blobs);
+  if (!made) return made;
+  std::vector<uint8_t> evidence(in_force.empty() ? 0 : own.size());
+  for (const std::vector<SetSpeed>& speeds : in_force) apply_override(speeds, own, made->speeds, evidence, made->waits);
+  return made;
+}
+
+Result<Conditions> conditions_under(const MetricId& metric, Conditions live, const pb::Manifest& manifest,
+                                    const BlobSource& blobs) {
+  if (const Result<> known = check_metric(live.map, manifest, metric); !known) return error_of(known);
+  if (metric.has_live_costs()) return live;
+  const map::MapBarriers live_barriers = std::exchange(live.barriers, {});
+  const MetricRecipe recipe{live.map, manifest, live_barriers, blobs, metric};
+  live.waits.resize(live.speeds.size());
+  IdVector<RegionId, Result<std::shared_ptr<const map::Barriers>>> barriers(live.map.regions().size());
+  tbb::parallel_for(0U, live.map.regions().size(), [&](uint32_t region) {
+    barriers[RegionId{region}] = convert_region(recipe, RegionId{region}, live);
+  });
+  for (const RegionId region : live.map.regions()) {
+    if (!barriers[region]) return error_of(barriers[region]);
+    live.barriers.set(region, *barriers[region]);
+  }
+  return live;
+}
+
+std::vector<store::BlobHash> blobs_for_metrics(const pb::Manifest& manifest) {
+  std::vector<store::BlobHash> blobs;
+  if (level_of(manifest) < 1) return blobs;
+  for (int region = 0; region < manifest.seals_size(); ++region)
+    std::ranges::copy(forecast_blobs(manifest, RegionId(region)), std::back_inserter(blobs));
+  for (const pb::Override* entry : overrides_in_order(manifest.overrides())) blobs.push_back(entry->blob());
+  return blobs;
+}
+
+}  // namespace kestrel::snapshot
