@@ -108,6 +108,15 @@ net::Request copy_of(const net::Request& original) {
   return request;
 }
 
+net::Response as_own_answer(net::Response&& reply) {
+  net::Response answer{.body = std::move(reply.body)};
+  for (const std::string_view name : {client::kSnapshotHeader, client::kNoLeaseHeader}) {
+    if (const auto value = reply.headers.find(name)) answer.headers.add(name, *value);
+  }
+  answer.headers.add("Content-Type", net::kProtoType);
+  return answer;
+}
+
 auto pass_back_to(const net::ExchangePtr& exchange) {
   return [exchange](Result<net::Response> response) {
     if (!response) return exchange->fail(response.error());
@@ -149,7 +158,7 @@ const Front::Served& Front::served_now(PerLoop& own) const {
 }
 
 template <typename In, typename Out>
-void Front::answer(const net::Method<In, Out>& method, const net::Exchange& exchange, In& request,
+void Front::answer(const net::Method<In, Out>& method, net::Exchange& exchange, In& request,
                    std::type_identity_t<query::Done<Out>> done) {
   if (const Result<> checked = query::check_request(request); !checked) return done(error_of(checked));
   const bool bulk = client::is_bulk(request);
@@ -166,8 +175,8 @@ void Front::answer(const net::Method<In, Out>& method, const net::Exchange& exch
 }
 
 template <typename In, typename Out>
-void Front::answer_or_wait(const net::Method<In, Out>& method, const net::Exchange& exchange, In& request,
-                           query::Terms terms, query::Done<Out> done) {
+void Front::answer_or_wait(const net::Method<In, Out>& method, net::Exchange& exchange, In& request, query::Terms terms,
+                           query::Done<Out> done) {
   PerLoop& own = per_loop_.at(&exchange.loop());
   const Instant now = own.scope.now();
   const snapshot::Timetable::Slot& slot = own.lease->timetable().at(now);
@@ -201,7 +210,7 @@ void Front::answer_or_wait(const net::Method<In, Out>& method, const net::Exchan
 }
 
 template <typename In, typename Out>
-void Front::pass_on_briefly(const net::Method<In, Out>& method, const net::Exchange& exchange, const In& request,
+void Front::pass_on_briefly(const net::Method<In, Out>& method, net::Exchange& exchange, const In& request,
                             query::Terms terms, query::Done<Out> done) {
   if (client::is_bulk(request)) return done(unsure());
   terms.deadline = std::min(terms.deadline, exchange.loop().now() + kLapsedPatience);
@@ -214,17 +223,54 @@ void Front::pass_on_briefly(const net::Method<In, Out>& method, const net::Excha
 
 // The request keeps the caller's own floor. A higher one would let a node with no lease answer it.
 template <typename In, typename Out>
-void Front::pass_on(const net::Method<In, Out>& method, const net::Exchange& exchange, const In& request,
+void Front::pass_on(const net::Method<In, Out>& method, net::Exchange& exchange, const In& request,
                     const query::Terms& terms, query::Done<Out> done) {
-  const bool bulk = client::is_bulk(request);
-  if (bulk && queries_ != nullptr) return queries_->pass_on(exchange, method, request, terms, std::move(done));
-  client::Effort effort = bulk ? client::Effort::bulk(terms.deadline) : client::Effort::quick(terms.deadline);
-  if (queries_ == nullptr) effort.is_lasting = is_for_lack_of_lease;
-  per_loop_.at(&exchange.loop()).balancer.call(terms.home.replicas(), method, request, effort, std::move(done));
+  if (queries_ == nullptr) return send_on(method, exchange, request, terms, std::move(done));
+  const client::Urgency urgency = client::urgency_of(request);
+  if (urgency == client::Urgency::kBulk) return queries_->pass_on(exchange, method, request, terms, std::move(done));
+  queries_->run_in_turn(
+      exchange, urgency, terms.deadline,
+      [this, &method, &exchange, &request, terms, done = std::move(done)](const Result<>& turn) mutable {
+        turn ? send_on(method, exchange, request, terms, std::move(done)) : done(error_of(turn));
+      });
 }
 
-#define KESTREL_ANSWER(Name)                                                                        \
-  template void Front::answer(decltype(client::k##Name)&, const net::Exchange&, v1::Name##Request&, \
+// Trips and routes go as the library sends them: those of one turn in a Batch, and held back from nodes that are
+// overloaded. A matching call goes alone, as it would else wait for the turn's slice of trips.
+template <typename In, typename Out>
+void Front::send_on(const net::Method<In, Out>& method, net::Exchange& exchange, const In& request,
+                    const query::Terms& terms, query::Done<Out> done) {
+  PerLoop& own = per_loop_.at(&exchange.loop());
+  const client::Urgency urgency = client::urgency_of(request);
+  client::Destination replicas = terms.home.replicas();
+  client::Effort effort =
+      urgency == client::Urgency::kBulk ? client::Effort::bulk(terms.deadline) : client::Effort::quick(terms.deadline);
+  if (queries_ == nullptr) effort.is_lasting = is_for_lack_of_lease;
+  if constexpr (std::is_same_v<In, v1::MatrixRequest> || std::is_same_v<In, v1::RouteRequest>) {
+    const Served& served = served_now(own);
+    if (queries_ != nullptr && urgency == client::Urgency::kOrdinary && served.map) {
+      effort.yields = true;
+      effort.work = client::work_of(request);
+      effort.floor = request.min_snapshot();
+      replicas.also = client::far_region(served.map->region_grid(), request);
+    }
+  }
+  const net::Request& original = exchange.request();
+  const bool passes_as_it_is = !std::is_same_v<In, v1::BatchRequest> && original.target == method.path &&
+                               original.has_type(net::kProtoType) && floor_of(exchange) == 0;
+  if (!passes_as_it_is) return own.balancer.call(replicas, method, request, effort, std::move(done));
+  net::Request same{.target = original.target, .body = original.body};
+  same.headers.add("Content-Type", net::kProtoType);
+  own.balancer.send(replicas, std::move(same), effort,
+                    [&exchange, done = std::move(done)](Result<net::Response> reply) mutable {
+                      if (!reply || reply->headers.find("Content-Type") != net::kProtoType)
+                        return done(net::decode_response<Out>(reply));
+                      exchange.respond(as_own_answer(std::move(*reply)));
+                    });
+}
+
+#define KESTREL_ANSWER(Name)                                                                  \
+  template void Front::answer(decltype(client::k##Name)&, net::Exchange&, v1::Name##Request&, \
                               query::Done<v1::Name##Response>);
 KESTREL_FOR_EACH_QUERY(KESTREL_ANSWER)
 KESTREL_ANSWER(Batch)
@@ -236,11 +282,11 @@ void Front::decode(const net::ExchangePtr& exchange, google::protobuf::Message& 
   }
   floor_of(*exchange);  // Only now can its failure become the call's.
   const net::Scope& scope = per_loop_.at(&exchange->loop()).scope;
-  queries_->run_aside(*exchange,
-                      [&scope, exchange, &request, then = std::move(then)](const Result<>& admitted) mutable {
-                        const Result<> decoded = admitted.and_then([&] { return exchange->decode(request); });
-                        decoded ? scope.post(std::move(then)) : exchange->fail(decoded.error());
-                      });
+  queries_->run_in_turn(*exchange, client::Urgency::kBulk, exchange->deadline(),
+                        [&scope, exchange, &request, then = std::move(then)](const Result<>& admitted) mutable {
+                          const Result<> decoded = admitted.and_then([&] { return exchange->decode(request); });
+                          decoded ? scope.post(std::move(then)) : exchange->fail(decoded.error());
+                        });
 }
 
 void Front::count(const net::Exchange& exchange, const v1::BatchRequest& batch,

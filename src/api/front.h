@@ -24,9 +24,10 @@ class Front {
 
   // Checks the request, and answers it under the snapshot in service. If this node cannot be sure which that is, it
   // answers only a call with a floor, from no older snapshot, unless it is set to answer without a lease. The exchange
-  // and the request must live as long as `done` does, which may be called on another thread.
+  // and the request must live as long as `done` does, which may be called on another thread. If the exchange is the
+  // method's own, in protobuf, another node's answer may go straight to it, and `done` is then dropped.
   template <typename In, typename Out>
-  void answer(const net::Method<In, Out>& method, const net::Exchange& exchange, In& request,
+  void answer(const net::Method<In, Out>& method, net::Exchange& exchange, In& request,
               std::type_identity_t<query::Done<Out>> done);
 
   // Decodes the exchange's request, and if that works calls `then` on its loop. A query node decodes a large body on a
@@ -73,13 +74,16 @@ class Front {
   };
 
   template <typename In, typename Out>
-  void answer_or_wait(const net::Method<In, Out>& method, const net::Exchange& exchange, In& request,
-                      query::Terms terms, query::Done<Out> done);
+  void answer_or_wait(const net::Method<In, Out>& method, net::Exchange& exchange, In& request, query::Terms terms,
+                      query::Done<Out> done);
   template <typename In, typename Out>
-  void pass_on(const net::Method<In, Out>& method, const net::Exchange& exchange, const In& request,
+  void pass_on(const net::Method<In, Out>& method, net::Exchange& exchange, const In& request,
                const query::Terms& terms, query::Done<Out> done);
   template <typename In, typename Out>
-  void pass_on_briefly(const net::Method<In, Out>& method, const net::Exchange& exchange, const In& request,
+  void send_on(const net::Method<In, Out>& method, net::Exchange& exchange, const In& request,
+               const query::Terms& terms, query::Done<Out> done);
+  template <typename In, typename Out>
+  void pass_on_briefly(const net::Method<In, Out>& method, net::Exchange& exchange, const In& request,
                        query::Terms terms, query::Done<Out> done);
   template <typename In, typename Out>
   void send_change(const net::Method<In, Out>& method, const net::Call<In, Out>& call);

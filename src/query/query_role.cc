@@ -97,11 +97,6 @@ void QueryRole::schedule(const net::Exchange& exchange, Urgency urgency, const T
                  });
 }
 
-void QueryRole::run_aside(const net::Exchange& exchange, Callback<void(Result<>)> work) {
-  schedule(exchange, Urgency::kBulk, {.deadline = exchange.deadline()},
-           [work = std::move(work)](const Result<Engine*>& engine) { work(engine.map([](const Engine*) {})); });
-}
-
 void QueryRole::run_in_bulk(const Terms& terms, Work work) {
   Worker& bulk =
       **std::ranges::min_element(bulk_workers_, {}, [](const auto& worker) { return worker->queued.load(); });

@@ -73,8 +73,13 @@ class QueryRole {
              });
   }
 
-  // Runs `work` on a thread for large calls, or has it refused. Otherwise like `answer`.
-  void run_aside(const net::Exchange& exchange, Callback<void(Result<>)> work);
+  // Runs `work` when and where a call of this urgency would run, or has it refused. Otherwise like `answer`.
+  template <std::invocable<Result<>> F>
+  void run_in_turn(const net::Exchange& exchange, Urgency urgency, Instant deadline, F work) {
+    schedule(
+        exchange, urgency, {.deadline = deadline},
+        [work = std::move(work)](const Result<Engine*>& engine) mutable { work(engine.map([](const Engine*) {})); });
+  }
 
  private:
   struct Worker;
