@@ -117,6 +117,12 @@ net::Response as_own_answer(net::Response&& reply) {
   return answer;
 }
 
+net::Task<> tell_of_roads(const net::Scope& scope, Instant deadline, std::function<bool()> ask,
+                          Callback<void(Result<>)> then) {
+  const Result<> arrived = co_await query::RoadsNeeded::wait(scope, deadline, ask);
+  then(arrived);
+}
+
 auto pass_back_to(const net::ExchangePtr& exchange) {
   return [exchange](Result<net::Response> response) {
     if (!response) return exchange->fail(response.error());
@@ -274,6 +280,12 @@ void Front::send_on(const net::Method<In, Out>& method, net::Exchange& exchange,
                               query::Done<v1::Name##Response>);
 KESTREL_FOR_EACH_QUERY(KESTREL_ANSWER)
 KESTREL_ANSWER(Batch)
+
+void Front::wait_for_roads(const net::Exchange& exchange, std::function<bool()> ask, Callback<void(Result<>)> then) {
+  net::Scope& scope = per_loop_.at(&exchange.loop()).scope;
+  const Instant deadline = std::min(exchange.deadline(), BootClock::now() + kQuickPatience);
+  scope.spawn(tell_of_roads(scope, deadline, std::move(ask), std::move(then)));
+}
 
 void Front::decode(const net::ExchangePtr& exchange, google::protobuf::Message& request, Callback<void()> then) {
   if (queries_ == nullptr || exchange->request().body.size() <= kMostBytesDecodedAtOnce) {

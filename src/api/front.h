@@ -7,6 +7,7 @@
 #include "cluster/directory.h"
 #include "net/call_counts.h"
 #include "query/query_role.h"
+#include "query/roads_needed.h"
 
 namespace kestrel::api {
 
@@ -29,6 +30,20 @@ class Front {
   template <typename In, typename Out>
   void answer(const net::Method<In, Out>& method, net::Exchange& exchange, In& request,
               std::type_identity_t<query::Done<Out>> done);
+
+  // For an API that reads the map to write out an answer, which may be another node's. Hands that to `then` once this
+  // node has its roads, or else an error. It must keep the arguments alive. Any thread may call this.
+  template <typename Out, std::invocable<Result<Out>> F>
+  void with_roads(const net::Exchange& exchange, const map::Map& map, const auto& request, const Result<Out>& answer,
+                  F then) {
+    using query::RoadsNeeded;
+    if (RoadsNeeded::ask(map, request) && RoadsNeeded::ask(map, *answer)) return then(answer);
+    const auto ask = [map, &request, answer] {
+      return RoadsNeeded::ask(map, request) && RoadsNeeded::ask(map, *answer);
+    };
+    wait_for_roads(exchange, ask,
+                   [answer, then](const Result<>& got) { got ? then(answer) : then(Result<Out>{error_of(got)}); });
+  }
 
   // Decodes the exchange's request, and if that works calls `then` on its loop. A query node decodes a large body on a
   // thread for large calls.
@@ -87,6 +102,7 @@ class Front {
                        query::Terms terms, query::Done<Out> done);
   template <typename In, typename Out>
   void send_change(const net::Method<In, Out>& method, const net::Call<In, Out>& call);
+  void wait_for_roads(const net::Exchange& exchange, std::function<bool()> ask, Callback<void(Result<>)> then);
   std::string served_id(const cluster::ClusterView& view) const;
   // Takes no lock unless the view has changed since this loop last asked.
   const Served& served_now(PerLoop& own) const;

@@ -69,6 +69,10 @@ void add_identity(CLI::App& app, node::NodeOptions& node) {
   app.add_option("--max-segments", node.max_segments,
                  "Query: the most segments to hold; by default what fits in memory")
       ->default_val(usable_memory_bytes() / query::kBytesForEachSegment);
+  app.add_option("--whole-map-size", node.whole_map_bytes,
+                 "Query, traffic: of a larger map, keep only the parts in use")
+      ->transform(CLI::AsSizeValue{/*kb_is_1000=*/true})
+      ->default_str(fmt::format("{}MiB", node.whole_map_bytes >> 20));
   // Lets the live map order jams and bursts. Off, so that a real node has no path that passes orders on. Turn it on
   // for a demo with `simulate`. The gain is not measured. See journal/live-map.md.
   app.add_option_function<std::string>(

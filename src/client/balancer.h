@@ -27,6 +27,8 @@ class Balancer {
          });
   }
 
+  const net::Scope& scope() const { return scope_; }
+
   // Ends every call with `canceled`, and likewise any that is sent later.
   void close();
 

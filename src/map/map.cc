@@ -28,6 +28,17 @@ Tiles tiles_between(const Tiles& whole, const ProfileEnds& start, const ProfileE
           whole.words.first(end.words).subspan(start.words)};
 }
 
+std::vector<Crossing> crossings_of(const Map& map) {
+  std::vector<Crossing> crossings;
+  for (const RegionId region : map.regions()) {
+    for (const SegmentId id : map.exits(region)) {
+      const Segment& segment = map.segment(id);
+      crossings.push_back({id, segment.tail, segment.head, map.junction(segment.head)});
+    }
+  }
+  return crossings;
+}
+
 }  // namespace
 
 // Keeps a file mapped, and known to checks that fail.
@@ -43,6 +54,8 @@ class Map::OpenFile {
     const std::scoped_lock lock{all().mutex};
     all().files.erase(this);
   }
+
+  std::string_view bytes() const { return read_.bytes; }
 
   [[noreturn]] void exit_as_overwritten() const {
     fmt::print(stderr,
@@ -76,6 +89,14 @@ class Map::OpenFile {
 
 Map Map::open(const std::filesystem::path& file) {
   const MapFile read = read_map_file(file);
+  const auto findings = std::make_shared<Findings>();
+  Map map = open(read, file, findings, nullptr);
+  *findings = {inbound_segments(map), crossings_of(map)};
+  return map;
+}
+
+Map Map::open(const MapFile& read, const std::filesystem::path& file, std::shared_ptr<const Findings> findings,
+              Pager* pager) {
   Map map;
   map.file_ = std::make_shared<const OpenFile>(read, file);
   map.checksum_in_file_ = read.checksum_in_file;
@@ -83,7 +104,8 @@ Map Map::open(const std::filesystem::path& file) {
   map.id_ = map_id_of(read.checksum);
   map.arrays_ = read.arrays;
   map.version_ = read.version;
-  map.inbound_ = std::make_shared<const std::vector<SegmentId>>(inbound_segments(map));
+  map.findings_ = std::move(findings);
+  map.pager_ = pager;
   return map.make_views();
 }
 
@@ -133,6 +155,8 @@ Profile Map::profile_of(SegmentId id) const {
   return *std::find_if(kProfiles.begin(), kProfiles.end() - 1,
                        [&](Profile one) { return segments_of(one).contains(id); });
 }
+
+std::string_view Map::file_bytes() const { return file_->bytes(); }
 
 void Map::exit_as_overwritten() const { file_->exit_as_overwritten(); }
 

@@ -55,6 +55,17 @@ struct ProfileEnds {
   uint64_t words = 0;
 };
 
+// An entry or exit of a region.
+struct Crossing {
+  SegmentId segment;
+  JunctionId tail;
+  JunctionId head;
+  Coordinate head_place;
+};
+
+struct MapFile;
+class Pager;
+
 // A file has been read, and is no whole map of this format.
 class UnsoundFile : public Failure {
  public:
@@ -95,6 +106,19 @@ class Map {
 
   // Checks the version and every checksum. Throws UnsoundFile, or another Failure if the file cannot be read.
   static Map open(const std::filesystem::path& file);
+
+  // What is found by reading all over the file. Both are ascending.
+  struct Findings {
+    std::vector<SegmentId> inbound;
+    std::vector<Crossing> crossings;
+  };
+  // For a file that is there only in part, whose storage keeps `pager`.
+  static Map open(const MapFile& read, const std::filesystem::path& file, std::shared_ptr<const Findings> findings,
+                  Pager* pager);
+  // Null unless it was opened so. Any read may then wait for a fetch: see paging/pager.h.
+  Pager* pager() const { return pager_; }
+  const Findings& findings() const { return *findings_; }
+  std::string_view file_bytes() const;
 
   // Ends the process if another map has been copied over the file, whose bytes would be misread as this one's. It costs
   // one load. Call it before work whose result leaves the node. A KESTREL_CHECK that fails calls it for all open maps.
@@ -140,7 +164,7 @@ class Map {
     return id;
   }
   // Whether an original with Segment::kIsland leads off its island, as a road that comes in over the map's edge does.
-  bool is_inbound(SegmentId id) const { return std::ranges::binary_search(*inbound_, id); }
+  bool is_inbound(SegmentId id) const { return std::ranges::binary_search(findings_->inbound, id); }
   Weight weight(SegmentId id, Speed now) const { return weight_of(segment(id).length_cm, segment(id).free_flow, now); }
 
   IdRange<RoadId> roads() const { return {RoadId{0}, RoadId{arrays_.roads.size() - 1}}; }
@@ -169,6 +193,10 @@ class Map {
   }
   std::span<const SegmentId> exits(RegionId id) const {
     return arrays_.borders.subspan(region(id).first_exit, region(id).end_exit - region(id).first_exit);
+  }
+  // For one of those. Unlike segment(), it needs no part of any region.
+  const Crossing& crossing(SegmentId id) const {
+    return *std::ranges::lower_bound(findings_->crossings, id, {}, &Crossing::segment);
   }
 
   // Which regions lie at or near a coordinate.
@@ -219,7 +247,8 @@ class Map {
   Profile profile_ = Profile::kCar;
   IdRange<RegionId> own_regions_;
   IdRange<SegmentId> own_segments_;
-  std::shared_ptr<const std::vector<SegmentId>> inbound_;
+  std::shared_ptr<const Findings> findings_;
+  Pager* pager_ = nullptr;
   uint32_t version_ = 0;
 };
 

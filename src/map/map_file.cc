@@ -226,21 +226,43 @@ std::string read_map_id(const std::filesystem::path& file) {
 MapFile read_map_file(const std::filesystem::path& file) {
   const MappedBytes mapped = map_into_memory(file);
   const Header header = checked_header(mapped.bytes, file.string());
-  MapFile read{.storage = mapped.storage,
-               .version = header.version,
-               .checksum = header.checksum,
-               .checksum_in_file = reinterpret_cast<const uint64_t*>(mapped.bytes.data() + header.checksum_offset())};
   uint64_t end = header.size();
-  const size_t known = for_each_section(read.arrays, [&]<typename Array>(size_t index, const char* name, Array& array) {
+  const Map::Arrays names;
+  for_each_section(names, [&](size_t index, const char* name, const auto&) {
     if (index >= header.section_count()) return;
     const Section& section = header.sections[index];
     if (!is_sound(mapped.bytes, end, section)) {
       refuse("the map {} is damaged: its section \"{}\" has the wrong checksum; copy or build it again", file.string(),
              name);
     }
-    using Item = typename Array::element_type;
-    array = std::span{reinterpret_cast<Item*>(mapped.bytes.data() + section.offset), section.size / sizeof(Item)};
     end = section.offset + section.size;
+  });
+  return view_map_file(mapped.storage, mapped.bytes, file);
+}
+
+std::vector<Records> sections_in(std::string_view bytes) {
+  std::vector<Records> sections;
+  const Map::Arrays arrays = view_map_file(nullptr, bytes, {}).arrays;
+  for_each_section(arrays, [&]<typename Array>(size_t, const char*, const Array& array) {
+    const std::string_view section = bytes_of(array);
+    const bool is_in_file = std::less{}(bytes.data(), section.data()) && std::less{}(section.data(), bytes.end());
+    if (is_in_file && !section.empty()) sections.push_back({section, sizeof(typename Array::element_type)});
+  });
+  return sections;
+}
+
+MapFile view_map_file(std::shared_ptr<const void> storage, std::string_view bytes, const std::filesystem::path& file) {
+  const Header header = checked_header(bytes, file.string());
+  MapFile read{.storage = std::move(storage),
+               .bytes = bytes,
+               .version = header.version,
+               .checksum = header.checksum,
+               .checksum_in_file = reinterpret_cast<const uint64_t*>(bytes.data() + header.checksum_offset())};
+  const size_t known = for_each_section(read.arrays, [&]<typename Array>(size_t index, const char*, Array& array) {
+    if (index >= header.section_count()) return;
+    const Section& section = header.sections[index];
+    using Item = typename Array::element_type;
+    array = std::span{reinterpret_cast<Item*>(bytes.data() + section.offset), section.size / sizeof(Item)};
   });
   if (header.section_count() > known) {
     refuse(

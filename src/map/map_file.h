@@ -19,6 +19,7 @@ void write_map_file(const Map::Arrays& arrays, const std::filesystem::path& file
 struct MapFile {
   // Keeps the arrays mapped.
   std::shared_ptr<const void> storage;
+  std::string_view bytes;
   Map::Arrays arrays;
   uint32_t version = 0;
   uint64_t checksum = 0;
@@ -28,6 +29,17 @@ struct MapFile {
 
 // Maps a file into memory and checks its version and checksums. Throws as Map::open does.
 MapFile read_map_file(const std::filesystem::path& file);
+// For bytes that are checked in another way. Reads and checks only the header.
+MapFile view_map_file(std::shared_ptr<const void> storage, std::string_view bytes, const std::filesystem::path& file);
+
+struct Records {
+  size_t size() const { return bytes.size() / bytes_each; }
+
+  std::span<const char> bytes;
+  size_t bytes_each = 0;
+};
+// Of a file that has been read.
+std::vector<Records> sections_in(std::string_view bytes);
 
 std::string map_id_of(uint64_t checksum);
 // Checks only the header. Throws likewise.

@@ -20,23 +20,29 @@ constexpr uint64_t kSpareBytes = uint64_t{1} << 30;
 }  // namespace
 
 ChunkReader::ChunkReader(const std::filesystem::path& file)
-    : file_(file, std::ios::binary), file_bytes_(std::filesystem::file_size(file)) {}
+    : file_(std::fopen(file.c_str(), "re"), std::fclose), file_bytes_(std::filesystem::file_size(file)) {}
 
 uint64_t ChunkReader::chunk_count() const { return (file_bytes_ + kChunkBytes - 1) / kChunkBytes; }
 
-Result<pb::MapChunk> ChunkReader::read(uint64_t index) {
+Result<pb::MapChunk> ChunkReader::read(uint64_t index) const {
   if (index >= chunk_count()) return error(Code::kOutOfRange, "the map has no chunk {}", index);
   const uint64_t start = index * kChunkBytes;
-  pb::MapChunk chunk;
-  std::string& content = *chunk.mutable_content();
-  content.resize(std::min(kChunkBytes, file_bytes_ - start));
-  file_.clear();
-  if (!file_.seekg(static_cast<std::streamoff>(start)).read(content.data(), std::ssize(content))) {
+  return read({start, std::min(kChunkBytes, file_bytes_ - start)}).map([this](std::string content) {
+    pb::MapChunk chunk;
+    chunk.set_file_bytes(file_bytes_);
+    chunk.set_hash(hash64(content));
+    chunk.set_content(std::move(content));
+    return chunk;
+  });
+}
+
+Result<std::string> ChunkReader::read(map::Extent extent) const {
+  std::string content(extent.size, '\0');
+  if (!file_ || pread(fileno(file_.get()), content.data(), content.size(), static_cast<off_t>(extent.offset)) !=
+                    std::ssize(content)) {
     return error(Code::kUnavailable, "the map file cannot be read");
   }
-  chunk.set_file_bytes(file_bytes_);
-  chunk.set_hash(hash64(content));
-  return chunk;
+  return content;
 }
 
 ChunkWriter::ChunkWriter(const std::filesystem::path& file, std::string map_id, uint64_t file_bytes,

@@ -2,32 +2,37 @@
 #pragma once
 
 #include <filesystem>
-#include <fstream>
 
 #include "base/draft_file.h"
-#include "map/map.h"
+#include "map/paging/index.h"
+#include "map/paging/page_store.h"
 #include "net/method.h"
 #include "node/map_copies.pb.h"
 
 namespace kestrel::node {
 
-// Every node serves both. The first fails with `not_found` on a node that lacks the map, and with `resource_exhausted`
-// on one that is giving it to others.
+// Every node serves these. The first three fail with `not_found` on a node that lacks what is asked for, and may with
+// `resource_exhausted` on one that is giving a map to others.
+constexpr net::Method<pb::MapIndexRequest, pb::MapIndex> kMapIndex{"/kestrel.node.pb.Maps/Index", net::Access::kAdmin,
+                                                                   net::Lane::kBulk};
+constexpr net::Method<pb::MapPagesRequest, pb::MapPages> kMapPages{"/kestrel.node.pb.Maps/Pages", net::Access::kAdmin,
+                                                                   net::Lane::kBulk};
 constexpr net::Method<pb::MapChunkRequest, pb::MapChunk> kMapChunk{"/kestrel.node.pb.Maps/Chunk", net::Access::kAdmin,
                                                                    net::Lane::kBulk};
 constexpr net::Method<pb::UploadMapRequest, pb::UploadMapResponse> kUploadMap{"/kestrel.node.pb.Maps/Upload",
                                                                               net::Access::kAdmin, net::Lane::kBulk};
 
-// Keeps the file open, so replacing or removing it on disk changes nothing. For one thread.
+// Keeps the file open, so replacing or removing it on disk changes nothing. Safe to share between threads.
 class ChunkReader {
  public:
   explicit ChunkReader(const std::filesystem::path& file);
 
   uint64_t chunk_count() const;
-  Result<pb::MapChunk> read(uint64_t index);
+  Result<pb::MapChunk> read(uint64_t index) const;
+  Result<std::string> read(map::Extent extent) const;
 
  private:
-  std::ifstream file_;
+  std::unique_ptr<FILE, int (*)(FILE*)> file_;
   uint64_t file_bytes_;
 };
 

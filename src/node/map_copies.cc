@@ -18,16 +18,6 @@ constexpr Duration kTimeToMakeRoom = 45s;
 constexpr Duration kPause = 250ms;
 constexpr size_t kSourcesInRound = 8;
 
-Result<cluster::ClusterView> view_from(const net::LoopThread& caller, const std::vector<std::string>& urls) {
-  Result<cluster::ClusterView> view = error(Code::kInvalidArgument, "no node is given");
-  for (auto url = urls.begin(); url != urls.end() && !view; ++url) {
-    view = caller.call(*url, cluster::kGetView, {}, 5s).and_then([](const cluster::pb::View& wire) {
-      return cluster::ClusterView::from(wire, {});
-    });
-  }
-  return view;
-}
-
 // A node that lacks the room asks the ingest nodes on its machine to give up old snapshots, which takes a moment.
 Result<pb::UploadMapResponse> upload_chunk(const net::LoopThread& caller, const std::string& url,
                                            const pb::UploadMapRequest& request, Duration timeout) {
@@ -48,7 +38,7 @@ class Downloader {
   map::Map run() {
     while (true) {
       const Result<> whole = try_sources();
-      if (whole) return writer_->finish();
+      if (whole) return instead_ ? *instead_ : writer_->finish();
       if (whole.error().code == Code::kNotFound) fail(Code::kNotFound, "no node has map {}", download_.map_id);
       if (BootClock::now() - last_answer_ > kPatience) throw Failure{whole.error()};
       std::this_thread::sleep_for(kPause);
@@ -60,7 +50,7 @@ class Downloader {
   Result<> try_sources() {
     std::vector<std::string> urls = download_.sources();
     std::ranges::shuffle(urls, random_);
-    urls.resize(std::min(urls.size(), kSourcesInRound));
+    size_t tries = 0;
     Error failure{Code::kNotFound};
     for (const std::string& url : urls) {
       const Result<> whole = read_from(url);
@@ -68,12 +58,21 @@ class Downloader {
       const Code code = whole.error().code;
       if (code == Code::kUnauthenticated || code == Code::kPermissionDenied) throw Failure{whole.error()};
       if (code == Code::kResourceExhausted) last_answer_ = BootClock::now();
-      if (code != Code::kNotFound) failure = whole.error();
+      if (code == Code::kNotFound) continue;
+      failure = whole.error();
+      if (++tries == kSourcesInRound) break;
     }
     return tl::unexpected{failure};
   }
 
   Result<> read_from(const std::string& url) {
+    if (download_.instead && !writer_) {
+      if (!download_.go_on(0)) fail(Code::kCanceled, "the download was given up");
+      Result<map::pb::Index> index = index_from(caller_, url, download_.map_id, kChunkTimeout);
+      if (!index && is_transient(index.error().code)) return error_of(index);
+      if (index) instead_ = download_.instead(std::move(*index));
+      if (instead_) return {};
+    }
     while (!writer_ || !writer_->is_whole()) {
       if (!download_.go_on(writer_ ? writer_->share_done() : 0)) fail(Code::kCanceled, "the download was given up");
       request_.set_index(writer_ ? writer_->next_index() : 0);
@@ -91,10 +90,30 @@ class Downloader {
   std::mt19937_64 random_{std::random_device{}()};
   pb::MapChunkRequest request_;
   std::optional<ChunkWriter> writer_;
+  std::optional<map::Map> instead_;
   Instant last_answer_ = BootClock::now();
 };
 
 }  // namespace
+
+Result<cluster::ClusterView> view_from(const net::LoopThread& caller, const std::vector<std::string>& urls) {
+  Result<cluster::ClusterView> view = error(Code::kInvalidArgument, "no node is given");
+  for (auto url = urls.begin(); url != urls.end() && !view; ++url) {
+    view = caller.call(*url, cluster::kGetView, {}, 5s).and_then([](const cluster::pb::View& wire) {
+      return cluster::ClusterView::from(wire, {});
+    });
+  }
+  return view;
+}
+
+Result<map::pb::Index> index_from(const net::LoopThread& caller, const std::string& url, const std::string& map_id,
+                                  Duration timeout) {
+  pb::MapIndexRequest request;
+  request.set_map(map_id);
+  return caller.call(url, kMapIndex, request, timeout).and_then([&](const pb::MapIndex& reply) {
+    return map::index_from_bytes(reply.index(), map_id);
+  });
+}
 
 map::Map download_map(const net::LoopThread& caller, const Download& download) {
   return Downloader{caller, download}.run();
@@ -109,8 +128,8 @@ std::vector<std::string> holders_of(const cluster::ClusterView& view, const std:
   return urls.empty() ? std::move(fallback) : std::move(urls);
 }
 
-void fetch_map(const std::filesystem::path& file, const std::string& map_id, const std::vector<std::string>& urls,
-               const net::Credentials& credentials) {
+map::Map fetch_map(const std::filesystem::path& file, const std::string& map_id, const std::vector<std::string>& urls,
+                   const net::Credentials& credentials) {
   const net::LoopThread caller{"map-fetch", credentials};
   const Result<cluster::ClusterView> first = view_from(caller, urls);
   if (map_id.empty() && !first) {
@@ -130,7 +149,7 @@ void fetch_map(const std::filesystem::path& file, const std::string& map_id, con
     all.insert(all.end(), urls.begin(), urls.end());
     return all;
   };
-  download_map(caller, {file, id, sources});
+  return download_map(caller, {file, id, sources});
 }
 
 void upload_map(const net::LoopThread& caller, const std::string& url, const std::filesystem::path& file,

@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "cluster/view.h"
-#include "map/map.h"
+#include "map/paging/index.h"
 #include "net/loop_thread.h"
 
 namespace kestrel::node {
@@ -19,10 +19,18 @@ struct Download {
   std::function<bool(double)> go_on = [](double) { return true; };
   // As for ChunkWriter.
   uint64_t reserve_bytes = 0;
+  // If it is set, it gets the index of a large map first. A map that it gives ends the download.
+  std::function<std::optional<map::Map>(map::pb::Index)> instead;
 };
 
 // The file appears only once it is whole and checked. Fails with `not_found` if no source has the map.
 map::Map download_map(const net::LoopThread& caller, const Download& download);
+
+// From the first of these nodes that answers. Does not throw.
+Result<cluster::ClusterView> view_from(const net::LoopThread& caller, const std::vector<std::string>& urls);
+// Likewise. Fails if the node does not take the map to be large, or is of 0.8.0.
+Result<map::pb::Index> index_from(const net::LoopThread& caller, const std::string& url, const std::string& map_id,
+                                  Duration timeout);
 
 // The live nodes that have a map, or if the view knows of none, `fallback`.
 std::vector<std::string> holders_of(const cluster::ClusterView& view, const std::string& map_id,
@@ -30,8 +38,8 @@ std::vector<std::string> holders_of(const cluster::ClusterView& view, const std:
 
 // Downloads a map from the cluster of the nodes at `urls`, which takes the admin's token. An empty id asks for the map
 // being served.
-void fetch_map(const std::filesystem::path& file, const std::string& map_id, const std::vector<std::string>& urls,
-               const net::Credentials& credentials);
+map::Map fetch_map(const std::filesystem::path& file, const std::string& map_id, const std::vector<std::string>& urls,
+                   const net::Credentials& credentials);
 
 // Gives a map to one node, which keeps it for some minutes unless it is staged meanwhile. The last chunk takes longest,
 // as the node then checks the whole file.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "map/map_file.h"
+#include "node/map_neighbours.h"
 
 namespace kestrel::node {
 namespace {
@@ -27,10 +28,18 @@ std::vector<fs::path> files_in(const fs::path& folder, std::string_view extensio
   return files;
 }
 
-std::vector<fs::path> maps_newest_first(const fs::path& folder) {
-  std::vector<fs::path> files = files_in(folder, ".map");
-  std::ranges::sort(files, std::greater{}, [](const fs::path& file) { return fs::last_write_time(file); });
-  return files;
+// The maps that the folder has anything of, each with when it arrived. The newest comes first.
+std::vector<std::pair<std::string, fs::file_time_type>> maps_in(const fs::path& folder) {
+  std::map<std::string, fs::file_time_type> arrivals;
+  for (const char* extension : {".map", ".index", ".parts"}) {
+    for (const fs::path& file : files_in(folder, extension)) {
+      std::error_code gone;
+      arrivals.try_emplace(file.stem(), fs::last_write_time(file, gone));
+    }
+  }
+  std::vector<std::pair<std::string, fs::file_time_type>> maps{arrivals.begin(), arrivals.end()};
+  std::ranges::sort(maps, std::greater{}, [](const auto& map) { return map.second; });
+  return maps;
 }
 
 // Any other failure, such as a lack of descriptors, says nothing of the file, which may be the cluster's last copy.
@@ -54,13 +63,66 @@ map::Map copy_map(const fs::path& from, const fs::path& to, uint64_t reserve_byt
   return writer.finish();
 }
 
+// Opens the whole file of a large map that this node or a neighbour has, or else has `get` put it there.
+map::Map share_or_get(
+    const fs::path& file, const std::function<map::Map()>& get,
+    const std::function<bool()>& go_on = [] { return true; }) {
+  if (fs::exists(file)) return get();
+  std::error_code ignored;
+  fs::create_directories(file.parent_path(), ignored);
+  std::optional<TurnAmongNeighbours> turn{std::in_place, file.parent_path(), go_on};
+  if (!share_with_neighbours(file)) return get();
+  turn.reset();
+  const std::optional<map::Map> shared = open_or_remove(file);
+  return shared ? *shared : get();
+}
+
+}  // namespace
+
+MapFolder::MapFolder(const fs::path& initial, fs::path folder, uint64_t reserve_bytes, const LargeMapOptions& large)
+    : folder_(std::move(folder)),
+      reserve_bytes_(reserve_bytes),
+      large_(folder_, large),
+      library_(open_first(initial, large)) {
+  const map::Map& first = library_.initial();
+  large_.note(first);
+  if (inode_of(file_of(first.id())) != 0) {
+    open_reader(first.id());
+  } else if (first.pager() == nullptr) {
+    readers_[first.id()] = std::make_shared<ChunkReader>(initial);
+  }
+}
+
+map::Map MapFolder::open_first(const fs::path& initial, const LargeMapOptions& cluster) {
+  for (const fs::path& draft : files_in(folder_, ".partial")) fs::remove(draft);
+  const bool is_given = fs::exists(initial);
+  try {
+    return open_given(initial);
+  } catch (const Failure& failure) {
+    for (const auto& [id, arrived] : maps_in(folder_)) {
+      const std::optional<map::Map> kept = open_kept(id);
+      if (!kept) continue;
+      if (is_given) spdlog::warn("starting from {} instead: {}", file_of(id).string(), failure.what());
+      return *kept;
+    }
+    if (is_given || cluster.ingest_urls.empty()) throw;
+  }
+  return fetch_first(initial, cluster);
+}
+
+map::Map MapFolder::open_given(const fs::path& initial) {
+  const std::string id = map::read_map_id(initial);
+  if (!large_.is_large(fs::file_size(initial))) return open_own_copy(initial, id);
+  if (large_.in_parts()) return large_.open_from(initial);
+  return share_or_get(file_of(id), [&] { return open_own_copy(initial, id); });
+}
+
 // A node whose disk is full must still start.
-map::Map open_own_copy(const fs::path& initial, const fs::path& folder, uint64_t reserve_bytes) {
-  for (const fs::path& draft : files_in(folder, ".partial")) fs::remove(draft);
-  const fs::path own = folder / (map::read_map_id(initial) + ".map");
+map::Map MapFolder::open_own_copy(const fs::path& initial, const std::string& map_id) {
+  const fs::path own = file_of(map_id);
   try {
     const std::optional<map::Map> kept = fs::exists(own) ? open_or_remove(own) : std::nullopt;
-    return kept ? *kept : copy_map(initial, own, reserve_bytes);
+    return kept ? *kept : copy_map(initial, own, reserve_bytes_);
   } catch (const std::runtime_error& problem) {
     map::Map map = map::Map::open(initial);
     spdlog::warn("keep {} unchanged, as this node has no copy of it: {}", initial.string(), problem.what());
@@ -68,31 +130,27 @@ map::Map open_own_copy(const fs::path& initial, const fs::path& folder, uint64_t
   }
 }
 
-map::Map open_first(const fs::path& initial, const fs::path& folder, uint64_t reserve_bytes) {
+map::Map MapFolder::fetch_first(const fs::path& initial, const LargeMapOptions& cluster) {
+  spdlog::info("there is no {}: fetching the cluster's map", initial.string());
+  std::optional<map::pb::Index> index = large_.sources().index({});
+  if (!index || !large_.is_large(index->file_bytes())) {
+    fetch_map(initial, {}, cluster.ingest_urls, cluster.credentials);
+    return open_given(initial);
+  }
+  if (large_.in_parts()) return large_.open(std::move(*index));
+  const fs::path own = place_for(index->map());
+  return share_or_get(own, [&] { return fetch_map(own, index->map(), cluster.ingest_urls, cluster.credentials); });
+}
+
+std::optional<map::Map> MapFolder::open_kept(const std::string& map_id) {
   try {
-    return open_own_copy(initial, folder, reserve_bytes);
+    if (std::optional<map::Map> in_parts = large_.reopen(map_id)) return in_parts;
   } catch (const Failure& failure) {
-    const std::optional<fs::path> kept = MapFolder::any_map_in(folder);
-    if (!kept) throw;
-    spdlog::warn("starting from {} instead: {}", kept->string(), failure.what());
-    return map::Map::open(*kept);
+    if (failure.code() != Code::kUnavailable) throw;
+    spdlog::warn("removing what is left of map {}: {}", map_id, failure.what());
+    large_.remove(map_id);
   }
-}
-
-}  // namespace
-
-MapFolder::MapFolder(const fs::path& initial, fs::path folder, uint64_t reserve_bytes)
-    : folder_(std::move(folder)), reserve_bytes_(reserve_bytes), library_(open_first(initial, folder_, reserve_bytes)) {
-  const std::string& id = library_.initial().id();
-  std::error_code unreadable;
-  readers_[id] = std::make_shared<ChunkReader>(fs::exists(file_of(id), unreadable) ? file_of(id) : initial);
-}
-
-std::optional<fs::path> MapFolder::any_map_in(const fs::path& folder) {
-  for (const fs::path& file : maps_newest_first(folder)) {
-    if (open_or_remove(file)) return file;
-  }
-  return std::nullopt;
+  return fs::exists(file_of(map_id)) ? open_or_remove(file_of(map_id)) : std::nullopt;
 }
 
 std::shared_ptr<ChunkReader> MapFolder::reader_of(const std::string& map_id) const {
@@ -107,13 +165,23 @@ fs::path MapFolder::place_for(const std::string& map_id) const {
 }
 
 void MapFolder::add(const map::Map& map) {
+  large_.note(map);
   open_reader(map.id());
   library_.add(map);
 }
 
+void MapFolder::fetch(const net::LoopThread& caller, Download download) {
+  download.instead = [&, whole = download](map::pb::Index index) -> std::optional<map::Map> {
+    if (!large_.is_large(index.file_bytes())) return std::nullopt;
+    if (large_.in_parts()) return large_.open(std::move(index));
+    return share_or_get(whole.file, [&] { return download_map(caller, whole); }, [&] { return whole.go_on(0); });
+  };
+  add(download_map(caller, download));
+}
+
 void MapFolder::open_reader(const std::string& map_id) {
   const std::lock_guard lock{mutex_};
-  readers_[map_id] = std::make_shared<ChunkReader>(file_of(map_id));
+  if (fs::exists(file_of(map_id))) readers_[map_id] = std::make_shared<ChunkReader>(file_of(map_id));
   last_named_.erase(map_id);  // One that arrives again gets as long to be staged as a new one.
 }
 
@@ -130,41 +198,42 @@ uint64_t MapFolder::room_wanted() const {
 
 bool MapFolder::reopen(const std::string& map_id) {
   if (library_.find(map_id)) return true;
-  if (!map::is_map_id(map_id) || !fs::exists(file_of(map_id))) return false;
-  const std::optional<map::Map> map = open_or_remove(file_of(map_id));
+  if (!map::is_map_id(map_id)) return false;
+  const std::optional<map::Map> map = open_kept(map_id);
   if (map) add(*map);
   return map.has_value();
 }
 
 void MapFolder::reopen_newest() {
-  std::vector<fs::path> files = maps_newest_first(folder_);
-  std::erase(files, file_of(library_.initial().id()));
-  if (!files.empty()) reopen(files.front().stem());
+  auto maps = maps_in(folder_);
+  std::erase_if(maps, [this](const auto& map) { return map.first == library_.initial().id(); });
+  if (!maps.empty()) reopen(maps.front().first);
 }
 
 void MapFolder::keep_only(const std::set<std::string>& map_ids,
                           const std::function<bool(const std::string&)>& has_snapshots) {
-  for (const fs::path& file : files_in(folder_, ".map")) {
-    const std::string id = file.stem();
+  for (const auto& [id, arrived] : maps_in(folder_)) {
+    const fs::path file = file_of(id);
     const bool keeps_file = has_snapshots(id) && room_wanted() == 0;
     if (keeps_file && !reader_of(id)) open_reader(id);
-    if (may_be_needed(id, map_ids.contains(id)) || id == library_.initial().id()) continue;
+    if (may_be_needed(id, map_ids.contains(id), arrived) || id == library_.initial().id()) continue;
     library_.remove(id);
     if (keeps_file) continue;
     spdlog::info("removing {}, which the cluster no longer needs", file.string());
     fs::remove(file);
+    large_.remove(id);
     const std::lock_guard lock{mutex_};
     last_named_.erase(id);
     readers_.erase(id);
   }
 }
 
-bool MapFolder::may_be_needed(const std::string& map_id, bool is_named) {
+bool MapFolder::may_be_needed(const std::string& map_id, bool is_named, fs::file_time_type arrived) {
   const Instant now = BootClock::now();
   const std::lock_guard lock{mutex_};
   if (is_named) last_named_[map_id] = now;
   if (last_named_.contains(map_id)) return now - last_named_[map_id] < kTimeToRestage;
-  return fs::file_time_type::clock::now() - fs::last_write_time(file_of(map_id)) < kTimeToStage;
+  return fs::file_time_type::clock::now() - arrived < kTimeToStage;
 }
 
 }  // namespace kestrel::node

@@ -46,6 +46,7 @@ void MapKeeper::add_to(cluster::pb::Report& report) const {
   const cluster::pb::Maps& maps = *report.mutable_maps() = known_maps();
   for (const std::string& id : folder_.library().ids()) report.add_maps_held(id);
   report.set_room_wanted(folder_.room_wanted());
+  const map::PagedFile::Status pages = status_of_maps(folder_.library());
   const std::lock_guard lock{mutex_};
   report.mutable_shapes()->Add(shapes_.begin(), shapes_.end());
   report.set_fetching(fetching_);
@@ -53,6 +54,11 @@ void MapKeeper::add_to(cluster::pb::Report& report) const {
     report.set_problem(failure_.empty() ? fmt::format("it is getting map {}", maps.committed()) : failure_);
   } else if (!failure_.empty()) {
     report.set_warning(failure_);
+  } else if (!pages.problem.empty()) {
+    report.set_warning(pages.problem);
+  } else if (pages.unstored_bytes > 0) {
+    report.set_warning(
+        fmt::format("its disk did not take {} MiB of the map, which it keeps in memory", pages.unstored_bytes >> 20));
   }
 }
 
@@ -103,6 +109,7 @@ void MapKeeper::run(const std::stop_token& stop) {
 Result<> MapKeeper::tend(const std::stop_token& stop) {
   const cluster::pb::Maps maps = known_maps();
   describe_shapes(maps);
+  folder_.large_maps().tend(folder_.library(), directory_.view(), directory_.self().name());
   if (maps.as_of() == 0) {
     // Most likely the one to serve. After a power cut it takes seconds to read, and so does the store to open.
     folder_.reopen_newest();
@@ -172,7 +179,7 @@ Result<> MapKeeper::fetch(const std::string& map_id, const std::stop_token& stop
     return !stop.stop_requested() && missing(maps) == missing_at_first;
   };
   try {
-    folder_.add(download_map(caller_, {folder_.place_for(map_id), map_id, sources, go_on, folder_.reserve_bytes()}));
+    folder_.fetch(caller_, {folder_.place_for(map_id), map_id, sources, go_on, folder_.reserve_bytes()});
     spdlog::info("map {} has been fetched", map_id);
   } catch (const NoRoom& want) {
     folder_.note_want(want);

@@ -20,12 +20,16 @@ class MapServer {
 
  private:
   Result<pb::MapChunk> give(const pb::MapChunkRequest& request);
+  Result<pb::MapIndex> give(const pb::MapIndexRequest& request);
+  Result<pb::MapPages> give(const pb::MapPagesRequest& request);
+  // A reader keeps its place for so long.
+  Result<> admit(uint64_t reader, Duration silence);
   Result<pb::UploadMapResponse> take(const pb::UploadMapRequest& request);
   void append_to_upload(const pb::UploadMapRequest& request);
   void forget_the_silent();
 
   MapFolder& folder_;
-  // When each download, and the one upload, last called.
+  // Until when each keeps its place.
   std::map<uint64_t, Instant> readers_;
   Instant uploader_heard_;
   std::optional<ChunkWriter> upload_;

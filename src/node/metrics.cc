@@ -65,6 +65,10 @@ void add_process(Page& page, const Vitals& vitals) {
   std::ifstream{"/proc/self/statm"} >> mapped_pages >> resident_pages;
   page.gauge("process_resident_memory_bytes", "Memory in use, with the map's pages")
       .add(resident_pages * getpagesize());
+  page.gauge("kestrel_map_bytes", "What the node has, and has checked, of its open maps")
+      .add(vitals.map_pages.present_bytes);
+  page.family(MetricType::Counter, "kestrel_map_waits_total", "Parts of a map that a thread stood still for")
+      .add(vitals.map_pages.faults);
 }
 
 prometheus::ClientMetric::Histogram histogram_of(const net::CallCounts& counts) {

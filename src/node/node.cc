@@ -6,7 +6,7 @@
 #include "api/connect_api.h"
 #include "api/osrm/services.h"
 #include "cluster/cpu_reporter.h"
-#include "node/map_copies.h"
+#include "map/paging/page_faults.h"
 #include "node/member_guard.h"
 #include "node/metrics.h"
 
@@ -46,16 +46,10 @@ std::shared_ptr<net::ClusterId> name_cluster_in(net::Credentials& credentials) {
   return cluster;
 }
 
-std::filesystem::path maps_folder(const NodeOptions& options) { return options.ingest.data / "maps"; }
-
-std::filesystem::path initial_map(const NodeOptions& options) {
-  if (std::filesystem::exists(options.map)) return options.map;
-  if (const auto kept = MapFolder::any_map_in(maps_folder(options))) return *kept;
-  spdlog::info("there is no {}: fetching the cluster's map", options.map.string());
+LargeMapOptions large_map_options(const NodeOptions& options) {
   net::Credentials as_a_tool = options.server.credentials;  // The node is in no cluster yet.
   as_a_tool.cluster = nullptr;
-  fetch_map(options.map, {}, normal_urls(options.ingest_urls), as_a_tool);
-  return options.map;
+  return {options.whole_map_bytes, options.role != cluster::pb::INGEST, normal_urls(options.ingest_urls), as_a_tool};
 }
 
 net::ServerOptions server_options(const NodeOptions& options) {
@@ -87,8 +81,9 @@ Node::Node(NodeOptions options)
       stop_delay_(options.stop_delay),
       degraded_after_(options.query.degraded_after),
       server_(server_options(options)),
-      map_folder_(initial_map(options), maps_folder(options),
-                  options.role == cluster::pb::INGEST ? options.ingest.budgets.reserve_bytes : 0),
+      map_folder_(options.map, options.ingest.data / "maps",
+                  options.role == cluster::pb::INGEST ? options.ingest.budgets.reserve_bytes : 0,
+                  large_map_options(options)),
       map_server_(map_folder_, router_),
       directory_thread_("directory", options.server.credentials),
       directory_(directory_thread_.loop(), router_,
@@ -123,6 +118,7 @@ Node::Node(NodeOptions options)
 }
 
 Node::~Node() {
+  map::PageFaults::exit_rather_than_wait();
   server_.stop();
   directory_thread_.stop();
 }
@@ -179,6 +175,7 @@ void Node::complete_report(cluster::pb::Report& report) {
 Vitals Node::vitals() const {
   Vitals vitals{
       .self = directory_.self(), .stopping = stopping_, .view = directory_.view(), .degraded_after = degraded_after_};
+  vitals.map_pages = status_of_maps(map_folder_.library());
   if (query_) vitals.snapshot = query_->newest_snapshot();
   if (ingest_) {
     vitals.snapshot = ingest_->newest_snapshot();

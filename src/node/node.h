@@ -27,8 +27,9 @@ struct NodeOptions {
   std::string machine;
   std::string zone;
   // The map of a new cluster. Any other says which map it has, and the node fetches that. If there is no such file,
-  // and no map in the data folder, the cluster's map is fetched to it.
+  // and no map in the data folder, the cluster's map is fetched: to it, unless that is large.
   std::filesystem::path map;
+  uint64_t whole_map_bytes = LargeMapOptions{}.whole_bytes;
   // The URL that others reach this node at. If empty, the one that it listens on.
   std::string advertise;
   std::vector<std::string> ingest_urls;

@@ -8,6 +8,7 @@
 
 #include "cluster/view.h"
 #include "ingest/intake/probe_counts.h"
+#include "map/paging/paged_file.h"
 #include "snapshot/snapshot.h"
 #include "store/replica.h"
 
@@ -21,6 +22,7 @@ struct Vitals {
   cluster::pb::Node self;
   // The newest snapshot's, or while the node lacks that, the one that it was started with.
   std::string map_id;
+  map::PagedFile::Status map_pages;
   bool arriving = false;
   bool stopping = false;
   // The last that went to the controller. Empty until one has.

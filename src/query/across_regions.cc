@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "query/roads_needed.h"
 
 namespace kestrel::query {
 namespace {
@@ -171,6 +172,13 @@ net::Task<Result<>> AcrossRegions::fill_gaps(overlay::Route& route, std::span<co
     if (!stretch) co_return error_of(stretch);
     stretches.push_back(from_wire(*stretch));
   }
+  const std::function<bool()> has_roads = [&] {
+    bool has_all = RoadsNeeded::ask(map(), route.segments);
+    for (const overlay::Stretch& stretch : stretches) has_all &= RoadsNeeded::ask(map(), stretch.segments);
+    return has_all;
+  };
+  const Result<> mapped = co_await RoadsNeeded::wait(replicas_.scope(), deadline_, has_roads);
+  if (!mapped) co_return mapped;
   overlay::splice(map(), route, stretches);
   co_return Result<>{};
 }

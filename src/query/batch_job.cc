@@ -4,6 +4,7 @@
 #include "client/methods.h"
 #include "query/limits.h"
 #include "query/matrix_job.h"
+#include "query/roads_needed.h"
 #include "query/route_job.h"
 #include "snapshot/format.h"
 
@@ -100,8 +101,14 @@ void BatchJob::accept(const Indexes& calls, Result<v1::BatchResponse> share) {
   }
 }
 
-void BatchJob::solve_here(std::span<const int> calls) {
-  while (!calls.empty()) {
+void BatchJob::solve_here(Indexes all) {
+  const auto has_roads = [this](const auto& request) { return RoadsNeeded::ask(staged_->costs.map(), request); };
+  std::erase_if(all, [&](int call) {
+    if (with_request(request_.calls(call), has_roads)) return false;
+    crossing_.push_back(call);
+    return true;
+  });
+  for (std::span<const int> calls = all; !calls.empty();) {
     size_t count = 0;
     for (int points = 0; count < calls.size() && points < kPointsTogether; ++count)
       points += points_in(request_.calls(calls[count]));
@@ -168,6 +175,8 @@ net::Task<> BatchJob::work_off_crossing_calls(Instant deadline, net::Future<std:
 
 template <typename Request>
 net::Task<> BatchJob::solve_across_regions(int call, const Request& request, Instant deadline) {
+  const Result<> has_roads = co_await RoadsNeeded::wait(tools_.scope, deadline, staged_->costs.map(), request);
+  if (!has_roads) co_return set_result(has_roads.error(), result(call));
   auto job = job_for(*staged_, request, placer_of(*staged_).snap_all(request));
   AcrossRegions regions{*staged_, tools_.search, tools_.replicas, deadline};
   const Result<> solved = co_await job.solve(regions);

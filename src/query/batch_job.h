@@ -47,7 +47,7 @@ class BatchJob {
   Indexes check_open_calls();
   void send_share(RegionId region, Indexes calls, Instant deadline);
   void accept(const Indexes& calls, Result<v1::BatchResponse> share);
-  void solve_here(std::span<const int> calls);
+  void solve_here(Indexes all);
   void solve_together(std::span<const int> calls);
   void expect_trips(std::span<const int> calls, std::span<const Snapped> snapped);
   net::Task<> work_off_crossing_calls(Instant deadline, net::Future<std::monostate> ended);

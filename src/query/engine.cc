@@ -4,6 +4,7 @@
 #include "query/match_job.h"
 #include "query/matrix_job.h"
 #include "query/navigate_job.h"
+#include "query/roads_needed.h"
 #include "query/route_job.h"
 #include "snapshot/format.h"
 
@@ -57,9 +58,17 @@ template <typename In, typename Out>
 void Engine::answer(const In& request, const Terms& terms, Done<Out> done) {
   const StagedPtr staged = shelf_.choose(terms.floor, terms.in_service);
   if (!staged) return done(tl::unexpected{no_snapshot(shelf_, terms.floor)});
+  if (!RoadsNeeded::ask(staged->costs.map(), request))
+    return scope_.spawn(answer_with_roads<In, Out>(request, staged->costs.map(), terms, std::move(done)));
   auto job = job_for(*staged, request);
   if (job.solve_here(staged->costs, search_)) return done(replier_.reply(job, *staged, request, scope_.now()));
   scope_.spawn(run_across_regions(request, std::move(job), staged, terms, std::move(done)));
+}
+
+template <typename In, typename Out>
+net::Task<> Engine::answer_with_roads(const In& request, map::Map map, Terms terms, Done<Out> done) {
+  const Result<> arrived = co_await RoadsNeeded::wait(scope_, terms.deadline, map, request);
+  arrived ? answer<In, Out>(request, terms, std::move(done)) : done(error_of(arrived));
 }
 
 template <Job J>

@@ -39,6 +39,8 @@ class Engine {
     std::optional<J> job;
   };
 
+  template <typename In, typename Out>
+  net::Task<> answer_with_roads(const In& request, map::Map map, Terms terms, Done<Out> done);
   template <Job J>
   net::Task<Result<>> solve_under_newest(const typename J::Request& request, PinnedJob<J>& work, const Terms& terms);
   // `first` was made for the map of `pinned`.

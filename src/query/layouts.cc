@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "map/paging/pager.h"
+
 namespace kestrel::query {
 
 std::shared_ptr<const overlay::TopLayout> Layouts::top(const map::Map& map) {
@@ -17,6 +19,7 @@ std::shared_ptr<const overlay::RegionLayout> Layouts::region(const map::Map& map
   std::unique_lock lock{mutex_};
   if (const auto& kept = maps_[map.id()].regions; kept.contains(id)) return kept.at(id);
   lock.unlock();
+  if (map.pager() != nullptr) map.pager()->load(map, id);
   const auto layout = std::make_shared<const overlay::RegionLayout>(map, id);
   lock.lock();
   return maps_[map.id()].regions.emplace(id, layout).first->second;
@@ -29,6 +32,7 @@ std::shared_ptr<const overlay::RegionLayout> Layouts::region(const map::Map& map
   const auto earlier = kept.contains(id) ? kept.at(id) : nullptr;
   if (earlier && earlier->barriers() == barriers) return kept.at(id);
   lock.unlock();
+  if (!earlier && map.pager() != nullptr) map.pager()->load(map, id);
   const auto layout = earlier ? std::make_shared<const overlay::RegionLayout>(*earlier, barriers)
                               : std::make_shared<const overlay::RegionLayout>(map, id, barriers);
   lock.lock();

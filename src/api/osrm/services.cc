@@ -58,14 +58,17 @@ void start(const net::ExchangePtr& exchange, Front& front) {
   const auto service = std::make_shared<Service>(std::move(url));
   service->request.set_refuse_degraded(refuse_degraded);
   front.answer(Service::kMethod, *exchange, service->request, [service, exchange, &front](const auto& answer) {
-    try {
-      const Result<map::Map> map =
-          answer.and_then([&](const auto& it) { return front.maps().find(it.snapshot().map()); });
-      exchange->respond(map ? answer_response(*service, *map, *answer)
-                            : failure_response(map.error(), std::is_same_v<Service, Match> ? "NoMatch" : "NoRoute"));
-    } catch (const Refusal& refusal) {
-      exchange->respond(refusal_response(refusal));
-    }
+    const Result<map::Map> map =
+        answer.and_then([&](const auto& it) { return front.maps().find(it.snapshot().map()); });
+    static const char* const kNoAnswer = std::is_same_v<Service, Match> ? "NoMatch" : "NoRoute";
+    if (!map) return exchange->respond(failure_response(map.error(), kNoAnswer));
+    front.with_roads(*exchange, *map, service->request, answer, [service, exchange, map](const auto& ready) {
+      try {
+        exchange->respond(ready ? answer_response(*service, *map, *ready) : failure_response(ready.error(), kNoAnswer));
+      } catch (const Refusal& refusal) {
+        exchange->respond(refusal_response(refusal));
+      }
+    });
   });
 }
 

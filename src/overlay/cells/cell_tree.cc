@@ -33,10 +33,11 @@ using Boundaries = std::array<std::vector<Link>, 2>;
 
 Link link_of(const map::Map& map, SegmentId id) { return {id, map.segment(id).tail, map.segment(id).head}; }
 
+// For a region's entries or exits.
 std::vector<Link> links_of(const map::Map& map, std::span<const SegmentId> ids) {
   std::vector<Link> links;
   links.reserve(ids.size());
-  for (const SegmentId id : ids) links.push_back(link_of(map, id));
+  for (const SegmentId id : ids) links.push_back({id, map.crossing(id).tail, map.crossing(id).head});
   return links;
 }
 
@@ -305,8 +306,10 @@ void CellTree::hash_barriers() {
 }
 
 std::vector<SegmentId> ordered_entries(const map::Map& map, RegionId region) {
-  std::vector<SegmentId> entries{map.entries(region).begin(), map.entries(region).end()};
-  std::ranges::sort(entries, [&](SegmentId a, SegmentId b) { return link_of(map, a) < link_of(map, b); });
+  std::vector<Link> links = links_of(map, map.entries(region));
+  std::sort(links.begin(), links.end());
+  std::vector<SegmentId> entries(links.size());
+  std::ranges::transform(links, entries.begin(), &Link::id);
   return entries;
 }
 

@@ -1,0 +1,76 @@
+#include "map/paging/page_store.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <utility>
+
+namespace kestrel::map {
+namespace {
+
+// With less, an ingest node on the same disk gives up probes.
+constexpr uint64_t kSpareBytes = uint64_t{1} << 30;
+
+}  // namespace
+
+PageStore::PageStore(const std::filesystem::path& file, Kind kind)
+    : descriptor_(::open(file.c_str(), O_RDWR | O_CLOEXEC | (kind == kPartial ? O_CREAT : 0), 0644)), kind_(kind) {
+  if (descriptor_ < 0) descriptor_ = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
+  // Reading ahead would fill memory with the zeros of holes, and with pages that are not wanted.
+  posix_fadvise(descriptor_, 0, 0, POSIX_FADV_RANDOM);
+}
+
+PageStore::~PageStore() {
+  if (descriptor_ >= 0) ::close(descriptor_);
+}
+
+bool PageStore::lock(short type, Extent extent) const {
+  struct flock range = {.l_type = type,
+                        .l_whence = SEEK_SET,
+                        .l_start = static_cast<off_t>(extent.offset),
+                        .l_len = static_cast<off_t>(extent.size)};
+  return fcntl(descriptor_, F_OFD_SETLK, &range) == 0;
+}
+
+bool PageStore::has_data_at(uint64_t offset) const {
+  return std::cmp_equal(lseek(descriptor_, static_cast<off_t>(offset), SEEK_DATA), offset);
+}
+
+std::string PageStore::read(Extent extent) const {
+  if (!lock(F_RDLCK, extent) || !has_data_at(extent.offset)) return {};
+  std::string bytes(extent.size, '\0');
+  bytes.resize(std::max<ssize_t>(0, pread(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(extent.offset))));
+  return bytes;
+}
+
+bool PageStore::write(uint64_t offset, std::string_view bytes) const {
+  struct statvfs disk = {};
+  const auto at = static_cast<off_t>(offset);
+  if (fstatvfs(descriptor_, &disk) != 0 || disk.f_bavail * disk.f_frsize < kSpareBytes + bytes.size() ||
+      !lock(F_RDLCK, {offset, bytes.size()}) ||
+      pwrite(descriptor_, bytes.data(), bytes.size(), at) != std::ssize(bytes)) {
+    return false;
+  }
+  // Gigabytes that are left to write would hold up the acknowledgements of an ingest node on the same disk.
+  sync_file_range(descriptor_, at, std::ssize(bytes), SYNC_FILE_RANGE_WRITE);
+  return true;
+}
+
+bool PageStore::map_at(char* address, Extent extent) const {
+  return mmap(address, extent.size, PROT_READ, MAP_SHARED | MAP_FIXED, descriptor_,
+              static_cast<off_t>(extent.offset)) != MAP_FAILED;
+}
+
+void PageStore::release(Extent extent) const {
+  if (kind_ == kPartial && has_data_at(extent.offset) && lock(F_WRLCK, extent)) {
+    fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(extent.offset),
+              static_cast<off_t>(extent.size));
+  }
+  lock(F_UNLCK, extent);
+}
+
+bool PageStore::sync() const { return descriptor_ < 0 || fdatasync(descriptor_) == 0; }
+
+}  // namespace kestrel::map

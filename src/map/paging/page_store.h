@@ -1,0 +1,47 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace kestrel::map {
+
+struct Extent {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+// A file that has some of a map's pages, each at its own offset. Nothing in it is trusted, so a crash needs no care.
+//
+// Processes may share it. Each locks the extents that it uses, and a hole is made only where none has a lock. They all
+// write the same bytes, so writers need not exclude each other. Threads must work on different extents.
+class PageStore {
+ public:
+  // No hole is ever made in a whole file, since those who use all of it take no locks.
+  enum Kind { kPartial, kWhole };
+
+  // One that has nothing and takes nothing. So is one whose file cannot be opened.
+  PageStore() = default;
+  PageStore(const std::filesystem::path& file, Kind kind);
+  PageStore(const PageStore&) = delete;
+  ~PageStore();
+
+  // These two take the lock. What is read is empty if it starts with a hole. Writing leaves room on the disk for
+  // others.
+  std::string read(Extent extent) const;
+  bool write(uint64_t offset, std::string_view bytes) const;
+  bool map_at(char* address, Extent extent) const;
+  // Gives up the lock, and the room unless another process uses it.
+  void release(Extent extent) const;
+  // Returns false if something that was written may not read back.
+  bool sync() const;
+
+ private:
+  bool lock(short type, Extent extent) const;
+  bool has_data_at(uint64_t offset) const;
+
+  int descriptor_ = -1;
+  Kind kind_ = kWhole;
+};
+
+}  // namespace kestrel::map

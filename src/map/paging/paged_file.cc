@@ -1,0 +1,257 @@
+#include "map/paging/paged_file.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/clock.h"
+#include "base/hash.h"
+
+namespace kestrel::map {
+namespace {
+
+// No run crosses a multiple of this, so that a full one can be a huge page.
+constexpr uint64_t kRunBytes = 2 << 20;
+// With a full disk, calls for far places must not fill the memory too.
+constexpr uint64_t kMostUnstoredExtraBytes = 512 << 20;
+constexpr int kWorkersInLane = 3;
+constexpr Duration kPauseAfterFailure = 100ms;
+
+void* map_unreadable(void* address, size_t size) {
+  const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | (address == nullptr ? 0 : MAP_FIXED);
+  void* mapped = mmap(address, size, PROT_NONE, flags, -1, 0);
+  KESTREL_CHECK(mapped != MAP_FAILED);
+  return mapped;
+}
+
+std::shared_ptr<char> reserve(size_t size) {
+  size_t room = size + kRunBytes;
+  void* start = map_unreadable(nullptr, room);
+  const std::shared_ptr<void> all{start, [room](void* mapped) { munmap(mapped, room); }};
+  return {all, static_cast<char*>(std::align(kRunBytes, size, start, room))};
+}
+
+// The copy is made aside, so no reader sees half of it.
+void map_copy_at(char* address, std::string_view content) {
+  void* copy = mmap(nullptr, content.size(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  KESTREL_CHECK(copy != MAP_FAILED);
+  std::memcpy(copy, content.data(), content.size());
+  KESTREL_CHECK(mprotect(copy, content.size(), PROT_READ) == 0);
+  KESTREL_CHECK(mremap(copy, content.size(), content.size(), MREMAP_MAYMOVE | MREMAP_FIXED, address) == address);
+}
+
+}  // namespace
+
+PagedFile::PagedFile(uint64_t size, uint32_t page_bytes, std::vector<uint64_t> hashes,
+                     std::shared_ptr<const PageStore> store, Source source)
+    : size_(size),
+      page_bytes_(page_bytes),
+      hashes_(std::move(hashes)),
+      source_(std::move(source)),
+      start_(reserve(size)),
+      pages_(hashes_.size()),
+      store_(std::move(store)),
+      watch_(bytes(), on_touch, this) {
+  for (Lane* lane : {&urgent_, &background_}) {
+    sem_init(&lane->news, 0, 0);
+    for (int i = 0; i < kWorkersInLane; ++i) {
+      workers_.emplace_back([this, lane](const std::stop_token& stop) { work(stop, *lane); });
+    }
+  }
+}
+
+PagedFile::~PagedFile() {
+  for (std::jthread& worker : workers_) worker.request_stop();
+  for (int i = 0; i < kWorkersInLane; ++i) {
+    sem_post(&urgent_.news);
+    sem_post(&background_.news);
+  }
+}
+
+PagedFile::Status PagedFile::status() const {
+  Status status{.faults = faults_};
+  for (uint32_t page = 0; page < pages_.size(); ++page) {
+    const uint64_t bytes = has(page) ? extent_of({page, page + 1}).size : 0;
+    status.present_bytes += bytes;
+    status.unstored_bytes += pages_[page].is_unstored ? bytes : 0;
+  }
+  const std::scoped_lock lock{mutex_};
+  status.problem = problem_;
+  return status;
+}
+
+bool PagedFile::ask(uint32_t page) {
+  Page& state = pages_[page];
+  if (!state.is_used) state.is_used = true;
+  if (state.is_present) return true;
+  if (!state.is_asked.exchange(true)) sem_post(&urgent_.news);
+  return false;
+}
+
+bool PagedFile::on_touch(void* self, size_t offset) {
+  PagedFile& file = *static_cast<PagedFile*>(self);
+  const uint32_t page = offset / file.page_bytes_;
+  if (!file.pages_[page].is_held && !file.pages_[page].was_touched.exchange(true)) ++file.faults_;
+  return file.ask(page);
+}
+
+void PagedFile::hold(const std::vector<bool>& pages) {
+  for (uint32_t page = 0; page < pages_.size(); ++page) {
+    if (pages_[page].is_held) pages_[page].is_used = true;
+    pages_[page].is_held = pages[page];
+    if (pages[page]) pages_[page].was_touched = false;
+  }
+  sem_post(&background_.news);
+  const std::scoped_lock lock{mutex_};
+  problem_.clear();
+}
+
+void PagedFile::work(const std::stop_token& stop, Lane& lane) {
+  pthread_setname_np(pthread_self(), "map-pages");
+  const bool is_urgent = &lane == &urgent_;
+  while (!stop.stop_requested()) {
+    const Run run = take_run(lane);
+    if (run.first == run.end) {
+      if (!is_urgent) check_writes();
+      if (is_urgent) sem_post(&background_.news);
+      sem_wait(&lane.news);
+      continue;
+    }
+    sem_post(&lane.news);  // There may be more, for another worker.
+    const Result<> loaded = load(run, is_urgent, stop);
+    for (uint32_t page = run.first; page < run.end; ++page) {
+      pages_[page].is_busy = false;
+      pages_[page].is_asked = false;  // Whoever still waits asks again.
+    }
+    if (!is_urgent) {
+      const std::scoped_lock lock{mutex_};
+      problem_ = loaded || loaded.error().code == Code::kResourceExhausted ? "" : loaded.error().message;
+    }
+    if (!loaded) std::this_thread::sleep_for(kPauseAfterFailure);
+  }
+}
+
+// It goes round, so pages that cannot be had keep no others waiting.
+PagedFile::Run PagedFile::take_run(Lane& lane) {
+  const auto take = [&](Page& page) { return page.*lane.wants && !page.is_present && !page.is_busy.exchange(true); };
+  uint32_t first = lane.next_page;
+  for (size_t seen = 0; seen < pages_.size(); ++seen, ++first) {
+    if (first == pages_.size()) first = 0;
+    if (!take(pages_[first])) continue;
+    uint32_t end = first + 1;
+    while (end < pages_.size() && end * page_bytes_ % kRunBytes != 0 && take(pages_[end])) ++end;
+    lane.next_page = end;
+    return {first, end};
+  }
+  return {};
+}
+
+Result<> PagedFile::load(Run run, bool is_urgent, const std::stop_token& stop) {
+  const std::shared_ptr<const PageStore> store = this->store();
+  if (open_stored(run, *store)) return {};
+  // The store may have some of them, and those must open even if no source answers.
+  Run missing{run.end, run.first};
+  for (uint32_t page = run.first; page < run.end; ++page) {
+    if (!open_stored({page, page + 1}, *store)) missing = {std::min(missing.first, page), page + 1};
+  }
+  if (missing.first >= missing.end) return {};
+  const auto is_extra = [](const Page& page) { return !page.is_held && !page.was_touched; };
+  const auto burdens = [&](const Page& page) { return page.is_unstored && page.is_present && is_extra(page); };
+  if (is_extra(pages_[missing.first]) &&
+      std::ranges::count_if(pages_, burdens) * page_bytes_ > kMostUnstoredExtraBytes) {
+    return error(Code::kResourceExhausted, "there is no room for more of the map");
+  }
+  const Result<std::string> content =
+      source_({extent_of(missing), is_urgent, [&](std::string_view got) { return is_sound(missing, got); }, stop});
+  if (!content) return error_of(content);
+  if (!open_with(missing, *content, *store)) return error(Code::kDataLoss, "a part of the map arrived damaged");
+  return {};
+}
+
+bool PagedFile::open_stored(Run run, const PageStore& store) {
+  const Extent extent = extent_of(run);
+  if (!is_sound(run, store.read(extent)) || !store.map_at(start_.get() + extent.offset, extent)) return false;
+  mark_open(run, true);
+  return true;
+}
+
+bool PagedFile::open_with(Run run, std::string_view content, const PageStore& store) {
+  if (!is_sound(run, content)) return false;
+  const Extent extent = extent_of(run);
+  const bool is_stored = store.write(extent.offset, content) && store.map_at(start_.get() + extent.offset, extent);
+  if (!is_stored) map_copy_at(start_.get() + extent.offset, content);
+  has_written_ = true;
+  mark_open(run, is_stored);
+  return true;
+}
+
+void PagedFile::mark_open(Run run, bool is_stored) {
+  const Extent extent = extent_of(run);
+  // Both are hints. They spare calls page walks and minor faults.
+  madvise(start_.get() + extent.offset, extent.size, MADV_HUGEPAGE);
+  madvise(start_.get() + extent.offset, extent.size, MADV_POPULATE_READ);
+  for (uint32_t page = run.first; page < run.end; ++page) {
+    pages_[page].is_unstored = !is_stored;
+    pages_[page].is_present = true;
+  }
+}
+
+void PagedFile::close(uint32_t page) {
+  const Extent extent = extent_of({page, page + 1});
+  if (pages_[page].is_present.exchange(false)) map_unreadable(start_.get() + extent.offset, extent.size);
+}
+
+// What a disk has failed to write is right only until the kernel drops it from its cache.
+void PagedFile::check_writes() {
+  if (has_written_.exchange(false) && !store()->sync()) move_to(std::make_shared<PageStore>());
+}
+
+void PagedFile::sweep() {
+  for (uint32_t index = 0; index < pages_.size(); ++index) {
+    Page& page = pages_[index];
+    if (page.is_held || page.is_used.exchange(false) || page.was_touched || page.is_busy.exchange(true)) continue;
+    close(index);
+    store()->release(extent_of({index, index + 1}));
+    page.is_busy = false;
+  }
+  ++sweeps_;
+  sem_post(&urgent_.news);  // Workers have passed over the pages that were busy.
+}
+
+std::shared_ptr<const PageStore> PagedFile::store() const {
+  const std::scoped_lock lock{mutex_};
+  return store_;
+}
+
+void PagedFile::move_to(std::shared_ptr<const PageStore> store) {
+  const std::scoped_lock one_at_a_time{moving_};
+  std::unique_lock lock{mutex_};
+  const std::shared_ptr<const PageStore> keeps_its_locks = std::exchange(store_, store);
+  lock.unlock();
+  for (uint32_t page = 0; page < pages_.size(); ++page) {
+    while (pages_[page].is_busy.exchange(true)) std::this_thread::sleep_for(1ms);
+    const Run run{page, page + 1};
+    const auto [offset, size] = extent_of(run);
+    if (has(page) && !open_stored(run, *store) && !open_with(run, std::string{bytes().substr(offset, size)}, *store)) {
+      close(page);
+    }
+    pages_[page].is_busy = false;
+    if (pages_[page].is_asked) sem_post(&urgent_.news);
+  }
+  sem_post(&background_.news);
+}
+
+Extent PagedFile::extent_of(Run run) const {
+  return {run.first * page_bytes_, std::min(run.end * page_bytes_, size_) - run.first * page_bytes_};
+}
+
+bool PagedFile::is_sound(Run run, std::string_view content) const {
+  if (content.size() != extent_of(run).size) return false;
+  for (uint32_t page = run.first; page < run.end; ++page) {
+    if (hash64(content.substr((page - run.first) * page_bytes_, page_bytes_)) != hashes_[page]) return false;
+  }
+  return true;
+}
+
+}  // namespace kestrel::map

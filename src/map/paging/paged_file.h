@@ -1,0 +1,126 @@
+#pragma once
+
+#include <semaphore.h>
+
+#include <array>
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/error.h"
+#include "map/paging/page_faults.h"
+#include "map/paging/page_store.h"
+
+namespace kestrel::map {
+
+// An immutable file in memory, of which only some pages are there.
+//
+// A page is unreadable to the processor until its bytes have matched its hash, so no code can take an absent or
+// unchecked one for data. A thread that touches one waits until it has been fetched, for as long as that takes. Those
+// that must not wait call ask() first. A page that the disk has no room for is kept in memory.
+//
+// Every method may be called from any thread.
+class PagedFile {
+ public:
+  struct Fetch {
+    Extent extent;
+    // Something is waiting for it.
+    bool is_urgent = false;
+    std::function<bool(std::string_view)> is_sound;
+    std::stop_token stop;
+  };
+  // Blocks. Several threads call it at once.
+  using Source = std::function<Result<std::string>(const Fetch&)>;
+
+  struct Status {
+    uint64_t present_bytes = 0;
+    // Those of them that are not on the disk.
+    uint64_t unstored_bytes = 0;
+    // How many pages were touched before they were there.
+    uint64_t faults = 0;
+    // Why the last fetch of held pages failed, if it did.
+    std::string problem;
+  };
+
+  PagedFile(uint64_t size, uint32_t page_bytes, std::vector<uint64_t> hashes, std::shared_ptr<const PageStore> store,
+            Source source);
+  ~PagedFile();
+
+  std::string_view bytes() const { return {start_.get(), size_}; }
+  size_t page_count() const { return pages_.size(); }
+  Status status() const;
+
+  // Returns whether the page is there. If so it stays until the next sweep but one, and if not it is fetched at once.
+  bool ask(uint32_t page);
+  // Has these pages fetched in the background and kept, in place of those that were held before.
+  void hold(const std::vector<bool>& pages);
+  bool has(uint32_t page) const { return pages_[page].is_present; }
+  // Drops each page that is not held, was never waited for by a touch, and was not asked for since the last sweep.
+  void sweep();
+  uint32_t sweeps() const { return sweeps_; }
+
+  std::shared_ptr<const PageStore> store() const;
+  // Goes on with another store, and gives that the pages which it lacks. Readers notice nothing.
+  void move_to(std::shared_ptr<const PageStore> store);
+
+ private:
+  struct Page {
+    std::atomic<bool> is_present;
+    // One thread has taken it, to load, move or drop it.
+    std::atomic<bool> is_busy;
+    std::atomic<bool> is_asked;
+    std::atomic<bool> is_held;
+    std::atomic<bool> was_touched;
+    std::atomic<bool> is_used;
+    std::atomic<bool> is_unstored;
+  };
+  struct Run {
+    uint32_t first = 0;
+    uint32_t end = 0;
+  };
+  // The workers that fetch the pages which have one flag.
+  struct Lane {
+    std::atomic<bool> Page::* wants;
+    // A signal handler may post it.
+    sem_t news{};
+    std::atomic<uint32_t> next_page{0};
+  };
+
+  static bool on_touch(void* self, size_t offset);
+  void work(const std::stop_token& stop, Lane& lane);
+  Run take_run(Lane& lane);
+  Result<> load(Run run, bool is_urgent, const std::stop_token& stop);
+  // These two are the only ways for a page to become readable.
+  bool open_stored(Run run, const PageStore& store);
+  bool open_with(Run run, std::string_view content, const PageStore& store);
+  void mark_open(Run run, bool is_stored);
+  void close(uint32_t page);
+  void check_writes();
+  Extent extent_of(Run run) const;
+  bool is_sound(Run run, std::string_view content) const;
+
+  const uint64_t size_;
+  const uint64_t page_bytes_;
+  const std::vector<uint64_t> hashes_;
+  const Source source_;
+  const std::shared_ptr<char> start_;
+  std::vector<Page> pages_;
+  std::atomic<uint32_t> sweeps_{0};
+  std::atomic<uint64_t> faults_{0};
+  std::atomic<bool> has_written_{false};
+  Lane urgent_{&Page::is_asked};
+  Lane background_{&Page::is_held};
+
+  std::mutex moving_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const PageStore> store_;
+  std::string problem_;
+
+  PageFaults watch_;
+  std::vector<std::jthread> workers_;
+};
+
+}  // namespace kestrel::map

@@ -1,0 +1,154 @@
+#include "map/paging/pager.h"
+
+#include "base/clock.h"
+#include "map/map_file.h"
+#include "map/paging/index.h"
+
+namespace kestrel::map {
+namespace {
+
+// In blocks. Placing a point looks further only if no road is near.
+constexpr uint32_t kReachOfPlace = 1;
+constexpr uint32_t kReachOfRoadlessPlace = 4;
+// So the drivers of a matching call near a border seldom need a fetch.
+constexpr uint32_t kReachOfRegion = 4;
+
+Map::Findings findings_in(const pb::Index& index) {
+  Map::Findings findings{.inbound = std::vector<SegmentId>(index.inbound().begin(), index.inbound().end())};
+  for (const pb::Index::Crossing& one : index.crossings()) {
+    findings.crossings.push_back(
+        {SegmentId{one.segment()}, JunctionId{one.tail()}, JunctionId{one.head()}, {one.x(), one.y()}});
+  }
+  return findings;
+}
+
+}  // namespace
+
+Pager::Pager(pb::Index index, std::shared_ptr<const PageStore> store, PagedFile::Source source)
+    : index_(std::make_unique<pb::Index>(std::move(index))),
+      file_(index_->file_bytes(), index_->page_bytes(), {index_->page_hashes().begin(), index_->page_hashes().end()},
+            std::move(store), std::move(source)) {
+  for (int patch = 0; patch < index_->patches_size(); ++patch) {
+    for (const uint32_t block : index_->patches(patch).blocks()) patches_by_block_.emplace_back(block, patch);
+  }
+  std::ranges::sort(patches_by_block_);
+}
+
+Pager::~Pager() = default;
+
+Map Pager::open(pb::Index index, std::shared_ptr<const PageStore> store, PagedFile::Source source,
+                const std::filesystem::path& name) {
+  const std::shared_ptr<Pager> pager{new Pager{std::move(index), std::move(store), std::move(source)}};
+  pager->file_.hold(pager->common_pages());
+  pager->wait_for(pager->common_pages(), [] { return true; });
+  const MapFile file = view_map_file(pager, pager->file_.bytes(), name);
+  if (map_id_of(file.checksum) != pager->index_->map()) fail(Code::kDataLoss, "{} has another's index", name.string());
+  return Map::open(file, name, std::make_shared<Map::Findings>(findings_in(*pager->index_)), pager.get());
+}
+
+// A key has the row in its high half, and the column in its low one.
+void Pager::for_each_patch_near(uint32_t block, uint32_t reach, IdRange<SegmentId> among, const auto& visit) const {
+  const uint32_t each = index_->patch_segments();
+  for (uint32_t middle = block - (reach << 16); middle <= block + (reach << 16); middle += 1 << 16) {
+    auto entry = std::ranges::lower_bound(patches_by_block_, std::pair{middle - reach, 0U});
+    for (; entry != patches_by_block_.end() && entry->first <= middle + reach; ++entry) {
+      const uint32_t patch = entry->second;
+      if (patch >= among.first.value / each && patch * each < among.last.value) visit(patch);
+    }
+  }
+}
+
+bool Pager::ask_around(const Map& map, uint32_t block) {
+  const IdRange<SegmentId> own = map.segments_of(map.profile());
+  uint32_t reach = kReachOfRoadlessPlace;
+  for_each_patch_near(block, 0, own, [&](uint32_t /*patch*/) { reach = kReachOfPlace; });
+  bool is_there = true;
+  for_each_patch_near(block, reach, own, [&](uint32_t patch) { is_there &= ask_for_patch(patch); });
+  return is_there;
+}
+
+bool Pager::ask(std::span<const SegmentId> segments) {
+  bool is_there = true;
+  uint32_t last = UINT32_MAX;
+  for (const SegmentId segment : segments) {
+    const uint32_t patch = segment.value / index_->patch_segments();
+    if (std::exchange(last, patch) == patch || std::cmp_greater_equal(patch, index_->patches_size())) continue;
+    is_there &= ask_for_patch(patch);
+  }
+  return is_there;
+}
+
+bool Pager::ask_for_patch(uint32_t patch) {
+  bool is_there = true;
+  for (const uint32_t page : index_->patches(static_cast<int>(patch)).pages()) is_there &= file_.ask(page);
+  return is_there;
+}
+
+void Pager::hold_only(const Map& map, std::span<const RegionId> regions) {
+  const std::set<RegionId> wanted{regions.begin(), regions.end()};
+  const std::scoped_lock lock{mutex_};
+  if (std::exchange(held_, wanted) != wanted) file_.hold(pages_of(map, held_));
+}
+
+void Pager::load(const Map& map, RegionId region) {
+  {
+    const std::scoped_lock lock{mutex_};
+    if (held_.insert(region).second) file_.hold(pages_of(map, held_));
+  }
+  wait_for(pages_of(map, {region}), [&] {
+    const std::scoped_lock lock{mutex_};
+    return held_.contains(region);
+  });
+}
+
+void Pager::wait_for(const std::vector<bool>& pages, const std::function<bool()>& is_wanted) const {
+  // A problem may be with other pages, and the workers go round them all meanwhile.
+  constexpr Duration kPatience = 1s;
+  for (uint32_t page = 0; page < pages.size(); ++page) {
+    if (!pages[page]) continue;
+    for (const Instant since = BootClock::now(); !file_.has(page); std::this_thread::sleep_for(5ms)) {
+      if (!is_wanted()) fail(Code::kCanceled, "a region of map {} has gone to another node", index_->map());
+      const std::string problem = BootClock::now() - since > kPatience ? file_.status().problem : "";
+      if (!problem.empty()) fail(Code::kUnavailable, "{}", problem);
+    }
+  }
+}
+
+std::vector<bool> Pager::common_pages() const {
+  std::vector<bool> pages(file_.page_count());
+  for (const uint32_t page : index_->common_pages()) pages[page] = true;
+  return pages;
+}
+
+std::vector<bool> Pager::pages_of(const Map& map, const std::set<RegionId>& regions) const {
+  std::vector<bool> patches(index_->patches_size());
+  for (const RegionId region : regions) {
+    const IdRange<SegmentId> segments = map.region(region).segments;
+    const IdRange<SegmentId> of_profile = map.segments_of(map.profile_of(region));
+    const uint32_t each = index_->patch_segments();
+    for (uint32_t own = segments.first.value / each; own * each < segments.last.value; ++own) {
+      patches[own] = true;
+      for (const uint32_t block : index_->patches(static_cast<int>(own)).blocks()) {
+        for_each_patch_near(block, kReachOfRegion, of_profile, [&](uint32_t patch) { patches[patch] = true; });
+      }
+    }
+  }
+  std::vector<bool> pages = common_pages();
+  for (int patch = 0; patch < index_->patches_size(); ++patch) {
+    if (!patches[patch]) continue;
+    for (const uint32_t page : index_->patches(patch).pages()) pages[page] = true;
+  }
+  return pages;
+}
+
+std::optional<std::string_view> Pager::present(Extent extent) {
+  const std::string_view all = file_.bytes();
+  if (extent.size == 0 || extent.offset > all.size() || extent.size > all.size() - extent.offset) return std::nullopt;
+  const uint64_t last = (extent.offset + extent.size - 1) / index_->page_bytes();
+  for (uint64_t page = extent.offset / index_->page_bytes(); page <= last; ++page) {
+    if (!file_.has(page) || !file_.ask(page)) return std::nullopt;
+  }
+  return all.substr(extent.offset, extent.size);
+}
+
+}  // namespace kestrel::map

@@ -1,0 +1,73 @@
+// Maps of which a node has only the parts that it uses. See journal/maps-in-parts.md.
+//
+// Such a map reads like any other, but a thread that touches a part that is not there waits for it. A thread that
+// answers calls must not, so it asks first:
+//
+//   if (map.pager() != nullptr && !map.pager()->ask(map, place)) try_again_soon();
+#pragma once
+
+#include <set>
+
+#include "map/map.h"
+#include "map/paging/paged_file.h"
+
+namespace kestrel::map {
+
+namespace pb {
+class Index;
+}
+
+// Every method may be called from any thread.
+class Pager {
+ public:
+  // Gets the parts that every node needs, or throws a Failure. `name` is for messages.
+  static Map open(pb::Index index, std::shared_ptr<const PageStore> store, PagedFile::Source source,
+                  const std::filesystem::path& name);
+  ~Pager();
+
+  // These return whether all is there about the roads of the map's profile near a place, or about segments. If not
+  // they have it fetched, once: ask again while it is still wanted. They never block.
+  bool ask(const Map& map, Coordinate place) {
+    const uint32_t block = Block::key_at(place);
+    const auto profile = static_cast<uint8_t>(map.profile());
+    const uint64_t mark = uint64_t{file_.sweeps() << 8 | profile} << 32 | block;
+    std::atomic<uint64_t>& known =
+        ready_blocks_[Block::home_slot(block ^ uint32_t{profile} << 28, ready_blocks_.size())];
+    if (known == mark) return true;
+    if (!ask_around(map, block)) return false;
+    known = mark;
+    return true;
+  }
+  bool ask(std::span<const SegmentId> segments);
+
+  // Has these regions and their surroundings fetched in the background, and kept in place of any others.
+  void hold_only(const Map& map, std::span<const RegionId> regions);
+  // Holds one more, and waits until it is there. Throws a Failure if it cannot be had now.
+  void load(const Map& map, RegionId region);
+
+  PagedFile& file() { return file_; }
+  // Nothing unless all of it is there.
+  std::optional<std::string_view> present(Extent extent);
+
+ private:
+  Pager(pb::Index index, std::shared_ptr<const PageStore> store, PagedFile::Source source);
+
+  bool ask_around(const Map& map, uint32_t block);
+  bool ask_for_patch(uint32_t patch);
+  // Of those that have any of these segments.
+  void for_each_patch_near(uint32_t block, uint32_t reach, IdRange<SegmentId> among, const auto& visit) const;
+  std::vector<bool> pages_of(const Map& map, const std::set<RegionId>& regions) const;
+  std::vector<bool> common_pages() const;
+  void wait_for(const std::vector<bool>& pages, const std::function<bool()>& is_wanted) const;
+
+  const std::unique_ptr<const pb::Index> index_;
+  // A block's key, and a patch that touches it. Ascending.
+  std::vector<std::pair<uint32_t, uint32_t>> patches_by_block_;
+  // Blocks that were ready when they were asked for, each under the number of sweeps then.
+  std::array<std::atomic<uint64_t>, 1 << 14> ready_blocks_{};
+  std::mutex mutex_;
+  std::set<RegionId> held_;
+  PagedFile file_;
+};
+
+}  // namespace kestrel::map

@@ -1,0 +1,65 @@
+// The parts of the map that a call will read. On a node that may lack them (map/paging/pager.h), the call waits for
+// them while its loop goes on with others, and fails if they do not come.
+#pragma once
+
+#include "kestrel/v1/kestrel.pb.h"
+#include "map/map.h"
+#include "net/scope.h"
+
+namespace kestrel::query {
+
+class RoadsNeeded {
+ public:
+  // Whether the roads at the points and segments of a request or reply are there. If not, they have been asked for.
+  static bool ask(const map::Map& map, const auto& message) {
+    if (map.pager() == nullptr) return true;
+    const map::Map* of_profile = &map;
+    if constexpr (requires { message.profile(); }) {
+      if (!message.profile().empty()) of_profile = &map.of(parse_profile(message.profile()).value_or(Profile::kCar));
+    }
+    RoadsNeeded roads{*of_profile};
+    if constexpr (requires { message.sources(); }) roads.add(message.sources());
+    if constexpr (requires { message.targets(); }) roads.add(message.targets());
+    if constexpr (requires { message.points(); }) roads.add(message.points());
+    if constexpr (requires { message.stops(); }) roads.add(message.stops());
+    if constexpr (requires { message.point(); }) roads.add(message.point());
+    if constexpr (requires { message.position(); }) roads.add(message.position());
+    if constexpr (requires { message.destination(); }) roads.add(message.destination());
+    if constexpr (requires { message.fixes(); }) roads.add(message.fixes());
+    if constexpr (requires { message.map(); }) {
+      if (message.map() == map.id()) roads.add(message.segments());
+    } else if constexpr (requires { message.segments(); }) {
+      roads.add(message.segments());
+    }
+    return roads.are_there_;
+  }
+  static bool ask(const map::Map& map, const std::vector<SegmentId>& segments);
+
+  // Calls `ask` until it returns true. Fails with `unavailable` at the deadline.
+  static net::Task<Result<>> wait(const net::Scope& scope, Instant deadline, const std::function<bool()>& ask);
+  // Borrows its arguments.
+  template <typename Message>
+  static net::Task<Result<>> wait(const net::Scope& scope, Instant deadline, const map::Map& map,
+                                  const Message& message) {
+    const std::function<bool()> are_there = [&] { return ask(map, message); };
+    co_return co_await wait(scope, deadline, are_there);
+  }
+
+ private:
+  template <typename T>
+  using List = google::protobuf::RepeatedPtrField<T>;
+
+  explicit RoadsNeeded(const map::Map& map) : map_(map) {}
+
+  void add(const v1::Point& point);
+  void add(const List<v1::Point>& points);
+  void add(const List<v1::Fix>& fixes);
+  void add(const List<v1::MatchedFix>& /*on_its_segments*/) {}
+  void add(const google::protobuf::RepeatedField<uint32_t>& segments);
+  void add(double lon, double lat);
+
+  const map::Map& map_;
+  bool are_there_ = true;
+};
+
+}  // namespace kestrel::query

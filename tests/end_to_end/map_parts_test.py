@@ -1,0 +1,164 @@
+"""Query and traffic nodes that have only parts of the map answer as those that have all of it."""
+
+import json
+import random
+import shutil
+import signal
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+from harness import command, free_ports, get, post, succeed, wait_for
+from local_cluster import PORTS_OF_NODE, LocalCluster
+
+
+def without_snapshots(reply):
+    if isinstance(reply, dict):
+        return {key: without_snapshots(value) for key, value in reply.items() if not key.startswith("snapshot")}
+    return [without_snapshots(item) for item in reply] if isinstance(reply, list) else reply
+
+
+def draw_strip(columns=20, rows=1600):
+    """A grid of streets, 350 km from south to north, so that little of it is near any one region."""
+    shift = random.Random(1).random
+    nodes = [range(1 + row * columns, 1 + (row + 1) * columns) for row in range(rows)]
+    text = ['<osm version="0.6">']
+    for node in range(rows * columns):
+        lat, lon = 45 + 0.002 * (node // columns + shift() / 3), 10 + 0.003 * (node % columns + shift() / 3)
+        text.append(f'<node id="{node + 1}" version="1" lat="{lat:.7f}" lon="{lon:.7f}"/>')
+    for way, along in enumerate([*nodes, *zip(*nodes)], 1):
+        refs = "".join(f'<nd ref="{node}"/>' for node in along)
+        text.append(f'<way id="{way}" version="1">{refs}<tag k="highway" v="residential"/></way>')
+    return "\n".join([*text, "</osm>"])
+
+
+class MapParts(unittest.TestCase):
+    """The tests share a cluster, and run in the order of their names."""
+
+    @classmethod
+    def setUpClass(cls):
+        folder = cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        cls.map, cls.next_map = folder / "first.map", folder / "next.map"
+        (folder / "roads.osm").write_text(draw_strip())
+        for file, region_segments in ((cls.map, 40_000), (cls.next_map, 20_000)):
+            succeed("map", "build", folder / "roads.osm", "--out", file, "--region-segments", region_segments)
+        regions = json.loads(succeed("map", "info", cls.map, "--json"))["regions"]
+        cls.places = [{"lon": region["lon"], "lat": region["lat"]} for region in regions]
+
+        first_port = free_ports()
+        ports = iter(range(first_port, first_port + 100, PORTS_OF_NODE))
+        cls.flags = ["--max-segments", "45000", "--snapshot-period", "1", "--stop-delay", "0.1"]
+        cluster = cls.cluster = LocalCluster(Path(command()[0]).parent, cls.map, folder, ports, cls.flags)
+        cls.addClassCleanup(lambda: cluster.stop(list(cluster.nodes)))
+        for name in map(cluster.add, ("ingest", "traffic", *["query"] * 4)):
+            cluster.nodes[name].data = folder / name / "data"  # As on a machine of its own.
+            (folder / name).mkdir()
+        cluster.members = ["ingest-0"]
+        cls.queries = cluster.named("query")
+        cluster.start(cluster.everyone())
+        cluster.init()
+        cls.expected = cls.answers()
+        cls.times_to_first = cls.answer("Matrix", {"sources": cls.places, "targets": cls.places[:1]})["durationsMs"]
+
+        cluster.stop(cluster.everyone())
+        cls.flags += ["--whole-map-size", "0"]
+        cluster.start(["ingest-0"])
+        wait_for("a leader", lambda: "\nkestrel_controller 1" in get(cluster.urls(["ingest-0"]) + "/metrics")[1])
+        cluster.map_file = folder / "absent.map"
+        for name in ("traffic-0", *cls.queries):
+            shutil.rmtree(cls.maps_of(name))
+            cluster.start([name])
+
+    @classmethod
+    def maps_of(cls, name):
+        return cls.cluster.nodes[name].data / "maps"
+
+    @classmethod
+    def answer(cls, method, body):
+        def ask():
+            status, reply = post(cls.cluster.nodes["query-0"].url, method, body)
+            return status == 200 and reply
+
+        return wait_for(f"an answer to {method}", ask)
+
+    @classmethod
+    def answers(cls):
+        wait_for("the nodes", lambda: all(map(cls.cluster.is_ready, cls.cluster.everyone())))
+        ends = list(zip(cls.places, cls.places[2:] + cls.places[:2]))
+        replies = [cls.answer("Batch", {"calls": [{"route": {"points": pair}} for pair in ends[:2]]})]
+        for start, end in ends:
+            route = cls.answer("Route", {"points": [start, end], "withSegmentTimes": True})
+            way = {"segments": route["segments"], "map": route["snapshot"]["map"]}
+            hinted = [{**point, "hint": hint} for point, hint in zip((start, end), route.pop("hints", ["", ""]))]
+            replies += [route, cls.answer("Matrix", {"sources": hinted[:1], "targets": hinted[1:]})]
+            replies.append(cls.answer("Navigate", {"position": start, "destination": end, **way})["current"])
+            url = f"{cls.cluster.nodes['traffic-0'].url}/route/v1/car/{start['lon']},{start['lat']};"
+            url += f"{end['lon']},{end['lat']}?steps=true&overview=full&geometries=geojson"
+            replies.append(json.loads(get(url)[1])["routes"])
+            line = replies[-1][0]["geometry"]["coordinates"]
+            replies.append(cls.answer("Match", {"fixes": [{"lon": lon, "lat": lat} for lon, lat in line[::2]]}))
+        return without_snapshots(replies)
+
+    def test_1_a_query_node_stores_only_a_part_of_the_map(self):
+        wait_for("the nodes", lambda: all(map(self.cluster.is_ready, self.cluster.everyone())))
+        for name in self.queries:
+            self.assertEqual({file.suffix for file in self.maps_of(name).iterdir()}, {".index", ".parts"})
+        # The first nodes to join were given more regions than they kept.
+        self.cluster.stop(["query-0"])
+        shutil.rmtree(self.maps_of("query-0"))
+        self.cluster.start(["query-0"])
+        wait_for("the new node", lambda: self.cluster.is_ready("query-0"))
+        stored = next(self.maps_of("query-0").glob("*.parts")).stat().st_blocks * 512
+        self.assertLess(stored, 0.8 * self.map.stat().st_size)
+
+    def test_2_calls_across_regions_get_their_roads_from_peers_when_the_ingest_node_is_lost(self):
+        call = {"sources": self.places, "targets": self.places[:1], "minSnapshot": 1}
+        for place in self.places:
+            self.answer("Route", {"points": [place, place]})
+        self.cluster.stop(["ingest-0"])
+        without_ingest = self.answer("Matrix", call)["durationsMs"]
+        self.cluster.start(["ingest-0"])
+        self.assertEqual(without_ingest, self.times_to_first)
+
+    def test_3_answers_equal_those_from_the_whole_map(self):
+        self.assertEqual(self.answers(), self.expected)
+
+    def test_4_nodes_that_were_killed_while_fetching_or_have_damaged_parts_answer_alike(self):
+        self.cluster.stop(self.queries)
+        shutil.rmtree(self.maps_of("query-0"))
+        self.cluster.start(["query-0"])
+        while not list(self.maps_of("query-0").glob("*.parts")):
+            self.assertIsNone(self.cluster.nodes["query-0"].process.poll())
+            time.sleep(0.001)
+        self.cluster.stop(["query-0"])
+        for name in self.queries[1:]:
+            with next(self.maps_of(name).glob("*.parts")).open("r+b") as parts:
+                for offset in range(0, self.map.stat().st_size, 150_000):
+                    parts.seek(offset)
+                    parts.write(b"\x55" * 2000)
+        next(self.maps_of("query-2").glob("*.index")).write_text("torn")
+        self.cluster.start(self.queries)
+        self.assertEqual(self.answers(), self.expected)
+
+    def test_5_the_cluster_switches_maps(self):
+        for words in (["stage", self.next_map], ["switch"]):
+            done = self.cluster.command("map", *words, "--url", self.cluster.urls(["ingest-0"]))
+            self.assertEqual(done.returncode, 0, done.stderr)
+        reply = self.answer("Matrix", {"sources": self.places, "targets": self.places[:1]})
+        self.assertEqual(reply["snapshot"]["map"], json.loads(succeed("map", "info", self.next_map, "--json"))["id"])
+        self.assertEqual(reply["durationsMs"], self.times_to_first)
+        self.assertEqual([file for name in self.queries for file in self.maps_of(name).glob("*.map")], [])
+
+    def test_6_a_node_beside_another_shares_its_file(self):
+        for neighbour, suffix in (("ingest-0", ".map"), ("query-0", ".parts")):
+            name = self.cluster.add("query")
+            self.cluster.nodes[name].data = self.folder / neighbour / name
+            self.cluster.start([name])
+            file = wait_for("its file", lambda: next(self.maps_of(name).glob(f"*{suffix}"), None))  # noqa: B023
+            self.assertTrue(file.samefile(self.maps_of(neighbour) / file.name))
+        self.assertEqual(self.cluster.crashes, [])
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,161 @@
+#include "map/paging/paged_file.h"
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <future>
+
+#include "base/clock.h"
+#include "base/hash.h"
+#include "support/temp_dir.h"
+
+namespace kestrel::map {
+namespace {
+
+constexpr size_t kPageBytes = 64 << 10;
+constexpr uint32_t kPages = 80;
+
+// The kernel reads it, and so fails where a thread would wait.
+bool is_readable(const PagedFile& file, uint32_t page) {
+  std::array<int, 2> ends{};
+  EXPECT_EQ(pipe(ends.data()), 0);
+  const bool was_read = write(ends[1], file.bytes().data() + page * kPageBytes, 1) == 1;
+  for (const int end : ends) close(end);
+  return was_read;
+}
+
+class PagedFileTest : public testing::Test {
+ protected:
+  PagedFileTest() {
+    for (uint64_t i = 0; truth_.size() < kPages * kPageBytes - 100; ++i) truth_ += static_cast<char>(mix64(i) | 1);
+  }
+
+  std::shared_ptr<PageStore> store(std::string_view name = "parts") const {
+    return std::make_shared<PageStore>(folder_ / name, PageStore::kPartial);
+  }
+  PagedFile open(std::shared_ptr<PageStore> store) {
+    std::vector<uint64_t> hashes;
+    for (uint32_t page = 0; page < kPages; ++page) hashes.push_back(hash64(page_of(truth_, page)));
+    return {truth_.size(), kPageBytes, hashes, std::move(store), [this](const PagedFile::Fetch& fetch) {
+              fetched_bytes_ += fetch.extent.size;
+              std::string content = truth_.substr(fetch.extent.offset, fetch.extent.size);
+              if (source_lies_) ++content.back();
+              return Result<std::string>{content};
+            }};
+  }
+  static std::string_view page_of(std::string_view all, uint32_t page) {
+    return all.substr(page * kPageBytes, kPageBytes);
+  }
+  static void ask_and_wait(PagedFile& file, uint32_t page) {
+    while (!file.ask(page)) std::this_thread::sleep_for(1ms);
+  }
+  // A sweep passes over a page that a worker has yet to let go of.
+  static void sweep_away(PagedFile& file, uint32_t page) {
+    while (file.has(page)) file.sweep();
+  }
+  uint64_t pages_on_disk() const {
+    struct stat status = {};
+    stat((folder_ / "parts").c_str(), &status);
+    return status.st_blocks * 512 / kPageBytes;
+  }
+
+  const test::TempDir folder_;
+  std::string truth_;
+  std::atomic<uint64_t> fetched_bytes_{0};
+  std::atomic<bool> source_lies_{false};
+};
+
+TEST_F(PagedFileTest, FetchesAndStoresOnlyThePagesThatAreTouched) {
+  const PagedFile file = open(store());
+  EXPECT_EQ(file.bytes()[7 * kPageBytes + 5], truth_[7 * kPageBytes + 5]);
+  EXPECT_EQ(fetched_bytes_, kPageBytes);
+  EXPECT_EQ(pages_on_disk(), 1);
+  for (uint32_t page = 0; page < kPages; ++page) EXPECT_EQ(is_readable(file, page), page == 7);
+}
+
+TEST_F(PagedFileTest, KeepsAReaderWaitingWhileTheSourceGivesWrongBytes) {
+  const PagedFile file = open(store());
+  source_lies_ = true;
+  std::future<char> read = std::async(std::launch::async, [&] { return file.bytes().back(); });
+  while (fetched_bytes_ < 2 * kPageBytes) std::this_thread::sleep_for(1ms);
+  EXPECT_FALSE(is_readable(file, kPages - 1));
+  EXPECT_EQ(pages_on_disk(), 0);
+  source_lies_ = false;
+  EXPECT_EQ(read.get(), truth_.back());
+}
+
+TEST_F(PagedFileTest, FetchesAgainOnlyWhatACrashLeftTornOrMissing) {
+  EXPECT_TRUE(open(store()).bytes() == truth_);
+  std::fstream{folder_ / "parts"}.seekp(3 * kPageBytes + 4096) << std::string(4096, '\0');
+  std::filesystem::resize_file(folder_ / "parts", truth_.size() - 1);
+  fetched_bytes_ = 0;
+  const PagedFile restarted = open(store());
+  EXPECT_FALSE(is_readable(restarted, 0));
+  EXPECT_TRUE(restarted.bytes() == truth_);
+  EXPECT_EQ(fetched_bytes_, 2 * kPageBytes - 100);
+}
+
+TEST_F(PagedFileTest, KeepsInMemoryWhatTheDiskDoesNotTake) {
+  const PagedFile file = open(store("no/such/folder"));
+  EXPECT_TRUE(file.bytes() == truth_);
+  EXPECT_EQ(file.status().unstored_bytes, file.status().present_bytes);
+}
+
+TEST_F(PagedFileTest, FreesTheDiskOfAPageOnlyOnceNoNeighbourUsesIt) {
+  PagedFile one = open(store());
+  PagedFile other = open(store());
+  ask_and_wait(one, 4);
+  ask_and_wait(other, 4);
+  EXPECT_EQ(fetched_bytes_, kPageBytes);
+  sweep_away(one, 4);
+  EXPECT_FALSE(is_readable(one, 4));
+  EXPECT_TRUE(page_of(other.bytes(), 4) == page_of(truth_, 4));
+  sweep_away(other, 4);
+  EXPECT_EQ(pages_on_disk(), 0);
+}
+
+TEST_F(PagedFileTest, KeepsPagesThatAreHeldOrStillAskedFor) {
+  PagedFile file = open(store());
+  std::vector<bool> held(kPages);
+  held[9] = true;
+  file.hold(held);
+  while (!file.has(9)) std::this_thread::sleep_for(1ms);
+  for (int sweep = 0; sweep < 3; ++sweep) {
+    ask_and_wait(file, 2);
+    file.sweep();
+    EXPECT_TRUE(file.has(9) && file.has(2));
+  }
+}
+
+TEST_F(PagedFileTest, ReadsRightWhilePagesAreSweptAndMoved) {
+  PagedFile file = open(store());
+  PagedFile neighbour = open(store());
+  const std::jthread tidier{[&](const std::stop_token& stop) {
+    for (int round = 0; !stop.stop_requested(); ++round) {
+      file.sweep();
+      neighbour.sweep();
+      file.hold(std::vector<bool>(kPages, round % 16 == 0));
+      if (round % 4 == 0) file.move_to(store(round % 8 == 0 ? "parts" : "other"));
+    }
+  }};
+  for (uint64_t read = 0; read < 20'000; ++read) {
+    const uint32_t page = mix64(read) % kPages;
+    ASSERT_TRUE(page_of(file.bytes(), page) == page_of(truth_, page));
+  }
+}
+
+TEST_F(PagedFileTest, LetsOtherFaultsEndTheProcess) {
+  const auto write_at = [this](bool into_the_file) {
+    const PagedFile file = open(std::make_shared<PageStore>());
+    void* unreadable = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    *static_cast<volatile char*>(into_the_file ? const_cast<char*>(file.bytes().data()) : unreadable) = 1;
+  };
+  EXPECT_DEATH(write_at(false), "");
+  EXPECT_DEATH(write_at(true), "");
+}
+
+}  // namespace
+}  // namespace kestrel::map

@@ -1,0 +1,88 @@
+#include "map/paging/pager.h"
+
+#include <gtest/gtest.h>
+
+#include "base/clock.h"
+#include "map/paging/index.h"
+#include "map/snap.h"
+#include "support/maps.h"
+
+namespace kestrel::map {
+namespace {
+
+Map in_parts(const Map& whole, const std::shared_ptr<std::atomic<bool>>& is_cut_off = nullptr) {
+  const auto source = [whole, is_cut_off](const PagedFile::Fetch& fetch) -> Result<std::string> {
+    if (is_cut_off && *is_cut_off) return error(Code::kUnavailable, "cut off");
+    return std::string{whole.file_bytes().substr(fetch.extent.offset, fetch.extent.size)};
+  };
+  return Pager::open(*index_from_bytes(to_bytes(index_of(whole)), whole.id()), std::make_shared<PageStore>(), source,
+                     "parts");
+}
+
+// 200 km from south to north.
+const Map& strip() {
+  static const Map map = test::make_map(test::grid_network(30, 1000, 200), {.region_segments = 16'000});
+  return map;
+}
+
+void expect_same_roads(const Map& parts, const Map& whole, SegmentId id) {
+  const Segment& segment = whole.segment(id);
+  const Pin pin{whole.junction(segment.head)};
+  ASSERT_TRUE(std::ranges::equal(snap(parts, pin).positions(), snap(whole, pin).positions()));
+  ASSERT_TRUE(std::ranges::equal(parts.turns(id), whole.turns(id), {}, &Turn::to, &Turn::to));
+  ASSERT_TRUE(std::ranges::equal(parts.points(parts.segment(id).road), whole.points(segment.road)));
+}
+
+TEST(Pager, LoadsAllThatARegionNeedsAndLittleElse) {
+  const Map map = in_parts(strip());
+  const RegionId region{map.regions().size() / 2};
+  map.pager()->load(map, region);
+  for (const SegmentId id : map.region(region).segments) expect_same_roads(map, strip(), id);
+  for (const SegmentId id : map.entries(region)) expect_same_roads(map, strip(), id);
+  for (const SegmentId id : map.arrays().borders) EXPECT_EQ(map.crossing(id).head, strip().segment(id).head);
+  EXPECT_EQ(map.pager()->file().status().faults, 0);
+  EXPECT_LT(map.pager()->file().status().present_bytes, map.file_bytes().size() * 6 / 10);
+}
+
+TEST(Pager, HasAllThatPlacingNeedsOnceItSaysSo) {
+  const Map map = in_parts(strip());
+  for (uint32_t id = 0; id < map.segments().size(); id += 997) {
+    const Coordinate place = strip().junction(strip().segment(SegmentId{id}).head);
+    while (!map.pager()->ask(map, place)) std::this_thread::sleep_for(1ms);
+    expect_same_roads(map, strip(), SegmentId{id});
+  }
+  EXPECT_EQ(map.pager()->file().status().faults, 0);
+}
+
+TEST(Pager, FailsToLoadARegionThatNoSourceGivesAndLoadsItLater) {
+  const auto is_cut_off = std::make_shared<std::atomic<bool>>(false);
+  const Map map = in_parts(strip(), is_cut_off);
+  *is_cut_off = true;
+  EXPECT_THROW(map.pager()->load(map, RegionId{1}), Failure);
+  *is_cut_off = false;
+  expect_same_roads(map, strip(), map.region(RegionId{1}).segments.first);
+}
+
+TEST(Pager, OpensTheMapsOfEarlierReleases) {
+  int opened = 0;
+  for (const auto& file : std::filesystem::directory_iterator{KESTREL_MAP_TEST_DATA}) {
+    if (file.path().extension() != ".map") continue;
+    const Map whole = Map::open(file);
+    const Map parts = in_parts(whole);
+    EXPECT_EQ(parts.findings().inbound, whole.findings().inbound);
+    for (const SegmentId id : whole.segments()) expect_same_roads(parts, whole, id);
+    ++opened;
+  }
+  EXPECT_GT(opened, 0);
+}
+
+TEST(Pager, RefusesAnIndexThatIsDamagedOrOfAnotherMap) {
+  std::string bytes = to_bytes(index_of(strip()));
+  EXPECT_FALSE(index_from_bytes(bytes, "0123456789abcdef"));
+  ++bytes[bytes.size() / 2];
+  EXPECT_FALSE(index_from_bytes(bytes, strip().id()));
+  EXPECT_FALSE(index_from_bytes("", strip().id()));
+}
+
+}  // namespace
+}  // namespace kestrel::map
