@@ -6,9 +6,11 @@
 #include <random>
 
 #include "base/clock.h"
+#include "base/hash.h"
 #include "bench/trial.h"
 #include "cli/command.h"
 #include "map/geometry.h"
+#include "overlay/border.h"
 #include "overlay/labels.h"
 
 namespace kestrel::bench {
@@ -75,14 +77,37 @@ class OverlayBench {
   }
 
   void customize_top() {
-    overlay::Borders borders(map_.regions().size());
-    time_regions("border_ns", 1, [&](RegionId region) {
-      borders[region] = std::make_shared<overlay::BorderCosts>(border_costs(*costs_.regions[region]));
-    });
     const auto layout = std::make_shared<const overlay::TopLayout>(map_);
-    const Instant start = BootClock::now();
-    tbb::task_arena{1}.execute([&] { costs_.top = overlay::customize(layout, borders); });
-    fmt::print("top_customize_ms {:.2f} threads 1\n", to_seconds(BootClock::now() - start) * 1e3);
+    IdVector<RegionId, overlay::BorderMeter> meters(map_.regions().size());
+    const auto time_top = [&](const std::string& prefix, overlay::Costs& costs) {
+      overlay::Borders borders(map_.regions().size());
+      time_regions(prefix + "border_ns", 1, [&](RegionId region) {
+        borders[region] = std::make_shared<overlay::BorderCosts>(meters[region].measure(*costs.regions[region]));
+      });
+      const Instant start = BootClock::now();
+      tbb::task_arena{1}.execute([&] { costs.top = overlay::customize(layout, borders, costs.top); });
+      fmt::print("{}top_customize_ms {:.2f} threads 1\n", prefix, to_seconds(BootClock::now() - start) * 1e3);
+    };
+    time_top("", costs_);
+    overlay::Costs next = costs_;
+    for (uint32_t seal = 0; wanted("customize") && seal < 3; ++seal) {
+      for (const RegionId region : map_.regions())
+        next.regions[region] = overlay::customize(layouts_[region], sealed(region, seal), {}, next.regions[region]);
+      time_top("next_", next);
+    }
+    fmt::print("top_mb {:.1f}\n", static_cast<double>(costs_.top->bytes()) / 1e6);
+  }
+
+  // As under live traffic, each seal refreshes another sixth of the region, and has a few jams of its own.
+  std::vector<map::Speed> sealed(RegionId region, uint32_t seal) const {
+    constexpr uint32_t kSegmentsAJam = 8'000;
+    const IdRange<SegmentId> segments = map_.region(region).segments;
+    std::vector<map::Speed> speeds{speeds_.data() + segments.first.value, speeds_.data() + segments.last.value};
+    for (map::Speed& speed : std::span{speeds}.first(speeds.size() * (seal + 1) / 6)) speed.code -= speed.code / 16;
+    for (const SegmentId id : segments) {
+      if (mix64(mix64(seal) + id.value) % kSegmentsAJam == 0) speeds[segments.index_of(id)] = map::Speed::from_kmh(5);
+    }
+    return speeds;
   }
 
   // Only where a node would.

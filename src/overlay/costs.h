@@ -84,23 +84,28 @@ using Borders = IdVector<RegionId, std::shared_ptr<const BorderCosts>>;
 // The cost matrices of the cells above the regions.
 class TopCosts {
  public:
-  TopCosts(std::shared_ptr<const TopLayout> layout, Borders borders, std::shared_ptr<const uint32_t> words)
-      : layout_(std::move(layout)), borders_(std::move(borders)), words_(std::move(words)) {}
+  TopCosts(std::shared_ptr<const TopLayout> layout, Borders borders, std::shared_ptr<const RegionCosts::Parts> parts);
 
   const TopLayout& layout() const { return *layout_; }
   const BorderCosts& border(RegionId region) const { return *borders_[region]; }
   size_t bytes() const;
 
-  const uint32_t* words() const { return words_.get(); }
+  // As in RegionCosts, with no weights.
+  const uint32_t* words() const { return reinterpret_cast<const uint32_t*>(cells_); }
+  const Cell* cells() const { return cells_; }
+  const RegionCosts::Parts& parts() const { return *parts_; }
 
  private:
   std::shared_ptr<const TopLayout> layout_;
   Borders borders_;
-  std::shared_ptr<const uint32_t> words_;
+  std::shared_ptr<const RegionCosts::Parts> parts_;
+  const Cell* cells_;
 };
 
-// Takes the border of every region of the map.
-std::shared_ptr<const TopCosts> customize(std::shared_ptr<const TopLayout> layout, Borders borders);
+// Takes the border of every region of the map. Cells whose regions have the same times as in `previous` are shared
+// with it, and the result is the same either way.
+std::shared_ptr<const TopCosts> customize(std::shared_ptr<const TopLayout> layout, Borders borders,
+                                          const std::shared_ptr<const TopCosts>& previous = nullptr);
 
 class RegionLabels;
 

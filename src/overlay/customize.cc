@@ -163,12 +163,19 @@ struct SpeedSource {
   std::span<const map::Wait> waits;
 };
 
-// Fills a subtree from its weights, or the top overlay from its regions' borders.
+// Fills a subtree from its weights.
 template <typename Source>
 class Customizer {
  public:
-  Customizer(uint32_t* words, const Borders* borders, Source source, uint32_t kept_bits)
-      : words_(words), borders_(borders), source_(source), kept_bits_(kept_bits) {}
+  Customizer(uint32_t* words, const RegionLayout& layout, Source source)
+      : words_(words),
+        first_(layout.segments().first),
+        source_(source),
+        kept_bits_(layout.barriers() ? ~map::Weight::kClosedBit : ~0U) {}
+
+  uint64_t hash(const Cell& cell) const {
+    return source_.hash({cell.segments.first.value - first_.value, cell.segments.size()});
+  }
 
   // For a unit whose earlier weights are in the words, and whose earlier matrices lie so many words from the new.
   Customizer after(std::optional<ptrdiff_t> words_to_earlier) const {
@@ -179,8 +186,7 @@ class Customizer {
 
   // Each returns the cell's entry-to-exit times, which lie in `arena`.
   kernels::Costs fill(const Cell& cell, Arena& arena) const {
-    if (cell.kind == Cell::kInner) return fill_inner(cell, arena);
-    return cell.kind == Cell::kLeaf ? fill_leaf(cell, arena) : copy_border(cell, arena);
+    return cell.kind == Cell::kInner ? fill_inner(cell, arena) : fill_leaf(cell, arena);
   }
 
  private:
@@ -225,19 +231,27 @@ class Customizer {
     return times.from(cell.segments.size());
   }
 
-  kernels::Costs copy_border(const Cell& cell, Arena& arena) const {
-    const std::vector<uint32_t>& times = (*borders_)[cell.region]->times_ms;
+  uint32_t* words_;
+  SegmentId first_;
+  Source source_;
+  uint32_t kept_bits_;
+  std::optional<ptrdiff_t> words_to_earlier_;
+};
+
+// Takes the place of a Customizer in the top overlay, whose lowest cells are regions.
+struct BorderReader {
+  uint64_t hash(const Cell& cell) const { return hash_of<uint32_t>(borders[cell.region]->times_ms); }
+  BorderReader after(std::optional<ptrdiff_t> /*words_to_earlier*/) const { return *this; }
+
+  kernels::Costs fill(const Cell& cell, Arena& arena) const {
+    const std::vector<uint32_t>& times = borders[cell.region]->times_ms;
     KESTREL_CHECK(times.size() == size_t{cell.boundary[kEntries]} * cell.boundary[kExits]);
     auto* const padded = arena.take<uint32_t>(times.size());
     std::ranges::copy(times, padded);
     return {padded, cell.boundary[kExits]};
   }
 
-  uint32_t* words_;
-  const Borders* borders_;
-  Source source_;
-  uint32_t kept_bits_;
-  std::optional<ptrdiff_t> words_to_earlier_;
+  const Borders& borders;
 };
 
 uint32_t* words_of(const RegionCosts::Parts& parts) { return reinterpret_cast<uint32_t*>(parts.own.get()); }
@@ -248,19 +262,15 @@ Cell* cells_of(const CellTree& tree, const RegionCosts::Parts& parts) {
 
 // Brings a copy of an earlier snapshot up to date, unit by unit. A larger unit follows from its children's
 // entry-to-exit times alone, so a change climbs only as far as it alters those.
-template <typename Source>
+template <typename Bottom>
 class Updater {
  public:
-  Updater(const RegionLayout& layout, RegionCosts::Parts& parts, Source source)
-      : tree_(layout.tree()),
-        parts_(parts),
-        words_(words_of(parts)),
-        cells_(cells_of(tree_, parts)),
-        source_(source),
-        customizer_(words_, nullptr, source, layout.barriers() ? ~map::Weight::kClosedBit : ~0U) {}
+  // `bottom` fills the units that have none below them.
+  Updater(const CellTree& tree, RegionCosts::Parts& parts, Bottom bottom)
+      : tree_(tree), parts_(parts), words_(words_of(parts)), cells_(cells_of(tree, parts)), bottom_(bottom) {}
 
   void update(const Unit& unit) const {
-    const uint64_t source = unit.has_units() ? update_children(unit) : source_.hash(weights_of(unit));
+    const uint64_t source = unit.has_units() ? update_children(unit) : bottom_.hash(shape_of(unit));
     std::shared_ptr<const UnitCosts>& costs = costs_of(unit);
     const bool has_same_turns = costs && costs->barriers == unit.barriers;
     if (has_same_turns && costs->source == source) return place_cells(unit, *costs);
@@ -271,10 +281,6 @@ class Updater {
   const Cell& shape_of(const Unit& unit) const { return tree_.cells[unit.cells.first]; }
   std::shared_ptr<const UnitCosts>& costs_of(const Unit& unit) const {
     return parts_.units[&unit - tree_.units.data()];
-  }
-  Run weights_of(const Unit& unit) const {
-    const IdRange<SegmentId> own = shape_of(unit).segments;
-    return {own.first.value - tree_.root().segments.first.value, own.size()};
   }
   Scratch through(const Unit& unit, const UnitCosts& costs) const {
     return {costs.words() + unit.first_through, shape_of(unit).boundary[kExits]};
@@ -305,9 +311,9 @@ class Updater {
     const Cell& cell = cells_[unit.cells.first];
     Arena& arena = thread_arena();
     const Arena::Mark mark = arena.mark();
-    const auto customizer =
-        customizer_.after(earlier == nullptr ? std::nullopt : std::optional{earlier->words() - costs.words()});
-    kernels::copy(through(unit, costs), unit.has_units() ? join_children(unit, arena) : customizer.fill(cell, arena),
+    const Bottom bottom =
+        bottom_.after(earlier == nullptr ? std::nullopt : std::optional{earlier->words() - costs.words()});
+    kernels::copy(through(unit, costs), unit.has_units() ? join_children(unit, arena) : bottom.fill(cell, arena),
                   {cell.boundary[kEntries], cell.boundary[kExits]});
     arena.rewind(mark);
     costs.through = hash_of<uint32_t>({costs.words() + unit.first_through, costs.words() + unit.words});
@@ -327,8 +333,7 @@ class Updater {
   RegionCosts::Parts& parts_;
   uint32_t* words_;
   Cell* cells_;
-  Source source_;
-  Customizer<Source> customizer_;
+  Bottom bottom_;
 };
 
 std::shared_ptr<const RegionCosts> customize_region(std::shared_ptr<const RegionLayout> layout, const auto& source,
@@ -342,7 +347,7 @@ std::shared_ptr<const RegionCosts> customize_region(std::shared_ptr<const Region
     }
     previous = nullptr;
     parts->units.resize(tree.units.size());
-    Updater{*layout, *parts, source}.update(tree.units.front());
+    Updater{tree, *parts, Customizer{words_of(*parts), *layout, source}}.update(tree.units.front());
     layout->map().check_not_overwritten();
     return std::make_shared<const RegionCosts>(layout, parts);
   });
@@ -365,15 +370,17 @@ std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout>
   return customize_region(std::move(layout), source, std::move(previous));
 }
 
-std::shared_ptr<const TopCosts> customize(std::shared_ptr<const TopLayout> layout, Borders borders) {
+std::shared_ptr<const TopCosts> customize(std::shared_ptr<const TopLayout> layout, Borders borders,
+                                          const std::shared_ptr<const TopCosts>& previous) {
   KESTREL_CHECK(borders.size() == layout->map().regions().size());
-  std::shared_ptr<uint32_t> words{allocate_pages<uint32_t>(layout->tree().units.front().words + kLineWords).release(),
-                                  FreePages{}};
-  Arena& arena = thread_arena();
-  const Arena::Mark mark = arena.mark();
-  Customizer{words.get(), &borders, WeightSource{}, 0}.fill(layout->tree().root(), arena);
-  arena.rewind(mark);
-  return std::make_shared<const TopCosts>(std::move(layout), std::move(borders), std::move(words));
+  const CellTree& tree = layout->tree();
+  return tree.heaps->with_room([&](const std::shared_ptr<Heap>& heap) {
+    const auto parts = std::make_shared<RegionCosts::Parts>(heap, heap->take(tree.own_bytes()));
+    if (previous && previous->parts().heap == heap) parts->units = previous->parts().units;
+    parts->units.resize(tree.units.size());
+    Updater{tree, *parts, BorderReader{borders}}.update(tree.units.front());
+    return std::make_shared<const TopCosts>(std::move(layout), std::move(borders), parts);
+  });
 }
 
 RegionCosts::RegionCosts(std::shared_ptr<const RegionLayout> layout, std::shared_ptr<const Parts> parts)
@@ -392,8 +399,15 @@ std::span<const uint32_t> RegionCosts::times_through() const {
 
 size_t RegionCosts::bytes() const { return layout_->tree().snapshot_bytes; }
 
+TopCosts::TopCosts(std::shared_ptr<const TopLayout> layout, Borders borders,
+                   std::shared_ptr<const RegionCosts::Parts> parts)
+    : layout_(std::move(layout)),
+      borders_(std::move(borders)),
+      parts_(std::move(parts)),
+      cells_(cells_of(layout_->tree(), *parts_)) {}
+
 size_t TopCosts::bytes() const {
-  size_t bytes = layout_->tree().units.front().words * sizeof(uint32_t);
+  size_t bytes = layout_->tree().snapshot_bytes;
   for (const auto& border : borders_) bytes += border->times_ms.size() * (sizeof(uint32_t) + sizeof(uint64_t));
   return bytes;
 }

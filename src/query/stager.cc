@@ -259,7 +259,7 @@ Result<std::shared_ptr<const overlay::TopCosts>> Stager::top_costs(const map::Ma
     borders_[changed[i]] = std::make_shared<const overlay::BorderCosts>(std::move(*border));
     border_hashes_[changed[i]] = snapshot.seal(changed[i]).border();
   }
-  return overlay::customize(layouts_.top(map), borders_);
+  return overlay::customize(layouts_.top(map), borders_, last != nullptr ? last->costs.top : nullptr);
 }
 
 Result<std::shared_ptr<const overlay::RegionCosts>> Stager::region_costs(const map::Map& map, const Staged& next,

@@ -4,9 +4,11 @@
 #include "base/random.h"
 #include "closures/planner.h"
 #include "overlay/all_costs.h"
+#include "overlay/border.h"
 #include "overlay/cells/cell_tree.h"
 #include "overlay/labels/region_labels.h"
 #include "overlay/search.h"
+#include "overlay/search/odometer.h"
 #include "support/maps.h"
 
 namespace kestrel::overlay {
@@ -94,7 +96,7 @@ TEST(Customize, AfterAnyHistoryEqualsAFreshCustomization) {
   }
 }
 
-size_t shared_cells(const RegionCosts& a, const RegionCosts& b) {
+size_t shared_cells(const auto& a, const auto& b) {
   size_t count = 0;
   for (size_t i = 0; i < a.layout().tree().cell_count; ++i)
     count += a.words() + a.cells()[i].first_word == b.words() + b.cells()[i].first_word ? 1 : 0;
@@ -127,6 +129,70 @@ TEST(Customize, AfterAnyClosuresEqualsAFreshLayoutAndSharesTheRest) {
     ASSERT_TRUE(contents(*next) == contents(*fresh)) << "step " << step;
     EXPECT_GT(shared_cells(*next, *costs), layout->tree().cell_count / 2) << "step " << step;
     costs = next;
+  }
+}
+
+BorderCosts border_pair_by_pair(const RegionCosts& costs) {
+  BorderCosts border{{costs.times_through().begin(), costs.times_through().end()}};
+  const uint32_t exits = root_of(costs)->boundary[kExits];
+  Odometer odometer;
+  odometer.reset(costs.layout().map(), nullptr, true);
+  for (uint32_t pair = 0; pair < border.times_ms.size(); ++pair) {
+    const Crossing way = Crossing::through(root_of(costs), pair / exits, pair % exits, border.times_ms[pair]);
+    border.lengths_cm.push_back(way.time == kNoPath ? 0 : odometer.length_of(way));
+  }
+  return border;
+}
+
+// With few different weights many paths tie, so lengths change where times do not.
+TEST(Customize, BordersAfterAnyHistoryHaveTheLengthsOfTheirPaths) {
+  const map::Map map = test::make_map(test::grid_network(110, 110), {.region_segments = 30'000});
+  const RegionId region{0};
+  auto layout = std::make_shared<const RegionLayout>(map, region);
+  Random random{7};
+  const auto any_weight = [&] { return map::Weight{static_cast<uint32_t>(10'000 * (1 + random.below(3)))}; };
+  std::vector<map::Weight> weights(layout->segments().size());
+  std::ranges::generate(weights, any_weight);
+  BorderMeter meter;
+  std::shared_ptr<const RegionCosts> costs;
+  for (int step = 0; step < 40; ++step) {
+    std::set<map::TurnKey> bans;
+    for (uint32_t left = random.below(20); left > 0; --left) {
+      const SegmentId from = layout->segments()[random.below(weights.size())];
+      if (step % 2 == 0) weights[layout->segments().index_of(from)] = any_weight();
+      if (step % 4 == 1) bans.insert({map.turns(from)[0].to, from});
+    }
+    const std::vector<map::TurnKey> ruled_out{bans.begin(), bans.end()};
+    layout = std::make_shared<const RegionLayout>(
+        *layout, std::make_shared<const map::Barriers>(closures::plan_barriers(map, region, {{}, ruled_out}).barriers));
+    costs = customize(layout, weights, costs);
+    ASSERT_TRUE(meter.measure(*costs) == border_pair_by_pair(*costs)) << "step " << step;
+  }
+}
+
+TEST(Customize, TheTopAfterAnyHistoryIsExactAndSharesTheCellsOfOtherRegions) {
+  const map::Map map = test::make_map(test::grid_network(60, 60), {.region_segments = 600});
+  test::Weights weights = test::free_flow_weights(map);
+  const auto layout = std::make_shared<const TopLayout>(map);
+  std::shared_ptr<const TopCosts> last;
+  Random random{8};
+  Search search;
+  for (int step = 0; step < 12; ++step) {
+    for (const SegmentId id : map.region(RegionId{random.below(map.regions().size())}).segments)
+      weights[id] = map.weight(id, map::Speed::from_kmh(random.uniform(5, 150)));
+    Costs costs = test::all_costs(map, weights);
+    Borders borders;
+    for (const RegionId region : map.regions()) borders.add(std::make_shared<BorderCosts>(costs.top->border(region)));
+    costs.top = customize(layout, borders, last);
+    EXPECT_TRUE(!last || shared_cells(*costs.top, *last) > layout->tree().cell_count * 3 / 4) << "step " << step;
+    last = costs.top;
+
+    const map::Position from{SegmentId{random.below(weights.size())}};
+    const test::Dijkstra dijkstra{map, weights, {&from, 1}};
+    for (int call = 0; call < 200; ++call) {
+      const map::Position to{SegmentId{random.below(weights.size())}};
+      ASSERT_EQ(search.route(costs, {{&from, 1}}, {{&to, 1}}).value().time_ms, dijkstra.time_to({&to, 1}));
+    }
   }
 }
 

@@ -101,6 +101,7 @@ Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const sna
       std::ranges::none_of(evidence, std::identity{})) {
     layout_.reset();
     costs_.reset();
+    meter_ = {};
     release_free_memory();
   }
 
@@ -159,7 +160,7 @@ std::string Sealer::border_of(const std::vector<map::Speed>& speeds, const std::
   }
   const auto update = [&] {
     costs_ = overlay::customize(layout_, speeds, waits, std::move(costs_));
-    return overlay::border_costs(*costs_).to_bytes();
+    return meter_.measure(*costs_).to_bytes();
   };
   return speeds.size() < kSegmentsWorthThreads ? tbb::task_arena{1}.execute(update) : update();
 }

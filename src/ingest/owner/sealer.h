@@ -10,7 +10,7 @@
 #include "base/features.h"
 #include "ingest/owner/barrier_keeper.h"
 #include "ingest/owner/tracker.h"
-#include "overlay/costs.h"
+#include "overlay/border.h"
 #include "snapshot/sealed_speeds.h"
 #include "traffic/steady_speeds.h"
 
@@ -69,6 +69,7 @@ class Sealer {
   // Built when first needed, which a region with no traffic may never do.
   std::shared_ptr<const overlay::RegionLayout> layout_;
   std::shared_ptr<const overlay::RegionCosts> costs_;
+  overlay::BorderMeter meter_;
 };
 
 }  // namespace kestrel::ingest

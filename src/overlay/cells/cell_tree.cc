@@ -177,7 +177,7 @@ class TreeBuilder {
   }
 
   Boundaries add_inner(size_t index, const map::Cell& source) {
-    const bool has_units = region_.valid() && drafts_[index].cell.segments.size() > Unit::kMostLeaves * leaf_segments_;
+    const bool has_units = !region_.valid() || drafts_[index].cell.segments.size() > Unit::kMostLeaves * leaf_segments_;
     const size_t unit = units_.size() - 1;
     const Boundaries left = has_units ? add_unit(source.left) : add(source.left);
     if (has_units) units_[unit].right_child = units_.size() - unit;
@@ -243,6 +243,10 @@ class TreeBuilder {
       cell.places = places;
       if (cell.kind == Cell::kLeaf) forks_of(draft).write(forks, places + cell.boundary[kExits]);
     });
+    tree->snapshot_bytes = Heap::room_for(tree->own_bytes());
+    for (const Unit& unit : units_) tree->snapshot_bytes += Heap::room_for(unit.words * sizeof(uint32_t));
+    checked<int32_t>(tree->snapshot_bytes / sizeof(uint32_t), "times in one region", drafts_.front().junctions);
+    tree->heaps = std::make_shared<HeapSource>(tree->snapshot_bytes);
     if (!region_.valid()) return tree;
     tree->hash_barriers();
     tree->leaves.reserve(drafts_.size() / 2 + 1);
@@ -251,10 +255,6 @@ class TreeBuilder {
       if (draft.cell.kind == Cell::kLeaf) tree->leaves.push_back({index, draft.junctions, draft.entries.first});
     }
     tree->bytes += std::span{tree->leaves}.size_bytes() + std::span{tree->leaf_entries}.size_bytes();
-    tree->snapshot_bytes = Heap::room_for(tree->own_bytes());
-    for (const Unit& unit : units_) tree->snapshot_bytes += Heap::room_for(unit.words * sizeof(uint32_t));
-    checked<int32_t>(tree->snapshot_bytes / sizeof(uint32_t), "times in one region", drafts_.front().junctions);
-    tree->heaps = std::make_shared<HeapSource>(tree->snapshot_bytes);
     return tree;
   }
 

@@ -181,7 +181,7 @@ struct BasicCellCosts {
   Word* weights() const { return words + cell->first_weight; }
 
   const Cell* cell = nullptr;
-  // A region's weights, or the top overlay's matrices.
+  // A region's weights, or the top overlay's cells.
   Word* words = nullptr;
 };
 using CellCosts = BasicCellCosts<const uint32_t>;
@@ -198,7 +198,7 @@ inline size_t matrix_words(const Cell& cell) {
 // A cell whose entry-to-exit times a snapshot keeps, so that its parent can be customized without it. The units of a
 // region are its root and the children of every cell that is larger than kMostLeaves full leaves. A unit with no units
 // below it owns all the cells below it, and any other only its own. A unit is customized as a whole, or shared with an
-// earlier snapshot.
+// earlier snapshot. In the top overlay every cell is one.
 struct Unit {
   static constexpr uint32_t kMostLeaves = 16;
 
@@ -253,8 +253,9 @@ struct CellTree {
 
   void hash_barriers();
   const Cell& root() const { return cells[0]; }
+  bool is_top() const { return !root().region.valid() || root().kind == Cell::kRegion; }
   // Of RegionCosts::Parts::own.
-  size_t weight_words() const { return whole_lines(root().segments.size()); }
+  size_t weight_words() const { return is_top() ? 0 : whole_lines(root().segments.size()); }
   size_t own_bytes() const { return weight_words() * sizeof(uint32_t) + cell_count * sizeof(Cell); }
 
   Pages<Cell> cells;
@@ -263,7 +264,7 @@ struct CellTree {
   Pages<Fork> forks;
   size_t bytes = 0;
   std::vector<Unit> units;
-  // Of a region's snapshot that shares nothing.
+  // Of a snapshot that shares nothing.
   size_t snapshot_bytes = 0;
   std::shared_ptr<HeapSource> heaps;
   std::shared_ptr<const map::Barriers> barriers;

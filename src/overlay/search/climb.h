@@ -16,7 +16,7 @@ constexpr uint32_t kNoLimit = kNoPath - 1;
 
 inline uint32_t add_times(uint32_t a, uint32_t b) { return sooner(a + b, kNoPath); }
 
-inline CellCosts root_of(const TopCosts& top) { return {&top.layout().tree().root(), top.words()}; }
+inline CellCosts root_of(const TopCosts& top) { return {top.cells(), top.words()}; }
 inline CellCosts root_of(const RegionCosts& region) { return {region.cells(), region.words()}; }
 inline CellCosts child_of(CellCosts parent, Side side) { return {&parent->child(side), parent.words}; }
 

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "overlay/costs.h"
+
+namespace kestrel::overlay {
+
+// Gives border_costs() for one snapshot of a region after another. It remembers the lengths of the ways through each
+// cell, and unpacks only those that are new or lie in a cell that has changed. Use it from one thread at a time.
+class BorderMeter {
+ public:
+  // The fastest path from an entry of a cell to an exit.
+  struct Way {
+    uint16_t entry = 0;
+    uint16_t exit = 0;
+    uint32_t time_ms = 0;
+    uint64_t length_cm = 0;
+  };
+  struct Memory {
+    // A hash of all the weights and turns in the cell.
+    uint64_t contents = 0;
+    std::vector<Way> ways;
+  };
+
+  BorderCosts measure(const RegionCosts& costs);
+
+ private:
+  void forget_changed(const RegionCosts& costs);
+
+  // One for each unit of the region's tree.
+  std::vector<Memory> memories_;
+};
+
+}  // namespace kestrel::overlay
