@@ -15,6 +15,8 @@ constexpr Duration kHoldWatch = 1s;
 // Also the most that one hop can add to an age.
 constexpr Duration kWatchTimeout = 3s;
 constexpr Duration kRetryPause = 200ms;
+// How long other sources wait for the one that is asked for a manifest.
+constexpr Duration kFetchPatience = 300ms;
 
 void inherit_ages(const Snapshot& earlier, Snapshot& later) {
   for (const RegionId region : later.freshness.ids()) {
@@ -107,6 +109,8 @@ void Bulletin::post(Snapshot snapshot) {
   const auto listeners = listeners_;
   lock.unlock();
 
+  serialized_.clear();
+  fetching_until_ = {};
   for (const auto& [number, watcher] : std::exchange(watchers_, {})) answer(watcher);
   for (const auto& listener : listeners) listener(posted);
 }
@@ -122,21 +126,39 @@ void Bulletin::update_sources() {
 
 net::Task<> Bulletin::watch(std::string url) {
   Source& source = sources_.at(url);
-  pb::WatchRequest request;
+  pb::NewsRequest request;
   while (source.wanted) {
     request.set_after(std::max(request.after(), newest_id()));
     const Instant sent = scope_.now();
-    Result<pb::SnapshotReply> reply = co_await scope_.call(url, kWatch, request, kWatchTimeout);
-    source.answered = reply ? std::optional{scope_.now()} : std::nullopt;
-    if (!reply) {
+    Result<pb::News> news = co_await scope_.call(url, kWatch, request, kWatchTimeout);
+    source.answered = news ? std::optional{scope_.now()} : std::nullopt;
+    request.set_only_id(true);
+    if (!news) {
       co_await scope_.sleep(kRetryPause);
-    } else if (reply->has_manifest()) {
-      request.set_after(reply->manifest().id());
-      Result<Snapshot> snapshot = from_reply(std::move(*reply), sent);
-      snapshot ? post(std::move(*snapshot)) : spdlog::warn("from {}: {}", url, snapshot.error().message);
+    } else if (!news->manifest().empty()) {
+      request.set_after(take(url, std::move(*news), sent));
+    } else if (news->id() != 0) {
+      const bool fetches = co_await is_own_turn_to_fetch(news->id());
+      request.set_only_id(!fetches);
     }
   }
   sources_.erase(url);
+}
+
+SnapshotId Bulletin::take(const std::string& url, pb::News news, Instant asked) {
+  if (news.id() != 0 && news.id() <= newest_id()) return news.id();
+  pb::SnapshotReply reply;
+  if (reply.mutable_manifest()->ParseFromString(news.manifest())) reply.mutable_ages()->Swap(news.mutable_ages());
+  const SnapshotId id = std::max(news.id(), reply.manifest().id());
+  Result<Snapshot> snapshot = from_reply(std::move(reply), asked);
+  snapshot ? post(std::move(*snapshot)) : spdlog::warn("from {}: {}", url, snapshot.error().message);
+  return id;
+}
+
+net::Task<bool> Bulletin::is_own_turn_to_fetch(SnapshotId id) {
+  if (id > newest_id() && fetching_until_ > scope_.now()) co_await scope_.sleep(fetching_until_ - scope_.now());
+  if (id > newest_id()) fetching_until_ = scope_.now() + kFetchPatience;
+  co_return id > newest_id();
 }
 
 void Bulletin::hold(const Watcher& watcher) {
@@ -146,9 +168,16 @@ void Bulletin::hold(const Watcher& watcher) {
   });
 }
 
-void Bulletin::answer(const Watcher& watcher) const {
-  const bool has_news = newest_id() > watcher.request().after();
-  watcher.reply(has_news ? to_reply(*recent_.back(), watcher.exchange().arrived()) : pb::SnapshotReply{});
+void Bulletin::answer(const Watcher& watcher) {
+  pb::News news;
+  if (newest_id() > watcher.request().after()) news.set_id(newest_id());
+  if (news.id() != 0 && !watcher.request().only_id()) {
+    if (serialized_.empty()) serialized_ = recent_.back()->manifest.SerializeAsString();
+    news.set_manifest(serialized_);
+    for (const Freshness& region : recent_.back()->freshness)
+      *news.add_ages() = to_ages(region, watcher.exchange().arrived());
+  }
+  watcher.reply(news);
 }
 
 }  // namespace kestrel::snapshot

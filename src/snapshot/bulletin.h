@@ -8,12 +8,14 @@
 #include <vector>
 
 #include "net/scope.h"
+#include "snapshot/bulletin.pb.h"
 #include "snapshot/snapshot.h"
 
 namespace kestrel::snapshot {
 
 // The recent snapshots that this node has heard of. It watches every source at once, so one that is frozen
-// or cut off costs no time. Ingest nodes watch each other, so the news gets round any one broken link.
+// or cut off costs no time. Ingest nodes watch each other, so the news gets round any one broken link. The
+// sources give only ids, and the first to give a new one is asked for the rest.
 //
 // Belongs to its loop, apart from the constructor, serve(), newest() and on_newest().
 class Bulletin {
@@ -38,7 +40,7 @@ class Bulletin {
   void post(Snapshot snapshot);
 
  private:
-  using Watcher = net::Call<pb::WatchRequest, pb::SnapshotReply>;
+  using Watcher = net::Call<pb::NewsRequest, pb::News>;
   struct Source {
     bool wanted = true;
     std::optional<Instant> answered;
@@ -47,13 +49,20 @@ class Bulletin {
   SnapshotId newest_id() const { return recent_.empty() ? 0 : recent_.back()->id(); }
   void update_sources();
   net::Task<> watch(std::string url);
+  // Returns the snapshot's id, even if it is of no use.
+  SnapshotId take(const std::string& url, pb::News news, Instant asked);
+  net::Task<bool> is_own_turn_to_fetch(SnapshotId id);
   void hold(const Watcher& watcher);
-  void answer(const Watcher& watcher) const;
+  void answer(const Watcher& watcher);
 
   const std::function<std::vector<std::string>()> find_sources_;
   std::map<std::string, Source> sources_;
   std::map<uint64_t, Watcher> watchers_;
   uint64_t watchers_seen_ = 0;
+  // Until then, one source is being asked for a manifest.
+  Instant fetching_until_;
+  // The newest manifest, once a watcher has wanted it.
+  std::string serialized_;
 
   // Other threads read `recent_` and add listeners.
   mutable std::mutex mutex_;

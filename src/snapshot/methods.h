@@ -2,13 +2,12 @@
 #pragma once
 
 #include "net/method.h"
-#include "snapshot/snapshot.pb.h"
+#include "snapshot/bulletin.pb.h"
 
 namespace kestrel::snapshot {
 
 // Every node serves these four, and admins' tools may call them.
-constexpr net::Method<pb::WatchRequest, pb::SnapshotReply> kWatch{"/kestrel.snapshot.pb.Snapshots/Watch",
-                                                                  net::Access::kAdmin};
+constexpr net::Method<pb::NewsRequest, pb::News> kWatch{"/kestrel.snapshot.pb.Snapshots/Watch", net::Access::kAdmin};
 constexpr net::Method<pb::GetSnapshotRequest, pb::SnapshotReply> kGetSnapshot{
     "/kestrel.snapshot.pb.Snapshots/GetSnapshot", net::Access::kAdmin};
 constexpr net::Method<pb::Empty, pb::SnapshotIds> kListSnapshots{"/kestrel.snapshot.pb.Snapshots/ListSnapshots",
