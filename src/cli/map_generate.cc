@@ -45,6 +45,9 @@ void add_options(CLI::App& app, Options& options) {
                "Make touching towns, with villages and country roads between them")
       ->excludes(metros)
       ->excludes(grid);
+  // Gives taxis and bicycles ways of their own. Off, so that a seed still gives the same file, and so the same
+  // revisions. Turn it on for a map with profiles. See journal/profiles.md.
+  app.add_flag("--lanes", options.map.lanes, "Add cycleways, bus lanes and contraflows")->excludes(grid);
   app.add_flag("--json", options.json, "Print the summary as JSON");
 }
 

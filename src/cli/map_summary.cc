@@ -48,9 +48,9 @@ void print_json(const map::Map& map, uintmax_t bytes) {
   std::vector<std::string> regions;
   for (const RegionId id : map.regions()) {
     const Coordinate middle = middle_of(map, id);
-    regions.push_back(fmt::format(R"({{"segments":{},"entries":{},"exits":{},"lon":{},"lat":{}}})",
-                                  map.region(id).segments.size(), map.entries(id).size(), map.exits(id).size(),
-                                  middle.lon(), middle.lat()));
+    regions.push_back(fmt::format(R"({{"profile":"{}","segments":{},"entries":{},"exits":{},"lon":{},"lat":{}}})",
+                                  name_of(map.profile_of(id)), map.region(id).segments.size(), map.entries(id).size(),
+                                  map.exits(id).size(), middle.lon(), middle.lat()));
   }
   fmt::print(R"({{"id":"{}","bytes":{},"segments":{},"junctions":{},"cells":{},"drivingSide":"{}",)"
              R"("timedRules":{},"timeZones":"{}","countries":"{}","regions":[{}]}})"
@@ -60,11 +60,12 @@ void print_json(const map::Map& map, uintmax_t bytes) {
 }
 
 void print_regions(const map::Map& map) {
-  fmt::print("\n{:>6} {:>10} {:>8} {:>6}  {}\n", "region", "segments", "entries", "exits", "middle (lon,lat)");
+  fmt::print("\n{:>6} {:>10} {:>8} {:>6} {:>10}  {}\n", "region", "segments", "entries", "exits", "profile",
+             "middle (lon,lat)");
   for (const RegionId id : map.regions()) {
     const Coordinate middle = middle_of(map, id);
-    fmt::print("{:>6} {:>10} {:>8} {:>6}  {:.5f},{:.5f}\n", id.value, map.region(id).segments.size(),
-               map.entries(id).size(), map.exits(id).size(), middle.lon(), middle.lat());
+    fmt::print("{:>6} {:>10} {:>8} {:>6} {:>10}  {:.5f},{:.5f}\n", id.value, map.region(id).segments.size(),
+               map.entries(id).size(), map.exits(id).size(), name_of(map.profile_of(id)), middle.lon(), middle.lat());
   }
 }
 
@@ -77,6 +78,12 @@ void print_map_summary(const std::filesystem::path& file, SummaryStyle style) {
   fmt::print("Map {}: {} segments, {} junctions, {} region{}, {}driving on the {}, {:.1f} MB in {}\n", map.id(),
              map.segments().size(), map.junctions().size(), map.regions().size(), map.regions().size() == 1 ? "" : "s",
              has_both_sides(map) ? "mostly " : "", driving_side(map), static_cast<double>(bytes) / 1e6, file.string());
+  if (!map.arrays().profiles.empty()) {
+    std::vector<std::string> sizes;
+    for (const Profile one : map.profiles())
+      sizes.push_back(fmt::format("{} {}", name_of(one), map.segments_of(one).size()));
+    fmt::print("Segments by profile: {}\n", fmt::join(sizes, ", "));
+  }
   if (!time_zones(map).empty()) {
     fmt::print("{} timed rules. Local time is that of {}{}{}\n", map.arrays().timed_rules.size(), time_zones(map),
                countries(map).empty() ? "" : ", with the holidays of ", countries(map));

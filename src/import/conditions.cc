@@ -31,8 +31,8 @@ bool is_in_one_bracket(std::string_view text) {
   return text.starts_with('(') && text.ends_with(')') && split_outside_brackets(text, {"-"}).size() == 1;
 }
 
-// Whether a car meets a condition such as "weight>3.5"; nothing if it is not of that form.
-std::optional<bool> car_meets(std::string_view condition) {
+// Whether a vehicle meets a condition such as "weight>3.5"; nothing if it is not of that form.
+std::optional<bool> meets(const Vehicle::Size& size, std::string_view condition) {
   const size_t sign = condition.find_first_of("<>=");
   const size_t rest = condition.find_first_not_of("<>=", sign);
   if (rest == std::string_view::npos) return std::nullopt;
@@ -40,12 +40,12 @@ std::optional<bool> car_meets(std::string_view condition) {
   if (property.starts_with("max")) property.remove_prefix(3);
   const bool weighs = is_one_of(property, {"weight", "weightrating", "axleload"});
   const std::optional<double> bound = (weighs ? weight_t : length_m)(trimmed(condition.substr(rest)));
-  const double own = property == "axleload"    ? kCarWeightT / 2
-                     : weighs                  ? kCarWeightT
-                     : property == "length"    ? kCarLengthM
-                     : property == "height"    ? kCarHeightM
-                     : property == "width"     ? kCarWidthM
-                     : property == "wheels"    ? 4
+  const double own = property == "axleload"    ? size.weight_t / 2
+                     : weighs                  ? size.weight_t
+                     : property == "length"    ? size.length_m
+                     : property == "height"    ? size.height_m
+                     : property == "width"     ? size.width_m
+                     : property == "wheels"    ? size.wheels
                      : property == "axles"     ? 2
                      : property == "occupants" ? 1
                                                : 0;
@@ -65,27 +65,28 @@ void add_hours(Clause& clause, std::string_view text, Doubts& doubts) {
 }
 
 // What the most generous of a list such as "hgv;delivery" stands for. Nothing unless it is all such words.
-std::optional<Access> traffic_listed(std::string_view list) {
+std::optional<Access> traffic_listed(std::string_view list, const Vehicle& vehicle) {
   Access most = Access::kNo;
   for (const std::string_view word : words_of(list)) {
-    const std::optional<Access> access = access_named(word);
+    const std::optional<Access> access = vehicle.access_named(word);
     if (!access) return std::nullopt;
     most = std::max(most, *access);
   }
   return most;
 }
 
-// Returns false if no car meets the condition.
-bool add_condition(Clause& clause, std::string_view condition, Doubts& doubts) {
+// Returns false if the vehicle does not meet the condition.
+bool add_condition(Clause& clause, std::string_view condition, const Vehicle& vehicle, Doubts& doubts) {
   condition = trimmed(condition);
   if (const auto parts = split_outside_brackets(condition, {" AND ", " and "}); parts.size() > 1) {
-    return std::ranges::all_of(parts, [&](std::string_view part) { return add_condition(clause, part, doubts); });
+    return std::ranges::all_of(parts,
+                               [&](std::string_view part) { return add_condition(clause, part, vehicle, doubts); });
   }
   if (is_in_one_bracket(condition)) {
-    return add_condition(clause, condition.substr(1, condition.size() - 2), doubts);
+    return add_condition(clause, condition.substr(1, condition.size() - 2), vehicle, doubts);
   }
-  if (const std::optional<bool> met = car_meets(condition)) return *met;
-  if (const std::optional<Access> purpose = traffic_listed(condition)) {
+  if (const std::optional<bool> met = meets(vehicle.size, condition)) return *met;
+  if (const std::optional<Access> purpose = traffic_listed(condition, vehicle)) {
     if (*purpose != Access::kYes) clause.purpose = purpose;
     return *purpose != Access::kNo;
   }
@@ -112,14 +113,14 @@ std::string both(const std::string& hours, const std::string& other_hours) {
   return hours + (hours.empty() || other_hours.empty() ? "" : "&") + other_hours;
 }
 
-std::vector<Clause> clauses_of(std::string_view conditional, Doubts& doubts) {
+std::vector<Clause> clauses_of(std::string_view conditional, Doubts& doubts, const Vehicle& vehicle) {
   std::vector<Clause> clauses;
   if (conditional.empty()) return clauses;
   for (const std::string_view text : clause_texts(conditional)) {
     const size_t at = text.find('@');
     Clause clause{.value = trimmed(text.substr(0, at)), .readable = at != std::string_view::npos};
     if (!clause.readable) clause.sure_hours.reset();
-    if (clause.readable && !add_condition(clause, text.substr(at + 1), doubts)) continue;
+    if (clause.readable && !add_condition(clause, text.substr(at + 1), vehicle, doubts)) continue;
     doubts.unreadable = doubts.unreadable || !clause.readable;
     clauses.push_back(std::move(clause));
   }

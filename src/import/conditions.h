@@ -9,7 +9,7 @@
 #include <utility>
 #include <vector>
 
-#include "import/car.h"
+#include "import/vehicle.h"
 
 namespace kestrel::import {
 
@@ -30,8 +30,9 @@ struct Clause {
   bool readable = true;
 };
 
-// The clauses that may hold for a car, in order. The last one that holds counts.
-std::vector<Clause> clauses_of(std::string_view conditional, Doubts& doubts);
+// The clauses that may hold for the vehicle, in order. The last one that holds counts.
+std::vector<Clause> clauses_of(std::string_view conditional, Doubts& doubts,
+                               const Vehicle& vehicle = Vehicle::of(Profile::kCar));
 // One clause for plain opening hours.
 Clause clause_during(std::string_view value, std::string_view hours, Doubts& doubts);
 

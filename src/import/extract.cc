@@ -25,7 +25,7 @@ void tell(const Doubts& doubts, std::string_view whose, int64_t id, Report& repo
 
 class WayCollector {
  public:
-  explicit WayCollector(Report& report) : report_(report) {}
+  WayCollector(const Vehicle& vehicle, Report& report) : vehicle_(vehicle), report_(report) {}
 
   void add(const osmium::Way& way) {
     if (!is_route(way.tags())) return;
@@ -37,7 +37,7 @@ class WayCollector {
     if (is_ferry(relation.tags())) return add_ferry(relation);
     if (!is_restriction(relation.tags())) return;
     Doubts doubts;
-    const OrSkipped<std::vector<RestrictionRules>> rules = restriction_rules(relation.tags(), doubts);
+    const OrSkipped<std::vector<RestrictionRules>> rules = restriction_rules(Tags{relation.tags(), vehicle_}, doubts);
     if (!rules) return report_.skip(rules.error(), relation.id());
     tell(doubts, "restrictions", relation.id(), report_);
     RestrictionRelation found{.id = relation.id(), .rules = *rules};
@@ -79,7 +79,8 @@ class WayCollector {
     for (const osmium::Way& way : unread_.select<osmium::Way>()) ways.push_back(&way);
     std::vector<OrSkipped<ReadWay>> rules(ways.size());
     std::vector<Doubts> doubts(ways.size());
-    tbb::parallel_for(size_t{0}, ways.size(), [&](size_t i) { rules[i] = way_rules(ways[i]->tags(), doubts[i]); });
+    tbb::parallel_for(size_t{0}, ways.size(),
+                      [&](size_t i) { rules[i] = way_rules(Tags{ways[i]->tags(), vehicle_}, doubts[i]); });
     for (size_t i = 0; i < ways.size(); ++i) add_read(*ways[i], rules[i], doubts[i]);
     unread_.clear();
   }
@@ -105,7 +106,8 @@ class WayCollector {
   }
 
   void add_ferry(const osmium::Relation& relation) {
-    FerryRelation& ferry = extract_.ferries.emplace_back(FerryRelation{relation.id(), ferry_rules(relation.tags())});
+    FerryRelation& ferry =
+        extract_.ferries.emplace_back(FerryRelation{relation.id(), ferry_rules(Tags{relation.tags(), vehicle_})});
     for (const osmium::RelationMember& member : relation.members()) {
       const std::string_view role = member.role();
       const bool sailed = !role.starts_with("platform") && !role.starts_with("stop");
@@ -139,6 +141,7 @@ class WayCollector {
                       [&](size_t i) { extract_.way_nodes[i] = extract_.find_node(node_ids_[i]); });
   }
 
+  const Vehicle& vehicle_;
   Report& report_;
   Extract extract_;
   osmium::memory::Buffer unread_{kBatchBytes};
@@ -146,8 +149,8 @@ class WayCollector {
   std::unordered_map<std::string, uint32_t> name_indexes_{{"", 0}};
 };
 
-Extract read_ways(const OsmFile& file, const Progress& progress, Report& report) {
-  WayCollector collector{report};
+Extract read_ways(const OsmFile& file, const Vehicle& vehicle, const Progress& progress, Report& report) {
+  WayCollector collector{vehicle, report};
   const auto kinds = osmium::osm_entity_bits::way | osmium::osm_entity_bits::relation;
   file.for_each_object(kinds, progress, [&](const osmium::OSMObject& object) {
     if (object.type() == osmium::item_type::way) collector.add(static_cast<const osmium::Way&>(object));
@@ -167,7 +170,8 @@ void sign_ramps(const std::map<NodeIndex, std::string>& exits, Extract& extract)
   }
 }
 
-void read_nodes(const OsmFile& file, const Progress& progress, Extract& extract, Report& report) {
+void read_nodes(const OsmFile& file, const Vehicle& vehicle, const Progress& progress, Extract& extract,
+                Report& report) {
   extract.nodes.resize(extract.node_ids.size());
   // The first wanted node at or after the last one read. In a sorted file it saves nearly every search.
   const auto begin = extract.node_ids.begin();
@@ -182,7 +186,7 @@ void read_nodes(const OsmFile& file, const Progress& progress, Extract& extract,
     const osmium::Location place = static_cast<const osmium::Node&>(object).location();
     if (!place.valid()) return;
     Doubts doubts;
-    const ReadNode read = node_rules(object.tags(), doubts);
+    const ReadNode read = object.tags().empty() ? ReadNode{} : node_rules(Tags{object.tags(), vehicle}, doubts);
     tell(doubts, "barriers", id, report);
     extract.nodes[index] = {{place.x(), place.y()}, read.rules, true};
     if (read.rules.kind == NodeRules::Kind::kTimedGate) extract.timed_gates.emplace(index, read.shut);
@@ -232,13 +236,14 @@ bool Extract::is_whole(const Way& way) const {
   return std::ranges::all_of(nodes_of(way), [&](NodeIndex node) { return nodes[node].found; });
 }
 
-Extract read_extract(const std::filesystem::path& path, const Progress& progress, Report& report) {
+Extract read_extract(const std::filesystem::path& path, const Vehicle& vehicle, const Progress& progress,
+                     Report& report) {
   const Progress first_half = [&](double done) { progress(done / 2); };
   const Progress second_half = [&](double done) { progress((1 + done) / 2); };
   const OsmFile file{path};
   report.skipped.insert(file.unclear_repeats().skipped.begin(), file.unclear_repeats().skipped.end());
-  Extract extract = read_ways(file, first_half, report);
-  read_nodes(file, second_half, extract, report);
+  Extract extract = read_ways(file, vehicle, first_half, report);
+  read_nodes(file, vehicle, second_half, extract, report);
   join_across_antimeridian(extract);
   return extract;
 }

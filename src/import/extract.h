@@ -1,4 +1,4 @@
-// The part of an OSM file that concerns cars.
+// The part of an OSM file that concerns one vehicle.
 #pragma once
 
 #include <cstdint>
@@ -69,6 +69,7 @@ struct Extract {
 };
 
 // Reads the file's ways and relations, and then only the nodes that those ways name.
-Extract read_extract(const std::filesystem::path& file, const Progress& progress, Report& report);
+Extract read_extract(const std::filesystem::path& file, const Vehicle& vehicle, const Progress& progress,
+                     Report& report);
 
 }  // namespace kestrel::import

@@ -27,14 +27,14 @@ void share_duration(Extract& extract, const FerryRelation& ferry) {
 }  // namespace
 
 void apply_ferry_relations(Extract& extract, Report& report) {
-  std::map<int64_t, bool> has_car_line;
+  std::map<int64_t, bool> has_open_line;
   for (const FerryRelation& ferry : extract.ferries) {
-    if (ferry.rules.takes_cars) share_duration(extract, ferry);
-    for (const int64_t way : ferry.ways) has_car_line[way] |= ferry.rules.takes_cars;
+    if (ferry.rules.takes_it) share_duration(extract, ferry);
+    for (const int64_t way : ferry.ways) has_open_line[way] |= ferry.rules.takes_it;
   }
   std::erase_if(extract.ways, [&](const Way& way) {
-    const bool closed = way.rules.takes_cars_by_default && has_car_line.contains(way.id) && !has_car_line.at(way.id);
-    if (closed) report.skip("ways not meant for cars", way.id);
+    const bool closed = way.rules.takes_it_by_default && has_open_line.contains(way.id) && !has_open_line.at(way.id);
+    if (closed) report.skip("ways not meant for {}", way.id);
     return closed;
   });
 }

@@ -15,15 +15,7 @@ namespace {
 // Less may be a kink in what the edge of the map has left of a roundabout.
 constexpr double kTellingDegrees = 90;
 
-// All that a junction's locale follows from.
-struct Setting {
-  auto operator<=>(const Setting&) const = default;
-
-  ZoneId zone;
-  bool drives_on_left = false;
-  // Those of the given holidays that it lies in.
-  std::vector<const Circle*> circles;
-};
+using Setting = Locales::Setting;
 
 // Whether traffic keeps left at each junction.
 std::vector<bool> left_hand_junctions(const map::RoadNetwork& network, const std::vector<ZoneId>& zones) {
@@ -64,32 +56,6 @@ bool applies(const GivenHoliday& holiday, const Setting& setting) {
   const auto is_named = [&](const Circle* circle) { return allows(holiday.circles, *circle); };
   return allows(holiday.countries, world().zones[setting.zone].country) && allows(holiday.zones, setting.zone) &&
          (holiday.circles.empty() || std::ranges::any_of(setting.circles, is_named));
-}
-
-// Fills in the network's `junction_locales`, which index the result. That borrows the circles.
-std::vector<Setting> sort_junctions(map::RoadNetwork& network, const LocalOptions& options,
-                                    const std::vector<Circle>& circles) {
-  const std::vector<ZoneId> zones = zones_at(network.junctions);
-  const std::vector<bool> left = options.drives_on_left ? std::vector<bool>(zones.size(), *options.drives_on_left)
-                                                        : left_hand_junctions(network, zones);
-  std::vector<Setting> settings;
-  std::map<Setting, uint16_t> indexes;
-  network.junction_locales.resize(zones.size());
-  for (const JunctionId junction : network.junctions.ids()) {
-    Setting setting{zones[junction.value], left[junction.value]};
-    for (const Circle& circle : circles) {
-      if (circle.contains(network.junctions[junction])) setting.circles.push_back(&circle);
-    }
-    const auto [entry, is_new] = indexes.try_emplace(setting, settings.size());
-    if (is_new) settings.push_back(std::move(setting));
-    network.junction_locales[junction] = entry->second;
-  }
-  if (settings.size() > UINT16_MAX) {
-    fail(Code::kInvalidArgument, "the holidays' circles cut the map into {} parts, and it can have {}; use fewer",
-         settings.size(), UINT16_MAX);
-  }
-  if (settings.size() == 1) network.junction_locales.clear();
-  return settings;
 }
 
 void add_locale(map::RoadNetwork& network, const Setting& setting, const LocalOptions& options) {
@@ -150,15 +116,39 @@ void warn_about(const std::vector<GivenHoliday>& holidays, const std::vector<Set
 
 }  // namespace
 
-void add_locales(map::RoadNetwork& network, const LocalOptions& options, Report& report) {
-  const std::vector<Circle> circles = circles_of(options.holidays);
-  const std::vector<Setting> settings = sort_junctions(network, options, circles);
-  refuse_unclear_places(options.holidays, settings);
+Locales::Locales(const LocalOptions& options) : options_(options), circles_(circles_of(options.holidays)) {}
+
+// Fills in the network's `junction_locales`, which index the settings.
+void Locales::sort_junctions(map::RoadNetwork& network) {
+  const std::vector<ZoneId> zones = zones_at(network.junctions);
+  const std::vector<bool> left = options_.drives_on_left ? std::vector<bool>(zones.size(), *options_.drives_on_left)
+                                                         : left_hand_junctions(network, zones);
+  network.junction_locales.resize(zones.size());
+  for (const JunctionId junction : network.junctions.ids()) {
+    Setting setting{zones[junction.value], left[junction.value]};
+    for (const Circle& circle : circles_) {
+      if (circle.contains(network.junctions[junction])) setting.circles.push_back(&circle);
+    }
+    const auto [entry, is_new] = indexes_.try_emplace(setting, settings_.size());
+    if (is_new) settings_.push_back(std::move(setting));
+    network.junction_locales[junction] = entry->second;
+  }
+  if (settings_.size() > UINT16_MAX) {
+    fail(Code::kInvalidArgument, "the holidays' circles cut the map into {} parts, and it can have {}; use fewer",
+         settings_.size(), UINT16_MAX);
+  }
+  if (settings_.size() == 1) network.junction_locales.clear();
+}
+
+void Locales::add_to(map::RoadNetwork& network) {
+  sort_junctions(network);
+  refuse_unclear_places(options_.holidays, settings_);
   network.locales.clear();
   network.time_zones.clear();
-  for (const Setting& setting : settings) add_locale(network, setting, options);
+  for (const Setting& setting : settings_) add_locale(network, setting, options_);
   network.clock_changes = clock_changes_of(network.time_zones);
-  warn_about(options.holidays, settings, report);
 }
+
+void Locales::warn(Report& report) const { warn_about(options_.holidays, settings_, report); }
 
 }  // namespace kestrel::import

@@ -6,6 +6,7 @@
 #include "import/cut_ways.h"
 #include "import/extract.h"
 #include "import/ferries.h"
+#include "import/national_bans.h"
 #include "import/no_through.h"
 #include "import/ramps.h"
 #include "import/rat_runs.h"
@@ -16,33 +17,32 @@
 #include "import/turns.h"
 
 namespace kestrel::import {
+namespace {
 
-Imported read_osm(const std::filesystem::path& file, const Progress& progress, const LocalOptions& local) {
-  // A wrong name should not wait for the end of a long import.
-  if (!local.time_zone.empty()) std::ignore = clock_changes_of({local.time_zone});
-  const Progress reached = progress ? progress : [](double) {};
+map::RoadNetwork read_network(const std::filesystem::path& file, const Vehicle& vehicle, const Progress& reached,
+                              Locales& locales, Report& report) {
   const Progress reading = [&](double done) { reached(done * 0.5); };
-  Report report;
-
-  Extract extract = read_extract(file, reading, report);
+  Extract extract = read_extract(file, vehicle, reading, report);
+  apply_national_ban(extract, vehicle, report);
   apply_ferry_relations(extract, report);
   const std::vector<RestrictionRelation> relations = extract.restrictions;
   auto [network, junction_kinds, timings] = cut_ways(std::move(extract), report);
   if (network.segments.empty()) {
-    fail(Code::kInvalidArgument, "{} holds no roads that a car may use{}{}", file.string(),
-         report.skipped.empty() ? "" : "; skipped:\n", report.text());
+    fail(Code::kInvalidArgument, "{} holds no roads that a {} may use{}{}", file.string(),
+         vehicle.plural.substr(0, vehicle.plural.size() - 1), report.skipped.empty() ? "" : "; skipped:\n",
+         report.text());
   }
-  add_locales(network, local, report);
-  slow_ramps(network);
+  locales.add_to(network);
+  if (vehicle.has_motor) slow_ramps(network);
   reached(0.7);
 
   const Restrictions restrictions{network, relations, report};
-  add_turns(network, junction_kinds, restrictions);
+  add_turns(network, junction_kinds, restrictions, vehicle.turns);
   reached(0.8);
 
   Copies copies{network};
   copy_restricted_paths(network, restrictions, copies);
-  block_rat_runs(network, copies);
+  if (!vehicle.cuts_through_service_roads) block_rat_runs(network, copies);
   keep_out_through_traffic(network, copies, destination_limits(network));
   keep_out_through_traffic(network, copies, private_limits(network));
 
@@ -52,7 +52,30 @@ Imported read_osm(const std::filesystem::path& file, const Progress& progress, c
   add_timed_bans(network, bans, schedules);
   std::move(copies).move_to_originals();
   reached(1);
-  return {std::move(network), std::move(report)};
+  return std::move(network);
+}
+
+}  // namespace
+
+Imported read_osm(const std::filesystem::path& file, const Progress& progress, const LocalOptions& local,
+                  const std::set<Profile>& profiles) {
+  // A wrong name should not wait for the end of a long import.
+  if (!local.time_zone.empty()) std::ignore = clock_changes_of({local.time_zone});
+  Imported imported;
+  Locales locales{local};
+  double profiles_done = 0;
+  const Progress reached = [&](double done) {
+    if (progress) progress((profiles_done + done) / static_cast<double>(profiles.size()));
+  };
+  for (const Profile profile : profiles) {
+    const Vehicle& vehicle = Vehicle::of(profile);
+    Report& report = profiles_done == 0 ? imported.report : imported.report.further.emplace_back();
+    report.whom = vehicle.plural;
+    imported.network.append(profile, read_network(file, vehicle, reached, locales, report));
+    ++profiles_done;
+  }
+  locales.warn(imported.report);
+  return imported;
 }
 
 }  // namespace kestrel::import

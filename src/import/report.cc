@@ -7,8 +7,7 @@
 namespace kestrel::import {
 
 void Report::skip(std::string_view reason, int64_t osm_id) {
-  auto found = skipped.find(reason);
-  if (found == skipped.end()) found = skipped.emplace(reason, Skipped{.example = osm_id}).first;
+  const auto found = skipped.try_emplace(fmt::format(fmt::runtime(reason), whom), Skipped{.example = osm_id}).first;
   ++found->second.count;
   found->second.example = std::min(found->second.example, osm_id);
 }

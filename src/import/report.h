@@ -16,16 +16,19 @@ struct Report {
     int64_t example = 0;
   };
 
-  // `reason` starts with the kind of OSM object, as in "ways closed to cars".
+  // `reason` starts with the kind of OSM object, as in "ways closed to {}", where the braces stand for `whom`.
   void skip(std::string_view reason, int64_t osm_id);
   // One indented line for each reason.
   std::string text() const;
 
+  std::string_view whom = "cars";
   std::map<std::string, Skipped, std::less<>> skipped;
   // Turn restrictions that the network obeys.
   uint64_t restrictions = 0;
   // Sentences about options that may not do what was meant.
   std::vector<std::string> warnings;
+  // Of the profiles after the first.
+  std::vector<Report> further;
 };
 
 }  // namespace kestrel::import

@@ -144,7 +144,7 @@ OrSkipped<std::vector<Path>> paths_of(const RoadNetwork& network, const Restrict
   const auto absent = [&](int64_t way) { return segments_of_way(network, way).empty(); };
   const auto any_absent = [&](const std::vector<int64_t>& ways) { return std::ranges::any_of(ways, absent); };
   if (any_absent(relation.from_ways) || any_absent(relation.via_ways) || any_absent(relation.to_ways)) {
-    return skipped("restrictions on a way that is missing or closed to cars");
+    return skipped("restrictions on a way that is missing or closed to {}");
   }
   return skipped("restrictions whose members cannot be driven in turn");
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "import/access.h"
 #include "import/values.h"
@@ -27,8 +28,6 @@ constexpr Highway kHighways[] = {
     {"tertiary", RoadClass::kTertiary, 38, 70},       {"unclassified", RoadClass::kUnclassified, 30, 60},
     {"residential", RoadClass::kResidential, 25, 35}, {"living_street", RoadClass::kLivingStreet, 10, 15},
     {"service", RoadClass::kService, 15, 25},         {"road", RoadClass::kUnclassified, 20, 40}};
-// A track or a path that is signed as open to cars.
-constexpr Highway kPath{"", RoadClass::kLivingStreet, 10, 15};
 constexpr Highway kFerry{"", RoadClass::kFerry, 15, 60};
 
 constexpr double kShareOfLimit = 0.85;
@@ -37,15 +36,31 @@ constexpr double kLinkShareOfUsual = 0.6;
 constexpr std::string_view kDirectionSuffixes[] = {":forward", ":backward"};
 
 bool is_ferry(const Tags& tags) { return is_one_of(tags.get("route"), {"ferry", "shuttle_train"}); }
-bool is_path(std::string_view highway) {
-  return is_one_of(highway, {"track", "pedestrian", "path", "cycleway", "busway"});
+
+// Null if it is none to the vehicle.
+const Vehicle::Path* path_named(std::string_view highway, const Vehicle& vehicle) {
+  const auto found = std::ranges::find(vehicle.paths, highway, &Vehicle::Path::name);
+  return found == vehicle.paths.end() ? nullptr : &*found;
 }
 
-// Whether the tags name other traffic as its users, so that cars need a tag of their own.
+bool has_motorway_rules(const Tags& tags) {
+  return tags.get("highway").starts_with("motorway") || tags.says_yes("motorroad");
+}
+
+// Whether only a key of the vehicle's own can open it.
+bool needs_own_sign(const Tags& tags) {
+  if (is_ferry(tags)) return false;
+  const Vehicle::Path* const path = path_named(tags.get("highway"), tags.vehicle());
+  return path != nullptr ? path->use == Vehicle::Path::kIfSigned
+                         : !tags.vehicle().has_motor && has_motorway_rules(tags);
+}
+
+// Whether the tags name other traffic as its users, so that the vehicle needs a tag that opens it.
 bool is_meant_for_others(const Tags& tags) {
   if (is_ferry(tags)) {
+    if (!tags.vehicle().has_motor) return false;
     const std::string_view kind = tags.get("ferry");
-    return is_path(kind) || is_one_of(kind, {"footway", "steps", "bridleway"}) ||
+    return path_named(kind, tags.vehicle()) != nullptr || is_one_of(kind, {"footway", "steps", "bridleway"}) ||
            (is_one_of(kind, {"", "yes"}) && (tags.says_yes("foot") || tags.says_yes("bicycle")));
   }
   return is_one_of(tags.get("service"), {"bus", "busway"}) ||
@@ -58,9 +73,10 @@ OrSkipped<Highway> highway_of(const Tags& tags) {
   if (name.ends_with("_link")) name.remove_suffix(5);
   const Highway* const known = std::ranges::find(kHighways, name, &Highway::name);
   if (known != std::end(kHighways)) return *known;
-  if (is_path(name)) return kPath;
+  if (const Vehicle::Path* const path = path_named(name, tags.vehicle()))
+    return Highway{"", RoadClass::kLivingStreet, path->usual_kmh, path->highest_kmh};
   if (is_one_of(name, {"construction", "proposed"})) return skipped("ways not yet built");
-  return skipped("ways not meant for cars");
+  return skipped("ways not meant for {}");
 }
 
 bool is_roundabout(const Tags& tags) { return is_one_of(tags.get("junction"), {"roundabout", "circular"}); }
@@ -74,6 +90,21 @@ bool is_oneway_value(std::string_view word) {
   return is_one_of(word, {"yes", "true", "1", "no", "false", "0", "-1", "reverse", "reversible", "alternating"});
 }
 
+// A lane of its own, or for a walker the side of a street.
+bool has_room_against_traffic(const Tags& tags, size_t direction) {
+  const Vehicle& vehicle = tags.vehicle();
+  if (vehicle.walks) {
+    const std::string_view highway = tags.get("highway");
+    return !is_roundabout(tags) && highway != "trunk" && !highway.ends_with("_link") && tags.get("tunnel") != "yes" &&
+           !is_one_of(tags.first_of({"sidewalk", "sidewalk:both"}), {"no", "none"}) && !tags.says_yes("oneway:foot");
+  }
+  const auto is_contraflow = [&](std::string_view key) {
+    return tags.get(key).starts_with("opposite") || is_one_of(tags.get(key, ":oneway"), {"-1", "no"}) ||
+           !is_one_of(tags.get("lanes:", key, kDirectionSuffixes[direction]), {"", "0"});
+  };
+  return std::ranges::any_of(vehicle.contraflow_keys, is_contraflow);
+}
+
 // What one-way rules leave of a direction: all or nothing, or no through traffic if they cannot be read.
 Timeline<Access> oneway_access(const Tags& tags, size_t direction, Doubts& doubts) {
   const auto under = [&](std::string_view oneway) {
@@ -81,9 +112,14 @@ Timeline<Access> oneway_access(const Tags& tags, size_t direction, Doubts& doubt
   };
   const bool implied = is_roundabout(tags) || is_one_of(tags.get("highway"), {"motorway", "motorway_link"});
   Timeline<Access> timeline{under(implied ? "yes" : "no")};
-  for (const std::string_view key : {"oneway", "oneway:vehicle", "oneway:motor_vehicle", "oneway:motorcar"}) {
+  std::span keys{tags.keys().oneway};
+  if (has_room_against_traffic(tags, direction)) {
+    timeline.set(Access::kYes);
+    keys = keys.first(keys.size() - 1);
+  }
+  for (const std::string_view key : std::views::reverse(keys)) {
     if (is_oneway_value(tags.get(key))) timeline.set(under(tags.get(key)));
-    for (const Clause& clause : clauses_of(tags.get(key, ":conditional"), doubts)) {
+    for (const Clause& clause : clauses_of(tags.get(key, ":conditional"), doubts, tags.vehicle())) {
       const bool known = is_oneway_value(clause.value);
       doubts.unreadable = doubts.unreadable || !known;
       if (!known || (!clause.readable && under(clause.value) == Access::kNo)) {
@@ -96,23 +132,28 @@ Timeline<Access> oneway_access(const Tags& tags, size_t direction, Doubts& doubt
 }
 
 Timeline<Access> way_access(const Tags& tags, std::string_view direction, Doubts& doubts) {
-  const bool path = !is_ferry(tags) && is_path(tags.get("highway"));
-  const Access unstated = path || is_meant_for_others(tags) ? Access::kNo : Access::kYes;
-  Timeline<Access> timeline = access_by(tags, path ? kMotorKeys : kCarKeys, direction, unstated, doubts);
-  if (path || is_ferry(tags))
+  const bool needs_sign = needs_own_sign(tags);
+  const Access unstated = needs_sign || is_meant_for_others(tags) ? Access::kNo : Access::kYes;
+  Timeline<Access> timeline =
+      access_by(tags, needs_sign ? tags.keys().own : tags.keys().access, direction, unstated, doubts);
+  if (needs_sign || is_ferry(tags))
     timeline.change_all([](Access was) { return was == Access::kPrivate ? Access::kNo : was; });
   return timeline;
 }
 
-// Where other tags say that cars drive, a small `width` is a slip, such as that of a cycle lane.
+// Where other tags say that the vehicle goes, a small `width` is a slip, such as that of a cycle lane.
 bool is_too_narrow(const Tags& tags, RoadClass road_class) {
-  return length_m(tags.get("width")).value_or(kCarWidthM) < kCarWidthM && road_class > RoadClass::kTertiary &&
-         tags.first_of(kMotorKeys).empty() && is_one_of(tags.get("lanes"), {"", "1"});
+  const double width_m = tags.vehicle().size.width_m;
+  return length_m(tags.get("width")).value_or(width_m) < width_m && road_class > RoadClass::kTertiary &&
+         tags.first_of(tags.keys().own).empty() && is_one_of(tags.get("lanes"), {"", "1"});
 }
 
 bool is_closed_outright(const Tags& tags, RoadClass road_class) {
+  const bool is_unfit = tags.vehicle().has_motor ? tags.get("service") == "emergency_access"
+                                                 : !is_one_of(tags.get("sac_scale"), {"", "strolling", "hiking"}) ||
+                                                       tags.says_yes("conveying");
   return tags.says_yes("impassable") || tags.get("smoothness") == "impassable" || tags.get("status") == "impassable" ||
-         tags.get("service") == "emergency_access" || is_too_narrow(tags, road_class);
+         is_unfit || is_too_narrow(tags, road_class);
 }
 
 Timing timing_of(const Timeline<Access>& access, const Timeline<Access>& oneway, Access most) {
@@ -137,8 +178,7 @@ uint16_t flags_of(Access most, const Timing& timing) {
 uint16_t flags_of(const Tags& tags) {
   const bool is_access_road =
       tags.get("highway") == "service" && !is_one_of(tags.get("service"), {"parking_aisle", "drive-through"});
-  const bool no_stopping = tags.get("highway").starts_with("motorway") || tags.says_yes("motorroad") ||
-                           tags.says_yes("expressway") || is_ferry(tags);
+  const bool no_stopping = has_motorway_rules(tags) || tags.says_yes("expressway") || is_ferry(tags);
   return (no_stopping ? Segment::kNoStopping : 0) | (is_access_road ? Segment::kAccessRoad : 0) |
          (tags.get("highway").ends_with("_link") ? Segment::kLink : 0) |
          (is_roundabout(tags) ? Segment::kRoundabout : 0) | (tags.says_yes("bridge") ? Segment::kBridge : 0) |
@@ -146,8 +186,7 @@ uint16_t flags_of(const Tags& tags) {
 }
 
 bool has_toll(const Tags& tags, std::string_view direction) {
-  return is_one_of(tags.first_of({"toll:motorcar", "toll:motor_vehicle", "toll:vehicle", "toll"}, direction),
-                   {"yes", "true", "1"});
+  return is_one_of(tags.first_of(tags.keys().toll, direction), {"yes", "true", "1"});
 }
 
 double free_flow_kmh(const Tags& tags, const Highway& highway, size_t direction) {
@@ -155,7 +194,51 @@ double free_flow_kmh(const Tags& tags, const Highway& highway, size_t direction)
   const bool winding = (flags_of(tags) & (Segment::kLink | Segment::kRoundabout)) != 0;
   const double kmh = limit ? std::min(*limit * kShareOfLimit, highway.highest_kmh)
                            : highway.usual_kmh * (winding ? kLinkShareOfUsual : 1);
-  return std::min(kmh, highest_kmh_on_surface(tags));
+  if (is_ferry(tags) && !tags.vehicle().has_motor) return kmh;
+  return std::min({kmh, highest_kmh_on_surface(tags), tags.vehicle().speeds.top_kmh});
+}
+
+// A ban on the vehicle by name holds for pushing it too. A pavement that is drawn beside its street adds no way to go,
+// and riders on the street would be placed on it.
+bool may_be_pushed(const Tags& tags, std::string_view direction) {
+  if (tags.vehicle().on_foot == nullptr) return false;
+  const std::string_view sign = tags.first_of(tags.keys().own, direction);
+  return sign.empty() ? tags.get("footway") != "sidewalk"
+                      : sign == "dismount" || tags.vehicle().access_named(sign) == Access::kYes;
+}
+
+OrSkipped<ReadWay> rules_in_one_gait(const Tags& tags, Doubts& doubts) {
+  const OrSkipped<Highway> highway = highway_of(tags);
+  if (!highway) return skipped(highway.error());
+  if (tags.says_yes("area")) return skipped("ways that outline an area");
+
+  ReadWay read{.rules = {.road_class = highway->road_class, .is_signed_open = !tags.first_of(tags.keys().own).empty()}};
+  const std::array oneway{oneway_access(tags, kForward, doubts), oneway_access(tags, kBackward, doubts)};
+  const Access by_surface = is_for_off_road_vehicles(tags) ? Access::kDestination : Access::kYes;
+  for (const size_t direction : {kForward, kBackward}) {
+    const std::string_view suffix = kDirectionSuffixes[direction];
+    const Timeline<Access> access = way_access(tags, suffix, doubts);
+    const Access most = std::min({access.highest(), oneway[direction].highest(), by_surface,
+                                  lane_access(tags, suffix, oneway[1 - direction].highest() == Access::kNo)});
+    if (most == Access::kNo || !vehicle_fits(tags, suffix)) continue;
+    read.timings[direction] = timing_of(access, oneway[direction], most);
+    read.rules.directions[direction] = {
+        .open = true,
+        .free_flow = map::Speed::from_kmh(free_flow_kmh(tags, *highway, direction)),
+        .flags = static_cast<uint16_t>(flags_of(tags) | flags_of(most, read.timings[direction])),
+        .has_toll = has_toll(tags, suffix)};
+  }
+  if (std::ranges::none_of(read.rules.directions, &WayRules::Direction::open) ||
+      is_closed_outright(tags, highway->road_class)) {
+    if (needs_own_sign(tags) || is_meant_for_others(tags)) return skipped("ways not meant for {}");
+    return skipped(tags.get("oneway") == "reversible" ? "ways that change direction at unknown times"
+                                                      : "ways closed to {}");
+  }
+  if (is_ferry(tags)) {
+    read.rules.takes_it_by_default = tags.first_of(tags.keys().access).empty();
+    read.rules.duration_s = duration_s(tags.get("duration")).value_or(0);
+  }
+  return read;
 }
 
 // A barrier with nothing that can be shut. Its opening hours say at most when it is staffed.
@@ -174,13 +257,22 @@ bool is_gate(std::string_view barrier) {
 Timeline<Access> node_access(const Tags& tags, Doubts& doubts) {
   if (tags.get("barrier").empty()) {
     // Only a plain "no", since a car park or a shop that is private may have its node on a public road.
-    return Timeline{tags.first_of(kCarKeys) == "no" ? Access::kNo : Access::kYes};
+    // A crossing's `bicycle=no` is about the way across, and there the rider can walk.
+    return Timeline{tags.first_of(tags.keys().access) == "no" && tags.vehicle().on_foot == nullptr ? Access::kNo
+                                                                                                   : Access::kYes};
   }
-  if (!car_fits(tags)) return Timeline{Access::kNo};
+  if (!vehicle_fits(tags)) return Timeline{Access::kNo};
   std::vector<std::string_view> shutters = words_of(tags.get("barrier"));
   std::erase_if(shutters, [&](std::string_view kind) { return kind.empty() || is_always_open(kind, tags); });
+  const bool has_gap = std::ranges::all_of(shutters, [&](std::string_view kind) {
+    return is_gate(kind) || is_one_of(kind, tags.vehicle().barriers_passed);
+  });
+  const bool is_pushed_through = has_gap && may_be_pushed(tags, "") &&
+                                 (tags.first_of(tags.keys().own) == "dismount" ||
+                                  tags.vehicle().on_foot->access_named(tags.get("foot")) == Access::kYes);
   Timeline<Access> timeline =
-      access_by(tags, kCarKeys, "", std::ranges::all_of(shutters, is_gate) ? Access::kYes : Access::kNo, doubts);
+      is_pushed_through ? Timeline{Access::kYes}
+                        : access_by(tags, tags.keys().access, "", has_gap ? Access::kYes : Access::kNo, doubts);
   const Access usual = timeline.usual();
   const Access locked = std::min(usual, Access::kPrivate);
   if (const std::string_view hours = tags.get("opening_hours"); !shutters.empty() && !is_one_of(hours, {"", "24/7"})) {
@@ -189,7 +281,7 @@ Timeline<Access> node_access(const Tags& tags, Doubts& doubts) {
     if (open.sure_hours) timeline.set(usual, *open.sure_hours);
   }
   if (tags.get("locked") == "yes") timeline.set(locked);
-  for (const Clause& clause : clauses_of(tags.get("locked:conditional"), doubts)) {
+  for (const Clause& clause : clauses_of(tags.get("locked:conditional"), doubts, tags.vehicle())) {
     if (clause.value != "no") timeline.set(locked, clause.hours);
     if (clause.value == "no" && clause.sure_hours) timeline.set(usual, *clause.sure_hours);
   }
@@ -219,11 +311,10 @@ Timeline<std::string_view> restriction_values(const Tags& tags, Doubts& doubts) 
     timeline.set(lifts ? "" : clause.value, lifts ? *clause.sure_hours : clause.hours);
   };
   const std::string hours = hours_on_and_off(tags);
-  for (const std::string_view key :
-       {"restriction", "restriction:vehicle", "restriction:motor_vehicle", "restriction:motorcar"}) {
+  for (const std::string_view key : std::views::reverse(tags.keys().restriction)) {
     const std::string_view value = tags.get(key);
     if (!value.empty()) add(hours.empty() ? Clause{.value = value} : clause_during(value, hours, doubts));
-    std::ranges::for_each(clauses_of(tags.get(key, ":conditional"), doubts), add);
+    std::ranges::for_each(clauses_of(tags.get(key, ":conditional"), doubts, tags.vehicle()), add);
   }
   return timeline;
 }
@@ -248,45 +339,23 @@ bool is_restriction(const osmium::TagList& relation) {
   return std::string_view{relation.get_value_by_key("type", "")}.starts_with("restriction");
 }
 
-OrSkipped<ReadWay> way_rules(const osmium::TagList& list, Doubts& doubts) {
-  const Tags tags{list};
-  const OrSkipped<Highway> highway = highway_of(tags);
-  if (!highway) return skipped(highway.error());
-  if (tags.says_yes("area")) return skipped("ways that outline an area");
-
-  ReadWay read{.rules = {.road_class = highway->road_class}};
-  const std::array oneway{oneway_access(tags, kForward, doubts), oneway_access(tags, kBackward, doubts)};
-  const Access by_surface = is_for_off_road_vehicles(tags) ? Access::kDestination : Access::kYes;
+OrSkipped<ReadWay> way_rules(const Tags& tags, Doubts& doubts) {
+  OrSkipped<ReadWay> read = rules_in_one_gait(tags, doubts);
   for (const size_t direction : {kForward, kBackward}) {
-    const std::string_view suffix = kDirectionSuffixes[direction];
-    const Timeline<Access> access = way_access(tags, suffix, doubts);
-    const Access most = std::min({access.highest(), oneway[direction].highest(), by_surface,
-                                  lane_access(tags, suffix, oneway[1 - direction].highest() == Access::kNo)});
-    if (most == Access::kNo || !car_fits(tags, suffix)) continue;
-    read.timings[direction] = timing_of(access, oneway[direction], most);
-    read.rules.directions[direction] = {
-        .open = true,
-        .free_flow = map::Speed::from_kmh(free_flow_kmh(tags, *highway, direction)),
-        .flags = static_cast<uint16_t>(flags_of(tags) | flags_of(most, read.timings[direction])),
-        .has_toll = has_toll(tags, suffix)};
-  }
-  if (std::ranges::none_of(read.rules.directions, &WayRules::Direction::open) ||
-      is_closed_outright(tags, highway->road_class)) {
-    if (is_path(tags.get("highway")) || is_meant_for_others(tags)) return skipped("ways not meant for cars");
-    return skipped(tags.get("oneway") == "reversible" ? "ways that change direction at unknown times"
-                                                      : "ways closed to cars");
-  }
-  if (is_ferry(tags)) {
-    read.rules.takes_cars_by_default = tags.first_of(kCarKeys).empty();
-    read.rules.duration_s = duration_s(tags.get("duration")).value_or(0);
+    if ((read && read->rules.directions[direction].open) || !may_be_pushed(tags, kDirectionSuffixes[direction]))
+      continue;
+    const OrSkipped<ReadWay> pushed = rules_in_one_gait(tags.for_another(*tags.vehicle().on_foot), doubts);
+    if (!pushed || !pushed->rules.directions[direction].open) continue;
+    if (!read)
+      read = ReadWay{.rules = {.road_class = pushed->rules.road_class, .duration_s = pushed->rules.duration_s}};
+    read->rules.directions[direction] = pushed->rules.directions[direction];
+    read->timings[direction] = pushed->timings[direction];
   }
   return read;
 }
 
-ReadNode node_rules(const osmium::TagList& list, Doubts& doubts) {
+ReadNode node_rules(const Tags& tags, Doubts& doubts) {
   using enum NodeRules::Kind;
-  if (list.empty()) return {};
-  const Tags tags{list};
   const Timeline<Access> access = node_access(tags, doubts);
   std::string shut = access.schedule([](Access now) { return now != Access::kYes; });
   const bool has_room = is_one_of(tags.get("highway"), {"turning_circle", "turning_loop", "mini_roundabout"});
@@ -300,26 +369,21 @@ ReadNode node_rules(const osmium::TagList& list, Doubts& doubts) {
   return {{kind, {signal && facing != "backward", signal && facing != "forward"}}, std::move(shut)};
 }
 
-FerryRules ferry_rules(const osmium::TagList& list) {
-  const Tags tags{list};
+FerryRules ferry_rules(const Tags& tags) {
   Doubts ignored;
-  return {.takes_cars = way_access(tags, "", ignored).highest() != Access::kNo,
+  return {.takes_it = way_access(tags, "", ignored).highest() != Access::kNo,
           .duration_s = static_cast<float>(duration_s(tags.get("duration")).value_or(0))};
 }
 
-OrSkipped<std::vector<RestrictionRules>> restriction_rules(const osmium::TagList& list, Doubts& doubts) {
-  const Tags tags{list};
-  const auto names_cars = [](std::string_view word) {
-    return is_one_of(word, {"motorcar", "motor_vehicle", "vehicle"});
-  };
-  if (!is_one_of(tags.get("type"),
-                 {"restriction", "restriction:motorcar", "restriction:motor_vehicle", "restriction:vehicle"}) ||
-      std::ranges::any_of(words_of(tags.get("except")), names_cars)) {
-    return skipped("restrictions not for cars");
+OrSkipped<std::vector<RestrictionRules>> restriction_rules(const Tags& tags, Doubts& doubts) {
+  const auto names_it = [&](std::string_view word) { return is_one_of(word, tags.keys().modes); };
+  if (!is_one_of(tags.get("type"), tags.keys().restriction) ||
+      std::ranges::any_of(words_of(tags.get("except")), names_it)) {
+    return skipped("restrictions not for {}");
   }
   const Timeline<std::string_view> timeline = restriction_values(tags, doubts);
   std::vector<RestrictionRules> all;
-  std::string_view reason_to_skip = "restrictions not for cars";
+  std::string_view reason_to_skip = "restrictions not for {}";
   for (const std::string_view list : timeline.values()) {
     for (const std::string_view value : items_of(list)) {
       if (value.ends_with("_on_red")) {

@@ -1,4 +1,4 @@
-// What OpenStreetMap's tags mean for a car.
+// What OpenStreetMap's tags mean for a vehicle.
 #pragma once
 
 #include <array>
@@ -10,11 +10,8 @@
 #include <vector>
 
 #include "import/conditions.h"
+#include "import/tag_list.h"
 #include "map/roads.h"
-
-namespace osmium {
-class TagList;
-}
 
 namespace kestrel::import {
 
@@ -37,8 +34,10 @@ struct WayRules {
 
   std::array<Direction, 2> directions;
   map::RoadClass road_class = map::RoadClass::kResidential;
-  // A ferry whose own tags do not say whether it takes cars.
-  bool takes_cars_by_default = false;
+  // A ferry whose own tags do not say whether it takes the vehicle.
+  bool takes_it_by_default = false;
+  // One of the vehicle's own keys has opened it.
+  bool is_signed_open = false;
   // A ferry's time for the whole way, which then decides its speed; 0 if unknown.
   float duration_s = 0;
 };
@@ -77,7 +76,7 @@ struct ReadNode {
 
 // A relation of the ways that a ferry line takes.
 struct FerryRules {
-  bool takes_cars = true;
+  bool takes_it = true;
   float duration_s = 0;
 };
 
@@ -96,11 +95,11 @@ bool is_route(const osmium::TagList& way);
 bool is_restriction(const osmium::TagList& relation);
 bool is_ferry(const osmium::TagList& tags);
 
-OrSkipped<ReadWay> way_rules(const osmium::TagList& tags, Doubts& doubts);
-ReadNode node_rules(const osmium::TagList& tags, Doubts& doubts);
-FerryRules ferry_rules(const osmium::TagList& tags);
+OrSkipped<ReadWay> way_rules(const Tags& tags, Doubts& doubts);
+ReadNode node_rules(const Tags& tags, Doubts& doubts);
+FerryRules ferry_rules(const Tags& tags);
 // Several, if the relation names different turns for different times.
-OrSkipped<std::vector<RestrictionRules>> restriction_rules(const osmium::TagList& tags, Doubts& doubts);
+OrSkipped<std::vector<RestrictionRules>> restriction_rules(const Tags& tags, Doubts& doubts);
 
 // The road's name, or else its number.
 std::string_view road_name(const osmium::TagList& tags);

@@ -13,11 +13,6 @@ using map::RoadNetwork;
 using map::Segment;
 using map::Turn;
 
-// A right-angled turn. The cost grows with the square of the angle, up to twice this.
-constexpr double kKerbSideTurnS = 3;
-constexpr double kAcrossTrafficTurnS = 6;
-constexpr double kDeadEndUTurnS = 15;
-constexpr double kJunctionUTurnS = 30;
 // Low, as one crossing often has several signal nodes, and live speeds carry the queues.
 constexpr double kSignalS = 4;
 constexpr double kBoardFerryS = 600;
@@ -32,8 +27,9 @@ enum class Move : uint8_t { kOnward, kUTurn, kUTurnWithRoom };
 
 class TurnRules {
  public:
-  TurnRules(const RoadNetwork& network, const JunctionKinds& kinds, const Restrictions& restrictions)
-      : network_(network), kinds_(kinds), restrictions_(restrictions) {
+  TurnRules(const RoadNetwork& network, const JunctionKinds& kinds, const Restrictions& restrictions,
+            const Vehicle::TurnCosts& costs)
+      : network_(network), kinds_(kinds), restrictions_(restrictions), costs_(costs) {
     index_junctions();
     leaving_headings_.resize(network.segments.size());
     tbb::parallel_for(size_t{0}, network.segments.size(),
@@ -87,7 +83,7 @@ class TurnRules {
     double seconds = from.has(Segment::kSignal) ? kSignalS : 0;
     if (to.road_class == RoadClass::kFerry && from.road_class != RoadClass::kFerry) seconds += kBoardFerryS;
     if (move != Move::kOnward) {
-      seconds += move == Move::kUTurnWithRoom ? kDeadEndUTurnS : kJunctionUTurnS;
+      seconds += move == Move::kUTurnWithRoom ? costs_.dead_end_u_turn_s : costs_.junction_u_turn_s;
     } else if (is_intersection(from.head) && !(from.has(Segment::kRoundabout) && to.has(Segment::kRoundabout))) {
       seconds += steering_s(from.head, turn_degrees(arriving_heading, leaving_headings_[to_id]));
     }
@@ -153,12 +149,13 @@ class TurnRules {
   double steering_s(JunctionId at, double degrees) const {
     const bool across_traffic = network_.drives_on_left(at) ? degrees > 0 : degrees < 0;
     const double right_angles = degrees / 90;
-    return (across_traffic ? kAcrossTrafficTurnS : kKerbSideTurnS) * std::min(right_angles * right_angles, 2.0);
+    return (across_traffic ? costs_.across_traffic_s : costs_.kerb_side_s) * std::min(right_angles * right_angles, 2.0);
   }
 
   const RoadNetwork& network_;
   const JunctionKinds& kinds_;
   const Restrictions& restrictions_;
+  Vehicle::TurnCosts costs_;
   std::vector<uint32_t> first_leaving_;
   std::vector<SegmentId> leaving_;
   IdVector<JunctionId, uint32_t> road_ends_;
@@ -167,8 +164,9 @@ class TurnRules {
 
 }  // namespace
 
-void add_turns(RoadNetwork& network, const JunctionKinds& kinds, const Restrictions& restrictions) {
-  const TurnRules rules{network, kinds, restrictions};
+void add_turns(RoadNetwork& network, const JunctionKinds& kinds, const Restrictions& restrictions,
+               const Vehicle::TurnCosts& costs) {
+  const TurnRules rules{network, kinds, restrictions, costs};
   const size_t count = network.segments.size();
 
   network.first_turn.assign(count + 1, 0);

@@ -26,6 +26,7 @@ inline bool is_public_turn(const map::Segment& from, const map::Segment& to) {
 using JunctionKinds = IdVector<JunctionId, NodeRules::Kind>;
 
 // Gives every segment its turns and their costs, obeying barriers and the restrictions via a node that always hold.
-void add_turns(map::RoadNetwork& network, const JunctionKinds& kinds, const Restrictions& restrictions);
+void add_turns(map::RoadNetwork& network, const JunctionKinds& kinds, const Restrictions& restrictions,
+               const Vehicle::TurnCosts& costs);
 
 }  // namespace kestrel::import

@@ -1,16 +1,9 @@
 #include "import/way_speed.h"
 
-#include <limits>
-
 #include "import/values.h"
 
 namespace kestrel::import {
 namespace {
-
-constexpr double kBumpyKmh = 40;
-constexpr double kUnpavedKmh = 25;
-constexpr double kRoughKmh = 15;
-constexpr double kOffRoadKmh = 8;
 
 // In any part, as in "asphalt;gravel" or "dirt/sand".
 bool is_unpaved(std::string_view surface) {
@@ -25,7 +18,7 @@ bool is_unpaved(std::string_view surface) {
 }  // namespace
 
 std::optional<double> limit_kmh(const Tags& tags, std::string_view direction) {
-  for (const std::string_view key : {"maxspeed:motorcar", "maxspeed:motor_vehicle", "maxspeed"}) {
+  for (const std::string_view key : tags.keys().maxspeed) {
     for (const std::string_view suffix : {direction, std::string_view{}}) {
       if (const std::optional<double> signed_kmh = speed_limit_kmh(tags.get(key, suffix))) return signed_kmh;
     }
@@ -45,17 +38,19 @@ bool is_for_off_road_vehicles(const Tags& tags) {
 }
 
 double highest_kmh_on_surface(const Tags& tags) {
-  if (is_for_off_road_vehicles(tags)) return kOffRoadKmh;
+  const Vehicle::Speeds& speeds = tags.vehicle().speeds;
+  if (is_for_off_road_vehicles(tags)) return speeds.off_road_kmh;
   const std::string_view smoothness = tags.get("smoothness");
   const std::string_view surface = tags.get("surface");
   const bool unpaved = is_unpaved(surface);
   // A road that has been paved often keeps its old grade.
   const std::string_view grade = surface.empty() || unpaved ? tags.get("tracktype") : "";
   if (smoothness == "very_bad" || tags.get("4wd_only") == "recommended" || is_one_of(grade, {"grade4", "grade5"})) {
-    return kRoughKmh;
+    return speeds.rough_kmh;
   }
-  if (unpaved || is_one_of(grade, {"grade2", "grade3"})) return kUnpavedKmh;
-  return smoothness == "bad" ? kBumpyKmh : std::numeric_limits<double>::infinity();
+  if (unpaved || is_one_of(grade, {"grade2", "grade3"})) return speeds.unpaved_kmh;
+  if (smoothness == "bad") return speeds.bumpy_kmh;
+  return is_one_of(surface, {"sett", "cobblestone", "unhewn_cobblestone"}) ? speeds.cobbles_kmh : speeds.top_kmh;
 }
 
 }  // namespace kestrel::import

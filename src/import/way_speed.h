@@ -1,4 +1,4 @@
-// How fast the law and the surface let a car go.
+// How fast the law and the surface let a vehicle go.
 #pragma once
 
 #include <optional>
@@ -13,7 +13,7 @@ std::optional<double> limit_kmh(const Tags& tags, std::string_view direction);
 // Whether an ordinary car may get stuck.
 bool is_for_off_road_vehicles(const Tags& tags);
 
-// Infinite on a good road.
+// Its top speed on a good road.
 double highest_kmh_on_surface(const Tags& tags);
 
 }  // namespace kestrel::import

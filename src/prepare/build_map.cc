@@ -29,23 +29,50 @@ PackedNames pack(const std::vector<std::string>& names) {
   return packed;
 }
 
+// Each profile's, end to end.
 struct SpatialIndex {
   BuiltTiles tiles;
   std::string region_grid;
+  std::vector<map::ProfileEnds> ends;
 };
 
+template <typename T>
+void append(std::vector<T>& all, std::vector<T> more) {
+  if (all.empty()) return all.swap(more);
+  all.insert(all.end(), more.begin(), more.end());
+}
+
+void add_index(const map::RoadNetwork& network, std::span<const map::Region> regions, IdRange<SegmentId> segments,
+               SpatialIndex& index) {
+  const RoadPieces roads = cut_into_pieces(network, segments);
+  BuiltTiles tiles;
+  tbb::parallel_invoke([&] { tiles = build_tiles(network, roads); },
+                       [&] { index.region_grid += build_region_grid(roads, regions).to_bytes(); });
+  append(index.tiles.blocks, std::move(tiles.blocks));
+  append(index.tiles.first_piece, std::move(tiles.first_piece));
+  append(index.tiles.words, std::move(tiles.words));
+}
+
 SpatialIndex index_roads(const map::RoadNetwork& network, std::span<const map::Region> regions) {
-  const RoadPieces roads = cut_into_pieces(network);
   SpatialIndex index;
-  tbb::parallel_invoke([&] { index.tiles = build_tiles(network, roads); },
-                       [&] { index.region_grid = build_region_grid(roads, regions).to_bytes(); });
+  uint32_t first = 0;
+  for (const Profile profile : kProfiles) {
+    const uint32_t end = region_holding(regions, &map::Region::junctions, network.junctions_of(profile).last).value;
+    if (end > first)
+      add_index(network, regions, {regions[first].segments.first, regions[end - 1].segments.last}, index);
+    const auto size = [](const auto& array) { return static_cast<uint32_t>(array.size()); };
+    index.ends.push_back({end, size(index.region_grid), size(index.tiles.blocks), size(index.tiles.first_piece),
+                          index.tiles.words.size()});
+    first = end;
+  }
+  if (index.ends.front().regions == regions.size()) index.ends.clear();
   return index;
 }
 
 }  // namespace
 
 void build_map(map::RoadNetwork network, const BuildOptions& options, const std::filesystem::path& file) {
-  if (network.segments.empty()) fail(Code::kInvalidArgument, "there are no roads for cars to build a map from");
+  if (network.segments.empty()) fail(Code::kInvalidArgument, "there are no roads to build a map from");
   if (network.segments.size() > map::WayWord::kSegmentMask) {
     fail(Code::kOutOfRange, "{} segments exceed the {} that a map can hold; use a smaller extract",
          network.segments.size(), map::WayWord::kSegmentMask);
@@ -88,7 +115,8 @@ void build_map(map::RoadNetwork network, const BuildOptions& options, const std:
                        .time_zones = time_zones,
                        .locales = {network.locales},
                        .junction_locales = network.junction_locales,
-                       .holidays = network.holidays},
+                       .holidays = network.holidays,
+                       .profiles = index.ends},
                       file, options.check);
   options.progress("writing", 1);
 }

@@ -14,11 +14,26 @@ constexpr uint32_t kLargeComponent = 1000;
 
 enum Link : uint8_t { kLeadsToLarge = 1, kComesFromLarge = 2, kBoth = 3 };
 
+// For each component. What is large depends on the largest of its profile.
+std::vector<uint8_t> large_ones(const RoadNetwork& network, const map::StrongComponents& components) {
+  std::vector<Profile> profiles(components.sizes.size());
+  for (const SegmentId id : network.segments.ids()) {
+    const auto* const next = std::ranges::upper_bound(network.first_junction, network.segments[id].tail.value);
+    profiles[components.of[id]] = kProfiles[next - network.first_junction.begin() - 1];
+  }
+  ByProfile<uint32_t> largest{};
+  for (size_t i = 0; i < profiles.size(); ++i)
+    largest[profiles[i]] = std::max(largest[profiles[i]], components.sizes[i]);
+  std::vector<uint8_t> links(profiles.size());
+  std::ranges::transform(components.sizes, profiles, links.begin(), [&](uint32_t size, Profile profile) {
+    return size >= std::min(kLargeComponent, (largest[profile] + 1) / 2) ? kBoth : 0;
+  });
+  return links;
+}
+
 // For each component. Turns lead only within one or to a lower one, so a sweep in each direction spreads the links.
 std::vector<uint8_t> links_to_large(const RoadNetwork& network, const map::StrongComponents& components) {
-  const uint32_t large = std::min(kLargeComponent, (std::ranges::max(components.sizes) + 1) / 2);
-  std::vector<uint8_t> links(components.sizes.size());
-  std::ranges::transform(components.sizes, links.begin(), [large](uint32_t size) { return size >= large ? kBoth : 0; });
+  std::vector<uint8_t> links = large_ones(network, components);
   std::vector<std::pair<uint32_t, uint32_t>> turns;
   for (const SegmentId id : network.segments.ids()) {
     for (const map::Turn turn : network.turns_of(id)) {

@@ -217,7 +217,7 @@ Metros find_metros(const CutGraph& whole_map) {
   }
   if (metros.centres.empty()) metros.centres.add(squares.front().place);
 
-  metros.of.resize(whole_map.size());
+  metros.of.resize(std::ranges::max(whole_map.junctions).value + 1);
   for (const SquareId id : squares.ids()) {
     if (!memberships[id].metro.valid()) memberships[id].metro = nearest(metros.centres, squares[id].place);
     for (Node node = squares[id].first_node; node < squares[id].end_node(); ++node)

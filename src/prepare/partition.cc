@@ -28,20 +28,43 @@ enum class Stage { kPartingMetros, kSizingRegions, kWithinRegion };
 class Partitioner {
  public:
   Partitioner(const map::RoadNetwork& network, const BuildOptions& options)
-      : options_(options), out_degree_(network.junctions.size()), total_work_(work_of(network.junctions.size())) {
+      : network_(network),
+        options_(options),
+        out_degree_(network.junctions.size()),
+        total_work_(work_of(network.junctions.size())) {
     for (const map::Segment& segment : network.segments) ++out_degree_[segment.tail];
     partition_.order.resize(network.junctions.size());
   }
 
   Partition run(CutGraph graph) && {
-    metros_ = find_metros(graph);
-    std::vector<MetroId> all;
-    for (const MetroId id : metros_.centres.ids()) all.push_back(id);
-    add_cells(*divide(std::move(graph), JunctionId{0}, Stage::kPartingMetros, all), JunctionId{0});
+    add_cells(*divide_from(Profile::kCar, std::move(graph)), JunctionId{0});
     return std::move(partition_);
   }
 
  private:
+  // Takes the graph of a profile and all later ones. Each keeps its range of junction ids.
+  std::unique_ptr<Tree> divide_from(Profile profile, CutGraph graph) {
+    const IdRange<JunctionId> own = network_.junctions_of(profile);
+    if (own.size() == graph.size()) return divide_profile(std::move(graph), own.first);
+    const Profile next = kProfiles.at(static_cast<size_t>(profile) + 1);
+    if (own.empty()) return divide_from(next, std::move(graph));
+    std::vector<Side> sides(graph.size());
+    std::ranges::transform(graph.junctions, sides.begin(),
+                           [&](JunctionId id) { return own.contains(id) ? kLeft : kRight; });
+    auto tree = std::make_unique<Tree>(Tree{.junction_count = graph.size()});
+    std::array<CutGraph, 2> halves = std::exchange(graph, {}).split(sides);
+    tree->children[kLeft] = divide_profile(std::move(halves[kLeft]), own.first);
+    tree->children[kRight] = divide_from(next, std::move(halves[kRight]));
+    return tree;
+  }
+
+  std::unique_ptr<Tree> divide_profile(CutGraph graph, JunctionId first) {
+    metros_ = find_metros(graph);
+    std::vector<MetroId> all;
+    for (const MetroId id : metros_.centres.ids()) all.push_back(id);
+    return divide(std::move(graph), first, Stage::kPartingMetros, all);
+  }
+
   // Makes the cells of `graph`, whose junctions get the ids from `first` on.
   std::unique_ptr<Tree> divide(CutGraph graph, JunctionId first, Stage stage, const std::vector<MetroId>& metros) {
     auto tree = std::make_unique<Tree>(Tree{.junction_count = graph.size()});
@@ -98,6 +121,7 @@ class Partitioner {
     return id;
   }
 
+  const map::RoadNetwork& network_;
   const BuildOptions& options_;
   IdVector<JunctionId, uint32_t> out_degree_;
   Metros metros_;

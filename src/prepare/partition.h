@@ -17,7 +17,7 @@ struct Partition {
   std::vector<CellId> regions;
 };
 
-// Parts the metros from each other first, and then bisects each down to leaves.
+// Parts the profiles and the metros from each other first, and then bisects each down to leaves.
 Partition partition(const map::RoadNetwork& network, const BuildOptions& options);
 
 }  // namespace kestrel::prepare

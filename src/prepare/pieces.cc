@@ -64,22 +64,26 @@ void for_each_piece(const map::RoadNetwork& network, RoadId road, Emit emit) {
 
 }  // namespace
 
-RoadPieces cut_into_pieces(const map::RoadNetwork& network) {
+RoadPieces cut_into_pieces(const map::RoadNetwork& network, IdRange<SegmentId> segments) {
   const size_t road_count = network.roads.size() - 1;
   RoadPieces cut{.ways = IdVector<RoadId, Ways>(road_count)};
-  for (const SegmentId id : network.segments.ids()) {
+  for (const SegmentId id : segments) {
     const map::Segment& segment = network.segments[id];
     if (segment.has(map::Segment::kCopy)) continue;
     Ways& ways = cut.ways[segment.road];
     (segment.has(map::Segment::kReversed) ? ways.backward : ways.forward) = id;
   }
+  const auto for_each_road = [&](auto visit) {
+    tbb::parallel_for(size_t{0}, road_count, [&](size_t road) {
+      if (cut.ways[RoadId{road}].forward.valid() || cut.ways[RoadId{road}].backward.valid()) visit(road);
+    });
+  };
   std::vector<size_t> next_piece(road_count + 1);
-  tbb::parallel_for(size_t{0}, road_count, [&](size_t road) {
-    for_each_piece(network, RoadId{road}, [&](const Piece&) { ++next_piece[road + 1]; });
-  });
+  for_each_road(
+      [&](size_t road) { for_each_piece(network, RoadId{road}, [&](const Piece&) { ++next_piece[road + 1]; }); });
   std::partial_sum(next_piece.begin(), next_piece.end(), next_piece.begin());
   cut.pieces.resize(next_piece.back());
-  tbb::parallel_for(size_t{0}, road_count, [&](size_t road) {
+  for_each_road([&](size_t road) {
     for_each_piece(network, RoadId{road}, [&](const Piece& piece) { cut.pieces[next_piece[road]++] = piece; });
   });
   return cut;

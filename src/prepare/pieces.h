@@ -28,7 +28,7 @@ struct RoadPieces {
   std::vector<Piece> pieces;
 };
 
-// The network's last road must be the one that only ends the points.
-RoadPieces cut_into_pieces(const map::RoadNetwork& network);
+// Takes the roads of these segments. The network's last road must be the one that only ends the points.
+RoadPieces cut_into_pieces(const map::RoadNetwork& network, IdRange<SegmentId> segments);
 
 }  // namespace kestrel::prepare

@@ -195,16 +195,16 @@ std::string DrawnOsm::xml(const std::vector<std::string>& objects) {
   return fmt::format("<?xml version='1.0'?>\n<osm version='0.6'>\n{}\n</osm>\n", fmt::join(objects, "\n"));
 }
 
-Streets DrawnOsm::import(const LocalOptions& local) const {
-  Streets streets = import_bytes(xml(objects()), local);
+Streets DrawnOsm::import(const LocalOptions& local, const std::set<Profile>& profiles) const {
+  Streets streets = import_bytes(xml(objects()), local, profiles);
   streets.id_shift = id_shift_;
   return streets;
 }
 
-Streets import_bytes(std::string_view bytes, const LocalOptions& local) {
+Streets import_bytes(std::string_view bytes, const LocalOptions& local, const std::set<Profile>& profiles) {
   const test::TempDir folder;
   std::ofstream{folder / "map", std::ios::binary} << bytes;
-  return {read_osm(folder / "map", {}, local)};
+  return {read_osm(folder / "map", {}, local, profiles)};
 }
 
 }  // namespace kestrel::import

@@ -66,7 +66,7 @@ class DrawnOsm {
   std::vector<std::string> objects() const;
   static std::string xml(const std::vector<std::string>& objects);
 
-  Streets import(const LocalOptions& local = {}) const;
+  Streets import(const LocalOptions& local = {}, const std::set<Profile>& profiles = {Profile::kCar}) const;
 
  private:
   std::map<char, Coordinate> places_;
@@ -77,6 +77,7 @@ class DrawnOsm {
 };
 
 // Imports a file with this content.
-Streets import_bytes(std::string_view bytes, const LocalOptions& local = {});
+Streets import_bytes(std::string_view bytes, const LocalOptions& local = {},
+                     const std::set<Profile>& profiles = {Profile::kCar});
 
 }  // namespace kestrel::import

@@ -28,18 +28,18 @@ void check(const Options& options) {
 }
 
 // Each tile with any road is a piece, and so is each motorway.
-Pieces pieces_of(const Country& country) {
+Pieces pieces_of(const Country& country, bool lanes) {
   std::vector<Tile> tiles;
   for (size_t i = 0; i < country.land.tile_count(); ++i) {
     const Tile tile = country.land.tile(i);
     if (country.land.use(tile) != LandUse::kCountry || country.arterials.is_drawn_by(tile)) tiles.push_back(tile);
   }
-  return {tiles.size() + country.motorways.all().size(), [&country, tiles](size_t piece, Sketch& sketch) {
+  return {tiles.size() + country.motorways.all().size(), [&country, tiles, lanes](size_t piece, Sketch& sketch) {
             if (piece >= tiles.size()) {
               return draw_motorway(country.land, country.arterials, country.motorways, piece - tiles.size(), sketch);
             }
             country.arterials.draw(tiles[piece], sketch);
-            draw_streets(country, tiles[piece], sketch);
+            draw_streets(country, tiles[piece], lanes, sketch);
           }};
 }
 
@@ -52,7 +52,7 @@ Summary generate_map(const Options& options, const std::filesystem::path& file, 
   const uint32_t metros = options.metros != 0 ? options.metros : usual_metros;
   const Country country{options.continent ? Land::continent(options.segments, options.seed)
                                           : Land{options.segments, metros, options.seed}};
-  Summary summary = write_osm(pieces_of(country), file, progress);
+  Summary summary = write_osm(pieces_of(country, options.lanes), file, progress);
   summary.metros = country.land.metros().size();
   return summary;
 }

@@ -28,6 +28,8 @@ struct Options {
   // Touching towns, villages and a mesh of country roads, in place of metros that only motorways join. Its size sets
   // the number of metros.
   bool continent = false;
+  // Adds cycleways, bus lanes and contraflows, which leave the cars' map as it is.
+  bool lanes = false;
 };
 
 struct Summary {

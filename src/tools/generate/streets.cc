@@ -1,6 +1,7 @@
 #include "tools/generate/streets.h"
 
 #include <algorithm>
+#include <set>
 
 #include "tools/generate/names.h"
 
@@ -37,6 +38,11 @@ constexpr std::array<Style, 8> kStyles{{
 // clang-format on
 
 constexpr double kDowntownSignalChance = 0.25;
+// That a one-way has one, and that a link joins two streets that end a block apart.
+constexpr double kContraflowChance = 0.25;
+constexpr double kBusLaneChance = 0.1;
+constexpr double kCyclewayChance = 0.2;
+constexpr double kBuswayChance = 0.02;
 
 // A point of the tile's own finer lattice, in blocks. Those on the border are the arterials' slots.
 using Point = Tile;
@@ -65,7 +71,33 @@ class Neighbourhood {
     }
   }
 
+  // Links join only the ends of ways, so they make no new junction on any street.
+  void add_lanes(size_t first_way) {
+    std::set<OsmId> ends;
+    for (Sketch::Way& way : std::span{sketch_.ways}.subspan(first_way)) {
+      ends.insert({way.nodes.front(), way.nodes.back()});
+      if (way.tags.back().first != "oneway") continue;
+      if (random_.chance(kContraflowChance)) way.tags.emplace_back("oneway:bicycle", "no");
+      if (random_.chance(kBusLaneChance)) way.tags.insert(way.tags.end(), {{"lanes", "2"}, {"lanes:psv", "1"}});
+    }
+    for (int index = 0; index < 2 * kBlocks * kBlocks; ++index) {
+      const int direction = index % 2;
+      const Point from{index / 2 % kBlocks, index / 2 / kBlocks};
+      const Point to = from + kCompass[direction];
+      if (!ends.contains(at(from).node) || !ends.contains(at(to).node) || at(from).has_street[direction]) continue;
+      if ((is_inside(from) || is_inside(to)) && !is_obstructed(from, to)) offer_link({at(from).node, at(to).node});
+    }
+  }
+
  private:
+  void offer_link(const std::vector<OsmId>& nodes) {
+    if (random_.chance(kCyclewayChance)) {
+      sketch_.ways.push_back({next_way_++, nodes, {{"highway", "cycleway"}}});
+    } else if (random_.chance(kBuswayChance)) {
+      sketch_.ways.push_back({next_way_++, nodes, {{"highway", "busway"}, {"psv", "designated"}}});
+    }
+  }
+
   struct Start {
     Point point;
     int direction;
@@ -194,8 +226,12 @@ class Neighbourhood {
 
 }  // namespace
 
-void draw_streets(const Country& country, Tile tile, Sketch& sketch) {
-  if (country.land.use(tile) != LandUse::kCountry) Neighbourhood{country, tile, sketch}.draw();
+void draw_streets(const Country& country, Tile tile, bool with_lanes, Sketch& sketch) {
+  if (country.land.use(tile) == LandUse::kCountry) return;
+  const size_t first_way = sketch.ways.size();
+  Neighbourhood streets{country, tile, sketch};
+  streets.draw();
+  if (with_lanes) streets.add_lanes(first_way);
 }
 
 }  // namespace kestrel::generate

@@ -8,6 +8,6 @@ namespace kestrel::generate {
 //
 // Streets grow one by one from the arterials and from earlier streets. Only one that ends on another road may be
 // one-way, so a car can always get in and out.
-void draw_streets(const Country& country, Tile tile, Sketch& sketch);
+void draw_streets(const Country& country, Tile tile, bool with_lanes, Sketch& sketch);
 
 }  // namespace kestrel::generate

@@ -1,0 +1,141 @@
+#include "import/vehicle.h"
+
+#include "import/tag_list.h"
+
+namespace kestrel::import {
+namespace {
+
+using Names = Vehicle::Names;
+using enum Vehicle::Path::Use;
+
+// Puts each mode into `form`, and ends with the key for all traffic.
+Names keys_like(fmt::format_string<const std::string&> form, const Names& modes, const char* for_all) {
+  Names keys;
+  for (const std::string& mode : modes) keys.push_back(fmt::format(form, mode));
+  keys.emplace_back(for_all);
+  return keys;
+}
+
+Vehicle::Keys keys_of(const Names& own) {
+  const Names modes = keys_like("{}", own, "vehicle");
+  return {.modes = modes,
+          .own = own,
+          .access = keys_like("{}", modes, "access"),
+          .lanes = keys_like("{}:lanes", modes, "access:lanes"),
+          .oneway = keys_like("oneway:{}", modes, "oneway"),
+          .restriction = keys_like("restriction:{}", modes, "restriction"),
+          .maxspeed = keys_like("maxspeed:{}", own, "maxspeed"),
+          .toll = keys_like("toll:{}", modes, "toll")};
+}
+
+Vehicle car() {
+  return {.plural = "cars",
+          .keys = keys_of({"motorcar", "motor_vehicle"}),
+          // It passes the signs which are meant to stop lorries and vans, such as 6'0" wide and 6'6" high.
+          .size = {.height_m = 1.9, .width_m = 1.8, .length_m = 4.8, .weight_t = 2, .wheels = 4},
+          .paths = {{"track"}, {"pedestrian"}, {"path"}, {"cycleway"}, {"busway"}},
+          .others_lanes = {"bus", "psv"},
+          .speeds = {.bumpy_kmh = 40, .unpaved_kmh = 25, .rough_kmh = 15, .off_road_kmh = 8},
+          .turns = {.kerb_side_s = 3, .across_traffic_s = 6, .dead_end_u_turn_s = 15, .junction_u_turn_s = 30}};
+}
+
+Vehicle taxi() {
+  Vehicle taxi = car();
+  taxi.plural = "taxis";
+  taxi.keys = keys_of({"taxi", "psv", "motorcar", "motor_vehicle"});
+  taxi.own_words_for_yes = {"official", "opposite_lane"};
+  taxi.paths = {{"track"}, {"pedestrian"}, {"path"}, {"cycleway"}, {"busway", kIfSigned, 30, 60}};
+  taxi.own_lanes = taxi.contraflow_keys = {"taxi", "psv"};
+  taxi.others_lanes = {"bus"};
+  return taxi;
+}
+
+Vehicle motorbike() {
+  Vehicle motorbike = car();
+  motorbike.plural = "motorbikes";
+  motorbike.keys = keys_of({"motorcycle", "motor_vehicle"});
+  motorbike.size = {.height_m = 1.7, .width_m = 0.8, .length_m = 2.1, .weight_t = 0.3, .wheels = 2};
+  motorbike.paths.push_back({"footway"});
+  motorbike.national_ban = {map::RoadClass::kMotorway, {"ID", "KR", "LK", "PH", "PK", "TH", "TW", "VN"}};
+  motorbike.turns = {.kerb_side_s = 2, .across_traffic_s = 5, .dead_end_u_turn_s = 6, .junction_u_turn_s = 15};
+  return motorbike;
+}
+
+constexpr Vehicle::Size kBicycleSize{.height_m = 1.7, .width_m = 0.5, .length_m = 1.8, .weight_t = 0.1, .wheels = 2};
+
+Vehicle walker_with_bicycle() {
+  return {.plural = "bicycles",
+          .keys = {.modes = {"foot"}, .own = {"foot"}, .access = {"foot", "access"}, .oneway = {"oneway"}},
+          .own_words_for_yes = {"official", "use_sidepath"},
+          .has_motor = false,
+          .size = kBicycleSize,
+          .paths = {{"footway", kUnlessBanned},
+                    {"pedestrian", kUnlessBanned},
+                    {"path", kUnlessBanned},
+                    {"track", kUnlessBanned},
+                    {"cycleway", kUnlessBanned},
+                    {"steps", kUnlessBanned, 1.5, 1.5},
+                    {"bridleway"}},
+          .speeds = {.top_kmh = map::kPushingSpeed.kmh()},
+          .walks = true};
+}
+
+Vehicle bicycle() {
+  static const Vehicle walker = walker_with_bicycle();
+  Vehicle::Keys keys = keys_of({"bicycle"});
+  keys.toll = {"toll:bicycle"};
+  return {.plural = "bicycles",
+          .keys = keys,
+          .own_words_for_yes = {"official", "optional_sidepath"},
+          .has_motor = false,
+          .size = kBicycleSize,
+          .paths = {{"cycleway", kUnlessBanned, 18, 18},
+                    {"path", kUnlessBanned, 14, 14},
+                    {"track", kUnlessBanned, 12, 12},
+                    {"footway"},
+                    {"pedestrian"},
+                    {"bridleway"},
+                    {"busway", kIfSigned, 18, 18}},
+          .national_ban = {map::RoadClass::kTrunk, {"AT", "BE", "CH", "DK", "FR", "HU", "SK"}},
+          .barriers_passed = {"bollard", "block", "cycle_barrier", "motorcycle_barrier", "chain", "kerb", "bus_trap",
+                              "sump_buster", "jersey_barrier", "planter", "log", "bar", "wicket_gate"},
+          .others_lanes = {"bus", "psv"},
+          .contraflow_keys = {"cycleway", "cycleway:left", "cycleway:right", "cycleway:both"},
+          .cuts_through_service_roads = true,
+          .speeds =
+              {.top_kmh = 18, .cobbles_kmh = 14, .bumpy_kmh = 12, .unpaved_kmh = 10, .rough_kmh = 7, .off_road_kmh = 5},
+          .turns = {.kerb_side_s = 2, .across_traffic_s = 5, .dead_end_u_turn_s = 5, .junction_u_turn_s = 12},
+          .on_foot = &walker};
+}
+
+}  // namespace
+
+const Vehicle& Vehicle::of(Profile profile) {
+  static const ByProfile<Vehicle> all{{car(), taxi(), motorbike(), bicycle()}};
+  return all[profile];
+}
+
+std::optional<Access> Vehicle::access_named(std::string_view word) const {
+  if (is_one_of(word, {"yes", "permissive", "designated", "public"}) || is_one_of(word, keys.modes) ||
+      is_one_of(word, own_words_for_yes)) {
+    return Access::kYes;
+  }
+  if (is_one_of(word, {"destination", "customers", "customer", "delivery", "residents", "visitors", "guests",
+                       "discouraged", "hov"})) {
+    return Access::kDestination;
+  }
+  if (is_one_of(word, {"private", "permit", "permit_holder", "license", "employees", "staff", "members"})) {
+    return Access::kPrivate;
+  }
+  const bool closed =
+      is_one_of(word, {"no", "restricted", "official", "use_sidepath", "dismount"}) ||
+      is_one_of(word,
+                {"agricultural", "forestry", "emergency", "emergency_vehicle", "military", "police", "disabled"}) ||
+      is_one_of(word, {"psv", "bus", "minibus", "coach", "tourist_bus", "school_bus", "taxi", "share_taxi", "tram"}) ||
+      is_one_of(word, {"hgv", "goods", "hazmat", "trailer", "caravan", "motorhome", "motorcycle", "moped", "mofa"}) ||
+      is_one_of(word, {"vehicle", "motor_vehicle", "motorcar"}) ||
+      is_one_of(word, {"atv", "golf_cart", "snowmobile", "foot", "bicycle", "horse"});
+  return closed ? std::optional{Access::kNo} : std::nullopt;
+}
+
+}  // namespace kestrel::import

@@ -1,0 +1,177 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "import/drawn_osm.h"
+#include "map/snap.h"
+#include "support/maps.h"
+#include "support/temp_dir.h"
+#include "tools/generate/generate.h"
+
+namespace kestrel::import {
+namespace {
+
+using enum Profile;
+
+// A letter for each profile: its initial if it may go that way, "w" if it is walked, and else a dot.
+std::string users_of(const DrawnOsm& osm, std::string_view junctions) {
+  std::string users;
+  for (const Profile profile : kProfiles) {
+    const Streets streets = osm.import({}, {profile});
+    const std::string_view first = junctions.substr(0, 2);
+    users += !streets.has(first) || !streets.allow(junctions) ? '.'
+             : streets.kmh(first) <= map::kPushingSpeed.kmh() ? 'w'
+                                                              : name_of(profile).front();
+  }
+  return users;
+}
+
+DrawnOsm one_way_with(std::string_view tags, Coordinate origin = Coordinate::from_degrees(-8, 41)) {
+  DrawnOsm osm{{"A B C"}, origin};
+  osm.way("AB", tags).way("BC");
+  return osm;
+}
+
+using Cases = std::initializer_list<std::pair<const char*, const char*>>;
+
+TEST(Profiles, EachHasItsOwnRoads) {
+  for (const auto& [tags, users] : Cases{{"highway=residential", "ctmb"},
+                                         {"highway=cycleway", "...b"},
+                                         {"highway=path", "...b"},
+                                         {"highway=path,motorcycle=yes", "..mb"},
+                                         {"highway=path,sac_scale=alpine_hiking", "...."},
+                                         {"highway=track", "...b"},
+                                         {"highway=footway", "...w"},
+                                         {"highway=footway,bicycle=yes", "...b"},
+                                         {"highway=footway,bicycle=no", "...."},
+                                         {"highway=footway,footway=sidewalk", "...."},
+                                         {"highway=footway,access=no", "...."},
+                                         {"highway=steps", "...w"},
+                                         {"highway=cycleway,bicycle=dismount", "...w"},
+                                         {"highway=motorway", "ctm."},
+                                         {"highway=motorway_link,access=yes", "ctm."},
+                                         {"highway=motorway,motorcycle=no", "ct.."},
+                                         {"highway=motorway,bicycle=yes", "ctmb"},
+                                         {"highway=trunk", "ctmb"},
+                                         {"highway=trunk,motorroad=yes", "ctm."},
+                                         {"bicycle=no", "ctm."},
+                                         {"bicycle=use_sidepath", "ctm."},
+                                         {"motorcar=no", "..mb"},
+                                         {"motor_vehicle=no", "...b"},
+                                         {"vehicle=no", "...w"},
+                                         {"access=no", "...."},
+                                         {"access=no,psv=yes", ".t.."},
+                                         {"access=no,psv=yes,taxi=no", "...."},
+                                         {"access=no,bus=yes", "...."},
+                                         {"motor_vehicle=taxi", ".t.b"},
+                                         {"highway=busway", "...."},
+                                         {"highway=busway,taxi=yes", ".t.."},
+                                         {"lanes=2,lanes:psv=2,motorcycle=yes,bicycle=yes", ".tmb"},
+                                         {"lanes=2,lanes:bus=2", "...w"},
+                                         {"maxwidth=1.2", "..mb"},
+                                         {"route=ferry,foot=yes", "...b"}}) {
+    EXPECT_EQ(users_of(one_way_with(tags), "AB"), users) << tags;
+  }
+}
+
+TEST(Profiles, OneWaysHaveTheirExceptions) {
+  for (const auto& [tags, users] : Cases{{"oneway=yes", "...w"},
+                                         {"oneway=yes,sidewalk=no", "...."},
+                                         {"oneway=yes,foot=no", "...."},
+                                         {"junction=roundabout", "...."},
+                                         {"oneway=yes,oneway:bicycle=no", "...b"},
+                                         {"oneway=yes,cycleway=opposite", "...b"},
+                                         {"oneway=yes,cycleway:left=opposite_lane", "...b"},
+                                         {"oneway=yes,cycleway:left=lane,cycleway:left:oneway=-1", "...b"},
+                                         {"oneway=yes,cycleway:right=lane", "...w"},
+                                         {"oneway=yes,oneway:psv=no", ".t.w"},
+                                         {"oneway=yes,lanes:psv:backward=1", ".t.w"},
+                                         {"oneway=yes,oneway:motorcycle=no", "..mw"},
+                                         {"oneway:motor_vehicle=yes", "...b"}}) {
+    EXPECT_EQ(users_of(one_way_with(tags), "BA"), users) << tags;
+  }
+}
+
+TEST(Profiles, BarriersStopWhomTheyAreFor) {
+  for (const auto& [tags, users] : Cases{{"barrier=bollard", "...b"},
+                                         {"barrier=bollard,motorcycle=yes", "..mb"},
+                                         {"barrier=bollard,taxi=yes", ".t.b"},
+                                         {"barrier=bollard,bicycle=no", "...."},
+                                         {"barrier=cycle_barrier,bicycle=dismount", "...b"},
+                                         {"barrier=gate,access=no,foot=yes", "...b"},
+                                         {"barrier=stile,foot=yes", "...."},
+                                         {"highway=crossing,bicycle=no", "ctmb"}}) {
+    EXPECT_EQ(users_of(one_way_with("").node('B', tags), "ABC"), users) << tags;
+  }
+}
+
+TEST(Profiles, TurnRestrictionsHaveTheirExceptions) {
+  for (const auto& [tags, users] : Cases{{"restriction=no_right_turn", "...."},
+                                         {"restriction=no_right_turn,except=bicycle", "...b"},
+                                         {"restriction=no_right_turn,except=psv;motorcycle", ".tm."},
+                                         {"restriction:motorcar=no_right_turn", "..mb"},
+                                         {"restriction:bicycle=no_right_turn", "ctm."}}) {
+    DrawnOsm osm{{"A B C",  //
+                  "  D  "}};
+    osm.way("AB").way("BC").way("BD").restriction(tags, {"AB", "B", "BD"});
+    EXPECT_EQ(users_of(osm, "ABD"), users) << tags;
+  }
+}
+
+TEST(Profiles, ACountrysLawClosesRoadsUnlessASignOpensThem) {
+  const Coordinate jakarta = Coordinate::from_degrees(106.8, -6.3);
+  EXPECT_EQ(users_of(one_way_with("highway=motorway", jakarta), "AB"), "ct..");
+  EXPECT_EQ(users_of(one_way_with("highway=motorway,motorcycle=yes", jakarta), "AB"), "ctm.");
+  EXPECT_EQ(users_of(one_way_with("highway=trunk", Coordinate::from_degrees(2, 47)), "AB"), "ctm.");
+}
+
+TEST(Profiles, EachKeepsItsOwnTimedRulesInOneNetwork) {
+  DrawnOsm osm{{"A B C"}};
+  osm.way("AB", "motorcar:conditional=no @ (07:00-09:00)").way("BC", "bicycle:conditional=no @ (10:00-12:00)");
+  const map::RoadNetwork network = osm.import({}, {kCar, kBicycle}).network;
+  std::set<std::pair<bool, bool>> found;
+  for (const map::TimedRule& rule : network.timed_rules) {
+    found.emplace(network.junctions_of(kBicycle).contains(network.segments[rule.segment].tail),
+                  network.schedules[rule.when].find("10:00") != std::string::npos);
+  }
+  EXPECT_EQ(found, (std::set{std::pair{false, false}, {true, true}}));
+}
+
+TEST(Profiles, AMapPlacesAPointOnTheRoadsOfEachProfileThatItHas) {
+  DrawnOsm osm{{"A B",  //
+                "C D"}};
+  osm.way("AB").way("ACDB", "highway=cycleway");
+  const map::Map map = test::make_map(osm.import({}, {kMotorbike, kBicycle}).network).of(kBicycle);
+  EXPECT_THAT(map.profiles(), testing::ElementsAre(kMotorbike, kBicycle));
+  EXPECT_THAT(map.profile_named("").error().message, testing::EndsWith("which are: motorbike, bicycle"));
+
+  const map::Pin pin{.place = Plane{Coordinate::from_degrees(-8, 41)}.to_coordinate({50, -100})};
+  EXPECT_FALSE(map::snap(map.of(kCar), pin).placed());
+  for (const auto& [profile, metres] : {std::pair{kMotorbike, 100}, {kBicycle, 0}}) {
+    const map::Snap snap = map::snap(map.of(profile), pin);
+    EXPECT_NEAR(snap.distance_m, metres, 1);
+    EXPECT_EQ(map.profile_of(snap.positions().front().segment), profile);
+  }
+}
+
+TEST(Profiles, NeitherLanesNorOtherProfilesChangeTheCarsPartOfAMap) {
+  const test::TempDir folder;
+  generate::generate_map({.segments = 50'000}, folder / "plain.osm.pbf");
+  generate::generate_map({.segments = 50'000, .lanes = true}, folder / "lanes.osm.pbf");
+  const map::Map cars = test::make_map(read_osm(folder / "plain.osm.pbf").network);
+  EXPECT_EQ(test::make_map(read_osm(folder / "lanes.osm.pbf").network).id(), cars.id());
+
+  const map::Map all = test::make_map(read_osm(folder / "lanes.osm.pbf", {}, {}, {kCar, kTaxi, kBicycle}).network);
+  const auto starts_with = [](const auto& whole, const auto& part) {
+    return std::memcmp(whole.data(), part.data(), part.size_bytes()) == 0;
+  };
+  EXPECT_EQ(all.segments_of(kCar).size(), cars.segments().size());
+  EXPECT_TRUE(starts_with(all.arrays().segments, cars.arrays().segments));
+  EXPECT_TRUE(starts_with(all.arrays().turns, cars.arrays().turns));
+  EXPECT_TRUE(starts_with(all.arrays().tiles.words, cars.arrays().tiles.words));
+  EXPECT_GT(all.segments_of(kTaxi).size(), cars.segments().size());
+  EXPECT_TRUE(std::ranges::any_of(all.arrays().segments, [](const map::Segment& one) { return one.has_own_lane; }));
+}
+
+}  // namespace
+}  // namespace kestrel::import
