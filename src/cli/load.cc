@@ -25,6 +25,7 @@ constexpr int kContinentMovesEveryS = 60;
 constexpr double kMostCallsPerSecond = 1e8;
 
 struct Options {
+  std::vector<std::string> profiles{"car"};
   std::filesystem::path map;
   ClusterOptions cluster;
   sim::SessionOptions session;
@@ -125,13 +126,17 @@ int run_load(const Options& options) {
                              {"rate", {{"times", 1, 0.01, 100}}}};
   sim::LoadOptions settings = settings_of(options);
   const map::Map map = map::Map::open(options.map);
-  const sim::Places places{map};
+  std::vector<Profile> fleet(options.profiles.size());
+  std::ranges::transform(options.profiles, fleet.begin(),
+                         [&](const auto& name) { return value_or_fail(map.profile_named(name)); });
+  const sim::Places places{map.of(fleet.front())};
   sim::Session session{options.continent ? with_moves(options.session, places) : options.session, grammar,
                        "travel times"};
   std::optional<sim::RecordWriter> record;
   if (!options.record.empty()) settings.record = &record.emplace(options.record);
   sim::Demand demand{places};
   demand.set_hot_share(options.hot_share);
+  demand.set_fleet(fleet);
   if (!options.hot_place.empty()) value_or_fail(demand.move_hot_spot(value_or_fail(parse_place(options.hot_place))));
 
   sim::Load load{demand, connect(options, settings), settings};
@@ -207,6 +212,10 @@ CLI::Option* add_client_options(CLI::App& app, Options& options) {
 
 void add_options(CLI::App& app, Options& options) {
   add_map_option(app, options.map);
+  app.add_option("--profile", options.profiles,
+                 "Of the calls. With a list such as car,bicycle, a matrix's drivers have each in turn")
+      ->delimiter(',')
+      ->capture_default_str();
   options.cluster.add_to(app)->required();
   options.cluster.add_zone_to(app);
   add_mix_options(app, options);

@@ -25,6 +25,7 @@ struct Options {
   std::string name;
   double duration_s = 0;
   std::string note;
+  std::vector<std::string> profiles;
   std::vector<int64_t> ways;
   std::vector<std::string> paths;
   std::vector<std::string> points;
@@ -85,9 +86,10 @@ std::string utf8_text_of(const std::string& file) {
 }
 
 std::string describe(const v1::Override& about) {
-  return fmt::format("{}: {}{} on {} segments until {:%F %T} UTC{}", printable(about.name()), about.action(),
-                     about.speed_kmh() > 0 ? fmt::format(" {} km/h", about.speed_kmh()) : "", about.segments(),
-                     fmt::gmtime(about.expires_unix_ms() / 1000),
+  return fmt::format("{}: {}{}{} on {} segments until {:%F %T} UTC{}", printable(about.name()), about.action(),
+                     about.speed_kmh() > 0 ? fmt::format(" {} km/h", about.speed_kmh()) : "",
+                     about.profiles().empty() ? "" : fmt::format(" for {}", fmt::join(about.profiles(), ", ")),
+                     about.segments(), fmt::gmtime(about.expires_unix_ms() / 1000),
                      about.note().empty() ? "" : " (" + printable(about.note()) + ")");
 }
 
@@ -105,6 +107,7 @@ int set(const Options& options, v1::SetOverrideRequest request) {
   request.set_name(options.name);
   request.set_duration_s(static_cast<uint32_t>(options.duration_s));
   request.set_note(options.note);
+  for (const std::string& name : options.profiles) request.add_profiles(name);
   *request.mutable_roads() = roads_of(options);
   return call(options, client::kSetOverride, std::move(request), [](const v1::SetOverrideResponse& reply) {
     fmt::print("{}\n", describe(reply.override()));
@@ -169,6 +172,10 @@ void add_set_options(CLI::App& app, Options& options) {
       ->type_name("TIME")
       ->required();
   app.add_option("--note", options.note, "Shown in the list");
+  app.add_option("--profiles", options.profiles,
+                 "Whom it is for, such as car,taxi. By default a closure stops all, and a speed spares bicycles")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   add_common(app, options);
 }
 

@@ -20,6 +20,7 @@ Exits with 1 if a batch failed or missed its snapshot, or if a jam never showed.
 constexpr double kNoHeading = -1;
 
 struct Options {
+  std::string profile = "car";
   std::filesystem::path map;
   ClusterOptions cluster;
   sim::PopulationOptions population{.quirks = {.share = 0.06}};
@@ -122,7 +123,8 @@ int simulate(const Options& options) {
          options.population.shards);
   }
   sim::Session session{options.session, grammar(), "probes"};
-  const map::Map map = map::Map::open(options.map);
+  const map::Map whole = map::Map::open(options.map);
+  const map::Map& map = whole.of(value_or_fail(whole.profile_named(options.profile)));
   value_or_fail(client::Client{options.cluster.for_client()}.connect(5s));
   const sim::Places places{map};
   sim::World world{places, options.seed};
@@ -147,6 +149,9 @@ int simulate(const Options& options) {
 
 void add_options(CLI::App& app, Options& options) {
   add_map_option(app, options.map);
+  app.add_option("--profile", options.profile,
+                 "What the drivers ride. Run one simulation for each, with its own --seed")
+      ->capture_default_str();
   options.cluster.add_to(app)->required();
   options.cluster.add_zone_to(app);
   add_population_options(app, options.population);

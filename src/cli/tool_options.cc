@@ -32,7 +32,8 @@ void add_session_options(CLI::App& app, sim::SessionOptions& session) {
 }
 
 sim::PopulationOptions with_default_drivers(sim::PopulationOptions population, const map::Map& map) {
-  if (population.drivers == 0) population.drivers = std::ceil(sim::kMissionDriversPerSegment * map.segments().size());
+  if (population.drivers == 0)
+    population.drivers = std::ceil(sim::kMissionDriversPerSegment * map.segments_of(map.profile()).size());
   return population;
 }
 

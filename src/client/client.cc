@@ -67,6 +67,9 @@ void require_metric(Result<Out>& answer, MetricId asked) {
                  asked.name());
 }
 
+bool names_metrics(const v1::MatrixResponse& answer) { return !answer.metrics().empty(); }
+bool names_metrics(const auto& /*answer*/) { return false; }
+
 // Callers write Duration::max() for "no limit", which would overflow.
 Instant deadline_in(Duration time) { return BootClock::now() + std::min<Duration>(time, std::chrono::weeks{1}); }
 
@@ -170,6 +173,7 @@ struct Client::State {
       const Result<MetricId> metric = metric_to_require(request);
       if (!metric) return reply(error_of(metric));
       auto accept = [this, &worker, least = request.min_snapshot(), asked = *metric, trails = has_trails(request),
+                     mixed = is_mixed(request),
                      reply = std::move(reply)](const Result<net::Response>& response) mutable {
         Result<Out> answer = past_floor(decode<Out>(response, options.json), least);
         if constexpr (!std::is_same_v<Out, v1::BatchResponse>) {
@@ -178,6 +182,8 @@ struct Client::State {
             answer = error(Code::kFailedPrecondition, "a node ignored a trail or an accuracy; upgrade the cluster");
           if (answer) worker.grids.note_answer(answer->snapshot());
         }
+        if (mixed && answer && !names_metrics(*answer))
+          answer = error(Code::kFailedPrecondition, "a node ignored the sources' profiles; upgrade the cluster");
         reply(std::move(answer));
       };
       const MapGrid& by = worker.grids.current();

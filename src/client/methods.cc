@@ -39,6 +39,13 @@ bool has_trails(const v1::NavigateRequest& request) {
          !request.destination().trail().empty();
 }
 
+bool is_mixed(const v1::MatrixRequest& request) {
+  const auto differs = [of_call = profile_in(request)](const v1::Point& one) {
+    return profile_in(one, of_call) != of_call;
+  };
+  return std::any_of(request.sources().begin(), request.sources().end(), differs);
+}
+
 uint32_t work_of(const v1::MatrixRequest& request) {
   const uint32_t pairs = static_cast<uint32_t>(request.sources_size()) * request.targets_size();
   return (1 + pairs / 7) * (request.with_distances() ? 2 : 1) + kWorkOfTrail * trails_in(request);

@@ -95,4 +95,8 @@ RegionId far_region(const map::RegionGrid& grid, const v1::NavigateRequest& requ
 inline RegionId far_region(const map::RegionGrid& /*grid*/, const v1::MatchRequest& /*request*/) { return {}; }
 inline RegionId far_region(const map::RegionGrid& /*grid*/, const v1::BatchRequest& /*request*/) { return {}; }
 
+// Whether a source has a profile that is not the call's.
+bool is_mixed(const v1::MatrixRequest& request);
+constexpr bool is_mixed(const auto& /*request*/) { return false; }
+
 }  // namespace kestrel::client

@@ -114,6 +114,7 @@ class Cutter {
                                     .length_cm = length_cm,
                                     .flags = static_cast<uint16_t>(flags),
                                     .road_class = way.rules.road_class,
+                                    .has_own_lane = rules.has_own_lane,
                                     .has_toll = rules.has_toll,
                                     .free_flow = timetabled_speed(way).value_or(rules.free_flow)});
     }

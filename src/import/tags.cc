@@ -226,6 +226,7 @@ OrSkipped<ReadWay> rules_in_one_gait(const Tags& tags, Doubts& doubts) {
         .open = true,
         .free_flow = map::Speed::from_kmh(free_flow_kmh(tags, *highway, direction)),
         .flags = static_cast<uint16_t>(flags_of(tags) | flags_of(most, read.timings[direction])),
+        .has_own_lane = has_own_lane(tags, suffix),
         .has_toll = has_toll(tags, suffix)};
   }
   if (std::ranges::none_of(read.rules.directions, &WayRules::Direction::open) ||

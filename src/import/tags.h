@@ -29,6 +29,7 @@ struct WayRules {
     bool open = false;
     map::Speed free_flow;
     uint16_t flags = 0;  // Of map::Segment.
+    bool has_own_lane = false;
     bool has_toll = false;
   };
 

@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "base/hash.h"
+#include "base/text.h"
 #include "map/barriers.h"
 
 namespace kestrel::map {
@@ -73,7 +74,8 @@ class Reader {
 uint32_t heading_word(const Pin& pin) { return pin.heading ? std::bit_cast<uint32_t>(*pin.heading) : kNoHeading; }
 
 uint64_t checksum_of(const Map& map, const Pin& asked, std::string_view fields) {
-  uint64_t seed = hash64(map.id(), asked.rule->version * 2 + uint32_t{asked.curb});
+  uint64_t seed = hash64(
+      map.id(), uint64_t{static_cast<uint8_t>(map.profile())} << 32 | asked.rule->version << 1 | uint32_t{asked.curb});
   seed = mix64(seed ^ std::bit_cast<uint64_t>(asked.place));
   seed = mix64(seed ^ (uint64_t{heading_word(asked)} << 32 | std::bit_cast<uint32_t>(asked.radius_m)));
   return mix64(seed ^ hash64(fields)) >> (64 - 6 * kChecksum);
@@ -125,6 +127,15 @@ bool read_positions(const Map& map, Reader& fields, const Pin& pin, Snap& snap) 
   return fields.is_at_end() && snap.placed();
 }
 
+HintGives take_any_of(const Map& map, std::string_view joined, Pin& pin, Snap& snap) {
+  if (const size_t joins = std::ranges::count(joined, kBetweenHints); joins == 0 || joins >= kProfiles.size())
+    return HintGives::kNothing;
+  for (const std::string_view hint : split(joined, kBetweenHints)) {
+    if (const HintGives given = take_hint(map, hint, pin, snap); given != HintGives::kNothing) return given;
+  }
+  return HintGives::kNothing;
+}
+
 }  // namespace
 
 std::string with_checksum(const Map& map, const Pin& asked, std::string fields) {
@@ -160,7 +171,8 @@ std::string hint_for(const Map& map, const Pin& asked, const Pin& pin, const Sna
 HintGives take_hint(const Map& map, std::string_view hint, Pin& pin, Snap& snap) {
   if (hint.size() <= kChecksum || pin.rule->version < kFirstVersion) return HintGives::kNothing;
   const std::string_view text = hint.substr(0, hint.size() - kChecksum);
-  if (Reader{hint.substr(text.size())}.number<kChecksum>() != checksum_of(map, pin, text)) return HintGives::kNothing;
+  if (Reader{hint.substr(text.size())}.number<kChecksum>() != checksum_of(map, pin, text))
+    return take_any_of(map, hint, pin, snap);
 
   Reader fields{text};
   const uint64_t flags = fields.number<kFlags>();

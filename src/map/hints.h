@@ -1,6 +1,6 @@
 // A hint is text that holds how a pin was placed, so that a later call need not search again. It holds nothing that
-// depends on barriers. Its checksum covers the map, the rule and the pin. That is no secret, so a made-up hint can name
-// any roads, as a made-up point can.
+// depends on barriers. Its checksum covers the map, its profile, the rule and the pin. That is no secret, so a made-up
+// hint can name any roads, as a made-up point can.
 #pragma once
 
 #include <string>
@@ -13,6 +13,9 @@ namespace kestrel::map {
 // Of letters, digits, '-' and '_'. `pin` is `asked` after its trail has been followed, and `snap` is where it went,
 // before barriers have moved it. Empty for a pin off the map, and under the rules that had no hints.
 std::string hint_for(const Map& map, const Pin& asked, const Pin& pin, const Snap& snap);
+
+// Joins one point's hints for several profiles into one.
+constexpr char kBetweenHints = '.';
 
 enum class HintGives : uint8_t {
   kNothing,

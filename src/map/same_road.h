@@ -38,9 +38,10 @@ struct Overlap {
 // same nodes twice. Twins apart, the shares of `sought` add up to at most 1.
 std::vector<Overlap> find_road(const Map& map, const OsmRoad& sought);
 
-// The regions of `from`, ascending, that may have roads in common with `region` of `to`. Neighbours are among them.
+// The regions of `from`, ascending, that may have roads in common with `region` of `to`, and have its profile.
+// Neighbours are among them.
 inline std::vector<RegionId> regions_overlapping(const Map& from, const Map& to, RegionId region) {
-  return from.region_grid().overlapping(to.region_grid(), region);
+  return from.of(to.profile_of(region)).region_grid().overlapping(to.of(region).region_grid(), region);
 }
 
 }  // namespace kestrel::map

@@ -28,20 +28,26 @@ void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Dura
           v1::Snapshot& citation) {
   citation.set_id(snapshot.id());
   citation.set_map(snapshot.manifest.map());
+  if (grounds.profile != Profile::kCar) citation.set_metric(std::string{name_of(grounds.profile)});
   if (!grounds.uses_traffic) return;
-  const snapshot::PlaceIndex::Oldest places = snapshot.places.oldest_of(grounds.points, grounds.passed);
+  const bool is_live = has_live_traffic(grounds.profile);
+  const snapshot::PlaceIndex::Oldest places =
+      is_live ? snapshot.places_for(grounds.profile).oldest_of(grounds.points, grounds.passed)
+              : snapshot::PlaceIndex::Oldest{};
   Instant oldest = std::min(now, places.as_of);
   std::string reason;
   const auto count = [&](RegionId region) {
     snapshot::Freshness freshness = snapshot.freshness[region];
-    if (!grounds.points.empty()) freshness.fixes_as_of = now;
+    if (!grounds.points.empty() || !is_live) freshness.fixes_as_of = now;
     oldest = std::min({oldest, freshness.complete_as_of.value_or(now), freshness.fixes_as_of.value_or(now)});
     if (reason.empty()) reason = freshness.degraded_reason(region, now, degraded_after);
     if (reason.empty()) reason = reason_in_jams(snapshot, region, now);
   };
   for (const RegionId region : grounds.regions) count(region);
   if (grounds.regions.empty()) {
-    for (const RegionId region : snapshot.freshness.ids()) count(region);
+    for (const RegionId region : snapshot.freshness.ids()) {
+      if (snapshot::profile_of(snapshot.seal(region)) == grounds.profile) count(region);
+    }
   }
   if (reason.empty()) reason = reason_at(places, now, degraded_after);
   if (!reason.empty()) {

@@ -11,7 +11,7 @@ namespace kestrel::query {
 
 // What an answer's age is judged by.
 struct Grounds {
-  // Those that it used, each of which must be complete. None stands for all.
+  // Those that it used, each of which must be complete. None stands for all of its profile.
   std::span<const RegionId> regions;
   // Its points, on their roads. With none, each region's newest place counts.
   std::span<const Coordinate> points;
@@ -19,6 +19,7 @@ struct Grounds {
   std::span<const Coordinate> passed;
   // If not, the answer has no age.
   bool uses_traffic = true;
+  Profile profile = Profile::kCar;
 };
 
 // Names the snapshot and the answer's age, which is the greatest of its places' ages and the age of the processing. It

@@ -6,7 +6,7 @@
 
 namespace kestrel::query {
 
-// The Job of a Matrix call.
+// The Job of a matrix whose sources all have the call's profile.
 class MatrixJob {
  public:
   using Request = v1::MatrixRequest;

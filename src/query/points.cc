@@ -54,18 +54,18 @@ map::Pin Placer::asked_pin(const v1::Point& point, Role role) const {
   return pin;
 }
 
-bool Placer::complete(const v1::Point& point, map::Pin& pin, map::Snap& snap) const {
+bool Placer::complete(const map::Map& map, const v1::Point& point, map::Pin& pin, map::Snap& snap) {
   const map::HintGives given = point.hint().empty() || !client::is_sound(point)
                                    ? map::HintGives::kNothing
-                                   : map::take_hint(costs_.map(), point.hint(), pin, snap);
-  if (given == map::HintGives::kNothing && !point.trail().empty()) client::follow_trail(costs_.map(), point, pin);
+                                   : map::take_hint(map, point.hint(), pin, snap);
+  if (given == map::HintGives::kNothing && !point.trail().empty()) client::follow_trail(map, point, pin);
   return given == map::HintGives::kPinAndSnap;
 }
 
-map::Pin Placer::pin_of(const v1::Point& point, Role role) const {
+map::Pin Placer::pin_of(const v1::Point& point, Role role, Profile profile) const {
   map::Pin pin = asked_pin(point, role);
   map::Snap unused;
-  complete(point, pin, unused);
+  complete(costs_.map().of(profile), point, pin, unused);
   return pin;
 }
 
@@ -81,6 +81,8 @@ void Placer::snap_all(std::span<const CallPoints> calls, std::span<Snapped> snap
   for (size_t call = 0; call < calls.size(); ++call) {
     const std::array<const Points*, 2>& lists = calls[call].lists;
     Snapped& out = snapped[call];
+    out.profile = calls[call].profile;
+    const map::Map& map = costs_.map().of(out.profile);
     // Pins and ends are built where they will lie. Copying a struct whose fields have just been stored stalls the core.
     out.pins.resize(lists[0]->size() + (lists[1] == nullptr ? 0 : lists[1]->size()), boost::container::default_init);
     // A copy takes a few vector stores, and a new one a loop over its slots.
@@ -88,16 +90,19 @@ void Placer::snap_all(std::span<const CallPoints> calls, std::span<Snapped> snap
     out.snaps.assign(out.pins.size(), kNowhere);
     for_each_point(calls[call], [&](const v1::Point& point, int index, Role role) {
       map::Pin* const pin = new (&out.pins[index]) map::Pin{asked_pin(point, role)};
-      if (!complete(point, *pin, out.snaps[index])) searches.push_back({pin, &out.snaps[index]});
+      if (!complete(map, point, *pin, out.snaps[index])) searches.push_back({pin, &out.snaps[index]});
     });
+    if (call + 1 < calls.size() && calls[call + 1].profile == out.profile) continue;
+    map::snap_each(map, span_of(searches));
+    searches.clear();
   }
-  map::snap_each(costs_.map(), span_of(searches));
   for (size_t call = 0; call < calls.size(); ++call) {
     Snapped& out = snapped[call];
     out.hints.resize(calls[call].wants_hints ? out.pins.size() : 0);
     if (out.hints.empty()) continue;
     for_each_point(calls[call], [&](const v1::Point& point, int index, Role role) {
-      out.hints[index] = map::hint_for(costs_.map(), asked_pin(point, role), out.pins[index], out.snaps[index]);
+      out.hints[index] =
+          map::hint_for(costs_.map().of(out.profile), asked_pin(point, role), out.pins[index], out.snaps[index]);
     });
   }
 }
@@ -109,7 +114,7 @@ void Snapped::clear_barriers(const overlay::Costs& costs, size_t point, Role rol
                      : role == Role::kEnd ? closures::end_clear_of
                                           : closures::waypoint_clear_of;
   map::Snap& snap = snaps[point];
-  if (!clear(costs.map(), costs.barriers, pins[point], snap)) return;
+  if (!clear(costs.map().of(profile), costs.barriers, pins[point], snap)) return;
   v1::Moved& entry = *moved.Add();
   entry.set_side(std::string{side});
   entry.set_index(index);

@@ -27,15 +27,22 @@ enum class Role : uint8_t { kStart, kWaypoint, kEnd };
 // The points of one call. Borrows its request.
 struct CallPoints {
   CallPoints(const v1::MatrixRequest& call)
-      : lists{&call.sources(), &call.targets()}, starts(call.sources_size()), wants_hints(call.with_positions()) {}
+      : lists{&call.sources(), &call.targets()},
+        starts(call.sources_size()),
+        wants_hints(call.with_positions()),
+        profile(profile_in(call)) {}
   CallPoints(const v1::RouteRequest& call)
-      : lists{&call.points()}, starts(1), wants_hints(call.with_positions() || call.with_segment_times()) {}
+      : lists{&call.points()},
+        starts(1),
+        wants_hints(call.with_positions() || call.with_segment_times()),
+        profile(profile_in(call)) {}
 
   // The second may be null.
   std::array<const Points*, 2> lists;
   // So many come first where trips start.
   int starts;
   bool wants_hints;
+  Profile profile;
 };
 
 // A call's points on their roads, before barriers have moved any. It is good under the snapshot of its Placer.
@@ -44,6 +51,7 @@ struct Snapped {
   void clear_barriers(const overlay::Costs& costs, size_t point, Role role, std::string_view side, int index,
                       MovedPoints& moved);
 
+  Profile profile = Profile::kCar;
   ShortList<map::Pin, 2> pins;
   Snaps snaps;
   // For the reply. Empty unless it wants them.
@@ -56,7 +64,7 @@ class Placer {
   Placer(const overlay::Costs& costs, const map::SnapRule& rule) : costs_(costs), rule_(rule) {}
 
   // With what the point's trail says, or its hint in place of that.
-  map::Pin pin_of(const v1::Point& point, Role role) const;
+  map::Pin pin_of(const v1::Point& point, Role role, Profile profile = Profile::kCar) const;
   Snapped snap_all(const CallPoints& call) const;
   // Writes snapped[i] for calls[i]. The cache misses of all their points overlap.
   void snap_all(std::span<const CallPoints> calls, std::span<Snapped> snapped) const;
@@ -64,7 +72,7 @@ class Placer {
  private:
   map::Pin asked_pin(const v1::Point& point, Role role) const;
   // Completes an asked pin. Returns whether the point's hint has given the snap too.
-  bool complete(const v1::Point& point, map::Pin& pin, map::Snap& snap) const;
+  static bool complete(const map::Map& map, const v1::Point& point, map::Pin& pin, map::Snap& snap);
 
   const overlay::Costs& costs_;
   const map::SnapRule& rule_;

@@ -2,7 +2,7 @@
 
 #include "client/methods.h"
 #include "query/citation.h"
-#include "query/job.h"
+#include "query/fleet_job.h"
 
 namespace kestrel::query {
 
@@ -12,18 +12,25 @@ class Replier {
  public:
   explicit Replier(Duration degraded_after) : degraded_after_(degraded_after) {}
 
-  template <Job J>
+  Result<v1::MatrixResponse> reply(FleetJob& job, const Staged& staged, const v1::MatrixRequest& /*request*/,
+                                   Instant now) {
+    return job.reply([&](MatrixJob& part, const v1::MatrixRequest& own) { return reply(part, staged, own, now); });
+  }
+
+  template <PlainJob J>
   Result<typename J::Response> reply(J& job, const Staged& staged, const typename J::Request& request, Instant now) {
     const bool refuse_degraded = request.refuse_degraded();
     const bool has_trails = client::has_trails(request);
     if (has_trails && !heeds_trails(staged))
       return error(Code::kFailedPrecondition, "a trail or an accuracy needs 0.9.0 on every node; finish the upgrade");
+    const Profile profile = profile_in(request);
+    if (!staged.costs.map().has(profile)) return error_of(staged.costs.map().profile_named(request.profile()));
     Result<typename J::Response> response = job.reply();
     places_.clear();
     job.append_places(places_);
     // "No route" is an answer too, and rests on every region.
     const Grounds grounds{response ? job.regions_used() : std::span<const RegionId>{}, places_, job.places_passed(),
-                          !std::is_same_v<typename J::Request, v1::MatchRequest>};
+                          !std::is_same_v<typename J::Request, v1::MatchRequest>, profile};
     if (!response) {
       cite_in(response.error(), staged, grounds, refuse_degraded, now);
       return response;

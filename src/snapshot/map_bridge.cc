@@ -96,7 +96,7 @@ Result<const MapBridge::Sources*> MapBridge::sources(const std::string& map_id, 
     const map::RegionShares shares = map::shares_of(*map, each, *other);
     const auto largest = std::ranges::max_element(shares, {}, [](const auto& share) { return share.second; });
     table.push_back({map::regions_overlapping(*other, *map, each),
-                     other->region_grid().covering(map->region_grid(), each),
+                     other->of(map->profile_of(each)).region_grid().covering(map->of(each).region_grid(), each),
                      largest == shares.end() ? RegionId{} : largest->first});
   }
   return &table[region];

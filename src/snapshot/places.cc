@@ -160,13 +160,16 @@ std::string Famine::describe() const {
       places, centre.lon(), centre.lat(), usual_drivers, silent_ms / 1000);
 }
 
-PlaceIndex::PlaceIndex(const pb::Manifest& manifest, std::span<const std::optional<Instant>> fixes_as_of) {
+PlaceIndex::PlaceIndex(const pb::Manifest& manifest, std::span<const std::optional<Instant>> fixes_as_of,
+                       Profile profile) {
   size_t count = 0;
-  for (const pb::Seal& seal : manifest.seals()) count += seal.places().square_steps_size();
+  for (const pb::Seal& seal : manifest.seals())
+    count += profile_of(seal) == profile ? seal.places().square_steps_size() : 0;
   std::vector<Candidate> all;
   all.reserve(count);
   for (int region = 0; region < manifest.seals_size(); ++region) {
-    append_candidates(manifest.seals(region), fixes_as_of[region], all);
+    if (profile_of(manifest.seals(region)) == profile)
+      append_candidates(manifest.seals(region), fixes_as_of[region], all);
   }
   choose(all);
   const uint32_t busiest = busiest_of(all);

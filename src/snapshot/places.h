@@ -7,10 +7,13 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/profile.h"
 #include "base/square.h"
 #include "snapshot/snapshot.pb.h"
 
 namespace kestrel::snapshot {
+
+inline Profile profile_of(const pb::Seal& seal) { return static_cast<Profile>(seal.profile()); }
 
 // Both go by square. A seal whose lists differ in length has no places. Those of 0.8.0 and earlier are undated,
 // as their times may be those of a feed's last few cars.
@@ -32,8 +35,8 @@ struct Famine {
   int64_t silent_ms = 0;
 };
 
-// All regions' places. A square that several regions share has the time of an old jam in any of them, or else the
-// newest time among those that usually hear much of it. Immutable, and safe to share between threads.
+// The places of one profile's regions. A square that several regions share has the time of an old jam in any of them,
+// or else the newest time among those that usually hear much of it. Immutable, and safe to share between threads.
 class PlaceIndex {
  public:
   struct Oldest {
@@ -46,7 +49,8 @@ class PlaceIndex {
 
   PlaceIndex() = default;
   // `fixes_as_of` is the instant of each seal's `fixes_unix_ms`.
-  PlaceIndex(const pb::Manifest& manifest, std::span<const std::optional<Instant>> fixes_as_of);
+  PlaceIndex(const pb::Manifest& manifest, std::span<const std::optional<Instant>> fixes_as_of,
+             Profile profile = Profile::kCar);
 
   // Of the places that a route only `passed`, those count that usually have a feed, or have an old jam. So an empty
   // country road does not.

@@ -68,7 +68,15 @@ int64_t Snapshot::set_back_ms(RegionId region, int64_t unix_ms, Instant now) con
 void Snapshot::index_places() {
   std::vector<std::optional<Instant>> fixes_as_of(freshness.size());
   std::ranges::transform(freshness, fixes_as_of.begin(), &Freshness::fixes_as_of);
-  places = PlaceIndex{manifest, fixes_as_of};
+  for (const Profile profile : kProfiles)
+    (profile == Profile::kCar ? places : other_places[profile]) = PlaceIndex{manifest, fixes_as_of, profile};
+}
+
+const Famine& Snapshot::famine() const {
+  for (const Profile profile : kProfiles) {
+    if (places_for(profile).famine().places > 0) return places_for(profile).famine();
+  }
+  return places.famine();
 }
 
 uint32_t owner_at(std::string_view url) { return static_cast<uint32_t>(hash64(url)); }

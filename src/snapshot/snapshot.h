@@ -57,11 +57,18 @@ struct Snapshot {
   size_t regions_sealed_by(std::string_view url) const;
   // Fills `places`. The Bulletin calls it once `freshness` is final.
   void index_places();
+  const PlaceIndex& places_for(Profile profile) const {
+    return profile == Profile::kCar ? places : other_places[profile];
+  }
+  // Of the first profile that has one.
+  const Famine& famine() const;
 
   pb::Manifest manifest;
   // One for each seal.
   IdVector<RegionId, Freshness> freshness;
+  // The cars' places.
   PlaceIndex places;
+  ByProfile<PlaceIndex> other_places;
 };
 
 using SnapshotPtr = std::shared_ptr<const Snapshot>;

@@ -27,9 +27,9 @@ void merge(Spell other, Spell& kept) {
 
 }  // namespace
 
-CarryOver::CarryOver(map::Map from, map::Map to, RegionId region)
+CarryOver::CarryOver(map::Map from, const map::Map& to, RegionId region)
     : from_(std::move(from)),
-      to_(std::move(to)),
+      to_(to.of(region)),
       region_(region),
       segments_(to_.region(region).segments),
       known_(segments_.size()) {}

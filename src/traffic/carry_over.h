@@ -29,7 +29,7 @@ namespace kestrel::traffic {
 // Use from one thread at a time. Keeps copies of the maps, and 20 bytes for each segment of the region.
 class CarryOver {
  public:
-  CarryOver(map::Map from, map::Map to, RegionId region);
+  CarryOver(map::Map from, const map::Map& to, RegionId region);
 
   // Takes the estimate of a region of `from`, each at most once. Its sizes must be that region's.
   void add(RegionId source, const Estimate& estimate);

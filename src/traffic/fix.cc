@@ -10,8 +10,10 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
+// A header has the version, the profile and the time received, from the lowest bit up.
 constexpr uint64_t kVersion = 1;
-constexpr int kVersionBits = 8;
+constexpr int kVersionBits = 4;
+constexpr int kKindBits = 8;
 
 // The fields of a packed fix, from the lowest bit up.
 constexpr int kTimeBits = 19;
@@ -89,10 +91,11 @@ Fix unpack_fix(Bits bits, int64_t received_unix_ms) {
 
 }  // namespace
 
-void pack_fix(const Fix& fix, int64_t received_unix_ms, std::string& part) {
+void pack_fix(const Fix& fix, int64_t received_unix_ms, std::string& part, Profile profile) {
   KESTREL_CHECK(std::abs(fix.unix_ms - received_unix_ms) <= kPackedTimeRangeMs);
   if (part.empty()) {
-    const uint64_t header = kVersion | static_cast<uint64_t>(received_unix_ms) << kVersionBits;
+    const uint64_t header = kVersion | static_cast<uint64_t>(profile) << kVersionBits |
+                            static_cast<uint64_t>(received_unix_ms) << kKindBits;
     part.append(reinterpret_cast<const char*>(&header), sizeof header);
   }
   Bits bits;
@@ -106,7 +109,7 @@ void pack_fix(const Fix& fix, int64_t received_unix_ms, std::string& part) {
   bits.append_to(part);
 }
 
-Result<int64_t> unpack_fixes(std::string_view part, std::vector<Fix>& fixes) {
+Result<int64_t> unpack_fixes(std::string_view part, std::vector<Fix>& fixes, Profile profile) {
   fixes.clear();
   if (part.size() % kPackedFixBytes != kPartHeaderBytes) {
     return error(Code::kDataLoss, "{} bytes are not a whole number of packed fixes", part.size());
@@ -116,7 +119,8 @@ Result<int64_t> unpack_fixes(std::string_view part, std::vector<Fix>& fixes) {
   if (const uint64_t version = header % (1 << kVersionBits); version != kVersion) {
     return error(Code::kDataLoss, "fixes are packed in format {}, and this program reads {}", version, kVersion);
   }
-  const auto received_unix_ms = static_cast<int64_t>(header >> kVersionBits);
+  const auto received_unix_ms = static_cast<int64_t>(header >> kKindBits);
+  if (header % (1 << kKindBits) >> kVersionBits != static_cast<uint64_t>(profile)) return received_unix_ms;
   for (size_t at = kPartHeaderBytes; at < part.size(); at += kPackedFixBytes) {
     fixes.push_back(unpack_fix(Bits{part.data() + at}, received_unix_ms));
   }

@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/geo.h"
 #include "base/hash.h"
+#include "base/profile.h"
 
 namespace kestrel::traffic {
 
@@ -44,9 +45,10 @@ constexpr size_t kPackedFixBytes = 16;
 // Adds a fix to `part`, which starts empty. All of a part's fixes have one `received_unix_ms`, and the caller has
 // rejected those beyond kPackedTimeRangeMs of it. Rounds to 0.1 s, 1e-5 degrees, 3 degrees of heading and 0.5 m/s, in a
 // way that does not depend on the time received, so a repeated fix is still equal to the first.
-void pack_fix(const Fix& fix, int64_t received_unix_ms, std::string& part);
+void pack_fix(const Fix& fix, int64_t received_unix_ms, std::string& part, Profile profile = Profile::kCar);
 
-// Replaces `fixes` with a part's, and returns when they were received. Fails on a foreign version or a wrong size.
-Result<int64_t> unpack_fixes(std::string_view part, std::vector<Fix>& fixes);
+// Replaces `fixes` with a part's, and returns when they were received. A part that was packed for another
+// profile has none. Fails on a foreign version or a wrong size.
+Result<int64_t> unpack_fixes(std::string_view part, std::vector<Fix>& fixes, Profile profile = Profile::kCar);
 
 }  // namespace kestrel::traffic

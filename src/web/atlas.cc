@@ -36,7 +36,7 @@ Rank rank_of(map::RoadClass road_class) {
 }
 
 Atlas::Atlas(const map::Map& map, const std::stop_token& stop, uint32_t segments_per_tile) : map_(map) {
-  for (const RegionId region : map.regions()) {
+  for (const RegionId region : regions()) {
     const IdRange<SegmentId> all = map.region(region).segments;
     for (uint32_t first = 0; first < all.size() && !stop.stop_requested(); first += kRunSegments) {
       runs_.push_back(read_run({all[first], all[std::min(first + kRunSegments, all.size())]}));

@@ -30,6 +30,8 @@ class Atlas {
   // Ascending: the original segments of the zoom's ranks that touch the box, and some that are only near it.
   std::vector<SegmentId> segments_near(const Box& box, int zoom) const;
 
+  // Those of the first profile, which alone is drawn.
+  IdRange<RegionId> regions() const { return map_.regions_of(map_.profiles().front()); }
   const Box& bounds() const { return bounds_; }
   // On a road, in the part of the whole map or of one region that has most roads.
   Coordinate downtown() const { return densest_among(map_.segments()); }

@@ -100,7 +100,7 @@ pb::Overview LiveMap::overview() const {
   *overview.mutable_south_west() = to_place(atlas_->bounds().south_west);
   *overview.mutable_north_east() = to_place(atlas_->bounds().north_east);
   *overview.mutable_downtown() = to_place(atlas_->downtown());
-  for (const RegionId region : map_.regions()) *overview.add_regions() = to_place(atlas_->downtown(region));
+  for (const RegionId region : atlas_->regions()) *overview.add_regions() = to_place(atlas_->downtown(region));
   overview.set_map(map_.id());
   overview.set_demo(!options_.simulator_url.empty());
   return overview;

@@ -28,10 +28,10 @@ IdRange<SegmentId> NetworkBuilder::add_road(JunctionId from, JunctionId to, Flow
   const auto length_cm = static_cast<uint32_t>(std::lround(length_m * 100));
   const map::Speed speed = map::Speed::from_kmh(36);
   if (flow != Flow::kBackward)
-    network_.segments.add(Segment{from, to, road, length_cm, 0, map::RoadClass::kResidential, false, speed});
+    network_.segments.add(Segment{from, to, road, length_cm, 0, map::RoadClass::kResidential, false, false, speed});
   if (flow != Flow::kForward) {
     network_.segments.add(
-        Segment{to, from, road, length_cm, Segment::kReversed, map::RoadClass::kResidential, false, speed});
+        Segment{to, from, road, length_cm, Segment::kReversed, map::RoadClass::kResidential, false, false, speed});
   }
   return {first, SegmentId{network_.segments.size()}};
 }

@@ -50,6 +50,8 @@ class Point:
     unix_ms: float | None = None
     speed: float | None = None
     accuracy: float | None = None
+    # For a source of a matrix: its own vehicle, in place of the call's.
+    profile: str = ""
 
 
 Points = npt.ArrayLike | Point | Sequence[Point | npt.ArrayLike]
@@ -77,8 +79,9 @@ def fields_of(fix: Mapping[str, Any]) -> dict[str, Any]:
 
 def _fields_of_point(point: Point) -> dict[str, Any]:
     with checked():
-        own = fields_of(vars(point) | {"hint": None, "trail": None})
-        return own | {"hint": point.hint, "trail": [pb.Fix(**fields_of(fix)) for fix in point.trail]}
+        own = fields_of(vars(point) | {"hint": None, "trail": None, "profile": None})
+        trail = [pb.Fix(**fields_of(fix)) for fix in point.trail]
+        return own | {"hint": point.hint, "profile": point.profile, "trail": trail}
 
 
 def fields_of_points(name: str, points: Points) -> list[dict[str, Any]]:
@@ -113,6 +116,7 @@ class Query:
     is_matching: bool = False
     # Whether it has what a node of 0.8.0 would ignore.
     has_trails: bool = False
+    is_mixed: bool = False
 
 
 def _work_of_trails(points: list[dict[str, Any]]) -> int:
@@ -142,7 +146,8 @@ class MatrixCall:
             len(columns) > 1 and of_trails > MAX_WORK
         )
         work = (1 + pairs // 7) * (2 if self.distances else 1) + of_trails
-        return Query("Matrix", request, is_bulk, work, len(rows) > 1 and len(columns) == 1, of_trails > 0)
+        is_mixed = any(row.get("profile") not in (None, "", self.profile or "car") for row in rows)
+        return Query("Matrix", request, is_bulk, work, len(rows) > 1 and len(columns) == 1, of_trails > 0, is_mixed)
 
 
 @dataclass(frozen=True)

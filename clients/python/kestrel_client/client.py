@@ -183,6 +183,8 @@ class Client:
         self.raise_floor(reply.snapshot.id)
         if (metric := query.request.profile) != reply.snapshot.metric:
             raise KestrelError("failed_precondition", f"a node did not answer under the metric '{metric}'")
+        if query.is_mixed and not reply.metrics:
+            raise KestrelError("failed_precondition", "a node ignored the sources' profiles; upgrade the cluster")
         if query.has_trails and not reply.snapshot.with_trails:
             raise KestrelError("failed_precondition", "a node ignored a trail or an accuracy; upgrade the cluster")
         return reply

@@ -187,7 +187,7 @@ class Packer {
 
   // The regions are looked up in a loop of their own, so that the cache misses overlap.
   void pack_waiting() {
-    const map::RegionGrid& grid = map_.region_grid();
+    const map::RegionGrid& grid = map_.region_grids()[Profile::kCar];
     std::array<std::span<const RegionId>, kGroup> near;
     for (size_t i = 0; i < waiting_.size(); ++i) {
       const ProbeView& probe = waiting_[i];
@@ -204,19 +204,32 @@ class Packer {
     waiting_.clear();
   }
 
-  Result<> pack(const ProbeView& probe, std::span<const RegionId> near) {
+  Result<> pack(const ProbeView& probe, std::span<const RegionId> cars_regions) {
     if (Result<> sound = check(probe, now_unix_ms_); !sound) return sound;
-    if (near.empty()) return reject("off the map: no road is near lon {}, lat {}", probe.lon, probe.lat);
-    if (!cars_.has(probe.vehicle)) {
+    const std::optional<Profile> profile = cars_.profile_of(probe.vehicle);
+    const bool is_car = profile == Profile::kCar || profile == Profile::kTaxi;
+    if (!is_car) cars_regions = {};
+    std::span<const RegionId> own_regions;
+    if (profile > Profile::kCar) own_regions = regions_near(probe, *profile);
+    if (cars_regions.empty() && own_regions.empty()) {
+      const bool has_profile = (profile && map_.has(*profile)) || (is_car && map_.has(Profile::kCar));
+      if (has_profile || std::ranges::all_of(kProfiles, [&](Profile one) { return regions_near(probe, one).empty(); }))
+        return reject("off the map: no road is near lon {}, lat {}", probe.lon, probe.lat);
       ignore(probe.vehicle);
       return {};
     }
     const traffic::Fix fix = fix_of(probe, hash_driver_);
-    for (const RegionId region : near) traffic::pack_fix(fix, now_unix_ms_, packed_[region]);
+    for (const RegionId region : cars_regions) traffic::pack_fix(fix, now_unix_ms_, packed_[region]);
+    for (const RegionId region : own_regions) traffic::pack_fix(fix, now_unix_ms_, packed_[region], *profile);
     if (const float seconds = sparse_ != nullptr ? sparse_->extra_work_s(fix, now_unix_ms_) : 0; seconds > 0) {
-      for (const RegionId region : near) extra_work_s_[region] += seconds;
+      for (const RegionId region : cars_regions) extra_work_s_[region] += seconds;
+      for (const RegionId region : own_regions) extra_work_s_[region] += seconds;
     }
     return {};
+  }
+
+  std::span<const RegionId> regions_near(const ProbeView& probe, Profile profile) const {
+    return map_.region_grids()[profile].near(Coordinate::from_degrees(probe.lon, probe.lat));
   }
 
   void ignore(std::string_view label) {

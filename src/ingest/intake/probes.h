@@ -36,8 +36,8 @@ struct PackedBatch {
   std::vector<ExtraWork> extra_work;
 };
 
-// A bad probe costs the batch nothing but itself. Fails only if there are too many. Only cars count towards speeds, so
-// other vehicles' probes are accepted, counted as ignored, and not stored.
+// A bad probe costs the batch nothing but itself. Fails only if there are too many. A probe goes to its profile's
+// regions, and a taxi's to the cars' too. If the map has none, it is accepted, counted as ignored, and not stored.
 Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, int64_t now_unix_ms,
                                MapKey stored_key = store::kFirstMap, const DriverHasher& hash_driver = {},
                                SparseDrivers* sparse = nullptr, const CarLabels& cars = {});

@@ -9,8 +9,11 @@
 namespace kestrel::ingest {
 namespace {
 
-// The last are what files hold for no label.
-constexpr auto kCars = std::to_array<std::string_view>({"car", "taxi", "van", "", "na", "nan", "null", "none"});
+// The last of the cars' are what files hold for no label. A "bike" or a "scooter" has a motor in some countries only.
+const ByProfile<std::vector<std::string_view>> kLabels{{{{"car", "van", "", "na", "nan", "null", "none"},
+                                                         {"taxi"},
+                                                         {"motorbike", "motorcycle", "moped"},
+                                                         {"bicycle", "ebike", "cargobike"}}}};
 constexpr Duration kNamedFor = 10min;
 
 bool is_ascii(char byte) { return (byte & 0x80) == 0; }
@@ -34,9 +37,13 @@ CarLabels::CarLabels(std::span<const std::string> own) {
   std::ranges::transform(own, std::back_inserter(own_), folded);
 }
 
-bool CarLabels::has_other(std::string_view label) const {
+std::optional<Profile> CarLabels::profile_of_other(std::string_view label) const {
   const std::string name = folded(label);
-  return std::ranges::find(kCars, name) != kCars.end() || std::ranges::find(own_, name) != own_.end();
+  if (std::ranges::count(own_, name) != 0) return Profile::kCar;
+  for (const Profile profile : kProfiles) {
+    if (std::ranges::count(kLabels[profile], name) != 0) return profile;
+  }
+  return std::nullopt;
 }
 
 std::string label_to_name(std::string_view label) {

@@ -1,13 +1,15 @@
-// Which probes are cars', by the label in their `vehicle`, and telling senders and operators of the rest.
+// Which profile each probe is of, by the label in their `vehicle`, and telling senders and operators of the rest.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/clock.h"
+#include "base/profile.h"
 
 namespace kestrel::ingest {
 
@@ -15,16 +17,21 @@ namespace kestrel::ingest {
 constexpr size_t kMaxLabelsNamed = 8;
 constexpr size_t kMaxLabelBytes = 40;
 
-// "car", "taxi", "van", no label, and the operator's own. ASCII letter case, spaces and punctuation do not matter.
+// The usual names of each profile, and the operator's own for cars. ASCII letter case, spaces and punctuation do not
+// matter.
 class CarLabels {
  public:
   CarLabels() = default;
   explicit CarLabels(std::span<const std::string> own);
 
-  bool has(std::string_view label) const { return label.empty() || label == "car" || has_other(label); }
+  std::optional<Profile> profile_of(std::string_view label) const {
+    return label.empty() || label == "car" ? Profile::kCar : profile_of_other(label);
+  }
+  // Whether its probes count towards the cars' speeds.
+  bool has(std::string_view label) const { return profile_of(label).value_or(Profile::kBicycle) <= Profile::kTaxi; }
 
  private:
-  bool has_other(std::string_view label) const;
+  std::optional<Profile> profile_of_other(std::string_view label) const;
 
   std::vector<std::string> own_;
 };

@@ -8,6 +8,7 @@
 #include "map/main_network.h"
 #include "map/mixed_speed.h"
 #include "map/same_road.h"
+#include "traffic/borrowed_speeds.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -84,26 +85,46 @@ void for_each_road(const pb::OverrideRoads& stored, Visit visit) {
   }
 }
 
-double share_found(const map::Map& map, const map::OsmRoad& road) {
+double share_of(const std::vector<map::Overlap>& overlaps) {
   double share = 0;
-  for (const map::Overlap& overlap : map::find_road(map, road)) share += overlap.share_of_sought;
+  for (const map::Overlap& overlap : overlaps) share += overlap.share_of_sought;
   return share;
+}
+
+// A profile that lacks a cycleway might take the street beside it for the same road. So if some profile has the road
+// whole under its own way, no other way counts.
+ByProfile<std::vector<map::Overlap>> find_in_each_profile(const map::Map& map, const map::OsmRoad& road) {
+  const auto is_other_way = [&](const map::Overlap& found) {
+    return map.road(map.segment(found.forward.valid() ? found.forward : found.backward).road).osm_way != road.way;
+  };
+  ByProfile<std::vector<map::Overlap>> all;
+  bool has_own_way = false;
+  for (const Profile profile : kProfiles) {
+    if (map.has(profile)) all[profile] = map::find_road(map.of(profile), road);
+    has_own_way |= share_of(all[profile]) >= kEnoughFound && std::ranges::none_of(all[profile], is_other_way);
+  }
+  for (std::vector<map::Overlap>& overlaps : all) {
+    if (has_own_way) std::erase_if(overlaps, is_other_way);
+  }
+  return all;
+}
+
+double share_found(const map::Map& map, const map::OsmRoad& road) {
+  return share_of(std::ranges::max(find_in_each_profile(map, road), {}, share_of));
 }
 
 // Gathers the parts of segments that an override covers.
 class Fitting {
  public:
-  Fitting(const map::Map& map, const v1::Override& about) : map_(map), about_(about) { fit_.set_map(map.id()); }
+  Fitting(const map::Map& map, const v1::Override& about)
+      : map_(map), about_(about), profiles_(profiles_under(map, about)) {
+    fit_.set_map(map.id());
+  }
 
   void add_road(const map::OsmRoad& road, std::optional<map::Speed> forward, std::optional<map::Speed> backward) {
     double found = 0;
-    for (const map::Overlap& overlap : map::find_road(map_, road)) {
-      const size_t parts_before = parts_.size();
-      const auto share = static_cast<float>(overlap.share_of_found);
-      if (forward && overlap.forward.valid()) parts_.push_back({overlap.forward, share, *forward});
-      if (backward && overlap.backward.valid()) parts_.push_back({overlap.backward, share, *backward});
-      if (parts_.size() > parts_before) found += overlap.share_of_sought;
-    }
+    const ByProfile<std::vector<map::Overlap>> overlaps = find_in_each_profile(map_, road);
+    for (const Profile profile : profiles_) found = std::max(found, add_parts(overlaps[profile], forward, backward));
     if (found >= kEnoughFound) return;
     fit_.set_missing_roads(fit_.missing_roads() + 1);
     if (fit_.missing_ways_size() < kMaxWaysListed && std::ranges::count(fit_.missing_ways(), road.way) == 0) {
@@ -112,14 +133,18 @@ class Fitting {
   }
 
   void add_box(const v1::Box& box) {
-    const std::vector<SegmentId> segments = segments_touching(map_, box);
-    for (const SegmentId segment : segments) parts_.push_back({segment, 1, speed_set_by(about_)});
-    if (segments.empty()) fit_.set_missing_roads(fit_.missing_roads() + 1);
+    const size_t parts_before = parts_.size();
+    for (const Profile profile : profiles_) {
+      for (const SegmentId segment : segments_touching(map_.of(profile), box))
+        parts_.push_back({segment, 1, speed_set_by(about_)});
+    }
+    if (parts_.size() == parts_before) fit_.set_missing_roads(fit_.missing_roads() + 1);
   }
 
   Fitted finish() && {
     std::vector<snapshot::SetSpeed> speeds = segment_speeds();
     for (snapshot::SetSpeed& set : speeds) set.yields_to_jams = about_.action() == snapshot::kSpeedFileAction;
+    std::erase_if(speeds, [this](const snapshot::SetSpeed& set) { return is_borrowed(set); });
     for (const RegionId region : regions_to_tell(speeds)) fit_.add_regions(region.value);
     std::string blob = snapshot::encode_override(speeds);
     fit_.set_segments(speeds.size());
@@ -134,6 +159,26 @@ class Fitting {
     float share = 0;
     map::Speed speed;
   };
+
+  // Returns the share of the road that they cover.
+  double add_parts(const std::vector<map::Overlap>& overlaps, std::optional<map::Speed> forward,
+                   std::optional<map::Speed> backward) {
+    double found = 0;
+    for (const map::Overlap& overlap : overlaps) {
+      const size_t parts_before = parts_.size();
+      const auto share = static_cast<float>(overlap.share_of_found);
+      if (forward && overlap.forward.valid()) parts_.push_back({overlap.forward, share, *forward});
+      if (backward && overlap.backward.valid()) parts_.push_back({overlap.backward, share, *backward});
+      if (parts_.size() > parts_before) found += overlap.share_of_sought;
+    }
+    return found;
+  }
+
+  // A vendor's speeds reach taxis and motorbikes through the cars', where they have yielded to the jams.
+  bool is_borrowed(const snapshot::SetSpeed& set) const {
+    return set.yields_to_jams && !set.speed.is_closed() && profiles_.front() == Profile::kCar &&
+           traffic::borrows_from_cars(map_.profile_of(set.segment));
+  }
 
   // A closure is in effect only once the regions near it have it too, as it may well shut in their streets.
   std::set<RegionId> regions_to_tell(std::span<const snapshot::SetSpeed> speeds) const {
@@ -174,6 +219,7 @@ class Fitting {
 
   const map::Map& map_;
   const v1::Override& about_;
+  const std::vector<Profile> profiles_;
   std::vector<Part> parts_;
   pb::OverrideFit fit_;
 };

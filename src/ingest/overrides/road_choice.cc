@@ -20,6 +20,7 @@ constexpr float kNearerM = 0.5;
 constexpr double kSameWayDegrees = 45;
 constexpr int kMaxBoxes = 100;
 
+using Profiles = std::vector<Profile>;
 using Chosen = std::vector<DirectedRoad>;
 
 template <typename... Args>
@@ -27,24 +28,40 @@ tl::unexpected<Error> no_match(fmt::format_string<Args...> format, Args&&... arg
   return error(Code::kInvalidArgument, format, std::forward<Args>(args)...);
 }
 
-Result<> choose_ways(const map::Map& map, const v1::Roads& roads, Chosen& chosen) {
-  if (roads.ways().empty()) return {};
-  const std::set<int64_t> wanted{roads.ways().begin(), roads.ways().end()};
-  std::set<int64_t> missing = wanted;
-  for (const RoadId road : map.roads()) {
-    if (!wanted.contains(map.road(road).osm_way)) continue;
-    missing.erase(map.road(road).osm_way);
-    for (const bool reversed : {false, true}) chosen.push_back({road, reversed});
-  }
-  if (!missing.empty()) return no_match("OSM way {} is no road for cars in this map", *missing.begin());
-  return {};
+// Roads are numbered in the order of their first segments.
+IdRange<RoadId> roads_of(const map::Map& map, Profile profile) {
+  const auto first_from = [&](SegmentId id) {
+    return map.segments().contains(id) ? map.segment(id).road : map.roads().last;
+  };
+  return {first_from(map.segments_of(profile).first), first_from(map.segments_of(profile).last)};
 }
 
-Result<> choose_paths(const map::Map& map, const v1::Roads& roads, Chosen& chosen) {
+std::string plural_of(const Profiles& profiles) {
+  std::string text;
+  for (const Profile profile : profiles) text += fmt::format("{}{}s", text.empty() ? "" : " or ", name_of(profile));
+  return text;
+}
+
+Result<> choose_ways(const map::Map& map, const v1::Roads& roads, const Profiles& profiles, Chosen& chosen) {
+  if (roads.ways().empty()) return {};
+  std::set<int64_t> missing{roads.ways().begin(), roads.ways().end()};
+  for (const Profile profile : profiles) {
+    const std::set<int64_t> wanted = missing;
+    for (const RoadId road : roads_of(map, profile)) {
+      if (!wanted.contains(map.road(road).osm_way)) continue;
+      missing.erase(map.road(road).osm_way);
+      for (const bool reversed : {false, true}) chosen.push_back({road, reversed});
+    }
+    if (missing.empty()) return {};
+  }
+  return no_match("OSM way {} is no road for {} in this map", *missing.begin(), plural_of(profiles));
+}
+
+Result<> choose_paths(const map::Map& map, const v1::Roads& roads, const Profiles& profiles, Chosen& chosen) {
   if (roads.paths().empty()) return {};
   std::vector<int64_t> nodes;
   for (const v1::NodePath& path : roads.paths()) nodes.insert(nodes.end(), path.nodes().begin(), path.nodes().end());
-  const NodeFinder finder{map, nodes};
+  const NodeFinder finder{map, nodes, profiles};
   for (const v1::NodePath& path : roads.paths()) {
     if (path.nodes_size() < 2) return no_match("a path needs two OSM nodes or more, in driving order");
     for (int i = 1; i < path.nodes_size(); ++i) {
@@ -76,17 +93,32 @@ Result<> check_no_nearer_road(const map::Map& map, const map::Pin& pin, const ma
   return {};
 }
 
-Result<> choose_point(const map::Map& map, const v1::Point& point, Chosen& chosen) {
+// That of the first profile, unless a later one has a road that is nearer, such as a cycleway.
+const map::Map& with_nearest_road(const map::Map& map, const map::Pin& pin, const Profiles& profiles) {
+  Profile best = profiles.front();
+  float nearest_m = INFINITY;
+  for (const Profile profile : profiles) {
+    const map::Snap snap = map::snap(map.of(profile), pin);
+    if (!snap.placed() || snap.distance_m > nearest_m - kNearerM) continue;
+    best = profile;
+    nearest_m = snap.distance_m;
+  }
+  return map.of(best);
+}
+
+Result<> choose_point(const map::Map& whole, const v1::Point& point, const Profiles& profiles, Chosen& chosen) {
   const std::string where = fmt::format("lon {}, lat {}", point.lon(), point.lat());
   if (!Coordinate::in_range(point.lon(), point.lat()) || !(std::abs(point.heading()) <= 360) ||
       !(point.radius_m() >= 0)) {
     return no_match("the point at {} has a coordinate, heading or radius out of range", where);
   }
+  if (!point.profile().empty()) return no_match("the point at {} has a profile; give the override's `profiles`", where);
   // An operator means the road at the point, even if it is short or no car may stop there.
   map::Pin pin{.place = client::place_of(point), .radius_m = kPointRadiusM, .rule = &map::kFirstSnapRule};
   if (client::has_heading(point)) pin.heading = static_cast<float>(point.heading());
   if (point.has_radius_m())
     pin.radius_m = static_cast<float>(std::min<double>(point.radius_m(), map::Pin::kMaxRadiusM));
+  const map::Map& map = with_nearest_road(whole, pin, profiles);
   const map::Snap snap = map::snap(map, pin);
   if (!snap.placed()) return no_match("no road is within {} m of {}", pin.radius_m, where);
 
@@ -103,7 +135,7 @@ Result<> choose_point(const map::Map& map, const v1::Point& point, Chosen& chose
   return check_no_nearer_road(map, pin, snap, where);
 }
 
-Result<> check_box(const map::Map& map, const v1::Box& box) {
+Result<> check_box(const map::Map& map, const v1::Box& box, const Profiles& profiles) {
   const std::string name = fmt::format("the box {},{},{},{}", box.west(), box.south(), box.east(), box.north());
   if (!Coordinate::in_range(box.west(), box.south()) || !Coordinate::in_range(box.east(), box.north()) ||
       box.south() > box.north()) {
@@ -111,23 +143,35 @@ Result<> check_box(const map::Map& map, const v1::Box& box) {
   }
   // Swapped edges would take in the rest of the world.
   if (box.west() > box.east() && box.west() - box.east() < 180) return no_match("{} has west and east swapped", name);
-  if (segments_touching(map, box).empty()) return no_match("no road touches {}", name);
+  if (std::ranges::all_of(profiles, [&](Profile one) { return segments_touching(map.of(one), box).empty(); }))
+    return no_match("no road touches {}", name);
   return {};
 }
 
 }  // namespace
 
-NodeFinder::NodeFinder(const map::Map& map, std::span<const int64_t> nodes)
-    : map_(map), drivable_(map.roads().size() * 2), on_roundabout_(map.roads().size()) {
+std::vector<Profile> profiles_under(const map::Map& map, const v1::Override& about) {
+  std::vector<Profile> profiles = map.profiles();
+  std::erase_if(profiles, [&](Profile one) {
+    return about.profiles().empty() ? about.action() != snapshot::kCloseAction && !has_live_traffic(one)
+                                    : std::ranges::count(about.profiles(), name_of(one)) == 0;
+  });
+  return profiles;
+}
+
+NodeFinder::NodeFinder(const map::Map& map, std::span<const int64_t> nodes, std::vector<Profile> profiles)
+    : map_(map), profiles_(std::move(profiles)), drivable_(map.roads().size() * 2), on_roundabout_(map.roads().size()) {
   // Every point of the map is tested, and a hash table would cost each a cache miss. An id's low bits will do.
   constexpr size_t kBitsPerNode = 32;
   std::vector<bool> wanted(std::bit_ceil(kBitsPerNode * (nodes.size() + 1024)));
   const uint64_t mask = wanted.size() - 1;
   for (const int64_t node : nodes) wanted[node & mask] = true;
-  for (const RoadId road : map.roads()) {
-    const std::span<const int64_t> road_nodes = map.point_nodes(road);
-    for (uint32_t point = 0; point < road_nodes.size(); ++point) {
-      if (wanted[road_nodes[point] & mask]) places_.push_back({road_nodes[point], road, point});
+  for (const Profile profile : profiles_) {
+    for (const RoadId road : roads_of(map, profile)) {
+      const std::span<const int64_t> road_nodes = map.point_nodes(road);
+      for (uint32_t point = 0; point < road_nodes.size(); ++point) {
+        if (wanted[road_nodes[point] & mask]) places_.push_back({road_nodes[point], profile, road, point});
+      }
     }
   }
   std::ranges::stable_sort(places_, {}, &Place::node);
@@ -142,14 +186,23 @@ bool NodeFinder::form_ring(RoadId a, RoadId b) const {
   return map_.road(a).osm_way == map_.road(b).osm_way || (on_roundabout_[a.value] && on_roundabout_[b.value]);
 }
 
-std::span<const NodeFinder::Place> NodeFinder::places_of(int64_t node) const {
-  return std::ranges::equal_range(places_, node, {}, &Place::node);
+std::span<const NodeFinder::Place> NodeFinder::places_of(int64_t node, Profile profile) const {
+  return std::ranges::equal_range(std::ranges::equal_range(places_, node, {}, &Place::node), profile, {},
+                                  &Place::profile);
 }
 
 Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to) const {
-  const std::span<const Place> starts = places_of(from);
-  const std::span<const Place> ends = places_of(to);
-  if (starts.empty() || ends.empty()) return no_match("a node is on no road for cars in this map");
+  Result<std::vector<Stretch>> first = between(from, to, profiles_.front());
+  for (size_t next = 1; !first && next < profiles_.size(); ++next) {
+    if (Result<std::vector<Stretch>> other = between(from, to, profiles_[next])) return other;
+  }
+  return first;
+}
+
+Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to, Profile profile) const {
+  const std::span<const Place> starts = places_of(from, profile);
+  const std::span<const Place> ends = places_of(to, profile);
+  if (starts.empty() || ends.empty()) return no_match("a node is on no road for {} in this map", plural_of({profile}));
   std::vector<Stretch> stretches;
   for (const Place& start : starts) {
     for (const Place& end : ends) {
@@ -176,14 +229,16 @@ Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to) const
   return stretches;
 }
 
-Result<std::vector<DirectedRoad>> choose_roads(const map::Map& map, const v1::Roads& roads) {
+Result<std::vector<DirectedRoad>> choose_roads(const map::Map& map, const v1::Roads& roads,
+                                               const std::vector<Profile>& profiles) {
   if (roads.ByteSizeLong() == 0) return no_match("no roads are named; give ways, paths, points or boxes");
   if (roads.boxes_size() > kMaxBoxes) return no_match("{} boxes exceed {}", roads.boxes_size(), kMaxBoxes);
   Chosen chosen;
-  Result<> matched = choose_ways(map, roads, chosen).and_then([&] { return choose_paths(map, roads, chosen); });
+  Result<> matched =
+      choose_ways(map, roads, profiles, chosen).and_then([&] { return choose_paths(map, roads, profiles, chosen); });
   for (const v1::Point& point : roads.points())
-    matched = matched.and_then([&] { return choose_point(map, point, chosen); });
-  for (const v1::Box& box : roads.boxes()) matched = matched.and_then([&] { return check_box(map, box); });
+    matched = matched.and_then([&] { return choose_point(map, point, profiles, chosen); });
+  for (const v1::Box& box : roads.boxes()) matched = matched.and_then([&] { return check_box(map, box, profiles); });
   if (!matched) return error_of(matched);
   std::ranges::sort(chosen, {}, &DirectedRoad::index);
   chosen.erase(std::ranges::unique(chosen, {}, &DirectedRoad::index).begin(), chosen.end());

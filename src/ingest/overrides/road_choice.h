@@ -33,10 +33,14 @@ struct Stretch {
   uint32_t last = 0;
 };
 
-// Finds the stretches between OSM nodes. Borrows the map.
+// Those of the map that an override applies to. Unless it names them, a closure stops all, and nothing else concerns
+// bicycles.
+std::vector<Profile> profiles_under(const map::Map& map, const v1::Override& about);
+
+// Finds the stretches between OSM nodes, for the first of some profiles that has any. Borrows the map.
 class NodeFinder {
  public:
-  NodeFinder(const map::Map& map, std::span<const int64_t> nodes);
+  NodeFinder(const map::Map& map, std::span<const int64_t> nodes, std::vector<Profile> profiles);
 
   // Both nodes must have been given to the constructor. Where one road leads straight from the one to the other, those
   // that pass further nodes do not count. An error's message is the bare reason, the same for any nodes.
@@ -45,16 +49,19 @@ class NodeFinder {
  private:
   struct Place {
     int64_t node = 0;
+    Profile profile = Profile::kCar;
     RoadId road;
     uint32_t point = 0;
   };
 
-  std::span<const Place> places_of(int64_t node) const;
+  std::span<const Place> places_of(int64_t node, Profile profile) const;
+  Result<std::vector<Stretch>> between(int64_t from, int64_t to, Profile profile) const;
   // Whether two roads that join the same nodes are the two ways round one loop.
   bool form_ring(RoadId a, RoadId b) const;
 
   const map::Map& map_;
-  // By node. It has every place of the given nodes, and a few of others.
+  std::vector<Profile> profiles_;
+  // By node and profile. It has every place of the given nodes, and a few of others.
   std::vector<Place> places_;
   // By DirectedRoad::index.
   std::vector<bool> drivable_;
@@ -68,8 +75,10 @@ inline map::Speed speed_set_by(const v1::Override& about) {
 }
 
 // The roads that the ways, paths and points name, each once. They include the barred direction of a one-way road that
-// is named for both. Fails, naming it, on any item that matches no road, boxes included.
-Result<std::vector<DirectedRoad>> choose_roads(const map::Map& map, const v1::Roads& roads);
+// is named for both. Fails, naming it, on any item that matches no road, boxes included. Each item gives the roads of
+// only one of the profiles, by which fit_override finds those of the others.
+Result<std::vector<DirectedRoad>> choose_roads(const map::Map& map, const v1::Roads& roads,
+                                               const std::vector<Profile>& profiles = {Profile::kCar});
 
 // Original segments, ascending. The box must have passed choose_roads.
 std::vector<SegmentId> segments_touching(const map::Map& map, const v1::Box& box);

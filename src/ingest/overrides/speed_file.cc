@@ -79,12 +79,12 @@ map::Speed speed_over(const map::Map& map, const map::Segment& segment, const Pi
 
 }  // namespace
 
-Result<SpeedFile> read_speed_file(const map::Map& map, std::string text) {
+Result<SpeedFile> read_speed_file(const map::Map& map, std::string text, std::vector<Profile> profiles) {
   const Result<std::vector<Row>> rows = read_rows(std::move(text));
   if (!rows) return error_of(rows);
   std::vector<int64_t> nodes;
   for (const Row& row : *rows) nodes.insert(nodes.end(), {row.from, row.to});
-  const NodeFinder finder{map, nodes};
+  const NodeFinder finder{map, nodes, std::move(profiles)};
 
   SpeedFile file;
   std::unordered_map<size_t, Pieces> roads;

@@ -17,6 +17,7 @@ struct SpeedFile {
 // being at free flow, and a piece at 0 closes it. Of two rows for one piece the later wins, as in OSRM.
 //
 // Rows that match nothing are counted. A malformed row fails the file, naming the line.
-Result<SpeedFile> read_speed_file(const map::Map& map, std::string text);
+Result<SpeedFile> read_speed_file(const map::Map& map, std::string text,
+                                  std::vector<Profile> profiles = {Profile::kCar});
 
 }  // namespace kestrel::ingest

@@ -43,14 +43,14 @@ Ring end_of_trip(Coordinate from, Random& random) {
 }  // namespace
 
 v1::MatrixRequest Trip::travel_time() const {
-  v1::MatrixRequest request;
+  auto request = request_for<v1::MatrixRequest>(profile);
   write_point(driver, *request.add_sources());
   write_pin(pin, *request.add_targets());
   return request;
 }
 
 v1::RouteRequest Trip::route() const {
-  v1::RouteRequest request;
+  auto request = request_for<v1::RouteRequest>(profile);
   write_point(driver, *request.add_points());
   write_pin(pin, *request.add_points());
   return request;
@@ -140,14 +140,20 @@ std::vector<map::Pose> Demand::poses_at(const Positions& positions) const {
   return poses;
 }
 
+void Demand::mix_fleet(v1::MatrixRequest& request) const {
+  for (int i = 0; fleet_.size() > 1 && i < request.sources_size(); ++i)
+    request.mutable_sources(i)->set_profile(std::string{name_of(fleet_[i % fleet_.size()])});
+}
+
 v1::MatrixRequest Demand::matching(Random& random) const {
   const map::Position pickup = origin(random);
-  v1::MatrixRequest request;
+  auto request = request_for<v1::MatrixRequest>(places_.map().profile());
   write_pin(pin_at(map::pose_at(places_.map(), pickup), random), *request.add_targets());
   request.mutable_sources()->Reserve(kMatchingDrivers);
   for (const map::Pose& pose : poses_at(candidates(pickup, random))) {
     write_point(driver_at(pose, random), *request.add_sources());
   }
+  mix_fleet(request);
   return request;
 }
 
@@ -156,16 +162,18 @@ std::vector<Trip> Demand::trips(size_t count, Random& random) const {
   const std::vector<map::Pose> to = poses_at(destinations(starts, random));
   const std::vector<map::Pose> from = poses_at(starts);
   std::vector<Trip> trips(count);
-  for (size_t i = 0; i < count; ++i) trips[i] = {driver_at(from[i], random), pin_at(to[i], random)};
+  for (size_t i = 0; i < count; ++i)
+    trips[i] = {driver_at(from[i], random), pin_at(to[i], random), places_.map().profile()};
   return trips;
 }
 
 v1::MatrixRequest Demand::dispatch(int drivers, int pickups, Random& random) const {
   const map::Position centre = origin(random);
-  v1::MatrixRequest request;
+  auto request = request_for<v1::MatrixRequest>(places_.map().profile());
   for (const map::Pose& pose : poses_at(near(centre, kWideM, drivers, random))) {
     write_point(driver_at(pose, random), *request.add_sources());
   }
+  mix_fleet(request);
   for (const map::Pose& pose : poses_at(near(centre, kWideM, pickups, random))) {
     write_pin(pin_at(pose, random), *request.add_targets());
   }

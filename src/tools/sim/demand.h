@@ -18,6 +18,7 @@ struct Trip {
 
   map::Pose driver;
   Coordinate pin;
+  Profile profile = Profile::kCar;
 };
 
 // Pickups and trips start in the hot spot, or else anywhere, so that metros count by their size. Safe to share between
@@ -32,6 +33,8 @@ class Demand {
   // The hot spot keeps its size. Fails if no road is near.
   Result<> move_hot_spot(Coordinate centre);
   void set_hot_share(double share) { hot_share_ = share; }
+  // The drivers of a matrix then have these in turn. Call it before any is drawn.
+  void set_fleet(std::vector<Profile> fleet) { fleet_ = std::move(fleet); }
 
   // 50 drivers within 3 km of a pickup, or in a tenth of the calls within 8 km.
   v1::MatrixRequest matching(Random& random) const;
@@ -60,9 +63,11 @@ class Demand {
   Positions or_anywhere(const std::vector<std::optional<map::Position>>& found, Random& random) const;
   Coordinate start_of(map::Position position) const;
   double hot_radius_m() const { return places_.metros().front().downtown_radius_m; }
+  void mix_fleet(v1::MatrixRequest& request) const;
   std::vector<map::Pose> poses_at(const Positions& positions) const;
 
   const Places& places_;
+  std::vector<Profile> fleet_;
   std::atomic<Coordinate> hot_centre_;
   std::atomic<double> hot_share_ = kMissionHotShare;
 };

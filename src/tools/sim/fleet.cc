@@ -53,8 +53,9 @@ Habit draw_habit(Random& random) {
 
 Car new_car(const Places& places, uint64_t number_after_queues, Random& random) {
   const map::Map& map = places.map();
-  if (number_after_queues < kLeastPerRegion * map.regions().size()) {
-    const IdRange<SegmentId> roads = map.region(RegionId{number_after_queues % map.regions().size()}).segments;
+  const IdRange<RegionId> regions = map.regions_of(map.profile());
+  if (number_after_queues < kLeastPerRegion * regions.size()) {
+    const IdRange<SegmentId> roads = map.region(regions[number_after_queues % regions.size()]).segments;
     if (!roads.empty()) return {map, places.among(roads, random), Habit::kDriving, kRangeM / 5, random};
   }
   const Habit habit = draw_habit(random);

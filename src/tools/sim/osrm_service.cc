@@ -89,16 +89,18 @@ class OsrmService final : public Service {
   std::deque<net::LoopThread> loops_;
 };
 
+std::string profile_of(const auto& request) { return request.profile().empty() ? "driving" : request.profile(); }
+
 }  // namespace
 
 std::string osrm_target(const v1::MatrixRequest& request) {
-  return fmt::format("/table/v1/driving/{}&sources={}&destinations={}",
+  return fmt::format("/table/v1/{}/{}&sources={}&destinations={}", profile_of(request),
                      places_and_bearings({&request.sources(), &request.targets()}), indexes(0, request.sources_size()),
                      indexes(request.sources_size(), request.targets_size()));
 }
 
 std::string osrm_target(const v1::RouteRequest& request) {
-  return fmt::format("/route/v1/driving/{}&overview=full&geometries=polyline6",
+  return fmt::format("/route/v1/{}/{}&overview=full&geometries=polyline6", profile_of(request),
                      places_and_bearings({&request.points()}));
 }
 

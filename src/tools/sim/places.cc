@@ -113,16 +113,16 @@ Coordinate scatter(Coordinate from, double distance_m, Random& random) {
 }
 
 Places::Places(const map::Map& map)
-    : map_(map), run_length_(std::clamp(map.segments().size() / kRunsWanted, 1U, kLongestRun)) {
-  if (map.segments().empty()) fail(Code::kInvalidArgument, "the map has no roads to drive on");
+    : map_(map), run_length_(std::clamp(segments_.size() / kRunsWanted, 1U, kLongestRun)) {
+  if (segments_.empty()) fail(Code::kInvalidArgument, "the map has no roads to drive on");
   index_runs();
   find_metros();
 }
 
 void Places::index_runs() {
-  std::vector<std::pair<uint64_t, SegmentId>> by_tile(map_.segments().size() / run_length_);
+  std::vector<std::pair<uint64_t, SegmentId>> by_tile(segments_.size() / run_length_);
   tbb::parallel_for(size_t{0}, by_tile.size(), [&](size_t run) {
-    const SegmentId first{run * run_length_};
+    const SegmentId first = segments_[run * run_length_];
     by_tile[run] = {tile_of(start_of(map_, first)), first};
   });
   tbb::parallel_sort(by_tile);
@@ -158,7 +158,7 @@ void Places::find_metros() {
   for (const Metro& metro : metros_) total += metro.share;
   for (Metro& metro : metros_) {
     metro.share /= total;
-    metro.downtown_radius_m = downtown_radius_m(metro.share * map_.segments().size());
+    metro.downtown_radius_m = downtown_radius_m(metro.share * segments_.size());
     planes_.emplace_back(metro.centre);
   }
 }

@@ -29,6 +29,7 @@ struct Ring {
 // Draws random places on a map's roads. Immutable, and the same for the same map. Borrows the map.
 class Places {
  public:
+  // Of the map's own profile.
   explicit Places(const map::Map& map);
 
   const map::Map& map() const { return map_; }
@@ -40,7 +41,7 @@ class Places {
   // A metro, in proportion to its size.
   const Metro& any_metro(Random& random) const;
   // Every ordinary segment is as likely as any other, so metros count by their size.
-  map::Position anywhere(Random& random) const { return among(map_.segments(), random); }
+  map::Position anywhere(Random& random) const { return among(segments_, random); }
   map::Position among(IdRange<SegmentId> segments, Random& random) const;
   // On a road between the two distances from `centre`, or nothing if a few dozen tries find none.
   std::optional<map::Position> around(Coordinate centre, double least_m, double most_m, Random& random) const;
@@ -64,6 +65,7 @@ class Places {
   void find_metros();
 
   const map::Map& map_;
+  const IdRange<SegmentId> segments_ = map_.segments_of(map_.profile());
   // Segments are in cell order, so a short run of them lies in one spot. Each tile lists the runs that start in it.
   uint32_t run_length_;
   HugeVector<SegmentId> runs_;

@@ -80,8 +80,8 @@ class Simulation {
   World& world_;
   PopulationOptions population_;
   Meter meter_{1s};
-  Uploader steady_{meter_, "probes"};
-  Uploader bursts_{meter_, "burst"};
+  Uploader steady_{meter_, "probes", world_.map().profile()};
+  Uploader bursts_{meter_, "burst", world_.map().profile()};
   client::Client client_;
 
   std::mutex jam_mutex_;

@@ -10,8 +10,9 @@ constexpr Duration kSamplePeriod = 100ms;
 
 }  // namespace
 
-Uploader::Uploader(Meter& meter, const std::string& name)
-    : meter_(meter),
+Uploader::Uploader(Meter& meter, const std::string& name, Profile profile)
+    : profile_(profile),
+      meter_(meter),
       acknowledgement_(meter.add_gauge(name + " ack")),
       to_snapshot_(meter.add_gauge(name + " to snap")) {}
 
@@ -22,6 +23,9 @@ void Uploader::send(client::Client& client, std::span<const Upload> batch, v1::P
   }
   scratch.Clear();
   for (const Upload& upload : batch) write_probe(upload, *scratch.add_probes());
+  if (profile_ != Profile::kCar) {
+    for (v1::Probe& probe : *scratch.mutable_probes()) probe.mutable_vehicle()->assign(name_of(profile_));
+  }
   std::string bytes = scratch.SerializeAsString();
   ++unanswered_;
   client.push_serialized_probes(std::move(bytes), [this, sent = BootClock::now()](const auto& reply) {

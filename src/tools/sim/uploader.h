@@ -22,7 +22,7 @@ class Uploader {
   static constexpr size_t kBatchProbes = 1000;
 
   // Adds two gauges to the meter, whose names start with `name`.
-  Uploader(Meter& meter, const std::string& name);
+  Uploader(Meter& meter, const std::string& name, Profile profile = Profile::kCar);
 
   // Does not wait. `scratch` is reused from call to call, to save allocations.
   void send(client::Client& client, std::span<const Upload> batch, v1::PushProbesRequest& scratch);
@@ -42,6 +42,7 @@ class Uploader {
   void on_reply(Instant sent, const Result<v1::PushProbesResponse>& reply);
   void on_check(Sample sample, const Result<v1::CheckReceiptResponse>& reply);
 
+  Profile profile_;
   Meter& meter_;
   Gauge& acknowledgement_;
   Gauge& to_snapshot_;

@@ -1,0 +1,96 @@
+#include "traffic/borrowed_speeds.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "map/mixed_speed.h"
+#include "map/same_road.h"
+
+namespace kestrel::traffic {
+namespace {
+
+constexpr double kEvidenceOfTwo = 32;
+// What a road takes beyond this multiple of its free-flow time is a queue.
+constexpr double kQueuePace = 2;
+// Motorbikes are taken to stand in queues, with the weight of so many segments.
+constexpr double kQueuePriorWeight = 5;
+
+// One passage, which may be from before a queue began, counts for little.
+double trust_in(uint8_t evidence) { return std::min(std::pow(evidence / kEvidenceOfTwo, 2), 1.0); }
+
+// The multiple of the free-flow time.
+double pace_of(const map::Segment& segment, map::Speed speed) { return segment.free_flow.kmh() / speed.kmh(); }
+double queue_in(double pace) { return std::max(pace - kQueuePace, 0.0); }
+
+}  // namespace
+
+std::vector<RegionId> lenders_of(const map::Map& map, RegionId region) {
+  if (!borrows_from_cars(map.profile_of(region))) return {};
+  return map.of(Profile::kCar).region_grid().overlapping(map.of(region).region_grid(), region);
+}
+
+BorrowedSpeeds::BorrowedSpeeds(map::Map map, RegionId region)
+    : map_(std::move(map)), profile_(map_.profile_of(region)), segments_(map_.region(region).segments) {
+  twins_.reserve(segments_.size());
+  for (const SegmentId id : segments_) {
+    const map::Segment& own = map_.segment(id);
+    if (own.has(map::Segment::kCopy) || own.has_own_lane) continue;
+    const map::OsmRoad road = map::OsmRoad::of(map_, own.road);
+    for (const map::Overlap& overlap : map::find_road(map_.of(Profile::kCar), road)) {
+      const SegmentId car = own.has(map::Segment::kReversed) ? overlap.backward : overlap.forward;
+      if (!car.valid() || map_.road(map_.segment(car).road).osm_way != road.way) continue;
+      twins_.push_back({segments_.index_of(id), car, static_cast<float>(overlap.share_of_sought),
+                        map_.junction(own.head) == map_.junction(map_.segment(car).head)});
+    }
+  }
+}
+
+void BorrowedSpeeds::for_each_shared(const std::function<CarSpeed(SegmentId)>& of_cars, const auto& visit) const {
+  for (auto twin = twins_.begin(); twin != twins_.end();) {
+    const uint32_t index = twin->index;
+    map::MixedSpeed mixed;
+    std::optional<map::Wait> wait;
+    for (; twin != twins_.end() && twin->index == index; ++twin) {
+      const CarSpeed part = of_cars(twin->car);
+      if (part.speed.is_closed()) continue;
+      mixed.add(twin->share, part.speed);
+      wait = twin->has_same_head ? part.wait : wait.value_or(map::Wait{});
+    }
+    if (wait) visit(index, CarSpeed{mixed.speed(map_.segment(segments_[index]).free_flow), *wait});
+  }
+}
+
+double BorrowedSpeeds::share_of_queues(const std::function<CarSpeed(SegmentId)>& of_cars, const Estimate& own) const {
+  double met = kQueuePriorWeight;
+  double weight = kQueuePriorWeight;
+  for_each_shared(of_cars, [&](uint32_t index, CarSpeed cars) {
+    const map::Segment& segment = map_.segment(segments_[index]);
+    const double queue = queue_in(pace_of(segment, cars.speed));
+    if (queue < 1) return;
+    const double trust = trust_in(own.evidence[index]);
+    met += trust * std::min(queue_in(pace_of(segment, own.speeds[index])) / queue, 1.0);
+    weight += trust;
+  });
+  return met / weight;
+}
+
+void BorrowedSpeeds::apply(const std::function<CarSpeed(SegmentId)>& of_cars, Estimate& estimate) const {
+  const bool passes_queues = profile_ == Profile::kMotorbike;
+  const double share_passed = passes_queues ? 1 - share_of_queues(of_cars, estimate) : 0;
+  for_each_shared(of_cars, [&](uint32_t index, CarSpeed cars) {
+    const map::Segment& segment = map_.segment(segments_[index]);
+    const double trust = passes_queues ? trust_in(estimate.evidence[index]) : 0;
+    const double cars_pace = pace_of(segment, cars.speed);
+    const double pace =
+        std::lerp(cars_pace - share_passed * queue_in(cars_pace), pace_of(segment, estimate.speeds[index]), trust);
+    estimate.speeds[index] = map::Speed::from_kmh(segment.free_flow.kmh() / pace);
+    estimate.waits[index] = map::Wait::from_seconds(std::lerp(cars.wait.seconds, estimate.waits[index].seconds, trust));
+  });
+  for (uint32_t index = 0; index < segments_.size(); ++index) {
+    if (!map_.segment(segments_[index]).has(map::Segment::kCopy)) continue;
+    estimate.speeds[index] = estimate.speeds[index - 1];
+    estimate.waits[index] = estimate.waits[index - 1];
+  }
+}
+
+}  // namespace kestrel::traffic
