@@ -11,13 +11,12 @@ namespace kestrel {
 namespace {
 
 int niceness() { return getpriority(PRIO_PROCESS, gettid()); }
+void be_nice(int least) { setpriority(PRIO_PROCESS, gettid(), std::max(least, niceness())); }
 
 }  // namespace
 
-void yield_to_calls() {
-  constexpr int kNiceness = 5;
-  setpriority(PRIO_PROCESS, gettid(), std::max(kNiceness, niceness()));
-}
+void yield_to_calls() { be_nice(5); }
+void yield_to_all() { be_nice(10); }
 
 void ask_for_slice(Slice slice) {
   sched_attr wish{.size = sizeof wish, .sched_nice = niceness(), .sched_runtime = static_cast<__u64>(slice) * 1000};

@@ -8,7 +8,8 @@ namespace {
 
 // Reading and answering a request, which the meter cannot time.
 constexpr Duration kTransportCost = 6us;
-constexpr uint32_t kMaxBulkQueue = 64;
+// How long other batches give way to those of matching calls.
+constexpr Duration kBatchesGiveWayFor = 200ms;
 // How long a node that has started is not ready, while it waits to become one of the query nodes that vote.
 constexpr Duration kLongestJoining = 15s;
 
@@ -30,7 +31,6 @@ struct QueryRole::Worker {
   CallQueue queue;
   // What a call has cost lately, which is what a refused one is counted as.
   Duration usual_cost = 0ms;
-  std::atomic<uint32_t> queued{0};
 };
 
 QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> server_loops, net::Router& router,
@@ -53,12 +53,17 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
     stager_.follow(timetable);
     if (std::exchange(told, timetable.current.snapshot) != timetable.current.snapshot) directory.report_now();
   });
+  const auto add_thread = [&](Pool& pool, const std::string& name, void (*give_way)()) {
+    net::Loop& loop = bulk_threads_.emplace_back(name, options.credentials).loop();
+    loop.post(give_way);
+    pool.queue.add_thread(loop);
+    pool.workers.push_back(std::make_unique<Worker>(loop, *this, directory, options.degraded_after));
+  };
   for (net::Loop* loop : server_loops) {
     workers_.push_back(std::make_unique<Worker>(*loop, *this, directory, options.degraded_after));
     loop->post([] { ask_for_slice(Slice::kShortest); });
-    net::Loop& bulk_loop = bulk_threads_.emplace_back("bulk", options.credentials).loop();
-    bulk_loop.post(yield_to_calls);
-    bulk_workers_.push_back(std::make_unique<Worker>(bulk_loop, *this, directory, options.degraded_after));
+    add_thread(for_batches_, "batch", yield_to_calls);
+    add_thread(for_long_calls_, "bulk", yield_to_all);
   }
   serve_peers(router, kLabel);
   serve_peers(router, kBlock);
@@ -83,34 +88,28 @@ QueryRole::~QueryRole() {
   for (net::LoopThread& thread : bulk_threads_) thread.stop();
 }
 
-void QueryRole::schedule(const net::Exchange& exchange, Urgency urgency, const Terms& terms, Work work) {
+void QueryRole::schedule(const net::Exchange& exchange, Rank rank, const Terms& terms, Work work) {
   const net::Loop& loop = exchange.loop();
   Worker& here = **std::ranges::find(workers_, &loop, [](const auto& worker) { return &worker->engine.loop(); });
-  here.queue.add(exchange.session(), urgency, terms.deadline,
-                 [this, &here, urgency, terms, work = std::move(work)](const Result<Instant>& start) mutable {
+  here.queue.add(exchange.session(), rank.urgency, terms.deadline,
+                 [this, &here, rank, terms, work = std::move(work)](const Result<Instant>& start) mutable {
                    if (!start) {
                      meter_.add(terms.home.region, here.usual_cost);
                      return work(error_of(start));
                    }
-                   if (urgency == Urgency::kBulk) return run_in_bulk(terms, std::move(work));
+                   if (rank.urgency == Urgency::kBulk) return run_in_bulk(rank.if_bulk, terms, std::move(work));
                    run(here, terms.home.region, work, *start);
                  });
 }
 
-void QueryRole::run_in_bulk(const Terms& terms, Work work) {
-  Worker& bulk =
-      **std::ranges::min_element(bulk_workers_, {}, [](const auto& worker) { return worker->queued.load(); });
-  if (bulk.queued >= kMaxBulkQueue) {
-    return work(tl::unexpected{Error{Code::kResourceExhausted, "too many large calls are waiting on this node", 1s}});
-  }
-  ++bulk.queued;
-  bulk.engine.loop().post([this, &bulk, terms, work = std::move(work)] {
-    if (const Instant now = BootClock::now(); now < terms.deadline) {
-      run(bulk, terms.home.region, work, now);
-    } else {
-      work(error(Code::kDeadlineExceeded, "the call waited behind other large calls until its deadline"));
-    }
-    --bulk.queued;
+void QueryRole::run_in_bulk(BulkKind kind, const Terms& terms, Work work) {
+  Pool& pool = kind == BulkKind::kLong ? for_long_calls_ : for_batches_;
+  const Duration gives_way_for = kind == BulkKind::kBatch ? kBatchesGiveWayFor : 0s;
+  pool.queue.add(gives_way_for, [this, &pool, terms, work = std::move(work)](const Result<size_t>& thread) {
+    if (!thread) return work(error_of(thread));
+    const Instant now = BootClock::now();
+    if (now < terms.deadline) return run(*pool.workers[*thread], terms.home.region, work, now);
+    work(error(Code::kDeadlineExceeded, "the call waited behind other large calls until its deadline"));
   });
 }
 
@@ -129,7 +128,7 @@ void QueryRole::serve_peers(net::Router& router, const net::Method<In, Out>& met
     if (!staged) return call.reply(lacks(call.request().snapshot()));
     const Terms terms{0, {staged->map_key, region_of(staged->costs.map(), call.request())}, call.deadline()};
     const Urgency urgency = is_bulk(call.request()) ? Urgency::kBulk : Urgency::kMatching;
-    schedule(call.exchange(), urgency, terms, [call, staged](const Result<Engine*>& engine) {
+    schedule(call.exchange(), {urgency, BulkKind::kLong}, terms, [call, staged](const Result<Engine*>& engine) {
       if (!engine) return call.reply(error_of(engine));
       call.reply(work_on(call.request(), *staged, (*engine)->search()));
     });
@@ -143,7 +142,7 @@ void QueryRole::serve_shares(net::Router& router) {
     if (!staged) return call.reply(lacks(share.snapshot()));
     const Terms terms{0, {staged->map_key, RegionId{share.region()}}, call.deadline()};
     const Urgency urgency = share.bulk() ? Urgency::kBulk : Urgency::kMatching;
-    schedule(call.exchange(), urgency, terms, [call, staged](const Result<Engine*>& engine) {
+    schedule(call.exchange(), rank_of(urgency, share.batch()), terms, [call, staged](const Result<Engine*>& engine) {
       if (!engine) return call.reply(error_of(engine));
       (*engine)->answer_share(call.request(), staged, call.deadline(),
                               [call](const Result<v1::BatchResponse>& results) { call.reply(results); });

@@ -4,6 +4,7 @@
 
 #include "cluster/directory.h"
 #include "net/loop_thread.h"
+#include "query/bulk_queue.h"
 #include "query/call_queue.h"
 #include "query/engine.h"
 #include "query/load_meter.h"
@@ -53,7 +54,7 @@ class QueryRole {
   template <typename In, typename Out>
   void answer(const net::Exchange& exchange, const In& request, const std::derived_from<Terms> auto& terms,
               Done<Out> done) {
-    schedule(exchange, client::urgency_of(request), terms,
+    schedule(exchange, rank_of(client::urgency_of(request), request), terms,
              [&request, terms, done = std::move(done)](const Result<Engine*>& engine) mutable {
                if (!engine) return done(error_of(engine));
                (*engine)->answer(request, terms, std::move(done));
@@ -65,7 +66,7 @@ class QueryRole {
   template <typename In, typename Out>
   void pass_on(const net::Exchange& exchange, const net::Method<In, Out>& method, const In& request, const Terms& terms,
                Done<Out> done) {
-    schedule(exchange, Urgency::kBulk, terms,
+    schedule(exchange, rank_of(Urgency::kBulk, request), terms,
              [&method, &request, terms, done = std::move(done)](const Result<Engine*>& engine) mutable {
                if (!engine) return done(error_of(engine));
                (*engine)->replicas().call(terms.home.replicas(), method, request, client::Effort::bulk(terms.deadline),
@@ -77,7 +78,7 @@ class QueryRole {
   template <std::invocable<Result<>> F>
   void run_in_turn(const net::Exchange& exchange, Urgency urgency, Instant deadline, F work) {
     schedule(
-        exchange, urgency, {.deadline = deadline},
+        exchange, {urgency}, {.deadline = deadline},
         [work = std::move(work)](const Result<Engine*>& engine) mutable { work(engine.map([](const Engine*) {})); });
   }
 
@@ -85,9 +86,20 @@ class QueryRole {
   struct Worker;
   // Gets an engine to work with, or the reason why the call is refused.
   using Work = Callback<void(Result<Engine*>)>;
+  struct Rank {
+    Urgency urgency;
+    BulkKind if_bulk = BulkKind::kMatching;
+  };
+  struct Pool {
+    BulkQueue queue;
+    std::vector<std::unique_ptr<Worker>> workers;
+  };
 
-  void schedule(const net::Exchange& exchange, Urgency urgency, const Terms& terms, Work work);
-  void run_in_bulk(const Terms& terms, Work work);
+  static Rank rank_of(Urgency urgency, const auto& request) {
+    return urgency == Urgency::kBulk ? Rank{urgency, bulk_kind_of(request)} : Rank{urgency};
+  }
+  void schedule(const net::Exchange& exchange, Rank rank, const Terms& terms, Work work);
+  void run_in_bulk(BulkKind kind, const Terms& terms, Work work);
   void run(Worker& worker, RegionId region, const Work& work, Instant start);
   template <typename In, typename Out>
   void serve_peers(net::Router& router, const net::Method<In, Out>& method);
@@ -105,7 +117,9 @@ class QueryRole {
   snapshot::Feed feed_;
   std::deque<net::LoopThread> bulk_threads_;
   std::vector<std::unique_ptr<Worker>> workers_;
-  std::vector<std::unique_ptr<Worker>> bulk_workers_;
+  // A batch of small calls goes on in many short steps, and none of them should wait for a table to end.
+  Pool for_batches_;
+  Pool for_long_calls_;
   // When it first had a lease.
   std::optional<Instant> leased_since_;
   net::LoopThread lease_thread_;
