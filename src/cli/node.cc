@@ -4,6 +4,7 @@
 #include <tbb/info.h>
 #include <unistd.h>
 
+#include "base/cgroup.h"
 #include "base/memory.h"
 #include "base/process.h"
 #include "base/timers.h"
@@ -64,7 +65,7 @@ void add_identity(CLI::App& app, node::NodeOptions& node) {
   app.add_option("--zone", node.zone, "Work stays within a zone, and replicas are kept in different ones")
       ->check(check_name);
   app.add_option("--threads", node.threads, "Threads for the role's work")
-      ->default_val(tbb::info::default_concurrency())
+      ->default_val(usable_cores(tbb::info::default_concurrency()))
       ->check(CLI::Range(1, 1024));
   app.add_option("--max-segments", node.max_segments,
                  "Query: the most segments to hold; by default what fits in memory")

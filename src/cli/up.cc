@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "base/cgroup.h"
 #include "base/memory.h"
 #include "cli/output.h"
 #include "cli/security_options.h"
@@ -33,7 +34,7 @@ int up(const Options& options) {
   StopSignals signals;
   cluster::LaunchOptions launch = options.launch;
   launch.program = this_program();
-  launch.cores = tbb::info::default_concurrency();
+  launch.cores = usable_cores(tbb::info::default_concurrency());
   launch.max_segments = usable_memory_bytes() / query::kBytesForEachSegment;
   launch.largest_region = prepare::BuildOptions{}.region_segments;
   launch.tls = options.security.uses_tls();

@@ -126,7 +126,7 @@ void add_maps(Page& page, const cluster::pb::Report& report) {
   add("previous", report.maps().previous());
 }
 
-void add_own_regions(Page& page, const cluster::pb::Report& report, cluster::pb::Role role) {
+void add_own_regions(Page& page, const cluster::pb::Report& report, const cluster::pb::Node& self) {
   // During a switch two maps' regions share the numbers, and a series may stand only once.
   std::map<uint32_t, float> loads;
   std::map<uint32_t, uint64_t> backlogs;
@@ -139,7 +139,10 @@ void add_own_regions(Page& page, const cluster::pb::Report& report, cluster::pb:
   }
   page.gauge("kestrel_region_busy_threads", "Threads that a region keeps busy on this node");
   for (const auto& [region, load] : loads) page.add(load, of_region(region));
-  if (role == cluster::pb::QUERY) return;
+  double busy = 0;
+  for (const auto& [region, load] : loads) busy += load;
+  page.gauge("kestrel_busy_share", "The share of its threads that its regions keep busy").add(busy / self.threads());
+  if (self.role() == cluster::pb::QUERY) return;
   page.gauge("kestrel_region_backlog_probes", "Probes stored but not yet matched, in a region that this node owns");
   for (const auto& [region, backlog] : backlogs) page.add(backlog, of_region(region));
   page.family(MetricType::Counter, "kestrel_probes_matched_total", "Probes placed on a road by a region's owner");
@@ -192,7 +195,7 @@ std::string metrics_text(const Vitals& vitals, const net::CallCountsByRoute& cal
   if (vitals.snapshot) add_snapshot(page, vitals, now);
   if (vitals.report) {
     add_maps(page, *vitals.report);
-    add_own_regions(page, *vitals.report, vitals.self.role());
+    add_own_regions(page, *vitals.report, vitals.self);
   }
   if (vitals.store) {  // Every node knows the placement, but a few telling it are enough.
     add_placement(page, vitals);

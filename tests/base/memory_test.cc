@@ -6,13 +6,15 @@
 #include <fstream>
 #include <map>
 
+#include "base/cgroup.h"
 #include "support/temp_dir.h"
 
 namespace kestrel {
 namespace {
 
 // On a system that has these files, by their paths under /sys/fs/cgroup.
-uint64_t usable_in(const std::string& groups, const std::map<std::string, std::string>& files) {
+uint64_t usable_in(const std::string& groups, const std::map<std::string, std::string>& files,
+                   uint64_t (*read)(const std::filesystem::path&) = usable_memory_bytes) {
   const test::TempDir root;
   const auto write = [&](const std::string& name, const std::string& text) {
     std::filesystem::create_directories((root / name).parent_path());
@@ -20,7 +22,7 @@ uint64_t usable_in(const std::string& groups, const std::map<std::string, std::s
   };
   write("proc/self/cgroup", groups);
   for (const auto& [name, text] : files) write("sys/fs/cgroup/" + name, text);
-  return usable_memory_bytes(root.path());
+  return read(root.path());
 }
 
 TEST(UsableMemory, IsTheLeastLimitOfTheGroupAndThoseAboveIt) {
@@ -43,6 +45,18 @@ TEST(UsableMemory, IsTheMachinesWithoutALimit) {
   EXPECT_GT(machine, 1 << 20);
   EXPECT_EQ(usable_in("0::/a", {{"a/memory.max", "max"}}), machine);
   EXPECT_EQ(usable_in("4:memory:/", {{"memory/memory.limit_in_bytes", "9223372036854771712"}}), machine);
+}
+
+TEST(UsableCores, FollowTheLeastQuotaOfEitherVersion) {
+  const auto of_16 = [](const std::filesystem::path& root) -> uint64_t { return usable_cores(16, root); };
+  EXPECT_EQ(usable_in("0::/a/b", {{"a/b/cpu.max", "max 100000"}, {"a/cpu.max", "250000 100000"}}, of_16), 3);
+  EXPECT_EQ(usable_in("0::/", {{"cpu.max", "6400000 100000"}}, of_16), 16);
+  const auto in_version_1 = [&](const std::string& quota) {
+    return usable_in("5:cpu,cpuacct:/",
+                     {{"cpu,cpuacct/cpu.cfs_quota_us", quota}, {"cpu,cpuacct/cpu.cfs_period_us", "100000"}}, of_16);
+  };
+  EXPECT_EQ(in_version_1("50000"), 1);
+  EXPECT_EQ(in_version_1("-1"), 16);
 }
 
 TEST(Memory, LargeBlocksGoBackToTheSystemAtOnce) {
