@@ -6,12 +6,15 @@
 #include "client/methods.h"
 #include "snapshot/backup.h"
 #include "snapshot/methods.h"
+#include "snapshot/week_methods.h"
 
 namespace kestrel::api {
 namespace {
 
 constexpr std::pair<std::string_view, net::Access> kIngestNodeMethods[] = {
     {snapshot::kTakeBackup.path, snapshot::kTakeBackup.access},
+    {snapshot::kPutWeekBlob.path, snapshot::kPutWeekBlob.access},
+    {snapshot::kOfferWeek.path, snapshot::kOfferWeek.access},
     {client::kPushProbes.path, client::kPushProbes.access},
     {client::kCheckReceipt.path, client::kCheckReceipt.access},
     {client::kDrawVersion.path, client::kDrawVersion.access},

@@ -32,9 +32,10 @@ Result<pb::Backup> fetch(const net::LoopThread& caller, const std::string& url) 
     pb::GetBlobRequest request;
     request.set_hash(hash);
     Result<pb::GetBlobReply> reply = call_any(caller, url, snapshot::kGetBlob, request, kCallTimeout);
-    if (!reply && reply.error().code == Code::kNotFound) return error(Code::kAborted, "an override has been replaced");
+    if (!reply && reply.error().code == Code::kNotFound)
+      return error(Code::kAborted, "an override or a week has been replaced");
     if (!reply) return error_of(reply);
-    if (hash64(reply->blob()) != hash) return error(Code::kAborted, "an override was damaged on its way");
+    if (hash64(reply->blob()) != hash) return error(Code::kAborted, "a blob was damaged on its way");
     (*backup->mutable_blobs())[hash] = std::move(*reply->mutable_blob());
   }
   return backup;
@@ -89,7 +90,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_flag("--json", options.json, "Print JSON");
 }
 
-const Command kBackup{"backup", "Save the map and the overrides, for `init --from`", add_options, back_up};
+const Command kBackup{"backup", "Save the map, the overrides and the history, for `init --from`", add_options, back_up};
 
 }  // namespace
 }  // namespace kestrel::cli

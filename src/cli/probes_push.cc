@@ -8,9 +8,9 @@
 #include "base/process.h"
 #include "cli/cluster_options.h"
 #include "cli/output.h"
+#include "cli/probe_files.h"
 #include "probes/batch_sender.h"
 #include "probes/kafka_consumer.h"
-#include "probes/probe_reader.h"
 #include "probes/pusher.h"
 
 namespace kestrel::cli {
@@ -33,43 +33,6 @@ struct Options {
   bool dry_run = false;
   bool json = false;
 };
-
-// Tells of the first bad rows, and then of ever fewer, so that a bad stream cannot fill a log. Safe from any thread.
-class BadRows {
- public:
-  void add(std::string_view message) {
-    constexpr uint64_t kAllUpTo = 20;
-    const uint64_t count = ++count_;
-    if (count <= kAllUpTo) {
-      fmt::print(stderr, "{}\n", printable(message));
-    } else if (std::has_single_bit(count)) {
-      fmt::print(stderr, "{} ({} bad rows so far)\n", printable(message), count);
-    }
-  }
-  uint64_t count() const { return count_; }
-
- private:
-  std::atomic<uint64_t> count_ = 0;
-};
-
-// Gives each good row to `take`, until that returns false.
-template <typename Take>
-void read_probes(LineReader lines, const probes::FieldMap& fields, BadRows& bad_rows, Take take) {
-  probes::ProbeReader reader{std::move(lines), fields};
-  size_t columns_told = 0;
-  while (true) {
-    std::optional<Result<v1::Probe>> probe = reader.next();
-    if (const auto ignored = reader.ignored_columns(); ignored.size() > columns_told) {
-      fmt::print(stderr, "Ignoring the columns {}\n", ignored.subspan(std::exchange(columns_told, ignored.size())));
-    }
-    if (!probe) return;
-    if (!*probe) {
-      bad_rows.add(probe->error().message);
-    } else if (!take(**probe, reader.line_number())) {
-      return;
-    }
-  }
-}
 
 void print_probes(LineReader lines, const probes::FieldMap& fields, BadRows& bad_rows) {
   read_probes(std::move(lines), fields, bad_rows, [](const v1::Probe& probe, size_t) {

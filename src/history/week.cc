@@ -87,6 +87,10 @@ DayParts Week::parts_for(const map::Map& map, Slot slot) {
   return parts;
 }
 
+bool Week::has_learned(const Source& source) const {
+  return std::ranges::count(std::ranges::equal_range(sources_, source.slot, {}, &Source::slot), source) != 0;
+}
+
 bool Week::knows(const Source& source) const {
   return std::ranges::any_of(std::ranges::equal_range(sources_, source.slot, {}, &Source::slot),
                              [&](const Source& known) { return known.overlaps(source); });
@@ -101,8 +105,8 @@ void Week::note(std::span<const Source> sources) {
   const size_t excess = std::max(sources_.size() + sources.size(), kMostSources) - kMostSources;
   sources_.erase(sources_.begin(), sources_.begin() + static_cast<ptrdiff_t>(std::min(excess, sources_.size())));
   for (const Source& source : sources) {
-    const auto of_slot = std::ranges::equal_range(sources_, source.slot, {}, &Source::slot);
-    if (std::ranges::count(of_slot, source) == 0) sources_.insert(of_slot.end(), source);
+    if (!has_learned(source))
+      sources_.insert(std::ranges::upper_bound(sources_, source.slot, {}, &Source::slot), source);
   }
 }
 

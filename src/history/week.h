@@ -86,6 +86,8 @@ class Week {
   // Those that a lesson of that slot changes, or its usual speeds rest on.
   static DayParts parts_for(const map::Map& map, Slot slot);
 
+  // Whether it has learned from that very source, and whether from any of its probes.
+  bool has_learned(const Source& source) const;
   bool knows(const Source& source) const;
   bool knows_any_of(const Week& other) const;
   // Both change nothing, and return false, if they would count any probes twice.

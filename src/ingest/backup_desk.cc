@@ -94,6 +94,10 @@ net::Task<Result<>> BackupDesk::restore_into(pb::Manifest& manifest) {
   *table.mutable_coverage() = manifest.overrides().coverage();
   if (const auto now = calendar_.bounds()) snapshot::expire_overrides(table, now->earliest_ms);
   *manifest.mutable_overrides() = std::move(table);
+  for (int region = 0; region < std::min(backup->weeks_size(), manifest.seals_size()); ++region) {
+    if (backup->weeks(region).generation() != 0)
+      *manifest.mutable_seals(region)->mutable_week() = backup->weeks(region);
+  }
   const size_t publisher = snapshot::publisher_of(manifest.id());
   manifest.set_id(snapshot::next_id(std::max(manifest.id(), backup->snapshot()), 0, publisher) + kLaterIds);
   co_return Result<>{};

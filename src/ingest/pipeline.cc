@@ -60,6 +60,7 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
       map_orders_(loop, router, maps, orders_, closures_),
       rescue_(loop, replica, store_, bulletin_, orders_, map_orders_),
       backups_(loop, router, maps, replica, store_, calendar_, bulletin_, orders_),
+      history_(loop, router, store_, calendar_, orders_),
       scope_(loop) {
   bulletin_.serve(router);
   relay_.serve(router);
@@ -96,6 +97,7 @@ snapshot::Switcher::Hooks Pipeline::switcher_hooks() {
 net::Task<Result<>> Pipeline::complete(snapshot::pb::Manifest& manifest) {
   const Result<> restored = co_await backups_.restore_into(manifest);
   if (!restored) co_return restored;
+  history_.drop_lapsed_offers(manifest);
   switcher_.enrol(manifest);
   wrap_driver_key(manifest, secrets_, replica_.status()->cluster);
   co_return co_await fitter_.fit(manifest);

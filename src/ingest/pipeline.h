@@ -4,6 +4,7 @@
 
 #include "base/timers.h"
 #include "ingest/backup_desk.h"
+#include "ingest/history/history_desk.h"
 #include "ingest/intake/intake.h"
 #include "ingest/loss_watch.h"
 #include "ingest/map_desk.h"
@@ -68,6 +69,7 @@ class Pipeline {
   MapDesk map_orders_;
   OverrideRescue rescue_;
   BackupDesk backups_;
+  HistoryDesk history_;
   // Only the one thread that reports uses these. A fleet may well be mostly bicycles.
   mutable LossWatch rejected_;
   mutable LossWatch ignored_{95};

@@ -1,6 +1,7 @@
 #include "snapshot/backup.h"
 
 #include "base/hash.h"
+#include "snapshot/forecast.h"
 #include "snapshot/overrides.h"
 
 namespace kestrel::snapshot {
@@ -25,6 +26,7 @@ pb::Backup backup_of(const pb::Manifest& manifest) {
   for (pb::Override& entry : *table.mutable_overrides()) {
     if (is_active(entry)) use_fit(entry, manifest.map());
   }
+  for (const pb::Seal& seal : manifest.seals()) *backup.add_weeks() = seal.week();
   return backup;
 }
 
@@ -35,12 +37,14 @@ std::set<uint64_t> blobs_named_by(const pb::Backup& backup) {
     hashes.insert(entry.blob());
     hashes.insert(entry.roads().begin(), entry.roads().end());
   }
+  for (const pb::Week& week : backup.weeks()) std::ranges::copy(blobs_of(week), std::inserter(hashes, hashes.end()));
   return hashes;
 }
 
 std::string encode_backup(const pb::Backup& backup) {
   const std::string body = backup.SerializeAsString();
-  if (body.empty()) fail(Code::kOutOfRange, "the overrides are too large for a backup, which holds 2 GiB");
+  if (body.empty())
+    fail(Code::kOutOfRange, "the overrides and the history are too large for a backup, which holds 2 GiB");
   return head_for(body) + body;
 }
 

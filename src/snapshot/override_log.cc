@@ -34,6 +34,7 @@ void enter_order(pb::Manifest& manifest, const pb::Order& order) {
   pb::OverrideTable& table = *manifest.mutable_overrides();
   if (order.has_map_order()) enter_map_order(manifest, order.map_order());
   if (order.has_override()) enter_override(table, order.override());
+  if (order.has_week()) *manifest.add_week_offers() = order.week();
   if (order.has_claim()) enter_claim(table, order.claim());
   table.set_drawn(std::max(table.drawn(), order.drawn()));
   table.set_refused_through(std::max(table.refused_through(), order.refused_through()));

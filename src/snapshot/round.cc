@@ -17,6 +17,12 @@ bool is_undated(const SnapshotPtr& heard, const pb::Manifest& manifest, RegionId
   return !heard || (heard->manifest.map() == manifest.map() && !heard->freshness[region].complete_as_of);
 }
 
+// A seal may have been begun before the last change to the week.
+void replace(pb::Seal& seal, pb::Seal next) {
+  if (seal.has_week() && next.week().generation() <= seal.week().generation()) *next.mutable_week() = seal.week();
+  seal = std::move(next);
+}
+
 }  // namespace
 
 std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, std::string_view other_map,
@@ -33,6 +39,9 @@ std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, 
     basis.at_least(manifest.map(), region).save(*request.mutable_at_least());
     for (const uint64_t blob : overrides_for(manifest.overrides(), region)) request.add_overrides(blob);
     for (const uint64_t blob : far_closures_for(manifest.overrides(), region)) request.add_far_closures(blob);
+    for (const pb::WeekOffer& offer : manifest.week_offers()) {
+      if (offer.map() == manifest.map() && offer.region() == region.value) *request.add_offered_weeks() = offer.week();
+    }
     request.set_level(level_of(manifest));
     request.set_state_room(kMostStateBytes -
                            std::min(kMostStateBytes, state_bytes - previous.checkpoint().state_bytes()));
@@ -59,10 +68,10 @@ Result<Snapshot> Round::with_seals(pb::Manifest manifest, const SealOrders& orde
     // Only the committed manifest's blobs are sure to be there.
     const bool can_keep = kept != nullptr && (!blobs_lost || kept->id() == basis.committed().id());
     if (offer && offer->ordered >= blobs_lost) {
-      *manifest.mutable_seals(index) = offer->seal;
+      replace(*manifest.mutable_seals(index), offer->seal);
       freshness[region] = offer->freshness;
     } else if (can_keep) {
-      *manifest.mutable_seals(index) = kept->seals(index);
+      replace(*manifest.mutable_seals(index), kept->seals(index));
     } else {
       return error(Code::kUnavailable, "waiting for the regions' seals");
     }

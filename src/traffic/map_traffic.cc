@@ -15,7 +15,15 @@ RegionTraffic MapTraffic::new_region(RegionId region) const {
   // Regions differ in size, so each may use more than its even share of the threads.
   const int cores = tbb::this_task_arena::max_concurrency();
   const int threads = std::clamp<int>(4 * cores / static_cast<int>(map_.regions().size()), 1, cores);
-  return {map_, region, RegionTraffic::Options{threads, std::bind_front(on_match_, region)}};
+  RegionTraffic::Options options{threads};
+  if (on_match_) options.on_match = std::bind_front(on_match_, region);
+  return {map_, region, options};
+}
+
+Estimate MapTraffic::speeds(RegionId region) {
+  Estimate estimate = regions_[region].estimate_speeds();
+  steady_[region].apply(estimate, now_unix_ms_);
+  return estimate;
 }
 
 Estimate MapTraffic::seal(RegionId region) {
@@ -59,10 +67,14 @@ IdVector<SegmentId, map::Weight> MapTraffic::weights() {
       weights[segments[at]] = map_.weight(segments[at], estimate.speeds[at]).with(estimate.waits[at]);
     }
   });
+  share_news();
+  return weights;
+}
+
+void MapTraffic::share_news() {
   for (const RegionTraffic& region : regions_) {
     for (const auto& [neighbour, news] : region.places().news()) regions_[neighbour].add(news);
   }
-  return weights;
 }
 
 }  // namespace kestrel::traffic

@@ -13,6 +13,7 @@ namespace kestrel::traffic {
 class MapTraffic {
  public:
   // Called from several threads, but from one at a time for each region. A fix near a border is decided by each side.
+  // It may be null.
   using OnMatch = std::function<void(RegionId, const Match&)>;
 
   MapTraffic(const map::Map& map, const OnMatch& on_match);
@@ -28,6 +29,11 @@ class MapTraffic {
   IdVector<SegmentId, map::Weight> weights();
   // As a seal made now would hold it.
   Estimate seal(RegionId region);
+  // Likewise, with only the speeds, the waits and the evidence. Threads may ask for different regions at once.
+  Estimate speeds(RegionId region);
+  // Tells each region what its neighbours have heard, as the publisher does after a round of seals.
+  void share_news();
+  RegionTraffic& of(RegionId region) { return regions_[region]; }
 
  private:
   RegionTraffic new_region(RegionId region) const;

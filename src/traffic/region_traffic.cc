@@ -8,6 +8,7 @@
 #include "traffic/estimate/flow.h"
 #include "traffic/estimate/held_jams.h"
 #include "traffic/estimate/jams.h"
+#include "traffic/lesson_book.h"
 #include "traffic/match/drivers.h"
 
 namespace kestrel::traffic {
@@ -39,6 +40,9 @@ class RegionTraffic::Parts {
       if (map.segment(id).has(map::Segment::kCopy)) copies_.push_back(segments_.index_of(id));
     }
   }
+
+  void expect(Expected expected) { flow_.expect(std::move(expected)); }
+  std::vector<history::Lesson> take_lessons() { return lessons_.take_ended(); }
 
   Result<> restore(const Estimate& estimate, int64_t made_unix_ms) {
     if (estimate.speeds.size() != segments_.size() || estimate.evidence.size() != segments_.size()) {
@@ -187,6 +191,7 @@ class RegionTraffic::Parts {
     constexpr size_t kNsPerFix = 300;
     threads_.share(drivers_->queued() * kNsPerFix, {tell_places, tell_flow, tell_jams});
     flow_.add(underground);
+    lessons_.add(underground);
     drivers_->clear_queue();
     for (Shard& shard : drivers_->shards()) count_and_clear(shard.output());
   }
@@ -223,6 +228,7 @@ class RegionTraffic::Parts {
     const int64_t elapsed_ms =
         std::clamp<int64_t>(now_unix_ms - now_unix_ms_.value_or(now_unix_ms), 0, kLongestRoundMs);
     now_unix_ms_ = now_unix_ms;
+    lessons_.pass_time(now_unix_ms);
     flow_.pass_time(static_cast<float>(elapsed_ms) / 1000);
     if (jams_) jams_->pass_time(static_cast<float>(elapsed_ms) / 1000);
     return elapsed_ms;
@@ -256,6 +262,7 @@ class RegionTraffic::Parts {
   void add_passages(std::vector<Passage>& passages) {
     std::erase_if(passages, [this](const Passage& passage) { return jams_->is_on_ramp(passage); });
     flow_.add(passages);
+    lessons_.add(passages);
   }
 
   void count_and_clear(Matcher::Output& output) {
@@ -280,6 +287,7 @@ class RegionTraffic::Parts {
   Places places_;
   HeardTimes heard_;
   Flow flow_;
+  LessonBook lessons_{map_, region_};
   HeldJams held_jams_;
   std::vector<uint32_t> copies_;
   Counts counts_;
@@ -295,6 +303,8 @@ RegionTraffic::RegionTraffic(RegionTraffic&&) noexcept = default;
 RegionTraffic& RegionTraffic::operator=(RegionTraffic&&) noexcept = default;
 RegionTraffic::~RegionTraffic() = default;
 
+void RegionTraffic::expect(Expected expected) { parts_->expect(std::move(expected)); }
+std::vector<history::Lesson> RegionTraffic::take_lessons() { return parts_->take_lessons(); }
 Result<> RegionTraffic::restore(const Estimate& estimate, int64_t made_unix_ms) {
   return parts_->restore(estimate, made_unix_ms);
 }

@@ -17,6 +17,7 @@
 #include "base/error.h"
 #include "base/keeper.h"
 #include "map/map.h"
+#include "traffic/expected.h"
 #include "traffic/fix.h"
 #include "traffic/heard_times.h"
 #include "traffic/known_driver.h"
@@ -95,6 +96,11 @@ class RegionTraffic {
   RegionTraffic(RegionTraffic&&) noexcept;
   RegionTraffic& operator=(RegionTraffic&&) noexcept;
   ~RegionTraffic();
+
+  // Holds from the next estimate on. Before a `restore` or a load, give it what the last owner had.
+  void expect(Expected expected);
+  // Those of the half hours that have ended since the last call.
+  std::vector<history::Lesson> take_lessons();
 
   // Continues from an estimate made at `made_unix_ms`. Call it first. Fails if the sizes are not the region's.
   Result<> restore(const Estimate& estimate, int64_t made_unix_ms);

@@ -17,6 +17,7 @@ constexpr Duration kCatchUp = 300ms;
 constexpr Duration kFirstCatchUp = 1500ms;
 // With nothing left to read, an owner is complete to within a second or so while a majority of the store is up.
 constexpr Duration kOutageAfter = 10s;
+constexpr Duration kWeekPatience = 5s;
 constexpr uint64_t kFewFixes = 5'000;
 
 template <typename T>
@@ -114,6 +115,7 @@ net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first) {
   const bool inherits = snapshot::is_blank(first.previous()) && first.has_inheritance();
   const Result<map::Map> from = inherits ? shop_.maps.find(first.inheritance().map()) : map_;
   if (!from) co_return error_of(from);
+  week_->inherit_from(*from);
   // The largest region is the last to be ready, so it takes more than its share of the threads.
   Succession succession{first, map_, *from, shop_.workers.threads(), shop_.usual};
   std::map<store::BlobHash, net::Future<Result<std::string>>> gets;
@@ -135,7 +137,12 @@ net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first) {
   const Result<> reading = co_await reader_.read(true);
   if (!reading) co_return reading;
 
-  auto job = [succession = std::move(succession), sealer = sealer_] { return succession.start(*sealer); };
+  co_await fetch_week(first);
+  auto job = [succession = std::move(succession), sealer = sealer_, week = week_]() mutable {
+    const int64_t checked_unix_ms = snapshot::checkpoint_of(succession.request.previous()).made_unix_ms();
+    succession.expected = week->update(succession.request, {}, checked_unix_ms).expected.value_or(traffic::Expected{});
+    return succession.start(*sealer);
+  };
   tracker_ = co_await work(std::move(job));
   co_return co_await reader_.read(can_seal());
 }
@@ -187,12 +194,29 @@ bool Owner::can_seal() const {
 net::Task<> Owner::start_seal() {
   SealCall call = *std::exchange(waiting_, std::nullopt);
   sealing_ = true;
-  auto job = [tracker = tracker_, sealer = sealer_, now = unix_ms(), request = call.request()] {
+  co_await fetch_week(call.request());
+  auto job = [tracker = tracker_, sealer = sealer_, week = week_, now = unix_ms(), request = call.request()] {
+    WeekKeeper::Update update = week->update(request, tracker->take_lessons(), now);
+    if (update.expected) tracker->expect(std::move(*update.expected));
     const std::vector<std::string> news{request.news().begin(), request.news().end()};
-    return tracker->draft(now, news, sealer->keeping_for(request));
+    return std::pair{tracker->draft(now, news, sealer->keeping_for(request)), std::move(update)};
   };
-  Draft draft = co_await work(std::move(job));
-  scope_.spawn(finish_seal(std::move(call), std::move(draft)));
+  std::pair<Draft, WeekKeeper::Update> made = co_await work(std::move(job));
+  scope_.spawn(finish_seal(std::move(call), std::move(made.first), std::move(made.second)));
+}
+
+// Live traffic does not wait long for the week, which then stays as it is until the next request.
+net::Task<> Owner::fetch_week(const snapshot::pb::SealRequest& request) {
+  std::map<store::BlobHash, net::Future<Result<std::string>>> gets;
+  for (const store::BlobHash hash : week_->wanted(request))
+    gets[hash] = start(scope_, shop_.store.get_blob(hash, kWeekPatience));
+  for (const auto& [hash, get] : gets) {
+    Result<std::string> blob = co_await get;
+    if (blob) week_->supply(hash, std::move(*blob));
+    if (blob || !request.rewrite()) continue;
+    const bool is_lost = co_await shop_.store.is_blob_lost(hash);
+    if (is_lost) week_->note_lost(hash);
+  }
 }
 
 snapshot::Freshness Owner::freshness_of(const snapshot::pb::Seal& seal, std::optional<Instant> complete_as_of) const {
@@ -204,13 +228,17 @@ snapshot::Freshness Owner::freshness_of(const snapshot::pb::Seal& seal, std::opt
   return freshness;
 }
 
-net::Task<> Owner::finish_seal(SealCall call, Draft draft) {
+net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update week) {
+  const net::Future<Result<>> storing_week = start(scope_, store_blobs(std::move(week.new_blobs)));
   sealing_overrides_.emplace(call.request().overrides().begin(), call.request().overrides().end());
   std::map<RegionId, std::string> news = std::move(draft.news);
   Result<snapshot::pb::SealReply> reply = co_await store_seal(call, std::move(draft));
+  const Result<> stored_week = co_await storing_week;
   sealing_overrides_.reset();
   sealing_ = false;
   if (!reply) co_return call.reply(error_of(reply));
+  if (!stored_week) co_return call.reply(error_of(stored_week));
+  if (week.week.generation() != 0) *reply->mutable_seal()->mutable_week() = std::move(week.week);
   has_sealed_ = true;
   for (auto& [neighbour, bytes] : news) (*reply->mutable_news())[neighbour.value] = std::move(bytes);
   call.reply(*reply);
@@ -248,6 +276,7 @@ net::Task<Result<snapshot::pb::SealReply>> Owner::store_seal(const SealCall& cal
       snapshot::to_ages(freshness_of(sealed.seal, sealed.complete_as_of), call.exchange().arrived());
   snapshot::pb::Seal& seal = *reply.mutable_seal() = std::move(sealed.seal);
   *seal.mutable_overrides() = request.overrides();
+  if (request.previous().has_week()) *seal.mutable_week() = request.previous().week();
   seal.set_owner(shop_.node_hash);
   seal.set_fixes_per_s(shop_.throughput.fixes_per_s());
   co_return reply;

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "cluster/cluster.pb.h"
+#include "ingest/history/week_keeper.h"
 #include "ingest/loss_watch.h"
 #include "ingest/owner/owner_clock.h"
 #include "ingest/owner/region_reader.h"
@@ -67,7 +68,8 @@ class Owner {
   bool can_seal() const;
   snapshot::Freshness freshness_of(const snapshot::pb::Seal& seal, std::optional<Instant> complete_as_of) const;
   net::Task<> start_seal();
-  net::Task<> finish_seal(SealCall call, Draft draft);
+  net::Task<> fetch_week(const snapshot::pb::SealRequest& request);
+  net::Task<> finish_seal(SealCall call, Draft draft, WeekKeeper::Update week);
   net::Task<> finish_reseal(SealCall call);
   net::Task<Result<snapshot::pb::SealReply>> store_seal(const SealCall& call, std::optional<Draft> draft);
   net::Task<Result<std::vector<OverrideSpeeds>>> load_overrides(const snapshot::pb::SealRequest& request);
@@ -86,6 +88,7 @@ class Owner {
   // Workers use these while a coroutine waits for them.
   std::shared_ptr<Tracker> tracker_;
   std::shared_ptr<Sealer> sealer_;
+  std::shared_ptr<WeekKeeper> week_ = std::make_shared<WeekKeeper>(map_, region_);
 
   std::optional<SealCall> waiting_;
   Duration hold_{};

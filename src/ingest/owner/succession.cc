@@ -79,8 +79,11 @@ std::shared_ptr<Tracker> start_tracker(const Succession& start) {
   const snapshot::pb::SealRequest& request = start.request;
   const RegionId region{request.region()};
   const auto make = [&] {
-    return std::make_shared<Tracker>(start.map, region, start.threads, start_at(request.previous(), request.unix_ms()),
-                                     is_undated(request), request.set_back_ms(), start.usual);
+    auto tracker =
+        std::make_shared<Tracker>(start.map, region, start.threads, start_at(request.previous(), request.unix_ms()),
+                                  is_undated(request), request.set_back_ms(), start.usual);
+    tracker->expect(start.expected);
+    return tracker;
   };
   if (sources_for(request).empty()) return make();
   if (has_own_state(request.previous().checkpoint())) {

@@ -30,6 +30,8 @@ struct Succession {
   traffic::UsualSettings usual;
   // Those of the wanted ones that are not lost.
   std::map<store::BlobHash, std::string> blobs;
+  // At the time of the checkpoint.
+  traffic::Expected expected;
 };
 
 }  // namespace kestrel::ingest

@@ -66,6 +66,11 @@ Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapsh
   milestones_.push_back({store::Coverage{start.replay_from()}});
 }
 
+void Tracker::expect(traffic::Expected expected) {
+  checked_period_.reset();
+  traffic_.expect(std::move(expected));
+}
+
 Result<> Tracker::restore(const traffic::Estimate& estimate) {
   jammed_ = traffic::jammed_in(estimate);
   return traffic_.restore(estimate, start_.made_unix_ms());

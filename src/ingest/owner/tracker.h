@@ -55,6 +55,10 @@ class Tracker {
   Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start, bool undated = false,
           int64_t set_back_ms = 0, const traffic::UsualSettings& usual = {});
 
+  // As in RegionTraffic.
+  void expect(traffic::Expected expected);
+  std::vector<history::Lesson> take_lessons() { return traffic_.take_lessons(); }
+
   // Call one of these first, or neither. This takes the checkpoint's speeds and evidence.
   Result<> restore(const traffic::Estimate& estimate);
   // This takes its whole state. Once it has read as far as `start`, it is then just as the last owner was. If it

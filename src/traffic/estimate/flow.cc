@@ -15,6 +15,9 @@ constexpr float kWaitMemoryS = 1800;
 constexpr float kPacePriorWeight = 0.65F;
 constexpr float kSignalPriorWeight = 2;
 constexpr float kWaitPriorWeight = 10;
+// A learned week is a better guess than free flow, and so counts for this many times as much.
+constexpr float kLearnedPaceSay = 2;
+constexpr float kLearnedWaitSay = 3;
 constexpr float kEvidencePerWeight = 16;
 
 // One passage counts as no slower than this many times what was expected, or what the driver before it claimed.
@@ -41,15 +44,18 @@ constexpr float kFewCars = 1;
 constexpr float kLongestQueueS = 180;
 // When a feed comes back, the time that it was away is made up for by halves, up to this much.
 constexpr float kLongestPauseS = 240;
+constexpr float kDeadAfterS = 600;
 
+uint16_t in_1024ths(float pace) { return static_cast<uint16_t>(std::min<float>(pace * 1024, UINT16_MAX)); }
 float weight_of(uint8_t evidence) { return static_cast<float>(evidence) / kEvidencePerWeight; }
 
 }  // namespace
 
 float Flow::Road::wait_prior_weight() const { return signal ? kSignalPriorWeight : kWaitPriorWeight; }
 
-float Flow::Road::mean_wait_s(const Zones::Zone& zone) const {
-  return wait_s.mean_with(zone.wait_share[group] * free_flow_s(), wait_prior_weight());
+inline float Flow::mean_wait_s(const Road& road, const Zones::Zone& zone, history::Going usual, bool is_learned) {
+  if (is_learned) return road.wait_s.mean_with(usual.wait_s, road.wait_prior_weight() * kLearnedWaitSay);
+  return road.wait_s.mean_with(zone.wait_share[road.group] * road.free_flow_s(), road.wait_prior_weight());
 }
 
 Flow::Flow(const map::Map& map, RegionId region, Threads& threads)
@@ -62,10 +68,16 @@ Flow::Flow(const map::Map& map, RegionId region, Threads& threads)
   for (const SegmentId id : segments_) free_flow_.push_back(map.segment(id).free_flow);
 }
 
+void Flow::expect(Expected expected) {
+  // The zones' paces are multiples of what was expected.
+  if (expected.roads.size() != expected_.roads.size() || expected.is_learned != expected_.is_learned) zones_.forget();
+  expected_ = std::move(expected);
+}
+
 Flow::Road Flow::new_road(uint32_t index, const Zones::Zone& zone) const {
   const map::Segment& segment = map_.segment(segments_[index]);
   return {.length_m = std::max(static_cast<float>(segment.length_cm) / 100, 0.1F),
-          .expected_1024ths = static_cast<uint16_t>(zone.pace[group_of(segment.road_class)] * 1024),
+          .expected_1024ths = in_1024ths(zone.pace[group_of(segment.road_class)] * usual(index).pace),
           .free_flow = segment.free_flow,
           .group = group_of(segment.road_class),
           .signal = segment.has(map::Segment::kSignal)};
@@ -113,9 +125,9 @@ void Flow::add(const Passage& passage, Road& road) {
 
   const float trust = passage.trust * admit(road, share) / share;
   const bool is_alone = road.driver_weights[1] == 0 && borne_out == 0;
-  const float slowest = std::min(expected * kSurpriseRatio, is_alone    ? kSlowestAlonePace
-                                                            : claim > 0 ? kSlowestPace
-                                                                        : kCrawlPace);
+  float credible = is_alone ? kSlowestAlonePace : claim > 0 ? kSlowestPace : kCrawlPace;
+  if (own_pace > credible) credible = std::max(credible, usual(segments_.index_of(passage.segment)).pace);
+  const float slowest = std::min(expected * kSurpriseRatio, credible);
   const float pace = met_red ? road.expected_pace() : std::clamp(own_pace, std::min(kFastestPace, slowest), slowest);
   if (!met_red) road.pace.add(pace, trust * share * recency);
   // Waits are remembered for so long that a driver who keeps coming back would pile them up.
@@ -184,7 +196,7 @@ void Flow::restore(const Estimate& estimate) {
     float wait_s = has_waits ? static_cast<float>(estimate.waits[index].seconds) : 0;
     if (!has_waits && road.signal && weight > 0) wait_s = time_s - road.expected_pace() * road.free_flow_s();
     if (wait_s <= 0) return;
-    const float expected_s = road.mean_wait_s(zones_.of(index));
+    const float expected_s = mean_wait_s(road, zones_.of(index), usual(index), expected_.is_learned);
     if (wait_s < expected_s + kRoundingS) return;
     // So that the tally, with its prior, gives just that wait.
     const float prior = road.wait_prior_weight();
@@ -196,7 +208,9 @@ void Flow::restore(const Estimate& estimate) {
 Estimate Flow::estimate(const Places& places) {
   return estimate_zones([&, elapsed_s = std::exchange(unfaded_s_, 0)](Zones::Zone& zone) {
     zone.unfaded_s = std::min(zone.unfaded_s + elapsed_s, kLongestPauseS);
-    if (std::ranges::none_of(zone.squares, [&](Square square) { return places.is_fed(square); })) return 0.F;
+    const bool is_fed = std::ranges::any_of(zone.squares, [&](Square square) { return places.is_fed(square); });
+    zone.unfed_s = is_fed ? 0 : zone.unfed_s + elapsed_s;
+    if (!is_fed) return zone.unfed_s > kDeadAfterS && !expected_.roads.empty() ? elapsed_s : 0.F;
     const float seconds = std::min((zone.unfaded_s + elapsed_s) / 2, zone.unfaded_s);
     zone.unfaded_s -= seconds;
     return seconds;
@@ -225,7 +239,7 @@ void Flow::estimate_zone(Zones::Zone& zone, Estimate& out) {
       if (first % kBlockItems == 0 && first + kBlockItems < segments_.size())
         prefetch_all(roads_[first + kBlockItems], kBlockItems);
       estimate_roads({&roads_.edit(first), count}, first, zone, out);
-    } else if (zone.pace != Zones::Paces{1, 1, 1} || zone.wait_share != Zones::Paces{}) {
+    } else if (!expected_.roads.empty() || zone.pace != Zones::Paces{1, 1, 1} || zone.wait_share != Zones::Paces{}) {
       std::array<Road, kBlockItems> undriven;
       for (uint32_t at = 0; at < count; ++at) undriven[at] = new_road(first + at, zone);
       estimate_roads({undriven.data(), count}, first, zone, out);
@@ -233,7 +247,16 @@ void Flow::estimate_zone(Zones::Zone& zone, Estimate& out) {
   }
 }
 
-KESTREL_HOT_PATH void Flow::estimate_roads(std::span<Road> roads, uint32_t first, Zones::Zone& zone, Estimate& out) {
+void Flow::estimate_roads(std::span<Road> roads, uint32_t first, Zones::Zone& zone, Estimate& out) const {
+  expected_.roads.empty() ? estimate_roads<false>(roads, first, zone, out)
+                          : estimate_roads<true>(roads, first, zone, out);
+}
+
+template <bool kIsExpected>
+KESTREL_HOT_PATH void Flow::estimate_roads(std::span<Road> roads, uint32_t first, Zones::Zone& zone,
+                                           Estimate& out) const {
+  const bool is_learned = kIsExpected && expected_.is_learned;
+  const float prior_weight = kPacePriorWeight * (is_learned ? kLearnedPaceSay : 1);
   const float pace_kept = std::exp(-zone.faded_s / kPaceMemoryS);
   const float wait_kept = std::exp(-zone.faded_s / kWaitMemoryS);
   const auto weight_kept = static_cast<uint32_t>(pace_kept * 256);
@@ -248,15 +271,16 @@ KESTREL_HOT_PATH void Flow::estimate_roads(std::span<Road> roads, uint32_t first
     for (uint8_t& claim : road.claims) claim = claim * weight_kept >> 8;
 
     // However busy a segment is, it is one sample of its zone.
-    const float scale = 1 / (road.pace.weight + kPacePriorWeight);
-    zone.evidence[road.group].sum += road.pace.sum * scale;
+    const history::Going usual = kIsExpected ? expected_.roads[first + at] : history::Going{};
+    const float scale = 1 / (road.pace.weight + prior_weight);
+    zone.evidence[road.group].sum += road.pace.sum * scale / usual.pace;
     zone.evidence[road.group].weight += road.pace.weight * scale;
-    const float pace = (road.pace.sum + zone.pace[road.group] * kPacePriorWeight) * scale;
-    road.expected_1024ths = static_cast<uint16_t>(pace * 1024);
+    const float pace = (road.pace.sum + zone.pace[road.group] * usual.pace * prior_weight) * scale;
+    road.expected_1024ths = in_1024ths(pace);
 
     length_m[at] = road.length_m;
     moving_s[at] = pace * road.free_flow_s();
-    wait_s[at] = road.mean_wait_s(zone);
+    wait_s[at] = mean_wait_s(road, zone, usual, is_learned);
     weights[at] = road.pace.weight;
   }
   // A loop of its own is done in lanes.

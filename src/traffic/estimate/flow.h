@@ -27,6 +27,7 @@ class Flow {
 
   Flow(const map::Map& map, RegionId region, Threads& threads);
 
+  void expect(Expected expected);
   // Takes passages on any segments, and keeps the region's.
   void add(const std::vector<Passage>& passages);
   void pass_time(float elapsed_s) { unfaded_s_ += elapsed_s; }
@@ -40,7 +41,8 @@ class Flow {
     road_at(index).jammed = 2;
   }
 
-  // Evidence does not fade where the feed is away, so the last speeds stand there.
+  // Evidence does not fade where the feed is away, so the last speeds stand there. If more than free flow is expected,
+  // they give way to that after ten minutes.
   Estimate estimate(const Places& places);
   std::vector<LastingPace> lasting() const { return zones_.lasting(); }
 
@@ -53,7 +55,6 @@ class Flow {
     float free_flow_s() const { return length_m / metres_per_second(free_flow); }
     float expected_pace() const { return static_cast<float>(expected_1024ths) / 1024; }
     float wait_prior_weight() const;
-    float mean_wait_s(const Zones::Zone& zone) const;
 
     Tally pace;
     Tally wait_s;
@@ -73,6 +74,10 @@ class Flow {
   };
   static_assert(sizeof(Road) == 32);
 
+  history::Going usual(uint32_t index) const {
+    return expected_.roads.empty() ? history::Going{} : expected_.roads[index];
+  }
+  static float mean_wait_s(const Road& road, const Zones::Zone& zone, history::Going usual, bool is_learned);
   // With no evidence.
   Road new_road(uint32_t index, const Zones::Zone& zone) const;
   Road& road_at(uint32_t index) {
@@ -88,12 +93,15 @@ class Flow {
   Estimate estimate_zones(const std::function<float(Zones::Zone&)>& seconds_to_fade);
   void estimate_zone(Zones::Zone& zone, Estimate& out);
   // Takes at most a block of them, which begin at segment `first`.
-  static void estimate_roads(std::span<Road> roads, uint32_t first, Zones::Zone& zone, Estimate& out);
+  void estimate_roads(std::span<Road> roads, uint32_t first, Zones::Zone& zone, Estimate& out) const;
+  template <bool kIsExpected>
+  void estimate_roads(std::span<Road> roads, uint32_t first, Zones::Zone& zone, Estimate& out) const;
 
   map::Map map_;
   Threads& threads_;
   IdRange<SegmentId> segments_;
   std::vector<map::Speed> free_flow_;
+  Expected expected_;
   SparseArray<Road> roads_;
   Zones zones_;
   // Evidence fades when an estimate is made.

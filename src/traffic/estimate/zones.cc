@@ -197,6 +197,11 @@ std::vector<Zones::Paces> Zones::wait_shares(float lone_share) const {
   return shares;
 }
 
+void Zones::forget() {
+  for (Zone& zone : zones_) zone.pace = {1, 1, 1};
+  for (Patch& patch : patches_) patch.lasting = {};
+}
+
 std::vector<LastingPace> Zones::lasting() const {
   std::vector<LastingPace> all;
   for (const auto& [at, index] : patch_at_) {

@@ -41,7 +41,8 @@ struct Tally {
   float weight = 0;
 };
 
-// The pace to expect of a road with no probes: that of similar roads around it.
+// The pace to expect of a road with no probes: that of similar roads around it. With an Expected, paces are multiples
+// of that, which takes the place of free flow.
 //
 // A zone is a small cell of the map, and a patch holds the zones of one square of 730 m. A zone's pace is its own mean,
 // shrunk towards that of the patches nearby; that towards theirs over the last half hour; and that towards free flow.
@@ -74,6 +75,7 @@ class Zones {
     // By how much its evidence has faded since the last `settle`, and has yet to fade.
     float faded_s = 0;
     float unfaded_s = 0;
+    float unfed_s = 0;
   };
 
   Zones(const map::Map& map, RegionId region);
@@ -86,13 +88,16 @@ class Zones {
   // Sets every zone's pace and wait from the evidence, and clears the evidence. That has a memory of `memory_s`.
   void settle(float memory_s);
 
+  void forget();
+
   std::vector<LastingPace> lasting() const;
   // Passes over those of patches that the region does not have.
   void restore(std::span<const LastingPace> lasting);
 
   void keep(auto& keeper) {
     for (Zone& zone : zones_)
-      keeper(zone.evidence, zone.pace, zone.lone, zone.queued_s, zone.wait_share, zone.faded_s, zone.unfaded_s);
+      keeper(zone.evidence, zone.pace, zone.lone, zone.queued_s, zone.wait_share, zone.faded_s, zone.unfaded_s,
+             zone.unfed_s);
     for (Patch& patch : patches_) keeper(patch.recent, patch.lasting, patch.queueing, patch.faded_s);
   }
 

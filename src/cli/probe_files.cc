@@ -1,0 +1,66 @@
+#include "cli/probe_files.h"
+
+#include <fmt/ranges.h>
+
+#include "base/printable.h"
+#include "ingest/intake/probes.h"
+
+namespace kestrel::cli {
+
+void BadRows::add(std::string_view message) {
+  constexpr uint64_t kAllUpTo = 20;
+  const uint64_t count = ++count_;
+  if (count <= kAllUpTo) {
+    fmt::print(stderr, "{}\n", printable(message));
+  } else if (std::has_single_bit(count)) {
+    fmt::print(stderr, "{} ({} bad rows so far)\n", printable(message), count);
+  }
+}
+
+void read_probes(LineReader lines, const probes::FieldMap& fields, BadRows& bad_rows,
+                 const std::function<bool(const v1::Probe&, size_t line)>& take) {
+  probes::ProbeReader reader{std::move(lines), fields};
+  size_t columns_told = 0;
+  while (true) {
+    std::optional<Result<v1::Probe>> probe = reader.next();
+    if (const auto ignored = reader.ignored_columns(); ignored.size() > columns_told) {
+      fmt::print(stderr, "Ignoring the columns {}\n", ignored.subspan(std::exchange(columns_told, ignored.size())));
+    }
+    if (!probe) return;
+    if (!*probe) {
+      bad_rows.add(probe->error().message);
+    } else if (!take(**probe, reader.line_number())) {
+      return;
+    }
+  }
+}
+
+void OldProbeOptions::add_to(CLI::App& app, const std::string& files_help) {
+  app.add_option("FILE", files, files_help)->required();
+  app.add_option("--field", fields, "FIELD=PATH: where JSON has a field, as in lon=location.coordinates.0")
+      ->allow_extra_args(false);
+  app.add_option("--car-labels", car_labels, "Vehicle labels that are cars too, besides car, taxi and van")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+}
+
+std::vector<traffic::Fix> OldProbeOptions::read(BadRows& bad_rows) const {
+  const probes::FieldMap field_map = value_or_fail(probes::parse_field_map(fields));
+  const ingest::CarLabels cars{car_labels};
+  std::vector<traffic::Fix> fixes;
+  for (const std::string& file : files) {
+    read_probes(LineReader::open(file), field_map, bad_rows, [&](const v1::Probe& probe, size_t line) {
+      // Each is judged as of its own time, however long ago that was.
+      const Result<traffic::Fix> fix = ingest::to_fix(probe, probe.unix_ms());
+      if (!fix) bad_rows.add(fmt::format("{} line {}: {}", file, line, fix.error().message));
+      if (fix && cars.has(probe.vehicle())) fixes.push_back(*fix);
+      return true;
+    });
+  }
+  const auto identity = [](const traffic::Fix& fix) { return std::pair{fix.unix_ms, fix.driver}; };
+  std::ranges::stable_sort(fixes, {}, identity);
+  fixes.erase(std::ranges::unique(fixes, {}, identity).begin(), fixes.end());
+  return fixes;
+}
+
+}  // namespace kestrel::cli

@@ -1,0 +1,38 @@
+// Files of probes, as the commands read them.
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "cli/command.h"
+#include "probes/probe_reader.h"
+#include "traffic/fix.h"
+
+namespace kestrel::cli {
+
+// Tells of the first bad rows, and then of ever fewer, so that a bad stream cannot fill a log. Safe from any thread.
+class BadRows {
+ public:
+  void add(std::string_view message);
+  uint64_t count() const { return count_; }
+
+ private:
+  std::atomic<uint64_t> count_ = 0;
+};
+
+// Gives each good row to `take`, with its line, until that returns false.
+void read_probes(LineReader lines, const probes::FieldMap& fields, BadRows& bad_rows,
+                 const std::function<bool(const v1::Probe&, size_t line)>& take);
+
+// Probes of any date, in any order.
+struct OldProbeOptions {
+  void add_to(CLI::App& app, const std::string& files_help);
+  // Those that would count towards a cluster's speeds, by time and without repeats.
+  std::vector<traffic::Fix> read(BadRows& bad_rows) const;
+
+  std::vector<std::string> files;
+  std::vector<std::string> fields;
+  std::vector<std::string> car_labels;
+};
+
+}  // namespace kestrel::cli

@@ -1,0 +1,116 @@
+#include "cli/week_importer.h"
+
+#include <thread>
+
+#include "cli/any_node.h"
+#include "ingest/history/history_desk.h"
+#include "snapshot/methods.h"
+
+namespace kestrel::cli {
+namespace {
+
+namespace pb = snapshot::pb;
+
+constexpr Duration kCallTimeout = 20s;
+constexpr Duration kOfferAgainAfter = 30s;
+constexpr Duration kServicePatience = 10s;
+constexpr Duration kPause = 250ms;
+
+}  // namespace
+
+auto WeekImporter::insist(const auto& attempt) const {
+  const Instant deadline = BootClock::now() + patience_;
+  for (size_t tries = 1;; ++tries) {
+    auto outcome = attempt(urls_[(tries - 1) % urls_.size()]);
+    const bool is_late = tries >= urls_.size() && BootClock::now() > deadline;
+    if (outcome || !is_transient(outcome.error().code) || is_late) return value_or_fail(std::move(outcome));
+    std::this_thread::sleep_for(kPause);
+  }
+}
+
+WeekImporter::WeekImporter(const ClusterOptions& cluster, const std::vector<std::filesystem::path>& map_files,
+                           Duration patience)
+    : urls_(cluster.urls), patience_(std::min<Duration>(patience, 3s)), caller_("history", cluster.credentials.read()) {
+  const pb::Manifest manifest = insist([this](const std::string& url) { return newest(url); });
+  patience_ = patience;
+  map_ = value_or_fail(ClusterMaps{map_files, cluster}.open(manifest.map()));
+}
+
+void WeekImporter::add(RegionId region, std::vector<history::Source> sources, const Learner& learn) const {
+  const history::Week known = insist([&](const std::string& url) { return index_of(url, region); });
+  std::erase_if(sources, [&](const history::Source& source) { return known.knows(source); });
+  if (sources.empty()) return;
+  const history::Week week = learn(sources);
+  if (week.roads.empty()) return;
+
+  pb::WeekOffer offered;
+  offered.set_map(map_.id());
+  offered.set_region(region.value);
+  snapshot::Blobs blobs;
+  snapshot::save_week(week, *offered.mutable_week(), blobs);
+  insist([&](const std::string& url) {
+    return offer(url, offered, blobs).and_then([&] { return await(url, region, week); });
+  });
+}
+
+void WeekImporter::await_service() const {
+  const SnapshotId id = insist([this](const std::string& url) { return newest(url); }).id();
+  v1::MatrixRequest request;
+  request.add_sources();
+  request.add_targets();
+  for (const Instant until = BootClock::now() + kServicePatience; BootClock::now() < until;) {
+    for (const std::string& url : urls_) {
+      const Result<v1::MatrixResponse> answer = call_any(caller_, url, client::kMatrix, request, kServicePatience);
+      if (answer && answer->snapshot().id() >= id) return;
+    }
+    std::this_thread::sleep_for(kPause);
+  }
+}
+
+Result<pb::Manifest> WeekImporter::newest(const std::string& url) const {
+  return call_any(caller_, url, snapshot::kGetSnapshot, {}, kCallTimeout).map([](pb::SnapshotReply reply) {
+    return std::move(*reply.mutable_manifest());
+  });
+}
+
+Result<history::Week> WeekImporter::index_of(const std::string& url, RegionId region) const {
+  const Result<pb::Manifest> manifest = newest(url);
+  if (!manifest) return error_of(manifest);
+  if (const Result<> takes = ingest::check_takes_history(*manifest, map_.id()); !takes) return error_of(takes);
+  const auto fetch = [&](store::BlobHash hash) -> Result<store::Bytes> {
+    pb::GetBlobRequest request;
+    request.set_hash(hash);
+    return call_any(caller_, url, snapshot::kGetBlob, request, kCallTimeout).map([](const pb::GetBlobReply& reply) {
+      return std::make_shared<const std::string>(reply.blob());
+    });
+  };
+  return snapshot::load_week_index(map_, manifest->seals(static_cast<int>(region.value)).week(), fetch);
+}
+
+Result<> WeekImporter::offer(const std::string& url, const pb::WeekOffer& offer, const snapshot::Blobs& blobs) const {
+  for (const auto& [hash, blob] : blobs) {
+    pb::PutWeekBlobRequest request;
+    request.set_blob(*blob);
+    const Result<pb::Empty> stored = call_any(caller_, url, snapshot::kPutWeekBlob, request, kCallTimeout);
+    if (!stored) return error_of(stored);
+  }
+  return call_any(caller_, url, snapshot::kOfferWeek, offer, kCallTimeout).map([](const pb::Empty&) {});
+}
+
+Result<> WeekImporter::await(const std::string& url, RegionId region, const history::Week& offered) const {
+  for (const Instant until = BootClock::now() + kOfferAgainAfter; BootClock::now() < until;) {
+    std::this_thread::sleep_for(kPause);
+    const Result<history::Week> known = index_of(url, region);
+    if (!known) return error_of(known);
+    if (std::ranges::all_of(offered.sources(), [&](const history::Source& one) { return known->has_learned(one); }))
+      return {};
+    if (known->knows_any_of(offered)) {
+      return error(Code::kFailedPrecondition, "region {} has meanwhile learned some of these half hours; import again",
+                   region);
+    }
+  }
+  return error(Code::kUnavailable, "no snapshot has region {}'s history yet; see `kestrel status`, and import again",
+               region);
+}
+
+}  // namespace kestrel::cli

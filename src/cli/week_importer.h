@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "cli/cluster_maps.h"
+#include "history/week.h"
+#include "net/loop_thread.h"
+#include "snapshot/week_format.h"
+
+namespace kestrel::cli {
+
+// Adds to the weeks of a cluster's regions. Its calls block, try each URL until they have failed for `patience`, and
+// then throw a Failure. What one has added by then stays, and is passed over the next time.
+class WeekImporter {
+ public:
+  // Learns from those sources.
+  using Learner = std::function<history::Week(std::span<const history::Source>)>;
+
+  WeekImporter(const ClusterOptions& cluster, const std::vector<std::filesystem::path>& map_files, Duration patience);
+
+  // The one that is served.
+  const map::Map& map() const { return map_; }
+  // Calls `learn` with the sources that the region does not know, if any. Returns once a snapshot has what that gave.
+  void add(RegionId region, std::vector<history::Source> sources, const Learner& learn) const;
+  // Returns once calls are answered with all that was added, or soon if no query node answers.
+  void await_service() const;
+
+ private:
+  auto insist(const auto& attempt) const;
+  Result<snapshot::pb::Manifest> newest(const std::string& url) const;
+  Result<history::Week> index_of(const std::string& url, RegionId region) const;
+  Result<> offer(const std::string& url, const snapshot::pb::WeekOffer& offer, const snapshot::Blobs& blobs) const;
+  Result<> await(const std::string& url, RegionId region, const history::Week& offered) const;
+
+  std::vector<std::string> urls_;
+  Duration patience_;
+  net::LoopThread caller_;
+  map::Map map_;
+};
+
+}  // namespace kestrel::cli

@@ -1,0 +1,162 @@
+#include "ingest/history/week_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "history/carry_week.h"
+#include "history/usual.h"
+#include "snapshot/format.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using history::Week;
+using Request = snapshot::pb::SealRequest;
+using Stored = snapshot::pb::Week;
+
+// A week that is learned live comes into use once its first half hour is about to come round again.
+constexpr int64_t kUnusedForMs = int64_t{23} * 3'600'000;
+constexpr size_t kMostLessons = 4;
+
+void append(const Stored& week, std::vector<store::BlobHash>& hashes) {
+  std::ranges::copy(snapshot::blobs_of(week), std::back_inserter(hashes));
+}
+
+bool inherits(const Request& request) { return !request.previous().has_week() && request.has_inheritance(); }
+
+}  // namespace
+
+std::vector<store::BlobHash> WeekKeeper::named_by(const Request& request) const {
+  std::vector<store::BlobHash> hashes = snapshot::blobs_of(request.previous().week());
+  for (const Stored& offered : request.offered_weeks()) append(offered, hashes);
+  if (!inherits(request)) return hashes;
+  append(inherited_, hashes);
+  for (const auto& source : request.inheritance().sources()) append(source.week(), hashes);
+  return hashes;
+}
+
+std::vector<store::BlobHash> WeekKeeper::wanted(const Request& request) const {
+  std::vector<store::BlobHash> hashes = named_by(request);
+  std::erase_if(hashes, [this](store::BlobHash hash) { return blobs_.contains(hash); });
+  return hashes;
+}
+
+void WeekKeeper::supply(store::BlobHash hash, std::string blob) {
+  blobs_[hash] = std::make_shared<const std::string>(std::move(blob));
+}
+
+WeekKeeper::Update WeekKeeper::update(const Request& request, std::vector<history::Lesson> lessons, int64_t unix_ms) {
+  std::ranges::move(lessons, std::back_inserter(lessons_));
+  while (lessons_.size() > kMostLessons) lessons_.pop_front();
+  Update update{base_for(request)};
+  if (request.level() >= 1) {
+    if (const Result<> learned = learn(update.week); !learned)
+      spdlog::warn("region {} cannot add to its week yet: {}", region_, learned.error().message);
+    for (const Stored& offered : request.offered_weeks()) {
+      if (const Result<> added = add_offered(offered, update.week); !added)
+        spdlog::warn("region {} passes over an imported week: {}", region_, added.error().message);
+    }
+  }
+  update.expected = expect(update.week, unix_ms);
+
+  const std::vector<store::BlobHash> stored = snapshot::blobs_of(request.previous().week());
+  std::vector<store::BlobHash> kept = named_by(request);
+  for (const store::BlobHash hash : snapshot::blobs_of(update.week)) {
+    kept.push_back(hash);
+    if (blobs_.contains(hash) && (request.rewrite() || std::ranges::count(stored, hash) == 0))
+      update.new_blobs.push_back(*blobs_[hash]);
+  }
+  std::erase_if(blobs_, [&](const auto& blob) { return std::ranges::count(kept, blob.first) == 0; });
+  return update;
+}
+
+Stored WeekKeeper::base_for(const Request& request) {
+  const std::vector<store::BlobHash> lost = std::exchange(lost_, {});
+  if (inherits(request)) {
+    inherit(request.inheritance());
+    return inherited_;
+  }
+  const Stored& previous = request.previous().week();
+  if (std::ranges::find_first_of(lost, snapshot::blobs_of(previous)) == lost.end()) return previous;
+  spdlog::error("region {}'s week is lost from every ingest node; import its history again", region_);
+  Stored empty;
+  empty.set_generation(previous.generation() + 1);
+  return empty;
+}
+
+void WeekKeeper::inherit(const snapshot::pb::Inheritance& inheritance) {
+  std::vector<store::BlobHash> sources;
+  for (const auto& source : inheritance.sources()) append(source.week(), sources);
+  std::erase_if(sources, [this](store::BlobHash hash) { return !blobs_.contains(hash); });
+  if (!from_ || std::exchange(inherited_from_, sources) == sources) return;
+  Week week;
+  int64_t used_from_unix_ms = INT64_MAX;
+  for (const auto& source : inheritance.sources()) {
+    const RegionId region{source.region()};
+    const Result<Week> known = snapshot::load_week(*from_, region, source.week(), snapshot::source_of(blobs_));
+    if (!known) spdlog::warn("region {} inherits no week from region {}: {}", region_, region, known.error().message);
+    if (!known || known->roads.empty()) continue;
+    history::carry_week(*from_, region, *known, map_, region_, week);
+    used_from_unix_ms = std::min(used_from_unix_ms, source.week().used_from_unix_ms());
+  }
+  inherited_.Clear();
+  if (week.roads.empty()) return;
+  save(week, inherited_, ~history::DayParts{});
+  inherited_.set_used_from_unix_ms(used_from_unix_ms);
+}
+
+Result<> WeekKeeper::learn(Stored& stored) {
+  if (lessons_.empty()) return {};
+  const Result<Week> index = snapshot::load_week_index(map_, stored, snapshot::source_of(blobs_));
+  if (!index) return error_of(index);
+  std::erase_if(lessons_, [&](const history::Lesson& lesson) { return index->knows(lesson.source); });
+  if (lessons_.empty()) return {};
+
+  history::DayParts parts;
+  for (const history::Lesson& lesson : lessons_) parts |= Week::parts_for(map_, lesson.source.slot);
+  return snapshot::load_week(map_, region_, stored, snapshot::source_of(blobs_), parts).map([&](Week week) {
+    // The calendar may have been set back since the first lesson.
+    const int64_t used_from_unix_ms = lessons_.front().source.slot * history::kSlotMs + kUnusedForMs;
+    if (week.roads.empty() || used_from_unix_ms < stored.used_from_unix_ms())
+      stored.set_used_from_unix_ms(used_from_unix_ms);
+    for (const history::Lesson& lesson : lessons_) week.learn(map_, region_, lesson);
+    save(week, stored, parts);
+  });
+}
+
+Result<> WeekKeeper::add_offered(const Stored& offered, Stored& stored) {
+  const snapshot::BlobSource blobs = snapshot::source_of(blobs_);
+  Result<Week> own = snapshot::load_week_index(map_, stored, blobs);
+  Result<Week> more = snapshot::load_week_index(map_, offered, blobs);
+  if (own && more && own->knows_any_of(*more)) return {};
+  own = snapshot::load_week(map_, region_, stored, blobs);
+  more = snapshot::load_week(map_, region_, offered, blobs);
+  if (!own || !more) return error_of(own ? more : own);
+  if (more->sources().empty()) return error(Code::kInvalidArgument, "it does not say what it was learned from");
+  own->add(*more);
+  save(*own, stored, ~history::DayParts{});
+  stored.clear_used_from_unix_ms();
+  return {};
+}
+
+void WeekKeeper::save(const Week& week, Stored& stored, history::DayParts parts) {
+  snapshot::save_week(week, stored, blobs_, parts);
+  stored.set_generation(stored.generation() + 1);
+}
+
+std::optional<traffic::Expected> WeekKeeper::expect(const Stored& stored, int64_t unix_ms) {
+  const history::Slot slot = history::slot_at(unix_ms);
+  traffic::Expected expected{.is_learned = snapshot::is_in_use(stored, unix_ms)};
+  std::vector<uint64_t> from;
+  if (expected.is_learned) append(stored, from = {static_cast<uint64_t>(slot)});
+  if (from == expected_from_) return std::nullopt;
+  if (expected.is_learned) {
+    const Result<Week> week =
+        snapshot::load_week(map_, region_, stored, snapshot::source_of(blobs_), Week::parts_for(map_, slot));
+    if (!week) return std::nullopt;
+    expected.roads = history::UsualTraffic{map_, region_, *week}.at(slot);
+  }
+  expected_from_ = std::move(from);
+  return expected;
+}
+
+}  // namespace kestrel::ingest

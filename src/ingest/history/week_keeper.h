@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "snapshot/week_format.h"
+#include "traffic/expected.h"
+
+namespace kestrel::ingest {
+
+// Keeps one region's week from seal to seal. It always builds on the week of the seal before, whoever made that, and a
+// week knows what it was learned from. So a takeover, a second owner, a replay or a seal that is not committed can
+// neither lose what was sealed nor count anything twice. It does no I/O. Use it from one thread at a time.
+class WeekKeeper {
+ public:
+  struct Update {
+    snapshot::pb::Week week;
+    // Those of its blobs that the store may lack.
+    std::vector<std::string> new_blobs;
+    // Only if it has changed.
+    std::optional<traffic::Expected> expected;
+  };
+
+  WeekKeeper(map::Map map, RegionId region) : map_(std::move(map)), region_(region) {}
+
+  // The blobs that the update for this request needs, and it lacks. Without some, that does what it can.
+  std::vector<store::BlobHash> wanted(const snapshot::pb::SealRequest& request) const;
+  void supply(store::BlobHash hash, std::string blob);
+  // No node has it. A week that names it is given up.
+  void note_lost(store::BlobHash hash) { lost_.push_back(hash); }
+  // The map that a request's inheritance is of.
+  void inherit_from(map::Map map) { from_ = std::move(map); }
+
+  Update update(const snapshot::pb::SealRequest& request, std::vector<history::Lesson> lessons, int64_t unix_ms);
+  // They include those of the last update's week.
+  const snapshot::Blobs& blobs() const { return blobs_; }
+
+ private:
+  snapshot::pb::Week base_for(const snapshot::pb::SealRequest& request);
+  void inherit(const snapshot::pb::Inheritance& inheritance);
+  Result<> learn(snapshot::pb::Week& stored);
+  Result<> add_offered(const snapshot::pb::Week& offered, snapshot::pb::Week& stored);
+  void save(const history::Week& week, snapshot::pb::Week& stored, history::DayParts parts);
+  std::optional<traffic::Expected> expect(const snapshot::pb::Week& stored, int64_t unix_ms);
+  std::vector<store::BlobHash> named_by(const snapshot::pb::SealRequest& request) const;
+
+  map::Map map_;
+  RegionId region_;
+  std::optional<map::Map> from_;
+  snapshot::Blobs blobs_;
+  std::vector<store::BlobHash> lost_;
+  // Until a request's week knows them.
+  std::deque<history::Lesson> lessons_;
+  snapshot::pb::Week inherited_;
+  // What that, and the last expectation, were made from.
+  std::vector<uint64_t> inherited_from_;
+  std::vector<uint64_t> expected_from_;
+};
+
+}  // namespace kestrel::ingest

@@ -1,0 +1,97 @@
+#include "tools/evaluate/past_cluster.h"
+
+#include <tbb/parallel_for.h>
+
+#include "base/features.h"
+
+namespace kestrel::evaluate {
+namespace {
+
+constexpr int64_t kStepMs = 5'000;
+constexpr int64_t kSnapshotLastsMs = 30'000;
+// Evidence fades and spreads with each seal. So they come often just before a question, and else only keep the week.
+constexpr int64_t kRunUpMs = 600'000;
+constexpr int64_t kSealsApartInRunUpMs = 60'000;
+constexpr int64_t kSealsApartMs = 240'000;
+// After so long without a fix, no evidence is left to fade.
+constexpr int64_t kLongestIdleMs = int64_t{6} * 3'600'000;
+
+void enter(const snapshot::RegionSpeeds& own, RegionId region, snapshot::Conditions& all) {
+  const uint32_t first = all.map.region(region).segments.first.value;
+  std::ranges::copy(own.speeds, all.speeds.begin() + first);
+  std::ranges::copy(own.waits, all.waits.begin() + first);
+}
+
+}  // namespace
+
+PastCluster::PastCluster(const map::Map& map, std::span<const traffic::Fix> fixes)
+    : map_(map), unsent_(fixes), traffic_(map, nullptr), today_(map.regions().size()), live_{map} {
+  for (const RegionId region : map.regions()) {
+    keepers_.emplace_back(map, region);
+    manifest_.add_seals();
+  }
+  live_.speeds.resize(map.segments().size());
+  live_.waits.resize(map.segments().size());
+}
+
+void PastCluster::go_to(int64_t unix_ms) {
+  if (now_unix_ms_ && unix_ms - *now_unix_ms_ <= kSnapshotLastsMs) return;
+  const auto next_event = [&] { return unsent_.empty() ? unix_ms : std::min(unsent_.front().unix_ms, unix_ms); };
+  if (!now_unix_ms_) now_unix_ms_ = next_event() - 1;
+  for (int64_t idle_since = *now_unix_ms_; *now_unix_ms_ < unix_ms;) {
+    if (*now_unix_ms_ - idle_since > kLongestIdleMs) now_unix_ms_ = std::max(*now_unix_ms_, next_event() - kRunUpMs);
+    const int64_t apart_ms = unix_ms - *now_unix_ms_ <= kRunUpMs ? kSealsApartInRunUpMs : kSealsApartMs;
+    const size_t unsent = unsent_.size();
+    step_towards(std::min(std::clamp(next_event(), *now_unix_ms_ + kStepMs, *now_unix_ms_ + apart_ms), unix_ms));
+    if (unsent_.size() != unsent) idle_since = *now_unix_ms_;
+    if (*now_unix_ms_ - sealed_unix_ms_ >= apart_ms || *now_unix_ms_ == unix_ms) seal();
+  }
+}
+
+void PastCluster::step_towards(int64_t unix_ms) {
+  const size_t count = std::ranges::lower_bound(unsent_, unix_ms, {}, &traffic::Fix::unix_ms) - unsent_.begin();
+  traffic_.advance(unsent_.first(count), unix_ms);
+  unsent_ = unsent_.subspan(count);
+  now_unix_ms_ = unix_ms;
+}
+
+void PastCluster::seal() {
+  sealed_unix_ms_ = now_unix_ms_.value_or(0);
+  tbb::parallel_for(size_t{0}, keepers_.size(), [this](size_t region) { seal(RegionId{region}); });
+  traffic_.share_news();
+}
+
+void PastCluster::seal(RegionId region) {
+  snapshot::pb::Seal& seal = *manifest_.mutable_seals(static_cast<int>(region.value));
+  snapshot::pb::SealRequest request;
+  request.set_level(kOwnFeatureLevel);
+  *request.mutable_previous() = seal;
+  traffic::RegionTraffic& traffic = traffic_.of(region);
+  ingest::WeekKeeper::Update update = keepers_[region].update(request, traffic.take_lessons(), sealed_unix_ms_);
+  if (update.expected) traffic.expect(std::move(*update.expected));
+  *seal.mutable_week() = std::move(update.week);
+  seal.set_made_unix_ms(sealed_unix_ms_);
+  // In place of their hash.
+  seal.set_speeds(sealed_unix_ms_);
+  traffic::Estimate estimate = traffic_.speeds(region);
+  today_[region] = {std::move(estimate.speeds), std::move(estimate.waits)};
+  enter(today_[region], region, live_);
+}
+
+const snapshot::Conditions& PastCluster::in_slot(history::Slot slot) {
+  constexpr size_t kMostBytes = size_t{1} << 30;
+  if (2 * live_.speeds.size() * forecasts_.size() > kMostBytes && !forecasts_.contains(slot)) forecasts_.clear();
+  const auto [at, is_new] = forecasts_.try_emplace(slot);
+  Forecast& forecast = at->second;
+  if (is_new) forecast = {live_, IdVector<RegionId, uint64_t>(keepers_.size())};
+  for (const RegionId region : map_.regions()) {
+    const uint64_t key = snapshot::forecast_basis(manifest_, region, slot * history::kSlotMs).key;
+    if (std::exchange(forecast.keys[region], key) == key) continue;
+    const snapshot::BlobSource blobs = snapshot::source_of(keepers_[region].blobs());
+    enter(value_or_fail(snapshot::forecast(map_, manifest_, region, slot * history::kSlotMs, today_[region], blobs)),
+          region, forecast.conditions);
+  }
+  return forecast.conditions;
+}
+
+}  // namespace kestrel::evaluate

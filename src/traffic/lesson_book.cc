@@ -1,0 +1,63 @@
+#include "traffic/lesson_book.h"
+
+#include "base/hot_path.h"
+#include "history/week.h"
+
+namespace kestrel::traffic {
+namespace {
+
+// An older passage may be of another half hour.
+constexpr float kOldestS = 600;
+// Unless the driver was in a jam, a longer stop is its own business.
+constexpr float kLongestRedS = 100;
+constexpr float kLongestGiveWayS = 15;
+constexpr float kLongestQueueS = 120;
+constexpr float kFastestPace = 0.4F;
+constexpr float kSlowestPace = 10;
+constexpr float kLeastPassages = 0.02F;
+
+}  // namespace
+
+float LessonBook::counted_stop_s(const Passage& passage) const {
+  if (passage.stood_s <= kLongestGiveWayS) return passage.stood_s;
+  if (passage.was_held_up) return std::min(passage.stood_s, kLongestQueueS);
+  const bool is_red = passage.stood_s <= kLongestRedS && map_.segment(passage.segment).has(map::Segment::kSignal);
+  return is_red ? passage.stood_s : 0;
+}
+
+KESTREL_HOT_PATH void LessonBook::add(const std::vector<Passage>& passages) {
+  sums_.for_each_on(segments_, passages, [this](const Passage& passage, uint32_t index) {
+    if (passage.age_s > kOldestS) return;
+    Sums& sums = sums_.edit(index);
+    sums.driven_m += passage.trust * passage.driven_m;
+    sums.moving_s += passage.trust * passage.moving_s;
+    sums.waiting_s += passage.trust * (counted_stop_s(passage) - passage.turn_s);
+  });
+}
+
+std::vector<history::Lesson::Road> LessonBook::take() {
+  std::vector<history::Lesson::Road> roads;
+  for (uint32_t index = 0; index < segments_.size(); ++index) {
+    if (!sums_.has_block_of(index)) index |= kBlockItems - 1;
+    if (sums_[index].driven_m == 0) continue;
+    const Sums sums = std::exchange(sums_.edit(index), {});
+    const map::Segment& segment = map_.segment(segments_[index]);
+    const float passages = 100 * sums.driven_m / static_cast<float>(std::max(segment.length_cm, 10U));
+    if (passages < kLeastPassages) continue;
+    const float pace = sums.moving_s / (passages * history::free_flow_s(segment));
+    roads.push_back({index, {std::clamp(pace, kFastestPace, kSlowestPace), sums.waiting_s / passages}, passages});
+  }
+  return roads;
+}
+
+void LessonBook::pass_time(int64_t now_unix_ms) {
+  constexpr size_t kMostEnded = 4;
+  // Regions take turns, over five minutes, since each then stores its week.
+  const int64_t lead_ms = 5000 * ((int64_t{region_.value} + 30) % 60 - 30);
+  const history::Slot last = std::exchange(slot_, history::slot_at(now_unix_ms + lead_ms));
+  if (last == slot_) return;
+  if (history::Lesson lesson{{last}, take()}; !lesson.roads.empty()) ended_.push_back(std::move(lesson));
+  if (ended_.size() > kMostEnded) ended_.erase(ended_.begin());
+}
+
+}  // namespace kestrel::traffic

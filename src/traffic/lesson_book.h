@@ -1,0 +1,44 @@
+#pragma once
+
+#include <utility>
+
+#include "history/lesson.h"
+#include "traffic/estimate/observations.h"
+#include "traffic/sparse_array.h"
+
+namespace kestrel::traffic {
+
+// Sums the passages on each of a region's segments, for its week. Unlike Flow it counts queues too, since those that
+// come every day are usual. It is in no checkpoint, so a new owner's first lesson is of the rest of its half hour.
+class LessonBook {
+ public:
+  LessonBook(const map::Map& map, RegionId region)
+      : map_(map), region_(region), segments_(map.region(region).segments), sums_(segments_.size()) {}
+
+  // Takes passages on any segments, and keeps the region's.
+  void add(const std::vector<Passage>& passages);
+  // All since the last call.
+  std::vector<history::Lesson::Road> take();
+
+  // For the live feed, in place of that. A lesson ends with its half hour, and only the last few wait to be taken.
+  void pass_time(int64_t now_unix_ms);
+  std::vector<history::Lesson> take_ended() { return std::exchange(ended_, {}); }
+
+ private:
+  struct alignas(16) Sums {
+    float driven_m = 0;
+    float moving_s = 0;
+    float waiting_s = 0;
+  };
+
+  float counted_stop_s(const Passage& passage) const;
+
+  map::Map map_;
+  RegionId region_;
+  IdRange<SegmentId> segments_;
+  SparseArray<Sums> sums_;
+  history::Slot slot_ = 0;
+  std::vector<history::Lesson> ended_;
+};
+
+}  // namespace kestrel::traffic
