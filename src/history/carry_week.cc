@@ -10,13 +10,14 @@ void carry_week(const map::Map& from, RegionId source, const Week& known, const 
                 Week& week) {
   constexpr double kSameJunctionM = 15;
   const IdRange<SegmentId> segments = to.region(region).segments;
-  const auto is_near = [&](Coordinate point) { return std::ranges::count(to.region_grid().near(point), region) != 0; };
+  const map::Map& own = to.of(region);
+  const auto is_near = [&](Coordinate point) { return std::ranges::count(own.region_grid().near(point), region) != 0; };
   std::map<uint32_t, map::LocaleId> patches;
   for (size_t index = 0; index < known.roads.size(); ++index) {
     const RoadMean road = known.roads[index];
     const map::Segment& old = from.segment(from.region(source).segments[index]);
     if (road.passages_64ths == 0 || std::ranges::none_of(from.points(old.road), is_near)) continue;
-    for (const map::Overlap& overlap : map::find_road(to, map::OsmRoad::of(from, old.road))) {
+    for (const map::Overlap& overlap : map::find_road(own, map::OsmRoad::of(from, old.road))) {
       const SegmentId id = old.has(map::Segment::kReversed) ? overlap.backward : overlap.forward;
       if (!id.valid() || !segments.contains(id)) continue;
       const map::Segment& found = to.segment(id);

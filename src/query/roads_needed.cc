@@ -22,8 +22,18 @@ net::Task<Result<>> RoadsNeeded::wait(const net::Scope& scope, Instant deadline,
 void RoadsNeeded::add(double lon, double lat) {
   constexpr double kUnitsInDegree = 1e7;
   if (!Coordinate::in_range(lon, lat)) return;
-  are_there_ &=
-      map_.pager()->ask(map_, {static_cast<int32_t>(lon * kUnitsInDegree), static_cast<int32_t>(lat * kUnitsInDegree)});
+  are_there_ &= map_.pager()->ask(
+      map_.of(profile_), {static_cast<int32_t>(lon * kUnitsInDegree), static_cast<int32_t>(lat * kUnitsInDegree)});
+}
+
+void RoadsNeeded::add_matrix(const List<v1::Point>& sources, const List<v1::Point>& targets) {
+  const Profile of_call = profile_;
+  ByProfile<bool> has_targets{};
+  for (const v1::Point& source : sources) {
+    profile_ = profile_in(source, of_call);
+    add(source);
+    if (!std::exchange(has_targets[profile_], true)) add(targets);
+  }
 }
 
 void RoadsNeeded::add(const v1::Point& point) {

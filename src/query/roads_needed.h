@@ -13,13 +13,9 @@ class RoadsNeeded {
   // Whether the roads at the points and segments of a request or reply are there. If not, they have been asked for.
   static bool ask(const map::Map& map, const auto& message) {
     if (map.pager() == nullptr) return true;
-    const map::Map* of_profile = &map;
-    if constexpr (requires { message.profile(); }) {
-      if (!message.profile().empty()) of_profile = &map.of(parse_profile(message.profile()).value_or(Profile::kCar));
-    }
-    RoadsNeeded roads{*of_profile};
-    if constexpr (requires { message.sources(); }) roads.add(message.sources());
-    if constexpr (requires { message.targets(); }) roads.add(message.targets());
+    RoadsNeeded roads{map};
+    if constexpr (requires { message.profile(); }) roads.profile_ = profile_in(message);
+    if constexpr (requires { message.sources(); }) roads.add_matrix(message.sources(), message.targets());
     if constexpr (requires { message.points(); }) roads.add(message.points());
     if constexpr (requires { message.stops(); }) roads.add(message.stops());
     if constexpr (requires { message.point(); }) roads.add(message.point());
@@ -51,6 +47,7 @@ class RoadsNeeded {
 
   explicit RoadsNeeded(const map::Map& map) : map_(map) {}
 
+  void add_matrix(const List<v1::Point>& sources, const List<v1::Point>& targets);
   void add(const v1::Point& point);
   void add(const List<v1::Point>& points);
   void add(const List<v1::Fix>& fixes);
@@ -59,6 +56,7 @@ class RoadsNeeded {
   void add(double lon, double lat);
 
   const map::Map& map_;
+  Profile profile_ = Profile::kCar;
   bool are_there_ = true;
 };
 

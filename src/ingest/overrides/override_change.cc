@@ -48,7 +48,6 @@ Result<> check_request(const Request& request) {
   if (action == snapshot::kSpeedFileAction && request.roads().ByteSizeLong() != 0) {
     return error(Code::kInvalidArgument, "a speed file names its own roads; leave out roads");
   }
-  if (!request.profiles().empty()) return error(Code::kUnimplemented, "profiles: is not supported");
   if (request.note().size() > kMaxOverrideNoteBytes) {
     return error(Code::kInvalidArgument, "note is longer than {} bytes", kMaxOverrideNoteBytes);
   }
@@ -78,11 +77,23 @@ v1::Override describe(const Request& request, int64_t unix_ms) {
   about.set_start_unix_ms(request.start_unix_ms());
   about.set_expires_unix_ms(end_of(request, unix_ms));
   about.set_note(request.note());
+  *about.mutable_profiles() = request.profiles();
   return about;
 }
 
-Result<Speeds> speeds_of_roads(const map::Map& map, const v1::Roads& roads, map::Speed speed) {
-  return choose_roads(map, roads).map([&](const std::vector<DirectedRoad>& chosen) {
+Result<> check_profiles(const map::Map& map, const v1::Override& about) {
+  for (const std::string& name : about.profiles()) {
+    if (const Result<Profile> known = map.profile_named(name); !known) return error_of(known);
+    if (name.empty() || std::ranges::count(about.profiles(), name) > 1)
+      return error(Code::kInvalidArgument, "profiles: has a name that is empty or repeated");
+  }
+  if (!profiles_under(map, about).empty()) return {};
+  return error(Code::kInvalidArgument, "profiles: must name bicycle, as only a closure applies to it by default");
+}
+
+Result<Speeds> speeds_of_roads(const map::Map& map, const v1::Roads& roads, const v1::Override& about) {
+  const map::Speed speed = speed_set_by(about);
+  return choose_roads(map, roads, profiles_under(map, about)).map([&](const std::vector<DirectedRoad>& chosen) {
     Speeds speeds;
     speeds.reserve(chosen.size());
     for (const DirectedRoad along : chosen) speeds.push_back({along, speed});
@@ -90,8 +101,9 @@ Result<Speeds> speeds_of_roads(const map::Map& map, const v1::Roads& roads, map:
   });
 }
 
-Result<Speeds> speeds_of_file(const map::Map& map, const Request& request, v1::SetOverrideResponse& reply) {
-  Result<SpeedFile> file = read_speed_file(map, request.speed_file());
+Result<Speeds> speeds_of_file(const map::Map& map, const Request& request, const v1::Override& about,
+                              v1::SetOverrideResponse& reply) {
+  Result<SpeedFile> file = read_speed_file(map, request.speed_file(), profiles_under(map, about));
   if (!file) return error_of(file);
   reply.set_rows_used(file->rows_used);
   std::string reasons;
@@ -115,9 +127,10 @@ Result<PlannedOverride> plan_override(const map::Map& map, const Request& reques
   snapshot::pb::Order& change = planned.change;
   snapshot::pb::Override& entry = *change.mutable_override();
   *entry.mutable_about() = describe(request, unix_ms);
+  if (const Result<> known = check_profiles(map, entry.about()); !known) return error_of(known);
   Result<Speeds> speeds = request.action_case() == Request::kSpeedFile
-                              ? speeds_of_file(map, request, planned.reply)
-                              : speeds_of_roads(map, request.roads(), speed_set_by(entry.about()));
+                              ? speeds_of_file(map, request, entry.about(), planned.reply)
+                              : speeds_of_roads(map, request.roads(), entry.about());
   if (!speeds) return error_of(speeds);
 
   const std::vector<v1::Box> boxes{request.roads().boxes().begin(), request.roads().boxes().end()};

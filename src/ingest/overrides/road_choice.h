@@ -40,7 +40,7 @@ std::vector<Profile> profiles_under(const map::Map& map, const v1::Override& abo
 // Finds the stretches between OSM nodes, for the first of some profiles that has any. Borrows the map.
 class NodeFinder {
  public:
-  NodeFinder(const map::Map& map, std::span<const int64_t> nodes, std::vector<Profile> profiles);
+  NodeFinder(const map::Map& map, std::span<const int64_t> nodes, std::vector<Profile> profiles = {Profile::kCar});
 
   // Both nodes must have been given to the constructor. Where one road leads straight from the one to the other, those
   // that pass further nodes do not count. An error's message is the bare reason, the same for any nodes.

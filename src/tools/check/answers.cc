@@ -28,6 +28,10 @@ bool is_among(const v1::Position& stated, const Positions& positions) {
   });
 }
 
+Profile profile_of(const sim::pb::RecordLine& call) {
+  return call.has_matrix() ? profile_in(call.matrix().request()) : profile_in(call.route().request());
+}
+
 struct Drive {
   int64_t time_ms = 0;
   int64_t length_cm = 0;
@@ -44,14 +48,13 @@ class Checker {
   std::vector<int64_t> least_times(const sim::pb::RecordLine& call) {
     if (call.has_route()) return {least_ms(call.route().request())};
     const v1::MatrixRequest& request = call.matrix().request();
-    return dijkstra_.matrix(weights_, place_side(request.sources(), departures_at),
-                            place_side(request.targets(), arrivals_at));
+    return dijkstra_.matrix(weights_, place_sources(request), place_targets(request));
   }
 
   Result<> matrix(const v1::MatrixRequest& request, const v1::MatrixResponse& answer, std::span<const int64_t> times) {
-    const std::vector<Positions> sources = place_side(request.sources(), departures_at);
+    const std::vector<Positions> sources = place_sources(request);
     if (Result<> right = is_placed_so("source", sources, answer.source_positions()); !right) return right;
-    const std::vector<Positions> targets = place_side(request.targets(), arrivals_at);
+    const std::vector<Positions> targets = place_targets(request);
     if (Result<> right = is_placed_so("target", targets, answer.target_positions()); !right) return right;
     const auto is_unplaced = [](const Positions& positions) { return positions.empty(); };
     const auto unplaced = std::ranges::count_if(sources, is_unplaced) + std::ranges::count_if(targets, is_unplaced);
@@ -124,11 +127,23 @@ class Checker {
  private:
   SegmentId on_map(SegmentId id) const { return closures::on_map(map_, id); }
 
-  std::vector<Positions> place_side(const Repeated<v1::Point>& points,
-                                    Positions (*place)(const map::Map&, const v1::Point&, const map::SnapRule&,
-                                                       const map::MapBarriers&)) const {
+  std::vector<Positions> place_sources(const v1::MatrixRequest& request) const {
     std::vector<Positions> placed;
-    for (const v1::Point& point : points) placed.push_back(place(map_, point, rule_, weights_.barriers()));
+    for (const v1::Point& point : request.sources())
+      placed.push_back(departures_at(map_.of(profile_in(point, map_.profile())), point, rule_, weights_.barriers()));
+    return placed;
+  }
+
+  // Each on the roads of every source's profile.
+  std::vector<Positions> place_targets(const v1::MatrixRequest& request) const {
+    std::set<Profile> fleet;
+    for (const v1::Point& source : request.sources()) fleet.insert(profile_in(source, map_.profile()));
+    std::vector<Positions> placed;
+    for (const v1::Point& point : request.targets()) {
+      Positions& all = placed.emplace_back();
+      for (const Profile profile : fleet)
+        std::ranges::copy(arrivals_at(map_.of(profile), point, rule_, weights_.barriers()), std::back_inserter(all));
+    }
     return placed;
   }
 
@@ -250,7 +265,8 @@ Result<Coverage> check_answer(const map::Map& map, const Weights& weights, Dijks
                               std::span<const int64_t> times) {
   // The releases that wrote the first two versions followed their own rules, under any snapshot of theirs.
   const bool is_old = rule.version < 3 && (call.record_version() == 1 || call.record_version() == 2);
-  Checker checker{map, weights, dijkstra, is_old ? map::snap_rule_of(call.record_version()) : rule, is_old};
+  Checker checker{map.of(profile_of(call)), weights, dijkstra, is_old ? map::snap_rule_of(call.record_version()) : rule,
+                  is_old};
   const std::vector<int64_t> least =
       call.has_matrix() && times.empty() ? checker.least_times(call) : std::vector<int64_t>{};
   const Result<> checked =
@@ -262,7 +278,7 @@ Result<Coverage> check_answer(const map::Map& map, const Weights& weights, Dijks
 
 std::vector<int64_t> least_times(const map::Map& map, const Weights& weights, Dijkstra& dijkstra,
                                  const sim::pb::RecordLine& call, const map::SnapRule& rule) {
-  return Checker{map, weights, dijkstra, rule, false}.least_times(call);
+  return Checker{map.of(profile_of(call)), weights, dijkstra, rule, false}.least_times(call);
 }
 
 SnapshotId snapshot_of(const sim::pb::RecordLine& call) {
