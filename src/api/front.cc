@@ -94,6 +94,15 @@ query::BatchTerms for_engine(const query::Terms& terms, const v1::BatchRequest& 
   return {terms, exchange.request().headers.find(client::kGatheredHeader).has_value()};
 }
 
+bool asks_about_metrics(const auto& request) {
+  if constexpr (requires { request.with_range(); }) {
+    if (request.with_range()) return true;
+  }
+  return !asks_for_live_costs(request);
+}
+// A node of 0.8.0 takes none.
+bool asks_about_metrics(const v1::BatchRequest& /*request*/) { return false; }
+
 int status_of(Code code) { return net::error_response({code}).status; }
 
 Instant ingest_deadline(const net::Exchange& exchange) {
@@ -160,7 +169,8 @@ const Front::Served& Front::served_now(PerLoop& own) const {
   if (own.served && own.served->generation == generation) return *own.served;
   const cluster::ViewPtr view = directory_.view();
   const std::string id = served_id(*view);
-  return own.served.emplace(Served{generation, key_of_map(id), maps_.find(id), view->servable_snapshot()});
+  return own.served.emplace(Served{generation, key_of_map(id), maps_.find(id), view->servable_snapshot(),
+                                   view->servable_snapshot() != 0 && view->level() < 1});
 }
 
 template <typename In, typename Out>
@@ -170,6 +180,9 @@ void Front::answer(const net::Method<In, Out>& method, net::Exchange& exchange, 
   const bool bulk = client::is_bulk(request);
   PerLoop& own = per_loop_.at(&exchange.loop());
   const Served& served = served_now(own);
+  if (served.is_upgrading && asks_about_metrics(request))
+    return done(error(Code::kFailedPrecondition,
+                      "avoid, withRange and a trip's time need 0.9.0 on every node; finish the upgrade"));
   request.set_min_snapshot(std::max(request.min_snapshot(), floor_of(exchange)));
   const SnapshotId floor = awaited_floor(request, served.snapshot);
   const Duration patience = bulk ? kBulkPatience : floor > served.snapshot ? kStagingPatience : kQuickPatience;

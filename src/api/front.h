@@ -73,6 +73,8 @@ class Front {
     // Its file may be missing.
     Result<map::Map> map;
     SnapshotId snapshot = 0;
+    // A node that a call is passed on to may be of 0.8.0, and would ignore its new fields.
+    bool is_upgrading = false;
   };
 
   // What one loop's calls share.

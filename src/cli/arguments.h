@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/text.h"
 #include "kestrel/v1/kestrel.pb.h"
+#include "probes/timestamp.h"
 
 namespace kestrel::cli {
 
@@ -31,6 +32,13 @@ inline v1::Point parse_point(std::string_view text) {
   point.set_lat(numbers[1]);
   if (numbers.size() == 3) point.set_heading(numbers[2]);
   return point;
+}
+
+// As Unix milliseconds. No text gives 0, which stands for now.
+inline int64_t parse_time(std::string_view text) {
+  const std::optional<int64_t> unix_ms = text.empty() ? 0 : probes::parse_unix_ms(text);
+  if (!unix_ms) fail(Code::kInvalidArgument, "'{}' {}", text, probes::kNotATime);
+  return *unix_ms;
 }
 
 inline SnapshotId parse_snapshot_id(std::string_view text) {

@@ -110,15 +110,17 @@ void add_usual_drivers(CLI::App& app, traffic::UsualSettings& settings) {
       ->type_name("N[@LON,LAT,KM]");
 }
 
-void add_budgets(CLI::App& app, store::Budgets& budgets) {
+void add_budgets(CLI::App& app, store::Budgets& budgets, uint64_t& metric_bytes) {
   // Each region that replays walks all the batches, and from the disk a few dozen of those overload the node.
   budgets.cache_bytes = std::max(budgets.cache_bytes, usable_memory_bytes() / 8);
   const auto add_size = [&app](const std::string& name, uint64_t& bytes, const std::string& help) {
-    app.add_option(name, bytes, help)
+    return app.add_option(name, bytes, help)
         ->transform(CLI::AsSizeValue{/*kb_is_1000=*/true})
         ->check(CLI::Validator{CLI::Range(1e6, 1e15)}.description("at least 1MB"))
         ->default_str(fmt::format("{}GiB", bytes >> 30));
   };
+  add_size("--metric-memory", metric_bytes, "Query: the most for departures and avoided roads; by default an eighth")
+      ->default_str("");
   add_seconds(app, "--snapshot-history", budgets.snapshot_time, "Ingest: seconds that snapshots stay exportable");
   add_size("--snapshot-disk", budgets.snapshot_bytes, "Ingest: the most that those snapshots may take");
   add_seconds(app, "--probe-history", budgets.probe_time, "Ingest: seconds that probes are kept for replay");
@@ -153,7 +155,7 @@ void add_options(CLI::App& app, Options& options) {
   options.security.add_to(app);
   add_timing(app, options.node);
   add_usual_drivers(app, options.node.ingest.usual);
-  add_budgets(app, options.node.ingest.budgets);
+  add_budgets(app, options.node.ingest.budgets, options.node.query.metric_bytes);
   app.add_option("--car-labels", options.node.ingest.car_labels,
                  "Ingest: vehicle labels that are cars too, besides car, taxi and van")
       ->delimiter(',');

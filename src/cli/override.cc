@@ -24,6 +24,7 @@ struct Options {
   bool json = false;
   std::string name;
   double duration_s = 0;
+  std::string start;
   std::string note;
   std::vector<std::string> profiles;
   std::vector<int64_t> ways;
@@ -86,11 +87,12 @@ std::string utf8_text_of(const std::string& file) {
 }
 
 std::string describe(const v1::Override& about) {
-  return fmt::format("{}: {}{}{} on {} segments until {:%F %T} UTC{}", printable(about.name()), about.action(),
-                     about.speed_kmh() > 0 ? fmt::format(" {} km/h", about.speed_kmh()) : "",
-                     about.profiles().empty() ? "" : fmt::format(" for {}", fmt::join(about.profiles(), ", ")),
-                     about.segments(), fmt::gmtime(about.expires_unix_ms() / 1000),
-                     about.note().empty() ? "" : " (" + printable(about.note()) + ")");
+  return fmt::format(
+      "{}: {}{}{} on {} segments{} until {:%F %T} UTC{}", printable(about.name()), about.action(),
+      about.speed_kmh() > 0 ? fmt::format(" {} km/h", about.speed_kmh()) : "",
+      about.profiles().empty() ? "" : fmt::format(" for {}", fmt::join(about.profiles(), ", ")), about.segments(),
+      about.start_unix_ms() == 0 ? "" : fmt::format(" from {:%F %T}", fmt::gmtime(about.start_unix_ms() / 1000)),
+      fmt::gmtime(about.expires_unix_ms() / 1000), about.note().empty() ? "" : " (" + printable(about.note()) + ")");
 }
 
 void print_listed(const v1::Override& about) {
@@ -106,6 +108,7 @@ void print_listed(const v1::Override& about) {
 int set(const Options& options, v1::SetOverrideRequest request) {
   request.set_name(options.name);
   request.set_duration_s(static_cast<uint32_t>(options.duration_s));
+  request.set_start_unix_ms(parse_time(options.start));
   request.set_note(options.note);
   for (const std::string& name : options.profiles) request.add_profiles(name);
   *request.mutable_roads() = roads_of(options);
@@ -171,6 +174,7 @@ void add_set_options(CLI::App& app, Options& options) {
       ->check(between(1, 4e9))
       ->type_name("TIME")
       ->required();
+  app.add_option("--from", options.start, "When it starts, such as 2027-01-09T08:00:00+01:00; by default now");
   app.add_option("--note", options.note, "Shown in the list");
   app.add_option("--profiles", options.profiles,
                  "Whom it is for, such as car,taxi. By default a closure stops all, and a speed spares bicycles")

@@ -57,12 +57,19 @@ Result<MetricId> metric_to_require(const auto& request) { return metric_of(reque
 // A node that has Batch refuses what it does not know.
 Result<MetricId> metric_to_require(const v1::BatchRequest& /*request*/) { return {}; }
 
+// A long trip is answered under another slot than it starts in.
+bool fits(MetricId asked, std::string_view answered) {
+  const Result<MetricId> named = MetricId::parse(answered);
+  if (named && named->slot && asked.slot) asked.slot = named->slot;
+  return named == asked;
+}
+
 // A node of 0.8.0 ignores the fields that choose a metric, and answers for a car that leaves now.
 template <typename Out>
 void require_metric(Result<Out>& answer, MetricId asked) {
   std::optional<v1::Snapshot> of_error;
   if (!answer) of_error = detail_of<v1::Snapshot>(answer.error());
-  if ((!answer && !of_error) || (answer ? answer->snapshot() : *of_error).metric() == asked.name()) return;
+  if ((!answer && !of_error) || fits(asked, (answer ? answer->snapshot() : *of_error).metric())) return;
   answer = error(Code::kFailedPrecondition, "a node did not answer under the metric '{}'; upgrade the cluster",
                  asked.name());
 }
@@ -164,6 +171,7 @@ struct Client::State {
     const Urgency urgency = urgency_of(request);
     Effort effort = urgency == Urgency::kBulk ? Effort::large(deadline_in(options.bulk_deadline))
                                               : Effort::quick(deadline_in(options.query_deadline));
+    if (may_wait_for_costs(request)) effort.deadline = std::max(effort.deadline, deadline_in(options.metric_deadline));
     effort.yields = urgency == Urgency::kOrdinary;
     effort.floor = request.min_snapshot();
     if constexpr (std::is_same_v<In, v1::MatrixRequest> || std::is_same_v<In, v1::RouteRequest>) {

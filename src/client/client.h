@@ -36,6 +36,8 @@ struct Options {
   // A time of over a week counts as a week.
   Duration query_deadline = 300ms;
   Duration bulk_deadline = 10s;
+  // The least for a call with `avoid` or a time, whose costs a node may have to customize first.
+  Duration metric_deadline = 3s;
   Duration push_deadline = 10s;
   // Network threads.
   unsigned threads = 1;

@@ -46,6 +46,12 @@ bool is_mixed(const v1::MatrixRequest& request) {
   return std::any_of(request.sources().begin(), request.sources().end(), differs);
 }
 
+bool may_wait_for_costs(const v1::BatchRequest& request) {
+  return std::any_of(request.calls().begin(), request.calls().end(), [](const v1::BatchCall& call) {
+    return with_request(call, [](const auto& one) { return may_wait_for_costs(one); });
+  });
+}
+
 uint32_t work_of(const v1::MatrixRequest& request) {
   const uint32_t pairs = static_cast<uint32_t>(request.sources_size()) * request.targets_size();
   return (1 + pairs / 7) * (request.with_distances() ? 2 : 1) + kWorkOfTrail * trails_in(request);

@@ -1,6 +1,7 @@
 // The public calls, and what clients and nodes must agree on about them.
 #pragma once
 
+#include "base/metric.h"
 #include "client/routing.pb.h"
 #include "kestrel/v1/kestrel.pb.h"
 #include "map/region_grid.h"
@@ -52,6 +53,10 @@ bool has_trails(const v1::RouteRequest& request);
 bool has_trails(const v1::NavigateRequest& request);
 bool has_trails(const auto& /*request*/) { return false; }
 
+// Whether a node may have to customize a metric for a call.
+bool may_wait_for_costs(const auto& request) { return !asks_for_live_costs(request); }
+bool may_wait_for_costs(const v1::BatchRequest& request);
+
 // What a small call costs a node, roughly, counted in single trips.
 uint32_t work_of(const v1::MatrixRequest& request);
 uint32_t work_of(const v1::RouteRequest& request);
@@ -74,7 +79,8 @@ template <typename Request>
 Urgency urgency_of(const Request& request) {
   if (is_bulk(request)) return Urgency::kBulk;
   if constexpr (std::is_same_v<Request, v1::MatrixRequest>) {
-    if (request.sources_size() > 1 && request.targets_size() == 1) return Urgency::kMatching;
+    if (request.sources_size() > 1 && request.targets_size() == 1 && request.depart_unix_ms() == 0)
+      return Urgency::kMatching;
   }
   return Urgency::kOrdinary;
 }

@@ -30,7 +30,6 @@ class Judge {
         unix_s_(unix_s),
         minutes_(minutes),
         texts_(split({map.arrays().schedules.data(), map.arrays().schedules.size()}, '\0')),
-        corners_(corners_of_rules(map)),
         verdicts_(texts_.size()) {}
 
   bool is_in_force(const TimedRule& rule) {
@@ -68,13 +67,14 @@ class Judge {
   }
 
   // Files before version 4 do not say where each zone is. So this tries them all, under the sun of each corner.
-  bool holds_anywhere(const Schedule& schedule, int64_t unix_s) const {
+  bool holds_anywhere(const Schedule& schedule, int64_t unix_s) {
+    if (!corners_) corners_ = corners_of_rules(map_);
     for (uint32_t zone = 0; zone <= map_.arrays().clock_changes.back().zone; ++zone) {
       const int32_t offset_s = utc_offset_s(map_, zone, unix_s);
       LocalTime time{unix_s + offset_s};
       time.today = is_common_holiday(schedule.sure_holidays(), time.date());
       time.yesterday = is_common_holiday(schedule.sure_holidays(), time.date() - std::chrono::days{1});
-      for (const Coordinate corner : corners_) {
+      for (const Coordinate corner : *corners_) {
         const SunTimes sun = sun_times(corner, unix_s, offset_s);
         if (schedule.holds([&](const Schedule::Site&) { return std::pair{time, sun}; })) return true;
       }
@@ -86,7 +86,7 @@ class Judge {
   int64_t unix_s_;
   int minutes_;
   std::vector<std::string_view> texts_;
-  std::array<Coordinate, 4> corners_;
+  std::optional<std::array<Coordinate, 4>> corners_;
   std::vector<std::optional<uint32_t>> verdicts_;
 };
 

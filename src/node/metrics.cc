@@ -197,6 +197,8 @@ std::string metrics_text(const Vitals& vitals, const net::CallCountsByRoute& cal
     add_maps(page, *vitals.report);
     add_own_regions(page, *vitals.report, vitals.self);
   }
+  if (vitals.metric_bytes)
+    page.gauge("kestrel_metric_bytes", "Memory that departures and avoided roads take").add(*vitals.metric_bytes);
   if (vitals.store) {  // Every node knows the placement, but a few telling it are enough.
     add_placement(page, vitals);
     add_store(page, *vitals.store);

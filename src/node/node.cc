@@ -176,6 +176,7 @@ Vitals Node::vitals() const {
   Vitals vitals{
       .self = directory_.self(), .stopping = stopping_, .view = directory_.view(), .degraded_after = degraded_after_};
   vitals.map_pages = status_of_maps(map_folder_.library());
+  if (query_) vitals.metric_bytes = query_->metric_bytes();
   if (query_) vitals.snapshot = query_->newest_snapshot();
   if (ingest_) {
     vitals.snapshot = ingest_->newest_snapshot();

@@ -31,6 +31,8 @@ struct Vitals {
   // The newest that a query node has staged, or that an ingest node knows to be committed. May be null.
   snapshot::SnapshotPtr snapshot;
   Duration degraded_after = snapshot::kDegradedAfter;
+  // Of a query node: what its metrics take, besides the live one.
+  std::optional<uint64_t> metric_bytes;
   // Null unless it is an ingest node.
   std::shared_ptr<const store::ReplicaStatus> store;
   ingest::ProbeCounts probes;

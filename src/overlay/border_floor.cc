@@ -18,7 +18,7 @@ using Spot = std::array<double, 3>;
 std::vector<Spot> heads_of(const map::Map& map, std::span<const SegmentId> segments) {
   std::vector<Spot> heads;
   for (const SegmentId id : segments) {
-    const Coordinate head = map.junction(map.segment(id).head);
+    const Coordinate head = map.crossing(id).head_place;
     const double lon = head.lon() * std::numbers::pi / 180, lat = head.lat() * std::numbers::pi / 180;
     heads.push_back(
         {kRadiusM * std::cos(lat) * std::cos(lon), kRadiusM * std::cos(lat) * std::sin(lon), kRadiusM * std::sin(lat)});

@@ -38,6 +38,8 @@ class RegionCosts {
   map::Weight weight(SegmentId segment) const;
   // With what it shares with other snapshots.
   size_t bytes() const;
+  // Without what it shares with other costs of its region, but with what its layout does not share.
+  size_t bytes_beyond(const RegionCosts& other) const;
 
   // As in BorderCosts.
   std::span<const uint32_t> times_through() const;
@@ -62,6 +64,12 @@ std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout>
 std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout> layout,
                                              std::span<const map::Speed> speeds, std::span<const map::Wait> waits = {},
                                              std::shared_ptr<const RegionCosts> previous = nullptr);
+// The same for another metric. It shares cells with `previous` only while that leaves room for the snapshots to come,
+// and otherwise has memory of its own, which goes back to the system with it.
+std::shared_ptr<const RegionCosts> customize_beside(std::shared_ptr<const RegionLayout> layout,
+                                                    std::span<const map::Speed> speeds,
+                                                    std::span<const map::Wait> waits,
+                                                    std::shared_ptr<const RegionCosts> previous);
 
 // All that the rest of the map needs to know of a region: the fastest way through it from each entry to each exit.
 // A way through starts at the entry's head and includes the whole exit, so no weight is shared between regions, and
@@ -87,8 +95,11 @@ class TopCosts {
   TopCosts(std::shared_ptr<const TopLayout> layout, Borders borders, std::shared_ptr<const RegionCosts::Parts> parts);
 
   const TopLayout& layout() const { return *layout_; }
+  const std::shared_ptr<const TopLayout>& shared_layout() const { return layout_; }
   const BorderCosts& border(RegionId region) const { return *borders_[region]; }
   size_t bytes() const;
+  // Without the borders, and what it shares with the other.
+  size_t bytes_beyond(const TopCosts& other) const;
 
   // As in RegionCosts, with no weights.
   const uint32_t* words() const { return reinterpret_cast<const uint32_t*>(cells_); }
@@ -106,6 +117,9 @@ class TopCosts {
 // with it, and the result is the same either way.
 std::shared_ptr<const TopCosts> customize(std::shared_ptr<const TopLayout> layout, Borders borders,
                                           const std::shared_ptr<const TopCosts>& previous = nullptr);
+// For another metric, as for a region.
+std::shared_ptr<const TopCosts> customize_beside(std::shared_ptr<const TopLayout> layout, Borders borders,
+                                                 const std::shared_ptr<const TopCosts>& previous = nullptr);
 
 class RegionLabels;
 

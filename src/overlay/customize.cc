@@ -336,10 +336,25 @@ class Updater {
   Bottom bottom_;
 };
 
+enum class Room : uint8_t { kOfSnapshots, kSpare };
+
+auto with_room(Room room, const CellTree& tree, const auto& previous, const auto& make) {
+  if (room == Room::kOfSnapshots) return tree.heaps->with_room(make);
+  return tree.heaps->with_spare_room(previous ? previous->parts().heap : nullptr, make);
+}
+
+size_t unshared_bytes(const CellTree& tree, const RegionCosts::Parts& own, const RegionCosts::Parts& other) {
+  size_t bytes = &own == &other ? 0 : tree.own_bytes();
+  for (size_t i = 0; i < own.units.size(); ++i)
+    bytes += own.units[i] == other.units[i] ? 0 : tree.units[i].words * sizeof(uint32_t);
+  return bytes;
+}
+
 std::shared_ptr<const RegionCosts> customize_region(std::shared_ptr<const RegionLayout> layout, const auto& source,
-                                                    std::shared_ptr<const RegionCosts> previous) {
+                                                    std::shared_ptr<const RegionCosts> previous,
+                                                    Room room = Room::kOfSnapshots) {
   const CellTree& tree = layout->tree();
-  return tree.heaps->with_room([&](const std::shared_ptr<Heap>& heap) {
+  return with_room(room, tree, previous, [&](const std::shared_ptr<Heap>& heap) {
     const auto parts = std::make_shared<RegionCosts::Parts>(heap, heap->take(tree.own_bytes()));
     if (previous && previous->parts().heap == heap) {
       std::copy_n(previous->words(), layout->segments().size(), words_of(*parts));
@@ -351,6 +366,25 @@ std::shared_ptr<const RegionCosts> customize_region(std::shared_ptr<const Region
     layout->map().check_not_overwritten();
     return std::make_shared<const RegionCosts>(layout, parts);
   });
+}
+
+std::shared_ptr<const TopCosts> customize_top(std::shared_ptr<const TopLayout> layout, Borders borders,
+                                              const std::shared_ptr<const TopCosts>& previous, Room room) {
+  KESTREL_CHECK(borders.size() == layout->map().regions().size());
+  const CellTree& tree = layout->tree();
+  return with_room(room, tree, previous, [&](const std::shared_ptr<Heap>& heap) {
+    const auto parts = std::make_shared<RegionCosts::Parts>(heap, heap->take(tree.own_bytes()));
+    if (previous && previous->parts().heap == heap) parts->units = previous->parts().units;
+    parts->units.resize(tree.units.size());
+    Updater{tree, *parts, BorderReader{borders}}.update(tree.units.front());
+    return std::make_shared<const TopCosts>(std::move(layout), std::move(borders), parts);
+  });
+}
+
+SpeedSource source_for(const RegionLayout& layout, std::span<const map::Speed> speeds,
+                       std::span<const map::Wait> waits) {
+  KESTREL_CHECK(speeds.size() == layout.segments().size() && (waits.empty() || waits.size() == speeds.size()));
+  return {layout.map(), speeds, waits};
 }
 
 }  // namespace
@@ -365,22 +399,26 @@ std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout>
 std::shared_ptr<const RegionCosts> customize(std::shared_ptr<const RegionLayout> layout,
                                              std::span<const map::Speed> speeds, std::span<const map::Wait> waits,
                                              std::shared_ptr<const RegionCosts> previous) {
-  KESTREL_CHECK(speeds.size() == layout->segments().size() && (waits.empty() || waits.size() == speeds.size()));
-  const SpeedSource source{layout->map(), speeds, waits};
+  const SpeedSource source = source_for(*layout, speeds, waits);
   return customize_region(std::move(layout), source, std::move(previous));
+}
+
+std::shared_ptr<const RegionCosts> customize_beside(std::shared_ptr<const RegionLayout> layout,
+                                                    std::span<const map::Speed> speeds,
+                                                    std::span<const map::Wait> waits,
+                                                    std::shared_ptr<const RegionCosts> previous) {
+  const SpeedSource source = source_for(*layout, speeds, waits);
+  return customize_region(std::move(layout), source, std::move(previous), Room::kSpare);
 }
 
 std::shared_ptr<const TopCosts> customize(std::shared_ptr<const TopLayout> layout, Borders borders,
                                           const std::shared_ptr<const TopCosts>& previous) {
-  KESTREL_CHECK(borders.size() == layout->map().regions().size());
-  const CellTree& tree = layout->tree();
-  return tree.heaps->with_room([&](const std::shared_ptr<Heap>& heap) {
-    const auto parts = std::make_shared<RegionCosts::Parts>(heap, heap->take(tree.own_bytes()));
-    if (previous && previous->parts().heap == heap) parts->units = previous->parts().units;
-    parts->units.resize(tree.units.size());
-    Updater{tree, *parts, BorderReader{borders}}.update(tree.units.front());
-    return std::make_shared<const TopCosts>(std::move(layout), std::move(borders), parts);
-  });
+  return customize_top(std::move(layout), std::move(borders), previous, Room::kOfSnapshots);
+}
+
+std::shared_ptr<const TopCosts> customize_beside(std::shared_ptr<const TopLayout> layout, Borders borders,
+                                                 const std::shared_ptr<const TopCosts>& previous) {
+  return customize_top(std::move(layout), std::move(borders), previous, Room::kSpare);
 }
 
 RegionCosts::RegionCosts(std::shared_ptr<const RegionLayout> layout, std::shared_ptr<const Parts> parts)
@@ -398,6 +436,16 @@ std::span<const uint32_t> RegionCosts::times_through() const {
 }
 
 size_t RegionCosts::bytes() const { return layout_->tree().snapshot_bytes; }
+
+size_t RegionCosts::bytes_beyond(const RegionCosts& other) const {
+  const CellTree& tree = layout_->tree();
+  const size_t of_layout = layout_ == other.layout_ ? 0 : tree.bytes - (tree.base ? tree.base->bytes : 0);
+  return of_layout + unshared_bytes(tree, *parts_, *other.parts_);
+}
+
+size_t TopCosts::bytes_beyond(const TopCosts& other) const {
+  return unshared_bytes(layout_->tree(), *parts_, *other.parts_);
+}
 
 TopCosts::TopCosts(std::shared_ptr<const TopLayout> layout, Borders borders,
                    std::shared_ptr<const RegionCosts::Parts> parts)

@@ -58,9 +58,12 @@ AcrossRegions::PartsBySite AcrossRegions::by_site(const Side& side) const {
 template <typename In, typename Out>
 net::Future<Result<Out>> AcrossRegions::ask(Site site, const net::Method<In, Out>& method, In request) {
   request.set_snapshot(staged_.id());
-  if (site != kHere) return ask_holders(replicas_, {staged_.map_key, site}, method, request, deadline_);
+  if (!staged_.metric.has_live_costs()) request.set_metric(staged_.metric.name());
+  if (site != kHere && staged_.is_exact(site))
+    return ask_holders(replicas_, {staged_.map_key, site}, method, request, deadline_);
+  if (site != kHere) inexact_.push_back(site);
   net::Future<Result<Out>> reply;
-  reply.set(work_on(request, staged_, search_));
+  reply.set(site == kHere ? work_on(request, staged_, search_) : error(Code::kAborted, "region {} is not exact", site));
   return reply;
 }
 

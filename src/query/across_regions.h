@@ -22,6 +22,9 @@ class AcrossRegions {
   // One for each segment.
   net::Task<Result<std::vector<map::Weight>>> weights(std::span<const SegmentId> segments);
 
+  // Those for which a search has failed, as they are not exact under the metric.
+  std::span<const RegionId> inexact_regions() const { return inexact_; }
+
  private:
   // Where work on a region is done: kHere for every held region, and else the region's replicas.
   using Site = RegionId;
@@ -44,6 +47,7 @@ class AcrossRegions {
   overlay::Search& search_;
   client::Balancer& replicas_;
   Instant deadline_;
+  std::vector<RegionId> inexact_;
 };
 
 void send_piece(client::Balancer& replicas, Home site, net::Request piece, bool is_bulk, Instant deadline,

@@ -2,8 +2,9 @@
 
 #include "client/batches.h"
 #include "client/methods.h"
+#include "query/fleet_job.h"
 #include "query/limits.h"
-#include "query/matrix_job.h"
+#include "query/metrics/metric_call.h"
 #include "query/roads_needed.h"
 #include "query/route_job.h"
 #include "snapshot/format.h"
@@ -21,12 +22,17 @@ constexpr size_t kCrossingCallsAtOnce = 16;
 
 Placer placer_of(const Staged& staged) { return {staged.costs, snapshot::snap_rule_of(staged.snapshot->manifest)}; }
 
-MatrixJob job_for(const Staged& staged, const v1::MatrixRequest& call, Snapped&& points) {
-  return {staged.costs, call, std::move(points), &staged.snapshot->places};
+FleetJob job_for(const Staged& staged, const v1::MatrixRequest& call, Snapped&& points) {
+  return {staged, call, std::move(points)};
 }
 RouteJob job_for(const Staged& staged, const v1::RouteRequest& call, Snapped&& points) {
   return {staged.costs, call, std::move(points)};
 }
+
+template <typename Request>
+using MetricCallFor =
+    MetricCall<Request,
+               std::conditional_t<std::is_same_v<Request, v1::RouteRequest>, v1::RouteResponse, v1::MatrixResponse>>;
 
 int points_in(const v1::BatchCall& call) {
   return call.has_route() ? call.route().points_size() : call.matrix().sources_size() + call.matrix().targets_size();
@@ -36,7 +42,7 @@ bool is_open(const v1::BatchResult& result) { return result.result_case() == v1:
 
 }  // namespace
 
-BatchJob::BatchJob(StagedPtr staged, const v1::BatchRequest& request, const Tools& tools)
+BatchJob::BatchJob(StagedPtr staged, const v1::BatchRequest& request, const JobTools& tools)
     : staged_(std::move(staged)), request_(request), tools_(tools) {
   response_.set_snapshot_id(staged_->id());
   response_.mutable_results()->Reserve(request.calls_size());
@@ -101,11 +107,20 @@ void BatchJob::accept(const Indexes& calls, Result<v1::BatchResponse> share) {
   }
 }
 
+void BatchJob::solve_here_under_metric(int call) {
+  with_request(request_.calls(call), [&]<typename Request>(const Request& request) {
+    MetricCallFor<Request> under{staged_, request, tools_};
+    under.solve_here() ? set_result(under.take_answer(), result(call)) : crossing_.push_back(call);
+  });
+}
+
 void BatchJob::solve_here(Indexes all) {
   const auto has_roads = [this](const auto& request) { return RoadsNeeded::ask(staged_->costs.map(), request); };
   std::erase_if(all, [&](int call) {
-    if (with_request(request_.calls(call), has_roads)) return false;
-    crossing_.push_back(call);
+    const bool can_start = with_request(request_.calls(call), has_roads);
+    if (can_start && with_request(request_.calls(call), [](const auto& one) { return asks_for_live_costs(one); }))
+      return false;
+    can_start ? solve_here_under_metric(call) : crossing_.push_back(call);
     return true;
   });
   for (std::span<const int> calls = all; !calls.empty();) {
@@ -119,7 +134,9 @@ void BatchJob::solve_here(Indexes all) {
 
 void BatchJob::solve_together(std::span<const int> calls) {
   ShortList<CallPoints, kPointsTogether / 2> points;
-  for (const int call : calls) with_request(request_.calls(call), [&](const auto& one) { points.emplace_back(one); });
+  for (const int call : calls)
+    with_request(request_.calls(call),
+                 [&](const auto& one) { points.emplace_back(client::is_mixed(one) ? one.default_instance() : one); });
   ShortList<Snapped, kPointsTogether / 2> snapped(calls.size(), boost::container::default_init);
   placer_of(*staged_).snap_all(span_of(points), {snapped.data(), snapped.size()});
   expect_trips(calls, span_of(snapped));
@@ -177,11 +194,19 @@ template <typename Request>
 net::Task<> BatchJob::solve_across_regions(int call, const Request& request, Instant deadline) {
   const Result<> has_roads = co_await RoadsNeeded::wait(tools_.scope, deadline, staged_->costs.map(), request);
   if (!has_roads) co_return set_result(has_roads.error(), result(call));
+  if (!asks_for_live_costs(request)) co_return co_await solve_under_metric(call, request, deadline);
   auto job = job_for(*staged_, request, placer_of(*staged_).snap_all(request));
   AcrossRegions regions{*staged_, tools_.search, tools_.replicas, deadline};
   const Result<> solved = co_await job.solve(regions);
   if (!solved) co_return note_failure(call, solved.error());
   set_result(tools_.replier.reply(job, *staged_, request, tools_.scope.now()), result(call));
+}
+
+template <typename Request>
+net::Task<> BatchJob::solve_under_metric(int call, const Request& request, Instant deadline) {
+  MetricCallFor<Request> under{staged_, request, tools_};
+  const Result<> solved = co_await under.solve(deadline);
+  solved ? set_result(under.take_answer(), result(call)) : note_failure(call, solved.error());
 }
 
 void BatchJob::note_failure(int call, const Error& piece) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "query/replier.h"
+#include "query/job_tools.h"
 
 namespace kestrel::query {
 
@@ -11,15 +11,7 @@ namespace kestrel::query {
 // request and the tools.
 class BatchJob {
  public:
-  // Those of one loop.
-  struct Tools {
-    overlay::Search& search;
-    Replier& replier;
-    client::Balancer& replicas;
-    net::Scope& scope;
-  };
-
-  BatchJob(StagedPtr staged, const v1::BatchRequest& request, const Tools& tools);
+  BatchJob(StagedPtr staged, const v1::BatchRequest& request, const JobTools& tools);
 
   SnapshotId snapshot() const { return staged_->id(); }
   bool has_open_calls() const { return !shares_.empty() || !crossing_.empty(); }
@@ -48,19 +40,22 @@ class BatchJob {
   void send_share(RegionId region, Indexes calls, Instant deadline);
   void accept(const Indexes& calls, Result<v1::BatchResponse> share);
   void solve_here(Indexes all);
+  void solve_here_under_metric(int call);
   void solve_together(std::span<const int> calls);
   void expect_trips(std::span<const int> calls, std::span<const Snapped> snapped);
   net::Task<> work_off_crossing_calls(Instant deadline, net::Future<std::monostate> ended);
   template <typename Request>
   net::Task<> solve_across_regions(int call, const Request& request, Instant deadline);
+  template <typename Request>
+  net::Task<> solve_under_metric(int call, const Request& request, Instant deadline);
   void note_failure(int call, const Error& piece);
 
   StagedPtr staged_;
   const v1::BatchRequest& request_;
-  Tools tools_;
+  JobTools tools_;
   v1::BatchResponse response_;
   std::vector<Share> shares_;
-  // Open calls that need a region which is not held, and that are in no share.
+  // Open calls that need a region which is not held or not customized, and that are in no share.
   Indexes crossing_;
   Result<> outcome_;
 };

@@ -1,5 +1,7 @@
 #include "query/citation.h"
 
+#include "snapshot/forecast.h"
+
 namespace kestrel::query {
 namespace {
 
@@ -22,6 +24,33 @@ std::string reason_in_jams(const snapshot::Snapshot& snapshot, RegionId region, 
                      region, to_ms(age) / 1000);
 }
 
+void for_each_region(const snapshot::Snapshot& snapshot, const Grounds& grounds, const auto& count) {
+  for (const RegionId region : grounds.regions) count(region);
+  if (grounds.regions.empty()) {
+    for (const RegionId region : snapshot.freshness.ids()) {
+      if (snapshot::profile_of(snapshot.seal(region)) == grounds.profile) count(region);
+    }
+  }
+}
+
+// Returns false, and cites nothing, if today's traffic has a part in the answer.
+bool cite_week(const snapshot::Snapshot& snapshot, const Grounds& grounds, v1::Snapshot& citation) {
+  bool uses_today = false;
+  RegionId unlearned;
+  const auto count = [&](RegionId region) {
+    const snapshot::ForecastBasis basis =
+        snapshot::forecast_basis(snapshot.manifest, region, grounds.slot->start_unix_ms);
+    uses_today |= basis.uses_today;
+    if (!basis.has_history && has_live_traffic(grounds.profile)) unlearned = region;
+  };
+  for_each_region(snapshot, grounds, count);
+  if (uses_today || !unlearned.valid()) return !uses_today;
+  citation.set_degraded(true);
+  citation.set_degraded_reason(
+      fmt::format("region {} has not yet learned its week, so its roads count as free", unlearned));
+  return true;
+}
+
 }  // namespace
 
 void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Duration degraded_after,
@@ -29,6 +58,7 @@ void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Dura
   citation.set_id(snapshot.id());
   citation.set_map(snapshot.manifest.map());
   if (grounds.profile != Profile::kCar) citation.set_metric(std::string{name_of(grounds.profile)});
+  if (grounds.uses_traffic && grounds.slot && cite_week(snapshot, grounds, citation)) return;
   if (!grounds.uses_traffic) return;
   const bool is_live = has_live_traffic(grounds.profile);
   const snapshot::PlaceIndex::Oldest places =
@@ -43,12 +73,7 @@ void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Dura
     if (reason.empty()) reason = freshness.degraded_reason(region, now, degraded_after);
     if (reason.empty()) reason = reason_in_jams(snapshot, region, now);
   };
-  for (const RegionId region : grounds.regions) count(region);
-  if (grounds.regions.empty()) {
-    for (const RegionId region : snapshot.freshness.ids()) {
-      if (snapshot::profile_of(snapshot.seal(region)) == grounds.profile) count(region);
-    }
-  }
+  for_each_region(snapshot, grounds, count);
   if (reason.empty()) reason = reason_at(places, now, degraded_after);
   if (!reason.empty()) {
     citation.set_degraded(true);

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/error.h"
+#include "base/metric.h"
 #include "kestrel/v1/kestrel.pb.h"
 #include "snapshot/snapshot.h"
 
@@ -20,10 +21,12 @@ struct Grounds {
   // If not, the answer has no age.
   bool uses_traffic = true;
   Profile profile = Profile::kCar;
+  std::optional<TimeSlot> slot;
 };
 
 // Names the snapshot and the answer's age, which is the greatest of its places' ages and the age of the processing. It
 // is degraded if that is over `degraded_after` or unknown, or if it may rest on a jam that is over ten minutes old.
+// An answer from the week alone has no age, and is degraded only where there is no history.
 void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Duration degraded_after,
           v1::Snapshot& citation);
 

@@ -1,12 +1,8 @@
 #include "query/engine.h"
 
 #include "client/methods.h"
-#include "query/match_job.h"
-#include "query/matrix_job.h"
-#include "query/navigate_job.h"
+#include "query/jobs.h"
 #include "query/roads_needed.h"
-#include "query/route_job.h"
-#include "snapshot/format.h"
 
 namespace kestrel::query {
 namespace {
@@ -17,17 +13,6 @@ constexpr int kQuickRestarts = 8;
 // After those, a caller with little time left does better on another node. Others wait for the replicas to stage.
 constexpr Duration kLeastTimeToWait = 500ms;
 constexpr Duration kWaitPause = 100ms;
-
-const map::SnapRule& rule_of(const Staged& staged) { return snapshot::snap_rule_of(staged.snapshot->manifest); }
-
-MatrixJob job_for(const Staged& staged, const v1::MatrixRequest& call) {
-  return {staged.costs, call, rule_of(staged), &staged.snapshot->places};
-}
-RouteJob job_for(const Staged& staged, const v1::RouteRequest& call) { return {staged.costs, call, rule_of(staged)}; }
-NavigateJob job_for(const Staged& staged, const v1::NavigateRequest& call) {
-  return {staged.costs, call, rule_of(staged)};
-}
-MatchJob job_for(const Staged& staged, const v1::MatchRequest& call) { return {staged.costs, call}; }
 
 Error no_snapshot(const Shelf& shelf, SnapshotId floor) {
   const StagedPtr newest = shelf.choose(0);
@@ -45,8 +30,13 @@ net::Task<> finish_share(BatchJob job, Instant deadline, Done<v1::BatchResponse>
 
 }  // namespace
 
-Engine::Engine(net::Loop& loop, const Shelf& shelf, const cluster::ViewSource& views, Duration degraded_after)
-    : shelf_(shelf), replier_(degraded_after), replicas_(loop, views, {.detours = true}), scope_(loop) {}
+Engine::Engine(net::Loop& loop, const Shelf& shelf, const cluster::ViewSource& views, Duration degraded_after,
+               MetricKeeper* metrics)
+    : shelf_(shelf),
+      metrics_(metrics),
+      replier_(degraded_after),
+      replicas_(loop, views, {.detours = true}),
+      scope_(loop) {}
 
 std::optional<Duration> Engine::pause_before(int restart, Instant deadline) const {
   const bool is_quick = restart <= kQuickRestarts;
@@ -60,6 +50,9 @@ void Engine::answer(const In& request, const Terms& terms, Done<Out> done) {
   if (!staged) return done(tl::unexpected{no_snapshot(shelf_, terms.floor)});
   if (!RoadsNeeded::ask(staged->costs.map(), request))
     return scope_.spawn(answer_with_roads<In, Out>(request, staged->costs.map(), terms, std::move(done)));
+  if constexpr (ChoosesCosts<In>) {
+    if (!asks_for_live_costs(request)) return answer_under_metric(request, staged, terms, std::move(done));
+  }
   auto job = job_for(*staged, request);
   if (job.solve_here(staged->costs, search_)) return done(replier_.reply(job, *staged, request, scope_.now()));
   scope_.spawn(run_across_regions(request, std::move(job), staged, terms, std::move(done)));
@@ -99,10 +92,32 @@ net::Task<Result<>> Engine::solve_under_newest(const typename J::Request& reques
   co_return co_await work.job->solve(regions);
 }
 
+template <typename In, typename Out>
+void Engine::answer_under_metric(const In& request, StagedPtr staged, const Terms& terms, Done<Out> done) {
+  MetricCall<In, Out> call{std::move(staged), request, tools()};
+  if (call.solve_here()) return done(call.take_answer());
+  scope_.spawn(finish_under_metric(request, std::move(call), terms, std::move(done)));
+}
+
+template <typename In, typename Out>
+net::Task<> Engine::finish_under_metric(const In& request, MetricCall<In, Out> first, Terms terms, Done<Out> done) {
+  std::optional<MetricCall<In, Out>> call{std::move(first)};
+  for (int restart = 1;; ++restart) {
+    const Result<> solved = co_await call->solve(terms.deadline);
+    if (solved) co_return done(call->take_answer());
+    const std::optional<Duration> pause = pause_before(restart, terms.deadline);
+    if (!pause || solved.error().code != Code::kAborted)
+      co_return done(tl::unexpected{for_lack_of_region(solved.error())});
+    co_await scope_.sleep(*pause);
+    if (StagedPtr staged = shelf_.choose(call->snapshot() + 1, terms.in_service))
+      call.emplace(std::move(staged), request, tools());
+  }
+}
+
 void Engine::answer(const v1::BatchRequest& request, const BatchTerms& terms, Done<v1::BatchResponse> done) {
   StagedPtr staged = shelf_.choose(terms.floor, terms.in_service);
   if (!staged) return done(tl::unexpected{no_snapshot(shelf_, terms.floor)});
-  BatchJob job{std::move(staged), request, batch_tools()};
+  BatchJob job{std::move(staged), request, tools()};
   if (terms.at_once) {
     static const Error kNotAtOnce{Code::kAborted, "this call needs another node; send it alone"};
     job.start();
@@ -126,7 +141,7 @@ net::Task<> Engine::finish_batch(const v1::BatchRequest& request, BatchJob first
     if (!pause) co_return done(tl::unexpected{for_lack_of_region(finished.error())});
     co_await scope_.sleep(*pause);
     const StagedPtr staged = shelf_.choose(job->snapshot() + 1, terms.in_service);
-    if (staged) job.emplace(staged, request, batch_tools());
+    if (staged) job.emplace(staged, request, tools());
     job->start_with_shares(terms.deadline);
   }
 }
@@ -135,7 +150,7 @@ void Engine::answer_share(const pb::ShareRequest& share, StagedPtr staged, Insta
                           Done<v1::BatchResponse> done) {
   if (const RegionId region{share.region()}; !staged->costs.regions.ids().contains(region) || !staged->holds(region))
     return done(error(Code::kAborted, "a replica lacks region {} under snapshot {}", region, staged->id()));
-  BatchJob job{std::move(staged), share.batch(), batch_tools()};
+  BatchJob job{std::move(staged), share.batch(), tools()};
   job.start();
   if (!job.has_open_calls()) return done(job.take_reply());
   scope_.spawn(finish_share(std::move(job), deadline_of_pieces(deadline, scope_.now()), std::move(done)));

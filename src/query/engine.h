@@ -3,6 +3,7 @@
 #include "client/balancer.h"
 #include "kestrel/v1/kestrel.pb.h"
 #include "query/batch_job.h"
+#include "query/metrics/metric_call.h"
 #include "query/shelf.h"
 
 namespace kestrel::query {
@@ -19,7 +20,8 @@ struct BatchTerms : Terms {
 // any other waits for the replicas of the regions that it lacks, and starts again whole if they lack its snapshot.
 class Engine {
  public:
-  Engine(net::Loop& loop, const Shelf& shelf, const cluster::ViewSource& views, Duration degraded_after);
+  Engine(net::Loop& loop, const Shelf& shelf, const cluster::ViewSource& views, Duration degraded_after,
+         MetricKeeper* metrics = nullptr);
 
   // For Matrix, Route and Navigate. The request has passed check_request, and lives as long as `done` does.
   template <typename In, typename Out>
@@ -31,6 +33,7 @@ class Engine {
   net::Loop& loop() const { return scope_.loop(); }
   overlay::Search& search() { return search_; }
   client::Balancer& replicas() { return replicas_; }
+  JobTools tools() { return {search_, replier_, replicas_, scope_, metrics_}; }
 
  private:
   template <Job J>
@@ -48,11 +51,15 @@ class Engine {
   net::Task<> run_across_regions(const typename J::Request& request, J first, StagedPtr pinned, Terms terms,
                                  Done<typename J::Response> done);
   net::Task<> finish_batch(const v1::BatchRequest& request, BatchJob first, Terms terms, Done<v1::BatchResponse> done);
-  BatchJob::Tools batch_tools() { return {search_, replier_, replicas_, scope_}; }
+  template <typename In, typename Out>
+  [[gnu::noinline]] void answer_under_metric(const In& request, StagedPtr staged, const Terms& terms, Done<Out> done);
+  template <typename In, typename Out>
+  net::Task<> finish_under_metric(const In& request, MetricCall<In, Out> first, Terms terms, Done<Out> done);
   // Nothing if the call should fail instead.
   std::optional<Duration> pause_before(int restart, Instant deadline) const;
 
   const Shelf& shelf_;
+  MetricKeeper* const metrics_;
   overlay::Search search_;
   Replier replier_;
   client::Balancer replicas_;

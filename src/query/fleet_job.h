@@ -32,13 +32,14 @@ class FleetJob {
   Result<Response> reply(const auto& answer) {
     if (whole_) return answer(*whole_, request_);
     std::vector<Rows> all;
-    for (Share& share : shares_) std::ranges::copy(share.job->regions_used(), std::back_inserter(regions_));
+    Result<> outcome;
     for (Share& share : shares_) {
       Result<Response> response = answer(*share.job, share.request);
-      if (!response) return response;
-      all.push_back({share.sources, std::move(*response)});
+      std::ranges::copy(share.job->regions_used(), std::back_inserter(regions_));
+      if (outcome && !response) outcome = error_of(response);
+      if (response) all.push_back({share.sources, std::move(*response)});
     }
-    return join(all);
+    return outcome.map([&] { return join(all); });
   }
 
  private:

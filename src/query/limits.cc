@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
 #include "base/metric.h"
 #include "client/points.h"
 
@@ -10,18 +11,23 @@ namespace {
 
 using Points = google::protobuf::RepeatedPtrField<v1::Point>;
 
-Result<> check_metric(const auto& request) {
-  const auto refused = [](const char* field) { return error(Code::kUnimplemented, "{}: is not supported", field); };
-  if (!request.avoid().empty()) return refused("avoid");
-  if (request.depart_unix_ms() != 0) return refused("departUnixMs");
+Result<> check_time(const auto& request) {
+  // Callers' clocks may be behind, and their calls late.
+  constexpr Duration kFurthestBack = 1h, kFurthestAhead = 366 * 24h;
+  const int64_t asked_ms = asked_unix_ms(request);
+  if (asked_ms == 0 || asks_for_live_costs(request)) return {};
   if constexpr (requires { request.arrive_unix_ms(); }) {
-    if (request.arrive_unix_ms() != 0) return refused("arriveUnixMs");
+    if (request.arrive_unix_ms() != 0 && request.depart_unix_ms() != 0)
+      return error(Code::kInvalidArgument, "give departUnixMs or arriveUnixMs, and not both");
   }
-  if constexpr (requires { request.with_range(); }) {
-    if (request.with_range()) return refused("withRange");
-  }
-  if (metric_of(request) == MetricId{}) return {};
-  return error(Code::kInvalidArgument, "profile: must be one that the map has, which are: car");
+  const int64_t now_ms = unix_now_ms();
+  if (asked_ms >= now_ms - to_ms(kFurthestBack) && asked_ms <= now_ms + to_ms(kFurthestAhead)) return {};
+  return error(Code::kInvalidArgument, "{} {} must be in milliseconds since 1970, from now ({}) to a year ahead",
+               request.depart_unix_ms() != 0 ? "departUnixMs" : "arriveUnixMs", asked_ms, now_ms);
+}
+
+Result<> check_metric(const auto& request) {
+  return metric_of(request).and_then([&](const MetricId&) { return check_time(request); });
 }
 
 Result<> check_has_no_profile(std::string_view field, const v1::Point& point) {
@@ -39,7 +45,8 @@ Result<> check_have_no_profiles(std::string_view field, const Points& points) {
 Result<> check_own_profiles(const Points& sources) {
   for (int i = 0; i < sources.size(); ++i) {
     if (sources[i].profile().empty()) continue;
-    return error(Code::kUnimplemented, "sources[{}]: a profile of its own is not supported", i);
+    if (const Result<Profile> own = parse_profile(sources[i].profile()); !own)
+      return error(Code::kInvalidArgument, "sources[{}].{}", i, own.error().message);
   }
   return {};
 }

@@ -19,13 +19,19 @@ std::vector<std::string> ingest_urls_of(const cluster::Directory& directory) {
   return urls;
 }
 
+uint64_t metric_budget(const QueryOptions& options, const cluster::Directory& directory) {
+  constexpr uint64_t kLeastBytes = 256 << 20;
+  if (options.metric_bytes != 0) return options.metric_bytes;
+  return std::max(kLeastBytes, directory.self().max_segments() * kBytesForEachSegment / 8);
+}
+
 tl::unexpected<Error> lacks(SnapshotId id) { return error(Code::kAborted, "a replica lacks snapshot {}", id); }
 
 }  // namespace
 
 struct QueryRole::Worker {
-  Worker(net::Loop& loop, const QueryRole& role, const cluster::ViewSource& views, Duration degraded_after)
-      : engine(loop, role.shelf_, views, degraded_after), queue(loop) {}
+  Worker(net::Loop& loop, QueryRole& role, const cluster::ViewSource& views, Duration degraded_after)
+      : engine(loop, role.shelf_, views, degraded_after, &role.metrics_), queue(loop) {}
 
   Engine engine;
   CallQueue queue;
@@ -38,11 +44,14 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
     : answers_without_lease_(options.answers_without_lease),
       feed_thread_("feed", options.credentials),
       feed_(feed_thread_.loop(), {directory.ingest_urls(), &directory, directory.self().name()}),
+      metrics_(shelf_, directory, std::bind_front(&snapshot::Feed::blob, &feed_),
+               {options.credentials, static_cast<int>(server_loops.size()), metric_budget(options, directory)}),
       lease_thread_("lease", options.credentials),
       lease_(lease_thread_.loop(), router, options.voter, [&directory] { return ingest_urls_of(directory); }),
       stager_(
           maps, feed_, shelf_, static_cast<int>(server_loops.size()), directory.self().max_segments(),
           [this, &directory] {
+            metrics_.wake();
             tell_staging(directory.self().machine());
             directory.report_now();
           },
@@ -70,6 +79,7 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
   serve_peers(router, kLeg);
   serve_peers(router, kFill);
   serve_peers(router, kWeigh);
+  serve_peers(router, kBorder);
   serve_shares(router);
   feed_.serve(router);
 
@@ -130,7 +140,10 @@ void QueryRole::serve_peers(net::Router& router, const net::Method<In, Out>& met
     const Urgency urgency = is_bulk(call.request()) ? Urgency::kBulk : Urgency::kMatching;
     schedule(call.exchange(), {urgency, BulkKind::kLong}, terms, [call, staged](const Result<Engine*>& engine) {
       if (!engine) return call.reply(error_of(engine));
-      call.reply(work_on(call.request(), *staged, (*engine)->search()));
+      if (call.request().metric().empty()) return call.reply(work_on(call.request(), *staged, (*engine)->search()));
+      const JobTools tools = (*engine)->tools();
+      tools.scope.spawn(work_under_metric<In, Out>(call.request(), staged, tools, call.deadline(),
+                                                   [call](const Result<Out>& reply) { call.reply(reply); }));
     });
   });
 }

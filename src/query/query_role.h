@@ -8,6 +8,7 @@
 #include "query/call_queue.h"
 #include "query/engine.h"
 #include "query/load_meter.h"
+#include "query/metrics/metric_keeper.h"
 #include "query/stager.h"
 #include "snapshot/service/lease_holder.h"
 
@@ -20,6 +21,8 @@ struct QueryOptions {
   snapshot::pb::Voter voter;
   // Whether a call with no floor gets a marked answer, rather than a refusal, once the node's lease has lapsed.
   bool answers_without_lease = false;
+  // For the metrics that are not live. 0 stands for an eighth of the node's memory.
+  uint64_t metric_bytes = 0;
 };
 
 // All that a query node does: it stages snapshots for the regions that it is given, and answers calls from them.
@@ -37,6 +40,7 @@ class QueryRole {
   bool is_at_home(const Terms& terms) const { return shelf_.is_at_home(terms); }
   const snapshot::LeaseHolder& lease() const { return lease_; }
   snapshot::LeaseHolder& lease() { return lease_; }
+  uint64_t metric_bytes() const { return metrics_.bytes(); }
   bool answers_without_lease() const { return answers_without_lease_; }
   // Null until one is heard of.
   snapshot::SnapshotPtr newest_heard() const { return feed_.newest(); }
@@ -116,6 +120,7 @@ class QueryRole {
   net::LoopThread feed_thread_;
   snapshot::Feed feed_;
   std::deque<net::LoopThread> bulk_threads_;
+  MetricKeeper metrics_;
   std::vector<std::unique_ptr<Worker>> workers_;
   // A batch of small calls goes on in many short steps, and none of them should wait for a table to end.
   Pool for_batches_;

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "client/points.h"
+#include "snapshot/barrier_format.h"
 
 namespace kestrel::query {
 namespace {
@@ -24,6 +25,8 @@ template <typename I, typename Wire>
 std::vector<I> ids_from_wire(const Wire& wire) {
   return std::vector<I>(wire.begin(), wire.end());
 }
+
+RegionId if_on(const map::Map& map, RegionId region) { return map.regions().contains(region) ? region : RegionId{}; }
 
 RegionId region_of(const map::Map& map, SegmentId segment) {
   return map.segments().contains(segment) ? map.region_of(segment) : RegionId{};
@@ -164,6 +167,17 @@ Result<pb::WeighResponse> work_on(const pb::WeighRequest& request, const Staged&
   return response;
 }
 
+Result<pb::BorderResponse> work_on(const pb::BorderRequest& request, const Staged& staged,
+                                   overlay::Search& /*search*/) {
+  const RegionId region{request.region()};
+  if (EndReader reader{staged, false}; !reader.holds(region)) return error_of(reader.status());
+  pb::BorderResponse response;
+  response.set_border(staged.costs.top->border(region).to_bytes());
+  if (const auto& barriers = staged.costs.barriers.of(region))
+    response.set_barriers(snapshot::encode_barriers(*barriers));
+  return response;
+}
+
 std::optional<std::vector<map::Weight>> held_weights(const overlay::Costs& costs, std::span<const SegmentId> segments) {
   costs.map().check_not_overwritten();
   std::vector<map::Weight> weights;
@@ -191,8 +205,10 @@ RegionId region_of(const map::Map& map, const pb::LegRequest& request) {
   return region_of(map, request.source().positions());
 }
 RegionId region_of(const map::Map& map, const pb::FillRequest& request) {
-  const RegionId region{request.gap().region()};
-  return map.regions().contains(region) ? region : RegionId{};
+  return if_on(map, RegionId{request.gap().region()});
+}
+RegionId region_of(const map::Map& map, const pb::BorderRequest& request) {
+  return if_on(map, RegionId{request.region()});
 }
 RegionId region_of(const map::Map& map, const pb::WeighRequest& request) {
   return request.segments().empty() ? RegionId{} : region_of(map, SegmentId{request.segments(0)});

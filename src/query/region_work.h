@@ -13,6 +13,7 @@ constexpr net::Method<pb::BlockRequest, pb::BlockResponse> kBlock{"/kestrel.quer
 constexpr net::Method<pb::LegRequest, pb::LegResponse> kLeg{"/kestrel.query.pb.Region/Leg"};
 constexpr net::Method<pb::FillRequest, pb::FillResponse> kFill{"/kestrel.query.pb.Region/Fill"};
 constexpr net::Method<pb::WeighRequest, pb::WeighResponse> kWeigh{"/kestrel.query.pb.Region/Weigh"};
+constexpr net::Method<pb::BorderRequest, pb::BorderResponse> kBorder{"/kestrel.query.pb.Region/Border"};
 // See Engine::answer_share.
 constexpr net::Method<pb::ShareRequest, v1::BatchResponse> kShare{"/kestrel.query.pb.Region/Share"};
 
@@ -20,6 +21,7 @@ Result<pb::LabelResponse> work_on(const pb::LabelRequest& request, const Staged&
 Result<pb::BlockResponse> work_on(const pb::BlockRequest& request, const Staged& staged, overlay::Search& search);
 Result<pb::LegResponse> work_on(const pb::LegRequest& request, const Staged& staged, overlay::Search& search);
 Result<pb::FillResponse> work_on(const pb::FillRequest& request, const Staged& staged, overlay::Search& search);
+Result<pb::BorderResponse> work_on(const pb::BorderRequest& request, const Staged& staged, overlay::Search& search);
 Result<pb::WeighResponse> work_on(const pb::WeighRequest& request, const Staged& staged, overlay::Search& search);
 
 // The segments' weights, unless one lies in a region that is not held.
@@ -28,6 +30,7 @@ std::optional<std::vector<map::Weight>> held_weights(const overlay::Costs& costs
 // Whether a piece is too large to share a thread with matching calls.
 bool is_bulk(const pb::LabelRequest& request);
 bool is_bulk(const pb::BlockRequest& request);
+inline bool is_bulk(const pb::BorderRequest& /*request*/) { return true; }
 inline bool is_bulk(const pb::ShareRequest& request) { return request.bulk(); }
 template <typename Request>
 bool is_bulk(const Request& /*request*/) {
@@ -39,6 +42,7 @@ RegionId region_of(const map::Map& map, const pb::LabelRequest& request);
 RegionId region_of(const map::Map& map, const pb::BlockRequest& request);
 RegionId region_of(const map::Map& map, const pb::LegRequest& request);
 RegionId region_of(const map::Map& map, const pb::FillRequest& request);
+RegionId region_of(const map::Map& map, const pb::BorderRequest& request);
 RegionId region_of(const map::Map& map, const pb::WeighRequest& request);
 
 using WirePositions = google::protobuf::RepeatedPtrField<v1::Position>;

@@ -3,6 +3,7 @@
 #include "client/methods.h"
 #include "query/citation.h"
 #include "query/fleet_job.h"
+#include "query/ranges.h"
 
 namespace kestrel::query {
 
@@ -30,7 +31,7 @@ class Replier {
     job.append_places(places_);
     // "No route" is an answer too, and rests on every region.
     const Grounds grounds{response ? job.regions_used() : std::span<const RegionId>{}, places_, job.places_passed(),
-                          !std::is_same_v<typename J::Request, v1::MatchRequest>, profile};
+                          !std::is_same_v<typename J::Request, v1::MatchRequest>,      profile, staged.metric.slot};
     if (!response) {
       cite_in(response.error(), staged, grounds, refuse_degraded, now);
       return response;
@@ -40,6 +41,9 @@ class Replier {
     }
     cite(*staged.snapshot, grounds, now, degraded_after_, *response->mutable_snapshot());
     response->mutable_snapshot()->set_with_trails(has_trails);
+    if constexpr (requires { request.with_range(); }) {
+      if (request.with_range()) add_range(staged, *response);
+    }
     if (refuse_degraded && response->snapshot().degraded()) response = tl::unexpected{refusal_of(response->snapshot())};
     return response;
   }

@@ -86,6 +86,11 @@ StagedPtr Shelf::find(SnapshotId id) const {
   return found == staged_.end() ? nullptr : *found;
 }
 
+std::vector<StagedPtr> Shelf::all() const {
+  const std::scoped_lock lock{mutex_};
+  return staged_;
+}
+
 StagedPtr Shelf::newest() const {
   const std::scoped_lock lock{mutex_};
   return staged_.empty() ? nullptr : staged_.back();

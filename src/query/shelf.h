@@ -7,9 +7,11 @@
 #include <span>
 #include <vector>
 
+#include "base/metric.h"
 #include "client/node_chooser.h"
 #include "overlay/costs.h"
 #include "query/label_keeper.h"
+#include "snapshot/conditions.h"
 #include "snapshot/snapshot.h"
 
 namespace kestrel::query {
@@ -33,11 +35,15 @@ struct Terms {
   SnapshotId in_service = 0;
 };
 
-// One snapshot with its map and its costs. Immutable: a call pins one and sees nothing else.
+struct MetricPart;
+
+// One snapshot with its map and one metric's costs. Immutable: a call pins one and sees nothing else.
 struct Staged {
   SnapshotId id() const { return snapshot->id(); }
   bool holds(RegionId region) const { return costs.regions[region] != nullptr; }
   bool holds(Home home) const { return home.map_key == map_key && home.region.valid() && holds(home.region); }
+  // If not, the region is not held, and its border has only lower bounds. See MetricView.
+  bool is_exact(RegionId region) const { return parts.empty() || parts[region] != nullptr; }
   // Those that it holds, ascending.
   std::vector<RegionId> regions() const;
 
@@ -46,6 +52,11 @@ struct Staged {
   MapKey map_key;
   // Where calls are counted. May be null.
   std::shared_ptr<LabelDemand> demand;
+  // Under the live metric: what the held regions' costs were made from.
+  IdVector<RegionId, std::shared_ptr<const snapshot::RegionSpeeds>> speeds;
+  // Under any other: its name, and a part for each region that is exact.
+  MetricId metric;
+  IdVector<RegionId, std::shared_ptr<const MetricPart>> parts;
 };
 
 using StagedPtr = std::shared_ptr<const Staged>;
@@ -75,6 +86,7 @@ class Shelf {
   // Null if there is none. They need not be in service.
   StagedPtr find(SnapshotId id) const;
   StagedPtr newest() const;
+  std::vector<StagedPtr> all() const;
 
  private:
   mutable std::mutex mutex_;

@@ -2,26 +2,16 @@
 
 #include <spdlog/spdlog.h>
 #include <tbb/parallel_for_each.h>
-#include <tbb/task_arena.h>
-#include <tbb/task_scheduler_observer.h>
 
 #include "base/memory.h"
 #include "base/priority.h"
 #include "base/timers.h"
+#include "query/yielding_arena.h"
 
 namespace kestrel::query {
 namespace {
 
 constexpr Duration kRetryPause = 250ms;
-
-// Lowers the priority of each thread that works in it.
-struct YieldingArena : tbb::task_arena, tbb::task_scheduler_observer {
-  explicit YieldingArena(int threads) : task_arena(threads), task_scheduler_observer(*static_cast<task_arena*>(this)) {
-    observe(true);
-  }
-  ~YieldingArena() override { observe(false); }
-  void on_scheduler_entry(bool /*is_worker*/) override { yield_to_calls(); }
-};
 
 uint64_t segments_in(const map::Library& maps, const Holdings& holdings) {
   uint64_t segments = 0;
@@ -210,6 +200,7 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
     next.costs.barriers.set(region, *barriers);
   }
 
+  next.speeds.resize(map->regions().size());
   IdVector<RegionId, Result<std::shared_ptr<const overlay::RegionCosts>>> costs(map->regions().size());
   tbb::parallel_for_each(regions, [&](RegionId region) { costs[region] = region_costs(*map, next, region, last); });
   for (const auto& region : costs) {
@@ -262,14 +253,17 @@ Result<std::shared_ptr<const overlay::TopCosts>> Stager::top_costs(const map::Ma
   return overlay::customize(layouts_.top(map), borders_, last != nullptr ? last->costs.top : nullptr);
 }
 
-Result<std::shared_ptr<const overlay::RegionCosts>> Stager::region_costs(const map::Map& map, const Staged& next,
+Result<std::shared_ptr<const overlay::RegionCosts>> Stager::region_costs(const map::Map& map, Staged& next,
                                                                          RegionId region, const Staged* last) {
   const snapshot::Snapshot& snapshot = *next.snapshot;
   const std::shared_ptr<const map::Barriers>& barriers = next.costs.barriers.of(region);
-  if (last != nullptr && has_same_speeds(*last, snapshot, region) && last->costs.barriers.of(region) == barriers)
+  if (last != nullptr && has_same_speeds(*last, snapshot, region) && last->costs.barriers.of(region) == barriers) {
+    next.speeds[region] = last->speeds[region];
     return last->costs.regions[region];
+  }
   if (const Result<> updated = feed_.update(map, snapshot, region, speeds_[region]); !updated) return error_of(updated);
-  const auto& [speeds, waits] = speeds_[region].values();
+  next.speeds[region] = std::make_shared<const snapshot::RegionSpeeds>(speeds_[region].values());
+  const auto& [speeds, waits] = *next.speeds[region];
   return overlay::customize(layouts_.region(map, region, barriers), speeds, waits,
                             last != nullptr ? last->costs.regions[region] : nullptr);
 }

@@ -44,8 +44,9 @@ class Stager {
   void add_first_labels(Staged& staged);
   Result<std::shared_ptr<const overlay::TopCosts>> top_costs(const map::Map& map, const snapshot::Snapshot& snapshot,
                                                              const Staged* last);
-  Result<std::shared_ptr<const overlay::RegionCosts>> region_costs(const map::Map& map, const Staged& next,
-                                                                   RegionId region, const Staged* last);
+  // Also sets the region's speeds in `next`.
+  Result<std::shared_ptr<const overlay::RegionCosts>> region_costs(const map::Map& map, Staged& next, RegionId region,
+                                                                   const Staged* last);
 
   const map::Library& maps_;
   const snapshot::Feed& feed_;

@@ -222,7 +222,8 @@ TEST(Customize, StartsAgainWhenTheHeapFillsOnManyThreads) {
   const size_t snapshot_bytes = layout->tree().snapshot_bytes;
   for (size_t tenths = 1; tenths < 10; ++tenths) {
     const std::shared_ptr<Heap> heap = layout->tree().heaps->with_room(std::identity{});
-    const Heap::Piece ballast = heap->take(3 * snapshot_bytes + snapshot_bytes * tenths / 10);
+    const Heap::Piece ballast =
+        heap->take((HeapSource::kSnapshotsInAHeap - 1) * snapshot_bytes + snapshot_bytes * tenths / 10);
     const auto costs = tbb::task_arena{4}.execute([&] { return customize(layout, std::span{speeds}); });
     EXPECT_NE(costs->parts().heap, heap);
     EXPECT_TRUE(contents(*costs) == expected) << tenths << " tenths";

@@ -29,6 +29,7 @@ Route::Route(Url url)
   url.take("alternatives");  // OSRM promises none either.
   request.set_continue_straight(url.take_choice("continue_straight", {"default", "false", "true"}) == "true");
   url.refuse_the_rest();
+  *request.mutable_avoid() = url.avoid();
   request.mutable_points()->Add(url.points().begin(), url.points().end());
   request.set_with_positions(true);
   request.set_with_segment_times(format_.needs_segment_times());

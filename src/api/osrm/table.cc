@@ -36,6 +36,7 @@ Table::Table(Url url) : url_(std::move(url)) {
     throw Refusal{"InvalidOptions", "scale_factor is too large, or fallback_speed too small"};
   }
   url_.refuse_the_rest();
+  *request.mutable_avoid() = url_.avoid();
   for (const size_t index : sources_) *request.add_sources() = url_.points()[index];
   for (const size_t index : destinations_) *request.add_targets() = url_.points()[index];
   request.set_with_distances(wanted != "duration");

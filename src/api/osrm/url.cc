@@ -4,6 +4,7 @@
 #include <charconv>
 #include <numeric>
 
+#include "base/metric.h"
 #include "base/text.h"
 #include "client/points.h"
 #include "map/geometry.h"
@@ -84,7 +85,16 @@ Url::Url(const net::Request& request) {
   with_hints_ = take_choice("generate_hints", {"true", "false"}) == "true";
   // Kestrel snaps to any road that a car may use.
   take_choice("snapping", {"default", "any"});
-  take_choice("exclude", {""});
+  take_exclude();
+}
+
+void Url::take_exclude() {
+  const std::string kinds = take("exclude").value_or("");
+  if (kinds.empty()) return;
+  for (const std::string_view kind : split(kinds, ',')) {
+    if (!Avoid{}.add(kind)) throw Refusal{"InvalidValue", "Exclude flag combination is not supported."};
+    avoid_.Add(std::string{kind});
+  }
 }
 
 void Url::read_path(std::string_view path) {

@@ -30,6 +30,7 @@ class Url {
   explicit Url(const net::Request& request);
 
   const std::vector<v1::Point>& points() const { return points_; }
+  const google::protobuf::RepeatedPtrField<std::string>& avoid() const { return avoid_; }
   bool skip_waypoints() const { return skip_waypoints_; }
   bool with_hints() const { return with_hints_; }
 
@@ -48,8 +49,10 @@ class Url {
   template <typename F>
   void take_for_each_point(std::string_view name, F apply);
   void take_point_options();
+  void take_exclude();
 
   std::vector<v1::Point> points_;
+  google::protobuf::RepeatedPtrField<std::string> avoid_;
   std::map<std::string, std::string, std::less<>> options_;
   bool skip_waypoints_ = false;
   bool with_hints_ = true;

@@ -12,8 +12,6 @@ namespace {
 
 constexpr size_t kHugePage = size_t{2} << 20;
 constexpr uint8_t kIdleSnapshots = 12;
-// A node usually holds two snapshots, and for a moment three.
-constexpr size_t kSnapshotsInAHeap = 4;
 
 constexpr size_t round_up(size_t bytes, size_t unit) { return (bytes + unit - 1) / unit * unit; }
 
@@ -31,11 +29,12 @@ std::byte* first_huge_page(void* memory) {
 }  // namespace
 
 Heap::Heap(size_t bytes)
-    : bytes_(round_up(bytes, kHugePage)),
+    : room_bytes_(bytes),
+      bytes_(round_up(bytes, kHugePage)),
       mapping_(reserve(bytes_ + kHugePage)),
       first_(first_huge_page(mapping_)),
       idle_snapshots_(bytes_ / kHugePage, kIdleSnapshots) {
-  if (bytes >= kSnapshotsInAHeap * kHugePage) madvise(first_, bytes_, MADV_HUGEPAGE);
+  if (bytes >= HeapSource::kSnapshotsInAHeap * kHugePage) madvise(first_, bytes_, MADV_HUGEPAGE);
   add_hole(0, bytes);
 }
 
@@ -84,6 +83,13 @@ void Heap::release_idle_pages() {
   }
 }
 
+bool Heap::is_roomy() {
+  const std::scoped_lock lock{mutex_};
+  size_t free_bytes = 0;
+  for (const auto& [offset, bytes] : holes_) free_bytes += bytes;
+  return 2 * free_bytes >= room_bytes_;
+}
+
 void Heap::add_hole(size_t offset, size_t bytes) {
   holes_.emplace(offset, bytes);
   holes_by_size_.emplace(bytes, offset);
@@ -94,9 +100,13 @@ void Heap::remove_hole(size_t offset, size_t bytes) {
   holes_by_size_.erase({bytes, offset});
 }
 
+std::shared_ptr<Heap> HeapSource::new_heap() const {
+  return std::make_shared<Heap>(std::min(kSnapshotsInAHeap * snapshot_bytes_, Heap::kMostBytes));
+}
+
 std::shared_ptr<Heap> HeapSource::other_than(const std::shared_ptr<Heap>& full) {
   const std::scoped_lock lock{mutex_};
-  if (heap_ == full) heap_ = std::make_shared<Heap>(std::min(kSnapshotsInAHeap * snapshot_bytes_, Heap::kMostBytes));
+  if (heap_ == full) heap_ = new_heap();
   return heap_;
 }
 

@@ -42,6 +42,9 @@ class Heap {
   // Call it once for each snapshot. The system gets back the pages that have been unused for the last dozen.
   void release_idle_pages();
 
+  // Whether at least half of it is free.
+  bool is_roomy();
+
   std::byte* first() const { return first_; }
 
  private:
@@ -49,6 +52,7 @@ class Heap {
   void add_hole(size_t offset, size_t bytes);
   void remove_hole(size_t offset, size_t bytes);
 
+  const size_t room_bytes_;
   const size_t bytes_;
   void* const mapping_;
   std::byte* const first_;
@@ -64,6 +68,9 @@ class Heap {
 // The heap for the snapshots of one layout. Safe to share between threads.
 class HeapSource {
  public:
+  // A node usually holds two snapshots, and for a moment three. Other metrics share cells with them.
+  static constexpr size_t kSnapshotsInAHeap = 8;
+
   // `snapshot_bytes` is the most room that one snapshot takes, and at most Heap::kMostBytes.
   explicit HeapSource(size_t snapshot_bytes) : snapshot_bytes_(snapshot_bytes) {}
 
@@ -80,7 +87,20 @@ class HeapSource {
     }
   }
 
+  // The same for what must not crowd the snapshots out. It gets `near` if that has room to spare, and else a new heap.
+  auto with_spare_room(std::shared_ptr<Heap> near, const auto& make) const {
+    for (auto heap = near && near->is_roomy() ? std::move(near) : new_heap();; heap = new_heap()) {
+      heap->release_idle_pages();
+      try {
+        return make(heap);
+      } catch (const Heap::Full&) {
+        continue;
+      }
+    }
+  }
+
  private:
+  std::shared_ptr<Heap> new_heap() const;
   std::shared_ptr<Heap> other_than(const std::shared_ptr<Heap>& full);
 
   const size_t snapshot_bytes_;

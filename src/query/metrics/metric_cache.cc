@@ -1,0 +1,185 @@
+#include "query/metrics/metric_cache.h"
+
+#include <tbb/parallel_for.h>
+
+#include "overlay/border_floor.h"
+#include "snapshot/metric_recipe.h"
+
+namespace kestrel::query {
+namespace {
+
+constexpr Duration kLongestIdle = 10min;
+// A part is in demand if it was used this lately, and not only just after it was made.
+constexpr Duration kLately = 15s;
+constexpr Duration kJustAfter = 1s;
+
+bool serves(const MetricPart& part, const Staged& live, const MetricCache::Key& key) {
+  return live.costs.regions.ids().contains(key.region) && (part.costs != nullptr) == live.holds(key.region) &&
+         part.key == snapshot::metric_key(live.snapshot->manifest, key.region, key.metric);
+}
+
+}  // namespace
+
+Instant MetricCache::Entry::used() const {
+  Instant last = made;
+  for (const MetricPartPtr& part : parts) last = std::max(last, part->used.load());
+  return last;
+}
+
+template <typename T>
+std::shared_ptr<const T> MetricCache::counted(std::unique_ptr<T> value, size_t bytes) {
+  *bytes_alive_ += bytes;
+  return {value.release(), [alive = bytes_alive_, bytes](const T* ended) {
+            delete ended;
+            *alive -= bytes;
+          }};
+}
+
+void MetricCache::drop_views_if(const auto& is_unwanted) {
+  for (auto view = views_.begin(); view != views_.end();) {
+    // It is freed after the lock is.
+    const StagedPtr staged = view->second.staged;
+    const bool goes = is_unwanted(*staged);
+    const std::scoped_lock lock{mutex_};
+    view = goes ? views_.erase(view) : std::next(view);
+  }
+}
+
+StagedPtr MetricCache::find(SnapshotId snapshot, const MetricId& metric) const {
+  const std::scoped_lock lock{mutex_};
+  const auto found = views_.find({metric, snapshot});
+  return found == views_.end() ? nullptr : found->second.staged;
+}
+
+MetricPartPtr MetricCache::part(const Staged& live, const Key& key) const {
+  const auto entry = entries_.find(key);
+  if (entry == entries_.end()) return nullptr;
+  const std::vector<MetricPartPtr>& parts = entry->second.parts;
+  const auto found = std::ranges::find_if(parts, [&](const MetricPartPtr& part) { return serves(*part, live, key); });
+  return found == parts.end() ? nullptr : *found;
+}
+
+// Slots that follow each other mostly have the same barriers, and they are neighbours among the entries too.
+PartOrder MetricCache::order_for(StagedPtr live, const Key& key) const {
+  PartOrder order{std::move(live), key.metric, key.region};
+  for (const auto& [other, entry] : entries_) {
+    const MetricPartPtr& part = entry.parts.back();
+    if (other.region != key.region || other.metric.avoid != key.metric.avoid || !part->costs ||
+        part->costs->layout().map().id() != order.live->costs.map().id()) {
+      continue;
+    }
+    if (other == key) order.earlier = part;
+    if (other <= key || !order.similar_plan) order.similar_plan = part->plan;
+  }
+  return order;
+}
+
+MetricPartPtr MetricCache::add(const Key& key, std::unique_ptr<MetricPart> part, Instant now) {
+  const size_t bytes = part->bytes;
+  make_room(bytes, key);
+  Entry& entry = entries_.try_emplace(key, Entry{.made = now}).first->second;
+  part->used = entry.used();
+  return entry.parts.emplace_back(counted(std::move(part), bytes));
+}
+
+const overlay::Borders& MetricCache::floors_for(const Staged& live) {
+  if (blank_top_ && &blank_top_->layout() == &live.costs.top->layout()) return floors_;
+  const map::Map& map = live.costs.map();
+  floors_.assign(map.regions().size(), nullptr);
+  tbb::parallel_for(0U, map.regions().size(), [&](uint32_t region) {
+    floors_[RegionId{region}] =
+        std::make_shared<const overlay::BorderCosts>(overlay::border_floor(map, RegionId{region}));
+  });
+  blank_top_ = overlay::customize_beside(live.costs.top->shared_layout(), floors_);
+  return floors_;
+}
+
+StagedPtr MetricCache::view_with(const Staged& live, const MetricId& metric, IdVector<RegionId, MetricPartPtr> parts) {
+  bool are_all_kept = true;
+  for (const RegionId region : parts.ids()) {
+    const MetricPartPtr kept = part(live, {metric, region});
+    are_all_kept &= kept || !parts[region];
+    if (kept) parts[region] = kept;
+  }
+  StagedPtr before = find(live.id(), metric);
+  if (before && before->parts == parts) return before;
+
+  auto view = std::make_unique<Staged>(
+      Staged{.snapshot = live.snapshot, .map_key = live.map_key, .metric = metric, .parts = parts});
+  overlay::Borders borders = floors_for(live);
+  for (const RegionId region : parts.ids()) {
+    view->costs.regions.add(parts[region] ? parts[region]->costs : nullptr);
+    if (!parts[region]) continue;
+    borders[region] = parts[region]->border;
+    view->costs.barriers.set(region, parts[region]->barriers);
+  }
+  if (borders == floors_) {
+    view->costs.top = blank_top_;
+    return view;
+  }
+  view->costs.top = overlay::customize_beside(blank_top_->shared_layout(), std::move(borders), blank_top_);
+  const size_t bytes = view->costs.top->bytes_beyond(*blank_top_);
+  StagedPtr made = counted(std::move(view), bytes);
+  const std::scoped_lock lock{mutex_};
+  if (are_all_kept) views_[{metric, live.id()}] = {made, bytes};
+  return made;
+}
+
+uint64_t MetricCache::bytes_kept() const {
+  uint64_t bytes = 0;
+  for (const auto& [key, entry] : entries_) {
+    for (const MetricPartPtr& part : entry.parts) bytes += part->bytes;
+  }
+  for (const auto& [key, view] : views_) bytes += view.bytes;
+  return bytes;
+}
+
+bool MetricCache::make_room(uint64_t bytes, const Key& spared) {
+  while (bytes_kept() + bytes > budget_bytes_ && entries_.size() > entries_.count(spared)) {
+    const auto least = std::ranges::min_element(
+        entries_, {}, [&](const auto& entry) { return entry.first == spared ? Instant::max() : entry.second.rank(); });
+    const Key key = least->first;
+    entries_.erase(least);
+    drop_views_if([&](const Staged& view) {
+      return view.metric == key.metric && view.parts.ids().contains(key.region) && view.is_exact(key.region);
+    });
+  }
+  return bytes_alive() + bytes <= budget_bytes_ || bytes_alive() == bytes_kept();
+}
+
+void MetricCache::tidy(const Shelf& shelf, Instant now) {
+  const std::vector<StagedPtr> snapshots = shelf.all();
+  for (auto& [key, entry] : entries_) {
+    const Instant used = entry.used();
+    const auto is_of_use = [&, &key = key](const MetricPartPtr& part) {
+      return std::ranges::any_of(snapshots, [&](const StagedPtr& live) { return serves(*part, *live, key); });
+    };
+    // The newest stays, as the next is made from it.
+    entry.parts.back()->note_use(used);
+    entry.parts.erase(std::remove_if(entry.parts.begin(), entry.parts.end() - 1, std::not_fn(is_of_use)),
+                      entry.parts.end() - 1);
+  }
+  std::erase_if(entries_, [&](const auto& entry) { return now - entry.second.used() > kLongestIdle; });
+  drop_views_if([&](const Staged& view) {
+    const StagedPtr live = shelf.find(view.id());
+    if (!live) return true;
+    for (const RegionId region : view.parts.ids()) {
+      if (view.parts[region] && view.parts[region] != part(*live, {view.metric, region})) return true;
+    }
+    return false;
+  });
+  if (entries_.empty() && blank_top_.use_count() == 1) {
+    blank_top_ = nullptr;
+    floors_.clear();
+  }
+}
+
+std::map<MetricId, std::vector<RegionId>> MetricCache::in_demand(Instant now) const {
+  std::map<MetricId, std::vector<RegionId>> regions;
+  for (const auto& [key, entry] : entries_) {
+    if (entry.used() > std::max(now - kLately, entry.made + kJustAfter)) regions[key.metric].push_back(key.region);
+  }
+  return regions;
+}
+
+}  // namespace kestrel::query

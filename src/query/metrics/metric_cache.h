@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "query/metrics/metric_part.h"
+
+namespace kestrel::query {
+
+// The parts that a node keeps, within a budget of bytes, and the *views* that are made of them: a Staged for one
+// snapshot and one metric. Only find() and bytes_alive() may be called from any thread.
+class MetricCache {
+ public:
+  struct Key {
+    auto operator<=>(const Key&) const = default;
+
+    MetricId metric;
+    RegionId region;
+  };
+
+  explicit MetricCache(uint64_t budget_bytes) : budget_bytes_(budget_bytes) {}
+
+  // Null if there is none.
+  StagedPtr find(SnapshotId snapshot, const MetricId& metric) const;
+  // Of all parts and views, also those that only calls still hold.
+  uint64_t bytes_alive() const { return *bytes_alive_; }
+
+  // Null unless it serves that snapshot, with its costs if the region is held.
+  MetricPartPtr part(const Staged& live, const Key& key) const;
+  PartOrder order_for(StagedPtr live, const Key& key) const;
+  MetricPartPtr add(const Key& key, std::unique_ptr<MetricPart> part, Instant now);
+  // A view with these parts, of which any may be null, and with all the others that are kept.
+  StagedPtr view_with(const Staged& live, const MetricId& metric, IdVector<RegionId, MetricPartPtr> parts);
+
+  // Drops the least useful parts, but none of `spared`. Returns false while calls hold on to too many. One part may be
+  // larger than the budget.
+  bool make_room(uint64_t bytes, const Key& spared);
+  // Drops what no snapshot on the shelf can use, and what has long been idle.
+  void tidy(const Shelf& shelf, Instant now);
+  // The regions of each metric that calls keep coming back to.
+  std::map<MetricId, std::vector<RegionId>> in_demand(Instant now) const;
+
+ private:
+  struct Entry {
+    Instant used() const;
+    // The lowest goes first. What has been in use for a while outlasts a flood of parts that are used once.
+    Instant rank() const { return used() + std::min<Duration>(used() - made, 1min); }
+
+    // The newest is last.
+    std::vector<MetricPartPtr> parts;
+    Instant made;
+  };
+  struct View {
+    StagedPtr staged;
+    size_t bytes = 0;
+  };
+
+  uint64_t bytes_kept() const;
+  // Counts it in bytes_alive() while it lasts.
+  template <typename T>
+  std::shared_ptr<const T> counted(std::unique_ptr<T> value, size_t bytes);
+  void drop_views_if(const auto& is_unwanted);
+  const overlay::Borders& floors_for(const Staged& live);
+
+  const uint64_t budget_bytes_;
+  const std::shared_ptr<std::atomic<uint64_t>> bytes_alive_ = std::make_shared<std::atomic<uint64_t>>(0);
+  std::map<Key, Entry> entries_;
+  // For one map, whose top overlay with only these is `blank_top_`.
+  overlay::Borders floors_;
+  std::shared_ptr<const overlay::TopCosts> blank_top_;
+  // The cache's own thread takes it only to change the views.
+  mutable std::mutex mutex_;
+  std::map<std::pair<MetricId, SnapshotId>, View> views_;
+};
+
+}  // namespace kestrel::query

@@ -1,0 +1,116 @@
+#include "query/metrics/metric_call.h"
+
+#include "client/error_details.h"
+#include "query/jobs.h"
+#include "snapshot/metric_recipe.h"
+
+namespace kestrel::query {
+namespace {
+
+// A job names only its profile.
+void complete_name(std::string& name, MetricId metric) {
+  metric.profile = parse_profile(name).value();
+  name = metric.name();
+}
+
+template <typename Out>
+void complete_names(Result<Out>& reply, const MetricId& metric) {
+  if (reply) {
+    complete_name(*reply->mutable_snapshot()->mutable_metric(), metric);
+    if constexpr (std::is_same_v<Out, v1::MatrixResponse>) {
+      for (std::string& name : *reply->mutable_metrics()) complete_name(name, metric);
+    }
+  } else if (std::optional<v1::Snapshot> citation = client::detail_of<v1::Snapshot>(reply.error())) {
+    complete_name(*citation->mutable_metric(), metric);
+    client::set_detail(reply.error(), *citation);
+  }
+}
+
+}  // namespace
+
+template <typename In, typename Out>
+MetricCall<In, Out>::MetricCall(StagedPtr live, const In& request, const JobTools& tools)
+    : live_(std::move(live)), request_(request), tools_(tools) {
+  const MetricId metric = metric_of(request).value().of_costs();
+  if (tools.metrics == nullptr) {
+    answer_ = error(Code::kUnimplemented, "this node has only the live metric");
+  } else if (const Result<> known = snapshot::check_metric(live_->costs.map(), live_->snapshot->manifest, metric)) {
+    next_ = metric;
+  } else {
+    answer_ = error_of(known);
+  }
+}
+
+template <typename In, typename Out>
+void MetricCall<In, Out>::accept(auto& job) {
+  Result<Out> reply = tools_.replier.reply(job, view_->staged(), request_, tools_.scope.now());
+  if (!view_->need(job.regions_used())) return;
+  MetricId metric = view_->metric();
+  complete_names(reply, metric);
+  if (!metric.slot) {
+    answer_ = std::move(reply);
+  } else if (metric.slot = slots_.accept(request_, *metric.slot, std::move(reply)); metric.slot) {
+    next_ = metric;
+  } else {
+    answer_ = slots_.take_answer();
+  }
+}
+
+template <typename In, typename Out>
+bool MetricCall<In, Out>::solve_here() {
+  while (has_work()) {
+    if (!view_->is_ready()) return false;
+    auto job = job_for(view_->staged(), request_);
+    if (!job.solve_here(view_->staged().costs, tools_.search)) return false;
+    accept(job);
+  }
+  return true;
+}
+
+template <typename In, typename Out>
+net::Task<Result<>> MetricCall<In, Out>::solve(Instant deadline) {
+  while (has_work()) {
+    const Result<> ready = co_await view_->make_ready(deadline);
+    if (!ready) co_return ready;
+    const Result<> ran = co_await run_job(deadline);
+    if (!ran) co_return ran;
+  }
+  co_return Result<>{};
+}
+
+template <typename In, typename Out>
+net::Task<Result<>> MetricCall<In, Out>::run_job(Instant deadline) {
+  auto job = job_for(view_->staged(), request_);
+  if (!job.solve_here(view_->staged().costs, tools_.search)) {
+    AcrossRegions regions{view_->staged(), tools_.search, tools_.replicas, deadline};
+    const Result<> solved = co_await job.solve(regions);
+    if (!view_->need(regions.inexact_regions())) co_return Result<>{};
+    if (!solved) co_return solved;
+  }
+  accept(job);
+  co_return Result<>{};
+}
+
+template <typename In, typename Out>
+bool MetricCall<In, Out>::has_work() {
+  if (next_) view_.emplace(live_, *std::exchange(next_, std::nullopt), tools_);
+  return !answer_;
+}
+
+template <typename In, typename Out>
+Result<Out> MetricCall<In, Out>::take_answer() {
+  Result<Out> answer = std::move(answer_.value());
+  if constexpr (std::is_same_v<In, v1::RouteRequest>) {
+    if (!answer || request_.arrive_unix_ms() == 0) return answer;
+    const auto date = [&](Out& route) { route.set_depart_unix_ms(request_.arrive_unix_ms() - route.duration_ms()); };
+    date(*answer);
+    std::ranges::for_each(*answer->mutable_alternatives(), date);
+  }
+  return answer;
+}
+
+template class MetricCall<v1::MatrixRequest, v1::MatrixResponse>;
+template class MetricCall<v1::RouteRequest, v1::RouteResponse>;
+template class MetricCall<v1::NavigateRequest, v1::NavigateResponse>;
+
+}  // namespace kestrel::query

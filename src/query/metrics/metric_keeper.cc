@@ -1,0 +1,233 @@
+#include "query/metrics/metric_keeper.h"
+
+#include <set>
+
+#include "net/shared_fetches.h"
+#include "query/across_regions.h"
+#include "query/metrics/metric_cache.h"
+#include "query/yielding_arena.h"
+#include "snapshot/metric_recipe.h"
+
+namespace kestrel::query {
+namespace {
+
+// A further metric would wait for longer than its caller does.
+constexpr size_t kMostWaitingMetrics = 16;
+constexpr Duration kRoomPause = 5ms;
+constexpr Duration kTendingPeriod = 500ms;
+constexpr Duration kRenewalPatience = 3s;
+// Customizing has every thread for at most one part in so many of the time, and otherwise a quarter of them.
+constexpr int kRestsForAHaste = 4;
+constexpr Duration kLongestHaste = 1s;
+
+tl::unexpected<Error> too_busy() {
+  return tl::unexpected{Error{Code::kResourceExhausted, "too many different metrics are asked of this node", 1s}};
+}
+
+}  // namespace
+
+// All but the customizing is done on `thread_`.
+class MetricKeeper::Workshop {
+ public:
+  Workshop(const Shelf& shelf, const cluster::ViewSource& views, snapshot::BlobSource blobs,
+           const MetricOptions& options)
+      : shelf_(shelf),
+        blobs_(std::move(blobs)),
+        cache_(options.budget_bytes),
+        all_(options.threads),
+        few_((options.threads + 3) / 4),
+        for_views_((options.threads + 3) / 4),
+        thread_("metrics", options.credentials),
+        replicas_(thread_.loop(), views, {.detours = true}),
+        scope_(thread_.loop()) {
+    scope_.every(kTendingPeriod, [this] { tend(); });
+  }
+
+  ~Workshop() {
+    thread_.stop();
+    customizer_.stop();
+  }
+
+  struct Wish {
+    StagedPtr live;
+    MetricId metric;
+    std::vector<RegionId> regions;
+    Instant deadline;
+    // No call asks yet.
+    bool is_renewal = false;
+  };
+
+  const MetricCache& cache() const { return cache_; }
+  void start(Wish wish, Callback<void(Result<StagedPtr>)> done) {
+    scope_.spawn(fulfil(std::move(wish), std::move(done)));
+  }
+  void wake() {
+    scope_.post([this] { tend(); });
+  }
+
+ private:
+  using Key = MetricCache::Key;
+  // With the part's own key, and whether its region is held.
+  using Version = std::tuple<Key, uint64_t, bool>;
+  struct Waiting {
+    StagedPtr live;
+    Instant deadline;
+    // Renewals go first, and then the oldest.
+    std::pair<bool, Instant> turn;
+  };
+
+  net::Task<> fulfil(Wish wish, Callback<void(Result<StagedPtr>)> done) {
+    std::vector<net::Future<Result<MetricPartPtr>>> coming;
+    for (const RegionId region : wish.regions) coming.push_back(part_for(wish, region));
+    IdVector<RegionId, MetricPartPtr> parts(wish.live->costs.regions.size());
+    for (size_t i = 0; i < coming.size(); ++i) {
+      const Result<MetricPartPtr> part = co_await coming[i];
+      if (!part) co_return done(error_of(part));
+      parts[wish.regions[i]] = *part;
+    }
+    done(for_views_.execute([&] { return cache_.view_with(*wish.live, wish.metric, std::move(parts)); }));
+  }
+
+  net::Future<Result<MetricPartPtr>> part_for(const Wish& wish, RegionId region) {
+    const Key key{wish.metric, region};
+    if (const MetricPartPtr kept = cache_.part(*wish.live, key)) {
+      const net::Future<Result<MetricPartPtr>> ready;
+      ready.set(kept);
+      return ready;
+    }
+    const bool is_held = wish.live->holds(region);
+    const Version version{key, snapshot::metric_key(wish.live->snapshot->manifest, region, wish.metric), is_held};
+    const auto [outcome, is_first] = under_way_.join(version);
+    if (const auto waiting = waiting_.find(version); waiting != waiting_.end())
+      waiting->second.deadline = std::max(waiting->second.deadline, wish.deadline);
+    if (is_first) is_held ? enqueue(wish, version) : scope_.spawn(fetch(wish, version));
+    return outcome;
+  }
+
+  // Calls with more time may join this one.
+  net::Task<> fetch(Wish wish, Version version) {
+    const Key key = std::get<Key>(version);
+    pb::BorderRequest request;
+    request.set_snapshot(wish.live->id());
+    request.set_metric(key.metric.name());
+    request.set_region(key.region.value);
+    const auto asked = ask_holders(replicas_, {wish.live->map_key, key.region}, kBorder, request,
+                                   std::max(wish.deadline, scope_.now() + kRenewalPatience));
+    const Result<pb::BorderResponse> reply = co_await asked;
+    finish(version, reply.and_then([&](const pb::BorderResponse& sent) {
+      return read_part({wish.live, key.metric, key.region}, sent.border(), sent.barriers());
+    }));
+  }
+
+  void enqueue(const Wish& wish, const Version& version) {
+    std::set<MetricId> metrics{wish.metric};
+    for (const auto& [other, waiting] : waiting_) metrics.insert(std::get<Key>(other).metric);
+    if (metrics.size() > kMostWaitingMetrics && !wish.is_renewal) return finish(version, too_busy());
+    waiting_[version] = {wish.live, wish.deadline, {!wish.is_renewal, scope_.now()}};
+    if (!std::exchange(is_customizing_, true)) scope_.spawn(work_off_queue());
+  }
+
+  net::Task<> work_off_queue() {
+    while (!waiting_.empty()) {
+      const auto next = std::ranges::min_element(waiting_, {}, [](const auto& one) { return one.second.turn; });
+      const Version version = next->first;
+      const Key key = std::get<Key>(version);
+      const StagedPtr live = next->second.live;
+      const bool is_late = scope_.now() >= next->second.deadline;
+      if (!is_late && !cache_.make_room(likely_bytes(live, key), key)) {
+        co_await scope_.sleep(kRoomPause);
+        continue;
+      }
+      waiting_.erase(next);
+      if (is_late) {
+        finish(version, too_busy());
+        continue;
+      }
+      const auto customized = customize(cache_.order_for(live, key));
+      finish(version, co_await customized);
+    }
+    is_customizing_ = false;
+  }
+
+  uint64_t likely_bytes(const StagedPtr& live, const Key& key) const {
+    const MetricPartPtr earlier = cache_.order_for(live, key).earlier;
+    return earlier ? earlier->bytes : live->costs.regions[key.region]->bytes();
+  }
+
+  net::Future<Result<std::unique_ptr<MetricPart>>> customize(PartOrder order) {
+    const net::Future<Result<std::unique_ptr<MetricPart>>> outcome;
+    customizer_.loop().post([this, outcome, order = std::move(order)] {
+      scope_.post([outcome, part = customize_now(order)]() mutable { outcome.set(std::move(part)); });
+    });
+    return outcome;
+  }
+
+  Result<std::unique_ptr<MetricPart>> customize_now(const PartOrder& order) {
+    const Instant start = BootClock::now();
+    try {
+      auto part = (start + kRestsForAHaste * kLongestHaste > rested_at_ ? all_ : few_).execute([&] {
+        return customize_part(order, blobs_);
+      });
+      const Instant end = BootClock::now();
+      rested_at_ = std::min(std::max(rested_at_, start) + kRestsForAHaste * (end - start),
+                            end + 2 * kRestsForAHaste * kLongestHaste);
+      return part;
+    } catch (const Failure& failure) {  // Of barriers that pass the overlay's limits.
+      return error(failure.code(), "{}", failure.what());
+    }
+  }
+
+  void finish(const Version& version, Result<std::unique_ptr<MetricPart>> part) {
+    if (!part) return under_way_.finish(version, error_of(part));
+    under_way_.finish(version, cache_.add(std::get<Key>(version), std::move(*part), scope_.now()));
+  }
+
+  // A renewal that fails is left to the next round, or to the call that needs it.
+  void tend() {
+    cache_.tidy(shelf_, scope_.now());
+    const StagedPtr newest = shelf_.newest();
+    if (!newest) return;
+    for (auto& [metric, regions] : cache_.in_demand(scope_.now())) {
+      if (!snapshot::check_metric(newest->costs.map(), newest->snapshot->manifest, metric)) continue;
+      std::erase_if(regions, [&](RegionId region) { return !newest->costs.regions.ids().contains(region); });
+      start({newest, metric, std::move(regions), scope_.now() + kRenewalPatience, true}, [](const auto&) {});
+    }
+  }
+
+  const Shelf& shelf_;
+  const snapshot::BlobSource blobs_;
+  MetricCache cache_;
+  net::SharedFetches<Version, Result<MetricPartPtr>> under_way_;
+  std::map<Version, Waiting> waiting_;
+  bool is_customizing_ = false;
+  // Only the customizer touches these three.
+  YieldingArena all_;
+  YieldingArena few_;
+  Instant rested_at_;
+  YieldingArena for_views_;
+  net::LoopThread thread_;
+  net::LoopThread customizer_{"customizer"};
+  client::Balancer replicas_;
+  net::Scope scope_;
+};
+
+MetricKeeper::MetricKeeper(const Shelf& shelf, const cluster::ViewSource& views, snapshot::BlobSource blobs,
+                           const MetricOptions& options)
+    : workshop_(std::make_unique<Workshop>(shelf, views, std::move(blobs), options)) {}
+
+MetricKeeper::~MetricKeeper() = default;
+
+StagedPtr MetricKeeper::find(SnapshotId snapshot, const MetricId& metric) const {
+  return workshop_->cache().find(snapshot, metric);
+}
+
+void MetricKeeper::provide(StagedPtr live, const MetricId& metric, std::vector<RegionId> regions, Instant deadline,
+                           Callback<void(Result<StagedPtr>)> done) {
+  workshop_->start({std::move(live), metric, std::move(regions), deadline}, std::move(done));
+}
+
+void MetricKeeper::wake() { workshop_->wake(); }
+
+uint64_t MetricKeeper::bytes() const { return workshop_->cache().bytes_alive(); }
+
+}  // namespace kestrel::query

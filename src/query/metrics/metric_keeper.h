@@ -1,0 +1,44 @@
+#pragma once
+
+#include "cluster/view_source.h"
+#include "net/loop_thread.h"
+#include "query/shelf.h"
+#include "snapshot/forecast.h"
+
+namespace kestrel::query {
+
+struct MetricOptions {
+  // For calls to other nodes.
+  net::Credentials credentials;
+  // Those that answer calls.
+  int threads = 1;
+  uint64_t budget_bytes = 0;
+};
+
+// Gives calls the costs of the metrics that are not live. It customizes held regions on demand, one at a time and on
+// threads that give way to calls, and asks replicas for the borders of the others. What is in demand is made anew as
+// soon as a snapshot is staged. Every method may be called from any thread.
+class MetricKeeper {
+ public:
+  // Borrows the shelf and the views. `blobs` may block.
+  MetricKeeper(const Shelf& shelf, const cluster::ViewSource& views, snapshot::BlobSource blobs,
+               const MetricOptions& options);
+  ~MetricKeeper();
+
+  // What is ready. May be null.
+  StagedPtr find(SnapshotId snapshot, const MetricId& metric) const;
+  // Gives `done`, on another thread, a view in which these regions are exact. Fails with `resource_exhausted` if too
+  // many parts are waiting, and otherwise as a piece of a call does.
+  void provide(StagedPtr live, const MetricId& metric, std::vector<RegionId> regions, Instant deadline,
+               Callback<void(Result<StagedPtr>)> done);
+  // The shelf has changed.
+  void wake();
+
+  uint64_t bytes() const;
+
+ private:
+  class Workshop;
+  std::unique_ptr<Workshop> workshop_;
+};
+
+}  // namespace kestrel::query

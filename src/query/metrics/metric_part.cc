@@ -1,0 +1,103 @@
+#include "query/metrics/metric_part.h"
+
+#include <tbb/parallel_invoke.h>
+
+#include "snapshot/barrier_format.h"
+#include "snapshot/metric_recipe.h"
+
+namespace kestrel::query {
+namespace {
+
+using BarriersPtr = std::shared_ptr<const map::Barriers>;
+using LayoutPtr = std::shared_ptr<const overlay::RegionLayout>;
+
+bool are_equal(const BarriersPtr& a, const BarriersPtr& b) { return a == b || (a && b && *a == *b); }
+
+size_t bytes_in(const auto&... lists) { return (std::span{lists}.size_bytes() + ...); }
+
+std::unique_ptr<MetricPart> part_with(const PartOrder& order, overlay::BorderCosts border,
+                                      const BarriersPtr& barriers) {
+  auto part = std::make_unique<MetricPart>();
+  part->key = snapshot::metric_key(order.live->snapshot->manifest, order.region, order.metric);
+  part->bytes = sizeof(MetricPart) + bytes_in(border.times_ms, border.lengths_cm);
+  if (barriers)
+    part->bytes +=
+        bytes_in(barriers->banned, barriers->stuck, barriers->cut_off, barriers->added, barriers->approaches);
+  part->barriers = barriers;
+  part->border = std::make_shared<const overlay::BorderCosts>(std::move(border));
+  return part;
+}
+
+LayoutPtr layout_with(const BarriersPtr& barriers, const overlay::RegionCosts& live,
+                      const overlay::RegionCosts* earlier) {
+  for (const overlay::RegionCosts* costs : {&live, earlier}) {
+    if (costs != nullptr && are_equal(costs->layout().barriers(), barriers)) return costs->shared_layout();
+  }
+  return std::make_shared<const overlay::RegionLayout>(live.layout(), barriers);
+}
+
+// Takes blobs from an earlier part if it has them, and notes all that are read.
+struct KeptBlobs {
+  Result<store::Bytes> operator()(store::BlobHash hash) {
+    Result<store::Bytes> blob =
+        earlier != nullptr && earlier->blobs.contains(hash) ? earlier->blobs.at(hash) : source(hash);
+    const std::scoped_lock lock{mutex};
+    if (blob) read[hash] = *blob;
+    return blob;
+  }
+
+  const snapshot::BlobSource& source;
+  const MetricPart* earlier;
+  std::mutex mutex;
+  std::map<store::BlobHash, store::Bytes> read;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<MetricPart>> customize_part(const PartOrder& order, const snapshot::BlobSource& blobs) {
+  const Staged& staged = *order.live;
+  const RegionId region = order.region;
+  KeptBlobs kept{blobs, order.earlier.get()};
+  const snapshot::BlobSource source = std::ref(kept);
+  const snapshot::MetricRecipe recipe{staged.costs.map(), staged.snapshot->manifest, staged.costs.barriers, source,
+                                      order.metric};
+  const auto plan = std::make_shared<closures::PlanKeeper>(
+      order.similar_plan ? *order.similar_plan : closures::PlanKeeper{recipe.map, region});
+  Result<snapshot::RegionSpeeds> speeds;
+  Result<> planned;
+  tbb::parallel_invoke(
+      [&] { speeds = recipe.speeds(region, *staged.speeds[region]); },
+      [&] { planned = recipe.barred(region).map([&](const closures::Barred& barred) { plan->update(barred); }); });
+  if (!speeds) return error_of(speeds);
+  if (!planned) return error_of(planned);
+
+  const std::shared_ptr<const overlay::RegionCosts>& live = staged.costs.regions[region];
+  const std::shared_ptr<const overlay::RegionCosts> earlier = order.earlier ? order.earlier->costs : nullptr;
+  const LayoutPtr layout = layout_with(plan->barriers(), *live, earlier.get());
+  const bool is_as_live = !order.metric.slot && layout == live->shared_layout();
+  const std::shared_ptr<const overlay::RegionCosts> costs =
+      is_as_live ? live
+                 : overlay::customize_beside(layout, speeds->speeds, speeds->waits, order.metric.slot ? earlier : live);
+  std::unique_ptr<MetricPart> part = part_with(
+      order, is_as_live ? staged.costs.top->border(region) : overlay::border_costs(*costs), layout->barriers());
+  part->costs = costs;
+  part->plan = plan;
+  part->bytes += costs->bytes_beyond(*live);
+  if (order.metric.slot &&
+      snapshot::forecast_basis(recipe.manifest, region, order.metric.slot->start_unix_ms).uses_today)
+    part->blobs = std::move(kept.read);
+  for (const auto& [hash, blob] : part->blobs) part->bytes += blob->size();
+  return part;
+}
+
+Result<std::unique_ptr<MetricPart>> read_part(const PartOrder& order, std::string_view border,
+                                              std::string_view barriers) {
+  const map::Map& map = order.live->costs.map();
+  Result<overlay::BorderCosts> times = overlay::BorderCosts::from_bytes(map, order.region, border);
+  if (!times) return error_of(times);
+  const Result<BarriersPtr> turns = barriers.empty() ? nullptr : snapshot::decode_barriers(map, barriers);
+  if (!turns) return error_of(turns);
+  return part_with(order, std::move(*times), *turns);
+}
+
+}  // namespace kestrel::query

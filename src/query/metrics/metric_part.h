@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "closures/plan_keeper.h"
+#include "query/shelf.h"
+#include "snapshot/forecast.h"
+
+namespace kestrel::query {
+
+// One region under one metric. It serves every snapshot that gives its key.
+struct MetricPart {
+  // Threads seldom write, so that they can share the cache line.
+  void note_use(Instant now) const {
+    if (now - used.load(std::memory_order_relaxed) > 50ms) used.store(now, std::memory_order_relaxed);
+  }
+
+  // See snapshot::metric_key.
+  uint64_t key = 0;
+  std::shared_ptr<const map::Barriers> barriers;
+  std::shared_ptr<const overlay::BorderCosts> border;
+  // Only of a held region.
+  std::shared_ptr<const overlay::RegionCosts> costs;
+  std::shared_ptr<const closures::PlanKeeper> plan;
+  // What its speeds were made from, if the next snapshot will need that again.
+  std::map<store::BlobHash, store::Bytes> blobs;
+  // Without what it shares with the live costs.
+  size_t bytes = 0;
+  // When a call last needed it.
+  mutable std::atomic<Instant> used;
+};
+
+using MetricPartPtr = std::shared_ptr<const MetricPart>;
+
+struct PartOrder {
+  StagedPtr live;
+  MetricId metric;
+  RegionId region;
+  // These only save work, and may be null: the same part under another snapshot, and a plan for the same region.
+  MetricPartPtr earlier;
+  std::shared_ptr<const closures::PlanKeeper> similar_plan;
+};
+
+// For a held region. It works in the caller's TBB arena, and fails as `blobs` does.
+Result<std::unique_ptr<MetricPart>> customize_part(const PartOrder& order, const snapshot::BlobSource& blobs);
+// For any other, from what its replica has sent.
+Result<std::unique_ptr<MetricPart>> read_part(const PartOrder& order, std::string_view border,
+                                              std::string_view barriers);
+
+}  // namespace kestrel::query

@@ -1,0 +1,101 @@
+#include "query/metrics/metric_cache.h"
+
+#include <gtest/gtest.h>
+
+#include "overlay/border_floor.h"
+#include "snapshot/metric_recipe.h"
+#include "support/maps.h"
+
+namespace kestrel::query {
+namespace {
+
+constexpr size_t kPartBytes = 10 << 20;
+constexpr RegionId kRegion{0};
+
+map::Map grid_at(double lon, double lat) {
+  return test::make_map(test::grid_network(12, 12, 500, Coordinate::from_degrees(lon, lat)), {.region_segments = 150});
+}
+
+struct MetricCacheTest : testing::Test {
+  MetricCacheTest() {
+    const auto snapshot = std::make_shared<snapshot::Snapshot>();
+    overlay::Borders borders;
+    for (const RegionId region : map.regions()) {
+      snapshot->manifest.add_seals();
+      borders.add(std::make_shared<const overlay::BorderCosts>(overlay::border_floor(map, region)));
+    }
+    live.snapshot = snapshot;
+    live.costs.regions.resize(borders.size());
+    live.costs.top = customize(std::make_shared<const overlay::TopLayout>(map), borders);
+  }
+
+  static MetricCache::Key key_of(int slot) { return {{.slot = TimeSlot{(100 + slot) * TimeSlot::kMs}}, kRegion}; }
+  MetricPartPtr add(int slot) {
+    auto part = std::make_unique<MetricPart>();
+    part->key = snapshot::metric_key(live.snapshot->manifest, kRegion, key_of(slot).metric);
+    part->bytes = kPartBytes;
+    return cache.add(key_of(slot), std::move(part), now += 100ms);
+  }
+  bool has(int slot) const { return cache.part(live, key_of(slot)) != nullptr; }
+
+  map::Map map = grid_at(10, 45);
+  Staged live;
+  MetricCache cache{3 * kPartBytes + kPartBytes / 2};
+  Instant now = BootClock::now();
+};
+
+TEST_F(MetricCacheTest, APartInUseOutlastsAFloodThatStaysWithinTheBudget) {
+  add(0);
+  cache.part(live, key_of(0))->note_use(now += 30s);
+  for (int slot = 1; slot <= 100; ++slot) {
+    add(slot);
+    ASSERT_LE(cache.bytes_alive(), 3 * kPartBytes);
+  }
+  EXPECT_TRUE(has(0) && has(99) && has(100));
+  EXPECT_EQ(cache.in_demand(now), (std::map<MetricId, std::vector<RegionId>>{{key_of(0).metric, {kRegion}}}));
+}
+
+TEST_F(MetricCacheTest, ADroppedPartTakesRoomUntilItsCallHasEnded) {
+  add(0);
+  StagedPtr view = cache.view_with(live, key_of(0).metric, IdVector<RegionId, MetricPartPtr>(map.regions().size()));
+  EXPECT_TRUE(view->is_exact(kRegion));
+  EXPECT_FALSE(view->is_exact(kRegion.next()));
+  add(1);
+  add(2);
+  EXPECT_FALSE(cache.make_room(kPartBytes, key_of(3)));
+  EXPECT_EQ(cache.find(live.id(), key_of(0).metric), nullptr);
+  view = nullptr;
+  EXPECT_TRUE(cache.make_room(kPartBytes, key_of(3)));
+  EXPECT_TRUE(has(1) && has(2));
+}
+
+TEST_F(MetricCacheTest, AnIdlePartGivesItsMemoryBack) {
+  add(0);
+  cache.tidy({}, now + 9min);
+  EXPECT_TRUE(has(0));
+  cache.tidy({}, now + 11min);
+  EXPECT_EQ(cache.bytes_alive(), 0U);
+}
+
+TEST(BorderFloor, NoWayBeatsItAtTopSpeed) {
+  for (const map::Map& map : {grid_at(10, 0), grid_at(-70, -54), grid_at(15, 78)}) {
+    ASSERT_GT(map.regions().size(), 2U);
+    for (const RegionId region : map.regions()) {
+      const std::vector<map::Speed> speeds(map.region(region).segments.size(), {UINT8_MAX});
+      const auto costs = customize(std::make_shared<const overlay::RegionLayout>(map, region), std::span{speeds});
+      EXPECT_TRUE(
+          std::ranges::equal(overlay::border_floor(map, region).times_ms, costs->times_through(), std::less_equal{}));
+    }
+  }
+}
+
+TEST(MetricId, OnlyItsOwnNameIsRead) {
+  const MetricId metric{Profile::kTaxi, {Avoid::kToll | Avoid::kFerry}, TimeSlot::at(1'799'483'999'000)};
+  EXPECT_EQ(metric.name(), "taxi,no-toll,no-ferry,2027-01-09T08:30Z");
+  EXPECT_EQ(MetricId::parse(metric.name()), metric);
+  for (const char* name : {"toll", "no-tolls", "no-ferry,no-toll", "2027-01-09T08:10Z", "2027-02-30T08:00Z", ",", "Z"})
+    EXPECT_FALSE(MetricId::parse(name)) << name;
+}
+
+}  // namespace
+}  // namespace kestrel::query
