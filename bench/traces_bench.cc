@@ -17,6 +17,7 @@ struct Options {
   uint64_t seed = 1;
   int trips = 1000;
   std::vector<int> intervals_s{4, 15, 30};
+  std::pair<double, double> error_m{4, 15};
   bool with_motion = false;
   std::string out = "/dev/null";
   std::filesystem::path porto;
@@ -56,7 +57,8 @@ Trace simulate(Trips& trips, const Options& options, int interval_s, Trouble tro
   const size_t dark_s = trouble == kTunnel ? std::min(45 + random.below(75), moments.size() / 2) : 0;
   const size_t dark_from_s = 1 + random.below(moments.size() - dark_s - 1);
   using enum test::Gps::Gives;
-  test::Gps gps{random.uniform(4, 15), options.with_motion ? kHeading : kPlace, random};
+  test::Gps gps{random.uniform(options.error_m.first, options.error_m.second), options.with_motion ? kHeading : kPlace,
+                random};
   Trace trace;
   for (size_t second = 0; second < moments.size() + interval_s - 1; second += interval_s) {
     if (second >= dark_from_s && second < dark_from_s + dark_s) continue;
@@ -107,7 +109,7 @@ double length_m(const match::Trip& trip) { return static_cast<double>(trip.lengt
 void score(Trips& trips, const Options& options, int interval_s, fmt::ostream& out) {
   constexpr float kSure = 0.8F;
   Random random{options.seed};
-  Share fair, sure, unsure;
+  Share fair, sure, unsure, far_off, far_off_by_stop;
   std::array<Share, kTroubles> by_trouble;
   TimedMatcher matcher;
   for (int count = 0; count < options.trips; ++count) {
@@ -117,10 +119,13 @@ void score(Trips& trips, const Options& options, int interval_s, fmt::ostream& o
     const match::Trip trip = matcher.match(trips.map, trace.fixes);
     const bool is_fair = std::abs(length_m(trip) - trace.length_m) <= std::max(50.0, 0.02 * trace.length_m);
     for (Share* share : {&fair, &by_trouble[trouble], trip.confidence >= kSure ? &sure : &unsure}) share->add(is_fair);
+    if (trouble <= kStop)
+      (trouble == kStop ? far_off_by_stop : far_off).add(std::abs(length_m(trip) / trace.length_m - 1) > 0.1);
   }
   fmt::print("every {:2} s: {:.1f}% fair;", interval_s, fair.percent());
   for (size_t trouble = 0; trouble < kTroubles; ++trouble)
     fmt::print(" {} {:.0f}%,", kTroubleNames[trouble], by_trouble[trouble].percent());
+  fmt::print(" over 10% off {:.1f}%, with a stop {:.1f}%;", far_off.percent(), far_off_by_stop.percent());
   fmt::print(" of {} sure {:.0f}%, of the others {:.0f}%; {:.1f} µs a fix\n", sure.all, sure.percent(),
              unsure.percent(), matcher.us_a_fix());
 }
@@ -175,6 +180,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--seed", options.seed, "Picks the traffic, the trips and their GPS errors");
   app.add_option("--trips", options.trips, "Simulated trips for each line");
   app.add_option("--intervals", options.intervals_s, "Seconds between fixes")->check(CLI::PositiveNumber);
+  app.add_option("--error", options.error_m, "The least and the most GPS error of a trip, in metres on each axis");
   // Off, so that other matchers get the same evidence. Turn it on to see what that gains: journal/trips-from-traces.md.
   app.add_flag("--with-motion", options.with_motion, "Fixes have a heading, a speed and an accuracy");
   app.add_option("--out", options.out, "Gets the simulated trips, for bench/valhalla.cjs");

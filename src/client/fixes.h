@@ -41,13 +41,20 @@ inline std::vector<match::Fix> fixes_of(const v1::Point& point) {
   if (!is_sound(point)) return fixes;
   const int first = std::max(0, point.trail_size() - kMostTrailFixes);
   fixes.reserve(point.trail_size() - first + 1);
-  const bool has_time = point.unix_ms() > 0 && point.unix_ms() < kLastMs;
   for (const v1::Fix& fix : point.trail() | std::views::drop(first)) {
-    const bool is_in_order = fix.unix_ms() > (fixes.empty() ? 0 : fixes.back().unix_ms) &&
-                             fix.unix_ms() < (has_time ? point.unix_ms() : kLastMs);
-    if (is_in_order && Coordinate::in_range(fix.lon(), fix.lat())) fixes.push_back(fix_of(fix));
+    if (Coordinate::in_range(fix.lon(), fix.lat())) fixes.push_back(fix_of(fix));
   }
-  match::Fix now = fix_of(point);
+  fixes.push_back(fix_of(point));
+  match::mend_times(fixes);
+  match::Fix now = fixes.back();
+  fixes.pop_back();
+  const bool has_time = now.unix_ms > 0 && now.unix_ms < kLastMs;
+  size_t kept = 0;
+  for (const match::Fix& fix : fixes) {
+    if (fix.unix_ms > (kept == 0 ? 0 : fixes[kept - 1].unix_ms) && fix.unix_ms < (has_time ? now.unix_ms : kLastMs))
+      fixes[kept++] = fix;
+  }
+  fixes.resize(kept);
   if (!has_time && !fixes.empty()) {
     const int64_t last_ms = fixes.back().unix_ms;
     now.unix_ms = last_ms + (fixes.size() > 1 ? last_ms - fixes[fixes.size() - 2].unix_ms : kUsualStepMs);

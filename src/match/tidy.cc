@@ -21,10 +21,13 @@ constexpr int64_t kLeastStepMs = 3500;
 constexpr float kMostSwerving = 1.5F;
 constexpr float kSpikeMedians = 3;
 constexpr float kLeastSpikeM = 5;
-// A car stood if the fixes of this long lie so near to their middle, and those of the two halves so near to each other.
-constexpr int64_t kStandMs = 60'000;
-constexpr float kStandScatterM = 35;
-constexpr float kStandDriftM = 45;
+// A car stood if the fixes of this long scatter by little more than their error, and do not go on at this many m/s.
+constexpr int64_t kStandMs = 100'000;
+constexpr float kLeastStandM = 15;
+constexpr float kMostStandM = 100;
+constexpr float kCreepingSpeed = 1;
+// How long an error is taken to persist.
+constexpr float kStandMemoryS = 30;
 
 double driving_s(const Fix& from, const Fix& to) {
   const double elapsed_s = static_cast<double>(to.unix_ms - from.unix_ms) / 1000;
@@ -74,53 +77,151 @@ void drop_nil_speeds(std::span<TidyFix> fixes) {
   for (Fix& fix : fixes) fix.speed_m_s = Fix::kUnknown;
 }
 
-// The middle of some fixes, if they scatter about it and get nowhere.
-std::optional<Coordinate> place_of_stand(std::span<const TidyFix> fixes) {
-  const Plane plane{fixes.front().place};
-  std::array<Vec, 2> halves{};
-  float mean_square = 0;
-  const size_t half = fixes.size() / 2;
-  for (size_t at = 0; at < 2 * half; ++at) {
-    const auto [east, north] = plane.to_metres(fixes[at].place);
-    const Vec place{static_cast<float>(east), static_cast<float>(north)};
-    halves[at / half] = halves[at / half] + place * (1 / static_cast<float>(half));
-    mean_square += place.dot(place) / static_cast<float>(2 * half);
+// Some fixes in a row.
+struct Cluster {
+  explicit Cluster(std::span<const TidyFix> all) : fixes(all) {
+    const Plane plane{fixes.front().place};
+    Metres sum;
+    double squares = 0;
+    for (const Fix& fix : fixes) {
+      const auto [east, north] = plane.to_metres(fix.place);
+      sum = {sum.east + east, sum.north + north};
+      squares += east * east + north * north;
+    }
+    const auto count = static_cast<double>(fixes.size());
+    const Metres mean{sum.east / count, sum.north / count};
+    middle = plane.to_coordinate(mean);
+    scatter_m = std::sqrt(std::max(0.0, squares / count - square(mean.east) - square(mean.north)));
   }
-  const Vec middle = (halves[0] + halves[1]) * 0.5F;
-  if ((halves[0] - halves[1]).length() > kStandDriftM || mean_square - middle.dot(middle) > square(kStandScatterM))
-    return std::nullopt;
-  return plane.to_coordinate({middle.x, middle.y});
+
+  std::span<const TidyFix> fixes;
+  Coordinate middle;
+  double scatter_m = 0;
+};
+
+bool lasts(std::span<const TidyFix> fixes) {
+  return fixes.size() >= 4 && fixes.back().unix_ms - fixes.front().unix_ms >= kStandMs;
 }
 
-// With no speeds, GPS error drives a waiting car up and down. So a stand keeps only its first and last stretch, which
-// hold the ways in and out, and one fix for each in which it has crept on.
-void fold_stands(std::vector<TidyFix>& fixes) {
-  struct Stretch {
-    std::span<const TidyFix> fixes;
-    std::optional<Coordinate> stand;
-  };
-  std::vector<Stretch> stretches;
-  for (auto first = fixes.begin(), end = first; first != fixes.end(); first = end) {
-    end = std::ranges::lower_bound(first, fixes.end(), first->unix_ms + kStandMs, {}, &Fix::unix_ms);
-    const bool can_tell = end - first >= 4 && std::all_of(first, end, [](const Fix& fix) { return fix.speed_m_s < 0; });
-    stretches.push_back({{first, end}, can_tell ? place_of_stand({first, end}) : std::nullopt});
+// The first fixes, for as long as they have no speed and each is within a radius of the middle of those before.
+std::span<const TidyFix> first_within(std::span<const TidyFix> fixes, float radius_m) {
+  const Frame frame{fixes.front().place, Frame::metres_per_x_at(fixes.front().place)};
+  Vec middle{};
+  size_t count = 0;
+  while (count < fixes.size() && fixes[count].speed_m_s < 0) {
+    const Vec off = frame.to_metres(fixes[count].place) - middle;
+    if (off.length() > radius_m) break;
+    middle = middle + off * (1 / static_cast<float>(++count));
   }
+  return fixes.first(count);
+}
+
+// Leaves out the ways in and out.
+Cluster core_of(Cluster cluster) {
+  const auto is_near = [&](const Fix& fix) { return distance_m(fix.place, cluster.middle) <= cluster.scatter_m + 1; };
+  const auto first = std::ranges::find_if(cluster.fixes, is_near);
+  return Cluster{{first, std::find_if(cluster.fixes.rbegin(), cluster.fixes.rend(), is_near).base()}};
+}
+
+// Whether GPS error explains the scatter. Error makes fixes swerve at once, where a car goes on as it went.
+bool is_stand(const Cluster& cluster) {
+  const std::span<const TidyFix> fixes = cluster.fixes;
+  const Frame frame{cluster.middle, Frame::metres_per_x_at(cluster.middle)};
+  float swerving = 0;
+  float going_on = 0;
+  for (size_t at = 1; at + 1 < fixes.size(); ++at) {
+    const Vec here = frame.to_metres(fixes[at].place);
+    const Vec to = here - frame.to_metres(fixes[at - 1].place), from = frame.to_metres(fixes[at + 1].place) - here;
+    swerving += (from - to).dot(from - to) / static_cast<float>(fixes.size() - 2);
+    going_on += to.dot(from) / static_cast<float>(fixes.size() - 2);
+  }
+  const float step_s =
+      static_cast<float>(fixes.back().unix_ms - fixes.front().unix_ms) / 1000 / static_cast<float>(fixes.size() - 1);
+  const float kept = std::exp(-step_s / kStandMemoryS);
+  const float error_m = std::sqrt(swerving / (6 - 8 * kept + 2 * kept * kept));
+  return going_on < square(kCreepingSpeed * step_s) && cluster.scatter_m <= error_m + kLeastStandM;
+}
+
+void find_stands(std::span<const TidyFix> fixes, float radius_m, std::vector<Cluster>& stands) {
+  while (!fixes.empty() && radius_m >= kLeastStandM) {
+    const std::span<const TidyFix> near = first_within(fixes, radius_m);
+    fixes = fixes.subspan(lasts(near) ? near.size() : 1);
+    if (!lasts(near)) continue;
+    const Cluster core = core_of(core_of(Cluster{near}));
+    lasts(core.fixes) && is_stand(core) ? stands.push_back(core) : find_stands(near, radius_m / 2, stands);
+  }
+}
+
+// With no speeds, GPS error drives a waiting car up and down. So a stand becomes one fix at its middle.
+void fold_stands(std::vector<TidyFix>& fixes) {
+  std::vector<Cluster> stands;
+  find_stands(fixes, kMostStandM, stands);
   std::vector<TidyFix> folded;
   int64_t saved_ms = 0;
-  for (size_t at = 0; at < stretches.size(); ++at) {
-    const auto& [own, stand] = stretches[at];
-    const bool folds =
-        at > 0 && at + 1 < stretches.size() && stretches[at - 1].stand && stand && stretches[at + 1].stand;
-    for (const TidyFix& fix : own.first(folds ? 1 : own.size())) folded.emplace_back(fix).unix_ms -= saved_ms;
-    if (!folds) continue;
-    folded.back().place = *stand;
-    folded.back().speed_m_s = 0;
-    saved_ms += own.back().unix_ms - own.front().unix_ms;
+  const TidyFix* next = fixes.data();
+  const auto keep_up_to = [&](const TidyFix* end) {
+    for (; next != end; ++next) folded.emplace_back(*next).unix_ms -= saved_ms;
+  };
+  for (const Cluster& stand : stands) {
+    for (const TidyFix* end : {&stand.fixes.front(), &stand.fixes.back()}) {
+      keep_up_to(end + 1);
+      folded.back().place = stand.middle;
+      if (end == &stand.fixes.back()) break;
+      next = &stand.fixes.back();
+      saved_ms += next->unix_ms - stand.fixes[1].unix_ms;
+    }
   }
+  keep_up_to(fixes.data() + fixes.size());
   fixes = std::move(folded);
 }
 
+// Times below this are not since 1970, in any unit.
+constexpr int64_t kFirstSeconds = 1'000'000'000;
+
+// Each range is the years 2001 to 2096.
+int64_t in_ms(int64_t time) {
+  const auto counts = [&](int64_t per_second) {
+    return time >= kFirstSeconds * per_second && time < 4 * kFirstSeconds * per_second;
+  };
+  return counts(1) ? time * 1000 : counts(1'000'000) ? time / 1000 : counts(1'000'000'000) ? time / 1'000'000 : time;
+}
+
+bool is_relative(const Fix& fix) { return fix.unix_ms >= 0 && fix.unix_ms < kFirstSeconds; }
+
+// Times from any start are in seconds if no car could make most steps otherwise.
+void mend_relative_seconds(std::span<Fix> fixes) {
+  constexpr double kMostMetresPerMs = 0.15;
+  if (!std::ranges::all_of(fixes, is_relative)) return;
+  int votes = 0;
+  for (size_t at = 1; at < fixes.size(); ++at) {
+    const auto step = static_cast<double>(fixes[at].unix_ms - fixes[at - 1].unix_ms);
+    const double step_m = distance_m(fixes[at - 1].place, fixes[at].place);
+    if (step > 0 && step_m > 1) votes += step_m > kMostMetresPerMs * step ? 1 : -1;
+  }
+  for (Fix& fix : fixes) fix.unix_ms *= votes > 0 ? 1000 : 1;
+}
+
+void guess_times(std::span<Fix> fixes) {
+  constexpr double kLongestStepS = 30;
+  fixes.front().unix_ms = 1;
+  for (size_t at = 1; at < fixes.size(); ++at) {
+    const Fix& from = fixes[at - 1];
+    const double claimed = (from.speed_m_s + fixes[at].speed_m_s) / 2;
+    const double step_s = distance_m(from.place, fixes[at].place) / (claimed > 1 ? claimed : kUsualSpeed);
+    fixes[at].unix_ms = from.unix_ms + std::llround(1000 * std::clamp(step_s, 1.0, kLongestStepS));
+  }
+}
+
 }  // namespace
+
+void mend_times(std::span<Fix> fixes) {
+  if (fixes.size() < 2) return;
+  for (Fix& fix : fixes) fix.unix_ms = in_ms(fix.unix_ms);
+  const std::span<Fix> earlier = fixes.first(fixes.size() - 1);
+  if (std::ranges::none_of(earlier, &Fix::unix_ms)) return guess_times(fixes);
+  if (std::ranges::all_of(earlier, is_relative) != is_relative(fixes.back())) fixes.back().unix_ms = 0;
+  mend_relative_seconds(fixes);
+}
 
 void drop_wild_headings(std::span<Fix> fixes) {
   constexpr float kStandingSpeed = 2;
@@ -142,6 +243,7 @@ void drop_wild_headings(std::span<Fix> fixes) {
 
 std::vector<TidyFix> tidied(std::span<const Fix> given) {
   std::vector<Fix> fixes{given.begin(), given.end()};
+  mend_relative_seconds(fixes);
   drop_wild_headings(fixes);
   std::vector<TidyFix> tidy;
   tidy.reserve(fixes.size());

@@ -13,6 +13,10 @@ struct TidyFix : Fix {
   uint32_t index = 0;
 };
 
+// Reads times that are in seconds, µs or ns as they were meant. If no fix before the last has one, they follow from the
+// distances. The last one's becomes 0 if it counts from another start than the others.
+void mend_times(std::span<Fix> fixes);
+
 // Some receivers hold their heading while the car stands, and others give any. Takes it off the fixes of the second.
 void drop_wild_headings(std::span<Fix> fixes);
 

@@ -201,8 +201,9 @@ void mark_the_rest(const map::Map& map, std::span<const Fix> fixes, Trip& trip) 
       const map::Position position{path.segments[at], static_cast<uint16_t>(path.from(at) + onward)};
       if (distance_m(pose_at(map, position).place, fixes[fix].place) > kNearM) continue;
       const auto index = static_cast<uint32_t>(&path.segments[at] - trip.segments.data());
-      trip.marks.push_back(
-          {.fix = fix, .segment_index = index, .position = position, .driven_cm = from.driven_cm + cm});
+      const uint64_t driven_cm =
+          from.driven_cm + before_cm + map::Path{{&position.segment, 1}, path.from(at), position.offset}.length_cm(map);
+      trip.marks.push_back({.fix = fix, .segment_index = index, .position = position, .driven_cm = driven_cm});
     }
   }
   std::ranges::sort(trip.marks, {}, &Mark::fix);

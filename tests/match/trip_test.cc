@@ -88,6 +88,25 @@ TEST_F(Trips, AnHoursWaitAtAJunctionUnderPoorGpsAddsLittle) {
   EXPECT_LT(sum_m / kTrips, 50);
 }
 
+TEST_F(Trips, TenMinutesWaitUnderVeryPoorGpsAddsLittle) {
+  car_.gps = {25, test::Gps::Gives::kPlace, car_.random};
+  int far_off = 0;
+  for (int trip = 0; trip < 100; ++trip) {
+    car_.fixes.clear();
+    car_.along("EF", 0.5).along("FG", 0, 0.5).stand(600).along("FG", 0.5).along("GH", 0, 0.5);
+    match();
+    far_off += std::abs(metres() - 800) > 120 ? 1 : 0;
+  }
+  EXPECT_LE(far_off, 3);
+}
+
+TEST_F(Trips, TimesMayBeSecondsFromTheStart) {
+  const int64_t first_ms = car_.along("AB", 0.5).along("BF").along("FG", 0, 0.5).fixes.front().unix_ms;
+  for (Fix& fix : car_.fixes) fix.unix_ms = (fix.unix_ms - first_ms) / 1000;
+  match();
+  EXPECT_THAT(path(), ElementsAre("AB", "BF", "FG"));
+}
+
 TEST_F(Trips, ASpeedThatIsAlwaysZeroMeansNone) {
   car_.along("AB", 0.5).along("BF").along("FG").along("GC").along("CD", 0, 0.5);
   const std::vector<Fix> quick = std::exchange(car_.fixes, {});

@@ -139,6 +139,21 @@ TEST_F(Trails, NonsenseInATrailIsLeftOutAndThePointNeedsNoTime) {
   EXPECT_NEAR(seconds(odd, '1'), seconds(driver(), '1'), 1);
 }
 
+TEST_F(Trails, ATrailCountsWithNoTimesOrWithTimesInOtherUnits) {
+  car_.along("AB", 0, 0.7);
+  const int64_t first_ms = car_.fixes.front().unix_ms;
+  const std::vector<std::function<int64_t(int64_t)>> clocks{
+      [](int64_t) { return 0; }, [](int64_t ms) { return ms / 1000; }, [](int64_t ms) { return ms * 1000; },
+      [](int64_t ms) { return ms * 1'000'000; }, [&](int64_t ms) { return (ms - first_ms) / 1000; }};
+  for (const auto& clock : clocks) {
+    v1::Point odd = driver();
+    for (v1::Fix& fix : *odd.mutable_trail()) fix.set_unix_ms(clock(fix.unix_ms()));
+    EXPECT_NEAR(seconds(odd, '1'), seconds(driver(), '1'), 1) << clock(first_ms + 4000);
+    odd.set_unix_ms(clock(odd.unix_ms()));
+    EXPECT_NEAR(seconds(odd, '1'), seconds(driver(), '1'), 1) << clock(first_ms + 4000);
+  }
+}
+
 TEST_F(Trails, AnOldTrailCountsForNothing) {
   car_.along("AB", 0, 0.7).fixes.back().unix_ms += 600'000;
   EXPECT_EQ(seconds(driver(), '1'), seconds(alone(driver()), '1'));
