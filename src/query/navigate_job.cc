@@ -9,6 +9,7 @@
 #include "closures/open_places.h"
 #include "map/geometry.h"
 #include "map/open_turns.h"
+#include "query/later_legs.h"
 
 namespace kestrel::query {
 namespace {
@@ -39,7 +40,9 @@ std::unique_ptr<v1::RouteRequest> best_route_request(const map::Map& map, const 
                                                      const v1::NavigateRequest& request, const map::Path& remainder) {
   auto route = std::make_unique<v1::RouteRequest>();
   *route->add_points() = start_of_best(map, placer, request.position(), remainder);
+  route->mutable_points()->MergeFrom(request.stops());
   *route->add_points() = request.destination();
+  route->set_with_steps(request.with_steps());
   route->set_with_positions(true);
   return route;
 }
@@ -98,7 +101,7 @@ NavigateJob::NavigateJob(const overlay::Costs& costs, const Request& request, co
       costs_(costs),
       request_(request),
       rule_(rule),
-      segments_(closures::all_on_map(map_, request.segments())),
+      all_segments_(closures::all_on_map(map_, request.segments())),
       problem_(find_remainder()),
       best_request_(best_route_request(map_, {costs, rule}, request, remainder_)) {
   best_.emplace(costs, *best_request_, rule,
@@ -136,26 +139,44 @@ void NavigateJob::bind(map::Snap& start) {
   }
 }
 
-Result<std::string_view> NavigateJob::find_remainder() {
-  if (!request_.stops().empty() || request_.with_steps())
-    return error(Code::kUnimplemented, "`stops` and `withSteps` are not supported");
-  if (request_.map() != map_.id()) return "other_map";
-  for (size_t at = 0; at < segments_.size(); ++at) {
-    if (!map_.segments().contains(segments_[at]) || (at > 0 && !map::Path{segments_}.turn_ms(map_, at - 1))) {
-      return error(Code::kInvalidArgument, "segments[{}]: {} does not continue the route", at,
-                   request_.segments(static_cast<int>(at)));
-    }
-  }
+bool NavigateJob::find_legs() {
   const map::Pin destination = Placer{costs_, rule_}.pin_of(request_.destination(), Role::kEnd);
   std::vector<map::NearPosition> ends = candidates(map_, destination, kOnRouteWithinM);
   if (map::Snap moved = map::snap(map_, destination); costs_.barriers.any()) {
     closures::end_clear_of(map_, costs_.barriers, destination, moved);
     for (const map::Position position : moved.positions()) ends.push_back({position});
   }
-  const auto end = std::ranges::find(ends, map_.original_of(segments_.back()),
+  const auto end = std::ranges::find(ends, map_.original_of(all_segments_.back()),
                                      [](const map::NearPosition& one) { return one.position.segment; });
-  if (end == ends.end()) return "other_destination";
-  const map::Path route{segments_, 0, end->position.offset};
+  if (end == ends.end()) return false;
+  std::vector<map::Pin> stops;
+  for (const v1::Point& stop : request_.stops()) stops.push_back(Placer{costs_, rule_}.pin_of(stop, Role::kWaypoint));
+  const std::vector<map::Path> legs = split_at_stops(costs_, stops, {all_segments_, 0, end->position.offset});
+  if (legs.empty()) return false;
+  size_t first = legs.front().segments.size() - 1;
+  while (first > 0 && legs.front().turn_ms(map_, first - 1)) --first;
+  segments_ = legs.front().segments.subspan(first);
+  end_offset_ = legs.front().end_offset;
+  later_legs_.assign(legs.begin() + 1, legs.end());
+  return true;
+}
+
+Result<std::string_view> NavigateJob::find_remainder() {
+  if (!request_.stops().empty() && rule_.version < 4)
+    return error(Code::kFailedPrecondition, "stops: need 0.9.0 on every node; finish the upgrade");
+  if (request_.map() != map_.id()) return "other_map";
+  const auto goes_on = [&](SegmentId from, SegmentId to) {
+    return map::turn_cost_ms(map_, from, to) || may_halt_between(map_, from, to);
+  };
+  for (size_t at = 0; at < all_segments_.size(); ++at) {
+    if (!map_.segments().contains(all_segments_[at]) ||
+        (at > 0 && !goes_on(all_segments_[at - 1], all_segments_[at]))) {
+      return error(Code::kInvalidArgument, "segments[{}]: {} does not continue the route", at,
+                   request_.segments(static_cast<int>(at)));
+    }
+  }
+  if (!find_legs()) return "other_destination";
+  const map::Path route{segments_, 0, end_offset_};
   const v1::Point& fix = request_.position();
   const map::Position hinted =
       fix.trail().empty() ? Placer{costs_, rule_}.pin_of(fix, Role::kStart).road : map::Position{};
@@ -261,7 +282,7 @@ void NavigateJob::skip_mouth_of_way_out(const map::Pin& driver, std::span<const 
 }
 
 bool NavigateJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {
-  std::optional<std::vector<map::Weight>> weights = held_weights(costs, remainder_.segments);
+  std::optional<std::vector<map::Weight>> weights = held_weights(costs, segments_left());
   if (!weights) return false;
   weights_ = std::move(*weights);
   do {
@@ -271,7 +292,8 @@ bool NavigateJob::solve_here(const overlay::Costs& costs, overlay::Search& searc
 }
 
 net::Task<Result<>> NavigateJob::solve(AcrossRegions& regions) {
-  Result<std::vector<map::Weight>> weights = co_await regions.weights(remainder_.segments);
+  const std::vector<SegmentId> left = segments_left();
+  Result<std::vector<map::Weight>> weights = co_await regions.weights(left);
   if (!weights) co_return error_of(weights);
   weights_ = std::move(*weights);
   Result<> solved = co_await best_->solve(regions);
@@ -312,10 +334,20 @@ bool NavigateJob::saves_enough(const v1::RouteResponse& route) const {
   return int64_t{time_ms(least_remainder_)} - route.duration_ms() >= std::max(1U, min_saving_ms);
 }
 
+std::vector<SegmentId> NavigateJob::segments_left() const {
+  std::vector<SegmentId> left{remainder_.segments.begin(), remainder_.segments.end()};
+  for (const map::Path& leg : later_legs_) left.insert(left.end(), leg.segments.begin(), leg.segments.end());
+  return left;
+}
+
 uint32_t NavigateJob::time_ms(const map::Path& tail) const {
-  const std::span<const map::Weight> weights = std::span{weights_}.last(tail.segments.size());
+  const map::Weight* weight = &weights_[remainder_.segments.size() - tail.segments.size()];
   uint64_t sum = 0;
-  for (size_t at = 0; at < weights.size(); ++at) sum += tail.driving_ms(at, weights[at]) + *tail.turn_ms(map_, at);
+  const auto add = [&](const map::Path& leg) {
+    for (size_t at = 0; at < leg.segments.size(); ++at) sum += leg.driving_ms(at, *weight++) + *leg.turn_ms(map_, at);
+  };
+  add(tail);
+  std::ranges::for_each(later_legs_, add);
   return std::min<uint64_t>(sum, overlay::kNoPath);
 }
 
@@ -334,11 +366,25 @@ std::optional<size_t> NavigateJob::start_of_way_out() const {
   return std::nullopt;
 }
 
+// Of a trail's places Route takes the likeliest, and this job the likeliest on the route, which may lie further on.
+bool NavigateJob::is_led_here() const {
+  const map::Pin pin = Placer{costs_, rule_}.pin_of(request_.position(), Role::kStart);
+  map::Snap start = map::snap(map_, pin);
+  closures::start_clear_of(map_, costs_.barriers, pin, start);
+  for (size_t at = segments_.size() - remainder_.segments.size();; --at) {
+    if (std::ranges::count(start.positions(), map_.original_of(segments_[at]), &map::Position::segment) > 0)
+      return true;
+    if (at == 0 || std::ranges::count(map::open_turns(map_, costs_.barriers, segments_[at - 1]), segments_[at]) == 0)
+      return false;
+  }
+}
+
 bool NavigateJob::must_go_back() const {
   const map::Position driver{map_.original_of(remainder_.segments.front()), remainder_.start_offset};
   const auto is_drivers = [&](uint32_t id) { return map_.original_of(SegmentId{id}) == driver.segment; };
   if (!map::is_closed(map_, costs_.barriers, driver.segment) || remainder_.length_cm(map_) == 0 ||
-      std::ranges::any_of(best_route_->segments(), is_drivers)) {
+      std::ranges::any_of(std::span{best_route_->segments().data(), best_route_->legs(0).segment_count()},
+                          is_drivers)) {
     return false;
   }
   // The best route may also lack the segment because the driver is at its end, or by a GPS error.
@@ -348,34 +394,44 @@ bool NavigateJob::must_go_back() const {
   if (is_within_junction(segment.length_cm) && std::ranges::count(remainder_.segments, first_of_best) > 0) return false;
   const bool is_at_mouth =
       driver.offset <= map::Position::kEnd / 2 && is_within_junction(map::part_cm(segment, driver.offset));
-  return is_at_mouth || !is_sent_on_from(driver);
+  return (is_at_mouth || !is_sent_on_from(driver)) && !is_led_here();
 }
 
-// Once it has passed a gate, a route may take only approaches.
+// Once it has passed a gate, a leg may take only approaches.
 bool NavigateJob::is_allowed() const {
   const map::MapBarriers& barriers = costs_.barriers;
-  bool is_past_gate = false;
-  for (size_t at = 1; at < weights_.size(); ++at) {
-    const map::TurnKey turn{remainder_.segments[at], remainder_.segments[at - 1]};
-    is_past_gate = is_past_gate || !barriers.has_turn(map_, turn) || !barriers.allows(map_, turn, weights_[at]);
-    if (is_past_gate && !barriers.is_approach(map_, turn)) return false;
-  }
-  return true;
+  const auto allows = [&](const map::Path& leg) {
+    const map::Weight* const weights = &weights_[leg.segments.data() - remainder_.segments.data()];
+    bool is_past_gate = false;
+    for (size_t at = 1; at < leg.segments.size(); ++at) {
+      const map::TurnKey turn{leg.segments[at], leg.segments[at - 1]};
+      is_past_gate = is_past_gate || !barriers.has_turn(map_, turn) || !barriers.allows(map_, turn, weights[at]);
+      if (is_past_gate && !barriers.is_approach(map_, turn)) return false;
+    }
+    return true;
+  };
+  return allows(remainder_) && std::ranges::all_of(later_legs_, allows);
 }
 
 void NavigateJob::measure(v1::Remainder& remainder) {
   const std::optional<size_t> way_out = start_of_way_out();
   if ((!way_out && must_go_back()) || !is_allowed()) return remainder.set_problem("closed");
-  for (const SegmentId id : remainder_.segments) {
-    if (const RegionId region = map_.region_of(id); regions_.back() != region) regions_.push_back(region);
-  }
   std::vector<Coordinate> line;
-  map::append_path_points(map_, remainder_.segments, remainder_.start_offset, remainder_.end_offset, line);
+  uint64_t length_cm = 0;
+  const auto add = [&](const map::Path& leg) {
+    for (const SegmentId id : leg.segments) {
+      if (const RegionId region = map_.region_of(id); regions_.back() != region) regions_.push_back(region);
+    }
+    map::append_path_points(map_, leg.segments, leg.start_offset, leg.end_offset, line);
+    length_cm += leg.length_cm(map_);
+  };
+  add(remainder_);
+  std::ranges::for_each(later_legs_, add);
   std::ranges::unique_copy(line, std::back_inserter(places_passed_), {}, &Square::at);
   remainder.set_duration_ms(time_ms(remainder_));
-  remainder.set_distance_m(static_cast<double>(remainder_.length_cm(map_)) / 100);
+  remainder.set_distance_m(static_cast<double>(length_cm) / 100);
   // The next call needs that start too.
-  remainder.set_segments_passed(std::min(passed_, way_out.value_or(passed_)));
+  remainder.set_segments_passed(segments_.data() - all_segments_.data() + std::min(passed_, way_out.value_or(passed_)));
 }
 
 Result<v1::NavigateResponse> NavigateJob::reply() {

@@ -24,6 +24,8 @@ class NavigateJob {
  private:
   // Finds the driver and the destination on the route. Gives a Remainder's problem, or an error if it is no route.
   Result<std::string_view> find_remainder();
+  // Returns false unless the route makes the stops and ends at the destination.
+  bool find_legs();
   // Whether a route saves enough over the driver's own.
   bool saves_enough(const v1::RouteResponse& route) const;
   // Puts a driver back on their route, unless the road that they have snapped to fits them better.
@@ -45,12 +47,16 @@ class NavigateJob {
   bool is_sent_on_from(map::Position at) const;
   // If the driver is following a way out of a closure: the index of an earlier segment from which it is the one given.
   std::optional<size_t> start_of_way_out() const;
+  // Whether Route would start the driver on the route, and open turns lead on from there to the remainder.
+  bool is_led_here() const;
   // Whether the driver is on a closed road, and is to leave it backwards.
   bool must_go_back() const;
-  // Whether the snapshot allows every turn of the remainder.
+  // Whether the snapshot allows every turn that is left.
   bool is_allowed() const;
+  // Of the remainder, and then of the later legs.
+  std::vector<SegmentId> segments_left() const;
   void measure(v1::Remainder& remainder);
-  // Takes a tail of the remainder.
+  // Takes a tail of the remainder, and adds the later legs.
   uint32_t time_ms(const map::Path& tail) const;
 
   const map::Map& map_;
@@ -58,7 +64,12 @@ class NavigateJob {
   const Request& request_;
   const map::SnapRule& rule_;
   // The map's own, in place of arrival copies, which another snapshot may lack.
-  std::vector<SegmentId> segments_;
+  std::vector<SegmentId> all_segments_;
+  // Those of the leg that is being driven. Any before lead to stops that have been made.
+  std::span<const SegmentId> segments_;
+  uint16_t end_offset_ = 0;
+  // From each stop on.
+  std::vector<map::Path> later_legs_;
   DriverFit driver_;
   // A tail of `segments_`, and empty if there is a problem.
   map::Path remainder_;
@@ -76,6 +87,7 @@ class NavigateJob {
   // The best route from the driver's place on their own. A GPS error may put `best_` on another road, or the other way
   // round, with a saving that the driver cannot have.
   std::optional<RouteJob> from_route_;
+  // Of segments_left().
   std::vector<map::Weight> weights_;
   // Of both routes.
   std::vector<RegionId> regions_;

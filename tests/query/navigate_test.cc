@@ -1,0 +1,116 @@
+// Navigate on the routes that Route has just given.
+#include "base/random.h"
+#include "client/fixes.h"
+#include "query/closures.h"
+#include "support/maps.h"
+#include "support/town.h"
+
+namespace kestrel::query {
+namespace {
+
+v1::Point anywhere(const map::Map& map, Random& random) {
+  const auto offset = static_cast<uint16_t>(random.chance(0.3) ? 0 : random.below(65536));
+  return point_on(map, {SegmentId{random.below(map.segments().size())}, offset}, random.chance(0.3));
+}
+
+std::vector<SegmentId> some_of(const map::Map& map, double share, Random& random) {
+  std::vector<SegmentId> chosen;
+  const uint64_t seed = random();
+  for (const SegmentId id : map.segments()) {
+    if (Random{seed, map.segment(id).road.value}.chance(share)) chosen.push_back(id);
+  }
+  return chosen;
+}
+
+v1::NavigateRequest trip_along(const map::Map& map, std::span<const v1::Point> points, const v1::RouteResponse& route) {
+  v1::NavigateRequest trip;
+  *trip.mutable_position() = points.front();
+  trip.mutable_stops()->Add(points.begin() + 1, points.end() - 1);
+  *trip.mutable_destination() = points.back();
+  *trip.mutable_segments() = route.segments();
+  trip.set_map(map.id());
+  return trip;
+}
+
+TEST(Navigate, KeepsARouteWithStopsAndTimesAllOfIt) {
+  const map::Map map = test::make_map(test::grid_network(12, 12));
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Random random{seed};
+    Closures town{map, some_of(map, seed % 2 == 0 ? 0.1 : 0, random)};
+    for (int call = 0; call < 100; ++call) {
+      std::vector<v1::Point> points{point_on(map, {SegmentId{random.below(map.segments().size())}, 30000}, true)};
+      for (uint64_t left = 2 + random.below(3); left > 0; --left) points.push_back(anywhere(map, random));
+      const Result<v1::RouteResponse> route = town.route(points);
+      if (!route) continue;
+      SCOPED_TRACE(fmt::format("seed {}: {}", seed, route->ShortDebugString()));
+      const v1::NavigateResponse reply = value_or_fail(town.navigate(trip_along(map, points, *route)));
+      ASSERT_EQ(reply.current().problem(), "");
+      ASSERT_NEAR(reply.current().duration_ms(), route->duration_ms(), 10);
+      ASSERT_EQ(reply.best().legs_size(), route->legs_size());
+      ASSERT_FALSE(reply.change_route());
+    }
+  }
+}
+
+class NavigateWithAStop : public testing::Test {
+ protected:
+  const test::Town town{R"(
+    A-B-C-D-E
+        | |
+        F-G)"};
+  const map::Map& map = town.map();
+  std::vector<v1::Point> points{point_on(map, town.position("AB", 0.5), true),
+                                point_on(map, town.position("BC", 0.5), false),
+                                point_on(map, town.position("DE", 0.5), false)};
+  Closures open{map, {}};
+  v1::NavigateRequest trip = trip_along(map, points, *open.route(points));
+};
+
+TEST_F(NavigateWithAStop, SeesAClosureBeyondIt) {
+  const v1::NavigateResponse reply = *Closures{map, {town.segment("CD")}}.navigate(trip);
+  EXPECT_EQ(reply.current().problem(), "closed");
+  EXPECT_NEAR(reply.best().legs(1).duration_ms(), 40'000, 50);
+}
+
+TEST_F(NavigateWithAStop, CountsTheLegToItAsPassedOnceItIsLeftOut) {
+  trip.clear_stops();
+  *trip.mutable_position() = point_on(map, town.position("BC", 0.5), true);
+  const v1::Remainder left = open.navigate(trip)->current();
+  EXPECT_EQ(left.segments_passed(), 2);
+  EXPECT_NEAR(left.duration_ms(), 20'000, 50);
+}
+
+TEST_F(NavigateWithAStop, ChangesARouteThatDoesNotMakeIt) {
+  *trip.add_stops() = point_on(map, town.position("FG", 0.5), false);
+  EXPECT_EQ(open.navigate(trip)->current().problem(), "other_destination");
+  EXPECT_EQ(open.navigate(trip)->best().legs_size(), 3);
+}
+
+TEST(Navigate, NeverCallsANewRouteClosedWhateverTheTrail) {
+  int routes = 0;
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    const map::Map map = seed % 2 == 0 ? test::random_map(seed) : test::make_map(test::grid_network(8, 8, 15 + seed));
+    if (map.segments().empty()) continue;
+    Random random{seed};
+    Closures town{map, some_of(map, 0.2, random)};
+    for (int call = 0; call < 300; ++call) {
+      std::vector<v1::Point> points{anywhere(map, random), anywhere(map, random)};
+      const Plane plane{client::place_of(points[0])};
+      const Metres pace{8 * random.normal(), 8 * random.normal()};
+      for (int back = 5; back >= 0; --back) {
+        const Metres off{back * pace.east + 8 * random.normal(), back * pace.north + 8 * random.normal()};
+        const match::Fix fix{1'700'000'000'000 - int64_t{4000} * back, plane.to_coordinate(off)};
+        back > 0 ? client::write_fix(fix, *points[0].add_trail()) : client::write_fix(fix, points[0]);
+      }
+      const Result<v1::RouteResponse> route = town.route(points);
+      if (!route) continue;
+      ++routes;
+      EXPECT_NE(value_or_fail(town.navigate(trip_along(map, points, *route))).current().problem(), "closed")
+          << "seed " << seed << ", call " << call;
+    }
+  }
+  EXPECT_GT(routes, 10'000);
+}
+
+}  // namespace
+}  // namespace kestrel::query
