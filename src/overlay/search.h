@@ -13,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include "map/tolls.h"
 #include "overlay/costs.h"
 
 namespace kestrel::overlay {
@@ -89,6 +90,7 @@ struct RouteLine {
   std::string polyline;
   std::vector<Coordinate> passed;
   std::vector<RegionId> regions;
+  std::vector<map::TollPiece> tolls;
 };
 
 // What fills a gap.

@@ -1,6 +1,7 @@
 #include "query/match_job.h"
 
 #include "client/fixes.h"
+#include "directions/tolls.h"
 #include "map/geometry.h"
 
 namespace kestrel::query {
@@ -24,6 +25,15 @@ std::string polyline_of(const map::Map& map, const match::Trip& trip) {
                             line);
   }
   return map::encode_polyline(line);
+}
+
+void list_tolls(const map::Map& map, const match::Trip& trip, v1::MatchResponse& response) {
+  std::vector<map::TollPiece> pieces;
+  for (size_t at = 1; at < trip.marks.size(); ++at) {
+    if (trip.marks[at].way != Way::kNoRoad)
+      map::append_toll_pieces(map, trip.path_to(at), trip.marks[at - 1].driven_cm, pieces);
+  }
+  directions::add_tolls(map, pieces, *response.mutable_tolls());
 }
 
 void list_gaps(const match::Trip& trip, v1::MatchResponse& response) {
@@ -71,6 +81,7 @@ Result<v1::MatchResponse> MatchJob::reply() const {
   response.set_polyline(polyline_of(map_, *trip_));
   response.set_confidence(std::round(trip_->confidence * 1000.0) / 1000);
   list_gaps(*trip_, response);
+  list_tolls(map_, *trip_, response);
   if (request_.with_positions()) list_positions(map_, *trip_, request_.fixes_size(), response);
   return response;
 }

@@ -5,6 +5,8 @@
 #include "base/square.h"
 #include "closures/arrival_copies.h"
 #include "closures/open_places.h"
+#include "directions/steps.h"
+#include "directions/tolls.h"
 #include "map/geometry.h"
 #include "map/path.h"
 
@@ -114,8 +116,8 @@ Side RouteJob::side_of(const Stop& stop, overlay::Direction direction) const {
 }
 
 bool RouteJob::needs_only_a_line() const {
-  return legs_.size() == 1 && !request_.with_positions() && !request_.with_segment_times() &&
-         legs_.front().source.parts().size() == 1 && legs_.front().target.parts().size() == 1;
+  return legs_.size() == 1 && !needs_segments() && legs_.front().source.parts().size() == 1 &&
+         legs_.front().target.parts().size() == 1;
 }
 
 bool RouteJob::find_here(const overlay::Costs& costs, overlay::Search& search, Leg& leg) {
@@ -154,7 +156,7 @@ bool RouteJob::solve_here(const overlay::Costs& costs, overlay::Search& search) 
   }
   for (Leg& leg : legs_) {
     if (!find_here(costs, search, leg)) return false;
-    if (leg.route && request_.with_segment_times()) leg.weights = *held_weights(costs, leg.route->segments);
+    if (leg.route && needs_times()) leg.weights = *held_weights(costs, leg.route->segments);
   }
   return true;
 }
@@ -163,7 +165,7 @@ net::Task<Result<>> RouteJob::solve(AcrossRegions& regions) {
   for (Leg& leg : legs_) {
     const Result<> found = co_await find(costs_, regions, leg);
     if (!found) co_return found;
-    if (!leg.route || !request_.with_segment_times()) continue;
+    if (!leg.route || !needs_times()) continue;
     Result<std::vector<map::Weight>> weights = co_await regions.weights(leg.route->segments);
     if (!weights) co_return error_of(weights);
     leg.weights = std::move(*weights);
@@ -206,14 +208,41 @@ v1::RouteResponse RouteJob::reply_from_line() {
   response.set_duration_ms(line_->time_ms);
   response.set_distance_m(response.legs(0).distance_m());
   response.set_polyline(std::move(line_->polyline));
+  directions::add_tolls(map_, line_->tolls, *response.mutable_tolls());
   passed_ = std::move(line_->passed);
   regions_.assign(line_->regions.begin(), line_->regions.end());
   return response;
 }
 
+void RouteJob::describe(std::span<const Leg* const> legs, Response& response) {
+  uint64_t length_cm = 0;
+  std::vector<Coordinate> line;
+  std::vector<map::TollPiece> tolls;
+  for (const Leg* leg : legs) {
+    const overlay::Route& route = *leg->route;
+    const map::Path path{route.segments, route.source.offset, route.target.offset};
+    map::append_toll_pieces(map_, path, length_cm, tolls);
+    response.set_duration_ms(response.duration_ms() + route.time_ms);
+    length_cm += route.length_cm;
+    regions_.insert(regions_.end(), route.regions.begin(), route.regions.end());
+    map::append_path_points(map_, path.segments, path.start_offset, path.end_offset, line);
+    add_leg(route, needs_segments(), response);
+    name_copies(map_, leg->first_copy, response);
+    for (size_t at = 0; at < leg->weights.size(); ++at) {
+      response.add_segment_times_ms(path.driving_ms(at, leg->weights[at]) + *path.turn_ms(map_, at));
+    }
+  }
+  response.set_distance_m(static_cast<double>(length_cm) / 100);
+  std::ranges::unique_copy(line, std::back_inserter(passed_), {}, &Square::at);
+  response.set_polyline(map::encode_polyline(line));
+  directions::add_tolls(map_, tolls, *response.mutable_tolls());
+  if (!request_.with_steps()) return;
+  directions::add_steps(map_, response);
+  if (!request_.with_segment_times()) response.clear_segment_times_ms();
+}
+
 Result<v1::RouteResponse> RouteJob::reply() {
-  if (request_.alternatives() > 0 || request_.with_steps())
-    return error(Code::kUnimplemented, "`alternatives` and `withSteps` are not supported");
+  if (request_.alternatives() > 0) return error(Code::kUnimplemented, "alternatives: is not supported");
   if (line_) return reply_from_line();
   for (const Stop& stop : stops_) {
     if (!stop.snap.placed()) return tl::unexpected{off_map_error(stop.point, request_.points(stop.point))};
@@ -223,32 +252,17 @@ Result<v1::RouteResponse> RouteJob::reply() {
   Result<Response> response;
   list_if_off_road(stops_.front().snap, "point", 0, *response->mutable_off_road());
   uint64_t time_ms = 0;
-  uint64_t length_cm = 0;
-  std::vector<Coordinate> line;
   for (const Leg* leg : *legs) {
-    const std::optional<overlay::Route>& route = leg->route;
     list_if_off_road(stops_[leg->to].snap, "point", stops_[leg->to].point, *response->mutable_off_road());
-    time_ms += route->time_ms;
-    length_cm += route->length_cm;
-    regions_.insert(regions_.end(), route->regions.begin(), route->regions.end());
-    map::append_path_points(map_, route->segments, route->source.offset, route->target.offset, line);
-    add_leg(*route, request_.with_positions() || request_.with_segment_times(), *response);
-    name_copies(map_, leg->first_copy, *response);
-    const map::Path path{route->segments, route->source.offset, route->target.offset};
-    for (size_t at = 0; at < leg->weights.size(); ++at) {
-      response->add_segment_times_ms(path.driving_ms(at, leg->weights[at]) + *path.turn_ms(map_, at));
-    }
+    time_ms += leg->route->time_ms;
   }
   if (time_ms >= overlay::kNoPath) return error(Code::kNotFound, "the route takes over 24 days; split it");
+  describe(*legs, *response);
   for (const v1::Moved& point : moved_) {
     if (point.index() == 0 || !stops_[(*legs)[point.index() - 1]->to].is_shut_in) *response->add_moved() = point;
   }
   // During an upgrade there are none, and an old node that passes the reply on would not know the field.
   if (!hints_.empty() && !hints_.front().empty()) response->mutable_hints()->Add(hints_.begin(), hints_.end());
-  response->set_duration_ms(time_ms);
-  response->set_distance_m(static_cast<double>(length_cm) / 100);
-  std::ranges::unique_copy(line, std::back_inserter(passed_), {}, &Square::at);
-  response->set_polyline(map::encode_polyline(line));
   return response;
 }
 

@@ -66,7 +66,11 @@ class RouteJob {
   // Both find the leg's route, as solve_here() and solve() do all.
   static bool find_here(const overlay::Costs& costs, overlay::Search& search, Leg& leg);
   static net::Task<Result<>> find(const overlay::Costs& costs, AcrossRegions& regions, Leg& leg);
+  bool needs_times() const { return request_.with_segment_times() || request_.with_steps(); }
+  bool needs_segments() const { return request_.with_positions() || needs_times(); }
   bool needs_only_a_line() const;
+  // All that a route and its alternatives have in common.
+  void describe(std::span<const Leg* const> legs, Response& response);
   v1::RouteResponse reply_from_line();
   // The legs, in driving order, of the fastest way past every point that has the most shut-in stops.
   Result<std::vector<const Leg*>> fastest_legs() const;

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
-#include "api/osrm/leg.h"
+#include "directions/leg.h"
 #include "support/town.h"
 
-namespace kestrel::api::osrm {
+namespace kestrel::directions {
 namespace {
 
 class OsrmLeg : public testing::Test {
@@ -69,4 +69,4 @@ TEST_F(OsrmLeg, NoNodeIsLeftOutWhereJunctionsCountAsOne) {
 }
 
 }  // namespace
-}  // namespace kestrel::api::osrm
+}  // namespace kestrel::directions

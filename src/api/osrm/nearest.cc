@@ -1,6 +1,6 @@
 #include "api/osrm/nearest.h"
 
-#include "api/osrm/leg.h"
+#include "directions/leg.h"
 
 namespace kestrel::api::osrm {
 namespace {
@@ -42,7 +42,8 @@ void Nearest::write(Writer& json, const map::Map& map, const v1::MatrixResponse&
   const auto write_road = [&](map::Position position) {
     const std::string_view hint = answer.source_positions(0).hint();
     write_waypoint(json, map, request.sources(0), position, with_hints_, position == first ? hint : "");
-    const std::vector<Piece> pieces = pieces_of(map, position.segment, position.offset, position.offset);
+    const std::vector<directions::Piece> pieces =
+        directions::pieces_of(map, position.segment, position.offset, position.offset);
     json.key("nodes").plain(fmt::format("[{},{}]", pieces[0].from_node, pieces[0].to_node));
   };
   json.key("waypoints")

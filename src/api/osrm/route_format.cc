@@ -9,6 +9,10 @@
 namespace kestrel::api::osrm {
 namespace {
 
+using directions::Drive;
+using directions::Leg;
+using directions::Piece;
+
 constexpr std::string_view kAnnotations[] = {"distance", "duration", "weight", "speed", "nodes", "datasources"};
 
 // Douglas and Peucker's, to a thousandth of the line's extent: about a pixel when all of it is on a screen.
@@ -80,7 +84,7 @@ void RouteFormat::write(Writer& json, const map::Map& map, const v1::RouteRespon
                         std::span<const size_t> waypoints) const {
   write_totals(json, answer.duration_ms(), answer.distance_m());
   json.key("weight_name").text("duration");
-  const std::vector<Leg> details = needs_segment_times() ? legs_of(map, answer) : std::vector<Leg>{};
+  const std::vector<Leg> details = needs_segment_times() ? directions::legs_of(map, answer) : std::vector<Leg>{};
   Leg whole;
   const auto write_leg = [&](size_t first, size_t last) {
     double time_ms = 0;
@@ -93,7 +97,7 @@ void RouteFormat::write(Writer& json, const map::Map& map, const v1::RouteRespon
     }
     write_totals(json, time_ms, length_m);
     json.key("summary").text(steps_ ? summary_of(map, leg) : "");
-    steps_ ? write_steps(json.key("steps"), map, leg, geometry_format_) : json.key("steps").plain("[]");
+    steps_ ? write_steps(json.key("steps"), steps_of(map, leg), geometry_format_) : json.key("steps").plain("[]");
     if (overview_ == "by_legs") write_geometry(json.key("geometry"), line_of(leg), geometry_format_);
     if (annotations_.empty()) return;
     json.key("annotation").object([&] { write_annotation(json, leg); });

@@ -3,9 +3,9 @@
 
 #include <set>
 
-#include "api/osrm/leg.h"
 #include "api/osrm/url.h"
 #include "api/osrm/writer.h"
+#include "directions/leg.h"
 
 namespace kestrel::api::osrm {
 
@@ -25,7 +25,7 @@ class RouteFormat {
 
  private:
   void take_annotations(Url& url);
-  void write_annotation(Writer& json, const Leg& leg) const;
+  void write_annotation(Writer& json, const directions::Leg& leg) const;
 
   bool steps_;
   std::string_view geometry_format_;

@@ -61,12 +61,33 @@ std::optional<RouteLine> LabelTrips::line(const Costs& costs, const End& source,
   }
   Route parts = unpack(costs);
   RouteLine line = draw(costs.map(), parts);
+  if (map::has_toll(costs.map(), parts.segments)) line.tolls = tolls_of(costs.map(), parts);
   line.time_ms = *time;
   line.regions = std::move(parts.regions);
   return line;
 }
 
-// `parts` lacks the hops whose lines are kept.
+// These two take `parts` that lack the hops whose lines are kept. None with a toll is.
+std::vector<map::TollPiece> LabelTrips::tolls_of(const map::Map& map, const Route& parts) const {
+  const map::Path path{parts.segments, parts.source.offset, parts.target.offset};
+  std::vector<map::TollPiece> tolls;
+  uint64_t driven_cm = 0;
+  size_t first = 0;
+  const auto drive_to = [&](size_t end) {
+    const map::Path part{path.segments.subspan(first, end - first), path.from(first), path.to(end - 1)};
+    map::append_toll_pieces(map, part, driven_cm, tolls);
+    driven_cm += part.length_cm(map);
+    first = end;
+  };
+  const uint32_t* start = routes_.crossing_starts().data();
+  for (const HopLine* line : kept_) {
+    drive_to(line == nullptr ? *start++ : *start);
+    driven_cm += line == nullptr ? 0 : line->length_cm;
+  }
+  drive_to(path.segments.size());
+  return tolls;
+}
+
 RouteLine LabelTrips::draw(const map::Map& map, const Route& parts) const {
   const std::span<const SegmentId> segments = parts.segments;
   const std::span<const uint32_t> starts = routes_.crossing_starts();
@@ -90,7 +111,7 @@ RouteLine LabelTrips::draw(const map::Map& map, const Route& parts) const {
     for (const SegmentId id : own) own_cm += map.segment(id).length_cm;
     const map::LinePart part = writer.add(own);
     const Hop& hop = path_.hops()[i];
-    if (own_cm <= UINT32_MAX) hop.labels->keep_line(hop, own_cm, part);
+    if (own_cm <= UINT32_MAX && !map::has_toll(map, own)) hop.labels->keep_line(hop, own_cm, part);
   }
   writer.add(segments.subspan(starts.back(), segments.size() - 1 - starts.back()));
   map::Line line = std::move(writer).end_at(parts.target);

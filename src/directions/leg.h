@@ -1,4 +1,4 @@
-// A route's legs, in the detail that OSRM's steps and annotations need.
+// A route's legs, in the detail that steps and OSRM's annotations need.
 #pragma once
 
 #include <vector>
@@ -6,7 +6,7 @@
 #include "kestrel/v1/kestrel.pb.h"
 #include "map/map.h"
 
-namespace kestrel::api::osrm {
+namespace kestrel::directions {
 
 // The straight line between two successive OSM nodes, or the part of it that is driven.
 struct Piece {
@@ -42,4 +42,4 @@ void extend(const map::Map& map, Leg& leg, const Leg& next);
 // The points of consecutive drives: the start of their first piece, and then each piece's end.
 std::vector<Coordinate> line_of(std::span<const Drive> drives);
 
-}  // namespace kestrel::api::osrm
+}  // namespace kestrel::directions

@@ -1,4 +1,4 @@
-#include "api/osrm/leg.h"
+#include "directions/leg.h"
 
 #include <set>
 
@@ -7,7 +7,7 @@
 #include "map/path.h"
 #include "map/snap_rule.h"
 
-namespace kestrel::api::osrm {
+namespace kestrel::directions {
 namespace {
 
 bool goes_nowhere(const Leg& leg) { return leg.size() == 1 && leg.front().length_m == 0; }
@@ -123,4 +123,4 @@ std::vector<Coordinate> line_of(std::span<const Drive> drives) {
   return line;
 }
 
-}  // namespace kestrel::api::osrm
+}  // namespace kestrel::directions

@@ -1,0 +1,1 @@
+kestrel_module(directions kestrel_closures kestrel_proto)
