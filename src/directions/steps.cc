@@ -147,6 +147,12 @@ void name_roundabout(const map::Map& map, const Drive& last, std::span<const Dri
   step.set_rotary_name(std::string{own.name});
 }
 
+const char* mode_on(const map::Map& map, SegmentId id) {
+  if (map.segment(id).road_class == map::RoadClass::kFerry) return "ferry";
+  if (map.profile_of(id) != Profile::kBicycle) return "driving";
+  return map.segment(id).free_flow.kmh() <= map::kPushingSpeed.kmh() ? "pushing bike" : "cycling";
+}
+
 // Of the drives from `first` up to `end`. The arrival has none.
 Step step_of(const map::Map& map, std::span<const Drive> leg, size_t first, size_t end, const Maneuver& maneuver) {
   const auto bearing = [&](const Drive& drive, const Piece& piece, uint16_t offset) {
@@ -170,7 +176,7 @@ Step step_of(const map::Map& map, std::span<const Drive> leg, size_t first, size
     length_m += drive.length_m;
   }
   words.set_distance_m(std::round(length_m * 100) / 100);
-  words.set_mode(map.segment(ahead[0].segment).road_class == map::RoadClass::kFerry ? "ferry" : "driving");
+  words.set_mode(mode_on(map, ahead[0].segment));
   words.set_driving_side(map.drives_on_left(ahead[0].segment) ? "left" : "right");
   maneuver.type == "roundabout" ? name_roundabout(map, leg[first - 1], ahead, words) : name_road(map, ahead, words);
   return step;

@@ -9,15 +9,14 @@ namespace kestrel::query {
 namespace {
 
 // The offset on each original where a route may arrive at a stop, or leave it.
-std::map<SegmentId, uint16_t> places_of(const overlay::Costs& costs, const map::Pin& stop) {
-  const map::Map& map = costs.map();
+std::map<SegmentId, uint16_t> places_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& stop) {
   const map::Snap asked = map::snap(map, stop);
   map::Snap moved = asked;
-  if (costs.barriers.any()) closures::waypoint_clear_of(map, costs.barriers, stop, moved);
+  if (barriers.any()) closures::waypoint_clear_of(map, barriers, stop, moved);
   std::map<SegmentId, uint16_t> places;
   for (const map::Snap& snap : {moved, asked}) {
     if (!snap.placed()) continue;
-    for (const map::Halt& halt : map::halts_at(map, costs.barriers, snap)) {
+    for (const map::Halt& halt : map::halts_at(map, barriers, snap)) {
       for (const map::Snap* side : {&halt.arrivals, &halt.departures}) {
         for (const map::Position at : side->positions()) places.emplace(map.original_of(at.segment), at.offset);
       }
@@ -29,13 +28,16 @@ std::map<SegmentId, uint16_t> places_of(const overlay::Costs& costs, const map::
 }  // namespace
 
 // A fastest leg never comes back to its start, though an earlier one may pass there. So the search runs backwards.
-std::vector<map::Path> split_at_stops(const overlay::Costs& costs, std::span<const map::Pin> stops, map::Path route) {
-  const map::Map& map = costs.map();
+std::vector<map::Path> split_at_stops(const map::Map& map, const map::MapBarriers& barriers,
+                                      std::span<const map::Pin> stops, map::Path route) {
   std::vector<map::Path> legs(stops.size() + 1);
   for (size_t stop = stops.size(); stop-- > 0;) {
-    const std::map<SegmentId, uint16_t> places = places_of(costs, stops[stop]);
+    const std::map<SegmentId, uint16_t> places = places_of(map, barriers, stops[stop]);
     const auto place_on = [&](size_t at) { return places.find(map.original_of(route.segments[at])); };
-    const auto may_start = [&](size_t at) { return place_on(at - 1) != places.end() && place_on(at) != places.end(); };
+    const auto may_start = [&](size_t at) {
+      return place_on(at - 1) != places.end() && place_on(at) != places.end() &&
+             (at + 1 < route.segments.size() || place_on(at)->second <= route.end_offset);
+    };
     // At a junction several segments in a row may. The leg starts after a break, or else after one that is only
     // touched.
     size_t first = 0;
@@ -46,9 +48,7 @@ std::vector<map::Path> split_at_stops(const overlay::Costs& costs, std::span<con
       if (is_break || is_between_junctions) break;
     }
     if (first == 0) return {};
-    const map::Path leg{route.segments.subspan(first), place_on(first)->second, route.end_offset};
-    if (leg.segments.size() == 1 && leg.start_offset > leg.end_offset) return {};
-    legs[stop + 1] = leg;
+    legs[stop + 1] = {route.segments.subspan(first), place_on(first)->second, route.end_offset};
     route = {route.segments.first(first), 0, place_on(first - 1)->second};
   }
   legs.front() = route;

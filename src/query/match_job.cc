@@ -65,7 +65,8 @@ void list_positions(const map::Map& map, const match::Trip& trip, int fixes, v1:
 
 }  // namespace
 
-MatchJob::MatchJob(const overlay::Costs& costs, const Request& request) : map_(costs.map()), request_(request) {
+MatchJob::MatchJob(const overlay::Costs& costs, const Request& request)
+    : map_(costs.map().of(profile_in(request))), request_(request) {
   map_.check_not_overwritten();
   std::vector<match::Fix> fixes;
   fixes.reserve(request.fixes_size());

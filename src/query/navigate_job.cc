@@ -29,7 +29,7 @@ constexpr uint32_t kMinSavingShare = 20;
 v1::Point start_of_best(const map::Map& map, const Placer& placer, v1::Point driver, const map::Path& remainder) {
   if (client::has_heading(driver) || !driver.trail().empty() || remainder.segments.empty()) return driver;
   const map::Position on_route{map.original_of(remainder.segments.front()), remainder.start_offset};
-  const map::Snap snap = map::snap(map, placer.pin_of(driver, Role::kStart));
+  const map::Snap snap = map::snap(map, placer.pin_of(driver, Role::kStart, map.profile()));
   if (std::ranges::count(snap.positions(), on_route.segment, &map::Position::segment) == 0) {
     driver.set_heading(map::pose_at(map, on_route).heading);
   }
@@ -44,6 +44,7 @@ std::unique_ptr<v1::RouteRequest> best_route_request(const map::Map& map, const 
   *route->add_points() = request.destination();
   route->set_with_steps(request.with_steps());
   route->set_with_positions(true);
+  route->set_profile(request.profile());
   return route;
 }
 
@@ -97,7 +98,7 @@ bool has_passed_end(const map::Map& map, const map::Path& route, const map::Pin&
 }  // namespace
 
 NavigateJob::NavigateJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule)
-    : map_(costs.map()),
+    : map_(costs.map().of(profile_in(request))),
       costs_(costs),
       request_(request),
       rule_(rule),
@@ -140,7 +141,7 @@ void NavigateJob::bind(map::Snap& start) {
 }
 
 bool NavigateJob::find_legs() {
-  const map::Pin destination = Placer{costs_, rule_}.pin_of(request_.destination(), Role::kEnd);
+  const map::Pin destination = Placer{costs_, rule_}.pin_of(request_.destination(), Role::kEnd, map_.profile());
   std::vector<map::NearPosition> ends = candidates(map_, destination, kOnRouteWithinM);
   if (map::Snap moved = map::snap(map_, destination); costs_.barriers.any()) {
     closures::end_clear_of(map_, costs_.barriers, destination, moved);
@@ -150,8 +151,10 @@ bool NavigateJob::find_legs() {
                                      [](const map::NearPosition& one) { return one.position.segment; });
   if (end == ends.end()) return false;
   std::vector<map::Pin> stops;
-  for (const v1::Point& stop : request_.stops()) stops.push_back(Placer{costs_, rule_}.pin_of(stop, Role::kWaypoint));
-  const std::vector<map::Path> legs = split_at_stops(costs_, stops, {all_segments_, 0, end->position.offset});
+  for (const v1::Point& stop : request_.stops())
+    stops.push_back(Placer{costs_, rule_}.pin_of(stop, Role::kWaypoint, map_.profile()));
+  const std::vector<map::Path> legs =
+      split_at_stops(map_, costs_.barriers, stops, {all_segments_, 0, end->position.offset});
   if (legs.empty()) return false;
   size_t first = legs.front().segments.size() - 1;
   while (first > 0 && legs.front().turn_ms(map_, first - 1)) --first;
@@ -175,11 +178,13 @@ Result<std::string_view> NavigateJob::find_remainder() {
                    request_.segments(static_cast<int>(at)));
     }
   }
+  if (const Profile of_route = map_.profile_of(all_segments_.front()); of_route != map_.profile())
+    return error(Code::kInvalidArgument, "profile: must be that of the route, which is {}", name_of(of_route));
   if (!find_legs()) return "other_destination";
   const map::Path route{segments_, 0, end_offset_};
   const v1::Point& fix = request_.position();
   const map::Position hinted =
-      fix.trail().empty() ? Placer{costs_, rule_}.pin_of(fix, Role::kStart).road : map::Position{};
+      fix.trail().empty() ? Placer{costs_, rule_}.pin_of(fix, Role::kStart, map_.profile()).road : map::Position{};
   driver_ = fit_driver(map_, fix, hinted, route);
   map::Pin driver = driver_.pin;
   // A driver is under way, with a heading or without, and at a place along the route rather than at a junction.
@@ -195,7 +200,7 @@ Result<std::string_view> NavigateJob::find_remainder() {
 // At a junction or a closure a trip may start on another road than the driver's nearest, and come by that one later.
 void NavigateJob::prefer_start(const map::Path& route) {
   if (remainder_.segments.size() + 1 >= segments_.size() && !remainder_.segments.empty()) return;
-  const map::Pin pin = Placer{costs_, rule_}.pin_of(request_.position(), Role::kStart);
+  const map::Pin pin = Placer{costs_, rule_}.pin_of(request_.position(), Role::kStart, map_.profile());
   map::Snap start = map::snap(map_, pin);
   if (costs_.barriers.any()) closures::start_clear_of(map_, costs_.barriers, pin, start);
   const auto first = std::ranges::find(start.positions(), map_.original_of(segments_.front()), &map::Position::segment);
@@ -211,7 +216,7 @@ void NavigateJob::prefer_start(const map::Path& route) {
 std::vector<map::NearPosition> NavigateJob::starts_in_closure() const {
   std::vector<map::NearPosition> starts;
   if (!costs_.barriers.any() || rule_.version < 3) return starts;
-  const map::Pin pin = Placer{costs_, rule_}.pin_of(request_.position(), Role::kStart);
+  const map::Pin pin = Placer{costs_, rule_}.pin_of(request_.position(), Role::kStart, map_.profile());
   map::Snap start = map::snap(map_, pin);
   const auto is_stuck = [&](map::Position at) { return map::is_stuck(map_, costs_.barriers, at.segment); };
   if (std::ranges::none_of(start.positions(), is_stuck)) return starts;
@@ -368,7 +373,7 @@ std::optional<size_t> NavigateJob::start_of_way_out() const {
 
 // Of a trail's places Route takes the likeliest, and this job the likeliest on the route, which may lie further on.
 bool NavigateJob::is_led_here() const {
-  const map::Pin pin = Placer{costs_, rule_}.pin_of(request_.position(), Role::kStart);
+  const map::Pin pin = Placer{costs_, rule_}.pin_of(request_.position(), Role::kStart, map_.profile());
   map::Snap start = map::snap(map_, pin);
   closures::start_clear_of(map_, costs_.barriers, pin, start);
   for (size_t at = segments_.size() - remainder_.segments.size();; --at) {

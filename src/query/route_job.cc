@@ -69,7 +69,7 @@ RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, const ma
     : RouteJob(costs, request, Placer{costs, rule}.snap_all(request), edit_start) {}
 
 RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, Snapped&& snapped, const EditStart& edit_start)
-    : costs_(costs), map_(costs.map()), request_(request), hints_(std::move(snapped.hints)) {
+    : costs_(costs), map_(costs.map().of(snapped.profile)), request_(request), hints_(std::move(snapped.hints)) {
   Snaps& snaps = snapped.snaps;
   if (edit_start.snapped) edit_start.snapped(snaps.front());
   for (int point = 0; point < request.points_size(); ++point) {
