@@ -11,7 +11,8 @@ install(FILES ${PROJECT_BINARY_DIR}/maplibre/maplibre-gl-license.txt DESTINATION
         RENAME maplibre-gl OPTIONAL)
 install(FILES src/import/world/README.md DESTINATION share/doc/kestrel/licenses RENAME world)
 install(DIRECTORY proto/kestrel DESTINATION share/kestrel/proto)
-install(DIRECTORY deploy/prometheus deploy/grafana deploy/haproxy deploy/nginx deploy/grpc DESTINATION share/kestrel/deploy)
+install(DIRECTORY deploy/prometheus deploy/grafana deploy/haproxy deploy/nginx deploy/grpc deploy/helm deploy/compose
+        DESTINATION share/kestrel/deploy)
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system)
 install(FILES clients/python/pyproject.toml DESTINATION share/kestrel/clients/python)
 install(DIRECTORY clients/python/kestrel_client DESTINATION share/kestrel/clients/python PATTERN __pycache__ EXCLUDE)

@@ -1,0 +1,65 @@
+{{/*
+The shipped settings, with the query pods in place of their lists of nodes. DNS may give a pod another place in each
+backend, so each has its own checks, and none tracks another's. The balancer is ready once every backend has a pod.
+*/}}
+{{- define "haproxy" -}}
+{{- $name := printf "%s-query.%s.svc.%s" .Release.Name .Release.Namespace .Values.clusterDomain -}}
+{{- $places := mul .Values.query.mostPerZone 3 2 -}}
+{{- $pods := printf "    server-template query- %d %s:8470 resolvers pods init-addr none\n" $places $name -}}
+{{- $shipped := .Files.Get "haproxy.cfg" -}}
+{{- $checks := regexFind `    option httpchk\n(    .*\n)*    .*/ready\n(    .*\n)*    default-server check.*\n` $shipped -}}
+{{- $text := regexReplaceAllLiteral `(    server query-.* track .*\n)+` $shipped (print (required "no checks in haproxy.cfg" $checks) $pods) -}}
+{{- range regexFindAll `(?m)^backend \w+` $shipped -1 -}}
+{{- $rule := printf "    http-request return status 503 if { path /ready } { nbsrv(%s) eq 0 }\n" (trimPrefix "backend " .) -}}
+{{- $text = replace "bind :8480\n" (print "bind :8480\n" $rule) $text -}}
+{{- end -}}
+{{ regexReplaceAllLiteral `(    server query-.*\n)+` $text $pods }}
+global
+    nbthread {{ .Values.balancer.cores }}
+    # By default it would follow from the limit on files, which can be a billion in a container.
+    maxconn 8000
+
+resolvers pods
+    parse-resolv-conf
+    accepted_payload_size 8192
+    # The pods that are known stay while DNS is down.
+    hold timeout 24h
+    hold refused 24h
+    hold other 24h
+{{- end }}
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ .Release.Name }}-balancer
+data:
+  haproxy.cfg: | {{- include "haproxy" . | nindent 4 }}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: {{ .Release.Name }}-balancer
+spec:
+  replicas: {{ .Values.balancer.replicas }}
+  selector:
+    matchLabels: {{- include "labels" (list . "balancer") | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- include "labels" (list . "balancer") | nindent 8 }}
+      annotations: {kestrel/settings: {{ include "haproxy" . | sha256sum | quote }}}
+    spec:
+      {{- include "confinedPod" . | nindent 6 }}
+      {{- include "acrossZones" (list . "balancer" "ScheduleAnyway") | nindent 6 }}
+      terminationGracePeriodSeconds: 60
+      volumes: [{name: settings, configMap: {name: {{ .Release.Name }}-balancer}}]
+      containers:
+        - name: haproxy
+          image: {{ .Values.balancer.image }}
+          command: [haproxy, -W, -db, -f, /mnt/haproxy.cfg]
+          ports: [{name: http, containerPort: 8480}]
+          volumeMounts: [{name: settings, mountPath: /mnt, readOnly: true}]
+          startupProbe: {httpGet: {path: /ready, port: http}, periodSeconds: 2, failureThreshold: 900}
+          # Nodes that are not ready still answer calls with a floor.
+          readinessProbe: {tcpSocket: {port: http}, periodSeconds: 2}
+          # Calls still come until every machine has heard that the pod is going.
+          lifecycle: {preStop: {exec: {command: [sleep, "10"]}}}
+          {{- include "confinedContainer" .Values.balancer | nindent 10 }}

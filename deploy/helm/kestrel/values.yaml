@@ -1,0 +1,51 @@
+# These five have no default. See docs/kubernetes.md.
+
+# Where you have put the image from scripts/image, with its tag.
+image: ""
+# Three values of the machines' label topology.kubernetes.io/zone.
+zones: []
+# Where new ingest nodes download the first map.
+mapUrl: ""
+# A Secret with the keys secret, query-token, ingest-token and admin-token.
+secretName: ""
+# Pods call each other without TLS. Say true if others cannot tap their network, or if it encrypts.
+trustedNetwork: false
+
+# Makes a new cluster on install. Turn it off to restore a backup.
+init: true
+# Further flags for every `kestrel node`.
+nodeFlags: []
+imagePullSecrets: []
+# Empty for the default class.
+storageClass: ""
+
+# A node's threads follow `cores`, and how much of the map a query node holds follows `memory`.
+ingest:
+  cores: 2
+  memory: 16Gi
+  disk: 50Gi
+traffic:
+  perZone: 1
+  cores: 4
+  memory: 16Gi
+query:
+  leastPerZone: 1
+  mostPerZone: 8
+  cores: 4
+  memory: 16Gi
+  # Nodes are added above this share of their threads. At a half, two zones can do the work of three.
+  busyShare: 0.5
+  # Such as for spot machines.
+  nodeSelector: {}
+  tolerations: []
+balancer:
+  image: haproxy:2.6
+  replicas: 3
+  cores: 2
+  memory: 1Gi
+  serviceType: ClusterIP
+backup:
+  # Empty for no backups.
+  schedule: "17 * * * *"
+  disk: 50Gi
+clusterDomain: cluster.local
