@@ -13,6 +13,34 @@ uint64_t add_lengths(uint64_t a, uint64_t b) { return a == kUntold || b == kUnto
 
 }  // namespace
 
+void FanLengths::run(const Costs& costs, std::span<const End> sources, const End& target, Matrix& matrix) {
+  std::ranges::fill(matrix.lengths_cm, kUntold);
+  const RegionLabels* const labels = labels_at(costs, target);
+  if (labels == nullptr) return;
+  const auto block_of = [labels](map::Position at) { return labels->blocks().leaf_of(at.segment).block; };
+  positions_.assign(target.positions.begin(), target.positions.end());
+  for (std::span left{positions_}; !left.empty();) {
+    const uint32_t block = block_of(left.front());
+    const std::span others{std::ranges::partition(left, [&](map::Position at) { return block_of(at) == block; })};
+    const bool is_first = left.size() == positions_.size();
+    times_.resize(sources.size());
+    lengths_cm_.assign(sources.size(), kUntold);
+    fan_.run(costs, sources, {left.first(left.size() - others.size())}, times_);
+    measure(costs, times_, lengths_cm_, matrix.regions);
+    for (size_t i = 0; i < sources.size(); ++i) {
+      uint32_t& time = matrix.times_ms[i];
+      // A time that labels cannot tell might be the least.
+      if (is_first || times_[i] == kNoPath || (time != kNoPath && times_[i] < time)) {
+        time = times_[i];
+        matrix.lengths_cm[i] = lengths_cm_[i];
+      } else if (times_[i] == time) {
+        PathTree::agree(matrix.lengths_cm[i], lengths_cm_[i]);
+      }
+    }
+    left = others;
+  }
+}
+
 void FanLengths::measure(const Costs& costs, std::span<const uint32_t> times, std::span<uint64_t> lengths_cm,
                          std::vector<RegionId>& regions) {
   if (fan_.targets.size() != 1) return;

@@ -21,9 +21,8 @@ class FanLengths {
  public:
   explicit FanLengths(LabelFan& fan) : fan_(fan) {}
 
-  // Takes the times that the fan has just given, and lengths that are all PathTree::kUntold. Sets those that it can.
-  void measure(const Costs& costs, std::span<const uint32_t> times, std::span<uint64_t> lengths_cm,
-               std::vector<RegionId>& regions);
+  // Runs the fan, once for each block of the target. A length that it cannot tell is PathTree::kUntold.
+  void run(const Costs& costs, std::span<const End> sources, const End& target, Matrix& matrix);
 
  private:
   // From an exit of a source's block to a hub, or from a hub to an entry of the target's block.
@@ -47,6 +46,9 @@ class FanLengths {
     uint32_t leg = 0;
   };
 
+  // Takes the times that the fan has just given, and lengths that are all PathTree::kUntold. Sets those that it can.
+  void measure(const Costs& costs, std::span<const uint32_t> times, std::span<uint64_t> lengths_cm,
+               std::vector<RegionId>& regions);
   bool start(const LabelFan::Group& group, const LabelFan::Foot& foot, uint32_t time, size_t first_trail);
   bool add_trail_to_hub(const LabelFan::Group& group, uint32_t exit);
   uint32_t trail_from_hub(uint32_t hub, uint32_t time);
@@ -61,6 +63,10 @@ class FanLengths {
   LabelFan& fan_;
   const map::Map* map_ = nullptr;
   PathTree inside_{fan_.inside, fan_.arena};
+  std::vector<map::Position> positions_;
+  // For one block of the target.
+  std::vector<uint32_t> times_;
+  std::vector<uint64_t> lengths_cm_;
   std::vector<Leg> legs_;
   std::vector<Start> starts_;
   std::vector<uint32_t> tied_sources_;

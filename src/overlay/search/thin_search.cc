@@ -33,9 +33,7 @@ void ThinSearch::run(const Costs& costs, std::span<const End> sources, std::span
 }
 
 void ThinSearch::measure(const Costs& costs, std::span<const End> sources, const End& target, Matrix& matrix) {
-  std::ranges::fill(matrix.lengths_cm, PathTree::kUntold);
-  if (by_labels_.run(costs, sources, target, matrix.times_ms))
-    lengths_by_labels_.measure(costs, matrix.times_ms, matrix.lengths_cm, matrix.regions);
+  lengths_by_labels_.run(costs, sources, target, matrix);
   const auto is_untold = [&](size_t source) { return matrix.lengths_cm[source] == PathTree::kUntold; };
   if (std::ranges::count(matrix.lengths_cm, PathTree::kUntold) > kFewTrips) {
     untold_.assign(sources.size(), {});
