@@ -10,7 +10,12 @@ RegionLabels::RegionLabels(std::shared_ptr<const LabelLayout> layout, std::share
       lines_(reinterpret_cast<uint8_t*>(parts_.own.get()) + layout->plan().bytes),
       line_bytes_(layout->plan().line_bytes),
       layout_(std::move(layout)),
-      costs_(std::move(costs)) {}
+      costs_(std::move(costs)) {
+  // Or the call that first keeps a line in a huge page would wait while that is cleared, with all calls behind it.
+  constexpr size_t kSmallPage = 4096;
+  for (size_t at = 0; at < line_bytes_; at += kSmallPage) lines_[at] = 0;
+  lines_[line_bytes_ - 1] = 0;
+}
 
 size_t bytes_of(const RegionLabels& labels) {
   size_t bytes = labels.parts().own.get_deleter().bytes;
