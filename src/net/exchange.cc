@@ -61,7 +61,7 @@ Result<> Exchange::decode(google::protobuf::Message& message) {
   if (!message.ParseFromString(request_.body)) {
     return error(Code::kInvalidArgument, "the body is not a valid {}", message.GetTypeName());
   }
-  return is_strict_ ? check_all_fields_known(message) : Result<>{};
+  return is_strict_ ? check_all_fields_known(message, request_.body) : Result<>{};
 }
 
 void Exchange::respond(const google::protobuf::Message& message, Headers headers) {

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/message.h>
 
+#include <array>
 #include <string_view>
 #include <vector>
 
@@ -34,6 +35,8 @@ struct MessageShape {
   std::vector<Field> fields;
   // Those of them that hold messages.
   std::vector<Field> nested;
+  // For the numbers whose tags take one byte. The tag is 0 where there is no field.
+  std::array<Field, 16> by_number{};
 };
 
 }  // namespace kestrel::net

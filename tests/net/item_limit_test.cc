@@ -2,6 +2,7 @@
 
 #include "net/echo_server.h"
 #include "net/json.h"
+#include "net/unknown_fields.h"
 
 namespace kestrel::net {
 namespace {
@@ -35,6 +36,25 @@ TEST(ItemLimit, CountsWhatWouldBeKeptAsUnknown) {
   EXPECT_FALSE(check_batch("\x7b" + unknown + "\x7c")) << "in a group";
   EXPECT_FALSE(check_batch(repeat("\x0a\x08\x78\x01\x78\x01\x78\x01\x78\x01", kMostItems / 2))) << "in probes";
   EXPECT_FALSE(check_batch(repeat("\x08\x01", 2 * kMostItems))) << "of the wrong type";
+}
+
+TEST(UnknownFields, TheCheckOfTheBytesAgreesWithThatOfTheMessage) {
+  v1::MatrixRequest sound;
+  sound.add_sources()->set_hint("abc");
+  sound.add_targets()->add_trail()->set_unix_ms(1'000'000);
+  sound.mutable_targets(0)->set_heading(90);
+  const std::string bytes = sound.SerializeAsString();
+  int refused = 0;
+  for (size_t change = 0; change < 256 * bytes.size(); ++change) {
+    std::string changed = bytes;
+    changed[change / 256] = static_cast<char>(change);
+    v1::MatrixRequest request;
+    if (const google::protobuf::LogSilencer quiet; !request.ParseFromString(changed)) continue;
+    const bool is_known = check_all_fields_known(request).has_value();
+    EXPECT_EQ(check_all_fields_known(request, changed).has_value(), is_known) << change;
+    refused += is_known ? 0 : 1;
+  }
+  EXPECT_GT(refused, 50);
 }
 
 }  // namespace
