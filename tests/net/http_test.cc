@@ -49,6 +49,28 @@ TEST_F(HttpTest, AnswersJsonWithJson) {
               AllOf(StartsWith(kOk), HasSubstr("Content-Type: application/json"), EndsWith(kOne)));
 }
 
+TEST(PausedServer, RefusesOnlyTheCallsThatLayUnreadPastTheirDeadlines) {
+  EchoServer echo{{.threads = 1}};
+  std::promise<void> paused, woken;
+  echo.router.handle("POST", "/pause", Access::kQuery, [&](const ExchangePtr&) {
+    paused.set_value();
+    woken.get_future().wait();
+  });
+  const std::string url = echo.start();
+  RawClient pausing{url}, hasty{url}, patient{url}, late{url};
+  const std::string hasty_call = post(kOne, "Connect-Timeout-Ms: 300\r\n");
+  pausing.send(post("", "", "/pause"));
+  paused.get_future().wait();
+  hasty.send(hasty_call).finish();
+  patient.send(post(kOne)).finish();
+  std::this_thread::sleep_for(2500ms);
+  late.send(post(kOne, "Connect-Timeout-Ms: 2400\r\n")).finish();
+  woken.set_value();
+  EXPECT_THAT(hasty.read(), HasSubstr("lay unread"));
+  EXPECT_THAT(patient.read(), StartsWith(kOk));
+  EXPECT_THAT(late.read(), StartsWith(kOk));
+}
+
 TEST_F(HttpTest, IgnoresEmptyLinesBetweenRequests) {
   EXPECT_THAT(answer_to("\r\n" + post(kOne) + "\r\n" + post(kTwo) + "\r\n"), AllOf(HasSubstr(kOne), EndsWith(kTwo)));
 }

@@ -231,6 +231,10 @@ void ServerConnection::dispatch(Ticket ticket, Request request) {
       self ? confirm_caller(loop(), self, *protocol_, ticket, std::move(done)) : done(caller_gone());
     });
   }
+  // A node that wakes from a pause finds thousands of these, and would pass them on for lack of a lease.
+  if (ticket.granted == Access::kQuery && last_read() + unread_for() > exchange->deadline() &&
+      exchange->check_timeout())
+    return exchange->fail({Code::kDeadlineExceeded, "the call lay unread on this node until its deadline"});
   Router::run(*ticket.route, exchange);
 }
 

@@ -15,6 +15,13 @@ bool reports(int socket, int16_t events) {
   return poll(&state, 1, 0) > 0;
 }
 
+tcp_info info_of(int socket) {
+  tcp_info info{.tcpi_state = TCP_CLOSE};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 size_t peek(int socket, std::span<char> room) {
   return std::max<ssize_t>(recv(socket, room.data(), room.size(), MSG_PEEK | MSG_DONTWAIT), 0);
 }
@@ -26,11 +33,9 @@ size_t undelivered_bytes(int socket) {
   return ioctl(socket, TIOCOUTQ, &bytes) == 0 ? bytes : 0;
 }
 
-bool is_open(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_state != TCP_CLOSE;
-}
+bool is_open(int socket) { return info_of(socket).tcpi_state != TCP_CLOSE; }
+
+Duration silence(int socket) { return std::chrono::milliseconds{info_of(socket).tcpi_last_data_recv}; }
 
 bool has_ended(int socket) { return reports(socket, POLLRDHUP); }
 

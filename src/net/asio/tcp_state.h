@@ -13,6 +13,8 @@ size_t undelivered_bytes(int socket);
 bool is_open(int socket);
 // Whether the peer has ended its side, or reset the connection.
 bool has_ended(int socket);
+// Since the last bytes came, whether or not they have been read.
+Duration silence(int socket);
 // Limits what the kernel takes beyond what it can send. 0 lifts the limit.
 void limit_unsent(int socket, size_t bytes);
 

@@ -4,11 +4,15 @@
 
 #include <cstring>
 
+#include "net/asio/tcp_state.h"
+
 namespace kestrel::net {
 namespace {
 
 constexpr size_t kMostInputBytes = size_t{256} << 10;
 constexpr size_t kShortWriteBytes = size_t{64} << 10;
+// Busy connections are read more often, and so are spared a system call.
+constexpr Duration kLongUnread = 1s;
 
 void append_field(std::string& out, std::string_view name, uint64_t number) {
   const fmt::format_int digits{number};
@@ -103,12 +107,19 @@ void Wire::read() {
     if (tls_) count += take_further_records(filled_ + count);
     filled_ += count;
     moved_ += count;
-    loop_.rounds().count_read(std::exchange(last_read_, loop_.now()));
+    note_read(loop_.now());
     reading_ = false;
     resume_reading();
   };
   const auto room = asio::buffer(&input_[filled_], input_.size() - filled_);
   tls_ ? tls_->async_read_some(room, std::move(on_read)) : socket_.async_read_some(room, std::move(on_read));
+}
+
+void Wire::note_read(Instant now) {
+  const bool may_be_old = now - last_read_ >= kLongUnread || unread_for_ > 0s;
+  const Duration silence = may_be_old ? tcp::silence(socket_.native_handle()) : 0s;
+  unread_for_ = silence >= kLongUnread ? silence : 0s;
+  loop_.rounds().count_read(std::exchange(last_read_, now));
 }
 
 // Asio hands over one TLS record, however many it has taken from the socket. An error here ends the session, so the

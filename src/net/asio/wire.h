@@ -74,6 +74,8 @@ class Wire : public std::enable_shared_from_this<Wire> {
   // Closing then sends a reset, which drops unsent bytes and frees the port at once.
   void reset_when_closed();
   Instant last_read() const { return last_read_; }
+  // What was last read had lain in the socket for at least so long. 0 unless the loop had been held up, as by a pause.
+  Duration unread_for() const { return unread_for_; }
 
   template <typename Derived>
   std::shared_ptr<Derived> shared_as() {
@@ -85,6 +87,7 @@ class Wire : public std::enable_shared_from_this<Wire> {
   void connect_to_any(const std::vector<Tcp::endpoint>& endpoints, const std::string& host);
   void open_as_client(const std::string& host);
   void read();
+  void note_read(Instant now);
   size_t take_further_records(size_t from);
   void make_room();
   bool send_at_once();
@@ -102,6 +105,7 @@ class Wire : public std::enable_shared_from_this<Wire> {
   size_t filled_ = 0;
   bool reading_ = false;
   Instant last_read_;
+  Duration unread_for_{};
 
   std::string queued_;
   std::string sending_;
