@@ -28,7 +28,9 @@ constexpr size_t kLabelBytes = 3;
 // A floor is a byte that counts 2^kHubFloorShift ms, rounded down and capped.
 constexpr int kHubFloorShift = 14;
 // A hub's *quarters* are four more floors, each for one floor_group() of its column, as the bytes of a word.
+// They serve calls between nearby points, and so are finer and capped sooner.
 using Quarters = uint32_t;
+constexpr int kQuarterShift = 13;
 static_assert(sizeof(Quarters) == kFloorGroups);
 // A ref is two labels: the column's distance in bytes from the first ref, and its offset.
 constexpr size_t kRefBytes = 2 * kLabelBytes;

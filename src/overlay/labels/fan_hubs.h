@@ -34,11 +34,11 @@ HWY_INLINE QuarterTimes least_of_quarters(const uint32_t* times, uint32_t size) 
 
 // For a vector of hubs: no time plus its label in the hub's column is less.
 HWY_INLINE Vector bounds_of(const Quarters* quarters, const QuarterTimes& times) {
-  const Vector four = hn::LoadU(kTag, quarters), byte = hn::Set(kTag, UINT8_MAX << kHubFloorShift);
-  return hn::Min(hn::Min(hn::And(hn::ShiftLeft<kHubFloorShift>(four), byte) + hn::Set(kTag, times[0]),
-                         hn::And(hn::ShiftLeft<kHubFloorShift - 8>(four), byte) + hn::Set(kTag, times[1])),
-                 hn::Min(hn::And(hn::ShiftRight<16 - kHubFloorShift>(four), byte) + hn::Set(kTag, times[2]),
-                         hn::And(hn::ShiftRight<24 - kHubFloorShift>(four), byte) + hn::Set(kTag, times[3])));
+  const Vector four = hn::LoadU(kTag, quarters), byte = hn::Set(kTag, UINT8_MAX << kQuarterShift);
+  return hn::Min(hn::Min(hn::And(hn::ShiftLeft<kQuarterShift>(four), byte) + hn::Set(kTag, times[0]),
+                         hn::And(hn::ShiftLeft<kQuarterShift - 8>(four), byte) + hn::Set(kTag, times[1])),
+                 hn::Min(hn::And(hn::ShiftRight<16 - kQuarterShift>(four), byte) + hn::Set(kTag, times[2]),
+                         hn::And(hn::ShiftRight<24 - kQuarterShift>(four), byte) + hn::Set(kTag, times[3])));
 }
 
 // With no branch for one of up to four lines.
@@ -99,7 +99,8 @@ class Onwards {
     for (const uint32_t hub : hubs) times[hub] = kFar;
     for_each_panel(columns.height, [=, onwards = target_.times](const auto& panel) HWY_ATTR {
       for (uint32_t k = 0; k < hubs.size(); ++k) {
-        prefetch_column(columns[hubs[sooner(k + kColumnsAhead, hubs.size() - 1)]].labels, columns.last_byte());
+        if (panel.first == 0)
+          prefetch_column(columns[hubs[sooner(k + kColumnsAhead, hubs.size() - 1)]].labels, columns.last_byte());
         const Column column = columns[hubs[k]];
         times[hubs[k]] = sooner(times[hubs[k]], panel.join(onwards, column.labels) + column.offset);
       }
@@ -124,6 +125,8 @@ class Onwards {
 
 // The hubs that lead from one group to one block of the target.
 struct GroupHubs {
+  static constexpr uint32_t kNotedChunks = 31;
+
   GroupHubs(const RegionLabels& labels, LabelFan::Group& group, const Block& target)
       : group(group),
         shared(*group.block, target),
@@ -141,6 +144,8 @@ struct GroupHubs {
   const HubColumns columns;
   // An exit's lateness is kFar, less the most time that a source has to spare on getting there.
   QuarterTimes lateness{};
+  // A bit for each of the first parting hubs that it has picked. The last word stands for all others, and stays 0.
+  std::array<uint16_t, kNotedChunks + 1> picked{};
   // How many it has in this round.
   uint32_t picks = 0;
 };
@@ -212,7 +217,11 @@ class HubRounds {
     size_t count = 0;
     for (const Chunk& chunk : chunks()) {
       const Vector onwards = onwards_.from(chunk.first_in);
-      const Mask picked = fits(onwards, chunk.room);
+      const uint64_t before = chunk.picked();
+      const Mask picked =
+          hn::AndNot(hn::LoadMaskBits(kTag, reinterpret_cast<const uint8_t*>(&before)), fits(onwards, chunk.room));
+      chunk.picked() |= bits_of(kTag, picked);
+      chunk.group->picked.back() = 0;
       const Vector lanes = kept_lanes(kTag, picked);
       hn::StoreU(lanes + hn::Set(kTag, chunk.hubs.first), kTag, hubs + count);
       hn::StoreU(hn::TableLookupLanes(onwards, hn::IndicesFromVec(kTag, lanes)), kTag, from_hubs + count);
@@ -257,6 +266,10 @@ class HubRounds {
     Run hubs;
     // Among the target's in-labels.
     uint32_t first_in;
+
+    uint16_t& picked() const {
+      return group->picked[sooner((hubs.first - group->shared.common) / kLanes, GroupHubs::kNotedChunks)];
+    }
   };
   struct Pick {
     const uint8_t* labels;
@@ -336,12 +349,12 @@ class HubRounds {
     const bool lowers = group.tried != nullptr;
     if (lowers && hubs.picks == 0) return;
     group.tried = arena_.make<LabelFan::Tried>(Hubs{hubs_ + first, hubs.picks}, from_hubs, group.tried);
-    const auto column = [=](uint32_t k) HWY_ATTR {
-      const Pick& ahead = picks[sooner(k + kColumnsAhead, last)];
-      prefetch_column(ahead.labels, ahead.last_byte);
-      return Column{picks[k].labels, picks[k].offset + from_hubs[k]};
-    };
     for_each_panel(hubs.columns.height, [&]<uint32_t kVectors>(const Panel<kVectors>& panel) HWY_ATTR {
+      const auto column = [=, loads = panel.first == 0](uint32_t k) HWY_ATTR {
+        if (const Pick& ahead = picks[sooner(k + kColumnsAhead, last)]; loads)
+          prefetch_column(ahead.labels, ahead.last_byte);
+        return Column{picks[k].labels, picks[k].offset + from_hubs[k]};
+      };
       Vector from_exits[kVectors];
       panel.relax(hubs.picks, column, [&](uint32_t v, Vector best) HWY_ATTR {
         from_exits[v] = lowers ? hn::Min(best, hn::Load(kTag, group.times + panel.at(v))) : best;

@@ -225,7 +225,7 @@ void store_hubs(HubArrays out, std::span<const HubRef> hubs, const DistinctColum
     for (size_t group = 0; group < kFloorGroups; group += hn::Lanes(kFour)) {
       const auto times =
           hn::LoadU(kFour, own.quarters + size_t{kFloorGroups} * hub.column + group) + hn::Set(kFour, hub.offset);
-      const auto units = hn::BitCast(hn::RebindToSigned<decltype(kFour)>{}, hn::ShiftRight<kHubFloorShift>(times));
+      const auto units = hn::BitCast(hn::RebindToSigned<decltype(kFour)>{}, hn::ShiftRight<kQuarterShift>(times));
       hn::StoreU(hn::DemoteTo(kBytes, units), kBytes, out.quarters + i * sizeof(Quarters) + group);
     }
   }
