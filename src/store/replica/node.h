@@ -92,6 +92,9 @@ class Node {
   }
 
  private:
+  static constexpr Duration kStatusPeriod = 250ms;
+  static constexpr Duration kTrimPeriod = 2s;
+
   net::Task<> run(Start start);
   net::Task<> open(const Start& start);
   // Gives this start's epoch, or nothing if the disk must make way for another cluster's.
@@ -101,6 +104,7 @@ class Node {
   // Gives their replies, if they and this node allow it.
   net::Task<Result<std::vector<Result<pb::HelloReply>>>> ask_for_salvage();
   net::Task<> stop_if_outvoted();
+  void start_sifting();
   // For as long as the node waits, drops what it has set aside as far as a peer's snapshot covers it.
   net::Task<> sift_old_tables();
   net::Task<> join(uint64_t epoch);

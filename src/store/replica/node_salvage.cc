@@ -1,0 +1,62 @@
+// How an operator makes a Node the only ingest node, or gives up a lost snapshot.
+#include <spdlog/spdlog.h>
+
+#include "store/replica/node.h"
+#include "store/replica/survey.h"
+
+namespace kestrel::store {
+
+net::Task<Result<pb::Nothing>> Node::on_salvage(pb::Nothing&) {
+  if (roster_.cluster() == 0) co_return error(Code::kFailedPrecondition, "{} holds no cluster's data", options_.url);
+  if (phase_ == Phase::kCounting && peers_.hears_quorum() && missing_.id() != 0) {
+    spdlog::warn("store: an operator has given up snapshot {}", missing_.id());
+    missing_.give_up();
+    const Result<> told = co_await snapshots_.learn_newest();
+    report_status();
+    co_return told.map([] { return pb::Nothing{}; });
+  }
+  auto replies = co_await ask_for_salvage();
+  if (!replies) co_return error_of(replies);
+  const Result<> copied = co_await survivors_.copy_from(*replies);
+  if (!copied) co_return error_of(copied);
+  replies = co_await ask_for_salvage();  // A majority may have come back meanwhile.
+  if (!replies) co_return error_of(replies);
+  const Result<> is_first = co_await survivors_.take_precedence(*replies);
+  if (!is_first) co_return error_of(is_first);
+  // A change of members that this node has missed must not outrank the salvage.
+  for (const Result<pb::HelloReply>& reply : *replies) {
+    if (reply && reply->roster().cluster() == roster_.cluster()) roster_.raise_ballot(reply->roster().highest_ballot());
+  }
+  const uint64_t ballot = member_change_.draw_ballot();
+  roster_.raise_ballot(ballot);
+  roster_.note_salvage(catalog_.newest_id());
+  missing_.give_up();
+  confirmed_ = roster_.cluster();
+  for (const std::string& seed : options_.seeds) roster_.note_known(seed);
+  roster_.set_membership({.version = {ballot, 1}, .voters = {roster_.self()}});
+  co_await storage_.synced();
+  restart({.cause = "an operator made this the only ingest node"});
+  co_return pb::Nothing{};
+}
+
+void Node::forget_left_behind(SnapshotId id) {
+  if (!forks_.left_behind() || forks_.left_behind()->id != id) return;
+  forks_.forget_left_behind();
+  missing_.settle(id);
+}
+
+net::Task<Result<std::vector<Result<pb::HelloReply>>>> Node::ask_for_salvage() {
+  const std::vector<Result<pb::HelloReply>> replies = co_await ask_peers();
+  if (const Result<> running = check_reached(Phase::kSurveying); !running) co_return error_of(running);
+  if ((phase_ == Phase::kCounting && peers_.hears_quorum()) || is_majority_up(roster_, replies)) {
+    co_return error(Code::kFailedPrecondition, "a majority of ingest nodes is up, so there is nothing to salvage");
+  }
+  const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED);
+  if (const auto ahead = find_node_ahead(roster_, newest ? newest->covered_everywhere() : Coverage{}, replies)) {
+    co_return error(Code::kFailedPrecondition,
+                    "{} has later snapshots; salvage that node, or stop it first to give up what it holds", *ahead);
+  }
+  co_return replies;
+}
+
+}  // namespace kestrel::store
