@@ -56,6 +56,33 @@ enum class Verdict { kTake, kTakeButAskAnotherNextTime, kAskAnother };
 bool has_skipped(const pb::ReadReply& reply) { return std::ranges::any_of(reply.regions(), &pb::RegionRead::skipped); }
 bool is_fresh(const pb::ReadReply& reply) { return age_of(reply).value_or(Duration::max()) < kStaleRead; }
 
+// About how many batches a reply has skipped. Of those in earlier epochs nothing tells the number.
+uint64_t skipped_in(const pb::ReadRequest& request, const pb::ReadReply& reply) {
+  uint64_t batches = 0;
+  for (int region = 0; region < std::min(request.cursors_size(), reply.regions_size()); ++region) {
+    const Coverage cursor{request.cursors(region).from()};
+    const Coverage skipped_to{reply.regions(region).skipped_to()};
+    for (const auto& [writer, to] : skipped_to.ends())
+      batches += to.index - (to.epoch == cursor.of(writer).epoch ? cursor.of(writer).index : 0);
+  }
+  return batches;
+}
+
+Coverage trimmed_in(const pb::ReadReply& reply) {
+  Coverage trimmed;
+  for (const pb::RegionRead& read : reply.regions()) trimmed.extend(Coverage{read.skipped_to()});
+  return trimmed;
+}
+
+// A new owner's replay may begin before any node's probes do, and yet need some that only one node has kept.
+bool is_fuller(const pb::ReadRequest& request, const pb::ReadReply& one, const pb::ReadReply& other) {
+  // A node that is cut off or behind has trimmed less too, but would hold the reader back.
+  if ((is_fresh(other) && !is_fresh(one)) || !Coverage{one.limits()}.covers(trimmed_in(other))) return false;
+  if (trimmed_in(one).covers(trimmed_in(other))) return false;
+  return trimmed_in(other).covers(trimmed_in(one)) || skipped_in(request, one) < skipped_in(request, other);
+}
+bool is_fuller(const auto&, const auto&, const auto&) { return false; }
+
 // All nodes are stale when the store is overloaded, and fetching the same probes from each would keep it so.
 Verdict judge_read(const pb::ReadReply& reply) {
   if (has_skipped(reply)) return Verdict::kAskAnother;
@@ -88,7 +115,7 @@ class StoreClient::Nodes {
   // Spreads calls over the nodes, unless some are in the caller's zone.
   size_t next_turn() { return near_.empty() ? turns_++ : 0; }
 
-  // Tries each node once, until one gives a reply that is taken. Failing that, gives the first reply.
+  // Tries each node once, until one gives a reply that is taken. Failing that, gives the first of the fullest.
   template <typename In, typename Out>
   net::Task<Result<Out>> call(const net::Method<In, Out>& method, const In& request, Duration timeout,
                               Verdict (*judge)(const Out&) = nullptr, size_t turn = 0) {
@@ -105,7 +132,7 @@ class StoreClient::Nodes {
       const Verdict verdict = reply && judge != nullptr ? judge(*reply) : Verdict::kTake;
       if (verdict == Verdict::kTakeButAskAnotherNextTime) demote(url);
       if (reply ? verdict != Verdict::kAskAnother : is_final(reply.error().code)) co_return reply;
-      if (reply && !fallback) fallback = std::move(*reply);
+      if (reply && (!fallback || is_fuller(request, *reply, *fallback))) fallback = std::move(*reply);
       if (!reply) failures.push_back(reply.error());
       if (reply || reply.error().code != Code::kNotFound) demote(url);
     }
@@ -126,8 +153,13 @@ class StoreClient::Nodes {
     }
     request.set_whole_or_nothing(partial.has_value());
     Result<pb::ReadReply> reply = co_await call(wire::kRead, request, deadline - now(), judge_read, turn);
-    if (partial && (!reply || has_skipped(*reply))) co_return std::move(*partial);
-    co_return reply;
+    if (!partial || (reply && !has_skipped(*reply))) co_return reply;
+    if (reply && is_fuller(request, *reply, *partial)) {
+      request.set_whole_or_nothing(false);
+      reply = co_await call(wire::kRead, request, deadline - now(), judge_read, turn);
+      if (!reply || is_fuller(request, *reply, *partial)) co_return reply;
+    }
+    co_return std::move(*partial);
   }
 
   net::Task<bool> do_all_voters_lack(BlobHash hash) {

@@ -72,8 +72,11 @@ net::Task<Result<pb::ReadReply>> Reads::on_read(pb::ReadRequest& request) {
     reply.add_regions();
   }
   for (const Receipt& limit : limits.ends()) co_await read_log(limit, request, cursors, reply);
-  if (request.whole_or_nothing() && std::ranges::any_of(reply.regions(), &pb::RegionRead::skipped))
-    co_return error(Code::kNotFound, "some of these probes are trimmed");
+  if (request.whole_or_nothing() && std::ranges::any_of(reply.regions(), &pb::RegionRead::skipped)) {
+    // It only says what it lacks. The reader asks again if that is less than its own copy does.
+    reply.clear_data();
+    for (pb::RegionRead& read : *reply.mutable_regions()) read.clear_runs();
+  }
   for (int index = 0; index < reply.regions_size(); ++index) {
     pb::RegionRead& read = *reply.mutable_regions(index);
     cursors[index].save(*read.mutable_coverage());
