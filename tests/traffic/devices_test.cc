@@ -179,24 +179,33 @@ TEST(Devices, CarsThatFallSilentHereAndThereAtADropOffAreNoJam) {
   }
 }
 
-TEST(Devices, AGatewayThatFreezesAndRepeatsTheLastPlacesMakesNoJam) {
-  const auto frozen_from_400 = [](std::vector<Fix>& fixes) {
-    if (std::erase_if(fixes, [](const Fix& fix) { return fix.unix_ms > Scene::kStartUnixMs + 400'000; }) == 0) return;
-    for (int repeat = 0; repeat < 150 && !fixes.empty(); ++repeat)
-      fixes.emplace_back(Fix{fixes.back()}).unix_ms += 4000;
-  };
+void frozen_from_400(std::vector<Fix>& fixes) {
+  if (std::erase_if(fixes, [](const Fix& fix) { return fix.unix_ms > Scene::kStartUnixMs + 400'000; }) == 0) return;
+  for (int repeat = 0; repeat < 150 && !fixes.empty(); ++repeat) fixes.emplace_back(Fix{fixes.back()}).unix_ms += 4000;
+}
+
+void expect_no_jam_through(const Device& gateway) {
   for (const Road& road : {kMotorway, kMain, kSideStreet}) {
     for (const bool has_sensors : {false, true}) {
       for (const int red_s : {0, 50}) {
         if (red_s != 0 && road.road_class == map::RoadClass::kMotorway) continue;
         Street street{road, {.has_lights = red_s != 0}};
         street.drive_past_signal(red_s, 40, 3, 400, {.has_sensors = has_sensors});
-        send_through(frozen_from_400, street);
+        send_through(gateway, street);
         const double before_s = street.delays(300, 400).most_s;
         EXPECT_LT(street.delays(405, 1000).most_s, before_s + 30) << road << ", " << has_sensors << ", " << red_s;
       }
     }
   }
+}
+
+TEST(Devices, AGatewayThatFreezesAndRepeatsTheLastPlacesMakesNoJam) { expect_no_jam_through(frozen_from_400); }
+
+TEST(Devices, AFrozenGatewayThatGivesItsRepeatsASpeedOfZeroMakesNoJam) {
+  expect_no_jam_through([](std::vector<Fix>& fixes) {
+    frozen_from_400(fixes);
+    for (Fix& fix : fixes) fix.speed_m_s = fix.unix_ms > Scene::kStartUnixMs + 400'000 ? 0 : fix.speed_m_s;
+  });
 }
 
 TEST(Devices, SlowTrafficTakesItsTimeThoughPlacesAreRoundedOrVague) {

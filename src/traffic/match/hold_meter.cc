@@ -36,6 +36,9 @@ constexpr float kRankErrors = 4;
 constexpr float kRollingErrors = 1.6F;
 constexpr uint8_t kRollingS = 11;
 
+// A faster car needs some way to halt.
+constexpr float kDrivingSpeed = 1.5F;
+
 // A car that has driven this far beside its road is in no car park.
 constexpr uint8_t kMisplacedRoadM = 200;
 
@@ -90,6 +93,7 @@ float gain_m(const Leg& leg) {
 
 KESTREL_HOT_PATH void HoldMeter::add(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out) {
   spell_.shift = spell_.shift + leg.step;
+  halted_on_the_spot_ = leg.is_repeat() && (halted_on_the_spot_ || leg.from_m_s > kDrivingSpeed || leg.from_m_s < 0);
   if (!spell_.is_on) note_stay(leg);
   if (!leg.path.is_known()) {
     // A new track, such as a new owner's, begins part of the way along a segment.
@@ -128,7 +132,8 @@ KESTREL_HOT_PATH void HoldMeter::add(const PieceGraph& graph, const Leg& leg, ui
   hold.segment = piece.segment;
   hold.to_head_m = graph.to_head_m(leg.path.to);
   hold.driver = driver;
-  hold.is_repeat = leg.is_repeat() && (leg.to_m_s < 0 || graph.map().segment(piece.segment).has(map::Segment::kSignal));
+  hold.is_repeat = leg.is_repeat() && (leg.to_m_s < 0 || halted_on_the_spot_ ||
+                                       graph.map().segment(piece.segment).has(map::Segment::kSignal));
   out.held.emplace_back(hold);
 }
 

@@ -81,6 +81,8 @@ class HoldMeter {
   bool saw_entry_ : 1 = false;
   bool has_driven_ : 1 = false;
   bool has_got_away_ : 1 = false;
+  // Whether its place has only been repeated since a fix that did not say it stood. No car halts on the spot.
+  bool halted_on_the_spot_ : 1 = false;
   // How much more of its latest fast driving was off the road than on it.
   uint8_t off_road_m_ = 0;
 };
