@@ -36,6 +36,21 @@ class Sample {
   boost::container::static_vector<int64_t, kSample + 1> tags_;
 };
 
+// From that tick on. An outage is left out of the minute, and so is a dip at its edge, where it cut legs short.
+uint32_t least_in_a_minute(std::span<const uint32_t> by_tick, size_t first) {
+  if (by_tick[first] == 0) return 0;
+  boost::container::static_vector<size_t, kTicksPerMinute + 1> ticks;
+  for (size_t tick = first; tick < by_tick.size() && std::ssize(ticks) <= kTicksPerMinute; ++tick) {
+    if (by_tick[tick] != 0) ticks.push_back(tick);
+  }
+  if (std::ssize(ticks) <= kTicksPerMinute) return 0;
+  uint32_t least = std::min(by_tick[first], by_tick[ticks.back()]);
+  for (size_t at = 1; at + 1 < ticks.size(); ++at) {
+    if (ticks[at + 1] == ticks[at - 1] + 2) least = std::min(least, by_tick[ticks[at]]);
+  }
+  return least;
+}
+
 }  // namespace
 
 // In a busy square, the newest few seconds make nearly all of the rest needless before it is sorted.
@@ -101,8 +116,8 @@ std::optional<int64_t> time_of_quorum(std::span<const SquareCensus* const> squar
   }
 }
 
-std::vector<uint32_t> drivers_by_minute(std::span<const SquareCensus* const> squares, int64_t first_minute,
-                                        size_t minutes, bool by_history) {
+std::vector<MinuteDrivers> drivers_by_minute(std::span<const SquareCensus* const> squares, int64_t first_minute,
+                                             size_t minutes) {
   std::vector<uint32_t> by_tick((minutes + 1) * kTicksPerMinute);
   std::vector<uint32_t> history(by_tick.size());
   for (const SquareCensus* square : squares) {
@@ -111,17 +126,11 @@ std::vector<uint32_t> drivers_by_minute(std::span<const SquareCensus* const> squ
       if (tick < by_tick.size()) ((key.second & SquareCensus::kHistory) != 0 ? history : by_tick)[tick] += drivers;
     }
   }
-  std::vector<uint32_t> by_minute(minutes);
+  std::vector<MinuteDrivers> by_minute(minutes);
   for (size_t tick = 0; tick < minutes * kTicksPerMinute; ++tick) {
-    uint32_t& most = by_minute[tick / kTicksPerMinute];
-    most = std::max(most, std::ranges::min(std::span{by_tick}.subspan(tick, kTicksPerMinute + 1)));
-  }
-  for (size_t minute = 0; by_history && minute < minutes; ++minute) {
-    // History counts where no prompt feed was, also in the minute in which one began.
-    const bool had_no_feed = by_minute[minute] == 0;
-    for (size_t tick = minute * kTicksPerMinute; tick < (minute + 1) * kTicksPerMinute; ++tick) {
-      if (had_no_feed || by_tick[tick] == 0) by_minute[minute] = std::max(by_minute[minute], history[tick]);
-    }
+    MinuteDrivers& most = by_minute[tick / kTicksPerMinute];
+    most.feed = std::max(most.feed, least_in_a_minute(by_tick, tick));
+    most.history = std::max(most.history, history[tick]);
   }
   return by_minute;
 }

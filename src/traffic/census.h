@@ -10,6 +10,7 @@
 
 #include "base/square.h"
 #include "traffic/fix.h"
+#include "traffic/usual_drivers.h"
 
 namespace kestrel::traffic {
 
@@ -51,7 +52,7 @@ struct SquareCensus {
 struct UnderWay {
   int32_t lasted_ms = 0;
   int32_t ended_after_fix_ms : 31 = 0;
-  // Whether the driver was first received under a minute before. What is then over a minute old is history.
+  // Whether the driver's fixes have been coming in time for under a minute. What is then over a minute old is history.
   bool is_new : 1 = false;
 };
 
@@ -63,9 +64,8 @@ void merge(const Census& from, Census& into);
 // The latest second since which so many different drivers have been sighted in those squares.
 std::optional<int64_t> time_of_quorum(std::span<const SquareCensus* const> squares, uint32_t quorum);
 
-// For each of `minutes` minutes from `first_minute` on: the most drivers that were under way throughout 60 s that began
-// in it. With `by_history`, a minute that had none has the most at any tick of history.
-std::vector<uint32_t> drivers_by_minute(std::span<const SquareCensus* const> squares, int64_t first_minute,
-                                        size_t minutes, bool by_history);
+// The drivers in each of `minutes` minutes from `first_minute` on.
+std::vector<MinuteDrivers> drivers_by_minute(std::span<const SquareCensus* const> squares, int64_t first_minute,
+                                             size_t minutes);
 
 }  // namespace kestrel::traffic

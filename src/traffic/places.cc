@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <set>
 
 #include "base/timers.h"
@@ -113,8 +114,11 @@ void Places::pass_time(int64_t now_unix_ms) {
   // Less is the difference between two nodes' readings of the calendar.
   if (now_unix_ms <= now_unix_ms_ - 1000) skip_time(now_unix_ms - now_unix_ms_);
   if (const int64_t minutes = std::min(now_unix_ms / 60'000 - now() / 60, kOpenMinutes); minutes > 0) {
-    for (auto& [square, place] : places_)
-      place.settled = learned(census_near(square), place, minutes, /*by_history=*/false);
+    for (auto& [square, place] : places_) {
+      int64_t minute = first_open_minute();
+      for (const MinuteDrivers drivers : open_minutes(census_near(square)) | std::views::take(minutes))
+        place.settled.learn(minute++, drivers, place.set_drivers);
+    }
   }
   now_unix_ms_ = std::max(now_unix_ms_, now_unix_ms);
 }
@@ -187,15 +191,22 @@ std::vector<const SquareCensus*> Places::census_near(Square square) const {
   return all;
 }
 
-// What is settled, and so many of the open minutes. History never settles, so one upload cannot become usual.
-UsualDrivers Places::learned(std::span<const SquareCensus* const> near, const Place& place, int64_t minutes,
-                             bool by_history) const {
+std::vector<MinuteDrivers> Places::open_minutes(std::span<const SquareCensus* const> near) const {
+  if (near.empty()) return {};
+  return drivers_by_minute(near, first_open_minute(), kOpenMinutes);
+}
+
+// History with which a place began is taken for a late feed, for as long as some of it is in the open minutes.
+void Places::find_usual(std::span<const SquareCensus* const> near, Place& place) const {
   UsualDrivers usual = place.settled;
-  if (near.empty()) return usual;
+  uint32_t late = 0;
   int64_t minute = first_open_minute();
-  for (const uint32_t drivers : drivers_by_minute(near, minute, minutes, by_history))
+  for (const MinuteDrivers drivers : open_minutes(near)) {
     usual.learn(minute++, drivers, place.set_drivers);
-  return usual;
+    if (drivers.is_history() && usual.began_with_history()) late = std::max(late, drivers.feed + drivers.history);
+  }
+  place.usual = place.set_drivers.value_or(std::max(usual.at(now() / 60), late));
+  place.minutes = place.set_drivers ? SquareFeed::kSettledMinutes : std::max<size_t>(usual.hour.size(), late != 0);
 }
 
 void Places::count_sightings() {
@@ -223,9 +234,7 @@ void Places::close_round() {
 
 void Places::date(Square square, Place& place) {
   const std::vector<const SquareCensus*> near = census_near(square);
-  const UsualDrivers usual = learned(near, place, kOpenMinutes, /*by_history=*/true);
-  place.usual = place.set_drivers.value_or(usual.at(now() / 60));
-  place.minutes = place.set_drivers ? SquareFeed::kSettledMinutes : usual.hour.size();
+  find_usual(near, place);
 
   const std::optional<int64_t> before = place.time;
   const std::optional<int64_t> counted = time_of_quorum(near, std::max(quarter_of(place.usual), kLeastQuorum));

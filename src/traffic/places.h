@@ -128,8 +128,8 @@ class Places {
   int64_t first_open_minute() const;
   const Place& place_at(Square square) const;
   std::vector<const SquareCensus*> census_near(Square square) const;
-  UsualDrivers learned(std::span<const SquareCensus* const> near, const Place& place, int64_t minutes,
-                       bool by_history) const;
+  std::vector<MinuteDrivers> open_minutes(std::span<const SquareCensus* const> near) const;
+  void find_usual(std::span<const SquareCensus* const> near, Place& place) const;
   void count_sightings();
   void date(Square square, Place& place);
 

@@ -198,8 +198,7 @@ class RegionTraffic::Parts {
 
   void date_places(std::span<const Shard::Queued> fixes, Places::Batch& batch) const {
     for (const Shard::Queued& one : fixes) {
-      if (one.use == Use::kEvidence) date_place(one, 0, batch);
-      if (one.use == Use::kBackdated) date_place(one, set_back_ms_, batch);
+      if (one.use != Use::kTracksOnly) date_place(one, one.use == Use::kBackdated ? set_back_ms_ : 0, batch);
     }
   }
 
@@ -208,6 +207,8 @@ class RegionTraffic::Parts {
     one.received_unix_ms -= older_by_ms;
     // Such a fix came by a fast clock, or has waited while the clocks were set back. Its age cannot be known.
     const bool is_in_future = std::min(one.fix.unix_ms, one.received_unix_ms - kMostLeadMs) > *now_unix_ms_;
+    // It dates nothing, but its driver is one of the usual.
+    if (one.use == Use::kUndated) one.worth = Worth::kNone;
     if (!is_in_future) batch.add(one.fix, one.received_unix_ms, one.worth, one.under_way);
   }
 

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kDays = 7;
 constexpr int64_t kMinutesInDay = 24 * 60;
 constexpr size_t kMinutesInHour = 60;
+constexpr int64_t kLongestPauseInHistory = 15;
 
 // Of two in the middle it is the greater, by which a place is sooner old.
 uint32_t median_of(auto values) {
@@ -41,8 +42,15 @@ uint32_t UsualDrivers::at(int64_t minute) const {
   return median_of(days);
 }
 
-void UsualDrivers::learn(int64_t minute, uint32_t drivers, std::optional<uint32_t> set) {
-  if (drivers == 0 || minute <= last_minute) return;
+void UsualDrivers::learn(int64_t minute, MinuteDrivers counted, std::optional<uint32_t> set) {
+  if (minute <= last_minute) return;
+  uint32_t drivers = counted.feed;
+  if (counted.is_history()) {
+    const int64_t step = minute - std::exchange(history_until, minute);
+    history_minutes = step >= 0 && step <= kLongestPauseInHistory ? history_minutes + step : 1;
+    if (history_minutes > kMinutesInHour) drivers += counted.history;
+  }
+  if (drivers == 0) return;
   if (pending_minutes != 0 && minute / 30 != last_minute / 30) {
     week.resize(kHalfHoursInWeek);
     week[half_hour_of(last_minute)] = rounded(std::exchange(pending_drivers, 0) / std::exchange(pending_minutes, 0));

@@ -124,6 +124,45 @@ TEST_F(YoungFeed, ThatFallsToAHundredthAfter75SecondsIsOld) {
   EXPECT_GT(age_s('A'), 600);
 }
 
+TEST_F(YoungFeed, IsLearnedFromProbesThatWaitedOutRestartsOfAllIngestNodes) {
+  for (int restart = 0; restart < 2; ++restart) {
+    run_for(20s);
+    second_ += 29;
+    take_over(true);
+    upload('A', {400}, 30);
+  }
+  run_for(10s);
+  fleets_['A'] = {20};
+  run_for(30min);
+  EXPECT_NEAR(age_s('A'), 1800, 6);
+}
+
+TEST_F(YoungFeed, IsLearnedThoughOutagesLeaveItNoUnbrokenMinute) {
+  for (int restart = 0; restart < 2; ++restart) {
+    run_for(40s);
+    second_ += 100;
+    take_over(true);
+  }
+  run_for(40s);
+  fleets_['A'] = {20};
+  run_for(30min);
+  EXPECT_NEAR(age_s('A'), 1800, 6);
+}
+
+// The parameter is the second of a minute at which it does.
+class FeedThatBeginsWithHistory : public FedTowns, public testing::WithParamInterface<int> {};
+
+TEST_P(FeedThatBeginsWithHistory, IsOldIfItFallsToATwentiethSecondsLater) {
+  second_ = GetParam();
+  upload('A', {400}, 90);
+  run_for(5s);
+  fleets_['A'] = {20};
+  run_for(11min);
+  EXPECT_NEAR(age_s('A'), 660, 6);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FeedThatBeginsWithHistory, testing::Range(0, 60, 3), testing::PrintToStringParamName());
+
 // A new owner takes a burst and the next 24 s in one round. The parameters say whether it starts from a switch of maps,
 // and whether the feed collapsed after the burst.
 class LongRound : public FedTowns, public testing::WithParamInterface<std::tuple<bool, bool>> {};
@@ -171,7 +210,7 @@ TEST_P(AlwaysLateFeed, ShowsFromItsStartBesideATwentiethThatIsPrompt) {
   run_for(15s);
   EXPECT_GT(ages_during(10min, 'D').first, 600);
   take_over();
-  EXPECT_GT(ages_during(35min, 'D').first, 600);
+  EXPECT_GT(ages_during(2h, 'D').first, 600);
 }
 
 INSTANTIATE_TEST_SUITE_P(, AlwaysLateFeed, testing::Values(700, 900, 1500, 3400), testing::PrintToStringParamName());
@@ -224,11 +263,29 @@ TEST_F(Uploads, ABackfillFromBeforeALivingFeedDoesNotAgeItOnceItHasEnded) {
   fleets_['E'] = {.cars = 2000, .late_s = 900, .sends_every_s = 10};
   run_for(11min);
   fleets_.erase('E');
-  run_for(40min);
-  test::expect_known_bug("traffic-upload-ages-young-feed", age_s('D') < 6);
-  usual_ = {{.drivers = 8}};
-  take_over();
-  EXPECT_LT(ages_during(1min, 'D').second, 6);
+  run_for(10min);
+  EXPECT_LT(ages_during(40min, 'D').second, 6);
+}
+
+TEST_F(Uploads, ABackfillThatReachesThePresentNeverAgesAFeedThatBeganBeforeIt) {
+  fleets_ = {{'D', {8}}};
+  run_for(21min);
+  // An hour is pushed in three minutes.
+  for (int late_s = 3420; late_s >= 0; late_s -= 95) {
+    upload('E', {.cars = 200, .late_s = late_s}, 100);
+    run_for(4s);
+  }
+  EXPECT_LT(ages_during(40min, 'D').second, 6);
+}
+
+TEST_F(Uploads, HistoryThatHasKeptComingForHoursIsAFeedWhoseLossShows) {
+  fleets_ = {{'D', {8}}};
+  run_for(30min);
+  fleets_['E'] = {.cars = 100, .late_s = 700};
+  for (int owner = 0; owner < 4; ++owner, take_over()) run_for(25min);
+  EXPECT_GE(age_s('D'), 700);
+  fleets_.erase('E');
+  EXPECT_GE(ages_during(1h, 'D').first, 700);
 }
 
 TEST_F(Uploads, OneLargeUploadDoesNotAgeAFeedThatIsOlderThanIt) {

@@ -74,7 +74,9 @@ traffic::Places::Memory memory_of(const pb::PlacesMemory& stored) {
                                          .hour = {in.hour().begin(), in.hour().end()},
                                          .week = {in.week().begin(), in.week().end()},
                                          .pending_drivers = in.pending_drivers(),
-                                         .pending_minutes = in.pending_minutes()};
+                                         .pending_minutes = in.pending_minutes(),
+                                         .history_minutes = in.history_minutes(),
+                                         .history_until = in.history_until()};
   }
   for (const pb::PlacesMemory::Jam& jam : stored.jams()) memory.jam_heard[Square{jam.square()}] = jam.heard_unix_s();
   return memory;
@@ -93,6 +95,8 @@ std::string encode_places(const traffic::Places::Memory& memory) {
     out.mutable_week()->Assign(usual.week.begin(), usual.week.end());
     out.set_pending_drivers(usual.pending_drivers);
     out.set_pending_minutes(usual.pending_minutes);
+    out.set_history_minutes(usual.history_minutes);
+    out.set_history_until(usual.history_until);
   }
   for (const auto& [square, heard] : memory.jam_heard) {
     pb::PlacesMemory::Jam& jam = *stored.add_jams();

@@ -29,7 +29,7 @@ class Presence {
   Ticks heard_;
   Ticks counted_;
   int64_t newest_;
-  // When the driver was first received, or 0 if that was before this record.
+  // When the driver was first received, or last too late to make a place fresh. It is 0 if before this record.
   int64_t met_unix_ms_;
 };
 
