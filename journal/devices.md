@@ -121,3 +121,7 @@ The first place that is heard of a device may already be old, which made its fir
 
 A frozen gateway that sets its repeats' speed to 0 turned a free road of 152 s into 1,169. Taking such a fix for one with no speed (00fe660a) mended that. But a real
 standstill was then lost after a restart and a map switch, in all four seeds of `MapSwitch.AStandstillOutlastsARestartOfItsOwnersAndASwitch`. So it was taken out again.
+
+The speed now stands, and the matcher is as it was. The hold meter notes that a car's place has only been repeated since a fix that did not say it stood. Such reports
+are dropped once nobody moves nearby, like repeats with no speed. Both tests pass. Cars that really stood when the gateway froze, away from mapped lights, still make a jam,
+as those are the fixes of a standstill. A summary lacks the note, so a new owner that starts from one believes the repeats.

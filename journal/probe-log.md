@@ -60,3 +60,7 @@ What is left is mostly the kernel's wake-ups, and building and parsing the roste
 Two fault runs lost jams that had shown, after a takeover. A node that catches up was spared every batch that a snapshot covers, but a new owner needs all since the last
 checkpoint. A reader turns from a node that has skipped some, yet a replay starts before the history does, so every node had. A node that catches up now copies from the
 checkpoints on, which is up to 30 s more. Both seeds then kept their jams. Such probes are kept for at most two minutes, or else a lost majority would keep them for ever.
+
+If every node has skipped some, a reader takes the one that has skipped least. Peers of a reader's own node first say only what they lack, so equal copies cost no transfer.
+Trimming alone was the wrong measure: a node that is cut off has trimmed least, and held the reader back. If all nodes have dropped probes since the checkpoint, the owner goes
+on without them, as waiting would stop its region for good. `NewOwner.*` test the choice and the copying.

@@ -43,6 +43,10 @@ with drivers. Otherwise a shift that ends each evening would never be expected.
 A large feed that falls after 90 s, and a crowd of 90 s in a new cluster's first minutes, are the same fixes. Both are now
 degraded, and `--usual-drivers` is the way out.
 
+Ticks with no driver at all are left out of those seven, and so are dips beside them. Probes that waited out a restart of all ingest nodes count too,
+though they date nothing. Without either, two power cuts left a young feed no whole minute, and its loss then passed as fresh (`YoungFeed.IsLearned*`).
+The price is that two short bursts in an empty place add up.
+
 Ticks were first 20 s apart, so a feed with a fix every 4 s had to last about 85 s to be surely usual. With 10 s that is about 75 s,
 for twice the counts in a census. Ticks of 5 s would double them again to gain 5 s.
 
@@ -95,11 +99,19 @@ Fixes over ten minutes late first counted only in minutes that had prompt cars t
 beside another's backfill, but hid a feed that was late from its start. The two are the same fixes, and doubt must degrade, so
 both rules are gone. A fix now counts however late it is, as if at most 18 minutes.
 
-What tells an upload from a late feed is that a second batch follows. So what comes in a driver's first minute, and is over a minute old,
-is history. It stands in for minutes that have no other drivers, by its fullest tick, and never settles. A first late batch then
-counts at once, and an upload does no harm beside a living feed, and none after 22 minutes before a new one. The price is that a backfill
-which runs for minutes degrades a young cluster. Counting drivers only by when they are received would be simpler, but leaves a late
-feed unseen until its second batch.
+What tells an upload from a late feed is that it ends. A fix that is over a minute old is history, until its driver's fixes have come for a minute with
+none over ten minutes late. History becomes usual only once it has outnumbered the feed for an hour. If a place began with it, it is also taken for a late feed
+while any of it is under 22 minutes old. So a first late batch counts at once, and a backfill does no harm after a feed's start.
+
+| Option | Why not |
+|---|---|
+| History is only a driver's first minute, and stands in where no other driver is | A backfill of minutes degraded a young cluster for four days |
+| Count drivers by when they are received | A late feed is unseen until its second batch |
+| All that is over a minute late is history | A young feed of two-minute batches could be lost unnoticed |
+| History never becomes usual | A large sender that is always 12 minutes late would never show |
+
+Only the first was built. The price of the choice is paid by a sender that was never under ten minutes late. If it joins a living place, it shows up to an hour later than before.
+If it dies in its first hour, or is over 18 minutes late and pauses for over four, the place goes by its prompt drivers. None of its fixes could have made that place fresh.
 
 ### Fast clocks
 
@@ -159,6 +171,6 @@ busy to show a cost of a few percent.
 
 ## History in the minute in which a feed begins
 
-`ages_test` failed once: a feed that began with 90 s of history fell to 5% seconds later, and stayed fresh. By reading, its history counted only in minutes with no prompt
-count, so it was ignored if the prompt fixes began in the same minute. It now counts at each tick that has no prompt fix. That cause is not confirmed: started at six
-different seconds of a minute, the test passed with the old code as with the new.
+`ages_test` failed once: a feed that began with 90 s of history fell to 5% seconds later, and stayed fresh. Its history counted only in minutes with no prompt
+count, so it was ignored if the prompt fixes began in the same minute. Six runs of that test did not show it again. `FeedThatBeginsWithHistory.*` starts at 20
+seconds of a minute, and five of those fail with the code before d1256749.

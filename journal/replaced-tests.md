@@ -49,7 +49,7 @@ Another tester (a model), who wrote none of them, read every change to an existi
 | A node with data in another format no longer had to refuse a batch with that reason | Back, and passes |
 | Plain routes under random closures ran with labels in place of without, on each seed's first map | Both |
 | A slow HTTP answer and a large gRPC one through nginx went with the short tries, though they need none | Back, and pass |
-| The loss from a backfill had no test, and the test of one upload skipped its first 23 minutes | Both are [expected failures](bugs/traffic-upload-ages-young-feed.md) |
+| The loss from a backfill had no test, and the test of one upload skipped its first 23 minutes | The first passes, and the second is an [expected failure](bugs/traffic-upload-ages-young-feed.md) |
 | New tests of checkpoints took the file of four older tests of privacy | Back, and unchanged |
 | A checkpoint as it is stored met three takeovers, for one in every round, and could be 2 s and 2% off | It cannot give the same bytes, as it leaves out names. Three takeovers move a delay by 0.13 s at most, so the limit is 1 s. One in every round changes 108 of 16,200 delays, by up to 66 s: an expected failure |
 | The planted bugs `frozen-age` and `no-floor` no longer applied | Mended. They, the new `no-sync` and the log's six were run, and each was caught |

@@ -11,6 +11,8 @@ Status: open for the first row, and [fixed](../quorum-of-drivers.md#history-and-
 **Why the first stays.** It is, to within a tick of 10 s, a burst of one minute. That must not become usual, as its place would
 be degraded for four days. 0.8.0 could afford to guess, since it forgot a fall after five minutes. A loss after 75 s was missed too, while ticks were 20 s apart.
 
+Outages and restarts [no longer break that minute](../quorum-of-drivers.md#the-usual-drivers).
+
 **Way round.** `--usual-drivers`.
 
 **Tests.** `AlwaysLateFeed.*` and `FirstLateBatch.*` pass.
