@@ -27,7 +27,6 @@ class LargeMaps {
 
   bool is_large(uint64_t file_bytes) const { return file_bytes > whole_bytes_; }
   bool in_parts() const { return in_parts_; }
-  const PageSources& sources() const { return *sources_; }
   // As map::to_bytes gives it. Null unless the map is large and has been opened.
   std::shared_ptr<const std::string> index_bytes(const std::string& map_id) const;
 

@@ -18,6 +18,16 @@ constexpr Duration kTimeToMakeRoom = 45s;
 constexpr Duration kPause = 250ms;
 constexpr size_t kSourcesInRound = 8;
 
+Result<cluster::ClusterView> view_from(const net::LoopThread& caller, const std::vector<std::string>& urls) {
+  Result<cluster::ClusterView> view = error(Code::kInvalidArgument, "no node is given");
+  for (auto url = urls.begin(); url != urls.end() && !view; ++url) {
+    view = caller.call(*url, cluster::kGetView, {}, 5s).and_then([](const cluster::pb::View& wire) {
+      return cluster::ClusterView::from(wire, {});
+    });
+  }
+  return view;
+}
+
 // A node that lacks the room asks the ingest nodes on its machine to give up old snapshots, which takes a moment.
 Result<pb::UploadMapResponse> upload_chunk(const net::LoopThread& caller, const std::string& url,
                                            const pb::UploadMapRequest& request, Duration timeout) {
@@ -96,16 +106,6 @@ class Downloader {
 
 }  // namespace
 
-Result<cluster::ClusterView> view_from(const net::LoopThread& caller, const std::vector<std::string>& urls) {
-  Result<cluster::ClusterView> view = error(Code::kInvalidArgument, "no node is given");
-  for (auto url = urls.begin(); url != urls.end() && !view; ++url) {
-    view = caller.call(*url, cluster::kGetView, {}, 5s).and_then([](const cluster::pb::View& wire) {
-      return cluster::ClusterView::from(wire, {});
-    });
-  }
-  return view;
-}
-
 Result<map::pb::Index> index_from(const net::LoopThread& caller, const std::string& url, const std::string& map_id,
                                   Duration timeout) {
   pb::MapIndexRequest request;
@@ -129,7 +129,7 @@ std::vector<std::string> holders_of(const cluster::ClusterView& view, const std:
 }
 
 map::Map fetch_map(const std::filesystem::path& file, const std::string& map_id, const std::vector<std::string>& urls,
-                   const net::Credentials& credentials) {
+                   const net::Credentials& credentials, const decltype(Download::instead)& instead) {
   const net::LoopThread caller{"map-fetch", credentials};
   const Result<cluster::ClusterView> first = view_from(caller, urls);
   if (map_id.empty() && !first) {
@@ -149,7 +149,7 @@ map::Map fetch_map(const std::filesystem::path& file, const std::string& map_id,
     all.insert(all.end(), urls.begin(), urls.end());
     return all;
   };
-  return download_map(caller, {file, id, sources});
+  return download_map(caller, {.file = file, .map_id = id, .sources = sources, .instead = instead});
 }
 
 void upload_map(const net::LoopThread& caller, const std::string& url, const std::filesystem::path& file,

@@ -26,9 +26,7 @@ struct Download {
 // The file appears only once it is whole and checked. Fails with `not_found` if no source has the map.
 map::Map download_map(const net::LoopThread& caller, const Download& download);
 
-// From the first of these nodes that answers. Does not throw.
-Result<cluster::ClusterView> view_from(const net::LoopThread& caller, const std::vector<std::string>& urls);
-// Likewise. Fails if the node does not take the map to be large, or is of 0.8.0.
+// Does not throw. Fails if the node does not take the map to be large, or is of 0.8.0.
 Result<map::pb::Index> index_from(const net::LoopThread& caller, const std::string& url, const std::string& map_id,
                                   Duration timeout);
 
@@ -39,7 +37,7 @@ std::vector<std::string> holders_of(const cluster::ClusterView& view, const std:
 // Downloads a map from the cluster of the nodes at `urls`, which takes the admin's token. An empty id asks for the map
 // being served.
 map::Map fetch_map(const std::filesystem::path& file, const std::string& map_id, const std::vector<std::string>& urls,
-                   const net::Credentials& credentials);
+                   const net::Credentials& credentials, const decltype(Download::instead)& instead = nullptr);
 
 // Gives a map to one node, which keeps it for some minutes unless it is staged meanwhile. The last chunk takes longest,
 // as the node then checks the whole file.

@@ -132,14 +132,14 @@ map::Map MapFolder::open_own_copy(const fs::path& initial, const std::string& ma
 
 map::Map MapFolder::fetch_first(const fs::path& initial, const LargeMapOptions& cluster) {
   spdlog::info("there is no {}: fetching the cluster's map", initial.string());
-  std::optional<map::pb::Index> index = large_.sources().index({});
-  if (!index || !large_.is_large(index->file_bytes())) {
-    fetch_map(initial, {}, cluster.ingest_urls, cluster.credentials);
-    return open_given(initial);
-  }
-  if (large_.in_parts()) return large_.open(std::move(*index));
-  const fs::path own = place_for(index->map());
-  return share_or_get(own, [&] { return fetch_map(own, index->map(), cluster.ingest_urls, cluster.credentials); });
+  const auto if_large = [&](map::pb::Index index) -> std::optional<map::Map> {
+    if (!large_.is_large(index.file_bytes())) return std::nullopt;
+    if (large_.in_parts()) return large_.open(std::move(index));
+    const fs::path own = place_for(index.map());
+    return share_or_get(own, [&] { return fetch_map(own, index.map(), cluster.ingest_urls, cluster.credentials); });
+  };
+  const map::Map fetched = fetch_map(initial, {}, cluster.ingest_urls, cluster.credentials, if_large);
+  return fs::exists(initial) ? open_given(initial) : fetched;
 }
 
 std::optional<map::Map> MapFolder::open_kept(const std::string& map_id) {

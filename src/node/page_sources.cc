@@ -27,10 +27,8 @@ void PageSources::set_view(cluster::ViewPtr view) {
   view_ = std::move(view);
 }
 
-std::optional<map::pb::Index> PageSources::index(std::string map_id) const {
+std::optional<map::pb::Index> PageSources::index(const std::string& map_id) const {
   for (const std::string& url : ingest_urls_) {
-    if (map_id.empty()) map_id = view_from(caller_, {url}).value_or(cluster::ClusterView{}).layout().map();
-    if (map_id.empty()) continue;
     if (Result<map::pb::Index> index = index_from(caller_, url, map_id, kIndexTimeout)) return std::move(*index);
   }
   return std::nullopt;

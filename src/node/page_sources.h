@@ -21,8 +21,8 @@ class PageSources {
   void add_file(const std::string& map_id, const std::filesystem::path& file);
   void set_view(cluster::ViewPtr view);
 
-  // From an ingest node, if one answers at once and takes the map to be large. An empty id asks for the one served.
-  std::optional<map::pb::Index> index(std::string map_id) const;
+  // From an ingest node, if one answers at once and takes the map to be large.
+  std::optional<map::pb::Index> index(const std::string& map_id) const;
   Result<std::string> fetch(const std::string& map_id, const map::PagedFile::Fetch& fetch);
 
  private:

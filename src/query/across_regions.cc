@@ -176,8 +176,8 @@ net::Task<Result<>> AcrossRegions::fill_gaps(overlay::Route& route, std::span<co
     stretches.push_back(from_wire(*stretch));
   }
   const std::function<bool()> has_roads = [&] {
-    bool has_all = RoadsNeeded::ask(map(), route.segments);
-    for (const overlay::Stretch& stretch : stretches) has_all &= RoadsNeeded::ask(map(), stretch.segments);
+    bool has_all = RoadsNeeded::ask_for_lines(map(), route.segments);
+    for (const overlay::Stretch& stretch : stretches) has_all &= RoadsNeeded::ask_for_lines(map(), stretch.segments);
     return has_all;
   };
   const Result<> mapped = co_await RoadsNeeded::wait(replicas_.scope(), deadline_, has_roads);
@@ -187,6 +187,10 @@ net::Task<Result<>> AcrossRegions::fill_gaps(overlay::Route& route, std::span<co
 }
 
 net::Task<Result<std::vector<map::Weight>>> AcrossRegions::weights(std::span<const SegmentId> segments) {
+  // Whoever times segments reads their turns too.
+  const std::vector<SegmentId> timed{segments.begin(), segments.end()};
+  const Result<> mapped = co_await RoadsNeeded::wait(replicas_.scope(), deadline_, map(), timed);
+  if (!mapped) co_return error_of(mapped);
   std::vector<net::Future<Result<pb::WeighResponse>>> replies;
   while (!segments.empty()) {  // One piece for each run of segments in one region.
     const RegionId region = map().region_of(segments.front());

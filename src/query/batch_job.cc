@@ -2,10 +2,10 @@
 
 #include "client/batches.h"
 #include "client/methods.h"
+#include "query/far_points.h"
 #include "query/fleet_job.h"
 #include "query/limits.h"
 #include "query/metrics/metric_call.h"
-#include "query/roads_needed.h"
 #include "query/route_job.h"
 #include "snapshot/format.h"
 
@@ -115,7 +115,7 @@ void BatchJob::solve_here_under_metric(int call) {
 }
 
 void BatchJob::solve_here(Indexes all) {
-  const auto has_roads = [this](const auto& request) { return RoadsNeeded::ask(staged_->costs.map(), request); };
+  const auto has_roads = [this](const auto& request) { return RoadsNeeded::are_there(staged_->costs.map(), request); };
   std::erase_if(all, [&](int call) {
     const bool can_start = with_request(request_.calls(call), has_roads);
     if (can_start && with_request(request_.calls(call), [](const auto& one) { return asks_for_live_costs(one); }))
@@ -191,8 +191,8 @@ net::Task<> BatchJob::work_off_crossing_calls(Instant deadline, net::Future<std:
 }
 
 template <typename Request>
-net::Task<> BatchJob::solve_across_regions(int call, const Request& request, Instant deadline) {
-  const Result<> has_roads = co_await RoadsNeeded::wait(tools_.scope, deadline, staged_->costs.map(), request);
+net::Task<> BatchJob::solve_across_regions(int call, Request request, Instant deadline) {
+  const Result<> has_roads = co_await make_placeable(request, *staged_, tools_.replicas, deadline);
   if (!has_roads) co_return set_result(has_roads.error(), result(call));
   if (!asks_for_live_costs(request)) co_return co_await solve_under_metric(call, request, deadline);
   auto job = job_for(*staged_, request, placer_of(*staged_).snap_all(request));

@@ -45,7 +45,7 @@ class BatchJob {
   void expect_trips(std::span<const int> calls, std::span<const Snapped> snapped);
   net::Task<> work_off_crossing_calls(Instant deadline, net::Future<std::monostate> ended);
   template <typename Request>
-  net::Task<> solve_across_regions(int call, const Request& request, Instant deadline);
+  net::Task<> solve_across_regions(int call, Request request, Instant deadline);
   template <typename Request>
   net::Task<> solve_under_metric(int call, const Request& request, Instant deadline);
   void note_failure(int call, const Error& piece);

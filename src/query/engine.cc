@@ -1,8 +1,8 @@
 #include "query/engine.h"
 
 #include "client/methods.h"
+#include "query/far_points.h"
 #include "query/jobs.h"
-#include "query/roads_needed.h"
 
 namespace kestrel::query {
 namespace {
@@ -48,8 +48,13 @@ template <typename In, typename Out>
 void Engine::answer(const In& request, const Terms& terms, Done<Out> done) {
   const StagedPtr staged = shelf_.choose(terms.floor, terms.in_service);
   if (!staged) return done(tl::unexpected{no_snapshot(shelf_, terms.floor)});
-  if (!RoadsNeeded::ask(staged->costs.map(), request))
-    return scope_.spawn(answer_with_roads<In, Out>(request, staged->costs.map(), terms, std::move(done)));
+  if (RoadsNeeded::are_there(staged->costs.map(), request))
+    return answer_under<In, Out>(staged, request, terms, std::move(done));
+  scope_.spawn(answer_with_far_points<In, Out>(staged, request, terms, std::move(done)));
+}
+
+template <typename In, typename Out>
+void Engine::answer_under(const StagedPtr& staged, const In& request, const Terms& terms, Done<Out> done) {
   if constexpr (ChoosesCosts<In>) {
     if (!asks_for_live_costs(request)) return answer_under_metric(request, staged, terms, std::move(done));
   }
@@ -59,9 +64,14 @@ void Engine::answer(const In& request, const Terms& terms, Done<Out> done) {
 }
 
 template <typename In, typename Out>
-net::Task<> Engine::answer_with_roads(const In& request, map::Map map, Terms terms, Done<Out> done) {
-  const Result<> arrived = co_await RoadsNeeded::wait(scope_, terms.deadline, map, request);
-  arrived ? answer<In, Out>(request, terms, std::move(done)) : done(error_of(arrived));
+net::Task<> Engine::answer_with_far_points(StagedPtr staged, const In& request, Terms terms, Done<Out> done) {
+  const auto hinted = std::make_shared<In>(request);
+  const Result<> is_placeable = co_await make_placeable(*hinted, *staged, replicas_, terms.deadline);
+  if (!is_placeable) co_return done(error_of(is_placeable));
+  const StagedPtr newest = shelf_.choose(staged->id(), terms.in_service);
+  if (!newest || newest->map_key != staged->map_key) co_return answer<In, Out>(request, terms, std::move(done));
+  answer_under<In, Out>(newest, *hinted, terms,
+                        [hinted, done = std::move(done)](Result<Out> answer) mutable { done(std::move(answer)); });
 }
 
 template <Job J>

@@ -43,7 +43,9 @@ class Engine {
   };
 
   template <typename In, typename Out>
-  net::Task<> answer_with_roads(const In& request, map::Map map, Terms terms, Done<Out> done);
+  void answer_under(const StagedPtr& staged, const In& request, const Terms& terms, Done<Out> done);
+  template <typename In, typename Out>
+  net::Task<> answer_with_far_points(StagedPtr staged, const In& request, Terms terms, Done<Out> done);
   template <Job J>
   net::Task<Result<>> solve_under_newest(const typename J::Request& request, PinnedJob<J>& work, const Terms& terms);
   // `first` was made for the map of `pinned`.

@@ -69,6 +69,12 @@ map::Pin Placer::pin_of(const v1::Point& point, Role role, Profile profile) cons
   return pin;
 }
 
+bool Placer::is_placed_by_hint(const v1::Point& point, Role role, Profile profile) const {
+  map::Pin pin = asked_pin(point, role);
+  map::Snap unused;
+  return map::take_hint(costs_.map().of(profile), point.hint(), pin, unused) == map::HintGives::kPinAndSnap;
+}
+
 Snapped Placer::snap_all(const CallPoints& call) const {
   Snapped snapped;
   snap_all({&call, 1}, {&snapped, 1});

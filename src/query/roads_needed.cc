@@ -8,6 +8,10 @@ bool RoadsNeeded::ask(const map::Map& map, const std::vector<SegmentId>& segment
   return map.pager() == nullptr || map.pager()->ask(segments);
 }
 
+bool RoadsNeeded::ask_for_lines(const map::Map& map, std::span<const SegmentId> segments) {
+  return map.pager() == nullptr || map.pager()->ask_for_lines(map, segments);
+}
+
 net::Task<Result<>> RoadsNeeded::wait(const net::Scope& scope, Instant deadline, const std::function<bool()>& ask) {
   constexpr Duration kLongestPause = 50ms;
   for (Duration pause = 1ms; !ask(); pause = std::min(pause * 5 / 4, kLongestPause)) {
@@ -22,8 +26,9 @@ net::Task<Result<>> RoadsNeeded::wait(const net::Scope& scope, Instant deadline,
 void RoadsNeeded::add(double lon, double lat) {
   constexpr double kUnitsInDegree = 1e7;
   if (!Coordinate::in_range(lon, lat)) return;
-  are_there_ &= map_.pager()->ask(
-      map_.of(profile_), {static_cast<int32_t>(lon * kUnitsInDegree), static_cast<int32_t>(lat * kUnitsInDegree)});
+  const Coordinate place{static_cast<int32_t>(lon * kUnitsInDegree), static_cast<int32_t>(lat * kUnitsInDegree)};
+  const map::Map& map = map_.of(profile_);
+  are_there_ &= fetches_ ? map.pager()->ask(map, place) : map.pager()->has(map, place);
 }
 
 void RoadsNeeded::add_matrix(const List<v1::Point>& sources, const List<v1::Point>& targets) {

@@ -11,10 +11,15 @@ namespace kestrel::query {
 class RoadsNeeded {
  public:
   // Whether the roads at the points and segments of a request or reply are there. If not, they have been asked for.
-  static bool ask(const map::Map& map, const auto& message) {
+  static bool ask(const map::Map& map, const auto& message, bool fetches = true) {
     if (map.pager() == nullptr) return true;
     RoadsNeeded roads{map};
-    if constexpr (requires { message.profile(); }) roads.profile_ = profile_in(message);
+    roads.fetches_ = fetches;
+    if constexpr (std::is_same_v<decltype(message), const v1::Point&>) {
+      roads.add(message);
+    } else if constexpr (requires { message.profile(); }) {
+      roads.profile_ = profile_in(message);
+    }
     if constexpr (requires { message.sources(); }) roads.add_matrix(message.sources(), message.targets());
     if constexpr (requires { message.points(); }) roads.add(message.points());
     if constexpr (requires { message.stops(); }) roads.add(message.stops());
@@ -29,7 +34,10 @@ class RoadsNeeded {
     }
     return roads.are_there_;
   }
+  static bool are_there(const map::Map& map, const auto& message) { return ask(map, message, false); }
   static bool ask(const map::Map& map, const std::vector<SegmentId>& segments);
+  // Only for their lengths and points.
+  static bool ask_for_lines(const map::Map& map, std::span<const SegmentId> segments);
 
   // Calls `ask` until it returns true. Fails with `unavailable` at the deadline.
   static net::Task<Result<>> wait(const net::Scope& scope, Instant deadline, const std::function<bool()>& ask);
@@ -56,7 +64,8 @@ class RoadsNeeded {
   void add(double lon, double lat);
 
   const map::Map& map_;
-  Profile profile_ = Profile::kCar;
+  Profile profile_ = map_.profile();
+  bool fetches_ = true;
   bool are_there_ = true;
 };
 

@@ -1,7 +1,9 @@
 """Query and traffic nodes that have only parts of the map answer as those that have all of it."""
 
+import itertools
 import json
 import random
+import re
 import shutil
 import signal
 import tempfile
@@ -58,6 +60,7 @@ class MapParts(unittest.TestCase):
         cls.queries = cluster.named("query")
         cluster.start(cluster.everyone())
         cluster.init()
+        cls.close_roads_at(cls.places[2])
         cls.expected = cls.answers()
         cls.times_to_first = cls.answer("Matrix", {"sources": cls.places, "targets": cls.places[:1]})["durationsMs"]
 
@@ -83,6 +86,13 @@ class MapParts(unittest.TestCase):
         return wait_for(f"an answer to {method}", ask)
 
     @classmethod
+    def close_roads_at(cls, place):
+        box = ",".join(str(place[axis] + side) for side in (-0.004, 0.004) for axis in ("lon", "lat"))
+        words = ["override", "close", "works", "--for", "1h", f"--box={box}", "--url", cls.cluster.urls(["ingest-0"])]
+        wait_for("the order", lambda: cls.cluster.command(*words).returncode == 0)
+        wait_for("the closure", lambda: "moved" in cls.answer("Matrix", {"sources": [place], "targets": [place]}))
+
+    @classmethod
     def answers(cls):
         wait_for("the nodes", lambda: all(map(cls.cluster.is_ready, cls.cluster.everyone())))
         ends = list(zip(cls.places, cls.places[2:] + cls.places[:2]))
@@ -100,6 +110,10 @@ class MapParts(unittest.TestCase):
             replies.append(cls.answer("Match", {"fixes": [{"lon": lon, "lat": lat} for lon, lat in line[::2]]}))
         return without_snapshots(replies)
 
+    def total(self, metric):
+        pages = (get(self.cluster.urls([name]) + "/metrics")[1] for name in self.queries)
+        return sum(float(re.search(rf"^{metric} (.*)", page, re.M)[1]) for page in pages)
+
     def test_1_a_query_node_stores_only_a_part_of_the_map(self):
         wait_for("the nodes", lambda: all(map(self.cluster.is_ready, self.cluster.everyone())))
         for name in self.queries:
@@ -111,6 +125,16 @@ class MapParts(unittest.TestCase):
         wait_for("the new node", lambda: self.cluster.is_ready("query-0"))
         stored = next(self.maps_of("query-0").glob("*.parts")).stat().st_blocks * 512
         self.assertLess(stored, 0.8 * self.map.stat().st_size)
+
+    def test_1_trips_to_far_regions_fetch_few_roads_and_hold_up_no_thread(self):
+        ends = [place for place in self.places if place != self.places[2]]
+        had, waits = self.total("kestrel_map_bytes"), self.total("kestrel_map_waits_total")
+        for start, end in itertools.permutations(ends, 2):
+            self.answer("Matrix", {"sources": [start], "targets": [end], "withDistances": True})
+        self.assertLess(self.total("kestrel_map_bytes") - had, 0.1 * self.map.stat().st_size)
+        for start, end in itertools.permutations(ends, 2):
+            self.answer("Route", {"points": [start, end]})
+        self.assertEqual(self.total("kestrel_map_waits_total"), waits)
 
     def test_2_calls_across_regions_get_their_roads_from_peers_when_the_ingest_node_is_lost(self):
         call = {"sources": self.places, "targets": self.places[:1], "minSnapshot": 1}

@@ -148,8 +148,10 @@ TEST_F(PagedFileTest, ReadsRightWhilePagesAreSweptAndMoved) {
 }
 
 TEST_F(PagedFileTest, LetsOtherFaultsEndTheProcess) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
   const auto write_at = [this](bool into_the_file) {
     const PagedFile file = open(std::make_shared<PageStore>());
+    std::filesystem::remove_all(folder_ / "");  // This process will run no destructor.
     void* unreadable = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     *static_cast<volatile char*>(into_the_file ? const_cast<char*>(file.bytes().data()) : unreadable) = 1;
   };

@@ -81,11 +81,14 @@ PagedFile::Status PagedFile::status() const {
   return status;
 }
 
+bool PagedFile::use(uint32_t page) {
+  if (!pages_[page].is_used) pages_[page].is_used = true;
+  return has(page);
+}
+
 bool PagedFile::ask(uint32_t page) {
-  Page& state = pages_[page];
-  if (!state.is_used) state.is_used = true;
-  if (state.is_present) return true;
-  if (!state.is_asked.exchange(true)) sem_post(&urgent_.news);
+  if (use(page)) return true;
+  if (!pages_[page].is_asked.exchange(true)) sem_post(&urgent_.news);
   return false;
 }
 
@@ -188,9 +191,10 @@ bool PagedFile::open_with(Run run, std::string_view content, const PageStore& st
 
 void PagedFile::mark_open(Run run, bool is_stored) {
   const Extent extent = extent_of(run);
-  // Both are hints. They spare calls page walks and minor faults.
-  madvise(start_.get() + extent.offset, extent.size, MADV_HUGEPAGE);
-  madvise(start_.get() + extent.offset, extent.size, MADV_POPULATE_READ);
+  // Hints, which spare calls page walks and minor faults. Of other pages the kernel need keep only the bits in use.
+  const bool is_held = pages_[run.first].is_held;
+  madvise(start_.get() + extent.offset, extent.size, is_held ? MADV_HUGEPAGE : MADV_RANDOM);
+  if (is_held) madvise(start_.get() + extent.offset, extent.size, MADV_POPULATE_READ);
   for (uint32_t page = run.first; page < run.end; ++page) {
     pages_[page].is_unstored = !is_stored;
     pages_[page].is_present = true;

@@ -53,7 +53,9 @@ class PagedFile {
   size_t page_count() const { return pages_.size(); }
   Status status() const;
 
-  // Returns whether the page is there. If so it stays until the next sweep but one, and if not it is fetched at once.
+  // Returns whether the page is there. If so it stays until the next sweep but one.
+  bool use(uint32_t page);
+  // Likewise, and if not it is fetched at once.
   bool ask(uint32_t page);
   // Has these pages fetched in the background and kept, in place of those that were held before.
   void hold(const std::vector<bool>& pages);

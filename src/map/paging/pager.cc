@@ -1,6 +1,7 @@
 #include "map/paging/pager.h"
 
-#include "base/clock.h"
+#include <bit>
+
 #include "map/map_file.h"
 #include "map/paging/index.h"
 
@@ -10,8 +11,11 @@ namespace {
 // In blocks. Placing a point looks further only if no road is near.
 constexpr uint32_t kReachOfPlace = 1;
 constexpr uint32_t kReachOfRoadlessPlace = 4;
-// So the drivers of a matching call near a border seldom need a fetch.
-constexpr uint32_t kReachOfRegion = 4;
+// So the drivers of a matching call near a border are placed here.
+constexpr uint32_t kReachOfRegion = 7;
+// How long a page is waited for while fetches fail. A load is tried again, but a node that cannot open its map ends.
+constexpr Duration kPatienceToLoad = 1s;
+constexpr Duration kPatienceToOpen = 20s;
 
 Map::Findings findings_in(const pb::Index& index) {
   Map::Findings findings{.inbound = std::vector<SegmentId>(index.inbound().begin(), index.inbound().end())};
@@ -40,7 +44,7 @@ Map Pager::open(pb::Index index, std::shared_ptr<const PageStore> store, PagedFi
                 const std::filesystem::path& name) {
   const std::shared_ptr<Pager> pager{new Pager{std::move(index), std::move(store), std::move(source)}};
   pager->file_.hold(pager->common_pages());
-  pager->wait_for(pager->common_pages(), [] { return true; });
+  pager->wait_for(pager->common_pages(), kPatienceToOpen, [] { return true; });
   const MapFile file = view_map_file(pager, pager->file_.bytes(), name);
   if (map_id_of(file.checksum) != pager->index_->map()) fail(Code::kDataLoss, "{} has another's index", name.string());
   return Map::open(file, name, std::make_shared<Map::Findings>(findings_in(*pager->index_)), pager.get());
@@ -58,12 +62,12 @@ void Pager::for_each_patch_near(uint32_t block, uint32_t reach, IdRange<SegmentI
   }
 }
 
-bool Pager::ask_around(const Map& map, uint32_t block) {
+bool Pager::check_around(const Map& map, uint32_t block, Check check) {
   const IdRange<SegmentId> own = map.segments_of(map.profile());
   uint32_t reach = kReachOfRoadlessPlace;
   for_each_patch_near(block, 0, own, [&](uint32_t /*patch*/) { reach = kReachOfPlace; });
   bool is_there = true;
-  for_each_patch_near(block, reach, own, [&](uint32_t patch) { is_there &= ask_for_patch(patch); });
+  for_each_patch_near(block, reach, own, [&](uint32_t patch) { is_there &= check_patch(patch, check); });
   return is_there;
 }
 
@@ -73,14 +77,40 @@ bool Pager::ask(std::span<const SegmentId> segments) {
   for (const SegmentId segment : segments) {
     const uint32_t patch = segment.value / index_->patch_segments();
     if (std::exchange(last, patch) == patch || std::cmp_greater_equal(patch, index_->patches_size())) continue;
-    is_there &= ask_for_patch(patch);
+    is_there &= check_patch(patch, &PagedFile::ask);
   }
   return is_there;
 }
 
-bool Pager::ask_for_patch(uint32_t patch) {
+bool Pager::ask_for_records(const Map& map, std::span<const SegmentId> segments) {
   bool is_there = true;
-  for (const uint32_t page : index_->patches(static_cast<int>(patch)).pages()) is_there &= file_.ask(page);
+  for (const SegmentId id : segments) {
+    if (map.segments().contains(id)) is_there &= ask_for_bytes(std::as_bytes(std::span{&map.segment(id), 2}));
+  }
+  return is_there;
+}
+
+bool Pager::ask_for_lines(const Map& map, std::span<const SegmentId> segments) {
+  bool is_there = true;
+  for (const SegmentId& id : segments) {
+    is_there &= ask_for_records(map, {&id, 1}) &&
+                ask_for_bytes(std::as_bytes(std::span{&map.road(map.segment(id).road), 2})) &&
+                ask_for_bytes(std::as_bytes(map.points(map.segment(id).road)));
+  }
+  return is_there;
+}
+
+bool Pager::ask_for_bytes(std::span<const std::byte> bytes) {
+  const size_t start = reinterpret_cast<const char*>(bytes.data()) - file_.bytes().data();
+  const int page_bits = std::countr_zero(index_->page_bytes());
+  bool is_there = true;
+  for (size_t page = start >> page_bits; page << page_bits < start + bytes.size(); ++page) is_there &= file_.ask(page);
+  return is_there;
+}
+
+bool Pager::check_patch(uint32_t patch, Check check) {
+  bool is_there = true;
+  for (const uint32_t page : index_->patches(static_cast<int>(patch)).pages()) is_there &= (file_.*check)(page);
   return is_there;
 }
 
@@ -95,20 +125,18 @@ void Pager::load(const Map& map, RegionId region) {
     const std::scoped_lock lock{mutex_};
     if (held_.insert(region).second) file_.hold(pages_of(map, held_));
   }
-  wait_for(pages_of(map, {region}), [&] {
+  wait_for(pages_of(map, {region}), kPatienceToLoad, [&] {
     const std::scoped_lock lock{mutex_};
     return held_.contains(region);
   });
 }
 
-void Pager::wait_for(const std::vector<bool>& pages, const std::function<bool()>& is_wanted) const {
-  // A problem may be with other pages, and the workers go round them all meanwhile.
-  constexpr Duration kPatience = 1s;
+void Pager::wait_for(const std::vector<bool>& pages, Duration patience, const std::function<bool()>& is_wanted) const {
   for (uint32_t page = 0; page < pages.size(); ++page) {
     if (!pages[page]) continue;
     for (const Instant since = BootClock::now(); !file_.has(page); std::this_thread::sleep_for(5ms)) {
       if (!is_wanted()) fail(Code::kCanceled, "a region of map {} has gone to another node", index_->map());
-      const std::string problem = BootClock::now() - since > kPatience ? file_.status().problem : "";
+      const std::string problem = BootClock::now() - since > patience ? file_.status().problem : "";
       if (!problem.empty()) fail(Code::kUnavailable, "{}", problem);
     }
   }

@@ -8,6 +8,7 @@
 
 #include <set>
 
+#include "base/clock.h"
 #include "map/map.h"
 #include "map/paging/paged_file.h"
 
@@ -25,20 +26,27 @@ class Pager {
                   const std::filesystem::path& name);
   ~Pager();
 
-  // These return whether all is there about the roads of the map's profile near a place, or about segments. If not
-  // they have it fetched, once: ask again while it is still wanted. They never block.
-  bool ask(const Map& map, Coordinate place) {
+  // Whether all is there about the roads of the map's profile near a place. If so it stays for minutes.
+  bool has(const Map& map, Coordinate place) {
     const uint32_t block = Block::key_at(place);
     const auto profile = static_cast<uint8_t>(map.profile());
     const uint64_t mark = uint64_t{file_.sweeps() << 8 | profile} << 32 | block;
     std::atomic<uint64_t>& known =
         ready_blocks_[Block::home_slot(block ^ uint32_t{profile} << 28, ready_blocks_.size())];
     if (known == mark) return true;
-    if (!ask_around(map, block)) return false;
+    if (!check_around(map, block, &PagedFile::use)) return false;
     known = mark;
     return true;
   }
+  // These are alike, but have what is missing fetched, once: ask again while it is still wanted. They never block.
+  bool ask(const Map& map, Coordinate place) {
+    return has(map, place) || check_around(map, Block::key_at(place), &PagedFile::ask);
+  }
   bool ask(std::span<const SegmentId> segments);
+  // Only for Map::segment of each and of the next.
+  bool ask_for_records(const Map& map, std::span<const SegmentId> segments);
+  // For that, and their roads' points.
+  bool ask_for_lines(const Map& map, std::span<const SegmentId> segments);
 
   // Has these regions and their surroundings fetched in the background, and kept in place of any others.
   void hold_only(const Map& map, std::span<const RegionId> regions);
@@ -52,13 +60,15 @@ class Pager {
  private:
   Pager(pb::Index index, std::shared_ptr<const PageStore> store, PagedFile::Source source);
 
-  bool ask_around(const Map& map, uint32_t block);
-  bool ask_for_patch(uint32_t patch);
+  using Check = bool (PagedFile::*)(uint32_t page);
+  bool check_around(const Map& map, uint32_t block, Check check);
+  bool check_patch(uint32_t patch, Check check);
+  bool ask_for_bytes(std::span<const std::byte> bytes);
   // Of those that have any of these segments.
   void for_each_patch_near(uint32_t block, uint32_t reach, IdRange<SegmentId> among, const auto& visit) const;
   std::vector<bool> pages_of(const Map& map, const std::set<RegionId>& regions) const;
   std::vector<bool> common_pages() const;
-  void wait_for(const std::vector<bool>& pages, const std::function<bool()>& is_wanted) const;
+  void wait_for(const std::vector<bool>& pages, Duration patience, const std::function<bool()>& is_wanted) const;
 
   const std::unique_ptr<const pb::Index> index_;
   // A block's key, and a patch that touches it. Ascending.
