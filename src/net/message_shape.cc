@@ -23,7 +23,8 @@ const MessageShape& MessageShape::of(const google::protobuf::Descriptor& type) {
                             .is_in_oneof = field.real_containing_oneof() != nullptr,
                             .tag = Wire::MakeTag(field.number(), wire_type),
                             .inner = field.message_type() != nullptr ? &of(*field.message_type()) : nullptr});
-    if (field.number() < std::ssize(shape.by_number)) shape.by_number[field.number()] = shape.fields.back();
+    if (field.number() < std::ssize(shape.by_number))
+      shape.by_number[field.number()] = {shape.fields.back().tag, shape.fields.back().inner};
     if (field.message_type() != nullptr) shape.nested.push_back(shape.fields.back());
   }
   return shape;

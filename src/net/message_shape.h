@@ -22,6 +22,12 @@ struct MessageShape {
     const MessageShape* inner;
   };
 
+  // Of a Field.
+  struct Tagged {
+    uint32_t tag = 0;
+    const MessageShape* inner = nullptr;
+  };
+
   // For a generated type. The result lasts as long as the calling thread.
   static const MessageShape& of(const google::protobuf::Descriptor& type);
 
@@ -36,7 +42,7 @@ struct MessageShape {
   // Those of them that hold messages.
   std::vector<Field> nested;
   // For the numbers whose tags take one byte. The tag is 0 where there is no field.
-  std::array<Field, 16> by_number{};
+  std::array<Tagged, 16> by_number;
 };
 
 }  // namespace kestrel::net

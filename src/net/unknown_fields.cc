@@ -31,7 +31,7 @@ bool has_only_usual_tags(std::string_view bytes, const MessageShape& shape) {
   using Type = protozero::pbf_wire_type;
   for (const char *at = bytes.data(), *const end = at + bytes.size(); at < end;) {
     const auto tag = static_cast<uint8_t>(*at++);
-    const MessageShape::Field& field = shape.by_number[tag / 8 % shape.by_number.size()];
+    const MessageShape::Tagged& field = shape.by_number[tag / 8 % shape.by_number.size()];
     if (tag != field.tag) return false;
     const Type type{tag % 8U};
     if (type == Type::fixed64 || type == Type::fixed32) {
