@@ -155,7 +155,6 @@ class Fan {
     const std::span<GroupHubs> hubs = list_hubs(*target.block);
     for_each_bound(*target.block, hubs, [](Bytes bytes) HWY_ATTR { touch(bytes); });
     touch_climb(labels_, blocks_.leaf_of(target.positions.front().segment));
-    for (const Foot& foot : inside) touch_climb(labels_, *foot.leaf);
     Step* const climb = start_climb(labels_, target, kEntries, arena_);
     plan_climbs(costs_, {&climb, 1}, UINT32_MAX, arena_);
     LineQueue lines = queue_lines(*target.block, hubs);
