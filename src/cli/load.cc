@@ -1,5 +1,6 @@
 #include "tools/sim/load.h"
 
+#include "cli/arguments.h"
 #include "cli/tool_options.h"
 
 namespace kestrel::cli {
@@ -212,6 +213,10 @@ CLI::Option* add_client_options(CLI::App& app, Options& options) {
 
 void add_options(CLI::App& app, Options& options) {
   add_map_option(app, options.map);
+  app.add_option("--avoid", options.load.metric.avoid, "Any of toll, motorway and ferry")->delimiter(',');
+  app.add_option_function<std::string>(
+      "--depart", [&options](const std::string& text) { options.load.metric.depart_unix_ms = parse_time(text); },
+      "When the trips start, such as 2027-01-09T08:00:00+01:00; by default now");
   app.add_option("--profile", options.profiles,
                  "Of the calls. With a list such as car,bicycle, a matrix's drivers have each in turn")
       ->delimiter(',')
@@ -233,7 +238,7 @@ void add_options(CLI::App& app, Options& options) {
   // Sends the same load to OSRM's API. Off, as such answers cannot be recorded for `verify`. Turn it on to compare
   // with OSRM. The gain is not measured. See journal/load-and-verify.md.
   app.add_flag("--osrm", options.osrm, "The URL serves OSRM's /table and /route")
-      ->excludes(record, via, "--continent", "--batch", "--hints");
+      ->excludes(record, via, "--continent", "--batch", "--hints", "--avoid", "--depart");
   app.add_option("--deadline-ms", options.deadline_ms, "After which a call has failed")
       ->check(between(1, 600'000))
       ->capture_default_str();

@@ -79,6 +79,13 @@ async function findsARoute() {
   await click([10.005, 45.002]);
   await page.locator('#detail', {hasText: /^for 6\d\d m$/}).waitFor();
   await drawn('route-14', 1);
+
+  await page.fill('[name=depart]', new Date(Date.now() + 3 * 86_400_000).toISOString().slice(0, 16));
+  await choose('tolls');
+  await page.locator('#citation', {hasText: /no-toll,.*0Z$/}).waitFor();
+  await page.fill('[name=depart]', '');
+  await choose('tolls');
+  await page.locator('#citation', {hasText: /^Snapshot \d+(, [\d.]+ s old)?$/}).waitFor();
 }
 
 async function aMistypedTokenCostsNothing() {

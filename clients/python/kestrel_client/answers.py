@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
+from datetime import datetime, timezone
 
 import numpy as np
 import numpy.typing as npt
@@ -58,6 +59,11 @@ class Matrix:
     # If they were asked for: each point's `hint`.
     source_hints: list[str] = field(default_factory=list, repr=False)
     target_hints: list[str] = field(default_factory=list, repr=False)
+    # With `with_range`: four real trips in five take between these.
+    low: Floats | None = None
+    high: Floats | None = None
+    # Each pair's metric, if they use several.
+    metrics: npt.NDArray[np.object_] | None = field(default=None, repr=False)
 
     @staticmethod
     def read(reply: Message, rows: int) -> "Matrix":
@@ -65,6 +71,7 @@ class Matrix:
             numbers = np.fromiter(values, np.float64, len(values)).reshape(rows, -1)
             return np.where(numbers < 0, np.inf, numbers / unit)
 
+        names = np.array(reply.metrics, dtype=object)
         return Matrix(
             Snapshot.read(reply),
             table(reply.durations_ms, 1000),
@@ -74,6 +81,9 @@ class Matrix:
             read_walks(reply),
             [placement.hint for placement in reply.source_positions],
             [placement.hint for placement in reply.target_positions],
+            low=table(reply.low_ms, 1000) if reply.low_ms else None,
+            high=table(reply.high_ms, 1000) if reply.high_ms else None,
+            metrics=names[list(reply.metric_indexes)].reshape(rows, -1) if reply.metrics else None,
         )
 
 
@@ -100,6 +110,11 @@ class Route:
     off_road: Walks = field(default_factory=dict)
     # Each point's `hint`.
     hints: list[str] = field(default_factory=list, repr=False)
+    # As in Matrix.
+    low: float | None = None
+    high: float | None = None
+    # With `arrive`: when to leave.
+    depart: datetime | None = None
 
     @property
     def coordinates(self) -> Floats:
@@ -113,7 +128,9 @@ class Route:
     @staticmethod
     def read(reply: Message, snapshot: Snapshot) -> "Route":
         path = reply.duration_ms / 1000, reply.distance_m, reply.polyline, list(reply.segments)
-        return Route(snapshot, *path, read_moves(reply), read_walks(reply), list(reply.hints))
+        low, high = (reply.low_ms / 1000, reply.high_ms / 1000) if reply.high_ms else (None, None)
+        depart = datetime.fromtimestamp(reply.depart_unix_ms / 1000, timezone.utc) if reply.depart_unix_ms else None
+        return Route(snapshot, *path, read_moves(reply), read_walks(reply), list(reply.hints), low, high, depart)
 
 
 @dataclass(frozen=True)

@@ -5,6 +5,7 @@ import math
 import operator
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from datetime import datetime
 from typing import Any, TypedDict
 
 import numpy as np
@@ -55,6 +56,10 @@ class Point:
 
 
 Points = npt.ArrayLike | Point | Sequence[Point | npt.ArrayLike]
+# Any of "toll", "motorway" and "ferry".
+Avoid = str | Sequence[str]
+# With its time zone, or as Unix seconds. None is now.
+Moment = datetime | float | None
 
 
 @contextlib.contextmanager
@@ -118,6 +123,11 @@ class Query:
     has_trails: bool = False
     is_mixed: bool = False
 
+    @property
+    def is_live(self) -> bool:
+        """If not, a node may have to customize its metric first."""
+        return not (self.request.avoid or self.request.depart_unix_ms or getattr(self.request, "arrive_unix_ms", 0))
+
 
 def _work_of_trails(points: list[dict[str, Any]]) -> int:
     return sum(3 for point in points if point.get("trail"))
@@ -125,6 +135,22 @@ def _work_of_trails(points: list[dict[str, Any]]) -> int:
 
 def on_wire(profile: str) -> str:
     return "" if profile == "car" else profile
+
+
+def _unix_ms(moment: Moment) -> int:
+    if isinstance(moment, datetime):
+        if moment.utcoffset() is None:
+            raise ValueError(f"{moment} has no time zone")
+        moment = moment.timestamp()
+    return 0 if moment is None else round(moment * 1000)
+
+
+def choose_metric(request: Message, avoid: Avoid, depart: Moment = None, arrive: Moment = None) -> None:
+    with checked():
+        request.avoid.extend([avoid] if isinstance(avoid, str) else avoid)
+        request.depart_unix_ms = _unix_ms(depart)
+        if arrive is not None:
+            request.arrive_unix_ms = _unix_ms(arrive)
 
 
 @dataclass(frozen=True)
@@ -136,18 +162,24 @@ class MatrixCall:
     distances: bool = False
     hints: bool = False
     profile: str = "car"
+    avoid: Avoid = ()
+    depart: Moment = None
+    with_range: bool = False
 
     def query(self) -> Query:
         rows, columns = fields_of_points("sources", self.sources), fields_of_points("targets", self.targets)
         request = pb.MatrixRequest(sources=rows, targets=columns, profile=on_wire(self.profile))
         request.with_distances, request.with_positions = bool(self.distances), bool(self.hints)
+        choose_metric(request, self.avoid, self.depart)
+        request.with_range = bool(self.with_range)
         pairs, of_trails = len(rows) * len(columns), _work_of_trails(rows + columns)
         is_bulk = pairs > (10 if self.distances and len(columns) > 1 else 100) or (
             len(columns) > 1 and of_trails > MAX_WORK
         )
         work = (1 + pairs // 7) * (2 if self.distances else 1) + of_trails
         is_mixed = any(row.get("profile") not in (None, "", self.profile or "car") for row in rows)
-        return Query("Matrix", request, is_bulk, work, len(rows) > 1 and len(columns) == 1, of_trails > 0, is_mixed)
+        is_matching = len(rows) > 1 and len(columns) == 1 and self.depart is None
+        return Query("Matrix", request, is_bulk, work, is_matching, of_trails > 0, is_mixed)
 
 
 @dataclass(frozen=True)
@@ -156,9 +188,15 @@ class RouteCall:
 
     points: Points
     profile: str = "car"
+    avoid: Avoid = ()
+    depart: Moment = None
+    arrive: Moment = None
+    with_range: bool = False
 
     def query(self) -> Query:
         stops = fields_of_points("points", self.points)
         request = pb.RouteRequest(points=stops, with_positions=True, profile=on_wire(self.profile))
+        choose_metric(request, self.avoid, self.depart, self.arrive)
+        request.with_range = bool(self.with_range)
         of_trails = _work_of_trails(stops)
         return Query("Route", request, len(stops) > 8, 3 * max(len(stops) - 1, 1) + of_trails, has_trails=of_trails > 0)

@@ -5,13 +5,16 @@ from collections.abc import Iterable, Mapping, Sequence
 from .answers import Matrix, Navigation, Receipt, Route, Snapshot, Trace
 from .calls import (
     MAX_WORK,
+    Avoid,
     Fix,
     MatrixCall,
+    Moment,
     Points,
     Probe,
     Query,
     RouteCall,
     checked,
+    choose_metric,
     fields_of,
     fields_of_points,
     on_wire,
@@ -68,6 +71,8 @@ class Client:
         ca_file: str | None = None,
         timeout: float = 0.3,
         bulk_timeout: float = 10.0,
+        # The least for a call with `avoid` or a time, whose costs a node may have to customize first.
+        metric_timeout: float = 3.0,
         # Keeps a caller from acting on old traffic, a gain that is not measured. Off, as dispatch prefers an old time
         # to none. Turn it on where a stale time is worse, as in a fare. See journal/defaults.md.
         refuse_degraded: bool = False,
@@ -79,6 +84,7 @@ class Client:
         self._gatherer = Gatherer(self._transport)
         self._timeout = timeout
         self._bulk_timeout = bulk_timeout
+        self._metric_timeout = metric_timeout
         self._refuse_degraded = refuse_degraded
         self._floor = 0
 
@@ -105,13 +111,31 @@ class Client:
     # `hints` adds each point's hint, which saves a node placing that point again. Off, as it enlarges the reply. Turn
     # it on if the same points come in several calls. See journal/batches.md.
     def matrix(
-        self, sources: Points, targets: Points, *, distances: bool = False, hints: bool = False, profile: str = "car"
+        self,
+        sources: Points,
+        targets: Points,
+        *,
+        distances: bool = False,
+        hints: bool = False,
+        profile: str = "car",
+        avoid: Avoid = (),
+        depart: Moment = None,
+        with_range: bool = False,
     ) -> Matrix:
-        query = MatrixCall(sources, targets, distances, hints, profile).query()
+        query = MatrixCall(sources, targets, distances, hints, profile, avoid, depart, with_range).query()
         return Matrix.read(self._ask(query), len(query.request.sources))
 
-    def route(self, points: Points, *, profile: str = "car") -> Route:
-        reply = self._ask(RouteCall(points, profile).query())
+    def route(
+        self,
+        points: Points,
+        *,
+        profile: str = "car",
+        avoid: Avoid = (),
+        depart: Moment = None,
+        arrive: Moment = None,
+        with_range: bool = False,
+    ) -> Route:
+        reply = self._ask(RouteCall(points, profile, avoid, depart, arrive, with_range).query())
         return Route.read(reply, Snapshot.read(reply))
 
     def batch(self, calls: Iterable[MatrixCall | RouteCall]) -> list[Matrix | Route | KestrelError]:
@@ -122,7 +146,7 @@ class Client:
         request = batch_of(queries)
         request.min_snapshot = self._floor
         is_bulk = any(query.is_bulk for query in queries) or sum(query.work for query in queries) > MAX_WORK
-        reply = self._call("Batch", request, self._bulk_timeout if is_bulk else self._timeout)
+        reply = self._call("Batch", request, self._timeout_for(is_bulk, all(query.is_live for query in queries)))
         self.raise_floor(reply.snapshot_id)
         return [_read_result(result, query) for result, query in zip(reply.results, queries, strict=True)]
 
@@ -134,6 +158,7 @@ class Client:
         *,
         min_saving: float | None = None,
         profile: str = "car",
+        avoid: Avoid = (),
     ) -> Navigation:
         """`min_saving` is how many seconds the best route must save for `change_route` to be set."""
         (start,), (end,) = fields_of_points("position", position), fields_of_points("destination", destination)
@@ -142,6 +167,7 @@ class Client:
             request.map, request.profile = route.snapshot.map, on_wire(profile)
             if min_saving is not None:
                 request.min_saving_ms = round(min_saving * 1000)
+        choose_metric(request, avoid)
         has_trails = bool(request.position.trail or request.destination.trail) or request.position.HasField("accuracy")
         is_bulk = len(route.segments) > MAX_QUICK_SEGMENTS
         return Navigation.read(self._ask(Query("Navigate", request, is_bulk, has_trails=has_trails)))
@@ -173,16 +199,21 @@ class Client:
     def _call(self, method: str, request: Message, timeout: float, *, writes: bool = False) -> Message:
         return decode_reply(method, self._transport.call(method, request.SerializeToString(), timeout, writes=writes))
 
+    def _timeout_for(self, is_bulk: bool, is_live: bool) -> float:
+        return max(self._bulk_timeout if is_bulk else self._timeout, 0 if is_live else self._metric_timeout)
+
     def _ask(self, query: Query) -> Message:
         query.request.min_snapshot, query.request.refuse_degraded = self._floor, self._refuse_degraded
         try:
-            reply = self._gatherer.call(query, self._bulk_timeout if query.is_bulk else self._timeout)
+            reply = self._gatherer.call(query, self._timeout_for(query.is_bulk, query.is_live))
         except KestrelError as failure:
             self.raise_floor(failure.snapshot_id or 0)
             raise
         self.raise_floor(reply.snapshot.id)
-        if (metric := query.request.profile) != reply.snapshot.metric:
+        if query.is_live and (metric := query.request.profile) != reply.snapshot.metric:
             raise KestrelError("failed_precondition", f"a node did not answer under the metric '{metric}'")
+        if not query.is_live and not reply.snapshot.metric:
+            raise KestrelError("failed_precondition", "a node ignored `avoid` or the trip's time; upgrade the cluster")
         if query.is_mixed and not reply.metrics:
             raise KestrelError("failed_precondition", "a node ignored the sources' profiles; upgrade the cluster")
         if query.has_trails and not reply.snapshot.with_trails:

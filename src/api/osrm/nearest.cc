@@ -1,5 +1,6 @@
 #include "api/osrm/nearest.h"
 
+#include "closures/barred.h"
 #include "directions/leg.h"
 
 namespace kestrel::api::osrm {
@@ -8,7 +9,8 @@ namespace {
 constexpr double kMaxNearest = 100;
 
 // The nearest `number` roads, the one of `first` leading.
-std::vector<map::Position> nearest_roads(const map::Map& map, const map::Pin& pin, map::Position first, size_t number) {
+std::vector<map::Position> nearest_roads(const map::Map& map, const map::Pin& pin, map::Position first, size_t number,
+                                         Avoid avoid) {
   std::vector<map::Position> positions{first};
   std::vector<map::NearRoad> roads(number);
   std::span<map::NearRoad> found;
@@ -18,7 +20,8 @@ std::vector<map::Position> nearest_roads(const map::Map& map, const map::Pin& pi
   }
   for (const map::NearRoad& road : found) {
     if (positions.size() == number || road.forward == first.segment || road.backward == first.segment) continue;
-    positions.push_back(road.forward.valid() ? road.forward_position() : road.backward_position());
+    const map::Position position = road.forward.valid() ? road.forward_position() : road.backward_position();
+    if (!closures::is_avoided(map.segment(position.segment), avoid)) positions.push_back(position);
   }
   return positions;
 }
@@ -28,6 +31,7 @@ std::vector<map::Position> nearest_roads(const map::Map& map, const map::Pin& pi
 Nearest::Nearest(Url url) : skip_waypoints_(url.skip_waypoints()), with_hints_(url.with_hints()) {
   const double number = url.take_positive("number").value_or(1);
   url.refuse_the_rest();
+  *request.mutable_avoid() = url.avoid();
   if (url.points().size() != 1) throw Refusal{"InvalidOptions", "Only one input coordinate is supported"};
   if (number > kMaxNearest) throw Refusal{"TooBig", fmt::format("Number of results is higher than {}", kMaxNearest)};
   number_ = static_cast<size_t>(std::ceil(number));
@@ -38,7 +42,10 @@ Nearest::Nearest(Url url) : skip_waypoints_(url.skip_waypoints()), with_hints_(u
 void Nearest::write(Writer& json, const map::Map& map, const v1::MatrixResponse& answer) const {
   if (!answer.unplaced().empty()) throw unplaced(0);
   if (skip_waypoints_) return;
-  const map::Position first = client::position_of(answer.source_positions(0).positions(0));
+  const Avoid avoid = metric_of(request)->avoid;
+  // Only a target is moved off an avoided road.
+  const v1::Placement& placed = avoid.any() ? answer.target_positions(0) : answer.source_positions(0);
+  const map::Position first = client::position_of(placed.positions(0));
   const auto write_road = [&](map::Position position) {
     const std::string_view hint = answer.source_positions(0).hint();
     write_waypoint(json, map, request.sources(0), position, with_hints_, position == first ? hint : "");
@@ -47,7 +54,7 @@ void Nearest::write(Writer& json, const map::Map& map, const v1::MatrixResponse&
     json.key("nodes").plain(fmt::format("[{},{}]", pieces[0].from_node, pieces[0].to_node));
   };
   json.key("waypoints")
-      .array(nearest_roads(map, client::pin_of(request.sources(0)), first, number_),
+      .array(nearest_roads(map, client::pin_of(request.sources(0)), first, number_, avoid),
              [&](map::Position position) { json.object([&] { write_road(position); }); });
 }
 

@@ -69,6 +69,8 @@ void Caller::call(Stream stream, Request request, Instant due, std::function<voi
 }
 
 void Caller::note(Sent& sent, int index, auto& request) {
+  for (const std::string& kind : metric_.avoid) request.add_avoid(kind);
+  request.set_depart_unix_ms(metric_.depart_unix_ms);
   ++sent.calls;
   sent.pairs += pairs_in(request);
   if (pairs_in(request) > kMostRecordedPairs || !takes_sample(sent.stream, sent.due)) return;

@@ -36,13 +36,19 @@ class Results {
   net::LoopThread recorder_{"record"};
 };
 
+// What every call asks for.
+struct AskedMetric {
+  std::vector<std::string> avoid;
+  int64_t depart_unix_ms = 0;
+};
+
 // Makes the calls of one of the service's threads, times each from when it was due, and records some. A call in a batch
 // is timed and recorded like any other. All but idle() belongs to that thread.
 class Caller {
  public:
   // `peers` is how many callers share its streams, itself included.
-  Caller(Service& service, unsigned thread, unsigned peers, Results& results)
-      : service_(service), thread_(thread), peers_(peers), results_(results) {}
+  Caller(Service& service, unsigned thread, unsigned peers, Results& results, AskedMetric metric)
+      : service_(service), thread_(thread), peers_(peers), results_(results), metric_(std::move(metric)) {}
 
   net::Loop& loop() const { return service_.loop(thread_); }
   bool idle() const { return in_flight_ == 0; }
@@ -66,6 +72,7 @@ class Caller {
   const unsigned thread_;
   const unsigned peers_;
   Results& results_;
+  const AskedMetric metric_;
   std::array<Instant, kStreams> next_sample_{};
   std::atomic<size_t> in_flight_ = 0;
 };

@@ -233,7 +233,7 @@ Load::Load(const Demand& demand, std::unique_ptr<Service> service, const LoadOpt
 std::vector<Caller*> Load::add_callers(unsigned count, bool give_way) {
   std::vector<Caller*> added(count);
   for (Caller*& caller : added) {
-    caller = &callers_.emplace_back(*service_, callers_.size(), count, results_);
+    caller = &callers_.emplace_back(*service_, callers_.size(), count, results_, options_.metric);
     // A lower priority would starve the others, where the tool shares its cores.
     if (!give_way) caller->loop().post([] { ask_for_slice(Slice::kShortest); });
   }

@@ -34,6 +34,7 @@ struct Rates {
 
 struct LoadOptions {
   Rates rates;
+  AskedMetric metric;
   // Also sends one matrix of each dispatch size, all together, every 2 s.
   bool dispatch = false;
   // Matching calls ask for distances too.

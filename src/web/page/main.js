@@ -4,6 +4,7 @@ import {demoTools} from './demo_tools.js';
 import {byId, messageOf, onChoice, show} from './dom.js';
 import {MapView} from './map_view.js';
 import {matchTool} from './match_tool.js';
+import {onMetricChange} from './metric.js';
 import {Question} from './question.js';
 import {routeTool} from './route_tool.js';
 
@@ -71,6 +72,7 @@ async function start() {
   const view = new MapView(overview);
   await view.ready;
   const question = new Question(view);
+  onMetricChange(() => question.askAnew());
   const tools = {match: matchTool(view, question), route: routeTool(view, question)};
   offerTools(view, overview.demo ? {...tools, ...demoTools(view)} : tools);
   followCluster((status) => {

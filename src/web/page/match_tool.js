@@ -2,6 +2,7 @@
 import {call} from './api.js';
 import {bar, byId, element} from './dom.js';
 import {decodePolyline, lineFeature, moved, pointFeature, toLonLat, toPoint} from './geo.js';
+import {chosenMetric} from './metric.js';
 import {change, remarkOn} from './question.js';
 import * as units from './units.js';
 
@@ -48,7 +49,7 @@ class Match {
   /** @returns {Promise<import('./question.js').Answer>} */
   async ask() {
     const request = {sources: this.sources, targets: [this.pickup], withDistances: true, withPositions: true};
-    const reply = await call('Matrix', request);
+    const reply = await call('Matrix', {...request, ...chosenMetric()});
     const ranked = reply.durationsMs
       .map((durationMs, index) =>
         ({index, durationMs, distanceM: reply.distancesM[index], place: toLonLat(reply.sourcePositions[index])}))
@@ -96,7 +97,8 @@ class Match {
    */
   async #trace(driver, row) {
     this.#traced = driver;
-    const route = await call('Route', {points: [this.sources[driver.index], this.pickup]}).catch(() => undefined);
+    const points = [this.sources[driver.index], this.pickup];
+    const route = await call('Route', {points, ...chosenMetric()}).catch(() => undefined);
     if (this.#traced !== driver || !row.isConnected) return;
     this.view.draw('route', route ? [lineFeature(decodePolyline(route.polyline))] : []);
   }

@@ -50,6 +50,11 @@ export class Question {
     return this.refresh();
   }
 
+  askAnew() {
+    show('notice', '');
+    return this.set(this.#current?.ask);
+  }
+
   async refresh() {
     const asked = this.#current;
     if (!asked || asked.busy) return;
@@ -77,7 +82,10 @@ export class Question {
     if (!this.#cited) return;
     const {snapshot, askedAt} = this.#cited;
     const ageMs = Number(snapshot.ageMs ?? 0) + performance.now() - askedAt;
-    show('citation', `Snapshot ${snapshot.id}${snapshot.degraded ? '' : `, ${units.age(ageMs)} old`}`);
+    // An answer from the week alone has no age.
+    const hasAge = !snapshot.degraded && (!snapshot.metric || snapshot.ageMs);
+    const parts = [`Snapshot ${snapshot.id}`, snapshot.metric, hasAge && `${units.age(ageMs)} old`];
+    show('citation', parts.filter(Boolean).join(', '));
   }
 
   #erase() {

@@ -1,5 +1,6 @@
 import {call, Refusal} from './api.js';
 import {decodePolyline, lineFeature, pointFeature, toPoint} from './geo.js';
+import {chosenMetric} from './metric.js';
 import {remarkOn} from './question.js';
 import * as units from './units.js';
 
@@ -16,7 +17,7 @@ export function routeTool(view, question) {
 
   /** @param {LonLat[]} ends */
   async function ask(ends) {
-    const reply = await call('Route', {points: ends.map(toPoint)}).catch((problem) => {
+    const reply = await call('Route', {points: ends.map(toPoint), ...chosenMetric()}).catch((problem) => {
       const isNoRoute = problem instanceof Refusal && problem.code === 'not_found';
       throw isNoRoute ? new Error('No road joins these two places. Click nearer to a road.') : problem;
     });

@@ -6,6 +6,7 @@ interface Place {
 }
 
 interface Snapshot {
+  metric?: string;
   id: string;
   ageMs?: string;
   degraded?: boolean;
