@@ -42,7 +42,7 @@ class AvoidAndDepart(ClusterTest):
 
     @classmethod
     def draw_roads(cls):
-        """Three ways from west to east: a toll road that closes each night, a motorway and a street. A ferry goes on."""
+        """Three ways from west to east: a toll road that closes daily, a motorway and a street. A ferry goes on."""
         places = [(0, 0), (2, 0), (8, 0), (10, 0), (2, 5), (8, 5), (2, -10), (8, -10), (60, 0), (64, 0)]
         road = {"highway": "primary"}
         ways = [

@@ -33,6 +33,7 @@ struct MetricCacheTest : testing::Test {
   MetricPartPtr add(int slot) {
     auto part = std::make_unique<MetricPart>();
     part->key = snapshot::metric_key(live.snapshot->manifest, kRegion, key_of(slot).metric);
+    part->border = std::make_shared<const overlay::BorderCosts>(live.costs.top->border(kRegion));
     part->bytes = kPartBytes;
     return cache.add(key_of(slot), std::move(part), now += 100ms);
   }
