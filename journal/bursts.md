@@ -1,0 +1,13 @@
+# Bursts of matching calls behind tables
+
+Dispatch sends half of its matching calls in batches at a tick, together with its tables. At [a quarter of the continent](continent-load.md#on-one-machine) those
+batches took 320 to 410 ms at p99, as long as the tables did, against an aim of 250. Both were large calls, which waited in one line for each thread, first come
+first served. At half of the load the limit of 64 for each line refused calls, though most took a millisecond.
+
+| Option | Verdict |
+|---|---|
+| Cut batches into slices on the threads that read | Not built. Single matching calls would wait for a second of work at each tick |
+| One line for all threads, ordered by kind | Not enough alone. A batch that has asked another node goes on in its own thread, where a table may have begun |
+| That, and threads of their own for batches, to which the tables' threads give way | **Chosen.** The kernel interrupts the table |
+
+Batches of trips give way to those of matching calls for 200 ms, so neither starves. A line that moves may be eight times as long as before.
