@@ -68,7 +68,8 @@ void serve_batches(net::Router& router, Front& front) {
 client::pb::GetRegionGridResponse grid_of(const map::Map& map) {
   client::pb::GetRegionGridResponse grid;
   grid.set_map(map.id());
-  grid.set_grid(map.region_grid().to_bytes());
+  grid.set_grid(map.region_grids().front().to_bytes());
+  for (const map::RegionGrid& other : std::span{map.region_grids()}.subspan(1)) grid.add_other_grids(other.to_bytes());
   return grid;
 }
 

@@ -157,7 +157,7 @@ Front::Front(const map::Library& maps, std::span<net::Loop* const> server_loops,
 
 template <typename In>
 query::Home Front::Served::home_of(const In& request) const {
-  return {map_key, map ? client::home_region(map->region_grid(), request) : RegionId{}};
+  return {map_key, map ? client::home_region(client::grid_for(map->region_grids(), request), request) : RegionId{}};
 }
 
 std::string Front::served_id(const cluster::ClusterView& view) const {
@@ -271,7 +271,7 @@ void Front::send_on(const net::Method<In, Out>& method, net::Exchange& exchange,
       effort.yields = true;
       effort.work = client::work_of(request);
       effort.floor = request.min_snapshot();
-      replicas.also = client::far_region(served.map->region_grid(), request);
+      replicas.also = client::far_region(client::grid_for(served.map->region_grids(), request), request);
     }
   }
   const net::Request& original = exchange.request();

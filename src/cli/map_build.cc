@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/text.h"
 #include "cli/command.h"
 #include "cli/map_summary.h"
 #include "cli/progress_bar.h"
@@ -19,6 +20,7 @@ struct Options {
   std::filesystem::path osm;
   std::filesystem::path out;
   prepare::BuildOptions build;
+  std::vector<std::string> profiles{"car"};
   std::string driving_side;
   std::string time_zone;
   std::vector<std::filesystem::path> holidays;
@@ -49,9 +51,20 @@ import::LocalOptions local_options(const Options& options) {
   return local;
 }
 
+std::set<Profile> profiles_of(const Options& options) {
+  std::set<Profile> profiles;
+  for (const std::string& name : options.profiles) {
+    const Result<Profile> profile = parse_profile(trimmed(name));
+    if (!profile) fail(Code::kInvalidArgument, "--profiles has \"{}\", and that {}", name, profile.error().message);
+    profiles.insert(*profile);
+  }
+  return profiles;
+}
+
 int build(const Options& options) {
   check_destination(options);
   const import::LocalOptions local = local_options(options);
+  const std::set<Profile> profiles = profiles_of(options);
   const tbb::global_control threads{tbb::global_control::max_allowed_parallelism, static_cast<size_t>(options.threads)};
   ProgressBar bar;
   prepare::BuildOptions settings = options.build;
@@ -59,12 +72,18 @@ int build(const Options& options) {
   settings.check = [](const std::filesystem::path& draft) { overlay::check_limits(map::Map::open(draft)); };
 
   bar.show("reading", 0);
-  import::Imported imported = import::read_osm(options.osm, [&bar](double done) { bar.show("reading", done); }, local);
+  import::Imported imported =
+      import::read_osm(options.osm, [&bar](double done) { bar.show("reading", done); }, local, profiles);
   prepare::build_map(std::move(imported.network), settings, options.out);
   bar.finish();
 
-  fmt::print(stderr, "{} turn restrictions obeyed.{}\n{}", imported.report.restrictions,
-             imported.report.skipped.empty() ? "" : " Skipped:", imported.report.text());
+  const auto print = [&](const import::Report& report) {
+    fmt::print(stderr, "{} turn restrictions obeyed{}.{}\n{}", report.restrictions,
+               profiles.size() > 1 ? fmt::format(" by {}", report.whom) : "",
+               report.skipped.empty() ? "" : " Skipped:", report.text());
+  };
+  print(imported.report);
+  std::ranges::for_each(imported.report.further, print);
   for (const std::string& warning : imported.report.warnings) fmt::print(stderr, "{}\n", warning);
   print_map_summary(options.out, {.json = options.json});
   return kExitOk;
@@ -73,6 +92,11 @@ int build(const Options& options) {
 void add_options(CLI::App& app, Options& options) {
   app.add_option("FILE", options.osm, "OSM PBF or XML")->required();
   app.add_option("--out", options.out, "Where to write the map")->required();
+  app.add_option("--profiles", options.profiles,
+                 "Any of car, taxi, motorbike and bicycle. Each is about as large as the car's")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->capture_default_str();
   app.add_option("--region-segments", options.build.region_segments, "The most segments in one region")
       ->check(CLI::Range(1U, 1U << 31))
       ->capture_default_str();

@@ -77,6 +77,16 @@ void require_metric(Result<Out>& answer, MetricId asked) {
 bool names_metrics(const v1::MatrixResponse& answer) { return !answer.metrics().empty(); }
 bool names_metrics(const auto& /*answer*/) { return false; }
 
+Result<map::RegionGrids> grids_in(const pb::GetRegionGridResponse& reply) {
+  map::RegionGrids grids;
+  for (int i = 0; i <= reply.other_grids_size() && i < std::ssize(grids); ++i) {
+    Result<map::RegionGrid> grid = map::RegionGrid::from_bytes(i == 0 ? reply.grid() : reply.other_grids(i - 1));
+    if (!grid) return error_of(grid);
+    grids.at(i) = std::move(*grid);
+  }
+  return grids;
+}
+
 // Callers write Duration::max() for "no limit", which would overflow.
 Instant deadline_in(Duration time) { return BootClock::now() + std::min<Duration>(time, std::chrono::weeks{1}); }
 
@@ -139,7 +149,7 @@ struct Client::State {
     if (std::exchange(fetching_grid, true)) return;
     const auto keep = [this](const Result<pb::GetRegionGridResponse>& reply) {
       fetching_grid = false;
-      const auto grid = reply.and_then([](const auto& got) { return map::RegionGrid::from_bytes(got.grid()); });
+      const auto grid = reply.and_then(grids_in);
       if (!grid) return;
       const std::string& id = reply->map();
       grids.emplace(id, std::make_shared<MapGrid>(MapGrid{id, key_of_map(id), *grid}));
@@ -195,7 +205,8 @@ struct Client::State {
         reply(std::move(answer));
       };
       const MapGrid& by = worker.grids.current();
-      const auto replicas = Destination::near(home_region(by.grid, request), far_region(by.grid, request)).on(by.map);
+      const map::RegionGrid& grid = grid_for(by.grids, request);
+      const auto replicas = Destination::near(home_region(grid, request), far_region(grid, request)).on(by.map);
       holdout->send(worker.thread.loop(), *worker.balancer, replicas, encode(method.path, request),
                     request.min_snapshot(), effort, std::move(accept));
     });

@@ -13,7 +13,7 @@ namespace kestrel::client {
 struct MapGrid {
   std::string map_id;
   MapKey map;
-  map::RegionGrid grid;
+  map::RegionGrids grids;
 };
 
 using MapGridPtr = std::shared_ptr<const MapGrid>;

@@ -89,6 +89,15 @@ bool is_bulk(const v1::MatrixRequest& request) {
 bool is_bulk(const v1::RouteRequest& request) { return request.points_size() > (request.continue_straight() ? 3 : 8); }
 bool is_bulk(const v1::NavigateRequest& request) { return request.segments_size() > 10'000; }
 
+const map::RegionGrid& grid_for(const map::RegionGrids& grids, const v1::MatrixRequest& request) {
+  return grids[request.sources().empty() ? Profile::kCar : profile_in(request.sources(0), profile_in(request))];
+}
+
+const map::RegionGrid& grid_for(const map::RegionGrids& grids, const v1::BatchRequest& request) {
+  if (request.calls().empty()) return grids[Profile::kCar];
+  return *with_request(request.calls(0), [&](const auto& first) { return &grid_for(grids, first); });
+}
+
 RegionId home_region(const map::RegionGrid& grid, const v1::MatrixRequest& request) {
   // The smaller side is the one that the other gathers round: a matching call belongs where its pickup is.
   const bool to_few = request.targets_size() < request.sources_size();

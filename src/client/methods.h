@@ -101,6 +101,13 @@ RegionId far_region(const map::RegionGrid& grid, const v1::NavigateRequest& requ
 inline RegionId far_region(const map::RegionGrid& /*grid*/, const v1::MatchRequest& /*request*/) { return {}; }
 inline RegionId far_region(const map::RegionGrid& /*grid*/, const v1::BatchRequest& /*request*/) { return {}; }
 
+// The grid that a call is sent by. A mixed fleet goes by its first source, and a batch by its first call.
+const map::RegionGrid& grid_for(const map::RegionGrids& grids, const v1::MatrixRequest& request);
+const map::RegionGrid& grid_for(const map::RegionGrids& grids, const v1::BatchRequest& request);
+const map::RegionGrid& grid_for(const map::RegionGrids& grids, const auto& request) {
+  return grids[profile_in(request)];
+}
+
 // Whether a source has a profile that is not the call's.
 bool is_mixed(const v1::MatrixRequest& request);
 constexpr bool is_mixed(const auto& /*request*/) { return false; }

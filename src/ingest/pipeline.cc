@@ -109,7 +109,7 @@ void Pipeline::add_to(cluster::pb::Report& report) const {
   const auto status = replica_.status();
   if (const snapshot::SnapshotPtr snapshot = newest()) {
     report.set_snapshot(snapshot->id());
-    report.set_famine(snapshot->places.famine().describe());
+    report.set_famine(snapshot->famine().describe());
     *report.mutable_drained() = snapshot->manifest.drained();
     if (const std::optional<Instant> as_of = snapshot->as_of())
       report.set_snapshot_age_ms(to_ms(scope_.now() - *as_of));
@@ -122,8 +122,8 @@ void Pipeline::add_to(cluster::pb::Report& report) const {
     report.add_feed_problems(fmt::format("{}% of probes are rejected; the replies to PushProbes say why", *percent));
   }
   if (const auto percent = ignored_.look(probes.accepted, probes.ignored, scope_.now())) {
-    report.add_feed_problems(
-        fmt::format("{}% of probes are ignored, as their vehicle is no car; see --car-labels", *percent));
+    report.add_feed_problems(fmt::format(
+        "{}% of probes are ignored, as the map has no profile for their vehicle; see --car-labels", *percent));
   }
   for (std::string& label : intake_.ignored_labels()) report.add_ignored_vehicles(std::move(label));
   for (const store::Backlog& backlog : status->backlog)

@@ -104,7 +104,7 @@ void add_snapshot(Page& page, const Vitals& vitals, Instant now) {
   double oldest_s = 0;
   int degraded = 0;
   for (const RegionId region : snapshot.freshness.ids()) {
-    const snapshot::Freshness& freshness = snapshot.freshness[region];
+    const snapshot::Freshness& freshness = snapshot.freshness_of(region);
     oldest_s = std::max(oldest_s, age_s(freshness.complete_as_of, now));
     degraded += !freshness.degraded_reason(region, now, vitals.degraded_after).empty();
   }
@@ -112,7 +112,7 @@ void add_snapshot(Page& page, const Vitals& vitals, Instant now) {
   page.gauge("kestrel_snapshot_age_seconds", "It counts every batch acknowledged longer ago than this").add(oldest_s);
   page.gauge("kestrel_degraded_regions", "Its regions whose answers are marked degraded").add(degraded);
   page.gauge("kestrel_starved_places", "Squares of 3 km whose usual probe feed has stopped, collapsed or is late")
-      .add(snapshot.places.famine().places);
+      .add(snapshot.famine().places);
 }
 
 void add_maps(Page& page, const cluster::pb::Report& report) {

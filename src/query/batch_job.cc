@@ -72,8 +72,10 @@ BatchJob::Indexes BatchJob::check_open_calls() {
 void BatchJob::start() { solve_here(check_open_calls()); }
 
 void BatchJob::start_with_shares(Instant deadline) {
-  const map::RegionGrid& grid = staged_->costs.map().region_grid();
-  const auto home_of = [&](const auto& request) { return client::home_region(grid, request); };
+  const map::RegionGrids& grids = staged_->costs.map().region_grids();
+  const auto home_of = [&](const auto& request) {
+    return client::home_region(client::grid_for(grids, request), request);
+  };
   std::map<RegionId, Indexes> away;
   Indexes here = check_open_calls();
   std::erase_if(here, [&](int call) {

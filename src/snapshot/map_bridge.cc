@@ -7,6 +7,7 @@
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
 #include "snapshot/places.h"
+#include "traffic/borrowed_speeds.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -80,6 +81,17 @@ Result<> MapBridge::inherit(const pb::Manifest& served, pb::SealRequest& request
   if ((*found)->main.valid()) request.mutable_previous()->set_fixes_unix_ms(seal_of((*found)->main).fixes_unix_ms());
   inherit_places(seals, *request.mutable_previous());
   return {};
+}
+
+void MapBridge::name_lenders(pb::SealRequest& request) {
+  if (!lenders_.contains(request.map())) {
+    const Result<map::Map> map = maps_.find(request.map());
+    if (!map) return;
+    if (lenders_.size() == kMostPairs) lenders_.clear();
+    for (const RegionId each : map->regions()) lenders_[request.map()].push_back(traffic::lenders_of(*map, each));
+  }
+  for (const RegionId lender : lenders_[request.map()][RegionId{request.region()}])
+    request.add_lenders()->set_region(lender.value);
 }
 
 Result<const MapBridge::Sources*> MapBridge::sources(const std::string& map_id, RegionId region,

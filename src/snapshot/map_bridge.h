@@ -22,6 +22,9 @@ class MapBridge {
   // library lacks either map, unless the switch is forced: the region then starts from free flow.
   Result<> inherit(const pb::Manifest& served, pb::SealRequest& request);
 
+  // Names the regions that the request's borrows from. It has none while the library lacks its map.
+  void name_lenders(pb::SealRequest& request);
+
  private:
   // The regions of the other map where one region lies.
   struct Sources {
@@ -35,6 +38,8 @@ class MapBridge {
   Result<const Sources*> sources(const std::string& map_id, RegionId region, const std::string& other_id);
 
   const map::Library& maps_;
+  // By map.
+  std::map<std::string, IdVector<RegionId, std::vector<RegionId>>> lenders_;
   std::map<std::pair<std::string, std::string>, IdVector<RegionId, Sources>> known_;
 };
 

@@ -49,6 +49,7 @@ std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, 
     request.set_rewrite(blobs_lost.has_value());
     request.set_hold_ms(to_ms(period + timers::kOwnersHold));
     *request.mutable_selection() = bridge.selection(manifest, region);
+    bridge.name_lenders(request);
     request.set_other_map(std::string{other_map});
     if (is_blank(previous)) continue;
     const bool undated = is_undated(heard, manifest, region);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/timers.h"
+#include "snapshot/format.h"
 #include "snapshot/methods.h"
 
 namespace kestrel::snapshot {
@@ -151,9 +152,20 @@ void SealOrders::ask_between_rounds(RegionId id, Worker& worker) {
   ask(id, worker);
 }
 
+// Returns false while the region must wait for them, or else the next map would start its taxis at free flow.
+bool SealOrders::fill_in_lenders(pb::SealRequest& request) const {
+  for (pb::Lender& lender : *request.mutable_lenders()) {
+    const Region& region = regions_[RegionId{lender.region()}];
+    if (is_blank(region.latest()) && region.request.has_inheritance()) return false;
+    *lender.mutable_seal() = region.latest();
+    lender.set_undated(region.request.undated() || region.request.set_back_ms() > 0);
+  }
+  return true;
+}
+
 void SealOrders::ask(RegionId id, Worker& asked) {
-  const pb::SealRequest& request = regions_[id].request;
-  if (asked.url.empty() || asked.asking) return;
+  pb::SealRequest& request = regions_[id].request;
+  if (asked.url.empty() || asked.asking || !fill_in_lenders(request)) return;
   asked.asking = asked.has_been_asked = true;
   ++regions_[id].awaited;
 

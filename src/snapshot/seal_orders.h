@@ -80,6 +80,7 @@ class SealOrders {
   void send(const auto& method, RegionId id, const std::string& url, auto on_reply);
   void start_new_workers();
   void ask_between_rounds(RegionId id, Worker& worker);
+  bool fill_in_lenders(pb::SealRequest& request) const;
   void ask(RegionId id, Worker& asked);
   void keep_news(RegionId from, const pb::SealReply& reply);
   void ask_for_reseals();

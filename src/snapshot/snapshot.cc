@@ -49,10 +49,16 @@ Freshness from_ages(const pb::Ages& ages, Instant request_sent) {
   return freshness;
 }
 
+Freshness Snapshot::freshness_of(RegionId region) const {
+  Freshness own = freshness[region];
+  if (!has_live_traffic(profile_of(seal(region)))) own.fixes_as_of = own.complete_as_of;
+  return own;
+}
+
 std::optional<Instant> Snapshot::as_of() const {
   std::optional<Instant> oldest = Instant::max();
   // An empty optional is less than any instant.
-  for (const Freshness& region : freshness) oldest = std::min(oldest, region.as_of());
+  for (const RegionId region : freshness.ids()) oldest = std::min(oldest, freshness_of(region).as_of());
   return oldest;
 }
 

@@ -50,6 +50,8 @@ struct Snapshot {
   SnapshotId id() const { return manifest.id(); }
   // Two seals with equal `speeds()` have the same speeds, and likewise for `border()`.
   const pb::Seal& seal(RegionId region) const { return manifest.seals(static_cast<int>(region.value)); }
+  // What its answers go by. A region without live traffic is as fresh as it is complete.
+  Freshness freshness_of(RegionId region) const;
   // The oldest region's instant. Empty if any is unknown.
   std::optional<Instant> as_of() const;
   // How far a calendar that says `unix_ms` has been set back since the region's seal was dated, or 0.

@@ -16,6 +16,8 @@ namespace {
 
 // A bigger step of the clock is taken for a step, not for time that has passed.
 constexpr int64_t kLongestRoundMs = 600'000;
+// Without live traffic, evidence lasts so many times as long: a road's pace for about a day.
+constexpr float kSlowAverageFactor = 1000;
 static_assert(kJamEvidence > Flow::kMostEvidence);
 
 bool knows_of_cars(const Estimate& estimate) {
@@ -28,7 +30,7 @@ bool knows_of_cars(const Estimate& estimate) {
 class RegionTraffic::Parts {
  public:
   Parts(const map::Map& map, RegionId region, Options options)
-      : map_(map),
+      : map_(map.of(region)),
         region_(region),
         segments_(map.region(region).segments),
         options_(std::move(options)),
@@ -112,7 +114,7 @@ class RegionTraffic::Parts {
   Estimate estimate_speeds() {
     places_.close_round();
     heard_.trim(now_unix_ms_.value_or(0));
-    Estimate estimate = jams_ ? estimate_with_jams() : flow_.estimate(places_);
+    Estimate estimate = jams_ && is_live() ? estimate_with_jams() : flow_.estimate(places_);
     places_.note_jams(held_jams_.ages_s(jams_ ? jams_->now() : 0));
     for (const uint32_t copy : copies_) {
       estimate.speeds[copy] = estimate.speeds[copy - 1];
@@ -145,6 +147,8 @@ class RegionTraffic::Parts {
   }
 
  private:
+  bool is_live() const { return has_live_traffic(map_.profile()); }
+
   void wake() {
     if (drivers_) return;
     constexpr size_t kNsPerSegment = 300;
@@ -230,7 +234,7 @@ class RegionTraffic::Parts {
         std::clamp<int64_t>(now_unix_ms - now_unix_ms_.value_or(now_unix_ms), 0, kLongestRoundMs);
     now_unix_ms_ = now_unix_ms;
     lessons_.pass_time(now_unix_ms);
-    flow_.pass_time(static_cast<float>(elapsed_ms) / 1000);
+    flow_.pass_time(static_cast<float>(elapsed_ms) / 1000 / (is_live() ? 1 : kSlowAverageFactor));
     if (jams_) jams_->pass_time(static_cast<float>(elapsed_ms) / 1000);
     return elapsed_ms;
   }

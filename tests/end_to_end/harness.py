@@ -100,6 +100,7 @@ def stop(process):
 class ClusterTest(unittest.TestCase):
     """Shares one cluster, on a map of three metros in several regions, between the tests of a class."""
 
+    build_flags = ()
     node_flags = ()
     query_nodes = 4
     traffic_nodes = 1
@@ -115,7 +116,7 @@ class ClusterTest(unittest.TestCase):
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
         cls.osm = cls.draw_roads()
         cls.map = cls.folder / "small.map"
-        succeed("map", "build", cls.osm, "--out", cls.map, "--region-segments", 8000)
+        succeed("map", "build", cls.osm, "--out", cls.map, "--region-segments", 8000, *cls.build_flags)
         regions = json.loads(succeed("map", "info", cls.map, "--json"))["regions"]
         cls.middles = [{"lon": region["lon"], "lat": region["lat"]} for region in regions]
 

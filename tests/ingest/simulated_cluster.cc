@@ -24,6 +24,21 @@ constexpr Duration kBatchEvery = 1s;
 
 Coordinate along_street(double metres) { return Plane{Coordinate::from_degrees(10, 45)}.to_coordinate({metres, 0}); }
 
+map::Map map_of_all_profiles(const prepare::BuildOptions& options) {
+  map::RoadNetwork network;
+  for (const Profile profile : kProfiles) network.append(profile, test::grid_network(kBlocks + 1, 2, kBlockM));
+  return test::make_map(std::move(network), options);
+}
+
+template <uint32_t kRegionSegments, uint32_t kLeafJunctions>
+const map::Map& map_cut_into() {
+  const prepare::BuildOptions options{.region_segments = kRegionSegments, .leaf_junctions = kLeafJunctions};
+  static const map::Map of_cars = test::make_map(test::grid_network(kBlocks + 1, 2, kBlockM), options);
+  if (!SimulatedCluster::AllProfiles::is_on) return of_cars;
+  static const map::Map of_all = map_of_all_profiles(options);
+  return of_all;
+}
+
 class SimulatedWorkers final : public Workers {
  public:
   SimulatedWorkers(Machine& machine, SimulatedCluster& cluster) : machine_(machine), jobs_(cluster.jobs[&machine]) {}
@@ -133,29 +148,38 @@ struct SimulatedCluster::VotingNode {
 class SimulatedCluster::Sender {
  public:
   Sender(Machine& machine, SimulatedCluster& cluster) : cluster_(cluster), scope_(machine) {
-    scope_.every(kBatchEvery, [this] { drive(); });
+    scope_.every(kBatchEvery, [this] {
+      drive(cluster_.drivers, fleets_[0]);
+      drive(cluster_.riders, fleets_[1]);
+    });
   }
 
   net::Scope& scope() { return scope_; }
 
  private:
-  void drive() {
-    driven_m_ += cluster_.drivers.kmh / 3.6 * to_seconds(kBatchEvery);
-    if (!cluster_.drivers.sending) return;
+  struct Progress {
+    double driven_m = 0;
+    int batches = 0;
+  };
+
+  void drive(const Traffic& fleet, Progress& progress) {
+    progress.driven_m += fleet.kmh / 3.6 * to_seconds(kBatchEvery);
+    if (!fleet.sending) return;
     constexpr double kStreetM = kBlocks * kBlockM;
     v1::PushProbesRequest request;
-    for (int driver = ++batches_ % kBatchesPerFix; driver < kDrivers; driver += kBatchesPerFix) {
-      const double metres = driven_m_ + kStreetM * driver / kDrivers;
+    for (int driver = ++progress.batches % kBatchesPerFix; driver < kDrivers; driver += kBatchesPerFix) {
+      const double metres = progress.driven_m + kStreetM * driver / kDrivers;
       v1::Probe& probe = *request.add_probes();
       probe.set_driver(fmt::format("{} on lap {}", driver, static_cast<int>(metres / kStreetM)));
-      probe.set_unix_ms(scope_.loop().unix_ms() - to_ms(cluster_.drivers.lateness));
+      probe.set_unix_ms(scope_.loop().unix_ms() - to_ms(fleet.lateness));
       const Coordinate place = along_street(std::fmod(metres, kStreetM));
       probe.set_lon(place.lon());
       probe.set_lat(place.lat());
       probe.set_heading(90);
-      probe.set_speed(cluster_.drivers.kmh / 3.6);
+      probe.set_vehicle(fleet.vehicle);
+      probe.set_speed(fleet.kmh / 3.6);
     }
-    cluster_.history.note_sent(cluster_.world.now() - cluster_.drivers.lateness);
+    cluster_.history.note_sent(cluster_.world.now() - fleet.lateness);
     const std::string& url = cluster_.ingest_urls_[cluster_.world.random().below(cluster_.ingest_urls_.size())];
     scope_.call(url, client::kPushProbes, request, 5s, [this](const Result<v1::PushProbesResponse>& reply) {
       if (!reply || reply->accepted() == 0) return;
@@ -164,8 +188,7 @@ class SimulatedCluster::Sender {
   }
 
   SimulatedCluster& cluster_;
-  double driven_m_ = 0;
-  int batches_ = 0;
+  std::array<Progress, 2> fleets_;
   net::Scope scope_;
 };
 
@@ -186,16 +209,9 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, size_t ingest_count) : world(s
   KESTREL_CHECK(world.run_until([&] { return initialized; }, 31s));
 }
 
-const map::Map& SimulatedCluster::map() {
-  static const map::Map map = test::make_map(test::grid_network(kBlocks + 1, 2, kBlockM), {.region_segments = 40});
-  return map;
-}
+const map::Map& SimulatedCluster::map() { return map_cut_into<40, 16>(); }
 
-const map::Map& SimulatedCluster::next_map() {
-  static const map::Map map =
-      test::make_map(test::grid_network(kBlocks + 1, 2, kBlockM), {.region_segments = 18, .leaf_junctions = 2});
-  return map;
-}
+const map::Map& SimulatedCluster::next_map() { return map_cut_into<18, 2>(); }
 
 const map::Map& SimulatedCluster::shorter_map() {
   static const map::Map map = test::make_map(test::grid_network(kBlocks, 2, kBlockM), {.region_segments = 40});

@@ -22,6 +22,15 @@ class SimulatedCluster {
     bool sending = true;
     double kmh = kFreeFlowKmh;
     Duration lateness{0};
+    std::string vehicle;
+  };
+
+  // While one lives, `map` and `next_map` give every profile the same streets.
+  struct AllProfiles {
+    AllProfiles() { is_on = true; }
+    ~AllProfiles() { is_on = false; }
+
+    static inline bool is_on = false;
   };
 
   // One node's workers.
@@ -88,6 +97,8 @@ class SimulatedCluster {
   std::map<std::string, map::Map> wrong_maps;
   std::map<const simulation::Machine*, Jobs> jobs;
   Traffic drivers;
+  // As many more.
+  Traffic riders{.sending = false};
   History history;
 
  private:

@@ -23,6 +23,7 @@ net::Response refusal_response(const Refusal& refusal) {
 // What is wrong with the call is HTTP 400, as in OSRM. What is wrong with the cluster keeps its status, so that callers
 // know to retry.
 net::Response failure_response(const Error& failure, std::string_view not_found) {
+  if (failure.message.starts_with("profile:")) return refusal_response({"InvalidUrl", failure.message});
   if (failure.code == Code::kInvalidArgument) return refusal_response({"TooBig", failure.message});
   if (failure.code != Code::kNotFound) return net::error_response(failure);
   const std::optional<v1::Unplaced> point = client::detail_of<v1::Unplaced>(failure);
@@ -40,7 +41,7 @@ net::Response answer_response(const Service& service, const map::Map& map, const
     json.key("code").text("Ok");
     json.key("data_version").text(std::to_string(snapshot.id()));
     json.key("snapshot").plain(net::to_json(snapshot));
-    service.write(json, map, answer);
+    service.write(json, map.of(profile_in(service.request)), answer);
   });
   net::Response response{.body = json.take()};
   add_snapshot_header(response.headers, snapshot.id());
@@ -55,7 +56,9 @@ void start(const net::ExchangePtr& exchange, Front& front) {
   Url url{exchange->request()};
   // Off by default, for the reasons at MatrixRequest.refuse_degraded. See journal/defaults.md.
   const bool refuse_degraded = url.take_flag("refuse_degraded");
+  const Profile profile = url.profile();
   const auto service = std::make_shared<Service>(std::move(url));
+  if (profile != Profile::kCar) service->request.set_profile(std::string{name_of(profile)});
   service->request.set_refuse_degraded(refuse_degraded);
   front.answer(Service::kMethod, *exchange, service->request, [service, exchange, &front](const auto& answer) {
     const Result<map::Map> map =

@@ -68,6 +68,16 @@ std::vector<std::pair<double, double>> read_coordinates(std::string_view text) {
   return places;
 }
 
+// With the names that OSRM's clients send.
+Profile profile_named(std::string_view name) {
+  if (name == "driving") return Profile::kCar;
+  if (name == "cycling" || name == "bike") return Profile::kBicycle;
+  if (const Result<Profile> profile = parse_profile(name); profile && !name.empty()) return *profile;
+  throw Refusal{"InvalidUrl", fmt::format("Kestrel has times for the profiles driving, car, taxi, motorbike, cycling, "
+                                          "bike and bicycle, not for the profile {}",
+                                          name)};
+}
+
 }  // namespace
 
 Url::Url(const net::Request& request) {
@@ -102,10 +112,7 @@ void Url::read_path(std::string_view path) {
   if (parts.size() != 5 || parts[4].empty())
     throw Refusal{"InvalidUrl", "The path must be /{service}/v1/{profile}/{coordinates}"};
   if (parts[2] != "v1") throw Refusal{"InvalidVersion", fmt::format("Version {} not found", parts[2])};
-  if (parts[3] != "driving" && parts[3] != "car") {
-    throw Refusal{"InvalidUrl",
-                  fmt::format("Kestrel has times for the profiles driving and car, not for the profile {}", parts[3])};
-  }
+  profile_ = profile_named(parts[3]);
   std::string coordinates{parts[4]};
   if (coordinates.ends_with(".flatbuffers")) throw Refusal{"InvalidUrl", "Kestrel does not support flatbuffers"};
   if (coordinates.ends_with(".json")) coordinates.resize(coordinates.size() - 5);

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/profile.h"
 #include "kestrel/v1/kestrel.pb.h"
 #include "net/http.h"
 
@@ -31,6 +32,7 @@ class Url {
 
   const std::vector<v1::Point>& points() const { return points_; }
   const google::protobuf::RepeatedPtrField<std::string>& avoid() const { return avoid_; }
+  Profile profile() const { return profile_; }
   bool skip_waypoints() const { return skip_waypoints_; }
   bool with_hints() const { return with_hints_; }
 
@@ -51,6 +53,7 @@ class Url {
   void take_point_options();
   void take_exclude();
 
+  Profile profile_ = Profile::kCar;
   std::vector<v1::Point> points_;
   google::protobuf::RepeatedPtrField<std::string> avoid_;
   std::map<std::string, std::string, std::less<>> options_;

@@ -223,7 +223,8 @@ snapshot::Freshness Owner::freshness_of(const snapshot::pb::Seal& seal, std::opt
   const int64_t fixes_unix_ms = seal.fixes_unix_ms();
   const Instant dated = scope_.now() - std::chrono::milliseconds{std::max<int64_t>(unix_ms() - fixes_unix_ms, 0)};
   snapshot::Freshness freshness{.complete_as_of = complete_as_of};
-  if (undated_fixes_unix_ms_ && undated_fixes_unix_ms_ != fixes_unix_ms) freshness.fixes_as_of = dated;
+  if (undated_fixes_unix_ms_ && undated_fixes_unix_ms_ != fixes_unix_ms && fixes_unix_ms != 0)
+    freshness.fixes_as_of = dated;
   if (fixes_unix_ms != 0) freshness.fixes_by_owner = dated;
   return freshness;
 }
@@ -232,6 +233,7 @@ net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update we
   const net::Future<Result<>> storing_week = start(scope_, store_blobs(std::move(week.new_blobs)));
   sealing_overrides_.emplace(call.request().overrides().begin(), call.request().overrides().end());
   std::map<RegionId, std::string> news = std::move(draft.news);
+  if (!call.request().lenders().empty()) draft = co_await borrow(call.request(), std::move(draft));
   Result<snapshot::pb::SealReply> reply = co_await store_seal(call, std::move(draft));
   const Result<> stored_week = co_await storing_week;
   sealing_overrides_.reset();
@@ -242,6 +244,38 @@ net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update we
   has_sealed_ = true;
   for (auto& [neighbour, bytes] : news) (*reply->mutable_news())[neighbour.value] = std::move(bytes);
   call.reply(*reply);
+}
+
+// A region goes on sealing without a lender, whose places then grow old in it.
+net::Task<Draft> Owner::borrow(const snapshot::pb::SealRequest& request, Draft draft) {
+  std::vector<Borrower::Delivery> deliveries;
+  for (const snapshot::pb::Lender& lender : request.lenders()) {
+    if (snapshot::is_blank(lender.seal()) || !map_.regions().contains(RegionId{lender.region()})) continue;
+    Result<Borrower::Delivery> delivery = co_await fetch_loan(lender);
+    if (delivery) deliveries.push_back(std::move(*delivery));
+    if (!delivery) spdlog::info("region {} lacks the cars' latest speeds: {}", region_, delivery.error().message);
+  }
+  auto job = [borrower = borrower_, deliveries = std::move(deliveries), draft = std::move(draft)]() mutable {
+    borrower->apply(deliveries, draft);
+    return std::move(draft);
+  };
+  co_return co_await work(std::move(job));
+}
+
+net::Task<Result<Borrower::Delivery>> Owner::fetch_loan(const snapshot::pb::Lender& lender) {
+  std::vector<net::Future<Result<std::string>>> gets;
+  for (const store::BlobHash hash : borrower_->lacking(lender))
+    gets.push_back(start(scope_, shop_.store.get_blob(hash)));
+  std::vector<store::BlobHash> hashes{lender.seal().overrides().begin(), lender.seal().overrides().end()};
+  Result<std::vector<OverrideSpeeds>> overrides = co_await load_overrides(std::move(hashes));
+  if (!overrides) co_return error_of(overrides);
+  Borrower::Delivery delivery{.lender = lender, .overrides = std::move(*overrides)};
+  for (const auto& get : gets) {
+    Result<std::string> blob = co_await get;
+    if (!blob) co_return error_of(blob);
+    delivery.blobs.push_back(std::move(*blob));
+  }
+  co_return delivery;
 }
 
 void Owner::reseal(const SealCall& call) {
@@ -259,7 +293,9 @@ net::Task<> Owner::finish_reseal(SealCall call) {
 // With no draft, it seals the last one again.
 net::Task<Result<snapshot::pb::SealReply>> Owner::store_seal(const SealCall& call, std::optional<Draft> draft) {
   const snapshot::pb::SealRequest& request = call.request();
-  Result<std::vector<OverrideSpeeds>> loaded = co_await load_overrides(request);
+  std::vector<store::BlobHash> hashes{request.overrides().begin(), request.overrides().end()};
+  hashes.insert(hashes.end(), request.far_closures().begin(), request.far_closures().end());
+  Result<std::vector<OverrideSpeeds>> loaded = co_await load_overrides(std::move(hashes));
   if (!loaded) co_return error_of(loaded);
   const bool is_urgent = !draft;
   sealer_->set_level(request.level());
@@ -282,10 +318,8 @@ net::Task<Result<snapshot::pb::SealReply>> Owner::store_seal(const SealCall& cal
   co_return reply;
 }
 
-net::Task<Result<std::vector<OverrideSpeeds>>> Owner::load_overrides(const snapshot::pb::SealRequest& request) {
+net::Task<Result<std::vector<OverrideSpeeds>>> Owner::load_overrides(std::vector<store::BlobHash> hashes) {
   std::vector<OverrideSpeeds> wanted;
-  std::vector<store::BlobHash> hashes{request.overrides().begin(), request.overrides().end()};
-  hashes.insert(hashes.end(), request.far_closures().begin(), request.far_closures().end());
   for (const store::BlobHash hash : hashes) {
     OverrideSpeeds held = shop_.overrides[hash].lock();
     if (!held) {

@@ -8,6 +8,7 @@
 #include "cluster/cluster.pb.h"
 #include "ingest/history/week_keeper.h"
 #include "ingest/loss_watch.h"
+#include "ingest/owner/borrower.h"
 #include "ingest/owner/owner_clock.h"
 #include "ingest/owner/region_reader.h"
 #include "ingest/owner/sealer.h"
@@ -70,9 +71,11 @@ class Owner {
   net::Task<> start_seal();
   net::Task<> fetch_week(const snapshot::pb::SealRequest& request);
   net::Task<> finish_seal(SealCall call, Draft draft, WeekKeeper::Update week);
+  net::Task<Draft> borrow(const snapshot::pb::SealRequest& request, Draft draft);
+  net::Task<Result<Borrower::Delivery>> fetch_loan(const snapshot::pb::Lender& lender);
   net::Task<> finish_reseal(SealCall call);
   net::Task<Result<snapshot::pb::SealReply>> store_seal(const SealCall& call, std::optional<Draft> draft);
-  net::Task<Result<std::vector<OverrideSpeeds>>> load_overrides(const snapshot::pb::SealRequest& request);
+  net::Task<Result<std::vector<OverrideSpeeds>>> load_overrides(std::vector<store::BlobHash> hashes);
   net::Task<Result<>> store_blobs(std::vector<std::string> blobs);
   int64_t unix_ms() const { return clock_.unix_ms(scope_.now()); }
   template <typename Job>
@@ -88,6 +91,7 @@ class Owner {
   // Workers use these while a coroutine waits for them.
   std::shared_ptr<Tracker> tracker_;
   std::shared_ptr<Sealer> sealer_;
+  std::shared_ptr<Borrower> borrower_ = std::make_shared<Borrower>(map_, region_);
   std::shared_ptr<WeekKeeper> week_ = std::make_shared<WeekKeeper>(map_, region_);
 
   std::optional<SealCall> waiting_;

@@ -70,8 +70,8 @@ Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const sna
   const IdRange<SegmentId> segments = map_.region(region_).segments;
   keeper_.update(overrides, draft.seal.made_unix_ms(),
                  level_ >= 1 ? closures::Readers::kCurrent : closures::Readers::kOfAnyRelease);
-  std::vector<uint8_t> beneath;
-  if (last_.is_checkpoint && (!overrides.empty() || !keeper_.closed_by_rules().empty()))
+  std::vector<uint8_t> beneath = std::move(draft.unborrowed);
+  if (beneath.empty() && last_.is_checkpoint && (!overrides.empty() || !keeper_.closed_by_rules().empty()))
     beneath = replaceable_part(draft.estimate);
   for (const OverrideSpeeds& set : overrides)
     snapshot::apply_override(*set, segments, speeds, evidence, waits, last_.estimate.speeds);

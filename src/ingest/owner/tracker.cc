@@ -48,7 +48,7 @@ snapshot::pb::Seal start_at(snapshot::pb::Seal seal, int64_t unix_ms) {
 
 Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start, bool undated,
                  int64_t set_back_ms, const traffic::UsualSettings& usual)
-    : map_(map),
+    : map_(map.of(region)),
       region_(region),
       start_(snapshot::checkpoint_of(start)),
       sealed_(start_.coverage()),
@@ -60,7 +60,8 @@ Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapsh
                       : set_back_ms > 0 ? traffic::Use::kBackdated
                                         : traffic::Use::kEvidence),
       set_back_ms_(set_back_ms) {
-  if (start.made_unix_ms() != 0) {
+  // The other profiles' seals have places that are not their own. The census dates those that are.
+  if (start.made_unix_ms() != 0 && map_.profile() == Profile::kCar) {
     traffic_.restore({start.fixes_unix_ms(), snapshot::places_of(start)}, start_.made_unix_ms(), undated, set_back_ms);
   }
   milestones_.push_back({store::Coverage{start.replay_from()}});
@@ -150,7 +151,7 @@ void Tracker::set_back(int64_t step_ms, Instant by) {
 
 std::optional<int64_t> Tracker::unpack(const store::RegionRead::Item& item) {
   if (has_loaded_ && sealed_.covers(item.receipt)) return std::nullopt;
-  const Result<int64_t> received_ms = traffic::unpack_fixes(item.bytes, unpacked_);
+  const Result<int64_t> received_ms = traffic::unpack_fixes(item.bytes, unpacked_, map_.profile());
   if (!received_ms) {
     spdlog::error("region {} passes over batch {}: {}", region_, item.receipt.text(), received_ms.error().message);
     return std::nullopt;
@@ -222,7 +223,9 @@ Draft Tracker::draft(int64_t unix_ms, std::span<const std::string> news, Keeping
   covered_.save(*draft.seal.mutable_coverage());
   replay_from(unix_ms).save(*draft.seal.mutable_replay_from());
   draft.seal.set_made_unix_ms(unix_ms);
-  const traffic::Places::Times places = traffic_.places().times();
+  draft.seal.set_profile(static_cast<uint32_t>(map_.profile()));
+  const traffic::Places::Times places =
+      has_live_traffic(map_.profile()) ? traffic_.places().times() : traffic::Places::Times{};
   draft.seal.set_fixes_unix_ms(places.newest_unix_ms);
   snapshot::set_places(places.entries, draft.seal);
   draft.seal.mutable_places()->set_jam_age_ms(places.jam_age_ms);

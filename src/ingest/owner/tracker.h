@@ -18,6 +18,8 @@ struct Draft {
   // In the estimate before, which may be another owner's.
   std::vector<uint32_t> jammed_before;
   traffic::Estimate estimate;
+  // Of a checkpoint with the cars' speeds in it: the replaceable_part of the estimate without them.
+  std::vector<uint8_t> unborrowed;
   // Its coverage and times, with no blobs yet.
   snapshot::pb::Seal seal;
   std::optional<Instant> complete_as_of;

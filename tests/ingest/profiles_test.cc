@@ -1,0 +1,149 @@
+// Whose probes and overrides count for whom. All times are simulated.
+#include <gmock/gmock.h>
+
+#include "client/methods.h"
+#include "ingest/simulated_cluster.h"
+#include "snapshot/methods.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using enum Profile;
+
+constexpr double kFreeKmh = SimulatedCluster::kFreeFlowKmh;
+constexpr double kJamKmh = 6;
+
+class Profiles : public testing::Test {
+ protected:
+  const map::Map& map() const { return cluster_.newest_map(); }
+  SegmentId street(Profile profile) const { return SimulatedCluster::street(7, map().of(profile)); }
+  double kmh(Profile profile) { return cluster_.speed(street(profile)).kmh(); }
+  double age_s(Profile profile) const {
+    const std::array point{map().junction(map().segment(street(profile)).tail)};
+    const auto oldest = cluster_.newest()->places_for(profile).oldest_of(point);
+    return oldest.unknown ? INFINITY : to_seconds(cluster_.query->now() - oldest.as_of);
+  }
+  void run_for(Duration time) { cluster_.world.run_for(time); }
+  void set_override(v1::SetOverrideRequest request, const std::vector<std::string>& profiles) {
+    request.set_name("works");
+    request.set_duration_s(600);
+    request.mutable_roads()->add_ways(map().road(map().segment(street(kCar)).road).osm_way);
+    request.mutable_profiles()->Add(profiles.begin(), profiles.end());
+    value_or_fail(cluster_.call(*cluster_.ingest[0], client::kSetOverride, request));
+    run_for(20s);
+  }
+  std::vector<double> all_kmh() { return {kmh(kCar), kmh(kTaxi), kmh(kMotorbike), kmh(kBicycle)}; }
+
+  const SimulatedCluster::AllProfiles all_profiles_;
+  SimulatedCluster cluster_{1};
+};
+
+TEST_F(Profiles, TaxisAndMotorbikesHaveTheJamAndTheAgeOfTheCars) {
+  run_for(30s);
+  cluster_.drivers.kmh = kJamKmh;
+  run_for(120s);
+  EXPECT_LT(kmh(kCar), 2 * kJamKmh);
+  EXPECT_EQ(kmh(kBicycle), kFreeKmh);
+  for (const Profile profile : {kTaxi, kMotorbike}) {
+    EXPECT_NEAR(kmh(profile), kmh(kCar), 1);
+    EXPECT_LT(age_s(profile), 20);
+  }
+  cluster_.drivers.sending = false;
+  run_for(100s);
+  for (const Profile profile : {kTaxi, kMotorbike}) EXPECT_GE(age_s(profile), 100);
+}
+
+TEST_F(Profiles, ATownWithOnlyMotorbikesIsFreshAndShowsTheirJam) {
+  cluster_.drivers.vehicle = "motorbike";
+  run_for(30s);
+  EXPECT_LT(age_s(kMotorbike), 15);
+  cluster_.drivers.kmh = kJamKmh;
+  run_for(120s);
+  EXPECT_LT(kmh(kMotorbike), 2 * kJamKmh);
+  EXPECT_EQ(kmh(kCar), kFreeKmh);
+  EXPECT_EQ(age_s(kCar), INFINITY);
+  EXPECT_EQ(age_s(kTaxi), INFINITY);
+}
+
+TEST_F(Profiles, MotorbikesPassAQueueOnlyWhileTheyAreSeenTo) {
+  cluster_.riders = {.kmh = 25, .vehicle = "motorbike"};
+  run_for(30s);
+  cluster_.drivers.kmh = kJamKmh;
+  run_for(150s);
+  EXPECT_LT(kmh(kCar), 2 * kJamKmh);
+  EXPECT_NEAR(kmh(kMotorbike), 25, 2);
+  cluster_.riders.sending = false;
+  run_for(90s);
+  EXPECT_NEAR(kmh(kMotorbike), kmh(kCar), 1);
+}
+
+TEST_F(Profiles, FreshMotorbikesDoNotKeepTheJamOfCarsWhoseFeedHasDied) {
+  run_for(30s);
+  cluster_.drivers.kmh = kJamKmh;
+  run_for(120s);
+  cluster_.drivers = {.vehicle = "motorbike"};
+  run_for(11min);
+  EXPECT_GT(age_s(kCar), 600);
+  EXPECT_LT(age_s(kMotorbike), 15);
+  EXPECT_NEAR(kmh(kMotorbike), kFreeKmh, 2);
+}
+
+TEST_F(Profiles, BicyclesLearnASlowAverageAndMoveNobodyElse) {
+  cluster_.drivers = {.kmh = 24, .vehicle = "bicycle"};
+  run_for(15min);
+  EXPECT_NEAR(kmh(kBicycle), 24, 1);
+  cluster_.drivers.kmh = kJamKmh;
+  run_for(2min);
+  EXPECT_THAT(all_kmh(), testing::ElementsAre(kFreeKmh, kFreeKmh, kFreeKmh, testing::Gt(18)));
+}
+
+TEST_F(Profiles, EachKeepsItsOwnSpeedThroughAChangeOfOwnerAndOfMap) {
+  cluster_.drivers.kmh = 15;
+  cluster_.riders = {.kmh = 28, .vehicle = "motorbike"};
+  cluster_.assign({cluster_.traffic[0]});
+  run_for(3min);
+  const auto watch_for = [&](Duration time) {
+    for (; time > 0s && !HasFailure(); time -= 1s) {
+      run_for(1s);
+      EXPECT_THAT(all_kmh(), testing::Pointwise(testing::DoubleNear(2.5), {15.0, 15.0, 28.0, kFreeKmh}));
+      for (const Profile profile : {kCar, kTaxi, kMotorbike}) EXPECT_LT(age_s(profile), 40);
+    }
+  };
+  cluster_.assign({cluster_.traffic[1]});
+  watch_for(30s);
+
+  snapshot::pb::OrderMapRequest order;
+  order.set_stage(SimulatedCluster::next_map().id());
+  value_or_fail(cluster_.call(*cluster_.ingest[0], snapshot::kOrderMap, order));
+  watch_for(10s);
+  order.set_switch_to(SimulatedCluster::next_map().id());
+  value_or_fail(cluster_.call(*cluster_.ingest[0], snapshot::kOrderMap, order));
+  cluster_.place_both_maps(true);
+  watch_for(60s);
+  EXPECT_EQ(map().id(), SimulatedCluster::next_map().id());
+}
+
+TEST_F(Profiles, AClosureStopsAllUnlessItSaysWhom) {
+  cluster_.drivers.sending = false;
+  run_for(20s);
+  v1::SetOverrideRequest closure;
+  closure.set_close(true);
+  set_override(closure, {});
+  EXPECT_THAT(all_kmh(), testing::Each(0));
+  set_override(closure, {"car", "bicycle"});
+  EXPECT_THAT(all_kmh(), testing::ElementsAre(0, kFreeKmh, kFreeKmh, 0));
+}
+
+TEST_F(Profiles, ASetSpeedSparesBicyclesAndIsNotBorrowed) {
+  cluster_.drivers.sending = false;
+  run_for(20s);
+  v1::SetOverrideRequest speed;
+  speed.set_speed_kmh(50);
+  set_override(speed, {});
+  EXPECT_THAT(all_kmh(), testing::ElementsAre(50, 50, 50, kFreeKmh));
+  set_override(speed, {"car"});
+  EXPECT_THAT(all_kmh(), testing::ElementsAre(50, kFreeKmh, kFreeKmh, kFreeKmh));
+}
+
+}  // namespace
+}  // namespace kestrel::ingest
