@@ -164,6 +164,7 @@ class HubRounds {
       each.group.tried = nullptr;
     }
     chunks_ = end_ = arena.take<Chunk>(most_chunks);
+    rooms_ = arena.take<uint32_t>(size_t{most_chunks} * kLanes);
     scratch_ = arena.take<uint32_t>(most_exits);
   }
 
@@ -172,15 +173,17 @@ class HubRounds {
     for (GroupHubs& group : groups_) {
       Chunk* const first = end_;
       Vector least = hn::Set(kTag, kNoPath);
-      add_parting(group, [&](Chunk& chunk) HWY_ATTR {
-        chunk.room = padded(bounds_of(group.quarters + chunk.hubs.first, {}), 0, chunk.hubs.size);
-        least = hn::Min(least, chunk.room + onwards_.from(chunk.first_in));
+      add_parting(group, [&](const Chunk& chunk) HWY_ATTR {
+        const Vector bounds = padded(bounds_of(group.quarters + chunk.hubs.first, {}), 0, chunk.hubs.size);
+        hn::Store(bounds, kTag, room_of(chunk));
+        least = hn::Min(least, bounds + onwards_.from(chunk.first_in));
       });
       const Vector limit = hn::Set(kTag, sooner(least_lane(least), kFar) + kLikelyMs + 1);
       lines.load_some();
-      for (Chunk& chunk : std::span{first, end_}) chunk.room = limit - chunk.room;
+      for (const Chunk& chunk : std::span{first, end_})
+        hn::Store(limit - hn::Load(kTag, room_of(chunk)), kTag, room_of(chunk));
     }
-    want([](const Chunk& chunk) HWY_ATTR { return chunk.room; });
+    want([this](const Chunk& chunk) HWY_ATTR { return hn::Load(kTag, room_of(chunk)); });
   }
 
   // A later round takes every hub by which a source might take no longer than `time_of` it.
@@ -218,8 +221,8 @@ class HubRounds {
     for (const Chunk& chunk : chunks()) {
       const Vector onwards = onwards_.from(chunk.first_in);
       const uint64_t before = chunk.picked();
-      const Mask picked =
-          hn::AndNot(hn::LoadMaskBits(kTag, reinterpret_cast<const uint8_t*>(&before)), fits(onwards, chunk.room));
+      const Mask picked = hn::AndNot(hn::LoadMaskBits(kTag, reinterpret_cast<const uint8_t*>(&before)),
+                                     fits(onwards, hn::Load(kTag, room_of(chunk))));
       chunk.picked() |= bits_of(kTag, picked);
       chunk.group->picked.back() = 0;
       const Vector lanes = kept_lanes(kTag, picked);
@@ -259,9 +262,7 @@ class HubRounds {
   static constexpr uint32_t kLikelyMs = 30'000;
 
   // A vector of one group's hubs.
-  struct Chunk {
-    // A hub is within the limit if its way onwards is below this signed time.
-    Vector room;
+  struct alignas(32) Chunk {
     GroupHubs* group;
     Run hubs;
     // Among the target's in-labels.
@@ -278,6 +279,7 @@ class HubRounds {
   };
 
   std::span<Chunk> chunks() const { return {chunks_, end_}; }
+  uint32_t* room_of(const Chunk& chunk) const { return rooms_ + (&chunk - chunks_) * kLanes; }
   HWY_INLINE static Mask fits(Vector onwards, Vector room) {
     return is_below(hn::Min(onwards, hn::Set(kTag, kFar)), room);
   }
@@ -329,13 +331,14 @@ class HubRounds {
   }
 
   // Keeps only the chunks that have a hub within the limit.
-  HWY_INLINE void want(const auto& room_of) {
+  HWY_INLINE void want(const auto& find_room) {
     Chunk* kept = chunks_;
     for (const Chunk& chunk : chunks()) {
-      const Chunk bounded{room_of(chunk), chunk.group, chunk.hubs, chunk.first_in};
-      const Mask hubs = fits(onwards_.from(bounded.first_in), bounded.room);
-      onwards_.want(bounded.first_in, hubs);
-      *kept = bounded;
+      const Vector room = find_room(chunk);
+      const Mask hubs = fits(onwards_.from(chunk.first_in), room);
+      onwards_.want(chunk.first_in, hubs);
+      hn::Store(room, kTag, room_of(*kept));
+      *kept = chunk;
       kept += hn::AllFalse(kTag, hubs) ? 0 : 1;
     }
     end_ = kept;
@@ -375,6 +378,8 @@ class HubRounds {
   Arena& arena_;
   Chunk* chunks_;
   Chunk* end_;
+  // A vector for each chunk. A hub is within the limit if its way onwards is below this signed time.
+  uint32_t* rooms_;
   uint32_t* scratch_;
   // For each hub that this round has picked, by group.
   std::span<Pick> picks_;
