@@ -267,7 +267,17 @@ void Client::route(v1::RouteRequest request, Done<v1::RouteResponse> done) {
 }
 
 void Client::navigate(v1::NavigateRequest request, Done<v1::NavigateResponse> done) {
-  state_->query(kNavigate, std::move(request), std::move(done));
+  Done<v1::NavigateResponse> checked = [stops = request.stops_size(),
+                                        done = std::move(done)](Result<v1::NavigateResponse> answer) mutable {
+    if (answer && stops > 0 && answer->best().legs_size() <= stops)
+      answer = error(Code::kFailedPrecondition, "a node ignored the stops; upgrade the cluster");
+    done(std::move(answer));
+  };
+  state_->query(kNavigate, std::move(request), std::move(checked));
+}
+
+void Client::isochrone(v1::IsochroneRequest request, Done<v1::IsochroneResponse> done) {
+  state_->query(kIsochrone, std::move(request), std::move(done));
 }
 
 void Client::match(v1::MatchRequest request, Done<v1::MatchResponse> done) {
@@ -305,6 +315,10 @@ Result<v1::RouteResponse> Client::route(v1::RouteRequest request) {
 
 Result<v1::NavigateResponse> Client::navigate(v1::NavigateRequest request) {
   return wait_for<v1::NavigateResponse>([&](auto done) { navigate(std::move(request), std::move(done)); });
+}
+
+Result<v1::IsochroneResponse> Client::isochrone(v1::IsochroneRequest request) {
+  return wait_for<v1::IsochroneResponse>([&](auto done) { isochrone(std::move(request), std::move(done)); });
 }
 
 Result<v1::MatchResponse> Client::match(v1::MatchRequest request) {

@@ -66,6 +66,7 @@ class Client {
   Result<v1::RouteResponse> route(v1::RouteRequest request);
   Result<v1::NavigateResponse> navigate(v1::NavigateRequest request);
   Result<v1::MatchResponse> match(v1::MatchRequest request);
+  Result<v1::IsochroneResponse> isochrone(v1::IsochroneRequest request);
   Result<v1::BatchResponse> batch(v1::BatchRequest request);
   Result<v1::PushProbesResponse> push_probes(v1::PushProbesRequest request);
   Result<v1::CheckReceiptResponse> check_receipt(v1::CheckReceiptRequest request);
@@ -75,6 +76,7 @@ class Client {
   void route(v1::RouteRequest request, Done<v1::RouteResponse> done);
   void navigate(v1::NavigateRequest request, Done<v1::NavigateResponse> done);
   void match(v1::MatchRequest request, Done<v1::MatchResponse> done);
+  void isochrone(v1::IsochroneRequest request, Done<v1::IsochroneResponse> done);
   void batch(v1::BatchRequest request, Done<v1::BatchResponse> done);
   void push_probes(v1::PushProbesRequest request, Done<v1::PushProbesResponse> done);
   void check_receipt(v1::CheckReceiptRequest request, Done<v1::CheckReceiptResponse> done);

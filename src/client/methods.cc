@@ -86,8 +86,13 @@ bool is_bulk(const v1::MatrixRequest& request) {
          (request.targets_size() > 1 && kWorkOfTrail * trails_in(request) > kMostQuickWork);
 }
 
-bool is_bulk(const v1::RouteRequest& request) { return request.points_size() > (request.continue_straight() ? 3 : 8); }
-bool is_bulk(const v1::NavigateRequest& request) { return request.segments_size() > 10'000; }
+bool is_bulk(const v1::RouteRequest& request) {
+  return request.points_size() > (request.continue_straight() ? 3 : 8) || request.alternatives() > 0 ||
+         request.with_steps();
+}
+bool is_bulk(const v1::NavigateRequest& request) {
+  return request.segments_size() > 10'000 || request.stops_size() > 6 || request.with_steps();
+}
 
 const map::RegionGrid& grid_for(const map::RegionGrids& grids, const v1::MatrixRequest& request) {
   return grids[request.sources().empty() ? Profile::kCar : profile_in(request.sources(0), profile_in(request))];
@@ -115,6 +120,10 @@ RegionId home_region(const map::RegionGrid& grid, const v1::NavigateRequest& req
 
 RegionId home_region(const map::RegionGrid& grid, const v1::MatchRequest& request) {
   return first_region(grid, request.fixes());
+}
+
+RegionId home_region(const map::RegionGrid& grid, const v1::IsochroneRequest& request) {
+  return region_at(grid, request.point());
 }
 
 RegionId home_region(const map::RegionGrid& grid, const v1::BatchRequest& request) {

@@ -11,7 +11,7 @@ namespace kestrel::client {
 
 // The table of queries: the calls that are answered under a snapshot. A line here gives a query its constant, such as
 // kMatrix, and has every node serve it. What is its own goes into methods.cc, query/limits.cc and its query::Job.
-#define KESTREL_FOR_EACH_QUERY(DO) DO(Matrix) DO(Route) DO(Navigate) DO(Match)
+#define KESTREL_FOR_EACH_QUERY(DO) DO(Matrix) DO(Route) DO(Navigate) DO(Match) DO(Isochrone)
 
 #define KESTREL_NAME_QUERY(Name)                                                                     \
   constexpr net::Method<v1::Name##Request, v1::Name##Response> k##Name{"/kestrel.v1.Kestrel/" #Name, \
@@ -70,6 +70,7 @@ bool is_bulk(const v1::MatrixRequest& request);
 bool is_bulk(const v1::RouteRequest& request);
 bool is_bulk(const v1::NavigateRequest& request);
 inline bool is_bulk(const v1::MatchRequest& /*request*/) { return true; }
+inline bool is_bulk(const v1::IsochroneRequest& /*request*/) { return true; }
 inline bool is_bulk(const v1::BatchRequest& request) { return work_of(request) > kMostQuickWork; }
 
 // In an overload, the less urgent calls are refused first.
@@ -92,6 +93,7 @@ RegionId home_region(const map::RegionGrid& grid, const v1::MatrixRequest& reque
 RegionId home_region(const map::RegionGrid& grid, const v1::RouteRequest& request);
 RegionId home_region(const map::RegionGrid& grid, const v1::NavigateRequest& request);
 RegionId home_region(const map::RegionGrid& grid, const v1::MatchRequest& request);
+RegionId home_region(const map::RegionGrid& grid, const v1::IsochroneRequest& request);
 RegionId home_region(const map::RegionGrid& grid, const v1::BatchRequest& request);
 
 // The region at a call's other end, likewise. A replica that holds it too answers without asking another.
@@ -99,6 +101,7 @@ RegionId far_region(const map::RegionGrid& grid, const v1::MatrixRequest& reques
 RegionId far_region(const map::RegionGrid& grid, const v1::RouteRequest& request);
 RegionId far_region(const map::RegionGrid& grid, const v1::NavigateRequest& request);
 inline RegionId far_region(const map::RegionGrid& /*grid*/, const v1::MatchRequest& /*request*/) { return {}; }
+inline RegionId far_region(const map::RegionGrid& /*grid*/, const v1::IsochroneRequest& /*request*/) { return {}; }
 inline RegionId far_region(const map::RegionGrid& /*grid*/, const v1::BatchRequest& /*request*/) { return {}; }
 
 // The grid that a call is sent by. A mixed fleet goes by its first source, and a batch by its first call.

@@ -5,8 +5,10 @@
 
 namespace kestrel::directions {
 
-// Joins a trip's pieces, which are in driving order, into unbroken stretches.
-void add_tolls(const map::Map& map, std::span<const map::TollPiece> pieces,
+void set_lengths(const map::TollRun& run, v1::Toll& toll);
+
+// Joins a trip's pieces, which are in driving order, into unbroken stretches. `in_detail` adds their lines and ways.
+void add_tolls(const map::Map& map, std::span<const map::TollPiece> pieces, bool in_detail,
                google::protobuf::RepeatedPtrField<v1::Toll>& tolls);
 
 }  // namespace kestrel::directions

@@ -4,6 +4,37 @@
 
 namespace kestrel::map {
 
+// An unbroken stretch of toll road, from the start of a trip.
+struct TollRun {
+  uint64_t end_cm() const { return start_cm + length_cm; }
+
+  uint64_t start_cm = 0;
+  uint64_t length_cm = 0;
+};
+
+// Measures a trip part by part.
+struct TollMeter {
+  void add_toll(uint64_t start_cm, uint64_t length_cm) {
+    if (runs.empty() || runs.back().end_cm() != start_cm) runs.push_back({start_cm});
+    runs.back().length_cm += length_cm;
+  }
+  // Both return the length that has a toll.
+  uint64_t drive(uint32_t length_cm, bool has_toll) {
+    driven_cm += length_cm;
+    if (!has_toll || length_cm == 0) return 0;
+    add_toll(driven_cm - length_cm, length_cm);
+    return length_cm;
+  }
+  uint64_t drive(const Map& map, std::span<const SegmentId> segments) {
+    uint64_t toll_cm = 0;
+    for (const SegmentId id : segments) toll_cm += drive(map.segment(id).length_cm, map.segment(id).has_toll);
+    return toll_cm;
+  }
+
+  uint64_t driven_cm = 0;
+  std::vector<TollRun> runs;
+};
+
 // The driven part of one segment that has a toll.
 struct TollPiece {
   Path path() const { return {{&segment, 1}, from, to}; }

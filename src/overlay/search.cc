@@ -2,6 +2,7 @@
 
 #include "map/path.h"
 #include "overlay/labels/label_trips.h"
+#include "overlay/search/descent.h"
 #include "overlay/search/region_set.h"
 #include "overlay/search/table_search.h"
 #include "overlay/search/thin_search.h"
@@ -110,6 +111,16 @@ std::optional<Route> Search::route(const Costs& costs, const End& source, const 
 
 std::optional<RouteLine> Search::line(const Costs& costs, const End& source, const End& target) {
   return scratch_->by_labels.line(costs, source, target);
+}
+
+std::vector<Plateau> Search::plateaus(const Costs& costs, const End& source, const End& target, const Detours& wanted) {
+  scratch_->arena.clear();
+  return find_plateaus(costs, source, target, wanted, scratch_->arena);
+}
+
+void Search::spread(const Costs& costs, const End& end, uint32_t head_start_ms, Spread& spread) {
+  scratch_->arena.clear();
+  spread_from(costs, end, head_start_ms, spread, scratch_->arena);
 }
 
 Label Search::label(const Costs& costs, std::span<const map::Position> positions, Direction direction,

@@ -90,7 +90,7 @@ struct RouteLine {
   std::string polyline;
   std::vector<Coordinate> passed;
   std::vector<RegionId> regions;
-  std::vector<map::TollPiece> tolls;
+  std::vector<map::TollRun> tolls;
 };
 
 // What fills a gap.
@@ -111,6 +111,42 @@ struct ComingTrip {
   bool needs_path = false;
 };
 
+// Which trips are looked for beside the fastest.
+struct Detours {
+  static constexpr size_t kMostPlateaus = 16;
+
+  // Of other regions only the borders are seen.
+  RegionId region;
+  uint32_t fastest_ms = 0;
+  uint32_t limit_ms = 0;
+};
+
+// A stretch that the fastest ways from a source and those to a target both follow. A trip by a long one has no detour.
+// It may be longer than is known, and two that give a trip the same time are taken for one.
+struct Plateau {
+  // The least is the most promising.
+  std::pair<int64_t, uint32_t> rank() const;
+
+  // Of the whole trip.
+  uint32_t time_ms = 0;
+  // From the source to the heads of these segments.
+  uint32_t to_first_ms = 0;
+  uint32_t to_last_ms = 0;
+  SegmentId first;
+  SegmentId last;
+};
+
+// The times between some ends and all of one region.
+struct Spread {
+  RegionId region;
+  Direction direction = Direction::kFromSource;
+  uint32_t limit_ms = 0;
+  // For each of its segments: from a source onto it, or from its head to a target. Exact up to the limit.
+  std::vector<uint32_t> times_ms;
+  // Ascending: all that have such a time within the limit, and the ends' own.
+  std::vector<RegionId> regions;
+};
+
 // Holds scratch space and nothing of a snapshot, so keep one for each thread and use it for any costs.
 class Search {
  public:
@@ -128,6 +164,11 @@ class Search {
 
   // The same route's line, if block labels give it, which is quicker than drawing its segments. Nothing says nothing.
   std::optional<RouteLine> line(const Costs& costs, const End& source, const End& target);
+
+  // For these two the region must be held, and an end in it must be positions. The first gives the best few.
+  std::vector<Plateau> plateaus(const Costs& costs, const End& source, const End& target, const Detours& wanted);
+  // Lowers the times to those of one more end, to which `head_start_ms` is added.
+  void spread(const Costs& costs, const End& end, uint32_t head_start_ms, Spread& spread);
 
   // Takes one or more positions, all in one held region.
   Label label(const Costs& costs, std::span<const map::Position> positions, Direction direction, bool with_lengths);

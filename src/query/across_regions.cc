@@ -1,6 +1,7 @@
 #include "query/across_regions.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "base/text.h"
 #include "query/roads_needed.h"
@@ -208,6 +209,76 @@ net::Task<Result<std::vector<map::Weight>>> AcrossRegions::weights(std::span<con
     for (const uint32_t bits : run->weights()) all.push_back({bits});
   }
   co_return all;
+}
+
+net::Task<Result<std::vector<std::string>>> AcrossRegions::all_labels(const Side& side) {
+  // No part is at both of two sites.
+  const PartsBySite users{{kHere, {}}, {Site{0}, {}}};
+  co_return co_await labels(side, users, false);
+}
+
+net::Task<Result<std::vector<overlay::Plateau>>> AcrossRegions::plateaus(const Side& source, const Side& target,
+                                                                         std::span<const overlay::Detours> searches) {
+  const Result<std::vector<std::string>> from = co_await all_labels(source);
+  if (!from) co_return error_of(from);
+  const Result<std::vector<std::string>> to = co_await all_labels(target);
+  if (!to) co_return error_of(to);
+  std::vector<net::Future<Result<pb::PlateauResponse>>> replies;
+  for (const overlay::Detours& wanted : searches) {
+    const Site site = site_of(wanted.region);
+    pb::PlateauRequest request;
+    request.set_region(wanted.region.value);
+    request.set_fastest_ms(wanted.fastest_ms);
+    request.set_limit_ms(wanted.limit_ms);
+    set_end(*request.mutable_source(), site, source, 0, *from);
+    set_end(*request.mutable_target(), site, target, 0, *to);
+    replies.push_back(ask(site, kPlateaus, std::move(request)));
+  }
+  std::vector<overlay::Plateau> all;
+  for (const auto& reply : replies) {
+    const Result<pb::PlateauResponse> found = co_await reply;
+    if (!found && found.error().code != Code::kUnimplemented) co_return error_of(found);
+    if (found) add_from_wire(*found, all);
+  }
+  co_return all;
+}
+
+// The point's own region says which others are reached.
+net::Task<Result<Area>> AcrossRegions::area(AreaTask task, std::span<const AreaEnd> ends) {
+  std::vector<std::vector<std::string>> made;
+  for (const AreaEnd& end : ends) {
+    Result<std::vector<std::string>> more = co_await all_labels(end.side);
+    if (!more) co_return error_of(more);
+    made.push_back(std::move(*more));
+  }
+  const auto draw = [&](RegionId region) {
+    pb::DrawRequest request;
+    request.set_region(region.value);
+    request.set_x(task.point.x);
+    request.set_y(task.point.y);
+    request.set_to_target(task.direction == overlay::Direction::kToTarget);
+    request.set_limit_ms(task.limit_ms);
+    for (size_t i = 0; i < ends.size(); ++i) {
+      for (uint32_t part = 0; part < made[i].size(); ++part) {
+        pb::DrawRequest::TimedEnd& wire = *request.add_ends();
+        wire.set_head_start_ms(ends[i].head_start_ms);
+        set_end(*wire.mutable_end(), site_of(region), ends[i].side, part, made[i]);
+      }
+    }
+    return ask(site_of(region), kDraw, std::move(request));
+  };
+  const RegionId home = ends.front().side.parts().front().region;
+  std::deque<net::Future<Result<pb::DrawResponse>>> replies;
+  Area area;
+  for (replies.push_back(draw(home)); !replies.empty(); replies.pop_front()) {
+    const Result<pb::DrawResponse> drawn = co_await replies.front();
+    if (!drawn) co_return error_of(drawn);
+    add_from_wire(*drawn, area);
+    for (const RegionId region : area.regions) {
+      if (area.parts.size() == 1 && region != home) replies.push_back(draw(region));
+    }
+  }
+  co_return area;
 }
 
 }  // namespace kestrel::query

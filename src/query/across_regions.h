@@ -24,6 +24,11 @@ class AcrossRegions {
 
   // Those for which a search has failed, as they are not exact under the metric.
   std::span<const RegionId> inexact_regions() const { return inexact_; }
+  // Both ends have one part. Replicas of 0.8.0 find none.
+  net::Task<Result<std::vector<overlay::Plateau>>> plateaus(const Side& source, const Side& target,
+                                                            std::span<const overlay::Detours> searches);
+  // With every region that it reaches drawn.
+  net::Task<Result<Area>> area(AreaTask task, std::span<const AreaEnd> ends);
 
  private:
   // Where work on a region is done: kHere for every held region, and else the region's replicas.
@@ -40,6 +45,7 @@ class AcrossRegions {
 
   // A label for each of the side's parts that some site of `users` lacks, and an empty string for the others.
   net::Task<Result<std::vector<std::string>>> labels(const Side& side, const PartsBySite& users, bool with_lengths);
+  net::Task<Result<std::vector<std::string>>> all_labels(const Side& side);
   void set_end(pb::End& end, Site site, const Side& side, uint32_t part, const std::vector<std::string>& labels) const;
   net::Task<Result<>> fill_gaps(overlay::Route& route, std::span<const map::Position> target);
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "query/fleet_job.h"
+#include "query/isochrone_job.h"
 #include "query/match_job.h"
 #include "query/navigate_job.h"
 #include "query/route_job.h"
@@ -16,6 +17,9 @@ inline RouteJob job_for(const Staged& staged, const v1::RouteRequest& call) {
   return {staged.costs, call, rule_of(staged)};
 }
 inline NavigateJob job_for(const Staged& staged, const v1::NavigateRequest& call) {
+  return {staged.costs, call, rule_of(staged)};
+}
+inline IsochroneJob job_for(const Staged& staged, const v1::IsochroneRequest& call) {
   return {staged.costs, call, rule_of(staged)};
 }
 inline MatchJob job_for(const Staged& staged, const v1::MatchRequest& call) { return {staged.costs, call}; }

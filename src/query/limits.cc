@@ -102,6 +102,8 @@ Result<> check_request(const v1::MatrixRequest& request) {
 
 Result<> check_request(const v1::RouteRequest& request) {
   const Points& points = request.points();
+  if (request.alternatives() > 0 && points.size() > 2)
+    return error(Code::kInvalidArgument, "alternatives: are only for a route of two points");
   const int most = request.continue_straight() ? kMaxStraightRoutePoints : kMaxRoutePoints;
   if (Result<> counted = check_count("points", points, 2, most); !counted) return counted;
   if (Result<> sound = check_have_no_profiles("points", points); !sound) return sound;
@@ -147,7 +149,22 @@ Result<> check_request(const v1::MatchRequest& request) {
   return check_metric(request);
 }
 
+Result<> check_request(const v1::IsochroneRequest& request) {
+  const auto is_sound = [](uint32_t seconds) { return seconds >= 1 && seconds <= kMaxIsochroneSeconds; };
+  if (request.seconds().empty() || request.seconds_size() > kMaxIsochrones ||
+      !std::ranges::all_of(request.seconds(), is_sound)) {
+    return error(Code::kInvalidArgument, "seconds: must list 1 to {} times, each from 1 to {}", kMaxIsochrones,
+                 kMaxIsochroneSeconds);
+  }
+  if (Result<> known = check_metric(request); !known) return known;
+  return check_point("point", request.has_point(), request.point());
+}
+
 Result<> check_request(const v1::NavigateRequest& request) {
+  if (Result<> counted = check_count("stops", request.stops(), 0, kMaxRoutePoints - 2); !counted) return counted;
+  for (int i = 0; i < request.stops_size(); ++i) {
+    if (Result<> sound = check_point(fmt::format("stops[{}]", i), true, request.stops(i)); !sound) return sound;
+  }
   if (request.segments().empty() || request.segments_size() > kMaxRouteSegments || request.map().empty()) {
     return error(Code::kInvalidArgument, "give the route's 1 to {} `segments`, and its snapshot's `map`",
                  kMaxRouteSegments);

@@ -12,6 +12,8 @@ constexpr int kMaxRoutePoints = 500;
 // Each leg is then searched for every direction at both of its ends.
 constexpr int kMaxStraightRoutePoints = 100;
 constexpr int kMaxRouteSegments = 200'000;
+constexpr int kMaxIsochrones = 10;
+constexpr uint32_t kMaxIsochroneSeconds = 3600;
 constexpr int kMaxMatchFixes = 20'000;
 // A batch's matrices together have at most kMaxMatrixPairs. Its routes' legs are fewer, as each has a line.
 constexpr int kMaxBatchCalls = 10'000;
@@ -27,6 +29,7 @@ Result<> check_request(const v1::MatrixRequest& request);
 Result<> check_request(const v1::RouteRequest& request);
 Result<> check_request(const v1::NavigateRequest& request);
 Result<> check_request(const v1::MatchRequest& request);
+Result<> check_request(const v1::IsochroneRequest& request);
 // Only for the batch as a whole. What is wrong with one of its calls is that call's result.
 Result<> check_request(const v1::BatchRequest& request);
 

@@ -33,7 +33,7 @@ void list_tolls(const map::Map& map, const match::Trip& trip, v1::MatchResponse&
     if (trip.marks[at].way != Way::kNoRoad)
       map::append_toll_pieces(map, trip.path_to(at), trip.marks[at - 1].driven_cm, pieces);
   }
-  directions::add_tolls(map, pieces, *response.mutable_tolls());
+  directions::add_tolls(map, pieces, true, *response.mutable_tolls());
 }
 
 void list_gaps(const match::Trip& trip, v1::MatchResponse& response) {

@@ -79,6 +79,8 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
   serve_peers(router, kLeg);
   serve_peers(router, kFill);
   serve_peers(router, kWeigh);
+  serve_peers(router, kPlateaus);
+  serve_peers(router, kDraw);
   serve_peers(router, kBorder);
   serve_shares(router);
   feed_.serve(router);

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "client/points.h"
+#include "overlay/search/region_set.h"
 #include "snapshot/barrier_format.h"
 
 namespace kestrel::query {
@@ -178,6 +179,46 @@ Result<pb::BorderResponse> work_on(const pb::BorderRequest& request, const Stage
   return response;
 }
 
+Result<pb::PlateauResponse> work_on(const pb::PlateauRequest& request, const Staged& staged, overlay::Search& search) {
+  EndReader reader{staged, false};
+  const overlay::Detours wanted{RegionId{request.region()}, request.fastest_ms(),
+                                std::min(request.limit_ms(), overlay::kNoPath / 2)};
+  const overlay::End source = reader.read(request.source(), Direction::kFromSource);
+  const overlay::End target = reader.read(request.target(), Direction::kToTarget);
+  if (!reader.holds(wanted.region) || !reader.status()) return error_of(reader.status());
+  pb::PlateauResponse response;
+  for (const overlay::Plateau& plateau : search.plateaus(staged.costs, source, target, wanted)) {
+    pb::PlateauResponse::Plateau& wire = *response.add_plateaus();
+    wire.set_time_ms(plateau.time_ms);
+    wire.set_to_first_ms(plateau.to_first_ms);
+    wire.set_to_last_ms(plateau.to_last_ms);
+    wire.set_first(plateau.first.value);
+    wire.set_last(plateau.last.value);
+  }
+  return response;
+}
+
+Result<pb::DrawResponse> work_on(const pb::DrawRequest& request, const Staged& staged, overlay::Search& search) {
+  EndReader reader{staged, false};
+  const AreaTask task{{request.x(), request.y()},
+                      request.to_target() ? Direction::kToTarget : Direction::kFromSource,
+                      std::min(request.limit_ms(), overlay::kNoPath / 2)};
+  std::vector<TimedEnd> ends;
+  for (const auto& wire : request.ends())
+    ends.push_back({reader.read(wire.end(), task.direction), wire.head_start_ms()});
+  if (!reader.holds(RegionId{request.region()}) || !reader.status()) return error_of(reader.status());
+  const Area area = draw_area(staged.costs, search, task, ends, RegionId{request.region()});
+  const isochrone::Raster& raster = area.parts.front();
+  pb::DrawResponse response;
+  ids_to_wire(area.regions, *response.mutable_regions());
+  response.set_level(raster.level);
+  response.set_west(raster.west);
+  response.set_south(raster.south);
+  response.set_width(raster.width);
+  response.mutable_votes()->assign(raster.votes.begin(), raster.votes.end());
+  return response;
+}
+
 std::optional<std::vector<map::Weight>> held_weights(const overlay::Costs& costs, std::span<const SegmentId> segments) {
   costs.map().check_not_overwritten();
   std::vector<map::Weight> weights;
@@ -206,6 +247,12 @@ RegionId region_of(const map::Map& map, const pb::LegRequest& request) {
 }
 RegionId region_of(const map::Map& map, const pb::FillRequest& request) {
   return if_on(map, RegionId{request.gap().region()});
+}
+RegionId region_of(const map::Map& map, const pb::PlateauRequest& request) {
+  return if_on(map, RegionId{request.region()});
+}
+RegionId region_of(const map::Map& map, const pb::DrawRequest& request) {
+  return if_on(map, RegionId{request.region()});
 }
 RegionId region_of(const map::Map& map, const pb::BorderRequest& request) {
   return if_on(map, RegionId{request.region()});
@@ -243,6 +290,19 @@ std::optional<overlay::Route> from_wire(const pb::LegResponse& wire) {
 
 overlay::Stretch from_wire(const pb::FillResponse& wire) {
   return {ids_from_wire<SegmentId>(wire.segments()), client::position_of(wire.position())};
+}
+
+void add_from_wire(const pb::PlateauResponse& wire, std::vector<overlay::Plateau>& plateaus) {
+  for (const auto& one : wire.plateaus())
+    plateaus.push_back(
+        {one.time_ms(), one.to_first_ms(), one.to_last_ms(), SegmentId{one.first()}, SegmentId{one.last()}});
+}
+
+void add_from_wire(const pb::DrawResponse& wire, Area& area) {
+  const int height = static_cast<int>(wire.votes().size()) / std::max(wire.width(), 1);
+  area.parts.push_back(
+      {wire.level(), wire.west(), wire.south(), wire.width(), height, {wire.votes().begin(), wire.votes().end()}});
+  overlay::add_regions(area.regions, ids_from_wire<RegionId>(wire.regions()));
 }
 
 }  // namespace kestrel::query

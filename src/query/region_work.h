@@ -3,6 +3,7 @@
 
 #include "net/method.h"
 #include "overlay/search.h"
+#include "query/area.h"
 #include "query/region_work.pb.h"
 #include "query/shelf.h"
 
@@ -14,6 +15,8 @@ constexpr net::Method<pb::LegRequest, pb::LegResponse> kLeg{"/kestrel.query.pb.R
 constexpr net::Method<pb::FillRequest, pb::FillResponse> kFill{"/kestrel.query.pb.Region/Fill"};
 constexpr net::Method<pb::WeighRequest, pb::WeighResponse> kWeigh{"/kestrel.query.pb.Region/Weigh"};
 constexpr net::Method<pb::BorderRequest, pb::BorderResponse> kBorder{"/kestrel.query.pb.Region/Border"};
+constexpr net::Method<pb::PlateauRequest, pb::PlateauResponse> kPlateaus{"/kestrel.query.pb.Region/Plateaus"};
+constexpr net::Method<pb::DrawRequest, pb::DrawResponse> kDraw{"/kestrel.query.pb.Region/Draw"};
 // See Engine::answer_share.
 constexpr net::Method<pb::ShareRequest, v1::BatchResponse> kShare{"/kestrel.query.pb.Region/Share"};
 
@@ -23,6 +26,8 @@ Result<pb::LegResponse> work_on(const pb::LegRequest& request, const Staged& sta
 Result<pb::FillResponse> work_on(const pb::FillRequest& request, const Staged& staged, overlay::Search& search);
 Result<pb::BorderResponse> work_on(const pb::BorderRequest& request, const Staged& staged, overlay::Search& search);
 Result<pb::WeighResponse> work_on(const pb::WeighRequest& request, const Staged& staged, overlay::Search& search);
+Result<pb::PlateauResponse> work_on(const pb::PlateauRequest& request, const Staged& staged, overlay::Search& search);
+Result<pb::DrawResponse> work_on(const pb::DrawRequest& request, const Staged& staged, overlay::Search& search);
 
 // The segments' weights, unless one lies in a region that is not held.
 std::optional<std::vector<map::Weight>> held_weights(const overlay::Costs& costs, std::span<const SegmentId> segments);
@@ -31,6 +36,8 @@ std::optional<std::vector<map::Weight>> held_weights(const overlay::Costs& costs
 bool is_bulk(const pb::LabelRequest& request);
 bool is_bulk(const pb::BlockRequest& request);
 inline bool is_bulk(const pb::BorderRequest& /*request*/) { return true; }
+inline bool is_bulk(const pb::PlateauRequest& /*request*/) { return true; }
+inline bool is_bulk(const pb::DrawRequest& /*request*/) { return true; }
 inline bool is_bulk(const pb::ShareRequest& request) { return request.bulk(); }
 template <typename Request>
 bool is_bulk(const Request& /*request*/) {
@@ -44,6 +51,8 @@ RegionId region_of(const map::Map& map, const pb::LegRequest& request);
 RegionId region_of(const map::Map& map, const pb::FillRequest& request);
 RegionId region_of(const map::Map& map, const pb::BorderRequest& request);
 RegionId region_of(const map::Map& map, const pb::WeighRequest& request);
+RegionId region_of(const map::Map& map, const pb::PlateauRequest& request);
+RegionId region_of(const map::Map& map, const pb::DrawRequest& request);
 
 using WirePositions = google::protobuf::RepeatedPtrField<v1::Position>;
 
@@ -52,5 +61,7 @@ void to_wire(std::span<const map::Position> positions, WirePositions& wire);
 void to_wire(const overlay::Gap& gap, pb::Gap& wire);
 std::optional<overlay::Route> from_wire(const pb::LegResponse& wire);
 overlay::Stretch from_wire(const pb::FillResponse& wire);
+void add_from_wire(const pb::PlateauResponse& wire, std::vector<overlay::Plateau>& plateaus);
+void add_from_wire(const pb::DrawResponse& wire, Area& area);
 
 }  // namespace kestrel::query

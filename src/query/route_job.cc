@@ -9,6 +9,7 @@
 #include "directions/tolls.h"
 #include "map/geometry.h"
 #include "map/path.h"
+#include "query/alternatives.h"
 
 namespace kestrel::query {
 namespace {
@@ -116,8 +117,8 @@ Side RouteJob::side_of(const Stop& stop, overlay::Direction direction) const {
 }
 
 bool RouteJob::needs_only_a_line() const {
-  return legs_.size() == 1 && !needs_segments() && legs_.front().source.parts().size() == 1 &&
-         legs_.front().target.parts().size() == 1;
+  return legs_.size() == 1 && !needs_segments() && request_.alternatives() == 0 &&
+         legs_.front().source.parts().size() == 1 && legs_.front().target.parts().size() == 1;
 }
 
 bool RouteJob::find_here(const overlay::Costs& costs, overlay::Search& search, Leg& leg) {
@@ -127,7 +128,8 @@ bool RouteJob::find_here(const overlay::Costs& costs, overlay::Search& search, L
   if (!gated->solve_here(costs, search, leg.source)) return false;
   if (const std::optional<Side> gate = gated->gate_that_beats(leg.route)) {
     if (!route_here(costs, search, leg.source, *gate, leg.route)) return false;
-    leg.first_copy = gated->extend(leg.route.value());
+    leg.to_gate_ms = leg.route.value().time_ms;
+    leg.first_copy = gated->extend(*leg.route);
   }
   return true;
 }
@@ -141,11 +143,38 @@ net::Task<Result<>> RouteJob::find(const overlay::Costs& costs, AcrossRegions& r
     if (const std::optional<Side> gate = gated->gate_that_beats(*route)) {
       route = co_await regions.leg(leg.source, *gate);
       if (!route) co_return error_of(route);
-      leg.first_copy = gated->extend(route->value());
+      leg.to_gate_ms = route->value().time_ms;
+      leg.first_copy = gated->extend(**route);
     }
   }
   leg.route = std::move(*route);
   co_return Result<>{};
+}
+
+std::pair<overlay::Route, Side> RouteJob::open_part() const {
+  const Leg& leg = legs_.front();
+  overlay::Route open = *leg.route;
+  if (leg.first_copy >= open.segments.size()) return {open, leg.target};
+  open.segments.resize(leg.first_copy);
+  open.target = {open.segments.back(), map::Position::kEnd};
+  open.time_ms = leg.to_gate_ms;
+  open.length_cm = map::Path{open.segments, open.source.offset, open.target.offset}.length_cm(map_);
+  return {open, Side{map_, {&open.target.segment, 1}}};
+}
+
+void RouteJob::keep_alternatives(const overlay::Route& open, std::vector<overlay::Route> routes) {
+  const overlay::Route& whole = *legs_.front().route;
+  alternatives_.clear();
+  for (overlay::Route& route : routes) {
+    Leg& leg = alternatives_.emplace_back(legs_.front());
+    leg.first_copy = route.segments.size();
+    route.segments.insert(route.segments.end(), whole.segments.begin() + std::ssize(open.segments),
+                          whole.segments.end());
+    route.time_ms += whole.time_ms - open.time_ms;
+    route.length_cm += whole.length_cm - open.length_cm;
+    if (route.segments.size() > leg.first_copy) route.target = whole.target;
+    leg.route = std::move(route);
+  }
 }
 
 bool RouteJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {
@@ -158,6 +187,19 @@ bool RouteJob::solve_here(const overlay::Costs& costs, overlay::Search& search) 
     if (!find_here(costs, search, leg)) return false;
     if (leg.route && needs_times()) leg.weights = *held_weights(costs, leg.route->segments);
   }
+  if (!wants_alternatives()) return true;
+  const auto [open, target] = open_part();
+  Alternatives others{map_,
+                      legs_.front().source,
+                      target,
+                      open,
+                      legs_.front().route->length_cm - open.length_cm,
+                      request_.alternatives()};
+  if (!others.solve_here(costs, search)) return false;
+  keep_alternatives(open, others.take());
+  for (Leg& leg : alternatives_) {
+    if (needs_times()) leg.weights = *held_weights(costs, leg.route->segments);
+  }
   return true;
 }
 
@@ -166,6 +208,23 @@ net::Task<Result<>> RouteJob::solve(AcrossRegions& regions) {
     const Result<> found = co_await find(costs_, regions, leg);
     if (!found) co_return found;
     if (!leg.route || !needs_times()) continue;
+    Result<std::vector<map::Weight>> weights = co_await regions.weights(leg.route->segments);
+    if (!weights) co_return error_of(weights);
+    leg.weights = std::move(*weights);
+  }
+  if (!wants_alternatives()) co_return Result<>{};
+  const std::pair<overlay::Route, Side> open = open_part();
+  Alternatives others{map_,
+                      legs_.front().source,
+                      open.second,
+                      open.first,
+                      legs_.front().route->length_cm - open.first.length_cm,
+                      request_.alternatives()};
+  const Result<> solved = co_await others.solve(regions);
+  if (!solved) co_return solved;
+  keep_alternatives(open.first, others.take());
+  for (Leg& leg : alternatives_) {
+    if (!needs_times()) break;
     Result<std::vector<map::Weight>> weights = co_await regions.weights(leg.route->segments);
     if (!weights) co_return error_of(weights);
     leg.weights = std::move(*weights);
@@ -208,7 +267,7 @@ v1::RouteResponse RouteJob::reply_from_line() {
   response.set_duration_ms(line_->time_ms);
   response.set_distance_m(response.legs(0).distance_m());
   response.set_polyline(std::move(line_->polyline));
-  directions::add_tolls(map_, line_->tolls, *response.mutable_tolls());
+  for (const map::TollRun& run : line_->tolls) directions::set_lengths(run, *response.add_tolls());
   passed_ = std::move(line_->passed);
   regions_.assign(line_->regions.begin(), line_->regions.end());
   return response;
@@ -235,14 +294,13 @@ void RouteJob::describe(std::span<const Leg* const> legs, Response& response) {
   response.set_distance_m(static_cast<double>(length_cm) / 100);
   std::ranges::unique_copy(line, std::back_inserter(passed_), {}, &Square::at);
   response.set_polyline(map::encode_polyline(line));
-  directions::add_tolls(map_, tolls, *response.mutable_tolls());
+  directions::add_tolls(map_, tolls, needs_segments(), *response.mutable_tolls());
   if (!request_.with_steps()) return;
   directions::add_steps(map_, response);
   if (!request_.with_segment_times()) response.clear_segment_times_ms();
 }
 
 Result<v1::RouteResponse> RouteJob::reply() {
-  if (request_.alternatives() > 0) return error(Code::kUnimplemented, "alternatives: is not supported");
   if (line_) return reply_from_line();
   for (const Stop& stop : stops_) {
     if (!stop.snap.placed()) return tl::unexpected{off_map_error(stop.point, request_.points(stop.point))};
@@ -258,6 +316,7 @@ Result<v1::RouteResponse> RouteJob::reply() {
   }
   if (time_ms >= overlay::kNoPath) return error(Code::kNotFound, "the route takes over 24 days; split it");
   describe(*legs, *response);
+  for (const Leg& other : alternatives_) describe(std::array{&other}, *response->add_alternatives());
   for (const v1::Moved& point : moved_) {
     if (point.index() == 0 || !stops_[(*legs)[point.index() - 1]->to].is_shut_in) *response->add_moved() = point;
   }

@@ -58,6 +58,8 @@ class RouteJob {
     size_t first_copy = SIZE_MAX;
     // Of the route's segments, if their times are asked for.
     std::vector<map::Weight> weights;
+    // If it has copies, the time up to them.
+    uint32_t to_gate_ms = 0;
   };
 
   void add_stops(const map::MapBarriers& barriers, int point, const map::Snap& snap, bool is_shut_in = false);
@@ -66,6 +68,11 @@ class RouteJob {
   // Both find the leg's route, as solve_here() and solve() do all.
   static bool find_here(const overlay::Costs& costs, overlay::Search& search, Leg& leg);
   static net::Task<Result<>> find(const overlay::Costs& costs, AcrossRegions& regions, Leg& leg);
+  // What the only leg's alternatives are compared with: its route up to the arrival copies, and where that ends.
+  std::pair<overlay::Route, Side> open_part() const;
+  // Takes alternatives to that, and drives them on to the leg's end.
+  void keep_alternatives(const overlay::Route& open, std::vector<overlay::Route> routes);
+  bool wants_alternatives() const { return request_.alternatives() > 0 && legs_.size() == 1 && legs_.front().route; }
   bool needs_times() const { return request_.with_segment_times() || request_.with_steps(); }
   bool needs_segments() const { return request_.with_positions() || needs_times(); }
   bool needs_only_a_line() const;
@@ -84,6 +91,7 @@ class RouteJob {
   ShortList<Stop, 2> stops_;
   // From each stop to each of the next point's, by point. Empty if a point is off the map.
   ShortList<Leg, 1> legs_;
+  std::vector<Leg> alternatives_;
   // In place of the only leg's route, if the reply needs no segments.
   std::optional<overlay::RouteLine> line_;
   std::vector<Coordinate> passed_;

@@ -73,6 +73,17 @@ async function ranksDrivers() {
   await drawn('drivers', 5);
 }
 
+async function showsAnAreaAndAlternatives() {
+  await choose('Area');
+  await click(CENTRE);
+  await drawn('areas', 1);
+  await choose('Route');
+  await click(CENTRE);
+  await click([10.005, 45.002]);
+  await page.locator('#others', {hasText: /^Or /}).waitFor();
+  await drawn('others-12', 1);
+}
+
 async function findsARoute() {
   await choose('Route');
   await click(CENTRE);
@@ -241,7 +252,8 @@ async function showsCellsAndRegions() {
 const showsSpeeds = () => choose('Speeds');
 
 try {
-  for (const step of [logIn, roadNamesStayText, ranksDrivers, findsARoute, roadsStayWhileTilesAreRefused,
+  for (const step of [logIn, roadNamesStayText, ranksDrivers, showsAnAreaAndAlternatives, findsARoute,
+    roadsStayWhileTilesAreRefused,
     saysWhereAPickupWent, anAnswerAgesWhileItsNodeIsFrozen, aMistypedTokenCostsNothing,
     jamsTheRoadAndDirectionOfTheRoute, jamsOutliveAReload, aClickBesideAStreetTakesTheNearerDirection,
     aRouteForgetsAStartThatIsNoLongerShown, aJamThatSomebodyElseEndsLeavesNoTrace, showsAJam,

@@ -48,10 +48,11 @@ class Closures {
     recompute(call);
     return call.matrix().answer();
   }
-  Result<v1::RouteResponse> route(const std::vector<v1::Point>& points) {
+  Result<v1::RouteResponse> route(const std::vector<v1::Point>& points, uint32_t alternatives = 0) {
     sim::pb::RecordLine call;
     v1::RouteRequest& request = *call.mutable_route()->mutable_request();
     request.mutable_points()->Add(points.begin(), points.end());
+    request.set_alternatives(alternatives);
     request.set_with_positions(true);
     Result<v1::RouteResponse> answer = solve<RouteJob>(request);
     if (answer) *call.mutable_route()->mutable_answer() = *answer;

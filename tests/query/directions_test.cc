@@ -52,6 +52,11 @@ TEST(Tolls, AreTheSameFromTheLinesThatLabelsKeep) {
       v1::RouteResponse only;
       *only.mutable_tolls() = town.solve<RouteJob>(request)->tolls();
       stretches += only.tolls_size();
+      for (v1::Toll& toll : *only.mutable_tolls()) {
+        EXPECT_EQ(toll.polyline().empty() || toll.ways().empty(), !request.with_positions());
+        toll.clear_polyline();
+        toll.clear_ways();
+      }
       return only.ShortDebugString();
     };
     const std::string by_line = tolls();

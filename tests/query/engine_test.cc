@@ -58,6 +58,8 @@ struct TestNode {
     serve(kLeg);
     serve(kFill);
     serve(kWeigh);
+    serve(kPlateaus);
+    serve(kDraw);
     router.handle(kShare, [this](const auto& call) {
       if (lacks_batch) return call.reply(error(Code::kUnimplemented, "no such method"));
       const StagedPtr staged = shelf.find(call.request().snapshot());
@@ -192,6 +194,38 @@ TEST(Engine, AnswersTheSameWhicheverRegionsANodeHolds) {
       ASSERT_EQ(matrix.with_distances() ? times->distances_m(0) : way->distance_m(), way->distance_m());
     }
   }
+}
+
+TEST(Engine, GivesTheSameAlternativesAndIsochronesWhicheverRegionsANodeHolds) {
+  int alternatives = 0;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    const map::Map map =
+        seed % 4 == 0 ? test::make_map(test::grid_network(25, 25), {.region_segments = 300}) : test::random_map(seed);
+    if (map.segments().empty()) continue;
+    Random random{seed};
+    TestCluster cluster{map};
+    cluster.put(stage(map, 7, [&](SegmentId id) {
+      return map::Speed::from_kmh(Random{seed, map.original_of(id).value}.uniform(10, 60));
+    }));
+    for (int call = 0; call < 15; ++call) {
+      TestNode& shard = cluster.nodes[random.below(TestCluster::kShards)];
+      v1::RouteRequest route;
+      route.set_alternatives(3);
+      route.set_with_steps(true);
+      while (route.points_size() < 2) *route.add_points() = random_point(map, random);
+      const auto ways = shard.route(route);
+      ASSERT_EQ(without_snapshot(ways), without_snapshot(cluster.whole().route(route)));
+      alternatives += ways ? ways->alternatives_size() : 0;
+      v1::IsochroneRequest area;
+      *area.mutable_point() = route.points(0);
+      area.add_seconds(1 + random.below(200));
+      area.set_inbound(call % 2 == 0);
+      ASSERT_EQ(without_snapshot(shard.ask<v1::IsochroneResponse>(area)),
+                without_snapshot(cluster.whole().ask<v1::IsochroneResponse>(area)));
+    }
+  }
+  EXPECT_GT(alternatives, 100);
 }
 
 TEST(Engine, APairHasOneAnswerWhateverElseIsAsked) {

@@ -1,6 +1,6 @@
 """Exact travel times under live traffic from a Kestrel cluster."""
 
-from .answers import Matrix, Navigation, Receipt, Route, Snapshot, Trace
+from .answers import Isochrone, Matrix, Navigation, Receipt, Route, Snapshot, Step, Toll, Trace
 from .calls import Fix, MatrixCall, Point, Probe, RouteCall
 from .client import Client
 from .transport import KestrelError
@@ -8,6 +8,7 @@ from .transport import KestrelError
 __all__ = [
     "Client",
     "Fix",
+    "Isochrone",
     "KestrelError",
     "Matrix",
     "MatrixCall",
@@ -18,5 +19,7 @@ __all__ = [
     "Route",
     "RouteCall",
     "Snapshot",
+    "Step",
+    "Toll",
     "Trace",
 ]

@@ -1,7 +1,9 @@
 """What the calls give. Times are in seconds and distances in metres."""
 
+import json
 from collections.abc import Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field, fields, replace
+from typing import Any
 from datetime import datetime, timezone
 
 import numpy as np
@@ -99,6 +101,61 @@ def _decode(polyline: str) -> Floats:
 
 
 @dataclass(frozen=True)
+class Step:
+    """One manoeuvre, and the road from there to the next. The words are OSRM's."""
+
+    duration: float
+    distance: float
+    type: str
+    modifier: str
+    lon: float
+    lat: float
+    bearing_before: int
+    bearing_after: int
+    exit: int
+    name: str
+    ref: str
+    exits: str
+    destinations: str
+    rotary_name: str
+    mode: str
+    driving_side: str
+    polyline: str = field(repr=False)
+
+    @staticmethod
+    def read(step: Message) -> "Step":
+        return Step(step.duration_ms / 1000, step.distance_m, *(getattr(step, one.name) for one in fields(Step)[2:]))
+
+
+@dataclass(frozen=True)
+class Toll:
+    """An unbroken stretch of toll road."""
+
+    # How far along the path it begins.
+    start: float
+    distance: float
+    ways: list[int]
+    polyline: str = field(repr=False)
+
+
+def read_tolls(reply: Message) -> list[Toll]:
+    return [Toll(toll.start_m, toll.distance_m, list(toll.ways), toll.polyline) for toll in reply.tolls]
+
+
+@dataclass(frozen=True)
+class Isochrone:
+    snapshot: Snapshot
+    # A FeatureCollection, with a feature for each time.
+    geojson: dict[str, Any] = field(repr=False)
+    moved: Moves
+    off_road: Walks
+
+    @staticmethod
+    def read(reply: Message) -> "Isochrone":
+        return Isochrone(Snapshot.read(reply), json.loads(reply.geojson), read_moves(reply), read_walks(reply))
+
+
+@dataclass(frozen=True)
 class Route:
     snapshot: Snapshot
     duration: float
@@ -115,6 +172,10 @@ class Route:
     high: float | None = None
     # With `arrive`: when to leave.
     depart: datetime | None = None
+    tolls: list[Toll] = field(default_factory=list)
+    # If they were asked for. Each leg's steps run from "depart" to "arrive".
+    steps: list[Step] = field(default_factory=list, repr=False)
+    alternatives: list["Route"] = field(default_factory=list)
 
     @property
     def coordinates(self) -> Floats:
@@ -130,7 +191,12 @@ class Route:
         path = reply.duration_ms / 1000, reply.distance_m, reply.polyline, list(reply.segments)
         low, high = (reply.low_ms / 1000, reply.high_ms / 1000) if reply.high_ms else (None, None)
         depart = datetime.fromtimestamp(reply.depart_unix_ms / 1000, timezone.utc) if reply.depart_unix_ms else None
-        return Route(snapshot, *path, read_moves(reply), read_walks(reply), list(reply.hints), low, high, depart)
+        return replace(
+            Route(snapshot, *path, read_moves(reply), read_walks(reply), list(reply.hints), low, high, depart),
+            tolls=read_tolls(reply),
+            steps=[Step.read(step) for leg in reply.legs for step in leg.steps],
+            alternatives=[Route.read(other, snapshot) for other in reply.alternatives],
+        )
 
 
 @dataclass(frozen=True)
@@ -164,6 +230,7 @@ class Trace:
     polyline: str = field(repr=False)
     # Why the way between two fixes is not known, by their indexes.
     gaps: dict[tuple[int, int], str]
+    tolls: list[Toll] = field(default_factory=list)
 
     @property
     def coordinates(self) -> Floats:
@@ -172,7 +239,7 @@ class Trace:
     @staticmethod
     def read(reply: Message) -> "Trace":
         gaps = {(gap.from_index, gap.to_index): gap.reason for gap in reply.gaps}
-        return Trace(Snapshot.read(reply), reply.distance_m, reply.confidence, reply.polyline, gaps)
+        return Trace(Snapshot.read(reply), reply.distance_m, reply.confidence, reply.polyline, gaps, read_tolls(reply))
 
 
 @dataclass(frozen=True)

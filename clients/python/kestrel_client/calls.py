@@ -192,11 +192,16 @@ class RouteCall:
     depart: Moment = None
     arrive: Moment = None
     with_range: bool = False
+    alternatives: int = 0
+    steps: bool = False
 
     def query(self) -> Query:
         stops = fields_of_points("points", self.points)
         request = pb.RouteRequest(points=stops, with_positions=True, profile=on_wire(self.profile))
         choose_metric(request, self.avoid, self.depart, self.arrive)
         request.with_range = bool(self.with_range)
+        with checked():
+            request.alternatives, request.with_steps = int(self.alternatives), bool(self.steps)
+        is_bulk = len(stops) > 8 or request.alternatives > 0 or request.with_steps
         of_trails = _work_of_trails(stops)
-        return Query("Route", request, len(stops) > 8, 3 * max(len(stops) - 1, 1) + of_trails, has_trails=of_trails > 0)
+        return Query("Route", request, is_bulk, 3 * max(len(stops) - 1, 1) + of_trails, has_trails=of_trails > 0)

@@ -1,8 +1,10 @@
 """The calls."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Sized
 
-from .answers import Matrix, Navigation, Receipt, Route, Snapshot, Trace
+import numpy as np
+
+from .answers import Isochrone, Matrix, Navigation, Receipt, Route, Snapshot, Trace
 from .calls import (
     MAX_WORK,
     Avoid,
@@ -125,6 +127,7 @@ class Client:
         query = MatrixCall(sources, targets, distances, hints, profile, avoid, depart, with_range).query()
         return Matrix.read(self._ask(query), len(query.request.sources))
 
+    # `steps` adds directions. Off, as it makes a large call. Turn it on for a driver. See journal/steps.md.
     def route(
         self,
         points: Points,
@@ -134,8 +137,10 @@ class Client:
         depart: Moment = None,
         arrive: Moment = None,
         with_range: bool = False,
+        alternatives: int = 0,
+        steps: bool = False,
     ) -> Route:
-        reply = self._ask(RouteCall(points, profile, avoid, depart, arrive, with_range).query())
+        reply = self._ask(RouteCall(points, profile, avoid, depart, arrive, with_range, alternatives, steps).query())
         return Route.read(reply, Snapshot.read(reply))
 
     def batch(self, calls: Iterable[MatrixCall | RouteCall]) -> list[Matrix | Route | KestrelError]:
@@ -156,21 +161,47 @@ class Client:
         destination: Points,
         route: Route,
         *,
+        stops: Points | None = None,
+        steps: bool = False,
         min_saving: float | None = None,
         profile: str = "car",
         avoid: Avoid = (),
     ) -> Navigation:
         """`min_saving` is how many seconds the best route must save for `change_route` to be set."""
         (start,), (end,) = fields_of_points("position", position), fields_of_points("destination", destination)
+        has_stops = not isinstance(stops, Sized) or len(stops) > 0
+        ahead = fields_of_points("stops", stops) if stops is not None and has_stops else []
         with checked():
-            request = pb.NavigateRequest(position=start, destination=end, segments=route.segments)
+            request = pb.NavigateRequest(position=start, destination=end, segments=route.segments, stops=ahead)
+            request.with_steps = bool(steps)
             request.map, request.profile = route.snapshot.map, on_wire(profile)
             if min_saving is not None:
                 request.min_saving_ms = round(min_saving * 1000)
         choose_metric(request, avoid)
         has_trails = bool(request.position.trail or request.destination.trail) or request.position.HasField("accuracy")
-        is_bulk = len(route.segments) > MAX_QUICK_SEGMENTS
-        return Navigation.read(self._ask(Query("Navigate", request, is_bulk, has_trails=has_trails)))
+        is_bulk = len(route.segments) > MAX_QUICK_SEGMENTS or len(ahead) > 6 or request.with_steps
+        reply = self._ask(Query("Navigate", request, is_bulk, has_trails=has_trails))
+        if ahead and len(reply.best.legs) <= len(ahead):
+            raise KestrelError("failed_precondition", "a node ignored the stops; upgrade the cluster")
+        return Navigation.read(reply)
+
+    def isochrone(
+        self,
+        point: Points,
+        seconds: float | Sequence[float],
+        *,
+        inbound: bool = False,
+        profile: str = "car",
+        avoid: Avoid = (),
+        depart: Moment = None,
+    ) -> Isochrone:
+        """The area that is reached from the point within each time, or with `inbound` the area that reaches it."""
+        (centre,) = fields_of_points("point", point)
+        with checked():
+            request = pb.IsochroneRequest(point=centre, inbound=bool(inbound), profile=on_wire(profile))
+            request.seconds.extend(round(float(time)) for time in np.atleast_1d(seconds))
+        choose_metric(request, avoid, depart)
+        return Isochrone.read(self._ask(Query("Isochrone", request, is_bulk=True)))
 
     # `keep_to_roads` drives round where the map lacks a road, so that nearly every trace is in one piece. Off, as a
     # fare would include the detour. Turn it on for directions. See journal/trips-from-traces.md.

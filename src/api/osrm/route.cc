@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "closures/arrival_copies.h"
 
 namespace kestrel::api::osrm {
@@ -19,6 +20,13 @@ map::Position driven_position(const v1::RouteResponse& route, int point) {
   return {SegmentId{route.segments(passed - 2)}, map::Position::kEnd};
 }
 
+uint32_t take_alternatives(Url& url) {
+  const std::string wanted = url.take("alternatives").value_or("false");
+  if (wanted == "true" || wanted == "false") return wanted == "true" ? 1 : 0;
+  if (const std::optional<uint32_t> count = parse_number<uint32_t>(wanted)) return *count;
+  throw Refusal{"InvalidQuery", "alternatives must be true, false or a number"};
+}
+
 }  // namespace
 
 Route::Route(Url url)
@@ -26,7 +34,8 @@ Route::Route(Url url)
       skip_waypoints_(url.skip_waypoints()),
       with_hints_(url.with_hints()),
       format_(url) {
-  url.take("alternatives");  // OSRM promises none either.
+  // OSRM too gives none for a route with waypoints.
+  if (const uint32_t count = take_alternatives(url); url.points().size() == 2) request.set_alternatives(count);
   request.set_continue_straight(url.take_choice("continue_straight", {"default", "false", "true"}) == "true");
   url.refuse_the_rest();
   *request.mutable_avoid() = url.avoid();
@@ -36,7 +45,11 @@ Route::Route(Url url)
 }
 
 void Route::write(Writer& json, const map::Map& map, const v1::RouteResponse& answer) const {
-  json.key("routes").array([&] { json.object([&] { format_.write(json, map, answer, waypoints_); }); });
+  json.key("routes").array([&] {
+    json.object([&] { format_.write(json, map, answer, waypoints_); });
+    for (const v1::RouteResponse& other : answer.alternatives())
+      json.object([&] { format_.write(json, map, other, waypoints_); });
+  });
   write_off_road(json, answer.off_road(), [](const v1::OffRoad& point) { return point.index(); });
   write_moved(json, answer.moved(), [](const v1::Moved& point) { return point.index(); });
   if (skip_waypoints_) return;

@@ -61,33 +61,12 @@ std::optional<RouteLine> LabelTrips::line(const Costs& costs, const End& source,
   }
   Route parts = unpack(costs);
   RouteLine line = draw(costs.map(), parts);
-  if (map::has_toll(costs.map(), parts.segments)) line.tolls = tolls_of(costs.map(), parts);
   line.time_ms = *time;
   line.regions = std::move(parts.regions);
   return line;
 }
 
-// These two take `parts` that lack the hops whose lines are kept. None with a toll is.
-std::vector<map::TollPiece> LabelTrips::tolls_of(const map::Map& map, const Route& parts) const {
-  const map::Path path{parts.segments, parts.source.offset, parts.target.offset};
-  std::vector<map::TollPiece> tolls;
-  uint64_t driven_cm = 0;
-  size_t first = 0;
-  const auto drive_to = [&](size_t end) {
-    const map::Path part{path.segments.subspan(first, end - first), path.from(first), path.to(end - 1)};
-    map::append_toll_pieces(map, part, driven_cm, tolls);
-    driven_cm += part.length_cm(map);
-    first = end;
-  };
-  const uint32_t* start = routes_.crossing_starts().data();
-  for (const HopLine* line : kept_) {
-    drive_to(line == nullptr ? *start++ : *start);
-    driven_cm += line == nullptr ? 0 : line->length_cm;
-  }
-  drive_to(path.segments.size());
-  return tolls;
-}
-
+// `parts` lacks the hops whose lines are kept.
 RouteLine LabelTrips::draw(const map::Map& map, const Route& parts) const {
   const std::span<const SegmentId> segments = parts.segments;
   const std::span<const uint32_t> starts = routes_.crossing_starts();
@@ -97,25 +76,39 @@ RouteLine LabelTrips::draw(const map::Map& map, const Route& parts) const {
   writer.start_at(parts.source);
   writer.add(segments.subspan(1, starts.front() - 1));
 
-  uint64_t length_cm = parts.length_cm;
+  map::TollMeter meter;
+  const map::Segment &first = map.segment(segments.front()), &last = map.segment(segments.back());
+  meter.drive(first.length_cm - map::part_cm(first, parts.source.offset), first.has_toll);
+  meter.drive(map, segments.subspan(1, starts.front() - 1));
   const uint32_t* start = starts.data();
   for (size_t i = 0; i < kept_.size(); ++i) {
     if (const HopLine* const line = kept_[i]) {
       writer.add(line->part());
-      length_cm += line->length_cm;
+      if (line->toll_cm > 0) meter.add_toll(meter.driven_cm + line->to_toll_cm, line->toll_cm);
+      meter.driven_cm += line->length_cm;
       continue;
     }
     const std::span<const SegmentId> own = segments.subspan(start[0], start[1] - start[0]);
     ++start;
-    uint64_t own_cm = 0;
-    for (const SegmentId id : own) own_cm += map.segment(id).length_cm;
+    const uint64_t start_cm = meter.driven_cm;
+    const uint64_t toll_cm = meter.drive(map, own);
+    const uint64_t own_cm = meter.driven_cm - start_cm;
     const map::LinePart part = writer.add(own);
     const Hop& hop = path_.hops()[i];
-    if (own_cm <= UINT32_MAX && !map::has_toll(map, own)) hop.labels->keep_line(hop, own_cm, part);
+    if (own_cm > UINT32_MAX || (toll_cm > 0 && toll_cm > meter.runs.back().length_cm)) continue;
+    const uint64_t to_toll_cm = toll_cm > 0 ? meter.runs.back().end_cm() - toll_cm - start_cm : 0;
+    hop.labels->keep_line(
+        hop, {static_cast<uint32_t>(own_cm), static_cast<uint32_t>(to_toll_cm), static_cast<uint32_t>(toll_cm)}, part);
   }
-  writer.add(segments.subspan(starts.back(), segments.size() - 1 - starts.back()));
+  const std::span<const SegmentId> rest = segments.subspan(starts.back(), segments.size() - 1 - starts.back());
+  writer.add(rest);
+  meter.drive(map, rest);
+  meter.drive(map::part_cm(last, parts.target.offset), last.has_toll);
   map::Line line = std::move(writer).end_at(parts.target);
-  return {.length_cm = length_cm, .polyline = std::move(line.polyline), .passed = std::move(line.passed)};
+  return {.length_cm = meter.driven_cm,
+          .polyline = std::move(line.polyline),
+          .passed = std::move(line.passed),
+          .tolls = std::move(meter.runs)};
 }
 
 }  // namespace kestrel::overlay

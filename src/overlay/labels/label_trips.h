@@ -23,7 +23,6 @@ class LabelTrips {
   // Finds the path's hops, and returns its time.
   std::optional<uint32_t> trace(const Costs& costs, const End& source, const End& target);
   Route unpack(const Costs& costs);
-  std::vector<map::TollPiece> tolls_of(const map::Map& map, const Route& parts) const;
   RouteLine draw(const map::Map& map, const Route& parts) const;
 
   Arena& arena_;

@@ -24,15 +24,19 @@ size_t bytes_of(const RegionLabels& labels) {
   return bytes;
 }
 
-void RegionLabels::keep_line(const Hop& hop, uint32_t length_cm, const map::LinePart& part) const {
+void RegionLabels::keep_line(const Hop& hop, const HopLine& lengths, const map::LinePart& part) const {
   if (part.polyline.size() > UINT16_MAX) return;
   const size_t head = sizeof(HopLine) + part.passed.size_bytes();
   const size_t size = (head + part.polyline.size() + alignof(HopLine) - 1) & ~(alignof(HopLine) - 1);
   if (line_bytes_used_.load(std::memory_order_relaxed) + size > line_bytes_) return;
   const size_t at = line_bytes_used_.fetch_add(size, std::memory_order_relaxed);
   if (at + size > line_bytes_) return;
-  auto* const line = new (lines_ + at) HopLine{length_cm, static_cast<uint16_t>(part.passed.size()),
-                                               static_cast<uint16_t>(part.polyline.size()), part.last};
+  auto* const line = new (lines_ + at) HopLine{lengths.length_cm,
+                                               lengths.to_toll_cm,
+                                               lengths.toll_cm,
+                                               static_cast<uint16_t>(part.passed.size()),
+                                               static_cast<uint16_t>(part.polyline.size()),
+                                               part.last};
   std::uninitialized_copy(part.passed.begin(), part.passed.end(), reinterpret_cast<Coordinate*>(line + 1));
   std::memcpy(lines_ + at + head, part.polyline.data(), part.polyline.size());
   std::atomic_ref{slot_of(hop)}.store(at, std::memory_order_release);
@@ -50,7 +54,7 @@ void RegionLabels::keep_lines_of(const RegionLabels& other, uint32_t block) cons
       continue;
     }
     const auto* const line = reinterpret_cast<const HopLine*>(other.lines_ + at);
-    keep_line({.block = &own, .entry = i / exits, .exit = i % exits}, line->length_cm, line->part());
+    keep_line({.block = &own, .entry = i / exits, .exit = i % exits}, *line, line->part());
   }
 }
 

@@ -29,6 +29,9 @@ struct HopLine {
   }
 
   uint32_t length_cm = 0;
+  // Its stretch of toll road, if it has one. A hop with several is not kept.
+  uint32_t to_toll_cm = 0;
+  uint32_t toll_cm = 0;
   uint16_t places = 0;
   uint16_t bytes = 0;
   Coordinate last;
@@ -88,7 +91,7 @@ class RegionLabels {
   }
   void prefetch_slot(const Hop& hop) const { prefetch(&slot_of(hop)); }
   // Does nothing once the memory for lines is used up, or for a huge line.
-  void keep_line(const Hop& hop, uint32_t length_cm, const map::LinePart& part) const;
+  void keep_line(const Hop& hop, const HopLine& lengths, const map::LinePart& part) const;
   void keep_length(const Hop& hop, uint64_t length_cm) const {
     uint32_t empty = 0;
     if (length_cm < kLengthOnly) std::atomic_ref{slot_of(hop)}.compare_exchange_strong(empty, kLengthOnly + length_cm);

@@ -109,6 +109,7 @@ Result<Out> MetricCall<In, Out>::take_answer() {
   return answer;
 }
 
+template class MetricCall<v1::IsochroneRequest, v1::IsochroneResponse>;
 template class MetricCall<v1::MatrixRequest, v1::MatrixResponse>;
 template class MetricCall<v1::RouteRequest, v1::RouteResponse>;
 template class MetricCall<v1::NavigateRequest, v1::NavigateResponse>;

@@ -76,6 +76,16 @@ class Checker {
   }
 
   Result<> route(const v1::RouteRequest& request, const v1::RouteResponse& answer) {
+    if (Result<> driven = can_be_driven(request, answer); !driven) return driven;
+    if (Result<> least = is_least(answer.duration_ms(), least_ms(request)); !least) return least;
+    for (int i = 0; i < answer.alternatives_size(); ++i) {
+      const Result<> driven = can_be_driven(request, answer.alternatives(i));
+      if (!driven) return difference("alternative {}: {}", i, driven.error().message);
+    }
+    return {};
+  }
+
+  Result<> can_be_driven(const v1::RouteRequest& request, const v1::RouteResponse& answer) {
     if (request.points().empty() || answer.legs_size() != request.points_size() - 1) {
       return difference("{} legs for {} points", answer.legs_size(), request.points_size());
     }
@@ -111,7 +121,6 @@ class Checker {
     }
     if (!left.empty()) return difference("{} segments belong to no leg", left.size());
     if (!draws(answer.polyline(), line)) return difference("the polyline is not the line of the segments");
-    if (Result<> least = is_least(total.time_ms, least_ms(request)); !least) return least;
     pairs_ = answer.legs_size();
     return has_totals(total, answer.duration_ms(), answer.distance_m());
   }

@@ -4,12 +4,13 @@ import {askForToken, keepToken, keptToken} from './tokens.js';
 const SERVICES = {
   Matrix: 'kestrel.v1.Kestrel',
   Route: 'kestrel.v1.Kestrel',
+  Isochrone: 'kestrel.v1.Kestrel',
   Status: 'kestrel.cluster.pb.Cluster',
   Overview: 'kestrel.web.pb.Web',
   Order: 'kestrel.web.pb.Web',
 };
 // A node may take long to read its map for the overview.
-const PATIENCE_MS = {Matrix: 10_000, Route: 10_000, Status: 5000, Overview: 65_000, Order: 25_000};
+const PATIENCE_MS = {Matrix: 10_000, Route: 10_000, Isochrone: 10_000, Status: 5000, Overview: 65_000, Order: 25_000};
 const TILE_PATIENCE_MS = 65_000;
 const TILE_RETRY_MS = 1000;
 

@@ -1,4 +1,5 @@
 import {call, NodeLost, pause} from './api.js';
+import {areaTool} from './area_tool.js';
 import {regionLabels, showNoStatus, showStatus} from './cluster_panel.js';
 import {demoTools} from './demo_tools.js';
 import {byId, messageOf, onChoice, show} from './dom.js';
@@ -73,7 +74,7 @@ async function start() {
   await view.ready;
   const question = new Question(view);
   onMetricChange(() => question.askAnew());
-  const tools = {match: matchTool(view, question), route: routeTool(view, question)};
+  const tools = {match: matchTool(view, question), route: routeTool(view, question), area: areaTool(view, question)};
   offerTools(view, overview.demo ? {...tools, ...demoTools(view)} : tools);
   followCluster((status) => {
     if (status.map !== overview.map) reloadOnceMapChanges(overview.map);

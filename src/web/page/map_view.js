@@ -61,7 +61,7 @@ export class MapView {
   }
 
   /**
-   * @param {'regions' | 'jams' | 'route' | 'drivers' | 'stops'} source
+   * @param {'regions' | 'jams' | 'route' | 'others' | 'areas' | 'drivers' | 'stops'} source
    * @param {GeoJSON.Feature[]} features
    */
   draw(source, features) {

@@ -91,7 +91,10 @@ export class Question {
   #erase() {
     this.#cited = undefined;
     this.view.draw('route', []);
+    this.view.draw('others', []);
+    this.view.draw('areas', []);
     this.view.draw('drivers', []);
+    show('others', '');
     byId('drivers').replaceChildren();
     byId('answer').hidden = true;
   }

@@ -1,4 +1,5 @@
 import {call, Refusal} from './api.js';
+import {show} from './dom.js';
 import {decodePolyline, lineFeature, pointFeature, toPoint} from './geo.js';
 import {chosenMetric} from './metric.js';
 import {remarkOn} from './question.js';
@@ -17,13 +18,19 @@ export function routeTool(view, question) {
 
   /** @param {LonLat[]} ends */
   async function ask(ends) {
-    const reply = await call('Route', {points: ends.map(toPoint), ...chosenMetric()}).catch((problem) => {
+    const request = {points: ends.map(toPoint), alternatives: 2, ...chosenMetric()};
+    const reply = await call('Route', request).catch((problem) => {
       const isNoRoute = problem instanceof Refusal && problem.code === 'not_found';
       throw isNoRoute ? new Error('No road joins these two places. Click nearer to a road.') : problem;
     });
-    const {snapshot, durationMs = 0, distanceM = 0, polyline} = reply;
+    const {snapshot, durationMs = 0, distanceM = 0, polyline, alternatives = []} = reply;
     const remark = ['A', 'B'].map((name, at) => remarkOn(name, reply, ({index = 0}) => index === at)).join(' ').trim();
-    const draw = () => view.draw('route', [lineFeature(decodePolyline(polyline))]);
+    const draw = () => {
+      view.draw('route', [lineFeature(decodePolyline(polyline))]);
+      view.draw('others', alternatives.map((other) => lineFeature(decodePolyline(other.polyline))));
+      show('others', alternatives.map((other) =>
+        `Or ${units.duration(other.durationMs ?? 0)} for ${units.distance(other.distanceM ?? 0)}.`).join(' '));
+    };
     return {snapshot, durationMs, detail: `for ${units.distance(distanceM)}`, remark, draw};
   }
 

@@ -145,10 +145,13 @@ export function mapStyle() {
     version: 8,
     sources: {
       speeds: tiles('speeds'), cells: tiles('cells'),
-      regions: drawn, jams: drawn, route: drawn, drivers: drawn, stops: drawn,
+      regions: drawn, jams: drawn, route: drawn, others: drawn, areas: drawn, drivers: drawn, stops: drawn,
     },
     layers: [
       {id: 'ground', type: 'background', paint: {'background-color': GROUND}},
+      {id: 'areas', source: 'areas', type: 'fill', paint: {'fill-color': ACCENT, 'fill-opacity': 0.16}},
+      line('areas', ACCENT, 1),
+      line('others', '#8792a6', 12), line('others', GROUND, 9),
       // The route is an outline, so that its roads keep their colours.
       line('route', ACCENT, 14), line('route', GROUND, 9),
       line('jams', '#ff2d5570', 28, 14),

@@ -32,6 +32,12 @@ interface Displaced {
   offRoad?: Displacement[];
 }
 
+interface Way {
+  durationMs?: number;
+  distanceM?: number;
+  polyline: string;
+}
+
 interface Replies {
   Matrix: Displaced & {
     snapshot: Snapshot;
@@ -41,7 +47,8 @@ interface Replies {
     targetPositions: Place[];
     unplaced?: Displacement[];
   };
-  Route: Displaced & {snapshot: Snapshot; durationMs?: number; distanceM?: number; polyline: string};
+  Route: Displaced & Way & {snapshot: Snapshot; alternatives?: Way[]};
+  Isochrone: Displaced & {snapshot: Snapshot; geojson: string};
   Status: {
     map?: string;
     servableSnapshot?: string;

@@ -1,0 +1,1 @@
+kestrel_module(isochrone kestrel_overlay)

@@ -1,0 +1,57 @@
+// Steps on imported roads, which have signs.
+#include "directions/steps.h"
+
+#include <gmock/gmock.h>
+
+#include "import/drawn_osm.h"
+#include "support/maps.h"
+
+namespace kestrel::import {
+namespace {
+
+using testing::ElementsAre;
+
+// What is said between the departure and the arrival, on a drive through these junctions.
+std::vector<std::string> words_along(const DrawnOsm& osm, std::string_view junctions) {
+  const Streets streets = osm.import();
+  const map::Map map = test::make_map(streets.network);
+  directions::Leg leg;
+  for (; junctions.size() > 1; junctions.remove_prefix(1)) {
+    const map::Segment& wanted = streets.segment(junctions.substr(0, 2));
+    SegmentId id{0};
+    while (map.junction(map.segment(id).tail) != streets.network.junctions[wanted.tail] ||
+           map.junction(map.segment(id).head) != streets.network.junctions[wanted.head])
+      id = id.next();
+    leg.push_back({id, directions::pieces_of(map, id, 0, map::Position::kEnd)});
+  }
+  std::vector<std::string> said;
+  for (const auto& [step, line] : steps_of(map, leg)) {
+    said.push_back(fmt::format("{} {}|{}|{}|{}{}", step.type(),
+                               step.exit() > 0 ? std::to_string(step.exit()) : step.modifier(), step.name(),
+                               step.destinations(), step.exits(), step.rotary_name()));
+  }
+  return {said.begin() + 1, said.end() - 1};
+}
+
+TEST(Steps, AnExitIsToldByItsSignsOrElseByTheRoadThatItLeadsTo) {
+  for (const bool is_signed : {true, false}) {
+    DrawnOsm osm{{"A   B       C", "D       E   F"}};
+    osm.node('B', "highway=motorway_junction,ref=7")
+        .way("ABC", "highway=motorway,ref=A 1")
+        .way("DEF", "highway=motorway,ref=A 2,name=Ring")
+        .way("BE",
+             is_signed ? "highway=motorway_link,oneway=yes,destination=Braga" : "highway=motorway_link,oneway=yes");
+    EXPECT_THAT(words_along(osm, "ABEF"),
+                ElementsAre(is_signed ? "off ramp slight right||Braga|7" : "off ramp slight right||A 2: Ring|7",
+                            "merge slight right|Ring||"));
+  }
+}
+
+TEST(Steps, ARoundaboutIsToldWithItsNameAndTheRoadThatLeavesIt) {
+  DrawnOsm osm{{"    E", "A B   D F", "    C", "    G"}};
+  osm.way("AB", "name=In").way("BCDEB", "junction=roundabout,name=Circus").way("DF", "name=Out").way("CG");
+  EXPECT_THAT(words_along(osm, "ABCDF"), ElementsAre("rotary 2|Out||Circus", "exit roundabout slight right|Out||"));
+}
+
+}  // namespace
+}  // namespace kestrel::import

@@ -1,0 +1,92 @@
+#include "base/random.h"
+#include "query/closures.h"
+#include "query/isochrone_job.h"
+#include "query/polygons.h"
+#include "support/maps.h"
+#include "support/town.h"
+
+namespace kestrel::query {
+namespace {
+
+test::Polygons area_of(Closures& town, const v1::Point& point, uint32_t seconds, bool inbound) {
+  v1::IsochroneRequest request;
+  *request.mutable_point() = point;
+  request.add_seconds(seconds);
+  request.set_inbound(inbound);
+  return test::Polygons{value_or_fail(town.solve<IsochroneJob>(request)).geojson()};
+}
+
+TEST(Isochrone, ItsSearchGivesEverySegmentTheTimeThatAMatrixDoes) {
+  overlay::Search search;
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    const map::Map map = test::random_map(seed);
+    if (map.segments().empty()) continue;
+    Random random{seed};
+    const Closures town{map, {map.original_of(SegmentId{random.below(map.segments().size())})}};
+    const map::Position point{SegmentId{random.below(map.segments().size())}, 20000};
+    const overlay::End one{{&point, 1}};
+    const bool inbound = seed % 2 == 0;
+    const auto limit_ms = static_cast<uint32_t>(random.below(600'000));
+    for (const RegionId region : map.regions()) {
+      overlay::Spread spread{region, inbound ? overlay::Direction::kToTarget : overlay::Direction::kFromSource,
+                             limit_ms};
+      search.spread(town.costs(), one, 0, spread);
+      for (const SegmentId id : map.region(region).segments) {
+        const map::Position at{id, inbound ? map::Position::kEnd : uint16_t{0}};
+        const overlay::End other{{&at, 1}};
+        const overlay::Matrix trip =
+            search.matrix(town.costs(), {inbound ? &other : &one, 1}, {inbound ? &one : &other, 1}, false);
+        ASSERT_EQ(std::min(spread.times_ms[map.region(region).segments.index_of(id)], limit_ms),
+                  std::min(trip.times_ms[0], limit_ms))
+            << "seed " << seed;
+      }
+    }
+  }
+}
+
+TEST(Isochrone, HoldsTheRoadPointsThatMatrixReachesInTime) {
+  map::RoadNetwork network = test::grid_network(30, 30);
+  Random random{1};
+  for (map::Segment& segment : network.segments) segment.free_flow = map::Speed::from_kmh(random.uniform(5, 50));
+  const map::Map map = test::make_map(network, {.region_segments = 1000});
+  Closures town{map, {}};
+  const auto anywhere = [&] {
+    return point_on(map, {SegmentId{random.below(map.segments().size())}, static_cast<uint16_t>(random.below(65536))},
+                    false);
+  };
+  int wrong = 0;
+  int inside = 0;
+  for (int call = 0; call < 20; ++call) {
+    const bool inbound = call % 2 == 0;
+    const v1::Point point = anywhere();
+    v1::MatrixRequest request;
+    auto& others = inbound ? *request.mutable_sources() : *request.mutable_targets();
+    *(inbound ? request.add_targets() : request.add_sources()) = point;
+    while (others.size() < 500) *others.Add() = anywhere();
+    const v1::MatrixResponse times = town.matrix(request);
+    const test::Polygons area = area_of(town, point, 180, inbound);
+    for (int i = 0; i < others.size(); ++i) {
+      inside += int{times.durations_ms(i) <= 180'000};
+      wrong += int{(times.durations_ms(i) <= 180'000) != area.contain(client::place_of(others[i]))};
+    }
+  }
+  EXPECT_GT(inside, 1500);
+  EXPECT_LT(wrong, inside / 50);
+}
+
+TEST(Isochrone, FollowsAOneWayRoadFromThePointOrTowardsIt) {
+  const test::Town town{"A-1-2-3-4-5->B\n|            |\nC------------D", {.column_m = 500, .row_m = 2000}};
+  Closures open{town.map(), {}};
+  v1::Point point;
+  point.set_lon(town.place('3').lon());
+  point.set_lat(town.place('3').lat());
+  for (const bool inbound : {false, true}) {
+    const test::Polygons area = area_of(open, point, 150, inbound);
+    std::string marks = "12345";
+    std::erase_if(marks, [&](char mark) { return !area.contain(town.place(mark)); });
+    EXPECT_EQ(marks, inbound ? "23" : "34");
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::query
