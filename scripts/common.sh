@@ -57,16 +57,16 @@ unpack_prometheus() {
   unpack_programs "$1" "$(apt-cache pkgnames promtool | grep -x promtool || echo prometheus)" promtool
 }
 
-# Debian has no API server and no Helm.
-unpack_kubernetes() {
+# Debian has no API server, Helm or DuckDB.
+unpack_from_conda() {
   [[ ! -x $1/bin/helm ]] || return 0
   if ! command -v micromamba >/dev/null; then
-    say "There is no micromamba, so the tests of the chart and the Compose file will be skipped"
+    say "There is no micromamba, so the tests with Kubernetes, Compose and DuckDB will be skipped"
     return 0
   fi
-  say "Unpacking Kubernetes, Helm and Compose into $1"
+  say "Unpacking Kubernetes, Helm, Compose and DuckDB into $1"
   micromamba create --quiet --yes --prefix "$PWD/$1" --override-channels --channel conda-forge \
-    kubernetes-server=1.34 kubernetes-client=1.34 kubernetes-helm=4 etcd=3 docker-compose=5
+    kubernetes-server=1.34 kubernetes-client=1.34 kubernetes-helm=4 etcd=3 docker-compose=5 duckdb-cli=1
 }
 
 # Puts the MapLibre that package.json names into a folder, from where it is built into the program.

@@ -6,7 +6,9 @@
 #include "base/process.h"
 #include "cli/cluster_maps.h"
 #include "snapshot/archive.h"
+#include "snapshot/format.h"
 #include "snapshot/reader.h"
+#include "tools/speeds/grounds.h"
 
 namespace kestrel::cli {
 namespace {
@@ -24,7 +26,18 @@ struct Progress {
   size_t snapshots = 0;
   size_t bytes = 0;
   bool has_checked_maps = false;
+  int64_t minute_with_grounds = 0;
 };
+
+// They are far larger to fetch than the speeds, and so are taken once a minute. The next snapshot makes up for a miss.
+std::string grounds_if_due(const snapshot::WholeSnapshot& newest, Progress& progress) {
+  const int64_t minute = snapshot::rough_unix_ms_of(newest.snapshot->id()) / to_ms(1min);
+  if (minute == progress.minute_with_grounds) return {};
+  const Result<speeds::Grounds> grounds = speeds::Grounds::of(newest);
+  if (!grounds) return {};
+  progress.minute_with_grounds = minute;
+  return grounds->to_blob();
+}
 
 // Only the maps of snapshots that the cluster still keeps can be fetched again.
 void mend_maps(const snapshot::Reader& reader, snapshot::ArchiveWriter& archive,
@@ -62,8 +75,10 @@ Result<> copy_new(const Options& options, const snapshot::Reader& reader, snapsh
   std::vector<SnapshotId> missed;
   for (const SnapshotId id : kept->ids()) {
     if (archive.holds(id) || stop.wait(0s)) continue;
-    const Result<> copied =
-        reader.read(id).map([&](snapshot::WholeSnapshot whole) { progress.bytes += archive.add(std::move(whole)); });
+    const Result<> copied = reader.read(id).map([&](snapshot::WholeSnapshot whole) {
+      const std::string grounds = id == *kept->ids().rbegin() ? grounds_if_due(whole, progress) : "";
+      progress.bytes += archive.add(std::move(whole), grounds);
+    });
     if (copied) {
       ++progress.snapshots;
     } else if (copied.error().code == Code::kNotFound) {

@@ -25,6 +25,7 @@ namespace fs = std::filesystem;
 constexpr uint32_t kVersion = map::kSnapRule.version;
 constexpr std::string_view kChangesMagic = "KAR1";
 constexpr std::string_view kMapsFolder = "maps";
+constexpr std::array<std::string_view, 4> kExtensions{".speeds", ".manifest", ".blob", ".grounds"};
 // Bounds the work of reading one snapshot, and what one damaged file costs: five minutes at the default period.
 constexpr int kMaxChainLength = 60;
 
@@ -137,10 +138,15 @@ pb::ArchivedSnapshot read_snapshot(const fs::path& folder, SnapshotId id) {
   return read_file<pb::ArchivedSnapshot>(snapshot_file(folder, id), id);
 }
 
+// Empty if it cannot be read.
+std::string bytes_in(const fs::path& file) {
+  std::ifstream in{file, std::ios::binary};
+  return {std::istreambuf_iterator<char>{in}, {}};
+}
+
 Result<store::Bytes> read_blob(const fs::path& folder, SnapshotId id, store::BlobHash hash) {
   const fs::path file = blob_file(folder, id, hash);
-  std::ifstream in{file, std::ios::binary};
-  auto blob = std::make_shared<const std::string>(std::istreambuf_iterator<char>{in}, std::istreambuf_iterator<char>{});
+  auto blob = std::make_shared<const std::string>(bytes_in(file));
   if (hash64(*blob) != hash) return error(Code::kDataLoss, "{} is missing or damaged", file.string());
   return blob;
 }
@@ -181,7 +187,7 @@ Result<map::Map> ArchiveWriter::keep_map(const std::string& map_id) {
 
 bool ArchiveWriter::holds(SnapshotId id) const { return fs::exists(snapshot_file(folder_, id)); }
 
-size_t ArchiveWriter::add(WholeSnapshot whole) {
+size_t ArchiveWriter::add(WholeSnapshot whole, std::string_view grounds) {
   const Snapshot& snapshot = *whole.snapshot;
   whole.waits.resize(whole.speeds.size());
   const fs::path file = snapshot_file(folder_, snapshot.id());
@@ -219,12 +225,13 @@ size_t ArchiveWriter::add(WholeSnapshot whole) {
       write_file(copy, *value_or_fail(blob));
     }
   }
+  if (!grounds.empty()) write_file(grounds_file(folder_, snapshot.id()), grounds);
   write_file(file, stored.SerializeAsString());
 
   last_id_ = snapshot.id();
   last_ = std::move(whole);
   ++chain_length_;
-  return stored.ByteSizeLong();
+  return stored.ByteSizeLong() + grounds.size();
 }
 
 void ArchiveWriter::remove_old_days(SnapshotId newest, int64_t now_unix_ms, int days) const {
@@ -236,11 +243,25 @@ void ArchiveWriter::remove_old_days(SnapshotId newest, int64_t now_unix_ms, int 
     DraftFile::remove_abandoned(folder);
     // Whatever else a user has put there stays.
     for (const fs::path& file : std::vector<fs::path>{fs::directory_iterator{folder}, {}}) {
-      if (file.extension() == ".speeds" || file.extension() == ".manifest" || file.extension() == ".blob")
-        fs::remove(file);
+      if (std::ranges::count(kExtensions, file.extension().string()) != 0) fs::remove(file);
     }
     if (fs::is_empty(folder)) fs::remove(folder);
   }
+}
+
+std::vector<SnapshotId> archived_ids(const fs::path& folder, std::string_view day) {
+  std::vector<SnapshotId> ids;
+  for (const fs::path& file :
+       fs::recursive_directory_iterator{folder, fs::directory_options::follow_directory_symlink}) {
+    const SnapshotId id = std::strtoull(file.stem().c_str(), nullptr, 10);
+    if (file == snapshot_file(folder, id) && (day.empty() || day == day_of(rough_unix_ms_of(id)))) ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+fs::path grounds_file(const fs::path& folder, SnapshotId id) {
+  return snapshot_file(folder, id).replace_extension(".grounds");
 }
 
 Archived read_archived(const fs::path& folder, SnapshotId id, const MetricId& metric) {
@@ -252,6 +273,7 @@ Archived read_archived(const fs::path& folder, SnapshotId id, const MetricId& me
 
   Archived archived{free_flow(map::Map::open(map_file_of(folder, chain.front().map()))), chain.front().overrides()};
   archived.rule = &map::snap_rule_of(std::max(chain.front().version(), 1U));
+  archived.grounds = bytes_in(grounds_file(folder, id));
   for (; !chain.empty(); chain.pop_back()) {
     if (!apply(chain.back(), archived)) {
       fail(Code::kDataLoss, "{} is damaged, or of a later format", snapshot_file(folder, chain.back().id()).string());

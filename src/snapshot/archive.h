@@ -2,7 +2,8 @@
 // no cluster at hand. Each day's folder stands alone, and may be moved or deleted.
 //
 // Beside each ID.speeds (see snapshot.proto) is ID.manifest, a Manifest with what other metrics follow from. The blobs
-// of its overrides and weeks are in that day's folder as HASH.blob.
+// of its overrides and weeks are in that day's folder as HASH.blob. About once a minute there is an ID.grounds too: see
+// tools/speeds/grounds.h.
 #pragma once
 
 #include <filesystem>
@@ -29,7 +30,7 @@ class ArchiveWriter {
 
   bool holds(SnapshotId id) const;
   // Snapshots may come in any order, and be of any maps that are kept. Returns the bytes written.
-  size_t add(WholeSnapshot whole);
+  size_t add(WholeSnapshot whole, std::string_view grounds = {});
   // Removes the snapshots of every day that ended `days` or more before both snapshot `newest` and `now_unix_ms`, so
   // that no one clock can empty the archive. Maps stay.
   void remove_old_days(SnapshotId newest, int64_t now_unix_ms, int days) const;
@@ -48,7 +49,13 @@ struct Archived : Conditions {
   v1::ListOverridesResponse overrides;
   // How the answers under it placed their points.
   const map::SnapRule* rule = &map::kSnapRule;
+  // Empty if it has none.
+  std::string grounds;
 };
+
+// Ascending. With no `day`, those of every day.
+std::vector<SnapshotId> archived_ids(const std::filesystem::path& folder, std::string_view day);
+std::filesystem::path grounds_file(const std::filesystem::path& folder, SnapshotId id);
 
 // Throws a Failure that names the file that is missing or damaged.
 Archived read_archived(const std::filesystem::path& folder, SnapshotId id, const MetricId& metric = {});

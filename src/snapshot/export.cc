@@ -7,7 +7,6 @@
 #include <cstring>
 #include <fstream>
 
-#include "base/draft_file.h"
 #include "base/error.h"
 #include "closures/arrival_copies.h"
 
@@ -17,10 +16,21 @@ namespace {
 constexpr size_t kSegmentsPerChunk = 1 << 15;
 constexpr size_t kChunksInFlight = 32;
 
-// Formats in parallel and writes in order. Returns the number of rows.
-template <typename AppendRows>
+// Up to the last arrival copy, so that a segment's number is its row's. Numbers that are not in use have no turns.
+IdRange<SegmentId> all_segments(const Conditions& conditions) {
+  IdRange<SegmentId> all = conditions.map.segments();
+  for (const RegionId region : conditions.map.regions()) {
+    const auto& barriers = conditions.barriers.of(region);
+    if (!barriers || barriers->approaches.empty()) continue;
+    all.last = closures::arrival_copy_of(conditions.map, barriers->approaches.back().to).next();
+  }
+  return all;
+}
+
+}  // namespace
+
 uint64_t write_table(const DraftFile& draft, std::string_view header, IdRange<SegmentId> segments,
-                     AppendRows append_rows) {
+                     const AppendRows& append_rows) {
   std::ofstream out{draft.path(), std::ios::binary};
   if (!out) draft.fail_to_write();
   out << header << '\n';
@@ -49,19 +59,6 @@ uint64_t write_table(const DraftFile& draft, std::string_view header, IdRange<Se
   if (!out) draft.fail_to_write();
   return rows;
 }
-
-// Up to the last arrival copy, so that a segment's number is its row's. Numbers that are not in use have no turns.
-IdRange<SegmentId> all_segments(const Conditions& conditions) {
-  IdRange<SegmentId> all = conditions.map.segments();
-  for (const RegionId region : conditions.map.regions()) {
-    const auto& barriers = conditions.barriers.of(region);
-    if (!barriers || barriers->approaches.empty()) continue;
-    all.last = closures::arrival_copy_of(conditions.map, barriers->approaches.back().to).next();
-  }
-  return all;
-}
-
-}  // namespace
 
 ExportedRows export_graph(const Conditions& conditions, const std::filesystem::path& folder) {
   const map::Map& map = conditions.map;

@@ -1,11 +1,20 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 
+#include "base/draft_file.h"
 #include "snapshot/conditions.h"
 
 namespace kestrel::snapshot {
+
+using AppendRows = std::function<void(SegmentId, fmt::appender)>;
+// Formats in parallel and writes in order. Returns the number of lines after the header.
+uint64_t write_table(const DraftFile& draft, std::string_view header, IdRange<SegmentId> segments,
+                     const AppendRows& append_rows);
 
 struct ExportedRows {
   uint64_t segments = 0;

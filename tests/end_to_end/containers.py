@@ -13,7 +13,7 @@ from harness import KESTREL, PATIENCE_S, wait_for
 
 ROOT = Path(__file__).resolve().parents[2]
 IMAGE = ROOT / "dist/kestrel-image.tar"
-TOOLS = ROOT / "build/kubernetes/bin"
+TOOLS = ROOT / "build/conda/bin"
 HOST = "10.1.0.1"
 
 

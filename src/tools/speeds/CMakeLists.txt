@@ -1,0 +1,1 @@
+kestrel_module(speeds kestrel_ingest)

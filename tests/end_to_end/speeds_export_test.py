@@ -1,0 +1,61 @@
+"""Loads exported speeds in DuckDB."""
+
+import json
+import subprocess
+import time
+import unittest
+from pathlib import Path
+
+from harness import ClusterTest, command, run, stop, succeed, wait_for
+
+DUCKDB = Path(__file__).resolve().parents[2] / "build/conda/bin/duckdb"
+JOINED = "'speeds/*.csv' JOIN 'roads/*.csv' USING (map, road)"
+
+
+def ask(folder, query):
+    rows = json.loads(subprocess.check_output([DUCKDB, "-json", "-c", query], cwd=folder, text=True) or "[]")
+    return [tuple(row.values()) for row in rows]
+
+
+@unittest.skipUnless(DUCKDB.exists(), "needs micromamba")
+class SpeedsExport(ClusterTest):
+    query_nodes = 1
+    node_flags = ("--snapshot-period", 1)
+
+    def test_speeds_have_their_sources_and_join_across_a_switch_of_maps(self):
+        live, archive, day = (self.folder / name for name in ("live", "archive", "day"))
+
+        def sources():
+            succeed("speeds", "export", "--url", self.url, "--out", live)
+            newest = max((live / "speeds").iterdir())
+            return dict(ask(live, f"SELECT source, sum(samples) FROM '{newest}' GROUP BY ALL"))
+
+        self.assertEqual(sources(), {"estimate": 0})
+        [(way, wkt, seconds)] = ask(live, f"SELECT osm_way, wkt, epoch(time) FROM {JOINED} WHERE length_m > 50 LIMIT 1")
+        self.assertRegex(wkt, r"^LINESTRING\(-4\d\.\d+ 2\d\.\d+(,[-\d. ]+)+\)$")
+        self.assertAlmostEqual(seconds, time.time(), delta=120)
+        succeed("override", "speed", "works", "--kmh", 7, "--way", way, "--for", "1h", "--url", self.url)
+        drivers = command("simulate", "--map", self.map, "--url", self.url)
+        self.addCleanup(stop, subprocess.Popen(drivers, stdin=subprocess.DEVNULL))
+        wait_for("samples", lambda: time.sleep(1) or sources().get("probes", 0) > 100)
+        succeed("snapshot", "archive", "--once", "--url", self.url, "--out", archive)
+
+        succeed("map", "revise", self.osm, "--share", 0.02, "--out", self.folder / "next.osm.pbf")
+        succeed("map", "build", self.folder / "next.osm.pbf", "--out", self.folder / "next.map")
+        succeed("map", "stage", self.folder / "next.map", "--url", self.url)
+        succeed("map", "switch", "--url", self.url)
+        time.sleep(6)
+        succeed("snapshot", "archive", "--once", "--url", self.url, "--out", archive)
+        succeed("speeds", "export", "--archive", archive, "--every", 5, "--out", day)
+
+        set_by_hand = f"SELECT DISTINCT osm_way, speed_kmh FROM {JOINED} WHERE source = 'override'"
+        self.assertEqual(ask(day, set_by_hand), [(way, 7)])
+        self.assertEqual(ask(day, f"SELECT count(*) FROM {JOINED}"), ask(day, "SELECT count(*) FROM 'speeds/*.csv'"))
+        in_both = "SELECT avg(maps - 1) FROM (SELECT count(DISTINCT map) maps FROM 'speeds/*.csv' GROUP BY road)"
+        [(share,)] = ask(day, in_both)
+        self.assertTrue(0.9 < share < 1, share)
+        self.assertEqual(run("speeds", "export", "--archive", archive, "--day", "Monday", "--out", day).returncode, 2)
+
+
+if __name__ == "__main__":
+    unittest.main()
