@@ -37,3 +37,4 @@ Allowing detours from a fifth of the time, not a quarter, gave 94.8% for 94.5%, 
 Trips across regions were not timed. A call with alternatives is a large one, as those take many round trips.
 
 Routes that tie with the fastest to the millisecond hide in its plateau. Eight of its vertices are tried, which finds them on plain maps but not always on perfect grids.
+Under a metric that is customized on demand, regions that no route passes may have only lower bounds. Nodes then chose other alternatives for up to 5 of 50 trips, each still exact.
