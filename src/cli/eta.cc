@@ -9,6 +9,7 @@ struct Options {
   ClusterOptions cluster;
   std::vector<std::string> sources;
   std::string target;
+  std::string profile;
   std::vector<std::string> avoid;
   std::string depart;
   bool json = false;
@@ -44,6 +45,7 @@ int run(const Options& options) {
   v1::MatrixRequest request;
   for (const std::string& source : options.sources) *request.add_sources() = parse_point(source);
   *request.add_targets() = parse_point(options.target);
+  request.set_profile(options.profile);
   request.mutable_avoid()->Add(options.avoid.begin(), options.avoid.end());
   request.set_depart_unix_ms(parse_time(options.depart));
   request.set_with_distances(true);
@@ -62,6 +64,7 @@ void add_options(CLI::App& app, Options& options) {
   options.cluster.add_to(app)->default_val(kLocalUrl);
   app.add_option("--from", options.sources, "LON,LAT or LON,LAT,HEADING; one or more")->required();
   app.add_option("--to", options.target, "LON,LAT")->required();
+  app.add_option("--profile", options.profile, "One of car, taxi, motorbike and bicycle; by default car");
   app.add_option("--avoid", options.avoid, "Any of toll, motorway and ferry")->delimiter(',');
   app.add_option("--depart", options.depart, "When to leave, such as 2027-01-09T08:00:00+01:00; by default now");
   app.add_flag("--json", options.json, "Print the Matrix call's reply");

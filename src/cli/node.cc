@@ -156,8 +156,8 @@ void add_options(CLI::App& app, Options& options) {
   add_timing(app, options.node);
   add_usual_drivers(app, options.node.ingest.usual);
   add_budgets(app, options.node.ingest.budgets, options.node.query.metric_bytes);
-  app.add_option("--car-labels", options.node.ingest.car_labels,
-                 "Ingest: vehicle labels that are cars too, besides car, taxi and van")
+  app.add_option("--vehicle-labels,--car-labels", options.node.ingest.car_labels,
+                 "Ingest: further labels for cars, or for another profile, such as sedan,scooter=motorbike")
       ->delimiter(',');
 }
 

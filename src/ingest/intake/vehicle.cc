@@ -34,12 +34,17 @@ std::string folded(std::string_view label) {
 }  // namespace
 
 CarLabels::CarLabels(std::span<const std::string> own) {
-  std::ranges::transform(own, std::back_inserter(own_), folded);
+  for (const std::string_view entry : own) {
+    const size_t equals = entry.find('=');
+    const Result<Profile> profile = parse_profile(equals == std::string_view::npos ? "" : folded(entry.substr(equals)));
+    if (!profile) fail(Code::kInvalidArgument, "in the vehicle label \"{}\", the {}", entry, profile.error().message);
+    own_[folded(entry.substr(0, equals))] = *profile;
+  }
 }
 
 std::optional<Profile> CarLabels::profile_of_other(std::string_view label) const {
   const std::string name = folded(label);
-  if (std::ranges::count(own_, name) != 0) return Profile::kCar;
+  if (const auto own = own_.find(name); own != own_.end()) return own->second;
   for (const Profile profile : kProfiles) {
     if (std::ranges::count(kLabels[profile], name) != 0) return profile;
   }

@@ -17,11 +17,12 @@ namespace kestrel::ingest {
 constexpr size_t kMaxLabelsNamed = 8;
 constexpr size_t kMaxLabelBytes = 40;
 
-// The usual names of each profile, and the operator's own for cars. ASCII letter case, spaces and punctuation do not
+// The usual names of each profile, and the operator's own. ASCII letter case, spaces and punctuation do not
 // matter.
 class CarLabels {
  public:
   CarLabels() = default;
+  // Each is a car's label, or LABEL=PROFILE. Throws a Failure if that is no profile.
   explicit CarLabels(std::span<const std::string> own);
 
   std::optional<Profile> profile_of(std::string_view label) const {
@@ -33,7 +34,7 @@ class CarLabels {
  private:
   std::optional<Profile> profile_of_other(std::string_view label) const;
 
-  std::vector<std::string> own_;
+  std::map<std::string, Profile> own_;
 };
 
 // Any bytes as short UTF-8 text.

@@ -1,0 +1,101 @@
+// Which profiles' roads an override or a probe comes to.
+#include <gmock/gmock.h>
+
+#include "ingest/intake/probes.h"
+#include "ingest/overrides/named_roads.h"
+#include "ingest/overrides/override_change.h"
+#include "net/json.h"
+#include "support/maps.h"
+#include "support/network_builder.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using enum Profile;
+using testing::ElementsAre;
+
+Coordinate at(double east_m, double north_m) {
+  return Plane{Coordinate::from_degrees(10, 45)}.to_coordinate({east_m, north_m});
+}
+
+// Way 1 is a street from node 1 to node 2. Way 2 is a cycleway that joins the same nodes, 4 m to the north.
+map::Map street_for(std::initializer_list<Profile> profiles) {
+  map::RoadNetwork network;
+  for (const Profile profile : profiles) {
+    test::NetworkBuilder roads;
+    const JunctionId west = roads.add_junction(at(0, 0)), east = roads.add_junction(at(200, 0));
+    roads.add_road(west, east);
+    if (profile == kBicycle) roads.add_road(west, east, test::NetworkBuilder::Flow::kBothWays, {at(10, 4), at(190, 4)});
+    network.append(profile, std::move(roads).finish());
+  }
+  return test::make_map(std::move(network));
+}
+
+Result<PlannedOverride> close(const map::Map& map, const std::string& fields) {
+  v1::SetOverrideRequest request;
+  value_or_fail(net::from_json(R"({"name":"works","durationS":60,"close":true,)" + fields + "}", request));
+  return plan_override(map, request, 0);
+}
+
+std::set<std::string> ways_in(const map::Map& map, const Result<PlannedOverride>& planned) {
+  const snapshot::pb::Order& change = planned.value().change;
+  const Fitted fitted = value_or_fail(fit_override(map, change.override().about(), change.roads()));
+  std::set<std::string> ways;
+  for (const snapshot::SetSpeed& set : value_or_fail(snapshot::decode_override(fitted.speeds)))
+    ways.insert(
+        fmt::format("{} {}", name_of(map.profile_of(set.segment)), map.road(map.segment(set.segment).road).osm_way));
+  return ways;
+}
+
+TEST(ProfileRoads, ClosingAStreetLeavesTheCyclewayBesideItAndTheOtherWayRound) {
+  const map::Map map = street_for({kCar, kBicycle});
+  const auto point = [](Coordinate place) {
+    return fmt::format(R"("roads":{{"points":[{{"lon":{},"lat":{}}}]}})", place.lon(), place.lat());
+  };
+  for (const std::string& street : {std::string{R"("roads":{"ways":[1]})"}, point(at(100, 0))})
+    EXPECT_THAT(ways_in(map, close(map, street)), ElementsAre("bicycle 1", "car 1"));
+  for (const std::string& cycleway : {std::string{R"("roads":{"ways":[2]})"}, point(at(100, 4))})
+    EXPECT_THAT(ways_in(map, close(map, cycleway)), ElementsAre("bicycle 2"));
+}
+
+TEST(ProfileRoads, AClosureFromAMapOfCarsStopsTheProfilesThatALaterMapAdds) {
+  EXPECT_THAT(ways_in(street_for({kCar, kBicycle}), close(street_for({kCar}), R"("roads":{"ways":[1]})")),
+              ElementsAre("bicycle 1", "car 1"));
+}
+
+TEST(ProfileRoads, AClosureIsRefusedIfItsProfilesLackTheRoadOrTheMapLacksThem) {
+  const map::Map map = street_for({kCar, kBicycle});
+  EXPECT_EQ(close(map, R"("profiles":["car"],"roads":{"ways":[2]})").error().message,
+            "OSM way 2 is no road for cars in this map");
+  EXPECT_THAT(close(map, R"("profiles":["taxi"],"roads":{"ways":[1]})").error().message,
+              testing::EndsWith("which are: car, bicycle"));
+}
+
+TEST(ProfileRoads, AProbeGoesToTheRegionsOfItsLabel) {
+  const map::Map map = street_for({kCar, kTaxi, kMotorbike});
+  const CarLabels labels{std::vector<std::string>{"sedan", "Scooter = motorbike"}};
+  const auto profiles_of = [&](const char* label) {
+    constexpr int64_t kNowMs = 1'800'000'000'000;
+    v1::PushProbesRequest request;
+    v1::Probe& probe = *request.add_probes();
+    probe.set_driver("one");
+    probe.set_unix_ms(kNowMs);
+    probe.set_lon(10);
+    probe.set_lat(45);
+    probe.set_vehicle(label);
+    const PackedBatch batch = value_or_fail(pack_batch(map, request, kNowMs, store::kFirstMap, {}, nullptr, labels));
+    EXPECT_EQ(batch.reply.ignored(), batch.regions.empty() ? 1 : 0);
+    std::set<Profile> profiles;
+    for (const RegionId region : batch.regions) profiles.insert(map.profile_of(region));
+    return profiles;
+  };
+  EXPECT_THAT(profiles_of("sedan"), ElementsAre(kCar));
+  EXPECT_THAT(profiles_of("taxi"), ElementsAre(kCar, kTaxi));
+  EXPECT_THAT(profiles_of("Motorcycle"), ElementsAre(kMotorbike));
+  EXPECT_THAT(profiles_of("scooter"), ElementsAre(kMotorbike));
+  EXPECT_THAT(profiles_of("bicycle"), ElementsAre());
+  EXPECT_THROW(CarLabels{std::vector<std::string>{"tuktuk=trike"}}, Failure);
+}
+
+}  // namespace
+}  // namespace kestrel::ingest
