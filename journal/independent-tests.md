@@ -117,6 +117,8 @@ A stand now keeps one fix a minute. Dropping those too was worse (87 after an ho
 
 ### Left open
 
+The wait, the times and `closed` [were mended later](steps.md).
+
 - With no speeds and 25 m of error, a wait of 10 minutes still makes 28 of 100 trips over 10% off, with high confidence.
 - The cars that stand at a drop-off when a gateway freezes show as a jam of over 500 s.
 - The usual drivers are [taken over from 0.8.0's count of fixes](quorum-of-drivers.md#seals-of-080), parked phones' included. After 1,000 of those had

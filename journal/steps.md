@@ -19,9 +19,9 @@ That cost the mean route 18% more instructions. Now a kept line says where its t
 
 ## Stops
 
-`Navigate` gets one list of segments. Asking for each leg's count too would make callers keep those in step with `segmentsPassed`. So the legs are found by the stops' places,
-backwards from the destination. Random routes showed three wrong guesses: a leg may end and start on arms of a junction that it only touches; two stops may share a road;
-and a U-turn before the destination looks like a stop.
+`Navigate` gets one list of segments. Asking for each leg's count too would make callers keep those in step with `segmentsPassed`. So the legs are found by the stops' places.
+Taking one stop at a time, backwards, needed a new rule for each failure, and still lost 3% of Porto's routes whose stops were seconds apart.
+Now all splits are chosen together, as those that make the route fastest.
 
 ## A new route called `closed`
 

@@ -25,34 +25,88 @@ std::map<SegmentId, uint16_t> places_of(const map::Map& map, const map::MapBarri
   return places;
 }
 
+// Where one leg may end and the next start.
+struct Split {
+  // Of the next one's first segment.
+  size_t index = 0;
+  uint16_t arrival = 0;
+  uint16_t departure = 0;
+  // What the turns that are not made would cost, here and at the best splits for the earlier stops. -1 if none fit.
+  int64_t spared_ms = -1;
+  const Split* before = nullptr;
+};
+
+// A junction offers several splits, and stops near each other share them. So all are chosen together, as those that
+// make the route fastest.
+class Splitter {
+ public:
+  Splitter(const map::Map& map, const map::Path& route) : map_(map), route_(route), breaks_(route.segments.size()) {
+    for (size_t at = 1; at < route.segments.size(); ++at) {
+      breaks_[at] = breaks_[at - 1] + (route.turn_ms(map, at - 1) ? 0 : 1);
+      indexes_.emplace(map.original_of(route.segments[at]), at);
+    }
+  }
+
+  void add_stop(const std::map<SegmentId, uint16_t>& places) {
+    std::vector<Split> splits;
+    for (const auto& [segment, offset] : places) {
+      for (auto [at, end] = indexes_.equal_range(segment); at != end && splits.size() < kMostSplits; ++at) {
+        const auto arrival = places.find(map_.original_of(route_.segments[at->second - 1]));
+        if (arrival != places.end()) splits.push_back(linked({at->second, arrival->second, offset}));
+      }
+    }
+    by_stop_.push_back(std::move(splits));
+  }
+
+  std::vector<map::Path> legs() const {
+    const Split end = linked({route_.segments.size(), route_.end_offset});
+    std::vector<map::Path> all;
+    for (const Split* to = &end; to != nullptr && end.spared_ms >= 0; to = to->before) {
+      const Split from = to->before != nullptr ? *to->before : Split{};
+      all.push_back({route_.segments.subspan(from.index, to->index - from.index), from.departure, to->arrival});
+    }
+    std::ranges::reverse(all);
+    return all;
+  }
+
+ private:
+  // Enough for a route that comes back to one place after each other stop.
+  static constexpr size_t kMostSplits = 512;
+  // Where there is no turn. It is more than any costs.
+  static constexpr uint32_t kBreakMs = UINT32_MAX;
+
+  Split linked(Split split) const {
+    const int64_t own_ms = route_.turn_ms(map_, split.index - 1).value_or(kBreakMs);
+    // On the first segment the stop may lie behind the driver, who then has to turn back to it.
+    const bool is_doubtful = split.index == 1 && own_ms != kBreakMs;
+    if (by_stop_.empty()) return {split.index, split.arrival, split.departure, is_doubtful ? 0 : own_ms + 1};
+    for (const Split& from : by_stop_.back()) {
+      const bool is_leg = from.index < split.index && breaks_[from.index] == breaks_[split.index - 1] &&
+                          (from.index + 1 < split.index || from.departure <= split.arrival);
+      if (!is_leg || from.spared_ms < 0 || from.spared_ms + own_ms <= split.spared_ms) continue;
+      split.spared_ms = from.spared_ms + own_ms;
+      split.before = &from;
+    }
+    return split;
+  }
+
+  const map::Map& map_;
+  const map::Path route_;
+  // For each segment, how many up to it no turn leads onto.
+  std::vector<uint32_t> breaks_;
+  // Of each original but the first.
+  std::multimap<SegmentId, size_t> indexes_;
+  std::vector<std::vector<Split>> by_stop_;
+};
+
 }  // namespace
 
-// A fastest leg never comes back to its start, though an earlier one may pass there. So the search runs backwards.
 std::vector<map::Path> split_at_stops(const map::Map& map, const map::MapBarriers& barriers,
                                       std::span<const map::Pin> stops, map::Path route) {
-  std::vector<map::Path> legs(stops.size() + 1);
-  for (size_t stop = stops.size(); stop-- > 0;) {
-    const std::map<SegmentId, uint16_t> places = places_of(map, barriers, stops[stop]);
-    const auto place_on = [&](size_t at) { return places.find(map.original_of(route.segments[at])); };
-    const auto may_start = [&](size_t at) {
-      return place_on(at - 1) != places.end() && place_on(at) != places.end() &&
-             (at + 1 < route.segments.size() || place_on(at)->second <= route.end_offset);
-    };
-    // At a junction several segments in a row may. The leg starts after a break, or else after one that is only
-    // touched.
-    size_t first = 0;
-    for (size_t at = route.segments.size() - 1; at > 0 && (first == 0 || may_start(at)); --at) {
-      const bool is_break = !route.turn_ms(map, at - 1);
-      if (may_start(at) && (first == 0 || is_break || place_on(at - 1)->second == 0)) first = at;
-      const bool is_between_junctions = first != 0 && place_on(at - 1)->second % map::Position::kEnd != 0;
-      if (is_break || is_between_junctions) break;
-    }
-    if (first == 0) return {};
-    legs[stop + 1] = {route.segments.subspan(first), place_on(first)->second, route.end_offset};
-    route = {route.segments.first(first), 0, place_on(first - 1)->second};
-  }
-  legs.front() = route;
-  return legs;
+  if (stops.empty()) return {route};
+  Splitter splitter{map, route};
+  for (const map::Pin& stop : stops) splitter.add_stop(places_of(map, barriers, stop));
+  return splitter.legs();
 }
 
 bool may_halt_between(const map::Map& map, SegmentId arrival, SegmentId departure) {

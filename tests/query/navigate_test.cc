@@ -52,6 +52,19 @@ TEST(Navigate, KeepsARouteWithStopsAndTimesAllOfIt) {
   }
 }
 
+TEST(Navigate, KeepsStopsThatShareARoadOrAJunction) {
+  const map::Map map = test::make_map(test::grid_network(3, 3));
+  Random random{1};
+  Closures town{map, {}};
+  for (int call = 0; call < 2000; ++call) {
+    std::vector<v1::Point> points{point_on(map, {SegmentId{random.below(map.segments().size())}, 30000}, true)};
+    while (points.size() < 7) points.push_back(anywhere(map, random));
+    const v1::RouteResponse route = value_or_fail(town.route(points));
+    const v1::Remainder left = value_or_fail(town.navigate(trip_along(map, points, route))).current();
+    ASSERT_NEAR(left.duration_ms(), route.duration_ms(), 10) << left.problem() << route.ShortDebugString();
+  }
+}
+
 class NavigateWithAStop : public testing::Test {
  protected:
   const test::Town town{R"(
