@@ -68,8 +68,6 @@ map::Map share_or_get(
     const fs::path& file, const std::function<map::Map()>& get,
     const std::function<bool()>& go_on = [] { return true; }) {
   if (fs::exists(file)) return get();
-  std::error_code ignored;
-  fs::create_directories(file.parent_path(), ignored);
   std::optional<TurnAmongNeighbours> turn{std::in_place, file.parent_path(), go_on};
   if (!share_with_neighbours(file)) return get();
   turn.reset();

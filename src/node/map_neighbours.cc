@@ -19,7 +19,15 @@ constexpr Duration kLongestTurn = 60s;
 
 fs::path above_data(const fs::path& folder) {
   std::error_code missing;
-  return fs::canonical(folder, missing).parent_path().parent_path();
+  return fs::weakly_canonical(fs::absolute(folder), missing).parent_path().parent_path();
+}
+
+// `kestrel up` locks the folder itself, for as long as it runs.
+int open_lock_file(const fs::path& folder) {
+  std::error_code failed;
+  fs::create_directories(folder, failed);
+  return failed ? -1
+                : open((above_data(folder) / "maps.lock").c_str(), O_RDONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600);
 }
 
 }  // namespace
@@ -51,7 +59,7 @@ bool share_with_neighbours(const fs::path& file) {
 }
 
 TurnAmongNeighbours::TurnAmongNeighbours(const fs::path& folder, const std::function<bool()>& go_on)
-    : descriptor_(open(above_data(folder).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {
+    : descriptor_(open_lock_file(folder)) {
   const Instant deadline = BootClock::now() + kLongestTurn;
   while (flock(descriptor_, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK && BootClock::now() < deadline && go_on()) {
     std::this_thread::sleep_for(20ms);

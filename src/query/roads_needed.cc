@@ -13,7 +13,7 @@ bool RoadsNeeded::ask_for_lines(const map::Map& map, std::span<const SegmentId> 
 }
 
 net::Task<Result<>> RoadsNeeded::wait(const net::Scope& scope, Instant deadline, const std::function<bool()>& ask) {
-  constexpr Duration kLongestPause = 50ms;
+  constexpr Duration kLongestPause = 8ms;
   for (Duration pause = 1ms; !ask(); pause = std::min(pause * 5 / 4, kLongestPause)) {
     if (scope.now() + 2 * pause >= deadline) {
       co_return error(Code::kUnavailable, "this node has not yet got the part of the map that the call needs");

@@ -1,9 +1,12 @@
 #include "node/map_folder.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include "base/scope_exit.h"
+#include "node/map_neighbours.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 
@@ -50,6 +53,18 @@ TEST_F(MapFolderTest, GivesOutTheFileOfAMapWithSnapshotsUntilTheyAreGoneOrRoomIs
     ASSERT_FALSE(fs::exists(file));
     fs::create_hard_link(data_ / "later.map", file);
   }
+}
+
+TEST_F(MapFolderTest, WaitsForANeighboursTurnButNotForTheLauncherThatLocksTheirFolder) {
+  const int launcher = open((data_ / "").c_str(), O_RDONLY | O_CLOEXEC);
+  const ScopeExit unlock{[&] { close(launcher); }};
+  ASSERT_EQ(flock(launcher, LOCK_EX), 0);
+  int waits = 0;
+  const auto give_up = [&] { return ++waits == 0; };
+  const TurnAmongNeighbours first{data_ / "a/maps", give_up};
+  EXPECT_EQ(waits, 0);
+  const TurnAmongNeighbours second{data_ / "b/maps", give_up};
+  EXPECT_EQ(waits, 1);
 }
 
 TEST_F(MapFolderTest, CopiesTheFirstMapAgainIfTheCopyIsDamaged) {

@@ -26,6 +26,8 @@ class PageStore {
   PageStore(const PageStore&) = delete;
   ~PageStore();
 
+  bool is_whole() const { return descriptor_ >= 0 && kind_ == kWhole; }
+
   // These two take the lock. What is read is empty if it starts with a hole. Writing leaves room on the disk for
   // others.
   std::string read(Extent extent) const;

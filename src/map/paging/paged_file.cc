@@ -110,20 +110,30 @@ void PagedFile::hold(const std::vector<bool>& pages) {
   problem_.clear();
 }
 
+// Once one call has waited for a far page, others will. Where all are on the disk already, they need not.
+void PagedFile::offer_stored_pages() {
+  if (!store()->is_whole() || has_offered_.exchange(true)) return;
+  for (Page& page : pages_) page.is_offered = true;
+  sem_post(&background_.news);
+}
+
 void PagedFile::work(const std::stop_token& stop, Lane& lane) {
   pthread_setname_np(pthread_self(), "map-pages");
   const bool is_urgent = &lane == &urgent_;
   while (!stop.stop_requested()) {
-    const Run run = take_run(lane);
+    Run run = take_run(lane, lane.wants);
+    if (run.first == run.end && !is_urgent) run = take_run(lane, &Page::is_offered);
     if (run.first == run.end) {
       if (!is_urgent) check_writes();
       if (is_urgent) sem_post(&background_.news);
       sem_wait(&lane.news);
       continue;
     }
+    if (is_urgent && !pages_[run.first].is_held && !pages_[run.first].was_touched) offer_stored_pages();
     sem_post(&lane.news);  // There may be more, for another worker.
     const Result<> loaded = load(run, is_urgent, stop);
     for (uint32_t page = run.first; page < run.end; ++page) {
+      pages_[page].is_offered = false;
       pages_[page].is_busy = false;
       pages_[page].is_asked = false;  // Whoever still waits asks again.
     }
@@ -136,8 +146,8 @@ void PagedFile::work(const std::stop_token& stop, Lane& lane) {
 }
 
 // It goes round, so pages that cannot be had keep no others waiting.
-PagedFile::Run PagedFile::take_run(Lane& lane) {
-  const auto take = [&](Page& page) { return page.*lane.wants && !page.is_present && !page.is_busy.exchange(true); };
+PagedFile::Run PagedFile::take_run(Lane& lane, std::atomic<bool> Page::* wants) {
+  const auto take = [&](Page& page) { return page.*wants && !page.is_present && !page.is_busy.exchange(true); };
   uint32_t first = lane.next_page;
   for (size_t seen = 0; seen < pages_.size(); ++seen, ++first) {
     if (first == pages_.size()) first = 0;
@@ -212,6 +222,7 @@ void PagedFile::check_writes() {
 }
 
 void PagedFile::sweep() {
+  if (store()->is_whole()) return;
   for (uint32_t index = 0; index < pages_.size(); ++index) {
     Page& page = pages_[index];
     if (page.is_held || page.is_used.exchange(false) || page.was_touched || page.is_busy.exchange(true)) continue;

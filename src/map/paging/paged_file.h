@@ -60,7 +60,8 @@ class PagedFile {
   // Has these pages fetched in the background and kept, in place of those that were held before.
   void hold(const std::vector<bool>& pages);
   bool has(uint32_t page) const { return pages_[page].is_present; }
-  // Drops each page that is not held, was never waited for by a touch, and was not asked for since the last sweep.
+  // Unless the store is whole, drops each page that is not held, was never waited for by a touch, and was not asked for
+  // since the last sweep.
   void sweep();
   uint32_t sweeps() const { return sweeps_; }
 
@@ -75,6 +76,8 @@ class PagedFile {
     std::atomic<bool> is_busy;
     std::atomic<bool> is_asked;
     std::atomic<bool> is_held;
+    // A whole store has it, so it is opened when there is nothing else to do.
+    std::atomic<bool> is_offered;
     std::atomic<bool> was_touched;
     std::atomic<bool> is_used;
     std::atomic<bool> is_unstored;
@@ -93,7 +96,8 @@ class PagedFile {
 
   static bool on_touch(void* self, size_t offset);
   void work(const std::stop_token& stop, Lane& lane);
-  Run take_run(Lane& lane);
+  Run take_run(Lane& lane, std::atomic<bool> Page::* wants);
+  void offer_stored_pages();
   Result<> load(Run run, bool is_urgent, const std::stop_token& stop);
   // These two are the only ways for a page to become readable.
   bool open_stored(Run run, const PageStore& store);
@@ -113,6 +117,7 @@ class PagedFile {
   std::atomic<uint32_t> sweeps_{0};
   std::atomic<uint64_t> faults_{0};
   std::atomic<bool> has_written_{false};
+  std::atomic<bool> has_offered_{false};
   Lane urgent_{&Page::is_asked};
   Lane background_{&Page::is_held};
 
