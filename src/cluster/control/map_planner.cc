@@ -65,7 +65,7 @@ void MapPlanner::plan(Members living, SnapshotId in_service, Instant now) {
   if (in_service == 0 || !placed_.contains(served_)) served_ = maps.committed();
   if (has_spread(insiders_among(living), now) || placed_.contains(maps.wanted())) keep_placed(maps.wanted(), now);
   std::erase_if(placed_, [&](const auto& entry) { return now - entry.second.last_needed > kLinger; });
-  if (!placed_.empty()) teams_.plan(living, region_sizes());
+  if (!placed_.empty()) teams_.plan(living, region_sizes(), now);
   for (auto& [id, placed] : placed_) placed.placement.plan(living, teams_, in_service, now);
 }
 

@@ -24,12 +24,22 @@ constexpr double kLeastHelp = 0.02;
 // quiet night changes no shares.
 constexpr double kCooledTo = 0.25;
 constexpr Duration kCoolFor = 60s;
+// In threads. Shares of less are noise.
+constexpr double kLeastTeamLoad = 0.5;
+// The share of the nodes' threads that is busy in a lull.
+constexpr double kLull = 0.1;
+
+// A member with no more load gets no help. Each copy must be staged, so a team with time to spare may be less even.
+double easy_load(double teams_mean) { return std::clamp(1.2 * teams_mean, kBusy, 0.5); }
 
 // The decisions of one step.
 class Round {
  public:
   Round(IdVector<RegionId, ReplicaSet>& regions, Members nodes, Instant now)
-      : regions_(regions), now_(now), stock_(nodes.empty() ? 0 : nodes.back()->index + 1) {
+      : regions_(regions),
+        now_(now),
+        stock_(nodes.empty() ? 0 : nodes.back()->index + 1),
+        team_copies_(regions.size()) {
     for (const Member* member : nodes) {
       stock_[member->index].holds.resize(regions.size(), Hold::kNone);
       if (!member->node.draining()) takers_.push_back(member);
@@ -39,15 +49,16 @@ class Round {
       for (const Member* taker : takers_) names.insert(domains->of(taker));
       domains->enough = std::min(kLeastReplicas, names.size());
     }
-    for (ReplicaSet& set : regions_) {
-      largest_first_.push_back(&set);
-      map_segments_ += set.segments;
-      for (const Holder& holder : set.holders) tally(set, holder);
-    }
+    for (ReplicaSet& set : regions_) largest_first_.push_back(&set);
     std::ranges::stable_sort(largest_first_, std::greater{}, &ReplicaSet::segments);
+    for (ReplicaSet* set : largest_first_) {
+      for (const Holder& holder : set->holders) tally(*set, holder);
+    }
+    // Two zones that carry the calls of three need their cores and memory for those. Third copies wait for a lull.
+    least_replicas_ = std::min(zones_.enough == 2 && mean_load(takers_) > kLull ? 2 : kLeastReplicas, takers_.size());
   }
 
-  size_t least_replicas() const { return std::min(kLeastReplicas, takers_.size()); }
+  size_t least_replicas() const { return least_replicas_; }
 
   // Counts the nodes that are to keep the region, and those that will have room once their outgoing regions have gone.
   size_t replicas_due(const ReplicaSet& set) {
@@ -60,19 +71,23 @@ class Round {
     return std::max<size_t>(1, count);
   }
 
-  // The members that have the map.
-  Team able_among(const Team& team) const {
+  // Returns the members that have the map. The methods that take a team are for those, until the next call.
+  Team turn_to(const Team& team) {
     Team able;
     std::ranges::copy_if(team, std::back_inserter(able), [&](const Member* member) {
       return member->index < stock_.size() && !stock_[member->index].holds.empty();
     });
+    team_copies_.assign(regions_.size(), 0);
+    for (const Member* member : able) {
+      for (const ReplicaSet* set : stock(member).sets) team_copies_[set->region] += hold(member, *set) == Hold::kCounts;
+    }
     return able;
   }
 
   // Gives the team each region that it lacks.
   void cover(const Team& team) {
     for (ReplicaSet* set : largest_first_) {
-      if (copies_in(team, *set) > 0) continue;
+      if (team_copies(*set) > 0) continue;
       if (const Member* taker = emptiest(team, *set)) {
         give(*set, taker);
       } else if (team.size() > 1) {
@@ -88,25 +103,24 @@ class Round {
     }
   }
 
-  // Members that hold too much hand regions over, and those that hold little, being new, take some.
+  // Members that hold too much hand regions over, and those that hold nothing, being new, take some over.
   void even_out_sizes(const Team& team) {
-    const double share = map_segments_ / static_cast<double>(team.size());
     for (const Member* member : team) {
-      for (ReplicaSet* set : largest_first_) {
+      for (ReplicaSet* set : stock(member).sets) {
         if (stock(member).kept > fair_segments(*member) && hold(member, *set) == Hold::kCounts)
           shed(team, member, *set);
       }
       if (stock(member).kept > 0) continue;
-      for (ReplicaSet* set : largest_first_) {
-        if (stock(member).kept < share && copies_in(team, *set) == 1 && has_fair_room(member, *set)) give(*set, member);
+      while (take_over_one(team, member)) {
       }
+      if (stock(member).kept == 0) take_second_copy(member);
     }
   }
 
   bool is_uneven(const Team& team) {
     const double mean = mean_load(team);
     const auto [least, most] = std::ranges::minmax(team, {}, [&](const Member* one) { return load(one); });
-    return load(most) > kBusy && (load(most) > kMostShare * mean || load(least) < kLeastShare * mean);
+    return load(most) > easy_load(mean) && (load(most) > kMostShare * mean || load(least) < kLeastShare * mean);
   }
 
   // Members with time to spare take a copy of what keeps the busiest one busy. Callers then even out the load.
@@ -120,14 +134,20 @@ class Round {
     std::erase_if(hottest, [&](const ReplicaSet* set) { return set->usual_load_on(*busiest) < kLeastHelp; });
     std::ranges::stable_sort(hottest, std::greater{},
                              [&](const ReplicaSet* set) { return set->usual_load_on(*busiest); });
+    if (hottest.empty()) return false;
+    // In a team with no time to spare, all help who can.
+    double helpers = mean < easy_load(mean) ? helpers_for(*hottest.front(), busiest, easy_load(mean)) : INFINITY;
+    for (const Member* member : team) helpers -= stock(member).is_loading && !stock(member).is_stuck;
     bool has_given = false;
     Team roomiest = team;
     std::ranges::stable_sort(roomiest, {}, [&](const Member* one) { return stock(one).held - most_segments(*one); });
     for (const Member* member : roomiest) {
-      if (load(member) >= mean || stock(member).is_loading) continue;
+      if (helpers <= 0 || load(member) >= mean || stock(member).is_loading) continue;
       const auto chosen =
           std::ranges::find_if(hottest, [&](auto* set) { return give_or_make_room(team, member, *set); });
-      has_given |= chosen != hottest.end() && hold(member, **chosen) == Hold::kCounts;
+      if (chosen == hottest.end()) continue;
+      --helpers;
+      has_given |= hold(member, **chosen) == Hold::kCounts;
     }
     return has_given;
   }
@@ -136,22 +156,40 @@ class Round {
   void drop_cooled_copies(const Team& team) {
     double total = 0;
     for (const Member* member : team) total += stock(member).busy;
-    const bool is_busy = mean_load(team) > kBusy / 2;
-    for (ReplicaSet* set : largest_first_) {
-      const double share = is_busy ? load_in(team, *set) / total : 0;
-      for (const Member* member : team) {
+    const bool is_busy = total > kLeastTeamLoad;
+    for (const Member* member : team) {
+      for (ReplicaSet* set : stock(member).sets) {
         if (hold(member, *set) != Hold::kCounts) continue;
+        const double share = is_busy ? load_with(member, team, *set) / total : 0;
         Holder& holder = *set->find(member);
         holder.peak_share = std::max(holder.peak_share, share);
         const bool is_cool = is_busy && share < kCooledTo * holder.peak_share;
         holder.cool_since = is_cool ? std::optional{holder.cool_since.value_or(now_)} : std::nullopt;
         if (!is_cool || now_ - *holder.cool_since < kCoolFor) continue;
-        const auto others = static_cast<double>(copies_in(team, *set) - 1);
+        const auto others = static_cast<double>(team_copies(*set) - 1);
         if (share * static_cast<double>(team.size()) < kCopyAtEase * others && is_surplus(member, *set)) {
           release(*set, member);
         } else {
           holder.peak_share = share;  // The copy is needed even so.
         }
+      }
+    }
+  }
+
+  // Gives up the further copies whose calls have long been too few to repay staging, on the fullest members first.
+  void drop_unpaid_copies(const Team& team) {
+    for (const Member* member : team) {
+      for (ReplicaSet* set : stock(member).sets) {
+        if (hold(member, *set) != Hold::kCounts) continue;
+        const bool pays = team_copies(*set) < 2 || last_copy_pays(team, member, *set);
+        std::optional<Instant>& since = set->find(member)->unpaid_since;
+        since = pays ? std::nullopt : std::optional{since.value_or(now_)};
+        if (pays || now_ - *since < kUnpaidFor) continue;
+        const Member* fullest = *std::ranges::max_element(team, {}, [&](const Member* one) {
+          return hold(one, *set) == Hold::kCounts && is_surplus(one, *set) ? stock(one).kept - set->segments : 0;
+        });
+        // A member's last region would only be given back to it.
+        if (fullest == member && stock(member).kept > set->segments && is_surplus(member, *set)) release(*set, member);
       }
     }
   }
@@ -162,6 +200,7 @@ class Round {
   // What one node holds.
   struct Stock {
     IdVector<RegionId, Hold> holds;  // Empty if it lacks the map.
+    std::vector<ReplicaSet*> sets;
     double held = 0;
     double kept = 0;  // Without the regions that are on their way out.
     double busy = 0;  // Threads.
@@ -187,8 +226,9 @@ class Round {
     return sum / static_cast<double>(team.size());
   }
 
-  void tally(const ReplicaSet& set, const Holder& holder) {
+  void tally(ReplicaSet& set, const Holder& holder) {
     Stock& own = stock(holder.member);
+    own.sets.push_back(&set);
     own.holds[set.region] = holder.counts() ? Hold::kCounts : Hold::kStuckOrOutgoing;
     own.held += set.segments;
     own.busy += holder.usual_load;
@@ -197,9 +237,7 @@ class Round {
     own.is_stuck |= !holder.outgoing && holder.stuck;
   }
 
-  size_t copies_in(const Team& team, const ReplicaSet& set) {
-    return std::ranges::count_if(team, [&](const Member* member) { return hold(member, set) == Hold::kCounts; });
-  }
+  size_t team_copies(const ReplicaSet& set) const { return team_copies_[set.region]; }
 
   // A node that still reports a region is about to drop it, and its report would pass for having loaded it again.
   bool may_take(const Member* member, const ReplicaSet& set) {
@@ -231,12 +269,14 @@ class Round {
 
   void give(ReplicaSet& set, const Member* taker) {
     tally(set, set.holders.emplace_back(Holder{.member = taker, .last_served = now_}));
+    ++team_copies_[set.region];
   }
 
   void release(ReplicaSet& set, const Member* member) {
     set.find(member)->outgoing = true;
     hold(member, set) = Hold::kStuckOrOutgoing;
     stock(member).kept -= set.segments;
+    --team_copies_[set.region];
   }
 
   void add_spare_copy(ReplicaSet& set, size_t copies) {
@@ -264,12 +304,46 @@ class Round {
   }
 
   void shed(const Team& team, const Member* member, ReplicaSet& set) {
-    if (copies_in(team, set) == 1) {
+    if (team_copies(set) == 1) {
       const Member* taker = emptiest(team, set);
       if (taker == nullptr || !has_fair_room(taker, set)) return;
       give(set, taker);
     }
     if (is_surplus(member, set)) release(set, member);
+  }
+
+  // How many more copies of the region would bring the member's load down to `goal`. Its usual load lags
+  // behind the help that has just come.
+  double helpers_for(const ReplicaSet& set, const Member* member, double goal) {
+    const double excess = (std::min(load(member), member->load()) - goal) * member->threads();
+    return static_cast<double>(team_copies(set)) * excess / std::max(set.usual_load_on(*member) - excess, kLeastHelp);
+  }
+
+  // Whether one copy fewer would cost more in second hops than it saves, or leave the others much to do.
+  bool last_copy_pays(const Team& team, const Member* member, const ReplicaSet& set) const {
+    const double busy = load_in(team, set);
+    return is_worth_keeping(busy / static_cast<double>(team.size()), staging_cores({&set.segments, 1})) ||
+           busy / static_cast<double>(team_copies(set) - 1) > kLull * member->threads();
+  }
+
+  // From the fullest member, if that leaves the two more even.
+  bool take_over_one(const Team& team, const Member* taker) {
+    const Member* fullest = *std::ranges::max_element(team, {}, [&](const Member* one) { return stock(one).kept; });
+    for (ReplicaSet* set : stock(fullest).sets) {
+      if (hold(fullest, *set) != Hold::kCounts || team_copies(*set) > 1 || !has_fair_room(taker, *set) ||
+          stock(taker).kept + set->segments >= stock(fullest).kept)
+        continue;
+      give(*set, taker);
+      if (is_surplus(fullest, *set)) release(*set, fullest);
+      return true;
+    }
+    return false;
+  }
+
+  void take_second_copy(const Member* taker) {
+    const auto largest = std::ranges::find_if(
+        largest_first_, [&](const ReplicaSet* set) { return team_copies(*set) == 1 && has_fair_room(taker, *set); });
+    if (largest != largest_first_.end()) give(**largest, taker);
   }
 
   // If the region does not fit, the member first drops copies that its team can do without, and then hands regions to
@@ -296,6 +370,11 @@ class Round {
     return load;
   }
 
+  // The same, given a member that holds the region, and mostly without a look at the others.
+  double load_with(const Member* holder, const Team& team, const ReplicaSet& set) const {
+    return team_copies(set) < 2 ? set.usual_load_on(*holder) : load_in(team, set);
+  }
+
   // Whether one region may push a copy of another off a member. It must be in far greater need, so that two never
   // take turns.
   bool outranks(const Team& team, const ReplicaSet& wanted, const ReplicaSet& other) {
@@ -304,9 +383,9 @@ class Round {
     const auto share_of_each = [&](const ReplicaSet& set, size_t copies) {
       return load_in(team, set) / (fair_load * static_cast<double>(copies));
     };
-    const size_t copies = copies_in(team, wanted);
+    const size_t copies = team_copies(wanted);
     if (copies == 0) return true;
-    const double left_to_others = share_of_each(other, std::max<size_t>(1, copies_in(team, other) - 1));
+    const double left_to_others = share_of_each(other, std::max<size_t>(1, team_copies(other) - 1));
     if (share_of_each(wanted, copies) > kCopyOverloaded) return left_to_others <= kCopyOverloaded;
     return left_to_others < kCopyAtEase &&
            load_in(team, wanted) / wanted.segments > 2 * load_in(team, other) / other.segments;
@@ -315,9 +394,9 @@ class Round {
   std::optional<std::vector<Eviction>> plan_evictions(const Team& team, const Member* member,
                                                       const ReplicaSet& wanted) {
     const auto density = [&](const ReplicaSet* set) { return load_in(team, *set) / set->segments; };
-    const bool needs_zone = copies_in(team, wanted) == 0 && adds_zone(member, wanted);
+    const bool needs_zone = team_copies(wanted) == 0 && adds_zone(member, wanted);
     const auto is_needless = [&](const ReplicaSet* set) {
-      if (copies_in(team, *set) < 2) return false;
+      if (team_copies(*set) < 2) return false;
       return !wanted.has_keeper() || (needs_zone ? stays_spread(member, *set, zones_) : is_surplus(member, *set));
     };
     std::vector<ReplicaSet*> order = largest_first_;
@@ -348,9 +427,10 @@ class Round {
   IdVector<RegionId, ReplicaSet>& regions_;
   Instant now_;
   std::vector<Stock> stock_;  // By the nodes' indexes.
+  IdVector<RegionId, size_t> team_copies_;
   Team takers_;
+  size_t least_replicas_ = 0;
   std::vector<ReplicaSet*> largest_first_;
-  double map_segments_ = 0;
   Domains zones_{&pb::Node::zone};
   Domains machines_{&pb::Node::machine};
 };
@@ -373,11 +453,12 @@ void ReplicaPlanner::plan(Members nodes, const Teams& teams, SnapshotId due, Ins
   std::map<TeamId, Instant> before = std::exchange(uneven_since_, {});
   Round round{regions_, nodes, now};
   for (const auto& [id, members] : teams.all()) {
-    const Team team = round.able_among(members);
+    const Team team = round.turn_to(members);
     round.cover(team);
     if (team.size() < 2) continue;
     round.even_out_sizes(team);
     round.drop_cooled_copies(team);
+    round.drop_unpaid_copies(team);
     if (!round.is_uneven(team)) continue;
     const Instant since = before.try_emplace(id, now).first->second;
     if (now - since < kUnevenFor || !round.share_load(team)) uneven_since_[id] = since;

@@ -32,6 +32,8 @@ struct Holder {
   // The most of its team's load that the region has been meanwhile, and since when it has been far less.
   double peak_share = 0;
   std::optional<Instant> cool_since;
+  // Since when the region's calls have been too few for the copies that this holder's team has.
+  std::optional<Instant> unpaid_since;
 };
 
 // Zones or machines: the things that a region's replicas are spread over, as each fails as a whole.

@@ -13,7 +13,11 @@ namespace {
 constexpr double kSegmentsForEachThread = 30e6;
 
 bool fit_in(std::vector<double> rooms, std::span<const double> sizes) {
-  return !rooms.empty() &&
+  if (rooms.empty() || sizes.empty()) return !rooms.empty();
+  // A region fails to fit only once every room is smaller than the largest.
+  double sure_room = 0;
+  for (const double room : rooms) sure_room += std::max(0.0, room - sizes.front());
+  return sure_room >= std::reduce(sizes.begin(), sizes.end()) ||
          std::ranges::all_of(sizes, [&](double size) { return (*std::ranges::max_element(rooms) -= size) >= 0; });
 }
 
@@ -24,6 +28,10 @@ bool can_hold(const Teams::Team& team, const Teams::RegionSizes& sizes) {
   for (const Member* member : team) rooms.push_back(fair_segments(*member));
   const double spare = std::reduce(rooms.begin(), rooms.end()) - std::reduce(sizes.begin(), sizes.end());
   return spare >= sizes.front() * static_cast<double>(team.size() - 1) / 2 && fit_in(std::move(rooms), sizes);
+}
+
+auto smallest_of(std::map<TeamId, Teams::Team>& teams) {
+  return std::ranges::min_element(teams, {}, [](const auto& one) { return one.second.size(); });
 }
 
 }  // namespace
@@ -43,10 +51,12 @@ bool have_room_for(Members nodes, std::span<const double> sizes) {
   return fit_in(std::move(rooms), sizes);
 }
 
-void Teams::plan(Members living, std::vector<RegionSizes> maps) {
+void Teams::plan(Members living, std::vector<RegionSizes> maps, Instant now) {
   maps_ = std::move(maps);
   std::map<TeamId, Team> planned;
-  for (const auto& [name, camp] : seat_in_camps(living)) {
+  const std::map<std::string, Team> camps = seat_in_camps(living);
+  if (!camps.empty()) weigh_copies(camps, now);
+  for (const auto& [name, camp] : camps) {
     plan_camp(camp);
     planned.merge(teams_);
   }
@@ -55,9 +65,29 @@ void Teams::plan(Members living, std::vector<RegionSizes> maps) {
   for (const Member* member : living) ids_.push_back(seats_[member].team);
 }
 
+void Teams::weigh_copies(const std::map<std::string, Team>& camps, Instant now) {
+  double staging = 0, busy_threads = 0, nodes = 0;
+  for (const RegionSizes& sizes : maps_) staging = std::max(staging, staging_cores(sizes));
+  size_t most_found = 0;
+  for (const auto& [name, camp] : camps) {
+    std::set<TeamId> ids{0};
+    for (const Member* member : camp) {
+      busy_threads += member->load() * member->threads();
+      ++nodes;
+      ids.insert(seats_[member].team);
+    }
+    most_found = std::max(most_found, ids.size() - 1);
+  }
+  budget_.observe(staging, busy_threads / nodes, now);
+  if (most_teams_ == 0 && most_found > budget_.most_teams(camps.size())) budget_.allow_many(now);
+  most_teams_ = budget_.most_teams(camps.size());
+}
+
 // Leaves the camp's teams, and no others, in `teams_`.
 void Teams::plan_camp(const Team& camp) {
   Team pool = regroup(camp);
+  while (teams_.size() > most_teams_)
+    std::ranges::copy(teams_.extract(smallest_of(teams_)).mapped(), std::back_inserter(pool));
   std::vector<Team> partial;
   for (auto& [id, team] : teams_) is_enough(team) ? take_spares(team, pool) : partial.push_back(std::move(team));
   std::erase_if(teams_, [](const auto& entry) { return entry.second.empty(); });
@@ -66,12 +96,14 @@ void Teams::plan_camp(const Team& camp) {
   if (teams_.empty() && !left_over.empty()) {
     found(left_over);
   } else {
+    // Callers choose a team at random, so none may be much larger than the others.
+    const size_t most_members = camp.size() / teams_.size() + 2;
+    Team moving;
     for (const Member* member : left_over) {
-      auto team = teams_.find(seats_[member].team);
-      if (team == teams_.end())
-        team = std::ranges::min_element(teams_, {}, [](auto& one) { return one.second.size(); });
-      join(member, team->first);
+      const auto own = teams_.find(seats_[member].team);
+      own != teams_.end() && own->second.size() < most_members ? join(member, own->first) : moving.push_back(member);
     }
+    for (const Member* member : moving) join(member, smallest_of(teams_)->first);
   }
 }
 
@@ -138,11 +170,11 @@ void Teams::take_spares(Team& team, Team& pool) const {
 }
 
 // Fills the largest of the partial teams from the pool and then from the smallest, makes new teams of the rest, and
-// returns the nodes that are too few for another.
+// returns the nodes that are left over.
 Teams::Team Teams::complete_teams(std::vector<Team> partial, Team pool) {
   std::ranges::stable_sort(partial, {}, &Team::size);
   std::ranges::reverse(pool);
-  while (true) {
+  while (teams_.size() < most_teams_) {
     Team team;
     if (!partial.empty()) {
       team = std::move(partial.back());
@@ -159,6 +191,8 @@ Teams::Team Teams::complete_teams(std::vector<Team> partial, Team pool) {
     }
     found(team);
   }
+  std::ranges::reverse(pool);
+  return pool;
 }
 
 // It keeps the id of its first member's team if that is free. A new id comes from that member's name, so that a node

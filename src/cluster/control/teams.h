@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "cluster/control/copy_budget.h"
 #include "cluster/control/known_nodes.h"
 
 namespace kestrel::cluster {
@@ -15,9 +16,10 @@ double fair_segments(const Member& member);
 // Whether the nodes' memory takes one copy of each region. `sizes` are in segments, the largest first.
 bool have_room_for(Members nodes, std::span<const double> sizes);
 
-// Groups the query nodes into teams, each of the fewest nodes that together hold the map. Nodes that are left over
-// reinforce the smallest teams, and if all nodes together are too few, they are one team. It does no I/O, and needs no
-// memory of an earlier leader: a newcomer stays in the team that it names, if that can be.
+// Groups the query nodes into teams that each hold the map: as many as they have room for, and as the CopyBudget
+// allows. Nodes that are left over reinforce the smallest teams, and if all nodes together are too few, they are one
+// team. It does no I/O, and needs no memory of an earlier leader: a newcomer stays in the team that it names, if that
+// can be.
 //
 // All that happens within each *camp*. A zone whose nodes can hold the map is a camp, and all other nodes are one more.
 class Teams {
@@ -26,7 +28,7 @@ class Teams {
   using RegionSizes = std::vector<double>;
 
   // `maps` has the sizes of the regions of each map that a team must be able to hold, the largest first.
-  void plan(Members living, std::vector<RegionSizes> maps);
+  void plan(Members living, std::vector<RegionSizes> maps, Instant now);
 
   // Without the nodes that are draining.
   const std::map<TeamId, Team>& all() const { return teams_; }
@@ -42,6 +44,7 @@ class Teams {
 
   bool is_enough(const Team& team) const;
   std::map<std::string, Team> seat_in_camps(Members living);
+  void weigh_copies(const std::map<std::string, Team>& camps, Instant now);
   void plan_camp(const Team& camp);
   Team regroup(const Team& camp);
   bool claim(TeamId id, const Seat& seat);
@@ -51,6 +54,9 @@ class Teams {
   void join(const Member* member, TeamId id);
 
   std::vector<RegionSizes> maps_;
+  CopyBudget budget_;
+  // In each camp. 0 until there has been one.
+  size_t most_teams_ = 0;
   std::map<const Member*, Seat> seats_;
   std::map<TeamId, std::string> camps_of_ids_;
   uint64_t joinings_ = 0;
