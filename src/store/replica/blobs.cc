@@ -113,6 +113,7 @@ void Blobs::trim(const std::vector<BlobHash>& named) {
   for (const auto& [hash, held] : held_) {
     if (held.wanted < too_old && !kept.contains(hash)) unwanted.push_back(hash);
   }
+  std::ranges::sort(unwanted);  // So that a simulation repeats itself with any library.
   for (const BlobHash hash : unwanted) remove(hash);
 }
 

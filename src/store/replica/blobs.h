@@ -2,6 +2,7 @@
 
 #include <map>
 #include <span>
+#include <unordered_map>
 
 #include "net/shared_fetches.h"
 #include "store/manifest.h"
@@ -53,7 +54,7 @@ class Blobs {
   Disk& disk_;
   const MemberLinks& peers_;
   const Budgets& budgets_;
-  std::map<BlobHash, Held> held_;
+  std::unordered_map<BlobHash, Held> held_;
   std::map<BlobHash, Bytes::weak_type> offered_;
   uint64_t bytes_ = 0;
   uint64_t unsynced_bytes_ = 0;

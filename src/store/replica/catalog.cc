@@ -165,10 +165,22 @@ std::vector<BlobHash> Catalog::live_blobs() const {
 
 std::vector<BlobHash> Catalog::named_blobs() const {
   std::vector<BlobHash> blobs = live_blobs();
-  for (auto held = manifests_.rbegin(); held != manifests_.rend(); ++held) {
-    blobs.insert(blobs.end(), held->second.manifest->blobs.begin(), held->second.manifest->blobs.end());
-  }
+  for (auto held = manifests_.rbegin(); held != manifests_.rend(); ++held)
+    std::ranges::copy(last_named_by(held), std::back_inserter(blobs));
   return blobs;
+}
+
+const std::vector<BlobHash>& Catalog::last_named_by(std::map<Key, Held>::const_reverse_iterator held) const {
+  const Held& own = held->second;
+  if (held == manifests_.rbegin()) return own.manifest->blobs;
+  const auto& [next_key, next] = *std::prev(held);
+  if (std::exchange(own.next, next_key) != next_key) {
+    const std::unordered_set<BlobHash> later{next.manifest->blobs.begin(), next.manifest->blobs.end()};
+    own.last_named.clear();
+    std::ranges::copy_if(own.manifest->blobs, std::back_inserter(own.last_named),
+                         [&](BlobHash blob) { return !later.contains(blob); });
+  }
+  return own.last_named;
 }
 
 void Catalog::trim(const BlobSizes& size_of, bool short_of_space, const std::set<SnapshotId>& in_use) {
@@ -179,7 +191,7 @@ void Catalog::trim(const BlobSizes& size_of, bool short_of_space, const std::set
   uint64_t bytes = 0;
   for (auto held = manifests_.rbegin(); held != manifests_.rend(); ++held) {
     if (in_use.contains(held->first.id) && held->first.id < oldest_live) continue;
-    for (const BlobHash blob : held->second.manifest->blobs) bytes += counted.insert(blob).second ? size_of(blob) : 0;
+    for (const BlobHash blob : last_named_by(held)) bytes += counted.insert(blob).second ? size_of(blob) : 0;
     if (held->first.id < oldest_live && (bytes > max_bytes || now - held->second.arrived > budgets_.snapshot_time)) {
       oldest_wanted_ = std::max(oldest_wanted_, held->first.id + 1);
       trimmed_until_ = held->second.arrived;

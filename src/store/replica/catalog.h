@@ -84,11 +84,16 @@ class Catalog {
     ManifestPtr manifest;
     pb::Stage stage = pb::STAGE_ACCEPTED;
     Instant arrived;
+    // What last_named_by() gave, while this was the next manifest.
+    mutable Key next;
+    mutable std::vector<BlobHash> last_named;
   };
 
   static Key key_of(const Manifest& manifest);
   // True of a manifest that no later one needs to be checked against.
   bool is_superseded(const Manifest& manifest) const;
+  // Its blobs that the next manifest does not name. Most are named by dozens in a row.
+  const std::vector<BlobHash>& last_named_by(std::map<Key, Held>::const_reverse_iterator held) const;
   // From this id on, manifests keep all of their blobs.
   SnapshotId oldest_live_id() const;
 
