@@ -25,7 +25,8 @@ uint64_t LabelKeeper::spare_bytes(uint64_t held_segments) const {
 bool LabelKeeper::make_way_for(uint64_t held_segments) {
   uint64_t bytes = 0;
   for (const Region& region : regions_) bytes += region.layout ? region.bytes.value_or(0) : 0;
-  if (std::exchange(held_segments_, held_segments) >= held_segments || bytes <= spare_bytes(held_segments))
+  // For the few seconds until label() chooses fewer, the pages of the map can give way.
+  if (std::exchange(held_segments_, held_segments) >= held_segments || bytes <= spare_bytes(held_segments) * 3 / 2)
     return false;
   for (Region& region : regions_) region.layout = nullptr;
   return true;

@@ -46,8 +46,8 @@ class LabelKeeper {
   // `max_segments` is what the node's memory would hold with no labels, through a map switch too.
   explicit LabelKeeper(uint64_t max_segments) : max_segments_(max_segments) {}
 
-  // Returns true, and starts again with none, if the labels no longer fit beside so many held segments. The caller then
-  // drops those that it has.
+  // Returns true, and starts again with none, if the labels are far from fitting beside so many held segments. The
+  // caller then drops those that it has. One more region, as a busy node is given, must not cost it all its labels.
   bool make_way_for(uint64_t held_segments);
 
   // Chooses regions, and fills in `costs.labels` for those that have labels in `last`. That may be null, or else is of

@@ -100,6 +100,20 @@ TEST_F(Labelling, MakesWayForTheNextMap) {
   EXPECT_TRUE(shelf.newest()->holds(RegionId{1}));
 }
 
+TEST_F(Labelling, AFewMoreSegmentsCostOnlyTheLeastRewardingLabels) {
+  const uint64_t held = map.segments().size();
+  LabelKeeper keeper{2 * held};
+  stage(keeper, {});
+  ASSERT_THAT(stage(keeper, {{1, 100}, {2, 1000}}), ElementsAre(1, 2));
+  const uint64_t label_bytes = bytes_of(*costs.labels[RegionId{1}]) + bytes_of(*costs.labels[RegionId{2}]);
+  // That leaves nine tenths of the room for two snapshots' labels.
+  const uint64_t more = (2 * held * kBytesForEachSegment - label_bytes * 18 / 10) / LabelKeeper::kBytesInUse;
+  EXPECT_FALSE(keeper.make_way_for(more));
+  overlay::Costs next = costs;
+  keeper.label(next, &costs, more, Instant{} + 10s);
+  EXPECT_THAT(keeper.chosen(), ElementsAre(RegionId{2}));
+}
+
 TEST_F(Labelling, TheShelfCountsEachSecondLayoutThatNewBarriersNeed) {
   const auto snapshot_with = [&](SnapshotId id, const std::vector<uint32_t>& barred) {
     auto made = std::make_shared<snapshot::Snapshot>();
