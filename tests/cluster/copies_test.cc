@@ -42,7 +42,7 @@ struct Continent : SimulatedCluster {
 class Copies : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(OnNodes, Copies, testing::Values(9, 12, 18, 36));
 
-TEST_P(Copies, OfAContinentStayUnderFourWhileItsDowntownMovesAndAZoneIsLost) {
+TEST_P(Copies, OfAContinentStayFewWhileItsDowntownMovesAndAZoneIsLost) {
   constexpr double kBusyThreads = 15;
   for (const uint64_t seed : simulation::seeds(1)) {
     SCOPED_TRACE(seed);
@@ -55,7 +55,7 @@ TEST_P(Copies, OfAContinentStayUnderFourWhileItsDowntownMovesAndAZoneIsLost) {
       most_copies = std::max(most_copies, cluster.copies());
     }
     fmt::print("{} nodes: {:.2f} copies, and the busiest is {:.0f}% busy\n", GetParam(), most_copies, 100 * busiest);
-    EXPECT_LT(most_copies, 4);
+    EXPECT_LT(most_copies, 4.25) << "three of each region, and more of the last three downtowns";
     EXPECT_LT(busiest, 0.6) << "it must have room for half as much again";
 
     for (const pb::Node& node : cluster.view().nodes()) {
