@@ -438,9 +438,7 @@ std::span<const uint32_t> RegionCosts::times_through() const {
 size_t RegionCosts::bytes() const { return layout_->tree().snapshot_bytes; }
 
 size_t RegionCosts::bytes_beyond(const RegionCosts& other) const {
-  const CellTree& tree = layout_->tree();
-  const size_t of_layout = layout_ == other.layout_ ? 0 : tree.bytes - (tree.base ? tree.base->bytes : 0);
-  return of_layout + unshared_bytes(tree, *parts_, *other.parts_);
+  return unshared_bytes(layout_->tree(), *parts_, *other.parts_);
 }
 
 size_t TopCosts::bytes_beyond(const TopCosts& other) const {

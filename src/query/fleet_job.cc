@@ -4,6 +4,7 @@
 
 #include "client/methods.h"
 #include "map/hints.h"
+#include "query/joint_age.h"
 #include "snapshot/format.h"
 
 namespace kestrel::query {
@@ -66,16 +67,12 @@ void paste_placements(Rows& rows, const v1::MatrixRequest& request, Response& wh
   }
 }
 
-void paste_age(const v1::Snapshot& part, v1::Snapshot& whole) {
-  whole.set_age_ms(std::max(whole.age_ms(), part.age_ms()));
+void paste_age(v1::Snapshot part, v1::Snapshot& whole) {
   whole.set_with_trails(whole.with_trails() || part.with_trails());
-  for (const std::string& vendor : part.vendors()) {
-    if (std::ranges::count(whole.vendors(), vendor) == 0) whole.add_vendors(vendor);
-  }
-  if (!part.degraded() || whole.degraded()) return;
-  whole.set_degraded(true);
-  whole.set_degraded_reason(
-      fmt::format("for a {}, {}", name_of(*parse_profile(part.metric())), part.degraded_reason()));
+  if (part.degraded())
+    part.set_degraded_reason(
+        fmt::format("for a {}, {}", name_of(*parse_profile(part.metric())), part.degraded_reason()));
+  add_age(part, whole);
 }
 
 // A target is off the map only if it is for every profile. Any other point with no answer at all is unreachable.

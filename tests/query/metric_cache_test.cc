@@ -71,10 +71,12 @@ TEST_F(MetricCacheTest, ADroppedPartTakesRoomUntilItsCallHasEnded) {
 }
 
 TEST_F(MetricCacheTest, AnIdlePartGivesItsMemoryBack) {
+  Shelf shelf;
+  shelf.put(std::make_shared<const Staged>(live));
   add(0);
-  cache.tidy({}, now + 9min);
+  cache.tidy(shelf, now + 9min);
   EXPECT_TRUE(has(0));
-  cache.tidy({}, now + 11min);
+  cache.tidy(shelf, now + 11min);
   EXPECT_EQ(cache.bytes_alive(), 0U);
 }
 

@@ -14,7 +14,8 @@ constexpr Duration kLately = 15s;
 constexpr Duration kJustAfter = 1s;
 
 bool serves(const MetricPart& part, const Staged& live, const MetricCache::Key& key) {
-  return live.costs.regions.ids().contains(key.region) && (part.costs != nullptr) == live.holds(key.region) &&
+  return part.border && live.costs.regions.ids().contains(key.region) &&
+         (part.costs != nullptr) == live.holds(key.region) &&
          part.key == snapshot::metric_key(live.snapshot->manifest, key.region, key.metric);
 }
 
@@ -64,8 +65,8 @@ PartOrder MetricCache::order_for(StagedPtr live, const Key& key) const {
   PartOrder order{std::move(live), key.metric, key.region};
   for (const auto& [other, entry] : entries_) {
     const MetricPartPtr& part = entry.parts.back();
-    if (other.region != key.region || other.metric.avoid != key.metric.avoid || !part->costs ||
-        part->costs->layout().map().id() != order.live->costs.map().id()) {
+    if (other.region != key.region || other.metric.avoid != key.metric.avoid || !part->layout ||
+        part->layout->map().id() != order.live->costs.map().id()) {
       continue;
     }
     if (other == key) order.earlier = part;
@@ -147,19 +148,28 @@ bool MetricCache::make_room(uint64_t bytes, const Key& spared) {
   return bytes_alive() + bytes <= budget_bytes_ || bytes_alive() == bytes_kept();
 }
 
+bool MetricCache::trim(const Key& key, Entry& entry, std::span<const StagedPtr> snapshots, Instant now) {
+  const Instant used = entry.used();
+  const MetricPartPtr newest = entry.parts.back();
+  std::erase_if(entry.parts, [&](const MetricPartPtr& part) {
+    return std::ranges::none_of(snapshots, [&](const StagedPtr& live) { return serves(*part, *live, key); });
+  });
+  // Old costs would keep alive the live cells that they share, which no budget counts. But plans take long to make.
+  if (entry.parts.empty() && newest->layout &&
+      snapshots.back()->holds(Home{key_of_map(newest->layout->map().id()), key.region})) {
+    std::unique_ptr<MetricPart> rest = without_costs(*newest);
+    const size_t bytes = rest->bytes;
+    entry.parts.push_back(counted(std::move(rest), bytes));
+  }
+  if (entry.parts.empty()) return false;
+  entry.parts.back()->note_use(used);
+  return now - used <= kLongestIdle;
+}
+
 void MetricCache::tidy(const Shelf& shelf, Instant now) {
   const std::vector<StagedPtr> snapshots = shelf.all();
-  for (auto& [key, entry] : entries_) {
-    const Instant used = entry.used();
-    const auto is_of_use = [&, &key = key](const MetricPartPtr& part) {
-      return std::ranges::any_of(snapshots, [&](const StagedPtr& live) { return serves(*part, *live, key); });
-    };
-    // The newest stays, as the next is made from it.
-    entry.parts.back()->note_use(used);
-    entry.parts.erase(std::remove_if(entry.parts.begin(), entry.parts.end() - 1, std::not_fn(is_of_use)),
-                      entry.parts.end() - 1);
-  }
-  std::erase_if(entries_, [&](const auto& entry) { return now - entry.second.used() > kLongestIdle; });
+  for (auto entry = entries_.begin(); entry != entries_.end();)
+    entry = trim(entry->first, entry->second, snapshots, now) ? std::next(entry) : entries_.erase(entry);
   drop_views_if([&](const Staged& view) {
     const StagedPtr live = shelf.find(view.id());
     if (!live) return true;

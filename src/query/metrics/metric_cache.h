@@ -56,6 +56,8 @@ class MetricCache {
   };
 
   uint64_t bytes_kept() const;
+  // Returns whether the entry is worth keeping.
+  bool trim(const Key& key, Entry& entry, std::span<const StagedPtr> snapshots, Instant now);
   // Counts it in bytes_alive() while it lasts.
   template <typename T>
   std::shared_ptr<const T> counted(std::unique_ptr<T> value, size_t bytes);

@@ -82,7 +82,9 @@ Result<std::unique_ptr<MetricPart>> customize_part(const PartOrder& order, const
       order, is_as_live ? staged.costs.top->border(region) : overlay::border_costs(*costs), layout->barriers());
   part->costs = costs;
   part->plan = plan;
-  part->bytes += costs->bytes_beyond(*live);
+  part->layout = layout;
+  part->bytes_of_costs = costs->bytes_beyond(*live);
+  part->bytes += part->bytes_of_costs + layout->bytes() - std::min(layout->bytes(), live->layout().bytes());
   if (order.metric.slot &&
       snapshot::forecast_basis(recipe.manifest, region, order.metric.slot->start_unix_ms).uses_today)
     part->blobs = std::move(kept.read);
@@ -98,6 +100,15 @@ Result<std::unique_ptr<MetricPart>> read_part(const PartOrder& order, std::strin
   const Result<BarriersPtr> turns = barriers.empty() ? nullptr : snapshot::decode_barriers(map, barriers);
   if (!turns) return error_of(turns);
   return part_with(order, std::move(*times), *turns);
+}
+
+std::unique_ptr<MetricPart> without_costs(const MetricPart& part) {
+  auto rest = std::make_unique<MetricPart>();
+  rest->layout = part.layout;
+  rest->plan = part.plan;
+  rest->blobs = part.blobs;
+  rest->bytes = part.bytes - part.bytes_of_costs;
+  return rest;
 }
 
 }  // namespace kestrel::query

@@ -22,11 +22,13 @@ struct MetricPart {
   std::shared_ptr<const overlay::BorderCosts> border;
   // Only of a held region.
   std::shared_ptr<const overlay::RegionCosts> costs;
+  std::shared_ptr<const overlay::RegionLayout> layout;
   std::shared_ptr<const closures::PlanKeeper> plan;
   // What its speeds were made from, if the next snapshot will need that again.
   std::map<store::BlobHash, store::Bytes> blobs;
-  // Without what it shares with the live costs.
+  // Without what it shares with the live costs, and how much of that would go with its own.
   size_t bytes = 0;
+  size_t bytes_of_costs = 0;
   // When a call last needed it.
   mutable std::atomic<Instant> used;
 };
@@ -47,5 +49,7 @@ Result<std::unique_ptr<MetricPart>> customize_part(const PartOrder& order, const
 // For any other, from what its replica has sent.
 Result<std::unique_ptr<MetricPart>> read_part(const PartOrder& order, std::string_view border,
                                               std::string_view barriers);
+// What the next snapshot's part can use of one that has outlived its own. It serves no call.
+std::unique_ptr<MetricPart> without_costs(const MetricPart& part);
 
 }  // namespace kestrel::query

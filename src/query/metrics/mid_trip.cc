@@ -1,5 +1,7 @@
 #include "query/metrics/mid_trip.h"
 
+#include "query/joint_age.h"
+
 namespace kestrel::query {
 namespace {
 
@@ -8,13 +10,6 @@ using MatrixMidTrip = MidTrip<v1::MatrixRequest, v1::MatrixResponse>;
 const std::string& metric_of_pair(const v1::MatrixResponse& reply, int pair) {
   return reply.metrics().empty() ? reply.snapshot().metric()
                                  : reply.metrics(static_cast<int>(reply.metric_indexes(pair)));
-}
-
-void add_age(const v1::Snapshot& part, v1::Snapshot& whole) {
-  whole.set_age_ms(std::max(whole.age_ms(), part.age_ms()));
-  if (whole.degraded() || !part.degraded()) return;
-  whole.set_degraded(true);
-  whole.set_degraded_reason(part.degraded_reason());
 }
 
 }  // namespace
