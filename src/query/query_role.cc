@@ -51,7 +51,7 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
       stager_(
           maps, feed_, shelf_, static_cast<int>(server_loops.size()), directory.self().max_segments(),
           [this, &directory] {
-            metrics_.wake();
+            metrics_.renew();
             tell_staging(directory.self().machine());
             directory.report_now();
           },
@@ -81,7 +81,9 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
   serve_peers(router, kWeigh);
   serve_peers(router, kPlateaus);
   serve_peers(router, kDraw);
-  serve_peers(router, kBorder);
+  router.handle(kBorder, [this](const net::Call<pb::BorderRequest, pb::BorderResponse>& call) {
+    metrics_.provide_border(call.request(), call.deadline(), [call](const auto& border) { call.reply(border); });
+  });
   serve_shares(router);
   feed_.serve(router);
 

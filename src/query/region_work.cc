@@ -4,7 +4,6 @@
 
 #include "client/points.h"
 #include "overlay/search/region_set.h"
-#include "snapshot/barrier_format.h"
 
 namespace kestrel::query {
 namespace {
@@ -168,17 +167,6 @@ Result<pb::WeighResponse> work_on(const pb::WeighRequest& request, const Staged&
   return response;
 }
 
-Result<pb::BorderResponse> work_on(const pb::BorderRequest& request, const Staged& staged,
-                                   overlay::Search& /*search*/) {
-  const RegionId region{request.region()};
-  if (EndReader reader{staged, false}; !reader.holds(region)) return error_of(reader.status());
-  pb::BorderResponse response;
-  response.set_border(staged.costs.top->border(region).to_bytes());
-  if (const auto& barriers = staged.costs.barriers.of(region))
-    response.set_barriers(snapshot::encode_barriers(*barriers));
-  return response;
-}
-
 Result<pb::PlateauResponse> work_on(const pb::PlateauRequest& request, const Staged& staged, overlay::Search& search) {
   EndReader reader{staged, false};
   const overlay::Detours wanted{RegionId{request.region()}, request.fastest_ms(),
@@ -252,9 +240,6 @@ RegionId region_of(const map::Map& map, const pb::PlateauRequest& request) {
   return if_on(map, RegionId{request.region()});
 }
 RegionId region_of(const map::Map& map, const pb::DrawRequest& request) {
-  return if_on(map, RegionId{request.region()});
-}
-RegionId region_of(const map::Map& map, const pb::BorderRequest& request) {
   return if_on(map, RegionId{request.region()});
 }
 RegionId region_of(const map::Map& map, const pb::WeighRequest& request) {

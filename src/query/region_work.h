@@ -24,7 +24,6 @@ Result<pb::LabelResponse> work_on(const pb::LabelRequest& request, const Staged&
 Result<pb::BlockResponse> work_on(const pb::BlockRequest& request, const Staged& staged, overlay::Search& search);
 Result<pb::LegResponse> work_on(const pb::LegRequest& request, const Staged& staged, overlay::Search& search);
 Result<pb::FillResponse> work_on(const pb::FillRequest& request, const Staged& staged, overlay::Search& search);
-Result<pb::BorderResponse> work_on(const pb::BorderRequest& request, const Staged& staged, overlay::Search& search);
 Result<pb::WeighResponse> work_on(const pb::WeighRequest& request, const Staged& staged, overlay::Search& search);
 Result<pb::PlateauResponse> work_on(const pb::PlateauRequest& request, const Staged& staged, overlay::Search& search);
 Result<pb::DrawResponse> work_on(const pb::DrawRequest& request, const Staged& staged, overlay::Search& search);
@@ -49,7 +48,6 @@ RegionId region_of(const map::Map& map, const pb::LabelRequest& request);
 RegionId region_of(const map::Map& map, const pb::BlockRequest& request);
 RegionId region_of(const map::Map& map, const pb::LegRequest& request);
 RegionId region_of(const map::Map& map, const pb::FillRequest& request);
-RegionId region_of(const map::Map& map, const pb::BorderRequest& request);
 RegionId region_of(const map::Map& map, const pb::WeighRequest& request);
 RegionId region_of(const map::Map& map, const pb::PlateauRequest& request);
 RegionId region_of(const map::Map& map, const pb::DrawRequest& request);

@@ -168,7 +168,7 @@ class Osrm(ClusterTest):
             ("/route/v1/car/polyline(_p~iF~ps%7CU_ulLnnqC)", "NoSegment", "coordinate 0"),
             ("/route/v1/car/polyline(_p~iF~ps|U?nnqC)?steps=true", "NoSegment", "coordinate 0"),
             ("/route/v1/car/polyline7(_p~iF~ps|U_ulLnnqC)", "InvalidQuery", "0 is not lon,lat"),
-            (f"/table/v1/car/{self.places}?exclude=unpaved", "InvalidValue", "Exclude"),
+            (f"/table/v1/car/{self.places}?exclude=unpaved", "InvalidValue", "is not supported."),
             (f"/table/v1/car/{self.places}?depart=9", "InvalidQuery", "option depart"),
             (f"/table/v1/car/{self.places}?sources=3", "InvalidOptions", "index of a coordinate"),
             (f"/table/v1/car/{self.places}?radiuses=1;2", "InvalidOptions", "size 3"),

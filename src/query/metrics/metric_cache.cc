@@ -95,15 +95,25 @@ const overlay::Borders& MetricCache::floors_for(const Staged& live) {
   return floors_;
 }
 
+const std::shared_ptr<const overlay::TopCosts>& MetricCache::nearest_top(const MetricId& metric) const {
+  for (auto view = std::make_reverse_iterator(views_.upper_bound({metric, UINT64_MAX}));
+       view != views_.rend() && view->first.first == metric; ++view) {
+    const std::shared_ptr<const overlay::TopCosts>& top = view->second.staged->costs.top;
+    if (&top->layout() == &blank_top_->layout()) return top;
+  }
+  return blank_top_;
+}
+
 StagedPtr MetricCache::view_with(const Staged& live, const MetricId& metric, IdVector<RegionId, MetricPartPtr> parts) {
+  StagedPtr before = find(live.id(), metric);
+  const auto suffices = [](const MetricPartPtr& had, const MetricPartPtr& wanted) { return !wanted || had == wanted; };
+  if (before && std::ranges::equal(before->parts, parts, suffices)) return before;
   bool are_all_kept = true;
   for (const RegionId region : parts.ids()) {
     const MetricPartPtr kept = part(live, {metric, region});
     are_all_kept &= kept || !parts[region];
     if (kept) parts[region] = kept;
   }
-  StagedPtr before = find(live.id(), metric);
-  if (before && before->parts == parts) return before;
 
   auto view = std::make_unique<Staged>(
       Staged{.snapshot = live.snapshot, .map_key = live.map_key, .metric = metric, .parts = parts});
@@ -118,7 +128,7 @@ StagedPtr MetricCache::view_with(const Staged& live, const MetricId& metric, IdV
     view->costs.top = blank_top_;
     return view;
   }
-  view->costs.top = overlay::customize_beside(blank_top_->shared_layout(), std::move(borders), blank_top_);
+  view->costs.top = overlay::customize_beside(blank_top_->shared_layout(), std::move(borders), nearest_top(metric));
   const size_t bytes = view->costs.top->bytes_beyond(*blank_top_);
   StagedPtr made = counted(std::move(view), bytes);
   const std::scoped_lock lock{mutex_};

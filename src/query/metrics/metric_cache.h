@@ -29,7 +29,7 @@ class MetricCache {
   MetricPartPtr part(const Staged& live, const Key& key) const;
   PartOrder order_for(StagedPtr live, const Key& key) const;
   MetricPartPtr add(const Key& key, std::unique_ptr<MetricPart> part, Instant now);
-  // A view with these parts, of which any may be null, and with all the others that are kept.
+  // A view with these parts, of which any may be null. If it is new, it has all the others that are kept too.
   StagedPtr view_with(const Staged& live, const MetricId& metric, IdVector<RegionId, MetricPartPtr> parts);
 
   // Drops the least useful parts, but none of `spared`. Returns false while calls hold on to too many. One part may be
@@ -63,6 +63,7 @@ class MetricCache {
   std::shared_ptr<const T> counted(std::unique_ptr<T> value, size_t bytes);
   void drop_views_if(const auto& is_unwanted);
   const overlay::Borders& floors_for(const Staged& live);
+  const std::shared_ptr<const overlay::TopCosts>& nearest_top(const MetricId& metric) const;
 
   const uint64_t budget_bytes_;
   const std::shared_ptr<std::atomic<uint64_t>> bytes_alive_ = std::make_shared<std::atomic<uint64_t>>(0);

@@ -6,6 +6,7 @@
 #include "query/across_regions.h"
 #include "query/metrics/metric_cache.h"
 #include "query/yielding_arena.h"
+#include "snapshot/barrier_format.h"
 #include "snapshot/metric_recipe.h"
 
 namespace kestrel::query {
@@ -14,8 +15,11 @@ namespace {
 // A further metric would wait for longer than its caller does.
 constexpr size_t kMostWaitingMetrics = 16;
 constexpr Duration kRoomPause = 5ms;
-constexpr Duration kTendingPeriod = 500ms;
+constexpr Duration kTidyingPeriod = 1s;
 constexpr Duration kRenewalPatience = 3s;
+constexpr Duration kLongestHoldUp = 1s;
+// For replicas that have yet to stage a snapshot.
+constexpr Duration kStagingPause = 40ms;
 // Customizing has every thread for at most one part in so many of the time, and otherwise a quarter of them.
 constexpr int kRestsForAHaste = 4;
 constexpr Duration kLongestHaste = 1s;
@@ -40,7 +44,7 @@ class MetricKeeper::Workshop {
         thread_("metrics", options.credentials),
         replicas_(thread_.loop(), views, {.detours = true}),
         scope_(thread_.loop()) {
-    scope_.every(kTendingPeriod, [this] { tend(); });
+    scope_.every(kTidyingPeriod, [this] { cache_.tidy(shelf_, scope_.now()); });
   }
 
   ~Workshop() {
@@ -61,8 +65,14 @@ class MetricKeeper::Workshop {
   void start(Wish wish, Callback<void(Result<StagedPtr>)> done) {
     scope_.spawn(fulfil(std::move(wish), std::move(done)));
   }
-  void wake() {
-    scope_.post([this] { tend(); });
+  void start(pb::BorderRequest request, Instant deadline, Callback<void(Result<pb::BorderResponse>)> done) {
+    scope_.spawn(send_border(std::move(request), deadline, std::move(done)));
+  }
+  std::future<void> start_renewal() {
+    std::promise<void> ended;
+    std::future<void> future = ended.get_future();
+    scope_.spawn(renew(std::move(ended)));
+    return future;
   }
 
  private:
@@ -88,6 +98,24 @@ class MetricKeeper::Workshop {
     done(for_views_.execute([&] { return cache_.view_with(*wish.live, wish.metric, std::move(parts)); }));
   }
 
+  net::Task<> send_border(pb::BorderRequest request, Instant deadline,
+                          Callback<void(Result<pb::BorderResponse>)> done) {
+    const Result<MetricId> metric = MetricId::parse(request.metric());
+    if (!metric) co_return done(error_of(metric));
+    const Wish wish{shelf_.find(request.snapshot()), *metric, {}, deadline};
+    const RegionId region{request.region()};
+    if (!wish.live || !wish.live->holds(Home{wish.live->map_key, region}))
+      co_return done(error(Code::kAborted, "a replica lacks region {} under snapshot {}", region, request.snapshot()));
+    const auto coming = part_for(wish, region);
+    const Result<MetricPartPtr> part = co_await coming;
+    if (!part) co_return done(error_of(part));
+    (*part)->note_use(scope_.now());
+    pb::BorderResponse response;
+    response.set_border((*part)->border->to_bytes());
+    if ((*part)->barriers) response.set_barriers(snapshot::encode_barriers(*(*part)->barriers));
+    done(std::move(response));
+  }
+
   net::Future<Result<MetricPartPtr>> part_for(const Wish& wish, RegionId region) {
     const Key key{wish.metric, region};
     if (const MetricPartPtr kept = cache_.part(*wish.live, key)) {
@@ -111,9 +139,15 @@ class MetricKeeper::Workshop {
     request.set_snapshot(wish.live->id());
     request.set_metric(key.metric.name());
     request.set_region(key.region.value);
-    const auto asked = ask_holders(replicas_, {wish.live->map_key, key.region}, kBorder, request,
-                                   std::max(wish.deadline, scope_.now() + kRenewalPatience));
-    const Result<pb::BorderResponse> reply = co_await asked;
+    const Instant deadline = std::max(wish.deadline, scope_.now() + kRenewalPatience);
+    Result<pb::BorderResponse> reply;
+    while (true) {
+      const auto asked = ask_holders(replicas_, {wish.live->map_key, key.region}, kBorder, request, deadline);
+      reply = co_await asked;
+      const bool is_ahead = !shelf_.choose(wish.live->id()) && scope_.now() + kStagingPause < deadline;
+      if (reply || reply.error().code != Code::kAborted || !is_ahead) break;
+      co_await scope_.sleep(kStagingPause);
+    }
     finish(version, reply.and_then([&](const pb::BorderResponse& sent) {
       return read_part({wish.live, key.metric, key.region}, sent.border(), sent.barriers());
     }));
@@ -182,16 +216,19 @@ class MetricKeeper::Workshop {
     under_way_.finish(version, cache_.add(std::get<Key>(version), std::move(*part), scope_.now()));
   }
 
-  // A renewal that fails is left to the next round, or to the call that needs it.
-  void tend() {
+  // A part that fails is left to the call that needs it.
+  net::Task<> renew(std::promise<void> ended) {
     cache_.tidy(shelf_, scope_.now());
     const StagedPtr newest = shelf_.newest();
-    if (!newest) return;
+    std::vector<net::Future<std::monostate>> renewals;
     for (auto& [metric, regions] : cache_.in_demand(scope_.now())) {
       if (!snapshot::check_metric(newest->costs.map(), newest->snapshot->manifest, metric)) continue;
       std::erase_if(regions, [&](RegionId region) { return !newest->costs.regions.ids().contains(region); });
-      start({newest, metric, std::move(regions), scope_.now() + kRenewalPatience, true}, [](const auto&) {});
+      start({newest, metric, std::move(regions), scope_.now() + kRenewalPatience, true},
+            [renewal = renewals.emplace_back()](const auto&) { renewal.set({}); });
     }
+    for (const auto& renewal : renewals) co_await renewal;
+    ended.set_value();
   }
 
   const Shelf& shelf_;
@@ -226,7 +263,14 @@ void MetricKeeper::provide(StagedPtr live, const MetricId& metric, std::vector<R
   workshop_->start({std::move(live), metric, std::move(regions), deadline}, std::move(done));
 }
 
-void MetricKeeper::wake() { workshop_->wake(); }
+void MetricKeeper::provide_border(const pb::BorderRequest& request, Instant deadline,
+                                  Callback<void(Result<pb::BorderResponse>)> done) {
+  workshop_->start(request, deadline, std::move(done));
+}
+
+void MetricKeeper::renew() {
+  if (bytes() != 0) workshop_->start_renewal().wait_for(kLongestHoldUp);
+}
 
 uint64_t MetricKeeper::bytes() const { return workshop_->cache().bytes_alive(); }
 

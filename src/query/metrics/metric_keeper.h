@@ -2,6 +2,7 @@
 
 #include "cluster/view_source.h"
 #include "net/loop_thread.h"
+#include "query/region_work.pb.h"
 #include "query/shelf.h"
 #include "snapshot/forecast.h"
 
@@ -16,8 +17,8 @@ struct MetricOptions {
 };
 
 // Gives calls the costs of the metrics that are not live. It customizes held regions on demand, one at a time and on
-// threads that give way to calls, and asks replicas for the borders of the others. What is in demand is made anew as
-// soon as a snapshot is staged. Every method may be called from any thread.
+// threads that give way to calls, and asks replicas for the borders of the others. Every method may be called from any
+// thread.
 class MetricKeeper {
  public:
   // Borrows the shelf and the views. `blobs` may block.
@@ -31,8 +32,12 @@ class MetricKeeper {
   // many parts are waiting, and otherwise as a piece of a call does.
   void provide(StagedPtr live, const MetricId& metric, std::vector<RegionId> regions, Instant deadline,
                Callback<void(Result<StagedPtr>)> done);
-  // The shelf has changed.
-  void wake();
+  // For another node, and likewise.
+  void provide_border(const pb::BorderRequest& request, Instant deadline,
+                      Callback<void(Result<pb::BorderResponse>)> done);
+  // Makes what is in demand for the newest snapshot, and blocks meanwhile for up to a second. Putting the switch off by
+  // that spares those calls a wait at every snapshot.
+  void renew();
 
   uint64_t bytes() const;
 
