@@ -48,11 +48,11 @@ struct MetricCacheTest : testing::Test {
 TEST_F(MetricCacheTest, APartInUseOutlastsAFloodThatStaysWithinTheBudget) {
   add(0);
   cache.part(live, key_of(0))->note_use(now += 30s);
-  for (int slot = 1; slot <= 100; ++slot) {
+  for (int slot = 1; slot <= 80; ++slot) {
     add(slot);
     ASSERT_LE(cache.bytes_alive(), 3 * kPartBytes);
   }
-  EXPECT_TRUE(has(0) && has(99) && has(100));
+  EXPECT_TRUE(has(0) && has(79) && has(80));
   EXPECT_EQ(cache.in_demand(now), (std::map<MetricId, std::vector<RegionId>>{{key_of(0).metric, {kRegion}}}));
 }
 
@@ -63,11 +63,20 @@ TEST_F(MetricCacheTest, ADroppedPartTakesRoomUntilItsCallHasEnded) {
   EXPECT_FALSE(view->is_exact(kRegion.next()));
   add(1);
   add(2);
-  EXPECT_FALSE(cache.make_room(kPartBytes, key_of(3)));
+  EXPECT_EQ(cache.make_room(kPartBytes, key_of(3), now), MetricCache::Room::kOnceCallsHaveEnded);
   EXPECT_EQ(cache.find(live.id(), key_of(0).metric), nullptr);
   view = nullptr;
-  EXPECT_TRUE(cache.make_room(kPartBytes, key_of(3)));
+  EXPECT_EQ(cache.make_room(kPartBytes, key_of(3), now), MetricCache::Room::kNow);
   EXPECT_TRUE(has(1) && has(2));
+}
+
+TEST_F(MetricCacheTest, PartsInSteadyUseLeaveNoRoomUntilOneRests) {
+  const std::array parts{add(0), add(1), add(2)};
+  for (const MetricPartPtr& part : parts) part->note_use(now += 1s);
+  EXPECT_EQ(cache.make_room(kPartBytes, key_of(3), now), MetricCache::Room::kNone);
+  EXPECT_TRUE(has(0));
+  EXPECT_NE(cache.make_room(kPartBytes, key_of(3), now + 1500ms), MetricCache::Room::kNone);
+  EXPECT_TRUE(!has(0) && has(1) && has(2));
 }
 
 TEST_F(MetricCacheTest, AnIdlePartGivesItsMemoryBack) {

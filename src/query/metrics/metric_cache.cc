@@ -9,9 +9,9 @@ namespace kestrel::query {
 namespace {
 
 constexpr Duration kLongestIdle = 10min;
-// A part is in demand if it was used this lately, and not only just after it was made.
+// A part that was used this lately is renewed, and one that was used just now is not dropped.
 constexpr Duration kLately = 15s;
-constexpr Duration kJustAfter = 1s;
+constexpr Duration kJustNow = 3s;
 
 bool serves(const MetricPart& part, const Staged& live, const MetricCache::Key& key) {
   return part.border && live.costs.regions.ids().contains(key.region) &&
@@ -77,7 +77,7 @@ PartOrder MetricCache::order_for(StagedPtr live, const Key& key) const {
 
 MetricPartPtr MetricCache::add(const Key& key, std::unique_ptr<MetricPart> part, Instant now) {
   const size_t bytes = part->bytes;
-  make_room(bytes, key);
+  make_room(bytes, key, now);
   Entry& entry = entries_.try_emplace(key, Entry{.made = now}).first->second;
   part->used = entry.used();
   return entry.parts.emplace_back(counted(std::move(part), bytes));
@@ -145,17 +145,21 @@ uint64_t MetricCache::bytes_kept() const {
   return bytes;
 }
 
-bool MetricCache::make_room(uint64_t bytes, const Key& spared) {
+MetricCache::Room MetricCache::make_room(uint64_t bytes, const Key& spared, Instant now) {
+  const auto rank = [&](const auto& entry) {
+    return entry.first == spared || entry.second.is_in_use_since(now - kJustNow) ? Instant::max() : entry.second.rank();
+  };
   while (bytes_kept() + bytes > budget_bytes_ && entries_.size() > entries_.count(spared)) {
-    const auto least = std::ranges::min_element(
-        entries_, {}, [&](const auto& entry) { return entry.first == spared ? Instant::max() : entry.second.rank(); });
+    const auto least = std::ranges::min_element(entries_, {}, rank);
+    if (rank(*least) == Instant::max()) return Room::kNone;
     const Key key = least->first;
     entries_.erase(least);
     drop_views_if([&](const Staged& view) {
       return view.metric == key.metric && view.parts.ids().contains(key.region) && view.is_exact(key.region);
     });
   }
-  return bytes_alive() + bytes <= budget_bytes_ || bytes_alive() == bytes_kept();
+  return bytes_alive() + bytes <= budget_bytes_ || bytes_alive() == bytes_kept() ? Room::kNow
+                                                                                 : Room::kOnceCallsHaveEnded;
 }
 
 bool MetricCache::trim(const Key& key, Entry& entry, std::span<const StagedPtr> snapshots, Instant now) {
@@ -197,7 +201,7 @@ void MetricCache::tidy(const Shelf& shelf, Instant now) {
 std::map<MetricId, std::vector<RegionId>> MetricCache::in_demand(Instant now) const {
   std::map<MetricId, std::vector<RegionId>> regions;
   for (const auto& [key, entry] : entries_) {
-    if (entry.used() > std::max(now - kLately, entry.made + kJustAfter)) regions[key.metric].push_back(key.region);
+    if (entry.is_in_use_since(now - kLately)) regions[key.metric].push_back(key.region);
   }
   return regions;
 }

@@ -32,9 +32,10 @@ class MetricCache {
   // A view with these parts, of which any may be null. If it is new, it has all the others that are kept too.
   StagedPtr view_with(const Staged& live, const MetricId& metric, IdVector<RegionId, MetricPartPtr> parts);
 
-  // Drops the least useful parts, but none of `spared`. Returns false while calls hold on to too many. One part may be
-  // larger than the budget.
-  bool make_room(uint64_t bytes, const Key& spared);
+  enum class Room : uint8_t { kNow, kOnceCallsHaveEnded, kNone };
+  // Drops the least useful parts, but none of `spared`, and none that is in steady use, or they would all be made again
+  // and again. One region's may be larger than the budget.
+  Room make_room(uint64_t bytes, const Key& spared, Instant now);
   // Drops what no snapshot on the shelf can use, and what has long been idle.
   void tidy(const Shelf& shelf, Instant now);
   // The regions of each metric that calls keep coming back to.
@@ -44,7 +45,8 @@ class MetricCache {
   struct Entry {
     Instant used() const;
     // The lowest goes first. What has been in use for a while outlasts a flood of parts that are used once.
-    Instant rank() const { return used() + std::min<Duration>(used() - made, 1min); }
+    Instant rank() const { return used() + std::min<Duration>(used() - made, 10s); }
+    bool is_in_use_since(Instant then) const { return used() > std::max(then, made + 1s); }
 
     // The newest is last.
     std::vector<MetricPartPtr> parts;

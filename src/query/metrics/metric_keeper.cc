@@ -28,6 +28,10 @@ tl::unexpected<Error> too_busy() {
   return tl::unexpected{Error{Code::kResourceExhausted, "too many different metrics are asked of this node", 1s}};
 }
 
+tl::unexpected<Error> too_full() {
+  return tl::unexpected{Error{Code::kResourceExhausted, "the metrics in use fill this node's --metric-memory", 1s}};
+}
+
 }  // namespace
 
 // All but the customizing is done on `thread_`.
@@ -168,13 +172,15 @@ class MetricKeeper::Workshop {
       const Key key = std::get<Key>(version);
       const StagedPtr live = next->second.live;
       const bool is_late = scope_.now() >= next->second.deadline;
-      if (!is_late && !cache_.make_room(likely_bytes(live, key), key)) {
+      using enum MetricCache::Room;
+      const MetricCache::Room room = is_late ? kNone : cache_.make_room(likely_bytes(live, key), key, scope_.now());
+      if (room == kOnceCallsHaveEnded) {
         co_await scope_.sleep(kRoomPause);
         continue;
       }
       waiting_.erase(next);
-      if (is_late) {
-        finish(version, too_busy());
+      if (room == kNone) {
+        finish(version, is_late ? too_busy() : too_full());
         continue;
       }
       const auto customized = customize(cache_.order_for(live, key));
@@ -185,7 +191,7 @@ class MetricKeeper::Workshop {
 
   uint64_t likely_bytes(const StagedPtr& live, const Key& key) const {
     const MetricPartPtr earlier = cache_.order_for(live, key).earlier;
-    return earlier ? earlier->bytes : live->costs.regions[key.region]->bytes();
+    return earlier && earlier->costs ? earlier->bytes : live->costs.regions[key.region]->bytes();
   }
 
   net::Future<Result<std::unique_ptr<MetricPart>>> customize(PartOrder order) {
