@@ -28,11 +28,12 @@ another map may read any part of a batch.
 
 Only the last was built. A seal has the cars' places merged into its own, so that it cannot be dated by a newer seal of the cars than it has borrowed from.
 
-Three guesses were wrong:
+Four guesses were wrong:
 
 - That a motorbike's own evidence could always win. Evidence does not fade where its feed is away, so the last motorbikes would have hidden every later
   jam, under the cars' fresh age. A place now goes by one side alone if the other is a minute older.
 - That a region could copy all of its lenders' places. A neighbour then kept dating a square by the cars' old jam, although motorbikes were fresh there.
+- That borrowed speeds could be held steady like any others. They were then held back twice, and while Porto slowed down a taxi's mean trip was 360 s and a car's 395.
 - That a bicycle's seal could claim fixes as of now. The simulation's check of ages refused that, rightly. It has none, and readers go by its profile.
 
 The weights in `borrowed_speeds.cc` (two motorbikes decide a road; a queue is what exceeds twice the free-flow time) were chosen by reasoning. We have no real

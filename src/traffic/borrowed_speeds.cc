@@ -74,12 +74,14 @@ double BorrowedSpeeds::share_of_queues(const std::function<CarSpeed(SegmentId)>&
   return met / weight;
 }
 
-void BorrowedSpeeds::apply(const std::function<CarSpeed(SegmentId)>& of_cars, Estimate& estimate) const {
+std::vector<bool> BorrowedSpeeds::apply(const std::function<CarSpeed(SegmentId)>& of_cars, Estimate& estimate) const {
+  std::vector<bool> is_lent(segments_.size());
   const bool passes_queues = profile_ == Profile::kMotorbike;
   const double share_passed = passes_queues ? 1 - share_of_queues(of_cars, estimate) : 0;
   for_each_shared(of_cars, [&](uint32_t index, CarSpeed cars) {
     const map::Segment& segment = map_.segment(segments_[index]);
     const double trust = passes_queues ? trust_in(estimate.evidence[index]) : 0;
+    is_lent[index] = trust == 0;
     const double cars_pace = pace_of(segment, cars.speed);
     const double pace =
         std::lerp(cars_pace - share_passed * queue_in(cars_pace), pace_of(segment, estimate.speeds[index]), trust);
@@ -90,7 +92,9 @@ void BorrowedSpeeds::apply(const std::function<CarSpeed(SegmentId)>& of_cars, Es
     if (!map_.segment(segments_[index]).has(map::Segment::kCopy)) continue;
     estimate.speeds[index] = estimate.speeds[index - 1];
     estimate.waits[index] = estimate.waits[index - 1];
+    is_lent[index] = is_lent[index - 1];
   }
+  return is_lent;
 }
 
 }  // namespace kestrel::traffic

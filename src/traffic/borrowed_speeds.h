@@ -31,7 +31,8 @@ class BorrowedSpeeds {
   //
   // A taxi takes the cars' time, except where it has a lane of its own. A motorbike takes it until two motorbikes have
   // lately been through. Even so it meets only that share of a queue which motorbikes are seen to meet elsewhere.
-  void apply(const std::function<CarSpeed(SegmentId)>& of_cars, Estimate& estimate) const;
+  // Returns whether each segment now has the cars' time alone.
+  std::vector<bool> apply(const std::function<CarSpeed(SegmentId)>& of_cars, Estimate& estimate) const;
 
  private:
   // A car's segment on an original of the region.

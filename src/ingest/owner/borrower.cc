@@ -87,6 +87,7 @@ Borrower::Outdated Borrower::merge_places(snapshot::pb::Seal& seal) const {
     if (lent.places().jam_age_ms() > 0)
       jam_age_ms = std::max(jam_age_ms, lent.places().jam_age_ms() + seal.made_unix_ms() - lent.made_unix_ms());
   }
+  for (const auto& [square, own] : all) of_cars.try_emplace(square, DatedPlace{{square}});
   Outdated outdated;
   for (const auto& [square, cars] : of_cars) {
     if (!own_squares_.contains(square)) continue;
@@ -138,8 +139,8 @@ void Borrower::apply(const std::vector<Delivery>& deliveries, Draft& draft) {
   if (draft.is_checkpoint) draft.unborrowed = replaceable_part(draft.estimate);
   const Outdated outdated = merge_places(draft.seal);
   drop_evidence(outdated.own, draft.estimate);
-  twins_->apply([&](SegmentId car) { return lies_in(outdated.cars, car) ? traffic::CarSpeed{} : speed_of(car); },
-                draft.estimate);
+  draft.is_lent = twins_->apply(
+      [&](SegmentId car) { return lies_in(outdated.cars, car) ? traffic::CarSpeed{} : speed_of(car); }, draft.estimate);
 }
 
 }  // namespace kestrel::ingest

@@ -23,6 +23,19 @@ store::BlobHash add_blob(std::string blob, auto& blobs) {
   return hash;
 }
 
+// The cars' speeds have been held back already, and taxis would lag by as much again.
+void hold_steady(traffic::SteadySpeeds& steady, Draft& draft) {
+  traffic::Estimate& estimate = draft.estimate;
+  snapshot::RegionSpeeds latest;
+  if (!draft.is_lent.empty()) latest = {estimate.speeds, estimate.waits};
+  steady.apply(estimate, draft.seal.made_unix_ms());
+  for (size_t index = 0; index < draft.is_lent.size(); ++index) {
+    if (!draft.is_lent[index]) continue;
+    estimate.speeds[index] = latest.speeds[index];
+    estimate.waits[index] = latest.waits[index];
+  }
+}
+
 }  // namespace
 
 void Sealer::prepare_after(const snapshot::pb::Seal& previous) {
@@ -52,7 +65,7 @@ Keeping Sealer::keeping_for(const snapshot::pb::SealRequest& request) {
 Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {
   const std::lock_guard lock{mutex_};
   if (last_.estimate.speeds.empty()) steady_.note_jams(draft.jammed_before);
-  steady_.apply(draft.estimate, draft.seal.made_unix_ms());
+  hold_steady(steady_, draft);
   last_ = std::move(draft);
   return seal_last(overrides, previous);
 }

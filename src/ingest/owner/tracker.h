@@ -20,6 +20,8 @@ struct Draft {
   traffic::Estimate estimate;
   // Of a checkpoint with the cars' speeds in it: the replaceable_part of the estimate without them.
   std::vector<uint8_t> unborrowed;
+  // Empty, or whether each segment has the cars' time alone.
+  std::vector<bool> is_lent;
   // Its coverage and times, with no blobs yet.
   snapshot::pb::Seal seal;
   std::optional<Instant> complete_as_of;
