@@ -113,7 +113,7 @@ std::optional<RouteLine> Search::line(const Costs& costs, const End& source, con
   return scratch_->by_labels.line(costs, source, target);
 }
 
-std::vector<Plateau> Search::plateaus(const Costs& costs, const End& source, const End& target, const Detours& wanted) {
+Plateaus Search::plateaus(const Costs& costs, const End& source, const End& target, const Detours& wanted) {
   scratch_->arena.clear();
   return find_plateaus(costs, source, target, wanted, scratch_->arena);
 }

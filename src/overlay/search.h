@@ -136,6 +136,12 @@ struct Plateau {
   SegmentId last;
 };
 
+struct Plateaus {
+  std::vector<Plateau> best;
+  // All that a short enough trip could pass.
+  std::vector<RegionId> regions;
+};
+
 // The times between some ends and all of one region.
 struct Spread {
   RegionId region;
@@ -165,8 +171,8 @@ class Search {
   // The same route's line, if block labels give it, which is quicker than drawing its segments. Nothing says nothing.
   std::optional<RouteLine> line(const Costs& costs, const End& source, const End& target);
 
-  // For these two the region must be held, and an end in it must be positions. The first gives the best few.
-  std::vector<Plateau> plateaus(const Costs& costs, const End& source, const End& target, const Detours& wanted);
+  // For these two the region must be held, and an end in it must be positions.
+  Plateaus plateaus(const Costs& costs, const End& source, const End& target, const Detours& wanted);
   // Lowers the times to those of one more end, to which `head_start_ms` is added.
   void spread(const Costs& costs, const End& end, uint32_t head_start_ms, Spread& spread);
 

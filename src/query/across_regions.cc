@@ -238,7 +238,11 @@ net::Task<Result<std::vector<overlay::Plateau>>> AcrossRegions::plateaus(const S
   for (const auto& reply : replies) {
     const Result<pb::PlateauResponse> found = co_await reply;
     if (!found && found.error().code != Code::kUnimplemented) co_return error_of(found);
-    if (found) add_from_wire(*found, all);
+    if (!found) continue;
+    add_from_wire(*found, all);
+    for (const uint32_t region : found->regions()) {
+      if (!staged_.is_exact(RegionId{region})) inexact_.emplace_back(region);
+    }
   }
   co_return all;
 }

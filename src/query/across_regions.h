@@ -22,7 +22,7 @@ class AcrossRegions {
   // One for each segment.
   net::Task<Result<std::vector<map::Weight>>> weights(std::span<const SegmentId> segments);
 
-  // Those for which a search has failed, as they are not exact under the metric.
+  // Those that a search has come to, and that are not exact under the metric. Its outcome is then void.
   std::span<const RegionId> inexact_regions() const { return inexact_; }
   // Both ends have one part. Replicas of 0.8.0 find none.
   net::Task<Result<std::vector<overlay::Plateau>>> plateaus(const Side& source, const Side& target,

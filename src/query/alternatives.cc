@@ -143,8 +143,11 @@ void Alternatives::accept() {
 }
 
 bool Alternatives::solve_here(const overlay::Costs& costs, overlay::Search& search) {
-  for (const overlay::Detours& wanted : searches())
-    add(search.plateaus(costs, end_of(source_), end_of(target_), wanted));
+  for (const overlay::Detours& wanted : searches()) {
+    const overlay::Plateaus found = search.plateaus(costs, end_of(source_), end_of(target_), wanted);
+    add(found.best);
+    overlay::add_regions(regions_, found.regions);
+  }
   while (const std::optional<map::Position> via = next_via()) {
     const Side side = side_at(*via, kToTarget);
     if (!side.is_held(costs)) return false;

@@ -20,6 +20,8 @@ class Alternatives {
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
 
+  // Those that solve_here() has looked at.
+  std::span<const RegionId> regions() const { return regions_; }
   // The fastest first.
   std::vector<overlay::Route> take();
 
@@ -66,6 +68,7 @@ class Alternatives {
   overlay::Plateau plateau_;
   overlay::Route candidate_;
   std::vector<overlay::Route> found_;
+  std::vector<RegionId> regions_;
   // Of the fastest, and of those found.
   std::vector<Roads> taken_;
 };

@@ -175,7 +175,9 @@ Result<pb::PlateauResponse> work_on(const pb::PlateauRequest& request, const Sta
   const overlay::End target = reader.read(request.target(), Direction::kToTarget);
   if (!reader.holds(wanted.region) || !reader.status()) return error_of(reader.status());
   pb::PlateauResponse response;
-  for (const overlay::Plateau& plateau : search.plateaus(staged.costs, source, target, wanted)) {
+  const overlay::Plateaus found = search.plateaus(staged.costs, source, target, wanted);
+  ids_to_wire(found.regions, *response.mutable_regions());
+  for (const overlay::Plateau& plateau : found.best) {
     pb::PlateauResponse::Plateau& wire = *response.add_plateaus();
     wire.set_time_ms(plateau.time_ms);
     wire.set_to_first_ms(plateau.to_first_ms);

@@ -196,6 +196,7 @@ bool RouteJob::solve_here(const overlay::Costs& costs, overlay::Search& search) 
                       legs_.front().route->length_cm - open.length_cm,
                       request_.alternatives()};
   if (!others.solve_here(costs, search)) return false;
+  std::ranges::copy(others.regions(), std::back_inserter(regions_));
   keep_alternatives(open, others.take());
   for (Leg& leg : alternatives_) {
     if (needs_times()) leg.weights = *held_weights(costs, leg.route->segments);

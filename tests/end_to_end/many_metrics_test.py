@@ -108,6 +108,24 @@ class ManyMetrics(ClusterTest):
                 self.assertEqual(result["route"].get("durationMs", 0), whole["durationsMs"][row])
                 self.assertEqual(result["route"]["snapshot"]["metric"], name or whole["snapshot"]["metric"])
 
+    def test_every_query_gives_its_live_answer_under_a_new_slot_with_the_same_speeds(self):
+        """No probes come. Each call has a slot of its own, whose regions have only lower bounds at first."""
+        slots = itertools.count(1000, 20)
+        for node, _ in itertools.product(self.queries, range(4)):
+            points = self.points(6)
+            calls = [
+                ("Matrix", {"sources": points, "targets": points, "withDistances": True}),
+                ("Route", {"points": points[:2], "alternatives": 2, "withSteps": True}),
+                ("Route", {"points": points[:4], "continueStraight": True, "withSegmentTimes": True}),
+                ("Isochrone", {"point": points[0], "seconds": [300, 3000], "inbound": self.random.random() < 0.5}),
+            ]
+            for method, call in calls:
+                replies = [
+                    post(node["url"], method, call | when) for when in ({}, {"departUnixMs": slot_start(next(slots))})
+                ]
+                live, later = [(status, status == 200 and reply | {"snapshot": None}) for status, reply in replies]
+                self.assertTrue(live == later, f"{method} {call}: {[str(reply)[:300] for reply in replies]}")
+
     def test_the_loss_of_a_node_fails_no_call_and_changes_no_answer(self):
         *left, lost = self.queries
         urls = [node["url"] for node in left]

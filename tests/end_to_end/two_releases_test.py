@@ -101,6 +101,10 @@ class TwoReleases(ClusterTest):
         with_trail = {"sources": [self.middles[0] | {"trail": self.middles[:1]}], "targets": self.middles[:1]}
         upgraded = next(node["url"] for node in self.nodes if node["role"] == "query")
         self.assertIn("finish the upgrade", post(upgraded, "Matrix", with_trail)[1]["message"])
+        for field in [{"avoid": ["ferry"]}, {"withRange": True}]:
+            self.assertIn(
+                "finish the upgrade", post(upgraded, "Route", {"points": self.middles, **field})[1]["message"]
+            )
         process = self.upgrade(last)
         wait_for("the level to rise", lambda: self.status()["level"] == 1)
         wait_for("a trail to count", lambda: post(upgraded, "Matrix", with_trail)[0] == 200)

@@ -45,8 +45,7 @@ class Descent {
 };
 
 // See the methods of Search.
-std::vector<Plateau> find_plateaus(const Costs& costs, const End& source, const End& target, const Detours& wanted,
-                                   Arena& arena);
+Plateaus find_plateaus(const Costs& costs, const End& source, const End& target, const Detours& wanted, Arena& arena);
 void spread_from(const Costs& costs, const End& end, uint32_t head_start_ms, Spread& spread, Arena& arena);
 
 }  // namespace kestrel::overlay

@@ -57,7 +57,7 @@ class PlateauSearch {
     }
   }
 
-  std::vector<Plateau> best() {
+  Plateaus best() {
     const auto rest = groups_.begin() + std::min<ptrdiff_t>(std::ssize(groups_), Detours::kMostPlateaus);
     std::ranges::partial_sort(groups_, rest, {}, [](const Group& group) { return group.times().rank(); });
     groups_.erase(rest, groups_.end());
@@ -68,7 +68,7 @@ class PlateauSearch {
       plateau.first = group.first.segment(costs_.map());
       plateau.last = group.last.segment(costs_.map());
     }
-    return plateaus;
+    return {std::move(plateaus), std::move(regions_)};
   }
 
  private:
@@ -82,6 +82,7 @@ class PlateauSearch {
   void offer(const Descent& from, const Descent& to) {
     if (!from.is_reached() || !to.is_reached()) return;
     if (from.cell().kind != Cell::kRegion) return open_.push({from, to});
+    regions_.push_back(from.cell().region);
     if (from.cell().region == wanted_.region) open_.push({from.entered(costs_), to.entered(costs_)});
   }
 
@@ -132,12 +133,12 @@ class PlateauSearch {
   // A hash table of the groups, counted from 1. A long plateau shows in the large cells, before it is full.
   std::array<uint16_t, 8192> slots_{};
   std::vector<Via> ties_;
+  std::vector<RegionId> regions_;
 };
 
 }  // namespace
 
-std::vector<Plateau> find_plateaus(const Costs& costs, const End& source, const End& target, const Detours& wanted,
-                                   Arena& arena) {
+Plateaus find_plateaus(const Costs& costs, const End& source, const End& target, const Detours& wanted, Arena& arena) {
   PlateauSearch search{costs, wanted};
   search.descend({costs, source, kExits, wanted.limit_ms, arena}, {costs, target, kEntries, wanted.limit_ms, arena});
   return search.best();

@@ -92,6 +92,7 @@ class MetricKeeper::Workshop {
 
   net::Task<> fulfil(Wish wish, Callback<void(Result<StagedPtr>)> done) {
     std::vector<net::Future<Result<MetricPartPtr>>> coming;
+    coming.reserve(wish.regions.size());
     for (const RegionId region : wish.regions) coming.push_back(part_for(wish, region));
     IdVector<RegionId, MetricPartPtr> parts(wish.live->costs.regions.size());
     for (size_t i = 0; i < coming.size(); ++i) {
