@@ -1,8 +1,9 @@
-// `history import`: teaches a cluster its roads' week from old probes.
+// `history import`: teaches a cluster its roads' week from old probes, or `import-speeds` from a vendor's.
 #include <set>
 
 #include "cli/probe_files.h"
 #include "cli/week_importer.h"
+#include "ingest/history/typical_speeds.h"
 #include "ingest/intake/probes.h"
 #include "traffic/old_probes.h"
 
@@ -14,6 +15,7 @@ using traffic::Fix;
 
 struct Options {
   OldProbeOptions probes;
+  std::string speed_file;
   ClusterOptions cluster;
   std::vector<std::filesystem::path> maps;
   double timeout_s = 120;
@@ -50,48 +52,88 @@ void import_region(const WeekImporter& importer, RegionId region, std::span<cons
   half_hours.known.merge(known);
 }
 
-int import_history(const Options& options) {
-  const WeekImporter importer{options.cluster, options.maps, from_seconds(options.timeout_s)};
-  BadRows bad_rows;
-  std::vector<Fix> fixes = options.probes.read(bad_rows);
-  drop_future(fixes);
+void import_profile(const WeekImporter& importer, Profile profile, std::span<const Fix> fixes, HalfHours& half_hours) {
   const std::vector<Source> sources = traffic::sources_of(fixes);
   std::map<RegionId, std::vector<Fix>> regions;
   for (const Fix& fix : fixes) {
-    for (const RegionId region : importer.map().region_grid().near(fix.place)) regions[region].push_back(fix);
+    for (const RegionId region : importer.map().of(profile).region_grid().near(fix.place))
+      regions[region].push_back(fix);
   }
-  HalfHours half_hours;
   for (const auto& [region, own] : regions) import_region(importer, region, own, sources, half_hours);
+}
+
+int import_history(const Options& options) {
+  const WeekImporter importer{options.cluster, options.maps, from_seconds(options.timeout_s)};
+  BadRows bad_rows;
+  ByProfile<std::vector<Fix>> fixes = options.probes.read(importer.map().profiles(), bad_rows);
+  HalfHours half_hours;
+  for (const Profile profile : kProfiles) {
+    drop_future(fixes[profile]);
+    import_profile(importer, profile, fixes[profile], half_hours);
+  }
+  // A taxi's are among the cars' too.
+  const size_t probes = std::max(fixes[Profile::kCar].size(), fixes[Profile::kTaxi].size()) +
+                        fixes[Profile::kMotorbike].size() + fixes[Profile::kBicycle].size();
 
   if (half_hours.learned.empty() && half_hours.known.empty()) {
     fail(Code::kInvalidArgument,
          "none of {} probes shows a car driving on a road of map {}; check that lon comes before lat, and that each "
          "driver has a fix about every minute or more often",
-         fixes.size(), importer.map().id());
+         probes, importer.map().id());
   }
   if (!half_hours.learned.empty()) importer.await_service();
   if (options.json) {
-    fmt::print(R"({{"probes":{},"rejected":{},"halfHours":{},"knownHalfHours":{}}}{})", fixes.size(), bad_rows.count(),
+    fmt::print(R"({{"probes":{},"rejected":{},"halfHours":{},"knownHalfHours":{}}}{})", probes, bad_rows.count(),
                half_hours.learned.size(), half_hours.known.size(), '\n');
   } else {
-    fmt::print("{} probes read, {} rows refused. Half hours learned: {}. Passed over as known: {}\n", fixes.size(),
+    fmt::print("{} probes read, {} rows refused. Half hours learned: {}. Passed over as known: {}\n", probes,
                bad_rows.count(), half_hours.learned.size(), half_hours.known.size());
   }
   return bad_rows.count() == 0 ? kExitOk : kExitBadInput;
 }
 
-void add_options(CLI::App& app, Options& options) {
-  options.probes.add_to(app, "Probes as for `probes push`, of any date and in any order");
+int import_speeds(const Options& options) {
+  LineReader lines = LineReader::open(options.speed_file);
+  const WeekImporter importer{options.cluster, options.maps, from_seconds(options.timeout_s)};
+  const ingest::TypicalSpeeds speeds{importer.map(), std::move(lines)};
+  if (speeds.rows_used() == 0)
+    fail(Code::kInvalidArgument, "no row of {} matches a road of map {}", options.speed_file, importer.map().id());
+  for (const RegionId region : importer.map().regions())
+    importer.add(region, {speeds.source()}, [&](std::span<const Source>) { return speeds.week_of(region); });
+  importer.await_service();
+  if (options.json) {
+    fmt::print(R"({{"rowsUsed":{},"rowsSkipped":{}}}{})", speeds.rows_used(), speeds.rows_skipped(), '\n');
+  } else {
+    fmt::print("{} rows used, and {} that match no road skipped\n", speeds.rows_used(), speeds.rows_skipped());
+  }
+  return kExitOk;
+}
+
+void add_common(CLI::App& app, Options& options) {
   options.cluster.add_to(app)->default_val(kLocalUrl);
   add_maps_option(app, options.maps);
   app.add_option("--timeout", options.timeout_s, "Seconds to keep trying each step")
       ->check(between(0, 1e6))
       ->capture_default_str();
   app.add_flag("--json", options.json, "Print JSON");
+}
+
+void add_speed_options(CLI::App& app, Options& options) {
+  app.add_option("FILE", options.speed_file,
+                 "Rows of from_osm_node, to_osm_node, and km/h for each 5, 15, 30 or 60 minutes from Sunday 00:00 on")
+      ->required();
+  add_common(app, options);
+}
+
+void add_options(CLI::App& app, Options& options) {
+  options.probes.add_to(app, "Probes as for `probes push`, of any date and in any order");
+  add_common(app, options);
   app.footer("Bad rows are reported and skipped, and make the exit code 2. Importing a file again changes nothing.");
 }
 
 const Command kImport{"history import", "Teach a cluster its roads' week from old probes", add_options, import_history};
+const Command kImportSpeeds{"history import-speeds", "Start a cluster's week from a vendor's typical speeds",
+                            add_speed_options, import_speeds};
 
 }  // namespace
 }  // namespace kestrel::cli

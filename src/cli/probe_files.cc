@@ -44,23 +44,30 @@ void OldProbeOptions::add_to(CLI::App& app, const std::string& files_help) {
       ->allow_extra_args(false);
 }
 
-std::vector<traffic::Fix> OldProbeOptions::read(BadRows& bad_rows) const {
+ByProfile<std::vector<traffic::Fix>> OldProbeOptions::read(const std::vector<Profile>& profiles,
+                                                           BadRows& bad_rows) const {
   const probes::FieldMap field_map = value_or_fail(probes::parse_field_map(fields));
   const ingest::CarLabels cars{car_labels};
-  std::vector<traffic::Fix> fixes;
+  ByProfile<std::vector<traffic::Fix>> all;
   for (const std::string& file : files) {
     read_probes(LineReader::open(file), field_map, bad_rows, [&](const v1::Probe& probe, size_t line) {
       // Each is judged as of its own time, however long ago that was.
       const Result<traffic::Fix> fix = ingest::to_fix(probe, probe.unix_ms());
       if (!fix) bad_rows.add(fmt::format("{} line {}: {}", file, line, fix.error().message));
-      if (fix && cars.has(probe.vehicle())) fixes.push_back(*fix);
+      for (const Profile profile : profiles) {
+        const bool counts =
+            profile == Profile::kCar ? cars.has(probe.vehicle()) : cars.profile_of(probe.vehicle()) == profile;
+        if (fix && counts) all[profile].push_back(*fix);
+      }
       return true;
     });
   }
   const auto identity = [](const traffic::Fix& fix) { return std::pair{fix.unix_ms, fix.driver}; };
-  std::ranges::stable_sort(fixes, {}, identity);
-  fixes.erase(std::ranges::unique(fixes, {}, identity).begin(), fixes.end());
-  return fixes;
+  for (std::vector<traffic::Fix>& fixes : all) {
+    std::ranges::stable_sort(fixes, {}, identity);
+    fixes.erase(std::ranges::unique(fixes, {}, identity).begin(), fixes.end());
+  }
+  return all;
 }
 
 }  // namespace kestrel::cli

@@ -27,8 +27,8 @@ void read_probes(LineReader lines, const probes::FieldMap& fields, BadRows& bad_
 // Probes of any date, in any order.
 struct OldProbeOptions {
   void add_to(CLI::App& app, const std::string& files_help);
-  // Those that would count towards a cluster's speeds, by time and without repeats.
-  std::vector<traffic::Fix> read(BadRows& bad_rows) const;
+  // Those that would count towards the speeds of each of these profiles, by time and without repeats.
+  ByProfile<std::vector<traffic::Fix>> read(const std::vector<Profile>& profiles, BadRows& bad_rows) const;
 
   std::vector<std::string> files;
   std::vector<std::string> fields;

@@ -26,6 +26,7 @@ struct Options {
   sim::PopulationOptions population{.quirks = {.share = 0.06}};
   sim::SessionOptions session;
   uint64_t seed = 1;
+  bool rush_hours = false;
   std::string listen;
 };
 
@@ -128,6 +129,7 @@ int simulate(const Options& options) {
   value_or_fail(client::Client{options.cluster.for_client()}.connect(5s));
   const sim::Places places{map};
   sim::World world{places, options.seed};
+  if (options.rush_hours) world.follow_week();
   const sim::PopulationOptions population = with_default_drivers(options.population, map);
   sim::Simulation simulation{world, options.cluster.for_client(), population};
   spdlog::info("{} drivers in {} metros; the largest downtown is at {:.5f},{:.5f}",
@@ -157,6 +159,9 @@ void add_options(CLI::App& app, Options& options) {
   add_population_options(app, options.population);
   add_session_options(app, options.session);
   app.add_option("--seed", options.seed, "Decides the true speeds and the drivers")->capture_default_str();
+  // Gives the cluster a week to learn. Off, as runs at different hours could then not be compared. Turn it on after
+  // importing a file from `probes generate`, or to run for days. See journal/week.md.
+  app.add_flag("--rush-hours", options.rush_hours, "Let speeds follow the local time and the day of the week");
   app.add_option("--shards", options.population.shards, "Processes that share the drivers")->check(between(1, 1000));
   app.add_option("--shard", options.population.shard, "Which of them this is, from 0");
   app.add_option("--threads", options.population.threads, "By default one for 500,000 fixes a second")

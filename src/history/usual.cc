@@ -12,8 +12,6 @@ constexpr float kFreeFlowWeightS = 30;
 constexpr float kPatchWeightS = 30;
 // What the flow's mean counts for in a road's, in passages.
 constexpr float kFlowWeight = 2;
-// Roads that drivers shun are slower than those that they take.
-constexpr float kShunnedRatio = 1.1F;
 
 struct Sums {
   void add(const Sums& more) {
@@ -79,8 +77,7 @@ void UsualTraffic::average_flows() {
       constexpr double kLeastWeightS = 1e-3;
       const Going mean = flow.mean_with({}, kLeastWeightS);
       paces_.push_back(std::max(mean.pace + mean.wait_s, mean.pace / 2));
-      const Going prior = flow.mean_with(patch.mean_with({}, kFreeFlowWeightS), kPatchWeightS);
-      priors_.push_back({prior.pace * kShunnedRatio, prior.wait_s});
+      priors_.push_back(flow.mean_with(patch.mean_with({}, kFreeFlowWeightS), kPatchWeightS));
     }
   }
 }

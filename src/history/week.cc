@@ -124,10 +124,17 @@ uint32_t Week::find_or_add(Patch patch) {
 bool Week::learn(const map::Map& map, RegionId region, const Lesson& lesson) {
   if (knows(lesson.source)) return false;
   note({&lesson.source, 1});
+  add_driving(map, region, lesson.roads,
+              [&](map::LocaleId locale) { return Hour::of(map, locale, lesson.source.slot); });
+  return true;
+}
+
+void Week::add_driving(const map::Map& map, RegionId region, std::span<const Lesson::Road> driven,
+                       const std::function<Hour(map::LocaleId)>& hour_in) {
   const IdRange<SegmentId> segments = map.region(region).segments;
   roads.resize(segments.size());
   std::vector<Driven> flows;
-  for (const Lesson::Road& road : lesson.roads) {
+  for (const Lesson::Road& road : driven) {
     const map::Segment& segment = map.segment(segments[road.index]);
     roads[road.index].add(road.going, std::min(road.passages, kMostPassagesInSlot));
     const uint32_t patch = find_or_add({Patch::key_of(map, segment), map.locale_of(segment.tail)});
@@ -140,13 +147,12 @@ bool Week::learn(const map::Map& map, RegionId region, const Lesson& lesson) {
   for (uint32_t flow = 0; flow < flows.size(); ++flow) {
     const float minutes = flows[flow].free_flow_s / 60;
     if (minutes == 0) continue;
-    const Hour hour = Hour::of(map, patches_[flow / Patch::kFlows].locale, lesson.source.slot);
+    const Hour hour = hour_in(patches_[flow / Patch::kFlows].locale);
     std::vector<HourMean>& part = hours[hour.slot_of_day / kSlotsInPart];
     part.resize(patches_.size() * kMeansOfPatchInPart);
     part[index_of(flow, hour)].add(flows[flow].seconds / flows[flow].free_flow_s,
                                    minutes / (1 + minutes / kMostMinutesInSlot), kKeptForWeek);
   }
-  return true;
 }
 
 bool Week::add(const Week& other) {

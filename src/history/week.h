@@ -5,6 +5,7 @@
 
 #include <array>
 #include <bitset>
+#include <functional>
 #include <span>
 #include <unordered_map>
 #include <vector>
@@ -93,6 +94,9 @@ class Week {
   // Both change nothing, and return false, if they would count any probes twice.
   bool learn(const map::Map& map, RegionId region, const Lesson& lesson);
   bool add(const Week& other);
+  // What `learn` does with a lesson's roads.
+  void add_driving(const map::Map& map, RegionId region, std::span<const Lesson::Road> driven,
+                   const std::function<Hour(map::LocaleId)>& hour_in);
 
   std::span<const Source> sources() const { return sources_; }
   void note(std::span<const Source> sources);

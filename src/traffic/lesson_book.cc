@@ -8,7 +8,7 @@ namespace {
 
 // An older passage may be of another half hour.
 constexpr float kOldestS = 600;
-// Unless the driver was in a jam, a longer stop is its own business.
+// Unless the driver was in a jam, a longer stop is its own business. It is known only to within a leg.
 constexpr float kLongestRedS = 100;
 constexpr float kLongestGiveWayS = 15;
 constexpr float kLongestQueueS = 120;
@@ -19,7 +19,7 @@ constexpr float kLeastPassages = 0.02F;
 }  // namespace
 
 float LessonBook::counted_stop_s(const Passage& passage) const {
-  if (passage.stood_s <= kLongestGiveWayS) return passage.stood_s;
+  if (passage.stood_s <= kLongestGiveWayS + static_cast<float>(passage.leg_s)) return passage.stood_s;
   if (passage.was_held_up) return std::min(passage.stood_s, kLongestQueueS);
   const bool is_red = passage.stood_s <= kLongestRedS && map_.segment(passage.segment).has(map::Segment::kSignal);
   return is_red ? passage.stood_s : 0;

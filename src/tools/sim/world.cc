@@ -4,6 +4,8 @@
 #include <cmath>
 #include <mutex>
 
+#include "map/local_time.h"
+
 namespace kestrel::sim {
 namespace {
 
@@ -84,7 +86,8 @@ double World::usual_speed_mps(SegmentId id, int64_t unix_ms) const {
 
   const int64_t minute = unix_ms / kMinuteMs;
   const Coordinate place = map().junction(segment.tail);
-  const double area = kMeanCongestion + (places_.is_downtown(place) ? kDowntownCongestion : 0) +
+  const double load = follows_week_ ? load_at(segment, minute) : 1;
+  const double area = load * (kMeanCongestion + (places_.is_downtown(place) ? kDowntownCongestion : 0)) +
                       field_at(kDistrict, seed_, place, minute) + field_at(kBlock, seed_, place, minute);
   const uint64_t way = key_of(seed_ << 1, map().road(segment.road).osm_way, segment);
   const uint64_t own = key_of(seed_, segment.road.value, segment);
@@ -94,6 +97,19 @@ double World::usual_speed_mps(SegmentId id, int64_t unix_ms) const {
   // Bends towards the limit, so that even the emptiest road changes every minute.
   const double share = std::exp(congestion);
   return free_flow_mps * (share <= 1 ? share : kFastestShare - (kFastestShare - 1) / (share * share));
+}
+
+double World::load_at(const map::Segment& segment, int64_t minute) const {
+  const map::LocalTime time = map::local_time(map(), map().locale_of(segment.tail), 60 * minute);
+  const auto around = [hour = time.minute_of_day() / 60.0](double peak, double reach) {
+    return std::max(1 - std::abs(hour - peak) / reach, 0.0);
+  };
+  const double daytime = std::min(3 * around(14, 9), 1.0);
+  if (time.kind_of_day() >= map::DayKind::kSaturday) return 0.6 * daytime;
+  const Coordinate tail = map().junction(segment.tail);
+  const Coordinate centre = places_.metro_at(tail).centre;
+  const bool is_inbound = distance_m(map().junction(segment.head), centre) < distance_m(tail, centre);
+  return daytime + (is_inbound ? 2 : 0.7) * around(8, 2) + (is_inbound ? 0.7 : 2) * around(17.5, 2.5);
 }
 
 int64_t World::red_for_ms(SegmentId id, int64_t unix_ms) const {

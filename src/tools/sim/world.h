@@ -7,6 +7,9 @@
 // junction. A metro is an unbroken area of dense roads, and its downtown is a circle of 1 to 2 km around its densest
 // spot.
 //
+// A world that follows the week has empty nights and calm weekends and holidays, in local time. On working days it has
+// rush hours around 08:00 and 17:30, which are worst into the nearest downtown in the morning, and out in the evening.
+//
 // Drivers are spread like the roads, with more on through roads and downtown. They make trips within 5 km of home by
 // allowed turns, and differ in pace by 8%. A shift lasts an hour on average. A fifth of cars are parked. Trips end with
 // 10 to 70 s at the kerb, and one in 20 with up to 400 s. 1% of cars creep in queues of 60, 7 m every 25 s, on roads
@@ -40,6 +43,9 @@ class World {
  public:
   // With `fixed_share`, every road usually has just that share of its free-flow speed.
   World(const Places& places, uint64_t seed, std::optional<double> fixed_share = {});
+
+  // Call it before any other use.
+  void follow_week() { follows_week_ = true; }
 
   const Places& places() const { return places_; }
   const map::Map& map() const { return places_.map(); }
@@ -78,10 +84,13 @@ class World {
   };
 
   map::Weight weight_at(SegmentId id, double speed_mps) const;
+  // How busy the hour is, where a working day's noon is 1.
+  double load_at(const map::Segment& segment, int64_t minute) const;
 
   const Places& places_;
   uint64_t seed_;
   std::optional<double> fixed_share_;
+  bool follows_week_ = false;
   // By the low bits of a segment's id, so that it stays in the cache. It spares nearly every look-up the lock.
   std::array<std::atomic<bool>, size_t{1} << 15> maybe_jammed_{};
   mutable std::shared_mutex mutex_;

@@ -16,8 +16,10 @@ constexpr float kPacePriorWeight = 0.65F;
 constexpr float kSignalPriorWeight = 2;
 constexpr float kWaitPriorWeight = 10;
 // A learned week is a better guess than free flow, and so counts for this many times as much.
-constexpr float kLearnedPaceSay = 2;
-constexpr float kLearnedWaitSay = 3;
+constexpr float kLearnedPaceSay = 1.5F;
+// The passages of a longer leg are all one measurement. Against a learned week each counts for that much less, and may
+// be that much more of a surprise. So it pulls no harder, and the slow ones that the week includes are not cut off.
+constexpr float kShortLegS = 6;
 constexpr float kEvidencePerWeight = 16;
 
 // One passage counts as no slower than this many times what was expected, or what the driver before it claimed.
@@ -54,7 +56,7 @@ float weight_of(uint8_t evidence) { return static_cast<float>(evidence) / kEvide
 float Flow::Road::wait_prior_weight() const { return signal ? kSignalPriorWeight : kWaitPriorWeight; }
 
 inline float Flow::mean_wait_s(const Road& road, const Zones::Zone& zone, history::Going usual, bool is_learned) {
-  if (is_learned) return road.wait_s.mean_with(usual.wait_s, road.wait_prior_weight() * kLearnedWaitSay);
+  if (is_learned) return road.wait_s.mean_with(usual.wait_s, road.wait_prior_weight());
   return road.wait_s.mean_with(zone.wait_share[road.group] * road.free_flow_s(), road.wait_prior_weight());
 }
 
@@ -93,7 +95,9 @@ Flow::Road Flow::new_road(uint32_t index, const Zones::Zone& zone) const {
 }
 
 KESTREL_HOT_PATH void Flow::add(const std::vector<Passage>& passages) {
-  roads_.for_each_on(segments_, passages, [this](const Passage& one, uint32_t index) { add(one, road_at(index)); });
+  roads_.for_each_on(segments_, passages, [this](const Passage& one, uint32_t index) {
+    if (!one.is_crawler) add(one, road_at(index));
+  });
 }
 
 void Flow::add(const Passage& passage, Road& road) {
@@ -120,16 +124,18 @@ void Flow::add(const Passage& passage, Road& road) {
   const float slowed_s = std::max(std::min(passage.turn_s - passage.stood_s, passage.moving_s - free_flow_s), 0.F);
   const float own_pace = stops_count ? claim : (passage.moving_s - (road.signal ? slowed_s : 0)) / free_flow_s;
   const float expected = std::max(road.expected_pace(), borne_out);
+  const float spread = expected_.is_learned ? std::max(static_cast<float>(passage.leg_s) / kShortLegS, 1.F) : 1;
   // At lights, a crawl may be a wait that fell between two fixes.
-  if (own_pace > kCrawlRatio * expected && !(road.signal && passage.left)) return;
+  if (own_pace > kCrawlRatio * expected * spread && !(road.signal && passage.left)) return;
 
   const float trust = passage.trust * admit(road, share) / share;
   const bool is_alone = road.driver_weights[1] == 0 && borne_out == 0;
   float credible = is_alone ? kSlowestAlonePace : claim > 0 ? kSlowestPace : kCrawlPace;
   if (own_pace > credible) credible = std::max(credible, usual(segments_.index_of(passage.segment)).pace);
-  const float slowest = std::min(expected * kSurpriseRatio, credible);
+  float slowest = std::min(expected * kSurpriseRatio, credible);
+  slowest += std::max(slowest - expected, 0.F) * (spread - 1);
   const float pace = met_red ? road.expected_pace() : std::clamp(own_pace, std::min(kFastestPace, slowest), slowest);
-  if (!met_red) road.pace.add(pace, trust * share * recency);
+  if (!met_red) road.pace.add(pace, trust * share * recency / spread);
   // Waits are remembered for so long that a driver who keeps coming back would pile them up.
   if (!is_back) add_wait(passage, whole_s - pace * free_flow_s, trust, road);
 }

@@ -29,10 +29,14 @@ struct Passage {
   // From 0 to 1, lower where GPS is poor.
   float trust = 1;
   DriverTag driver = 0;
+  // The time between the driver's last two fixes.
+  uint8_t leg_s = 0;
   // Whether it ends at the segment's head.
-  bool left = false;
+  bool left : 1 = false;
   // Whether the driver was surely in a jam on the way.
-  bool was_held_up = false;
+  bool was_held_up : 1 = false;
+  // Whether it has only ever crawled, though far. That teaches the week, and is otherwise left to the jams.
+  bool is_crawler : 1 = false;
 };
 
 // What a driver who is going slowly has done since its previous report.

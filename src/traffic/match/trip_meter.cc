@@ -21,6 +21,9 @@ constexpr float kCertainErrorM = 16;
 // Slower than this, beyond what GPS error explains, is standing. But error does not keep a car at the second.
 constexpr float kStandingSpeed = 0.4F;
 constexpr float kRollingSpeed = 3;
+// A car that has got this far ahead of such a speed is in traffic, however slow.
+constexpr float kLongestRankM = 150;
+constexpr float kRankSpeed = 1.7F;
 
 // How a leg's time divides. A piece's moving time is `s_per_m` for each metre plus `pace` times its free-flow time.
 // Distances and times are signed: GPS error takes back on one leg what it added on another.
@@ -71,10 +74,15 @@ KESTREL_HOT_PATH void TripMeter::add(const PieceGraph& graph, const Leg& leg, co
                                      std::vector<Passage>& out) {
   // With no speedometer, a slow car may never be sure to have driven. A parked one soon falls below this.
   const bool may_drive = sense.has_driven() || (leg.to_m_s < 0 && leg.lately_m_s > kRollingSpeed / 2);
-  if (!leg.path.is_known() || !may_drive || may_begin_at_old_place(graph, leg)) {
-    *this = {};
+  if (!may_drive && crawled_m_ < kLongestRankM)
+    crawled_m_ = leg.path.is_known() ? std::max(crawled_m_ + leg.path.length_m - kRankSpeed * leg.elapsed_s, 0.F) : 0;
+  if (!leg.path.is_known() || !(may_drive || crawled_m_ >= kLongestRankM) || may_begin_at_old_place(graph, leg)) {
+    current_ = previous_ = {};
+    cruise_m_s_ = 0;
     return;
   }
+  if (current_.is_crawler && may_drive) *this = {};
+  const size_t reported = out.size();
   if (leg.to_m_s > 0 && !leg.is_standstill(leg.to_m_s)) {
     const bool moved_before = leg.from_m_s > 0 && !leg.is_standstill(leg.from_m_s);
     cruise_m_s_ = moved_before ? (leg.from_m_s + leg.to_m_s) / 2 : leg.to_m_s;
@@ -91,6 +99,9 @@ KESTREL_HOT_PATH void TripMeter::add(const PieceGraph& graph, const Leg& leg, co
     flush(current_, leg, out);
     current_.segment = segment;
   }
+  if (may_drive) return;
+  current_.is_crawler = true;
+  for (Passage& passage : std::span{out}.subspan(reported)) passage.is_crawler = true;
 }
 
 // The matcher has changed its mind about the latest junction, or about the road.
@@ -133,6 +144,7 @@ void TripMeter::flush(Passage& passage, const Leg& leg, std::vector<Passage>& ou
   if (passage.segment.valid() && passage.driven_m > 0) {
     passage.age_s += leg.age_s;
     passage.driver = leg.driver;
+    passage.leg_s = static_cast<uint8_t>(std::min<float>(leg.elapsed_s, UINT8_MAX));
     const float doubt_m_s = std::min(leg.speed_doubt_m_s(), kUsualSpeed * leg.error_m / passage.driven_m);
     passage.trust = 1 / (1 + square(doubt_m_s * (1 / kTrustedDoubt)));
     out.push_back(passage);

@@ -28,6 +28,7 @@ class TripMeter {
   Passage previous_;
   // The latest speed that was reported while moving.
   float cruise_m_s_ = 0;
+  float crawled_m_ = 0;
 };
 
 }  // namespace kestrel::traffic

@@ -1,0 +1,126 @@
+#include "ingest/history/typical_speeds.h"
+
+#include <charconv>
+
+#include "base/hash.h"
+#include "base/text.h"
+#include "ingest/overrides/road_choice.h"
+
+namespace kestrel::ingest {
+namespace {
+
+// No probe is this old.
+constexpr history::Slot kVendorsSlot = -1;
+constexpr float kMostKmh = 250;
+// What a road's mean counts for, in 1/64 of a passage.
+constexpr uint16_t kRoadWeight = 32 * 64;
+
+struct Row {
+  int64_t from = 0;
+  int64_t to = 0;
+  std::array<float, size_t{7} * history::kSlotsInDay> hours_per_km{};
+};
+
+bool parse(std::string_view cell, auto& number) {
+  cell.remove_prefix(std::min(cell.find_first_not_of(" \""), cell.size()));
+  cell = cell.substr(0, cell.find_last_not_of(" \"") + 1);
+  const auto [end, problem] = std::from_chars(cell.begin(), cell.end(), number);
+  return problem == std::errc{} && end == cell.end();
+}
+
+// Nothing for a blank line or a header.
+Result<std::optional<Row>> parse_row(std::string_view line, bool may_be_header) {
+  if (line.find_first_not_of(" \t,;") == std::string_view::npos) return std::nullopt;
+  const std::vector<std::string_view> cells = split(line, line[std::min(line.find_first_of(",;\t"), line.size() - 1)]);
+  Row row;
+  const bool has_node = parse(cells[0], row.from);
+  if (!has_node && may_be_header) return std::nullopt;
+  if (!has_node || cells.size() < 2 || !parse(cells[1], row.to))
+    return error(Code::kInvalidArgument, "a row must start with two OSM nodes");
+  const size_t count = cells.size() - 2;
+  constexpr std::array<size_t, 4> kCounts{168, 336, 672, 2016};
+  if (std::ranges::count(kCounts, count) == 0)
+    return error(Code::kInvalidArgument, "the row has {} speeds, and a week has 168, 336, 672 or 2016", count);
+  const size_t steps_in_slot = kCounts.back() / row.hours_per_km.size();
+  for (size_t step = 0; step < kCounts.back(); ++step) {
+    const size_t cell = 2 + step * count / kCounts.back();
+    float kmh = 0;
+    if (!parse(cells[cell], kmh) || !(kmh >= 0 && kmh <= kMostKmh))
+      return error(Code::kInvalidArgument, "column {} is no speed from 0 to {} km/h", cell + 1, kMostKmh);
+    row.hours_per_km[step / steps_in_slot] += 1 / (std::max(kmh, 1.F) * static_cast<float>(steps_in_slot));
+  }
+  return row;
+}
+
+std::vector<Row> read_rows(LineReader lines) {
+  std::vector<Row> rows;
+  while (const std::optional<std::string_view> line = lines.next()) {
+    const Result<std::optional<Row>> row = parse_row(*line, rows.empty());
+    if (!row) fail(row.error().code, "{} line {}: {}", lines.name(), lines.line_number(), row.error().message);
+    if (const std::optional<Row>& parsed = *row) rows.push_back(*parsed);
+  }
+  return rows;
+}
+
+float km_of(const map::Map& map, const Stretch& stretch) {
+  const std::span<const Coordinate> points = map.points(stretch.along.road);
+  double metres = 0.01;
+  for (size_t point = stretch.first; point < stretch.last; ++point)
+    metres += distance_m(points[point], points[point + 1]);
+  return static_cast<float>(metres / 1000);
+}
+
+}  // namespace
+
+TypicalSpeeds::TypicalSpeeds(const map::Map& map, LineReader lines) : map_(map), source_{kVendorsSlot, {0}} {
+  const std::vector<Row> rows = read_rows(std::move(lines));
+  std::vector<int64_t> nodes;
+  for (const Row& row : rows) {
+    nodes.insert(nodes.end(), {row.from, row.to});
+    source_.marks[0] += hash64({reinterpret_cast<const char*>(&row), sizeof row});
+  }
+  std::vector<bool> is_used(rows.size());
+  for (const Profile profile : map.profiles()) {
+    if (!has_live_traffic(profile)) continue;
+    const NodeFinder finder{map, nodes, {profile}};
+    for (size_t at = 0; at < rows.size(); ++at) {
+      for (const Stretch& stretch : finder.between(rows[at].from, rows[at].to).value_or(std::vector<Stretch>{})) {
+        is_used[at] = true;
+        Road& road = roads_[stretch.along.index()];
+        const float km = km_of(map, stretch);
+        road.km += km;
+        for (size_t slot = 0; slot < kSlotsInWeek; ++slot) road.hours[slot] += km * rows[at].hours_per_km[slot];
+      }
+    }
+  }
+  rows_used_ = std::ranges::count(is_used, true);
+  rows_skipped_ = rows.size() - rows_used_;
+}
+
+history::Week TypicalSpeeds::week_of(RegionId region) const {
+  const IdRange<SegmentId> segments = map_.region(region).segments;
+  std::vector<history::Lesson::Road> driven;
+  std::vector<const Road*> series;
+  for (const SegmentId id : segments) {
+    const auto found = roads_.find(DirectedRoad::of(map_.segment(id)).index());
+    if (found == roads_.end() || map_.segment(id).has(map::Segment::kCopy)) continue;
+    driven.push_back({static_cast<uint32_t>(segments.index_of(id)), {}, 1});
+    series.push_back(&found->second);
+  }
+  history::Week week;
+  if (driven.empty()) return week;
+  week.note({&source_, 1});
+  for (size_t slot = 0; slot < kSlotsInWeek; ++slot) {
+    for (size_t at = 0; at < driven.size(); ++at) {
+      const auto free_flow_kmh = static_cast<float>(map_.segment(segments[driven[at].index]).free_flow.kmh());
+      driven[at].going.pace = free_flow_kmh * series[at]->hours[slot] / series[at]->km;
+    }
+    const history::Hour hour{static_cast<map::DayKind>((slot / history::kSlotsInDay + 6) % 7),
+                             static_cast<int>(slot % history::kSlotsInDay)};
+    week.add_driving(map_, region, driven, [hour](map::LocaleId) { return hour; });
+  }
+  for (history::RoadMean& road : week.roads) road.passages_64ths = std::min(road.passages_64ths, kRoadWeight);
+  return week;
+}
+
+}  // namespace kestrel::ingest

@@ -1,0 +1,125 @@
+"""An imported week is what a cluster without probes answers from, whatever then happens to it."""
+
+import itertools
+import json
+import tempfile
+import time
+import unittest
+from functools import partial
+from pathlib import Path
+
+from harness import KESTREL, free_ports, post, succeed, wait_for
+from local_cluster import LocalCluster
+
+METRES_PER_DEGREE = 111_195
+HOUR_S = 3600
+ROAD_M = 4000
+SLOW_M_S = 5
+FAST_M_S = 14
+
+
+def at(metres):
+    return {"lon": 10 + metres / METRES_PER_DEGREE, "lat": 0.01, "heading": 90}
+
+
+def old_probes(now):
+    """For eight days, the road was slow for three hours either side of this time of day."""
+    yield "driver,unix_ms,lon,lat,heading,speed\n"
+    for start in range(now - 8 * 24 * HOUR_S, now - 2 * HOUR_S, 600):
+        speed = SLOW_M_S if (start - now + 3 * HOUR_S) % (24 * HOUR_S) < 6 * HOUR_S else FAST_M_S
+        for second in range(0, ROAD_M // speed, 10):
+            yield f"cab-{start},{(start + second) * 1000},{at(second * speed)['lon']:.6f},0.01,90,{speed}\n"
+
+
+class History(unittest.TestCase):
+    def build_map(self, name, piece_m, *flags):
+        count = ROAD_M // 200
+        nodes = [f'<node id="{n + 1}" lon="{at(200 * n)["lon"]:.7f}" lat="0.01"/>' for n in range(count + 1)]
+        nodes += [f'<node id="{n + 101}" lon="{at(200 * n)["lon"]:.7f}" lat="0.012"/>' for n in range(count + 1)]
+        tag = '<tag k="highway" v="primary"/></way>'
+        ways = ['<way id="1">' + "".join(f'<nd ref="{n + 1}"/>' for n in range(count + 1)) + tag]
+        for n in range(0, count + 1, piece_m // 200):
+            ways.append(f'<way id="{n + 101}"><nd ref="{n + 1}"/><nd ref="{n + 101}"/>{tag}')
+        (self.folder / "road.osm").write_text(f'<osm version="0.6">{"".join(nodes + ways)}</osm>')
+        succeed("map", "build", self.folder / "road.osm", "--out", self.folder / name, *flags)
+        return self.folder / name
+
+    def new_cluster(self, name, map_file):
+        (self.folder / name).mkdir()
+        flags = ["--snapshot-period", "1"]
+        cluster = self.cluster = LocalCluster(Path(KESTREL).parent, map_file, self.folder / name, self.ports, flags)
+        self.addCleanup(lambda: cluster.stop(cluster.everyone()))
+        return cluster
+
+    def run_command(self, *words):
+        return self.cluster.command(*words, "--url", self.cluster.nodes["query-0"].url)
+
+    def do(self, *words):
+        done = self.run_command(*words)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        return done.stdout
+
+    def ask(self, **fields):
+        headers = {"Authorization": f"Bearer {self.cluster.secret_file.read_text()}"}
+        body = {"sources": [at(500)], "targets": [at(3500)], **fields}
+        try:
+            status, reply = post(self.cluster.nodes["query-0"].url, "Matrix", body, headers=headers)
+        except ConnectionError:
+            return {}
+        return reply if status == 200 else {}
+
+    def next_answer(self):
+        """Under a snapshot that was begun after this call."""
+        least = int(time.time() * 1000) << 8
+        return wait_for("a new snapshot", lambda: (got := self.ask()) and int(got["snapshot"]["id"]) > least and got)
+
+    def assert_speed(self, answer, metres_per_second):
+        self.assertAlmostEqual(3_000_000 / answer["durationsMs"][0] / metres_per_second, 1, delta=0.1)
+
+    def assert_forecasts(self):
+        for hours, speed in (24, SLOW_M_S), (36, FAST_M_S):
+            answer = wait_for("a forecast", partial(self.ask, departUnixMs=int(time.time() + hours * HOUR_S) * 1000))
+            self.assert_speed(answer, speed)
+            self.assertNotIn("degraded", answer["snapshot"])
+
+    def test_the_week_outlasts_repeats_lost_nodes_a_new_map_and_a_restore(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        self.ports = itertools.count(free_ports(), 2)
+        old = self.new_cluster("old", self.build_map("first.map", 400))
+        old.bring_up({"ingest": 3, "traffic": 1, "query": 1})
+        probes = self.folder / "probes.csv"
+        probes.write_text("driver,unix_ms,lon,lat\na,1700000000000,0.01,10\n")
+        self.assertIn("lon comes before lat", self.run_command("history", "import", probes).stderr)
+
+        probes.write_text("".join(old_probes(int(time.time()))))
+        learned = json.loads(self.do("history", "import", probes, "--json"))["halfHours"]
+        first = self.next_answer()
+        self.assert_speed(first, SLOW_M_S)
+        self.assertTrue(first["snapshot"]["degraded"])
+        self.assert_forecasts()
+
+        old.stop(old.everyone())
+        old.start([*old.members, "query-0"])
+        self.assertEqual(self.next_answer()["durationsMs"], first["durationsMs"])
+        again = json.loads(self.do("history", "import", probes, "--json"))
+        self.assertEqual((again["halfHours"], again["knownHalfHours"]), (0, learned))
+
+        self.do("map", "stage", self.build_map("second.map", 200, "--region-segments", 40))
+        self.do("map", "switch")
+        switched = self.next_answer()
+        self.assertNotEqual(switched["snapshot"]["map"], first["snapshot"]["map"])
+        self.assert_speed(switched, SLOW_M_S)
+        self.assert_forecasts()
+        self.assertEqual(json.loads(self.do("history", "import", probes, "--json"))["halfHours"], 0)
+
+        saved = json.loads(self.do("backup", "--out", self.folder / "backup", "--json"))
+        old.stop(old.everyone())
+        new = self.new_cluster("new", Path(saved["map"]))
+        new.members = [new.add("ingest") for _ in range(3)]
+        new.start([*new.members, new.add("query")])
+        new.command("init", "--ingest", new.urls(new.members), "--from", self.folder / "backup").check_returncode()
+        self.assertEqual(wait_for("an answer", self.ask)["durationsMs"], switched["durationsMs"])
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,1 @@
+kestrel_test(history kestrel_ingest kestrel_test_support)

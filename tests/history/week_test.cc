@@ -1,0 +1,221 @@
+#include <gmock/gmock.h>
+
+#include "ingest/history/week_keeper.h"
+#include "support/town.h"
+#include "traffic/old_probes.h"
+#include "traffic/region_traffic.h"
+
+namespace kestrel::history {
+namespace {
+
+namespace pb = snapshot::pb;
+using ingest::WeekKeeper;
+
+constexpr RegionId kRegion{0};
+constexpr int64_t kMinuteMs = 60'000;
+constexpr int64_t kHourMs = 60 * kMinuteMs;
+constexpr int64_t kDayMs = 24 * kHourMs;
+// 2027-01-04. The town keeps UTC.
+constexpr int64_t kMondayMs = 1'799'020'800'000;
+constexpr int64_t kNextMondayMs = kMondayMs + 7 * kDayMs;
+
+class WeekTest : public testing::Test {
+ protected:
+  WeekTest() { manifest_.add_seals(); }
+
+  // Eastbound, working days' mornings take three times as long.
+  Lesson lesson_at(int64_t unix_ms) const {
+    const int64_t hour = unix_ms % kDayMs / kHourMs;
+    const bool is_rush = (unix_ms - kMondayMs) / kDayMs % 7 < 5 && hour >= 7 && hour < 10;
+    Lesson lesson{{slot_at(unix_ms)}};
+    for (const char* name : {"AB", "BC"}) lesson.roads.push_back({town_.segment(name).value, {is_rush ? 3.F : 1.F}, 5});
+    for (const char* name : {"CB", "BA"}) lesson.roads.push_back({town_.segment(name).value, {}, 5});
+    return lesson;
+  }
+
+  // As a new owner would each time.
+  WeekKeeper::Update seal(int64_t unix_ms, std::vector<Lesson> lessons = {}, const pb::Week* offered = nullptr) {
+    pb::SealRequest request;
+    request.set_level(1);
+    *request.mutable_previous() = manifest_.seals(0);
+    if (offered != nullptr) *request.add_offered_weeks() = *offered;
+    WeekKeeper keeper{town_.map(), kRegion};
+    for (const store::BlobHash hash : keeper.wanted(request)) keeper.supply(hash, *store_.at(hash));
+    WeekKeeper::Update update = keeper.update(request, std::move(lessons), unix_ms);
+    for (const std::string& blob : update.new_blobs) store_[hash64(blob)] = std::make_shared<const std::string>(blob);
+    *manifest_.mutable_seals(0)->mutable_week() = update.week;
+    manifest_.mutable_seals(0)->set_made_unix_ms(unix_ms);
+    return update;
+  }
+
+  void live(int64_t from_ms, int64_t until_ms) {
+    for (int64_t ms = from_ms; ms < until_ms; ms += kSlotMs) seal(ms + kSlotMs, {lesson_at(ms)});
+  }
+
+  double foreseen_s(std::string_view name, int64_t unix_ms) const {
+    const auto speeds =
+        snapshot::forecast(town_.map(), manifest_, kRegion, unix_ms, today_, snapshot::source_of(store_));
+    return seconds_in(value_or_fail(speeds), name);
+  }
+  double seconds_in(const auto& all, std::string_view name) const {
+    const SegmentId id = town_.segment(name);
+    return town_.map().weight(id, all.speeds[id.value]).with(all.waits[id.value]).ms() / 1000.0;
+  }
+  snapshot::ForecastBasis basis(int64_t unix_ms) const { return snapshot::forecast_basis(manifest_, kRegion, unix_ms); }
+
+  // From A to C, with a car every minute. They ascend by time.
+  std::vector<traffic::Fix> cars(int64_t from_ms, int count, float m_s, traffic::DriverHash first_driver = 1) const {
+    std::vector<traffic::Fix> fixes;
+    for (int car = 0; car < count; ++car) {
+      for (int64_t second = 0; m_s * static_cast<float>(second) < 2000; second += 5) {
+        const Coordinate place = Plane{town_.place('A')}.to_coordinate({m_s * static_cast<double>(second), 0});
+        fixes.push_back({first_driver + car, from_ms + car * kMinuteMs + 1000 * second, place, 90, m_s, 5});
+      }
+    }
+    std::ranges::stable_sort(fixes, {}, &traffic::Fix::unix_ms);
+    return fixes;
+  }
+
+  pb::Week week_of(const std::vector<traffic::Fix>& fixes) {
+    Week week;
+    traffic::for_each_lesson(town_.map(), kRegion, fixes, traffic::sources_of(fixes),
+                             [&](const Lesson& lesson) { week.learn(town_.map(), kRegion, lesson); });
+    pb::Week stored;
+    snapshot::save_week(week, stored, store_);
+    return stored;
+  }
+
+  traffic::Estimate run(std::span<const traffic::Fix> fixes, int64_t from_ms, int64_t until_ms) {
+    traffic::Estimate estimate;
+    for (int64_t ms = from_ms; ms < until_ms; ms += 5000) {
+      traffic_.add(std::ranges::equal_range(fixes, ms, {}, &traffic::Fix::unix_ms), ms);
+      traffic_.advance(ms);
+      estimate = traffic_.estimate();
+    }
+    return estimate;
+  }
+
+  // Each segment takes 100 s.
+  test::Town town_{"A-B-C", {.column_m = 500, .edit = [](std::string_view, map::Segment& segment) {
+                               segment.road_class = map::RoadClass::kPrimary;
+                             }}};
+  traffic::RegionTraffic traffic_{town_.map(), kRegion, {}};
+  snapshot::RegionSpeeds today_{std::vector<map::Speed>(4, map::Speed::from_kmh(36))};
+  pb::Manifest manifest_;
+  snapshot::Blobs store_;
+};
+
+TEST_F(WeekTest, ARushHourIsForeseenOnlyInItsDirectionAndOnItsDays) {
+  live(kMondayMs, kNextMondayMs);
+  EXPECT_NEAR(foreseen_s("AB", kNextMondayMs + 8 * kHourMs), 300, 30);
+  EXPECT_NEAR(foreseen_s("BA", kNextMondayMs + 8 * kHourMs), 100, 10);
+  EXPECT_NEAR(foreseen_s("AB", kNextMondayMs + 13 * kHourMs), 100, 10);
+  EXPECT_NEAR(foreseen_s("AB", kNextMondayMs + 6 * kDayMs + 8 * kHourMs), 100, 10);
+}
+
+TEST_F(WeekTest, AWeekendThatWasNeverSeenHasNoRushHour) {
+  live(kMondayMs, kMondayMs + 3 * kDayMs);
+  EXPECT_GT(foreseen_s("AB", kMondayMs + 4 * kDayMs + 8 * kHourMs), 250);
+  EXPECT_LT(foreseen_s("AB", kMondayMs + 5 * kDayMs + 8 * kHourMs), 150);
+}
+
+TEST_F(WeekTest, TheFirstDaysJamsAreNotYetUsual) {
+  live(kMondayMs + 7 * kHourMs, kMondayMs + 10 * kHourMs);
+  EXPECT_FALSE(basis(kMondayMs + kDayMs).has_history);
+  EXPECT_NEAR(foreseen_s("AB", kMondayMs + kDayMs + 8 * kHourMs), 100, 0.5);
+}
+
+TEST_F(WeekTest, AJamFadesWithTheHorizonAndAClosedRoadCountsAsUsual) {
+  seal(kMondayMs);
+  today_.speeds[town_.segment("AB").value] = map::Speed::from_kmh(6);
+  today_.speeds[town_.segment("BC").value] = map::Speed::closed();
+  EXPECT_NEAR(foreseen_s("AB", kMondayMs), 600, 3);
+  EXPECT_NEAR(foreseen_s("AB", kMondayMs + kSlotMs), 100 + 0.46 * 500, 15);
+  EXPECT_NEAR(foreseen_s("AB", kMondayMs + 3 * kHourMs), 100, 0.5);
+  EXPECT_NEAR(foreseen_s("BC", kMondayMs), 100, 0.5);
+}
+
+TEST_F(WeekTest, AFarForecastChangesWithTheWeekAlone) {
+  live(kMondayMs, kMondayMs + 2 * kDayMs);
+  const snapshot::ForecastBasis far = basis(kNextMondayMs);
+  const snapshot::ForecastBasis near = basis(kMondayMs + 2 * kDayMs + kHourMs);
+  manifest_.mutable_seals(0)->add_speed_changes(1);
+  seal(kMondayMs + 2 * kDayMs + 5000);
+  EXPECT_TRUE(far.has_history && !far.uses_today && near.uses_today);
+  EXPECT_EQ(basis(kNextMondayMs).key, far.key);
+  EXPECT_NE(basis(kMondayMs + 2 * kDayMs + kHourMs).key, near.key);
+  live(kMondayMs + 2 * kDayMs, kMondayMs + 2 * kDayMs + kSlotMs);
+  EXPECT_NE(basis(kNextMondayMs).key, far.key);
+}
+
+TEST_F(WeekTest, NoProbeCountsTwiceButOtherProbesOfTheSameTimeCount) {
+  const std::vector<traffic::Fix> fixes = cars(kMondayMs, 5, 5);
+  const pb::Week file = week_of(fixes);
+  const pb::Week longer_file = week_of(cars(kMondayMs, 6, 5));
+  const pb::Week other_file = week_of(cars(kMondayMs + 1000, 5, 7));
+  EXPECT_EQ(seal(kNextMondayMs, {}, &file).week.generation(), 1);
+  EXPECT_THAT(seal(kNextMondayMs, {}, &file).new_blobs, testing::IsEmpty());
+  EXPECT_EQ(seal(kNextMondayMs, {}, &longer_file).week.generation(), 1);
+  EXPECT_EQ(seal(kNextMondayMs, {}, &other_file).week.generation(), 2);
+
+  const pb::Week heard_live = week_of(cars(kNextMondayMs, 5, 5));
+  EXPECT_EQ(seal(kNextMondayMs + kSlotMs, {lesson_at(kNextMondayMs)}).week.generation(), 3);
+  EXPECT_EQ(seal(kNextMondayMs + kSlotMs, {lesson_at(kNextMondayMs)}, &heard_live).week.generation(), 3);
+}
+
+TEST_F(WeekTest, ItsBytesDoNotDependOnWhoDrove) {
+  EXPECT_EQ(snapshot::blobs_of(week_of(cars(kMondayMs, 1, 5, 1))),
+            snapshot::blobs_of(week_of(cars(kMondayMs, 1, 5, 777))));
+}
+
+TEST_F(WeekTest, AnOfferThatDoesNotFitChangesNothing) {
+  pb::Week offered = week_of(cars(kMondayMs, 5, 5));
+  offered.set_roads(0, offered.index());
+  EXPECT_EQ(seal(kNextMondayMs, {}, &offered).week.generation(), 0);
+}
+
+TEST_F(WeekTest, ALessonWhoseSealWasNotCommittedGoesIntoTheNext) {
+  pb::SealRequest request;
+  request.set_level(1);
+  WeekKeeper keeper{town_.map(), kRegion};
+  const WeekKeeper::Update lost = keeper.update(request, {lesson_at(kMondayMs)}, kMondayMs + kSlotMs);
+  ASSERT_THAT(lost.new_blobs, testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(keeper.update(request, {}, kMondayMs + kSlotMs + 5000).new_blobs, lost.new_blobs);
+}
+
+TEST_F(WeekTest, AWeekThatEveryDiskHasLostIsBegunAgain) {
+  pb::SealRequest request;
+  *request.mutable_previous()->mutable_week() = seal(kNextMondayMs, {lesson_at(kMondayMs)}).week;
+  WeekKeeper keeper{town_.map(), kRegion};
+  keeper.note_lost(request.previous().week().roads(0));
+  const pb::Week week = keeper.update(request, {}, kNextMondayMs).week;
+  EXPECT_EQ(week.generation(), 2);
+  EXPECT_THAT(snapshot::blobs_of(week), testing::IsEmpty());
+}
+
+TEST_F(WeekTest, TheLiveFeedGivesALessonWhenItsHalfHourEnds) {
+  run(cars(kMondayMs, 10, 5), kMondayMs, kMondayMs + kSlotMs);
+  EXPECT_THAT(traffic_.take_lessons(), testing::IsEmpty());
+  traffic_.advance(kMondayMs + kSlotMs);
+  const std::vector<Lesson> lessons = traffic_.take_lessons();
+  ASSERT_EQ(lessons.size(), 1);
+  EXPECT_EQ(lessons[0].source.slot, slot_at(kMondayMs));
+  ASSERT_EQ(lessons[0].roads.size(), 2);
+  EXPECT_NEAR(lessons[0].roads[0].going.pace, 2, 0.05);
+}
+
+TEST_F(WeekTest, ProbesOutweighTheWeekWhichStandsBeforeThemAndLongAfterAndDatesNoPlace) {
+  constexpr int64_t kStartMs = kNextMondayMs + 8 * kHourMs;
+  live(kMondayMs, kNextMondayMs);
+  traffic_.expect(seal(kStartMs).expected.value_or(traffic::Expected{}));
+  EXPECT_NEAR(seconds_in(run({}, kStartMs - kMinuteMs, kStartMs), "AB"), 300, 30);
+  EXPECT_EQ(traffic_.places().times().newest_unix_ms, 0);
+
+  const std::vector<traffic::Fix> fixes = cars(kStartMs, 20, 10);
+  EXPECT_LT(seconds_in(run(fixes, kStartMs, kStartMs + 20 * kMinuteMs), "AB"), 190);
+  EXPECT_LT(seconds_in(run({}, kStartMs + 20 * kMinuteMs, kStartMs + 28 * kMinuteMs), "AB"), 220);
+  EXPECT_NEAR(seconds_in(run({}, kStartMs + 28 * kMinuteMs, kStartMs + 2 * kHourMs), "AB"), 300, 40);
+}
+
+}  // namespace
+}  // namespace kestrel::history
