@@ -12,6 +12,7 @@
 #include "client/changes.h"
 #include "client/methods.h"
 #include "net/loop_thread.h"
+#include "probes/timestamp.h"
 
 namespace kestrel::cli {
 namespace {
@@ -33,6 +34,7 @@ struct Options {
   std::vector<std::string> boxes;
   double kmh = 0;
   std::string file;
+  std::string measured;
 };
 
 template <typename In, typename Out, typename Print>
@@ -145,6 +147,15 @@ int load_speeds(const Options& options) {
   return set(options, std::move(request));
 }
 
+int lay_beneath(const Options& options) {
+  const std::optional<int64_t> measured = options.measured.empty() ? 0 : probes::parse_unix_ms(options.measured);
+  if (!measured) fail(Code::kInvalidArgument, "--measured {}", probes::kNotATime);
+  v1::SetOverrideRequest request;
+  request.mutable_vendor()->set_speed_file(utf8_text_of(options.file));
+  request.mutable_vendor()->set_measured_unix_ms(*measured);
+  return set(options, std::move(request));
+}
+
 int remove_one(const Options& options) {
   v1::RemoveOverrideRequest request;
   request.set_name(options.name);
@@ -204,6 +215,12 @@ void add_load_options(CLI::App& app, Options& options) {
   app.add_option("FILE", options.file, "Rows of from_osm_node,to_osm_node,km/h; - is standard input")->required();
 }
 
+void add_vendor_options(CLI::App& app, Options& options) {
+  add_load_options(app, options);
+  app.add_option("--measured", options.measured,
+                 "When the speeds were measured, as Unix or ISO 8601 time. Without it they date no place");
+}
+
 void add_remove_options(CLI::App& app, Options& options) {
   app.add_option("NAME", options.name, "The override to end")->required();
   add_common(app, options);
@@ -215,6 +232,8 @@ const Command kIgnore{"override ignore", "Ignore live traffic on roads, or in an
                       add_road_options, ignore_live};
 const Command kLoad{"override load", "Use the speeds of an OSRM speed file for a stated time", add_load_options,
                     load_speeds};
+const Command kVendor{"override vendor", "Lay a vendor's live speeds beneath the probes for a stated time",
+                      add_vendor_options, lay_beneath};
 const Command kRemove{"override remove", "End an override", add_remove_options, remove_one};
 const Command kList{"override list", "List the overrides of the newest snapshot", add_common, list};
 

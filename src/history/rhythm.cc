@@ -18,8 +18,8 @@ constexpr float kMostWeeks = 4;
 // What each guess counts for in the next finer one, in minutes of driving.
 constexpr float kRegionWeight = 10;
 constexpr float kSlotWeight = 30;
-constexpr float kPatchWeight = 20;
-constexpr float kOwnWeight = 10;
+constexpr float kPatchWeight = 8;
+constexpr float kOwnWeight = 3;
 constexpr float kOwnSlotWeight = 20;
 constexpr float kKnownMinutes = 2;
 

@@ -64,6 +64,10 @@ void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Dura
   const snapshot::PlaceIndex::Oldest places =
       is_live ? snapshot.places_for(grounds.profile).oldest_of(grounds.points, grounds.passed)
               : snapshot::PlaceIndex::Oldest{};
+  if (const snapshot::PlaceIndex& index = snapshot.places_for(grounds.profile); index.has_vendors()) {
+    index.name_vendors(grounds.points, citation);
+    index.name_vendors(grounds.passed, citation);
+  }
   Instant oldest = std::min(now, places.as_of);
   std::string reason;
   const auto count = [&](RegionId region) {

@@ -119,7 +119,7 @@ Result<RegionSpeeds> MetricRecipe::speeds(RegionId region, RegionSpeeds live) co
     if (!speeds) return error_of(speeds);
     // A vendor's speeds tell of today's traffic, and fade with it.
     std::erase_if(*speeds, [&](const SetSpeed& set) {
-      return !own.contains(set.segment) ||
+      return !own.contains(set.segment) || set.lies_beneath ||
              (set.yields_to_jams && !set.speed.is_closed() && entry->about().start_unix_ms() == 0);
     });
     // An operator's do not, and the forecast takes nothing from a closed road.

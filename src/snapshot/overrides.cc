@@ -129,7 +129,8 @@ bool hides_jam(map::Speed set, map::Speed live, uint8_t evidence) {
 std::string encode_override(std::span<const SetSpeed> speeds) {
   pb::OverrideSpeeds stored;
   uint32_t previous = 0;
-  for (const auto& [segment, speed, yields_to_jams] : speeds) {
+  for (const auto& [segment, speed, yields_to_jams, lies_beneath] : speeds) {
+    stored.set_lies_beneath(lies_beneath);
     stored.set_yields_to_jams(yields_to_jams);
     stored.add_segment_steps(segment.value - std::exchange(previous, segment.value));
     stored.mutable_speeds()->push_back(static_cast<char>(speed.code));
@@ -149,7 +150,7 @@ Result<std::vector<SetSpeed>> decode_override(std::string_view blob) {
   for (const uint32_t step : stored.segment_steps()) {
     segment += step;
     speeds.push_back({SegmentId{segment}, map::Speed{static_cast<uint8_t>(stored.speeds()[speeds.size()])},
-                      stored.yields_to_jams()});
+                      stored.yields_to_jams(), stored.lies_beneath()});
   }
   return speeds;
 }
@@ -158,7 +159,7 @@ void apply_override(std::span<const SetSpeed> speeds, IdRange<SegmentId> region,
                     std::span<uint8_t> region_evidence, std::span<map::Wait> region_waits,
                     std::span<const map::Speed> live_speeds) {
   auto next = std::ranges::lower_bound(speeds, region.first, {}, &SetSpeed::segment);
-  for (; next != speeds.end() && region.contains(next->segment); ++next) {
+  for (; next != speeds.end() && region.contains(next->segment) && !next->lies_beneath; ++next) {
     const uint32_t index = region.index_of(next->segment);
     const bool yields = next->yields_to_jams && hides_jam(next->speed, live_speeds[index], region_evidence[index]);
     if (!region_speeds[index].is_closed()) region_speeds[index] = yields ? live_speeds[index] : next->speed;

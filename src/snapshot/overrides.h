@@ -17,6 +17,7 @@ constexpr std::string_view kCloseAction = "close";
 constexpr std::string_view kSpeedAction = "speed";
 constexpr std::string_view kIgnoreLiveAction = "ignore_live";
 constexpr std::string_view kSpeedFileAction = "speed_file";
+constexpr std::string_view kVendorAction = "vendor";
 
 struct SetSpeed {
   bool operator==(const SetSpeed&) const = default;
@@ -25,6 +26,8 @@ struct SetSpeed {
   map::Speed speed;
   // A vendor's speed does, and an operator's does not. It is the same throughout one override.
   bool yields_to_jams = false;
+  // Likewise. It then replaces no speed, and is what the estimator expects.
+  bool lies_beneath = false;
 };
 
 // `speeds` ascend by segment.

@@ -185,9 +185,36 @@ PlaceIndex::PlaceIndex(const pb::Manifest& manifest, std::span<const std::option
     const bool is_busy =
         place.has_old_jam || (place.usual_drivers >= SquareFeed::kSeveralDrivers && !is_passing(place, busiest));
     if (is_busy && (lag_ms > kStaleLagMs || place.has_old_jam)) stale_.push_back(place.square);
+    if (place.has_old_jam) with_old_jam_.push_back(place.square);
     slot_of(slots_, place.square) = {place.square, static_cast<uint32_t>(lag_ms), is_busy};
   }
   std::ranges::sort(stale_);
+  std::ranges::sort(with_old_jam_);
+}
+
+void PlaceIndex::add_vendors(const pb::Seal& seal, Instant made) {
+  for (const pb::VendorPlaces& vendor : seal.vendors()) {
+    // After a step back of the calendar, its age is unknown.
+    if (vendor.unix_ms() > seal.made_unix_ms()) continue;
+    const Instant as_of = made - std::chrono::milliseconds{seal.made_unix_ms() - vendor.unix_ms()};
+    for (Square square; const uint32_t step : vendor.square_steps()) {
+      square.key += step;
+      const uint32_t lag_ms = slot_of(slots_, square).lag_ms;
+      const bool has_probes = lag_ms != kUndated && newest_ - std::chrono::milliseconds{lag_ms} >
+                                                        std::min(as_of, made - timers::kOldestUnmarked);
+      if (has_probes || std::ranges::binary_search(with_old_jam_, square)) continue;
+      if (Vendor& known = vendors_[square]; as_of > known.as_of) known = {as_of, vendor.vendor()};
+    }
+  }
+}
+
+void PlaceIndex::name_vendors(std::span<const Coordinate> points, v1::Snapshot& citation) const {
+  for (const Coordinate point : points) {
+    const auto found = vendors_.find(Square::at(point));
+    if (found != vendors_.end() &&
+        std::count(citation.vendors().begin(), citation.vendors().end(), found->second.name) == 0)
+      citation.add_vendors(found->second.name);
+  }
 }
 
 std::vector<Square> PlaceIndex::stale_near(Coordinate point, double distance_m) const {
@@ -204,9 +231,13 @@ std::vector<Square> PlaceIndex::stale_near(Coordinate point, double distance_m) 
 
 PlaceIndex::Oldest PlaceIndex::oldest_of(std::span<const Coordinate> points, std::span<const Coordinate> passed) const {
   Oldest oldest;
+  Oldest by_vendors;
   int64_t most_lag_ms = -1;
   const auto count = [&](Coordinate point, const Slot& slot) {
-    if (slot.lag_ms == kUndated) {
+    if (has_vendors() && vendors_.contains(Square::at(point))) [[unlikely]] {
+      const Instant as_of = vendors_.at(Square::at(point)).as_of;
+      if (as_of < by_vendors.as_of) by_vendors = {as_of, point};
+    } else if (slot.lag_ms == kUndated) {
       oldest.unknown = point;
     } else if (slot.lag_ms > most_lag_ms) {
       most_lag_ms = slot.lag_ms;
@@ -218,7 +249,7 @@ PlaceIndex::Oldest PlaceIndex::oldest_of(std::span<const Coordinate> points, std
     if (const Slot& slot = slot_of(slots_, Square::at(point)); slot.is_busy != 0) count(point, slot);
   }
   if (most_lag_ms >= 0) oldest.as_of = newest_ - std::chrono::milliseconds{most_lag_ms};
-  return oldest;
+  return by_vendors.as_of < oldest.as_of ? Oldest{by_vendors.as_of, by_vendors.point, oldest.unknown} : oldest;
 }
 
 }  // namespace kestrel::snapshot

@@ -1,6 +1,7 @@
 // The times of a snapshot's places: their stored form, and the index by which answers are dated.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -52,6 +53,13 @@ class PlaceIndex {
   PlaceIndex(const pb::Manifest& manifest, std::span<const std::optional<Instant>> fixes_as_of,
              Profile profile = Profile::kCar);
 
+  // Lets vendors' live speeds date the squares that have no old jam, and that probes have not dated for ten minutes.
+  // The seal was made no sooner than `made`.
+  void add_vendors(const pb::Seal& seal, Instant made);
+  // Names those that date any of the points.
+  void name_vendors(std::span<const Coordinate> points, v1::Snapshot& citation) const;
+  bool has_vendors() const { return !vendors_.empty(); }
+
   // Of the places that a route only `passed`, those count that usually have a feed, or have an old jam. So an empty
   // country road does not.
   Oldest oldest_of(std::span<const Coordinate> points, std::span<const Coordinate> passed = {}) const;
@@ -71,12 +79,20 @@ class PlaceIndex {
     uint32_t is_busy : 1 = 0;
   };
 
+  struct Vendor {
+    Instant as_of = Instant::min();
+    std::string name;
+  };
+
   // A hash table, at most half full, of the squares whose time is known, or that have an old jam.
   std::vector<Slot> slots_ = std::vector<Slot>(1);
   // Ascending.
   std::vector<Square> stale_;
   Instant newest_ = Instant::min();
   Famine famine_;
+  // Ascending.
+  std::vector<Square> with_old_jam_;
+  std::map<Square, Vendor> vendors_;
 };
 
 }  // namespace kestrel::snapshot

@@ -17,6 +17,15 @@ bool is_undated(const SnapshotPtr& heard, const pb::Manifest& manifest, RegionId
   return !heard || (heard->manifest.map() == manifest.map() && !heard->freshness[region].complete_as_of);
 }
 
+void add_vendors(const pb::OverrideTable& table, pb::SealRequest& request) {
+  for (const pb::Override& entry : table.overrides()) {
+    if (entry.about().action() != kVendorAction || std::ranges::count(request.overrides(), entry.blob()) == 0) continue;
+    pb::Override& vendor = *request.add_vendors();
+    *vendor.mutable_about() = entry.about();
+    vendor.set_blob(entry.blob());
+  }
+}
+
 // A seal may have been begun before the last change to the week.
 void replace(pb::Seal& seal, pb::Seal next) {
   if (seal.has_week() && next.week().generation() <= seal.week().generation()) *next.mutable_week() = seal.week();
@@ -39,6 +48,7 @@ std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, 
     basis.at_least(manifest.map(), region).save(*request.mutable_at_least());
     for (const uint64_t blob : overrides_for(manifest.overrides(), region)) request.add_overrides(blob);
     for (const uint64_t blob : far_closures_for(manifest.overrides(), region)) request.add_far_closures(blob);
+    add_vendors(manifest.overrides(), request);
     for (const pb::WeekOffer& offer : manifest.week_offers()) {
       if (offer.map() == manifest.map() && offer.region() == region.value) *request.add_offered_weeks() = offer.week();
     }

@@ -74,8 +74,14 @@ int64_t Snapshot::set_back_ms(RegionId region, int64_t unix_ms, Instant now) con
 void Snapshot::index_places() {
   std::vector<std::optional<Instant>> fixes_as_of(freshness.size());
   std::ranges::transform(freshness, fixes_as_of.begin(), &Freshness::fixes_as_of);
-  for (const Profile profile : kProfiles)
-    (profile == Profile::kCar ? places : other_places[profile]) = PlaceIndex{manifest, fixes_as_of, profile};
+  for (const Profile profile : kProfiles) {
+    PlaceIndex& index = profile == Profile::kCar ? places : other_places[profile];
+    index = PlaceIndex{manifest, fixes_as_of, profile};
+    for (const RegionId region : freshness.ids()) {
+      const std::optional<Instant> made = freshness[region].complete_as_of;
+      if (made && profile_of(seal(region)) == profile) index.add_vendors(seal(region), *made);
+    }
+  }
 }
 
 const Famine& Snapshot::famine() const {

@@ -1,5 +1,6 @@
 """An imported week is what a cluster without probes answers from, whatever then happens to it."""
 
+import csv
 import itertools
 import json
 import tempfile
@@ -16,19 +17,24 @@ HOUR_S = 3600
 ROAD_M = 4000
 SLOW_M_S = 5
 FAST_M_S = 14
+HEADER = "driver,unix_ms,lon,lat,heading,speed\n"
 
 
 def at(metres):
     return {"lon": 10 + metres / METRES_PER_DEGREE, "lat": 0.01, "heading": 90}
 
 
+def row(cab, second, metres, speed):
+    return f"cab-{cab},{second * 1000},{at(metres)['lon']:.6f},0.01,90,{speed}\n"
+
+
 def old_probes(now):
     """For eight days, the road was slow for three hours either side of this time of day."""
-    yield "driver,unix_ms,lon,lat,heading,speed\n"
+    yield HEADER
     for start in range(now - 8 * 24 * HOUR_S, now - 2 * HOUR_S, 600):
         speed = SLOW_M_S if (start - now + 3 * HOUR_S) % (24 * HOUR_S) < 6 * HOUR_S else FAST_M_S
         for second in range(0, ROAD_M // speed, 10):
-            yield f"cab-{start},{(start + second) * 1000},{at(second * speed)['lon']:.6f},0.01,90,{speed}\n"
+            yield row(start, start + second, second * speed, speed)
 
 
 class History(unittest.TestCase):
@@ -119,6 +125,47 @@ class History(unittest.TestCase):
         new.start([*new.members, new.add("query")])
         new.command("init", "--ingest", new.urls(new.members), "--from", self.folder / "backup").check_returncode()
         self.assertEqual(wait_for("an answer", self.ask)["durationsMs"], switched["durationsMs"])
+
+        self.assert_vendor_lies_over_the_week_and_beneath_probes()
+
+    def assert_vendor_lies_over_the_week_and_beneath_probes(self):
+        speeds = self.folder / "speeds.csv"
+        speeds.write_text("".join(f"{node},{node + 1},27\n" for node in range(1, ROAD_M // 200 + 1)))
+        self.do("override", "vendor", "acme", speeds, "--for", "1h", "--measured", int(time.time()) - 120)
+        dated = wait_for("the vendor", lambda: (got := self.ask()) and "vendors" in got["snapshot"] and got)
+        self.assert_speed(dated, 7.5)
+        self.assertEqual((dated["snapshot"]["vendors"], dated["snapshot"].get("degraded")), (["acme"], None))
+        self.assertGreaterEqual(int(dated["snapshot"]["ageMs"]), 120_000)
+        self.assert_forecasts()
+
+        now = int(time.time())
+        rows = [
+            row(car, now - ago, 20 * car - FAST_M_S * ago, FAST_M_S)
+            for ago in range(56, -1, -4)
+            for car in range(40, 200)
+        ]
+        speeds.write_text("".join([HEADER, *rows]))
+        self.do("probes", "push", speeds)
+        own = wait_for("the probes", lambda: (got := self.ask()) and "vendors" not in got["snapshot"] and got)
+        self.assertLess(int(own["snapshot"]["ageMs"]), 120_000)
+        wait_for("their speeds", lambda: self.ask().get("durationsMs", [1e9])[0] < 0.7 * dated["durationsMs"][0])
+
+    def test_evaluate_answers_each_question_from_the_probes_before_it(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        probes, questions, answers = (self.folder / name for name in ("probes.csv", "questions.csv", "answers.csv"))
+        now = 1_700_000_000
+        probes.write_text("".join(old_probes(now)))
+        trip = f"{at(500)['lon']},0.01,{at(3500)['lon']},0.01"
+        hours = {"now": (0, 0), '"late, tomorrow"': (0, 36), "tomorrow": (-12, 24), "before": (-240, 0)}
+        rows = [f"{name},{now + ask * HOUR_S}000,{now + go * HOUR_S}000,{trip}\n" for name, (ask, go) in hours.items()]
+        header = "id,ask_ms,depart_ms,from_lon,from_lat,to_lon,to_lat\n"
+        questions.write_text("".join([header, *rows, f"at sea,{now}000,{now}000,9,0,10,0.01\n"]))
+        succeed("evaluate", probes, "--map", self.build_map("road.map", 400), "--ask", questions, "--out", answers)
+        seconds = {one["id"]: float(one["seconds"]) for one in csv.DictReader(answers.read_text().splitlines())}
+        self.assertEqual(seconds["at sea"], -1)
+        speeds = {"now": SLOW_M_S, "late, tomorrow": FAST_M_S, "tomorrow": SLOW_M_S, "before": 55 / 3.6}
+        for name, speed in speeds.items():
+            self.assert_speed({"durationsMs": [1000 * seconds[name]]}, speed)
 
 
 if __name__ == "__main__":

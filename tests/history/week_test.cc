@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "ingest/history/typical_speeds.h"
 #include "ingest/history/week_keeper.h"
 #include "support/town.h"
 #include "traffic/old_probes.h"
@@ -163,6 +164,21 @@ TEST_F(WeekTest, NoProbeCountsTwiceButOtherProbesOfTheSameTimeCount) {
   EXPECT_EQ(seal(kNextMondayMs + kSlotMs, {lesson_at(kNextMondayMs)}, &heard_live).week.generation(), 3);
 }
 
+TEST_F(WeekTest, AVendorsTypicalWeekStartsOnSundayAndGivesWayToProbes) {
+  std::string row = "from,to,speeds\r\n65,66";
+  for (int hour = 0; hour < 168; ++hour) row += hour >= 24 + 12 && hour < 24 + 16 ? ",18" : ",36";
+  pb::Week typical;
+  snapshot::save_week(ingest::TypicalSpeeds{town_.map(), LineReader::of_text(row, "file")}.week_of(kRegion), typical,
+                      store_);
+  seal(kMondayMs, {}, &typical);
+  const double by_vendor_s = foreseen_s("AB", kNextMondayMs + 14 * kHourMs);
+  EXPECT_GT(by_vendor_s, 130);
+  EXPECT_LT(foreseen_s("AB", kNextMondayMs - kDayMs + 14 * kHourMs), 110);
+  live(kMondayMs, kMondayMs + 21 * kDayMs);
+  EXPECT_LT(foreseen_s("AB", kMondayMs + 28 * kDayMs + 14 * kHourMs), 110);
+  EXPECT_THROW((ingest::TypicalSpeeds{town_.map(), LineReader::of_text(row + ",1", "file")}), Failure);
+}
+
 TEST_F(WeekTest, ItsBytesDoNotDependOnWhoDrove) {
   EXPECT_EQ(snapshot::blobs_of(week_of(cars(kMondayMs, 1, 5, 1))),
             snapshot::blobs_of(week_of(cars(kMondayMs, 1, 5, 777))));
@@ -214,7 +230,7 @@ TEST_F(WeekTest, ProbesOutweighTheWeekWhichStandsBeforeThemAndLongAfterAndDatesN
   const std::vector<traffic::Fix> fixes = cars(kStartMs, 20, 10);
   EXPECT_LT(seconds_in(run(fixes, kStartMs, kStartMs + 20 * kMinuteMs), "AB"), 190);
   EXPECT_LT(seconds_in(run({}, kStartMs + 20 * kMinuteMs, kStartMs + 28 * kMinuteMs), "AB"), 220);
-  EXPECT_NEAR(seconds_in(run({}, kStartMs + 28 * kMinuteMs, kStartMs + 2 * kHourMs), "AB"), 300, 40);
+  EXPECT_NEAR(seconds_in(run({}, kStartMs + 28 * kMinuteMs, kStartMs + 4 * kHourMs), "AB"), 300, 40);
 }
 
 }  // namespace

@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "history/carry_week.h"
 #include "history/usual.h"
 #include "snapshot/format.h"
+#include "snapshot/overrides.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -28,6 +31,7 @@ bool inherits(const Request& request) { return !request.previous().has_week() &&
 std::vector<store::BlobHash> WeekKeeper::named_by(const Request& request) const {
   std::vector<store::BlobHash> hashes = snapshot::blobs_of(request.previous().week());
   for (const Stored& offered : request.offered_weeks()) append(offered, hashes);
+  for (const snapshot::pb::Override& vendor : request.vendors()) hashes.push_back(vendor.blob());
   if (!inherits(request)) return hashes;
   append(inherited_, hashes);
   for (const auto& source : request.inheritance().sources()) append(source.week(), hashes);
@@ -56,7 +60,13 @@ WeekKeeper::Update WeekKeeper::update(const Request& request, std::vector<histor
         spdlog::warn("region {} passes over an imported week: {}", region_, added.error().message);
     }
   }
-  update.expected = expect(update.week, unix_ms);
+  update.expected = expect(request, update.week, unix_ms);
+  for (const snapshot::pb::Override& vendor : request.vendors()) {
+    if (vendor.about().measured_unix_ms() == 0 || !vendors_.contains(vendor.blob())) continue;
+    snapshot::pb::VendorPlaces& places = update.vendors.emplace_back(vendors_[vendor.blob()]);
+    places.set_vendor(vendor.about().name());
+    places.set_unix_ms(vendor.about().measured_unix_ms());
+  }
 
   const std::vector<store::BlobHash> stored = snapshot::blobs_of(request.previous().week());
   std::vector<store::BlobHash> kept = named_by(request);
@@ -143,11 +153,16 @@ void WeekKeeper::save(const Week& week, Stored& stored, history::DayParts parts)
   stored.set_generation(stored.generation() + 1);
 }
 
-std::optional<traffic::Expected> WeekKeeper::expect(const Stored& stored, int64_t unix_ms) {
+std::optional<traffic::Expected> WeekKeeper::expect(const Request& request, const Stored& stored, int64_t unix_ms) {
   const history::Slot slot = history::slot_at(unix_ms);
   traffic::Expected expected{.is_learned = snapshot::is_in_use(stored, unix_ms)};
   std::vector<uint64_t> from;
   if (expected.is_learned) append(stored, from = {static_cast<uint64_t>(slot)});
+  std::vector<store::BlobHash> vendors;
+  for (const snapshot::pb::Override& vendor : request.vendors()) {
+    if (blobs_.contains(vendor.blob())) vendors.push_back(vendor.blob());
+  }
+  from.insert(from.end(), vendors.begin(), vendors.end());
   if (from == expected_from_) return std::nullopt;
   if (expected.is_learned) {
     const Result<Week> week =
@@ -155,8 +170,26 @@ std::optional<traffic::Expected> WeekKeeper::expect(const Stored& stored, int64_
     if (!week) return std::nullopt;
     expected.roads = history::UsualTraffic{map_, region_, *week}.at(slot);
   }
+  vendors_.clear();
+  for (const store::BlobHash hash : vendors) vendors_[hash] = lay_vendor(*blobs_[hash], expected);
   expected_from_ = std::move(from);
   return expected;
+}
+
+snapshot::pb::VendorPlaces WeekKeeper::lay_vendor(std::string_view blob, traffic::Expected& expected) const {
+  const IdRange<SegmentId> segments = map_.region(region_).segments;
+  expected.roads.resize(segments.size());
+  std::set<Square> squares;
+  for (const snapshot::SetSpeed& set : snapshot::decode_override(blob).value_or(std::vector<snapshot::SetSpeed>{})) {
+    if (!segments.contains(set.segment)) continue;
+    const map::Segment& segment = map_.segment(set.segment);
+    expected.roads[segments.index_of(set.segment)] = {static_cast<float>(segment.free_flow.kmh() / set.speed.kmh())};
+    squares.insert(Square::at(map_.junction(segment.tail)));
+  }
+  snapshot::pb::VendorPlaces places;
+  for (uint32_t last = 0; const Square square : squares)
+    places.add_square_steps(square.key - std::exchange(last, square.key));
+  return places;
 }
 
 }  // namespace kestrel::ingest

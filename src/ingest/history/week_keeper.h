@@ -17,7 +17,8 @@ class WeekKeeper {
     snapshot::pb::Week week;
     // Those of its blobs that the store may lack.
     std::vector<std::string> new_blobs;
-    // Only if it has changed.
+    std::vector<snapshot::pb::VendorPlaces> vendors;
+    // The week, with any vendors' live speeds over it. Only if it has changed.
     std::optional<traffic::Expected> expected;
   };
 
@@ -41,7 +42,10 @@ class WeekKeeper {
   Result<> learn(snapshot::pb::Week& stored);
   Result<> add_offered(const snapshot::pb::Week& offered, snapshot::pb::Week& stored);
   void save(const history::Week& week, snapshot::pb::Week& stored, history::DayParts parts);
-  std::optional<traffic::Expected> expect(const snapshot::pb::Week& stored, int64_t unix_ms);
+  std::optional<traffic::Expected> expect(const snapshot::pb::SealRequest& request, const snapshot::pb::Week& stored,
+                                          int64_t unix_ms);
+  // Returns the squares that its speeds are in.
+  snapshot::pb::VendorPlaces lay_vendor(std::string_view blob, traffic::Expected& expected) const;
   std::vector<store::BlobHash> named_by(const snapshot::pb::SealRequest& request) const;
 
   map::Map map_;
@@ -55,6 +59,8 @@ class WeekKeeper {
   // What that, and the last expectation, were made from.
   std::vector<uint64_t> inherited_from_;
   std::vector<uint64_t> expected_from_;
+  // Of the vendors in that expectation.
+  std::map<store::BlobHash, snapshot::pb::VendorPlaces> vendors_;
 };
 
 }  // namespace kestrel::ingest

@@ -143,7 +143,11 @@ class Fitting {
 
   Fitted finish() && {
     std::vector<snapshot::SetSpeed> speeds = segment_speeds();
-    for (snapshot::SetSpeed& set : speeds) set.yields_to_jams = about_.action() == snapshot::kSpeedFileAction;
+    for (snapshot::SetSpeed& set : speeds) {
+      set.yields_to_jams = about_.action() == snapshot::kSpeedFileAction;
+      set.lies_beneath = about_.action() == snapshot::kVendorAction;
+      if (set.lies_beneath && set.speed.is_closed()) set.speed = map::Speed::from_kmh(1);
+    }
     std::erase_if(speeds, [this](const snapshot::SetSpeed& set) { return is_borrowed(set); });
     for (const RegionId region : regions_to_tell(speeds)) fit_.add_regions(region.value);
     std::string blob = snapshot::encode_override(speeds);

@@ -15,6 +15,8 @@ using Speeds = std::vector<RoadSpeed>;
 
 constexpr double kSlowestKmh = map::Speed{1}.kmh();
 constexpr double kFastestKmh = map::Speed{255}.kmh();
+// In 2001.
+constexpr int64_t kEarliestUnixMs = 1'000'000'000'000;
 // The whole change must fit one batch.
 constexpr size_t kMaxChangeBytes = store::Entry::kMaxBytes - (1 << 20);
 
@@ -29,14 +31,18 @@ Result<> check_name(const std::string& name) {
 // Empty if the request has none.
 std::string_view action_of(const Request& request) {
   if (request.close()) return snapshot::kCloseAction;
+  if (request.has_vendor()) return snapshot::kVendorAction;
   if (request.ignore_live()) return snapshot::kIgnoreLiveAction;
   if (request.action_case() == Request::kSpeedKmh) return snapshot::kSpeedAction;
   return request.action_case() == Request::kSpeedFile ? snapshot::kSpeedFileAction : "";
 }
 
+bool has_file(const Request& request) { return request.action_case() == Request::kSpeedFile || request.has_vendor(); }
+
 Result<> check_request(const Request& request) {
   const std::string_view action = action_of(request);
-  if (action.empty()) return error(Code::kInvalidArgument, "give one of close, speedKmh, ignoreLive and speedFile");
+  if (action.empty())
+    return error(Code::kInvalidArgument, "give one of close, speedKmh, ignoreLive, speedFile and vendor");
   if (request.duration_s() == 0 || std::chrono::seconds{request.duration_s()} > kMaxOverrideDuration) {
     return error(Code::kInvalidArgument, "durationS {} must be from 1 to {}: every override expires",
                  request.duration_s(), to_ms(kMaxOverrideDuration) / 1000);
@@ -45,7 +51,9 @@ Result<> check_request(const Request& request) {
     return error(Code::kInvalidArgument, "speedKmh {} must be from {} to {}; to close a road, use close",
                  request.speed_kmh(), kSlowestKmh, kFastestKmh);
   }
-  if (action == snapshot::kSpeedFileAction && request.roads().ByteSizeLong() != 0) {
+  if (const int64_t measured = request.vendor().measured_unix_ms(); measured != 0 && measured < kEarliestUnixMs)
+    return error(Code::kInvalidArgument, "measuredUnixMs {} is not a time in milliseconds", measured);
+  if (has_file(request) && request.roads().ByteSizeLong() != 0) {
     return error(Code::kInvalidArgument, "a speed file names its own roads; leave out roads");
   }
   if (request.note().size() > kMaxOverrideNoteBytes) {
@@ -76,6 +84,7 @@ v1::Override describe(const Request& request, int64_t unix_ms) {
   about.set_set_unix_ms(unix_ms);
   about.set_start_unix_ms(request.start_unix_ms());
   about.set_expires_unix_ms(end_of(request, unix_ms));
+  about.set_measured_unix_ms(std::min(request.vendor().measured_unix_ms(), unix_ms));
   about.set_note(request.note());
   *about.mutable_profiles() = request.profiles();
   return about;
@@ -103,7 +112,8 @@ Result<Speeds> speeds_of_roads(const map::Map& map, const v1::Roads& roads, cons
 
 Result<Speeds> speeds_of_file(const map::Map& map, const Request& request, const v1::Override& about,
                               v1::SetOverrideResponse& reply) {
-  Result<SpeedFile> file = read_speed_file(map, request.speed_file(), profiles_under(map, about));
+  Result<SpeedFile> file = read_speed_file(
+      map, request.has_vendor() ? request.vendor().speed_file() : request.speed_file(), profiles_under(map, about));
   if (!file) return error_of(file);
   reply.set_rows_used(file->rows_used);
   std::string reasons;
@@ -128,9 +138,8 @@ Result<PlannedOverride> plan_override(const map::Map& map, const Request& reques
   snapshot::pb::Override& entry = *change.mutable_override();
   *entry.mutable_about() = describe(request, unix_ms);
   if (const Result<> known = check_profiles(map, entry.about()); !known) return error_of(known);
-  Result<Speeds> speeds = request.action_case() == Request::kSpeedFile
-                              ? speeds_of_file(map, request, entry.about(), planned.reply)
-                              : speeds_of_roads(map, request.roads(), entry.about());
+  Result<Speeds> speeds = has_file(request) ? speeds_of_file(map, request, entry.about(), planned.reply)
+                                            : speeds_of_roads(map, request.roads(), entry.about());
   if (!speeds) return error_of(speeds);
 
   const std::vector<v1::Box> boxes{request.roads().boxes().begin(), request.roads().boxes().end()};

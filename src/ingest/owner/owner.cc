@@ -241,6 +241,7 @@ net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update we
   if (!reply) co_return call.reply(error_of(reply));
   if (!stored_week) co_return call.reply(error_of(stored_week));
   if (week.week.generation() != 0) *reply->mutable_seal()->mutable_week() = std::move(week.week);
+  reply->mutable_seal()->mutable_vendors()->Assign(week.vendors.begin(), week.vendors.end());
   has_sealed_ = true;
   for (auto& [neighbour, bytes] : news) (*reply->mutable_news())[neighbour.value] = std::move(bytes);
   call.reply(*reply);

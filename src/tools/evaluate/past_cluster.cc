@@ -3,6 +3,7 @@
 #include <tbb/parallel_for.h>
 
 #include "base/features.h"
+#include "snapshot/metric_recipe.h"
 
 namespace kestrel::evaluate {
 namespace {
@@ -28,6 +29,8 @@ PastCluster::PastCluster(const map::Map& map, std::span<const traffic::Fix> fixe
     : map_(map), unsent_(fixes), traffic_(map, nullptr), today_(map.regions().size()), live_{map} {
   for (const RegionId region : map.regions()) {
     keepers_.emplace_back(map, region);
+    barriers_.emplace_back(map, region);
+    plans_.emplace_back(map, region);
     manifest_.add_seals();
   }
   live_.speeds.resize(map.segments().size());
@@ -46,6 +49,11 @@ void PastCluster::go_to(int64_t unix_ms) {
     if (unsent_.size() != unsent) idle_since = *now_unix_ms_;
     if (*now_unix_ms_ - sealed_unix_ms_ >= apart_ms || *now_unix_ms_ == unix_ms) seal();
   }
+  for (const RegionId region : map_.regions()) {
+    barriers_[region].update({}, unix_ms);
+    live_.barriers.set(region, barriers_[region].barriers());
+  }
+  for (const SegmentId id : barriers_.front().closed_by_rules()) live_.speeds[id] = map::Speed::closed();
 }
 
 void PastCluster::step_towards(int64_t unix_ms) {
@@ -78,18 +86,20 @@ void PastCluster::seal(RegionId region) {
   enter(today_[region], region, live_);
 }
 
-const snapshot::Conditions& PastCluster::in_slot(history::Slot slot) {
+const snapshot::Conditions& PastCluster::in_slot(TimeSlot slot) {
   constexpr size_t kMostBytes = size_t{1} << 30;
   if (2 * live_.speeds.size() * forecasts_.size() > kMostBytes && !forecasts_.contains(slot)) forecasts_.clear();
   const auto [at, is_new] = forecasts_.try_emplace(slot);
   Forecast& forecast = at->second;
   if (is_new) forecast = {live_, IdVector<RegionId, uint64_t>(keepers_.size())};
   for (const RegionId region : map_.regions()) {
-    const uint64_t key = snapshot::forecast_basis(manifest_, region, slot * history::kSlotMs).key;
+    const uint64_t key = snapshot::metric_key(manifest_, region, {.slot = slot});
     if (std::exchange(forecast.keys[region], key) == key) continue;
     const snapshot::BlobSource blobs = snapshot::source_of(keepers_[region].blobs());
-    enter(value_or_fail(snapshot::forecast(map_, manifest_, region, slot * history::kSlotMs, today_[region], blobs)),
-          region, forecast.conditions);
+    const snapshot::MetricRecipe recipe{map_, manifest_, live_.barriers, blobs, {.slot = slot}};
+    enter(value_or_fail(recipe.speeds(region, today_[region])), region, forecast.conditions);
+    plans_[region].update(value_or_fail(recipe.barred(region)));
+    forecast.conditions.barriers.set(region, plans_[region].barriers());
   }
   return forecast.conditions;
 }

@@ -3,7 +3,9 @@
 #include <map>
 #include <span>
 
+#include "base/metric.h"
 #include "ingest/history/week_keeper.h"
+#include "ingest/owner/barrier_keeper.h"
 #include "traffic/map_traffic.h"
 
 namespace kestrel::evaluate {
@@ -20,7 +22,7 @@ class PastCluster {
 
   // Under that snapshot. Either lasts until the next call.
   const snapshot::Conditions& live() const { return live_; }
-  const snapshot::Conditions& in_slot(history::Slot slot);
+  const snapshot::Conditions& in_slot(TimeSlot slot);
 
  private:
   struct Forecast {
@@ -36,10 +38,13 @@ class PastCluster {
   std::span<const traffic::Fix> unsent_;
   traffic::MapTraffic traffic_;
   IdVector<RegionId, ingest::WeekKeeper> keepers_;
+  // The live barriers, and those of the last slot.
+  IdVector<RegionId, ingest::BarrierKeeper> barriers_;
+  IdVector<RegionId, closures::PlanKeeper> plans_;
   snapshot::pb::Manifest manifest_;
   IdVector<RegionId, snapshot::RegionSpeeds> today_;
   snapshot::Conditions live_;
-  std::map<history::Slot, Forecast> forecasts_;
+  std::map<TimeSlot, Forecast> forecasts_;
   std::optional<int64_t> now_unix_ms_;
   int64_t sealed_unix_ms_ = 0;
 };

@@ -41,9 +41,9 @@ std::optional<uint32_t> time_ms(const DatedQuestion& question, const snapshot::C
 std::optional<uint32_t> answer(const DatedQuestion& question, PastCluster& cluster, check::Dijkstra& dijkstra) {
   cluster.go_to(question.ask_unix_ms);
   if (question.depart_unix_ms <= question.ask_unix_ms) return time_ms(question, cluster.live(), dijkstra);
-  const history::Slot first = history::slot_at(question.depart_unix_ms);
+  const TimeSlot first = TimeSlot::at(question.depart_unix_ms);
   const std::optional<uint32_t> ms = time_ms(question, cluster.in_slot(first), dijkstra);
-  const history::Slot middle = history::slot_at(question.depart_unix_ms + ms.value_or(0) / 2);
+  const TimeSlot middle = TimeSlot::at(question.depart_unix_ms + ms.value_or(0) / 2);
   return middle == first ? ms : time_ms(question, cluster.in_slot(middle), dijkstra);
 }
 
