@@ -141,12 +141,13 @@ Result<RegionSpeeds> forecast(const map::Map& map, const pb::Manifest& manifest,
 }
 
 // Lights and queues add up by chance, so the spread grows with the root of the time, and in part with the time itself.
+// The numbers are fitted to real cabs: see journal/week.md.
 LikelyRange likely_range(uint32_t ms, int64_t horizon_ms, bool degraded) {
   const double seconds = ms / 1000.0;
   const double ahead = std::clamp(static_cast<double>(horizon_ms) / (60'000 * kTaperFromMin), 0.0, 1.0);
-  const double spread = std::sqrt(0.04 + 20 / (seconds + 30)) * (degraded ? 1.3 : 1 + 0.05 * ahead);
-  return {static_cast<uint32_t>(ms / (1 + 0.9 * spread)),
-          static_cast<uint32_t>(std::min<double>(ms * (1 + 1.4 * spread), INT32_MAX))};
+  const double spread = std::sqrt(0.028 + 24 / (seconds + 30)) * (degraded ? 1.3 : 1 + 0.05 * ahead);
+  return {static_cast<uint32_t>(ms / (1 + 0.87 * spread)),
+          static_cast<uint32_t>(std::min<double>(ms * (1 + 1.45 * spread), INT32_MAX))};
 }
 
 }  // namespace kestrel::snapshot
