@@ -70,7 +70,8 @@ Result<> Borrower::take(const Delivery& delivery) {
   loan.is_set.assign(segments.size(), false);
   for (const OverrideSpeeds& speeds : delivery.overrides) {
     for (const snapshot::SetSpeed& set : *speeds) {
-      if (!set.yields_to_jams && segments.contains(set.segment)) loan.is_set[segments.index_of(set.segment)] = true;
+      if (!set.yields_to_jams && !set.lies_beneath && segments.contains(set.segment))
+        loan.is_set[segments.index_of(set.segment)] = true;
     }
   }
   return {};
