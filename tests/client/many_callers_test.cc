@@ -216,7 +216,7 @@ TEST(LongStall, OfAQuarterSecondAtSeventyPercentCostsNoCall) {
 
 TEST(FrozenNode, IsNoStallOfAllWhileAnotherWorksOnALargeCall) {
   simulation::World world{1};
-  const std::vector<std::string> urls{"http://node0:1", "http://node1:1"};
+  const std::vector<std::string> urls{"http://first:1", "http://second:1"};
   Machine* at_work = nullptr;
   std::vector<Machine*> nodes;
   nodes.reserve(urls.size());
