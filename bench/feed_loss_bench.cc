@@ -53,9 +53,7 @@ std::span<const traffic::Fix> take_until(std::span<const traffic::Fix>& rest, in
 
 void play_round(std::span<const Matched> fixes, int64_t now_ms, Regions& regions) {
   for (Places& places : regions) places.pass_time(now_ms);
-  IdVector<RegionId, Places::Batch> batches;
-  for (Places& places : regions) batches.emplace_back(places);
-  for (const Matched& one : fixes) batches[one.region].add(one.fix, now_ms, one.worth, one.under_way);
+  for (const Matched& one : fixes) regions[one.region].add(one.fix, now_ms, one.worth, one.under_way);
   for (Places& places : regions) places.close_round();
   for (const Places& places : regions) {
     for (const auto& [neighbour, news] : places.news()) regions[neighbour].add(news);

@@ -1,7 +1,10 @@
 #include "traffic/census.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/container/static_vector.hpp>
+
+#include "base/hot_path.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -15,30 +18,48 @@ int64_t second_of(int64_t sighting) { return sighting >> SquareCensus::kTagBits;
 // Counts different drivers by their highest tags: the more drivers, the closer those lie to the top.
 class Sample {
  public:
-  bool rejects(int64_t sighting) const { return tags_.size() == kSample && (sighting & (kTags - 1)) <= tags_.back(); }
-  // Returns whether that changed the sample.
+  Sample() {
+    tags_.fill(kNone);
+    tags_[0] = kTags;
+  }
+
+  bool rejects(int64_t sighting) const { return tag_of(sighting) <= tags_.back(); }
+  // Returns whether that changed the sample. It works in lanes, as a search's branches would be guessed wrong.
   bool add(int64_t sighting) {
-    const int64_t tag = sighting & (kTags - 1);
-    if (rejects(sighting)) return false;
-    const auto at = std::ranges::lower_bound(tags_, tag, std::greater{});
-    if (at != tags_.end() && *at == tag) return false;
-    tags_.insert(at, tag);
-    if (tags_.size() > kSample) tags_.pop_back();
+    const int32_t tag = tag_of(sighting);
+    if (rejects(sighting) || count(tag) != 0) return false;
+    const auto before = tags_;
+    for (size_t at = 1; at <= kSample; ++at) {
+      const int32_t above = before[at - 1], own = before[at];
+      const int32_t least = tag < above ? tag : above;
+      tags_[at] = least > own ? least : own;
+    }
     return true;
   }
 
   size_t drivers() const {
-    return tags_.size() < kSample ? tags_.size() : std::max(kSample, (kSample - 1) * kTags / (kTags - tags_.back()));
+    if (tags_.back() == kNone) return kSample - count(kNone);
+    return std::max(kSample, (kSample - 1) * kTags / (kTags - tags_.back()));
   }
 
  private:
-  // Descending.
-  boost::container::static_vector<int64_t, kSample + 1> tags_;
+  static constexpr int32_t kNone = -1;
+
+  static int32_t tag_of(int64_t sighting) { return static_cast<int32_t>(sighting & (kTags - 1)); }
+  uint32_t count(int32_t tag) const {
+    uint32_t found = 0;
+    for (size_t at = 1; at <= kSample; ++at) found += static_cast<uint32_t>(tags_[at] == tag);
+    return found;
+  }
+
+  // Descending, after one that is higher than any.
+  std::array<int32_t, kSample + 1> tags_;
 };
 
 // From that tick on. An outage is left out of the minute, and so is a dip at its edge, where it cut legs short.
 uint32_t least_in_a_minute(std::span<const uint32_t> by_tick, size_t first) {
   if (by_tick[first] == 0) return 0;
+  if (const uint32_t least = std::ranges::min(by_tick.subspan(first, kTicksPerMinute + 1)); least != 0) return least;
   boost::container::static_vector<size_t, kTicksPerMinute + 1> ticks;
   for (size_t tick = first; tick < by_tick.size() && std::ssize(ticks) <= kTicksPerMinute; ++tick) {
     if (by_tick[tick] != 0) ticks.push_back(tick);
@@ -54,7 +75,7 @@ uint32_t least_in_a_minute(std::span<const uint32_t> by_tick, size_t first) {
 }  // namespace
 
 // In a busy square, the newest few seconds make nearly all of the rest needless before it is sorted.
-void SquareCensus::sight(std::vector<int64_t> more) {
+KESTREL_HOT_PATH void SquareCensus::sight(std::vector<int64_t> more) {
   constexpr int kNewestSeconds = 3;
   Sample sample;
   SquareCensus needed;
@@ -84,7 +105,7 @@ void SquareCensus::merge(const SquareCensus& other) {
   }
 }
 
-void SquareCensus::forget_before(int64_t second, int64_t tick) {
+KESTREL_HOT_PATH void SquareCensus::forget_before(int64_t second, int64_t tick) {
   Sample sample;
   auto kept = sightings.rbegin();
   for (auto one = kept; one != sightings.rend() && second_of(*one) >= second; ++one) {
@@ -98,7 +119,7 @@ void merge(const Census& from, Census& into) {
   for (const auto& [key, square] : from) into[key].merge(square);
 }
 
-std::optional<int64_t> time_of_quorum(std::span<const SquareCensus* const> squares, uint32_t quorum) {
+KESTREL_HOT_PATH std::optional<int64_t> time_of_quorum(std::span<const SquareCensus* const> squares, uint32_t quorum) {
   std::vector<std::span<const int64_t>> unread;
   unread.reserve(squares.size());
   for (const SquareCensus* square : squares) unread.emplace_back(square->sightings);
@@ -116,23 +137,35 @@ std::optional<int64_t> time_of_quorum(std::span<const SquareCensus* const> squar
   }
 }
 
-std::vector<MinuteDrivers> drivers_by_minute(std::span<const SquareCensus* const> squares, int64_t first_minute,
-                                             size_t minutes) {
-  std::vector<uint32_t> by_tick((minutes + 1) * kTicksPerMinute);
-  std::vector<uint32_t> history(by_tick.size());
-  for (const SquareCensus* square : squares) {
-    for (const auto& [key, drivers] : square->under_way) {
-      const auto tick = static_cast<size_t>(key.first - first_minute * kTicksPerMinute);
-      if (tick < by_tick.size()) ((key.second & SquareCensus::kHistory) != 0 ? history : by_tick)[tick] += drivers;
-    }
+DriversByTick::DriversByTick(const SquareCensus& square, int64_t first_minute, size_t minutes) {
+  const size_t ticks = (minutes + 1) * kTicksPerMinute;
+  for (const auto& [key, drivers] : square.under_way) {
+    const auto tick = static_cast<size_t>(key.first - first_minute * kTicksPerMinute);
+    if (tick >= ticks) continue;
+    std::vector<uint32_t>& counts = (key.second & SquareCensus::kHistory) != 0 ? history_ : feed_;
+    if (counts.empty()) counts.resize(ticks);
+    counts[tick] += drivers;
   }
-  std::vector<MinuteDrivers> by_minute(minutes);
-  for (size_t tick = 0; tick < minutes * kTicksPerMinute; ++tick) {
-    MinuteDrivers& most = by_minute[tick / kTicksPerMinute];
-    most.feed = std::max(most.feed, least_in_a_minute(by_tick, tick));
-    most.history = std::max(most.history, history[tick]);
+}
+
+KESTREL_HOT_PATH void DriversByTick::add(const DriversByTick& other) {
+  const auto add = [](const std::vector<uint32_t>& more, std::vector<uint32_t>& total) {
+    if (total.empty()) total.resize(more.size());
+    std::transform(more.begin(), more.end(), total.begin(), total.begin(), std::plus{});
+  };
+  add(other.feed_, feed_);
+  add(other.history_, history_);
+}
+
+std::vector<MinuteDrivers> DriversByTick::by_minute() const {
+  if (feed_.empty() && history_.empty()) return {};
+  std::vector<MinuteDrivers> minutes(std::max(feed_.size(), history_.size()) / kTicksPerMinute - 1);
+  for (size_t tick = 0; tick < minutes.size() * kTicksPerMinute; ++tick) {
+    MinuteDrivers& most = minutes[tick / kTicksPerMinute];
+    if (!feed_.empty() && feed_[tick] > most.feed) most.feed = std::max(most.feed, least_in_a_minute(feed_, tick));
+    if (!history_.empty()) most.history = std::max(most.history, history_[tick]);
   }
-  return by_minute;
+  return minutes;
 }
 
 }  // namespace kestrel::traffic

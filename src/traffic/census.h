@@ -64,8 +64,21 @@ void merge(const Census& from, Census& into);
 // The latest second since which so many different drivers have been sighted in those squares.
 std::optional<int64_t> time_of_quorum(std::span<const SquareCensus* const> squares, uint32_t quorum);
 
-// The drivers in each of `minutes` minutes from `first_minute` on.
-std::vector<MinuteDrivers> drivers_by_minute(std::span<const SquareCensus* const> squares, int64_t first_minute,
-                                             size_t minutes);
+// The drivers under way in some squares, at each tick of some minutes and of the one after them.
+class DriversByTick {
+ public:
+  DriversByTick() = default;
+  DriversByTick(const SquareCensus& square, int64_t first_minute, size_t minutes);
+
+  // Takes other squares in the same minutes.
+  void add(const DriversByTick& other);
+  // Empty if there are no drivers.
+  std::vector<MinuteDrivers> by_minute() const;
+
+ private:
+  // Each is empty in place of all zeros.
+  std::vector<uint32_t> feed_;
+  std::vector<uint32_t> history_;
+};
 
 }  // namespace kestrel::traffic

@@ -31,23 +31,22 @@ int count_between(const boost::container::flat_set<int32_t>& slots, int32_t firs
 
 void HeardTimes::add(const Fix& fix, bool is_under_way) {
   const int32_t slot = slot_at(fix.unix_ms);
-  if (std::exchange(latest_, slot) != slot) anywhere_.insert(slot);
+  if (latest_.is_new(slot)) latest_.add(slot, anywhere_);
   if (!is_under_way) return;
   const Square square = Square::at(fix.place);
-  Recent& recent = recent_[(square.row() & 31) * 32 + (square.column() & 31)];
-  if (recent.square != square) recent = {square};
-  if (std::exchange(recent.slot, slot) != slot) squares_[square].slots.insert(slot);
+  Recent& recent = recent_[square];
+  if (recent.slots.is_new(slot)) recent.slots.add(slot, squares_[square].slots);
   const Coordinate before = std::exchange(recent.place, fix.place);
   const int64_t apart_ms = std::abs(fix.unix_ms - std::exchange(recent.unix_ms, fix.unix_ms));
-  if (recent.spread == slot || apart_ms > kAtOnceMs || distance_m(before, fix.place) < kFarApartM) return;
-  recent.spread = slot;
-  squares_[square].spread.insert(slot);
+  if (recent.spread.is_new(slot) && apart_ms <= kAtOnceMs && distance_m(before, fix.place) >= kFarApartM)
+    recent.spread.add(slot, squares_[square].spread);
 }
 
 std::vector<HeardTimes::Slots> HeardTimes::memory() const {
   std::vector<Slots> all{{Square{}, {anywhere_.begin(), anywhere_.end()}}};
   for (const auto& [square, heard] : squares_)
     all.push_back({square, {heard.slots.begin(), heard.slots.end()}, {heard.spread.begin(), heard.spread.end()}});
+  std::ranges::sort(all, {}, &Slots::square);
   return all;
 }
 
@@ -61,12 +60,11 @@ void HeardTimes::restore(std::span<const Slots> memory) {
 // A fix's time would tell whose it was.
 void HeardTimes::keep(Keeper& keeper, int64_t now_unix_ms) {
   keeper(squares_, anywhere_, latest_);
-  std::vector<Recent> stored = recent_;
-  for (Recent& recent : stored) {
-    if (!is_within(kWayKeptS, recent.unix_ms, now_unix_ms))
-      recent = {.square = recent.square, .slot = recent.slot, .spread = recent.spread};
-  }
-  keeper.sparse(keeper.redacts() ? stored : recent_, [](const Recent& recent) { return recent.slot != 0; });
+  keeper.redacted(recent_, [=](BySquare<Recent>& stored) {
+    for (auto& [square, recent] : stored) {
+      if (!is_within(kWayKeptS, recent.unix_ms, now_unix_ms)) recent = {.slots = recent.slots, .spread = recent.spread};
+    }
+  });
 }
 
 void HeardTimes::trim(int64_t now_unix_ms) {
@@ -78,7 +76,8 @@ void HeardTimes::trim(int64_t now_unix_ms) {
     trim(heard.slots);
     trim(heard.spread);
   }
-  std::erase_if(squares_, [](const auto& entry) { return entry.second.slots.empty(); });
+  squares_.erase_if([](const Heard& heard) { return heard.slots.empty(); });
+  recent_.erase_if([=](const Recent& recent) { return recent.unix_ms < now_unix_ms - kKeptMs - kSlotMs; });
 }
 
 bool HeardTimes::was_silent(Coordinate from, Coordinate to, int64_t since_unix_ms, int64_t until_unix_ms,
@@ -106,9 +105,9 @@ HeardTimes::Heard HeardTimes::near(Coordinate from, Coordinate to) const {
   }
   Heard all;
   for (const Square square : squares) {
-    const auto found = squares_.find(square);
-    if (found == squares_.end()) continue;
-    const auto& [slots, spread] = found->second;
+    const Heard* const found = squares_.find(square);
+    if (found == nullptr) continue;
+    const auto& [slots, spread] = *found;
     all.slots.insert(boost::container::ordered_unique_range, slots.begin(), slots.end());
     all.spread.insert(boost::container::ordered_unique_range, spread.begin(), spread.end());
   }

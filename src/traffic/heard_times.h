@@ -1,12 +1,12 @@
 #pragma once
 
+#include <array>
 #include <boost/container/flat_set.hpp>
-#include <map>
 #include <span>
 #include <vector>
 
 #include "base/keeper.h"
-#include "base/square.h"
+#include "traffic/by_square.h"
 #include "traffic/fix.h"
 
 namespace kestrel::traffic {
@@ -48,22 +48,27 @@ class HeardTimes {
     SlotSet slots;
     SlotSet spread;
   };
-  // A square's latest fix without its driver, and the latest slots that were added for it.
+  // The latest even and odd slots that were added to a set. Late fixes go to and fro between two.
+  struct Added {
+    bool is_new(int32_t slot) const { return slots[slot & 1] != slot; }
+    void add(int32_t slot, SlotSet& set) { set.insert(slots[slot & 1] = slot); }
+
+    std::array<int32_t, 2> slots{};
+  };
+  // A square's latest fix without its driver, and what was last added for it.
   struct Recent {
-    Square square;
     Coordinate place;
     int64_t unix_ms = 0;
-    int32_t slot = 0;
-    int32_t spread = 0;
+    Added slots;
+    Added spread;
   };
 
   Heard near(Coordinate from, Coordinate to) const;
 
-  std::map<Square, Heard> squares_;
+  BySquare<Heard> squares_;
   SlotSet anywhere_;
-  int32_t latest_ = 0;
-  // By the low bits of row and column.
-  std::vector<Recent> recent_ = decltype(recent_)(32 * 32);
+  Added latest_;
+  BySquare<Recent> recent_;
 };
 
 }  // namespace kestrel::traffic

@@ -22,6 +22,7 @@ constexpr int64_t kOldJamS = kFreshS - 60;
 constexpr int64_t kOpenMinutes = SquareCensus::kLatestS / 60 + 4;
 constexpr int64_t kFedForS = 20;
 constexpr int64_t kStillAfterS = 15;
+constexpr size_t kFirstRoom = 32;
 constexpr size_t kMostUncounted = 8192;
 
 // As far to the east and west as to the north and south.
@@ -34,6 +35,14 @@ std::vector<Square> squares_near(Square middle, int more_columns = 0) {
     for (int column = -columns; column <= columns; ++column) near.push_back(middle.moved(row, column));
   }
   return near;
+}
+
+std::vector<MinuteDrivers> minutes_in(std::span<const Square> squares, const BySquare<DriversByTick>& ticks) {
+  DriversByTick total;
+  for (const Square square : squares) {
+    if (const DriversByTick* const found = ticks.find(square)) total.add(*found);
+  }
+  return total.by_minute();
 }
 
 std::optional<uint32_t> drivers_set_at(Square square, const UsualSettings& settings) {
@@ -81,9 +90,8 @@ void Places::restore(const Times& times, int64_t made_unix_ms, bool undated, int
   const int64_t newest_ms = std::min(newest_unix_ms_ - set_back_ms, made_unix_ms);
   if (!undated) newest_ = newest_ms / 1000;
   for (const SquareFeed& entry : times.entries) {
-    const auto found = places_.find(entry.square);
-    if (found == places_.end()) continue;
-    Place& place = found->second;
+    if (!places_.contains(entry.square)) continue;
+    Place& place = places_[entry.square];
     place.time = (newest_ms - entry.lag_ms) / 1000;
     place.undated = undated || entry.undated;
     place.fed = place.undated ? 0 : *place.time;
@@ -95,7 +103,7 @@ void Places::restore(const Times& times, int64_t made_unix_ms, bool undated, int
 
 void Places::restore(const Memory& memory) {
   if (memory == Memory{}) return;
-  census_ = memory.census;
+  for (const auto& [key, square] : memory.census) census_[Square{key}] = square;
   jam_heard_ = memory.jam_heard;
   for (auto& [square, place] : places_) {
     const auto found = memory.usual.find(square);
@@ -114,9 +122,10 @@ void Places::pass_time(int64_t now_unix_ms) {
   // Less is the difference between two nodes' readings of the calendar.
   if (now_unix_ms <= now_unix_ms_ - 1000) skip_time(now_unix_ms - now_unix_ms_);
   if (const int64_t minutes = std::min(now_unix_ms / 60'000 - now() / 60, kOpenMinutes); minutes > 0) {
+    const BySquare<DriversByTick> ticks = open_ticks();
     for (auto& [square, place] : places_) {
       int64_t minute = first_open_minute();
-      for (const MinuteDrivers drivers : open_minutes(census_near(square)) | std::views::take(minutes))
+      for (const MinuteDrivers drivers : minutes_in(squares_near(square), ticks) | std::views::take(minutes))
         place.settled.learn(minute++, drivers, place.set_drivers);
     }
   }
@@ -143,65 +152,51 @@ void Places::skip_time(int64_t step_ms) {
   }
 }
 
-std::vector<int64_t>& Places::Batch::sightings_of(Found& found) {
-  constexpr size_t kFirstRoom = 120;
-  if (found.sightings == nullptr) {
-    found.sightings = &places_.heard_[found.square.key];
-    found.sightings->reserve(kFirstRoom);
-  }
-  return *found.sightings;
-}
-
-SquareCensus& Places::Batch::census_of(Found& found) {
-  if (found.census == nullptr) found.census = &places_.census_[found.square.key];
-  return *found.census;
-}
-
-void Places::Batch::add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay under_way) {
+void Places::add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay under_way) {
   const Square square = Square::at(fix.place);
-  Found& found = found_[square.row() & 15][square.column() & 15];
-  if (found.square != square) found = {square};
-  const int64_t latest_ms = std::min(received_unix_ms, places_.now_unix_ms_);
+  const int64_t latest_ms = std::min(received_unix_ms, now_unix_ms_);
   if (worth != Worth::kNone) {
-    std::vector<int64_t>& sightings = sightings_of(found);
+    std::vector<int64_t>& sightings = heard_[square];
+    sightings.reserve(kFirstRoom);
     if (worth == Worth::kFollowed)
       sightings.push_back(SquareCensus::sighting_of(fix.driver, std::min(fix.unix_ms, latest_ms) / 1000));
-    if (sightings.size() == kMostUncounted) census_of(found).sight(std::exchange(sightings, {}));
+    if (sightings.size() == kMostUncounted) census_[square].sight(std::exchange(sightings, {}));
   }
   const int64_t end_ms = std::min(fix.unix_ms + under_way.ended_after_fix_ms, latest_ms);
   for (int64_t tick = end_ms / 1000 / kTickS; tick * kTickS * 1000 > end_ms - under_way.lasted_ms; --tick) {
-    if (places_.map_.region_grid().at(fix.place) != places_.region_) return;
+    if (map_.region_grid().at(fix.place) != region_) return;
     const bool is_history = under_way.is_new && received_unix_ms / 1000 - tick * kTickS >= 60;
-    census_of(found).count_under_way(tick, places_.counter_ | (is_history ? SquareCensus::kHistory : 0));
+    census_[square].count_under_way(tick, counter_ | (is_history ? SquareCensus::kHistory : 0));
   }
 }
 
 // News from before a step of the calendar could make a place younger.
 void Places::add(const News& news) {
-  if (!doubts_sightings_ && news.unix_ms < now_unix_ms_ + 1000) merge(news.census, census_);
+  if (doubts_sightings_ || news.unix_ms >= now_unix_ms_ + 1000) return;
+  for (const auto& [key, square] : news.census) census_[Square{key}].merge(square);
 }
 
-std::vector<const SquareCensus*> Places::census_near(Square square) const {
+std::vector<const SquareCensus*> Places::census_of(std::span<const Square> squares) const {
   std::vector<const SquareCensus*> all;
-  const std::vector<Square> squares = squares_near(square);
   all.reserve(squares.size());
-  for (const Square near : squares) {
-    if (const auto found = census_.find(near.key); found != census_.end()) all.push_back(&found->second);
+  for (const Square square : squares) {
+    if (const SquareCensus* const found = census_.find(square)) all.push_back(found);
   }
   return all;
 }
 
-std::vector<MinuteDrivers> Places::open_minutes(std::span<const SquareCensus* const> near) const {
-  if (near.empty()) return {};
-  return drivers_by_minute(near, first_open_minute(), kOpenMinutes);
+BySquare<DriversByTick> Places::open_ticks() const {
+  BySquare<DriversByTick> ticks;
+  for (const auto& [square, census] : census_) ticks[square] = {census, first_open_minute(), kOpenMinutes};
+  return ticks;
 }
 
 // History with which a place began is taken for a late feed, for as long as some of it is in the open minutes.
-void Places::find_usual(std::span<const SquareCensus* const> near, Place& place) const {
+void Places::find_usual(std::span<const MinuteDrivers> open_minutes, Place& place) const {
   UsualDrivers usual = place.settled;
   uint32_t late = 0;
   int64_t minute = first_open_minute();
-  for (const MinuteDrivers drivers : open_minutes(near)) {
+  for (const MinuteDrivers drivers : open_minutes) {
     usual.learn(minute++, drivers, place.set_drivers);
     if (drivers.is_history() && usual.began_with_history()) late = std::max(late, drivers.feed + drivers.history);
   }
@@ -217,9 +212,10 @@ void Places::count_sightings() {
 
 void Places::close_round() {
   count_sightings();
+  const BySquare<DriversByTick> ticks = open_ticks();
   std::optional<int64_t> newest;
   for (auto& [square, place] : places_) {
-    date(square, place);
+    date(square, ticks, place);
     if (!place.undated) newest = std::max(newest, place.time);
   }
   if (newest && std::exchange(newest_, newest) != newest) newest_unix_ms_ = *newest * 1000;
@@ -229,29 +225,29 @@ void Places::close_round() {
   forgotten_until_ = std::max(forgotten_until_, now() - kFreshS - 1);
   // A region that inherits this census may not have settled the last minute yet.
   for (auto& [key, square] : census_) square.forget_before(now() - kFreshS, (first_open_minute() - 1) * 60 / kTickS);
-  std::erase_if(census_, [](const auto& entry) { return entry.second == SquareCensus{}; });
+  census_.erase_if([](const SquareCensus& square) { return square == SquareCensus{}; });
 }
 
-void Places::date(Square square, Place& place) {
-  const std::vector<const SquareCensus*> near = census_near(square);
-  find_usual(near, place);
+void Places::date(Square square, const BySquare<DriversByTick>& ticks, Place& place) {
+  const std::vector<Square> near = squares_near(square);
+  find_usual(minutes_in(near, ticks), place);
 
   const std::optional<int64_t> before = place.time;
-  const std::optional<int64_t> counted = time_of_quorum(near, std::max(quarter_of(place.usual), kLeastQuorum));
+  const std::optional<int64_t> counted =
+      time_of_quorum(census_of(near), std::max(quarter_of(place.usual), kLeastQuorum));
   if (counted && std::exchange(place.undated, false)) place.time.reset();
   // Its last time stands only as far as the sightings that gave it are forgotten.
   if (place.time) place.time = std::min(*place.time, std::max(forgotten_until_, now() - kFreshS - 1));
   place.time = std::max(place.time, counted);
 
-  const auto was_heard = [this](Square one) { return heard_.contains(one.key); };
-  if (is_starved(square) ? place.time > before : std::ranges::any_of(squares_near(square), was_heard))
-    place.fed = now();
+  const auto was_heard = [this](Square one) { return heard_.contains(one); };
+  if (is_starved(square) ? place.time > before : std::ranges::any_of(near, was_heard)) place.fed = now();
 }
 
 const Places::Place& Places::place_at(Square square) const {
   static const Place none;
-  const auto found = places_.find(square);
-  return found == places_.end() ? none : found->second;
+  const Place* const found = places_.find(square);
+  return found == nullptr ? none : *found;
 }
 
 bool Places::is_fed(Square square) const { return place_at(square).fed >= now() - kFedForS; }
@@ -298,7 +294,8 @@ Places::Times Places::times() const {
 }
 
 Places::Memory Places::memory() const {
-  Memory memory{.census = census_, .jam_heard = jam_heard_};
+  Memory memory{.jam_heard = jam_heard_};
+  for (const auto& [square, census] : census_) memory.census[square.key] = census;
   for (const auto& [square, place] : places_) {
     if (place.settled != UsualDrivers{}) memory.usual[square] = place.settled;
   }
@@ -307,9 +304,9 @@ Places::Memory Places::memory() const {
 
 std::map<RegionId, Places::News> Places::news() const {
   std::map<RegionId, News> all;
-  for (const auto& [key, square] : census_) {
-    for (const RegionId neighbour : place_at(Square{key}).neighbours)
-      all.try_emplace(neighbour, News{now_unix_ms_}).first->second.census[key] = square;
+  for (const auto& [square, census] : census_) {
+    for (const RegionId neighbour : place_at(square).neighbours)
+      all.try_emplace(neighbour, News{now_unix_ms_}).first->second.census[square.key] = census;
   }
   return all;
 }

@@ -1,14 +1,13 @@
 // How old the feed is in each place of a region. It does no I/O and reads no clock.
 #pragma once
 
-#include <array>
 #include <map>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
 #include "base/square.h"
 #include "map/map.h"
+#include "traffic/by_square.h"
 #include "traffic/census.h"
 #include "traffic/usual_drivers.h"
 #include "traffic/usual_setting.h"
@@ -67,8 +66,6 @@ class Places {
     Census census;
   };
 
-  class Batch;
-
   Places(map::Map map, RegionId region, const UsualSettings& settings = {});
 
   // Call these first, in this order. `made_unix_ms` is the time from which `pass_time` goes on. With `undated`, the
@@ -80,6 +77,8 @@ class Places {
   void pass_time(int64_t now_unix_ms);
   // The calendar has stepped by this much, which is no time that has passed.
   void skip_time(int64_t step_ms);
+  // Takes each fix once, in any order.
+  void add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay under_way);
   void add(const News& news);
   // Dates every place. The rest is as of the last call.
   void close_round();
@@ -127,22 +126,22 @@ class Places {
   int64_t now() const { return now_unix_ms_ / 1000; }
   int64_t first_open_minute() const;
   const Place& place_at(Square square) const;
-  std::vector<const SquareCensus*> census_near(Square square) const;
-  std::vector<MinuteDrivers> open_minutes(std::span<const SquareCensus* const> near) const;
-  void find_usual(std::span<const SquareCensus* const> near, Place& place) const;
+  std::vector<const SquareCensus*> census_of(std::span<const Square> squares) const;
+  BySquare<DriversByTick> open_ticks() const;
+  void find_usual(std::span<const MinuteDrivers> open_minutes, Place& place) const;
   void count_sightings();
-  void date(Square square, Place& place);
+  void date(Square square, const BySquare<DriversByTick>& ticks, Place& place);
 
   map::Map map_;
   RegionId region_;
   // This region's name in a census.
   uint32_t counter_;
-  // Those with a road of the region.
-  std::map<Square, Place> places_;
-  Census census_;
+  // Those with a road of the region, in order.
+  BySquare<Place> places_;
+  BySquare<SquareCensus> census_;
   std::map<Square, int64_t> jam_heard_;
-  // By key: the squares that have had a fix in this round, with the sightings that the census has yet to take.
-  std::unordered_map<uint32_t, std::vector<int64_t>> heard_;
+  // The squares that have had a fix in this round, with the sightings that the census has yet to take.
+  BySquare<std::vector<int64_t>> heard_;
 
   int64_t now_unix_ms_ = 0;
   // The census lacks sightings up to this second that an earlier owner had.
@@ -151,30 +150,6 @@ class Places {
   bool doubts_sightings_ = false;
   std::optional<int64_t> newest_;
   int64_t newest_unix_ms_ = 0;
-};
-
-// Adds fixes to the places, which it borrows. Nothing else may change them between its calls.
-class Places::Batch {
- public:
-  explicit Batch(Places& places) : places_(places) {}
-
-  // Takes each fix once, in any order.
-  void add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay under_way);
-
- private:
-  // What has been looked up of one square.
-  struct Found {
-    Square square;
-    std::vector<int64_t>* sightings = nullptr;
-    SquareCensus* census = nullptr;
-  };
-
-  std::vector<int64_t>& sightings_of(Found& found);
-  SquareCensus& census_of(Found& found);
-
-  Places& places_;
-  // By the low bits of row and column.
-  std::array<std::array<Found, 16>, 16> found_;
 };
 
 }  // namespace kestrel::traffic

@@ -179,8 +179,7 @@ class RegionTraffic::Parts {
   void collect() {
     std::vector<Passage> underground;
     const auto tell_places = [this] {
-      Places::Batch batch{places_};
-      for (const Shard& shard : drivers_->shards()) date_places(shard.queue(), batch);
+      for (const Shard& shard : drivers_->shards()) date_places(shard.queue());
     };
     const auto tell_flow = [this] {
       for (Shard& shard : drivers_->shards()) add_passages(shard.output().observations.passages);
@@ -200,20 +199,20 @@ class RegionTraffic::Parts {
     for (Shard& shard : drivers_->shards()) count_and_clear(shard.output());
   }
 
-  void date_places(std::span<const Shard::Queued> fixes, Places::Batch& batch) const {
+  void date_places(std::span<const Shard::Queued> fixes) {
     for (const Shard::Queued& one : fixes) {
-      if (one.use != Use::kTracksOnly) date_place(one, one.use == Use::kBackdated ? set_back_ms_ : 0, batch);
+      if (one.use != Use::kTracksOnly) date_place(one, one.use == Use::kBackdated ? set_back_ms_ : 0);
     }
   }
 
-  void date_place(Shard::Queued one, int64_t older_by_ms, Places::Batch& batch) const {
+  void date_place(Shard::Queued one, int64_t older_by_ms) {
     one.fix.unix_ms -= older_by_ms;
     one.received_unix_ms -= older_by_ms;
     // Such a fix came by a fast clock, or has waited while the clocks were set back. Its age cannot be known.
     const bool is_in_future = std::min(one.fix.unix_ms, one.received_unix_ms - kMostLeadMs) > *now_unix_ms_;
     // It dates nothing, but its driver is one of the usual.
     if (one.use == Use::kUndated) one.worth = Worth::kNone;
-    if (!is_in_future) batch.add(one.fix, one.received_unix_ms, one.worth, one.under_way);
+    if (!is_in_future) places_.add(one.fix, one.received_unix_ms, one.worth, one.under_way);
   }
 
   // A jam's delay includes the standing at the lights, which stays a wait.

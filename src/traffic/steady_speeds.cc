@@ -1,7 +1,8 @@
 #include "traffic/steady_speeds.h"
 
 #include <algorithm>
-#include <cstdlib>
+#include <array>
+#include <string_view>
 #include <utility>
 
 namespace kestrel::traffic {
@@ -10,11 +11,19 @@ namespace {
 // A change is large if it doubles or halves a segment's time, and by more than this.
 constexpr uint32_t kLargeMs = 10'000;
 
-// Needs no look at the map, and is false for nearly all segments. A large change moves the speed by over a half or the
-// wait by over 4 s.
+// Needs no look at the map, and is false for nearly all segments. A large change moves the speed by over a half, and so
+// its code by over a quarter, or the wait by over 4 s.
 bool may_be_large(map::Speed old_speed, map::Speed speed, map::Wait old_wait, map::Wait wait) {
-  const auto [slower, faster] = std::minmax({old_speed.half_kmh(), speed.half_kmh()});
-  return (faster - slower) * 2 > slower || std::abs(old_wait.seconds - wait.seconds) > 4;
+  const auto step = [](uint8_t a, uint8_t b) { return static_cast<uint8_t>(std::max(a, b) - std::min(a, b)); };
+  const auto slower = std::min(old_speed.code, speed.code);
+  const bool has_moved = step(old_speed.code, speed.code) > static_cast<uint8_t>(slower / 4);
+  return has_moved || step(old_wait.seconds, wait.seconds) > 4;
+}
+
+// A search of text is done in lanes.
+void for_each_place_of(uint8_t rare, std::span<const uint8_t> bytes, auto take) {
+  const std::string_view text{reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+  for (size_t at = 0; (at = text.find(static_cast<char>(rare), at)) != std::string_view::npos; ++at) take(at);
 }
 
 int64_t phase_of(int64_t ms) { return std::max<int64_t>(ms, 0) % SteadySpeeds::kRefreshMs; }
@@ -50,9 +59,7 @@ void SteadySpeeds::apply(Estimate& estimate, int64_t unix_ms) {
 
 std::vector<uint32_t> jammed_in(const Estimate& estimate) {
   std::vector<uint32_t> jammed;
-  const std::span<const uint8_t> evidence = estimate.evidence;
-  for (auto at = evidence.begin(); (at = std::find(at, evidence.end(), kJamEvidence)) != evidence.end(); ++at)
-    jammed.push_back(at - evidence.begin());
+  for_each_place_of(kJamEvidence, estimate.evidence, [&](uint32_t index) { jammed.push_back(index); });
   return jammed;
 }
 
@@ -75,9 +82,15 @@ void SteadySpeeds::pass_urgent(const Estimate& estimate) {
     waits_[index] = estimate.waits[index];
   };
   std::ranges::for_each(jammed_, pass);
-  for (uint32_t index = 0, end = speeds_.size(); index < end; ++index) {
-    const bool is_suspect = may_be_large(speeds_[index], estimate.speeds[index], waits_[index], estimate.waits[index]);
-    if (estimate.evidence[index] == kJamEvidence || (is_suspect && is_large_change(estimate, index))) pass(index);
+  for_each_place_of(kJamEvidence, estimate.evidence, pass);
+  std::array<uint8_t, 4096> is_suspect;
+  for (size_t first = 0; first < speeds_.size(); first += is_suspect.size()) {
+    const size_t count = std::min(is_suspect.size(), speeds_.size() - first);
+    for (size_t at = first; at < first + count; ++at)
+      is_suspect[at - first] = may_be_large(speeds_[at], estimate.speeds[at], waits_[at], estimate.waits[at]) ? 1 : 0;
+    for_each_place_of(1, {is_suspect.data(), count}, [&](size_t at) {
+      if (is_large_change(estimate, first + at)) pass(first + at);
+    });
   }
 }
 

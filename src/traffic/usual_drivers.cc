@@ -29,10 +29,7 @@ uint32_t rounded(uint64_t drivers) {
   return (drivers + step / 2) / step * step;
 }
 
-}  // namespace
-
-uint32_t UsualDrivers::at(int64_t minute) const {
-  const uint32_t lately = median_of(hour);
+uint32_t median_of_days(const std::vector<uint32_t>& week, int64_t minute, uint32_t lately) {
   if (week.empty()) return lately;
   std::array<uint32_t, kDays> days{};
   for (uint32_t& drivers : days) {
@@ -41,6 +38,16 @@ uint32_t UsualDrivers::at(int64_t minute) const {
   }
   return median_of(days);
 }
+
+// The hour's greatest nearly always shows that they are not, and is far cheaper than its median.
+bool are_few(uint32_t drivers, const UsualDrivers& usual, int64_t minute) {
+  const uint32_t most = usual.hour.empty() ? 0 : std::ranges::max(usual.hour);
+  return drivers < quarter_of(median_of_days(usual.week, minute, most)) && drivers < quarter_of(usual.at(minute));
+}
+
+}  // namespace
+
+uint32_t UsualDrivers::at(int64_t minute) const { return median_of_days(week, minute, median_of(hour)); }
 
 void UsualDrivers::learn(int64_t minute, MinuteDrivers counted, std::optional<uint32_t> set) {
   if (minute <= last_minute) return;
@@ -59,7 +66,7 @@ void UsualDrivers::learn(int64_t minute, MinuteDrivers counted, std::optional<ui
   last_minute = minute;
   pending_drivers += drivers;
   ++pending_minutes;
-  if (drivers < quarter_of(set ? *set : at(minute))) return;
+  if (set ? drivers < quarter_of(*set) : are_few(drivers, *this, minute)) return;
   if (hour.size() >= kMinutesInHour) hour.erase(hour.begin());
   hour.push_back(drivers);
 }

@@ -60,7 +60,7 @@ class Owners {
     for (Places& places : regions_) places.pass_time(now_ms_);
     for (const Fix& fix : fixes) {
       for (const RegionId region : map_->region_grid().near(fix.place))
-        traffic::Places::Batch{regions_[region.value]}.add(fix, now_ms_, traffic::Worth::kFollowed, {kEveryS * 1000});
+        regions_[region.value].add(fix, now_ms_, traffic::Worth::kFollowed, {kEveryS * 1000});
     }
     for (Places& places : regions_) places.close_round();
     for (const Places& places : regions_) {

@@ -5,12 +5,14 @@
 #include <unordered_map>
 #include <utility>
 
+#include "traffic/steady_speeds.h"
+
 namespace kestrel::traffic {
 
 void HeldJams::remember(const Estimate& estimate, int32_t now, const auto& heard_at) {
   const std::vector<Jam> before = std::exchange(jams_, {});
-  for (uint32_t index = 0; index < estimate.evidence.size(); ++index) {
-    if (estimate.evidence[index] != kJamEvidence || estimate.speeds[index].is_closed()) continue;
+  for (const uint32_t index : jammed_in(estimate)) {
+    if (estimate.speeds[index].is_closed()) continue;
     const auto old = std::ranges::lower_bound(before, index, {}, &Jam::index);
     const bool is_same = old != before.end() && old->index == index && old->speed == estimate.speeds[index];
     jams_.push_back({index, estimate.speeds[index], estimate.waits.empty() ? map::Wait{} : estimate.waits[index],

@@ -134,11 +134,12 @@ void Zones::link_patches() {
 std::vector<Zones::Evidence> Zones::pool(Evidence Patch::* kind) const {
   std::vector<Evidence> pooled(patches_.size());
   for (const Patch& patch : patches_) {
+    const Evidence own = patch.*kind;
     float weight = 0;
-    for (const Tally& group : patch.*kind) weight += group.weight;
+    for (const Tally& group : own) weight += group.weight;
     if (weight == 0) continue;
     const float scale = kMostPatchWeight / (kMostPatchWeight + weight);
-    for (const auto& [index, say] : patch.neighbours) add_scaled(patch.*kind, say * scale, pooled[index]);
+    for (const auto& [index, say] : patch.neighbours) add_scaled(own, say * scale, pooled[index]);
   }
   return pooled;
 }
