@@ -24,6 +24,8 @@ constexpr int64_t kFedForS = 20;
 constexpr int64_t kStillAfterS = 15;
 constexpr size_t kFirstRoom = 32;
 constexpr size_t kMostUncounted = 8192;
+// News is passed on, so a place with more neighbours tells only about so many, by lot, in each round.
+constexpr uint64_t kMostTold = 16;
 
 // As far to the east and west as to the north and south.
 std::vector<Square> squares_near(Square middle, int more_columns = 0) {
@@ -305,8 +307,12 @@ Places::Memory Places::memory() const {
 std::map<RegionId, Places::News> Places::news() const {
   std::map<RegionId, News> all;
   for (const auto& [square, census] : census_) {
-    for (const RegionId neighbour : place_at(square).neighbours)
-      all.try_emplace(neighbour, News{now_unix_ms_}).first->second.census[square.key] = census;
+    const std::vector<RegionId>& neighbours = place_at(square).neighbours;
+    for (const RegionId neighbour : neighbours) {
+      const uint64_t lot = mix64(mix64(now_unix_ms_ + counter_) + neighbour.value);
+      if (lot / kMostTold <= UINT64_MAX / neighbours.size())
+        all.try_emplace(neighbour, News{now_unix_ms_}).first->second.census[square.key] = census;
+    }
   }
   return all;
 }
