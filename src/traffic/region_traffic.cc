@@ -185,6 +185,7 @@ class RegionTraffic::Parts {
       for (Shard& shard : drivers_->shards()) add_passages(shard.output().observations.passages);
     };
     const auto tell_jams = [&] {
+      if (!is_live()) return;
       drivers_->for_each_arrival([this](const Shard::Queued& one) {
         heard_.add(one.fix, one.worth == Worth::kFollowed || one.worth == Worth::kSparse);
       });
