@@ -54,7 +54,10 @@ void print_totals(const probes::Pusher::Totals& totals, const BadRows& bad_rows,
                       totals.accepted, bad_rows.count(), totals.ignored, json_string(totals.receipt));
   }
   fmt::print("{} probes stored, {} rows refused{}\n", totals.accepted - totals.ignored, bad_rows.count(),
-             totals.ignored == 0 ? "" : fmt::format(", {} ignored because their vehicle is not a car", totals.ignored));
+             totals.ignored == 0
+                 ? ""
+                 : fmt::format(", {} ignored because their vehicle is not a car, nor another of the map's profiles",
+                               totals.ignored));
 }
 
 void push_lines(LineReader lines, const Options& options, const probes::FieldMap& fields, BadRows& bad_rows) {

@@ -51,7 +51,8 @@ void BatchSender::name_ignored(const v1::PushProbesResponse& reply) {
   const std::lock_guard lock{mutex_};
   for (const std::string& label : reply.ignored_vehicles()) {
     if (named_vehicles_.size() < kMostNamedVehicles && named_vehicles_.insert(label).second)
-      fmt::print(stderr, "Ignoring probes whose vehicle is not a car: \"{}\"\n", printable(label));
+      fmt::print(stderr, "Ignoring probes whose vehicle is not a car, nor another of the map's profiles: \"{}\"\n",
+                 printable(label));
   }
 }
 

@@ -123,6 +123,26 @@ TEST_F(Profiles, EachKeepsItsOwnSpeedThroughAChangeOfOwnerAndOfMap) {
   EXPECT_EQ(map().id(), SimulatedCluster::next_map().id());
 }
 
+TEST_F(Profiles, BorrowedPlacesHaveNoAgeAfterARestartWithTheClocksSetBack) {
+  run_for(30s);
+  cluster_.drivers.sending = false;
+  std::vector<simulation::Machine*> machines = cluster_.ingest;
+  machines.insert(machines.end(), {cluster_.traffic[0], cluster_.traffic[1], cluster_.query});
+  for (simulation::Machine* machine : machines) machine->cut_power();
+  run_for(11min);
+  for (simulation::Machine* machine : machines) {
+    machine->step_calendar(-11min);
+    machine->start();
+  }
+  for (int second = 0; second < 60; ++second, run_for(1s))
+    EXPECT_TRUE(!cluster_.newest() || age_s(kTaxi) > 660) << second;
+  // Or the drivers' fixes would be refused, as 11 minutes ahead.
+  for (simulation::Machine* machine : machines) machine->step_calendar(11min);
+  cluster_.drivers.sending = true;
+  run_for(30s);
+  EXPECT_LT(age_s(kTaxi), 20);
+}
+
 TEST_F(Profiles, AClosureStopsAllUnlessItSaysWhom) {
   cluster_.drivers.sending = false;
   run_for(20s);

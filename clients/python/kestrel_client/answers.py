@@ -248,7 +248,7 @@ class Receipt:
     accepted: int
     # The reason for each index that was left out.
     rejected: dict[int, str]
-    # How many of the accepted probes were left out because their vehicle is not a car.
+    # How many of the accepted probes were left out because the map has no profile for their vehicle.
     ignored: int = 0
 
     @staticmethod
