@@ -26,19 +26,31 @@ void enter(const snapshot::RegionSpeeds& own, RegionId region, snapshot::Conditi
 }  // namespace
 
 PastCluster::PastCluster(const map::Map& map, std::span<const traffic::Fix> fixes)
-    : map_(map), unsent_(fixes), traffic_(map, nullptr), today_(map.regions().size()), live_{map} {
+    : map_(map), unsent_(fixes), traffic_(map, nullptr), today_(map.regions().size()) {
   for (const RegionId region : map.regions()) {
     keepers_.emplace_back(map, region);
     barriers_.emplace_back(map, region);
-    plans_.emplace_back(map, region);
     manifest_.add_seals();
   }
-  live_.speeds.resize(map.segments().size());
-  live_.waits.resize(map.segments().size());
+}
+
+std::shared_ptr<const PastSnapshot> PastCluster::snapshot_at(int64_t unix_ms) {
+  if (newest_ && unix_ms - sealed_unix_ms_ <= kSnapshotLastsMs) return newest_;
+  go_to(unix_ms);
+  PastSnapshot made{{map_, snapshot::AllSpeeds(map_.segments().size()), snapshot::AllWaits(map_.segments().size())},
+                    today_,
+                    manifest_};
+  for (const RegionId region : map_.regions()) {
+    enter(today_[region], region, made.live);
+    barriers_[region].update({}, unix_ms);
+    made.live.barriers.set(region, barriers_[region].barriers());
+    made.blobs.insert(keepers_[region].blobs().begin(), keepers_[region].blobs().end());
+  }
+  for (const SegmentId id : barriers_.front().closed_by_rules()) made.live.speeds[id] = map::Speed::closed();
+  return newest_ = std::make_shared<const PastSnapshot>(std::move(made));
 }
 
 void PastCluster::go_to(int64_t unix_ms) {
-  if (now_unix_ms_ && unix_ms - *now_unix_ms_ <= kSnapshotLastsMs) return;
   const auto next_event = [&] { return unsent_.empty() ? unix_ms : std::min(unsent_.front().unix_ms, unix_ms); };
   if (!now_unix_ms_) now_unix_ms_ = next_event() - 1;
   for (int64_t idle_since = *now_unix_ms_; *now_unix_ms_ < unix_ms;) {
@@ -49,11 +61,6 @@ void PastCluster::go_to(int64_t unix_ms) {
     if (unsent_.size() != unsent) idle_since = *now_unix_ms_;
     if (*now_unix_ms_ - sealed_unix_ms_ >= apart_ms || *now_unix_ms_ == unix_ms) seal();
   }
-  for (const RegionId region : map_.regions()) {
-    barriers_[region].update({}, unix_ms);
-    live_.barriers.set(region, barriers_[region].barriers());
-  }
-  for (const SegmentId id : barriers_.front().closed_by_rules()) live_.speeds[id] = map::Speed::closed();
 }
 
 void PastCluster::step_towards(int64_t unix_ms) {
@@ -83,25 +90,37 @@ void PastCluster::seal(RegionId region) {
   seal.set_speeds(sealed_unix_ms_);
   traffic::Estimate estimate = traffic_.speeds(region);
   today_[region] = {std::move(estimate.speeds), std::move(estimate.waits)};
-  enter(today_[region], region, live_);
 }
 
-const snapshot::Conditions& PastCluster::in_slot(TimeSlot slot) {
+Forecasts::Forecasts(const map::Map& map) : map_(map) {
+  for (const RegionId region : map.regions()) plans_.emplace_back(map, region);
+}
+
+std::shared_ptr<const snapshot::Conditions> Forecasts::in_slot(const PastSnapshot& past, TimeSlot slot) {
   constexpr size_t kMostBytes = size_t{1} << 30;
-  if (2 * live_.speeds.size() * forecasts_.size() > kMostBytes && !forecasts_.contains(slot)) forecasts_.clear();
-  const auto [at, is_new] = forecasts_.try_emplace(slot);
-  Forecast& forecast = at->second;
-  if (is_new) forecast = {live_, IdVector<RegionId, uint64_t>(keepers_.size())};
-  for (const RegionId region : map_.regions()) {
-    const uint64_t key = snapshot::metric_key(manifest_, region, {.slot = slot});
-    if (std::exchange(forecast.keys[region], key) == key) continue;
-    const snapshot::BlobSource blobs = snapshot::source_of(keepers_[region].blobs());
-    const snapshot::MetricRecipe recipe{map_, manifest_, live_.barriers, blobs, {.slot = slot}};
-    enter(value_or_fail(recipe.speeds(region, today_[region])), region, forecast.conditions);
-    plans_[region].update(value_or_fail(recipe.barred(region)));
-    forecast.conditions.barriers.set(region, plans_[region].barriers());
-  }
+  std::vector<uint64_t> keys;
+  for (const RegionId region : map_.regions())
+    keys.push_back(snapshot::metric_key(past.manifest, region, {.slot = slot}));
+  const std::lock_guard lock{mutex_};
+  if (2 * past.live.speeds.size() * latest_.size() > kMostBytes && !latest_.contains(slot)) latest_.clear();
+  Forecast& forecast = latest_[slot];
+  if (forecast.keys == keys) return forecast.conditions;
+  // While it waits for its own tasks, this thread must not take up one that wants the lock.
+  tbb::this_task_arena::isolate(
+      [&] { forecast = {std::make_shared<const snapshot::Conditions>(foresee(past, slot)), keys}; });
   return forecast.conditions;
+}
+
+snapshot::Conditions Forecasts::foresee(const PastSnapshot& past, TimeSlot slot) {
+  const snapshot::BlobSource blobs = snapshot::source_of(past.blobs);
+  const snapshot::MetricRecipe recipe{map_, past.manifest, past.live.barriers, blobs, {.slot = slot}};
+  snapshot::Conditions foreseen = past.live;
+  for (const RegionId region : map_.regions_of(Profile::kCar)) {
+    enter(value_or_fail(recipe.speeds(region, past.today[region])), region, foreseen);
+    plans_[region].update(value_or_fail(recipe.barred(region)));
+    foreseen.barriers.set(region, plans_[region].barriers());
+  }
+  return foreseen;
 }
 
 }  // namespace kestrel::evaluate

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 #include <span>
 
 #include "base/metric.h"
@@ -10,26 +11,26 @@
 
 namespace kestrel::evaluate {
 
-// What a cluster would have known, had it been sent each fix as it was taken. It runs the owners' and the query nodes'
-// code, but makes snapshots only as often as the answers need. Borrows its arguments.
+// All that answers rest on.
+struct PastSnapshot {
+  snapshot::Conditions live;
+  IdVector<RegionId, snapshot::RegionSpeeds> today;
+  snapshot::pb::Manifest manifest;
+  snapshot::Blobs blobs;
+};
+
+// What a cluster would have known, had it been sent each fix as it was taken. It runs the owners' code, but makes
+// snapshots only as often as the answers need. Borrows its arguments.
 class PastCluster {
  public:
   // The fixes ascend by time.
   PastCluster(const map::Map& map, std::span<const traffic::Fix> fixes);
 
-  // Goes on to a snapshot of the fixes before that time, or of those up to half a minute earlier. Times must not fall.
-  void go_to(int64_t unix_ms);
-
-  // Under that snapshot. Either lasts until the next call.
-  const snapshot::Conditions& live() const { return live_; }
-  const snapshot::Conditions& in_slot(TimeSlot slot);
+  // Of the fixes before that time, or of those up to half a minute earlier. Times must not fall.
+  std::shared_ptr<const PastSnapshot> snapshot_at(int64_t unix_ms);
 
  private:
-  struct Forecast {
-    snapshot::Conditions conditions;
-    IdVector<RegionId, uint64_t> keys;
-  };
-
+  void go_to(int64_t unix_ms);
   void step_towards(int64_t unix_ms);
   void seal();
   void seal(RegionId region);
@@ -38,15 +39,33 @@ class PastCluster {
   std::span<const traffic::Fix> unsent_;
   traffic::MapTraffic traffic_;
   IdVector<RegionId, ingest::WeekKeeper> keepers_;
-  // The live barriers, and those of the last slot.
   IdVector<RegionId, ingest::BarrierKeeper> barriers_;
-  IdVector<RegionId, closures::PlanKeeper> plans_;
   snapshot::pb::Manifest manifest_;
   IdVector<RegionId, snapshot::RegionSpeeds> today_;
-  snapshot::Conditions live_;
-  std::map<TimeSlot, Forecast> forecasts_;
+  std::shared_ptr<const PastSnapshot> newest_;
   std::optional<int64_t> now_unix_ms_;
   int64_t sealed_unix_ms_ = 0;
+};
+
+// Slots' metrics, by the query nodes' code. Safe to share between threads. Borrows the map.
+class Forecasts {
+ public:
+  explicit Forecasts(const map::Map& map);
+
+  std::shared_ptr<const snapshot::Conditions> in_slot(const PastSnapshot& past, TimeSlot slot);
+
+ private:
+  struct Forecast {
+    std::shared_ptr<const snapshot::Conditions> conditions;
+    std::vector<uint64_t> keys;
+  };
+
+  snapshot::Conditions foresee(const PastSnapshot& past, TimeSlot slot);
+
+  const map::Map& map_;
+  std::mutex mutex_;
+  IdVector<RegionId, closures::PlanKeeper> plans_;
+  std::map<TimeSlot, Forecast> latest_;
 };
 
 }  // namespace kestrel::evaluate

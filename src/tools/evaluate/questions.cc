@@ -1,5 +1,8 @@
 #include "tools/evaluate/questions.h"
 
+#include <tbb/enumerable_thread_specific.h>
+#include <tbb/parallel_pipeline.h>
+
 #include <regex>
 
 #include "base/text_table.h"
@@ -38,13 +41,13 @@ std::optional<uint32_t> time_ms(const DatedQuestion& question, const snapshot::C
   return ms == check::kNoAnswer ? std::nullopt : std::optional<uint32_t>{ms};
 }
 
-std::optional<uint32_t> answer(const DatedQuestion& question, PastCluster& cluster, check::Dijkstra& dijkstra) {
-  cluster.go_to(question.ask_unix_ms);
-  if (question.depart_unix_ms <= question.ask_unix_ms) return time_ms(question, cluster.live(), dijkstra);
+std::optional<uint32_t> answer(const DatedQuestion& question, const PastSnapshot& past, Forecasts& forecasts,
+                               check::Dijkstra& dijkstra) {
+  if (question.depart_unix_ms <= question.ask_unix_ms) return time_ms(question, past.live, dijkstra);
   const TimeSlot first = TimeSlot::at(question.depart_unix_ms);
-  const std::optional<uint32_t> ms = time_ms(question, cluster.in_slot(first), dijkstra);
+  const std::optional<uint32_t> ms = time_ms(question, *forecasts.in_slot(past, first), dijkstra);
   const TimeSlot middle = TimeSlot::at(question.depart_unix_ms + ms.value_or(0) / 2);
-  return middle == first ? ms : time_ms(question, cluster.in_slot(middle), dijkstra);
+  return middle == first ? ms : time_ms(question, *forecasts.in_slot(past, middle), dijkstra);
 }
 
 std::string cell_of(const std::string& text) {
@@ -79,8 +82,26 @@ void answer_questions(const map::Map& map, std::span<const traffic::Fix> fixes, 
   std::ranges::stable_sort(in_order, {}, &DatedQuestion::ask_unix_ms);
   PastCluster cluster{map, fixes};
   const check::Arrivals arrivals{map};
-  check::Dijkstra dijkstra{arrivals};
-  for (DatedQuestion& question : in_order) question.answer_ms = answer(question, cluster, dijkstra);
+  tbb::enumerable_thread_specific<check::Dijkstra> dijkstras{[&] { return check::Dijkstra{arrivals}; }};
+  Forecasts forecasts{map};
+
+  using Asked = std::pair<DatedQuestion*, std::shared_ptr<const PastSnapshot>>;
+  auto next = in_order.begin();
+  const auto replay = [&](tbb::flow_control& flow) -> Asked {
+    if (next == in_order.end()) {
+      flow.stop();
+      return {};
+    }
+    DatedQuestion& question = *next++;
+    return {&question, cluster.snapshot_at(question.ask_unix_ms)};
+  };
+  const auto search = [&](const Asked& asked) {
+    asked.first->answer_ms = answer(*asked.first, *asked.second, forecasts, dijkstras.local());
+  };
+  constexpr size_t kQuestionsInFlight = 16;
+  using enum tbb::filter_mode;
+  tbb::parallel_pipeline(kQuestionsInFlight, tbb::make_filter<void, Asked>(serial_in_order, replay) &
+                                                 tbb::make_filter<Asked, void>(parallel, search));
 }
 
 std::string format_answers(std::span<const DatedQuestion> questions, bool with_range) {
