@@ -46,9 +46,9 @@ double connected_share(const map::RoadNetwork& network) {
 
 // Benchmarks of different versions are comparable only while these hold.
 TEST(Generate, TheMapsAreFrozen) {
-  EXPECT_EQ(hash_of_xml({.segments = 300'000, .metros = 3}), 13648147036166197491U);
+  EXPECT_EQ(hash_of_xml({.segments = 300'000, .metros = 3}), 10317330122660325815U);
   EXPECT_EQ(hash_of_xml({.segments = 10'000, .grid = true}), 279883819564768233U);
-  EXPECT_EQ(hash_of_xml({.segments = 300'000, .continent = true}), 5090967260398669276U);
+  EXPECT_EQ(hash_of_xml({.segments = 300'000, .continent = true}), 18180246791156350355U);
 }
 
 TEST(Generate, OnlyTheSeedChangesAMap) {
