@@ -3,6 +3,7 @@
 
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
+#include "map/geometry.h"
 #include "snapshot/methods.h"
 
 namespace kestrel::ingest {
@@ -27,7 +28,8 @@ class Profiles : public testing::Test {
   void set_override(v1::SetOverrideRequest request, const std::vector<std::string>& profiles) {
     request.set_name("works");
     request.set_duration_s(600);
-    request.mutable_roads()->add_ways(map().road(map().segment(street(kCar)).road).osm_way);
+    if (request.speed_file().empty())
+      request.mutable_roads()->add_ways(map().road(map().segment(street(kCar)).road).osm_way);
     request.mutable_profiles()->Add(profiles.begin(), profiles.end());
     value_or_fail(cluster_.call(*cluster_.ingest[0], client::kSetOverride, request));
     run_for(20s);
@@ -152,6 +154,17 @@ TEST_F(Profiles, AClosureStopsAllUnlessItSaysWhom) {
   EXPECT_THAT(all_kmh(), testing::Each(0));
   set_override(closure, {"car", "bicycle"});
   EXPECT_THAT(all_kmh(), testing::ElementsAre(0, kFreeKmh, kFreeKmh, 0));
+}
+
+TEST_F(Profiles, ASpeedFileReachesMotorbikesInATownWithoutCars) {
+  cluster_.drivers.vehicle = "motorbike";
+  run_for(30s);
+  const SegmentId westbound = map::opposite_of(map(), street(kMotorbike));
+  const std::span<const int64_t> nodes = map().point_nodes(map().segment(westbound).road);
+  v1::SetOverrideRequest file;
+  file.set_speed_file(fmt::format("{0},{1},12\n{1},{0},12\n", nodes.front(), nodes.back()));
+  set_override(file, {});
+  EXPECT_EQ(cluster_.speed(westbound).kmh(), 12);
 }
 
 TEST_F(Profiles, ASetSpeedSparesBicyclesAndIsNotBorrowed) {

@@ -68,10 +68,15 @@ Result<> Borrower::take(const Delivery& delivery) {
   loan.lender = delivery.lender;
   const IdRange<SegmentId> segments = map_.region(region).segments;
   loan.is_set.assign(segments.size(), false);
+  loan.filed.assign(segments.size(), map::Speed::closed());
   for (const OverrideSpeeds& speeds : delivery.overrides) {
     for (const snapshot::SetSpeed& set : *speeds) {
-      if (!set.yields_to_jams && !set.lies_beneath && segments.contains(set.segment))
+      if (set.lies_beneath || !segments.contains(set.segment)) continue;
+      if (set.yields_to_jams) {
+        loan.filed[segments.index_of(set.segment)] = set.speed;
+      } else {
         loan.is_set[segments.index_of(set.segment)] = true;
+      }
     }
   }
   return {};
@@ -121,10 +126,11 @@ void Borrower::drop_evidence(std::span<const Square> squares, traffic::Estimate&
   }
 }
 
-traffic::CarSpeed Borrower::speed_of(SegmentId car) const {
+traffic::CarSpeed Borrower::speed_of(SegmentId car, bool is_outdated) const {
   for (const auto& [region, loan] : loans_) {
     const uint32_t index = map_.region(region).segments.index_of(car);
     if (index >= loan.is_set.size() || loan.is_set[index]) continue;
+    if (is_outdated) return {loan.filed[index]};
     const auto& [speeds, waits] = loan.speeds.values();
     return {speeds[index], waits.empty() ? map::Wait{} : waits[index]};
   }
@@ -140,8 +146,8 @@ void Borrower::apply(const std::vector<Delivery>& deliveries, Draft& draft) {
   if (draft.is_checkpoint) draft.unborrowed = replaceable_part(draft.estimate);
   const Outdated outdated = merge_places(draft.seal);
   drop_evidence(outdated.own, draft.estimate);
-  draft.is_lent = twins_->apply(
-      [&](SegmentId car) { return lies_in(outdated.cars, car) ? traffic::CarSpeed{} : speed_of(car); }, draft.estimate);
+  draft.is_lent =
+      twins_->apply([&](SegmentId car) { return speed_of(car, lies_in(outdated.cars, car)); }, draft.estimate);
 }
 
 }  // namespace kestrel::ingest

@@ -33,6 +33,8 @@ class Borrower {
     snapshot::SealedSpeeds speeds;
     // By the segment's index: whether an operator has set its speed. An override says itself whom it is for.
     std::vector<bool> is_set;
+    // Likewise: what a speed file says, or closed. It holds also where the cars are outdated.
+    std::vector<map::Speed> filed;
   };
 
   // The squares, ascending, where one side's traffic is too old to be mixed with the other's.
@@ -46,7 +48,7 @@ class Borrower {
   Outdated merge_places(snapshot::pb::Seal& seal) const;
   bool lies_in(std::span<const Square> squares, SegmentId id) const;
   void drop_evidence(std::span<const Square> squares, traffic::Estimate& estimate) const;
-  traffic::CarSpeed speed_of(SegmentId car) const;
+  traffic::CarSpeed speed_of(SegmentId car, bool is_outdated) const;
 
   const map::Map map_;
   const RegionId region_;
