@@ -5,7 +5,6 @@ import json
 import random
 import re
 import shutil
-import signal
 import tempfile
 import time
 import unittest

@@ -38,6 +38,7 @@ class PagedFileTest : public testing::Test {
   }
   PagedFile open(std::shared_ptr<PageStore> store) {
     std::vector<uint64_t> hashes;
+    hashes.reserve(kPages);
     for (uint32_t page = 0; page < kPages; ++page) hashes.push_back(hash64(page_of(truth_, page)));
     return {truth_.size(), kPageBytes, hashes, std::move(store), [this](const PagedFile::Fetch& fetch) {
               fetched_bytes_ += fetch.extent.size;

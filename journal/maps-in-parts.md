@@ -1,0 +1,57 @@
+# Maps in parts
+
+Every node fetched, copied and checked the whole map. The [continent's](continent-map.md) has 14.3 GB, and a query node 16 GiB.
+A node that fetched its first map even kept it twice, at `--map` and in its folder.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A file for each region, and calls split so that no node reads another's roads | Not built. Placing, closures, steps, `Match` and the carry-over all follow roads across borders for no fixed distance, and each slip would be a wrong answer or a crash |
+| A sparse file, with checks at the call sites | Not built. A hole reads as zeros, so a missed check is silent |
+| `userfaultfd` | Not built. Containers forbid it by default |
+| Pages that the processor cannot read until their hash has matched; a touch waits for a fetch | **Chosen** |
+
+So correctness rests on one class, `PagedFile`, and all else only decides what is fetched early:
+
+- The *index* is derived from a whole, checked file, so the map's format is unchanged and old maps work. It has a hash for each page, the pages of
+  each 8,192 segments, and what opening a map used to find by reading all of it. A new section is shared out if it has a record for each segment,
+  junction or road, and is otherwise common.
+- Pages are 64 KiB or more, so that a map has at most 28,000. Each can be a mapping, and Linux allows 65,530.
+- The file of parts has no state. Every start checks what it finds, so a crash or damage needs no rule.
+- Calls ask before they read, and wait off their thread, so that a lost source fails that call alone. `kestrel_map_waits_total` counts the
+  touches that nobody asked for. Such a thread stands still until a node gives the page.
+- Nodes on a machine share files by hard links, and lock the ranges that they use, so that none makes a hole under another.
+- Maps up to 256 MiB stay whole on every node. Little would be gained, and any node can then give back a map that the others have lost.
+
+## Wrong guesses
+
+**That far pages would be few.** One trip in a hundred of the load ends anywhere. At first a node fetched all about the roads at that end and
+along the route. After ten seconds of 730 calls a second it had grown from 960 to 1,381 MB, and after 138 s and a switch it had 4.7 of two maps' 7.1 GB.
+Now a replica places the far point and returns a hint, and a route fetches only segments, roads and points. The same ten seconds then took it from 1,015 to 1,093 MB.
+
+Those three sections are 36% of a map, and under lasting far routes a node ends up with all of them. While it is cold, such a route can miss a
+deadline of 300 ms. Having the replicas draw their stretches would end both, and is not built. Timed rules also make owners read the turns at every gate of the map.
+
+**That a folder could serve as a lock.** `kestrel up` locks the same one, so its nodes waited a minute.
+
+## Measured
+
+`bench/node_start`, one run each, with the whole cluster on four cores that builds were also using. So times are rough, and sizes are not.
+Nodes start with an empty disk and fetch over loopback. Only the old nodes at 30 M were given the file, which spared them a download and a second copy.
+
+| MB and seconds, before → after | Disk | Map in memory | Until it serves |
+|---|---|---|---|
+| 12 M segments (1,413 MB): query node, 1 of 3 regions | 2,827 → 757 | 1,441 → 784 | 13.8 → 8.8 |
+| Traffic node, 1 region | 2,827 → 757 | 1,441 → 785 | 19.4 → 4.3 |
+| Ingest node | 1,413 → 1,414 | 1,444 → 33 | |
+| 30 M (3,550 MB): query node, 2 of 8 regions | 3,550 → 1,311 | 3,578 → 1,338 | 35.8 → 13.7 |
+| Traffic node, 2 regions | 3,550 → 1,311 | 3,579 → 1,339 | 13.2 → 5.4 |
+| Ingest node | 3,550 → 3,552 | 3,577 → 31 | |
+
+Memory is `RssFile`, of which the program is 30 MB. The margin round a region has since grown from 6 to 10 km, for matching calls with far drivers. That took one region from 960 to 1,015 MB.
+
+A switch at 30 M, with 12 nodes on those cores, took 6 s to stage, without the upload, and 46 s to switch. The second map differed in one name. None of 730 calls a second failed
+within its 3 s. A query node then had 2.4 of the two maps' 7.1 GB, and a traffic node had read 3.0.
+
+At 12 M, one query node was killed three times while it fetched, and another had room for 80 MB. None of 281 calls then differed from Dijkstra.
