@@ -31,6 +31,8 @@ Most of the gain needs teams of one. In a team of two, half of a stock client's 
 
 ## Forming teams
 
+Their number has since come to [follow demand](copies-by-demand.md).
+
 A team needs room for the map, and for half of its other members to copy the largest region. The first rule left that room
 on every member. With regions of up to 6 M segments, it would have made a team of eleven 4 GiB nodes at 60 M, where the rule
 that shipped makes one of seven, and six would hold the map with no room to share a hot region.
