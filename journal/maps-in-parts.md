@@ -33,6 +33,9 @@ Now a replica places the far point and returns a hint, and a route fetches only 
 Those three sections are 36% of a map, and under lasting far routes a node ends up with all of them. While it is cold, such a route can miss a
 deadline of 300 ms. Having the replicas draw their stretches would end both, and is not built. Timed rules also make owners read the turns at every gate of the map.
 
+**That a layout could wait for its own pages.** The wait throws if the region moves away. Thrown in a TBB task, that silently cuts short the loops of the
+regions beside it, whose half-made layouts were then kept. It is the likely cause of two crashes on the whole continent. The wait now comes before the tasks.
+
 **That a folder could serve as a lock.** `kestrel up` locks the same one, so its nodes waited a minute.
 
 ## Measured

@@ -6,6 +6,14 @@
 
 namespace kestrel::query {
 
+void Layouts::load_roads(const map::Map& map, const std::vector<RegionId>& regions) const {
+  if (map.pager() == nullptr) return;
+  const std::vector<RegionId> laid_out = built(map.id());
+  for (const RegionId region : regions) {
+    if (!std::ranges::binary_search(laid_out, region)) map.pager()->load(map, region);
+  }
+}
+
 std::shared_ptr<const overlay::TopLayout> Layouts::top(const map::Map& map) {
   std::unique_lock lock{mutex_};
   if (const auto& kept = maps_[map.id()].top) return kept;
@@ -19,7 +27,6 @@ std::shared_ptr<const overlay::RegionLayout> Layouts::region(const map::Map& map
   std::unique_lock lock{mutex_};
   if (const auto& kept = maps_[map.id()].regions; kept.contains(id)) return kept.at(id);
   lock.unlock();
-  if (map.pager() != nullptr) map.pager()->load(map, id);
   const auto layout = std::make_shared<const overlay::RegionLayout>(map, id);
   lock.lock();
   return maps_[map.id()].regions.emplace(id, layout).first->second;
@@ -32,7 +39,6 @@ std::shared_ptr<const overlay::RegionLayout> Layouts::region(const map::Map& map
   const auto earlier = kept.contains(id) ? kept.at(id) : nullptr;
   if (earlier && earlier->barriers() == barriers) return kept.at(id);
   lock.unlock();
-  if (!earlier && map.pager() != nullptr) map.pager()->load(map, id);
   const auto layout = earlier ? std::make_shared<const overlay::RegionLayout>(*earlier, barriers)
                               : std::make_shared<const overlay::RegionLayout>(map, id, barriers);
   lock.lock();

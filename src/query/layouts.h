@@ -17,6 +17,10 @@ using Holdings = std::map<std::string, std::vector<RegionId>>;
 // from any thread.
 class Layouts {
  public:
+  // Waits for the map's parts that new layouts of these regions will read, or throws a Failure. So never call it in a
+  // TBB task: that would cut short the loops of the tasks beside it, which would go on with half of their work done.
+  void load_roads(const map::Map& map, const std::vector<RegionId>& regions) const;
+
   // These build what is not there yet, which takes up to seconds.
   std::shared_ptr<const overlay::TopLayout> top(const map::Map& map);
   std::shared_ptr<const overlay::RegionLayout> region(const map::Map& map, RegionId id);

@@ -129,6 +129,7 @@ Result<> Stager::prepare_layouts(Holdings holdings) {
     const Result<map::Map> map = maps_.find(map_id);
     if (!map) return error_of(map);
     layouts_.top(*map);
+    layouts_.load_roads(*map, regions);
     tbb::parallel_for_each(regions, [&](RegionId region) { layouts_.region(*map, region); });
     wake();
   }
@@ -201,6 +202,7 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
   }
 
   next.speeds.resize(map->regions().size());
+  if (last == nullptr) layouts_.load_roads(*map, regions);
   IdVector<RegionId, Result<std::shared_ptr<const overlay::RegionCosts>>> costs(map->regions().size());
   tbb::parallel_for_each(regions, [&](RegionId region) { costs[region] = region_costs(*map, next, region, last); });
   for (const auto& region : costs) {
