@@ -43,8 +43,11 @@ the query nodes' cores in each run of `bench/many_nodes`. The nodes shared six o
 | The library | 1.27, 1.23 | 2.11, 1.48, 2.29, 1.45 |
 | 90 gRPC clients | 1.66, 1.62 | 2.29, 2.79 |
 
-So teams of one win wherever they fit and are busy, and the rule chooses them there. Such small regions overstate the calls that cross them. The continent's
-own choice, between teams of three and of six, **was not measured on real nodes.** By the sums, the smaller teams would save about 2 cores and cost 5.
+So teams of one win wherever they fit and are busy, and the rule chooses them there. Such small regions overstate the calls that cross them.
+
+The continent's own choice is between teams of three and of six. On 18 nodes and the same small map, two runs each took 2.28 and 2.36 cores with 6 copies, and
+2.70 and 2.67 with 3. No call failed. So **more teams won there too.** The rule keeps them at that size, and takes fewer at 120 M, where by the sums the smaller teams would
+save about 2 cores and cost 5. That was not measured, and if as many calls crossed regions there, the rule would be wrong.
 
 `tests/cluster/copies_test.cc` runs the real leader on simulated nodes of 4 threads and 16 GiB. Calls keep 15 threads busy, and 30% of them move to another
 region each minute. The table has the most copies of the average region, on the first seed. Four more seeds gave up to 4.1.
