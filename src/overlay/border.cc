@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "base/hash.h"
+#include "overlay/cells/loose_unit.h"
 #include "overlay/search/unpack.h"
 
 namespace kestrel::overlay {
@@ -54,7 +55,7 @@ class WaySet {
 // Measures the ways through one cell after another. Each level of the tree has its own, as scratch space.
 class Level {
  public:
-  Level(const RegionLayout& layout, std::span<BorderMeter::Memory> memories) : layout_(layout), memories_(memories) {}
+  Level(const RegionCosts& costs, std::span<BorderMeter::Memory> memories) : costs_(costs), memories_(memories) {}
 
   // `unit` is null unless the cell is one.
   void measure(CellCosts cell, const Unit* unit, WaySet& wanted) {
@@ -67,6 +68,7 @@ class Level {
       if (way.length_cm == kUnmeasured) unknown_.emplace_back(&way)->length_cm = 0;
     }
     if (unknown_.empty()) return;
+    if (unit != nullptr && !unit->has_units() && costs_.parts().is_for_border) cell = with_matrices(*unit);
     cell->kind == Cell::kLeaf ? walk(cell) : add_up_parts(cell, unit);
     if (known == nullptr || cell->segments.size() > kTaskSegments) return;  // So large a cell always changes.
     for (const Way* way : unknown_) known->push_back(*way);
@@ -78,6 +80,13 @@ class Level {
     uint32_t place;
     Side side;
   };
+
+  // They last until this thread's next call. So small a cell is measured without waiting for any task.
+  CellCosts with_matrices(const Unit& unit) const {
+    thread_local Arena arena;
+    arena.clear();
+    return LooseUnit{layout_, unit, costs_.words(), arena}.root;
+  }
 
   void walk(CellCosts leaf) const {
     for (Way* way : unknown_) {
@@ -93,9 +102,9 @@ class Level {
       if (!children_[side].ways.empty())
         level.measure(child_of(cell, side), is_unit ? &unit->child(side) : nullptr, children_[side]);
     };
-    if (!below_) below_ = std::make_unique<Level>(layout_, memories_);
+    if (!below_) below_ = std::make_unique<Level>(costs_, memories_);
     if (cell->segments.size() > kTaskSegments) {
-      Level beside{layout_, memories_};
+      Level beside{costs_, memories_};
       tbb::parallel_invoke([&] { measure_child(beside, kRight); }, [&] { measure_child(*below_, kLeft); });
     } else {
       for (const Side side : kSides) measure_child(*below_, side);
@@ -125,7 +134,8 @@ class Level {
     prefetch(cell.weights(), cell->segments.size() * sizeof(uint32_t));
   }
 
-  const RegionLayout& layout_;
+  const RegionCosts& costs_;
+  const RegionLayout& layout_ = costs_.layout();
   std::span<BorderMeter::Memory> memories_;
   std::vector<Way*> unknown_;
   std::vector<Crossing> crossings_;
@@ -147,7 +157,7 @@ BorderCosts BorderMeter::measure(const RegionCosts& costs) {
   for (uint32_t pair = 0; pair < times.size(); ++pair) {
     if (times[pair] != kNoPath) all.add(pair / exits, pair % exits, times[pair]);
   }
-  Level{costs.layout(), memories_}.measure(root, costs.layout().tree().units.data(), all);
+  Level{costs, memories_}.measure(root, costs.layout().tree().units.data(), all);
 
   BorderCosts border{{times.begin(), times.end()}, std::vector<uint64_t>(times.size())};
   for (const Way& way : all.ways) border.lengths_cm[size_t{way.entry} * exits + way.exit] = way.length_cm;

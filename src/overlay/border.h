@@ -7,6 +7,13 @@
 
 namespace kestrel::overlay {
 
+// As customize(), for costs that serve only to measure the border. They lack the matrices of the smallest cells, and so
+// take under half the memory. `previous` must be such costs too.
+std::shared_ptr<const RegionCosts> customize_for_border(std::shared_ptr<const RegionLayout> layout,
+                                                        std::span<const map::Speed> speeds,
+                                                        std::span<const map::Wait> waits,
+                                                        std::shared_ptr<const RegionCosts> previous);
+
 // Gives border_costs() for one snapshot of a region after another. It remembers the lengths of the ways through each
 // cell, and unpacks only those that are new or lie in a cell that has changed. Use it from one thread at a time.
 class BorderMeter {

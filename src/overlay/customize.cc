@@ -7,6 +7,8 @@
 #include <optional>
 
 #include "base/hash.h"
+#include "overlay/border.h"
+#include "overlay/cells/loose_unit.h"
 #include "overlay/cells/scratch_times.h"
 #include "overlay/costs.h"
 
@@ -163,12 +165,19 @@ struct SpeedSource {
   std::span<const map::Wait> waits;
 };
 
+struct WordSource {
+  map::Weight weight(SegmentId /*id*/, size_t index) const { return {words[index]}; }
+
+  const uint32_t* words;
+};
+
 // Fills a subtree from its weights.
 template <typename Source>
 class Customizer {
  public:
   Customizer(uint32_t* words, const RegionLayout& layout, Source source)
       : words_(words),
+        layout_(&layout),
         first_(layout.segments().first),
         source_(source),
         kept_bits_(layout.barriers() ? ~map::Weight::kClosedBit : ~0U) {}
@@ -187,6 +196,14 @@ class Customizer {
   // Each returns the cell's entry-to-exit times, which lie in `arena`.
   kernels::Costs fill(const Cell& cell, Arena& arena) const {
     return cell.kind == Cell::kInner ? fill_inner(cell, arena) : fill_leaf(cell, arena);
+  }
+  // This one stores only the weights.
+  kernels::Costs fill_loosely(const Unit& unit, Arena& arena) const {
+    for (const SegmentId id : layout_->tree().cells[unit.cells.first].segments) {
+      const uint32_t index = id.value - first_.value;
+      words_[index] = source_.weight(id, index).bits & kept_bits_;
+    }
+    return LooseUnit{*layout_, unit, words_, arena}.through;
   }
 
  private:
@@ -232,6 +249,7 @@ class Customizer {
   }
 
   uint32_t* words_;
+  const RegionLayout* layout_;
   SegmentId first_;
   Source source_;
   uint32_t kept_bits_;
@@ -283,7 +301,7 @@ class Updater {
     return parts_.units[&unit - tree_.units.data()];
   }
   Scratch through(const Unit& unit, const UnitCosts& costs) const {
-    return {costs.words() + unit.first_through, shape_of(unit).boundary[kExits]};
+    return {costs.times_through(), shape_of(unit).boundary[kExits]};
   }
 
   uint64_t update_children(const Unit& unit) const {
@@ -305,19 +323,30 @@ class Updater {
   }
 
   std::shared_ptr<const UnitCosts> make(const Unit& unit, uint64_t source, const UnitCosts* earlier) const {
-    UnitCosts costs{
-        .memory = parts_.heap->take(unit.words * sizeof(uint32_t)), .source = source, .barriers = unit.barriers};
+    const bool is_loose = parts_.is_for_border && !unit.has_units();
+    const uint32_t left_out = is_loose ? unit.first_through : 0;
+    UnitCosts costs{.memory = parts_.heap->take((unit.words - left_out) * sizeof(uint32_t)),
+                    .first_through = unit.first_through - left_out,
+                    .source = source,
+                    .barriers = unit.barriers};
     place_cells(unit, costs);
     const Cell& cell = cells_[unit.cells.first];
     Arena& arena = thread_arena();
     const Arena::Mark mark = arena.mark();
-    const Bottom bottom =
-        bottom_.after(earlier == nullptr ? std::nullopt : std::optional{earlier->words() - costs.words()});
-    kernels::copy(through(unit, costs), unit.has_units() ? join_children(unit, arena) : bottom.fill(cell, arena),
+    kernels::copy(through(unit, costs),
+                  unit.has_units() ? join_children(unit, arena) : fill(unit, costs, earlier, arena),
                   {cell.boundary[kEntries], cell.boundary[kExits]});
     arena.rewind(mark);
-    costs.through = hash_of<uint32_t>({costs.words() + unit.first_through, costs.words() + unit.words});
+    costs.through = hash_of<uint32_t>({costs.times_through(), unit.words - unit.first_through});
     return std::make_shared<const UnitCosts>(std::move(costs));
+  }
+
+  kernels::Costs fill(const Unit& unit, const UnitCosts& costs, const UnitCosts* earlier, Arena& arena) const {
+    if constexpr (!std::is_same_v<Bottom, BorderReader>) {
+      if (parts_.is_for_border) return bottom_.fill_loosely(unit, arena);
+    }
+    return bottom_.after(earlier == nullptr ? std::nullopt : std::optional{earlier->words() - costs.words()})
+        .fill(cells_[unit.cells.first], arena);
   }
 
   kernels::Costs join_children(const Unit& unit, Arena& arena) const {
@@ -336,10 +365,10 @@ class Updater {
   Bottom bottom_;
 };
 
-enum class Room : uint8_t { kOfSnapshots, kSpare };
+enum class Room : uint8_t { kOfSnapshots, kSpare, kForBorder };
 
 auto with_room(Room room, const CellTree& tree, const auto& previous, const auto& make) {
-  if (room == Room::kOfSnapshots) return tree.heaps->with_room(make);
+  if (room != Room::kSpare) return tree.heaps->with_room(make);
   return tree.heaps->with_spare_room(previous ? previous->parts().heap : nullptr, make);
 }
 
@@ -356,7 +385,9 @@ std::shared_ptr<const RegionCosts> customize_region(std::shared_ptr<const Region
   const CellTree& tree = layout->tree();
   return with_room(room, tree, previous, [&](const std::shared_ptr<Heap>& heap) {
     const auto parts = std::make_shared<RegionCosts::Parts>(heap, heap->take(tree.own_bytes()));
+    parts->is_for_border = room == Room::kForBorder;
     if (previous && previous->parts().heap == heap) {
+      KESTREL_CHECK(previous->parts().is_for_border == parts->is_for_border);
       std::copy_n(previous->words(), layout->segments().size(), words_of(*parts));
       parts->units = previous->parts().units;
     }
@@ -411,6 +442,29 @@ std::shared_ptr<const RegionCosts> customize_beside(std::shared_ptr<const Region
   return customize_region(std::move(layout), source, std::move(previous), Room::kSpare);
 }
 
+std::shared_ptr<const RegionCosts> customize_for_border(std::shared_ptr<const RegionLayout> layout,
+                                                        std::span<const map::Speed> speeds,
+                                                        std::span<const map::Wait> waits,
+                                                        std::shared_ptr<const RegionCosts> previous) {
+  const SpeedSource source = source_for(*layout, speeds, waits);
+  return customize_region(std::move(layout), source, std::move(previous), Room::kForBorder);
+}
+
+LooseUnit::LooseUnit(const RegionLayout& layout, const Unit& unit, const uint32_t* words, Arena& arena) {
+  const Cell* const shapes = &layout.tree().cells[unit.cells.first];
+  const uint32_t first_weight = shapes->segments.first.value - layout.segments().first.value;
+  const size_t weight_words = whole_lines(shapes->segments.size());
+  auto* const own_words = arena.take<uint32_t>(weight_words + unit.first_through);
+  auto* const cells = arena.take<Cell>(unit.cells.size);
+  for (uint32_t i = 0; i < unit.cells.size; ++i) {
+    Cell& cell = *std::construct_at(cells + i, shapes[i]);
+    cell.first_word += static_cast<int32_t>(weight_words);
+    if (cell.kind == Cell::kLeaf) cell.first_weight -= first_weight;
+  }
+  root = {cells, own_words};
+  through = Customizer{own_words, layout, WordSource{words + first_weight}}.fill(*cells, arena);
+}
+
 std::shared_ptr<const TopCosts> customize(std::shared_ptr<const TopLayout> layout, Borders borders,
                                           const std::shared_ptr<const TopCosts>& previous) {
   return customize_top(std::move(layout), std::move(borders), previous, Room::kOfSnapshots);
@@ -431,8 +485,7 @@ map::Weight RegionCosts::weight(SegmentId segment) const { return {words()[layou
 
 std::span<const uint32_t> RegionCosts::times_through() const {
   const Unit& root = layout_->tree().units.front();
-  const uint32_t* const own = parts_->units.front()->words();
-  return {own + root.first_through, own + root.words};
+  return {parts_->units.front()->times_through(), root.words - root.first_through};
 }
 
 size_t RegionCosts::bytes() const { return layout_->tree().snapshot_bytes; }

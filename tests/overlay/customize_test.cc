@@ -170,6 +170,34 @@ TEST(Customize, BordersAfterAnyHistoryHaveTheLengthsOfTheirPaths) {
   }
 }
 
+TEST(Customize, CostsWithoutTheSmallMatricesGiveTheSameBorders) {
+  const map::Map map = test::make_map(test::grid_network(110, 110), {.region_segments = 30'000});
+  const RegionId region{1};
+  auto layout = std::make_shared<const RegionLayout>(map, region);
+  Random random{9};
+  const auto any_speed = [&] { return map::Speed{static_cast<uint8_t>(20 << random.below(3))}; };
+  std::vector<map::Speed> speeds(layout->segments().size());
+  std::ranges::generate(speeds, any_speed);
+  std::vector<map::Wait> waits(speeds.size());
+  BorderMeter meter;
+  std::shared_ptr<const RegionCosts> costs;
+  for (int step = 0; step < 16; ++step) {
+    std::set<map::TurnKey> bans;
+    for (uint32_t left = random.below(40); left > 0; --left) {
+      const uint32_t index = random.below(speeds.size());
+      const SegmentId from = layout->segments()[index];
+      if (step % 4 == 0) speeds[index] = step == 0 ? map::Speed::closed() : any_speed();
+      if (step % 4 == 1) waits[index].seconds = 30;
+      if (step % 4 == 2) bans.insert({map.turns(from)[0].to, from});
+    }
+    costs = customize_for_border(layout, speeds, waits, std::move(costs));
+    ASSERT_TRUE(meter.measure(*costs) == border_costs(*customize(layout, speeds, waits))) << "step " << step;
+    const std::vector<map::TurnKey> ruled_out{bans.begin(), bans.end()};
+    layout = std::make_shared<const RegionLayout>(
+        *layout, std::make_shared<const map::Barriers>(closures::plan_barriers(map, region, {{}, ruled_out}).barriers));
+  }
+}
+
 TEST(Customize, TheTopAfterAnyHistoryIsExactAndSharesTheCellsOfOtherRegions) {
   const map::Map map = test::make_map(test::grid_network(60, 60), {.region_segments = 600});
   test::Weights weights = test::free_flow_weights(map);

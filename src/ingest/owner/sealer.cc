@@ -172,7 +172,7 @@ std::string Sealer::border_of(const std::vector<map::Speed>& speeds, const std::
     layout_ = std::make_shared<const overlay::RegionLayout>(*layout_, keeper_.barriers());
   }
   const auto update = [&] {
-    costs_ = overlay::customize(layout_, speeds, waits, std::move(costs_));
+    costs_ = overlay::customize_for_border(layout_, speeds, waits, std::move(costs_));
     return meter_.measure(*costs_).to_bytes();
   };
   return speeds.size() < kSegmentsWorthThreads ? tbb::task_arena{1}.execute(update) : update();

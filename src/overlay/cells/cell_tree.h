@@ -217,8 +217,11 @@ struct Unit {
 
 struct UnitCosts {
   uint32_t* words() const { return reinterpret_cast<uint32_t*>(memory.get()); }
+  uint32_t* times_through() const { return words() + first_through; }
 
   Heap::Piece memory;
+  // As in its Unit, or 0 if it keeps no matrices.
+  uint32_t first_through = 0;
   // Hashes of what it was made from, and of its entry-to-exit times.
   uint64_t source = 0;
   uint64_t through = 0;
@@ -231,6 +234,8 @@ struct RegionCosts::Parts {
   // The weights, and then the cells.
   Heap::Piece own;
   std::vector<std::shared_ptr<const UnitCosts>> units;
+  // Whether the lowest units lack their matrices.
+  bool is_for_border = false;
 };
 
 struct CellTree {
@@ -277,7 +282,7 @@ struct CellTree {
 
 // A unit's entry-to-exit times, with a row for each entry.
 inline const uint32_t* times_through(const RegionCosts& costs, uint32_t unit) {
-  return costs.parts().units[unit]->words() + costs.layout().tree().units[unit].first_through;
+  return costs.parts().units[unit]->times_through();
 }
 
 // A region's entries in the overlay's order.
