@@ -9,18 +9,9 @@
 namespace kestrel::traffic {
 namespace {
 
-// Weights count whole passages.
-constexpr float kPaceMemoryS = 90;
-constexpr float kWaitMemoryS = 1800;
-constexpr float kPacePriorWeight = 0.65F;
-constexpr float kSignalPriorWeight = 2;
-constexpr float kWaitPriorWeight = 10;
-// A learned week is a better guess than free flow, and so counts for this many times as much.
-constexpr float kLearnedPaceSay = 1.5F;
 // The passages of a longer leg are all one measurement. Against a learned week each counts for that much less, and may
 // be that much more of a surprise. So it pulls no harder, and the slow ones that the week includes are not cut off.
 constexpr float kShortLegS = 6;
-constexpr float kEvidencePerWeight = 16;
 
 // One passage counts as no slower than this many times what was expected, or what the driver before it claimed.
 constexpr float kSurpriseRatio = 1.8F;
@@ -40,25 +31,16 @@ constexpr float kShortestRedS = 2;
 // A stored wait may exceed the true one by this much.
 constexpr float kRoundingS = 0.6F;
 // Only the weight of the pace is stored. At lights that of the wait is greater, as it is remembered for longer.
-constexpr float kWaitsPerPace = kWaitMemoryS / kPaceMemoryS;
-// A stop or a crawl is a lone queue if under this many cars have lately driven through. It counts for at most so long.
-constexpr float kFewCars = 1;
+constexpr float kWaitsPerPace = Road::kWaitMemoryS / Road::kPaceMemoryS;
+// A lone queue counts for at most so long.
 constexpr float kLongestQueueS = 180;
 // When a feed comes back, the time that it was away is made up for by halves, up to this much.
 constexpr float kLongestPauseS = 240;
 constexpr float kDeadAfterS = 600;
 
-uint16_t in_1024ths(float pace) { return static_cast<uint16_t>(std::min<float>(pace * 1024, UINT16_MAX)); }
-float weight_of(uint8_t evidence) { return static_cast<float>(evidence) / kEvidencePerWeight; }
+float weight_of(uint8_t evidence) { return static_cast<float>(evidence) / Road::kEvidencePerWeight; }
 
 }  // namespace
-
-float Flow::Road::wait_prior_weight() const { return signal ? kSignalPriorWeight : kWaitPriorWeight; }
-
-inline float Flow::mean_wait_s(const Road& road, const Zones::Zone& zone, history::Going usual, bool is_learned) {
-  if (is_learned) return road.wait_s.mean_with(usual.wait_s, road.wait_prior_weight());
-  return road.wait_s.mean_with(zone.wait_share[road.group] * road.free_flow_s(), road.wait_prior_weight());
-}
 
 Flow::Flow(const map::Map& map, RegionId region, Threads& threads)
     : map_(map),
@@ -76,10 +58,10 @@ void Flow::expect(Expected expected) {
   expected_ = std::move(expected);
 }
 
-Flow::Road Flow::new_road(uint32_t index, const Zones::Zone& zone) const {
+inline Road Flow::new_road(uint32_t index, const Zones::Zone& zone) const {
   const map::Segment& segment = map_.segment(segments_[index]);
   return {.length_m = std::max(static_cast<float>(segment.length_cm) / 100, 0.1F),
-          .expected_1024ths = in_1024ths(zone.pace[group_of(segment.road_class)] * usual(index).pace),
+          .expected_1024ths = Road::in_1024ths(zone.pace[group_of(segment.road_class)] * usual(index).pace),
           .free_flow = segment.free_flow,
           .group = group_of(segment.road_class),
           .signal = segment.has(map::Segment::kSignal)};
@@ -106,7 +88,7 @@ void Flow::add(const Passage& passage, Road& road) {
   const float free_flow_s = driven_m / metres_per_second(road.free_flow);
   const bool is_back = road.drivers[0] == passage.driver && share > 0.9F;
   bring_to_front(road, passage.driver);
-  if (road.wait_s.weight < kFewCars && !is_back) add_lone_queue(passage, free_flow_s, road);
+  if (road.wait_s.weight < Road::kFewCars && !is_back) add_lone_queue(passage, free_flow_s, road);
 
   // At lights, only those who drove straight through show the road's pace. All that the others lost is their wait.
   const bool met_red = road.signal && passage.stood_s > kShortestRedS;
@@ -114,7 +96,7 @@ void Flow::add(const Passage& passage, Road& road) {
   const bool is_rolling = passage.stood_s < passage.moving_s / 2;
   float claim = (is_rolling ? passage.moving_s : whole_s - passage.turn_s) / free_flow_s;
   if (met_red || (!is_rolling && claim > kMostStopAndGoPace)) claim = 0;
-  const float recency = faded(passage.age_s / kPaceMemoryS);
+  const float recency = faded(passage.age_s / Road::kPaceMemoryS);
   road.claims[0] = static_cast<uint8_t>(std::clamp(claim, 0.F, kSlowestPace) * recency * kClaimsPerPace);
 
   // Two slow drivers in a row bear each other out.
@@ -145,12 +127,12 @@ void Flow::add_lone_queue(const Passage& passage, float free_flow_s, const Road&
   const float lost_s = passage.moving_s + passage.stood_s - passage.turn_s - road.expected_pace() * free_flow_s;
   if (lost_s <= (passage.was_held_up ? 0 : kLongestGiveWayS) || road.driver_weights[1] != 0 || road.jammed != 0) return;
   zones_.of(segments_.index_of(passage.segment)).queued_s[road.group] +=
-      std::min(lost_s, kLongestQueueS) * passage.trust * faded(passage.age_s / kWaitMemoryS);
+      std::min(lost_s, kLongestQueueS) * passage.trust * faded(passage.age_s / Road::kWaitMemoryS);
 }
 
 void Flow::add_wait(const Passage& passage, float wait_s, float trust, Road& road) {
   if (passage.was_held_up || wait_s > (road.signal ? kLongestRedS : kLongestGiveWayS)) return;
-  const float weight = trust * faded(passage.age_s / kWaitMemoryS);
+  const float weight = trust * faded(passage.age_s / Road::kWaitMemoryS);
   road.wait_s.sum += (wait_s - passage.turn_s) * weight;
   road.wait_s.weight += passage.left ? weight : 0;
 }
@@ -202,7 +184,7 @@ void Flow::restore(const Estimate& estimate) {
     float wait_s = has_waits ? static_cast<float>(estimate.waits[index].seconds) : 0;
     if (!has_waits && road.signal && weight > 0) wait_s = time_s - road.expected_pace() * road.free_flow_s();
     if (wait_s <= 0) return;
-    const float expected_s = mean_wait_s(road, zones_.of(index), usual(index), expected_.is_learned);
+    const float expected_s = road.mean_wait_s(zones_.of(index), usual(index), expected_.is_learned);
     if (wait_s < expected_s + kRoundingS) return;
     // So that the tally, with its prior, gives just that wait.
     const float prior = road.wait_prior_weight();
@@ -234,7 +216,7 @@ Estimate Flow::estimate_zones(const std::function<float(Zones::Zone&)>& seconds_
       estimate_zone(zone, estimate);
     }
   });
-  zones_.settle(kPaceMemoryS);
+  zones_.settle(Road::kPaceMemoryS);
   return estimate;
 }
 
@@ -244,62 +226,12 @@ void Flow::estimate_zone(Zones::Zone& zone, Estimate& out) {
     if (roads_.has_block_of(first)) {
       if (first % kBlockItems == 0 && first + kBlockItems < segments_.size())
         prefetch_all(roads_[first + kBlockItems], kBlockItems);
-      estimate_roads({&roads_.edit(first), count}, first, zone, out);
+      estimate_roads({&roads_.edit(first), count}, first, expected_, zone, out);
     } else if (!expected_.roads.empty() || zone.pace != Zones::Paces{1, 1, 1} || zone.wait_share != Zones::Paces{}) {
       std::array<Road, kBlockItems> undriven;
       for (uint32_t at = 0; at < count; ++at) undriven[at] = new_road(first + at, zone);
-      estimate_roads({undriven.data(), count}, first, zone, out);
+      estimate_roads({undriven.data(), count}, first, expected_, zone, out);
     }
-  }
-}
-
-void Flow::estimate_roads(std::span<Road> roads, uint32_t first, Zones::Zone& zone, Estimate& out) const {
-  expected_.roads.empty() ? estimate_roads<false>(roads, first, zone, out)
-                          : estimate_roads<true>(roads, first, zone, out);
-}
-
-template <bool kIsExpected>
-KESTREL_HOT_PATH void Flow::estimate_roads(std::span<Road> roads, uint32_t first, Zones::Zone& zone,
-                                           Estimate& out) const {
-  const bool is_learned = kIsExpected && expected_.is_learned;
-  const float prior_weight = kPacePriorWeight * (is_learned ? kLearnedPaceSay : 1);
-  const float pace_kept = std::exp(-zone.faded_s / kPaceMemoryS);
-  const float wait_kept = std::exp(-zone.faded_s / kWaitMemoryS);
-  const auto weight_kept = static_cast<uint32_t>(pace_kept * 256);
-  std::array<float, kBlockItems> length_m, moving_s, wait_s, weights;
-  for (size_t at = 0; at < roads.size(); ++at) {
-    Road& road = roads[at];
-    zone.lone[road.group].add(road.pace.weight <= kFewCars ? 1 : 0, road.pace.weight * road.free_flow_s());
-    road.jammed -= static_cast<uint8_t>(road.jammed != 0);
-    road.pace.fade(pace_kept);
-    road.wait_s.fade(wait_kept);
-    for (uint8_t& weight : road.driver_weights) weight = weight * weight_kept >> 8;
-    for (uint8_t& claim : road.claims) claim = claim * weight_kept >> 8;
-
-    // However busy a segment is, it is one sample of its zone.
-    const history::Going usual = kIsExpected ? expected_.roads[first + at] : history::Going{};
-    const float scale = 1 / (road.pace.weight + prior_weight);
-    zone.evidence[road.group].sum += road.pace.sum * scale / usual.pace;
-    zone.evidence[road.group].weight += road.pace.weight * scale;
-    const float pace = (road.pace.sum + zone.pace[road.group] * usual.pace * prior_weight) * scale;
-    road.expected_1024ths = in_1024ths(pace);
-
-    length_m[at] = road.length_m;
-    moving_s[at] = pace * road.free_flow_s();
-    wait_s[at] = mean_wait_s(road, zone, usual, is_learned);
-    weights[at] = road.pace.weight;
-  }
-  // A loop of its own is done in lanes.
-  map::Speed* __restrict const speeds = &out.speeds[first];
-  map::Wait* __restrict const waits = &out.waits[first];
-  uint8_t* __restrict const evidence = &out.evidence[first];
-  for (size_t at = 0; at < roads.size(); ++at) {
-    // A wait has whole seconds and no sign, so the rest of it is spread over the road.
-    const auto seconds = static_cast<uint8_t>(std::clamp<float>(wait_s[at] + 0.5F, 0, map::Wait::kMaxSeconds));
-    const float rest_s = wait_s[at] - static_cast<float>(seconds);
-    waits[at].seconds = seconds;
-    speeds[at] = map::Speed::from_kmh(3.6F * length_m[at] / std::max(moving_s[at] + rest_s, moving_s[at] / 2));
-    evidence[at] = static_cast<uint8_t>(std::min<float>(weights[at] * kEvidencePerWeight, kMostEvidence));
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "traffic/arithmetic.h"
 #include "traffic/estimate/observations.h"
+#include "traffic/estimate/road.h"
 #include "traffic/estimate/zones.h"
 #include "traffic/privacy.h"
 #include "traffic/region_traffic.h"
@@ -23,7 +24,7 @@ class Threads;
 // shared. Borrows the map and the threads.
 class Flow {
  public:
-  static constexpr uint8_t kMostEvidence = 254;
+  static constexpr uint8_t kMostEvidence = Road::kMostEvidence;
 
   Flow(const map::Map& map, RegionId region, Threads& threads);
 
@@ -50,34 +51,9 @@ class Flow {
   void keep(Keeper& keeper, const Whereabouts& present);
 
  private:
-  struct alignas(32) Road {
-    bool operator==(const Road&) const = default;
-    float free_flow_s() const { return length_m / metres_per_second(free_flow); }
-    float expected_pace() const { return static_cast<float>(expected_1024ths) / 1024; }
-    float wait_prior_weight() const;
-
-    Tally pace;
-    Tally wait_s;
-    float length_m = 0;
-    // As of the last estimate.
-    uint16_t expected_1024ths = 1024;
-    // The latest two drivers, and in 1/100 how much of the pace's weight each still has.
-    std::array<DriverTag, 2> drivers{};
-    std::array<uint8_t, 2> driver_weights{};
-    // In 1/16, and fading: the pace that each claims for the road.
-    std::array<uint8_t, 2> claims{};
-    map::Speed free_flow;
-    uint8_t group : 2 = 0;
-    bool signal : 1 = false;
-    // Counts down with each estimate.
-    uint8_t jammed : 2 = 0;
-  };
-  static_assert(sizeof(Road) == 32);
-
   history::Going usual(uint32_t index) const {
     return expected_.roads.empty() ? history::Going{} : expected_.roads[index];
   }
-  static float mean_wait_s(const Road& road, const Zones::Zone& zone, history::Going usual, bool is_learned);
   // With no evidence.
   Road new_road(uint32_t index, const Zones::Zone& zone) const;
   Road& road_at(uint32_t index) {
@@ -92,10 +68,6 @@ class Flow {
   static float admit(Road& road, float weight);
   Estimate estimate_zones(const std::function<float(Zones::Zone&)>& seconds_to_fade);
   void estimate_zone(Zones::Zone& zone, Estimate& out);
-  // Takes at most a block of them, which begin at segment `first`.
-  void estimate_roads(std::span<Road> roads, uint32_t first, Zones::Zone& zone, Estimate& out) const;
-  template <bool kIsExpected>
-  void estimate_roads(std::span<Road> roads, uint32_t first, Zones::Zone& zone, Estimate& out) const;
 
   map::Map map_;
   Threads& threads_;

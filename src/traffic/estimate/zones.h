@@ -19,9 +19,10 @@ inline RoadGroup group_of(map::RoadClass road_class) {
   return road_class <= map::RoadClass::kTertiary ? kMainRoads : kSideStreets;
 }
 
-// A weighted mean that is still being summed.
-struct Tally {
-  bool operator==(const Tally&) const = default;
+// A weighted mean that is still being summed, or one in each lane of a vector.
+template <typename Number>
+struct BasicTally {
+  bool operator==(const BasicTally&) const = default;
   void add(float value, float value_weight) {
     sum += value * value_weight;
     weight += value_weight;
@@ -29,17 +30,18 @@ struct Tally {
   void fade(float kept) {
     // What is too little to matter is dropped, before it becomes a denormal number and slows everything down.
     constexpr float kLeastWeight = 0.01F;
-    kept *= static_cast<float>(weight > kLeastWeight);
-    sum *= kept;
-    weight *= kept;
+    const Number factor = weight > kLeastWeight ? kept - Number{} : Number{};
+    sum *= factor;
+    weight *= factor;
   }
-  float mean_with(float prior, float prior_weight) const {
+  Number mean_with(Number prior, Number prior_weight) const {
     return (sum + prior * prior_weight) / (weight + prior_weight);
   }
 
-  float sum = 0;
-  float weight = 0;
+  Number sum{};
+  Number weight{};
 };
+using Tally = BasicTally<float>;
 
 // The pace to expect of a road with no probes: that of similar roads around it. With an Expected, paces are multiples
 // of that, which takes the place of free flow.

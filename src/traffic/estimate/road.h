@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "traffic/arithmetic.h"
+#include "traffic/estimate/observations.h"
+#include "traffic/estimate/zones.h"
+#include "traffic/region_traffic.h"
+
+namespace kestrel::traffic {
+
+// What Flow knows of one segment.
+struct alignas(32) Road {
+  // Weights count whole passages.
+  static constexpr float kPaceMemoryS = 90;
+  static constexpr float kWaitMemoryS = 1800;
+  static constexpr float kEvidencePerWeight = 16;
+  static constexpr uint8_t kMostEvidence = 254;
+  // A stop or a crawl is a lone queue if under this many cars have lately driven through.
+  static constexpr float kFewCars = 1;
+
+  static uint16_t in_1024ths(float pace) { return static_cast<uint16_t>(std::min<float>(pace * 1024, UINT16_MAX)); }
+  bool operator==(const Road&) const = default;
+  float free_flow_s() const { return length_m / metres_per_second(free_flow); }
+  float expected_pace() const { return static_cast<float>(expected_1024ths) / 1024; }
+  float wait_prior_weight() const;
+  float mean_wait_s(const Zones::Zone& zone, history::Going usual, bool is_learned) const;
+
+  Tally pace;
+  Tally wait_s;
+  float length_m = 0;
+  // As of the last estimate.
+  uint16_t expected_1024ths = 1024;
+  // The latest two drivers, and in 1/100 how much of the pace's weight each still has.
+  std::array<DriverTag, 2> drivers{};
+  std::array<uint8_t, 2> driver_weights{};
+  // In 1/16, and fading: the pace that each claims for the road.
+  std::array<uint8_t, 2> claims{};
+  map::Speed free_flow;
+  uint8_t group : 2 = 0;
+  bool signal : 1 = false;
+  // Counts down with each estimate.
+  uint8_t jammed : 2 = 0;
+};
+static_assert(sizeof(Road) == 32);
+
+// Fades the evidence of some of a zone's roads, which begin at segment `first`, and adds it to the zone's. Sets their
+// speeds, waits and evidence in `out`.
+void estimate_roads(std::span<Road> roads, uint32_t first, const Expected& expected, Zones::Zone& zone, Estimate& out);
+
+}  // namespace kestrel::traffic
