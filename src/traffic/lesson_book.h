@@ -25,7 +25,7 @@ class LessonBook {
   std::vector<history::Lesson> take_ended() { return std::exchange(ended_, {}); }
 
  private:
-  struct alignas(16) Sums {
+  struct Sums {
     float driven_m = 0;
     float moving_s = 0;
     float waiting_s = 0;

@@ -253,7 +253,14 @@ void Tracker::save_state(Draft& draft, uint64_t room) {
     keeper(traffic_, jammed_);
     return keeper;
   };
-  draft.state_bytes = kept_by(Keeper::measuring()).size();
+  // Measuring reads all of the state, so it is seldom done for one that is far too large.
+  constexpr uint64_t kFarBytes = uint64_t{32} << 20;
+  constexpr int kMostUnmeasured = 10;
+  if (state_bytes_ - std::min(state_bytes_, room) < kFarBytes || ++unmeasured_ == kMostUnmeasured) {
+    state_bytes_ = kept_by(Keeper::measuring()).size();
+    unmeasured_ = 0;
+  }
+  draft.state_bytes = state_bytes_;
   if (draft.state_bytes <= room) draft.state = std::make_shared<const Keeper>(kept_by(Keeper::saving()));
 }
 

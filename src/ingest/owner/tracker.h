@@ -134,6 +134,9 @@ class Tracker {
   std::vector<uint32_t> jammed_;
   // The period in which the last checkpoint was made, unless the next is called for.
   std::optional<int64_t> checked_period_;
+  // As last measured, so many checkpoints ago.
+  uint64_t state_bytes_ = 0;
+  int unmeasured_ = 0;
   std::optional<pb::Steps> steps_;
 
   std::vector<traffic::Fix> unpacked_;

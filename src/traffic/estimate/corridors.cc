@@ -86,15 +86,16 @@ Corridors::Corridors(const map::Map& map, RegionId region) : segments_(map, regi
 
 void Corridors::list_side_roads(const map::Map& map, uint32_t index) {
   const map::Segment& segment = map.segment(segments_[index]);
-  if (segment.has(map::Segment::kCopy)) return;
   Link& link = links_[index];
+  KESTREL_CHECK(side_roads_.size() >> kSideRoadBits == 0);
   link.first_side_road = side_roads_.size();
+  if (segment.has(map::Segment::kCopy)) return;
   for (const map::Turn& turn : map.turns(segments_[index])) {
     const SegmentId to = map.original_of(turn.to);
     if (!segments_.contains(to) || segments_.index_of(to) == link.next[kAhead]) continue;
     if (map.segment(to).road != segment.road) side_roads_.push_back(segments_.index_of(to));
   }
-  link.side_roads = static_cast<uint8_t>(side_roads_.size() - link.first_side_road);
+  link.has_side_roads = side_roads_.size() != link.first_side_road;
 }
 
 uint32_t Corridors::segment_at(uint32_t near, float at_m) const {

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "base/huge_pages.h"
-#include "base/prefetch.h"
 #include "map/map.h"
 #include "traffic/estimate/watched_segments.h"
+#include "traffic/prefetch_all.h"
 #include "traffic/spell.h"
 
 namespace kestrel::traffic {
@@ -18,6 +18,7 @@ namespace kestrel::traffic {
 class Corridors {
  public:
   static constexpr uint32_t kEnd = UINT32_MAX;
+  static constexpr int kSideRoadBits = 28;
   enum Way : uint8_t { kAhead, kBehind };
 
   Corridors(const map::Map& map, RegionId region);
@@ -27,7 +28,7 @@ class Corridors {
   // Why a car would halt on a segment if there were no jam.
   enum Halts : uint8_t { kNever, kAtKerb, kForLights };
 
-  struct alignas(32) Link {
+  struct Link {
     float end_m() const { return start_m + length_m; }
 
     std::array<uint32_t, 2> next{kEnd, kEnd};
@@ -35,11 +36,12 @@ class Corridors {
     uint32_t corridor = kEnd;
     float start_m = 0;
     float length_m = 0;
-    uint32_t first_side_road = 0;
-    uint8_t side_roads = 0;
-    Halts halts = kAtKerb;
-    bool has_lights = false;
+    uint32_t first_side_road : kSideRoadBits = 0;
+    bool has_side_roads : 1 = false;
+    Halts halts : 2 = kAtKerb;
+    bool has_lights : 1 = false;
   };
+  static_assert(sizeof(Link) == 24);
   const Link& operator[](uint32_t index) const { return links_[index]; }
   // Along its corridor. The offset is as in a map::Position.
   float metres_at(uint32_t index, float offset) const {
@@ -51,11 +53,12 @@ class Corridors {
 
   // The segments that a car may turn onto from this one, other than by keeping to its corridor or turning back.
   std::span<const uint32_t> side_roads(uint32_t index) const {
-    return std::span{side_roads_}.subspan(links_[index].first_side_road, links_[index].side_roads);
+    const size_t end = index + 1 < links_.size() ? links_[index + 1].first_side_road : side_roads_.size();
+    return std::span{side_roads_}.first(end).subspan(links_[index].first_side_road);
   }
   // Starts to load the side roads of some segments, and the links of those that come after.
   void load_ahead(std::span<const uint32_t> next, std::span<const uint32_t> later) const {
-    for (const uint32_t index : later) prefetch(&links_[index]);
+    for (const uint32_t index : later) prefetch_all(links_[index], std::min<size_t>(2, links_.size() - index));
     for (const uint32_t index : next) prefetch(side_roads(index).data());
   }
   // The segment at a place on the corridor of `near`, or at its nearer end.

@@ -42,7 +42,7 @@ void Queues::list_traces(std::span<const Spell* const> reviewed) {
     prefetch_all(*later(3));
     prefetch(later(2)->marks.data());
     for (const Spell::Mark& mark : later(1)->marks) {
-      prefetch(&corridors_[mark.index]);
+      prefetch_all(corridors_[mark.index]);
       spells_.load_ahead(mark.index);
     }
     const Spell& spell = *reviewed[number];
@@ -165,7 +165,7 @@ void Queues::load_links(std::span<const Candidate> group) const {
       walks.push_back({one.heaviest.mark->index, way, &one.queue});
   }
   while (!walks.empty()) {
-    for (const Walk& walk : walks) prefetch(&corridors_[walk.index]);
+    for (const Walk& walk : walks) prefetch_all(corridors_[walk.index]);
     for (Walk& walk : walks) {
       const Corridors::Link& link = corridors_[walk.index];
       const bool goes_on =

@@ -149,7 +149,7 @@ void Spells::load_ahead(const Observations& observations, size_t at) const {
   if (const uint32_t entry = number(2); entry != 0) prefetch_all(entries_[entry - 1]);
   const Hold* const hold = std::get_if<Hold>(&later(1));
   if (hold == nullptr || !segments_.contains(hold->segment)) return;
-  prefetch(&corridors_[segments_.index_of(hold->segment)]);
+  prefetch_all(corridors_[segments_.index_of(hold->segment)]);
   if (!hold->drove_in) return;
   load_ahead(segments_.index_of(hold->segment));
   prefetch(&map_.segment(hold->segment));

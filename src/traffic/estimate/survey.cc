@@ -158,7 +158,7 @@ void Survey::load_ahead(size_t queue) const {
     prefetch(trace.mark);
   }
   for (const Cell& cell : cells(queue)) {
-    prefetch(&corridors_[cell.index]);
+    prefetch_all(corridors_[cell.index]);
     spells_.load_ahead(cell.index);
   }
 }
@@ -340,7 +340,7 @@ KESTREL_HOT_PATH Survey::Description Survey::View::describe(const Cell& cell) co
                                             flag(segment.has(map::Segment::kRoundabout)),
                                             flag(link.halts == Corridors::kForLights),
                                             flag(link.has_lights),
-                                            flag(link.side_roads != 0),
+                                            flag(link.has_side_roads),
                                             flag(link.next[Corridors::kAhead] == Corridors::kEnd),
                                             flag(link.next[Corridors::kBehind] == Corridors::kEnd),
                                             survey_.spells_.lead_of_passers(cell.index),

@@ -128,6 +128,7 @@ void Zones::link_patches() {
         patch.neighbours.push_back({other->second, static_cast<float>(std::exp(-apart_m / kReachM))});
       }
     }
+    patch.neighbours.shrink_to_fit();
   }
 }
 

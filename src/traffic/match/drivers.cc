@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/memory.h"
+
 namespace kestrel::traffic {
 
 Drivers::Drivers(const map::Map& map, RegionId region, bool lists_matches) : graph_(map, region) {
@@ -9,6 +11,8 @@ Drivers::Drivers(const map::Map& map, RegionId region, bool lists_matches) : gra
   const size_t shards = std::min(map.region(region).segments.size() / kSegmentsPerShard + 2, kMaxShards);
   shards_.reserve(shards);
   for (size_t i = 0; i < shards; ++i) shards_.emplace_back(graph_, lists_matches);
+  // The graph's draft was as large as it is.
+  if (shards == kMaxShards) release_free_memory();
 }
 
 void Drivers::add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
