@@ -62,7 +62,9 @@ class OpenTiles {
 
 map::Position nearest_open(const map::Map& map, const map::MapBarriers& barriers, Coordinate place, map::Visit visit,
                            const map::SnapRule& rule) {
-  thread_local OpenTiles open_tiles;
+  // A map's profiles share its id and its barriers, but not its tiles.
+  thread_local ByProfile<OpenTiles> kept;
+  OpenTiles& open_tiles = kept[map.profile()];
   open_tiles.follow(map, barriers);
 
   const map::Tiles& tiles = map.arrays().tiles;

@@ -1,1 +1,1 @@
-kestrel_test(import kestrel_import kestrel_directions kestrel_generate kestrel_test_support)
+kestrel_test(import kestrel_import kestrel_closures kestrel_directions kestrel_generate kestrel_test_support)

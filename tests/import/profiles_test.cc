@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "closures/nearest_open.h"
 #include "import/drawn_osm.h"
 #include "map/snap.h"
 #include "support/maps.h"
@@ -152,6 +153,19 @@ TEST(Profiles, AMapPlacesAPointOnTheRoadsOfEachProfileThatItHas) {
     EXPECT_NEAR(snap.distance_m, metres, 1);
     EXPECT_EQ(map.profile_of(snap.positions().front().segment), profile);
   }
+}
+
+TEST(Profiles, TheNearestOpenRoadIsFoundAlsoAfterASearchForAnotherProfile) {
+  DrawnOsm osm{{"A B",  //
+                "C D"}};
+  osm.way("AB", "highway=motorway,oneway=no").way("CD", "highway=cycleway");
+  const map::Map map = test::make_map(osm.import({}, {kCar, kBicycle}).network);
+  const auto finds_road = [&](Profile profile) {
+    const Coordinate place = Coordinate::from_degrees(-8, 41);
+    return closures::nearest_open(map.of(profile), {}, place, map::Visit::kEnds).segment.valid();
+  };
+  EXPECT_FALSE(finds_road(kCar));
+  EXPECT_TRUE(finds_road(kBicycle));
 }
 
 TEST(Profiles, NeitherLanesNorOtherProfilesChangeTheCarsPartOfAMap) {
