@@ -94,14 +94,32 @@ query::BatchTerms for_engine(const query::Terms& terms, const v1::BatchRequest& 
   return {terms, exchange.request().headers.find(client::kGatheredHeader).has_value()};
 }
 
-bool asks_about_metrics(const auto& request) {
+// Names a field that a node of 0.8.0 would ignore, and so do something else than was asked. Empty if there is none.
+std::string_view new_field_in(const auto& request) {
   if constexpr (requires { request.with_range(); }) {
-    if (request.with_range()) return true;
+    if (request.with_range()) return "withRange";
   }
-  return !asks_for_live_costs(request);
+  if constexpr (requires { request.with_steps(); }) {
+    if (request.with_steps()) return "withSteps";
+  }
+  if constexpr (requires { request.stops(); }) {
+    if (!request.stops().empty()) return "stops";
+  }
+  if (profile_in(request) != Profile::kCar || client::is_mixed(request)) return "profile";
+  return asks_for_live_costs(request) ? "" : "avoid or a trip's time";
 }
-// A node of 0.8.0 takes none.
-bool asks_about_metrics(const v1::BatchRequest& /*request*/) { return false; }
+std::string_view new_field_in(const v1::SetOverrideRequest& request) {
+  if (request.start_unix_ms() != 0) return "startUnixMs";
+  return request.profiles().empty() ? "" : "profiles";
+}
+// Such a node takes no batch.
+std::string_view new_field_in(const v1::BatchRequest& /*request*/) { return ""; }
+
+Result<> check_suits_old_nodes(const auto& request) {
+  const std::string_view field = new_field_in(request);
+  if (field.empty()) return {};
+  return error(Code::kFailedPrecondition, "{}: needs 0.9.0 on every node; finish the upgrade", field);
+}
 
 int status_of(Code code) { return net::error_response({code}).status; }
 
@@ -180,9 +198,9 @@ void Front::answer(const net::Method<In, Out>& method, net::Exchange& exchange, 
   const bool bulk = client::is_bulk(request);
   PerLoop& own = per_loop_.at(&exchange.loop());
   const Served& served = served_now(own);
-  if (served.is_upgrading && asks_about_metrics(request))
-    return done(error(Code::kFailedPrecondition,
-                      "avoid, withRange and a trip's time need 0.9.0 on every node; finish the upgrade"));
+  if (served.is_upgrading) {
+    if (const Result<> suits = check_suits_old_nodes(request); !suits) return done(error_of(suits));
+  }
   request.set_min_snapshot(std::max(request.min_snapshot(), floor_of(exchange)));
   const SnapshotId floor = awaited_floor(request, served.snapshot);
   const Duration patience = bulk ? kBulkPatience : floor > served.snapshot ? kStagingPatience : kQuickPatience;
@@ -358,8 +376,12 @@ template <typename In, typename Out>
 void Front::forward_change(const net::Method<In, Out>& method, const net::ExchangePtr& exchange) {
   const net::Call<In, Out> call{exchange};
   if (const Result<> decoded = exchange->decode(call.request()); !decoded) return call.reply(error_of(decoded));
-  if (call.request().version() != 0) return send_change(method, call);
   PerLoop& own = per_loop_.at(&call.loop());
+  if constexpr (std::is_same_v<In, v1::SetOverrideRequest>) {
+    const Result<> suits = served_now(own).is_upgrading ? check_suits_old_nodes(call.request()) : Result<>{};
+    if (!suits) return call.reply(error_of(suits));
+  }
+  if (call.request().version() != 0) return send_change(method, call);
   const auto send = [this, &method, call](const Result<>& waits) {
     waits ? send_change(method, call) : call.reply(error_of(waits));
   };

@@ -17,7 +17,7 @@ from pathlib import Path
 from unittest import mock
 from urllib.request import Request, urlopen
 
-from harness import KESTREL, PATIENCE_S, ClusterTest, command, get, post, run, stop, succeed, wait_for
+from harness import KESTREL, PATIENCE_S, ClusterTest, as_admin, command, get, post, run, stop, succeed, wait_for
 
 OLD = os.environ.get("KESTREL_LAST_RELEASE", str(Path(KESTREL).parents[1] / "last-release/kestrel"))
 # How long the leader waits before it raises the level, and two snapshots.
@@ -86,11 +86,28 @@ class TwoReleases(ClusterTest):
         self.assertGreater(len(set(ids)), 5)
         self.assertEqual(ids, sorted(ids))
 
+    def assert_passes_on_no_new_field(self, url):
+        here = self.middles[0]
+        closure = {"name": "new", "close": True, "durationS": 60, "roads": {"ways": [1]}}
+        for method, body in [
+            ("Route", {"points": self.middles, "profile": "bicycle"}),
+            ("Route", {"points": self.middles, "withSteps": True}),
+            ("Matrix", {"sources": [here | {"profile": "bicycle"}], "targets": [here]}),
+            ("Navigate", {"position": here, "stops": [here], "destination": here, "segments": [0], "map": "any"}),
+            ("SetOverride", closure | {"startUnixMs": int(time.time() + 3600) * 1000}),
+            ("SetOverride", closure | {"profiles": ["bicycle"]}),
+        ]:
+            reply = post(url, method, body, headers=as_admin())[1]
+            self.assertIn("finish the upgrade", reply.get("message", ""), body)
+
     def upgrade_all(self):
         """The last is a query node, whose process this returns."""
         last = [node for node in self.nodes if node["role"] == "query"][-1]
+        first = next(node for node in self.nodes if node["role"] == "traffic")
+        self.upgrade(first)
+        self.assert_passes_on_no_new_field(first["url"])
         for node in self.nodes:
-            if node is not last:
+            if node not in (first, last):
                 self.upgrade(node)
         time.sleep(SETTLING_S)
         self.assertEqual(self.status()["level"], 0)
