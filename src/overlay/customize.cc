@@ -11,6 +11,7 @@
 #include "overlay/cells/loose_unit.h"
 #include "overlay/cells/scratch_times.h"
 #include "overlay/costs.h"
+#include "overlay/side_by_side.h"
 
 namespace kestrel::overlay {
 namespace {
@@ -306,9 +307,7 @@ class Updater {
 
   uint64_t update_children(const Unit& unit) const {
     if (shape_of(unit).segments.size() > kUpdateTaskSegments) {
-      // Otherwise a throw in another unit would cancel the two, and the call would return as if they were done.
-      tbb::task_group_context own{tbb::task_group_context::isolated};
-      tbb::parallel_invoke([&] { update(unit.child(kRight)); }, [&] { update(unit.child(kLeft)); }, own);
+      side_by_side(kSides.size(), [&](size_t side) { update(unit.child(kSides[side])); });
     } else {
       for (const Side side : kSides) update(unit.child(side));
     }

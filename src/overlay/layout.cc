@@ -1,8 +1,7 @@
 #include "overlay/layout.h"
 
-#include <tbb/parallel_for.h>
-
 #include "overlay/cells/cell_tree.h"
+#include "overlay/side_by_side.h"
 
 namespace kestrel::overlay {
 
@@ -27,7 +26,7 @@ size_t TopLayout::bytes() const { return tree_->bytes; }
 
 void check_limits(const map::Map& map) {
   CellTree::above_regions(map);
-  tbb::parallel_for(0U, map.regions().size(), [&](uint32_t region) {
+  side_by_side(map.regions().size(), [&](size_t region) {
     CellTree::of_region(map, RegionId{region}, nullptr, RegionLayout::kLeafSegments);
   });
 }

@@ -17,11 +17,11 @@ using Holdings = std::map<std::string, std::vector<RegionId>>;
 // from any thread.
 class Layouts {
  public:
-  // Waits for the map's parts that new layouts of these regions will read, or throws a Failure. So never call it in a
-  // TBB task: that would cut short the loops of the tasks beside it, which would go on with half of their work done.
+  // Waits for the map's parts that new layouts of these regions will read, or throws a Failure. Without it they
+  // wait for as long as it takes.
   void load_roads(const map::Map& map, const std::vector<RegionId>& regions) const;
 
-  // These build what is not there yet, which takes up to seconds.
+  // These build what is not there yet, which takes up to seconds. They may throw: see overlay/side_by_side.h.
   std::shared_ptr<const overlay::TopLayout> top(const map::Map& map);
   std::shared_ptr<const overlay::RegionLayout> region(const map::Map& map, RegionId id);
   // The same for a layout with exactly these barriers, which takes the place of the region's other one.

@@ -1,11 +1,11 @@
 #include "query/stager.h"
 
 #include <spdlog/spdlog.h>
-#include <tbb/parallel_for_each.h>
 
 #include "base/memory.h"
 #include "base/priority.h"
 #include "base/timers.h"
+#include "overlay/side_by_side.h"
 #include "query/yielding_arena.h"
 
 namespace kestrel::query {
@@ -130,7 +130,7 @@ Result<> Stager::prepare_layouts(Holdings holdings) {
     if (!map) return error_of(map);
     layouts_.top(*map);
     layouts_.load_roads(*map, regions);
-    tbb::parallel_for_each(regions, [&](RegionId region) { layouts_.region(*map, region); });
+    overlay::side_by_side(regions.size(), [&](size_t at) { layouts_.region(*map, regions[at]); });
     wake();
   }
   return {};
@@ -204,7 +204,8 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
   next.speeds.resize(map->regions().size());
   if (last == nullptr) layouts_.load_roads(*map, regions);
   IdVector<RegionId, Result<std::shared_ptr<const overlay::RegionCosts>>> costs(map->regions().size());
-  tbb::parallel_for_each(regions, [&](RegionId region) { costs[region] = region_costs(*map, next, region, last); });
+  overlay::side_by_side(regions.size(),
+                        [&](size_t at) { costs[regions[at]] = region_costs(*map, next, regions[at], last); });
   for (const auto& region : costs) {
     if (!region) return error_of(region);
     next.costs.regions.add(*region);
