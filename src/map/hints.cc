@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "base/text.h"
 #include "map/barriers.h"
+#include "map/paging/pager.h"
 
 namespace kestrel::map {
 namespace {
@@ -120,7 +121,7 @@ bool read_positions(const Map& map, Reader& fields, const Pin& pin, Snap& snap) 
   IdRange<SegmentId> allowed = map.segments();
   for (snap.count = 0; fields.has_more() && snap.count < Snap::kMaxPositions; ++snap.count) {
     const Position at = fields.position();
-    if (!allowed.contains(at.segment) || (!pin.is_car() && map.segment(at.segment).has(Segment::kCopy))) return false;
+    if (!allowed.contains(at.segment) || (!pin.is_car() && is_copy(map, at.segment))) return false;
     snap.slots[snap.count] = at;
     allowed.first = at.segment.next();
   }

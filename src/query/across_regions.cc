@@ -5,6 +5,8 @@
 
 #include "base/text.h"
 #include "query/roads_needed.h"
+#include "query/route_lines.h"
+#include "snapshot/format.h"
 
 namespace kestrel::query {
 namespace {
@@ -134,57 +136,74 @@ net::Task<Result<overlay::Matrix>> AcrossRegions::matrix(const Side& sources, co
   co_return matrix;
 }
 
-net::Task<Result<std::optional<overlay::Route>>> AcrossRegions::leg(const Side& source, const Side& target) {
+net::Task<Result<AcrossRegions::LegPieces>> AcrossRegions::leg_pieces(const Side& source, const Side& target,
+                                                                      bool as_lines) {
   const PartsBySite sites = by_site(source);
   const Result<std::vector<std::string>> made = co_await labels(target, sites, false);
   if (!made) co_return error_of(made);
 
-  std::optional<overlay::Route> best;
+  LegPieces best;
   uint32_t best_target = 0;
   for (uint32_t from = 0; from < source.parts().size(); ++from) {
     const Site site = site_of(source.parts()[from].region);
     for (uint32_t to = 0; to < target.parts().size(); ++to) {
       pb::LegRequest request;
+      request.set_as_lines(as_lines);
       set_end(*request.mutable_source(), site, source, from, {});
       set_end(*request.mutable_target(), site, target, to, *made);
       const auto reply = ask(site, kLeg, std::move(request));
-      const Result<pb::LegResponse> found = co_await reply;
+      Result<pb::LegResponse> found = co_await reply;
       if (!found) co_return error_of(found);
-      if (std::optional<overlay::Route> route = from_wire(*found); is_faster(route, best)) {
-        best = std::move(route);
+      if (found->found() && (!best.leg.found() || found->time_ms() < best.leg.time_ms())) {
+        best.leg = std::move(*found);
         best_target = to;
       }
     }
   }
-  if (!best) co_return best;
-  const Result<> filled = co_await fill_gaps(*best, target.positions(target.parts()[best_target]));
-  if (!filled) co_return error_of(filled);
+
+  std::vector<net::Future<Result<pb::FillResponse>>> replies;
+  for (const pb::Gap& gap : best.leg.gaps()) {
+    pb::FillRequest request;
+    request.set_as_line(as_lines);
+    *request.mutable_gap() = gap;
+    if (!SegmentId{gap.exit()}.valid())
+      to_wire(target.positions(target.parts()[best_target]), *request.mutable_positions());
+    replies.push_back(ask(site_of(RegionId{gap.region()}), kFill, std::move(request)));
+  }
+  for (const auto& reply : replies) {
+    Result<pb::FillResponse> fill = co_await reply;
+    if (!fill) co_return error_of(fill);
+    best.fills.push_back(std::move(*fill));
+  }
   co_return best;
 }
 
-net::Task<Result<>> AcrossRegions::fill_gaps(overlay::Route& route, std::span<const map::Position> target) {
-  std::vector<net::Future<Result<pb::FillResponse>>> replies;
-  for (const overlay::Gap& gap : route.gaps) {
-    pb::FillRequest request;
-    to_wire(gap, *request.mutable_gap());
-    if (!gap.exit.valid()) to_wire(target, *request.mutable_positions());
-    replies.push_back(ask(site_of(gap.region), kFill, std::move(request)));
-  }
+bool AcrossRegions::draws_lines() const { return snapshot::level_of(staged_.snapshot->manifest) >= 1; }
+
+net::Task<Result<std::optional<overlay::RouteLine>>> AcrossRegions::line(const Side& source, const Side& target) {
+  const Result<LegPieces> pieces = co_await leg_pieces(source, target, true);
+  if (!pieces) co_return error_of(pieces);
+  std::optional<overlay::RouteLine> whole;
+  if (pieces->leg.found()) whole = join_lines(pieces->leg, pieces->fills);
+  co_return whole;
+}
+
+net::Task<Result<std::optional<overlay::Route>>> AcrossRegions::leg(const Side& source, const Side& target) {
+  const Result<LegPieces> pieces = co_await leg_pieces(source, target, false);
+  if (!pieces) co_return error_of(pieces);
+  std::optional<overlay::Route> route = from_wire(pieces->leg);
+  if (!route) co_return route;
   std::vector<overlay::Stretch> stretches;
-  for (const auto& reply : replies) {
-    const Result<pb::FillResponse> stretch = co_await reply;
-    if (!stretch) co_return error_of(stretch);
-    stretches.push_back(from_wire(*stretch));
-  }
+  for (const pb::FillResponse& fill : pieces->fills) stretches.push_back(from_wire(fill));
   const std::function<bool()> has_roads = [&] {
-    bool has_all = RoadsNeeded::ask_for_lines(map(), route.segments);
+    bool has_all = RoadsNeeded::ask_for_lines(map(), route->segments);
     for (const overlay::Stretch& stretch : stretches) has_all &= RoadsNeeded::ask_for_lines(map(), stretch.segments);
     return has_all;
   };
   const Result<> mapped = co_await RoadsNeeded::wait(replicas_.scope(), deadline_, has_roads);
-  if (!mapped) co_return mapped;
-  overlay::splice(map(), route, stretches);
-  co_return Result<>{};
+  if (!mapped) co_return error_of(mapped);
+  overlay::splice(map(), *route, stretches);
+  co_return route;
 }
 
 net::Task<Result<std::vector<map::Weight>>> AcrossRegions::weights(std::span<const SegmentId> segments) {

@@ -19,6 +19,9 @@ class AcrossRegions {
   net::Task<Result<overlay::Matrix>> matrix(const Side& sources, const Side& targets, bool with_lengths);
   // The fastest route from any part of `source` to any of `target`, with no gaps.
   net::Task<Result<std::optional<overlay::Route>>> leg(const Side& source, const Side& target);
+  // The same route's line, for which no far roads are read. Replicas of 0.8.0 draw none.
+  bool draws_lines() const;
+  net::Task<Result<std::optional<overlay::RouteLine>>> line(const Side& source, const Side& target);
   // One for each segment.
   net::Task<Result<std::vector<map::Weight>>> weights(std::span<const SegmentId> segments);
 
@@ -36,6 +39,11 @@ class AcrossRegions {
   static constexpr Site kHere{};
   // The indexes of a side's parts, for each site that has any.
   using PartsBySite = std::map<Site, std::vector<uint32_t>>;
+  struct LegPieces {
+    pb::LegResponse leg;
+    // One for each of its gaps.
+    std::vector<pb::FillResponse> fills;
+  };
 
   const map::Map& map() const { return staged_.costs.top->layout().map(); }
   Site site_of(RegionId region) const { return staged_.holds(region) ? kHere : region; }
@@ -47,7 +55,7 @@ class AcrossRegions {
   net::Task<Result<std::vector<std::string>>> labels(const Side& side, const PartsBySite& users, bool with_lengths);
   net::Task<Result<std::vector<std::string>>> all_labels(const Side& side);
   void set_end(pb::End& end, Site site, const Side& side, uint32_t part, const std::vector<std::string>& labels) const;
-  net::Task<Result<>> fill_gaps(overlay::Route& route, std::span<const map::Position> target);
+  net::Task<Result<LegPieces>> leg_pieces(const Side& source, const Side& target, bool as_lines);
 
   const Staged& staged_;
   overlay::Search& search_;

@@ -1,8 +1,8 @@
 #include "query/far_points.h"
 
 #include "client/methods.h"
-#include "map/paging/pager.h"
 #include "query/points.h"
+#include "query/replier.h"
 #include "snapshot/format.h"
 
 namespace kestrel::query {
@@ -26,6 +26,9 @@ class FarPoints {
     for (const auto& [region, points] : by_region_) replies.emplace(region, ask_to_place(region, points));
     for (const auto& [region, reply] : replies) {
       const Result<v1::BatchResponse> placed = co_await reply;
+      // Fetching the roads would only add to an overload.
+      if (!placed && (placed.error().code == Code::kResourceExhausted || replicas_.scope().now() >= deadline_))
+        co_return tl::unexpected{for_lack_of_region(placed.error())};
       take_hints(by_region_.at(region), placed);
     }
     const std::function<bool()> ask = [this] { return ask_for_the_rest(); };
@@ -58,7 +61,7 @@ class FarPoints {
   void take_hints(const std::vector<Far>& points, const Result<v1::BatchResponse>& placed) {
     for (int i = 0; i < std::ssize(points); ++i) {
       const bool has_hint = placed && i < placed->results_size() && take_hint(points[i], placed->results(i).matrix());
-      has_hint ? hinted_.push_back(points[i]) : need_roads_.push_back(points[i].point);
+      if (!has_hint) need_roads_.push_back(points[i].point);
     }
   }
 
@@ -68,16 +71,11 @@ class FarPoints {
     if (placements.empty() || !placed.moved().empty() || placed.snapshot().map() != map_.id()) return false;
     if (placements[0].hint().empty()) return false;
     far.point->set_hint(placements[0].hint());
-    for (const v1::Position& position : placements[0].positions()) segments_.emplace_back(position.segment());
-    return true;
+    const Placer placer{staged_.costs, snapshot::snap_rule_of(staged_.snapshot->manifest)};
+    return placer.is_placed_by_hint(*far.point, far.role, map_.profile());
   }
 
   bool ask_for_the_rest() {
-    if (!map_.pager()->ask_for_records(map_, segments_)) return false;
-    const Placer placer{staged_.costs, snapshot::snap_rule_of(staged_.snapshot->manifest)};
-    for (const Far& far : std::exchange(hinted_, {})) {
-      if (!placer.is_placed_by_hint(*far.point, far.role, map_.profile())) need_roads_.push_back(far.point);
-    }
     std::erase_if(need_roads_, [this](const v1::Point* point) { return RoadsNeeded::ask(map_, *point); });
     return need_roads_.empty();
   }
@@ -87,9 +85,6 @@ class FarPoints {
   client::Balancer& replicas_;
   const Instant deadline_;
   std::map<RegionId, std::vector<Far>> by_region_;
-  std::vector<Far> hinted_;
-  // That the hints name.
-  std::vector<SegmentId> segments_;
   std::vector<const v1::Point*> need_roads_;
 };
 

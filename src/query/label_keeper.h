@@ -8,8 +8,8 @@
 
 namespace kestrel::query {
 
-// A held segment takes about 160, and up to 300 during a map switch. The rest is for the pages of the map.
-constexpr uint64_t kBytesForEachSegment = 360;
+// A held segment takes 160 to 200, and up to 300 during a map switch. The rest is for the pages of the map.
+constexpr uint64_t kBytesForEachSegment = 400;
 
 // How much time labels would save in each region of one map, added up over its calls. Any thread may add.
 class LabelDemand {
@@ -40,8 +40,9 @@ class LabelDemand {
 // as far as the node's memory goes. Use it from one thread at a time.
 class LabelKeeper {
  public:
-  // What a held segment takes with the pages of its map. Labels may have all the rest until a map switch begins.
-  static constexpr uint64_t kBytesInUse = 280;
+  // What a held segment takes on a continent, with 150 for the pages of its map and of the roads round its region.
+  // Labels may have all the rest until a map switch begins.
+  static constexpr uint64_t kBytesInUse = 340;
 
   // `max_segments` is what the node's memory would hold with no labels, through a map switch too.
   explicit LabelKeeper(uint64_t max_segments) : max_segments_(max_segments) {}

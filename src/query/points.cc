@@ -6,6 +6,7 @@
 #include "client/fixes.h"
 #include "closures/open_places.h"
 #include "map/hints.h"
+#include "map/paging/pager.h"
 #include "query/limits.h"
 
 namespace kestrel::query {
@@ -154,7 +155,13 @@ Side::Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direc
   for (uint32_t point = 0; point < snaps.size(); ++point) {
     const size_t first = positions_.size();
     if (direction == overlay::Direction::kToTarget) {
-      map::append_arrivals(map, snaps[point], positions_);
+      // As map::append_arrivals, which would read a far target's page.
+      for (map::Position at : snaps[point].positions()) {
+        do {
+          positions_.push_back(at);
+          at.segment = at.segment.next();
+        } while (map.segments().contains(at.segment) && map::is_copy(map, at.segment));
+      }
       std::ranges::sort(std::span{positions_.data() + first, positions_.size() - first}, {}, &map::Position::segment);
     } else {
       for (const map::Position& position : snaps[point].positions()) positions_.push_back(position);

@@ -4,6 +4,7 @@
 
 #include "client/points.h"
 #include "overlay/search/region_set.h"
+#include "query/route_lines.h"
 
 namespace kestrel::query {
 namespace {
@@ -139,7 +140,8 @@ Result<pb::LegResponse> work_on(const pb::LegRequest& request, const Staged& sta
   response.set_time_ms(route->time_ms);
   to_wire(route->source, *response.mutable_source());
   to_wire(route->target, *response.mutable_target());
-  ids_to_wire(route->segments, *response.mutable_segments());
+  request.as_lines() ? draw_between_gaps(staged.costs.map(), *route, response)
+                     : ids_to_wire(route->segments, *response.mutable_segments());
   ids_to_wire(route->regions, *response.mutable_regions());
   for (const overlay::Gap& gap : route->gaps) to_wire(gap, *response.add_gaps());
   return response;
@@ -151,9 +153,10 @@ Result<pb::FillResponse> work_on(const pb::FillRequest& request, const Staged& s
   std::span<const map::Position> positions;
   if (reader.holds(gap.region) && !request.positions().empty()) positions = reader.read(request.positions());
   if (!reader.status()) return error_of(reader.status());
-  return search.fill(staged.costs, gap, positions).map([](const overlay::Stretch& stretch) {
+  return search.fill(staged.costs, gap, positions).map([&](const overlay::Stretch& stretch) {
     pb::FillResponse response;
-    ids_to_wire(stretch.segments, *response.mutable_segments());
+    request.as_line() ? draw_gap(staged.costs.map(), gap, stretch, response)
+                      : ids_to_wire(stretch.segments, *response.mutable_segments());
     to_wire(stretch.position, *response.mutable_position());
     return response;
   });

@@ -118,7 +118,7 @@ Side RouteJob::side_of(const Stop& stop, overlay::Direction direction) const {
 
 bool RouteJob::needs_only_a_line() const {
   return legs_.size() == 1 && !needs_segments() && request_.alternatives() == 0 &&
-         legs_.front().source.parts().size() == 1 && legs_.front().target.parts().size() == 1;
+         !GatedTrips::to(costs_, legs_.front().target, false);
 }
 
 bool RouteJob::find_here(const overlay::Costs& costs, overlay::Search& search, Leg& leg) {
@@ -178,7 +178,7 @@ void RouteJob::keep_alternatives(const overlay::Route& open, std::vector<overlay
 }
 
 bool RouteJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {
-  if (needs_only_a_line() && !GatedTrips::to(costs, legs_.front().target, false)) {
+  if (needs_only_a_line() && legs_.front().source.parts().size() == 1 && legs_.front().target.parts().size() == 1) {
     const Leg& leg = legs_.front();
     line_ = search.line(costs, leg.source.end(leg.source.parts().front()), leg.target.end(leg.target.parts().front()));
     if (line_) return true;
@@ -205,6 +205,12 @@ bool RouteJob::solve_here(const overlay::Costs& costs, overlay::Search& search) 
 }
 
 net::Task<Result<>> RouteJob::solve(AcrossRegions& regions) {
+  if (needs_only_a_line() && regions.draws_lines()) {
+    Result<std::optional<overlay::RouteLine>> line = co_await regions.line(legs_.front().source, legs_.front().target);
+    if (!line) co_return error_of(line);
+    line_ = std::move(*line);
+    co_return Result<>{};
+  }
   for (Leg& leg : legs_) {
     const Result<> found = co_await find(costs_, regions, leg);
     if (!found) co_return found;

@@ -101,6 +101,7 @@ class MapParts(unittest.TestCase):
             way = {"segments": route["segments"], "map": route["snapshot"]["map"]}
             hinted = [{**point, "hint": hint} for point, hint in zip((start, end), route.pop("hints", ["", ""]))]
             replies += [route, cls.answer("Matrix", {"sources": hinted[:1], "targets": hinted[1:]})]
+            replies.append(cls.answer("Route", {"points": [start, end]}))
             replies.append(cls.answer("Navigate", {"position": start, "destination": end, **way})["current"])
             url = f"{cls.cluster.nodes['traffic-0'].url}/route/v1/car/{start['lon']},{start['lat']};"
             url += f"{end['lon']},{end['lat']}?steps=true&overview=full&geometries=geojson"
@@ -125,14 +126,13 @@ class MapParts(unittest.TestCase):
         stored = next(self.maps_of("query-0").glob("*.parts")).stat().st_blocks * 512
         self.assertLess(stored, 0.8 * self.map.stat().st_size)
 
-    def test_1_trips_to_far_regions_fetch_few_roads_and_hold_up_no_thread(self):
+    def test_1_trips_and_routes_to_far_regions_fetch_few_roads_and_hold_up_no_thread(self):
         ends = [place for place in self.places if place != self.places[2]]
         had, waits = self.total("kestrel_map_bytes"), self.total("kestrel_map_waits_total")
         for start, end in itertools.permutations(ends, 2):
             self.answer("Matrix", {"sources": [start], "targets": [end], "withDistances": True})
-        self.assertLess(self.total("kestrel_map_bytes") - had, 0.1 * self.map.stat().st_size)
-        for start, end in itertools.permutations(ends, 2):
             self.answer("Route", {"points": [start, end]})
+        self.assertLess(self.total("kestrel_map_bytes") - had, 0.1 * self.map.stat().st_size)
         self.assertEqual(self.total("kestrel_map_waits_total"), waits)
 
     def test_2_calls_across_regions_get_their_roads_from_peers_when_the_ingest_node_is_lost(self):

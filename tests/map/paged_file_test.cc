@@ -1,10 +1,12 @@
 #include "map/paging/paged_file.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <future>
 
@@ -129,6 +131,26 @@ TEST_F(PagedFileTest, KeepsPagesThatAreHeldOrStillAskedFor) {
     file.sweep();
     EXPECT_TRUE(file.has(9) && file.has(2));
   }
+}
+
+TEST_F(PagedFileTest, AHeldPageThatTheKernelHasDroppedComesBackAlone) {
+  PagedFile file = open(store());
+  file.hold(std::vector<bool>(kPages, true));
+  ASSERT_EQ(file.bytes(), truth_);
+  char* const start = const_cast<char*>(file.bytes().data());
+  madvise(start, truth_.size(), MADV_DONTNEED);
+  const int descriptor = ::open((folder_ / "parts").c_str(), O_RDONLY);
+  fdatasync(descriptor);
+  posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+  close(descriptor);
+  const auto cached_bytes = [&] {
+    std::vector<unsigned char> is_cached(truth_.size() / getpagesize() + 1);
+    mincore(start, truth_.size(), is_cached.data());
+    return std::ranges::count(is_cached, 1) * getpagesize();
+  };
+  const int64_t before = cached_bytes();
+  EXPECT_EQ(file.bytes()[5 * kPageBytes], truth_[5 * kPageBytes]);
+  EXPECT_LE(cached_bytes() - before, int64_t{kPageBytes});
 }
 
 TEST_F(PagedFileTest, ReadsRightWhilePagesAreSweptAndMoved) {

@@ -54,6 +54,32 @@ TEST(Pager, HasAllThatPlacingNeedsOnceItSaysSo) {
   EXPECT_EQ(map.pager()->file().status().faults, 0);
 }
 
+TEST(Pager, LetsGoOfARegionThatHasLeftThoughTripsStillEndThere) {
+  const Map map = in_parts(strip());
+  const RegionId region{map.regions().size() / 2};
+  const Coordinate place = strip().junction(map.region(region).junctions.first);
+  map.pager()->load(map, region);
+  ASSERT_TRUE(map.pager()->has(map, place));
+  map.pager()->hold_only(map, {});
+  EXPECT_FALSE(map.pager()->has(map, place));
+  EXPECT_TRUE(map.pager()->ask(map, place));
+}
+
+TEST(Pager, KnowsTheCopiesWithoutTheirPages) {
+  int copies = 0;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    const Map whole = test::random_map(seed);
+    if (whole.segments().empty()) continue;
+    const Map map = in_parts(whole);
+    map.pager()->file().hold(std::vector<bool>(map.pager()->file().page_count()));
+    for (const SegmentId id : whole.segments()) {
+      ASSERT_EQ(is_copy(map, id), whole.segment(id).has(Segment::kCopy));
+      copies += int{is_copy(map, id)};
+    }
+  }
+  EXPECT_GT(copies, 0);
+}
+
 TEST(Pager, FailsToLoadARegionThatNoSourceGivesAndLoadsItLater) {
   const auto is_cut_off = std::make_shared<std::atomic<bool>>(false);
   const Map map = in_parts(strip(), is_cut_off);

@@ -8,6 +8,7 @@
 #include "net/echo_server.h"
 #include "overlay/labels.h"
 #include "query/region_work.h"
+#include "snapshot/format.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
 #include "support/temp_dir.h"
@@ -194,6 +195,31 @@ TEST(Engine, AnswersTheSameWhicheverRegionsANodeHolds) {
       ASSERT_EQ(matrix.with_distances() ? times->distances_m(0) : way->distance_m(), way->distance_m());
     }
   }
+}
+
+TEST(Engine, ReplicasDrawTheSameLinesAndTollsAsOneNode) {
+  map::RoadNetwork with_tolls = test::grid_network(20, 20);
+  Random random{1};
+  for (map::Segment& segment : with_tolls.segments) segment.has_toll = random.chance(0.6);
+  int tolls = 0;
+  for (uint64_t seed = 0; seed <= 30; ++seed) {
+    const map::Map map = seed == 0 ? test::make_map(with_tolls, {.region_segments = 150}) : test::random_map(seed);
+    if (map.segments().empty()) continue;
+    Staged staged = stage(map, 7, [&](SegmentId id) {
+      return map::Speed{static_cast<uint8_t>(Random{seed, map.original_of(id).value}.below(seed % 2 == 0 ? 256 : 3))};
+    });
+    std::const_pointer_cast<snapshot::Snapshot>(staged.snapshot)->manifest.set_version(snapshot::manifest_version(1));
+    TestCluster cluster{map};
+    cluster.put(staged);
+    for (int call = 0; call < (seed == 0 ? 300 : 40); ++call) {
+      v1::RouteRequest route;
+      while (route.points_size() < 2) *route.add_points() = random_point(map, random);
+      const auto way = cluster.nodes[random.below(TestCluster::kShards)].route(route);
+      ASSERT_EQ(without_snapshot(way), without_snapshot(cluster.whole().route(route))) << "seed " << seed;
+      tolls += way ? way->tolls_size() : 0;
+    }
+  }
+  EXPECT_GT(tolls, 300);
 }
 
 TEST(Engine, GivesTheSameAlternativesAndIsochronesWhicheverRegionsANodeHolds) {

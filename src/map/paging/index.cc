@@ -13,6 +13,8 @@
 namespace kestrel::map {
 namespace {
 
+// An index of another version counts as damaged, and is made again.
+constexpr uint64_t kVersion = 1;
 constexpr uint32_t kPatchSegments = 8192;
 // The largest page of memory that Linux has by default.
 constexpr size_t kLeastPageBytes = 64 << 10;
@@ -170,6 +172,9 @@ class IndexBuilder {
   }
 
   void add_findings() {
+    for (uint32_t last = 0; const SegmentId id : map_.segments()) {
+      if (map_.segment(id).has(Segment::kCopy)) index_.add_steps_to_copies(id.value - std::exchange(last, id.value));
+    }
     for (const SegmentId id : map_.findings().inbound) index_.add_inbound(id.value);
     for (const Crossing& crossing : map_.findings().crossings) {
       pb::Index::Crossing& stored = *index_.add_crossings();
@@ -189,7 +194,7 @@ class IndexBuilder {
   std::vector<Records> by_road_;
 };
 
-std::string checksum_of(std::string_view bytes) { return fmt::format("{:016x}", hash64(bytes)); }
+std::string checksum_of(std::string_view bytes) { return fmt::format("{:016x}", hash64(bytes, kVersion)); }
 
 }  // namespace
 

@@ -13,6 +13,14 @@ namespace {
 // With less, an ingest node on the same disk gives up probes.
 constexpr uint64_t kSpareBytes = uint64_t{1} << 30;
 
+// pread would fill the cache with small pages.
+void cache_as_huge_page(int descriptor, Extent extent) {
+  void* const aside = mmap(nullptr, extent.size, PROT_READ, MAP_SHARED, descriptor, static_cast<off_t>(extent.offset));
+  if (aside == MAP_FAILED) return;
+  for (const int advice : {MADV_HUGEPAGE, MADV_RANDOM, MADV_POPULATE_READ}) madvise(aside, extent.size, advice);
+  munmap(aside, extent.size);
+}
+
 }  // namespace
 
 PageStore::PageStore(const std::filesystem::path& file, Kind kind)
@@ -40,6 +48,7 @@ bool PageStore::has_data_at(uint64_t offset) const {
 
 std::string PageStore::read(Extent extent) const {
   if (!lock(F_RDLCK, extent) || !has_data_at(extent.offset)) return {};
+  if (extent.size == kHugePageBytes) cache_as_huge_page(descriptor_, extent);
   std::string bytes(extent.size, '\0');
   bytes.resize(std::max<ssize_t>(0, pread(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(extent.offset))));
   return bytes;

@@ -19,6 +19,8 @@ class PageStore {
  public:
   // No hole is ever made in a whole file, since those who use all of it take no locks.
   enum Kind { kPartial, kWhole };
+  // An aligned extent of this size is read or written as one huge page, where the file system can.
+  static constexpr uint64_t kHugePageBytes = 2 << 20;
 
   // One that has nothing and takes nothing. So is one whose file cannot be opened.
   PageStore() = default;

@@ -12,7 +12,7 @@ namespace kestrel::map {
 namespace {
 
 // No run crosses a multiple of this, so that a full one can be a huge page.
-constexpr uint64_t kRunBytes = 2 << 20;
+constexpr uint64_t kRunBytes = PageStore::kHugePageBytes;
 // With a full disk, calls for far places must not fill the memory too.
 constexpr uint64_t kMostUnstoredExtraBytes = 512 << 20;
 constexpr int kWorkersInLane = 3;
@@ -81,13 +81,9 @@ PagedFile::Status PagedFile::status() const {
   return status;
 }
 
-bool PagedFile::use(uint32_t page) {
-  if (!pages_[page].is_used) pages_[page].is_used = true;
-  return has(page);
-}
-
 bool PagedFile::ask(uint32_t page) {
-  if (use(page)) return true;
+  if (!pages_[page].is_used) pages_[page].is_used = true;
+  if (has(page)) return true;
   if (!pages_[page].is_asked.exchange(true)) sem_post(&urgent_.news);
   return false;
 }
@@ -102,9 +98,10 @@ bool PagedFile::on_touch(void* self, size_t offset) {
 void PagedFile::hold(const std::vector<bool>& pages) {
   for (uint32_t page = 0; page < pages_.size(); ++page) {
     if (pages_[page].is_held) pages_[page].is_used = true;
-    pages_[page].is_held = pages[page];
+    if (pages_[page].is_held.exchange(pages[page]) && !pages[page]) advise({page, page + 1}, MADV_COLD);
     if (pages[page]) pages_[page].was_touched = false;
   }
+  ++era_;
   sem_post(&background_.news);
   const std::scoped_lock lock{mutex_};
   problem_.clear();
@@ -199,12 +196,16 @@ bool PagedFile::open_with(Run run, std::string_view content, const PageStore& st
   return true;
 }
 
-void PagedFile::mark_open(Run run, bool is_stored) {
+void PagedFile::advise(Run run, int advice) const {
   const Extent extent = extent_of(run);
-  // Hints, which spare calls page walks and minor faults. Of other pages the kernel need keep only the bits in use.
-  const bool is_held = pages_[run.first].is_held;
-  madvise(start_.get() + extent.offset, extent.size, is_held ? MADV_HUGEPAGE : MADV_RANDOM);
-  if (is_held) madvise(start_.get() + extent.offset, extent.size, MADV_POPULATE_READ);
+  madvise(start_.get() + extent.offset, extent.size, advice);
+}
+
+void PagedFile::mark_open(Run run, bool is_stored) {
+  // A full run is mapped as the huge page that the store has made of it. With MADV_HUGEPAGE, each touch of one that
+  // the kernel has dropped would read megabytes, and so drop others.
+  advise(run, MADV_RANDOM);
+  if (pages_[run.first].is_held) advise(run, MADV_POPULATE_READ);
   for (uint32_t page = run.first; page < run.end; ++page) {
     pages_[page].is_unstored = !is_stored;
     pages_[page].is_present = true;
@@ -230,7 +231,6 @@ void PagedFile::sweep() {
     store()->release(extent_of({index, index + 1}));
     page.is_busy = false;
   }
-  ++sweeps_;
   sem_post(&urgent_.news);  // Workers have passed over the pages that were busy.
 }
 

@@ -53,17 +53,17 @@ class PagedFile {
   size_t page_count() const { return pages_.size(); }
   Status status() const;
 
-  // Returns whether the page is there. If so it stays until the next sweep but one.
-  bool use(uint32_t page);
-  // Likewise, and if not it is fetched at once.
+  // Returns whether the page is there. If so it stays until the next sweep but one, and if not it is fetched at once.
   bool ask(uint32_t page);
   // Has these pages fetched in the background and kept, in place of those that were held before.
   void hold(const std::vector<bool>& pages);
   bool has(uint32_t page) const { return pages_[page].is_present; }
+  bool holds(uint32_t page) const { return pages_[page].is_held && has(page); }
   // Unless the store is whole, drops each page that is not held, was never waited for by a touch, and was not asked for
   // since the last sweep.
   void sweep();
-  uint32_t sweeps() const { return sweeps_; }
+  // Changes whenever other pages are held.
+  uint32_t era() const { return era_; }
 
   std::shared_ptr<const PageStore> store() const;
   // Goes on with another store, and gives that the pages which it lacks. Readers notice nothing.
@@ -102,6 +102,7 @@ class PagedFile {
   // These two are the only ways for a page to become readable.
   bool open_stored(Run run, const PageStore& store);
   bool open_with(Run run, std::string_view content, const PageStore& store);
+  void advise(Run run, int advice) const;
   void mark_open(Run run, bool is_stored);
   void close(uint32_t page);
   void check_writes();
@@ -114,7 +115,7 @@ class PagedFile {
   const Source source_;
   const std::shared_ptr<char> start_;
   std::vector<Page> pages_;
-  std::atomic<uint32_t> sweeps_{0};
+  std::atomic<uint32_t> era_{0};
   std::atomic<uint64_t> faults_{0};
   std::atomic<bool> has_written_{false};
   std::atomic<bool> has_offered_{false};

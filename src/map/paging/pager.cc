@@ -1,6 +1,7 @@
 #include "map/paging/pager.h"
 
 #include <bit>
+#include <numeric>
 
 #include "map/map_file.h"
 #include "map/paging/index.h"
@@ -36,6 +37,7 @@ Pager::Pager(pb::Index index, std::shared_ptr<const PageStore> store, PagedFile:
     for (const uint32_t block : index_->patches(patch).blocks()) patches_by_block_.emplace_back(block, patch);
   }
   std::ranges::sort(patches_by_block_);
+  std::partial_sum(index_->steps_to_copies().begin(), index_->steps_to_copies().end(), std::back_inserter(copies_));
 }
 
 Pager::~Pager() = default;
@@ -47,7 +49,9 @@ Map Pager::open(pb::Index index, std::shared_ptr<const PageStore> store, PagedFi
   pager->wait_for(pager->common_pages(), kPatienceToOpen, [] { return true; });
   const MapFile file = view_map_file(pager, pager->file_.bytes(), name);
   if (map_id_of(file.checksum) != pager->index_->map()) fail(Code::kDataLoss, "{} has another's index", name.string());
-  return Map::open(file, name, std::make_shared<Map::Findings>(findings_in(*pager->index_)), pager.get());
+  Map map = Map::open(file, name, std::make_shared<Map::Findings>(findings_in(*pager->index_)), pager.get());
+  pager->is_loaded_ = std::vector<std::atomic<bool>>(map.regions().size());
+  return map;
 }
 
 // A key has the row in its high half, and the column in its low one.
@@ -62,12 +66,19 @@ void Pager::for_each_patch_near(uint32_t block, uint32_t reach, IdRange<SegmentI
   }
 }
 
+bool Pager::holds_around(const Map& map, Coordinate place) {
+  const RegionId region = map.region_grid().at(place);
+  return (region.valid() && is_loaded_[region.value]) || check_around(map, Block::key_at(place), Check::kHeld);
+}
+
 bool Pager::check_around(const Map& map, uint32_t block, Check check) {
   const IdRange<SegmentId> own = map.segments_of(map.profile());
   uint32_t reach = kReachOfRoadlessPlace;
   for_each_patch_near(block, 0, own, [&](uint32_t /*patch*/) { reach = kReachOfPlace; });
   bool is_there = true;
-  for_each_patch_near(block, reach, own, [&](uint32_t patch) { is_there &= check_patch(patch, check); });
+  for_each_patch_near(block, reach, own, [&](uint32_t patch) {
+    if (is_there || check == Check::kAsk) is_there &= check_patch(patch, check);
+  });
   return is_there;
 }
 
@@ -77,23 +88,22 @@ bool Pager::ask(std::span<const SegmentId> segments) {
   for (const SegmentId segment : segments) {
     const uint32_t patch = segment.value / index_->patch_segments();
     if (std::exchange(last, patch) == patch || std::cmp_greater_equal(patch, index_->patches_size())) continue;
-    is_there &= check_patch(patch, &PagedFile::ask);
+    is_there &= check_patch(patch, Check::kAsk);
   }
   return is_there;
 }
 
-bool Pager::ask_for_records(const Map& map, std::span<const SegmentId> segments) {
-  bool is_there = true;
-  for (const SegmentId id : segments) {
-    if (map.segments().contains(id)) is_there &= ask_for_bytes(std::as_bytes(std::span{&map.segment(id), 2}));
-  }
-  return is_there;
+bool Pager::is_copy(const Map& map, SegmentId id) const {
+  const Segment& segment = map.segment(id);
+  const size_t offset = reinterpret_cast<const char*>(&segment.flags) - file_.bytes().data();
+  return file_.holds(offset >> std::countr_zero(index_->page_bytes())) ? segment.has(Segment::kCopy)
+                                                                       : std::ranges::binary_search(copies_, id.value);
 }
 
 bool Pager::ask_for_lines(const Map& map, std::span<const SegmentId> segments) {
   bool is_there = true;
-  for (const SegmentId& id : segments) {
-    is_there &= ask_for_records(map, {&id, 1}) &&
+  for (const SegmentId id : segments) {
+    is_there &= ask_for_bytes(std::as_bytes(std::span{&map.segment(id), 2})) &&
                 ask_for_bytes(std::as_bytes(std::span{&map.road(map.segment(id).road), 2})) &&
                 ask_for_bytes(std::as_bytes(map.points(map.segment(id).road)));
   }
@@ -110,13 +120,17 @@ bool Pager::ask_for_bytes(std::span<const std::byte> bytes) {
 
 bool Pager::check_patch(uint32_t patch, Check check) {
   bool is_there = true;
-  for (const uint32_t page : index_->patches(static_cast<int>(patch)).pages()) is_there &= (file_.*check)(page);
+  for (const uint32_t page : index_->patches(static_cast<int>(patch)).pages())
+    is_there &= check == Check::kAsk ? file_.ask(page) : file_.holds(page);
   return is_there;
 }
 
 void Pager::hold_only(const Map& map, std::span<const RegionId> regions) {
   const std::set<RegionId> wanted{regions.begin(), regions.end()};
   const std::scoped_lock lock{mutex_};
+  for (const RegionId region : held_) {
+    if (!wanted.contains(region)) is_loaded_[region.value] = false;
+  }
   if (std::exchange(held_, wanted) != wanted) file_.hold(pages_of(map, held_));
 }
 
@@ -129,6 +143,8 @@ void Pager::load(const Map& map, RegionId region) {
     const std::scoped_lock lock{mutex_};
     return held_.contains(region);
   });
+  const std::scoped_lock lock{mutex_};
+  is_loaded_[region.value] = held_.contains(region);
 }
 
 void Pager::wait_for(const std::vector<bool>& pages, Duration patience, const std::function<bool()>& is_wanted) const {

@@ -26,32 +26,33 @@ class Pager {
                   const std::filesystem::path& name);
   ~Pager();
 
-  // Whether all is there about the roads of the map's profile near a place. If so it stays for minutes.
+  // Whether all is there, and held, about the roads of the map's profile near a place. If so it stays for minutes.
+  // Pages that are merely there do not count, or far calls would keep them in use for ever.
   bool has(const Map& map, Coordinate place) {
     const uint32_t block = Block::key_at(place);
     const auto profile = static_cast<uint8_t>(map.profile());
-    const uint64_t mark = uint64_t{file_.sweeps() << 8 | profile} << 32 | block;
+    const uint64_t mark = uint64_t{file_.era() << 8 | profile} << 32 | block;
     std::atomic<uint64_t>& known =
         ready_blocks_[Block::home_slot(block ^ uint32_t{profile} << 28, ready_blocks_.size())];
     if (known == mark) return true;
-    if (!check_around(map, block, &PagedFile::use)) return false;
+    if (!holds_around(map, place)) return false;
     known = mark;
     return true;
   }
   // These are alike, but have what is missing fetched, once: ask again while it is still wanted. They never block.
   bool ask(const Map& map, Coordinate place) {
-    return has(map, place) || check_around(map, Block::key_at(place), &PagedFile::ask);
+    return has(map, place) || check_around(map, Block::key_at(place), Check::kAsk);
   }
   bool ask(std::span<const SegmentId> segments);
-  // Only for Map::segment of each and of the next.
-  bool ask_for_records(const Map& map, std::span<const SegmentId> segments);
-  // For that, and their roads' points.
+  // Only for Map::segment of each, and their roads' points.
   bool ask_for_lines(const Map& map, std::span<const SegmentId> segments);
 
   // Has these regions and their surroundings fetched in the background, and kept in place of any others.
   void hold_only(const Map& map, std::span<const RegionId> regions);
   // Holds one more, and waits until it is there. Throws a Failure if it cannot be had now.
   void load(const Map& map, RegionId region);
+
+  bool is_copy(const Map& map, SegmentId id) const;
 
   PagedFile& file() { return file_; }
   // Nothing unless all of it is there.
@@ -60,7 +61,8 @@ class Pager {
  private:
   Pager(pb::Index index, std::shared_ptr<const PageStore> store, PagedFile::Source source);
 
-  using Check = bool (PagedFile::*)(uint32_t page);
+  enum class Check : uint8_t { kHeld, kAsk };
+  bool holds_around(const Map& map, Coordinate place);
   bool check_around(const Map& map, uint32_t block, Check check);
   bool check_patch(uint32_t patch, Check check);
   bool ask_for_bytes(std::span<const std::byte> bytes);
@@ -73,11 +75,20 @@ class Pager {
   const std::unique_ptr<const pb::Index> index_;
   // A block's key, and a patch that touches it. Ascending.
   std::vector<std::pair<uint32_t, uint32_t>> patches_by_block_;
-  // Blocks that were ready when they were asked for, each under the number of sweeps then.
+  // Blocks that were ready when they were asked for, each under the file's era then.
   std::array<std::atomic<uint64_t>, 1 << 14> ready_blocks_{};
+  // Ascending.
+  std::vector<uint32_t> copies_;
+  // For each region, whether it has been held ever since it was loaded.
+  std::vector<std::atomic<bool>> is_loaded_;
   std::mutex mutex_;
   std::set<RegionId> held_;
   PagedFile file_;
 };
+
+// Whether a segment has Segment::kCopy. It reads no far page, so a trip can end where this node has no roads.
+inline bool is_copy(const Map& map, SegmentId id) {
+  return map.pager() == nullptr ? map.segment(id).has(Segment::kCopy) : map.pager()->is_copy(map, id);
+}
 
 }  // namespace kestrel::map
