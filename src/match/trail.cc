@@ -38,7 +38,8 @@ struct Workspace {
 };
 
 Workspace& workspace_for(const map::Map& map) {
-  thread_local std::unique_ptr<Workspace> kept;
+  thread_local ByProfile<std::unique_ptr<Workspace>> all;
+  std::unique_ptr<Workspace>& kept = all[map.profile()];
   if (!kept || kept->map != &map || kept->map_id != map.id() || kept->graph.size() > kMostPiecesKept)
     kept = std::make_unique<Workspace>(map);
   return *kept;
