@@ -85,6 +85,8 @@ class Directory::Link {
     heartbeat.set_map(options_.map_id);
     for (const auto& reporter : reporters_) reporter(*heartbeat.mutable_report());
     drop_known_shapes(*heartbeat.mutable_report(), *known);
+    // A leader that has just started has no snapshot yet to learn it from.
+    heartbeat.mutable_report()->set_cluster_level(std::max(heartbeat.report().cluster_level(), known->level()));
     heartbeat.set_start(start_);
     heartbeat.set_sequence(++sequence_);
     heartbeat.set_term(allegiance_.term);

@@ -2,6 +2,9 @@
 
 import csv
 import json
+import os
+import signal
+import subprocess
 import sys
 import time
 import unittest
@@ -162,6 +165,22 @@ class AvoidAndDepart(ClusterTest):
         words = ["eta", "--url", self.url, "--from", text(WEST), "--to", text(EAST)]
         self.assertIn("3.0 km", succeed(*words, "--avoid", "toll,motorway"))
         self.assertIn("2.0 km", succeed(*words, "--depart", later(3, 35).isoformat()))
+
+    def test_with_ingest_nodes_that_have_just_restarted_a_cluster_does_not_seem_to_be_upgrading(self):
+        ingest = [node for node in self.nodes if node["role"] == "ingest"]
+        for node in ingest:
+            os.kill(node["pid"], signal.SIGKILL)
+        wait_for("their end", lambda: not any(Path(f"/proc/{node['pid']}").exists() for node in ingest))
+        least = ms(datetime.now(UTC)) << 8
+        for node in ingest:
+            self.addClassCleanup(self.enterClassContext(subprocess.Popen(node["argv"])).kill)
+
+        def is_answered_anew():
+            status, reply = post(self.url, "Route", {"points": [WEST, EAST], "avoid": ["toll"]})
+            self.assertIn(status, (200, 503, 504), reply)
+            return status == 200 and int(reply["snapshot"]["id"]) > least
+
+        wait_for("a new snapshot", is_answered_anew)
 
     def test_what_names_no_metric_is_refused(self):
         for fields, words in [
