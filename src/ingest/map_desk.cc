@@ -133,6 +133,11 @@ Result<> MapDesk::check_switch(const pb::OrderMapRequest& request, const pb::Man
   const Result<map::Map> next = maps_.find(id);
   if (!next) return error_of(next);
   if (!served) return error(Code::kUnavailable, "{}; if no node has, add --force", served.error().message);
+  for (const Profile profile : served->profiles()) {
+    if (next->has(profile)) continue;
+    return error(Code::kFailedPrecondition, "map {} lacks the profile {}; build it with --profiles, or add --force", id,
+                 name_of(profile));
+  }
   if (const double lost = share_lost(*served, *next); lost > kMostAreaLost) {
     return error(Code::kFailedPrecondition,
                  "{:.0f}% of the roads that are served now lie off map {}; if that is meant, add --force", lost * 100,

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
-from harness import PATIENCE_S, ClusterTest, command, get, post, stop, succeed, wait_for
+from harness import PATIENCE_S, ClusterTest, command, get, post, run, stop, succeed, wait_for
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "clients/python"))
 from kestrel_client import Client, MatrixCall, Point  # noqa: E402
@@ -90,6 +90,11 @@ class MixedFleet(ClusterTest):
             status, reply = post(self.url, "Matrix", {"sources": [here], "targets": [here], **change})
             self.assertEqual(status, 400)
             self.assertIn(words, reply["message"])
+
+    def test_a_switch_to_a_map_that_lacks_a_profile_is_refused_by_its_name(self):
+        succeed("map", "build", self.osm, "--out", self.folder / "cars.map")
+        succeed("map", "stage", self.folder / "cars.map", "--url", self.url)
+        self.assertIn("lacks the profile taxi", run("map", "switch", "--url", self.url).stderr)
 
     def start_tool(self, name, *more):
         words = command(name, "--map", self.map, "--url", self.url, "--json", "--window", 1000, *more)
