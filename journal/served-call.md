@@ -62,6 +62,26 @@ Its time is spread over instructions, pages, rounds and mispredicted branches, a
 Callgrind ignores prefetches, so `bench/counts` shows no gain: with other features of the same day, instructions rose by 0.7% and misses by 4.2%.
 Giving the rounds' lists fixed places, in two ways, raised the misses further.
 
+## In turn with 0.8.0
+
+**All three targets are missed, and no gain shows as served.** 0.8.0 and 8f57625f, which has other new features too, ran in turn on a map that 0.8.0 had made. The drivers' lead was cut to 15 s.
+No verified call differed from Dijkstra.
+
+    bench/calls 20m.map --kestrel PROGRAM --tools NEWER_PROGRAM --seconds 15 --kinds matching matching_distances batched_matching_hints
+
+| µs of the answering thread | 0.8.0 | 8f57625f | Ratio of medians |
+|---|---|---|---|
+| A VM of its own with AVX2: seconds that its cores waited for the host | 40, 0.3, 4.0 | 6.6, 47, 79 | |
+| Matching | 160, 106, 123 | 124, 171, 199 | 1.39 |
+| With distances | 214, 209, 260 | 246, 300, 337 | 1.41 |
+| With hints, in batches | | 81, 106, 98 | 0.80 of a single call |
+| Six cores of the crowded VM: matching | 131, 139, 100 | 141, 114 | 0.97 |
+| With distances | 244, 266, 275 | 259, 232 | 0.92 |
+| With hints, in batches | | 108, 91 | 0.76 of a single call |
+
+On the first machine, the six matching times are in the same order as the waits for the host. So those runs neither show a slowdown nor rule one out.
+A fair test needs both nodes up at once, with turns of a fraction of a second.
+
 ## What gained nothing
 
 | Tried | Result |
