@@ -11,3 +11,11 @@ first served. At half of the load the limit of 64 for each line refused calls, t
 | That, and threads of their own for batches, to which the tables' threads give way | **Chosen.** The kernel interrupts the table |
 
 Batches of trips give way to those of matching calls for 200 ms, so neither starves. A line that moves may be eight times as long as before.
+
+## A share for each node
+
+A node sends a batch's calls for regions that it lacks to their replicas. It sent one *share* for each region. On [the whole continent](continent-load.md#the-first-whole-run)
+a batch of 100 calls so became 22 shares for three nodes: 19,200 a second at 30% of the load. Each wakes a reading thread and a batch thread, and both ends again on its way back.
+
+A large batch now sends one share to each node. If that fails, or half of the time passes, each of its regions is asked alone, so a lost region still fails only its own calls.
+Having the library split batches would save the hop too. It is not built: the library would have to join replies that may name different snapshots.

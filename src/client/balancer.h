@@ -27,6 +27,9 @@ class Balancer {
          });
   }
 
+  // The node that such a call would probably go to now. Null if there is none.
+  const Peer* likely_node(const Destination& destination) { return peers_.choose(destination, {}, scope_.now()); }
+
   const net::Scope& scope() const { return scope_; }
 
   // Ends every call with `canceled`, and likewise any that is sent later.

@@ -76,7 +76,7 @@ void BatchJob::start_with_shares(Instant deadline) {
   const auto home_of = [&](const auto& request) {
     return client::home_region(client::grid_for(grids, request), request);
   };
-  std::map<RegionId, Indexes> away;
+  ByRegion away;
   Indexes here = check_open_calls();
   std::erase_if(here, [&](int call) {
     const RegionId home = with_request(request_.calls(call), home_of);
@@ -84,26 +84,54 @@ void BatchJob::start_with_shares(Instant deadline) {
     away[home].push_back(call);
     return true;
   });
-  for (auto& [region, calls] : away) send_share(region, std::move(calls), deadline);
+  client::is_bulk(request_) ? send_shares_by_node(std::move(away), deadline) : send_shares_by_region(away, deadline);
   solve_here(here);
 }
 
-void BatchJob::send_share(RegionId region, Indexes calls, Instant deadline) {
-  pb::ShareRequest share;
-  share.set_snapshot(snapshot());
-  share.set_region(region.value);
-  share.set_bulk(client::is_bulk(request_));
-  for (const int call : calls) *share.mutable_batch()->add_calls() = request_.calls(call);
-  shares_.push_back(
-      {std::move(calls), ask_holders(tools_.replicas, {staged_->map_key, region}, kShare, share, deadline)});
+void BatchJob::send_shares_by_node(ByRegion away, Instant deadline) {
+  std::map<std::string_view, ByRegion> by_node;
+  while (!away.empty()) {
+    const auto holders = client::Destination::holder_of(away.begin()->first).on(staged_->map_key);
+    const client::Peer* const node = tools_.replicas.likely_node(holders);
+    by_node[node != nullptr ? node->url : std::string_view{}].insert(away.extract(away.begin()));
+  }
+  // If a share fails, each of its regions is asked alone in the time that is left. So those are awaited first.
+  const Instant early = deadline - (deadline - tools_.scope.now()) / 2;
+  for (auto& [url, parts] : by_node) {
+    const Instant until = parts.size() > 1 ? early : deadline;
+    send_share(std::move(parts), until);
+  }
+  std::ranges::partition(shares_, [](const Share& share) { return share.parts.size() > 1; });
 }
 
-void BatchJob::accept(const Indexes& calls, Result<v1::BatchResponse> share) {
-  if (share) {
-    KESTREL_CHECK(std::cmp_equal(share->results_size(), calls.size()));
-    for (int i = 0; i < share->results_size(); ++i) result(calls[i]).Swap(share->mutable_results(i));
-  } else if (is_transient(share.error().code)) {
-    for (const int call : calls) note_failure(call, share.error());
+void BatchJob::send_shares_by_region(const ByRegion& away, Instant deadline) {
+  for (const auto& part : away) send_share({part}, deadline);
+}
+
+void BatchJob::send_share(ByRegion parts, Instant deadline) {
+  // A busy region has further replicas, which may lack the other parts.
+  const RegionId quietest = std::ranges::min_element(parts, {}, [](auto& part) { return part.second.size(); })->first;
+  Indexes calls;
+  for (const auto& [region, own] : parts) calls.insert(calls.end(), own.begin(), own.end());
+  std::ranges::sort(calls);
+  pb::ShareRequest share;
+  share.set_snapshot(snapshot());
+  share.set_region(quietest.value);
+  share.set_bulk(client::is_bulk(request_));
+  for (const int call : calls) *share.mutable_batch()->add_calls() = request_.calls(call);
+  shares_.push_back({std::move(parts), std::move(calls),
+                     ask_holders(tools_.replicas, {staged_->map_key, quietest}, kShare, share, deadline)});
+}
+
+void BatchJob::accept(const Share& share, Result<v1::BatchResponse> reply, Instant deadline) {
+  const Indexes& calls = share.calls;
+  if (reply) {
+    KESTREL_CHECK(std::cmp_equal(reply->results_size(), calls.size()));
+    for (int i = 0; i < reply->results_size(); ++i) result(calls[i]).Swap(reply->mutable_results(i));
+  } else if (share.parts.size() > 1) {
+    send_shares_by_region(share.parts, deadline);
+  } else if (is_transient(reply.error().code)) {
+    for (const int call : calls) note_failure(call, reply.error());
   } else {  // A node of 0.8.0 takes only pieces.
     crossing_.insert(crossing_.end(), calls.begin(), calls.end());
   }
@@ -171,8 +199,8 @@ net::Task<Result<>> BatchJob::finish(Instant deadline) {
   while (has_open_calls() && tools_.scope.now() < deadline) {
     const std::vector<net::Future<std::monostate>> lanes(std::min(crossing_.size(), kCrossingCallsAtOnce));
     for (const auto& ended : lanes) tools_.scope.spawn(work_off_crossing_calls(deadline, ended));
-    for (const Share& share : shares_) accept(share.calls, co_await share.reply);
-    shares_.clear();
+    const std::vector<Share> sent = std::exchange(shares_, {});
+    for (const Share& share : sent) accept(share, co_await share.reply, deadline);
     for (const auto& ended : lanes) co_await ended;
     if (!outcome_) crossing_.clear();
   }

@@ -18,7 +18,8 @@ class BatchJob {
 
   // Answers the open calls that need only held regions.
   void start();
-  // The same, but the calls that belong to a region which is not held first go to its replicas, as one *share*.
+  // The same, but the calls that belong to a region which is not held first go to its replicas, as a *share*. A large
+  // batch sends one share for each node, since each costs four wake-ups. See journal/bursts.md.
   void start_with_shares(Instant deadline);
   // Waits for the shares, and works on the other open calls with the replicas that they need. A call whose region
   // cannot answer gets that error. Fails with `aborted` if replicas lack the snapshot.
@@ -30,15 +31,20 @@ class BatchJob {
  private:
   // Of calls.
   using Indexes = std::vector<int>;
+  using ByRegion = std::map<RegionId, Indexes>;
   struct Share {
+    ByRegion parts;
+    // Those of all its parts, ascending.
     Indexes calls;
     net::Future<Result<v1::BatchResponse>> reply;
   };
 
   v1::BatchResult& result(int call) { return *response_.mutable_results(call); }
   Indexes check_open_calls();
-  void send_share(RegionId region, Indexes calls, Instant deadline);
-  void accept(const Indexes& calls, Result<v1::BatchResponse> share);
+  void send_shares_by_node(ByRegion away, Instant deadline);
+  void send_shares_by_region(const ByRegion& away, Instant deadline);
+  void send_share(ByRegion parts, Instant deadline);
+  void accept(const Share& share, Result<v1::BatchResponse> reply, Instant deadline);
   void solve_here(Indexes all);
   void solve_here_under_metric(int call);
   void solve_together(std::span<const int> calls);

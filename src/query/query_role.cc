@@ -157,7 +157,9 @@ void QueryRole::serve_shares(net::Router& router) {
     const pb::ShareRequest& share = call.request();
     const StagedPtr staged = shelf_.find(share.snapshot());
     if (!staged) return call.reply(lacks(share.snapshot()));
-    const Terms terms{0, {staged->map_key, RegionId{share.region()}}, call.deadline()};
+    // Its work counts for its first call's region, which is a fair sample.
+    const map::RegionGrid& grid = client::grid_for(staged->costs.map().region_grids(), share.batch());
+    const Terms terms{0, {staged->map_key, client::home_region(grid, share.batch())}, call.deadline()};
     const Urgency urgency = share.bulk() ? Urgency::kBulk : Urgency::kMatching;
     schedule(call.exchange(), rank_of(urgency, share.batch()), terms, [call, staged](const Result<Engine*>& engine) {
       if (!engine) return call.reply(error_of(engine));

@@ -125,7 +125,7 @@ class VotersTest(unittest.TestCase):
 
     def test_voters_say_that_they_are_gone_as_they_leave(self):
         def recorded():
-            manifest = self.ask(self.ingest[0], "snapshot.pb.Snapshots", "Watch", {})["manifest"]
+            manifest = self.ask(self.ingest[0], "snapshot.pb.Snapshots", "GetSnapshot", {})["manifest"]
             electorate = manifest["electorate"]
             voters = [voter for group in electorate["current"][1:] for voter in group["voters"]]
             return all(voter["life"] in electorate.get("gone", []) for voter in voters)
