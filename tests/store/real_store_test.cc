@@ -272,10 +272,7 @@ TEST_F(RealStore, RebuildsAnotherNodesDisk) {
 TEST_F(RealStore, ServesAGarbledBlobFromAnotherNode) {
   const BlobHash hash = value_or_fail(store_.run(store_.client().put_blob("the speeds of a region")));
   // The others may have made the majority.
-  ASSERT_TRUE(LocalStore::eventually([&] {
-    const fs::directory_iterator file{store_.folder(0) / "blobs"};
-    return file != end(file) && !file->path().has_extension();
-  }));
+  ASSERT_TRUE(LocalStore::eventually([&] { return !fs::is_empty(store_.folder(0) / "blobs"); }));
   garble(fs::directory_iterator{store_.folder(0) / "blobs"} -> path());
   EXPECT_EQ(value_or_fail(store_.run(store_.client().get_blob(hash))), "the speeds of a region");
 }
