@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/random.h"
+#include "client/methods.h"
 #include "map/geometry.h"
 #include "net/echo_server.h"
 #include "overlay/labels.h"
@@ -62,6 +63,7 @@ struct TestNode {
     serve(kPlateaus);
     serve(kDraw);
     router.handle(kShare, [this](const auto& call) {
+      ++shares;
       if (lacks_batch) return call.reply(error(Code::kUnimplemented, "no such method"));
       const StagedPtr staged = shelf.find(call.request().snapshot());
       if (!staged) return call.reply(error(Code::kAborted, "no such snapshot"));
@@ -105,6 +107,7 @@ struct TestNode {
   Result<v1::RouteResponse> route(const v1::RouteRequest& request) { return ask<v1::RouteResponse>(request); }
   Result<v1::BatchResponse> batch(const v1::BatchRequest& request) { return ask<v1::BatchResponse>(request); }
 
+  std::atomic<int> shares = 0;
   std::atomic<bool> lacks_batch = false;
   Duration patience = net::kPatience;
   Shelf shelf;
@@ -420,6 +423,37 @@ TEST_F(StreetBatch, ARegionThatIsDownFailsOnlyTheCallsThatFailAlone) {
   const auto failing = std::count_if(batch.calls().begin(), batch.calls().end(), fails_alone);
   EXPECT_THAT(failing, testing::AllOf(testing::Gt(0), testing::Lt(batch.calls_size())));
   EXPECT_EQ(expect_answers_of_whole_node(cluster.nodes[0].batch(batch)), failing);
+}
+
+TEST(LargeBatch, SendsANodeOneShareAndALostRegionFailsOnlyItsOwnCalls) {
+  const map::Map map = test::make_map(test::grid_network(25, 25), {.region_segments = 300});
+  ASSERT_GT(map.regions().size(), 2 * TestCluster::kShards);
+  TestCluster cluster{map};
+  cluster.put(stage(map, 1, [](SegmentId) { return map::Speed::from_kmh(36); }));
+  v1::BatchRequest batch;
+  for (uint32_t segment = 0; segment < map.segments().size(); segment += 20) {
+    v1::MatrixRequest& call = *batch.add_calls()->mutable_matrix();
+    *call.add_sources() = *call.add_targets() = point_at(map.junction(map.segment(SegmentId{segment}).tail));
+  }
+  const auto failures = [&] {
+    const v1::BatchResponse reply = value_or_fail(cluster.nodes[0].batch(batch));
+    return std::count_if(reply.results().begin(), reply.results().end(), std::mem_fn(&v1::BatchResult::has_error));
+  };
+  EXPECT_EQ(failures(), 0);
+  EXPECT_EQ(cluster.nodes[1].shares, 1);
+  EXPECT_EQ(cluster.nodes[2].shares, 1);
+
+  cluster.nodes[2].lacks_batch = true;
+  EXPECT_EQ(failures(), 0);
+  cluster.nodes[1].server.stop();
+  // A whole node passes a single call on by the same guess at its region, which the engine alone does not.
+  const auto fails_alone = [&](const v1::BatchCall& call) {
+    return client::home_region(map.region_grid(), call.matrix()).value % TestCluster::kShards == 1 ||
+           !cluster.nodes[0].matrix(call.matrix());
+  };
+  const auto failing = std::count_if(batch.calls().begin(), batch.calls().end(), fails_alone);
+  EXPECT_THAT(failing, testing::AllOf(testing::Gt(0), testing::Lt(batch.calls_size())));
+  EXPECT_EQ(failures(), failing);
 }
 
 TEST_F(Street, ANodeThatASwitchHasLeftBehindPassesCallsOn) {
