@@ -66,6 +66,7 @@ class Directions(ClusterTest):
         self.assertEqual((reply.problem, reply.change_route), ("", False))
         self.assertAlmostEqual(reply.remaining, route.duration, delta=5)
         self.assertEqual([step.type for step in reply.best.steps].count("arrive"), 2)
+        self.assertTrue(route.tolls)
         self.assertEqual(reply.best.tolls, route.tolls)
 
     def test_an_isochrone_reaches_another_region_in_the_time_of_a_route(self):

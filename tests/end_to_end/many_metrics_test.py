@@ -110,7 +110,7 @@ class ManyMetrics(ClusterTest):
 
     def test_every_query_gives_its_live_answer_under_a_new_slot_with_the_same_speeds(self):
         """No probes come. Each call has a slot of its own, whose regions have only lower bounds at first."""
-        slots = itertools.count(1000, 20)
+        slots, answered = itertools.count(1000, 20), set()
         for node, _ in itertools.product(self.queries, range(4)):
             points = self.points(6)
             calls = [
@@ -119,12 +119,15 @@ class ManyMetrics(ClusterTest):
                 ("Route", {"points": points[:4], "continueStraight": True, "withSegmentTimes": True}),
                 ("Isochrone", {"point": points[0], "seconds": [300, 3000], "inbound": self.random.random() < 0.5}),
             ]
-            for method, call in calls:
+            for kind, (method, call) in enumerate(calls):
                 replies = [
                     post(node["url"], method, call | when) for when in ({}, {"departUnixMs": slot_start(next(slots))})
                 ]
                 live, later = [(status, status == 200 and reply | {"snapshot": None}) for status, reply in replies]
                 self.assertTrue(live == later, f"{method} {call}: {[str(reply)[:300] for reply in replies]}")
+                if live[0] == 200:
+                    answered.add(kind)
+        self.assertEqual(answered, set(range(len(calls))))
 
     def test_the_loss_of_a_node_fails_no_call_and_changes_no_answer(self):
         *left, lost = self.queries

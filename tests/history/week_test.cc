@@ -180,6 +180,7 @@ TEST_F(WeekTest, AVendorsTypicalWeekStartsOnSundayAndGivesWayToProbes) {
 }
 
 TEST_F(WeekTest, ItsBytesDoNotDependOnWhoDrove) {
+  ASSERT_GT(week_of(cars(kMondayMs, 1, 5, 1)).roads_size(), 0);
   EXPECT_EQ(snapshot::blobs_of(week_of(cars(kMondayMs, 1, 5, 1))),
             snapshot::blobs_of(week_of(cars(kMondayMs, 1, 5, 777))));
 }

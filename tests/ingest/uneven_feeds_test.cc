@@ -265,6 +265,11 @@ TEST_F(Uploads, ABackfillFromBeforeALivingFeedDoesNotAgeItOnceItHasEnded) {
   fleets_.erase('E');
   run_for(10min);
   EXPECT_LT(ages_during(40min, 'D').second, 6);
+  take_over();
+  EXPECT_LT(ages_during(1min, 'D').second, 6);
+  usual_ = {{.drivers = 8}};
+  take_over();
+  EXPECT_LT(ages_during(1min, 'D').second, 6);
 }
 
 TEST_F(Uploads, ABackfillThatReachesThePresentNeverAgesAFeedThatBeganBeforeIt) {
