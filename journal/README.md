@@ -12,6 +12,7 @@ untuned study that came before this code.
 | [Timed rules](timed-rules.md), [barriers](barriers.md) | Conditions and time zones; waits, bans and closures in a snapshot |
 | [Closures](closures.md), [locales](locales.md) | Bans that depend on no speeds; each place's clock, holidays and driving side |
 | [Cells](cells.md), [regions](regions.md) | How the map is cut, and where sharding stops |
+| [Profiles](profiles.md), [maps in parts](maps-in-parts.md) | A graph for each vehicle, and borrowed speeds; pages that are fetched when read |
 | [Snapping](snapping.md) | The spatial index, and which road a point gets |
 | [Placing's speed](placing-speed.md), [trails](trails.md), [trips from traces](trips-from-traces.md) | Hints, and no table of junctions; placing by the last fixes; `Match` beside Valhalla |
 | [Map switch](map-switch.md), [OSM identity](osm-identity.md) | Changing maps under load; carrying speeds and overrides over |
@@ -20,6 +21,9 @@ untuned study that came before this code.
 | [Block labels](block-labels.md), [the rest of a call](rest-of-a-call.md), [cheap snapshots](cheap-snapshots.md) | Hub labels on mid-level cells; snapping, distances and tables; customizing only what changed |
 | [The matching call](matching-call.md), [trips and routes](trips-and-routes.md), [shared snapshots](shared-snapshots.md) | Hubs in vectors, and distances by labels; naps, fibers and io_uring; sharing cells and label columns |
 | [Batches](batches.md), [lengths of a table](table-lengths.md), [counts](counts.md) | Many calls in one; unpacking paths cell by cell; budgets of instructions in CI |
+| [The served call](served-call.md), [allocations and leaves](call-bookkeeping.md) | A matching call's budget and floors, and what makes it wait |
+| [Many metrics](many-metrics.md) | Departures and avoided roads, customized on demand |
+| [Alternatives](alternatives.md), [isochrones](isochrones.md), [steps](steps.md) | Further routes; from times to areas; signs, tolls and stops |
 | [Calls across regions](calls-across-regions.md) | Exact answers from nodes that each hold a part |
 | [Baseline](baseline.md), [feature times](feature-times.md) | What later versions are measured against; the slow paths beside the main one |
 | [Timings](timings.md), [peers](peers.md), [feature table](feature-table.md) | Releases timed in turn; Kestrel beside OSRM and RoutingKit; every call and tool |
@@ -30,6 +34,7 @@ untuned study that came before this code.
 | [Bounds on the model](measured-bounds.md) | Holding a jam to what its cars measured, and what that cost |
 | [A quorum of drivers](quorum-of-drivers.md), [devices](devices.md) | Ages by five sentences; believing a phone as far as its positions bear it out |
 | [Real trips](real-trips.md), [the drivers' key](driver-key.md) | The judge, the bound on jams, and which rules stay; hashes that outlast a secret |
+| [The learned week](week.md) | Where it lives, and how it was fitted |
 | [Probe backlog](probe-backlog.md), [takeovers under load](takeover-under-load.md), [recovery that never ended](push-collapse.md) | Bursts; taking over a region without overloading the store; retried batches that starved replication |
 | [What a probe costs](probe-costs.md), [checkpoints](checkpoints.md), [the probe log](probe-log.md) | Work that follows the probes; small seals and takeovers; a plain log against RocksDB |
 | **Cluster** | |
@@ -38,13 +43,16 @@ untuned study that came before this code.
 | [Lost data](lost-data.md), [clocks](clocks.md), [expiring seats](expiring-seats.md) | When the store stops; no guesses at the time of day; voters that can vanish |
 | [Feature levels](feature-levels.md) | Two releases in one cluster, and what a node does not understand |
 | [Teams](teams.md), [placement](placement.md), [zones](zones.md) | Whole copies and a home for each caller, against regions spread thin; what stays in a zone, and when it leaves |
+| [Copies by demand](copies-by-demand.md), [many regions](many-regions.md), [the second hop](second-hop.md) | How many teams; wide borders and a thousand regions; calls that a node passes on |
 | [Transport](transport.md), [gRPC](grpc.md), [ordinary clients](ordinary-clients.md) | The HTTP server and its cost; HTTP/2 and matching calls first; stock clients and balancers |
 | [Floors and retries](floors-and-retries.md), [balancing](balancing.md), [overload](overload.md), [stalls](stalls.md) | What a client does with a call; what is refused first; telling a stall from an overload |
 | [Mission load](mission-load.md), [tail latency](tail-latency.md), [scale-out](scale-out.md) | What only the whole cluster showed; what sets the matching p99; teams and ordinary clients on separate machines |
+| [The continent load](continent-load.md), [bursts](bursts.md) | Ten times the mission's calls; the order of large calls |
 | **Operating** | |
 | [Defaults](defaults.md), [hardening](hardening.md) | Which caveats became safe defaults; vehicles, tokens on loopback, and budgets for clients |
 | [Operations](operations.md), [packaging](packaging.md), [live map](live-map.md) | Metrics, stopping and limits; the packages; tiles of live speeds |
 | [Backups](backup.md), [sick nodes](sick-nodes.md), [slow disks](slow-disks.md), [balancers](balancers.md) | A restore's first snapshot; nodes that run badly; plain settings for nginx |
+| [Containers](containers.md) | An image and a chart, tested with no container engine |
 | [The manual](manual.md) | Its shape, and the finer rules that left it |
 | [Kafka](kafka.md) | Committing an offset only for what is stored |
 | **Checking** | |

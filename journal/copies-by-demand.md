@@ -62,7 +62,7 @@ region each minute. The table has the most copies of the average region, on the 
 | The busiest node then, 10 s after a move | 54% | 39% | 29% | 28% |
 
 I had expected fewer teams to be enough. But every member below the mean took a copy at each step, and the smoothed loads
-asked for several steps. Limiting the helpers in busy teams too left a member at 1.4 times the mean, so there all still help.
+asked for several steps. Limiting the copies in busy teams too left a member at 1.4 times the mean, so there all still help.
 
 ## A lost zone
 

@@ -9,6 +9,7 @@ mapUrl: ""
 # A Secret with the keys secret, query-token, ingest-token and admin-token.
 secretName: ""
 # Pods call each other without TLS. Say true if others cannot tap their network, or if it encrypts.
+# Off, as probes and tokens would cross that network in clear. See journal/containers.md.
 trustedNetwork: false
 
 # Makes a new cluster on install. Turn it off to restore a backup.
