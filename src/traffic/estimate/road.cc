@@ -2,8 +2,10 @@
 
 #include <bit>
 #include <cmath>
+#include <cstring>
 
 #include "base/hot_path.h"
+#include "traffic/sparse_array.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -32,6 +34,7 @@ constexpr auto kMetresPerSecond = [] {
   for (size_t at = 0; at < speeds.size(); ++at) speeds[at] = metres_per_second({static_cast<uint8_t>(at)});
   return speeds;
 }();
+constexpr std::array<history::Going, kBlockItems> kFreeFlow{};
 
 Floats in_lanes(auto value_at) { return Floats{value_at(0), value_at(1), value_at(2), value_at(3)}; }
 Floats greater(Floats a, Floats b) { return a > b ? a : b; }
@@ -68,32 +71,37 @@ class RoadPass {
  public:
   RoadPass(std::span<Road> roads, uint32_t first, const Expected& expected, Zones::Zone& zone, Estimate& out)
       : roads_(roads),
-        usual_(expected.roads.empty() ? nullptr : &expected.roads[first]),
-        is_learned_(usual_ != nullptr && expected.is_learned),
+        usual_(expected.roads.empty() ? kFreeFlow.data() : &expected.roads[first]),
+        is_learned_(!expected.roads.empty() && expected.is_learned),
         zone_(zone),
         speeds_(&out.speeds[first]),
         waits_(&out.waits[first]),
         evidence_(&out.evidence[first]) {}
 
+  // In one loop, four divisions would wait for each other with too much between them for the processor to look ahead.
   void run() const {
+    std::array<Means, kBlockItems / kLanes> means;
     Sums sums;
     for (size_t group = 0; group < kRoadGroups; ++group) sums[group] = joined(zone_.lone[group], zone_.evidence[group]);
     size_t first = 0;
-    for (; first + kLanes <= roads_.size(); first += kLanes) estimate(first, kLanes, sums);
-    if (first < roads_.size()) estimate(first, roads_.size() - first, sums);
+    for (; first + kLanes <= roads_.size(); first += kLanes) means[first / kLanes] = estimate(first, kLanes, sums);
+    if (first < roads_.size()) means[first / kLanes] = estimate(first, roads_.size() - first, sums);
+    publish(means);
     for (size_t group = 0; group < kRoadGroups; ++group) part(sums[group], zone_.lone[group], zone_.evidence[group]);
   }
 
  private:
   // The zone's lone driving, and its evidence.
   using Sums = std::array<Floats, kRoadGroups>;
+  struct Means {
+    Floats length_m, pace, moving_s, wait_s, weight;
+  };
 
   // Spare lanes repeat the last road.
-  void estimate(size_t first, size_t count, Sums& sums) const {
+  Means estimate(size_t first, size_t count, Sums& sums) const {
     const auto at = [=](size_t lane) { return first + std::min(lane, count - 1); };
     const auto of_roads = [&](auto get) { return in_lanes([&](size_t lane) { return get(roads_[at(lane)]); }); };
     const auto of_usual = [&](float history::Going::* field) {
-      if (usual_ == nullptr) return Floats{} + history::Going{}.*field;
       return in_lanes([&](size_t lane) { return usual_[at(lane)].*field; });
     };
     Block tallies;
@@ -108,24 +116,15 @@ class RoadPass {
     pace.fade(pace_kept_);
     wait_s.fade(wait_kept_);
 
-    const Floats usual_pace = of_usual(&history::Going::pace);
     const Floats zone_pace = of_roads([this](const Road& road) { return zone_.pace[road.group]; });
     const Floats zone_share = of_roads([this](const Road& road) { return zone_.wait_share[road.group]; });
+    const Floats wait_prior_weight = of_roads([](const Road& road) { return road.wait_prior_weight(); });
+    const Floats usual_pace = of_usual(&history::Going::pace);
     // However busy a segment is, it is one sample of its zone.
     const Floats scale = 1 / (pace.weight + prior_weight_);
     const Floats mean_pace = (pace.sum + zone_pace * usual_pace * prior_weight_) * scale;
-    const Floats mean_wait_s =
-        wait_s.mean_with(prior_wait_s(is_learned_, of_usual(&history::Going::wait_s), zone_share, free_flow_s),
-                         of_roads([](const Road& road) { return road.wait_prior_weight(); }));
-
-    // A wait has whole seconds and no sign, so the rest of it is spread over the road.
-    const Wholes seconds = whole(mean_wait_s + 0.5F, map::Wait::kMaxSeconds);
-    const Floats rest_s = mean_wait_s - __builtin_convertvector(seconds, Floats);
-    const Floats moving_s = mean_pace * free_flow_s;
-    const Wholes quarter_kmh =
-        whole(3.6F * length_m / greater(moving_s + rest_s, moving_s / 2) * 4, kSpeeds.size() - 1);
-    const Wholes evidence = whole(pace.weight * Road::kEvidencePerWeight, Road::kMostEvidence);
-    const Wholes expected_1024ths = whole(mean_pace * 1024, UINT16_MAX);
+    const Floats mean_wait_s = wait_s.mean_with(
+        prior_wait_s(is_learned_, of_usual(&history::Going::wait_s), zone_share, free_flow_s), wait_prior_weight);
 
     tallies = transposed({pace.sum, pace.weight, wait_s.sum, wait_s.weight});
     const Block samples = transposed({alone_s, driven_s, pace.sum * scale / usual_pace, pace.weight * scale});
@@ -134,11 +133,30 @@ class RoadPass {
       Road& road = roads_[first + lane];
       sums[road.group] += samples[lane];
       part(tallies[lane], road.pace, road.wait_s);
-      road.expected_1024ths = expected_1024ths[lane];
-      age(road);
-      speeds_[first + lane] = kSpeeds[quarter_kmh[lane]];
-      waits_[first + lane].seconds = seconds[lane];
-      evidence_[first + lane] = evidence[lane];
+    }
+    return {length_m, mean_pace, mean_pace * free_flow_s, mean_wait_s, pace.weight};
+  }
+
+  void publish(std::span<const Means> means) const {
+    std::array<int32_t, kBlockItems> wait_s, quarter_kmh, evidence, expected_1024ths;
+    for (size_t first = 0; first < roads_.size(); first += kLanes) {
+      const auto store = [first](Wholes values, auto& column) { std::memcpy(&column[first], &values, sizeof values); };
+      const Means& mean = means[first / kLanes];
+      // A wait has whole seconds and no sign, so the rest of it is spread over the road.
+      const Wholes seconds = whole(mean.wait_s + 0.5F, map::Wait::kMaxSeconds);
+      const Floats rest_s = mean.wait_s - __builtin_convertvector(seconds, Floats);
+      const Floats kmh = 3.6F * mean.length_m / greater(mean.moving_s + rest_s, mean.moving_s / 2);
+      store(seconds, wait_s);
+      store(whole(kmh * 4, kSpeeds.size() - 1), quarter_kmh);
+      store(whole(mean.weight * Road::kEvidencePerWeight, Road::kMostEvidence), evidence);
+      store(whole(mean.pace * 1024, UINT16_MAX), expected_1024ths);
+    }
+    for (size_t at = 0; at < roads_.size(); ++at) {
+      roads_[at].expected_1024ths = expected_1024ths[at];
+      age(roads_[at]);
+      speeds_[at] = kSpeeds[quarter_kmh[at]];
+      waits_[at].seconds = wait_s[at];
+      evidence_[at] = evidence[at];
     }
   }
 
@@ -155,7 +173,6 @@ class RoadPass {
   }
 
   std::span<Road> roads_;
-  // Null for free flow.
   const history::Going* usual_;
   bool is_learned_;
   Zones::Zone& zone_;

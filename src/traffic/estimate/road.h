@@ -45,8 +45,8 @@ struct alignas(32) Road {
 };
 static_assert(sizeof(Road) == 32);
 
-// Fades the evidence of some of a zone's roads, which begin at segment `first`, and adds it to the zone's. Sets their
-// speeds, waits and evidence in `out`.
+// Fades the evidence of at most kBlockItems of a zone's roads, which begin at segment `first`, and adds it to the
+// zone's. Sets their speeds, waits and evidence in `out`.
 void estimate_roads(std::span<Road> roads, uint32_t first, const Expected& expected, Zones::Zone& zone, Estimate& out);
 
 }  // namespace kestrel::traffic
