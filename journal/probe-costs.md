@@ -123,3 +123,56 @@ The hash of the speeds is as before, with AVX2 and with AVX-512. So is the whole
 The wrong guess was that the matcher waits for branches that a driver's kind would predict. Its hottest lines follow the
 filter's divisions and square roots, on whose results the next branch depends. Only searches of several drivers in step
 would hide that. That was not built: by estimate it gains 6% of a node, for a second copy of the search.
+
+## A tenth of a continent
+
+One traffic node owned a connected map of 12 M segments with 800,000 drivers. There the work for each segment and each square
+outweighs that for each probe. **Both targets are still missed.** On an idle machine of 32 cores, three runs of
+
+    bench/probe_costs --map c12m.map --up '--query 1 --traffic 1 -- --threads 4' --simulate '--drivers 800000' --idle 2 --seconds 80 --timed 30
+
+gave 2.88, 2.87 and 2.60 µs a probe, and 4,690, 4,732 and 4,634 MB. The three runs of b6951f7c between them, from before these changes,
+had not ended after 135 s, and the cause was not traced. So the comparisons below are one run each on three busy cores, with two threads.
+There the node went from 5,447 MB to 4,316, and from 0.74 cores to 0.68, before the last change to the roads.
+
+### Where the memory is
+
+By jemalloc's heap profile, and by `mincore` for the arrays outside the heap. The floors are estimates for the present models.
+
+| Bytes a segment | Before | Now | Floor | What stands in the way |
+|---|---|---|---|---|
+| The overlay's costs | 92 | 40 | 0 | Only the border needs them. A query replica has the same, but only after the seal |
+| Its layout | 33 | 33 | 0 | The same |
+| Pieces | 53 | 53 | 35 | Each direction has its own, so that a step reads one cache line |
+| Corridors | 38 | 30 | 12 | Side roads and lengths repeat the map |
+| Gates | 36 | 36 | 24 | Narrower counts would change the verdicts |
+| Roads | 32 | 32 | 24 | Lengths and speeds repeat the map |
+| Lessons | 16 | 12 | 12 | |
+| Zones, and copies of estimates | 19 | 18 | 10 | |
+| Kept by the C library beyond what jemalloc keeps | 60 | 30 | 0 | About 30 arenas keep each round's large vectors |
+
+A driver takes about 700 bytes, of which 400 are its track and 56 its presence. So 60 M segments with 6 M drivers would take 21 GB, where
+they took 27, and the floor is about 10. Spells were only 31 MB after 80 s, and grow for five minutes. No week had been learned.
+Pieces and corridors in the map file would take the same memory, under another name.
+
+### The changes
+
+Times are CPU seconds in 30 s, of the node's 22. The hash of the speeds in `kestrel_bench traffic` is as before.
+
+| Change | Its own gain |
+|---|---|
+| Squares are found by row and column, a sample takes a tag in lanes, and ticks are summed in arrays | The ages took 4.9 s, and now 2.2 to 2.6 |
+| Jams and large changes are searched for in lanes | 0.43 s to 0.08 |
+| An owner keeps no matrices of cells up to 1,024 segments, and makes them again to measure a way | 620 MB, for 0.2 to 0.4 s more |
+| The pieces' draft goes back to the system | About 400 MB |
+| Links of 24 bytes, and lessons of 12 | 150 MB, for about 0.15 s more in surveys |
+| A state that is far too large to save is measured at every tenth checkpoint | 0.5 s to a tenth of that |
+| Four roads are estimated at once | 4,124 instructions a probe to 2,224 in `bench/counts`, but no time |
+| Their speeds are published in a second loop | Estimating took 0.89 to 0.94 of matching's time, and now 0.80 to 0.82, in three runs each |
+
+- The caches of 16 by 16 and 32 by 32 squares suited a metro, and a region of country roads outgrew them. The larger also forgot a square's
+  last fix whenever one came from 93 km away, and so missed that cars were heard far apart. That is the only result that has changed.
+- Summing a place's ticks grows for 22 minutes, which no run here reached. Its gain is unmeasured.
+- The wrong guess was that the roads' time follows their instructions. One long loop waited for four divisions in a row, and for a spilled byte.
+- As a template, the pass over the roads had silently lost its clones for AVX2. Keep a hot path a plain function.
+- `Places::add` is now 5% of the node, nearly all in cache misses at the ends of each square's two lists.
