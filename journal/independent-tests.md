@@ -126,3 +126,39 @@ The wait, the times and `closed` [were mended later](steps.md).
 - A trail whose times are missing, or in seconds, is ignored, though the reply has `withTrails`. `Match` finds no path if times are seconds from 0.
 - A trail with a speed of 0 for none can place a slow driver worse than its heading alone: 50 against 35 of 1,000.
 - Near closures, `Navigate` called a new route `closed` for 4 of 6,500 drivers with odd trails. That was not traced.
+
+## Profiles, departures and maps in parts
+
+Most of these ran on Porto with four profiles in 32 regions, under closures for now, for tomorrow and for single profiles. Calls drew their profile,
+`avoid`, time and other fields at random. Figures are from single runs.
+
+| What | How | Result, once mended |
+|---|---|---|
+| Node against node | One node with the whole map, against five with parts, on 12,000 calls of every kind | All equal, alternatives too |
+| Call against call | In those: `Batch` against single calls, `Matrix` against `Route`, and hints and trails under other profiles | All equal |
+| Dijkstra on exports | 2,391 pairs of mixed fleets, with history and live traffic | 26 differ, all in a slot other than the departure's, whose positions the reply gives. The two that were looked at end in a closure that only the first slot has |
+| Faults | A query node killed, emptied and paused, then all ingest nodes killed, then a restore from a backup | 3,774 answers equal those before. A slot that was not yet customized is `unavailable` while no ingest node runs |
+| Map switches | From a map of 0.8.0 to four profiles, with 600 ways closed. To a revised map under calls | No turn entered a closed way, in any profile. Only calls for a dropped profile failed, and mean forecasts moved by under 2% |
+| Local time | A vendor's week with a slow hour, on nine dates | It keeps its hour in summer time, and is gone on holidays |
+| `history import` | Killed, then run twice at once while the traffic node was killed | The same 248 answers as after one clean import |
+| `Navigate` | 3,040 routes with 1 to 4 stops, from their starts | All within 8 s of the route's time |
+| `Isochrone`; OSRM | 3,000 points against `Matrix`; 198 routes and tables against `Route` | 98.8% agree; all times agree |
+| Maps with no cars | Three sets of profiles on Monaco | Each call works or is refused |
+
+### What broke
+
+| Fault | Cause |
+|---|---|
+| A bicycle's pickup in a closure was moved to different places from call to call: 18 s or 209 s away | Each thread's notes on open tiles were kept by map, and profiles share a map's id |
+| After all ingest nodes restarted, calls with `avoid` or a time briefly got `failed_precondition` | The new leader's first views had feature level 0. Every node now reports the level that it has seen |
+| During an upgrade, a bicycle got a car's time, and a closure for tomorrow began at once | A new node passed the fields on to one of 0.8.0. It now refuses them |
+| A speed file with a start had no effect, after the same file had been loaded with none | Both had one key in the cache of metrics |
+| A vendor's speeds for later, or for motorbikes alone, changed no time | They are now refused |
+| A switch to a map that lacks a profile was refused for roads that "lie off" it | It now names the profile |
+
+### Still open
+
+After two days of cars' history, a matrix's mean time was 920 s now for both cars and taxis. Ten minutes ahead it was 963 s and 814 s, and
+tomorrow at 08:00, 895 s and 699 s. Only the last is degraded for it. `history import-speeds` fills the weeks of all three motor profiles.
+
+In `speeds export`, 46 of 630,000 keys are repeated. [Known issues](../docs/known-issues.md#profiles-departures-and-exports) has the rest.
