@@ -30,11 +30,27 @@ So correctness rests on one class, `PagedFile`, and all else only decides what i
 along the route. After ten seconds of 730 calls a second it had grown from 960 to 1,381 MB, and after 138 s and a switch it had 4.7 of two maps' 7.1 GB.
 Now a replica places the far point and returns a hint, and a route fetches only segments, roads and points. The same ten seconds then took it from 1,015 to 1,093 MB.
 
-Those three sections are 36% of a map, and under lasting far routes a node ends up with all of them. While it is cold, such a route can miss a
-deadline of 300 ms. Having the replicas draw their stretches would end both, and is not built. Timed rules also make owners read the turns at every gate of the map.
+Those three sections are 36% of a map, and on the whole continent a node had 13 of 14.3 GB after a minute, and thrashed. There were four ways in:
+
+| Cause | Now |
+|---|---|
+| Routes were drawn by the node that answers | Each replica gives its stretch's points, length and tolls. Routes that need their segments still fetch |
+| A far target's page said whether it has copies | The index lists the copies, which takes it from 1.7 to 3.0 MB at 30 M |
+| Any page that was there was used, so a region that had left was never dropped | Only held pages count as near |
+| If a replica was too busy to place a point, all the roads round it were fetched | The call fails |
+
+Four query nodes shared 30 M segments, under a fiftieth of the continent's calls for 20 s, once each. One of them grew by 185 MB before, and by 0.13 MB after.
+It starts with 1,357 MB for two of eight regions, of which 20 are common to all nodes, so the margins are dear. Timed rules also make owners read the turns at every gate of the map.
+
+**That huge pages need `MADV_HUGEPAGE`.** With it, touching a page that the kernel had dropped read 4 MiB, and with `MADV_RANDOM` beside it 2 MiB. With `MADV_RANDOM` alone it reads 4 KiB,
+and what the cache has as a huge page is still mapped as one. `pread` makes none, so a stored run is first read through a mapping aside. A node with all of 20 M segments
+has 2,263 of its 2,270 MB in huge pages, and the one above 62%, as runs at the edges are not full. What has once been dropped comes back in small pages.
+
+**That a segment takes 280 bytes.** On the continent it takes about 200, and 150 of the map, so labels were given the map's room. They now count 340, and a node's default limit 400, not 360.
 
 **That a layout could wait for its own pages.** The wait throws if the region moves away. Thrown in a TBB task, that silently cuts short the loops of the
-regions beside it, whose half-made layouts were then kept. It is the likely cause of two crashes on the whole continent. The wait now comes before the tasks.
+regions beside it, whose half-made layouts were then kept. That crashed nodes on the whole continent. The wait now comes before the tasks.
+A layout beyond the limits and a full heap throw too, so the loops round those keep a throw until all tasks have ended.
 
 **That a folder could serve as a lock.** `kestrel up` locks the same one, so its nodes waited a minute.
 

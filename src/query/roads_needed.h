@@ -3,7 +3,7 @@
 #pragma once
 
 #include "kestrel/v1/kestrel.pb.h"
-#include "map/map.h"
+#include "map/paging/pager.h"
 #include "net/scope.h"
 
 namespace kestrel::query {
@@ -12,7 +12,7 @@ class RoadsNeeded {
  public:
   // Whether the roads at the points and segments of a request or reply are there. If not, they have been asked for.
   static bool ask(const map::Map& map, const auto& message, bool fetches = true) {
-    if (map.pager() == nullptr) return true;
+    if (map.pager() == nullptr || map.pager()->has_all()) return true;
     RoadsNeeded roads{map};
     roads.fetches_ = fetches;
     if constexpr (std::is_same_v<decltype(message), const v1::Point&>) {

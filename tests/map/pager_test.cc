@@ -65,6 +65,17 @@ TEST(Pager, LetsGoOfARegionThatHasLeftThoughTripsStillEndThere) {
   EXPECT_TRUE(map.pager()->ask(map, place));
 }
 
+TEST(Pager, HasAllOnlyWhileEveryRegionIsLoaded) {
+  const Map map = in_parts(strip());
+  for (const RegionId region : map.regions()) {
+    EXPECT_FALSE(map.pager()->has_all());
+    map.pager()->load(map, region);
+  }
+  EXPECT_TRUE(map.pager()->has_all());
+  map.pager()->hold_only(map, std::array{RegionId{0}});
+  EXPECT_FALSE(map.pager()->has_all());
+}
+
 TEST(Pager, KnowsTheCopiesWithoutTheirPages) {
   int copies = 0;
   for (uint64_t seed = 1; seed <= 20; ++seed) {

@@ -145,6 +145,7 @@ void PagedFile::work(const std::stop_token& stop, Lane& lane) {
 // It goes round, so pages that cannot be had keep no others waiting.
 PagedFile::Run PagedFile::take_run(Lane& lane, std::atomic<bool> Page::* wants) {
   const auto take = [&](Page& page) { return page.*wants && !page.is_present && !page.is_busy.exchange(true); };
+  const std::scoped_lock lock{lane.taking};
   uint32_t first = lane.next_page;
   for (size_t seen = 0; seen < pages_.size(); ++seen, ++first) {
     if (first == pages_.size()) first = 0;
@@ -244,17 +245,28 @@ void PagedFile::move_to(std::shared_ptr<const PageStore> store) {
   std::unique_lock lock{mutex_};
   const std::shared_ptr<const PageStore> keeps_its_locks = std::exchange(store_, store);
   lock.unlock();
-  for (uint32_t page = 0; page < pages_.size(); ++page) {
+  // Page by page, all the huge pages would be lost.
+  const uint32_t step = std::max<uint32_t>(1, kRunBytes / page_bytes_);
+  for (uint32_t first = 0; first < pages_.size(); first += step)
+    move({first, std::min<uint32_t>(first + step, pages_.size())}, *store);
+  sem_post(&background_.news);
+}
+
+void PagedFile::move(Run pages, const PageStore& store) {
+  for (uint32_t page = pages.first; page < pages.end; ++page) {
     while (pages_[page].is_busy.exchange(true)) std::this_thread::sleep_for(1ms);
-    const Run run{page, page + 1};
+  }
+  for (Run run{pages.first, pages.first}; run.first < pages.end; run.first = ++run.end) {
+    while (run.end < pages.end && has(run.end)) ++run.end;
     const auto [offset, size] = extent_of(run);
-    if (has(page) && !open_stored(run, *store) && !open_with(run, std::string{bytes().substr(offset, size)}, *store)) {
-      close(page);
-    }
+    if (size == 0 || open_stored(run, store) || open_with(run, std::string{bytes().substr(offset, size)}, store))
+      continue;
+    for (uint32_t page = run.first; page < run.end; ++page) close(page);
+  }
+  for (uint32_t page = pages.first; page < pages.end; ++page) {
     pages_[page].is_busy = false;
     if (pages_[page].is_asked) sem_post(&urgent_.news);
   }
-  sem_post(&background_.news);
 }
 
 Extent PagedFile::extent_of(Run run) const {

@@ -91,7 +91,9 @@ class PagedFile {
     std::atomic<bool> Page::* wants;
     // A signal handler may post it.
     sem_t news{};
-    std::atomic<uint32_t> next_page{0};
+    // Workers that took pages at once would split runs.
+    std::mutex taking{};
+    uint32_t next_page = 0;
   };
 
   static bool on_touch(void* self, size_t offset);
@@ -104,6 +106,7 @@ class PagedFile {
   bool open_with(Run run, std::string_view content, const PageStore& store);
   void advise(Run run, int advice) const;
   void mark_open(Run run, bool is_stored);
+  void move(Run pages, const PageStore& store);
   void close(uint32_t page);
   void check_writes();
   Extent extent_of(Run run) const;

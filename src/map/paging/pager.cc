@@ -129,7 +129,7 @@ void Pager::hold_only(const Map& map, std::span<const RegionId> regions) {
   const std::set<RegionId> wanted{regions.begin(), regions.end()};
   const std::scoped_lock lock{mutex_};
   for (const RegionId region : held_) {
-    if (!wanted.contains(region)) is_loaded_[region.value] = false;
+    if (!wanted.contains(region)) has_all_ = is_loaded_[region.value] = false;
   }
   if (std::exchange(held_, wanted) != wanted) file_.hold(pages_of(map, held_));
 }
@@ -145,6 +145,7 @@ void Pager::load(const Map& map, RegionId region) {
   });
   const std::scoped_lock lock{mutex_};
   is_loaded_[region.value] = held_.contains(region);
+  has_all_ = std::ranges::all_of(is_loaded_, [](const std::atomic<bool>& is_loaded) { return is_loaded.load(); });
 }
 
 void Pager::wait_for(const std::vector<bool>& pages, Duration patience, const std::function<bool()>& is_wanted) const {

@@ -26,6 +26,8 @@ class Pager {
                   const std::filesystem::path& name);
   ~Pager();
 
+  // Whether every region is held and has been loaded. Nothing need then be asked for.
+  bool has_all() const { return has_all_; }
   // Whether all is there, and held, about the roads of the map's profile near a place. If so it stays for minutes.
   // Pages that are merely there do not count, or far calls would keep them in use for ever.
   bool has(const Map& map, Coordinate place) {
@@ -81,6 +83,7 @@ class Pager {
   std::vector<uint32_t> copies_;
   // For each region, whether it has been held ever since it was loaded.
   std::vector<std::atomic<bool>> is_loaded_;
+  std::atomic<bool> has_all_{false};
   std::mutex mutex_;
   std::set<RegionId> held_;
   PagedFile file_;
@@ -88,7 +91,8 @@ class Pager {
 
 // Whether a segment has Segment::kCopy. It reads no far page, so a trip can end where this node has no roads.
 inline bool is_copy(const Map& map, SegmentId id) {
-  return map.pager() == nullptr ? map.segment(id).has(Segment::kCopy) : map.pager()->is_copy(map, id);
+  return map.pager() == nullptr || map.pager()->has_all() ? map.segment(id).has(Segment::kCopy)
+                                                          : map.pager()->is_copy(map, id);
 }
 
 }  // namespace kestrel::map
