@@ -37,6 +37,7 @@ class Story(Record):
         self.probes()
         self.overrides()
         self.closures()
+        self.metrics()
 
     def add(self, label, e, t, **fields):
         self.named[label] = Event(dict(e=e, t=t, t0=t, t1=t + 0.01, node="q0", status=200), **fields)
@@ -166,6 +167,18 @@ class Story(Record):
         self.answer("navigate", "site", 310, question="navigate", route_map="first", problem="closed", changeRoute=True)
         self.add("way out", "site", 310, site="hamlet", question="way out", status=404, code="not_found")
 
+    def metrics(self):
+        self.add("by metric", "recomputed", 30, of=3, metric="no-toll", got=[5], true=[5], avoided=[])
+        terms = dict(profiles=["taxi"], avoid=["toll"], depart=1_700_000, times=[600_000])
+        self.add("named", "named", 30, **terms, metrics=["taxi,no-toll,1970-01-01T00:30Z"])
+        self.add("alternatives", "alternatives", 30, least=100, got=[110, 130], walked=[110, 130])
+        self.add("fleet", "fleet", 30, mixed=[1, 2], alone=[1, 2])
+        for kind in "later", "profile", "week", "vendor":
+            self.add(f"{kind} fact", "fact", 500, kind=kind, number=0, measured=495)
+            for t in 511, 520:
+                seen = dict(kind=kind, number=0, applies=True, shows=True, vendors=["vendor-0"], age=25_000)
+                self.answer(f"{kind} {t}", "sight", t, **seen)
+
 
 # The promise that breaks if the named events get these fields.
 FLAWS = [
@@ -198,6 +211,20 @@ FLAWS = [
     ("B14", ["library"], dict(failed=1)),
     ("B16", ["later 0"], dict(ms=FREE_FLOW_MS)),
     ("C1", ["near"], FAIL),
+    ("D1", ["by metric"], dict(got=[6])),
+    ("D2", ["named"], dict(profiles=["car"])),
+    ("D2", ["named"], dict(avoid=[])),
+    ("D2", ["named"], dict(times=[60_000])),
+    ("D3", ["by metric"], dict(avoided=[7])),
+    ("D4", ["later 520"], dict(applies=False)),
+    ("D5", ["alternatives"], dict(walked=[110, 129])),
+    ("D5", ["alternatives"], dict(least=90)),
+    ("H1", ["week 520"], dict(shows=False)),
+    ("H2", ["vendor 511", "vendor 520"], dict(shows=False)),
+    ("H3", ["vendor 520"], dict(age=20_000)),
+    ("H3", ["vendor 520"], dict(vendors=None)),
+    ("P1", ["fleet"], dict(alone=[1, 3])),
+    ("P2", ["profile 520"], dict(shows=False)),
     ("C2", ["python"], FAIL),
     ("C2", ["python"], dict(next_floor=22)),
     ("E1", ["call 10"], dict(FAIL, status=500, code="internal")),

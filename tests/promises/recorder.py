@@ -78,7 +78,9 @@ class Recorder:
             ("balanced", "http://127.0.0.1:8480", "http"),
         ):
             load(name, urls, (100, 50, 50), "--via", via, "--clients", 20)
-        for group in GROUPS:
+        if has_profiles := "yard" in self.world:
+            self.start_tool("riders", "simulate", self.url_list(running), "--drivers", 3000, "--profile", "motorbike")
+        for group in GROUPS + ["metrics", "facts"] * has_profiles:
             self.tools.start(f"clients-{group}", "-B", "-m", "clients", self.folder, group, program=sys.executable)
         time.sleep(3)
         self.log("begin", t=time.time())
@@ -134,7 +136,7 @@ class Recorder:
         self.explain()
         self.tools.end()
         self.verify(running)
-        for name in "archive", "export":
+        for name in "archive", "export", "metric":
             shutil.rmtree(f"{self.folder}/{name}", ignore_errors=True)
 
 

@@ -5,11 +5,12 @@ import re
 from pathlib import Path
 
 from judge import RECOVERY, Judge
-from rules import answers, overrides, service, traffic
+from rules import answers, metrics, overrides, service, traffic
 
 RULES = [answers.snapshots, answers.exactness, answers.batches_and_trails]
 RULES += [traffic.ages, traffic.feeds, traffic.marked_batches]
 RULES += [overrides.overrides, overrides.ledger, overrides.closures]
+RULES += [metrics.choices, metrics.facts]
 RULES += [service.errors, service.availability, service.tools, service.operations, service.meaningful]
 PROMISES = dict(
     re.findall(r"^\| ([A-Z]\d+|check) \| (.*?) \|", Path(__file__).with_name("promises.md").read_text(), re.M)

@@ -1,6 +1,8 @@
 """`python -m clients FOLDER GROUP` runs one group of recorded clients. They judge nothing."""
 from clients.callers import libraries, plain, racers
 from clients.common import GROUP
+from clients.facts import facts
+from clients.metrics import metrics
 from clients.overrides import closures, overrides
 from clients.probes import feeds, marks
 from clients.sampler import exact
@@ -14,6 +16,8 @@ GROUPS = {
     "probes": [marks, feeds],
     "overrides": [overrides, closures],
     "exact": [exact, trails],
+    "metrics": [metrics],
+    "facts": [facts],
     "watch": [watch],
 }
 for thread in [thread for start in GROUPS[GROUP] for thread in start()]:

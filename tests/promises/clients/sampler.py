@@ -121,6 +121,25 @@ def closed_in(truth):
     return truth.segments("ways", roads + streets) if roads in ([], WORLD["closed"]) else None
 
 
+def export(id, map, folder, metric=None):
+    """Gives the truth under a snapshot, or None if the node that was drawn does not give it."""
+    node, t0 = random.choice(list(URL)), time.time()
+    if not once(URL[node], "/ready", timeout=0.5).ok:
+        return None
+    flags = ["--map", map["path"], "--url", URL[node], "--out", folder] + ["--metric", metric] * bool(metric)
+    r = cli("snapshot", "export", id, *flags)
+    t1, truth = time.time(), Truth(folder, map["car_segments"]) if r.returncode == 0 else None
+    error = r.stderr.strip()[-200:] or None
+    log("export", node=node, of=id, metric=metric or None, t0=t0, t1=t1, hash=truth and truth.hash, error=error)
+    return truth
+
+
+def note_random(client, method, body, node, r, **more):
+    asked = len(body["points"]) - 1 if method == "Route" else len(body["sources"]) * len(body["targets"])
+    cells = len(r.body.get("legs", [])) if method == "Route" else len(r.ms)
+    note("call", node, r, client=client, front=method.lower(), name="random", asked=asked, cells=cells, **more)
+
+
 def exact():
     waiting, first_seen, map_of, networks = {}, {}, {}, {}
     roamer = Roamer(timeout=4)
@@ -129,9 +148,7 @@ def exact():
         return keep("sampler", method, body, *roamer.call(method, body), is_wanted)
 
     def keep(client, method, body, node, r, is_wanted=False):
-        asked = len(body["points"]) - 1 if method == "Route" else len(body["sources"]) * len(body["targets"])
-        cells = len(r.body.get("legs", [])) if method == "Route" else len(r.ms)
-        note("call", node, r, client=client, front=method.lower(), name="random", asked=asked, cells=cells)
+        note_random(client, method, body, node, r)
         if r.ok:
             map_of[r.id] = r.snap["map"]
             is_new = first_seen.setdefault(r.id, r.t1) > r.t1 - SETTLED_S + 1
@@ -179,18 +196,8 @@ def exact():
             if old:
                 compare("hints", old[1][1], *results[-2:])
 
-    def export(id):
-        node, t0 = random.choice(list(URL)), time.time()
-        if not once(URL[node], "/ready", timeout=0.5).ok:
-            return None
-        r = cli(
-            "snapshot", "export", id, "--map", MAPS[map_of[id]]["path"], "--url", URL[node], "--out", f"{FOLDER}/export"
-        )
-        t1, truth = time.time(), Truth(f"{FOLDER}/export") if r.returncode == 0 else None
-        log("export", node=node, of=id, t0=t0, t1=t1, hash=truth and truth.hash, error=r.stderr.strip()[-200:] or None)
-        return truth
-
     def examine(id, truth, calls):
+        served = MAPS[map_of[id]]
         closable, closed = truth.segments("ways", WORLD["closed"]), closed_in(truth)
         for body, reply in calls:
             found = recompute_route(truth, reply, closable) if "points" in body else recompute_matrix(truth, reply)
@@ -198,13 +205,14 @@ def exact():
             log("recomputed", t=time.time(), of=id, **found, request=body if is_odd else None)
         log("network", t=time.time(), of=id, entered=sorted(truth.segments("entered", closable))[:20])
         if closed == set() and map_of[id] not in networks:
-            networks[map_of[id]] = Network(Truth(f"{FOLDER}/export"), MAPS[map_of[id]]["segments"])
+            networks[map_of[id]] = Network(Truth(f"{FOLDER}/export", served["car_segments"]), served["segments"])
         if closed is not None and (network := networks.get(map_of[id])):
             barred = network.without(closed)
             log("network", t=time.time(), of=id, lost=sorted(network.lost_in(truth).difference(*barred))[:20])
             snaps = score(
-                MAPS[map_of[id]]["path"],
+                served["path"],
                 [snap for body, reply in calls for snap in snaps_of(body, reply, network.size)],
+                served["car_segments"],
             )
             wrong = [
                 [faults, s.is_target, s.point, s.placement, s.nearer]
@@ -218,7 +226,7 @@ def exact():
             due = [id for id in list(waiting) if first_seen[id] < time.time() - SETTLED_S]
             is_repeat = not due or random.random() < 0.12
             id = random.choice(list(first_seen) if is_repeat else due) if first_seen else None
-            if id and (truth := export(id)):
+            if id and (truth := export(id, MAPS[map_of[id]], f"{FOLDER}/export")):
                 examine(id, truth, [] if is_repeat else waiting.pop(id))
                 truth.close()
             pause(0 if due else 3)

@@ -1,8 +1,9 @@
 // Recomputes travel times from the two CSV files of `kestrel snapshot export`, by the rule in docs/api.md.
 // It uses nothing of Kestrel's, so that the two cannot share a mistake.
 //
-// usage: promises_dijkstra FOLDER < questions
+// usage: promises_dijkstra FOLDER [CAR_SEGMENTS] < questions
 //
+// In a map with several profiles the cars' segments come first, and `shut-in` and `cut-off` are of those alone.
 // A list is a count and then that many numbers. A place is a count and then that many pairs of segment and offset.
 // Each question gets one line, in which no way is -1:
 //   times TARGET N SOURCE...   the least time from each of N places to the place TARGET
@@ -63,7 +64,7 @@ void read_rows(const std::filesystem::path& path, OnRow on_row) {
 
 class Graph {
  public:
-  explicit Graph(const std::filesystem::path& folder) {
+  Graph(const std::filesystem::path& folder, size_t car_segments) : car_segments_{car_segments} {
     read_rows(folder / "segments.csv", [&](const std::vector<uint64_t>& row) {
       weight_ms_.resize(std::max<size_t>(weight_ms_.size(), row.at(0) + 1));
       way_.resize(weight_ms_.size());
@@ -80,6 +81,7 @@ class Graph {
 
   uint64_t way(Segment segment) const { return way_.at(segment); }
   size_t segments() const { return weight_ms_.size(); }
+  size_t car_segments() const { return std::min(car_segments_, segments()); }
   std::span<const Segment> after(Segment segment) const {
     return {next_.data() + first_next_.at(segment), next_.data() + first_next_.at(segment + 1)};
   }
@@ -107,6 +109,7 @@ class Graph {
     for (const Turn& turn : turns) next_[--first_next_[turn.from]] = turn.to;
   }
 
+  size_t car_segments_;
   std::vector<uint32_t> weight_ms_;
   std::vector<uint64_t> way_;
   std::vector<uint32_t> first_next_;
@@ -150,8 +153,8 @@ std::vector<bool> flood(const Graph& graph, const std::vector<Segment>& starts, 
 Network main_network(const Graph& graph, const std::vector<Segment>& closed) {
   constexpr size_t kTries = 16;
   Network main;
-  for (size_t tried = 0; tried < kTries && main.size * 2 <= graph.segments(); ++tried) {
-    const auto start = static_cast<Segment>(graph.segments() * tried / kTries);
+  for (size_t tried = 0; tried < kTries && main.size * 2 <= graph.car_segments(); ++tried) {
+    const auto start = static_cast<Segment>(graph.car_segments() * tried / kTries);
     Network network{0, flood(graph, {start}, closed, false), flood(graph, {start}, closed, true)};
     for (Segment id = 0; id < graph.segments(); ++id) network.size += network.has(id);
     if (tried == 0 || network.size > main.size) main = std::move(network);
@@ -272,8 +275,9 @@ void answer(const std::string& question, const Graph& graph, Search& search) {
     const Position to = read_place().at(0);
     print(time_along(graph, from, to, read_list<Segment>()));
   } else if (question == "ways") {
-    const auto ways = read_list<uint64_t>();
-    print_segments(graph, [&](Segment id) { return std::ranges::find(ways, graph.way(id)) != ways.end(); });
+    auto ways = read_list<uint64_t>();
+    std::ranges::sort(ways);
+    print_segments(graph, [&](Segment id) { return std::ranges::binary_search(ways, graph.way(id)); });
   } else if (question == "entered") {
     const auto list = read_list<Segment>();
     const std::set<Segment> inside(list.begin(), list.end());
@@ -284,15 +288,15 @@ void answer(const std::string& question, const Graph& graph, Search& search) {
   } else {
     const Network main = main_network(graph, read_list<Segment>());
     const std::vector<bool>& joined = question == "shut-in" ? main.leads_in : main.is_reached;
-    print_segments(graph, [&](Segment id) { return !joined[id]; });
+    print_segments(graph, [&](Segment id) { return id < graph.car_segments() && !joined[id]; });
   }
 }
 
 }  // namespace
 
 int main(int argc, char** argv) try {
-  if (argc != 2) throw std::runtime_error{"usage: audit_dijkstra FOLDER < questions"};
-  const Graph graph{argv[1]};
+  if (argc != 2 && argc != 3) throw std::runtime_error{"usage: promises_dijkstra FOLDER [CAR_SEGMENTS] < questions"};
+  const Graph graph{argv[1], argc == 3 ? std::stoul(argv[2]) : SIZE_MAX};
   Search search{graph};
   for (std::string question; std::cin >> question; std::cout << '\n') answer(question, graph, search);
 } catch (const std::exception& error) {

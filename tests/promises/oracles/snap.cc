@@ -1,8 +1,9 @@
 // Scores the roads round some points by the rule in docs/snapping.md, on a map file as docs/map-format.md describes it.
 // It uses nothing of Kestrel's, and passes over every road in place of the map's spatial index.
 //
-// usage: promises_snap MAP < points
+// usage: promises_snap MAP [CAR_SEGMENTS] < points
 //
+// In a map with several profiles the cars' segments come first, and only those are scored.
 // A point is `KIND LON LAT HEADING REACH_M`, with a heading of -1 for none. Each gets a line that is a JSON array. For
 // a `source` or a `target` that has the places that have a say in its positions, with the fields of `Candidate` in
 // snapping.py. For one that was `moved`, it has the segment and distance of each road in reach that takes pickups.
@@ -66,7 +67,8 @@ struct Segment {
   uint32_t road;
   uint32_t length_cm;
   uint16_t flags;
-  uint8_t road_class : 7;
+  uint8_t road_class : 6;
+  uint8_t has_own_lane : 1;
   uint8_t has_toll : 1;
   uint8_t speed;
 };
@@ -417,12 +419,12 @@ void for_each_square(Coordinate one, Coordinate other, Visit visit) {
   }
 }
 
-void find_candidates(const Map& map, std::vector<Point>& points) {
+void find_candidates(const Map& map, size_t car_segments, std::vector<Point>& points) {
   std::unordered_map<int64_t, std::vector<Point*>> in_reach;
   for (Point& point : points) {
     for_each_square(point.corner(-1), point.corner(1), [&](int64_t square) { in_reach[square].push_back(&point); });
   }
-  for (uint32_t id = 0; id < map.segments().size(); ++id) {
+  for (uint32_t id = 0; id < car_segments; ++id) {
     const Segment& segment = map.segments()[id];
     const auto line = map.line_of(segment);
     for (size_t piece = 0; piece + 1 < line.size(); ++piece) {
@@ -438,14 +440,14 @@ void find_candidates(const Map& map, std::vector<Point>& points) {
 }  // namespace
 
 int main(int argc, char** argv) try {
-  if (argc != 2) throw std::runtime_error{"usage: promises_snap MAP < points"};
+  if (argc != 2 && argc != 3) throw std::runtime_error{"usage: promises_snap MAP [CAR_SEGMENTS] < points"};
   const Map map{argv[1]};
   std::vector<Point> points;
   std::string kind;
   for (double lon = 0, lat = 0, heading = 0, reach_m = 0; std::cin >> kind >> lon >> lat >> heading >> reach_m;) {
     points.emplace_back(map, kind, lon, lat, heading, reach_m);
   }
-  find_candidates(map, points);
+  find_candidates(map, argc == 3 ? std::stoul(argv[2]) : map.segments().size(), points);
   std::cout << std::setprecision(12);
   const Junctions junctions{map.segments()};
   for (const Point& point : points) point.print(map, junctions);

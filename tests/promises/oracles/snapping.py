@@ -294,10 +294,9 @@ def snaps_of(request, reply, segments):
         yield snap
 
 
-def score(map_file, snaps):
+def score(map_file, snaps, car_segments=None):
     """Has the roads round each point scored anew, from the map file."""
     text = "".join(snap.questions() for snap in snaps)
-    lines = map(
-        json.loads, subprocess.check_output([BUILD / "promises_snap", map_file], input=text, text=True).splitlines()
-    )
+    command = [BUILD / "promises_snap", map_file] + [str(car_segments)] * bool(car_segments)
+    lines = map(json.loads, subprocess.check_output(command, input=text, text=True).splitlines())
     return [snap.take_scores(next(lines), next(lines)) for snap in snaps]

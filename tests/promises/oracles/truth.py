@@ -14,14 +14,13 @@ def words_for(positions):
 class Truth:
     """The times under one exported snapshot. A place is a list of positions, and no way is -1."""
 
-    def __init__(self, folder):
+    def __init__(self, folder, car_segments=None):
         self.hash = ""
         for file in sorted(Path(folder).glob("*.csv")):
             with file.open("rb") as rows:
                 self.hash += hashlib.file_digest(rows, "md5").hexdigest()
-        self.search = subprocess.Popen(
-            [BUILD / "promises_dijkstra", folder], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
-        )
+        command = [BUILD / "promises_dijkstra", folder] + [str(car_segments)] * bool(car_segments)
+        self.search = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self.segments("ways", [])  # Once it answers, it has read the files.
 
     def _ask(self, *words):

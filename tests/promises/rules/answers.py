@@ -86,7 +86,7 @@ def exactness(judge):
     for x in judge.record.of("placed"):
         judge.holds("E6", not x.wrong, x, str(x.wrong[0][0] if x.wrong else ""), cases=x.points, misses=len(x.wrong))
     for x in judge.record.of("recomputed"):
-        judge.holds("B2", x.got == x.true, x, cases=len(x.got))
+        judge.holds("D1" if x.metric else "B2", x.got == x.true, x, cases=len(x.got))
         if x.walked:
             judge.holds("N6", x.walked == x.got and sum(x.got) == (x.total or 0), x)
             judge.holds("B9", abs(x.drawn - x.metres) <= 5 + x.metres / 200, x, "its line is not as long as it is")
@@ -102,7 +102,7 @@ def exactness(judge):
     first_seen = {a.id: a.t1 for a in reversed(judge.answers)}
     for x in judge.record.of("export"):
         if x.hash:
-            judge.holds("N2", hashes.setdefault(x.of, x.hash) == x.hash, x, "two exports differ")
+            judge.holds("N2", hashes.setdefault((x.of, x.metric), x.hash) == x.hash, x, "two exports differ")
         short = any(f.kind == "full_disk" and first_seen.get(x.of, 0) - 10 < f.t1 and f.t0 < x.t1 for f in judge.faults)
         if (state := judge.at(x)).calm and x.node not in state.down and x.t1 < first_seen.get(x.of, 0) + 880:
             if short and not x.hash:
