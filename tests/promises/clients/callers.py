@@ -107,7 +107,10 @@ def plain():
                 **point(DOWNTOWN),
                 "speed": 0,
             }
-            r = conn.call("PushProbes", {"probes": [good, {**good, "lat": 95}, {**good, "vehicle": "bicycle"}]})
+            r = conn.call(
+                "PushProbes",
+                {"probes": [good, {**good, "lat": 95}, {**good, "vehicle": "tram" if "yard" in WORLD else "bicycle"}]},
+            )
             note(
                 "push",
                 node,

@@ -92,11 +92,12 @@ def facts():
             kind, number = random.choice(random.choice((begun, begun[-8:])))
             profile = random.choice(PROFILES) if kind in ("profile", "later") else "car"
             is_far = kind == "week" or kind != "vendor" and random.random() < 0.5
-            terms = {"profile": profile, "departUnixMs": FAR_MS * is_far}
+            floor = int(random.random() < 0.4)  # With any floor, a node that is cut off answers too.
+            terms = {"profile": profile, "departUnixMs": FAR_MS * is_far, "minSnapshot": floor}
             node, r = roamer.call("Matrix", along(street_of(kind, number)) | terms)
             applies = {"profile": profile == "motorbike", "later": is_far}.get(kind, True)
             asked = dict(kind=kind, number=number, profile=profile, from_week=is_far or None, applies=applies)
             seen = dict(ms=r.ms[0], shows=shows(kind, r), vendors=r.snap.get("vendors")) if r.ok else {}
-            note("sight", node, r, **asked, **seen)
+            note("sight", node, r, floor=floor or None, **asked, **seen)
 
     return [thread(tell, kind) for kind in ("profile", "later", "week", "vendor")] + [thread(look)]

@@ -18,9 +18,9 @@ COSTS += [{"departUnixMs": FAR_MS, "avoid": ["toll"]}]
 MOST_METRICS = 3
 
 
-def varied_call():
+def varied_call(costs):
     method, body = random_call()
-    body |= random.choice(COSTS) | {"profile": random.choice(("car", *PROFILES))}
+    body |= costs | {"profile": random.choice(("car", *PROFILES))}
     if method == "Matrix" and random.random() < 0.4:
         body["sources"] = [source | {"profile": random.choice(PROFILES)} for source in body["sources"]]
     if method == "Route":
@@ -73,14 +73,15 @@ def metrics():
             request = body if alone != whole.ms else None
             log("fleet", t=whole.t1, of=whole.id, mixed=whole.ms, alone=alone, request=request)
 
-    def sample():
+    def sample(client, costs):
+        """One for each kind of costs, so that a metric which is slow to make holds up no other."""
         roamer = Roamer(timeout=4)
-        while pause(0.15):
-            method, body = varied_call()
+        while pause(0.5):
+            method, body = varied_call(costs)
             node, r = roamer.call(method, body)
             terms = dict(avoid=body.get("avoid", []), depart=body.get("departUnixMs"))
             from_week = terms["depart"] == FAR_MS or None
-            note_random("metrics", method, body, node, r, profile=body["profile"], **terms, from_week=from_week)
+            note_random(client, method, body, node, r, profile=body["profile"], **terms, from_week=from_week)
             if not r.ok:
                 continue
             profiles, names, times = pairs_of(body, r.body)
@@ -109,6 +110,6 @@ def metrics():
     def audit():
         while pause(1):
             if due := [id for id in list(waiting) if first_seen[id] < time.time() - SETTLED_S]:
-                examine(id := random.choice(due), waiting.pop(id)[-40:])
+                examine(id := random.choice(due), waiting.pop(id)[-60:])
 
-    return [thread(sample), thread(audit)]
+    return [thread(sample, f"metrics-{i}", costs) for i, costs in enumerate(COSTS)] + [thread(audit)]

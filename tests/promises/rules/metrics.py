@@ -39,7 +39,7 @@ def facts(judge):
             judge.holds(id, not x.shows, x, "it is not meant for this call")
         elif x.shows or key in shown_in:
             judge.holds(id, x.shows, x, f"it had shown under {shown_in.setdefault(key, x.id)}")
-        elif fact and not judge.may_lag(x):
+        elif fact and not judge.may_lag(x) and not x.floor:
             why = f"it was confirmed {x.t0 - fact.t1:.1f} s before"
             if x.kind == "week":
                 judge.holds(id, x.t0 < fact.t1, x, why)
@@ -49,5 +49,8 @@ def facts(judge):
             is_honest = x.age + 5 >= (x.t0 - fact.measured) * 998 and f"vendor-{x.number}" in (x.vendors or [])
             judge.holds("H3", is_honest, x, f"it was measured {x.t0 - fact.measured:.1f} s before")
     for x in judge.record.of("import"):
-        if (state := judge.at(x)).calm and x.node not in state.down:
+        state = judge.at(x)
+        if "import again" in x.text and ("switch" in state.kinds or "rollback" in state.kinds):
+            judge.note("imports that met a change of map, and were run again", x)
+        elif state.calm and x.node not in state.down:
             judge.timely("H1", x.code == 0, x, ample=True)
