@@ -33,22 +33,24 @@ void for_each_region(const snapshot::Snapshot& snapshot, const Grounds& grounds,
   }
 }
 
-// Returns false, and cites nothing, if today's traffic has a part in the answer.
-bool cite_week(const snapshot::Snapshot& snapshot, const Grounds& grounds, v1::Snapshot& citation) {
-  bool uses_today = false;
+// What an answer's speeds come from.
+struct Sources {
+  bool has_today = false;
+  // One that it would need the week of.
   RegionId unlearned;
-  const auto count = [&](RegionId region) {
+};
+
+Sources sources_of(const snapshot::Snapshot& snapshot, const Grounds& grounds) {
+  if (!has_live_traffic(grounds.profile)) return {};
+  if (!grounds.slot) return {.has_today = true};
+  Sources sources;
+  for_each_region(snapshot, grounds, [&](RegionId region) {
     const snapshot::ForecastBasis basis =
         snapshot::forecast_basis(snapshot.manifest, region, grounds.slot->start_unix_ms);
-    uses_today |= basis.uses_today;
-    if (!basis.has_history && has_live_traffic(grounds.profile)) unlearned = region;
-  };
-  for_each_region(snapshot, grounds, count);
-  if (uses_today || !unlearned.valid()) return !uses_today;
-  citation.set_degraded(true);
-  citation.set_degraded_reason(
-      fmt::format("region {} has not yet learned its week, so its roads count as free", unlearned));
-  return true;
+    sources.has_today |= basis.uses_today;
+    if (!basis.has_history) sources.unlearned = region;
+  });
+  return sources;
 }
 
 }  // namespace
@@ -58,13 +60,13 @@ void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Dura
   citation.set_id(snapshot.id());
   citation.set_map(snapshot.manifest.map());
   if (grounds.profile != Profile::kCar) citation.set_metric(std::string{name_of(grounds.profile)});
-  if (grounds.uses_traffic && grounds.slot && cite_week(snapshot, grounds, citation)) return;
   if (!grounds.uses_traffic) return;
-  const bool is_live = has_live_traffic(grounds.profile);
+  const Sources sources = sources_of(snapshot, grounds);
+  const bool is_live = sources.has_today;
   const snapshot::PlaceIndex::Oldest places =
       is_live ? snapshot.places_for(grounds.profile).oldest_of(grounds.points, grounds.passed)
               : snapshot::PlaceIndex::Oldest{};
-  if (const snapshot::PlaceIndex& index = snapshot.places_for(grounds.profile); index.has_vendors()) {
+  if (const snapshot::PlaceIndex& index = snapshot.places_for(grounds.profile); is_live && index.has_vendors()) {
     index.name_vendors(grounds.points, citation);
     index.name_vendors(grounds.passed, citation);
   }
@@ -75,10 +77,12 @@ void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Dura
     if (!grounds.points.empty() || !is_live) freshness.fixes_as_of = now;
     oldest = std::min({oldest, freshness.complete_as_of.value_or(now), freshness.fixes_as_of.value_or(now)});
     if (reason.empty()) reason = freshness.degraded_reason(region, now, degraded_after);
-    if (reason.empty()) reason = reason_in_jams(snapshot, region, now);
+    if (reason.empty() && is_live) reason = reason_in_jams(snapshot, region, now);
   };
   for_each_region(snapshot, grounds, count);
   if (reason.empty()) reason = reason_at(places, now, degraded_after);
+  if (reason.empty() && !is_live && sources.unlearned.valid())
+    reason = fmt::format("region {} has not yet learned its week, so its roads count as free", sources.unlearned);
   if (!reason.empty()) {
     citation.set_degraded(true);
     citation.set_degraded_reason(std::move(reason));

@@ -88,8 +88,9 @@ uint64_t metric_key(const pb::Manifest& manifest, RegionId region, const MetricI
   add(basis.key);
   for (const pb::Override* entry : overrides_in_order(manifest.overrides())) {
     const bool is_own = concerns(*entry, region);
-    if (is_in_force_in(*entry, *metric.slot) && (is_own || may_close(*entry))) add(entry->blob());
-    if (basis.uses_today && is_own && !is_pending(*entry)) add(~entry->blob());
+    const uint64_t effect = entry->blob() + (entry->about().start_unix_ms() != 0 ? 1 : 0);
+    if (is_in_force_in(*entry, *metric.slot) && (is_own || may_close(*entry))) add(effect);
+    if (basis.uses_today && is_own && !is_pending(*entry)) add(~effect);
   }
   return key;
 }

@@ -122,9 +122,9 @@ class AvoidAndDepart(ClusterTest):
         self.assertEqual(self.metres(avoid=["motorway"]), STREET_M)
         self.assertEqual(self.metres(departUnixMs=ms(later(12))), TOLL_M)
 
-    def test_an_answer_from_the_week_alone_has_no_age_and_is_degraded_without_history(self):
+    def test_an_answer_from_the_week_alone_has_its_snapshots_age_and_is_degraded_without_history(self):
         snapshot = self.route(departUnixMs=ms(later(8)))["snapshot"]
-        self.assertNotIn("ageMs", snapshot)
+        self.assertGreater(int(snapshot["ageMs"]), 0)
         self.assertIn("week", snapshot["degradedReason"])
 
     def test_an_answer_is_exported_and_explained_under_its_metric(self):

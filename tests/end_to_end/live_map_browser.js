@@ -93,7 +93,7 @@ async function findsARoute() {
 
   await page.fill('[name=depart]', new Date(Date.now() + 3 * 86_400_000).toISOString().slice(0, 16));
   await choose('tolls');
-  await page.locator('#citation', {hasText: /no-toll,.*0Z$/}).waitFor();
+  await page.locator('#citation', {hasText: /no-toll,.*0Z(, [\d.]+ s old)?$/}).waitFor();
   await page.fill('[name=depart]', '');
   await choose('tolls');
   await page.locator('#citation', {hasText: /^Snapshot \d+(, [\d.]+ s old)?$/}).waitFor();

@@ -82,9 +82,7 @@ export class Question {
     if (!this.#cited) return;
     const {snapshot, askedAt} = this.#cited;
     const ageMs = Number(snapshot.ageMs ?? 0) + performance.now() - askedAt;
-    // An answer from the week alone has no age.
-    const hasAge = !snapshot.degraded && (!snapshot.metric || snapshot.ageMs);
-    const parts = [`Snapshot ${snapshot.id}`, snapshot.metric, hasAge && `${units.age(ageMs)} old`];
+    const parts = [`Snapshot ${snapshot.id}`, snapshot.metric, !snapshot.degraded && `${units.age(ageMs)} old`];
     show('citation', parts.filter(Boolean).join(', '));
   }
 
