@@ -81,14 +81,17 @@ class ManyMetrics(ClusterTest):
             self.assertLess(used, BUDGET * 1.1)
 
     def test_answers_are_exact_with_closures_and_a_wrong_slot_is_found_out(self):
+        trip = {"points": self.middles[1::-1]}
+        self.addCleanup(wait_for, "the open roads", lambda: "moved" not in self.call("Route", trip))
         for name, middle, start in [
             ("now", self.middles[0], []),
             ("later", self.middles[1], ["--from", slot_start(2)]),
         ]:
             box = ",".join(str(middle[axis] + step) for step in (-0.004, 0.004) for axis in ("lon", "lat"))
             succeed("override", "close", name, f"--box={box}", "--for", "2h", *start, "--url", self.url)
+            self.addCleanup(succeed, "override", "remove", name, "--url", self.url)
         wait_for("the closure", lambda: succeed("override", "list", "--url", self.url).count("NOT YET") == 1)
-        wait_for("its points", lambda: "moved" in post(self.url, "Route", {"points": self.middles[1::-1]})[1])
+        wait_for("its points", lambda: "moved" in post(self.url, "Route", trip)[1])
         lines = self.record([node["url"] for node in self.queries], rounds=4)
         self.assert_exact(lines)
 
