@@ -127,7 +127,7 @@ void Caller::count(const Sent& sent, const Result<v1::BatchResponse>& reply) {
 }
 
 void Caller::count_age(Stream stream, const v1::Snapshot& cited) {
-  if (stream == kMatching || stream == kBurst) results_.meter().count_age(cited.age_ms(), cited.degraded());
+  if (stream == kMatching || stream == kBurst) results_.meter().count_age(cited.age_ms(), cited.degraded_reason());
 }
 
 void Caller::record(pb::RecordLine line, const v1::BatchResult& result) {

@@ -95,8 +95,12 @@ Histogram Gauge::take_window() {
   return window;
 }
 
-void Meter::count_age(uint64_t age_ms, bool degraded) {
-  if (degraded) degraded_.fetch_add(1, std::memory_order_relaxed);
+void Meter::count_age(uint64_t age_ms, const std::string& degraded_reason) {
+  if (!degraded_reason.empty()) {
+    const std::lock_guard lock{reason_mutex_};
+    degraded_reason_ = degraded_reason;
+    ++degraded_;
+  }
   uint64_t oldest = window_oldest_ms_;
   while (oldest < age_ms && !window_oldest_ms_.compare_exchange_weak(oldest, age_ms)) continue;
 }
@@ -116,6 +120,8 @@ pb::Report Meter::report_since(const Mark& since, double seconds) const {
   report.set_items_per_second((now.items - since.items) / seconds);
   report.set_went_back(now.went_back - since.went_back);
   report.set_degraded(now.degraded - since.degraded);
+  const std::lock_guard lock{reason_mutex_};
+  if (report.degraded() > 0) report.set_last_degraded_reason(degraded_reason_);
   return report;
 }
 
@@ -176,7 +182,9 @@ std::string to_text(const pb::Report& report, std::string_view items) {
   if (report.went_back() > 0) {
     text += fmt::format("  {:.0f} answers had an older snapshot than their client had seen\n", report.went_back());
   }
-  if (report.degraded() > 0) text += fmt::format("  {:.0f} matching calls were degraded\n", report.degraded());
+  if (report.degraded() > 0)
+    text +=
+        fmt::format("  {:.0f} matching calls were degraded: {}\n", report.degraded(), report.last_degraded_reason());
   for (const pb::JamTiming& jam : report.jams()) {
     text += fmt::format("  jam of {:.0f} m at {:.5f},{:.5f}, costing {:.0f} s: {}\n", jam.length_m(), jam.lon(),
                         jam.lat(), jam.true_delay_s(),

@@ -80,7 +80,8 @@ class Meter {
   Gauge& lateness() { return lateness_; }
   void count_items(uint64_t count) { items_.fetch_add(count, std::memory_order_relaxed); }
   void count_went_back() { went_back_.fetch_add(1, std::memory_order_relaxed); }
-  void count_age(uint64_t age_ms, bool degraded);
+  // The reason is empty unless the answer is degraded.
+  void count_age(uint64_t age_ms, const std::string& degraded_reason);
 
   // These are for one thread. The run's clock starts at `start`.
   void start();
@@ -105,6 +106,8 @@ class Meter {
   std::atomic<uint64_t> items_ = 0;
   std::atomic<uint64_t> went_back_ = 0;
   std::atomic<uint64_t> degraded_ = 0;
+  mutable std::mutex reason_mutex_;
+  std::string degraded_reason_;
   std::atomic<uint64_t> window_oldest_ms_ = 0;
   double run_oldest_s_ = 0;
   Mark run_start_;
