@@ -44,7 +44,8 @@ No labels show in the profile, probably as that setting leaves them too little m
 
 **With a zone cut off for 50 s, at 10%, no call failed, and no single matching call took over 78 ms. But traffic did not recover in the 50 s that followed.**
 Each traffic node had 20 to 21 GB before. Taking on a half more, the two that were left pushed the map out of memory. Ingest nodes on the same machines then adopted late regions,
-which took more. Nearly all pushes were refused from 20 s after the cut, and ages reached 118 s. Up to a quarter of the matching calls in a window were degraded; I did not record why.
+which took more. Nearly all pushes were refused from 20 s after the cut, and ages reached 118 s. Up to a quarter of the matching calls in a window were degraded; I did not record why, and `load` now does.
+Freezing one traffic and one ingest node at a tenth of the size, with memory to spare, degraded none, and ages stayed under 17 s.
 
 What must change, in the order of its cost:
 
