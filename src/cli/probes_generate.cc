@@ -38,6 +38,8 @@ int generate(const Options& options) {
   uint64_t rows = 0;
   for (std::vector<sim::Upload> uploads; out && now_ms < *until_ms; uploads.clear()) {
     fleet.advance(now_ms = std::min(now_ms + kStepMs, *until_ms), uploads);
+    // An import would report these as bad rows.
+    std::erase_if(uploads, [](const sim::Upload& upload) { return upload.reading.place == Coordinate{}; });
     for (const auto& [driver, fix, truth] : uploads) {
       out << fmt::format("sim-{},{},{:.6f},{:.6f},{},{},{}\n", driver, fix.unix_ms, fix.place.lon(), fix.place.lat(),
                          cell_of(fix.heading), cell_of(fix.speed_mps), cell_of(fix.accuracy_m));

@@ -32,6 +32,7 @@ KESTREL_HOT_PATH void LessonBook::add(const std::vector<Passage>& passages) {
     sums.driven_m += passage.trust * passage.driven_m;
     sums.moving_s += passage.trust * passage.moving_s;
     sums.waiting_s += passage.trust * (counted_stop_s(passage) - passage.turn_s);
+    sums.turning_s += passage.trust * std::max(passage.turn_s - passage.stood_s, 0.F);
   });
 }
 
@@ -44,8 +45,13 @@ std::vector<history::Lesson::Road> LessonBook::take() {
     const map::Segment& segment = map_.segment(segments_[index]);
     const float passages = 100 * sums.driven_m / static_cast<float>(std::max(segment.length_cm, 10U));
     if (passages < kLeastPassages) continue;
-    const float pace = sums.moving_s / (passages * history::free_flow_s(segment));
-    roads.push_back({index, {std::clamp(pace, kFastestPace, kSlowestPace), sums.waiting_s / passages}, passages});
+    const float free_flow_s = passages * history::free_flow_s(segment);
+    // As in Flow, which mixes its own paces with these waits.
+    const float slowed_s =
+        segment.has(map::Segment::kSignal) ? std::clamp(sums.moving_s - free_flow_s, 0.F, sums.turning_s) : 0;
+    const float pace = (sums.moving_s - slowed_s) / free_flow_s;
+    roads.push_back(
+        {index, {std::clamp(pace, kFastestPace, kSlowestPace), (sums.waiting_s + slowed_s) / passages}, passages});
   }
   return roads;
 }

@@ -29,6 +29,8 @@ class LessonBook {
     float driven_m = 0;
     float moving_s = 0;
     float waiting_s = 0;
+    // The part of the turns' cost that was not spent standing.
+    float turning_s = 0;
   };
 
   float counted_stop_s(const Passage& passage) const;
