@@ -131,7 +131,9 @@ class History(unittest.TestCase):
     def assert_vendor_lies_over_the_week_and_beneath_probes(self):
         speeds = self.folder / "speeds.csv"
         speeds.write_text("".join(f"{node},{node + 1},27\n" for node in range(1, ROAD_M // 200 + 1)))
-        self.do("override", "vendor", "acme", speeds, "--for", "1h", "--measured", int(time.time()) - 120)
+        order = "override", "vendor", "acme", speeds, "--for", "1h"
+        self.assertIn("leave out profiles", self.run_command(*order, "--profiles", "car").stderr)
+        self.do(*order, "--measured", int(time.time()) - 120)
         dated = wait_for("the vendor", lambda: (got := self.ask()) and "vendors" in got["snapshot"] and got)
         self.assert_speed(dated, 7.5)
         self.assertEqual((dated["snapshot"]["vendors"], dated["snapshot"].get("degraded")), (["acme"], None))

@@ -53,6 +53,9 @@ Result<> check_request(const Request& request) {
   }
   if (const int64_t measured = request.vendor().measured_unix_ms(); measured != 0 && measured < kEarliestUnixMs)
     return error(Code::kInvalidArgument, "measuredUnixMs {} is not a time in milliseconds", measured);
+  if (request.has_vendor() && (request.start_unix_ms() != 0 || !request.profiles().empty()))
+    return error(Code::kInvalidArgument,
+                 "a vendor's speeds are those of all motor traffic now; leave out profiles and startUnixMs");
   if (has_file(request) && request.roads().ByteSizeLong() != 0) {
     return error(Code::kInvalidArgument, "a speed file names its own roads; leave out roads");
   }
