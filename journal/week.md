@@ -47,7 +47,9 @@ for 10 and 20, were as good on the cabs, and keep a drawn road's rush hour out o
 
 A drawn road whose cars crawled from their first fix taught nothing, as the matcher took them for a rank. Such a car now counts for the week once it has crawled far.
 
-[The docs](../docs/measurements.md#accuracy) have the scores on the last seven days.
+The last seven days were scored twice. The first time, a tenth of the cabs gave 14.1% for leaving now, with a bias of −6.4%, though their week alone had none. At lights, live paces
+leave out the slowing for the turn, and so did the week's waits, so a mix of the two lost it twice. Splitting both alike took days 4 to 6 to 13.4% and −1.7%, and changed no constant.
+[The docs](../docs/measurements.md#accuracy) have the second scores.
 
 ## Vendors
 
