@@ -138,8 +138,8 @@ std::string status_text(const pb::Status& status, size_t most_regions) {
   std::ranges::copy(journal_rows(status), std::back_inserter(summary));
   for (const std::string& warning : status.warnings()) summary.push_back({"WARNING", warning});
   if (const std::set<std::string> labels = ignored_vehicles(status); !labels.empty())
-    summary.push_back(
-        {"Ignored", fmt::format(R"(probes of "{}", which --car-labels does not name)", fmt::join(labels, R"(", ")"))});
+    summary.push_back({"Ignored", fmt::format(R"(probes of "{}", of no profile in the map; see --vehicle-labels)",
+                                              fmt::join(labels, R"(", ")"))});
   for (const std::string& problem : status.problems()) summary.push_back({"PROBLEM", problem});
   return fmt::format("{}\n{}\n{}", table(summary), node_table(status), region_table(status, most_regions));
 }

@@ -123,7 +123,7 @@ void Pipeline::add_to(cluster::pb::Report& report) const {
   }
   if (const auto percent = ignored_.look(probes.accepted, probes.ignored, scope_.now())) {
     report.add_feed_problems(fmt::format(
-        "{}% of probes are ignored, as the map has no profile for their vehicle; see --car-labels", *percent));
+        "{}% of probes are ignored, as the map has no profile for their vehicle; see --vehicle-labels", *percent));
   }
   for (std::string& label : intake_.ignored_labels()) report.add_ignored_vehicles(std::move(label));
   for (const store::Backlog& backlog : status->backlog)
