@@ -96,7 +96,7 @@ def facts():
             terms = {"profile": profile, "departUnixMs": FAR_MS * is_far, "minSnapshot": floor}
             node, r = roamer.call("Matrix", along(street_of(kind, number)) | terms)
             applies = {"profile": profile == "motorbike", "later": is_far}.get(kind, True)
-            asked = dict(kind=kind, number=number, profile=profile, from_week=is_far or None, applies=applies)
+            asked = dict(kind=kind, number=number, profile=profile, applies=applies)
             seen = dict(ms=r.ms[0], shows=shows(kind, r), vendors=r.snap.get("vendors")) if r.ok else {}
             note("sight", node, r, floor=floor or None, **asked, **seen)
 

@@ -80,8 +80,7 @@ def metrics():
             method, body = varied_call(costs)
             node, r = roamer.call(method, body)
             terms = dict(avoid=body.get("avoid", []), depart=body.get("departUnixMs"))
-            from_week = terms["depart"] == FAR_MS or None
-            note_random(client, method, body, node, r, profile=body["profile"], **terms, from_week=from_week)
+            note_random(client, method, body, node, r, profile=body["profile"], **terms)
             if not r.ok:
                 continue
             profiles, names, times = pairs_of(body, r.body)

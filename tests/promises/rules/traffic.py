@@ -28,7 +28,7 @@ def ages(judge):
                 a,
                 f"answers have stood still for {since:.0f} s",
             )
-        if not a.degraded and not a.from_week:
+        if not a.degraded:
             judge.holds("A1", a.age + 5 >= since * 998, a, f"its snapshot was first seen {since:.1f} s before")
         if a.name and a.name != "random":
             for f in (state := judge.at(a)).faults:
