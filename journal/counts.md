@@ -9,3 +9,9 @@ So `bench/counts` has Callgrind count a fixed piece of work, and CI fails at 5% 
 | **The engine and the traffic model in one thread, with fixed seeds** | Two runs agreed in every digit, and each takes 23 s |
 
 Callgrind has no AVX-512, so it counts the AVX2 kernels. It ignores prefetches, so it counts the lines that are read, and not the waits for them.
+
+## A budget that was raised
+
+A matching call's misses went from 2,344 to 2,469, which failed the check. By function, most of the rise is in [the paced search](served-call.md): `Onwards` has 32 more, `leave_blocks` 29,
+and the rounds of hubs about 30. That search is 6% to 9% faster in process, since its misses overlap, which the simulated cache cannot show. So the budget was raised.
+Between builds in which the search did not change, the count lay from 2.9% to 6.9% over the old budget.
