@@ -69,13 +69,18 @@ Another tester (a model), who wrote none of them, read every change to an existi
 
 ## After profiles, metrics and the week
 
-A third tester (a model), who wrote none of them, read every change to an existing test after 7fdcaa9c, and the new tests. No limit of an older test was loosened.
+A third tester (a model), who wrote none of them, read every change to an existing test after 7fdcaa9c, and the new tests.
+
+**One older limit was loosened after it failed:** [a matching call's cache misses](counts.md#a-budget-that-was-raised) may be 2,469, for 2,344, so CI now fails at 10.6% over the old budget.
+The search that reads more is faster in process, but [no gain shows as served](served-call.md#in-turn-with-080). Until a fair timing shows one, the rise is not known to be paid for.
 
 | Weaker than it seemed | Now |
 |---|---|
 | The test of a backfill lost its new owner and its `--usual-drivers` when its expected failure became an assertion | Both are back, and pass |
 | Answers under a new slot equalled the live ones even if every call was refused | Each kind of call must be answered |
 | `Navigate`'s tolls, and the weeks of two drivers, were equal even if both were empty | They must not be |
+| Rule A1 on ages exempted answers from the week alone | They have an age, and the exemption is gone |
+| The fault harness's rules on metrics, profiles, history and maps in parts need `--metrics` and `--parts` | Still so. CI has neither |
 
 | Changed with cause | Verdict |
 |---|---|
