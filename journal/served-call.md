@@ -129,3 +129,28 @@ We traced a node's two answering threads for 45 s of mixed calls, with their pag
 
 - That two processes in turn compare fairly. The one that had more turns was 12% faster in the same code, so what first looked like a gain of 18% was one of 5%.
 - That placing mostly waits for memory. With decoding it takes 26 µs cold, and 20 when the same call is made again.
+
+## The matching call against 0.8.0, with maps in pages
+
+0.8.0 (33a2b686) and 8bd294ac ran in turn, three times each with no warm-up runs, on an idle machine of 32 cores (AMD EPYC, virtual). Both were built with
+`scripts/build`, and each built its own map from one file that 0.8.0 generated. The script and the caller are those of 8bd294ac.
+To save time, the script's window with no calls was cut from 15 s to 5 s. That adds noise mainly to the row with labels.
+
+    kestrel map generate --segments 20000000 --seed 1 --out 20m.osm.pbf
+    PROGRAM map build 20m.osm.pbf --out 20m.map
+    bench/calls 20m.map --kestrel PROGRAM --tools NEWER_PROGRAM --seconds 15 --kinds matching
+
+| | 0.8.0 | 8bd294ac | Ratio of medians |
+|---|---|---|---|
+| Matching, µs answering | 106.9, 109.1, 144.2 | 97.64, 105.0, 115.0 | 0.96 |
+| Matching, µs with labels | 144.1, 128.8, 176.0 | 115.5, 124.8, 138.4 | 0.87 |
+| Calls a second; none failed | 9,112; 8,915; 6,755 | 10,002; 9,259; 8,455 | 1.04 |
+| Cores with no calls | 0.094, 0.075, 0.091 | 0.086, 0.100, 0.085 | 0.94 |
+| Anonymous memory, MB | 4,531; 4,512; 4,527 | 4,601; 4,578; 4,572 | 1.01 |
+| Calls verified; none differed from Dijkstra | 117, 116, 119 | 115, 113, 116 | |
+| Seconds that all cores together waited for the host | 1.5, 0.2, 2.2 | 0.3, 0.6, 1.0 | |
+
+The call shows no loss, and no gain either: 8bd294ac was cheaper in each pair of runs, but the ranges overlap by both measures.
+Each side's slowest run waited longest for the host. An earlier comparison, which was swamped by such waits, gave 1.39; that did not recur.
+
+This is the CPU time of one warm query node that serves all regions. The p99, the first use of a page and `matching_distances` were not timed.
