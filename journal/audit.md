@@ -558,6 +558,45 @@ In 9442, a zone woke after 14 s. For the next 0.7 s all four other query nodes t
 Zones that came back from a kill or a cut cost the library's matching calls at most 52 ms. In 9422 one call was refused as overloaded, 0.4 s after a query node woke.
 The cause was not traced; a guess is that woken nodes pass on the calls that had queued up. 9442 had five shared cores. With ten of its own, 9602 missed nothing in four such thaws.
 
+### With metrics, profiles and maps in parts
+
+The list gained D1 to D5 (metrics and alternatives), P1 and P2 (profiles), and H1 to H3 (imports and vendors). `--metrics` judges them on a map of four profiles, and `--parts` runs any rules
+on nodes that hold the map in parts. CI uses neither, as such a run needs more cores and time. The tester (a model) wrote none of the product.
+Builds crowded the cores up to 8514d7f2. The six runs on 70aad672 went side by side, on three to eight cores each.
+
+| Seed | Commit | Nodes | Pace | With | Faults | Broken |
+|---|---|---|---|---|---|---|
+| 9702 | 6cc7a777 | 3, 6* | Loose, 0.2 | Parts | Kills, a switch, a lost pool, a cut zone, a power cut | None |
+| 9704 | 6cc7a777 | 3, 3 | Loose, 0.1 | Metrics | Kills, a switch, a cut-off query node, a power cut | S12 4,375, a false alarm: the recorder expected a map with bicycles to ignore them |
+| 9706 | 6cc7a777 | 3, 6* | Loose, 0.1 | Both | 50 s with no ingest node, two switches, a wiped disk, a lost zone, a power cut | B8 68, E1 4 |
+| 37220 | 6cc7a777 | 3, 3 | Strict, 1 | | Random, for 400 s, on four crowded cores | L6 3,130, N8 9, O3 5 |
+| 37220 | 7fdcaa9c | 3, 3 | Strict, 1 | | Its first 100 s, likewise | L6 4,280, M1 304, N8 7, O3 2 |
+| 9708 | 8514d7f2 | 3, 3 | Loose, 0.1 | Both | Four bad disks, a backup, new members, a power cut | E1 106 |
+| 9712 | c64160d9 | 3, 3 | Loose, 0.1 | Metrics | Two wiped last holders, 45 s with no ingest node | H1 52, E6 1 |
+| 9801 | 70aad672 | 5, 3 | Loose, 0.2 | | A drain, restarts, three bad disks, two splits, a silent feed | None |
+| 9802 | 70aad672 | 3, 6* | Strict, 0.5 | Both | Lost query nodes, a switch, a cut zone, 45 s with no ingest node, a power cut | L7 44, L3 31, C1 8, L5 6 |
+| 9803 | 70aad672 | 5, 6* | Strict, 0.5 | Parts | Two lost zones, three cuts, two switches with kills, a power cut | Z1 2 |
+| 9804 | 70aad672 | 3, 3 | Loose, 0.1 | Metrics | Three bad disks, a backup, new members, two switches, a power cut | L6 1 |
+| 9808 | 70aad672 | 3, 3 | Loose, 0.2 | Parts | A cut zone, kills, a wiped disk, no majority and a lost pool, under `--without-lease answer` | None |
+| 37220 | 70aad672 | 3, 3 | Strict, 1 | | Random, for 240 s, on eight cores | None |
+
+No run showed a wrong time or a crash, or lost a batch, an override or an imported week. On 70aad672 that covers 1.02 M answers, and 80,700 times that were compared with Dijkstra, 8,800 of them under D1.
+No run tried an upgrade, wrong clocks, separate machines, isochrones, `arriveUnixMs`, or a week that is learned live or restored from a backup. None was long enough for A9. Only cars' points are checked for their places.
+
+#### What the new calls found
+
+| Promise | Finding | State |
+|---|---|---|
+| B8 | A departure that was answered from the week alone came unmarked from a snapshot of any age | Mended in 568f10b1. A1 now holds for such answers too |
+| E1 | After ingest nodes restarted, calls with new fields got 400, "finish the upgrade" | Mended in bf63c4f3 |
+| L3, L5, L7, C1 | All 89 misses in 9802 had `avoid` or a departure. They waited over 3 s for their metric, at times in calm, or needed a blob while no ingest node could give it. Loose runs noted the same | Open. Why customizing took so long on a small map was not traced |
+| H1 | An import returns once a snapshot with it is published, not once that is in service. All ingest nodes died in between, and answers lacked it until they were back, over 43 s later | Open |
+| E6 | A point 123 m from a straight road was placed 0.6 m further along it than the nearest place, which is 2 mm further away. The rule allows 0.15 m there | Open, and not traced. The rule is unchanged |
+| Z1 | Two matching calls through HAProxy missed 300 ms, one as a zone froze and one near its thaw | Open, and not traced |
+| L6 | In 9804 one answer was still degraded 20.3 s after a power cut in a roll-back | Open, and not traced |
+
+37220 has [a burst in a switch](bugs/audit-burst-leaves-traffic-behind.md). On crowded cores that left a region behind for no longer than with 7fdcaa9c, and answers said so.
+
 ## Checking the promises for 0.8.0
 
 The check ran as for 0.7.0, by testers (models) who wrote none of the code, and with no change to its rules. The first runs had four cores each of a crowded machine.
