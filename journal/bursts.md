@@ -12,10 +12,23 @@ first served. At half of the load the limit of 64 for each line refused calls, t
 
 Batches of trips give way to those of matching calls for 200 ms, so neither starves. A line that moves may be eight times as long as before.
 
+3e586a39 and b610c311, which differ by this change alone, ran in turn on 32 idle cores: `bench/one_machine --case continent --scale 0.2 --via library --seconds 14`,
+on 4 M segments, with three query nodes of six threads. No call failed, and none of 144 answers differed from Dijkstra's.
+
+| p99, ms | Before | After |
+|---|---|---|
+| Bursts of matching calls | 180, 243, 197 | 117, 174, 237 |
+| Tables | 128, 131, 159 | 93, 162, 87 |
+| Batches of trips | 136, 151, 153 | 147, 153, 195 |
+| Single matching calls | 3.2, 3.8, 4.2 | 2.5, 4.5, 3.7 |
+
+**That shows no gain,** as the ranges overlap. With cores to spare, tables end before the bursts do, so my guess that bursts mostly wait for tables was wrong there.
+It was not timed with few cores or a split map, where the order should matter more.
+
 ## A share for each node
 
 A node sends a batch's calls for regions that it lacks to their replicas. It sent one *share* for each region. On [the whole continent](continent-load.md#the-first-whole-run)
 a batch of 100 calls so became 22 shares for three nodes: 19,200 a second at 30% of the load. Each wakes a reading thread and a batch thread, and both ends again on its way back.
 
-A large batch now sends one share to each node. If that fails, or half of the time passes, each of its regions is asked alone, so a lost region still fails only its own calls.
+A large batch now sends one share to each node. If that fails, or half of the time passes, each of its regions is asked alone, so a lost region still fails only its own calls. A test counts the shares; the gain in CPU was not timed.
 Having the library split batches would save the hop too. It is not built: the library would have to join replies that may name different snapshots.
