@@ -15,3 +15,6 @@ from unpacked Debian packages, and takes 87 MB. The tests run it under bubblewra
 Only the chosen ones were built. The first run showed that a node with no map exits while the cluster has no leader. A kubelet restarts it, and so does the test.
 It was left so, since a misspelt `--map` should fail at once. A later run got 200 from the balancer's `/ready`, and then 503 for a push, as that backend's checks
 were a moment behind. `/ready` now needs a pod in every backend.
+
+The test kills three of four query pods, and calls once the balancer has noticed. Its wait for that could match a line from the balancer's start, and so did not wait,
+which failed a full run. It now goes by each pod's last state: four must be up before the kill, and one after it.

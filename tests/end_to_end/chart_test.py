@@ -154,16 +154,20 @@ class Chart(ContainerTest):
         self.assertEqual((zones["eta-ingest-0"], zones[added["metadata"]["name"]]), ("a", "b"))
         scaled_on = self.read("hpa", "eta-query-1")["spec"]["metrics"][0]["pods"]["metric"]["name"]
         self.assertIn(f"\n{scaled_on} ", output_of("curl", "--oauth2-bearer", TOKENS["query-token"], f"{url}/metrics"))
+        [log] = self.folder.glob("eta-balancer-*.log")
+
+        def pods_up():
+            last_states = dict(re.findall(r"Server patient/(query-\d+) .*?\b(UP|DOWN)\b", log.read_text()))
+            return list(last_states.values()).count("UP")
+
+        wait_for("the balancer to find it", lambda: pods_up() == 4)
         for pod in (pod for pod in nodes if role_of(pod) == "query"):
             pod["process"].kill()
             wait_for("its end", lambda: get(f"http://{pod['address']}:8470/live")[0] == 0)
             self.names.remove(("eta-query.rides.svc", pod["address"]))
         self.publish_names()
         # A call has three tries, which may all meet dead pods until the checks have found those.
-        [log] = self.folder.glob("eta-balancer-*.log")
-        wait_for(
-            "the checks", lambda: re.search(r"patient/.* is DOWN.* 1 active", log.read_text().split(" 4 active", 1)[-1])
-        )
+        wait_for("the checks", lambda: pods_up() == 1)
         self.assertEqual(call("Matrix", "query-token", matching)["durationsMs"], times)
 
         self.kubectl("create", "job", "now", "--from=cronjob/eta-backup")
