@@ -11,6 +11,7 @@
 #include "cli/command.h"
 #include "map/geometry.h"
 #include "overlay/border.h"
+#include "overlay/border_keeper.h"
 #include "overlay/labels.h"
 
 namespace kestrel::bench {
@@ -41,6 +42,7 @@ class OverlayBench {
     if (wanted("customize")) customize("customize_ns", 1, 1);
     customize("parallel_customize_ns", options_.threads, 2);
     customize_top();
+    if (wanted("customize")) keep_borders();
     print_memory();
     if (options_.block_segments != 0) label();
     return time_searches();
@@ -96,6 +98,19 @@ class OverlayBench {
       time_top("next_", next);
     }
     fmt::print("top_mb {:.1f}\n", static_cast<double>(costs_.top->bytes()) / 1e6);
+  }
+
+  // As the regions' owners do.
+  void keep_borders() const {
+    IdVector<RegionId, std::optional<overlay::BorderKeeper>> keepers(map_.regions().size());
+    time_regions("owner_layout_ns", 1, [&](RegionId region) { keepers[region].emplace(map_, region); });
+    for (uint32_t seal = 0; seal < 4; ++seal) {
+      time_regions(seal == 0 ? "owner_border_ns" : "next_owner_border_ns", 1,
+                   [&](RegionId region) { keepers[region]->update(sealed(region, seal), {}, nullptr); });
+    }
+    double bytes = 0;
+    for (const auto& keeper : keepers) bytes += keeper->bytes();
+    fmt::print("owner_bytes_a_segment {:.1f}\n", bytes / map_.segments().size());
   }
 
   // As under live traffic, each seal refreshes another sixth of the region, and has a few jams of its own.

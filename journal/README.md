@@ -26,6 +26,7 @@ untuned study that came before this code.
 | [Alternatives](alternatives.md), [isochrones](isochrones.md), [steps](steps.md) | Further routes; from times to areas; signs, tolls and stops |
 | [Calls across regions](calls-across-regions.md) | Exact answers from nodes that each hold a part |
 | [Baseline](baseline.md), [feature times](feature-times.md) | What later versions are measured against; the slow paths beside the main one |
+| [The figures of 0.9.0](release-figures.md), [an upgrade under load](upgrade-under-load.md) | Each target beside 0.8.0; from 0.8.0, one node at a time |
 | [Timings](timings.md), [peers](peers.md), [feature table](feature-table.md) | Releases timed in turn; Kestrel beside OSRM and RoutingKit; every call and tool |
 | **Traffic** | |
 | [Map matching](map-matching.md), [speeds and jams](speeds-and-jams.md) | From fixes to roads; quick jams against false ones |
@@ -47,7 +48,7 @@ untuned study that came before this code.
 | [Transport](transport.md), [gRPC](grpc.md), [ordinary clients](ordinary-clients.md) | The HTTP server and its cost; HTTP/2 and matching calls first; stock clients and balancers |
 | [Floors and retries](floors-and-retries.md), [balancing](balancing.md), [overload](overload.md), [stalls](stalls.md) | What a client does with a call; what is refused first; telling a stall from an overload |
 | [Mission load](mission-load.md), [tail latency](tail-latency.md), [scale-out](scale-out.md) | What only the whole cluster showed; what sets the matching p99; teams and ordinary clients on separate machines |
-| [The continent load](continent-load.md), [bursts](bursts.md) | Ten times the mission's calls; the order of large calls |
+| [The continent load](continent-load.md), [bursts](bursts.md), [a lost zone](lost-zone.md) | Ten times the mission's calls; the order of large calls; owners' memory and takeovers |
 | **Operating** | |
 | [Defaults](defaults.md), [hardening](hardening.md) | Which caveats became safe defaults; vehicles, tokens on loopback, and budgets for clients |
 | [Operations](operations.md), [packaging](packaging.md), [live map](live-map.md) | Metrics, stopping and limits; the packages; tiles of live speeds |

@@ -561,7 +561,7 @@ The cause was not traced; a guess is that woken nodes pass on the calls that had
 ### With metrics, profiles and maps in parts
 
 The list gained D1 to D5 (metrics and alternatives), P1 and P2 (profiles), and H1 to H3 (imports and vendors). `--metrics` judges them on a map of four profiles, and `--parts` runs any rules
-on nodes that hold the map in parts. CI uses neither, as such a run needs more cores and time. The tester (a model) wrote none of the product.
+on nodes that hold the map in parts. CI's run `disks` has `--parts`. None has `--metrics`: on four crowded cores `pools` passed with it, but in 256 s where CI's longest takes 239, and `power` did not finish its switch in time. The tester (a model) wrote none of the product.
 Builds crowded the cores up to 8514d7f2. The six runs on 70aad672 went side by side, on three to eight cores each.
 
 | Seed | Commit | Nodes | Pace | With | Faults | Broken |
@@ -589,13 +589,62 @@ No run tried an upgrade, wrong clocks, separate machines, isochrones, `arriveUni
 |---|---|---|
 | B8 | A departure that was answered from the week alone came unmarked from a snapshot of any age | Mended in 568f10b1. A1 now holds for such answers too |
 | E1 | After ingest nodes restarted, calls with new fields got 400, "finish the upgrade" | Mended in bf63c4f3 |
-| L3, L5, L7, C1 | All 89 misses in 9802 had `avoid` or a departure. They waited over 3 s for their metric, at times in calm, or needed a blob while no ingest node could give it. Loose runs noted the same | Open. Why customizing took so long on a small map was not traced |
-| H1 | An import returns once a snapshot with it is published, not once that is in service. All ingest nodes died in between, and answers lacked it until they were back, over 43 s later | Open |
-| E6 | A point 123 m from a straight road was placed 0.6 m further along it than the nearest place, which is 2 mm further away. The rule allows 0.15 m there | Open, and not traced. The rule is unchanged |
-| Z1 | Two matching calls through HAProxy missed 300 ms, one as a zone froze and one near its thaw | Open, and not traced |
+| L3, L5, L7, C1 | All 89 misses in 9802 had `avoid` or a departure. They waited over 3 s for their metric, at times in calm, or needed a blob while no ingest node could give it. Loose runs noted the same | [Traced](many-metrics.md#metrics-under-faults). The blobs are mended, and the waits are shorter |
+| H1 | An import returns once a snapshot with it is published, not once that is in service. All ingest nodes died in between, and answers lacked it until they were back, over 43 s later | Mended. It now waits, or fails |
+| E6 | A point 123 m from a straight road was placed 0.6 m further along it than the nearest place, which is 2 mm further away. The rule allows 0.15 m there | Mended. The index cuts a long line into pieces. Rounding turns them a little, so with a heading the wrong one could win |
+| Z1 | Two matching calls through HAProxy missed 300 ms, one as a zone froze and one near its thaw | The first is [mended](balancers.md#a-frozen-zone-behind-haproxy). The second is [open](overload.md#a-node-that-wakes) |
 | L6 | In 9804 one answer was still degraded 20.3 s after a power cut in a roll-back | Open, and not traced |
 
 37220 has [a burst in a switch](bugs/audit-burst-leaves-traffic-behind.md). On crowded cores that left a region behind for no longer than with 7fdcaa9c, and answers said so.
+
+### The last check
+
+No recorded client had sent a batch that the C++ library splits, and no fault had slowed a zone. `--batches` and `slow_zone` now do. No rule changed.
+The tester (a model) had written none of the product, and then mended the two commands below.
+
+| Seed | Commit | Nodes | Pace | With | Faults | Broken |
+|---|---|---|---|---|---|---|
+| 9906 | 161b877c | 3, 6* | Loose, 0.2 | Parts | Five lost zones, a pool, three bad disks, a burst, two switches, a power cut. Stopped after 19 minutes | M3 twice, by the commands' output. L6 9,457, B14 372. C1 8,740, L5 4,716, L12 2,434, L1 1,512, L3 1,047, S7 91, L7 57, B4 11 |
+| 9908 | 161b877c | 3, 3 | Loose, 0.1 | Metrics, parts | No ingest node, two bad disks, a switch, a zone, new members, a backup, a power cut | E6 10, O4 2, P2 3. L3 630, L5 202, B14 160, C2 19, L4 8, L1 3, C1 1 |
+| 9910 | d2c773cf, with those fixes | 3, 6* | Loose, 0.2 | Batches | A kill, freezes, two cuts, an overload, a pool, two switches, a power cut | M1 2,423, L6 2,158, L5 1,142, B14 1,059, L4 143, L3 139, C1 15 |
+| 9914 | 04c84e50 | 3, 6* | Strict, 0.2 | Parts, batches | The switch, burst, damaged disk and roll-back of 9906 | M3 3, B13 38,463, L6 35,082, L5 3,413, B14 1,364, O2 318, O3 196, B11 191, N8 165, L3 148, L4 105, C2 78, R5 44, C1 40 |
+| 9802 | 04c84e50 | | | | As above | L3 2 |
+| 9803 | 04c84e50 | | | | As above | None |
+| 9804 | 04c84e50 | | | | As above | O4 40, E2 35 |
+| 9919 | 04c84e50 | 5, 6* | Strict, 0.5 | Batches | Six zones: slow, cut, frozen and killed | None |
+| 9922 | dea18735 | 3, 6* | Strict, 0.5 | Parts, batches | Six zones, two pools, three bad disks, no majority, two switches, a power cut | Z1 1 |
+| 9927 | dea18735 | 5, 6* | Strict, 0.3 | Metrics, parts | A frozen zone, a switch, an old disk, no ingest node, a split, a power cut | R5 10, L3 5 |
+| 9929 | dea18735 | 5, 3 | Strict, 1 | | A cut zone, two bad disks, a backup, new members, a burst, a power cut | L5 1 |
+
+The first three had four cores each, which builds and other tests crowded, and the disk was nearly full for a moment. Their refused and late calls were not traced.
+9906 never wrote the end of its record, so calls to its two spare nodes count as failed, and the 11 batches of B4 were pushed in its last 35 s. Its first switch was freed by hand, with the mended command.
+The others had eight cores each. That is three more than 9803 and 9804 had before, so their repeats do not prove the fixes. Other tests shared those of 9914.
+
+dea18735 is the final program. Since then HAProxy's settings have lost one option, which acts only in a reload. Its three runs had 1.26 M answers, and 63,800 times that were compared with Dijkstra.
+None was wrong, none went back, no node crashed, and no batch or override was lost. A9 held for 59 answers in 9922, and for 2,285 in 9906.
+
+No run tried an upgrade, wrong clocks, slow links, separate machines, rolling restarts, drains, `--without-lease answer`, isochrones or roads with hours. So the new rule for shut roads has only its own tests.
+
+#### Two builds, call by call
+
+Clusters of c144d78d and of 161b877c or 9629f1ff got the same 49,000 calls on Malta, Porto and Monaco. 29,500 were JSON with odd numbers, repeated or unknown fields, stray bytes or cuts, and 9,800 were protobuf,
+in part shuffled or damaged. The others placed 180,000 drivers. On Porto and Monaco three replies differed, each by a point that 79d04c90 moves along its road. Malta had about a dozen that looked the same.
+
+#### What the last check found
+
+| Promise | Finding | State |
+|---|---|---|
+| S13 | A region that stayed far behind had its probes rejected. `probes push` skipped them as bad rows, and counted their batch as stored, which commits its offsets in Kafka | Mended in the command, and then in b4dc2d29 for all senders |
+| M3 | In 9906 the node that took an upload lost its disk before an ingest node had a copy. Nodes with parts counted as holders, so `map stage` never uploaded again, also when it was repeated | Mended in cd185c57 |
+| B5 | With memory for one region of 11, they took turns, and batches waited 203 and 211 s. That was a cluster of its own, and `status` named the cause | A known issue |
+| M3, B13, L6, N8, O2, O3 | A roll-back that began two minutes after a burst, and met a power cut, had not ended after nine minutes in 9906, or six in 9914, where answers were about 80 s old and said so. Owners remember the burst's drivers for ten minutes, and in a switch every seal saves them all. In one profile, saving, ageing, listing and restoring drivers took over half of an owner's CPU | [A known issue](bugs/audit-burst-leaves-traffic-behind.md) |
+| O4, E2 | In 9804 a closure was removed 4 s before a power cut. Afterwards the list lacked it about 2 s before answers did. By reading, a node that finds no snapshot in service lists the newest, and the one before that then served | A known issue |
+| L3 | Departures waited over 3 s for their metric, in a switch just after a leader's fault. In 9927 one plain route missed its 300 ms then too | [A known issue](many-metrics.md#metrics-under-faults), but for that route |
+| R5 | At that moment each query node's slowest call took 110 to 240 ms. Direct matching calls were in time, and ten through HAProxy were not. Its tries and checks allow 80 ms, and at one time its log shows one node of six left | A known issue |
+| Z1 | One of 68,000 matching calls missed 300 ms, through HAProxy, as a zone went mute to the others while HAProxy still reached it | Not traced. It is like [a known issue](bugs/wire-haproxy-grpc-fails-on-cut-node.md) |
+| L5 | One `ListOverrides` took over its client's 1.5 s, as four of five members were removed and the leader changed | Open, and not traced |
+| P2 | Under one snapshot, a departure had a new closure and calls for now did not. Their region was 20 to 37 s old | A known issue |
+| E6, O4 | In 9908 two snapshots had the closures in only some regions. The oracle should skip those, but took them for open, probably as no road was yet closed for every profile. All ten points lay within 17 m of a closed road | A false alarm. The oracle is unchanged |
 
 ## Checking the promises for 0.8.0
 

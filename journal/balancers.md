@@ -23,6 +23,22 @@ Our first plain settings had one upstream for both protocols. nginx then sent gR
 
 One rule in the server still comes from a proxy: a connection whose window stays shut after a reset is sent away, since HAProxy 2.6 leaks it. It needs no header, and suits any caller.
 
+## A frozen zone behind HAProxy
+
+[Seed 9803](audit.md#what-the-new-calls-found) lost a matching call as two of six query nodes froze. HAProxy's checks took over 2 s to notice, and a try avoids only the node of the try before it.
+Nodes with no call take turns. So if four calls come during a try of 80 ms, the other frozen node is next again. Three such tries leave the long one, which meets a frozen node once in three.
+
+My first attempt to repeat that, at 200 calls a second, failed none: it needs about 50. The short tries now have checks of their own, every 50 ms with 80 ms to answer, so a frozen node is out before any call's third try.
+Both settings stood in front of the same six nodes, of which two were frozen nine times in each of three runs:
+
+| | Failed, of about 3,050 | Slowest of the rest, ms |
+|---|---|---|
+| Before | 1, 1, 1 | 252, 256, 252 |
+| Now | 0, 0, 0 | 94, 166, 168 |
+
+A node that wakes gets short tries after three prompt checks in a row. A stall of all nodes takes them all out, and the old checks then decide.
+Backup servers would say that more briefly, but HAProxy gives an address from DNS to only one server of a backend. Marking a node down when a try times out would let slow calls do so.
+
 ## nginx near full load
 
 With the old settings, 7 of 8 rolling restarts lost from 116 to 12,518 calls on four cores, and bursts also came with no restart:

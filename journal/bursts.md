@@ -31,4 +31,20 @@ A node sends a batch's calls for regions that it lacks to their replicas. It sen
 a batch of 100 calls so became 22 shares for three nodes: 19,200 a second at 30% of the load. Each wakes a reading thread and a batch thread, and both ends again on its way back.
 
 A large batch now sends one share to each node. If that fails, or half of the time passes, each of its regions is asked alone, so a lost region still fails only its own calls. A test counts the shares; the gain in CPU was not timed.
-Having the library split batches would save the hop too. It is not built: the library would have to join replies that may name different snapshots.
+
+## Parts from the library
+
+The library sent up to 64 large calls to its home team before it used another, so one node's threads did a whole burst. It now goes on to the next team at two. That was not timed.
+
+It also splits a large batch by node, which saves the hop. Parts that a switch leaves on the older snapshot are asked again. If they differ twice, or one fails, the batch goes whole as before.
+Three nodes of one thread shared 30 M segments, with no labels, and got 4% of the continent's batches and tables on four busy cores. Old and new callers ran in turn.
+
+| | Whole | In parts |
+|---|---|---|
+| Cores of the nodes' reading and batch threads | 1.30, 1.29, 1.30 | 1.16, 1.18, 1.18, 1.10 |
+| Cores of the caller | 0.26, 0.24, 0.26 | 0.30, 0.31, 0.30, 0.29 |
+| MB/s in the network | 6.8, 7.2, 7.0 | 4.9, 4.9, 5.0, 4.8 |
+| Bursts' p99, ms | 487, 369, 482 | 524, 361, 403, 369 |
+
+So it saves the nodes a tenth, of which the caller pays back a third, and shows no gain in the bursts' time. The new caller also drew its bursts in smaller steps.
+At first a node took a small part for a small batch, and answered it on the thread that had read it. With saturated nodes, single matching calls then had a p99 of 33 to 99 ms, against 5 to 6. Parts now say what they are.

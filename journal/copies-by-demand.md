@@ -69,3 +69,67 @@ asked for several steps. Limiting the copies in busy teams too left a member at 
 Two faults were found by reading. The two zones that were left at once made a third copy of every region, which means laying out the whole map at the
 peak. They now wait until under a tenth of their threads are busy. And a node whose labels no longer quite fitted beside one more region dropped all of them,
 which doubles the cost of its calls. It now gives up the least rewarding with the next snapshot.
+
+## Nodes that load slowly
+
+In [the first whole run](continent-load.md#the-first-whole-run) every node was nearly full. The simulated nodes above load any region in a second.
+`tests/cluster/slow_loading_test.cc` gives them 12 s for each, in turn, and with that the planner filled larger clusters too. Three copies are 90 regions in all, and a node has room for ten.
+
+| Simulated, on 24 nodes unless marked; the first seed | Before | After |
+|---|---|---|
+| Nodes start 0.3 s apart: regions in all, and on the fullest | 124, 8 | 90, 4 |
+| The same on 36 nodes | 185, 9 | 90, 3 |
+| A zone restarts node by node, under load | 170, 10 | 90, 4 |
+| Nodes are 55% busy, and the downtown goes round four regions: the fullest | 10 | At most 7 |
+| The busiest node, 1 s after the downtown has come back, at worst | 175% | Under 95% |
+| Regions loaded in those 15 minutes | 584 | 369 |
+
+| Cause | Now |
+|---|---|
+| A holder that did not serve within 10 s was stuck, so its region went to a teammate, which was no quicker | It has 10 µs more for each segment of its node |
+| The first nodes were given all that fitted, and loaded it before they handed any over | A load that has become needless ends at once. A node takes regions over until it has loaded one |
+| One node of a third zone made the other two zones load third copies | Those wait for a lull |
+| A zone that was cut off took itself for the cluster, which needs three copies | A leader with no majority adds no teams or spare copies |
+| Copies for load took the labels' memory, and so could teams that split in an overload | Both stop at 70% of `--max-segments`, where the team can spare the rest |
+| A downtown lost its copies a minute after it cooled | It keeps enough for its peak, until they have been unpaid for ten minutes |
+| Noise gave members copies of quiet regions | None is given where callers can already level the two |
+
+The last two rules are only for teams with room. In teams that are short of memory, the last left a member at half the mean load.
+Dropping copies in the order of their peaks left one there at 1.45 times the mean.
+
+**A downtown's first visit still sheds calls** for as long as loading takes. Copies ahead of demand would need to be told where it will be.
+
+24 real nodes, started 0.3 s apart on 3 M segments in 31 regions, took 32 regions in each zone, and all had the hot one within 20 s. They shared four overloaded cores, so their times say nothing.
+
+## Whether labels could be cheaper, or fewer
+
+One run each, on a shared Zen 5. On the continent of 30 M a snapshot's labels take 48 to 59 bytes a segment, and 23 to 45 ns even when no weight has changed.
+On that of 12 M they took 63 ns from nothing, and cut a matching search from 96 to 36 µs, a trip from 31 to 8 and a route from 63 to 31.
+Both cost and savings are about twice what `LabelKeeper` assumes, so its threshold stays.
+
+By that threshold an ordinary region gets labels from about 45% of the continent's calls. So the first whole run, at 30%, would have had few with any memory.
+Each copy of the downtown labels its whole region, so at the full load staging should take 5 to 8 cores. Nothing was found to cut that.
+
+A region got no labels if their upper bound passed 215 bytes a segment. With 300 entries it is up to 145, and it grows with the entries. So the limit is now 300.
+
+## A node with no calls, and a new one
+
+Three runs of each release in turn, on four cores of a machine with a load average of 40 to 90. **All three aims are missed.**
+
+| | 0.8.0 | Now | Aim |
+|---|---|---|---|
+| 2 M segments, 200,000 drivers, no calls: cores | 0.026, 0.034, 0.037 | 0.036, 0.037, 0.040 | Half |
+| kB received a second | 181, 183, 183 | 69, 63, 63 | A quarter |
+| 20 M segments, with the map on its disk: seconds until a new node is ready | 12.7, 22.9, 11.3 | 15.9, 20.7, 19.7 | 10 |
+| Its CPU seconds | 16, 22, 16 | 16, 21, 21 | |
+
+The aims are for 60 M segments, which was not run. At 2 M, half of the CPU is heartbeats and timers. The rest is customizing, where no function has over a sixth, so nothing was tried.
+
+## Twelve nodes that are nearly full
+
+On the whole continent, at 25% to 30% of the calls, such nodes fetched 8 MB/s each. Their labels came and went, and they served traffic of up to 38 s.
+
+- **Regions moved, most likely.** A full team looked for an even plan by handing regions round. Twelve simulated nodes made 84 moves in eight minutes, which is about that rate. Where a load has taken over 5 s, such a team now acts only for a member that is 85% busy, and made 12 at most.
+  A holder that lags has four times its loading time to recover. Three real nodes with no room for moves grew by 1 MB in 100 s.
+- **Lateness fed itself.** A region's gain counted all calls since the last staging, so a late node took on more labels. Gains now count by the period, and labels start at a gain of 1.75, not 1.25: from about 60% of the continent's calls.
+  Staging that takes over 1.25 s gets every thread, and after 2.5 s a snapshot goes without the labels that it lacks. Only unit tests show this.

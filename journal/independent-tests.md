@@ -161,4 +161,20 @@ Most of these ran on Porto with four profiles in 32 regions, under closures for 
 After two days of cars' history, a matrix's mean time was 920 s now for both cars and taxis. Ten minutes ahead it was 963 s and 814 s, and
 tomorrow at 08:00, 895 s and 699 s. Only the last is degraded for it. `history import-speeds` fills the weeks of all three motor profiles.
 
-In `speeds export`, 46 of 630,000 keys are repeated. [Known issues](../docs/known-issues.md#profiles-departures-and-exports) has the rest.
+In `speeds export`, 46 of 630,000 keys are repeated. [Known issues](../docs/known-issues.md#profiles-and-departures) has the rest.
+
+## Slow regions, split batches and shut roads
+
+Each ran once, on c8c9a790's code.
+
+| What | How | Result |
+|---|---|---|
+| Batches that the library splits | 430 of 40 to 1,001 calls, some bad or with floors, under live traffic. Of six query nodes, four were paused in turn and one was killed | None failed, and the slowest took 0.64 s. Each had one snapshot, and none went back. 170,874 results could be compared with those of the batch sent whole, and were equal |
+| Closures and shut roads | The whole-map reference on 1,000 countries, at three sizes of region, and on 6,000 new nasty towns | All agree |
+| Sparse traffic state, whose items now move | Every edit was read for a reference that outlives it | None was found |
+| A region that is over 90 s behind | 27 regions took turns on one traffic node, and `probes push` sent 44 sound rows | 0.8.0's command got a success, and dropped seven as bad. The new one stored all |
+
+**That lost data** for every sender that repeats only what failed, and by reading for both libraries and `simulate`. Such a batch is [now refused](lost-zone.md#rules-that-went).
+In the same scene a push then got 429. Both commands tried for a minute, failed, and named the line to push again from.
+
+Reading also found that a vendor in the stalest place that a matrix passes hid other stale places from its age. That is mended, with a test.

@@ -30,7 +30,11 @@ free flow and two seeds of traffic, in both directions. Most points are far outs
 | 5 | 99.9% | 96.0% to 98.0% | 3.7 to 6.8 | 11 |
 | 15 | 99.3% to 99.5% | 97.0% to 98.0% | 8.6 to 18.9 | 22 |
 
+## Many gates
+
+An inbound area to a street behind [gates](closures.md) first took a whole search for each, so only the 16 nearest counted. But outside the cells that hold a gate, its descent is just
+times at a boundary, and the least of two such is another. So each gate now climbs alone, and joins the point's descent on the way down. All count. It was not timed.
+
 ## Limits
 
-An inbound area to a street behind [gates](closures.md) takes a search for each gate, so only the 16 that are nearest in time count. An outbound one follows arrival copies
-only within a region.
+The overlay lacks arrival copies, so an outbound area takes one more round for each border that it crosses on them.

@@ -82,3 +82,15 @@ The page was tried in a browser as a new user would, and eight things misled.
 | A reload lost the jams | The page kept the list | Every order's reply lists them |
 | A mistyped admin token replaced the good query token | One slot, written before the node had judged it | A slot for each purpose, written once the node has taken the token |
 | The driver list was 0 px high on a phone | It was the only part that could shrink | The panel scrolls |
+
+A second try found seven more.
+
+| Seen | Cause | Now |
+|---|---|---|
+| A jam on a quiet street changed nothing | No simulated car drove there | The page's order adds `cars=30`. Other orders add none, as their jams are timed by what the ordinary drivers show |
+| A killed node left an empty table | The page knew only its own address | It names the node, and links to others from the last status |
+| An old error replaced each notice | Every refresh showed it anew | It shows only when it changes |
+| A second page missed a new jam | It asked only while it knew of one, and asking needed the right to order | Every page asks every 3 s, with the right to query |
+| A phone's panel hid the pickup, and forgot the tapped driver | The panel grows with the answer, and rows knew only hovering | The map moves if a panel hides a stop, and a click chooses |
+| A phone had no key and no way back | They were hidden for room | They share a card with the views |
+| A reload forgot the view | | It is in the address |

@@ -58,3 +58,39 @@ The live p99 was 0.7 to 0.9 ms, and 0.8 to 1.2 in the flood. The node had 2.0 GB
 Metrics have no block labels, as they stay within twice the live call without. A slot's first call misses its 300 ms. In a profile of the flood, nearly half of the
 customizing was the kernel clearing new pages; the far slots took 434 to 2,158 ms of the node's CPU for the same work. A spare heap that is faulted in ahead would hide that,
 but would take 450 MB on every node, and was not built. Nor was a near slot that changes only once a minute, which would make its answers that much older.
+
+## A new slot with a week
+
+The timings above had no week. With one (`bench/metrics --history`, 5.1 M segments), the forecast took 220 to 320 ms, which is twice the customizing. It decoded and averaged
+the whole week for each slot, a third of that time on one thread, and a near slot did so for every snapshot.
+
+| Change | By the profile |
+|---|---|
+| Slots of one week share what holds at every hour, for 12 bytes a segment. It is summed in integers, so on every thread | The forecast takes 80 to 140 ms |
+| A slot is written over the one that it displaces | No page is cleared or given back once the budget is full |
+
+| First call for a far slot, ms | Into fresh memory | With the budget full |
+|---|---|---|
+| Before | 834 to 1,258 | 369, 370, 540, 600, 777 |
+| The first change | 813 to 1,427 | 327, 364, 404, 489, 614 |
+| Both, on a busier machine | 901 to 1,251 | 436, 458, 476, 569, 571, 590 |
+| Both | 851, 926 | 215, 287, 322, 372, 396, 413, 423 |
+
+Each row is one run, and the cluster shared four cores with compilers. In the last, the node got about 2.4 of them, and a slot took 0.66 to 1.0 s of its CPU, staging included.
+So 300 ms is in reach of four free threads, but was not shown. Fresh memory misses it by far. Clearing 450 MB then takes about 2 s of CPU, probably as this virtual machine's host must first
+supply the pages: those that were just freed cost a fraction of that. Avoiding tolls or motorways took 0.8 to 1.3 s.
+
+## Metrics under faults
+
+[A run of the promises](audit.md#what-the-new-calls-found) had 89 calls with `avoid` or a departure fail on a small map. We guessed at the faults, but its record had such waits throughout, and a run
+with none had them too.
+
+- **Plans.** Its clients open or close a road every few seconds. Each region of each metric was then planned again, by one thread. In a small region nearly all of that is the search for
+  a main network of 20,000 segments, which its neighbours repeat. Parts now share those searches and the detours (`closures/survey.h`).
+- **The order.** Calls waited behind the renewal of every part that was used in the last 15 s. A part that a call waits for now goes first, if its metric is in demand.
+- **Blobs.** Weeks and overrides were fetched when a slot needed them, on that same thread. So a frozen ingest node held up every metric, and with none a new slot failed. A node now keeps those of its regions,
+  for up to 8 bytes a segment.
+
+With no fault, on four crowded cores, the median of those calls fell from over 3 s to 72 ms, before detours were shared. With seed 9802's faults, no judged call failed while the ingest nodes were down, where 44 had.
+But others still timed out, matching calls too: that run had eight cores, and this one four, which its clients and other nodes fill. Customizing gives way to them, and took six times its CPU time.
+So the seed has not been seen to pass at strict timing. Plans are still most of that CPU, as any closure starts a new survey. One that is mended in place was not built.

@@ -74,3 +74,11 @@ A switch at 30 M, with 12 nodes on those cores, took 6 s to stage, without the u
 within its 3 s. A query node then had 2.4 of the two maps' 7.1 GB, and a traffic node had read 3.0.
 
 At 12 M, one query node was killed three times while it fetched, and another had room for 80 MB. None of 281 calls then differed from Dijkstra.
+
+## Under overload, and when all start at once
+
+Far pages still came in when a replica was silent, or failed one call of the batch that places far points. The node then fetched about 9 MB round each point.
+Three starved nodes shared 30 M segments, and in 20 s two of them grew by 157 and 217 MB. Any passing failure now fails the call, and in 60 s they grew by 0, 0 and 1 MB. Each is one run.
+
+A cluster that starts needs the continent's 14.3 GB five times or so, and drew nearly all of it from three ingest nodes. A node now asks the region's other holders and its owner first,
+and begins at a random page, so that they have what it lacks. The common pages no longer wait for a turn, as a node cannot join without them. The gain was not measured: on one machine the cores are the limit.

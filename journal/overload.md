@@ -183,7 +183,7 @@ On idle cores, before the last two changes, 1,000 channels got 76% and 137% at t
 
 **The aims are met for many channels, and missed for pools, few channels and mixed channels.** HTTP/1.1 has no way to hold a call back. Each held connection costs a refusal every
 220 ms or a new connection every 300, and a refusal's packets cost about 0.4 of an answer. So with half of 1,000 connections held, a node of 20,000 calls a second can
-serve 95%. With 4,000 held it could serve 64%, and with no bound 33% at twice. Those are sums: a bare server's refusals have still not been timed.
+serve 95%. With 4,000 held it could serve 64%, and with no bound 33% at twice. Those are sums.
 A stall's backlog takes 0.51 s to fall under 30 ms if no call is given up, and pools pay for new connections on top.
 
 | Left out | Why |
@@ -193,6 +193,48 @@ A stall's backlog takes 0.51 s to fall under 30 ms if no call is given up, and p
 
 Two gaps follow from the code, and were not measured. Pools with under 512 connections in all look like a batch job, so the node sees no overload while their calls grow stale.
 And a call that a node passes on to another skips the queue, so only the balancer's throttle holds it back.
+
+## A few busy channels
+
+Twelve channels got 29% at three times the capacity. Each refusal shut its channel, so all were shut together, and opened so soon that every call came after all. The stalest came first, and filled the line.
+Now one shut answers as many refusals as that channel brings trips in 30 ms, and what gathered while a channel was shut shuts none. That gave 76%, in single runs at 2 M segments.
+Trips that have waited over 200 ms for their channel are also turned away, which was not timed by itself.
+
+Our load tool was part of the miss: 40% of its time went to nghttp2's search for unsent calls to cancel. It now keeps those itself.
+
+These are from `bench/overload --seconds 4` at 20 M segments, with a load average of 60 to 90 on 32 cores. The capacity drifted by a third within a run, so the load
+offered was 1.1 to 2.1 and 2.1 to 3.2 times it. The tool was often late. In the last columns, 2.75 means that no recovery was seen.
+
+| Callers | 0.8.0, at 2 and 3 times, % | Now | Seconds to be normal after a stall, 0.8.0 | Now |
+|---|---|---|---|---|
+| 1,000 channels | 135; 0 | 108; 95 | 0.65 | 0.25 |
+| With three retries | 0; 1 | 106; 145 | 2.34 | 1.35 |
+| 12 channels | 100; 96, at only 1.6 and 2.1 times | 119; 88 | 0.55 | 0.95 |
+| 1,000 mixed channels | Not run | 45; 25 | | |
+| Pools of 1 | 20; 37 | 117; 83 | 2.05 | 0.35 |
+| Pools of 4 | 0; 0 | 40; 67 | 0.95 | 0.35 |
+| Pools with no bound | 0; 0 | 46; 128 | 2.55 | 2.75 |
+| What a bare server's refusals would leave those | 72; 51 | 70; 41 | | |
+
+| Miss | Its limit | Considered, and not built |
+|---|---|---|
+| Pools of 4 | Each held connection costs a refusal every 220 ms, or a new connection every 300. A bare server's refusal (`kestrel_bench refuse`) took 0.20 to 0.23 of our answer. At 10,000 calls a second, 2,000 and 2,700 held connections then leave 80% and 73% | Holding for 280 ms would save a fifth of that cost, but leaves no time to refuse before the caller connects again |
+| Mixed channels | They cannot be shut, and 1,000 of them bring under three calls to a read. The shares served fit a refusal at a third of an answer. A bare one would leave 72% and 44%, less what the added matching calls take | Longer rests delay the matching calls, which already wait over 100 ms |
+| Stalls | The backlog takes 0.51 s to fall under 30 ms if no call is given up, and 0.77 s if the capacity drifts down by a tenth | Answering the newest first would meet the aim, by failing over half of the stall's calls |
+
+## A node that wakes
+
+A query node that woke from a pause refused the calls that had lain unread past their deadlines. But plain callers seldom name one, and Linux hands over a request even after its connection was reset.
+So it worked on thousands of dead calls, and passed some on for lack of a lease. It now closes reset connections as it accepts them, and refuses a query that has lain for 3 s if its caller has hung up.
+
+One of three nodes got 290 calls a second, and was paused three times for 14 s. In the next 1.5 s the two others took 26 to 104 ms of CPU before, and 26 to 66 now. **Its own time did not fall:** 277 to 337 ms, and now 291 to 314.
+So this is at most a part of [what a thaw costs](audit.md#a-zone-that-thaws).
+
+**Thaws still cost calls where the zones share cores.** Seed 9803 ran again with only frozen zones, and all nodes on four cores of a busy machine. No matching call missed as a zone froze. But a woken zone's catching up
+left no core idle for about 2 s, so the check excused the misses of Z1 at the thaws: 15 in three at a load of 0.15, all through HAProxy. At 0.5 the cores were full even in calm. About 1,800 then missed in four thaws,
+through the library too, and two through HAProxy broke R5 in the run's first second, with no fault. That was not traced.
+
+While every node takes 90 ms, HAProxy throws three tries away, where the library keeps its attempts alive. Tries of 200 ms while all nodes fail the quick checks left 8 misses for 15. That state had come only twice in the run before, so they were left out.
 
 ## Memory is an overload too
 

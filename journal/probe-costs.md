@@ -176,3 +176,73 @@ Times are CPU seconds in 30 s, of the node's 22. The hash of the speeds in `kest
 - The wrong guess was that the roads' time follows their instructions. One long loop waited for four divisions in a row, and for a spilled byte.
 - As a template, the pass over the roads had silently lost its clones for AVX2. Keep a hot path a plain function.
 - `Places::add` is now 5% of the node, nearly all in cache misses at the ends of each square's two lists.
+
+## Memory for a continent
+
+The [first whole run](continent-load.md#the-first-whole-run) failed because two zones' traffic nodes could not hold the map. The aim was 2.2 GB for the tenth above.
+**A new node about meets that, and one that has run for a while does not.** The command is the one above, on four cores that other work used too.
+
+| The node's memory, MB | c144d78d | Now |
+|---|---|---|
+| After 60 s, two runs each in turn | 4,796; 4,678 | 2,299; 2,259 |
+| CPU for a probe in those runs, µs, on a very crowded machine | 3.60; 3.54 | 3.30; 4.10 |
+| The same with both running at once | 4.62 | 4.17 |
+| After 5.5 minutes, one run each | 5,004 | 2,750 |
+| After 18 minutes, with one lesson learned | Not run | 3,470, and growing by about 30 a minute |
+
+The long run lacked the last three changes below. Scaled from it, 60 M segments with 6 M drivers take about 16 GB after five minutes and 20 after 18, so **the target of 12 is missed**.
+With no drivers they take 1.3 GB, where the target is 4.
+
+| Bytes a segment | Before | Now | How |
+|---|---|---|---|
+| The overlay | 73 | 25 | `BorderKeeper` holds packed cells and each unit's entry-to-exit times, in place. It makes matrices again along the ways that it measures |
+| Gates, roads, lessons and two indexes | 88 | 26 after 150 s, and 92 if all are driven | A block has a bit for each segment, and only the items that were edited |
+| Pieces | 53 | 27 | 16 bytes each, counted from their group of 64 |
+| Corridors | 30 | 17 | A link and its side roads take 16 bytes |
+| Zones, and copies of estimates | 18 | 18 | |
+
+That is 1.4 GB after 150 s. Tracks and presences are 0.45 GB, and the C library's free blocks 0.3 GB after five minutes and 0.55 after 17.
+The rest is spells, surveys, the census and the week, which were not measured apart.
+
+| Change, in order | Its own gain | Its CPU | The results |
+|---|---|---|---|
+| No overlay on owners | About 4,650 MB to 4,185 after 80 s | None seen | The same borders |
+| State only for driven segments | 745 MB in `kestrel_bench traffic` | With the next: matching +6%, estimating -8% | Other bits, but the judge's mean errors are the same to 0.01 s |
+| Packed links | 156 MB there. With the last, 4,185 MB to 3,209 | | The same hash |
+| Large blocks go back to the system at once | 3,209 MB to 2,631 | +3%, in separate runs | |
+| Packed pieces | 2,631 MB to about 2,200 | Matching +2% | See below |
+| Sightings are filed by square many at a time | | Matching -10% | The same hash |
+| No copy of a summary, ticks of 12 bytes, and a replay's queues are freed | Not measured by itself | | The same hash |
+| A gate's block is loaded ahead | | -1% | The same hash |
+
+The bench's variants shared one core at the same time, once each.
+
+**Packed pieces round a place by 9 cm, and so change single verdicts.** In 18 pairs of the judge's runs on Porto and Malta, the mean error moved by -0.7% to +1.7%, and by +0.1% on average,
+with a standard error of 0.13%. The share of jams shown in time rose by 0.2 points. Trails and `/match` keep exact pieces.
+The rounding also [showed a false jam](../tests/traffic/devices_test.cc) that had been there all along. Devices that renewed their place once a minute jammed a motorway where they were first heard,
+and a tie had always put them on the carriageway that the test did not read. A first place that is only repeated, with no speed, is now doubted for a minute.
+
+### Wrong guesses, and what was left
+
+- **Blocks of 64 segments were thought to be sparse.** After 80 s, 98% of them were in use, but only 15% of their segments, and after 150 s 25%. Nothing expires, so most of that gain goes in time if a fleet drives every street.
+- Runs of 80 s hid a third of the memory.
+- `malloc_trim` freed 170 and 300 MB, of which all and two thirds were back within 10 s.
+- When its cores were crowded, the long run took 500 MB more in two minutes, nearly all of it free blocks. Two arenas in place of about 30 (`GLIBC_TUNABLES=glibc.malloc.arena_max=2`) gave 2,525 MB against 2,641,
+  and 3.45 µs against 3.40, side by side. That was not adopted, as waits for their locks on many cores were not measured.
+- Merging sightings in reused vectors gained nothing, and nor did loading a zone's squares ahead.
+- Laying out a leaf from the map's turns at each seal would keep 24 bytes a segment of the map in memory, to save about 9. Not built.
+- Borders from query replicas would save the last 25 bytes, but add a round of messages to every snapshot. Not built.
+- Within 35 s the node touched 86% of the map's huge pages, so none are given up. The map is not in the figures above.
+
+### CPU and seals against 0.8.0
+
+Both releases ran at the same time on four crowded cores, once: `bench/freshness --map 2m.map --drivers 584000 --lead 150 --steady 150`.
+
+| | 0.8.0 | Now | Target |
+|---|---|---|---|
+| Traffic nodes' cores | 0.679 | 0.462 | A third: **missed**, at 0.68 |
+| Seals, MB a snapshot | 15.4 | 2.08 | A tenth: **missed**, at 0.135 |
+| Their memory, MB | 2,415 | 1,360 | |
+
+The profile is still flat: the search has 9% of a node, and no other function over 5%. [The floor](#down-the-flat-profile) stands. Nothing was tried for the seals:
+fewer bytes need another format of the summary, or [rarer checkpoints](checkpoints.md).

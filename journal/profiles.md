@@ -65,3 +65,27 @@ On a shared machine.
 | Motorbike | 168 | 135 | 160 | 158 |
 | Bicycle | 161 | 128 | 186 | 153 |
 | Cars, motorbikes and bicycles | 205 | 192 | 201 | 199 |
+
+## The cars' week
+
+Taxis and motorbikes had the cars' live speeds, but a week from their own probes alone. With none, their departures faded to free flow, and were
+[15% to 22% too short](independent-tests.md#still-open).
+
+| How they get it | Verdict |
+|---|---|
+| Query nodes read the cars' week for each slot | Each replica would need the cars' roads, and a search for the twin of every segment. Not built |
+| The cars' owners pass on each lesson | Imports, and a new map that adds a profile, would each need another way. Not built |
+| A second, borrowed week in the seal, mixed when it is read | The best for motorbikes, but twice the storage and one more format. Not built |
+| **The owner copies the cars' means into its own week whenever they change** | It has the twins already, and forecasts need not know |
+
+A week notes the hash of what it has borrowed among its sources. So a new owner does not borrow again, and an import can wait for it. Today's deviation needed no
+code, as it is the borrowed speed less the borrowed week.
+
+Taxis' probes are among the cars', so the cars' means simply replace theirs, except in their own lanes. Motorbikes with probes of their own take only the weight by which
+a mean falls short of the cars'. A half hour counts for two passages at most, so two motorbikes decide a road, as they do live. The limit of that: once both weights are full, after
+some weeks, only motorbikes move the mean. On a road that they never ride it then stops following the cars'. It was tested on drawn roads only.
+
+The test found that `history import` had taught motorbikes and bicycles nothing, as it matched their fixes on the cars' roads.
+
+A speed file had rows only for the cars, since it reaches the others through the cars' seals, where it has yielded to jams. Slots have no seals. So it now has rows for all three, and owners skip
+the borrowed ones. A file with no start used to fade, and one with a start hid jams. Now each holds in the slots of its time, and a jam fades into it.

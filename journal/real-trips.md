@@ -144,3 +144,14 @@ B loses a creep of 990 s altogether. So the weights stay. Those scenes are not a
 Seed 5 was recorded after all that, and decided only that the rule for ranks came back. [The docs](../docs/measurements.md#accuracy) have its twelve runs.
 The error is under 0.85 in each, as on seed 4; seed 3 had missed that, and was not run again. Time lost is at most 6% more than with no bound, which stands in for 0.8.0, and 9% on seed 4.
 Answers over twice the real time miss 8% among Porto's short incidents, and no run shows 95% of its jams.
+
+## Porto's taxis, with 0.6.0
+
+`kestrel evaluate` of 0.6.0 gave these on 998 real taxi trips in Porto, from the ECML/PKDD 2015 challenge, with `--seed` 4 to 8.
+The trips leave most roads without a probe, and taxis do not always take the fastest route.
+
+| | Median error | Bias | 90th percentile |
+|---|---|---|---|
+| Live traffic | 16 to 19% | −6 to −11% | 47 to 49% |
+| The same, along the route that the taxi took | 14 to 17% | −1 to +5% | 40 to 51% |
+| No live traffic | 23 to 32% | −20 to −30% | 56 to 59% |

@@ -97,3 +97,44 @@ The search that reads more is faster in process, but [no gain shows as served](s
 | An answer from the week alone must have an age, where it had to have none | The product changed: that age dates its closures |
 | A garbled blob is first awaited on its node; voters are read by `GetSnapshot`, for `Watch` | A put needs only a majority, and `Watch` now gives bytes. The assertions are the same |
 | A large batch's expected failures are counted, where the first form wanted 51 and got 53 | The count uses the product's own guess at a call's region, so it cannot find a wrong guess |
+
+## After the lost zone and the shut roads
+
+A fourth tester (a model), who wrote none of them, read every test and benchmark that lost a line between c144d78d and c8c9a790. No seed was dropped, and no limit was loosened.
+
+| Weaker than before | Now |
+|---|---|
+| A fifth of the store's random runs drew a budget of 16 MiB in place of one of 8 s. In 40 seeds, no batch was then refused for a backlog | They draw 8,000 bytes, and 4,396 are. The test demands some |
+| The closures' reference obeys the rule for short cuts also in its graph of open turns, which thus no longer shows a trip cut off. The check that made up for it had 5 of 24 sources, and one position of each | It has them all, and passes. The slowest share of countries takes 5% more CPU |
+| A scenario of the store lost its refusal for a region that has waited too long. Only a unit test of the intake's rule replaced it | A simulated cluster must give that refusal, and name the region |
+| The new limit on probes that wait on a small disk had no test | It has one |
+
+| Changed with cause | Verdict |
+|---|---|
+| An ordinary trip no longer has the time of the quickest way by open and shut turns | That is the new rule. The reference repeats its wording and its bounds of 200 and 2,000, so it finds slips, but cannot judge the rule. The drawn towns do, with a limit that fell from 1 in 100 to 1 in 200 |
+| An owner that advances but does not gain had to get an adopter, and now must not | [That rule went](lost-zone.md#rules-that-went). The first half of the test is stricter, as the lag now grows. No ingest node helps an owner that is merely too slow |
+| Teams split on nodes of 60 M segments, for 47.7 M | A changed workload, and a loss on purpose: 18 nodes of 16 GiB stay three teams. A new test has the old shape and demands that, but nothing measures that it is faster |
+| The fault run `disks` has maps in parts | The same seed and faults. No run in CI now has this list of faults on whole maps |
+| `bench/overload` divides by the mean of the capacity before and after | Fairer under drift, but a node that an overload left slower would gain by it. Figures from before do not compare |
+| Three budgets of instructions fell, and the fuzzer compares two readers of JSON | Stricter |
+| Borders, `spread` and admission have new signatures; the live map's notice has other words | The same assertions |
+
+That tester then made a slow region [refuse batches in place of probes](lost-zone.md#rules-that-went). Two tests now demand the refusal.
+`LaggingRegion` demands steady acknowledgements for 80 s, not 105, which is the loss that was chosen. The pusher's test of resending went with that code.
+
+## Idle years
+
+`Evaluation.SkipsIdleYears` sends five cars a century, for one. A lone car's pace is drawn 5 to 6% towards free flow, so it met its limit of 5% only through
+[a passage that was measured short](bugs/traffic-passage-lost-at-junction.md). The limit stays. Its author checked that it fails at -50% if speeds fade with
+no feed, and at -7.7% without that bug's fix.
+
+## Idle years and full regions, read again
+
+A model that wrote neither change read both, and ran nothing.
+
+`SkipsIdleYears` is as strict about idle years, but weaker about accuracy. Five cars are an easier workload, and a lone car would still fail, at -5.3% for -4.8% before.
+No larger regression was found. The weights that draw a pace towards free flow are those of 0.8.0, and b418a6be restores the passage lost after fa36b627, with its own tests.
+By the author's figures the new form still catches that bug, though by 2.7 points, for 12.8.
+
+The tests of a full region follow the intended change. `Admission` keeps its times, and also demands that other regions' batches pass. `LaggingRegion` still allows one missed
+acknowledgement, and keeps its limits on freshness and recovery, but counts none after 80 s. The pusher's retry of a refused batch keeps its own test.

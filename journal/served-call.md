@@ -154,3 +154,76 @@ The call shows no loss, and no gain either: 8bd294ac was cheaper in each pair of
 Each side's slowest run waited longest for the host. An earlier comparison, which was swamped by such waits, gave 1.39; that did not recur.
 
 This is the CPU time of one warm query node that serves all regions. The p99, the first use of a page and `matching_distances` were not timed.
+
+## Fewer instructions in every piece
+
+The whole call was run twice in a row, with a clock between its steps. The second run, which finds all its lines and pages, took 57 µs against 92.
+**So three fifths of the work is not memory,** and instructions were cut wherever Callgrind showed them. `bench/counts` fell from 294,000 to 239,000 for a matching call, without the two decoders below.
+
+### The changes
+
+Two programs answered the same calls from their bytes to their replies' bytes, on one core of the crowded Zen 5 VM, in turns of 100 calls. Each figure is the time after
+a change over the time before it. Two processes can differ by 3% for no reason that we found, so only the last row is sure.
+
+| Change | Matching | Others |
+|---|---|---|
+| A tile's pieces are ranked by estimates. The exact sums for the best one run across pins, in vectors, and a tile beside is only ranked | 0.91 | A trip in a batch 0.96 |
+| A target's leaf is settled in vectors at every width, by times from the segments' tails. Kernels are chosen without a call into Highway | 1.03; with AVX2 0.94 | That trip 0.96; with AVX2 0.92 |
+| Hubs are bounded in bytes. The cells round the target are planned and loaded before they are needed. With AVX2, a column stays in eight registers | 0.97 | |
+| Points are read directly (`api/usual_calls.cc`), lists of repeated sizes are reused, and places' ages load during the search | 0.96 | JSON 0.94, hints in a batch 0.95 |
+| Pins are placed on the guess that their roads' kinds have no penalty. Plain JSON is encoded in one pass (`net/plain_json.cc`) | 0.98 | JSON 0.97; its reading now takes about 50,000 instructions, and took over 80,000 |
+| A leg tries a segment's four turns in one vector | | With distances and AVX2 0.91 |
+| Without labels, a batch's ends go down the cells together | | A trip in such a batch 0.95 |
+| **All, against c144d78d; then with AVX2** | **0.88; 0.84** | JSON 0.84; 0.81. Distances 0.90; 0.83. In a batch, hints 0.89; 0.86, and a trip 0.90; 0.89 |
+
+Replies were the same byte for byte in 12,000 matching calls on each of the 20 M map and Porto, and in as many with distances, and with positions, kerbs and small radii.
+
+### Against 0.8.0
+
+**The targets of 0.6, 0.7 and 0.35 are still missed.** On an idle Zen 3 VM with AVX2, 0.8.0 and 37db76f9 ran `bench/calls --seconds 5` at the same time, on 16 cores each.
+The drivers' lead was 10 s. That commit has the first four changes. No verified call differed from Dijkstra.
+
+| µs answering | 0.8.0 | 37db76f9 | Ratio of medians |
+|---|---|---|---|
+| Matching | 114, 127, 122 | 104, 83, 88 | 0.72 |
+| With distances | 248, 241, 261 | 180, 219, 194 | 0.78 |
+
+On the crowded VM, a node of d2c773cf joined a cluster of 0.8.0. One caller gave it and the old query node turns of 400 calls, on eight HTTP/1.1 connections each. In three windows of 5 s, the
+median ratios were 0.77, 0.77 and 0.76. With JSON they were 0.71, 0.70 and 0.72, and with distances 0.77, 0.77 and 0.78. Hints in a batch were not timed against 0.8.0 again.
+
+These are both nodes' profiles in such turns, scaled so that 0.8.0's call is 100 µs.
+
+| Piece | 0.8.0 | d2c773cf | [Floor](#the-budget), as counted before |
+|---|---|---|---|
+| Search | 42.5 | 34.2 | 24 |
+| Placing | 28.7 | 14.8 | 15, and 12 by today's instructions |
+| Kernel | 15.6 | 14.3 | 8 |
+| HTTP, queue, allocation | 7.9 | 6.5 | |
+| Protobuf | 2.5 | 2.1 | 2 |
+| Checks, sides, ages, the reply | 2.8 | 3.8 | 2 |
+| All | 100 | 75.7 | 55, with HTTP as it is |
+
+The kernel does one `send`, two `recv` and a quarter of an `epoll_wait` for a call, and a quarter of its time goes on waking the caller.
+
+### Why memory does not hide
+
+| Measured alone on that VM | |
+|---|---|
+| A page that is not in the TLB: in a tight loop; eight at a time among other work; one at a time | 36 ns; 43; 126 |
+| The same loop over pages within 400 KB | 14 ns |
+| A line of a known page: prefetched just ahead; not prefetched; as the next of a chain | 5 ns; 10; 180 |
+
+A page's look-up was never hidden behind other work. Lines were, in that test, but no order of them helped the search. Its 250 pages and about 2,500 lines so cost some 20 µs, and only a layout with fewer goes lower.
+[Those that we counted](#what-gained-nothing) save 1.5 to 3 µs each, and cost about as much in labelling.
+
+| Tried | Time of a matching call |
+|---|---|
+| Loading each table while the next feet's pages are looked up | 1.03 |
+| The same for tiles: two of their rows; all five | 1.00; 1.03 |
+| Prefetching five lines of each tile, whatever its size | 1.02 |
+| Prefetching only to the second cache; past it, as served | 1.05; 1.00 to 1.04 |
+| Other distances for each kind of prefetch | 0.99 to 1.02 |
+| Touching a batch's floors, refs and columns for all its trips at once | A trip 1.00, and a route up to 1.13 |
+
+We had guessed that lines could load for nothing during the look-ups of pages. We had also guessed that many calls find no labels, or small pages. A busy node had 93% of its heap and nearly all of its map in
+huge pages, and the search of whole regions' cells hardly shows in its profile.

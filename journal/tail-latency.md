@@ -88,6 +88,38 @@ Windows with a swap stay slower on nodes of two cores. Staging in the idle class
 nothing: six windows each had 4.0 to 6.0 ms, as did nice 5. The host takes such a machine's cores for 15 to 20 ms whenever
 both are busy, so no order of threads inside it can help.
 
+## Under the continent's bursts
+
+At [a quarter of the continent](continent-load.md#on-one-machine) single matching calls had a p99 of 11 ms through the library, and 4.4 ms over HTTP/1.1. I expected long slices of other work.
+But on a split map 1% of the reading threads' CPU went to turns of over 1.6 ms, and none to one of over 3.2. `perf record -e sched:sched_switch` showed what they did wait for.
+
+| Cause | Remedy |
+|---|---|
+| A batch thread woke a reading thread while it held the mailbox's lock and Asio's. The reader took its core, and slept on those locks until the batch thread, which yields to others, ran again | Other threads wake a loop by an `eventfd`, with no lock held |
+| A reader that had lost its core to a batch got it back only at the kernel's next tick, every 4 ms | Batches, tables and staging read their thread's CPU clock every 200 µs, at which Linux decides anew |
+| The library put up to 16 requests, of five matching calls each, on one connection. One reader of three did 81% of the work | It also goes on to the next connection at 4 KiB of unanswered requests |
+
+One node of two threads on two cores got 4% of the continent's calls at 12 M segments. These are single runs of 16 s, on a busy machine.
+
+| | Waits of over 1 ms for a lock | Behind a batch | Matching p99 in windows of 4 s, ms | The tool's own lateness |
+|---|---|---|---|---|
+| Before | 74, up to 18 ms | 93 | 3.5, 3.4, 3.8, 12.5, 6.9 | 0.9 to 4.0 |
+| The first and third remedy | 3, in the C library | 71 | 4.8, 3.9, 8.8, 3.9, 3.5 | 1.1 to 3.4 |
+| All three | Not among the eight longest causes | 4 | 4.1, 3.4, 2.2, 1.5, 1.6 | 0.8 to 2.5 |
+
+The third was not timed by itself. For the second, a thread with 4,000 jobs of 80 µs a second shared a core with two busy ones, three times each, on Linux 7.3:
+
+| The busy threads | The jobs' p90, ms | p99 |
+|---|---|---|
+| Nice 5, as before | 2.5 to 2.6 | 5.5 to 6.3 |
+| With slices of 500 µs | 2.3 to 2.4 | 5.2 to 5.7 |
+| Nice 10 | 0.3 to 0.4 | 5.3 to 5.9 |
+| The idle class, in which any neighbour starves them | 0.2 | 1.0 to 2.3 |
+| `sched_yield` every 150 µs, which forfeits their slices to any neighbour too | 0.2 | 0.3 to 0.4 |
+| **Reading the thread's clock as often** | 0.3 to 0.4 | 0.6, 0.6, 2.3 |
+
+Ingest and traffic nodes do not let calls in so, which matters only where they share a query node's cores.
+
 ## Still open
 
 - Some windows still miss, and we have not shown why. In those runs the load tool is late too, on cores of its own. One

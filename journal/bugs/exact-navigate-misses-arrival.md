@@ -27,3 +27,6 @@ Snapshots of 0.5.0 and before keep their answer. No format changes.
 the whole route sent, 61 of 4,625 drivers 10 or 25 m past the end have over 40 m left, for 71. Of 69,503 noisy fixes from 60 to 600 m before the end, 5 count as
 arrived, as before. The test passes. Where an earlier part is nearer than that, a GPS error on it gives the same call, and the safe answer stays.
 A [trail](../trails.md) tells the two apart: `Trails.NavigateTellsArrivingFromAnEarlierPartBesideItByTheTrail`.
+
+A fix that states its accuracy needs a margin of only twice that, and at least 6 m. This follows from a normal error, and was not measured:
+`Placing.NavigateTellsArrivingFromAnEarlierPartBesideItByTheAccuracy`. What is left cannot be mended, as two drivers who need opposite answers send the same call.

@@ -48,12 +48,25 @@ in, each by the nearer gate. The graph then has a way out by one gate and in by 
 quicker. Barring that needs a copy of the main network for each such place, or else all trips must use one gate, however far off.
 
 **Tests.** `PlacingBehindTwoGates.*`, `ShutEntrances.AreUsedOnlyWhileNoOtherIsOpen`, `AreUsedWhileTheOtherIsClosed` and
-`AreAvoidedBehindAnotherThatIsShut`. The last has an expected failure for a road, and so has `CutNoPlaceOffAndAreAvoidedWhereOpenRoadsLeadThereAndBack`.
+`AreAvoidedBehindAnotherThatIsShut`. `TheWayOutAndTheWayInTogetherMakeAShortCut` and `CutNoPlaceOffAndAreAvoidedWhereOpenRoadsLeadThereAndBack` have expected failures.
 
 **Cost.** Maps must be built again, and get a few more copies and timed rules. 0.5.0 cannot serve a new map with a
 union. Whenever overrides or hours change, each region searches up to 2,000 segments for each marked gate that is shut and not
 banned already.
 
-**Since 0.9.0.** [Arrival copies](../closures.md) could stand in for the copies of the failed attempt, which removed about a quarter of
-these trips. That was not built. They do nothing for the last kind: an answer is a shortest path in one exported graph, and that graph must have the way
-out and the way in.
+**Fourth fix.** With [arrival copies](../closures.md), a shut road can be left to the trips that end on it. The planner does that where open turns nearby lead to every way
+off it (`closures/short_cuts.h`). A trip that ends on that road keeps its way in. Four rules were tried on the 120 towns. Of their 352,915 trips, open roads could serve 195,086.
+
+| Rule | Of those, through a shut road | Trips cut off | Longer, with no fewer entrances |
+|---|---|---|---|
+| None | 1,111 | | |
+| Ban every shut entrance, and let detours lift the bans | 792 | 3,695 | 8,110 |
+| Only those of roads that lead back to the same open streets | 657 | 3,118 | 4,515 |
+| Arrival copies for all that such streets part from the main network | 1,078 | 0 | 0 |
+| **Arrival copies where every way off has a way round** | 804 | 0 | Not counted |
+
+Bans cut off trips in towns with no main network, and detours count entrances and not metres. Of the 1,111, 391 passed the main network, and are of the kind that no rule can fix.
+What is left of the others was not read one by one. By the rule, it passes a shut road that is the only way from there to somewhere else, and turns off it. Telling those cars apart from
+ones that start on that road would take a further copy of it for each group of streets, which no snapshot can hold.
+
+Maps now mark every shut turn, which gives San Francisco's 309 timed rules for 301. In one snapshot its exported turns were the same as before. Porto, Malta and Monaco have no timed rules.

@@ -1,6 +1,7 @@
 #include "api/connect_api.h"
 
 #include "api/floor.h"
+#include "api/usual_calls.h"
 #include "client/batches.h"
 #include "client/error_details.h"
 #include "client/methods.h"
@@ -29,7 +30,10 @@ net::Headers headers_of(const v1::Snapshot& snapshot, net::Headers others = {}) 
 
 template <typename In, typename Out>
 void serve_query(net::Router& router, const net::Method<In, Out>& method, Front& front) {
-  router.handle(method, [&front, &method](const net::Call<In, Out>& call) {
+  router.handle_call(method.path, method.access, [&front, &method](const net::ExchangePtr& exchange) {
+    const net::Call<In, Out> call{exchange};
+    if (const Result<> decoded = exchange->decode(call.request(), parse_usual_call); !decoded)
+      return exchange->fail(decoded.error());
     front.answer(method, call.exchange(), call.request(), [call](const Result<Out>& answer) {
       if (answer) return call.reply(*answer, headers_of(answer->snapshot()));
       net::Response response = net::error_response(answer.error());

@@ -1,6 +1,7 @@
 #include "api/front.h"
 
 #include "api/floor.h"
+#include "api/usual_calls.h"
 #include "client/batches.h"
 #include "client/changes.h"
 #include "client/error_details.h"
@@ -320,14 +321,15 @@ void Front::wait_for_roads(const net::Exchange& exchange, std::function<bool()> 
 
 void Front::decode(const net::ExchangePtr& exchange, google::protobuf::Message& request, Callback<void()> then) {
   if (queries_ == nullptr || exchange->request().body.size() <= kMostBytesDecodedAtOnce) {
-    const Result<> decoded = exchange->decode(request);
+    const Result<> decoded = exchange->decode(request, parse_usual_call);
     return decoded ? then() : exchange->fail(decoded.error());
   }
   floor_of(*exchange);  // Only now can its failure become the call's.
   const net::Scope& scope = per_loop_.at(&exchange->loop()).scope;
   queries_->run_in_turn(*exchange, client::Urgency::kBulk, exchange->deadline(),
                         [&scope, exchange, &request, then = std::move(then)](const Result<>& admitted) mutable {
-                          const Result<> decoded = admitted.and_then([&] { return exchange->decode(request); });
+                          const Result<> decoded =
+                              admitted.and_then([&] { return exchange->decode(request, parse_usual_call); });
                           decoded ? scope.post(std::move(then)) : exchange->fail(decoded.error());
                         });
 }

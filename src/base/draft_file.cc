@@ -4,7 +4,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <atomic>
+#include <random>
 #include <regex>
 #include <system_error>
 
@@ -21,9 +21,10 @@ bool sync(const std::filesystem::path& file) {
   return ::fsync(descriptor) == 0;
 }
 
+// Containers that share a folder may well have the same process id.
 std::filesystem::path draft_name(const std::filesystem::path& file) {
-  static std::atomic<uint64_t> drafts{0};
-  return fmt::format("{}.{}-{}.partial", file.string(), ::getpid(), ++drafts);
+  std::random_device random;
+  return fmt::format("{}.{}-{}.partial", file.string(), random(), random());
 }
 
 }  // namespace

@@ -5,21 +5,54 @@
 
 #include <algorithm>
 #include <fstream>
+#include <limits>
+#include <optional>
 #include <string>
 
 #include "base/cgroup.h"
 
 namespace kestrel {
+namespace {
+
+// Nothing where there is none.
+std::optional<uint64_t> limit_of(const std::filesystem::path& group) {
+  uint64_t limit = 0;  // The file says "max" then.
+  std::ifstream{group / "memory.max"} >> limit;
+  std::ifstream{group / "memory.limit_in_bytes"} >> limit;
+  return limit == 0 ? std::nullopt : std::optional{limit};
+}
+
+// Of a file whose lines each start with a name and a number.
+std::optional<uint64_t> number_in(const std::filesystem::path& path, std::string_view name) {
+  std::ifstream file{path};
+  for (std::string word; file >> word; file.ignore(std::numeric_limits<std::streamsize>::max(), '\n')) {
+    if (uint64_t number = 0; word == name && file >> number) return number;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 uint64_t usable_memory_bytes(const std::filesystem::path& root) {
   auto least = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  for (const std::filesystem::path& group : cgroup_folders("memory", root)) {
-    uint64_t limit = 0;  // The file says "max" where there is none.
-    std::ifstream{group / "memory.max"} >> limit;
-    std::ifstream{group / "memory.limit_in_bytes"} >> limit;
-    if (limit != 0) least = std::min(least, limit);
-  }
+  for (const std::filesystem::path& group : cgroup_folders("memory", root))
+    least = std::min(least, limit_of(group).value_or(least));
   return least;
+}
+
+MemoryUse memory_use(const std::filesystem::path& root) {
+  MemoryUse use{.allocated = number_in(root / "proc/self/status", "RssAnon:").value_or(0) << 10,
+                .limit = usable_memory_bytes(root)};
+  use.available = number_in(root / "proc/meminfo", "MemAvailable:").value_or(use.limit >> 10) << 10;
+  for (const std::filesystem::path& group : cgroup_folders("memory", root)) {
+    const std::optional<uint64_t> limit = limit_of(group);
+    if (!limit) continue;
+    const std::filesystem::path stat = group / "memory.stat";
+    const uint64_t all = std::max(number_in(stat, "anon"), number_in(stat, "total_rss")).value_or(0);
+    const uint64_t of_others = all - std::min(all, use.allocated);
+    use.limit = std::min(use.limit, *limit - std::min(*limit, of_others));
+  }
+  return use;
 }
 
 void return_large_blocks_at_once() {

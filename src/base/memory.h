@@ -9,6 +9,17 @@ namespace kestrel {
 // proc/ and sys/.
 uint64_t usable_memory_bytes(const std::filesystem::path& root = "/");
 
+// In bytes. Cached files count as free.
+struct MemoryUse {
+  // By this process.
+  uint64_t allocated = 0;
+  // What the machine could still give.
+  uint64_t available = 0;
+  // The usable memory, less what other processes in a limited cgroup have allocated.
+  uint64_t limit = 0;
+};
+MemoryUse memory_use(const std::filesystem::path& root = "/");
+
 // Gives freed pages back to the system. Other threads' allocations may wait meanwhile, so it is for rare occasions.
 void release_free_memory();
 

@@ -8,6 +8,11 @@ namespace kestrel {
 void yield_to_calls();
 // Makes it give way to those threads too, likewise.
 void yield_to_all();
+// Long work calls this every 100 µs or so, with no lock held. It does nothing on other threads than those.
+//
+// Linux asks whether a running thread has had its share only at a tick, every 4 ms. So a thread with calls that was not
+// let in as it woke waits that long. This has it ask sooner, and costs the caller none of its share.
+void let_calls_in();
 
 // Since Linux 6.12 a thread that wakes takes its core at once from one with a longer slice, and else waits for that
 // slice to end, which is a few milliseconds by default. A short slice gains a thread no more time in all.

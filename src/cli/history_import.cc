@@ -1,4 +1,5 @@
 // `history import`: teaches a cluster its roads' week from old probes, or `import-speeds` from a vendor's.
+#include <ranges>
 #include <set>
 
 #include "cli/probe_files.h"
@@ -43,7 +44,7 @@ void import_region(const WeekImporter& importer, RegionId region, std::span<cons
   importer.add(region, std::move(sources), [&](std::span<const Source> unknown) {
     for (const Source& source : unknown) known.erase(source.slot);
     history::Week week;
-    traffic::for_each_lesson(importer.map(), region, fixes, unknown, [&](const history::Lesson& lesson) {
+    traffic::for_each_lesson(importer.map().of(region), region, fixes, unknown, [&](const history::Lesson& lesson) {
       week.learn(importer.map(), region, lesson);
       half_hours.learned.insert(lesson.source.slot);
     });
@@ -67,7 +68,8 @@ int import_history(const Options& options) {
   BadRows bad_rows;
   ByProfile<std::vector<Fix>> fixes = options.probes.read(importer.map().profiles(), bad_rows);
   HalfHours half_hours;
-  for (const Profile profile : kProfiles) {
+  // Cars come last, so that their week only fills in what the motorbikes' own lacks.
+  for (const Profile profile : std::views::reverse(kProfiles)) {
     drop_future(fixes[profile]);
     import_profile(importer, profile, fixes[profile], half_hours);
   }
@@ -81,7 +83,7 @@ int import_history(const Options& options) {
          "driver has a fix about every minute or more often",
          probes, importer.map().id());
   }
-  if (!half_hours.learned.empty()) importer.await_service();
+  importer.await_service();
   if (options.json) {
     fmt::print(R"({{"probes":{},"rejected":{},"halfHours":{},"knownHalfHours":{}}}{})", probes, bad_rows.count(),
                half_hours.learned.size(), half_hours.known.size(), '\n');

@@ -46,6 +46,15 @@ bool is_held(const Status& status, const std::string& map_id) {
   return std::ranges::any_of(status.nodes(), [&](const NodeStatus& node) { return node.alive() && has(node, map_id); });
 }
 
+// Other nodes may hold only parts of a map. So its last whole copy may be gone if no ingest node can get it.
+bool may_need_upload(const Status& status, const std::string& map_id) {
+  const auto has_or_is_getting_it = [&](const NodeStatus& node) {
+    return node.alive() && node.node().role() == cluster::pb::INGEST &&
+           (has(node, map_id) || (node.report().warning().empty() && node.report().problem().empty()));
+  };
+  return !is_held(status, map_id) || std::ranges::none_of(status.nodes(), has_or_is_getting_it);
+}
+
 void check_held(const Status& status, const std::string& map_id) {
   if (is_held(status, map_id)) return;
   fail(Code::kFailedPrecondition, "no live node has map {}; give its file to `kestrel map stage`, and then switch",
@@ -164,7 +173,7 @@ int stage(const Options& options) {
   const Session session{options};
   // Nodes delete a map that no snapshot names, and may die, so the last copy can go at any time.
   auto keep_supplied = [&, next = Instant{}](const Status& status) mutable {
-    if (is_held(status, id) || BootClock::now() < next) return;
+    if (!may_need_upload(status, id) || BootClock::now() < next) return;
     session.upload(id);
     next = BootClock::now() + kUploadShowsWithin;
   };

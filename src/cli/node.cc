@@ -110,7 +110,8 @@ void add_usual_drivers(CLI::App& app, traffic::UsualSettings& settings) {
       ->type_name("N[@LON,LAT,KM]");
 }
 
-void add_budgets(CLI::App& app, store::Budgets& budgets, uint64_t& metric_bytes) {
+void add_budgets(CLI::App& app, node::NodeOptions& node) {
+  store::Budgets& budgets = node.ingest.budgets;
   // Each region that replays walks all the batches, and from the disk a few dozen of those overload the node.
   budgets.cache_bytes = std::max(budgets.cache_bytes, usable_memory_bytes() / 8);
   const auto add_size = [&app](const std::string& name, uint64_t& bytes, const std::string& help) {
@@ -119,7 +120,11 @@ void add_budgets(CLI::App& app, store::Budgets& budgets, uint64_t& metric_bytes)
         ->check(CLI::Validator{CLI::Range(1e6, 1e15)}.description("at least 1MB"))
         ->default_str(fmt::format("{}GiB", bytes >> 30));
   };
-  add_size("--metric-memory", metric_bytes, "Query: the most for departures and avoided roads; by default an eighth")
+  add_size("--metric-memory", node.query.metric_bytes,
+           "Query: the most for departures and avoided roads; by default an eighth")
+      ->default_str("");
+  add_size("--owner-memory", node.ingest.max_memory,
+           "Traffic, ingest: take no regions beyond this; by default what is free")
       ->default_str("");
   add_seconds(app, "--snapshot-history", budgets.snapshot_time, "Ingest: seconds that snapshots stay exportable");
   add_size("--snapshot-disk", budgets.snapshot_bytes, "Ingest: the most that those snapshots may take");
@@ -155,7 +160,7 @@ void add_options(CLI::App& app, Options& options) {
   options.security.add_to(app);
   add_timing(app, options.node);
   add_usual_drivers(app, options.node.ingest.usual);
-  add_budgets(app, options.node.ingest.budgets, options.node.query.metric_bytes);
+  add_budgets(app, options.node);
   app.add_option("--vehicle-labels,--car-labels", options.node.ingest.car_labels,
                  "Ingest: further labels for cars, or for another profile, such as sedan,scooter=motorbike")
       ->delimiter(',');

@@ -39,7 +39,8 @@ void OldProbeOptions::add_to(CLI::App& app, const std::string& files_help) {
   app.add_option("FILE", files, files_help)->required();
   app.add_option("--field", fields, "FIELD=PATH: where JSON has a field, as in lon=location.coordinates.0")
       ->allow_extra_args(false);
-  app.add_option("--car-labels", car_labels, "Vehicle labels that are cars too, besides car, taxi and van")
+  app.add_option("--vehicle-labels,--car-labels", car_labels,
+                 "Further vehicle labels, as for `node`: sedan,scooter=motorbike")
       ->delimiter(',')
       ->allow_extra_args(false);
 }

@@ -9,9 +9,9 @@ namespace kestrel::cli {
 namespace {
 
 constexpr const char* kOrderHelp = R"(Orders, by --at or as lines on standard input:
-  jam [LON,LAT] [heading=DEGREES] [metres=600] [seconds=300] [share=0.15] [stand=20]
+  jam [LON,LAT] [heading=DEGREES] [metres=600] [seconds=300] [share=0.15] [stand=20] [cars=0]
       Jam the road there, and time its way into answers. Cars stand for `stand` seconds between short rolls, and keep
-      `share` of their speed in all. stand=0 is a steady creep, and share=0 a standstill
+      `share` of their speed in all. stand=0 is a steady creep, and share=0 a standstill. `cars` more drive there
   jams                                                    List the jams that are running
   clear [jam=NUMBER]                                      End one jam, or all
   burst [LON,LAT] [probes=5000000] [seconds=2]            A stadium's crowd uploads all at once
@@ -34,7 +34,8 @@ sim::Grammar grammar() {
   const sim::JamOptions jam;
   const sim::BurstOptions burst;
   return {{"jam",
-           {{"heading", kNoHeading, kNoHeading, 360},
+           {{"cars", 0, 0, 1000},
+            {"heading", kNoHeading, kNoHeading, 360},
             {"metres", jam.length_m, 50, 20'000},
             {"seconds", to_seconds(jam.lasts), 1, 1e6},
             {"share", jam.speed_share, 0, 0.9},
@@ -83,6 +84,7 @@ Result<web::pb::OrderResponse> carry_out(sim::World& world, sim::Simulation& sim
     return simulation.burst({order.place, static_cast<uint64_t>(order.number("probes")), lasts}).map(listing);
   }
   sim::JamOptions jam{order.place, {}, order.number("metres"), lasts, order.number("share"), order.number("stand")};
+  jam.cars = static_cast<uint64_t>(order.number("cars"));
   if (order.number("heading") >= 0) jam.heading = order.number("heading");
   return simulation.jam(jam).map([&](size_t number) {
     web::pb::OrderResponse response = listing();

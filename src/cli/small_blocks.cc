@@ -12,6 +12,8 @@
 #include <new>
 #include <utility>
 
+#include "base/prefetch.h"
+
 #if !HWY_IS_ASAN && !HWY_IS_TSAN
 
 namespace kestrel {
@@ -35,9 +37,24 @@ struct Kept {
 };
 constinit thread_local std::array<Kept, kClasses> kept;
 
+// A call also takes a dozen lists of a few kilobytes, of the same sizes as the call before. So a thread keeps one block
+// of each size that comes twice in a row to its place here.
+struct Spare {
+  void* memory = nullptr;
+  size_t bytes = 0;
+};
+constexpr size_t kMostSpareBytes = 8 << 10;
+constinit thread_local std::array<Spare, 61> spares;
+constinit thread_local bool keeps_spares = false;
+
 struct Keeper {
-  Keeper() { kept.fill({.room_bytes = kKeptBytesOfClass}); }
+  Keeper() {
+    kept.fill({.room_bytes = kKeptBytesOfClass});
+    keeps_spares = true;
+  }
   ~Keeper() {
+    keeps_spares = false;
+    for (Spare& spare : spares) std::free(std::exchange(spare, {}).memory);
     for (Kept& some : kept) {
       while (some.first != nullptr) std::free(std::exchange(some.first, some.first->next));
       some.room_bytes = 0;
@@ -60,21 +77,34 @@ struct Keeper {
 }
 
 void* take(size_t bytes) {
-  if (bytes > bytes_of(kClasses - 1)) return take_new(bytes);
+  if (bytes > bytes_of(kClasses - 1)) {
+    Spare& spare = spares[bytes % spares.size()];
+    return spare.bytes == bytes && spare.memory != nullptr ? std::exchange(spare.memory, nullptr) : take_new(bytes);
+  }
   const size_t size_class = class_for(bytes);
   Kept& some = kept[size_class];
   if (some.first == nullptr) return take_new(bytes_of(size_class));
   some.room_bytes += bytes_of(size_class);
+  // It may have been freed long ago.
+  prefetch(some.first->next);
   return std::exchange(some.first, some.first->next);
 }
 
-void keep(void* memory) {
+void keep(void* memory, size_t size_class) {
   if (memory == nullptr) return;
-  const size_t size_class = class_within(malloc_usable_size(memory));
   if (size_class >= kClasses || kept[size_class].room_bytes < bytes_of(size_class)) return give_back(memory);
   Kept& some = kept[size_class];
   some.room_bytes -= bytes_of(size_class);
   some.first = new (memory) Block{some.first};
+}
+
+void keep_sized(void* memory, size_t bytes) {
+  if (class_for(bytes) < kClasses || bytes > kMostSpareBytes || memory == nullptr || !keeps_spares)
+    return keep(memory, class_for(bytes));
+  Spare& spare = spares[bytes % spares.size()];
+  if (spare.memory != nullptr) std::free(spare.memory);
+  spare = {spare.bytes == bytes ? memory : nullptr, bytes};
+  if (spare.memory == nullptr) std::free(memory);
 }
 
 }  // namespace
@@ -82,7 +112,9 @@ void keep(void* memory) {
 
 // The forms for arrays and without exceptions call these. The aligned ones go straight to the C library.
 void* operator new(size_t bytes) { return kestrel::take(bytes); }
-void operator delete(void* memory) noexcept { kestrel::keep(memory); }
-void operator delete(void* memory, size_t /*bytes*/) noexcept { kestrel::keep(memory); }
+void operator delete(void* memory) noexcept {
+  kestrel::keep(memory, kestrel::class_within(malloc_usable_size(memory)));
+}
+void operator delete(void* memory, size_t bytes) noexcept { kestrel::keep_sized(memory, bytes); }
 
 #endif

@@ -4,6 +4,7 @@
 
 #include "cli/any_node.h"
 #include "ingest/history/history_desk.h"
+#include "ingest/history/week_loan.h"
 #include "snapshot/methods.h"
 
 namespace kestrel::cli {
@@ -13,8 +14,12 @@ namespace pb = snapshot::pb;
 
 constexpr Duration kCallTimeout = 20s;
 constexpr Duration kOfferAgainAfter = 30s;
-constexpr Duration kServicePatience = 10s;
 constexpr Duration kPause = 250ms;
+
+Error not_yet_used(Error cause) {
+  cause.message = fmt::format("the history is stored, but answers may not use it yet: {}", cause.message);
+  return cause;
+}
 
 }  // namespace
 
@@ -54,17 +59,31 @@ void WeekImporter::add(RegionId region, std::vector<history::Source> sources, co
 }
 
 void WeekImporter::await_service() const {
-  const SnapshotId id = insist([this](const std::string& url) { return newest(url); }).id();
+  for (const RegionId region : map_.regions()) {
+    if (traffic::borrows_from_cars(map_.profile_of(region)))
+      insist([&](const std::string& url) { return check_has_borrowed(url, region).map_error(not_yet_used); });
+  }
   v1::MatrixRequest request;
   request.add_sources();
   request.add_targets();
-  for (const Instant until = BootClock::now() + kServicePatience; BootClock::now() < until;) {
-    for (const std::string& url : urls_) {
-      const Result<v1::MatrixResponse> answer = call_any(caller_, url, client::kMatrix, request, kServicePatience);
-      if (answer && answer->snapshot().id() >= id) return;
-    }
-    std::this_thread::sleep_for(kPause);
+  request.set_min_snapshot(insist([this](const std::string& url) { return newest(url).map_error(not_yet_used); }).id());
+  insist([&](const std::string& url) {
+    return call_any(caller_, url, client::kMatrix, request, std::clamp<Duration>(patience_, 1s, kCallTimeout))
+        .map_error(not_yet_used);
+  });
+}
+
+Result<> WeekImporter::check_has_borrowed(const std::string& url, RegionId region) const {
+  const Result<pb::Manifest> manifest = newest(url);
+  if (!manifest) return error_of(manifest);
+  const Result<history::Week> known = index_of(url, region);
+  if (!known) return error_of(known);
+  ingest::WeekLoan loan;
+  for (const RegionId lender : traffic::lenders_of(map_, region)) {
+    if (manifest->map() == map_.id()) loan.add(lender, manifest->seals(static_cast<int>(lender.value)));
   }
+  if (loan.is_in(*known)) return {};
+  return error(Code::kUnavailable, "region {} has yet to take on the cars' week", region);
 }
 
 Result<pb::Manifest> WeekImporter::newest(const std::string& url) const {

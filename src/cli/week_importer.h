@@ -23,13 +23,14 @@ class WeekImporter {
   const map::Map& map() const { return map_; }
   // Calls `learn` with the sources that the region does not know, if any. Returns once a snapshot has what that gave.
   void add(RegionId region, std::vector<history::Source> sources, const Learner& learn) const;
-  // Returns once calls are answered with all that was added, or soon if no query node answers.
+  // Returns once calls are answered with all that was added.
   void await_service() const;
 
  private:
   auto insist(const auto& attempt) const;
   Result<snapshot::pb::Manifest> newest(const std::string& url) const;
   Result<history::Week> index_of(const std::string& url, RegionId region) const;
+  Result<> check_has_borrowed(const std::string& url, RegionId region) const;
   Result<> offer(const std::string& url, const snapshot::pb::WeekOffer& offer, const snapshot::Blobs& blobs) const;
   Result<> await(const std::string& url, RegionId region, const history::Week& offered) const;
 

@@ -95,7 +95,8 @@ bool Balancer::attempt(const CallPtr& call, Takers takers) {
                   .patience = call->patience(),
                   .hedge_delay = call->hedge_delay,
                   .awaited = {call->awaited.data(), call->awaited.size()},
-                  .gives_way = gives_way(*call, now)};
+                  .gives_way = gives_way(*call, now),
+                  .is_large = call->is_large_query()};
   Peer* peer = peers_.choose(call->destination, past, now);
   if (peer == nullptr || (takers == Takers::kIdleOnly && !is_idle(*peer, now))) return false;
   if (is_futile_hedge(*call, *peer, pace_, now)) return false;

@@ -30,6 +30,7 @@ class Balancer {
   // The node that such a call would probably go to now. Null if there is none.
   const Peer* likely_node(const Destination& destination) { return peers_.choose(destination, {}, scope_.now()); }
 
+  NodeChooser& nodes() { return peers_; }
   const net::Scope& scope() const { return scope_; }
 
   // Ends every call with `canceled`, and likewise any that is sent later.

@@ -6,6 +6,9 @@
 
 namespace kestrel::client {
 
+// On a part of a large Batch. However small, it waits with the large calls, so that a burst holds up no single call.
+constexpr std::string_view kPartHeader = "Kestrel-Part";
+
 // Calls `use` with the call's request. One that has none counts as an empty matrix.
 decltype(auto) with_request(const v1::BatchCall& call, auto&& use) {
   return call.has_route() ? use(call.route()) : use(call.matrix());

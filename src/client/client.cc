@@ -6,6 +6,7 @@
 
 #include "base/metric.h"
 #include "client/balancer.h"
+#include "client/batch_parts.h"
 #include "client/error_details.h"
 #include "client/grids.h"
 #include "client/holdout.h"
@@ -204,12 +205,24 @@ struct Client::State {
           answer = error(Code::kFailedPrecondition, "a node ignored the sources' profiles; upgrade the cluster");
         reply(std::move(answer));
       };
-      const MapGrid& by = worker.grids.current();
-      const map::RegionGrid& grid = grid_for(by.grids, request);
-      const auto replicas = Destination::near(home_region(grid, request), far_region(grid, request)).on(by.map);
-      holdout->send(worker.thread.loop(), *worker.balancer, replicas, encode(method.path, request),
-                    request.min_snapshot(), effort, std::move(accept));
+      send_query(worker, request, encode(method.path, request), effort, std::move(accept));
     });
+  }
+
+  template <typename In>
+  void send_query(Worker& worker, const In& request, net::Request encoded, const Effort& effort, OnResponse done) {
+    const auto send = [this, &worker](const Destination& to, net::Request one, const Effort& own, OnResponse then) {
+      holdout->send(worker.thread.loop(), *worker.balancer, to, std::move(one), own.floor, own, std::move(then));
+    };
+    const MapGrid& by = worker.grids.current();
+    if constexpr (std::is_same_v<In, v1::BatchRequest>) {
+      std::vector<BatchPart> parts = parts_of(request, by, worker.balancer->nodes(), BootClock::now());
+      if (parts.size() > 1 && !options.json)
+        return send_in_parts(std::move(encoded), std::move(parts), effort, send, std::move(done));
+    }
+    const map::RegionGrid& grid = grid_for(by.grids, request);
+    const auto replicas = Destination::near(home_region(grid, request), far_region(grid, request)).on(by.map);
+    send(replicas, std::move(encoded), effort, std::move(done));
   }
 
   template <typename Out>

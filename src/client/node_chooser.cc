@@ -143,6 +143,7 @@ bool NodeChooser::holds_both_ends(const Peer& peer, const Destination& destinati
 }
 
 Peer* NodeChooser::choose(const Destination& destination, const Past& past, Instant now) {
+  if (destination.chosen != nullptr && !past.was_sent) return destination.chosen;
   Peer* chosen = choose_directly(destination, past, now);
   // A mute node still gets one call at a time, which shows when it is back.
   const auto is_passed_over = [&](const Peer* peer) {
@@ -290,9 +291,9 @@ Peer* NodeChooser::nearest_home(std::span<Peer* const> replicas, const Past& pas
     if (past.was_sent && peer->health.is_mute(now, past.patience)) continue;
     if (self_ != nullptr && team == self_->team) return peer;
     if (peer->in_flight >= kMostInFlight) continue;
-    if (!peer->health.is_behind(now)) return peer;
+    if (!peer->health.is_behind(now) && !(past.is_large && peer->in_flight >= kFewInFlight)) return peer;
     if (least_behind == nullptr || peer->in_flight < least_behind->in_flight) least_behind = peer;
-    const bool spreads = past.gives_way && least_behind->in_flight >= kFewInFlight;
+    const bool spreads = (past.gives_way || past.is_large) && least_behind->in_flight >= kFewInFlight;
     if (++behind >= (spreads ? kMostTeamsBehind : kFewTeamsBehind)) break;
   }
   return least_behind;

@@ -14,6 +14,8 @@
 
 namespace kestrel::client {
 
+struct Peer;
+
 // Which nodes can take a call.
 struct Destination {
   static Destination ingest() { return {cluster::pb::INGEST, {}, false}; }
@@ -35,6 +37,8 @@ struct Destination {
   RegionId also;
   MapKey map;
   bool relays = false;
+  // If set, the node that choose() has just given, which gets the first attempt.
+  Peer* chosen = nullptr;
 };
 
 // What one thread has seen of one node.
@@ -74,6 +78,8 @@ struct Past {
   std::span<Peer* const> awaited;
   // Calls like it are being held back, so silence more likely shows a queue than a loss.
   bool gives_way = false;
+  // It shares no packet with others, so its home team has nothing for it but a queue.
+  bool is_large = false;
 };
 
 // Nodes to fall back on where the view names none, or none that answers.
@@ -89,7 +95,8 @@ struct Seeds {
 //
 // A region's calls go to the thread's home team, where they share packets and wake-ups, which would cost as much as the
 // answers if every call travelled alone. They spill over to the next teams in the thread's order while the home is
-// behind or fails. A query node's home is its own team, which it leaves only in a failure.
+// behind or fails, and large calls while it has a few already, so that a burst gets every team's cores. A query node's
+// home is its own team, which it leaves only in a failure.
 //
 // A caller with a zone keeps to that zone's nodes while one of them is sound and keeps up. After an attempt there, a
 // query's next goes to another zone, as the whole zone may be lost; and the one after that comes back, as it may be cut

@@ -37,9 +37,8 @@ bool OpenRoads::is_ruled_out(TurnKey turn) {
 }
 
 bool OpenRoads::is_shut(TurnKey turn) {
-  return std::ranges::any_of(alike(map::model_of(map_, turn.from), turn.to), [&](TurnKey like) {
-    return is_ruled_out(like) || (has(like.to, kEndsShutTurn) && std::ranges::binary_search(barred_.shut, like));
-  });
+  return std::ranges::any_of(alike(map::model_of(map_, turn.from), turn.to),
+                             [&](TurnKey like) { return is_ruled_out(like) || is_shut_but_allowed(like); });
 }
 
 Turns OpenRoads::turns(SegmentId id, Way way) {

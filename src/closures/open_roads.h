@@ -42,6 +42,11 @@ class OpenRoads {
   bool is_open(map::TurnKey turn) { return !is_closed(turn.from) && !is_closed(turn.to) && !is_ruled_out(turn); }
   // Whether it passes a gate, or enters a road, that its hours shut to through traffic.
   bool is_shut(map::TurnKey turn);
+  // Whether it is in Barred::shut, and whether any turn onto a segment is.
+  bool is_shut_but_allowed(map::TurnKey turn) {
+    return ends_shut_turn(turn.to) && std::ranges::binary_search(barred_.shut, turn);
+  }
+  bool ends_shut_turn(SegmentId id) { return has(id, kEndsShutTurn); }
 
   // These give the turns out of a segment, or those into it. First the map's own, open or not.
   Turns turns(SegmentId id, Way way);

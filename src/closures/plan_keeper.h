@@ -13,7 +13,7 @@ class PlanKeeper {
   PlanKeeper(map::Map map, RegionId region) : map_(std::move(map)), region_(region) {}
 
   // Returns whether the barriers have changed. If not, they are still the same object.
-  bool update(const Barred& barred, Readers readers = Readers::kCurrent);
+  bool update(const Barred& barred, Readers readers = Readers::kCurrent, Surveys* shared = nullptr);
   // Null if there are none.
   const std::shared_ptr<const map::Barriers>& barriers() const { return barriers_; }
 

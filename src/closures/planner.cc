@@ -1,6 +1,7 @@
 #include "closures/planner.h"
 
-#include "closures/detours.h"
+#include "closures/short_cuts.h"
+#include "closures/survey.h"
 #include "closures/ways_off.h"
 
 namespace kestrel::closures {
@@ -11,12 +12,16 @@ using Stuck = map::Barriers::Stuck;
 
 class Planner {
  public:
-  Planner(const map::Map& map, RegionId region, const Barred& barred, Readers readers)
+  Planner(const map::Map& map, RegionId region, Survey& survey, Readers readers)
       : map_(map),
         region_(region),
         own_(map.region(region).segments),
         has_detours_(readers == Readers::kCurrent),
-        roads_(map, predecessors_, barred) {}
+        roads_(survey.roads),
+        usual_(survey.usual),
+        now_(survey.now),
+        out_(survey.out),
+        in_(survey.in) {}
 
   Plan make() && {
     for (const SegmentId id : find_affected()) {
@@ -41,7 +46,8 @@ class Planner {
 
   bool has_changed(SegmentId id) {
     const auto has_lost = [&](Way way) { return !now_.is_joined(id, way) && usual_.is_joined(id, way); };
-    return roads_.is_barred(id) || has_lost(Way::kOut) || has_lost(Way::kIn) || is_fenced(id);
+    return roads_.is_barred(id) || has_lost(Way::kOut) || has_lost(Way::kIn) || is_fenced(id) ||
+           short_cuts_.lead_to(id);
   }
 
   // Those of the region's segments and entries that have changed, with their neighbours and copies, ascending. A change
@@ -57,7 +63,7 @@ class Planner {
       }
     };
     for (const SegmentId id : own_) {
-      if (roads_.is_barred(id)) list(id);
+      if (roads_.is_barred(id) || short_cuts_.lead_to(id)) list(id);
     }
     std::ranges::for_each(map_.exits(region_), list);
     std::ranges::for_each(map_.entries(region_), list);
@@ -93,15 +99,15 @@ class Planner {
       if (std::ranges::count(own, turn) == 0) barriers_.added.push_back(turn);
     }
   }
-  // Whether an open turn would lead other cars to a detour out.
-  bool is_fence(TurnKey turn) { return is_let_out(turn.to) && !is_let_out(turn.from); }
+  // Whether an open turn would lead other cars to a detour out, or is a short cut.
+  bool is_fence(TurnKey turn) { return (is_let_out(turn.to) && !is_let_out(turn.from)) || short_cuts_.has(turn); }
 
   void list_approaches_onto(SegmentId to) {
-    if (!is_approached(to)) return;
     for (const TurnKey turn : roads_.open_turns(to, Way::kIn)) {
-      if (is_fence(turn) || is_approached(turn.from)) barriers_.approaches.push_back(turn);
+      if (short_cuts_.need(turn) || (is_approached(to) && (is_fence(turn) || is_approached(turn.from))))
+        barriers_.approaches.push_back(turn);
     }
-    std::ranges::copy(in_.taken_at(to), std::back_inserter(barriers_.approaches));
+    if (is_approached(to)) std::ranges::copy(in_.taken_at(to), std::back_inserter(barriers_.approaches));
   }
 
   // No trip starts on a copy, and a rule may well mean one to lead nowhere.
@@ -134,18 +140,17 @@ class Planner {
   const RegionId region_;
   const IdRange<SegmentId> own_;
   const bool has_detours_;
-  const Barred nothing_;
-  map::Predecessors predecessors_{map_};
   // Each of these asks only those above it.
-  OpenRoads usual_roads_{map_, predecessors_, nothing_};
-  OpenRoads roads_;
-  Networks usual_{usual_roads_};
-  Networks now_{roads_};
-  Detours out_{roads_, now_, usual_, Way::kOut};
-  Detours in_{roads_, now_, usual_, Way::kIn};
+  OpenRoads& roads_;
+  Networks& usual_;
+  Networks& now_;
+  Detours& out_;
+  Detours& in_;
   map::Reach from_let_out_{map_,
                            {.steps = std::bind_front(&Planner::append_ways_in_with_no_way_out, this),
                             .is_goal = std::bind_front(&Planner::is_let_out, this)}};
+  // A detour out may lead over shut roads, and one in must not lead on over them.
+  ShortCuts short_cuts_{roads_, [this](SegmentId id) { return !has_detours_ || is_let_out(id) || is_let_in(id); }};
   WaysOff ways_off_{roads_, std::bind_front(&Planner::prospect_of, this)};
   map::Barriers barriers_;
 };
@@ -155,7 +160,12 @@ class Planner {
 bool Plan::depends_on(SegmentId id) const { return runs_read[id.value / OpenRoads::kRunSegments]; }
 
 Plan plan_barriers(const map::Map& map, RegionId region, const Barred& barred, Readers readers) {
-  return Planner{map, region, barred, readers}.make();
+  Surveys surveys{map};
+  return plan_barriers(surveys, region, barred, readers);
+}
+
+Plan plan_barriers(Surveys& surveys, RegionId region, const Barred& barred, Readers readers) {
+  return Planner{surveys.map(), region, surveys.under(barred, region), readers}.make();
 }
 
 }  // namespace kestrel::closures

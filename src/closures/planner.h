@@ -4,6 +4,7 @@
 // - A detour out (detours.h) is made of turns that anybody may take, but that only the cars which start on its streets
 //   can get to, as the turns onto those streets are banned.
 // - Trips that end on such streets, or that need a detour in, take approaches (approaches.h), which lead nowhere else.
+// - A short cut over shut roads (short_cuts.h) is banned, and trips that end on those take approaches too.
 #pragma once
 
 #include "closures/barred.h"
@@ -24,5 +25,9 @@ enum class Readers : uint8_t { kCurrent, kOfAnyRelease };
 // The searches follow roads over the region's borders. The work goes with what is barred or lost, but for one index of
 // the turns of each region that they come to.
 Plan plan_barriers(const map::Map& map, RegionId region, const Barred& barred, Readers readers = Readers::kCurrent);
+
+class Surveys;
+// The same, sooner. The plan depends on all that its survey has read.
+Plan plan_barriers(Surveys& surveys, RegionId region, const Barred& barred, Readers readers = Readers::kCurrent);
 
 }  // namespace kestrel::closures

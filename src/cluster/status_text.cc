@@ -75,8 +75,10 @@ std::string region_table(const pb::Status& status, size_t most_regions) {
     if (!one.out_of_rotation().empty())
       replicas += fmt::format(" (not serving: {})", fmt::join(one.out_of_rotation(), " "));
     rows.push_back({std::to_string(one.region()), std::to_string(one.segments()), fmt::format("{:.2f}", one.load()),
-                    one.owner().empty() ? "-" : one.owner(), std::to_string(one.backlog()),
-                    age(one.has_age_ms(), one.age_ms()), replicas});
+                    one.lacks_room()      ? "no room"
+                    : one.owner().empty() ? "-"
+                                          : one.owner(),
+                    std::to_string(one.backlog()), age(one.has_age_ms(), one.age_ms()), replicas});
   }
   return table(rows) + (left_out > 0 ? fmt::format("and {} more; --regions lists all\n", left_out) : "");
 }

@@ -96,6 +96,11 @@ const pb::Node* ClusterView::owner(RegionId region, MapKey map) const {
   return placed.has_owner() ? &node(placed.owner()) : nullptr;
 }
 
+const pb::Node* ClusterView::stand_in(RegionId region, MapKey map) const {
+  const pb::RegionPlacement& placed = placement(region, map);
+  return placed.has_stand_in() && std::cmp_less(placed.stand_in(), nodes().size()) ? &node(placed.stand_in()) : nullptr;
+}
+
 std::vector<RegionId> ClusterView::regions_of(std::string_view name, MapKey map) const {
   const pb::Node* wanted = find(name);
   std::vector<RegionId> regions;

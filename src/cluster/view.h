@@ -64,6 +64,10 @@ class ClusterView {
   bool is_replica(std::string_view name, RegionId region) const;
   // The traffic node that should work on a region, or null.
   const pb::Node* owner(RegionId region, MapKey map = {}) const;
+  // While there is none: an ingest node with room for it, or null.
+  const pb::Node* stand_in(RegionId region, MapKey map) const;
+  // Whether no node should work on it for now.
+  bool lacks_room(RegionId region, MapKey map) const { return placement(region, map).lacks_room(); }
   // Ascending: what a query node should hold, or a traffic node own. A query node leaves replicas() a few seconds
   // before a region leaves this list, so it may drop the region at once.
   std::vector<RegionId> regions_of(std::string_view name, MapKey map = {}) const;

@@ -5,6 +5,9 @@
 
 namespace kestrel::directions {
 
+// Maps from before 0.9.0 do not.
+inline bool knows_tolls(const map::Map& map) { return map.version() >= 4; }
+
 void set_lengths(const map::TollRun& run, v1::Toll& toll);
 
 // Joins a trip's pieces, which are in driving order, into unbroken stretches. `in_detail` adds their lines and ways.

@@ -1,5 +1,7 @@
 #include "history/rhythm.h"
 
+#include <tbb/parallel_for_each.h>
+
 #include <map>
 #include <string_view>
 
@@ -51,13 +53,13 @@ class District {
       : week_(week),
         paces_(paces),
         hour_(Hour::of(map, locale, slot)),
-        weeks_(std::clamp<float>(static_cast<float>(week.sources().size()) / (7 * kSlotsInDay), 1, kMostWeeks)) {
+        weeks_(std::clamp<float>(static_cast<float>(week.half_hours()) / (7 * kSlotsInDay), 1, kMostWeeks)) {
     for (size_t day = 0; day < kKindsOfDay; ++day) is_off_[day] = is_day_off(DayKind(day), map.locale(locale));
   }
 
   void find_beats(std::span<const uint32_t> patches, std::span<Beat> beats) {
     survey(patches);
-    for (const uint32_t patch : patches) find_beats(patch * Patch::kFlows, beats);
+    tbb::parallel_for_each(patches, [&](uint32_t patch) { find_beats(patch * Patch::kFlows, beats); });
   }
 
  private:

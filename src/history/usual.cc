@@ -1,8 +1,7 @@
 #include "history/usual.h"
 
+#include <tbb/enumerable_thread_specific.h>
 #include <tbb/parallel_for.h>
-
-#include "history/rhythm.h"
 
 namespace kestrel::history {
 namespace {
@@ -13,18 +12,24 @@ constexpr float kPatchWeightS = 30;
 // What the flow's mean counts for in a road's, in passages.
 constexpr float kFlowWeight = 2;
 
+// In microseconds.
 struct Sums {
-  void add(const Sums& more) {
-    *this = {moving_s + more.moving_s, waiting_s + more.waiting_s, free_flow_s + more.free_flow_s};
+  static Sums of(RoadMean road, float free_flow_s) {
+    const auto in_all = [&](float seconds) { return static_cast<int64_t>(1e6F * road.passages() * seconds); };
+    return {in_all(free_flow_s * road.going().pace), in_all(road.going().wait_s), in_all(free_flow_s)};
   }
+  void add(const Sums& more) { *this = {moving + more.moving, waiting + more.waiting, free_flow + more.free_flow}; }
   Going mean_with(Going prior, double weight_s) const {
-    return {static_cast<float>((moving_s + prior.pace * weight_s) / (free_flow_s + weight_s)),
-            static_cast<float>((waiting_s + prior.wait_s * weight_s) / (free_flow_s + weight_s))};
+    const auto mean = [this, weight = 1e6 * weight_s](int64_t sum, float expected) {
+      return static_cast<float>((static_cast<double>(sum) + expected * weight) /
+                                (static_cast<double>(free_flow) + weight));
+    };
+    return {mean(moving, prior.pace), mean(waiting, prior.wait_s)};
   }
 
-  double moving_s = 0;
-  double waiting_s = 0;
-  double free_flow_s = 0;
+  int64_t moving = 0;
+  int64_t waiting = 0;
+  int64_t free_flow = 0;
 };
 
 void in_ranges(size_t count, auto work) {
@@ -33,69 +38,71 @@ void in_ranges(size_t count, auto work) {
                     [&](const auto& range) { work(range.begin(), range.end()); });
 }
 
-// A wait that is negative only takes back part of a turn's cost, which is the same at any hour.
-Going in_hour(Going mean, float free_flow_s, Beat beat) {
-  const float wait_s = mean.wait_s > 0 ? mean.wait_s * beat.ratio : mean.wait_s;
-  const float pace = mean.pace * beat.ratio + (mean.wait_s * beat.ratio - wait_s) / free_flow_s;
-  return {1 + beat.known * (std::max(pace, mean.pace * beat.ratio / 2) - 1), beat.known * wait_s};
-}
-
 }  // namespace
 
 UsualTraffic::UsualTraffic(const map::Map& map, RegionId region, const Week& week)
-    : map_(map), segments_(map.region(region).segments), week_(week), flows_(segments_.size(), kNoFlow) {
-  if (!week.roads.empty()) find_flows();
-  average_flows();
+    : segments_(map.region(region).segments), paces_(week.patches().size() * Patch::kFlows, 1) {
+  if (week.roads.empty()) return;
+  roads_ = std::make_unique_for_overwrite<Road[]>(segments_.size());
+  lean_on_flows(map, week, find_flows(map, week));
 }
 
-void UsualTraffic::find_flows() {
-  in_ranges(segments_.size(), [this](size_t first, size_t end) {
+std::vector<Going> UsualTraffic::find_flows(const map::Map& map, const Week& week) {
+  tbb::enumerable_thread_specific<std::vector<Sums>> by_thread{
+      std::vector<Sums>(week.patches().size() * Patch::kFlows)};
+  in_ranges(segments_.size(), [&](size_t first, size_t end) {
+    std::vector<Sums>& sums = by_thread.local();
     uint32_t key = Week::kNoPatch;
     uint32_t patch = Week::kNoPatch;
     for (size_t index = first; index < end; ++index) {
-      const map::Segment& segment = map_.segment(segments_[index]);
-      if (const uint32_t own = Patch::key_of(map_, segment); own != key) patch = week_.find_patch(key = own);
-      if (patch != Week::kNoPatch && segment.road_class != map::RoadClass::kFerry)
-        flows_[index] = patch * Patch::kFlows + Patch::flow_of(map_, segment);
+      const map::Segment& segment = map.segment(segments_[index]);
+      if (const uint32_t own = Patch::key_of(map, segment); own != key) patch = week.find_patch(key = own);
+      roads_[index].flow = kNoFlow;
+      if (patch == Week::kNoPatch || segment.road_class == map::RoadClass::kFerry) continue;
+      const uint32_t flow = roads_[index].flow = patch * Patch::kFlows + Patch::flow_of(map, segment);
+      if (week.roads[index].passages_64ths != 0) sums[flow].add(Sums::of(week.roads[index], free_flow_s(segment)));
+    }
+  });
+
+  std::vector<Going> priors;
+  for (size_t patch = 0; patch < week.patches().size(); ++patch) {
+    std::array<Sums, Patch::kFlows> flows;
+    Sums all;
+    for (size_t flow = 0; flow < flows.size(); ++flow) {
+      for (const std::vector<Sums>& sums : by_thread) flows[flow].add(sums[patch * Patch::kFlows + flow]);
+      all.add(flows[flow]);
+    }
+    for (const Sums& flow : flows) {
+      constexpr double kLeastWeightS = 1e-3;
+      const Going mean = flow.mean_with({}, kLeastWeightS);
+      paces_[priors.size()] = std::max(mean.pace + mean.wait_s, mean.pace / 2);
+      priors.push_back(flow.mean_with(all.mean_with({}, kFreeFlowWeightS), kPatchWeightS));
+    }
+  }
+  return priors;
+}
+
+void UsualTraffic::lean_on_flows(const map::Map& map, const Week& week, std::span<const Going> priors) {
+  in_ranges(segments_.size(), [&](size_t first, size_t end) {
+    for (size_t index = first; index < end; ++index) {
+      Road& mean = roads_[index];
+      const map::Segment& segment = map.segment(segments_[index]);
+      const RoadMean road = week.roads[segments_.index_of(map.original_of(segments_[index]))];
+      if (road.passages_64ths == 0 && segment.has_own_lane) mean.flow = kNoFlow;
+      if (mean.flow == kNoFlow) continue;
+      const float own = road.passages() / (road.passages() + kFlowWeight);
+      mean.pace = own * road.going().pace + (1 - own) * priors[mean.flow].pace;
+      mean.wait_s = own * road.going().wait_s + (1 - own) * priors[mean.flow].wait_s * free_flow_s(segment);
     }
   });
 }
 
-void UsualTraffic::average_flows() {
-  std::vector<Sums> sums(week_.patches().size() * Patch::kFlows);
-  for (size_t index = 0; index < week_.roads.size(); ++index) {
-    const RoadMean road = week_.roads[index];
-    if (road.passages_64ths == 0 || flows_[index] == kNoFlow) continue;
-    const float driven_s = road.passages() * free_flow_s(map_.segment(segments_[index]));
-    sums[flows_[index]].add({driven_s * road.going().pace, road.passages() * road.going().wait_s, driven_s});
-  }
-  for (size_t first = 0; first < sums.size(); first += Patch::kFlows) {
-    const std::span<const Sums> flows{&sums[first], Patch::kFlows};
-    Sums patch;
-    for (const Sums& flow : flows) patch.add(flow);
-    for (const Sums& flow : flows) {
-      constexpr double kLeastWeightS = 1e-3;
-      const Going mean = flow.mean_with({}, kLeastWeightS);
-      paces_.push_back(std::max(mean.pace + mean.wait_s, mean.pace / 2));
-      priors_.push_back(flow.mean_with(patch.mean_with({}, kFreeFlowWeightS), kPatchWeightS));
-    }
-  }
-}
-
-std::vector<Going> UsualTraffic::at(Slot slot) const {
-  const std::vector<Beat> beats = beats_at(map_, week_, paces_, slot);
+std::vector<Going> UsualTraffic::at(const map::Map& map, const Week& week, Slot slot) const {
+  const std::vector<Beat> then = beats(map, week, slot);
   std::vector<Going> usual(segments_.size());
   in_ranges(usual.size(), [&](size_t first, size_t end) {
-    for (size_t index = first; index < end; ++index) {
-      const uint32_t flow = flows_[index];
-      if (flow == kNoFlow) continue;
-      const float seconds = free_flow_s(map_.segment(segments_[index]));
-      const RoadMean road = week_.roads[segments_.index_of(map_.original_of(segments_[index]))];
-      const float own = road.passages() / (road.passages() + kFlowWeight);
-      const Going mean{own * road.going().pace + (1 - own) * priors_[flow].pace,
-                       own * road.going().wait_s + (1 - own) * priors_[flow].wait_s * seconds};
-      usual[index] = in_hour(mean, seconds, beats[flow]);
-    }
+    for (size_t index = first; index < end; ++index)
+      usual[index] = going(index, free_flow_s(map.segment(segments_[index])), then);
   });
   return usual;
 }

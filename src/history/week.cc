@@ -110,6 +110,10 @@ void Week::note(std::span<const Source> sources) {
   }
 }
 
+void Week::forget(Slot sources_of) {
+  std::erase_if(sources_, [=](const Source& source) { return source.slot == sources_of; });
+}
+
 uint32_t Week::find_patch(uint32_t key) const {
   const auto found = patch_at_.find(key);
   return found == patch_at_.end() ? kNoPatch : found->second;
@@ -166,14 +170,34 @@ bool Week::add(const Week& other) {
   return true;
 }
 
-void Week::add_hours(uint32_t patch, const Week& other, uint32_t other_patch) {
+void Week::merge_hours(uint32_t patch, const Week& other, uint32_t other_patch, const auto& merge) {
   for (size_t part = 0; part < kDayParts; ++part) {
     if (other.hours[part].size() <= other_patch * kMeansOfPatchInPart) continue;
     hours[part].resize(patches_.size() * kMeansOfPatchInPart);
     for (size_t at = 0; at < kMeansOfPatchInPart; ++at) {
       const HourMean more = other.hours[part][other_patch * kMeansOfPatchInPart + at];
-      hours[part][patch * kMeansOfPatchInPart + at].add(more.pace(), more.minutes());
+      if (more.minutes_code != 0) merge(hours[part][patch * kMeansOfPatchInPart + at], more);
     }
+  }
+}
+
+void Week::add_hours(uint32_t patch, const Week& other, uint32_t other_patch) {
+  merge_hours(patch, other, other_patch, [](HourMean& own, HourMean more) { own.add(more.pace(), more.minutes()); });
+}
+
+void Week::take(const Week& other, Taking taking) {
+  rest_on(other.half_hours());
+  roads.resize(std::max(roads.size(), other.roads.size()));
+  for (size_t index = 0; index < other.roads.size(); ++index) {
+    const RoadMean more = other.roads[index];
+    if (taking == Taking::kAll && more.passages_64ths != 0) roads[index] = {};
+    roads[index].add(more.going(), more.passages() - roads[index].passages());
+  }
+  for (uint32_t patch = 0; patch < other.patches_.size(); ++patch) {
+    merge_hours(find_or_add(other.patches_[patch]), other, patch, [taking](HourMean& own, HourMean more) {
+      if (taking == Taking::kAll) own = {};
+      own.add(more.pace(), more.minutes() - own.minutes());
+    });
   }
 }
 

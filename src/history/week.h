@@ -94,12 +94,19 @@ class Week {
   // Both change nothing, and return false, if they would count any probes twice.
   bool learn(const map::Map& map, RegionId region, const Lesson& lesson);
   bool add(const Week& other);
+  // Where the other has a mean, that replaces this week's, or makes up the weight by which this one's is less.
+  enum class Taking : uint8_t { kAll, kShortfall };
+  void take(const Week& other, Taking taking);
   // What `learn` does with a lesson's roads.
   void add_driving(const map::Map& map, RegionId region, std::span<const Lesson::Road> driven,
                    const std::function<Hour(map::LocaleId)>& hour_in);
 
   std::span<const Source> sources() const { return sources_; }
   void note(std::span<const Source> sources);
+  void forget(Slot sources_of);
+  // How many its means rest on, which may be another week's.
+  size_t half_hours() const { return std::max(sources_.size(), least_half_hours_); }
+  void rest_on(size_t half_hours) { least_half_hours_ = std::max(least_half_hours_, half_hours); }
 
   std::span<const Patch> patches() const { return patches_; }
   uint32_t find_patch(uint32_t key) const;
@@ -124,8 +131,11 @@ class Week {
            static_cast<size_t>(hour.day);
   }
 
+  void merge_hours(uint32_t patch, const Week& other, uint32_t other_patch, const auto& merge);
+
   // By slot.
   std::vector<Source> sources_;
+  size_t least_half_hours_ = 0;
   std::vector<Patch> patches_;
   std::unordered_map<uint32_t, uint32_t> patch_at_;
 };

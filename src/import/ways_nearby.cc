@@ -24,8 +24,6 @@ void mark_ways_nearby(map::RoadNetwork& network, const Copies& copies, const Lim
       }
     };
   };
-  std::vector<map::TimedRule> marks;
-  bool has_any_way = false;
   for (const SegmentId from : network.segments.ids()) {
     for (uint32_t turn = 0; turn < network.turns_of(from).size(); ++turn) {
       const SegmentId to = network.turns_of(from)[turn].to;
@@ -33,12 +31,10 @@ void mark_ways_nearby(map::RoadNetwork& network, const Copies& copies, const Lim
       for (const Limit shut : {gate, limits.of_segment(to)}) {
         if (shut == kNever || banned.contains({from, turn, shut})) continue;
         const bool has_way = shut == gate && map::has_way_round(from, to, copies.model_of(to), steps_without(shut));
-        marks.push_back({from, turn, shut, has_way ? no_way_round() : shut});
-        has_any_way = has_any_way || has_way;
+        network.timed_rules.push_back({from, turn, shut, has_way ? no_way_round() : shut});
       }
     }
   }
-  if (has_any_way) network.timed_rules.insert(network.timed_rules.end(), marks.begin(), marks.end());
 }
 
 }  // namespace kestrel::import

@@ -5,7 +5,7 @@
 
 namespace kestrel::import {
 
-// Adds the timed rules by which map/shut_gates.h knows such gates, and what is shut on the ways round them. It takes
+// Adds the timed rules by which map/shut_gates.h knows such gates, and closures/short_cuts.h what is shut. It takes
 // the network as keep_out_through_traffic() leaves it for `limits`, which are schedules. `no_way_round` gives the index
 // of TimedRule::kNoWayRound.
 void mark_ways_nearby(map::RoadNetwork& network, const Copies& copies, const Limits& limits,

@@ -19,7 +19,6 @@ uint64_t room_wanted_on(const std::string& machine, const cluster::ClusterView& 
 store::ReplicaOptions replica_options(const cluster::Directory& directory, const IngestOptions& options) {
   store::ReplicaOptions replica{
       .url = directory.self().url(), .seeds = directory.ingest_urls(), .budgets = options.budgets};
-  replica.budgets.backlog_time += options.snapshot_period;
   replica.room_wanted = [&directory] { return room_wanted_on(directory.self().machine(), *directory.view()); };
   return replica;
 }
@@ -37,7 +36,7 @@ struct IngestRole::Parts {
         pipeline(pipeline_thread.loop(), router, maps, replica, *workers, directory, directory.leadership(),
                  {directory.self().url(), directory.ingest_urls(), options.snapshot_period,
                   Secrets{options.credentials.token, options.previous_secret}, options.voter,
-                  CarLabels{options.car_labels}, options.usual}) {
+                  CarLabels{options.car_labels}, options.usual, options.max_memory}) {
     directory.add_reporter([this](cluster::pb::Report& report) { pipeline.add_to(report); });
     directory.learn_members_from([this] { return replica.status()->voters; });
   }

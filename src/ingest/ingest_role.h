@@ -28,6 +28,8 @@ struct IngestOptions {
   // The operator's own labels for cars.
   std::vector<std::string> car_labels;
   traffic::UsualSettings usual;
+  // The node is given no regions that would take it beyond this, whatever is free.
+  uint64_t max_memory = UINT64_MAX;
 };
 
 // All that an ingest node does: it holds a replica of the majority store, serves PushProbes, CheckReceipt, the override

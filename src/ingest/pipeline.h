@@ -27,6 +27,8 @@ struct PipelineOptions {
   snapshot::pb::Voter voter;
   CarLabels cars;
   traffic::UsualSettings usual;
+  // As for Owners.
+  std::optional<uint64_t> max_memory;
 };
 
 // An ingest node above its replica, on any loop and any workers, so that a simulation runs the production code.

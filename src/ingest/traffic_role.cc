@@ -1,5 +1,6 @@
 #include "ingest/traffic_role.h"
 
+#include "base/memory.h"
 #include "ingest/owner/owners.h"
 #include "net/loop_thread.h"
 #include "snapshot/feed.h"
@@ -11,9 +12,12 @@ struct TrafficRole::Parts {
       : thread("traffic", options.credentials),
         store(thread.loop(), directory.ingest_urls()),
         workers(make_worker_threads(options.threads)),
-        owners(thread.loop(), router, maps, store, *workers, directory.self().url(), options.usual),
+        owners(thread.loop(), router, maps, store, *workers, directory, directory.self().url(), options.usual,
+               options.max_memory),
         feed(thread.loop(), {directory.ingest_urls(), &directory, directory.self().name()}),
         scope(thread.loop()) {
+    // Otherwise each thread would keep the largest vectors that it has ever made.
+    return_large_blocks_at_once();
     feed.serve(router);
     directory.add_reporter([this](cluster::pb::Report& report) { owners.add_to(report); });
     scope.every(1s, [this, &directory] {

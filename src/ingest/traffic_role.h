@@ -16,6 +16,7 @@ struct TrafficOptions {
   // For matching and sealing, over all regions.
   int threads = 2;
   traffic::UsualSettings usual;
+  uint64_t max_memory = UINT64_MAX;
 };
 
 // All that a traffic node does: it turns probes into seals for the regions that the publisher asks it for. It keeps

@@ -36,11 +36,11 @@ class Drawing {
         reached_(segments_.size()),
         is_drawn_(map_.roads().size()) {}
 
-  Raster draw(std::span<const map::Position> starts) {
+  Raster draw(std::span<const map::Position> starts, const Crossings& known, Crossings& onward) {
     for (const SegmentId id : segments_) {
       if (time_of(id) < spread_.limit_ms) reach(id, time_of(id));
     }
-    if (is_outbound_ && barriers_.of(spread_.region)) pass_gates(starts);
+    if (is_outbound_ && barriers_.has_approaches()) pass_gates(starts, known, onward);
     for (const map::Position at : starts) add_start(at);
     for (const SegmentId id : segments_) {
       if (reached(id) > 0) add_reached(id);
@@ -89,13 +89,23 @@ class Drawing {
   }
 
   // Searches on along the arrival copies, which the overlay lacks.
-  void pass_gates(std::span<const map::Position> starts) {
+  void pass_gates(std::span<const map::Position> starts, const Crossings& known, Crossings& onward) {
     // By the time to their heads.
     std::set<std::pair<uint32_t, SegmentId>> open;
     for (const auto [id, offset] : starts) open.emplace(costs_.weight(id).ms() - costs_.weight(id).part_ms(offset), id);
-    for (const auto [to, from] : barriers_.of(spread_.region)->approaches) {
+    const auto leave = [&](SegmentId from) {
       if (segments_.contains(from) && time_of(from) < spread_.limit_ms)
         open.emplace(time_of(from) + costs_.weight(from).ms(), from);
+    };
+    const auto enter_copy = [&](SegmentId id, uint32_t time_ms) {
+      reach(id, time_ms);
+      open.emplace(time_ms + costs_.weight(id).ms(), closures::arrival_copy_of(map_, id));
+    };
+    std::ranges::for_each(map_.exits(spread_.region), leave);
+    if (const auto& own = barriers_.of(spread_.region))
+      std::ranges::for_each(own->approaches, leave, &map::TurnKey::from);
+    for (const auto& [id, time_ms] : known) {
+      if (segments_.contains(id)) enter_copy(id, time_ms);
     }
     std::set<SegmentId> settled;
     while (!open.empty()) {
@@ -105,9 +115,9 @@ class Drawing {
       closures::for_each_allowed_turn(map_, barriers_, any_weight, head.second, [&](const map::Turn& turn) {
         const SegmentId id = closures::on_map(map_, turn.to);
         const uint32_t time_ms = head.first + turn.cost_ms;
-        if (id == turn.to || !segments_.contains(id) || time_ms >= spread_.limit_ms) return;
-        reach(id, time_ms);
-        open.emplace(time_ms + costs_.weight(id).ms(), turn.to);
+        if (id == turn.to || time_ms >= spread_.limit_ms) return;
+        if (segments_.contains(id)) return enter_copy(id, time_ms);
+        if (!onward.contains(id) || time_ms < onward[id]) onward[id] = time_ms;
       });
     }
   }
@@ -200,8 +210,8 @@ class Drawing {
 }  // namespace
 
 Raster draw_roads(const overlay::Costs& costs, const overlay::Spread& spread, Coordinate point,
-                  std::span<const map::Position> starts) {
-  return Drawing{costs, spread, point}.draw(starts);
+                  std::span<const map::Position> starts, const Crossings& known, Crossings& onward) {
+  return Drawing{costs, spread, point}.draw(starts, known, onward);
 }
 
 }  // namespace kestrel::isochrone

@@ -29,11 +29,12 @@ constexpr double cos_of_acute(double degrees) {
                        square * (0.0416666418 + square * (-0.0013888397 + square * (2.47609e-5 - square * 2.605e-7))));
 }
 
-inline double cos_degrees(double degrees) {
-  const double turned = std::abs(std::abs(degrees) < 360 ? degrees : std::fmod(degrees, 360));
-  const double from_opposite = std::abs(turned - 180);
+inline double within_turn(double degrees) { return std::abs(degrees) < 360 ? degrees : std::fmod(degrees, 360); }
+inline double cos_within_turn(double degrees) {
+  const double from_opposite = std::abs(std::abs(degrees) - 180);
   return std::copysign(cos_of_acute(std::min(from_opposite, 180 - from_opposite)), from_opposite - 90);
 }
+inline double cos_degrees(double degrees) { return cos_within_turn(within_turn(degrees)); }
 
 // How much shorter a unit of longitude is than one of latitude.
 constexpr double squeeze_at(int32_t y) { return cos_of_acute(y * (1 / kUnitsPerDegree)); }

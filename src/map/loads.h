@@ -15,9 +15,10 @@ class Loads {
     if (count_ == addresses_.size()) start();
     addresses_[count_++] = address;
   }
+  // With the flags of the next, which say whether that is a copy of it.
   void add_segment(const Map& map, SegmentId id) {
     add(&map.segment(id));
-    add(&map.segment(id).flags);
+    add(reinterpret_cast<const char*>(&map.segment(id).flags) + sizeof(Segment));
   }
   void add_place_of_turns(const Map& map, SegmentId id) { add(&map.arrays().first_turn[id.value]); }
   // Needs their place.

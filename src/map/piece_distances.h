@@ -1,4 +1,4 @@
-// The vector kernels of the spatial index. They give the same bits on every vector width.
+// The vector kernels of the spatial index. But for `Likeliest`, they give the same bits on every vector width.
 #pragma once
 
 #include <array>
@@ -47,19 +47,52 @@ struct Likeliest {
   const uint32_t* words;
   uint32_t size;
   Viewpoint from;
-  const Aim* aim;
+  Aim aim;
 
-  // The least of distance plus the penalty of the better direction's angle: to the bit, the score of a plain two-way
-  // street. The largest float if the tile is empty.
-  float score_m;
-  // A piece that has that score, and whether another has it too.
+  // A piece's *plain score* is its distance plus the penalty of the better direction's angle, so its score is no less.
+  // This one's is about the least. No piece scores below `least_m`, and no other one below `others_m`. Those are huge
+  // if there is no such piece. These three may differ between processors.
   uint32_t piece;
-  float square_m2;
-  float share;
-  bool is_tied;
+  float least_m;
+  float others_m;
 };
 
 // Fills in each one's second part, and starts loading the other rows of its piece.
 void find_likeliest(std::span<Likeliest> searches);
+
+// Some pins side by side, with a row for each of their numbers.
+struct PinRows {
+  static constexpr size_t kMostPins = 64;
+  template <typename T>
+  struct alignas(64) Row : std::array<T, kMostPins> {};
+
+  // Writes the second part. It rounds as PinScores does.
+  void find_aims(size_t pins);
+  // Writes the fourth part, likewise.
+  void place_on_pieces(size_t pins);
+
+  Row<int32_t> y;
+  // The heading's angles, within a turn.
+  Row<double> degrees_from_east, degrees_from_north;
+  Row<float> crosswise_m;
+
+  Row<float> metres_per_x, east, north;
+
+  // One piece for each pin: the Viewpoint of its tile, its words, and PinScores::road_penalty_m() of its ways.
+  Row<int32_t> from_x, from_y, is_either_way;
+  Row<uint32_t> start, end, offsets;
+  Row<float> forward_m, backward_m;
+
+  // As in NearPiece.
+  Row<float> square_m2, share;
+  Row<int32_t> offset;
+  // Units from the pin to its place on the piece.
+  Row<int32_t> to_x, to_y;
+  Row<float> distance_m, score_m;
+  // The least that this place may be from an end of its road.
+  Row<float> to_end_m;
+  // 1 for the forward way and 2 for the backward one, if the pin gets it.
+  Row<int32_t> ways;
+};
 
 }  // namespace kestrel::map

@@ -26,15 +26,14 @@ inline float at_least_m(const NearPiece& piece, const Step& step, uint16_t units
 // Borrows the map and the pin.
 class PinScores {
  public:
-  PinScores(const Map& map, const Pin& pin)
-      : map_(map),
-        pin_(pin),
-        vicinity_(pin.place, pin.rule->version >= 4),
-        penalties_(pin.heading ? pin.rule->moving : pin.rule->standing) {
+  PinScores(const Map& map, const Pin& pin) : PinScores(map, pin, Vicinity::metres_per_x_at(pin.place.y), {}) {
     if (!pin.heading) return;
     aim_ = {static_cast<float>(cos_degrees(*pin.heading - 90.0)), static_cast<float>(cos_degrees(*pin.heading)),
             kCrosswiseM};
   }
+  // With what has been worked out for many pins at once.
+  PinScores(const Map& map, const Pin& pin, float metres_per_x, Aim aim)
+      : map_(map), pin_(pin), vicinity_(pin.place, pin.rule->version >= 4, metres_per_x), aim_(aim) {}
 
   const Vicinity& vicinity() const { return vicinity_; }
   const Aim& aim() const { return aim_; }
@@ -73,11 +72,20 @@ class PinScores {
 
   // For one of a piece's way words.
   float penalty_m(uint32_t way, float agreement) const {
-    if ((way & WayWord::kAbsent) != 0) return std::numeric_limits<float>::infinity();
-    const float fixed_m = stranded_penalty_m(way) + ((way & WayWord::kTunnel) != 0 ? penalties_.tunnel_m : 0);
-    if (!minds_kind_of(way)) return fixed_m + kCrosswiseM * (1 - agreement);
-    return fixed_m + kind_penalty_m(map_.segment(WayWord::segment(way))) +
-           (pin_.heading ? kCrosswiseM * (1 - agreement) : 0);
+    return road_penalty_m(way) + aim_.crosswise_m * (1 - agreement);
+  }
+  // Its part that does not depend on the angle.
+  float road_penalty_m(uint32_t way) const {
+    return is_usual(pin_, way) ? usual_penalty_m(way) : unusual_penalty_m(way);
+  }
+  // A way that is absent, or else a plain street for a pin with a heading.
+  static bool is_usual(const Pin& pin, uint32_t way) {
+    return static_cast<int32_t>(way) <= (pin.heading ? int32_t{WayWord::kSegmentMask} : -1);
+  }
+  // No branch, as no predictor can guess which roads are one-way.
+  static float usual_penalty_m(uint32_t way) {
+    static constexpr std::array kByAbsence{0.0F, std::numeric_limits<float>::infinity()};
+    return kByAbsence[way / WayWord::kAbsent];
   }
 
   // Whether a car on a segment has the pin on its kerb side, or as good as ahead, if the pin is this far to its right.
@@ -86,6 +94,12 @@ class PinScores {
   }
 
  private:
+  [[gnu::noinline]] float unusual_penalty_m(uint32_t way) const {
+    const float fixed_m = stranded_penalty_m(way) + ((way & WayWord::kTunnel) != 0 ? penalties().tunnel_m : 0);
+    return minds_kind_of(way) ? fixed_m + kind_penalty_m(map_.segment(WayWord::segment(way))) : fixed_m;
+  }
+  const RoadPenalties& penalties() const { return pin_.heading ? pin_.rule->moving : pin_.rule->standing; }
+
   // A car that is under way needs only a way out. On a main road it may be where it seems to be, even with none.
   float stranded_penalty_m(uint32_t way) const {
     // More than GPS errs beside the last exit, and less than a road that crosses or runs the other way scores.
@@ -100,17 +114,16 @@ class PinScores {
   }
 
   float kind_penalty_m(const Segment& segment) const {
-    if (segment.road_class == RoadClass::kFerry) return penalties_.ferry_m;
-    if (segment.road_class == RoadClass::kMotorway) return penalties_.motorway_m;
+    if (segment.road_class == RoadClass::kFerry) return penalties().ferry_m;
+    if (segment.road_class == RoadClass::kMotorway) return penalties().motorway_m;
     const bool trunk = segment.road_class == RoadClass::kTrunk;
-    if (segment.has(Segment::kNoStopping) || (trunk && segment.has(Segment::kBridge))) return penalties_.expressway_m;
-    return segment.has(Segment::kBridge) || (trunk && segment.has(Segment::kLink)) ? penalties_.bridge_m : 0;
+    if (segment.has(Segment::kNoStopping) || (trunk && segment.has(Segment::kBridge))) return penalties().expressway_m;
+    return segment.has(Segment::kBridge) || (trunk && segment.has(Segment::kLink)) ? penalties().bridge_m : 0;
   }
 
   const Map& map_;
   const Pin& pin_;
   Vicinity vicinity_;
-  const RoadPenalties& penalties_;
   Aim aim_;
 };
 

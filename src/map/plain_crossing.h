@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/container/static_vector.hpp>
-
 #include "map/loads.h"
 #include "map/pin_scores.h"
 
@@ -22,15 +20,20 @@ class PlainCrossing {
  private:
   static constexpr size_t kMostArms = 12;
 
+  // A segment's id, doubled, plus 1 for a way in. So arms sort as their positions do, and need no clearing.
+  using Arm = uint32_t;
+
+  std::span<const Arm> likely() const { return {likely_.data(), likely_count_}; }
   bool has_plain_arms(const Map& map, JunctionId junction) const;
   // Nothing if that takes the turns of an unlikely arm.
-  std::optional<bool> is_in_reach(const Map& map, Position own, Position arm) const;
+  std::optional<bool> is_in_reach(const Map& map, Arm own, Arm arm) const;
 
   Coordinate place_;
   SegmentId own_opposite_;
   // Of the originals among the ways out.
   IdRange<SegmentId> ways_out_;
-  boost::container::static_vector<Position, kMostArms> likely_;
+  size_t likely_count_ = 0;
+  std::array<Arm, kMostArms> likely_;
 };
 
 }  // namespace kestrel::map

@@ -16,7 +16,12 @@ constexpr size_t kMostSteps = 2000;
 bool has_way_round(SegmentId from, SegmentId to, SegmentId model, const Reach::Steps& steps) {
   std::vector<SegmentId> open{from}, next;
   std::unordered_set<SegmentId> seen{from};
-  for (size_t at = 0; at < std::min(open.size(), kMostSteps); ++at) {
+  // It ends only after a whole round, so that the order of the turns, and so the size of regions, has no say.
+  for (size_t at = 0, next_round = 0; at < open.size(); ++at) {
+    if (at == next_round) {
+      if (at >= kMostSteps) break;
+      next_round = open.size();
+    }
     next.clear();
     steps(open[at], next);
     for (const SegmentId id : next) {

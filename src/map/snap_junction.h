@@ -35,12 +35,11 @@ void move_to_junction(const Map& map, const Pin& pin, const PinScores& scores, S
 // The originals that end at a junction.
 std::vector<SegmentId> ways_into(const Map& map, JunctionId junction);
 
-// Starts the loads that move_to_junction will need, in three steps that each wait for the one before.
+// Starts the loads that move_to_junction will need, in two steps of which the second waits for the first.
 class JunctionLoads {
  public:
   // Takes the piece that a pin is placed on.
-  void find_pieces(const NearPiece& best, Loads& loads);
-  void load_segments(const Map& map, Loads& loads) const;
+  void load_segments(const Map& map, const NearPiece& best, Loads& loads);
   void load_turns(const Map& map, Loads& loads) const;
 
  private:

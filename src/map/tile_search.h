@@ -10,6 +10,7 @@
 #include "base/prefetch.h"
 #include "map/lines.h"
 #include "map/piece_distances.h"
+#include "map/roads.h"
 #include "map/tiles.h"
 
 namespace kestrel::map {
@@ -90,10 +91,15 @@ class TilePieces {
   TilePieces(const uint32_t* words, size_t size) : words_(words), size_(size) {}
 
   // Starts loading the rows from `first` up to `end`.
-  void prefetch_rows(PieceRow first, PieceRow end) const {
-    constexpr size_t kWordsPerLine = 16;
-    for (const uint32_t* word = row(first); word < row(end); word += kWordsPerLine) prefetch(word);
-    prefetch(row(end) - 1);
+  void prefetch_rows(PieceRow first, PieceRow end) const { prefetch_words(row(first), row(end) - row(first)); }
+  // With no branch for up to five lines.
+  static void prefetch_words(const uint32_t* first, size_t count) {
+    constexpr size_t kWordsPerLine = 16, kLines = 6;
+    for (size_t at = 0; count > 0 && at + 1 < count + kWordsPerLine;) {
+#pragma GCC unroll 6
+      for (size_t line = 0; line < kLines; ++line, at += kWordsPerLine)
+        prefetch(first + (at < count - 1 ? at : count - 1));
+    }
   }
 
   size_t size() const { return size_; }
@@ -124,6 +130,11 @@ struct NearPiece {
   bool ends_road_at(PieceRow end) const {
     return static_cast<uint16_t>((word(kOffsetsRow) ^ uint32_t{Position::kEnd} << 16) >> 16 * end) == 0;
   }
+  // Of one that is seen from the same place, perhaps in another tile.
+  bool is_same(const NearPiece& other) const {
+    return start() == other.start() && step() == other.step() && word(kForwardRow) == other.word(kForwardRow) &&
+           word(kBackwardRow) == other.word(kBackwardRow) && word(kOffsetsRow) == other.word(kOffsetsRow);
+  }
   // Along the forward segment.
   uint16_t offset() const {
     const auto first = static_cast<float>(word(kOffsetsRow) & 0xffff);
@@ -150,7 +161,7 @@ void for_each_piece_at(const Tiles& tiles, Coordinate place, Visit visit) {
       uint64_t found = pieces_ending_at(pieces.row(kStartRow) + first, pieces.row(kEndRow) + first, count, word);
       for (; found != 0; found &= found - 1) {
         const NearPiece piece{.pieces = pieces, .index = first + std::countr_zero(found)};
-        visit(piece, piece.word(kStartRow) == word ? kStartRow : kEndRow);
+        visit(piece, static_cast<PieceRow>(piece.word(kStartRow) != word));
       }
     }
   };
@@ -166,9 +177,14 @@ class Vicinity {
   Vicinity() = default;
   // See Viewpoint.
   explicit Vicinity(Coordinate place, bool is_either_way = false)
-      : place_(place),
-        metres_per_x_(static_cast<float>(kMetresPerUnit * std::max(squeeze_at(place.y), kLeastSqueeze))),
-        is_either_way_(is_either_way) {}
+      : Vicinity(place, is_either_way, metres_per_x_at(place.y)) {}
+  Vicinity(Coordinate place, bool is_either_way, float metres_per_x)
+      : place_(place), metres_per_x_(metres_per_x), is_either_way_(is_either_way) {}
+
+  static float metres_per_x_at(int32_t y) {
+    return std::max(static_cast<float>(kMetresPerUnit * squeeze_at(y)),
+                    static_cast<float>(kMetresPerUnit * kLeastSqueeze));
+  }
 
   Coordinate place() const { return place_; }
   float metres_per_x() const { return metres_per_x_; }

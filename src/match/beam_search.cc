@@ -111,7 +111,7 @@ void BeamSearch::drive_from(std::span<const Hypothesis> parents, const Forecast&
     const float cost = parent.cost + extra_cost;
     if (cost > limit_) break;
     if (kGrows && !parent.spot.piece.valid()) continue;
-    const Piece& piece = graph_[parent.spot.piece];
+    const Piece& piece = graph_.at<kGrows>(parent.spot.piece);
     const Belief belief = parent.belief.predicted(forecast_);
     const Vec place = sighting_.frame.to_metres(piece.start) + piece.direction() * parent.spot.along_m;
     const float chord_m = (place + belief.bias).length();
@@ -164,15 +164,14 @@ bool BeamSearch::first_visit(PieceId piece) {
 
 template <bool kGrows>
 void BeamSearch::visit(const Reach& reach) {
-  const Piece& piece = graph_[reach.piece];
+  const Piece& piece = graph_.at<kGrows>(reach.piece);
   const Vec start = sighting_.frame.to_metres(piece.start);
-  if (!place_on<kGrows>(reach, start)) branch<kGrows>(reach, start + piece.direction() * piece.length_m);
+  if (!place_on<kGrows>(reach, piece, start)) branch<kGrows>(reach, piece, start + piece.direction() * piece.length_m);
 }
 
 // Offers the likeliest place on a piece.
 template <bool kGrows>
-bool BeamSearch::place_on(const Reach& reach, Vec start) {
-  const Piece& piece = graph_[reach.piece];
+bool BeamSearch::place_on(const Reach& reach, const Piece& piece, Vec start) {
   const Origin& origin = origins_[reach.origin];
   const bool has_moved_on = reach.driven_m > 0;
   const float fit = has_moved_on || !origin.spot.piece.valid() ? fit_cost(piece) : origin.fit_cost;
@@ -187,7 +186,7 @@ bool BeamSearch::place_on(const Reach& reach, Vec start) {
   // Unless the heading shows the turn, the piece before stands for a car that has not got this far. That is quicker,
   // but can lose a slow car at a hairpin.
   const bool falls_short = free_m < 0 && has_moved_on && fit > origin.fit_cost - kTurnedFit && !kGrows;
-  if (!falls_short) offer<kGrows>(reach, correction, reach.cost + fit + correction.cost(), free_m, start);
+  if (!falls_short) offer<kGrows>(reach, piece, correction, reach.cost + fit + correction.cost(), free_m, start);
 
   const float left_m = piece.length_m - free_m;
   return correction.cost() < kSettledMissCost && fit < kSettledFitCost && left_m > 0 &&
@@ -196,8 +195,8 @@ bool BeamSearch::place_on(const Reach& reach, Vec start) {
 
 // `free_m` is where the car would be if the piece had no ends.
 template <bool kGrows>
-void BeamSearch::offer(const Reach& reach, const Correction& correction, float cost, float free_m, Vec start) {
-  const Piece& piece = graph_[reach.piece];
+void BeamSearch::offer(const Reach& reach, const Piece& piece, const Correction& correction, float cost, float free_m,
+                       Vec start) {
   const Origin& origin = origins_[reach.origin];
   const float along_m = std::clamp(free_m, 0.F, piece.length_m);
   const float clamped_m = along_m - free_m;
@@ -243,30 +242,33 @@ float BeamSearch::halt_cost(const Piece& piece, float along_m, float variance) c
 
 // Queues the pieces that follow, unless driving on from `end` is too long a way round to the fix.
 template <bool kGrows>
-void BeamSearch::branch(const Reach& reach, Vec end) {
+void BeamSearch::branch(const Reach& reach, const Piece& piece, Vec end) {
   const Origin& origin = origins_[reach.origin];
-  const Piece& piece = graph_[reach.piece];
   const float driven_m = reach.driven_m + piece.length_m;
   const float shortest_m = driven_m + std::max(0.F, (end + origin.belief.bias).length() - slack_m_);
   const float detour_m = std::max(0.F, shortest_m - origin.chord_m);
   const float too_far_m = std::max(0.F, shortest_m - forecast_.travel_m) * squeeze_;
   const float ahead = detour_m * cost_per_detour_m_ + square(too_far_m) / (2 * origin.belief.along_variance);
   if (reach.cost + ahead > limit_ || (reach.turns.is_full() && !kGrows)) return;
-  if (kGrows && piece.next_count == 0) growing_->grow_beyond(reach.piece);
-  queue_next<kGrows>(reach, driven_m, ahead);
+  if constexpr (kGrows) {
+    // That moves the piece.
+    if (piece.next_count == 0) growing_->grow_beyond(reach.piece);
+    queue_next<kGrows>(reach, graph_.at<kGrows>(reach.piece), driven_m, ahead);
+  } else {
+    queue_next<kGrows>(reach, piece, driven_m, ahead);
+  }
 }
 
 template <bool kGrows>
-void BeamSearch::queue_next(const Reach& reach, float driven_m, float ahead) {
-  const Piece& piece = graph_[reach.piece];
+void BeamSearch::queue_next(const Reach& reach, const Piece& piece, float driven_m, float ahead) {
   for (uint32_t choice = 0; choice < piece.next_count; ++choice) {
     const PieceId next = piece.next(choice);
-    const float cost = reach.cost + (piece.ends_segment ? turn_cost(piece, choice, graph_[next]) : 0);
+    const float cost = reach.cost + (piece.ends_segment ? turn_cost(piece, choice, graph_.at<kGrows>(next)) : 0);
     if (cost + ahead > limit_) continue;
     // Above 0, which marks the origin's own piece.
     const float onward_m = std::max(driven_m, 1e-3F);
     const bool is_noted = kGrows && lineage_ != nullptr && piece.ends_segment;
-    const Lineage::Way way = is_noted ? lineage_->enter(reach.way, graph_[next].segment) : reach.way;
+    const Lineage::Way way = is_noted ? lineage_->enter(reach.way, graph_.at<kGrows>(next).segment) : reach.way;
     frontier_.push_back({cost + ahead, cost, onward_m, next, reach.turns.then(piece, choice), reach.origin, way});
     if (is_heap_) std::ranges::push_heap(frontier_, kCheapestFirst);
   }
@@ -295,9 +297,9 @@ void BeamSearch::seed(float noise_variance, float extra_cost) {
       const Spot spot = spot_at(position);
       // A road beyond the rim is nearer than all that are left.
       if (!spot.piece.valid()) return;
-      const Piece& piece = graph_[spot.piece];
+      const Piece& piece = graph_.at<kGrows>(spot.piece);
       const float cost = extra_cost + class_rank(piece) * kSeedCostPerClass;
-      place_on<kGrows>({cost, cost, -spot.along_m, spot.piece, Turns{}, 0, way},
+      place_on<kGrows>({cost, cost, -spot.along_m, spot.piece, Turns{}, 0, way}, piece,
                        sighting_.frame.to_metres(piece.start));
     }
   }

@@ -117,14 +117,14 @@ class BeamSearch {
   void visit(const Reach& reach);
   // True if the car fits so well, and so far from the piece's end, that going on is pointless.
   template <bool kGrows>
-  bool place_on(const Reach& reach, Vec start);
+  bool place_on(const Reach& reach, const Piece& piece, Vec start);
   template <bool kGrows>
-  void offer(const Reach& reach, const Correction& correction, float cost, float free_m, Vec start);
+  void offer(const Reach& reach, const Piece& piece, const Correction& correction, float cost, float free_m, Vec start);
   std::optional<Reach> next_reach();
   template <bool kGrows>
-  void branch(const Reach& reach, Vec end);
+  void branch(const Reach& reach, const Piece& piece, Vec end);
   template <bool kGrows>
-  void queue_next(const Reach& reach, float driven_m, float ahead);
+  void queue_next(const Reach& reach, const Piece& piece, float driven_m, float ahead);
   Spot spot_at(map::Position position);
   template <bool kGrows>
   bool first_visit(PieceId piece);

@@ -84,11 +84,13 @@ class Repeats {
   void moves_on(float step_m, float elapsed_s);
 
  private:
+  static constexpr uint8_t kUntried = UINT8_MAX;
+
   // From the first fix at this place until the latest that was believed, and until the latest of all.
   uint8_t stood_s_ = 0;
   uint8_t repeated_s_ = 0;
-  // For how long this device may repeat a place that its car has left.
-  uint8_t old_for_s_ = 0;
+  // For how long this device may repeat a place that its car has left, once it has given a second place.
+  uint8_t old_for_s_ = kUntried;
 };
 
 inline float Credit::extend_way(Vec step, float elapsed_s, float error_m) {

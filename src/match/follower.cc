@@ -49,7 +49,7 @@ float least_travel_m(const Motion& motion, const Fix& fix, const Sighting& sight
 
 // A speedometer shows no creep that is slow enough.
 bool has_crept_on(const PieceGraph& graph, Spot spot, const Sighting& sighting) {
-  const Piece& piece = graph[spot.piece];
+  const Piece piece = graph[spot.piece];
   return -sighting.frame.to_metres(piece.start).dot(piece.direction()) > spot.along_m + sighting.error_m;
 }
 

@@ -69,7 +69,7 @@ void walk(const PieceGraph& graph, const Path& path, Visit visit) {
   Turns::Reader turns{path.turns};
   Spot at = path.from;
   while (at.piece != path.to.piece || !turns.done()) {
-    const Piece& piece = graph[at.piece];
+    const Piece piece = graph[at.piece];
     const uint32_t choice = turns.take(piece);
     visit(piece, piece.length_m - at.along_m,
           piece.ends_segment ? Piece::kTurnSeconds[piece.turn_code(choice)] : kStays);

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <set>
 
-#include "base/prefetch.h"
 #include "map/geometry.h"
 
 namespace kestrel::match {
@@ -96,6 +95,10 @@ struct Run {
     firsts.push_back(pieces.size());
     append_pieces(map, junction, pieces);
   }
+  // Nothing leads to the spare pieces.
+  void fill_group() {
+    while (pieces.size() % PackedPieces::kGroupPieces != 0) pieces.push_back(pieces.back());
+  }
 
   std::vector<Piece> pieces;
   // For each junction.
@@ -131,28 +134,33 @@ PieceGraph::PieceGraph(const map::Map& map, RegionId region)
   const auto cut_rim = [&] {
     rim = rim_of(map, region);
     for (const JunctionId junction : rim) runs.back().add(map, junction);
+    runs.back().fill_group();
   };
   const auto cut_run = [&](size_t run) {
     const size_t end = std::min<size_t>((run + 1) * kJunctionsPerRun, junctions_.size());
     for (size_t index = run * kJunctionsPerRun; index < end; ++index) runs[run].add(map, junctions_[index]);
+    runs[run].fill_group();
   };
   tbb::parallel_invoke(cut_rim, [&] { tbb::parallel_for(size_t{0}, runs.size() - 1, cut_run); });
 
-  size_t count = 0;
-  for (const Run& run : runs) count += run.pieces.size();
-  pieces_.reserve(count);
+  std::vector<uint32_t> starts;
+  std::vector<std::span<const Piece>> pieces;
   own_first_.reserve(junctions_.size() + rim.size());
-  for (const Run& run : runs) {
-    const auto start = static_cast<uint32_t>(pieces_.size());
+  for (size_t start = 0; const Run& run : runs) {
     for (const uint32_t first : run.firsts) own_first_.emplace_back(start + first);
-    for (const Piece& piece : run.pieces) pieces_.emplace_back(piece).first_next.value += start;
+    starts.push_back(std::exchange(start, start + run.pieces.size()));
+    pieces.emplace_back(run.pieces);
   }
   for (size_t index = junctions_.size(); const JunctionId junction : rim) rim_first_[junction] = own_first_[index++];
   own_first_.resize(junctions_.size());
 
-  tbb::parallel_for(size_t{0}, count, [this](size_t index) {
-    if (pieces_[index].ends_segment) link_turns(pieces_[index]);
+  tbb::parallel_for(size_t{0}, runs.size(), [&](size_t run) {
+    for (Piece& piece : runs[run].pieces) {
+      piece.first_next.value += starts[run];
+      if (piece.ends_segment) link_turns(piece);
+    }
   });
+  packed_ = PackedPieces{pieces};
 }
 
 void PieceGraph::grow_at(JunctionId junction) {
@@ -160,7 +168,7 @@ void PieceGraph::grow_at(JunctionId junction) {
 }
 
 void PieceGraph::grow_beyond(PieceId last) {
-  grow_at(map_.segment(at(last).segment).head);
+  grow_at(map_.segment(pieces_[last.value].segment).head);
   link_turns(pieces_[last.value]);
 }
 
@@ -187,13 +195,14 @@ PieceId PieceGraph::first_leaving(JunctionId junction) const {
 
 PieceId PieceGraph::first_piece(SegmentId segment) const {
   PieceId piece = first_leaving(map_.segment(segment).tail);
-  while (piece.valid() && at(piece).segment != segment) piece = piece.next();
+  while (piece.valid() && (*this)[piece].segment != segment) piece = piece.next();
   return piece;
 }
 
 float PieceGraph::length_m(PieceId first) const {
-  float total_m = at(first).length_m;
-  while (!at(first).ends_segment) total_m += at(first = at(first).first_next).length_m;
+  Piece piece = (*this)[first];
+  float total_m = piece.length_m;
+  while (!piece.ends_segment) total_m += (piece = (*this)[piece.first_next]).length_m;
   return total_m;
 }
 
@@ -202,8 +211,8 @@ void PieceGraph::load_ahead(SegmentId segment) const {
     if (!junctions_.contains(end)) continue;
     const PieceId first = own_first_[junctions_.index_of(end)];
     if (!first.valid()) continue;
-    prefetch(&at(first));
-    prefetch(&at(first) + 2);
+    load_ahead(first);
+    load_ahead(PieceId{first.value + 3});
   }
 }
 
@@ -211,14 +220,14 @@ Spot PieceGraph::spot_at(map::Position position) const {
   Spot spot{first_piece(position.segment)};
   if (!spot.piece.valid()) return spot;
   spot.along_m = length_m(spot.piece) * static_cast<float>(position.offset) / map::Position::kEnd;
-  while (spot.along_m > at(spot.piece).length_m && !at(spot.piece).ends_segment) {
-    spot = {at(spot.piece).first_next, spot.along_m - at(spot.piece).length_m};
-  }
+  for (Piece piece = (*this)[spot.piece]; spot.along_m > piece.length_m && !piece.ends_segment;
+       piece = (*this)[spot.piece])
+    spot = {piece.first_next, spot.along_m - piece.length_m};
   return spot;
 }
 
 map::Position PieceGraph::position_of(Spot spot) const {
-  const SegmentId segment = at(spot.piece).segment;
+  const SegmentId segment = (*this)[spot.piece].segment;
   const float share = std::clamp(1 - to_head_m(spot) / length_m(first_piece(segment)), 0.F, 1.F);
   return {segment, static_cast<uint16_t>(share * map::Position::kEnd)};
 }

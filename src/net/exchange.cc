@@ -51,13 +51,14 @@ void Exchange::confirm_caller(Confirmed done) {
   });
 }
 
-Result<> Exchange::decode(google::protobuf::Message& message) {
+Result<> Exchange::decode(google::protobuf::Message& message, QuickParser quick) {
   json_ = request_.has_type(kJsonType);
   if (is_strict_) {
     Result<> few = json_ ? check_json_items(request_.body) : check_proto_items(request_.body, *message.GetDescriptor());
     if (!few) return few;
   }
-  if (json_) return from_json(request_.body, message);
+  if (json_) return from_json(request_.body, message, UnknownFields::kRefuse, quick);
+  if (quick != nullptr && quick(request_.body, message)) return {};
   if (!message.ParseFromString(request_.body)) {
     return error(Code::kInvalidArgument, "the body is not a valid {}", message.GetTypeName());
   }

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <memory>
 
+#include "net/json.h"
 #include "net/loop.h"
 #include "net/session.h"
 
@@ -46,7 +47,7 @@ class Exchange {
   // are exempt, as the cluster's feature level says what they may rely on.
   void be_strict() { is_strict_ = true; }
   // For Connect handlers: reads the body as its Content-Type says, and answers in the same encoding.
-  Result<> decode(google::protobuf::Message& message);
+  Result<> decode(google::protobuf::Message& message, QuickParser quick = nullptr);
   void respond(const google::protobuf::Message& message, Headers headers);
 
  private:

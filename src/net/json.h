@@ -13,12 +13,16 @@ namespace kestrel::net {
 // Fields have their lowerCamelCase names, 64-bit integers are strings, and default values are left out.
 std::string to_json(const google::protobuf::Message& message);
 
+// Parses some common messages from protobuf's bytes into an empty one, faster than the generated code. After false the
+// message may hold anything. It never takes bytes that are malformed or have an unknown field.
+using QuickParser = bool (*)(std::string_view bytes, google::protobuf::Message& message);
+
 enum class UnknownFields { kRefuse, kSkip };
 
 // Replaces the contents of `message`. Fails with `invalid_argument`, naming the field, as in
 // "sources[3].lon: expected a number".
 Result<> from_json(std::string_view json, google::protobuf::Message& message,
-                   UnknownFields unknown = UnknownFields::kRefuse);
+                   UnknownFields unknown = UnknownFields::kRefuse, QuickParser quick = nullptr);
 
 // Appends `text` as a JSON string, with its quotes and all control characters escaped. If it is not UTF-8, bytes beyond
 // ASCII become '?'.

@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <cmath>
-#include <cstring>
 #include <limits>
 #include <optional>
 #include <utility>
@@ -13,13 +12,13 @@
 #include "net/base64.h"
 #include "net/json.h"
 #include "net/message_shape.h"
+#include "net/plain_json.h"
 
 namespace kestrel::net {
 namespace {
 
 using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
-using google::protobuf::io::CodedOutputStream;
 using Wire = google::protobuf::internal::WireFormatLite;
 using Field = MessageShape::Field;
 using Json = simdjson::dom::element;
@@ -97,64 +96,10 @@ std::string field_names(const MessageShape& shape) {
   return names;
 }
 
-// Protobuf's wire format. Writing that and having the generated code parse it is faster than setting each value.
-class Encoder {
- public:
-  // The buffer's size is the room in it.
-  explicit Encoder(std::string& buffer) : buffer_(buffer) {}
-
-  std::string_view bytes() const { return {buffer_.data(), size_}; }
-
-  template <auto Write, typename T>
-  void add(uint32_t tag, T number) {
-    end_at(Write(number, after_tag(tag, 0)));
-  }
-  void add_text(uint32_t tag, std::string_view text) {
-    uint8_t* const start = CodedOutputStream::WriteVarint64ToArray(text.size(), after_tag(tag, text.size()));
-    end_at(std::ranges::copy(text, start).out);
-  }
-
-  void erase(size_t start, size_t length) {
-    std::memmove(at(start), at(start + length), size_ - start - length);
-    size_ -= length;
-  }
-
-  // Returns what to give to close().
-  size_t open(uint32_t tag) {
-    end_at(after_tag(tag, 0) + 1);
-    return size_;
-  }
-  void close(size_t start) {
-    const size_t length = size_ - start;
-    if (const size_t more = CodedOutputStream::VarintSize64(length) - 1; more > 0) {
-      make_room(more);
-      std::memmove(at(start + more), at(start), length);
-      size_ += more;
-    }
-    CodedOutputStream::WriteVarint64ToArray(length, at(start - 1));
-  }
-
- private:
-  static constexpr size_t kTagAndNumberBytes = 15;
-
-  uint8_t* at(size_t offset) { return reinterpret_cast<uint8_t*>(buffer_.data()) + offset; }
-  void end_at(const uint8_t* end) { size_ = end - at(0); }
-  void make_room(size_t bytes) {
-    if (size_ + bytes > buffer_.size()) buffer_.resize(size_ + size_ / 2 + bytes);
-  }
-  uint8_t* after_tag(uint32_t tag, size_t text_bytes) {
-    make_room(kTagAndNumberBytes + text_bytes);
-    return CodedOutputStream::WriteTagToArray(tag, at(size_));
-  }
-
-  std::string& buffer_;
-  size_t size_ = 0;
-};
-
 // Each method returns false on a problem, and the path to it is put together on the way out.
 class Reader {
  public:
-  Reader(UnknownFields unknown, Encoder& out) : unknown_(unknown), out_(out) {}
+  Reader(UnknownFields unknown, WireEncoder& out) : unknown_(unknown), out_(out) {}
 
   std::string problem() const { return fmt::format("{}: {}", path_.empty() ? "the body" : path_.substr(1), problem_); }
 
@@ -295,33 +240,44 @@ class Reader {
   }
 
   UnknownFields unknown_;
-  Encoder& out_;
+  WireEncoder& out_;
   std::string path_;
   std::string problem_;
 };
 
 struct Scratch {
   simdjson::dom::parser parser;
+  std::string text;
   std::string encoded;
 };
 
+Result<> encode(std::string_view json, const MessageShape& shape, UnknownFields unknown, simdjson::dom::parser& parser,
+                WireEncoder& out) {
+  Json root;
+  if (const auto problem = parser.parse(json.data(), json.size()).get(root)) {
+    return error(Code::kInvalidArgument, "malformed JSON: {}", simdjson::error_message(problem));
+  }
+  Reader reader{unknown, out};
+  if (!reader.read_message(root, shape)) return error(Code::kInvalidArgument, "{}", reader.problem());
+  return {};
+}
+
 }  // namespace
 
-Result<> from_json(std::string_view json, Message& message, UnknownFields unknown) {
+Result<> from_json(std::string_view json, Message& message, UnknownFields unknown, QuickParser quick) {
   // A parser keeps a dozen times its largest input, so only small inputs share one.
   constexpr size_t kSmallBytes = size_t{256} << 10;
   thread_local Scratch shared;
   Scratch own;
   Scratch& scratch = json.size() <= kSmallBytes ? shared : own;
-  Json root;
-  if (const auto problem = scratch.parser.parse(json.data(), json.size()).get(root)) {
-    return error(Code::kInvalidArgument, "malformed JSON: {}", simdjson::error_message(problem));
+  const MessageShape& shape = MessageShape::of(*message.GetDescriptor());
+  WireEncoder encoder{scratch.encoded};
+  // Only queries have a quick parser, and other messages are seldom plain.
+  if (quick == nullptr || !encode_plain_json(json, shape, scratch.text, encoder)) {
+    encoder.erase(0, encoder.bytes().size());
+    if (Result<> encoded = encode(json, shape, unknown, scratch.parser, encoder); !encoded) return encoded;
   }
-  Encoder encoder{scratch.encoded};
-  Reader reader{unknown, encoder};
-  if (!reader.read_message(root, MessageShape::of(*message.GetDescriptor()))) {
-    return error(Code::kInvalidArgument, "{}", reader.problem());
-  }
+  if (quick != nullptr && quick(encoder.bytes(), message)) return {};
   if (!message.ParseFromArray(encoder.bytes().data(), static_cast<int>(encoder.bytes().size()))) {
     return error(Code::kInvalidArgument, "the body is nested too deeply");
   }

@@ -133,8 +133,9 @@ void Node::start_role(NodeOptions& options) {
     ingest_.emplace(maps, router_, directory_, options.ingest);
     guard_members(router_, {directory_.self().url(), credentials, [this] { return ingest_->store_status()->voters; }});
   } else if (options.role == cluster::pb::TRAFFIC) {
-    traffic_.emplace(maps, router_, directory_,
-                     ingest::TrafficOptions{credentials, options.threads, options.ingest.usual});
+    traffic_.emplace(
+        maps, router_, directory_,
+        ingest::TrafficOptions{credentials, options.threads, options.ingest.usual, options.ingest.max_memory});
   } else {
     options.query.credentials = credentials;
     options.query.voter = this_voter_.voter();

@@ -11,6 +11,26 @@ constexpr Duration kBackgroundTimeout = 5s;
 constexpr Duration kShunFor = 10s;
 // When one node has the pages but is busy, so many more are tried before a pause.
 constexpr int kTriesAfterBusy = 10;
+// Of a region's nodes, so many are asked first, if they are no busier than this.
+constexpr size_t kMostFellows = 4;
+constexpr double kBusiestFellow = 0.8;
+
+// The nodes that have the region's pages, or are fetching them.
+std::vector<std::string> fellows_in(const cluster::ClusterView& view, const std::string& map_id, RegionId region) {
+  const MapKey map = key_of_map(map_id);
+  if (region.value >= view.region_count(map)) return {};
+  std::vector<std::string> urls;
+  std::span<const cluster::NodeIndex> holders = view.replicas(region, map);
+  if (map_id == view.layout().map()) {
+    const auto& all = view.layout().regions(static_cast<int>(region.value)).holders();
+    holders = {all.data(), static_cast<size_t>(all.size())};
+  }
+  for (const cluster::NodeIndex node : holders) {
+    if (view.load(node) <= kBusiestFellow) urls.push_back(view.node(node).url());
+  }
+  if (const cluster::pb::Node* owner = view.owner(region, map)) urls.push_back(owner->url());
+  return urls;
+}
 
 }  // namespace
 
@@ -34,8 +54,9 @@ std::optional<map::pb::Index> PageSources::index(const std::string& map_id) cons
   return std::nullopt;
 }
 
-// Ingest nodes have every page. But they serve few nodes at once, and the others find those that they have served.
-std::vector<std::string> PageSources::urls_for(const std::string& map_id, bool is_urgent) {
+// Ingest nodes have every page. But a cluster that starts needs each several times, so the region's own nodes are asked
+// first.
+std::vector<std::string> PageSources::urls_for(const std::string& map_id, const map::PagedFile::Fetch& fetch) {
   const std::scoped_lock lock{mutex_};
   std::vector<std::string> urls = view_ ? holders_of(*view_, map_id, {}) : std::vector<std::string>{};
   const std::vector<std::string> live_ingest = view_ ? view_->urls_of(cluster::pb::INGEST) : ingest_urls_;
@@ -43,10 +64,14 @@ std::vector<std::string> PageSources::urls_for(const std::string& map_id, bool i
     if (std::ranges::count(urls, url) == 0) urls.push_back(url);
   }
   std::erase_if(shunned_until_, [now = BootClock::now()](const auto& entry) { return entry.second < now; });
+  std::vector<std::string> fellows;
+  if (view_ && fetch.region && !fetch.is_urgent)
+    std::ranges::sample(fellows_in(*view_, map_id, RegionId{*fetch.region}), std::back_inserter(fellows), kMostFellows,
+                        random_);
   std::ranges::shuffle(urls, random_);
   std::ranges::stable_sort(urls, {}, [&](const std::string& url) {
-    return std::tuple{shunned_until_.contains(url), is_urgent || url != last_giver_,
-                      std::ranges::count(live_ingest, url) == 0};
+    return std::tuple{shunned_until_.contains(url), std::ranges::count(fellows, url) == 0,
+                      fetch.is_urgent || url != last_giver_, std::ranges::count(live_ingest, url) == 0};
   });
   return urls;
 }
@@ -62,9 +87,10 @@ Result<std::string> PageSources::fetch(const std::string& map_id, const map::Pag
   request.set_map(map_id);
   request.set_offset(fetch.extent.offset);
   request.set_size(fetch.extent.size);
-  request.set_reader(fetch.is_urgent ? 0 : reader_);
+  // A node cannot join without the common pages, and meanwhile others would be given its regions.
+  request.set_reader(fetch.is_urgent || !fetch.region ? 0 : reader_);
   int tries_since_busy = 0;
-  for (const std::string& url : urls_for(map_id, fetch.is_urgent)) {
+  for (const std::string& url : urls_for(map_id, fetch)) {
     if (fetch.stop.stop_requested() || tries_since_busy > kTriesAfterBusy) break;
     Result<pb::MapPages> pages =
         caller_.call(url, kMapPages, request, fetch.is_urgent ? kUrgentTimeout : kBackgroundTimeout);

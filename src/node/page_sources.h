@@ -26,7 +26,7 @@ class PageSources {
   Result<std::string> fetch(const std::string& map_id, const map::PagedFile::Fetch& fetch);
 
  private:
-  std::vector<std::string> urls_for(const std::string& map_id, bool is_urgent);
+  std::vector<std::string> urls_for(const std::string& map_id, const map::PagedFile::Fetch& fetch);
 
   const std::vector<std::string> ingest_urls_;
   net::LoopThread caller_;

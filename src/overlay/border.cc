@@ -7,7 +7,7 @@
 #include <limits>
 
 #include "base/hash.h"
-#include "overlay/cells/loose_unit.h"
+#include "overlay/cells/customizer.h"
 #include "overlay/search/unpack.h"
 
 namespace kestrel::overlay {
@@ -55,11 +55,11 @@ class WaySet {
 // Measures the ways through one cell after another. Each level of the tree has its own, as scratch space.
 class Level {
  public:
-  Level(const RegionCosts& costs, std::span<BorderMeter::Memory> memories) : costs_(costs), memories_(memories) {}
+  Level(const CustomizedUnits& costs, std::span<BorderMeter::Memory> memories) : costs_(costs), memories_(memories) {}
 
-  // `unit` is null unless the cell is one.
+  // `unit` is null unless the cell is one, and then only the cell's shape counts.
   void measure(CellCosts cell, const Unit* unit, WaySet& wanted) {
-    std::vector<Way>* const known = unit == nullptr ? nullptr : &memories_[unit - layout_.tree().units.data()].ways;
+    std::vector<Way>* const known = unit == nullptr ? nullptr : &memories_[unit - costs_.units().data()].ways;
     for (const Way& old : known == nullptr ? std::span<Way>{} : *known) {
       if (Way* const way = wanted.find(old)) way->length_cm = old.length_cm;
     }
@@ -68,8 +68,11 @@ class Level {
       if (way.length_cm == kUnmeasured) unknown_.emplace_back(&way)->length_cm = 0;
     }
     if (unknown_.empty()) return;
-    if (unit != nullptr && !unit->has_units() && costs_.parts().is_for_border) cell = with_matrices(*unit);
+    Arena& arena = thread_arena();
+    const Arena::Mark mark = arena.mark();
+    if (unit != nullptr) cell = costs_.costs_of(*unit, arena);
     cell->kind == Cell::kLeaf ? walk(cell) : add_up_parts(cell, unit);
+    arena.rewind(mark);
     if (known == nullptr || cell->segments.size() > kTaskSegments) return;  // So large a cell always changes.
     for (const Way* way : unknown_) known->push_back(*way);
   }
@@ -81,26 +84,19 @@ class Level {
     Side side;
   };
 
-  // They last until this thread's next call. So small a cell is measured without waiting for any task.
-  CellCosts with_matrices(const Unit& unit) const {
-    thread_local Arena arena;
-    arena.clear();
-    return LooseUnit{layout_, unit, costs_.words(), arena}.root;
-  }
-
   void walk(CellCosts leaf) const {
     for (Way* way : unknown_) {
       for (Crossing rest = Crossing::through(leaf, way->entry, way->exit, way->time_ms); rest.time != 0;)
-        way->length_cm += layout_.map().segment(advance(rest)).length_cm;
+        way->length_cm += costs_.map().segment(advance(rest)).length_cm;
     }
   }
 
   void add_up_parts(CellCosts cell, const Unit* unit) {
-    split_unknown(cell);
+    const bool has_units = unit != nullptr && unit->has_units();
+    split_unknown(cell, !has_units);
     const auto measure_child = [&](Level& level, Side side) {
-      const bool is_unit = unit != nullptr && unit->has_units();
       if (!children_[side].ways.empty())
-        level.measure(child_of(cell, side), is_unit ? &unit->child(side) : nullptr, children_[side]);
+        level.measure(child_of(cell, side), has_units ? &unit->child(side) : nullptr, children_[side]);
     };
     if (!below_) below_ = std::make_unique<Level>(costs_, memories_);
     if (cell->segments.size() > kTaskSegments) {
@@ -112,7 +108,7 @@ class Level {
     for (const Part& part : parts_) part.whole->length_cm += children_[part.side].ways[part.place].length_cm;
   }
 
-  void split_unknown(CellCosts cell) {
+  void split_unknown(CellCosts cell, bool owns_children) {
     parts_.clear();
     for (const Side side : kSides) children_[side].reset(cell->child(side));
     for (Way* way : unknown_) {
@@ -120,7 +116,7 @@ class Level {
       split(Crossing::through(cell, way->entry, way->exit, way->time_ms), crossings_);
       for (const Crossing& part : crossings_) {
         const Side side = part.cell.cell == &cell->child(kLeft) ? kLeft : kRight;
-        if (children_[side].ways.empty()) start_loading(part.cell);
+        if (owns_children && children_[side].ways.empty()) start_loading(part.cell);
         const Crossing first = Crossing::through(part.cell, 0, 0, 0);
         parts_.push_back({way, children_[side].add(part.from - first.from, part.to - first.to, part.time), side});
       }
@@ -134,8 +130,7 @@ class Level {
     prefetch(cell.weights(), cell->segments.size() * sizeof(uint32_t));
   }
 
-  const RegionCosts& costs_;
-  const RegionLayout& layout_ = costs_.layout();
+  const CustomizedUnits& costs_;
   std::span<BorderMeter::Memory> memories_;
   std::vector<Way*> unknown_;
   std::vector<Crossing> crossings_;
@@ -144,20 +139,40 @@ class Level {
   std::unique_ptr<Level> below_;
 };
 
+class WholeUnits final : public CustomizedUnits {
+ public:
+  explicit WholeUnits(const RegionCosts& costs) : costs_(costs) {}
+
+  const map::Map& map() const override { return costs_.layout().map(); }
+  std::span<const Unit> units() const override { return costs_.layout().tree().units; }
+  std::span<const uint32_t> times_through() const override { return costs_.times_through(); }
+  const Cell& root() const override { return *costs_.cells(); }
+  uint64_t contents_of(const Unit& unit) const override {
+    return hash_of(costs_.parts().units[&unit - units().data()]->source, unit.barriers);
+  }
+  CellCosts costs_of(const Unit& unit, Arena& /*arena*/) const override {
+    return {costs_.cells() + unit.cells.first, costs_.words()};
+  }
+
+ private:
+  const RegionCosts& costs_;
+};
+
 }  // namespace
 
-BorderCosts BorderMeter::measure(const RegionCosts& costs) {
+BorderCosts BorderMeter::measure(const RegionCosts& costs) { return measure(WholeUnits{costs}); }
+
+BorderCosts BorderMeter::measure(const CustomizedUnits& costs) {
   forget_changed(costs);
-  const CellCosts root = root_of(costs);
-  const uint32_t exits = root->boundary[kExits];
+  const uint32_t exits = costs.root().boundary[kExits];
   const std::span<const uint32_t> times = costs.times_through();
   WaySet all;
-  all.reset(*root.cell);
+  all.reset(costs.root());
   all.ways.reserve(times.size());
   for (uint32_t pair = 0; pair < times.size(); ++pair) {
     if (times[pair] != kNoPath) all.add(pair / exits, pair % exits, times[pair]);
   }
-  Level{costs, memories_}.measure(root, costs.layout().tree().units.data(), all);
+  Level{costs, memories_}.measure({&costs.root()}, costs.units().data(), all);
 
   BorderCosts border{{times.begin(), times.end()}, std::vector<uint64_t>(times.size())};
   for (const Way& way : all.ways) border.lengths_cm[size_t{way.entry} * exits + way.exit] = way.length_cm;
@@ -165,14 +180,14 @@ BorderCosts BorderMeter::measure(const RegionCosts& costs) {
 }
 
 // Equal times are not enough, as another path may take as long.
-void BorderMeter::forget_changed(const RegionCosts& costs) {
-  const std::vector<Unit>& units = costs.layout().tree().units;
+void BorderMeter::forget_changed(const CustomizedUnits& costs) {
+  const std::span<const Unit> units = costs.units();
   memories_.resize(units.size());
   for (size_t at = units.size(); at-- > 0;) {
     const Unit& unit = units[at];
     const uint64_t contents = unit.has_units()
                                   ? mix64(mix64(memories_[at + 1].contents) + memories_[at + unit.right_child].contents)
-                                  : mix64(mix64(costs.parts().units[at]->source) + unit.barriers);
+                                  : costs.contents_of(unit);
     if (std::exchange(memories_[at].contents, contents) != contents) memories_[at].ways.clear();
   }
 }

@@ -3,16 +3,26 @@
 #include <cstdint>
 #include <vector>
 
-#include "overlay/costs.h"
+#include "overlay/cells/arena.h"
+#include "overlay/cells/cell_tree.h"
 
 namespace kestrel::overlay {
 
-// As customize(), for costs that serve only to measure the border. They lack the matrices of the smallest cells, and so
-// take under half the memory. `previous` must be such costs too.
-std::shared_ptr<const RegionCosts> customize_for_border(std::shared_ptr<const RegionLayout> layout,
-                                                        std::span<const map::Speed> speeds,
-                                                        std::span<const map::Wait> waits,
-                                                        std::shared_ptr<const RegionCosts> previous);
+// One snapshot of a region, as far as its border needs it.
+class CustomizedUnits {
+ public:
+  virtual ~CustomizedUnits() = default;
+
+  virtual const map::Map& map() const = 0;
+  virtual std::span<const Unit> units() const = 0;
+  virtual const Cell& root() const = 0;
+  // As in BorderCosts.
+  virtual std::span<const uint32_t> times_through() const = 0;
+  // A hash of the weights and turns in a unit that has none below it.
+  virtual uint64_t contents_of(const Unit& unit) const = 0;
+  // Its top cell. The matrices of the cells that it owns may lie in the arena. Any thread may call it.
+  virtual CellCosts costs_of(const Unit& unit, Arena& arena) const = 0;
+};
 
 // Gives border_costs() for one snapshot of a region after another. It remembers the lengths of the ways through each
 // cell, and unpacks only those that are new or lie in a cell that has changed. Use it from one thread at a time.
@@ -31,10 +41,11 @@ class BorderMeter {
     std::vector<Way> ways;
   };
 
+  BorderCosts measure(const CustomizedUnits& costs);
   BorderCosts measure(const RegionCosts& costs);
 
  private:
-  void forget_changed(const RegionCosts& costs);
+  void forget_changed(const CustomizedUnits& costs);
 
   // One for each unit of the region's tree.
   std::vector<Memory> memories_;

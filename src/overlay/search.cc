@@ -103,6 +103,7 @@ Matrix Search::matrix(const Costs& costs, std::span<const End> sources, std::spa
 void Search::expect(const Costs& costs, std::span<const ComingTrip> trips) {
   scratch_->arena.clear();
   expect_at_hubs(costs, trips, scratch_->arena);
+  expect_in_cells(costs, trips, scratch_->arena);
 }
 
 std::optional<Route> Search::route(const Costs& costs, const End& source, const End& target) {
@@ -118,9 +119,9 @@ Plateaus Search::plateaus(const Costs& costs, const End& source, const End& targ
   return find_plateaus(costs, source, target, wanted, scratch_->arena);
 }
 
-void Search::spread(const Costs& costs, const End& end, uint32_t head_start_ms, Spread& spread) {
+void Search::spread(const Costs& costs, std::span<const TimedEnd> ends, Spread& spread) {
   scratch_->arena.clear();
-  spread_from(costs, end, head_start_ms, spread, scratch_->arena);
+  spread_from(costs, ends, spread, scratch_->arena);
 }
 
 Label Search::label(const Costs& costs, std::span<const map::Position> positions, Direction direction,

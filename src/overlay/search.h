@@ -142,6 +142,12 @@ struct Plateaus {
   std::vector<RegionId> regions;
 };
 
+// An end to whose times something is added.
+struct TimedEnd {
+  End end;
+  uint32_t head_start_ms = 0;
+};
+
 // The times between some ends and all of one region.
 struct Spread {
   RegionId region;
@@ -173,8 +179,8 @@ class Search {
 
   // For these two the region must be held, and an end in it must be positions.
   Plateaus plateaus(const Costs& costs, const End& source, const End& target, const Detours& wanted);
-  // Lowers the times to those of one more end, to which `head_start_ms` is added.
-  void spread(const Costs& costs, const End& end, uint32_t head_start_ms, Spread& spread);
+  // Lowers the times to the least over these ends.
+  void spread(const Costs& costs, std::span<const TimedEnd> ends, Spread& spread);
 
   // Takes one or more positions, all in one held region.
   Label label(const Costs& costs, std::span<const map::Position> positions, Direction direction, bool with_lengths);

@@ -68,7 +68,8 @@ std::string text_in(Json value) {
 // Each of these gives what is wrong with the value, or an empty string once it has set the field.
 std::string_view set_time(Name name, Json value, v1::Probe& probe) {
   if (name.rank > 0) {
-    const std::optional<int64_t> unix_ms = parse_unix_ms(text_in(value));
+    const std::optional<int64_t> unix_ms =
+        value.is_int64() ? unix_ms_of_count(value.get_double().value_unsafe()) : parse_unix_ms(text_in(value));
     if (!unix_ms) return kNotATime;
     probe.set_unix_ms(*unix_ms);
     return "";

@@ -1,6 +1,7 @@
 #include "probes/kafka_consumer.h"
 
 #include <librdkafka/rdkafka.h>
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -108,6 +109,8 @@ KafkaConsumer::KafkaConsumer(const Options& options, Duration patience)
     : topic_(options.topic),
       kafka_(make_consumer(options), rd_kafka_destroy),
       message_(nullptr, rd_kafka_message_destroy) {
+  // librdkafka's threads allocate each message, and any heap but the main one grows by a system call for each page.
+  mallopt(M_ARENA_MAX, 1);  // NOLINT(concurrency-mt-unsafe): glibc takes its lock for this.
   require_topic(kafka_.get(), options, patience);
   rd_kafka_poll_set_consumer(kafka_.get());
   const auto topics = own(rd_kafka_topic_partition_list_new(1));
@@ -122,7 +125,9 @@ KafkaConsumer::~KafkaConsumer() {
 }
 
 std::optional<KafkaConsumer::Message> KafkaConsumer::next(Duration patience) {
-  message_.reset(rd_kafka_consumer_poll(kafka_.get(), static_cast<int>(to_ms(patience))));
+  // A poll that may wait reads the clock several times more, even if a message is there.
+  message_.reset(rd_kafka_consumer_poll(kafka_.get(), 0));
+  if (!message_) message_.reset(rd_kafka_consumer_poll(kafka_.get(), static_cast<int>(to_ms(patience))));
   if (!message_) return std::nullopt;
   if (message_->err == RD_KAFKA_RESP_ERR__FATAL)
     fail(Code::kInternal, "Kafka: {}", rd_kafka_message_errstr(message_.get()));

@@ -31,7 +31,7 @@ bool Pusher::add(const v1::Probe& probe, size_t line) {
   open_.request->add_probes()->MergeFrom(probe);
   open_.lines.push_back(line);
   if (open_.lines.size() == 1) open_.due = std::chrono::steady_clock::now() + options_.flush_after;
-  if (open_.lines.size() == 1 || is_full()) changed_.notify_all();
+  if (open_.lines.size() == 1 || is_full()) has_work_.notify_one();
   return true;
 }
 
@@ -42,7 +42,7 @@ void Pusher::stop() {
     const std::lock_guard lock{mutex_};
     is_finishing_ = true;
   }
-  changed_.notify_all();
+  has_work_.notify_all();
   senders_.clear();
 }
 
@@ -71,7 +71,7 @@ std::optional<Pusher::Batch> Pusher::take_batch() {
   std::unique_lock lock{mutex_};
   while (!failure_ && !(is_finishing_ && open_.lines.empty())) {
     if (open_.lines.empty()) {
-      changed_.wait(lock);
+      has_work_.wait(lock);
     } else if (is_finishing_ || is_full() || std::chrono::steady_clock::now() >= open_.due) {
       changed_.notify_all();
       ++batches_under_way_;
@@ -79,7 +79,7 @@ std::optional<Pusher::Batch> Pusher::take_batch() {
       unreported_.emplace_back();
       return std::exchange(open_, {});
     } else {
-      changed_.wait_until(lock, std::chrono::steady_clock::time_point{open_.due});
+      has_work_.wait_until(lock, std::chrono::steady_clock::time_point{open_.due});
     }
   }
   return std::nullopt;
@@ -119,6 +119,7 @@ void Pusher::record(Batch& batch, const Result<v1::PushProbesResponse>& reply) {
     if (!failure_) failure_ = reply.error();
     first_failed_line_ = std::min(first_failed_line_, batch.lines.front());
     changed_.notify_all();
+    has_work_.notify_all();
   }
   if (failure_ && batches_under_way_ == 0 && options_.on_failed) options_.on_failed(failure_with_line());
 }

@@ -86,6 +86,9 @@ class Pusher {
   Options options_;
 
   std::mutex mutex_;
+  // For idle senders alone, so that a batch wakes just one of them.
+  std::condition_variable has_work_;
+  // A batch was taken, or has failed for good.
   std::condition_variable changed_;
   Batch open_;
   int batches_under_way_ = 0;

@@ -23,8 +23,7 @@ std::optional<double> take_decimal(std::string_view& text) {
 
 std::optional<int64_t> parse_count(std::string_view text) {
   const std::optional<double> count = take_decimal(text);
-  if (!count || !text.empty() || !(*count >= kEarliestMs / 1000 && *count < kLatestMs)) return std::nullopt;
-  return std::llround(*count < kEarliestMs ? *count * 1000 : *count);
+  return count && text.empty() ? unix_ms_of_count(*count) : std::nullopt;
 }
 
 std::optional<int64_t> parse_calendar(const std::string& text) {
@@ -45,6 +44,12 @@ std::optional<int64_t> parse_calendar(const std::string& text) {
 }
 
 }  // namespace
+
+std::optional<int64_t> unix_ms_of_count(double count) {
+  const bool is_in_range = count >= kEarliestMs / 1000 && count < kLatestMs;
+  if (!is_in_range) return std::nullopt;
+  return std::llround(count < kEarliestMs ? count * 1000 : count);
+}
 
 std::optional<int64_t> parse_unix_ms(std::string_view text) {
   std::string pointed{text};

@@ -1,7 +1,6 @@
 #include "query/across_regions.h"
 
 #include <algorithm>
-#include <deque>
 
 #include "base/text.h"
 #include "query/roads_needed.h"
@@ -274,6 +273,7 @@ net::Task<Result<Area>> AcrossRegions::area(AreaTask task, std::span<const AreaE
     if (!more) co_return error_of(more);
     made.push_back(std::move(*more));
   }
+  Area area{.due = {ends.front().side.parts().front().region}};
   const auto draw = [&](RegionId region) {
     pb::DrawRequest request;
     request.set_region(region.value);
@@ -281,24 +281,23 @@ net::Task<Result<Area>> AcrossRegions::area(AreaTask task, std::span<const AreaE
     request.set_y(task.point.y);
     request.set_to_target(task.direction == overlay::Direction::kToTarget);
     request.set_limit_ms(task.limit_ms);
+    for (const auto& [id, time_ms] : area.crossings) (*request.mutable_crossings())[id.value] = time_ms;
     for (size_t i = 0; i < ends.size(); ++i) {
       for (uint32_t part = 0; part < made[i].size(); ++part) {
         pb::DrawRequest::TimedEnd& wire = *request.add_ends();
-        wire.set_head_start_ms(ends[i].head_start_ms);
+        wire.set_head_start_ms(ends[i].head_starts_ms[ends[i].side.parts()[part].point]);
         set_end(*wire.mutable_end(), site_of(region), ends[i].side, part, made[i]);
       }
     }
     return ask(site_of(region), kDraw, std::move(request));
   };
-  const RegionId home = ends.front().side.parts().front().region;
-  std::deque<net::Future<Result<pb::DrawResponse>>> replies;
-  Area area;
-  for (replies.push_back(draw(home)); !replies.empty(); replies.pop_front()) {
-    const Result<pb::DrawResponse> drawn = co_await replies.front();
-    if (!drawn) co_return error_of(drawn);
-    add_from_wire(*drawn, area);
-    for (const RegionId region : area.regions) {
-      if (area.parts.size() == 1 && region != home) replies.push_back(draw(region));
+  while (!area.due.empty()) {
+    std::map<RegionId, net::Future<Result<pb::DrawResponse>>> replies;
+    for (const RegionId region : std::exchange(area.due, {})) replies.emplace(region, draw(region));
+    for (const auto& [region, reply] : replies) {
+      const Result<pb::DrawResponse> drawn = co_await reply;
+      if (!drawn) co_return error_of(drawn);
+      area.add(staged_.costs.map(), region, from_wire(*drawn));
     }
   }
   co_return area;

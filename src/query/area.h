@@ -1,4 +1,4 @@
-// The work on one area of an isochrone in one region.
+// The work on one area of an isochrone, region by region.
 #pragma once
 
 #include "isochrone/draw_roads.h"
@@ -12,38 +12,35 @@ struct AreaTask {
   uint32_t limit_ms = 0;
 };
 
-// The point, or a gate with the time from there to the point.
+// The point, or the gates that lead to it.
 struct AreaEnd {
   Side side;
-  uint32_t head_start_ms = 0;
-};
-// One part of that.
-struct TimedEnd {
-  overlay::End end;
-  uint32_t head_start_ms = 0;
+  // For each, the time from there to the point.
+  std::vector<uint32_t> head_starts_ms;
 };
 
-struct Area {
-  // One for each region that has been drawn.
-  std::vector<isochrone::Raster> parts;
-  // Ascending: all that it reaches.
+// One region's share of an area.
+struct AreaPart {
+  isochrone::Raster raster;
+  // All that the overlay reaches.
   std::vector<RegionId> regions;
+  isochrone::Crossings onward;
 };
 
-// Draws one region, which must be held.
-inline Area draw_area(const overlay::Costs& costs, overlay::Search& search, const AreaTask& task,
-                      std::span<const TimedEnd> ends, RegionId region) {
-  overlay::Spread spread{region, task.direction, task.limit_ms};
-  std::vector<map::Position> starts;
-  for (const auto& [end, head_start_ms] : ends) {
-    search.spread(costs, end, head_start_ms, spread);
-    for (const map::Position at : end.positions) {
-      if (head_start_ms == 0 && costs.map().region(region).segments.contains(at.segment)) starts.push_back(at);
-    }
-  }
-  Area area{.regions = spread.regions};
-  area.parts.push_back(isochrone::draw_roads(costs, spread, task.point, starts));
-  return area;
-}
+// The region must be held.
+AreaPart draw_area(const overlay::Costs& costs, overlay::Search& search, const AreaTask& task,
+                   std::span<const overlay::TimedEnd> ends, const isochrone::Crossings& crossings, RegionId region);
+
+// Is drawn in rounds, until no region is due.
+struct Area {
+  // A region becomes due when it is first reached, and again when a crossing into it gets sooner.
+  void add(const map::Map& map, RegionId region, AreaPart part);
+
+  std::vector<RegionId> due;
+  // Ascending: all that it reaches, and the drawing of each.
+  std::vector<RegionId> regions = due;
+  std::map<RegionId, isochrone::Raster> parts;
+  isochrone::Crossings crossings;
+};
 
 }  // namespace kestrel::query

@@ -1,5 +1,6 @@
 #include "query/batch_job.h"
 
+#include "base/priority.h"
 #include "client/batches.h"
 #include "client/methods.h"
 #include "query/far_points.h"
@@ -172,6 +173,7 @@ void BatchJob::solve_together(std::span<const int> calls) {
   expect_trips(calls, span_of(snapped));
 
   for (size_t i = 0; i < calls.size(); ++i) {
+    let_calls_in();
     const int call = calls[i];
     with_request(request_.calls(call), [&](const auto& request) {
       auto job = job_for(*staged_, request, std::move(snapped[i]));
@@ -186,6 +188,7 @@ void BatchJob::expect_trips(std::span<const int> calls, std::span<const Snapped>
   for (size_t i = 0; i < calls.size(); ++i) {
     const Snaps& ends = snapped[i].snaps;
     if (ends.size() != 2 || !ends[0].placed() || !ends[1].placed()) continue;
+    for (const map::Snap& end : ends) staged_->snapshot->places_for(snapped[i].profile).expect(end.place);
     const v1::BatchCall& call = request_.calls(calls[i]);
     trips.push_back({ends[0].positions().front().segment, ends[1].positions().front().segment,
                      call.has_route() || call.matrix().with_distances()});

@@ -1,5 +1,6 @@
 #include "query/bulk_queue.h"
 
+#include "base/priority.h"
 #include "client/batches.h"
 #include "client/methods.h"
 
@@ -42,6 +43,7 @@ void BulkQueue::run_next(size_t thread) {
   const auto next = line_.extract(line_.begin());
   lock.unlock();
   next.mapped()(thread);
+  let_calls_in();
   loops_[thread]->post([this, thread] { run_next(thread); });
 }
 

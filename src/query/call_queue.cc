@@ -71,7 +71,7 @@ bool CallQueue::note_arrival(net::Session& caller, Urgency urgency, Instant dead
 
 const net::Response* CallQueue::turn_away(net::Session& channel, const net::Request& request) {
   static const net::Response refusal = net::error_response(overloaded().value());
-  if (has_room_to_share() || !is_surely_no_matching_call(request)) return nullptr;
+  if (has_room_to_share(channel) || !is_surely_no_matching_call(request)) return nullptr;
   note_arrival(channel, Urgency::kOrdinary, Instant::max(), loop_.now());
   return &refusal;
 }
@@ -119,14 +119,15 @@ void CallQueue::note_wait(Duration wait, Instant now) {
   shedder_.note_wait(channels_.has_shut_some() ? std::max(wait, client::Shedder::kShortWait) : wait, now);
 }
 
-bool CallQueue::has_room_to_share() const {
+bool CallQueue::has_room_to_share(const net::Session& caller) const {
+  if (channels_.is_next_trip_stale(caller.restraints) && shedder_.is_overloaded()) return false;
   return sharing_.size() < kShortLine || shedder_.has_room_behind(sharing_.size());
 }
 
 bool CallQueue::has_room_for(const net::Session& caller, Urgency urgency, Instant now) const {
   if (urgency == Urgency::kBulk) return !shedder_.is_overloaded();
   if (urgency == Urgency::kOrdinary) {
-    return caller.carries_one_call_at_a_time() || has_room_to_share();
+    return caller.carries_one_call_at_a_time() || has_room_to_share(caller);
   }
   if (matching_in_turn_ <= kFewMatchingCalls) return true;
   // Too many matching calls make each turn longer than the last. After a stall the turns get shorter.

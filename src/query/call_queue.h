@@ -91,7 +91,7 @@ class CallQueue {
   bool has_room_for(const net::Session& caller, Urgency urgency, Instant now) const;
   bool is_empty() const { return sharing_.empty() && !has_plain_calls(); }
   bool has_plain_calls() const { return !plain_.empty() || !prompt_.empty(); }
-  bool has_room_to_share() const;
+  bool has_room_to_share(const net::Session& caller) const;
   static Duration wait_in(const Line& line, Instant now) { return line.empty() ? 0s : now - line.front().since; }
   Duration oldest_wait(Instant now) const { return std::max(wait_in(sharing_, now), wait_in(plain_, now)); }
   bool is_plain_refusal_due(Instant now) const;

@@ -1,5 +1,7 @@
 #include "query/driver_fit.h"
 
+#include <cmath>
+#include <numbers>
 #include <set>
 
 #include "client/fixes.h"
@@ -56,7 +58,7 @@ DriverFit fit_driver(const map::Map& map, const v1::Point& driver, map::Position
   const std::optional<float> claimed_m = accuracy_m(fixes);
   const float reach_m = places.empty() ? kSpareM + kAccuracies * claimed_m.value_or(0)
                                        : kSpareWithTrailM + kAccuracies * claimed_m.value_or(kPoorAccuracyM);
-  DriverFit fit{client::pin_of(driver), std::clamp(reach_m, kOnRouteWithinM, kMostWithinM)};
+  DriverFit fit{client::pin_of(driver), std::clamp(reach_m, kOnRouteWithinM, kMostWithinM), claimed_m};
   if (driver.has_speed() && driver.speed() >= 0 && driver.speed() < kHeadingSpeed) fit.pin.heading.reset();
   if (places.empty() && hinted.segment.valid()) places.push_back({hinted});
   const std::optional<map::Position> on_route = likeliest_on(map, route, places);
@@ -65,6 +67,12 @@ DriverFit fit_driver(const map::Map& map, const v1::Point& driver, map::Position
   if (distance_m(pose.place, fit.pin.place) > 2 * fit.within_m) return fit;
   fit.pin = {.place = pose.place, .heading = pose.heading, .road = *on_route};
   return fit;
+}
+
+double misfit_m(const map::Map& map, const map::Pin& driver, map::Position position) {
+  const map::Pose pose = map::pose_at(map, position);
+  const double degrees = driver.heading ? *driver.heading - pose.heading : 0;
+  return distance_m(driver.place, pose.place) + map::kCrosswiseM * (1 - std::cos(degrees * std::numbers::pi / 180));
 }
 
 bool is_just_beyond(const map::Map& map, const map::Path& route, map::Position place) {

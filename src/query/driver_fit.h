@@ -17,10 +17,15 @@ struct DriverFit {
   map::Pin pin;
   // The route may be this far from the pin.
   float within_m = kOnRouteWithinM;
+  // As the device claims it.
+  std::optional<float> accuracy_m;
 };
 
 // `hinted` is the road that the point's hint has kept of a trail, if any.
 DriverFit fit_driver(const map::Map& map, const v1::Point& driver, map::Position hinted, const map::Path& route);
+
+// How badly a place fits a driver, whatever the kind of its road.
+double misfit_m(const map::Map& map, const map::Pin& driver, map::Position position);
 
 // Whether a car that drives on from the end of a route, and does not turn round, soon comes to a place.
 bool is_just_beyond(const map::Map& map, const map::Path& route, map::Position place);

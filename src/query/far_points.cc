@@ -1,5 +1,6 @@
 #include "query/far_points.h"
 
+#include "client/batches.h"
 #include "client/methods.h"
 #include "query/points.h"
 #include "query/replier.h"
@@ -7,6 +8,15 @@
 
 namespace kestrel::query {
 namespace {
+
+std::optional<Error> passing_failure(const Result<v1::BatchResponse>& placed) {
+  if (!placed) return is_transient(placed.error().code) ? std::optional{placed.error()} : std::nullopt;
+  for (const v1::BatchResult& result : placed->results()) {
+    if (!result.has_error()) continue;
+    if (Error failure = client::error_in(result.error()); is_transient(failure.code)) return failure;
+  }
+  return std::nullopt;
+}
 
 // The points of one call.
 class FarPoints {
@@ -26,9 +36,9 @@ class FarPoints {
     for (const auto& [region, points] : by_region_) replies.emplace(region, ask_to_place(region, points));
     for (const auto& [region, reply] : replies) {
       const Result<v1::BatchResponse> placed = co_await reply;
-      // Fetching the roads would only add to an overload.
-      if (!placed && (placed.error().code == Code::kResourceExhausted || replicas_.scope().now() >= deadline_))
-        co_return tl::unexpected{for_lack_of_region(placed.error())};
+      // Fetching the roads would only add to an overload, and the call cannot do without that region.
+      if (const std::optional<Error> failure = passing_failure(placed))
+        co_return tl::unexpected{for_lack_of_region(*failure)};
       take_hints(by_region_.at(region), placed);
     }
     const std::function<bool()> ask = [this] { return ask_for_the_rest(); };

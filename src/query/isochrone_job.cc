@@ -6,8 +6,6 @@
 namespace kestrel::query {
 namespace {
 
-// Each takes a search of its own.
-constexpr size_t kMostGates = 16;
 // Between the places that give an area its age.
 constexpr int kPlaceStepM = 1000;
 
@@ -38,18 +36,19 @@ std::span<const SegmentId> IsochroneJob::approach_segments() const {
 }
 
 std::vector<AreaEnd> IsochroneJob::ends(std::span<const map::Weight> weights) {
-  std::vector<AreaEnd> all{{Side{map_, {&snap_, 1}, direction_}}};
+  std::vector<AreaEnd> all{{Side{map_, {&snap_, 1}, direction_}, {0}}};
   if (!approaches_) return all;
   approaches_->set_weights(weights);
-  std::vector<std::pair<uint64_t, SegmentId>> gates;
+  const uint64_t limit_ms = 1000 * uint64_t{std::ranges::max(request_.seconds())};
+  std::vector<SegmentId> gates;
+  std::vector<uint32_t> rests_ms;
   approaches_->for_each_way(0, approaches_->gates().size(),
                             [&](uint32_t gate, uint32_t /*target*/, closures::Approaches::Cost rest) {
-                              if (rest.time_ms < overlay::kNoPath)
-                                gates.emplace_back(rest.time_ms, approaches_->gates()[gate]);
+                              if (rest.time_ms > limit_ms) return;
+                              gates.push_back(approaches_->gates()[gate]);
+                              rests_ms.push_back(rest.time_ms);
                             });
-  std::ranges::sort(gates);
-  gates.resize(std::min(gates.size(), kMostGates));
-  for (const auto& [rest_ms, gate] : gates) all.push_back({Side{map_, {&gate, 1}}, static_cast<uint32_t>(rest_ms)});
+  if (!gates.empty()) all.push_back({Side{map_, gates}, std::move(rests_ms)});
   return all;
 }
 
@@ -58,22 +57,22 @@ bool IsochroneJob::solve_here(const overlay::Costs& costs, overlay::Search& sear
   const std::optional<std::vector<map::Weight>> weights = held_weights(costs, approach_segments());
   if (!weights) return false;
   const std::vector<AreaEnd> sides = ends(*weights);
-  std::vector<TimedEnd> held;
-  for (const auto& [side, head_start_ms] : sides) {
+  std::vector<overlay::TimedEnd> held;
+  for (const auto& [side, head_starts_ms] : sides) {
     if (!side.is_held(costs)) return false;
-    for (const Part& part : side.parts()) held.push_back({side.end(part), head_start_ms});
+    for (const Part& part : side.parts()) held.push_back({side.end(part), head_starts_ms[part.point]});
   }
   features_.clear();
   const RegionId home = sides.front().side.parts().front().region;
   for (const uint32_t seconds : request_.seconds()) {
-    Area area = draw_area(costs, search, task_for(seconds), held, home);
-    if (!std::ranges::all_of(area.regions, [&](RegionId region) { return costs.regions[region] != nullptr; }))
-      return false;
-    for (const RegionId region : area.regions) {
-      if (region != home)
-        area.parts.push_back(std::move(draw_area(costs, search, task_for(seconds), held, region).parts.front()));
+    Area area{.due = {home}};
+    while (!area.due.empty()) {
+      for (const RegionId region : std::exchange(area.due, {})) {
+        if (!costs.regions[region]) return false;
+        area.add(map_, region, draw_area(costs, search, task_for(seconds), held, area.crossings, region));
+      }
     }
-    add_feature(seconds, area);
+    add_feature(seconds, std::move(area));
   }
   return true;
 }
@@ -85,16 +84,19 @@ net::Task<Result<>> IsochroneJob::solve(AcrossRegions& regions) {
   const std::vector<AreaEnd> sides = ends(*weights);
   features_.clear();
   for (const uint32_t seconds : request_.seconds()) {
-    const Result<Area> area = co_await regions.area(task_for(seconds), sides);
+    Result<Area> area = co_await regions.area(task_for(seconds), sides);
     if (!area) co_return error_of(area);
-    add_feature(seconds, *area);
+    add_feature(seconds, std::move(*area));
   }
   co_return Result<>{};
 }
 
-void IsochroneJob::add_feature(uint32_t seconds, const Area& area) {
+void IsochroneJob::add_feature(uint32_t seconds, Area area) {
   overlay::add_regions(regions_, area.regions);
-  isochrone::Raster raster = isochrone::Raster::sum_of(area.parts);
+  std::vector<isochrone::Raster> parts;
+  parts.reserve(area.parts.size());
+  for (auto& [region, part] : area.parts) parts.push_back(std::move(part));
+  isochrone::Raster raster = isochrone::Raster::sum_of(parts);
   raster.fill_between_roads();
   features_ += fmt::format(R"({}{{"type":"Feature","properties":{{"seconds":{}}},"geometry":)",
                            features_.empty() ? "" : ",", seconds);

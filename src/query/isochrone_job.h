@@ -23,11 +23,11 @@ class IsochroneJob {
   }
 
  private:
-  // The point, and then the gates that lead to it soonest. Takes the weights of the approaches.
+  // The point, and then the gates that lead to it in time. Takes the weights of the approaches.
   std::vector<AreaEnd> ends(std::span<const map::Weight> weights);
   std::span<const SegmentId> approach_segments() const;
   AreaTask task_for(uint32_t seconds) const { return {snap_.place, direction_, 1000 * seconds}; }
-  void add_feature(uint32_t seconds, const Area& area);
+  void add_feature(uint32_t seconds, Area area);
 
   const map::Map& map_;
   const Request& request_;

@@ -1,14 +1,19 @@
 #include "query/label_keeper.h"
 
-#include <tbb/parallel_for_each.h>
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+#include "base/timers.h"
 
 namespace kestrel::query {
 namespace {
 
 constexpr std::chrono::duration<double> kLabellingASegment = 25ns;
-// Calls come and go, and a region's first labels must fault their memory in.
-constexpr double kGainToStart = 1.25;
+// Calls come and go, and a region's first labels must fault their memory in, which costs as much as five more.
+constexpr double kGainToStart = 1.75;
 constexpr double kGainToKeep = 0.6;
+constexpr Duration kGainMemory = 20s;
 // A snapshot that is staged again for other regions is no new sample.
 constexpr Duration kShortestSample = 1s;
 
@@ -33,17 +38,21 @@ bool LabelKeeper::make_way_for(uint64_t held_segments) {
 }
 
 std::shared_ptr<LabelDemand> LabelKeeper::label(overlay::Costs& costs, const overlay::Costs* last,
-                                                uint64_t held_segments, Instant now) {
+                                                uint64_t held_segments, Instant now,
+                                                const std::function<bool()>& is_late) {
   weigh_calls(costs.map(), now);
   chosen_ = choose(costs, spare_bytes(held_segments));
   costs.labels.assign(chosen_.empty() ? 0 : regions_.size(), nullptr);
-  tbb::parallel_for_each(chosen_, [&](RegionId id) {
-    if (last == nullptr || last->labels.empty() || !last->labels[id]) return;
+  for (const RegionId id : chosen_) {
+    if (last == nullptr || last->labels.empty() || !last->labels[id]) continue;
     // New barriers need labels made from nothing, which a closure should not wait for.
-    if (&last->regions[id]->layout() != &costs.regions[id]->layout()) return;
-    costs.labels[id] = last->labels[id];
-    if (last->regions[id] != costs.regions[id]) label_region(costs, id, last->labels[id].get());
-  });
+    if (&last->regions[id]->layout() != &costs.regions[id]->layout()) continue;
+    if (last->regions[id] == costs.regions[id]) {
+      costs.labels[id] = last->labels[id];
+    } else if (!is_late || !is_late()) {
+      label_region(costs, id, last->labels[id].get());
+    }
+  }
   return demand_;
 }
 
@@ -52,18 +61,22 @@ void LabelKeeper::label_region(overlay::Costs& costs, RegionId id, const overlay
   regions_[id].bytes = room_for(*regions_[id].layout, bytes_of(*costs.labels[id]));
 }
 
-// Labels are made for each snapshot, so the calls between two snapshots must pay for one labelling.
+// Labels are made for each snapshot, so the calls between two snapshots must pay for one labelling. A node that is late
+// has had more calls meanwhile, and labels for those would make it later still.
 void LabelKeeper::weigh_calls(const map::Map& map, Instant now) {
   if (std::exchange(map_id_, map.id()) != map.id()) {
     regions_.assign(map.regions().size(), {});
     demand_ = std::make_shared<LabelDemand>(regions_.size());
   }
   if (now - weighed_ < kShortestSample) return;
-  weighed_ = now;
+  const double seconds = to_seconds(now - std::exchange(weighed_, now));
+  const double periods = std::max(1.0, seconds / to_seconds(timers::kSnapshotPeriod));
+  const double kept = std::exp(-seconds / to_seconds(kGainMemory));
   for (const RegionId id : map.regions()) {
-    const double gain = demand_->take(id) / (kLabellingASegment * std::max(1U, map.region(id).segments.size()));
+    const double gain =
+        demand_->take(id) / (periods * kLabellingASegment * std::max(1U, map.region(id).segments.size()));
     // It rises at once, and falls over a few snapshots.
-    regions_[id].gain = std::max(gain, (gain + 2 * regions_[id].gain) / 3);
+    regions_[id].gain = std::max(gain, std::lerp(gain, regions_[id].gain, kept));
   }
 }
 
@@ -77,6 +90,7 @@ std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t 
   std::ranges::sort(order, std::greater{}, merit);
 
   std::vector<RegionId> chosen;
+  size_t without_room = 0;
   for (const RegionId id : order) {
     Region& region = regions_[id];
     const bool is_wanted =
@@ -87,12 +101,15 @@ std::vector<RegionId> LabelKeeper::choose(const overlay::Costs& costs, uint64_t 
       region.is_unfit = !region.layout->is_worth_labelling();
     }
     if (!is_wanted || region.is_unfit || *region.bytes >= left_bytes) {
+      without_room += costs.regions[id] && merit(id) >= 1 && !region.is_unfit;
       region.layout = nullptr;
       continue;
     }
     left_bytes -= *region.bytes;
     chosen.push_back(id);
   }
+  if (std::exchange(without_room_, without_room) != without_room || chosen.size() != chosen_.size())
+    spdlog::info("regions with labels: {}, and with no memory for them: {}", chosen.size(), without_room);
   return chosen;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <optional>
 
 #include "base/clock.h"
@@ -53,11 +54,11 @@ class LabelKeeper {
 
   // Chooses regions, and fills in `costs.labels` for those that have labels in `last`. That may be null, or else is of
   // the same map. `held_segments` counts those of every map. Calls under these costs are to be counted in what it
-  // returns. It works in the caller's TBB arena.
+  // returns. It works in the caller's TBB arena, and begins no more regions once the snapshot `is_late`.
   std::shared_ptr<LabelDemand> label(overlay::Costs& costs, const overlay::Costs* last, uint64_t held_segments,
-                                     Instant now);
+                                     Instant now, const std::function<bool()>& is_late = {});
 
-  // The most rewarding first. Those that label() left out must fault their memory in, which can take seconds, so the
+  // The most rewarding first. Those that label() left out can take seconds, so the
   // caller labels them once the snapshot is staged.
   const std::vector<RegionId>& chosen() const { return chosen_; }
   void label_region(overlay::Costs& costs, RegionId id, const overlay::RegionLabels* previous = nullptr);
@@ -82,6 +83,7 @@ class LabelKeeper {
   std::string map_id_;
   IdVector<RegionId, Region> regions_;
   std::vector<RegionId> chosen_;
+  size_t without_room_ = 0;
   std::shared_ptr<LabelDemand> demand_;
   Instant weighed_;
 };

@@ -34,6 +34,7 @@ void list_placements(const Side& side, std::span<const map::Snap> snaps, std::sp
 }
 
 Snaps clear_all(const overlay::Costs& costs, const v1::MatrixRequest& request, Snapped& snapped, MovedPoints& moved) {
+  if (!costs.barriers.any()) return std::move(snapped.snaps);
   const int sources = request.sources_size();
   for (int i = 0; i < sources; ++i) snapped.clear_barriers(costs, i, Role::kStart, "source", i, moved);
   for (int i = 0; i < request.targets_size(); ++i) {
@@ -77,16 +78,29 @@ MatrixJob::MatrixJob(const overlay::Costs& costs, const Request& request, Snappe
       measures_(request.with_distances() || should_measure()),
       gated_(has_pairs() ? GatedTrips::to(costs, targets_, measures_) : nullptr) {}
 
-// Lengths rule out far more places than times do, but they cost work.
+uint32_t MatrixJob::own_lag_ms() const {
+  uint32_t most = 0;
+  for (const Side* side : {&sources_, &targets_}) {
+    for (const Part& part : side->parts()) most = std::max(most, places_->lag_ms_at(part.place));
+  }
+  return most;
+}
+
+// Lengths rule out far more places than times do, but they double the work. A region that is only changing owner is
+// not worth that, since a zone's query nodes may have been lost with its last one.
 bool MatrixJob::should_measure() const {
   constexpr size_t kMostPairs = 2'500;
   constexpr double kLikelyDetourM = 30'000;
+  constexpr uint32_t kWorthRulingOutMs = 120'000;
   if (places_ == nullptr || !places_->has_stale() || !has_pairs()) return false;
   const size_t rows = sources_.point_count();
   const size_t columns = targets_.point_count();
   if (std::min(rows, columns) > 1 && rows * columns > kMostPairs) return false;
   const Coordinate hub = (rows < columns ? sources_ : targets_).parts().front().place;
-  return !places_->stale_near(hub, 3 * furthest_m(snaps_, hub) + kLikelyDetourM).empty();
+  return places_
+      ->oldest_stale_near(hub, 3 * furthest_m(snaps_, hub) + kLikelyDetourM, own_lag_ms() + kWorthRulingOutMs,
+                          [](Square) { return true; })
+      .has_value();
 }
 
 void MatrixJob::find_places_passed() {
@@ -113,13 +127,23 @@ void MatrixJob::find_places_passed() {
     }
     return false;
   };
-  const std::vector<Square> near = places_->stale_near(hub, furthest_m(snaps_, hub) + reach_m / 2);
-  if (const auto oldest = std::ranges::find_if(near, could_pass); oldest != near.end()) passed_ = {oldest->centre()};
+  const double near_m = furthest_m(snaps_, hub) + reach_m / 2;
+  const auto pass_oldest = [&](const auto& counts) {
+    if (const auto oldest = places_->oldest_stale_near(hub, near_m, own_lag_ms(), std::cref(counts)))
+      passed_.push_back(oldest->centre());
+  };
+  pass_oldest(could_pass);
+  // A vendor may have made that one fresh.
+  if (!passed_.empty() && places_->lag_ms_at(passed_.front()) == 0)
+    pass_oldest([&](Square square) { return places_->lag_ms_at(square.centre()) != 0 && could_pass(square); });
 }
 
 bool MatrixJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {
   if (!has_pairs()) return true;
   if (!sources_.is_held(costs) || !targets_.is_held(costs)) return false;
+  if (places_ != nullptr) {
+    for (const map::Snap& snap : snaps_) places_->expect(snap.place);
+  }
   matrix_ = search.matrix(costs, span_of(sources_.ends()), span_of(targets_.ends()), measures_);
   return !gated_ || gated_->solve_here(costs, search, sources_);
 }

@@ -34,6 +34,7 @@ class MatrixJob {
   bool has_pairs() const { return !sources_.parts().empty() && !targets_.parts().empty(); }
   std::span<const map::Snap> source_snaps() const { return span_of(snaps_).first(request_.sources_size()); }
   std::span<const map::Snap> target_snaps() const { return span_of(snaps_).last(request_.targets_size()); }
+  uint32_t own_lag_ms() const;
   bool should_measure() const;
   void find_places_passed();
   void fold_parts();

@@ -25,7 +25,7 @@ void for_each_point(const CallPoints& call, const auto& visit) {
 }
 
 // Never 0.
-uint32_t hash_of_trail(const v1::Point& point) {
+[[gnu::noinline]] uint32_t hash_of_trail(const v1::Point& point) {
   uint64_t hash = 0;
   const auto add = [&](const auto& fix) {
     const auto given = [](bool has, double number) { return has ? number : NAN; };
@@ -55,7 +55,7 @@ map::Pin Placer::asked_pin(const v1::Point& point, Role role) const {
   return pin;
 }
 
-bool Placer::complete(const map::Map& map, const v1::Point& point, map::Pin& pin, map::Snap& snap) {
+[[gnu::noinline]] bool Placer::complete(const map::Map& map, const v1::Point& point, map::Pin& pin, map::Snap& snap) {
   const map::HintGives given = point.hint().empty() || !client::is_sound(point)
                                    ? map::HintGives::kNothing
                                    : map::take_hint(map, point.hint(), pin, snap);
@@ -82,7 +82,7 @@ Snapped Placer::snap_all(const CallPoints& call) const {
   return snapped;
 }
 
-void Placer::snap_all(std::span<const CallPoints> calls, std::span<Snapped> snapped) const {
+[[gnu::flatten]] void Placer::snap_all(std::span<const CallPoints> calls, std::span<Snapped> snapped) const {
   costs_.map().check_not_overwritten();
   ShortList<map::Snapping, 128> searches;
   for (size_t call = 0; call < calls.size(); ++call) {
@@ -95,10 +95,15 @@ void Placer::snap_all(std::span<const CallPoints> calls, std::span<Snapped> snap
     // A copy takes a few vector stores, and a new one a loop over its slots.
     static constexpr map::Snap kNowhere;
     out.snaps.assign(out.pins.size(), kNowhere);
-    for_each_point(calls[call], [&](const v1::Point& point, int index, Role role) {
-      map::Pin* const pin = new (&out.pins[index]) map::Pin{asked_pin(point, role)};
-      if (!complete(map, point, *pin, out.snaps[index])) searches.push_back({pin, &out.snaps[index]});
-    });
+    searches.resize(searches.size() + out.pins.size(), boost::container::default_init);
+    map::Snapping* search = searches.data() + searches.size() - out.pins.size();
+    for_each_point(calls[call],
+                   [&, pins = out.pins.data(), snaps = out.snaps.data()](const v1::Point& point, int index, Role role) {
+                     map::Pin* const pin = new (&pins[index]) map::Pin{asked_pin(point, role)};
+                     const bool is_bare = point.hint().empty() && point.trail().empty();
+                     if (is_bare || !complete(map, point, *pin, snaps[index])) *search++ = {pin, &snaps[index]};
+                   });
+    searches.resize(search - searches.data(), boost::container::default_init);
     if (call + 1 < calls.size() && calls[call + 1].profile == out.profile) continue;
     map::snap_each(map, span_of(searches));
     searches.clear();
@@ -135,11 +140,9 @@ std::string off_map_reason(const v1::Point& point) {
   return fmt::format("no road within {} m", client::pin_of(point).radius_m);
 }
 
-void list_if_off_road(const map::Snap& snap, const char* side, size_t index,
-                      google::protobuf::RepeatedPtrField<v1::OffRoad>& list) {
-  constexpr float kBesideRoadM = 50;
+void list_off_road(const map::Snap& snap, const char* side, size_t index,
+                   google::protobuf::RepeatedPtrField<v1::OffRoad>& list) {
   constexpr double kWalkingMsPerM = 3600.0 / 5;
-  if (snap.distance_m <= kBesideRoadM) return;
   v1::OffRoad& point = *list.Add();
   point.set_side(side);
   point.set_index(index);
@@ -147,33 +150,50 @@ void list_if_off_road(const map::Snap& snap, const char* side, size_t index,
   point.set_duration_ms(std::lround(point.distance_m() * kWalkingMsPerM));
 }
 
-Side::Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direction direction)
+[[gnu::flatten]] Side::Side(const map::Map& map, std::span<const map::Snap> snaps, overlay::Direction direction)
     : direction_(direction), point_count_(snaps.size()) {
   positions_.reserve(2 * snaps.size());
   parts_.reserve(snaps.size());
-  RegionId region{0};
+  RegionId region;
+  IdRange<SegmentId> of_region;
   for (uint32_t point = 0; point < snaps.size(); ++point) {
-    const size_t first = positions_.size();
-    if (direction == overlay::Direction::kToTarget) {
-      // As map::append_arrivals, which would read a far target's page.
-      for (map::Position at : snaps[point].positions()) {
-        do {
-          positions_.push_back(at);
-          at.segment = at.segment.next();
-        } while (map.segments().contains(at.segment) && map::is_copy(map, at.segment));
-      }
-      std::ranges::sort(std::span{positions_.data() + first, positions_.size() - first}, {}, &map::Position::segment);
-    } else {
-      for (const map::Position& position : snaps[point].positions()) positions_.push_back(position);
+    const uint32_t first = positions_.size();
+    const map::Snap& snap = snaps[point];
+    // As most drivers are.
+    if (direction == overlay::Direction::kFromSource && snap.count == 1 && of_region.contains(snap.slots[0].segment)) {
+      positions_.emplace_back(snap.slots[0]);
+      parts_.emplace_back(Part{point, region, first, 1, snap.place});
+      continue;
     }
-    for (auto at = static_cast<uint32_t>(first); at < positions_.size(); ++at) {
-      const bool moved = !map.region(region).segments.contains(positions_[at].segment);
-      if (moved) region = map.region_of(positions_[at].segment);
-      if (moved || at == first) parts_.emplace_back() = {point, region, at, 0, snaps[point].place};
-      ++parts_.back().position_count;
+    if (direction == overlay::Direction::kToTarget) {
+      add_arrivals(map, snap);
+    } else {
+      for (const map::Position& position : snap.positions()) positions_.push_back(position);
+    }
+    for (uint32_t at = first, end = positions_.size(); at < end; at += parts_.back().position_count) {
+      if (!of_region.contains(positions_[at].segment)) {
+        region = map.region_of(positions_[at].segment);
+        of_region = map.region(region).segments;
+      }
+      uint32_t own_end = end;
+      while (positions_[own_end - 1].segment >= of_region.last) --own_end;
+      parts_.push_back({point, region, at, own_end - at, snap.place});
     }
     one_part_a_point_ &= parts_.size() == point + 1;
   }
+}
+
+// As map::append_arrivals, which would read a far target's page.
+void Side::add_arrivals(const map::Map& map, const map::Snap& snap) {
+  const size_t first = positions_.size();
+  for (map::Position at : snap.positions()) {
+    do {
+      positions_.push_back(at);
+      at.segment = at.segment.next();
+    } while (map.segments().contains(at.segment) && map::is_copy(map, at.segment));
+  }
+  if (positions_.size() - first > snap.count)
+    std::ranges::sort(std::span{positions_.data() + first, positions_.size() - first}, {}, &map::Position::segment);
 }
 
 Side::Side(const map::Map& map, std::span<const map::Position> positions, Coordinate place,

@@ -82,9 +82,14 @@ class Placer {
 // Why a point has no place.
 std::string off_map_reason(const v1::Point& point);
 
+void list_off_road(const map::Snap& snap, const char* side, size_t index,
+                   google::protobuf::RepeatedPtrField<v1::OffRoad>& list);
 // Lists a point of a call if its place is far from it.
-void list_if_off_road(const map::Snap& snap, const char* side, size_t index,
-                      google::protobuf::RepeatedPtrField<v1::OffRoad>& list);
+inline void list_if_off_road(const map::Snap& snap, const char* side, size_t index,
+                             google::protobuf::RepeatedPtrField<v1::OffRoad>& list) {
+  constexpr float kBesideRoadM = 50;
+  if (snap.distance_m > kBesideRoadM) list_off_road(snap, side, index, list);
+}
 
 // The positions of one point that lie in one region. A point has one part, unless it is off the map or on a border.
 struct Part {
@@ -121,6 +126,8 @@ class Side {
   bool is_held(const overlay::Costs& costs) const;
 
  private:
+  void add_arrivals(const map::Map& map, const map::Snap& snap);
+
   overlay::Direction direction_;
   size_t point_count_;
   bool one_part_a_point_ = true;

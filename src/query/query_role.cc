@@ -44,7 +44,7 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
     : answers_without_lease_(options.answers_without_lease),
       feed_thread_("feed", options.credentials),
       feed_(feed_thread_.loop(), {directory.ingest_urls(), &directory, directory.self().name()}),
-      metrics_(shelf_, directory, std::bind_front(&snapshot::Feed::blob, &feed_),
+      metrics_(shelf_, directory, feed_,
                {options.credentials, static_cast<int>(server_loops.size()), metric_budget(options, directory)}),
       lease_thread_("lease", options.credentials),
       lease_(lease_thread_.loop(), router, options.voter, [&directory] { return ingest_urls_of(directory); }),

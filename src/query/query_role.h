@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "client/batches.h"
 #include "cluster/directory.h"
 #include "net/loop_thread.h"
 #include "query/bulk_queue.h"
@@ -58,7 +59,8 @@ class QueryRole {
   template <typename In, typename Out>
   void answer(const net::Exchange& exchange, const In& request, const std::derived_from<Terms> auto& terms,
               Done<Out> done) {
-    schedule(exchange, rank_of(client::urgency_of(request), request), terms,
+    const bool is_part = std::is_same_v<In, v1::BatchRequest> && exchange.request().headers.find(client::kPartHeader);
+    schedule(exchange, rank_of(is_part ? Urgency::kBulk : client::urgency_of(request), request), terms,
              [&request, terms, done = std::move(done)](const Result<Engine*>& engine) mutable {
                if (!engine) return done(error_of(engine));
                (*engine)->answer(request, terms, std::move(done));

@@ -101,6 +101,12 @@ class EndReader {
   std::deque<overlay::Label> labels_;
 };
 
+isochrone::Crossings crossings_of(const google::protobuf::Map<uint32_t, uint32_t>& wire) {
+  isochrone::Crossings crossings;
+  for (const auto& [id, time_ms] : wire) crossings.emplace(SegmentId{id}, time_ms);
+  return crossings;
+}
+
 }  // namespace
 
 Result<pb::LabelResponse> work_on(const pb::LabelRequest& request, const Staged& staged, overlay::Search& search) {
@@ -196,14 +202,15 @@ Result<pb::DrawResponse> work_on(const pb::DrawRequest& request, const Staged& s
   const AreaTask task{{request.x(), request.y()},
                       request.to_target() ? Direction::kToTarget : Direction::kFromSource,
                       std::min(request.limit_ms(), overlay::kNoPath / 2)};
-  std::vector<TimedEnd> ends;
+  std::vector<overlay::TimedEnd> ends;
   for (const auto& wire : request.ends())
     ends.push_back({reader.read(wire.end(), task.direction), wire.head_start_ms()});
   if (!reader.holds(RegionId{request.region()}) || !reader.status()) return error_of(reader.status());
-  const Area area = draw_area(staged.costs, search, task, ends, RegionId{request.region()});
-  const isochrone::Raster& raster = area.parts.front();
+  const auto [raster, regions, onward] =
+      draw_area(staged.costs, search, task, ends, crossings_of(request.crossings()), RegionId{request.region()});
   pb::DrawResponse response;
-  ids_to_wire(area.regions, *response.mutable_regions());
+  ids_to_wire(regions, *response.mutable_regions());
+  for (const auto& [id, time_ms] : onward) (*response.mutable_onward())[id.value] = time_ms;
   response.set_level(raster.level);
   response.set_west(raster.west);
   response.set_south(raster.south);
@@ -288,11 +295,11 @@ void add_from_wire(const pb::PlateauResponse& wire, std::vector<overlay::Plateau
         {one.time_ms(), one.to_first_ms(), one.to_last_ms(), SegmentId{one.first()}, SegmentId{one.last()}});
 }
 
-void add_from_wire(const pb::DrawResponse& wire, Area& area) {
+AreaPart from_wire(const pb::DrawResponse& wire) {
   const int height = static_cast<int>(wire.votes().size()) / std::max(wire.width(), 1);
-  area.parts.push_back(
-      {wire.level(), wire.west(), wire.south(), wire.width(), height, {wire.votes().begin(), wire.votes().end()}});
-  overlay::add_regions(area.regions, ids_from_wire<RegionId>(wire.regions()));
+  return {{wire.level(), wire.west(), wire.south(), wire.width(), height, {wire.votes().begin(), wire.votes().end()}},
+          ids_from_wire<RegionId>(wire.regions()),
+          crossings_of(wire.onward())};
 }
 
 }  // namespace kestrel::query

@@ -60,6 +60,6 @@ void to_wire(const overlay::Gap& gap, pb::Gap& wire);
 std::optional<overlay::Route> from_wire(const pb::LegResponse& wire);
 overlay::Stretch from_wire(const pb::FillResponse& wire);
 void add_from_wire(const pb::PlateauResponse& wire, std::vector<overlay::Plateau>& plateaus);
-void add_from_wire(const pb::DrawResponse& wire, Area& area);
+AreaPart from_wire(const pb::DrawResponse& wire);
 
 }  // namespace kestrel::query

@@ -275,6 +275,7 @@ v1::RouteResponse RouteJob::reply_from_line() {
   response.set_distance_m(response.legs(0).distance_m());
   response.set_polyline(std::move(line_->polyline));
   for (const map::TollRun& run : line_->tolls) directions::set_lengths(run, *response.add_tolls());
+  response.set_tolls_unknown(!directions::knows_tolls(map_));
   passed_ = std::move(line_->passed);
   regions_.assign(line_->regions.begin(), line_->regions.end());
   return response;
@@ -302,6 +303,7 @@ void RouteJob::describe(std::span<const Leg* const> legs, Response& response) {
   std::ranges::unique_copy(line, std::back_inserter(passed_), {}, &Square::at);
   response.set_polyline(map::encode_polyline(line));
   directions::add_tolls(map_, tolls, needs_segments(), *response.mutable_tolls());
+  response.set_tolls_unknown(!directions::knows_tolls(map_));
   if (!request_.with_steps()) return;
   directions::add_steps(map_, response);
   if (!request_.with_segment_times()) response.clear_segment_times_ms();

@@ -1,6 +1,9 @@
 #include "query/stager.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
+
+#include <ranges>
 
 #include "base/memory.h"
 #include "base/priority.h"
@@ -11,7 +14,12 @@
 namespace kestrel::query {
 namespace {
 
+constexpr size_t kMostRegionsLogged = 50;
 constexpr Duration kRetryPause = 250ms;
+// After this, a snapshot is put on the shelf without the labels that it still lacks.
+constexpr Duration kLongestStaging = timers::kSnapshotPeriod / 2;
+// Staging that has taken half of that has every thread for this long.
+constexpr Duration kHasteFor = 60s;
 
 uint64_t segments_in(const map::Library& maps, const Holdings& holdings) {
   uint64_t segments = 0;
@@ -48,6 +56,11 @@ Stager::Stager(const map::Library& maps, const snapshot::Feed& feed, Shelf& shel
 void Stager::hold(Holdings holdings) {
   const std::scoped_lock lock{mutex_};
   if (holdings == holdings_) return;
+  for (const auto& [map_id, regions] : holdings) {
+    if (regions.size() <= kMostRegionsLogged && regions != holdings_[map_id])
+      spdlog::info("this node is to hold regions [{}] of map {}",
+                   fmt::join(regions | std::views::transform(&RegionId::value), " "), map_id);
+  }
   holdings_ = std::move(holdings);
   ++news_;
   wake_.notify_all();
@@ -103,7 +116,7 @@ void Stager::repeat(const std::stop_token& stop, const char* thread_name, Step s
 // New barriers mean laying out and customizing a whole region. And while traffic is old, as after an outage, every
 // second of staging prolongs that.
 bool Stager::is_in_haste() const {
-  if (shelf_.is_behind()) return true;
+  if (shelf_.is_behind() || BootClock::now() < haste_until_.load()) return true;
   const StagedPtr staged = shelf_.newest();
   const snapshot::SnapshotPtr newest = feed_.newest();
   if (!staged || !newest || newest->manifest.map() != staged->snapshot->manifest.map()) return false;
@@ -162,6 +175,7 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
   const Result<map::Map> map = maps_.find(snapshot->manifest.map());
   if (!map) return error_of(map);
 
+  const Instant start = BootClock::now();
   // A second layout and its costs take half as much as a held segment does with the pages of its map.
   const uint64_t held_segments = segments_in(maps_, holdings) + shelf_.segments_laid_out_twice(*snapshot) / 2;
   if (labels_.make_way_for(held_segments)) shelf_.drop_labels();
@@ -210,7 +224,10 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
     if (!region) return error_of(region);
     next.costs.regions.add(*region);
   }
-  next.demand = labels_.label(next.costs, last == nullptr ? nullptr : &last->costs, held_segments, BootClock::now());
+  next.demand = labels_.label(next.costs, last == nullptr ? nullptr : &last->costs, held_segments, BootClock::now(),
+                              [&] { return BootClock::now() - start > kLongestStaging; });
+  if (const Instant now = BootClock::now(); last != nullptr && now - start > kLongestStaging / 2)
+    haste_until_ = now + kHasteFor;
   shelf_.put(std::make_shared<const Staged>(next));
   on_progress_();
   if (last == nullptr) wake();
@@ -231,9 +248,9 @@ void Stager::add_first_labels(Staged& staged) {
   if (bare.empty()) return;
   YieldingArena all{threads_};
   for (const RegionId region : bare) {
+    if (has_newer()) return;
     all.execute([&] { labels_.label_region(staged.costs, region); });
     shelf_.put(std::make_shared<const Staged>(staged));
-    if (has_newer()) return;
   }
 }
 

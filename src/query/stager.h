@@ -55,6 +55,7 @@ class Stager {
   const std::function<void()> on_progress_;
   const std::function<void(SnapshotId)> on_failure_;
   Layouts layouts_;
+  std::atomic<Instant> haste_until_{};
   // Only stage_wanted touches these.
   LabelKeeper labels_;
   // The next three are of this map.

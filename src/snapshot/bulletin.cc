@@ -18,7 +18,7 @@ constexpr Duration kRetryPause = 200ms;
 // How long other sources wait for the one that is asked for a manifest.
 constexpr Duration kFetchPatience = 300ms;
 
-void inherit_ages(const Snapshot& earlier, Snapshot& later) {
+void inherit_ages_on_one_map(const Snapshot& earlier, Snapshot& later) {
   for (const RegionId region : later.freshness.ids()) {
     const Freshness& was = earlier.freshness[region];
     Freshness& is = later.freshness[region];
@@ -42,6 +42,11 @@ void inherit_ages_across_maps(const Snapshot& earlier, Snapshot& later) {
     const auto same_fixes = fixes_as_of.find(later.seal(region).fixes_unix_ms());
     if (same_fixes != fixes_as_of.end()) is.fixes_as_of = same_fixes->second;
   }
+}
+
+void inherit_ages(const Snapshot& earlier, Snapshot& later) {
+  const bool same_map = earlier.manifest.map() == later.manifest.map();
+  same_map ? inherit_ages_on_one_map(earlier, later) : inherit_ages_across_maps(earlier, later);
 }
 
 }  // namespace
@@ -93,13 +98,16 @@ std::vector<std::string> Bulletin::sources(size_t turn, const std::vector<std::s
   return urls;
 }
 
+void Bulletin::lend_ages(Snapshot& undated) const {
+  const auto later = std::ranges::upper_bound(recent_, undated.id(), {}, &Snapshot::id);
+  if (later == recent_.begin()) return;
+  const Snapshot& known = **std::prev(later);
+  if (std::ranges::none_of(known.freshness, &Freshness::clocks_disagree)) inherit_ages(known, undated);
+}
+
 void Bulletin::post(Snapshot snapshot) {
   if (snapshot.id() <= newest_id()) return;
-  if (!recent_.empty()) {
-    const Snapshot& last = *recent_.back();
-    const bool same_map = last.manifest.map() == snapshot.manifest.map();
-    same_map ? inherit_ages(last, snapshot) : inherit_ages_across_maps(last, snapshot);
-  }
+  if (!recent_.empty()) inherit_ages(*recent_.back(), snapshot);
   snapshot.index_places();
   const auto posted = std::make_shared<const Snapshot>(std::move(snapshot));
 

@@ -35,6 +35,8 @@ class Bulletin {
   // Those that have answered lately come first, and `turn` picks among them, or among those of them that are `near`.
   std::vector<std::string> sources(size_t turn, const std::vector<std::string>& near) const;
 
+  // For a snapshot that came with no ages. It is no older than the last one up to it that is held here, if any.
+  void lend_ages(Snapshot& undated) const;
   // Takes a committed snapshot if it is the newest. What is known of the one before still holds for it, so its
   // `complete_as_of` may be left unknown, and a region with no new fixes keeps their instant whatever the calendar did.
   void post(Snapshot snapshot);

@@ -9,12 +9,7 @@
 namespace kestrel::snapshot {
 namespace {
 
-// An owner that advances but is this far behind gets help too.
-constexpr Duration kFarBehind = 30s;
-// It is gaining if it takes this much off its lag in a second.
-constexpr double kLeastGain = 0.5;
-// An owner that has yet to catch up is helped like any other, but keeps its region for this long: the next would have
-// to start its replay from nothing.
+// An owner that has yet to catch up keeps its region for this long: the next would have to start from nothing.
 constexpr Duration kStartPatience = 60s;
 // The regions that are adopted at once from live owners, before any adopter has caught up.
 constexpr int kFirstAdopters = 3;
@@ -27,6 +22,8 @@ constexpr Duration kIdleButComplete = 5s;
 void Crews::begin_round(MapKey map, size_t regions, Haste haste, Instant now) {
   const Duration overdue = now - std::exchange(round_began_, now) - period_;
   if (overdue > timers::kOwnerPatience / 2) forgive(overdue);
+  std::erase_if(nodes_advanced_,
+                [&](const auto& node) { return now - node.second > period_ + timers::kOwnerPatience; });
   map_ = map;
   haste_ = haste;
   crews_.resize(regions, Crew{.advanced = now});
@@ -37,24 +34,27 @@ void Crews::forgive(Duration time) {
   const auto put_off = [&](Instant& instant) { instant = std::min(round_began_, instant + time); };
   for (Crew& crew : crews_) {
     put_off(crew.advanced);
-    for (Worker* worker : crew.workers()) {
-      put_off(worker->advanced);
-      put_off(worker->caught_up);
-    }
+    for (Worker* worker : crew.workers()) put_off(worker->advanced);
   }
+  for (auto& [url, advanced] : nodes_advanced_) put_off(advanced);
 }
 
 void Crews::review(RegionId region, const cluster::ClusterView& view, Instant now) {
   Crew& crew = crews_[region];
+  if (view.lacks_room(region, map_)) {
+    crew = {.advanced = now};
+    return;
+  }
   const cluster::pb::Node* owner = view.owner(region, map_);
   if (const std::string url = owner != nullptr ? owner->url() : ""; crew.owner.url != url) {
-    if (crew.owner.has_been_current) crew.former = crew.owner;
+    if (crew.owner.has_been_current || (crew.owner.has_advanced && crew.former.url.empty())) crew.former = crew.owner;
     crew.owner = hire(url, now);
   }
   review_adopter(region, view, now);
 
   const auto is_former = [&](const cluster::pb::Node& node) { return node.url() == crew.former.url; };
-  const bool has_handed_over = crew.owner.has_been_current || crew.former.url == crew.owner.url;
+  const bool is_as_good = crew.former.has_been_current ? crew.owner.keeps_up : crew.owner.has_advanced;
+  const bool has_handed_over = is_as_good || crew.former.url == crew.owner.url;
   if (!crew.former.url.empty() &&
       (has_handed_over || crew.former.failure || !std::ranges::any_of(view.nodes(), is_former))) {
     crew.former = {};
@@ -62,14 +62,14 @@ void Crews::review(RegionId region, const cluster::ClusterView& view, Instant no
 }
 
 Worker Crews::hire(std::string url, Instant now) {
-  return {.url = std::move(url), .number = ++hired_, .advanced = now, .caught_up = now};
+  return {.url = std::move(url), .number = ++hired_, .advanced = now};
 }
 
 void Crews::review_adopter(RegionId region, const cluster::ClusterView& view, Instant now) {
   Crew& crew = crews_[region];
   const bool adopted = !crew.adopter.url.empty();
   const bool has_owner = !crew.owner.url.empty();
-  if (has_owner && !is_owner_slow(crew)) {
+  if (has_owner && !is_owner_stuck(crew)) {
     if (adopted) spdlog::info("region {} goes back to {}", region, crew.owner.url);
     crew.adopter = {};
     crew.failed_adoptions = 0;
@@ -87,7 +87,11 @@ void Crews::review_adopter(RegionId region, const cluster::ClusterView& view, In
     if (node.role() == cluster::pb::INGEST && !node.draining()) staying.push_back(node.url());
   }
   const std::vector<std::string>& choices = staying.empty() ? urls : staying;
-  crew.adopter = hire(choices[(region.value + crew.adoptions++) % choices.size()], now);
+  const cluster::pb::Node* stand_in = view.stand_in(region, map_);
+  const auto last = std::ranges::find(choices, crew.adopter.url);
+  const size_t turn = last == choices.end() ? region.value : last - choices.begin() + 1;
+  crew.adopter =
+      hire(stand_in != nullptr && last == choices.end() ? stand_in->url() : choices[turn % choices.size()], now);
   spdlog::info("region {} is adopted by {}", region, crew.adopter.url);
 }
 
@@ -97,12 +101,13 @@ bool Crews::may_soon_have_owner(const Crew& crew, const cluster::ClusterView& vi
   return round_began_ - crew.advanced <= timers::kOwnerPatience && std::ranges::any_of(view.nodes(), can_own);
 }
 
-bool Crews::is_owner_slow(const Crew& crew) const {
+// A node that seals other regions is only busy, and an adopter would make the cluster busier.
+bool Crews::is_owner_stuck(const Crew& crew) const {
   if (!crew.adopter.url.empty() && !crew.owner.has_advanced) return true;
-  // An adopter must start too, on a busier machine, so it would not overtake an owner that is starting or gaining.
+  if (crew.adopter.url.empty() && nodes_advanced_.contains(crew.owner.url)) return false;
+  // An adopter must start too, so it would not overtake an owner that is starting.
   return (crew.owner.has_advanced && idle_for(crew.owner) > timers::kOwnerPatience) ||
-         round_began_ - crew.advanced > period_ + timers::kRegionPatience ||
-         (!crew.owner.is_gaining && round_began_ - crew.owner.caught_up > period_ + kFarBehind);
+         round_began_ - crew.advanced > period_ + timers::kRegionPatience;
 }
 
 // Each adopter that has caught up lets another start, so their number doubles for as long as they do.
@@ -133,14 +138,11 @@ Worker* Crews::find(RegionId region, uint64_t number) {
 bool Crews::note_seal(RegionId region, Worker& worker, bool covers_more, std::optional<Instant> complete_as_of,
                       Instant ordered, Instant now) {
   const bool is_current = complete_as_of > ordered - kIdleButComplete;
+  worker.keeps_up |= is_current && worker.has_been_current;
   worker.has_been_current |= is_current;
-  const Duration lag = complete_as_of ? now - *complete_as_of : Duration::max();
-  worker.is_gaining = complete_as_of && lag + (now - worker.advanced) * kLeastGain < worker.lag;
-  worker.lag = lag;
-  worker.caught_up = std::max(worker.caught_up, complete_as_of.value_or(worker.caught_up));
   if (!covers_more && !is_current) return false;
   worker.has_advanced = true;
-  worker.advanced = crews_[region].advanced = now;
+  worker.advanced = crews_[region].advanced = nodes_advanced_[worker.url] = now;
   return true;
 }
 

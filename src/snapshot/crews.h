@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -26,12 +27,10 @@ struct Worker {
   bool has_advanced = false;
   // It has once sealed all that there was.
   bool has_been_current = false;
-  // How old its last seal was, and whether that was clearly less than the one before.
-  Duration lag{};
-  bool is_gaining = false;
-  // Both start at its hiring.
+  // And again since. The first such seal may have been ordered long before it came.
+  bool keeps_up = false;
+  // It starts at its hiring.
   Instant advanced;
-  Instant caught_up;
 };
 
 // Those who are asked for one region's seals.
@@ -40,11 +39,10 @@ struct Crew {
 
   // The traffic node that the view names.
   Worker owner;
-  // An ingest node, for as long as the owner is missing, stuck or far behind.
+  // An ingest node, for as long as the owner is missing or stuck.
   Worker adopter;
-  // The owner before, until this one has caught up.
+  // The owner before, until this one has caught up with it.
   Worker former;
-  size_t adoptions = 0;
   // Adopters in a row that were given up on.
   int failed_adoptions = 0;
   Instant advanced;
@@ -53,8 +51,8 @@ struct Crew {
 // The crews of one map's regions. This is the only judge of owners, and it goes by their seals. It has a region adopted
 // itself, and its verdicts tell the controller when to give one to another traffic node. It does no I/O.
 //
-// An adopter replays the logs, which loads the store. If that is why the owner is slow, adopting makes more owners
-// slow. So regions are taken from live owners only a few at a time, and faster as that is seen to help.
+// An adopter replays the logs, and takes memory and cores from the node that acknowledges batches. So regions are taken
+// only from owners that seal nothing at all, a few at a time, and faster as that is seen to help.
 class Crews {
  public:
   explicit Crews(Duration period) : period_(period) {}
@@ -79,7 +77,7 @@ class Crews {
   Worker hire(std::string url, Instant now);
   void review_adopter(RegionId region, const cluster::ClusterView& view, Instant now);
   bool may_soon_have_owner(const Crew& crew, const cluster::ClusterView& view) const;
-  bool is_owner_slow(const Crew& crew) const;
+  bool is_owner_stuck(const Crew& crew) const;
   bool can_start_adopter() const;
   bool has_adopter_failed(const Crew& crew) const;
   Duration idle_for(const Worker& worker) const { return round_began_ - worker.advanced - period_; }
@@ -89,6 +87,8 @@ class Crews {
   Haste haste_ = Haste::kPromised;
   Instant round_began_;
   IdVector<RegionId, Crew> crews_;
+  // By URL: the nodes that have lately advanced any region, and when.
+  std::map<std::string, Instant> nodes_advanced_;
   uint64_t hired_ = 0;
 };
 

@@ -142,8 +142,9 @@ Result<std::shared_ptr<const map::Barriers>> Feed::barriers(const map::Map& map,
   return blob(hash).and_then([&](const store::Bytes& bytes) { return decode_barriers(map, *bytes); });
 }
 
-Result<store::Bytes> Feed::blob(store::BlobHash hash) const {
+Result<store::Bytes> Feed::blob(store::BlobHash hash, RegionId region) const {
   pb::GetBlobRequest request;
+  if (region.valid()) request.set_region(region.value);
   request.set_hash(hash);
   return parts_->wait_for(fetch_all(parts_->relay, {request})).map([](const auto& blobs) { return blobs.front(); });
 }

@@ -58,7 +58,8 @@ class Feed {
   // Null if the region has none.
   Result<std::shared_ptr<const map::Barriers>> barriers(const map::Map& map, const Snapshot& snapshot,
                                                         RegionId region) const;
-  Result<store::Bytes> blob(store::BlobHash hash) const;
+  // With a region, it comes by way of that one's replicas only.
+  Result<store::Bytes> blob(store::BlobHash hash, RegionId region = {}) const;
 
  private:
   struct Parts;

@@ -44,6 +44,10 @@ const pb::Seal& seal_of(const pb::Manifest& manifest, RegionId region) {
   return manifest.seals(static_cast<int>(region.value));
 }
 
+const pb::Week& week_in_use(const pb::Seal& seal) {
+  return is_in_use(seal.week(), seal.made_unix_ms()) ? seal.week() : pb::Week::default_instance();
+}
+
 // A delay lasts as so many seconds. A gain lasts as a share, so that a light rush hour cannot outrun the night.
 float with_deviation(float usual_then, float today, float usual_now, float kept) {
   return usual_then + kept * (today >= usual_now ? today - usual_now : usual_then * (today / usual_now - 1));
@@ -66,7 +70,8 @@ Going going_of(const map::Segment& segment, const RegionSpeeds& today, size_t in
 }
 
 // A wait has whole seconds, so the rest of it is spread over the road.
-void set_speed(const map::Segment& segment, Times times, map::Speed& speed, map::Wait& wait) {
+[[gnu::always_inline]] inline void set_speed(const map::Segment& segment, Times times, map::Speed& speed,
+                                             map::Wait& wait) {
   wait = map::Wait::from_seconds(times.waiting);
   const float moving_s = std::max(times.moving + times.waiting - static_cast<float>(wait.seconds), times.moving / 2);
   speed = map::Speed::from_kmh(segment.free_flow.kmh() * history::free_flow_s(segment) / moving_s);
@@ -83,20 +88,27 @@ std::vector<store::BlobHash> blobs_of(const pb::Week& week) {
 }
 
 std::vector<store::BlobHash> forecast_blobs(const pb::Manifest& manifest, RegionId region) {
-  const pb::Seal& seal = seal_of(manifest, region);
-  return is_in_use(seal.week(), seal.made_unix_ms()) ? blobs_of(seal.week()) : std::vector<store::BlobHash>{};
+  return blobs_of(week_in_use(seal_of(manifest, region)));
+}
+
+size_t Groundwork::bytes() const { return usual ? usual->bytes() : 0; }
+
+uint64_t groundwork_key(const pb::Manifest& manifest, RegionId region) {
+  const pb::Week& week = week_in_use(seal_of(manifest, region));
+  uint64_t key = mix64(mix64(hash64(manifest.map()) + region.value) + week.index());
+  for (const store::BlobHash roads : week.roads()) key = mix64(key + roads);
+  return key;
 }
 
 ForecastBasis forecast_basis(const pb::Manifest& manifest, RegionId region, int64_t slot_start_unix_ms) {
   const pb::Seal& seal = seal_of(manifest, region);
   const Horizon horizon{seal, slot_start_unix_ms};
-  ForecastBasis basis{.uses_today = horizon.kept() > 0, .has_history = is_in_use(seal.week(), seal.made_unix_ms())};
+  ForecastBasis basis{.kept = horizon.kept(),
+                      .uses_today = horizon.kept() > 0,
+                      .has_history = is_in_use(seal.week(), seal.made_unix_ms())};
   const auto mix = [&](uint64_t value) { basis.key = mix64(basis.key + 1) ^ value; };
   mix(horizon.then);
-  if (basis.has_history) {
-    mix(seal.week().index());
-    std::ranges::for_each(seal.week().roads(), mix);
-  }
+  mix(groundwork_key(manifest, region));
   if (basis.uses_today) {
     mix(horizon.step);
     mix(seal.speeds());
@@ -106,19 +118,23 @@ ForecastBasis forecast_basis(const pb::Manifest& manifest, RegionId region, int6
 }
 
 Result<RegionSpeeds> forecast(const map::Map& map, const pb::Manifest& manifest, RegionId region,
-                              int64_t slot_start_unix_ms, const RegionSpeeds& today, const BlobSource& blobs) {
+                              int64_t slot_start_unix_ms, const RegionSpeeds& today, const BlobSource& blobs,
+                              Groundwork* known) {
   const pb::Seal& seal = seal_of(manifest, region);
   const Horizon horizon{seal, slot_start_unix_ms};
   const float kept = horizon.kept();
   const Slot now = std::min(horizon.now, horizon.then);
   history::DayParts parts = history::Week::parts_for(map, horizon.then);
   if (kept > 0) parts |= history::Week::parts_for(map, now);
+  const uint64_t key = groundwork_key(manifest, region);
+  std::shared_ptr<const history::UsualTraffic> usual = known != nullptr && known->key == key ? known->usual : nullptr;
   const Result<history::Week> week =
-      load_week(map, region, is_in_use(seal.week(), seal.made_unix_ms()) ? seal.week() : pb::Week{}, blobs, parts);
+      load_week(map, region, week_in_use(seal), blobs, parts, usual ? WeekRoads::kLeftOut : WeekRoads::kLoaded);
   if (!week) return error_of(week);
-  const history::UsualTraffic usual{map, region, *week};
-  const std::vector<Going> usual_then = usual.at(horizon.then);
-  const std::vector<Going> usual_now = kept > 0 ? usual.at(now) : std::vector<Going>{};
+  if (!usual) usual = std::make_shared<const history::UsualTraffic>(map, region, *week);
+  if (known != nullptr) *known = {key, usual};
+  const std::vector<history::Beat> beats_then = usual->beats(map, *week, horizon.then);
+  const std::vector<history::Beat> beats_now = kept > 0 ? usual->beats(map, *week, now) : std::vector<history::Beat>{};
 
   const IdRange<SegmentId> segments = map.region(region).segments;
   KESTREL_CHECK(kept == 0 || today.speeds.size() == segments.size());
@@ -127,10 +143,11 @@ Result<RegionSpeeds> forecast(const map::Map& map, const pb::Manifest& manifest,
   tbb::parallel_for(tbb::blocked_range<size_t>{0, segments.size(), kLeastRange}, [&](const auto& range) {
     for (size_t index = range.begin(); index < range.end(); ++index) {
       const map::Segment& segment = map.segment(segments[index]);
-      Times times{segment, usual_then[index]};
+      const float free_flow_s = history::free_flow_s(segment);
+      Times times{segment, usual->going(index, free_flow_s, beats_then)};
       if (kept > 0 && !today.speeds[index].is_closed()) {
         const Times live{segment, going_of(segment, today, index)};
-        const Times expected{segment, usual_now[index]};
+        const Times expected{segment, usual->going(index, free_flow_s, beats_now)};
         times.moving = with_deviation(times.moving, live.moving, expected.moving, kept);
         times.waiting = with_deviation(times.waiting, live.waiting, expected.waiting, kept);
       }
@@ -138,6 +155,19 @@ Result<RegionSpeeds> forecast(const map::Map& map, const pb::Manifest& manifest,
     }
   });
   return foreseen;
+}
+
+void set_filed_speed(const map::Segment& segment, size_t index, map::Speed filed, const RegionSpeeds& today, float kept,
+                     RegionSpeeds& foreseen) {
+  if (foreseen.speeds[index].is_closed()) return;
+  foreseen.speeds[index] = filed;
+  foreseen.waits[index] = {};
+  if (kept == 0 || today.speeds[index].is_closed() || today.speeds[index].half_kmh() >= filed.half_kmh()) return;
+  Times times{segment, going_of(segment, foreseen, index)};
+  const Times live{segment, going_of(segment, today, index)};
+  times.moving += kept * (live.moving - times.moving);
+  times.waiting = kept * live.waiting;
+  set_speed(segment, times, foreseen.speeds[index], foreseen.waits[index]);
 }
 
 // Lights and queues add up by chance, so the spread grows with the root of the time, and in part with the time itself.

@@ -12,6 +12,10 @@
 #include "store/disk.h"
 #include "store/manifest.h"
 
+namespace kestrel::history {
+class UsualTraffic;
+}
+
 namespace kestrel::snapshot {
 
 using BlobSource = std::function<Result<store::Bytes>(store::BlobHash)>;
@@ -25,6 +29,8 @@ std::vector<store::BlobHash> blobs_of(const pb::Week& week);
 struct ForecastBasis {
   // For one region of one map, equal keys mean equal speeds.
   uint64_t key = 0;
+  // The share of today's deviation that is left.
+  float kept = 0;
   bool uses_today = false;
   bool has_history = false;
 };
@@ -33,10 +39,25 @@ ForecastBasis forecast_basis(const pb::Manifest& manifest, RegionId region, int6
 // All that `forecast` may read.
 std::vector<store::BlobHash> forecast_blobs(const pb::Manifest& manifest, RegionId region);
 
+// Most of a forecast's work, which any other slot of the same region and week can use again.
+struct Groundwork {
+  size_t bytes() const;
+
+  uint64_t key = 0;
+  std::shared_ptr<const history::UsualTraffic> usual;
+};
+uint64_t groundwork_key(const pb::Manifest& manifest, RegionId region);
+
 // `today` is the seal's speeds, and is read only if the basis `uses_today`. A segment that is closed there counts as
 // usual, and none comes out closed. Works in the caller's TBB arena, but calls `blobs` only on the caller's thread.
+// `known` is used if it fits, and else replaced.
 Result<RegionSpeeds> forecast(const map::Map& map, const pb::Manifest& manifest, RegionId region,
-                              int64_t slot_start_unix_ms, const RegionSpeeds& today, const BlobSource& blobs);
+                              int64_t slot_start_unix_ms, const RegionSpeeds& today, const BlobSource& blobs,
+                              Groundwork* known = nullptr);
+
+// Gives a segment a speed file's speed. If `today` is slower, the `kept` share of that delay stays.
+void set_filed_speed(const map::Segment& segment, size_t index, map::Speed filed, const RegionSpeeds& today, float kept,
+                     RegionSpeeds& foreseen);
 
 // Four real trips in five take between these.
 struct LikelyRange {

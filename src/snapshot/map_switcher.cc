@@ -14,6 +14,7 @@ net::Task<Result<Snapshot>> MapSwitcher::try_switch(const Round& round, const pb
     orders_ = nullptr;
     co_return error(Code::kUnavailable, "no next map is placed");
   }
+  if (!is_accepted && is_recovering(round)) co_return error(Code::kUnavailable, "the served map comes first");
   Result<pb::Manifest> next = co_await next_manifest(served, is_accepted);
   if (!next) co_return error_of(next);
   std::vector<pb::SealRequest> requests =
@@ -32,6 +33,18 @@ net::Task<Result<Snapshot>> MapSwitcher::try_switch(const Round& round, const pb
     co_return error(Code::kUnavailable, "map {} is not ready", next_id);
   }
   co_return round.with_seals(std::move(*next), *orders_);
+}
+
+// After a power cut, answers are degraded until the served map's owners have replayed, and the next map's would take
+// half of their cores. But a switch may also be the way out of a map that cannot be sealed.
+bool MapSwitcher::is_recovering(const Round& round) const {
+  if (loop_.now() > started_ + timers::kRecoveredWithin) return false;
+  if (!round.heard) return true;
+  for (const RegionId region : round.heard->freshness.ids()) {
+    const Freshness& known = round.heard->freshness[region];
+    if (!known.complete_as_of || (!known.fixes_as_of && round.heard->seal(region).fixes_unix_ms() != 0)) return true;
+  }
+  return false;
 }
 
 // With blank seals. Fitting all the overrides at once can take long, so it is done only if there is no way back.

@@ -30,9 +30,11 @@ class MapSwitcher {
   std::unique_ptr<SealOrders> release_orders() { return std::move(orders_); }
 
  private:
+  bool is_recovering(const Round& round) const;
   net::Task<Result<pb::Manifest>> next_manifest(const pb::Manifest& served, bool is_accepted);
 
   net::Loop& loop_;
+  const Instant started_ = loop_.now();
   const Calendar& calendar_;
   const cluster::ViewSource& views_;
   const map::Library& maps_;

@@ -17,6 +17,12 @@ bool is_in_force_in(const pb::Override& entry, TimeSlot slot) {
   return is_active(entry) && about.start_unix_ms() < slot.end_unix_ms() && about.expires_unix_ms() > slot.start_unix_ms;
 }
 
+bool sets_speeds_in(const pb::Override& entry, RegionId region) {
+  return concerns(entry, region) && entry.about().action() != kVendorAction;
+}
+
+bool is_file(const pb::Override& entry) { return entry.about().action() == kSpeedFileAction; }
+
 Result<std::vector<SetSpeed>> speeds_set_by(const pb::Override& entry, const BlobSource& blobs) {
   return blobs(entry.blob()).and_then([](const store::Bytes& blob) { return decode_override(*blob); });
 }
@@ -88,9 +94,8 @@ uint64_t metric_key(const pb::Manifest& manifest, RegionId region, const MetricI
   add(basis.key);
   for (const pb::Override* entry : overrides_in_order(manifest.overrides())) {
     const bool is_own = concerns(*entry, region);
-    const uint64_t effect = entry->blob() + (entry->about().start_unix_ms() != 0 ? 1 : 0);
-    if (is_in_force_in(*entry, *metric.slot) && (is_own || may_close(*entry))) add(effect);
-    if (basis.uses_today && is_own && !is_pending(*entry)) add(~effect);
+    if (is_in_force_in(*entry, *metric.slot) && (is_own || may_close(*entry))) add(entry->blob());
+    if (basis.uses_today && is_own && !is_pending(*entry)) add(~entry->blob());
   }
   return key;
 }
@@ -107,33 +112,44 @@ Result<closures::Barred> MetricRecipe::barred(RegionId region) const {
   return barred;
 }
 
-Result<RegionSpeeds> MetricRecipe::speeds(RegionId region, RegionSpeeds live) const {
+Result<RegionSpeeds> MetricRecipe::speeds(RegionId region, const RegionSpeeds& live, Groundwork* known) const {
   if (!metric.slot) return live;
   const IdRange<SegmentId> own = map.region(region).segments;
-  const bool uses_today = forecast_basis(manifest, region, metric.slot->start_unix_ms).uses_today;
-  live.waits.resize(own.size());
-  std::vector<std::vector<SetSpeed>> in_force;
+  const ForecastBasis basis = forecast_basis(manifest, region, metric.slot->start_unix_ms);
+  std::optional<RegionSpeeds> hidden;
+  std::vector<std::pair<const pb::Override*, std::vector<SetSpeed>>> in_force;
   for (const pb::Override* entry : overrides_in_order(manifest.overrides())) {
+    if (!sets_speeds_in(*entry, region)) continue;
+    // A file or a vendor tells of today's traffic. An operator does not, and a closed road tells the forecast nothing.
+    const bool hides_today = basis.uses_today && !is_pending(*entry) && !is_file(*entry);
     const bool is_in_force = is_in_force_in(*entry, *metric.slot);
-    if (!concerns(*entry, region) || (!is_in_force && (!uses_today || is_pending(*entry)))) continue;
+    if (!hides_today && !is_in_force) continue;
     Result<std::vector<SetSpeed>> speeds = speeds_set_by(*entry, blobs);
     if (!speeds) return error_of(speeds);
-    // A vendor's speeds tell of today's traffic, and fade with it.
-    std::erase_if(*speeds, [&](const SetSpeed& set) {
-      return !own.contains(set.segment) || set.lies_beneath ||
-             (set.yields_to_jams && !set.speed.is_closed() && entry->about().start_unix_ms() == 0);
-    });
-    // An operator's do not, and the forecast takes nothing from a closed road.
-    if (!is_pending(*entry)) {
-      for (const SetSpeed& set : *speeds) live.speeds[own.index_of(set.segment)] = map::Speed::closed();
+    std::erase_if(*speeds, [&](const SetSpeed& set) { return !own.contains(set.segment); });
+    if (hides_today) {
+      if (!hidden) hidden = live;
+      for (const SetSpeed& set : *speeds) hidden->speeds[own.index_of(set.segment)] = map::Speed::closed();
     }
-    for (SetSpeed& set : *speeds) set.yields_to_jams = false;
-    if (is_in_force) in_force.push_back(std::move(*speeds));
+    if (is_in_force) in_force.emplace_back(entry, std::move(*speeds));
   }
-  Result<RegionSpeeds> made = forecast(map, manifest, region, metric.slot->start_unix_ms, live, blobs);
+  const RegionSpeeds& today = hidden ? *hidden : live;
+  Result<RegionSpeeds> made = forecast(map, manifest, region, metric.slot->start_unix_ms, today, blobs, known);
   if (!made) return made;
   std::vector<uint8_t> evidence(in_force.empty() ? 0 : own.size());
-  for (const std::vector<SetSpeed>& speeds : in_force) apply_override(speeds, own, made->speeds, evidence, made->waits);
+  for (const auto& [entry, speeds] : in_force) {
+    if (!is_file(*entry)) {
+      apply_override(speeds, own, made->speeds, evidence, made->waits);
+      continue;
+    }
+    for (const SetSpeed& set : speeds) {
+      const uint32_t index = own.index_of(set.segment);
+      // Under a file that has begun, only a jam is slower.
+      const bool may_be_jam =
+          basis.uses_today && (!is_pending(*entry) || 2 * today.speeds[index].half_kmh() < set.speed.half_kmh());
+      set_filed_speed(map.segment(set.segment), index, set.speed, today, may_be_jam ? basis.kept : 0, *made);
+    }
+  }
   return made;
 }
 
@@ -153,6 +169,14 @@ Result<Conditions> conditions_under(const MetricId& metric, Conditions live, con
     live.barriers.set(region, *barriers[region]);
   }
   return live;
+}
+
+std::vector<store::BlobHash> override_blobs(const pb::Manifest& manifest, RegionId region) {
+  std::vector<store::BlobHash> blobs;
+  for (const pb::Override& entry : manifest.overrides().overrides()) {
+    if (is_active(entry) && (may_close(entry) || sets_speeds_in(entry, region))) blobs.push_back(entry.blob());
+  }
+  return blobs;
 }
 
 std::vector<store::BlobHash> blobs_for_metrics(const pb::Manifest& manifest) {

@@ -19,7 +19,7 @@ uint64_t metric_key(const pb::Manifest& manifest, RegionId region, const MetricI
 // For a metric that lacks the live costs. Calls fail as `blobs` does.
 struct MetricRecipe {
   Result<closures::Barred> barred(RegionId region) const;
-  Result<RegionSpeeds> speeds(RegionId region, RegionSpeeds live) const;
+  Result<RegionSpeeds> speeds(RegionId region, const RegionSpeeds& live, Groundwork* known = nullptr) const;
 
   const map::Map& map;
   const pb::Manifest& manifest;
@@ -32,6 +32,8 @@ struct MetricRecipe {
 Result<Conditions> conditions_under(const MetricId& metric, Conditions live, const pb::Manifest& manifest,
                                     const BlobSource& blobs);
 
+// Those that a region's slots may read, besides its forecast_blobs.
+std::vector<store::BlobHash> override_blobs(const pb::Manifest& manifest, RegionId region);
 // All that any of the snapshot's metrics may ask `blobs` for.
 std::vector<store::BlobHash> blobs_for_metrics(const pb::Manifest& manifest);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numbers>
 
 #include "base/timers.h"
 
@@ -34,7 +35,7 @@ void append_candidates(const pb::Seal& seal, std::optional<Instant> newest, std:
 // The slot that holds a square, or the free one where it would go. A free slot has key 0, which no square on Earth has.
 template <typename Slots>
 auto& slot_of(Slots& slots, Square square) {
-  size_t at = uint64_t{square.key * 0x9E3779B1U} * slots.size() >> 32;
+  size_t at = PlaceIndex::home_slot(square, slots.size());
   while (slots[at].square != square && slots[at].square != Square{}) at = at + 1 == slots.size() ? 0 : at + 1;
   return slots[at];
 }
@@ -184,11 +185,12 @@ PlaceIndex::PlaceIndex(const pb::Manifest& manifest, std::span<const std::option
       lag_ms = std::min(std::chrono::ceil<std::chrono::milliseconds>(newest_ - *one.as_of).count(), lag_ms - 1);
     const bool is_busy =
         place.has_old_jam || (place.usual_drivers >= SquareFeed::kSeveralDrivers && !is_passing(place, busiest));
-    if (is_busy && (lag_ms > kStaleLagMs || place.has_old_jam)) stale_.push_back(place.square);
+    if (is_busy && (lag_ms > kStaleLagMs || place.has_old_jam))
+      stale_[place.square.row()].push_back({place.square, static_cast<uint32_t>(lag_ms)});
     if (place.has_old_jam) with_old_jam_.push_back(place.square);
     slot_of(slots_, place.square) = {place.square, static_cast<uint32_t>(lag_ms), is_busy};
   }
-  std::ranges::sort(stale_);
+  for (auto& [row, places] : stale_) std::ranges::stable_sort(places, std::greater{}, &Stale::lag_ms);
   std::ranges::sort(with_old_jam_);
 }
 
@@ -217,16 +219,33 @@ void PlaceIndex::name_vendors(std::span<const Coordinate> points, v1::Snapshot& 
   }
 }
 
-std::vector<Square> PlaceIndex::stale_near(Coordinate point, double distance_m) const {
+uint32_t PlaceIndex::lag_ms_at(Coordinate point) const {
+  const Square square = Square::at(point);
+  const uint32_t lag_ms = slot_of(slots_, square).lag_ms;
+  return lag_ms == kUndated || vendors_.contains(square) ? 0 : lag_ms;
+}
+
+std::optional<Square> PlaceIndex::oldest_stale_near(Coordinate point, double distance_m, uint32_t lag_ms,
+                                                    const std::function<bool(Square)>& counts) const {
+  constexpr int kColumns = static_cast<int>(360e7 / (1 << Square::kUnitBits));
   const Square middle = Square::at(point);
   const int rows = static_cast<int>(std::min(distance_m / Square::kHeightM, 10'000.0)) + 1;
-  const auto first = std::ranges::lower_bound(stale_, middle.row() - rows, {}, &Square::row);
-  const auto last = std::ranges::upper_bound(stale_, middle.row() + rows, {}, &Square::row);
-  std::vector<Square> near;
-  std::copy_if(first, last, std::back_inserter(near),
-               [&](Square square) { return square.distance_m(point) <= distance_m; });
-  std::ranges::sort(near, std::greater{}, [&](Square square) { return uint32_t{slot_of(slots_, square).lag_ms}; });
-  return near;
+  const double narrowest =
+      std::cos(std::min(std::abs(middle.row()) + rows + 1, kColumns / 4) * 2 * std::numbers::pi / kColumns);
+  const double columns = rows / narrowest + 1;
+  std::optional<Square> oldest;
+  for (auto row = stale_.lower_bound(middle.row() - rows); row != stale_.end() && row->first <= middle.row() + rows;
+       ++row) {
+    for (const Stale& place : row->second) {
+      if (place.lag_ms <= lag_ms) break;
+      const int apart = std::abs(place.square.column() - middle.column());
+      if (std::min(apart, kColumns - apart) > columns) continue;
+      if (place.square.distance_m(point) > distance_m || !counts(place.square)) continue;
+      oldest = place.square;
+      lag_ms = place.lag_ms;
+    }
+  }
+  return oldest;
 }
 
 PlaceIndex::Oldest PlaceIndex::oldest_of(std::span<const Coordinate> points, std::span<const Coordinate> passed) const {

@@ -1,6 +1,7 @@
 // The times of a snapshot's places: their stored form, and the index by which answers are dated.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/prefetch.h"
 #include "base/profile.h"
 #include "base/square.h"
 #include "snapshot/snapshot.pb.h"
@@ -63,9 +65,15 @@ class PlaceIndex {
   // Of the places that a route only `passed`, those count that usually have a feed, or have an old jam. So an empty
   // country road does not.
   Oldest oldest_of(std::span<const Coordinate> points, std::span<const Coordinate> passed = {}) const;
-  // The places within about that distance that usually have a feed, and are clearly behind the newest. The
-  // oldest come first.
-  std::vector<Square> stale_near(Coordinate point, double distance_m) const;
+  // Starts loading what that will read for a point.
+  void expect(Coordinate point) const { prefetch(&slots_[home_slot(Square::at(point), slots_.size())]); }
+  static size_t home_slot(Square square, size_t slots) { return uint64_t{square.key * 0x9E3779B1U} * slots >> 32; }
+  // How far the probes of a point's place lie behind the newest. It is 0 if they do not date it.
+  uint32_t lag_ms_at(Coordinate point) const;
+  // A place is stale if it usually has a feed, and is clearly behind the newest. This gives the oldest within that
+  // distance that lags by over `lag_ms` and `counts`. Every place of a late region is stale, and every call asks.
+  std::optional<Square> oldest_stale_near(Coordinate point, double distance_m, uint32_t lag_ms,
+                                          const std::function<bool(Square)>& counts) const;
   bool has_stale() const { return !stale_.empty(); }
   const Famine& famine() const { return famine_; }
 
@@ -79,6 +87,11 @@ class PlaceIndex {
     uint32_t is_busy : 1 = 0;
   };
 
+  struct Stale {
+    Square square;
+    uint32_t lag_ms = 0;
+  };
+
   struct Vendor {
     Instant as_of = Instant::min();
     std::string name;
@@ -86,8 +99,8 @@ class PlaceIndex {
 
   // A hash table, at most half full, of the squares whose time is known, or that have an old jam.
   std::vector<Slot> slots_ = std::vector<Slot>(1);
-  // Ascending.
-  std::vector<Square> stale_;
+  // By row, with the oldest first.
+  std::map<int32_t, std::vector<Stale>> stale_;
   Instant newest_ = Instant::min();
   Famine famine_;
   // Ascending.

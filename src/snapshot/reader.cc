@@ -25,7 +25,7 @@ Result<WholeSnapshot> Reader::read(SnapshotId id) const {
   if (!map)
     return error(map.error().code, "snapshot {} is of map {}: {}", (*snapshot)->id(), map_id, map.error().message);
 
-  WholeSnapshot whole{{*map}, *snapshot, std::bind_front(&Feed::blob, &feed_)};
+  WholeSnapshot whole{{*map}, *snapshot, [this](store::BlobHash hash) { return feed_.blob(hash); }};
   whole.speeds.reserve(map->segments().size());
   whole.waits.reserve(map->segments().size());
   for (const RegionId region : map->regions()) {

@@ -18,19 +18,35 @@ constexpr Duration kSourceTimeout = 6s;
 constexpr Duration kAskNextAfter = 400ms;
 constexpr Duration kGatherBundleFor = 2ms;
 
-// Calls to several sources. The first answer wins.
+// An ingest node that has not heard the leader announce a snapshot gives it from its store, with no ages. Every answer
+// from that copy would be degraded.
+bool is_whole(const pb::SnapshotReply& reply) { return std::ranges::any_of(reply.ages(), &pb::Ages::has_complete_ms); }
+bool is_whole(const auto& /*reply*/) { return true; }
+
+// Calls to several sources. The first whole answer wins, or any answer once it settles.
 template <typename Out>
 struct Race {
   explicit Race(size_t sources) : unfailed(sources) {}
 
   void take(Result<Out> reply) {
+    if (reply && !has_settled && !is_whole(*reply)) {
+      second_best = std::move(*reply);
+      return std::exchange(news, {}).set({});
+    }
     // An answer from a node that works says more than the silence of another.
     if (!reply && is_silence(failure.code)) failure = reply.error();
     if (reply || --unfailed == 0) outcome.set(reply ? std::move(reply) : tl::unexpected{failure});
     std::exchange(news, {}).set({});
   }
 
+  void settle() {
+    has_settled = true;
+    if (second_best && !outcome.ready()) outcome.set(std::move(*second_best));
+  }
+
   size_t unfailed;
+  bool has_settled = false;
+  std::optional<Out> second_best;
   Error failure{Code::kUnavailable};
   net::Future<std::monostate> news;
   net::Future<Result<Out>> outcome;
@@ -78,6 +94,8 @@ net::Task<Result<Out>> RemoteOrigin::ask_sources(net::Method<In, Out> method, In
   const std::vector<std::string> urls = bulletin_.sources(turn, near);
   if (urls.empty()) co_return error(Code::kUnavailable, "no ingest node is known");
   const auto race = std::make_shared<Race<Out>>(urls.size());
+  // Tools ask for old snapshots, whose ages nobody knows.
+  if (self_name_.empty()) race->settle();
   for (const std::string& url : urls) {
     const net::Future<std::monostate> news = race->news = {};
     scope_.call(url, method, request, kSourceTimeout, [race](Result<Out> reply) { race->take(std::move(reply)); });
@@ -85,6 +103,7 @@ net::Task<Result<Out>> RemoteOrigin::ask_sources(net::Method<In, Out> method, In
     co_await news;
     if (race->outcome.ready()) break;
   }
+  race->settle();
   co_return co_await race->outcome;
 }
 
@@ -94,7 +113,10 @@ net::Task<Result<Snapshot>> RemoteOrigin::snapshot(SnapshotId id) {
   const Instant sent = scope_.now();
   Result<pb::SnapshotReply> reply = co_await ask_sources(kGetSnapshot, request, id >> kPublisherBits);
   if (!reply) co_return error_of(reply);
-  co_return from_reply(std::move(*reply), sent);
+  const bool has_ages = is_whole(*reply);
+  Result<Snapshot> found = from_reply(std::move(*reply), sent);
+  if (found && !has_ages) bulletin_.lend_ages(*found);
+  co_return found;
 }
 
 net::Task<Result<pb::SnapshotIds>> RemoteOrigin::ids() { return ask_sources(kListSnapshots, {}, lists_asked_++); }

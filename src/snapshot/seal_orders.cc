@@ -47,7 +47,7 @@ net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> reque
     region.request = std::move(requests[id.value]);
     for (auto& [from, news] : std::exchange(region.news, {})) region.request.add_news(std::move(news));
     region.awaited = 0;
-    region.delivered = false;
+    region.delivered = view->lacks_room(id, map_);
     if (region.reseal_from) region.reseal_from = scope_.now() + kResealAfter;
     crews_.review(id, *view, scope_.now());
     for (Worker* worker : crews_[id].workers()) {
@@ -186,7 +186,9 @@ void SealOrders::ask(RegionId id, Worker& asked) {
     // It was still at work on an earlier request when the overrides changed.
     if (reply && round != round_ && region.lacks_overrides()) ask_between_rounds(id, worker);
     if (round != round_ && !was_awaited) return;
-    region.awaited = advanced ? 0 : std::max(0, region.awaited - 1);
+    // A new owner's first seals are older than the one that the former owner is making.
+    const bool is_enough = advanced && (worker.keeps_up || !crews_[id].former.asking);
+    region.awaited = is_enough ? 0 : std::max(0, region.awaited - 1);
     end_round_if_done();
   };
   send(kSeal, id, asked.url, std::move(on_reply));

@@ -63,7 +63,8 @@ class SealOrders {
     std::map<RegionId, std::string> news;
     // The round waits for this many of its calls, or for one that advances.
     int awaited = 0;
-    // Since the round began, a seal has come that advances the region, and after a restart also tells its age.
+    // Since the round began, a seal has come that advances the region, and after a restart also tells its age. Or
+    // none is to come.
     bool delivered = false;
     bool missed = false;
     // Empty while a reseal is on its way.

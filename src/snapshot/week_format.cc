@@ -59,7 +59,7 @@ std::string encode_index(const Week& week) {
   return pack_bytes(kIndexMagic, {reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()});
 }
 
-Result<Week> decode_index(const map::Map& map, std::span<const uint8_t> bytes) {
+Result<Week> decode_index(const map::Map& map, std::span<const uint8_t> bytes, size_t half_hours) {
   pb::WeekIndex index;
   if (!index.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
       index.patches_size() != index.locales_size() || index.slot_steps_size() != index.mark_counts_size() ||
@@ -78,6 +78,7 @@ Result<Week> decode_index(const map::Map& map, std::span<const uint8_t> bytes) {
     sources.push_back({last + index.slot_steps(at), {marks, marks + index.mark_counts(at)}});
   }
   week.note(sources);
+  week.rest_on(half_hours);
   return week;
 }
 
@@ -109,19 +110,24 @@ Result<Week> load_week_index(const map::Map& map, const pb::Week& stored, const 
   if (stored.index() == 0) return Week{};
   return blobs(stored.index())
       .and_then([](const store::Bytes& blob) { return unpack_bytes(kIndexMagic, *blob); })
-      .and_then([&](const auto& bytes) { return decode_index(map, bytes); });
+      .and_then([&](const auto& bytes) { return decode_index(map, bytes, stored.half_hours()); });
 }
 
 Result<Week> load_week(const map::Map& map, RegionId region, const pb::Week& stored, const BlobSource& blobs,
-                       history::DayParts parts) {
+                       history::DayParts parts, WeekRoads roads) {
   Result<Week> week = load_week_index(map, stored, blobs);
   if (!week || stored.roads().empty()) return week;
-  week->roads.resize(map.region(region).segments.size());
-  const size_t road_blobs = stored.roads_size();
-  if (road_blobs != (week->roads.size() + kRoadsInBlob - 1) / kRoadsInBlob || stored.hours_size() != history::kDayParts)
+  const size_t segments = map.region(region).segments.size();
+  if (std::cmp_not_equal(stored.roads_size(), (segments + kRoadsInBlob - 1) / kRoadsInBlob) ||
+      stored.hours_size() != history::kDayParts)
     return misfit();
 
-  std::vector<store::BlobHash> hashes{stored.roads().begin(), stored.roads().end()};
+  std::vector<store::BlobHash> hashes;
+  if (roads == WeekRoads::kLoaded) {
+    week->roads.resize(segments);
+    hashes.assign(stored.roads().begin(), stored.roads().end());
+  }
+  const size_t road_blobs = hashes.size();
   for (int part = 0; part < history::kDayParts; ++part) hashes.push_back(parts[part] ? stored.hours(part) : 0);
   std::vector<store::Bytes> fetched;
   for (const store::BlobHash hash : hashes) {
@@ -148,7 +154,7 @@ void save_week(const Week& week, pb::Week& stored, Blobs& blobs, history::DayPar
     return hash;
   };
   stored.set_index(add(encode_index(week)));
-  stored.set_half_hours(week.sources().size());
+  stored.set_half_hours(week.half_hours());
   stored.clear_roads();
   for (size_t blob = 0; blob * kRoadsInBlob < week.roads.size(); ++blob)
     stored.add_roads(add(pack_columns(kRoadsMagic, roads_in_blob(week.roads, blob))));

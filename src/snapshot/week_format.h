@@ -16,9 +16,10 @@ BlobSource source_of(const Blobs& blobs);
 
 // With only its patches and sources.
 Result<history::Week> load_week_index(const map::Map& map, const pb::Week& stored, const BlobSource& blobs);
+enum class WeekRoads : uint8_t { kLoaded, kLeftOut };
 // With its roads too, and those parts of the day.
 Result<history::Week> load_week(const map::Map& map, RegionId region, const pb::Week& stored, const BlobSource& blobs,
-                                history::DayParts parts = ~history::DayParts{});
+                                history::DayParts parts = ~history::DayParts{}, WeekRoads roads = WeekRoads::kLoaded);
 // Adds its blobs, and names them in `stored`. Other parts of the day stay as they are there.
 void save_week(const history::Week& week, pb::Week& stored, Blobs& blobs,
                history::DayParts parts = ~history::DayParts{});

@@ -13,12 +13,10 @@ namespace kestrel::store {
 // keeps a shorter history.
 struct Budgets {
   // Probes are kept this long, for owners to replay, unless they take more room than this. Either way they stay until
-  // a committed snapshot covers them.
+  // a committed snapshot covers them. Batches are refused once those that none covers fill this room, or half of what
+  // the disk has for them. A late region holds back whole batches, so it is two minutes of 2 M probes a second.
   Duration probe_time = 45s;
-  uint64_t probe_bytes = uint64_t{2} << 30;
-  // A batch is refused if one of its regions has waited this long for a snapshot, or if the probes that no snapshot
-  // covers fill `probe_bytes`.
-  Duration backlog_time = 60s;
+  uint64_t probe_bytes = uint64_t{4} << 30;
 
   // Manifests and their blobs. The newest few always stay. At 60 M segments this time takes about 6 GB.
   Duration snapshot_time = 15min;

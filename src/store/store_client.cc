@@ -112,6 +112,13 @@ class StoreClient::Nodes {
   }
 
   void prefer(std::vector<std::string> urls) { near_ = std::move(urls); }
+  void give_up_on(const std::string& url) {
+    demote(url);
+    silent_.insert(url);
+    for (const std::weak_ptr<Abort>& attempt : std::exchange(attempts_[url], {})) {
+      if (const std::shared_ptr<Abort> abort = attempt.lock()) (*abort)();
+    }
+  }
   // Spreads calls over the nodes, unless some are in the caller's zone.
   size_t next_turn() { return near_.empty() ? turns_++ : 0; }
 
@@ -126,8 +133,11 @@ class StoreClient::Nodes {
     std::vector<Error> failures;
     for (const std::string& url : urls) {
       if (now() >= deadline) break;
+      if (fallback && silent_.contains(url)) continue;
       const Duration allowed = urls.size() == 1 ? timeout : std::min(deadline - now(), timeout / kAttemptsInTime);
-      Result<Out> reply = co_await scope_.call(url, method, request, allowed);
+      const net::Future<Result<Out>> attempt = scope_.call(url, method, request, allowed);
+      const std::shared_ptr<Abort> abort = let_abort(url, attempt);
+      Result<Out> reply = co_await attempt;
 
       const Verdict verdict = reply && judge != nullptr ? judge(*reply) : Verdict::kTake;
       if (verdict == Verdict::kTakeButAskAnotherNextTime) demote(url);
@@ -175,6 +185,18 @@ class StoreClient::Nodes {
   }
 
  private:
+  using Abort = std::function<void()>;
+
+  // For as long as the result lives.
+  template <typename Out>
+  std::shared_ptr<Abort> let_abort(const std::string& url, const net::Future<Result<Out>>& attempt) {
+    auto abort =
+        std::make_shared<Abort>([=] { attempt.set(error(Code::kDeadlineExceeded, "{} has gone silent", url)); });
+    std::erase_if(attempts_[url], [](const std::weak_ptr<Abort>& earlier) { return earlier.expired(); });
+    attempts_[url].push_back(abort);
+    return abort;
+  }
+
   // A thing is missing only if most nodes say so.
   static Error summarize(const std::vector<Error>& failures) {
     const auto is_missing = [](const Error& failure) { return failure.code == Code::kNotFound; };
@@ -194,6 +216,7 @@ class StoreClient::Nodes {
 
   std::vector<std::string> in_order(size_t turn) const {
     std::vector<std::string> urls = urls_;
+    std::ranges::stable_partition(urls, [this](const auto& url) { return !silent_.contains(url); });
     std::ranges::stable_partition(urls, [this](const auto& url) { return is_preferred(url); });
     if (turn == 0) return urls;
     const auto others = std::ranges::stable_partition(urls, [this](const auto& url) { return working_.contains(url); });
@@ -211,6 +234,7 @@ class StoreClient::Nodes {
 
   void refresh_if_due() {
     if (now() < next_refresh_) return;
+    if (next_refresh_ < now() - kRefreshPeriod) silent_.clear();  // That was long ago.
     next_refresh_ = now() + kRefreshPeriod;
     scope_.spawn(refresh());
   }
@@ -221,8 +245,10 @@ class StoreClient::Nodes {
     std::vector<Result<pb::HelloReply>> hellos = co_await say_hello(scope_, asked, wire::kRollCall);
     const auto counts = [](const Result<pb::HelloReply>& hello) { return hello && hello->counts(); };
     working_.clear();
+    silent_.clear();
     for (size_t node = 0; node < asked.size(); ++node) {
       if (counts(hellos[node])) working_.insert(asked[node]);
+      if (!hellos[node] && hellos[node].error().code == Code::kDeadlineExceeded) silent_.insert(asked[node]);
     }
     const bool is_certain = !working_.empty();
     if (is_certain) std::erase_if(hellos, std::not_fn(counts));
@@ -238,7 +264,10 @@ class StoreClient::Nodes {
   std::vector<std::string> near_;
   // Those that counted when last asked, and have not failed since.
   std::set<std::string> working_;
+  // Those that let that call time out. They are a last resort.
+  std::set<std::string> silent_;
   std::map<std::string, Instant> failed_at_;
+  std::map<std::string, std::vector<std::weak_ptr<Abort>>> attempts_;
   size_t turns_ = 0;
   OwnCopy own_copy_;
   Instant next_refresh_ = Instant::min();
@@ -250,6 +279,8 @@ StoreClient::StoreClient(net::Loop& loop, std::vector<std::string> ingest_urls, 
 StoreClient::~StoreClient() = default;
 
 void StoreClient::add_nodes(const std::vector<std::string>& ingest_urls) { nodes_->add(ingest_urls); }
+
+void StoreClient::give_up_on(const std::string& url) { nodes_->give_up_on(url); }
 
 void StoreClient::prefer(std::vector<std::string> near_urls) { nodes_->prefer(std::move(near_urls)); }
 

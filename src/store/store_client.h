@@ -91,6 +91,8 @@ class StoreClient {
   void add_nodes(const std::vector<std::string>& ingest_urls);
   // Names the ingest nodes in the client's zone. They are tried first while they work.
   void prefer(std::vector<std::string> near_urls);
+  // Calls that are waiting for that node go on to the next, and later ones try it last.
+  void give_up_on(const std::string& url);
 
   // Gives one result for each cursor, in their order, at once: poll about every 100 ms, or again if `more` is set. Each
   // region gets up to a few MB, so that no region waits for another's backlog. Only batches that a majority holds are

@@ -25,7 +25,18 @@ struct CarSpeed {
 // Knows which of the cars' segments lie on each of one region's. Immutable. Keeps a copy of the map.
 class BorrowedSpeeds {
  public:
+  // A car's segment on an original of the region.
+  struct Twin {
+    uint32_t index = 0;
+    SegmentId car;
+    float share = 1;
+    bool has_same_head = true;
+  };
+
   BorrowedSpeeds(map::Map map, RegionId region);
+
+  // Ascending by index.
+  std::span<const Twin> twins() const { return twins_; }
 
   // Mixes the cars' speeds and waits into an estimate from the region's own probes, and leaves its evidence.
   //
@@ -35,14 +46,6 @@ class BorrowedSpeeds {
   std::vector<bool> apply(const std::function<CarSpeed(SegmentId)>& of_cars, Estimate& estimate) const;
 
  private:
-  // A car's segment on an original of the region.
-  struct Twin {
-    uint32_t index = 0;
-    SegmentId car;
-    float share = 1;
-    bool has_same_head = true;
-  };
-
   // Calls visit(index, speed) for each original of which the cars say something.
   void for_each_shared(const std::function<CarSpeed(SegmentId)>& of_cars, const auto& visit) const;
   double share_of_queues(const std::function<CarSpeed(SegmentId)>& of_cars, const Estimate& own) const;
@@ -50,7 +53,6 @@ class BorrowedSpeeds {
   map::Map map_;
   Profile profile_;
   IdRange<SegmentId> segments_;
-  // Ascending by index.
   std::vector<Twin> twins_;
 };
 

@@ -33,7 +33,7 @@ struct SquareCensus {
   }
   // Takes them in any order.
   void sight(std::vector<int64_t> more);
-  void count_under_way(int64_t tick, uint32_t name) {
+  void count_under_way(int32_t tick, uint32_t name) {
     const bool is_latest = !under_way.empty() && under_way.rbegin()->first == std::pair{tick, name};
     ++(is_latest ? under_way.rbegin()->second : under_way[{tick, name}]);
   }
@@ -45,7 +45,7 @@ struct SquareCensus {
   // Ascending. Each is a second above a driver's tag.
   std::vector<int64_t> sightings;
   // By tick, and by the name of who counted: one region of one map.
-  boost::container::flat_map<std::pair<int64_t, uint32_t>, uint32_t> under_way;
+  boost::container::flat_map<std::pair<int32_t, uint32_t>, uint32_t> under_way;
 };
 
 // A time for which a fix shows that its driver was under way, and which no other fix has shown.

@@ -51,7 +51,7 @@ class HeardTimes {
   // The latest even and odd slots that were added to a set. Late fixes go to and fro between two.
   struct Added {
     bool is_new(int32_t slot) const { return slots[slot & 1] != slot; }
-    void add(int32_t slot, SlotSet& set) { set.insert(slots[slot & 1] = slot); }
+    void add(int32_t slot, SlotSet& set) { set.insert(set.end(), slots[slot & 1] = slot); }
 
     std::array<int32_t, 2> slots{};
   };

@@ -8,9 +8,7 @@ namespace {
 
 // An older passage may be of another half hour.
 constexpr float kOldestS = 600;
-// Unless the driver was in a jam, a longer stop is its own business. It is known only to within a leg.
-constexpr float kLongestRedS = 100;
-constexpr float kLongestGiveWayS = 15;
+// A stop in a jam counts for at most so long.
 constexpr float kLongestQueueS = 120;
 constexpr float kFastestPace = 0.4F;
 constexpr float kSlowestPace = 10;
@@ -18,6 +16,7 @@ constexpr float kLeastPassages = 0.02F;
 
 }  // namespace
 
+// A stop is known only to within a leg.
 float LessonBook::counted_stop_s(const Passage& passage) const {
   if (passage.stood_s <= kLongestGiveWayS + static_cast<float>(passage.leg_s)) return passage.stood_s;
   if (passage.was_held_up) return std::min(passage.stood_s, kLongestQueueS);
@@ -38,13 +37,10 @@ KESTREL_HOT_PATH void LessonBook::add(const std::vector<Passage>& passages) {
 
 std::vector<history::Lesson::Road> LessonBook::take() {
   std::vector<history::Lesson::Road> roads;
-  for (uint32_t index = 0; index < segments_.size(); ++index) {
-    if (!sums_.has_block_of(index)) index |= kBlockItems - 1;
-    if (sums_[index].driven_m == 0) continue;
-    const Sums sums = std::exchange(sums_.edit(index), {});
+  sums_.for_each([&](uint32_t index, const Sums& sums) {
     const map::Segment& segment = map_.segment(segments_[index]);
     const float passages = 100 * sums.driven_m / static_cast<float>(std::max(segment.length_cm, 10U));
-    if (passages < kLeastPassages) continue;
+    if (passages < kLeastPassages) return;
     const float free_flow_s = passages * history::free_flow_s(segment);
     // As in Flow, which mixes its own paces with these waits.
     const float slowed_s =
@@ -52,7 +48,8 @@ std::vector<history::Lesson::Road> LessonBook::take() {
     const float pace = (sums.moving_s - slowed_s) / free_flow_s;
     roads.push_back(
         {index, {std::clamp(pace, kFastestPace, kSlowestPace), (sums.waiting_s + slowed_s) / passages}, passages});
-  }
+  });
+  sums_.clear();
   return roads;
 }
 

@@ -24,6 +24,7 @@ constexpr int64_t kFedForS = 20;
 constexpr int64_t kStillAfterS = 15;
 constexpr size_t kFirstRoom = 32;
 constexpr size_t kMostUncounted = 8192;
+constexpr size_t kMostUnfiled = size_t{1} << 17;
 // News is passed on, so a place with more neighbours tells only about so many, by lot, in each round.
 constexpr uint64_t kMostTold = 16;
 
@@ -124,6 +125,7 @@ void Places::pass_time(int64_t now_unix_ms) {
   // Less is the difference between two nodes' readings of the calendar.
   if (now_unix_ms <= now_unix_ms_ - 1000) skip_time(now_unix_ms - now_unix_ms_);
   if (const int64_t minutes = std::min(now_unix_ms / 60'000 - now() / 60, kOpenMinutes); minutes > 0) {
+    file_reports();
     const BySquare<DriversByTick> ticks = open_ticks();
     for (auto& [square, place] : places_) {
       int64_t minute = first_open_minute();
@@ -155,26 +157,38 @@ void Places::skip_time(int64_t step_ms) {
 }
 
 void Places::add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay under_way) {
+  if (std::max(sighted_.size(), ticked_.size()) >= kMostUnfiled) file_reports();
   const Square square = Square::at(fix.place);
   const int64_t latest_ms = std::min(received_unix_ms, now_unix_ms_);
   if (worth != Worth::kNone) {
-    std::vector<int64_t>& sightings = heard_[square];
-    sightings.reserve(kFirstRoom);
-    if (worth == Worth::kFollowed)
-      sightings.push_back(SquareCensus::sighting_of(fix.driver, std::min(fix.unix_ms, latest_ms) / 1000));
-    if (sightings.size() == kMostUncounted) census_[square].sight(std::exchange(sightings, {}));
+    const int64_t sighting = SquareCensus::sighting_of(fix.driver, std::min(fix.unix_ms, latest_ms) / 1000);
+    sighted_.push_back({square, worth == Worth::kFollowed ? sighting : Sighted::kOnlyHeard});
   }
   const int64_t end_ms = std::min(fix.unix_ms + under_way.ended_after_fix_ms, latest_ms);
   for (int64_t tick = end_ms / 1000 / kTickS; tick * kTickS * 1000 > end_ms - under_way.lasted_ms; --tick) {
     if (map_.region_grid().at(fix.place) != region_) return;
     const bool is_history = under_way.is_new && received_unix_ms / 1000 - tick * kTickS >= 60;
-    census_[square].count_under_way(tick, counter_ | (is_history ? SquareCensus::kHistory : 0));
+    ticked_.push_back({square, counter_ | (is_history ? SquareCensus::kHistory : 0), static_cast<int32_t>(tick)});
   }
+}
+
+void Places::file_reports() {
+  for (const auto& [square, sighting] : sighted_) {
+    std::vector<int64_t>& sightings = heard_[square];
+    if (sighting == Sighted::kOnlyHeard) continue;
+    if (sightings.empty()) sightings.reserve(kFirstRoom);
+    sightings.push_back(sighting);
+    if (sightings.size() == kMostUncounted) census_[square].sight(std::exchange(sightings, {}));
+  }
+  for (const auto& [square, name, tick] : ticked_) census_[square].count_under_way(tick, name);
+  sighted_.clear();
+  ticked_.clear();
 }
 
 // News from before a step of the calendar could make a place younger.
 void Places::add(const News& news) {
   if (doubts_sightings_ || news.unix_ms >= now_unix_ms_ + 1000) return;
+  file_reports();
   for (const auto& [key, square] : news.census) census_[Square{key}].merge(square);
 }
 
@@ -207,6 +221,7 @@ void Places::find_usual(std::span<const MinuteDrivers> open_minutes, Place& plac
 }
 
 void Places::count_sightings() {
+  file_reports();
   for (auto& [key, sightings] : heard_) {
     if (!sightings.empty()) census_[key].sight(std::exchange(sightings, {}));
   }
@@ -298,6 +313,7 @@ Places::Times Places::times() const {
 Places::Memory Places::memory() const {
   Memory memory{.jam_heard = jam_heard_};
   for (const auto& [square, census] : census_) memory.census[square.key] = census;
+  for (const auto& [square, name, tick] : ticked_) memory.census[square.key].count_under_way(tick, name);
   for (const auto& [square, place] : places_) {
     if (place.settled != UsualDrivers{}) memory.usual[square] = place.settled;
   }

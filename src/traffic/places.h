@@ -102,6 +102,7 @@ class Places {
   std::map<RegionId, News> news() const;
 
   void keep(auto& keeper) {
+    file_reports();
     for (auto& [square, place] : places_)
       keeper(place.settled, place.usual, place.minutes, place.time, place.undated, place.fed);
     keeper(census_, jam_heard_, heard_, now_unix_ms_, forgotten_until_, doubts_sightings_, newest_, newest_unix_ms_);
@@ -123,12 +124,26 @@ class Places {
     int64_t fed = 0;
   };
 
+  // Fixes come from all over the region. They wait in these lists, and are filed by square many at a time.
+  struct Sighted {
+    static constexpr int64_t kOnlyHeard = INT64_MIN;
+
+    Square square;
+    int64_t sighting = kOnlyHeard;
+  };
+  struct Ticked {
+    Square square;
+    uint32_t name = 0;
+    int32_t tick = 0;
+  };
+
   int64_t now() const { return now_unix_ms_ / 1000; }
   int64_t first_open_minute() const;
   const Place& place_at(Square square) const;
   std::vector<const SquareCensus*> census_of(std::span<const Square> squares) const;
   BySquare<DriversByTick> open_ticks() const;
   void find_usual(std::span<const MinuteDrivers> open_minutes, Place& place) const;
+  void file_reports();
   void count_sightings();
   void date(Square square, const BySquare<DriversByTick>& ticks, Place& place);
 
@@ -142,6 +157,8 @@ class Places {
   std::map<Square, int64_t> jam_heard_;
   // The squares that have had a fix in this round, with the sightings that the census has yet to take.
   BySquare<std::vector<int64_t>> heard_;
+  std::vector<Sighted> sighted_;
+  std::vector<Ticked> ticked_;
 
   int64_t now_unix_ms_ = 0;
   // The census lacks sightings up to this second that an earlier owner had.

@@ -29,13 +29,19 @@ net::Response tile_response(const std::string& tile) {
 }
 
 void pass_orders_on(net::Router& router, const std::string& simulator_url) {
-  router.handle(kOrder, [simulator_url](const net::Call<pb::OrderRequest, pb::OrderResponse>& call) {
-    net::Request request = net::encode_request(kOrder.path, call.request());
+  const auto pass_on = [simulator_url](const auto& call, const pb::OrderRequest& order) {
+    net::Request request = net::encode_request(kOrder.path, order);
     request.anonymous = true;  // The simulator is no node, and has no right to the secret.
     call.loop().send(simulator_url, std::move(request), kOrderPatience, kOrder.lane,
                      [call](const Result<net::Response>& response) {
                        call.reply(net::decode_response<pb::OrderResponse>(response));
                      });
+  };
+  router.handle(kOrder, [pass_on](const auto& call) { pass_on(call, call.request()); });
+  router.handle(kJams, [pass_on](const auto& call) {
+    pb::OrderRequest order;
+    order.set_line("jams");
+    pass_on(call, order);
   });
 }
 
@@ -102,6 +108,7 @@ pb::Overview LiveMap::overview() const {
   *overview.mutable_downtown() = to_place(atlas_->downtown());
   for (const RegionId region : atlas_->regions()) *overview.add_regions() = to_place(atlas_->downtown(region));
   overview.set_map(map_.id());
+  overview.set_node_url(options_.node_url);
   overview.set_demo(!options_.simulator_url.empty());
   return overview;
 }

@@ -47,6 +47,22 @@ TEST(UsableMemory, IsTheMachinesWithoutALimit) {
   EXPECT_EQ(usable_in("4:memory:/", {{"memory/memory.limit_in_bytes", "9223372036854771712"}}), machine);
 }
 
+TEST(MemoryUse, LeavesToOthersInTheGroupWhatTheyHaveAllocated) {
+  const auto limit = [](const std::filesystem::path& root) { return memory_use(root).limit; };
+  EXPECT_EQ(usable_in("0::/", {{"memory.max", "3000"}, {"memory.stat", "anon_thp 9\nanon 1000\nfile 500"}}, limit),
+            2000);
+  EXPECT_EQ(usable_in("4:memory:/", {{"memory/memory.limit_in_bytes", "3000"}, {"memory/memory.stat", "total_rss 500"}},
+                      limit),
+            2500);
+}
+
+TEST(MemoryUse, CountsWhatTheProcessFills) {
+  const MemoryUse before = memory_use();
+  const std::string block(size_t{64} << 20, 'x');
+  EXPECT_GT(memory_use().allocated, before.allocated + block.size() / 2) << block.back();
+  EXPECT_GT(before.available, 0);
+}
+
 TEST(UsableCores, FollowTheLeastQuotaOfEitherVersion) {
   const auto of_16 = [](const std::filesystem::path& root) -> uint64_t { return usable_cores(16, root); };
   EXPECT_EQ(usable_in("0::/a/b", {{"a/b/cpu.max", "max 100000"}, {"a/cpu.max", "250000 100000"}}, of_16), 3);

@@ -67,6 +67,14 @@ TEST_F(Teams, CallsFillOneAfterAnother) {
   EXPECT_THAT(calls, testing::AllOf(testing::SizeIs(2), testing::Each(testing::Pair(testing::_, 64))));
 }
 
+TEST_F(Teams, ABurstOfLargeCallsIsSharedEvenlyThoughALoneOneStaysAtHome) {
+  const auto choose_large = [&] { return peers.choose(Destination::near(RegionId{0}), {.is_large = true}, now); };
+  EXPECT_EQ(choose_large(), choose());
+  std::map<Peer*, uint32_t> calls;
+  for (int call = 0; call < 40; ++call) ++calls[choose_large()], ++choose_large()->in_flight;
+  EXPECT_THAT(calls, testing::AllOf(testing::SizeIs(4), testing::Each(testing::Pair(testing::_, 10))));
+}
+
 TEST_F(Teams, CallsLeaveAHomeThatIsBehindSilentOrDownAndComeBack) {
   Peer* home = choose();
   home->health.note_behind(now);

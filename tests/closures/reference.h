@@ -69,7 +69,7 @@ class Reference {
     for (const SegmentId id : barred.closed) closed_[id.value] = true;
     list_moves();
     const Graph usual = graph_of([](const Move& move) { return move.is_own; });
-    const Graph open = graph_of([&](const Move& move) { return is_open(move); });
+    const Graph& open = open_ = graph_of([&](const Move& move) { return is_open(move); });
     const Flags usual_networks = networks_of(usual, usual), networks = networks_of(open, usual);
     leaves_ = flood(reversed(open), networks);
     reached_ = flood(open, networks);
@@ -107,6 +107,11 @@ class Reference {
     }
     for (uint32_t id = 0; id < count_; ++id) times[id] = std::min(times[id], times[count_ + id]);
     return times;
+  }
+
+  // From the head of `start`, whether shut or not.
+  Flags led_to_by_open_turns(uint32_t start) const {
+    return flood(open_, where([&](uint32_t id) { return std::ranges::count(open_[start], id) > 0; }));
   }
 
   static constexpr int64_t kNever = INT64_MAX / 2;
@@ -293,10 +298,52 @@ class Reference {
     cut_off_ = where([&](uint32_t id) { return closed_[id] || (lost_in_[id] && !served[id]); });
   }
 
+  // Whether free turns lead to every way off the shut roads that it enters, and not all of those are where it is made.
+  bool is_short_cut(const Move& move, const Graph& shut, const Graph& free) const {
+    // What the start leads to, round by round.
+    const auto ahead = [](const Graph& graph, uint32_t start, const auto& is_enough) {
+      std::set<uint32_t> found;
+      for (std::vector round{start};
+           !round.empty() && !is_enough(found, found.size() + 1 - found.count(start) - round.size());) {
+        for (const uint32_t id : std::exchange(round, {})) {
+          std::ranges::copy_if(graph[id], std::back_inserter(round),
+                               [&](uint32_t to) { return found.insert(to).second && to != start; });
+        }
+      }
+      return found;
+    };
+    std::set<uint32_t> stretch = ahead(shut, move.to, [](const auto&, size_t) { return false; }), ways_off;
+    stretch.insert(move.to);
+    for (const uint32_t id : stretch) ways_off.insert(free[id].begin(), free[id].end());
+    const auto has_all = [&](const std::set<uint32_t>& found) {
+      return std::ranges::all_of(ways_off,
+                                 [&](uint32_t off) { return found.contains(off) || found.contains(model(off)); });
+    };
+    const auto is_enough = [&](const auto& found, size_t left) { return left >= 2000 || has_all(found); };
+    if (!has_all(ahead(free, move.from, is_enough))) return false;
+    const bool leads_elsewhere =
+        std::ranges::any_of(ways_off, [&](uint32_t off) { return segment(off).tail != segment(move.to).tail; });
+    const auto has_detour = [&](uint32_t id) { return is_let_out(id) || is_let_in(id); };
+    return leads_elsewhere && stretch.size() <= 200 && !has_detour(move.from) &&
+           std::ranges::none_of(stretch, has_detour);
+  }
+
   // A car's state is its segment, plus `count_` once it has made a turn that only the end of its trip excuses.
   void list_arcs(const Flags& fenced) {
     arcs_.resize(size_t{2} * count_);
-    open_arcs_.resize(count_);
+    open_arcs_.resize(size_t{2} * count_);
+    const auto is_shut = [&](const Move& move) { return is_open(move) && is_in(barred_.shut, move.from, move.to); };
+    const Graph shut = graph_of(is_shut),
+                free = graph_of([&](const Move& move) { return is_open(move) && !is_shut(move); });
+    const Graph free_in = reversed(free);
+    std::set<const Move*> short_cuts;
+    Flags cut_into(count_);
+    for (const Move& move : moves_) {
+      if (!is_shut(move) || free_in[move.from].empty() || !is_short_cut(move, shut, free)) continue;
+      short_cuts.insert(&move);
+      cut_into[move.to] = true;
+    }
+    cut_into = flood(shut, cut_into);
     for (const Move& move : moves_) {
       const auto add = [&](bool was_ending, bool is_ending) {
         arcs_[move.from + (was_ending ? count_ : 0)].emplace_back(move.to + (is_ending ? count_ : 0), move.ms);
@@ -305,9 +352,14 @@ class Reference {
         const bool is_way_off = ways_off_.contains(move.from) && ways_off_.at(move.from).to == move.to;
         if (is_way_off || (move.is_own && !move.is_ruled_out && !closed_[move.to])) add(false, false);
       } else if (is_open(move)) {
-        open_arcs_[move.from].emplace_back(move.to, move.ms);
-        add(false, is_let_out(move.to) && !is_let_out(move.from));
-        if (fenced[move.to] || is_let_in(move.to)) add(true, true);
+        const bool cuts = short_cuts.contains(&move);
+        const bool is_fence = cuts || (is_let_out(move.to) && !is_let_out(move.from));
+        const auto is_behind = [&](uint32_t id) { return fenced[id] || is_let_in(id); };
+        open_arcs_[move.from].emplace_back(move.to + (cuts ? count_ : 0), move.ms);
+        if (is_shut(move)) open_arcs_[move.from + count_].emplace_back(move.to + count_, move.ms);
+        add(false, is_fence);
+        if ((is_shut(move) && cut_into[move.from]) || (is_behind(move.to) && (is_fence || is_behind(move.from))))
+          add(true, true);
       } else {
         if (is_let_out(move.from) && out_by(move) == out_[move.from]) add(false, false);
         if (!is_let_in(move.to) || in_by(move) != in_[move.to]) continue;
@@ -321,6 +373,7 @@ class Reference {
   const closures::Barred& barred_;
   const uint32_t count_;
   std::vector<Move> moves_;
+  Graph open_;
   Flags closed_, leaves_, reached_, lost_out_, lost_in_, cut_off_;
   Costs out_, in_, off_;
   std::map<uint32_t, Move> ways_off_;

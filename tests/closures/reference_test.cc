@@ -145,6 +145,19 @@ std::vector<int64_t> row_of(const World& world, const Reference& reference, cons
   return row;
 }
 
+// The times by open turns obey the rule for short cuts, so they cannot show that it cuts a trip off.
+void expect_no_road_lost(const World& world, const Reference& reference, const v1::Placement& source) {
+  for (const v1::Position& from : source.positions()) {
+    const std::vector<int64_t> times = reference.times_from(from.segment(), world.weights, false);
+    const Flags led_to = reference.led_to_by_open_turns(from.segment());
+    for (const SegmentId id : world.conditions.map.segments()) {
+      const SegmentId model = map::model_of(world.conditions.map, id);
+      ASSERT_TRUE(!led_to[id.value] || std::min(times[id.value], times[model.value]) < Reference::kNever)
+          << "no way from " << from.segment() << " to " << id.value;
+    }
+  }
+}
+
 void expect_times_of_reference(const World& world, const Reference& reference, const v1::MatrixResponse& reply) {
   const auto is_ordinary = [&](const v1::Placement& point) {
     return std::ranges::all_of(point.positions(), [&](const v1::Position& at) {
@@ -154,6 +167,7 @@ void expect_times_of_reference(const World& world, const Reference& reference, c
   for (int source = 0; source < kPoints; ++source) {
     const auto row = row_of(world, reference, reply, source, false),
                open = row_of(world, reference, reply, source, true);
+    if (!world.barred.shut.empty()) expect_no_road_lost(world, reference, reply.source_positions(source));
     for (int target = 0; target < kPoints; ++target) {
       SCOPED_TRACE(fmt::format("source {} to target {}", source, target));
       ASSERT_EQ(reply.durations_ms(source * kPoints + target), row[target] < Reference::kNever ? row[target] : -1);
@@ -298,7 +312,10 @@ TEST_P(RandomClosures, InCountriesGiveTheReferencesAnswersAtEveryRegionSize) {
 }
 
 TEST_P(RandomClosures, InNastyTownsGiveTheReferencesAnswers) {
-  for (const uint64_t seed : seeds(300)) {
+  std::vector<uint64_t> all = seeds(300);
+  // In this one a detour in meets a short cut over shut roads.
+  if (GetParam() == 0) all.push_back(1408);
+  for (const uint64_t seed : all) {
     if (HasFailure()) return;
     const map::Map map = random_map(seed, seed % 4 == 0 ? 700 : 100);
     std::vector<SegmentId> closed;

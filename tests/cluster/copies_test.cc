@@ -15,11 +15,11 @@ constexpr uint64_t kSegmentsIn16GiB = 47'700'000;
 
 // 120 million segments in three zones.
 struct Continent : SimulatedCluster {
-  Continent(uint64_t seed, int query_nodes)
+  Continent(uint64_t seed, int query_nodes, uint64_t max_segments = kSegmentsIn16GiB)
       : SimulatedCluster(seed, {.traffic = 3,
                                 .query = query_nodes,
                                 .regions = kRegions,
-                                .max_segments = kSegmentsIn16GiB,
+                                .max_segments = max_segments,
                                 .largest_metro = UINT32_MAX,
                                 .largest_region = 4'000'000,
                                 .zones = "abc"}),
@@ -79,7 +79,7 @@ TEST(CopiesByDemand, TwoZonesMakeThirdCopiesOnlyInALull) {
 }
 
 TEST(CopiesByDemand, TeamsSplitOnceCallsRepayThatAndMergeLongAfterTheyHaveGone) {
-  Continent cluster{1, 18};
+  Continent cluster{1, 18, 60'000'000};
   cluster.keep_busy(10, 0, 20s);
   EXPECT_THAT(cluster.whole_teams(), ElementsAre(6, 6, 6));
   cluster.keep_busy(75, 0, 20s);
@@ -98,6 +98,12 @@ TEST(CopiesByDemand, TeamsSplitOnceCallsRepayThatAndMergeLongAfterTheyHaveGone) 
   EXPECT_THAT(cluster.whole_teams(), ElementsAre(6, 6, 6));
   EXPECT_LT(cluster.copies(), 3.3);
   EXPECT_EQ(cluster.misrouted, 0);
+}
+
+TEST(CopiesByDemand, TeamsDoNotSplitIfThatLeavesNoRoomForLabels) {
+  Continent cluster{1, 18};
+  cluster.keep_busy(75, 0, 30s);
+  EXPECT_THAT(cluster.whole_teams(), ElementsAre(6, 6, 6));
 }
 
 TEST(CopiesByDemand, NodesThatJoinOneByOneTakeRegionsOverAndAddNoCopies) {

@@ -39,10 +39,25 @@ class SimulatedCluster::Program {
  private:
   void follow(const ClusterView& view) {
     if (std::exchange(followed_, view.layout_hash()) == view.layout_hash()) return;
-    const std::vector<RegionId> mine = directory.view()->regions_of(directory.self().name());
+    std::vector<RegionId> mine = directory.view()->regions_of(directory.self().name());
+    for (const RegionId region : IdRange<RegionId>{RegionId{0}, RegionId{view.region_count()}}) {
+      const pb::Node* stand_in = view.stand_in(region, {});
+      if (stand_in != nullptr && stand_in->name() == directory.self().name()) mine.push_back(region);
+    }
     std::erase_if(ready_at_, [&](const auto& entry) { return !std::ranges::binary_search(mine, entry.first); });
-    for (const RegionId region : mine)
-      cluster_.moves += ready_at_.emplace(region, cluster_.world.now() + kLoadingTime).second;
+    const bool is_in_turn = cluster_.shape_.loading_a_segment > 0s && directory.self().role() == pb::QUERY;
+    const Instant ready_at = is_in_turn ? Instant::max() : cluster_.world.now() + kLoadingTime;
+    for (const RegionId region : mine) cluster_.moves += ready_at_.emplace(region, ready_at).second;
+    if (is_in_turn) load_in_turn(mine);
+  }
+
+  void load_in_turn(std::vector<RegionId> regions) {
+    std::erase_if(regions, [&](RegionId region) { return holds(region); });
+    std::ranges::stable_sort(regions, {}, [&](RegionId region) { return ready_at_[region]; });
+    for (Instant done = cluster_.world.now(); const RegionId region : regions) {
+      done += cluster_.shape_.loading_a_segment * cluster_.options_.region_segments[region.value];
+      done = ready_at_[region] = std::min(done, ready_at_[region]);
+    }
   }
 
   void fill(pb::Report& report) {
@@ -62,6 +77,16 @@ class SimulatedCluster::Program {
       one.set_load(static_cast<float>(conditions_.load[region]));
       one.set_age_ms(to_ms(now - conditions_.matched_at));
     }
+    if (directory.self().role() != pb::QUERY && cluster_.shape_.owner_bytes > 0)
+      measure(*report.mutable_owner_memory());
+  }
+
+  void measure(pb::OwnerMemory& memory) const {
+    for (const auto& [region, ready_at] : ready_at_)
+      memory.set_segments(memory.segments() + cluster_.options_.region_segments[region.value]);
+    if (memory.segments() > 0) memory.set_bytes_per_segment(static_cast<double>(cluster_.bytes_per_segment));
+    memory.set_available_bytes(cluster_.shape_.owner_bytes);
+    memory.set_limit_bytes(cluster_.shape_.owner_bytes);
   }
 
   void play_publisher(pb::Report& report) {

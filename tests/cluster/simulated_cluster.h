@@ -24,6 +24,10 @@ struct Shape {
   bool self_first = false;
   // The nodes of each role are dealt round these zones, which have a letter each.
   std::string zones;
+  // Of each traffic and ingest node, or 0 if they report none.
+  uint64_t owner_bytes = 0;
+  // If set, a query node loads its regions in turn, at this pace.
+  Duration loading_a_segment{};
 };
 
 // What a test can set on a node, and what callers have put on it.
@@ -79,6 +83,8 @@ class SimulatedCluster {
 
   simulation::World world;
   std::map<std::string, Conditions> conditions;
+  // What a segment takes on its owner.
+  uint64_t bytes_per_segment = 100;
   // What the store holds. A leader commits to it at once.
   std::set<std::string> drained;
   // The URLs of the store's members, if the nodes know them.

@@ -12,3 +12,7 @@ endforeach()
 
 add_library(shifted_calendar MODULE shifted_calendar.cc)
 set_target_properties(shifted_calendar PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR} CXX_VISIBILITY_PRESET default)
+
+add_executable(library_call library_call.cc)
+target_link_libraries(library_call PRIVATE kestrel_client)
+set_target_properties(library_call PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})

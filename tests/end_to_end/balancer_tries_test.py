@@ -7,6 +7,7 @@ import socket
 import socketserver
 import tempfile
 import threading
+import time
 import unittest
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -26,6 +27,7 @@ CHANGES = [SERVICE + "SetOverride", SERVICE + "RemoveOverride", "/kestrel.snapsh
 class NodeServer(socketserver.ThreadingTCPServer):
     # A port counts as free while an earlier test's connections on it are still closing.
     allow_reuse_address = True
+    request_queue_size = 64
 
 
 class MuteNode(socketserver.BaseRequestHandler):
@@ -36,6 +38,7 @@ class MuteNode(socketserver.BaseRequestHandler):
         with contextlib.suppress(ConnectionError):
             while data := self.request.recv(65536):
                 if data.startswith(b"GET /ready"):
+                    time.sleep(self.server.check_s)
                     return self.request.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
                 if data.startswith(b"PRI "):
                     self.request.sendall(EMPTY_HTTP2_SETTINGS)
@@ -72,7 +75,7 @@ class Tries(unittest.TestCase):
         first = free_ports()
         cls.first_ports = itertools.cycle(range(first, first + 245, 7))
 
-    def each_way(self, hangs_up, nodes_down=0, balancers=(start_haproxy, start_nginx)):
+    def each_way(self, hangs_up, nodes_down=0, balancers=(start_haproxy, start_nginx), checks_s=(0, 0, 0)):
         """Each has a balancer and nodes of its own, and a count of the tries that reach them."""
         for start in balancers:
             for via in ("http", "grpc"):
@@ -80,9 +83,12 @@ class Tries(unittest.TestCase):
                     folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-")))
                     port, tries = next(self.first_ports), threading.Semaphore(0)
                     ports = range(port + 4, port + 7)
-                    for node_port in ports[nodes_down:]:
+                    self.nodes = []
+                    for node_port, check_s in zip(ports[nodes_down:], checks_s):
                         node = stack.enter_context(NodeServer(("127.0.0.1", node_port), MuteNode))
                         node.tries, node.hangs_up, node.daemon_threads = tries, hangs_up, True
+                        node.check_s = check_s
+                        self.nodes.append(node)
                         threading.Thread(target=node.serve_forever, args=[0.02]).start()
                         stack.callback(node.shutdown)
                     process, urls = start(Path(KESTREL).parent, folder, port, [f"127.0.0.1:{at}" for at in ports])
@@ -96,6 +102,27 @@ class Tries(unittest.TestCase):
                 threading.Thread(target=call, args=[via, url, SERVICE + "Matrix", body], daemon=True).start()
                 self.assertTrue(tries.acquire(timeout=PATIENCE_S), way)
                 self.assertTrue(tries.acquire(timeout=BEFORE_A_LONG_TRY_ENDS_S), way)
+
+    def test_haproxy_gives_no_short_try_to_a_zone_that_has_been_silent_for_a_moment(self):
+        for _, via, url, tries in self.each_way(hangs_up=False, balancers=[start_haproxy], checks_s=[0, 0.3, 0.3]):
+            for late in self.nodes[1:]:
+                late.tries = threading.Semaphore(0)
+
+            def prompt_node_gets_every_short_try(calls=10):
+                while tries.acquire(timeout=0.5):
+                    pass
+                for _ in range(calls):
+                    arguments = [via, url, SERVICE + "Matrix", MARK.ljust(2000)]
+                    threading.Thread(target=call, args=arguments, daemon=True).start()
+                return all(tries.acquire(timeout=2) for _ in range(3 * calls))
+
+            wait_for("the late nodes to be left out", prompt_node_gets_every_short_try)
+
+    def test_haproxy_keeps_its_short_tries_when_every_node_is_late(self):
+        for way, via, url, tries in self.each_way(hangs_up=False, balancers=[start_haproxy], checks_s=[0.3] * 3):
+            time.sleep(0.5)
+            threading.Thread(target=call, args=[via, url, SERVICE + "Matrix", MARK.ljust(2000)], daemon=True).start()
+            self.assertTrue(all(tries.acquire(timeout=BEFORE_A_LONG_TRY_ENDS_S) for _ in range(2)), way)
 
     def count_tries(self, path, **faults):
         counts = {}

@@ -8,15 +8,10 @@ from pathlib import Path
 from urllib.request import ProxyHandler, build_opener
 
 from harness import PATIENCE_S, ClusterTest
+from polygons import covers
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
 from kestrel_client import Client, KestrelError, RouteCall  # noqa: E402
-
-
-def covers(feature, place):
-    x, y = place
-    sides = (side for polygon in feature["geometry"]["coordinates"] for ring in polygon for side in zip(ring, ring[1:]))
-    return sum((b > y) != (d > y) and x < a + (c - a) * (y - b) / (d - b) for (a, b), (c, d) in sides) % 2 == 1
 
 
 class Directions(ClusterTest):

@@ -103,6 +103,7 @@ class ClusterTest(unittest.TestCase):
     build_flags = ()
     node_flags = ()
     query_nodes = 4
+    region_segments = 8000
     traffic_nodes = 1
 
     @classmethod
@@ -116,7 +117,7 @@ class ClusterTest(unittest.TestCase):
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
         cls.osm = cls.draw_roads()
         cls.map = cls.folder / "small.map"
-        succeed("map", "build", cls.osm, "--out", cls.map, "--region-segments", 8000, *cls.build_flags)
+        succeed("map", "build", cls.osm, "--out", cls.map, "--region-segments", cls.region_segments, *cls.build_flags)
         regions = json.loads(succeed("map", "info", cls.map, "--json"))["regions"]
         cls.middles = [{"lon": region["lon"], "lat": region["lat"]} for region in regions]
 

@@ -9,7 +9,7 @@ import unittest
 from functools import partial
 from pathlib import Path
 
-from harness import KESTREL, free_ports, post, succeed, wait_for
+from harness import KESTREL, free_ports, post, run, succeed, wait_for
 from local_cluster import LocalCluster
 
 METRES_PER_DEGREE = 111_195
@@ -168,6 +168,19 @@ class History(unittest.TestCase):
         speeds = {"now": SLOW_M_S, "late, tomorrow": FAST_M_S, "tomorrow": SLOW_M_S, "before": 55 / 3.6}
         for name, speed in speeds.items():
             self.assert_speed({"durationsMs": [1000 * seconds[name]]}, speed)
+
+
+class GeneratedProbes(unittest.TestCase):
+    def test_they_are_of_a_profile_that_the_map_has(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        osm, town, out = folder / "town.osm.pbf", folder / "town.map", folder / "probes.csv"
+        succeed("map", "generate", "--segments", 3000, "--metros", 1, "--out", osm)
+        succeed("map", "build", osm, "--profiles", "motorbike,bicycle", "--out", town)
+        generate = ["probes", "generate", "--map", town, "--days", 0.01, "--out", out]
+        for flags, vehicle in [([], "motorbike"), (["--profile", "bicycle"], "bicycle")]:
+            succeed(*generate, *flags)
+            self.assertEqual({row["vehicle"] for row in csv.DictReader(out.read_text().splitlines())}, {vehicle})
+        self.assertIn("motorbike", run(*generate, "--profile", "car").stderr)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 // Uses the live map of live_map_test.py's town as a person would.
 // usage: node live_map_browser.js CHROMIUM URL TOKEN SECRET ROAD_NAME NODE_PID
-/* global map */
+// The last step kills that node. With SCREENSHOTS set to a folder, each step leaves one there.
+/* global document, map */
 import assert from 'node:assert/strict';
 
 import {chromium} from 'playwright-core';
@@ -14,7 +15,7 @@ const args = ['--disable-quic', '--disable-background-networking', '--disable-co
   '--no-first-run', '--enable-unsafe-swiftshader'];
 
 const browser = await chromium.launch({executablePath, args, timeout: PATIENCE_MS});
-const page = await browser.newPage({viewport: {width: 1100, height: 600}});
+const page = await browser.newPage({viewport: {width: 1100, height: 600}, hasTouch: true});
 page.setDefaultTimeout(PATIENCE_MS);
 const faults = [];
 page.on('pageerror', (error) => faults.push(error.message));
@@ -156,7 +157,7 @@ async function aRouteForgetsAStartThatIsNoLongerShown() {
 async function aJamThatSomebodyElseEndsLeavesNoTrace() {
   await choose('Jam');
   await click(CENTRE);
-  await page.locator('#notice', {hasText: 'no simulated car'}).waitFor();
+  await page.locator('#notice', {hasText: 'cars are sent'}).waitFor();
   const headers = {Authorization: `Bearer ${secret}`};
   assert.ok((await page.request.post(`${url}/kestrel.web.pb.Web/Order`, {headers, data: {line: 'clear'}})).ok());
   for (const gone of ['#notice', '#end-jams']) await page.locator(gone).waitFor({state: 'hidden', timeout: 120_000});
@@ -249,6 +250,103 @@ async function showsCellsAndRegions() {
   await drawn('region-names', 1);
 }
 
+async function theViewOutlivesAReload() {
+  await page.reload();
+  await findMap();
+  assert.ok(await page.isChecked('[value=regions]'));
+  await drawn('region-names', 1);
+}
+
+async function aJamShowsOnAStreetThatNobodyDrove() {
+  const ends = [[9.9565, 45], [9.9605, 45]];
+  await page.evaluate((center) => void map.jumpTo({center, zoom: 14}), ends[1]);
+  await choose('Route');
+  for (const end of ends) await click(end);
+  await page.locator('#detail', {hasText: /^for 3\d\d m$/}).waitFor();
+  assert.ok(seconds(await page.textContent('#headline')) < 90);
+  await choose('Jam');
+  await click([9.9585, 45]);
+  await page.locator('#headline', {hasText: /^[2-9]:/}).waitFor({timeout: 120_000});
+  await page.evaluate((center) => void map.jumpTo({center, zoom: 14}), CENTRE);
+}
+
+async function anOldErrorLeavesALaterNoticeAlone() {
+  await choose('Match');
+  await page.evaluate(() => void map.jumpTo({center: [10.1, 45]}));
+  await click([10.1, 45]);
+  await page.locator('#notice', {hasText: 'no road near'}).waitFor();
+  await page.evaluate((center) => void map.jumpTo({center}), CENTRE);
+  // A real burst would only slow the test.
+  await page.route(/Web\/Order/, (route) => route.continue({postData: {line: 'burst probes=100'}}), {times: 1});
+  await choose('Burst');
+  await click(CENTRE);
+  await page.locator('#notice', {hasText: 'A crowd'}).waitFor();
+  for (let asked = 0; asked < 2; ++asked) await page.waitForResponse(/Matrix/);
+  assert.doesNotMatch(await page.textContent('#notice'), /no road near/);
+}
+
+async function aSecondPageThatMayOnlyQueryShowsANewJam() {
+  const second = await browser.newPage({viewport: {width: 400, height: 600}});
+  second.setDefaultTimeout(PATIENCE_MS);
+  await second.goto(url);
+  await second.fill('#token', token);
+  await Promise.all([second.waitForResponse(/Jams/), second.keyboard.press('Enter')]);
+  assert.equal(await second.isVisible('#end-jams'), false);
+  await choose('Jam');
+  await click(CENTRE);
+  await second.locator('#end-jams').waitFor();
+  const jams = await second.evaluate(async () => (await import('/web/main.js')).view.map.getSource('jams').getData());
+  assert.equal(jams.features.length, 1);
+  await second.close();
+}
+
+const isInView = async (place) =>
+  page.evaluate(([x, y]) => document.elementFromPoint(x, y) === map.getCanvas(), await pixelOf(place));
+const placesOf = (source) => page.evaluate(async (id) =>
+  (await map.getSource(id).getData()).features.map(({geometry}) => geometry.coordinates), source);
+
+async function aPhoneKeepsThePickupAndTheChosenDriverInView() {
+  await page.reload();
+  await findMap();
+  await page.touchscreen.tap(200, (await page.locator('#calls').boundingBox()).y - 30);
+  await page.locator('#drivers li').nth(49).waitFor({state: 'attached'});
+  const [pickup] = await placesOf('stops');
+  assert.ok(await isInView(pickup));
+  await page.locator('#drivers li').nth(30).tap();
+  await page.waitForResponse(/Matrix/);
+  const {points: [{lon, lat}]} = (await page.waitForRequest(/Route/)).postDataJSON();
+  const rank = Number(await page.textContent('#drivers [aria-current=true] span'));
+  const driver = (await placesOf('drivers'))[rank - 1];
+  assert.ok(rank > 10 && Math.hypot(lon - driver[0], lat - driver[1]) < 0.002, `rank ${rank}`);
+  assert.ok(await isInView(pickup) && await isInView(driver));
+}
+
+async function aPhoneHasAKeyAndAWayBackFromTheSea() {
+  await page.evaluate(() => void map.jumpTo({center: [12, 44]}));
+  assert.ok(await page.isVisible('#ramp'));
+  await page.tap('#whole-map');
+  assert.ok(await isInView(CENTRE));
+  await drawn('speeds', 1);
+}
+
+async function aKilledNodeIsNamedAndAnotherOffered() {
+  page.removeAllListeners('console').removeAllListeners('request');
+  await page.tap('#cluster summary');
+  process.kill(Number(nodePid), 'SIGKILL');
+  await page.locator('#lost', {hasText: 'query-0, is lost'}).waitFor();
+  await page.locator('#nodes tr', {hasText: /traffic-0unknown/}).waitFor();
+}
+
+async function theOtherNodeShowsTheSamePlace() {
+  const {hash} = new URL(page.url());
+  await page.locator('#lost a').first().tap();
+  await giveToken(token, /Overview/);
+  await findMap();
+  await drawn('speeds', 1);
+  assert.notEqual(new URL(page.url()).origin, url);
+  assert.equal(new URL(page.url()).hash, hash);
+}
+
 const showsSpeeds = () => choose('Speeds');
 
 try {
@@ -256,10 +354,14 @@ try {
     roadsStayWhileTilesAreRefused,
     saysWhereAPickupWent, anAnswerAgesWhileItsNodeIsFrozen, aMistypedTokenCostsNothing,
     jamsTheRoadAndDirectionOfTheRoute, jamsOutliveAReload, aClickBesideAStreetTakesTheNearerDirection,
-    aRouteForgetsAStartThatIsNoLongerShown, aJamThatSomebodyElseEndsLeavesNoTrace, showsAJam,
-    showsCellsAndRegions, showsSpeeds, fitsAPhone]) {
+    aRouteForgetsAStartThatIsNoLongerShown, aSecondPageThatMayOnlyQueryShowsANewJam,
+    aJamThatSomebodyElseEndsLeavesNoTrace, anOldErrorLeavesALaterNoticeAlone, aJamShowsOnAStreetThatNobodyDrove,
+    showsAJam, showsCellsAndRegions, theViewOutlivesAReload, showsSpeeds, fitsAPhone,
+    aPhoneKeepsThePickupAndTheChosenDriverInView, aPhoneHasAKeyAndAWayBackFromTheSea,
+    aKilledNodeIsNamedAndAnotherOffered, theOtherNodeShowsTheSamePlace]) {
     console.log(step.name);
     await step();
+    if (process.env.SCREENSHOTS) await page.screenshot({path: `${process.env.SCREENSHOTS}/${step.name}.png`});
     assert.deepEqual(faults, []);
   }
 } finally {

@@ -14,6 +14,7 @@ from xml.sax.saxutils import quoteattr
 from harness import PATIENCE_S, ClusterTest, command, free_ports, stop, succeed, wait_for
 
 ORDER = "/kestrel.web.pb.Web/Order"
+JAMS = "/kestrel.web.pb.Web/Jams"
 CLEAR = {"line": "clear"}
 ROAD_NAME = "<img src=x onerror=alert(1)> & Sons"
 TOKEN = "a-token-for-queries-only"
@@ -23,12 +24,13 @@ SECRET = "a-secret-that-opens-everything"
 def status_of(url, path, body=None, headers=None, verb="GET"):
     with contextlib.closing(http.client.HTTPConnection(urlsplit(url).netloc, timeout=PATIENCE_S)) as connection:
         headers = {"Content-Type": "application/json", **(headers or {})}
-        connection.request(verb if body is None else "POST", path, body and json.dumps(body), headers)
+        verb, text = (verb, None) if body is None else ("POST", json.dumps(body))
+        connection.request(verb, path, text, headers)
         return connection.getresponse().status
 
 
 def grid_town(size=21):
-    """OSM XML of main roads about 200 m apart, two of which cross at 10,45."""
+    """OSM XML of main roads about 200 m apart, two of which cross at 10,45, and of one far street."""
     xml = ['<osm version="0.6">']
     for i in range(size * size):
         east, north = i % size - size // 2, i // size - size // 2
@@ -37,6 +39,12 @@ def grid_town(size=21):
     for way, nodes in enumerate(rows + list(zip(*rows)), 1):
         xml += [f'<way id="{way}">', *(f'<nd ref="{i + 1}"/>' for i in nodes)]
         xml.append(f'<tag k="highway" v="secondary"/><tag k="name" v={quoteattr(ROAD_NAME)}/></way>')
+    # A long dead end leads there from the middle of the west side.
+    street = [size // 2 * size + 1, 1001, 1002]
+    xml[1:1] = [f'<node id="{node}" lon="{lon}" lat="45"/>' for node, lon in zip(street[1:], (9.962, 9.955))]
+    for way, nodes in ((1001, street[:2]), (1002, street[1:])):
+        xml += [f'<way id="{way}">', *(f'<nd ref="{node}"/>' for node in nodes)]
+        xml.append('<tag k="highway" v="residential"/><tag k="access" v="destination"/></way>')
     return "\n".join(xml) + "</osm>"
 
 
@@ -60,7 +68,7 @@ class OrdinaryCluster(ClusterTest):
         self.assertEqual(status_of(self.url, ORDER, {"line": "jam"}), 501)
 
 
-class Demo(unittest.TestCase):
+class DemoCluster(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
         folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
@@ -85,14 +93,22 @@ class Demo(unittest.TestCase):
             "the simulator", lambda: status_of(cls.url, ORDER, CLEAR, {"Authorization": f"Bearer {SECRET}"}) == 200
         )
 
+
+class Demo(DemoCluster):
     def test_tiles_need_the_query_token(self):
         self.assertEqual(status_of(self.url, "/web/tiles/speeds/0/0/0"), 401)
+
+    def test_jams_are_listed_for_the_query_token_and_not_without(self):
+        self.assertEqual(status_of(self.url, JAMS, {}), 401)
+        self.assertEqual(status_of(self.url, JAMS, {}, {"Authorization": f"Bearer {TOKEN}"}), 200)
 
     def test_another_site_can_give_no_orders_even_if_it_may_query(self):
         for headers in ({"Origin": "https://elsewhere.example"}, {"Host": "rebound.example"}):
             self.assertEqual(status_of(self.simulator, ORDER, CLEAR, headers), 403, headers)
             self.assertEqual(status_of(self.url, ORDER, CLEAR, {"Authorization": f"Bearer {TOKEN}", **headers}), 403)
 
+
+class Page(DemoCluster):
     def test_in_a_browser(self):
         browser = shutil.which("chromium")
         self.assertTrue(browser, "chromium is not on the PATH")

@@ -1,8 +1,10 @@
-"""The tutorial's commands, the links between pages, and what a package holds beside the program."""
+"""The demo, the tutorial's commands, the links between pages, and what a package holds beside the program."""
 
 import contextlib
+import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -64,8 +66,24 @@ class Manual(unittest.TestCase):
         self.assertIn("1 probes stored", output.read_text())
         self.assertEqual(get(f"http://127.0.0.1:{port}/live")[0], 0)
 
+    def test_the_demo_gives_its_drivers_times_under_live_traffic(self):
+        scripts = shutil.copytree(ROOT / "scripts", self.folder / "scripts")
+        (scripts / "build").write_text(f"#!/bin/sh\nmkdir -p build && ln -s '{BUILD.resolve()}' build/release\n")
+        demo = subprocess.Popen(
+            [scripts / "demo"],
+            env={**os.environ, "PORT": str(free_ports())},
+            stdout=subprocess.PIPE,
+            text=True,
+            start_new_session=True,
+        )
+        self.addCleanup(end_group, demo)
+        answer = json.loads(next(line for line in self.enterContext(demo.stdout) if "durationsMs" in line))
+        self.assertNotIn("degraded", answer["snapshot"])
+        self.assertGreater(sum(ms > 0 for ms in answer["durationsMs"]), 45)
+
     def test_no_link_is_dead(self):
-        others = [page for folder in ("experiments", "journal", "tests") for page in (ROOT / folder).rglob("*.md")]
+        folders = ("experiments", "journal", "src", "tests")
+        others = [page for folder in folders for page in (ROOT / folder).rglob("*.md")]
         self.assertEqual(list(dead_links(manual_in(ROOT) + others)), [])
 
     @unittest.skipUnless(BUILD.name == "release", "only that build is packaged")

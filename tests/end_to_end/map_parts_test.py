@@ -164,6 +164,18 @@ class MapParts(unittest.TestCase):
         self.cluster.start(self.queries)
         self.assertEqual(self.answers(), self.expected)
 
+    def test_5_staging_again_brings_back_a_map_of_which_only_parts_are_left(self):
+        stage = ["map", "stage", self.next_map, "--url", self.cluster.urls(["ingest-0"]), "--timeout", "60"]
+        self.assertEqual(self.cluster.command(*stage).returncode, 0)
+        self.cluster.stop(["ingest-0"])
+        next_id = json.loads(succeed("map", "info", self.next_map, "--json"))["id"]
+        (self.maps_of("ingest-0") / f"{next_id}.map").unlink()
+        self.cluster.start(["ingest-0"])
+        status = ["status", "--url", self.cluster.urls(["ingest-0"])]
+        wait_for("the loss", lambda: "no node has map" in self.cluster.command(*status).stdout)
+        done = self.cluster.command(*stage)
+        self.assertEqual(done.returncode, 0, done.stderr)
+
     def test_5_the_cluster_switches_maps(self):
         for words in (["stage", self.next_map], ["switch"]):
             done = self.cluster.command("map", *words, "--url", self.cluster.urls(["ingest-0"]))

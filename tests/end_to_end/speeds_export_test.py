@@ -1,5 +1,6 @@
 """Loads exported speeds in DuckDB."""
 
+import csv
 import json
 import subprocess
 import time
@@ -55,6 +56,26 @@ class SpeedsExport(ClusterTest):
         [(share,)] = ask(day, in_both)
         self.assertTrue(0.9 < share < 1, share)
         self.assertEqual(run("speeds", "export", "--archive", archive, "--day", "Monday", "--out", day).returncode, 2)
+
+
+class WaysThatDoubleBack(ClusterTest):
+    query_nodes = 1
+
+    @classmethod
+    def draw_roads(cls):
+        """One goes into a spur and out again, and one goes round a block and along its first side once more."""
+        xml = [f'<node id="{i}" lon="{10 + i % 3 / 1000}" lat="{45 + i // 3 / 1000}"/>' for i in range(1, 9)]
+        for way, nodes in enumerate([(1, 2, 3, 2, 5), (5, 8, 7, 5, 8, 6)], 1):
+            xml += [f'<way id="{way}">', *(f'<nd ref="{i}"/>' for i in nodes), '<tag k="highway" v="primary"/></way>']
+        (cls.folder / "roads.osm").write_text(f'<osm version="0.6">{"".join(xml)}</osm>')
+        return cls.folder / "roads.osm"
+
+    def test_each_row_has_a_road_of_its_own(self):
+        succeed("speeds", "export", "--url", self.url, "--out", self.folder / "out")
+        [roads], [speeds] = ((self.folder / "out" / name).iterdir() for name in ("roads", "speeds"))
+        roads, speeds = (list(csv.DictReader(file.read_text().splitlines())) for file in (roads, speeds))
+        self.assertEqual(len({row["wkt"] for row in roads}), len(roads) - 3)
+        self.assertCountEqual({row["road"] for row in roads}, [row["road"] for row in speeds])
 
 
 if __name__ == "__main__":

@@ -7,11 +7,13 @@ to just after the folder was written.
 """
 
 import contextlib
+import csv
 import hashlib
 import json
 import os
 import socket
 import subprocess
+import sys
 import tarfile
 import tempfile
 import time
@@ -20,6 +22,9 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from harness import KESTREL, command, free_ports, get, post, run, stop, succeed, wait_for
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
+from kestrel_client import Client, Fix  # noqa: E402
 
 
 def clock_at(unix_s):
@@ -89,6 +94,29 @@ class Upgrade(OldCluster):
         expected = [("works", 2, True), ("unpublished", unpublished_segments, True)]
         self.assertEqual([(one["name"], one["segments"], one["inEffect"]) for one in listed], expected)
         self.assertNotIn("starts from free flow", (self.folder / "ingest.log").read_text())
+
+    def tolls(self):
+        """Those of a route's bare line, of the same with its segments, and of a trace along it."""
+        with open(self.folder / "out.csv") as probes:
+            ends = [(float(row["lon"]), float(row["lat"])) for row in list(csv.DictReader(probes))[:2]]
+        bare = post(self.url, "Route", {"points": [{"lon": lon, "lat": lat} for lon, lat in ends]})[1]
+        with Client(self.url) as client:
+            route = client.route(ends)
+            fixes = [
+                Fix(lon=lon, lat=lat, unix_ms=10**12 + 10_000 * i) for i, (lon, lat) in enumerate(route.coordinates)
+            ]
+            return [None if bare.get("tollsUnknown") else [], route.tolls, client.match(fixes).tolls]
+
+    def test_tolls_are_unknown_until_the_map_is_built_again(self):
+        self.start("data_of_0.8.0.tar.xz")
+        succeed(
+            "probes", "generate", "--map", self.folder / "first.map", "--days", 0.001, "--out", self.folder / "out.csv"
+        )
+        self.assertEqual(self.tolls(), [None] * 3)
+        succeed("map", "build", self.folder / "first.osm.pbf", "--out", self.folder / "next.map")
+        self.tool("map", "stage", self.folder / "next.map")
+        self.tool("map", "switch")
+        wait_for("tolls to be known", lambda: None not in self.tolls())
 
     def check_all_outlasts_the_upgrade_and_a_switch(self, archive, unpublished_segments):
         self.start(archive)

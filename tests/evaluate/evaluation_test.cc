@@ -77,10 +77,12 @@ TEST(Evaluation, SkipsIdleYears) {
   const test::Town town{"A-B-C-D-E-F-G"};
   const Plane plane{town.place('A')};
   constexpr int64_t kCenturyMs = 100 * 365 * 86'400'000LL;
+  // A lone car's pace is drawn 6% towards free flow.
+  constexpr size_t kCarsAtOnce = 5;
   std::vector<Trip> trips(100);
   for (size_t index = 0; index < trips.size(); ++index) {
     for (int64_t second = 0; second <= 100; second += 10) {
-      trips[index].push_back({.unix_ms = static_cast<int64_t>(index) * kCenturyMs + second * 1000,
+      trips[index].push_back({.unix_ms = static_cast<int64_t>(index / kCarsAtOnce) * kCenturyMs + second * 1000,
                               .place = plane.to_coordinate({50 + 5.0 * static_cast<double>(second), 2})});
     }
   }

@@ -61,9 +61,13 @@ bool parse_json_as(std::string_view text) {
   Message message;
   std::ignore = net::from_json(text, message, net::UnknownFields::kSkip);
   message.Clear();
-  if (!net::from_json(text, message)) return false;
   Message again;
+  const net::QuickParser declines = [](std::string_view, google::protobuf::Message&) { return false; };
+  const bool is_sound = net::from_json(text, message).has_value();
+  KESTREL_CHECK(net::from_json(text, again, net::UnknownFields::kRefuse, declines).has_value() == is_sound);
+  if (!is_sound) return false;
   const std::string written = net::to_json(message);
+  KESTREL_CHECK(net::to_json(again) == written);
   KESTREL_CHECK(net::from_json(written, again));
   KESTREL_CHECK(net::to_json(again) == written);
   if constexpr (std::is_same_v<Message, v1::PushProbesRequest>) {

@@ -2,6 +2,8 @@
 
 #include "ingest/history/typical_speeds.h"
 #include "ingest/history/week_keeper.h"
+#include "snapshot/metric_recipe.h"
+#include "snapshot/overrides.h"
 #include "support/town.h"
 #include "traffic/old_probes.h"
 #include "traffic/region_traffic.h"
@@ -134,6 +136,34 @@ TEST_F(WeekTest, AJamFadesWithTheHorizonAndAClosedRoadCountsAsUsual) {
   EXPECT_NEAR(foreseen_s("AB", kMondayMs + kSlotMs), 100 + 0.46 * 500, 15);
   EXPECT_NEAR(foreseen_s("AB", kMondayMs + 3 * kHourMs), 100, 0.5);
   EXPECT_NEAR(foreseen_s("BC", kMondayMs), 100, 0.5);
+}
+
+TEST_F(WeekTest, ASpeedFileHoldsWhileItLastsAndAJamFadesIntoIt) {
+  seal(kMondayMs);
+  std::vector<snapshot::SetSpeed> rows;
+  for (const SegmentId id : town_.map().segments()) rows.push_back({id, map::Speed::from_kmh(18), true});
+  pb::Override& file = *manifest_.mutable_overrides()->add_overrides();
+  file.mutable_about()->set_action(std::string{snapshot::kSpeedFileAction});
+  file.mutable_about()->set_expires_unix_ms(kMondayMs + kDayMs);
+  file.add_regions(0);
+  file.set_blob(1);
+  store_[1] = std::make_shared<const std::string>(snapshot::encode_override(rows));
+  std::ranges::fill(today_.speeds, map::Speed::from_kmh(18));
+  today_.speeds[town_.segment("AB").value] = map::Speed::from_kmh(6);
+  const auto seconds = [&](std::string_view name, int64_t ahead_ms) {
+    const MetricId metric{.slot = TimeSlot{kMondayMs + ahead_ms}};
+    return seconds_in(snapshot::MetricRecipe{town_.map(), manifest_, {}, snapshot::source_of(store_), metric}
+                          .speeds(kRegion, today_)
+                          .value(),
+                      name);
+  };
+  EXPECT_NEAR(seconds("AB", 0), 600, 3);
+  EXPECT_NEAR(seconds("AB", kSlotMs), 200 + 0.46 * 400, 15);
+  EXPECT_NEAR(seconds("BC", kSlotMs), 200, 1);
+  EXPECT_NEAR(seconds("AB", 9 * kHourMs), 200, 1);
+  EXPECT_NEAR(seconds("AB", kDayMs), 100, 1);
+  file.mutable_about()->set_start_unix_ms(kMondayMs + kMinuteMs);
+  EXPECT_NEAR(seconds("AB", 0), 600, 3);
 }
 
 TEST_F(WeekTest, AFarForecastChangesWithTheWeekAlone) {

@@ -8,6 +8,8 @@
 #include <set>
 
 #include "base/text.h"
+#include "closures/arrival_copies.h"
+#include "closures/planner.h"
 #include "import/values.h"
 #include "map/shut_gates.h"
 #include "support/maps.h"
@@ -87,6 +89,29 @@ int64_t seconds_at(const std::string& time) {
   std::tm parts{};
   KESTREL_CHECK(strptime(time.c_str(), "%Y-%m-%d %H:%M", &parts) != nullptr);
   return timegm(&parts);
+}
+
+Streets Streets::planned_at(const std::string& time) const {
+  Streets then = *this;
+  then.network.time_zones = {"UTC"};
+  then.network.clock_changes = {map::ClockChange{}};
+  const map::Map map = test::make_map(std::exchange(then.network, {}), {.region_segments = 30});
+  const closures::Barred barred = closures::barred_by(map, {}, map::rules_in_force(map, 1000 * seconds_at(time)));
+  map::MapBarriers barriers;
+  for (const RegionId region : map.regions())
+    barriers.set(region, std::make_shared<map::Barriers>(closures::plan_barriers(map, region, barred).barriers));
+
+  for (const RoadId id : map.roads()) then.network.roads.add(map.road(id));
+  then.network.point_nodes.assign(map.arrays().point_nodes.begin(), map.arrays().point_nodes.end());
+  for (SegmentId id{0}; id.value < 2 * map.segments().size(); id = id.next()) {
+    then.network.segments.add(map.segment(closures::on_map(map, id)));
+    if (!map.segments().contains(id)) then.network.segments[id].flags |= Segment::kCopy;
+    closures::for_each_allowed_turn(
+        map, barriers, [](SegmentId) { return map::Weight{}; }, id,
+        [&](const map::Turn& turn) { then.network.turns.push_back(turn); });
+    then.network.first_turn.push_back(then.network.turns.size());
+  }
+  return then;
 }
 
 Streets Streets::at(const std::string& time) const {

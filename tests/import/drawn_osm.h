@@ -32,6 +32,8 @@ struct Streets : Imported {
 
   // Without the turns that timed rules take away at a local time, as in "2027-01-04 08:00", which is a Monday.
   Streets at(const std::string& time) const;
+  // The same as a cluster plans it, with its arrival copies.
+  Streets planned_at(const std::string& time) const;
 
   size_t copies() const;
   uint64_t skipped(std::string_view reason) const;

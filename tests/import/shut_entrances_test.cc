@@ -61,13 +61,8 @@ TEST(ShutEntrances, AreAvoidedBehindAnotherThatIsShut) {
     const char* road = is_gate ? "" : "access:conditional=destination @ Mo";
     osm.way("BX", road).way("XC", road).node('X', is_gate ? "barrier=gate,opening_hours=Tu" : "");
     const Streets streets = osm.import();
-    const bool goes_round = streets.at(kMonday).route('S', 'D') == "SBCD";
-    if (is_gate) {
-      EXPECT_TRUE(goes_round);
-    } else {
-      test::expect_known_bug("use-shut-gate-beats-open-one", goes_round);
-    }
-    EXPECT_EQ(streets.at(kMonday).route('S', 'X'), "SBX") << is_gate;
+    EXPECT_EQ(streets.planned_at(kMonday).route('S', 'D'), "SBCD") << is_gate;
+    EXPECT_EQ(streets.planned_at(kMonday).route('S', 'X'), "SBX") << is_gate;
     EXPECT_EQ(streets.at("2027-01-05 12:00").route('S', 'D'), "SBXCD") << is_gate;
   }
 }
@@ -112,7 +107,7 @@ struct RandomTown {
       if ((node - 'A') % 5 != 4) add(node, static_cast<char>(node + 1));
       if (node < 'P') add(node, static_cast<char>(node + 5));
     }
-    on_monday = timed.import({.time_zone = "UTC"}).at(kMonday);
+    on_monday = timed.import({.time_zone = "UTC"}).planned_at(kMonday);
     without_hours = untimed.import();
   }
 
@@ -144,8 +139,22 @@ TEST(ShutEntrances, CutNoPlaceOffAndAreAvoidedWhereOpenRoadsLeadThereAndBack) {
       }
     }
   }
-  EXPECT_LT(through_shut_roads, trips / 100);
+  fmt::print("{} of {} trips pass a shut road\n", through_shut_roads, trips);
+  EXPECT_LT(through_shut_roads, trips / 200);
   test::expect_known_bug("use-shut-gate-beats-open-one", through_shut_roads == 0);
+}
+
+// Open streets wind from S to T, and each has a shut gate to the main road close by. Trips out must take the one and
+// trips in the other, so the graph has a path by both. Answers are its shortest paths, and that one beats the streets.
+TEST(ShutEntrances, TheWayOutAndTheWayInTogetherMakeAShortCut) {
+  DrawnOsm osm{{"E F I J K", "W A B C D", "  G   H  ", "  S   T  ", "", "", "", "", "", "", "", "", "  P   Q  "}};
+  osm.way("EFIJK").way("WABCD").way("EW").way("FA").way("IB").way("JC").way("KD");
+  osm.way("AG").way("GS").way("CH").way("HT").way("SPQT");
+  for (const char gate : {'G', 'H'}) osm.node(gate, "barrier=gate,opening_hours=Su");
+  const Streets streets = osm.import().planned_at(kMonday);
+  EXPECT_EQ(streets.route('S', 'C'), "SGABC");
+  EXPECT_EQ(streets.route('B', 'T'), "BCHT");
+  test::expect_known_bug("use-shut-gate-beats-open-one", streets.route('S', 'T') == "ST");
 }
 
 }  // namespace

@@ -207,6 +207,25 @@ TEST_P(MapSwitch, OfAClosureAndASwitchThatWouldReopenItAtMostOnePasses) {
   EXPECT_THAT(outcomes, testing::IsSupersetOf({std::pair{true, false}, std::pair{false, true}}));
 }
 
+TEST_P(MapSwitch, AfterAPowerCutTheNextMapWaitsUntilTheServedOneIsFresh) {
+  order(switch_order());
+  cluster_.place_both_maps(false);
+  world_.run_for(15s);
+  const auto at_work = [&] {
+    return SimulatedCluster::regions_owned_by(*cluster_.traffic[0]) +
+           SimulatedCluster::regions_owned_by(*cluster_.traffic[1]);
+  };
+  ASSERT_EQ(at_work(), old_.regions().size() + new_.regions().size());
+  std::vector<Machine*> machines = cluster_.ingest;
+  machines.insert(machines.end(), {cluster_.traffic[0], cluster_.traffic[1], cluster_.query});
+  for (Machine* machine : machines) machine->cut_power();
+  for (const Machine* owner : cluster_.traffic) cluster_.jobs[owner].delay = 500ms;
+  for (Machine* machine : machines) machine->start();
+  ASSERT_TRUE(world_.run_until([&] { return cluster_.degraded_reason().empty(); }, 20s));
+  EXPECT_EQ(at_work(), old_.regions().size());
+  EXPECT_TRUE(comes_to(new_));
+}
+
 TEST_P(MapSwitch, AnOrderWhoseNodeDiesWhileCheckingItHoldsUpNoClosure) {
   OrderMapRequest staging, switching;
   staging.set_stage(SimulatedCluster::shorter_map().id());

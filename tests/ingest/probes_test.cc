@@ -146,13 +146,56 @@ TEST(BatchReceipt, WaitsForItsOwnRegionsOnly) {
   }
 }
 
+store::Entry batch_for(std::initializer_list<size_t> regions) {
+  std::vector<store::Part> parts;
+  for (const size_t region : regions) parts.push_back({RegionId{region}, "probes"});
+  return store::Entry{parts};
+}
+
+IdVector<RegionId, store::Backlog> backlogs_aged(std::initializer_list<Duration> ages) {
+  IdVector<RegionId, store::Backlog> backlog;
+  for (const Duration age : ages) backlog.push_back({1, age});
+  return backlog;
+}
+
+TEST(Admission, RefusesABatchOnlyIfMostOfItIsForRegionsThatHaveWaitedAMinute) {
+  Admission admission;
+  admission.update(backlogs_aged({10min, 61s, 59s}), nullptr);
+  EXPECT_EQ(admission.admit(batch_for({0}), {}).error().code, Code::kResourceExhausted);
+  EXPECT_TRUE(admission.admit(batch_for({0}), {}).error().message.starts_with("region 0"));
+  EXPECT_FALSE(admission.admit(batch_for({0, 1, 2}), {}));
+  EXPECT_TRUE(admission.admit(batch_for({0, 2}), {}));
+  EXPECT_TRUE(admission.admit(batch_for({2}), {}));
+}
+
+TEST(Admission, ShutsARegionOnlyWhileItStaysFullLongAfterTheOthersHaveRecovered) {
+  Admission admission;
+  Instant now;
+  const auto admit_after = [&](Duration time) { return admission.admit(batch_for({0, 1, 2}), now += time); };
+  admission.update(backlogs_aged({10min, 10min, 10min}), nullptr);
+  EXPECT_FALSE(admit_after(1h));
+  admission.update(backlogs_aged({0s, 10min, 0s}), nullptr);
+  EXPECT_TRUE(admit_after(1min));
+  EXPECT_TRUE(admit_after(29s));
+  const Result<> refused = admit_after(2s);
+  ASSERT_FALSE(refused);
+  EXPECT_TRUE(refused.error().message.starts_with("region 1"));
+  EXPECT_TRUE(admission.admit(batch_for({0, 2}), now));
+  admission.update(backlogs_aged({0s, 0s, 0s}), nullptr);
+  EXPECT_TRUE(admit_after(1s));
+  admission.update(backlogs_aged({0s, 10min, 0s}), nullptr);
+  EXPECT_TRUE(admit_after(1s));
+}
+
 TEST(Admission, TellsSendersToWaitOnlyForTheRegionThatIsTooFarBehind) {
   snapshot::Snapshot snapshot = snapshot_of(3);
   for (auto& seal : *snapshot.manifest.mutable_seals()) seal.set_fixes_per_s(1'000'000);
   const auto admits = [&](std::array<uint64_t, 3> million_fixes, size_t region) {
     IdVector<RegionId, store::Backlog> backlog;
     for (const uint64_t millions : million_fixes) backlog.push_back({millions * 1'000'000 * traffic::kPackedFixBytes});
-    return Admission{backlog, &snapshot}.admit(std::array{RegionId{region}});
+    Admission admission;
+    admission.update(backlog, &snapshot);
+    return admission.admit(batch_for({region}), {});
   };
   EXPECT_TRUE(admits({5, 1, 1}, 0));
   EXPECT_GT(admits({50, 1, 1}, 0).error().retry_after, 0s);

@@ -94,8 +94,9 @@ struct SimulatedCluster::TrafficNode {
   TrafficNode(Machine& machine, SimulatedCluster& cluster)
       : store(machine, cluster.ingest_urls_),
         workers(machine, cluster),
-        owners(machine, machine.router(), maps, store, workers, machine.url()),
-        directory(machine, machine.router(), cluster.directory_options(machine, cluster::pb::TRAFFIC)) {
+        directory(machine, machine.router(), cluster.directory_options(machine, cluster::pb::TRAFFIC)),
+        owners(machine, machine.router(), maps, store, workers, views, machine.url()) {
+    directory.on_change([&](const cluster::ViewPtr& view) { views.publish(cluster.with_assignments(*view)); });
     directory.add_reporter([this](cluster::pb::Report& report) { owners.add_to(report); });
     maps.add(next_map());
   }
@@ -103,8 +104,9 @@ struct SimulatedCluster::TrafficNode {
   map::Library maps{map()};
   store::StoreClient store;
   SimulatedWorkers workers;
-  Owners owners;
   cluster::Directory directory;
+  cluster::ViewSource views;
+  Owners owners;
 };
 
 struct SimulatedCluster::QueryNode {
@@ -234,10 +236,12 @@ cluster::DirectoryOptions SimulatedCluster::directory_options(const Machine& mac
 
 void SimulatedCluster::assign(const std::vector<Machine*>& owners) {
   owners_ = owners;
+  const auto tell = [this](auto& node) { node.views.publish(with_assignments(*node.directory.view())); };
   for (Machine* machine : ingest) {
-    if (!machine->is_up()) continue;
-    auto& node = *machine->program<IngestNode>();
-    node.views.publish(with_assignments(*node.directory.view()));
+    if (machine->is_up()) tell(*machine->program<IngestNode>());
+  }
+  for (Machine* machine : traffic) {
+    if (machine->is_up()) tell(*machine->program<TrafficNode>());
   }
 }
 
@@ -253,7 +257,8 @@ cluster::ClusterView SimulatedCluster::with_assignments(const cluster::ClusterVi
     into.set_map(placed.id());
     for (const RegionId region : placed.regions()) {
       cluster::pb::RegionPlacement& placement = *into.add_regions();
-      if (!owners.empty()) placement.set_owner(owners[region.value % owners.size()]);
+      placement.set_lacks_room(region == unplaced);
+      if (!owners.empty() && region != unplaced) placement.set_owner(owners[region.value % owners.size()]);
     }
   };
   place(newest_map(), layout);

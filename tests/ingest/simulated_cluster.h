@@ -96,6 +96,8 @@ class SimulatedCluster {
   // By URL: the ingest nodes that have been given the wrong map for their next start.
   std::map<std::string, map::Map> wrong_maps;
   std::map<const simulation::Machine*, Jobs> jobs;
+  // The next `assign` leaves it with no room anywhere.
+  RegionId unplaced;
   Traffic drivers;
   // As many more.
   Traffic riders{.sending = false};

@@ -288,5 +288,26 @@ TEST(Snap, NoCarWaitsOnAFerryAMotorwayOrAFlyover) {
   }
 }
 
+TEST(Snap, APinBesideALongStraightRoadGetsItsNearestPlaceAllAlong) {
+  const Town town{"A\n \\\n  B", {.column_m = 617, .row_m = 331}};
+  const Plane plane{town.place('A')};
+  const Metres along = plane.to_metres(town.place('B'));
+  for (const double aside_m : {20, 140}) {
+    double worst_m = 0;
+    for (int step = 2000; step < 8000; ++step) {
+      const Coordinate place = plane.to_coordinate({along.east * step / 10'000, along.north * step / 10'000 + aside_m});
+      const Plane near{place};
+      const Metres a = near.to_metres(town.place('A')), b = near.to_metres(town.place('B'));
+      const Snap placed = snap(town.map(), {place, 180});
+      for (const Coordinate got : {placed.place, pose_at(town.map(), placed.positions()[0]).place}) {
+        const auto [east, north] = near.to_metres(got);
+        const double ahead_m2 = east * (b.east - a.east) + north * (b.north - a.north);
+        worst_m = std::max(worst_m, std::abs(ahead_m2) / std::hypot(along.east, along.north));
+      }
+    }
+    EXPECT_LT(worst_m, 0.1) << aside_m;
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::map

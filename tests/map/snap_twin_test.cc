@@ -9,6 +9,7 @@
 #include "map/geometry.h"
 #include "map/snap_junction.h"
 #include "map/snap_rule.h"
+#include "map/snapper.h"
 #include "support/maps.h"
 
 namespace kestrel::map {
@@ -171,6 +172,28 @@ TEST_P(SnapTwin, NeitherTheBatchNorTheVectorWidthChangesAPin) {
     }
   }
   hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST_P(SnapTwin, ABatchGivesToTheBitWhatEachPinsWholeSearchDoes) {
+  std::vector<Pin> pins(20'000, {.rule = &kWithoutJunctions});
+  for (Pin& pin : pins) {
+    const Pose pose =
+        pose_at(map_, {originals_[random_.below(originals_.size())], static_cast<uint16_t>(random_.below(65536))});
+    const double error_m = random_.chance(0.1) ? 0 : 15;
+    pin.place =
+        Plane{pose.place}.to_coordinate({random_.uniform(-error_m, error_m), random_.uniform(-error_m, error_m)});
+    if (random_.chance(0.7)) pin.heading = pose.heading + random_.uniform(-100, 100);
+    pin.curb = random_.chance(0.1);
+  }
+  std::vector<Snap> batch(pins.size());
+  snap(map_, pins, batch);
+  for (size_t index = 0; index < pins.size(); ++index) {
+    Snap whole;
+    Snapper{map_, pins[index], PinScores{map_, pins[index]}, whole}.search_all();
+    ASSERT_TRUE(std::ranges::equal(whole.positions(), batch[index].positions())) << index;
+    ASSERT_EQ(whole.place, batch[index].place) << index;
+    ASSERT_EQ(whole.distance_m, batch[index].distance_m) << index;
+  }
 }
 
 TEST_P(SnapTwin, RoadsNearAreTheNearest) {

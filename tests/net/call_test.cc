@@ -60,6 +60,40 @@ TEST_F(CallTest, ACallThatWaitsHoldsUpNoOther) {
   EXPECT_EQ(slow.get().value().receipt(), "from another thread");
 }
 
+TEST_F(CallTest, AThreadThatIsHeldUpGetsOnlyAFewCallsOfTheSizeOfMatchingCalls) {
+  constexpr Method<Text, Text> kBlock{"/test/Block", Access::kQuery};
+  std::latch go_on{1};
+  echo.router.handle(kBlock, [&](const TextCall&) { go_on.wait(); });
+  const std::string url = echo.start();
+  const Text points = text(std::string(1'500, 'x'));
+  client.run([&] {
+    for (int i = 0; i < 3; ++i) call(client.loop(), url, kBlock, points, kPatience, [](const auto&) {});
+  });
+  EXPECT_TRUE(client.call(url, kEcho, points, kPatience));
+  go_on.count_down();
+  echo.server.stop();
+}
+
+TEST_F(CallTest, WorkPostedByManyThreadsAndByTheLoopAllRunsInEachOnesOrder) {
+  constexpr int kPosts = 20'000;
+  std::array<int, 4> next{};
+  std::latch done{kPosts * std::ssize(next)};
+  std::vector<std::jthread> posters;
+  posters.reserve(next.size());
+  for (int& own : next) {
+    posters.emplace_back([&] {
+      for (int i = 0; i < kPosts; ++i) {
+        client.loop().post([&, i] {
+          EXPECT_EQ(own++, i);
+          client.loop().post([&] { done.count_down(); });
+        });
+      }
+    });
+  }
+  done.wait();
+  client.stop();
+}
+
 TEST_F(CallTest, AnOverdueCallOfAPacedMethodHoldsUpItsConnectionAlone) {
   constexpr Method<Text, Text> kPaced{"/test/Paced", Access::kIngest};
   std::atomic<int> taken = 0;

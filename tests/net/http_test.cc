@@ -71,6 +71,24 @@ TEST(PausedServer, RefusesOnlyTheCallsThatLayUnreadPastTheirDeadlines) {
   EXPECT_THAT(late.read(), StartsWith(kOk));
 }
 
+TEST(PausedServer, DoesNoWorkForCallersWhoHungUpInALongPause) {
+  EchoServer echo{{.threads = 1}};
+  const std::string url = echo.start();
+  std::promise<void> paused, woken;
+  echo.server.loop(0).post([&] {
+    paused.set_value();
+    woken.get_future().wait();
+  });
+  paused.get_future().wait();
+  RawClient gone{url}, patient{url};
+  gone.send(post(kOne)).finish();
+  patient.send(post(kOne));
+  std::this_thread::sleep_for(3200ms);
+  woken.set_value();
+  EXPECT_THAT(gone.read(), HasSubstr("lay unread"));
+  EXPECT_THAT(patient.read(kOne), StartsWith(kOk));
+}
+
 TEST_F(HttpTest, IgnoresEmptyLinesBetweenRequests) {
   EXPECT_THAT(answer_to("\r\n" + post(kOne) + "\r\n" + post(kTwo) + "\r\n"), AllOf(HasSubstr(kOne), EndsWith(kTwo)));
 }

@@ -5,6 +5,7 @@
 #include "closures/planner.h"
 #include "overlay/all_costs.h"
 #include "overlay/border.h"
+#include "overlay/border_keeper.h"
 #include "overlay/cells/cell_tree.h"
 #include "overlay/labels/region_labels.h"
 #include "overlay/search.h"
@@ -179,8 +180,7 @@ TEST(Customize, CostsWithoutTheSmallMatricesGiveTheSameBorders) {
   std::vector<map::Speed> speeds(layout->segments().size());
   std::ranges::generate(speeds, any_speed);
   std::vector<map::Wait> waits(speeds.size());
-  BorderMeter meter;
-  std::shared_ptr<const RegionCosts> costs;
+  BorderKeeper keeper{map, region};
   for (int step = 0; step < 16; ++step) {
     std::set<map::TurnKey> bans;
     for (uint32_t left = random.below(40); left > 0; --left) {
@@ -190,11 +190,33 @@ TEST(Customize, CostsWithoutTheSmallMatricesGiveTheSameBorders) {
       if (step % 4 == 1) waits[index].seconds = 30;
       if (step % 4 == 2) bans.insert({map.turns(from)[0].to, from});
     }
-    costs = customize_for_border(layout, speeds, waits, std::move(costs));
-    ASSERT_TRUE(meter.measure(*costs) == border_costs(*customize(layout, speeds, waits))) << "step " << step;
+    ASSERT_TRUE(keeper.update(speeds, waits, layout->barriers()) == border_costs(*customize(layout, speeds, waits)))
+        << "step " << step;
     const std::vector<map::TurnKey> ruled_out{bans.begin(), bans.end()};
     layout = std::make_shared<const RegionLayout>(
         *layout, std::make_shared<const map::Barriers>(closures::plan_barriers(map, region, {{}, ruled_out}).barriers));
+  }
+}
+
+TEST(Customize, AKeptBorderFollowsClosuresAsTheyComeAndGo) {
+  const map::Map map = test::make_map(test::grid_network(70, 70), {.region_segments = 10'000});
+  for (const RegionId region : map.regions()) {
+    const IdRange<SegmentId> segments = map.region(region).segments;
+    Random random{region.value};
+    BorderKeeper keeper{map, region};
+    for (int step = 0; step < 3; ++step) {
+      std::vector speeds(segments.size(), map::Speed::from_kmh(30));
+      std::set<SegmentId> closed;
+      while (closed.size() < 300) closed.insert(segments[random.below(speeds.size())]);
+      for (const SegmentId id : closed) speeds[segments.index_of(id)] = map::Speed::closed();
+      const auto planned = std::make_shared<const map::Barriers>(
+          closures::plan_barriers(map, region, {std::vector(closed.begin(), closed.end())}).barriers);
+      for (const auto& barriers : {planned, {}, planned}) {
+        const auto layout = std::make_shared<const RegionLayout>(map, region, barriers);
+        ASSERT_TRUE(keeper.update(speeds, {}, barriers) == border_pair_by_pair(*customize(layout, speeds)))
+            << "region " << region.value << ", step " << step;
+      }
+    }
   }
 }
 

@@ -2,6 +2,8 @@ foreach(oracle dijkstra snap)
   add_executable(promises_${oracle} oracles/${oracle}.cc)
   target_link_libraries(promises_${oracle} PRIVATE kestrel_options)
 endforeach()
+add_executable(promises_batches clients/library_batches.cc)
+target_link_libraries(promises_batches PRIVATE kestrel_client)
 
 function(promises_test name script)
   add_test(NAME promises.${name} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${script} ${ARGN})
@@ -27,7 +29,7 @@ endfunction()
 # At the full load, a node that lacks a core for a moment rightly refuses calls.
 short_run(power none 1 --seed 2
           --faults minority+kill_query:8,switch+freeze_leader:8,wipe+most_query:8,power:3)
-short_run(disks loose 0.2 --seed 4 --query 3
+short_run(disks loose 0.2 --seed 4 --query 3 --parts
           --faults kill_query+unplug_ingest:6,switch+wipe+freeze_traffic:6,mute_zone:6,old_disk:6,switch+power:6)
 short_run(pools loose 0.2 --seed 1 --ingest 3 --query 3
           --faults restored_volume:15,lose_all_query:1)

@@ -80,7 +80,7 @@ class Recorder:
             load(name, urls, (100, 50, 50), "--via", via, "--clients", 20)
         if has_profiles := "yard" in self.world:
             self.start_tool("riders", "simulate", self.url_list(running), "--drivers", 3000, "--profile", "motorbike")
-        for group in GROUPS + ["metrics", "facts"] * has_profiles:
+        for group in GROUPS + ["metrics", "facts"] * has_profiles + ["batches"] * self.options.batches:
             self.tools.start(f"clients-{group}", "-B", "-m", "clients", self.folder, group, program=sys.executable)
         time.sleep(3)
         self.log("begin", t=time.time())
@@ -153,6 +153,9 @@ def add_options(parser):
         "--feeds-fail", type=float, default=150, help="the second at which the towns' feeds become thin, late or silent"
     )
     add("--load", type=float, default=1, help="multiplies the rates of the background load and of the racing clients")
+    # This judges how the library splits batches, which it does in teams of several. It is off so that old seeds keep
+    # their load. Turn it on in the runs before a release. See journal/audit.md.
+    add("--batches", action="store_true", help="adds large batches through the C++ library")
     # Anything but strict keeps a slow machine from failing the run. It is off, as time limits are promises too. Turn it
     # on beside other work, as in CI. See journal/one-harness.md.
     add("--timing", choices=("strict", "loose", "none"), default="strict", help="which time limits can fail the run")

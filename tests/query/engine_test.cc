@@ -599,6 +599,34 @@ TEST(Engine, AMatrixIsAsOldAsAStalePlaceThatItsPathsCouldPass) {
   }
 }
 
+TEST(Engine, AVendorInTheStalestPlaceHidesNoOtherThatAMatrixPasses) {
+  const test::Town town{"A1>D>3>>E>>>B>>>F>>>>G>2C", {.column_m = 1000}};
+  Staged staged = stage(town.map(), 1, [](SegmentId) { return map::Speed::from_kmh(36); });
+  const auto snapshot = std::make_shared<snapshot::Snapshot>(*staged.snapshot);
+  std::vector<SquareFeed> places = snapshot::places_of(snapshot->manifest.seals(0));
+  const Square with_vendor = Square::at(town.place('B'));
+  const Square without = Square::at(town.place('F'));
+  *std::ranges::find(places, with_vendor, &SquareFeed::square) = {with_vendor, to_ms(20min), false, 6000, 1};
+  *std::ranges::find(places, without, &SquareFeed::square) = {without, to_ms(11min), false, 6000, 1};
+  for (auto& seal : *snapshot->manifest.mutable_seals()) {
+    snapshot::set_places(places, seal);
+    auto& vendor = *seal.add_vendors();
+    vendor.set_vendor("acme");
+    vendor.set_unix_ms(seal.made_unix_ms());
+    vendor.add_square_steps(with_vendor.key);
+  }
+  snapshot->index_places();
+  staged.snapshot = snapshot;
+  TestCluster cluster{town.map()};
+  cluster.put(staged);
+  v1::MatrixRequest call;
+  *call.add_sources() = point_at(town.place('1'));
+  *call.add_targets() = point_at(town.place('2'));
+  const v1::Snapshot cited = cluster.whole().matrix(call).value().snapshot();
+  EXPECT_THAT(cited.vendors(), testing::ElementsAre("acme"));
+  EXPECT_TRUE(cited.degraded());
+}
+
 TEST_F(Street, AnswersTheRestWhenAPointIsOffTheMap) {
   cluster.put(at_kmh(1, 36));
   *trip.add_sources() = point_at(Coordinate::from_degrees(0, 0));

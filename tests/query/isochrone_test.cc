@@ -30,7 +30,7 @@ TEST(Isochrone, ItsSearchGivesEverySegmentTheTimeThatAMatrixDoes) {
     for (const RegionId region : map.regions()) {
       overlay::Spread spread{region, inbound ? overlay::Direction::kToTarget : overlay::Direction::kFromSource,
                              limit_ms};
-      search.spread(town.costs(), one, 0, spread);
+      search.spread(town.costs(), std::array{overlay::TimedEnd{one}}, spread);
       for (const SegmentId id : map.region(region).segments) {
         const map::Position at{id, inbound ? map::Position::kEnd : uint16_t{0}};
         const overlay::End other{{&at, 1}};
@@ -85,6 +85,34 @@ TEST(Isochrone, FollowsAOneWayRoadFromThePointOrTowardsIt) {
     std::string marks = "12345";
     std::erase_if(marks, [&](char mark) { return !area.contain(town.place(mark)); });
     EXPECT_EQ(marks, inbound ? "23" : "34");
+  }
+}
+
+TEST(Isochrone, ManyEndsAtOnceGiveTheLeastOfTheirOwnTimes) {
+  overlay::Search search;
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    const map::Map map = test::random_map(seed);
+    if (map.segments().empty()) continue;
+    Random random{seed};
+    const Closures town{map, {}};
+    std::vector<map::Position> points(seed % 3 == 0 ? 300 : 5);
+    std::vector<overlay::TimedEnd> ends;
+    for (map::Position& point : points) {
+      point = {SegmentId{random.below(map.segments().size())}, 20000};
+      ends.push_back({{{&point, 1}}, static_cast<uint32_t>(random.below(400'000))});
+    }
+    for (const RegionId region : map.regions()) {
+      overlay::Spread together{region, seed % 2 == 0 ? overlay::Direction::kToTarget : overlay::Direction::kFromSource,
+                               300'000};
+      overlay::Spread singly = together;
+      search.spread(town.costs(), ends, together);
+      for (const overlay::TimedEnd& end : ends) search.spread(town.costs(), {&end, 1}, singly);
+      for (overlay::Spread* spread : {&together, &singly}) {
+        for (uint32_t& time_ms : spread->times_ms) time_ms = std::min(time_ms, spread->limit_ms);
+      }
+      ASSERT_EQ(together.times_ms, singly.times_ms) << "seed " << seed;
+      ASSERT_EQ(together.regions, singly.regions) << "seed " << seed;
+    }
   }
 }
 

@@ -20,7 +20,7 @@ class Labelling : public testing::Test {
       for (int call = 0; call < count; call += LabelDemand::kSampling) demand_->add_sample(RegionId{region}, 2);
     }
     overlay::Costs next = costs;
-    demand_ = keeper.label(next, &costs, map.segments().size(), now_ += 5s);
+    demand_ = keeper.label(next, &costs, map.segments().size(), now_ += period);
     for (const RegionId region : keeper.chosen()) {
       if (!next.labels[region] && !is_interrupted) keeper.label_region(next, region);
     }
@@ -35,6 +35,7 @@ class Labelling : public testing::Test {
   const map::Map map = test::make_map(test::grid_network(40, 40), {.region_segments = 2000});
   overlay::Costs costs = test::all_costs(map, test::free_flow_weights(map));
   bool is_interrupted = false;
+  Duration period = 5s;
 
  private:
   std::shared_ptr<LabelDemand> demand_;
@@ -82,6 +83,29 @@ TEST_F(Labelling, ANewerSnapshotPutsOffOnlyFirstLabels) {
   EXPECT_THAT(stage(keeper, {{1, 100}, {2, 100}}), ElementsAre(1));
   is_interrupted = false;
   EXPECT_THAT(stage(keeper, {}), ElementsAre(1, 2));
+}
+
+TEST_F(Labelling, ANodeThatIsLateTakesOnNoMoreLabels) {
+  LabelKeeper keeper{1'000'000};
+  stage(keeper, {});
+  period = 10min;
+  EXPECT_THAT(stage(keeper, {{1, 100}}), IsEmpty());
+}
+
+TEST_F(Labelling, ALateSnapshotGoesWithoutItsLeastRewardingLabels) {
+  LabelKeeper keeper{1'000'000};
+  stage(keeper, {});
+  ASSERT_THAT(stage(keeper, {{1, 100}, {2, 1000}}), ElementsAre(1, 2));
+  overlay::Costs next = costs;
+  for (auto& region : next.regions) {
+    const std::vector<map::Weight> weights(region->layout().segments().size(), map::Weight{1000});
+    region = overlay::customize(region->shared_layout(), weights, nullptr);
+  }
+  int begun = 0;
+  keeper.label(next, &costs, map.segments().size(), Instant{} + 15s, [&] { return begun++ > 0; });
+  EXPECT_THAT(keeper.chosen(), ElementsAre(RegionId{2}, RegionId{1}));
+  EXPECT_THAT(next.labels[RegionId{2}], testing::AllOf(testing::NotNull(), testing::Ne(costs.labels[RegionId{2}])));
+  EXPECT_EQ(next.labels[RegionId{1}], nullptr) << "the last ones would give old times";
 }
 
 TEST_F(Labelling, MakesWayForTheNextMap) {

@@ -78,6 +78,15 @@ TEST(Overload, ChannelsThatOfferFarTooMuchTakeTurnsToBeShutOut) {
   EXPECT_GT(share_of_capacity_served(node), 0.5);
 }
 
+TEST(Overload, AFewBusyChannelsAreShutForLongEnoughToKeepMostOfTheExcess) {
+  CrowdedNode node;
+  offer_trips(node, CrowdedNode::channels(12), 5);
+  node.run();
+  const std::vector<Call> calls = node.made(Urgency::kOrdinary, kSettled, kLength);
+  EXPECT_GT(std::ranges::count(calls, Instant::max(), &Call::sent), calls.size() / 2);
+  EXPECT_GT(share_of_capacity_served(node), 0.9);
+}
+
 // The node cannot tell which of the calls that it finds in a socket are nearly too old.
 TEST(Overload, AStallCostsChannelsFewOfItsCallsAndIsOverInHalfASecond) {
   CrowdedNode node;

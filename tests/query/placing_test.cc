@@ -11,8 +11,10 @@
 #include "ingest/owner/barrier_keeper.h"
 #include "map/geometry.h"
 #include "overlay/all_costs.h"
+#include "query/isochrone_job.h"
 #include "query/matrix_job.h"
 #include "query/navigate_job.h"
+#include "query/polygons.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 #include "tools/check/answers.h"
@@ -743,6 +745,46 @@ TEST_F(Placing, NavigateTakesADriverJustPastTheDestinationForArrivedBesideAnEarl
   EXPECT_GT(left_m(at(225, 17), at(200, 20)), 500) << "on the first side, with no heading and a large GPS error";
 }
 
+// The street beyond the destination runs 12 m from the route's first side.
+TEST_F(Placing, NavigateTellsArrivingFromAnEarlierPartBesideItByTheAccuracy) {
+  grid({-400, 0}, 5, 5);
+  way({{0, 0}, {400, 0}, {400, 100}, {100, 100}}, one_way);
+  way({{100, 100}, {100, 12}, {300, 12}, {300, 60}}, one_way);
+  way({{300, 60}, {200, 60}, {200, 400}, {0, 400}}, one_way);
+  way({{100, 100}, {0, 100}}, one_way);
+  Traffic traffic = closing({});
+  const v1::Point goal = at(200, 12);
+  const auto left_m = [&](double accuracy_m) {
+    v1::Point driver = at(225, 12);
+    driver.set_accuracy(accuracy_m);
+    return traffic.navigate(traffic.route({west_bank, goal}), driver, goal).current().distance_m();
+  };
+  EXPECT_EQ(left_m(5), 0);
+  EXPECT_GT(left_m(15), 500) << "a driver on the first side often sends this very call";
+}
+
+// The tunnel is one-way, so a route to the east bank goes through it and one to the west bank does not.
+TEST_F(Placing, NavigateFindsADriverAboveATunnelWhereTheRouteStarts) {
+  two_banks();
+  way({{0, 0}, {1000, 0}}, one_way + tag("tunnel", "yes"));
+  way({{0, 100}, {200, 80}, {600, 20}});
+  Traffic traffic = closing({});
+  for (const v1::Point& goal : {east_bank, west_bank}) {
+    for (const v1::Point& driver : {at(250, 0), at(550, 0), at(620, 0)}) {
+      const v1::RouteResponse route = traffic.route({driver, goal});
+      const v1::NavigateResponse reply = traffic.navigate(route, driver, goal);
+      EXPECT_EQ(reply.current().problem(), "");
+      EXPECT_EQ(reply.current().duration_ms(), route.duration_ms());
+      EXPECT_FALSE(reply.change_route());
+    }
+  }
+  EXPECT_NEAR(
+      traffic.navigate(traffic.route({at(250, 0), east_bank}), at(250, 0, kEast), east_bank).current().distance_m(),
+      900, 2);
+  EXPECT_NEAR(traffic.navigate(traffic.route({at(-50, 0), east_bank}), at(75, -10), east_bank).current().distance_m(),
+              1075, 2);
+}
+
 TEST_F(Placing, NavigateTurnsBackADriverWhoHasPassedAShortFirstPieceOfAClosure) {
   two_banks();
   const int first = way({{0, 0}, {10, 0}}, one_way), second = way({{10, 0}, {1000, 0}}, one_way);
@@ -1000,6 +1042,40 @@ TEST(RandomPlacing, APickupIsMovedToTheNearestOpenRoadAsClosuresChange) {
                   closed_m + 50 - std::max(spot.east, spot.north), 5);
     }
   }
+}
+
+// A closure cuts off a fast street. Forty private drives join it to the slow ones beside it.
+TEST_F(Placing, AnInboundAreaUsesEveryWayIntoAStreetThatIsCutOff) {
+  grid({0, 0}, 42, 3, tag("maxspeed", "5"));
+  const int link = way({{0, 0}, {0, -100}});
+  for (int x = 100; x <= 4000; x += 100) {
+    way({{x - 100, -100}, {x, -100}});
+    way({{x, 0}, {x, -100}}, tag("access", "private"));
+  }
+  Traffic traffic = closing({link});
+  v1::IsochroneRequest request;
+  *request.mutable_point() = at(150, -100);
+  request.set_inbound(true);
+  request.add_seconds(traffic.route({at(3050, 100), request.point()}).duration_ms() / 1000);
+  const test::Polygons area{value_or_fail(traffic.ask<IsochroneJob>(request)).geojson()};
+  for (int x = 50; x < 2500; x += 100) EXPECT_TRUE(area.contain(client::place_of(at(x, 100)))) << x;
+  EXPECT_FALSE(area.contain(client::place_of(at(3850, 200))));
+}
+
+// All east of the grid lies behind a shut gate. There, a road that is shut too has an open way round it.
+TEST_F(Placing, BehindAShutGateOnlyTripsThatEndOnAShutRoadEnterIt) {
+  grid({-400, 0}, 5, 5);
+  gate_hours[{100, 0}] = "Dec";
+  way({{0, 0}, {100, 0}, {300, 0}});
+  way({{300, 0}, {500, 0}}, tag("access:conditional", "destination @ (Jan-Nov)"));
+  const int round = way({{300, 0}, {300, 300}, {500, 300}, {500, 0}});
+  way({{500, 0}, {700, 0}});
+  const v1::Point driver = at(200, 0, kEast), on_it = at(400, 0), beyond = at(600, 0);
+  Traffic traffic = closing({});
+  EXPECT_NEAR(traffic.metres({driver, beyond}), 1000, 2);
+  EXPECT_NEAR(traffic.metres({driver, on_it, beyond}), 400, 2);
+  EXPECT_NEAR(traffic.navigate(traffic.route({driver, on_it}), driver, on_it).current().distance_m(), 200, 2);
+  EXPECT_NEAR(closing({round}).metres({driver, beyond}), 400, 2);
 }
 
 }  // namespace

@@ -55,16 +55,50 @@ TEST_F(Adoption, WaitsOneRoundForATrafficNodeThatLacksTheMap) {
   EXPECT_TRUE(next_round());
 }
 
-TEST_F(Adoption, LeavesAnOwnerThatIsFarBehindForAsLongAsItGains) {
-  for (int round = 1; round <= 3; ++round) next_round();
-  seal_behind_by(100s);
-  for (Duration lag = 96s; lag > 60s; lag -= 4s) {
-    EXPECT_FALSE(next_round());
+TEST_F(Adoption, LeavesAnOwnerThatIsFarBehindForAsLongAsItAdvances) {
+  for (Duration lag = 0s; lag < 100s; lag += 3s) {
     seal_behind_by(lag);
+    EXPECT_FALSE(next_round());
   }
+}
+
+TEST_F(Adoption, LeavesARegionToANodeThatSealsOthers) {
+  cluster::pb::Layout layout = view.layout();
+  layout.add_regions()->set_owner(0);
+  view = test::view_of(layout);
+  constexpr RegionId kOther{1};
+  for (int round = 1; round <= 23; ++round) {
+    crews.begin_round({}, 2, Haste::kPromised, now += kPeriod);
+    for (const RegionId region : {kRegion, kOther}) crews.review(region, view, now);
+    if (round <= 20) crews.note_seal(kOther, crews[kOther].owner, true, now, now, now);
+    EXPECT_EQ(crews[kRegion].adopter.url.empty(), round < 23) << round;
+  }
+}
+
+TEST_F(Adoption, IsSparedByAFormerOwnerThatIsBehindButGoesOnUntilItIsOvertaken) {
+  seal_behind_by(20s);
+  cluster::pb::Layout layout = view.layout();
+  *layout.add_nodes() = view.node(0);
+  layout.mutable_nodes(2)->set_url("http://next:1");
+  layout.mutable_regions(0)->set_owner(2);
+  view = test::view_of(layout);
+  for (int round = 1; round <= 8; ++round) {
+    EXPECT_FALSE(next_round());
+    ASSERT_EQ(crews[kRegion].former.url, view.node(0).url());
+    crews.note_seal(kRegion, crews[kRegion].former, true, now - 20s, now, now);
+  }
+  seal_behind_by(20s);
   EXPECT_FALSE(next_round());
-  seal_behind_by(63s);
-  EXPECT_TRUE(next_round());
+  EXPECT_EQ(crews[kRegion].former.url, "");
+}
+
+TEST_F(Adoption, EndsWhenNoNodeHasRoomForTheRegion) {
+  while (!next_round()) {
+  }
+  cluster::pb::Layout layout = one_traffic_and_one_ingest_node(false).layout();
+  layout.mutable_regions(0)->set_lacks_room(true);
+  view = test::view_of(layout);
+  for (int round = 1; round <= 10; ++round) EXPECT_FALSE(next_round());
 }
 
 // Empty if the region stays without one.

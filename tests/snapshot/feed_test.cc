@@ -58,6 +58,78 @@ TEST(Feed, ASnapshotThatWasMissedComesWithTheAgesOfItsPlaces) {
   EXPECT_FALSE((*found)->places.oldest_of(std::array{town.centre()}).unknown);
 }
 
+Snapshot of_one_region(SnapshotId id, Freshness freshness) {
+  Snapshot snapshot;
+  snapshot.manifest.set_version(kManifestVersion);
+  snapshot.manifest.set_id(id);
+  snapshot.manifest.add_seals();
+  snapshot.freshness.add(freshness);
+  return snapshot;
+}
+
+// Finds a snapshot through two sources. The first that is asked has it only in its store, which holds no ages.
+Result<SnapshotPtr> find_after_undated_reply(Freshness of_second) {
+  std::atomic<int> calls = 0;
+  net::Router router;
+  router.handle(kGetSnapshot, [&](const auto& call) {
+    call.reply(to_reply(of_one_region(7, calls++ == 0 ? Freshness{} : of_second), BootClock::now()));
+  });
+  net::Server one{{}};
+  net::Server other{{}};
+  one.start(router);
+  other.start(router);
+
+  net::LoopThread thread{"feed"};
+  const Feed feed{thread.loop(), {.source_urls = {one.url(), other.url()}, .self_name = "query-0"}};
+  Result<SnapshotPtr> found = feed.find(7);
+  for (int tries = 0; calls == 0 && tries < 600; ++tries, std::this_thread::sleep_for(100ms)) found = feed.find(7);
+  thread.stop();
+  one.stop();
+  other.stop();
+  return found;
+}
+
+// A node may be told to stage a snapshot before the leader's announcement has reached it, or the source that it asks.
+TEST(Feed, ANodeAsksAnotherSourceForAgesThatTheFirstLacks) {
+  const Result<SnapshotPtr> found = find_after_undated_reply({BootClock::now(), BootClock::now()});
+  ASSERT_TRUE(found) << found.error().message;
+  EXPECT_TRUE((*found)->freshness[RegionId{0}].as_of());
+}
+
+TEST(Feed, ASnapshotWhoseAgesNobodyKnowsIsStillFound) {
+  const Result<SnapshotPtr> found = find_after_undated_reply({});
+  ASSERT_TRUE(found) << found.error().message;
+  EXPECT_FALSE((*found)->freshness[RegionId{0}].as_of());
+}
+
+TEST(Feed, ASnapshotThatComesWithNoAgesIsAsOldAsTheOneBeforeIt) {
+  const Instant then = BootClock::now() - 30s;
+  const Snapshot heard = of_one_region(6, {then, then});
+  net::Router router;
+  router.handle(kWatch, [&](const auto& call) {
+    pb::News news;
+    news.set_manifest(heard.manifest.SerializeAsString());
+    *news.add_ages() = to_ages(heard.freshness[RegionId{0}], BootClock::now());
+    call.reply(news);
+  });
+  router.handle(kGetSnapshot, [](const auto& call) {
+    call.reply(to_reply(of_one_region(call.request().id(), {}), BootClock::now()));
+  });
+  net::Server source{{}};
+  source.start(router);
+
+  net::LoopThread thread{"feed"};
+  const Feed feed{thread.loop(), {.source_urls = {source.url()}, .self_name = "query-0"}};
+  for (int tries = 0; !feed.newest() && tries < 600; ++tries) std::this_thread::sleep_for(100ms);
+  const Result<SnapshotPtr> earlier = feed.find(5);
+  const Result<SnapshotPtr> later = feed.find(7);
+  thread.stop();
+  source.stop();
+  ASSERT_TRUE(earlier && later);
+  EXPECT_FALSE((*earlier)->freshness[RegionId{0}].as_of());
+  EXPECT_LE((*later)->freshness[RegionId{0}].as_of().value_or(Instant::max()), then);
+}
+
 // Fetches the borders of 100 regions.
 int calls_for_borders(bool source_knows_bundles) {
   Snapshot snapshot;

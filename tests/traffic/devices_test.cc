@@ -102,6 +102,17 @@ TEST(Devices, AnOldPlaceThatIsSentAgainMakesNoJam) {
   }
 }
 
+// Such a car may be taken to face either way.
+TEST(Devices, NorDoesItMakeOneInTheOtherDirection) {
+  Street street{kMotorway};
+  street.drive_every(7, street.free_flow(), 0, 400);
+  send_through(sending_each_place(15), street);
+  for (int second = 5; second <= 300; second += 5) {
+    ASSERT_LT(street.delays(second, second).most_s, 30) << second;
+    ASSERT_GT(street.lowest_kmh("BA"), 50) << second;
+  }
+}
+
 TEST(Devices, AStandstillShowsThoughEachCarRepeatsItsPlace) {
   Street street{kMain};
   form_standstill(street);

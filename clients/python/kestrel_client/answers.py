@@ -138,7 +138,9 @@ class Toll:
     polyline: str = field(repr=False)
 
 
-def read_tolls(reply: Message) -> list[Toll]:
+def read_tolls(reply: Message) -> list[Toll] | None:
+    if reply.tolls_unknown:
+        return None
     return [Toll(toll.start_m, toll.distance_m, list(toll.ways), toll.polyline) for toll in reply.tolls]
 
 
@@ -172,7 +174,8 @@ class Route:
     high: float | None = None
     # With `arrive`: when to leave.
     depart: datetime | None = None
-    tolls: list[Toll] = field(default_factory=list)
+    # None if the map was built before 0.9.0, and so does not know them.
+    tolls: list[Toll] | None = None
     # If they were asked for. Each leg's steps run from "depart" to "arrive".
     steps: list[Step] = field(default_factory=list, repr=False)
     alternatives: list["Route"] = field(default_factory=list)
@@ -230,7 +233,8 @@ class Trace:
     polyline: str = field(repr=False)
     # Why the way between two fixes is not known, by their indexes.
     gaps: dict[tuple[int, int], str]
-    tolls: list[Toll] = field(default_factory=list)
+    # As in Route.
+    tolls: list[Toll] | None = None
 
     @property
     def coordinates(self) -> Floats:

@@ -101,6 +101,8 @@ std::optional<Result<pb::HeartbeatResponse>> Candidate::hear(const pb::Heartbeat
 
 void Candidate::tick() {
   const Instant now = scope_.now();
+  // A node that has been paused has missed the leader through its own fault.
+  if (now - std::exchange(last_tick_, now) > timers::kLeaderSilent) progressed_ = wanted_since_ = now;
   if (std::exchange(followed_term_, allegiance_.term) != allegiance_.term) {
     progressed_ = wanted_since_ = now;
     ++leaders_tried_;

@@ -61,6 +61,7 @@ class Candidate {
   uint64_t term_ = 0;
   uint64_t highest_term_ = 0;
   Instant wanted_since_;
+  Instant last_tick_ = wanted_since_;
 
   size_t ingest_nodes_;
   bool hears_majority_ = false;

@@ -72,7 +72,7 @@ void Controller::plan(Instant now) {
     if (member->newcomer) spdlog::info("{} is at {}", member->node.name(), member->node.url());
   }
   follow_service();
-  maps_.plan(living_, in_service_, now);
+  maps_.plan(living_, in_service_, !hears_majority_, now);
   next_plan_ = now + std::max<Duration>(kPlanPeriod, kPlanPeriodForEachNode * std::ssize(living_));
 }
 
@@ -160,9 +160,13 @@ Result<> Controller::check_drain(const std::string& name, bool undo) const {
   if (successors.empty()) {
     return error(Code::kFailedPrecondition, "no other node can take {}'s regions; start one first", name);
   }
-  const auto fits = [&](const Teams::RegionSizes& sizes) { return have_room_for(successors, sizes); };
-  if (role != pb::QUERY || std::ranges::all_of(maps_.region_sizes(), fits)) return {};
-  return error(Code::kFailedPrecondition, "the other query nodes have no room for {}'s regions; start one first", name);
+  const auto fits = [&](const Teams::RegionSizes& sizes) {
+    return role == pb::QUERY ? have_room_for(successors, sizes)
+                             : OwnerRoom{roster_}.share_that_fits(successors, sizes) == 1;
+  };
+  if (std::ranges::all_of(maps_.region_sizes(), fits)) return {};
+  return error(Code::kFailedPrecondition, "the other {} nodes have no room for {}'s regions; start one first",
+               role == pb::QUERY ? "query" : "traffic", name);
 }
 
 pb::Status Controller::status(Instant now, std::span<const std::string> members) const {

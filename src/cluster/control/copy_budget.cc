@@ -1,10 +1,8 @@
 #include "cluster/control/copy_budget.h"
 
 #include <algorithm>
-#include <cmath>
 #include <limits>
 #include <numeric>
-#include <utility>
 
 #include "base/timers.h"
 
@@ -20,7 +18,6 @@ constexpr double kSavedShare = 1.0 / 3;
 // That also shortens the call, so this much staging is spent even in an idle cluster.
 constexpr double kFreeCores = 1;
 constexpr size_t kUsualZones = 3;
-constexpr Duration kLoadMemory = 3s;
 
 }  // namespace
 
@@ -34,10 +31,8 @@ bool is_worth_keeping(double busy_threads, double staging) { return kSavedShare 
 
 void CopyBudget::observe(double staging, double busy_threads, Instant now) {
   few_teams_ = std::max(kUsualZones, static_cast<size_t>(kFreeCores / std::max(staging, 1e-6)));
-  const std::optional<Instant> last = std::exchange(observed_at_, now);
-  const double weight = last ? -std::expm1(-to_seconds(now - *last) / to_seconds(kLoadMemory)) : 0;
-  busy_threads_ += (busy_threads - busy_threads_) * weight;
-  const bool pays = paid_at_ ? is_worth_keeping(busy_threads_, staging) : kSavedShare * busy_threads_ > staging;
+  load_.add(busy_threads, now);
+  const bool pays = paid_at_ ? is_worth_keeping(load_.threads(), staging) : kSavedShare * load_.threads() > staging;
   if (pays) paid_at_ = now;
   if (paid_at_ && now - *paid_at_ > kUnpaidFor) paid_at_.reset();
 }

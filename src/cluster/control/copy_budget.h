@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "base/clock.h"
+#include "cluster/control/usual_load.h"
 
 namespace kestrel::cluster {
 
@@ -30,8 +30,7 @@ class CopyBudget {
 
  private:
   size_t few_teams_ = 0;
-  double busy_threads_ = 0;
-  std::optional<Instant> observed_at_;
+  UsualLoad load_;
   // When many teams were last worth keeping. Empty while there are few.
   std::optional<Instant> paid_at_;
 };

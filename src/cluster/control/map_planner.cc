@@ -57,7 +57,7 @@ Teams::RegionSizes sizes_of(const Placement& placement) {
 
 }  // namespace
 
-void MapPlanner::plan(Members living, SnapshotId in_service, Instant now) {
+void MapPlanner::plan(Members living, SnapshotId in_service, bool is_cut_off, Instant now) {
   const pb::Maps& maps = roster_.maps();
   keep_placed(maps.committed(), now);
   if (served_.empty()) served_ = answering(in_service);
@@ -65,8 +65,20 @@ void MapPlanner::plan(Members living, SnapshotId in_service, Instant now) {
   if (in_service == 0 || !placed_.contains(served_)) served_ = maps.committed();
   if (has_spread(insiders_among(living), now) || placed_.contains(maps.wanted())) keep_placed(maps.wanted(), now);
   std::erase_if(placed_, [&](const auto& entry) { return now - entry.second.last_needed > kLinger; });
-  if (!placed_.empty()) teams_.plan(living, region_sizes(), now);
+  if (!placed_.empty()) teams_.plan(living, region_sizes(), is_cut_off, now);
   for (auto& [id, placed] : placed_) placed.placement.plan(living, teams_, in_service, now);
+  plan_owners(living, now);
+}
+
+// The map that is being sealed has the first claim on the owners' memory.
+void MapPlanner::plan_owners(Members living, Instant now) {
+  OwnerRoom room{roster_};
+  for (const bool is_committed : {true, false}) {
+    for (auto& [id, placed] : placed_) {
+      if (is_committed == (id == roster_.maps().committed()))
+        placed.placement.plan_owners(living, room, is_committed, now);
+    }
+  }
 }
 
 bool MapPlanner::follow_service(SnapshotId in_service) {
@@ -136,6 +148,8 @@ std::string MapPlanner::progress(Members living, SnapshotId in_service) const {
   if (maps.wanted().empty()) return maps.staged().empty() ? "" : spreading(living, maps.staged());
   const Placement* next = find(maps.wanted());
   if (next == nullptr) return spreading(living, maps.wanted());
+  if (std::ranges::any_of(next->owners(), &OwnerPlanner::Ownership::lacks_room))
+    return fmt::format("the traffic nodes have no room for map {} as well; start more, or roll back", maps.wanted());
   if (next->is_ready()) return fmt::format("traffic is being carried over to map {}", maps.wanted());
   if (!have_room_for(workers_among(living, pb::QUERY, key_of_map(maps.wanted())), sizes_of(*next))) {
     return fmt::format("the query nodes have no room for map {}; start more, raise --max-segments, or roll back",

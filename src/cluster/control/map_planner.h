@@ -15,8 +15,8 @@ class MapPlanner {
   // Borrows the roster. `served` is the last controller's choice, or empty.
   MapPlanner(const KnownNodes& roster, std::string served) : roster_(roster), served_(std::move(served)) {}
 
-  // One step.
-  void plan(Members living, SnapshotId in_service, Instant now);
+  // One step. A leader `is_cut_off` while it does not hear most ingest nodes.
+  void plan(Members living, SnapshotId in_service, bool is_cut_off, Instant now);
   // Serves the committed map if `in_service` is a snapshot of it. Returns whether that is a change.
   bool follow_service(SnapshotId in_service);
 
@@ -41,6 +41,7 @@ class MapPlanner {
   };
 
   void keep_placed(const std::string& map_id, Instant now);
+  void plan_owners(Members living, Instant now);
   bool has_spread(Members living, Instant now);
 
   const KnownNodes& roster_;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <numeric>
+#include <utility>
 
 namespace kestrel::cluster {
 namespace {
@@ -15,6 +17,12 @@ constexpr Duration kRecoveryTime = 15s;
 // A new owner replays half a minute of probes, so moves for the sake of balance are few and far apart.
 constexpr Duration kMovePeriod = 2s;
 constexpr Duration kLeastTenure = 20s;
+// A region that lacks room waits this long, and then takes the place of one that has caught up, or has long tried to.
+constexpr Duration kWaitForTurn = 15s;
+constexpr Duration kLongestTurn = 60s;
+// The share of a node's room that may be starting a turn.
+constexpr double kMostStarting = 0.1;
+constexpr Duration kCaughtUpWithin = 3s;
 // A node that lost regions by stalling gets none back for the sake of balance until this has passed, or it restarts.
 constexpr Duration kBenchedFor = 3min;
 constexpr double kMoveMargin = 0.85;
@@ -27,19 +35,30 @@ bool is_slow(const Ownership& one) { return one.owner->slow_on.contains({one.map
 
 bool is_stalled(const Ownership& one) { return is_slow(one) && one.owner->slow_on.at({one.map, one.region}); }
 
+bool has_caught_up(const Ownership& one) {
+  const pb::RegionReport* report = one.owner->report_on(one.map, one.region);
+  return report != nullptr && report->has_age_ms() && std::cmp_less(report->age_ms(), to_ms(kCaughtUpWithin));
+}
+
 // The decisions of one step.
 class Round {
  public:
-  Round(IdVector<RegionId, Ownership>& regions, OwnerPlanner::Bench& bench, Members nodes, Instant now)
+  Round(IdVector<RegionId, Ownership>& regions, OwnerPlanner::Bench& bench, Members nodes, const OwnerRoom& room,
+        Instant now)
       : regions_(regions), bench_(bench), now_(now) {
     std::erase_if(bench_, [&](const auto& entry) { return now > entry.second; });
     for (const Member* member : nodes) {
-      if (!member->node.draining())
-        takers_[member->index] = {.member = member, .benched = bench_.contains(member->start)};
+      if (member->node.draining()) continue;
+      takers_[member->index] = {.member = member,
+                                .to_fill = room.to_fill(*member),
+                                .to_keep = room.to_keep(*member),
+                                .benched = bench_.contains(member->start)};
     }
     for (const Ownership& one : regions_) {
       if (Taker* taker = taker_of(one)) {
         taker->weight += weight(one);
+        taker->segments += one.segments;
+        if (now - one.since < kLeastTenure && !has_caught_up(one)) taker->starting += one.segments;
         taker->stalling |= is_slow(one);
       }
     }
@@ -52,22 +71,41 @@ class Round {
     return std::ranges::count_if(takers_, owns) > 1 && std::ranges::none_of(takers_, is_fine);
   }
 
-  void place_the_needy(bool takes_from_stalled) {
-    std::vector<Ownership*> needy;
-    for (Ownership& one : regions_) {
-      if (taker_of(one) == nullptr || (is_stalled(one) && takes_from_stalled)) needy.push_back(&one);
+  void relieve_the_overfull() {
+    const auto is_too_much = [this](const Ownership& one) {
+      const Taker* taker = taker_of(one);
+      return taker != nullptr && taker->segments > std::max(taker->to_keep, one.segments);
+    };
+    for (Ownership* one : oldest_first(is_too_much)) {
+      if (is_too_much(*one)) leave_waiting(*one);
     }
+  }
+
+  void place_the_needy(bool takes_from_stalled) {
+    std::vector<Ownership*> needy = oldest_first(
+        [&](const Ownership& one) { return taker_of(one) == nullptr || (is_stalled(one) && takes_from_stalled); });
     std::ranges::stable_sort(needy, std::greater{}, [](const Ownership* one) { return weight(*one); });
     for (Ownership* one : needy) {
       Taker* taker = lightest_for(*one);
       const Taker* stalled = taker_of(*one);
+      if (taker == nullptr && one->owner == nullptr && !one->lacks_room && !takers_.empty()) leave_waiting(*one);
       if (taker == nullptr || (stalled != nullptr && taker->stalling)) continue;
       if (stalled != nullptr) bench_[stalled->member->start] = now_ + kBenchedFor;
       give(*one, *taker);
     }
   }
 
-  // Makes the one move that takes most off the busiest node without making another as busy.
+  void take_turns() {
+    const auto is_due = [this](const Ownership& one) { return one.lacks_room && now_ - one.since >= kWaitForTurn; };
+    for (Ownership* one : oldest_first(is_due)) {
+      const auto found = std::ranges::find_if(takers_, [&](auto& entry) { return make_room(entry.second, *one); });
+      if (found == takers_.end()) return;
+      give(*one, found->second);
+    }
+  }
+
+  // Makes the one move that takes most off the busiest node without making another as busy. A node replays one such
+  // region at a time, so that its others stay punctual.
   void rebalance() {
     if (takers_.empty()) return;
     const Taker& busiest =
@@ -76,8 +114,8 @@ class Round {
     for (Ownership& one : regions_) {
       if (one.owner != busiest.member || now_ - one.since < kLeastTenure) continue;
       const Taker* taker = lightest_for(one);
-      if (taker->stalling || taker->benched || taker->busyness(weight(one)) > kMoveMargin * busiest.busyness(0))
-        continue;
+      if (taker == nullptr || taker->stalling || taker->benched || taker->starting > 0) continue;
+      if (taker->busyness(weight(one)) > kMoveMargin * busiest.busyness(0)) continue;
       if (best == nullptr || weight(one) > weight(*best)) best = &one;
     }
     if (best != nullptr) give(*best, *lightest_for(*best));
@@ -86,8 +124,16 @@ class Round {
  private:
   struct Taker {
     double busyness(double more) const { return (weight + more) / member->threads(); }
+    bool has_room_for(const Ownership& one, double freed = 0) const {
+      return one.owner == member || segments == freed || segments - freed + one.segments <= to_fill;
+    }
 
     const Member* member = nullptr;
+    // These four are in segments.
+    double to_fill = 0;
+    double to_keep = 0;
+    double segments = 0;
+    double starting = 0;
     double weight = 0;
     bool stalling = false;
     bool benched = false;
@@ -101,16 +147,52 @@ class Round {
 
   Taker* lightest_for(const Ownership& one) {
     const auto found = std::ranges::min_element(takers_, {}, [&](const auto& entry) {
-      return std::tuple{entry.second.stalling, entry.second.benched, entry.second.busyness(weight(one))};
+      const Taker& taker = entry.second;
+      return std::tuple{!taker.has_room_for(one), taker.stalling, taker.benched, taker.busyness(weight(one))};
     });
-    return found == takers_.end() ? nullptr : &found->second;
+    return found == takers_.end() || !found->second.has_room_for(one) ? nullptr : &found->second;
+  }
+
+  std::vector<Ownership*> oldest_first(const std::function<bool(const Ownership&)>& is_wanted) {
+    std::vector<Ownership*> found;
+    for (Ownership& one : regions_) {
+      if (is_wanted(one)) found.push_back(&one);
+    }
+    std::ranges::stable_sort(found, {}, &Ownership::since);
+    return found;
+  }
+
+  // Ends the turns of as many of the node's regions as it takes, or else of none.
+  bool make_room(const Taker& taker, const Ownership& next) {
+    if (taker.stalling || taker.starting > kMostStarting * taker.to_fill) return false;
+    const std::vector<Ownership*> served = oldest_first([&](const Ownership& one) {
+      return one.owner == taker.member && now_ - one.since >= (has_caught_up(one) ? kLeastTenure : kLongestTurn);
+    });
+    size_t count = 0;
+    for (double freed = 0; !taker.has_room_for(next, freed); freed += served[count++]->segments) {
+      if (count == served.size()) return false;
+    }
+    for (Ownership* one : std::span{served}.first(count)) leave_waiting(*one);
+    return true;
+  }
+
+  void leave_waiting(Ownership& one) {
+    if (Taker* former = taker_of(one)) {
+      former->weight -= weight(one);
+      former->segments -= one.segments;
+    }
+    one.owner = nullptr;
+    one.lacks_room = true;
+    one.since = now_;
   }
 
   void give(Ownership& one, Taker& taker) {
-    if (Taker* former = taker_of(one)) former->weight -= weight(one);
+    leave_waiting(one);
     taker.weight += weight(one);
+    taker.segments += one.segments;
+    taker.starting += one.segments;
     one.owner = taker.member;
-    one.since = now_;
+    one.lacks_room = false;
   }
 
   IdVector<RegionId, Ownership>& regions_;
@@ -125,14 +207,18 @@ OwnerPlanner::OwnerPlanner(MapKey map, std::span<const uint32_t> region_segments
     : last_planned_(now - 1h) {
   const double total = std::accumulate(region_segments.begin(), region_segments.end(), 1.0);
   for (const uint32_t segments : region_segments) {
-    regions_.add({.map = map, .region = RegionId{regions_.size()}, .size = segments / total});
+    regions_.add({.map = map,
+                  .region = RegionId{regions_.size()},
+                  .segments = static_cast<double>(segments),
+                  .size = segments / total});
   }
 }
 
-void OwnerPlanner::plan(Members nodes, Instant now) {
+void OwnerPlanner::plan(Members nodes, const OwnerRoom& room, bool takes_turns, Instant now) {
   const double blend = 1 - std::exp(-to_seconds(now - std::exchange(last_planned_, now)) / to_seconds(kLoadSmoothing));
   for (Ownership& one : regions_) {
     if (one.owner != nullptr && (!one.owner->alive || !one.owner->has(one.map))) one.owner = nullptr;
+    if (one.lacks_room) continue;
     if (one.owner == nullptr) {  // A node that is working on it anyway, as under an earlier controller, goes on.
       const auto worker = std::ranges::find_if(
           nodes, [&](const Member* member) { return member->report_on(one.map, one.region) != nullptr; });
@@ -145,11 +231,14 @@ void OwnerPlanner::plan(Members nodes, Instant now) {
     }
   }
 
-  Round round{regions_, bench_, nodes, now};
+  Round round{regions_, bench_, nodes, room, now};
   // Owners get going again one after another, and the first must not be given the regions of the rest.
   if (round.is_outage()) recovered_at_ = now + kRecoveryTime;
+  round.relieve_the_overfull();
   round.place_the_needy(now >= recovered_at_);
-  if (now >= std::max(next_move_, recovered_at_)) {
+  if (takes_turns) round.take_turns();
+  const bool has_traffic_nodes = !nodes.empty() && nodes.front()->node.role() == pb::TRAFFIC;
+  if (has_traffic_nodes && now >= std::max(next_move_, recovered_at_)) {
     round.rebalance();
     next_move_ = now + kMovePeriod;
   }

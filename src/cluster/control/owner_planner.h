@@ -3,22 +3,33 @@
 #include <span>
 #include <vector>
 
-#include "cluster/control/known_nodes.h"
+#include "cluster/control/owner_room.h"
 
 namespace kestrel::cluster {
 
-// Decides which traffic node owns each region. It takes the verdicts on stalled owners from snapshot::Crews, and
-// does no I/O.
+// Decides which node owns each region. It takes the verdicts on stalled owners from snapshot::Crews, and does no I/O.
+//
+// A node gets no more regions than it has room for, but always one. Those that are left over take turns with the rest,
+// since the store can drop no batch until every region has matched it.
 class OwnerPlanner {
  public:
   struct Ownership {
+    // Null while an ingest node stands in.
+    const Member* traffic_node() const {
+      return owner != nullptr && owner->node.role() == pb::TRAFFIC ? owner : nullptr;
+    }
+
     MapKey map;
     RegionId region;
+    double segments = 0;
     // Its part of the map's segments.
     double size = 0;
     // Smoothed over long enough that a burst of probes moves nothing.
     double load = 0;
     const Member* owner = nullptr;
+    // Whether that is why it has no owner.
+    bool lacks_room = false;
+    // When it got its owner, or began to lack room.
     Instant since;
   };
 
@@ -27,8 +38,9 @@ class OwnerPlanner {
 
   OwnerPlanner(MapKey map, std::span<const uint32_t> region_segments, Instant now);
 
-  // One step. `nodes` are the live traffic nodes that have the map.
-  void plan(Members nodes, Instant now);
+  // One step. `nodes` are the live traffic nodes that have the map, or if there are none, the ingest nodes. Turns are
+  // of no use to a map that is only wanted, whose first snapshot needs all regions at once.
+  void plan(Members nodes, const OwnerRoom& room, bool takes_turns, Instant now);
 
   const IdVector<RegionId, Ownership>& regions() const { return regions_; }
 

@@ -26,8 +26,15 @@ Placement::Placement(const pb::MapShape& shape, Instant now)
 
 void Placement::plan(Members living, const Teams& teams, SnapshotId due, Instant now) {
   replicas_.plan(workers_among(living, pb::QUERY, map_), teams, due, now);
-  owners_.plan(workers_among(living, pb::TRAFFIC, map_), now);
   judge_readiness(now);
+}
+
+void Placement::plan_owners(Members living, OwnerRoom& room, bool takes_turns, Instant now) {
+  const std::vector<const Member*> traffic = workers_among(living, pb::TRAFFIC, map_);
+  owners_.plan(traffic.empty() ? workers_among(living, pb::INGEST, map_) : traffic, room, takes_turns, now);
+  for (const OwnerPlanner::Ownership& one : owners()) {
+    if (one.owner != nullptr) room.set_aside(*one.owner, one.segments);
+  }
 }
 
 void Placement::judge_readiness(Instant now) {
@@ -50,7 +57,10 @@ void Placement::write(google::protobuf::RepeatedPtrField<pb::RegionPlacement>& r
       region.add_holders(holder.member->index);
       if (holder.serving) region.add_replicas(holder.member->index);
     }
-    if (const Member* owner = owners()[set.region].owner) region.set_owner(owner->index);
+    const OwnerPlanner::Ownership& owned = owners()[set.region];
+    if (owned.owner != nullptr)
+      owned.traffic_node() != nullptr ? region.set_owner(owned.owner->index) : region.set_stand_in(owned.owner->index);
+    region.set_lacks_room(owned.lacks_room);
   }
 }
 

@@ -17,6 +17,8 @@ class Placement {
 
   // One step. See ReplicaPlanner::plan.
   void plan(Members living, const Teams& teams, SnapshotId due, Instant now);
+  // Likewise OwnerPlanner::plan. It leaves the room that another map may have.
+  void plan_owners(Members living, OwnerRoom& room, bool takes_turns, Instant now);
 
   const IdVector<RegionId, ReplicaSet>& replicas() const { return replicas_.regions(); }
   const IdVector<RegionId, OwnerPlanner::Ownership>& owners() const { return owners_.regions(); }

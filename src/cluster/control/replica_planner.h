@@ -7,12 +7,10 @@
 
 namespace kestrel::cluster {
 
-constexpr size_t kLeastReplicas = 3;
-
 // Decides which query nodes hold each region. A region goes to one member of every team, to further members where that
 // one is too busy, and to at least three nodes in all. An extra copy stays until its memory is needed, or its calls
 // have long been few. The planner does no I/O. It needs no state from an earlier leader, because a node that it sees
-// for the first time keeps the regions that it reports.
+// for the first time keeps the regions that it reports. The rules are in copies/.
 class ReplicaPlanner {
  public:
   ReplicaPlanner(MapKey map, std::span<const uint32_t> region_segments);

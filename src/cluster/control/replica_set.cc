@@ -9,19 +9,17 @@ namespace {
 // Longer than the time between snapshots, so that a node which is late with every one stays out.
 constexpr Duration kBarredFor = 6s;
 constexpr Duration kStuckAfter = 10s;
+// Loading takes 1 µs a segment, but up to 4 while a whole cluster fetches. Another node would then be no quicker.
+constexpr Duration kSlowestLoadingASegment = 10us;
+// One that lags is given as much longer as a few loads would take. Its regions would burden teammates that are busy
+// too.
+constexpr Duration kLongestLag = 2min;
 // Views reach clients in well under this.
 constexpr Duration kDropDelay = 3s;
-constexpr Duration kLoadMemory = 3s;
-
-void weigh(Holder& holder, double load, Instant now) {
-  const std::optional<Instant> last = std::exchange(holder.weighed_at, now);
-  const double weight = last ? -std::expm1(-to_seconds(now - *last) / to_seconds(kLoadMemory)) : 1;
-  holder.usual_load += (load - holder.usual_load) * weight;
-}
 
 }  // namespace
 
-void ReplicaSet::observe(SnapshotId due, Instant now) {
+void ReplicaSet::observe(SnapshotId due, const std::map<const Member*, double>& given, Instant now) {
   std::erase_if(holders, [&](const Holder& holder) {
     return !holder.member->alive || !holder.member->has(map) || (holder.drop_at && now >= *holder.drop_at);
   });
@@ -31,8 +29,12 @@ void ReplicaSet::observe(SnapshotId due, Instant now) {
   for (Holder& holder : holders) {
     if (holder.member->node.draining()) holder.outgoing = holder.drains = true;
     if (holder.drains && !holder.member->node.draining()) holder = {.member = holder.member, .last_served = now};
-    weigh(holder, load_on(*holder.member), now);
+    holder.usual_load.add(load_on(*holder.member), now);
     const bool ready = !holder.drop_at && report_by(*holder.member) != nullptr;
+    if (ready && !holder.loaded_at) {
+      holder.loaded_at = now;
+      if (!holder.stuck) holder.last_served = now;
+    }
     const bool behind = ready && staged_by(holder) < due;
     if (behind && (holder.serving || now < holder.barred_until)) holder.barred_until = now + kBarredFor;
     holder.serving = ready && !behind && now >= holder.barred_until;
@@ -48,7 +50,10 @@ void ReplicaSet::observe(SnapshotId due, Instant now) {
   for (Holder& holder : holders) {
     // If none serves, there is no snapshot yet, and other nodes would do no better.
     if (holder.serving || serving == 0) holder.last_served = now;
-    holder.stuck = now - holder.last_served > kStuckAfter;
+    const Duration patience = holder.loaded_at
+                                  ? std::min(4 * holder.took_to_load(), kLongestLag)
+                                  : kSlowestLoadingASegment * static_cast<int64_t>(given.at(holder.member));
+    holder.stuck = now - holder.last_served > kStuckAfter + patience;
   }
 }
 
@@ -90,7 +95,7 @@ std::set<std::string_view> ReplicaSet::spread_over(const Domains& domains, const
 
 double ReplicaSet::usual_load_on(const Member& member) const {
   const auto found = std::ranges::find(holders, &member, &Holder::member);
-  return found == holders.end() ? 0 : found->usual_load;
+  return found == holders.end() ? 0 : found->usual_load.threads();
 }
 
 double ReplicaSet::load_on(const Member& member) const {

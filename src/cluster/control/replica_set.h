@@ -11,8 +11,14 @@ namespace kestrel::cluster {
 struct Holder {
   // Whether it counts towards the number of replicas that the region should have.
   bool counts() const { return !outgoing && !stuck; }
+  // 0 unless that is known.
+  Duration took_to_load() const { return loaded_at && given_at ? *loaded_at - *given_at : Duration{}; }
 
   const Member* member = nullptr;
+  // When it first reported the region.
+  std::optional<Instant> loaded_at;
+  // Empty if another leader gave it.
+  std::optional<Instant> given_at;
   // Calls go to it.
   bool serving = false;
   Instant last_served;
@@ -26,9 +32,9 @@ struct Holder {
   std::optional<Instant> drop_at;
   // It is outgoing because its node is draining, which may be undone.
   bool drains = false;
-  // Its load on the region, averaged over the last few seconds, and when that was last done.
-  double usual_load = 0;
-  std::optional<Instant> weighed_at;
+  // It was given the region because too few had it, and not because of their load.
+  bool fills_gap = false;
+  UsualLoad usual_load;
   // The most of its team's load that the region has been meanwhile, and since when it has been far less.
   double peak_share = 0;
   std::optional<Instant> cool_since;
@@ -47,8 +53,9 @@ struct Domains {
 
 // One region's holders, and the rules by which each starts and stops getting calls.
 struct ReplicaSet {
-  // Takes in the holders' reports. One that has not staged `due` is lagging.
-  void observe(SnapshotId due, Instant now);
+  // Takes in the holders' reports. One that has not staged `due` is lagging. `given` has the segments of all each
+  // node's regions, as one of those may wait for the others to load.
+  void observe(SnapshotId due, const std::map<const Member*, double>& given, Instant now);
   // Removes an outgoing holder once other replicas serve the region and no teammate is still loading it. A holder whose
   // node is draining waits until `replicas_due` others serve.
   void retire_outgoing(const Teams& teams, Instant now);

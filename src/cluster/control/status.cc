@@ -25,7 +25,7 @@ pb::NodeStatus describe_node(const Member& member, Instant now) {
   return status;
 }
 
-pb::RegionStatus describe_region(const ReplicaSet& set, const Member* owner, NodesByName& nodes) {
+pb::RegionStatus describe_region(const ReplicaSet& set, const OwnerPlanner::Ownership& owned, NodesByName& nodes) {
   pb::RegionStatus status;
   status.set_region(set.region.value);
   status.set_segments(static_cast<uint32_t>(set.segments));
@@ -40,6 +40,8 @@ pb::RegionStatus describe_region(const ReplicaSet& set, const Member* owner, Nod
     status.set_load(status.load() + static_cast<float>(set.load_on(*holder.member)));
     *(holder.serving ? status.add_replicas() : status.add_out_of_rotation()) = charge(holder.member);
   }
+  status.set_lacks_room(owned.lacks_room);
+  const Member* owner = owned.traffic_node();
   if (owner == nullptr) return status;
   status.set_owner(charge(owner));
   if (const pb::RegionReport* report = owner->report_on(set.map, set.region)) {
@@ -51,7 +53,7 @@ pb::RegionStatus describe_region(const ReplicaSet& set, const Member* owner, Nod
 
 void add_regions(pb::Status& status, const Placement& served, NodesByName& nodes) {
   for (const ReplicaSet& set : served.replicas()) {
-    const auto& region = *status.add_regions() = describe_region(set, served.owners()[set.region].owner, nodes);
+    const auto& region = *status.add_regions() = describe_region(set, served.owners()[set.region], nodes);
     status.set_backlog(status.backlog() + region.backlog());
   }
 }
@@ -136,7 +138,9 @@ void add_region_problems(pb::Status& status) {
   note("no query replica", [](const pb::RegionStatus& one) { return one.replicas().empty(); });
   note("too few query replicas",
        [&](const pb::RegionStatus& one) { return !one.replicas().empty() && one.replicas_size() < least; });
-  note("no traffic node", [](const pb::RegionStatus& one) { return one.owner().empty(); });
+  note("no traffic node", [](const pb::RegionStatus& one) { return one.owner().empty() && !one.lacks_room(); });
+  note("no owner with the memory for them, so regions take turns; add traffic nodes or memory",
+       [](const pb::RegionStatus& one) { return one.lacks_room(); });
 }
 
 }  // namespace

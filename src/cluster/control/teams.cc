@@ -11,6 +11,9 @@ namespace {
 
 // Customizing these every few seconds takes about a quarter of a core.
 constexpr double kSegmentsForEachThread = 30e6;
+// Of a node's limit. That counts 400 bytes a segment. One takes 340, and 120 more with labels, or 290 while they are
+// new.
+constexpr double kRoomyShare = 0.7;
 
 bool fit_in(std::vector<double> rooms, std::span<const double> sizes) {
   if (rooms.empty() || sizes.empty()) return !rooms.empty();
@@ -30,6 +33,16 @@ bool can_hold(const Teams::Team& team, const Teams::RegionSizes& sizes) {
   return spare >= sizes.front() * static_cast<double>(team.size() - 1) / 2 && fit_in(std::move(rooms), sizes);
 }
 
+// How many like teams the camp makes, if each must have room for the labels of every map.
+size_t roomy_teams(const Teams::Team& camp, std::span<const Teams::RegionSizes> maps) {
+  double rooms = 0, segments = 0;
+  for (const Member* member : camp) rooms += roomy_segments(*member);
+  for (const auto& sizes : maps) segments = std::max(segments, std::reduce(sizes.begin(), sizes.end()));
+  // A team of one has no second hop, which saves as much as labels do.
+  if (std::ranges::all_of(camp, [&](const Member* one) { return most_segments(*one) >= segments; })) return camp.size();
+  return camp.size() / (1 + static_cast<size_t>(segments * static_cast<double>(camp.size()) / rooms));
+}
+
 auto smallest_of(std::map<TeamId, Teams::Team>& teams) {
   return std::ranges::min_element(teams, {}, [](const auto& one) { return one.second.size(); });
 }
@@ -45,18 +58,23 @@ double fair_segments(const Member& member) {
   return std::min(most_segments(member), kSegmentsForEachThread * member.threads());
 }
 
+double roomy_segments(const Member& member) { return kRoomyShare * most_segments(member); }
+
 bool have_room_for(Members nodes, std::span<const double> sizes) {
   std::vector<double> rooms;
   for (const Member* member : nodes) rooms.push_back(most_segments(*member));
   return fit_in(std::move(rooms), sizes);
 }
 
-void Teams::plan(Members living, std::vector<RegionSizes> maps, Instant now) {
+void Teams::plan(Members living, std::vector<RegionSizes> maps, bool is_cut_off, Instant now) {
+  is_cut_off_ = is_cut_off;
   maps_ = std::move(maps);
   std::map<TeamId, Team> planned;
   const std::map<std::string, Team> camps = seat_in_camps(living);
   if (!camps.empty()) weigh_copies(camps, now);
   for (const auto& [name, camp] : camps) {
+    const size_t least_teams = camps.size() > 1 ? 1 : kLeastReplicas;
+    most_teams_ = std::min(paid_teams_, std::max(least_teams, roomy_teams(camp, maps_)));
     plan_camp(camp);
     planned.merge(teams_);
   }
@@ -66,21 +84,23 @@ void Teams::plan(Members living, std::vector<RegionSizes> maps, Instant now) {
 }
 
 void Teams::weigh_copies(const std::map<std::string, Team>& camps, Instant now) {
-  double staging = 0, busy_threads = 0, nodes = 0;
+  double staging = 0, busy_threads = 0, threads = 0, nodes = 0;
   for (const RegionSizes& sizes : maps_) staging = std::max(staging, staging_cores(sizes));
   size_t most_found = 0;
   for (const auto& [name, camp] : camps) {
     std::set<TeamId> ids{0};
     for (const Member* member : camp) {
       busy_threads += member->load() * member->threads();
+      threads += member->threads();
       ++nodes;
       ids.insert(seats_[member].team);
     }
     most_found = std::max(most_found, ids.size() - 1);
   }
-  budget_.observe(staging, busy_threads / nodes, now);
-  if (most_teams_ == 0 && most_found > budget_.most_teams(camps.size())) budget_.allow_many(now);
-  most_teams_ = budget_.most_teams(camps.size());
+  // Refused calls count as load, but a node can save no more time than it has.
+  budget_.observe(staging, std::min(busy_threads, threads) / nodes, now);
+  if (paid_teams_ == 0 && most_found > budget_.most_teams(camps.size())) budget_.allow_many(now);
+  paid_teams_ = is_cut_off_ && most_found > 0 ? most_found : budget_.most_teams(camps.size());
 }
 
 // Leaves the camp's teams, and no others, in `teams_`.

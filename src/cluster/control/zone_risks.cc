@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/control/owner_room.h"
 #include "cluster/control/teams.h"
 
 namespace kestrel::cluster {
@@ -70,6 +71,14 @@ void note_capacity(const Remnant& nodes, std::string_view role, Losses& losses) 
   }
 }
 
+void note_memory(const Remnant& traffic, const OwnerRoom& room, const pb::Status& status, Losses& losses) {
+  if (traffic.lost == 0 || traffic.left.empty()) return;
+  std::vector<double> sizes;
+  for (const pb::RegionStatus& region : status.regions()) sizes.push_back(region.segments());
+  if (const double share = room.share_that_fits(traffic.left, std::move(sizes)); share < 1)
+    losses.push_back(fmt::format("traffic nodes with memory for {}% of the map", static_cast<int>(100 * share)));
+}
+
 }  // namespace
 
 void add_zone_warnings(pb::Status& status, const KnownNodes& roster, std::span<const std::string> members) {
@@ -80,13 +89,16 @@ void add_zone_warnings(pb::Status& status, const KnownNodes& roster, std::span<c
     living.push_back(&roster.members().at(one.node().name()));
     if (!one.node().zone().empty()) zones.insert(one.node().zone());
   }
+  const OwnerRoom room{roster};
   for (const std::string_view zone : zones) {
     const Remnant query = remnant_of(living, pb::QUERY, zone);
     Losses losses;
     note_majority(remnant_of(living, pb::INGEST, zone), members, losses);
     note_regions(query, status, losses);
     note_capacity(query, "query", losses);
-    note_capacity(remnant_of(living, pb::TRAFFIC, zone), "traffic", losses);
+    const Remnant traffic = remnant_of(living, pb::TRAFFIC, zone);
+    note_capacity(traffic, "traffic", losses);
+    note_memory(traffic, room, status, losses);
     if (!losses.empty())
       status.add_warnings(fmt::format("losing zone {} would leave {}", zone, fmt::join(losses, "; ")));
   }

@@ -32,6 +32,7 @@ std::vector<store::BlobHash> WeekKeeper::named_by(const Request& request) const 
   std::vector<store::BlobHash> hashes = snapshot::blobs_of(request.previous().week());
   for (const Stored& offered : request.offered_weeks()) append(offered, hashes);
   for (const snapshot::pb::Override& vendor : request.vendors()) hashes.push_back(vendor.blob());
+  std::ranges::copy(loan_due(request, request.previous().week()).blobs(), std::back_inserter(hashes));
   if (!inherits(request)) return hashes;
   append(inherited_, hashes);
   for (const auto& source : request.inheritance().sources()) append(source.week(), hashes);
@@ -59,6 +60,8 @@ WeekKeeper::Update WeekKeeper::update(const Request& request, std::vector<histor
       if (const Result<> added = add_offered(offered, update.week); !added)
         spdlog::warn("region {} passes over an imported week: {}", region_, added.error().message);
     }
+    if (const Result<> borrowed = borrow(loan_due(request, update.week), update.week); !borrowed)
+      spdlog::warn("region {} cannot take on the cars' week yet: {}", region_, borrowed.error().message);
   }
   update.expected = expect(request, update.week, unix_ms);
   for (const snapshot::pb::Override& vendor : request.vendors()) {
@@ -148,6 +151,28 @@ Result<> WeekKeeper::add_offered(const Stored& offered, Stored& stored) {
   return {};
 }
 
+WeekLoan WeekKeeper::loan_due(const Request& request, const Stored& stored) const {
+  WeekLoan loan;
+  for (const snapshot::pb::Lender& lender : request.lenders()) {
+    if (const RegionId region{lender.region()}; map_.regions().contains(region)) loan.add(region, lender.seal());
+  }
+  if (loan.empty()) return loan;
+  const Result<Week> index = snapshot::load_week_index(map_, stored, snapshot::source_of(blobs_));
+  return index && !loan.is_in(*index) ? loan : WeekLoan{};
+}
+
+Result<> WeekKeeper::borrow(const WeekLoan& loan, Stored& stored) {
+  const auto is_here = [this](store::BlobHash hash) { return blobs_.contains(hash); };
+  if (loan.empty() || !std::ranges::all_of(loan.blobs(), is_here)) return {};
+  const snapshot::BlobSource blobs = snapshot::source_of(blobs_);
+  Result<Week> week = snapshot::load_week(map_, region_, stored, blobs);
+  if (!week) return error_of(week);
+  return loan.pay_into(*week, map_, region_, twins_(), blobs).map([&](bool has_gained) {
+    save(*week, stored, ~history::DayParts{});
+    if (has_gained) stored.clear_used_from_unix_ms();
+  });
+}
+
 void WeekKeeper::save(const Week& week, Stored& stored, history::DayParts parts) {
   snapshot::save_week(week, stored, blobs_, parts);
   stored.set_generation(stored.generation() + 1);
@@ -168,7 +193,7 @@ std::optional<traffic::Expected> WeekKeeper::expect(const Request& request, cons
     const Result<Week> week =
         snapshot::load_week(map_, region_, stored, snapshot::source_of(blobs_), Week::parts_for(map_, slot));
     if (!week) return std::nullopt;
-    expected.roads = history::UsualTraffic{map_, region_, *week}.at(slot);
+    expected.roads = history::UsualTraffic{map_, region_, *week}.at(map_, *week, slot);
   }
   vendors_.clear();
   for (const store::BlobHash hash : vendors) vendors_[hash] = lay_vendor(*blobs_[hash], expected);

@@ -3,7 +3,7 @@
 #include <deque>
 #include <optional>
 
-#include "snapshot/week_format.h"
+#include "ingest/history/week_loan.h"
 #include "traffic/expected.h"
 
 namespace kestrel::ingest {
@@ -22,7 +22,11 @@ class WeekKeeper {
     std::optional<traffic::Expected> expected;
   };
 
-  WeekKeeper(map::Map map, RegionId region) : map_(std::move(map)), region_(region) {}
+  using Twins = std::function<std::span<const traffic::BorrowedSpeeds::Twin>()>;
+
+  // `twins` is needed if requests have lenders.
+  WeekKeeper(map::Map map, RegionId region, Twins twins = {})
+      : map_(std::move(map)), region_(region), twins_(std::move(twins)) {}
 
   // The blobs that the update for this request needs, and it lacks. Without some, that does what it can.
   std::vector<store::BlobHash> wanted(const snapshot::pb::SealRequest& request) const;
@@ -41,6 +45,9 @@ class WeekKeeper {
   void inherit(const snapshot::pb::Inheritance& inheritance);
   Result<> learn(snapshot::pb::Week& stored);
   Result<> add_offered(const snapshot::pb::Week& offered, snapshot::pb::Week& stored);
+  // Empty unless that week is known to lack it.
+  WeekLoan loan_due(const snapshot::pb::SealRequest& request, const snapshot::pb::Week& stored) const;
+  Result<> borrow(const WeekLoan& loan, snapshot::pb::Week& stored);
   void save(const history::Week& week, snapshot::pb::Week& stored, history::DayParts parts);
   std::optional<traffic::Expected> expect(const snapshot::pb::SealRequest& request, const snapshot::pb::Week& stored,
                                           int64_t unix_ms);
@@ -50,6 +57,7 @@ class WeekKeeper {
 
   map::Map map_;
   RegionId region_;
+  Twins twins_;
   std::optional<map::Map> from_;
   snapshot::Blobs blobs_;
   std::vector<store::BlobHash> lost_;

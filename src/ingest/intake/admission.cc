@@ -11,17 +11,26 @@ namespace {
 
 // Until there is a seal to go by.
 constexpr double kAssumedFixesPerS = 400'000;
+// A stuck owner's last seal says nothing of its speed.
+constexpr Duration kLongestWait = 60s;
+// A refusal holds up other regions too, so one that is only the last to recover from a fault is given time.
+constexpr Duration kLongestOverfilled = 30s;
+
+Result<> wait_for(RegionId region) {
+  const std::string cause = fmt::format("region {} has too many probes to match; send this batch later", region);
+  return tl::unexpected{Error{Code::kResourceExhausted, cause, 2s}};
+}
 
 }  // namespace
 
-Admission::Admission(const IdVector<RegionId, store::Backlog>& backlog, const snapshot::Snapshot* newest) {
+void Admission::update(const IdVector<RegionId, store::Backlog>& backlog, const snapshot::Snapshot* newest) {
   const auto seal_of = [newest](RegionId region) -> const snapshot::pb::Seal& {
     const bool known = newest != nullptr && newest->freshness.ids().contains(region);
     return known ? newest->seal(region) : snapshot::pb::Seal::default_instance();
   };
   std::map<uint64_t, std::vector<RegionId>> by_owner;
   for (const RegionId region : backlog.ids()) by_owner[seal_of(region).owner()].push_back(region);
-  time_to_clear_.resize(backlog.size());
+  regions_.resize(backlog.size());
   for (auto& [owner, regions] : by_owner) {
     // An owner's regions take turns, so each waits for all of a smaller backlog, and for its own size of a larger one.
     std::ranges::sort(regions, {}, [&](RegionId region) { return backlog[region].bytes; });
@@ -32,18 +41,28 @@ Admission::Admission(const IdVector<RegionId, store::Backlog>& backlog, const sn
       smaller_bytes += backlog[region].bytes;
       const uint32_t measured = seal_of(region).fixes_per_s();
       const double fixes = static_cast<double>(bytes) / traffic::kPackedFixBytes;
-      time_to_clear_[region] = from_seconds(fixes / (measured != 0 ? measured : kAssumedFixesPerS));
+      const Duration to_clear = from_seconds(fixes / (measured != 0 ? measured : kAssumedFixesPerS));
+      regions_[region].is_full = to_clear > timers::kMaxTimeToClear || backlog[region].age > kLongestWait;
+      if (!regions_[region].is_full) regions_[region].overfilled.reset();
     }
   }
 }
 
-Result<> Admission::admit(std::span<const RegionId> regions) const {
-  for (const RegionId region : regions) {
-    if (!time_to_clear_.ids().contains(region) || time_to_clear_[region] <= timers::kMaxTimeToClear) continue;
-    Error wait{Code::kResourceExhausted, fmt::format("region {} has {:.0f} s of probes to match; send this batch later",
-                                                     region, to_seconds(time_to_clear_[region]))};
-    wait.retry_after = 2s;
-    return tl::unexpected{wait};
+Result<> Admission::admit(const store::Entry& batch, Instant now) {
+  std::vector<RegionId> full;
+  size_t full_bytes = 0;
+  size_t other_bytes = 0;
+  for (size_t index = 0; index < batch.part_count(); ++index) {
+    const store::Part part = batch.part(index);
+    const bool is_full = regions_.ids().contains(part.region) && regions_[part.region].is_full;
+    (is_full ? full_bytes : other_bytes) += part.bytes.size();
+    if (is_full) full.push_back(part.region);
+  }
+  if (full_bytes > other_bytes) return wait_for(full.front());
+  for (const RegionId region : full) {
+    std::optional<Instant>& overfilled = regions_[region].overfilled;
+    overfilled = overfilled.value_or(now);
+    if (overfilled <= now - kLongestOverfilled) return wait_for(region);
   }
   return {};
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <span>
+#include <optional>
 
 #include "base/error.h"
 #include "snapshot/snapshot.h"
@@ -8,21 +8,25 @@
 
 namespace kestrel::ingest {
 
-// Which regions can take more probes, given their backlogs and the speed of their owners. Immutable.
-// The store refuses a region's batches once one has waited too long, but a burst can pile up faster than that shows.
+// Which regions are full, given their backlogs and the speed of their owners. Most batches have probes for every
+// region, so a few full ones must not hold them up at once. For one thread at a time.
 class Admission {
  public:
-  // Admits everything.
-  Admission() = default;
   // `newest` may be null.
-  Admission(const IdVector<RegionId, store::Backlog>& backlog, const snapshot::Snapshot* newest);
+  void update(const IdVector<RegionId, store::Backlog>& backlog, const snapshot::Snapshot* newest);
 
-  // Fails with `resource_exhausted` and a time to retry.
-  Result<> admit(std::span<const RegionId> regions) const;
+  // Fails with `resource_exhausted` and a time to retry if most of the batch is for full regions, or any of it for one
+  // that has long stayed full while others went on.
+  Result<> admit(const store::Entry& batch, Instant now);
 
  private:
-  // For each region: how long its owner needs to clear what stands before its next probe.
-  IdVector<RegionId, Duration> time_to_clear_;
+  struct Region {
+    bool is_full = false;
+    // When it first got probes although it was full.
+    std::optional<Instant> overfilled;
+  };
+
+  IdVector<RegionId, Region> regions_;
 };
 
 }  // namespace kestrel::ingest

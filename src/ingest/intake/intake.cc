@@ -157,7 +157,7 @@ bool Intake::is_up_to_date(const snapshot::SnapshotPtr& newest) const {
 Result<> Intake::admit(const PackedBatch& batch) {
   const snapshot::SnapshotPtr newest = batch.extra_work.empty() ? nullptr : bulletin_.newest();
   const std::lock_guard lock{mutex_};
-  Result<> admitted = admission_.admit(batch.regions);
+  Result<> admitted = admission_.admit(batch.entry, scope_.now());
   if (!admitted || batch.extra_work.empty()) return admitted;
   return promised_work_.admit(batch.extra_work, newest.get(), scope_.now());
 }
@@ -183,9 +183,9 @@ ProbeCounts Intake::counts() const {
 void Intake::refresh() {
   const auto status = replica_.status();
   if (!status->counts) last_unfit_ = scope_.now();
-  Admission admission{status->backlog, bulletin_.newest().get()};
+  const snapshot::SnapshotPtr newest = bulletin_.newest();
   const std::lock_guard lock{mutex_};
-  admission_ = std::move(admission);
+  admission_.update(status->backlog, newest.get());
 }
 
 }  // namespace kestrel::ingest

@@ -148,7 +148,7 @@ class Fitting {
       set.lies_beneath = about_.action() == snapshot::kVendorAction;
       if (set.lies_beneath && set.speed.is_closed()) set.speed = map::Speed::from_kmh(1);
     }
-    std::erase_if(speeds, [this](const snapshot::SetSpeed& set) { return is_borrowed(set); });
+    std::erase_if(speeds, [this](const snapshot::SetSpeed& set) { return is_beside_cars(set); });
     for (const RegionId region : regions_to_tell(speeds)) fit_.add_regions(region.value);
     std::string blob = snapshot::encode_override(speeds);
     fit_.set_segments(speeds.size());
@@ -178,10 +178,10 @@ class Fitting {
     return found;
   }
 
-  // A vendor's speeds reach taxis and motorbikes through the cars', where they have yielded to the jams.
-  bool is_borrowed(const snapshot::SetSpeed& set) const {
+  // The cars' speed file says nothing of the lanes beside them.
+  bool is_beside_cars(const snapshot::SetSpeed& set) const {
     return set.yields_to_jams && !set.speed.is_closed() && profiles_.front() == Profile::kCar &&
-           traffic::borrows_from_cars(map_.profile_of(set.segment));
+           traffic::borrows_from_cars(map_.profile_of(set.segment)) && map_.segment(set.segment).has_own_lane;
   }
 
   // A closure is in effect only once the regions near it have it too, as it may well shut in their streets.

@@ -48,6 +48,15 @@ void set_places(const DatedPlaces& all, snapshot::pb::Seal& seal) {
 
 }  // namespace
 
+Result<std::vector<snapshot::SetSpeed>> decode_for_seals(const map::Map& map, std::string_view blob) {
+  Result<std::vector<snapshot::SetSpeed>> speeds = snapshot::decode_override(blob);
+  if (!speeds || speeds->empty() || map.profile_of(speeds->front().segment) != Profile::kCar) return speeds;
+  std::erase_if(*speeds, [&](const snapshot::SetSpeed& set) {
+    return set.yields_to_jams && !set.speed.is_closed() && traffic::borrows_from_cars(map.profile_of(set.segment));
+  });
+  return speeds;
+}
+
 std::vector<store::BlobHash> Borrower::lacking(const snapshot::pb::Lender& lender) {
   return loans_[RegionId{lender.region()}].speeds.lacking(snapshot::speed_blobs(lender.seal()));
 }
@@ -57,6 +66,11 @@ void Borrower::prepare() {
   for (const auto& [square, regions] : map_.of(region_).region_grid().by_square()) {
     if (std::ranges::count(regions, region_) != 0) own_squares_.insert(square);
   }
+}
+
+std::span<const traffic::BorrowedSpeeds::Twin> Borrower::twins() {
+  if (!twins_) prepare();
+  return twins_->twins();
 }
 
 Result<> Borrower::take(const Delivery& delivery) {

@@ -10,6 +10,10 @@
 
 namespace kestrel::ingest {
 
+// The part of an override that seals apply. A speed file for cars too reaches taxis and motorbikes through the cars'
+// seals, where it has yielded to their jams. Only departures use its other rows.
+Result<std::vector<snapshot::SetSpeed>> decode_for_seals(const map::Map& map, std::string_view blob);
+
 // Gives the drafts of a region of taxis or motorbikes the speeds of the cars' last seals, and the times of their
 // places. A seal then holds both, so it is no younger than what it has borrowed. Use from one thread at a time.
 class Borrower {
@@ -26,6 +30,7 @@ class Borrower {
   std::vector<store::BlobHash> lacking(const snapshot::pb::Lender& lender);
   // A lender with no delivery keeps its last one.
   void apply(const std::vector<Delivery>& deliveries, Draft& draft);
+  std::span<const traffic::BorrowedSpeeds::Twin> twins();
 
  private:
   struct Loan {
@@ -53,7 +58,7 @@ class Borrower {
   const map::Map map_;
   const RegionId region_;
   std::map<RegionId, Loan> loans_;
-  // These two are made at the first draft.
+  // These two are made when they are first needed.
   std::optional<traffic::BorrowedSpeeds> twins_;
   std::set<Square> own_squares_;
 };

@@ -15,6 +15,8 @@ namespace {
 // How long a seal waits for the owner to catch up. The first waits longer, for the replay.
 constexpr Duration kCatchUp = 300ms;
 constexpr Duration kFirstCatchUp = 1500ms;
+// From the end of that replay.
+constexpr Duration kFirstNewsWithin = 5s;
 // With nothing left to read, an owner is complete to within a second or so while a majority of the store is up.
 constexpr Duration kOutageAfter = 10s;
 constexpr Duration kWeekPatience = 5s;
@@ -65,9 +67,15 @@ void Owner::ask(const SealCall& call) {
   if (!is_undated(call.request())) undated_fixes_unix_ms_.reset();
   reader_.select(call.request().selection());
   hold_ = std::chrono::milliseconds{call.request().hold_ms()};
-  wanted_until_ = scope_.now() + hold_;
+  asked_ = scope_.now();
+  wanted_until_ = asked_ + hold_;
   clock_.hear(call.request().unix_ms(), call.exchange().arrived());
   shop_.lanes.live.hurry();
+}
+
+bool Owner::has_been_passed_over() const {
+  const Duration period = hold_ - timers::kOwnersHold;
+  return !waiting_ && !sealing_ && scope_.now() - answered_ > timers::leader_patience(period);
 }
 
 void Owner::add_to(cluster::pb::Report& all) {
@@ -144,6 +152,7 @@ net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first) {
     return succession.start(*sealer);
   };
   tracker_ = co_await work(std::move(job));
+  restored_ = replayed_ = scope_.now();
   co_return co_await reader_.read(can_seal());
 }
 
@@ -169,7 +178,12 @@ net::Task<Result<>> Owner::match_next() {
   const auto [fixes, took] = co_await matching;
   slice_.learn(taken, took);
   shop_.throughput.count(fixes);
+  if (!complete_as_of_ && tracker_->complete_as_of() && scope_.now() - started_ > timers::kOwnerStartAllowance) {
+    spdlog::info("region {} took {:.1f} s to restore, and {:.1f} s to catch up", region_,
+                 to_seconds(restored_ - started_), to_seconds(scope_.now() - restored_));
+  }
   complete_as_of_ = tracker_->complete_as_of();
+  if (!tracker_->covered().covers(reader_.sealed())) replayed_ = scope_.now();
   counts_ = tracker_->counts();
   co_return going;
 }
@@ -183,11 +197,17 @@ void Owner::wait_out_outage() {
 bool Owner::can_seal() const {
   if (!waiting_ || sealing_) return false;
   const Duration waited = scope_.now() - waiting_->exchange().arrived();
+  // A seal that only repeats the last owner's would take time from one that makes answers younger. After
+  // a restart, only the newest batches do that.
+  const snapshot::pb::SealRequest& request = waiting_->request();
+  const bool has_news = (complete_as_of_ && (has_sealed_ || !undated_fixes_unix_ms_)) ||
+                        !std::ranges::equal(request.overrides(), request.previous().overrides());
+  if (!has_news && reader_.behind_since() && scope_.now() - replayed_ < kFirstNewsWithin) return false;
   // After a restart, one batch more lets the first seal be dated.
   const bool is_behind =
       reader_.behind_since() || reader_.has_reads() || (!has_sealed_ && tracker_->awaits_new_batch());
   if (is_behind && waited < (has_sealed_ ? kCatchUp : kFirstCatchUp)) return false;
-  return tracker_->covered().covers(store::Coverage{waiting_->request().at_least()});
+  return tracker_->covered().covers(store::Coverage{request.at_least()});
 }
 
 // Matching stops only for the draft. The rest, which takes several times as long, goes on beside it.
@@ -238,6 +258,7 @@ net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update we
   const Result<> stored_week = co_await storing_week;
   sealing_overrides_.reset();
   sealing_ = false;
+  answered_ = scope_.now();
   if (!reply) co_return call.reply(error_of(reply));
   if (!stored_week) co_return call.reply(error_of(stored_week));
   if (week.week.generation() != 0) *reply->mutable_seal()->mutable_week() = std::move(week.week);
@@ -325,7 +346,7 @@ net::Task<Result<std::vector<OverrideSpeeds>>> Owner::load_overrides(std::vector
     OverrideSpeeds held = shop_.overrides[hash].lock();
     if (!held) {
       const Result<std::string> blob = co_await shop_.store.get_blob(hash);
-      Result<std::vector<snapshot::SetSpeed>> speeds = blob.and_then(snapshot::decode_override);
+      Result<std::vector<snapshot::SetSpeed>> speeds = blob.and_then(std::bind_front(decode_for_seals, map_));
       if (!speeds) co_return error_of(speeds);
       // Another region may have loaded it meanwhile.
       held = shop_.overrides[hash].lock();

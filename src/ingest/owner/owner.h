@@ -52,12 +52,18 @@ class Owner {
   // True once nobody has asked for a while although the store was up, or once it has fallen so far behind that it must
   // start again.
   bool is_finished() const { return gave_up_ || scope_.now() > wanted_until_; }
+  const map::Map& map() const { return map_; }
+  RegionId region() const { return region_; }
+  bool has_been_complete() const { return complete_as_of_.has_value(); }
+  Duration unasked_for() const { return scope_.now() - asked_; }
+  // Whether it has been idle for a whole round.
+  bool has_been_passed_over() const;
   // Call it every second or so. Nobody can ask while the store is down, and if every owner left then, all would replay
   // at once when it is back.
   void wait_out_outage();
-  // Whether every read for so long has left more to read.
+  // Whether every read for so long has left more to read, and not because it is still restoring or replaying.
   bool is_behind_for(Duration time) const {
-    return reader_.behind_since().value_or(scope_.now()) <= scope_.now() - time;
+    return has_sealed_ && reader_.behind_since().value_or(scope_.now()) <= scope_.now() - time;
   }
   // Its load is since the last report.
   void add_to(cluster::pb::Report& all);
@@ -92,15 +98,21 @@ class Owner {
   std::shared_ptr<Tracker> tracker_;
   std::shared_ptr<Sealer> sealer_;
   std::shared_ptr<Borrower> borrower_ = std::make_shared<Borrower>(map_, region_);
-  std::shared_ptr<WeekKeeper> week_ = std::make_shared<WeekKeeper>(map_, region_);
+  std::shared_ptr<WeekKeeper> week_ =
+      std::make_shared<WeekKeeper>(map_, region_, std::bind_front(&Borrower::twins, borrower_));
 
   std::optional<SealCall> waiting_;
   Duration hold_{};
+  Instant asked_;
+  Instant answered_;
   Instant wanted_until_;
   OwnerClock clock_;
   bool gave_up_ = false;
 
   const Instant started_ = shop_.loop.now();
+  Instant restored_;
+  // When it was last short of the seal that it started from.
+  Instant replayed_;
   bool has_sealed_ = false;
   bool sealing_ = false;
   // Those of the seal that is being made from its draft.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/timers.h"
 #include "snapshot/methods.h"
 
 namespace kestrel::ingest {
@@ -12,10 +13,17 @@ constexpr Duration kTidyEvery = 1s;
 }  // namespace
 
 Owners::Owners(net::Loop& loop, net::Router& router, const map::Library& maps, store::StoreClient& store,
-               Workers& workers, std::string_view self_url, traffic::UsualSettings usual)
-    : shop_{maps, loop, store, workers, snapshot::owner_at(self_url), std::move(usual)}, scope_(loop) {
+               Workers& workers, const cluster::ViewSource& views, std::string self_url, traffic::UsualSettings usual,
+               std::optional<uint64_t> max_memory)
+    : views_(views),
+      self_url_(std::move(self_url)),
+      max_memory_(max_memory),
+      shop_{maps, loop, store, workers, snapshot::owner_at(self_url_), std::move(usual)},
+      scope_(loop) {
+  if (max_memory_) *reports_.mutable_owner_memory() = measure_memory();
   scope_.serve(router, snapshot::kSeal, [this](const SealCall& call) { on_request(call); });
   scope_.serve(router, snapshot::kReseal, [this](const SealCall& call) { on_reseal(call); });
+  scope_.every(timers::kLeaderTick, [this] { leave_lost_ingest_nodes(); });
   scope_.every(kTidyEvery, [this] { tidy_and_report(); });
 }
 
@@ -50,14 +58,54 @@ void Owners::on_reseal(const SealCall& call) {
   owner->second.reseal(call);
 }
 
+// A lost zone's regions come just as its ingest node stops answering, and a blob's time-out is seconds.
+void Owners::leave_lost_ingest_nodes() {
+  const cluster::ViewPtr view = views_.view();
+  if (std::exchange(layout_followed_, view->layout_hash()) == view->layout_hash()) return;
+  for (const std::string& url : std::exchange(ingest_urls_, view->urls_of(cluster::pb::INGEST))) {
+    if (std::ranges::count(ingest_urls_, url) == 0 && url != self_url_) shop_.store.give_up_on(url);
+  }
+}
+
 void Owners::tidy_and_report() {
   for (auto& [region, owner] : owners_) owner.wait_out_outage();
-  std::erase_if(owners_, [](const auto& entry) { return entry.second.is_finished(); });
+  std::erase_if(owners_,
+                [this](const auto& entry) { return entry.second.is_finished() || is_dismissed(entry.second); });
   const auto is_behind = [](const auto& entry) { return entry.second.is_behind_for(kTidyEvery); };
   shop_.throughput.end_window(scope_.now(), std::ranges::any_of(owners_, is_behind));
+  cluster::pb::Report reports;
+  for (auto& [region, owner] : owners_) owner.add_to(reports);
+  if (max_memory_) *reports.mutable_owner_memory() = measure_memory();
   const std::lock_guard lock{reports_mutex_};
-  reports_.Clear();
-  for (auto& [region, owner] : owners_) owner.add_to(reports_);
+  reports_ = std::move(reports);
+}
+
+// The leader counts on the room at once. But this view may be old, and a former owner is needed for a round or two.
+bool Owners::is_dismissed(const Owner& owner) const {
+  const cluster::ViewPtr view = views_.view();
+  const MapKey map = key_of_map(owner.map().id());
+  if (view->lacks_room(owner.region(), map)) return owner.unasked_for() > kTidyEvery;
+  const cluster::pb::Node* named = view->owner(owner.region(), map);
+  if (named == nullptr || named->url() == self_url_) return false;
+  // A traffic node that wakes finds old requests in its sockets, and would replay every region that it had.
+  const bool is_stray = !owner.has_been_complete() && std::ranges::count(ingest_urls_, self_url_) == 0;
+  return is_stray ? owner.unasked_for() > kTidyEvery : owner.has_been_passed_over();
+}
+
+cluster::pb::OwnerMemory Owners::measure_memory() {
+  Holdings held;
+  for (const auto& [key, owner] : owners_) {
+    const map::Map& map = owner.map();
+    const uint64_t segments = map.region(owner.region()).segments.size();
+    held.segments += segments;
+    held.grown_segments += owner.has_been_complete() ? segments : 0;
+    held.map_bytes += segments * (map.file_bytes().size() / map.segments().size());
+  }
+  MemoryUse use = memory_use();
+  use.limit = std::min(use.limit, max_memory_.value_or(use.limit));
+  cluster::pb::OwnerMemory memory = gauge_.measure(held, use);
+  if (gauge_.has_memory_to_release()) shop_.workers.start([] { release_free_memory(); }, Workers::Pace::kLive);
+  return memory;
 }
 
 }  // namespace kestrel::ingest

@@ -4,6 +4,8 @@
 #include <mutex>
 #include <vector>
 
+#include "cluster/view_source.h"
+#include "ingest/owner/memory_gauge.h"
 #include "ingest/owner/owner.h"
 
 namespace kestrel::ingest {
@@ -13,16 +15,28 @@ namespace kestrel::ingest {
 // Belongs to its loop, apart from the constructor and add_to(). Borrows its arguments.
 class Owners {
  public:
+  // With no `max_memory`, as in a simulation, it does not look at the process's.
   Owners(net::Loop& loop, net::Router& router, const map::Library& maps, store::StoreClient& store, Workers& workers,
-         std::string_view self_url, traffic::UsualSettings usual = {});
+         const cluster::ViewSource& views, std::string self_url, traffic::UsualSettings usual = {},
+         std::optional<uint64_t> max_memory = {});
 
   void add_to(cluster::pb::Report& report) const;
 
  private:
   void on_request(const SealCall& call);
   void on_reseal(const SealCall& call);
+  void leave_lost_ingest_nodes();
   void tidy_and_report();
+  bool is_dismissed(const Owner& owner) const;
+  cluster::pb::OwnerMemory measure_memory();
 
+  const cluster::ViewSource& views_;
+  const std::string self_url_;
+  const std::optional<uint64_t> max_memory_;
+  MemoryGauge gauge_;
+  uint64_t layout_followed_ = 0;
+  // The live ones, in that layout.
+  std::vector<std::string> ingest_urls_;
   Workshop shop_;
   // By map and region.
   std::map<std::pair<std::string, RegionId>, Owner> owners_;

@@ -35,6 +35,8 @@ class RegionReader {
   net::Task<Result<>> read(bool urgent);
   // Whether there is more to read at once, and room for it.
   bool can_read_ahead() const;
+  // What `start` covers.
+  const store::Coverage& sealed() const { return sealed_; }
   bool has_reads() const { return !queue_.empty(); }
   // About that many fixes at most, from the start of the queue.
   std::vector<store::RegionRead> take_reads(size_t most_fixes);

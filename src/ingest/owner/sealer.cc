@@ -38,9 +38,8 @@ void hold_steady(traffic::SteadySpeeds& steady, Draft& draft) {
 
 }  // namespace
 
-void Sealer::prepare_after(const snapshot::pb::Seal& previous) {
-  if (previous.barriers() != 0 || !has_border()) return;
-  layout_ = std::make_shared<const overlay::RegionLayout>(map_, region_, nullptr);
+void Sealer::prepare() {
+  if (has_border()) border_.emplace(map_, region_);
 }
 
 void Sealer::resume(const snapshot::pb::Seal& previous, snapshot::SealedSpeeds speeds) {
@@ -75,14 +74,25 @@ Sealed Sealer::reseal(const std::vector<OverrideSpeeds>& overrides, const snapsh
   return seal_last(overrides, previous);
 }
 
-Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {
+// From level 1 on a checkpoint is made only once, so it takes the large summary with it.
+Draft Sealer::copy_of_last(FeatureLevel level) {
+  if (level < 1) return last_;
+  traffic::Estimate whole = std::exchange(last_.estimate, {});
   Draft draft = last_;
+  last_.estimate = {.speeds = whole.speeds, .evidence = whole.evidence, .waits = whole.waits};
+  draft.estimate = std::move(whole);
+  return draft;
+}
+
+Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {
+  const FeatureLevel level = level_;
+  Draft draft = copy_of_last(level);
   std::vector<map::Speed>& speeds = draft.estimate.speeds;
   std::vector<uint8_t>& evidence = draft.estimate.evidence;
   std::vector<map::Wait>& waits = draft.estimate.waits;
   const IdRange<SegmentId> segments = map_.region(region_).segments;
   keeper_.update(overrides, draft.seal.made_unix_ms(),
-                 level_ >= 1 ? closures::Readers::kCurrent : closures::Readers::kOfAnyRelease);
+                 level >= 1 ? closures::Readers::kCurrent : closures::Readers::kOfAnyRelease);
   std::vector<uint8_t> beneath = std::move(draft.unborrowed);
   if (beneath.empty() && last_.is_checkpoint && (!overrides.empty() || !keeper_.closed_by_rules().empty()))
     beneath = replaceable_part(draft.estimate);
@@ -100,7 +110,7 @@ Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const sna
   std::future<void> checking;
   if (last_.is_checkpoint) {
     checking = std::async(std::launch::async, [&, seal, blobs] {
-      make_checkpoint(encode_evidence(draft.estimate, std::move(beneath)), seal, blobs);
+      make_checkpoint(encode_evidence(draft.estimate, std::move(beneath)), seal, blobs, level);
     });
   }
   seal.set_barriers(keeper_.barriers() ? add_blob(keeper_.blob(), blobs) : 0);
@@ -110,11 +120,9 @@ Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const sna
   if (checking.valid()) checking.get();
   name_checkpoint(seal, blobs);
   // The overlay would be most of the memory of a region in which nothing happens.
-  if (layout_ && is_same && overrides.empty() && seal.fixes_unix_ms() == 0 &&
+  if (border_ && is_same && overrides.empty() && seal.fixes_unix_ms() == 0 &&
       std::ranges::none_of(evidence, std::identity{})) {
-    layout_.reset();
-    costs_.reset();
-    meter_ = {};
+    border_.reset();
     release_free_memory();
   }
 
@@ -139,10 +147,11 @@ void Sealer::seal_speeds(snapshot::RegionSpeeds speeds, const snapshot::pb::Seal
   speeds_.push_back(std::move(next));
 }
 
-void Sealer::make_checkpoint(const std::string& evidence, const snapshot::pb::Seal& seal, const Blobs& speeds) {
+void Sealer::make_checkpoint(const std::string& evidence, const snapshot::pb::Seal& seal, const Blobs& speeds,
+                             FeatureLevel level) {
   checked_ = seal;
   checked_blobs_ = speeds;
-  if (level_ < 1) return checked_.set_evidence(add_blob(evidence, checked_blobs_));
+  if (level < 1) return checked_.set_evidence(add_blob(evidence, checked_blobs_));
   checked_.set_evidence(add_blob(pack_evidence(evidence), checked_blobs_));
   snapshot::pb::Checkpoint& checkpoint = *checked_.mutable_checkpoint() = snapshot::checkpoint_of(seal);
   checkpoint.set_state_bytes(last_.state_bytes);
@@ -166,15 +175,8 @@ void Sealer::name_checkpoint(snapshot::pb::Seal& seal, Blobs& blobs) const {
 std::string Sealer::border_of(const std::vector<map::Speed>& speeds, const std::vector<map::Wait>& waits) {
   // With no way in or no way out, nothing passes through.
   if (!has_border()) return overlay::BorderCosts{}.to_bytes();
-  if (!layout_) {
-    layout_ = std::make_shared<const overlay::RegionLayout>(map_, region_, keeper_.barriers());
-  } else if (layout_->barriers() != keeper_.barriers()) {
-    layout_ = std::make_shared<const overlay::RegionLayout>(*layout_, keeper_.barriers());
-  }
-  const auto update = [&] {
-    costs_ = overlay::customize_for_border(layout_, speeds, waits, std::move(costs_));
-    return meter_.measure(*costs_).to_bytes();
-  };
+  if (!border_) border_.emplace(map_, region_);
+  const auto update = [&] { return border_->update(speeds, waits, keeper_.barriers()).to_bytes(); };
   return speeds.size() < kSegmentsWorthThreads ? tbb::task_arena{1}.execute(update) : update();
 }
 

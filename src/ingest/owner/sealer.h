@@ -10,7 +10,7 @@
 #include "base/features.h"
 #include "ingest/owner/barrier_keeper.h"
 #include "ingest/owner/tracker.h"
-#include "overlay/border.h"
+#include "overlay/border_keeper.h"
 #include "snapshot/sealed_speeds.h"
 #include "traffic/steady_speeds.h"
 
@@ -30,8 +30,8 @@ class Sealer {
   Sealer(map::Map map, RegionId region)
       : map_(std::move(map)), region_(region), steady_(map_, region), keeper_(map_, region) {}
 
-  // Does ahead what it can for the seal that will follow this one.
-  void prepare_after(const snapshot::pb::Seal& previous);
+  // Does ahead what it can for its first seal.
+  void prepare();
   // `speeds` are that seal's.
   void resume(const snapshot::pb::Seal& previous, snapshot::SealedSpeeds speeds);
   // The cluster's, for the seals that follow. It may be called from any thread.
@@ -45,10 +45,12 @@ class Sealer {
  private:
   using Blobs = std::map<store::BlobHash, store::Bytes>;
 
+  Draft copy_of_last(FeatureLevel level);
   Sealed seal_last(const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous);
   void seal_speeds(snapshot::RegionSpeeds speeds, const snapshot::pb::Seal& previous, snapshot::pb::Seal& seal,
                    Blobs& blobs);
-  void make_checkpoint(const std::string& evidence, const snapshot::pb::Seal& seal, const Blobs& speeds);
+  void make_checkpoint(const std::string& evidence, const snapshot::pb::Seal& seal, const Blobs& speeds,
+                       FeatureLevel level);
   void name_checkpoint(snapshot::pb::Seal& seal, Blobs& blobs) const;
   bool has_border() const { return !map_.entries(region_).empty() && !map_.exits(region_).empty(); }
   std::string border_of(const std::vector<map::Speed>& speeds, const std::vector<map::Wait>& waits);
@@ -67,9 +69,7 @@ class Sealer {
   traffic::SteadySpeeds steady_;
   BarrierKeeper keeper_;
   // Built when first needed, which a region with no traffic may never do.
-  std::shared_ptr<const overlay::RegionLayout> layout_;
-  std::shared_ptr<const overlay::RegionCosts> costs_;
-  overlay::BorderMeter meter_;
+  std::optional<overlay::BorderKeeper> border_;
 };
 
 }  // namespace kestrel::ingest

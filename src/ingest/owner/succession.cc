@@ -121,7 +121,7 @@ std::shared_ptr<Tracker> Succession::start(Sealer& sealer) const {
   const snapshot::pb::Seal& previous = request.previous();
   if (sources_for(request).empty()) return start_tracker(*this);
   auto preparing = std::async(std::launch::async, [&] {
-    sealer.prepare_after(previous);
+    sealer.prepare();
     auto speeds = speeds_of(*this, RegionId{request.region()}, previous);
     if (speeds) sealer.resume(previous, std::move(*speeds));
   });

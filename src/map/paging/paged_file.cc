@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <random>
 
 #include "base/clock.h"
 #include "base/hash.h"
@@ -53,6 +54,9 @@ PagedFile::PagedFile(uint64_t size, uint32_t page_bytes, std::vector<uint64_t> h
       pages_(hashes_.size()),
       store_(std::move(store)),
       watch_(bytes(), on_touch, this) {
+  // Nodes that load a region at the same time then get most of it from each other.
+  background_.next_page =
+      std::random_device{}() % (pages_.size() + 1) * page_bytes_ / kRunBytes * kRunBytes / page_bytes_;
   for (Lane* lane : {&urgent_, &background_}) {
     sem_init(&lane->news, 0, 0);
     for (int i = 0; i < kWorkersInLane; ++i) {

@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -31,6 +32,8 @@ class PagedFile {
     bool is_urgent = false;
     std::function<bool(std::string_view)> is_sound;
     std::stop_token stop;
+    // Set by a Pager: a region whose nodes have these pages too. Empty for those that every node has.
+    std::optional<uint32_t> region;
   };
   // Blocks. Several threads call it at once.
   using Source = std::function<Result<std::string>(const Fetch&)>;

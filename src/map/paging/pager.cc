@@ -31,8 +31,13 @@ Map::Findings findings_in(const pb::Index& index) {
 
 Pager::Pager(pb::Index index, std::shared_ptr<const PageStore> store, PagedFile::Source source)
     : index_(std::make_unique<pb::Index>(std::move(index))),
+      page_regions_(index_->page_hashes_size()),
       file_(index_->file_bytes(), index_->page_bytes(), {index_->page_hashes().begin(), index_->page_hashes().end()},
-            std::move(store), std::move(source)) {
+            std::move(store), [this, source = std::move(source)](PagedFile::Fetch fetch) {
+              if (const uint32_t noted = page_regions_[fetch.extent.offset / index_->page_bytes()])
+                fetch.region = noted - 1;
+              return source(fetch);
+            }) {
   for (int patch = 0; patch < index_->patches_size(); ++patch) {
     for (const uint32_t block : index_->patches(patch).blocks()) patches_by_block_.emplace_back(block, patch);
   }
@@ -51,7 +56,15 @@ Map Pager::open(pb::Index index, std::shared_ptr<const PageStore> store, PagedFi
   if (map_id_of(file.checksum) != pager->index_->map()) fail(Code::kDataLoss, "{} has another's index", name.string());
   Map map = Map::open(file, name, std::make_shared<Map::Findings>(findings_in(*pager->index_)), pager.get());
   pager->is_loaded_ = std::vector<std::atomic<bool>>(map.regions().size());
+  pager->note_regions_of_pages(map);
   return map;
+}
+
+void Pager::note_regions_of_pages(const Map& map) {
+  for (int patch = 0; patch < index_->patches_size(); ++patch) {
+    const RegionId region = map.region_of(SegmentId{patch * index_->patch_segments()});
+    for (const uint32_t page : index_->patches(patch).pages()) page_regions_[page] = region.value + 1;
+  }
 }
 
 // A key has the row in its high half, and the column in its low one.

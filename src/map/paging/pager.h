@@ -63,6 +63,7 @@ class Pager {
  private:
   Pager(pb::Index index, std::shared_ptr<const PageStore> store, PagedFile::Source source);
 
+  void note_regions_of_pages(const Map& map);
   enum class Check : uint8_t { kHeld, kAsk };
   bool holds_around(const Map& map, Coordinate place);
   bool check_around(const Map& map, uint32_t block, Check check);
@@ -75,6 +76,8 @@ class Pager {
   void wait_for(const std::vector<bool>& pages, Duration patience, const std::function<bool()>& is_wanted) const;
 
   const std::unique_ptr<const pb::Index> index_;
+  // Of each page, one region that has something on it, plus 1. They are 0 until the map is open.
+  std::vector<std::atomic<uint32_t>> page_regions_;
   // A block's key, and a patch that touches it. Ascending.
   std::vector<std::pair<uint32_t, uint32_t>> patches_by_block_;
   // Blocks that were ready when they were asked for, each under the file's era then.

@@ -8,6 +8,7 @@
 #include <boost/asio/connect.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/posix/basic_stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
 // clang-format on
@@ -19,5 +20,6 @@ using ErrorCode = boost::system::error_code;
 using Tcp = asio::ip::tcp;
 // Naming the executor saves a type-erased copy of it in every operation.
 using Socket = asio::basic_stream_socket<Tcp, asio::io_context::executor_type>;
+using Descriptor = asio::posix::basic_stream_descriptor<asio::io_context::executor_type>;
 
 }  // namespace kestrel::net

@@ -7,29 +7,6 @@
 
 namespace kestrel::net {
 
-void Mailbox::post(Callback<void()> work) {
-  const std::lock_guard lock{mutex_};
-  if (io_ == nullptr) return;
-  if (waiting_.empty()) asio::post(*io_, [this] { drain(); });
-  waiting_.push_back(std::move(work));
-}
-
-void Mailbox::close() {
-  std::vector<Callback<void()>> dropped;  // Outlives the lock, since their destructors may post.
-  const std::lock_guard lock{mutex_};
-  io_ = nullptr;
-  dropped.swap(waiting_);
-}
-
-void Mailbox::drain() {
-  {
-    const std::lock_guard lock{mutex_};
-    running_.swap(waiting_);
-  }
-  for (Callback<void()>& work : running_) std::exchange(work, nullptr)();
-  running_.clear();
-}
-
 AsioLoop::AsioLoop(const Credentials& credentials) : pool_(std::make_unique<ConnectionPool>(*this, credentials)) {}
 
 AsioLoop::~AsioLoop() { close(); }

@@ -2,11 +2,11 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <vector>
 
 #include "net/asio/asio.h"
+#include "net/asio/mailbox.h"
 #include "net/asio/turn_queue.h"
 #include "net/loop.h"
 #include "net/napper.h"
@@ -17,27 +17,6 @@ namespace kestrel::net {
 
 class ConnectionPool;
 class Wire;
-
-// Work on its way to a loop from any thread. It may outlive the loop, and then drops what it is given.
-class Mailbox {
- public:
-  explicit Mailbox(asio::io_context& io) : io_(&io) {}
-
-  void post(Callback<void()> work);
-  bool is_this_thread() const { return running_here == this; }
-  void claim_this_thread() const { running_here = this; }
-  void close();
-
- private:
-  void drain();
-
-  static inline thread_local const Mailbox* running_here = nullptr;
-
-  std::mutex mutex_;
-  asio::io_context* io_;
-  std::vector<Callback<void()>> waiting_;
-  std::vector<Callback<void()>> running_;
-};
 
 // The real Loop.
 class AsioLoop final : public Loop {

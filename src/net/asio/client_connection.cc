@@ -43,7 +43,8 @@ void ClientConnection::send(const Request& request, Duration timeout, Done done)
   const uint64_t call = ++calls_made_;
   // The pool keeps a connection until it is closed, and closing cancels this timer.
   const TimerId deadline = loop().at(now + timeout, [this, call] { give_up(call); });
-  calls_.emplace_hint(calls_.end(), call, Pending{std::move(done), deadline});
+  calls_.emplace_hint(calls_.end(), call, Pending{std::move(done), deadline, request.body.size()});
+  unanswered_bytes_ += request.body.size();
   ++awaited_;
 
   std::string& out = outbox();
@@ -97,6 +98,7 @@ void ClientConnection::deliver_response() {
   const auto found = parser_->call != 0 ? calls_.find(parser_->call) : calls_.begin();
   if (found == calls_.end()) return close("a response came that no call had asked for");
   auto call = calls_.extract(found);
+  unanswered_bytes_ -= call.mapped().body_bytes;
   Response response = std::move(parser_->message);
   if (!parser_->keep_alive()) retired_ = true;
   parser_.emplace(kMaxHeaderBytes);

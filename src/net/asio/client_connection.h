@@ -21,6 +21,7 @@ class ClientConnection final : public Wire {
 
   // Calls that the server has not answered, whether or not anyone still waits for them.
   size_t unanswered() const { return calls_.size(); }
+  size_t unanswered_bytes() const { return unanswered_bytes_; }
   bool takes_calls() const { return !retired_ && !is_closed(); }
   void close_if_idle_since(Instant time);
 
@@ -28,6 +29,7 @@ class ClientConnection final : public Wire {
   struct Pending {
     Done done;  // Empty once its deadline has passed.
     TimerId deadline;
+    size_t body_bytes;
   };
 
   void give_up(uint64_t call);
@@ -49,6 +51,7 @@ class ClientConnection final : public Wire {
   std::map<uint64_t, Pending> calls_;
   uint64_t calls_made_ = 0;
   size_t awaited_ = 0;
+  size_t unanswered_bytes_ = 0;
   Instant busy_since_;
   bool has_connected_ = false;
   bool retired_ = false;

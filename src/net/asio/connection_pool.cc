@@ -19,6 +19,9 @@ constexpr LaneLimits kBulkLimits{1, 4, 4'096, size_t{256} << 20};
 constexpr LaneLimits kAloneLimits{1, 512, 512, size_t{256} << 20};
 constexpr std::array kLaneLimits{kQuickLimits, kBulkLimits, kAloneLimits};
 
+// About three matching calls, or a hundred trips. More would only wait for each other, and for any stall of their
+// thread.
+constexpr size_t kBytesBeforeSpilling = size_t{4} << 10;
 constexpr size_t kLargeRequestBytes = size_t{128} << 10;
 // Well within a server's idle time-out, so that no call goes out on a connection just as the server closes it.
 constexpr Duration kSweepPeriod = 20s;
@@ -66,7 +69,8 @@ Result<ClientConnection*> ConnectionPool::connection_for(std::string_view url, c
 
   const LaneLimits& limits = kLaneLimits[lane];
   const auto has_room = [&](const ClientConnection* connection) {
-    return connection != nullptr && connection->unanswered() < limits.calls_before_spilling;
+    return connection != nullptr && connection->unanswered() < limits.calls_before_spilling &&
+           connection->unanswered_bytes() < kBytesBeforeSpilling;
   };
   ClientConnection* best = nullptr;
   size_t usable = 0;

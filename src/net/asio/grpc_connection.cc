@@ -28,10 +28,23 @@ bool GrpcConnection::takes_calls() const {
 
 void GrpcConnection::retire() {
   retired_ = true;
-  if (calls_.empty()) close("retired");
+  if (is_idle()) close("retired");
+}
+
+bool GrpcConnection::is_shut() const {
+  return nghttp2_session_get_remote_settings(session_.get(), NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS) == 0;
 }
 
 void GrpcConnection::send(const Request& request, Duration timeout, Done done) {
+  const Instant now = loop().now();
+  if (is_idle()) busy_since_ = now;
+  if (!is_shut()) return submit(request, timeout, now + timeout, std::move(done));
+  const TimerId timer =
+      loop().at(now + timeout, [self = shared_as<GrpcConnection>()] { self->give_up_first_unsent(); });
+  unsent_.emplace_hint(unsent_.end(), timer, Unsent{request, timeout, std::move(done)});
+}
+
+void GrpcConnection::submit(const Request& request, Duration timeout, Instant deadline, Done done) {
   const std::string timeout_field = fmt::format("{}m", std::clamp<int64_t>(to_ms(timeout), 1, kLongestTimeoutMs));
   http2::Fields fields;
   fields.add_fixed(":method", "POST").add_fixed(":scheme", address_.tls ? "https" : "http");
@@ -44,22 +57,28 @@ void GrpcConnection::send(const Request& request, Duration timeout, Done done) {
   const int32_t stream = nghttp2_submit_request(session_.get(), nullptr, fields.data(), fields.size(),
                                                 http2::Session::body_source(), nullptr);
   KESTREL_CHECK(stream > 0);
-  const Instant now = loop().now();
-  if (calls_.empty()) busy_since_ = now;
-  const TimerId deadline =
-      loop().at(now + timeout, [self = shared_as<GrpcConnection>(), stream] { self->give_up(stream); });
-  calls_.emplace(stream, Pending{std::move(done), deadline, {grpc::with_prefix(request.body)}});
+  const TimerId timer = loop().at(deadline, [self = shared_as<GrpcConnection>(), stream] { self->give_up(stream); });
+  calls_.emplace(stream, Pending{std::move(done), timer, {grpc::with_prefix(request.body)}});
   write_soon();
 }
 
-void GrpcConnection::give_up(int32_t stream) {
-  const bool is_shut =
-      nghttp2_session_get_remote_settings(session_.get(), NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS) == 0;
+tl::unexpected<Error> GrpcConnection::time_out() {
   const Duration silence = loop().now() - std::max(last_read(), busy_since_);
-  if (silence >= (is_shut ? kLongestShut : kLongestSilence)) retired_ = true;
+  if (silence >= (is_shut() ? kLongestShut : kLongestSilence)) retired_ = true;
+  return error(Code::kDeadlineExceeded, "{} did not answer in time", address_.url());
+}
+
+void GrpcConnection::give_up_first_unsent() {
+  const auto call = unsent_.extract(unsent_.begin());
+  const auto failure = time_out();
+  if (retired_) retire();
+  call.mapped().done(failure);
+}
+
+void GrpcConnection::give_up(int32_t stream) {
   nghttp2_submit_rst_stream(session_.get(), NGHTTP2_FLAG_NONE, stream, NGHTTP2_CANCEL);
   write_soon();
-  finish(stream, error(Code::kDeadlineExceeded, "{} did not answer in time", address_.url()));
+  finish(stream, time_out());
 }
 
 void GrpcConnection::finish(int32_t stream, Result<Response> result) {
@@ -93,6 +112,11 @@ void GrpcConnection::finish_closed_streams() {
 
 size_t GrpcConnection::on_bytes(std::string_view bytes) {
   const Result<> received = session_.receive(bytes);
+  while (!unsent_.empty() && received && !is_shut() && nghttp2_session_check_request_allowed(session_.get()) != 0) {
+    auto call = unsent_.extract(unsent_.begin());
+    loop().cancel(call.key());
+    submit(call.mapped().request, call.mapped().timeout, call.key().due, std::move(call.mapped().done));
+  }
   if (session_.wants_to_send()) write_soon();
   finish_closed_streams();
   if (!received) close(received.error().message);
@@ -100,8 +124,11 @@ size_t GrpcConnection::on_bytes(std::string_view bytes) {
 }
 
 void GrpcConnection::on_closed(std::string_view reason) {
-  while (!calls_.empty()) {
-    finish(calls_.begin()->first, error(Code::kUnavailable, "cannot reach {}: {}", address_.url(), reason));
+  const auto failure = error(Code::kUnavailable, "cannot reach {}: {}", address_.url(), reason);
+  while (!calls_.empty()) finish(calls_.begin()->first, failure);
+  for (const auto& [timer, call] : std::exchange(unsent_, {})) {
+    loop().cancel(timer);
+    call.done(failure);
   }
 }
 

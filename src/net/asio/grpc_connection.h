@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <unordered_map>
 
 #include "net/asio/http2.h"
@@ -30,6 +31,17 @@ class GrpcConnection final : public Wire, private http2::Events {
     bool has_succeeded = false;
   };
 
+  struct Unsent {
+    Request request;
+    Duration timeout;
+    Done done;
+  };
+
+  bool is_shut() const;
+  bool is_idle() const { return calls_.empty() && unsent_.empty(); }
+  void submit(const Request& request, Duration timeout, Instant deadline, Done done);
+  tl::unexpected<Error> time_out();
+  void give_up_first_unsent();
   void give_up(int32_t stream);
   void finish(int32_t stream, Result<Response> result);
   Result<Response> outcome_of(Pending& call, uint32_t error_code) const;
@@ -51,6 +63,8 @@ class GrpcConnection final : public Wire, private http2::Events {
   std::string authority_;
   std::string authorization_;
   std::unordered_map<int32_t, Pending> calls_;
+  // By their deadlines' timers, while it is shut. nghttp2 would search its whole queue for each one that is given up.
+  std::map<TimerId, Unsent> unsent_;
   // Streams, with their error codes, whose callers have not been told yet.
   std::vector<std::pair<int32_t, uint32_t>> closed_;
   Instant busy_since_;

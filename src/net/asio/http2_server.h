@@ -58,6 +58,9 @@ class Http2Server final : public Protocol, private http2::Events {
     Instant last_moved;
   };
 
+  // What a stream takes here and in nghttp2, apart from its messages.
+  static constexpr size_t kStreamBytes = 1024;
+
   bool has_given_up() const override { return connection_.is_closed(); }
   void on_header_start(const nghttp2_frame& frame) override;
   void on_field(int32_t id, std::string_view name, std::string_view value) override;
@@ -67,6 +70,7 @@ class Http2Server final : public Protocol, private http2::Events {
   void on_stream_closed(int32_t id, uint32_t error_code) override;
   ssize_t fill_body(int32_t id, std::span<uint8_t> room, uint32_t& flags) override;
 
+  static int32_t id_of(const Ticket& ticket) { return static_cast<int32_t>(ticket.call); }
   Stream* find(int32_t id);
   static bool take_encoding(Stream& stream, std::string_view name, std::string_view value);
   static void take_grpc_field(Stream& stream, std::string_view name, std::string_view value);

@@ -20,6 +20,10 @@ constexpr size_t kMostUnsentBytes = size_t{4} << 20;
 // A call of a paced method is overdue after this.
 constexpr Duration kOverdue = 250ms;
 
+// Most plain callers name no deadline, and just hang up. One that has only ended its side looks the same, so it gets as
+// long as a node gives any small call.
+constexpr Duration kLongestUnreadOfEnded = 3s;
+
 // A response of this size takes no more than the refusal that would replace it.
 constexpr size_t kRefusalBytes = 256;
 // Closing with input unread would reset the connection, and the caller might never see the last response.
@@ -235,6 +239,9 @@ void ServerConnection::dispatch(Ticket ticket, Request request) {
   if (ticket.granted == Access::kQuery && last_read() + unread_for() > exchange->deadline() &&
       exchange->check_timeout())
     return exchange->fail({Code::kDeadlineExceeded, "the call lay unread on this node until its deadline"});
+  if (ticket.granted == Access::kQuery && unread_for() > kLongestUnreadOfEnded &&
+      tcp::has_ended(socket().native_handle()))
+    return exchange->fail({Code::kDeadlineExceeded, "the call lay unread on this node until its caller had hung up"});
   Router::run(*ticket.route, exchange);
 }
 

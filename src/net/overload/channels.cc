@@ -6,7 +6,15 @@ namespace kestrel::net {
 namespace {
 
 constexpr Duration kMixingRemembered = 10s;
+constexpr Duration kCatchingUpTime = 100ms;
 constexpr size_t kReviewsToOpenAll = 64;
+constexpr Duration kUsualDeadline = 300ms;
+// The line and the way back take the rest.
+constexpr Duration kStaleAfter = 200ms;
+
+double trips_in(const Restraints& channel, Duration time) {
+  return channel.usual_trips * to_seconds(time) / to_seconds(Channels::kReactionTime);
+}
 
 }  // namespace
 
@@ -16,6 +24,14 @@ void Channels::note_matching(Restraints& channel, Instant now) {
 
 void Channels::note_trip(Restraints& channel, Instant now) {
   if (!std::exchange(channel.has_brought_trips, true) && channel.has_brought_matching) last_found_mixing_ = now;
+  const Duration gap = now - std::exchange(channel.last_trip, now);
+  if (gap >= kReactionTime && std::exchange(channel.was_shut, false)) {
+    channel.catches_up_until = now + kCatchingUpTime;
+    last_opened_ = &channel;
+    stale_trips_ = static_cast<int>(trips_in(channel, std::min(gap, kUsualDeadline) - kStaleAfter));
+  }
+  if (is_next_trip_stale(channel)) --stale_trips_;
+  if (now >= channel.catches_up_until) channel.usual_trips += 1 - trips_in(channel, std::min(gap, kReactionTime));
 }
 
 void Channels::begin_rest(Restraints& channel, Duration longest, Instant now) {
@@ -24,6 +40,11 @@ void Channels::begin_rest(Restraints& channel, Duration longest, Instant now) {
 }
 
 void Channels::note_refusal(Restraints& channel, Instant now) {
+  if (now < channel.catches_up_until) return;
+  if (refusals_answered_ > 0) {
+    --refusals_answered_;
+    return;
+  }
   if (answers_ >= kAnswersForAFreeRefusal) {
     answers_ -= kAnswersForAFreeRefusal;
     return;
@@ -35,7 +56,11 @@ void Channels::note_refusal(Restraints& channel, Instant now) {
     most_shut_ = 0;
     openings_due_ = 0;
   }
-  if (Restraints::Reopen reopen = channel.shut()) shut_.push_back(std::move(reopen));
+  Restraints::Reopen reopen = channel.shut();
+  if (!reopen) return;
+  shut_.push_back(std::move(reopen));
+  channel.was_shut = true;
+  refusals_answered_ = static_cast<int>(channel.usual_trips) - 1;
 }
 
 void Channels::review(bool is_short_of_work, Instant now) {

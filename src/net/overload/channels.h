@@ -10,8 +10,8 @@ namespace kestrel::net {
 // an answer, so refusals alone leave nothing at three times the capacity.
 //
 // While calls wait, a channel that brings trips rests between reads, so that its calls share packets. Once more than a
-// few trips are refused, each refusal also shuts its channel. Channels open again in turn, and sooner whenever the loop
-// runs short of work, so shutting too many costs nothing. A small limit on streams would not do: each call that times
+// few trips are refused, as many channels are shut as bring that excess. They open again in turn, and sooner whenever
+// the loop runs short of work. A small limit on streams would not do: each call that times
 // out frees a stream for the next, so all would still be sent.
 class Channels {
  public:
@@ -21,12 +21,17 @@ class Channels {
   static constexpr Duration kReadingGap = 200us;
   // On average, while the loop is busy. It is long, as a channel that opens brings all calls that have not timed out.
   static constexpr Duration kShutTime = 2s;
+  // Shutting a channel is the answer to as many refusals as it brings trips in this time. Otherwise a few busy channels
+  // would all be shut at once, and open again so soon that none of their calls stayed away.
+  static constexpr Duration kReactionTime = 30ms;
   static constexpr Duration kReviewPeriod = 5ms;
   // So few refusals cost little, and let their callers try another node.
   static constexpr int kAnswersForAFreeRefusal = 16;
 
   void note_matching(Restraints& channel, Instant now);
   void note_trip(Restraints& channel, Instant now);
+  // Whether its next trip has waited so long for it to open that an answer would come too late for the usual deadline.
+  bool is_next_trip_stale(const Restraints& channel) const { return &channel == last_opened_ && stale_trips_ > 0; }
   void note_answer() { answers_ += answers_ < kMostAnswersSaved ? 1 : 0; }
   void note_refusal(Restraints& channel, Instant now);
   void begin_rest(Restraints& channel, Duration longest, Instant now);
@@ -42,6 +47,10 @@ class Channels {
   // When a channel last turned out to bring both kinds of call.
   Instant last_found_mixing_ = Instant::min();
   int answers_ = 0;
+  int refusals_answered_ = 0;
+  // It may have ended.
+  const Restraints* last_opened_ = nullptr;
+  int stale_trips_ = 0;
   // The first to be shut is first.
   std::deque<Restraints::Reopen> shut_;
   // Since none was.

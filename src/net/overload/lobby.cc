@@ -39,7 +39,11 @@ void Lobby::review(Instant now) {
     take_first_look(unseen_.front());
   let_in_older(unknown_, now - kLongestWait);
   let_in_older(plain_, now - kLongestPlainWait);
-  for (; !unseen_.empty() && has_room_(); unseen_.pop_back()) let_in_(unseen_.back().socket);
+  for (; !unseen_.empty() && has_room_(); unseen_.pop_back()) {
+    const int socket = unseen_.back().socket;
+    // After a pause, thousands have waited in the kernel's queue.
+    sockets_.is_reset(socket) ? sockets_.close(socket) : let_in_(socket);
+  }
   for (std::deque<Waiting>* queue : {&unknown_, &plain_}) {
     for (; !queue->empty() && has_room_(); queue->pop_back()) let_in_unless_gone(queue->back().socket);
   }

@@ -31,6 +31,12 @@ struct Restraints {
   Callback<const Response*(const Request&)> turn_away;
   bool has_brought_trips = false;
   bool has_brought_matching = false;
+  // About how many trips it brings in Channels::kReactionTime, as of the last one.
+  double usual_trips = 0;
+  Instant last_trip;
+  bool was_shut = false;
+  // Until then it brings what has gathered while it was shut.
+  Instant catches_up_until;
   // Set by the connection. Allows its caller no new stream until the result is called, which is safe once the
   // connection has ended too. Gives nothing if it is shut already.
   Callback<Reopen()> shut;

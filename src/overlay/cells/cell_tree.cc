@@ -227,7 +227,7 @@ class TreeBuilder {
         .cells = allocate_pages<Cell>(drafts_.size()),
         .cell_count = drafts_.size(),
         .places = allocate_pages<uint16_t>(places_.size() + kLineWords),
-        .forks = allocate_pages<Fork>(fork_count_),
+        .forks = allocate_pages<Fork>(fork_count_ + kLineWords),
         .bytes = drafts_.size() * sizeof(Cell) + places_.size() * sizeof(uint16_t) + fork_count_ * sizeof(Fork),
         .units = units_,
         .barriers = barriers_,

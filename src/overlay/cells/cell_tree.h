@@ -220,7 +220,7 @@ struct UnitCosts {
   uint32_t* times_through() const { return words() + first_through; }
 
   Heap::Piece memory;
-  // As in its Unit, or 0 if it keeps no matrices.
+  // As in its Unit.
   uint32_t first_through = 0;
   // Hashes of what it was made from, and of its entry-to-exit times.
   uint64_t source = 0;
@@ -234,8 +234,6 @@ struct RegionCosts::Parts {
   // The weights, and then the cells.
   Heap::Piece own;
   std::vector<std::shared_ptr<const UnitCosts>> units;
-  // Whether the lowest units lack their matrices.
-  bool is_for_border = false;
 };
 
 struct CellTree {

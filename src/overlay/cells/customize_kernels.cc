@@ -1,7 +1,10 @@
 #include <algorithm>
 
+#include "base/priority.h"
 #include "overlay/cells/kernels.h"
 #include "overlay/costs.h"
+
+#include "base/dispatch.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "overlay/cells/customize_kernels.cc"
@@ -250,44 +253,46 @@ namespace kestrel::overlay::kernels {
 
 HWY_EXPORT(multiply);
 void multiply(Scratch out, Costs a, Costs b, Shape shape, uint32_t depth) {
-  HWY_DYNAMIC_DISPATCH(multiply)(out, a, b, shape, depth);
+  constexpr size_t kManySums = 100'000;
+  if (size_t{shape.rows} * shape.columns * depth > kManySums) let_calls_in();
+  KESTREL_DISPATCH(multiply)(out, a, b, shape, depth);
 }
 
 HWY_EXPORT(find_margins);
 void find_margins(Rows<Margin> out, Scratch scratch, Costs to_exits, Shape shape, Run rows) {
-  HWY_DYNAMIC_DISPATCH(find_margins)(out, scratch, to_exits, shape, rows);
+  KESTREL_DISPATCH(find_margins)(out, scratch, to_exits, shape, rows);
 }
 
 HWY_EXPORT(close_rows);
 void close_rows(Scratch rows, Shape shape, uint32_t first_pivot) {
-  HWY_DYNAMIC_DISPATCH(close_rows)(rows, shape, first_pivot);
+  KESTREL_DISPATCH(close_rows)(rows, shape, first_pivot);
 }
 
 HWY_EXPORT(time_forks);
 void time_forks(ForkTimes* out, const Cell& leaf, const uint32_t* weights) {
-  HWY_DYNAMIC_DISPATCH(time_forks)(out, leaf, weights);
+  KESTREL_DISPATCH(time_forks)(out, leaf, weights);
 }
 
 HWY_EXPORT(settle_leaf);
 void settle_leaf(Scratch out, const Cell& leaf, const ForkTimes* fork_ms) {
-  HWY_DYNAMIC_DISPATCH(settle_leaf)(out, leaf, fork_ms);
+  KESTREL_DISPATCH(settle_leaf)(out, leaf, fork_ms);
 }
 
 HWY_EXPORT(finish_leaf);
 void finish_leaf(Scratch out, const Cell& leaf, const ForkTimes* fork_ms, Costs to_exits) {
-  HWY_DYNAMIC_DISPATCH(finish_leaf)(out, leaf, fork_ms, to_exits);
+  KESTREL_DISPATCH(finish_leaf)(out, leaf, fork_ms, to_exits);
 }
 
 HWY_EXPORT(place_child);
 void place_child(Scratch out, const Cell& parent, Side side, Costs child, const uint32_t* is_passed) {
-  HWY_DYNAMIC_DISPATCH(place_child)(out, parent, side, child, is_passed);
+  KESTREL_DISPATCH(place_child)(out, parent, side, child, is_passed);
 }
 
 HWY_EXPORT(copy);
-void copy(Scratch out, Costs in, Shape shape) { HWY_DYNAMIC_DISPATCH(copy)(out, in, shape); }
+void copy(Scratch out, Costs in, Shape shape) { KESTREL_DISPATCH(copy)(out, in, shape); }
 
 HWY_EXPORT(copy_transposed);
-void copy_transposed(Scratch out, Costs in, Shape shape) { HWY_DYNAMIC_DISPATCH(copy_transposed)(out, in, shape); }
+void copy_transposed(Scratch out, Costs in, Shape shape) { KESTREL_DISPATCH(copy_transposed)(out, in, shape); }
 
 }  // namespace kestrel::overlay::kernels
 #endif

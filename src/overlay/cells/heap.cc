@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <new>
 
+#include "base/priority.h"
 #include "overlay/cells/pages.h"
 
 namespace kestrel::overlay {
@@ -44,6 +45,7 @@ size_t Heap::room_for(size_t bytes) { return round_up(bytes, kCacheLine) + kCach
 
 // The smallest hole that fits is most often the one that the same piece of an earlier snapshot left.
 Heap::Piece Heap::take(size_t bytes) {
+  let_calls_in();  // Staging takes a piece for each unit and block.
   bytes = room_for(bytes);
   const std::scoped_lock lock{mutex_};
   const auto hole = holes_by_size_.lower_bound({bytes, 0});

@@ -11,6 +11,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <cstring>
 
 #include "overlay/cells/kernels.h"
 #include "overlay/costs.h"
@@ -26,24 +27,31 @@ constexpr uint32_t kLanes = hn::MaxLanes(kTag);
 
 constexpr hn::CappedTag<uint32_t, Fork::kWays> kWaysTag;
 
+// time_to_enter() for a vector of weights.
+template <typename D>
+HWY_INLINE hn::Vec<D> times_to_enter(D tag, hn::Vec<D> bits) {
+  const auto below_wait = hn::Set(tag, map::Weight::kMaxMsWithWait | map::Weight::kClosedBit);
+  return hn::IfThenElse(hn::TestBit(bits, hn::Set(tag, map::Weight::kWaitBit)), hn::And(bits, below_wait), bits);
+}
+
 // Fork::time_of() for the ways from `first` on. Reads up to Fork::kWays weights past the leaf's.
 HWY_INLINE auto times_of_ways(const Fork& fork, const uint32_t* weights, size_t first) {
   const auto no_path = hn::Set(kWaysTag, kNoPath);
-  const auto below_wait = hn::Set(kWaysTag, map::Weight::kMaxMsWithWait | map::Weight::kClosedBit);
   const auto extra =
       hn::PromoteTo(kWaysTag, hn::LoadU(hn::Rebind<uint16_t, decltype(kWaysTag)>{}, &fork.extra_ms[first]));
   const auto bits = hn::LoadU(kWaysTag, weights + fork.first_to + first);
-  const auto has_wait = hn::TestBit(bits, hn::Set(kWaysTag, map::Weight::kWaitBit));
-  const auto time =
-      extra + hn::Set(kWaysTag, fork.base * Fork::kBaseMs) + hn::IfThenElse(has_wait, hn::And(bits, below_wait), bits);
+  const auto time = extra + hn::Set(kWaysTag, fork.base * Fork::kBaseMs) + times_to_enter(kWaysTag, bits);
   return hn::IfThenElse(hn::Eq(extra, hn::Set(kWaysTag, Fork::kBanned)), no_path, hn::Min(time, no_path));
 }
 
 template <typename D>
 HWY_INLINE uint64_t bits_of(D tag, decltype(hn::FirstN(tag, 0)) mask) {
-  std::array<uint8_t, 8> bytes{};
+  // Loading more bytes than were stored would stall.
+  hwy::UnsignedFromSize<(hn::MaxLanes(D{}) + 7) / 8> bits = 0;
+  std::array<uint8_t, 8> bytes;
   hn::StoreMaskBits(tag, mask, bytes.data());
-  return std::bit_cast<uint64_t>(bytes);
+  std::memcpy(&bits, bytes.data(), sizeof bits);
+  return bits;
 }
 
 // For each byte, the places of its set bits.
@@ -86,27 +94,33 @@ HWY_INLINE void unshuffle(V* square) {
   }
 }
 
+#if HWY_TARGET == HWY_AVX2
+// Swaps the rows and columns in each half of four vectors.
+HWY_INLINE void transpose_fours(Vector* four) {
+  constexpr hn::Repartition<uint64_t, Tag> kPairs;
+  const auto low = [&](uint32_t k)
+                       HWY_ATTR { return hn::BitCast(kPairs, hn::InterleaveLower(kTag, four[k], four[k + 1])); };
+  const auto high = [&](uint32_t k)
+                        HWY_ATTR { return hn::BitCast(kPairs, hn::InterleaveUpper(kTag, four[k], four[k + 1])); };
+  const auto first_low = low(0), second_low = low(2), first_high = high(0), second_high = high(2);
+  four[0] = hn::BitCast(kTag, hn::InterleaveLower(kPairs, first_low, second_low));
+  four[1] = hn::BitCast(kTag, hn::InterleaveUpper(kPairs, first_low, second_low));
+  four[2] = hn::BitCast(kTag, hn::InterleaveLower(kPairs, first_high, second_high));
+  four[3] = hn::BitCast(kTag, hn::InterleaveUpper(kPairs, first_high, second_high));
+}
+#endif
+
 // Swaps the rows and columns of kLanes vectors.
 HWY_INLINE void transpose_square(Vector* square) {
 #if HWY_TARGET == HWY_AVX2
   // There an unshuffle takes two instructions, and each of these steps one.
-  constexpr hn::Repartition<uint64_t, Tag> kPairs;
-  Vector fours[kLanes];
-#pragma GCC unroll 2
-  for (uint32_t i = 0; i < kLanes; i += 4) {
-    const auto low = [&](uint32_t k)
-                         HWY_ATTR { return hn::BitCast(kPairs, hn::InterleaveLower(kTag, square[k], square[k + 1])); };
-    const auto high = [&](uint32_t k)
-                          HWY_ATTR { return hn::BitCast(kPairs, hn::InterleaveUpper(kTag, square[k], square[k + 1])); };
-    fours[i] = hn::BitCast(kTag, hn::InterleaveLower(kPairs, low(i), low(i + 2)));
-    fours[i + 1] = hn::BitCast(kTag, hn::InterleaveUpper(kPairs, low(i), low(i + 2)));
-    fours[i + 2] = hn::BitCast(kTag, hn::InterleaveLower(kPairs, high(i), high(i + 2)));
-    fours[i + 3] = hn::BitCast(kTag, hn::InterleaveUpper(kPairs, high(i), high(i + 2)));
-  }
+  transpose_fours(square);
+  transpose_fours(square + 4);
 #pragma GCC unroll 4
   for (uint32_t i = 0; i < 4; ++i) {
-    square[i] = hn::ConcatLowerLower(kTag, fours[i + 4], fours[i]);
-    square[i + 4] = hn::ConcatUpperUpper(kTag, fours[i + 4], fours[i]);
+    const Vector first = square[i], second = square[i + 4];
+    square[i] = hn::ConcatLowerLower(kTag, second, first);
+    square[i + 4] = hn::ConcatUpperUpper(kTag, second, first);
   }
 #else
   unshuffle<std::countr_zero(kLanes)>(square);

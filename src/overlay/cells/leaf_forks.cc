@@ -116,6 +116,14 @@ LeafForks::Counts LeafForks::count() const {
   return counts;
 }
 
+void LeafForks::count_into(Cell& leaf) const {
+  const Counts counts = count();
+  if (counts.forks > UINT16_MAX)
+    fail(Code::kOutOfRange, "closures add too many turns near segment {}", segments_.first.value);
+  leaf.fork_count = counts.forks;
+  leaf.swept_forks = counts.swept;
+}
+
 void LeafForks::write(Fork* forks, uint16_t* sweep_order) const {
   const LeafVector<int> order = flood_order(map_, junctions_);
   LeafVector<int32_t> sweep;  // A key for the order in the high half, and a fork in the low.

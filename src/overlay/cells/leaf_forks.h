@@ -31,6 +31,8 @@ class LeafForks {
     size_t swept = 0;
   };
   Counts count() const;
+  // For a leaf that has been laid out with other barriers. Throws a Failure if these add too many turns.
+  void count_into(Cell& leaf) const;
 
   // Writes Cell::forks and Cell::sweep_order.
   //

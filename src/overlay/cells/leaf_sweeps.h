@@ -1,11 +1,12 @@
 #pragma once
 
+#include "overlay/cells/arena.h"
 #include "overlay/cells/kernels.h"
 
 namespace kestrel::overlay::kernels {
 
-// If a leaf's segments fit four vectors, carries their times backwards along its turns. Returns whether they are then
-// final. `times` is from take_times(), and `fork_ms` is read for up to kLineWords forks past the segments'.
-bool sweep_small_leaf(const Cell& leaf, const ForkTimes* fork_ms, uint32_t* times);
+// For each vertex of a leaf, the time within it to the nearest of some positions. A leaf stores no such times, which
+// would double most of the memory, so Bellman-Ford finds them. Fork::kWays times kNoPath follow.
+uint32_t* times_to_targets(CellCosts leaf, std::span<const map::Position> targets, Arena& arena);
 
 }  // namespace kestrel::overlay::kernels

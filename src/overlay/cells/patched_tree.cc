@@ -2,7 +2,6 @@
 // new forks only in the leaves where they differ.
 #include <tbb/parallel_for.h>
 
-#include "base/error.h"
 #include "overlay/cells/cell_tree.h"
 #include "overlay/cells/leaf_forks.h"
 
@@ -39,19 +38,15 @@ std::shared_ptr<const CellTree> CellTree::with_barriers(const map::Map& map,
     if (TurnChanges{tree->barriers.get(), cell.segments} == TurnChanges{base->barriers.get(), cell.segments}) continue;
     const std::span entries = std::span{base->leaf_entries}.subspan(leaf.first_entry, cell.boundary[kEntries]);
     const LeafForks own{map, tree->barriers.get(), leaf.junctions, entries};
-    const LeafForks::Counts counts = own.count();
-    if (counts.forks > UINT16_MAX)
-      fail(Code::kOutOfRange, "closures add too many turns near segment {}", cell.segments.first.value);
-    cell.fork_count = counts.forks;
-    cell.swept_forks = counts.swept;
+    own.count_into(cell);
     patches.push_back({leaf.cell, own, places, forks});
-    places += cell.boundary[kExits] + counts.swept;
-    forks += counts.forks;
+    places += cell.boundary[kExits] + cell.swept_forks;
+    forks += cell.fork_count;
   }
 
   // Kernels read whole vectors, so the places end in spare room.
   tree->places = allocate_pages<uint16_t>(places + kLineWords);
-  tree->forks = allocate_pages<Fork>(forks + 1);
+  tree->forks = allocate_pages<Fork>(forks + kLineWords);
   tree->bytes = base->bytes + tree->cell_count * sizeof(Cell) + places * sizeof(uint16_t) + forks * sizeof(Fork);
   tbb::parallel_for(size_t{0}, patches.size(), [&](size_t index) {
     const Patch& patch = patches[index];

@@ -4,6 +4,8 @@
 #include "overlay/cells/kernels.h"
 #include "overlay/costs.h"
 
+#include "base/dispatch.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "overlay/cells/search_kernels.cc"
 #include <hwy/foreach_target.h>
@@ -267,21 +269,36 @@ uint32_t find_sum(const uint32_t* a, const uint32_t* b, uint32_t size, uint32_t 
 
 uint32_t find_ways(CellCosts leaf, const Fork& fork, const uint32_t* times, uint32_t time) {
   const uint32_t exits = leaf->boundary[kExits], last = leaf->segments.size() - 1;
-  uint32_t ways = 0;
+  ForkTimes onto;
+  for (size_t way = 0; way < Fork::kWays; way += hn::Lanes(kWaysTag))
+    hn::StoreU(times_of_ways(fork, leaf.weights(), way), kWaysTag, &onto[way]);
+  const auto row_of = [&, rows = leaf.to_exits()](uint32_t way) { return rows[sooner(fork.first_to + way, last)]; };
+  // For each way a bit in each lane that attains the time, and one in each that needs no more of it.
+  Vector found = hn::Zero(kTag);
   for (uint32_t i = 0; i < exits; i += kLanes) {
-    const Vector left = hn::Set(kTag, time), onwards = hn::LoadU(kTag, times + i);
+    const Vector onwards = hn::LoadU(kTag, times + i);
     const auto in_time = hn::And(hn::FirstN(kTag, sooner(exits - i, kLanes)), hn::Lt(onwards, hn::Set(kTag, time + 1)));
+    const Vector left = hn::Set(kTag, time) - onwards;
+    Vector ways = hn::Zero(kTag);
 #pragma GCC unroll 4
-    for (uint32_t way = 0; way < Fork::kWays; ++way) {
-      const uint32_t to = sooner(fork.first_to + way, last);
-      const Vector row = hn::LoadU(kTag, leaf.to_exits()[to] + i);
-      const Vector onto = hn::Set(kTag, fork.time_of(way, time_to_enter(leaf.weight(to))));
-      const auto attains = hn::And(in_time, hn::Eq(row + onto, left - onwards));
-      ways |= (hn::AllFalse(kTag, attains) ? 0 : 1) << way;
-      ways |= (hn::AllFalse(kTag, hn::And(attains, hn::Eq(row, hn::Zero(kTag)))) ? 0 : 1) << (Fork::kWays + way);
+    for (uint32_t way = Fork::kWays; way > 0; --way) {
+      const Vector row = hn::LoadU(kTag, row_of(way - 1) + i);
+      const Vector bits =
+          hn::IfThenElse(hn::Eq(row, hn::Zero(kTag)), hn::Set(kTag, 1 + (1 << Fork::kWays)), hn::Set(kTag, 1));
+      ways = ways + ways + hn::IfThenElseZero(hn::Eq(row + hn::Set(kTag, onto[way - 1]), left), bits);
     }
+    found = hn::Or(found, hn::IfThenElseZero(in_time, ways));
   }
-  return ways;
+  const auto halve = []<typename V>(V some) HWY_ATTR {
+#if HWY_TARGET != HWY_SCALAR
+    constexpr hn::Half<hn::DFromV<V>> kHalf;
+    if constexpr (hn::MaxLanes(hn::DFromV<V>{}) > 1)
+      return hn::Or(hn::LowerHalf(kHalf, some), hn::UpperHalf(kHalf, some));
+    else
+#endif
+      return some;
+  };
+  return hn::GetLane(halve(halve(halve(halve(found)))));
 }
 
 void transpose(Scratch out, std::span<const uint32_t* const> rows, uint32_t size) {
@@ -317,76 +334,74 @@ namespace kestrel::overlay::kernels {
 
 HWY_EXPORT(pick_near);
 std::span<const uint32_t> pick_rows(uint32_t* out, std::span<const uint32_t> times, uint32_t limit) {
-  return HWY_DYNAMIC_DISPATCH(pick_near)(out, times, limit);
+  return KESTREL_DISPATCH(pick_near)(out, times, limit);
 }
 
 HWY_EXPORT(pick_unbeaten);
 std::span<const uint32_t> pick_rows(uint32_t* out, std::span<const uint32_t> times, uint32_t limit,
                                     const Margin* margins, uint32_t best) {
-  return HWY_DYNAMIC_DISPATCH(pick_unbeaten)(out, times, limit, margins, best);
+  return KESTREL_DISPATCH(pick_unbeaten)(out, times, limit, margins, best);
 }
 
 HWY_EXPORT(relax_all_rows);
 void relax_rows(uint32_t* out, const uint32_t* times, Costs costs, Shape shape) {
-  HWY_DYNAMIC_DISPATCH(relax_all_rows)(out, times, costs, shape);
+  KESTREL_DISPATCH(relax_all_rows)(out, times, costs, shape);
 }
 
 HWY_EXPORT(relax_picked_rows);
 void relax_rows(uint32_t* out, const uint32_t* times, Costs costs, std::span<const uint32_t> picked, uint32_t columns) {
-  HWY_DYNAMIC_DISPATCH(relax_picked_rows)(out, times, costs, picked, columns);
+  KESTREL_DISPATCH(relax_picked_rows)(out, times, costs, picked, columns);
 }
 
 HWY_EXPORT(relax_columns);
 void relax_columns(uint32_t* out, const uint32_t* times, Costs costs, Shape shape, uint32_t limit) {
-  HWY_DYNAMIC_DISPATCH(relax_columns)(out, times, costs, shape, limit);
+  KESTREL_DISPATCH(relax_columns)(out, times, costs, shape, limit);
 }
 
 HWY_EXPORT(relax_hopeful_rows);
 void relax_columns(uint32_t* out, const uint32_t* times, Costs costs, Shape shape, uint32_t limit,
                    Rows<const Floor> floors) {
-  HWY_DYNAMIC_DISPATCH(relax_hopeful_rows)(out, times, costs, shape, limit, floors);
+  KESTREL_DISPATCH(relax_hopeful_rows)(out, times, costs, shape, limit, floors);
 }
 
 HWY_EXPORT(find_least);
-uint32_t find_least(const uint32_t* times, uint32_t size) { return HWY_DYNAMIC_DISPATCH(find_least)(times, size); }
+uint32_t find_least(const uint32_t* times, uint32_t size) { return KESTREL_DISPATCH(find_least)(times, size); }
 
 HWY_EXPORT(lower);
-bool lower(uint32_t* best, const uint32_t* times, uint32_t size) {
-  return HWY_DYNAMIC_DISPATCH(lower)(best, times, size);
-}
+bool lower(uint32_t* best, const uint32_t* times, uint32_t size) { return KESTREL_DISPATCH(lower)(best, times, size); }
 
 HWY_EXPORT(gather);
 uint32_t gather(uint32_t* out, const uint32_t* in, const uint16_t* places, uint32_t size) {
-  return HWY_DYNAMIC_DISPATCH(gather)(out, in, places, size);
+  return KESTREL_DISPATCH(gather)(out, in, places, size);
 }
 
 HWY_EXPORT(fill_no_path);
-void fill_no_path(uint32_t* out, uint32_t size) { HWY_DYNAMIC_DISPATCH(fill_no_path)(out, size); }
+void fill_no_path(uint32_t* out, uint32_t size) { KESTREL_DISPATCH(fill_no_path)(out, size); }
 
 HWY_EXPORT(least);
-uint32_t least(const uint32_t* times, uint32_t size) { return HWY_DYNAMIC_DISPATCH(least)(times, size); }
+uint32_t least(const uint32_t* times, uint32_t size) { return KESTREL_DISPATCH(least)(times, size); }
 
 HWY_EXPORT(least_sum);
 uint32_t least_sum(const uint32_t* a, const uint32_t* b, uint32_t size) {
-  return HWY_DYNAMIC_DISPATCH(least_sum)(a, b, size);
+  return KESTREL_DISPATCH(least_sum)(a, b, size);
 }
 
 HWY_EXPORT(find_ways);
 uint32_t find_ways(CellCosts leaf, const Fork& fork, const uint32_t* times, uint32_t time) {
-  return HWY_DYNAMIC_DISPATCH(find_ways)(leaf, fork, times, time);
+  return KESTREL_DISPATCH(find_ways)(leaf, fork, times, time);
 }
 
 HWY_EXPORT(transpose);
 void transpose(Scratch out, std::span<const uint32_t* const> rows, uint32_t size) {
-  HWY_DYNAMIC_DISPATCH(transpose)(out, rows, size);
+  KESTREL_DISPATCH(transpose)(out, rows, size);
 }
 
 HWY_EXPORT(find_place);
-uint32_t find_place(const uint16_t* places, uint32_t place) { return HWY_DYNAMIC_DISPATCH(find_place)(places, place); }
+uint32_t find_place(const uint16_t* places, uint32_t place) { return KESTREL_DISPATCH(find_place)(places, place); }
 
 HWY_EXPORT(find_sum);
 uint32_t find_sum(const uint32_t* a, const uint32_t* b, uint32_t size, uint32_t sum) {
-  return HWY_DYNAMIC_DISPATCH(find_sum)(a, b, size, sum);
+  return KESTREL_DISPATCH(find_sum)(a, b, size, sum);
 }
 
 }  // namespace kestrel::overlay::kernels

@@ -8,8 +8,9 @@
 namespace kestrel::overlay {
 namespace {
 
-// Real cities need about 20, generated metros 80, and an unbroken grid 700, where labels gain nothing.
-constexpr size_t kMostBytesASegment = 215;
+// Real cities need about 20, generated metros 80, and a continent's regions with 300 entries up to 145. An unbroken
+// grid needs 700, and there labels gain nothing.
+constexpr size_t kMostBytesASegment = 300;
 constexpr size_t kLineBytesASegment = 3;
 constexpr size_t kLeastLineBytes = 1 << 16;
 

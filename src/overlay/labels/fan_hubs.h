@@ -9,66 +9,150 @@
 
 #include "overlay/labels/label_fan.h"
 #include "overlay/labels/label_lanes.h"
-#include "overlay/labels/line_queue.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace kestrel::overlay::kernels::HWY_NAMESPACE {
 
-// A time for each floor_group() of a block's exits or entries.
-using QuarterTimes = std::array<uint32_t, kFloorGroups>;
+// Lower bounds of the times in each floor_group() of a block's exits or entries.
+struct QuarterTimes {
+  // For a vector of hubs: no time plus its label in the hub's column is below `least` plus this.
+  HWY_INLINE Vector bounds_of(const Quarters* quarters) const {
+    const Vector four = hn::LoadU(kTag, quarters);
+#if HWY_TARGET == HWY_SCALAR
+    uint32_t units = UINT8_MAX;
+    for (int bit = 0; bit < 32; bit += 8)
+      units = sooner(units, (four.raw >> bit & UINT8_MAX) + (later >> bit & UINT8_MAX));
+    return hn::Set(kTag, units << kQuarterShift);
+#else
+    constexpr hn::Repartition<uint8_t, Tag> kBytes;
+    const auto least_bytes = [=](Vector a, Vector b) HWY_ATTR {
+      return hn::BitCast(kTag, hn::Min(hn::BitCast(kBytes, a), hn::BitCast(kBytes, b)));
+    };
+    const Vector sums =
+        hn::BitCast(kTag, hn::SaturatedAdd(hn::BitCast(kBytes, four), hn::BitCast(kBytes, hn::Set(kTag, later))));
+    const Vector two = least_bytes(sums, hn::ShiftRight<16>(sums));
+    return hn::ShiftLeft<kQuarterShift>(least_bytes(two, hn::ShiftRight<8>(two)));
+#endif
+  }
 
-// Each is capped at 2 * kFar.
+  // At most 2 * kFar.
+  uint32_t least = 0;
+  // How much later each group is.
+  Quarters later = 0;
+};
+
 HWY_INLINE QuarterTimes least_of_quarters(const uint32_t* times, uint32_t size) {
   Vector least[kFloorGroups];
-#pragma GCC unroll 4
+#pragma GCC unroll 8
   for (Vector& some : least) some = hn::Set(kTag, 2 * kFar);
   for (uint32_t i = 0; i * kFloorGroups < size; i += kLanes) {
-#pragma GCC unroll 4
+#pragma GCC unroll 8
     for (uint32_t q = 0; q < kFloorGroups; ++q) {
       const Run part = floor_group(size, q);
       least[q] = hn::Min(least[q], padded(hn::LoadU(kTag, times + part.first + i), i, part.size));
     }
   }
-  return {least_lane(least[0]), least_lane(least[1]), least_lane(least[2]), least_lane(least[3])};
+  const std::array<uint32_t, kFloorGroups> each = least_lanes(least[0], least[1], least[2], least[3]);
+  QuarterTimes bounds{sooner(sooner(each[0], each[1]), sooner(each[2], each[3]))};
+#pragma GCC unroll 8
+  for (uint32_t q = 0; q < kFloorGroups; ++q)
+    bounds.later |= sooner((each[q] - bounds.least) >> kQuarterShift, UINT8_MAX) << 8 * q;
+  return bounds;
 }
 
-// For a vector of hubs: no time plus its label in the hub's column is less.
-HWY_INLINE Vector bounds_of(const Quarters* quarters, const QuarterTimes& times) {
-  const Vector four = hn::LoadU(kTag, quarters), byte = hn::Set(kTag, UINT8_MAX << kQuarterShift);
-  return hn::Min(hn::Min(hn::And(hn::ShiftLeft<kQuarterShift>(four), byte) + hn::Set(kTag, times[0]),
-                         hn::And(hn::ShiftLeft<kQuarterShift - 8>(four), byte) + hn::Set(kTag, times[1])),
-                 hn::Min(hn::And(hn::ShiftRight<16 - kQuarterShift>(four), byte) + hn::Set(kTag, times[2]),
-                         hn::And(hn::ShiftRight<24 - kQuarterShift>(four), byte) + hn::Set(kTag, times[3])));
-}
+// A column that is about to be read.
+struct ComingColumn {
+  HWY_INLINE static ComingColumn of(const HubColumns& columns, uint32_t hub, uint32_t third) {
+    const Column column = columns[hub];
+    return {column.labels, column.offset, third};
+  }
+  static uint32_t third_of(const HubColumns& columns) { return (columns.last_byte() + 2) / 3; }
 
-// With no branch for one of up to four lines.
-HWY_INLINE void prefetch_column(const uint8_t* column, uint32_t last_byte) {
-  prefetch(column);
-  prefetch(column + sooner(kCacheLine, last_byte));
-  prefetch(column + sooner(2 * kCacheLine, last_byte));
-  for (uint32_t at = 3 * kCacheLine; HWY_UNLIKELY(at < last_byte); at += kCacheLine) prefetch(column + at);
-  prefetch(column + last_byte);
-}
+  // With no branch for one of up to four lines.
+  HWY_INLINE void prefetch_rest() const {
+    const size_t step = third;
+    prefetch(labels + step);
+    prefetch(labels + 2 * step);
+    prefetch(labels + 3 * step);
+    if (HWY_UNLIKELY(step > kCacheLine)) prefetch_exactly(labels, 3 * step);
+  }
+
+  const uint8_t* labels;
+  uint32_t offset;
+  // Of the bytes that are read.
+  uint32_t third;
+};
+
+// The hubs that lead from one group to one block of the target.
+struct GroupHubs {
+  static constexpr uint32_t kNotedChunks = 31;
+
+  GroupHubs(const RegionLabels& labels, LabelFan::Group& group, const Block& target)
+      : group(group),
+        shared(*group.block, target),
+        quarters(labels.quarters(*group.block, kExits)),
+        columns(labels.columns(*group.block, kExits)) {}
+
+  Bytes parting_quarters() const { return bytes_at(quarters + shared.common, whole_lines(shared.parting)); }
+
+  LabelFan::Group& group;
+  const SharedHubs shared;
+  const Quarters* const quarters;
+  const HubColumns columns;
+  const uint32_t third = ComingColumn::third_of(columns);
+  uint32_t likely_limit = 0;
+  uint32_t* late_exits = nullptr;
+  // An exit's lateness is kFar, less the most time that a source has to spare on getting there.
+  QuarterTimes lateness;
+  // A bit for each of the first parting hubs that it has picked. The last word stands for all others, and stays 0.
+  std::array<uint16_t, kNotedChunks + 1> picked{};
+  // How many it has in this round.
+  uint32_t picks = 0;
+};
 
 // How many columns the loads run ahead of the sums.
-constexpr uint32_t kColumnsAhead = 36;
+constexpr uint32_t kColumnsAhead = 48;
 
 // The times from the hubs of the target's block to the target. Each is only a lower bound until it has been learnt.
 class Onwards {
  public:
-  Onwards(const RegionLabels& labels, const BlockEnd& target, Arena& arena)
-      : target_(target), columns_(labels.columns(*target.block, kEntries)) {
-    const uint32_t hubs = target.block->hub_count(kEntries), leaving = target.block->hubs.leaving;
-    uint32_t* const times = times_ = arena.take<uint32_t>(hubs + kLanes);
-    uint32_t* const nearest = nearest_ = arena.take<uint32_t>(hubs / kLanes + 1);
-    wanted_ = end_wanted_ = arena.take<uint32_t>(hubs + kLanes);
-    const Quarters* const quarters = labels.quarters(*target.block, kEntries);
-    const QuarterTimes least = least_of_quarters(target.times, columns_.height);
-    for (uint32_t hub = 0; hub < hubs; hub += kLanes) {
-      const Vector bounds = bounds_of(quarters + hub, least);
-      hn::Store(hn::Or(bounds, hn::Set(kTag, kUnwanted)), kTag, times + hub);
-      if (hub < leaving) nearest[hub / kLanes] = least_lane(bounds);
-    }
+  Onwards(const RegionLabels& labels, const BlockEnd& target, std::span<const GroupHubs> groups)
+      : target_(target),
+        quarters_(labels.quarters(*target.block, kEntries)),
+        columns_(labels.columns(*target.block, kEntries)),
+        first_leaving_(target.block->first_cut_hub() / kLanes * kLanes),
+        end_leaving_(target.block->hubs.leaving),
+        end_(target.block->hub_count(kEntries)),
+        first_entering_(end_) {
+    for (const GroupHubs& group : groups)
+      first_entering_ = sooner(first_entering_, group.shared.parting == 0 ? end_ : group.shared.first_parting_in);
+  }
+
+  void for_each_bound(const auto& use) const {
+    prefetch(quarters_ + kBorderHub);
+    use(bytes_at(quarters_ + first_entering_, whole_lines(end_ - first_entering_)));
+    use(bytes_at(quarters_ + first_leaving_, whole_lines(end_leaving_ - first_leaving_)));
+    use(columns_.refs_of({first_entering_, end_ - first_entering_}));
+  }
+
+  // Once the target has climbed. It leaves out the hubs that no group shares.
+  void bound(Arena& arena, LineQueue& lines) {
+    uint32_t* const times = times_ = arena.take<uint32_t>(end_ + kLanes);
+    uint32_t* const nearest = nearest_ = arena.take<uint32_t>(end_leaving_ / kLanes + 1);
+    wanted_ = end_wanted_ = arena.take<uint32_t>(end_ + kLanes);
+    coming_ = arena.take<ComingColumn>(end_);
+    const QuarterTimes least = least_of_quarters(target_.times, columns_.height);
+    const auto bound_from = [&, quarters = quarters_](uint32_t hub) HWY_ATTR {
+      const Vector bounds = least.bounds_of(quarters + hub) + hn::Set(kTag, least.least);
+      hn::StoreU(hn::Or(bounds, hn::Set(kTag, kUnwanted)), kTag, times + hub);
+      return bounds;
+    };
+    bound_from(kBorderHub);
+    lines.load<6>();
+    for (uint32_t hub = first_entering_, end = end_; hub < end; hub += kLanes) bound_from(hub);
+    lines.load<6>();
+    for (uint32_t hub = first_leaving_, end = end_leaving_; hub < end; hub += kLanes)
+      nearest[hub / kLanes] = least_lane(bound_from(hub));
   }
 
   uint32_t operator[](uint32_t hub) const { return times_[hub] & ~kUnwanted; }
@@ -86,68 +170,50 @@ class Onwards {
     hn::StoreU(hn::IfThenElse(hubs, hn::And(times, hn::Set(kTag, ~kUnwanted)), times), kTag, at);
     end_wanted_ = end + hn::CountTrue(kTag, fresh);
   }
-  void prefetch_wanted() const {
-    const Hubs hubs = wanted();
-    for (size_t i = kColumnsAhead; i < hubs.size(); i += kColumnsInAPage) prefetch(columns_[hubs[i]].labels);
-    for (const uint32_t hub : hubs.first(sooner(hubs.size(), kColumnsAhead)))
-      prefetch_column(columns_[hub].labels, columns_.last_byte());
+  void prefetch_wanted() {
+    const HubColumns columns = columns_;
+    const uint32_t third = ComingColumn::third_of(columns);
+    ComingColumn* coming = coming_;
+    for (const uint32_t hub : wanted()) {
+      times_[hub] = kFar;
+      *coming = ComingColumn::of(columns, hub, third);
+      prefetch(coming++->labels);
+    }
+    for (const ComingColumn& column : std::span{coming_, sooner(wanted().size(), kColumnsAhead)})
+      column.prefetch_rest();
   }
+  // After prefetch_wanted().
   [[gnu::flatten, gnu::noinline]] void learn_wanted() {
     const Hubs hubs = wanted();
-    const HubColumns columns = columns_;
+    const ComingColumn* const coming = coming_;
     uint32_t* const times = times_;
-    for (const uint32_t hub : hubs) times[hub] = kFar;
-    for_each_panel(columns.height, [=, onwards = target_.times](const auto& panel) HWY_ATTR {
-      for (uint32_t k = 0; k < hubs.size(); ++k) {
-        if (panel.first == 0)
-          prefetch_column(columns[hubs[sooner(k + kColumnsAhead, hubs.size() - 1)]].labels, columns.last_byte());
-        const Column column = columns[hubs[k]];
-        times[hubs[k]] = sooner(times[hubs[k]], panel.join(onwards, column.labels) + column.offset);
+    for_each_panel(columns_.height, [=, onwards = target_.times](const auto& panel) HWY_ATTR {
+      for (size_t k = 0; k < hubs.size(); ++k) {
+        if (k + kColumnsAhead < hubs.size()) coming[k + kColumnsAhead].prefetch_rest();
+        times[hubs[k]] = sooner(times[hubs[k]], panel.join(onwards, coming[k].labels) + coming[k].offset);
       }
     });
     end_wanted_ = wanted_;
   }
+  Bytes refs_of(Run hubs) const { return columns_.refs_of(hubs); }
 
  private:
   static constexpr uint32_t kUnwanted = 1U << 31;
-  // Of those that are wanted in a row, as a rule.
-  static constexpr uint32_t kColumnsInAPage = 6;
 
   Hubs wanted() const { return {wanted_, end_wanted_}; }
 
   const BlockEnd& target_;
+  const Quarters* const quarters_;
   const HubColumns columns_;
-  uint32_t* times_;
-  uint32_t* nearest_;
-  uint32_t* wanted_;
-  uint32_t* end_wanted_;
-};
-
-// The hubs that lead from one group to one block of the target.
-struct GroupHubs {
-  static constexpr uint32_t kNotedChunks = 31;
-
-  GroupHubs(const RegionLabels& labels, LabelFan::Group& group, const Block& target)
-      : group(group),
-        shared(*group.block, target),
-        quarters(labels.quarters(*group.block, kExits)),
-        columns(labels.columns(*group.block, kExits)) {}
-
-  Bytes parting_quarters() const {
-    return {reinterpret_cast<const uint8_t*>(quarters + shared.common), whole_lines(shared.parting) * sizeof(Quarters)};
-  }
-  Bytes parting_refs() const { return columns.refs_of({shared.common, shared.parting}); }
-
-  LabelFan::Group& group;
-  const SharedHubs shared;
-  const Quarters* const quarters;
-  const HubColumns columns;
-  // An exit's lateness is kFar, less the most time that a source has to spare on getting there.
-  QuarterTimes lateness{};
-  // A bit for each of the first parting hubs that it has picked. The last word stands for all others, and stays 0.
-  std::array<uint16_t, kNotedChunks + 1> picked{};
-  // How many it has in this round.
-  uint32_t picks = 0;
+  const uint32_t first_leaving_;
+  const uint32_t end_leaving_;
+  const uint32_t end_;
+  uint32_t first_entering_;
+  uint32_t* times_ = nullptr;
+  uint32_t* nearest_ = nullptr;
+  uint32_t* wanted_ = nullptr;
+  uint32_t* end_wanted_ = nullptr;
+  ComingColumn* coming_ = nullptr;
 };
 
 // A round bounds some hubs, picks those within its limit, and tries them. Most steps are one loop for all groups, as
@@ -156,59 +222,48 @@ class HubRounds {
  public:
   HubRounds(std::span<GroupHubs> groups, Onwards& onwards, Arena& arena)
       : groups_(groups), onwards_(onwards), arena_(arena) {
-    uint32_t most_chunks = 1, most_exits = 0;
-    for (const GroupHubs& each : groups) {
+    uint32_t most_chunks = 1;
+    for (GroupHubs& each : groups) {
       most_chunks += (each.shared.parting + each.shared.common) / kLanes + 2;
-      most_exits = std::max(most_exits, each.columns.height);
+      each.late_exits = arena.take<uint32_t>(each.columns.height);
       each.group.times = arena.take<uint32_t>(each.columns.height);
       each.group.tried = nullptr;
     }
     chunks_ = end_ = arena.take<Chunk>(most_chunks);
     rooms_ = arena.take<uint32_t>(size_t{most_chunks} * kLanes);
-    scratch_ = arena.take<uint32_t>(most_exits);
   }
 
   // The first round takes the hubs of the parting cut that seem best for each block as a whole.
   void bound_likely(LineQueue& lines) {
     for (GroupHubs& group : groups_) {
-      Chunk* const first = end_;
       Vector least = hn::Set(kTag, kNoPath);
       add_parting(group, [&](const Chunk& chunk) HWY_ATTR {
-        const Vector bounds = padded(bounds_of(group.quarters + chunk.hubs.first, {}), 0, chunk.hubs.size);
+        const Vector bounds = padded(QuarterTimes{}.bounds_of(group.quarters + chunk.hubs.first), 0, chunk.hubs.size);
         hn::Store(bounds, kTag, room_of(chunk));
         least = hn::Min(least, bounds + onwards_.from(chunk.first_in));
       });
-      const Vector limit = hn::Set(kTag, sooner(least_lane(least), kFar) + kLikelyMs + 1);
-      lines.load_some();
-      for (const Chunk& chunk : std::span{first, end_})
-        hn::Store(limit - hn::Load(kTag, room_of(chunk)), kTag, room_of(chunk));
+      lines.load<5>();
+      group.likely_limit = sooner(least_lane(least), kFar) + kLikelyMs + 1;
     }
-    want([this](const Chunk& chunk) HWY_ATTR { return hn::Load(kTag, room_of(chunk)); });
+    want([this](const Chunk& chunk)
+             HWY_ATTR { return hn::Set(kTag, chunk.group->likely_limit) - hn::Load(kTag, room_of(chunk)); });
   }
 
   // A later round takes every hub by which a source might take no longer than `time_of` it.
   void bound_hopeful(const auto& time_of) {
     end_ = chunks_;
     for (GroupHubs& group : groups_) find_lateness(group, time_of);
+    for (GroupHubs& group : groups_) group.lateness = least_of_quarters(group.late_exits, group.columns.height);
     for (GroupHubs& group : groups_) {
-      const QuarterTimes& late = group.lateness;
-      const uint32_t least = sooner(sooner(late[0], late[1]), sooner(late[2], late[3]));
-      if (least > kFar) continue;
+      if (group.lateness.least > kFar) continue;
       add_parting(group, [](const Chunk&) {});
-      add_common(group, kFar - least);
-    }
-    for (const Chunk& chunk : chunks()) {
-      prefetch(chunk.group->quarters + chunk.hubs.first);
-      prefetch(chunk.group->columns.refs_of(chunk.hubs).data());
+      add_common(group, kFar - group.lateness.least);
     }
     want([](const Chunk& chunk) HWY_ATTR {
-      const Vector bounds = bounds_of(chunk.group->quarters + chunk.hubs.first, chunk.group->lateness);
-      return hn::Set(kTag, kFar + 1) - padded(bounds, 0, chunk.hubs.size);
+      const QuarterTimes late = chunk.group->lateness;
+      const Vector bounds = late.bounds_of(chunk.group->quarters + chunk.hubs.first);
+      return hn::IfThenElseZero(within(0, chunk.hubs.size), hn::Set(kTag, kFar + 1 - late.least) - bounds);
     });
-    for (const Chunk& chunk : chunks()) {
-      const Bytes refs = chunk.group->columns.refs_of(chunk.hubs);
-      touch(refs.subspan(refs.size() / 2));
-    }
   }
 
   // Picks the hubs that are within the limit by what is now known of their way onwards.
@@ -232,14 +287,13 @@ class HubRounds {
       count += hn::CountTrue(kTag, picked);
       chunk.group->picks += hn::CountTrue(kTag, picked);
     }
-    const std::span picks = picks_ = {arena_.take<Pick>(count), count};
+    const std::span picks = picks_ = {arena_.take<ComingColumn>(count), count};
     for (size_t k = 0; k < count; ++k) {
-      const HubColumns& columns = groups_[owners[k]].columns;
-      const Column column = columns[hubs[k]];
-      prefetch(column.labels);
-      picks[k] = {column.labels, column.offset, columns.last_byte()};
+      const GroupHubs& group = groups_[owners[k]];
+      picks[k] = ComingColumn::of(group.columns, hubs[k], group.third);
+      prefetch(picks[k].labels);
     }
-    for (const Pick& each : picks.first(sooner(count, kColumnsAhead))) prefetch_column(each.labels, each.last_byte);
+    for (const ComingColumn& column : picks.first(sooner(count, kColumnsAhead))) column.prefetch_rest();
   }
 
   // For hubs that were picked before their ways onwards had been learnt.
@@ -262,20 +316,18 @@ class HubRounds {
   static constexpr uint32_t kLikelyMs = 30'000;
 
   // A vector of one group's hubs.
-  struct alignas(32) Chunk {
+  struct Chunk {
     GroupHubs* group;
-    Run hubs;
+    struct {
+      uint16_t first;
+      uint16_t size;
+    } hubs;
     // Among the target's in-labels.
     uint32_t first_in;
 
     uint16_t& picked() const {
       return group->picked[sooner((hubs.first - group->shared.common) / kLanes, GroupHubs::kNotedChunks)];
     }
-  };
-  struct Pick {
-    const uint8_t* labels;
-    uint32_t offset;
-    uint32_t last_byte;
   };
 
   std::span<Chunk> chunks() const { return {chunks_, end_}; }
@@ -287,7 +339,7 @@ class HubRounds {
   HWY_INLINE Chunk& add_chunk(GroupHubs& group, uint32_t first, uint32_t end, uint32_t first_in) {
     Chunk& chunk = *end_++;
     chunk.group = &group;
-    chunk.hubs = {first, end - first};
+    chunk.hubs = {static_cast<uint16_t>(first), static_cast<uint16_t>(end - first)};
     chunk.first_in = first_in;
     return chunk;
   }
@@ -307,27 +359,27 @@ class HubRounds {
       }
       for (; near != 0; near &= near - 1) {
         const uint32_t start = (word + std::countr_zero(near)) * kLanes, first = std::max(start, first_hub);
+        touch(bytes_at(group.quarters + first, kLanes));
         add_chunk(group, first, sooner(start + kLanes, common), first);
       }
     }
   }
 
   HWY_INLINE void find_lateness(GroupHubs& group, const auto& time_of) {
-    uint32_t* const scratch = scratch_;
+    uint32_t* const scratch = group.late_exits;
     for_each_panel(group.columns.height, [&]<uint32_t kVectors>(const Panel<kVectors>& panel) HWY_ATTR {
       Vector least[kVectors];
-#pragma GCC unroll 4
+#pragma GCC unroll 8
       for (Vector& some : least) some = hn::Set(kTag, kNoPath);
       for (const LabelFan::Foot& foot : group.group.feet) {
         const Vector start = hn::Set(kTag, kFar - time_of(foot));
-#pragma GCC unroll 4
+#pragma GCC unroll 8
         for (uint32_t v = 0; v < kVectors; ++v)
           least[v] = hn::Min(least[v], hn::Load(kTag, foot.times + panel.at(v)) + start);
       }
-#pragma GCC unroll 4
+#pragma GCC unroll 8
       for (uint32_t v = 0; v < kVectors; ++v) hn::Store(least[v], kTag, scratch + panel.at(v));
     });
-    group.lateness = least_of_quarters(scratch, group.columns.height);
   }
 
   // Keeps only the chunks that have a hub within the limit.
@@ -336,26 +388,32 @@ class HubRounds {
     for (const Chunk& chunk : chunks()) {
       const Vector room = find_room(chunk);
       const Mask hubs = fits(onwards_.from(chunk.first_in), room);
-      onwards_.want(chunk.first_in, hubs);
       hn::Store(room, kTag, room_of(*kept));
       *kept = chunk;
       kept += hn::AllFalse(kTag, hubs) ? 0 : 1;
     }
     end_ = kept;
+    for (const Chunk& chunk : chunks()) {
+      const Mask hubs = fits(onwards_.from(chunk.first_in), hn::Load(kTag, room_of(chunk)));
+      const uint64_t lanes = bits_of(kTag, hubs);
+      const uint32_t first = std::countr_zero(lanes), count = std::bit_width(lanes) - first;
+      touch(onwards_.refs_of({chunk.first_in + first, count}));
+      touch(chunk.group->columns.refs_of({chunk.hubs.first + first, count}));
+      onwards_.want(chunk.first_in, hubs);
+    }
   }
 
   HWY_INLINE void try_picked(const GroupHubs& hubs, size_t first, uint32_t* times) {
     LabelFan::Group& group = hubs.group;
-    const Pick* const picks = picks_.data() + first;
+    const ComingColumn* const picks = picks_.data() + first;
     const uint32_t* const from_hubs = from_hubs_ + first;
-    const uint32_t last = picks_.size() - first - 1;
+    const size_t left = picks_.size() - first;
     const bool lowers = group.tried != nullptr;
     if (lowers && hubs.picks == 0) return;
     group.tried = arena_.make<LabelFan::Tried>(Hubs{hubs_ + first, hubs.picks}, from_hubs, group.tried);
     for_each_panel(hubs.columns.height, [&]<uint32_t kVectors>(const Panel<kVectors>& panel) HWY_ATTR {
-      const auto column = [=, loads = panel.first == 0](uint32_t k) HWY_ATTR {
-        if (const Pick& ahead = picks[sooner(k + kColumnsAhead, last)]; loads)
-          prefetch_column(ahead.labels, ahead.last_byte);
+      const auto column = [=](uint32_t k) HWY_ATTR {
+        if (k + kColumnsAhead < left) picks[k + kColumnsAhead].prefetch_rest();
         return Column{picks[k].labels, picks[k].offset + from_hubs[k]};
       };
       Vector from_exits[kVectors];
@@ -365,7 +423,7 @@ class HubRounds {
       });
       for (const LabelFan::Foot& foot : group.feet) {
         Vector best = hn::Set(kTag, kFar);
-#pragma GCC unroll 4
+#pragma GCC unroll 8
         for (uint32_t v = 0; v < kVectors; ++v)
           best = hn::Min(best, hn::Load(kTag, foot.times + panel.at(v)) + from_exits[v]);
         times[foot.source] = sooner(times[foot.source], least_lane(best));
@@ -380,9 +438,8 @@ class HubRounds {
   Chunk* end_;
   // A vector for each chunk. A hub is within the limit if its way onwards is below this signed time.
   uint32_t* rooms_;
-  uint32_t* scratch_;
   // For each hub that this round has picked, by group.
-  std::span<Pick> picks_;
+  std::span<ComingColumn> picks_;
   uint32_t* hubs_ = nullptr;
   uint32_t* from_hubs_ = nullptr;
 };

@@ -92,12 +92,15 @@ bool FanLengths::add_trail_to_hub(const LabelFan::Group& group, uint32_t exit) {
   const auto columns = fan_.labels->columns(*group.block, kExits);
   std::optional<uint32_t> hub;
   uint32_t onwards = 0;
+  const uint32_t time = group.times[exit];
   for (const LabelFan::Tried* tried = group.tried; tried != nullptr; tried = tried->more) {
-    for (size_t k = 0; k < tried->hubs.size(); ++k) {
-      if (columns[tried->hubs[k]][exit] + tried->onwards[k] != group.times[exit]) continue;
-      if (hub.value_or(tried->hubs[k]) != tried->hubs[k]) return false;
-      hub = tried->hubs[k];
-      onwards = tried->onwards[k];
+    const auto [hubs, from_hubs, more] = *tried;
+    for (size_t k = 0; k < hubs.size(); ++k) {
+      if (columns[hubs[k]][exit] + from_hubs[k] != time) [[likely]]
+        continue;
+      if (hub.value_or(hubs[k]) != hubs[k]) return false;
+      hub = hubs[k];
+      onwards = from_hubs[k];
     }
   }
   KESTREL_CHECK(hub.has_value());

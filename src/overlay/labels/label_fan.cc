@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/dispatch.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "overlay/labels/label_fan.cc"
 #include <hwy/foreach_target.h>
@@ -20,8 +22,8 @@ using Foot = LabelFan::Foot;
 using Group = LabelFan::Group;
 
 constexpr uint32_t kLeastGuessMs = 300'000;
-// From the start of the table that is being read.
-constexpr uint32_t kLinesAhead = 112;
+// Fours of lines, from the start of the table that is being read.
+constexpr uint32_t kFoursAhead = 36;
 
 class Fan {
  public:
@@ -32,12 +34,12 @@ class Fan {
     list_feet(sources);
     blocks_.prefetch_leaf_of(target.positions.front().segment);
     for (const Foot& foot : feet_) blocks_.prefetch_leaf_of(foot.position.segment);
-    for (const Foot& foot : feet_) prefetch(labels_.words() + blocks_.segments.index_of(foot.position.segment));
     prefetch(&blocks_.leaf_of(target.positions.front().segment));
     for (Foot& foot : feet_) prefetch(foot.leaf = &blocks_.leaf_of(foot.position.segment));
+    for (const Foot& foot : feet_) prefetch(labels_.words() + blocks_.segments.index_of(foot.position.segment));
+    group_feet();
     touch_leaves(blocks_.leaf_of(target.positions.front().segment));
     fan_.targets = split_by_block(blocks_, target.positions, true, arena_);
-    group_feet();
     for (BlockEnd& end : fan_.targets) search(end);
     doubt_near_border();
   }
@@ -88,16 +90,18 @@ class Fan {
     feet_ = {sorted, feet_.size()};
   }
 
-  Bytes table_of(const BlockLeaf& leaf) const { return labels_.table(leaf).bytes_of(leaf.exits); }
+  Bytes table_of(const BlockLeaf& leaf) const {
+    const Columns table = labels_.table(leaf);
+    return {table.first, leaf.exits * table.bytes() + kLineWords};
+  }
 
   void touch_leaves(const BlockLeaf& target) const {
     prefetch(blocks_.cells + target.block_cell);
     prefetch(&blocks_.blocks[target.block]);
     for (const Foot& foot : feet_) {
       const BlockLeaf& leaf = *foot.leaf;
-      touch({reinterpret_cast<const uint8_t*>(&blocks_.blocks[leaf.block]), sizeof(Block)});
-      touch({reinterpret_cast<const uint8_t*>(row_of(labels_, leaf, foot.position.segment)),
-             leaf.exits * sizeof(uint32_t)});
+      touch(bytes_at(&blocks_.blocks[leaf.block], 1));
+      touch(bytes_at(row_of(labels_, leaf, foot.position.segment), leaf.exits));
       touch(table_of(leaf));
     }
   }
@@ -108,37 +112,29 @@ class Fan {
     return hubs;
   }
 
-  void for_each_bound(const Block& target, std::span<const GroupHubs> groups, const auto& use) const {
-    const uint32_t hubs = target.hub_count(kEntries);
-    use(Bytes{reinterpret_cast<const uint8_t*>(labels_.quarters(target, kEntries)), hubs * sizeof(Quarters)});
+  static void for_each_bound(const Onwards& onwards, std::span<const GroupHubs> groups, const auto& use) {
+    onwards.for_each_bound(use);
     for (const GroupHubs& group : groups) use(group.parting_quarters());
-    for (const GroupHubs& group : groups) use(group.parting_refs());
-    use(labels_.columns(target, kEntries).refs_of({0, hubs}));
   }
 
-  LineQueue queue_lines(const Block& target, std::span<const GroupHubs> groups) {
-    size_t ranges = feet_.size(), bytes = 0;
-    for_each_bound(target, groups, [&](Bytes some) { ++ranges, bytes += some.size(); });
-    for (const Foot& foot : feet_) bytes += table_of(*foot.leaf).size();
-    LineQueue lines{labels_.heap(), ranges, bytes, arena_};
-    for_each_bound(target, groups, [&](Bytes some) HWY_ATTR { lines.add(some); });
+  void queue_tables() {
     for (const BlockLeaf* last = nullptr; Foot & foot : feet_) {
-      foot.first_line = lines.size();
+      foot.first_four = lines_.size();
       const Bytes table = table_of(*foot.leaf);
-      lines.add(table.first(std::exchange(last, foot.leaf) == foot.leaf ? 1 : table.size()));
+      lines_.add(table.first(std::exchange(last, foot.leaf) == foot.leaf ? 1 : table.size()));
     }
-    return lines;
+    lines_.close();
   }
 
   // Gives the feet their times.
-  [[gnu::flatten, gnu::noinline]] void leave_blocks(LineQueue lines) {
-    if (!feet_.empty()) lines.go_back_to(feet_.front().first_line);
+  [[gnu::flatten, gnu::noinline]] void leave_blocks() {
+    if (!feet_.empty()) lines_.go_back_to(feet_.front().first_four);
     for (const Group& group : fan_.groups) {
       const uint32_t exits = group.block->boundary[kExits];
       auto* const times = arena_.take<uint32_t>(group.feet.size() * whole_lines(exits));
       for_each_panel(exits, [&](const auto& panel) HWY_ATTR {
         for (uint32_t* out = times; Foot & foot : group.feet) {
-          lines.load_up_to(foot.first_line + kLinesAhead);
+          lines_.load_up_to(foot.first_four + kFoursAhead);
           const Departure from{labels_, *foot.leaf, foot.position};
           panel.leave(from.to_head, {from.row, foot.leaf->exits}, labels_.table(*foot.leaf),
                       [&](uint32_t v, Vector some) HWY_ATTR { hn::Store(some, kTag, out + panel.at(v)); });
@@ -153,32 +149,36 @@ class Fan {
     const std::span<Foot> inside = beside == fan_.groups.end() ? std::span<Foot>{} : beside->feet;
     for (const Foot& foot : inside) prefetch_cells(blocks_, *foot.leaf);
     const std::span<GroupHubs> hubs = list_hubs(*target.block);
-    for_each_bound(*target.block, hubs, [](Bytes bytes) HWY_ATTR { touch(bytes); });
+    Onwards onwards{labels_, target, hubs};
+    for_each_bound(onwards, hubs, touch);
     touch_climb(labels_, blocks_.leaf_of(target.positions.front().segment));
     Step* const climb = start_climb(labels_, target, kEntries, arena_);
     plan_climbs(costs_, {&climb, 1}, UINT32_MAX, arena_);
-    LineQueue lines = queue_lines(*target.block, hubs);
-    finish_climb(target, arena_, [&lines] { lines.load_some(); });
+    lines_.clear();
+    for_each_bound(onwards, hubs, [&](Bytes some) HWY_ATTR { lines_.add(some); });
+    plan_inside(inside, *climb);
+    queue_tables();
+    finish_climb(target, arena_, [this] { lines_.load<5>(), lines_.load<5>(); });
 
-    Onwards onwards{labels_, target, arena_};
+    onwards.bound(arena_, lines_);
     HubRounds rounds{hubs, onwards, arena_};
-    rounds.bound_likely(lines);
+    rounds.bound_likely(lines_);
     rounds.pick();
     onwards.prefetch_wanted();
-    search_inside(inside, *climb);
+    fan_.inside.run_within(times_, lines_);
     onwards.learn_wanted();
     rounds.read_onwards_again();
-    if (&target == fan_.targets.data()) leave_blocks(lines);
+    if (&target == fan_.targets.data()) leave_blocks();
     rounds.try_picked(times_);
     try_rest(rounds, onwards, sooner(target.least, kFar));
     note_border(onwards);
   }
 
   // The paths that stay in the target's block.
-  void search_inside(std::span<const Foot> inside, const Step& target) {
+  void plan_inside(std::span<const Foot> inside, const Step& target) {
     const std::span feet{arena_.take<FanSearch::Foot>(inside.size()), inside.size()};
     for (size_t i = 0; i < feet.size(); ++i) feet[i] = {inside[i].position, inside[i].source};
-    fan_.inside.run_within(costs_, target, feet, times_);
+    fan_.inside.plan_within(target, feet, lines_);
   }
 
   // A source that the likely hubs have not reached would let every hub in. It first tries as far as the others.
@@ -200,6 +200,7 @@ class Fan {
   void note_border(Onwards& onwards) {
     if (onwards[kBorderHub] <= std::ranges::max(times_)) {
       onwards.want(kBorderHub, within(0, 1));
+      onwards.prefetch_wanted();
       onwards.learn_wanted();
     }
     from_border_ = sooner(from_border_, onwards[kBorderHub]);
@@ -224,6 +225,7 @@ class Fan {
   const Blocks& blocks_;
   Arena& arena_;
   const std::span<uint32_t> times_;
+  LineQueue& lines_ = fan_.lines;
   std::span<Foot> feet_;
   // From the region's border to the target.
   uint32_t from_border_ = kFar;
@@ -244,7 +246,7 @@ namespace kestrel::overlay {
 namespace kernels {
 
 HWY_EXPORT(run_fan);
-static void run_fan(auto&&... arguments) { HWY_DYNAMIC_DISPATCH(run_fan)(arguments...); }
+static void run_fan(auto&&... arguments) { KESTREL_DISPATCH(run_fan)(arguments...); }
 
 }  // namespace kernels
 

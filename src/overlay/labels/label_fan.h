@@ -25,7 +25,7 @@ struct LabelFan {
     map::Position position;
     uint32_t source = 0;
     // Where its table starts in the queue of loads.
-    uint32_t first_line = 0;
+    uint32_t first_four = 0;
     const BlockLeaf* leaf = nullptr;
     // Padded: to its block's exits.
     uint32_t* times = nullptr;
@@ -53,6 +53,7 @@ struct LabelFan {
   std::span<Group> groups;
   // Of the paths that stay in that block.
   FanSearch inside{arena};
+  LineQueue lines;
 };
 
 }  // namespace kestrel::overlay

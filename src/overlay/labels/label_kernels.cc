@@ -1,5 +1,7 @@
 #include "overlay/labels/label_kernels.h"
 
+#include "base/dispatch.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "overlay/labels/label_kernels.cc"
 #include <hwy/foreach_target.h>
@@ -20,14 +22,20 @@ uint32_t pad_times(uint32_t* times, uint32_t size) {
   return least_lane(least);
 }
 
-std::optional<uint32_t> find_only_sum(const uint32_t* times, Column column, uint32_t height, uint32_t sum) {
+[[gnu::flatten]] std::optional<uint32_t> find_only_sum(const uint32_t* times, Column column, uint32_t height,
+                                                       uint32_t sum) {
   uint32_t count = 0, place = 0;
-  for (uint32_t i = 0; i < height; i += kLanes) {
-    const Vector sums = padded(hn::LoadU(kTag, times + i) + LabelLoader{i, height}(column.labels), i, height);
-    const uint64_t equal = bits_of(kTag, hn::Eq(sums, hn::Set(kTag, sum - column.offset)));
+  for_each_panel(height, [&]<uint32_t kVectors>(const Panel<kVectors>& panel) HWY_ATTR {
+    uint64_t equal = 0;
+#pragma GCC unroll 8
+    for (uint32_t v = 0; v < kVectors; ++v) {
+      const Vector sums = hn::LoadU(kTag, times + panel.at(v)) + panel.load(v, column.labels);
+      equal |= bits_of(kTag, hn::Eq(sums, hn::Set(kTag, sum - column.offset))) << v * kLanes;
+    }
+    equal &= UINT64_MAX >> (64 - sooner(height - panel.first, 64));
     count += std::popcount(equal);
-    place += equal == 0 ? 0 : i + std::countr_zero(equal);
-  }
+    place += equal == 0 ? 0 : panel.first + std::countr_zero(equal);
+  });
   return count == 1 ? std::optional{place} : std::nullopt;
 }
 
@@ -62,32 +70,32 @@ HWY_AFTER_NAMESPACE();
 namespace kestrel::overlay::kernels {
 
 HWY_EXPORT(pad_times);
-uint32_t pad_times(uint32_t* times, uint32_t size) { return HWY_DYNAMIC_DISPATCH(pad_times)(times, size); }
+uint32_t pad_times(uint32_t* times, uint32_t size) { return KESTREL_DISPATCH(pad_times)(times, size); }
 
 HWY_EXPORT(join_columns);
 void join_columns(uint32_t* out, const uint32_t* times, HubColumns columns, Hubs hubs) {
-  HWY_DYNAMIC_DISPATCH(join_columns)(out, times, columns, hubs);
+  KESTREL_DISPATCH(join_columns)(out, times, columns, hubs);
 }
 
 HWY_EXPORT(leave_by_table);
 uint32_t leave_by_table(uint32_t* out, bool lowers, uint32_t start, const uint32_t* row, Columns table,
                         uint32_t count) {
-  return HWY_DYNAMIC_DISPATCH(leave_by_table)(out, lowers, start, row, table, count);
+  return KESTREL_DISPATCH(leave_by_table)(out, lowers, start, row, table, count);
 }
 
 HWY_EXPORT(find_only_sum);
 std::optional<uint32_t> find_only_sum(const uint32_t* times, Column column, uint32_t height, uint32_t sum) {
-  return HWY_DYNAMIC_DISPATCH(find_only_sum)(times, column, height, sum);
+  return KESTREL_DISPATCH(find_only_sum)(times, column, height, sum);
 }
 
 HWY_EXPORT(least_floor_sum);
 uint32_t least_floor_sum(const uint8_t* a, const uint8_t* b, uint32_t size) {
-  return HWY_DYNAMIC_DISPATCH(least_floor_sum)(a, b, size);
+  return KESTREL_DISPATCH(least_floor_sum)(a, b, size);
 }
 
 HWY_EXPORT(list_floor_sums);
 uint32_t* list_floor_sums(uint32_t* out, const uint8_t* a, const uint8_t* b, Run part, uint32_t low, uint32_t high) {
-  return HWY_DYNAMIC_DISPATCH(list_floor_sums)(out, a, b, part, low, high);
+  return KESTREL_DISPATCH(list_floor_sums)(out, a, b, part, low, high);
 }
 
 }  // namespace kestrel::overlay::kernels

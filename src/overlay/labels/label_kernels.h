@@ -17,9 +17,10 @@ namespace kestrel::overlay::kernels {
 struct Columns {
   size_t bytes() const { return kLabelBytes * height; }
   const uint8_t* operator[](size_t column) const { return first + column * bytes(); }
-  // All that the kernels read of the first columns, which for a short one is a whole vector.
+  // All that the kernels read of the first columns. A vector takes a third more than its labels.
   std::span<const uint8_t> bytes_of(size_t count) const {
-    return {first, count * bytes() + std::max(bytes() + 3, kCacheLine) - bytes()};
+    const size_t in_whole_vectors = std::max<size_t>(height / kLineWords, 1) * kLineWords * kLabelBytes + kLineWords;
+    return {first, count * bytes() + std::max(bytes() + 3, in_whole_vectors) - bytes()};
   }
   void prefetch(size_t count) const { prefetch_exactly(first, bytes_of(count).size()); }
 

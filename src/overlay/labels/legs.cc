@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/dispatch.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "overlay/labels/legs.cc"
 #include <hwy/foreach_target.h>
@@ -15,11 +17,28 @@ HWY_BEFORE_NAMESPACE();
 namespace kestrel::overlay::kernels::HWY_NAMESPACE {
 namespace {
 
-// Few segments have more turns. Trying so many at each spares a branch that no predictor can guess.
-constexpr uint32_t kUsualTurns = 4;
+using Four [[gnu::vector_size(16)]] = uint32_t;
+
+// Four turns of a segment. Few have more, and trying so many at each spares a branch that no predictor can guess.
+struct FourTurns {
+  // If there are fewer, the last comes again, at a cost that no leg has time for.
+  HWY_INLINE static FourTurns of(const map::Turn* turns, uint32_t last) {
+    using Two [[gnu::vector_size(16)]] = uint64_t;
+    static_assert(offsetof(map::Turn, cost_ms) == sizeof(uint32_t));
+    const auto turn = [=](uint32_t i) { return std::bit_cast<uint64_t>(turns[sooner(i, last)]); };
+    const auto low = std::bit_cast<Four>(Two{turn(0), turn(1)}), high = std::bit_cast<Four>(Two{turn(2), turn(3)});
+    const auto is_repeat = std::bit_cast<Four>(Four{0, 1, 2, 3} > last);
+    return {__builtin_shufflevector(low, high, 0, 2, 4, 6),
+            __builtin_shufflevector(low, high, 1, 3, 5, 7) | (is_repeat & (kFar + 1))};
+  }
+
+  Four to;
+  Four cost_ms;
+};
 
 // A leg that has come to the head of a segment.
 struct Walker {
+  FourTurns first_turns{};
   // Up to the segment's tail, from the first one's. It wraps around if it is less than the part of `joins` that came
   // before the join.
   uint64_t length_cm = 0;
@@ -83,8 +102,8 @@ class Walk {
       return leaving_.add(walker, !walker.is_tied);
     }
     const map::Turn stay{leg.first};
-    walker.turns = &stay;
-    pick_leaf_exit(walker, [](const map::Turn&) { return 0U; });
+    walker.first_turns = FourTurns::of(&stay, 0);
+    pick_leaf_exit<1>(walker, [](const FourTurns&) { return Four{}; });
   }
 
   void run() {
@@ -95,7 +114,7 @@ class Walk {
       finding_.drain([this](Walker& walker) HWY_ATTR { find_leaf(walker); });
       turning_.drain([this](Walker& walker) HWY_ATTR { turn_in_leaf(walker); });
       entering_.drain([this](Walker& walker) HWY_ATTR {
-        pick_leaf_exit(walker, [this](const map::Turn& turn) { return time_onto(turn); });
+        pick_leaf_exit<4>(walker, [this](const FourTurns& turns) HWY_ATTR { return times_onto(turns); });
       });
     }
   }
@@ -113,16 +132,19 @@ class Walk {
   Rows<const uint32_t> rows_of(const BlockLeaf& leaf) const {
     return {labels_.words() + leaf.first_word - size_t{leaf.first_segment.value} * leaf.exits, leaf.exits};
   }
-  const uint32_t* weight_of(SegmentId id) const { return weights_ + id.value; }
-  uint32_t time_onto(const map::Turn& turn) const {
-    return turn.cost_ms + sooner(time_to_enter({*weight_of(turn.to)}), kFar);
+  HWY_INLINE Four times_onto(const FourTurns& turns) const {
+    const Four bits{weights_[turns.to[0]], weights_[turns.to[1]], weights_[turns.to[2]], weights_[turns.to[3]]};
+    std::array<uint32_t, 4> times = std::bit_cast<decltype(times)>(bits);
+    for (size_t i = 0; i < times.size(); i += hn::Lanes(kWaysTag))
+      hn::StoreU(hn::Min(times_to_enter(kWaysTag, hn::LoadU(kWaysTag, &times[i])), hn::Set(kWaysTag, kFar)), kWaysTag,
+                 &times[i]);
+    return turns.cost_ms + std::bit_cast<Four>(times);
   }
 
-  // Calls use(turn, is_new) for each of a walker's turns, and again for its last to make up the usual number.
-  HWY_INLINE static void for_each_turn(const Walker& walker, const auto& use) {
-#pragma GCC unroll 4
-    for (uint32_t i = 0; i < kUsualTurns; ++i) use(walker.turns[sooner(i, walker.last_turn)], i <= walker.last_turn);
-    for (uint32_t i = kUsualTurns; i <= walker.last_turn; ++i) use(walker.turns[i], true);
+  HWY_INLINE static void for_each_four(const Walker& walker, const auto& use) {
+    use(walker.first_turns);
+    for (uint32_t first = 4; HWY_UNLIKELY(first <= walker.last_turn); first += 4)
+      use(FourTurns::of(walker.turns + first, walker.last_turn - first));
   }
 
   HWY_INLINE void look_at_turns(Walker& walker) const {
@@ -148,26 +170,32 @@ class Walk {
   // What any turn needs, and the step after it.
   HWY_INLINE void pass_segment(Walker& walker) const {
     walker.length_cm += segments_[walker.at.value].length_cm;
-    prefetch(weight_of(walker.turns[0].to));
-    prefetch(first_turn_ + walker.turns[0].to.value);
-    prefetch(weight_of(walker.turns[walker.last_turn].to));
-    prefetch(first_turn_ + walker.turns[walker.last_turn].to.value + 1);
+    walker.first_turns = FourTurns::of(walker.turns, walker.last_turn);
+    const size_t first = walker.turns[0].to.value, last = walker.turns[walker.last_turn].to.value;
+    prefetch(weights_ + first);
+    prefetch(first_turn_ + first);
+    prefetch(weights_ + last);
+    prefetch(first_turn_ + last + 1);
   }
 
   HWY_INLINE void aim_in_leaf(Walker& walker) {
     pass_segment(walker);
-    for_each_turn(walker, [&](const map::Turn& turn, bool) { prefetch(walker.to_exit[turn.to.value]); });
+#pragma GCC unroll 4
+    for (int i = 0; i < 4; ++i) prefetch(walker.to_exit[walker.first_turns.to[i]]);
     turning_.add(walker);
   }
 
   HWY_INLINE void turn_in_leaf(Walker& walker) {
-    uint32_t ways = 0, to = 0;
-    for_each_turn(walker, [&](const map::Turn& turn, bool is_new) {
-      const uint32_t time = time_onto(turn) + *walker.to_exit[turn.to.value];
-      const uint32_t attains = static_cast<uint32_t>(time == walker.in_leaf) & static_cast<uint32_t>(is_new);
-      ways += attains;
-      to |= turn.to.value & -attains;
+    Four counts{}, onto{};
+    for_each_four(walker, [&, column = walker.to_exit](const FourTurns& turns) HWY_ATTR {
+      const Four onwards{*column[turns.to[0]], *column[turns.to[1]], *column[turns.to[2]], *column[turns.to[3]]};
+      const auto attains = std::bit_cast<Four>(times_onto(turns) + onwards == walker.in_leaf);
+      counts -= attains;
+      onto += turns.to & attains;
     });
+    Four sums = __builtin_shufflevector(counts, onto, 0, 4, 1, 5) + __builtin_shufflevector(counts, onto, 2, 6, 3, 7);
+    sums += __builtin_shufflevector(sums, sums, 2, 3, 0, 1);
+    const uint32_t ways = sums[0], to = sums[1];
     walker.at = SegmentId{to};
     if (ways == 1) walker.in_leaf = *walker.to_exit[to];
     go_on(walker, ways);
@@ -196,34 +224,42 @@ class Walk {
     const Columns table = labels_.table(leaf);
     const Rows<const uint32_t> rows = rows_of(leaf);
     for (uint32_t k = 0; k < leaf.exits; ++k) prefetch(table[k] + kLabelBytes * walker.block_exit);
-    for_each_turn(walker, [&](const map::Turn& turn, bool) {
-      prefetch(rows[turn.to.value]);
-      prefetch(rows[turn.to.value] + kLanes - 1);
-    });
+#pragma GCC unroll 4
+    for (int i = 0; i < 4; ++i) {
+      const uint32_t* const row = rows[walker.first_turns.to[i]];
+      prefetch(row);
+      prefetch(row + kLineWords - 1);
+    }
     entering_.add(walker);
   }
 
-  HWY_INLINE void pick_leaf_exit(Walker& walker, const auto& time_onto) {
+  template <int kTurns>
+  HWY_INLINE void pick_leaf_exit(Walker& walker, const auto& times_onto) {
     const BlockLeaf& leaf = *walker.leaf;
     const Columns table = labels_.table(leaf);
     const Rows<const uint32_t> rows = rows_of(leaf);
     const uint8_t* const to_exit = table.first + kLabelBytes * walker.block_exit;
     uint32_t ways = 0, to = 0, exit = 0;
-    for (uint32_t first = 0; first < leaf.exits; first += kLanes) {
-      const Vector places = hn::Min(hn::Iota(kTag, 0) + hn::Set(kTag, first), hn::Set(kTag, leaf.exits - 1));
-      const Vector words = hn::GatherOffset(kTag, reinterpret_cast<const uint32_t*>(to_exit),
-                                            hn::BitCast(kSignedTag, places * hn::Set(kTag, table.bytes())));
-      const Vector left = hn::Set(kTag, walker.beyond) - hn::And(words, hn::Set(kTag, kFar));
-      const Mask in_time = hn::AndNot(is_below(left, hn::Zero(kTag)), within(first, leaf.exits));
-      for_each_turn(walker, [&](const map::Turn& turn, bool is_new) HWY_ATTR {
-        const Vector times = hn::LoadU(kTag, rows[turn.to.value] + first) + hn::Set(kTag, time_onto(turn));
-        const uint64_t lanes = bits_of(kTag, hn::And(in_time, hn::Eq(times, left))) & -static_cast<uint64_t>(is_new);
-        const uint32_t if_any = -static_cast<uint32_t>(lanes != 0);
-        ways += std::popcount(lanes);
-        to |= turn.to.value & if_any;
-        exit |= (first + std::countr_zero(lanes)) & if_any;
-      });
-    }
+    for_each_four(walker, [&](const FourTurns& turns) HWY_ATTR {
+      const Four onto = times_onto(turns);
+      for (uint32_t first = 0; first < leaf.exits; first += kLanes) {
+        const Vector places = hn::Min(hn::Iota(kTag, 0) + hn::Set(kTag, first), hn::Set(kTag, leaf.exits - 1));
+        const Vector words = hn::GatherOffset(kTag, reinterpret_cast<const uint32_t*>(to_exit),
+                                              hn::BitCast(kSignedTag, places * hn::Set(kTag, table.bytes())));
+        const Vector left = hn::Set(kTag, walker.beyond) - hn::And(words, hn::Set(kTag, kFar));
+        const Mask in_time = hn::AndNot(is_below(left, hn::Zero(kTag)), within(first, leaf.exits));
+        uint64_t found = 0;
+#pragma GCC unroll 4
+        for (int i = 0; i < kTurns; ++i)
+          found |= bits_of(kTag, hn::Eq(hn::LoadU(kTag, rows[turns.to[i]] + first) + hn::Set(kTag, onto[i]), left))
+                   << i * kLanes;
+        found &= bits_of(kTag, in_time) * (1 + (uint64_t{1} << kLanes)) * (1 + (uint64_t{1} << 2 * kLanes));
+        const uint32_t lane = std::countr_zero(found), if_any = -static_cast<uint32_t>(found != 0);
+        ways += std::popcount(found);
+        to |= turns.to[lane / kLanes % 4] & if_any;
+        exit |= (first + lane % kLanes) & if_any;
+      }
+    });
     if (ways == 1) {
       walker.at = SegmentId{to};
       walker.to_exit = rows.from(0, exit);
@@ -258,7 +294,7 @@ std::optional<uint64_t> length_of(const map::Map& map, const Leg& leg, const Wal
 
 }  // namespace
 
-void walk_legs(const map::Map& map, const RegionLabels& labels, std::span<Leg> legs, Arena& arena) {
+[[gnu::flatten]] void walk_legs(const map::Map& map, const RegionLabels& labels, std::span<Leg> legs, Arena& arena) {
   for (const Leg& leg : legs) prefetch(&map.arrays().first_turn[leg.first.value]);
   Walk walk{map, labels, legs.size(), arena};
   auto* const walkers = arena.take<Walker>(legs.size());
@@ -275,7 +311,7 @@ namespace kestrel::overlay {
 namespace kernels {
 
 HWY_EXPORT(walk_legs);
-static void walk_legs(auto&&... arguments) { HWY_DYNAMIC_DISPATCH(walk_legs)(arguments...); }
+static void walk_legs(auto&&... arguments) { KESTREL_DISPATCH(walk_legs)(arguments...); }
 
 }  // namespace kernels
 

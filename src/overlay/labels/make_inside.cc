@@ -2,6 +2,8 @@
 
 #include "overlay/labels/label_rows.h"
 
+#include "base/dispatch.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "overlay/labels/make_inside.cc"
 #include <hwy/foreach_target.h>
@@ -97,7 +99,7 @@ namespace kestrel::overlay {
 namespace kernels {
 
 HWY_EXPORT(make_tables);
-static void make_tables(auto&&... arguments) { HWY_DYNAMIC_DISPATCH(make_tables)(arguments...); }
+static void make_tables(auto&&... arguments) { KESTREL_DISPATCH(make_tables)(arguments...); }
 
 }  // namespace kernels
 

@@ -3,6 +3,7 @@
 
 #include <cstring>
 
+#include "base/priority.h"
 #include "overlay/labels/label_rows.h"
 #include "overlay/labels/make_inside.h"
 #include "overlay/labels/region_labels.h"
@@ -162,6 +163,7 @@ class Labeller {
       if (below.size() > 1) prefetch_cell(child);
       BothLabels childs;
       for (const Boundary by : {kExits, kEntries}) {
+        let_calls_in();
         childs[by] = hand_down(cell, by, side, labels[by], own);
         if (merges) childs[by] = merge_columns(childs[by], own);
       }

@@ -5,6 +5,8 @@
 #include <boost/container/small_vector.hpp>
 #include <cstring>
 
+#include "base/dispatch.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "overlay/labels/making_kernels.cc"
 #include <hwy/foreach_target.h>
@@ -245,32 +247,32 @@ namespace kestrel::overlay::kernels {
 
 HWY_EXPORT(extend_rows);
 void extend_rows(Scratch out, Shape shape, Costs costs, LabelRows rows) {
-  HWY_DYNAMIC_DISPATCH(extend_rows)(out, shape, costs, rows);
+  KESTREL_DISPATCH(extend_rows)(out, shape, costs, rows);
 }
 
 HWY_EXPORT(find_distinct);
 DistinctColumns find_distinct(LabelRows rows, uint32_t columns, Arena& arena) {
-  return HWY_DYNAMIC_DISPATCH(find_distinct)(rows, columns, arena);
+  return KESTREL_DISPATCH(find_distinct)(rows, columns, arena);
 }
 
 HWY_EXPORT(fill_far);
 void fill_far(Scratch rows, uint32_t count, uint32_t first_column, uint32_t columns) {
-  HWY_DYNAMIC_DISPATCH(fill_far)(rows, count, first_column, columns);
+  KESTREL_DISPATCH(fill_far)(rows, count, first_column, columns);
 }
 
 HWY_EXPORT(store_rows);
-void store_rows(Scratch out, const DistinctColumns& columns) { HWY_DYNAMIC_DISPATCH(store_rows)(out, columns); }
+void store_rows(Scratch out, const DistinctColumns& columns) { KESTREL_DISPATCH(store_rows)(out, columns); }
 
 HWY_EXPORT(store_columns);
-void store_columns(uint8_t* out, const DistinctColumns& columns) { HWY_DYNAMIC_DISPATCH(store_columns)(out, columns); }
+void store_columns(uint8_t* out, const DistinctColumns& columns) { KESTREL_DISPATCH(store_columns)(out, columns); }
 
 HWY_EXPORT(store_hubs);
 void store_hubs(HubArrays out, std::span<const HubRef> hubs, const DistinctColumns& columns) {
-  HWY_DYNAMIC_DISPATCH(store_hubs)(out, hubs, columns);
+  KESTREL_DISPATCH(store_hubs)(out, hubs, columns);
 }
 
 HWY_EXPORT(stream);
-void stream(std::byte* out, const uint8_t* in, size_t bytes) { HWY_DYNAMIC_DISPATCH(stream)(out, in, bytes); }
+void stream(std::byte* out, const uint8_t* in, size_t bytes) { KESTREL_DISPATCH(stream)(out, in, bytes); }
 
 void finish_streaming() { hwy::FlushStream(); }
 

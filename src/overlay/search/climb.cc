@@ -27,36 +27,9 @@ void start_from_sources(const Step& step) {
   }
 }
 
-// A leaf stores no times from its entries, which would double most of the memory. Bellman-Ford finds them.
 void start_from_targets(Step& step, Arena& arena) {
-  const CellCosts leaf = step.cell;
-  const Fork* const forks = leaf->forks;
-  uint32_t* const times = step.inner = take_times(leaf->vertices() + Fork::kWays, arena);
-  for (const map::Position target : step.positions) {
-    const uint32_t vertex = leaf->segments.index_of(target.segment);
-    for (const Fork& fork : std::span{forks, leaf->fork_count}) {
-      if (vertex - fork.first_to < Fork::kWays)
-        times[fork.from] = std::min(times[fork.from], time_onto(leaf, fork, target));
-    }
-  }
-
-  auto* const fork_ms = arena.take<kernels::ForkTimes>(leaf->fork_count + kLineWords);
-  kernels::time_forks(fork_ms, *leaf.cell, leaf.weights());
-  const auto relax = [=](uint32_t i) {
-    const uint32_t* const to = times + forks[i].first_to;
-    const kernels::ForkTimes& ms = fork_ms[i];
-    const uint32_t before = times[forks[i].from];
-    const uint32_t after =
-        sooner(sooner(sooner(before, to[0] + ms[0]), to[1] + ms[1]), sooner(to[2] + ms[2], to[3] + ms[3]));
-    times[forks[i].from] = after;
-    return before ^ after;
-  };
-  for (uint32_t changed = kernels::sweep_small_leaf(*leaf.cell, fork_ms, times) ? 0 : 1; changed != 0;) {
-    changed = 0;
-    for (const uint16_t i : leaf->sweep_order()) changed |= relax(i);
-  }
-  for (uint32_t i = leaf->segments.size(); i < leaf->fork_count; ++i) relax(i);
-  std::copy_n(times + leaf->segments.size(), leaf->boundary[kEntries], step.boundary);
+  step.inner = kernels::times_to_targets(step.cell, step.positions, arena);
+  std::copy_n(step.inner + step.cell->segments.size(), step.cell->boundary[kEntries], step.boundary);
 }
 
 void gather_child(Step& step, Side side) {
@@ -88,8 +61,7 @@ void prefetch_start(CellCosts leaf, Boundary by, map::Position position) {
     prefetch(leaf.to_exits()[vertex], leaf->boundary[kExits] * sizeof(uint32_t));
   } else {
     prefetch(leaf.weights(), leaf->segments.size() * sizeof(uint32_t));
-    prefetch(leaf->forks, leaf->fork_count * sizeof(Fork));
-    prefetch(leaf->sweep_order().data(), leaf->sweep_order().size_bytes());
+    prefetch_exactly(leaf->forks, whole_lines(leaf->fork_count) * sizeof(Fork));
   }
 }
 

@@ -8,21 +8,43 @@
 namespace kestrel::overlay {
 namespace {
 
-void spread_into(const Costs& costs, const Descent& descent, uint32_t head_start_ms, Spread& spread, Arena& arena) {
-  if (!descent.is_reached()) return;
-  const Cell& cell = descent.cell();
+struct TimedDescent {
+  Descent descent;
+  uint32_t head_start_ms = 0;
+};
+// All in one cell. The first has the least head start.
+using Descents = boost::container::small_vector<TimedDescent, 1>;
+
+// Outside the cells that hold its end, a descent goes on as part of the first. So many ends cost little more than one.
+void spread_into(const Costs& costs, Descents& all, Spread& spread, Arena& arena) {
   const Arena::Mark mark = arena.mark();
+  TimedDescent& first = all.front();
+  const auto is_absorbed = [&](const TimedDescent& one) {
+    return first.descent.absorb(one.descent, one.head_start_ms - first.head_start_ms);
+  };
+  all.erase(std::remove_if(all.begin() + 1, all.end(), is_absorbed), all.end());
+  if (all.size() == 1 && !first.descent.is_reached()) return;
+  const Cell& cell = first.descent.cell();
   if (cell.kind == Cell::kInner) {
-    const uint32_t* const cut = descent.cut_times();
-    for (const Side side : kSides) spread_into(costs, descent.child(side, cut), head_start_ms, spread, arena);
+    std::array<Descents, 2> below;
+    for (const auto& [descent, head_start_ms] : all) {
+      const uint32_t* const cut = descent.cut_times();
+      for (const Side side : kSides) below[side].push_back({descent.child(side, cut), head_start_ms});
+    }
+    for (Descents& child : below) spread_into(costs, child, spread, arena);
   } else if (cell.kind == Cell::kRegion) {
     add_region(spread.regions, cell.region);
-    if (cell.region == spread.region) spread_into(costs, descent.entered(costs), head_start_ms, spread, arena);
+    if (cell.region == spread.region) {
+      for (TimedDescent& one : all) one.descent = one.descent.entered(costs);
+      spread_into(costs, all, spread, arena);
+    }
   } else if (!cell.segments.empty()) {
-    const auto [heads, tails] = descent.leaf_times();
-    const uint32_t* const times = tails != nullptr ? tails : heads;
     uint32_t* const out = &spread.times_ms[costs.map().region(spread.region).segments.index_of(cell.segments.first)];
-    for (uint32_t i = 0; i < cell.segments.size(); ++i) out[i] = sooner(out[i], times[i] + head_start_ms);
+    for (const auto& [descent, head_start_ms] : all) {
+      const auto [heads, tails] = descent.leaf_times();
+      const uint32_t* const times = tails != nullptr ? tails : heads;
+      for (uint32_t i = 0; i < cell.segments.size(); ++i) out[i] = sooner(out[i], times[i] + head_start_ms);
+    }
   }
   arena.rewind(mark);
 }
@@ -39,6 +61,14 @@ Descent::Descent(const Costs& costs, const End& end, Boundary by, uint32_t limit
 }
 
 bool Descent::is_reached() const { return step_ != nullptr || kernels::least(outer_, outer_size()) <= limit_; }
+
+bool Descent::absorb(const Descent& other, uint32_t later_ms) {
+  if (other.step_ != nullptr) return false;
+  uint32_t* const outer = take_times(outer_size(), *arena_);
+  for (uint32_t i = 0; i < outer_size(); ++i) outer[i] = sooner(outer_[i], other.outer_[i] + later_ms);
+  outer_ = outer;
+  return true;
+}
 
 uint32_t* Descent::cut_times() const {
   uint32_t* const times = take_times(cell_->cut_size(), *arena_);
@@ -113,11 +143,23 @@ Descent::LeafTimes Descent::times_to_target() const {
   return {heads};
 }
 
-void spread_from(const Costs& costs, const End& end, uint32_t head_start_ms, Spread& spread, Arena& arena) {
+void spread_from(const Costs& costs, std::span<const TimedEnd> ends, Spread& spread, Arena& arena) {
+  // Bounds the memory that their climbs hold.
+  constexpr size_t kEndsAtOnce = 128;
   spread.times_ms.resize(costs.map().region(spread.region).segments.size(), kNoPath);
-  if (head_start_ms > spread.limit_ms) return;
   const Boundary by = spread.direction == Direction::kFromSource ? kExits : kEntries;
-  spread_into(costs, {costs, end, by, spread.limit_ms - head_start_ms, arena}, head_start_ms, spread, arena);
+  while (!ends.empty()) {
+    const Arena::Mark mark = arena.mark();
+    Descents all;
+    for (; !ends.empty() && all.size() < kEndsAtOnce; ends = ends.subspan(1)) {
+      const auto& [end, head_start_ms] = ends.front();
+      if (head_start_ms <= spread.limit_ms)
+        all.push_back({{costs, end, by, spread.limit_ms - head_start_ms, arena}, head_start_ms});
+    }
+    std::ranges::sort(std::span{all.data(), all.size()}, {}, &TimedDescent::head_start_ms);
+    if (!all.empty()) spread_into(costs, all, spread, arena);
+    arena.rewind(mark);
+  }
 }
 
 }  // namespace kestrel::overlay

@@ -15,6 +15,10 @@ class Descent {
   // Whether the end lies in the cell, or a path within the limit passes its boundary.
   bool is_reached() const;
 
+  // Takes over the times of another descent in this cell, made so much later. Returns false if that one's end lies
+  // here.
+  bool absorb(const Descent& other, uint32_t later_ms);
+
   // Of an inner cell: the times of its cut, and from those its children.
   uint32_t* cut_times() const;
   Descent child(Side side, const uint32_t* cut_times) const;
@@ -46,6 +50,6 @@ class Descent {
 
 // See the methods of Search.
 Plateaus find_plateaus(const Costs& costs, const End& source, const End& target, const Detours& wanted, Arena& arena);
-void spread_from(const Costs& costs, const End& end, uint32_t head_start_ms, Spread& spread, Arena& arena);
+void spread_from(const Costs& costs, std::span<const TimedEnd> ends, Spread& spread, Arena& arena);
 
 }  // namespace kestrel::overlay

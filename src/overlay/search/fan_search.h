@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "overlay/cells/line_queue.h"
 #include "overlay/search/climb.h"
 
 namespace kestrel::overlay {
@@ -45,7 +46,9 @@ class FanSearch {
            std::span<uint32_t> times);
 
   // Likewise from some feet to a target that has climbed, by the paths that stay in the cell of its last step.
-  void run_within(const Costs& costs, const Step& target, std::span<Foot> feet, std::span<uint32_t> times);
+  // The first queues the lines that the second reads, and the second goes on loading the queue.
+  void plan_within(const Step& target, std::span<Foot> feet, LineQueue& lines);
+  void run_within(std::span<uint32_t> times, LineQueue& lines);
 
   // After run(): adds the regions whose border is within `time` of the one end. That must be within the limit.
   void add_regions_within(uint32_t time, std::vector<RegionId>& regions);
@@ -63,7 +66,8 @@ class FanSearch {
   void descend(const Costs& costs, uint32_t limit, std::span<uint32_t> times);
   void plan(const Costs& costs, Visit& visit);
   void plan_region(const Costs& costs, Visit& visit);
-  void plan_children(Visit& visit);
+  void plan_children(Visit& visit, const auto& open);
+  void add_child(Visit& visit, Side side);
   bool has_margins(const Visit& visit) const;
   void find_nearest(Visit& visit) const;
   void pick_places(Visit& visit, uint32_t limit);

@@ -111,4 +111,42 @@ Meeting search_pair(const Costs& costs, const End& source, const End& target, ui
   return search.best();
 }
 
+// All ends go down a level at a time, so that the look-ups of their pages overlap.
+void expect_in_cells(const Costs& costs, std::span<const ComingTrip> trips, Arena& arena) {
+  // The pages of larger ones are mostly known.
+  constexpr uint32_t kSmallSegments = 1 << 15;
+  struct Descent {
+    CellCosts cell;
+    SegmentId end;
+    Boundary by;
+  };
+  Descent* const all = arena.take<Descent>(2 * trips.size());
+  size_t count = 0;
+  for (const ComingTrip& trip : trips) {
+    for (const auto& [end, by] : {std::pair{trip.source, kExits}, {trip.target, kEntries}}) {
+      const RegionId region = costs.map().region_of(end);
+      if (costs.regions[region] && (costs.labels.empty() || !costs.labels[region]))
+        all[count++] = {root_of(*costs.regions[region]), end, by};
+    }
+  }
+  while (count > 0) {
+    for (const auto [cell, end, by] : std::span{all, std::exchange(count, 0)}) {
+      if (cell->kind == Cell::kLeaf) {
+        const uint32_t vertex = cell->segments.index_of(end);
+        prefetch(cell.weights() + vertex);
+        prefetch(by == kExits ? static_cast<const void*>(cell.to_exits()[vertex]) : cell->forks);
+        continue;
+      }
+      const Side side = cell->side_of(end);
+      if (cell->segments.size() <= kSmallSegments) {
+        prefetch(cell->child_places(by, side));
+        prefetch(cell->has_floors ? static_cast<const void*>(cell.floors(by, side).first)
+                                  : cell.with_boundary(by, side).first);
+      }
+      all[count] = {child_of(cell, side), end, by};
+      prefetch(all[count++].cell.cell);
+    }
+  }
+}
+
 }  // namespace kestrel::overlay

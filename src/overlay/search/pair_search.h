@@ -23,4 +23,7 @@ struct Meeting {
 // Exact if the time is within `limit`. Otherwise it may give the time of a slower path, or none.
 Meeting search_pair(const Costs& costs, const End& source, const End& target, uint32_t limit, Arena& arena);
 
+// Starts loading the small cells round the ends of those trips whose regions have no labels.
+void expect_in_cells(const Costs& costs, std::span<const ComingTrip> trips, Arena& arena);
+
 }  // namespace kestrel::overlay

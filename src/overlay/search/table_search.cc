@@ -3,6 +3,7 @@
 #include <boost/container/static_vector.hpp>
 #include <numeric>
 
+#include "base/priority.h"
 #include "overlay/cells/scratch_times.h"
 #include "overlay/search/joint_climb.h"
 #include "overlay/search/joint_lengths.h"
@@ -129,6 +130,7 @@ class TableSearch {
         climb(select(sources, child), select(targets, child), is_planned);
       }
     }
+    if (sources.size() + targets.size() > 1) let_calls_in();
     take_steps(sources, arena_);
     take_steps(targets, arena_);
     if (!sources.empty() && !targets.empty() && meet(sources, targets)) useful_cells_.emplace_back(sources, targets);

@@ -3,6 +3,8 @@
 #include <bit>
 #include <boost/container/small_vector.hpp>
 
+#include "base/dispatch.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "overlay/search/unpack.cc"
 #include <hwy/foreach_target.h>
@@ -299,17 +301,17 @@ HWY_EXPORT(walk_pieces);
 
 using namespace kernels;
 
-void split(const Crossing& crossing, std::vector<Crossing>& out) { HWY_DYNAMIC_DISPATCH(split)(crossing, out); }
+void split(const Crossing& crossing, std::vector<Crossing>& out) { KESTREL_DISPATCH(split)(crossing, out); }
 
-SegmentId advance(Crossing& crossing) { return HWY_DYNAMIC_DISPATCH(advance)(crossing); }
+SegmentId advance(Crossing& crossing) { return KESTREL_DISPATCH(advance)(crossing); }
 
 map::Position arrive(const Step& target, uint32_t vertex, std::vector<SegmentId>& out) {
-  return HWY_DYNAMIC_DISPATCH(arrive)(target, vertex, out);
+  return KESTREL_DISPATCH(arrive)(target, vertex, out);
 }
 
-void split_pieces(Pieces& pieces) { HWY_DYNAMIC_DISPATCH(split_pieces)(pieces); }
+void split_pieces(Pieces& pieces) { KESTREL_DISPATCH(split_pieces)(pieces); }
 
-void walk_pieces(const map::Map& map, Pieces& pieces) { HWY_DYNAMIC_DISPATCH(walk_pieces)(map, pieces); }
+void walk_pieces(const map::Map& map, Pieces& pieces) { KESTREL_DISPATCH(walk_pieces)(map, pieces); }
 
 }  // namespace kestrel::overlay
 #endif

@@ -63,8 +63,10 @@ MetricPartPtr MetricCache::part(const Staged& live, const Key& key) const {
 // Slots that follow each other mostly have the same barriers, and they are neighbours among the entries too.
 PartOrder MetricCache::order_for(StagedPtr live, const Key& key) const {
   PartOrder order{std::move(live), key.metric, key.region};
+  const uint64_t groundwork = snapshot::groundwork_key(order.live->snapshot->manifest, key.region);
   for (const auto& [other, entry] : entries_) {
     const MetricPartPtr& part = entry.parts.back();
+    if (key.metric.slot && part->groundwork.key == groundwork) order.groundwork = part->groundwork;
     if (other.region != key.region || other.metric.avoid != key.metric.avoid || !part->layout ||
         part->layout->map().id() != order.live->costs.map().id()) {
       continue;
@@ -145,7 +147,8 @@ uint64_t MetricCache::bytes_kept() const {
   return bytes;
 }
 
-MetricCache::Room MetricCache::make_room(uint64_t bytes, const Key& spared, Instant now) {
+MetricCache::Room MetricCache::make_room(uint64_t bytes, const Key& spared, Instant now,
+                                         std::shared_ptr<const overlay::RegionCosts>* salvage) {
   const auto rank = [&](const auto& entry) {
     return entry.first == spared || entry.second.is_in_use_since(now - kJustNow) ? Instant::max() : entry.second.rank();
   };
@@ -153,6 +156,8 @@ MetricCache::Room MetricCache::make_room(uint64_t bytes, const Key& spared, Inst
     const auto least = std::ranges::min_element(entries_, {}, rank);
     if (rank(*least) == Instant::max()) return Room::kNone;
     const Key key = least->first;
+    if (salvage != nullptr && key.region == spared.region && key.metric.slot && spared.metric.slot)
+      *salvage = least->second.parts.back()->costs;
     entries_.erase(least);
     drop_views_if([&](const Staged& view) {
       return view.metric == key.metric && view.parts.ids().contains(key.region) && view.is_exact(key.region);

@@ -34,8 +34,9 @@ class MetricCache {
 
   enum class Room : uint8_t { kNow, kOnceCallsHaveEnded, kNone };
   // Drops the least useful parts, but none of `spared`, and none that is in steady use, or they would all be made again
-  // and again. One region's may be larger than the budget.
-  Room make_room(uint64_t bytes, const Key& spared, Instant now);
+  // and again. One region's may be larger than the budget. Costs whose memory `spared` can use go to `salvage`.
+  Room make_room(uint64_t bytes, const Key& spared, Instant now,
+                 std::shared_ptr<const overlay::RegionCosts>* salvage = nullptr);
   // Drops what no snapshot on the shelf can use, and what has long been idle.
   void tidy(const Shelf& shelf, Instant now);
   // The regions of each metric that calls keep coming back to.

@@ -2,8 +2,10 @@
 
 #include <set>
 
+#include "closures/survey.h"
 #include "net/shared_fetches.h"
 #include "query/across_regions.h"
+#include "query/metrics/metric_blobs.h"
 #include "query/metrics/metric_cache.h"
 #include "query/yielding_arena.h"
 #include "snapshot/barrier_format.h"
@@ -16,6 +18,7 @@ namespace {
 constexpr size_t kMostWaitingMetrics = 16;
 constexpr Duration kRoomPause = 5ms;
 constexpr Duration kTidyingPeriod = 1s;
+constexpr Duration kSurveysKeptFor = 10s;
 constexpr Duration kRenewalPatience = 3s;
 constexpr Duration kLongestHoldUp = 1s;
 // For replicas that have yet to stage a snapshot.
@@ -32,15 +35,20 @@ tl::unexpected<Error> too_full() {
   return tl::unexpected{Error{Code::kResourceExhausted, "the metrics in use fill this node's --metric-memory", 1s}};
 }
 
+uint64_t likely_bytes(const PartOrder& order) {
+  if (order.earlier && order.earlier->costs) return order.earlier->bytes;
+  return order.live->costs.regions[order.region]->bytes() + order.groundwork.bytes();
+}
+
 }  // namespace
 
 // All but the customizing is done on `thread_`.
 class MetricKeeper::Workshop {
  public:
-  Workshop(const Shelf& shelf, const cluster::ViewSource& views, snapshot::BlobSource blobs,
+  Workshop(const Shelf& shelf, const cluster::ViewSource& views, const snapshot::Feed& feed,
            const MetricOptions& options)
       : shelf_(shelf),
-        blobs_(std::move(blobs)),
+        blobs_(shelf, feed),
         cache_(options.budget_bytes),
         all_(options.threads),
         few_((options.threads + 3) / 4),
@@ -48,7 +56,10 @@ class MetricKeeper::Workshop {
         thread_("metrics", options.credentials),
         replicas_(thread_.loop(), views, {.detours = true}),
         scope_(thread_.loop()) {
-    scope_.every(kTidyingPeriod, [this] { cache_.tidy(shelf_, scope_.now()); });
+    scope_.every(kTidyingPeriod, [this] {
+      cache_.tidy(shelf_, scope_.now());
+      if (scope_.now() - surveyed_at_ > kSurveysKeptFor) surveys_ = nullptr;
+    });
   }
 
   ~Workshop() {
@@ -65,6 +76,7 @@ class MetricKeeper::Workshop {
     bool is_renewal = false;
   };
 
+  MetricBlobs& blobs() { return blobs_; }
   const MetricCache& cache() const { return cache_; }
   void start(Wish wish, Callback<void(Result<StagedPtr>)> done) {
     scope_.spawn(fulfil(std::move(wish), std::move(done)));
@@ -83,12 +95,18 @@ class MetricKeeper::Workshop {
   using Key = MetricCache::Key;
   // With the part's own key, and whether its region is held.
   using Version = std::tuple<Key, uint64_t, bool>;
+  // The first goes first. So calls of a metric in demand wait neither for its other regions nor for a flood of others.
+  enum class Need : uint8_t { kUsualCall, kRenewal, kOtherCall };
   struct Waiting {
     StagedPtr live;
     Instant deadline;
-    // Renewals go first, and then the oldest.
-    std::pair<bool, Instant> turn;
+    std::pair<Need, Instant> turn;
   };
+
+  Need need_of(const Wish& wish) const {
+    if (wish.is_renewal) return Need::kRenewal;
+    return in_demand_.contains(wish.metric) ? Need::kUsualCall : Need::kOtherCall;
+  }
 
   net::Task<> fulfil(Wish wish, Callback<void(Result<StagedPtr>)> done) {
     std::vector<net::Future<Result<MetricPartPtr>>> coming;
@@ -131,8 +149,10 @@ class MetricKeeper::Workshop {
     const bool is_held = wish.live->holds(region);
     const Version version{key, snapshot::metric_key(wish.live->snapshot->manifest, region, wish.metric), is_held};
     const auto [outcome, is_first] = under_way_.join(version);
-    if (const auto waiting = waiting_.find(version); waiting != waiting_.end())
+    if (const auto waiting = waiting_.find(version); waiting != waiting_.end()) {
       waiting->second.deadline = std::max(waiting->second.deadline, wish.deadline);
+      waiting->second.turn.first = std::min(waiting->second.turn.first, need_of(wish));
+    }
     if (is_first) is_held ? enqueue(wish, version) : scope_.spawn(fetch(wish, version));
     return outcome;
   }
@@ -161,8 +181,8 @@ class MetricKeeper::Workshop {
   void enqueue(const Wish& wish, const Version& version) {
     std::set<MetricId> metrics{wish.metric};
     for (const auto& [other, waiting] : waiting_) metrics.insert(std::get<Key>(other).metric);
-    if (metrics.size() > kMostWaitingMetrics && !wish.is_renewal) return finish(version, too_busy());
-    waiting_[version] = {wish.live, wish.deadline, {!wish.is_renewal, scope_.now()}};
+    if (metrics.size() > kMostWaitingMetrics && need_of(wish) == Need::kOtherCall) return finish(version, too_busy());
+    waiting_[version] = {wish.live, wish.deadline, {need_of(wish), scope_.now()}};
     if (!std::exchange(is_customizing_, true)) scope_.spawn(work_off_queue());
   }
 
@@ -173,8 +193,10 @@ class MetricKeeper::Workshop {
       const Key key = std::get<Key>(version);
       const StagedPtr live = next->second.live;
       const bool is_late = scope_.now() >= next->second.deadline;
+      PartOrder order = cache_.order_for(live, key);
       using enum MetricCache::Room;
-      const MetricCache::Room room = is_late ? kNone : cache_.make_room(likely_bytes(live, key), key, scope_.now());
+      const MetricCache::Room room =
+          is_late ? kNone : cache_.make_room(likely_bytes(order), key, scope_.now(), &order.to_overwrite);
       if (room == kOnceCallsHaveEnded) {
         co_await scope_.sleep(kRoomPause);
         continue;
@@ -184,30 +206,33 @@ class MetricKeeper::Workshop {
         finish(version, is_late ? too_busy() : too_full());
         continue;
       }
-      const auto customized = customize(cache_.order_for(live, key));
+      order.surveys = surveys_of(live->costs.map());
+      const auto customized = customize(std::move(order));
       finish(version, co_await customized);
+      if (surveys_ && surveys_->are_large()) surveys_ = nullptr;
     }
     is_customizing_ = false;
   }
 
-  uint64_t likely_bytes(const StagedPtr& live, const Key& key) const {
-    const MetricPartPtr earlier = cache_.order_for(live, key).earlier;
-    return earlier && earlier->costs ? earlier->bytes : live->costs.regions[key.region]->bytes();
+  std::shared_ptr<closures::Surveys> surveys_of(const map::Map& map) {
+    if (!surveys_ || surveys_->map().id() != map.id()) surveys_ = std::make_shared<closures::Surveys>(map);
+    surveyed_at_ = scope_.now();
+    return surveys_;
   }
 
   net::Future<Result<std::unique_ptr<MetricPart>>> customize(PartOrder order) {
     const net::Future<Result<std::unique_ptr<MetricPart>>> outcome;
-    customizer_.loop().post([this, outcome, order = std::move(order)] {
-      scope_.post([outcome, part = customize_now(order)]() mutable { outcome.set(std::move(part)); });
+    customizer_.loop().post([this, outcome, order = std::move(order)]() mutable {
+      scope_.post([outcome, part = customize_now(std::move(order))]() mutable { outcome.set(std::move(part)); });
     });
     return outcome;
   }
 
-  Result<std::unique_ptr<MetricPart>> customize_now(const PartOrder& order) {
+  Result<std::unique_ptr<MetricPart>> customize_now(PartOrder order) {
     const Instant start = BootClock::now();
     try {
       auto part = (start + kRestsForAHaste * kLongestHaste > rested_at_ ? all_ : few_).execute([&] {
-        return customize_part(order, blobs_);
+        return customize_part(std::move(order), std::bind_front(&MetricBlobs::get, &blobs_));
       });
       const Instant end = BootClock::now();
       rested_at_ = std::min(std::max(rested_at_, start) + kRestsForAHaste * (end - start),
@@ -228,7 +253,9 @@ class MetricKeeper::Workshop {
     cache_.tidy(shelf_, scope_.now());
     const StagedPtr newest = shelf_.newest();
     std::vector<net::Future<std::monostate>> renewals;
+    in_demand_.clear();
     for (auto& [metric, regions] : cache_.in_demand(scope_.now())) {
+      in_demand_.insert(metric);
       if (!snapshot::check_metric(newest->costs.map(), newest->snapshot->manifest, metric)) continue;
       std::erase_if(regions, [&](RegionId region) { return !newest->costs.regions.ids().contains(region); });
       start({newest, metric, std::move(regions), scope_.now() + kRenewalPatience, true},
@@ -239,11 +266,15 @@ class MetricKeeper::Workshop {
   }
 
   const Shelf& shelf_;
-  const snapshot::BlobSource blobs_;
+  MetricBlobs blobs_;
   MetricCache cache_;
   net::SharedFetches<Version, Result<MetricPartPtr>> under_way_;
   std::map<Version, Waiting> waiting_;
   bool is_customizing_ = false;
+  // At the last renewal.
+  std::set<MetricId> in_demand_;
+  std::shared_ptr<closures::Surveys> surveys_;
+  Instant surveyed_at_;
   // Only the customizer touches these three.
   YieldingArena all_;
   YieldingArena few_;
@@ -255,9 +286,9 @@ class MetricKeeper::Workshop {
   net::Scope scope_;
 };
 
-MetricKeeper::MetricKeeper(const Shelf& shelf, const cluster::ViewSource& views, snapshot::BlobSource blobs,
+MetricKeeper::MetricKeeper(const Shelf& shelf, const cluster::ViewSource& views, const snapshot::Feed& feed,
                            const MetricOptions& options)
-    : workshop_(std::make_unique<Workshop>(shelf, views, std::move(blobs), options)) {}
+    : workshop_(std::make_unique<Workshop>(shelf, views, feed, options)) {}
 
 MetricKeeper::~MetricKeeper() = default;
 
@@ -276,6 +307,7 @@ void MetricKeeper::provide_border(const pb::BorderRequest& request, Instant dead
 }
 
 void MetricKeeper::renew() {
+  workshop_->blobs().follow_shelf();
   if (bytes() != 0) workshop_->start_renewal().wait_for(kLongestHoldUp);
 }
 

@@ -4,7 +4,7 @@
 #include "net/loop_thread.h"
 #include "query/region_work.pb.h"
 #include "query/shelf.h"
-#include "snapshot/forecast.h"
+#include "snapshot/feed.h"
 
 namespace kestrel::query {
 
@@ -21,8 +21,8 @@ struct MetricOptions {
 // thread.
 class MetricKeeper {
  public:
-  // Borrows the shelf and the views. `blobs` may block.
-  MetricKeeper(const Shelf& shelf, const cluster::ViewSource& views, snapshot::BlobSource blobs,
+  // Borrows the shelf, the views and the feed.
+  MetricKeeper(const Shelf& shelf, const cluster::ViewSource& views, const snapshot::Feed& feed,
                const MetricOptions& options);
   ~MetricKeeper();
 
@@ -35,8 +35,8 @@ class MetricKeeper {
   // For another node, and likewise.
   void provide_border(const pb::BorderRequest& request, Instant deadline,
                       Callback<void(Result<pb::BorderResponse>)> done);
-  // Makes what is in demand for the newest snapshot, and blocks meanwhile for up to a second. Putting the switch off by
-  // that spares those calls a wait at every snapshot.
+  // Call it when the shelf has changed. It makes what is in demand for the newest snapshot, and blocks meanwhile for up
+  // to a second. Putting the switch off by that spares those calls a wait at every snapshot.
   void renew();
 
   uint64_t bytes() const;

@@ -36,59 +36,46 @@ LayoutPtr layout_with(const BarriersPtr& barriers, const overlay::RegionCosts& l
   return std::make_shared<const overlay::RegionLayout>(live.layout(), barriers);
 }
 
-// Takes blobs from an earlier part if it has them, and notes all that are read.
-struct KeptBlobs {
-  Result<store::Bytes> operator()(store::BlobHash hash) {
-    Result<store::Bytes> blob =
-        earlier != nullptr && earlier->blobs.contains(hash) ? earlier->blobs.at(hash) : source(hash);
-    const std::scoped_lock lock{mutex};
-    if (blob) read[hash] = *blob;
-    return blob;
-  }
-
-  const snapshot::BlobSource& source;
-  const MetricPart* earlier;
-  std::mutex mutex;
-  std::map<store::BlobHash, store::Bytes> read;
-};
-
 }  // namespace
 
-Result<std::unique_ptr<MetricPart>> customize_part(const PartOrder& order, const snapshot::BlobSource& blobs) {
+Result<std::unique_ptr<MetricPart>> customize_part(PartOrder order, const snapshot::BlobSource& blobs) {
   const Staged& staged = *order.live;
   const RegionId region = order.region;
-  KeptBlobs kept{blobs, order.earlier.get()};
-  const snapshot::BlobSource source = std::ref(kept);
-  const snapshot::MetricRecipe recipe{staged.costs.map(), staged.snapshot->manifest, staged.costs.barriers, source,
+  const snapshot::MetricRecipe recipe{staged.costs.map(), staged.snapshot->manifest, staged.costs.barriers, blobs,
                                       order.metric};
   const auto plan = std::make_shared<closures::PlanKeeper>(
       order.similar_plan ? *order.similar_plan : closures::PlanKeeper{recipe.map, region});
   Result<snapshot::RegionSpeeds> speeds;
+  snapshot::Groundwork groundwork = order.groundwork;
   Result<> planned;
-  tbb::parallel_invoke(
-      [&] { speeds = recipe.speeds(region, *staged.speeds[region]); },
-      [&] { planned = recipe.barred(region).map([&](const closures::Barred& barred) { plan->update(barred); }); });
+  tbb::parallel_invoke([&] { speeds = recipe.speeds(region, *staged.speeds[region], &groundwork); },
+                       [&] {
+                         planned = recipe.barred(region).map([&](const closures::Barred& barred) {
+                           plan->update(barred, closures::Readers::kCurrent, order.surveys.get());
+                         });
+                       });
   if (!speeds) return error_of(speeds);
   if (!planned) return error_of(planned);
 
   const std::shared_ptr<const overlay::RegionCosts>& live = staged.costs.regions[region];
   const std::shared_ptr<const overlay::RegionCosts> earlier = order.earlier ? order.earlier->costs : nullptr;
   const LayoutPtr layout = layout_with(plan->barriers(), *live, earlier.get());
+  std::shared_ptr<const overlay::RegionCosts> previous = order.metric.slot ? earlier : live;
+  if (!previous && order.to_overwrite && order.to_overwrite->layout().map().id() == recipe.map.id())
+    previous = std::move(order.to_overwrite);
+  order.to_overwrite = nullptr;
   const bool is_as_live = !order.metric.slot && layout == live->shared_layout();
   const std::shared_ptr<const overlay::RegionCosts> costs =
-      is_as_live ? live
-                 : overlay::customize_beside(layout, speeds->speeds, speeds->waits, order.metric.slot ? earlier : live);
+      is_as_live ? live : overlay::customize_beside(layout, speeds->speeds, speeds->waits, std::move(previous));
   std::unique_ptr<MetricPart> part = part_with(
       order, is_as_live ? staged.costs.top->border(region) : overlay::border_costs(*costs), layout->barriers());
   part->costs = costs;
   part->plan = plan;
+  part->groundwork = groundwork;
+  part->bytes += groundwork.bytes();
   part->layout = layout;
   part->bytes_of_costs = costs->bytes_beyond(*live);
   part->bytes += part->bytes_of_costs + layout->bytes() - std::min(layout->bytes(), live->layout().bytes());
-  if (order.metric.slot &&
-      snapshot::forecast_basis(recipe.manifest, region, order.metric.slot->start_unix_ms).uses_today)
-    part->blobs = std::move(kept.read);
-  for (const auto& [hash, blob] : part->blobs) part->bytes += blob->size();
   return part;
 }
 
@@ -105,8 +92,8 @@ Result<std::unique_ptr<MetricPart>> read_part(const PartOrder& order, std::strin
 std::unique_ptr<MetricPart> without_costs(const MetricPart& part) {
   auto rest = std::make_unique<MetricPart>();
   rest->layout = part.layout;
+  rest->groundwork = part.groundwork;
   rest->plan = part.plan;
-  rest->blobs = part.blobs;
   rest->bytes = part.bytes - part.bytes_of_costs;
   return rest;
 }

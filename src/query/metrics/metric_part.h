@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <map>
 
 #include "closures/plan_keeper.h"
 #include "query/shelf.h"
@@ -24,8 +23,7 @@ struct MetricPart {
   std::shared_ptr<const overlay::RegionCosts> costs;
   std::shared_ptr<const overlay::RegionLayout> layout;
   std::shared_ptr<const closures::PlanKeeper> plan;
-  // What its speeds were made from, if the next snapshot will need that again.
-  std::map<store::BlobHash, store::Bytes> blobs;
+  snapshot::Groundwork groundwork;
   // Without what it shares with the live costs, and how much of that would go with its own.
   size_t bytes = 0;
   size_t bytes_of_costs = 0;
@@ -39,13 +37,18 @@ struct PartOrder {
   StagedPtr live;
   MetricId metric;
   RegionId region;
-  // These only save work, and may be null: the same part under another snapshot, and a plan for the same region.
+  // These only save work, and may be null: the same part under another snapshot, a plan for the same region, and what
+  // other parts have found.
   MetricPartPtr earlier;
   std::shared_ptr<const closures::PlanKeeper> similar_plan;
+  std::shared_ptr<closures::Surveys> surveys;
+  snapshot::Groundwork groundwork;
+  // Of a slot that has been dropped. Fresh pages would take as long to clear as to fill.
+  std::shared_ptr<const overlay::RegionCosts> to_overwrite;
 };
 
 // For a held region. It works in the caller's TBB arena, and fails as `blobs` does.
-Result<std::unique_ptr<MetricPart>> customize_part(const PartOrder& order, const snapshot::BlobSource& blobs);
+Result<std::unique_ptr<MetricPart>> customize_part(PartOrder order, const snapshot::BlobSource& blobs);
 // For any other, from what its replica has sent.
 Result<std::unique_ptr<MetricPart>> read_part(const PartOrder& order, std::string_view border,
                                               std::string_view barriers);

@@ -65,16 +65,8 @@ Result<> Node::check_may_append(const Entry& batch) const {
     return refusal(Code::kResourceExhausted, 5s, "the disk of the ingest node {} has only {} MiB free", options_.url,
                    free_bytes_ >> 20);
   }
-  if (uncovered_bytes_ > budgets.probe_bytes) {
+  if (uncovered_bytes_ > std::min(budgets.probe_bytes, free_bytes_)) {
     return refusal(Code::kResourceExhausted, 2s, "{} MiB of probes are waiting for a snapshot", uncovered_bytes_ >> 20);
-  }
-  if (batch.map() != logs_.committed_map()) return {};
-  for (size_t index = 0; index < batch.part_count(); ++index) {
-    const RegionId region = batch.part(index).region;
-    if (status_->backlog.ids().contains(region) && status_->backlog[region].age > budgets.backlog_time) {
-      return refusal(Code::kResourceExhausted, 2s, "the probes of region {} have waited {:.0f} s for a snapshot",
-                     region, to_seconds(status_->backlog[region].age));
-    }
   }
   return {};
 }

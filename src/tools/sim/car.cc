@@ -58,7 +58,8 @@ map::Position Car::position(const map::Map& map) const {
   return {segment_, static_cast<uint16_t>(std::min(share, 1.0) * map::Position::kEnd)};
 }
 
-bool Car::drive(const World& world, int64_t unix_ms, double seconds, Random& random, Trail* trail) {
+bool Car::drive(const World& world, int64_t unix_ms, double seconds, Random& random, Trail* trail,
+                std::span<const SegmentId> way) {
   if (habit_ == Habit::kParked || habit_ == Habit::kQueueing) return true;
   const map::Map& map = world.map();
   const bool honest = habit_ == Habit::kDriving;
@@ -87,7 +88,7 @@ bool Car::drive(const World& world, int64_t unix_ms, double seconds, Random& ran
       left_s -=
           0.001;  // As every weight is at least 1 ms, a ring of roads with no length cannot hold the car for ever.
     } else {
-      const map::Turn* turn = choose_turn(map, random);
+      const map::Turn* turn = choose_turn(map, way, random);
       if (turn == nullptr) return false;
       next_ = turn->to;
       if (honest) wait_s_ = (world.red_for_ms(segment_, now_ms()) + turn->cost_ms) / 1000.0F;
@@ -102,9 +103,12 @@ double Car::cruising_speed_mps(const World& world, int64_t unix_ms, Random& rand
   return world.speed_at(segment_, along_m_, unix_ms) * pace_ * random.uniform(1 - kSpeedWobble, 1 + kSpeedWobble);
 }
 
-const map::Turn* Car::choose_turn(const map::Map& map, Random& random) const {
+const map::Turn* Car::choose_turn(const map::Map& map, std::span<const SegmentId> way, Random& random) const {
   const auto turns = map.turns(segment_);
   if (turns.size() <= 1) return turns.empty() ? nullptr : turns.data();
+  for (size_t at = 1; at < way.size(); ++at) {
+    if (way[at - 1] == segment_) return &*std::ranges::find(turns, way[at], &map::Turn::to);
+  }
   const map::Segment& from = map.segment(segment_);
   const Plane plane{map.junction(from.head)};
   const Metres back = unit(plane.to_metres(map.junction(from.tail)));

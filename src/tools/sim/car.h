@@ -28,8 +28,10 @@ class Car {
 
   // May stop at the kerb and pick a new goal. Call it once for every `seconds` of driving.
   void end_trip_if_due(const map::Map& map, double seconds, Random& random);
-  // Drives for `seconds` from `unix_ms` on. False if the car has met a road with no way out.
-  bool drive(const World& world, int64_t unix_ms, double seconds, Random& random, Trail* trail = nullptr);
+  // Drives for `seconds` from `unix_ms` on. False if the car has met a road with no way out. It keeps to
+  // `way` while it is on it.
+  bool drive(const World& world, int64_t unix_ms, double seconds, Random& random, Trail* trail = nullptr,
+             std::span<const SegmentId> way = {});
 
   Habit habit() const { return habit_; }
   SegmentId segment() const { return segment_; }
@@ -38,7 +40,7 @@ class Car {
 
  private:
   double cruising_speed_mps(const World& world, int64_t unix_ms, Random& random) const;
-  const map::Turn* choose_turn(const map::Map& map, Random& random) const;
+  const map::Turn* choose_turn(const map::Map& map, std::span<const SegmentId> way, Random& random) const;
   void enter(const map::Map& map, SegmentId id, Random& random);
 
   Coordinate home_;

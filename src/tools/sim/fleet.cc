@@ -101,17 +101,20 @@ Fleet::Fleet(const World& world, const FleetOptions& options, int64_t start_ms)
       trails_(options.keep_trails ? drivers_.size() : 0) {
   tbb::parallel_for(size_t{0}, drivers_.size(), [&](size_t member) {
     Random random{world.seed() + options.crowd_number, number_of(member)};
-    start_shift(member, random);
+    start_shift(member, random, static_cast<double>(number_of(member)) / options.drivers);
   });
 }
 
-void Fleet::start_shift(size_t member, Random& random) {
+void Fleet::start_shift(size_t member, Random& random, double share) {
   const uint64_t number = number_of(member);
   const uint64_t queueing = queues_.size() * kQueueCars;
   Driver& driver = drivers_[member];
   driver.id = random();
   driver.phone = Phone{random, options_.quirks.of(driver.id)};
-  if (options_.crowd_at) {
+  if (const std::optional<Stretch>& stretch = options_.crowd_along) {
+    driver.car = {world_.map(), along(world_.map(), *stretch, share * stretch->length_m), Habit::kDriving, kRangeM,
+                  random};
+  } else if (options_.crowd_at) {
     const auto start = world_.places().around(*options_.crowd_at, 0, kCrowdRadiusM, random);
     const Habit habit = draw_habit(random);
     driver.car = {world_.map(), start ? *start : world_.places().anywhere(random), habit, kCrowdRadiusM, random};
@@ -175,8 +178,10 @@ Upload Fleet::take_fix(size_t member, int64_t unix_ms) {
   const double seconds = options_.fix_interval_ms / 1000.0;
   Driver& driver = drivers_[member];
   Trail* trail = options_.keep_trails ? &trails_[member] : nullptr;
-  driver.car.end_trip_if_due(world_.map(), seconds, random_);
-  const bool has_way_on = driver.car.drive(world_, unix_ms - options_.fix_interval_ms, seconds, random_, trail);
+  const auto way = options_.crowd_along ? options_.crowd_along->segments : std::span<const SegmentId>{};
+  if (way.empty()) driver.car.end_trip_if_due(world_.map(), seconds, random_);
+  const bool has_way_on = (way.empty() || std::ranges::count(way, driver.car.segment()) > 0) &&
+                          driver.car.drive(world_, unix_ms - options_.fix_interval_ms, seconds, random_, trail, way);
   if (!has_way_on || random_.chance(seconds / kMeanShiftS)) start_shift(member, random_);
 
   const Habit habit = driver.car.habit();

@@ -21,6 +21,8 @@ struct FleetOptions {
   // If set, a crowd of further drivers who all start within kCrowdRadiusM of this place. Crowds differ by their number.
   std::optional<Coordinate> crowd_at;
   uint64_t crowd_number = 0;
+  // If set, a crowd that drives along this. A new driver comes onto it for each that has left.
+  std::optional<Stretch> crowd_along;
   bool keep_trails = false;
   Quirks quirks;
 };
@@ -52,7 +54,8 @@ class Fleet {
 
   uint64_t number_of(size_t member) const { return member * options_.shares + options_.share; }
   int64_t time_of(uint64_t fix) const;
-  void start_shift(size_t member, Random& random);
+  // A crowd on a stretch starts `share` of the way along it.
+  void start_shift(size_t member, Random& random, double share = 0);
   void prefetch_ahead_of(size_t member) const;
   Upload take_fix(size_t member, int64_t unix_ms);
   map::Position place_in_queue(size_t member, int64_t unix_ms);

@@ -147,12 +147,8 @@ class Load::Ticks {
 
   void await_next() {
     due_ += kTick;
-    caller_.loop().at(due_ - kTick / 2, [this] {
-      if (load_.stopping_) return;
-      draw_burst();
-      draw_matrices();
-      caller_.loop().at(due_, [this] { send_some(); });
-    });
+    caller_.loop().at(due_ - kTick / 2,
+                      [this] { draw_burst(calls_at(load_.options_.rates.burst_matching, owed_calls_)); });
   }
 
   // How many calls this tick has of a kind, of which a fraction may be owed from earlier ones.
@@ -162,18 +158,23 @@ class Load::Ticks {
     return static_cast<int>(whole);
   }
 
-  void draw_burst() {
-    const auto together = static_cast<int>(load_.options_.bulk_batch);
-    for (int left = calls_at(load_.options_.rates.burst_matching, owed_calls_); left > 0; left -= together) {
-      if (together == 1) {
-        drawn_.push_back({kBurst, load_.matching_.draw(random_)});
-        continue;
-      }
+  // A request at a time, as the thread's other calls would else be late, and come in a burst of their own.
+  void draw_burst(int calls) {
+    if (load_.stopping_) return;
+    if (calls == 0) {
+      draw_matrices();
+      caller_.loop().at(due_, [this] { send_some(); });
+      return;
+    }
+    const int together = std::min(calls, static_cast<int>(load_.options_.bulk_batch));
+    if (load_.options_.bulk_batch == 1) {
+      drawn_.push_back({kBurst, load_.matching_.draw(random_)});
+    } else {
       v1::BatchRequest batch;
-      while (batch.calls_size() < std::min(left, together))
-        *batch.add_calls()->mutable_matrix() = load_.matching_.draw(random_);
+      while (batch.calls_size() < together) *batch.add_calls()->mutable_matrix() = load_.matching_.draw(random_);
       drawn_.push_back({kBurst, std::move(batch)});
     }
+    caller_.loop().post([this, left = calls - together] { draw_burst(left); });
   }
 
   void draw_matrices() {

@@ -13,6 +13,8 @@ constexpr int64_t kTickMs = 5;
 constexpr int64_t kLongestBatchingMs = 100;
 constexpr Duration kWatchPeriod = 250ms;
 constexpr int64_t kCrowdHistoryMs = 60'000;
+// A jam's own cars drive on for so long after it, so that the road is seen to clear.
+constexpr int64_t kAfterJamMs = 120'000;
 constexpr unsigned kMostCrowdThreads = 8;
 
 unsigned threads_for(double fixes_per_second) {
@@ -108,7 +110,25 @@ Result<size_t> Simulation::jam(const JamOptions& options) {
   if (jam.speed_share == 0) jam.grows_for_ms = to_ms(options.lasts);
   const size_t number = world_.add_jam(jam);
   jam_watches_.emplace_back(world_, jam, client_);
+  const FleetOptions cars{.drivers = options.cars,
+                          .share = population_.shard,
+                          .shares = population_.shards,
+                          .crowd_number = mix64(now_ms + number),
+                          .crowd_along = jam.stretch};
+  if (cars.drivers > 0) jam_cars_.push_back({number, now_ms, {world_, cars, now_ms}});
   return number;
+}
+
+void Simulation::drive_through_jams() {
+  const int64_t now_ms = unix_now_ms();
+  const std::map<size_t, Jam> running = world_.running_jams(now_ms);
+  Outbox outbox{steady_, client_};
+  for (JamCars& cars : jam_cars_) {
+    if (running.contains(cars.jam)) cars.last_jammed_ms = now_ms;
+    cars.fleet.advance(now_ms, outbox.uploads());
+  }
+  outbox.send(true);
+  jam_cars_.remove_if([&](const JamCars& cars) { return now_ms > cars.last_jammed_ms + kAfterJamMs; });
 }
 
 Result<> Simulation::burst(const BurstOptions& options) {
@@ -154,6 +174,7 @@ void Simulation::watch(const std::stop_token& stop) {
     steady_.check_receipts(client_);
     bursts_.check_receipts(client_);
     const std::lock_guard lock{jam_mutex_};
+    drive_through_jams();
     for (JamWatch& jam : jam_watches_) jam.poll(client_);
   }
 }

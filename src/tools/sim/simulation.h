@@ -42,6 +42,9 @@ struct JamOptions {
   Duration lasts = 300s;
   double speed_share = Jam{}.speed_share;
   double stand_s = Jam{}.stand_s;
+  // Further cars that drive through it, so that it shows even on a quiet street. None by default, as jams are timed as
+  // the ordinary drivers show them. Add some for a demo. See journal/live-map.md.
+  uint64_t cars = 0;
 };
 
 // A crowd whose phones all upload their last minute at once.
@@ -75,6 +78,7 @@ class Simulation {
  private:
   void drive(const std::stop_token& stop, std::vector<Fleet> fleets);
   void send_crowd(const std::stop_token& stop, const FleetOptions& crowd, Duration within);
+  void drive_through_jams();
   void watch(const std::stop_token& stop);
 
   World& world_;
@@ -86,6 +90,12 @@ class Simulation {
 
   std::mutex jam_mutex_;
   std::list<JamWatch> jam_watches_;
+  struct JamCars {
+    size_t jam = 0;
+    int64_t last_jammed_ms = 0;
+    Fleet fleet;
+  };
+  std::list<JamCars> jam_cars_;
   std::mutex thread_mutex_;
   std::atomic<unsigned> crowd_threads_busy_ = 0;
   std::vector<std::jthread> crowd_threads_;

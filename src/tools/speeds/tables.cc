@@ -18,11 +18,26 @@ std::vector<T> in_driving_order(const map::Segment& segment, std::span<const T> 
   return {along_road.begin(), along_road.end()};
 }
 
-// The same in every map that has this stretch of this way. It fits a signed integer.
-uint64_t road_key(const map::Map& map, SegmentId id) {
+std::vector<int64_t> osm_ids_of(const map::Map& map, SegmentId id) {
   const map::Segment& segment = map.segment(id);
   std::vector<int64_t> parts = in_driving_order(segment, map.point_nodes(segment.road));
   parts.insert(parts.end(), {map.road(segment.road).osm_way, static_cast<int64_t>(map.profile_of(id))});
+  return parts;
+}
+
+// The same in every map that has this stretch of this way. It fits a signed integer.
+uint64_t road_key(const map::Map& map, SegmentId id) {
+  std::vector<int64_t> parts = osm_ids_of(map, id);
+  // A way that doubles back has a stretch more than once.
+  const auto order_of = [&](SegmentId one) { return std::pair{map.segment(one).has(map::Segment::kReversed), one}; };
+  int64_t earlier = 0;
+  for (const SegmentId other : map.leaving(map.segment(id).tail)) {
+    if (map.segment(other).head == map.segment(id).head && map.original_of(other) == other &&
+        order_of(other) < order_of(id) && osm_ids_of(map, other) == parts) {
+      ++earlier;
+    }
+  }
+  if (earlier > 0) parts.push_back(earlier);
   return hash64({reinterpret_cast<const char*>(parts.data()), std::span{parts}.size_bytes()}) >> 1;
 }
 

@@ -50,73 +50,119 @@ std::pair<float, uint32_t> best_ahead(const map::Map& map, const WatchedSegments
   return best;
 }
 
-}  // namespace
+using Links = HugeVector<Corridors::Link>;
+using enum Corridors::Way;
+constexpr uint32_t kEnd = Corridors::kEnd;
 
 // Each segment picks its best continuation, and where several pick the same one, the best of them keeps it.
-Corridors::Corridors(const map::Map& map, RegionId region) : segments_(map, region), links_(segments_.size()) {
-  std::vector<std::pair<float, uint32_t>> picks(links_.size());
+Links chained(const map::Map& map, const WatchedSegments& segments) {
+  Links links(segments.size());
+  HugeVector<std::pair<float, uint32_t>> picks(links.size());
   tbb::parallel_for(size_t{0}, picks.size(),
-                    [&](size_t index) { picks[index] = best_ahead(map, segments_, segments_[index]); });
-  for (uint32_t index = 0; index < links_.size(); ++index) {
-    const map::Segment& segment = map.segment(segments_[index]);
-    links_[index].length_m = static_cast<float>(segment.length_cm) / 100;
-    if (segment.road_class <= map::RoadClass::kTrunk && !segment.has(map::Segment::kLink)) links_[index].halts = kNever;
+                    [&](size_t index) { picks[index] = best_ahead(map, segments, segments[index]); });
+  for (uint32_t index = 0; index < links.size(); ++index) {
+    const map::Segment& segment = map.segment(segments[index]);
+    links[index].length_m = static_cast<float>(segment.length_cm) / 100;
+    if (segment.road_class <= map::RoadClass::kTrunk && !segment.has(map::Segment::kLink))
+      links[index].halts = Corridors::kNever;
     const auto [best_fit, ahead] = picks[index];
     if (ahead == kEnd) continue;
-    const uint32_t rival = links_[ahead].next[kBehind];
+    const uint32_t rival = links[ahead].next[kBehind];
     if (best_fit <= (rival == kEnd ? kLeastFit : picks[rival].first)) continue;
-    if (rival != kEnd) links_[rival].next[kAhead] = kEnd;
-    links_[ahead].next[kBehind] = index;
-    links_[index].next[kAhead] = ahead;
+    if (rival != kEnd) links[rival].next[kAhead] = kEnd;
+    links[ahead].next[kBehind] = index;
+    links[index].next[kAhead] = ahead;
   }
-  for (uint32_t index = 0; index < links_.size(); ++index) {
-    if (links_[index].next[kBehind] == kEnd) measure(index);
-  }
-  for (uint32_t index = 0; index < links_.size(); ++index) {
-    if (links_[index].corridor != kEnd) continue;
-    links_[std::exchange(links_[index].next[kBehind], kEnd)].next[kAhead] = kEnd;
-    measure(index);
-  }
-  for (uint32_t index = 0; index < links_.size(); ++index) {
-    if (map.segment(segments_[index]).has(map::Segment::kSignal)) note_lights(index);
-    list_side_roads(map, index);
-  }
-  side_roads_.shrink_to_fit();
+  return links;
 }
 
-void Corridors::list_side_roads(const map::Map& map, uint32_t index) {
-  const map::Segment& segment = map.segment(segments_[index]);
-  Link& link = links_[index];
-  KESTREL_CHECK(side_roads_.size() >> kSideRoadBits == 0);
-  link.first_side_road = side_roads_.size();
-  if (segment.has(map::Segment::kCopy)) return;
-  for (const map::Turn& turn : map.turns(segments_[index])) {
-    const SegmentId to = map.original_of(turn.to);
-    if (!segments_.contains(to) || segments_.index_of(to) == link.next[kAhead]) continue;
-    if (map.segment(to).road != segment.road) side_roads_.push_back(segments_.index_of(to));
+void measure(uint32_t first, Links& links) {
+  float start_m = 0;
+  for (uint32_t index = first; index != kEnd; index = links[index].next[kAhead]) {
+    links[index].corridor = first;
+    links[index].start_m = std::exchange(start_m, start_m + links[index].length_m);
   }
-  link.has_side_roads = side_roads_.size() != link.first_side_road;
+}
+
+void measure_all(Links& links) {
+  for (uint32_t index = 0; index < links.size(); ++index) {
+    if (links[index].next[kBehind] == kEnd) measure(index, links);
+  }
+  for (uint32_t index = 0; index < links.size(); ++index) {
+    if (links[index].corridor != kEnd) continue;
+    links[std::exchange(links[index].next[kBehind], kEnd)].next[kAhead] = kEnd;
+    measure(index, links);
+  }
+}
+
+void note_lights(uint32_t at, Links& links) {
+  links[at].has_lights = true;
+  const float from_m = links[at].end_m() - kLightsQueueM;
+  for (uint32_t index = at; index != kEnd && links[index].end_m() > from_m; index = links[index].next[kBehind])
+    links[index].halts = Corridors::kForLights;
+}
+
+void list_side_roads(const map::Map& map, const WatchedSegments& segments, SegmentId id, uint32_t ahead,
+                     std::vector<uint32_t>& roads) {
+  roads.clear();
+  if (map.segment(id).has(map::Segment::kCopy)) return;
+  for (const map::Turn& turn : map.turns(id)) {
+    const SegmentId to = map.original_of(turn.to);
+    if (!segments.contains(to) || segments.index_of(to) == ahead) continue;
+    if (map.segment(to).road != map.segment(id).road) roads.push_back(segments.index_of(to));
+  }
+}
+
+}  // namespace
+
+Corridors::Corridors(const map::Map& map, RegionId region) : segments_(map, region) {
+  Links links = chained(map, segments_);
+  measure_all(links);
+  for (uint32_t index = 0; index < links.size(); ++index) {
+    if (map.segment(segments_[index]).has(map::Segment::kSignal)) note_lights(index, links);
+  }
+  links_.reserve(links.size());
+  Wide wide;
+  for (uint32_t index = 0; index < links.size(); ++index) {
+    wide.link = links[index];
+    list_side_roads(map, segments_, segments_[index], wide.link.next[kAhead], wide.side_roads);
+    wide.link.has_side_roads = !wide.side_roads.empty();
+    const std::optional<Packed> narrow = packed(index, wide, map.segment(segments_[index]).length_cm);
+    links_.push_back(narrow.value_or(Packed{.corridor = static_cast<uint32_t>(wide_.size()), .is_wide = 1}));
+    if (!narrow) wide_.push_back(wide);
+  }
+}
+
+std::optional<Corridors::Packed> Corridors::packed(uint32_t index, const Wide& wide, uint32_t length_cm) {
+  const auto& [link, side_roads] = wide;
+  const auto [ahead, behind] = link.next;
+  const uint32_t first_out = std::min(ahead, side_roads.empty() ? kEnd : side_roads.front());
+  const auto step_to = [index](uint32_t other) { return other == kEnd ? 0 : int64_t{other} - index; };
+  if (!std::in_range<int16_t>(step_to(behind)) || !std::in_range<int16_t>(step_to(first_out)) ||
+      length_cm >> Packed::kLengthBits != 0 || (ahead != kEnd && ahead - first_out >= Packed::kNone)) {
+    return std::nullopt;
+  }
+  uint32_t bits = 0;
+  for (const uint32_t road : side_roads) {
+    if (road - first_out >= Packed::kMostOut || bits >> (road - first_out) != 0) return std::nullopt;
+    bits |= 1U << (road - first_out);
+  }
+  return Packed{.corridor = link.corridor,
+                .start_m = link.start_m,
+                .behind = static_cast<int16_t>(step_to(behind)),
+                .first_out = static_cast<int16_t>(step_to(first_out)),
+                .ahead = ahead == kEnd ? Packed::kNone : ahead - first_out,
+                .side_roads = bits,
+                .length_cm = length_cm,
+                .halts = link.halts,
+                .has_lights = link.has_lights};
 }
 
 uint32_t Corridors::segment_at(uint32_t near, float at_m) const {
-  while (links_[near].start_m > at_m && links_[near].next[kBehind] != kEnd) near = links_[near].next[kBehind];
-  while (links_[near].end_m() < at_m && links_[near].next[kAhead] != kEnd) near = links_[near].next[kAhead];
+  Link link = (*this)[near];
+  while (link.start_m > at_m && link.next[kBehind] != kEnd) link = (*this)[near = link.next[kBehind]];
+  while (link.end_m() < at_m && link.next[kAhead] != kEnd) link = (*this)[near = link.next[kAhead]];
   return near;
-}
-
-void Corridors::note_lights(uint32_t at) {
-  links_[at].has_lights = true;
-  const float from_m = links_[at].end_m() - kLightsQueueM;
-  for (uint32_t index = at; index != kEnd && links_[index].end_m() > from_m; index = links_[index].next[kBehind])
-    links_[index].halts = kForLights;
-}
-
-void Corridors::measure(uint32_t first) {
-  float start_m = 0;
-  for (uint32_t index = first; index != kEnd; index = links_[index].next[kAhead]) {
-    links_[index].corridor = first;
-    links_[index].start_m = std::exchange(start_m, start_m + links_[index].length_m);
-  }
 }
 
 }  // namespace kestrel::traffic

@@ -2,13 +2,14 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/huge_pages.h"
 #include "map/map.h"
 #include "traffic/estimate/watched_segments.h"
-#include "traffic/prefetch_all.h"
+#include "traffic/sparse_array.h"
 #include "traffic/spell.h"
 
 namespace kestrel::traffic {
@@ -18,7 +19,6 @@ namespace kestrel::traffic {
 class Corridors {
  public:
   static constexpr uint32_t kEnd = UINT32_MAX;
-  static constexpr int kSideRoadBits = 28;
   enum Way : uint8_t { kAhead, kBehind };
 
   Corridors(const map::Map& map, RegionId region);
@@ -36,42 +36,79 @@ class Corridors {
     uint32_t corridor = kEnd;
     float start_m = 0;
     float length_m = 0;
-    uint32_t first_side_road : kSideRoadBits = 0;
-    bool has_side_roads : 1 = false;
-    Halts halts : 2 = kAtKerb;
-    bool has_lights : 1 = false;
+    bool has_side_roads = false;
+    Halts halts = kAtKerb;
+    bool has_lights = false;
   };
-  static_assert(sizeof(Link) == 24);
-  const Link& operator[](uint32_t index) const { return links_[index]; }
+
+  Link operator[](uint32_t index) const {
+    const Packed& link = links_[index];
+    if (link.is_wide) [[unlikely]]
+      return wide_[link.corridor].link;
+    return {.next = {link.ahead == Packed::kNone ? kEnd : index + link.first_out + link.ahead,
+                     link.behind == 0 ? kEnd : index + link.behind},
+            .corridor = link.corridor,
+            .start_m = link.start_m,
+            .length_m = static_cast<float>(link.length_cm) / 100,
+            .has_side_roads = link.side_roads != 0,
+            .halts = static_cast<Halts>(link.halts),
+            .has_lights = link.has_lights != 0};
+  }
   // Along its corridor. The offset is as in a map::Position.
   float metres_at(uint32_t index, float offset) const {
-    return links_[index].start_m + links_[index].length_m * offset / map::Position::kEnd;
+    const Link link = (*this)[index];
+    return link.start_m + link.length_m * offset / map::Position::kEnd;
   }
   float metres_of(const Spell::Mark& mark) const {
-    return links_[mark.index].length_m * static_cast<float>(mark.to - mark.from) / map::Position::kEnd;
+    return (*this)[mark.index].length_m * static_cast<float>(mark.to - mark.from) / map::Position::kEnd;
   }
 
-  // The segments that a car may turn onto from this one, other than by keeping to its corridor or turning back.
-  std::span<const uint32_t> side_roads(uint32_t index) const {
-    const size_t end = index + 1 < links_.size() ? links_[index + 1].first_side_road : side_roads_.size();
-    return std::span{side_roads_}.first(end).subspan(links_[index].first_side_road);
+  // Calls `take` with each segment that a car may turn onto from this one, other than by keeping to its corridor or
+  // turning back.
+  void for_each_side_road(uint32_t index, auto take) const {
+    const Packed& link = links_[index];
+    if (link.is_wide) {
+      std::ranges::for_each(wide_[link.corridor].side_roads, take);
+    } else {
+      for_each_bit(link.side_roads, [&](uint32_t number) { take(index + link.first_out + number); });
+    }
   }
-  // Starts to load the side roads of some segments, and the links of those that come after.
-  void load_ahead(std::span<const uint32_t> next, std::span<const uint32_t> later) const {
-    for (const uint32_t index : later) prefetch_all(links_[index], std::min<size_t>(2, links_.size() - index));
-    for (const uint32_t index : next) prefetch(side_roads(index).data());
-  }
+  void load_ahead(uint32_t index) const { prefetch(&links_[index]); }
   // The segment at a place on the corridor of `near`, or at its nearer end.
   uint32_t segment_at(uint32_t near, float at_m) const;
 
  private:
-  void measure(uint32_t first);
-  void note_lights(uint32_t at);
-  void list_side_roads(const map::Map& map, uint32_t index);
+  // Nearly all segments lie near their neighbours in the order of the map.
+  struct Packed {
+    static constexpr uint32_t kNone = 7;
+    static constexpr uint32_t kMostOut = 5;
+    static constexpr int kLengthBits = 20;
+
+    // Of any other, only its place in `wide_`.
+    uint32_t corridor = 0;
+    float start_m = 0;
+    // These two count from its own index.
+    int16_t behind = 0;
+    int16_t first_out = 0;
+    // These count from `first_out`, the second with a bit for each.
+    uint32_t ahead : 3 = kNone;
+    uint32_t side_roads : kMostOut = 0;
+    uint32_t length_cm : kLengthBits = 0;
+    uint32_t halts : 2 = 0;
+    uint32_t has_lights : 1 = 0;
+    uint32_t is_wide : 1 = 0;
+  };
+  static_assert(sizeof(Packed) == 16);
+  struct Wide {
+    Link link;
+    std::vector<uint32_t> side_roads;
+  };
+
+  static std::optional<Packed> packed(uint32_t index, const Wide& wide, uint32_t length_cm);
 
   WatchedSegments segments_;
-  HugeVector<Link> links_;
-  std::vector<uint32_t> side_roads_;
+  HugeVector<Packed> links_;
+  std::vector<Wide> wide_;
 };
 
 }  // namespace kestrel::traffic

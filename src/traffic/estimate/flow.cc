@@ -24,9 +24,6 @@ constexpr float kCrawlRatio = 3;
 constexpr float kLeastStopAndGoPace = 2;
 constexpr float kMostStopAndGoPace = 4;
 constexpr float kClaimsPerPace = 16;
-// A longer stop is the driver's own business.
-constexpr float kLongestRedS = 100;
-constexpr float kLongestGiveWayS = 15;
 constexpr float kShortestRedS = 2;
 // A stored wait may exceed the true one by this much.
 constexpr float kRoundingS = 0.6F;
@@ -58,25 +55,18 @@ void Flow::expect(Expected expected) {
   expected_ = std::move(expected);
 }
 
-inline Road Flow::new_road(uint32_t index, const Zones::Zone& zone) const {
-  const map::Segment& segment = map_.segment(segments_[index]);
-  return {.length_m = std::max(static_cast<float>(segment.length_cm) / 100, 0.1F),
-          .expected_1024ths = Road::in_1024ths(zone.pace[group_of(segment.road_class)] * usual(index).pace),
-          .free_flow = segment.free_flow,
-          .group = group_of(segment.road_class),
-          .signal = segment.has(map::Segment::kSignal)};
-}
-
-[[gnu::noinline]] void Flow::add_roads_around(uint32_t index) {
-  const uint32_t first = index - index % kBlockItems;
-  const Zones::Zone* zone = &zones_.of(first);
-  for (index = first; index < std::min(first + kBlockItems, segments_.size()); ++index) {
-    if (index == zone->end_segment) ++zone;
-    roads_.edit(index) = new_road(index, *zone);
-  }
+Road& Flow::add_road(uint32_t index) {
+  Road& road = roads_.edit(index) = Road::of(map_.segment(segments_[index]));
+  road.expected_1024ths = Road::in_1024ths(zones_.of(index).pace[road.group] * usual(index).pace);
+  return road;
 }
 
 KESTREL_HOT_PATH void Flow::add(const std::vector<Passage>& passages) {
+  for (const Passage& one : passages) {
+    if (!segments_.contains(one.segment) || roads_.has(segments_.index_of(one.segment))) continue;
+    prefetch_all(map_.segment(one.segment));
+    zones_.load_ahead(segments_.index_of(one.segment));
+  }
   roads_.for_each_on(segments_, passages, [this](const Passage& one, uint32_t index) {
     if (!one.is_crawler) add(one, road_at(index));
   });
@@ -213,26 +203,11 @@ Estimate Flow::estimate_zones(const std::function<float(Zones::Zone&)>& seconds_
   threads_.share(zones_.all().size(), segments_.size() * kNsPerSegment, [&](size_t first, size_t end) {
     for (Zones::Zone& zone : zones_.all().subspan(first, end - first)) {
       zone.faded_s = seconds_to_fade(zone);
-      estimate_zone(zone, estimate);
+      estimate_zone(zone, &map_.segment(segments_.first), expected_, roads_, estimate);
     }
   });
   zones_.settle(Road::kPaceMemoryS);
   return estimate;
-}
-
-void Flow::estimate_zone(Zones::Zone& zone, Estimate& out) {
-  for (uint32_t first = zone.first_segment, count = 0; first < zone.end_segment; first += count) {
-    count = std::min(kBlockItems - first % kBlockItems, zone.end_segment - first);
-    if (roads_.has_block_of(first)) {
-      if (first % kBlockItems == 0 && first + kBlockItems < segments_.size())
-        prefetch_all(roads_[first + kBlockItems], kBlockItems);
-      estimate_roads({&roads_.edit(first), count}, first, expected_, zone, out);
-    } else if (!expected_.roads.empty() || zone.pace != Zones::Paces{1, 1, 1} || zone.wait_share != Zones::Paces{}) {
-      std::array<Road, kBlockItems> undriven;
-      for (uint32_t at = 0; at < count; ++at) undriven[at] = new_road(first + at, zone);
-      estimate_roads({undriven.data(), count}, first, expected_, zone, out);
-    }
-  }
 }
 
 }  // namespace kestrel::traffic

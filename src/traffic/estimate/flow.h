@@ -54,20 +54,14 @@ class Flow {
   history::Going usual(uint32_t index) const {
     return expected_.roads.empty() ? history::Going{} : expected_.roads[index];
   }
-  // With no evidence.
-  Road new_road(uint32_t index, const Zones::Zone& zone) const;
-  Road& road_at(uint32_t index) {
-    if (!roads_.has_block_of(index)) add_roads_around(index);
-    return roads_.edit(index);
-  }
-  void add_roads_around(uint32_t index);
+  Road& road_at(uint32_t index) { return roads_.has(index) ? roads_.edit(index) : add_road(index); }
+  Road& add_road(uint32_t index);
   void add(const Passage& passage, Road& road);
   void add_lone_queue(const Passage& passage, float free_flow_s, const Road& road);
   static void add_wait(const Passage& passage, float wait_s, float trust, Road& road);
   static void bring_to_front(Road& road, DriverTag driver);
   static float admit(Road& road, float weight);
   Estimate estimate_zones(const std::function<float(Zones::Zone&)>& seconds_to_fade);
-  void estimate_zone(Zones::Zone& zone, Estimate& out);
 
   map::Map map_;
   Threads& threads_;

@@ -7,11 +7,16 @@
 
 #include "base/ids.h"
 #include "map/map.h"
+#include "traffic/spell.h"
 
 namespace kestrel::traffic {
 
 // Slower than this is a crawl. Jams are told from ordinary congestion here.
 constexpr float kCrawlPace = 3.2F;
+
+// Unless a driver is in a jam, a longer stop at lights, or at any other junction, is its own business.
+constexpr float kLongestRedS = Spell::kLongestRedS;
+constexpr float kLongestGiveWayS = 15;
 
 // Tells the drivers on one road apart.
 using DriverTag = uint16_t;

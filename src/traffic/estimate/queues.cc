@@ -39,10 +39,11 @@ void Queues::list_traces(std::span<const Spell* const> reviewed) {
   for (size_t number = 0; number < reviewed.size(); ++number) {
     constexpr size_t kAhead = 6;
     const auto later = [&](size_t steps) { return reviewed[std::min(number + steps * kAhead, reviewed.size() - 1)]; };
-    prefetch_all(*later(3));
-    prefetch(later(2)->marks.data());
+    prefetch_all(*later(4));
+    prefetch(later(3)->marks.data());
+    for (const Spell::Mark& mark : later(2)->marks) spells_.load_far_ahead(mark.index);
     for (const Spell::Mark& mark : later(1)->marks) {
-      prefetch_all(corridors_[mark.index]);
+      corridors_.load_ahead(mark.index);
       spells_.load_ahead(mark.index);
     }
     const Spell& spell = *reviewed[number];
@@ -165,9 +166,9 @@ void Queues::load_links(std::span<const Candidate> group) const {
       walks.push_back({one.heaviest.mark->index, way, &one.queue});
   }
   while (!walks.empty()) {
-    for (const Walk& walk : walks) prefetch_all(corridors_[walk.index]);
+    for (const Walk& walk : walks) corridors_.load_ahead(walk.index);
     for (Walk& walk : walks) {
-      const Corridors::Link& link = corridors_[walk.index];
+      const Corridors::Link link = corridors_[walk.index];
       const bool goes_on =
           walk.way == Corridors::kAhead ? link.end_m() < walk.queue->to_m : link.start_m > walk.queue->from_m;
       walk.index = goes_on ? link.next[walk.way] : Corridors::kEnd;
@@ -183,24 +184,25 @@ void Queues::join_round_corners(std::span<Candidate> candidates) {
     one.queue.weight_beside = std::max(one.queue.weight_beside, weight);
   };
   for (size_t number = 0; number < candidates.size(); ++number) {
-    const auto later = [&](size_t by) {
-      return candidates[std::min(number + by, candidates.size() - 1)].queue.segments;
-    };
-    corridors_.load_ahead(later(2), later(4));
+    constexpr size_t kAhead = 4;
+    for (const uint32_t index : candidates[std::min(number + kAhead, candidates.size() - 1)].queue.segments) {
+      corridors_.load_ahead(index);
+      owners_.load_block_ahead(index);
+    }
     Candidate& behind = candidates[number];
     for (const uint32_t index : behind.queue.segments) {
       const float at_m = corridors_[index].end_m();
       if (at_m < behind.tail_m - kCornerM || at_m > behind.head_m + kCornerM) continue;
-      for (const uint32_t next : corridors_.side_roads(index)) {
-        if (owners_[next] == 0) continue;
+      corridors_.for_each_side_road(index, [&](uint32_t next) {
+        if (owners_[next] == 0) return;
         Candidate& ahead = candidates[owners_[next] - 1];
-        if (&ahead == &behind || corridors_[next].start_m < ahead.queue.from_m) continue;
+        if (&ahead == &behind || corridors_[next].start_m < ahead.queue.from_m) return;
         meet(behind, ahead);
         meet(ahead, behind);
-      }
+      });
     }
   }
-  for (const uint32_t index : covered_) owners_.edit(index) = 0;
+  owners_.clear();
 }
 
 std::vector<Queue> Queues::find(std::span<const Spell* const> reviewed) {

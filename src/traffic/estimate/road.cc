@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "base/hot_path.h"
-#include "traffic/sparse_array.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -34,7 +33,15 @@ constexpr auto kMetresPerSecond = [] {
   for (size_t at = 0; at < speeds.size(); ++at) speeds[at] = metres_per_second({static_cast<uint8_t>(at)});
   return speeds;
 }();
+constexpr auto kGroups = [] {
+  std::array<RoadGroup, 64> groups{};
+  for (size_t at = 0; at < groups.size(); ++at) groups[at] = group_of(static_cast<map::RoadClass>(at));
+  return groups;
+}();
+constexpr std::array kWaitPriorWeights{kWaitPriorWeight, kSignalPriorWeight};
 constexpr std::array<history::Going, kBlockItems> kFreeFlow{};
+
+RoadGroup group_at(const map::Segment& segment) { return kGroups[static_cast<size_t>(segment.road_class)]; }
 
 Floats in_lanes(auto value_at) { return Floats{value_at(0), value_at(1), value_at(2), value_at(3)}; }
 Floats greater(Floats a, Floats b) { return a > b ? a : b; }
@@ -66,46 +73,74 @@ Number prior_wait_s(bool is_learned, Number usual_s, Number zone_share, Number f
   return is_learned ? usual_s : zone_share * free_flow_s;
 }
 
-// One run of a zone's roads.
+// Goes through one zone, a block of segments at a time.
 class RoadPass {
  public:
-  RoadPass(std::span<Road> roads, uint32_t first, const Expected& expected, Zones::Zone& zone, Estimate& out)
-      : roads_(roads),
-        usual_(expected.roads.empty() ? kFreeFlow.data() : &expected.roads[first]),
-        is_learned_(!expected.roads.empty() && expected.is_learned),
-        zone_(zone),
-        speeds_(&out.speeds[first]),
-        waits_(&out.waits[first]),
-        evidence_(&out.evidence[first]) {}
+  RoadPass(Zones::Zone& zone, const Expected& expected, Estimate& out)
+      : zone_(zone), expected_(expected), out_(out), is_learned_(!expected.roads.empty() && expected.is_learned) {}
 
   // In one loop, four divisions would wait for each other with too much between them for the processor to look ahead.
-  void run() const {
-    std::array<Means, kBlockItems / kLanes> means;
+  void take_driven(uint32_t first, SparseArray<Road>::Run roads) {
+    choose(first, roads.present);
     Sums sums;
     for (size_t group = 0; group < kRoadGroups; ++group) sums[group] = joined(zone_.lone[group], zone_.evidence[group]);
-    size_t first = 0;
-    for (; first + kLanes <= roads_.size(); first += kLanes) means[first / kLanes] = estimate(first, kLanes, sums);
-    if (first < roads_.size()) means[first / kLanes] = estimate(first, roads_.size() - first, sums);
-    publish(means);
+    size_t at = 0;
+    for (; at + kLanes <= count_; at += kLanes) means_[at / kLanes] = estimate(roads.items, at, kLanes, sums);
+    if (at < count_) means_[at / kLanes] = estimate(roads.items, at, count_ - at, sums);
     for (size_t group = 0; group < kRoadGroups; ++group) part(sums[group], zone_.lone[group], zone_.evidence[group]);
+    publish_speeds();
+    publish_evidence(roads.items);
+  }
+
+  void take_undriven(uint32_t first, uint64_t chosen, const map::Segment* segments) {
+    choose(first, chosen);
+    for (size_t at = 0; at < count_; at += kLanes) means_[at / kLanes] = presume(segments + first, at);
+    publish_speeds();
   }
 
  private:
   // The zone's lone driving, and its evidence.
   using Sums = std::array<Floats, kRoadGroups>;
+  using Column = std::array<int32_t, kBlockItems>;
   struct Means {
     Floats length_m, pace, moving_s, wait_s, weight;
   };
 
-  // Spare lanes repeat the last road.
-  Means estimate(size_t first, size_t count, Sums& sums) const {
-    const auto at = [=](size_t lane) { return first + std::min(lane, count - 1); };
-    const auto of_roads = [&](auto get) { return in_lanes([&](size_t lane) { return get(roads_[at(lane)]); }); };
-    const auto of_usual = [&](float history::Going::* field) {
-      return in_lanes([&](size_t lane) { return usual_[at(lane)].*field; });
+  // Spare lanes repeat the last segment.
+  void choose(uint32_t first, uint64_t bits) {
+    first_ = first;
+    usual_ = expected_.roads.empty() ? kFreeFlow.data() : &expected_.roads[first];
+    size_t count = 0;
+    for_each_bit(bits, [&](uint32_t offset) { offsets_[count++] = offset; });
+    std::fill_n(&offsets_[count], kLanes, std::bit_width(bits) - 1);
+    count_ = count;
+  }
+
+  Floats of_usual(size_t first, float history::Going::* field) const {
+    return in_lanes([&](size_t lane) { return usual_[offsets_[first + lane]].*field; });
+  }
+
+  // What `estimate` gives for roads with no evidence.
+  Means presume(const map::Segment* segments, size_t first) const {
+    const auto of = [&](auto get) {
+      return in_lanes([&](size_t lane) { return get(segments[offsets_[first + lane]]); });
     };
+    const Floats length_cm = of([](const map::Segment& one) { return static_cast<float>(one.length_cm); });
+    const Floats length_m = greater(length_cm / 100, Floats{} + Road::kShortestM);
+    const Floats free_flow_s =
+        length_m / of([](const map::Segment& one) { return kMetresPerSecond[one.free_flow.code]; });
+    const Floats zone_pace = of([this](const map::Segment& one) { return zone_.pace[group_at(one)]; });
+    const Floats zone_share = of([this](const map::Segment& one) { return zone_.wait_share[group_at(one)]; });
+    const Floats pace = zone_pace * of_usual(first, &history::Going::pace);
+    return {length_m, pace, pace * free_flow_s,
+            prior_wait_s(is_learned_, of_usual(first, &history::Going::wait_s), zone_share, free_flow_s), Floats{}};
+  }
+
+  Means estimate(std::span<Road> roads, size_t first, size_t count, Sums& sums) const {
+    const auto at = [=](size_t lane) { return first + std::min(lane, count - 1); };
+    const auto of_roads = [&](auto get) { return in_lanes([&](size_t lane) { return get(roads[at(lane)]); }); };
     Block tallies;
-    for (size_t lane = 0; lane < kLanes; ++lane) tallies[lane] = joined(roads_[at(lane)].pace, roads_[at(lane)].wait_s);
+    for (size_t lane = 0; lane < kLanes; ++lane) tallies[lane] = joined(roads[at(lane)].pace, roads[at(lane)].wait_s);
     tallies = transposed(tallies);
     BasicTally<Floats> pace{tallies[0], tallies[1]}, wait_s{tallies[2], tallies[3]};
     const Floats length_m = of_roads([](const Road& road) { return road.length_m; });
@@ -119,44 +154,61 @@ class RoadPass {
     const Floats zone_pace = of_roads([this](const Road& road) { return zone_.pace[road.group]; });
     const Floats zone_share = of_roads([this](const Road& road) { return zone_.wait_share[road.group]; });
     const Floats wait_prior_weight = of_roads([](const Road& road) { return road.wait_prior_weight(); });
-    const Floats usual_pace = of_usual(&history::Going::pace);
+    const Floats usual_pace = of_usual(first, &history::Going::pace);
     // However busy a segment is, it is one sample of its zone.
     const Floats scale = 1 / (pace.weight + prior_weight_);
     const Floats mean_pace = (pace.sum + zone_pace * usual_pace * prior_weight_) * scale;
-    const Floats mean_wait_s = wait_s.mean_with(
-        prior_wait_s(is_learned_, of_usual(&history::Going::wait_s), zone_share, free_flow_s), wait_prior_weight);
+    const Floats mean_wait_s =
+        wait_s.mean_with(prior_wait_s(is_learned_, of_usual(first, &history::Going::wait_s), zone_share, free_flow_s),
+                         wait_prior_weight);
 
     tallies = transposed({pace.sum, pace.weight, wait_s.sum, wait_s.weight});
     const Block samples = transposed({alone_s, driven_s, pace.sum * scale / usual_pace, pace.weight * scale});
 #pragma GCC unroll 4
     for (size_t lane = 0; lane < kLanes && lane < count; ++lane) {
-      Road& road = roads_[first + lane];
+      Road& road = roads[first + lane];
       sums[road.group] += samples[lane];
       part(tallies[lane], road.pace, road.wait_s);
     }
     return {length_m, mean_pace, mean_pace * free_flow_s, mean_wait_s, pace.weight};
   }
 
-  void publish(std::span<const Means> means) const {
-    std::array<int32_t, kBlockItems> wait_s, quarter_kmh, evidence, expected_1024ths;
-    for (size_t first = 0; first < roads_.size(); first += kLanes) {
-      const auto store = [first](Wholes values, auto& column) { std::memcpy(&column[first], &values, sizeof values); };
-      const Means& mean = means[first / kLanes];
+  static void store(Wholes values, size_t first, Column& column) {
+    std::memcpy(&column[first], &values, sizeof values);
+  }
+
+  void publish_speeds() const {
+    Column wait_s, quarter_kmh;
+    for (size_t first = 0; first < count_; first += kLanes) {
+      const Means& mean = means_[first / kLanes];
       // A wait has whole seconds and no sign, so the rest of it is spread over the road.
       const Wholes seconds = whole(mean.wait_s + 0.5F, map::Wait::kMaxSeconds);
       const Floats rest_s = mean.wait_s - __builtin_convertvector(seconds, Floats);
       const Floats kmh = 3.6F * mean.length_m / greater(mean.moving_s + rest_s, mean.moving_s / 2);
-      store(seconds, wait_s);
-      store(whole(kmh * 4, kSpeeds.size() - 1), quarter_kmh);
-      store(whole(mean.weight * Road::kEvidencePerWeight, Road::kMostEvidence), evidence);
-      store(whole(mean.pace * 1024, UINT16_MAX), expected_1024ths);
+      store(seconds, first, wait_s);
+      store(whole(kmh * 4, kSpeeds.size() - 1), first, quarter_kmh);
     }
-    for (size_t at = 0; at < roads_.size(); ++at) {
-      roads_[at].expected_1024ths = expected_1024ths[at];
-      age(roads_[at]);
-      speeds_[at] = kSpeeds[quarter_kmh[at]];
-      waits_[at].seconds = wait_s[at];
-      evidence_[at] = evidence[at];
+    map::Speed* const speeds = &out_.speeds[first_];
+    map::Wait* const waits = &out_.waits[first_];
+    for (size_t at = 0, count = count_; at < count; ++at) {
+      const uint32_t offset = offsets_[at];
+      speeds[offset] = kSpeeds[quarter_kmh[at]];
+      waits[offset].seconds = wait_s[at];
+    }
+  }
+
+  void publish_evidence(std::span<Road> roads) const {
+    Column evidence, expected_1024ths;
+    for (size_t first = 0; first < roads.size(); first += kLanes) {
+      const Means& mean = means_[first / kLanes];
+      store(whole(mean.weight * Road::kEvidencePerWeight, Road::kMostEvidence), first, evidence);
+      store(whole(mean.pace * 1024, UINT16_MAX), first, expected_1024ths);
+    }
+    uint8_t* const bytes = &out_.evidence[first_];
+    for (size_t at = 0; at < roads.size(); ++at) {
+      roads[at].expected_1024ths = expected_1024ths[at];
+      age(roads[at]);
+      bytes[offsets_[at]] = evidence[at];
     }
   }
 
@@ -172,34 +224,48 @@ class RoadPass {
     road.claims = bytes[1];
   }
 
-  std::span<Road> roads_;
-  const history::Going* usual_;
-  bool is_learned_;
   Zones::Zone& zone_;
-  map::Speed* speeds_;
-  map::Wait* waits_;
-  uint8_t* evidence_;
+  const Expected& expected_;
+  Estimate& out_;
+  bool is_learned_;
   float prior_weight_ = kPacePriorWeight * (is_learned_ ? kLearnedPaceSay : 1);
   float pace_kept_ = std::exp(-zone_.faded_s / Road::kPaceMemoryS);
   float wait_kept_ = std::exp(-zone_.faded_s / Road::kWaitMemoryS);
   uint32_t kept_256ths_ = static_cast<uint32_t>(pace_kept_ * 256);
+
+  // The segments that are being worked on, counted from `first_`.
+  uint32_t first_ = 0;
+  size_t count_ = 0;
+  std::array<uint32_t, kBlockItems + kLanes> offsets_;
+  const history::Going* usual_ = nullptr;
+  std::array<Means, kBlockItems / kLanes> means_;
 };
 
 }  // namespace
 
-float Road::wait_prior_weight() const {
-  static constexpr std::array kBySignal{kWaitPriorWeight, kSignalPriorWeight};
-  return kBySignal[signal ? 1 : 0];
-}
+float Road::wait_prior_weight() const { return kWaitPriorWeights[signal ? 1 : 0]; }
 
 float Road::mean_wait_s(const Zones::Zone& zone, history::Going usual, bool is_learned) const {
   return wait_s.mean_with(prior_wait_s(is_learned, usual.wait_s, zone.wait_share[group], free_flow_s()),
                           wait_prior_weight());
 }
 
-KESTREL_HOT_PATH void estimate_roads(std::span<Road> roads, uint32_t first, const Expected& expected, Zones::Zone& zone,
-                                     Estimate& out) {
-  RoadPass{roads, first, expected, zone, out}.run();
+KESTREL_HOT_PATH void estimate_zone(Zones::Zone& zone, const map::Segment* segments, const Expected& expected,
+                                    SparseArray<Road>& roads, Estimate& out) {
+  const bool is_free =
+      expected.roads.empty() && zone.pace == Zones::Paces{1, 1, 1} && zone.wait_share == Zones::Paces{};
+  RoadPass pass{zone, expected, out};
+  for (uint32_t first = zone.first_segment, count = 0; first < zone.end_segment; first += count) {
+    count = std::min(kBlockItems - first % kBlockItems, zone.end_segment - first);
+    if (const uint32_t later = first + 2 * kBlockItems;
+        first % kBlockItems == 0 && later + kBlockItems <= out.speeds.size()) {
+      roads.load_rest_ahead(later);
+      if (!is_free) prefetch_all(segments[later], kBlockItems);
+    }
+    const SparseArray<Road>::Run driven = roads.run(first, count);
+    if (driven.present != 0) pass.take_driven(first, driven);
+    if (!is_free) pass.take_undriven(first, ~driven.present & UINT64_MAX >> (kBlockItems - count), segments);
+  }
 }
 
 }  // namespace kestrel::traffic

@@ -7,6 +7,7 @@
 #include "traffic/estimate/observations.h"
 #include "traffic/estimate/zones.h"
 #include "traffic/region_traffic.h"
+#include "traffic/sparse_array.h"
 
 namespace kestrel::traffic {
 
@@ -19,7 +20,15 @@ struct alignas(32) Road {
   static constexpr uint8_t kMostEvidence = 254;
   // A stop or a crawl is a lone queue if under this many cars have lately driven through.
   static constexpr float kFewCars = 1;
+  static constexpr float kShortestM = 0.1F;
 
+  // With no evidence.
+  static Road of(const map::Segment& segment) {
+    return {.length_m = std::max(static_cast<float>(segment.length_cm) / 100, kShortestM),
+            .free_flow = segment.free_flow,
+            .group = group_of(segment.road_class),
+            .signal = segment.has(map::Segment::kSignal)};
+  }
   static uint16_t in_1024ths(float pace) { return static_cast<uint16_t>(std::min<float>(pace * 1024, UINT16_MAX)); }
   bool operator==(const Road&) const = default;
   float free_flow_s() const { return length_m / metres_per_second(free_flow); }
@@ -45,8 +54,9 @@ struct alignas(32) Road {
 };
 static_assert(sizeof(Road) == 32);
 
-// Fades the evidence of at most kBlockItems of a zone's roads, which begin at segment `first`, and adds it to the
-// zone's. Sets their speeds, waits and evidence in `out`.
-void estimate_roads(std::span<Road> roads, uint32_t first, const Expected& expected, Zones::Zone& zone, Estimate& out);
+// Fades the evidence of a zone's roads, and adds it to the zone's. Sets their speeds, waits and evidence in `out`,
+// which must be at free flow. `segments` are the region's.
+void estimate_zone(Zones::Zone& zone, const map::Segment* segments, const Expected& expected, SparseArray<Road>& roads,
+                   Estimate& out);
 
 }  // namespace kestrel::traffic

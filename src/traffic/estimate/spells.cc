@@ -147,9 +147,11 @@ void Spells::load_ahead(const Observations& observations, size_t at) const {
   const auto number = [&](size_t steps) { return static_cast<uint32_t>(index_[slot_of(driver(steps))]); };
   prefetch(&index_[mix64(driver(3)) & (index_.size() - 1)]);
   if (const uint32_t entry = number(2); entry != 0) prefetch_all(entries_[entry - 1]);
+  if (const Hold* const far = std::get_if<Hold>(&later(2)); far != nullptr && segments_.contains(far->segment))
+    load_far_ahead(segments_.index_of(far->segment));
   const Hold* const hold = std::get_if<Hold>(&later(1));
   if (hold == nullptr || !segments_.contains(hold->segment)) return;
-  prefetch_all(corridors_[segments_.index_of(hold->segment)]);
+  corridors_.load_ahead(segments_.index_of(hold->segment));
   if (!hold->drove_in) return;
   load_ahead(segments_.index_of(hold->segment));
   prefetch(&map_.segment(hold->segment));
@@ -233,7 +235,7 @@ bool Spells::has_gained_ground(const Spell& spell, const Hold& hold) const {
   if (spell.heard - spell.moved < kLongStillS || spell.gained_m > kSureSpeed * spell.spent_s || spell.marks.empty())
     return true;
   const Spell::Mark& last = spell.marks.back();
-  const Corridors::Link& link = corridors_[segments_.index_of(hold.segment)];
+  const Corridors::Link link = corridors_[segments_.index_of(hold.segment)];
   return link.corridor == corridors_[last.index].corridor &&
          link.end_m() - hold.to_head_m > corridors_.metres_at(last.index, last.to) + kSureErrors * hold.error_m;
 }

@@ -61,7 +61,9 @@ class Spells {
   bool is_on_ramp(const Passage& passage) const;
   // Nobody halts there of their own accord, or for a signal.
   bool is_motorway(uint32_t index) const;
-  void load_ahead(uint32_t index) const { prefetch_all(gates_[index]); }
+  // A segment's gate is loaded in these two steps.
+  void load_far_ahead(uint32_t index) const { gates_.load_block_ahead(index); }
+  void load_ahead(uint32_t index) const { gates_.load_ahead(index); }
   // With times that count from the present.
   Gate gate(uint32_t index) const;
   // Where a gap began whose driver another owner last heard. Its segment is not valid if no spell tells.

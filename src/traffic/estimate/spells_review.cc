@@ -108,9 +108,10 @@ Spells::Reviewed Spells::review(const Places& places, const WasJammed& was_jamme
     const auto later = [&](size_t steps) -> auto& {
       return entries_[std::min(number + steps * kAhead, entries_.size() - 1)];
     };
-    prefetch_all(later(3));
-    prefetch(later(2).spell.marks.data());
-    for (const Spell::Mark& mark : later(1).spell.marks) prefetch(&gates_[mark.index]);
+    prefetch_all(later(4));
+    prefetch(later(3).spell.marks.data());
+    for (const Spell::Mark& mark : later(2).spell.marks) gates_.load_block_ahead(mark.index);
+    for (const Spell::Mark& mark : later(1).spell.marks) gates_.load_ahead(mark.index);
     if (review(entries_[number].spell, places, was_jammed)) {
       reviewed.add(entries_[number++].spell);
     } else {

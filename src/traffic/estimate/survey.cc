@@ -136,13 +136,16 @@ void Survey::take(std::span<const Spell* const> reviewed) {
   const std::vector<Queue> queues = queues_.find(reviewed);
   std::vector<Turn> turns;
   for (size_t number = 0; number < queues.size(); ++number) {
-    const auto later = [&](size_t by) { return queues[std::min(number + by, queues.size() - 1)].segments; };
-    corridors_.load_ahead(later(2), later(4));
+    constexpr size_t kAhead = 4;
+    for (const uint32_t index : queues[std::min(number + kAhead, queues.size() - 1)].segments) {
+      corridors_.load_ahead(index);
+      first_cells_.load_block_ahead(index);
+    }
     add_run(queues[number]);
     add_turns(runs_.back(), turns);
   }
   find_corners(turns);
-  for (const Cell& cell : cells_) first_cells_.edit(cell.index) = 0;
+  first_cells_.clear();
   make_room(cells_.size(), pools_.here);
   for (const Corridors::Way way : kWays) {
     make_room(corners_[way].size(), pools_.own[way]);
@@ -158,7 +161,7 @@ void Survey::load_ahead(size_t queue) const {
     prefetch(trace.mark);
   }
   for (const Cell& cell : cells(queue)) {
-    prefetch_all(corridors_[cell.index]);
+    corridors_.load_ahead(cell.index);
     spells_.load_ahead(cell.index);
   }
 }
@@ -167,7 +170,7 @@ void Survey::load_ahead(size_t queue) const {
 void Survey::add_run(const Queue& queue) {
   const auto first = static_cast<uint32_t>(cells_.size());
   for (const uint32_t index : queue.segments) {
-    const Corridors::Link& link = corridors_[index];
+    const Corridors::Link link = corridors_[index];
     const int parts = 1 + static_cast<int>(link.length_m / kCellM);
     const float length_m = link.length_m / static_cast<float>(parts);
     for (int part = 0; part < parts; ++part) {
@@ -187,7 +190,7 @@ void Survey::add_turns(const Run& run, std::vector<Turn>& turns) const {
   for (uint32_t cell = run.first; cell < run.end; ++cell) {
     const Cell& from = cells_[cell];
     if (from.from_m + from.length_m < corridors_[from.index].end_m() - 1) continue;
-    for (const uint32_t next : corridors_.side_roads(from.index)) turns.push_back({cell, next});
+    corridors_.for_each_side_road(from.index, [&](uint32_t next) { turns.push_back({cell, next}); });
   }
 }
 
@@ -197,7 +200,7 @@ void Survey::find_corners(std::span<const Turn> turns) {
   exits.clear();
   entries.clear();
   for (size_t at = 0; at < turns.size(); ++at) {
-    prefetch(&first_cells_[turns[std::min(at + kAhead, turns.size() - 1)].onto]);
+    first_cells_.load_block_ahead(turns[std::min(at + kAhead, turns.size() - 1)].onto);
     const uint32_t found = first_cells_[turns[at].onto];
     if (found == 0) continue;
     const auto number = static_cast<uint32_t>(exits.size());
@@ -242,7 +245,7 @@ KESTREL_HOT_PATH void Survey::make_own(const Run& run) const {
   load_ahead(&run - runs_.data());
   const std::span<Pool> here = std::span{pools_.here}.subspan(run.first, run.end - run.first);
   for (const Cell& cell : cells_of(run)) {
-    const Corridors::Link& link = corridors_[cell.index];
+    const Corridors::Link link = corridors_[cell.index];
     Pool& road = pools_.here[&cell - cells_.data()];
     road = Pool::of_road(spells_.gate(cell.index), cell.length_m);
     road[kLights] = link.has_lights && cell.along_m + 1.5F * cell.length_m >= link.length_m ? 1 : 0;
@@ -327,7 +330,7 @@ KESTREL_HOT_PATH void Survey::View::open(size_t queue) {
 KESTREL_HOT_PATH Survey::Description Survey::View::describe(const Cell& cell) const {
   const Run& run = survey_.runs_[cell.queue];
   const auto& windows = windows_[&cell - &survey_.cells_[run.first]];
-  const Corridors::Link& link = survey_.corridors_[cell.index];
+  const Corridors::Link link = survey_.corridors_[cell.index];
   const map::Segment& segment = survey_.map_.segment(survey_.corridors_.segments()[cell.index]);
   const auto flag = [](bool is_so) { return is_so ? 1.F : 0.F; };
   const std::array<float, kRoadFacts> facts{metres_per_second(segment.free_flow),

@@ -75,7 +75,7 @@ Tunnels::Tunnels(const map::Map& map, const Corridors& corridors, const Spells& 
 std::vector<std::span<const uint32_t>> Tunnels::rests_of(std::span<const uint32_t> way) const {
   std::vector<std::span<const uint32_t>> rests;
   for (size_t at = 0; at < way.size(); ++at) {
-    if (at == 0 || !corridors_.side_roads(way[at - 1]).empty()) rests.push_back(way.subspan(at));
+    if (at == 0 || corridors_[way[at - 1]].has_side_roads) rests.push_back(way.subspan(at));
   }
   return rests;
 }

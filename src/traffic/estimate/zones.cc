@@ -108,10 +108,17 @@ Zones::Zones(const map::Map& map, RegionId region) {
     if (is_new) patches_.push_back({middle});
     zones_.push_back({all.index_of(segments.first), all.index_of(segments.last), at->second, squares_of(map, cell)});
   }
+  list_starts(all.size());
   link_patches();
 }
 
-Zones::Zone& Zones::of(uint32_t segment) { return *std::ranges::upper_bound(zones_, segment, {}, &Zone::end_segment); }
+void Zones::list_starts(uint32_t segments) {
+  starts_.resize(segments / kRunSegments + 1);
+  for (const Zone& zone : zones_)
+    starts_[zone.first_segment / kRunSegments].here |= 1U << zone.first_segment % kRunSegments;
+  for (size_t run = 1; run < starts_.size(); ++run)
+    starts_[run].before = starts_[run - 1].before + std::popcount(starts_[run - 1].here);
+}
 
 void Zones::link_patches() {
   const int rows = static_cast<int>(kFurthestM / kMetresPerUnit / (1 << kPatchBits)) + 1;

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <map>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/square.h"
 #include "map/map.h"
 #include "traffic/lasting_pace.h"
@@ -14,7 +16,7 @@ namespace kestrel::traffic {
 // Roads that tend to be slow together.
 enum RoadGroup : uint8_t { kHighways, kMainRoads, kSideStreets, kRoadGroups };
 
-inline RoadGroup group_of(map::RoadClass road_class) {
+constexpr RoadGroup group_of(map::RoadClass road_class) {
   if (road_class <= map::RoadClass::kTrunk) return kHighways;
   return road_class <= map::RoadClass::kTertiary ? kMainRoads : kSideStreets;
 }
@@ -85,7 +87,8 @@ class Zones {
   // They cover the region.
   std::span<Zone> all() { return zones_; }
   // The segment is counted from the region's first.
-  Zone& of(uint32_t segment);
+  Zone& of(uint32_t segment) { return zones_[number_of(segment)]; }
+  void load_ahead(uint32_t segment) const { prefetch(&zones_[number_of(segment)].pace); }
 
   // Sets every zone's pace and wait from the evidence, and clears the evidence. That has a memory of `memory_s`.
   void settle(float memory_s);
@@ -120,12 +123,25 @@ class Zones {
     float faded_s = 0;
   };
 
+  static constexpr uint32_t kRunSegments = 32;
+  // Of a run of segments: how many zones begin before it, and at which of its own one does.
+  struct Starts {
+    uint32_t before = 0;
+    uint32_t here = 0;
+  };
+
+  uint32_t number_of(uint32_t segment) const {
+    const Starts& starts = starts_[segment / kRunSegments];
+    return starts.before + std::popcount(starts.here << (kRunSegments - 1 - segment % kRunSegments)) - 1;
+  }
+  void list_starts(uint32_t segments);
   void link_patches();
   std::vector<Evidence> pool(Evidence Patch::* kind) const;
   // For each patch.
   std::vector<Paces> wait_shares(float lone_share) const;
 
   std::vector<Zone> zones_;
+  std::vector<Starts> starts_;
   std::vector<Patch> patches_;
   // By row and column.
   std::map<std::pair<int32_t, int32_t>, uint32_t> patch_at_;

@@ -24,7 +24,9 @@ void Drivers::advance(int64_t now_unix_ms, bool drops_silent_tracks, Threads& th
   threads.share(shards_.size(), queued() * kNsPerFix, [&](size_t first, size_t end) {
     for (Shard& shard : shards().subspan(first, end - first)) {
       shard.advance(now_unix_ms);
-      if (drops_silent_tracks) shard.drop_silent_tracks(now_unix_ms);
+      if (!drops_silent_tracks) continue;
+      shard.drop_silent_tracks(now_unix_ms);
+      shard.drop_spare_room();
     }
   });
 }

@@ -97,7 +97,7 @@ KESTREL_HOT_PATH void HoldMeter::add(const PieceGraph& graph, const Leg& leg, ui
   if (!spell_.is_on) note_stay(leg);
   if (!leg.path.is_known()) {
     // A new track, such as a new owner's, begins part of the way along a segment.
-    const Piece& piece = graph[leg.path.to.piece];
+    const Piece piece = graph[leg.path.to.piece];
     entered_ = leg.to_m_s * kSlowPace > piece.free_flow_m_s() ? piece.segment : SegmentId{};
     entered_s_ = 0;
     saw_entry_ = false;
@@ -114,7 +114,7 @@ KESTREL_HOT_PATH void HoldMeter::add(const PieceGraph& graph, const Leg& leg, ui
   if (leg.path.from.piece != leg.path.to.piece) list_passes(graph, leg, driver, out);
   note_side(leg);
 
-  const Piece& piece = graph[leg.path.to.piece];
+  const Piece piece = graph[leg.path.to.piece];
   const bool has_speeds = leg.has_speedometer() || goes_by_speeds(leg);
   const float surely_m_s =
       std::max(leg.to_m_s - leg.speed_error_m_s, has_speeds ? 0 : (leg.path.length_m - leg.jitter_m) / leg.elapsed_s);
@@ -142,7 +142,7 @@ void HoldMeter::list_passes(const PieceGraph& graph, const Leg& leg, uint32_t dr
   float left_m = leg.path.length_m + leg.path.from.along_m;
   match::Turns::Reader turns{leg.path.turns};
   for (match::PieceId at = leg.path.from.piece; at != leg.path.to.piece || !turns.done();) {
-    const Piece& piece = graph[at];
+    const Piece piece = graph[at];
     at = piece.next(turns.take(piece));
     left_m -= piece.length_m;
     if (!piece.ends_segment) continue;

@@ -23,6 +23,8 @@ struct Leg : match::Move {
   // Whether it ends at the very place where it began.
   bool is_repeat() const { return elapsed_s > 0 && step.dot(step) == 0; }
 
+  // Where the leg before it was thought to end. This one may begin at another guess of that place.
+  Spot last_end;
   // How long ago it ended.
   float age_s = 0;
   // How old its end was when the cluster got it.

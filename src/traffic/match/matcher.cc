@@ -47,13 +47,13 @@ bool is_vague(Coordinate place, float error_m) {
 bool is_under_way(const Track& track) { return track.holds.has_driven() && !track.holds.is_settled(); }
 
 bool lies_beyond(const PieceGraph& graph, Spot spot, const match::Frame& frame, float metres) {
-  const Piece& piece = graph[spot.piece];
+  const Piece piece = graph[spot.piece];
   const match::Vec line = frame.to_metres(piece.start) + piece.direction() * spot.along_m;
   return line.dot(line) > square(metres);
 }
 
 float left_of(const PieceGraph& graph, Spot spot, const match::Frame& frame) {
-  const Piece& piece = graph[spot.piece];
+  const Piece piece = graph[spot.piece];
   return frame.to_metres(piece.start).dot({piece.direction().y, -piece.direction().x});
 }
 
@@ -269,6 +269,7 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_
   if (!goes_on) track.restart();
 
   const float before_m_s = track.trace.motion().speed_m_s();
+  const Spot last_end = track.is_on_road() ? track.spot() : Spot{};
   const std::optional<match::Move> move = follower_.follow(track.trace, reading, track.holds.is_settled());
   if (!move) {
     track.is_halting = false;
@@ -277,6 +278,7 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_
     return Worth::kNone;
   }
   Leg leg = leg_of(graph_, track, *move);
+  leg.last_end = last_end;
   leg.age_s =
       static_cast<float>(std::max<int64_t>(0, now_unix_ms - fix.unix_ms + int64_t{1000} * track.times.lead_s)) * 1e-3F;
   leg.late_s = std::max(late_s + static_cast<float>(track.times.lead_s), 0.F);

@@ -196,13 +196,12 @@ void Shard::load_ahead(size_t job) const {
   };
   for (const Job& one : group(0)) {
     for (const match::Hypothesis& hypothesis : likely(one, kDrivingOn)) {
-      const Piece& piece = graph_[hypothesis.spot.piece];
-      for (const int choice : {0, piece.next_count / 2, std::max(piece.next_count - 1, 0)})
-        prefetch(&graph_[piece.next(choice)]);
+      const Piece piece = graph_[hypothesis.spot.piece];
+      for (const int choice : {0, std::max(piece.next_count - 1, 0)}) graph_.load_ahead(piece.next(choice));
     }
   }
   for (const Job& one : group(1)) {
-    for (const match::Hypothesis& hypothesis : likely(one, SIZE_MAX)) prefetch(&graph_[hypothesis.spot.piece]);
+    for (const match::Hypothesis& hypothesis : likely(one, SIZE_MAX)) graph_.load_ahead(hypothesis.spot.piece);
   }
   for (const Job& one : group(2)) {
     const auto all = tracks_[one.track].trace.hypotheses();
@@ -263,6 +262,12 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
   presences_.resize(kept);
   was_heard_.assign(kept, false);
   rebuild_index(std::max(kSmallestIndex, std::bit_ceil(2 * kept + 1)));
+}
+
+void Shard::drop_spare_room() {
+  Observations& seen = output().observations;
+  const auto shrink = [](auto&... lists) { (lists.shrink_to_fit(), ...); };
+  shrink(queue_, jobs_, sort_space_, seen.passages, seen.passes, seen.held, seen.first_fixes);
 }
 
 }  // namespace kestrel::traffic

@@ -33,6 +33,8 @@ class Shard {
   void clear_queue() { queue_.clear(); }
   // Drops the tracks that have had no fix since the last call.
   void drop_silent_tracks(int64_t now_unix_ms);
+  // Frees what only a replay or a burst needed.
+  void drop_spare_room();
 
   void list_drivers(int64_t now_unix_ms, std::vector<KnownDriver>& out) const {
     matcher_.list_drivers(tracks_, now_unix_ms, out);

@@ -36,7 +36,7 @@ struct Placed : SilentCar {
 };
 
 bool leads_underground(const PieceGraph& graph, Spot spot, float metres) {
-  const Piece& piece = graph[spot.piece];
+  const Piece piece = graph[spot.piece];
   if (graph.map().segment(piece.segment).has(map::Segment::kTunnel)) return true;
   // The least bounds the search where pieces are tiny.
   const float left_m = metres - std::max(piece.length_m - spot.along_m, kAsideM);

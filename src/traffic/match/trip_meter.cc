@@ -1,6 +1,7 @@
 #include "traffic/match/trip_meter.h"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "base/hot_path.h"
@@ -24,6 +25,9 @@ constexpr float kRollingSpeed = 3;
 // A car that has got this far ahead of such a speed is in traffic, however slow.
 constexpr float kLongestRankM = 150;
 constexpr float kRankSpeed = 1.7F;
+// Two guesses of a fix's place are of one way if they are within so many GPS errors, and do not face each other.
+constexpr float kMostSkippedErrors = 2;
+constexpr float kTurnsRoundCosine = -0.9F;
 
 // How a leg's time divides. A piece's moving time is `s_per_m` for each metre plus `pace` times its free-flow time.
 // Distances and times are signed: GPS error takes back on one leg what it added on another.
@@ -68,6 +72,30 @@ bool may_begin_at_old_place(const PieceGraph& graph, const Leg& leg) {
          leg.path.length_m > graph[leg.path.to.piece].free_flow_m_s() * leg.elapsed_s;
 }
 
+// A fix at a junction may end one leg just before it, and begin the next just beyond. Gives such a leg from where the
+// last ended, so that the car is seen to cross.
+std::optional<Leg> joined_to_last(const PieceGraph& graph, Leg leg) {
+  if (!leg.last_end.piece.valid() || may_stand(leg)) return std::nullopt;
+  match::Path& path = leg.path;
+  const Piece last = graph[leg.last_end.piece];
+  const uint32_t turn = path.from.piece.value - last.first_next.value;
+  const float skipped_m = last.length_m - leg.last_end.along_m + path.from.along_m;
+  if (turn >= last.next_count || skipped_m > std::min(kMostSkippedErrors * leg.error_m, path.length_m) ||
+      last.direction().dot(graph[path.from.piece].direction()) < kTurnsRoundCosine) {
+    return std::nullopt;
+  }
+  match::Turns::Reader later{path.turns};
+  match::Turns turns = match::Turns{}.then(last, turn);
+  for (Piece piece = graph[path.from.piece]; !later.done();) {
+    if (turns.is_full()) return std::nullopt;
+    const uint32_t choice = later.take(piece);
+    turns = turns.then(piece, choice);
+    piece = graph[piece.next(choice)];
+  }
+  path = {leg.last_end, path.to, turns, path.length_m + skipped_m};
+  return leg;
+}
+
 }  // namespace
 
 KESTREL_HOT_PATH void TripMeter::add(const PieceGraph& graph, const Leg& leg, const HoldMeter& sense,
@@ -87,9 +115,8 @@ KESTREL_HOT_PATH void TripMeter::add(const PieceGraph& graph, const Leg& leg, co
     const bool moved_before = leg.from_m_s > 0 && !leg.is_standstill(leg.from_m_s);
     cruise_m_s_ = moved_before ? (leg.from_m_s + leg.to_m_s) / 2 : leg.to_m_s;
   }
-  if (const SegmentId start = graph[leg.path.from.piece].segment; start != current_.segment) resume_on(start);
-  previous_.age_s += leg.elapsed_s;
-  share_out(graph, leg, out);
+  const bool goes_on = graph[leg.path.from.piece].segment == current_.segment;
+  goes_on ? share_out(graph, leg, out) : share_out(graph, resume(graph, leg), out);
   current_.was_held_up |= sense.is_held_up() && leg.error_m < kCertainErrorM;
   // Where a jam begins matters more than on which side of a junction a wait falls.
   if (is_clear_of_junction(leg) || sense.is_held_up()) flush(previous_, leg, out);
@@ -104,16 +131,20 @@ KESTREL_HOT_PATH void TripMeter::add(const PieceGraph& graph, const Leg& leg, co
   for (Passage& passage : std::span{out}.subspan(reported)) passage.is_crawler = true;
 }
 
-// The matcher has changed its mind about the latest junction, or about the road.
-void TripMeter::resume_on(SegmentId segment) {
+// The matcher has changed its mind about the latest junction, or about the road. Gives the leg to go on with.
+[[gnu::noinline]] Leg TripMeter::resume(const PieceGraph& graph, const Leg& leg) {
+  const SegmentId segment = graph[leg.path.from.piece].segment;
   if (segment != previous_.segment) {
+    const std::optional<Leg> joined = joined_to_last(graph, leg);
+    if (joined && graph[joined->path.from.piece].segment == current_.segment) return *joined;
     current_ = {.segment = segment};
-    return;
+    return leg;
   }
   previous_.stood_s += current_.moving_s + current_.stood_s;
   previous_.left = false;
   previous_.age_s = 0;
   current_ = std::exchange(previous_, {});
+  return leg;
 }
 
 bool TripMeter::is_clear_of_junction(const Leg& leg) const {
@@ -122,6 +153,7 @@ bool TripMeter::is_clear_of_junction(const Leg& leg) const {
 }
 
 void TripMeter::share_out(const PieceGraph& graph, const Leg& leg, std::vector<Passage>& out) {
+  previous_.age_s += leg.elapsed_s;
   Split split = split_time(graph, leg, cruise_m_s_);
   walk(graph, leg.path, [&](const Piece& piece, float part_m, float turn_s) {
     current_.segment = piece.segment;

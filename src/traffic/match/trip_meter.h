@@ -18,7 +18,7 @@ class TripMeter {
   void forget_way() { previous_ = {}; }
 
  private:
-  void resume_on(SegmentId segment);
+  Leg resume(const PieceGraph& graph, const Leg& leg);
   bool is_clear_of_junction(const Leg& leg) const;
   void share_out(const PieceGraph& graph, const Leg& leg, std::vector<Passage>& out);
   static void flush(Passage& passage, const Leg& leg, std::vector<Passage>& out);

@@ -8,9 +8,12 @@ const SERVICES = {
   Status: 'kestrel.cluster.pb.Cluster',
   Overview: 'kestrel.web.pb.Web',
   Order: 'kestrel.web.pb.Web',
+  Jams: 'kestrel.web.pb.Web',
 };
 // A node may take long to read its map for the overview.
-const PATIENCE_MS = {Matrix: 10_000, Route: 10_000, Isochrone: 10_000, Status: 5000, Overview: 65_000, Order: 25_000};
+const PATIENCE_MS = {
+  Matrix: 10_000, Route: 10_000, Isochrone: 10_000, Status: 5000, Overview: 65_000, Order: 25_000, Jams: 25_000,
+};
 const TILE_PATIENCE_MS = 65_000;
 const TILE_RETRY_MS = 1000;
 
@@ -39,13 +42,13 @@ function credentials(token) {
 }
 
 /**
- * Asks for a token whenever the node wants another, unless it is told to be quiet. Throws NodeLost or a Refusal.
+ * Asks for a token whenever the node wants another. Throws NodeLost or a Refusal.
  * @template {keyof Replies} Method
  * @param {Method} method
  * @param {object} request
  * @returns {Promise<Replies[Method]>}
  */
-export async function call(method, request = {}, {quiet = false} = {}) {
+export async function call(method, request = {}) {
   const purpose = method === 'Order' ? 'orders' : 'queries';
   for (let typed = /** @type {string | null} */ (null); ; ) {
     /** @type {Response | undefined} */
@@ -61,7 +64,7 @@ export async function call(method, request = {}, {quiet = false} = {}) {
     const needsToken = response.status === 401 || response.status === 403;
     if (typed && !needsToken) keepToken(purpose, typed);
     if (response.ok) return reply;
-    typed = needsToken && !quiet ? await askForToken(purpose, typed !== null) : null;
+    typed = needsToken ? await askForToken(purpose, typed !== null) : null;
     if (!typed) throw new Refusal(reply);
   }
 }

@@ -3,6 +3,8 @@ import {bar, byId, element, show} from './dom.js';
 import {pointFeature, toLonLat} from './geo.js';
 import * as units from './units.js';
 
+const MOST_LINKS = 3;
+
 /** @param {Replies['Status']} status */
 export function showStatus(status) {
   const alive = status.nodes.filter((node) => node.alive).length;
@@ -13,11 +15,37 @@ export function showStatus(status) {
   showProblems(status.problems ?? []);
 }
 
-/** @param {string} reason Old figures must not pass for live ones. */
-export function showNoStatus(reason) {
+/**
+ * Keeps only the nodes' names, as old figures must not pass for live ones.
+ * @param {string} reason
+ * @param {NodeStatus[]} nodes As they last were.
+ */
+export function showNoStatus(reason, nodes) {
   show('cluster-summary', 'unknown');
-  byId('nodes').replaceChildren();
+  byId('nodes').replaceChildren(...nodes.map(({node}) => element('tr', 'faint', ...cells([node.name, 'unknown']))));
   showProblems([`No status: ${reason}`]);
+}
+
+/**
+ * Names the page's node, and links to the same view on others.
+ * @param {string} url
+ * @param {NodeStatus[]} nodes As they last were.
+ */
+export function showLoss(url, nodes) {
+  if (!byId('lost').hidden) return;
+  const name = nodes.find(({node}) => node.url === url)?.node.name ?? url;
+  show('lost', `This page’s node, ${name}, is lost. What you see is no longer live.`);
+  nodes.filter(({node, alive}) => alive && node.url !== url && /^https?:/.test(node.url))
+    .sort((a, b) => Number(b.node.role === 'QUERY') - Number(a.node.role === 'QUERY'))
+    .slice(0, MOST_LINKS)
+    .forEach(({node}, index) => {
+      const link = element('a', '', node.name);
+      const aim = () => link.setAttribute('href', `${node.url}/${location.search}${location.hash}`);
+      aim();
+      // The map may have been moved since.
+      link.onclick = aim;
+      byId('lost').append(index === 0 ? ' Go on with ' : ' or ', link);
+    });
 }
 
 /**
@@ -31,6 +59,11 @@ export function regionLabels(status, places) {
   });
 }
 
+/** @param {(Node | string)[]} contents */
+function cells(contents) {
+  return contents.map((content) => element('td', '', content));
+}
+
 /** @param {string[]} problems */
 function showProblems(problems) {
   byId('problems').replaceChildren(...problems.map((problem) => element('li', '', problem)));
@@ -41,7 +74,6 @@ function showProblems(problems) {
  * @param {Replies['Status']} status
  */
 function nodeRow({node, alive, load = 0, regions, report = {}}, status) {
-  const cells = (/** @type {(Node | string)[]} */ contents) => contents.map((content) => element('td', '', content));
   if (!alive) return element('tr', 'worse', ...cells([node.name, 'down', '', '', '', '']));
 
   const owned = status.regions.filter((region) => region.owner === node.name);

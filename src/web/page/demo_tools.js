@@ -1,29 +1,25 @@
 // Orders for the demo's simulator. They leave the question on show, so that its answer can be seen to change.
-import {call} from './api.js';
-import {byId, messageOf, show} from './dom.js';
+import {call, pause} from './api.js';
+import {byId, messageOf, show, withdraw} from './dom.js';
 import {lineFeature, toLonLat} from './geo.js';
 
 const JAM_SECONDS = 300;
+// Sent through each jam, since the street may have no others.
+const JAM_CARS = 30;
 // Enough to show as a backlog on a laptop.
 const BURST_PROBES = 500_000;
-// Somebody else may end a jam.
+// Somebody else may start or end a jam.
 const LIST_EVERY_MS = 3000;
 const BURST_NOTICE_MS = 15_000;
 const JAM_NOTICE = 'The glowing road is jammed one way for 5 minutes. Kestrel learns of it only from drivers’ fixes, ' +
-  'so nothing changes on a road that no simulated car drives.';
+  'so cars are sent through it. Give it a minute.';
 const BURST_NOTICE = `A crowd was told to upload ${BURST_PROBES.toLocaleString('en')} fixes. Watch the Cluster panel.`;
-
-/** @param {string} notice */
-function withdraw(notice) {
-  if (byId('notice').textContent === notice) show('notice', '');
-}
 
 /**
  * @param {import('./map_view.js').MapView} view
  * @returns {Record<string, Tool>}
  */
 export function demoTools(view) {
-  let nextListing = 0;
   let burstEnd = 0;
   let orders = 0;
 
@@ -42,28 +38,23 @@ export function demoTools(view) {
     const {jams = []} = await call('Order', {line});
     ++orders;
     showJams(jams);
-    listLater();
-  }
-
-  function listLater() {
-    clearTimeout(nextListing);
-    nextListing = setTimeout(listJams, LIST_EVERY_MS);
   }
 
   // No jam glows while the simulator cannot say that it runs.
-  async function listJams() {
-    const ordersBefore = orders;
-    const reply = await call('Order', {line: 'jams'}, {quiet: true}).catch(() => undefined);
-    if (orders !== ordersBefore) return;
-    showJams(reply?.jams ?? []);
-    if (reply ? reply.jams : orders > 0) listLater();
+  async function followJams() {
+    for (; ; await pause(LIST_EVERY_MS)) {
+      if (document.hidden) continue;
+      const ordersBefore = orders;
+      const reply = await call('Jams').catch(() => undefined);
+      if (orders === ordersBefore) showJams(reply?.jams ?? []);
+    }
   }
 
   /** @param {LonLat} clicked */
   async function jam(clicked) {
     const road = view.roadAt(clicked);
     const heading = road?.heading === undefined ? '' : ` heading=${road.heading.toFixed(0)}`;
-    await order(`jam ${road?.place ?? clicked}${heading} seconds=${JAM_SECONDS}`);
+    await order(`jam ${road?.place ?? clicked}${heading} seconds=${JAM_SECONDS} cars=${JAM_CARS}`);
     show('notice', JAM_NOTICE);
   }
 
@@ -82,7 +73,7 @@ export function demoTools(view) {
 
   byId('end-jams').onclick = () => endJams().catch((problem) => show('notice', messageOf(problem)));
   for (const choice of document.querySelectorAll('.demo')) choice.removeAttribute('hidden');
-  listJams();
+  followJams();
   return {
     jam: {hint: 'Click a road, or your route, to jam it.', click: jam},
     burst: {hint: 'Click where a stadium empties.', click: burst},

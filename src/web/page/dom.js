@@ -17,6 +17,11 @@ export function element(tag, className, ...children) {
   return made;
 }
 
+/** As in page.css. */
+export function isPhone() {
+  return matchMedia('(width < 800px)').matches;
+}
+
 /** @param {number} share From 0 to 1. */
 export function bar(share) {
   const made = element('div', 'bar');
@@ -34,6 +39,11 @@ export function show(id, text) {
   byId(id).hidden = text === '';
 }
 
+/** @param {string} notice It is taken down, unless another has replaced it. */
+export function withdraw(notice) {
+  if (byId('notice').textContent === notice) show('notice', '');
+}
+
 /**
  * Calls back with the value of a form's checked radio button, now and on each change.
  * @param {string} id
@@ -43,6 +53,21 @@ export function onChoice(id, chosen) {
   const report = () => chosen(/** @type {HTMLInputElement} */ (byId(id).querySelector(':checked')).value);
   byId(id).addEventListener('change', report);
   report();
+}
+
+/**
+ * Keeps a form's checked radio button in the page's address, so that a reload or a link has it too.
+ * @param {string} id
+ */
+export function keepChoiceInAddress(id) {
+  for (const input of byId(id).querySelectorAll('input')) {
+    if (new URLSearchParams(location.search).get(input.name) === input.value) input.checked = true;
+    input.onchange = () => {
+      const address = new URL(location.href);
+      address.searchParams.set(input.name, input.value);
+      history.replaceState(null, '', address);
+    };
+  }
 }
 
 /** @param {unknown} problem */

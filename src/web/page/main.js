@@ -1,8 +1,8 @@
 import {call, NodeLost, pause} from './api.js';
 import {areaTool} from './area_tool.js';
-import {regionLabels, showNoStatus, showStatus} from './cluster_panel.js';
+import {regionLabels, showLoss, showNoStatus, showStatus} from './cluster_panel.js';
 import {demoTools} from './demo_tools.js';
-import {byId, messageOf, onChoice, show} from './dom.js';
+import {byId, isPhone, messageOf, onChoice, show} from './dom.js';
 import {MapView} from './map_view.js';
 import {matchTool} from './match_tool.js';
 import {onMetricChange} from './metric.js';
@@ -35,14 +35,18 @@ function offerTools(view, tools) {
 
 /**
  * Polls for as long as the page is in sight, and refreshes under each new snapshot.
+ * @param {string} nodeUrl
  * @param {(status: Replies['Status']) => void} refresh
  */
-async function followCluster(refresh) {
+async function followCluster(nodeUrl, refresh) {
+  /** @type {NodeStatus[]} */
+  let nodes = [];
   let last = {snapshot: '', at: -Infinity};
   for (; ; await pause(POLL_MS)) {
     if (document.hidden) continue;
     try {
       const status = await call('Status');
+      nodes = status.nodes;
       show('lost', '');
       showStatus(status);
       const now = {snapshot: status.servableSnapshot ?? '', at: performance.now()};
@@ -50,8 +54,9 @@ async function followCluster(refresh) {
       last = now;
       refresh(status);
     } catch (problem) {
-      show('lost', problem instanceof NodeLost ? 'This page’s node is lost. What you see is no longer live.' : '');
-      showNoStatus(messageOf(problem));
+      if (problem instanceof NodeLost) showLoss(nodeUrl, nodes);
+      else show('lost', '');
+      showNoStatus(messageOf(problem), nodes);
     }
   }
 }
@@ -68,7 +73,7 @@ async function reloadOnceMapChanges(drawn) {
 async function start() {
   show('hint', 'Reading the map…');
   // On a phone the open panel would leave no room for the map.
-  byId('cluster').toggleAttribute('open', matchMedia('(width >= 800px)').matches);
+  byId('cluster').toggleAttribute('open', !isPhone());
   const overview = await call('Overview');
   const view = new MapView(overview);
   await view.ready;
@@ -76,7 +81,7 @@ async function start() {
   onMetricChange(() => question.askAnew());
   const tools = {match: matchTool(view, question), route: routeTool(view, question), area: areaTool(view, question)};
   offerTools(view, overview.demo ? {...tools, ...demoTools(view)} : tools);
-  followCluster((status) => {
+  followCluster(overview.nodeUrl, (status) => {
     if (status.map !== overview.map) reloadOnceMapChanges(overview.map);
     view.draw('regions', regionLabels(status, overview.regions));
     view.refreshSpeeds();

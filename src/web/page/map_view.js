@@ -1,13 +1,13 @@
 // The map: its roads, and what is drawn over them.
 import {fetchTile} from './api.js';
-import {byId, element, onChoice} from './dom.js';
+import {byId, element, isPhone, keepChoiceInAddress, onChoice} from './dom.js';
 import {nearestOn, toLonLat} from './geo.js';
 import * as maplibre from './maplibre-gl.mjs';
 import {mapStyle, RAMP, STREET_ZOOM, TILE_SCHEME, VIEWS} from './style.js';
 
 const FIRST_ZOOM = 13;
-// The width that the panel of calls covers.
-const PANEL_PX = 330;
+// Between a place that is brought into view, and the panels or the edge.
+const MARGIN_PX = 24;
 // A click so near to the route means the route.
 const ON_ROUTE_PX = 12;
 const NEAR_ROAD_PX = 5;
@@ -23,7 +23,7 @@ function linesOf({geometry}) {
 
 export class MapView {
   /** @type {Record<string, GeoJSON.Feature[]>} */
-  #drawn = {route: []};
+  #drawn = {route: [], stops: []};
   /** @type {{x: number, y: number} | undefined} */
   #pointer;
 
@@ -47,11 +47,8 @@ export class MapView {
     this.map.getCanvas().style.cursor = 'crosshair';
 
     byId('ramp').style.background = `linear-gradient(to right, ${RAMP.map(([flow, colour]) => `${colour} ${flow}%`)})`;
-    byId('whole-map').onclick = () =>
-      this.map.fitBounds([toLonLat(overview.southWest), toLonLat(overview.northEast)], {
-        padding: {top: 40, right: 40, bottom: 40, left: innerWidth > 3 * PANEL_PX ? PANEL_PX : 40},
-        animate: false,
-      });
+    byId('whole-map').onclick = () => this.#fit([overview.southWest, overview.northEast].map(toLonLat));
+    keepChoiceInAddress('views');
     this.ready = this.map.once('load').then(() => onChoice('views', (view) => this.#showView(view)));
   }
 
@@ -88,9 +85,37 @@ export class MapView {
     return onRoad && (this.map.getZoom() >= STREET_ZOOM ? onRoad : {place: onRoad.place});
   }
 
+  /**
+   * Moves the map, if a panel or the edge hides one of the stops or of these places.
+   * @param {LonLat[]} more
+   */
+  reveal(...more) {
+    const stops = this.#drawn.stops.map(({geometry}) => /** @type {GeoJSON.Point} */ (geometry).coordinates);
+    const places = /** @type {LonLat[]} */ ([...stops, ...more]);
+    const isClear = (/** @type {LonLat} */ place) => [-MARGIN_PX / 2, MARGIN_PX / 2].every((px) => {
+      const {x, y} = this.map.project(place);
+      return document.elementFromPoint(x + px, y + px) === this.map.getCanvas();
+    });
+    if (!places.every(isClear)) this.#fit(places, this.map.getZoom());
+  }
+
   /** Skips a turn while the map is moving or loading, so that a slow node or browser is never given a backlog. */
   refreshSpeeds() {
     if (!this.map.isMoving() && this.map.isSourceLoaded('speeds')) this.map.refreshTiles('speeds');
+  }
+
+  /** @param {LonLat[]} places They are put in the part of the map that the panels leave free. */
+  #fit(places, maxZoom = this.map.getMaxZoom()) {
+    const [calls, cluster] = ['calls', 'cluster'].map((id) => byId(id).getBoundingClientRect());
+    const padding = {top: MARGIN_PX, right: MARGIN_PX, bottom: MARGIN_PX, left: MARGIN_PX};
+    if (isPhone()) {
+      padding.top += Math.min(cluster.bottom, calls.top - 3 * MARGIN_PX);
+      padding.bottom += innerHeight - calls.top;
+    } else {
+      padding.left += calls.right;
+    }
+    const bounds = places.reduce((box, place) => box.extend(place), new maplibre.LngLatBounds());
+    this.map.fitBounds(bounds, {padding, maxZoom, animate: false});
   }
 
   /** @param {string} chosen */

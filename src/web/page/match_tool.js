@@ -33,6 +33,8 @@ class Match {
   #firstMs;
   /** @type {Driver | undefined} */
   #traced;
+  /** @type {number | undefined} The index of the driver whose row was clicked. */
+  #chosen;
 
   /**
    * @param {import('./map_view.js').MapView} view
@@ -77,7 +79,12 @@ class Match {
     const fill = (/** @type {number} */ rank) => (rank === 0 ? '#7cc4ff' : rank < 10 ? '#f1f5fa' : '#93a1b5');
     this.view.draw('drivers', ranked.map(({place}, i) => pointFeature(place, {label: String(i + 1), fill: fill(i)})));
     const longestMs = ranked[ranked.length - 1].durationMs;
-    byId('drivers').replaceChildren(...ranked.map((driver, rank) => {
+    const traceChosen = () => {
+      const rank = Math.max(0, ranked.findIndex(({index}) => index === this.#chosen));
+      rows.forEach((row, at) => row.setAttribute('aria-current', String(at === rank)));
+      this.#trace(ranked[rank], rows[rank]);
+    };
+    const rows = ranked.map((driver, rank) => {
       const row = element('li', '',
         element('span', 'faint', String(rank + 1)),
         element('strong', '', units.duration(driver.durationMs)),
@@ -85,9 +92,16 @@ class Match {
         element('span', 'faint', units.distance(driver.distanceM)),
         change(firstMs[driver.index] < 0 ? 0 : driver.durationMs - firstMs[driver.index]));
       row.onmouseenter = () => this.#trace(driver, row);
+      row.onclick = () => {
+        this.#chosen = driver.index;
+        traceChosen();
+        this.view.reveal(driver.place);
+      };
       return row;
-    }));
-    this.#trace(ranked[0], /** @type {Element} */ (byId('drivers').firstElementChild));
+    });
+    byId('drivers').replaceChildren(...rows);
+    byId('drivers').onmouseleave = traceChosen;
+    traceChosen();
   }
 
   /**

@@ -1,6 +1,6 @@
 // The one question on show. It is asked again under each new snapshot, so that its answer can be watched.
 import {NodeLost} from './api.js';
-import {byId, element, messageOf, show} from './dom.js';
+import {byId, element, messageOf, show, withdraw} from './dom.js';
 import * as units from './units.js';
 
 /**
@@ -32,7 +32,7 @@ export function remarkOn(name, {moved = [], offRoad = []}, isIt) {
 }
 
 export class Question {
-  /** @type {{ask: () => Promise<Answer>, firstMs?: number, busy?: boolean, failed?: boolean} | undefined} */
+  /** @type {{ask: () => Promise<Answer>, firstMs?: number, busy?: boolean, failure?: string} | undefined} */
   #current;
   /** @type {{snapshot: Snapshot, askedAt: number} | undefined} */
   #cited;
@@ -67,15 +67,17 @@ export class Question {
     if (asked !== this.#current || answer === undefined) return;
     if (typeof answer === 'string') {
       this.#erase();
-      show('notice', answer);
+      if (answer !== asked.failure) show('notice', answer);
     } else {
-      if (asked.failed) show('notice', '');
+      if (asked.failure) withdraw(asked.failure);
+      const isFirst = asked.firstMs === undefined;
       asked.firstMs ??= answer.durationMs;
       present(answer, asked.firstMs);
       this.#cited = {snapshot: answer.snapshot, askedAt};
       this.#cite();
+      if (isFirst) this.view.reveal();
     }
-    asked.failed = typeof answer === 'string';
+    asked.failure = typeof answer === 'string' ? answer : undefined;
   }
 
   #cite() {

@@ -14,7 +14,7 @@ interface Snapshot {
 }
 
 interface NodeStatus {
-  node: {name: string; role: string; draining?: boolean};
+  node: {name: string; role: string; url: string; draining?: boolean};
   alive?: boolean;
   load?: number;
   regions?: number;
@@ -56,8 +56,17 @@ interface Replies {
     regions: {segments?: number; replicas?: string[]; owner?: string; backlog?: string}[];
     problems?: string[];
   };
-  Overview: {map: string; southWest: Place; northEast: Place; downtown: Place; regions: Place[]; demo?: boolean};
+  Overview: {
+    map: string;
+    nodeUrl: string;
+    southWest: Place;
+    northEast: Place;
+    downtown: Place;
+    regions: Place[];
+    demo?: boolean;
+  };
   Order: {jams?: {line: Place[]; leftS?: number}[]};
+  Jams: Replies['Order'];
 }
 
 type LonLat = [number, number];

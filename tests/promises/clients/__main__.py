@@ -1,4 +1,5 @@
 """`python -m clients FOLDER GROUP` runs one group of recorded clients. They judge nothing."""
+from clients.batches import batches
 from clients.callers import libraries, plain, racers
 from clients.common import GROUP
 from clients.facts import facts
@@ -13,6 +14,7 @@ GROUPS = {
     "plain": [plain],
     "racers": [racers],
     "libraries": [libraries],
+    "batches": [batches],
     "probes": [marks, feeds],
     "overrides": [overrides, closures],
     "exact": [exact, trails],

@@ -1,4 +1,4 @@
-// Scores the roads round some points by the rule in docs/snapping.md, on a map file as docs/map-format.md describes it.
+// Scores the roads round some points by src/map/snap_rule.md, on a map file as src/map/file_format.md describes it.
 // It uses nothing of Kestrel's, and passes over every road in place of the map's spatial index.
 //
 // usage: promises_snap MAP [CAR_SEGMENTS] < points

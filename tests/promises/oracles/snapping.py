@@ -1,4 +1,4 @@
-"""Holds the places that answers give their points against the rule in docs/snapping.md."""
+"""Holds the places that answers give their points against the rule in src/map/snap_rule.md."""
 
 import json
 import subprocess

@@ -17,6 +17,7 @@ void History::answered(size_t batch, const Result<Receipt>& outcome) {
   if (!outcome) {
     if (outcome.error().code == Code::kDeadlineExceeded) return;
     batches_[batch].outcome = Outcome::kRefused;
+    backlog_refusals_ += outcome.error().message.ends_with("waiting for a snapshot") ? 1 : 0;
     return expect(outcome.error().retry_after > 0ms, "a refusal gave no time to retry");
   }
   name(batch, *outcome);

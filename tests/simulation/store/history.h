@@ -44,6 +44,7 @@ class History {
   const std::vector<std::string>& violations() const { return violations_; }
   const std::vector<Batch>& batches() const { return batches_; }
   size_t count(Outcome outcome) const;
+  size_t backlog_refusals() const { return backlog_refusals_; }
   // The newest acknowledged batch of each log.
   const store::Coverage& acknowledged() const { return acknowledged_; }
   Instant last_acknowledged() const { return last_acknowledged_; }
@@ -80,6 +81,7 @@ class History {
   std::map<std::string, Reader> readers_;
   std::map<SnapshotId, store::Manifest> committed_;
   size_t skips_ = 0;
+  size_t backlog_refusals_ = 0;
   bool may_fork_ = false;
 };
 

@@ -14,12 +14,14 @@ constexpr size_t kNodes = 6;
 constexpr Duration kFaultTime = 30s;
 // Well within the two minutes of the promise.
 constexpr Duration kRecoveryTime = 40s;
+// In bytes. With this budget, batches are refused whenever snapshots stall.
+constexpr uint64_t kFewSecondsOfBatches = 8'000;
 
 // Small, so that every run trims and reads from disk.
 store::Budgets draw_budgets(uint64_t seed) {
   Random random{seed, 1};
   return {.probe_time = random.chance(0.5) ? 0s : 10s,
-          .backlog_time = random.chance(0.2) ? 8s : 60s,
+          .probe_bytes = random.chance(0.2) ? kFewSecondsOfBatches : store::Budgets{}.probe_bytes,
           .snapshot_time = random.chance(0.5) ? 5s : 15min,
           .unnamed_blob_time = random.chance(0.5) ? 3s : 60s,
           .cache_bytes = random.chance(0.5) ? 0u : 1u << 20};
@@ -57,6 +59,7 @@ class Run {
     RunReport report{history_.violations(), world_.trace(), faults_.fired()};
     report.counts["batches acknowledged"] = history_.count(History::Outcome::kAcknowledged);
     report.counts["batches refused"] = history_.count(History::Outcome::kRefused);
+    report.counts["batches refused for a backlog"] = history_.backlog_refusals();
     report.counts["batches unknown"] = history_.count(History::Outcome::kUnknown);
     report.counts["reads that skipped"] = history_.skips();
     report.counts["snapshots committed"] = history_.committed().size();

@@ -11,7 +11,7 @@ namespace {
 
 TEST(StoreUnderFaults, KeepsItsPromises) {
   constexpr size_t kQuickSeeds = 40;
-  constexpr size_t kKindsOfFaultAndOutcome = 23;
+  constexpr size_t kKindsOfFaultAndOutcome = 24;
   const std::vector<uint64_t> chosen = seeds(kQuickSeeds);
   std::map<std::string, size_t> totals;
   for (const uint64_t seed : chosen) {
@@ -35,7 +35,7 @@ TEST(StoreUnderFaults, KeepsBatchesWholeThroughInterruptedStarts) {
 
 TEST(StoreUnderFaults, KeepsItsPromisesAtAnySizeBesideAnotherCluster) {
   constexpr size_t kQuickSeeds = 40;
-  constexpr size_t kKindsOfFaultAndOutcome = 29;
+  constexpr size_t kKindsOfFaultAndOutcome = 30;
   const std::vector<uint64_t> chosen = seeds(kQuickSeeds);
   std::map<std::string, size_t> totals;
   for (const uint64_t seed : chosen) {

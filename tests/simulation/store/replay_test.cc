@@ -43,6 +43,17 @@ TEST_F(NewOwner, LeavesItsOwnNodeForOneThatHasDroppedLess) {
   EXPECT_EQ(batches_read(machine(kC).url()), 2);
 }
 
+TEST_F(NewOwner, DoesNotWaitForAFrozenNodeThatMightHaveDroppedLess) {
+  let_c_drop_more();
+  machine(kB).pause();
+  batches_read("");
+  for (int again = 0; again < 5; ++again, wait(1s)) {
+    const Instant asked = machine(kA).now();
+    EXPECT_EQ(value_or_fail(cluster_->run(client_->read_probes({{kNorth, {}}}, 0))).front().items.size(), 2);
+    EXPECT_LT(machine(kA).now() - asked, 500ms);
+  }
+}
+
 TEST_F(NewOwner, FindsAllSinceTheCheckpointOnANodeThatHasCaughtUp) {
   machine(kC).kill();
   const Receipt before = append(kA);

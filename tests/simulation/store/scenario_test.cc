@@ -151,9 +151,6 @@ TEST_F(StoreStory, ProbesOutliveTheirTimeUntilASnapshotCoversThem) {
   append(kA, kNorth);
   wait(10min);
   EXPECT_EQ(read().items.size(), 1);
-  const Error refusal = cluster_->append(kA, {kNorth}).error();
-  EXPECT_EQ(refusal.code, Code::kResourceExhausted);
-  EXPECT_THAT(refusal.message, HasSubstr("region 0"));
   append(kA, kSouth);
 
   ASSERT_TRUE(commit(seal(1)));
@@ -171,6 +168,20 @@ TEST_F(StoreStory, UncoveredProbesFillTheirBudgetAndNoMore) {
   ASSERT_TRUE(commit(seal(1)));
   wait(3s);
   EXPECT_LE(cluster_->node(kB).replica().status()->probe_bytes, 100'000);
+  append(kB);
+}
+
+TEST_F(StoreStory, UncoveredProbesTakeNoMoreThanTheDiskStillHasFree) {
+  begin(3, 0, {.reserve_bytes = 10'000});
+  for (const size_t node : {kA, kB, kC}) cluster_->node(node).disk.set_capacity(100'000);
+  append(kA, kNorth, 150'000);
+  wait(2s);
+  const Result<Receipt> refused = cluster_->append(kB);
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, Code::kResourceExhausted);
+  EXPECT_THAT(refused.error().message, HasSubstr("waiting for a snapshot"));
+  ASSERT_TRUE(commit(seal(1)));
+  wait(3s);
   append(kB);
 }
 

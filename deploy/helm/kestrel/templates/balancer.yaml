@@ -7,7 +7,7 @@ backend, so each has its own checks, and none tracks another's. The balancer is 
 {{- $places := mul .Values.query.mostPerZone 3 2 -}}
 {{- $pods := printf "    server-template query- %d %s:8470 resolvers pods init-addr none\n" $places $name -}}
 {{- $shipped := .Files.Get "haproxy.cfg" -}}
-{{- $checks := regexFind `    option httpchk\n(    .*\n)*    .*/ready\n(    .*\n)*    default-server check.*\n` $shipped -}}
+{{- $checks := regexFindAll `    option httpchk\n(    .*\n)*    .*/ready\n(    .*\n)*    default-server check.*\n` $shipped -1 | last -}}
 {{- $text := regexReplaceAllLiteral `(    server query-.* track .*\n)+` $shipped (print (required "no checks in haproxy.cfg" $checks) $pods) -}}
 {{- range regexFindAll `(?m)^backend \w+` $shipped -1 -}}
 {{- $rule := printf "    http-request return status 503 if { path /ready } { nbsrv(%s) eq 0 }\n" (trimPrefix "backend " .) -}}

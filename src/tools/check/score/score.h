@@ -1,4 +1,4 @@
-// Measures Kestrel's traffic against the simulated world's truth. docs/testing-tools.md defines each measure.
+// Measures Kestrel's traffic against the simulated world's truth. measures.md defines each measure.
 #pragma once
 
 #include <optional>

@@ -35,7 +35,7 @@ struct SiteLog {
   std::vector<Sighting> sightings;
 };
 
-// docs/testing-tools.md defines each of these.
+// measures.md defines each of these.
 struct JamVerdict {
   static constexpr double kNever = std::numeric_limits<double>::infinity();
   static constexpr int64_t kShowWithinMs = 120'000;

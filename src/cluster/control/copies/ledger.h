@@ -1,0 +1,103 @@
+#pragma once
+
+#include "cluster/control/replica_set.h"
+
+namespace kestrel::cluster {
+
+using Team = Teams::Team;
+
+// The share of the nodes' threads that is busy in a lull.
+constexpr double kLull = 0.1;
+// A region needs one more copy if each carries more than the first share of a member's fair load, and can spare one if
+// the rest would each carry less than the second.
+constexpr double kCopyOverloaded = 1.05;
+constexpr double kCopyAtEase = 0.9;
+
+// Whether the region would be in as many of the domains without this member's copy.
+bool stays_spread(const Member* without, const ReplicaSet& set, const Domains& domains);
+
+// Who holds what, during one step of a ReplicaPlanner. The rules in this folder read it, and act by give() and
+// release(). It borrows the regions.
+class Ledger {
+ public:
+  enum class Hold : uint8_t { kNone, kCounts, kStuckOrOutgoing };
+
+  // What one node holds.
+  struct Stock {
+    IdVector<RegionId, Hold> holds;  // Empty if it lacks the map.
+    std::vector<ReplicaSet*> sets;
+    double held = 0;
+    double kept = 0;   // Without the regions that are on their way out.
+    double limit = 0;  // It holds more only if its team would otherwise lack a region.
+    double busy = 0;   // Threads.
+    bool has_loaded = false;
+    bool loads_slowly = false;
+    bool is_loading = false;
+    bool is_stuck = false;
+  };
+
+  Ledger(IdVector<RegionId, ReplicaSet>& regions, Members nodes, Instant now);
+
+  Instant now() const { return now_; }
+  const std::vector<ReplicaSet*>& largest_first() const { return largest_first_; }
+  // The nodes that are not draining.
+  const Team& takers() const { return takers_; }
+  const Domains& zones() const { return zones_; }
+  const Domains& machines() const { return machines_; }
+  bool is_lull() const { return is_lull_; }
+  size_t least_replicas() const { return least_replicas_; }
+
+  const Stock& stock(const Member* member) const { return stock_[member->index]; }
+  bool keeps(const Member* member, const ReplicaSet& set) const {
+    return stock(member).holds[set.region] == Hold::kCounts;
+  }
+  // The share of its threads that this map usually keeps busy.
+  double load(const Member* member) const { return stock(member).busy / member->threads(); }
+  double mean_load(const Team& team) const;
+  // A node that still reports a region is about to drop it, and its report would pass for having loaded it again.
+  bool may_take(const Member* member, const ReplicaSet& set) const;
+  // Whether the region is in too few zones, and the member's would be one more.
+  bool adds_zone(const Member* member, const ReplicaSet& set) const;
+  // Whether the cluster would have enough copies of the region without this member's.
+  bool is_surplus(const Member* member, const ReplicaSet& set) const;
+  // Null if none has room for the region.
+  const Member* emptiest(const Team& candidates, const ReplicaSet& set) const;
+
+  Holder& give(ReplicaSet& set, const Member* taker);
+  void release(ReplicaSet& set, const Member* member);
+  // Nothing else then takes that room in this step.
+  void reserve_room(const ReplicaSet& set, const Member* member);
+
+  // The methods below are about this team's members that have the map, until the next call.
+  void turn_to(const Team& team);
+  const Team& team() const { return team_; }
+  size_t team_copies(const ReplicaSet& set) const { return team_copies_[set.region]; }
+  // These three are in threads. The last is given a member that holds the region, and mostly looks at no others.
+  double team_busy() const;
+  double load_in(const ReplicaSet& set) const;
+  double load_with(const Member* holder, const ReplicaSet& set) const;
+  // Whether its limit leaves it room for labels.
+  bool is_roomy(const Member* member) const { return stock(member).limit <= roomy_segments(*member); }
+  double limit_for(const Member* member, const ReplicaSet& wanted) const;
+  double fair_limit(const Member* member) const { return std::min(stock(member).limit, fair_segments(*member)); }
+  bool has_fair_room(const Member* member, const ReplicaSet& set) const;
+
+ private:
+  void tally(ReplicaSet& set, const Holder& holder);
+  void set_limits();
+  bool has_room(const Member* member, const ReplicaSet& set) const;
+
+  Instant now_;
+  std::vector<Stock> stock_;  // By the nodes' indexes.
+  IdVector<RegionId, size_t> team_copies_;
+  Team takers_;
+  Team team_;
+  size_t least_replicas_ = 0;
+  bool is_lull_ = true;
+  double map_segments_ = 0;
+  std::vector<ReplicaSet*> largest_first_;
+  Domains zones_{&pb::Node::zone};
+  Domains machines_{&pb::Node::machine};
+};
+
+}  // namespace kestrel::cluster

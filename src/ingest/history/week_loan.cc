@@ -1,0 +1,69 @@
+#include "ingest/history/week_loan.h"
+
+#include "base/hash.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using history::Week;
+using Twin = traffic::BorrowedSpeeds::Twin;
+
+// No probe is this old, nor a vendor's week.
+constexpr history::Slot kLoansSlot = -2;
+
+// Adds to `lent` what one of the cars' regions knows of the region's roads, and of their patches.
+void carry_over(const map::Map& map, RegionId lender, const Week& known, RegionId region, std::span<const Twin> twins,
+                Week& lent) {
+  const IdRange<SegmentId> cars = map.region(lender).segments;
+  const IdRange<SegmentId> own = map.region(region).segments;
+  std::vector<bool> is_carried(known.patches().size());
+  for (const Twin& twin : twins) {
+    if (!cars.contains(twin.car)) continue;
+    const history::RoadMean road = known.roads[cars.index_of(twin.car)];
+    if (road.passages_64ths == 0) continue;
+    lent.roads.resize(own.size());
+    lent.roads[twin.index].add({road.going().pace, twin.has_same_head ? road.going().wait_s / twin.share : 0},
+                               road.passages() * twin.share);
+    const uint32_t patch = known.find_patch(history::Patch::key_of(map, map.segment(own[twin.index])));
+    if (patch == Week::kNoPatch || is_carried[patch]) continue;
+    is_carried[patch] = true;
+    lent.add_hours(lent.find_or_add(known.patches()[patch]), known, patch);
+  }
+}
+
+}  // namespace
+
+void WeekLoan::add(RegionId lender, const snapshot::pb::Seal& seal) {
+  if (snapshot::is_in_use(seal.week(), seal.made_unix_ms())) weeks_[lender] = seal.week();
+}
+
+std::vector<store::BlobHash> WeekLoan::blobs() const {
+  std::vector<store::BlobHash> all;
+  for (const auto& [lender, week] : weeks_) std::ranges::copy(snapshot::blobs_of(week), std::back_inserter(all));
+  return all;
+}
+
+history::Source WeekLoan::source() const {
+  uint64_t mark = 0;
+  for (const store::BlobHash blob : blobs()) mark = mix64(mark + blob);
+  return {kLoansSlot, {static_cast<uint32_t>(mark)}};
+}
+
+Result<bool> WeekLoan::pay_into(Week& week, const map::Map& map, RegionId region, std::span<const Twin> twins,
+                                const snapshot::BlobSource& blobs) const {
+  Week lent;
+  for (const auto& [lender, stored] : weeks_) {
+    const Result<Week> known = snapshot::load_week(map, lender, stored, blobs);
+    if (!known) return error_of(known);
+    carry_over(map, lender, *known, region, twins, lent);
+    lent.rest_on(known->half_hours());
+  }
+  week.forget(kLoansSlot);
+  // Taxis' probes are among the cars'.
+  const bool has_own_say = map.profile_of(region) == Profile::kMotorbike && !week.sources().empty();
+  week.take(lent, has_own_say ? Week::Taking::kShortfall : Week::Taking::kAll);
+  week.note(std::array{source()});
+  return !lent.roads.empty();
+}
+
+}  // namespace kestrel::ingest

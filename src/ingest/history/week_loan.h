@@ -1,0 +1,34 @@
+// How taxis and motorbikes take on the cars' week. journal/profiles.md gives the reasons.
+#pragma once
+
+#include <map>
+
+#include "snapshot/week_format.h"
+#include "traffic/borrowed_speeds.h"
+
+namespace kestrel::ingest {
+
+// What the cars' regions have to lend to one region.
+class WeekLoan {
+ public:
+  // A week that is not yet in use is left out.
+  void add(RegionId lender, const snapshot::pb::Seal& seal);
+
+  bool empty() const { return weeks_.empty(); }
+  std::vector<store::BlobHash> blobs() const;
+  // Whether that week, or its index, has all of it.
+  bool is_in(const history::Week& week) const { return empty() || week.has_learned(source()); }
+
+  // A taxi takes the cars' means, but keeps those of its own lanes. So does a motorbike, until it has probes of its
+  // own. From then on the cars only make up the weight by which its means fall short of theirs. Returns whether the
+  // cars know any of the region's roads.
+  Result<bool> pay_into(history::Week& week, const map::Map& map, RegionId region,
+                        std::span<const traffic::BorrowedSpeeds::Twin> twins, const snapshot::BlobSource& blobs) const;
+
+ private:
+  history::Source source() const;
+
+  std::map<RegionId, snapshot::pb::Week> weeks_;
+};
+
+}  // namespace kestrel::ingest

@@ -1,0 +1,80 @@
+#include "match/packed_pieces.h"
+
+#include <tbb/parallel_for.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace kestrel::match {
+namespace {
+
+// To the nearest. The unit is a power of two.
+int64_t in_units(int64_t value, unsigned unit) { return (value + unit / 2) >> std::countr_zero(unit); }
+
+}  // namespace
+
+PackedPieces::PackedPieces(std::span<const std::span<const Piece>> runs) {
+  std::vector<size_t> firsts{0};
+  for (const std::span<const Piece> run : runs) firsts.push_back(firsts.back() + run.size());
+  pieces_.resize(firsts.back());
+  groups_.resize(firsts.back() / kGroupPieces);
+  std::vector<std::vector<Piece>> whole(runs.size());
+  tbb::parallel_for(size_t{0}, runs.size(), [&](size_t run) { whole[run] = add_run(runs[run], firsts[run]); });
+  for (size_t run = 0; run < runs.size(); ++run) {
+    for (size_t first = firsts[run]; first < firsts[run + 1]; first += kGroupPieces)
+      groups_[first / kGroupPieces].first_whole += whole_.size();
+    whole_.insert(whole_.end(), whole[run].begin(), whole[run].end());
+  }
+}
+
+std::vector<Piece> PackedPieces::add_run(std::span<const Piece> run, size_t first) {
+  std::vector<Piece> whole;
+  for (size_t at = 0; at < run.size(); ++at) {
+    Group& group = groups_[(first + at) / kGroupPieces];
+    if (at % kGroupPieces == 0) {
+      group = group_of(run.subspan(at, kGroupPieces));
+      group.first_whole = whole.size();
+    }
+    const std::optional<Packed> fitted = packed(run[at], first + at, group);
+    const auto number = static_cast<uint8_t>(whole.size() - group.first_whole);
+    pieces_[first + at] = fitted.value_or(Packed{.segment = number, .next_count = Packed::kWhole});
+    if (!fitted) whole.push_back(run[at]);
+  }
+  return whole;
+}
+
+PackedPieces::Group PackedPieces::group_of(std::span<const Piece> pieces) {
+  return {pieces[pieces.size() / 2].start, std::ranges::min_element(pieces, {}, &Piece::segment)->segment};
+}
+
+std::optional<PackedPieces::Packed> PackedPieces::packed(const Piece& piece, size_t number, const Group& group) {
+  const int64_t x = in_units(int64_t{piece.start.x} - group.origin.x, Packed::kPlaceUnit);
+  const int64_t y = in_units(int64_t{piece.start.y} - group.origin.y, Packed::kPlaceUnit);
+  const int64_t length =
+      std::max<int64_t>(in_units(static_cast<int64_t>(2 * piece.length_m / Packed::kLengthUnitM), 2), 1);
+  const int64_t first_next = piece.next_count == 0 ? 0 : piece.first_next.value - static_cast<int64_t>(number);
+  const uint32_t segment = piece.segment.value - group.first_segment.value;
+  if (!std::in_range<int16_t>(x) || !std::in_range<int16_t>(y) || !std::in_range<uint16_t>(length) ||
+      !std::in_range<int16_t>(first_next) || segment >> Packed::kSegmentBits != 0 ||
+      piece.next_count > Packed::kMostNext) {
+    return std::nullopt;
+  }
+  const auto part = [](int16_t value) {
+    return std::min(static_cast<int32_t>(in_units(value, Packed::kDirectionUnit)), INT16_MAX / Packed::kDirectionUnit);
+  };
+  return Packed{.x = static_cast<int16_t>(x),
+                .y = static_cast<int16_t>(y),
+                .free_flow = piece.free_flow.code,
+                .east = part(piece.east),
+                .north = part(piece.north),
+                .length = static_cast<uint16_t>(length),
+                .first_next = static_cast<int16_t>(first_next),
+                .turn_codes = static_cast<uint16_t>(piece.turn_codes),
+                .segment = static_cast<uint8_t>(segment),
+                .ends_segment = piece.ends_segment,
+                .next_count = piece.next_count,
+                .signal = piece.signal,
+                .road_class = static_cast<uint8_t>(piece.road_class)};
+}
+
+}  // namespace kestrel::match

@@ -1,0 +1,104 @@
+#include <gmock/gmock.h>
+
+#include "base/hash.h"
+#include "ingest/history/week_keeper.h"
+#include "support/maps.h"
+#include "support/network_builder.h"
+
+namespace kestrel::history {
+namespace {
+
+namespace pb = snapshot::pb;
+using enum Profile;
+
+constexpr Slot kMonday = 1'799'020'800'000 / kSlotMs;
+
+map::Map one_street() {
+  map::RoadNetwork network;
+  for (const Profile profile : {kCar, kTaxi, kMotorbike}) {
+    test::NetworkBuilder roads;
+    const JunctionId west = roads.add_junction(Coordinate::from_degrees(10, 45));
+    roads.add_road(west, roads.add_junction(Coordinate::from_degrees(10.02, 45)));
+    network.append(profile, std::move(roads).finish());
+  }
+  return test::make_map(std::move(network));
+}
+
+class BorrowedWeek : public testing::Test {
+ protected:
+  BorrowedWeek() {
+    for (size_t region = 0; region < map_.regions().size(); ++region) manifest_.add_seals();
+  }
+
+  // As a new owner would. A pace of 0 stands for no probes.
+  void seal(Profile profile, float pace = 0) {
+    const RegionId region(static_cast<int>(profile));
+    pb::Seal& seal = *manifest_.mutable_seals(static_cast<int>(profile));
+    seal.set_made_unix_ms((now_ + 1) * kSlotMs);
+    const traffic::BorrowedSpeeds twins{map_, region};
+    ingest::WeekKeeper keeper{map_, region, [&] { return twins.twins(); }};
+    std::vector<Lesson> lessons;
+    if (pace > 0) lessons.push_back({{now_}, {{0, {pace}, 5}, {1, {pace}, 5}}});
+    for (int round = 0; round < 2; ++round) {
+      pb::SealRequest request;
+      request.set_level(1);
+      *request.mutable_previous() = seal;
+      if (profile != kCar) *request.add_lenders()->mutable_seal() = manifest_.seals(0);
+      for (const store::BlobHash hash : keeper.wanted(request)) keeper.supply(hash, *store_.at(hash));
+      const auto update = keeper.update(request, std::exchange(lessons, {}), seal.made_unix_ms());
+      for (const std::string& blob : update.new_blobs) store_[hash64(blob)] = std::make_shared<const std::string>(blob);
+      *seal.mutable_week() = update.week;
+    }
+  }
+
+  void live(int slots, float cars_pace, float motorbikes_pace = 0) {
+    for (; slots > 0; --slots, ++now_) {
+      seal(kMotorbike, motorbikes_pace);
+      seal(kCar, cars_pace);
+      for (const Profile profile : {kTaxi, kMotorbike}) seal(profile);
+    }
+  }
+
+  double pace_tomorrow(Profile profile) const {
+    const RegionId region(static_cast<int>(profile));
+    const snapshot::RegionSpeeds speeds = value_or_fail(
+        snapshot::forecast(map_, manifest_, region, (now_ + kSlotsInDay) * kSlotMs, {}, snapshot::source_of(store_)));
+    return map_.segment(map_.region(region).segments.first).free_flow.kmh() / speeds.speeds[0].kmh();
+  }
+
+  map::Map map_ = one_street();
+  pb::Manifest manifest_;
+  snapshot::Blobs store_;
+  Slot now_ = kMonday;
+};
+
+TEST_F(BorrowedWeek, TaxisAndMotorbikesWithoutProbesFollowTheCarsWeekOnceThatIsInUse) {
+  live(10, 2);
+  EXPECT_EQ(pace_tomorrow(kTaxi), 1);
+  for (const float pace : {2.F, 4.F}) {
+    live(kSlotsInDay, pace);
+    EXPECT_GT(pace_tomorrow(kCar), 1.9);
+    for (const Profile profile : {kTaxi, kMotorbike}) EXPECT_EQ(pace_tomorrow(profile), pace_tomorrow(kCar));
+  }
+}
+
+TEST_F(BorrowedWeek, MotorbikesThatAreAsManyAsTheCarsKeepTheirOwnWeek) {
+  live(2 * kSlotsInDay, 3, 1.5);
+  EXPECT_NEAR(pace_tomorrow(kMotorbike), 1.5, 0.05);
+}
+
+TEST_F(BorrowedWeek, AFewMotorbikesLeanOnTheCars) {
+  live(1, 3, 1.5);
+  live(2 * kSlotsInDay + 20, 3);
+  EXPECT_NEAR(pace_tomorrow(kMotorbike), 3, 0.15);
+}
+
+TEST_F(BorrowedWeek, ANewOwnerDoesNotBorrowTheSameWeekAgain) {
+  live(kSlotsInDay, 2);
+  const uint64_t generation = manifest_.seals(1).week().generation();
+  seal(kTaxi);
+  EXPECT_EQ(manifest_.seals(1).week().generation(), generation);
+}
+
+}  // namespace
+}  // namespace kestrel::history
