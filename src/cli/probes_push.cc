@@ -28,6 +28,7 @@ struct Options {
   double flush_s = 0.5;
   std::optional<double> patience_s;
   std::vector<std::string> fields;
+  std::vector<std::string> unwanted;
   probes::KafkaConsumer::Options kafka;
   double report_s = 10;
   bool dry_run = false;
@@ -60,7 +61,8 @@ void print_totals(const probes::Pusher::Totals& totals, const BadRows& bad_rows,
                                totals.ignored));
 }
 
-void push_lines(LineReader lines, const Options& options, const probes::FieldMap& fields, BadRows& bad_rows) {
+probes::Pusher::Totals push_lines(LineReader lines, const Options& options, const probes::FieldMap& fields,
+                                  BadRows& bad_rows) {
   const Duration patience = options.patience_s ? from_seconds(*options.patience_s) : kFilePatience;
   probes::BatchSender sender{options.cluster.for_client(), patience};
   if (const Result<> connected = sender.connect(); !connected)
@@ -69,7 +71,11 @@ void push_lines(LineReader lines, const Options& options, const probes::FieldMap
   probes::Pusher pusher{
       std::ref(sender),
       [&](size_t line, std::string_view reason) { bad_rows.add(fmt::format("{} line {}: {}", name, line, reason)); },
-      {options.batch_probes, from_seconds(options.flush_s), patience, give_up}};
+      {.batch_probes = options.batch_probes,
+       .flush_after = from_seconds(options.flush_s),
+       .patience = patience,
+       .on_failed = give_up,
+       .unwanted = options.unwanted}};
   size_t last_line = 0;
   try {
     read_probes(std::move(lines), fields, bad_rows,
@@ -79,7 +85,7 @@ void push_lines(LineReader lines, const Options& options, const probes::FieldMap
     if (last_line == 0) throw;
     fail(Code::kInvalidArgument, "{}; nothing after line {} is stored", unreadable.what(), last_line);
   }
-  print_totals(value_or_fail(pusher.finish()), bad_rows, options.json);
+  return value_or_fail(pusher.finish());
 }
 
 // Sets `stopping` at a stop signal, and ends the process if the cluster or the brokers then keep it waiting.
@@ -137,16 +143,20 @@ void push_topic(const Options& options, const probes::FieldMap& fields) {
                          .on_failed = give_up,
                          .on_stored = [&](std::span<const size_t> places) { topic.mark_stored(places); },
                          .name_line = probes::KafkaConsumer::name_of,
-                         .remedy = "the group will read again what is not stored"}};
+                         .remedy = "the group will read again what is not stored",
+                         .unwanted = options.unwanted}};
   {
     const std::jthread reporter = every(from_seconds(options.report_s), [&] {
       const Result<int64_t> lag = topic.lag();
       print_progress(pusher.totals(), bad_rows.count(), lag, options.json);
     });
+    std::vector<std::string> ignored;
     while (!stopping) {
       const std::optional<probes::KafkaConsumer::Message> message = topic.next(100ms);
       if (!message || message->text.empty()) continue;
-      Result<v1::Probe> probe = probes::probe_in_json(message->text, fields);
+      const size_t told = ignored.size();
+      Result<v1::Probe> probe = probes::probe_in_json(message->text, fields, &ignored);
+      if (ignored.size() > told) fmt::print(stderr, "Ignoring the keys {}\n", std::span{ignored}.subspan(told));
       if (!probe) refuse(message->place, probe.error().message);
       if (probe && !pusher.add(*probe, message->place)) break;
     }
@@ -166,7 +176,13 @@ int run(const Options& options) {
   if (options.dry_run) {
     print_probes(std::move(lines), fields, bad_rows);
   } else {
-    push_lines(std::move(lines), options, fields, bad_rows);
+    const probes::Pusher::Totals totals = push_lines(std::move(lines), options, fields, bad_rows);
+    print_totals(totals, bad_rows, options.json);
+    if (totals.ignored > totals.unwanted) {
+      fail(Code::kInvalidArgument,
+           "give the ignored labels a profile with the ingest nodes' --vehicle-labels and push again, or name them in "
+           "--ignore-vehicles");
+    }
   }
   return bad_rows.count() == 0 ? kExitOk : kExitBadInput;
 }
@@ -211,6 +227,9 @@ void add_options(CLI::App& app, Options& options) {
                  "of up to 10 s")
       ->check(between(0, 86400));
   app.add_option("--field", options.fields, "FIELD=PATH: where JSON has a field, as in lon=location.coordinates.0")
+      ->allow_extra_args(false);
+  app.add_option("--ignore-vehicles", options.unwanted, "Labels of vehicles whose probes are left out: bus,tram")
+      ->delimiter(',')
       ->allow_extra_args(false);
   // Shows how a file is read. Off, as nothing is stored. Turn it on to try a new kind of file. The gain is not
   // measured. No journal entry covers it.

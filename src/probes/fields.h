@@ -11,9 +11,9 @@ namespace kestrel::probes {
 
 enum Field : uint8_t { kDriver, kTime, kLon, kLat, kHeading, kSpeed, kAccuracy, kVehicle, kFieldCount };
 
-// One for each Field, with the API's name first.
+// One for each Field, with the API's name first, and last those that may mean something else.
 inline std::vector<TextTable::Column> probe_columns() {
-  return {{{"driver", "driver_id", "device", "device_id", "vehicle_id"}},
+  return {{{"driver", "driver_id", "device_id", "vehicle_id", "device"}},
           {.names = {"unix_ms", "time", "timestamp"},
            .is_telltale = [](std::string_view cell) { return parse_unix_ms(cell).has_value(); }},
           {.names = {"lon", "lng", "long", "longitude"}, .is_numeric = true},

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <unordered_map>
 
+#include "base/line_reader.h"
 #include "base/text.h"
 #include "probes/fields.h"
 #include "probes/timestamp.h"
@@ -83,8 +84,7 @@ std::string_view set_time(Name name, Json value, v1::Probe& probe) {
 std::string_view set_field(Name name, Json value, v1::Probe& probe) {
   if (name.field == kTime) return set_time(name, value, probe);
   if (name.field == kDriver || name.field == kVehicle) {
-    const bool is_numbered_driver = name.field == kDriver && (value.is_int64() || value.is_uint64());
-    if (!value.is_string() && !is_numbered_driver) return "expected a string";
+    if (!value.is_string() && !value.is_int64() && !value.is_uint64()) return "expected a string";
     *(name.field == kDriver ? probe.mutable_driver() : probe.mutable_vehicle()) = text_in(value);
     return "";
   }
@@ -107,8 +107,17 @@ Result<v1::Probe> if_complete(v1::Probe probe) {
 }
 
 bool is_pointed_into(std::string_view key, const FieldMap& fields) {
-  return std::ranges::any_of(
-      fields, [&](const std::string& pointer) { return !pointer.empty() && split(pointer, '/')[1] == key; });
+  return std::ranges::any_of(fields, [&](std::string_view pointer) {
+    return !pointer.empty() && pointer.substr(1, pointer.find('/', 1) - 1) == key;
+  });
+}
+
+// Bounded, as a stream's keys may all differ.
+void note_once(std::string_view key, std::vector<std::string>& keys) {
+  constexpr size_t kMostKeys = 200;
+  constexpr size_t kLongestKey = 200;
+  key = key.substr(0, kLongestKey);
+  if (keys.size() < kMostKeys && std::ranges::find(keys, key) == keys.end()) keys.emplace_back(key);
 }
 
 }  // namespace
@@ -132,6 +141,7 @@ Result<FieldMap> parse_field_map(std::span<const std::string> entries) {
 }
 
 Result<v1::Probe> probe_in_json(std::string_view json, const FieldMap& fields, std::vector<std::string>* ignored) {
+  if (json.size() > LineReader::kMaxLineBytes) return error(Code::kInvalidArgument, "{}", LineReader::damage_in(json));
   thread_local simdjson::dom::parser parser;
   simdjson::dom::object object;
   if (const auto problem = parser.parse(json.data(), json.size()).get(object)) {
@@ -148,13 +158,17 @@ Result<v1::Probe> probe_in_json(std::string_view json, const FieldMap& fields, s
   thread_local LastKeys keys;
   for (size_t place = 0; const auto [key, value] : object) {
     const Name name = keys.name_at(place++, key);
-    if (name.field == kFieldCount || value.is_null()) continue;
+    if (name.field == kFieldCount || value.is_null() || is_pointed_into(key, fields)) continue;
     if (name.rank <= chosen[name.field].name.rank) chosen[name.field] = {name, key, value};
   }
   for (size_t field = 0; field < kFieldCount; ++field) {
     if (fields[field].empty()) continue;
     Json value;
     const bool is_given = object.at_pointer(fields[field]).get(value) == simdjson::SUCCESS && !value.is_null();
+    if (!is_given && field >= kHeading && ignored != nullptr) {
+      const std::string& name = v1::Probe::descriptor()->field(static_cast<int>(field))->name();
+      note_once(fmt::format("{} where {} is missing", name, fields[field]), *ignored);
+    }
     // A time may then have any form, and any other field must be what the API takes.
     chosen[field] =
         is_given ? Member{{static_cast<Field>(field), field == kTime ? 1U : 0U}, fields[field], value} : Member{};
@@ -177,12 +191,12 @@ Result<v1::Probe> probe_in_json(std::string_view json, const FieldMap& fields, s
     }
   }
   if (ignored != nullptr) {
-    for (const auto [key, value] : object) {
+    for (size_t place = 0; const auto [key, value] : object) {
+      const Name name = keys.name_at(place++, key);
       if (is_pointed_into(key, fields)) continue;
-      const Name name = name_of(key);
       if (name.field == kFieldCount ||
           (!value.is_null() && (!fields[name.field].empty() || name.rank != chosen[name.field].name.rank))) {
-        ignored->emplace_back(key);
+        note_once(key, *ignored);
       }
     }
   }

@@ -19,7 +19,8 @@ using FieldMap = std::array<std::string, kFieldCount>;
 Result<FieldMap> parse_field_map(std::span<const std::string> entries);
 
 // Reads one JSON object, whose keys are those of probe_columns() in any spelling. Of several keys for one field the
-// API's own counts, or else the one that is listed first. Appends the keys that did not count to `ignored`, if given.
+// API's own counts, or else the one that is listed first. A key that `fields` leads into gives no other field.
+// Adds to `ignored`, if given, the keys that did not count and the optional fields' paths that lead nowhere, each once.
 Result<v1::Probe> probe_in_json(std::string_view json, const FieldMap& fields,
                                 std::vector<std::string>* ignored = nullptr);
 

@@ -38,15 +38,26 @@ auto own(rd_kafka_topic_partition_list_t* list) { return own(list, rd_kafka_topi
 
 std::string_view name_in(std::string_view setting) { return trimmed(setting.substr(0, setting.find('='))); }
 
+// An error quotes only what looks like a setting's name, as the rest may be a password.
 void configure(rd_kafka_conf_t& conf, std::string_view setting) {
   const size_t sign = setting.find('=');
-  // It is not quoted, as it may be a password.
-  if (sign == std::string_view::npos) fail(Code::kInvalidArgument, "a setting for Kafka is not NAME=VALUE");
   const std::string name{name_in(setting)};
+  if (sign == std::string_view::npos || name.find_first_not_of("abcdefghijklmnopqrstuvwxyz._") != std::string::npos)
+    fail(Code::kInvalidArgument, "a setting for Kafka is not NAME=VALUE");
   const std::string value{trimmed(setting.substr(sign + 1))};
+  if (value.find(".password") != std::string::npos && value.find('=') != std::string::npos)
+    fail(Code::kInvalidArgument, "Kafka: {} has another setting in its value; give each its own line", name);
   std::array<char, 512> problem{};
-  if (rd_kafka_conf_set(&conf, name.c_str(), value.c_str(), problem.data(), problem.size()) != RD_KAFKA_CONF_OK)
-    fail(Code::kInvalidArgument, "Kafka: {}", problem.data());
+  const auto outcome = rd_kafka_conf_set(&conf, name.c_str(), value.c_str(), problem.data(), problem.size());
+  if (outcome == RD_KAFKA_CONF_UNKNOWN) fail(Code::kInvalidArgument, "Kafka: librdkafka has no setting {}", name);
+  if (outcome != RD_KAFKA_CONF_OK) fail(Code::kInvalidArgument, "Kafka: librdkafka refuses the value of {}", name);
+}
+
+bool asks_for_latest(const rd_kafka_conf_t& conf) {
+  std::array<char, 32> value{};
+  size_t size = value.size();
+  rd_kafka_conf_get(&conf, "auto.offset.reset", value.data(), &size);
+  return std::string_view{value.data()} == "largest";  // As librdkafka gives back each of its spellings.
 }
 
 std::vector<std::string> settings_of(const KafkaConsumer::Options& options) {
@@ -61,7 +72,7 @@ std::vector<std::string> settings_of(const KafkaConsumer::Options& options) {
   return settings;
 }
 
-rd_kafka_t* make_consumer(const KafkaConsumer::Options& options) {
+rd_kafka_t* make_consumer(const KafkaConsumer::Options& options, bool& skips_history) {
   auto conf = own(rd_kafka_conf_new(), rd_kafka_conf_destroy);
   for (const char* setting : kDefaults) configure(*conf, setting);
   for (const std::string& setting : settings_of(options)) {
@@ -70,6 +81,9 @@ rd_kafka_t* make_consumer(const KafkaConsumer::Options& options) {
            name_in(setting));
     configure(*conf, setting);
   }
+  // Left to librdkafka, a partition with no commit would jump to its end again at each rebalance.
+  skips_history = asks_for_latest(*conf);
+  if (skips_history) configure(*conf, "auto.offset.reset=earliest");
   for (const std::string_view setting : kFixed) configure(*conf, setting);
   configure(*conf, "bootstrap.servers=" + options.brokers);
   configure(*conf, "group.id=" + options.group);
@@ -84,7 +98,7 @@ rd_kafka_t* make_consumer(const KafkaConsumer::Options& options) {
   return kafka;
 }
 
-void require_topic(rd_kafka_t* kafka, const KafkaConsumer::Options& options, Duration patience) {
+int count_partitions(rd_kafka_t* kafka, const KafkaConsumer::Options& options, Duration patience) {
   const auto topic = own(rd_kafka_topic_new(kafka, options.topic.c_str(), nullptr), rd_kafka_topic_destroy);
   if (!topic) fail(Code::kInvalidArgument, "'{}' cannot be a topic's name", options.topic);
   const rd_kafka_metadata_t* found = nullptr;
@@ -94,6 +108,33 @@ void require_topic(rd_kafka_t* kafka, const KafkaConsumer::Options& options, Dur
   if (metadata->topic_cnt == 1 && metadata->topics->err != RD_KAFKA_RESP_ERR_NO_ERROR)
     fail(Code::kInvalidArgument, "cannot read the topic {}: {}", options.topic,
          rd_kafka_err2str(metadata->topics->err));
+  return metadata->topic_cnt == 1 ? metadata->topics->partition_cnt : 0;
+}
+
+// Commits the end of each partition that has no commit. Brokers allow that only while the group has no member.
+void skip_history(rd_kafka_t* kafka, const std::string& topic, int partitions, Duration patience) {
+  const int timeout_ms = static_cast<int>(to_ms(patience));
+  const auto require = [&](rd_kafka_resp_err_t problem) {
+    if (problem) fail(Code::kUnavailable, "cannot start at the end of {}: {}", topic, rd_kafka_err2str(problem));
+  };
+  const auto all = own(rd_kafka_topic_partition_list_new(partitions));
+  rd_kafka_topic_partition_list_add_range(all.get(), topic.c_str(), 0, partitions - 1);
+  require(rd_kafka_committed(kafka, all.get(), timeout_ms));
+  const auto ends = own(rd_kafka_topic_partition_list_new(partitions));
+  for (const rd_kafka_topic_partition_t& one : std::span{all->elems, static_cast<size_t>(all->cnt)}) {
+    require(one.err);
+    if (one.offset >= 0) continue;
+    int64_t first = 0;
+    int64_t& end = rd_kafka_topic_partition_list_add(ends.get(), one.topic, one.partition)->offset;
+    require(rd_kafka_query_watermark_offsets(kafka, one.topic, one.partition, &first, &end, timeout_ms));
+  }
+  if (ends->cnt == 0) return;
+  const auto problem = rd_kafka_commit(kafka, ends.get(), 0);
+  if (problem == RD_KAFKA_RESP_ERR_UNKNOWN_MEMBER_ID || problem == RD_KAFKA_RESP_ERR_REBALANCE_IN_PROGRESS) {
+    spdlog::warn("Kafka: the group has started already, so no history is skipped");
+  } else {
+    require(problem);
+  }
 }
 
 int32_t partition_of(KafkaConsumer::Place place) { return static_cast<int32_t>(place >> kOffsetBits); }
@@ -107,11 +148,12 @@ tl::unexpected<Error> unanswered(rd_kafka_resp_err_t problem) {
 
 KafkaConsumer::KafkaConsumer(const Options& options, Duration patience)
     : topic_(options.topic),
-      kafka_(make_consumer(options), rd_kafka_destroy),
+      kafka_(make_consumer(options, skips_history_), rd_kafka_destroy),
       message_(nullptr, rd_kafka_message_destroy) {
   // librdkafka's threads allocate each message, and any heap but the main one grows by a system call for each page.
   mallopt(M_ARENA_MAX, 1);  // NOLINT(concurrency-mt-unsafe): glibc takes its lock for this.
-  require_topic(kafka_.get(), options, patience);
+  const int partitions = count_partitions(kafka_.get(), options, patience);
+  if (skips_history_) skip_history(kafka_.get(), topic_, partitions, patience);
   rd_kafka_poll_set_consumer(kafka_.get());
   const auto topics = own(rd_kafka_topic_partition_list_new(1));
   rd_kafka_topic_partition_list_add(topics.get(), topic_.c_str(), RD_KAFKA_PARTITION_UA);

@@ -52,6 +52,7 @@ class KafkaConsumer {
 
  private:
   std::string topic_;
+  bool skips_history_ = false;
   std::unique_ptr<rd_kafka_s, void (*)(rd_kafka_s*)> kafka_;
   std::unique_ptr<rd_kafka_message_s, void (*)(rd_kafka_message_s*)> message_;
 };

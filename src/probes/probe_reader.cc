@@ -64,16 +64,17 @@ std::optional<Result<v1::Probe>> next_in(TextTable& table) {
   }
 }
 
-std::optional<Result<v1::Probe>> next_in(LineReader& lines, const FieldMap& fields) {
+std::optional<Result<v1::Probe>> next_in(LineReader& lines, const FieldMap& fields, std::vector<std::string>& ignored) {
   const std::optional<std::string_view> line = next_filled(lines);
   if (!line) return std::nullopt;
   const std::string_view damage = LineReader::damage_in(*line);
-  Result<v1::Probe> probe = damage.empty() ? probe_in_json(*line, fields) : error(Code::kInvalidArgument, "{}", damage);
+  Result<v1::Probe> probe =
+      damage.empty() ? probe_in_json(*line, fields, &ignored) : error(Code::kInvalidArgument, "{}", damage);
   if (probe) return probe;
   return error(Code::kInvalidArgument, "{} line {}: {}", lines.name(), lines.line_number(), probe.error().message);
 }
 
-// The first object stands for all, as a header does. It is left to be read again.
+// Those of the first object, which is left to be read again.
 std::vector<std::string> ignored_in(LineReader& lines, const FieldMap& fields) {
   const std::optional<std::string_view> line = next_filled(lines);
   if (!line) return {};
@@ -101,7 +102,7 @@ std::span<const std::string> ProbeReader::ignored_columns() const {
 
 std::optional<Result<v1::Probe>> ProbeReader::next() {
   auto* const json = std::get_if<LineReader>(&source_);
-  return json != nullptr ? next_in(*json, fields_) : next_in(std::get<TextTable>(source_));
+  return json != nullptr ? next_in(*json, fields_, ignored_keys_) : next_in(std::get<TextTable>(source_));
 }
 
 size_t ProbeReader::line_number() const {

@@ -26,7 +26,7 @@ class ProbeReader {
 
   // Of the row last given.
   size_t line_number() const;
-  // The headers' cells, or the first object's keys, that give no field. A later header may add to them.
+  // The headers' cells, or the objects' keys, that give no field. A later header or object may add to them.
   std::span<const std::string> ignored_columns() const;
 
  private:

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace kestrel::probes {
@@ -13,6 +14,21 @@ constexpr int kBatchesInFlight = 4;
 constexpr size_t kFullBatchBytes = 1 << 20;
 constexpr Duration kLeastPause = 200ms;
 constexpr Duration kLongestTry = 1min;
+
+// A reply names only some of the labels that it ignored. If they do not account for all, no probe is surely stored.
+std::vector<size_t> surely_stored(const v1::PushProbesRequest& request, const v1::PushProbesResponse& reply,
+                                  std::span<const size_t> lines) {
+  std::set<size_t> rejected;
+  for (const v1::Rejected& one : reply.rejected()) rejected.insert(one.index());
+  const auto& labels = reply.ignored_vehicles();
+  std::vector<size_t> stored;
+  for (int i = 0; i < request.probes_size(); ++i) {
+    const bool is_ignored = std::find(labels.begin(), labels.end(), request.probes(i).vehicle()) != labels.end();
+    if (!rejected.contains(i) && !is_ignored) stored.push_back(lines[i]);
+  }
+  if (stored.size() != reply.accepted() - reply.ignored()) stored.clear();
+  return stored;
+}
 
 }  // namespace
 
@@ -27,6 +43,12 @@ bool Pusher::add(const v1::Probe& probe, size_t line) {
   std::unique_lock lock{mutex_};
   changed_.wait(lock, [&] { return failure_ || !is_full(); });
   if (failure_) return false;
+  if (std::ranges::count(options_.unwanted, probe.vehicle()) != 0) {
+    ++totals_.accepted;
+    ++totals_.ignored;
+    ++totals_.unwanted;
+    return true;
+  }
   open_.bytes += probe.ByteSizeLong();
   open_.request->add_probes()->MergeFrom(probe);
   open_.lines.push_back(line);
@@ -102,19 +124,19 @@ Result<v1::PushProbesResponse> Pusher::send_patiently(const Batch& batch) {
   }
 }
 
-void Pusher::report_in_order(Batch& stored) {
-  unreported_[stored.number - reported_] = std::move(stored.lines);
-  for (; !unreported_.empty() && !unreported_.front().empty(); unreported_.pop_front(), ++reported_) {
-    if (options_.on_stored) options_.on_stored(unreported_.front());
+void Pusher::report_in_order(const Batch& batch, const v1::PushProbesResponse& reply) {
+  unreported_[batch.number - reported_] = surely_stored(*batch.request, reply, batch.lines);
+  for (; !unreported_.empty() && unreported_.front(); unreported_.pop_front(), ++reported_) {
+    if (options_.on_stored) options_.on_stored(*unreported_.front());
   }
 }
 
-void Pusher::record(Batch& batch, const Result<v1::PushProbesResponse>& reply) {
+void Pusher::record(const Batch& batch, const Result<v1::PushProbesResponse>& reply) {
   const std::lock_guard lock{mutex_};
   --batches_under_way_;
   if (reply) {
     count(batch, *reply);
-    report_in_order(batch);
+    report_in_order(batch, *reply);
   } else {
     if (!failure_) failure_ = reply.error();
     first_failed_line_ = std::min(first_failed_line_, batch.lines.front());

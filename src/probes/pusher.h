@@ -34,18 +34,22 @@ class Pusher {
     // Told what `finish` will return, as soon as a batch has failed for good and no other is under way. The source may
     // be silent for ever by then. Called from any thread.
     std::function<void(const Error&)> on_failed;
-    // Told the lines of each batch once it and all earlier ones are acknowledged. From any thread, one call at a time.
+    // Told the lines whose probes are surely stored, once their batch and all earlier ones are acknowledged. From any
+    // thread, one call at a time.
     std::function<void(std::span<const size_t> lines)> on_stored;
     // A source that has no lines may give any number as one, and says here what it stands for.
     std::function<std::string(size_t)> name_line = [](size_t line) { return fmt::format("line {}", line); };
     // What to do after a failure, given the first line that may not be stored.
     std::string remedy = "push again from {}, under the same header if there is one";
+    // Labels of vehicles whose probes are not sent.
+    std::vector<std::string> unwanted;
   };
   struct Totals {
     uint64_t accepted = 0;
     uint64_t rejected = 0;
-    // Those of the accepted that are not cars'.
+    // Those of the accepted that are not stored because of their vehicle, and those of them that were unwanted.
     uint64_t ignored = 0;
+    uint64_t unwanted = 0;
     // Of the batch that was acknowledged last.
     std::string receipt;
   };
@@ -76,8 +80,8 @@ class Pusher {
   void send_batches();
   std::optional<Batch> take_batch();
   Result<v1::PushProbesResponse> send_patiently(const Batch& batch);
-  void report_in_order(Batch& stored);
-  void record(Batch& batch, const Result<v1::PushProbesResponse>& reply);
+  void report_in_order(const Batch& batch, const v1::PushProbesResponse& reply);
+  void record(const Batch& batch, const Result<v1::PushProbesResponse>& reply);
   void count(const Batch& batch, const v1::PushProbesResponse& reply);
   void stop();
 
@@ -92,8 +96,8 @@ class Pusher {
   std::condition_variable changed_;
   Batch open_;
   int batches_under_way_ = 0;
-  // One entry for each batch taken after the first `reported_`: its lines once it is acknowledged, and else none.
-  std::deque<std::vector<size_t>> unreported_;
+  // One entry for each batch taken after the first `reported_`: its stored lines, once it is acknowledged.
+  std::deque<std::optional<std::vector<size_t>>> unreported_;
   uint64_t reported_ = 0;
   bool is_finishing_ = false;
   Totals totals_;

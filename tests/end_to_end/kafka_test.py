@@ -19,7 +19,9 @@ NESTED = ["--field", "driver=car.id", "--field", "lon=at.0", "--field", "lat=at.
 class Kafka(ClusterTest):
     def setUp(self):
         # The mock keeps 5 MiB of each partition.
-        self.producer = Producer({"test.mock.num.brokers": 3, "compression.type": "zstd", "linger.ms": 200})
+        self.producer = Producer(
+            {"test.mock.num.brokers": 3, "compression.type": "zstd", "linger.ms": 200, "message.max.bytes": 20 << 20}
+        )
         brokers = self.producer.list_topics(timeout=PATIENCE_S).brokers.values()
         self.brokers = ",".join(f"{broker.host}:{broker.port}" for broker in brokers)
         self.onlooker = Consumer({"bootstrap.servers": self.brokers, "group.id": "kestrel"})
@@ -39,10 +41,10 @@ class Kafka(ClusterTest):
         topic = ["--kafka", self.brokers, "--topic", "fixes", "--group", "kestrel"]
         return ["probes", "push", *topic, "--url", self.url, *NESTED, *more]
 
-    def consume(self):
+    def consume(self, *more):
         self.reports = self.folder / f"reports-{time.monotonic()}"
         with self.reports.open("w") as out, self.reports.with_suffix(".log").open("w") as log:
-            words = self.words("--json", "--report", 0.5, "--kafka-option", "auto.commit.interval.ms=50")
+            words = self.words("--json", "--report", 0.5, "--kafka-option", "auto.commit.interval.ms=50", *more)
             process = subprocess.Popen(command(*words), stdout=out, stderr=log)
         self.addCleanup(process.wait)
         self.addCleanup(process.kill)
@@ -105,6 +107,39 @@ class Kafka(ClusterTest):
         self.assertEqual(consumer.wait(PATIENCE_S), 0)
         named = re.findall(r"fixes partition 2 offset (\d): (\w+)", self.reports.with_suffix(".log").read_text())
         self.assertEqual(named, [("0", "malformed"), ("2", "driver"), ("3", "off")])
+
+    def log(self):
+        return self.reports.with_suffix(".log").read_text()
+
+    def test_swapped_fields_commit_nothing_and_a_path_to_nowhere_is_named(self):
+        self.produce(8)
+        consumer = self.consume("--field", "lon=at.1", "--field", "lat=at.0", "--field", "vehicle=car.type")
+        wait_for("all to be rejected", lambda: self.log().count("off the map") == 8)
+        consumer.terminate()
+        consumer.wait(PATIENCE_S)
+        self.assertEqual(self.committed(), 0)
+        self.assertEqual(self.log().count("vehicle where /car/type is missing"), 1)
+
+    def test_a_group_that_skips_history_commits_where_it_starts(self):
+        self.produce(8)
+        self.consume("--kafka-option", "auto.offset.reset=latest")
+        wait_for("its partitions", lambda: set(self.lags()) - {None})
+        self.assertEqual(self.committed(), 8)
+
+    def test_a_message_too_large_for_a_call_is_skipped(self):
+        huge = {"car": {"id": "x" * (17 << 20)}, "time": int(time.time()), "at": [1, 2]}
+        self.producer.produce("fixes", json.dumps(huge), partition=0)
+        self.produce(4)
+        consumer = self.consume()
+        wait_for("all to be committed", lambda: self.committed() == 5 or consumer.poll() is not None)
+        self.assertIn("partition 0 offset 0: longer than 4 MiB", self.log())
+        self.assertEqual(self.committed(), 5)
+
+    def test_a_misshapen_setting_keeps_its_password_secret(self):
+        for start in ["sasl.password: ", "sasl.password ", "sasl.mechanism=PLAIN,sasl.password=", "debug="]:
+            done = run(*self.words("--kafka-option", start + "c2VjcmV0=="))
+            self.assertEqual(done.returncode, 2, done.stderr)
+            self.assertNotIn("c2VjcmV0", done.stderr)
 
     def test_settings_reach_librdkafka_and_bad_ones_are_refused(self):
         settings = self.folder / "kafka.properties"

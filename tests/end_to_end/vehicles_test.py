@@ -34,6 +34,10 @@ class Vehicles(ClusterTest):
         done = run("probes", "push", table, "--url", self.url)
         self.assertIn("5 probes stored, 0 rows refused, 2 ignored", done.stdout)
         self.assertIn("not a car", done.stderr)
+        self.assertEqual(done.returncode, 2)
+        table.write_text(f"driver,time,lon,lat,vehicle\na,{now},{lon},{lat},tram\n")
+        done = run("probes", "push", table, "--url", self.url, "--ignore-vehicles", "bus,tram")
+        self.assertEqual(done.returncode, 0, done.stderr)
         self.assertEqual(json.loads(run("probes", "push", lines, "--url", self.url, "--json").stdout)["ignored"], 2)
         self.assertEqual(self.counted(), {"accepted": 15, "rejected": 1, "ignored": 6})
         named = r'"<b>vélo\x1b[2J", "bicycle"'

@@ -39,7 +39,7 @@ TEST(ProbeReader, FindsNestedFieldsByAMapAndTheRestByTheirNames) {
       R"({"car":{"id":7},"at":{"xy":[-8.5,41.25],"t.utc":1800000000.5},"speed":99,"bearing":90})", fields, &ignored);
   EXPECT_EQ(net::to_json(probe.value()),
             R"({"driver":"7","unixMs":"1800000000500","lon":-8.5,"lat":41.25,"heading":90})");
-  EXPECT_EQ(ignored, std::vector<std::string>{"speed"});
+  EXPECT_EQ(ignored, (std::vector<std::string>{"speed where /at/v is missing", "speed"}));
   EXPECT_EQ(probe_in_json(R"({"car":{"id":7},"at":{"xy":[1],"t.utc":1800000000}})", fields).error().message,
             "lat is missing or empty");
   EXPECT_EQ(probe_in_json(R"({"at":{"v":"fast"}})", fields).error().message, "/at/v: expected a number");
@@ -182,6 +182,29 @@ TEST(ProbeReader, NamesWhatItIgnoresInEitherForm) {
     const ProbeReader reader{LineReader::of_text(text, "p")};
     EXPECT_EQ(fmt::to_string(fmt::join(reader.ignored_columns(), ",")), "mode") << text;
   }
+}
+
+TEST(ProbeReader, AKeyThatAPathLeadsIntoGivesNoOtherField) {
+  for (const auto& [entry, value] : {std::pair<std::string, std::string>{"driver=vehicle", R"("cab-17")"},
+                                     {"driver=vehicle.id", R"({"id":"cab-17"})"}}) {
+    const auto probe =
+        probe_in_json(R"({"unixMs":5,"lon":1,"lat":2,"vehicle":)" + value + "}", parse_field_map({&entry, 1}).value());
+    ASSERT_TRUE(probe) << entry;
+    EXPECT_EQ(net::to_json(*probe), R"({"driver":"cab-17","unixMs":"5","lon":1,"lat":2})");
+  }
+}
+
+TEST(ProbeReader, TakesAnIdBeforeADeviceAndANumberAsALabel) {
+  EXPECT_EQ(read(R"({"device":"Pixel 8","device_id":"a","unixMs":5,"lon":1,"lat":2,"vehicle_type":2})").at(0),
+            R"({"driver":"a","unixMs":"5","lon":1,"lat":2,"vehicle":"2"})");
+}
+
+TEST(ProbeReader, NamesAKeyThatOnlyLaterObjectsHaveOnce) {
+  const std::string start = R"({"driver":"a","unixMs":5,"lon":1,"lat":2)";
+  const std::string later = start + ",\"kind\":1}\n";
+  ProbeReader reader{LineReader::of_text(start + "}\n" + later + later)};
+  while (reader.next()) continue;
+  EXPECT_EQ(fmt::to_string(fmt::join(reader.ignored_columns(), ",")), "kind");
 }
 
 TEST(Timestamp, ReadsWhatIsUnambiguous) {

@@ -66,6 +66,28 @@ TEST(Pusher, CallsNoBatchStoredBeforeAllEarlierOnesAre) {
   EXPECT_EQ(stored, (std::vector<size_t>{1, 2, 3, 4, 5, 6}));
 }
 
+TEST(Pusher, CallsNoProbeStoredThatMayBeRejectedOrIgnored) {
+  const auto stored_if_ignored = [](uint32_t ignored) {
+    const auto send = [&](const v1::PushProbesRequest& request, Duration) {
+      Result<v1::PushProbesResponse> reply = store(request);
+      reply->set_ignored(ignored);
+      reply->add_ignored_vehicles("tram");
+      return reply;
+    };
+    std::vector<size_t> stored;
+    const auto note = [&](std::span<const size_t> lines) { stored.assign(lines.begin(), lines.end()); };
+    Pusher pusher{send, [](size_t, std::string_view) {}, {.flush_after = 1h, .on_stored = note}};
+    v1::Probe tram = probe_of("a");
+    tram.set_vehicle("tram");
+    for (size_t line = 0; const v1::Probe& probe : {probe_of("a"), probe_of("b"), probe_of(""), tram})
+      pusher.add(probe, ++line);
+    EXPECT_TRUE(pusher.finish());
+    return stored;
+  };
+  EXPECT_EQ(stored_if_ignored(1), (std::vector<size_t>{1, 2}));
+  EXPECT_TRUE(stored_if_ignored(2).empty());
+}
+
 TEST(Pusher, TriesAgainWhenTheClusterAsksForAPause) {
   std::atomic<int> calls = 0;
   const auto send = [&](const v1::PushProbesRequest& request, Duration) {
