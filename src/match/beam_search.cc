@@ -144,7 +144,7 @@ Spot BeamSearch::spot_at(map::Position position) {
 }
 
 std::optional<BeamSearch::Reach> BeamSearch::next_reach() {
-  if (++taken_ > breadth_.pieces) return std::nullopt;
+  if (++taken_ > most_taken_) return std::nullopt;
   if (!is_heap_) return taken_ <= frontier_.size() ? std::optional{frontier_[taken_ - 1]} : std::nullopt;
   if (frontier_.empty() || frontier_.front().bound > limit_) return std::nullopt;
   std::ranges::pop_heap(frontier_, kCheapestFirst);

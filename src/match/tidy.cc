@@ -71,6 +71,18 @@ void drop_spikes(std::vector<TidyFix>& fixes) {
   std::erase_if(fixes, [&](const TidyFix& fix) { return is_spike[fix.index]; });
 }
 
+// With no times, any step gets the time that it needs, so only the steps around a fix can show it to be a spike.
+bool is_untimed_spike(std::span<const Fix> fixes, size_t at) {
+  constexpr double kLeastOffM = 100;
+  if (fixes.size() < 4 || at == 0 || at + 1 == fixes.size() || fixes[at - 1].unix_ms != fixes[at + 1].unix_ms)
+    return false;
+  const auto apart_m = [&](size_t from, size_t to) { return distance_m(fixes[from].place, fixes[to].place); };
+  const double beside_m =
+      std::max(at > 1 ? apart_m(at - 2, at - 1) : 0, at + 2 < fixes.size() ? apart_m(at + 1, at + 2) : 0);
+  return std::min(apart_m(at - 1, at), apart_m(at, at + 1)) >
+         std::max({kLeastOffM, 2 * apart_m(at - 1, at + 1), 3 * beside_m});
+}
+
 // Many devices give a speed of 0 for none.
 void drop_nil_speeds(std::span<TidyFix> fixes) {
   if (std::ranges::any_of(fixes, [](const Fix& fix) { return fix.speed_m_s > 0; })) return;
@@ -248,8 +260,10 @@ std::vector<TidyFix> tidied(std::span<const Fix> given) {
   std::vector<TidyFix> tidy;
   tidy.reserve(fixes.size());
   int64_t unix_ms = 1;
-  for (uint32_t index = 0; index < fixes.size(); ++index) {
-    if (index > 0) unix_ms += std::llround(1000 * driving_s(fixes[index - 1], fixes[index]));
+  for (uint32_t index = 0, before = 0; index < fixes.size(); ++index) {
+    if (is_untimed_spike(fixes, index)) continue;
+    if (index > 0) unix_ms += std::llround(1000 * driving_s(fixes[before], fixes[index]));
+    before = index;
     if (index > 0 && index + 1 < fixes.size() && unix_ms < tidy.back().unix_ms + kLeastStepMs) continue;
     tidy.push_back({fixes[index], index});
     tidy.back().unix_ms = unix_ms;

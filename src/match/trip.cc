@@ -33,6 +33,15 @@ constexpr float kUnseenSpeed = 3;
 
 bool jumps_to(const Mark& mark) { return mark.way == Mark::Way::kNoRoad; }
 
+// The first or last fix, beyond a silence in which a car could have got there.
+bool is_end_beyond_gap(std::span<const TidyFix> fixes, uint32_t index) {
+  constexpr double kMostMetresPerMs = 0.04;
+  if (fixes.size() < 2 || (index != fixes.front().index && index != fixes.back().index)) return false;
+  const std::span<const TidyFix> step = index == fixes.front().index ? fixes.first(2) : fixes.last(2);
+  const int64_t step_ms = step[1].unix_ms - step[0].unix_ms;
+  return step_ms > kGapMs && distance_m(step[0].place, step[1].place) < kMostMetresPerMs * static_cast<double>(step_ms);
+}
+
 // GPS error seems to move a slow car back and forth on its segment.
 void keep_from_reversing(std::span<Mark> marks) {
   for (size_t first = 0, end = 0; first < marks.size(); first = end) {
@@ -64,7 +73,7 @@ void measure(const map::Map& map, Trip& trip) {
 
 class Tracer {
  public:
-  explicit Tracer(const map::Map& map) : graph_(map) {}
+  Tracer(const map::Map& map, bool has_times) : has_times_(has_times), graph_(map) {}
 
   bool is_spent() const { return follower_.pieces_queued() > kMostPiecesQueued; }
 
@@ -74,7 +83,7 @@ class Tracer {
     const std::vector<Lineage::Step> steps = lineage_.best_steps();
     for (auto first = steps.begin(), end = first; first != steps.end(); first = end) {
       end = std::ranges::find(first + 1, steps.end(), Account::kFound, &Lineage::Step::account);
-      add_run({first, end}, trip);
+      add_run(fixes, {first, end}, trip);
     }
     measure(graph_.map(), trip);
     return trip;
@@ -126,7 +135,7 @@ class Tracer {
   }
 
   // Takes steps that roads join.
-  void add_run(std::span<const Lineage::Step> steps, Trip& trip) const {
+  void add_run(std::span<const TidyFix> fixes, std::span<const Lineage::Step> steps, Trip& trip) const {
     const size_t first_mark = trip.marks.size();
     trip.segments.push_back(graph_[steps.front().spot.piece].segment);
     for (const Lineage::Step& step : steps) {
@@ -141,12 +150,14 @@ class Tracer {
         trip.marks.push_back({one.fix, static_cast<uint32_t>(trip.segments.size() - 1), graph_.position_of(step.spot)});
     }
     // A fix that no road joins to any other is a stray.
-    if (trip.marks.size() == first_mark + 1) trip.marks.pop_back();
+    if (trip.marks.size() == first_mark + 1 && !(has_times_ && is_end_beyond_gap(fixes, trip.marks.back().fix)))
+      trip.marks.pop_back();
     if (!trip.marks.empty()) trip.marks.back().turns_round = false;
     if (first_mark > 0 && first_mark < trip.marks.size()) trip.marks[first_mark].way = Mark::Way::kNoRoad;
     trip.segments.resize(trip.marks.empty() ? 0 : trip.marks.back().segment_index + 1);
   }
 
+  bool has_times_;
   PieceGraph graph_;
   Lineage lineage_;
   Follower follower_{
@@ -222,7 +233,7 @@ map::Path Trip::path_to(size_t mark) const {
 Result<Trip> match_trip(const map::Map& map, std::span<const Fix> fixes, bool keeps_to_roads) {
   const uint64_t most_detour_cm = keeps_to_roads ? kAnyDetourCm : kLikelyDetourCm;
   std::vector<TidyFix> tidy = tidied(fixes);
-  Tracer tracer{map};
+  Tracer tracer{map, std::ranges::any_of(fixes, &Fix::unix_ms)};
   Trip trip = tracer.trace(tidy);
   std::vector<bool> misleads(fixes.size());
   for (size_t at = 1; at < trip.marks.size() && !tracer.is_spent(); ++at) {

@@ -55,6 +55,38 @@ TEST_F(Trips, ATraceNeedsNoTimes) {
   EXPECT_NEAR(metres(), 800, 15);
 }
 
+TEST_F(Trips, AStrayFixAddsNoLengthWithoutTimes) {
+  for (Fix& fix : car_.along("AB", 0.5).along("BC").along("CD", 0, 0.5).fixes) fix.unix_ms = 0;
+  car_.fixes[car_.fixes.size() / 2] = {0, map::pose_at(town_.map(), town_.position("FG", 0.5)).place};
+  match();
+  EXPECT_NEAR(metres(), 800, 15);
+}
+
+TEST(LongSilence, IsCrossedByRoadsThoughOneFixFollowsIt) {
+  const map::Map map = test::make_map(test::grid_network(70, 70, 100));
+  std::vector<Coordinate> junctions;
+  for (const SegmentId id : map.segments()) junctions.push_back(map.junction(map.segment(id).tail));
+  const Plane any{junctions.front()};
+  const Plane plane{
+      std::ranges::min(junctions, {}, [&](Coordinate at) { return any.to_metres(at).east + any.to_metres(at).north; })};
+  std::vector<Fix> fixes;
+  fixes.reserve(11);
+  for (int step = 0; step < 10; ++step)
+    fixes.push_back({1'700'000'000'000 + int64_t{5000} * step, plane.to_coordinate({2000 + 50.0 * step, 3000})});
+  fixes.push_back({fixes.back().unix_ms + 480'000, plane.to_coordinate({6450, 6000})});
+  const Trip trip = value_or_fail(match_trip(map, fixes, false));
+  EXPECT_NEAR(trip.length_cm() / 100.0, 7450, 100);
+  EXPECT_EQ(trip.marks.back().way, Way::kNoFixes);
+}
+
+TEST(LongSilence, IsAGapThoughNoRoadLeadsToTheLastFix) {
+  const test::Town town{"A-B-C     X-Y-Z", {.column_m = 200}};
+  test::Drive car{town};
+  car.along("AB", 0.5).along("BC", 0, 0.5);
+  car.fixes.push_back({car.unix_ms + 300'000, map::pose_at(town.map(), town.position("XY", 0.5)).place});
+  EXPECT_EQ(value_or_fail(match_trip(town.map(), car.fixes, false)).marks.back().way, Way::kNoRoad);
+}
+
 TEST_F(Trips, EachOfManyFixesASecondGetsItsOwnPlace) {
   for (int metres = 100; metres < 700; metres += 2) {
     const map::Position position = town_.position(metres < 400 ? "AB" : "BF", metres % 400 / 400.0);
