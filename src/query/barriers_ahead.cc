@@ -63,7 +63,7 @@ bool BarriersAhead::allow_turns(std::span<const map::Weight> weights_left) const
     }
     return true;
   };
-  return allows(progress_.remainder) && std::ranges::all_of(progress_.later_legs, allows);
+  return progress_.may_leave_stops && allows(progress_.remainder) && std::ranges::all_of(progress_.later_legs, allows);
 }
 
 }  // namespace kestrel::query

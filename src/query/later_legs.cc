@@ -3,23 +3,30 @@
 #include <map>
 
 #include "closures/open_places.h"
+#include "map/open_turns.h"
 #include "map/waypoints.h"
 
 namespace kestrel::query {
 namespace {
 
-// The offset on each original where a route may arrive at a stop, or leave it.
-std::map<SegmentId, uint16_t> places_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& stop) {
+// At the place that was asked for, and at that to which closures move it.
+std::vector<map::Halt> halts_for(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& stop) {
   const map::Snap asked = map::snap(map, stop);
   map::Snap moved = asked;
   if (barriers.any()) closures::waypoint_clear_of(map, barriers, stop, moved);
-  std::map<SegmentId, uint16_t> places;
+  std::vector<map::Halt> halts;
   for (const map::Snap& snap : {moved, asked}) {
-    if (!snap.placed()) continue;
-    for (const map::Halt& halt : map::halts_at(map, barriers, snap)) {
-      for (const map::Snap* side : {&halt.arrivals, &halt.departures}) {
-        for (const map::Position at : side->positions()) places.emplace(map.original_of(at.segment), at.offset);
-      }
+    if (snap.placed()) std::ranges::copy(map::halts_at(map, barriers, snap), std::back_inserter(halts));
+  }
+  return halts;
+}
+
+// The offset on each original where a route may arrive at a stop, or leave it.
+std::map<SegmentId, uint16_t> places_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& stop) {
+  std::map<SegmentId, uint16_t> places;
+  for (const map::Halt& halt : halts_for(map, barriers, stop)) {
+    for (const map::Snap* side : {&halt.arrivals, &halt.departures}) {
+      for (const map::Position at : side->positions()) places.emplace(map.original_of(at.segment), at.offset);
     }
   }
   return places;
@@ -107,6 +114,21 @@ std::vector<map::Path> split_at_stops(const map::Map& map, const map::MapBarrier
   Splitter splitter{map, route};
   for (const map::Pin& stop : stops) splitter.add_stop(places_of(map, barriers, stop));
   return splitter.legs();
+}
+
+bool may_go_on(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& stop, const map::Path& to_stop,
+               const map::Path& from_stop) {
+  const SegmentId arrival = to_stop.segments.back(), departure = from_stop.segments.front();
+  if (!barriers.any() || from_stop.length_cm(map, 0) == 0 ||
+      std::ranges::count(map::open_turns(map, barriers, arrival), departure) > 0)
+    return true;
+  const auto has = [&](const map::Snap& side, SegmentId id) {
+    return std::ranges::any_of(side.positions(),
+                               [&](map::Position at) { return map.original_of(at.segment) == map.original_of(id); });
+  };
+  return std::ranges::any_of(halts_for(map, barriers, stop), [&](const map::Halt& halt) {
+    return has(halt.arrivals, arrival) && has(halt.departures, departure);
+  });
 }
 
 bool may_halt_between(const map::Map& map, SegmentId arrival, SegmentId departure) {

@@ -89,6 +89,8 @@ class Finder {
   Result<std::string_view> find_remainder();
   // Returns false unless the route makes the stops and ends at the destination.
   bool find_legs();
+  // Whether a stop that the request no longer names lies just before that segment.
+  bool has_stopped_before(const map::Path& leg, size_t at) const;
   // Where a trip starts for a driver who is shut in, which may be the other way round or at a junction behind.
   std::vector<map::NearPosition> starts_in_closure() const;
   void find_driver(const map::Path& route, const map::Pin& driver, std::span<const map::NearPosition> places);
@@ -107,6 +109,14 @@ class Finder {
   Progress progress_;
 };
 
+// A spare turn that is not in use is a stop for a driver who is there, and else a detour that has ended.
+bool Finder::has_stopped_before(const map::Path& leg, size_t at) const {
+  if (!leg.turn_ms(map_, at - 1)) return true;
+  const Coordinate junction = map_.junction(map_.segment(leg.segments[at]).tail);
+  return !costs_.barriers.has_turn(map_, {leg.segments[at], leg.segments[at - 1]}) &&
+         distance_m(client::place_of(request_.position()), junction) <= kOnRouteWithinM;
+}
+
 bool Finder::find_legs() {
   const map::Pin destination = Placer{costs_, rule_}.pin_of(request_.destination(), Role::kEnd, map_.profile());
   std::vector<map::NearPosition> ends = candidates(map_, destination, kOnRouteWithinM);
@@ -124,10 +134,12 @@ bool Finder::find_legs() {
       split_at_stops(map_, costs_.barriers, stops, {all_segments_, 0, end->position.offset});
   if (legs.empty()) return false;
   size_t first = legs.front().segments.size() - 1;
-  while (first > 0 && legs.front().turn_ms(map_, first - 1)) --first;
+  while (first > 0 && !has_stopped_before(legs.front(), first)) --first;
   progress_.segments = legs.front().segments.subspan(first);
   end_offset_ = legs.front().end_offset;
   progress_.later_legs.assign(legs.begin() + 1, legs.end());
+  for (size_t at = 0; at < stops.size() && progress_.may_leave_stops; ++at)
+    progress_.may_leave_stops = may_go_on(map_, costs_.barriers, stops[at], legs[at], legs[at + 1]);
   return true;
 }
 

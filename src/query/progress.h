@@ -24,6 +24,7 @@ struct Progress {
   size_t passed = 0;
   // From each stop on.
   std::vector<map::Path> later_legs;
+  bool may_leave_stops = true;
 };
 
 // `route` has the request's segments, with the map's own in place of arrival copies.

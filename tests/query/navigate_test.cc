@@ -85,6 +85,28 @@ TEST_F(NavigateWithAStop, SeesAClosureBeyondIt) {
   EXPECT_NEAR(reply.best().legs(1).duration_ms(), 40'000, 50);
 }
 
+TEST(Navigate, LetsNoRoutePassThatEntersAClosedRoadAtAStop) {
+  const map::Map map = test::make_map(test::grid_network(6, 6));
+  Random random{1};
+  Closures open{map, {}};
+  int checked = 0;
+  for (int call = 0; call < 2000; ++call) {
+    const std::vector points{point_on(map, {SegmentId{random.below(map.segments().size())}, 30000}, true),
+                             point_on(map, {SegmentId{random.below(map.segments().size())}, 0}, false),
+                             point_on(map, {SegmentId{random.below(map.segments().size())}, 30000}, false)};
+    const v1::RouteResponse route = value_or_fail(open.route(points));
+    const SegmentId from_stop{route.segments(static_cast<int>(route.legs(0).segment_count()))};
+    if (std::ranges::count(route.segments(), from_stop.value) > 1 ||
+        distance_m(map.junction(map.segment(from_stop).tail), client::place_of(points[1])) > 1)
+      continue;
+    const Result<v1::NavigateResponse> reply = Closures{map, {from_stop}}.navigate(trip_along(map, points, route));
+    if (!reply) continue;
+    ++checked;
+    ASSERT_NE(reply->current().problem(), "") << route.ShortDebugString();
+  }
+  EXPECT_GT(checked, 50);
+}
+
 TEST_F(NavigateWithAStop, CountsTheLegToItAsPassedOnceItIsLeftOut) {
   trip.clear_stops();
   *trip.mutable_position() = point_on(map, town.position("BC", 0.5), true);
