@@ -540,6 +540,22 @@ class Refusals(unittest.TestCase):
                 break
         expect_known_bug("wire-haproxy-slow-reader-stalls-matching", not followed)
 
+    def test_haproxy_gives_each_sender_its_own_connection(self):
+        """It sends no more on one where a large body was refused."""
+        done = threading.Event()
+        relays = [self.start_grpc_node(port, PushProbes=lambda *_: done.wait() and b"") for port in self.nodes]
+        self.addCleanup(done.set)
+        with self.balancer(start_haproxy, "") as urls:
+            for count in range(1, 13):
+                caller = http.client.HTTPConnection(urlsplit(urls["http"]).netloc, timeout=PATIENCE_S)
+                self.addCleanup(caller.close)
+                caller.request("POST", PUSH, bytes(5), {"Content-Type": "application/grpc", "TE": "trailers"})
+                wait_for(
+                    "a connection",
+                    lambda: sum(len(relay.callers) for relay in relays) >= count,
+                    BEFORE_A_LONG_TRY_ENDS_S,
+                )
+
     def test_a_grpc_answer_may_pause_after_its_header(self):
         for port in self.nodes:
             self.start_grpc_node(port)
