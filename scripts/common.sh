@@ -104,5 +104,8 @@ build() {
 # usage: run_tests PRESET [ctest options]
 run_tests() {
   TSAN_OPTIONS="suppressions=$PWD/tests/tsan.supp" \
-    ctest --test-dir "build/$1" --parallel "$(job_count)" --output-on-failure --no-tests=error --timeout 900 "${@:2}"
+    ctest --test-dir "build/$1" --parallel "$(job_count)" --output-on-failure --no-tests=error --timeout 900 "${@:2}" || return
+  # As GoogleTest and Python's unittest count them.
+  sed -En 's/^\[  SKIPPED \] ([0-9]+) test.*/\1/p; s/.*\(skipped=([0-9]+)\)$/\1/p' \
+    "build/$1/Testing/Temporary/LastTest.log" >>build/skipped
 }

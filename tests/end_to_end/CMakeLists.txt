@@ -2,7 +2,7 @@
 file(GLOB tests CONFIGURE_DEPENDS *_test.py)
 foreach(file IN LISTS tests)
   cmake_path(GET file STEM name)
-  add_test(NAME end_to_end.${name} COMMAND /usr/bin/python3 -B ${file})
+  add_test(NAME end_to_end.${name} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/keep_logs.py ${file})
   set_tests_properties(end_to_end.${name} PROPERTIES ENVIRONMENT KESTREL=$<TARGET_FILE:kestrel> TIMEOUT 900 PROCESSORS 2)
 endforeach()
 # These take minutes. A new build has no times to go by, and would start some of them last.

@@ -144,7 +144,13 @@ class Disks(Nodes):
         done = succeed("members", "salvage", "--url", self.url("i1"), "--accept-data-loss", "--json")
         self.assertCountEqual(json.loads(done)["ingest"], map(self.url, ("i0", "i1", "i2")))
         self.await_snapshot_of_a_new_batch("i2")
-        wait_for("the loss", lambda: self.ask("i2", "CheckReceipt", self.forgotten).get("code") == "data_loss")
+
+        def is_lost():
+            reply = self.ask("i2", "CheckReceipt", self.forgotten)
+            self.assertNotIn("snapshotId", reply)
+            return reply.get("code") == "data_loss"
+
+        wait_for("the loss", is_lost)
         wait_for("answers without the override", lambda: self.trip_ms("q0") == usual)
 
     def test_a_backup_of_the_only_ingest_node_stops_until_the_loss_is_accepted(self):

@@ -77,10 +77,10 @@ class MapParts(unittest.TestCase):
         return cls.cluster.nodes[name].data / "maps"
 
     @classmethod
-    def answer(cls, method, body):
+    def answer(cls, method, body, name="query-0"):
         def ask():
-            status, reply = post(cls.cluster.nodes["query-0"].url, method, body)
-            return status == 200 and reply
+            status, reply = post(cls.cluster.nodes[name].url, method, body)
+            return status == 200 and not any("error" in result for result in reply.get("results", [])) and reply
 
         return wait_for(f"an answer to {method}", ask)
 
@@ -105,7 +105,7 @@ class MapParts(unittest.TestCase):
             replies.append(cls.answer("Navigate", {"position": start, "destination": end, **way})["current"])
             url = f"{cls.cluster.nodes['traffic-0'].url}/route/v1/car/{start['lon']},{start['lat']};"
             url += f"{end['lon']},{end['lat']}?steps=true&overview=full&geometries=geojson"
-            replies.append(json.loads(get(url)[1])["routes"])
+            replies.append(wait_for("a route", lambda: json.loads(get(url)[1] or "{}").get("routes")))  # noqa: B023
             line = replies[-1][0]["geometry"]["coordinates"]
             replies.append(cls.answer("Match", {"fixes": [{"lon": lon, "lat": lat} for lon, lat in line[::2]]}))
         return without_snapshots(replies)
@@ -114,16 +114,22 @@ class MapParts(unittest.TestCase):
         pages = (get(self.cluster.urls([name]) + "/metrics")[1] for name in self.queries)
         return sum(float(re.search(rf"^{metric} (.*)", page, re.M)[1]) for page in pages)
 
+    def holder_of_one_region(self):
+        status = self.cluster.command("status", "--json", "--url", self.cluster.urls(["ingest-0"])).stdout
+        held = [name for region in json.loads(status or "{}").get("regions", []) for name in region.get("replicas", [])]
+        return next((name for name in self.queries if held.count(name) == 1), None)
+
     def test_1_a_query_node_stores_only_a_part_of_the_map(self):
         wait_for("the nodes", lambda: all(map(self.cluster.is_ready, self.cluster.everyone())))
         for name in self.queries:
             self.assertEqual({file.suffix for file in self.maps_of(name).iterdir()}, {".index", ".parts"})
         # The first nodes to join were given more regions than they kept.
-        self.cluster.stop(["query-0"])
-        shutil.rmtree(self.maps_of("query-0"))
-        self.cluster.start(["query-0"])
-        wait_for("the new node", lambda: self.cluster.is_ready("query-0"))
-        stored = next(self.maps_of("query-0").glob("*.parts")).stat().st_blocks * 512
+        name = type(self).emptied = wait_for("a node with one region", self.holder_of_one_region)
+        self.cluster.stop([name])
+        shutil.rmtree(self.maps_of(name))
+        self.cluster.start([name])
+        wait_for("the new node", lambda: self.cluster.is_ready(name))
+        stored = next(self.maps_of(name).glob("*.parts")).stat().st_blocks * 512
         self.assertLess(stored, 0.8 * self.map.stat().st_size)
 
     def test_1_trips_and_routes_to_far_regions_fetch_few_roads_and_hold_up_no_thread(self):
@@ -140,8 +146,12 @@ class MapParts(unittest.TestCase):
         for place in self.places:
             self.answer("Route", {"points": [place, place]})
         self.cluster.stop(["ingest-0"])
+        had = self.total("kestrel_map_bytes")
         without_ingest = self.answer("Matrix", call)["durationsMs"]
+        self.answer("Route", {"points": self.places, "withSteps": True, "minSnapshot": 1}, self.emptied)
+        fetched = self.total("kestrel_map_bytes") - had
         self.cluster.start(["ingest-0"])
+        self.assertGreater(fetched, 0)
         self.assertEqual(without_ingest, self.times_to_first)
 
     def test_3_answers_equal_those_from_the_whole_map(self):

@@ -1,6 +1,6 @@
-"""A cluster of the last release is upgraded one node at a time, under probes and queries.
+"""A cluster of release 0.8.0 is upgraded one node at a time, under probes and queries.
 
-`scripts/last-release` builds that release, or $KESTREL_LAST_RELEASE names it.
+`scripts/old-releases` builds that release, or $KESTREL_LAST_RELEASE names it.
 """
 
 import contextlib
@@ -22,15 +22,17 @@ from harness import KESTREL, PATIENCE_S, ClusterTest, as_admin, command, get, po
 OLD = os.environ.get("KESTREL_LAST_RELEASE", str(Path(KESTREL).parents[1] / "last-release/kestrel"))
 # How long the leader waits before it raises the level, and two snapshots.
 SETTLING_S = 10 + 2 * 2
+LEVEL = 2
 
 
-@unittest.skipUnless(Path(OLD).exists(), "the last release has not been built")
+@unittest.skipUnless(Path(OLD).exists(), "release 0.8.0 has not been built")
 class TwoReleases(ClusterTest):
     node_flags = ("--stop-delay", 1, "--snapshot-period", 2)
+    old = OLD
 
     @classmethod
     def setUpClass(cls):
-        with mock.patch("harness.KESTREL", OLD):
+        with mock.patch("harness.KESTREL", cls.old):
             super().setUpClass()
 
     def status(self):
@@ -123,7 +125,7 @@ class TwoReleases(ClusterTest):
                 "finish the upgrade", post(upgraded, "Route", {"points": self.middles, **field})[1]["message"]
             )
         process = self.upgrade(last)
-        wait_for("the level to rise", lambda: self.status()["level"] == 1)
+        wait_for("the level to rise", lambda: self.status()["level"] == LEVEL)
         wait_for("a trail to count", lambda: post(upgraded, "Matrix", with_trail)[0] == 200)
         succeed(*stage)
         return last, process
@@ -131,13 +133,13 @@ class TwoReleases(ClusterTest):
     def test_nothing_fails_or_is_lost_and_an_old_node_cannot_come_back(self):
         place = "{lon},{lat}".format(**self.middles[1])
         road = json.loads(get(f"{self.url}/nearest/v1/car/{place}")[1])["waypoints"][0]["location"]
-        with mock.patch("harness.KESTREL", OLD):
+        with mock.patch("harness.KESTREL", self.old):
             succeed("override", "close", "works", "--at={},{}".format(*road), "--for", "1h", "--url", self.url)
         record = self.folder / "record"
         calls = ("load", "--scale", 0.0005, "--deadline-ms", 60000)
         with (
-            self.no_failures_of(OLD, "simulate", "--drivers", 500),
-            self.no_failures_of(OLD, *calls),
+            self.no_failures_of(self.old, "simulate", "--drivers", 500),
+            self.no_failures_of(self.old, *calls),
             self.no_failures_of(KESTREL, *calls, "--record", record),
             self.plain_answers_never_go_back(),
         ):
@@ -147,12 +149,12 @@ class TwoReleases(ClusterTest):
         self.assertEqual([(one["name"], one["inEffect"]) for one in listed], [("works", True)])
 
         stop(process)
-        self.start(last, OLD)
+        self.start(last, self.old)
         refusal = f"{last['name']} cannot join, as its release is too old; upgrade it"
         wait_for("status to name it", lambda: refusal in self.status().get("problems", []))
         self.assertEqual(get(last["url"] + "/ready")[0], 503)
         self.assertEqual(post(last["url"], "Route", {"points": self.middles[:2]})[0], 503)
-        self.assertEqual(self.status()["level"], 1)
+        self.assertEqual(self.status()["level"], LEVEL)
 
 
 if __name__ == "__main__":

@@ -112,7 +112,7 @@ def main():
     case = cases[parser.parse_args().case]
     isolate()
     if not sh(f"unshare --net tc qdisc add dev lo root {LINK} && echo yes", check=False):
-        print("A narrow link needs a kernel with the tbf queue.")
+        print("A narrow link needs a kernel with the tbf queue. (skipped=1)")
         return SKIPPED
     # Each waiting caller holds a socket.
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
