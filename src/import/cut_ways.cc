@@ -107,7 +107,9 @@ class Cutter {
       const bool reversed = direction == kBackward;
       const JunctionId head = junction_at_[reversed ? nodes.front() : nodes.back()];
       const int flags = rules.flags | (kinds_[head] == NodeRules::Kind::kGate ? Segment::kGateAhead : 0) |
-                        (reversed ? Segment::kReversed : 0) | (meets_signal(nodes, direction) ? Segment::kSignal : 0);
+                        (reversed ? Segment::kReversed : 0) |
+                        (meets(&NodeRules::signal, nodes, direction) ? Segment::kSignal : 0);
+      const bool pays_at_booth = !rules.is_toll_exempt && meets(&NodeRules::toll, nodes, direction);
       network_.segments.add(Segment{.tail = junction_at_[reversed ? nodes.back() : nodes.front()],
                                     .head = head,
                                     .road = road,
@@ -115,15 +117,15 @@ class Cutter {
                                     .flags = static_cast<uint16_t>(flags),
                                     .road_class = way.rules.road_class,
                                     .has_own_lane = rules.has_own_lane,
-                                    .has_toll = rules.has_toll,
+                                    .has_toll = rules.has_toll || pays_at_booth,
                                     .free_flow = timetabled_speed(way).value_or(rules.free_flow)});
     }
   }
 
-  // A signal at the tail is behind the car.
-  bool meets_signal(Nodes nodes, size_t direction) const {
+  // A signal or a booth at the tail is behind the car.
+  bool meets(std::array<bool, 2> NodeRules::* what, Nodes nodes, size_t direction) const {
     const Nodes ahead = nodes.subspan(direction == kForward ? 1 : 0, nodes.size() - 1);
-    return std::ranges::any_of(ahead, [&](NodeIndex node) { return extract_.nodes[node].rules.signal[direction]; });
+    return std::ranges::any_of(ahead, [&](NodeIndex node) { return (extract_.nodes[node].rules.*what)[direction]; });
   }
 
   // Unknown for a clipped ferry, whose duration covers more than the file holds.

@@ -185,8 +185,29 @@ uint16_t flags_of(const Tags& tags) {
          (tags.says_yes("tunnel") && tags.get("tunnel") != "building_passage" ? Segment::kTunnel : 0);
 }
 
-bool has_toll(const Tags& tags, std::string_view direction) {
-  return is_one_of(tags.first_of(tags.keys().toll, direction), {"yes", "true", "1"});
+bool charges(std::string_view value) { return is_one_of(value, {"yes", "true", "1"}); }
+
+bool is_toll_exempt(const Tags& tags, std::string_view direction) {
+  return tags.first_of(tags.keys().toll, direction) == "no" && tags.get("toll") != "no";
+}
+
+// One that is due only at some hours counts at all of them.
+bool has_toll(const Tags& tags, std::string_view direction, Doubts& doubts, bool by_default = false) {
+  for (const std::string_view key : tags.keys().toll) {
+    for (const std::string_view suffix : {direction, std::string_view{}}) {
+      const std::string_view timed = tags.get(key, suffix, ":conditional");
+      if (!timed.empty() && std::ranges::any_of(clauses_of(timed, doubts, tags.vehicle()), charges, &Clause::value))
+        return true;
+      if (const std::string_view value = tags.get(key, suffix); !value.empty())
+        return by_default ? value != "no" : charges(value);
+    }
+  }
+  return by_default;
+}
+
+bool collects_toll(const Tags& tags, Doubts& doubts) {
+  const bool is_booth = tags.get("barrier").find("toll_booth") != std::string_view::npos;
+  return (is_booth || tags.get("highway") == "toll_gantry") && has_toll(tags, "", doubts, tags.vehicle().has_motor);
 }
 
 double free_flow_kmh(const Tags& tags, const Highway& highway, size_t direction) {
@@ -227,7 +248,8 @@ OrSkipped<ReadWay> rules_in_one_gait(const Tags& tags, Doubts& doubts) {
         .free_flow = map::Speed::from_kmh(free_flow_kmh(tags, *highway, direction)),
         .flags = static_cast<uint16_t>(flags_of(tags) | flags_of(most, read.timings[direction])),
         .has_own_lane = has_own_lane(tags, suffix),
-        .has_toll = has_toll(tags, suffix)};
+        .has_toll = has_toll(tags, suffix, doubts),
+        .is_toll_exempt = is_toll_exempt(tags, suffix)};
   }
   if (std::ranges::none_of(read.rules.directions, &WayRules::Direction::open) ||
       is_closed_outright(tags, highway->road_class)) {
@@ -366,8 +388,13 @@ ReadNode node_rules(const Tags& tags, Doubts& doubts) {
                                : has_room                        ? kTurningPlace
                                                                  : kPlain;
   const bool signal = tags.get("highway") == "traffic_signals";
-  const std::string_view facing = tags.first_of({"traffic_signals:direction", "direction"});
-  return {{kind, {signal && facing != "backward", signal && facing != "forward"}}, std::move(shut)};
+  const auto facing = [&](bool is_there, Words keys) {
+    const std::string_view direction = tags.first_of(keys);
+    return std::array{is_there && direction != "backward", is_there && direction != "forward"};
+  };
+  return {{kind, facing(signal, {"traffic_signals:direction", "direction"}),
+           facing(collects_toll(tags, doubts), {"direction"})},
+          std::move(shut)};
 }
 
 FerryRules ferry_rules(const Tags& tags) {

@@ -31,6 +31,8 @@ struct WayRules {
     uint16_t flags = 0;  // Of map::Segment.
     bool has_own_lane = false;
     bool has_toll = false;
+    // A key for the vehicle or the direction lets it pass the way's booths for free.
+    bool is_toll_exempt = false;
   };
 
   std::array<Direction, 2> directions;
@@ -67,6 +69,7 @@ struct NodeRules {
 
   Kind kind = Kind::kPlain;
   std::array<bool, 2> signal{};
+  std::array<bool, 2> toll{};
 };
 
 struct ReadNode {

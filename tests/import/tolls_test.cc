@@ -1,0 +1,31 @@
+#include <gmock/gmock.h>
+
+#include "import/drawn_osm.h"
+
+namespace kestrel::import {
+namespace {
+
+// The directions that pay, on a way with a node in its middle.
+std::string tolled(std::string_view way, std::string_view node, Profile profile = Profile::kCar) {
+  const Streets streets = DrawnOsm{{"A X B"}}.way("AXB", way).node('X', node).import({}, {profile});
+  return std::string{streets.segment("BA").has_toll ? "<" : ""} + (streets.segment("AB").has_toll ? ">" : "");
+}
+
+TEST(Tolls, ABoothOrGantryCountsUnlessItIsFree) {
+  EXPECT_EQ(tolled("", "barrier=toll_booth"), "<>");
+  EXPECT_EQ(tolled("", "barrier=lift_gate;toll_booth"), "<>");
+  EXPECT_EQ(tolled("", "highway=toll_gantry,direction=forward"), ">");
+  EXPECT_EQ(tolled("toll=yes,toll:forward=no", "barrier=toll_booth"), "<");
+  EXPECT_EQ(tolled("", "barrier=toll_booth,toll=no"), "");
+  EXPECT_EQ(tolled("", "barrier=toll_booth", Profile::kBicycle), "");
+  EXPECT_EQ(tolled("toll=yes,toll:motorcycle=no", "barrier=toll_booth", Profile::kMotorbike), "");
+}
+
+TEST(Tolls, OneAtSomeHoursCountsIfItIsForTheVehicle) {
+  EXPECT_EQ(tolled("toll=no,toll:conditional=yes @ (07:00-19:00)", ""), "<>");
+  EXPECT_EQ(tolled("toll:conditional=yes @ (weight>7.5)", ""), "");
+  EXPECT_EQ(tolled("toll:motorcar=no,toll:conditional=yes @ (07:00-19:00)", ""), "");
+}
+
+}  // namespace
+}  // namespace kestrel::import
