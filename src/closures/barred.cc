@@ -15,11 +15,15 @@ std::vector<map::TurnKey> keys_of(const map::Map& map, const std::vector<uint32_
 
 }  // namespace
 
-Barred barred_by(const map::Map& map, std::vector<SegmentId> closed, const map::InForce& rules) {
+Barred barred_by(const map::Map& map, std::vector<SegmentId> closed, const map::InForce& rules, FeatureLevel level) {
   closed.insert(closed.end(), rules.closed.begin(), rules.closed.end());
-  const map::InForce bans = map::with_needless_gates_banned(map, rules, closed);
-  return {std::move(closed), keys_of(map, bans.banned_turns), keys_of(map, bans.liftable_turns),
-          keys_of(map, bans.shut_turns)};
+  const map::InForce bans = map::with_needless_gates_banned(map, rules, closed, level);
+  return {std::move(closed),
+          keys_of(map, bans.banned_turns),
+          keys_of(map, bans.liftable_turns),
+          keys_of(map, bans.shut_turns),
+          Avoid{},
+          level};
 }
 
 }  // namespace kestrel::closures

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/features.h"
 #include "base/metric.h"
 #include "map/barriers.h"
 #include "map/timed_rules.h"
@@ -19,8 +20,10 @@ struct Barred {
   std::vector<map::TurnKey> liftable;
   // Turns that are allowed, but pass a gate or enter a road that its hours shut.
   std::vector<map::TurnKey> shut;
-  // Roads of these kinds are closed too.
+  // Roads of these kinds are closed too, but for the cars that are on them.
   Avoid avoid;
+  // The rules to plan by. Below level 2, an avoided road is left like a closed one, and no short cut is banned.
+  FeatureLevel level = kOwnFeatureLevel;
 };
 
 inline bool is_avoided(const map::Segment& segment, Avoid avoid) {
@@ -30,6 +33,7 @@ inline bool is_avoided(const map::Segment& segment, Avoid avoid) {
 }
 
 // `closed` are the segments that overrides close, with their copies.
-Barred barred_by(const map::Map& map, std::vector<SegmentId> closed, const map::InForce& rules);
+Barred barred_by(const map::Map& map, std::vector<SegmentId> closed, const map::InForce& rules,
+                 FeatureLevel level = kOwnFeatureLevel);
 
 }  // namespace kestrel::closures

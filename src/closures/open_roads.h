@@ -31,9 +31,14 @@ class OpenRoads {
   OpenRoads(const map::Map& map, map::Predecessors& predecessors, const Barred& barred);
 
   const map::Map& map() const { return map_; }
+  FeatureLevel level() const { return barred_.level; }
 
   bool is_closed(SegmentId id) {
     return has(id, kClosed) || (barred_.avoid.any() && is_avoided(map_.segment(id), barred_.avoid));
+  }
+  // It counts as closed, but is not. So a car on it keeps to the law.
+  bool is_only_avoided(SegmentId id) {
+    return level() >= 2 && is_avoided(map_.segment(id), barred_.avoid) && !has(id, kClosed);
   }
   // It is closed, or a turn onto it is ruled out.
   bool is_barred(SegmentId id) { return is_closed(id) || has(id, kEndsRuledTurn); }

@@ -3,6 +3,7 @@
 #include "closures/short_cuts.h"
 #include "closures/survey.h"
 #include "closures/ways_off.h"
+#include "map/geometry.h"
 
 namespace kestrel::closures {
 namespace {
@@ -87,8 +88,10 @@ class Planner {
   }
   void list_turns_from_closed(SegmentId from) {
     const SegmentId next = ways_off_.next(from);
-    list_turns(from, next.valid() ? Turns{{next, from}} : Turns{},
-               [&](TurnKey turn) { return !roads_.is_closed(turn.to) && !roads_.is_ruled_out(turn); });
+    list_turns(from, next.valid() ? Turns{{next, from}} : Turns{}, [&](TurnKey turn) {
+      return !roads_.is_closed(turn.to) && !roads_.is_ruled_out(turn) &&
+             !(roads_.is_only_avoided(from) && bars_through_traffic(turn));
+    });
   }
   void list_turns(SegmentId from, const Turns& exceptions, const auto& is_allowed) {
     const Turns own = roads_.turns(from, Way::kOut);
@@ -101,6 +104,7 @@ class Planner {
   }
   // Whether an open turn would lead other cars to a detour out, or is a short cut.
   bool is_fence(TurnKey turn) { return (is_let_out(turn.to) && !is_let_out(turn.from)) || short_cuts_.has(turn); }
+  bool bars_through_traffic(TurnKey turn) { return is_fence(turn) || roads_.is_shut_but_allowed(turn); }
 
   void list_approaches_onto(SegmentId to) {
     for (const TurnKey turn : roads_.open_turns(to, Way::kIn)) {
@@ -110,9 +114,16 @@ class Planner {
     if (is_approached(to)) std::ranges::copy(in_.taken_at(to), std::back_inserter(barriers_.approaches));
   }
 
+  // A car turns round if that gives a shorter way off. It must not do so from an open side of its road to a closed one.
+  uint64_t way_off_cm(SegmentId closed) {
+    const SegmentId opposite = map::opposite_of(map_, map_.original_of(closed));
+    const bool has_open_side = opposite.valid() && roads_.is_only_avoided(opposite) && !roads_.is_only_avoided(closed);
+    return has_open_side ? LeastCosts::kNone : ways_off_.length_cm(closed);
+  }
+
   // No trip starts on a copy, and a rule may well mean one to lead nowhere.
   void list_if_stuck(SegmentId id) {
-    if (roads_.is_closed(id)) return barriers_.stuck.push_back({id, Stuck::units_of(ways_off_.length_cm(id))});
+    if (roads_.is_closed(id)) return barriers_.stuck.push_back({id, Stuck::units_of(way_off_cm(id))});
     if (map_.original_of(id) != id || prospect_of(id) != WaysOff::Prospect::kShutIn) return;
     if (!now_.is_joined_to_town(id, Way::kOut)) return barriers_.stuck.push_back({id, Stuck::kShutIn});
     if (has_detours_) barriers_.stuck.push_back({id, Stuck::kShutInTown});
@@ -150,8 +161,10 @@ class Planner {
                            {.steps = std::bind_front(&Planner::append_ways_in_with_no_way_out, this),
                             .is_goal = std::bind_front(&Planner::is_let_out, this)}};
   // A detour out may lead over shut roads, and one in must not lead on over them.
-  ShortCuts short_cuts_{roads_, [this](SegmentId id) { return !has_detours_ || is_let_out(id) || is_let_in(id); }};
-  WaysOff ways_off_{roads_, std::bind_front(&Planner::prospect_of, this)};
+  ShortCuts short_cuts_{
+      roads_, [this](SegmentId id) { return !has_detours_ || roads_.level() < 2 || is_let_out(id) || is_let_in(id); }};
+  WaysOff ways_off_{roads_, std::bind_front(&Planner::prospect_of, this),
+                    std::bind_front(&Planner::bars_through_traffic, this)};
   map::Barriers barriers_;
 };
 

@@ -6,13 +6,18 @@
 namespace kestrel::closures {
 
 // The shortest way from each closed segment, along closed ones, to an open road. Borrows the roads.
+//
+// The way off a road that is only avoided enters no closed one and breaks no timed rule. It takes a road that is barred
+// to through traffic only if it has no other.
 class WaysOff {
  public:
   // What lies ahead of a car on an open segment, from the best to the worst. A way ends on the best that it can.
   enum class Prospect : uint8_t { kGetsOut, kShutIn, kLeadsNowhere };
   using ProspectOf = std::function<Prospect(SegmentId)>;
+  // Whether through traffic must keep off one of the map's own turns, though no rule forbids it.
+  using IsFence = std::function<bool(map::TurnKey)>;
 
-  WaysOff(OpenRoads& roads, ProspectOf prospect_of);
+  WaysOff(OpenRoads& roads, ProspectOf prospect_of, IsFence is_fence);
   WaysOff(const WaysOff&) = delete;
   WaysOff& operator=(const WaysOff&) = delete;
 
@@ -27,6 +32,7 @@ class WaysOff {
 
   OpenRoads& roads_;
   const ProspectOf prospect_of_;
+  const IsFence is_fence_;
   LeastCosts lengths_;
 };
 

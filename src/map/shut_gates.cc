@@ -13,12 +13,13 @@ constexpr size_t kMostSteps = 2000;
 
 }  // namespace
 
-bool has_way_round(SegmentId from, SegmentId to, SegmentId model, const Reach::Steps& steps) {
+bool has_way_round(SegmentId from, SegmentId to, SegmentId model, const Reach::Steps& steps, FeatureLevel level) {
   std::vector<SegmentId> open{from}, next;
   std::unordered_set<SegmentId> seen{from};
-  // It ends only after a whole round, so that the order of the turns, and so the size of regions, has no say.
+  // From level 2 on it ends only after a whole round, so that the order of the turns, and so the size of regions, has
+  // no say.
   for (size_t at = 0, next_round = 0; at < open.size(); ++at) {
-    if (at == next_round) {
+    if (at == next_round || level < 2) {
       if (at >= kMostSteps) break;
       next_round = open.size();
     }
@@ -32,7 +33,8 @@ bool has_way_round(SegmentId from, SegmentId to, SegmentId model, const Reach::S
   return false;
 }
 
-InForce with_needless_gates_banned(const Map& map, InForce in_force, std::span<const SegmentId> closed) {
+InForce with_needless_gates_banned(const Map& map, InForce in_force, std::span<const SegmentId> closed,
+                                   FeatureLevel level) {
   if (in_force.gate_turns.empty()) return in_force;
   const Map::Arrays& arrays = map.arrays();
   SegmentTable<bool> is_closed{map};
@@ -50,7 +52,7 @@ InForce with_needless_gates_banned(const Map& map, InForce in_force, std::span<c
   std::ranges::copy_if(in_force.gate_turns, std::back_inserter(needless), [&](uint32_t turn) {
     const SegmentId to = arrays.turns[turn].to;
     return !std::ranges::binary_search(in_force.banned_turns, turn) &&
-           has_way_round(start_of_turn(map, turn), to, model_of(map, to), open_steps);
+           has_way_round(start_of_turn(map, turn), to, model_of(map, to), open_steps, level);
   });
   for (std::vector<uint32_t>* turns : {&in_force.banned_turns, &in_force.liftable_turns}) {
     std::ranges::inplace_merge(*turns, turns->insert(turns->end(), needless.begin(), needless.end()));

@@ -23,6 +23,7 @@ struct Street {
   Flow flow = Flow::kBothWays;
   bool is_zone = false;
   bool is_private = false;
+  bool has_toll = false;
 };
 
 class Drawing {
@@ -35,6 +36,7 @@ class Drawing {
     for (size_t at = 1; at < spots.size(); ++at) {
       for (const SegmentId id : builder_.add_road(junction(spots[at - 1]), junction(spots[at]), street.flow)) {
         if (street.is_zone) builder_.network().segments[id].flags |= map::Segment::kDestinationOnly;
+        builder_.network().segments[id].has_toll = street.has_toll;
         if (street.is_private) builder_.network().segments[id].flags |= map::Segment::kPrivate;
       }
     }
