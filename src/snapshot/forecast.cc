@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "history/usual.h"
+#include "snapshot/format.h"
 #include "snapshot/week_format.h"
 
 namespace kestrel::snapshot {
@@ -107,6 +108,7 @@ ForecastBasis forecast_basis(const pb::Manifest& manifest, RegionId region, int6
                       .uses_today = horizon.kept() > 0,
                       .has_history = is_in_use(seal.week(), seal.made_unix_ms())};
   const auto mix = [&](uint64_t value) { basis.key = mix64(basis.key + 1) ^ value; };
+  mix(level_of(manifest));
   mix(horizon.then);
   mix(groundwork_key(manifest, region));
   if (basis.uses_today) {
@@ -139,6 +141,7 @@ Result<RegionSpeeds> forecast(const map::Map& map, const pb::Manifest& manifest,
   const IdRange<SegmentId> segments = map.region(region).segments;
   KESTREL_CHECK(kept == 0 || today.speeds.size() == segments.size());
   RegionSpeeds foreseen{std::vector<map::Speed>(segments.size()), std::vector<map::Wait>(segments.size())};
+  const bool limits_gains = level_of(manifest) >= 2;
   constexpr size_t kLeastRange = 32'768;
   tbb::parallel_for(tbb::blocked_range<size_t>{0, segments.size(), kLeastRange}, [&](const auto& range) {
     for (size_t index = range.begin(); index < range.end(); ++index) {
@@ -148,26 +151,15 @@ Result<RegionSpeeds> forecast(const map::Map& map, const pb::Manifest& manifest,
       if (kept > 0 && !today.speeds[index].is_closed()) {
         const Times live{segment, going_of(segment, today, index)};
         const Times expected{segment, usual->going(index, free_flow_s, beats_now)};
-        times.moving = with_deviation(times.moving, live.moving, expected.moving, kept);
+        // A delay that stays away takes away delay, and no more.
+        const float least_s = limits_gains ? std::min({free_flow_s, times.moving, live.moving}) : 0;
+        times.moving = std::max(with_deviation(times.moving, live.moving, expected.moving, kept), least_s);
         times.waiting = with_deviation(times.waiting, live.waiting, expected.waiting, kept);
       }
       set_speed(segment, times, foreseen.speeds[index], foreseen.waits[index]);
     }
   });
   return foreseen;
-}
-
-void set_filed_speed(const map::Segment& segment, size_t index, map::Speed filed, const RegionSpeeds& today, float kept,
-                     RegionSpeeds& foreseen) {
-  if (foreseen.speeds[index].is_closed()) return;
-  foreseen.speeds[index] = filed;
-  foreseen.waits[index] = {};
-  if (kept == 0 || today.speeds[index].is_closed() || today.speeds[index].half_kmh() >= filed.half_kmh()) return;
-  Times times{segment, going_of(segment, foreseen, index)};
-  const Times live{segment, going_of(segment, today, index)};
-  times.moving += kept * (live.moving - times.moving);
-  times.waiting = kept * live.waiting;
-  set_speed(segment, times, foreseen.speeds[index], foreseen.waits[index]);
 }
 
 // Lights and queues add up by chance, so the spread grows with the root of the time, and in part with the time itself.

@@ -55,10 +55,6 @@ Result<RegionSpeeds> forecast(const map::Map& map, const pb::Manifest& manifest,
                               int64_t slot_start_unix_ms, const RegionSpeeds& today, const BlobSource& blobs,
                               Groundwork* known = nullptr);
 
-// Gives a segment a speed file's speed. If `today` is slower, the `kept` share of that delay stays.
-void set_filed_speed(const map::Segment& segment, size_t index, map::Speed filed, const RegionSpeeds& today, float kept,
-                     RegionSpeeds& foreseen);
-
 // Four real trips in five take between these.
 struct LikelyRange {
   uint32_t low_ms = 0;

@@ -60,6 +60,7 @@ std::vector<store::BlobHash> blobs_for_owners(const pb::Seal& seal) {
   std::vector<store::BlobHash> blobs = speed_blobs(checkpoint);
   blobs.insert(blobs.end(), checkpoint.state().begin(), checkpoint.state().end());
   blobs.push_back(checkpoint.steps());
+  blobs.push_back(seal.measured());
   std::erase_if(blobs, [named = speed_blobs(seal)](store::BlobHash blob) {
     return blob == 0 || std::ranges::count(named, blob) != 0;
   });

@@ -8,24 +8,10 @@
 #include "snapshot/format.h"
 #include "snapshot/overrides.h"
 #include "snapshot/sealed_speeds.h"
+#include "snapshot/slot_speeds.h"
 
 namespace kestrel::snapshot {
 namespace {
-
-bool is_in_force_in(const pb::Override& entry, TimeSlot slot) {
-  const v1::Override& about = entry.about();
-  return is_active(entry) && about.start_unix_ms() < slot.end_unix_ms() && about.expires_unix_ms() > slot.start_unix_ms;
-}
-
-bool sets_speeds_in(const pb::Override& entry, RegionId region) {
-  return concerns(entry, region) && entry.about().action() != kVendorAction;
-}
-
-bool is_file(const pb::Override& entry) { return entry.about().action() == kSpeedFileAction; }
-
-Result<std::vector<SetSpeed>> speeds_set_by(const pb::Override& entry, const BlobSource& blobs) {
-  return blobs(entry.blob()).and_then([](const store::Bytes& blob) { return decode_override(*blob); });
-}
 
 // The seals say what is closed, and they may be behind the table of overrides.
 std::vector<SegmentId> closed_under(const map::Map& map, const map::MapBarriers& barriers) {
@@ -83,6 +69,7 @@ Result<> check_metric(const map::Map& map, const pb::Manifest& manifest, const M
 uint64_t metric_key(const pb::Manifest& manifest, RegionId region, const MetricId& metric) {
   uint64_t key = hash64(manifest.map());
   const auto add = [&key](uint64_t value) { key = mix64(key + value); };
+  add(level_of(manifest));
   if (!metric.slot) {
     const pb::Seal& seal = manifest.seals(static_cast<int>(region.value));
     std::ranges::for_each(speed_blobs(seal), add);
@@ -90,12 +77,9 @@ uint64_t metric_key(const pb::Manifest& manifest, RegionId region, const MetricI
     add(seal.made_unix_ms() / to_ms(1min));
     return key;
   }
-  const ForecastBasis basis = forecast_basis(manifest, region, metric.slot->start_unix_ms);
-  add(basis.key);
+  add(slot_speeds_key(manifest, region, *metric.slot));
   for (const pb::Override* entry : overrides_in_order(manifest.overrides())) {
-    const bool is_own = concerns(*entry, region);
-    if (is_in_force_in(*entry, *metric.slot) && (is_own || may_close(*entry))) add(entry->blob());
-    if (basis.uses_today && is_own && !is_pending(*entry)) add(~entry->blob());
+    if (may_close(*entry) && is_in_force_in(*entry, *metric.slot)) add(entry->blob());
   }
   return key;
 }
@@ -107,50 +91,14 @@ Result<closures::Barred> MetricRecipe::barred(RegionId region) const {
   const map::InForce rules =
       metric.slot ? map::rules_in_force(map, metric.slot->start_unix_ms, TimeSlot::kMinutes)
                   : map::rules_in_force(map, manifest.seals(static_cast<int>(region.value)).made_unix_ms());
-  closures::Barred barred = closures::barred_by(map, std::move(*closed), rules);
+  closures::Barred barred = closures::barred_by(map, std::move(*closed), rules, level_of(manifest));
   barred.avoid = metric.avoid;
   return barred;
 }
 
 Result<RegionSpeeds> MetricRecipe::speeds(RegionId region, const RegionSpeeds& live, Groundwork* known) const {
   if (!metric.slot) return live;
-  const IdRange<SegmentId> own = map.region(region).segments;
-  const ForecastBasis basis = forecast_basis(manifest, region, metric.slot->start_unix_ms);
-  std::optional<RegionSpeeds> hidden;
-  std::vector<std::pair<const pb::Override*, std::vector<SetSpeed>>> in_force;
-  for (const pb::Override* entry : overrides_in_order(manifest.overrides())) {
-    if (!sets_speeds_in(*entry, region)) continue;
-    // A file or a vendor tells of today's traffic. An operator does not, and a closed road tells the forecast nothing.
-    const bool hides_today = basis.uses_today && !is_pending(*entry) && !is_file(*entry);
-    const bool is_in_force = is_in_force_in(*entry, *metric.slot);
-    if (!hides_today && !is_in_force) continue;
-    Result<std::vector<SetSpeed>> speeds = speeds_set_by(*entry, blobs);
-    if (!speeds) return error_of(speeds);
-    std::erase_if(*speeds, [&](const SetSpeed& set) { return !own.contains(set.segment); });
-    if (hides_today) {
-      if (!hidden) hidden = live;
-      for (const SetSpeed& set : *speeds) hidden->speeds[own.index_of(set.segment)] = map::Speed::closed();
-    }
-    if (is_in_force) in_force.emplace_back(entry, std::move(*speeds));
-  }
-  const RegionSpeeds& today = hidden ? *hidden : live;
-  Result<RegionSpeeds> made = forecast(map, manifest, region, metric.slot->start_unix_ms, today, blobs, known);
-  if (!made) return made;
-  std::vector<uint8_t> evidence(in_force.empty() ? 0 : own.size());
-  for (const auto& [entry, speeds] : in_force) {
-    if (!is_file(*entry)) {
-      apply_override(speeds, own, made->speeds, evidence, made->waits);
-      continue;
-    }
-    for (const SetSpeed& set : speeds) {
-      const uint32_t index = own.index_of(set.segment);
-      // Under a file that has begun, only a jam is slower.
-      const bool may_be_jam =
-          basis.uses_today && (!is_pending(*entry) || 2 * today.speeds[index].half_kmh() < set.speed.half_kmh());
-      set_filed_speed(map.segment(set.segment), index, set.speed, today, may_be_jam ? basis.kept : 0, *made);
-    }
-  }
-  return made;
+  return slot_speeds(map, manifest, region, *metric.slot, live, blobs, known);
 }
 
 Result<Conditions> conditions_under(const MetricId& metric, Conditions live, const pb::Manifest& manifest,

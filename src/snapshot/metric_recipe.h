@@ -1,7 +1,8 @@
 // What a metric's speeds and barriers are. They follow from the snapshot alone, so nodes and tools get the same.
 //
 // An avoided road is closed to all but the cars that are on it. In a slot, a road is closed if a timed rule or an
-// override closes it at any time, and its speed is the forecast's or that of an override.
+// override closes it at any time, and slot_speeds.h gives its speed. The rules are those of the manifest's feature
+// level, so any change to them needs a new level.
 #pragma once
 
 #include "closures/barred.h"

@@ -6,8 +6,6 @@
 #include <unordered_map>
 #include <unordered_set>
 
-#include "traffic/region_traffic.h"
-
 namespace kestrel::snapshot {
 namespace {
 
@@ -117,19 +115,13 @@ void list_looming(const pb::Manifest& manifest, v1::ListOverridesResponse& list)
   }
 }
 
-// Where cars are so slow that their mean speed says it all, the evidence is not marked as a jam's.
-bool hides_jam(map::Speed set, map::Speed live, uint8_t evidence) {
-  constexpr uint8_t kTwoCars = 32;
-  if (evidence == traffic::kJamEvidence) return live.half_kmh() < set.half_kmh();
-  return evidence >= kTwoCars && 2 * live.half_kmh() < set.half_kmh();
-}
-
 }  // namespace
 
 std::string encode_override(std::span<const SetSpeed> speeds) {
   pb::OverrideSpeeds stored;
   uint32_t previous = 0;
-  for (const auto& [segment, speed, yields_to_jams, lies_beneath] : speeds) {
+  for (const auto& [segment, speed, yields_to_jams, lies_beneath, is_lent] : speeds) {
+    stored.set_lists_each_profile(yields_to_jams && !is_lent);
     stored.set_lies_beneath(lies_beneath);
     stored.set_yields_to_jams(yields_to_jams);
     stored.add_segment_steps(segment.value - std::exchange(previous, segment.value));
@@ -150,22 +142,10 @@ Result<std::vector<SetSpeed>> decode_override(std::string_view blob) {
   for (const uint32_t step : stored.segment_steps()) {
     segment += step;
     speeds.push_back({SegmentId{segment}, map::Speed{static_cast<uint8_t>(stored.speeds()[speeds.size()])},
-                      stored.yields_to_jams(), stored.lies_beneath()});
+                      stored.yields_to_jams(), stored.lies_beneath(),
+                      stored.yields_to_jams() && !stored.lists_each_profile()});
   }
   return speeds;
-}
-
-void apply_override(std::span<const SetSpeed> speeds, IdRange<SegmentId> region, std::span<map::Speed> region_speeds,
-                    std::span<uint8_t> region_evidence, std::span<map::Wait> region_waits,
-                    std::span<const map::Speed> live_speeds) {
-  auto next = std::ranges::lower_bound(speeds, region.first, {}, &SetSpeed::segment);
-  for (; next != speeds.end() && region.contains(next->segment) && !next->lies_beneath; ++next) {
-    const uint32_t index = region.index_of(next->segment);
-    const bool yields = next->yields_to_jams && hides_jam(next->speed, live_speeds[index], region_evidence[index]);
-    if (!region_speeds[index].is_closed()) region_speeds[index] = yields ? live_speeds[index] : next->speed;
-    if (!next->yields_to_jams) region_evidence[index] = 0;
-    if (!yields && !region_waits.empty()) region_waits[index] = {};
-  }
 }
 
 bool concerns(const pb::Override& entry, RegionId region) {

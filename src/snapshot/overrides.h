@@ -28,17 +28,13 @@ struct SetSpeed {
   bool yields_to_jams = false;
   // Likewise. It then replaces no speed, and is what the estimator expects.
   bool lies_beneath = false;
+  // Likewise. It is of a speed file as 0.9.0 stored them, which taxis and motorbikes have only through the cars.
+  bool is_lent = false;
 };
 
 // `speeds` ascend by segment.
 std::string encode_override(std::span<const SetSpeed> speeds);
 Result<std::vector<SetSpeed>> decode_override(std::string_view blob);
-
-// Applies an override to one region's speeds, and clears their evidence and their waits, if any. What is closed stays
-// closed. A speed that yields to jams keeps the evidence, and needs the `live_speeds` from before any override.
-void apply_override(std::span<const SetSpeed> speeds, IdRange<SegmentId> region, std::span<map::Speed> region_speeds,
-                    std::span<uint8_t> region_evidence, std::span<map::Wait> region_waits = {},
-                    std::span<const map::Speed> live_speeds = {});
 
 // Neither removed nor expired. It may be pending.
 inline bool is_active(const pb::Override& entry) { return entry.blob() != 0; }

@@ -2,6 +2,7 @@
 
 #include "ingest/history/typical_speeds.h"
 #include "ingest/history/week_keeper.h"
+#include "snapshot/format.h"
 #include "snapshot/metric_recipe.h"
 #include "snapshot/overrides.h"
 #include "support/town.h"
@@ -24,7 +25,32 @@ constexpr int64_t kNextMondayMs = kMondayMs + 7 * kDayMs;
 
 class WeekTest : public testing::Test {
  protected:
-  WeekTest() { manifest_.add_seals(); }
+  WeekTest() {
+    manifest_.set_version(snapshot::kManifestVersion);
+    manifest_.add_seals();
+  }
+
+  // On AB. One with no start is in the seal.
+  void set_override(std::string_view action, double kmh, int64_t start_ms, int64_t end_ms) {
+    const snapshot::SetSpeed row{town_.segment("AB"), kmh == 0 ? map::Speed::closed() : map::Speed::from_kmh(kmh),
+                                 action == snapshot::kSpeedFileAction};
+    const std::string blob = snapshot::encode_override({&row, 1});
+    store_[hash64(blob)] = std::make_shared<const std::string>(blob);
+    pb::Override& entry = *manifest_.mutable_overrides()->add_overrides();
+    entry.mutable_about()->set_action(std::string{action});
+    entry.mutable_about()->set_start_unix_ms(start_ms);
+    entry.mutable_about()->set_expires_unix_ms(end_ms);
+    entry.add_regions(0);
+    entry.set_blob(hash64(blob));
+    if (start_ms != 0) return;
+    manifest_.mutable_seals(0)->add_overrides(entry.blob());
+    today_.speeds[row.segment.value] = row.speed;
+  }
+  snapshot::RegionSpeeds in_slot(int64_t unix_ms) const {
+    return snapshot::MetricRecipe{town_.map(), manifest_, {}, snapshot::source_of(store_), {.slot = TimeSlot{unix_ms}}}
+        .speeds(kRegion, today_)
+        .value();
+  }
 
   // Eastbound, working days' mornings take three times as long.
   Lesson lesson_at(int64_t unix_ms) const {
@@ -164,6 +190,59 @@ TEST_F(WeekTest, ASpeedFileHoldsWhileItLastsAndAJamFadesIntoIt) {
   EXPECT_NEAR(seconds("AB", kDayMs), 100, 1);
   file.mutable_about()->set_start_unix_ms(kMondayMs + kMinuteMs);
   EXPECT_NEAR(seconds("AB", 0), 600, 3);
+}
+
+TEST_F(WeekTest, ASpeedCountsForItsShareOfASlotAndAClosureTakesItWhole) {
+  constexpr int64_t kSlot = kMondayMs + kDayMs;
+  seal(kMondayMs);
+  set_override(snapshot::kSpeedAction, 9, kSlot - kMinuteMs, kSlot + kSlotMs + 10 * kMinuteMs);
+  EXPECT_NEAR(seconds_in(in_slot(kSlot - kSlotMs), "AB"), 110, 1);
+  EXPECT_NEAR(seconds_in(in_slot(kSlot), "AB"), 400, 1);
+  EXPECT_NEAR(seconds_in(in_slot(kSlot + kSlotMs), "AB"), 200, 1);
+  set_override(snapshot::kSpeedFileAction, 0, kSlot + 1000, kSlot + 2000);
+  EXPECT_TRUE(in_slot(kSlot).speeds[town_.segment("AB").value].is_closed());
+}
+
+TEST_F(WeekTest, OfThePresentSlotOnlyTheRestCountsAndAFileLeavesNothingBehind) {
+  const auto key = [&] { return snapshot::metric_key(manifest_, kRegion, {.slot = TimeSlot{kMondayMs}}); };
+  set_override(snapshot::kSpeedFileAction, 9, 0, kMondayMs + 20 * kMinuteMs);
+  seal(kMondayMs);
+  EXPECT_NEAR(seconds_in(in_slot(kMondayMs), "AB"), 300, 1);
+  const uint64_t first_key = key();
+  seal(kMondayMs + 15 * kMinuteMs);
+  EXPECT_NEAR(seconds_in(in_slot(kMondayMs), "AB"), 200, 1);
+  EXPECT_NE(key(), first_key);
+  EXPECT_NEAR(seconds_in(in_slot(kMondayMs + kSlotMs), "AB"), 100, 1);
+}
+
+TEST_F(WeekTest, ASnapshotOfLevelOneKeepsItsWeights) {
+  manifest_.set_version(snapshot::manifest_version(1));
+  seal(kMondayMs);
+  set_override(snapshot::kSpeedFileAction, 6, 0, kMondayMs + kDayMs);
+  set_override(snapshot::kSpeedAction, 9, kNextMondayMs, kNextMondayMs + kMinuteMs);
+  EXPECT_NEAR(seconds_in(in_slot(kMondayMs), "AB"), 600, 1);
+  EXPECT_NEAR(seconds_in(in_slot(kMondayMs + 9 * kHourMs), "AB"), 100, 1);
+  EXPECT_NEAR(seconds_in(in_slot(kNextMondayMs), "AB"), 400, 1);
+}
+
+TEST_F(WeekTest, ARushThatStaysAwayMakesNoLaterSlotFasterThanFreeFlow) {
+  constexpr int64_t kNowMs = kMondayMs + 3 * kDayMs + 9 * kHourMs;
+  live(kMondayMs, kNowMs);
+  const auto fastest_s = [&] {
+    return std::min(foreseen_s("AB", kNowMs + 3 * kSlotMs), foreseen_s("AB", kNowMs + 4 * kSlotMs));
+  };
+  EXPECT_GE(fastest_s(), 99.5);
+  manifest_.set_version(snapshot::manifest_version(1));
+  EXPECT_LT(fastest_s(), 99.5);
+}
+
+TEST_F(WeekTest, AnExpectedJamThatHasClearedSpeedsUpNoOtherRoad) {
+  traffic::Expected expected{std::vector<Going>(4)};
+  for (const char* name : {"AB", "BC"}) expected.roads[town_.segment(name).value].pace = 4;
+  traffic_.expect(expected);
+  const traffic::Estimate estimate = run(cars(kMondayMs, 20, 10), kMondayMs, kMondayMs + 20 * kMinuteMs);
+  EXPECT_LT(seconds_in(estimate, "AB"), 250);
+  EXPECT_NEAR(seconds_in(estimate, "BA"), 100, 1);
 }
 
 TEST_F(WeekTest, AFarForecastChangesWithTheWeekAlone) {

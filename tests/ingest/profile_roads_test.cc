@@ -58,6 +58,19 @@ TEST(ProfileRoads, ClosingAStreetLeavesTheCyclewayBesideItAndTheOtherWayRound) {
     EXPECT_THAT(ways_in(map, close(map, cycleway)), ElementsAre("bicycle 2"));
 }
 
+TEST(ProfileRoads, OnlyTheZerosOfASpeedFileConcernBicycles) {
+  const map::Map map = street_for({kCar, kBicycle});
+  const auto ways_under = [&](const char* rows) {
+    v1::SetOverrideRequest request;
+    request.set_name("file");
+    request.set_duration_s(60);
+    request.set_speed_file(rows);
+    return ways_in(map, plan_override(map, request, 0));
+  };
+  EXPECT_THAT(ways_under("1,2,0"), ElementsAre("bicycle 1", "car 1"));
+  EXPECT_THAT(ways_under("1,2,9"), ElementsAre("car 1"));
+}
+
 TEST(ProfileRoads, AClosureFromAMapOfCarsStopsTheProfilesThatALaterMapAdds) {
   EXPECT_THAT(ways_in(street_for({kCar, kBicycle}), close(street_for({kCar}), R"("roads":{"ways":[1]})")),
               ElementsAre("bicycle 1", "car 1"));

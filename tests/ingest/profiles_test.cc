@@ -26,13 +26,30 @@ class Profiles : public testing::Test {
   }
   void run_for(Duration time) { cluster_.world.run_for(time); }
   void set_override(v1::SetOverrideRequest request, const std::vector<std::string>& profiles) {
-    request.set_name("works");
+    if (request.name().empty()) request.set_name("works");
     request.set_duration_s(600);
     if (request.speed_file().empty())
       request.mutable_roads()->add_ways(map().road(map().segment(street(kCar)).road).osm_way);
     request.mutable_profiles()->Add(profiles.begin(), profiles.end());
     value_or_fail(cluster_.call(*cluster_.ingest[0], client::kSetOverride, request));
     run_for(20s);
+  }
+  void load_file(int kmh, const std::vector<std::string>& profiles) {
+    const std::span<const int64_t> nodes = map().point_nodes(map().segment(street(kCar)).road);
+    v1::SetOverrideRequest file;
+    file.set_name("file");
+    file.set_speed_file(fmt::format("{0},{1},{2}\n{1},{0},{2}\n", nodes.front(), nodes.back(), kmh));
+    set_override(file, profiles);
+  }
+  void ignore_live(const std::vector<std::string>& profiles) {
+    v1::SetOverrideRequest ignore;
+    ignore.set_ignore_live(true);
+    set_override(ignore, profiles);
+  }
+  void start_jam() {
+    run_for(30s);
+    cluster_.drivers.kmh = kJamKmh;
+    run_for(120s);
   }
   std::vector<double> all_kmh() { return {kmh(kCar), kmh(kTaxi), kmh(kMotorbike), kmh(kBicycle)}; }
 
@@ -176,6 +193,33 @@ TEST_F(Profiles, ASetSpeedSparesBicyclesAndIsNotBorrowed) {
   EXPECT_THAT(all_kmh(), testing::ElementsAre(50, 50, 50, kFreeKmh));
   set_override(speed, {"car"});
   EXPECT_THAT(all_kmh(), testing::ElementsAre(50, kFreeKmh, kFreeKmh, kFreeKmh));
+}
+
+TEST_F(Profiles, ASpeedFileChangesExactlyTheProfilesThatItNames) {
+  cluster_.drivers.sending = false;
+  run_for(20s);
+  load_file(12, {"car"});
+  EXPECT_THAT(all_kmh(), testing::ElementsAre(12, kFreeKmh, kFreeKmh, kFreeKmh));
+  load_file(12, {"car", "taxi"});
+  EXPECT_THAT(all_kmh(), testing::ElementsAre(12, 12, kFreeKmh, kFreeKmh));
+  load_file(12, {});
+  ignore_live({});
+  EXPECT_THAT(all_kmh(), testing::ElementsAre(12, 12, 12, kFreeKmh));
+  load_file(0, {});
+  EXPECT_THAT(all_kmh(), testing::Each(0));
+}
+
+TEST_F(Profiles, AnOverrideForCarsLeavesTheirJamToTheOthers) {
+  const auto jammed = testing::AllOf(testing::Gt(0), testing::Lt(2 * kJamKmh));
+  start_jam();
+  ignore_live({"car"});
+  EXPECT_THAT(all_kmh(), testing::ElementsAre(kFreeKmh, jammed, jammed, kFreeKmh));
+}
+
+TEST_F(Profiles, ABorrowedJamPrevailsOverASpeedFile) {
+  start_jam();
+  load_file(28, {"taxi", "motorbike"});
+  for (const Profile profile : {kCar, kTaxi, kMotorbike}) EXPECT_LT(kmh(profile), 2 * kJamKmh) << name_of(profile);
 }
 
 }  // namespace

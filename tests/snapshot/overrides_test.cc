@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "snapshot/layers.h"
+
 namespace kestrel::snapshot {
 namespace {
 
@@ -141,15 +143,15 @@ TEST(OverrideSpeeds, PartialFilesAddUpAndTheLaterWinsWhereTheyMeet) {
   const map::Speed rain = map::Speed::from_kmh(20);
   const map::Speed works = map::Speed::from_kmh(5);
   const map::Speed live = map::Speed::from_kmh(40);
-  std::vector<map::Speed> speeds(4, live);
-  std::vector<uint8_t> evidence(4);
+  const Measured measured{std::vector(4, live), std::vector<map::Wait>(4), std::vector<uint8_t>(4)};
+  Measured ranked = measured;
 
   for (const std::vector<SetSpeed>& file : {std::vector<SetSpeed>{{SegmentId{0}, rain}, {SegmentId{1}, rain}},
                                             std::vector<SetSpeed>{{SegmentId{1}, works}, {SegmentId{2}, works}}}) {
-    apply_override(file, {SegmentId{0}, SegmentId{4}}, speeds, evidence);
+    apply_override(file, {SegmentId{0}, SegmentId{4}}, measured, ranked);
   }
 
-  EXPECT_THAT(speeds, ElementsAre(rain, works, works, live));
+  EXPECT_THAT(ranked.speeds, ElementsAre(rain, works, works, live));
 }
 
 TEST(OverrideSpeeds, AFileGivesWayToAJamAndAnOperatorsSpeedDoesNot) {
@@ -158,13 +160,13 @@ TEST(OverrideSpeeds, AFileGivesWayToAJamAndAnOperatorsSpeedDoesNot) {
   const SetSpeed closing_file{SegmentId{0}, map::Speed::closed(), true};
   // Probes say 10 km/h.
   const auto kmh_under = [](const std::vector<SetSpeed>& overrides, uint8_t evidence) {
-    const std::vector live{map::Speed::from_kmh(10)};
-    std::vector speeds = live;
-    for (const SetSpeed& set : overrides) {
-      apply_override(decode_override(encode_override({&set, 1})).value(), {SegmentId{0}, SegmentId{1}}, speeds,
-                     {&evidence, 1}, {}, live);
-    }
-    return speeds[0].kmh();
+    const Measured measured{{map::Speed::from_kmh(10)}, {map::Wait{9}}, {evidence}};
+    Measured ranked = measured;
+    for (const SetSpeed& set : overrides)
+      apply_override(decode_override(encode_override({&set, 1})).value(), {SegmentId{0}, SegmentId{1}}, measured,
+                     ranked);
+    EXPECT_EQ(ranked.waits[0].seconds, ranked.speeds == measured.speeds ? 9 : 0);
+    return ranked.speeds[0].kmh();
   };
   constexpr uint8_t kJam = 255, kThreeCars = 48, kOneCar = 16;
 
@@ -184,13 +186,13 @@ TEST(OverrideSpeeds, ApplyToTheirRegionOnlyAndNeverReopenARoad) {
   const map::Speed live = map::Speed::from_kmh(40);
   const std::vector<SetSpeed> set{
       {SegmentId{9}, slow}, {SegmentId{10}, slow}, {SegmentId{12}, slow}, {SegmentId{13}, slow}};
-  std::vector<map::Speed> speeds{map::Speed::closed(), live, live};
-  std::vector<uint8_t> evidence{7, 7, 7};
+  const Measured measured{{map::Speed::closed(), live, live}, std::vector<map::Wait>(3), {7, 7, 7}};
+  Measured ranked = measured;
 
-  apply_override(decode_override(encode_override(set)).value(), {SegmentId{10}, SegmentId{13}}, speeds, evidence);
+  apply_override(decode_override(encode_override(set)).value(), {SegmentId{10}, SegmentId{13}}, measured, ranked);
 
-  EXPECT_THAT(speeds, ElementsAre(map::Speed::closed(), live, slow));
-  EXPECT_THAT(evidence, ElementsAre(0, 7, 0));
+  EXPECT_THAT(ranked.speeds, ElementsAre(map::Speed::closed(), live, slow));
+  EXPECT_THAT(ranked.evidence, ElementsAre(0, 7, 0));
 }
 
 }  // namespace

@@ -117,14 +117,20 @@ double share_found(const map::Map& map, const map::OsmRoad& road) {
 class Fitting {
  public:
   Fitting(const map::Map& map, const v1::Override& about)
-      : map_(map), about_(about), profiles_(profiles_under(map, about)) {
+      : map_(map), about_(about), profiles_(profiles_under(map, about)), stopped_(profiles_stopped_by(map, about)) {
     fit_.set_map(map.id());
   }
 
   void add_road(const map::OsmRoad& road, std::optional<map::Speed> forward, std::optional<map::Speed> backward) {
     double found = 0;
     const ByProfile<std::vector<map::Overlap>> overlaps = find_in_each_profile(map_, road);
-    for (const Profile profile : profiles_) found = std::max(found, add_parts(overlaps[profile], forward, backward));
+    for (const Profile profile : stopped_) {
+      const bool takes_speeds = std::ranges::count(profiles_, profile) != 0;
+      const auto taken = [&](std::optional<map::Speed> speed) {
+        return takes_speeds || speed == map::Speed::closed() ? speed : std::nullopt;
+      };
+      found = std::max(found, add_parts(overlaps[profile], taken(forward), taken(backward)));
+    }
     if (found >= kEnoughFound) return;
     fit_.set_missing_roads(fit_.missing_roads() + 1);
     if (fit_.missing_ways_size() < kMaxWaysListed && std::ranges::count(fit_.missing_ways(), road.way) == 0) {
@@ -224,6 +230,8 @@ class Fitting {
   const map::Map& map_;
   const v1::Override& about_;
   const std::vector<Profile> profiles_;
+  // Those, and any that only its closures concern.
+  const std::vector<Profile> stopped_;
   std::vector<Part> parts_;
   pb::OverrideFit fit_;
 };

@@ -115,8 +115,9 @@ Result<Speeds> speeds_of_roads(const map::Map& map, const v1::Roads& roads, cons
 
 Result<Speeds> speeds_of_file(const map::Map& map, const Request& request, const v1::Override& about,
                               v1::SetOverrideResponse& reply) {
-  Result<SpeedFile> file = read_speed_file(
-      map, request.has_vendor() ? request.vendor().speed_file() : request.speed_file(), profiles_under(map, about));
+  Result<SpeedFile> file =
+      read_speed_file(map, request.has_vendor() ? request.vendor().speed_file() : request.speed_file(),
+                      profiles_under(map, about), profiles_stopped_by(map, about));
   if (!file) return error_of(file);
   reply.set_rows_used(file->rows_used);
   std::string reasons;

@@ -159,6 +159,11 @@ std::vector<Profile> profiles_under(const map::Map& map, const v1::Override& abo
   return profiles;
 }
 
+std::vector<Profile> profiles_stopped_by(const map::Map& map, const v1::Override& about) {
+  const bool stops_all = about.profiles().empty() && about.action() == snapshot::kSpeedFileAction;
+  return stops_all ? map.profiles() : profiles_under(map, about);
+}
+
 NodeFinder::NodeFinder(const map::Map& map, std::span<const int64_t> nodes, std::vector<Profile> profiles)
     : map_(map), profiles_(std::move(profiles)), drivable_(map.roads().size() * 2), on_roundabout_(map.roads().size()) {
   // Every point of the map is tested, and a hash table would cost each a cache miss. An id's low bits will do.

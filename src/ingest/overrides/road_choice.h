@@ -36,6 +36,8 @@ struct Stretch {
 // Those of the map that an override applies to. Unless it names them, a closure stops all, and nothing else concerns
 // bicycles.
 std::vector<Profile> profiles_under(const map::Map& map, const v1::Override& about);
+// Likewise for the roads that it closes, as a speed file does by a 0.
+std::vector<Profile> profiles_stopped_by(const map::Map& map, const v1::Override& about);
 
 // Finds the stretches between OSM nodes, for the first of some profiles that has any. Borrows the map.
 class NodeFinder {

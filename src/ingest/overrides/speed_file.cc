@@ -79,11 +79,15 @@ map::Speed speed_over(const map::Map& map, const map::Segment& segment, const Pi
 
 }  // namespace
 
-Result<SpeedFile> read_speed_file(const map::Map& map, std::string text, std::vector<Profile> profiles) {
+Result<SpeedFile> read_speed_file(const map::Map& map, std::string text, std::vector<Profile> profiles,
+                                  std::vector<Profile> stopped) {
   const Result<std::vector<Row>> rows = read_rows(std::move(text));
   if (!rows) return error_of(rows);
   std::vector<int64_t> nodes;
   for (const Row& row : *rows) nodes.insert(nodes.end(), {row.from, row.to});
+  const auto closes = [](const Row& row) { return row.kmh == 0; };
+  std::optional<NodeFinder> for_closures;
+  if (stopped != profiles && std::ranges::any_of(*rows, closes)) for_closures.emplace(map, nodes, std::move(stopped));
   const NodeFinder finder{map, nodes, std::move(profiles)};
 
   SpeedFile file;
@@ -91,7 +95,8 @@ Result<SpeedFile> read_speed_file(const map::Map& map, std::string text, std::ve
   // Spares most of the map's segments a look-up in `roads`.
   std::vector<bool> named(map.roads().size() * 2);
   for (const Row& row : *rows) {
-    const Result<std::vector<Stretch>> stretches = finder.between(row.from, row.to);
+    const Result<std::vector<Stretch>> stretches =
+        (for_closures && closes(row) ? *for_closures : finder).between(row.from, row.to);
     if (!stretches || !row.kmh) {
       count_skipped(file, stretches ? "the row has no speed" : stretches.error().message, row.line);
       continue;

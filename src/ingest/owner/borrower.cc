@@ -8,7 +8,7 @@
 namespace kestrel::ingest {
 namespace {
 
-// Evidence does not fade where its feed is away. So a place goes by one side alone if the other is this much older.
+// Evidence does not fade where its feed is away. So a side that is this much older gives way to the other.
 constexpr int64_t kMostLagMs = to_ms(timers::kStarvedAfter);
 
 struct DatedPlace {
@@ -19,13 +19,16 @@ struct DatedPlace {
 
 using DatedPlaces = std::map<Square, DatedPlace>;
 
-// Of two entries for one square, an old jam prevails, and else the newer.
+// Of two entries for one square, an old jam prevails, and else the newer. It is as busy as the busier.
 void add(const DatedPlace& one, DatedPlaces& all) {
   DatedPlace& kept = all.try_emplace(one.place.square, one).first->second;
   const auto rank = [](const DatedPlace& of) {
     return std::pair{of.place.has_old_jam, of.place.has_old_jam ? -of.unix_ms : of.unix_ms};
   };
+  const SquareFeed busier = std::ranges::max(kept.place, one.place, {}, &SquareFeed::usual_drivers);
   if (rank(one) > rank(kept)) kept = one;
+  kept.place.usual_drivers = busier.usual_drivers;
+  kept.place.minutes = busier.minutes;
 }
 
 void add_places_of(const snapshot::pb::Seal& seal, bool is_undated, DatedPlaces& all) {
@@ -46,19 +49,32 @@ void set_places(const DatedPlaces& all, snapshot::pb::Seal& seal) {
   snapshot::set_places(places, seal);
 }
 
-}  // namespace
-
-Result<std::vector<snapshot::SetSpeed>> decode_for_seals(const map::Map& map, std::string_view blob) {
-  Result<std::vector<snapshot::SetSpeed>> speeds = snapshot::decode_override(blob);
-  if (!speeds || speeds->empty() || map.profile_of(speeds->front().segment) != Profile::kCar) return speeds;
-  std::erase_if(*speeds, [&](const snapshot::SetSpeed& set) {
-    return set.yields_to_jams && !set.speed.is_closed() && traffic::borrows_from_cars(map.profile_of(set.segment));
-  });
-  return speeds;
+// See SetSpeed::is_lent.
+void apply_lent_files(std::vector<std::span<const snapshot::SetSpeed>> files, IdRange<SegmentId> segments,
+                      snapshot::Measured& lent) {
+  std::erase_if(files, [](const auto& speeds) { return speeds.empty() || !speeds.front().is_lent; });
+  if (files.empty()) return;
+  const snapshot::Measured measured = lent;
+  for (const std::span<const snapshot::SetSpeed> file : files) {
+    for (const snapshot::SetSpeed& set : snapshot::speeds_within(file, segments)) {
+      // Such a file lists its closures for each profile. Here a closed speed is one that is not known.
+      if (set.speed.is_closed()) continue;
+      const uint32_t index = segments.index_of(set.segment);
+      lent.speeds[index] = set.speed;
+      lent.evidence[index] = measured.evidence[index];
+      snapshot::apply_override({&set, 1}, segments, measured, lent);
+      if (lent.speeds[index] == set.speed) lent.evidence[index] = 0;
+    }
+  }
 }
 
+}  // namespace
+
 std::vector<store::BlobHash> Borrower::lacking(const snapshot::pb::Lender& lender) {
-  return loans_[RegionId{lender.region()}].speeds.lacking(snapshot::speed_blobs(lender.seal()));
+  const snapshot::pb::Seal& seal = lender.seal();
+  std::vector<store::BlobHash> blobs = loans_[RegionId{lender.region()}].speeds.lacking(snapshot::speed_blobs(seal));
+  if (seal.measured() != 0) blobs.push_back(seal.measured());
+  return blobs;
 }
 
 void Borrower::prepare() {
@@ -76,27 +92,29 @@ std::span<const traffic::BorrowedSpeeds::Twin> Borrower::twins() {
 Result<> Borrower::take(const Delivery& delivery) {
   const RegionId region{delivery.lender.region()};
   Loan& loan = loans_[region];
-  for (const std::string& blob : delivery.blobs) {
+  const size_t of_speeds = delivery.blobs.size() - (delivery.lender.seal().measured() != 0 ? 1 : 0);
+  for (const std::string& blob : std::span{delivery.blobs}.first(of_speeds)) {
     if (Result<> added = loan.speeds.add(map_, region, blob); !added) return added;
   }
-  loan.lender = delivery.lender;
-  const IdRange<SegmentId> segments = map_.region(region).segments;
-  loan.is_set.assign(segments.size(), false);
-  loan.filed.assign(segments.size(), map::Speed::closed());
-  for (const OverrideSpeeds& speeds : delivery.overrides) {
-    for (const snapshot::SetSpeed& set : *speeds) {
-      if (set.lies_beneath || !segments.contains(set.segment)) continue;
-      if (set.yields_to_jams) {
-        loan.filed[segments.index_of(set.segment)] = set.speed;
-      } else {
-        loan.is_set[segments.index_of(set.segment)] = true;
-      }
-    }
-  }
-  return {};
+  return measured_in(delivery, loan.speeds.values()).map([&](snapshot::Measured measured) {
+    loan.lender = delivery.lender;
+    loan.measured = std::move(measured);
+  });
 }
 
-Borrower::Outdated Borrower::merge_places(snapshot::pb::Seal& seal) const {
+Result<snapshot::Measured> Borrower::measured_in(const Delivery& delivery, const snapshot::RegionSpeeds& sealed) const {
+  const IdRange<SegmentId> segments = map_.region(RegionId{delivery.lender.region()}).segments;
+  std::vector<std::span<const snapshot::SetSpeed>> overrides;
+  overrides.reserve(delivery.overrides.size());
+  for (const OverrideSpeeds& speeds : delivery.overrides) overrides.emplace_back(*speeds);
+  Result<snapshot::Measured> measured = delivery.lender.seal().measured() != 0
+                                            ? snapshot::decode_measured(delivery.blobs.back(), sealed)
+                                            : snapshot::infer_measured(sealed, segments, overrides);
+  if (measured) apply_lent_files(std::move(overrides), segments, *measured);
+  return measured;
+}
+
+Borrower::Lags Borrower::merge_places(snapshot::pb::Seal& seal) const {
   DatedPlaces all;
   DatedPlaces of_cars;
   add_places_of(seal, false, all);
@@ -108,45 +126,45 @@ Borrower::Outdated Borrower::merge_places(snapshot::pb::Seal& seal) const {
       jam_age_ms = std::max(jam_age_ms, lent.places().jam_age_ms() + seal.made_unix_ms() - lent.made_unix_ms());
   }
   for (const auto& [square, own] : all) of_cars.try_emplace(square, DatedPlace{{square}});
-  Outdated outdated;
-  for (const auto& [square, cars] : of_cars) {
+  Lags lags;
+  for (auto& [square, cars] : of_cars) {
     if (!own_squares_.contains(square)) continue;
-    const auto own = all.find(square);
-    const int64_t own_ms = own == all.end() ? 0 : own->second.unix_ms;
-    if (own_ms > cars.unix_ms + kMostLagMs) {
-      outdated.cars.push_back(square);
-    } else if (cars.unix_ms > own_ms + kMostLagMs) {
-      outdated.own.push_back(square);
-      all[square] = cars;
-    } else {
-      add(cars, all);
+    DatedPlace& own = all.try_emplace(square, DatedPlace{{square}}).first->second;
+    if (std::abs(own.unix_ms - cars.unix_ms) > kMostLagMs) {
+      DatedPlace& older = own.unix_ms < cars.unix_ms ? own : cars;
+      Lag& lag = lags[square] = {&older == &own ? traffic::Lagging::kOwn : traffic::Lagging::kCars};
+      lag.has_old_speeds = seal.made_unix_ms() - older.unix_ms > to_ms(timers::kOldestUnmarked);
+      // Vehicles that stand date no place, so their jam may be much newer than that.
+      if (lag.has_old_speeds) lag.has_old_jams = std::exchange(older.place.has_old_jam, false);
     }
+    add(cars, all);
   }
   set_places(all, seal);
   seal.mutable_places()->set_jam_age_ms(std::min<int64_t>(jam_age_ms, UINT32_MAX));
-  return outdated;
+  return lags;
 }
 
-bool Borrower::lies_in(std::span<const Square> squares, SegmentId id) const {
-  return !squares.empty() && std::ranges::binary_search(squares, Square::at(map_.junction(map_.segment(id).tail)));
+Borrower::Lag Borrower::lag_at(const Lags& lags, SegmentId id) const {
+  const auto found = lags.find(Square::at(map_.junction(map_.segment(id).tail)));
+  return found == lags.end() ? Lag{} : found->second;
 }
 
-void Borrower::drop_evidence(std::span<const Square> squares, traffic::Estimate& estimate) const {
+void Borrower::drop_old_evidence(const Lags& lags, traffic::Estimate& estimate) const {
   const IdRange<SegmentId> segments = map_.region(region_).segments;
   for (uint32_t index = 0; index < segments.size(); ++index) {
-    if (estimate.evidence[index] == 0 || !lies_in(squares, segments[index])) continue;
-    if (std::exchange(estimate.evidence[index], 0) == traffic::kJamEvidence)
+    uint8_t& evidence = estimate.evidence[index];
+    if (evidence == 0 || !lag_at(lags, segments[index]).outdates(traffic::Lagging::kOwn, evidence)) continue;
+    if (std::exchange(evidence, 0) == traffic::kJamEvidence)
       estimate.speeds[index] = map_.segment(segments[index]).free_flow;
   }
 }
 
-traffic::CarSpeed Borrower::speed_of(SegmentId car, bool is_outdated) const {
+traffic::CarSpeed Borrower::speed_of(SegmentId car, const Lags& lags) const {
   for (const auto& [region, loan] : loans_) {
     const uint32_t index = map_.region(region).segments.index_of(car);
-    if (index >= loan.is_set.size() || loan.is_set[index]) continue;
-    if (is_outdated) return {loan.filed[index]};
-    const auto& [speeds, waits] = loan.speeds.values();
-    return {speeds[index], waits.empty() ? map::Wait{} : waits[index]};
+    const auto& [speeds, waits, evidence] = loan.measured;
+    if (index < speeds.size() && !lag_at(lags, car).outdates(traffic::Lagging::kCars, evidence[index]))
+      return {speeds[index], waits[index], evidence[index]};
   }
   return {};
 }
@@ -158,10 +176,11 @@ void Borrower::apply(const std::vector<Delivery>& deliveries, Draft& draft) {
   }
   if (!twins_) prepare();
   if (draft.is_checkpoint) draft.unborrowed = replaceable_part(draft.estimate);
-  const Outdated outdated = merge_places(draft.seal);
-  drop_evidence(outdated.own, draft.estimate);
-  draft.is_lent =
-      twins_->apply([&](SegmentId car) { return speed_of(car, lies_in(outdated.cars, car)); }, draft.estimate);
+  const Lags lags = merge_places(draft.seal);
+  drop_old_evidence(lags, draft.estimate);
+  draft.is_lent = twins_->apply({.of_cars = [&](SegmentId car) { return speed_of(car, lags); },
+                                 .lagging = [&](SegmentId own) { return lag_at(lags, own).side; }},
+                                draft.estimate);
 }
 
 }  // namespace kestrel::ingest

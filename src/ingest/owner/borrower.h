@@ -6,19 +6,19 @@
 #include <vector>
 
 #include "ingest/owner/sealer.h"
+#include "snapshot/layers.h"
 #include "traffic/borrowed_speeds.h"
 
 namespace kestrel::ingest {
 
-// The part of an override that seals apply. A speed file for cars too reaches taxis and motorbikes through the cars'
-// seals, where it has yielded to their jams. Only departures use its other rows.
-Result<std::vector<snapshot::SetSpeed>> decode_for_seals(const map::Map& map, std::string_view blob);
+inline auto decode_for_seals(const map::Map& /*map*/, std::string_view blob) { return snapshot::decode_override(blob); }
 
-// Gives the drafts of a region of taxis or motorbikes the speeds of the cars' last seals, and the times of their
-// places. A seal then holds both, so it is no younger than what it has borrowed. Use from one thread at a time.
+// Gives the drafts of a region of taxis or motorbikes the traffic of the cars' last seals, from before any override,
+// and the times of their places. A seal then holds both, so it is no younger than what it has borrowed. Use from one
+// thread at a time.
 class Borrower {
  public:
-  // A lender's seal, with the blobs of speeds that were lacking, and its overrides.
+  // A lender's seal, with the blobs that were lacking, and its overrides.
   struct Delivery {
     snapshot::pb::Lender lender;
     std::vector<std::string> blobs;
@@ -36,24 +36,29 @@ class Borrower {
   struct Loan {
     snapshot::pb::Lender lender;
     snapshot::SealedSpeeds speeds;
-    // By the segment's index: whether an operator has set its speed. An override says itself whom it is for.
-    std::vector<bool> is_set;
-    // Likewise: what a speed file says, or closed. It holds also where the cars are outdated.
-    std::vector<map::Speed> filed;
+    snapshot::Measured measured;
   };
 
-  // The squares, ascending, where one side's traffic is too old to be mixed with the other's.
-  struct Outdated {
-    std::vector<Square> own;
-    std::vector<Square> cars;
+  // Of a square where one side's feed is well behind the other's.
+  struct Lag {
+    traffic::Lagging side = traffic::Lagging::kNeither;
+    // Whether that side's ordinary speeds, and its jams, are too old for an unmarked answer.
+    bool has_old_speeds = false;
+    bool has_old_jams = false;
+
+    bool outdates(traffic::Lagging whose, uint8_t evidence) const {
+      return side == whose && (evidence == traffic::kJamEvidence ? has_old_jams : has_old_speeds);
+    }
   };
+  using Lags = std::map<Square, Lag>;
 
   void prepare();
   Result<> take(const Delivery& delivery);
-  Outdated merge_places(snapshot::pb::Seal& seal) const;
-  bool lies_in(std::span<const Square> squares, SegmentId id) const;
-  void drop_evidence(std::span<const Square> squares, traffic::Estimate& estimate) const;
-  traffic::CarSpeed speed_of(SegmentId car, bool is_outdated) const;
+  Result<snapshot::Measured> measured_in(const Delivery& delivery, const snapshot::RegionSpeeds& sealed) const;
+  Lags merge_places(snapshot::pb::Seal& seal) const;
+  Lag lag_at(const Lags& lags, SegmentId id) const;
+  void drop_old_evidence(const Lags& lags, traffic::Estimate& estimate) const;
+  traffic::CarSpeed speed_of(SegmentId car, const Lags& lags) const;
 
   const map::Map map_;
   const RegionId region_;

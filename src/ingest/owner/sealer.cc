@@ -9,6 +9,8 @@
 #include "ingest/owner/checkpoint_format.h"
 #include "ingest/owner/evidence_format.h"
 #include "snapshot/format.h"
+#include "snapshot/layers.h"
+#include "traffic/borrowed_speeds.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -21,6 +23,18 @@ store::BlobHash add_blob(std::string blob, auto& blobs) {
   const store::BlobHash hash = hash64(blob);
   blobs[hash] = std::make_shared<const std::string>(std::move(blob));
   return hash;
+}
+
+// Returns what lies beneath them.
+snapshot::Measured apply_overrides(const std::vector<OverrideSpeeds>& overrides, IdRange<SegmentId> region,
+                                   traffic::Estimate& estimate) {
+  snapshot::Measured measured{std::move(estimate.speeds), std::move(estimate.waits), std::move(estimate.evidence)};
+  snapshot::Measured ranked = measured;
+  for (const OverrideSpeeds& set : overrides) snapshot::apply_override(*set, region, measured, ranked);
+  estimate.speeds = std::move(ranked.speeds);
+  estimate.waits = std::move(ranked.waits);
+  estimate.evidence = std::move(ranked.evidence);
+  return measured;
 }
 
 // The cars' speeds have been held back already, and taxis would lag by as much again.
@@ -96,8 +110,7 @@ Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const sna
   std::vector<uint8_t> beneath = std::move(draft.unborrowed);
   if (beneath.empty() && last_.is_checkpoint && (!overrides.empty() || !keeper_.closed_by_rules().empty()))
     beneath = replaceable_part(draft.estimate);
-  for (const OverrideSpeeds& set : overrides)
-    snapshot::apply_override(*set, segments, speeds, evidence, waits, last_.estimate.speeds);
+  const snapshot::Measured measured = apply_overrides(overrides, segments, draft.estimate);
   for (const SegmentId id : keeper_.closed_by_rules()) {
     if (segments.contains(id)) speeds[segments.index_of(id)] = map::Speed::closed();
   }
@@ -113,6 +126,8 @@ Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const sna
       make_checkpoint(encode_evidence(draft.estimate, std::move(beneath)), seal, blobs, level);
     });
   }
+  const bool is_lender = level >= 2 && traffic::is_lender(map_, region_);
+  seal.set_measured(is_lender ? add_blob(snapshot::encode_measured(measured, {speeds, waits}), blobs) : 0);
   seal.set_barriers(keeper_.barriers() ? add_blob(keeper_.blob(), blobs) : 0);
   const bool is_same =
       snapshot::speed_blobs(seal) == snapshot::speed_blobs(previous) && seal.barriers() == previous.barriers();

@@ -3,6 +3,7 @@
 #include <tbb/parallel_for.h>
 
 #include "base/features.h"
+#include "snapshot/format.h"
 #include "snapshot/metric_recipe.h"
 
 namespace kestrel::evaluate {
@@ -27,6 +28,7 @@ void enter(const snapshot::RegionSpeeds& own, RegionId region, snapshot::Conditi
 
 PastCluster::PastCluster(const map::Map& map, std::span<const traffic::Fix> fixes)
     : map_(map), unsent_(fixes), traffic_(map, nullptr), today_(map.regions().size()) {
+  manifest_.set_version(snapshot::kManifestVersion);
   for (const RegionId region : map.regions()) {
     keepers_.emplace_back(map, region);
     barriers_.emplace_back(map, region);

@@ -57,7 +57,8 @@ void Flow::expect(Expected expected) {
 
 Road& Flow::add_road(uint32_t index) {
   Road& road = roads_.edit(index) = Road::of(map_.segment(segments_[index]));
-  road.expected_1024ths = Road::in_1024ths(zones_.of(index).pace[road.group] * usual(index).pace);
+  road.expected_1024ths =
+      Road::in_1024ths(presumed_pace(zones_.of(index).pace[road.group], usual(index).pace, expected_));
   return road;
 }
 

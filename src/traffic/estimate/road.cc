@@ -131,7 +131,7 @@ class RoadPass {
         length_m / of([](const map::Segment& one) { return kMetresPerSecond[one.free_flow.code]; });
     const Floats zone_pace = of([this](const map::Segment& one) { return zone_.pace[group_at(one)]; });
     const Floats zone_share = of([this](const map::Segment& one) { return zone_.wait_share[group_at(one)]; });
-    const Floats pace = zone_pace * of_usual(first, &history::Going::pace);
+    const Floats pace = presumed_pace(zone_pace, of_usual(first, &history::Going::pace), expected_);
     return {length_m, pace, pace * free_flow_s,
             prior_wait_s(is_learned_, of_usual(first, &history::Going::wait_s), zone_share, free_flow_s), Floats{}};
   }
@@ -157,7 +157,7 @@ class RoadPass {
     const Floats usual_pace = of_usual(first, &history::Going::pace);
     // However busy a segment is, it is one sample of its zone.
     const Floats scale = 1 / (pace.weight + prior_weight_);
-    const Floats mean_pace = (pace.sum + zone_pace * usual_pace * prior_weight_) * scale;
+    const Floats mean_pace = (pace.sum + presumed_pace(zone_pace, usual_pace, expected_) * prior_weight_) * scale;
     const Floats mean_wait_s =
         wait_s.mean_with(prior_wait_s(is_learned_, of_usual(first, &history::Going::wait_s), zone_share, free_flow_s),
                          wait_prior_weight);

@@ -11,6 +11,16 @@
 
 namespace kestrel::traffic {
 
+// The pace of a road with no probes. Where delays that were expected stay away, its zone's pace is far below 1. That
+// takes away the road's own delay, and no more.
+template <typename Number>
+Number presumed_pace(Number zone_pace, Number usual_pace, const Expected& expected) {
+  const Number pace = zone_pace * usual_pace;
+  if (expected.roads.empty()) return pace;
+  const Number least = usual_pace < 1 ? usual_pace : Number{} + 1;
+  return pace > least ? pace : least;
+}
+
 // What Flow knows of one segment.
 struct alignas(32) Road {
   // Weights count whole passages.

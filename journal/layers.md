@@ -1,0 +1,25 @@
+# One ranking of overrides and traffic
+
+The borrower, the sealer and the slots each ranked overrides in their own way. Now all call `apply_override` in `src/snapshot/layers.cc`.
+
+## What is lent
+
+Taxis and motorbikes borrow the cars' traffic from before any override, with its evidence, and then apply their own overrides.
+
+| Way to lend it | Verdict |
+|---|---|
+| Infer it from the sealed speeds | It cannot see beneath `ignore` or a set speed. Used below feature level 2, and by slots |
+| Read the cars' checkpoint | It has all of it, but is not made with every seal |
+| A blob in the seal, as the difference from the sealed speeds | Built |
+
+That costs one more blob for each seal of the cars' regions, on maps with taxis or motorbikes. Only owners fetch it, and it is kept as briefly as evidence.
+Its size on a large map was not measured. Slots do not use it, as every query node and the archive would then need it. So a slot takes a road
+whose traffic an override hides now to be as usual once that has ended.
+
+A speed file that 0.9.0 stored has only the cars' rows. It is still lent, until it is loaded again or fitted to a new map.
+
+## Rules go by the manifest
+
+A metric with `avoid` or a slot is worked out by its reader, so a change of its rules would change what a stored snapshot means. The manifest's
+feature level chooses them. Level 1 keeps those of 0.9.0: for overrides in slots, gains, ways off avoided roads, short cuts over shut roads, and the search for a way round a gate.
+Live speeds and barriers are stored, and need no such care.

@@ -1,0 +1,131 @@
+// What taxis and motorbikes make of the cars' traffic when one side's feed is behind the other's.
+#include "ingest/owner/borrower.h"
+
+#include <gmock/gmock.h>
+
+#include "snapshot/format.h"
+#include "support/maps.h"
+#include "support/network_builder.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using enum Profile;
+
+constexpr int64_t kNowMs = 1'800'000'000'000;
+constexpr uint8_t kJam = traffic::kJamEvidence;
+constexpr uint8_t kThreeCars = 48;
+constexpr double kFreeKmh = 36;
+
+// What one profile's own probes say of the map's one street.
+struct Side {
+  double kmh = kFreeKmh;
+  uint8_t evidence = 0;
+  Duration age = 0s;
+  uint32_t usual_drivers = 5;
+  bool has_old_jam = false;
+};
+
+class Borrowing : public testing::Test {
+ protected:
+  static map::Map one_street() {
+    map::RoadNetwork network;
+    for (const Profile profile : {kCar, kTaxi, kMotorbike}) {
+      test::NetworkBuilder roads;
+      const JunctionId west = roads.add_junction(square().centre());
+      roads.add_road(west, roads.add_junction(Plane{square().centre()}.to_coordinate({200, 0})));
+      network.append(profile, std::move(roads).finish());
+    }
+    return test::make_map(std::move(network));
+  }
+  static Square square() { return Square::at(Coordinate::from_degrees(10, 45)); }
+  RegionId region_of(Profile profile) const { return map_.regions_of(profile).first; }
+
+  Draft draft_of(Profile profile, Side side) const {
+    const size_t size = map_.region(region_of(profile)).segments.size();
+    Draft draft;
+    draft.estimate = {.speeds = std::vector(size, map::Speed::from_kmh(side.kmh)),
+                      .evidence = std::vector(size, side.evidence),
+                      .waits = std::vector<map::Wait>(size)};
+    draft.seal.set_made_unix_ms(kNowMs);
+    draft.seal.set_fixes_unix_ms(kNowMs - to_ms(side.age));
+    const SquareFeed place{.square = square(), .usual_drivers = side.usual_drivers, .has_old_jam = side.has_old_jam};
+    snapshot::set_places({&place, 1}, draft.seal);
+    return draft;
+  }
+
+  Draft borrow(Profile profile, Side own, Side cars) const {
+    Sealer sealer{map_, region_of(kCar)};
+    sealer.set_level(level_);
+    const Sealed sealed = sealer.seal(draft_of(kCar, cars), overrides_, {});
+    Borrower borrower{map_, region_of(profile)};
+    Borrower::Delivery delivery{.overrides = overrides_};
+    delivery.lender.set_region(region_of(kCar).value);
+    *delivery.lender.mutable_seal() = sealed.seal;
+    for (const store::BlobHash hash : borrower.lacking(delivery.lender))
+      delivery.blobs.push_back(
+          *std::ranges::find(sealed.new_blobs, hash, [](const std::string& blob) { return hash64(blob); }));
+    Draft draft = draft_of(profile, own);
+    borrower.apply({delivery}, draft);
+    return draft;
+  }
+  double kmh(Profile profile, Side own, Side cars) const { return borrow(profile, own, cars).estimate.speeds[0].kmh(); }
+  void set_for_cars(snapshot::SetSpeed set) {
+    set.segment = map_.region(region_of(kCar)).segments.first;
+    overrides_ = {std::make_shared<const std::vector<snapshot::SetSpeed>>(
+        snapshot::decode_override(snapshot::encode_override({&set, 1})).value())};
+  }
+
+  const map::Map map_ = one_street();
+  FeatureLevel level_ = kOwnFeatureLevel;
+  std::vector<OverrideSpeeds> overrides_;
+};
+
+TEST_F(Borrowing, LateCarsCountWhereNobodyElseHasDriven) {
+  for (const Profile profile : {kTaxi, kMotorbike}) {
+    EXPECT_EQ(kmh(profile, {}, {4, kJam, 90s}), 4);
+    EXPECT_EQ(kmh(profile, {}, {20, kThreeCars, 9min}), 20);
+    EXPECT_EQ(kmh(profile, {30, kThreeCars}, {4, kJam, 90s}), 30);
+  }
+}
+
+TEST_F(Borrowing, LateMotorbikesKeepTheirJamsAndTheRoadsThatNoCarHasDriven) {
+  EXPECT_EQ(kmh(kMotorbike, {4, kJam, 90s}, {30, kThreeCars}), 4);
+  EXPECT_EQ(kmh(kMotorbike, {20, kThreeCars, 90s}, {}), 20);
+  EXPECT_EQ(kmh(kMotorbike, {20, kThreeCars, 90s}, {30, kThreeCars}), 30);
+}
+
+TEST_F(Borrowing, AStandstillLastsThoughItsVehiclesDateNoPlace) {
+  EXPECT_EQ(kmh(kMotorbike, {1, kJam, 20min}, {}), 1);
+  EXPECT_EQ(kmh(kMotorbike, {}, {1, kJam, 20min}), 1);
+}
+
+TEST_F(Borrowing, AFreshPlaceHasNothingThatIsOverTenMinutesOld) {
+  for (const Side dead : {Side{4, kJam, 11min, 50, true}, Side{20, kThreeCars, 11min}}) {
+    for (const Draft& draft : {borrow(kMotorbike, {}, dead), borrow(kMotorbike, dead, {})}) {
+      EXPECT_EQ(draft.estimate.speeds[0].kmh(), kFreeKmh);
+      EXPECT_EQ(draft.seal.fixes_unix_ms(), kNowMs);
+    }
+  }
+}
+
+TEST_F(Borrowing, APlaceIsAsBusyAsItsBusierSide) {
+  const Draft draft = borrow(kTaxi, {.age = 56s}, {.age = 60s, .usual_drivers = 90});
+  EXPECT_NEAR(snapshot::places_of(draft.seal).at(0).usual_drivers, 90, 9);
+}
+
+TEST_F(Borrowing, NoOverrideIsLentButASpeedFileOfTheLastFormat) {
+  for (const FeatureLevel level : {1, 2}) {
+    level_ = level;
+    set_for_cars({.speed = map::Speed::from_kmh(30), .yields_to_jams = true});
+    EXPECT_EQ(kmh(kTaxi, {}, {}), kFreeKmh);
+    EXPECT_EQ(kmh(kTaxi, {}, {4, kJam}), 4);
+    EXPECT_EQ(kmh(kTaxi, {4, kJam}, {4, kJam, 90s}), 4);
+    set_for_cars({.speed = map::Speed::from_kmh(30), .yields_to_jams = true, .is_lent = true});
+    EXPECT_EQ(kmh(kTaxi, {}, {}), 30);
+    EXPECT_EQ(kmh(kTaxi, {}, {4, kJam}), 4);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::ingest
