@@ -55,20 +55,28 @@ TEST_F(Trips, ATraceNeedsNoTimes) {
   EXPECT_NEAR(metres(), 800, 15);
 }
 
-TEST_F(Trips, AStrayFixAddsNoLengthWithoutTimes) {
-  for (Fix& fix : car_.along("AB", 0.5).along("BC").along("CD", 0, 0.5).fixes) fix.unix_ms = 0;
-  car_.fixes[car_.fixes.size() / 2] = {0, map::pose_at(town_.map(), town_.position("FG", 0.5)).place};
-  match();
-  EXPECT_NEAR(metres(), 800, 15);
+Plane from_south_west(const map::Map& map) {
+  std::vector<Coordinate> junctions;
+  for (const SegmentId id : map.segments()) junctions.push_back(map.junction(map.segment(id).tail));
+  const Plane any{junctions.front()};
+  return Plane{
+      std::ranges::min(junctions, {}, [&](Coordinate at) { return any.to_metres(at).east + any.to_metres(at).north; })};
+}
+
+TEST(StrayFix, AddsNoLengthWithoutTimes) {
+  const map::Map map = test::make_map(test::grid_network(20, 20, 200));
+  const Plane plane = from_south_west(map);
+  for (const double off_m : {300, 1100, 3100}) {
+    std::vector<Fix> fixes(76);
+    for (int at = 0; at < 76; ++at) fixes[at].place = plane.to_coordinate({100 + 40.0 * at, 200});
+    fixes[37].place = plane.to_coordinate({1600, 200 + off_m});
+    EXPECT_NEAR(value_or_fail(match_trip(map, fixes, false)).length_cm() / 100.0, 3000, 50) << off_m;
+  }
 }
 
 TEST(LongSilence, IsCrossedByRoadsThoughOneFixFollowsIt) {
   const map::Map map = test::make_map(test::grid_network(70, 70, 100));
-  std::vector<Coordinate> junctions;
-  for (const SegmentId id : map.segments()) junctions.push_back(map.junction(map.segment(id).tail));
-  const Plane any{junctions.front()};
-  const Plane plane{
-      std::ranges::min(junctions, {}, [&](Coordinate at) { return any.to_metres(at).east + any.to_metres(at).north; })};
+  const Plane plane = from_south_west(map);
   std::vector<Fix> fixes;
   fixes.reserve(11);
   for (int step = 0; step < 10; ++step)

@@ -1,8 +1,10 @@
 // Navigate on the routes that Route has just given.
 #include "base/random.h"
 #include "client/fixes.h"
+#include "import/read_osm.h"
 #include "query/closures.h"
 #include "support/maps.h"
+#include "support/temp_dir.h"
 #include "support/town.h"
 
 namespace kestrel::query {
@@ -105,6 +107,24 @@ TEST(Navigate, LetsNoRoutePassThatEntersAClosedRoadAtAStop) {
     ASSERT_NE(reply->current().problem(), "") << route.ShortDebugString();
   }
   EXPECT_GT(checked, 50);
+}
+
+TEST(Navigate, TakesASpareTurnAtTheDriverForAStopThatWasMade) {
+  const auto file = test::real_data("maps/porto.osm.pbf");
+  if (!file) GTEST_SKIP() << "KESTREL_REAL_DATA is not set";
+  const map::Map map = test::make_map(import::read_osm(*file).network);
+  std::vector<v1::Point> points;
+  for (const auto& [lon, lat] : {std::pair{-8.601271, 41.150876}, {-8.616602, 41.151117}, {-8.634648, 41.156012}}) {
+    points.emplace_back().set_lon(lon);
+    points.back().set_lat(lat);
+  }
+  Closures open{map, {}};
+  const v1::RouteResponse route = value_or_fail(open.route(points));
+  const int at = static_cast<int>(route.legs(0).segment_count());
+  const std::vector rest{point_on(map, {map.original_of(SegmentId{route.segments(at)}), 1000}, false), points[2]};
+  v1::NavigateRequest trip = trip_along(map, rest, route);
+  trip.mutable_segments()->erase(trip.segments().begin(), trip.segments().begin() + at - 1);
+  EXPECT_EQ(value_or_fail(open.navigate(trip)).current().problem(), "");
 }
 
 TEST_F(NavigateWithAStop, CountsTheLegToItAsPassedOnceItIsLeftOut) {
