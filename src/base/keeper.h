@@ -4,7 +4,7 @@
 //    public:
 //     void keep(auto& keeper) { keeper(now_s_, passers_by_segment_); }
 //
-// The bytes mirror the classes, so only the release that saved them may load them.
+// The bytes mirror the classes, so only a build of the sources that saved them may load them.
 #pragma once
 
 #include <cstdint>

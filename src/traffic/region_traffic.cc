@@ -72,6 +72,10 @@ class RegionTraffic::Parts {
     if (places.newest_unix_ms != 0) wake();
   }
 
+  void hold_jams() {
+    if (jams_) held_jams_.give_grace(jams_->now());
+  }
+
   void keep(Keeper& keeper) {
     wake();
     drivers_->keep(keeper, now_unix_ms_.value_or(0));
@@ -316,6 +320,7 @@ Result<> RegionTraffic::restore(const Estimate& estimate, int64_t made_unix_ms) 
 void RegionTraffic::restore(const Places::Times& places, int64_t made_unix_ms, bool undated, int64_t set_back_ms) {
   parts_->restore(places, made_unix_ms, undated, set_back_ms);
 }
+void RegionTraffic::hold_jams() { parts_->hold_jams(); }
 void RegionTraffic::keep(Keeper& keeper) { parts_->keep(keeper); }
 void RegionTraffic::doubt_times(bool undated, int64_t set_back_ms) { parts_->doubt_times(undated, set_back_ms); }
 void RegionTraffic::add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {

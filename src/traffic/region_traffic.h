@@ -107,6 +107,8 @@ class RegionTraffic {
   // Call it before that. With `undated`, the calendar may have been set back since by any time. Otherwise that is at
   // most `set_back_ms`, by which these places and backdated fixes count as older.
   void restore(const Places::Times& places, int64_t made_unix_ms, bool undated, int64_t set_back_ms = 0);
+  // Call it after restoring an estimate that has jams without their drivers.
+  void hold_jams();
   // Saves all of its state, or loads it in place of any `restore`. The same calls then give the same speeds as from
   // the one that saved, but for what traffic/privacy.h keeps out. No fixes may be queued.
   void keep(Keeper& keeper);

@@ -26,6 +26,8 @@ class SteadySpeeds {
   void resume(const std::vector<map::Speed>& speeds, const std::vector<map::Wait>& waits, int64_t made_unix_ms);
   // Takes the segments that were jammed then, so that the end of those jams passes at once too.
   void note_jams(std::span<const uint32_t> jammed) { jammed_.insert(jammed_.end(), jammed.begin(), jammed.end()); }
+  // Any change to this segment in the next estimate passes.
+  void let_pass(uint32_t index) { jammed_.push_back(index); }
 
   // Puts back the speeds and waits that it last let pass, where they are close enough. The clock may step either way.
   void apply(Estimate& estimate, int64_t unix_ms);
@@ -40,7 +42,7 @@ class SteadySpeeds {
   std::optional<int64_t> last_unix_ms_;
   std::vector<map::Speed> speeds_;
   std::vector<map::Wait> waits_;
-  // The segments that were jammed or closed in the last estimate.
+  // The segments that were jammed or closed in the last estimate, or are to pass for another reason.
   std::vector<uint32_t> jammed_;
 };
 

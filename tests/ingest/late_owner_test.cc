@@ -199,5 +199,62 @@ TEST(LateSeal, IsAProblemInTheStatus) {
   EXPECT_THAT(usual, testing::Not(says_behind));
 }
 
+// The parameter is how many rounds it seals before the pause, so one is the last before a checkpoint.
+class PausedOwner : public testing::TestWithParam<int> {};
+
+TEST_P(PausedOwner, DoesNotGoOnFromACheckpointWhoseProbesAreGone) {
+  SimulatedCluster cluster{1};
+  simulation::World& world = cluster.world;
+  simulation::Machine& owner = *cluster.traffic[0];
+  const auto kmh = [&] { return cluster.speed(SimulatedCluster::street(3)).kmh(); };
+  cluster.assign({&owner});
+  world.run_for(GetParam() * 5s);
+  ASSERT_TRUE(world.run_until([&, id = cluster.newest()->id()] { return cluster.newest()->id() > id; }, 10s));
+  cluster.drivers.kmh = 6;
+  world.run_for(15s);
+  cluster.drivers.sending = false;
+  world.run_for(14500ms);
+  owner.pause();
+  world.run_for(38s);
+  const double jammed = kmh();
+  ASSERT_LT(jammed, 28);
+
+  owner.resume();
+  for (int look = 0; look < 6; ++look) {
+    world.run_for(5s);
+    EXPECT_LT(kmh(), jammed + 4);
+  }
+  EXPECT_EQ(cluster.regions_sealed_by(owner), SimulatedCluster::map().regions().size());
+}
+
+TEST_P(PausedOwner, KeepsTheLastSealsSpeedsIfAnOutageHasTakenTheProbes) {
+  SimulatedCluster cluster{1};
+  simulation::World& world = cluster.world;
+  const SegmentId street = SimulatedCluster::street(3);
+  const auto sealed_at = [&] { return cluster.newest()->seal(cluster.newest_map().region_of(street)).made_unix_ms(); };
+  cluster.assign({cluster.traffic[0]});
+  world.run_for(GetParam() * 5s);
+  cluster.drivers.kmh = 6;
+  world.run_for(15s);
+  cluster.drivers.sending = false;
+  world.run_for(7s);
+  const double jammed = cluster.speed(street).kmh();
+  ASSERT_LT(jammed, 28);
+  for (simulation::Machine* node : {cluster.traffic[0], cluster.ingest[1], cluster.ingest[2]}) node->kill();
+  // Each of them is then alone for longer than it keeps probes that a seal has.
+  for (simulation::Machine* node : cluster.ingest) {
+    if (node != cluster.ingest[0]) node->start();
+    world.run_for(150s);
+    node->kill();
+  }
+
+  for (simulation::Machine* node : cluster.ingest) node->start();
+  cluster.traffic[0]->start();
+  ASSERT_TRUE(world.run_until([&, before = sealed_at()] { return sealed_at() > before; }, 1min));
+  EXPECT_LT(cluster.speed(street).kmh(), jammed + 4);
+}
+
+INSTANTIATE_TEST_SUITE_P(, PausedOwner, testing::Range(12, 18), testing::PrintToStringParamName());
+
 }  // namespace
 }  // namespace kestrel::ingest

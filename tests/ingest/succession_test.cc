@@ -1,9 +1,11 @@
 // Real trackers and sealers, which pass each other nothing but stored seals.
 #include "ingest/owner/succession.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "base/random.h"
+#include "ingest/owner/checkpoint_format.h"
+#include "ingest/owner/evidence_format.h"
 #include "map/geometry.h"
 #include "snapshot/format.h"
 #include "support/maps.h"
@@ -202,6 +204,56 @@ TEST(Succession, ChangesThatDoNotFitAreRefusedAndChangeNothing) {
   for (size_t size = 0; size < changes.size(); size += 7)
     EXPECT_FALSE(speeds.add(city(), kRegion, changes.substr(0, size)));
   EXPECT_TRUE(speeds.values() == before && speeds.blobs().size() == 1);
+}
+
+// Drafts in which every road has one speed.
+class LargeRegion : public testing::Test {
+ protected:
+  void seal(int second, map::Speed speed, const std::vector<OverrideSpeeds>& overrides = {}) {
+    Draft draft{.estimate = {.speeds = std::vector(size_, speed),
+                             .evidence = std::vector<uint8_t>(size_, 100),
+                             .waits = std::vector<map::Wait>(size_)}};
+    draft.seal.set_made_unix_ms(unix_ms(second));
+    const Sealed sealed = sealer_.seal(std::move(draft), overrides, {});
+    for (const std::string& blob : sealed.new_blobs) blobs_[hash64(blob)] = blob;
+    seal_ = sealed.seal;
+  }
+
+  size_t sealed_with(map::Speed speed) const {
+    const auto sealed = value_or_fail(snapshot::decode_speeds(city(), kRegion, blobs_.at(seal_.speeds())));
+    return std::ranges::count(sealed.speeds, speed);
+  }
+
+  const map::Speed usual_ = map::Speed::from_kmh(30);
+  const map::Speed slower_ = map::Speed::from_kmh(22);
+  const size_t size_ = city().region(kRegion).segments.size();
+  Sealer sealer_{city(), kRegion};
+  Seal seal_;
+  std::map<store::BlobHash, std::string> blobs_;
+};
+
+TEST_F(LargeRegion, ACheckpointHasTheChangesThatItsSealHoldsBack) {
+  seal(0, usual_);
+  seal(5, slower_);
+  ASSERT_LT(sealed_with(slower_), size_ / 2);
+  const traffic::Estimate kept = value_or_fail(decode_estimate(
+      city(), {kRegion, blobs_.at(seal_.speeds()), value_or_fail(unpack_evidence(blobs_.at(seal_.evidence())))}));
+  EXPECT_EQ(std::ranges::count(kept.speeds, slower_), size_);
+}
+
+TEST_F(LargeRegion, AVendorsSpeedsComeAndGoWithTheirFile) {
+  std::vector<snapshot::SetSpeed> file;
+  for (const SegmentId id : city().region(kRegion).segments)
+    file.push_back({.segment = id, .speed = slower_, .lies_beneath = true});
+  seal(0, usual_);
+  seal(5, slower_, {std::make_shared<const std::vector<snapshot::SetSpeed>>(file)});
+  EXPECT_EQ(sealed_with(slower_), size_);
+  seal(10, usual_);
+  EXPECT_EQ(sealed_with(usual_), size_);
+}
+
+TEST(Succession, AWholeStateIsNamedByTheSourcesThatLayItOut) {
+  EXPECT_THAT(Region{kAmpleRoom}.run_until(5).checkpoint().release(), testing::MatchesRegex("[0-9.]+\\+[0-9a-f]{16}"));
 }
 
 }  // namespace

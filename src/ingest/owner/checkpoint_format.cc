@@ -20,8 +20,6 @@ Result<std::string> unpack(std::string_view magic, std::string_view blob) {
 
 }  // namespace
 
-std::string own_release() { return KESTREL_VERSION; }
-
 std::string pack_evidence(std::string_view evidence) { return pack(kEvidenceMagic, evidence); }
 
 Result<std::string> unpack_evidence(std::string_view blob) {

@@ -12,7 +12,7 @@
 
 namespace kestrel::ingest {
 
-// For Checkpoint::release.
+// For Checkpoint::release: the version, "+", and a hash of the sources that lay a whole state out in memory.
 std::string own_release();
 inline bool has_own_state(const snapshot::pb::Checkpoint& checkpoint) { return checkpoint.release() == own_release(); }
 

@@ -6,7 +6,6 @@
 
 #include "base/scope_exit.h"
 #include "base/timers.h"
-#include "ingest/owner/succession.h"
 #include "snapshot/format.h"
 
 namespace kestrel::ingest {
@@ -144,6 +143,11 @@ net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first) {
   // fast, so that read does not wait for the restore.
   const Result<> reading = co_await reader_.read(true);
   if (!reading) co_return reading;
+  if (reader_.has_gap() && inherits) co_return error(Code::kAborted, "the probes since its inheritance are trimmed");
+  if (reader_.has_gap() && !snapshot::is_blank(first.previous())) {
+    const Result<> bridged = co_await bridge_gap(succession);
+    if (!bridged) co_return bridged;
+  }
 
   co_await fetch_week(first);
   auto job = [succession = std::move(succession), sealer = sealer_, week = week_]() mutable {
@@ -154,6 +158,19 @@ net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first) {
   tracker_ = co_await work(std::move(job));
   restored_ = replayed_ = scope_.now();
   co_return co_await reader_.read(can_seal());
+}
+
+// A later checkpoint has all of the trimmed probes, so this is only for the newest.
+net::Task<Result<>> Owner::bridge_gap(Succession& succession) {
+  const snapshot::pb::Seal& previous = succession.request.previous();
+  const Result<> is_newest = co_await check_is_named(shop_.store, previous.evidence());
+  if (!is_newest) co_return is_newest;
+  std::vector<store::BlobHash> hashes{previous.overrides().begin(), previous.overrides().end()};
+  Result<std::vector<OverrideSpeeds>> overrides = co_await load_overrides(std::move(hashes));
+  if (!overrides && is_silence(overrides.error().code)) co_return error_of(overrides);
+  spdlog::warn("region {} lacks probes since its checkpoint, and takes the last seal's speeds in their place", region_);
+  succession.gap = {std::move(overrides).value_or(std::vector<OverrideSpeeds>{})};
+  co_return Result<>{};
 }
 
 net::Task<Result<>> Owner::match_next() {
@@ -319,6 +336,9 @@ net::Task<Result<snapshot::pb::SealReply>> Owner::store_seal(const SealCall& cal
   hashes.insert(hashes.end(), request.far_closures().begin(), request.far_closures().end());
   Result<std::vector<OverrideSpeeds>> loaded = co_await load_overrides(std::move(hashes));
   if (!loaded) co_return error_of(loaded);
+  std::vector<OverrideSpeeds> vendors = vendors_among(*loaded);
+  if (!draft && vendors != sealed_vendors_)
+    co_return error(Code::kAborted, "a vendor's speeds have changed, which takes a new estimate");
   const bool is_urgent = !draft;
   sealer_->set_level(request.level());
   auto job = [sealer = sealer_, draft = std::move(draft), overrides = std::move(*loaded),
@@ -326,6 +346,7 @@ net::Task<Result<snapshot::pb::SealReply>> Owner::store_seal(const SealCall& cal
     return draft ? sealer->seal(std::move(*draft), overrides, previous) : sealer->reseal(overrides, previous);
   };
   Sealed sealed = co_await work(std::move(job), is_urgent);
+  if (!is_urgent) sealed_vendors_ = std::move(vendors);
   const Result<> stored = co_await store_blobs(std::move(sealed.new_blobs));
   if (!stored) co_return error_of(stored);
 

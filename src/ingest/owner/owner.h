@@ -13,6 +13,7 @@
 #include "ingest/owner/region_reader.h"
 #include "ingest/owner/sealer.h"
 #include "ingest/owner/slices.h"
+#include "ingest/owner/succession.h"
 #include "ingest/owner/throughput.h"
 #include "ingest/owner/tracker.h"
 #include "ingest/workers.h"
@@ -71,6 +72,7 @@ class Owner {
  private:
   net::Task<> run(snapshot::pb::SealRequest first);
   net::Task<Result<>> start_from(const snapshot::pb::SealRequest& first);
+  net::Task<Result<>> bridge_gap(Succession& succession);
   net::Task<Result<>> match_next();
   bool can_seal() const;
   snapshot::Freshness freshness_of(const snapshot::pb::Seal& seal, std::optional<Instant> complete_as_of) const;
@@ -117,6 +119,8 @@ class Owner {
   bool sealing_ = false;
   // Those of the seal that is being made from its draft.
   std::optional<std::vector<uint64_t>> sealing_overrides_;
+  // Those beneath the last draft that was sealed.
+  std::vector<OverrideSpeeds> sealed_vendors_;
 
   // While every request has been undated: the fixes' time that it started from. Any other is from batches seen to
   // arrive.

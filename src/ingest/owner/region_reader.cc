@@ -2,6 +2,7 @@
 
 #include "ingest/owner/in_step.h"
 #include "ingest/owner/slices.h"
+#include "snapshot/format.h"
 #include "traffic/fix.h"
 
 namespace kestrel::ingest {
@@ -23,6 +24,7 @@ RegionReader::RegionReader(net::Loop& loop, ReadLanes& lanes, RegionId region, c
       region_(region),
       sealed_(start.coverage()),
       started_(loop.now()),
+      dispensable_(snapshot::checkpoint_of(start).coverage()),
       cursor_(start.replay_from()),
       scope_(loop) {}
 
@@ -32,14 +34,18 @@ net::Task<Result<>> RegionReader::read(bool urgent) {
   const auto reading = lane.read({region_, cursor_, selection_});
   if (is_behind || urgent) lane.hurry();
   Result<store::RegionRead> read = co_await reading;
+  const bool is_first = std::exchange(is_first_read_, false);
 
   behind_since_ = read && read->more ? std::optional{behind_since_.value_or(scope_.now())} : std::nullopt;
   if (!read) {
     co_await scope_.sleep(kRetryPause);
     co_return Result<>{};
   }
-  // Only a replay can do without some.
-  if (read->skipped && (cursor_.covers(sealed_) || !sealed_.covers(read->skipped_to))) {
+  if (is_first && !dispensable_.covers(read->skipped_to)) {
+    has_gap_ = true;
+    dispensable_ = sealed_;
+  }
+  if (read->skipped && (cursor_.covers(dispensable_) || !dispensable_.covers(read->skipped_to))) {
     co_return error(Code::kAborted, "another owner has got further, and the probes in between are trimmed");
   }
   // If the logs end short of the seal, as after a salvage, the rest will never come.

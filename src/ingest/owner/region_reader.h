@@ -30,9 +30,11 @@ class RegionReader {
 
   // Which parts of the batches are the region's, from the next read on.
   void select(const store::pb::Selection& selection) { selection_ = selection; }
-  // Adds one read to the queue, or none if the store does not answer. Fails if probes that `start` does not cover have
-  // been trimmed, after which it is of no use.
+  // Adds one read to the queue, or none if the store does not answer. Fails if probes since the checkpoint of `start`
+  // have been trimmed, after which it is of no use. Only the first read may pass over some that `start` itself covers.
   net::Task<Result<>> read(bool urgent);
+  // Whether it did.
+  bool has_gap() const { return has_gap_; }
   // Whether there is more to read at once, and room for it.
   bool can_read_ahead() const;
   // What `start` covers.
@@ -51,6 +53,10 @@ class RegionReader {
   const RegionId region_;
   const store::Coverage sealed_;
   const Instant started_;
+  // What the owner can do without.
+  store::Coverage dispensable_;
+  bool is_first_read_ = true;
+  bool has_gap_ = false;
   store::Coverage cursor_;
   store::pb::Selection selection_;
   std::deque<store::RegionRead> queue_;

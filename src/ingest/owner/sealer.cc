@@ -40,6 +40,8 @@ snapshot::Measured apply_overrides(const std::vector<OverrideSpeeds>& overrides,
 // The cars' speeds have been held back already, and taxis would lag by as much again.
 void hold_steady(traffic::SteadySpeeds& steady, Draft& draft) {
   traffic::Estimate& estimate = draft.estimate;
+  // The next owner goes on from all that the probes have said.
+  if (draft.is_checkpoint && draft.unborrowed.empty()) draft.unborrowed = replaceable_part(estimate);
   snapshot::RegionSpeeds latest;
   if (!draft.is_lent.empty()) latest = {estimate.speeds, estimate.waits};
   steady.apply(estimate, draft.seal.made_unix_ms());
@@ -51,6 +53,11 @@ void hold_steady(traffic::SteadySpeeds& steady, Draft& draft) {
 }
 
 }  // namespace
+
+std::vector<OverrideSpeeds> vendors_among(std::vector<OverrideSpeeds> overrides) {
+  std::erase_if(overrides, [](const OverrideSpeeds& set) { return set->empty() || !set->front().lies_beneath; });
+  return overrides;
+}
 
 void Sealer::prepare() {
   if (has_border()) border_.emplace(map_, region_);
@@ -78,7 +85,10 @@ Keeping Sealer::keeping_for(const snapshot::pb::SealRequest& request) {
 Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {
   const std::lock_guard lock{mutex_};
   if (last_.estimate.speeds.empty()) steady_.note_jams(draft.jammed_before);
-  hold_steady(steady_, draft);
+  if (draft.estimate.speeds.size() >= traffic::SteadySpeeds::kLeastSegments) {
+    pass_changes_of(vendors_among(overrides));
+    hold_steady(steady_, draft);
+  }
   last_ = std::move(draft);
   return seal_last(overrides, previous);
 }
@@ -86,6 +96,20 @@ Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, c
 Sealed Sealer::reseal(const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {
   const std::lock_guard lock{mutex_};
   return seal_last(overrides, previous);
+}
+
+// A seal lists its vendors' files and is dated by them, so it must have their speeds.
+void Sealer::pass_changes_of(std::vector<OverrideSpeeds> vendors) {
+  if (vendors == vendors_) return;
+  const IdRange<SegmentId> segments = map_.region(region_).segments;
+  const auto pass = [&](const OverrideSpeeds& file) {
+    for (const snapshot::SetSpeed& set : *file) {
+      if (segments.contains(set.segment)) steady_.let_pass(segments.index_of(set.segment));
+    }
+  };
+  std::ranges::for_each(vendors_, pass);
+  std::ranges::for_each(vendors, pass);
+  vendors_ = std::move(vendors);
 }
 
 // From level 1 on a checkpoint is made only once, so it takes the large summary with it.

@@ -24,6 +24,9 @@ struct Sealed {
   std::optional<Instant> complete_as_of;
 };
 
+// Those that lie beneath the probes, and so act through the estimate.
+std::vector<OverrideSpeeds> vendors_among(std::vector<OverrideSpeeds> overrides);
+
 // Makes the blobs of one region's seals. It does no I/O. Use it from one thread at a time, apart from reseal().
 class Sealer {
  public:
@@ -45,6 +48,7 @@ class Sealer {
  private:
   using Blobs = std::map<store::BlobHash, store::Bytes>;
 
+  void pass_changes_of(std::vector<OverrideSpeeds> vendors);
   Draft copy_of_last(FeatureLevel level);
   Sealed seal_last(const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous);
   void seal_speeds(snapshot::RegionSpeeds speeds, const snapshot::pb::Seal& previous, snapshot::pb::Seal& seal,
@@ -67,6 +71,7 @@ class Sealer {
   snapshot::pb::Seal checked_;
   Blobs checked_blobs_;
   traffic::SteadySpeeds steady_;
+  std::vector<OverrideSpeeds> vendors_;
   BarrierKeeper keeper_;
   // Built when first needed, which a region with no traffic may never do.
   std::optional<overlay::BorderKeeper> border_;

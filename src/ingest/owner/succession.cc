@@ -53,9 +53,46 @@ Result<traffic::Estimate> estimate_of(const Succession& start, const Source& sou
                          {region, snapshot::encode_speeds(start.from, region, values, waits), std::move(*evidence)});
 }
 
+// A seal has no evidence of its own, so a jam is known by its speed: slower than flowing traffic is ever taken to be.
+uint8_t evidence_for(map::Speed speed, uint8_t evidence_before, map::Speed free_flow) {
+  constexpr uint8_t kSomePassages = 128;
+  const bool was_jam = evidence_before == traffic::kJamEvidence;
+  if (free_flow.kmh() / speed.kmh() > (was_jam ? 2 : 8)) return traffic::kJamEvidence;
+  return was_jam ? kSomePassages : std::max(evidence_before, kSomePassages);
+}
+
+traffic::Estimate with_last_seal(const Succession& start, traffic::Estimate estimate) {
+  if (!start.gap) return estimate;
+  const RegionId region{start.request.region()};
+  const auto checked = speeds_of(start, region, snapshot::checkpoint_of(start.request.previous()));
+  const auto sealed = speeds_of(start, region, start.request.previous());
+  if (!checked || !sealed) return estimate;
+  const IdRange<SegmentId> segments = start.map.region(region).segments;
+  std::vector<bool> is_set(segments.size());
+  for (const OverrideSpeeds& speeds : start.gap->overrides) {
+    for (const snapshot::SetSpeed& set : *speeds) {
+      if (set.lies_beneath || !segments.contains(set.segment)) continue;
+      const uint32_t index = segments.index_of(set.segment);
+      if (!set.yields_to_jams || sealed->values().speeds[index] == set.speed) is_set[index] = true;
+    }
+  }
+  const auto& [speeds, waits] = sealed->values();
+  estimate.waits.resize(waits.empty() ? estimate.waits.size() : segments.size());
+  for (uint32_t index = 0; index < segments.size(); ++index) {
+    if (is_set[index] || speeds[index].is_closed()) continue;
+    if (!waits.empty()) estimate.waits[index] = waits[index];
+    if (speeds[index] == checked->values().speeds[index]) continue;
+    estimate.evidence[index] =
+        evidence_for(speeds[index], estimate.evidence[index], start.map.segment(segments[index]).free_flow);
+    estimate.speeds[index] = speeds[index];
+  }
+  return estimate;
+}
+
 Result<traffic::Estimate> estimate_of(const Succession& start) {
   const std::vector<Source> sources = sources_for(start.request);
-  if (start.from.id() == start.map.id()) return estimate_of(start, sources.front());
+  if (start.from.id() == start.map.id())
+    return estimate_of(start, sources.front()).map(std::bind_front(with_last_seal, std::cref(start)));
   traffic::CarryOver carry{start.from, start.map, RegionId{start.request.region()}};
   for (const Source& source : sources) {
     const Result<traffic::Estimate> estimate = estimate_of(start, source);
@@ -86,7 +123,7 @@ std::shared_ptr<Tracker> start_tracker(const Succession& start) {
     return tracker;
   };
   if (sources_for(request).empty()) return make();
-  if (has_own_state(request.previous().checkpoint())) {
+  if (!start.gap && has_own_state(request.previous().checkpoint())) {
     std::shared_ptr<Tracker> tracker = make();
     const Result<> loaded = load_state(start, *tracker);
     if (loaded) return tracker;
@@ -97,6 +134,7 @@ std::shared_ptr<Tracker> start_tracker(const Succession& start) {
   const Result<> restored = decoding.get().and_then([&](const auto& estimate) { return tracker->restore(estimate); });
   // New probes rebuild the speeds within a minute or two, which beats never sealing again.
   if (!restored) spdlog::warn("region {} starts from free flow: {}", region, restored.error().message);
+  if (start.gap) tracker->hold_jams();
   return tracker;
 }
 

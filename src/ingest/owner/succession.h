@@ -17,6 +17,11 @@ inline bool is_undated(const snapshot::pb::SealRequest& request) {
 // It takes the best that there is: the last owner's whole state, or its evidence, or that of another map's regions, or
 // else free flow. It does no I/O.
 struct Succession {
+  struct Gap {
+    // Those of the last seal.
+    std::vector<OverrideSpeeds> overrides;
+  };
+
   // Some may repeat.
   std::vector<store::BlobHash> wanted() const;
   // Also readies a new sealer. Either may take seconds.
@@ -32,6 +37,8 @@ struct Succession {
   std::map<store::BlobHash, std::string> blobs;
   // At the time of the checkpoint.
   traffic::Expected expected;
+  // Set if probes between the checkpoint and the last seal are gone. What they did to that seal's speeds is kept.
+  std::optional<Gap> gap;
 };
 
 }  // namespace kestrel::ingest

@@ -18,7 +18,7 @@ struct Draft {
   // In the estimate before, which may be another owner's.
   std::vector<uint32_t> jammed_before;
   traffic::Estimate estimate;
-  // Of a checkpoint with the cars' speeds in it: the replaceable_part of the estimate without them.
+  // Of a checkpoint with the cars' speeds in it, or some held back: the replaceable_part of the estimate before that.
   std::vector<uint8_t> unborrowed;
   // Empty, or whether each segment has the cars' time alone.
   std::vector<bool> is_lent;
@@ -68,6 +68,8 @@ class Tracker {
   // This takes its whole state. Once it has read as far as `start`, it is then just as the last owner was. If it
   // fails, the tracker is of no use.
   Result<> load(Keeper state, const pb::Steps& steps);
+  // As in RegionTraffic.
+  void hold_jams() { traffic_.hold_jams(); }
 
   // Matches one or more successive reads, and returns how many of their fixes were not replayed.
   size_t take(std::span<const store::RegionRead> reads, int64_t unix_ms);

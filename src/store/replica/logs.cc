@@ -102,8 +102,7 @@ void Logs::trim(bool short_of_space) {
   for (const auto& [stretch, writer] : covered) {
     const bool has_room = !short_of_space && kept_bytes <= budgets_.probe_bytes;
     if (has_room && scope_.now() - stretch->arrived <= budgets_.probe_time) break;
-    if (has_room && stretch->last > dispensable_.of(writer) && scope_.now() - stretch->arrived <= kKeptForReplay)
-      continue;
+    if (stretch->last > dispensable_.of(writer) && scope_.now() - stretch->arrived <= kKeptForReplay) continue;
     floors.extend(Receipt{writer, stretch->last});
     kept_bytes -= stretch->bytes;
   }

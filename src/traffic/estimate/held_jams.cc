@@ -21,11 +21,15 @@ void HeldJams::remember(const Estimate& estimate, int32_t now, const auto& heard
 }
 
 void HeldJams::restore(const Estimate& estimate, int32_t now) {
-  constexpr int32_t kGraceS = 100;
   remember(estimate, now,
            [&](uint32_t index) { return now - static_cast<int32_t>(places_.jam_age_s(square_of(index))); });
-  // A seal of the first format does not say who is in its jams, so they stand until that can be known again.
-  if (estimate.spells.empty()) grace_until_ = now + kGraceS;
+  // A seal of the first format does not say who is in its jams.
+  if (estimate.spells.empty()) give_grace(now);
+}
+
+void HeldJams::give_grace(int32_t now) {
+  constexpr int32_t kGraceS = 100;
+  grace_until_ = now + kGraceS;
 }
 
 bool HeldJams::stands(const Jam& jam, int32_t heard, int32_t now, const Estimate& estimate) const {

@@ -21,6 +21,8 @@ class HeldJams {
 
   // Call it first, once the places are restored.
   void restore(const Estimate& estimate, int32_t now);
+  // Where it is not known who is in the jams, they stand until that can be known again.
+  void give_grace(int32_t now);
   // Puts back the jams of the estimate before, where they should stand. `found` has every jam that is in this one.
   void apply(std::span<const Jams::Jammed> found, int32_t now, Estimate& estimate);
   // For Places::note_jams.

@@ -67,5 +67,15 @@ TEST_F(NewOwner, FindsAllSinceTheCheckpointOnANodeThatHasCaughtUp) {
   EXPECT_EQ(batches_read(""), 1);
 }
 
+TEST_F(NewOwner, FindsAllSinceTheCheckpointOnDisksThatAreShortOfRoom) {
+  const Receipt before = append(kA);
+  wait(3s);
+  append(kA);
+  commit_with_checkpoint_at(before);
+  for (const auto node : {kA, kB, kC}) cluster_->node(node).disk.set_capacity(store::Budgets{}.reserve_bytes * 3 / 2);
+  wait(10s);
+  EXPECT_EQ(batches_read(""), 1);
+}
+
 }  // namespace
 }  // namespace kestrel::simulation
