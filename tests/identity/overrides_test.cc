@@ -129,5 +129,18 @@ TEST(OverrideOnNextMap, OnARevisedCountryClosesItsWaysAndOnlyTheirHeirs) {
   EXPECT_GT(fit(change, after).fit.missing_roads(), 0);
 }
 
+TEST(OverrideOnNextMap, AClosureIsLostWithAnyOfItsDirections) {
+  const map::Map before = test::map_of(town().way("AB"));
+  const map::Map divided = test::map_of(town().way("AB", "oneway=yes").way("BFEA", "oneway=yes"));
+  const auto lost = [&](const snapshot::pb::Order& change) {
+    return value_or_fail(closed_ways_lost(before, divided, change.override().about(), change.roads()));
+  };
+  const snapshot::pb::Order both = plan(before, kCloseFirstWay);
+  EXPECT_THAT(lost(both), ElementsAre(1));
+  EXPECT_THAT(lost(plan(before, kCloseAb)), IsEmpty());
+  EXPECT_EQ(value_or_fail(fit_override(divided, both.override().about(), both.roads(), &before)).fit.missing_roads(),
+            1);
+}
+
 }  // namespace
 }  // namespace kestrel::ingest

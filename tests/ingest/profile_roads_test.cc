@@ -110,5 +110,23 @@ TEST(ProfileRoads, AProbeGoesToTheRegionsOfItsLabel) {
   EXPECT_THROW(CarLabels{std::vector<std::string>{"tuktuk=trike"}}, Failure);
 }
 
+TEST(ProfileRoads, AClosureIsLostWithAnyOfItsProfiles) {
+  map::RoadNetwork network;
+  for (const Profile profile : {kCar, kBicycle}) {
+    const double north_m = profile == kCar ? 2000 : 0;
+    test::NetworkBuilder roads;
+    const JunctionId west = roads.add_junction(at(0, north_m)), east = roads.add_junction(at(200, north_m));
+    roads.add_road(west, east);
+    network.append(profile, std::move(roads).finish());
+  }
+  const map::Map served = street_for({kCar, kBicycle}), next = test::make_map(std::move(network));
+  const auto lost = [&](const std::string& fields) {
+    const snapshot::pb::Order change = close(served, fields).value().change;
+    return value_or_fail(closed_ways_lost(served, next, change.override().about(), change.roads()));
+  };
+  EXPECT_THAT(lost(R"("roads":{"ways":[1]})"), ElementsAre(1));
+  EXPECT_THAT(lost(R"("roads":{"ways":[1]},"profiles":["bicycle"])"), ElementsAre());
+}
+
 }  // namespace
 }  // namespace kestrel::ingest

@@ -54,7 +54,7 @@ net::Task<Result<>> ClosureGuard::check_proposal(std::string map_id) {
     Result<std::string> roads = co_await snapshot::get_override_roads(store_, entry);
     // The next snapshot names the roads of an override that has only segments.
     if (!roads) co_return error(Code::kUnavailable, "cannot check the closures yet: {}", roads.error().message);
-    const Result<std::string> ways = co_await lost_ways(closed_on, map_id, std::move(*roads));
+    const Result<std::string> ways = co_await lost_ways(closed_on, map_id, entry.about(), std::move(*roads));
     if (!ways) co_return error_of(ways);
     if (!ways->empty()) reopened.push_back(fmt::format("override '{}' ({})", entry.about().name(), *ways));
   }
@@ -70,7 +70,8 @@ net::Task<Result<>> ClosureGuard::check_override(const pb::Order& change, const 
   if (!snapshot::may_close(change.override())) co_return Result<>{};
   for (const std::string& map_id : coming_maps(orders)) {
     if (map_id == change.map()) continue;
-    const Result<std::string> ways = co_await lost_ways(change.map(), map_id, change.roads());
+    const Result<std::string> ways =
+        co_await lost_ways(change.map(), map_id, change.override().about(), change.roads());
     if (!ways) co_return error_of(ways);
     if (ways->empty()) continue;
     if (map_id != final_map(orders)) {
@@ -98,11 +99,14 @@ net::Task<Result<pb::Manifest>> ClosureGuard::with_acknowledged() {
   co_return error(Code::kUnavailable, "this node cannot read the newest orders from a majority of ingest nodes");
 }
 
-net::Task<Result<std::string>> ClosureGuard::lost_ways(std::string from_id, std::string to_id, std::string roads) {
+net::Task<Result<std::string>> ClosureGuard::lost_ways(std::string from_id, std::string to_id, v1::Override about,
+                                                       std::string roads) {
   const Result<map::Map> from = maps_.find(from_id);
   const Result<map::Map> to = maps_.find(to_id);
   if (!from || !to) co_return error_of(from ? to : from);
-  auto job = [from = *from, to = *to, roads = std::move(roads)] { return closed_ways_lost(from, to, roads); };
+  auto job = [from = *from, to = *to, about = std::move(about), roads = std::move(roads)] {
+    return closed_ways_lost(from, to, about, roads);
+  };
   const auto finding = workers_.run(scope_.loop(), std::move(job));
   const Result<std::vector<int64_t>> ways = co_await finding;
   if (!ways) co_return error_of(ways);

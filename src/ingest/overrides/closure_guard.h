@@ -31,7 +31,8 @@ class ClosureGuard {
   // The newest manifest, with every order that was acknowledged before the call, and its blobs stored.
   net::Task<Result<snapshot::pb::Manifest>> with_acknowledged();
   // Names the closed ways that the second map lacks. Empty if there are none.
-  net::Task<Result<std::string>> lost_ways(std::string from_id, std::string to_id, std::string roads);
+  net::Task<Result<std::string>> lost_ways(std::string from_id, std::string to_id, v1::Override about,
+                                           std::string roads);
 
   const map::Library& maps_;
   store::StoreClient& store_;

@@ -109,15 +109,34 @@ ByProfile<std::vector<map::Overlap>> find_in_each_profile(const map::Map& map, c
   return all;
 }
 
-double share_found(const map::Map& map, const map::OsmRoad& road) {
-  return share_of(std::ranges::max(find_in_each_profile(map, road), {}, share_of));
+// Whether some profile loses a closed direction of the road. Its traffic may have got a new way beside it.
+bool may_reopen(const map::Map& served, const map::Map& next, const v1::Override& about, const map::OsmRoad& road,
+                std::optional<map::Speed> forward, std::optional<map::Speed> backward) {
+  if (forward != map::Speed::closed() && backward != map::Speed::closed()) return false;
+  const auto before = find_in_each_profile(served, road);
+  const auto after = find_in_each_profile(next, road);
+  return std::ranges::any_of(profiles_stopped_by(next, about), [&](Profile profile) {
+    const auto loses = [&](SegmentId map::Overlap::* direction) {
+      const auto share_in = [&](std::vector<map::Overlap> overlaps) {
+        std::erase_if(overlaps, [&](const map::Overlap& overlap) { return !(overlap.*direction).valid(); });
+        return share_of(overlaps);
+      };
+      return share_in(after[profile]) < kEnoughFound * share_in(before[profile]);
+    };
+    return (forward == map::Speed::closed() && loses(&map::Overlap::forward)) ||
+           (backward == map::Speed::closed() && loses(&map::Overlap::backward));
+  });
 }
 
 // Gathers the parts of segments that an override covers.
 class Fitting {
  public:
-  Fitting(const map::Map& map, const v1::Override& about)
-      : map_(map), about_(about), profiles_(profiles_under(map, about)), stopped_(profiles_stopped_by(map, about)) {
+  Fitting(const map::Map& map, const v1::Override& about, const map::Map* served)
+      : map_(map),
+        served_(served),
+        about_(about),
+        profiles_(profiles_under(map, about)),
+        stopped_(profiles_stopped_by(map, about)) {
     fit_.set_map(map.id());
   }
 
@@ -131,7 +150,8 @@ class Fitting {
       };
       found = std::max(found, add_parts(overlaps[profile], taken(forward), taken(backward)));
     }
-    if (found >= kEnoughFound) return;
+    if (found >= kEnoughFound && (served_ == nullptr || !may_reopen(*served_, map_, about_, road, forward, backward)))
+      return;
     fit_.set_missing_roads(fit_.missing_roads() + 1);
     if (fit_.missing_ways_size() < kMaxWaysListed && std::ranges::count(fit_.missing_ways(), road.way) == 0) {
       fit_.add_missing_ways(road.way);
@@ -228,6 +248,7 @@ class Fitting {
   }
 
   const map::Map& map_;
+  const map::Map* const served_;
   const v1::Override& about_;
   const std::vector<Profile> profiles_;
   // Those, and any that only its closures concern.
@@ -251,22 +272,22 @@ std::string name_roads(const map::Map& map, std::vector<RoadSpeed> roads, std::s
   return std::string{kMagic} + stored.SerializeAsString();
 }
 
-Result<Fitted> fit_override(const map::Map& map, const v1::Override& about, std::string_view roads_blob) {
+Result<Fitted> fit_override(const map::Map& map, const v1::Override& about, std::string_view roads_blob,
+                            const map::Map* served) {
   return parse(roads_blob).map([&](const pb::OverrideRoads& stored) {
-    Fitting fitting{map, about};
+    Fitting fitting{map, about, served};
     for_each_road(stored, [&](const auto&... road) { fitting.add_road(road...); });
     for (const v1::Box& box : stored.boxes()) fitting.add_box(box);
     return std::move(fitting).finish();
   });
 }
 
-Result<std::vector<int64_t>> closed_ways_lost(const map::Map& served, const map::Map& next,
+Result<std::vector<int64_t>> closed_ways_lost(const map::Map& served, const map::Map& next, const v1::Override& about,
                                               std::string_view roads_blob) {
   return parse(roads_blob).map([&](const pb::OverrideRoads& stored) {
     std::set<int64_t> ways;
     for_each_road(stored, [&](const map::OsmRoad& road, auto forward, auto backward) {
-      if (forward != map::Speed::closed() && backward != map::Speed::closed()) return;
-      if (share_found(next, road) < kEnoughFound * share_found(served, road)) ways.insert(road.way);
+      if (may_reopen(served, next, about, road, forward, backward)) ways.insert(road.way);
     });
     return std::vector<int64_t>{ways.begin(), ways.end()};
   });

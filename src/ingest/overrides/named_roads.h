@@ -24,12 +24,14 @@ struct Fitted {
 };
 
 // Finds the roads of a blob in any map. A segment is closed if any part of it was. Else its time is the sum over its
-// parts, with free flow for those that are not named. Boxes take whatever touches them in this map.
-Result<Fitted> fit_override(const map::Map& map, const v1::Override& about, std::string_view roads_blob);
+// parts, with free flow for those that are not named. Boxes take whatever touches them in this map. Given the map
+// that is `served`, the closed_ways_lost count as missing too.
+Result<Fitted> fit_override(const map::Map& map, const v1::Override& about, std::string_view roads_blob,
+                            const map::Map* served = nullptr);
 
-// The OSM ways of the roads that a blob closes in `served` and that `next` lacks, wholly or in part. Such a road may
-// only have been drawn anew, and would then be open. Ascending, and each once.
-Result<std::vector<int64_t>> closed_ways_lost(const map::Map& served, const map::Map& next,
+// The OSM ways of the roads that a blob closes in `served` and that `next` lacks, in any part, direction or
+// profile. Such a road may only have been drawn anew, and would then be open. Ascending, and each once.
+Result<std::vector<int64_t>> closed_ways_lost(const map::Map& served, const map::Map& next, const v1::Override& about,
                                               std::string_view roads_blob);
 
 }  // namespace kestrel::ingest

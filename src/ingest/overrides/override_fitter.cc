@@ -58,7 +58,10 @@ net::Task<Result<>> OverrideFitter::fit_one(pb::Override& entry, std::string map
   Result<std::string> roads = co_await roads_of(entry);
   if (!roads) co_return error_of(roads);
 
-  auto job = [map = *map, about = entry.about(), roads = std::move(*roads)] { return fit_override(map, about, roads); };
+  const Result<map::Map> served = entry.fits().empty() ? map : maps_.find(entry.fits(0).map());
+  auto job = [map = *map, served, about = entry.about(), roads = std::move(*roads)] {
+    return fit_override(map, about, roads, served ? &*served : nullptr);
+  };
   const auto fitting = workers_.run(loop_, std::move(job));
   Result<Fitted> fitted = co_await fitting;
   if (!fitted) co_return error_of(fitted);
