@@ -100,9 +100,20 @@ int init(const Options& options) {
   return kExitOk;
 }
 
+// "serving" tells the operator that another disk may go, and the store knows nothing of the maps beside it.
+std::string state_with_maps(const net::LoopThread& caller, const store::MemberState& member) {
+  if (member.state != "serving") return member.state;
+  for (const Instant deadline = BootClock::now() + 3s;; std::this_thread::sleep_for(100ms)) {
+    const auto reply = caller.call(member.url, node::kOldMaps, {}, 5s);
+    if (reply) return reply->awaited().empty() ? member.state : "copying map " + reply->awaited(0);
+    if (BootClock::now() > deadline) return reply.error().message;
+  }
+}
+
 int list(const Options& options) {
   Caller caller{options};
-  const std::vector<store::MemberState> members = caller.run(store::list_members(caller.scope, options.urls));
+  std::vector<store::MemberState> members = caller.run(store::list_members(caller.scope, options.urls));
+  for (store::MemberState& member : members) member.state = state_with_maps(caller.thread, member);
   if (options.json) {
     std::vector<std::string> objects(members.size());
     std::ranges::transform(members, objects.begin(), to_json);
@@ -114,7 +125,8 @@ int list(const Options& options) {
   return kExitOk;
 }
 
-// Waits until most members have the maps of their old snapshots. The timeout starts again whenever one gets further.
+// Waits until most members have every map that their snapshots name. The timeout starts again whenever one gets
+// further.
 void await_old_maps(const net::LoopThread& caller, const std::vector<std::string>& members, Duration timeout) {
   std::map<std::string, double> least_left;
   for (Instant deadline = BootClock::now() + timeout;; std::this_thread::sleep_for(250ms)) {

@@ -43,6 +43,7 @@ class Downloader {
   Downloader(const net::LoopThread& caller, const Download& download) : caller_(caller), download_(download) {
     request_.set_map(download.map_id);
     request_.set_reader(random_());
+    request_.set_pass_on(download.pass_on);
   }
 
   map::Map run() {
@@ -149,7 +150,7 @@ map::Map fetch_map(const std::filesystem::path& file, const std::string& map_id,
     all.insert(all.end(), urls.begin(), urls.end());
     return all;
   };
-  return download_map(caller, {.file = file, .map_id = id, .sources = sources, .instead = instead});
+  return download_map(caller, {.file = file, .map_id = id, .sources = sources, .instead = instead, .pass_on = true});
 }
 
 void upload_map(const net::LoopThread& caller, const std::string& url, const std::filesystem::path& file,

@@ -21,6 +21,8 @@ struct Download {
   uint64_t reserve_bytes = 0;
   // If it is set, it gets the index of a large map first. A map that it gives ends the download.
   std::function<std::optional<map::Map>(map::pb::Index)> instead;
+  // Whether a source that lacks the file is to ask the ingest nodes, which the caller may be unable to reach.
+  bool pass_on = false;
 };
 
 // The file appears only once it is whole and checked. Fails with `not_found` if no source has the map.

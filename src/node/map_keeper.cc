@@ -173,7 +173,12 @@ Result<> MapKeeper::fetch(const std::string& map_id, const std::stop_token& stop
   const auto sources = [&] { return holders_of(*directory_.view(), map_id, directory_.ingest_urls()); };
   const std::vector<std::string> missing_at_first = missing(known_maps());
   const auto go_on = [&](double done) {
-    if (done > 0) set_state(fmt::format("{:.0f}%", done * 100), {});
+    if (done > 0) {
+      set_state(fmt::format("{:.0f}%", done * 100), {});
+      const std::lock_guard lock{mutex_};
+      for (const std::string& id : missing_at_first) hopeless_since_.erase(id);
+      old_map_done_ = done;
+    }
     const cluster::pb::Maps maps = known_maps();
     describe_shapes(maps);
     return !stop.stop_requested() && missing(maps) == missing_at_first;
@@ -181,10 +186,12 @@ Result<> MapKeeper::fetch(const std::string& map_id, const std::stop_token& stop
   try {
     folder_.fetch(caller_, {folder_.place_for(map_id), map_id, sources, go_on, folder_.reserve_bytes()});
     spdlog::info("map {} has been fetched", map_id);
+    note_attempt(map_id, false);
   } catch (const NoRoom& want) {
     folder_.note_want(want);
     return error(want.code(), "{}", want.what());
   } catch (const Failure& failure) {
+    note_attempt(map_id, failure.code() == Code::kNotFound);
     if (failure.code() != Code::kCanceled) return error(failure.code(), "{}", failure.what());
   }
   return {};
@@ -227,25 +234,35 @@ void MapKeeper::fetch_for_history(const std::stop_token& stop) {
                     folder_.room_wanted() != 0;
     }
     next_try = BootClock::now() + kPauseAfterFailure;
-    const std::lock_guard lock{mutex_};
-    old_map_done_ = 0;
-    if (is_hopeless) {
-      hopeless_since_.try_emplace(id, BootClock::now());
-    } else {
-      hopeless_since_.erase(id);
-    }
+    note_attempt(id, is_hopeless);
+  }
+}
+
+void MapKeeper::note_attempt(const std::string& map_id, bool is_hopeless) {
+  const std::lock_guard lock{mutex_};
+  old_map_done_ = 0;
+  if (is_hopeless) {
+    hopeless_since_.try_emplace(map_id, BootClock::now());
+  } else {
+    hopeless_since_.erase(map_id);
   }
 }
 
 Result<pb::OldMapsResponse> MapKeeper::old_maps() const {
   const auto store = store_status_();
   if (!store || !store->counts) return error(Code::kUnavailable, "this node does not count in the store");
+  const cluster::pb::Maps maps = known_maps();
+  if (maps.as_of() == 0 && !store->maps.empty()) return error(Code::kUnavailable, "this node has no snapshot yet");
+  const std::vector<std::string> named = missing(maps);
+  std::set<std::string> lacking{named.begin(), named.end()};
+  for (const auto& [key, stored] : store->maps) {
+    if (const std::string id = map_of(*stored); !id.empty() && !folder_.reader_of(id)) lacking.insert(id);
+  }
   pb::OldMapsResponse response;
   const std::lock_guard lock{mutex_};
-  for (const auto& [key, stored] : store->maps) {
-    const std::string id = map_of(*stored);
+  for (const std::string& id : lacking) {
     const bool is_given_up = hopeless_since_.contains(id) && BootClock::now() > hopeless_since_.at(id) + kGiveUpAfter;
-    if (!id.empty() && !folder_.reader_of(id) && !is_given_up) response.add_awaited(id);
+    if (!is_given_up) response.add_awaited(id);
   }
   response.set_share_done(old_map_done_);
   return response;

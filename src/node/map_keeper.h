@@ -45,6 +45,7 @@ class MapKeeper {
   void describe_shapes(const cluster::pb::Maps& maps);
   Result<> fetch(const std::string& map_id, const std::stop_token& stop);
   void fetch_for_history(const std::stop_token& stop);
+  void note_attempt(const std::string& map_id, bool is_hopeless);
   Result<pb::OldMapsResponse> old_maps() const;
   void set_state(std::string fetching, std::string failure);
 
@@ -66,7 +67,7 @@ class MapKeeper {
   std::vector<cluster::pb::MapShape> shapes_;
   std::string fetching_;
   std::string failure_;
-  // The old maps that cannot be had: since when each attempt has shown that.
+  // The maps that cannot be had: since when each attempt has shown that.
   std::map<std::string, Instant> hopeless_since_;
   double old_map_done_ = 0;
   std::jthread thread_;

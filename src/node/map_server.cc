@@ -13,16 +13,34 @@ constexpr Duration kReaderSilence = 3s;
 // A reader of pages does not say when it is done.
 constexpr Duration kPageReaderSilence = 200ms;
 constexpr uint64_t kMostBytesOfPages = 4 << 20;
+constexpr Duration kPassOnTimeout = 8s;
 constexpr Duration kUploaderSilence = 60s;
 
 }  // namespace
 
-MapServer::MapServer(MapFolder& folder, net::Router& router) : folder_(folder) {
-  scope_.serve(router, kMapChunk, [this](const auto& call) { call.reply(give(call.request())); });
+MapServer::MapServer(MapFolder& folder, net::Router& router, const cluster::ViewSource& views)
+    : folder_(folder), views_(views) {
+  scope_.serve(router, kMapChunk, [this](const auto& call) {
+    if (call.request().pass_on() && !folder_.reader_of(call.request().map())) return scope_.spawn(pass_on(call));
+    call.reply(give(call.request()));
+  });
   scope_.serve(router, kMapIndex, [this](const auto& call) { call.reply(give(call.request())); });
   scope_.serve(router, kMapPages, [this](const auto& call) { call.reply(give(call.request())); });
   scope_.serve(router, kUploadMap, [this](const auto& call) { call.reply(take(call.request())); });
   scope_.every(1s, [this] { forget_the_silent(); });
+}
+
+net::Task<> MapServer::pass_on(net::Call<pb::MapChunkRequest, pb::MapChunk> call) {
+  pb::MapChunkRequest request = call.request();
+  request.clear_pass_on();
+  Result<pb::MapChunk> outcome = error(Code::kNotFound, "no ingest node has that map");
+  const std::vector<std::string> urls = views_.view()->urls_of(cluster::pb::INGEST);
+  for (const std::string& url : urls) {
+    Result<pb::MapChunk> chunk = co_await scope_.call(url, kMapChunk, request, kPassOnTimeout);
+    if (chunk || chunk.error().code != Code::kNotFound) outcome = std::move(chunk);
+    if (outcome) break;
+  }
+  call.reply(outcome);
 }
 
 Result<pb::MapChunk> MapServer::give(const pb::MapChunkRequest& request) {

@@ -3,22 +3,24 @@
 #include <map>
 #include <optional>
 
+#include "cluster/view_source.h"
 #include "net/loop_thread.h"
 #include "net/scope.h"
 #include "node/map_folder.h"
 
 namespace kestrel::node {
 
-// Gives out this node's maps, and takes an operator's upload, on a thread of its own. Borrows the folder.
+// Gives out this node's maps, and takes an operator's upload, on a thread of its own. Borrows its arguments.
 //
 // It serves only a few downloads at once. The nodes that it turns away find those that it has served, so a map reaches
 // any number of nodes in a few rounds, and no node's link is swamped.
 class MapServer {
  public:
-  MapServer(MapFolder& folder, net::Router& router);
+  MapServer(MapFolder& folder, net::Router& router, const cluster::ViewSource& views);
   ~MapServer() { thread_.stop(); }
 
  private:
+  net::Task<> pass_on(net::Call<pb::MapChunkRequest, pb::MapChunk> call);
   Result<pb::MapChunk> give(const pb::MapChunkRequest& request);
   Result<pb::MapIndex> give(const pb::MapIndexRequest& request);
   Result<pb::MapPages> give(const pb::MapPagesRequest& request);
@@ -29,6 +31,7 @@ class MapServer {
   void forget_the_silent();
 
   MapFolder& folder_;
+  const cluster::ViewSource& views_;
   // Until when each keeps its place.
   std::map<uint64_t, Instant> readers_;
   Instant uploader_heard_;

@@ -84,7 +84,6 @@ Node::Node(NodeOptions options)
       map_folder_(options.map, options.ingest.data / "maps",
                   options.role == cluster::pb::INGEST ? options.ingest.budgets.reserve_bytes : 0,
                   large_map_options(options)),
-      map_server_(map_folder_, router_),
       directory_thread_("directory", options.server.credentials),
       directory_(directory_thread_.loop(), router_,
                  directory_options(options, map_folder_.library().initial(), server_.url())),
@@ -99,6 +98,7 @@ Node::Node(NodeOptions options)
   cluster_finder_.emplace(
       directory_thread_.loop(), directory_.ingest_urls(),
       [this] { return ingest_ ? ingest_->store_status()->cluster : 0; }, cluster_);
+  map_server_.emplace(map_folder_, router_, directory_);
   map_keeper_.emplace(
       map_folder_, router_, directory_, [this] { return newest_heard(); },
       [this] { return ingest_ ? ingest_->store_status() : nullptr; }, options.server.credentials);

@@ -82,7 +82,6 @@ class Node {
   net::Server server_;
   std::vector<net::Loop*> loops_;
   MapFolder map_folder_;
-  MapServer map_server_;
   net::LoopThread directory_thread_;
   cluster::Directory directory_;
   snapshot::ThisVoter this_voter_;
@@ -90,6 +89,7 @@ class Node {
   std::optional<ingest::TrafficRole> traffic_;
   std::optional<query::QueryRole> query_;
   std::optional<store::ClusterFinder> cluster_finder_;
+  std::optional<MapServer> map_server_;
   std::optional<MapKeeper> map_keeper_;
   std::optional<api::Front> front_;
   std::optional<web::LiveMap> live_map_;
