@@ -18,8 +18,9 @@ constexpr Duration kUploaderSilence = 60s;
 
 }  // namespace
 
-MapServer::MapServer(MapFolder& folder, net::Router& router, const cluster::ViewSource& views)
-    : folder_(folder), views_(views) {
+MapServer::MapServer(MapFolder& folder, net::Router& router, const cluster::ViewSource& views,
+                     const net::Credentials& credentials)
+    : folder_(folder), views_(views), thread_("map-server", credentials) {
   scope_.serve(router, kMapChunk, [this](const auto& call) {
     if (call.request().pass_on() && !folder_.reader_of(call.request().map())) return scope_.spawn(pass_on(call));
     call.reply(give(call.request()));

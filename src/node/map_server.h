@@ -16,7 +16,8 @@ namespace kestrel::node {
 // any number of nodes in a few rounds, and no node's link is swamped.
 class MapServer {
  public:
-  MapServer(MapFolder& folder, net::Router& router, const cluster::ViewSource& views);
+  MapServer(MapFolder& folder, net::Router& router, const cluster::ViewSource& views,
+            const net::Credentials& credentials);
   ~MapServer() { thread_.stop(); }
 
  private:
@@ -36,7 +37,7 @@ class MapServer {
   std::map<uint64_t, Instant> readers_;
   Instant uploader_heard_;
   std::optional<ChunkWriter> upload_;
-  net::LoopThread thread_{"map-server"};
+  net::LoopThread thread_;
   net::Scope scope_{thread_.loop()};
 };
 

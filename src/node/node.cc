@@ -98,7 +98,7 @@ Node::Node(NodeOptions options)
   cluster_finder_.emplace(
       directory_thread_.loop(), directory_.ingest_urls(),
       [this] { return ingest_ ? ingest_->store_status()->cluster : 0; }, cluster_);
-  map_server_.emplace(map_folder_, router_, directory_);
+  map_server_.emplace(map_folder_, router_, directory_, options.server.credentials);
   map_keeper_.emplace(
       map_folder_, router_, directory_, [this] { return newest_heard(); },
       [this] { return ingest_ ? ingest_->store_status() : nullptr; }, options.server.credentials);
