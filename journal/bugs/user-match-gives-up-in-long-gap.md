@@ -6,7 +6,7 @@ Status: fixed. Found by a tester (a model) in 0.9.0.
 
 **Cause.** The wider limit for a search across a gap was computed and never read. The lone fix beyond the jump was then dropped as a stray.
 
-**Fix.** The search reads that limit. A first or last fix beyond a silence, which a car could have reached, stays as a `no_road` gap if no road is found to it.
+**Fix.** The search reads that limit. A start or an end that is left out, and lies over 100 m off, is listed as a gap with the reason `left_out`. Keeping such a lone fix as a jump was tried first, and [crashed nodes](refix-match-lone-fix-kills-node.md).
 
 **Tests.** `LongSilence.*`.
 

@@ -35,15 +35,22 @@ std::string_view LineReader::damage_in(std::string_view line) {
 }
 
 void LineReader::put_back(std::span<const std::string> lines) {
-  put_back_.insert(put_back_.end(), lines.rbegin(), lines.rend());
-  line_number_ -= lines.size();
+  for (auto line = lines.rbegin(); line != lines.rend(); ++line, numbered_ >>= 1) {
+    put_back_.emplace_back(*line, numbered_ & 1);
+    line_number_ -= numbered_ & 1;
+  }
+}
+
+void LineReader::count_line(bool is_numbered) {
+  numbered_ = numbered_ << 1 | (is_numbered ? 1 : 0);
+  line_number_ += numbered_ & 1;
 }
 
 std::optional<std::string_view> LineReader::next() {
   if (!put_back_.empty()) {
-    line_ = std::move(put_back_.back());
+    line_ = std::move(put_back_.back().first);
+    count_line(put_back_.back().second);
     put_back_.pop_back();
-    ++line_number_;
     return line_;
   }
   constexpr int kEnd = std::char_traits<char>::eof();
@@ -51,10 +58,12 @@ std::optional<std::string_view> LineReader::next() {
   int byte = bytes.sbumpc();
   // Windows turns a CRLF that is written as text into CR CR LF, which other tools count as one line end.
   if (ended_in_return_ && byte == '\r' && bytes.sgetc() == '\n') byte = bytes.sbumpc();
+  const bool follows_lone_return = ended_in_return_ && byte != '\n';
   if (ended_in_return_ && byte == '\n') byte = bytes.sbumpc();
   if (byte == kEnd) return std::nullopt;
 
-  ++line_number_;
+  if (line_number_ == 1) counts_returns_ = follows_lone_return;
+  count_line(!follows_lone_return || counts_returns_);
   line_.clear();
   for (; byte != kEnd && byte != '\n' && byte != '\r'; byte = bytes.sbumpc()) {
     if (line_.size() <= kMaxLineBytes) line_.push_back(static_cast<char>(byte));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <istream>
 #include <memory>
 #include <optional>
@@ -35,7 +36,8 @@ class LineReader {
   // Likewise for the last few lines, in the order that they were given.
   void put_back(std::span<const std::string> lines);
 
-  // Of the line last given and not put back, from 1.
+  // Of the line last given and not put back, from 1. As for `tail -n`, a lone CR does not count if the first line ends
+  // in LF.
   size_t line_number() const { return line_number_; }
   // Whether the input ended within that line.
   bool lacks_line_end() const { return lacks_line_end_ && put_back_.empty(); }
@@ -45,12 +47,17 @@ class LineReader {
   LineReader(std::unique_ptr<std::istream> input, std::string name)
       : input_(std::move(input)), name_(std::move(name)) {}
 
+  void count_line(bool is_numbered);
+
   std::unique_ptr<std::istream> input_;
   std::string name_;
   std::string line_;
   size_t line_number_ = 0;
   // The last comes next.
-  std::vector<std::string> put_back_;
+  std::vector<std::pair<std::string, bool>> put_back_;
+  // For each of the latest lines, the last in the lowest bit: whether it has a number of its own.
+  uint64_t numbered_ = 0;
+  bool counts_returns_ = true;
   bool ended_in_return_ = false;
   bool lacks_line_end_ = false;
 };

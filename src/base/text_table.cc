@@ -29,6 +29,12 @@ size_t count_outside_quotes(std::string_view line, char wanted) {
   });
 }
 
+std::string_view up_to_lone_quote(std::string_view text) {
+  size_t quote = text.find('"');
+  while (quote != std::string_view::npos && text.substr(quote).starts_with(R"("")")) quote = text.find('"', quote + 2);
+  return text.substr(0, quote);
+}
+
 template <typename T>
 std::optional<T> parse(std::string_view text) {
   if (text.starts_with('+')) text.remove_prefix(1);
@@ -274,7 +280,7 @@ bool TextTable::read_quoted(std::string_view& rest, std::string& cell) {
   while (true) {
     const size_t quote = rest.find('"');
     const bool spans_lines = quote == std::string_view::npos || !later_lines.empty();
-    if (spans_lines && could_be_a_row(split(rest.substr(0, quote), separator_))) break;
+    if (spans_lines && could_be_a_row(split(up_to_lone_quote(rest), separator_))) break;
     cell += rest.substr(0, quote);
     if (quote == std::string_view::npos) {
       const auto line = later_lines.size() < kMaxLinesInCell ? lines_.next() : std::nullopt;

@@ -31,9 +31,9 @@ v1::Point point_of(const std::string& text) {
 int explain(const Options& options) {
   const v1::Point from = point_of(options.from);
   const v1::Point to = point_of(options.to);
-  const snapshot::Archived archived = snapshot::read_archived(options.archive, parse_snapshot_id(options.id),
-                                                              value_or_fail(MetricId::parse(options.metric)));
-  const check::pb::Explanation explanation = value_or_fail(check::explain(archived, from, to));
+  const MetricId metric = value_or_fail(MetricId::parse(options.metric));
+  const snapshot::Archived archived = snapshot::read_archived(options.archive, parse_snapshot_id(options.id), metric);
+  const check::pb::Explanation explanation = value_or_fail(check::explain(archived, from, to, metric.profile));
   fmt::print("{}", options.json ? net::to_json(explanation) + '\n' : check::explanation_text(explanation));
   return kExitOk;
 }

@@ -2,20 +2,9 @@
 
 #include <fmt/ranges.h>
 
-#include "base/printable.h"
 #include "ingest/intake/probes.h"
 
 namespace kestrel::cli {
-
-void BadRows::add(std::string_view message) {
-  constexpr uint64_t kAllUpTo = 20;
-  const uint64_t count = ++count_;
-  if (count <= kAllUpTo) {
-    fmt::print(stderr, "{}\n", printable(message));
-  } else if (std::has_single_bit(count)) {
-    fmt::print(stderr, "{} ({} bad rows so far)\n", printable(message), count);
-  }
-}
 
 void read_probes(LineReader lines, const probes::FieldMap& fields, BadRows& bad_rows,
                  const std::function<bool(const v1::Probe&, size_t line)>& take) {
@@ -24,7 +13,7 @@ void read_probes(LineReader lines, const probes::FieldMap& fields, BadRows& bad_
   while (true) {
     std::optional<Result<v1::Probe>> probe = reader.next();
     if (const auto ignored = reader.ignored_columns(); ignored.size() > columns_told) {
-      fmt::print(stderr, "Ignoring the columns {}\n", ignored.subspan(std::exchange(columns_told, ignored.size())));
+      tell(fmt::format("Ignoring the columns {}", ignored.subspan(std::exchange(columns_told, ignored.size()))));
     }
     if (!probe) return;
     if (!*probe) {

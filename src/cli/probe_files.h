@@ -1,24 +1,16 @@
 // Files of probes, as the commands read them.
 #pragma once
 
-#include <atomic>
 #include <functional>
 
 #include "cli/command.h"
+#include "probes/bad_rows.h"
 #include "probes/probe_reader.h"
 #include "traffic/fix.h"
 
 namespace kestrel::cli {
 
-// Tells of the first bad rows, and then of ever fewer, so that a bad stream cannot fill a log. Safe from any thread.
-class BadRows {
- public:
-  void add(std::string_view message);
-  uint64_t count() const { return count_; }
-
- private:
-  std::atomic<uint64_t> count_ = 0;
-};
+using probes::BadRows;
 
 // Gives each good row to `take`, with its line, until that returns false.
 void read_probes(LineReader lines, const probes::FieldMap& fields, BadRows& bad_rows,

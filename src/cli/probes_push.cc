@@ -4,7 +4,6 @@
 #include <condition_variable>
 #include <thread>
 
-#include "base/printable.h"
 #include "base/process.h"
 #include "cli/cluster_options.h"
 #include "cli/output.h"
@@ -44,11 +43,12 @@ void print_probes(LineReader lines, const probes::FieldMap& fields, BadRows& bad
 
 // Ends the process, since the main thread may be waiting for input that never comes.
 [[noreturn]] void give_up(const Error& cause) {
-  fmt::print(stderr, "kestrel: {}\n", printable(cause.message));
+  tell("kestrel: " + cause.message);
   std::_Exit(is_silence(cause.code) ? kExitUnreachable : kExitFailed);
 }
 
-void print_totals(const probes::Pusher::Totals& totals, const BadRows& bad_rows, bool json) {
+void print_totals(const probes::Pusher::Totals& totals, BadRows& bad_rows, bool json) {
+  bad_rows.flush();
   if (json) {
     return fmt::print(R"({{"accepted":{},"rejected":{},"ignored":{},"receipt":{}}})"
                       "\n",
@@ -74,7 +74,11 @@ probes::Pusher::Totals push_lines(LineReader lines, const Options& options, cons
       {.batch_probes = options.batch_probes,
        .flush_after = from_seconds(options.flush_s),
        .patience = patience,
-       .on_failed = give_up,
+       .on_failed =
+           [&](const Error& cause) {
+             bad_rows.flush();
+             give_up(cause);
+           },
        .unwanted = options.unwanted}};
   size_t last_line = 0;
   try {
@@ -141,12 +145,17 @@ void push_topic(const Options& options, const probes::FieldMap& fields) {
                          .flush_after = from_seconds(options.flush_s),
                          .patience = patience,
                          .on_failed = give_up,
-                         .on_stored = [&](std::span<const size_t> places) { topic.mark_stored(places); },
+                         .on_stored =
+                             [&](std::span<const size_t> places) {
+                               bad_rows.flush();
+                               topic.mark_stored(places);
+                             },
                          .name_line = probes::KafkaConsumer::name_of,
                          .remedy = "the group will read again what is not stored",
                          .unwanted = options.unwanted}};
   {
     const std::jthread reporter = every(from_seconds(options.report_s), [&] {
+      bad_rows.flush();
       const Result<int64_t> lag = topic.lag();
       print_progress(pusher.totals(), bad_rows.count(), lag, options.json);
     });
@@ -156,9 +165,13 @@ void push_topic(const Options& options, const probes::FieldMap& fields) {
       if (!message || message->text.empty()) continue;
       const size_t told = ignored.size();
       Result<v1::Probe> probe = probes::probe_in_json(message->text, fields, &ignored);
-      if (ignored.size() > told) fmt::print(stderr, "Ignoring the keys {}\n", std::span{ignored}.subspan(told));
-      if (!probe) refuse(message->place, probe.error().message);
-      if (probe && !pusher.add(*probe, message->place)) break;
+      if (ignored.size() > told) tell(fmt::format("Ignoring the keys {}", std::span{ignored}.subspan(told)));
+      if (!probe) {
+        refuse(message->place, probe.error().message);
+        pusher.add_unreadable();
+      } else if (!pusher.add(*probe, message->place)) {
+        break;
+      }
     }
   }
   print_totals(value_or_fail(pusher.finish()), bad_rows, options.json);

@@ -31,7 +31,7 @@ struct Progress {
 
 // They are far larger to fetch than the speeds, and so are taken once a minute. The next snapshot makes up for a miss.
 std::string grounds_if_due(const snapshot::WholeSnapshot& newest, Progress& progress) {
-  const int64_t minute = snapshot::rough_unix_ms_of(newest.snapshot->id()) / to_ms(1min);
+  const int64_t minute = snapshot::made_unix_ms_of(newest.snapshot->manifest) / to_ms(1min);
   if (minute == progress.minute_with_grounds) return {};
   const Result<speeds::Grounds> grounds = speeds::Grounds::of(newest);
   if (!grounds) return {};
@@ -74,7 +74,8 @@ Result<> copy_new(const Options& options, const snapshot::Reader& reader, snapsh
     archive.remove_old_days(*kept->ids().rbegin(), unix_now_ms(), options.keep_days);
   std::vector<SnapshotId> missed;
   for (const SnapshotId id : kept->ids()) {
-    if (archive.holds(id) || stop.wait(0s)) continue;
+    if (archive.holds(id)) continue;
+    if (stop.wait(0s)) return options.once ? error(Code::kUnavailable, "stopped before snapshot {}", id) : Result<>{};
     const Result<> copied = reader.read(id).map([&](snapshot::WholeSnapshot whole) {
       const std::string grounds = id == *kept->ids().rbegin() ? grounds_if_due(whole, progress) : "";
       progress.bytes += archive.add(std::move(whole), grounds);

@@ -1,6 +1,5 @@
 #include "cli/cluster_maps.h"
 #include "snapshot/archive.h"
-#include "snapshot/format.h"
 #include "tools/speeds/tables.h"
 
 namespace kestrel::cli {
@@ -16,12 +15,12 @@ struct Options {
   bool json = false;
 };
 
-void write(const Options& options, SnapshotId id, const snapshot::Conditions& conditions,
+void write(const Options& options, SnapshotId id, int64_t made_unix_ms, const snapshot::Conditions& conditions,
            const std::optional<speeds::Grounds>& grounds) {
   // On quiet streets, speeds show where a single car went.
   if (create_directories(options.out)) permissions(options.out, std::filesystem::perms::owner_all);
   speeds::write_roads(conditions.map, options.out);
-  speeds::write_speeds(id, conditions, grounds, options.out);
+  speeds::write_speeds(id, made_unix_ms, conditions, grounds, options.out);
 }
 
 size_t export_newest(const Options& options) {
@@ -31,7 +30,8 @@ size_t export_newest(const Options& options) {
   // First, since the map may take longer to come than a snapshot's grounds are kept.
   value_or_fail(maps.open(value_or_fail(reader.find(0))->manifest.map()));
   const snapshot::WholeSnapshot whole = value_or_fail(reader.read(0));
-  write(options, whole.snapshot->id(), whole, value_or_fail(speeds::Grounds::of(whole)));
+  write(options, whole.snapshot->id(), snapshot::made_unix_ms_of(whole.snapshot->manifest), whole,
+        value_or_fail(speeds::Grounds::of(whole)));
   return 1;
 }
 
@@ -40,7 +40,8 @@ size_t export_archive(const Options& options) {
   std::map<int64_t, SnapshotId> by_period;
   for (const SnapshotId id : snapshot::archived_ids(options.archive, options.day)) {
     SnapshotId& chosen =
-        by_period.try_emplace(snapshot::rough_unix_ms_of(id) / 1000 / options.every_s, id).first->second;
+        by_period.try_emplace(snapshot::made_unix_ms_of(options.archive, id) / 1000 / options.every_s, id)
+            .first->second;
     if (!has_grounds(chosen) && has_grounds(id)) chosen = id;
   }
   if (by_period.empty()) fail(Code::kInvalidArgument, "{} has no snapshots", (options.archive / options.day).string());
@@ -48,7 +49,7 @@ size_t export_archive(const Options& options) {
     const snapshot::Archived archived = snapshot::read_archived(options.archive, id);
     std::optional<speeds::Grounds> grounds;
     if (!archived.grounds.empty()) grounds = value_or_fail(speeds::Grounds::from_blob(archived.map, archived.grounds));
-    write(options, id, archived, grounds);
+    write(options, id, snapshot::made_unix_ms_of(options.archive, id), archived, grounds);
   }
   return by_period.size();
 }

@@ -36,8 +36,9 @@ bool has_trails(const v1::MatrixRequest& request) { return trails_in(request) > 
 bool has_trails(const v1::RouteRequest& request) { return trails_in(request.points()) > 0; }
 bool has_trails(const v1::NavigateRequest& request) {
   return !request.position().trail().empty() || request.position().has_accuracy() ||
-         !request.destination().trail().empty();
+         !request.destination().trail().empty() || trails_in(request.stops()) > 0;
 }
+bool has_trails(const v1::IsochroneRequest& request) { return !request.point().trail().empty(); }
 
 bool is_mixed(const v1::MatrixRequest& request) {
   const auto differs = [of_call = profile_in(request)](const v1::Point& one) {

@@ -51,6 +51,7 @@ constexpr std::string_view kGatheredHeader = "Kestrel-Gathered";
 bool has_trails(const v1::MatrixRequest& request);
 bool has_trails(const v1::RouteRequest& request);
 bool has_trails(const v1::NavigateRequest& request);
+bool has_trails(const v1::IsochroneRequest& request);
 bool has_trails(const auto& /*request*/) { return false; }
 
 // Whether a node may have to customize a metric for a call.

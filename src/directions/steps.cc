@@ -52,12 +52,25 @@ std::vector<SegmentId> choices_after(const map::Map& map, SegmentId from) {
   return choices;
 }
 
-// Counts the exits of the roundabout that leg[first] enters, up to the one taken.
+bool is_walked(const map::Map& map, SegmentId id) {
+  return map.profile_of(id) == Profile::kBicycle && map.segment(id).free_flow.kmh() <= map::kPushingSpeed.kmh();
+}
+
+std::string_view mode_on(const map::Map& map, SegmentId id) {
+  if (map.segment(id).road_class == map::RoadClass::kFerry) return "ferry";
+  if (map.profile_of(id) != Profile::kBicycle) return "driving";
+  return is_walked(map, id) ? "pushing bike" : "cycling";
+}
+
+// Counts the exits of the roundabout that leg[first] enters, up to the one taken. A way that can only be walked, such
+// as an entrance, counts only if it is taken.
 int roundabout_exit(const map::Map& map, const Leg& leg, size_t first) {
   const auto is_round = [&](SegmentId id) { return map.segment(id).has(Segment::kRoundabout); };
+  const auto is_exit = [&](SegmentId id) { return !is_round(id) && !is_walked(map, id); };
   int exit = 0;
   for (size_t at = first; at < leg.size() && is_round(leg[at].segment); ++at) {
-    if (!std::ranges::all_of(choices_after(map, leg[at].segment), is_round)) ++exit;
+    const bool leaves = at + 1 < leg.size() && !is_round(leg[at + 1].segment);
+    if (leaves || std::ranges::any_of(choices_after(map, leg[at].segment), is_exit)) ++exit;
   }
   return std::max(exit, 1);
 }
@@ -76,13 +89,14 @@ std::optional<Maneuver> maneuver_onto(const map::Map& map, const Leg& leg, size_
     if (from.has(Segment::kRoundabout)) return Maneuver{"exit roundabout", modifier};
     return Maneuver{"roundabout", modifier, roundabout_exit(map, leg, at)};
   }
-  if (onto.has(Segment::kRoundabout)) return {};
+  std::optional<Maneuver> new_mode;
+  if (mode_on(map, leg[at - 1].segment) != mode_on(map, leg[at].segment)) new_mode = {"notification", modifier};
+  if (onto.has(Segment::kRoundabout)) return new_mode;
   if (from.road == onto.road && from.has(Segment::kReversed) != onto.has(Segment::kReversed)) {
     return Maneuver{"continue", "uturn"};
   }
-  if ((from.road_class == map::RoadClass::kFerry) != (onto.road_class == map::RoadClass::kFerry)) {
-    return Maneuver{"notification", modifier};
-  }
+  if (new_mode && (from.road_class == map::RoadClass::kFerry || onto.road_class == map::RoadClass::kFerry))
+    return new_mode;
   const auto is_fast = [](const Segment& segment) { return segment.road_class <= map::RoadClass::kTrunk; };
   if (from.has(Segment::kLink) && !onto.has(Segment::kLink) && is_fast(onto)) {
     // A ramp from the right bends to the right as it joins, and the driver then moves left.
@@ -96,8 +110,8 @@ std::optional<Maneuver> maneuver_onto(const map::Map& map, const Leg& leg, size_
     const SegmentId rival = std::ranges::min(others, {}, [&](SegmentId id) { return std::abs(bend(id)); });
     const std::string_view side = degrees > bend(rival) ? "slight right" : "slight left";
     const bool gentle = std::abs(degrees) < kTurnDegrees;
-    if (onto.has(Segment::kLink) && !from.has(Segment::kLink) && (is_fast(onto) || is_fast(from))) {
-      return Maneuver{is_fast(from) ? "off ramp" : "on ramp", gentle ? side : modifier};
+    if (onto.has(Segment::kLink) && !from.has(Segment::kLink)) {
+      return Maneuver{is_fast(from) ? "off ramp" : is_fast(onto) ? "on ramp" : "turn", gentle ? side : modifier};
     }
     if (!gentle) return Maneuver{renamed || name_of(map, leg[at]).empty() ? "turn" : "continue", modifier};
     const Segment& other = map.segment(rival);
@@ -105,7 +119,7 @@ std::optional<Maneuver> maneuver_onto(const map::Map& map, const Leg& leg, size_
     if (alike && std::abs(bend(rival)) < std::abs(degrees) + kStraightDegrees) return Maneuver{"fork", side};
   }
   if (renamed && !name_of(map, leg[at]).empty()) return Maneuver{"new name", modifier};
-  return {};
+  return new_mode;
 }
 
 // The first signs ahead on a road without a name, or else the road that it leads to.
@@ -147,12 +161,6 @@ void name_roundabout(const map::Map& map, const Drive& last, std::span<const Dri
   step.set_rotary_name(std::string{own.name});
 }
 
-const char* mode_on(const map::Map& map, SegmentId id) {
-  if (map.segment(id).road_class == map::RoadClass::kFerry) return "ferry";
-  if (map.profile_of(id) != Profile::kBicycle) return "driving";
-  return map.segment(id).free_flow.kmh() <= map::kPushingSpeed.kmh() ? "pushing bike" : "cycling";
-}
-
 // Of the drives from `first` up to `end`. The arrival has none.
 Step step_of(const map::Map& map, std::span<const Drive> leg, size_t first, size_t end, const Maneuver& maneuver) {
   const auto bearing = [&](const Drive& drive, const Piece& piece, uint16_t offset) {
@@ -176,7 +184,7 @@ Step step_of(const map::Map& map, std::span<const Drive> leg, size_t first, size
     length_m += drive.length_m;
   }
   words.set_distance_m(std::round(length_m * 100) / 100);
-  words.set_mode(mode_on(map, ahead[0].segment));
+  words.set_mode(std::string{mode_on(map, ahead[0].segment)});
   words.set_driving_side(map.drives_on_left(ahead[0].segment) ? "left" : "right");
   maneuver.type == "roundabout" ? name_roundabout(map, leg[first - 1], ahead, words) : name_road(map, ahead, words);
   return step;

@@ -33,15 +33,6 @@ constexpr float kUnseenSpeed = 3;
 
 bool jumps_to(const Mark& mark) { return mark.way == Mark::Way::kNoRoad; }
 
-// The first or last fix, beyond a silence in which a car could have got there.
-bool is_end_beyond_gap(std::span<const TidyFix> fixes, uint32_t index) {
-  constexpr double kMostMetresPerMs = 0.04;
-  if (fixes.size() < 2 || (index != fixes.front().index && index != fixes.back().index)) return false;
-  const std::span<const TidyFix> step = index == fixes.front().index ? fixes.first(2) : fixes.last(2);
-  const int64_t step_ms = step[1].unix_ms - step[0].unix_ms;
-  return step_ms > kGapMs && distance_m(step[0].place, step[1].place) < kMostMetresPerMs * static_cast<double>(step_ms);
-}
-
 // GPS error seems to move a slow car back and forth on its segment.
 void keep_from_reversing(std::span<Mark> marks) {
   for (size_t first = 0, end = 0; first < marks.size(); first = end) {
@@ -73,7 +64,7 @@ void measure(const map::Map& map, Trip& trip) {
 
 class Tracer {
  public:
-  Tracer(const map::Map& map, bool has_times) : has_times_(has_times), graph_(map) {}
+  explicit Tracer(const map::Map& map) : graph_(map) {}
 
   bool is_spent() const { return follower_.pieces_queued() > kMostPiecesQueued; }
 
@@ -83,7 +74,7 @@ class Tracer {
     const std::vector<Lineage::Step> steps = lineage_.best_steps();
     for (auto first = steps.begin(), end = first; first != steps.end(); first = end) {
       end = std::ranges::find(first + 1, steps.end(), Account::kFound, &Lineage::Step::account);
-      add_run(fixes, {first, end}, trip);
+      add_run({first, end}, trip);
     }
     measure(graph_.map(), trip);
     return trip;
@@ -121,6 +112,7 @@ class Tracer {
     uint32_t fix = 0;
     // The fix of a car at rest shares that of the fix before.
     uint32_t generation = 0;
+    bool follows_silence = false;
   };
 
   void follow(std::span<const TidyFix> fixes) {
@@ -129,13 +121,14 @@ class Tracer {
     Trace trace;
     for (const TidyFix& fix : fixes) {
       if (is_spent()) return;
+      const bool follows_silence = !placed_.empty() && fix.unix_ms - trace.motion().unix_ms() > kGapMs;
       if (!trace.is_news(fix) || follower_.follow(trace, fix))
-        placed_.push_back({fix.index, lineage_.generations() - 1});
+        placed_.push_back({fix.index, lineage_.generations() - 1, follows_silence});
     }
   }
 
   // Takes steps that roads join.
-  void add_run(std::span<const TidyFix> fixes, std::span<const Lineage::Step> steps, Trip& trip) const {
+  void add_run(std::span<const Lineage::Step> steps, Trip& trip) const {
     const size_t first_mark = trip.marks.size();
     trip.segments.push_back(graph_[steps.front().spot.piece].segment);
     for (const Lineage::Step& step : steps) {
@@ -145,19 +138,19 @@ class Tracer {
       }
       std::ranges::copy(lineage_.entered_in(step), std::back_inserter(trip.segments));
       const bool turns_here = &step != &steps.back() && (&step + 1)->account == Account::kTurnsRound;
-      if (step.account == Account::kStray && !turns_here) continue;
-      for (const Placed& one : std::ranges::equal_range(placed_, step.generation, {}, &Placed::generation))
+      const auto placed = std::ranges::equal_range(placed_, step.generation, {}, &Placed::generation);
+      // A fix that is a little off still shows how far the car came in a silence.
+      if (step.account == Account::kStray && !turns_here && !placed.front().follows_silence) continue;
+      for (const Placed& one : placed)
         trip.marks.push_back({one.fix, static_cast<uint32_t>(trip.segments.size() - 1), graph_.position_of(step.spot)});
     }
     // A fix that no road joins to any other is a stray.
-    if (trip.marks.size() == first_mark + 1 && !(has_times_ && is_end_beyond_gap(fixes, trip.marks.back().fix)))
-      trip.marks.pop_back();
+    if (trip.marks.size() == first_mark + 1) trip.marks.pop_back();
     if (!trip.marks.empty()) trip.marks.back().turns_round = false;
     if (first_mark > 0 && first_mark < trip.marks.size()) trip.marks[first_mark].way = Mark::Way::kNoRoad;
     trip.segments.resize(trip.marks.empty() ? 0 : trip.marks.back().segment_index + 1);
   }
 
-  bool has_times_;
   PieceGraph graph_;
   Lineage lineage_;
   Follower follower_{
@@ -173,6 +166,11 @@ void judge(const map::Map& map, std::span<const Fix> fixes, Trip& trip) {
   const auto left_out_m = [&](const Fix& end, const Mark& mark) {
     return distance_m(end.place, fixes[mark.fix].place);
   };
+  const auto strays_from = [&](std::span<const Fix> left_out, const Mark& mark) {
+    return std::ranges::any_of(left_out, [&](const Fix& fix) { return 100 * left_out_m(fix, mark) > kGapCm; });
+  };
+  trip.lacks_start = strays_from(fixes.first(trip.marks.front().fix), trip.marks.front());
+  trip.lacks_end = strays_from(fixes.subspan(trip.marks.back().fix), trip.marks.back());
   double variance =
       square(left_out_m(fixes.front(), trip.marks.front())) + square(left_out_m(fixes.back(), trip.marks.back()));
   variance *= square(kDoubtPerLeftOutM);
@@ -233,7 +231,7 @@ map::Path Trip::path_to(size_t mark) const {
 Result<Trip> match_trip(const map::Map& map, std::span<const Fix> fixes, bool keeps_to_roads) {
   const uint64_t most_detour_cm = keeps_to_roads ? kAnyDetourCm : kLikelyDetourCm;
   std::vector<TidyFix> tidy = tidied(fixes);
-  Tracer tracer{map, std::ranges::any_of(fixes, &Fix::unix_ms)};
+  Tracer tracer{map};
   Trip trip = tracer.trace(tidy);
   std::vector<bool> misleads(fixes.size());
   for (size_t at = 1; at < trip.marks.size() && !tracer.is_spent(); ++at) {

@@ -42,6 +42,9 @@ struct Trip {
   std::vector<SegmentId> segments;
   // One for each fix that was not left out. Empty if no fix is near a road.
   std::vector<Mark> marks;
+  // Fixes before the first mark, or after the last, were left out and lie over 100 m from it.
+  bool lacks_start = false;
+  bool lacks_end = false;
   // Roughly the chance that the length is right to 2% or 50 m.
   float confidence = 0;
 };

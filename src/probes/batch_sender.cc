@@ -4,7 +4,7 @@
 
 #include <future>
 
-#include "base/printable.h"
+#include "base/tell.h"
 
 namespace kestrel::probes {
 namespace {
@@ -51,8 +51,7 @@ void BatchSender::name_ignored(const v1::PushProbesResponse& reply) {
   const std::lock_guard lock{mutex_};
   for (const std::string& label : reply.ignored_vehicles()) {
     if (named_vehicles_.size() < kMostNamedVehicles && named_vehicles_.insert(label).second)
-      fmt::print(stderr, "Ignoring probes whose vehicle is not a car, nor another of the map's profiles: \"{}\"\n",
-                 printable(label));
+      tell(fmt::format("Ignoring probes whose vehicle is not a car, nor another of the map's profiles: \"{}\"", label));
   }
 }
 

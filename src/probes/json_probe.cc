@@ -120,6 +120,22 @@ void note_once(std::string_view key, std::vector<std::string>& keys) {
   if (keys.size() < kMostKeys && std::ranges::find(keys, key) == keys.end()) keys.emplace_back(key);
 }
 
+// Names the keys that lie beside the paths that lead into a value.
+void note_unused_within(const std::string& pointer, Json value, const FieldMap& fields,
+                        std::vector<std::string>& keys) {
+  simdjson::dom::object object;
+  if (value.get(object) != simdjson::SUCCESS) return;
+  for (const auto [key, inner] : object) {
+    const std::string path = fmt::format("{}/{}", pointer, key);
+    const auto is_on_path = [&](std::string_view field) {
+      return field.starts_with(path) && (field.size() == path.size() || field[path.size()] == '/');
+    };
+    std::ranges::any_of(fields, is_on_path) ? note_unused_within(path, inner, fields, keys) : note_once(path, keys);
+  }
+}
+
+bool is_absent(Json value) { return value.is_null() || (value.is_string() && value.get_string_length().value() == 0); }
+
 }  // namespace
 
 Result<FieldMap> parse_field_map(std::span<const std::string> entries) {
@@ -158,7 +174,7 @@ Result<v1::Probe> probe_in_json(std::string_view json, const FieldMap& fields, s
   thread_local LastKeys keys;
   for (size_t place = 0; const auto [key, value] : object) {
     const Name name = keys.name_at(place++, key);
-    if (name.field == kFieldCount || value.is_null() || is_pointed_into(key, fields)) continue;
+    if (name.field == kFieldCount || is_absent(value) || is_pointed_into(key, fields)) continue;
     if (name.rank <= chosen[name.field].name.rank) chosen[name.field] = {name, key, value};
   }
   for (size_t field = 0; field < kFieldCount; ++field) {
@@ -193,9 +209,10 @@ Result<v1::Probe> probe_in_json(std::string_view json, const FieldMap& fields, s
   if (ignored != nullptr) {
     for (size_t place = 0; const auto [key, value] : object) {
       const Name name = keys.name_at(place++, key);
-      if (is_pointed_into(key, fields)) continue;
-      if (name.field == kFieldCount ||
-          (!value.is_null() && (!fields[name.field].empty() || name.rank != chosen[name.field].name.rank))) {
+      if (is_pointed_into(key, fields)) {
+        note_unused_within(fmt::format("/{}", key), value, fields, *ignored);
+      } else if (name.field == kFieldCount ||
+                 (!is_absent(value) && (!fields[name.field].empty() || name.rank != chosen[name.field].name.rank))) {
         note_once(key, *ignored);
       }
     }

@@ -111,6 +111,16 @@ int count_partitions(rd_kafka_t* kafka, const KafkaConsumer::Options& options, D
   return metadata->topic_cnt == 1 ? metadata->topics->partition_cnt : 0;
 }
 
+// Sets each partition's offset to its first or to its end, with one request to each broker.
+rd_kafka_resp_err_t find_offsets(rd_kafka_t* kafka, rd_kafka_topic_partition_list_t& partitions, int64_t which,
+                                 int timeout_ms) {
+  const std::span all{partitions.elems, static_cast<size_t>(partitions.cnt)};
+  for (rd_kafka_topic_partition_t& one : all) one.offset = which;
+  if (const auto problem = rd_kafka_offsets_for_times(kafka, &partitions, timeout_ms)) return problem;
+  const auto failed = std::ranges::find_if(all, &rd_kafka_topic_partition_t::err);
+  return failed == all.end() ? RD_KAFKA_RESP_ERR_NO_ERROR : failed->err;
+}
+
 // Commits the end of each partition that has no commit. Brokers allow that only while the group has no member.
 void skip_history(rd_kafka_t* kafka, const std::string& topic, int partitions, Duration patience) {
   const int timeout_ms = static_cast<int>(to_ms(patience));
@@ -123,12 +133,10 @@ void skip_history(rd_kafka_t* kafka, const std::string& topic, int partitions, D
   const auto ends = own(rd_kafka_topic_partition_list_new(partitions));
   for (const rd_kafka_topic_partition_t& one : std::span{all->elems, static_cast<size_t>(all->cnt)}) {
     require(one.err);
-    if (one.offset >= 0) continue;
-    int64_t first = 0;
-    int64_t& end = rd_kafka_topic_partition_list_add(ends.get(), one.topic, one.partition)->offset;
-    require(rd_kafka_query_watermark_offsets(kafka, one.topic, one.partition, &first, &end, timeout_ms));
+    if (one.offset < 0) rd_kafka_topic_partition_list_add(ends.get(), one.topic, one.partition);
   }
   if (ends->cnt == 0) return;
+  require(find_offsets(kafka, *ends, RD_KAFKA_OFFSET_END, timeout_ms));
   const auto problem = rd_kafka_commit(kafka, ends.get(), 0);
   if (problem == RD_KAFKA_RESP_ERR_UNKNOWN_MEMBER_ID || problem == RD_KAFKA_RESP_ERR_REBALANCE_IN_PROGRESS) {
     spdlog::warn("Kafka: the group has started already, so no history is skipped");
@@ -184,7 +192,7 @@ std::optional<KafkaConsumer::Message> KafkaConsumer::next(Duration patience) {
 
 void KafkaConsumer::mark_stored(std::span<const Place> places) {
   std::map<int32_t, int64_t> last;
-  for (const Place place : places) last[partition_of(place)] = offset_of(place);
+  for (const Place place : places) last[partition_of(place)] = std::max(last[partition_of(place)], offset_of(place));
   const auto offsets = own(rd_kafka_topic_partition_list_new(static_cast<int>(last.size())));
   for (const auto& [partition, offset] : last)
     rd_kafka_topic_partition_list_add(offsets.get(), topic_.c_str(), partition)->offset = offset + 1;
@@ -199,15 +207,15 @@ Result<int64_t> KafkaConsumer::lag() const {
   if (partitions->cnt == 0) return error(Code::kUnavailable, "the group has given this member no partition");
   if (const auto problem = rd_kafka_committed(kafka_.get(), partitions.get(), kLagTimeoutMs))
     return unanswered(problem);
+  const auto firsts = own(rd_kafka_topic_partition_list_copy(assigned));
+  const auto ends = own(rd_kafka_topic_partition_list_copy(assigned));
+  if (const auto problem = find_offsets(kafka_.get(), *firsts, RD_KAFKA_OFFSET_BEGINNING, kLagTimeoutMs))
+    return unanswered(problem);
+  if (const auto problem = find_offsets(kafka_.get(), *ends, RD_KAFKA_OFFSET_END, kLagTimeoutMs))
+    return unanswered(problem);
   int64_t messages = 0;
-  for (const rd_kafka_topic_partition_t& one : std::span{partitions->elems, static_cast<size_t>(partitions->cnt)}) {
-    int64_t first = 0;
-    int64_t end = 0;
-    if (const auto problem =
-            rd_kafka_query_watermark_offsets(kafka_.get(), one.topic, one.partition, &first, &end, kLagTimeoutMs))
-      return unanswered(problem);
-    messages += end - std::max(first, one.offset);
-  }
+  for (int at = 0; at < partitions->cnt; ++at)
+    messages += ends->elems[at].offset - std::max(firsts->elems[at].offset, partitions->elems[at].offset);
   return messages;
 }
 

@@ -43,7 +43,7 @@ class KafkaConsumer {
 
   // Nothing if none has come in that time. The text is valid until the next call. Throws a Failure if Kafka gives up.
   std::optional<Message> next(Duration patience);
-  // Takes places in the order that they were read. Their messages, and all that were read before, are not needed again.
+  // These messages, and all before them in their partitions, are not needed again.
   void mark_stored(std::span<const Place> places);
   // The messages in this member's partitions that are not committed yet. It asks the brokers.
   Result<int64_t> lag() const;

@@ -15,19 +15,32 @@ constexpr size_t kFullBatchBytes = 1 << 20;
 constexpr Duration kLeastPause = 200ms;
 constexpr Duration kLongestTry = 1min;
 
-// A reply names only some of the labels that it ignored. If they do not account for all, no probe is surely stored.
+// A reply names only the first labels that it ignored, and cuts long ones. If they do not account for all, then only
+// labels that came before the last of them are known to be stored.
 std::vector<size_t> surely_stored(const v1::PushProbesRequest& request, const v1::PushProbesResponse& reply,
                                   std::span<const size_t> lines) {
+  constexpr size_t kLongestName = 40;
   std::set<size_t> rejected;
   for (const v1::Rejected& one : reply.rejected()) rejected.insert(one.index());
-  const auto& labels = reply.ignored_vehicles();
-  std::vector<size_t> stored;
+  const auto& names = reply.ignored_vehicles();
+  bool has_met_all = names.empty();
+  std::set<std::string_view> known;
+  std::vector<size_t> unnamed, of_known;
   for (int i = 0; i < request.probes_size(); ++i) {
-    const bool is_ignored = std::find(labels.begin(), labels.end(), request.probes(i).vehicle()) != labels.end();
-    if (!rejected.contains(i) && !is_ignored) stored.push_back(lines[i]);
+    if (rejected.contains(i)) continue;
+    const std::string& label = request.probes(i).vehicle();
+    const auto name = std::find_if(names.begin(), names.end(), [&](const std::string& one) {
+      return label.size() > kLongestName ? label.starts_with(one) : label == one;
+    });
+    if (name != names.end()) {
+      has_met_all |= name + 1 == names.end();
+      continue;
+    }
+    if (!has_met_all) known.insert(label);
+    unnamed.push_back(lines[i]);
+    if (known.contains(label)) of_known.push_back(lines[i]);
   }
-  if (stored.size() != reply.accepted() - reply.ignored()) stored.clear();
-  return stored;
+  return unnamed.size() == reply.accepted() - reply.ignored() ? unnamed : of_known;
 }
 
 }  // namespace
@@ -43,21 +56,27 @@ bool Pusher::add(const v1::Probe& probe, size_t line) {
   std::unique_lock lock{mutex_};
   changed_.wait(lock, [&] { return failure_ || !is_full(); });
   if (failure_) return false;
-  if (std::ranges::count(options_.unwanted, probe.vehicle()) != 0) {
+  if (!probe.vehicle().empty() && std::ranges::count(options_.unwanted, probe.vehicle()) != 0) {
     ++totals_.accepted;
     ++totals_.ignored;
     ++totals_.unwanted;
-    return true;
+    open_.unwanted_lines.push_back(line);
+  } else {
+    open_.bytes += probe.ByteSizeLong();
+    open_.request->add_probes()->MergeFrom(probe);
+    open_.lines.push_back(line);
   }
-  open_.bytes += probe.ByteSizeLong();
-  open_.request->add_probes()->MergeFrom(probe);
-  open_.lines.push_back(line);
-  if (open_.lines.size() == 1) open_.due = std::chrono::steady_clock::now() + options_.flush_after;
-  if (open_.lines.size() == 1 || is_full()) has_work_.notify_one();
+  if (open_.size() == 1) open_.due = std::chrono::steady_clock::now() + options_.flush_after;
+  if (open_.size() == 1 || is_full()) has_work_.notify_one();
   return true;
 }
 
-bool Pusher::is_full() const { return open_.lines.size() == options_.batch_probes || open_.bytes >= kFullBatchBytes; }
+void Pusher::add_unreadable() {
+  const std::lock_guard lock{mutex_};
+  open_.has_unreadable = true;
+}
+
+bool Pusher::is_full() const { return open_.size() == options_.batch_probes || open_.bytes >= kFullBatchBytes; }
 
 void Pusher::stop() {
   {
@@ -91,8 +110,8 @@ void Pusher::send_batches() {
 
 std::optional<Pusher::Batch> Pusher::take_batch() {
   std::unique_lock lock{mutex_};
-  while (!failure_ && !(is_finishing_ && open_.lines.empty())) {
-    if (open_.lines.empty()) {
+  while (!failure_ && !(is_finishing_ && open_.size() == 0)) {
+    if (open_.size() == 0) {
       has_work_.wait(lock);
     } else if (is_finishing_ || is_full() || std::chrono::steady_clock::now() >= open_.due) {
       changed_.notify_all();
@@ -108,6 +127,7 @@ std::optional<Pusher::Batch> Pusher::take_batch() {
 }
 
 Result<v1::PushProbesResponse> Pusher::send_patiently(const Batch& batch) {
+  if (batch.lines.empty()) return v1::PushProbesResponse{};
   const Instant give_up = BootClock::now() + options_.patience;
   Result<v1::PushProbesResponse> reply =
       error(Code::kDeadlineExceeded, "no majority of ingest nodes has confirmed a batch in time");
@@ -125,9 +145,14 @@ Result<v1::PushProbesResponse> Pusher::send_patiently(const Batch& batch) {
 }
 
 void Pusher::report_in_order(const Batch& batch, const v1::PushProbesResponse& reply) {
-  unreported_[batch.number - reported_] = surely_stored(*batch.request, reply, batch.lines);
+  const bool has_bad = batch.has_unreadable || reply.rejected_size() > 0 || reply.ignored() > 0;
+  unreported_[batch.number - reported_] =
+      Outcome{surely_stored(*batch.request, reply, batch.lines), batch.unwanted_lines, has_bad};
   for (; !unreported_.empty() && unreported_.front(); unreported_.pop_front(), ++reported_) {
-    if (options_.on_stored) options_.on_stored(*unreported_.front());
+    auto& [lines, unwanted, had_bad] = *unreported_.front();
+    is_in_doubt_ = lines.empty() && (is_in_doubt_ || had_bad);
+    if (!is_in_doubt_) lines.insert(lines.end(), unwanted.begin(), unwanted.end());
+    if (options_.on_stored && !lines.empty()) options_.on_stored(lines);
   }
 }
 

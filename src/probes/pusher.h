@@ -34,8 +34,8 @@ class Pusher {
     // Told what `finish` will return, as soon as a batch has failed for good and no other is under way. The source may
     // be silent for ever by then. Called from any thread.
     std::function<void(const Error&)> on_failed;
-    // Told the lines whose probes are surely stored, once their batch and all earlier ones are acknowledged. From any
-    // thread, one call at a time.
+    // Told the lines whose probes are surely stored, once their batch and all earlier ones are acknowledged. The
+    // unwanted are among them, unless nothing has been stored since a bad probe. From any thread, one call at a time.
     std::function<void(std::span<const size_t> lines)> on_stored;
     // A source that has no lines may give any number as one, and says here what it stands for.
     std::function<std::string(size_t)> name_line = [](size_t line) { return fmt::format("line {}", line); };
@@ -60,6 +60,8 @@ class Pusher {
 
   // False once a batch has failed for good; `finish` then says why.
   bool add(const v1::Probe& probe, size_t line);
+  // The source had a row that is no probe.
+  void add_unreadable();
   Totals totals();
   // Waits until every batch is answered. An error names the first line that may not be stored.
   Result<Totals> finish();
@@ -70,9 +72,18 @@ class Pusher {
     std::unique_ptr<google::protobuf::Arena> arena = std::make_unique<google::protobuf::Arena>();
     v1::PushProbesRequest* request = google::protobuf::Arena::CreateMessage<v1::PushProbesRequest>(arena.get());
     std::vector<size_t> lines;
+    std::vector<size_t> unwanted_lines;
+    bool has_unreadable = false;
     size_t bytes = 0;
     uint64_t number = 0;
     std::chrono::steady_clock::time_point due;
+
+    size_t size() const { return lines.size() + unwanted_lines.size(); }
+  };
+  struct Outcome {
+    std::vector<size_t> stored;
+    std::vector<size_t> unwanted;
+    bool has_bad = false;
   };
 
   bool is_full() const;
@@ -96,9 +107,11 @@ class Pusher {
   std::condition_variable changed_;
   Batch open_;
   int batches_under_way_ = 0;
-  // One entry for each batch taken after the first `reported_`: its stored lines, once it is acknowledged.
-  std::deque<std::optional<std::vector<size_t>>> unreported_;
+  // One entry for each batch taken after the first `reported_`: its outcome, once it is acknowledged.
+  std::deque<std::optional<Outcome>> unreported_;
   uint64_t reported_ = 0;
+  // Nothing has been stored since a bad probe, so the settings may be wrong.
+  bool is_in_doubt_ = false;
   bool is_finishing_ = false;
   Totals totals_;
   std::optional<Error> failure_;

@@ -37,16 +37,21 @@ void list_tolls(const map::Map& map, const match::Trip& trip, v1::MatchResponse&
   response.set_tolls_unknown(!directions::knows_tolls(map));
 }
 
-void list_gaps(const match::Trip& trip, v1::MatchResponse& response) {
+void list_gaps(const match::Trip& trip, uint32_t fixes, v1::MatchResponse& response) {
+  const auto add = [&](uint32_t from, uint32_t to, uint64_t cm, const char* reason) {
+    v1::Gap& gap = *response.add_gaps();
+    gap.set_from_index(from);
+    gap.set_to_index(to);
+    gap.set_distance_m(metres(cm));
+    gap.set_reason(reason);
+  };
+  if (trip.lacks_start) add(0, trip.marks.front().fix, 0, "left_out");
   for (size_t at = 1; at < trip.marks.size(); ++at) {
     const match::Mark &from = trip.marks[at - 1], &to = trip.marks[at];
-    if (to.way == Way::kFollowed) continue;
-    v1::Gap& gap = *response.add_gaps();
-    gap.set_from_index(from.fix);
-    gap.set_to_index(to.fix);
-    gap.set_distance_m(metres(to.driven_cm - from.driven_cm));
-    gap.set_reason(kGapReasons[static_cast<size_t>(to.way)]);
+    if (to.way != Way::kFollowed)
+      add(from.fix, to.fix, to.driven_cm - from.driven_cm, kGapReasons[static_cast<size_t>(to.way)]);
   }
+  if (trip.lacks_end) add(trip.marks.back().fix, fixes - 1, 0, "left_out");
 }
 
 void list_positions(const map::Map& map, const match::Trip& trip, int fixes, v1::MatchResponse& response) {
@@ -82,7 +87,7 @@ Result<v1::MatchResponse> MatchJob::reply() const {
   response.set_distance_m(metres(trip_->length_cm()));
   response.set_polyline(polyline_of(map_, *trip_));
   response.set_confidence(std::round(trip_->confidence * 1000.0) / 1000);
-  list_gaps(*trip_, response);
+  list_gaps(*trip_, request_.fixes_size(), response);
   list_tolls(map_, *trip_, response);
   if (request_.with_positions()) list_positions(map_, *trip_, request_.fixes_size(), response);
   return response;

@@ -15,7 +15,7 @@ void Replier::cite_in(Error& answer, const Staged& staged, const Grounds& ground
                       Instant now) const {
   v1::Snapshot citation;
   cite(*staged.snapshot, grounds, now, degraded_after_, citation);
-  if (citation.degraded() && refuse_degraded) {
+  if (citation.degraded() && refuse_degraded && answer.code != Code::kInvalidArgument) {
     answer = refusal_of(citation);
     return;
   }

@@ -116,9 +116,14 @@ bool apply(const pb::ArchivedSnapshot& stored, Conditions& conditions) {
          (stored.version() == 0 || rules_hash_of(conditions) == stored.rules_hash());
 }
 
+// On quiet streets, one snapshot after another shows where a single car went.
+void make_closed_folder(const fs::path& folder) {
+  if (fs::create_directories(folder)) fs::permissions(folder, fs::perms::owner_all);
+}
+
 // The file appears whole and synced, or not at all.
 void write_file(const fs::path& file, std::string_view bytes) {
-  fs::create_directories(file.parent_path());
+  make_closed_folder(file.parent_path());
   const DraftFile draft{file};
   std::ofstream out{draft.path(), std::ios::binary};
   if (!(out << bytes) || !out.flush()) draft.fail_to_write();
@@ -168,8 +173,7 @@ pb::Manifest for_metrics(pb::Manifest manifest) {
 
 ArchiveWriter::ArchiveWriter(fs::path folder, CopyMap copy_map)
     : folder_(std::move(folder)), copy_map_(std::move(copy_map)) {
-  // On quiet streets, one snapshot after another shows where a single car went.
-  if (fs::create_directories(folder_)) fs::permissions(folder_, fs::perms::owner_all);
+  make_closed_folder(folder_);
   fs::create_directories(folder_ / kMapsFolder);
   DraftFile::remove_abandoned(folder_ / kMapsFolder);
 }
@@ -249,12 +253,29 @@ void ArchiveWriter::remove_old_days(SnapshotId newest, int64_t now_unix_ms, int 
   }
 }
 
+int64_t made_unix_ms_of(const pb::Manifest& manifest) {
+  int64_t made = 0;
+  for (const pb::Seal& seal : manifest.seals()) made = std::max(made, seal.made_unix_ms());
+  return made > 0 ? made : rough_unix_ms_of(manifest.id());
+}
+
+int64_t made_unix_ms_of(const fs::path& folder, SnapshotId id) {
+  // The first archives have no manifests.
+  const fs::path file = manifest_file(folder, id);
+  return fs::exists(file) ? made_unix_ms_of(read_file<pb::Manifest>(file, id)) : rough_unix_ms_of(id);
+}
+
 std::vector<SnapshotId> archived_ids(const fs::path& folder, std::string_view day) {
+  const auto is_of_day = [&](SnapshotId id) {
+    const int64_t filed_ms = rough_unix_ms_of(id);
+    return day >= day_of(filed_ms - to_ms(24h)) && day <= day_of(filed_ms + to_ms(1h)) &&
+           day == day_of(made_unix_ms_of(folder, id));
+  };
   std::vector<SnapshotId> ids;
   for (const fs::path& file :
        fs::recursive_directory_iterator{folder, fs::directory_options::follow_directory_symlink}) {
     const SnapshotId id = std::strtoull(file.stem().c_str(), nullptr, 10);
-    if (file == snapshot_file(folder, id) && (day.empty() || day == day_of(rough_unix_ms_of(id)))) ids.push_back(id);
+    if (file == snapshot_file(folder, id) && (day.empty() || is_of_day(id))) ids.push_back(id);
   }
   std::ranges::sort(ids);
   return ids;

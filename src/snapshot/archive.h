@@ -53,7 +53,11 @@ struct Archived : Conditions {
   std::string grounds;
 };
 
-// Ascending. With no `day`, those of every day.
+// When a snapshot's newest seal was made. Its id can be later, as after a restore.
+int64_t made_unix_ms_of(const pb::Manifest& manifest);
+int64_t made_unix_ms_of(const std::filesystem::path& folder, SnapshotId id);
+
+// Ascending. With no `day`, those of every day. It finds none whose id is over a day later than its making.
 std::vector<SnapshotId> archived_ids(const std::filesystem::path& folder, std::string_view day);
 std::filesystem::path grounds_file(const std::filesystem::path& folder, SnapshotId id);
 

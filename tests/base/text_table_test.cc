@@ -90,6 +90,20 @@ TEST(TextTable, TwoStrayQuotesSwallowNoRow) {
   EXPECT_EQ(speed_rows("from,to,kmh,road\n1,2,30,\"Main\n2,3,0,x\n3,4,30,12\"\n"), "bad 2>3 3>4 ");
 }
 
+TEST(TextTable, AStrayQuoteSwallowsNoRowWithAnEmptyQuotedCell) {
+  EXPECT_EQ(speed_rows(R"(from,a,to,b,kmh,road
+1,"",2,"",30,"Main
+2,"",3,"",0,x
+3,"",4,"",30,rims 17"
+)"),
+            "bad 2>3 3>4 ");
+}
+
+TEST(TextTable, CountsALoneReturnAsALineOnlyIfTheFirstLineEndsInOne) {
+  EXPECT_EQ(read("a,1\n\"b\rc\",2\nd,fast"), R"(t.csv line 3: top_speed "fast" is not a number)");
+  EXPECT_EQ(read("a,1\r\"b\rc\",2\rd,fast"), R"(t.csv line 4: top_speed "fast" is not a number)");
+}
+
 TEST(TextTable, AnEmptyInputHasNoRows) {
   EXPECT_EQ(read(""), "");
   EXPECT_EQ(read("\n\nname,kmh\n"), "");

@@ -22,6 +22,16 @@ class ArchiveFaults(ClusterTest):
         succeed(*self.archive("damaged", "--once"))
         self.assertEqual(copy.read_bytes(), self.map.read_bytes())
 
+    def test_once_fails_if_it_is_stopped(self):
+        def stop_soon():
+            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+            os.kill(os.getpid(), signal.SIGTERM)
+
+        words = command(*self.archive("stopped", "--once"))
+        done = subprocess.run(words, preexec_fn=stop_soon, capture_output=True, text=True)
+        self.assertNotEqual(done.returncode, 0)
+        self.assertIn("stopped before snapshot", done.stderr)
+
     def test_it_goes_on_once_it_can_write_again(self):
         (self.folder / "blocked").mkdir()
         days = [self.folder / "blocked" / time.strftime("%F", time.gmtime(time.time() + s)) for s in (-86400, 0, 86400)]

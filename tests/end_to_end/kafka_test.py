@@ -135,6 +135,27 @@ class Kafka(ClusterTest):
         self.assertIn("partition 0 offset 0: longer than 4 MiB", self.log())
         self.assertEqual(self.committed(), 5)
 
+    def test_a_log_that_cannot_be_written_stops_nothing(self):
+        self.producer.produce(
+            "fixes", json.dumps({"car": {"id": "a"}, "time": int(time.time()), "at": [1, 2]}), partition=0
+        )
+        self.produce(4)
+        with open("/dev/full", "w") as full:
+            consumer = subprocess.Popen(command(*self.words()), stdout=subprocess.DEVNULL, stderr=full)
+        self.addCleanup(consumer.wait)
+        self.addCleanup(consumer.kill)
+        wait_for("all to be committed", lambda: self.committed() == 5 or consumer.poll() is not None)
+        self.assertIsNone(consumer.poll())
+
+    def test_the_lag_costs_two_requests_a_broker_however_many_partitions_it_leads(self):
+        self.produce(8)
+        self.consume("--kafka-option", "debug=protocol")
+        wait_for("no lag", lambda: 0 in self.lags())
+        start = len(self.log())
+        wait_for("some reports", lambda: self.log()[start:].count("Sent OffsetFetchRequest") >= 3)
+        one_report = self.log()[start:].split("Sent OffsetFetchRequest")[1]
+        self.assertIn(one_report.count("Sent ListOffsetsRequest"), (2, 4, 6))
+
     def test_a_misshapen_setting_keeps_its_password_secret(self):
         for start in ["sasl.password: ", "sasl.password ", "sasl.mechanism=PLAIN,sasl.password=", "debug="]:
             done = run(*self.words("--kafka-option", start + "c2VjcmV0=="))

@@ -80,7 +80,9 @@ class MapParts(unittest.TestCase):
     def answer(cls, method, body, name="query-0"):
         def ask():
             status, reply = post(cls.cluster.nodes[name].url, method, body)
-            return status == 200 and not any("error" in result for result in reply.get("results", [])) and reply
+            codes = {result["error"]["code"] for result in reply.get("results", []) if "error" in result}
+            assert codes <= {"unavailable", "deadline_exceeded", "resource_exhausted"}, reply
+            return status == 200 and not codes and reply
 
         return wait_for(f"an answer to {method}", ask)
 

@@ -53,6 +53,14 @@ class MixedFleet(ClusterTest):
             self.assertEqual([(at["side"], at["index"]) for at in mixed["unplaced"]], [("source", 20), ("target", 1)])
             self.assertGreater(min(mixed["durationsMs"][:40:2]), 0)
 
+    def test_an_answer_is_explained_on_its_own_roads(self):
+        ends = [f"--{side}={at['lon']},{at['lat']}" for side, at in zip(("from", "to"), self.middles)]
+        ride = self.call("Route", {"points": self.middles[:2], "profile": "bicycle"})
+        archive = self.folder / "rides"
+        succeed("snapshot", "archive", "--once", "--url", self.url, "--map", self.map, "--out", archive)
+        words = ["explain", ride["snapshot"]["id"], "--archive", archive, "--metric", "bicycle", "--json"]
+        self.assertEqual(json.loads(succeed(*words, *ends))["durationMs"], ride["durationMs"])
+
     def test_a_hint_holds_only_for_its_own_profile(self):
         call = {"sources": self.fleet(), "targets": self.middles[:1], "withPositions": True}
         first = self.call("Matrix", call)

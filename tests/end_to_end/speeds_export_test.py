@@ -77,6 +77,17 @@ class WaysThatDoubleBack(ClusterTest):
         self.assertEqual(len({row["wkt"] for row in roads}), len(roads) - 3)
         self.assertCountEqual({row["road"] for row in roads}, [row["road"] for row in speeds])
 
+    def test_a_vendor_is_named_as_the_source_of_its_speeds(self):
+        (self.folder / "vendor.csv").write_text("1,2,9\n")
+        succeed("override", "vendor", "acme", self.folder / "vendor.csv", "--for", "1h", "--url", self.url)
+
+        def sources():
+            succeed("speeds", "export", "--url", self.url, "--out", self.folder / "vendor")
+            rows = csv.DictReader(max((self.folder / "vendor/speeds").iterdir()).read_text().splitlines())
+            return {row["source"] for row in rows} - {"estimate"}
+
+        self.assertEqual(wait_for("the vendor's speeds", sources), {"vendor"})
+
 
 if __name__ == "__main__":
     unittest.main()

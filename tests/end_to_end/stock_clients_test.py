@@ -48,6 +48,14 @@ class StockClients(ClusterTest):
         self.assertRegex(self.by_curl("Matrix")[0], r"(?s)^HTTP/1.1 405.*\nAllow: POST")
         self.assertRegex(self.by_curl("SetOverride", "-d", "{}")[0], r"(?s)^HTTP/1.1 401.*\nWWW-Authenticate: Bearer")
 
+    def test_a_large_answer_in_grpc_and_json_is_not_gzipped(self):
+        call = json.dumps({"sources": self.middles[:1] * 200, "targets": self.middles[-1:] * 200}).encode()
+        curl = ["curl", "-sS", "--noproxy", "*", "--http2-prior-knowledge", "--data-binary", "@-"]
+        curl += ["-H", "Content-Type: application/grpc+json", "-H", "Accept-Encoding: gzip"]
+        framed = len(call).to_bytes(5, "big") + call
+        answer = subprocess.check_output([*curl, self.url + "/kestrel.v1.Kestrel/Matrix"], input=framed)
+        self.assertEqual(len(json.loads(answer[5:])["durationsMs"]), 40_000)
+
     def test_curl_sends_and_gets_a_large_call_in_gzip(self):
         request = {"sources": self.middles * 20, "targets": self.middles * 20}
         flags = ["--compressed", "-H", "Content-Encoding: gzip", "--data-binary", "@-"]

@@ -77,6 +77,32 @@ class Traces(ClusterTest):
         self.assertEqual(reply["fixes"][-1]["distanceM"], reply["distanceM"])
         self.assertEqual(reply["fixes"][-1]["segmentIndex"], len(reply["segments"]) - 1)
 
+    def test_an_end_that_is_left_out_is_a_gap(self):
+        nowhere = {"lon": 0, "lat": 0}
+        reply = self.call("Match", {"fixes": [self.fixes[0] | nowhere, *self.fixes[1:30], self.fixes[30] | nowhere]})
+        ends = [{"fromIndex": first, "toIndex": first + 1, "reason": "left_out"} for first in (0, 29)]
+        self.assertEqual(reply["gaps"], ends)
+
+    def test_two_fixes_that_no_road_joins_are_no_match(self):
+        lone = [self.fixes[0], {"lon": self.fixes[0]["lon"] + 0.1, "lat": self.fixes[0]["lat"]}]
+        self.assertEqual(self.get(f"/match/v1/car/{places_of(lone)}?timestamps=0;600")["code"], "NoMatch")
+
+    def test_every_call_says_that_it_heeds_a_trail(self):
+        driver = self.fixes[40] | {"trail": self.fixes[25:40]}
+        route = self.call("Route", {"points": self.ends, "withPositions": True})
+        trip = {"position": self.ends[0], "destination": self.ends[1], "map": route["snapshot"]["map"]}
+        for method, body in [
+            ("Isochrone", {"point": driver, "seconds": [60]}),
+            ("Navigate", trip | {"segments": route["segments"], "stops": [driver]}),
+        ]:
+            self.assertTrue(self.call(method, body)["snapshot"].get("withTrails"), method)
+
+    def test_a_bad_route_is_a_bad_argument_though_degraded_answers_are_refused(self):
+        route = self.call("Route", {"points": self.ends, "withPositions": True})
+        trip = {"position": self.ends[0], "destination": self.ends[1], "map": route["snapshot"]["map"]}
+        status, reply = post(self.url, "Navigate", trip | {"segments": route["segments"][::9], "refuseDegraded": True})
+        self.assertEqual(status, 400, reply)
+
     def test_a_bad_trace_gets_a_clear_error(self):
         first, second = self.fixes[:2]
         for fixes, code, words in (

@@ -12,8 +12,8 @@ namespace {
 using testing::ElementsAre;
 
 // What is said between the departure and the arrival, on a drive through these junctions.
-std::vector<std::string> words_along(const DrawnOsm& osm, std::string_view junctions) {
-  const Streets streets = osm.import();
+std::vector<std::string> words_along(const DrawnOsm& osm, std::string_view junctions, Profile profile = Profile::kCar) {
+  const Streets streets = osm.import({}, {profile});
   const map::Map map = test::make_map(streets.network);
   directions::Leg leg;
   for (; junctions.size() > 1; junctions.remove_prefix(1)) {
@@ -51,6 +51,25 @@ TEST(Steps, ARoundaboutIsToldWithItsNameAndTheRoadThatLeavesIt) {
   DrawnOsm osm{{"    E", "A B   D F", "    C", "    G"}};
   osm.way("AB", "name=In").way("BCDEB", "junction=roundabout,name=Circus").way("DF", "name=Out").way("CG");
   EXPECT_THAT(words_along(osm, "ABCDF"), ElementsAre("rotary 2|Out||Circus", "exit roundabout slight right|Out||"));
+}
+
+TEST(Steps, ASlipRoadOffAStreetIsTold) {
+  DrawnOsm osm{{"A   B       C", "            E"}};
+  osm.way("ABC", "highway=primary,name=Avenue").way("BE", "highway=primary_link,oneway=yes");
+  EXPECT_THAT(words_along(osm, "ABE"), ElementsAre("turn slight right|||"));
+}
+
+TEST(Steps, ACyclistIsToldWhereToWalkAndWhereToRideAgain) {
+  DrawnOsm osm{{"A B C D"}};
+  osm.way("AB", "name=Long").way("BC", "name=Long,oneway=-1").way("CD", "name=Long");
+  EXPECT_THAT(words_along(osm, "ABCD", Profile::kBicycle),
+              ElementsAre("notification straight|Long||", "notification straight|Long||"));
+}
+
+TEST(Steps, AnEntranceIsNoExitThoughABicycleMayBeWalkedThere) {
+  DrawnOsm osm{{"    E", "A B   D F", "    C", "    G"}};
+  osm.way("AB").way("BCDEB", "junction=roundabout").way("DF").way("GC", "oneway=yes");
+  EXPECT_EQ(words_along(osm, "ABCDF", Profile::kBicycle).front(), "roundabout 1|||");
 }
 
 }  // namespace

@@ -87,12 +87,27 @@ TEST(LongSilence, IsCrossedByRoadsThoughOneFixFollowsIt) {
   EXPECT_EQ(trip.marks.back().way, Way::kNoFixes);
 }
 
+TEST(LongSilence, CountsThoughTheOneFixAfterItLiesOffTheRoads) {
+  const map::Map map = test::make_map(test::grid_network(20, 20, 400));
+  const Plane plane = from_south_west(map);
+  std::vector<Fix> fixes;
+  fixes.reserve(11);
+  for (int step = 0; step < 10; ++step)
+    fixes.push_back({1'700'000'000'000 + int64_t{5000} * step, plane.to_coordinate({2000 + 50.0 * step, 2000})});
+  fixes.push_back({fixes.back().unix_ms + 480'000, plane.to_coordinate({6200, 2150})});
+  EXPECT_NEAR(value_or_fail(match_trip(map, fixes, false)).length_cm() / 100.0, 4200, 250);
+}
+
 TEST(LongSilence, IsAGapThoughNoRoadLeadsToTheLastFix) {
   const test::Town town{"A-B-C     X-Y-Z", {.column_m = 200}};
   test::Drive car{town};
   car.along("AB", 0.5).along("BC", 0, 0.5);
   car.fixes.push_back({car.unix_ms + 300'000, map::pose_at(town.map(), town.position("XY", 0.5)).place});
-  EXPECT_EQ(value_or_fail(match_trip(town.map(), car.fixes, false)).marks.back().way, Way::kNoRoad);
+  const Trip trip = value_or_fail(match_trip(town.map(), car.fixes, false));
+  EXPECT_TRUE(trip.lacks_end);
+  EXPECT_FALSE(trip.lacks_start);
+  EXPECT_NEAR(trip.length_cm() / 100.0, 400, 20);
+  EXPECT_THAT(value_or_fail(match_trip(town.map(), std::span{car.fixes}.last(2), false)).marks, testing::IsEmpty());
 }
 
 TEST_F(Trips, EachOfManyFixesASecondGetsItsOwnPlace) {

@@ -199,6 +199,19 @@ TEST(ProbeReader, TakesAnIdBeforeADeviceAndANumberAsALabel) {
             R"({"driver":"a","unixMs":"5","lon":1,"lat":2,"vehicle":"2"})");
 }
 
+TEST(ProbeReader, AnEmptyStringHidesNoOtherKey) {
+  EXPECT_EQ(read(R"({"device":"a","device_id":"","unixMs":5,"lon":1,"lat":2})").at(0),
+            R"({"driver":"a","unixMs":"5","lon":1,"lat":2})");
+}
+
+TEST(ProbeReader, NamesAKeyBesideAPath) {
+  const std::string entry = "driver=vehicle.id";
+  std::vector<std::string> ignored;
+  EXPECT_TRUE(probe_in_json(R"({"unixMs":5,"lon":1,"lat":2,"vehicle":{"id":"a","type":"bicycle"}})",
+                            parse_field_map({&entry, 1}).value(), &ignored));
+  EXPECT_EQ(ignored, std::vector<std::string>{"/vehicle/type"});
+}
+
 TEST(ProbeReader, NamesAKeyThatOnlyLaterObjectsHaveOnce) {
   const std::string start = R"({"driver":"a","unixMs":5,"lon":1,"lat":2)";
   const std::string later = start + ",\"kind\":1}\n";
@@ -208,7 +221,8 @@ TEST(ProbeReader, NamesAKeyThatOnlyLaterObjectsHaveOnce) {
 }
 
 TEST(Timestamp, ReadsWhatIsUnambiguous) {
-  for (const char* text : {"1800000000", "1800000000000", "1800000000.000", "2027-01-15T08:00:00Z",
+  for (const char* text : {"1800000000", "1800000000000", "1800000000.000", "2027-01-15T08:00:00Z", "2027-01-15T08:00Z",
+                           "2027-01-15T09:00+01:00", "20270115T080000Z", "20270115T0900+0100",
                            "2027-01-15 08:00:00 UTC", "2027-01-15 03:00:00-05", "2027-01-15T13:30:00.000+0530"}) {
     EXPECT_EQ(parse_unix_ms(text), 1'800'000'000'000) << text;
   }

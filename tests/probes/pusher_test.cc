@@ -85,7 +85,53 @@ TEST(Pusher, CallsNoProbeStoredThatMayBeRejectedOrIgnored) {
     return stored;
   };
   EXPECT_EQ(stored_if_ignored(1), (std::vector<size_t>{1, 2}));
-  EXPECT_TRUE(stored_if_ignored(2).empty());
+}
+
+// Labels that begin with "x" are unknown, and a reply names the first two, cut to 40 bytes.
+std::vector<size_t> stored_of(const std::vector<std::string>& labels, Pusher::Options options = {}) {
+  const auto send = [](const v1::PushProbesRequest& request, Duration) {
+    Result<v1::PushProbesResponse> reply = store(request);
+    for (const v1::Probe& probe : request.probes()) {
+      if (!probe.vehicle().starts_with('x')) continue;
+      reply->set_ignored(reply->ignored() + 1);
+      if (reply->ignored_vehicles_size() < 2) reply->add_ignored_vehicles(probe.vehicle().substr(0, 40));
+    }
+    return reply;
+  };
+  std::vector<size_t> stored;
+  options.flush_after = 1h;
+  options.on_stored = [&](std::span<const size_t> lines) { stored.insert(stored.end(), lines.begin(), lines.end()); };
+  Pusher pusher{send, [](size_t, std::string_view) {}, options};
+  for (size_t line = 0; const std::string& label : labels) {
+    v1::Probe probe = probe_of("a");
+    probe.set_vehicle(label);
+    pusher.add(probe, ++line);
+  }
+  EXPECT_TRUE(pusher.finish());
+  return stored;
+}
+
+TEST(Pusher, KnowsWhatIsStoredThoughAReplyCutsOrOmitsLabels) {
+  EXPECT_EQ(stored_of({"car", std::string(50, 'x'), "van"}), (std::vector<size_t>{1, 3}));
+  EXPECT_EQ(stored_of({"car", "x1", "x2", "x3", "car", "x4"}), (std::vector<size_t>{1, 5}));
+  EXPECT_TRUE(stored_of({"x1", "x2", "x3"}).empty());
+}
+
+TEST(Pusher, IsDoneWithUnwantedProbesUnlessNothingIsStoredSinceABadOne) {
+  EXPECT_EQ(stored_of({"bus", "x", "bus", "car", "bus"}, {.batch_probes = 1, .unwanted = {"bus"}}),
+            (std::vector<size_t>{1, 4, 5}));
+}
+
+TEST(Pusher, AnEmptyLabelIsNeverUnwanted) {
+  std::atomic<int> sent = 0;
+  const auto send = [&](const v1::PushProbesRequest& request, Duration) {
+    sent += request.probes_size();
+    return store(request);
+  };
+  Pusher pusher{send, [](size_t, std::string_view) {}, {.unwanted = {""}}};
+  pusher.add(probe_of("a"), 1);
+  EXPECT_TRUE(pusher.finish());
+  EXPECT_EQ(sent, 1);
 }
 
 TEST(Pusher, TriesAgainWhenTheClusterAsksForAPause) {

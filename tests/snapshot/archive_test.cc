@@ -62,6 +62,23 @@ TEST_F(Archive, GivesBackEverySnapshotWithNothingButItsFolder) {
   expect_failure(added_.begin()->first + 1, "cannot read snapshot");
 }
 
+TEST_F(Archive, ClosesEachDayToOtherUsersThoughItsOwnFolderIsOpen) {
+  fs::permissions(folder_, fs::perms::all);
+  EXPECT_EQ(fs::status(grounds_file(folder_, add(0s)).parent_path()).permissions(), fs::perms::owner_all);
+}
+
+TEST_F(Archive, DatesASnapshotByItsSealsThoughItsIdIsAhead) {
+  const map::Map map = value_or_fail(writer_.keep_map(served_));
+  const auto snapshot = std::make_shared<Snapshot>();
+  const int64_t made_ms = kMorningMs + to_ms(15h + 55min);
+  snapshot->manifest.set_id(next_id(0, made_ms + to_ms(20min), 1));
+  snapshot->manifest.add_seals()->set_made_unix_ms(made_ms);
+  writer_.add({{map, AllSpeeds(map.segments().size())}, snapshot});
+  EXPECT_EQ(made_unix_ms_of(folder_, snapshot->id()), made_ms);
+  EXPECT_THAT(archived_ids(folder_, "2027-01-15"), testing::ElementsAre(snapshot->id()));
+  EXPECT_THAT(archived_ids(folder_, "2027-01-16"), testing::IsEmpty());
+}
+
 TEST_F(Archive, KeepsWaitsAndBarriersAsTheyComeAndGo) {
   const map::Map map = value_or_fail(writer_.keep_map(served_));
   const auto barriers = std::make_shared<map::Barriers>(

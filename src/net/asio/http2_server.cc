@@ -193,6 +193,7 @@ void Http2Server::take_header(Stream& stream) {
       stream.flaw ? error_response(*stream.flaw) : connection_.admit(stream.request, stream.ticket, false);
   if (connection_.is_beyond_limit()) say_farewell();
   if (early) return refuse(stream, std::move(*early));
+  if (stream.grpc_type) stream.ticket.takes_gzip = false;
   // Reading cannot pause as it does in HTTP/1.1, because the caller's window updates come the same way.
   if (connection_.must_read_first()) {
     return refuse(stream, error_response({Code::kResourceExhausted, "too many answers are waiting to be read", 1s}));

@@ -36,10 +36,12 @@ pb::Step step_of(const snapshot::Archived& archived, const Weights& weights, con
 
 }  // namespace
 
-Result<pb::Explanation> explain(const snapshot::Archived& archived, const v1::Point& from, const v1::Point& to) {
+Result<pb::Explanation> explain(const snapshot::Archived& archived, const v1::Point& from, const v1::Point& to,
+                                Profile profile) {
+  if (!archived.map.has(profile)) return error(Code::kInvalidArgument, "the map has no profile {}", name_of(profile));
   const map::SnapRule& rule = *archived.rule;
-  const Positions source = departures_at(archived.map, from, rule, archived.barriers);
-  const Positions target = arrivals_at(archived.map, to, rule, archived.barriers);
+  const Positions source = departures_at(archived.map.of(profile), from, rule, archived.barriers);
+  const Positions target = arrivals_at(archived.map.of(profile), to, rule, archived.barriers);
   if (source.empty() || target.empty()) {
     const v1::Point& point = source.empty() ? from : to;
     return error(Code::kNotFound, "no road is near lon {}, lat {}", point.lon(), point.lat());

@@ -41,13 +41,12 @@ Result<> Grounds::add_region(const snapshot::WholeSnapshot& whole, RegionId regi
     if (evidence != 0) raise(id, evidence == traffic::kJamEvidence ? Source::kJam : Source::kProbes);
   }
 
-  std::vector<std::pair<store::BlobHash, Source>> layers;
-  for (const store::BlobHash blob : seal.overrides()) layers.emplace_back(blob, Source::kOverride);
-  for (const snapshot::pb::VendorPlaces& used : seal.vendors()) {
-    const auto* const entry = snapshot::find_override(whole.snapshot->manifest.overrides(), used.vendor());
-    if (entry != nullptr && snapshot::is_active(*entry)) layers.emplace_back(entry->blob(), Source::kVendor);
-  }
-  for (const auto& [hash, kind] : layers) {
+  for (const store::BlobHash hash : seal.overrides()) {
+    const auto& entries = whole.snapshot->manifest.overrides().overrides();
+    const bool is_vendor = std::any_of(entries.begin(), entries.end(), [&](const snapshot::pb::Override& entry) {
+      return entry.blob() == hash && entry.about().action() == snapshot::kVendorAction;
+    });
+    const Source kind = is_vendor ? Source::kVendor : Source::kOverride;
     const auto layer = whole.blobs(hash).and_then([](const auto& blob) { return snapshot::decode_override(*blob); });
     if (!layer) return error_of(layer);
     for (const snapshot::SetSpeed& set : *layer) {

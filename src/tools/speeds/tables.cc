@@ -73,11 +73,10 @@ void write_roads(const map::Map& map, const std::filesystem::path& folder) {
   });
 }
 
-void write_speeds(SnapshotId id, const snapshot::Conditions& conditions, const std::optional<Grounds>& grounds,
-                  const std::filesystem::path& folder) {
+void write_speeds(SnapshotId id, int64_t made_unix_ms, const snapshot::Conditions& conditions,
+                  const std::optional<Grounds>& grounds, const std::filesystem::path& folder) {
   const map::Map& map = conditions.map;
-  const std::string when =
-      fmt::format("{:%FT%T}Z,{},{}", fmt::gmtime(snapshot::rough_unix_ms_of(id) / 1000), id, map.id());
+  const std::string when = fmt::format("{:%FT%T}Z,{},{}", fmt::gmtime(made_unix_ms / 1000), id, map.id());
   constexpr std::string_view kHeader = "time,snapshot,map,road,speed_kmh,wait_s,samples,source";
   write_originals(map, folder / "speeds" / fmt::format("{}.csv", id), kHeader, [&](SegmentId road, fmt::appender out) {
     fmt::format_to(out, FMT_COMPILE("{},{},{:.1f},{},"), when, road_key(map, road), conditions.speeds[road].kmh(),

@@ -10,7 +10,7 @@ namespace kestrel::speeds {
 // Writes FOLDER/roads/MAP.csv, unless it is there.
 void write_roads(const map::Map& map, const std::filesystem::path& folder);
 // Writes FOLDER/speeds/ID.csv.
-void write_speeds(SnapshotId id, const snapshot::Conditions& conditions, const std::optional<Grounds>& grounds,
-                  const std::filesystem::path& folder);
+void write_speeds(SnapshotId id, int64_t made_unix_ms, const snapshot::Conditions& conditions,
+                  const std::optional<Grounds>& grounds, const std::filesystem::path& folder);
 
 }  // namespace kestrel::speeds
