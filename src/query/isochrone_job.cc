@@ -2,6 +2,7 @@
 
 #include "isochrone/outline.h"
 #include "overlay/search/region_set.h"
+#include "query/area_features.h"
 
 namespace kestrel::query {
 namespace {
@@ -98,10 +99,9 @@ void IsochroneJob::add_feature(uint32_t seconds, Area area) {
   for (auto& [region, part] : area.parts) parts.push_back(std::move(part));
   isochrone::Raster raster = isochrone::Raster::sum_of(parts);
   raster.fill_between_roads();
-  features_ += fmt::format(R"({}{{"type":"Feature","properties":{{"seconds":{}}},"geometry":)",
-                           features_.empty() ? "" : ",", seconds);
-  isochrone::append_outline(raster, snap_.place, features_);
-  features_ += '}';
+  std::string outline;
+  isochrone::append_outline(raster, snap_.place, outline);
+  features_.push_back(area_feature(seconds, outline));
   const Plane plane{snap_.place};
   const int step = std::max(1, kPlaceStepM >> raster.level);
   for (int y = 0; y < raster.height; y += step) {
@@ -116,7 +116,7 @@ void IsochroneJob::add_feature(uint32_t seconds, Area area) {
 Result<v1::IsochroneResponse> IsochroneJob::reply() {
   if (!snap_.placed()) return error(Code::kNotFound, "point: {}", off_map_reason(request_.point()));
   Response response;
-  response.set_geojson(R"({"type":"FeatureCollection","features":[)" + features_ + "]}");
+  response.set_geojson(feature_collection(features_));
   list_if_off_road(snap_, "point", 0, *response.mutable_off_road());
   *response.mutable_moved() = moved_;
   return response;

@@ -35,7 +35,7 @@ class IsochroneJob {
   map::Snap snap_;
   MovedPoints moved_;
   std::optional<closures::Approaches> approaches_;
-  std::string features_;
+  std::vector<std::string> features_;
   std::vector<RegionId> regions_;
   std::vector<Coordinate> passed_;
 };

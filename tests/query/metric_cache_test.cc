@@ -79,6 +79,29 @@ TEST_F(MetricCacheTest, PartsInSteadyUseLeaveNoRoomUntilOneRests) {
   EXPECT_TRUE(!has(0) && has(1) && has(2));
 }
 
+TEST_F(MetricCacheTest, ACallDoesNotWaitForThePartsThatItHolds) {
+  const std::array parts{add(0), add(1), add(2)};
+  for (int slot = 0; slot < 3; ++slot) cache.pin(key_of(slot));
+  EXPECT_EQ(cache.make_room(kPartBytes, key_of(3), now), MetricCache::Room::kNone);
+  cache.unpin(key_of(1));
+  EXPECT_EQ(cache.make_room(kPartBytes, key_of(3), now), MetricCache::Room::kOnceCallsHaveEnded);
+  EXPECT_TRUE(has(0) && !has(1) && has(2));
+}
+
+TEST_F(MetricCacheTest, APartInSteadyUseGivesItsRoomOnlyToItsSuccessor) {
+  for (const MetricPartPtr& part : {add(0), add(1)}) part->note_use(now + 2s);
+  auto outdated = std::make_unique<MetricPart>();
+  outdated->border = cache.part(live, key_of(0))->border;
+  outdated->bytes = kPartBytes;
+  cache.add(key_of(2), std::move(outdated), now)->note_use(now + 2s);
+  const auto staged = std::make_shared<const Staged>(live);
+  EXPECT_EQ(cache.make_room(kPartBytes, key_of(2), now += 2s), MetricCache::Room::kNone);
+  EXPECT_FALSE(cache.drop_doubles(kPartBytes, key_of(3), staged, now));
+  EXPECT_TRUE(cache.drop_doubles(kPartBytes, key_of(2), staged, now));
+  EXPECT_EQ(cache.make_room(kPartBytes, key_of(2), now), MetricCache::Room::kNow);
+  EXPECT_TRUE(has(0) && has(1));
+}
+
 TEST_F(MetricCacheTest, AnIdlePartGivesItsMemoryBack) {
   Shelf shelf;
   shelf.put(std::make_shared<const Staged>(live));

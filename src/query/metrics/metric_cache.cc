@@ -82,6 +82,7 @@ MetricPartPtr MetricCache::add(const Key& key, std::unique_ptr<MetricPart> part,
   make_room(bytes, key, now);
   Entry& entry = entries_.try_emplace(key, Entry{.made = now}).first->second;
   part->used = entry.used();
+  std::erase_if(entry.parts, [](const MetricPartPtr& earlier) { return !earlier->border; });
   return entry.parts.emplace_back(counted(std::move(part), bytes));
 }
 
@@ -147,10 +148,18 @@ uint64_t MetricCache::bytes_kept() const {
   return bytes;
 }
 
+uint64_t MetricCache::bytes_to_inherit(const Key& key) const {
+  const auto entry = entries_.find(key);
+  return entry == entries_.end() || entry->second.parts.back()->border ? 0 : entry->second.parts.back()->bytes;
+}
+
 MetricCache::Room MetricCache::make_room(uint64_t bytes, const Key& spared, Instant now,
                                          std::shared_ptr<const overlay::RegionCosts>* salvage) {
-  const auto rank = [&](const auto& entry) {
-    return entry.first == spared || entry.second.is_in_use_since(now - kJustNow) ? Instant::max() : entry.second.rank();
+  bytes -= std::min(bytes, bytes_to_inherit(spared));
+  const auto rank = [&](const auto& one) {
+    const auto& [key, entry] = one;
+    return key == spared || pinned_.contains(key) || entry.is_in_use_since(now - kJustNow) ? Instant::max()
+                                                                                           : entry.rank();
   };
   while (bytes_kept() + bytes > budget_bytes_ && entries_.size() > entries_.count(spared)) {
     const auto least = std::ranges::min_element(entries_, {}, rank);
@@ -165,6 +174,30 @@ MetricCache::Room MetricCache::make_room(uint64_t bytes, const Key& spared, Inst
   }
   return bytes_alive() + bytes <= budget_bytes_ || bytes_alive() == bytes_kept() ? Room::kNow
                                                                                  : Room::kOnceCallsHaveEnded;
+}
+
+bool MetricCache::drop_doubles(uint64_t bytes, const Key& wanted, const StagedPtr& live, Instant now) {
+  std::set<MetricPartPtr> doubles;
+  std::set<Key> keys;
+  uint64_t freed = 0;
+  for (const auto& [key, entry] : entries_) {
+    const MetricPartPtr serving = part(*live, key);
+    if (!serving && key != wanted) continue;
+    for (const MetricPartPtr& other : entry.parts) {
+      if (other == serving) continue;
+      doubles.insert(other);
+      keys.insert(key);
+      freed += other->bytes;
+    }
+  }
+  if (bytes_kept() + bytes > budget_bytes_ + freed) return false;
+  for (const Key& key : keys) {
+    if (!trim(key, entries_.at(key), {&live, 1}, now)) entries_.erase(key);
+  }
+  drop_views_if([&](const Staged& view) {
+    return std::ranges::any_of(view.parts, [&](const MetricPartPtr& own) { return doubles.contains(own); });
+  });
+  return true;
 }
 
 bool MetricCache::trim(const Key& key, Entry& entry, std::span<const StagedPtr> snapshots, Instant now) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "query/metrics/metric_part.h"
 
@@ -24,6 +25,7 @@ class MetricCache {
   StagedPtr find(SnapshotId snapshot, const MetricId& metric) const;
   // Of all parts and views, also those that only calls still hold.
   uint64_t bytes_alive() const { return *bytes_alive_; }
+  uint64_t budget_bytes() const { return budget_bytes_; }
 
   // Null unless it serves that snapshot, with its costs if the region is held.
   MetricPartPtr part(const Staged& live, const Key& key) const;
@@ -32,11 +34,19 @@ class MetricCache {
   // A view with these parts, of which any may be null. If it is new, it has all the others that are kept too.
   StagedPtr view_with(const Staged& live, const MetricId& metric, IdVector<RegionId, MetricPartPtr> parts);
 
+  // A call's parts are pinned while it waits for the last of them. Dropping one would free nothing.
+  void pin(const Key& key) { pinned_.insert(key); }
+  void unpin(const Key& key) { pinned_.erase(pinned_.find(key)); }
+
   enum class Room : uint8_t { kNow, kOnceCallsHaveEnded, kNone };
-  // Drops the least useful parts, but none of `spared`, and none that is in steady use, or they would all be made again
-  // and again. One region's may be larger than the budget. Costs whose memory `spared` can use go to `salvage`.
+  // Drops the least useful parts, but none of `spared`, none that is pinned, and none that is in steady use, or they
+  // would all be made again and again. One region's may be larger than the budget. Costs whose memory `spared` can use
+  // go to `salvage`.
   Room make_room(uint64_t bytes, const Key& spared, Instant now,
                  std::shared_ptr<const overlay::RegionCosts>* salvage = nullptr);
+  // For a call that finds no room. Drops the parts for other snapshots that `wanted` has, and those that others have
+  // beside one for this snapshot. Returns false, and drops nothing, if that would not be enough.
+  bool drop_doubles(uint64_t bytes, const Key& wanted, const StagedPtr& live, Instant now);
   // Drops what no snapshot on the shelf can use, and what has long been idle.
   void tidy(const Shelf& shelf, Instant now);
   // The regions of each metric that calls keep coming back to.
@@ -59,6 +69,8 @@ class MetricCache {
   };
 
   uint64_t bytes_kept() const;
+  // Of a part without costs, which the next one replaces.
+  uint64_t bytes_to_inherit(const Key& key) const;
   // Returns whether the entry is worth keeping.
   bool trim(const Key& key, Entry& entry, std::span<const StagedPtr> snapshots, Instant now);
   // Counts it in bytes_alive() while it lasts.
@@ -71,6 +83,7 @@ class MetricCache {
   const uint64_t budget_bytes_;
   const std::shared_ptr<std::atomic<uint64_t>> bytes_alive_ = std::make_shared<std::atomic<uint64_t>>(0);
   std::map<Key, Entry> entries_;
+  std::multiset<Key> pinned_;
   // For one map, whose top overlay with only these is `blank_top_`.
   overlay::Borders floors_;
   std::shared_ptr<const overlay::TopCosts> blank_top_;

@@ -31,7 +31,8 @@ void complete_names(Result<Out>& reply, const MetricId& metric) {
 template <typename In, typename Out>
 MetricCall<In, Out>::MetricCall(StagedPtr live, const In& request, const JobTools& tools)
     : live_(std::move(live)), request_(request), tools_(tools) {
-  const MetricId metric = metric_of(request).value().of_costs();
+  MetricId metric = metric_of(request).value().of_costs();
+  if (metric.slot) metric.slot = slot_after(request, 0);
   if (tools.metrics == nullptr) {
     answer_ = error(Code::kUnimplemented, "this node has only the live metric");
   } else if (const Result<> known = snapshot::check_metric(live_->costs.map(), live_->snapshot->manifest, metric)) {

@@ -17,6 +17,8 @@ namespace {
 // A further metric would wait for longer than its caller does.
 constexpr size_t kMostWaitingMetrics = 16;
 constexpr Duration kRoomPause = 5ms;
+// The calls that hold dropped parts may themselves be waiting, here or on another node.
+constexpr Duration kLongestWaitForRoom = 1s;
 constexpr Duration kTidyingPeriod = 1s;
 constexpr Duration kSurveysKeptFor = 10s;
 constexpr Duration kRenewalPatience = 3s;
@@ -33,6 +35,11 @@ tl::unexpected<Error> too_busy() {
 
 tl::unexpected<Error> too_full() {
   return tl::unexpected{Error{Code::kResourceExhausted, "the metrics in use fill this node's --metric-memory", 1s}};
+}
+
+tl::unexpected<Error> too_wide() {
+  return error(Code::kResourceExhausted,
+               "the call needs more regions than this node's --metric-memory holds; split it");
 }
 
 uint64_t likely_bytes(const PartOrder& order) {
@@ -93,14 +100,18 @@ class MetricKeeper::Workshop {
 
  private:
   using Key = MetricCache::Key;
+  using ComingPart = net::Future<Result<MetricPartPtr>>;
+  using Parts = IdVector<RegionId, MetricPartPtr>;
   // With the part's own key, and whether its region is held.
   using Version = std::tuple<Key, uint64_t, bool>;
   // The first goes first. So calls of a metric in demand wait neither for its other regions nor for a flood of others.
   enum class Need : uint8_t { kUsualCall, kRenewal, kOtherCall };
   struct Waiting {
     StagedPtr live;
-    Instant deadline;
     std::pair<Need, Instant> turn;
+    // That of a wish which has ended is ready.
+    std::vector<ComingPart> outcomes;
+    bool is_for_call = false;
   };
 
   Need need_of(const Wish& wish) const {
@@ -108,52 +119,96 @@ class MetricKeeper::Workshop {
     return in_demand_.contains(wish.metric) ? Need::kUsualCall : Need::kOtherCall;
   }
 
-  net::Task<> fulfil(Wish wish, Callback<void(Result<StagedPtr>)> done) {
-    std::vector<net::Future<Result<MetricPartPtr>>> coming;
+  // Avoiding roads shares most costs with the live metric, so only a slot's size is known beforehand.
+  bool can_never_fit(const Wish& wish) const {
+    uint64_t bytes = 0;
+    int held = 0;
+    for (const RegionId region : wish.regions) {
+      if (!wish.live->holds(region)) continue;
+      const MetricPartPtr kept = cache_.part(*wish.live, {wish.metric, region});
+      bytes += kept ? kept->bytes : likely_bytes(cache_.order_for(wish.live, {wish.metric, region}));
+      ++held;
+    }
+    return wish.metric.slot && held > 1 && bytes > cache_.budget_bytes();
+  }
+
+  // Ends by the wish's deadline, and leaves nothing in the queue that no other wish waits for.
+  net::Task<Result<Parts>> gather(const Wish& wish) {
+    if (!wish.is_renewal && can_never_fit(wish)) co_return too_wide();
+    const std::span<const RegionId> pinned{wish.regions.data(), wish.is_renewal ? 0 : wish.regions.size()};
+    for (const RegionId region : pinned) cache_.pin({wish.metric, region});
+    std::vector<ComingPart> coming;
     coming.reserve(wish.regions.size());
     for (const RegionId region : wish.regions) coming.push_back(part_for(wish, region));
-    IdVector<RegionId, MetricPartPtr> parts(wish.live->costs.regions.size());
-    for (size_t i = 0; i < coming.size(); ++i) {
+    const auto give_up = [coming] {
+      for (const ComingPart& part : coming) part.set(too_busy());
+    };
+    const net::TimerId timer = scope_.after(wish.deadline - scope_.now(), give_up);
+    Result<Parts> parts = Parts(wish.live->costs.regions.size());
+    for (size_t i = 0; parts && i < coming.size(); ++i) {
       const Result<MetricPartPtr> part = co_await coming[i];
-      if (!part) co_return done(error_of(part));
-      parts[wish.regions[i]] = *part;
+      if (part) (*parts)[wish.regions[i]] = *part;
+      if (!part) parts = error_of(part);
     }
-    done(for_views_.execute([&] { return cache_.view_with(*wish.live, wish.metric, std::move(parts)); }));
+    scope_.cancel(timer);
+    for (const RegionId region : pinned) cache_.unpin({wish.metric, region});
+    if (!parts) {
+      give_up();
+      drop_unwanted();
+    }
+    co_return parts;
+  }
+
+  void drop_unwanted() {
+    std::erase_if(waiting_, [this](const auto& one) {
+      const bool is_unwanted = std::ranges::all_of(one.second.outcomes, &ComingPart::ready);
+      if (is_unwanted) finish(one.first, too_busy());
+      return is_unwanted;
+    });
+  }
+
+  net::Task<> fulfil(Wish wish, Callback<void(Result<StagedPtr>)> done) {
+    Result<Parts> parts = co_await gather(wish);
+    if (!parts) co_return done(error_of(parts));
+    done(for_views_.execute([&] { return cache_.view_with(*wish.live, wish.metric, std::move(*parts)); }));
   }
 
   net::Task<> send_border(pb::BorderRequest request, Instant deadline,
                           Callback<void(Result<pb::BorderResponse>)> done) {
     const Result<MetricId> metric = MetricId::parse(request.metric());
     if (!metric) co_return done(error_of(metric));
-    const Wish wish{shelf_.find(request.snapshot()), *metric, {}, deadline};
     const RegionId region{request.region()};
+    const Wish wish{shelf_.find(request.snapshot()), *metric, {region}, deadline};
     if (!wish.live || !wish.live->holds(Home{wish.live->map_key, region}))
       co_return done(error(Code::kAborted, "a replica lacks region {} under snapshot {}", region, request.snapshot()));
-    const auto coming = part_for(wish, region);
-    const Result<MetricPartPtr> part = co_await coming;
-    if (!part) co_return done(error_of(part));
-    (*part)->note_use(scope_.now());
+    const Result<Parts> parts = co_await gather(wish);
+    if (!parts) co_return done(error_of(parts));
+    const MetricPart& part = *(*parts)[region];
+    part.note_use(scope_.now());
     pb::BorderResponse response;
-    response.set_border((*part)->border->to_bytes());
-    if ((*part)->barriers) response.set_barriers(snapshot::encode_barriers(*(*part)->barriers));
+    response.set_border(part.border->to_bytes());
+    if (part.barriers) response.set_barriers(snapshot::encode_barriers(*part.barriers));
     done(std::move(response));
   }
 
-  net::Future<Result<MetricPartPtr>> part_for(const Wish& wish, RegionId region) {
+  ComingPart part_for(const Wish& wish, RegionId region) {
     const Key key{wish.metric, region};
     if (const MetricPartPtr kept = cache_.part(*wish.live, key)) {
-      const net::Future<Result<MetricPartPtr>> ready;
+      const ComingPart ready;
       ready.set(kept);
       return ready;
     }
     const bool is_held = wish.live->holds(region);
     const Version version{key, snapshot::metric_key(wish.live->snapshot->manifest, region, wish.metric), is_held};
     const auto [outcome, is_first] = under_way_.join(version);
-    if (const auto waiting = waiting_.find(version); waiting != waiting_.end()) {
-      waiting->second.deadline = std::max(waiting->second.deadline, wish.deadline);
-      waiting->second.turn.first = std::min(waiting->second.turn.first, need_of(wish));
-    }
     if (is_first) is_held ? enqueue(wish, version) : scope_.spawn(fetch(wish, version));
+    if (const auto found = waiting_.find(version); found != waiting_.end()) {
+      Waiting& waiting = found->second;
+      if (wish.live->id() > waiting.live->id()) waiting.live = wish.live;
+      waiting.turn.first = std::min(waiting.turn.first, need_of(wish));
+      waiting.outcomes.push_back(outcome);
+      waiting.is_for_call |= !wish.is_renewal;
+    }
     return outcome;
   }
 
@@ -182,34 +237,47 @@ class MetricKeeper::Workshop {
     std::set<MetricId> metrics{wish.metric};
     for (const auto& [other, waiting] : waiting_) metrics.insert(std::get<Key>(other).metric);
     if (metrics.size() > kMostWaitingMetrics && need_of(wish) == Need::kOtherCall) return finish(version, too_busy());
-    waiting_[version] = {wish.live, wish.deadline, {need_of(wish), scope_.now()}};
+    waiting_[version] = {wish.live, {need_of(wish), scope_.now()}, {}};
     if (!std::exchange(is_customizing_, true)) scope_.spawn(work_off_queue());
   }
 
+  // A renewal is made beside the part in service, or not at all. A call's part may take that one's place.
+  MetricCache::Room make_room(const Key& key, const Waiting& waiting,
+                              std::shared_ptr<const overlay::RegionCosts>& salvage) {
+    const uint64_t bytes = likely_bytes(cache_.order_for(waiting.live, key));
+    const Instant now = scope_.now();
+    const MetricCache::Room room = cache_.make_room(bytes, key, now, &salvage);
+    const bool tries_again =
+        room == MetricCache::Room::kNone && waiting.is_for_call && cache_.drop_doubles(bytes, key, waiting.live, now);
+    return tries_again ? cache_.make_room(bytes, key, now, &salvage) : room;
+  }
+
   net::Task<> work_off_queue() {
+    using enum MetricCache::Room;
+    Instant had_room = scope_.now();
     while (!waiting_.empty()) {
       const auto next = std::ranges::min_element(waiting_, {}, [](const auto& one) { return one.second.turn; });
       const Version version = next->first;
       const Key key = std::get<Key>(version);
-      const StagedPtr live = next->second.live;
-      const bool is_late = scope_.now() >= next->second.deadline;
-      PartOrder order = cache_.order_for(live, key);
-      using enum MetricCache::Room;
-      const MetricCache::Room room =
-          is_late ? kNone : cache_.make_room(likely_bytes(order), key, scope_.now(), &order.to_overwrite);
-      if (room == kOnceCallsHaveEnded) {
+      std::shared_ptr<const overlay::RegionCosts> salvage;
+      const MetricCache::Room room = make_room(key, next->second, salvage);
+      if (room == kOnceCallsHaveEnded && scope_.now() < had_room + kLongestWaitForRoom) {
         co_await scope_.sleep(kRoomPause);
         continue;
       }
+      const StagedPtr live = next->second.live;
       waiting_.erase(next);
-      if (room == kNone) {
-        finish(version, is_late ? too_busy() : too_full());
+      if (room != kNow) {
+        finish(version, too_full());
         continue;
       }
+      PartOrder order = cache_.order_for(live, key);
+      order.to_overwrite = std::move(salvage);
       order.surveys = surveys_of(live->costs.map());
       const auto customized = customize(std::move(order));
       finish(version, co_await customized);
       if (surveys_ && surveys_->are_large()) surveys_ = nullptr;
+      had_room = scope_.now();
     }
     is_customizing_ = false;
   }

@@ -51,6 +51,17 @@ class Checker {
     return dijkstra_.matrix(weights_, place_sources(request), place_targets(request));
   }
 
+  std::vector<bool> placed_alike(const Checker& other, const v1::MatrixRequest& request) const {
+    const std::vector<Positions> sources = place_sources(request), other_sources = other.place_sources(request);
+    const std::vector<Positions> targets = place_targets(request), other_targets = other.place_targets(request);
+    std::vector<bool> alike;
+    for (size_t row = 0; row < sources.size(); ++row) {
+      for (size_t column = 0; column < targets.size(); ++column)
+        alike.push_back(sources[row] == other_sources[row] && targets[column] == other_targets[column]);
+    }
+    return alike;
+  }
+
   Result<> matrix(const v1::MatrixRequest& request, const v1::MatrixResponse& answer, std::span<const int64_t> times) {
     const std::vector<Positions> sources = place_sources(request);
     if (Result<> right = is_placed_so("source", sources, answer.source_positions()); !right) return right;
@@ -288,6 +299,12 @@ Result<Coverage> check_answer(const map::Map& map, const Weights& weights, Dijks
 std::vector<int64_t> least_times(const map::Map& map, const Weights& weights, Dijkstra& dijkstra,
                                  const sim::pb::RecordLine& call, const map::SnapRule& rule) {
   return Checker{map.of(profile_of(call)), weights, dijkstra, rule, false}.least_times(call);
+}
+
+std::vector<bool> placed_alike(const map::Map& map, const Weights& one, const Weights& other, Dijkstra& dijkstra,
+                               const v1::MatrixRequest& request, const map::SnapRule& rule) {
+  const map::Map& own = map.of(profile_in(request));
+  return Checker{own, one, dijkstra, rule, false}.placed_alike({own, other, dijkstra, rule, false}, request);
 }
 
 SnapshotId snapshot_of(const sim::pb::RecordLine& call) {

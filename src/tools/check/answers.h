@@ -27,6 +27,10 @@ Result<Coverage> check_answer(const map::Map& map, const Weights& weights, Dijks
 std::vector<int64_t> least_times(const map::Map& map, const Weights& weights, Dijkstra& dijkstra,
                                  const sim::pb::RecordLine& call, const map::SnapRule& rule);
 
+// For each pair of a matrix, whether both of its points have the same positions under the two.
+std::vector<bool> placed_alike(const map::Map& map, const Weights& one, const Weights& other, Dijkstra& dijkstra,
+                               const v1::MatrixRequest& request, const map::SnapRule& rule);
+
 // The snapshot that a call was answered under.
 SnapshotId snapshot_of(const sim::pb::RecordLine& call);
 

@@ -11,24 +11,37 @@ const v1::Snapshot& citation_of(const sim::pb::RecordLine& call) {
   return call.has_matrix() ? call.matrix().answer().snapshot() : call.route().answer().snapshot();
 }
 
-TimeSlot slot_at_middle(const sim::pb::RecordLine& call, int64_t time_ms) {
-  const int64_t half_ms = time_ms == kNoAnswer ? 0 : time_ms / 2;
-  if (call.has_matrix()) return TimeSlot::at(call.matrix().request().depart_unix_ms() + half_ms);
-  const v1::RouteRequest& request = call.route().request();
-  return TimeSlot::at(request.arrive_unix_ms() != 0 ? request.arrive_unix_ms() - half_ms
-                                                    : request.depart_unix_ms() + half_ms);
+// So long after the departure, or before the arrival.
+TimeSlot slot_after(const sim::pb::RecordLine& call, int64_t ms) {
+  const v1::RouteRequest& route = call.route().request();
+  if (route.arrive_unix_ms() != 0) return TimeSlot::at(route.arrive_unix_ms() - std::max<int64_t>(ms, 1));
+  return TimeSlot::at((call.has_route() ? route.depart_unix_ms() : call.matrix().request().depart_unix_ms()) + ms);
+}
+
+// For a slot other than the trip's first.
+bool falls_short(const sim::pb::RecordLine& call, int64_t time_ms, TimeSlot slot) {
+  if (time_ms == kNoAnswer) return false;
+  return call.route().request().arrive_unix_ms() != 0 ? slot_after(call, time_ms) > slot
+                                                      : slot_after(call, time_ms - 1) < slot;
+}
+
+const std::string& name_of_trip(const sim::pb::RecordLine& call, int trip) {
+  const v1::MatrixResponse& matrix = call.matrix().answer();
+  const bool has_own =
+      trip < matrix.metric_indexes_size() && std::cmp_less(matrix.metric_indexes(trip), matrix.metrics_size());
+  return has_own ? matrix.metrics(static_cast<int>(matrix.metric_indexes(trip))) : citation_of(call).metric();
+}
+
+bool names(const sim::pb::RecordLine& call, int trip, const MetricId& metric) {
+  return MetricId::parse(name_of_trip(call, trip)).map(&MetricId::of_costs) == metric;
 }
 
 Result<> check_names(const sim::pb::RecordLine& call, std::span<const MetricId> metrics) {
   if (call.has_route() && !call.route().has_answer()) return {};
-  const v1::MatrixResponse& matrix = call.matrix().answer();
   for (int trip = 0; trip < std::ssize(metrics); ++trip) {
-    const bool has_own =
-        trip < matrix.metric_indexes_size() && std::cmp_less(matrix.metric_indexes(trip), matrix.metrics_size());
-    const std::string& name =
-        has_own ? matrix.metrics(static_cast<int>(matrix.metric_indexes(trip))) : citation_of(call).metric();
-    if (MetricId::parse(name).map(&MetricId::of_costs) != metrics[trip])
-      return error(Code::kDataLoss, "trip {} names the metric '{}', and not '{}'", trip, name, metrics[trip].name());
+    if (names(call, trip, metrics[trip])) continue;
+    return error(Code::kDataLoss, "trip {} names the metric '{}', and not '{}'", trip, name_of_trip(call, trip),
+                 metrics[trip].name());
   }
   return {};
 }
@@ -59,9 +72,9 @@ void SnapshotChecker::use(const map::Map& map) {
 }
 
 Result<Coverage> SnapshotChecker::check(const Under& under, const sim::pb::RecordLine& call) {
-  const Result<MetricId> asked =
-      call.has_matrix() ? metric_of(call.matrix().request()) : metric_of(call.route().request());
+  Result<MetricId> asked = call.has_matrix() ? metric_of(call.matrix().request()) : metric_of(call.route().request());
   if (!asked) return error_of(asked);
+  if (asked->slot) asked->slot = slot_after(call, 0);
   const auto first = under(asked->of_costs());
   const map::Map& map = first->map;
   if (const std::string& named = citation_of(call).map(); !named.empty() && named != map.id())
@@ -72,15 +85,28 @@ Result<Coverage> SnapshotChecker::check(const Under& under, const sim::pb::Recor
   std::vector<int64_t> times;
   if (asked->slot) times = least_times(map, *first, *dijkstra_, call, rule);
   std::vector<MetricId> metrics(std::max<size_t>(times.size(), 1), asked->of_costs());
-  for (size_t trip = 0; trip < times.size(); ++trip) metrics[trip].slot = slot_at_middle(call, times[trip]);
+  for (size_t trip = 0; trip < times.size(); ++trip)
+    metrics[trip].slot = slot_after(call, times[trip] == kNoAnswer ? 0 : times[trip] / 2);
+  for (const MetricId& middle : std::set<MetricId>{metrics.begin(), metrics.end()}) {
+    if (middle == asked->of_costs()) continue;
+    const auto weights = under(middle);
+    const std::vector<int64_t> own = least_times(map, *weights, *dijkstra_, call, rule);
+    const std::vector<bool> alike = own.size() > 1
+                                        ? placed_alike(map, *first, *weights, *dijkstra_, call.matrix().request(), rule)
+                                        : std::vector<bool>{true};
+    for (int trip = 0; trip < std::ssize(own); ++trip) {
+      if (metrics[trip] != middle) continue;
+      if (falls_short(call, own[trip], middle.slot.value()) || (!alike[trip] && names(call, trip, asked->of_costs()))) {
+        metrics[trip] = asked->of_costs();
+      } else {
+        times[trip] = own[trip];
+      }
+    }
+  }
   if (const Result<> named = check_names(call, metrics); !named) return error_of(named);
 
-  const std::set<MetricId> used{metrics.begin(), metrics.end()};
-  if (used.size() == 1) return check_answer(map, *under(metrics.front()), *dijkstra_, call, rule);
-  for (const MetricId& metric : used) {
-    const std::vector<int64_t> own = least_times(map, *under(metric), *dijkstra_, call, rule);
-    for (size_t trip = 0; trip < times.size(); ++trip) times[trip] = metrics[trip] == metric ? own[trip] : times[trip];
-  }
+  if (std::ranges::count(metrics, metrics.front()) == std::ssize(metrics))
+    return check_answer(map, *under(metrics.front()), *dijkstra_, call, rule);
   return check_answer(map, *first, *dijkstra_, call, rule, times);
 }
 
