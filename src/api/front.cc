@@ -7,6 +7,7 @@
 #include "client/error_details.h"
 #include "client/methods.h"
 #include "query/limits.h"
+#include "snapshot/format.h"
 #include "snapshot/methods.h"
 
 namespace kestrel::api {
@@ -27,8 +28,6 @@ constexpr Duration kLapsedPatience = 25ms;
 // A node that has just started has its first lease within a few round trips, and as yet knows no other node to ask.
 constexpr Duration kFirstLeasePatience = 1s;
 constexpr Duration kFirstLeasePause = 2ms;
-// A floor that is more snapshots than this ahead will not come while a batch waits.
-constexpr SnapshotId kFloorsInReach = 8;
 // As JSON it takes about 0.2 ms.
 constexpr size_t kMostBytesDecodedAtOnce = 48 << 10;
 // By the numbers that they are counted under.
@@ -71,12 +70,18 @@ SnapshotId own_floor(const v1::BatchCall& call) {
   return client::with_request(call, [](const auto& request) { return request.min_snapshot(); });
 }
 
+// Whether it can come while a batch waits. Ids follow the clock, but may be ahead of it.
+bool is_in_reach(SnapshotId floor, SnapshotId served) {
+  if (served == 0 || floor <= served) return true;
+  return floor <= snapshot::next_id(served, unix_now_ms(), 0) + snapshot::next_id(0, to_ms(kStagingPatience), 0);
+}
+
 // The floor that a request waits for. In a batch, a call whose own is out of reach fails alone.
 SnapshotId awaited_floor(const auto& request, SnapshotId /*served*/) { return request.min_snapshot(); }
 SnapshotId awaited_floor(const v1::BatchRequest& batch, SnapshotId served) {
   SnapshotId floor = batch.min_snapshot();
   for (const v1::BatchCall& call : batch.calls()) {
-    if (served == 0 || own_floor(call) <= served + kFloorsInReach) floor = std::max(floor, own_floor(call));
+    if (own_floor(call) > floor && is_in_reach(own_floor(call), served)) floor = own_floor(call);
   }
   return floor;
 }

@@ -51,7 +51,17 @@ void Exchange::confirm_caller(Confirmed done) {
   });
 }
 
+Result<> Exchange::charge_decoded(size_t bytes) {
+  if (!decoded_ || decoded_->try_set(bytes)) return {};
+  return tl::unexpected{Error{Code::kResourceExhausted, "the node is working on too many large requests at once", 1s}};
+}
+
 Result<> Exchange::decode(google::protobuf::Message& message, QuickParser quick) {
+  const google::protobuf::Arena* const arena = message.GetArena();
+  return parse(message, quick).and_then([&] { return charge_decoded(arena != nullptr ? arena->SpaceAllocated() : 0); });
+}
+
+Result<> Exchange::parse(google::protobuf::Message& message, QuickParser quick) {
   json_ = request_.has_type(kJsonType);
   if (is_strict_) {
     Result<> few = json_ ? check_json_items(request_.body) : check_proto_items(request_.body, *message.GetDescriptor());

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <memory>
 
+#include "net/byte_budget.h"
 #include "net/json.h"
 #include "net/loop.h"
 #include "net/session.h"
@@ -46,11 +47,17 @@ class Exchange {
   // Makes decode() refuse a request of more than kMostItems, or with a field that it does not know. Calls between nodes
   // are exempt, as the cluster's feature level says what they may rely on.
   void be_strict() { is_strict_ = true; }
+  // A request can take fifty times its bytes once it is decoded. That counts against this share, if there is one, for
+  // as long as the exchange lasts. decode() charges a message's arena, and fails with `resource_exhausted` likewise.
+  void charge_to(ByteBudget::Share share) { decoded_.emplace(std::move(share)); }
+  Result<> charge_decoded(size_t bytes);
   // For Connect handlers: reads the body as its Content-Type says, and answers in the same encoding.
   Result<> decode(google::protobuf::Message& message, QuickParser quick = nullptr);
   void respond(const google::protobuf::Message& message, Headers headers);
 
  private:
+  Result<> parse(google::protobuf::Message& message, QuickParser quick);
+
   Loop& loop_;
   Request request_;
   std::shared_ptr<Session> session_;
@@ -58,6 +65,7 @@ class Exchange {
   std::optional<Duration> timeout_;
   Callback<void(Response)> deliver_;
   Callback<void(Confirmed)> ask_caller_;
+  std::optional<ByteBudget::Share> decoded_;
   std::atomic<bool> answered_{false};
   bool json_ = false;
   bool is_strict_ = false;

@@ -20,6 +20,14 @@ using client::with_request;
 constexpr int kPointsTogether = 64;
 // Their pieces go before other nodes' trips, so a batch must not send thousands at once.
 constexpr size_t kCrossingCallsAtOnce = 16;
+// A server sends no larger answer. The limits on a request bound its matrices, but not how long its routes are.
+constexpr size_t kMostRouteMiB = 192;
+
+// In memory, which is about as much as in JSON.
+size_t bytes_of(const v1::RouteResponse& route) {
+  if (route.segments().empty() && route.alternatives().empty()) return route.polyline().size();
+  return route.SpaceUsedLong() + sizeof(uint32_t) * (route.segments_size() + route.segment_times_ms_size());
+}
 
 Placer placer_of(const Staged& staged) { return {staged.costs, snapshot::snap_rule_of(staged.snapshot->manifest)}; }
 
@@ -43,11 +51,27 @@ bool is_open(const v1::BatchResult& result) { return result.result_case() == v1:
 
 }  // namespace
 
-BatchJob::BatchJob(StagedPtr staged, const v1::BatchRequest& request, const JobTools& tools)
-    : staged_(std::move(staged)), request_(request), tools_(tools) {
+BatchJob::BatchJob(StagedPtr staged, const v1::BatchRequest& request, const JobTools& tools, Instant deadline)
+    : staged_(std::move(staged)), request_(request), tools_(tools), deadline_(deadline) {
   response_.set_snapshot_id(staged_->id());
   response_.mutable_results()->Reserve(request.calls_size());
   for (int call = 0; call < request.calls_size(); ++call) response_.add_results();
+}
+
+void BatchJob::settle(int call, auto answer) {
+  set_result(std::move(answer), result(call));
+  count_result(call);
+}
+
+void BatchJob::count_result(int call) {
+  bytes_of_routes_ += bytes_of(result(call).route());
+  if (bytes_of_routes_ > kMostRouteMiB << 20)
+    stopped_ = error(Code::kInvalidArgument, "the routes of a batch exceed {} MiB; split it", kMostRouteMiB).value();
+}
+
+bool BatchJob::goes_on() {
+  if (!stopped_ && tools_.scope.now() >= deadline_) stopped_ = {Code::kDeadlineExceeded, "the batch took too long"};
+  return !stopped_;
 }
 
 // Returns those that stay open.
@@ -128,7 +152,12 @@ void BatchJob::accept(const Share& share, Result<v1::BatchResponse> reply, Insta
   const Indexes& calls = share.calls;
   if (reply) {
     KESTREL_CHECK(std::cmp_equal(reply->results_size(), calls.size()));
-    for (int i = 0; i < reply->results_size(); ++i) result(calls[i]).Swap(reply->mutable_results(i));
+    for (int i = 0; i < reply->results_size(); ++i) {
+      result(calls[i]).Swap(reply->mutable_results(i));
+      count_result(calls[i]);
+    }
+  } else if (reply.error().code == Code::kInvalidArgument) {
+    stopped_ = reply.error();
   } else if (share.parts.size() > 1) {
     send_shares_by_region(share.parts, deadline);
   } else if (is_transient(reply.error().code)) {
@@ -139,9 +168,10 @@ void BatchJob::accept(const Share& share, Result<v1::BatchResponse> reply, Insta
 }
 
 void BatchJob::solve_here_under_metric(int call) {
+  if (!goes_on()) return;
   with_request(request_.calls(call), [&]<typename Request>(const Request& request) {
     MetricCallFor<Request> under{staged_, request, tools_};
-    under.solve_here() ? set_result(under.take_answer(), result(call)) : crossing_.push_back(call);
+    under.solve_here() ? settle(call, under.take_answer()) : crossing_.push_back(call);
   });
 }
 
@@ -154,7 +184,7 @@ void BatchJob::solve_here(Indexes all) {
     can_start ? solve_here_under_metric(call) : crossing_.push_back(call);
     return true;
   });
-  for (std::span<const int> calls = all; !calls.empty();) {
+  for (std::span<const int> calls = all; !calls.empty() && !stopped_;) {
     size_t count = 0;
     for (int points = 0; count < calls.size() && points < kPointsTogether; ++count)
       points += points_in(request_.calls(calls[count]));
@@ -172,13 +202,13 @@ void BatchJob::solve_together(std::span<const int> calls) {
   placer_of(*staged_).snap_all(span_of(points), {snapped.data(), snapped.size()});
   expect_trips(calls, span_of(snapped));
 
-  for (size_t i = 0; i < calls.size(); ++i) {
+  for (size_t i = 0; i < calls.size() && goes_on(); ++i) {
     let_calls_in();
     const int call = calls[i];
     with_request(request_.calls(call), [&](const auto& request) {
       auto job = job_for(*staged_, request, std::move(snapped[i]));
       if (!job.solve_here(staged_->costs, tools_.search)) return crossing_.push_back(call);
-      set_result(tools_.replier.reply(job, *staged_, request, tools_.scope.now()), result(call));
+      settle(call, tools_.replier.reply(job, *staged_, request, tools_.scope.now()));
     });
   }
 }
@@ -207,12 +237,13 @@ net::Task<Result<>> BatchJob::finish(Instant deadline) {
     for (const auto& ended : lanes) co_await ended;
     if (!outcome_) crossing_.clear();
   }
+  if (stopped_) co_return tl::unexpected{*stopped_};
   if (has_open_calls()) co_return error(Code::kDeadlineExceeded, "the batch's calls across regions took too long");
   co_return outcome_;
 }
 
 net::Task<> BatchJob::work_off_crossing_calls(Instant deadline, net::Future<std::monostate> ended) {
-  while (!crossing_.empty() && outcome_ && tools_.scope.now() < deadline) {
+  while (!crossing_.empty() && outcome_ && !stopped_ && tools_.scope.now() < deadline) {
     const int call = crossing_.back();
     crossing_.pop_back();
     net::Task<> solving = with_request(request_.calls(call), [this, call, deadline](const auto& request) {
@@ -232,14 +263,14 @@ net::Task<> BatchJob::solve_across_regions(int call, Request request, Instant de
   AcrossRegions regions{*staged_, tools_.search, tools_.replicas, deadline};
   const Result<> solved = co_await job.solve(regions);
   if (!solved) co_return note_failure(call, solved.error());
-  set_result(tools_.replier.reply(job, *staged_, request, tools_.scope.now()), result(call));
+  settle(call, tools_.replier.reply(job, *staged_, request, tools_.scope.now()));
 }
 
 template <typename Request>
 net::Task<> BatchJob::solve_under_metric(int call, const Request& request, Instant deadline) {
   MetricCallFor<Request> under{staged_, request, tools_};
   const Result<> solved = co_await under.solve(deadline);
-  solved ? set_result(under.take_answer(), result(call)) : note_failure(call, solved.error());
+  solved ? settle(call, under.take_answer()) : note_failure(call, solved.error());
 }
 
 void BatchJob::note_failure(int call, const Error& piece) {
@@ -247,7 +278,8 @@ void BatchJob::note_failure(int call, const Error& piece) {
   outcome_ = tl::unexpected{piece};
 }
 
-v1::BatchResponse BatchJob::take_reply(const Error& failure) {
+Result<v1::BatchResponse> BatchJob::take_reply(const Error& failure) {
+  if (stopped_) return tl::unexpected{*stopped_};
   for (const int call : crossing_) set_result(failure, result(call));
   return std::move(response_);
 }

@@ -11,10 +11,11 @@ namespace kestrel::query {
 // request and the tools.
 class BatchJob {
  public:
-  BatchJob(StagedPtr staged, const v1::BatchRequest& request, const JobTools& tools);
+  // It stops at `deadline`, or once its results are too large to be sent, and its reply is then that error.
+  BatchJob(StagedPtr staged, const v1::BatchRequest& request, const JobTools& tools, Instant deadline);
 
   SnapshotId snapshot() const { return staged_->id(); }
-  bool has_open_calls() const { return !shares_.empty() || !crossing_.empty(); }
+  bool has_open_calls() const { return !stopped_ && (!shares_.empty() || !crossing_.empty()); }
 
   // Answers the open calls that need only held regions.
   void start();
@@ -26,7 +27,7 @@ class BatchJob {
   net::Task<Result<>> finish(Instant deadline);
 
   // Any call that is still open gets `failure`.
-  v1::BatchResponse take_reply(const Error& failure = {});
+  Result<v1::BatchResponse> take_reply(const Error& failure = {});
 
  private:
   // Of calls.
@@ -40,6 +41,9 @@ class BatchJob {
   };
 
   v1::BatchResult& result(int call) { return *response_.mutable_results(call); }
+  void settle(int call, auto answer);
+  void count_result(int call);
+  bool goes_on();
   Indexes check_open_calls();
   void send_shares_by_node(ByRegion away, Instant deadline);
   void send_shares_by_region(const ByRegion& away, Instant deadline);
@@ -59,7 +63,10 @@ class BatchJob {
   StagedPtr staged_;
   const v1::BatchRequest& request_;
   JobTools tools_;
+  Instant deadline_;
   v1::BatchResponse response_;
+  size_t bytes_of_routes_ = 0;
+  std::optional<Error> stopped_;
   std::vector<Share> shares_;
   // Open calls that need a region which is not held or not customized, and that are in no share.
   Indexes crossing_;

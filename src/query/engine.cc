@@ -127,7 +127,7 @@ net::Task<> Engine::finish_under_metric(const In& request, MetricCall<In, Out> f
 void Engine::answer(const v1::BatchRequest& request, const BatchTerms& terms, Done<v1::BatchResponse> done) {
   StagedPtr staged = shelf_.choose(terms.floor, terms.in_service);
   if (!staged) return done(tl::unexpected{no_snapshot(shelf_, terms.floor)});
-  BatchJob job{std::move(staged), request, tools()};
+  BatchJob job{std::move(staged), request, tools(), terms.deadline};
   if (terms.at_once) {
     static const Error kNotAtOnce{Code::kAborted, "this call needs another node; send it alone"};
     job.start();
@@ -151,7 +151,7 @@ net::Task<> Engine::finish_batch(const v1::BatchRequest& request, BatchJob first
     if (!pause) co_return done(tl::unexpected{for_lack_of_region(finished.error())});
     co_await scope_.sleep(*pause);
     const StagedPtr staged = shelf_.choose(job->snapshot() + 1, terms.in_service);
-    if (staged) job.emplace(staged, request, tools());
+    if (staged) job.emplace(staged, request, tools(), terms.deadline);
     job->start_with_shares(terms.deadline);
   }
 }
@@ -160,7 +160,7 @@ void Engine::answer_share(const pb::ShareRequest& share, StagedPtr staged, Insta
                           Done<v1::BatchResponse> done) {
   if (const RegionId region{share.region()}; !staged->costs.regions.ids().contains(region) || !staged->holds(region))
     return done(error(Code::kAborted, "a replica lacks region {} under snapshot {}", region, staged->id()));
-  BatchJob job{std::move(staged), share.batch(), tools()};
+  BatchJob job{std::move(staged), share.batch(), tools(), deadline};
   job.start();
   if (!job.has_open_calls()) return done(job.take_reply());
   scope_.spawn(finish_share(std::move(job), deadline_of_pieces(deadline, scope_.now()), std::move(done)));

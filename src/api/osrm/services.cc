@@ -51,6 +51,14 @@ net::Response answer_response(const Service& service, const map::Map& map, const
   return response;
 }
 
+size_t bytes_of_points(const v1::MatrixRequest& table) {
+  size_t bytes = 0;
+  for (const auto* side : {&table.sources(), &table.targets()}) {
+    for (const v1::Point& point : *side) bytes += sizeof point + point.hint().size();
+  }
+  return bytes;
+}
+
 template <typename Service>
 void start(const net::ExchangePtr& exchange, Front& front) {
   Url url{exchange->request()};
@@ -60,6 +68,10 @@ void start(const net::ExchangePtr& exchange, Front& front) {
   const auto service = std::make_shared<Service>(std::move(url));
   if (profile != Profile::kCar) service->request.set_profile(std::string{name_of(profile)});
   service->request.set_refuse_degraded(refuse_degraded);
+  if constexpr (std::is_same_v<Service, Table>) {
+    if (const Result<> charged = exchange->charge_decoded(bytes_of_points(service->request)); !charged)
+      return exchange->fail(charged.error());
+  }
   front.answer(Service::kMethod, *exchange, service->request, [service, exchange, &front](const auto& answer) {
     const Result<map::Map> map =
         answer.and_then([&](const auto& it) { return front.maps().find(it.snapshot().map()); });

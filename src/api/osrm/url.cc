@@ -175,7 +175,11 @@ void Url::take_point_options() {
   const std::string list = take("hints").value_or("");
   if (list.empty() || !std::ranges::all_of(list, [](uint8_t byte) { return byte < 128; })) return;
   const std::vector<std::string_view> hints = split(list, ';');
-  for (size_t i = 0; i < std::min(hints.size(), points_.size()); ++i) points_[i].set_hint(std::string{hints[i]});
+  // A table copies a hint for each index, and none that fits a point is so long.
+  constexpr size_t kLongestHint = 2048;
+  for (size_t i = 0; i < std::min(hints.size(), points_.size()); ++i) {
+    if (hints[i].size() <= kLongestHint) points_[i].set_hint(std::string{hints[i]});
+  }
 }
 
 std::optional<std::string> Url::take(std::string_view name) {

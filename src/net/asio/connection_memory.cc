@@ -59,6 +59,12 @@ Result<ByteBudget::Share> ConnectionMemory::charge_call(const Request& request, 
   return no_room("too many calls are waiting on this node");
 }
 
+ByteBudget::Share ConnectionMemory::share_for_decoding(const Request& request) const {
+  constexpr size_t kUsualGrowth = 8;
+  const size_t bytes = kCallBytes + request.target.size() + request.body.size();
+  return ByteBudget::Share{service_.allowances.from_clients, bytes > kFreeBytes ? 0 : kUsualGrowth * bytes};
+}
+
 bool ConnectionMemory::make_room_for_response(size_t bytes, size_t held_bytes, Instant now) {
   if (!is_stranger()) return output_.try_set(held_bytes + bytes);
   return bytes <= Strangers::kFreeBytes || census_.strangers.make_room(bytes, now);

@@ -27,6 +27,8 @@ class ConnectionMemory {
 
   // For a whole request, for as long as its handler keeps it.
   Result<ByteBudget::Share> charge_call(const Request& request, Access access) const;
+  // For what a query takes once it is decoded. A small call of the usual shape takes nothing from it.
+  ByteBudget::Share share_for_decoding(const Request& request) const;
 
   void hold_output(size_t bytes) { output_.set(bytes); }
   bool make_room_for_response(size_t bytes, size_t held_bytes, Instant now);

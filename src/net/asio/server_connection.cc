@@ -229,6 +229,7 @@ void ServerConnection::dispatch(Ticket ticket, Request request) {
   has_queries_ |= ticket.granted == Access::kQuery;
   const auto exchange = std::make_shared<Exchange>(loop(), std::move(request), session_, last_read(),
                                                    way_back(ticket, std::move(*charge)));
+  if (ticket.route->access == Access::kQuery) exchange->charge_to(memory_.share_for_decoding(exchange->request()));
   if (ticket.granted == Access::kAdmin) {
     exchange->confirm_caller_by([this, ticket, weak = weak_from_this()](Exchange::Confirmed done) {
       const auto self = weak.lock();
