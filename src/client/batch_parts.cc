@@ -49,12 +49,6 @@ struct Items {
   SnapshotId snapshot = 0;
 };
 
-std::string refusals(const Error& refusal, size_t calls) {
-  v1::BatchResponse batch;
-  for (size_t call = 0; call < calls; ++call) set_result(refusal, *batch.add_results());
-  return batch.SerializeAsString();
-}
-
 class SplitBatch : public std::enable_shared_from_this<SplitBatch> {
  public:
   SplitBatch(net::Request whole, std::vector<BatchPart> parts, const Effort& effort, SendBatch send, OnResponse done)
@@ -68,7 +62,7 @@ class SplitBatch : public std::enable_shared_from_this<SplitBatch> {
   void go_on() {
     std::vector<size_t> open;
     for (size_t part = 0; part < parts_.size(); ++part) {
-      if (rounds_ == 0 || replies_[part].is_older_than(newest_)) open.push_back(part);
+      if (rounds_ == 0 || replies_[part].results.snapshot < newest_) open.push_back(part);
     }
     if (open.empty()) return finish(joined());
     if (++rounds_ > kMostRounds) return send_whole();
@@ -78,11 +72,8 @@ class SplitBatch : public std::enable_shared_from_this<SplitBatch> {
 
  private:
   struct Reply {
-    bool is_older_than(SnapshotId id) const { return !is_refused && results.snapshot < id; }
-
     std::string body;
     Items results;
-    bool is_refused = false;
   };
 
   void send_part(size_t part) {
@@ -100,11 +91,10 @@ class SplitBatch : public std::enable_shared_from_this<SplitBatch> {
 
   void accept(size_t part, Result<net::Response> response) {
     if (!done_) return;
-    if (!response && response.error().code != Code::kResourceExhausted) return send_whole();
+    if (!response)
+      return response.error().code == Code::kResourceExhausted ? finish(std::move(response)) : send_whole();
     Reply& reply = replies_[part];
-    reply.is_refused = !response;
-    if (std::ranges::all_of(replies_, &Reply::is_refused)) return finish(std::move(response));
-    reply.body = response ? std::move(response->body) : refusals(response.error(), parts_[part].calls.size());
+    reply.body = std::move(response->body);
     reply.results = Items::in(reply.body);
     if (reply.results.each.size() != parts_[part].calls.size()) return send_whole();
     newest_ = std::max(newest_, reply.results.snapshot);

@@ -24,7 +24,7 @@ using OnResponse = Callback<void(Result<net::Response>)>;
 using SendBatch = std::function<void(const Destination&, net::Request, const Effort&, OnResponse)>;
 
 // `done` gets the response that `whole`, which is in protobuf, might have got: all its results have one snapshot. Parts
-// that a switch has left behind are asked again. An overloaded node fails only its own calls. After any other failure,
+// that a switch has left behind are asked again. A part that meets an overload fails it. After any other failure,
 // or half of the time, the batch is sent whole.
 void send_in_parts(net::Request whole, std::vector<BatchPart> parts, const Effort& effort, SendBatch send,
                    OnResponse done);

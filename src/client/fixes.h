@@ -12,6 +12,16 @@ namespace kestrel::client {
 // Only so many of a trail's last fixes are read.
 constexpr int kMostTrailFixes = 64;
 
+inline auto last_fixes_of(const v1::Point& point) {
+  return point.trail() | std::views::drop(std::max(0, point.trail_size() - kMostTrailFixes));
+}
+
+// No car gets further in the time that a trail counts for. Such a fix is wild, so no node needs the roads there.
+inline bool is_in_trail(Coordinate fix, Coordinate point) {
+  constexpr double kLongestTrailM = 6000;
+  return distance_m(fix, point) <= kLongestTrailM;
+}
+
 // Of a fix or a point, whose coordinates must be in range. The rest is only evidence, and nonsense counts as none.
 match::Fix fix_of(const auto& message) {
   constexpr double kMostSpeed = 150;
@@ -39,9 +49,8 @@ inline std::vector<match::Fix> fixes_of(const v1::Point& point) {
   constexpr int64_t kLastMs = int64_t{1} << 60;
   std::vector<match::Fix> fixes;
   if (!is_sound(point)) return fixes;
-  const int first = std::max(0, point.trail_size() - kMostTrailFixes);
-  fixes.reserve(point.trail_size() - first + 1);
-  for (const v1::Fix& fix : point.trail() | std::views::drop(first)) {
+  fixes.reserve(last_fixes_of(point).size() + 1);
+  for (const v1::Fix& fix : last_fixes_of(point)) {
     if (Coordinate::in_range(fix.lon(), fix.lat())) fixes.push_back(fix_of(fix));
   }
   fixes.push_back(fix_of(point));
@@ -61,6 +70,7 @@ inline std::vector<match::Fix> fixes_of(const v1::Point& point) {
   }
   fixes.push_back(now);
   match::drop_wild_headings(fixes);
+  std::erase_if(fixes, [&](const match::Fix& fix) { return !is_in_trail(fix.place, now.place); });
   return fixes;
 }
 

@@ -4,10 +4,12 @@
 #include "map/hints.h"
 
 #include <bit>
+#include <random>
 
 #include "base/hash.h"
 #include "base/text.h"
 #include "map/barriers.h"
+#include "map/geometry.h"
 #include "map/paging/pager.h"
 
 namespace kestrel::map {
@@ -94,7 +96,32 @@ uint32_t roles_that_fit(const Pin& pin, const Snap& snap) {
   return is_alike ? kFitsCar | kFitsPickup : pin.is_car() ? kFitsCar : kFitsPickup;
 }
 
-bool read_trail(const Map& map, Reader& fields, Pin& pin) {
+// No caller can know it.
+const std::string& voucher() {
+  static const std::string kText = [] {
+    std::string text = "!";
+    for (std::random_device random; text.size() < 24;) append(text, kWord - 1, random());
+    return text;
+  }();
+  return kText;
+}
+
+// The roads near a pin are there when it is placed, so any others are too far from it.
+bool has_road_of(const Map& map, Position at) {
+  return map.pager() == nullptr || map.pager()->has_all() || map.pager()->ask(std::array{at.segment});
+}
+
+// A snap that this wrongly refuses is only searched for again.
+bool is_as_near_as_it_says(const Map& map, const Pin& pin, const Snap& snap) {
+  // The positions at a junction lie some metres apart.
+  constexpr double kSlackM = 25;
+  const auto is_near = [&](Coordinate place) { return distance_m(pin.place, place) <= snap.distance_m + kSlackM; };
+  return snap.distance_m <= pin.radius_m + kSlackM && is_near(snap.place) &&
+         std::ranges::all_of(snap.positions(),
+                             [&](Position at) { return has_road_of(map, at) && is_near(pose_at(map, at).place); });
+}
+
+bool read_trail(const Map& map, Reader& fields, bool is_vouched_for, Pin& pin) {
   const uint32_t trail = fields.word(), word = fields.word();
   const Position road = fields.position();
   const auto heading = word == kNoHeading ? std::nullopt : std::optional{std::bit_cast<float>(word)};
@@ -102,6 +129,8 @@ bool read_trail(const Map& map, Reader& fields, Pin& pin) {
       (road.segment.valid() && !map.segments().contains(road.segment))) {
     return false;
   }
+  // Snapping holds it against the radius.
+  if (road.segment.valid() && !is_vouched_for && !has_road_of(map, road)) return false;
   pin.trail = trail;
   pin.heading = heading;
   pin.road = road;
@@ -169,7 +198,11 @@ std::string hint_for(const Map& map, const Pin& asked, const Pin& pin, const Sna
   return with_checksum(map, asked, std::move(text));
 }
 
+std::string vouched_for(std::string_view hint) { return voucher() + std::string{hint}; }
+
 HintGives take_hint(const Map& map, std::string_view hint, Pin& pin, Snap& snap) {
+  const bool is_vouched_for = hint.starts_with(voucher());
+  if (is_vouched_for) hint.remove_prefix(voucher().size());
   if (hint.size() <= kChecksum || pin.rule->version < kFirstVersion) return HintGives::kNothing;
   const std::string_view text = hint.substr(0, hint.size() - kChecksum);
   if (Reader{hint.substr(text.size())}.number<kChecksum>() != checksum_of(map, pin, text))
@@ -177,12 +210,14 @@ HintGives take_hint(const Map& map, std::string_view hint, Pin& pin, Snap& snap)
 
   Reader fields{text};
   const uint64_t flags = fields.number<kFlags>();
-  if ((flags & kHasTrail) != 0 ? !read_trail(map, fields, pin) : pin.trail != 0) return HintGives::kNothing;
+  if ((flags & kHasTrail) != 0 ? !read_trail(map, fields, is_vouched_for, pin) : pin.trail != 0)
+    return HintGives::kNothing;
   if ((flags & (pin.is_car() ? kFitsCar : kFitsPickup)) == 0) return HintGives::kPin;
   IdRange<SegmentId>& asked = snap.asked_about = {};
   if ((flags & kHasAsked) != 0) asked = {SegmentId{fields.word()}, SegmentId{fields.word()}};
   const bool holds = asked.first <= asked.last && asked.last <= map.segments().last && read_place(fields, pin, snap) &&
-                     read_positions(map, fields, pin, snap) && is_as_without_barriers(map, pin, snap);
+                     read_positions(map, fields, pin, snap) && is_as_without_barriers(map, pin, snap) &&
+                     (is_vouched_for || is_as_near_as_it_says(map, pin, snap));
   return holds ? HintGives::kPinAndSnap : HintGives::kPin;
 }
 

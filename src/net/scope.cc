@@ -20,7 +20,11 @@ Future<std::monostate> Scope::sleep(Duration delay) const {
 }
 
 Task<> Scope::run_and_forget(Task<> task, Tasks::iterator place) {
-  co_await task;
+  try {
+    co_await task;
+  } catch (...) {
+    std::terminate();
+  }
   post([this, place] { tasks_.erase(place); });
 }
 

@@ -29,7 +29,8 @@ struct Outcome<void> {
 
 }  // namespace detail
 
-// Starts when it is awaited. Destroying it ends it where it stands.
+// Starts when it is awaited. Destroying it ends it where it stands. What it throws goes to whoever awaits it, and ends
+// the process if it leaves a task that was spawned.
 template <typename T = void>
 class [[nodiscard]] Task {
  public:
@@ -43,8 +44,9 @@ class [[nodiscard]] Task {
     Task get_return_object() { return Task{std::coroutine_handle<promise_type>::from_promise(*this)}; }
     std::suspend_always initial_suspend() { return {}; }
     ResumeCaller final_suspend() noexcept { return {}; }
-    void unhandled_exception() { std::terminate(); }
+    void unhandled_exception() { thrown = std::current_exception(); }
 
+    std::exception_ptr thrown;
     std::coroutine_handle<> caller = std::noop_coroutine();
   };
 
@@ -58,7 +60,10 @@ class [[nodiscard]] Task {
     handle_.promise().caller = caller;
     return handle_;
   }
-  T await_resume() { return handle_.promise().take(); }
+  T await_resume() {
+    if (handle_.promise().thrown) std::rethrow_exception(handle_.promise().thrown);
+    return handle_.promise().take();
+  }
 
  private:
   friend class Scope;

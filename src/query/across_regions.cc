@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "query/piece_shapes.h"
 #include "query/roads_needed.h"
 #include "query/route_lines.h"
 #include "snapshot/format.h"
@@ -61,10 +62,18 @@ template <typename In, typename Out>
 net::Future<Result<Out>> AcrossRegions::ask(Site site, const net::Method<In, Out>& method, In request) {
   request.set_snapshot(staged_.id());
   if (!staged_.metric.has_live_costs()) request.set_metric(staged_.metric.name());
-  if (site != kHere && staged_.is_exact(site))
-    return ask_holders(replicas_, {staged_.map_key, site}, method, request, deadline_);
-  if (site != kHere) inexact_.push_back(site);
   net::Future<Result<Out>> reply;
+  if (site != kHere && staged_.is_exact(site)) {
+    net::Request piece = net::encode_request(method.path, request);
+    const bool is_large = is_bulk(request);
+    send_piece(replicas_, {staged_.map_key, site}, std::move(piece), is_large, deadline_,
+               [reply, map = map(), request = std::move(request)](const Result<net::Response>& response) {
+                 Result<Out> got = net::decode_response<Out>(response);
+                 reply.set(got && !fits(map, request, *got) ? misshapen_reply() : std::move(got));
+               });
+    return reply;
+  }
+  if (site != kHere) inexact_.push_back(site);
   reply.set(site == kHere ? work_on(request, staged_, search_) : error(Code::kAborted, "region {} is not exact", site));
   return reply;
 }
@@ -201,6 +210,8 @@ net::Task<Result<std::optional<overlay::Route>>> AcrossRegions::leg(const Side& 
   };
   const Result<> mapped = co_await RoadsNeeded::wait(replicas_.scope(), deadline_, has_roads);
   if (!mapped) co_return error_of(mapped);
+  const auto is_empty = [](const overlay::Stretch& stretch) { return stretch.segments.empty(); };
+  if (route->segments.empty() && std::ranges::all_of(stretches, is_empty)) co_return misshapen_reply();
   overlay::splice(map(), *route, stretches);
   co_return route;
 }

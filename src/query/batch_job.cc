@@ -3,10 +3,12 @@
 #include "base/priority.h"
 #include "client/batches.h"
 #include "client/methods.h"
+#include "query/call_tasks.h"
 #include "query/far_points.h"
 #include "query/fleet_job.h"
 #include "query/limits.h"
 #include "query/metrics/metric_call.h"
+#include "query/piece_shapes.h"
 #include "query/route_job.h"
 #include "snapshot/format.h"
 
@@ -64,9 +66,23 @@ void BatchJob::settle(int call, auto answer) {
 }
 
 void BatchJob::count_result(int call) {
+  if (result(call).has_error()) {  // In a share from a node of 0.9.0, it may be for a lost region.
+    Error failure = client::error_in(result(call).error());
+    if (is_transient(failure.code) && !is_refusal_to_be_degraded(failure)) stop(std::move(failure));
+    return;
+  }
   bytes_of_routes_ += bytes_of(result(call).route());
   if (bytes_of_routes_ > kMostRouteMiB << 20)
-    stopped_ = error(Code::kInvalidArgument, "the routes of a batch exceed {} MiB; split it", kMostRouteMiB).value();
+    stop(error(Code::kInvalidArgument, "the routes of a batch exceed {} MiB; split it", kMostRouteMiB).value());
+}
+
+void BatchJob::stop(Error failure) {
+  if (!stopped_) stopped_ = std::move(failure);
+}
+
+void BatchJob::give_up(const std::exception& problem) {
+  recover_from(problem, tools_.search);
+  stop({Code::kUnavailable, "the node gave the batch up"});
 }
 
 bool BatchJob::goes_on() {
@@ -150,18 +166,22 @@ void BatchJob::send_share(ByRegion parts, Instant deadline) {
 
 void BatchJob::accept(const Share& share, Result<v1::BatchResponse> reply, Instant deadline) {
   const Indexes& calls = share.calls;
+  if (stopped_) return;
+  if (reply && (std::cmp_not_equal(reply->results_size(), calls.size()) ||
+                std::any_of(reply->results().begin(), reply->results().end(), is_open))) {
+    reply = misshapen_reply();
+  }
   if (reply) {
-    KESTREL_CHECK(std::cmp_equal(reply->results_size(), calls.size()));
     for (int i = 0; i < reply->results_size(); ++i) {
       result(calls[i]).Swap(reply->mutable_results(i));
       count_result(calls[i]);
     }
   } else if (reply.error().code == Code::kInvalidArgument) {
-    stopped_ = reply.error();
+    stop(reply.error());
   } else if (share.parts.size() > 1) {
     send_shares_by_region(share.parts, deadline);
   } else if (is_transient(reply.error().code)) {
-    for (const int call : calls) note_failure(call, reply.error());
+    note_failure(reply.error());
   } else {  // A node of 0.8.0 takes only pieces.
     crossing_.insert(crossing_.end(), calls.begin(), calls.end());
   }
@@ -176,7 +196,7 @@ void BatchJob::solve_here_under_metric(int call) {
 }
 
 void BatchJob::solve_here(Indexes all) {
-  const auto has_roads = [this](const auto& request) { return RoadsNeeded::are_there(staged_->costs.map(), request); };
+  const auto has_roads = [this](const auto& request) { return is_placeable(request, *staged_); };
   std::erase_if(all, [&](int call) {
     const bool can_start = with_request(request_.calls(call), has_roads);
     if (can_start && with_request(request_.calls(call), [](const auto& one) { return asks_for_live_costs(one); }))
@@ -233,7 +253,15 @@ net::Task<Result<>> BatchJob::finish(Instant deadline) {
     const std::vector<net::Future<std::monostate>> lanes(std::min(crossing_.size(), kCrossingCallsAtOnce));
     for (const auto& ended : lanes) tools_.scope.spawn(work_off_crossing_calls(deadline, ended));
     const std::vector<Share> sent = std::exchange(shares_, {});
-    for (const Share& share : sent) accept(share, co_await share.reply, deadline);
+    for (const Share& share : sent) {
+      if (stopped_) break;
+      Result<v1::BatchResponse> reply = co_await share.reply;
+      try {
+        accept(share, std::move(reply), deadline);
+      } catch (const std::exception& problem) {  // The lanes still use this job.
+        give_up(problem);
+      }
+    }
     for (const auto& ended : lanes) co_await ended;
     if (!outcome_) crossing_.clear();
   }
@@ -246,10 +274,14 @@ net::Task<> BatchJob::work_off_crossing_calls(Instant deadline, net::Future<std:
   while (!crossing_.empty() && outcome_ && !stopped_ && tools_.scope.now() < deadline) {
     const int call = crossing_.back();
     crossing_.pop_back();
-    net::Task<> solving = with_request(request_.calls(call), [this, call, deadline](const auto& request) {
-      return solve_across_regions(call, request, deadline);
-    });
-    co_await std::move(solving);
+    try {
+      net::Task<> solving = with_request(request_.calls(call), [this, call, deadline](const auto& request) {
+        return solve_across_regions(call, request, deadline);
+      });
+      co_await std::move(solving);
+    } catch (const std::exception& problem) {
+      give_up(problem);
+    }
   }
   ended.set({});
 }
@@ -257,12 +289,12 @@ net::Task<> BatchJob::work_off_crossing_calls(Instant deadline, net::Future<std:
 template <typename Request>
 net::Task<> BatchJob::solve_across_regions(int call, Request request, Instant deadline) {
   const Result<> has_roads = co_await make_placeable(request, *staged_, tools_.replicas, deadline);
-  if (!has_roads) co_return set_result(has_roads.error(), result(call));
+  if (!has_roads) co_return stop(has_roads.error());
   if (!asks_for_live_costs(request)) co_return co_await solve_under_metric(call, request, deadline);
   auto job = job_for(*staged_, request, placer_of(*staged_).snap_all(request));
   AcrossRegions regions{*staged_, tools_.search, tools_.replicas, deadline};
   const Result<> solved = co_await job.solve(regions);
-  if (!solved) co_return note_failure(call, solved.error());
+  if (!solved) co_return note_failure(solved.error());
   settle(call, tools_.replier.reply(job, *staged_, request, tools_.scope.now()));
 }
 
@@ -270,11 +302,11 @@ template <typename Request>
 net::Task<> BatchJob::solve_under_metric(int call, const Request& request, Instant deadline) {
   MetricCallFor<Request> under{staged_, request, tools_};
   const Result<> solved = co_await under.solve(deadline);
-  solved ? settle(call, under.take_answer()) : note_failure(call, solved.error());
+  solved ? settle(call, under.take_answer()) : note_failure(solved.error());
 }
 
-void BatchJob::note_failure(int call, const Error& piece) {
-  if (piece.code != Code::kAborted) return set_result(for_lack_of_region(piece), result(call));
+void BatchJob::note_failure(const Error& piece) {
+  if (piece.code != Code::kAborted) return stop(for_lack_of_region(piece));
   outcome_ = tl::unexpected{piece};
 }
 

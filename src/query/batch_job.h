@@ -11,7 +11,8 @@ namespace kestrel::query {
 // request and the tools.
 class BatchJob {
  public:
-  // It stops at `deadline`, or once its results are too large to be sent, and its reply is then that error.
+  // It stops at `deadline`, at any failure that a retry could mend, or once its results are too large to be sent. Its
+  // reply is then that error.
   BatchJob(StagedPtr staged, const v1::BatchRequest& request, const JobTools& tools, Instant deadline);
 
   SnapshotId snapshot() const { return staged_->id(); }
@@ -43,6 +44,8 @@ class BatchJob {
   v1::BatchResult& result(int call) { return *response_.mutable_results(call); }
   void settle(int call, auto answer);
   void count_result(int call);
+  void stop(Error failure);
+  void give_up(const std::exception& problem);
   bool goes_on();
   Indexes check_open_calls();
   void send_shares_by_node(ByRegion away, Instant deadline);
@@ -58,7 +61,7 @@ class BatchJob {
   net::Task<> solve_across_regions(int call, Request request, Instant deadline);
   template <typename Request>
   net::Task<> solve_under_metric(int call, const Request& request, Instant deadline);
-  void note_failure(int call, const Error& piece);
+  void note_failure(const Error& piece);
 
   StagedPtr staged_;
   const v1::BatchRequest& request_;

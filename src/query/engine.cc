@@ -1,6 +1,7 @@
 #include "query/engine.h"
 
 #include "client/methods.h"
+#include "query/call_tasks.h"
 #include "query/far_points.h"
 #include "query/jobs.h"
 
@@ -20,7 +21,7 @@ Error no_snapshot(const Shelf& shelf, SnapshotId floor) {
   return below_floor(floor, newest->id());
 }
 
-// A silent region fails only its own calls, so the others' results need time to travel.
+// The error that tells of a silent region needs time to travel.
 Instant deadline_of_pieces(Instant of_batch, Instant now) { return of_batch - (of_batch - now) / 10; }
 
 net::Task<> finish_share(BatchJob job, Instant deadline, Done<v1::BatchResponse> done) {
@@ -48,9 +49,8 @@ template <typename In, typename Out>
 void Engine::answer(const In& request, const Terms& terms, Done<Out> done) {
   const StagedPtr staged = shelf_.choose(terms.floor, terms.in_service);
   if (!staged) return done(tl::unexpected{no_snapshot(shelf_, terms.floor)});
-  if (RoadsNeeded::are_there(staged->costs.map(), request))
-    return answer_under<In, Out>(staged, request, terms, std::move(done));
-  scope_.spawn(answer_with_far_points<In, Out>(staged, request, terms, std::move(done)));
+  if (is_placeable(request, *staged)) return answer_under<In, Out>(staged, request, terms, std::move(done));
+  spawn_for_call(tools(), answer_with_far_points<In, Out>(staged, request, terms, std::move(done)));
 }
 
 template <typename In, typename Out>
@@ -60,16 +60,17 @@ void Engine::answer_under(const StagedPtr& staged, const In& request, const Term
   }
   auto job = job_for(*staged, request);
   if (job.solve_here(staged->costs, search_)) return done(replier_.reply(job, *staged, request, scope_.now()));
-  scope_.spawn(run_across_regions(request, std::move(job), staged, terms, std::move(done)));
+  spawn_for_call(tools(), run_across_regions(request, std::move(job), staged, terms, std::move(done)));
 }
 
 template <typename In, typename Out>
 net::Task<> Engine::answer_with_far_points(StagedPtr staged, const In& request, Terms terms, Done<Out> done) {
   const auto hinted = std::make_shared<In>(request);
-  const Result<> is_placeable = co_await make_placeable(*hinted, *staged, replicas_, terms.deadline);
-  if (!is_placeable) co_return done(error_of(is_placeable));
+  const Result<> has_roads = co_await make_placeable(*hinted, *staged, replicas_, terms.deadline);
+  if (!has_roads) co_return done(error_of(has_roads));
   const StagedPtr newest = shelf_.choose(staged->id(), terms.in_service);
-  if (!newest || newest->map_key != staged->map_key) co_return answer<In, Out>(request, terms, std::move(done));
+  if (!newest || newest->map_key != staged->map_key || !can_move_points(*hinted, *newest))
+    co_return answer<In, Out>(request, terms, std::move(done));
   answer_under<In, Out>(newest, *hinted, terms,
                         [hinted, done = std::move(done)](Result<Out> answer) mutable { done(std::move(answer)); });
 }
@@ -94,6 +95,8 @@ template <Job J>
 net::Task<Result<>> Engine::solve_under_newest(const typename J::Request& request, PinnedJob<J>& work,
                                                const Terms& terms) {
   if (const StagedPtr staged = shelf_.choose(work.staged->id(), terms.in_service); staged && staged != work.staged) {
+    const Result<> has_roads = co_await keep_placeable(request, work.staged->map_key, *staged, scope_, terms.deadline);
+    if (!has_roads) co_return has_roads;
     work.job.emplace(job_for(*staged, request));
     work.staged = staged;
     if (work.job->solve_here(staged->costs, search_)) co_return Result<>{};
@@ -106,7 +109,7 @@ template <typename In, typename Out>
 void Engine::answer_under_metric(const In& request, StagedPtr staged, const Terms& terms, Done<Out> done) {
   MetricCall<In, Out> call{std::move(staged), request, tools()};
   if (call.solve_here()) return done(call.take_answer());
-  scope_.spawn(finish_under_metric(request, std::move(call), terms, std::move(done)));
+  spawn_for_call(tools(), finish_under_metric(request, std::move(call), terms, std::move(done)));
 }
 
 template <typename In, typename Out>
@@ -119,8 +122,11 @@ net::Task<> Engine::finish_under_metric(const In& request, MetricCall<In, Out> f
     if (!pause || solved.error().code != Code::kAborted)
       co_return done(tl::unexpected{for_lack_of_region(solved.error())});
     co_await scope_.sleep(*pause);
-    if (StagedPtr staged = shelf_.choose(call->snapshot() + 1, terms.in_service))
-      call.emplace(std::move(staged), request, tools());
+    StagedPtr staged = shelf_.choose(call->snapshot() + 1, terms.in_service);
+    if (!staged) continue;
+    const Result<> has_roads = co_await keep_placeable(request, call->map_key(), *staged, scope_, terms.deadline);
+    if (!has_roads) co_return done(error_of(has_roads));
+    call.emplace(std::move(staged), request, tools());
   }
 }
 
@@ -136,7 +142,7 @@ void Engine::answer(const v1::BatchRequest& request, const BatchTerms& terms, Do
   const Terms of_pieces{terms.floor, terms.home, deadline_of_pieces(terms.deadline, scope_.now()), terms.in_service};
   job.start_with_shares(of_pieces.deadline);
   if (!job.has_open_calls()) return done(job.take_reply());
-  scope_.spawn(finish_batch(request, std::move(job), of_pieces, std::move(done)));
+  spawn_for_call(tools(), finish_batch(request, std::move(job), of_pieces, std::move(done)));
 }
 
 // All results have one snapshot. So they are kept while replicas are waited for, but not if this node moves on.
@@ -163,7 +169,7 @@ void Engine::answer_share(const pb::ShareRequest& share, StagedPtr staged, Insta
   BatchJob job{std::move(staged), share.batch(), tools(), deadline};
   job.start();
   if (!job.has_open_calls()) return done(job.take_reply());
-  scope_.spawn(finish_share(std::move(job), deadline_of_pieces(deadline, scope_.now()), std::move(done)));
+  spawn_for_call(tools(), finish_share(std::move(job), deadline_of_pieces(deadline, scope_.now()), std::move(done)));
 }
 
 #define KESTREL_ANSWER(Name) \

@@ -2,6 +2,7 @@
 
 #include "client/batches.h"
 #include "client/methods.h"
+#include "map/hints.h"
 #include "query/points.h"
 #include "query/replier.h"
 #include "snapshot/format.h"
@@ -80,7 +81,7 @@ class FarPoints {
     const auto& placements = far.role == Role::kStart ? placed.source_positions() : placed.target_positions();
     if (placements.empty() || !placed.moved().empty() || placed.snapshot().map() != map_.id()) return false;
     if (placements[0].hint().empty()) return false;
-    far.point->set_hint(placements[0].hint());
+    far.point->set_hint(map::vouched_for(placements[0].hint()));
     const Placer placer{staged_.costs, snapshot::snap_rule_of(staged_.snapshot->manifest)};
     return placer.is_placed_by_hint(*far.point, far.role, map_.profile());
   }
@@ -107,8 +108,8 @@ bool only_places(const v1::MatrixRequest& request) {
 }  // namespace
 
 // Roads that are avoided may move a point, and a mixed fleet's pickup is placed in several graphs.
-net::Task<Result<>> make_placeable(v1::MatrixRequest& request, const Staged& staged, client::Balancer& replicas,
-                                   Instant deadline) {
+net::Task<Result<>> place_far_points(v1::MatrixRequest& request, const Staged& staged, client::Balancer& replicas,
+                                     Instant deadline) {
   const bool is_mixed = std::any_of(request.sources().begin(), request.sources().end(),
                                     [](const v1::Point& point) { return !point.profile().empty(); });
   if (is_mixed || only_places(request) || !request.avoid().empty())
@@ -120,8 +121,8 @@ net::Task<Result<>> make_placeable(v1::MatrixRequest& request, const Staged& sta
 }
 
 // Stopping at a waypoint takes the turns there.
-net::Task<Result<>> make_placeable(v1::RouteRequest& request, const Staged& staged, client::Balancer& replicas,
-                                   Instant deadline) {
+net::Task<Result<>> place_far_points(v1::RouteRequest& request, const Staged& staged, client::Balancer& replicas,
+                                     Instant deadline) {
   if (request.points_size() != 2 || !request.avoid().empty())
     co_return co_await RoadsNeeded::wait(replicas.scope(), deadline, staged.costs.map(), request);
   FarPoints points{staged, CallPoints{request}.profile, replicas, deadline};

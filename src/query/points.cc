@@ -76,6 +76,13 @@ bool Placer::is_placed_by_hint(const v1::Point& point, Role role, Profile profil
   return map::take_hint(costs_.map().of(profile), point.hint(), pin, unused) == map::HintGives::kPinAndSnap;
 }
 
+map::Snap Placer::snap(const v1::Point& point, Role role, Profile profile) const {
+  const map::Map& map = costs_.map().of(profile);
+  map::Pin pin = asked_pin(point, role);
+  map::Snap hinted;
+  return complete(map, point, pin, hinted) ? hinted : map::snap(map, pin);
+}
+
 Snapped Placer::snap_all(const CallPoints& call) const {
   Snapped snapped;
   snap_all({&call, 1}, {&snapped, 1});

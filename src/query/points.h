@@ -66,6 +66,7 @@ class Placer {
   // With what the point's trail says, or its hint in place of that.
   map::Pin pin_of(const v1::Point& point, Role role, Profile profile = Profile::kCar) const;
   bool is_placed_by_hint(const v1::Point& point, Role role, Profile profile) const;
+  map::Snap snap(const v1::Point& point, Role role, Profile profile) const;
   Snapped snap_all(const CallPoints& call) const;
   // Writes snapped[i] for calls[i]. The cache misses of all their points overlap.
   void snap_all(std::span<const CallPoints> calls, std::span<Snapped> snapped) const;

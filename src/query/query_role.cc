@@ -1,6 +1,7 @@
 #include "query/query_role.h"
 
 #include "base/priority.h"
+#include "query/call_tasks.h"
 #include "query/region_work.h"
 
 namespace kestrel::query {
@@ -128,7 +129,11 @@ void QueryRole::run_in_bulk(BulkKind kind, const Terms& terms, Work work) {
 }
 
 void QueryRole::run(Worker& worker, RegionId region, const Work& work, Instant start) {
-  work(&worker.engine);
+  try {
+    work(&worker.engine);
+  } catch (const std::exception& problem) {  // Dropping its work answers the caller.
+    recover_from(problem, worker.engine.search());
+  }
   const Duration cost = BootClock::now() - start + kTransportCost;
   worker.usual_cost += (cost - worker.usual_cost) / 64;
   meter_.add(region, cost);
@@ -146,8 +151,8 @@ void QueryRole::serve_peers(net::Router& router, const net::Method<In, Out>& met
       if (!engine) return call.reply(error_of(engine));
       if (call.request().metric().empty()) return call.reply(work_on(call.request(), *staged, (*engine)->search()));
       const JobTools tools = (*engine)->tools();
-      tools.scope.spawn(work_under_metric<In, Out>(call.request(), staged, tools, call.deadline(),
-                                                   [call](const Result<Out>& reply) { call.reply(reply); }));
+      spawn_for_call(tools, work_under_metric<In, Out>(call.request(), staged, tools, call.deadline(),
+                                                       [call](const Result<Out>& reply) { call.reply(reply); }));
     });
   });
 }

@@ -5,11 +5,15 @@
 
 namespace kestrel::query {
 
+constexpr std::string_view kWouldBeDegraded = "the answer would be degraded";
+
 bool Replier::heeds_trails(const Staged& staged) { return snapshot::level_of(staged.snapshot->manifest) >= 1; }
 
 Error Replier::refusal_of(const v1::Snapshot& degraded) {
-  return {Code::kUnavailable, fmt::format("the answer would be degraded: {}", degraded.degraded_reason())};
+  return {Code::kUnavailable, fmt::format("{}: {}", kWouldBeDegraded, degraded.degraded_reason())};
 }
+
+bool is_refusal_to_be_degraded(const Error& failure) { return failure.message.starts_with(kWouldBeDegraded); }
 
 void Replier::cite_in(Error& answer, const Staged& staged, const Grounds& grounds, bool refuse_degraded,
                       Instant now) const {

@@ -64,5 +64,6 @@ class Replier {
 Error below_floor(SnapshotId floor, SnapshotId newest);
 // What a call fails with, if a piece of it has failed so for good.
 Error for_lack_of_region(Error piece);
+bool is_refusal_to_be_degraded(const Error& failure);
 
 }  // namespace kestrel::query

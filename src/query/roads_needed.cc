@@ -1,5 +1,7 @@
 #include "query/roads_needed.h"
 
+#include "client/fixes.h"
+#include "map/open_turns.h"
 #include "map/paging/pager.h"
 
 namespace kestrel::query {
@@ -23,12 +25,12 @@ net::Task<Result<>> RoadsNeeded::wait(const net::Scope& scope, Instant deadline,
   co_return Result<>{};
 }
 
-void RoadsNeeded::add(double lon, double lat) {
+void RoadsNeeded::add(double lon, double lat, map::Pager::Reach reach) {
   constexpr double kUnitsInDegree = 1e7;
   if (!Coordinate::in_range(lon, lat)) return;
   const Coordinate place{static_cast<int32_t>(lon * kUnitsInDegree), static_cast<int32_t>(lat * kUnitsInDegree)};
   const map::Map& map = map_.of(profile_);
-  are_there_ &= fetches_ ? map.pager()->ask(map, place) : map.pager()->has(map, place);
+  are_there_ &= fetches_ ? map.pager()->ask(map, place, reach) : map.pager()->has(map, place, reach);
 }
 
 void RoadsNeeded::add_matrix(const List<v1::Point>& sources, const List<v1::Point>& targets) {
@@ -36,18 +38,36 @@ void RoadsNeeded::add_matrix(const List<v1::Point>& sources, const List<v1::Poin
   ByProfile<bool> has_targets{};
   for (const v1::Point& source : sources) {
     profile_ = profile_in(source, of_call);
-    add(source);
+    add(source, Role::kStart);
     if (!std::exchange(has_targets[profile_], true)) add(targets);
   }
 }
 
-void RoadsNeeded::add(const v1::Point& point) {
-  add(point.lon(), point.lat());
-  if (!point.trail().empty()) add(point.trail());
+void RoadsNeeded::add(const v1::Point& point, Role role) {
+  using enum map::Pager::Reach;
+  if (!client::is_sound(point)) return;
+  if (moving_) return add_if_moved(point, role);
+  add(point.lon(), point.lat(), point.radius_m() > map::Pin::kDefaultRadiusM ? kAnyRadius : kUsualRadius);
+  for (const v1::Fix& fix : client::last_fixes_of(point)) {
+    if (Coordinate::in_range(fix.lon(), fix.lat()) &&
+        client::is_in_trail(client::place_of(fix), client::place_of(point)))
+      add(fix.lon(), fix.lat());
+  }
 }
 
-void RoadsNeeded::add(const List<v1::Point>& points) {
-  for (const v1::Point& point : points) add(point);
+void RoadsNeeded::add_if_moved(const v1::Point& point, Role role) {
+  const map::Map& map = map_.of(profile_);
+  if (map.pager()->has(map, client::place_of(point), map::Pager::Reach::kMove)) return;
+  const map::MapBarriers& barriers = moving_->first;
+  const auto is_blocked = [&](map::Position at) {
+    return barriers.is_cut_off(map, at.segment) || map::is_stuck(map, barriers, at.segment);
+  };
+  const map::Snap snap = moving_->second.snap(point, role, profile_);
+  if (std::ranges::any_of(snap.positions(), is_blocked)) add(point.lon(), point.lat(), map::Pager::Reach::kMove);
+}
+
+void RoadsNeeded::add(const List<v1::Point>& points, Role of_first) {
+  for (const v1::Point& point : points) add(point, std::exchange(of_first, Role::kEnd));
 }
 
 void RoadsNeeded::add(const List<v1::Fix>& fixes) {

@@ -5,6 +5,7 @@
 #include "kestrel/v1/kestrel.pb.h"
 #include "map/paging/pager.h"
 #include "net/scope.h"
+#include "query/points.h"
 
 namespace kestrel::query {
 
@@ -15,23 +16,15 @@ class RoadsNeeded {
     if (map.pager() == nullptr || map.pager()->has_all()) return true;
     RoadsNeeded roads{map};
     roads.fetches_ = fetches;
-    if constexpr (std::is_same_v<decltype(message), const v1::Point&>) {
-      roads.add(message);
-    } else if constexpr (requires { message.profile(); }) {
-      roads.profile_ = profile_in(message);
-    }
-    if constexpr (requires { message.sources(); }) roads.add_matrix(message.sources(), message.targets());
-    if constexpr (requires { message.points(); }) roads.add(message.points());
-    if constexpr (requires { message.stops(); }) roads.add(message.stops());
-    if constexpr (requires { message.point(); }) roads.add(message.point());
-    if constexpr (requires { message.position(); }) roads.add(message.position());
-    if constexpr (requires { message.destination(); }) roads.add(message.destination());
-    if constexpr (requires { message.fixes(); }) roads.add(message.fixes());
-    if constexpr (requires { message.map(); }) {
-      if (message.map() == map.id()) roads.add(message.segments());
-    } else if constexpr (requires { message.segments(); }) {
-      roads.add(message.segments());
-    }
+    roads.add_all(message);
+    return roads.are_there_;
+  }
+  // Likewise for the roads that the barriers may move its points to. It places the far ones to find out.
+  static bool ask_to_move(const overlay::Costs& costs, const map::SnapRule& rule, const auto& request) {
+    if (costs.map().pager() == nullptr || costs.map().pager()->has_all() || !costs.barriers.any()) return true;
+    RoadsNeeded roads{costs.map()};
+    roads.moving_.emplace(costs.barriers, Placer{costs, rule});
+    roads.add_all(request);
     return roads.are_there_;
   }
   static bool are_there(const map::Map& map, const auto& message) { return ask(map, message, false); }
@@ -55,16 +48,38 @@ class RoadsNeeded {
 
   explicit RoadsNeeded(const map::Map& map) : map_(map) {}
 
+  void add_all(const auto& message) {
+    if constexpr (std::is_same_v<decltype(message), const v1::Point&>) {
+      add(message);
+    } else if constexpr (requires { message.profile(); }) {
+      profile_ = profile_in(message);
+    }
+    if constexpr (requires { message.sources(); }) add_matrix(message.sources(), message.targets());
+    if constexpr (requires { message.points(); }) add(message.points(), Role::kStart);
+    if constexpr (requires { message.stops(); }) add(message.stops());
+    if constexpr (requires { message.point(); }) add(message.point());
+    if constexpr (requires { message.position(); }) add(message.position(), Role::kStart);
+    if constexpr (requires { message.destination(); }) add(message.destination());
+    if (moving_) return;
+    if constexpr (requires { message.fixes(); }) add(message.fixes());
+    if constexpr (requires { message.map(); }) {
+      if (message.map() == map_.id()) add(message.segments());
+    } else if constexpr (requires { message.segments(); }) {
+      add(message.segments());
+    }
+  }
   void add_matrix(const List<v1::Point>& sources, const List<v1::Point>& targets);
-  void add(const v1::Point& point);
-  void add(const List<v1::Point>& points);
+  void add(const v1::Point& point, Role role = Role::kEnd);
+  void add(const List<v1::Point>& points, Role of_first = Role::kEnd);
+  void add_if_moved(const v1::Point& point, Role role);
   void add(const List<v1::Fix>& fixes);
   void add(const List<v1::MatchedFix>& /*on_its_segments*/) {}
   void add(const google::protobuf::RepeatedField<uint32_t>& segments);
-  void add(double lon, double lat);
+  void add(double lon, double lat, map::Pager::Reach reach = map::Pager::Reach::kUsualRadius);
 
   const map::Map& map_;
   Profile profile_ = map_.profile();
+  std::optional<std::pair<const map::MapBarriers&, Placer>> moving_;
   bool fetches_ = true;
   bool are_there_ = true;
 };

@@ -144,13 +144,10 @@ TEST_F(BatchInParts, ItGoesWholeOnceWithTimeLeftIfPartsFail) {
   expect_all_answered_under(7);
 }
 
-TEST_F(BatchInParts, AnOverloadedNodeFailsOnlyItsOwnCalls) {
-  fail_with(0, Code::kResourceExhausted);
+TEST_F(BatchInParts, AnOverloadedNodeFailsAllOfIt) {
   answer(1, 7);
-  const v1::BatchResponse& reply = outcome.value().value();
-  EXPECT_EQ(reply.snapshot_id(), 7);
-  EXPECT_TRUE(reply.results(1).has_matrix());
-  for (const int call : {0, 2}) EXPECT_EQ(reply.results(call).error().code(), "resource_exhausted");
+  fail_with(0, Code::kResourceExhausted);
+  EXPECT_EQ(outcome.value().error().code, Code::kResourceExhausted);
 }
 
 TEST_F(BatchInParts, ItIsRefusedIfEveryPartIs) {

@@ -54,6 +54,16 @@ TEST(Pager, HasAllThatPlacingNeedsOnceItSaysSo) {
   EXPECT_EQ(map.pager()->file().status().faults, 0);
 }
 
+TEST(Pager, HasAllThatAWideRadiusNeedsOnceItSaysSo) {
+  const Map map = in_parts(strip());
+  const Coordinate east_edge = std::ranges::max(strip().arrays().points, {}, &Coordinate::x);
+  const Coordinate middle = strip().junction(strip().region(RegionId{map.regions().size() / 2}).junctions.first);
+  const Pin pin{.place = Coordinate::from_degrees(east_edge.lon() + 0.08, middle.lat()), .radius_m = Pin::kMaxRadiusM};
+  while (!map.pager()->ask(map, pin.place, Pager::Reach::kAnyRadius)) std::this_thread::sleep_for(1ms);
+  EXPECT_TRUE(snap(map, pin).placed());
+  EXPECT_EQ(map.pager()->file().status().faults, 0);
+}
+
 TEST(Pager, LetsGoOfARegionThatHasLeftThoughTripsStillEndThere) {
   const Map map = in_parts(strip());
   const RegionId region{map.regions().size() / 2};

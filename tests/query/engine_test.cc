@@ -67,8 +67,10 @@ struct TestNode {
       if (lacks_batch) return call.reply(error(Code::kUnimplemented, "no such method"));
       const StagedPtr staged = shelf.find(call.request().snapshot());
       if (!staged) return call.reply(error(Code::kAborted, "no such snapshot"));
-      engine.answer_share(call.request(), staged, call.deadline(),
-                          [call](const Result<v1::BatchResponse>& results) { call.reply(results); });
+      engine.answer_share(call.request(), staged, call.deadline(), [this, call](Result<v1::BatchResponse> results) {
+        if (const auto spoil = spoil_share.load(); results && spoil != nullptr) spoil(*results);
+        call.reply(results);
+      });
     });
     server.start(router);
   }
@@ -77,6 +79,7 @@ struct TestNode {
   template <typename In, typename Out>
   void serve(const net::Method<In, Out>& method) {
     router.handle(method, [this](const net::Call<In, Out>& call) {
+      if (sends_empty_pieces) return call.reply(Out{});
       const StagedPtr staged = shelf.find(call.request().snapshot());
       call.reply(staged ? work_on(call.request(), *staged, engine.search())
                         : error(Code::kAborted, "no such snapshot"));
@@ -96,7 +99,7 @@ struct TestNode {
   template <typename Response, typename Request>
   Result<Response> ask(const Request& request) {
     const auto answer = std::make_shared<std::promise<Result<Response>>>();
-    const BatchTerms terms{{request.min_snapshot(), {}, BootClock::now() + patience}};
+    const BatchTerms terms{{request.min_snapshot(), {}, BootClock::now() + patience}, is_gathered};
     server.loop(0).post([&] {
       engine.answer(request, terms,
                     Done<Response>{[answer](Result<Response> got) { answer->set_value(std::move(got)); }});
@@ -109,6 +112,9 @@ struct TestNode {
 
   std::atomic<int> shares = 0;
   std::atomic<bool> lacks_batch = false;
+  std::atomic<bool> sends_empty_pieces = false;
+  std::atomic<void (*)(v1::BatchResponse&)> spoil_share = nullptr;
+  bool is_gathered = false;
   Duration patience = net::kPatience;
   Shelf shelf;
   net::Router router;
@@ -416,16 +422,85 @@ TEST_F(StreetBatch, AsksAReplicaThatLacksBatchForPieces) {
   EXPECT_EQ(expect_answers_of_whole_node(cluster.nodes[0].batch(batch)), 0);
 }
 
-TEST_F(StreetBatch, ARegionThatIsDownFailsOnlyTheCallsThatFailAlone) {
+TEST_F(StreetBatch, FailsWholeWhenARegionIsDown) {
   cluster.put(at_kmh(1, 36));
   cluster.nodes[1].server.stop();
-  const auto fails_alone = [&](const v1::BatchCall& call) { return !cluster.nodes[0].matrix(call.matrix()); };
-  const auto failing = std::count_if(batch.calls().begin(), batch.calls().end(), fails_alone);
-  EXPECT_THAT(failing, testing::AllOf(testing::Gt(0), testing::Lt(batch.calls_size())));
-  EXPECT_EQ(expect_answers_of_whole_node(cluster.nodes[0].batch(batch)), failing);
+  EXPECT_THAT(cluster.nodes[0].batch(batch), FailsWith(Code::kUnavailable, "a region of this call cannot answer"));
 }
 
-TEST(LargeBatch, SendsANodeOneShareAndALostRegionFailsOnlyItsOwnCalls) {
+TEST_F(StreetBatch, AGatheredCallGetsItsAnswerOrIsSentAloneWhenARegionIsDown) {
+  cluster.put(at_kmh(1, 36));
+  cluster.nodes[1].server.stop();
+  *batch.mutable_calls(0)->mutable_matrix()->mutable_targets() = batch.calls(0).matrix().sources();
+  *batch.mutable_calls(1)->mutable_matrix()->mutable_sources() = trip.targets();
+  std::set<std::string> outcomes;
+  for (const uint32_t node : {0, 2}) {
+    cluster.nodes[node].is_gathered = true;
+    const v1::BatchResponse reply = value_or_fail(cluster.nodes[node].batch(batch));
+    for (const v1::BatchResult& result : reply.results())
+      outcomes.insert(result.has_matrix() ? "answered" : result.error().code());
+  }
+  EXPECT_THAT(outcomes, testing::ElementsAre("aborted", "answered"));
+}
+
+TEST_F(StreetBatch, ARefusalToBeDegradedStaysTheResultOfItsCall) {
+  cluster.put(at_kmh(1, 36, 11min));
+  for (v1::BatchCall& call : *batch.mutable_calls()) call.mutable_matrix()->set_refuse_degraded(true);
+  EXPECT_EQ(expect_answers_of_whole_node(cluster.nodes[0].batch(batch)), batch.calls_size());
+}
+
+TEST_F(StreetBatch, AShareWithTooFewResultsOrALostRegionsErrorFailsIt) {
+  cluster.put(at_kmh(1, 36));
+  cluster.nodes[1].spoil_share = [](v1::BatchResponse& share) { share.mutable_results()->RemoveLast(); };
+  EXPECT_THAT(cluster.nodes[0].batch(batch), FailsWith(Code::kUnavailable, "misshapen"));
+  cluster.nodes[2].spoil_share = [](v1::BatchResponse& share) {
+    share.mutable_results(0)->mutable_error()->set_code("unavailable");
+    share.mutable_results(0)->mutable_error()->set_message("as 0.9.0 does");
+  };
+  EXPECT_THAT(cluster.nodes[1].batch(batch), FailsWith(Code::kUnavailable, "as 0.9.0 does"));
+}
+
+TEST_F(Street, AMisshapenPieceFailsOnlyItsCall) {
+  cluster.put(at_kmh(1, 36));
+  v1::RouteRequest route;
+  for (const char mark : std::string{"AFL"}) *route.add_points() = point_at(town.place(mark));
+  for (const char mark : std::string{"EH"}) *trip.add_targets() = point_at(town.place(mark));
+  for (const uint32_t node : {1, 2}) cluster.nodes[node].sends_empty_pieces = true;
+  EXPECT_THAT(cluster.nodes[0].matrix(trip), FailsWith(Code::kUnavailable, "misshapen"));
+  EXPECT_THAT(cluster.nodes[0].route(route), FailsWith(Code::kUnavailable, "misshapen"));
+  for (const uint32_t node : {1, 2}) cluster.nodes[node].sends_empty_pieces = false;
+  EXPECT_TRUE(cluster.nodes[0].matrix(trip));
+}
+
+TEST_F(Street, AnExceptionInACallsCoroutineFailsOnlyThatCall) {
+  cluster.put(at_kmh(1, 36));
+  for (const char mark : std::string{"EH"}) *trip.add_targets() = point_at(town.place(mark));
+  TestNode& node = cluster.nodes[0];
+  std::promise<void> answered;
+  const std::future<void> dropped = answered.get_future();
+  node.server.loop(0).post([&] {
+    node.engine.answer(trip, Terms{0, {}, BootClock::now() + node.patience},
+                       Done<v1::MatrixResponse>{[held = std::move(answered)](const auto&) { throw std::bad_alloc{}; }});
+  });
+  dropped.wait();
+  EXPECT_TRUE(node.matrix(trip));
+}
+
+TEST(LargeBatch, IsRefusedForGoodOnceItsRoutesAreTooLargeToSend) {
+  const map::Map map = test::make_map(test::grid_network(2, 2000));
+  TestCluster cluster{map};
+  cluster.put(stage(map, 1, [](SegmentId) { return map::Speed::from_kmh(36); }));
+  const auto [south, north] = std::ranges::minmax(map.arrays().points, {}, &Coordinate::y);
+  v1::BatchCall call;
+  call.mutable_route()->set_with_segment_times(true);
+  for (const Coordinate end : {south, north}) *call.mutable_route()->add_points() = point_at(end);
+  v1::BatchRequest batch;
+  while (batch.calls_size() < 10'000) *batch.add_calls() = call;
+  cluster.whole().patience = 10min;
+  EXPECT_THAT(cluster.whole().batch(batch).map([](const auto&) {}), FailsWith(Code::kInvalidArgument, "split it"));
+}
+
+TEST(LargeBatch, SendsANodeOneShareAndALostRegionFailsAllOfIt) {
   const map::Map map = test::make_map(test::grid_network(25, 25), {.region_segments = 300});
   ASSERT_GT(map.regions().size(), 2 * TestCluster::kShards);
   TestCluster cluster{map};
@@ -446,14 +521,7 @@ TEST(LargeBatch, SendsANodeOneShareAndALostRegionFailsOnlyItsOwnCalls) {
   cluster.nodes[2].lacks_batch = true;
   EXPECT_EQ(failures(), 0);
   cluster.nodes[1].server.stop();
-  // A whole node passes a single call on by the same guess at its region, which the engine alone does not.
-  const auto fails_alone = [&](const v1::BatchCall& call) {
-    return client::home_region(map.region_grid(), call.matrix()).value % TestCluster::kShards == 1 ||
-           !cluster.nodes[0].matrix(call.matrix());
-  };
-  const auto failing = std::count_if(batch.calls().begin(), batch.calls().end(), fails_alone);
-  EXPECT_THAT(failing, testing::AllOf(testing::Gt(0), testing::Lt(batch.calls_size())));
-  EXPECT_EQ(failures(), failing);
+  EXPECT_THAT(cluster.nodes[0].batch(batch), FailsWith(Code::kUnavailable, "a region of this call cannot answer"));
 }
 
 TEST_F(Street, ANodeThatASwitchHasLeftBehindPassesCallsOn) {

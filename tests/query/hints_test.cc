@@ -99,11 +99,11 @@ TEST_P(RandomHints, ChangeNoReplyWhateverTheRoleAndTheClosuresThatTheyWereMadeUn
   }
 }
 
-TEST_P(RandomHints, ThatAreMadeUpLeadIntoNoClosedRoad) {
+TEST_P(RandomHints, ThatAreMadeUpLeadIntoNoClosedRoadAndHideNoDistance) {
   const v1::MatrixResponse models = closing(0).matrix(random_table());
   Closures closures = closing(0.1);
   if (GetParam() % 2 == 0) closures.add_labels();
-  int moved_by_hints = 0;
+  int routes = 0;
   for (int round = 0; round < 3000; ++round) {
     v1::RouteRequest route;
     route.set_with_positions(round % 4 != 0);
@@ -123,7 +123,12 @@ TEST_P(RandomHints, ThatAreMadeUpLeadIntoNoClosedRoad) {
     const auto is_closed = [&](SegmentId id) { return closures.conditions().speeds[id].is_closed(); };
     ASSERT_TRUE(std::ranges::is_partitioned(closures::all_on_map(map, reply->segments()), is_closed)) << round;
     const Coordinate start = map::pose_at(map, client::position_of(reply->legs(0).start())).place;
-    moved_by_hints += distance_m(start, client::place_of(route.points(0))) > 100 ? 1 : 0;
+    const auto is_first = [](const auto& listed) { return listed.index() == 0; };
+    if (std::none_of(reply->off_road().begin(), reply->off_road().end(), is_first) &&
+        std::none_of(reply->moved().begin(), reply->moved().end(), is_first)) {
+      ASSERT_LT(distance_m(start, client::place_of(route.points(0))), 100) << round;
+    }
+    ++routes;
 
     v1::NavigateRequest navigate;
     *navigate.mutable_position() = route.points(0);
@@ -134,7 +139,7 @@ TEST_P(RandomHints, ThatAreMadeUpLeadIntoNoClosedRoad) {
     const Result<v1::NavigateResponse> advice = closures.navigate(navigate);
     ASSERT_TRUE(advice || advice.error().code == Code::kNotFound) << advice.error().message;
   }
-  EXPECT_GT(moved_by_hints, 10);
+  EXPECT_GT(routes, 10);
 }
 
 class OneHint : public testing::Test {
@@ -171,6 +176,16 @@ TEST_F(OneHint, FitsOnlyItsOwnPointRuleAndMap) {
     EXPECT_EQ(taken_by(other), map::HintGives::kNothing);
   }
   EXPECT_EQ(taken_by(pin, hint, test::Town{"A-B-C-D-E-F-G-H-I-J-K-L"}.map()), map::HintGives::kNothing);
+}
+
+TEST_F(OneHint, PutsItsPointOnAFarRoadOnlyIfThisProcessVouchesForIt) {
+  map::Snap far = map::snap(town.map(), changed([&](map::Pin& one) { one.place = town.place('H'); }));
+  for (const Coordinate claimed : {far.place, pin.place}) {
+    far.place = claimed;
+    hint = map::hint_for(town.map(), pin, pin, far);
+    EXPECT_EQ(taken_by(pin), map::HintGives::kPin);
+    EXPECT_EQ(taken_by(pin, map::vouched_for(hint), town.map()), map::HintGives::kPinAndSnap);
+  }
 }
 
 TEST_F(OneHint, IsIgnoredIfAnyOfItIsChangedOrCutOff) {

@@ -172,7 +172,7 @@ Result<> PagedFile::load(Run run, bool is_urgent, const std::stop_token& stop) {
   }
   if (missing.first >= missing.end) return {};
   const auto is_extra = [](const Page& page) { return !page.is_held && !page.was_touched; };
-  const auto burdens = [&](const Page& page) { return page.is_unstored && page.is_present && is_extra(page); };
+  const auto burdens = [&](const Page& page) { return page.is_unstored && page.is_present && !page.is_held; };
   if (is_extra(pages_[missing.first]) &&
       std::ranges::count_if(pages_, burdens) * page_bytes_ > kMostUnstoredExtraBytes) {
     return error(Code::kResourceExhausted, "there is no room for more of the map");
@@ -231,7 +231,8 @@ void PagedFile::sweep() {
   if (store()->is_whole()) return;
   for (uint32_t index = 0; index < pages_.size(); ++index) {
     Page& page = pages_[index];
-    if (page.is_held || page.is_used.exchange(false) || page.was_touched || page.is_busy.exchange(true)) continue;
+    if (page.is_held || page.is_used.exchange(false) || page.is_busy.exchange(true)) continue;
+    page.was_touched = false;
     close(index);
     store()->release(extent_of({index, index + 1}));
     page.is_busy = false;

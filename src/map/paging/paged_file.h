@@ -62,8 +62,8 @@ class PagedFile {
   void hold(const std::vector<bool>& pages);
   bool has(uint32_t page) const { return pages_[page].is_present; }
   bool holds(uint32_t page) const { return pages_[page].is_held && has(page); }
-  // Unless the store is whole, drops each page that is not held, was never waited for by a touch, and was not asked for
-  // since the last sweep.
+  // Unless the store is whole, drops each page that is not held, and was neither asked nor waited for since the last
+  // sweep.
   void sweep();
   // Changes whenever other pages are held.
   uint32_t era() const { return era_; }

@@ -1,18 +1,26 @@
 #include "map/paging/pager.h"
 
 #include <bit>
+#include <cmath>
+#include <numbers>
 #include <numeric>
 
 #include "map/map_file.h"
 #include "map/paging/index.h"
+#include "map/snap.h"
 
 namespace kestrel::map {
 namespace {
 
-// In blocks. Placing a point looks further only if no road is near.
-constexpr uint32_t kReachOfPlace = 1;
-constexpr uint32_t kReachOfRoadlessPlace = 4;
-// So the drivers of a matching call near a border are placed here.
+// Placing looks no further than the best road so far scores. For one in the pin's own block, that is the block's
+// diagonal and the greatest penalties.
+constexpr double kReachNearRoadM = 3200;
+// A trace may be followed a long way to a fix that has no road near it.
+constexpr double kLeastReachOffRoadM = 5800;
+constexpr double kBlockM = 1457;
+// Near a pole.
+constexpr uint32_t kMostColumns = 100;
+// In blocks. So the drivers of a matching call near a border are placed here.
 constexpr uint32_t kReachOfRegion = 7;
 // How long a page is waited for while fetches fail. A load is tried again, but a node that cannot open its map ends.
 constexpr Duration kPatienceToLoad = 1s;
@@ -68,28 +76,36 @@ void Pager::note_regions_of_pages(const Map& map) {
 }
 
 // A key has the row in its high half, and the column in its low one.
-void Pager::for_each_patch_near(uint32_t block, uint32_t reach, IdRange<SegmentId> among, const auto& visit) const {
+void Pager::for_each_patch_near(uint32_t block, uint32_t rows, uint32_t columns, IdRange<SegmentId> among,
+                                const auto& visit) const {
   const uint32_t each = index_->patch_segments();
-  for (uint32_t middle = block - (reach << 16); middle <= block + (reach << 16); middle += 1 << 16) {
-    auto entry = std::ranges::lower_bound(patches_by_block_, std::pair{middle - reach, 0U});
-    for (; entry != patches_by_block_.end() && entry->first <= middle + reach; ++entry) {
+  for (uint32_t middle = block - (rows << 16); middle <= block + (rows << 16); middle += 1 << 16) {
+    auto entry = std::ranges::lower_bound(patches_by_block_, std::pair{middle - columns, 0U});
+    for (; entry != patches_by_block_.end() && entry->first <= middle + columns; ++entry) {
       const uint32_t patch = entry->second;
       if (patch >= among.first.value / each && patch * each < among.last.value) visit(patch);
     }
   }
 }
 
-bool Pager::holds_around(const Map& map, Coordinate place) {
+bool Pager::holds_around(const Map& map, Coordinate place, Reach reach) {
   const RegionId region = map.region_grid().at(place);
-  return (region.valid() && is_loaded_[region.value]) || check_around(map, Block::key_at(place), Check::kHeld);
+  return (region.valid() && is_loaded_[region.value]) || check_around(map, place, reach, Check::kHeld);
 }
 
-bool Pager::check_around(const Map& map, uint32_t block, Check check) {
+bool Pager::check_around(const Map& map, Coordinate place, Reach reach, Check check) {
   const IdRange<SegmentId> own = map.segments_of(map.profile());
-  uint32_t reach = kReachOfRoadlessPlace;
-  for_each_patch_near(block, 0, own, [&](uint32_t /*patch*/) { reach = kReachOfPlace; });
+  const uint32_t block = Block::key_at(place);
+  bool has_road = false;
+  for_each_patch_near(block, 0, 0, own, [&](uint32_t /*patch*/) { has_road = true; });
+  double reach_m = Pin::kMaxRadiusM;
+  if (reach == Reach::kUsualRadius) reach_m = has_road ? Pin::kDefaultRadiusM : kLeastReachOffRoadM;
+  if (reach == Reach::kAnyRadius && has_road) reach_m = kReachNearRoadM;
+  const double block_width_m = kBlockM * std::cos(place.lat() * std::numbers::pi / 180);
+  const auto rows = static_cast<uint32_t>(std::ceil(reach_m / kBlockM));
+  const auto columns = static_cast<uint32_t>(std::min<double>(std::ceil(reach_m / block_width_m), kMostColumns));
   bool is_there = true;
-  for_each_patch_near(block, reach, own, [&](uint32_t patch) {
+  for_each_patch_near(block, rows, columns, own, [&](uint32_t patch) {
     if (is_there || check == Check::kAsk) is_there &= check_patch(patch, check);
   });
   return is_there;
@@ -187,7 +203,8 @@ std::vector<bool> Pager::pages_of(const Map& map, const std::set<RegionId>& regi
     for (uint32_t own = segments.first.value / each; own * each < segments.last.value; ++own) {
       patches[own] = true;
       for (const uint32_t block : index_->patches(static_cast<int>(own)).blocks()) {
-        for_each_patch_near(block, kReachOfRegion, of_profile, [&](uint32_t patch) { patches[patch] = true; });
+        for_each_patch_near(block, kReachOfRegion, kReachOfRegion, of_profile,
+                            [&](uint32_t patch) { patches[patch] = true; });
       }
     }
   }

@@ -26,24 +26,26 @@ class Pager {
                   const std::filesystem::path& name);
   ~Pager();
 
+  // What is done at a place: a pin is placed within the default radius or any other, or barriers move it.
+  enum class Reach : uint8_t { kUsualRadius, kAnyRadius, kMove };
+
   // Whether every region is held and has been loaded. Nothing need then be asked for.
   bool has_all() const { return has_all_; }
   // Whether all is there, and held, about the roads of the map's profile near a place. If so it stays for minutes.
   // Pages that are merely there do not count, or far calls would keep them in use for ever.
-  bool has(const Map& map, Coordinate place) {
+  bool has(const Map& map, Coordinate place, Reach reach = Reach::kUsualRadius) {
     const uint32_t block = Block::key_at(place);
-    const auto profile = static_cast<uint8_t>(map.profile());
-    const uint64_t mark = uint64_t{file_.era() << 8 | profile} << 32 | block;
-    std::atomic<uint64_t>& known =
-        ready_blocks_[Block::home_slot(block ^ uint32_t{profile} << 28, ready_blocks_.size())];
+    const uint32_t kind = uint32_t{static_cast<uint8_t>(map.profile())} << 2 | static_cast<uint8_t>(reach);
+    const uint64_t mark = uint64_t{file_.era() << 8 | kind} << 32 | block;
+    std::atomic<uint64_t>& known = ready_blocks_[Block::home_slot(block ^ kind << 26, ready_blocks_.size())];
     if (known == mark) return true;
-    if (!holds_around(map, place)) return false;
+    if (!holds_around(map, place, reach)) return false;
     known = mark;
     return true;
   }
   // These are alike, but have what is missing fetched, once: ask again while it is still wanted. They never block.
-  bool ask(const Map& map, Coordinate place) {
-    return has(map, place) || check_around(map, Block::key_at(place), Check::kAsk);
+  bool ask(const Map& map, Coordinate place, Reach reach = Reach::kUsualRadius) {
+    return has(map, place, reach) || check_around(map, place, reach, Check::kAsk);
   }
   bool ask(std::span<const SegmentId> segments);
   // Only for Map::segment of each, and their roads' points.
@@ -65,12 +67,13 @@ class Pager {
 
   void note_regions_of_pages(const Map& map);
   enum class Check : uint8_t { kHeld, kAsk };
-  bool holds_around(const Map& map, Coordinate place);
-  bool check_around(const Map& map, uint32_t block, Check check);
+  bool holds_around(const Map& map, Coordinate place, Reach reach);
+  bool check_around(const Map& map, Coordinate place, Reach reach, Check check);
   bool check_patch(uint32_t patch, Check check);
   bool ask_for_bytes(std::span<const std::byte> bytes);
   // Of those that have any of these segments.
-  void for_each_patch_near(uint32_t block, uint32_t reach, IdRange<SegmentId> among, const auto& visit) const;
+  void for_each_patch_near(uint32_t block, uint32_t rows, uint32_t columns, IdRange<SegmentId> among,
+                           const auto& visit) const;
   std::vector<bool> pages_of(const Map& map, const std::set<RegionId>& regions) const;
   std::vector<bool> common_pages() const;
   void wait_for(const std::vector<bool>& pages, Duration patience, const std::function<bool()>& is_wanted) const;

@@ -1,6 +1,7 @@
 #include "query/metrics/metric_call.h"
 
 #include "client/error_details.h"
+#include "query/far_points.h"
 #include "query/jobs.h"
 #include "snapshot/metric_recipe.h"
 
@@ -60,7 +61,7 @@ void MetricCall<In, Out>::accept(auto& job) {
 template <typename In, typename Out>
 bool MetricCall<In, Out>::solve_here() {
   while (has_work()) {
-    if (!view_->is_ready()) return false;
+    if (!view_->is_ready() || !can_move_points(request_, view_->staged())) return false;
     auto job = job_for(view_->staged(), request_);
     if (!job.solve_here(view_->staged().costs, tools_.search)) return false;
     accept(job);
@@ -81,6 +82,8 @@ net::Task<Result<>> MetricCall<In, Out>::solve(Instant deadline) {
 
 template <typename In, typename Out>
 net::Task<Result<>> MetricCall<In, Out>::run_job(Instant deadline) {
+  const Result<> has_roads = co_await keep_placeable(request_, map_key(), view_->staged(), tools_.scope, deadline);
+  if (!has_roads) co_return has_roads;
   auto job = job_for(view_->staged(), request_);
   if (!job.solve_here(view_->staged().costs, tools_.search)) {
     AcrossRegions regions{view_->staged(), tools_.search, tools_.replicas, deadline};

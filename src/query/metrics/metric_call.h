@@ -13,6 +13,7 @@ class MetricCall {
  public:
   MetricCall(StagedPtr live, const In& request, const JobTools& tools);
 
+  MapKey map_key() const { return live_->map_key; }
   SnapshotId snapshot() const { return live_->id(); }
   // Returns false if it would have to wait, for costs or for another node.
   bool solve_here();

@@ -308,6 +308,8 @@ class MetricKeeper::Workshop {
       return part;
     } catch (const Failure& failure) {  // Of barriers that pass the overlay's limits.
       return error(failure.code(), "{}", failure.what());
+    } catch (const std::exception& problem) {
+      return error(Code::kUnavailable, "customizing the call's metric failed: {}", problem.what());
     }
   }
 
