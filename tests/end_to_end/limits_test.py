@@ -6,6 +6,7 @@ import json
 import re
 import resource
 import socket
+import struct
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -88,6 +89,24 @@ class Limits(ClusterTest):
                     for status, text in pool.map(lambda _: send(url, method, kind, body), range(4)):
                         self.assertEqual(status, 400, text)
                         self.assertIn(reason, text)
+
+    def test_waiting_calls_count_for_what_they_take_once_decoded(self):
+        floor = int(self.call("Matrix", self.trip)["snapshot"]["id"]) + (60_000 << 8)
+        headers = {"Content-Type": "application/proto", "Kestrel-Snapshot": str(floor)}
+        point = struct.pack("<BdBd", 9, self.point["lon"], 17, self.point["lat"])
+        with_empty_fixes = point + b"\x3a\x00" * 150_000
+        size = len(with_empty_fixes)
+        body = bytes([0x0A, size & 127 | 128, size >> 7 & 127 | 128, size >> 14]) + with_empty_fixes
+        body += bytes([0x12, len(point)]) + point
+
+        def send(_):
+            address = urlsplit(self.ingest_url).netloc
+            with contextlib.closing(http.client.HTTPConnection(address, timeout=PATIENCE_S)) as connection:
+                connection.request("POST", "/kestrel.v1.Kestrel/Matrix", body, headers)
+                return connection.getresponse().read()
+
+        with ThreadPoolExecutor(50) as pool:
+            self.assertTrue(any(b"too many large requests" in reply for reply in pool.map(send, range(50))))
 
     def test_slow_uploads_hold_up_neither_batches_nor_snapshots(self):
         head = f"POST /kestrel.v1.Kestrel/PushProbes HTTP/1.1\r\nContent-Length: {BODY}\r\n\r\n".encode()

@@ -1,0 +1,13 @@
+# An exception or a misshapen reply ended a query node
+
+Status: fixed. Found by a tester (a model) who read 0.9.0.
+
+**Seen.** Only in the code.
+
+**Cause.** Coroutines and the threads for large calls caught nothing, and a reply's shape was a check that stops the process.
+
+**Fix.** A coroutine's exception goes to whoever awaits it. A call's tasks catch it, make their search anew and drop the call, which gets `unavailable`. Any other spawned task still ends the process, so the store stops. Replies to pieces and shares are checked as they arrive.
+
+**Tests.** `Street.AnExceptionInACallsCoroutineFailsOnlyThatCall`, `Street.AMisshapenPieceFailsOnlyItsCall`, `StreetBatch.AShareWithTooFewResultsOrALostRegionsErrorFailsIt`.
+
+**Cost.** A piece's request is kept until its reply comes.
