@@ -8,6 +8,6 @@ Status: fixed. Found by a tester (a model) in 0.9.0.
 
 **Fix.** A fix over 6 km from its point is left out, on every node, and so not asked for.
 
-**Tests.** `map_parts_test`: `test_1_with_a_wild_fix_in_a_trail_a_call_fetches_nothing`.
+**Tests.** `RoadsNeeded.AreNotThoseAtAWildFixOfATrail`.
 
 **Cost.** The rule has no version of its own, so 0.9.0 may place a trail with such a fix otherwise under the same snapshot.

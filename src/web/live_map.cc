@@ -2,6 +2,7 @@
 
 #include <zlib.h>
 
+#include "map/paging/paged_file.h"
 #include "web/methods.h"
 #include "web/page.h"
 #include "web/road_tile.h"
@@ -66,6 +67,7 @@ void LiveMap::when_spare(const net::ExchangePtr& exchange, std::function<void()>
     if (BootClock::now() > exchange->deadline()) {
       return exchange->fail({Code::kDeadlineExceeded, "this node had no time to spare for drawing"});
     }
+    map::PagedFile::let_this_thread_wait_again();
     try {
       follow_served_map(stop);
       if (!stop.stop_requested()) answer();

@@ -143,29 +143,20 @@ class MapParts(unittest.TestCase):
         self.assertLess(self.total("kestrel_map_bytes") - had, 0.1 * self.map.stat().st_size)
         self.assertEqual(self.total("kestrel_map_waits_total"), waits)
 
-    def test_1_with_a_wild_fix_in_a_trail_a_call_fetches_nothing(self):
-        for place, far in zip(self.places, self.places[2:] + self.places[:2]):
-            plain = self.answer("Matrix", {"sources": [place], "targets": [place]})
-            had = self.total("kestrel_map_bytes")
-            driver = place | {"trail": [far | {"lat": far["lat"] + 0.1}]}
-            wild = self.answer("Matrix", {"sources": [driver], "targets": [place]})
-            self.assertEqual(wild["durationsMs"], plain["durationsMs"])
-            self.assertEqual(self.total("kestrel_map_bytes"), had)
-
     def test_1_with_far_points_that_are_off_the_roads_or_moved_no_call_reads_a_part_unasked(self):
         waits = self.total("kestrel_map_waits_total")
         closes = (int(time.time()) // 3600 + 48) * 3_600_000
-        shut = [place | {"lat": place["lat"] + 0.15} for place in self.places if place["lat"] < 48]
+        shut = [place | {"lat": place["lat"] + 0.02} for place in self.places]
         for number, place in enumerate(shut):
-            box = f"--box=9.9,{place['lat'] - 0.06},10.1,{place['lat'] + 0.06}"
-            words = ["override", "close", f"later{number}", "--from", str(closes), "--for", "1h", box]
+            box = ",".join(str(place[axis] + side) for side in (-0.004, 0.004) for axis in ("lon", "lat"))
+            words = ["override", "close", f"later{number}", "--from", str(closes), "--for", "1h", f"--box={box}"]
             done = self.cluster.command(*words, "--url", self.cluster.urls(["ingest-0"]))
             self.assertEqual(done.returncode, 0, done.stderr)
         for start, end in zip(self.places, shut[1:] + shut[:1]):
             trip = {"sources": [start], "targets": [end], "departUnixMs": closes}
             wait_for("the closure", lambda: "moved" in self.answer("Matrix", trip | {"sources": [end]}))  # noqa: B023
             self.answer("Matrix", trip)
-            off_road = {"lon": 9.89, "lat": end["lat"] - 0.3, "radiusM": 10_000}
+            off_road = {"lon": 9.89, "lat": end["lat"] - 0.2, "radiusM": 10_000}
             self.answer("Matrix", {"sources": [start], "targets": [off_road]})
             self.answer("Isochrone", {"point": start, "seconds": [120]})
         self.assertEqual(self.total("kestrel_map_waits_total"), waits)

@@ -133,15 +133,18 @@ TEST_F(PagedFileTest, KeepsPagesThatAreHeldOrStillAskedFor) {
   }
 }
 
-TEST_F(PagedFileTest, DropsAnIdlePageThatWasReadUnasked) {
+TEST_F(PagedFileTest, DropsAnIdlePageThatWasReadUnaskedByAThreadThatMayWaitAgain) {
   PagedFile file = open(store());
-  const volatile char* const first = file.bytes().data();
-  const char read = *first;
-  // The worker that has fetched it may still be busy with it.
-  for (int sweep = 0; sweep < 10'000 && file.has(0); ++sweep, std::this_thread::sleep_for(1ms)) file.sweep();
-  EXPECT_FALSE(file.has(0));
-  const char read_again = *first;
-  EXPECT_EQ(read_again, read);
+  std::jthread{[&] {
+    PagedFile::let_this_thread_wait_again();
+    const volatile char* const first = file.bytes().data();
+    const char read = *first;
+    // The worker that has fetched it may still be busy with it.
+    for (int sweep = 0; sweep < 10'000 && file.has(0); ++sweep, std::this_thread::sleep_for(1ms)) file.sweep();
+    EXPECT_FALSE(file.has(0));
+    const char read_again = *first;
+    EXPECT_EQ(read_again, read);
+  }}.join();
 }
 
 TEST_F(PagedFileTest, AHeldPageThatTheKernelHasDroppedComesBackAlone) {

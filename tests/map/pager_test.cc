@@ -5,19 +5,13 @@
 #include "base/clock.h"
 #include "map/paging/index.h"
 #include "map/snap.h"
+#include "support/map_in_parts.h"
 #include "support/maps.h"
 
 namespace kestrel::map {
 namespace {
 
-Map in_parts(const Map& whole, const std::shared_ptr<std::atomic<bool>>& is_cut_off = nullptr) {
-  const auto source = [whole, is_cut_off](const PagedFile::Fetch& fetch) -> Result<std::string> {
-    if (is_cut_off && *is_cut_off) return error(Code::kUnavailable, "cut off");
-    return std::string{whole.file_bytes().substr(fetch.extent.offset, fetch.extent.size)};
-  };
-  return Pager::open(*index_from_bytes(to_bytes(index_of(whole)), whole.id()), std::make_shared<PageStore>(), source,
-                     "parts");
-}
+using test::in_parts;
 
 // 200 km from south to north.
 const Map& strip() {

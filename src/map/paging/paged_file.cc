@@ -19,6 +19,8 @@ constexpr uint64_t kMostUnstoredExtraBytes = 512 << 20;
 constexpr int kWorkersInLane = 3;
 constexpr Duration kPauseAfterFailure = 100ms;
 
+thread_local bool touches_only_ask = false;
+
 void* map_unreadable(void* address, size_t size) {
   const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | (address == nullptr ? 0 : MAP_FIXED);
   void* mapped = mmap(address, size, PROT_NONE, flags, -1, 0);
@@ -92,10 +94,12 @@ bool PagedFile::ask(uint32_t page) {
   return false;
 }
 
+void PagedFile::let_this_thread_wait_again() { touches_only_ask = true; }
+
 bool PagedFile::on_touch(void* self, size_t offset) {
   PagedFile& file = *static_cast<PagedFile*>(self);
   const uint32_t page = offset / file.page_bytes_;
-  if (!file.pages_[page].is_held && !file.pages_[page].was_touched.exchange(true)) ++file.faults_;
+  if (!touches_only_ask && !file.pages_[page].is_held && !file.pages_[page].was_touched.exchange(true)) ++file.faults_;
   return file.ask(page);
 }
 
@@ -172,7 +176,7 @@ Result<> PagedFile::load(Run run, bool is_urgent, const std::stop_token& stop) {
   }
   if (missing.first >= missing.end) return {};
   const auto is_extra = [](const Page& page) { return !page.is_held && !page.was_touched; };
-  const auto burdens = [&](const Page& page) { return page.is_unstored && page.is_present && !page.is_held; };
+  const auto burdens = [&](const Page& page) { return page.is_unstored && page.is_present && is_extra(page); };
   if (is_extra(pages_[missing.first]) &&
       std::ranges::count_if(pages_, burdens) * page_bytes_ > kMostUnstoredExtraBytes) {
     return error(Code::kResourceExhausted, "there is no room for more of the map");
@@ -231,8 +235,7 @@ void PagedFile::sweep() {
   if (store()->is_whole()) return;
   for (uint32_t index = 0; index < pages_.size(); ++index) {
     Page& page = pages_[index];
-    if (page.is_held || page.is_used.exchange(false) || page.is_busy.exchange(true)) continue;
-    page.was_touched = false;
+    if (page.is_held || page.is_used.exchange(false) || page.was_touched || page.is_busy.exchange(true)) continue;
     close(index);
     store()->release(extent_of({index, index + 1}));
     page.is_busy = false;

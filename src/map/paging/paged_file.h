@@ -62,9 +62,11 @@ class PagedFile {
   void hold(const std::vector<bool>& pages);
   bool has(uint32_t page) const { return pages_[page].is_present; }
   bool holds(uint32_t page) const { return pages_[page].is_held && has(page); }
-  // Unless the store is whole, drops each page that is not held, and was neither asked nor waited for since the last
-  // sweep.
+  // Unless the store is whole, drops each page that is not held, was never waited for by a touch, and was not asked for
+  // since the last sweep.
   void sweep();
+  // For a thread that nothing else waits for. From now on its touches only ask for pages, so those are swept too.
+  static void let_this_thread_wait_again();
   // Changes whenever other pages are held.
   uint32_t era() const { return era_; }
 
