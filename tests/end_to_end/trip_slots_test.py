@@ -65,6 +65,8 @@ class TripSlots(ClusterTest):
     def test_an_arrival_at_closing_time_is_not_timed_under_the_closure(self):
         route = self.verified("Route", points=[PICKUP, PICKUP], arriveUnixMs=CLOSES)
         self.assertNotIn("moved", route)
+        on_time, early = (self.verified("Route", points=[WEST, WEST], arriveUnixMs=CLOSES - ms) for ms in (0, 1))
+        self.assertEqual(on_time["snapshot"]["metric"], early["snapshot"]["metric"])
 
     def test_a_matrix_times_no_pair_to_a_place_that_it_does_not_list(self):
         call = {"sources": [ON_THE_WAY_ROUND, NEAR_PICKUP], "targets": [PICKUP]}
