@@ -8,6 +8,6 @@ Status: fixed. Found by a tester (a model) in 0.9.0.
 
 **Fix.** What is asked for follows the radius and the latitude. Before each job, a far point on a barred road asks for 10 km round it, and a call that changes its map asks again. All these waits have the call's deadline. A read that nobody asked for would still wait in the signal handler, which can neither throw nor give other bytes. [The thread that customizes metrics](parts-customizer-reads-unasked.md) still makes such reads.
 
-**Tests.** `Pager.HasAllThatAWideRadiusNeedsOnceItSaysSo`, and `map_parts_test`: `test_1_with_far_points_that_are_off_the_roads_or_moved_no_call_reads_a_part_unasked`.
+**Tests.** `Pager.HasAllThatAWideRadiusNeedsOnceItSaysSo`, and `map_parts_test`: `FarPoints`.
 
 **Cost.** A far point with a radius over 1 km fetches at least 49 blocks, where it fetched 9. A point in a held region asks for nothing, and relies on the seven blocks round that, which are under 10 km from west to east.

@@ -10,4 +10,4 @@ Status: open. Found by a developer (a model), with a test of [far points](lead-f
 
 **Not tried.** What the search reads cannot be asked for beforehand. It would have to ask at each step, and give the part up when a page is missing.
 
-**Test.** `map_parts_test`: `test_1_with_later_closures_a_far_pickup_is_moved`, as an expected failure.
+**Test.** `map_parts_test`: `LaterClosures`, as an expected failure.

@@ -35,9 +35,7 @@ def draw_strip(columns=20, rows=1600):
     return "\n".join([*text, "</osm>"])
 
 
-class MapParts(unittest.TestCase):
-    """The tests share a cluster, and run in the order of their names."""
-
+class PartsCluster(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
         folder = cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
@@ -122,6 +120,10 @@ class MapParts(unittest.TestCase):
         held = [name for region in json.loads(status or "{}").get("regions", []) for name in region.get("replicas", [])]
         return next((name for name in self.queries if held.count(name) == 1), None)
 
+
+class MapParts(PartsCluster):
+    """The tests share a cluster, and run in the order of their names."""
+
     def test_1_a_query_node_stores_only_a_part_of_the_map(self):
         wait_for("the nodes", lambda: all(map(self.cluster.is_ready, self.cluster.everyone())))
         for name in self.queries:
@@ -143,29 +145,6 @@ class MapParts(unittest.TestCase):
             self.answer("Route", {"points": [start, end]})
         self.assertLess(self.total("kestrel_map_bytes") - had, 0.1 * self.map.stat().st_size)
         self.assertEqual(self.total("kestrel_map_waits_total"), waits)
-
-    def test_1_with_far_points_that_are_off_the_roads_or_moved_no_call_reads_a_part_unasked(self):
-        waits = self.total("kestrel_map_waits_total")
-        for start, end in itertools.permutations(self.places, 2):
-            off_road = {"lon": 9.89, "lat": end["lat"] + 0.1, "radiusM": 10_000}
-            self.answer("Matrix", {"sources": [start], "targets": [end, off_road]})
-        for start in self.places:
-            self.answer("Isochrone", {"point": start, "seconds": [120]})
-        self.assertEqual(self.total("kestrel_map_waits_total"), waits)
-
-    def test_1_with_later_closures_a_far_pickup_is_moved(self):
-        waits = self.total("kestrel_map_waits_total")
-        closes = (int(time.time()) // 3600 + 48) * 3_600_000
-        shut = [place | {"lat": place["lat"] + 0.02} for place in self.places]
-        for number, place in enumerate(shut):
-            box = ",".join(str(place[axis] + side) for side in (-0.004, 0.004) for axis in ("lon", "lat"))
-            words = ["override", "close", f"later{number}", "--from", str(closes), "--for", "1h", f"--box={box}"]
-            done = self.cluster.command(*words, "--url", self.cluster.urls(["ingest-0"]))
-            self.assertEqual(done.returncode, 0, done.stderr)
-        for start, end in zip(self.places, shut[1:] + shut[:1]):
-            trip = {"sources": [start], "targets": [end], "departUnixMs": closes}
-            wait_for("the closure", lambda: "moved" in self.answer("Matrix", trip))  # noqa: B023
-        expect_known_bug("parts-customizer-reads-unasked", self.total("kestrel_map_waits_total") == waits)
 
     def test_2_calls_across_regions_get_their_roads_from_peers_when_the_ingest_node_is_lost(self):
         call = {"sources": self.places, "targets": self.places[:1], "minSnapshot": 1}
@@ -229,6 +208,35 @@ class MapParts(unittest.TestCase):
             file = wait_for("its file", lambda: next(self.maps_of(name).glob(f"*{suffix}"), None))  # noqa: B023
             self.assertTrue(file.samefile(self.maps_of(neighbour) / file.name))
         self.assertEqual(self.cluster.crashes, [])
+
+
+class FarPoints(PartsCluster):
+    def test_with_points_that_are_off_the_roads_or_moved_no_call_reads_a_part_unasked(self):
+        wait_for("the nodes", lambda: all(map(self.cluster.is_ready, self.cluster.everyone())))
+        waits = self.total("kestrel_map_waits_total")
+        for start, end in itertools.permutations(self.places, 2):
+            off_road = {"lon": 9.89, "lat": end["lat"] + 0.1, "radiusM": 10_000}
+            self.answer("Matrix", {"sources": [start], "targets": [end, off_road]})
+        for start in self.places:
+            self.answer("Isochrone", {"point": start, "seconds": [120]})
+        self.assertEqual(self.total("kestrel_map_waits_total"), waits)
+
+
+class LaterClosures(PartsCluster):
+    def test_a_far_pickup_is_moved(self):
+        wait_for("the nodes", lambda: all(map(self.cluster.is_ready, self.cluster.everyone())))
+        waits = self.total("kestrel_map_waits_total")
+        closes = (int(time.time()) // 3600 + 48) * 3_600_000
+        shut = [place | {"lat": place["lat"] + 0.02} for place in self.places]
+        for number, place in enumerate(shut):
+            box = ",".join(str(place[axis] + side) for side in (-0.004, 0.004) for axis in ("lon", "lat"))
+            words = ["override", "close", f"later{number}", "--from", str(closes), "--for", "24h", f"--box={box}"]
+            done = self.cluster.command(*words, "--url", self.cluster.urls(["ingest-0"]))
+            self.assertEqual(done.returncode, 0, done.stderr)
+        for start, end in zip(self.places, shut[1:] + shut[:1]):
+            trip = {"sources": [start], "targets": [end], "departUnixMs": closes}
+            wait_for("the closure", lambda: "moved" in self.answer("Matrix", trip))  # noqa: B023
+        expect_known_bug("parts-customizer-reads-unasked", self.total("kestrel_map_waits_total") == waits)
 
 
 if __name__ == "__main__":
