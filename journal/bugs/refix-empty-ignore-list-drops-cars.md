@@ -4,6 +4,8 @@ Status: fixed. Found by a tester (a model), in a fix that was never released.
 
 **Seen.** The exit code was 0.
 
+Another tester found it as `conn-empty-ignore-list-drops-cars`.
+
 **Cause.** The empty list held one empty label, which is a car's.
 
 **Fix.** An empty label is never unwanted.

@@ -1,6 +1,6 @@
 # Behind HAProxy, gRPC calls fail on a query node that has just been cut off
 
-Status: open. Found by a tester (a model) while cutting one of three query nodes from the other nodes.
+Status: open for large queries. Pushes are mended by [their tries of 4 s](conn-haproxy-frozen-node-fails-python.md). Found by a tester (a model) while cutting one of three query nodes from the other nodes.
 
 **Seen.** Of the calls that reached it in the first 2 s, pushes failed after 10 s, and matrices of 14 kB after 30 s.
 

@@ -19,7 +19,8 @@ using Json = simdjson::dom::element;
 
 struct Name {
   Field field = kFieldCount;
-  // Lower wins: 0 as the API spells it, 1 for that name spelt otherwise, and then the other names in turn.
+  // Lower wins: 0 as the API spells it, 1 for that name spelt otherwise, then the other names in turn, and last
+  // those that begin with a mark.
   size_t rank = SIZE_MAX;
 };
 
@@ -39,7 +40,10 @@ Name name_of(std::string_view key) {
     return all;
   }();
   const auto found = names.find(simplified(key));
-  return found == names.end() ? Name{} : found->second;
+  if (found == names.end()) return {};
+  // Log shippers add keys of their own, such as "@timestamp" and "_time".
+  const bool is_marked = std::isalpha(static_cast<unsigned char>(key.front())) == 0;
+  return {found->second.field, found->second.rank + (is_marked ? names.size() : 0)};
 }
 
 // A stream's objects nearly all have the same keys in the same order, and a name takes long to look up.
@@ -212,7 +216,8 @@ Result<v1::Probe> probe_in_json(std::string_view json, const FieldMap& fields, s
       if (is_pointed_into(key, fields)) {
         note_unused_within(fmt::format("/{}", key), value, fields, *ignored);
       } else if (name.field == kFieldCount ||
-                 (!is_absent(value) && (!fields[name.field].empty() || name.rank != chosen[name.field].name.rank))) {
+                 (!is_absent(value) &&
+                  (!fields[name.field].empty() || (name.rank > 0 && key != chosen[name.field].key)))) {
         note_once(key, *ignored);
       }
     }

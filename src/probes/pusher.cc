@@ -14,6 +14,9 @@ constexpr int kBatchesInFlight = 4;
 constexpr size_t kFullBatchBytes = 1 << 20;
 constexpr Duration kLeastPause = 200ms;
 constexpr Duration kLongestTry = 1min;
+constexpr int64_t kHarmlessExcess = 10;
+// That many good probes make up for any number of unusable ones.
+constexpr int64_t kMostExcess = 1000;
 
 // A reply names only the first labels that it ignored, and cuts long ones. If they do not account for all, then only
 // labels that came before the last of them are known to be stored.
@@ -73,7 +76,7 @@ bool Pusher::add(const v1::Probe& probe, size_t line) {
 
 void Pusher::add_unreadable() {
   const std::lock_guard lock{mutex_};
-  open_.has_unreadable = true;
+  ++open_.unreadable;
 }
 
 bool Pusher::is_full() const { return open_.size() == options_.batch_probes || open_.bytes >= kFullBatchBytes; }
@@ -145,12 +148,19 @@ Result<v1::PushProbesResponse> Pusher::send_patiently(const Batch& batch) {
 }
 
 void Pusher::report_in_order(const Batch& batch, const v1::PushProbesResponse& reply) {
-  const bool has_bad = batch.has_unreadable || reply.rejected_size() > 0 || reply.ignored() > 0;
-  unreported_[batch.number - reported_] =
-      Outcome{surely_stored(*batch.request, reply, batch.lines), batch.unwanted_lines, has_bad};
+  const bool has_bad = batch.unreadable > 0 || reply.rejected_size() > 0 || reply.ignored() > 0;
+  unreported_[batch.number - reported_] = Outcome{surely_stored(*batch.request, reply, batch.lines),
+                                                  batch.unwanted_lines, has_bad, batch.unreadable + reply.ignored()};
   for (; !unreported_.empty() && unreported_.front(); unreported_.pop_front(), ++reported_) {
-    auto& [lines, unwanted, had_bad] = *unreported_.front();
+    auto& [lines, unwanted, had_bad, unusable] = *unreported_.front();
     is_in_doubt_ = lines.empty() && (is_in_doubt_ || had_bad);
+    const bool was_held = excess_ > kHarmlessExcess;
+    excess_ = std::clamp<int64_t>(excess_ + unusable - std::ssize(lines), 0, kMostExcess);
+    if (excess_ > kHarmlessExcess) {
+      if (!was_held && options_.on_stored)
+        spdlog::warn("most probes are unreadable or of an unknown vehicle, so nothing is committed until that ends");
+      continue;
+    }
     if (!is_in_doubt_) lines.insert(lines.end(), unwanted.begin(), unwanted.end());
     if (options_.on_stored && !lines.empty()) options_.on_stored(lines);
   }

@@ -35,7 +35,8 @@ class Pusher {
     // be silent for ever by then. Called from any thread.
     std::function<void(const Error&)> on_failed;
     // Told the lines whose probes are surely stored, once their batch and all earlier ones are acknowledged. The
-    // unwanted are among them, unless nothing has been stored since a bad probe. From any thread, one call at a time.
+    // unwanted are among them, unless nothing has been stored since a bad probe. None is told while most probes are
+    // unusable. From any thread, one call at a time.
     std::function<void(std::span<const size_t> lines)> on_stored;
     // A source that has no lines may give any number as one, and says here what it stands for.
     std::function<std::string(size_t)> name_line = [](size_t line) { return fmt::format("line {}", line); };
@@ -73,7 +74,7 @@ class Pusher {
     v1::PushProbesRequest* request = google::protobuf::Arena::CreateMessage<v1::PushProbesRequest>(arena.get());
     std::vector<size_t> lines;
     std::vector<size_t> unwanted_lines;
-    bool has_unreadable = false;
+    int64_t unreadable = 0;
     size_t bytes = 0;
     uint64_t number = 0;
     std::chrono::steady_clock::time_point due;
@@ -84,6 +85,8 @@ class Pusher {
     std::vector<size_t> stored;
     std::vector<size_t> unwanted;
     bool has_bad = false;
+    // Unreadable, or of an unknown vehicle.
+    int64_t unusable = 0;
   };
 
   bool is_full() const;
@@ -112,6 +115,8 @@ class Pusher {
   uint64_t reported_ = 0;
   // Nothing has been stored since a bad probe, so the settings may be wrong.
   bool is_in_doubt_ = false;
+  // By how many the unusable probes have lately outnumbered the stored.
+  int64_t excess_ = 0;
   bool is_finishing_ = false;
   Totals totals_;
   std::optional<Error> failure_;

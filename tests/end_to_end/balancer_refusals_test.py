@@ -174,7 +174,8 @@ class Refusals(unittest.TestCase):
         for start in BALANCERS:
             for size in (10, 200_000):
                 with self.subTest(start=start.__name__, size=size):
-                    self.assertEqual(self.push(start, [HANG_UP], size)[0], 504)
+                    status, _, body = self.push(start, [HANG_UP], size)
+                    self.assertEqual((status, json.loads(body)["code"]), (504, "deadline_exceeded"))
 
     def test_a_large_call_passes_a_node_that_gives_no_reply(self):
         self.start_http_nodes(self.nodes)
@@ -184,6 +185,12 @@ class Refusals(unittest.TestCase):
             status = self.push(start_haproxy, [HANG_UP, 200], 200_000, path)[0]
             self.assertIn(status, (200, 502, 504))
             expect_known_bug("wire-balancers-lose-pushes", status == 200)
+
+    def test_haproxy_soon_takes_a_push_past_a_frozen_node(self):
+        self.start_http_nodes(self.nodes)
+        start = time.monotonic()
+        self.assertEqual(self.push(start_haproxy, [FROZEN, 200])[0], 200)
+        self.assertLess(time.monotonic() - start, BEFORE_A_LONG_TRY_ENDS_S)
 
     def test_a_large_query_passes_a_node_that_refuses_it(self):
         self.start_http_nodes(self.nodes)
@@ -344,6 +351,10 @@ class Refusals(unittest.TestCase):
         handlers = {"PushProbes": push, "Matrix": pause_after_header, **more_handlers}
         methods = {name: grpc.unary_unary_rpc_method_handler(handler) for name, handler in handlers.items()}
         node = grpc.server(ThreadPoolExecutor(1), [grpc.method_handlers_generic_handler("kestrel.v1.Kestrel", methods)])
+        relay = self.serve_grpc(port, node)
+        return relay
+
+    def serve_grpc(self, port, node):
         relay = self.enterContext(Relay(port, node.add_insecure_port("127.0.0.1:0")))
         threading.Thread(target=relay.serve_forever, args=[0.02]).start()
         self.addCleanup(relay.shutdown)
@@ -378,6 +389,22 @@ class Refusals(unittest.TestCase):
             call = channel.unary_unary(path).future(request, timeout=timeout_s, **options)
             call.code()
             return call
+
+    def test_one_nodes_health_does_not_close_a_channel_to_the_balancer(self):
+        class Unhealthy(grpc.GenericRpcHandler):
+            def service(self, call):
+                if call.method == PUSH:
+                    return grpc.unary_unary_rpc_method_handler(lambda *_: b"receipt")
+                return grpc.unary_stream_rpc_method_handler(lambda *_: iter([b"\x08\x02"]))
+
+        for port in self.nodes:
+            node = grpc.server(ThreadPoolExecutor(2), [Unhealthy()])
+            self.serve_grpc(port, node)
+        options = [("grpc.service_config", (DEPLOY / "grpc/service_config.json").read_text())]
+        for start in BALANCERS:
+            with self.subTest(start.__name__), self.balancer(start, "") as urls:
+                with grpc.insecure_channel(urlsplit(urls["grpc"]).netloc, options) as channel:
+                    self.assertEqual(channel.unary_unary(PUSH)(b"", timeout=SOON_S, wait_for_ready=True), b"receipt")
 
     def test_nginx_takes_a_grpc_call_past_a_node_that_hangs_up(self):
         for port in self.nodes:
@@ -430,22 +457,18 @@ class Refusals(unittest.TestCase):
         # A source and a target, 350 times.
         matrix = 350 * (ROUTE_REQUEST[:20] + b"\x12" + ROUTE_REQUEST[1:20])
 
-        def six_calls(*call, timeout_s):
+        def six_calls(*call, timeout_s, tries=TRIES):
             """Again and again, until one has failed."""
-            for _ in range(TRIES):
+            for _ in range(tries):
                 calls = list(pool.map(lambda _: self.grpc_call(urls, *call, timeout_s=timeout_s), range(6)))
                 if any(each.code() != grpc.StatusCode.OK for each in calls):
                     break
             return calls
 
         with self.balancer(start_haproxy, "") as urls, ThreadPoolExecutor(6) as pool:
-            pushes = six_calls(timeout_s=PATIENCE_S)
+            pushes = six_calls(timeout_s=PATIENCE_S, tries=3)
             codes = {call.code() for call in six_calls(MATRIX, matrix, timeout_s=5)}
-        failed = [push for push in pushes if push.code() != grpc.StatusCode.OK]
-        self.assertLess(len(failed), len(pushes))
-        for push in failed:
-            self.assertIn("cannot reach", push.details())
-        expect_known_bug("wire-haproxy-grpc-fails-on-cut-node", not failed)
+        self.assertEqual({push.code() for push in pushes}, {grpc.StatusCode.OK})
         self.assertLessEqual(
             codes, {grpc.StatusCode.OK, grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED}
         )

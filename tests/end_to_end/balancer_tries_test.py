@@ -97,7 +97,8 @@ class Tries(unittest.TestCase):
                     yield f"{start.__name__} by {via}", via, urls[via], tries
 
     def test_haproxy_takes_a_small_query_from_a_silent_node_after_a_short_try(self):
-        for body in (MARK, MARK.ljust(2000)):
+        trail = b"\x3a\x12\x19" + bytes(8) + b"\x21" + bytes(8)
+        for body in (MARK, MARK.ljust(2000), MARK + 1000 * trail):
             for way, via, url, tries in self.each_way(hangs_up=False, balancers=[start_haproxy]):
                 threading.Thread(target=call, args=[via, url, SERVICE + "Matrix", body], daemon=True).start()
                 self.assertTrue(tries.acquire(timeout=PATIENCE_S), way)
@@ -160,6 +161,9 @@ class Tries(unittest.TestCase):
             (False, SERVICE + "Route", MARK.ljust(82)),
             (False, SERVICE + "Matrix", MARK.ljust(142)),
             (False, SERVICE + "Route", b"{" + 4 * point + MARK, json),
+            (False, SERVICE + "Route", b'{"withSteps":true,' + 2 * point + MARK, json),
+            (False, SERVICE + "Route", MARK + b"\x68\x01"),
+            (False, SERVICE + "Route", MARK + b"\x60\x02"),
             (True, "/route/v1/car/1,1;2,2?bearings=;&radiuses=;", MARK),
             (True, SERVICE + "Route", MARK.ljust(79)),
             (True, SERVICE + "Matrix", MARK.ljust(100)),

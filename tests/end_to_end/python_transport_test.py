@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
-from harness import PATIENCE_S
+from harness import PATIENCE_S, wait_for
 
 CLIENT = Path(__file__).resolve().parents[2] / "clients/python"
 sys.path.insert(0, str(CLIENT))
@@ -40,7 +40,9 @@ class Handler(http.server.BaseHTTPRequestHandler):
     def do_POST(self):
         self.server.connections.add(self.connection)
         self.server.token = self.headers["Authorization"]
-        if json.loads(self.rfile.read(int(self.headers["Content-Length"]))).get("together"):
+        if self.path.endswith("Health/Check"):
+            self.server.replies.insert(0, (200, self.server.extra.get("health", "")))
+        elif json.loads(self.rfile.read(int(self.headers["Content-Length"]))).get("together"):
             self.server.all_here.wait(PATIENCE_S)
         usual = 200, json.dumps({"port": self.client_address[1]} | self.server.extra)
         status, body, *headers = self.server.replies.pop(0) if self.server.replies else usual
@@ -275,6 +277,21 @@ buffer = Buffer()
             self.server.replies = [(504, '{"code": "deadline_exceeded"}'), (429, '{"code": "resource_exhausted"}')]
             with self.assertRaisesRegex(KestrelError, f"^{code}: "):
                 self.transport.call("PushProbes", {}, PATIENCE_S, writes=writes)
+
+    def test_a_proxys_lost_reply_does_not_hide_that_a_batch_may_be_stored(self):
+        for status in 502, 504:
+            self.server.replies = [(status, "<html>"), (429, '{"code": "resource_exhausted"}')]
+            with self.assertRaisesRegex(KestrelError, "^deadline_exceeded: "):
+                self.transport.call("PushProbes", {}, PATIENCE_S, writes=True)
+
+    def test_a_client_returns_to_its_own_node_once_that_is_ready(self):
+        self.enterContext(mock.patch("kestrel_client.transport.HOMING_PERIOD_S", 0.01, create=True))
+        own, other = (self.serve(name=name, snapshot={"id": "1"}, health="\x08\x02") for name in ("own", "other"))
+        self.transport = self.transport_to(own, other)
+        own.replies = [(503, '{"code": "unavailable"}')]
+        self.assertEqual({time.sleep(0.02) or self.call()["name"] for _ in range(5)}, {"other"})
+        own.extra["health"] = "\x08\x01"
+        wait_for("its return", lambda: self.call()["name"] == "own")
 
 
 if __name__ == "__main__":

@@ -204,6 +204,17 @@ TEST(ProbeReader, AnEmptyStringHidesNoOtherKey) {
             R"({"driver":"a","unixMs":"5","lon":1,"lat":2})");
 }
 
+TEST(ProbeReader, TakesTheFixsTimeBeforeAShippersAndNamesTheOther) {
+  for (const char* own : {"time", "timestamp", "TimeStamp"}) {
+    for (const char* added : {"@timestamp", "_time"}) {
+      std::vector<std::string> ignored;
+      const auto json = fmt::format(R"({{"driver":"a","lon":1,"lat":2,"{}":1800000000,"{}":1800000900}})", own, added);
+      EXPECT_EQ(probe_in_json(json, {}, &ignored).value().unix_ms(), 1'800'000'000'000) << json;
+      EXPECT_EQ(ignored, std::vector<std::string>{added});
+    }
+  }
+}
+
 TEST(ProbeReader, NamesAKeyBesideAPath) {
   const std::string entry = "driver=vehicle.id";
   std::vector<std::string> ignored;

@@ -122,6 +122,14 @@ TEST(Pusher, IsDoneWithUnwantedProbesUnlessNothingIsStoredSinceABadOne) {
             (std::vector<size_t>{1, 4, 5}));
 }
 
+TEST(Pusher, CallsNothingStoredWhileMostProbesAreUnusable) {
+  std::vector<std::string> labels(300, "x");
+  for (size_t at = 49; at < labels.size(); at += 50) labels[at] = "car";
+  EXPECT_TRUE(stored_of(labels, {.batch_probes = 1}).empty());
+  labels.resize(600, "car");
+  EXPECT_EQ(stored_of(labels, {.batch_probes = 1}).back(), 600);
+}
+
 TEST(Pusher, AnEmptyLabelIsNeverUnwanted) {
   std::atomic<int> sent = 0;
   const auto send = [&](const v1::PushProbesRequest& request, Duration) {

@@ -23,11 +23,30 @@ class Snapshot:
     map: str
     # Names the weights within the snapshot. Empty for a car that leaves now.
     metric: str = ""
+    # The node could not be sure that this snapshot is the one in service.
+    no_lease: bool = False
+
+    @property
+    def profile(self) -> str:
+        first = self.metric.split(",")[0]
+        return first if first.isalpha() else "car"
+
+    @property
+    def avoid(self) -> list[str]:
+        return [word.removeprefix("no-") for word in self.metric.split(",") if word.startswith("no-")]
 
     @staticmethod
     def read(reply: Message) -> "Snapshot":
         cited = reply.snapshot
-        return Snapshot(cited.id, cited.age_ms / 1000, cited.degraded, cited.degraded_reason, cited.map, cited.metric)
+        return Snapshot(
+            cited.id,
+            cited.age_ms / 1000,
+            cited.degraded,
+            cited.degraded_reason,
+            cited.map,
+            cited.metric,
+            cited.no_lease,
+        )
 
 
 # By ("source", "target" or "point", index).

@@ -164,10 +164,13 @@ class Client:
         stops: Points | None = None,
         steps: bool = False,
         min_saving: float | None = None,
-        profile: str = "car",
-        avoid: Avoid = (),
+        profile: str | None = None,
+        avoid: Avoid | None = None,
     ) -> Navigation:
-        """`min_saving` is how many seconds the best route must save for `change_route` to be set."""
+        """`min_saving` is how many seconds the best route must save for `change_route` to be set. By default, `profile`
+        and `avoid` are the route's."""
+        profile = route.snapshot.profile if profile is None else profile
+        avoid = route.snapshot.avoid if avoid is None else avoid
         (start,), (end,) = fields_of_points("position", position), fields_of_points("destination", destination)
         has_stops = not isinstance(stops, Sized) or len(stops) > 0
         ahead = fields_of_points("stops", stops) if stops is not None and has_stops else []

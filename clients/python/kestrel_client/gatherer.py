@@ -25,12 +25,16 @@ Outcome = Message | KestrelError | None
 class _Group:
     queries: list[Query]
     work: int
+    deadline: float
     may_leave: threading.Event = field(default_factory=threading.Event)
     has_ended: threading.Event = field(default_factory=threading.Event)
     outcomes: dict[int, Outcome] = field(default_factory=dict)
 
-    def takes(self, query: Query) -> bool:
-        return self.work + query.work <= MAX_WORK and query.request.min_snapshot == self.queries[0].request.min_snapshot
+    def takes(self, query: Query, deadline: float) -> bool:
+        """A batch goes to the next node by its first call's deadline, so the others' must be much the same."""
+        is_as_urgent = abs(deadline - self.deadline) <= (deadline - time.monotonic()) / 10
+        has_same_floor = query.request.min_snapshot == self.queries[0].request.min_snapshot
+        return self.work + query.work <= MAX_WORK and is_as_urgent and has_same_floor
 
 
 @dataclass
@@ -62,7 +66,7 @@ class Gatherer:
             return self._call_alone(query, timeout)
         with LOCK:
             lane = self._lanes.setdefault((os.getpid(), query.is_matching), _Lane())
-            group, place = self._join(lane, query)
+            group, place = self._join(lane, query, deadline)
         try:
             if group is None:
                 return self._call_alone(query, timeout)
@@ -79,16 +83,16 @@ class Gatherer:
                     lane.let_go()
 
     @staticmethod
-    def _join(lane: _Lane, query: Query) -> tuple[_Group | None, int]:
+    def _join(lane: _Lane, query: Query, deadline: float) -> tuple[_Group | None, int]:
         """The call's group, if any, and its place there. The first of a group sends it."""
-        if lane.waiting and lane.waiting.takes(query):
+        if lane.waiting and lane.waiting.takes(query, deadline):
             lane.waiting.queries.append(query)
             lane.waiting.work += query.work
             return lane.waiting, len(lane.waiting.queries) - 1
         lane.let_go()
         lane.under_way += 1
         if lane.under_way > MAX_UNDER_WAY:
-            lane.waiting = _Group([query], query.work)
+            lane.waiting = _Group([query], query.work, deadline)
         return lane.waiting, 0
 
     def _lead(self, lane: _Lane, group: _Group, deadline: float) -> None:

@@ -11,7 +11,7 @@ import ssl
 import sys
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 from urllib.parse import SplitResult, urlsplit
 
@@ -40,6 +40,10 @@ MAX_BUDGET = 20.0
 SCOUT_PERIOD_S = 1.0
 # The most that a call loses by looking whether the caller's zone is back.
 HEAD_START_S = 0.05
+# A client that has left the node that it drew asks this often whether that is ready again, and then returns to it.
+HOMING_PERIOD_S = 10.0
+HEALTH_CHECK = "/grpc.health.v1.Health/Check"
+SERVING = b"\x08\x01"
 
 # Guards the state of every client. A fork waits for it, so that no child inherits it from a thread that is gone.
 LOCK = threading.Lock()
@@ -67,7 +71,7 @@ class KestrelError(Exception):
 
 
 class _BrokenOff(KestrelError):
-    """The request was sent, and no reply came."""
+    """The request was sent, and no node's reply came."""
 
 
 class _Reply(NamedTuple):
@@ -118,7 +122,17 @@ def _error_in(response: http.client.HTTPResponse, body: bytes) -> KestrelError:
         if isinstance(reply, dict) and reply.get("code") in CODES:
             return KestrelError(reply["code"], reply.get("message", response.reason), retry_after, snapshot_id)
     message = f"HTTP {response.status}: {body[:200].decode(errors='replace') or response.reason}"
-    return KestrelError(CODE_OF_STATUS.get(response.status, "unknown"), message, retry_after)
+    kind = _BrokenOff if response.status in (502, 504) else KestrelError
+    return kind(CODE_OF_STATUS.get(response.status, "unknown"), message, retry_after)
+
+
+def _start_thread(work: Callable[[], None]) -> bool:
+    """A program that is ending gets none. By its version, Python refuses one or waits for it for ever."""
+    if not sys.is_finalizing():
+        with contextlib.suppress(RuntimeError):
+            threading.Thread(target=work, daemon=True).start()
+            return True
+    return False
 
 
 class Transport:
@@ -135,7 +149,9 @@ class Transport:
         self._tls = ssl.create_default_context(cafile=ca_file) if uses_tls else None
         self._idle: list[list[Connection]] = [[] for _ in self._nodes]
         self._process = os.getpid()
-        self._preferred = random.randrange(near or len(self._nodes))
+        self._home = self._preferred = random.randrange(near or len(self._nodes))
+        self._next_homing = time.monotonic() + HOMING_PERIOD_S
+        self._home_is_ready = False
         self._budget = MAX_BUDGET
         self._lacks_lease = False
         self._scouted = self._preferred
@@ -154,7 +170,13 @@ class Transport:
         with LOCK:
             self._budget = min(MAX_BUDGET, self._budget + BUDGET_PER_CALL)
             order = self._order()
+            first = self._preferred
             is_coming_home = order[0] < self._near <= self._preferred
+            looks_home = self._preferred != self._home and time.monotonic() >= self._next_homing
+            if looks_home or self._preferred == self._home:
+                self._next_homing = time.monotonic() + HOMING_PERIOD_S
+        if looks_home:
+            _start_thread(self._go_home_if_ready)
         outcomes: Outcomes = queue.SimpleQueue()
         untried, pause, due = order.copy(), FIRST_PAUSE_S, 0.0
         awaited: list[int] = []
@@ -177,8 +199,9 @@ class Transport:
             awaited.remove(node)
             if not isinstance(outcome, KestrelError):
                 if outcome.lacks_lease is not None:
-                    self._preferred, self._lacks_lease = node, outcome.lacks_lease
-                elif node < self._near:
+                    self._lacks_lease = outcome.lacks_lease
+                # A call that only ends where it began says nothing against a move that was made meanwhile.
+                if (outcome.lacks_lease is not None or node < self._near) and (node != first or failures or awaited):
                     self._preferred = node
                 return outcome.body
             failures.append(outcome)
@@ -204,6 +227,8 @@ class Transport:
             self._close_idle(node)
 
     def _order(self) -> list[int]:
+        if self._home_is_ready:
+            self._preferred, self._home_is_ready = self._home, False
         count = len(self._nodes)
         order = [(self._preferred + step) % count for step in range(count)]
         if order[0] < self._near < count:
@@ -250,11 +275,15 @@ class Transport:
             except KestrelError as failure:
                 outcomes.put((node, failure))
 
-        # A program that is ending gets no thread. By its version, Python refuses one or waits for it for ever.
-        if not sys.is_finalizing():
-            with contextlib.suppress(RuntimeError):
-                return threading.Thread(target=attempt, args=[deadline], daemon=True).start()
-        attempt(min(next_due, deadline))
+        if not _start_thread(lambda: attempt(deadline)):
+            attempt(min(next_due, deadline))
+
+    def _go_home_if_ready(self) -> None:
+        deadline = time.monotonic() + 1
+        with contextlib.suppress(OSError, http.client.HTTPException, ValueError):
+            with contextlib.closing(Connection(self._nodes[self._home], self._tls, deadline)) as connection:
+                if connection.post(HEALTH_CHECK, b"", self._headers, deadline)[1] == SERVING:
+                    self._home_is_ready = True
 
     def _attempt(self, node: int, request: _Request, deadline: float) -> _Reply:
         method, body, headers = request
