@@ -261,13 +261,14 @@ void add_switch_options(CLI::App& app, Options& options) {
   // then open. Turn it on once you have looked at what the refusal names. The gain is not measured. See
   // journal/hardening.md.
   app.add_flag("--force", options.force,
-               "Switch even if the new map lacks much of the area or a closed road, or the old map is lost");
+               "Switch even if the new map lacks much of the area or a closed road, the old map is lost, or a week "
+               "cannot be read");
 }
 
 void add_rollback_options(CLI::App& app, Options& options) {
   add_options(app, options);
   // As for a switch: turn it on if going back matters more than the closed road.
-  app.add_flag("--force", options.force, "Go back even if that map lacks a closed road");
+  app.add_flag("--force", options.force, "Go back even if that map lacks a closed road, or a week cannot be read");
 }
 
 const Command kStage{"map stage", "Copy a new map to every node of a running cluster", add_stage_options, stage};

@@ -11,6 +11,11 @@ namespace kestrel::history {
 using Slot = int64_t;
 constexpr int64_t kSlotMs = 1'800'000;
 constexpr Slot slot_at(int64_t unix_ms) { return (unix_ms - (unix_ms < 0 ? kSlotMs - 1 : 0)) / kSlotMs; }
+// No probe is as old as these, which stand for a vendor's file, the cars' week, and files that have been imported again
+// for a new map's roads.
+constexpr Slot kVendorsSlot = -1;
+constexpr Slot kLoansSlot = -2;
+constexpr Slot kRepeatsSlot = -3;
 
 // Tells whether two lessons came from the same probes, and nothing of those.
 struct Source {

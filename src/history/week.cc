@@ -100,6 +100,13 @@ bool Week::knows_any_of(const Week& other) const {
   return std::ranges::any_of(other.sources_, [this](const Source& source) { return knows(source); });
 }
 
+bool Week::lacks_road_of(const Week& other, size_t index) const {
+  // A road whose ends a new map has moved keeps a little less than all of its passages.
+  constexpr float kLeastShare = 0.9F;
+  const auto passages = [index](const Week& week) { return week.roads.empty() ? 0 : week.roads[index].passages(); };
+  return passages(*this) < kLeastShare * passages(other);
+}
+
 void Week::note(std::span<const Source> sources) {
   // The oldest make room first, so that a repeat of what came last is always noticed.
   const size_t excess = std::max(sources_.size() + sources.size(), kMostSources) - kMostSources;
@@ -123,6 +130,12 @@ uint32_t Week::find_or_add(Patch patch) {
   const auto [at, is_new] = patch_at_.try_emplace(patch.key, patches_.size());
   if (is_new) patches_.push_back(patch);
   return at->second;
+}
+
+HourMean& Week::edit_mean(uint32_t flow, Hour hour) {
+  std::vector<HourMean>& part = hours[hour.slot_of_day / kSlotsInPart];
+  part.resize(patches_.size() * kMeansOfPatchInPart);
+  return part[index_of(flow, hour)];
 }
 
 bool Week::learn(const map::Map& map, RegionId region, const Lesson& lesson) {
@@ -152,10 +165,8 @@ void Week::add_driving(const map::Map& map, RegionId region, std::span<const Les
     const float minutes = flows[flow].free_flow_s / 60;
     if (minutes == 0) continue;
     const Hour hour = hour_in(patches_[flow / Patch::kFlows].locale);
-    std::vector<HourMean>& part = hours[hour.slot_of_day / kSlotsInPart];
-    part.resize(patches_.size() * kMeansOfPatchInPart);
-    part[index_of(flow, hour)].add(flows[flow].seconds / flows[flow].free_flow_s,
-                                   minutes / (1 + minutes / kMostMinutesInSlot), kKeptForWeek);
+    edit_mean(flow, hour)
+        .add(flows[flow].seconds / flows[flow].free_flow_s, minutes / (1 + minutes / kMostMinutesInSlot), kKeptForWeek);
   }
 }
 

@@ -78,6 +78,10 @@ struct HourMean {
   uint8_t minutes_code = 0;
 };
 
+// Chooses among a region's segments, which are counted from its first.
+using RoadFilter = std::function<bool(size_t)>;
+inline bool every_road(size_t /*index*/) { return true; }
+
 // Of one region of one map. Every call needs the parts of the day that it touches to be loaded: see `parts_for`.
 class Week {
  public:
@@ -91,6 +95,8 @@ class Week {
   bool has_learned(const Source& source) const;
   bool knows(const Source& source) const;
   bool knows_any_of(const Week& other) const;
+  // Whether that road has too few passages to have learned what the other week has of it.
+  bool lacks_road_of(const Week& other, size_t index) const;
   // Both change nothing, and return false, if they would count any probes twice.
   bool learn(const map::Map& map, RegionId region, const Lesson& lesson);
   bool add(const Week& other);
@@ -119,6 +125,7 @@ class Week {
     const std::vector<HourMean>& part = hours[hour.slot_of_day / kSlotsInPart];
     return index_of(flow, hour) < part.size() ? part[index_of(flow, hour)] : HourMean{};
   }
+  HourMean& edit_mean(uint32_t flow, Hour hour);
 
   // One for each segment, or none.
   std::vector<RoadMean> roads;

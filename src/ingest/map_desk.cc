@@ -39,8 +39,8 @@ pb::MapOrder plan(const pb::OrderMapRequest& request, uint64_t version, const pb
   } else {
     change.set_to(request.switch_to());
     change.set_from(request.switch_to() == orders.map() ? orders.maps().previous() : orders.map());
-    change.set_forced(request.force());
   }
+  change.set_forced(request.force());
   change.set_version(version);
   return order;
 }
@@ -124,7 +124,7 @@ Result<> MapDesk::check(const pb::OrderMapRequest& request, const pb::Manifest& 
 
 Result<> MapDesk::check_switch(const pb::OrderMapRequest& request, const pb::Manifest& known) const {
   const std::string& id = request.switch_to();
-  if (id == known.map() || id == known.maps().previous() || id == snapshot::next_map(known)) return {};
+  if (id == known.map() || id == snapshot::next_map(known)) return {};
   if (id != known.maps().order().staged().map()) {
     return error(Code::kFailedPrecondition, "map {} is not staged; run `kestrel map stage` first", id);
   }

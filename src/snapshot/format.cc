@@ -81,6 +81,8 @@ store::Manifest to_stored(const pb::Manifest& manifest) {
     if (!stored.replayed_from) stored.replayed_from = start;
     stored.replayed_from->intersect(start);
   }
+  for (const pb::Week& week : manifest.maps().previous_weeks())
+    std::ranges::copy(blobs_of(week), std::back_inserter(stored.recent_blobs));
   stored.coverage.emplace_back(manifest.overrides().coverage());
   for (const pb::Override& entry : manifest.overrides().overrides()) {
     if (entry.blob() != 0) stored.blobs.push_back(entry.blob());

@@ -61,7 +61,11 @@ store::pb::Selection MapBridge::selection(const pb::Manifest& manifest, RegionId
 
 Result<> MapBridge::inherit(const pb::Manifest& served, pb::SealRequest& request) {
   const Result<const Sources*> found = sources(request.map(), RegionId{request.region()}, served.map());
-  if (!found && !served.maps().order().last_switch().forced()) return error_of(found);
+  const pb::MapHistory& maps = served.maps();
+  if (!found && !maps.order().last_switch().forced()) return error_of(found);
+  request.set_may_leave_weeks(maps.order().last_switch().forced());
+  if (request.map() == maps.previous() && std::cmp_less(request.region(), maps.previous_weeks_size()))
+    *request.mutable_former_week() = maps.previous_weeks(static_cast<int>(request.region()));
   const auto seal_of = [&](RegionId region) -> const pb::Seal& { return served.seals(static_cast<int>(region.value)); };
 
   std::vector<const pb::Seal*> seals;

@@ -19,7 +19,8 @@ class MapBridge {
   store::pb::Selection selection(const pb::Manifest& manifest, RegionId region);
 
   // Has the first owner of a region of the next map go on from the seals of the map being served. Fails if the
-  // library lacks either map, unless the switch is forced: the region then starts from free flow.
+  // library lacks either map, unless the switch is forced: the region then starts from free flow. A map that
+  // comes back also gets the week that it had.
   Result<> inherit(const pb::Manifest& served, pb::SealRequest& request);
 
   // Names the regions that the request's borrows from. It has none while the library lacks its map.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/timers.h"
+#include "snapshot/forecast.h"
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
 #include "snapshot/overrides.h"
@@ -32,6 +33,26 @@ constexpr SnapshotId kLostIds = SnapshotId{1} << (20 + kPublisherBits);
 void enter_drains(pb::Manifest& manifest, const cluster::Mandate& mandate) {
   const auto names = cluster::with_drains({manifest.drained().begin(), manifest.drained().end()}, mandate.drains);
   manifest.mutable_drained()->Assign(names.begin(), names.end());
+}
+
+net::Task<> drop_lost_weeks(store::StoreClient& store, pb::MapHistory& maps) {
+  for (pb::Week& week : *maps.mutable_previous_weeks()) {
+    for (const store::BlobHash blob : blobs_of(week)) {
+      const bool is_lost = co_await store.is_blob_lost(blob);
+      if (!is_lost) continue;
+      spdlog::error("a week of map {} is lost from every ingest node, so no roll-back brings it back", maps.previous());
+      week.Clear();
+      break;
+    }
+  }
+}
+
+// The served map's checkpoints move on while the next map's owners start.
+void keep_probes_for(const SealOrders& next, store::Manifest& stored) {
+  std::optional<store::Coverage> dispensable = next.dispensable();
+  if (!dispensable) return;
+  dispensable->intersect(stored.dispensable());
+  stored.replayed_from = std::move(dispensable);
 }
 
 }  // namespace
@@ -76,12 +97,15 @@ void Publisher::add_to(cluster::pb::Report& report) const {
   }
   const std::lock_guard lock{verdicts_mutex_};
   report.mutable_slow_owners()->Add(verdicts_.begin(), verdicts_.end());
+  report.set_week_awaited(week_awaited_);
 }
 
 void Publisher::share_verdicts() {
   const std::lock_guard lock{verdicts_mutex_};
   verdicts_ = orders_->verdicts();
-  if (const SealOrders* next = switcher_.orders()) std::ranges::move(next->verdicts(), std::back_inserter(verdicts_));
+  const SealOrders* const next = switcher_.orders();
+  if (next != nullptr) std::ranges::move(next->verdicts(), std::back_inserter(verdicts_));
+  week_awaited_ = next != nullptr ? next->week_awaited() : "";
 }
 
 net::Task<> Publisher::run() {
@@ -183,6 +207,7 @@ net::Task<Result<>> Publisher::enter_orders(const Basis& basis, pb::Manifest& ma
   const Result<OrdersRead> read = co_await read_orders(basis, manifest);
   if (!read) co_return error_of(read);
   if (blobs_lost_) co_await drop_lost_overrides(store_, overrides);
+  if (blobs_lost_) co_await drop_lost_weeks(store_, *manifest.mutable_maps());
   is_behind_ = read->more;
   if (const auto now = calendar_.bounds()) expire_overrides(overrides, now->earliest_ms);
   forget_names(overrides, *read);
@@ -253,6 +278,7 @@ net::Task<Result<>> Publisher::commit_seals(const Round& round, const pb::Manife
 net::Task<Result<>> Publisher::commit(const Round& round, Snapshot snapshot) {
   note_lingering(round.basis.committed().overrides(), snapshot.manifest);
   store::Manifest stored = to_stored(snapshot.manifest);
+  if (const SealOrders* next = switcher_.orders()) keep_probes_for(*next, stored);
   known_ids_.insert(stored.id);
   // One that was accepted during the round may name voters that this one lacks.
   stored.seen_below = round.basis.last_id() + 1;

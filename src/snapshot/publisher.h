@@ -95,6 +95,7 @@ class Publisher {
   std::atomic<uint64_t> stored_term_{0};
   mutable std::mutex verdicts_mutex_;
   std::vector<cluster::pb::SlowOwner> verdicts_;
+  std::string week_awaited_;
   net::Scope scope_;
 };
 

@@ -37,7 +37,8 @@ void replace(pb::Seal& seal, pb::Seal next) {
 std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, std::string_view other_map,
                                                   MapBridge& bridge, int64_t unix_ms, Instant now) const {
   uint64_t state_bytes = 0;
-  for (const pb::Seal& seal : manifest.seals()) state_bytes += seal.checkpoint().state_bytes();
+  // The next map's seals are blank, and its states about as large as the served map's.
+  for (const pb::Seal& seal : basis.committed().seals()) state_bytes += seal.checkpoint().state_bytes();
   std::vector<pb::SealRequest> requests;
   for (const pb::Seal& previous : manifest.seals()) {
     const RegionId region{requests.size()};
@@ -78,8 +79,11 @@ Result<Snapshot> Round::with_seals(pb::Manifest manifest, const SealOrders& orde
     const pb::Manifest* kept = basis.far_enough(manifest.map(), region);
     // Only the committed manifest's blobs are sure to be there.
     const bool can_keep = kept != nullptr && (!blobs_lost || kept->id() == basis.committed().id());
-    if (offer && offer->ordered >= blobs_lost) {
+    // A switch that an earlier leader may have committed cannot wait for the week, and takes that leader's.
+    const bool lacks_week = is_blank(manifest.seals(index)) && orders.lacks_week(region);
+    if (offer && offer->ordered >= blobs_lost && (can_keep || !lacks_week)) {
       replace(*manifest.mutable_seals(index), offer->seal);
+      if (lacks_week) *manifest.mutable_seals(index)->mutable_week() = kept->seals(index).week();
       freshness[region] = offer->freshness;
     } else if (can_keep) {
       replace(*manifest.mutable_seals(index), kept->seals(index));

@@ -8,6 +8,7 @@
 #include "base/timers.h"
 #include "snapshot/format.h"
 #include "snapshot/methods.h"
+#include "snapshot/week_format.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -19,6 +20,10 @@ constexpr Duration kOfferLasts = 40s;
 constexpr Duration kAskAgainAfter = 1s;
 // How long a change of overrides waits for a region's next seal, before it goes into the last one.
 constexpr Duration kResealAfter = 500ms;
+
+Offer offer_in(const pb::SealReply& reply, Instant sent, uint64_t round) {
+  return {reply.seal(), from_ages(reply.ages(), sent), sent, round, reply.weeks_inherited(), reply.week_problem()};
+}
 
 }  // namespace
 
@@ -45,6 +50,7 @@ net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> reque
   for (const RegionId id : regions_.ids()) {
     Region& region = regions_[id];
     region.request = std::move(requests[id.value]);
+    if (!region.began_at) region.began_at.emplace(checkpoint_of(region.request.previous()).coverage());
     for (auto& [from, news] : std::exchange(region.news, {})) region.request.add_news(std::move(news));
     region.awaited = 0;
     region.delivered = view->lacks_room(id, map_);
@@ -88,12 +94,38 @@ bool SealOrders::all_are_met() const {
   for (const RegionId id : regions_.ids()) {
     const pb::SealRequest& request = regions_[id].request;
     const std::optional<Offer> offer = best(id, store::Coverage{request.at_least()});
-    if (!offer || !offer->freshness.complete_as_of ||
+    if (!offer || !offer->freshness.complete_as_of || lacks_week(id) ||
         !std::ranges::equal(offer->seal.overrides(), request.overrides())) {
       return false;
     }
   }
   return !regions_.empty();
+}
+
+bool SealOrders::lacks_week(RegionId region) const {
+  const std::optional<Offer>& offer = regions_[region].offer;
+  return offer && offer->weeks_inherited != mark_of_weeks_to_inherit(regions_[region].request);
+}
+
+std::string SealOrders::week_awaited() const {
+  for (const RegionId id : regions_.ids()) {
+    const std::optional<Offer>& offer = regions_[id].offer;
+    if (!offer || !lacks_week(id)) continue;
+    return fmt::format("region {} of the next map lacks its week: {}", id,
+                       offer->week_problem.empty() ? "its owner is late, or runs release 0.9.0" : offer->week_problem);
+  }
+  return "";
+}
+
+std::optional<store::Coverage> SealOrders::dispensable() const {
+  std::optional<store::Coverage> common;
+  for (const Region& region : regions_) {
+    const store::Coverage own = region.offer ? store::Coverage{checkpoint_of(region.offer->seal).coverage()}
+                                             : region.began_at.value_or(store::Coverage{});
+    if (!common) common = own;
+    common->intersect(own);
+  }
+  return common;
 }
 
 void SealOrders::note_used() {
@@ -181,8 +213,7 @@ void SealOrders::ask(RegionId id, Worker& asked) {
       spdlog::warn("no seal of region {} from {}: {}", id, worker.url, reply.error().message);
     worker.failure = reply ? std::nullopt : std::optional{reply.error().code};
     if (reply) keep_news(id, *reply);
-    const bool advanced =
-        reply && take_offer(id, worker, {reply->seal(), from_ages(reply->ages(), sent), sent, round}, at_least);
+    const bool advanced = reply && take_offer(id, worker, offer_in(*reply, sent, round), at_least);
     // It was still at work on an earlier request when the overrides changed.
     if (reply && round != round_ && region.lacks_overrides()) ask_between_rounds(id, worker);
     if (round != round_ && !was_awaited) return;
@@ -213,7 +244,7 @@ void SealOrders::ask_for_reseals() {
     auto on_reply = [this, id, round = round_, sent = scope_.now()](const Result<pb::SealReply>& reply) {
       if (round <= forgotten_round_) return;
       regions_[id].reseal_from = scope_.now() + kResealAfter;
-      if (reply) take_reseal(id, {reply->seal(), from_ages(reply->ages(), sent), sent, round});
+      if (reply) take_reseal(id, offer_in(*reply, sent, round));
     };
     send(kReseal, id, (*late)->url, std::move(on_reply));
   }
@@ -225,7 +256,13 @@ void SealOrders::take_reseal(RegionId id, Offer offer) {
   const bool goes_back = offer.seal.made_unix_ms() < region.latest().made_unix_ms() ||
                          !coverage.covers(store::Coverage{region.latest().coverage()}) ||
                          !coverage.covers(store::Coverage{region.request.at_least()});
-  if (!goes_back && (!region.offer || offer.round > region.offer->round)) region.offer = std::move(offer);
+  if (goes_back || (region.offer && offer.round <= region.offer->round)) return;
+  // A reseal inherits no week by itself.
+  if (region.offer && region.offer->weeks_inherited != 0) {
+    *offer.seal.mutable_week() = region.offer->seal.week();
+    offer.weeks_inherited = region.offer->weeks_inherited;
+  }
+  region.offer = std::move(offer);
 }
 
 // Returns whether the offer shows progress.

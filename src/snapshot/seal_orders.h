@@ -19,6 +19,9 @@ struct Offer {
   // When it was ordered.
   Instant ordered;
   uint64_t round = 0;
+  // As in SealReply.
+  uint64_t weeks_inherited = 0;
+  std::string week_problem;
 };
 
 // Orders the seals of one map from the regions' crews, round by round, and keeps the best that come back.
@@ -39,6 +42,11 @@ class SealOrders {
   // Whether every region has been sealed at some time; and whether each has a seal that meets its latest request.
   bool all_have_started() const;
   bool all_are_met() const;
+  // Whether the region's newest seal lacks a week that it is to inherit; and why the first such does, or nothing.
+  bool lacks_week(RegionId region) const;
+  std::string week_awaited() const;
+  // The batches that no worker needs any more, however long it takes to start. Nothing before the first order.
+  std::optional<store::Coverage> dispensable() const;
 
   // Call it when the seals go into a manifest.
   void note_used();
@@ -59,6 +67,8 @@ class SealOrders {
     pb::SealRequest request;
     std::optional<Offer> offer;
     Instant offered;
+    // Of the checkpoint in its first request.
+    std::optional<store::Coverage> began_at;
     // For its next request: the latest news from each of its neighbours.
     std::map<RegionId, std::string> news;
     // The round waits for this many of its calls, or for one that advances.

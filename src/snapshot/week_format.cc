@@ -108,6 +108,8 @@ BlobSource source_of(const Blobs& blobs) {
 
 Result<Week> load_week_index(const map::Map& map, const pb::Week& stored, const BlobSource& blobs) {
   if (stored.index() == 0) return Week{};
+  if (!stored.map().empty() && stored.map() != map.id())
+    return error(Code::kDataLoss, "a week of map {} does not fit map {}", stored.map(), map.id());
   return blobs(stored.index())
       .and_then([](const store::Bytes& blob) { return unpack_bytes(kIndexMagic, *blob); })
       .and_then([&](const auto& bytes) { return decode_index(map, bytes, stored.half_hours()); });
@@ -117,6 +119,7 @@ Result<Week> load_week(const map::Map& map, RegionId region, const pb::Week& sto
                        history::DayParts parts, WeekRoads roads) {
   Result<Week> week = load_week_index(map, stored, blobs);
   if (!week || stored.roads().empty()) return week;
+  if (!map.regions().contains(region)) return misfit();
   const size_t segments = map.region(region).segments.size();
   if (std::cmp_not_equal(stored.roads_size(), (segments + kRoadsInBlob - 1) / kRoadsInBlob) ||
       stored.hours_size() != history::kDayParts)
@@ -163,6 +166,19 @@ void save_week(const Week& week, pb::Week& stored, Blobs& blobs, history::DayPar
     if (parts[part] && !week.hours[part].empty())
       stored.set_hours(part, add(pack_columns(kHoursMagic, std::span{week.hours[part]})));
   }
+}
+
+std::vector<store::BlobHash> blobs_of_weeks_to_inherit(const pb::SealRequest& request) {
+  std::vector<store::BlobHash> blobs = blobs_of(request.former_week());
+  for (const pb::Inheritance::Source& source : request.inheritance().sources())
+    std::ranges::copy(blobs_of(source.week()), std::back_inserter(blobs));
+  return blobs;
+}
+
+uint64_t mark_of_weeks_to_inherit(const pb::SealRequest& request) {
+  uint64_t mark = 0;
+  for (const store::BlobHash blob : blobs_of_weeks_to_inherit(request)) mark = mix64(mark + blob);
+  return mark == 0 ? 0 : mix64(mark + hash64(request.inheritance().map()));
 }
 
 }  // namespace kestrel::snapshot

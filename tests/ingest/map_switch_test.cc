@@ -7,6 +7,7 @@
 #include "ingest/simulated_cluster.h"
 #include "snapshot/map_history.h"
 #include "snapshot/methods.h"
+#include "store/wire.h"
 #include "support/known_bug.h"
 
 namespace kestrel::ingest {
@@ -143,6 +144,23 @@ TEST_P(MapSwitch, ARollBackCancelsASwitchThatNoSnapshotShowsYetAndCanBeRepeated)
   ASSERT_TRUE(comes_to(old_));
   order(rollback_order());
   EXPECT_FALSE(comes_to(new_, 1min));
+}
+
+TEST_P(MapSwitch, ProbesAreKeptForARegionOfTheNextMapThatHasYetToSeal) {
+  cluster_.unplaced = RegionId{new_.regions().size() - 1};
+  cluster_.assign(cluster_.traffic);
+  order(switch_order());
+  ASSERT_FALSE(comes_to(new_, 20s));
+  store::pb::ReadRequest request;
+  *request.add_cursors()->mutable_from() = cluster_.newest()->seal(RegionId{0}).coverage();
+  const auto are_trimmed = [&] {
+    return value_or_fail(cluster_.call(*cluster_.ingest[0], store::wire::kRead, request)).regions(0).skipped();
+  };
+  world_.run_for(80s);
+  EXPECT_FALSE(are_trimmed());
+  order(rollback_order());
+  world_.run_for(20s);
+  EXPECT_TRUE(are_trimmed());
 }
 
 TEST_P(MapSwitch, AMapThatIsNotStagedIsRefused) {

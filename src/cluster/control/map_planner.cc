@@ -150,6 +150,9 @@ std::string MapPlanner::progress(Members living, SnapshotId in_service) const {
   if (next == nullptr) return spreading(living, maps.wanted());
   if (std::ranges::any_of(next->owners(), &OwnerPlanner::Ownership::lacks_room))
     return fmt::format("the traffic nodes have no room for map {} as well; start more, or roll back", maps.wanted());
+  for (const auto* member : living) {
+    if (!member->report.week_awaited().empty()) return member->report.week_awaited();
+  }
   if (next->is_ready()) return fmt::format("traffic is being carried over to map {}", maps.wanted());
   if (!have_room_for(workers_among(living, pb::QUERY, key_of_map(maps.wanted())), sizes_of(*next))) {
     return fmt::format("the query nodes have no room for map {}; start more, raise --max-segments, or roll back",

@@ -24,18 +24,17 @@ void append(const Stored& week, std::vector<store::BlobHash>& hashes) {
   std::ranges::copy(snapshot::blobs_of(week), std::back_inserter(hashes));
 }
 
-bool inherits(const Request& request) { return !request.previous().has_week() && request.has_inheritance(); }
+// Until the switch, `previous` is at most some owner's offer, whose week may be behind the served map's.
+bool inherits(const Request& request) { return !snapshot::blobs_of_weeks_to_inherit(request).empty(); }
 
 }  // namespace
 
 std::vector<store::BlobHash> WeekKeeper::named_by(const Request& request) const {
-  std::vector<store::BlobHash> hashes = snapshot::blobs_of(request.previous().week());
+  std::vector<store::BlobHash> hashes = snapshot::blobs_of_weeks_to_inherit(request);
+  if (!inherits(request)) append(request.previous().week(), hashes);
   for (const Stored& offered : request.offered_weeks()) append(offered, hashes);
   for (const snapshot::pb::Override& vendor : request.vendors()) hashes.push_back(vendor.blob());
   std::ranges::copy(loan_due(request, request.previous().week()).blobs(), std::back_inserter(hashes));
-  if (!inherits(request)) return hashes;
-  append(inherited_, hashes);
-  for (const auto& source : request.inheritance().sources()) append(source.week(), hashes);
   return hashes;
 }
 
@@ -52,8 +51,11 @@ void WeekKeeper::supply(store::BlobHash hash, std::string blob) {
 WeekKeeper::Update WeekKeeper::update(const Request& request, std::vector<history::Lesson> lessons, int64_t unix_ms) {
   std::ranges::move(lessons, std::back_inserter(lessons_));
   while (lessons_.size() > kMostLessons) lessons_.pop_front();
-  Update update{base_for(request)};
-  if (request.level() >= 1) {
+  const Result<Stored> base = base_for(request);
+  Update update{.week = base.value_or(Stored{}),
+                .weeks_inherited = base ? snapshot::mark_of_weeks_to_inherit(request) : 0,
+                .problem = base ? "" : base.error().message};
+  if (base && request.level() >= 1) {
     if (const Result<> learned = learn(update.week); !learned)
       spdlog::warn("region {} cannot add to its week yet: {}", region_, learned.error().message);
     for (const Stored& offered : request.offered_weeks()) {
@@ -73,6 +75,7 @@ WeekKeeper::Update WeekKeeper::update(const Request& request, std::vector<histor
 
   const std::vector<store::BlobHash> stored = snapshot::blobs_of(request.previous().week());
   std::vector<store::BlobHash> kept = named_by(request);
+  if (inherited_) append(*inherited_, kept);
   for (const store::BlobHash hash : snapshot::blobs_of(update.week)) {
     kept.push_back(hash);
     if (blobs_.contains(hash) && (request.rewrite() || std::ranges::count(stored, hash) == 0))
@@ -82,12 +85,17 @@ WeekKeeper::Update WeekKeeper::update(const Request& request, std::vector<histor
   return update;
 }
 
-Stored WeekKeeper::base_for(const Request& request) {
+Result<Stored> WeekKeeper::base_for(const Request& request) {
   const std::vector<store::BlobHash> lost = std::exchange(lost_, {});
   if (inherits(request)) {
-    inherit(request.inheritance());
+    std::vector<uint64_t> from{snapshot::mark_of_weeks_to_inherit(request), request.may_leave_weeks() ? 1U : 0U};
+    if (from != inherited_from_ || (!inherited_ && is_transient(inherited_.error().code)))
+      inherited_ = inherit(request);
+    inherited_from_ = std::move(from);
     return inherited_;
   }
+  inherited_ = Stored{};
+  inherited_from_.clear();
   const Stored& previous = request.previous().week();
   if (std::ranges::find_first_of(lost, snapshot::blobs_of(previous)) == lost.end()) return previous;
   spdlog::error("region {}'s week is lost from every ingest node; import its history again", region_);
@@ -96,25 +104,41 @@ Stored WeekKeeper::base_for(const Request& request) {
   return empty;
 }
 
-void WeekKeeper::inherit(const snapshot::pb::Inheritance& inheritance) {
-  std::vector<store::BlobHash> sources;
-  for (const auto& source : inheritance.sources()) append(source.week(), sources);
-  std::erase_if(sources, [this](store::BlobHash hash) { return !blobs_.contains(hash); });
-  if (!from_ || std::exchange(inherited_from_, sources) == sources) return;
+Result<Stored> WeekKeeper::inherit(const Request& request) {
+  const std::vector<store::BlobHash> needed = snapshot::blobs_of_weeks_to_inherit(request);
+  if (const auto late = std::ranges::count_if(needed, [this](store::BlobHash hash) { return !blobs_.contains(hash); }))
+    return error(Code::kUnavailable, "{} of its {} blobs have yet to reach its owner", late, needed.size());
+
   Week week;
   int64_t used_from_unix_ms = INT64_MAX;
-  for (const auto& source : inheritance.sources()) {
-    const RegionId region{source.region()};
-    const Result<Week> known = snapshot::load_week(*from_, region, source.week(), snapshot::source_of(blobs_));
-    if (!known) spdlog::warn("region {} inherits no week from region {}: {}", region_, region, known.error().message);
-    if (!known || known->roads.empty()) continue;
-    history::carry_week(*from_, region, *known, map_, region_, week);
-    used_from_unix_ms = std::min(used_from_unix_ms, source.week().used_from_unix_ms());
+  const auto take = [&](const map::Map& map, RegionId region, const Stored& stored, const auto& add) -> Result<> {
+    const Result<Week> known = snapshot::load_week(map, region, stored, snapshot::source_of(blobs_));
+    if (!known && !request.may_leave_weeks())
+      return error(Code::kDataLoss, "{}; to go on without it, repeat the command with --force", known.error().message);
+    if (!known) spdlog::error("region {} leaves a week behind, as ordered: {}", region_, known.error().message);
+    if (!known || known->roads.empty()) return {};
+    add(*known);
+    used_from_unix_ms = std::min(used_from_unix_ms, stored.used_from_unix_ms());
+    return {};
+  };
+  for (const auto& source : request.inheritance().sources()) {
+    const Result<> carried = maps_->find(request.inheritance().map()).and_then([&](const map::Map& from) {
+      const RegionId region{source.region()};
+      return take(from, region, source.week(), [&](const Week& known) {
+        history::carry_week(from, region, known, map_, region_, history::slot_at(request.unix_ms()), week);
+      });
+    });
+    if (!carried) return error_of(carried);
   }
-  inherited_.Clear();
-  if (week.roads.empty()) return;
-  save(week, inherited_, ~history::DayParts{});
-  inherited_.set_used_from_unix_ms(used_from_unix_ms);
+  const Result<> restored = take(map_, region_, request.former_week(),
+                                 [&](const Week& former) { history::restore_week(map_, region_, former, week); });
+  if (!restored) return error_of(restored);
+
+  Stored stored;
+  if (week.roads.empty()) return stored;
+  save(week, stored, ~history::DayParts{});
+  stored.set_used_from_unix_ms(used_from_unix_ms);
+  return stored;
 }
 
 Result<> WeekKeeper::learn(Stored& stored) {
@@ -175,6 +199,7 @@ Result<> WeekKeeper::borrow(const WeekLoan& loan, Stored& stored) {
 
 void WeekKeeper::save(const Week& week, Stored& stored, history::DayParts parts) {
   snapshot::save_week(week, stored, blobs_, parts);
+  stored.set_map(map_.id());
   stored.set_generation(stored.generation() + 1);
 }
 

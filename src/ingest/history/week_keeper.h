@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "ingest/history/week_loan.h"
+#include "map/library.h"
 #include "traffic/expected.h"
 
 namespace kestrel::ingest {
@@ -20,29 +21,31 @@ class WeekKeeper {
     std::vector<snapshot::pb::VendorPlaces> vendors;
     // The week, with any vendors' live speeds over it. Only if it has changed.
     std::optional<traffic::Expected> expected;
+    // As in SealReply.
+    uint64_t weeks_inherited = 0;
+    std::string problem;
   };
 
   using Twins = std::function<std::span<const traffic::BorrowedSpeeds::Twin>()>;
 
-  // `twins` is needed if requests have lenders.
-  WeekKeeper(map::Map map, RegionId region, Twins twins = {})
-      : map_(std::move(map)), region_(region), twins_(std::move(twins)) {}
+  // `twins` is needed if requests have lenders, and `maps`, which it borrows, if they have an inheritance.
+  WeekKeeper(map::Map map, RegionId region, Twins twins = {}, const map::Library* maps = nullptr)
+      : map_(std::move(map)), region_(region), twins_(std::move(twins)), maps_(maps) {}
 
   // The blobs that the update for this request needs, and it lacks. Without some, that does what it can.
   std::vector<store::BlobHash> wanted(const snapshot::pb::SealRequest& request) const;
   void supply(store::BlobHash hash, std::string blob);
   // No node has it. A week that names it is given up.
   void note_lost(store::BlobHash hash) { lost_.push_back(hash); }
-  // The map that a request's inheritance is of.
-  void inherit_from(map::Map map) { from_ = std::move(map); }
 
   Update update(const snapshot::pb::SealRequest& request, std::vector<history::Lesson> lessons, int64_t unix_ms);
   // They include those of the last update's week.
   const snapshot::Blobs& blobs() const { return blobs_; }
 
  private:
-  snapshot::pb::Week base_for(const snapshot::pb::SealRequest& request);
-  void inherit(const snapshot::pb::Inheritance& inheritance);
+  // Fails while any of the weeks that it is to inherit is late or unreadable.
+  Result<snapshot::pb::Week> base_for(const snapshot::pb::SealRequest& request);
+  Result<snapshot::pb::Week> inherit(const snapshot::pb::SealRequest& request);
   Result<> learn(snapshot::pb::Week& stored);
   Result<> add_offered(const snapshot::pb::Week& offered, snapshot::pb::Week& stored);
   // Empty unless that week is known to lack it.
@@ -58,12 +61,12 @@ class WeekKeeper {
   map::Map map_;
   RegionId region_;
   Twins twins_;
-  std::optional<map::Map> from_;
+  const map::Library* maps_;
   snapshot::Blobs blobs_;
   std::vector<store::BlobHash> lost_;
   // Until a request's week knows them.
   std::deque<history::Lesson> lessons_;
-  snapshot::pb::Week inherited_;
+  Result<snapshot::pb::Week> inherited_;
   // What that, and the last expectation, were made from.
   std::vector<uint64_t> inherited_from_;
   std::vector<uint64_t> expected_from_;

@@ -5,11 +5,9 @@
 namespace kestrel::ingest {
 namespace {
 
+using history::kLoansSlot;
 using history::Week;
 using Twin = traffic::BorrowedSpeeds::Twin;
-
-// No probe is this old, nor a vendor's week.
-constexpr history::Slot kLoansSlot = -2;
 
 // Adds to `lent` what one of the cars' regions knows of the region's roads, and of their patches.
 void carry_over(const map::Map& map, RegionId lender, const Week& known, RegionId region, std::span<const Twin> twins,

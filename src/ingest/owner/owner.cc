@@ -18,7 +18,6 @@ constexpr Duration kFirstCatchUp = 1500ms;
 constexpr Duration kFirstNewsWithin = 5s;
 // With nothing left to read, an owner is complete to within a second or so while a majority of the store is up.
 constexpr Duration kOutageAfter = 10s;
-constexpr Duration kWeekPatience = 5s;
 constexpr uint64_t kFewFixes = 5'000;
 
 template <typename T>
@@ -122,7 +121,6 @@ net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first) {
   const bool inherits = snapshot::is_blank(first.previous()) && first.has_inheritance();
   const Result<map::Map> from = inherits ? shop_.maps.find(first.inheritance().map()) : map_;
   if (!from) co_return error_of(from);
-  week_->inherit_from(*from);
   // The largest region is the last to be ready, so it takes more than its share of the threads.
   Succession succession{first, map_, *from, shop_.workers.threads(), shop_.usual};
   std::map<store::BlobHash, net::Future<Result<std::string>>> gets;
@@ -149,7 +147,7 @@ net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first) {
     if (!bridged) co_return bridged;
   }
 
-  co_await fetch_week(first);
+  co_await week_fetcher_.supply(*week_, first);
   auto job = [succession = std::move(succession), sealer = sealer_, week = week_]() mutable {
     const int64_t checked_unix_ms = snapshot::checkpoint_of(succession.request.previous()).made_unix_ms();
     succession.expected = week->update(succession.request, {}, checked_unix_ms).expected.value_or(traffic::Expected{});
@@ -231,7 +229,7 @@ bool Owner::can_seal() const {
 net::Task<> Owner::start_seal() {
   SealCall call = *std::exchange(waiting_, std::nullopt);
   sealing_ = true;
-  co_await fetch_week(call.request());
+  co_await week_fetcher_.supply(*week_, call.request());
   auto job = [tracker = tracker_, sealer = sealer_, week = week_, now = unix_ms(), request = call.request()] {
     WeekKeeper::Update update = week->update(request, tracker->take_lessons(), now);
     if (update.expected) tracker->expect(std::move(*update.expected));
@@ -240,20 +238,6 @@ net::Task<> Owner::start_seal() {
   };
   std::pair<Draft, WeekKeeper::Update> made = co_await work(std::move(job));
   scope_.spawn(finish_seal(std::move(call), std::move(made.first), std::move(made.second)));
-}
-
-// Live traffic does not wait long for the week, which then stays as it is until the next request.
-net::Task<> Owner::fetch_week(const snapshot::pb::SealRequest& request) {
-  std::map<store::BlobHash, net::Future<Result<std::string>>> gets;
-  for (const store::BlobHash hash : week_->wanted(request))
-    gets[hash] = start(scope_, shop_.store.get_blob(hash, kWeekPatience));
-  for (const auto& [hash, get] : gets) {
-    Result<std::string> blob = co_await get;
-    if (blob) week_->supply(hash, std::move(*blob));
-    if (blob || !request.rewrite()) continue;
-    const bool is_lost = co_await shop_.store.is_blob_lost(hash);
-    if (is_lost) week_->note_lost(hash);
-  }
 }
 
 snapshot::Freshness Owner::freshness_of(const snapshot::pb::Seal& seal, std::optional<Instant> complete_as_of) const {
@@ -279,6 +263,8 @@ net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update we
   if (!reply) co_return call.reply(error_of(reply));
   if (!stored_week) co_return call.reply(error_of(stored_week));
   if (week.week.generation() != 0) *reply->mutable_seal()->mutable_week() = std::move(week.week);
+  reply->set_weeks_inherited(week.weeks_inherited);
+  reply->set_week_problem(std::move(week.problem));
   reply->mutable_seal()->mutable_vendors()->Assign(week.vendors.begin(), week.vendors.end());
   has_sealed_ = true;
   for (auto& [neighbour, bytes] : news) (*reply->mutable_news())[neighbour.value] = std::move(bytes);

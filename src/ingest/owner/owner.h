@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "cluster/cluster.pb.h"
-#include "ingest/history/week_keeper.h"
+#include "ingest/history/week_fetcher.h"
 #include "ingest/loss_watch.h"
 #include "ingest/owner/borrower.h"
 #include "ingest/owner/owner_clock.h"
@@ -77,7 +77,6 @@ class Owner {
   bool can_seal() const;
   snapshot::Freshness freshness_of(const snapshot::pb::Seal& seal, std::optional<Instant> complete_as_of) const;
   net::Task<> start_seal();
-  net::Task<> fetch_week(const snapshot::pb::SealRequest& request);
   net::Task<> finish_seal(SealCall call, Draft draft, WeekKeeper::Update week);
   net::Task<Draft> borrow(const snapshot::pb::SealRequest& request, Draft draft);
   net::Task<Result<Borrower::Delivery>> fetch_loan(const snapshot::pb::Lender& lender);
@@ -101,7 +100,8 @@ class Owner {
   std::shared_ptr<Sealer> sealer_;
   std::shared_ptr<Borrower> borrower_ = std::make_shared<Borrower>(map_, region_);
   std::shared_ptr<WeekKeeper> week_ =
-      std::make_shared<WeekKeeper>(map_, region_, std::bind_front(&Borrower::twins, borrower_));
+      std::make_shared<WeekKeeper>(map_, region_, std::bind_front(&Borrower::twins, borrower_), &shop_.maps);
+  WeekFetcher week_fetcher_{shop_.loop, shop_.store};
 
   std::optional<SealCall> waiting_;
   Duration hold_{};

@@ -1,0 +1,14 @@
+# The week in a switch of maps
+
+The week cannot be recomputed, and after the next map's first snapshot nothing is inherited any more. So the publisher needs proof, and not just the absence of an error.
+
+An owner's reply has a hash of all the weeks that it inherited. The publisher switches only when that is the hash of its latest request, in every region. One comparison thus covers a late blob,
+an unreadable one, a seal from before the served week last changed, and an owner of 0.9.0, which gives no hash. An owner inherits all or nothing, and seals either way, so its live traffic keeps up.
+
+A switch that an earlier leader may have committed cannot be put off. A region that lacks its week then takes the one in that leader's manifest.
+
+`--force` is also given for a smaller area or a closed road, so it accepts only the loss of a week that has arrived and cannot be read. A roll-back is forced only by its own flag.
+
+Failing the seal was rejected: the publisher would take the owner for slow, and hand its region to a node that has fetched even less.
+
+Left as it was: a served week of which every voter has lost a blob is begun again, with an error in the log, since the store commits no manifest that names a lost blob.

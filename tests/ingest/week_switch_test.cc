@@ -1,0 +1,149 @@
+// The learned week through switches of maps with faults in them. All times are simulated.
+#include <gmock/gmock.h>
+
+#include "base/hash.h"
+#include "cluster/methods.h"
+#include "ingest/simulated_cluster.h"
+#include "snapshot/methods.h"
+#include "snapshot/week_format.h"
+#include "snapshot/week_methods.h"
+
+namespace kestrel::ingest {
+namespace {
+
+namespace pb = snapshot::pb;
+
+constexpr float kPace = 2;
+
+class WeekInSwitch : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    world_.run_for(20s);
+    pb::OrderMapRequest request;
+    request.set_stage(new_.id());
+    call(snapshot::kOrderMap, request);
+    world_.run_for(10s + world_.between(0s, 5s));
+  }
+
+  void call(const auto& method, const auto& request) {
+    value_or_fail(cluster_.call(*cluster_.ingest[0], method, request));
+  }
+
+  // Each mark takes four bytes.
+  void import_week(uint32_t marks = 1) {
+    for (const RegionId region : old_.regions()) {
+      history::Lesson lesson;
+      for (uint32_t mark = 0; mark < marks; ++mark) lesson.source.marks.push_back(mix64(mark));
+      for (uint32_t index = 0; index < old_.region(region).segments.size(); ++index)
+        lesson.roads.push_back({index, {kPace}, 2});
+      history::Week week;
+      week.learn(old_, region, lesson);
+      for (history::RoadMean& road : week.roads) road.add({kPace}, 500);
+      pb::WeekOffer offer;
+      offer.set_map(old_.id());
+      offer.set_region(region.value);
+      snapshot::Blobs blobs;
+      snapshot::save_week(week, *offer.mutable_week(), blobs);
+      for (const auto& [hash, blob] : blobs) {
+        pb::PutWeekBlobRequest put;
+        put.set_blob(*blob);
+        call(snapshot::kPutWeekBlob, put);
+      }
+      call(snapshot::kOfferWeek, offer);
+    }
+    // Until the offers have lapsed, they would put a lost week back.
+    world_.run_for(1min);
+    expect_whole_week();
+  }
+
+  void order_map(const map::Map& map) {
+    pb::OrderMapRequest request;
+    &map == &new_ ? request.set_switch_to(map.id()) : request.set_roll_back(true);
+    call(snapshot::kOrderMap, request);
+  }
+
+  bool comes_to(const map::Map& map, Duration within = 40s) {
+    cluster_.place_both_maps(true);
+    return world_.run_until([&] { return &cluster_.newest_map() == &map; }, within);
+  }
+
+  void expect_whole_week() {
+    const auto fetch = [&](store::BlobHash hash) {
+      pb::GetBlobRequest request;
+      request.set_hash(hash);
+      return cluster_.call(*cluster_.ingest[0], snapshot::kGetBlob, request).map([](const pb::GetBlobReply& reply) {
+        return std::make_shared<const std::string>(reply.blob());
+      });
+    };
+    const snapshot::SnapshotPtr newest = cluster_.newest();
+    const map::Map& map = cluster_.newest_map();
+    size_t learned = 0;
+    for (const RegionId region : map.regions()) {
+      const history::Week week = value_or_fail(snapshot::load_week(map, region, newest->seal(region).week(), fetch));
+      learned += std::ranges::count_if(week.roads, [](auto road) { return std::abs(road.going().pace - kPace) < 0.1; });
+    }
+    EXPECT_EQ(learned, map.segments().size());
+  }
+
+  const map::Map& old_ = SimulatedCluster::map();
+  const map::Map& new_ = SimulatedCluster::next_map();
+  SimulatedCluster cluster_{GetParam()};
+  simulation::World& world_ = cluster_.world;
+};
+
+TEST_P(WeekInSwitch, ItOutlastsARollBackAtTheNewMapsFirstSnapshot) {
+  cluster_.assign({cluster_.traffic[0]});
+  import_week();
+  order_map(new_);
+  ASSERT_TRUE(comes_to(new_));
+  order_map(old_);
+  ASSERT_TRUE(comes_to(old_));
+  expect_whole_week();
+}
+
+TEST_P(WeekInSwitch, ItOutlastsANewOwnerOfTheNextMap) {
+  cluster_.assign({cluster_.traffic[0]});
+  import_week();
+  order_map(new_);
+  cluster_.place_both_maps(false);
+  world_.run_for(20s);
+  cluster_.assign({cluster_.traffic[1]});
+  cluster_.traffic[0]->kill();
+  world_.run_for(20s);
+  ASSERT_TRUE(comes_to(new_));
+  expect_whole_week();
+}
+
+TEST_P(WeekInSwitch, ItOutlastsThePublisherAndEveryTrafficNodeWhereverTheyDie) {
+  import_week();
+  order_map(new_);
+  cluster_.place_both_maps(true);
+  world_.run_for(world_.between(0s, 15s));
+  simulation::Machine& publisher = cluster_.publisher();
+  publisher.cut_power();
+  for (simulation::Machine* machine : cluster_.traffic) machine->kill();
+  ASSERT_TRUE(comes_to(new_, 1min));
+  publisher.start();
+  world_.run_for(20s);
+  expect_whole_week();
+}
+
+TEST_P(WeekInSwitch, ASwitchWaitsForItOnSlowLinksWhileTheOldMapIsPublished) {
+  import_week(100'000);
+  world_.network().set_bytes_per_s(50'000);
+  order_map(new_);
+  EXPECT_FALSE(comes_to(new_, 15s));
+  const SnapshotId meanwhile = cluster_.newest()->id();
+  EXPECT_FALSE(comes_to(new_, 15s));
+  EXPECT_GT(cluster_.newest()->id(), meanwhile);
+  const cluster::pb::Status status = value_or_fail(cluster_.call(cluster_.publisher(), cluster::kStatus, {}));
+  EXPECT_THAT(status.DebugString(), testing::HasSubstr("of the next map lacks its week"));
+  world_.network().set_bytes_per_s(1e9);
+  ASSERT_TRUE(comes_to(new_, 2min));
+  expect_whole_week();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, WeekInSwitch, testing::ValuesIn(simulation::seeds(3)));
+
+}  // namespace
+}  // namespace kestrel::ingest
