@@ -13,6 +13,7 @@ namespace {
 
 using history::Source;
 using traffic::Fix;
+using HalfHours = WeekImporter::HalfHours;
 
 struct Options {
   OldProbeOptions probes;
@@ -21,12 +22,6 @@ struct Options {
   std::vector<std::filesystem::path> maps;
   double timeout_s = 120;
   bool json = false;
-};
-
-// Of any region.
-struct HalfHours {
-  std::set<history::Slot> learned;
-  std::set<history::Slot> known;
 };
 
 // Their half hours would be closed to the live feed.
@@ -38,19 +33,20 @@ void drop_future(std::vector<Fix>& fixes) {
 
 void import_region(const WeekImporter& importer, RegionId region, std::span<const Fix> fixes,
                    std::vector<Source> sources, HalfHours& half_hours) {
-  std::set<history::Slot> known;
-  for (const Fix& fix : fixes) known.insert(known.end(), history::slot_at(fix.unix_ms));
-  std::erase_if(sources, [&](const Source& source) { return !known.contains(source.slot); });
-  importer.add(region, std::move(sources), [&](std::span<const Source> unknown) {
-    for (const Source& source : unknown) known.erase(source.slot);
+  std::set<history::Slot> driven;
+  for (const Fix& fix : fixes) driven.insert(driven.end(), history::slot_at(fix.unix_ms));
+  std::erase_if(sources, [&](const Source& source) { return !driven.contains(source.slot); });
+  const auto learn = [&](std::span<const Source> wanted, const history::RoadFilter& roads) {
     history::Week week;
-    traffic::for_each_lesson(importer.map().of(region), region, fixes, unknown, [&](const history::Lesson& lesson) {
-      week.learn(importer.map(), region, lesson);
-      half_hours.learned.insert(lesson.source.slot);
+    traffic::for_each_lesson(importer.map().of(region), region, fixes, wanted, [&](history::Lesson lesson) {
+      std::erase_if(lesson.roads, [&](const history::Lesson::Road& road) { return !roads(road.index); });
+      if (!lesson.roads.empty()) week.learn(importer.map(), region, lesson);
     });
     return week;
-  });
-  half_hours.known.merge(known);
+  };
+  HalfHours own = importer.add(region, std::move(sources), learn);
+  half_hours.learned.merge(own.learned);
+  half_hours.known.merge(own.known);
 }
 
 void import_profile(const WeekImporter& importer, Profile profile, std::span<const Fix> fixes, HalfHours& half_hours) {
@@ -66,7 +62,8 @@ void import_profile(const WeekImporter& importer, Profile profile, std::span<con
 int import_history(const Options& options) {
   const WeekImporter importer{options.cluster, options.maps, from_seconds(options.timeout_s)};
   BadRows bad_rows;
-  ByProfile<std::vector<Fix>> fixes = options.probes.read(importer.map().profiles(), bad_rows);
+  ByProfile<std::vector<Fix>> fixes =
+      options.probes.read(importer.map().profiles(), bad_rows, importer.vehicle_labels());
   HalfHours half_hours;
   // Cars come last, so that their week only fills in what the motorbikes' own lacks.
   for (const Profile profile : std::views::reverse(kProfiles)) {
@@ -100,8 +97,11 @@ int import_speeds(const Options& options) {
   const ingest::TypicalSpeeds speeds{importer.map(), std::move(lines)};
   if (speeds.rows_used() == 0)
     fail(Code::kInvalidArgument, "no row of {} matches a road of map {}", options.speed_file, importer.map().id());
-  for (const RegionId region : importer.map().regions())
-    importer.add(region, {speeds.source()}, [&](std::span<const Source>) { return speeds.week_of(region); });
+  for (const RegionId region : importer.map().regions()) {
+    importer.add(region, {speeds.source()}, [&](std::span<const Source>, const history::RoadFilter& roads) {
+      return speeds.week_of(region, roads);
+    });
+  }
   importer.await_service();
   if (options.json) {
     fmt::print(R"({{"rowsUsed":{},"rowsSkipped":{}}}{})", speeds.rows_used(), speeds.rows_skipped(), '\n');
@@ -130,7 +130,7 @@ void add_speed_options(CLI::App& app, Options& options) {
 void add_options(CLI::App& app, Options& options) {
   options.probes.add_to(app, "Probes as for `probes push`, of any date and in any order");
   add_common(app, options);
-  app.footer("Bad rows are reported and skipped, and make the exit code 2. Importing a file again changes nothing.");
+  app.footer("Bad rows are reported and skipped, and make the exit code 2. No road learns from a file twice.");
 }
 
 const Command kImport{"history import", "Teach a cluster its roads' week from old probes", add_options, import_history};

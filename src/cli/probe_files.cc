@@ -34,23 +34,36 @@ void OldProbeOptions::add_to(CLI::App& app, const std::string& files_help) {
       ->allow_extra_args(false);
 }
 
-ByProfile<std::vector<traffic::Fix>> OldProbeOptions::read(const std::vector<Profile>& profiles,
-                                                           BadRows& bad_rows) const {
+ByProfile<std::vector<traffic::Fix>> OldProbeOptions::read(const std::vector<Profile>& profiles, BadRows& bad_rows,
+                                                           std::vector<std::string> labels) const {
   const probes::FieldMap field_map = value_or_fail(probes::parse_field_map(fields));
-  const ingest::CarLabels cars{car_labels};
+  labels.insert(labels.end(), car_labels.begin(), car_labels.end());
+  const ingest::CarLabels cars{labels};
+  size_t ignored = 0;
+  ingest::IgnoredLabels ignored_labels;
   ByProfile<std::vector<traffic::Fix>> all;
   for (const std::string& file : files) {
     read_probes(LineReader::open(file), field_map, bad_rows, [&](const v1::Probe& probe, size_t line) {
       // Each is judged as of its own time, however long ago that was.
       const Result<traffic::Fix> fix = ingest::to_fix(probe, probe.unix_ms());
       if (!fix) bad_rows.add(fmt::format("{} line {}: {}", file, line, fix.error().message));
+      bool is_ignored = fix.has_value();
       for (const Profile profile : profiles) {
         const bool counts =
             profile == Profile::kCar ? cars.has(probe.vehicle()) : cars.profile_of(probe.vehicle()) == profile;
         if (fix && counts) all[profile].push_back(*fix);
+        is_ignored &= !counts;
+      }
+      if (is_ignored) {
+        ++ignored;
+        ignored_labels.note(ingest::label_to_name(probe.vehicle()), {});
       }
       return true;
     });
+  }
+  if (ignored > 0) {
+    fmt::print(stderr, "Ignoring {} probes of the vehicles {}, which have no profile here; see --vehicle-labels\n",
+               ignored, ignored_labels.list({}));
   }
   const auto identity = [](const traffic::Fix& fix) { return std::pair{fix.unix_ms, fix.driver}; };
   for (std::vector<traffic::Fix>& fixes : all) {

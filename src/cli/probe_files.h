@@ -19,8 +19,10 @@ void read_probes(LineReader lines, const probes::FieldMap& fields, BadRows& bad_
 // Probes of any date, in any order.
 struct OldProbeOptions {
   void add_to(CLI::App& app, const std::string& files_help);
-  // Those that would count towards the speeds of each of these profiles, by time and without repeats.
-  ByProfile<std::vector<traffic::Fix>> read(const std::vector<Profile>& profiles, BadRows& bad_rows) const;
+  // Those that would count towards the speeds of each of these profiles, by time and without repeats. It tells of
+  // those whose label has no such profile. The options' labels outrank `labels`.
+  ByProfile<std::vector<traffic::Fix>> read(const std::vector<Profile>& profiles, BadRows& bad_rows,
+                                            std::vector<std::string> labels = {}) const;
 
   std::vector<std::string> files;
   std::vector<std::string> fields;

@@ -1,8 +1,11 @@
 #include "cli/week_importer.h"
 
+#include <ranges>
 #include <thread>
 
+#include "base/hash.h"
 #include "cli/any_node.h"
+#include "cluster/methods.h"
 #include "ingest/history/history_desk.h"
 #include "ingest/history/week_loan.h"
 #include "snapshot/methods.h"
@@ -19,6 +22,25 @@ constexpr Duration kPause = 250ms;
 Error not_yet_used(Error cause) {
   cause.message = fmt::format("the history is stored, but answers may not use it yet: {}", cause.message);
   return cause;
+}
+
+Result<std::vector<std::string>> labels_in(const cluster::pb::Status& status) {
+  Result<std::vector<std::string>> labels = error(Code::kUnavailable, "no ingest node is live");
+  for (const cluster::pb::NodeStatus& one : status.nodes()) {
+    if (!one.alive() || one.node().role() != cluster::pb::INGEST) continue;
+    if (!labels) labels.emplace();
+    std::ranges::copy(one.report().vehicle_labels(), std::back_inserter(*labels));
+  }
+  return labels;
+}
+
+// Stands for those sources until the next switch of maps.
+history::Source repeat_of(std::span<const history::Source> sources, SnapshotId switched_at) {
+  uint64_t hash = switched_at;
+  for (const history::Source& source : sources) {
+    for (const uint32_t mark : source.marks) hash = mix64(hash + mark);
+  }
+  return {history::kRepeatsSlot, {static_cast<uint32_t>(hash)}};
 }
 
 }  // namespace
@@ -39,13 +61,53 @@ WeekImporter::WeekImporter(const ClusterOptions& cluster, const std::vector<std:
   const pb::Manifest manifest = insist([this](const std::string& url) { return newest(url); });
   patience_ = patience;
   map_ = value_or_fail(ClusterMaps{map_files, cluster}.open(manifest.map()));
+  switched_at_ = manifest.maps().switched_at();
 }
 
-void WeekImporter::add(RegionId region, std::vector<history::Source> sources, const Learner& learn) const {
-  const history::Week known = insist([&](const std::string& url) { return index_of(url, region); });
-  std::erase_if(sources, [&](const history::Source& source) { return known.knows(source); });
-  if (sources.empty()) return;
-  const history::Week week = learn(sources);
+std::vector<std::string> WeekImporter::vehicle_labels() const {
+  return insist([this](const std::string& url) {
+    return call_any(caller_, url, cluster::kStatus, {}, kCallTimeout).and_then(labels_in);
+  });
+}
+
+WeekImporter::HalfHours WeekImporter::add(RegionId region, std::vector<history::Source> sources,
+                                          const Learner& learn) const {
+  const history::Week index = insist([&](const std::string& url) { return index_of(url, region); });
+  HalfHours half_hours;
+  std::vector<history::Source> repeated;
+  for (const history::Source& source : sources) {
+    if (index.knows(source)) half_hours.known.insert(source.slot);
+    if (index.has_learned(source) && switched_at_ != 0) repeated.push_back(source);
+  }
+  if (const history::Source repeat = repeat_of(repeated, switched_at_); !repeated.empty() && !index.knows(repeat)) {
+    history::Week week = for_new_roads(region, repeated, learn);
+    for (const history::Source& source : week.sources()) half_hours.learned.insert(source.slot);
+    for (const history::Slot slot : half_hours.learned) week.forget(slot);
+    week.note({&repeat, 1});
+    hand_over(region, week);
+  }
+  std::erase_if(sources, [&](const history::Source& source) { return index.knows(source); });
+  if (sources.empty()) return half_hours;
+  const history::Week week = learn(sources, history::every_road);
+  for (const history::Source& source : week.sources()) half_hours.learned.insert(source.slot);
+  hand_over(region, week);
+  return half_hours;
+}
+
+history::Week WeekImporter::for_new_roads(RegionId region, std::span<const history::Source> known,
+                                          const Learner& learn) const {
+  const history::Week taught = learn(known, history::every_road);
+  const history::Week own = insist([&](const std::string& url) {
+    return stored_week(url, region).and_then([&](const pb::Week& stored) {
+      return snapshot::load_week(map_, region, stored, blobs_at(url), history::DayParts{});
+    });
+  });
+  const auto is_new = [&](size_t index) { return own.lacks_road_of(taught, index); };
+  return std::ranges::any_of(std::views::iota(size_t{0}, taught.roads.size()), is_new) ? learn(known, is_new)
+                                                                                       : history::Week{};
+}
+
+void WeekImporter::hand_over(RegionId region, const history::Week& week) const {
   if (week.roads.empty()) return;
 
   pb::WeekOffer offered;
@@ -92,18 +154,27 @@ Result<pb::Manifest> WeekImporter::newest(const std::string& url) const {
   });
 }
 
-Result<history::Week> WeekImporter::index_of(const std::string& url, RegionId region) const {
+Result<pb::Week> WeekImporter::stored_week(const std::string& url, RegionId region) const {
   const Result<pb::Manifest> manifest = newest(url);
   if (!manifest) return error_of(manifest);
   if (const Result<> takes = ingest::check_takes_history(*manifest, map_.id()); !takes) return error_of(takes);
-  const auto fetch = [&](store::BlobHash hash) -> Result<store::Bytes> {
+  return manifest->seals(static_cast<int>(region.value)).week();
+}
+
+snapshot::BlobSource WeekImporter::blobs_at(const std::string& url) const {
+  return [this, url](store::BlobHash hash) -> Result<store::Bytes> {
     pb::GetBlobRequest request;
     request.set_hash(hash);
     return call_any(caller_, url, snapshot::kGetBlob, request, kCallTimeout).map([](const pb::GetBlobReply& reply) {
       return std::make_shared<const std::string>(reply.blob());
     });
   };
-  return snapshot::load_week_index(map_, manifest->seals(static_cast<int>(region.value)).week(), fetch);
+}
+
+Result<history::Week> WeekImporter::index_of(const std::string& url, RegionId region) const {
+  return stored_week(url, region).and_then([&](const pb::Week& stored) {
+    return snapshot::load_week_index(map_, stored, blobs_at(url));
+  });
 }
 
 Result<> WeekImporter::offer(const std::string& url, const pb::WeekOffer& offer, const snapshot::Blobs& blobs) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <span>
 
 #include "cli/cluster_maps.h"
@@ -14,21 +15,32 @@ namespace kestrel::cli {
 // then throw a Failure. What one has added by then stays, and is passed over the next time.
 class WeekImporter {
  public:
-  // Learns from those sources.
-  using Learner = std::function<history::Week(std::span<const history::Source>)>;
+  // Learns from those sources, of those roads.
+  using Learner = std::function<history::Week(std::span<const history::Source>, const history::RoadFilter&)>;
+  struct HalfHours {
+    std::set<history::Slot> learned;
+    std::set<history::Slot> known;
+  };
 
   WeekImporter(const ClusterOptions& cluster, const std::vector<std::filesystem::path>& map_files, Duration patience);
 
   // The one that is served.
   const map::Map& map() const { return map_; }
-  // Calls `learn` with the sources that the region does not know, if any. Returns once a snapshot has what that gave.
-  void add(RegionId region, std::vector<history::Source> sources, const Learner& learn) const;
+  // The --vehicle-labels of the ingest nodes.
+  std::vector<std::string> vehicle_labels() const;
+  // Teaches the region the sources that it does not know, and those that it does to roads which have come with a later
+  // map. Returns once a snapshot has that.
+  HalfHours add(RegionId region, std::vector<history::Source> sources, const Learner& learn) const;
   // Returns once calls are answered with all that was added.
   void await_service() const;
 
  private:
   auto insist(const auto& attempt) const;
   Result<snapshot::pb::Manifest> newest(const std::string& url) const;
+  history::Week for_new_roads(RegionId region, std::span<const history::Source> known, const Learner& learn) const;
+  void hand_over(RegionId region, const history::Week& week) const;
+  Result<snapshot::pb::Week> stored_week(const std::string& url, RegionId region) const;
+  snapshot::BlobSource blobs_at(const std::string& url) const;
   Result<history::Week> index_of(const std::string& url, RegionId region) const;
   Result<> check_has_borrowed(const std::string& url, RegionId region) const;
   Result<> offer(const std::string& url, const snapshot::pb::WeekOffer& offer, const snapshot::Blobs& blobs) const;
@@ -38,6 +50,8 @@ class WeekImporter {
   Duration patience_;
   net::LoopThread caller_;
   map::Map map_;
+  // 0 if the cluster has had no other map.
+  SnapshotId switched_at_ = 0;
 };
 
 }  // namespace kestrel::cli

@@ -126,6 +126,7 @@ void Pipeline::add_to(cluster::pb::Report& report) const {
         "{}% of probes are ignored, as the map has no profile for their vehicle; see --vehicle-labels", *percent));
   }
   for (std::string& label : intake_.ignored_labels()) report.add_ignored_vehicles(std::move(label));
+  for (std::string& label : intake_.labels().own()) report.add_vehicle_labels(std::move(label));
   for (const store::Backlog& backlog : status->backlog)
     report.set_backlog_bytes(report.backlog_bytes() + backlog.bytes);
   report.set_lacks_journal(status->lacks_journal);

@@ -38,8 +38,8 @@ def old_probes(now):
 
 
 class History(unittest.TestCase):
-    def build_map(self, name, piece_m, *flags):
-        count = ROAD_M // 200
+    def build_map(self, name, piece_m, *flags, road_m=ROAD_M):
+        count = road_m // 200
         nodes = [f'<node id="{n + 1}" lon="{at(200 * n)["lon"]:.7f}" lat="0.01"/>' for n in range(count + 1)]
         nodes += [f'<node id="{n + 101}" lon="{at(200 * n)["lon"]:.7f}" lat="0.012"/>' for n in range(count + 1)]
         tag = '<tag k="highway" v="primary"/></way>'
@@ -50,9 +50,9 @@ class History(unittest.TestCase):
         succeed("map", "build", self.folder / "road.osm", "--out", self.folder / name, *flags)
         return self.folder / name
 
-    def new_cluster(self, name, map_file):
+    def new_cluster(self, name, map_file, *flags):
         (self.folder / name).mkdir()
-        flags = ["--snapshot-period", "1"]
+        flags = ["--snapshot-period", "1", *flags]
         cluster = self.cluster = LocalCluster(Path(KESTREL).parent, map_file, self.folder / name, self.ports, flags)
         self.addCleanup(lambda: cluster.stop(cluster.everyone()))
         return cluster
@@ -151,6 +151,65 @@ class History(unittest.TestCase):
         own = wait_for("the probes", lambda: (got := self.ask()) and "vendors" not in got["snapshot"] and got)
         self.assertLess(int(own["snapshot"]["ageMs"]), 120_000)
         wait_for("their speeds", lambda: self.ask().get("durationsMs", [1e9])[0] < 0.7 * dated["durationsMs"][0])
+
+    def start_small(self, *flags, road_m=ROAD_M, node_flags=()):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        self.ports = itertools.count(free_ports(), 2)
+        first = self.build_map("first.map", 400, *flags, road_m=road_m)
+        self.new_cluster("small", first, *node_flags).bring_up({"ingest": 1, "traffic": 1, "query": 1})
+
+    def switch_to(self, *flags):
+        self.do("map", "stage", self.build_map("second.map", 400, *flags))
+        self.do("map", "switch")
+
+    def test_probes_with_the_clusters_own_label_are_imported_again_for_a_new_maps_roads(self):
+        self.start_small(road_m=2000, node_flags=["--vehicle-labels", "sedan=car"])
+        header, *rows = old_probes(int(time.time()))
+        probes = self.folder / "probes.csv"
+        labelled = [(header, "vehicle"), (rows[0], "tractor"), *((one, "sedan") for one in rows)]
+        probes.write_text("".join(f"{line.strip()},{label}\n" for line, label in labelled))
+        done = self.run_command("history", "import", probes)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertIn('Ignoring 1 probes of the vehicles ["tractor"]', done.stderr)
+        self.switch_to()
+        self.assertGreater(json.loads(self.do("history", "import", probes, "--json"))["halfHours"], 0)
+        self.assert_forecasts()
+        self.assertEqual(json.loads(self.do("history", "import", probes, "--json"))["halfHours"], 0)
+
+    def test_a_vendors_week_is_imported_again_for_a_new_maps_roads(self):
+        self.start_small(road_m=800)
+        typical = self.folder / "typical.csv"
+        typical.write_text("".join(f"{node},{node + 1}{',18' * 168}\n" for node in range(1, ROAD_M // 200 + 1)))
+        self.do("history", "import-speeds", typical)
+        self.switch_to()
+        self.do("history", "import-speeds", typical)
+        tomorrow = int(time.time() + 24 * HOUR_S) * 1000
+        self.assert_speed(wait_for("a forecast", partial(self.ask, departUnixMs=tomorrow)), SLOW_M_S)
+
+    def import_old_probes(self):
+        probes = self.folder / "probes.csv"
+        probes.write_text("".join(old_probes(int(time.time()))))
+        self.do("history", "import", probes)
+
+    def test_a_roll_back_brings_back_the_week_of_roads_that_a_map_lacked(self):
+        self.start_small()
+        self.import_old_probes()
+        self.do("map", "stage", self.build_map("short.map", 400, road_m=1200))
+        self.do("map", "switch", "--force")
+        self.do("map", "rollback")
+        self.assert_forecasts()
+
+    def test_a_rush_keeps_its_time_on_a_map_with_another_clock(self):
+        self.start_small("--time-zone", "UTC")
+        self.import_old_probes()
+        self.switch_to("--time-zone", "Asia/Tokyo")
+        self.assert_forecasts()
+
+    def test_a_switch_to_the_map_before_is_checked_like_any_other(self):
+        self.start_small("--profiles", "car")
+        self.switch_to("--profiles", "car,bicycle")
+        self.do("map", "stage", self.folder / "first.map")
+        self.assertIn("lacks the profile bicycle", self.run_command("map", "switch").stderr)
 
     def test_evaluate_answers_each_question_from_the_probes_before_it(self):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))

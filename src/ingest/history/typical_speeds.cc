@@ -9,8 +9,6 @@
 namespace kestrel::ingest {
 namespace {
 
-// No probe is this old.
-constexpr history::Slot kVendorsSlot = -1;
 constexpr float kMostKmh = 250;
 // What a road's mean counts for, in 1/64 of a passage.
 constexpr uint16_t kRoadWeight = 32 * 64;
@@ -72,7 +70,7 @@ float km_of(const map::Map& map, const Stretch& stretch) {
 
 }  // namespace
 
-TypicalSpeeds::TypicalSpeeds(const map::Map& map, LineReader lines) : map_(map), source_{kVendorsSlot, {0}} {
+TypicalSpeeds::TypicalSpeeds(const map::Map& map, LineReader lines) : map_(map), source_{history::kVendorsSlot, {0}} {
   const std::vector<Row> rows = read_rows(std::move(lines));
   std::vector<int64_t> nodes;
   for (const Row& row : rows) {
@@ -97,13 +95,13 @@ TypicalSpeeds::TypicalSpeeds(const map::Map& map, LineReader lines) : map_(map),
   rows_skipped_ = rows.size() - rows_used_;
 }
 
-history::Week TypicalSpeeds::week_of(RegionId region) const {
+history::Week TypicalSpeeds::week_of(RegionId region, const history::RoadFilter& roads) const {
   const IdRange<SegmentId> segments = map_.region(region).segments;
   std::vector<history::Lesson::Road> driven;
   std::vector<const Road*> series;
   for (const SegmentId id : segments) {
     const auto found = roads_.find(DirectedRoad::of(map_.segment(id)).index());
-    if (found == roads_.end() || map_.segment(id).has(map::Segment::kCopy)) continue;
+    if (found == roads_.end() || map_.segment(id).has(map::Segment::kCopy) || !roads(segments.index_of(id))) continue;
     driven.push_back({static_cast<uint32_t>(segments.index_of(id)), {}, 1});
     series.push_back(&found->second);
   }

@@ -27,6 +27,7 @@ class Intake {
   // Any thread.
   ProbeCounts counts() const;
   std::vector<std::string> ignored_labels() const;
+  const CarLabels& labels() const { return cars_; }
 
  private:
   // The map by whose regions batches are packed, and what names their drivers.

@@ -42,6 +42,13 @@ CarLabels::CarLabels(std::span<const std::string> own) {
   }
 }
 
+std::vector<std::string> CarLabels::own() const {
+  std::vector<std::string> entries;
+  entries.reserve(own_.size());
+  for (const auto& [label, profile] : own_) entries.push_back(fmt::format("{}={}", label, name_of(profile)));
+  return entries;
+}
+
 std::optional<Profile> CarLabels::profile_of_other(std::string_view label) const {
   const std::string name = folded(label);
   if (const auto own = own_.find(name); own != own_.end()) return own->second;

@@ -30,6 +30,8 @@ class CarLabels {
   }
   // Whether its probes count towards the cars' speeds.
   bool has(std::string_view label) const { return profile_of(label).value_or(Profile::kBicycle) <= Profile::kTaxi; }
+  // The operator's, as the constructor takes them.
+  std::vector<std::string> own() const;
 
  private:
   std::optional<Profile> profile_of_other(std::string_view label) const;
