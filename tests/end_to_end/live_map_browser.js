@@ -21,7 +21,7 @@ const faults = [];
 page.on('pageerror', (error) => faults.push(error.message));
 page.on('request', (request) => new URL(request.url()).origin === url || faults.push(`fetched ${request.url()}`));
 page.on('console', (message) =>
-  message.type() !== 'error' || /status of (40[134]|429|503)/.test(message.text()) || faults.push(message.text()));
+  message.type() !== 'error' || /status of (40[0134]|429|503)/.test(message.text()) || faults.push(message.text()));
 
 const pixelOf = (place) => page.evaluate((at) => Object.values(map.project(at)), place);
 const click = async (place) => page.mouse.click(...(await pixelOf(place)));
@@ -61,7 +61,7 @@ async function logIn() {
 async function roadNamesStayText() {
   await page.mouse.move(...(await pixelOf([10.001, 45])), {steps: 3});
   assert.equal(await page.textContent('#tooltip strong'), roadName);
-  assert.match(await page.textContent('#tooltip p'), /km\/h now/);
+  assert.match(await page.textContent('#tooltip p'), /km\/h at/);
   assert.equal(await page.locator('#tooltip img').count(), 0);
 }
 
@@ -94,10 +94,41 @@ async function findsARoute() {
 
   await page.fill('[name=depart]', new Date(Date.now() + 3 * 86_400_000).toISOString().slice(0, 16));
   await choose('tolls');
-  await page.locator('#citation', {hasText: /no-toll,.*0Z(, [\d.]+ s old)?$/}).waitFor();
+  await page.locator('#citation', {hasText: /no-toll,.*0Z(, [\d.]+ (s|min) old)?$/}).waitFor();
   await page.fill('[name=depart]', '');
   await choose('tolls');
-  await page.locator('#citation', {hasText: /^Snapshot \d+(, [\d.]+ s old)?$/}).waitFor();
+  await page.locator('#citation', {hasText: /^Snapshot \d+(, [\d.]+ (s|min) old)?$/}).waitFor();
+}
+
+async function aTimeThatIsHalfTypedOrPastIsSaidToBe() {
+  await page.focus('[name=depart]');
+  await page.keyboard.type('01');
+  await page.locator('#notice', {hasText: 'Finish the time'}).waitFor();
+  await page.fill('[name=depart]', '2020-01-01T00:00');
+  await page.locator('#notice', {hasText: 'Leave at a time from now'}).waitFor();
+  await page.fill('[name=depart]', '');
+}
+
+// The first answer is made to differ, as that for another hour does.
+async function anotherMetricIsNoDelay() {
+  await choose('tolls');
+  await page.route(/Matrix/, async (route) => {
+    const reply = await (await route.fetch()).json();
+    await route.fulfill({json: {...reply, durationsMs: reply.durationsMs.map((ms) => ms + 3_600_000)}});
+  }, {times: 1});
+  await choose('Match');
+  await click(CENTRE);
+  await page.locator('#citation', {hasText: 'no-toll'}).waitFor();
+  await choose('tolls');
+  await page.locator('#citation:visible', {hasNotText: 'no-toll'}).waitFor();
+  assert.equal(await page.locator('#drivers .better', {hasText: /^−(5\d|1:0\d):/}).count(), 0);
+}
+
+async function aProblemShowsThoughThePanelIsShut() {
+  await page.route(/Status/, async (route) =>
+    route.fulfill({json: {...await (await route.fetch()).json(), problems: ['no probes have come']}}));
+  await page.locator('#cluster-summary.warning', {hasText: 'a problem'}).waitFor();
+  await page.unrouteAll({behavior: 'wait'});
 }
 
 async function aMistypedTokenCostsNothing() {
@@ -235,7 +266,7 @@ async function showsAJam() {
   await click(along(0.8));
   await drawn('speeds', 1, 25);
   // The pointer has rested on the road since before it slowed.
-  await page.locator('#tooltip p', {hasText: /^1?\d(\.5)? km\/h now/}).waitFor();
+  await page.locator('#tooltip p', {hasText: /^1?\d(\.5)? km\/h at/}).waitFor();
   // These 120 m take about 10 s in free flow.
   await page.locator('#headline', {hasText: /^(0:[3-5]|[1-9])/}).waitFor();
   await page.click('#end-jams');
@@ -351,6 +382,7 @@ const showsSpeeds = () => choose('Speeds');
 
 try {
   for (const step of [logIn, roadNamesStayText, ranksDrivers, showsAnAreaAndAlternatives, findsARoute,
+    aTimeThatIsHalfTypedOrPastIsSaidToBe, anotherMetricIsNoDelay, aProblemShowsThoughThePanelIsShut,
     roadsStayWhileTilesAreRefused,
     saysWhereAPickupWent, anAnswerAgesWhileItsNodeIsFrozen, aMistypedTokenCostsNothing,
     jamsTheRoadAndDirectionOfTheRoute, jamsOutliveAReload, aClickBesideAStreetTakesTheNearerDirection,

@@ -23,7 +23,7 @@ export class NodeLost extends Error {}
 export class Refusal extends Error {
   /** @param {{code: string, message: string}} reply */
   constructor({code, message}) {
-    super(message);
+    super(message.startsWith('departUnixMs') ? 'Leave at a time from now to a year ahead.' : message);
     this.code = code;
   }
 }

@@ -10,7 +10,10 @@ export function showStatus(status) {
   const alive = status.nodes.filter((node) => node.alive).length;
   // Matching is too quick for a burst to show as unmatched probes. Each ingest node has a copy of those that wait.
   const waiting = Math.max(0, ...status.nodes.map(({report}) => Number(report?.backlogBytes ?? 0)));
-  show('cluster-summary', `${alive} of ${status.nodes.length} up, ${units.bytes(waiting)} of probes await a snapshot`);
+  // A phone shows only this line.
+  const news = status.problems?.length ? 'with a problem' : `${units.bytes(waiting)} of probes await a snapshot`;
+  show('cluster-summary', `${alive} of ${status.nodes.length} up, ${news}`);
+  byId('cluster-summary').className = status.problems?.length ? 'warning' : 'faint';
   byId('nodes').replaceChildren(...status.nodes.map((node) => nodeRow(node, status)));
   showProblems(status.problems ?? []);
 }

@@ -158,5 +158,5 @@ function describe({region, cell, junctions, flow, kmh, freeKmh}) {
   if (cell !== undefined) return `Region ${region}, cell ${cell} of ${junctions} junctions`;
   if (flow === undefined) return 'No speed is known';
   if (flow === 0) return 'Closed';
-  return kmh === undefined ? `${flow}% of free flow` : `${kmh} km/h now, ${freeKmh} in free flow`;
+  return kmh === undefined ? `${flow}% of free flow` : `${kmh} km/h at the last news, ${freeKmh} in free flow`;
 }

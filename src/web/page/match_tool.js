@@ -29,8 +29,8 @@ export function matchTool(view, question) {
 }
 
 class Match {
-  /** @type {number[] | undefined} */
-  #firstMs;
+  /** @type {{metric: string, ms: number[]} | undefined} The times to which later ones are compared. */
+  #first;
   /** @type {Driver | undefined} */
   #traced;
   /** @type {number | undefined} The index of the driver whose row was clicked. */
@@ -51,7 +51,8 @@ class Match {
   /** @returns {Promise<import('./question.js').Answer>} */
   async ask() {
     const request = {sources: this.sources, targets: [this.pickup], withDistances: true, withPositions: true};
-    const reply = await call('Matrix', {...request, ...chosenMetric()});
+    const metric = chosenMetric();
+    const reply = await call('Matrix', {...request, ...metric});
     const ranked = reply.durationsMs
       .map((durationMs, index) =>
         ({index, durationMs, distanceM: reply.distancesM[index], place: toLonLat(reply.sourcePositions[index])}))
@@ -59,7 +60,10 @@ class Match {
       .sort((a, b) => a.durationMs - b.durationMs);
     if (reply.unplaced?.some(({side}) => side === 'target')) throw new Error('There is no road near that place.');
     if (ranked.length === 0) throw new Error('No driver can reach that place. Click nearer to a road.');
-    const firstMs = (this.#firstMs ??= reply.durationsMs);
+    if (this.#first?.metric !== JSON.stringify(metric)) {
+      this.#first = {metric: JSON.stringify(metric), ms: reply.durationsMs};
+    }
+    const firstMs = this.#first.ms;
     return {
       snapshot: reply.snapshot,
       durationMs: ranked[0].durationMs,
@@ -112,7 +116,8 @@ class Match {
   async #trace(driver, row) {
     this.#traced = driver;
     const points = [this.sources[driver.index], this.pickup];
-    const route = await call('Route', {points, ...chosenMetric()}).catch(() => undefined);
+    const ask = async () => call('Route', {points, ...chosenMetric()});
+    const route = await ask().catch(() => undefined);
     if (this.#traced !== driver || !row.isConnected) return;
     this.view.draw('route', route ? [lineFeature(decodePolyline(route.polyline))] : []);
   }

@@ -84,7 +84,8 @@ export class Question {
     if (!this.#cited) return;
     const {snapshot, askedAt} = this.#cited;
     const ageMs = Number(snapshot.ageMs ?? 0) + performance.now() - askedAt;
-    const parts = [`Snapshot ${snapshot.id}`, snapshot.metric, !snapshot.degraded && `${units.age(ageMs)} old`];
+    const hasAge = !snapshot.degraded || Number(snapshot.ageMs) > 0;
+    const parts = [`Snapshot ${snapshot.id}`, snapshot.metric, hasAge && `${units.age(ageMs)} old`];
     show('citation', parts.filter(Boolean).join(', '));
   }
 
