@@ -2,6 +2,7 @@
 
 #include "base/hot_path.h"
 #include "history/week.h"
+#include "match/arithmetic.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -12,16 +13,32 @@ constexpr float kOldestS = 600;
 constexpr float kLongestQueueS = 120;
 constexpr float kFastestPace = 0.4F;
 constexpr float kSlowestPace = 10;
+// As in Flow.
+constexpr float kSlowestAlonePace = 2.5F;
 constexpr float kLeastPassages = 0.02F;
 
 }  // namespace
 
 // A stop is known only to within a leg.
-float LessonBook::counted_stop_s(const Passage& passage) const {
+float LessonBook::usual_stop_s(const Passage& passage) const {
   if (passage.stood_s <= kLongestGiveWayS + static_cast<float>(passage.leg_s)) return passage.stood_s;
-  if (passage.was_held_up) return std::min(passage.stood_s, kLongestQueueS);
   const bool is_red = passage.stood_s <= kLongestRedS && map_.segment(passage.segment).has(map::Segment::kSignal);
   return is_red ? passage.stood_s : 0;
+}
+
+void LessonBook::add_crawl(const Passage& passage, float queued_s, Crawl& crawl) const {
+  const map::Segment& segment = map_.segment(passage.segment);
+  // At lights, a crawl may be a wait that fell between two fixes.
+  const bool may_have_waited = segment.has(map::Segment::kSignal) && passage.left;
+  const float unseen_s = may_have_waited ? std::min(static_cast<float>(passage.leg_s), kLongestRedS) : 0;
+  const float credible_s = kSlowestAlonePace * passage.driven_m / match::metres_per_second(segment.free_flow) +
+                           std::max(std::max(passage.turn_s, unseen_s) - passage.stood_s, 0.F);
+  const float beyond_s = passage.moving_s + queued_s - credible_s;
+  if (beyond_s <= 0) return;
+  crawl.is_borne_out |= crawl.moving_s + crawl.waiting_s > 0 && crawl.driver != passage.driver;
+  crawl.driver = passage.driver;
+  crawl.waiting_s += passage.trust * std::min(beyond_s, queued_s);
+  crawl.moving_s += passage.trust * std::max(beyond_s - queued_s, 0.F);
 }
 
 KESTREL_HOT_PATH void LessonBook::add(const std::vector<Passage>& passages) {
@@ -30,14 +47,21 @@ KESTREL_HOT_PATH void LessonBook::add(const std::vector<Passage>& passages) {
     Sums& sums = sums_.edit(index);
     sums.driven_m += passage.trust * passage.driven_m;
     sums.moving_s += passage.trust * passage.moving_s;
-    sums.waiting_s += passage.trust * (counted_stop_s(passage) - passage.turn_s);
+    const float stop_s = usual_stop_s(passage);
+    const float queued_s = passage.was_held_up ? std::max(std::min(passage.stood_s, kLongestQueueS) - stop_s, 0.F) : 0;
+    sums.waiting_s += passage.trust * (stop_s + queued_s - passage.turn_s);
+    add_crawl(passage, queued_s, sums.crawl);
     sums.turning_s += passage.trust * std::max(passage.turn_s - passage.stood_s, 0.F);
   });
 }
 
 std::vector<history::Lesson::Road> LessonBook::take() {
   std::vector<history::Lesson::Road> roads;
-  sums_.for_each([&](uint32_t index, const Sums& sums) {
+  sums_.for_each([&](uint32_t index, Sums sums) {
+    if (!sums.crawl.is_borne_out) {
+      sums.moving_s -= sums.crawl.moving_s;
+      sums.waiting_s -= sums.crawl.waiting_s;
+    }
     const map::Segment& segment = map_.segment(segments_[index]);
     const float passages = 100 * sums.driven_m / static_cast<float>(std::max(segment.length_cm, 10U));
     if (passages < kLeastPassages) return;

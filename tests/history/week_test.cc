@@ -288,6 +288,26 @@ TEST_F(WeekTest, AVendorsTypicalWeekStartsOnSundayAndGivesWayToProbes) {
   EXPECT_THROW((ingest::TypicalSpeeds{town_.map(), LineReader::of_text(row + ",1", "file")}), Failure);
 }
 
+TEST_F(WeekTest, OneDeviceMakesNoJamUsualButTwoDo) {
+  const auto seconds_after = [&](int walkers) {
+    manifest_.mutable_seals(0)->clear_week();
+    std::vector<traffic::Fix> fixes = cars(kMondayMs, walkers, 1.5F);
+    // Each drives the first 200 m.
+    std::erase_if(fixes, [&](const traffic::Fix& fix) { return distance_m(town_.place('A'), fix.place) < 200; });
+    for (int walker = 0; walker < walkers; ++walker) {
+      for (const traffic::Fix& fix : cars(kMondayMs + walker * kMinuteMs + 110'000, 1, 10, 1 + walker)) {
+        if (distance_m(town_.place('A'), fix.place) < 199) fixes.push_back(fix);
+      }
+    }
+    std::ranges::stable_sort(fixes, {}, &traffic::Fix::unix_ms);
+    const pb::Week offered = week_of(fixes);
+    seal(kMondayMs + kDayMs, {}, &offered);
+    return std::max(foreseen_s("AB", kNextMondayMs + kSlotMs / 2), foreseen_s("BC", kNextMondayMs + kSlotMs / 2));
+  };
+  EXPECT_LT(seconds_after(1), 260);
+  EXPECT_GT(seconds_after(2), 450);
+}
+
 TEST_F(WeekTest, ItsBytesDoNotDependOnWhoDrove) {
   ASSERT_GT(week_of(cars(kMondayMs, 1, 5, 1)).roads_size(), 0);
   EXPECT_EQ(snapshot::blobs_of(week_of(cars(kMondayMs, 1, 5, 1))),
