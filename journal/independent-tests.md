@@ -161,7 +161,7 @@ Most of these ran on Porto with four profiles in 32 regions, under closures for 
 After two days of cars' history, a matrix's mean time was 920 s now for both cars and taxis. Ten minutes ahead it was 963 s and 814 s, and
 tomorrow at 08:00, 895 s and 699 s. Only the last is degraded for it. `history import-speeds` fills the weeks of all three motor profiles.
 
-In `speeds export`, 46 of 630,000 keys are repeated. [Known issues](../docs/known-issues.md#profiles-and-departures) has the rest.
+In `speeds export`, 46 of 630,000 keys are repeated. [Known issues](../README.md#known-issues) has the rest.
 
 ## Slow regions, split batches and shut roads
 

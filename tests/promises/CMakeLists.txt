@@ -35,6 +35,8 @@ short_run(pools loose 0.2 --seed 1 --ingest 3 --query 3
           --faults restored_volume:15,lose_all_query:1)
 short_run(feeds loose 0.2 --seed 5 --ingest 3 --query 3 --feeds-fail 110
           --faults none:60,kill_zone:8,unplug_zone:8,none:15)
+short_run(metrics loose 0.2 --seed 6 --ingest 3 --query 3 --metrics
+          --faults kill_query:6,switch+freeze_traffic:6,kill_leader:6)
 
 # Planting a bug takes a build of its own. This only sees that each still fits the source.
 file(GLOB bugs CONFIGURE_DEPENDS planted/*.patch)
