@@ -23,8 +23,7 @@ constexpr std::pair<std::string_view, net::Access> kIngestNodeMethods[] = {
 };
 
 net::Headers headers_of(const v1::Snapshot& snapshot, net::Headers others = {}) {
-  add_snapshot_header(others, snapshot.id());
-  if (snapshot.no_lease()) others.add(client::kNoLeaseHeader, "1");
+  add_snapshot_headers(others, snapshot);
   return others;
 }
 

@@ -15,8 +15,9 @@ SnapshotId floor_of(const net::Exchange& exchange) {
   return *id;
 }
 
-void add_snapshot_header(net::Headers& headers, SnapshotId id) {
-  headers.add(kSnapshotHeader, fmt::format_int{id}.c_str());
+void add_snapshot_headers(net::Headers& headers, const v1::Snapshot& snapshot) {
+  headers.add(kSnapshotHeader, fmt::format_int{snapshot.id()}.c_str());
+  if (snapshot.no_lease()) headers.add(client::kNoLeaseHeader, "1");
 }
 
 }  // namespace kestrel::api

@@ -38,30 +38,39 @@ constexpr std::string_view kUnsure = "this node cannot be sure which snapshot is
 tl::unexpected<Error> unsure() { return error(Code::kUnavailable, "{}", kUnsure); }
 bool is_for_lack_of_lease(const Error& refusal) { return refusal.message.ends_with(kUnsure); }
 
-void mark_no_lease(auto& answer) { answer.mutable_snapshot()->set_no_lease(true); }
+// Each returns whether it found room for the mark.
+bool mark_no_lease(auto& answer) {
+  answer.mutable_snapshot()->set_no_lease(true);
+  return true;
+}
 
-void mark_no_lease(Error& failure) {
+bool mark_no_lease(Error& failure) {
   std::optional<v1::Snapshot> snapshot = client::detail_of<v1::Snapshot>(failure);
-  if (!snapshot) return;
+  if (!snapshot) return false;
   snapshot->set_no_lease(true);
   client::set_detail(failure, *snapshot);
+  return true;
 }
 
-void mark_no_lease(v1::BatchResponse& batch) {
+bool mark_no_lease(v1::BatchResponse& batch) {
+  bool is_marked = false;
   for (v1::BatchResult& result : *batch.mutable_results()) {
-    if (result.has_matrix()) mark_no_lease(*result.mutable_matrix());
-    if (result.has_route()) mark_no_lease(*result.mutable_route());
+    if (result.has_matrix()) is_marked |= mark_no_lease(*result.mutable_matrix());
+    if (result.has_route()) is_marked |= mark_no_lease(*result.mutable_route());
     if (!result.has_error()) continue;
     Error failure = client::error_in(result.error());
-    mark_no_lease(failure);
+    is_marked |= mark_no_lease(failure);
     client::set_result(failure, result);
   }
+  return is_marked;
 }
 
+// A batch in which no call got an answer would name its snapshot with no mark, so it is refused.
 template <typename Out>
 query::Done<Out> with_no_lease(query::Done<Out> done) {
   return [done = std::move(done)](Result<Out> answer) mutable {
-    answer ? mark_no_lease(*answer) : mark_no_lease(answer.error());
+    if (!answer) mark_no_lease(answer.error());
+    if (answer && !mark_no_lease(*answer)) answer = unsure();
     done(std::move(answer));
   };
 }

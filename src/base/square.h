@@ -44,6 +44,8 @@ struct SquareFeed {
   static constexpr uint32_t kSeveralDrivers = 8;
   // Usual drivers that were learned from fewer minutes may have been passers-by.
   static constexpr uint32_t kSettledMinutes = 5;
+  // The lag of a square that has never had a time. It is the most that a seal holds.
+  static constexpr int64_t kNeverMs = int64_t{UINT32_MAX} * 100;
   bool operator==(const SquareFeed&) const = default;
 
   Square square;

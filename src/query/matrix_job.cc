@@ -4,6 +4,7 @@
 
 #include "closures/arrival_copies.h"
 #include "map/open_turns.h"
+#include "query/places_in_reach.h"
 
 namespace kestrel::query {
 namespace {
@@ -110,32 +111,11 @@ void MatrixJob::find_places_passed() {
     if (matrix_.times_ms[pair] == kNoPath) return -1.0;
     return measures_ ? static_cast<double>(matrix_.lengths_cm[pair]) / 100 : matrix_.times_ms[pair] * kTopMPerMs;
   };
-  double reach_m = 0;
-  for (size_t pair = 0; pair < matrix_.times_ms.size(); ++pair) reach_m = std::max(reach_m, longest_m(pair));
-
+  std::vector<Coordinate> points(snaps_.size());
+  std::ranges::transform(snaps_, points.begin(), &map::Snap::place);
   const size_t rows = sources_.point_count();
-  const size_t columns = targets_.point_count();
-  const Coordinate hub = targets_.parts().front().place;
-  std::vector<double> away_m(snaps_.size());
-  const auto could_pass = [&](Square square) {
-    std::ranges::transform(snaps_, away_m.begin(),
-                           [&](const map::Snap& snap) { return square.distance_m(snap.place); });
-    for (size_t row = 0; row < rows; ++row) {
-      for (size_t column = 0; column < columns && away_m[row] <= reach_m; ++column) {
-        if (away_m[row] + away_m[rows + column] <= longest_m(row * columns + column)) return true;
-      }
-    }
-    return false;
-  };
-  const double near_m = furthest_m(snaps_, hub) + reach_m / 2;
-  const auto pass_oldest = [&](const auto& counts) {
-    if (const auto oldest = places_->oldest_stale_near(hub, near_m, own_lag_ms(), std::cref(counts)))
-      passed_.push_back(oldest->centre());
-  };
-  pass_oldest(could_pass);
-  // A vendor may have made that one fresh.
-  if (!passed_.empty() && places_->lag_ms_at(passed_.front()) == 0)
-    pass_oldest([&](Square square) { return places_->lag_ms_at(square.centre()) != 0 && could_pass(square); });
+  append_oldest_in_reach(*places_, {std::span{points}.first(rows), std::span{points}.subspan(rows), longest_m},
+                         passed_);
 }
 
 bool MatrixJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {

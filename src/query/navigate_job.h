@@ -18,6 +18,10 @@ class NavigateJob {
   Result<Response> reply();
   std::span<const RegionId> regions_used() const { return regions_; }
   std::span<const Coordinate> places_passed() const { return places_passed_; }
+  void append_stale_in_reach(const snapshot::PlaceIndex& places, const Response& reply,
+                             std::vector<Coordinate>& out) const {
+    best_->append_stale_in_reach(places, reply.best(), out);
+  }
   void append_places(std::vector<Coordinate>& places) const { best_->append_places(places); }
 
  private:

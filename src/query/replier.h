@@ -29,8 +29,9 @@ class Replier {
     Result<typename J::Response> response = job.reply();
     places_.clear();
     job.append_places(places_);
+    const std::span<const Coordinate> passed = places_on_the_way(job, response, staged.snapshot->places_for(profile));
     // "No route" is an answer too, and rests on every region.
-    const Grounds grounds{response ? job.regions_used() : std::span<const RegionId>{}, places_, job.places_passed(),
+    const Grounds grounds{response ? job.regions_used() : std::span<const RegionId>{}, places_, passed,
                           !std::is_same_v<typename J::Request, v1::MatchRequest>,      profile, staged.metric.slot};
     if (!response) {
       cite_in(response.error(), staged, grounds, refuse_degraded, now);
@@ -49,6 +50,19 @@ class Replier {
   }
 
  private:
+  // Those that the job passed, and for a route those that it may have gone round. They last until the next reply.
+  std::span<const Coordinate> places_on_the_way(const auto& job, const auto& response,
+                                                const snapshot::PlaceIndex& index) {
+    if constexpr (requires { job.append_stale_in_reach(index, *response, on_the_way_); }) {
+      if (response && index.has_stale()) {
+        on_the_way_.assign(job.places_passed().begin(), job.places_passed().end());
+        job.append_stale_in_reach(index, *response, on_the_way_);
+        return on_the_way_;
+      }
+    }
+    return job.places_passed();
+  }
+
   static size_t distances_in(const v1::MatrixResponse& response) { return response.distances_m_size(); }
   static size_t distances_in(const auto& /*response*/) { return 0; }
   static bool heeds_trails(const Staged& staged);
@@ -57,6 +71,7 @@ class Replier {
 
   const Duration degraded_after_;
   std::vector<Coordinate> places_;
+  std::vector<Coordinate> on_the_way_;
   uint32_t replies_ = 0;
 };
 

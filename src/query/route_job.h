@@ -5,6 +5,7 @@
 #include "map/waypoints.h"
 #include "query/gated_trips.h"
 #include "query/job.h"
+#include "query/places_in_reach.h"
 
 namespace kestrel::query {
 
@@ -30,6 +31,17 @@ class RouteJob {
   Result<Response> reply();
   std::span<const Coordinate> places_passed() const { return passed_; }
   std::span<const RegionId> regions_used() const { return span_of(regions_); }
+  // For each leg of its reply, as in query/places_in_reach.h.
+  void append_stale_in_reach(const snapshot::PlaceIndex& places, const Response& reply,
+                             std::vector<Coordinate>& out) const {
+    const auto place_of = [this](int point) {
+      return std::span{&std::ranges::lower_bound(span_of(stops_), point, {}, &Stop::point)->snap.place, 1};
+    };
+    for (int leg = 0; leg < reply.legs_size(); ++leg) {
+      const auto length_m = [&](size_t) { return reply.legs(leg).distance_m(); };
+      append_oldest_in_reach(places, {place_of(leg), place_of(leg + 1), length_m}, out);
+    }
+  }
   void append_places(std::vector<Coordinate>& places) const {
     for (const Stop& stop : stops_) {
       if (stop.snap.placed()) places.push_back(stop.snap.place);

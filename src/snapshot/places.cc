@@ -92,6 +92,7 @@ Famine find_famine(const std::vector<Candidate>& all, uint32_t busiest) {
   for (const Candidate& one : all) {
     const uint32_t usual = one.place.usual_drivers;
     if (!is_starved(one) || (usual < kTooManyToPass && is_passing(one.place, busiest))) continue;
+    if (one.place.lag_ms == SquareFeed::kNeverMs) continue;
     if (!is_everywhere && may_be_a_lull(one)) continue;
     if (usual >= famine.usual_drivers) famine = {famine.places, one.place.square.centre(), usual, one.silent_ms};
     ++famine.places;
@@ -179,19 +180,36 @@ PlaceIndex::PlaceIndex(const pb::Manifest& manifest, std::span<const std::option
   for (const Candidate& one : all) newest_ = std::max(newest_, one.as_of.value_or(newest_));
   for (const Candidate& one : all) {
     const SquareFeed& place = one.place;
-    if (!one.as_of && !place.has_old_jam) continue;
-    int64_t lag_ms = kUndated;
-    if (one.as_of)
-      lag_ms = std::min(std::chrono::ceil<std::chrono::milliseconds>(newest_ - *one.as_of).count(), lag_ms - 1);
     const bool is_busy =
         place.has_old_jam || (place.usual_drivers >= SquareFeed::kSeveralDrivers && !is_passing(place, busiest));
-    if (is_busy && (lag_ms > kStaleLagMs || place.has_old_jam))
-      stale_[place.square.row()].push_back({place.square, static_cast<uint32_t>(lag_ms)});
     if (place.has_old_jam) with_old_jam_.push_back(place.square);
-    slot_of(slots_, place.square) = {place.square, static_cast<uint32_t>(lag_ms), is_busy};
+    slot_of(slots_, place.square) = {place.square, one.as_of ? lag_behind(newest_, *one.as_of) : kUndated, is_busy};
+  }
+  std::ranges::sort(with_old_jam_);
+  newest_of_all_ = newest_;
+  list_stale();
+}
+
+uint32_t PlaceIndex::lag_behind(Instant newest, Instant as_of) {
+  return std::min<int64_t>(std::chrono::ceil<std::chrono::milliseconds>(newest - as_of).count(), kUndated - 1);
+}
+
+uint32_t PlaceIndex::lag_ms_of(Square square) const {
+  if (const auto vendor = vendors_.find(square); vendor != vendors_.end())
+    return lag_behind(newest_of_all_, vendor->second.as_of);
+  const uint32_t lag_ms = slot_of(slots_, square).lag_ms;
+  return lag_ms == kUndated ? kUndated : lag_behind(newest_of_all_, newest_ - std::chrono::milliseconds{lag_ms});
+}
+
+void PlaceIndex::list_stale() {
+  stale_.clear();
+  for (const Slot& slot : slots_) {
+    if (slot.is_busy == 0) continue;
+    const uint32_t lag_ms = lag_ms_of(slot.square);
+    if (lag_ms > kStaleLagMs || std::ranges::binary_search(with_old_jam_, slot.square))
+      stale_[slot.square.row()].push_back({slot.square, lag_ms});
   }
   for (auto& [row, places] : stale_) std::ranges::stable_sort(places, std::greater{}, &Stale::lag_ms);
-  std::ranges::sort(with_old_jam_);
 }
 
 void PlaceIndex::add_vendors(const pb::Seal& seal, Instant made) {
@@ -206,6 +224,7 @@ void PlaceIndex::add_vendors(const pb::Seal& seal, Instant made) {
                                                         std::min(as_of, made - timers::kOldestUnmarked);
       if (has_probes || std::ranges::binary_search(with_old_jam_, square)) continue;
       if (Vendor& known = vendors_[square]; as_of > known.as_of) known = {as_of, vendor.vendor()};
+      newest_of_all_ = std::max(newest_of_all_, as_of);
     }
   }
 }
@@ -217,12 +236,6 @@ void PlaceIndex::name_vendors(std::span<const Coordinate> points, v1::Snapshot& 
         std::count(citation.vendors().begin(), citation.vendors().end(), found->second.name) == 0)
       citation.add_vendors(found->second.name);
   }
-}
-
-uint32_t PlaceIndex::lag_ms_at(Coordinate point) const {
-  const Square square = Square::at(point);
-  const uint32_t lag_ms = slot_of(slots_, square).lag_ms;
-  return lag_ms == kUndated || vendors_.contains(square) ? 0 : lag_ms;
 }
 
 std::optional<Square> PlaceIndex::oldest_stale_near(Coordinate point, double distance_m, uint32_t lag_ms,

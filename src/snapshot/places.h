@@ -58,6 +58,8 @@ class PlaceIndex {
   // Lets vendors' live speeds date the squares that have no old jam, and that probes have not dated for ten minutes.
   // The seal was made no sooner than `made`.
   void add_vendors(const pb::Seal& seal, Instant made);
+  // Call it after the last of those.
+  void list_stale();
   // Names those that date any of the points.
   void name_vendors(std::span<const Coordinate> points, v1::Snapshot& citation) const;
   bool has_vendors() const { return !vendors_.empty(); }
@@ -68,10 +70,10 @@ class PlaceIndex {
   // Starts loading what that will read for a point.
   void expect(Coordinate point) const { prefetch(&slots_[home_slot(Square::at(point), slots_.size())]); }
   static size_t home_slot(Square square, size_t slots) { return uint64_t{square.key * 0x9E3779B1U} * slots >> 32; }
-  // How far the probes of a point's place lie behind the newest. It is 0 if they do not date it.
-  uint32_t lag_ms_at(Coordinate point) const;
-  // A place is stale if it usually has a feed, and is clearly behind the newest. This gives the oldest within that
-  // distance that lags by over `lag_ms` and `counts`. Every place of a late region is stale, and every call asks.
+  // How far a point's place lies behind the newest, whether probes or a vendor date it. One of unknown age lags most.
+  uint32_t lag_ms_at(Coordinate point) const { return lag_ms_of(Square::at(point)); }
+  // A place is stale if it usually has a feed, and clearly lags. This gives the oldest within that distance that lags
+  // by over `lag_ms` and `counts`. Every place of a late region is stale, and every call asks.
   std::optional<Square> oldest_stale_near(Coordinate point, double distance_m, uint32_t lag_ms,
                                           const std::function<bool(Square)>& counts) const;
   bool has_stale() const { return !stale_.empty(); }
@@ -97,11 +99,16 @@ class PlaceIndex {
     std::string name;
   };
 
-  // A hash table, at most half full, of the squares whose time is known, or that have an old jam.
+  static uint32_t lag_behind(Instant newest, Instant as_of);
+  uint32_t lag_ms_of(Square square) const;
+
+  // A hash table, at most half full.
   std::vector<Slot> slots_ = std::vector<Slot>(1);
   // By row, with the oldest first.
   std::map<int32_t, std::vector<Stale>> stale_;
+  // By probes, and by vendors too.
   Instant newest_ = Instant::min();
+  Instant newest_of_all_ = Instant::min();
   Famine famine_;
   // Ascending.
   std::vector<Square> with_old_jam_;

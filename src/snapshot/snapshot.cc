@@ -81,6 +81,7 @@ void Snapshot::index_places() {
       const std::optional<Instant> made = freshness[region].complete_as_of;
       if (made && profile_of(seal(region)) == profile) index.add_vendors(seal(region), *made);
     }
+    if (index.has_vendors()) index.list_stale();
   }
 }
 

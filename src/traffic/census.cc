@@ -157,6 +157,14 @@ KESTREL_HOT_PATH void DriversByTick::add(const DriversByTick& other) {
   add(other.history_, history_);
 }
 
+std::optional<int64_t> DriversByTick::last_with(uint32_t drivers, int64_t ticks) const {
+  for (int64_t tick = ticks - 1; tick >= 0; --tick) {
+    const auto in = [=](const std::vector<uint32_t>& counts) { return tick < std::ssize(counts) ? counts[tick] : 0; };
+    if (in(feed_) + in(history_) >= drivers) return tick;
+  }
+  return std::nullopt;
+}
+
 std::vector<MinuteDrivers> DriversByTick::by_minute() const {
   if (feed_.empty() && history_.empty()) return {};
   std::vector<MinuteDrivers> minutes(std::max(feed_.size(), history_.size()) / kTicksPerMinute - 1);

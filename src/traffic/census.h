@@ -74,6 +74,8 @@ class DriversByTick {
   void add(const DriversByTick& other);
   // Empty if there are no drivers.
   std::vector<MinuteDrivers> by_minute() const;
+  // The latest of the first `ticks` at which so many were under way.
+  std::optional<int64_t> last_with(uint32_t drivers, int64_t ticks) const;
 
  private:
   // Each is empty in place of all zeros.

@@ -40,12 +40,12 @@ std::vector<Square> squares_near(Square middle, int more_columns = 0) {
   return near;
 }
 
-std::vector<MinuteDrivers> minutes_in(std::span<const Square> squares, const BySquare<DriversByTick>& ticks) {
+DriversByTick total_in(std::span<const Square> squares, const BySquare<DriversByTick>& ticks) {
   DriversByTick total;
   for (const Square square : squares) {
     if (const DriversByTick* const found = ticks.find(square)) total.add(*found);
   }
-  return total.by_minute();
+  return total;
 }
 
 std::optional<uint32_t> drivers_set_at(Square square, const UsualSettings& settings) {
@@ -89,15 +89,16 @@ void Places::restore(const Times& times, int64_t made_unix_ms, bool undated, int
   forgotten_until_ = now();
   doubts_sightings_ = undated || set_back_ms > 0;
   newest_unix_ms_ = times.newest_unix_ms;
-  if (newest_unix_ms_ == 0) return;
   const int64_t newest_ms = std::min(newest_unix_ms_ - set_back_ms, made_unix_ms);
-  if (!undated) newest_ = newest_ms / 1000;
+  if (!undated && newest_unix_ms_ != 0) newest_ = newest_ms / 1000;
   for (const SquareFeed& entry : times.entries) {
     if (!places_.contains(entry.square)) continue;
     Place& place = places_[entry.square];
-    place.time = (newest_ms - entry.lag_ms) / 1000;
-    place.undated = undated || entry.undated;
-    place.fed = place.undated ? 0 : *place.time;
+    if (newest_unix_ms_ != 0 && entry.lag_ms != SquareFeed::kNeverMs) {
+      place.time = (newest_ms - entry.lag_ms) / 1000;
+      place.undated = undated || entry.undated;
+      place.fed = place.undated ? 0 : *place.time;
+    }
     place.usual = entry.usual_drivers;
     // It stands for one minute if no memory follows.
     if (place.usual != 0) place.settled.hour = {place.usual};
@@ -129,7 +130,7 @@ void Places::pass_time(int64_t now_unix_ms) {
     const BySquare<DriversByTick> ticks = open_ticks();
     for (auto& [square, place] : places_) {
       int64_t minute = first_open_minute();
-      for (const MinuteDrivers drivers : minutes_in(squares_near(square), ticks) | std::views::take(minutes))
+      for (const MinuteDrivers drivers : total_in(squares_near(square), ticks).by_minute() | std::views::take(minutes))
         place.settled.learn(minute++, drivers, place.set_drivers);
     }
   }
@@ -245,13 +246,30 @@ void Places::close_round() {
   census_.erase_if([](const SquareCensus& square) { return square == SquareCensus{}; });
 }
 
+// The usual drivers were under way at once, so a quorum must be too: over minutes, a few cars that take turns or change
+// their ids add up to any number. Ticks tell that, and sightings tell the second.
+std::optional<int64_t> Places::last_quorum(std::span<const SquareCensus* const> census, const DriversByTick& under_way,
+                                           uint32_t usual) const {
+  const uint32_t quarter = quarter_of(usual);
+  const std::optional<int64_t> sighted = time_of_quorum(census, std::max(quarter, kLeastQuorum));
+  if (!sighted) return std::nullopt;
+  const int64_t first_s = first_open_minute() * 60;
+  std::optional<int64_t> until;
+  if (const auto tick = under_way.last_with(quarter, (now() - first_s) / kTickS + 1))
+    until = first_s + (*tick + 1) * kTickS;
+  if (sighted <= until) return sighted;
+  // A feed that is just back has had no tick yet. No error of a sample makes a quorum look twice as large.
+  const uint32_t surely = quarter <= SquareCensus::kSample ? quarter : 2 * quarter;
+  return time_of_quorum(census, surely) > now() - kTickS ? sighted : until;
+}
+
 void Places::date(Square square, const BySquare<DriversByTick>& ticks, Place& place) {
   const std::vector<Square> near = squares_near(square);
-  find_usual(minutes_in(near, ticks), place);
+  const DriversByTick under_way = total_in(near, ticks);
+  find_usual(under_way.by_minute(), place);
 
   const std::optional<int64_t> before = place.time;
-  const std::optional<int64_t> counted =
-      time_of_quorum(census_of(near), std::max(quarter_of(place.usual), kLeastQuorum));
+  const std::optional<int64_t> counted = last_quorum(census_of(near), under_way, place.usual);
   if (counted && std::exchange(place.undated, false)) place.time.reset();
   // Its last time stands only as far as the sightings that gave it are forgotten.
   if (place.time) place.time = std::min(*place.time, std::max(forgotten_until_, now() - kFreshS - 1));
@@ -298,10 +316,12 @@ Places::Times Places::times() const {
     const int64_t jam_s = jam_heard_.contains(square) ? jam_age_s(square) : 0;
     const bool has_old_jam = jam_s > kOldJamS;
     if (!has_old_jam) times.jam_age_ms = std::max(times.jam_age_ms, jam_s * 1000);
-    if (!place.time && !has_old_jam) continue;
+    const bool has_time = place.time || has_old_jam;
+    if (!has_time && place.usual < SquareFeed::kSeveralDrivers) continue;
     const int64_t time = std::min(place.time.value_or(now()), has_old_jam ? now() - jam_s : now());
+    const int64_t lag_s = std::max<int64_t>(newest_.value_or(newest_unix_ms_ / 1000) - time, 0);
     times.entries.push_back({.square = square,
-                             .lag_ms = std::max<int64_t>(newest_.value_or(newest_unix_ms_ / 1000) - time, 0) * 1000,
+                             .lag_ms = has_time ? lag_s * 1000 : SquareFeed::kNeverMs,
                              .undated = place.undated || !place.time,
                              .usual_drivers = place.usual,
                              .minutes = place.minutes,

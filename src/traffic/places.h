@@ -31,9 +31,10 @@ enum class Worth : uint8_t {
 //
 // 1. A driver counts for a place at the time of its newest fix that moved along a road nearby, and no later than that
 //    fix was first received.
-// 2. The place's quorum is a quarter of the drivers that it usually has in a minute, and at least three.
+// 2. The place's quorum is a quarter of the drivers that it usually has under way at once, and at least three.
 // 3. "Usually" is the median for that half hour over the last seven days, or a number that the operator sets.
-// 4. The place's age is how far back one must go to count a quorum of different drivers.
+// 4. The place's age is how far back one must go to count a quorum of different drivers, and to find that quarter
+//    under way at once.
 //
 // query/citation.h has the fifth sentence. Use from one thread at a time. Keeps a copy of the map.
 class Places {
@@ -145,6 +146,8 @@ class Places {
   void find_usual(std::span<const MinuteDrivers> open_minutes, Place& place) const;
   void file_reports();
   void count_sightings();
+  std::optional<int64_t> last_quorum(std::span<const SquareCensus* const> census, const DriversByTick& under_way,
+                                     uint32_t usual) const;
   void date(Square square, const BySquare<DriversByTick>& ticks, Place& place);
 
   map::Map map_;

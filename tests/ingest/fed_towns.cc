@@ -47,7 +47,10 @@ void FedTowns::pack(char mark, const Fleet& fleet, int ago_s, std::string& part)
   const int64_t second = second_ - ago_s + 3600;
   for (int64_t car = second % 4; car < fleet.cars; car += 4) {
     traffic::Fix fix{static_cast<uint64_t>(mark * 1'000'000 + car), now_ms() - int64_t{1000} * (fleet.late_s + ago_s)};
-    int64_t east_m = fleet.is_parked ? 300 * car : (second * 10 + car * 37) % 900;
+    const int64_t own_second = second + 371 * car;
+    if (fleet.trip_s != 0) fix.driver += own_second / fleet.trip_s * 1000;
+    const int64_t waited_s = own_second / 600 * fleet.waits_s + std::min<int64_t>(own_second % 600, fleet.waits_s);
+    int64_t east_m = fleet.is_parked ? 300 * car : ((second - waited_s % 90) * 10 + car * 37) % 900;
     if (fleet.queues_from) {
       const int64_t halt_m = 500 - 8 * car;
       east_m = std::min((second_ - ago_s - *fleet.queues_from - 3 * car) * 10, halt_m);

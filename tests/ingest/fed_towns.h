@@ -27,6 +27,10 @@ class FedTowns : public testing::Test {
     bool newest_first = false;
     // If set, its cars instead set out at that second, and halt in a line.
     std::optional<int64_t> queues_from;
+    // If set, each car takes a new id this often.
+    int trip_s = 0;
+    // For how much of every ten minutes each car waits where it is.
+    int waits_s = 0;
   };
 
   // A seal is made every fifth second.

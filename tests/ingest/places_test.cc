@@ -78,6 +78,65 @@ TEST_F(PlacesTest, ARouteIsAsOldAsATownThatItCrossesButNotAsAnEmptyRoad) {
   EXPECT_LT(age_by_way_of_s('A', Coordinate::from_degrees(100, 10)), 6);
 }
 
+TEST_F(PlacesTest, ALossShowsAmongDriversWhoWaitBetweenRides) {
+  fleets_['A'] = {.cars = 200, .waits_s = 360};
+  run_for(1min);
+  EXPECT_LT(ages_during(10min, 'A').second, 6);
+  fleets_['A'].cars = 30;
+  run_for(10min + 10s);
+  EXPECT_GT(ages_during(30min, 'A').first, 600);
+}
+
+TEST_F(PlacesTest, ALossShowsAmongIdsThatLastOneTrip) {
+  fleets_ = {{'A', {.cars = 100, .trip_s = 600}}, {'C', {.cars = 100, .trip_s = 120}}};
+  run_for(1min);
+  for (const char mark : {'A', 'C'}) EXPECT_LT(ages_during(5min, mark).second, 6) << mark;
+  for (auto& [mark, fleet] : fleets_) fleet.cars = 15;
+  run_for(10min + 10s);
+  for (const char mark : {'A', 'C'}) EXPECT_GT(ages_during(15min, mark).first, 600) << mark;
+}
+
+TEST_F(PlacesTest, TheErrorOfASampleHidesNoLossOfOverThreeQuarters) {
+  // Each new set of ids is another sample.
+  fleets_['A'] = {.cars = 500, .trip_s = 600};
+  run_for(3min);
+  fleets_['A'].cars = 110;
+  run_for(10min + 10s);
+  EXPECT_GT(ages_during(3h, 'A').first, 600);
+}
+
+TEST_F(PlacesTest, ADeadTownCountsForTheRoutesThatCrossItAfterRestartsAndSwitches) {
+  fleets_['C'] = {40};
+  run_for(10min);
+  fleets_.erase('C');
+  run_for(11min);
+  take_over(true);
+  run_for(30s);
+  EXPECT_LT(age_s('A'), 2);
+  EXPECT_EQ(age_by_way_of_s('A', town_.place('C')), kUnknown);
+  EXPECT_LT(age_by_way_of_s('A', town_.place('D')), 2);
+  // So a region starts whose times were not its own, or whose main source had none.
+  seal_.clear_fixes_unix_ms();
+  switch_maps();
+  run_for(30s);
+  EXPECT_LT(age_s('A'), 2);
+  EXPECT_EQ(age_by_way_of_s('A', town_.place('C')), kUnknown);
+}
+
+TEST_F(PlacesTest, ADeclaredTownCountsForTheRoutesThatCrossItBeforeItsFirstQuorum) {
+  usual_ = {{40, town_.place('C'), 1000}};
+  take_over();
+  fleets_['C'] = {5};
+  for (int owner = 0; owner < 2; ++owner, take_over()) {
+    run_for(2min);
+    EXPECT_EQ(age_by_way_of_s('A', town_.place('C')), kUnknown);
+    EXPECT_EQ(famine(), "");
+  }
+  fleets_['C'] = {40};
+  run_for(20s);
+  EXPECT_LT(age_by_way_of_s('A', town_.place('C')), 6);
+}
+
 TEST_F(PlacesTest, AFallToAFifthIsStillOldHoursLater) {
   fleets_['A'] = {120};
   run_for(8min);

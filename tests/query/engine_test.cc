@@ -316,7 +316,8 @@ class Street : public testing::Test {
     *trip.add_targets() = point_at(town.place('L'));
   }
   Staged at_kmh(SnapshotId id, double kmh, Duration age = 1s) {
-    return stage(town.map(), id, [kmh](SegmentId) { return map::Speed::from_kmh(kmh); }, age);
+    return stage(
+        town.map(), id, [kmh](SegmentId) { return map::Speed::from_kmh(kmh); }, age);
   }
 
   test::Town town{"A-B-C-D-E-F-G-H-I-J-K-L", {.build = {.region_segments = 6, .leaf_junctions = 2}}};
@@ -667,6 +668,68 @@ TEST(Engine, AMatrixIsAsOldAsAStalePlaceThatItsPathsCouldPass) {
   }
 }
 
+TEST(Engine, EveryCallIsDegradedByADeadTownThatItsTripGoesRound) {
+  const test::Town town{R"(
+    X-1-3-A-------------B--------------C-2-Y
+          |                            |
+          |                            |
+          |                            |
+          |                            |
+          |                            |
+          D----------------------------F)",
+                        {.column_m = 1000, .row_m = 1000}};
+  const Square dead = Square::at(town.place('B'));
+  for (const SquareFeed feed : {SquareFeed{dead, to_ms(11min), false, 6000, 30}, {dead, 0, true, 6000, 30}}) {
+    Staged staged =
+        stage(town.map(), 1, [&](SegmentId id) { return map::Speed::from_kmh(id == town.segment("BC") ? 5 : 36); });
+    const auto snapshot = std::make_shared<snapshot::Snapshot>(*staged.snapshot);
+    std::vector<SquareFeed> places = snapshot::places_of(snapshot->manifest.seals(0));
+    *std::ranges::find(places, dead, &SquareFeed::square) = feed;
+    for (auto& seal : *snapshot->manifest.mutable_seals()) snapshot::set_places(places, seal);
+    snapshot->index_places();
+    staged.snapshot = snapshot;
+    TestCluster cluster{town.map()};
+    cluster.put(staged);
+    for (const char end : {'2', '3'}) {
+      v1::MatrixRequest matrix;
+      v1::RouteRequest route;
+      v1::NavigateRequest trip;
+      *matrix.add_sources() = *route.add_points() = *trip.mutable_position() = point_at(town.place('1'));
+      *matrix.add_targets() = *route.add_points() = *trip.mutable_destination() = point_at(town.place(end));
+      EXPECT_EQ(cluster.whole().matrix(matrix).value().snapshot().degraded(), end == '2');
+      EXPECT_EQ(cluster.whole().ask<v1::RouteResponse>(route).value().snapshot().degraded(), end == '2');
+      EXPECT_EQ(cluster.whole().ask<v1::NavigateResponse>(trip).value().snapshot().degraded(), end == '2');
+    }
+  }
+}
+
+TEST(Engine, AMatrixBetweenAVendorsPlacesIsAsOldAsTheOldestThatItPasses) {
+  const test::Town town{"A1>D>3>>E>>>B>>>F>>>>G>2C", {.column_m = 1000}};
+  for (const bool has_stuck_vendor : {false, true}) {
+    Staged staged = stage(town.map(), 1, [](SegmentId) { return map::Speed::from_kmh(36); });
+    const auto snapshot = std::make_shared<snapshot::Snapshot>(*staged.snapshot);
+    snapshot::pb::Seal& seal = *snapshot->manifest.mutable_seals(0);
+    const auto cover = [&](char mark, Duration age) {
+      auto& vendor = *seal.add_vendors();
+      vendor.set_unix_ms(seal.made_unix_ms() - to_ms(age));
+      vendor.add_square_steps(Square::at(town.place(mark)).key);
+    };
+    // The only probes were in the town at B.
+    snapshot::set_places(std::array{SquareFeed{Square::at(town.place('B')), 0, false, 6000, 30}}, seal);
+    *snapshot->freshness[RegionId{0}].fixes_as_of -= 20min;
+    for (const char end : {'1', '2'}) cover(end, 0s);
+    if (has_stuck_vendor) cover('B', 15min);
+    snapshot->index_places();
+    staged.snapshot = snapshot;
+    TestCluster cluster{town.map()};
+    cluster.put(staged);
+    v1::MatrixRequest call;
+    *call.add_sources() = point_at(town.place('1'));
+    *call.add_targets() = point_at(town.place('2'));
+    EXPECT_EQ(cluster.whole().matrix(call).value().snapshot().age_ms() / 300'000, has_stuck_vendor ? 3 : 4);
+  }
+}
+
 TEST(Engine, AVendorInTheStalestPlaceHidesNoOtherThatAMatrixPasses) {
   const test::Town town{"A1>D>3>>E>>>B>>>F>>>>G>2C", {.column_m = 1000}};
   Staged staged = stage(town.map(), 1, [](SegmentId) { return map::Speed::from_kmh(36); });
@@ -811,7 +874,8 @@ Result<check::Coverage> verified(const map::Map& map, map::Speed speed, const v1
   if (answer) *call.mutable_route()->mutable_answer() = *answer;
   const check::Arrivals arrivals{map};
   check::Dijkstra dijkstra{arrivals};
-  return check::check_answer(map, [&](SegmentId id) { return map.weight(id, speed); }, dijkstra, call);
+  return check::check_answer(
+      map, [&](SegmentId id) { return map.weight(id, speed); }, dijkstra, call);
 }
 
 TEST(Engine, VerifyAgreesWithRoutesThatContinueStraight) {

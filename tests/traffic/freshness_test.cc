@@ -26,7 +26,10 @@ std::map<std::string, Spoil> spoilers() {
   const auto hundredths = [](double degrees) { return std::round(degrees * 100) / 100; };
   return {{"a new id for each fix", [driver = DriverHash{10'000}](Fix& fix) mutable { fix.driver = ++driver; }},
           {"one id for all", [](Fix& fix) { fix.driver = 1; }},
-          {"off the roads", [](Fix& fix) { fix.place = Plane{fix.place}.to_coordinate({0, -700}); }},
+          {"off the roads",
+           [](Fix& fix) {
+             fix.place = Plane{fix.place}.to_coordinate({0, -700});
+           }},
           {"rounded",
            [=](Fix& fix) {
              fix.place = Coordinate::from_degrees(hundredths(fix.place.lon()), hundredths(fix.place.lat()));
@@ -56,6 +59,24 @@ TEST(BrokenFeed, FixesThatAreOfNoUseDoNotKeepAPlaceFresh) {
       street.take_over();
       EXPECT_GT(age_ms_at(street, 800), 380'000);
       EXPECT_LT(age_ms_at(street, 815), 20'000);
+    }
+  }
+}
+
+TEST(BrokenFeed, TheJitterOfParkedPhonesKeepsNoPlaceFresh) {
+  for (const double every_s : {4, 10, 30, 60}) {
+    for (const double error_m : {5, 8, 15}) {
+      SCOPED_TRACE(testing::Message() << "every " << every_s << " s, to " << error_m << " m");
+      Street street{kMain};
+      street.drive_every(8, street.free_flow(), 0, 100);
+      for (int car = 0; car < 20; ++car) {
+        street.drive([=](double at_m, double) { return at_m < 1000 + 40 * car ? kMain.m_s() : 0; }, car,
+                     {.every_s = every_s, .error_m = error_m, .has_sensors = false});
+      }
+      EXPECT_LT(age_ms_at(street, 100), 20'000);
+      street.run_until(600);
+      street.take_over();
+      for (int second = 900; second < 1800; second += 60) ASSERT_GT(age_ms_at(street, second), 600'000) << second;
     }
   }
 }

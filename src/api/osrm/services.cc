@@ -29,7 +29,7 @@ net::Response failure_response(const Error& failure, std::string_view not_found)
   const std::optional<v1::Unplaced> point = client::detail_of<v1::Unplaced>(failure);
   net::Response response = refusal_response(point ? unplaced(point->index()) : Refusal{not_found, failure.message});
   if (const std::optional<v1::Snapshot> snapshot = client::detail_of<v1::Snapshot>(failure))
-    add_snapshot_header(response.headers, snapshot->id());
+    add_snapshot_headers(response.headers, *snapshot);
   return response;
 }
 
@@ -44,7 +44,7 @@ net::Response answer_response(const Service& service, const map::Map& map, const
     service.write(json, map.of(profile_in(service.request)), answer);
   });
   net::Response response{.body = json.take()};
-  add_snapshot_header(response.headers, snapshot.id());
+  add_snapshot_headers(response.headers, snapshot);
   response.headers.add("Content-Type", "application/json; charset=UTF-8");
   // A cache may keep the answer to a GET unless told not to, and would then pass old traffic off as new.
   response.headers.add("Cache-Control", "no-store");

@@ -44,7 +44,9 @@ bool is_vague(Coordinate place, float error_m) {
   return error_m > kVagueErrorM || (place.x % kHundredth == 0 && place.y % kHundredth == 0);
 }
 
-bool is_under_way(const Track& track) { return track.holds.has_driven() && !track.holds.is_settled(); }
+bool is_under_way(const Track& track) {
+  return track.holds.has_driven() && !track.holds.is_settled() && track.headway.is_made();
+}
 
 bool lies_beyond(const PieceGraph& graph, Spot spot, const match::Frame& frame, float metres) {
   const Piece piece = graph[spot.piece];
@@ -105,17 +107,19 @@ void Track::restart() {
   doubts = 0;
   meter = {};
   holds = {};
+  headway = {};
 }
 
 void Track::forget_way() {
   trace.forget_way();
   meter.forget_way();
   holds.forget_way();
+  headway.forget_way();
 }
 
 void Track::keep(Keeper& keeper) {
   std::array<uint8_t, 4> flags{doubts, has_recalled, is_heard_standing, is_halting};
-  keeper(driver, times, clock, flags, trace, meter, holds);
+  keeper(driver, times, clock, flags, trace, meter, holds, headway);
   doubts = flags[0];
   has_recalled = flags[1] != 0;
   is_heard_standing = flags[2] != 0;
@@ -328,6 +332,8 @@ Gap Matcher::gap_until(const Track& track, const Fix& fix, const Leg& leg) const
 void Matcher::report(Track& track, const Leg& leg, Use use) {
   Observations& out = use == Use::kTracksOnly ? unused_ : output_.observations;
   track.holds.add(graph_, leg, static_cast<uint32_t>(track.driver), out);
+  track.headway.add(leg);
+  if (leg.is_first && track.holds.has_driven()) track.headway.note_progress();
   track.meter.add(graph_, leg, track.holds, out.passages);
   if (use == Use::kTracksOnly) unused_.clear();
 }

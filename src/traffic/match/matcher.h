@@ -6,6 +6,7 @@
 
 #include "base/keeper.h"
 #include "match/follower.h"
+#include "traffic/match/headway.h"
 #include "traffic/match/hold_meter.h"
 #include "traffic/match/sender_clock.h"
 #include "traffic/match/silent_lines.h"
@@ -49,8 +50,9 @@ struct Track {
   match::Trace trace;
   TripMeter meter;
   HoldMeter holds;
+  Headway headway;
 };
-static_assert(sizeof(Track) <= 400);
+static_assert(sizeof(Track) <= 416);
 
 // Follows drivers along the roads, one fix at a time, and reports what they did.
 // Borrows the graph. Holds scratch space: use one per thread.
