@@ -49,7 +49,7 @@ These are 200 random streets of each kind, with seeds on which nothing was tuned
 On 1,500 more streets the third row was 0.7% before and after. With fixes 60 to 150 s late, a garage beside many passers went from 0.0 to 0.1%.
 
 **Left.** In 39 of 1,800 random streets a delay still differs by more than twice for some time. Most are kerb lanes, as when a
-passer is missed in an outage of over 20 s, and phones with no heading or speed. Five of the second test's 270 are expected to fail: standstills
+passer is missed in an outage of over 20 s, and phones with no heading or speed. Three of the second test's 270 are expected to fail: standstills
 that are lost for a time, and false jams of up to 223 s. The tests leave out three cases,
 all of cars that are unheard at the change: a queue in an unmapped tunnel from which no car has yet come out, a tunnel whose
 blockage is under four minutes old, and tunnels whose feed is lost as well. These show a passage later, or up to four minutes.

@@ -56,6 +56,8 @@ void append_oldest_in_reach(const snapshot::PlaceIndex& places, const TripTable&
   };
   if (const std::optional<Square> oldest = places.oldest_stale_near(hub, near_m, own_lag_ms, std::cref(could_pass)))
     out.push_back(oldest->centre());
+  if (const std::optional<Square> oldest = places.oldest_by_vendor_near(hub, near_m, std::cref(could_pass)))
+    out.push_back(oldest->centre());
 }
 
 }  // namespace kestrel::query

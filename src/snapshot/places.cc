@@ -201,15 +201,24 @@ uint32_t PlaceIndex::lag_ms_of(Square square) const {
   return lag_ms == kUndated ? kUndated : lag_behind(newest_of_all_, newest_ - std::chrono::milliseconds{lag_ms});
 }
 
+uint32_t PlaceIndex::lag_ms_at(Coordinate point) const {
+  const uint32_t lag_ms = lag_ms_of(Square::at(point));
+  return lag_ms == kUndated ? 0 : lag_ms;
+}
+
 void PlaceIndex::list_stale() {
   stale_.clear();
+  by_vendor_.clear();
   for (const Slot& slot : slots_) {
     if (slot.is_busy == 0) continue;
     const uint32_t lag_ms = lag_ms_of(slot.square);
     if (lag_ms > kStaleLagMs || std::ranges::binary_search(with_old_jam_, slot.square))
       stale_[slot.square.row()].push_back({slot.square, lag_ms});
+    if (vendors_.contains(slot.square)) by_vendor_[slot.square.row()].push_back({slot.square, std::max(lag_ms, 1U)});
   }
-  for (auto& [row, places] : stale_) std::ranges::stable_sort(places, std::greater{}, &Stale::lag_ms);
+  for (StaleRows* rows : {&stale_, &by_vendor_}) {
+    for (auto& [row, places] : *rows) std::ranges::stable_sort(places, std::greater{}, &Stale::lag_ms);
+  }
 }
 
 void PlaceIndex::add_vendors(const pb::Seal& seal, Instant made) {
@@ -238,8 +247,8 @@ void PlaceIndex::name_vendors(std::span<const Coordinate> points, v1::Snapshot& 
   }
 }
 
-std::optional<Square> PlaceIndex::oldest_stale_near(Coordinate point, double distance_m, uint32_t lag_ms,
-                                                    const std::function<bool(Square)>& counts) const {
+std::optional<Square> PlaceIndex::oldest_near(const StaleRows& places, Coordinate point, double distance_m,
+                                              uint32_t lag_ms, const std::function<bool(Square)>& counts) {
   constexpr int kColumns = static_cast<int>(360e7 / (1 << Square::kUnitBits));
   const Square middle = Square::at(point);
   const int rows = static_cast<int>(std::min(distance_m / Square::kHeightM, 10'000.0)) + 1;
@@ -247,7 +256,7 @@ std::optional<Square> PlaceIndex::oldest_stale_near(Coordinate point, double dis
       std::cos(std::min(std::abs(middle.row()) + rows + 1, kColumns / 4) * 2 * std::numbers::pi / kColumns);
   const double columns = rows / narrowest + 1;
   std::optional<Square> oldest;
-  for (auto row = stale_.lower_bound(middle.row() - rows); row != stale_.end() && row->first <= middle.row() + rows;
+  for (auto row = places.lower_bound(middle.row() - rows); row != places.end() && row->first <= middle.row() + rows;
        ++row) {
     for (const Stale& place : row->second) {
       if (place.lag_ms <= lag_ms) break;

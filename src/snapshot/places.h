@@ -70,13 +70,20 @@ class PlaceIndex {
   // Starts loading what that will read for a point.
   void expect(Coordinate point) const { prefetch(&slots_[home_slot(Square::at(point), slots_.size())]); }
   static size_t home_slot(Square square, size_t slots) { return uint64_t{square.key * 0x9E3779B1U} * slots >> 32; }
-  // How far a point's place lies behind the newest, whether probes or a vendor date it. One of unknown age lags most.
-  uint32_t lag_ms_at(Coordinate point) const { return lag_ms_of(Square::at(point)); }
-  // A place is stale if it usually has a feed, and clearly lags. This gives the oldest within that distance that lags
-  // by over `lag_ms` and `counts`. Every place of a late region is stale, and every call asks.
+  // How far a point's place lies behind the newest, whether probes or a vendor date it. It is 0 if that is unknown.
+  uint32_t lag_ms_at(Coordinate point) const;
+  // A place is stale if it usually has a feed, and clearly lags or is of unknown age. This gives the oldest within that
+  // distance that lags by over `lag_ms` and `counts`. Every place of a late region is stale, and every call asks.
   std::optional<Square> oldest_stale_near(Coordinate point, double distance_m, uint32_t lag_ms,
-                                          const std::function<bool(Square)>& counts) const;
-  bool has_stale() const { return !stale_.empty(); }
+                                          const std::function<bool(Square)>& counts) const {
+    return oldest_near(stale_, point, distance_m, lag_ms, counts);
+  }
+  // Likewise of those that usually have a feed and that a vendor dates, however little they lag.
+  std::optional<Square> oldest_by_vendor_near(Coordinate point, double distance_m,
+                                              const std::function<bool(Square)>& counts) const {
+    return oldest_near(by_vendor_, point, distance_m, 0, counts);
+  }
+  bool has_stale() const { return !stale_.empty() || !by_vendor_.empty(); }
   const Famine& famine() const { return famine_; }
 
  private:
@@ -94,18 +101,23 @@ class PlaceIndex {
     uint32_t lag_ms = 0;
   };
 
+  // By row, with the oldest first.
+  using StaleRows = std::map<int32_t, std::vector<Stale>>;
+
   struct Vendor {
     Instant as_of = Instant::min();
     std::string name;
   };
 
   static uint32_t lag_behind(Instant newest, Instant as_of);
+  static std::optional<Square> oldest_near(const StaleRows& places, Coordinate point, double distance_m,
+                                           uint32_t lag_ms, const std::function<bool(Square)>& counts);
   uint32_t lag_ms_of(Square square) const;
 
   // A hash table, at most half full.
   std::vector<Slot> slots_ = std::vector<Slot>(1);
-  // By row, with the oldest first.
-  std::map<int32_t, std::vector<Stale>> stale_;
+  StaleRows stale_;
+  StaleRows by_vendor_;
   // By probes, and by vendors too.
   Instant newest_ = Instant::min();
   Instant newest_of_all_ = Instant::min();

@@ -26,10 +26,7 @@ std::map<std::string, Spoil> spoilers() {
   const auto hundredths = [](double degrees) { return std::round(degrees * 100) / 100; };
   return {{"a new id for each fix", [driver = DriverHash{10'000}](Fix& fix) mutable { fix.driver = ++driver; }},
           {"one id for all", [](Fix& fix) { fix.driver = 1; }},
-          {"off the roads",
-           [](Fix& fix) {
-             fix.place = Plane{fix.place}.to_coordinate({0, -700});
-           }},
+          {"off the roads", [](Fix& fix) { fix.place = Plane{fix.place}.to_coordinate({0, -700}); }},
           {"rounded",
            [=](Fix& fix) {
              fix.place = Coordinate::from_degrees(hundredths(fix.place.lon()), hundredths(fix.place.lat()));
