@@ -16,7 +16,7 @@ struct Grounds {
   std::span<const RegionId> regions;
   // Its points, on their roads. With none, each region's newest place counts.
   std::span<const Coordinate> points;
-  // A point in each place that its route passes.
+  // A point in each place that its route passes, or may have gone round.
   std::span<const Coordinate> passed;
   // If not, the answer has no age.
   bool uses_traffic = true;

@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import unittest
+import urllib.error
 import urllib.request
 
 from harness import PATIENCE_S, ClusterTest, command, run, stop, succeed, wait_for
@@ -37,6 +38,21 @@ class StrayNodes(ClusterTest):
             os.kill(node["pid"], signal.SIGSTOP)
             self.addCleanup(os.kill, node["pid"], signal.SIGCONT)
         wait_for("an answer with none", lambda: answer() == (True, "1"))
+
+        def marks(path, body=None):
+            headers = {"Content-Type": "application/json", "Kestrel-Snapshot": "1"}
+            call = urllib.request.Request(f"{self.url}/{path}", body and json.dumps(body).encode(), headers)
+            try:
+                reply = urllib.request.urlopen(call, timeout=PATIENCE_S)
+            except urllib.error.HTTPError as refusal:
+                reply = refusal
+            with reply:
+                return reply.status, "Kestrel-Snapshot" in reply.headers, reply.headers["Kestrel-No-Lease"]
+
+        point = "{lon},{lat}".format(**self.middles[0])
+        self.assertEqual(marks(f"route/v1/driving/{point};{point}"), (200, True, "1"))
+        self.assertEqual(marks(f"route/v1/driving/{point};100,10"), (400, True, "1"))
+        self.assertEqual(marks("kestrel.v1.Kestrel/Batch", {"calls": []}), (503, False, None))
 
 
 if __name__ == "__main__":
