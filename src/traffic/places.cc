@@ -258,9 +258,13 @@ std::optional<int64_t> Places::last_quorum(std::span<const SquareCensus* const> 
   if (const auto tick = under_way.last_with(quarter, (now() - first_s) / kTickS + 1))
     until = first_s + (*tick + 1) * kTickS;
   if (sighted <= until) return sighted;
-  // A feed that is just back has had no tick yet. No error of a sample makes a quorum look twice as large.
-  const uint32_t surely = quarter <= SquareCensus::kSample ? quarter : 2 * quarter;
-  return time_of_quorum(census, surely) > now() - kTickS ? sighted : until;
+  // A feed that is just back, or new to this owner, may have had no tick. Those who were sighted within one tick's time
+  // were under way at once too. A sample's error lasts as long as the ids, so it takes twice as many to outweigh
+  // earlier ticks.
+  const int64_t before = time_of_quorum(census, 1).value_or(now()) - kTickS;
+  const bool has_ticks = under_way.last_with(1, (before - first_s) / kTickS + 1).has_value();
+  const uint32_t enough = has_ticks && quarter > SquareCensus::kSample ? 2 * quarter : quarter;
+  return time_of_quorum(census, enough) > before ? sighted : until;
 }
 
 void Places::date(Square square, const BySquare<DriversByTick>& ticks, Place& place) {
