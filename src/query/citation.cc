@@ -15,13 +15,19 @@ std::string reason_at(const snapshot::PlaceIndex::Oldest& oldest, Instant now, D
                      oldest.point.lon(), oldest.point.lat(), to_ms(now - oldest.as_of) / 1000);
 }
 
-// A jam was some minutes old when it was sealed, so a region whose seals have stopped is too old that much sooner.
+// A jam or a vendor's file was some minutes old when it was sealed, so a region whose seals have stopped is too old
+// that much sooner.
 std::string reason_in_jams(const snapshot::Snapshot& snapshot, RegionId region, Instant now) {
-  const Duration age = now - snapshot.freshness[region].complete_as_of.value_or(now) +
-                       std::chrono::milliseconds{snapshot.seal(region).places().jam_age_ms()};
+  const snapshot::pb::Seal& seal = snapshot.seal(region);
+  const int64_t jam_ms = seal.places().jam_age_ms();
+  int64_t oldest_ms = jam_ms;
+  for (const snapshot::pb::VendorPlaces& vendor : seal.vendors())
+    oldest_ms = std::max(oldest_ms, seal.made_unix_ms() - vendor.unix_ms());
+  const Duration age = now - snapshot.freshness[region].complete_as_of.value_or(now) + oldest_ms * 1ms;
   if (age <= snapshot::kDegradedAfter) return {};
-  return fmt::format("region {} has a jam that was last heard of {} s ago: it has a backlog, or this node is cut off",
-                     region, to_ms(age) / 1000);
+  return fmt::format("region {} has {} {} s ago: it has a backlog, or this node is cut off", region,
+                     oldest_ms == jam_ms ? "a jam that was last heard of" : "a vendor's speeds that were measured",
+                     to_ms(age) / 1000);
 }
 
 void for_each_region(const snapshot::Snapshot& snapshot, const Grounds& grounds, const auto& count) {

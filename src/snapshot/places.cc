@@ -232,7 +232,9 @@ void PlaceIndex::add_vendors(const pb::Seal& seal, Instant made) {
       const bool has_probes = lag_ms != kUndated && newest_ - std::chrono::milliseconds{lag_ms} >
                                                         std::min(as_of, made - timers::kOldestUnmarked);
       if (has_probes || std::ranges::binary_search(with_old_jam_, square)) continue;
-      if (Vendor& known = vendors_[square]; as_of > known.as_of) known = {as_of, vendor.vendor()};
+      Vendor& known = vendors_[square];
+      known.as_of = std::min(known.as_of, as_of);
+      known.names.push_back(vendor.vendor());
       newest_of_all_ = std::max(newest_of_all_, as_of);
     }
   }
@@ -241,9 +243,10 @@ void PlaceIndex::add_vendors(const pb::Seal& seal, Instant made) {
 void PlaceIndex::name_vendors(std::span<const Coordinate> points, v1::Snapshot& citation) const {
   for (const Coordinate point : points) {
     const auto found = vendors_.find(Square::at(point));
-    if (found != vendors_.end() &&
-        std::count(citation.vendors().begin(), citation.vendors().end(), found->second.name) == 0)
-      citation.add_vendors(found->second.name);
+    if (found == vendors_.end()) continue;
+    for (const std::string& name : found->second.names) {
+      if (std::ranges::count(citation.vendors(), name) == 0) citation.add_vendors(name);
+    }
   }
 }
 

@@ -105,8 +105,9 @@ class PlaceIndex {
   using StaleRows = std::map<int32_t, std::vector<Stale>>;
 
   struct Vendor {
-    Instant as_of = Instant::min();
-    std::string name;
+    // The oldest of those whose speeds are used there.
+    Instant as_of = Instant::max();
+    std::vector<std::string> names;
   };
 
   static uint32_t lag_behind(Instant newest, Instant as_of);

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/square.h"
 #include "history/lesson.h"
 
 namespace kestrel::traffic {
@@ -12,6 +13,8 @@ struct Expected {
   std::vector<history::Going> roads;
   // Whether it comes of the fleet's own week, and so includes its usual queues.
   bool is_learned = false;
+  // Ascending. Those where a vendor's live speeds are among the roads, and can date the place.
+  std::vector<Square> vendor_squares;
 };
 
 }  // namespace kestrel::traffic

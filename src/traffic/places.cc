@@ -5,7 +5,6 @@
 #include <ranges>
 #include <set>
 
-#include "base/timers.h"
 #include "traffic/spell.h"
 
 namespace kestrel::traffic {
@@ -16,8 +15,7 @@ constexpr int kNearbyRows = 2;
 constexpr int64_t kTickS = SquareCensus::kTickS;
 constexpr int64_t kFreshS = to_ms(timers::kOldestUnmarked) / 1000;
 constexpr int64_t kStarvedAfterS = to_ms(timers::kStarvedAfter) / 1000;
-// That leaves a minute for the seal to come into service and be replaced.
-constexpr int64_t kOldJamS = kFreshS - 60;
+constexpr int64_t kOldJamS = to_ms(Places::kOldAfter) / 1000;
 // A fix tells of the minute or two before it, and a minute's drivers depend on the next minute's ticks too.
 constexpr int64_t kOpenMinutes = SquareCensus::kLatestS / 60 + 4;
 constexpr int64_t kFedForS = 20;
@@ -289,6 +287,12 @@ const Places::Place& Places::place_at(Square square) const {
   return found == nullptr ? none : *found;
 }
 
+bool Places::is_left_to_vendor(Square square) const {
+  if (!std::ranges::binary_search(vendor_squares_, square)) return false;
+  const Place& place = place_at(square);
+  return place.undated || place.time < now() - kOldJamS;
+}
+
 bool Places::is_fed(Square square) const { return place_at(square).fed >= now() - kFedForS; }
 
 bool Places::is_starved(Square square) const { return was_still(square, kStarvedAfterS - kStillAfterS); }
@@ -300,6 +304,7 @@ bool Places::was_still(Square square, int64_t fix_age_s) const {
 
 bool Places::has_outlived(Square square, int64_t jam_age_s) const {
   if (jam_age_s <= kOldJamS) return false;
+  if (std::ranges::binary_search(vendor_squares_, square)) return true;
   const Place& place = place_at(square);
   return !place.undated && place.time > now() - jam_age_s + Spell::kStandsS;
 }

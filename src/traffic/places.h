@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/square.h"
+#include "base/timers.h"
 #include "map/map.h"
 #include "traffic/by_square.h"
 #include "traffic/census.h"
@@ -39,6 +40,10 @@ enum class Worth : uint8_t {
 // query/citation.h has the fifth sentence. Use from one thread at a time. Keeps a copy of the map.
 class Places {
  public:
+  // An older jam or vendor's file is in no unmarked answer. That leaves a minute for a seal to come into service and be
+  // replaced.
+  static constexpr Duration kOldAfter = timers::kOldestUnmarked - 1min;
+
   // What query nodes need. A later owner goes on from it too, on any map.
   struct Times {
     // The newest time of any place, by the calendar as it was then. It is 0 before any has one.
@@ -83,6 +88,11 @@ class Places {
   void add(const News& news);
   // Dates every place. The rest is as of the last call.
   void close_round();
+
+  // Takes Expected::vendor_squares.
+  void note_vendors(std::vector<Square> squares) { vendor_squares_ = std::move(squares); }
+  // Whether a vendor dates it, or is about to. Its speeds must then owe nothing to old probes.
+  bool is_left_to_vendor(Square square) const;
 
   // Whether fixes are coming in there, and are more than the remains of a feed that has failed.
   bool is_fed(Square square) const;
@@ -158,6 +168,7 @@ class Places {
   BySquare<Place> places_;
   BySquare<SquareCensus> census_;
   std::map<Square, int64_t> jam_heard_;
+  std::vector<Square> vendor_squares_;
   // The squares that have had a fix in this round, with the sightings that the census has yet to take.
   BySquare<std::vector<int64_t>> heard_;
   std::vector<Sighted> sighted_;

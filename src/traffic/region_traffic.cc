@@ -43,7 +43,10 @@ class RegionTraffic::Parts {
     }
   }
 
-  void expect(Expected expected) { flow_.expect(std::move(expected)); }
+  void expect(Expected expected) {
+    places_.note_vendors(expected.vendor_squares);
+    flow_.expect(std::move(expected));
+  }
   std::vector<history::Lesson> take_lessons() { return lessons_.take_ended(); }
 
   Result<> restore(const Estimate& estimate, int64_t made_unix_ms) {
@@ -88,6 +91,7 @@ class RegionTraffic::Parts {
     const Places trusted = std::exchange(places_, Places{map_, region_, options_.usual});
     restore(trusted.times(), now_unix_ms_.value_or(0), undated, set_back_ms);
     places_.restore(trusted.memory());
+    places_.note_vendors(flow_.expected().vendor_squares);
   }
 
   void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {

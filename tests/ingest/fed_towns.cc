@@ -1,6 +1,7 @@
 #include "ingest/fed_towns.h"
 
 #include "ingest/owner/places_format.h"
+#include "snapshot/overrides.h"
 #include "traffic/carry_over.h"
 
 namespace kestrel::ingest {
@@ -20,11 +21,26 @@ void FedTowns::run_for(Duration duration) {
       }
     }
     take(part);
-    if (second_ % 5 != 0 || is_behind_) continue;
-    Draft draft = tracker_->draft(now_ms());
-    seal_ = std::move(draft.seal);
-    estimate_ = std::move(draft.estimate);
+    if (second_ % 5 == 0 && !is_behind_) make_seal();
   }
+}
+
+void FedTowns::make_seal() {
+  snapshot::pb::SealRequest request;
+  for (const Vendor& vendor : vendors_) {
+    const snapshot::SetSpeed row{town_.segment(vendor.road), map::Speed::from_kmh(vendor.kmh), false, true};
+    const std::string blob = snapshot::encode_override({&row, 1});
+    snapshot::pb::Override& file = *request.add_vendors();
+    file.set_blob(hash64(blob));
+    file.mutable_about()->set_measured_unix_ms(now_ms() - to_ms(vendor.age));
+    week_.supply(file.blob(), blob);
+  }
+  WeekKeeper::Update update = week_.update(request, {}, now_ms());
+  if (update.expected) tracker_->expect(std::move(*update.expected));
+  Draft draft = tracker_->draft(now_ms());
+  seal_ = std::move(draft.seal);
+  seal_.mutable_vendors()->Assign(update.vendors.begin(), update.vendors.end());
+  estimate_ = std::move(draft.estimate);
 }
 
 std::pair<double, double> FedTowns::ages_during(Duration duration, char mark) {
@@ -76,6 +92,7 @@ void FedTowns::take(const std::string& part) {
 
 void FedTowns::take_over(bool undated) {
   tracker_.emplace(town_.map(), RegionId{0}, 1, seal_, undated, 0, usual_);
+  week_ = {town_.map(), RegionId{0}};
   if (seal_.made_unix_ms() == 0) return;
   estimate_.places = decode_places(encode_places(estimate_.places)).value();
   ASSERT_TRUE(tracker_->restore(estimate_));
@@ -98,12 +115,15 @@ snapshot::PlaceIndex FedTowns::index(const std::vector<snapshot::pb::Seal>& seal
     *manifest.add_seals() = seal;
     fixes_as_of.emplace_back(Instant{} - 1ms * (now_ms() - seal.fixes_unix_ms()));
   }
-  return {manifest, fixes_as_of};
+  snapshot::PlaceIndex places{manifest, fixes_as_of};
+  for (const snapshot::pb::Seal& seal : seals)
+    places.add_vendors(seal, Instant{} - 1ms * (now_ms() - seal.made_unix_ms()));
+  return places;
 }
 
-double FedTowns::age_s(char mark, std::vector<snapshot::pb::Seal> others) const {
+double FedTowns::age_at_s(Coordinate point, std::vector<snapshot::pb::Seal> others) const {
   others.push_back(seal_);
-  const auto oldest = index(others).oldest_of(std::array{town_.place(mark)});
+  const auto oldest = index(others).oldest_of(std::array{point});
   return oldest.unknown ? kUnknown : to_seconds(Instant{} - oldest.as_of);
 }
 

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "ingest/history/week_keeper.h"
 #include "ingest/owner/tracker.h"
 #include "support/town.h"
 
@@ -33,6 +34,13 @@ class FedTowns : public testing::Test {
     int waits_s = 0;
   };
 
+  // It sends a file for every seal, with one road that was measured so long before.
+  struct Vendor {
+    std::string road;
+    double kmh = 0;
+    Duration age = 0s;
+  };
+
   // A seal is made every fifth second.
   void run_for(Duration duration);
   // The least and the greatest age in that time's seals.
@@ -42,13 +50,19 @@ class FedTowns : public testing::Test {
   void take_over(bool undated = false);
   void switch_maps();
 
-  double age_s(char mark, std::vector<snapshot::pb::Seal> others = {}) const;
+  double age_s(char mark, std::vector<snapshot::pb::Seal> others = {}) const {
+    return age_at_s(town_.place(mark), std::move(others));
+  }
+  double age_at_s(Coordinate point, std::vector<snapshot::pb::Seal> others = {}) const;
   double age_by_way_of_s(char start, Coordinate passed) const;
   std::string famine() const { return index({seal_}).famine().describe(); }
+  double kmh(std::string_view road) const { return estimate_.speeds[town_.segment(road).value].kmh(); }
   bool has_jam() const { return estimate_.evidence[town_.segment("EF").value] == traffic::kJamEvidence; }
 
   const test::Town town_{"A----B---------------------C---------------------D-E-F", {.column_m = 1000}};
   std::map<char, Fleet> fleets_{{'A', {400}}};
+  // In the order in which they were set.
+  std::vector<Vendor> vendors_;
   // For the next owner.
   traffic::UsualSettings usual_;
   snapshot::pb::Seal seal_;
@@ -62,9 +76,11 @@ class FedTowns : public testing::Test {
   int64_t now_ms() const;
   void pack(char mark, const Fleet& fleet, int ago_s, std::string& part) const;
   void take(const std::string& part);
+  void make_seal();
   snapshot::PlaceIndex index(const std::vector<snapshot::pb::Seal>& seals) const;
 
   std::optional<Tracker> tracker_{std::in_place, town_.map(), RegionId{0}, 1, snapshot::pb::Seal{}};
+  WeekKeeper week_{town_.map(), RegionId{0}};
   // What a new owner replays, and the bytes that each of those reads points to.
   std::deque<store::RegionRead> latest_;
   std::deque<std::string> latest_parts_;

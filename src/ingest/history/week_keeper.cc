@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
 #include "history/carry_week.h"
 #include "history/usual.h"
 #include "snapshot/format.h"
@@ -66,12 +64,7 @@ WeekKeeper::Update WeekKeeper::update(const Request& request, std::vector<histor
       spdlog::warn("region {} cannot take on the cars' week yet: {}", region_, borrowed.error().message);
   }
   update.expected = expect(request, update.week, unix_ms);
-  for (const snapshot::pb::Override& vendor : request.vendors()) {
-    if (vendor.about().measured_unix_ms() == 0 || !vendors_.contains(vendor.blob())) continue;
-    snapshot::pb::VendorPlaces& places = update.vendors.emplace_back(vendors_[vendor.blob()]);
-    places.set_vendor(vendor.about().name());
-    places.set_unix_ms(vendor.about().measured_unix_ms());
-  }
+  update.vendors = vendors_.places();
 
   const std::vector<store::BlobHash> stored = snapshot::blobs_of(request.previous().week());
   std::vector<store::BlobHash> kept = named_by(request);
@@ -208,38 +201,21 @@ std::optional<traffic::Expected> WeekKeeper::expect(const Request& request, cons
   traffic::Expected expected{.is_learned = snapshot::is_in_use(stored, unix_ms)};
   std::vector<uint64_t> from;
   if (expected.is_learned) append(stored, from = {static_cast<uint64_t>(slot)});
-  std::vector<store::BlobHash> vendors;
-  for (const snapshot::pb::Override& vendor : request.vendors()) {
-    if (blobs_.contains(vendor.blob())) vendors.push_back(vendor.blob());
+  const VendorLayer::Files vendors = VendorLayer::usable(request, blobs_, unix_ms);
+  VendorLayer::append_key(vendors, from);
+  if (from == expected_from_) {
+    vendors_.redate(vendors);
+    return std::nullopt;
   }
-  from.insert(from.end(), vendors.begin(), vendors.end());
-  if (from == expected_from_) return std::nullopt;
   if (expected.is_learned) {
     const Result<Week> week =
         snapshot::load_week(map_, region_, stored, snapshot::source_of(blobs_), Week::parts_for(map_, slot));
     if (!week) return std::nullopt;
     expected.roads = history::UsualTraffic{map_, region_, *week}.at(map_, *week, slot);
   }
-  vendors_.clear();
-  for (const store::BlobHash hash : vendors) vendors_[hash] = lay_vendor(*blobs_[hash], expected);
+  vendors_.lay(vendors, blobs_, map_, region_, expected);
   expected_from_ = std::move(from);
   return expected;
-}
-
-snapshot::pb::VendorPlaces WeekKeeper::lay_vendor(std::string_view blob, traffic::Expected& expected) const {
-  const IdRange<SegmentId> segments = map_.region(region_).segments;
-  expected.roads.resize(segments.size());
-  std::set<Square> squares;
-  for (const snapshot::SetSpeed& set : snapshot::decode_override(blob).value_or(std::vector<snapshot::SetSpeed>{})) {
-    if (!segments.contains(set.segment)) continue;
-    const map::Segment& segment = map_.segment(set.segment);
-    expected.roads[segments.index_of(set.segment)] = {static_cast<float>(segment.free_flow.kmh() / set.speed.kmh())};
-    squares.insert(Square::at(map_.junction(segment.tail)));
-  }
-  snapshot::pb::VendorPlaces places;
-  for (uint32_t last = 0; const Square square : squares)
-    places.add_square_steps(square.key - std::exchange(last, square.key));
-  return places;
 }
 
 }  // namespace kestrel::ingest

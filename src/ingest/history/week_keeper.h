@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "ingest/history/vendor_layer.h"
 #include "ingest/history/week_loan.h"
 #include "map/library.h"
 #include "traffic/expected.h"
@@ -54,8 +55,6 @@ class WeekKeeper {
   void save(const history::Week& week, snapshot::pb::Week& stored, history::DayParts parts);
   std::optional<traffic::Expected> expect(const snapshot::pb::SealRequest& request, const snapshot::pb::Week& stored,
                                           int64_t unix_ms);
-  // Returns the squares that its speeds are in.
-  snapshot::pb::VendorPlaces lay_vendor(std::string_view blob, traffic::Expected& expected) const;
   std::vector<store::BlobHash> named_by(const snapshot::pb::SealRequest& request) const;
 
   map::Map map_;
@@ -70,8 +69,8 @@ class WeekKeeper {
   // What that, and the last expectation, were made from.
   std::vector<uint64_t> inherited_from_;
   std::vector<uint64_t> expected_from_;
-  // Of the vendors in that expectation.
-  std::map<store::BlobHash, snapshot::pb::VendorPlaces> vendors_;
+  // Those in that expectation.
+  VendorLayer vendors_;
 };
 
 }  // namespace kestrel::ingest

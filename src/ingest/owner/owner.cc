@@ -253,6 +253,7 @@ snapshot::Freshness Owner::freshness_of(const snapshot::pb::Seal& seal, std::opt
 net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update week) {
   const net::Future<Result<>> storing_week = start(scope_, store_blobs(std::move(week.new_blobs)));
   sealing_overrides_.emplace(call.request().overrides().begin(), call.request().overrides().end());
+  draft.seal.mutable_vendors()->Assign(week.vendors.begin(), week.vendors.end());
   std::map<RegionId, std::string> news = std::move(draft.news);
   if (!call.request().lenders().empty()) draft = co_await borrow(call.request(), std::move(draft));
   Result<snapshot::pb::SealReply> reply = co_await store_seal(call, std::move(draft));
@@ -265,7 +266,6 @@ net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update we
   if (week.week.generation() != 0) *reply->mutable_seal()->mutable_week() = std::move(week.week);
   reply->set_weeks_inherited(week.weeks_inherited);
   reply->set_week_problem(std::move(week.problem));
-  reply->mutable_seal()->mutable_vendors()->Assign(week.vendors.begin(), week.vendors.end());
   has_sealed_ = true;
   for (auto& [neighbour, bytes] : news) (*reply->mutable_news())[neighbour.value] = std::move(bytes);
   call.reply(*reply);

@@ -43,9 +43,17 @@ Result<> Grounds::add_region(const snapshot::WholeSnapshot& whole, RegionId regi
 
   for (const store::BlobHash hash : seal.overrides()) {
     const auto& entries = whole.snapshot->manifest.overrides().overrides();
-    const bool is_vendor = std::any_of(entries.begin(), entries.end(), [&](const snapshot::pb::Override& entry) {
+    const auto gives_it = [&](const snapshot::pb::Override& entry) {
       return entry.blob() == hash && entry.about().action() == snapshot::kVendorAction;
-    });
+    };
+    // The seal leaves out one that is too old.
+    const auto is_used = [&](const snapshot::pb::Override& entry) {
+      return gives_it(entry) &&
+             (entry.about().measured_unix_ms() == 0 ||
+              std::ranges::count(seal.vendors(), entry.about().name(), &snapshot::pb::VendorPlaces::vendor) != 0);
+    };
+    const bool is_vendor = std::ranges::any_of(entries, gives_it);
+    if (is_vendor && std::ranges::none_of(entries, is_used)) continue;
     const Source kind = is_vendor ? Source::kVendor : Source::kOverride;
     const auto layer = whole.blobs(hash).and_then([](const auto& blob) { return snapshot::decode_override(*blob); });
     if (!layer) return error_of(layer);

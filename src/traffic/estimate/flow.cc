@@ -34,6 +34,9 @@ constexpr float kLongestQueueS = 180;
 // When a feed comes back, the time that it was away is made up for by halves, up to this much.
 constexpr float kLongestPauseS = 240;
 constexpr float kDeadAfterS = 600;
+// A vendor that takes over from a feed that has been away for so long inherits nothing from it, not even its waits.
+constexpr int64_t kLongStillS = 480;
+constexpr float kForeverS = 1e5;
 
 float weight_of(uint8_t evidence) { return static_cast<float>(evidence) / Road::kEvidencePerWeight; }
 
@@ -189,6 +192,14 @@ Estimate Flow::estimate(const Places& places) {
     zone.unfaded_s = std::min(zone.unfaded_s + elapsed_s, kLongestPauseS);
     const bool is_fed = std::ranges::any_of(zone.squares, [&](Square square) { return places.is_fed(square); });
     zone.unfed_s = is_fed ? 0 : zone.unfed_s + elapsed_s;
+    const auto is_left = [&](Square square) { return places.is_left_to_vendor(square); };
+    const bool was_left = std::exchange(zone.is_left_to_vendor, std::ranges::any_of(zone.squares, is_left));
+    if (zone.is_left_to_vendor) {
+      zone.unfaded_s = 0;
+      if (was_left) return elapsed_s;
+      const auto is_dead = [&](Square square) { return places.was_still(square, kLongStillS); };
+      return std::ranges::any_of(zone.squares, is_dead) ? kForeverS : std::max(zone.unfed_s, elapsed_s);
+    }
     if (!is_fed) return zone.unfed_s > kDeadAfterS && !expected_.roads.empty() ? elapsed_s : 0.F;
     const float seconds = std::min((zone.unfaded_s + elapsed_s) / 2, zone.unfaded_s);
     zone.unfaded_s -= seconds;

@@ -29,6 +29,7 @@ class Flow {
   Flow(const map::Map& map, RegionId region, Threads& threads);
 
   void expect(Expected expected);
+  const Expected& expected() const { return expected_; }
   // Takes passages on any segments, and keeps the region's.
   void add(const std::vector<Passage>& passages);
   void pass_time(float elapsed_s) { unfaded_s_ += elapsed_s; }
@@ -43,7 +44,7 @@ class Flow {
   }
 
   // Evidence does not fade where the feed is away, so the last speeds stand there. If more than free flow is expected,
-  // they give way to that after ten minutes.
+  // they give way to that after ten minutes. In a place that is left to a vendor, they have gone by then.
   Estimate estimate(const Places& places);
   std::vector<LastingPace> lasting() const { return zones_.lasting(); }
 

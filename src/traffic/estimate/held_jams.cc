@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <utility>
 
+#include "map/road_squares.h"
 #include "traffic/steady_speeds.h"
 
 namespace kestrel::traffic {
@@ -64,8 +65,10 @@ std::map<Square, int64_t> HeldJams::ages_s(int32_t now) const {
   std::map<Square, int64_t> ages_s;
   for (const Jam& jam : jams_) {
     // A trip can use part of a segment that begins in another place.
-    for (const Coordinate point : map_.points(map_.segment(segments_[jam.index]).road)) {
-      int64_t& age_s = ages_s[Square::at(point)];
+    std::set<Square> squares;
+    map::add_squares_of(map_, segments_[jam.index], squares);
+    for (const Square square : squares) {
+      int64_t& age_s = ages_s[square];
       age_s = std::max<int64_t>(age_s, now - jam.heard);
     }
   }

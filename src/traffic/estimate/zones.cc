@@ -183,8 +183,9 @@ void Zones::settle(float memory_s) {
   }
   const std::vector<Paces> shares = wait_shares(lone.mean_with(1, 1));
   for (Zone& zone : zones_) {
-    zone.pace = shrink(std::exchange(zone.evidence, {}), nearby[zone.patch], kNearbyWeight);
-    zone.wait_share = shares[zone.patch];
+    const Paces parent = zone.is_left_to_vendor ? Paces{1, 1, 1} : nearby[zone.patch];
+    zone.pace = shrink(std::exchange(zone.evidence, {}), parent, kNearbyWeight);
+    zone.wait_share = zone.is_left_to_vendor ? Paces{} : shares[zone.patch];
   }
 }
 

@@ -80,6 +80,8 @@ class Zones {
     float faded_s = 0;
     float unfaded_s = 0;
     float unfed_s = 0;
+    // It then has only its own recent evidence, as that of the patches may be as old as the feed.
+    bool is_left_to_vendor = false;
   };
 
   Zones(const map::Map& map, RegionId region);
@@ -102,7 +104,7 @@ class Zones {
   void keep(auto& keeper) {
     for (Zone& zone : zones_)
       keeper(zone.evidence, zone.pace, zone.lone, zone.queued_s, zone.wait_share, zone.faded_s, zone.unfaded_s,
-             zone.unfed_s);
+             zone.unfed_s, zone.is_left_to_vendor);
     for (Patch& patch : patches_) keeper(patch.recent, patch.lasting, patch.queueing, patch.faded_s);
   }
 

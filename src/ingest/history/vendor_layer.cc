@@ -1,0 +1,74 @@
+#include "ingest/history/vendor_layer.h"
+
+#include <algorithm>
+
+#include "map/road_squares.h"
+#include "snapshot/overrides.h"
+#include "traffic/places.h"
+
+namespace kestrel::ingest {
+namespace {
+
+int64_t measured_unix_ms(const snapshot::pb::Override* file) { return file->about().measured_unix_ms(); }
+
+}  // namespace
+
+VendorLayer::Files VendorLayer::usable(const snapshot::pb::SealRequest& request, const snapshot::Blobs& blobs,
+                                       int64_t unix_ms) {
+  Files files;
+  for (const snapshot::pb::Override& file : request.vendors()) {
+    const int64_t measured_ms = measured_unix_ms(&file);
+    const bool is_old = measured_ms != 0 && measured_ms < unix_ms - to_ms(traffic::Places::kOldAfter);
+    if (!is_old && blobs.contains(file.blob())) files.push_back(&file);
+  }
+  std::ranges::stable_sort(files, {}, measured_unix_ms);
+  std::ranges::reverse(files);
+  return files;
+}
+
+void VendorLayer::append_key(const Files& files, std::vector<uint64_t>& key) {
+  for (const snapshot::pb::Override* file : files)
+    key.insert(key.end(), {file->blob(), measured_unix_ms(file) != 0 ? 1U : 0U});
+}
+
+void VendorLayer::lay(const Files& files, const snapshot::Blobs& blobs, const map::Map& map, RegionId region,
+                      traffic::Expected& expected) {
+  laid_.clear();
+  if (files.empty()) return;
+  const IdRange<SegmentId> segments = map.region(region).segments;
+  expected.roads.resize(segments.size());
+  std::vector<bool> is_taken(segments.size());
+  std::set<Square> dated;
+  for (const snapshot::pb::Override* file : files) {
+    std::set<Square> squares;
+    for (const snapshot::SetSpeed& set :
+         snapshot::decode_override(*blobs.at(file->blob())).value_or(std::vector<snapshot::SetSpeed>{})) {
+      const uint32_t index = segments.index_of(set.segment);
+      if (!segments.contains(set.segment) || is_taken[index]) continue;
+      is_taken[index] = true;
+      expected.roads[index] = {static_cast<float>(map.segment(set.segment).free_flow.kmh() / set.speed.kmh())};
+      if (measured_unix_ms(file) != 0) map::add_squares_of(map, set.segment, squares);
+    }
+    snapshot::pb::VendorPlaces& places = laid_.emplace_back();
+    for (uint32_t last = 0; const Square square : squares)
+      places.add_square_steps(square.key - std::exchange(last, square.key));
+    dated.merge(squares);
+  }
+  expected.vendor_squares.assign(dated.begin(), dated.end());
+  redate(files);
+}
+
+void VendorLayer::redate(const Files& files) {
+  for (size_t at = 0; at < laid_.size(); ++at) {
+    laid_[at].set_vendor(files[at]->about().name());
+    laid_[at].set_unix_ms(measured_unix_ms(files[at]));
+  }
+}
+
+std::vector<snapshot::pb::VendorPlaces> VendorLayer::places() const {
+  std::vector<snapshot::pb::VendorPlaces> dated = laid_;
+  std::erase_if(dated, [](const snapshot::pb::VendorPlaces& one) { return one.square_steps().empty(); });
+  return dated;
+}
+
+}  // namespace kestrel::ingest

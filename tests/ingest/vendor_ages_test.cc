@@ -1,0 +1,141 @@
+// A place's speeds and its age come from the same sources.
+#include <random>
+
+#include "client/methods.h"
+#include "ingest/fed_towns.h"
+#include "ingest/simulated_cluster.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using VendorAges = FedTowns;
+
+TEST_F(VendorAges, APlaceThatAVendorDatesOwesNothingToItsDeadProbes) {
+  fleets_ = {{'E', {40}}};
+  vendors_ = {{"EF", 36}};
+  run_for(3min);
+  fleets_.clear();
+  run_for(2min);
+  vendors_ = {{"EF", 9}};
+  run_for(6min);
+  EXPECT_NEAR(age_s('E'), 480, 6);
+  EXPECT_GT(kmh("EF"), 20);
+  run_for(2min + 10s);
+  EXPECT_LT(age_s('E'), 1);
+  EXPECT_NEAR(kmh("EF"), 9, 0.5);
+}
+
+TEST_F(VendorAges, AVendorEndsTheLastJamOfADeadFeed) {
+  fleets_ = {{'D', {200}}, {'E', {.cars = 10, .queues_from = 0}}};
+  vendors_ = {{"EF", 30}};
+  run_for(6min);
+  fleets_.clear();
+  run_for(8min);
+  ASSERT_TRUE(has_jam());
+  run_for(2min + 10s);
+  EXPECT_LT(age_s('E'), 1);
+  EXPECT_NEAR(kmh("EF"), 30, 1);
+}
+
+TEST_F(VendorAges, AFileThatIsKnownToBeOldIsLeftOutOfALivingTown) {
+  fleets_ = {{'D', {40}}};
+  vendors_ = {{"FE", 5, 8min}};
+  run_for(1min);
+  EXPECT_LT(kmh("FE"), 8);
+  vendors_[0].age = 10min;
+  run_for(10s);
+  EXPECT_GT(kmh("FE"), 25);
+  EXPECT_LT(age_s('E'), 6);
+}
+
+TEST_F(VendorAges, TheNewestFileHasARoadAndTheOldestThatIsUsedDatesAPlace) {
+  vendors_ = {{"EF", 9, 10s}, {"EF", 40, 5min}};
+  run_for(10s);
+  EXPECT_NEAR(kmh("EF"), 9, 0.5);
+  EXPECT_EQ(age_s('E'), 10);
+  vendors_[1].road = "FE";
+  run_for(5s);
+  EXPECT_EQ(age_s('E'), 300);
+}
+
+TEST_F(VendorAges, AVendorDatesTheMiddleOfALongRoad) {
+  vendors_ = {{"CD", 20}};
+  run_for(10s);
+  for (const double east_m : {4'000, 10'000, 17'000})
+    EXPECT_LT(age_at_s(Plane{town_.place('C')}.to_coordinate({east_m, 0})), 1) << east_m;
+}
+
+TEST(VendorAgesInACluster, OutlastTheSealsThatOnlyChangeOverrides) {
+  SimulatedCluster cluster{1};
+  cluster.assign({cluster.traffic[0]});
+  cluster.world.run_for(30s);
+  const map::Map& map = SimulatedCluster::map();
+  const RoadId road = map.segment(SimulatedCluster::street(3)).road;
+  const RegionId region = map.region_of(SimulatedCluster::street(3));
+  const auto is_dated = [&] { return !cluster.newest()->seal(region).vendors().empty(); };
+  v1::SetOverrideRequest vendor;
+  vendor.set_name("acme");
+  vendor.set_duration_s(3600);
+  vendor.mutable_vendor()->set_speed_file(
+      fmt::format("{0},{1},12\n{1},{0},12\n", map.point_nodes(road).front(), map.point_nodes(road).back()));
+  vendor.mutable_vendor()->set_measured_unix_ms(cluster.newest()->seal(region).made_unix_ms());
+  value_or_fail(cluster.call(*cluster.ingest[0], client::kSetOverride, vendor));
+  ASSERT_TRUE(cluster.world.run_until(is_dated, 20s));
+  for (auto& [machine, jobs] : cluster.jobs) jobs.delay = 4s;
+  v1::SetOverrideRequest slow;
+  slow.set_name("slow");
+  slow.set_duration_s(3600);
+  slow.mutable_roads()->add_ways(map.road(road).osm_way);
+  for (int kmh = 5; kmh < 10; ++kmh) {
+    slow.set_speed_kmh(kmh);
+    value_or_fail(cluster.call(*cluster.ingest[0], client::kSetOverride, slow));
+    EXPECT_FALSE(cluster.world.run_until([&] { return !is_dated(); }, 12s));
+  }
+}
+
+class AgesOnSeeds : public FedTowns, public testing::WithParamInterface<int> {};
+
+// A random fleet is heard whole, then loses at least 85%, and comes back. Owners, maps and vendors come and go.
+TEST_P(AgesOnSeeds, AreThoseOfTheFeedOrOfTheVendorWhoseSpeedsAreUsed) {
+  std::mt19937 random(GetParam());
+  const auto pick = [&](std::initializer_list<int> values) { return values.begin()[random() % values.size()]; };
+  const Fleet whole{.cars = pick({60, 120, 300}),
+                    .sends_every_s = pick({1, 5, 20}),
+                    .trip_s = pick({0, 120, 600}),
+                    .waits_s = pick({0, 180, 360})};
+  const auto disturb = [&](bool may_lose_times) {
+    const int event = pick({0, 0, 0, 1, 2, 3});
+    if (event == 1 || event == 2) take_over(event == 2 && may_lose_times);
+    if (event == 3) switch_maps();
+  };
+  fleets_ = {{'A', {20}}, {'E', whole}};
+  run_for(5min);
+  for (int minute = 0; minute < 6; ++minute) {
+    disturb(false);
+    EXPECT_LT(ages_during(1min, 'E').second, 45) << minute;
+  }
+  fleets_['E'].cars = whole.cars * pick({0, 5, 15}) / 100;
+  for (int minute = 1; minute <= 25; ++minute) {
+    disturb(true);
+    vendors_.clear();
+    if (const int age_s = pick({0, 0, 60, 3600}); age_s != 0) vendors_ = {{"FE", 120, 1s * age_s}};
+    run_for(1min);
+    const bool is_vendors = !vendors_.empty() && vendors_[0].age < 10min;
+    EXPECT_TRUE(is_vendors || kmh("FE") < 45) << minute;
+    if (is_vendors && minute > 10) {
+      EXPECT_EQ(age_s('E'), 60) << minute;
+      EXPECT_GT(kmh("FE"), 80) << minute;
+    } else if (!is_vendors) {
+      EXPECT_GE(std::min(age_s('E'), age_by_way_of_s('A', town_.place('E'))), 60 * minute - 15) << minute;
+    }
+  }
+  vendors_.clear();
+  fleets_['E'] = whole;
+  run_for(2min);
+  EXPECT_LT(age_s('E'), 45);
+}
+
+INSTANTIATE_TEST_SUITE_P(, AgesOnSeeds, testing::Range(1, 31), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace kestrel::ingest
