@@ -49,4 +49,5 @@ A fleet whose drivers never wait has no such margin. An owner that has no ticks 
 ## Wrong guesses
 
 - That a quorum without a tick matters only in the last 10 s. A new owner whose feed stopped just after it began called its place 10 s too old, which `StepBack.MakesNoSilentTownYoungerUnderANewOwner` showed.
+- That a trip could pass a square if its ends' distances from it add up to its length. Each end has its own nearest point, so a straight trip was marked by a dead place 400 m beside it. The way must now touch one point.
 - That a matrix need not name a vendor whose place is fresh. A route through that place does.

@@ -1,0 +1,44 @@
+#include "query/places_in_reach.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace kestrel::query {
+namespace {
+
+bool counts(Square dead, Coordinate source, Coordinate target, double length_m) {
+  snapshot::pb::Manifest manifest;
+  snapshot::set_places(std::array{SquareFeed{dead, 0, true, 6000, 30}}, *manifest.add_seals());
+  const snapshot::PlaceIndex places{manifest, std::array{std::optional{Instant{}}}};
+  std::vector<Coordinate> found;
+  append_oldest_in_reach(places, {{&source, 1}, {&target, 1}, [=](size_t) { return length_m; }}, found);
+  return !found.empty();
+}
+
+TEST(PlacesInReach, AStraightTripBesideADeadPlaceCannotPassIt) {
+  const Square dead = Square::at(Coordinate::from_degrees(10, 1));
+  const Plane plane{dead.centre()};
+  const Coordinate source = plane.to_coordinate({-900, 1900});
+  const Coordinate target = plane.to_coordinate({900, 1900});
+  EXPECT_FALSE(counts(dead, source, target, 1800));
+  EXPECT_TRUE(counts(dead, source, target, 2010));
+}
+
+TEST(PlacesInReach, NoPlaceThatATripPassesIsMissedAtAnyLatitudeOrLength) {
+  std::mt19937 random{1};
+  std::uniform_real_distribution<double> share{-1, 1};
+  for (int trip = 0; trip < 20'000; ++trip) {
+    const Coordinate passed = Coordinate::from_degrees(180 * share(random), 70 * share(random));
+    const double reach_m = 3000 * std::pow(4, trip % 4);
+    const Metres way{reach_m * share(random), reach_m * share(random)};
+    const double bend = trip % 3 * share(random);
+    const Coordinate source = Plane{passed}.to_coordinate(way);
+    const Coordinate target = Plane{passed}.to_coordinate({bend * way.north - way.east, -way.north});
+    ASSERT_TRUE(counts(Square::at(passed), source, target, distance_m(source, passed) + distance_m(passed, target) + 1))
+        << trip;
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::query
