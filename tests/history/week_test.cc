@@ -5,6 +5,7 @@
 #include "snapshot/format.h"
 #include "snapshot/metric_recipe.h"
 #include "snapshot/overrides.h"
+#include "support/known_bug.h"
 #include "support/town.h"
 #include "traffic/old_probes.h"
 #include "traffic/region_traffic.h"
@@ -337,6 +338,15 @@ TEST_F(WeekTest, AWeekThatEveryDiskHasLostIsBegunAgain) {
   const pb::Week week = keeper.update(request, {}, kNextMondayMs).week;
   EXPECT_EQ(week.generation(), 2);
   EXPECT_THAT(snapshot::blobs_of(week), testing::IsEmpty());
+}
+
+TEST_F(WeekTest, OnlyAnOperatorGivesUpWhatIsLeftOfADamagedWeek) {
+  pb::SealRequest request;
+  *request.mutable_previous()->mutable_week() = seal(kNextMondayMs, {lesson_at(kMondayMs)}).week;
+  WeekKeeper keeper{town_.map(), kRegion};
+  keeper.note_lost(request.previous().week().roads(0));
+  test::expect_known_bug("week-lost-blob-drops-the-rest",
+                         keeper.update(request, {}, kNextMondayMs).week.index() == request.previous().week().index());
 }
 
 TEST_F(WeekTest, TheLiveFeedGivesALessonWhenItsHalfHourEnds) {
