@@ -13,7 +13,7 @@ from unpacked Debian packages, and takes 87 MB. The tests run it under bubblewra
 | TLS | Certificates for pods, or **none, which the user must confirm** | Disposable pods are known by their addresses, which no shared certificate names |
 
 Only the chosen ones were built. The first run showed that a node with no map exits while the cluster has no leader. A kubelet restarts it, and so does the test.
-It was left so, since a misspelt `--map` should fail at once. A later run got 200 from the balancer's `/ready`, and then 503 for a push, as that backend's checks
+It was left so, since a misspelt `--map` should fail at once, and [waits](bugs/lead-mapless-node-exits-before-leader.md) since 0.10.0. A later run got 200 from the balancer's `/ready`, and then 503 for a push, as that backend's checks
 were a moment behind. `/ready` now needs a pod in every backend.
 
 The test kills three of four query pods, and calls once the balancer has noticed. Its wait for that could match a line from the balancer's start, and so did not wait,

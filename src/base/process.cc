@@ -102,6 +102,12 @@ StopSignals::StopSignals() {
   for (const int number : {SIGINT, SIGTERM}) sigaction(number, &action, nullptr);
 }
 
+bool StopSignals::is_pending() {
+  sigset_t pending;
+  sigpending(&pending);
+  return sigismember(&pending, SIGINT) == 1 || sigismember(&pending, SIGTERM) == 1;
+}
+
 bool StopSignals::wait(Duration patience) {
   const sigset_t signals = stop_signals();
   const timespec timeout{.tv_sec = patience / 1s, .tv_nsec = (patience % 1s).count()};

@@ -41,6 +41,8 @@ class StopSignals {
  public:
   StopSignals();
 
+  // Whether one is being held back, for work that comes before the wait.
+  static bool is_pending();
   // True once either has come.
   bool wait(Duration patience);
   // Sleeps for `time`, unless one more comes.

@@ -133,11 +133,9 @@ map::Map fetch_map(const std::filesystem::path& file, const std::string& map_id,
                    const net::Credentials& credentials, const decltype(Download::instead)& instead) {
   const net::LoopThread caller{"map-fetch", credentials};
   const Result<cluster::ClusterView> first = view_from(caller, urls);
-  if (map_id.empty() && !first) {
-    fail(Code::kInvalidArgument, "there is no map {}, and no cluster to fetch it from: {}", file.string(),
-         first.error().message);
-  }
+  if (map_id.empty() && !first) throw Failure{first.error()};
   const std::string id = map_id.empty() ? first->layout().map() : map_id;
+  if (id.empty()) fail(Code::kUnavailable, "the cluster has no leader yet");
   // The caller may be able to reach no other nodes than those that it was given.
   const auto sources = [&] {
     const cluster::ClusterView view = view_from(caller, urls).value_or(cluster::ClusterView{});

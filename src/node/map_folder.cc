@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <thread>
 
+#include "base/process.h"
 #include "map/map_file.h"
 #include "node/map_neighbours.h"
 
@@ -75,6 +77,23 @@ map::Map share_or_get(
   return shared ? *shared : get();
 }
 
+// Nodes may start in any order, so this waits for as long as it takes, or until the process is asked to stop.
+map::Map once_cluster_answers(const fs::path& missing, const std::function<map::Map()>& fetch) {
+  constexpr Duration kPause = 500ms;
+  constexpr Duration kWarningPeriod = 30s;
+  for (Instant next_warning = BootClock::now(); !StopSignals::is_pending(); std::this_thread::sleep_for(kPause)) {
+    try {
+      return fetch();
+    } catch (const Failure& failure) {
+      if (failure.code() != Code::kUnavailable && failure.code() != Code::kDeadlineExceeded) throw;
+      if (BootClock::now() < next_warning) continue;
+      next_warning = BootClock::now() + kWarningPeriod;
+      spdlog::warn("there is no map {}; waiting for a cluster to fetch it from: {}", missing.string(), failure.what());
+    }
+  }
+  fail(Code::kCanceled, "there is no map {}, and the node was stopped while it waited for a cluster", missing.string());
+}
+
 }  // namespace
 
 MapFolder::MapFolder(const fs::path& initial, fs::path folder, uint64_t reserve_bytes, const LargeMapOptions& large)
@@ -136,7 +155,8 @@ map::Map MapFolder::fetch_first(const fs::path& initial, const LargeMapOptions& 
     const fs::path own = place_for(index.map());
     return share_or_get(own, [&] { return fetch_map(own, index.map(), cluster.ingest_urls, cluster.credentials); });
   };
-  const map::Map fetched = fetch_map(initial, {}, cluster.ingest_urls, cluster.credentials, if_large);
+  const map::Map fetched = once_cluster_answers(
+      initial, [&] { return fetch_map(initial, {}, cluster.ingest_urls, cluster.credentials, if_large); });
   return fs::exists(initial) ? open_given(initial) : fetched;
 }
 

@@ -4,13 +4,13 @@ import json
 import subprocess
 import unittest
 
-from harness import ClusterTest, command, run, stop, succeed, wait_for
+from harness import ClusterTest, command, stop, succeed, wait_for
 
 
 class Join(ClusterTest):
-    def node(self, map_file, ingest_urls):
-        place = ["--data", self.folder / "new", "--listen", f"127.0.0.1:{self.port + 150}"]
-        return ["node", "--role", "query", "--name", "new", "--map", map_file, "--ingest", ingest_urls, *place]
+    def node(self, map_file, ingest_urls, name="new"):
+        place = ["--data", self.folder / name, "--listen", f"127.0.0.1:{self.port + 150}"]
+        return ["node", "--role", "query", "--name", name, "--map", map_file, "--ingest", ingest_urls, *place]
 
     def test_a_new_node_fetches_the_map_and_takes_regions(self):
         copy = self.folder / "copy.map"
@@ -27,11 +27,28 @@ class Join(ClusterTest):
         there = self.call("Route", trip, f"http://127.0.0.1:{self.port + 150}")
         self.assertEqual(there["durationMs"], self.call("Route", trip)["durationMs"])
 
-    def test_a_missing_map_and_no_cluster_is_an_error(self):
-        done = run(*self.node(self.folder / "typo.map", f"127.0.0.1:{self.port + 151}"))
-        self.assertEqual(done.returncode, 2)
-        self.assertIn("there is no map", done.stderr)
-        self.assertEqual(list(self.folder.glob("typo*")), [])
+    def start_waiting(self, map_file, port):
+        log = self.folder / f"{map_file.name}.log"
+        with log.open("w") as out:
+            node = subprocess.Popen(command(*self.node(map_file, f"127.0.0.1:{port}", map_file.stem)), stderr=out)
+        self.addCleanup(stop, node)
+        wait_for("its warning", lambda: f"there is no map {map_file}; waiting for a cluster" in log.read_text())
+        return node
+
+    def test_a_node_that_starts_first_says_what_it_lacks_and_can_be_stopped(self):
+        node = self.start_waiting(self.folder / "typo.map", self.port + 151)
+        self.assertIsNone(node.poll())
+        node.terminate()
+        node.wait(10)
+        self.assertFalse((self.folder / "typo.map").exists())
+
+    def test_a_node_that_starts_first_gets_the_map_once_its_cluster_is_up(self):
+        copy, address = self.folder / "early.map", f"127.0.0.1:{self.port + 152}"
+        self.start_waiting(copy, self.port + 152)
+        place = ["--name", "late", "--data", self.folder / "late", "--listen", address, "--ingest", address]
+        self.addCleanup(stop, subprocess.Popen(command("node", "--role", "ingest", "--map", self.map, *place)))
+        wait_for("the map", copy.exists)
+        self.assertEqual(copy.read_bytes(), self.map.read_bytes())
 
 
 if __name__ == "__main__":
