@@ -18,14 +18,15 @@ constexpr IdRange<RegionId> kAll{RegionId{0}, RegionId{kRegions}};
 
 // Three zones, whose traffic and ingest nodes each have the memory for so many regions.
 struct Continent : SimulatedCluster {
-  explicit Continent(uint64_t regions_in_memory)
+  explicit Continent(uint64_t regions_in_memory, std::optional<uint64_t> ingest_bytes = {})
       : SimulatedCluster(1, {.traffic = 3,
                              .query = 3,
                              .regions = kRegions,
                              .largest_metro = kRegions * kSegments,
                              .largest_region = kSegments,
                              .zones = "abc",
-                             .owner_bytes = regions_in_memory * kSegments * 100}) {
+                             .owner_bytes = regions_in_memory * kSegments * 100,
+                             .ingest_bytes = ingest_bytes}) {
     world.run_for(40s);
   }
 
@@ -71,7 +72,7 @@ TEST(OwnerRoom, StatusWarnsOfAZoneWhoseRegionsWouldNotFitAndItCannotBeDrained) {
 }
 
 TEST(OwnerRoom, RegionsThatDoNotFitTakeTurnsUntilTheZoneIsBack) {
-  Continent cluster{13};
+  Continent cluster{13, 0};
   const std::array lost{&cluster.machine("traffic-2"), &cluster.controller()};
   for (simulation::Machine* machine : lost) machine->cut_power();
   const Continent::Worst worst = cluster.watch_for(5min);
@@ -85,8 +86,24 @@ TEST(OwnerRoom, RegionsThatDoNotFitTakeTurnsUntilTheZoneIsBack) {
   EXPECT_THAT(cluster.status().problems(), IsEmpty());
 }
 
+TEST(OwnerRoom, IngestNodesWithRoomTakeWhatDoesNotFitUntilTheZoneIsBack) {
+  Continent cluster{13, uint64_t{4} * kSegments * 100};
+  cluster.machine("traffic-2").cut_power();
+  const Continent::Worst worst = cluster.watch_for(3min);
+  EXPECT_EQ(worst.regions_on_a_node, 11);
+  EXPECT_LT(worst.wait, 1s);
+  std::map<const pb::Node*, int> stood_in;
+  for (const RegionId region : kAll) ++stood_in[cluster.view().stand_in(region, {})];
+  EXPECT_EQ(stood_in.extract(nullptr).mapped(), 22);
+  EXPECT_THAT(stood_in, Each(testing::Pair(testing::_, testing::Le(3))));
+
+  cluster.machine("traffic-2").start();
+  EXPECT_LT(cluster.watch_for(1min).wait, 1s);
+  EXPECT_TRUE(cluster.is_whole());
+}
+
 TEST(OwnerRoom, ANodeGivesUpRegionsOnlyOnceTheyOutgrowItsMemory) {
-  Continent cluster{13};
+  Continent cluster{13, 0};
   cluster.bytes_per_segment = 125;
   EXPECT_LT(cluster.watch_for(1min).wait, 1s);
   cluster.bytes_per_segment = 160;

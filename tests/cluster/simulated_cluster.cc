@@ -85,8 +85,10 @@ class SimulatedCluster::Program {
     for (const auto& [region, ready_at] : ready_at_)
       memory.set_segments(memory.segments() + cluster_.options_.region_segments[region.value]);
     if (memory.segments() > 0) memory.set_bytes_per_segment(static_cast<double>(cluster_.bytes_per_segment));
-    memory.set_available_bytes(cluster_.shape_.owner_bytes);
-    memory.set_limit_bytes(cluster_.shape_.owner_bytes);
+    const Shape& shape = cluster_.shape_;
+    const bool is_ingest = directory.self().role() == pb::INGEST;
+    memory.set_available_bytes(is_ingest ? shape.ingest_bytes.value_or(shape.owner_bytes) : shape.owner_bytes);
+    memory.set_limit_bytes(memory.available_bytes());
   }
 
   void play_publisher(pb::Report& report) {

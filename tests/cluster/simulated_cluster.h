@@ -26,6 +26,8 @@ struct Shape {
   std::string zones;
   // Of each traffic and ingest node, or 0 if they report none.
   uint64_t owner_bytes = 0;
+  // Of each ingest node, if that differs.
+  std::optional<uint64_t> ingest_bytes;
   // If set, a query node loads its regions in turn, at this pace.
   Duration loading_a_segment{};
 };

@@ -95,6 +95,30 @@ class Round {
     }
   }
 
+  // The store runs on these nodes, so they get nothing that is not known to fit.
+  void turn_to_reserves(Members reserves, const OwnerRoom& room) {
+    std::map<const Member*, double> held;
+    const auto is_on_reserve = [&](const Ownership& one) { return std::ranges::count(reserves, one.owner) != 0; };
+    for (Ownership* one : oldest_first(is_on_reserve)) {
+      if (one->owner->node.draining() || held[one->owner] + one->segments > room.to_keep(*one->owner)) {
+        leave_waiting(*one);
+      } else {
+        held[one->owner] += one->segments;
+      }
+    }
+    const auto left_on = [&](const Member* node) {
+      return node->node.draining() || std::isinf(room.to_fill(*node)) ? 0 : room.to_fill(*node) - held[node];
+    };
+    for (Ownership* one : oldest_first(&Ownership::lacks_room)) {
+      const auto roomiest = std::ranges::max_element(reserves, {}, left_on);
+      if (roomiest == reserves.end() || left_on(*roomiest) < one->segments) continue;
+      held[*roomiest] += one->segments;
+      one->owner = *roomiest;
+      one->lacks_room = false;
+      one->since = now_;
+    }
+  }
+
   void take_turns() {
     const auto is_due = [this](const Ownership& one) { return one.lacks_room && now_ - one.since >= kWaitForTurn; };
     for (Ownership* one : oldest_first(is_due)) {
@@ -214,7 +238,7 @@ OwnerPlanner::OwnerPlanner(MapKey map, std::span<const uint32_t> region_segments
   }
 }
 
-void OwnerPlanner::plan(Members nodes, const OwnerRoom& room, bool takes_turns, Instant now) {
+void OwnerPlanner::plan(Members nodes, Members reserves, const OwnerRoom& room, bool takes_turns, Instant now) {
   const double blend = 1 - std::exp(-to_seconds(now - std::exchange(last_planned_, now)) / to_seconds(kLoadSmoothing));
   for (Ownership& one : regions_) {
     if (one.owner != nullptr && (!one.owner->alive || !one.owner->has(one.map))) one.owner = nullptr;
@@ -236,6 +260,7 @@ void OwnerPlanner::plan(Members nodes, const OwnerRoom& room, bool takes_turns, 
   if (round.is_outage()) recovered_at_ = now + kRecoveryTime;
   round.relieve_the_overfull();
   round.place_the_needy(now >= recovered_at_);
+  round.turn_to_reserves(reserves, room);
   if (takes_turns) round.take_turns();
   const bool has_traffic_nodes = !nodes.empty() && nodes.front()->node.role() == pb::TRAFFIC;
   if (has_traffic_nodes && now >= std::max(next_move_, recovered_at_)) {

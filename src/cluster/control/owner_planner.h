@@ -9,8 +9,8 @@ namespace kestrel::cluster {
 
 // Decides which node owns each region. It takes the verdicts on stalled owners from snapshot::Crews, and does no I/O.
 //
-// A node gets no more regions than it has room for, but always one. Those that are left over take turns with the rest,
-// since the store can drop no batch until every region has matched it.
+// A node gets no more regions than it has room for, but always one. Those that are left over go to ingest nodes that
+// have room, or else take turns with the rest, since the store can drop no batch until every region has matched it.
 class OwnerPlanner {
  public:
   struct Ownership {
@@ -39,8 +39,9 @@ class OwnerPlanner {
   OwnerPlanner(MapKey map, std::span<const uint32_t> region_segments, Instant now);
 
   // One step. `nodes` are the live traffic nodes that have the map, or if there are none, the ingest nodes. Turns are
-  // of no use to a map that is only wanted, whose first snapshot needs all regions at once.
-  void plan(Members nodes, const OwnerRoom& room, bool takes_turns, Instant now);
+  // of no use to a map that is only wanted, whose first snapshot needs all regions at once. `reserves` stand in for
+  // what `nodes` have no room for.
+  void plan(Members nodes, Members reserves, const OwnerRoom& room, bool takes_turns, Instant now);
 
   const IdVector<RegionId, Ownership>& regions() const { return regions_; }
 

@@ -21,19 +21,37 @@ double mean_bytes_per_segment(const KnownNodes& roster) {
   return segments > 0 ? bytes / segments : 0;
 }
 
-}  // namespace
-
-OwnerRoom::OwnerRoom(const KnownNodes& roster) {
-  // Ingest nodes own regions only in the place of traffic nodes, so the two share nothing.
+// Each node's share of its machine's free memory. Ingest nodes get what the traffic nodes there cannot use.
+std::map<const Member*, uint64_t> room_to_grow(const KnownNodes& roster) {
   std::map<std::pair<std::string_view, pb::Role>, uint64_t> sharers;
   for (const auto& [name, member] : roster.members())
     sharers[{member.node.machine(), member.node.role()}] += member.alive ? 1 : 0;
+  std::map<std::string_view, uint64_t> claimed;
+  std::map<const Member*, uint64_t> shares;
+  for (const bool is_traffic : {true, false}) {
+    for (const auto& [name, member] : roster.members()) {
+      if (is_traffic != (member.node.role() == pb::TRAFFIC)) continue;
+      const pb::OwnerMemory& memory = member.report.owner_memory();
+      const std::string& machine = member.node.machine();
+      const uint64_t taken = is_traffic ? 0 : std::min(claimed[machine], memory.available_bytes());
+      const uint64_t share = shares[&member] =
+          (memory.available_bytes() - taken) / std::max<uint64_t>(sharers[{machine, member.node.role()}], 1);
+      const uint64_t below_limit = memory.limit_bytes() - std::min(memory.limit_bytes(), memory.allocated_bytes());
+      if (is_traffic && member.alive) claimed[machine] += std::min(share, below_limit);
+    }
+  }
+  return shares;
+}
+
+}  // namespace
+
+OwnerRoom::OwnerRoom(const KnownNodes& roster) {
+  const std::map<const Member*, uint64_t> growth = room_to_grow(roster);
   const double mean = mean_bytes_per_segment(roster);
   for (const auto& [name, member] : roster.members()) {
     const pb::OwnerMemory& memory = member.report.owner_memory();
-    const uint64_t sharing = std::max<uint64_t>(sharers[{member.node.machine(), member.node.role()}], 1);
-    const auto bytes = static_cast<double>(
-        std::min(memory.limit_bytes(), memory.allocated_bytes() + memory.available_bytes() / sharing));
+    const auto bytes =
+        static_cast<double>(std::min(memory.limit_bytes(), memory.allocated_bytes() + growth.at(&member)));
     // A cluster's first snapshot needs all regions at once.
     const bool is_limited = member.report.has_owner_memory() && roster.last_commit();
     const auto segments_at = [&](double bytes_per_segment) {

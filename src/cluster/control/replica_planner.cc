@@ -29,8 +29,17 @@ void ReplicaPlanner::plan(Members nodes, const Teams& teams, SnapshotId due, Ins
   }
   for (ReplicaSet& set : regions_) set.observe(due, given, now);
 
-  std::map<TeamId, Instant> before = std::exchange(uneven_since_, {});
   Ledger ledger{regions_, nodes, now};
+  if (!repacking_.step(ledger)) place(ledger, teams);
+  for (ReplicaSet& set : regions_) {
+    set.replicas_due = replicas_due(ledger, set);
+    set.retire_outgoing(teams, now);
+  }
+}
+
+void ReplicaPlanner::place(Ledger& ledger, const Teams& teams) {
+  const Instant now = ledger.now();
+  std::map<TeamId, Instant> before = std::exchange(uneven_since_, {});
   for (const auto& [id, members] : teams.all()) {
     ledger.turn_to(members);
     cover(ledger);
@@ -44,10 +53,6 @@ void ReplicaPlanner::plan(Members nodes, const Teams& teams, SnapshotId due, Ins
     if (now - since < kUnevenFor || !share_load(ledger)) uneven_since_[id] = since;
   }
   if (!teams.is_cut_off()) add_spare_copies(ledger);
-  for (ReplicaSet& set : regions_) {
-    set.replicas_due = replicas_due(ledger, set);
-    set.retire_outgoing(teams, now);
-  }
 }
 
 void ReplicaPlanner::adopt_holdings(const Member& newcomer, Instant now) {

@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "cluster/control/replica_set.h"
+#include "cluster/control/copies/repacking.h"
 
 namespace kestrel::cluster {
 
@@ -21,11 +21,13 @@ class ReplicaPlanner {
   const IdVector<RegionId, ReplicaSet>& regions() const { return regions_; }
 
  private:
+  void place(Ledger& ledger, const Teams& teams);
   void adopt_holdings(const Member& newcomer, Instant now);
 
   IdVector<RegionId, ReplicaSet> regions_;
   bool has_planned_ = false;
   std::map<TeamId, Instant> uneven_since_;
+  Repacking repacking_;
 };
 
 }  // namespace kestrel::cluster

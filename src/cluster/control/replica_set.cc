@@ -19,6 +19,12 @@ constexpr Duration kDropDelay = 3s;
 
 }  // namespace
 
+void Holder::retire(Instant now) {
+  outgoing = true;
+  serving = false;
+  drop_at = now + kDropDelay;
+}
+
 void ReplicaSet::observe(SnapshotId due, const std::map<const Member*, double>& given, Instant now) {
   std::erase_if(holders, [&](const Holder& holder) {
     return !holder.member->alive || !holder.member->has(map) || (holder.drop_at && now >= *holder.drop_at);
@@ -66,8 +72,7 @@ void ReplicaSet::retire_outgoing(const Teams& teams, Instant now) {
     };
     const size_t needed = holder.drains ? replicas_due : 1;
     if (others < needed || std::ranges::any_of(holders, is_loading_teammate)) continue;
-    holder.serving = false;
-    holder.drop_at = now + kDropDelay;
+    holder.retire(now);
   }
 }
 

@@ -13,6 +13,8 @@ struct Holder {
   bool counts() const { return !outgoing && !stuck; }
   // 0 unless that is known.
   Duration took_to_load() const { return loaded_at && given_at ? *loaded_at - *given_at : Duration{}; }
+  // It gets no more calls, and drops the region once callers know that.
+  void retire(Instant now);
 
   const Member* member = nullptr;
   // When it first reported the region.
