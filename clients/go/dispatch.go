@@ -42,10 +42,12 @@ func (c *Client) Matrix(request *kestrelv1.MatrixRequest, timeout time.Duration)
 	}
 	whole, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	for turn := c.turn.Add(1) - 1; ; turn++ {
+	// A node's time to retry holds for that node alone.
+	due := make([]time.Time, len(c.URLs))
+	for node := int((c.turn.Add(1) - 1) % uint64(len(due))); ; {
 		attempt, cancel := context.WithTimeout(whole, timeout/3)
 		reply := &kestrelv1.MatrixResponse{}
-		err := c.post(attempt, c.URLs[turn%uint64(len(c.URLs))]+"/kestrel.v1.Kestrel/Matrix", body, reply)
+		err := c.post(attempt, c.URLs[node]+"/kestrel.v1.Kestrel/Matrix", body, reply)
 		cancel()
 		if err == nil {
 			c.raiseFloor(reply.GetSnapshot().GetId())
@@ -58,12 +60,25 @@ func (c *Client) Matrix(request *kestrelv1.MatrixRequest, timeout time.Duration)
 			}
 			pause += refusal.RetryAfter
 		}
+		due[node] = time.Now().Add(pause)
+		node = soonest(due, node)
 		select {
-		case <-time.After(pause):
+		case <-time.After(time.Until(due[node])):
 		case <-whole.Done():
 			return nil, err
 		}
 	}
+}
+
+// soonest gives the node that is due first, and of equals the next after last.
+func soonest(due []time.Time, last int) int {
+	best := (last + 1) % len(due)
+	for step := 2; step <= len(due); step++ {
+		if node := (last + step) % len(due); due[node].Before(due[best]) {
+			best = node
+		}
+	}
+	return best
 }
 
 func (c *Client) post(ctx context.Context, url string, body []byte, reply proto.Message) error {

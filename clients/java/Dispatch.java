@@ -3,9 +3,14 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import kestrel.v1.MatrixRequest;
 import kestrel.v1.MatrixResponse;
@@ -31,9 +36,12 @@ public final class Dispatch {
 
   /** Tries the URLs in turn until the time is up. Each gets a third of it, so a frozen node fails no call. */
   public MatrixResponse matrix(MatrixRequest request, Duration timeout) throws IOException, InterruptedException {
-    final long deadline = System.nanoTime() + timeout.toNanos();
-    for (long turn = turns.getAndIncrement(); ; turn++) {
-      final String url = urls.get(Math.floorMod(turn, urls.size())) + "/kestrel.v1.Kestrel/Matrix";
+    final long start = System.nanoTime();
+    final long deadline = start + timeout.toNanos();
+    // In nanoseconds from the start. A node's time to retry holds for that node alone.
+    final long[] due = new long[urls.size()];
+    for (int node = Math.floorMod(turns.getAndIncrement(), urls.size()); ; ) {
+      final String url = urls.get(node) + "/kestrel.v1.Kestrel/Matrix";
       final long patience = Math.max(1, Math.min(timeout.toNanos() / 3, deadline - System.nanoTime()));
       IOException failure;
       boolean mayPass = true;
@@ -52,9 +60,22 @@ public final class Dispatch {
       } catch (IOException noReply) {
         failure = noReply;
       }
-      if (!mayPass || deadline - System.nanoTime() < pauseMs * 1_000_000) throw failure;
-      Thread.sleep(pauseMs);
+      final long elapsed = System.nanoTime() - start;
+      due[node] = elapsed + pauseMs * 1_000_000;
+      node = soonest(due, node);
+      if (!mayPass || Math.max(elapsed, due[node]) >= timeout.toNanos()) throw failure;
+      TimeUnit.NANOSECONDS.sleep(due[node] - elapsed);
     }
+  }
+
+  /** The node that is due first, and of equals the next after {@code last}. */
+  private static int soonest(long[] due, int last) {
+    int best = (last + 1) % due.length;
+    for (int step = 2; step <= due.length; step++) {
+      final int node = (last + step) % due.length;
+      if (due[node] < due[best]) best = node;
+    }
+    return best;
   }
 
   private HttpResponse<byte[]> post(String url, byte[] body, Duration patience)
@@ -66,7 +87,17 @@ public final class Dispatch {
             .header("Kestrel-Snapshot", Long.toString(floor.get()))
             .POST(HttpRequest.BodyPublishers.ofByteArray(body));
     if (token != null) request.header("Authorization", "Bearer " + token);
-    return http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    // The request's own timeout ends with the reply's header, and so does not cover its body.
+    final Future<HttpResponse<byte[]>> reply = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    try {
+      return reply.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException silent) {
+      throw new HttpTimeoutException("no whole reply in time from " + url);
+    } catch (ExecutionException failed) {
+      throw failed.getCause() instanceof IOException ? (IOException) failed.getCause() : new IOException(failed);
+    } finally {
+      reply.cancel(true);
+    }
   }
 
   public static void main(String[] urls) throws IOException, InterruptedException {

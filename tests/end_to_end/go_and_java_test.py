@@ -24,7 +24,13 @@ class Refuser(http.server.BaseHTTPRequestHandler):
     def do_POST(self):
         self.rfile.read(int(self.headers["Content-Length"]))
         self.server.floors.append(int(self.headers["Kestrel-Snapshot"]))
-        self.send_error(self.server.status)
+        self.send_response(self.server.status)
+        self.send_header("Kestrel-Retry-After-Ms", "60000")
+        # An answer's body never comes.
+        self.send_header("Content-Length", "100" if self.server.status == 200 else "0")
+        self.end_headers()
+        if self.server.status == 200:
+            self.rfile.read()
 
 
 class Examples(ClusterTest):
@@ -56,6 +62,10 @@ class Examples(ClusterTest):
         self.assertEqual(first[1:], self.call("Matrix", CALL)["durationsMs"])
         self.assertGreater(min(second), 0)
         self.assertEqual(floors, [0, first[0]])
+
+        for status in (429, 200):
+            done = run(self.refuser(status)[0], self.url)
+            self.assertEqual(done.returncode, 0, done.stderr)
 
         invalid, tries = self.refuser(400)
         self.assertIn("400: ", run(invalid, self.url).stderr)

@@ -25,6 +25,7 @@ class Handler(socketserver.BaseRequestHandler):
                     return
                 received += more
             time.sleep(0.02)
+            self.server.tokens.add(b"".join(re.findall(rb"(?i)authorization: Bearer (\S+)", received)).decode())
             good = CALL.match(received.decode()) and received.count(b"GET ") == 1
             status, body = (200, '{"code":"Ok"}') if good else (400, '{"code":"InvalidUrl"}')
             says_so = self.client_address[1] % 3 == 0  # Older versions announce the close, and newer ones do not.
@@ -39,11 +40,12 @@ class Server(socketserver.ThreadingTCPServer):
 
 
 class OsrmLoad(unittest.TestCase):
-    def test_no_call_is_lost(self):
+    def test_no_call_is_lost_and_only_a_given_token_is_sent(self):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
         succeed("map", "generate", "--segments", 10000, "--out", folder / "a.osm.pbf")
         succeed("map", "build", folder / "a.osm.pbf", "--out", folder / "a.map")
         server = self.enterContext(Server(("127.0.0.1", 0), Handler))
+        server.tokens = set()
         threading.Thread(target=server.serve_forever).start()
         self.addCleanup(server.shutdown)
 
@@ -52,6 +54,13 @@ class OsrmLoad(unittest.TestCase):
         timings = json.loads(output.splitlines()[-1])["timings"]
         self.assertGreater(sum(timing["count"] for timing in timings), 16)
         self.assertEqual(sum(timing["failed"] for timing in timings), 0)
+        self.assertEqual(server.tokens, {""})
+
+        server.tokens.clear()
+        (folder / "token").write_text("a-token-for-queries")
+        given = ("--token-file", folder / "token")
+        succeed("load", *target, *given, "--saturate", 1, "--seconds", 1, "--deadline-ms", 30000)
+        self.assertIn("a-token-for-queries", server.tokens)
 
 
 if __name__ == "__main__":

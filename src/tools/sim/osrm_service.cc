@@ -52,7 +52,8 @@ class OsrmService final : public Service {
  public:
   explicit OsrmService(client::Options options) : options_(std::move(options)) {
     for (std::string& url : options_.urls) url = value_or_fail(net::Address::parse(url)).url();
-    for (unsigned thread = 0; thread < options_.threads; ++thread) loops_.emplace_back("load");
+    const net::Credentials credentials{.token = options_.token, .ca_file = options_.ca_file};
+    for (unsigned thread = 0; thread < options_.threads; ++thread) loops_.emplace_back("load", credentials);
   }
 
   unsigned threads() const override { return options_.threads; }
