@@ -21,6 +21,9 @@ constexpr int kJoinersPerPassed = 2;
 constexpr float kUnheardM = 8;
 // One that was last heard this near a tunnel may be in it.
 constexpr float kMouthM = 60;
+// Six lanes hold about so many cars in this length. More phones than that are a crowd.
+constexpr float kStretchM = 10;
+constexpr size_t kMostInStretch = 8;
 
 // Cars are sorted into bands of latitude, and from west to east within each.
 constexpr auto kBandUnits = static_cast<int32_t>(kLineM / kMetresPerUnit);
@@ -31,6 +34,8 @@ struct Placed : SilentCar {
 
   Coordinate place;
   match::Vec direction;
+  // How many it stands for.
+  float count = 1;
   // Whether a later car has got as far.
   bool is_passed = false;
 };
@@ -44,6 +49,31 @@ bool leads_underground(const PieceGraph& graph, Spot spot, float metres) {
     if (leads_underground(graph, {piece.next(choice), 0}, left_m)) return true;
   }
   return false;
+}
+
+// Cars are compared in pairs, so a few of a crowd stand for all of it. They are spread evenly from its first to its
+// last.
+std::vector<Placed> place_sample(const PieceGraph& graph, std::span<const SilentCar> silent) {
+  const auto stretch_of = [](const SilentCar& car) {
+    return std::pair{car.spot.piece, static_cast<int>(car.spot.along_m / kStretchM)};
+  };
+  std::vector<SilentCar> all{silent.begin(), silent.end()};
+  std::ranges::sort(all, {},
+                    [&](const SilentCar& car) { return std::tuple{stretch_of(car), car.silent_s, car.driver}; });
+  std::vector<Placed> cars;
+  for (auto first = all.begin(); first != all.end();) {
+    const std::span together{first, std::ranges::upper_bound(first, all.end(), stretch_of(*first), {}, stretch_of)};
+    const size_t taken = std::min(together.size(), kMostInStretch);
+    for (size_t i = 0; i < taken; ++i) {
+      const SilentCar& car = together[i == 0 ? 0 : i * (together.size() - 1) / (taken - 1)];
+      cars.push_back({car, map::pose_at(graph.map(), graph.position_of(car.spot)).place,
+                      graph[car.spot.piece].direction(),
+                      static_cast<float>(together.size()) / static_cast<float>(taken)});
+    }
+    first += std::ssize(together);
+  }
+  std::ranges::sort(cars, {}, [](const Placed& car) { return std::pair{car.key(), car.driver}; });
+  return cars;
 }
 
 // Calls `take` with each car that is in line with one, and how far behind that it is.
@@ -74,10 +104,11 @@ void note_if_passed(Placed& car, std::span<const Placed> cars) {
 // off, as at a drop-off.
 float borne_out_s(const Placed& car, std::span<const Placed> cars) {
   if (car.is_passed) return 0;
-  int joiners = 0;
+  float joiners = 0;
   float least_silent_s = car.silent_s;
   for_each_in_line(car, cars, [&](const Placed& other, float behind_m) {
-    joiners += other.is_passed ? -kJoinersPerPassed : int{other.silent_s < car.silent_s && behind_m >= kCarM};
+    const int each = other.is_passed ? -kJoinersPerPassed : int{other.silent_s < car.silent_s && behind_m >= kCarM};
+    joiners += static_cast<float>(each) * other.count;
     least_silent_s = std::min(least_silent_s, other.silent_s);
   });
   return joiners < kJoiners ? 0 : car.silent_s - least_silent_s + SilentCar::kLeastS;
@@ -98,22 +129,21 @@ Hold hold_of(const PieceGraph& graph, const SilentCar& car, float from_s, float 
 }  // namespace
 
 Observations SilentLines::review(std::span<const SilentCar> silent) {
-  std::vector<Placed> cars;
-  cars.reserve(silent.size());
-  for (const SilentCar& car : silent)
-    cars.push_back(
-        {car, map::pose_at(graph_.map(), graph_.position_of(car.spot)).place, graph_[car.spot.piece].direction()});
-  std::ranges::sort(cars, {}, [](const Placed& car) { return std::pair{car.key(), car.driver}; });
+  std::vector<Placed> cars = place_sample(graph_, silent);
   for (Placed& car : cars) note_if_passed(car, cars);
 
   // A shorter halt is measured by the car's own track when it moves again.
   constexpr float kFollowedS = match::kLongestMoveMs / 1000.F;
   Observations out;
   const std::unordered_map<uint32_t, float> before = std::exchange(reported_s_, {});
+  for (const SilentCar& car : silent) {
+    const auto known = before.find(car.driver);
+    if (known != before.end() && car.silent_s > kFollowedS) reported_s_.insert(*known);
+  }
   for (const Placed& car : cars) {
     if (car.silent_s <= kFollowedS) continue;
     const auto known = before.find(car.driver);
-    const float reported_s = known == before.end() ? 0 : reported_s_.insert(*known).first->second;
+    const float reported_s = known == before.end() ? 0 : known->second;
     const float stood_s = borne_out_s(car, cars);
     if (stood_s < std::max(reported_s, kFollowedS) + 1 || leads_underground(graph_, car.spot, kMouthM)) continue;
     reported_s_[car.driver] = stood_s;
