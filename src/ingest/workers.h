@@ -4,6 +4,7 @@
 #include <type_traits>
 
 #include "base/callback.h"
+#include "base/error.h"
 #include "net/loop.h"
 #include "net/task.h"
 
@@ -27,15 +28,33 @@ class Workers {
   virtual void start(Callback<void()> job, Pace pace) = 0;
 
   // Gives what `job` returns to a coroutine on `loop`. The job may outlive the coroutine, so it must own what it uses.
+  // It must change nothing else, and returns a Result, which is an error if it throws.
   template <typename Job>
-  net::Future<std::invoke_result_t<Job&>> run(net::Loop& loop, Job job, Pace pace = Pace::kLive) {
+  net::Future<std::invoke_result_t<Job&>> run(net::Loop& loop, Job job) {
     net::Future<std::invoke_result_t<Job&>> future;
-    auto run_and_tell = [&loop, future, job = std::move(job)]() mutable {
-      loop.post([future = std::move(future), result = job()]() mutable { future.set(std::move(result)); });
-    };
-    start(std::move(run_and_tell), pace);
+    run(loop, std::move(job), Pace::kLive, future, [future](Error why) { future.set(tl::unexpected{std::move(why)}); });
     return future;
   }
+
+  // For any job. If it throws, `if_thrown` is called on the loop, and `future` is not set.
+  template <typename Job>
+  void run(net::Loop& loop, Job job, Pace pace, net::Future<std::invoke_result_t<Job&>> future,
+           Callback<void(Error)> if_thrown) {
+    auto run_and_tell = [this, &loop, future, job = std::move(job), if_thrown = std::move(if_thrown)]() mutable {
+      try {
+        before_job();
+        loop.post([result = job(), future = std::move(future)]() mutable { future.set(std::move(result)); });
+      } catch (const std::exception& problem) {
+        Error why{Code::kUnavailable, fmt::format("a worker has failed: {}", problem.what())};
+        loop.post([if_thrown = std::move(if_thrown), why = std::move(why)]() mutable { if_thrown(std::move(why)); });
+      }
+    };
+    start(std::move(run_and_tell), pace);
+  }
+
+ private:
+  // A simulation may throw here.
+  virtual void before_job() {}
 };
 
 // Each pace has this many threads, which its jobs' own parallel loops share. Destroying it waits for running jobs, and

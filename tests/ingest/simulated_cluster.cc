@@ -50,6 +50,12 @@ class SimulatedWorkers final : public Workers {
   }
 
  private:
+  void before_job() override {
+    if (jobs_.throwing == 0) return;
+    --jobs_.throwing;
+    throw std::bad_alloc{};
+  }
+
   Machine& machine_;
   SimulatedCluster::Jobs& jobs_;
 };

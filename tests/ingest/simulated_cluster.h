@@ -37,6 +37,8 @@ class SimulatedCluster {
   struct Jobs {
     Duration delay{0};
     size_t started = 0;
+    // So many of the next throw.
+    int throwing = 0;
     std::set<Workers::Pace> paces;
   };
 

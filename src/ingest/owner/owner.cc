@@ -102,7 +102,17 @@ net::Future<std::invoke_result_t<Job&>> Owner::work(Job job, bool is_urgent) {
   const Workers::Pace behind = Workers::pace_at(scope_.now() - complete_as_of_.value_or(started_));
   using enum Workers::Pace;
   const Workers::Pace pace = is_live ? kLive : is_new ? kStarting : behind;
-  return shop_.workers.run(shop_.loop, std::move(timed), is_urgent ? kUrgent : pace);
+  const net::Future<std::invoke_result_t<Job&>> done;
+  shop_.workers.run(shop_.loop, std::move(timed), is_urgent ? kUrgent : pace, done,
+                    scope_.guard([this](const Error& why) { break_off(why); }));
+  return done;
+}
+
+// What a job has left half done must reach no seal. Its coroutine waits until the next owner takes this one's place.
+void Owner::break_off(const Error& why) {
+  spdlog::error("region {} starts again from its checkpoint: {}", region_, why.message);
+  is_broken_ = gave_up_ = true;
+  if (const std::optional<SealCall> call = std::exchange(waiting_, std::nullopt)) call->reply(tl::unexpected{why});
 }
 
 net::Task<> Owner::run(snapshot::pb::SealRequest first) {
@@ -335,6 +345,7 @@ net::Task<Result<snapshot::pb::SealReply>> Owner::store_seal(const SealCall& cal
   if (!is_urgent) sealed_vendors_ = std::move(vendors);
   const Result<> stored = co_await store_blobs(std::move(sealed.new_blobs));
   if (!stored) co_return error_of(stored);
+  if (is_broken_) co_return error(Code::kAborted, "the region's owner is starting again");
 
   snapshot::pb::SealReply reply;
   *reply.mutable_ages() =

@@ -74,6 +74,7 @@ class Owner {
   net::Task<Result<>> start_from(const snapshot::pb::SealRequest& first);
   net::Task<Result<>> bridge_gap(Succession& succession);
   net::Task<Result<>> match_next();
+  void break_off(const Error& why);
   bool can_seal() const;
   snapshot::Freshness freshness_of(const snapshot::pb::Seal& seal, std::optional<Instant> complete_as_of) const;
   net::Task<> start_seal();
@@ -110,6 +111,7 @@ class Owner {
   Instant wanted_until_;
   OwnerClock clock_;
   bool gave_up_ = false;
+  bool is_broken_ = false;
 
   const Instant started_ = shop_.loop.now();
   Instant restored_;
