@@ -11,7 +11,8 @@ using Stuck = map::Barriers::Stuck;
 
 // What a last resort, or a turn against a timed rule, adds to a way.
 constexpr uint64_t kUnlawfulCm = 100'000;
-// What a last resort adds to the way off an avoided road: more than any lawful way.
+// What a last resort adds to the way off an avoided road, and such a road to the way off a closed one: more than any
+// other way.
 constexpr uint64_t kOnlyWayCm = Stuck::kInVainCm / 20;
 
 }  // namespace
@@ -45,7 +46,7 @@ void WaysOff::append_steps(SegmentId id, std::vector<LeastCosts::Step>& steps) {
   const bool is_avoided = roads_.is_only_avoided(id);
   for (const map::TurnKey turn : roads_.turns(id, Way::kOut)) {
     if (!is_avoided) {
-      add(turn.to, roads_.is_ruled_out(turn) ? kUnlawfulCm : 0);
+      add(turn.to, (roads_.is_ruled_out(turn) ? kUnlawfulCm : 0) + (roads_.is_only_avoided(turn.to) ? kOnlyWayCm : 0));
     } else if (!roads_.is_ruled_out(turn) && (!roads_.is_closed(turn.to) || roads_.is_only_avoided(turn.to))) {
       add(turn.to, is_fence_(turn) ? kOnlyWayCm : 0);
     }

@@ -317,8 +317,12 @@ v1::ListOverridesResponse list_overrides(const Snapshot& snapshot) {
       unlisted_blobs(snapshot.manifest.overrides(), snapshot.manifest.seals());
   for (const pb::Override& entry : snapshot.manifest.overrides().lingering()) {
     if (!unlisted.contains(entry.blob())) continue;
-    if (std::ranges::count(list.overrides(), entry.about().name(), &v1::Override::name) > 0) continue;
-    (*list.add_overrides() = entry.about()).set_in_effect(true);
+    if (const pb::Override* heir = find_override(snapshot.manifest.overrides(), entry.about().name());
+        heir != nullptr && is_active(*heir)) {
+      std::ranges::find(*list.mutable_overrides(), entry.about().name(), &v1::Override::name)->set_in_effect(false);
+    } else if (std::ranges::count(list.overrides(), entry.about().name(), &v1::Override::name) == 0) {
+      (*list.add_overrides() = entry.about()).set_in_effect(true);
+    }
   }
   return list;
 }

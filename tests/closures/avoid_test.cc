@@ -64,6 +64,19 @@ TEST(Avoid, TurningRoundOntoAClosedSideIsNoShorter) {
             barriers.way_out_cm(map, ahead).value() + map.segment(ahead).length_cm);
 }
 
+TEST(Avoid, FromAClosedStreetTurningRoundIsShorterThanAnAvoidedRoad) {
+  Drawing drawing;
+  drawing.grid({0, 0}, 41, 10);
+  drawing.road({{0, 0}, {0, -900}});
+  drawing.road({{0, -900}, {100, -900}}, {.has_toll = true});
+  drawing.road({{100, -900}, {100, 0}});
+  const map::Map map = std::move(drawing).finish();
+  const SegmentId ahead = along(map, {{0, 0}, {0, -900}}).front(), back = along(map, {{0, -900}, {0, 0}}).front();
+  const map::MapBarriers barriers = all_barriers(map, without_tolls({{std::min(ahead, back), std::max(ahead, back)}}));
+  EXPECT_GE(barriers.way_out_cm(map, ahead).value(), map.segment(back).length_cm - 100);
+  EXPECT_EQ(barriers.way_out_cm(map, back), 0);
+}
+
 TEST(Avoid, ASnapshotOfLevelOneKeepsItsTurns) {
   const map::Map map = town_with({});
   EXPECT_THAT(seconds_off(map, {.closed = exit_at(map, 1000), .level = 1}), Optional(10));

@@ -93,6 +93,15 @@ TEST_F(BorrowedWeek, AFewMotorbikesLeanOnTheCars) {
   EXPECT_NEAR(pace_tomorrow(kMotorbike), 3, 0.15);
 }
 
+TEST_F(BorrowedWeek, AVendorsRowsAreNoProbesOfMotorbikes) {
+  Week vendors;
+  vendors.note(std::array{Source{kVendorsSlot, {1}}});
+  snapshot::save_week(vendors, *manifest_.mutable_seals(2)->mutable_week(), store_);
+  live(3 * kSlotsInDay, 2);
+  live(3 * kSlotsInDay, 4);
+  EXPECT_EQ(pace_tomorrow(kMotorbike), pace_tomorrow(kCar));
+}
+
 TEST_F(BorrowedWeek, ANewOwnerDoesNotBorrowTheSameWeekAgain) {
   live(kSlotsInDay, 2);
   const uint64_t generation = manifest_.seals(1).week().generation();

@@ -24,6 +24,7 @@ struct Side {
   Duration age = 0s;
   uint32_t usual_drivers = 5;
   bool has_old_jam = false;
+  bool is_undated = false;
 };
 
 class Borrowing : public testing::Test {
@@ -62,6 +63,7 @@ class Borrowing : public testing::Test {
     Borrower::Delivery delivery{.overrides = overrides_};
     delivery.lender.set_region(region_of(kCar).value);
     *delivery.lender.mutable_seal() = sealed.seal;
+    delivery.lender.set_undated(cars.is_undated);
     for (const store::BlobHash hash : borrower.lacking(delivery.lender))
       delivery.blobs.push_back(
           *std::ranges::find(sealed.new_blobs, hash, [](const std::string& blob) { return hash64(blob); }));
@@ -107,6 +109,15 @@ TEST_F(Borrowing, AFreshPlaceHasNothingThatIsOverTenMinutesOld) {
       EXPECT_EQ(draft.seal.fixes_unix_ms(), kNowMs);
     }
   }
+}
+
+TEST_F(Borrowing, CarsOfUnknownAgeKeepTheirSpeedsAndLeaveThePlaceWithoutOne) {
+  const Draft lately = borrow(kMotorbike, {}, {.kmh = 20, .evidence = kThreeCars, .age = 10s, .is_undated = true});
+  EXPECT_EQ(lately.estimate.speeds[0].kmh(), 20);
+  EXPECT_TRUE(snapshot::places_of(lately.seal).at(0).undated);
+  const Draft long_ago = borrow(kMotorbike, {}, {.kmh = 20, .evidence = kThreeCars, .age = 11min, .is_undated = true});
+  EXPECT_EQ(long_ago.estimate.speeds[0].kmh(), kFreeKmh);
+  EXPECT_FALSE(snapshot::places_of(long_ago.seal).at(0).undated);
 }
 
 TEST_F(Borrowing, APlaceIsAsBusyAsItsBusierSide) {

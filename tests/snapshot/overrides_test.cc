@@ -139,6 +139,23 @@ TEST(OverrideList, ARemovedOneIsListedOnlyWhileASealHasItWhoeverMadeTheManifest)
   EXPECT_EQ(list_overrides(snapshot).overrides_size(), 1);
 }
 
+TEST(OverrideList, AReplacementIsNotInEffectWhileASealHasWhatItReplaces) {
+  Snapshot snapshot;
+  pb::OverrideTable& table = *snapshot.manifest.mutable_overrides();
+  enter_override(table, change("works", 1, 11));
+  const pb::OverrideTable before = table;
+  pb::Override replacement = change("works", 2, 12);
+  replacement.clear_regions();
+  replacement.add_regions(0);
+  enter_override(table, replacement);
+  snapshot.manifest.add_seals()->add_overrides(12);
+  snapshot.manifest.add_seals()->add_overrides(11);
+  note_lingering(before, snapshot.manifest);
+  EXPECT_FALSE(list_overrides(snapshot).overrides(0).in_effect());
+  snapshot.manifest.mutable_seals(1)->clear_overrides();
+  EXPECT_TRUE(list_overrides(snapshot).overrides(0).in_effect());
+}
+
 TEST(OverrideSpeeds, PartialFilesAddUpAndTheLaterWinsWhereTheyMeet) {
   const map::Speed rain = map::Speed::from_kmh(20);
   const map::Speed works = map::Speed::from_kmh(5);

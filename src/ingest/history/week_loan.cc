@@ -57,8 +57,10 @@ Result<bool> WeekLoan::pay_into(Week& week, const map::Map& map, RegionId region
     lent.rest_on(known->half_hours());
   }
   week.forget(kLoansSlot);
+  const auto is_of_probes = [](const history::Source& source) { return source.slot >= 0; };
   // Taxis' probes are among the cars'.
-  const bool has_own_say = map.profile_of(region) == Profile::kMotorbike && !week.sources().empty();
+  const bool has_own_say =
+      map.profile_of(region) == Profile::kMotorbike && std::ranges::any_of(week.sources(), is_of_probes);
   week.take(lent, has_own_say ? Week::Taking::kShortfall : Week::Taking::kAll);
   week.note(std::array{source()});
   return !lent.roads.empty();

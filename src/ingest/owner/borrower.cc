@@ -15,6 +15,8 @@ struct DatedPlace {
   SquareFeed place;
   // 0 if it is not known.
   int64_t unix_ms = 0;
+  // By a calendar that may have been wrong meanwhile.
+  int64_t claimed_unix_ms = 0;
 };
 
 using DatedPlaces = std::map<Square, DatedPlace>;
@@ -32,8 +34,10 @@ void add(const DatedPlace& one, DatedPlaces& all) {
 }
 
 void add_places_of(const snapshot::pb::Seal& seal, bool is_undated, DatedPlaces& all) {
-  for (const SquareFeed& place : snapshot::places_of(seal))
-    add({place, is_undated || place.undated ? 0 : seal.fixes_unix_ms() - place.lag_ms}, all);
+  for (const SquareFeed& place : snapshot::places_of(seal)) {
+    const int64_t claimed_ms = seal.fixes_unix_ms() - place.lag_ms;
+    add({place, is_undated || place.undated ? 0 : claimed_ms, claimed_ms}, all);
+  }
 }
 
 void set_places(const DatedPlaces& all, snapshot::pb::Seal& seal) {
@@ -133,11 +137,14 @@ Borrower::Lags Borrower::merge_places(snapshot::pb::Seal& seal) const {
     if (std::abs(own.unix_ms - cars.unix_ms) > kMostLagMs) {
       DatedPlace& older = own.unix_ms < cars.unix_ms ? own : cars;
       Lag& lag = lags[square] = {&older == &own ? traffic::Lagging::kOwn : traffic::Lagging::kCars};
-      lag.has_old_speeds = seal.made_unix_ms() - older.unix_ms > to_ms(timers::kOldestUnmarked);
+      lag.has_old_speeds =
+          seal.made_unix_ms() - (&older == &own ? own.unix_ms : cars.claimed_unix_ms) > to_ms(timers::kOldestUnmarked);
       // Vehicles that stand date no place, so their jam may be much newer than that.
       if (lag.has_old_speeds) lag.has_old_jams = std::exchange(older.place.has_old_jam, false);
     }
     add(cars, all);
+    const bool keeps_undated_speeds = cars.unix_ms == 0 && lags.contains(square) && !lags[square].has_old_speeds;
+    if (keeps_undated_speeds) own.unix_ms = 0;
   }
   set_places(all, seal);
   seal.mutable_places()->set_jam_age_ms(std::min<int64_t>(jam_age_ms, UINT32_MAX));
