@@ -91,7 +91,7 @@ int init(const Options& options) {
   const bool made =
       restore ? restore->await_nodes(caller.thread) : caller.run(store::init(caller.scope, options.ingest, timeout));
   if (restore && made) {
-    caller.run(store::init(caller.scope, options.ingest, timeout, store::Origin::kBackup));
+    caller.run(store::init(caller.scope, options.ingest, timeout, restore->hash()));
     restore->finish(caller.thread);
   }
   const char* success = restore ? "Restored the backup." : "Made a new cluster.";

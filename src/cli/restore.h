@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "base/hash.h"
 #include "net/loop_thread.h"
 #include "snapshot/backup.h"
 
@@ -16,6 +17,7 @@ class Restore {
  public:
   Restore(const std::filesystem::path& folder, std::vector<std::string> ingest_urls, Duration timeout);
 
+  uint64_t hash() const { return hash64(state_); }
   // Waits until every node is up and has the backup's map. False if they have a cluster that has made a snapshot.
   bool await_nodes(const net::LoopThread& caller) const;
   // Gives the nodes the backup, and waits for the first snapshot.

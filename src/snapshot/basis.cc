@@ -41,6 +41,11 @@ Result<Basis> Basis::from(const store::Accepted& accepted, const map::Map& initi
     basis.committed_.set_version(std::max(basis.committed_.version(), known.manifest.version()));
     succeed(*basis.committed_.mutable_electorate(), known.manifest.electorate(), known.manifest.id());
   }
+  const store::Coverage covered = basis.covered_anywhere();
+  for (const store::Receipt& end : covered.ends()) {
+    if (std::ranges::any_of(accepted.losses, [&](const store::Gap& loss) { return loss.holds(end); }))
+      basis.lost_.extend(end);
+  }
   return basis;
 }
 

@@ -25,6 +25,8 @@ class Basis {
   store::Coverage at_least(std::string_view map_id, RegionId region) const;
   // What any region of any of the manifests covers, and so each region of a new map must.
   store::Coverage covered_anywhere() const;
+  // Those of its ends that the store has lost, though an owner had read them.
+  const store::Coverage& lost() const { return lost_; }
   // An accepted manifest whose seal of that region covers as much, or null. If the committed one does, it is that.
   const pb::Manifest* far_enough(std::string_view map_id, RegionId region) const;
   // Enters the orders of every accepted manifest.
@@ -40,6 +42,7 @@ class Basis {
   SnapshotId last_id_ = 0;
   uint64_t last_term_ = 0;
   pb::Manifest committed_;
+  store::Coverage lost_;
   // The committed one comes first.
   std::vector<Known> known_;
 };

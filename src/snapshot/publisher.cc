@@ -222,11 +222,13 @@ net::Task<Result<OrdersRead>> Publisher::read_orders(const Basis& basis, pb::Man
         co_await read_override_changes(scope_, store_, manifest, started + kOrdersTime, needed);
     if (!read || orders_covered(manifest).covers(basis.covered_anywhere())) co_return read;
     const bool is_enough = orders_covered(manifest).covers(needed);
-    if (is_enough && (read->more || !calendar_.is_alone())) co_return read;
-    // No majority holds the rest, as after a salvage. A node that is alone then knows that it is lost for good.
+    // A node that is alone knows that whatever it lacks is lost for good.
+    const store::Coverage lost = calendar_.is_alone() ? basis.covered_anywhere() : basis.lost();
+    if (is_enough && (read->more || orders_covered(manifest).covers(lost))) co_return read;
+    // No majority holds the rest, as after a salvage.
     if (read->complete_as_of >= started) {
       basis.hand_orders_to(manifest);
-      if (calendar_.is_alone()) skip_orders(manifest, basis.covered_anywhere());
+      skip_orders(manifest, lost);
       co_return read;
     }
     if (scope_.now() > started + kOrdersPatience) co_return error(Code::kUnavailable, "cannot read the newest orders");

@@ -35,15 +35,21 @@ bool are_one_cluster(const Hellos& hellos) {
   });
 }
 
+Result<> check_made_for(uint64_t backup_hash, const pb::Roster& roster) {
+  if (roster.cluster() == made_for_backup(roster.cluster(), backup_hash)) return {};
+  return error(Code::kFailedPrecondition, "{}: its cluster was made with {} backup; empty the nodes' folders first",
+               roster.url(), origin_of(roster.cluster()) == Origin::kBackup ? "another" : "no");
+}
+
 bool is_worth_retrying(const Error& failure) { return is_silence(failure.code) || failure.code == Code::kAborted; }
 
 // Each node refuses if it has taken data or restarted since its hello. If some do, the next round starts afresh.
 net::Task<> found_cluster(net::Scope& scope, const std::vector<std::string>& urls, const Hellos& hellos,
-                          Origin origin) {
+                          std::optional<uint64_t> backup_hash) {
   pb::InitRequest request;
   request.mutable_members()->Add(urls.begin(), urls.end());
   for (const Result<pb::HelloReply>& hello : hellos) request.set_cluster(mix64(request.cluster() ^ hello->nonce()) | 1);
-  if (origin == Origin::kBackup) request.set_cluster((request.cluster() - 1) | 2);
+  if (backup_hash) request.set_cluster(made_for_backup(request.cluster(), *backup_hash));
   std::vector<net::Future<Result<pb::Nothing>>> calls;
   for (size_t index = 0; index < urls.size(); ++index) {
     request.set_nonce(hellos[index]->nonce());
@@ -87,7 +93,7 @@ net::Task<bool> is_copying(net::Scope& scope, std::string url, std::optional<uin
 
 }  // namespace
 
-net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, Duration timeout, Origin origin) {
+net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, Duration timeout, std::optional<uint64_t> backup_hash) {
   const Result<Members> members = parse_members(urls);
   if (!members) co_return error_of(members);
   urls = urls_of(*members);
@@ -98,9 +104,13 @@ net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, D
     const auto holds_data = [](const Result<pb::HelloReply>& hello) {
       return hello && !hello->empty() && hello->roster().cluster() != 0;
     };
+    Result<> ready = check_all_answered(urls, hellos);
+    for (const Result<pb::HelloReply>& hello : hellos) {
+      if (!backup_hash || !(holds_data(hello) || (ready && are_one_cluster(hellos)))) continue;
+      if (const Result<> fits = check_made_for(*backup_hash, hello->roster()); !fits) co_return error_of(fits);
+    }
     if (!founded && std::ranges::any_of(hellos, holds_data)) co_return false;
 
-    Result<> ready = check_all_answered(urls, hellos);
     if (ready && are_one_cluster(hellos)) {
       const auto late = std::ranges::find_if(hellos, [](const auto& hello) { return !hello->counts(); });
       if (late == hellos.end()) co_return founded;
@@ -112,7 +122,7 @@ net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, D
         co_return error(Code::kFailedPrecondition, "{} is {}; start it at that address, or empty its data folder",
                         (*moved)->roster().url(), (*moved)->state());
       }
-      co_await found_cluster(scope, urls, hellos, origin);
+      co_await found_cluster(scope, urls, hellos, backup_hash);
       founded = true;
       ready = error(Code::kUnavailable, "the ingest nodes did not take up the new cluster");
     }

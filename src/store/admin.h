@@ -6,17 +6,15 @@
 #include <vector>
 
 #include "net/scope.h"
+#include "store/origin.h"
 
 namespace kestrel::store {
 
-// What a cluster began with. The lowest bit of its id says so.
-enum class Origin : uint8_t { kBackup, kNothing };
-constexpr Origin origin_of(uint64_t cluster) { return static_cast<Origin>(cluster % 2); }
-
 // Makes a cluster of the ingest nodes at `urls`, which must all be up within `timeout`, and waits until they count.
 // Gives false, and changes nothing, if any of them already holds a cluster's data; so it is safe to repeat.
+// A cluster that is to begin with a backup has part of its hash in its id, and this fails if theirs has not.
 net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, Duration timeout,
-                             Origin origin = Origin::kNothing);
+                             std::optional<uint64_t> backup_hash = {});
 
 // Makes `members` the ingest nodes, under load, through any of the present ones at `urls`. It needs a majority of the
 // old and of the new, and every added node. If it is interrupted, run it again. The timeout starts again

@@ -358,6 +358,7 @@ net::Task<Result<Accepted>> StoreClient::accepted(Duration timeout) {
                     .missing = reply->missing().ahead(),
                     .given_up = reply->missing().settled()};
   for (const pb::Manifest& manifest : reply->furthest()) accepted.furthest.push_back(share(manifest));
+  for (const pb::Loss& loss : reply->losses()) accepted.losses.push_back(wire::gap_in(loss));
   if (reply->has_newest_committed()) accepted.newest_committed = share(reply->newest_committed());
   co_return accepted;
 }

@@ -67,6 +67,8 @@ struct Accepted {
   SnapshotId missing = 0;
   // Manifests up to this id may be lost, and are not waited for.
   SnapshotId given_up = 0;
+  // The stretches of the logs that are not waited for either.
+  std::vector<Gap> losses;
 };
 
 struct KeptIds {

@@ -48,4 +48,14 @@ inline void save(Position position, pb::Position& stored) {
   stored.set_index(position.index);
 }
 
+inline Gap gap_in(const pb::Loss& stored) {
+  return {position_in(stored.before()), position_in(stored.after()), MemberId{stored.writer()}};
+}
+
+inline void save(const Gap& loss, pb::Loss& stored) {
+  stored.set_writer(loss.writer.value);
+  save(loss.after, *stored.mutable_after());
+  save(loss.before, *stored.mutable_before());
+}
+
 }  // namespace kestrel::store::wire

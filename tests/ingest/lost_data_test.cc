@@ -41,6 +41,13 @@ class LostData : public testing::TestWithParam<uint64_t>, protected Fork {
     }
   }
 
+  void expect_called_lost(const v1::CheckReceiptRequest& receipt) {
+    for (Machine* node : {&restored, &lagging}) {
+      const auto reply = cluster.call(*node, client::kCheckReceipt, receipt);
+      EXPECT_TRUE(!reply && reply.error().code == Code::kDataLoss) << node->url();
+    }
+  }
+
   // By the disks, as no bulletin hears of every snapshot.
   bool closes_bridge(SnapshotId id) {
     const std::string key = store::keys::make(store::keys::kManifest, {id});
@@ -175,6 +182,48 @@ TEST_P(LostData, CanBeAcceptedAndStillComesBackWithThePeer) {
   returning.start();
   world.run_for(1min);
   EXPECT_THAT(closures(), ElementsAre("bridge", "new", "old"));
+}
+
+TEST_P(LostData, OnceAcceptedIsReportedForGood) {
+  const std::vector receipts{push(returning), push(restored)};
+  world.run_for(15s);
+  lose_data();
+  ASSERT_TRUE(accept_loss());
+  world.run_for(10s);
+  for (const v1::CheckReceiptRequest& receipt : receipts) expect_called_lost(receipt);
+
+  cluster.disks[GetParam() % 3].contents() = {};
+  for (int start = 0; start < 8; ++start) {
+    for (Machine* node : {&returning, &restored}) restart(*node, 10s);
+  }
+  for (const v1::CheckReceiptRequest& receipt : receipts) expect_called_lost(receipt);
+}
+
+TEST_P(LostData, OnceAcceptedSparesTheNewBatchesOfAPeerThatWasOnlyCutOff) {
+  cut_from_returning(witness_);
+  begin_other_side(false, true);
+  ASSERT_TRUE(accept_loss());
+  world.network().mend_all();
+  world.run_for(30s);
+  const v1::CheckReceiptRequest receipt = push(returning);
+  world.run_for(30s);
+  EXPECT_NE(value_or_fail(cluster.call(lagging, client::kCheckReceipt, receipt)).snapshot_id(), 0);
+}
+
+TEST_P(LostData, OnceAcceptedLetsTheMapBeSwitchedThoughOwnersHadReadIt) {
+  for (int batch = 0; batch < 3; ++batch, world.run_for(5s)) push(returning);
+  restore_volume(true);
+  world.run_for(8s);
+  ASSERT_TRUE(accept_loss());
+  world.run_for(20s);
+  snapshot::pb::OrderMapRequest order;
+  order.set_stage(SimulatedCluster::next_map().id());
+  value_or_fail(cluster.call(lagging, snapshot::kOrderMap, order));
+  world.run_for(10s);
+  order.set_switch_to(order.stage());
+  value_or_fail(cluster.call(lagging, snapshot::kOrderMap, order));
+  cluster.place_both_maps(true);
+  EXPECT_TRUE(world.run_until([&] { return cluster.newest_map().id() == order.switch_to(); }, 2min));
 }
 
 TEST_P(LostData, StopsItAgainAfterAnEarlierLossWasAccepted) {

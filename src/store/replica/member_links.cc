@@ -20,12 +20,13 @@ Result<> MemberLinks::take_in(const pb::Header& header) {
   if (theirs.cluster() != roster_.cluster()) {
     return error(Code::kUnavailable, "{} and {} hold different clusters' data", theirs.url(), roster_.self().url);
   }
-  if (progress_in(theirs, roster_.self().id).epoch > roster_.epoch()) {
+  const bool is_superseded = progress_in(theirs, roster_.self().id).epoch > roster_.epoch();
+  if (!is_superseded) roster_.merge(theirs);
+  if (is_superseded || roster_.least_epoch() > roster_.epoch()) {
     counts_ = false;
     on_superseded();
     return error(Code::kUnavailable, "{} is starting again", roster_.self().url);
   }
-  roster_.merge(theirs);
 
   Peer& peer = peers_[sender_of(header)];
   if (const uint64_t epoch = epoch_of(header); std::pair{epoch, header.serial()} > std::pair{peer.epoch, peer.serial}) {

@@ -33,7 +33,7 @@ class MemberLinks {
 
   // Runs after every header that was taken in, and after note_received().
   std::function<void()> on_news;
-  // Runs if a peer knows of a later start of this node. This start must then confirm no more writes.
+  // Runs if a peer knows of a later start of this node, or calls this one's batches lost. It must then confirm no more.
   std::function<void()> on_superseded;
 
   bool counts() const { return counts_; }

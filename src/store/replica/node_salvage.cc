@@ -10,6 +10,7 @@ net::Task<Result<pb::Nothing>> Node::on_salvage(pb::Nothing&) {
   if (roster_.cluster() == 0) co_return error(Code::kFailedPrecondition, "{} holds no cluster's data", options_.url);
   if (phase_ == Phase::kCounting && peers_.hears_quorum() && missing_.id() != 0) {
     spdlog::warn("store: an operator has given up snapshot {}", missing_.id());
+    write_off_lost_batches();
     missing_.give_up();
     const Result<> told = co_await snapshots_.learn_newest();
     report_status();
@@ -37,6 +38,21 @@ net::Task<Result<pb::Nothing>> Node::on_salvage(pb::Nothing&) {
   co_await storage_.synced();
   restart({.cause = "an operator made this the only ingest node"});
   co_return pb::Nothing{};
+}
+
+// Which start went on from an old disk is not known, and the gap before any other holds nothing that was acknowledged.
+void Node::write_off_lost_batches() {
+  for (const Gap& gap : logs_.gaps()) roster_.note_loss(gap);
+  Coverage held = logs_.synced_ends();
+  for (const Member& member : peers_.others_up()) held.extend(peers_.view_of(member.id).ends);
+  for (const Member& member : peers_.others()) {
+    if (peers_.is_up(member.id)) continue;
+    const uint64_t next_epoch = std::max(roster_.seen(member.id).epoch + 1, epoch_at(scope_.loop().unix_ms()));
+    roster_.note_loss({{next_epoch, 0}, held.of(member.id), member.id});
+  }
+  pb::Missing news;
+  news.set_accepted(true);
+  roster_.note_missing(news);
 }
 
 void Node::forget_left_behind(SnapshotId id) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "store/origin.h"
+
 namespace kestrel::store {
 namespace {
 
@@ -90,12 +92,7 @@ void Roster::describe(pb::Roster& roster) const {
   roster.set_salvaged_after(salvaged_after_);
   if (missing_.ByteSizeLong() != 0) *roster.mutable_missing() = missing_;
   rescues_.describe(roster);
-  for (const Gap& loss : losses_) {
-    pb::Loss& described = *roster.add_losses();
-    described.set_writer(loss.writer.value);
-    wire::save(loss.after, *described.mutable_after());
-    wire::save(loss.before, *described.mutable_before());
-  }
+  for (const Gap& loss : losses_) wire::save(loss, *roster.add_losses());
   for (const auto& [writer, cutoff] : cutoffs_) {
     pb::Cutoff& described = *roster.add_cutoffs();
     described.set_writer(writer.value);
@@ -179,8 +176,7 @@ void Roster::begin_epoch(uint64_t epoch) {
 }
 
 void Roster::set_cutoff(Position last) {
-  // The disk that was salvaged may never have heard of this writer.
-  const bool was_salvaged = salvaged_in_[self_.id] != 0 || (salvaged_after_ != 0 && cutoff(self_.id).epoch == 0);
+  const bool was_salvaged = salvaged_in_[self_.id] != 0 || (may_have_forgotten_writers() && cutoff(self_.id).epoch == 0);
   starts_[self_.id].set_cutoff(cutoffs_[self_.id] = {epoch(), last});
   const auto is_own = [this](const Gap& loss) { return loss.writer == self_.id && is_since_salvage(loss); };
   if (was_salvaged && std::ranges::none_of(losses_, is_own)) add_loss({{epoch(), 0}, last, self_.id});
@@ -206,13 +202,28 @@ void Roster::note_restore(SnapshotId newest) {
 }
 
 std::optional<MemberSet> Roster::open_logs() const {
-  if (salvaged_after_ == 0) return std::nullopt;
+  if (!may_have_forgotten_writers()) return std::nullopt;
   MemberSet writers;
+  for (const auto& [member, progress] : seen_) {
+    if (salvaged_after_ == 0) writers.insert(member);
+  }
   for (const Member& member : membership_.everyone()) writers.insert(member.id);
   for (const Gap& loss : losses_) {
     if (is_since_salvage(loss)) writers.insert(loss.writer);
   }
   return writers;
+}
+
+uint64_t Roster::least_epoch() const {
+  uint64_t least = 0;
+  for (const Gap& loss : losses_) {
+    if (loss.writer == self_.id) least = std::max(least, loss.before.epoch);
+  }
+  return least;
+}
+
+bool Roster::may_have_forgotten_writers() const {
+  return salvaged_after_ != 0 || missing_.accepted() || origin_of(cluster_) == Origin::kBackup;
 }
 
 bool Roster::is_since_salvage(const Gap& loss) const {
@@ -309,14 +320,14 @@ bool Roster::merge_losses(const pb::Roster& other) {
   salvaged_after_ = std::max(salvaged_after_, other.salvaged_after());
   has_news |= merge_missing(other.missing());
   has_news |= rescues_.merge(other);
-  for (const pb::Loss& loss : other.losses())
-    has_news |= add_loss({wire::position_in(loss.before()), wire::position_in(loss.after()), MemberId{loss.writer()}});
+  for (const pb::Loss& loss : other.losses()) has_news |= add_loss(wire::gap_in(loss));
   return has_news;
 }
 
 bool Roster::merge_missing(const pb::Missing& other) {
   const bool has_news = other.ahead() > missing_.ahead() || other.passed_over() > missing_.passed_over() ||
-                        other.settled() > missing_.settled();
+                        other.settled() > missing_.settled() || (other.accepted() && !missing_.accepted());
+  missing_.set_accepted(missing_.accepted() || other.accepted());
   missing_.set_ahead(std::max(missing_.ahead(), other.ahead()));
   missing_.set_passed_over(std::max(missing_.passed_over(), other.passed_over()));
   missing_.set_settled(std::max(missing_.settled(), other.settled()));

@@ -68,6 +68,8 @@ class Roster {
   // The newest stretches of the logs that a fork or a salvage has left unread.
   const std::set<Gap>& losses() const { return losses_; }
   void note_loss(const Gap& loss);
+  // What this node writes in a lower epoch is called lost.
+  uint64_t least_epoch() const;
   std::vector<Rescue> rescues() const { return rescues_.all(); }
   void note_rescue(const Rescue& rescue);
 
@@ -86,7 +88,8 @@ class Roster {
   void note_restore(SnapshotId newest);
   // 0 if there has been neither.
   SnapshotId salvaged_after() const { return salvaged_after_; }
-  // After either: the writers that are members, or have noted their loss. Any other's log will get no longer.
+  // After either: the writers that are members, or have noted their loss. After `init --from` or an accepted loss: all
+  // that are known. Any other's log will get no longer.
   std::optional<MemberSet> open_logs() const;
   // From now on the node at `url` counts as a former member.
   void note_known(const std::string& url);
@@ -107,6 +110,7 @@ class Roster {
   bool merge_losses(const pb::Roster& other);
   bool merge_missing(const pb::Missing& other);
   bool add_loss(const Gap& loss);
+  bool may_have_forgotten_writers() const;
   // Whether the loss is from a start since the last salvage.
   bool is_since_salvage(const Gap& loss) const;
   std::string serialize() const;

@@ -108,6 +108,7 @@ net::Task<Result<pb::AcceptedReply>> Snapshots::on_accepted(pb::Nothing&) {
   pb::AcceptedReply reply;
   reply.set_salvaged_after(roster_.salvaged_after());
   *reply.mutable_missing() = roster_.missing();
+  for (const Gap& loss : roster_.losses()) wire::save(loss, *reply.add_losses());
   for (const ManifestPtr& manifest : catalog_.furthest()) manifest->save(*reply.add_furthest());
   if (const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED)) newest->save(*reply.mutable_newest_committed());
   co_return reply;

@@ -35,14 +35,14 @@ class DiskStory : public StoreStory {
   }
 
   // Makes a second cluster of spare nodes.
-  void found_another(const std::set<size_t>& nodes) {
+  void found_another(const std::set<size_t>& nodes, std::optional<uint64_t> backup_hash = {}) {
     cluster_->stop_watching_disks();
     for (const size_t node : nodes) {
       cluster_->replace_disk(node, {});
       cluster_->node(node).seeds = cluster_->urls(nodes);
       machine(node).start();
     }
-    ASSERT_TRUE(value_or_fail(cluster_->run(store::init(cluster_->scope(), cluster_->urls(nodes), 30s))));
+    ASSERT_TRUE(value_or_fail(cluster_->run(store::init(cluster_->scope(), cluster_->urls(nodes), 30s, backup_hash))));
     wait(1s);
   }
 
@@ -850,6 +850,31 @@ TEST_F(DiskStory, AFollowerMovesToAClusterThatWasMadeAnew) {
   wait(3s);
   EXPECT_NE(*follower, first);
   EXPECT_EQ(*follower, status(kA)->cluster);
+}
+
+TEST_F(DiskStory, AClusterThatWasMadeForOneBackupTakesNoOther) {
+  found_another({kA, kB, kC}, 1);
+  const auto init = [&](uint64_t backup_hash) {
+    return cluster_->run(store::init(cluster_->scope(), cluster_->all_urls(), 30s, backup_hash));
+  };
+  EXPECT_TRUE(init(1));
+  const Result<bool> other = init(2);
+  ASSERT_FALSE(other);
+  EXPECT_THAT(other.error().message, HasSubstr("another backup"));
+}
+
+TEST_F(DiskStory, ARestoredClusterCallsTheOldOnesBatchesLostForGood) {
+  begin(3, 2);
+  const std::vector old{append(kA), append(kB)};
+  cut_all_power();
+  found_another({kB, 3, 4}, 1);
+  for (int start = 0; start < 8; ++start) {
+    machine(kB).cut_power();
+    machine(kB).start();
+    wait(10s);
+  }
+  for (const Receipt& receipt : old) EXPECT_TRUE(has_lost(3, receipt));
+  EXPECT_FALSE(has_lost(3, append(kB)));
 }
 
 }  // namespace
