@@ -93,7 +93,8 @@ net::Task<bool> is_copying(net::Scope& scope, std::string url, std::optional<uin
 
 }  // namespace
 
-net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, Duration timeout, std::optional<uint64_t> backup_hash) {
+net::Task<Result<bool>> init(net::Scope& scope, std::vector<std::string> urls, Duration timeout,
+                             std::optional<uint64_t> backup_hash) {
   const Result<Members> members = parse_members(urls);
   if (!members) co_return error_of(members);
   urls = urls_of(*members);

@@ -83,6 +83,8 @@ class Disk {
   // Files never hold up the table. Writing and removing one name take effect in the order of the calls.
   virtual void write_file(std::string name, Bytes bytes, Done<> done) = 0;
   virtual void read_file(std::string name, Done<std::string> done) = 0;
+  // Has later reads of the file come from the disk itself.
+  virtual void uncache_file(std::string /*name*/) {}
   virtual void remove_file(std::string name) = 0;
 
   virtual uint64_t free_bytes() const = 0;

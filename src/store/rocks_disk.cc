@@ -159,6 +159,7 @@ class RocksDisk final : public Disk {
       Status status = env().DeleteFile(unfinished);
       if (status.ok() || status.IsPathNotFound())
         status = rocksdb::WriteStringToFile(&env(), *bytes, unfinished, /*should_sync=*/true);
+      if (std::error_code failure; status.ok() && fs::create_directory(files(), failure)) status = sync_folder(folder_);
       if (status.ok()) status = env().RenameFile(unfinished, files() / name);
       return result_of(status.ok() ? sync_folder(files()) : status);
     });
@@ -174,6 +175,15 @@ class RocksDisk final : public Disk {
       rocksdb::Slice read;
       if (status.ok()) status = file->Read(size, &read, bytes.data());
       return result_of(status).map([&] { return std::move(bytes); });
+    });
+  }
+
+  void uncache_file(std::string name) override {
+    boost::asio::post(readers_, [path = files() / name] {
+      const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+      if (descriptor < 0) return;
+      ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+      ::close(descriptor);
     });
   }
 

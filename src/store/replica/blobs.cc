@@ -12,6 +12,11 @@ namespace {
 
 constexpr Duration kFetchTimeout = 5s;
 constexpr uint64_t kMaxUnsyncedBytes = uint64_t{256} << 20;
+constexpr Duration kScrubAfter = 30s;
+// For each file, and for each MiB.
+constexpr Duration kScrubPause = 2ms;
+constexpr Duration kScrubPausePerMib = 250ms;
+constexpr Duration kFailsAfter = 3s;
 
 std::string file_name(BlobHash hash) { return fmt::format("{:016x}", hash); }
 
@@ -65,15 +70,51 @@ net::Task<Result<>> Blobs::write(BlobHash hash, Bytes bytes) {
     co_return error(Code::kResourceExhausted, "an ingest node's disk is too full or too slow for a blob of {} bytes",
                     size);
   }
-  const net::Future<Result<>> writing;
   unsynced_bytes_ += size;
-  disk_.write_file(file_name(hash), bytes, deliver_to(scope_, writing));
-  const Result<> written = co_await writing;
+  const Result<> written = co_await write_file(file_name(hash), bytes);
   unsynced_bytes_ -= size;
   if (!written) co_return error(Code::kUnavailable, "cannot store a blob: {}", written.error().message);
   bytes_ += size - size_of(hash);
   held_[hash] = {size, scope_.now(), true};
   co_return Result<>{};
+}
+
+net::Task<Result<>> Blobs::write_file(std::string name, Bytes bytes) {
+  const net::Future<Result<>> writing;
+  disk_.write_file(std::move(name), std::move(bytes), deliver_to(scope_, writing));
+  const Result<> written = co_await writing;
+  if (written) {
+    failing_.reset();
+  } else if (!failing_) {
+    spdlog::error("store: cannot store a blob: {}", written.error().message);
+    failing_ = {scope_.now(), written.error().message};
+  }
+  co_return written;
+}
+
+std::string Blobs::failure() const {
+  return failing_ && scope_.now() > failing_->since + kFailsAfter ? failing_->cause : "";
+}
+
+net::Task<> Blobs::retry_writing() {
+  if (!failing_) co_return;
+  const std::string name = "trial";
+  co_await write_file(name, std::make_shared<const std::string>(name));
+  disk_.remove_file(name);
+}
+
+net::Task<> Blobs::scrub(std::vector<BlobHash> hashes) {
+  for (const BlobHash hash : hashes) {
+    if (!has(hash) || scope_.now() < held_[hash].scrubbed + kScrubAfter) continue;
+    held_[hash].scrubbed = scope_.now();
+    disk_.uncache_file(file_name(hash));
+    const Result<std::string> bytes = co_await get(hash);
+    if (!bytes && has(hash)) {
+      spdlog::warn("store: cannot read the blob {}: {}", file_name(hash), bytes.error().message);
+      held_[hash].is_checked = false;
+    }
+    co_await scope_.sleep(kScrubPause + kScrubPausePerMib * static_cast<int64_t>(size_of(hash)) / (1 << 20));
+  }
 }
 
 net::Task<Result<std::string>> Blobs::get(BlobHash hash) {

@@ -33,6 +33,13 @@ class Blobs {
   // Checks the blob, or else fetches it, asking `first` first. Keeps it for at least the time of an unnamed one.
   net::Task<Result<>> hold(BlobHash hash, MemberId first = {});
 
+  // Reads those again that it has not checked lately, slowly. One that fails no longer counts as held.
+  net::Task<> scrub(std::vector<BlobHash> hashes);
+  // Why writes have failed for some seconds on end. Empty if they have not.
+  std::string failure() const;
+  // After a failed write, finds out whether the disk works again.
+  net::Task<> retry_writing();
+
   // Removes the blobs that are not named and have had their time.
   void trim(const std::vector<BlobHash>& named);
 
@@ -41,12 +48,18 @@ class Blobs {
     uint64_t bytes = 0;
     Instant wanted;
     bool is_checked = false;
+    Instant scrubbed = wanted;
+  };
+  struct Failing {
+    Instant since;
+    std::string cause;
   };
 
   bool renew(BlobHash hash);
   Bytes on_offer(BlobHash hash) const { return offered_.contains(hash) ? offered_.at(hash).lock() : nullptr; }
   net::Task<Result<>> store(BlobHash hash, Bytes bytes);
   net::Task<Result<>> write(BlobHash hash, Bytes bytes);
+  net::Task<Result<>> write_file(std::string name, Bytes bytes);
   net::Task<Result<>> fetch(BlobHash hash, MemberId first);
   void remove(BlobHash hash);
 
@@ -58,6 +71,7 @@ class Blobs {
   std::map<BlobHash, Bytes::weak_type> offered_;
   uint64_t bytes_ = 0;
   uint64_t unsynced_bytes_ = 0;
+  std::optional<Failing> failing_;
   net::SharedFetches<BlobHash, Result<>> fetches_;
   net::SharedFetches<BlobHash, Result<>> writes_;
 };

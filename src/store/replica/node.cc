@@ -34,7 +34,9 @@ Node::Node(net::Loop& loop, Disk& disk, const ReplicaOptions& options, Random& r
   roster_.on_news = [this] {
     if (!ended_) report_epochs();
   };
-  peers_.on_superseded = [this] { restart({.cause = "a peer remembers a later start of this node, or has given up its log"}); };
+  peers_.on_superseded = [this] {
+    restart({.cause = "a peer remembers a later start of this node, or has given up its log"});
+  };
   catalog_.on_published = [this](const ManifestPtr& manifest) {
     logs_.cover(manifest);
     leave_note();
@@ -154,7 +156,8 @@ net::Task<std::optional<uint64_t>> Node::survey() {
   roster_.merge(verdict.roster);
   // The calendar and the random part keep apart two starts that know nothing of each other. Neither has to be right.
   const uint64_t calendar = epoch_at(scope_.loop().unix_ms());
-  co_return std::max({roster_.epoch(), verdict.remembered.epoch, roster_.least_epoch(), calendar}) + 1 + random_.below(1 << 16);
+  co_return std::max({roster_.epoch(), verdict.remembered.epoch, roster_.least_epoch(), calendar}) + 1 +
+      random_.below(1 << 16);
 }
 
 net::Task<std::vector<Result<pb::HelloReply>>> Node::ask_peers() {

@@ -44,7 +44,8 @@ Result<> Node::check_reached(Phase phase) const {
 }
 
 Result<> Node::check_is_fit() const {
-  return storage_.hangs() ? unavailable(options_.url, state()) : check_reached(Phase::kCounting);
+  return storage_.hangs() || !blobs_.failure().empty() ? unavailable(options_.url, state())
+                                                       : check_reached(Phase::kCounting);
 }
 
 Result<> Node::check_may_append(const Entry& batch) const {
@@ -134,6 +135,7 @@ void Node::set_state(std::string state) {
 
 std::string Node::state() const {
   if (storage_.hangs()) return "waiting for its disk, which does not finish a write";
+  if (const std::string failure = blobs_.failure(); !failure.empty()) return "unable to write to its disk: " + failure;
   if (phase_ >= Phase::kJoining && !roster_.membership().lists(roster_.self().id)) return "no longer a member";
   if (phase_ == Phase::kCounting && !peers_.hears_quorum()) return "cut off from a majority of ingest nodes";
   if (phase_ == Phase::kCounting && missing_.id() != 0) return "stopped, as the store has lost confirmed data";

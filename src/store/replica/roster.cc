@@ -176,7 +176,8 @@ void Roster::begin_epoch(uint64_t epoch) {
 }
 
 void Roster::set_cutoff(Position last) {
-  const bool was_salvaged = salvaged_in_[self_.id] != 0 || (may_have_forgotten_writers() && cutoff(self_.id).epoch == 0);
+  const bool was_salvaged =
+      salvaged_in_[self_.id] != 0 || (may_have_forgotten_writers() && cutoff(self_.id).epoch == 0);
   starts_[self_.id].set_cutoff(cutoffs_[self_.id] = {epoch(), last});
   const auto is_own = [this](const Gap& loss) { return loss.writer == self_.id && is_since_salvage(loss); };
   if (was_salvaged && std::ranges::none_of(losses_, is_own)) add_loss({{epoch(), 0}, last, self_.id});

@@ -13,6 +13,7 @@ constexpr Duration kVoteTimeout = 5s;
 constexpr Duration kRescuePatience = 15s;
 constexpr Duration kFollowPeriod = 1s;
 constexpr Duration kBackfillPeriod = 3s;
+constexpr Duration kScrubPeriod = 5s;
 
 }  // namespace
 
@@ -23,6 +24,7 @@ Snapshots::Snapshots(net::Scope& scope, Storage& storage, const Roster& roster, 
 void Snapshots::start() {
   scope_.spawn(follow_catalogs());
   scope_.spawn(fetch_named_blobs());
+  scope_.spawn(scrub_live_blobs());
 }
 
 size_t Snapshots::blobs_to_copy() const {
@@ -195,10 +197,19 @@ net::Task<> Snapshots::follow_catalogs() {
   }
 }
 
+// Owners keep overrides and weeks in memory, so nothing else would read them before a peer rebuilds from them.
+net::Task<> Snapshots::scrub_live_blobs() {
+  while (true) {
+    co_await scope_.sleep(kScrubPeriod);
+    co_await blobs_.scrub(catalog_.live_blobs());
+  }
+}
+
 // One at a time and newest first, so that a node that was away takes little from the others.
 net::Task<> Snapshots::fetch_named_blobs() {
   std::set<BlobHash> lost;  // No member has these, so nothing is gained by waiting for them.
   while (true) {
+    co_await blobs_.retry_writing();
     bool is_whole = true;
     const std::set<BlobHash> lost_before = std::exchange(lost, {});
     const std::vector<BlobHash> named = catalog_.named_blobs();

@@ -38,6 +38,7 @@ class Snapshots {
   net::Task<Result<pb::Nothing>> spread(const pb::Manifest& manifest, pb::Stage stage);
   net::Task<> follow_catalogs();
   net::Task<> fetch_named_blobs();
+  net::Task<> scrub_live_blobs();
 
   net::Scope& scope_;
   Storage& storage_;

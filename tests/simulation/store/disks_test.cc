@@ -877,5 +877,26 @@ TEST_F(DiskStory, ARestoredClusterCallsTheOldOnesBatchesLostForGood) {
   EXPECT_FALSE(has_lost(3, append(kB)));
 }
 
+TEST_F(DiskStory, BlobsThatAreDamagedWhileTheNodeRunsAreMended) {
+  ASSERT_TRUE(commit(seal(1)));
+  wait(10s);
+  const auto sound = disk(kA).files;
+  ASSERT_EQ(sound.size(), 2);
+  cluster_->stop_watching_disks();
+  for (auto& [name, bytes] : disk(kA).files) bytes = std::make_shared<const std::string>("damaged");
+  wait(45s);
+  for (const auto& [name, bytes] : sound) EXPECT_EQ(*disk(kA).files.at(name), *bytes);
+}
+
+TEST_F(DiskStory, ANodeThatCannotWriteBlobsSaysSoUntilItCan) {
+  cluster_->node(kA).disk.refuse_files(true);
+  seal(1);
+  wait(5s);
+  EXPECT_FALSE(status(kA)->counts);
+  EXPECT_THAT(status(kA)->state, HasSubstr("unable to write to its disk: read-only"));
+  cluster_->node(kA).disk.refuse_files(false);
+  EXPECT_TRUE(comes_to_serve(kA));
+}
+
 }  // namespace
 }  // namespace kestrel::simulation

@@ -87,6 +87,7 @@ void FaultyDisk::scan(std::string from, std::string until, size_t max_bytes, Don
 void FaultyDisk::write_file(std::string name, store::Bytes bytes, Done<> done) {
   enqueue(file_queue_end_, std::move(done), [this, name = std::move(name), bytes = std::move(bytes)]() -> Result<> {
     if (full_) return error(Code::kUnavailable, "no space left");
+    if (refuses_files_) return error(Code::kUnavailable, "read-only");
     contents_.files[name] = bytes;
     return {};
   });

@@ -34,6 +34,7 @@ class FaultyDisk final : public store::Disk {
 
   void fail_next_write() { fails_next_write_ = true; }
   void set_full(bool full) { full_ = full; }
+  void refuse_files(bool refuses) { refuses_files_ = refuses; }
   // Only files count against it.
   void set_capacity(uint64_t bytes) { capacity_ = bytes; }
   void stall(Duration duration);
@@ -73,6 +74,7 @@ class FaultyDisk final : public store::Disk {
   Duration most_sync_time_ = 3ms;
   bool fails_next_write_ = false;
   bool full_ = false;
+  bool refuses_files_ = false;
   uint64_t capacity_ = uint64_t{1} << 40;
   bool lies_ = false;
   std::optional<Random> log_seeds_;
