@@ -100,7 +100,10 @@ void Calendar::count_votes() {
   const std::vector<int64_t>& offsets = read->offsets_ms;
   const auto agrees = [&](int64_t offset_ms) { return std::abs(offset_ms - read->latest_ms()) <= kAgreeWithinMs; };
   const bool is_agreed = std::cmp_greater_equal(std::ranges::count_if(offsets, agrees), read->majority);
+  has_agreed_ |= is_agreed;
   if (is_agreed) offset_ms_ = read->latest_ms();
+  // Traffic that has aged by a wrong clock stays lost, while answers are marked for as long as this may be too early.
+  if (!has_agreed_) offset_ms_ = read->earliest_ms();
   const bool was_disputed = dispute_ms_.exchange(is_agreed ? 0 : offsets.back() - offsets.front()) > 0;
   if (is_agreed && was_disputed) spdlog::info("a majority of the ingest nodes' clocks agrees again");
   if (!is_agreed && !was_disputed) spdlog::warn("{}", check_agreed().error().message);

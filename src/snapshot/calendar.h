@@ -31,8 +31,8 @@ class Calendar {
   std::optional<Bounds> bounds() const;
   // Fails with `unavailable`, and what an operator can do, unless a majority agrees.
   Result<> check_agreed() const;
-  // The later bound, so that it makes no age too low. Without a majority it runs on from the last agreement, or else
-  // from this node's clock at its start.
+  // The later bound, so that it makes no age too low. Without a majority it runs on from the last agreement, and before
+  // the first it is the earlier bound.
   int64_t unix_ms() const { return boot_ms() + offset_ms_; }
   // Whether this is the only ingest node.
   bool is_alone() const { return peers().empty(); }
@@ -69,6 +69,7 @@ class Calendar {
   const std::string self_url_;
   const std::function<std::vector<std::string>()> voters_;
   std::map<std::string, Reading> readings_;
+  bool has_agreed_ = false;
   std::atomic<int64_t> offset_ms_{0};
   // How far apart the clocks are, or 0 if a majority agrees.
   std::atomic<int64_t> dispute_ms_{kUnread};
