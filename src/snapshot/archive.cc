@@ -24,6 +24,8 @@ namespace fs = std::filesystem;
 // A file has the version of its snapshot's placing.
 constexpr uint32_t kVersion = map::kSnapRule.version;
 constexpr std::string_view kChangesMagic = "KAR1";
+constexpr std::string_view kChecksumTag = "\xf9\x7f";
+constexpr size_t kChecksumBytes = kChecksumTag.size() + 8;
 constexpr std::string_view kMapsFolder = "maps";
 constexpr std::array<std::string_view, 4> kExtensions{".speeds", ".manifest", ".blob", ".grounds"};
 // Bounds the work of reading one snapshot, and what one damaged file costs: five minutes at the default period.
@@ -130,12 +132,28 @@ void write_file(const fs::path& file, std::string_view bytes) {
   draft.put_in_place(DraftFile::kSynced);
 }
 
+// A message's file starts with field 2047, the hash of the rest, which releases up to 0.9.0 pass over. Their own files
+// start with a field whose tag is one byte.
+std::string with_checksum(std::string_view message) {
+  std::string bytes{kChecksumTag};
+  for (uint64_t hash = hash64(message); bytes.size() < kChecksumBytes; hash >>= 8)
+    bytes.push_back(static_cast<char>(hash));
+  return bytes.append(message);
+}
+
+bool is_sound(std::string_view bytes) {
+  if (bytes.empty() || static_cast<uint8_t>(bytes.front()) < 0x80) return true;
+  return bytes == with_checksum(bytes.substr(std::min(kChecksumBytes, bytes.size())));
+}
+
 template <typename Message>
 Message read_file(const fs::path& file, SnapshotId id) {
   std::ifstream in{file, std::ios::binary};
   if (!in) fail(Code::kNotFound, "cannot read snapshot {} from {}: {}", id, file.string(), std::strerror(errno));
   Message stored;
-  if (!stored.ParseFromIstream(&in) || stored.id() != id) fail(Code::kDataLoss, "{} is damaged", file.string());
+  const std::string bytes{std::istreambuf_iterator<char>{in}, {}};
+  if (!is_sound(bytes) || !stored.ParseFromString(bytes) || stored.id() != id)
+    fail(Code::kDataLoss, "{} is damaged", file.string());
   return stored;
 }
 
@@ -218,7 +236,7 @@ size_t ArchiveWriter::add(WholeSnapshot whole, std::string_view grounds) {
   }
   stored.set_rules_hash(rules_hash_of(whole));
   *stored.mutable_overrides() = list_overrides(snapshot);
-  write_file(manifest_file(folder_, snapshot.id()), for_metrics(snapshot.manifest).SerializeAsString());
+  write_file(manifest_file(folder_, snapshot.id()), with_checksum(for_metrics(snapshot.manifest).SerializeAsString()));
   for (const store::BlobHash hash : blobs_for_metrics(snapshot.manifest)) {
     const fs::path copy = blob_file(folder_, snapshot.id(), hash);
     if (fs::exists(copy)) continue;
@@ -230,12 +248,12 @@ size_t ArchiveWriter::add(WholeSnapshot whole, std::string_view grounds) {
     }
   }
   if (!grounds.empty()) write_file(grounds_file(folder_, snapshot.id()), grounds);
-  write_file(file, stored.SerializeAsString());
+  write_file(file, with_checksum(stored.SerializeAsString()));
 
   last_id_ = snapshot.id();
   last_ = std::move(whole);
   ++chain_length_;
-  return stored.ByteSizeLong() + grounds.size();
+  return kChecksumBytes + stored.ByteSizeLong() + grounds.size();
 }
 
 void ArchiveWriter::remove_old_days(SnapshotId newest, int64_t now_unix_ms, int days) const {

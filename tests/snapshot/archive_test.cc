@@ -161,5 +161,21 @@ TEST_F(Archive, NamesADamagedFileInPlaceOfGivingWrongSpeeds) {
   expect_failure(second, fmt::format("{}.speeds is damaged", first));
 }
 
+TEST_F(Archive, RefusesAFileWithAnyBitChanged) {
+  const SnapshotId id = add(0s);
+  const fs::path file = folder_ / fmt::format("2027-01-15/{}.speeds", id);
+  const auto flip = [&](std::streamoff bit) {
+    std::fstream bytes{file, std::ios::in | std::ios::out | std::ios::binary};
+    const int byte = bytes.seekg(bit / 8).get();
+    bytes.seekp(bit / 8).put(static_cast<char>(byte ^ 1 << bit % 8));
+  };
+  // A file with its first bits changed may pass for one of 0.9.0.
+  for (std::streamoff bit = 8; std::cmp_less(bit, 8 * fs::file_size(file)); ++bit) {
+    flip(bit);
+    expect_failure(id, "is damaged");
+    flip(bit);
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::snapshot
