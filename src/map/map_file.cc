@@ -223,20 +223,24 @@ std::string read_map_id(const std::filesystem::path& file) {
   return map_id_of(checked_header(map_into_memory(file).bytes, file.string()).checksum);
 }
 
-MapFile read_map_file(const std::filesystem::path& file) {
-  const MappedBytes mapped = map_into_memory(file);
-  const Header header = checked_header(mapped.bytes, file.string());
+void check_map_bytes(std::string_view bytes, const std::filesystem::path& file) {
+  const Header header = checked_header(bytes, file.string());
   uint64_t end = header.size();
   const Map::Arrays names;
   for_each_section(names, [&](size_t index, const char* name, const auto&) {
     if (index >= header.section_count()) return;
     const Section& section = header.sections[index];
-    if (!is_sound(mapped.bytes, end, section)) {
+    if (!is_sound(bytes, end, section)) {
       refuse("the map {} is damaged: its section \"{}\" has the wrong checksum; copy or build it again", file.string(),
              name);
     }
     end = section.offset + section.size;
   });
+}
+
+MapFile read_map_file(const std::filesystem::path& file) {
+  const MappedBytes mapped = map_into_memory(file);
+  check_map_bytes(mapped.bytes, file);
   return view_map_file(mapped.storage, mapped.bytes, file);
 }
 

@@ -29,6 +29,8 @@ struct MapFile {
 
 // Maps a file into memory and checks its version and checksums. Throws as Map::open does.
 MapFile read_map_file(const std::filesystem::path& file);
+// Checks them again, and throws likewise.
+void check_map_bytes(std::string_view bytes, const std::filesystem::path& file);
 // For bytes that are checked in another way. Reads and checks only the header.
 MapFile view_map_file(std::shared_ptr<const void> storage, std::string_view bytes, const std::filesystem::path& file);
 

@@ -11,6 +11,7 @@
 #include "map/library.h"
 #include "node/large_maps.h"
 #include "node/map_copies.h"
+#include "node/map_watch.h"
 
 namespace kestrel::node {
 
@@ -66,6 +67,7 @@ class MapFolder {
   std::map<std::string, std::shared_ptr<ChunkReader>> readers_;
   uint64_t room_wanted_ = 0;
   Instant wanted_until_;
+  std::jthread watch_ = watch_maps(library_, folder_);
 };
 
 }  // namespace kestrel::node

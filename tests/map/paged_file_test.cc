@@ -196,5 +196,14 @@ TEST_F(PagedFileTest, LetsOtherFaultsEndTheProcess) {
   EXPECT_DEATH(write_at(true), "");
 }
 
+TEST_F(PagedFileTest, FindsThatAPageInUseWasOverwritten) {
+  PagedFile file = open(store());
+  ask_and_wait(file, 3);
+  std::fstream{folder_ / "parts"}.seekp(5 * kPageBytes) << "unused";
+  EXPECT_TRUE(file.is_intact());
+  std::fstream{folder_ / "parts"}.seekp(3 * kPageBytes + 4096) << std::string(8, '\0');
+  EXPECT_FALSE(file.is_intact());
+}
+
 }  // namespace
 }  // namespace kestrel::map

@@ -5,6 +5,8 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "base/scope_exit.h"
 #include "node/map_neighbours.h"
 #include "support/maps.h"
@@ -117,6 +119,19 @@ TEST_F(MapFolderTest, KeepsAMapThatItMayNotRead) {
   }
   fs::permissions(file, fs::perms::owner_read);
   EXPECT_TRUE(folder_.reopen(later_));
+}
+
+TEST_F(MapFolderTest, EndsTheProcessIfAMapIsOverwrittenBeyondItsHeader) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto overwrite = [this] {
+    const fs::path file = folder_.place_for(folder_.library().initial().id());
+    const auto written = fs::last_write_time(file);
+    std::fstream{file}.seekp(-8, std::ios::end) << "overlaid";
+    fs::last_write_time(file, written + 1s);
+    fs::remove_all(data_ / "");  // This process will run no destructor.
+    std::this_thread::sleep_for(30s);
+  };
+  EXPECT_EXIT(overwrite(), testing::ExitedWithCode{1}, "overwritten while in use");
 }
 
 }  // namespace

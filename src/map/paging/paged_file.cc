@@ -243,6 +243,20 @@ void PagedFile::sweep() {
   sem_post(&urgent_.news);  // Workers have passed over the pages that were busy.
 }
 
+bool PagedFile::is_intact() {
+  bool is_intact = true;
+  for (uint32_t index = 0; is_intact && index < pages_.size(); ++index) {
+    if (!has(index)) continue;
+    while (pages_[index].is_busy.exchange(true)) std::this_thread::sleep_for(1ms);
+    const auto [offset, size] = extent_of({index, index + 1});
+    is_intact = !has(index) || is_sound({index, index + 1}, bytes().substr(offset, size));
+    pages_[index].is_busy = false;
+  }
+  // Workers have passed over the pages that were busy.
+  for (Lane* lane : {&urgent_, &background_}) sem_post(&lane->news);
+  return is_intact;
+}
+
 std::shared_ptr<const PageStore> PagedFile::store() const {
   const std::scoped_lock lock{mutex_};
   return store_;

@@ -67,6 +67,8 @@ class PagedFile {
   void sweep();
   // For a thread that nothing else waits for. From now on its touches only ask for pages, so those are swept too.
   static void let_this_thread_wait_again();
+  // Checks the pages that are there again, as another program may have written into the store.
+  bool is_intact();
   // Changes whenever other pages are held.
   uint32_t era() const { return era_; }
 
