@@ -3,13 +3,13 @@
 #include <thread>
 
 #include "base/draft_file.h"
-#include "base/hash.h"
 #include "cli/any_node.h"
 #include "cli/cluster_maps.h"
 #include "cli/output.h"
 #include "cli/restore.h"
 #include "snapshot/methods.h"
 #include "snapshot/overrides.h"
+#include "snapshot/remote_origin.h"
 
 namespace kestrel::cli {
 namespace {
@@ -25,31 +25,46 @@ struct Options {
   bool json = false;
 };
 
-Result<pb::Backup> fetch(const net::LoopThread& caller, const std::string& url) {
+using Blobs = std::map<uint64_t, std::string>;
+
+// Adds to `got`, which spares the next try all but what has changed.
+Result<pb::Backup> fetch(const net::LoopThread& caller, const std::string& url, Blobs& got) {
   Result<pb::Backup> backup = call_any(caller, url, snapshot::kTakeBackup, {}, kCallTimeout);
   if (!backup) return backup;
-  for (const uint64_t hash : snapshot::blobs_named_by(*backup)) {
+  const std::set<uint64_t> named = snapshot::blobs_named_by(*backup);
+  std::vector<uint64_t> lacking;
+  std::ranges::copy_if(named, std::back_inserter(lacking), [&](uint64_t hash) { return !got.contains(hash); });
+  for (size_t next = 0, bundle = 1; next < lacking.size();) {
     pb::GetBlobRequest request;
-    request.set_hash(hash);
-    Result<pb::GetBlobReply> reply = call_any(caller, url, snapshot::kGetBlob, request, kCallTimeout);
-    if (!reply && reply.error().code == Code::kNotFound)
+    request.set_hash(lacking[next]);
+    for (size_t more = next + 1; more < std::min(lacking.size(), next + bundle); ++more)
+      request.add_more()->set_hash(lacking[more]);
+    auto blobs = snapshot::checked_blobs(call_any(caller, url, snapshot::kGetBlob, request, kCallTimeout), request);
+    if (!blobs && blobs.error().code == Code::kNotFound)
       return error(Code::kAborted, "an override or a week has been replaced");
-    if (!reply) return error_of(reply);
-    if (hash64(reply->blob()) != hash) return error(Code::kAborted, "a blob was damaged on its way");
-    (*backup->mutable_blobs())[hash] = std::move(*reply->mutable_blob());
+    if (!blobs && blobs.error().code == Code::kDataLoss) return error(Code::kAborted, "{}", blobs.error().message);
+    if (!blobs) return error_of(blobs);
+    for (std::string& blob : *blobs) got[lacking[next++]] = std::move(blob);
+    // The node fetches all of a bundle, though few of a week's blobs fit in its reply.
+    bundle = std::min(2 * blobs->size(), snapshot::kMostBlobsInBundle);
   }
+  for (const uint64_t hash : named) (*backup->mutable_blobs())[hash] = std::move(got[hash]);
   return backup;
 }
 
+// The timeout starts again whenever it gets further.
 pb::Backup fetch_from_any(const Options& options) {
   const net::LoopThread caller{"backup", options.cluster.credentials.read()};
-  for (const Instant deadline = BootClock::now() + from_seconds(options.timeout_s);;) {
+  Blobs got;
+  for (Instant progressed = BootClock::now();;) {
+    const size_t had = got.size();
     Result<pb::Backup> backup;
     for (const std::string& url : options.cluster.urls) {
-      backup = fetch(caller, url);
+      backup = fetch(caller, url, got);
       if (backup || !is_transient(backup.error().code)) return value_or_fail(std::move(backup));
     }
-    if (BootClock::now() > deadline) throw Failure{backup.error()};
+    if (got.size() > had) progressed = BootClock::now();
+    if (BootClock::now() > progressed + from_seconds(options.timeout_s)) throw Failure{backup.error()};
     std::this_thread::sleep_for(500ms);
   }
 }

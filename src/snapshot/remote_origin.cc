@@ -52,7 +52,8 @@ struct Race {
   net::Future<Result<Out>> outcome;
 };
 
-// They are for the first of the request's blobs.
+}  // namespace
+
 Result<std::vector<std::string>> checked_blobs(Result<pb::GetBlobReply> reply, const pb::GetBlobRequest& request) {
   if (!reply) return error_of(reply);
   std::vector<std::string> blobs;
@@ -63,8 +64,6 @@ Result<std::vector<std::string>> checked_blobs(Result<pb::GetBlobReply> reply, c
   }
   return blobs;
 }
-
-}  // namespace
 
 const cluster::pb::Node* parent_in_tree(const cluster::ClusterView& view, const std::string& self_name,
                                         const pb::GetBlobRequest& request, std::string_view zone) {

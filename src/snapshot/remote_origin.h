@@ -9,6 +9,9 @@
 
 namespace kestrel::snapshot {
 
+// They are for the first of the request's blobs.
+Result<std::vector<std::string>> checked_blobs(Result<pb::GetBlobReply> reply, const pb::GetBlobRequest& request);
+
 // The nodes that want one blob form a tree. Only its roots ask an ingest node, so the cost there is the same for any
 // number of query nodes, and 1,755 of them are at most four hops away. Each zone has a tree of its own, with a share of
 // the roots. All trees rank the nodes alike, so a node has few parents, and no two bundles wait for each other.

@@ -1,9 +1,14 @@
 """A backup brings a cluster back at other addresses, with its closures."""
 
+import contextlib
 import itertools
 import json
+import select
 import shutil
+import socket
+import socketserver
 import tempfile
+import threading
 import time
 import unittest
 from pathlib import Path
@@ -31,6 +36,26 @@ def call(cluster, method, body):
 
 def ask(cluster):
     return call(cluster, "Matrix", {"sources": [at(100)], "targets": [at(700), at(1900)]})
+
+
+class CountingProxy(socketserver.ThreadingTCPServer):
+    """Counts how often the server's bytes follow the client's."""
+
+    daemon_threads = True
+
+    def __init__(self, url):
+        super().__init__(("127.0.0.1", 0), None)
+        self.target = ("127.0.0.1", int(url.rsplit(":", 1)[1]))
+        self.round_trips = 0
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def finish_request(self, client, _):
+        with socket.create_connection(self.target) as server, contextlib.suppress(ConnectionError):
+            last = None
+            while data := (source := select.select([client, server], [], [])[0][0]).recv(1 << 20):
+                (client if source is server else server).sendall(data)
+                self.round_trips += source is server and last is client
+                last = source
 
 
 class Backup(unittest.TestCase):
@@ -66,9 +91,24 @@ class Backup(unittest.TestCase):
     def restore(self, cluster, folder, *flags):
         return cluster.command("init", "--ingest", cluster.urls(cluster.members), "--from", folder, *flags)
 
-    def test_the_first_answer_after_a_restore_has_the_overrides_and_a_higher_id(self):
+    def setUp(self):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
         self.ports = itertools.count(free_ports(), 2)
+
+    def test_a_backup_takes_far_fewer_round_trips_than_it_has_overrides(self):
+        cluster = self.new_cluster("old", self.build_map("first.map", "residential"))
+        cluster.bring_up({"ingest": 1, "query": 1})
+        for kmh in range(1, 101):
+            order = {"name": f"limit-{kmh}", "durationS": 3600, "roads": {"ways": [2]}, "speedKmh": kmh}
+            wait_for("an override", lambda: call(cluster, "SetOverride", order))
+        proxy = self.enterContext(CountingProxy(cluster.nodes["ingest-0"].url))
+        self.addCleanup(proxy.shutdown)
+        url = f"http://127.0.0.1:{proxy.server_address[1]}"
+        done = cluster.command("backup", "--out", self.folder / "backup", "--json", "--url", url)
+        self.assertEqual(json.loads(done.stdout)["overrides"], 100)
+        self.assertLess(proxy.round_trips, 50)
+
+    def test_the_first_answer_after_a_restore_has_the_overrides_and_a_higher_id(self):
         backup = self.folder / "backup"
         first_map = self.build_map("first.map", "residential")
         old = self.new_cluster("old", first_map)
