@@ -17,7 +17,7 @@ stage, and only committed ones are named. The publisher even worked out that suc
 | Refuse in the publisher while a named id is beyond the store's | Keeps the road closed in the case above. But the knowledge dies with the query nodes. And ids follow the calendar, so if the leader publishes once before it hears them, nothing lies beyond any more |
 | Record it in the store, and look for ids that were passed over too | Chosen |
 | Rebuild the overrides from the query nodes | They have the table and the resulting speeds, but not the overrides' blobs |
-| Have query nodes keep their last id on disk | Would cover a power cut of every machine on top of the restore. Not built: it makes their folders hold state, and moves the limit only to the loss of those folders |
+| Have query nodes keep their last id on disk | [Built later](bugs/store-restart-hides-old-disk.md). It covers a power cut of every machine on top of the restore |
 
 ## The choice
 
@@ -52,7 +52,7 @@ At first the returning peer's own receipts could fail too, when its trimmed logs
 
 ## What stays
 
-- With no running query node that was given a lost snapshot, the two nodes get the same messages as if the third had died when the volume was
+- With no query node that was given a lost snapshot, or has the folder of one, the two nodes get the same messages as if the third had died when the volume was
   snapshotted. In that case they must go on, so they do in both. `LostData.GoesUnseenIfEveryWitnessIsLostToo` is the expected failure.
 - The same holds while such nodes are cut off and new ones serve. The store stops once it hears one, but cannot take back a snapshot that it has given out.
 - A leader of 0.8.0 publishes regardless. The newer nodes then treat the id as passed over.

@@ -91,6 +91,7 @@ snapshot::Switcher::Hooks Pipeline::switcher_hooks() {
           .committed = [this](SnapshotId id) { return id == 0 ? bulletin_.newest() : bulletin_.recent(id); },
           .hurry = [this] { publisher_.hurry(); },
           .hear_of = [this](SnapshotId id) { replica_.hear_of(id); },
+          .cluster = [this] { return replica_.status()->cluster; },
           .is_whole = [this] { return replica_.is_whole(); }};
 }
 

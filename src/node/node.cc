@@ -9,6 +9,7 @@
 #include "map/paging/page_faults.h"
 #include "node/member_guard.h"
 #include "node/metrics.h"
+#include "node/witness.h"
 
 namespace kestrel::node {
 namespace {
@@ -139,7 +140,9 @@ void Node::start_role(NodeOptions& options) {
   } else {
     options.query.credentials = credentials;
     options.query.voter = this_voter_.voter();
+    options.query.witnessed = read_witnessed(options.ingest.data);
     query_.emplace(maps, loops_, router_, directory_, options.query);
+    witness_ = keep_witnessed(options.ingest.data, query_->lease(), *cluster_);
   }
 }
 

@@ -88,6 +88,7 @@ class Node {
   std::optional<ingest::IngestRole> ingest_;
   std::optional<ingest::TrafficRole> traffic_;
   std::optional<query::QueryRole> query_;
+  std::jthread witness_;
   std::optional<store::ClusterFinder> cluster_finder_;
   std::optional<MapServer> map_server_;
   std::optional<MapKeeper> map_keeper_;

@@ -48,7 +48,9 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
       metrics_(shelf_, directory, feed_,
                {options.credentials, static_cast<int>(server_loops.size()), metric_budget(options, directory)}),
       lease_thread_("lease", options.credentials),
-      lease_(lease_thread_.loop(), router, options.voter, [&directory] { return ingest_urls_of(directory); }),
+      lease_(
+          lease_thread_.loop(), router, options.voter, [&directory] { return ingest_urls_of(directory); },
+          options.witnessed),
       stager_(
           maps, feed_, shelf_, static_cast<int>(server_loops.size()), directory.self().max_segments(),
           [this, &directory] {

@@ -104,7 +104,7 @@ class Disks(Nodes):
         kept.write_bytes(mark.read_bytes())
         kept.replace(mark)
 
-    def lose_an_override(self):
+    def lose_an_override(self, query_node_too=False):
         """Leaves i1 and i2 running, and stopped. Returns a trip's time without the override, and with it."""
         self.found(("i0", "i1", "i2"), "q0")
         usual = self.trip_ms("q0")
@@ -115,10 +115,10 @@ class Disks(Nodes):
         slow = wait_for("slow roads", lambda: (ms := self.trip_ms("q0")) != usual and ms)
         self.await_snapshot_of_a_new_batch("i0")
         self.forgotten = {"receipt": self.push("i1")}
-        self.kill("i0", "i1")
+        self.kill("i0", "i1", *["q0"] * query_node_too)
 
         self.restore_as_a_volume("i1", backup)
-        self.start("i1", "i2")
+        self.start("i1", "i2", *["q0"] * query_node_too)
         self.await_stop("i1")
         self.assertEqual(self.ask("i1", "CheckReceipt", self.forgotten).get("code"), "unavailable")
         self.assertIn(self.trip_ms("q0"), (slow, None))
@@ -138,6 +138,38 @@ class Disks(Nodes):
         self.await_snapshot_of_a_new_batch("i0")
         self.assertEqual(wait_for("an answer", lambda: self.trip_ms("q0")), slow)
         wait_for("the forgotten batch", lambda: self.ask("i1", "CheckReceipt", self.forgotten).get("snapshotId"))
+
+    def test_it_stops_though_the_query_node_was_down_too(self):
+        _, slow = self.lose_an_override(query_node_too=True)
+        self.start("i0")
+        self.assertEqual(wait_for("an answer", lambda: self.trip_ms("q0")), slow)
+
+    def return_with(self, folder):
+        """A query node with that old folder comes to answer, and the store goes on."""
+        shutil.copytree(folder, self.folder / "q1", dirs_exist_ok=True)
+        self.start("q1")
+        wait_for("answers", lambda: self.trip_ms("q1"))
+        self.await_snapshot_of_a_new_batch("i1")
+        self.kill("q1")
+
+    def test_a_query_nodes_old_folder_stops_no_store_after_a_salvage_or_a_restore(self):
+        self.lose_an_override(query_node_too=True)
+        old = shutil.copytree(self.folder / "q0", self.folder / "old", ignore=shutil.ignore_patterns("maps", ".*"))
+        succeed("members", "salvage", "--url", self.url("i1"), "--accept-data-loss")
+        self.await_snapshot_of_a_new_batch("i1")
+        self.return_with(old)
+
+        succeed("backup", "--out", self.folder / "saved", "--url", self.url("i1"))
+        for origin in (["--from", self.folder / "saved"], []):
+            self.kill(*self.running)
+            for name in ("i0", "i1", "i2"):
+                shutil.rmtree(self.folder / name)
+            self.start("i0", "i1", "i2")
+            succeed("init", "--ingest", self.urls("i0", "i1", "i2"), *origin)
+            # Until a member has started twice, no id stops the store.
+            self.kill("i2")
+            self.start("i2")
+            self.return_with(self.folder / "q0")
 
     def test_a_stopped_store_goes_on_with_its_members_once_the_loss_is_accepted(self):
         usual, _ = self.lose_an_override()

@@ -18,14 +18,15 @@ pb::Voter new_life(pb::Voter node, const net::Loop& loop) {
 }
 
 LeaseHolder::LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& self,
-                         std::function<std::vector<std::string>()> ingest_urls)
+                         std::function<std::vector<std::string>()> ingest_urls, pb::Witnessed witnessed)
     : ingest_urls_(std::move(ingest_urls)),
+      witnessed_(std::move(witnessed)),
       leases_(new_life(self, loop), true, loop.now()),
       voters_seen_(loop.now()),
       counted_on_(loop.now()),
       scope_(loop) {
   scope_.serve(router, kExchangeNotes, [this](const auto& call) {
-    call.reply(leases_.reply_to(call.request(), scope_.now()));
+    call.reply(with_witnessed(leases_.reply_to(call.request(), scope_.now())));
     if (call.request().is_member()) called_[call.request().sender().url()] = scope_.now();
     if (!call.request().wants_grant()) publish();
   });
@@ -93,7 +94,7 @@ void LeaseHolder::renew() {
       for (const pb::Voter& voter : group->voters()) urls.insert(voter.url());
     }
   }
-  pb::Note note = leases_.request(now);
+  pb::Note note = with_witnessed(leases_.request(now));
   *note.mutable_staging() = staging_;
   for (const std::string& url : urls) ask(url, note);
 }
@@ -110,6 +111,11 @@ void LeaseHolder::ask(const std::string& url, pb::Note& note) {
   };
   if (url == leases_.self().url()) return hear(leases_.reply_to(note, scope_.now()));
   scope_.call(url, kExchangeNotes, note, kLease, hear);
+}
+
+pb::Note LeaseHolder::with_witnessed(pb::Note note) const {
+  if (timetable().current.snapshot < witnessed_.snapshot()) *note.mutable_witnessed() = witnessed_;
+  return note;
 }
 
 void LeaseHolder::publish() {

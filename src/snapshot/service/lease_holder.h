@@ -41,7 +41,7 @@ class LeaseHolder {
 
   // `ingest_urls` is called on the loop.
   LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& self,
-              std::function<std::vector<std::string>()> ingest_urls);
+              std::function<std::vector<std::string>()> ingest_urls, pb::Witnessed witnessed = {});
 
   // `listener` runs on the loop when the timetable may have changed, as when its next snapshot has become current.
   void on_change(std::function<void(const Timetable&)> listener) {
@@ -68,12 +68,14 @@ class LeaseHolder {
  private:
   void renew();
   void ask(const std::string& url, pb::Note& note);
+  pb::Note with_witnessed(pb::Note note) const;
   void publish();
   // It has none if the snapshot in service is not known.
   const pb::VoterGroup& query_voters() const;
   void try_to_join();
 
   const std::function<std::vector<std::string>()> ingest_urls_;
+  const pb::Witnessed witnessed_;
   std::function<void(const Timetable&)> on_change_ = [](const Timetable&) {};
   Leases leases_;
   pb::Staging staging_;
