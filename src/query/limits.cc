@@ -5,25 +5,30 @@
 #include "base/clock.h"
 #include "base/metric.h"
 #include "client/points.h"
+#include "snapshot/snapshot.pb.h"
 
 namespace kestrel::query {
 namespace {
 
 using Points = google::protobuf::RepeatedPtrField<v1::Point>;
 
+tl::unexpected<Error> wrong_time(int64_t asked_ms, bool is_departure, int64_t now_ms) {
+  return error(Code::kInvalidArgument, "{} {} must be in milliseconds since 1970, from now ({}) to a year ahead",
+               is_departure ? "departUnixMs" : "arriveUnixMs", asked_ms, now_ms);
+}
+
+// Any node checks this, so it goes by no clock. MetricCall does the rest.
 Result<> check_time(const auto& request) {
-  // Callers' clocks may be behind, and their calls late.
-  constexpr Duration kFurthestBack = 1h, kFurthestAhead = 366 * 24h;
+  // The years 2001 and 2286.
+  constexpr int64_t kEarliestMs = 1'000'000'000'000, kLatestMs = 10 * kEarliestMs;
   const int64_t asked_ms = asked_unix_ms(request);
   if (asked_ms == 0 || asks_for_live_costs(request)) return {};
   if constexpr (requires { request.arrive_unix_ms(); }) {
     if (request.arrive_unix_ms() != 0 && request.depart_unix_ms() != 0)
       return error(Code::kInvalidArgument, "give departUnixMs or arriveUnixMs, and not both");
   }
-  const int64_t now_ms = unix_now_ms();
-  if (asked_ms >= now_ms - to_ms(kFurthestBack) && asked_ms <= now_ms + to_ms(kFurthestAhead)) return {};
-  return error(Code::kInvalidArgument, "{} {} must be in milliseconds since 1970, from now ({}) to a year ahead",
-               request.depart_unix_ms() != 0 ? "departUnixMs" : "arriveUnixMs", asked_ms, now_ms);
+  if (asked_ms >= kEarliestMs && asked_ms < kLatestMs) return {};
+  return wrong_time(asked_ms, request.depart_unix_ms() != 0, unix_now_ms());
 }
 
 Result<> check_metric(const auto& request) {
@@ -81,6 +86,19 @@ Result<> check_fix(const v1::Fix& fix, int64_t before_ms) {
 }
 
 }  // namespace
+
+Result<> check_is_near(int64_t asked_ms, bool is_departure, const snapshot::pb::Manifest& manifest) {
+  // Callers' clocks may be behind, and their calls late.
+  constexpr Duration kFurthestBack = 1h, kFurthestAhead = 366 * 24h;
+  const auto is_near = [&](int64_t now_ms) {
+    return asked_ms >= now_ms - to_ms(kFurthestBack) && asked_ms <= now_ms + to_ms(kFurthestAhead);
+  };
+  if (asked_ms == 0 || is_near(unix_now_ms())) return {};
+  int64_t sealed_ms = 0;
+  for (const snapshot::pb::Seal& seal : manifest.seals()) sealed_ms = std::max(sealed_ms, seal.made_unix_ms());
+  if (is_near(sealed_ms)) return {};
+  return wrong_time(asked_ms, is_departure, unix_now_ms());
+}
 
 std::string problem_with(const v1::Point& point) {
   if (!client::has_sound_radius(point))

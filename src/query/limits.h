@@ -4,6 +4,10 @@
 #include "base/error.h"
 #include "kestrel/v1/kestrel.pb.h"
 
+namespace kestrel::snapshot::pb {
+class Manifest;
+}
+
 namespace kestrel::query {
 
 constexpr int kMaxMatrixSide = 10'000;
@@ -32,5 +36,9 @@ Result<> check_request(const v1::MatchRequest& request);
 Result<> check_request(const v1::IsochroneRequest& request);
 // Only for the batch as a whole. What is wrong with one of its calls is that call's result.
 Result<> check_request(const v1::BatchRequest& request);
+
+// A trip's time, unless it is 0, is from an hour ago to a year ahead. This node's clock may be wrong and the snapshot
+// may be old, so the time of either will do.
+Result<> check_is_near(int64_t asked_ms, bool is_departure, const snapshot::pb::Manifest& manifest);
 
 }  // namespace kestrel::query

@@ -186,6 +186,7 @@ class AvoidAndDepart(ClusterTest):
         for fields, words in [
             ({"avoid": ["tolls"]}, "toll, motorway, ferry"),
             ({"departUnixMs": int(time.time())}, "milliseconds"),
+            ({"departUnixMs": int(time.time() - 7200) * 1000}, "from now"),
             ({"departUnixMs": -1}, "milliseconds"),
             ({"arriveUnixMs": 2**63 - 1}, "a year ahead"),
             ({"departUnixMs": ms(later(8)), "arriveUnixMs": ms(later(9))}, "not both"),

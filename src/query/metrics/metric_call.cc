@@ -3,6 +3,7 @@
 #include "client/error_details.h"
 #include "query/far_points.h"
 #include "query/jobs.h"
+#include "query/limits.h"
 #include "snapshot/metric_recipe.h"
 
 namespace kestrel::query {
@@ -36,6 +37,10 @@ MetricCall<In, Out>::MetricCall(StagedPtr live, const In& request, const JobTool
   if (metric.slot) metric.slot = slot_after(request, 0);
   if (tools.metrics == nullptr) {
     answer_ = error(Code::kUnimplemented, "this node has only the live metric");
+  } else if (const Result<> near =
+                 check_is_near(asked_unix_ms(request), request.depart_unix_ms() != 0, live_->snapshot->manifest);
+             !near) {
+    answer_ = error_of(near);
   } else if (const Result<> known = snapshot::check_metric(live_->costs.map(), live_->snapshot->manifest, metric)) {
     next_ = metric;
   } else {
