@@ -100,7 +100,8 @@ net::Task<Result<>> Pipeline::complete(snapshot::pb::Manifest& manifest) {
   if (!restored) co_return restored;
   history_.drop_lapsed_offers(manifest);
   switcher_.enrol(manifest);
-  wrap_driver_key(manifest, secrets_, replica_.status()->cluster);
+  if (wrap_driver_key(manifest, secrets_, replica_.status()->cluster))
+    manifest.set_renamed_unix_ms(calendar_.unix_ms());
   co_return co_await fitter_.fit(manifest);
 }
 

@@ -57,6 +57,7 @@ std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, 
     request.set_state_room(kMostStateBytes -
                            std::min(kMostStateBytes, state_bytes - previous.checkpoint().state_bytes()));
     request.set_unix_ms(unix_ms);
+    request.set_renamed_unix_ms(manifest.renamed_unix_ms());
     request.set_rewrite(blobs_lost.has_value());
     request.set_hold_ms(to_ms(period + timers::kOwnersHold));
     *request.mutable_selection() = bridge.selection(manifest, region);

@@ -79,6 +79,8 @@ class RegionTraffic::Parts {
     if (jams_) held_jams_.give_grace(jams_->now());
   }
 
+  void note_renaming(int64_t unix_ms) { renamed_unix_ms_ = unix_ms; }
+
   void keep(Keeper& keeper) {
     wake();
     drivers_->keep(keeper, now_unix_ms_.value_or(0));
@@ -179,6 +181,7 @@ class RegionTraffic::Parts {
     }
     Estimate estimate = flow_.estimate(places_);
     for (const Jams::Jammed& jam : jammed) slow_down(jam, estimate);
+    held_jams_.note_renaming((now_unix_ms_.value_or(0) - renamed_unix_ms_) / 1000);
     held_jams_.apply(jammed, jams_->now(), estimate);
     return estimate;
   }
@@ -302,6 +305,7 @@ class RegionTraffic::Parts {
   Flow flow_;
   LessonBook lessons_{map_, region_};
   HeldJams held_jams_;
+  int64_t renamed_unix_ms_ = 0;
   std::vector<uint32_t> copies_;
   Counts counts_;
 
@@ -325,6 +329,7 @@ void RegionTraffic::restore(const Places::Times& places, int64_t made_unix_ms, b
   parts_->restore(places, made_unix_ms, undated, set_back_ms);
 }
 void RegionTraffic::hold_jams() { parts_->hold_jams(); }
+void RegionTraffic::note_renaming(int64_t unix_ms) { parts_->note_renaming(unix_ms); }
 void RegionTraffic::keep(Keeper& keeper) { parts_->keep(keeper); }
 void RegionTraffic::doubt_times(bool undated, int64_t set_back_ms) { parts_->doubt_times(undated, set_back_ms); }
 void RegionTraffic::add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {

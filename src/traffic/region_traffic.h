@@ -109,6 +109,8 @@ class RegionTraffic {
   void restore(const Places::Times& places, int64_t made_unix_ms, bool undated, int64_t set_back_ms = 0);
   // Call it after restoring an estimate that has jams without their drivers.
   void hold_jams();
+  // All drivers got new hashes at that time, unless it is 0. This is no part of the state.
+  void note_renaming(int64_t unix_ms);
   // Saves all of its state, or loads it in place of any `restore`. The same calls then give the same speeds as from
   // the one that saved, but for what traffic/privacy.h keeps out. No fixes may be queued.
   void keep(Keeper& keeper);

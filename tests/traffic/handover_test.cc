@@ -306,6 +306,19 @@ TEST(Handover, AStandstillOutlastsARestartUntilItsCarsLeave) {
   }
 }
 
+TEST(Handover, AStandstillOutlastsNewNamesForItsCarsUntilTheyLeave) {
+  Street street{kMain};
+  for (int place = 0; place < 6; ++place) street.drive(street.queue(1100 - 8 * place, 99, 0.0, 0, 1800), 3 * place);
+  for (auto& [sent_s, fix] : street.uploads()) fix.driver += sent_s > 500 ? 500 : 0;
+  const double before_s = street.delays(450, 500).least_s;
+  for (const auto& [from_s, until_s] : {std::pair{505, 1100}, {1105, 1800}}) {
+    street.take_over();
+    street.traffic().note_renaming(Scene::kStartUnixMs + 500'000);
+    EXPECT_GT(street.delays(from_s, until_s).least_s, before_s / 2);
+  }
+  EXPECT_LT(street.delays(2100, 2200).most_s, 30);
+}
+
 TEST(Handover, AStandstillOutlastsTwoNewOwnersInARow) {
   const auto least_share = [](bool has_second_owner) {
     Street street{kMain};

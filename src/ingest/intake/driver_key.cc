@@ -58,13 +58,15 @@ DriverKey driver_key(const snapshot::pb::Manifest& manifest, const Secrets& secr
   return key;
 }
 
-void wrap_driver_key(snapshot::pb::Manifest& manifest, const Secrets& secrets, uint64_t cluster) {
-  if (!manifest.driver_key().empty() && !unwrap(manifest.driver_key(), secrets)) {
+bool wrap_driver_key(snapshot::pb::Manifest& manifest, const Secrets& secrets, uint64_t cluster) {
+  const bool is_new = !manifest.driver_key().empty() && !unwrap(manifest.driver_key(), secrets);
+  if (is_new) {
     spdlog::warn(
         "the secret has changed, and --previous-secret-file does not name the one before: drivers get new hashes, so "
-        "cars that stand in a jam count as parked until they move");
+        "the jams of this moment stay until somebody drives through");
   }
   manifest.set_driver_key(wrap(driver_key(manifest, secrets, cluster), secrets.present));
+  return is_new;
 }
 
 }  // namespace kestrel::ingest

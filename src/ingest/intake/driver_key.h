@@ -21,6 +21,7 @@ struct Secrets {
 DriverKey driver_key(const snapshot::pb::Manifest& manifest, const Secrets& secrets, uint64_t cluster);
 
 // Puts that key into the manifest, wrapped with the present secret.
-void wrap_driver_key(snapshot::pb::Manifest& manifest, const Secrets& secrets, uint64_t cluster);
+// Returns whether the key is another than before.
+bool wrap_driver_key(snapshot::pb::Manifest& manifest, const Secrets& secrets, uint64_t cluster);
 
 }  // namespace kestrel::ingest

@@ -120,6 +120,7 @@ std::shared_ptr<Tracker> start_tracker(const Succession& start) {
         std::make_shared<Tracker>(start.map, region, start.threads, start_at(request.previous(), request.unix_ms()),
                                   is_undated(request), request.set_back_ms(), start.usual);
     tracker->expect(start.expected);
+    tracker->note_renaming(request.renamed_unix_ms());
     return tracker;
   };
   if (sources_for(request).empty()) return make();

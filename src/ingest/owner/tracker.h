@@ -70,6 +70,7 @@ class Tracker {
   Result<> load(Keeper state, const pb::Steps& steps);
   // As in RegionTraffic.
   void hold_jams() { traffic_.hold_jams(); }
+  void note_renaming(int64_t unix_ms) { traffic_.note_renaming(unix_ms); }
 
   // Matches one or more successive reads, and returns how many of their fixes were not replayed.
   size_t take(std::span<const store::RegionRead> reads, int64_t unix_ms);

@@ -40,9 +40,13 @@ bool HeldJams::stands(const Jam& jam, int32_t heard, int32_t now, const Estimate
   constexpr double kFasterRatio = 1.35;
   constexpr double kSameRatio = 0.04;
   constexpr int32_t kLongestHeldS = 120;
+  // By then its cars would count as parked under any name.
+  constexpr int32_t kLongestRenamedS = 2 * 3600;
+  constexpr int32_t kRenamingTakesS = 30;
   const Square square = square_of(jam.index);
-  if (places_.has_outlived(square, now - heard)) return false;
-  const bool is_unheard = now < grace_until_ || (heard == jam.heard && places_.is_starved(square));
+  const bool is_renamed = renamed_ago_s_ < kLongestRenamedS && now - heard > renamed_ago_s_ - kRenamingTakesS;
+  if (!is_renamed && places_.has_outlived(square, now - heard)) return false;
+  const bool is_unheard = is_renamed || now < grace_until_ || (heard == jam.heard && places_.is_starved(square));
   if (estimate.evidence[jam.index] != kJamEvidence) return is_unheard && estimate.evidence[jam.index] < kDrivenEvidence;
   const double ratio = estimate.speeds[jam.index].kmh() / jam.speed.kmh();
   const bool is_due = now - jam.since > kLongestHeldS && std::abs(ratio - 1) > kSameRatio;

@@ -23,6 +23,9 @@ class HeldJams {
   void restore(const Estimate& estimate, int32_t now);
   // Where it is not known who is in the jams, they stand until that can be known again.
   void give_grace(int32_t now);
+  // All drivers got new hashes so long ago. Cars that have stood since look parked, so a jam that was last heard
+  // before then stands until somebody drives the road. Its place grows old meanwhile.
+  void note_renaming(int64_t ago_s) { renamed_ago_s_ = ago_s; }
   // Puts back the jams of the estimate before, where they should stand. `found` has every jam that is in this one.
   void apply(std::span<const Jams::Jammed> found, int32_t now, Estimate& estimate);
   // For Places::note_jams.
@@ -49,6 +52,7 @@ class HeldJams {
   // By index.
   std::vector<Jam> jams_;
   int32_t grace_until_ = INT32_MIN;
+  int64_t renamed_ago_s_ = INT32_MAX;
 };
 
 }  // namespace kestrel::traffic
