@@ -220,7 +220,7 @@ TEST_P(LostData, OnceAcceptedLetsTheMapBeSwitchedThoughOwnersHadReadIt) {
   order.set_stage(SimulatedCluster::next_map().id());
   value_or_fail(cluster.call(lagging, snapshot::kOrderMap, order));
   world.run_for(10s);
-  order.set_switch_to(order.stage());
+  order.set_switch_to(SimulatedCluster::next_map().id());
   value_or_fail(cluster.call(lagging, snapshot::kOrderMap, order));
   cluster.place_both_maps(true);
   EXPECT_TRUE(world.run_until([&] { return cluster.newest_map().id() == order.switch_to(); }, 2min));

@@ -33,6 +33,13 @@ void HeldJams::give_grace(int32_t now) {
   grace_until_ = now + kGraceS;
 }
 
+bool HeldJams::is_from_before_renaming(int32_t heard, int32_t now) const {
+  // By then its cars would count as parked under any name.
+  constexpr int32_t kLongestRenamedS = 2 * 3600;
+  constexpr int32_t kRenamingTakesS = 30;
+  return renamed_ago_s_ < kLongestRenamedS && heard != INT32_MIN && heard < now - renamed_ago_s_ + kRenamingTakesS;
+}
+
 bool HeldJams::stands(const Jam& jam, int32_t heard, int32_t now, const Estimate& estimate) const {
   // A quarter of a passage.
   constexpr uint8_t kDrivenEvidence = 4;
@@ -40,11 +47,8 @@ bool HeldJams::stands(const Jam& jam, int32_t heard, int32_t now, const Estimate
   constexpr double kFasterRatio = 1.35;
   constexpr double kSameRatio = 0.04;
   constexpr int32_t kLongestHeldS = 120;
-  // By then its cars would count as parked under any name.
-  constexpr int32_t kLongestRenamedS = 2 * 3600;
-  constexpr int32_t kRenamingTakesS = 30;
   const Square square = square_of(jam.index);
-  const bool is_renamed = renamed_ago_s_ < kLongestRenamedS && now - heard > renamed_ago_s_ - kRenamingTakesS;
+  const bool is_renamed = is_from_before_renaming(heard, now);
   if (!is_renamed && places_.has_outlived(square, now - heard)) return false;
   const bool is_unheard = is_renamed || now < grace_until_ || (heard == jam.heard && places_.is_starved(square));
   if (estimate.evidence[jam.index] != kJamEvidence) return is_unheard && estimate.evidence[jam.index] < kDrivenEvidence;
@@ -57,7 +61,10 @@ void HeldJams::apply(std::span<const Jams::Jammed> found, int32_t now, Estimate&
   std::unordered_map<uint32_t, int32_t> heard;
   for (const Jams::Jammed& jam : found) heard[jam.index] = jam.heard;
   for (const Jam& jam : jams_) {
-    if (!stands(jam, heard.try_emplace(jam.index, jam.heard).first->second, now, estimate)) continue;
+    int32_t& newest = heard.try_emplace(jam.index, jam.heard).first->second;
+    // One that is found only as it fades has no fix.
+    if (is_from_before_renaming(jam.heard, now)) newest = std::max(newest, jam.heard);
+    if (!stands(jam, newest, now, estimate)) continue;
     estimate.speeds[jam.index] = jam.speed;
     estimate.waits[jam.index] = jam.wait;
     estimate.evidence[jam.index] = kJamEvidence;

@@ -43,6 +43,7 @@ class HeldJams {
     int32_t heard = 0;
   };
 
+  bool is_from_before_renaming(int32_t heard, int32_t now) const;
   bool stands(const Jam& jam, int32_t heard, int32_t now, const Estimate& estimate) const;
   void remember(const Estimate& estimate, int32_t now, const auto& heard_at);
 

@@ -880,12 +880,13 @@ TEST_F(DiskStory, ARestoredClusterCallsTheOldOnesBatchesLostForGood) {
 TEST_F(DiskStory, BlobsThatAreDamagedWhileTheNodeRunsAreMended) {
   ASSERT_TRUE(commit(seal(1)));
   wait(10s);
-  const auto sound = disk(kA).files;
+  std::map<std::string, std::string> sound;
+  for (const auto& [name, bytes] : disk(kA).files) sound[name] = *bytes;
   ASSERT_EQ(sound.size(), 2);
   cluster_->stop_watching_disks();
   for (auto& [name, bytes] : disk(kA).files) bytes = std::make_shared<const std::string>("damaged");
   wait(45s);
-  for (const auto& [name, bytes] : sound) EXPECT_EQ(*disk(kA).files.at(name), *bytes);
+  for (const auto& [name, bytes] : sound) EXPECT_EQ(*disk(kA).files.at(name), bytes);
 }
 
 TEST_F(DiskStory, ANodeThatCannotWriteBlobsSaysSoUntilItCan) {
