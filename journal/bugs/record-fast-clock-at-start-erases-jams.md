@@ -4,5 +4,5 @@ Status: fixed. Found by a tester, a model. After a power cut, a node started 15 
 
 - **Cause:** Until a majority had first agreed, the calendar was the node's own clock, and owners aged their evidence by it.
 - **Fix:** Until then it is the time that a majority has passed. Answers are marked meanwhile, as before.
-- **Test:** `OneWrongClock.ErasesNoJamWhoseCarsAreSilent`.
+- **Test:** `OneWrongClock.DatesNoSealAhead`. Two simulations that looked for the lost jam itself passed without the fix, so only the shared case shows that.
 - **Cost:** None measured.
