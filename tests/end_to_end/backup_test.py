@@ -58,7 +58,7 @@ class CountingProxy(socketserver.ThreadingTCPServer):
                 last = source
 
 
-class Backup(unittest.TestCase):
+class Clusters(unittest.TestCase):
     def build_map(self, name, kind):
         """Five roads in a row. A bypass goes round the third."""
         nodes = [f'<node id="{n + 1}" lon="{at(400 * n)["lon"]:.7f}" lat="0.01"/>' for n in range(6)]
@@ -95,6 +95,8 @@ class Backup(unittest.TestCase):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
         self.ports = itertools.count(free_ports(), 2)
 
+
+class FarBackup(Clusters):
     def test_a_backup_takes_far_fewer_round_trips_than_it_has_overrides(self):
         cluster = self.new_cluster("old", self.build_map("first.map", "residential"))
         cluster.bring_up({"ingest": 1, "query": 1})
@@ -108,6 +110,8 @@ class Backup(unittest.TestCase):
         self.assertEqual(json.loads(done.stdout)["overrides"], 100)
         self.assertLess(proxy.round_trips, 50)
 
+
+class Backup(Clusters):
     def test_the_first_answer_after_a_restore_has_the_overrides_and_a_higher_id(self):
         backup = self.folder / "backup"
         first_map = self.build_map("first.map", "residential")
