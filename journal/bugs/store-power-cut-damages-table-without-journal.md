@@ -1,6 +1,6 @@
 # On ext4 without a journal, power cuts damage the table
 
-Status: closed. A journal is a requirement, and the fixes below are deleted. Found by a tester (a model) while cutting the power of all three ingest nodes under load. It is in 0.6.0 too.
+Status: made rarer. 0.9.0 deleted the fixes below. They are back for disks that lack a journal, and apply to the log's segments too. No power cuts have been made since. Found by a tester (a model) while cutting the power of all three ingest nodes under load. It is in 0.6.0 too.
 
 **Seen.** After `e2fsck`, tables were set aside or had lost synced writes, at 4 starts in 75 cuts. Where that hit two nodes at once, the store
 waited for `members salvage`. With a journal there was none in 74 cuts. No blob was damaged. The end of the newest log could also go unnoticed,
@@ -41,4 +41,4 @@ against 3.5 and 3.9 ms before. With every sync 300 ms slower, a batch reached a 
 throwaway machines often have such disks. Two guards stay, because they are cheap and without them damage would pass its checksums or abort the node: stale records in a log
 are passed over, which a journal of metadata alone needs too, and a blob's draft is unlinked before it is written.
 
-**Tests.** `FileSystem.LacksAJournalOnlyIfTheKernelSaysSo`, `StatusText.NamesTheNodesWhoseFileSystemHasNoJournal`, and `RocksDiskTest.OpensALogThatEndsInZeros` for logs of those releases.
+**Tests.** `RocksDiskTest.*IfThereIsNoJournal`, `FileSystem.LacksAJournalOnlyIfTheKernelSaysSo`, `StatusText.NamesTheNodesWhoseFileSystemHasNoJournal`, and `RocksDiskTest.OpensALogThatEndsInZeros` for logs of those releases.

@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "base/remove_file.h"
 #include "base/scope_exit.h"
 
 namespace kestrel {
@@ -37,7 +38,7 @@ void DraftFile::remove_abandoned(const std::filesystem::path& folder, std::strin
     if (!name.starts_with(start) || !name.ends_with(".partial") || !std::regex_match(name, kDraftName)) continue;
     const int descriptor = ::open(entry.path().c_str(), O_WRONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC);
     if (descriptor < 0) continue;
-    if (::flock(descriptor, LOCK_EX | LOCK_NB) == 0) ::unlink(entry.path().c_str());
+    if (::flock(descriptor, LOCK_EX | LOCK_NB) == 0) std::ignore = remove_file(entry.path());
     ::close(descriptor);
   }
 }
@@ -53,7 +54,7 @@ DraftFile::DraftFile(const std::filesystem::path& file)
 }
 
 DraftFile::~DraftFile() {
-  ::unlink(draft_.c_str());
+  std::ignore = remove_file(draft_);
   if (lock_ >= 0) ::close(lock_);
 }
 
@@ -62,7 +63,7 @@ void DraftFile::put_in_place(Durability durability) const {
     fail(Code::kFailedPrecondition, "cannot write {}: its draft is empty", file_.string());
   }
   if (durability == kSynced && !sync(draft_)) fail_to_write();
-  if (::rename(draft_.c_str(), file_.c_str()) != 0) fail_to_write();
+  if (const std::error_code failure = replace_file(file_, draft_)) fail_to_write(failure);
   if (durability == kSynced && !sync(file_.parent_path())) fail_to_write();
 }
 

@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "base/remove_file.h"
 #include "map/map_file.h"
 #include "map/paging/pager.h"
 #include "node/map_neighbours.h"
@@ -79,7 +80,7 @@ std::optional<map::Map> LargeMaps::reopen(const std::string& map_id) {
 void LargeMaps::note(const map::Map& map) {
   if (map.pager() != nullptr) return;
   std::error_code ignored;
-  fs::remove(folder_ / (map.id() + ".parts"), ignored);
+  std::ignore = remove_file(folder_ / (map.id() + ".parts"));
   if (!is_large(map.file_bytes().size())) return;
   const std::optional<map::pb::Index> kept = kept_index(map.id());
   keep_index(kept ? *kept : map::index_of(map));
@@ -87,8 +88,8 @@ void LargeMaps::note(const map::Map& map) {
 }
 
 void LargeMaps::remove(const std::string& map_id) {
-  fs::remove(folder_ / (map_id + ".index"));
-  fs::remove(folder_ / (map_id + ".parts"));
+  remove_or_throw(folder_ / (map_id + ".index"));
+  remove_or_throw(folder_ / (map_id + ".parts"));
   const std::scoped_lock lock{mutex_};
   indexes_.erase(map_id);
   store_inodes_.erase(map_id);
@@ -125,7 +126,11 @@ std::shared_ptr<const map::PageStore> LargeMaps::better_store(const std::string&
   const fs::path parts = folder_ / (map_id + ".parts");
   const bool has_whole = inode_of(whole) != 0 || share_with_neighbours(whole);
   std::error_code ignored;
-  has_whole ? fs::remove(parts, ignored) : share_with_neighbours(parts);
+  if (has_whole) {
+    std::ignore = remove_file(parts);
+  } else {
+    share_with_neighbours(parts);
+  }
   const fs::path& best = has_whole ? whole : parts;
   const std::scoped_lock lock{mutex_};
   if (store_inodes_.contains(map_id) && store_inodes_.at(map_id) == inode_of(best)) return nullptr;

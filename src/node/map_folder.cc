@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/process.h"
+#include "base/remove_file.h"
 #include "map/map_file.h"
 #include "node/map_neighbours.h"
 
@@ -53,7 +54,7 @@ std::optional<map::Map> open_or_remove(const fs::path& file) {
   } catch (const map::UnsoundFile& unsound) {
     spdlog::warn("removing a damaged map: {}", unsound.what());
   }
-  fs::remove(file);
+  remove_or_throw(file);
   return std::nullopt;
 }
 
@@ -111,7 +112,7 @@ MapFolder::MapFolder(const fs::path& initial, fs::path folder, uint64_t reserve_
 }
 
 map::Map MapFolder::open_first(const fs::path& initial, const LargeMapOptions& cluster) {
-  for (const fs::path& draft : files_in(folder_, ".partial")) fs::remove(draft);
+  for (const fs::path& draft : files_in(folder_, ".partial")) remove_or_throw(draft);
   const bool is_given = fs::exists(initial);
   try {
     return open_given(initial);
@@ -238,7 +239,7 @@ void MapFolder::keep_only(const std::set<std::string>& map_ids,
     library_.remove(id);
     if (keeps_file) continue;
     spdlog::info("removing {}, which the cluster no longer needs", file.string());
-    fs::remove(file);
+    remove_or_throw(file);
     large_.remove(id);
     const std::lock_guard lock{mutex_};
     last_named_.erase(id);

@@ -13,9 +13,10 @@
 #include <boost/asio/strand.hpp>
 #include <boost/asio/thread_pool.hpp>
 
+#include "base/file_system.h"
 #include "base/hash.h"
+#include "base/remove_file.h"
 #include "base/scope_exit.h"
-#include "store/file_system.h"
 #include "store/logged/folder_medium.h"
 #include "store/logged/logged_table.h"
 
@@ -60,7 +61,7 @@ void sift(const fs::path& folder, const Disk::IsNeeded& is_needed) {
   std::error_code failure;  // What stays goes with discard_old_tables().
   for (fs::recursive_directory_iterator file{folder, failure}; !failure && file != fs::end(file);
        file.increment(failure)) {
-    if (holds_only_unneeded_rows(*file, is_needed)) ::unlink(file->path().c_str());
+    if (holds_only_unneeded_rows(*file, is_needed)) std::ignore = remove_file(*file);
   }
 }
 
@@ -105,6 +106,10 @@ class RocksDisk final : public Disk {
   void discard_old_tables() override {
     boost::asio::post(cleaner_, [this] {
       std::error_code failure;  // The next start tries again.
+      for (fs::recursive_directory_iterator file{old_tables(), failure}; !failure && file != fs::end(file);
+           file.increment(failure)) {
+        if (file->is_regular_file(failure)) std::ignore = kestrel::remove_file(*file);
+      }
       fs::remove_all(old_tables(), failure);
     });
   }
@@ -189,7 +194,7 @@ class RocksDisk final : public Disk {
 
   void remove_file(std::string name) override {
     // A file that stays is listed at the next start, and removed then.
-    boost::asio::post(lanes_[lane_of(name)], [path = files() / name] { ::unlink(path.c_str()); });
+    boost::asio::post(lanes_[lane_of(name)], [path = files() / name] { std::ignore = kestrel::remove_file(path); });
   }
 
   uint64_t free_bytes() const override {

@@ -9,10 +9,13 @@
 
 #include <atomic>
 #include <fstream>
+#include <mutex>
 #include <set>
 #include <thread>
 
+#include "base/file_system.h"
 #include "net/loop_thread.h"
+#include "store/logged/medium.h"
 #include "store/rocks/table.h"
 #include "support/temp_dir.h"
 
@@ -24,10 +27,13 @@ std::atomic<bool> syncs_are_slow{false};
 std::atomic<int> syncs_under_way{0};
 std::atomic<bool> syncs_overlapped{false};
 std::atomic<int> syncs_of_file_systems{0};
+std::mutex removals_mutex;
+// The files that were synced after they had lost their name.
+std::set<std::string> synced_removals;
 
 }  // namespace
 
-// These three stand in for the C library's, for RocksDB too.
+// These four stand in for the C library's, for RocksDB too.
 extern "C" int stat(const char* path,
                     struct stat* facts) {  // NOLINT(readability-inconsistent-declaration-parameter-name)
   if (stats_until_failure.fetch_sub(1) != 0) return fstatat(AT_FDCWD, path, facts, 0);
@@ -45,6 +51,16 @@ extern "C" int fdatasync(int file) {  // NOLINT(readability-inconsistent-declara
   const std::filesystem::path path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), ignored);
   if (path.filename() == "SYNCED") ++syncs_of_the_mark;
   return static_cast<int>(syscall(SYS_fdatasync, file));
+}
+
+extern "C" int fsync(int file) {  // NOLINT(readability-inconsistent-declaration-parameter-name)
+  std::error_code ignored;
+  const std::string path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), ignored);
+  if (path.ends_with(" (deleted)")) {
+    const std::lock_guard lock{removals_mutex};
+    synced_removals.insert(path.substr(0, path.rfind(' ')));
+  }
+  return static_cast<int>(syscall(SYS_fsync, file));
 }
 
 extern "C" int syncfs(int /*file*/) {
@@ -257,9 +273,8 @@ TEST_F(RocksDiskTest, NoticesThatASegmentIsShortOrGoneUntilItIsWrittenToAgain) {
     open();
     put("A");
     const fs::path segment = *files_named(".segment").rbegin();
-    const uintmax_t one_record = fs::file_size(segment);
     put("B");
-    fs::resize_file(segment, one_record);
+    fs::resize_file(segment, logged::kBlockBytes);  // One record.
     if (is_gone) fs::remove(segment);
     EXPECT_TRUE(open());
     fs::remove(folder_ / "table/APPENDED");
@@ -430,6 +445,33 @@ TEST_F(RocksTableTest, SyncsItsMarkOnlyWhenThatGoesDown) {
   EXPECT_EQ(syncs_of_the_mark, 1);
   put("C");
   EXPECT_EQ(syncs_of_the_mark, 1);
+}
+
+// Or else the repair after a power cut mends them in blocks that newer files have taken.
+TEST_F(RocksDiskTest, SyncsTheInodesOfRemovedFilesIfThereIsNoJournal) {
+  constexpr size_t kBytes = 1 << 20;
+  open();
+  put("A", kBytes);
+  const fs::path segment = fs::canonical(*files_named(".segment").rbegin());
+  wait_for<void>(
+      [&](auto done) { disk_->write_file("speeds", std::make_shared<std::string>(kBytes, 'x'), std::move(done)); });
+  const fs::path blob = fs::canonical(folder_ / "blobs/speeds");
+  disk_->remove_file("speeds");
+  wait_for<Disk::Opened>([&](auto done) { disk_->open(false, std::move(done)); });
+
+  const std::lock_guard lock{removals_mutex};
+  for (const fs::path& file : {segment, blob})
+    EXPECT_EQ(synced_removals.contains(file), lacks_journal(blob.parent_path())) << file;
+}
+
+// Or else that repair drops an extent that passes the length on disk, with the synced writes in it.
+TEST_F(RocksDiskTest, NoSyncedWriteMakesASegmentLongerIfThereIsNoJournal) {
+  open();
+  put("A");
+  const fs::path segment = *files_named(".segment").rbegin();
+  const uintmax_t length = fs::file_size(segment);
+  put("L1", 1 << 20);
+  EXPECT_EQ(fs::file_size(segment) == length, lacks_journal(segment));
 }
 
 // As a crash of 0.7.0 or 0.8.0 leaves it.

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/file_system.h"
+#include "base/remove_file.h"
 #include "base/scope_exit.h"
 #include "base/text.h"
 
@@ -14,11 +16,10 @@ namespace kestrel::store::logged {
 namespace fs = std::filesystem;
 using rocks::result_of;
 
-FolderMedium::~FolderMedium() {
-  if (written_file_ >= 0) ::close(written_file_);
-}
+FolderMedium::~FolderMedium() { close_written(); }
 
 Result<> FolderMedium::open() {
+  lacks_journal_ = lacks_journal(folder_.parent_path());
   return result_of(rows_.open(folder_)).and_then([this] { return result_of(mark_.open(folder_ / "APPENDED")); });
 }
 
@@ -68,7 +69,7 @@ Result<> FolderMedium::append(SegmentNumber segment, uint64_t offset, std::span<
 
 Result<> FolderMedium::sync(SegmentNumber segment) {
   if (Result<> opened = open_to_write(segment); !opened) return opened;
-  if (::fdatasync(written_file_) != 0) return failure_of(segment);
+  if ((lacks_journal_ ? ::fsync : ::fdatasync)(written_file_) != 0) return failure_of(segment);
   return {};
 }
 
@@ -89,7 +90,7 @@ Result<std::string> FolderMedium::read(SegmentNumber segment, uint64_t offset, u
 }
 
 // One that stays goes at the next checkpoint.
-void FolderMedium::remove(SegmentNumber segment) { ::unlink(path_of(segment).c_str()); }
+void FolderMedium::remove(SegmentNumber segment) { std::ignore = remove_file(path_of(segment)); }
 
 fs::path FolderMedium::path_of(SegmentNumber segment) const {
   return folder_ / fmt::format("{:010}{}", segment, kSegmentExtension);
@@ -103,7 +104,7 @@ tl::unexpected<Error> FolderMedium::failure_of(SegmentNumber segment) const {
 
 Result<> FolderMedium::open_to_write(SegmentNumber segment) {
   if (written_file_ >= 0 && segment == written_segment_) return {};
-  if (written_file_ >= 0) ::close(written_file_);
+  close_written();
   written_segment_ = segment;
   written_file_ = ::open(path_of(segment).c_str(), O_WRONLY | O_CLOEXEC);
   if (written_file_ < 0) return failure_of(segment);
@@ -111,7 +112,26 @@ Result<> FolderMedium::open_to_write(SegmentNumber segment) {
   return {};
 }
 
+void FolderMedium::close_written() {
+  if (written_file_ < 0) return;
+  // Zeros that stay do no harm.
+  if (std::exchange(length_, 0) != 0) std::ignore = ::ftruncate(written_file_, static_cast<off_t>(written_end_));
+  ::close(std::exchange(written_file_, -1));
+}
+
+// As for the logs of rocks/safe_files.cc, the length goes ahead as a hole.
+Result<> FolderMedium::make_room(uint64_t offset, uint64_t end) {
+  constexpr uint64_t kStepBytes = 16 << 20;
+  written_end_ = end;
+  if (!lacks_journal_ || end <= length_) return {};
+  length_ = (end / kStepBytes + 1) * kStepBytes;
+  if (::ftruncate(written_file_, static_cast<off_t>(length_)) != 0 || (offset != 0 && ::fsync(written_file_) != 0))
+    return failure_of(written_segment_);
+  return {};
+}
+
 Result<> FolderMedium::write_buffer(uint64_t offset, size_t size) {
+  if (Result<> made = make_room(offset, offset + size); !made) return made;
   for (size_t done = 0; done < size;) {
     const ssize_t count =
         ::pwrite(written_file_, buffer_->data() + done, size - done, static_cast<off_t>(offset + done));

@@ -43,6 +43,8 @@ class FolderMedium final : public Medium {
   // By errno.
   tl::unexpected<Error> failure_of(SegmentNumber segment) const;
   Result<> open_to_write(SegmentNumber segment);
+  void close_written();
+  Result<> make_room(uint64_t offset, uint64_t end);
   Result<> write_buffer(uint64_t offset, size_t size);
 
   const std::filesystem::path folder_;
@@ -50,6 +52,10 @@ class FolderMedium final : public Medium {
   rocks::SyncMark mark_;
   SegmentNumber written_segment_ = 0;
   int written_file_ = -1;
+  bool lacks_journal_ = false;
+  // Of that file. The length is 0 unless it has been set ahead.
+  uint64_t written_end_ = 0;
+  uint64_t length_ = 0;
   const std::unique_ptr<Buffer> buffer_ = std::make_unique_for_overwrite<Buffer>();
 };
 

@@ -3,6 +3,9 @@
 #include <rocksdb/listener.h>
 #include <rocksdb/write_batch.h>
 
+#include "base/file_system.h"
+#include "store/rocks/safe_files.h"
+
 namespace kestrel::store::rocks {
 namespace {
 
@@ -25,7 +28,7 @@ struct NoMessages : rocksdb::Logger {
   void Logv(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
-rocksdb::DBOptions database_options(LogOrder& log_order) {
+rocksdb::DBOptions database_options(LogOrder& log_order, const std::filesystem::path& folder) {
   rocksdb::DBOptions options;
   options.wal_filter = &log_order;
   options.create_if_missing = true;
@@ -40,6 +43,12 @@ rocksdb::DBOptions database_options(LogOrder& log_order) {
   options.listeners = {std::make_shared<StopAtFirstFailure>()};
   options.info_log = std::make_shared<NoMessages>();
   options.stats_dump_period_sec = 0;
+  if (lacks_journal(folder.parent_path())) {
+    options.env = &env_with_safe_files();
+    options.use_fsync = true;
+    // A manifest may not end in zeros, as a log does. In up to four blocks its extents are in its inode.
+    options.max_manifest_file_size = 8 << 10;
+  }
   return options;
 }
 
@@ -71,7 +80,7 @@ std::vector<rocksdb::ColumnFamilyDescriptor> all_families() {
 // It is 0 if those files cannot be read, which the real opening then finds too.
 uint64_t first_unflushed(const std::filesystem::path& folder) {
   LogOrder no_records{UINT64_MAX};
-  rocksdb::DBOptions options = database_options(no_records);
+  rocksdb::DBOptions options = database_options(no_records, folder);
   options.create_if_missing = false;
   std::vector<rocksdb::ColumnFamilyHandle*> families;
   rocksdb::DB* opened = nullptr;
@@ -111,7 +120,7 @@ Table::~Table() {
 Status Table::open(const std::filesystem::path& folder) {
   LogOrder& log_order = log_order_.emplace(first_unflushed(folder));
   rocksdb::DB* opened = nullptr;
-  Status status = rocksdb::DB::Open(database_options(log_order), folder, all_families(), &families_, &opened);
+  Status status = rocksdb::DB::Open(database_options(log_order, folder), folder, all_families(), &families_, &opened);
   db_.reset(opened);
   if (status.ok()) status = chain_.load(*db_, families_);
   return status.ok() ? mark_.open(folder / "SYNCED") : status;

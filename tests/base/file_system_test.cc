@@ -1,4 +1,4 @@
-#include "store/file_system.h"
+#include "base/file_system.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -9,7 +9,7 @@
 
 #include "support/temp_dir.h"
 
-namespace kestrel::store {
+namespace kestrel {
 namespace {
 
 namespace fs = std::filesystem;
@@ -34,4 +34,4 @@ TEST(FileSystem, LacksAJournalOnlyIfTheKernelSaysSo) {
 }
 
 }  // namespace
-}  // namespace kestrel::store
+}  // namespace kestrel

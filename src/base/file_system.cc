@@ -1,4 +1,4 @@
-#include "store/file_system.h"
+#include "base/file_system.h"
 
 #include <fmt/format.h>
 #include <sys/stat.h>
@@ -7,7 +7,7 @@
 #include <fstream>
 #include <string>
 
-namespace kestrel::store {
+namespace kestrel {
 
 bool lacks_journal(const std::filesystem::path& folder, const std::filesystem::path& sysfs) {
   struct stat facts{};
@@ -20,4 +20,4 @@ bool lacks_journal(const std::filesystem::path& folder, const std::filesystem::p
   return task == "<none>";
 }
 
-}  // namespace kestrel::store
+}  // namespace kestrel
