@@ -1,6 +1,6 @@
 # A start from an old copy of a disk lost acknowledged data
 
-Status: fixed, unless every query node has restarted too, where that is [impossible](../lost-data.md#what-stays). Found by a tester (a model) while testing 0.5.0.
+Status: fixed, unless every query node is away too or has [lost its folder](store-restart-hides-old-disk.md), where that is [impossible](../lost-data.md#what-stays). Found by a tester (a model) while testing 0.5.0.
 
 A restored node and a peer that had been down made a majority. The third node then threw its newer data away, and the
 receipt of a batch that was never read said covered.
