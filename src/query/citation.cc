@@ -89,6 +89,10 @@ void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Dura
   if (reason.empty()) reason = reason_at(places, now, degraded_after);
   if (reason.empty() && !is_live && sources.unlearned.valid())
     reason = fmt::format("region {} has not yet learned its week, so its roads count as free", sources.unlearned);
+  if (reason.empty() && !is_live && has_live_traffic(grounds.profile)) {
+    if (const std::optional<Coordinate> point = snapshot.places_for(grounds.profile).without_history(grounds.points))
+      reason = fmt::format("the week has no history around {:.3f},{:.3f}", point->lon(), point->lat());
+  }
   if (!reason.empty()) {
     citation.set_degraded(true);
     citation.set_degraded_reason(std::move(reason));

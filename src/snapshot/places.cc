@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "base/timers.h"
+#include "snapshot/forecast.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -138,6 +139,11 @@ void set_places(std::span<const SquareFeed> places, pb::Seal& seal) {
   }
 }
 
+void set_squares(const std::set<Square>& squares, google::protobuf::RepeatedField<uint32_t>& steps) {
+  steps.Clear();
+  for (uint32_t last = 0; const Square square : squares) steps.Add(square.key - std::exchange(last, square.key));
+}
+
 void inherit_places(std::span<const pb::Seal* const> sources, pb::Seal& start) {
   std::vector<Candidate> all;
   for (const pb::Seal* source : sources) {
@@ -188,6 +194,29 @@ PlaceIndex::PlaceIndex(const pb::Manifest& manifest, std::span<const std::option
   std::ranges::sort(with_old_jam_);
   newest_of_all_ = newest_;
   list_stale();
+  list_history(manifest, profile);
+}
+
+void PlaceIndex::list_history(const pb::Manifest& manifest, Profile profile) {
+  for (const pb::Seal& seal : manifest.seals()) {
+    if (profile_of(seal) != profile || !is_in_use(seal.week(), seal.made_unix_ms())) continue;
+    if (seal.week().square_steps().empty()) return with_history_.clear();
+    for (uint32_t key = 0; const uint32_t step : seal.week().square_steps()) with_history_.push_back({key += step});
+  }
+  std::ranges::sort(with_history_);
+}
+
+std::optional<Coordinate> PlaceIndex::without_history(std::span<const Coordinate> points) const {
+  constexpr int kNearby = 2;
+  const auto is_known = [this](Coordinate point) {
+    for (const int row : {0, -1, 1, -kNearby, kNearby}) {
+      const auto next = std::ranges::lower_bound(with_history_, Square::at(point).moved(row, -kNearby));
+      if (next != with_history_.end() && *next <= Square::at(point).moved(row, kNearby)) return true;
+    }
+    return false;
+  };
+  const auto found = with_history_.empty() ? points.end() : std::ranges::find_if_not(points, is_known);
+  return found == points.end() ? std::nullopt : std::optional{*found};
 }
 
 uint32_t PlaceIndex::lag_behind(Instant newest, Instant as_of) {

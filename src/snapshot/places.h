@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -22,6 +23,7 @@ inline Profile profile_of(const pb::Seal& seal) { return static_cast<Profile>(se
 // as their times may be those of a feed's last few cars.
 std::vector<SquareFeed> places_of(const pb::Seal& seal);
 void set_places(std::span<const SquareFeed> places, pb::Seal& seal);
+void set_squares(const std::set<Square>& squares, google::protobuf::RepeatedField<uint32_t>& steps);
 
 // Gives the seal that a region of another map starts from the places of the seals that it overlaps.
 void inherit_places(std::span<const pb::Seal* const> sources, pb::Seal& start);
@@ -84,6 +86,8 @@ class PlaceIndex {
     return oldest_near(by_vendor_, point, distance_m, 0, counts);
   }
   bool has_stale() const { return !stale_.empty() || !by_vendor_.empty(); }
+  // One of the points with no road nearby that a week in use knows of. Empty too if some week does not list its places.
+  std::optional<Coordinate> without_history(std::span<const Coordinate> points) const;
   const Famine& famine() const { return famine_; }
 
  private:
@@ -114,6 +118,7 @@ class PlaceIndex {
   static std::optional<Square> oldest_near(const StaleRows& places, Coordinate point, double distance_m,
                                            uint32_t lag_ms, const std::function<bool(Square)>& counts);
   uint32_t lag_ms_of(Square square) const;
+  void list_history(const pb::Manifest& manifest, Profile profile);
 
   // A hash table, at most half full.
   std::vector<Slot> slots_ = std::vector<Slot>(1);
@@ -125,6 +130,7 @@ class PlaceIndex {
   Famine famine_;
   // Ascending.
   std::vector<Square> with_old_jam_;
+  std::vector<Square> with_history_;
   std::map<Square, Vendor> vendors_;
 };
 

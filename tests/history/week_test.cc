@@ -5,6 +5,7 @@
 #include "snapshot/format.h"
 #include "snapshot/metric_recipe.h"
 #include "snapshot/overrides.h"
+#include "snapshot/places.h"
 #include "support/known_bug.h"
 #include "support/town.h"
 #include "traffic/old_probes.h"
@@ -307,6 +308,20 @@ TEST_F(WeekTest, OneDeviceMakesNoJamUsualButTwoDo) {
   };
   EXPECT_LT(seconds_after(1), 260);
   EXPECT_GT(seconds_after(2), 450);
+}
+
+TEST_F(WeekTest, APlaceFarFromEveryRoadThatItKnowsHasNoHistory) {
+  live(kMondayMs, kMondayMs + 2 * kDayMs);
+  const auto lacks_history = [this](double east_m) {
+    const std::array point{Plane{town_.place('C')}.to_coordinate({east_m, 0})};
+    return snapshot::PlaceIndex{manifest_, std::array{std::optional{Instant{}}}}.without_history(point).has_value();
+  };
+  EXPECT_FALSE(lacks_history(0));
+  EXPECT_FALSE(lacks_history(4'000));
+  EXPECT_TRUE(lacks_history(16'000));
+  // As 0.9.0 stored it.
+  manifest_.mutable_seals(0)->mutable_week()->clear_square_steps();
+  EXPECT_FALSE(lacks_history(0));
 }
 
 TEST_F(WeekTest, ItsBytesDoNotDependOnWhoDrove) {

@@ -4,6 +4,7 @@
 
 #include "map/road_squares.h"
 #include "snapshot/overrides.h"
+#include "snapshot/places.h"
 #include "traffic/places.h"
 
 namespace kestrel::ingest {
@@ -49,9 +50,7 @@ void VendorLayer::lay(const Files& files, const snapshot::Blobs& blobs, const ma
       expected.roads[index] = {static_cast<float>(map.segment(set.segment).free_flow.kmh() / set.speed.kmh())};
       if (measured_unix_ms(file) != 0) map::add_squares_of(map, set.segment, squares);
     }
-    snapshot::pb::VendorPlaces& places = laid_.emplace_back();
-    for (uint32_t last = 0; const Square square : squares)
-      places.add_square_steps(square.key - std::exchange(last, square.key));
+    snapshot::set_squares(squares, *laid_.emplace_back().mutable_square_steps());
     dated.merge(squares);
   }
   expected.vendor_squares.assign(dated.begin(), dated.end());

@@ -4,8 +4,10 @@
 
 #include "history/carry_week.h"
 #include "history/usual.h"
+#include "map/road_squares.h"
 #include "snapshot/format.h"
 #include "snapshot/overrides.h"
+#include "snapshot/places.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -193,6 +195,11 @@ Result<> WeekKeeper::borrow(const WeekLoan& loan, Stored& stored) {
 void WeekKeeper::save(const Week& week, Stored& stored, history::DayParts parts) {
   snapshot::save_week(week, stored, blobs_, parts);
   stored.set_map(map_.id());
+  std::set<Square> squares;
+  for (uint32_t index = 0; index < week.roads.size(); ++index) {
+    if (week.roads[index].passages() > 0) map::add_squares_of(map_, map_.region(region_).segments[index], squares);
+  }
+  snapshot::set_squares(squares, *stored.mutable_square_steps());
   stored.set_generation(stored.generation() + 1);
 }
 
