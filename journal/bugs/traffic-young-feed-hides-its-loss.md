@@ -13,7 +13,12 @@ be degraded for four days. 0.8.0 could afford to guess, since it forgot a fall a
 
 Outages and restarts [no longer break that minute](../quorum-of-drivers.md#the-usual-drivers).
 
+**Tried.** The crowd with which a place began, if it lasted three ticks, set the quorum for 22 minutes. The first row was then degraded for that
+long. But so was a whole feed whose first seconds had a burst, which five fault tests forbid: `FirstMinute.ABurstOfAMinuteNeverAgesTheFeed` and
+`TwoShortBurstsNeverAgeTheFeedWhoeverOwnsIt` at 0 and 10 s, and `Bursts.TwoCrowdsThatUploadTheirLastMinuteAreNoSenderWhoeverOwnsThem`. The first of those
+has the same kind of fixes as this bug, so any fix must replace it. The change was left out.
+
 **Way round.** `--usual-drivers`.
 
 **Tests.** `AlwaysLateFeed.*` and `FirstLateBatch.*` pass.
-`YoungFeed.ThatFallsToAHundredthAfter75SecondsIsOld` passes.
+`YoungFeed.ThatFallsToAHundredthAfter75SecondsIsOld` passes, and `ThatFallsWithinItsFirstMinuteIsOld` is expected to fail.

@@ -124,6 +124,14 @@ TEST_F(YoungFeed, ThatFallsToAHundredthAfter75SecondsIsOld) {
   EXPECT_GT(age_s('A'), 600);
 }
 
+TEST_F(YoungFeed, ThatFallsWithinItsFirstMinuteIsOld) {
+  fleets_['A'] = {200};
+  run_for(55s);
+  fleets_['A'] = {4};
+  run_for(11min);
+  test::expect_known_bug("traffic-young-feed-hides-its-loss", age_s('A') > 600);
+}
+
 TEST_F(YoungFeed, IsLearnedFromProbesThatWaitedOutRestartsOfAllIngestNodes) {
   for (int restart = 0; restart < 2; ++restart) {
     run_for(20s);
