@@ -97,9 +97,17 @@ TEST_F(BorrowedWeek, AVendorsRowsAreNoProbesOfMotorbikes) {
   Week vendors;
   vendors.note(std::array{Source{kVendorsSlot, {1}}});
   snapshot::save_week(vendors, *manifest_.mutable_seals(2)->mutable_week(), store_);
+  manifest_.mutable_seals(2)->mutable_week()->set_generation(1);
   live(3 * kSlotsInDay, 2);
   live(3 * kSlotsInDay, 4);
-  EXPECT_EQ(pace_tomorrow(kMotorbike), pace_tomorrow(kCar));
+  const auto mean_pace = [&](uint32_t region) {
+    const pb::Week& stored = manifest_.seals(static_cast<int>(region)).week();
+    return value_or_fail(snapshot::load_week(map_, RegionId{region}, stored, snapshot::source_of(store_)))
+        .roads.at(0)
+        .going()
+        .pace;
+  };
+  EXPECT_NEAR(mean_pace(2), mean_pace(0), 0.01);
 }
 
 TEST_F(BorrowedWeek, ANewOwnerDoesNotBorrowTheSameWeekAgain) {

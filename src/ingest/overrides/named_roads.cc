@@ -269,13 +269,14 @@ std::string name_roads(const map::Map& map, std::vector<RoadSpeed> roads, std::s
     if (std::exchange(last_road, along.road) != along.road) add_road(stored, map::OsmRoad::of(map, along.road), last);
     stored.set_speeds(stored.speeds_size() - (along.reversed ? 1 : 2), speed.code + 1);
   }
+  stored.set_named_on(map.id());
   return std::string{kMagic} + stored.SerializeAsString();
 }
 
 Result<Fitted> fit_override(const map::Map& map, const v1::Override& about, std::string_view roads_blob,
                             const map::Map* served) {
   return parse(roads_blob).map([&](const pb::OverrideRoads& stored) {
-    Fitting fitting{map, about, served};
+    Fitting fitting{map, about, stored.named_on() == map.id() ? nullptr : served};
     for_each_road(stored, [&](const auto&... road) { fitting.add_road(road...); });
     for (const v1::Box& box : stored.boxes()) fitting.add_box(box);
     return std::move(fitting).finish();
@@ -287,7 +288,8 @@ Result<std::vector<int64_t>> closed_ways_lost(const map::Map& served, const map:
   return parse(roads_blob).map([&](const pb::OverrideRoads& stored) {
     std::set<int64_t> ways;
     for_each_road(stored, [&](const map::OsmRoad& road, auto forward, auto backward) {
-      if (may_reopen(served, next, about, road, forward, backward)) ways.insert(road.way);
+      if (stored.named_on() != next.id() && may_reopen(served, next, about, road, forward, backward))
+        ways.insert(road.way);
     });
     return std::vector<int64_t>{ways.begin(), ways.end()};
   });
