@@ -92,7 +92,8 @@ snapshot::Switcher::Hooks Pipeline::switcher_hooks() {
           .hurry = [this] { publisher_.hurry(); },
           .hear_of = [this](SnapshotId id) { replica_.hear_of(id); },
           .cluster = [this] { return replica_.status()->cluster; },
-          .is_whole = [this] { return replica_.is_whole(); }};
+          .is_whole = [this] { return replica_.is_whole(); },
+          .is_stopped = [this] { return replica_.status()->missing != 0; }};
 }
 
 net::Task<Result<>> Pipeline::complete(snapshot::pb::Manifest& manifest) {

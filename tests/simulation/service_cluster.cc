@@ -42,7 +42,9 @@ struct ServiceCluster::IngestNode {
                     return id == 0 || id > known || id + kRecentSnapshots <= known ? nullptr
                                                                                    : cluster.committed_[id - 1];
                   },
-                  .hurry = [this, &cluster] { cluster.is_hurried_ = cluster.is_hurried_ || is_member; }}) {}
+                  .hurry = [this, &cluster] { cluster.is_hurried_ = cluster.is_hurried_ || is_member; },
+                  .is_whole = [&] { return !cluster.host(machine).is_stopped; },
+                  .is_stopped = [&] { return cluster.host(machine).is_stopped; }}) {}
 
   const snapshot::pb::Voter voter;
   SnapshotId known;
@@ -402,7 +404,7 @@ void ServiceCluster::publish() {
   std::ranges::copy_if(members, std::back_inserter(running), runs);
   if (2 * running.size() <= members.size()) return;
   std::erase_if(running, [this](const Machine* node) {
-    return host(*node).members.empty() || host(*node).lags ||
+    return host(*node).members.empty() || host(*node).lags || host(*node).is_stopped ||
            (!commits_across_cuts && !reaches_majority(node, members));
   });
   if (running.empty()) return;

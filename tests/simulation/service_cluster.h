@@ -46,6 +46,8 @@ class ServiceCluster {
     SnapshotId lost_up_to = 0;
     // An ingest node that neither leads nor hears of new manifests, as a follower may for a while.
     bool lags = false;
+    // Its store is stopped, so it commits nothing.
+    bool is_stopped = false;
     // So many more of its runs know nothing of seats, as those of 0.8.0.
     uint64_t old_runs = 0;
     std::string zone;

@@ -112,6 +112,21 @@ TEST_P(SeatStory, NoLeaseLapsesIfIngestNodesRestartInTurnFasterThanSnapshotsAreS
   }
 }
 
+TEST_P(SeatStory, AStoppedStoresRestartedMembersGrantForAsLongAsItIsStopped) {
+  ASSERT_TRUE(moves_on(query[0]));
+  for (Machine* node : ingest) node->kill(), cluster.host(*node).is_stopped = true;
+  for (Machine* node : {ingest[0], ingest[2]}) node->start();
+  world.run_for(5s);
+  EXPECT_GT(cluster.sure_share(query, 2 * kSeat), 0.998);
+  query[0]->kill(), query[0]->start();
+  world.run_for(3s);
+  EXPECT_GT(cluster.sure_share(query, 10s), 0.998);
+
+  ingest[1]->start();
+  for (Machine* node : ingest) cluster.host(*node).is_stopped = false;
+  EXPECT_TRUE(moves_on(query[0]));
+}
+
 TEST_P(SeatStory, AVoterThatIsCutOnlyFromTheIngestNodesKeepsItsLease) {
   cluster.cut(ingest, {query[0]});
   cluster.cut({query[0]}, ingest);

@@ -9,6 +9,8 @@ namespace {
 // A node that restarts at once waits so long before it helps to begin a switch. By then the holders have missed its
 // last life and turned to the query voters, whose grants carry them to the end of that switch.
 constexpr Duration kMemberAfter = 500ms;
+// Within this a node has heard of any switch that is under way, and its peers' next notes have come.
+constexpr Duration kNewsSpreadIn = 2 * kLease;
 
 pb::Voter as_others_know(pb::Voter self) {
   if (self.has_process()) self.mutable_process()->clear_ended_runs();
@@ -38,6 +40,7 @@ pb::Note Leases::request(Instant now) const {
   note.set_target(target_);
   note.set_wants_grant(is_query_node_);
   note.set_is_member(is_member_);
+  note.set_store_is_stopped(is_member_ && stopped_since_ <= now - kNewsSpreadIn);
   if (stands_in_from_ > now) note.set_stands_in_after_ns((stands_in_from_ - now).count());
   departures_.write(note, now);
   retirements_.write(note, now);
@@ -71,9 +74,7 @@ void Leases::grant(pb::Note& reply, Instant now) {
 
 void Leases::hear_reply(const pb::Note& reply, Instant request_sent, Instant now) {
   if (reply.grants()) {
-    const Duration on_previous{reply.own().within_ns()};
-    if (on_previous > 0s) grants_.add(reply, request_sent, reply.previous(), on_previous);
-    grants_.add(reply, request_sent, reply.own().snapshot(), kLease);
+    hold_grant(reply, request_sent);
     // One that has only just ended still tells for how long calls should wait.
     grants_.forget_ended_before(now - kLongestDoubt);
     seats_.hear_reply(reply, request_sent, now);
@@ -81,7 +82,28 @@ void Leases::hear_reply(const pb::Note& reply, Instant request_sent, Instant now
   hear(reply, now);
 }
 
+void Leases::hold_grant(const pb::Note& reply, Instant request_sent) {
+  const Duration on_previous{reply.own().within_ns()};
+  if (on_previous > 0s) grants_.add(reply, request_sent, reply.previous(), on_previous);
+  grants_.add(reply, request_sent, reply.own().snapshot(), kLease);
+
+  const auto granted = switches_.find(reply.own().snapshot());
+  if (!reply.store_is_stopped() || granted == switches_.end()) return;
+  for (const pb::Voter& named : current_group(granted->second, false).voters()) {
+    if (named.url() != reply.sender().url() || named.life() == 0) continue;
+    pb::Note borrowed = reply;
+    borrowed.mutable_sender()->set_life(named.life());
+    grants_.add(borrowed, request_sent, granted->first, kLease);
+  }
+}
+
+void Leases::set_store_stopped(bool is_stopped, Instant now) {
+  stopped_since_ = is_stopped ? std::min(stopped_since_, now) : Instant::max();
+  if (is_stopped) borrowed_until_ = now + kNewsSpreadIn;
+}
+
 void Leases::hear(const pb::Note& note, Instant now) {
+  if (note.store_is_stopped()) borrowed_until_ = now + kNewsSpreadIn;
   of_life_[note.sender().life()].add(note.own(), now);
   if (note.is_member()) {
     pb::Clearance for_earlier_lives = note.own();

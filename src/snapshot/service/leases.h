@@ -46,6 +46,11 @@ class Leases {
   void miss(std::span<const pb::Voter> voters, Instant now);
   // Whether the store counts this node as the member at its URL. The epochs must be renewed before each reply.
   void set_member(bool is_member, Epochs epochs, Instant now);
+  // No snapshot that names the members' present lives can come into service while the store is stopped. So they grant
+  // in the place of the lives that are named.
+  void set_store_stopped(bool is_stopped, Instant now);
+  // Whether such grants may still run. A switch would not wait for them, so none may begin.
+  bool has_borrowed_grants(Instant now) const { return now < borrowed_until_; }
 
   Timetable timetable(Instant now) const;
   const pb::Voter& self() const { return self_; }
@@ -66,6 +71,7 @@ class Leases {
  private:
   bool has_seat_on(SnapshotId id, Instant now) const;
   void grant(pb::Note& reply, Instant now);
+  void hold_grant(const pb::Note& reply, Instant request_sent);
   void hear(const pb::Note& note, Instant now);
   void settle(Instant now);
   bool have_other_ingest_voters(SnapshotId one, SnapshotId other) const;
@@ -93,6 +99,8 @@ class Leases {
   Seats seats_;
   Retirements retirements_;
   bool is_member_ = false;
+  Instant stopped_since_ = Instant::max();
+  Instant borrowed_until_ = Instant::min();
   Instant counts_since_ = Instant::max();
   Instant stands_in_from_ = Instant::min();
   uint64_t epoch_ = 0;

@@ -92,6 +92,7 @@ void Switcher::ask_store() {
   // In this order, a node that was a member in an earlier epoch does not seem to be one in the next.
   Epochs epochs = hooks_.epochs();
   leases_.set_member(hooks_.is_member(), std::move(epochs), scope_.now());
+  leases_.set_store_stopped(hooks_.is_stopped(), scope_.now());
 }
 
 void Switcher::tick() {
@@ -142,7 +143,7 @@ void Switcher::await_staging() {
 
 // A switch cannot be undone, and ends the old leases. So it begins only when enough voters have just answered.
 void Switcher::begin_if_enough_answer() {
-  if (!roll_call_ || !hooks_.is_whole()) return;
+  if (!roll_call_ || !hooks_.is_whole() || leases_.has_borrowed_grants(scope_.now())) return;
   const Snapshot& target = *targets_.at(wait_.target());
   if (!can_switch_to(target, *roll_call_)) return;
   pb::Switch to;
