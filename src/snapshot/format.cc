@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/features.h"
 #include "snapshot/forecast.h"
 #include "snapshot/map_history.h"
 #include "snapshot/packed_bytes.h"
@@ -9,6 +10,8 @@
 
 namespace kestrel::snapshot {
 namespace {
+
+constexpr FeatureLevel kFleetingStateLevel = 2;
 
 constexpr std::string_view kSpeedsMagic = "KSP1";
 constexpr std::string_view kSpeedsAndWaitsMagic = "KSP2";
@@ -80,7 +83,11 @@ store::Manifest to_stored(const pb::Manifest& manifest) {
     const store::Coverage start{seal.checkpoint().coverage()};
     if (!stored.replayed_from) stored.replayed_from = start;
     stored.replayed_from->intersect(start);
+    if (level_of(manifest) < kFleetingStateLevel) continue;
+    std::ranges::copy(seal.checkpoint().state(), std::back_inserter(stored.fleeting_blobs));
+    if (seal.checkpoint().steps() != 0) stored.fleeting_blobs.push_back(seal.checkpoint().steps());
   }
+  std::ranges::sort(stored.fleeting_blobs);
   for (const pb::Week& week : manifest.maps().previous_weeks())
     std::ranges::copy(blobs_of(week), std::back_inserter(stored.recent_blobs));
   stored.coverage.emplace_back(manifest.overrides().coverage());

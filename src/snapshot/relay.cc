@@ -2,6 +2,7 @@
 
 #include "snapshot/format.h"
 #include "snapshot/methods.h"
+#include "snapshot/private_blobs.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -45,6 +46,8 @@ net::Future<Result<store::Bytes>> Relay::blob(const pb::GetBlobRequest& request)
 
 net::Task<> Relay::fetch(pb::GetBlobRequest request) {
   Result<std::string> fetched = co_await origin_.blob(request);
+  if (fetched && is_private(*fetched))
+    fetched = error(Code::kPermissionDenied, "a checkpoint's state has drivers' fixes, and is only for its next owner");
   const Result<store::Bytes> blob =
       std::move(fetched).map([](std::string bytes) { return std::make_shared<const std::string>(std::move(bytes)); });
   if (blob) {

@@ -25,7 +25,7 @@ class Origin {
 };
 
 // Gives snapshots and their blobs to this node and to others. However many ask for a blob, it is fetched once, and
-// kept for the few seconds in which a snapshot spreads.
+// kept for the few seconds in which a snapshot spreads. It gives out none that is private (private_blobs.h).
 //
 // Belongs to its loop, apart from the constructor and serve(). Borrows its arguments.
 class Relay {

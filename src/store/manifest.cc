@@ -15,7 +15,8 @@ Manifest Manifest::from(const pb::Manifest& stored) {
           .map = MapKey{stored.map()},
           .term = stored.term(),
           .seen_below = stored.seen_below(),
-          .replayed_from = stored.has_replayed_from() ? std::optional{Coverage{stored.replayed_from()}} : std::nullopt};
+          .replayed_from = stored.has_replayed_from() ? std::optional{Coverage{stored.replayed_from()}} : std::nullopt,
+          .fleeting_blobs = {stored.fleeting_blobs().begin(), stored.fleeting_blobs().end()}};
 }
 
 void Manifest::save(pb::Manifest& stored) const {
@@ -29,7 +30,10 @@ void Manifest::save(pb::Manifest& stored) const {
   stored.set_term(term);
   stored.set_seen_below(seen_below);
   if (replayed_from) replayed_from->save(*stored.mutable_replayed_from());
+  stored.mutable_fleeting_blobs()->Add(fleeting_blobs.begin(), fleeting_blobs.end());
 }
+
+bool Manifest::is_fleeting(BlobHash blob) const { return std::ranges::binary_search(fleeting_blobs, blob); }
 
 bool Manifest::follows(const Manifest& earlier) const {
   if (id <= earlier.id || term < earlier.term || (seen_below != 0 && earlier.id >= seen_below)) return false;

@@ -31,6 +31,8 @@ struct Manifest {
   // What at least one region covers.
   Coverage covered_anywhere() const;
 
+  bool is_fleeting(BlobHash blob) const;
+
   bool operator==(const Manifest&) const = default;
 
   SnapshotId id = 0;
@@ -47,6 +49,9 @@ struct Manifest {
   SnapshotId seen_below = 0;
   // New owners match the later batches again, so those are kept for as long as there is room.
   std::optional<Coverage> replayed_from;
+  // Those of `recent_blobs` that must not stay long, and can be done without, ascending. A node keeps them only for
+  // Budgets::fleeting_blob_time, unless a later manifest names them again.
+  std::vector<BlobHash> fleeting_blobs;
 };
 
 using ManifestPtr = std::shared_ptr<const Manifest>;

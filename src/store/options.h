@@ -23,6 +23,8 @@ struct Budgets {
   uint64_t snapshot_bytes = uint64_t{16} << 30;
   // How long a blob that no manifest has named yet is kept.
   Duration unnamed_blob_time = 60s;
+  // A checkpoint is up to 30 s old, and has fixes from 8 minutes before it. Together that is under ten minutes.
+  Duration fleeting_blob_time = 80s;
 
   // With less free space than this, batches are refused. History is given up early to keep well clear of it.
   uint64_t reserve_bytes = uint64_t{512} << 20;

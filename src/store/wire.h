@@ -27,7 +27,7 @@ constexpr Method<pb::Receipt, pb::Page> kGetPage{"/kestrel.store.pb.Store/GetPag
 // From Clients.
 constexpr Method<pb::ReadRequest, pb::ReadReply> kRead{"/kestrel.store.pb.Store/Read", Access::kNode, Lane::kBulk};
 constexpr Method<pb::Blob, pb::BlobName> kPutBlob{"/kestrel.store.pb.Store/PutBlob"};
-constexpr Method<pb::BlobName, pb::Blob> kGetBlob{"/kestrel.store.pb.Store/GetBlob", Access::kAdmin, Lane::kBulk};
+constexpr Method<pb::BlobName, pb::Blob> kGetBlob{"/kestrel.store.pb.Store/GetBlob", Access::kNode, Lane::kBulk};
 constexpr Method<pb::Nothing, pb::AcceptedReply> kAccepted{"/kestrel.store.pb.Store/Accepted"};
 constexpr Method<pb::Manifest, pb::Nothing> kCommit{"/kestrel.store.pb.Store/Commit"};
 constexpr Method<pb::ManifestName, pb::Manifest> kCommitted{"/kestrel.store.pb.Store/Committed", Access::kAdmin};

@@ -1,13 +1,15 @@
 #include "ingest/owner/checkpoint_format.h"
 
 #include "snapshot/packed_bytes.h"
+#include "snapshot/private_blobs.h"
 
 namespace kestrel::ingest {
 namespace {
 
+using snapshot::kStateMagic;
+using snapshot::kStepsMagic;
+
 constexpr std::string_view kEvidenceMagic = "KEZ1";
-constexpr std::string_view kStateMagic = "KWS1";
-constexpr std::string_view kStepsMagic = "KST1";
 constexpr size_t kStateBytesPerBlob = size_t{16} << 20;
 
 std::string pack(std::string_view magic, std::string_view bytes) {

@@ -158,7 +158,9 @@ std::vector<BlobHash> Catalog::live_blobs() const {
   for (auto held = manifests_.rbegin(); held != manifests_.rend() && held->first.id >= oldest; ++held) {
     const Manifest& manifest = *held->second.manifest;
     blobs.insert(blobs.end(), manifest.blobs.begin(), manifest.blobs.end());
-    blobs.insert(blobs.end(), manifest.recent_blobs.begin(), manifest.recent_blobs.end());
+    const bool is_fresh = scope_.now() - held->second.arrived < budgets_.fleeting_blob_time;
+    std::ranges::copy_if(manifest.recent_blobs, std::back_inserter(blobs),
+                         [&](BlobHash blob) { return is_fresh || !manifest.is_fleeting(blob); });
   }
   return blobs;
 }

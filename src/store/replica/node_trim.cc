@@ -71,7 +71,8 @@ void Node::trim() {
   std::vector<BlobHash> named = catalog_.named_blobs();
   if (const ManifestPtr& kept = forks_.left_behind()) {
     named.insert(named.end(), kept->blobs.begin(), kept->blobs.end());
-    named.insert(named.end(), kept->recent_blobs.begin(), kept->recent_blobs.end());
+    std::ranges::copy_if(kept->recent_blobs, std::back_inserter(named),
+                         [&](BlobHash blob) { return !kept->is_fleeting(blob); });
   }
   blobs_.trim(named);
 }

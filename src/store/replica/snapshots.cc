@@ -49,9 +49,9 @@ net::Task<Result<pb::PeerReply>> Snapshots::on_propose(pb::ProposeRequest& reque
   named.insert(named.end(), manifest.recent_blobs.begin(), manifest.recent_blobs.end());
   for (const BlobHash blob : named) {
     const Result<> held = co_await blobs_.hold(blob, sender_of(request.header()));
-    if (!held) co_return error_of(held);
+    if (!held && !(manifest.is_fleeting(blob) && held.error().code == Code::kNotFound)) co_return error_of(held);
   }
-  if (!std::ranges::all_of(named, [this](BlobHash blob) { return blobs_.has(blob); })) {
+  if (!std::ranges::all_of(named, [&](BlobHash blob) { return blobs_.has(blob) || manifest.is_fleeting(blob); })) {
     co_return error(Code::kUnavailable, "a blob of manifest {} was dropped while the others were fetched", manifest.id);
   }
   if (const Result<> allowed = catalog_.may_accept(manifest); !allowed) co_return error_of(allowed);

@@ -208,6 +208,25 @@ TEST_F(StoreStory, SnapshotsAreKeptForTheirTimeAndEvidenceOnlyBriefly) {
   EXPECT_FALSE(cluster_->node(kA).replica().status()->history_cut_to);
 }
 
+TEST_F(StoreStory, AFleetingBlobGoesThoughNoManifestFollowsAndIsNotNeededForTheNext) {
+  Manifest first = seal(1);
+  const store::BlobHash state = value_or_fail(cluster_->run(client_->put_blob("fixes")));
+  first.recent_blobs.push_back(state);
+  first.fleeting_blobs = {state};
+  ASSERT_TRUE(commit(first));
+  wait(70s);
+  EXPECT_TRUE(cluster_->run(client_->get_blob(state)));
+  wait(20s);
+  EXPECT_FALSE(cluster_->run(client_->get_blob(state)));
+  EXPECT_TRUE(cluster_->run(client_->get_blob(first.recent_blobs[0])));
+
+  Manifest next = seal(2);
+  next.recent_blobs.push_back(state);
+  EXPECT_FALSE(commit(next));
+  next.fleeting_blobs = {state};
+  EXPECT_TRUE(commit(next));
+}
+
 TEST_F(StoreStory, SnapshotsKeepToTheirDiskBudget) {
   begin(3, 0, {.snapshot_bytes = 5500});
   for (SnapshotId id = 1; id <= 8; ++id) ASSERT_TRUE(commit(seal(id)));

@@ -1,0 +1,13 @@
+// The blobs that have drivers' fixes. Owners get them straight from the store, which takes the secret.
+#pragma once
+
+#include <string_view>
+
+namespace kestrel::snapshot {
+
+constexpr std::string_view kStateMagic = "KWS1";
+constexpr std::string_view kStepsMagic = "KST1";
+
+inline bool is_private(std::string_view blob) { return blob.starts_with(kStateMagic) || blob.starts_with(kStepsMagic); }
+
+}  // namespace kestrel::snapshot
