@@ -112,6 +112,33 @@ TEST_F(OverrideFitterTest, AChangeThatComesAfterItsMapHasGoneStillHolds) {
   EXPECT_THAT(closed(), ElementsAre("BA", "CB"));
 }
 
+TEST_F(OverrideFitterTest, ASpeedFileOfTheLastReleaseIsFittedAgainAtLevelTwo) {
+  v1::SetOverrideRequest request;
+  request.set_name("file");
+  request.set_duration_s(60);
+  request.set_speed_file("68,69,10\n");
+  pb::Order change = value_or_fail(plan_override(before_, request, 0)).change;
+  const uint64_t new_blob = change.override().blob();
+  std::vector<snapshot::SetSpeed> speeds = value_or_fail(snapshot::decode_override(change.speeds()));
+  for (snapshot::SetSpeed& set : speeds) set.is_lent = true;
+  change.set_speeds(snapshot::encode_override(speeds));
+  const uint64_t old_blob = hash64(change.speeds());
+  pb::OverrideFit& fit = *change.mutable_override()->mutable_fits(0);
+  fit.clear_lists_each_profile();
+  fit.set_blob(old_blob);
+  snapshot::use_fit(*change.mutable_override(), before_.id());
+  append(change);
+  const auto blobs_at = [&](FeatureLevel level) {
+    manifest_.set_version(snapshot::manifest_version(level));
+    value_or_fail(publish());
+    return snapshot::overrides_for(manifest_.overrides(), RegionId{0});
+  };
+  EXPECT_THAT(blobs_at(1), ElementsAre(old_blob));
+  EXPECT_THAT(blobs_at(2), ElementsAre(new_blob));
+  EXPECT_THAT(closed(), ElementsAre("DE"));
+  EXPECT_EQ(manifest_.overrides().overrides(0).fits_size(), 1);
+}
+
 TEST_F(OverrideFitterTest, AMissingMapFileHoldsUpOnlyTheSwitch) {
   maps_.remove(after_.id());
   append(closure("kept", {'A', 'B'}));

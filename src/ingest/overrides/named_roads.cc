@@ -177,6 +177,7 @@ class Fitting {
     std::erase_if(speeds, [this](const snapshot::SetSpeed& set) { return is_beside_cars(set); });
     for (const RegionId region : regions_to_tell(speeds)) fit_.add_regions(region.value);
     std::string blob = snapshot::encode_override(speeds);
+    fit_.set_lists_each_profile(about_.action() == snapshot::kSpeedFileAction);
     fit_.set_segments(speeds.size());
     fit_.set_blob(hash64(blob));
     return {std::move(fit_), std::move(blob)};

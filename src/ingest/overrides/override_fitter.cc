@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ingest/overrides/named_roads.h"
+#include "snapshot/format.h"
 #include "snapshot/map_history.h"
 #include "snapshot/override_log.h"
 
@@ -18,6 +19,12 @@ constexpr Duration kWorkAheadFor = 1s;
 std::string coming_map(const pb::Manifest& manifest) {
   const std::string_view next = snapshot::next_map(manifest);
   return next.empty() ? manifest.maps().order().staged().map() : std::string{next};
+}
+
+// 0.9.0 fitted a speed file to the cars alone.
+bool is_outdated(const pb::Override& entry, const pb::Manifest& manifest) {
+  return snapshot::level_of(manifest) >= 2 && entry.about().action() == snapshot::kSpeedFileAction &&
+         !snapshot::find_fit(entry, manifest.map())->lists_each_profile();
 }
 
 Result<std::string> name_segments(const map::Map& map, std::string_view speeds_blob) {
@@ -41,6 +48,11 @@ net::Task<Result<>> OverrideFitter::fit(pb::Manifest& manifest) {
     if (snapshot::find_fit(entry, manifest.map()) == nullptr) {
       const Result<> fitted = co_await fit_one(entry, manifest.map());
       if (!fitted) co_return fitted;
+    } else if (is_outdated(entry, manifest)) {
+      // After a failure the old fit serves until the next round.
+      const Result<> fitted = co_await fit_one(entry, manifest.map());
+      if (!fitted)
+        spdlog::warn("override '{}' is not yet fitted anew: {}", entry.about().name(), fitted.error().message);
     }
     snapshot::use_fit(entry, manifest.map(), coming);
     if (works_ahead && snapshot::find_fit(entry, coming) == nullptr) {
@@ -72,7 +84,8 @@ net::Task<Result<>> OverrideFitter::fit_one(pb::Override& entry, std::string map
     spdlog::warn("override '{}': map {} lacks {} of its roads; see kestrel override list", entry.about().name(), map_id,
                  fitted->fit.missing_roads());
   }
-  *entry.add_fits() = std::move(fitted->fit);
+  const auto held = std::ranges::find(*entry.mutable_fits(), map_id, &pb::OverrideFit::map);
+  (held != entry.mutable_fits()->end() ? *held : *entry.add_fits()) = std::move(fitted->fit);
   co_return Result<>{};
 }
 
