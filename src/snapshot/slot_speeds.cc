@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "snapshot/format.h"
 #include "snapshot/layers.h"
+#include "traffic/region_traffic.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -142,13 +143,63 @@ std::vector<SegmentId> take_out_closures(std::span<Layer> layers) {
   return closed;
 }
 
+// Those whose speeds lie beneath a region's live ones.
+std::vector<const pb::Override*> sealed_vendors(const pb::Manifest& manifest, RegionId region) {
+  const auto& sealed = manifest.seals(static_cast<int>(region.value)).overrides();
+  std::vector<const pb::Override*> vendors = overrides_in_order(manifest.overrides());
+  std::erase_if(vendors, [&](const pb::Override* entry) {
+    return entry->about().action() != kVendorAction || std::ranges::count(sealed, entry->blob()) == 0;
+  });
+  return vendors;
+}
+
+// What a region's live speeds would be with no probe: the slowest of the week's and the vendors'.
+Result<RegionSpeeds> speeds_without_probes(const map::Map& map, const pb::Manifest& manifest, RegionId region,
+                                           const BlobSource& blobs, Groundwork* known) {
+  const IdRange<SegmentId> own = map.region(region).segments;
+  const int64_t now_ms = manifest.seals(static_cast<int>(region.value)).made_unix_ms();
+  const RegionSpeeds unknown{std::vector(own.size(), map::Speed::closed()), {}};
+  Result<RegionSpeeds> usual = forecast(map, manifest, region, now_ms, unknown, blobs, known);
+  if (!usual) return usual;
+  for (const pb::Override* vendor : sealed_vendors(manifest, region)) {
+    const Result<std::vector<SetSpeed>> speeds = speeds_set_by(*vendor, blobs);
+    if (!speeds) return error_of(speeds);
+    for (const SetSpeed& set : *speeds) {
+      if (!own.contains(set.segment)) continue;
+      map::Speed& slowest = usual->speeds[own.index_of(set.segment)];
+      if (set.speed.half_kmh() < slowest.half_kmh()) slowest = set.speed;
+    }
+  }
+  return usual;
+}
+
+bool is_unsealed_file(const Layer& layer) {
+  return layer.is_in_force && !layer.is_sealed && layer.entry->about().action() == kSpeedFileAction;
+}
+
+// A seal tells where a jam prevails only over the files that it has. For any other, probes are taken to show one where
+// a road has under half the speed that it would have without them.
+void keep_evidence_of_probes(const RegionSpeeds& without_probes, Measured& today) {
+  for (size_t index = 0; index < today.speeds.size(); ++index) {
+    if (today.evidence[index] != traffic::kJamEvidence &&
+        2 * today.speeds[index].half_kmh() >= without_probes.speeds[index].half_kmh())
+      today.evidence[index] = 0;
+  }
+}
+
 Result<RegionSpeeds> ranked_speeds(std::span<Layer> layers, IdRange<SegmentId> region, Minutes minutes, float kept,
-                                   const RegionSpeeds& live, const Foresee& foresee) {
+                                   const RegionSpeeds& live, const Foresee& foresee,
+                                   const std::function<Result<RegionSpeeds>()>& without_probes) {
   std::vector<std::span<const SetSpeed>> sealed;
   for (const Layer& layer : layers) {
     if (layer.is_sealed) sealed.emplace_back(layer.speeds);
   }
-  const Measured today = infer_measured(live, region, sealed);
+  Measured today = infer_measured(live, region, sealed);
+  if (kept > 0 && std::ranges::any_of(layers, is_unsealed_file)) {
+    const Result<RegionSpeeds> unprobed = without_probes();
+    if (!unprobed) return error_of(unprobed);
+    keep_evidence_of_probes(*unprobed, today);
+  }
   Result<RegionSpeeds> made = foresee({today.speeds, today.waits});
   if (!made) return made;
   const std::vector<SegmentId> closed = take_out_closures(layers);
@@ -207,6 +258,10 @@ uint64_t slot_speeds_key(const pb::Manifest& manifest, RegionId region, TimeSlot
     add(layer.minutes.first);
     add(layer.minutes.end);
   }
+  if (basis.uses_today && std::ranges::any_of(layers, is_unsealed_file)) {
+    add(manifest.seals(static_cast<int>(region.value)).made_unix_ms() / (TimeSlot::kMinutes * kMinuteMs));
+    for (const pb::Override* vendor : sealed_vendors(manifest, region)) add(vendor->blob());
+  }
   const Minutes minutes = minutes_that_count(manifest.seals(static_cast<int>(region.value)), slot);
   if (split(minutes, layers).size() > 1) add(minutes.first);
   return key;
@@ -228,7 +283,8 @@ Result<RegionSpeeds> slot_speeds(const map::Map& map, const pb::Manifest& manife
   }
   if (level_of(manifest) < 2) return speeds_at_level_1(layers, own, live, foresee);
   const Minutes minutes = minutes_that_count(manifest.seals(static_cast<int>(region.value)), slot);
-  return ranked_speeds(layers, own, minutes, basis.kept, live, foresee);
+  return ranked_speeds(layers, own, minutes, basis.kept, live, foresee,
+                       [&] { return speeds_without_probes(map, manifest, region, blobs, known); });
 }
 
 }  // namespace kestrel::snapshot
