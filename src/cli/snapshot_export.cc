@@ -15,25 +15,13 @@ struct Options {
   bool json = false;
 };
 
-// What a node last heard of is the newest only if a majority says so.
-SnapshotId newest_id(const snapshot::Reader& reader) {
-  const Result<snapshot::pb::SnapshotIds> kept = reader.kept_ids();
-  if (kept && !kept->may_lack_some()) return kept->ids().empty() ? 0 : *kept->ids().rbegin();
-  const SnapshotId last = value_or_fail(reader.find(0))->id();
-  fail(
-      Code::kUnavailable,
-      "the node cannot reach a majority of ingest nodes, so there may be a newer snapshot than its last; for that one, "
-      "run `kestrel snapshot export {}`",
-      last);
-}
-
 int export_snapshot(const Options& options) {
   const SnapshotId named = options.id == "newest" ? 0 : parse_snapshot_id(options.id);
   const MetricId metric = value_or_fail(MetricId::parse(options.metric));
   ClusterMaps maps{options.maps, options.cluster};
   const snapshot::Reader reader{std::bind_front(&ClusterMaps::open, &maps), options.cluster.urls,
                                 options.cluster.credentials.read()};
-  snapshot::WholeSnapshot whole = value_or_fail(reader.read(named != 0 ? named : newest_id(reader)));
+  snapshot::WholeSnapshot whole = value_or_fail(reader.read(named != 0 ? named : value_or_fail(reader.newest_id())));
   if (!metric.has_live_costs()) whole = value_or_fail(whole.under(metric));
   const snapshot::ExportedRows rows = snapshot::export_graph(whole, options.out);
   if (options.json) {

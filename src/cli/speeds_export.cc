@@ -29,7 +29,7 @@ size_t export_newest(const Options& options) {
                                 options.cluster.credentials.read()};
   // First, since the map may take longer to come than a snapshot's grounds are kept.
   value_or_fail(maps.open(value_or_fail(reader.find(0))->manifest.map()));
-  const snapshot::WholeSnapshot whole = value_or_fail(reader.read(0));
+  const snapshot::WholeSnapshot whole = value_or_fail(reader.read(value_or_fail(reader.newest_id())));
   write(options, whole.snapshot->id(), snapshot::made_unix_ms_of(whole.snapshot->manifest), whole,
         value_or_fail(speeds::Grounds::of(whole)));
   return 1;

@@ -17,6 +17,17 @@ Reader::Reader(MapSource maps, std::vector<std::string> urls, const net::Credent
 
 Reader::~Reader() { thread_.stop(); }
 
+Result<SnapshotId> Reader::newest_id() const {
+  const Result<pb::SnapshotIds> kept = kept_ids();
+  if (kept && !kept->may_lack_some()) return kept->ids().empty() ? 0 : *kept->ids().rbegin();
+  return find(0).and_then([](const SnapshotPtr& last) -> Result<SnapshotId> {
+    return error(Code::kUnavailable,
+                 "the node cannot reach a majority of ingest nodes, so there may be a newer snapshot than its last; "
+                 "for that one, run `kestrel snapshot export {}`",
+                 last->id());
+  });
+}
+
 Result<WholeSnapshot> Reader::read(SnapshotId id) const {
   const Result<SnapshotPtr> snapshot = find(id);
   if (!snapshot) return error_of(snapshot);

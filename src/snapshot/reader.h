@@ -33,7 +33,9 @@ class Reader {
   Reader(MapSource maps, std::vector<std::string> urls, const net::Credentials& credentials = {});
   ~Reader();
 
-  // Id 0 asks for the newest. These fail as Feed does, and `read` also as the source of maps does.
+  // What a node last heard of is the newest only if a majority says so. Fails without one, and names that last.
+  Result<SnapshotId> newest_id() const;
+  // Id 0 asks for the node's last. These fail as Feed does, and `read` also as the source of maps does.
   Result<SnapshotPtr> find(SnapshotId id) const { return feed_.find(id); }
   Result<WholeSnapshot> read(SnapshotId id) const;
   Result<pb::SnapshotIds> kept_ids() const { return feed_.kept_ids(); }

@@ -8,6 +8,7 @@ import unittest
 from pathlib import Path
 
 from harness import ClusterTest, command, run, stop, succeed, wait_for
+from ingest_disks_test import Nodes
 
 DUCKDB = Path(__file__).resolve().parents[2] / "build/conda/bin/duckdb"
 JOINED = "'speeds/*.csv' JOIN 'roads/*.csv' USING (map, road)"
@@ -56,6 +57,42 @@ class SpeedsExport(ClusterTest):
         [(share,)] = ask(day, in_both)
         self.assertTrue(0.9 < share < 1, share)
         self.assertEqual(run("speeds", "export", "--archive", archive, "--day", "Monday", "--out", day).returncode, 2)
+
+
+class BorrowedSpeeds(ClusterTest):
+    build_flags = ("--profiles", "car,taxi")
+    query_nodes = 1
+    node_flags = ("--snapshot-period", 1)
+
+    def test_taxis_have_the_source_of_the_cars_speeds(self):
+        drivers = command("simulate", "--map", self.map, "--url", self.url)
+        self.addCleanup(stop, subprocess.Popen(drivers, stdin=subprocess.DEVNULL))
+
+        def taxis_roads_with_probes():
+            time.sleep(1)
+            succeed("speeds", "export", "--url", self.url, "--out", self.folder / "out")
+            roads, speeds = (
+                csv.DictReader(max((self.folder / "out" / name).iterdir()).read_text().splitlines())
+                for name in ("roads", "speeds")
+            )
+            of_taxis = {row["road"] for row in roads if row["profile"] == "taxi"}
+            return sum(
+                row["road"] in of_taxis and row["source"] == "probes" and float(row["samples"]) < 2 for row in speeds
+            )
+
+        wait_for("taxis' rows with probes", lambda: taxis_roads_with_probes() > 50)
+
+
+class WithoutAMajority(Nodes):
+    def test_a_node_does_not_export_its_last_snapshot_as_the_newest(self):
+        self.found(("i0", "i1", "i2"), "q0")
+        self.await_snapshot_of_a_new_batch("i0")
+        export = ("speeds", "export", "--url", self.url("i0"), "--map", self.map, "--out", self.folder / "csv")
+        succeed(*export)
+        self.kill("i1", "i2")
+        refused = run(*export)
+        self.assertNotEqual(refused.returncode, 0)
+        self.assertIn("cannot reach a majority", refused.stderr)
 
 
 class WaysThatDoubleBack(ClusterTest):

@@ -2,8 +2,10 @@
 
 #include "ingest/owner/checkpoint_format.h"
 #include "ingest/owner/evidence_format.h"
+#include "map/same_road.h"
 #include "snapshot/overrides.h"
 #include "snapshot/packed_bytes.h"
+#include "traffic/borrowed_speeds.h"
 
 namespace kestrel::speeds {
 namespace {
@@ -21,7 +23,35 @@ Result<Grounds> Grounds::of(const snapshot::WholeSnapshot& whole) {
   for (const RegionId region : whole.map.regions()) {
     if (const Result<> added = grounds.add_region(whole, region); !added) return error_of(added);
   }
+  for (const Profile profile : whole.map.profiles()) {
+    if (traffic::borrows_from_cars(profile)) grounds.borrow_from_cars(whole.map, profile);
+  }
+  for (const SegmentId id : whole.map.segments()) {
+    const uint8_t evidence = grounds.bytes_[id.value];
+    if (evidence != 0) grounds.raise(id, evidence == traffic::kJamEvidence ? Source::kJam : Source::kProbes);
+  }
   return grounds;
+}
+
+void Grounds::raise(SegmentId id, Source to) {
+  bytes_[bytes_.size() / 2 + id.value] = static_cast<uint8_t>(std::max(source(id), to));
+}
+
+// A checkpoint has only a region's own probes. This starts from the roads that cars have driven, as those are few.
+void Grounds::borrow_from_cars(const map::Map& map, Profile profile) {
+  if (!map.has(Profile::kCar)) return;
+  const std::vector<uint8_t> own{bytes_.begin(), bytes_.begin() + map.segments().size()};
+  for (const SegmentId car : map.segments()) {
+    const map::Segment& driven = map.segment(car);
+    if (own[car.value] == 0 || map.profile_of(car) != Profile::kCar || driven.has(map::Segment::kCopy)) continue;
+    const map::OsmRoad road = map::OsmRoad::of(map, driven.road);
+    for (const map::Overlap& overlap : map::find_road(map.of(profile), road)) {
+      const SegmentId id = driven.has(map::Segment::kReversed) ? overlap.backward : overlap.forward;
+      if (!id.valid() || map.segment(id).has_own_lane || map.road(map.segment(id).road).osm_way != road.way) continue;
+      if (profile == Profile::kMotorbike && own[id.value] >= traffic::kEvidenceOfTwo) continue;
+      bytes_[id.value] = std::max(bytes_[id.value], own[car.value]);
+    }
+  }
 }
 
 Result<> Grounds::add_region(const snapshot::WholeSnapshot& whole, RegionId region) {
@@ -32,14 +62,8 @@ Result<> Grounds::add_region(const snapshot::WholeSnapshot& whole, RegionId regi
   if (!evidence) return error_of(evidence);
   const Result<traffic::Estimate> estimate = ingest::decode_estimate(whole.map, {region, **speeds, *evidence});
   if (!estimate) return error_of(estimate);
-  const auto raise = [this](SegmentId id, Source to) {
-    bytes_[bytes_.size() / 2 + id.value] = static_cast<uint8_t>(std::max(source(id), to));
-  };
   const IdRange<SegmentId> own = whole.map.region(region).segments;
-  for (const SegmentId id : own) {
-    const uint8_t evidence = bytes_[id.value] = estimate->evidence[id.value - own.first.value];
-    if (evidence != 0) raise(id, evidence == traffic::kJamEvidence ? Source::kJam : Source::kProbes);
-  }
+  std::ranges::copy(estimate->evidence, bytes_.begin() + own.first.value);
 
   for (const store::BlobHash hash : seal.overrides()) {
     const auto& entries = whole.snapshot->manifest.overrides().overrides();

@@ -24,6 +24,8 @@ class Grounds {
  private:
   explicit Grounds(std::vector<uint8_t> bytes) : bytes_(std::move(bytes)) {}
   Result<> add_region(const snapshot::WholeSnapshot& whole, RegionId region);
+  void borrow_from_cars(const map::Map& map, Profile profile);
+  void raise(SegmentId id, Source to);
 
   std::vector<uint8_t> bytes_;
 };
