@@ -56,11 +56,28 @@ void NavigateJob::keep_to_route(map::Snap& start) const {
   const map::Pin& driver = progress_.driver.pin;
   const map::Position on_route{map_.original_of(progress_.remainder.segments.front()),
                                progress_.remainder.start_offset};
+  // A heading that start_of_best has lent may fit a third road, which is neither the driver's nor Route's.
+  const bool is_lent = client::has_heading(best_request_->points(0)) && !client::has_heading(request_.position());
+  const map::Snap as_route =
+      is_lent ? Placer{costs_, rule_}.snap(request_.position(), Role::kStart, map_.profile()) : start;
   const auto is_likelier = [&](map::Position at) {
+    if (at.segment != on_route.segment &&
+        std::ranges::count(as_route.positions(), at.segment, &map::Position::segment) == 0)
+      return false;
     return std::ranges::count(progress_.segments, at.segment, [&](SegmentId id) { return map_.original_of(id); }) > 0 ||
            misfit_m(map_, driver, at) < misfit_m(map_, driver, on_route);
   };
   if (std::ranges::any_of(start.positions(), is_likelier)) return;
+  const auto is_just_behind = [&](map::Position at) {
+    const size_t driven = progress_.segments.size() - progress_.remainder.segments.size() + 1;
+    return at.segment == map_.original_of(progress_.segments.front()) && (driven > 1 || at.offset <= on_route.offset) &&
+           static_cast<float>(map::Path{progress_.segments.first(driven), at.offset, on_route.offset}.length_cm(
+               map_)) <= 100 * kOnRouteWithinM;
+  };
+  if (is_lent && std::ranges::any_of(as_route.positions(), is_just_behind)) {
+    start = as_route;
+    return;
+  }
   const Coordinate place = map::pose_at(map_, on_route).place;
   start = {place, static_cast<float>(distance_m(client::place_of(request_.position()), place)), 1, {on_route}};
 }

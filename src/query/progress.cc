@@ -172,12 +172,13 @@ Result<std::string_view> Finder::find_remainder() {
   driver.starts_under = &costs_.barriers;
   find_driver(route, driver, candidates(map_, driver, progress_.driver.within_m));
   if (progress_.remainder.segments.empty()) find_driver(route, driver, starts_in_closure());
-  if (rule_.version >= 4 && fix.trail().empty()) prefer_start(route);
+  if (rule_.version >= 4 && (fix.trail().empty() || progress_.remainder.segments.empty())) prefer_start(route);
   return progress_.remainder.segments.empty() ? "off_route" : "";
 }
 
 // At a junction or a closure a trip may start on another road than the driver's nearest, and come by that one later.
-// With no heading it may start far off, as placing then shuns tunnels, motorways and bridges.
+// With no heading it may start far off, as placing then shuns tunnels, motorways and bridges. A driver whose new route
+// would start on this one's first segment has not left it, however far away that is.
 void Finder::prefer_start(const map::Path& route) {
   if (progress_.remainder.segments.size() + 1 >= progress_.segments.size() && !progress_.remainder.segments.empty())
     return;
@@ -187,15 +188,18 @@ void Finder::prefer_start(const map::Path& route) {
   const auto first =
       std::ranges::find(start.positions(), map_.original_of(progress_.segments.front()), &map::Position::segment);
   if (first == start.positions().end()) return;
-  // A driver who has gone on into such a road is put back at its mouth.
-  const bool has_gone_on = first->offset == map::Position::kEnd && !progress_.remainder.segments.empty();
-  if (100 * start.distance_m > map::kOneJunctionCm &&
-      (pin.heading || has_gone_on || !shuns_nearer_road(map_, pin, start)))
-    return;
   const std::optional<map::Path> whole = ahead_of(map_, route, 0, *first);
-  if (!whole || (!progress_.remainder.segments.empty() &&
-                 whole->length_cm(map_) <= progress_.remainder.length_cm(map_) + 100 * kOtherPassM))
-    return;
+  if (!whole) return;
+  if (!progress_.remainder.segments.empty()) {
+    const float skipped_m =
+        (static_cast<float>(whole->length_cm(map_)) - static_cast<float>(progress_.remainder.length_cm(map_))) / 100;
+    if (skipped_m <= kOtherPassM) return;
+    // A driver who has gone straight on into such a road is put back at its mouth.
+    const bool has_gone_on = first->offset == map::Position::kEnd && skipped_m <= 2 * start.distance_m + kOtherPassM;
+    if (100 * start.distance_m > map::kOneJunctionCm &&
+        (pin.heading || has_gone_on || !shuns_nearer_road(map_, pin, start)))
+      return;
+  }
   progress_.remainder = progress_.least_remainder = *whole;
   progress_.passed = 0;
 }

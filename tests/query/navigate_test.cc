@@ -54,6 +54,61 @@ TEST(Navigate, KeepsARouteWithStopsAndTimesAllOfIt) {
   }
 }
 
+TEST(Navigate, KeepsARouteWithARepeatedStopWhileRoadsAreClosed) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    const map::Map map = seed % 2 == 0 ? test::random_map(seed) : test::make_map(test::grid_network(6, 6, 15 + seed));
+    if (map.segments().empty()) continue;
+    Random random{seed};
+    Closures town{map, some_of(map, 0.2, random)};
+    for (int call = 0; call < 200; ++call) {
+      std::vector<v1::Point> points{point_on(map, {SegmentId{random.below(map.segments().size())}, 30000}, true)};
+      points.insert(points.end(), 2 + random.below(2), anywhere(map, random));
+      points.push_back(anywhere(map, random));
+      const Result<v1::RouteResponse> route = town.route(points);
+      if (!route) continue;
+      EXPECT_NE(value_or_fail(town.navigate(trip_along(map, points, *route))).current().problem(), "closed")
+          << "seed " << seed << ", call " << call << ": " << route->ShortDebugString();
+    }
+  }
+}
+
+TEST(Navigate, KeepsTheRouteOfADriverWhoIsFarFromItAndHasNotMoved) {
+  const map::Map map = test::make_map(test::grid_network(6, 6, 300));
+  Random random{1};
+  Closures town{map, {}};
+  for (int call = 0; call < 2000; ++call) {
+    std::vector points{anywhere(map, random), anywhere(map, random)};
+    const Coordinate off =
+        Plane{client::place_of(points[0])}.to_coordinate({60 * random.normal(), 60 * random.normal()});
+    points[0].set_lon(off.lon());
+    points[0].set_lat(off.lat());
+    if (random.chance(0.5)) points[0].set_heading(static_cast<double>(random.below(360)));
+    const v1::RouteResponse route = value_or_fail(town.route(points));
+    ASSERT_FALSE(value_or_fail(town.navigate(trip_along(map, points, route))).change_route()) << call;
+  }
+}
+
+TEST(Navigate, TimesADriverBesideAMotorwayFromOnePlace) {
+  const auto file = test::real_data("maps/porto.osm.pbf");
+  if (!file) GTEST_SKIP() << "KESTREL_REAL_DATA is not set";
+  const map::Map map = test::make_map(import::read_osm(*file).network);
+  Closures open{map, {}};
+  for (const std::array<double, 4>& trip : {std::array{-8.64101, 41.16602, -8.6499, 41.14938},
+                                            {-8.60533, 41.17304, -8.64187, 41.14163},
+                                            {-8.61881, 41.17372, -8.64486, 41.15161},
+                                            {-8.58354, 41.16237, -8.60205, 41.17019}}) {
+    std::vector<v1::Point> points(2);
+    for (const size_t at : {0, 1}) {
+      points[at].set_lon(trip[2 * at]);
+      points[at].set_lat(trip[2 * at + 1]);
+    }
+    const v1::RouteResponse route = value_or_fail(open.route(points));
+    const v1::NavigateResponse reply = value_or_fail(open.navigate(trip_along(map, points, route)));
+    EXPECT_NEAR(reply.current().duration_ms(), route.duration_ms(), 15'000) << trip[0];
+    EXPECT_NEAR(reply.best().duration_ms(), route.duration_ms(), 15'000) << trip[0];
+  }
+}
+
 TEST(Navigate, KeepsStopsThatShareARoadOrAJunction) {
   const map::Map map = test::make_map(test::grid_network(3, 3));
   Random random{1};
