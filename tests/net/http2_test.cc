@@ -118,6 +118,17 @@ TEST(Http2, ABodyThatIsAnnouncedAsTooLargeIsRefusedUnread) {
   EXPECT_THAT(client.read("split the request"), HasSubstr("invalid_argument"));
 }
 
+TEST(Http2, AGrpcCallThatIsRefusedEarlyIsResetOnlyAfterAWhile) {
+  EchoServer echo{{.idle_timeout = 60s}};
+  RawClient client{echo.start()};
+  const Instant sent = BootClock::now();
+  client.send(preface(65'535) +
+              header(1, "POST", kEcho.path, {{"content-type", "application/grpc"}, {"content-length", "999999999"}}));
+  const std::string reset = frame(NGHTTP2_RST_STREAM, 0, 1, big_endian(NGHTTP2_NO_ERROR, 4));
+  EXPECT_THAT(client.read(reset), HasSubstr(reset));
+  EXPECT_GE(BootClock::now() - sent, 200ms);
+}
+
 TEST(Http2, ManyCancelledCallsCostTheOthersNothing) {
   EchoServer echo;
   RawClient client{echo.start()};

@@ -19,6 +19,8 @@ constexpr size_t kLargeResponseBytes = size_t{64} << 10;
 constexpr Duration kFarewellPatience = 1s;
 // How long a caller may take to give back the window that its cancelled calls have used up.
 constexpr Duration kWindowPatience = 250ms;
+// How long a proxy may take to forward the status of a gRPC call that was refused before its end.
+constexpr Duration kResetDelay = 250ms;
 // One byte can repeat a field of 4 KiB. A stranger's headers may take this many times its bytes, after a start.
 constexpr size_t kMostHeaderGrowth = 32;
 constexpr size_t kFirstHeaderBytes = size_t{256} << 10;
@@ -315,9 +317,35 @@ void Http2Server::on_frame_sent(const nghttp2_frame& frame) {
   }
   if (!http2::ends_stream(frame)) return;
   // The rest of a request that has been answered is not wanted.
-  const Stream* stream = find(frame.hd.stream_id);
+  Stream* stream = find(frame.hd.stream_id);
   if (stream == nullptr || stream->has_whole_request) return;
-  nghttp2_submit_rst_stream(session_.get(), NGHTTP2_FLAG_NONE, frame.hd.stream_id, NGHTTP2_NO_ERROR);
+  if (!stream->grpc_type) return reset(frame.hd.stream_id);
+  stream->reset_at = connection_.loop().now() + kResetDelay;
+  reset_later();
+}
+
+void Http2Server::reset(int32_t id) {
+  nghttp2_submit_rst_stream(session_.get(), NGHTTP2_FLAG_NONE, id, NGHTTP2_NO_ERROR);
+}
+
+// HAProxy 2.6 passes on a reset in place of a gRPC status that it has yet to forward.
+void Http2Server::reset_later() {
+  if (std::exchange(is_reset_due_, true)) return;
+  connection_.loop().after(kResetDelay, [this, alive = connection_.weak_from_this()] {
+    const auto connection = alive.lock();
+    if (!connection) return;
+    is_reset_due_ = false;
+    for (auto& [id, stream] : streams_) {
+      if (!stream.reset_at) continue;
+      if (*stream.reset_at > connection_.loop().now()) {
+        reset_later();
+      } else {
+        stream.reset_at.reset();
+        reset(id);
+      }
+    }
+    connection_.write_soon();
+  });
 }
 
 void Http2Server::on_stream_closed(int32_t id, uint32_t /*error_code*/) {

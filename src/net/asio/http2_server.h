@@ -56,6 +56,8 @@ class Http2Server final : public Protocol, private http2::Events {
     size_t input_bytes = 0;
     size_t output_bytes = 0;
     Instant last_moved;
+    // Set once it has been answered, while the rest of its request is thrown away.
+    std::optional<Instant> reset_at;
   };
 
   // What a stream takes here and in nghttp2, apart from its messages.
@@ -76,6 +78,8 @@ class Http2Server final : public Protocol, private http2::Events {
   static void take_grpc_field(Stream& stream, std::string_view name, std::string_view value);
   void set_shut(bool is_shut);
   void watch_window();
+  void reset(int32_t id);
+  void reset_later();
   void take_ping_answer(uint64_t id);
   void take_header(Stream& stream);
   static Result<> check_body_size(const Stream& stream, size_t size);
@@ -109,6 +113,7 @@ class Http2Server final : public Protocol, private http2::Events {
   // When a stream was reset with the connection's window shut, if that has not opened since.
   std::optional<Instant> window_doubted_at_;
   bool is_shut_ = false;
+  bool is_reset_due_ = false;
   // A call was turned away in the piece being read.
   bool has_turned_away_ = false;
   Farewell farewell_ = Farewell::kNone;
