@@ -25,6 +25,13 @@ double share_lost(const map::Map& served, const map::Map& next) {
   return 1 - kept / served.segments().size();
 }
 
+// Where a roll-back of a switch leads. One that only repeats a roll-back, or cancels a switch, has nothing to undo.
+std::string way_back(const std::string& to, const pb::Manifest& orders) {
+  const pb::MapOrder::Switch& last = orders.maps().order().last_switch();
+  if (to == last.from() && (snapshot::is_rolled_back(orders) || to == orders.map() || to == last.to())) return to;
+  return to == orders.map() ? orders.maps().previous() : orders.map();
+}
+
 pb::MapOrder plan(const pb::OrderMapRequest& request, uint64_t version, const pb::Manifest& orders) {
   pb::MapOrder order;
   if (request.has_stage()) {
@@ -38,7 +45,7 @@ pb::MapOrder plan(const pb::OrderMapRequest& request, uint64_t version, const pb
     change.set_undone(true);
   } else {
     change.set_to(request.switch_to());
-    change.set_from(request.switch_to() == orders.map() ? orders.maps().previous() : orders.map());
+    change.set_from(way_back(request.switch_to(), orders));
   }
   change.set_forced(request.force());
   change.set_version(version);

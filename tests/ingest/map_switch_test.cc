@@ -146,6 +146,22 @@ TEST_P(MapSwitch, ARollBackCancelsASwitchThatNoSnapshotShowsYetAndCanBeRepeated)
   EXPECT_FALSE(comes_to(new_, 1min));
 }
 
+TEST_P(MapSwitch, ASwitchToTheServedMapGivesARollBackNoWayToTheRejectedOne) {
+  order(switch_order());
+  ASSERT_TRUE(comes_to(new_));
+  order(rollback_order());
+  ASSERT_TRUE(comes_to(old_));
+  OrderMapRequest request;
+  request.set_stage(old_.id());
+  order(request);
+  world_.run_for(10s);
+  request.set_switch_to(old_.id());
+  order(request);
+  order(request);
+  order(rollback_order());
+  EXPECT_FALSE(comes_to(new_, 1min));
+}
+
 TEST_P(MapSwitch, ProbesAreKeptForARegionOfTheNextMapThatHasYetToSeal) {
   cluster_.unplaced = RegionId{new_.regions().size() - 1};
   cluster_.assign(cluster_.traffic);
