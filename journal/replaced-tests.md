@@ -138,3 +138,9 @@ By the author's figures the new form still catches that bug, though by 2.7 point
 
 The tests of a full region follow the intended change. `Admission` keeps its times, and also demands that other regions' batches pass. `LaggingRegion` still allows one missed
 acknowledgement, and keeps its limits on freshness and recovery, but counts none after 80 s. The pusher's retry of a refused batch keeps its own test.
+
+## A report that lagged behind its owner
+
+`Forks.ABatchThatItsWriterBringsBackIsCoveredOnlyOnceAnOwnerHasReadIt` failed after an unrelated change of timing. A trace showed that the owner read the batch 0.4 s
+before it sealed. The test asked the node's report, which is made only now and then. It now asks the owners, with the same seed and assertions.
+A first guess, that the counts were copied too late after a seal, changed nothing.

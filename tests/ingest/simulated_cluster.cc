@@ -283,9 +283,7 @@ cluster::ClusterView SimulatedCluster::with_assignments(const cluster::ClusterVi
 snapshot::SnapshotPtr SimulatedCluster::newest() const { return query->program<QueryNode>()->bulletin.newest(); }
 
 bool SimulatedCluster::has_read_a_fix(Machine* traffic_node) {
-  cluster::pb::Report report;
-  traffic_node->program<TrafficNode>()->owners.add_to(report);
-  return std::ranges::any_of(report.regions(), [](const auto& one) { return one.matched() + one.unmatched() > 0; });
+  return traffic_node->program<TrafficNode>()->owners.fixes_read() > 0;
 }
 
 Machine& SimulatedCluster::add_voting_query_node() { return add<VotingNode>(world, "http://voter:1", *this); }

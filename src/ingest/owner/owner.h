@@ -68,6 +68,7 @@ class Owner {
   }
   // Its load is since the last report.
   void add_to(cluster::pb::Report& all);
+  uint64_t fixes_read() const { return counts_.matched + counts_.unmatched; }
 
  private:
   net::Task<> run(snapshot::pb::SealRequest first);

@@ -67,6 +67,12 @@ void Owners::leave_lost_ingest_nodes() {
   }
 }
 
+uint64_t Owners::fixes_read() const {
+  uint64_t fixes = 0;
+  for (const auto& [region, owner] : owners_) fixes += owner.fixes_read();
+  return fixes;
+}
+
 void Owners::tidy_and_report() {
   for (auto& [region, owner] : owners_) owner.wait_out_outage();
   std::erase_if(owners_,

@@ -21,6 +21,8 @@ class Owners {
          std::optional<uint64_t> max_memory = {});
 
   void add_to(cluster::pb::Report& report) const;
+  // On its own loop. Unlike a report, which is made now and then, it is never behind.
+  uint64_t fixes_read() const;
 
  private:
   void on_request(const SealCall& call);
