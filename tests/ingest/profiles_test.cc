@@ -5,6 +5,7 @@
 #include "ingest/simulated_cluster.h"
 #include "map/geometry.h"
 #include "snapshot/methods.h"
+#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -220,6 +221,14 @@ TEST_F(Profiles, ABorrowedJamPrevailsOverASpeedFile) {
   start_jam();
   load_file(28, {"taxi", "motorbike"});
   for (const Profile profile : {kCar, kTaxi, kMotorbike}) EXPECT_LT(kmh(profile), 2 * kJamKmh) << name_of(profile);
+}
+
+TEST_F(Profiles, ALastingJamPrevailsOverASpeedFile) {
+  start_jam();
+  run_for(20s);
+  EXPECT_LT(kmh(kCar), 2 * kJamKmh);
+  load_file(28, {});
+  test::expect_known_bug("speed-file-hides-lasting-jam", kmh(kCar) < 2 * kJamKmh);
 }
 
 }  // namespace
