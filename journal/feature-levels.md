@@ -15,7 +15,7 @@ its absence. The coming changes to closures, seats and seals cannot all be addit
 |---|---|---|
 | A set of named features | Each can start alone | They ship together, and every subset would need testing |
 | An operator's command that ends the upgrade | A roll-back stays possible for as long as wanted | One more step, and a cluster where it is forgotten never gets the fixes |
-| **One number, raised by the leader** | One comparison, and two states to test | An old node that is away for 10 s is shut out until it is upgraded |
+| **One number, raised by the leader** | One comparison, and two states to test | An old node that is silent for 10 minutes is shut out until it is upgraded |
 
 The number needs a durable home that a majority agrees on, which is the manifest. My first plan was a new field there. But 0.8.0
 would ignore it, and could lead again and publish by its old rules. It does refuse a manifest of a later *version*, so the level is
@@ -35,6 +35,14 @@ heartbeat has to reach an older leader. The other way was to scan the bytes befo
 looks up every field by its number, so it costs for each field what the walk costs for each message. It was not built.
 
 A node of 0.8.0 cannot be mended, so a reply names its metric, and the libraries compare that with what they asked for.
+
+## What a level has to cover
+
+A level covers all that a reader works out from a snapshot: placing, and the speeds and barriers of a metric with `avoid` or a slot. A change of rounding counts.
+`SameWeights` in `release_0_9_test.py` compares exports and matrices with those of the released program, and `released_fields_test.py` guards field numbers.
+
+What an owner stores needs no level if old nodes can read it. Nor do fixes to how an answer is drawn or judged from the same weights, such as `Navigate`'s advice,
+`Match`, or an isochrone's streets behind a gate in the next region. A peer of 0.9.0 ignores `DrawRequest.crossings`, and so leaves those streets out as it always did.
 
 ## One bad driver
 

@@ -21,5 +21,5 @@ A speed file that 0.9.0 stored has only the cars' rows. It is still lent, until 
 ## Rules go by the manifest
 
 A metric with `avoid` or a slot is worked out by its reader, so a change of its rules would change what a stored snapshot means. The manifest's
-feature level chooses them. Level 1 keeps those of 0.9.0: for overrides in slots, gains, ways off avoided roads, short cuts over shut roads, and the search for a way round a gate.
-Live speeds and barriers are stored, and need no such care.
+feature level chooses them. Level 1 keeps those of 0.9.0: for overrides in slots, gains, the week's sums, ways off avoided roads, short cuts over shut roads, and the search for a way round a gate.
+Live speeds and barriers are stored. But neighbours' barriers must fit together, so owners plan by the cluster's level too.

@@ -49,11 +49,12 @@ using Around = std::array<std::array<T, kNearness.size()>, kKindsOfDay>;
 // The patches that share a clock and a calendar.
 class District {
  public:
-  District(const map::Map& map, const Week& week, std::span<const float> paces, map::LocaleId locale, Slot slot)
+  District(const map::Map& map, const Week& week, std::span<const float> paces, map::LocaleId locale, Slot slot,
+           size_t half_hours)
       : week_(week),
         paces_(paces),
         hour_(Hour::of(map, locale, slot)),
-        weeks_(std::clamp<float>(static_cast<float>(week.half_hours()) / (7 * kSlotsInDay), 1, kMostWeeks)) {
+        weeks_(std::clamp<float>(static_cast<float>(half_hours) / (7 * kSlotsInDay), 1, kMostWeeks)) {
     for (size_t day = 0; day < kKindsOfDay; ++day) is_off_[day] = is_day_off(DayKind(day), map.locale(locale));
   }
 
@@ -148,12 +149,15 @@ class District {
 
 }  // namespace
 
-std::vector<Beat> beats_at(const map::Map& map, const Week& week, std::span<const float> paces, Slot slot) {
+std::vector<Beat> beats_at(const map::Map& map, const Week& week, std::span<const float> paces, Slot slot,
+                           FeatureLevel level) {
+  const size_t half_hours = level < 2 ? week.sources().size() : week.half_hours();
   std::map<map::LocaleId, std::vector<uint32_t>> districts;
   for (uint32_t patch = 0; patch < week.patches().size(); ++patch)
     districts[week.patches()[patch].locale].push_back(patch);
   std::vector<Beat> beats(paces.size());
-  for (const auto& [locale, patches] : districts) District{map, week, paces, locale, slot}.find_beats(patches, beats);
+  for (const auto& [locale, patches] : districts)
+    District{map, week, paces, locale, slot, half_hours}.find_beats(patches, beats);
   return beats;
 }
 

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/features.h"
 #include "history/week.h"
 
 namespace kestrel::history {
@@ -16,7 +17,8 @@ struct Beat {
   float known = 0;
 };
 
-// Takes each flow's pace over all hours, and returns a beat for each.
-std::vector<Beat> beats_at(const map::Map& map, const Week& week, std::span<const float> paces, Slot slot);
+// Takes each flow's pace over all hours, and returns a beat for each. Below level 2, borrowed half hours do not count.
+std::vector<Beat> beats_at(const map::Map& map, const Week& week, std::span<const float> paces, Slot slot,
+                           FeatureLevel level);
 
 }  // namespace kestrel::history

@@ -12,25 +12,38 @@ constexpr float kPatchWeightS = 30;
 // What the flow's mean counts for in a road's, in passages.
 constexpr float kFlowWeight = 2;
 
-// In microseconds.
-struct Sums {
-  static Sums of(RoadMean road, float free_flow_s) {
-    const auto in_all = [&](float seconds) { return static_cast<int64_t>(1e6F * road.passages() * seconds); };
-    return {in_all(free_flow_s * road.going().pace), in_all(road.going().wait_s), in_all(free_flow_s)};
-  }
-  void add(const Sums& more) { *this = {moving + more.moving, waiting + more.waiting, free_flow + more.free_flow}; }
+template <typename Time, int kUnitsInSecond>
+struct SumsOf {
+  static constexpr bool kAddsInAnyOrder = std::is_integral_v<Time>;
+
+  static SumsOf of(RoadMean road, float free_flow_s);
+  void add(const SumsOf& more) { *this = {moving + more.moving, waiting + more.waiting, free_flow + more.free_flow}; }
   Going mean_with(Going prior, double weight_s) const {
-    const auto mean = [this, weight = 1e6 * weight_s](int64_t sum, float expected) {
+    const auto mean = [this, weight = kUnitsInSecond * weight_s](Time sum, float expected) {
       return static_cast<float>((static_cast<double>(sum) + expected * weight) /
                                 (static_cast<double>(free_flow) + weight));
     };
     return {mean(moving, prior.pace), mean(waiting, prior.wait_s)};
   }
 
-  int64_t moving = 0;
-  int64_t waiting = 0;
-  int64_t free_flow = 0;
+  Time moving = 0;
+  Time waiting = 0;
+  Time free_flow = 0;
 };
+using InSeconds = SumsOf<double, 1>;
+using InMicroseconds = SumsOf<int64_t, 1'000'000>;
+
+template <>
+InSeconds InSeconds::of(RoadMean road, float free_flow_s) {
+  const float driven_s = road.passages() * free_flow_s;
+  return {driven_s * road.going().pace, road.passages() * road.going().wait_s, driven_s};
+}
+
+template <>
+InMicroseconds InMicroseconds::of(RoadMean road, float free_flow_s) {
+  const auto in_all = [&](float seconds) { return static_cast<int64_t>(1e6F * road.passages() * seconds); };
+  return {in_all(free_flow_s * road.going().pace), in_all(road.going().wait_s), in_all(free_flow_s)};
+}
 
 void in_ranges(size_t count, auto work) {
   constexpr size_t kLeastRange = 32'768;
@@ -40,17 +53,18 @@ void in_ranges(size_t count, auto work) {
 
 }  // namespace
 
-UsualTraffic::UsualTraffic(const map::Map& map, RegionId region, const Week& week)
-    : segments_(map.region(region).segments), paces_(week.patches().size() * Patch::kFlows, 1) {
+UsualTraffic::UsualTraffic(const map::Map& map, RegionId region, const Week& week, FeatureLevel level)
+    : segments_(map.region(region).segments), level_(level), paces_(week.patches().size() * Patch::kFlows, 1) {
   if (week.roads.empty()) return;
   roads_ = std::make_unique_for_overwrite<Road[]>(segments_.size());
-  lean_on_flows(map, week, find_flows(map, week));
+  lean_on_flows(map, week, level < 2 ? find_flows<InSeconds>(map, week) : find_flows<InMicroseconds>(map, week));
 }
 
+template <typename Sums>
 std::vector<Going> UsualTraffic::find_flows(const map::Map& map, const Week& week) {
   tbb::enumerable_thread_specific<std::vector<Sums>> by_thread{
       std::vector<Sums>(week.patches().size() * Patch::kFlows)};
-  in_ranges(segments_.size(), [&](size_t first, size_t end) {
+  const auto add_up = [&](size_t first, size_t end) {
     std::vector<Sums>& sums = by_thread.local();
     uint32_t key = Week::kNoPatch;
     uint32_t patch = Week::kNoPatch;
@@ -62,7 +76,8 @@ std::vector<Going> UsualTraffic::find_flows(const map::Map& map, const Week& wee
       const uint32_t flow = roads_[index].flow = patch * Patch::kFlows + Patch::flow_of(map, segment);
       if (week.roads[index].passages_64ths != 0) sums[flow].add(Sums::of(week.roads[index], free_flow_s(segment)));
     }
-  });
+  };
+  Sums::kAddsInAnyOrder ? in_ranges(segments_.size(), add_up) : add_up(0, segments_.size());
 
   std::vector<Going> priors;
   for (size_t patch = 0; patch < week.patches().size(); ++patch) {
@@ -88,7 +103,7 @@ void UsualTraffic::lean_on_flows(const map::Map& map, const Week& week, std::spa
       Road& mean = roads_[index];
       const map::Segment& segment = map.segment(segments_[index]);
       const RoadMean road = week.roads[segments_.index_of(map.original_of(segments_[index]))];
-      if (road.passages_64ths == 0 && segment.has_own_lane) mean.flow = kNoFlow;
+      if (level_ >= 2 && road.passages_64ths == 0 && segment.has_own_lane) mean.flow = kNoFlow;
       if (mean.flow == kNoFlow) continue;
       const float own = road.passages() / (road.passages() + kFlowWeight);
       mean.pace = own * road.going().pace + (1 - own) * priors[mean.flow].pace;

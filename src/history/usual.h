@@ -4,6 +4,9 @@
 //
 // A patch or a taxis' lane that nobody has driven in is at free flow. All of this uses only the four operations, in a
 // fixed order or on integers, so it is the same to the bit on any machine and any number of threads.
+//
+// Each reader of a snapshot works this out for itself, so a change of even one bit needs a new feature level. Below
+// level 2 the sums are rounded otherwise, and an undriven lane leans on its flow.
 #pragma once
 
 #include <memory>
@@ -17,11 +20,11 @@ namespace kestrel::history {
 class UsualTraffic {
  public:
   // It reads none of the week's hours.
-  UsualTraffic(const map::Map& map, RegionId region, const Week& week);
+  UsualTraffic(const map::Map& map, RegionId region, const Week& week, FeatureLevel level = kOwnFeatureLevel);
 
   // One for each flow. It reads none of the week's roads.
   std::vector<Beat> beats(const map::Map& map, const Week& week, Slot slot) const {
-    return beats_at(map, week, paces_, slot);
+    return beats_at(map, week, paces_, slot, level_);
   }
   // The index counts from the region's first segment.
   Going going(size_t index, float free_flow_s, std::span<const Beat> beats) const {
@@ -47,10 +50,12 @@ class UsualTraffic {
   };
 
   // Returns what to expect of each flow's undriven roads, with the wait for each second.
+  template <typename Sums>
   std::vector<Going> find_flows(const map::Map& map, const Week& week);
   void lean_on_flows(const map::Map& map, const Week& week, std::span<const Going> priors);
 
   IdRange<SegmentId> segments_;
+  FeatureLevel level_;
   // For each segment, unless the week has none.
   std::unique_ptr<Road[]> roads_;
   // For each flow, with the waits.

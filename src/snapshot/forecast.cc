@@ -98,7 +98,7 @@ uint64_t groundwork_key(const pb::Manifest& manifest, RegionId region) {
   const pb::Week& week = week_in_use(seal_of(manifest, region));
   uint64_t key = mix64(mix64(hash64(manifest.map()) + region.value) + week.index());
   for (const store::BlobHash roads : week.roads()) key = mix64(key + roads);
-  return key;
+  return mix64(key + level_of(manifest));
 }
 
 ForecastBasis forecast_basis(const pb::Manifest& manifest, RegionId region, int64_t slot_start_unix_ms) {
@@ -108,7 +108,6 @@ ForecastBasis forecast_basis(const pb::Manifest& manifest, RegionId region, int6
                       .uses_today = horizon.kept() > 0,
                       .has_history = is_in_use(seal.week(), seal.made_unix_ms())};
   const auto mix = [&](uint64_t value) { basis.key = mix64(basis.key + 1) ^ value; };
-  mix(level_of(manifest));
   mix(horizon.then);
   mix(groundwork_key(manifest, region));
   if (basis.uses_today) {
@@ -133,7 +132,7 @@ Result<RegionSpeeds> forecast(const map::Map& map, const pb::Manifest& manifest,
   const Result<history::Week> week =
       load_week(map, region, week_in_use(seal), blobs, parts, usual ? WeekRoads::kLeftOut : WeekRoads::kLoaded);
   if (!week) return error_of(week);
-  if (!usual) usual = std::make_shared<const history::UsualTraffic>(map, region, *week);
+  if (!usual) usual = std::make_shared<const history::UsualTraffic>(map, region, *week, level_of(manifest));
   if (known != nullptr) *known = {key, usual};
   const std::vector<history::Beat> beats_then = usual->beats(map, *week, horizon.then);
   const std::vector<history::Beat> beats_now = kept > 0 ? usual->beats(map, *week, now) : std::vector<history::Beat>{};

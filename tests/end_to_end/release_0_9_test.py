@@ -1,15 +1,34 @@
-"""A cluster of release 0.9.0 is upgraded one node at a time, and its backup is restored."""
+"""A cluster of release 0.9.0 is upgraded one node at a time, or from its stopped folders, and its backup is restored."""
 
+import hashlib
+import itertools
+import json
+import random
+import signal
+import tempfile
 import time
 import unittest
 from pathlib import Path
+from unittest import mock
+from xml.etree import ElementTree
 
 import backup_test
 import two_releases_test
-from harness import KESTREL, succeed, wait_for
+from harness import KESTREL, free_ports, post, succeed, wait_for
+from local_cluster import LocalCluster
 
 OLD = Path(KESTREL).parents[1] / "release-0.9.0/kestrel"
 if_built = unittest.skipUnless(OLD.exists(), "release 0.9.0 has not been built")
+HOUR_S = 3600
+PROFILES = ["car", "taxi", "motorbike", "bicycle"]
+# The share of roads that get each tag.
+RULES = [
+    (0.06, "toll", "yes"),
+    (0.06, "access", "private"),
+    (0.12, "access:conditional", "destination @ (00:01-23:59)"),
+    (0.06, "oneway:conditional", "yes @ (06:00-18:00)"),
+    (0.3, "lanes:psv", "1"),
+]
 
 
 @if_built
@@ -35,6 +54,154 @@ class FromItsBackup(backup_test.Backup):
         if name == "old":
             cluster.kestrel = OLD
         return cluster
+
+
+def add_rules(osm):
+    """Gives some of a generated town's roads tolls, timed rules and lanes for taxis. Returns each road's nodes, by its id."""
+    dice, tree, roads = random.Random(1), ElementTree.parse(osm), {}
+    for way in tree.iterfind("way/tag[@k='highway']/.."):
+        if way.find("tag[@v='residential']") is not None:
+            roads[way.get("id")] = [node.get("ref") for node in way.iter("nd")]
+        for share, key, value in RULES:
+            if dice.random() < share and way.find(f"tag[@k='{key}']") is None:
+                ElementTree.SubElement(way, "tag", k=key, v=value)
+    tree.write(osm)
+    return roads
+
+
+@if_built
+class SameWeights(unittest.TestCase):
+    """What 0.9.0 makes of a snapshot with every layer of speeds is what that snapshot means."""
+
+    maxDiff = None
+
+    def do(self, program, *words):
+        with mock.patch.object(self.cluster, "kestrel", program):
+            done = self.cluster.command(*words, "--url", self.cluster.nodes["query-0"].url)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        return done.stdout
+
+    def ask(self, node, method, body):
+        """An empty reply if the node refuses, or is not up."""
+        headers = {"Authorization": f"Bearer {self.cluster.secret_file.read_text()}"}
+        try:
+            status, reply = post(self.cluster.nodes[node].url, method, body, headers=headers)
+        except ConnectionError:
+            return {}
+        return reply if status == 200 else {}
+
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        osm, self.map, probes = (self.folder / name for name in ("town.osm", "town.map", "probes.csv"))
+        with mock.patch("harness.KESTREL", OLD):
+            succeed("map", "generate", "--segments", 4000, "--metros", 1, "--seed", 5, "--lanes", "--out", osm)
+            roads = add_rules(osm)
+            succeed("map", "build", osm, "--profiles", ",".join(PROFILES), "--region-segments", 2500, "--out", self.map)
+        middle = json.loads(succeed("map", "info", self.map, "--json"))["regions"][0]
+        dice = random.Random(2)
+        self.points = [{axis: middle[axis] + dice.uniform(-0.01, 0.01) for axis in ("lon", "lat")} for _ in range(20)]
+        ports, flags = itertools.count(free_ports(), 2), ["--snapshot-period", "2", "--stop-delay", "0.5"]
+        self.cluster = LocalCluster(OLD.parent, self.map, self.folder, ports, flags)
+        self.addCleanup(lambda: self.cluster.stop(self.cluster.everyone()))
+        self.cluster.bring_up({"ingest": 1, "traffic": 1, "query": 1})
+
+        succeed("probes", "generate", "--map", self.map, "--drivers", 3, "--days", 2.5, "--out", probes)
+        self.do(OLD, "history", "import", probes)
+        # This reaches the taxis too, and leaves most of their lanes undriven.
+        pieces = [
+            piece for way in dice.sample(sorted(roads), len(roads) // 4) for piece in itertools.pairwise(roads[way])
+        ]
+        probes.write_text("".join(f"{tail},{head}{f',{dice.randint(8, 20)}' * 168}\n" for tail, head in pieces))
+        self.do(OLD, "history", "import-speeds", probes)
+        succeed("probes", "generate", "--map", self.map, "--drivers", 100, "--days", 0.002, "--out", probes)
+        self.do(OLD, "probes", "push", probes)
+        self.set_overrides(roads, dice)
+
+    def set_overrides(self, roads, dice):
+        file = self.folder / "speeds.csv"
+        later = time.strftime("%FT%TZ", time.gmtime(time.time() + 0.7 * HOUR_S))
+        for name, start in ("now", []), ("later", ["--from", later]):
+            for verb, *more in ["close"], ["speed", "--kmh", 7], ["ignore"], ["load"], ["vendor"]:
+                ways = dice.sample(sorted(roads), 8)
+                pieces = [piece for way in ways for piece in itertools.pairwise(roads[way])]
+                file.write_text("".join(f"{tail},{head},{dice.choice([0, 9, 15, 40])}\n" for tail, head in pieces))
+                which = [file] if verb in ("load", "vendor") else ["--way", ",".join(ways)]
+                if verb != "vendor" or not start:
+                    self.do(OLD, "override", verb, f"{verb}-{name}", *which, *more, *start, "--for", "100m")
+
+    def metrics(self):
+        """Each one's name, and the fields that ask for it."""
+        for avoid, hours in itertools.product([[], ["toll"]], [None, 0.5, 1, 2, 9, 30]):
+            start_s = None if hours is None else int(self.began + hours * HOUR_S) // 1800 * 1800
+            slot = [time.strftime("%FT%H:%MZ", time.gmtime(start_s))] if start_s else []
+            for profile in PROFILES:
+                name = [profile] * (profile != "car") + [f"no-{kind}" for kind in avoid] + slot
+                yield ",".join(name), {"profile": profile, "avoid": avoid, "departUnixMs": 1000 * (start_s or 0)}
+
+    def exports(self, program, snapshot):
+        """An export has the roads of every profile."""
+        hashes, out = {}, self.folder / "export"
+        for name in (name for name, fields in self.metrics() if fields["profile"] == "car"):
+            self.do(program, "snapshot", "export", snapshot, "--metric", name, "--out", out)
+            for file in out.iterdir():
+                hashes[name, file.name] = hashlib.sha256(file.read_bytes()).hexdigest()[:16]
+        return hashes
+
+    def assert_nodes_agree(self, nodes):
+        for name, fields in self.metrics():
+            body = {"sources": self.points, "targets": self.points, **fields}
+
+            def under_one_snapshot():
+                replies = [self.ask(node, "Matrix", body) for node in nodes]
+                return all(replies) and len({reply["snapshot"]["id"] for reply in replies}) == 1 and replies
+
+            old, new = (reply["durationsMs"] for reply in wait_for(name, under_one_snapshot))
+            self.assertGreater(max(old), 0)
+            self.assertTrue(old == new, f"{name}: {sum(map(int.__ne__, old, new))} times differ")
+
+    def upgrade(self, names):
+        self.cluster.stop(names, signal.SIGTERM)
+        self.cluster.kestrel = Path(KESTREL)
+        self.cluster.start(names)
+
+    def status(self):
+        done = self.cluster.command("status", "--json", "--url", self.cluster.nodes["ingest-0"].url)
+        return json.loads(done.stdout or "{}")
+
+    def next_answer(self, **fields):
+        """Under a snapshot that was begun after this call."""
+        least, body = int(time.time() * 1000) << 8, {"sources": self.points, "targets": self.points, **fields}
+        return wait_for(
+            "a snapshot",
+            lambda: (got := self.ask("query-0", "Matrix", body)) and int(got["snapshot"]["id"]) > least and got,
+        )
+
+    def test_both_releases_agree_while_they_share_a_cluster(self):
+        self.began = time.time()
+        self.upgrade([self.cluster.add("query")])
+        wait_for("the new node", lambda: self.cluster.is_ready("query-1"))
+        self.assert_nodes_agree(["query-0", "query-1"])
+        self.upgrade(["ingest-0", "traffic-0"])
+        snapshot = self.next_answer()["snapshot"]["id"]
+        self.assert_nodes_agree(["query-0", "query-1"])
+        self.assertEqual(self.exports(KESTREL, snapshot), self.exports(OLD, snapshot))
+        self.assertEqual((self.status()["level"], self.cluster.crashes), (1, []))
+
+    def test_its_stopped_folders_open_with_their_snapshots_overrides_and_week(self):
+        self.began = time.time()
+        tomorrow = {"departUnixMs": int(self.began + 24 * HOUR_S) * 1000}
+        before = self.next_answer(**tomorrow)
+        stored = self.exports(OLD, before["snapshot"]["id"])
+        overrides = self.do(OLD, "override", "list").splitlines()[1:]
+        self.assertGreater(len(set(stored.values())), len(stored) / 2)
+        self.upgrade(self.cluster.everyone())
+        wait_for("the level to rise", lambda: self.status().get("level") == two_releases_test.LEVEL)
+        after = self.next_answer(**tomorrow)
+        self.assertEqual(self.exports(KESTREL, before["snapshot"]["id"]), stored)
+        self.assertEqual(self.do(KESTREL, "override", "list").splitlines()[1:], overrides)
+        self.assertNotIn("degraded", after["snapshot"])
+        self.assertAlmostEqual(sum(after["durationsMs"]) / sum(before["durationsMs"]), 1, delta=0.02)
+        self.assertEqual(self.cluster.crashes, [])
 
 
 if __name__ == "__main__":
