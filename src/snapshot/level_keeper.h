@@ -1,24 +1,36 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <string>
 
 #include "base/clock.h"
 #include "cluster/view.h"
 
 namespace kestrel::snapshot {
 
-// Decides the feature level of a leader's manifests. It rises to the lowest that a live node has, and never falls.
+// Decides the feature level of a leader's manifests. It rises to the lowest that a node has, and never falls.
+// That shuts older nodes out for good, so one that has only gone silent still counts.
 class LevelKeeper {
  public:
   // A node that only restarts or stalls, or that a new leader has not heard yet, is back within this time.
   static constexpr Duration kSettling = 10s;
+  // For a node that went without stopping or being drained. `kestrel status` lists it for as long.
+  static constexpr Duration kSilentNodeAwaited = 10min;
 
-  // Call it often, with the leader's view.
+  // Call it often, also while another node leads.
   void observe(const cluster::ClusterView& view, Instant now);
   // `last` is empty for a cluster's first snapshot, which waits for nobody.
   FeatureLevel next(std::optional<FeatureLevel> last, Instant now) const;
 
  private:
+  struct Seen {
+    FeatureLevel level = 0;
+    Instant at;
+  };
+
+  // By name.
+  std::map<std::string, Seen> awaited_;
   FeatureLevel lowest_ = 0;
   Instant lowest_since_;
 };
