@@ -18,7 +18,8 @@ Coordinate at(double east_m, double north_m) {
   return Plane{Coordinate::from_degrees(10, 45)}.to_coordinate({east_m, north_m});
 }
 
-// Way 1 is a street from node 1 to node 2. Way 2 is a cycleway that joins the same nodes, 4 m to the north.
+// Way 1 is a street from node 1 to node 2. Way 2 is a cycleway that joins the same nodes, 4 m to the north, or a
+// road for taxis, 35 m to the south.
 map::Map street_for(std::initializer_list<Profile> profiles) {
   map::RoadNetwork network;
   for (const Profile profile : profiles) {
@@ -26,6 +27,8 @@ map::Map street_for(std::initializer_list<Profile> profiles) {
     const JunctionId west = roads.add_junction(at(0, 0)), east = roads.add_junction(at(200, 0));
     roads.add_road(west, east);
     if (profile == kBicycle) roads.add_road(west, east, test::NetworkBuilder::Flow::kBothWays, {at(10, 4), at(190, 4)});
+    if (profile == kTaxi)
+      roads.add_road(west, east, test::NetworkBuilder::Flow::kBothWays, {at(10, -35), at(190, -35)});
     network.append(profile, std::move(roads).finish());
   }
   return test::make_map(std::move(network));
@@ -126,6 +129,24 @@ TEST(ProfileRoads, AClosureIsLostWithAnyOfItsProfiles) {
   };
   EXPECT_THAT(lost(R"("roads":{"ways":[1]})"), ElementsAre(1));
   EXPECT_THAT(lost(R"("roads":{"ways":[1]},"profiles":["bicycle"])"), ElementsAre());
+}
+
+TEST(ProfileRoads, ATaxiOnARoadOfItsOwnSaysNothingOfTheStreetBesideIt) {
+  const map::Map map = street_for({kCar, kTaxi});
+  const auto regions_of_taxi_at = [&](double north_m) {
+    constexpr int64_t kNowMs = 1'800'000'000'000;
+    v1::PushProbesRequest request;
+    v1::Probe& probe = *request.add_probes();
+    probe.set_driver("one");
+    probe.set_unix_ms(kNowMs);
+    probe.set_lon(at(100, north_m).lon());
+    probe.set_lat(at(100, north_m).lat());
+    probe.set_vehicle("taxi");
+    return value_or_fail(pack_batch(map, request, kNowMs, store::kFirstMap, {})).regions;
+  };
+  const RegionId cars = map.regions_of(kCar).first, taxis = map.regions_of(kTaxi).first;
+  for (const double north_m : {30, 0, -10}) EXPECT_THAT(regions_of_taxi_at(north_m), ElementsAre(cars, taxis));
+  for (const double north_m : {-25, -35, -45}) EXPECT_THAT(regions_of_taxi_at(north_m), ElementsAre(taxis));
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <protozero/pbf_reader.hpp>
 
 #include "client/points.h"
+#include "ingest/intake/taxi_roads.h"
 #include "map/region_grid.h"
 #include "net/unknown_fields.h"
 
@@ -211,6 +212,8 @@ class Packer {
     if (!is_car) cars_regions = {};
     std::span<const RegionId> own_regions;
     if (profile > Profile::kCar) own_regions = regions_near(probe, *profile);
+    if (profile == Profile::kTaxi && is_on_road_for_taxis_only(map_, Coordinate::from_degrees(probe.lon, probe.lat)))
+      cars_regions = {};
     if (cars_regions.empty() && own_regions.empty()) {
       const bool has_profile = (profile && map_.has(*profile)) || (is_car && map_.has(Profile::kCar));
       if (has_profile || std::ranges::all_of(kProfiles, [&](Profile one) { return regions_near(probe, one).empty(); }))

@@ -1,0 +1,17 @@
+#include "ingest/intake/taxi_roads.h"
+
+#include "map/snap.h"
+
+namespace kestrel::ingest {
+
+bool is_on_road_for_taxis_only(const map::Map& map, Coordinate place) {
+  constexpr float kFurthestFromRoadM = 50;
+  // The profiles' roads are cut at other junctions, and so rounded otherwise.
+  constexpr float kSameRoadM = 1;
+  if (!map.has(Profile::kTaxi)) return false;
+  std::array<map::NearRoad, 1> nearest;
+  return !map::roads_near(map.of(Profile::kTaxi), place, kFurthestFromRoadM, nearest).empty() &&
+         map::roads_near(map.of(Profile::kCar), place, nearest[0].distance_m + kSameRoadM, nearest).empty();
+}
+
+}  // namespace kestrel::ingest
