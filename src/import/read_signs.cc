@@ -1,5 +1,7 @@
 #include "import/read_signs.h"
 
+#include <simdjson.h>
+
 #include "import/tag_list.h"
 #include "import/tags.h"
 #include "import/values.h"
@@ -8,13 +10,20 @@
 namespace kestrel::import {
 namespace {
 
+// Nothing checks the encoding of a PBF file, and protobuf refuses a whole reply for one string that is not UTF-8.
+std::string as_text(std::string signs) {
+  if (!simdjson::validate_utf8(signs))
+    std::ranges::replace_if(signs, [](char byte) { return isascii(byte) == 0; }, '?');
+  return signs;
+}
+
 std::string joined(std::string_view list, std::string_view separator) {
   std::string text;
   if (list.empty()) return text;
   for (const std::string_view item : items_of(list)) {
     if (!is_one_of(item, {"", "none"})) text.append(text.empty() ? "" : separator).append(item);
   }
-  return text;
+  return as_text(std::move(text));
 }
 
 // A sign with no direction holds only on a road that has one.
@@ -35,7 +44,8 @@ std::string way_signs(const osmium::TagList& tag_list) {
     const std::string_view key = tag.key();
     return key.starts_with("destination") || key.ends_with("ref");
   };
-  if (std::none_of(tag_list.begin(), tag_list.end(), is_sign)) return std::string{road_name(tag_list)};
+  std::string name = as_text(std::string{road_name(tag_list)});
+  if (std::none_of(tag_list.begin(), tag_list.end(), is_sign)) return name;
   const Tags tags{tag_list};
   const std::string_view oneway = tags.get("oneway");
   const bool backward = is_one_of(oneway, {"-1", "reverse"});
@@ -45,7 +55,7 @@ std::string way_signs(const osmium::TagList& tag_list) {
   const std::string exits = joined(tags.get("junction:ref"), "; ");
   const std::string along = destinations_of(tags, ":forward", forward);
   const std::string against = destinations_of(tags, ":backward", backward);
-  return map::Signs{tags.get("name").empty() ? ref : road_name(tag_list), ref, exits, {along, against}}.pack();
+  return map::Signs{tags.get("name").empty() ? ref : name, ref, exits, {along, against}}.pack();
 }
 
 std::string exit_signs(const osmium::TagList& tag_list) {

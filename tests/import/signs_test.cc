@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <osmium/builder/attr.hpp>
+
 #include "import/drawn_osm.h"
+#include "import/read_signs.h"
 
 namespace kestrel::import {
 namespace {
@@ -32,6 +35,16 @@ TEST(Signs, ATwoWayRoadHasOnlyDestinationsThatNameTheirDirection) {
   const Streets streets = osm.way("AB", "destination=Maia").way("BC", "destination:backward=Gaia").import();
   EXPECT_THAT(signs_on(streets, "AB").destinations, ElementsAre("", ""));
   EXPECT_THAT(signs_on(streets, "BC").destinations, ElementsAre("", "Gaia"));
+}
+
+TEST(Signs, OneThatIsNotUtf8BecomesText) {
+  const auto signs_of = [](std::initializer_list<std::pair<const char*, const char*>> tags) {
+    osmium::memory::Buffer buffer{1024};
+    return way_signs(
+        buffer.get<osmium::TagList>(osmium::builder::add_tag_list(buffer, osmium::builder::attr::_tags(tags))));
+  };
+  EXPECT_EQ(signs_of({{"name", "S\xE3o"}}), "S?o");
+  EXPECT_EQ(signs_of({{"name", "São"}, {"ref", "N\xBA 1"}}), (map::Signs{"São", "N? 1"}.pack()));
 }
 
 }  // namespace
