@@ -7,6 +7,7 @@
 #include "client/error_details.h"
 #include "client/methods.h"
 #include "query/limits.h"
+#include "query/old_nodes.h"
 #include "snapshot/format.h"
 #include "snapshot/methods.h"
 
@@ -109,33 +110,6 @@ query::BatchTerms for_engine(const query::Terms& terms, const v1::BatchRequest& 
   return {terms, exchange.request().headers.find(client::kGatheredHeader).has_value()};
 }
 
-// Names a field that a node of 0.8.0 would ignore, and so do something else than was asked. Empty if there is none.
-std::string_view new_field_in(const auto& request) {
-  if constexpr (requires { request.with_range(); }) {
-    if (request.with_range()) return "withRange";
-  }
-  if constexpr (requires { request.with_steps(); }) {
-    if (request.with_steps()) return "withSteps";
-  }
-  if constexpr (requires { request.stops(); }) {
-    if (!request.stops().empty()) return "stops";
-  }
-  if (profile_in(request) != Profile::kCar || client::is_mixed(request)) return "profile";
-  return asks_for_live_costs(request) ? "" : "avoid or a trip's time";
-}
-std::string_view new_field_in(const v1::SetOverrideRequest& request) {
-  if (request.start_unix_ms() != 0) return "startUnixMs";
-  return request.profiles().empty() ? "" : "profiles";
-}
-// Such a node takes no batch.
-std::string_view new_field_in(const v1::BatchRequest& /*request*/) { return ""; }
-
-Result<> check_suits_old_nodes(const auto& request) {
-  const std::string_view field = new_field_in(request);
-  if (field.empty()) return {};
-  return error(Code::kFailedPrecondition, "{}: needs 0.9.0 on every node; finish the upgrade", field);
-}
-
 int status_of(Code code) { return net::error_response({code}).status; }
 
 Instant ingest_deadline(const net::Exchange& exchange) {
@@ -214,7 +188,7 @@ void Front::answer(const net::Method<In, Out>& method, net::Exchange& exchange, 
   PerLoop& own = per_loop_.at(&exchange.loop());
   const Served& served = served_now(own);
   if (served.is_upgrading) {
-    if (const Result<> suits = check_suits_old_nodes(request); !suits) return done(error_of(suits));
+    if (const Result<> suits = query::check_suits_old_nodes(request); !suits) return done(error_of(suits));
   }
   request.set_min_snapshot(std::max(request.min_snapshot(), floor_of(exchange)));
   const SnapshotId floor = awaited_floor(request, served.snapshot);
@@ -394,7 +368,7 @@ void Front::forward_change(const net::Method<In, Out>& method, const net::Exchan
   if (const Result<> decoded = exchange->decode(call.request()); !decoded) return call.reply(error_of(decoded));
   PerLoop& own = per_loop_.at(&call.loop());
   if constexpr (std::is_same_v<In, v1::SetOverrideRequest>) {
-    const Result<> suits = served_now(own).is_upgrading ? check_suits_old_nodes(call.request()) : Result<>{};
+    const Result<> suits = served_now(own).is_upgrading ? query::check_suits_old_nodes(call.request()) : Result<>{};
     if (!suits) return call.reply(error_of(suits));
   }
   if (call.request().version() != 0) return send_change(method, call);

@@ -8,6 +8,7 @@
 #include "query/fleet_job.h"
 #include "query/limits.h"
 #include "query/metrics/metric_call.h"
+#include "query/old_nodes.h"
 #include "query/piece_shapes.h"
 #include "query/route_job.h"
 #include "snapshot/format.h"
@@ -94,6 +95,7 @@ bool BatchJob::goes_on() {
 BatchJob::Indexes BatchJob::check_open_calls() {
   const auto check = [this](const auto& request) {
     Result<> checked = check_request(request);
+    if (checked && snapshot::level_of(staged_->snapshot->manifest) < 1) checked = check_suits_old_nodes(request);
     if (checked && request.min_snapshot() > snapshot())
       checked = tl::unexpected{below_floor(request.min_snapshot(), snapshot())};
     return checked;

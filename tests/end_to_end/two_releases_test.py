@@ -124,6 +124,12 @@ class TwoReleases(ClusterTest):
             self.assertIn(
                 "finish the upgrade", post(upgraded, "Route", {"points": self.middles, **field})[1]["message"]
             )
+        batch = {"calls": [{"route": {"points": self.middles[:1] * 2, "withSteps": steps}} for steps in (True, False)]}
+        refused, answered = self.call("Batch", batch, upgraded)["results"]
+        self.assertIn("finish the upgrade", refused.get("error", {}).get("message", ""))
+        self.assertIn("route", answered)
+        later = ("override", "close", "later", "--way", 1, "--from", int(time.time()) + 3600, "--for", "1h")
+        self.assertIn("finish the upgrade", run(*later, "--url", last["url"]).stderr)
         process = self.upgrade(last)
         wait_for("the level to rise", lambda: self.status()["level"] == LEVEL)
         wait_for("a trail to count", lambda: post(upgraded, "Matrix", with_trail)[0] == 200)
