@@ -58,7 +58,7 @@ bool needs_own_sign(const Tags& tags) {
 // Whether the tags name other traffic as its users, so that the vehicle needs a tag that opens it.
 bool is_meant_for_others(const Tags& tags) {
   if (is_ferry(tags)) {
-    if (!tags.vehicle().has_motor) return false;
+    if (!tags.vehicle().has_motor || tags.vehicle().access_named(tags.get("motorcar")) == Access::kYes) return false;
     const std::string_view kind = tags.get("ferry");
     return path_named(kind, tags.vehicle()) != nullptr || is_one_of(kind, {"footway", "steps", "bridleway"}) ||
            (is_one_of(kind, {"", "yes"}) && (tags.says_yes("foot") || tags.says_yes("bicycle")));
@@ -99,10 +99,24 @@ bool has_room_against_traffic(const Tags& tags, size_t direction) {
            !is_one_of(tags.first_of({"sidewalk", "sidewalk:both"}), {"no", "none"}) && !tags.says_yes("oneway:foot");
   }
   const auto is_contraflow = [&](std::string_view key) {
-    return tags.get(key).starts_with("opposite") || is_one_of(tags.get(key, ":oneway"), {"-1", "no"}) ||
+    const std::string_view oneway = tags.get(key, ":oneway");
+    return tags.get(key).starts_with("opposite") || (is_oneway_value(oneway) && !goes_against(oneway, direction)) ||
            !is_one_of(tags.get("lanes:", key, kDirectionSuffixes[direction]), {"", "0"});
   };
   return std::ranges::any_of(vehicle.contraflow_keys, is_contraflow);
+}
+
+// Whether the vehicle has room whatever the motor lanes are for. The side that traffic keeps to is not known yet, so a
+// lane on either side counts, unless its own `oneway` says otherwise.
+bool has_room_beside_lanes(const Tags& tags, size_t direction) {
+  const bool is_against = goes_against(tags.get("oneway"), direction);
+  const auto has_lane = [&](std::string_view key) {
+    if (tags.get(key).starts_with("opposite")) return is_against;
+    return is_one_of(tags.get(key), {"lane", "track", "share_busway"}) &&
+           !goes_against(tags.get(key, ":oneway"), direction);
+  };
+  return std::ranges::any_of(tags.vehicle().contraflow_keys, has_lane) ||
+         (is_against && !tags.vehicle().has_motor && tags.get("oneway:", tags.keys().own.front()) == "no");
 }
 
 // What one-way rules leave of a direction: all or nothing, or no through traffic if they cannot be read.
@@ -228,19 +242,42 @@ bool may_be_pushed(const Tags& tags, std::string_view direction) {
                       : sign == "dismount" || tags.vehicle().access_named(sign) == Access::kYes;
 }
 
+// Whether it is banned by name at some hours.
+bool has_timed_ban(const Tags& tags, std::string_view direction) {
+  Doubts ignored;
+  const auto bans = [&](std::string_view value) {
+    return value != "dismount" && tags.vehicle().access_named(value) == Access::kNo;
+  };
+  return std::ranges::any_of(Words{direction, ""}, [&](std::string_view suffix) {
+    const std::string_view timed = tags.get(tags.keys().own.front(), suffix, ":conditional");
+    return std::ranges::any_of(clauses_of(timed, ignored, tags.vehicle()), bans, &Clause::value);
+  });
+}
+
+// Whether a walker may always go where a rider at best may.
+bool is_as_open(const ReadWay& pushed, const ReadWay& ridden, size_t direction) {
+  constexpr int kLimits = Segment::kDestinationOnly | Segment::kPrivate;
+  const Timing& timing = pushed.timings[direction];
+  return timing.closed.empty() && (timing.limited.empty() || timing.limited == ridden.timings[direction].limited) &&
+         (pushed.rules.directions[direction].flags & ~ridden.rules.directions[direction].flags & kLimits) == 0;
+}
+
 OrSkipped<ReadWay> rules_in_one_gait(const Tags& tags, Doubts& doubts) {
   const OrSkipped<Highway> highway = highway_of(tags);
   if (!highway) return skipped(highway.error());
   if (tags.says_yes("area")) return skipped("ways that outline an area");
 
-  ReadWay read{.rules = {.road_class = highway->road_class, .is_signed_open = !tags.first_of(tags.keys().own).empty()}};
+  ReadWay read{
+      .rules = {.road_class = highway->road_class, .is_signed_open = !tags.get(tags.keys().own.front()).empty()}};
   const std::array oneway{oneway_access(tags, kForward, doubts), oneway_access(tags, kBackward, doubts)};
   const Access by_surface = is_for_off_road_vehicles(tags) ? Access::kDestination : Access::kYes;
   for (const size_t direction : {kForward, kBackward}) {
     const std::string_view suffix = kDirectionSuffixes[direction];
     const Timeline<Access> access = way_access(tags, suffix, doubts);
-    const Access most = std::min({access.highest(), oneway[direction].highest(), by_surface,
-                                  lane_access(tags, suffix, oneway[1 - direction].highest() == Access::kNo)});
+    const Access by_lanes = has_room_beside_lanes(tags, direction)
+                                ? Access::kYes
+                                : lane_access(tags, suffix, oneway[1 - direction].highest() == Access::kNo);
+    const Access most = std::min({access.highest(), oneway[direction].highest(), by_surface, by_lanes});
     if (most == Access::kNo || !vehicle_fits(tags, suffix)) continue;
     read.timings[direction] = timing_of(access, oneway[direction], most);
     read.rules.directions[direction] = {
@@ -365,10 +402,16 @@ bool is_restriction(const osmium::TagList& relation) {
 OrSkipped<ReadWay> way_rules(const Tags& tags, Doubts& doubts) {
   OrSkipped<ReadWay> read = rules_in_one_gait(tags, doubts);
   for (const size_t direction : {kForward, kBackward}) {
-    if ((read && read->rules.directions[direction].open) || !may_be_pushed(tags, kDirectionSuffixes[direction]))
-      continue;
+    const std::string_view suffix = kDirectionSuffixes[direction];
+    const bool is_ridden = read && read->rules.directions[direction].open;
+    if ((is_ridden && read->timings[direction].closed.empty()) || !may_be_pushed(tags, suffix)) continue;
     const OrSkipped<ReadWay> pushed = rules_in_one_gait(tags.for_another(*tags.vehicle().on_foot), doubts);
     if (!pushed || !pushed->rules.directions[direction].open) continue;
+    if (is_ridden) {
+      if (!is_ferry(tags) && !has_timed_ban(tags, suffix) && is_as_open(*pushed, *read, direction))
+        std::swap(read->timings[direction].closed, read->timings[direction].walked);
+      continue;
+    }
     if (!read)
       read = ReadWay{.rules = {.road_class = pushed->rules.road_class, .duration_s = pushed->rules.duration_s}};
     read->rules.directions[direction] = pushed->rules.directions[direction];

@@ -39,7 +39,7 @@ struct WayRules {
   map::RoadClass road_class = map::RoadClass::kResidential;
   // A ferry whose own tags do not say whether it takes the vehicle.
   bool takes_it_by_default = false;
-  // One of the vehicle's own keys has opened it.
+  // The key that names the vehicle itself has opened it.
   bool is_signed_open = false;
   // A ferry's time for the whole way, which then decides its speed; 0 if unknown.
   float duration_s = 0;
@@ -51,6 +51,8 @@ struct Timing {
   std::vector<std::string> closed;
   // When it is closed to through traffic; empty for never.
   std::string limited;
+  // It may only be walked while any of these holds.
+  std::vector<std::string> walked;
 };
 
 struct ReadWay {

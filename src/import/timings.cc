@@ -70,6 +70,10 @@ void add_timings(map::RoadNetwork& network, const Timings& timings, const TimedB
     for (const std::string& closed : timing_of(id).closed) {
       network.timed_rules.push_back({.segment = id, .when = schedules.index_at(site_of(id), closed)});
     }
+    for (const std::string& walked : timing_of(id).walked) {
+      const uint32_t when = schedules.index_at(site_of(id), walked);
+      network.timed_rules.push_back({.segment = id, .when = when, .unless = when});
+    }
   }
 }
 

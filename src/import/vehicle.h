@@ -71,7 +71,7 @@ struct Vehicle {
     double junction_u_turn_s = 0;
   };
 
-  // Roads that some countries close to it, unless one of its own keys says otherwise.
+  // Roads that some countries close to it, unless the first of its own keys says otherwise.
   struct NationalBan {
     map::RoadClass road_class = map::RoadClass::kMotorway;
     Names countries;

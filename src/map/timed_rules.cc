@@ -92,6 +92,13 @@ class Judge {
 
 }  // namespace
 
+void slow_to_walking(std::span<const SegmentId> walked, IdRange<SegmentId> range, std::span<Speed> speeds) {
+  for (const SegmentId id : walked) {
+    if (range.contains(id) && speeds[range.index_of(id)].kmh() > kPushingSpeed.kmh())
+      speeds[range.index_of(id)] = kPushingSpeed;
+  }
+}
+
 SegmentId start_of_turn(const Map& map, uint32_t turn) {
   const std::span<const uint32_t> first_turn = map.arrays().first_turn;
   return SegmentId(std::ranges::upper_bound(first_turn, turn) - first_turn.begin() - 1);
@@ -104,6 +111,7 @@ InForce rules_in_force(const Map& map, int64_t unix_ms, int minutes) {
   for (const TimedRule& rule : map.arrays().timed_rules) {
     if (rule.turn == TimedRule::kNone) {
       if (judge.is_in_force(rule)) in_force.closed.push_back(rule.segment);
+      if (judge.says_shut(rule)) in_force.walked.push_back(rule.segment);
       continue;
     }
     const uint32_t turn = map.arrays().first_turn[rule.segment.value] + rule.turn;
@@ -116,7 +124,8 @@ InForce rules_in_force(const Map& map, int64_t unix_ms, int minutes) {
     }
   }
   // Several rules may say the same.
-  in_force.closed.erase(std::ranges::unique(in_force.closed).begin(), in_force.closed.end());
+  for (std::vector<SegmentId>* segments : {&in_force.closed, &in_force.walked})
+    segments->erase(std::ranges::unique(*segments).begin(), segments->end());
   for (std::vector<uint32_t>* turns : {&in_force.banned_turns, &in_force.shut_turns, &in_force.gate_turns}) {
     turns->erase(std::ranges::unique(*turns).begin(), turns->end());
   }

@@ -18,6 +18,8 @@ struct InForce {
 
   // The segments that nobody may enter.
   std::vector<SegmentId> closed;
+  // Those on which a bicycle must be walked.
+  std::vector<SegmentId> walked;
   // Indexes into Map::Arrays::turns.
   std::vector<uint32_t> banned_turns;
   // Those of them that are banned only to through traffic.
@@ -26,6 +28,12 @@ struct InForce {
   std::vector<uint32_t> shut_turns;
   std::vector<uint32_t> gate_turns;
 };
+
+// A rule of a whole segment that is its own exception. Releases up to 0.9.0 take it for one that never holds.
+inline bool is_for_walking(const TimedRule& rule) { return rule.turn == TimedRule::kNone && rule.unless == rule.when; }
+
+// Gives those of the `walked` that lie in a range at most a walker's speed. `speeds` are the range's.
+void slow_to_walking(std::span<const SegmentId> walked, IdRange<SegmentId> range, std::span<Speed> speeds);
 
 // The segment from which one of Map::Arrays::turns is made.
 SegmentId start_of_turn(const Map& map, uint32_t turn);

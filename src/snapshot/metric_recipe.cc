@@ -38,6 +38,16 @@ Result<std::vector<SegmentId>> closed_in(TimeSlot slot, const pb::OverrideTable&
   return closed;
 }
 
+// A walk that a timed rule demands now says nothing of later hours, and the forecast takes nothing from a closed road.
+RegionSpeeds without_walks(const map::Map& map, IdRange<SegmentId> region, RegionSpeeds live) {
+  for (const map::TimedRule& rule : map.arrays().timed_rules) {
+    if (!map::is_for_walking(rule) || !region.contains(rule.segment)) continue;
+    map::Speed& speed = live.speeds[region.index_of(rule.segment)];
+    if (speed == map::kPushingSpeed) speed = map::Speed::closed();
+  }
+  return live;
+}
+
 // Writes the region's speeds and waits over the live ones, and returns its barriers.
 Result<std::shared_ptr<const map::Barriers>> convert_region(const MetricRecipe& recipe, RegionId region,
                                                             Conditions& conditions) {
@@ -98,7 +108,15 @@ Result<closures::Barred> MetricRecipe::barred(RegionId region) const {
 
 Result<RegionSpeeds> MetricRecipe::speeds(RegionId region, const RegionSpeeds& live, Groundwork* known) const {
   if (!metric.slot) return live;
-  return slot_speeds(map, manifest, region, *metric.slot, live, blobs, known);
+  if (level_of(manifest) < 2 || map.profile_of(region) != Profile::kBicycle)
+    return slot_speeds(map, manifest, region, *metric.slot, live, blobs, known);
+  const IdRange<SegmentId> own = map.region(region).segments;
+  Result<RegionSpeeds> made =
+      slot_speeds(map, manifest, region, *metric.slot, without_walks(map, own, live), blobs, known);
+  if (made)
+    map::slow_to_walking(map::rules_in_force(map, metric.slot->start_unix_ms, TimeSlot::kMinutes).walked, own,
+                         made->speeds);
+  return made;
 }
 
 Result<Conditions> conditions_under(const MetricId& metric, Conditions live, const pb::Manifest& manifest,

@@ -5,6 +5,7 @@
 #include "closures/nearest_open.h"
 #include "import/drawn_osm.h"
 #include "map/snap.h"
+#include "map/timed_rules.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 #include "tools/generate/generate.h"
@@ -70,26 +71,57 @@ TEST(Profiles, EachHasItsOwnRoads) {
                                          {"lanes=2,lanes:psv=2,motorcycle=yes,bicycle=yes", ".tmb"},
                                          {"lanes=2,lanes:bus=2", "...w"},
                                          {"maxwidth=1.2", "..mb"},
+                                         {"lanes=2,lanes:bus=2,cycleway=lane", "...b"},
+                                         {"route=ferry,foot=yes,motorcar=yes", "ctmb"},
+                                         {"route=ferry,foot=yes,motorcar=yes,motorcycle=no", "ct.b"},
                                          {"route=ferry,foot=yes", "...b"}}) {
     EXPECT_EQ(users_of(one_way_with(tags), "AB"), users) << tags;
   }
 }
 
 TEST(Profiles, OneWaysHaveTheirExceptions) {
-  for (const auto& [tags, users] : Cases{{"oneway=yes", "...w"},
-                                         {"oneway=yes,sidewalk=no", "...."},
-                                         {"oneway=yes,foot=no", "...."},
-                                         {"junction=roundabout", "...."},
-                                         {"oneway=yes,oneway:bicycle=no", "...b"},
-                                         {"oneway=yes,cycleway=opposite", "...b"},
-                                         {"oneway=yes,cycleway:left=opposite_lane", "...b"},
-                                         {"oneway=yes,cycleway:left=lane,cycleway:left:oneway=-1", "...b"},
-                                         {"oneway=yes,cycleway:right=lane", "...w"},
-                                         {"oneway=yes,oneway:psv=no", ".t.w"},
-                                         {"oneway=yes,lanes:psv:backward=1", ".t.w"},
-                                         {"oneway=yes,oneway:motorcycle=no", "..mw"},
-                                         {"oneway:motor_vehicle=yes", "...b"}}) {
+  for (const auto& [tags, users] :
+       Cases{{"oneway=yes", "...w"},
+             {"oneway=yes,sidewalk=no", "...."},
+             {"oneway=yes,foot=no", "...."},
+             {"junction=roundabout", "...."},
+             {"oneway=yes,oneway:bicycle=no", "...b"},
+             {"oneway=yes,cycleway=opposite", "...b"},
+             {"oneway=yes,cycleway:left=opposite_lane", "...b"},
+             {"oneway=yes,cycleway:left=lane,cycleway:left:oneway=-1", "...b"},
+             {"oneway=yes,cycleway:right=lane", "...w"},
+             {"oneway=yes,lanes=2,lanes:psv:backward=1,oneway:bicycle=no", ".t.b"},
+             {"oneway=yes,lanes=2,lanes:psv:backward=1,cycleway:left=opposite_share_busway", ".t.b"},
+             {"lanes=2,bus:lanes:backward=designated,cycleway=lane", "...b"},
+             {"lanes=2,bus:lanes:backward=designated,cycleway:right=lane,cycleway:right:oneway=yes", "...w"},
+             {"oneway=yes,oneway:psv=no", ".t.w"},
+             {"oneway=yes,lanes:psv:backward=1", ".t.w"},
+             {"oneway=yes,oneway:motorcycle=no", "..mw"},
+             {"oneway:motor_vehicle=yes", "...b"}}) {
     EXPECT_EQ(users_of(one_way_with(tags), "BA"), users) << tags;
+  }
+}
+
+TEST(Profiles, ACycleLanesOneWayGoesByHowTheWayIsDrawn) {
+  EXPECT_EQ(users_of(one_way_with("oneway=-1,cycleway:left=lane,cycleway:left:oneway=-1"), "AB"), "...w");
+  EXPECT_EQ(users_of(one_way_with("oneway=-1,cycleway:right=lane,cycleway:right:oneway=yes"), "AB"), "...b");
+}
+
+TEST(Profiles, ABicycleIsWalkedInTheHoursWhenItMayNotBeRidden) {
+  for (const auto& [tags, at_noon] : Cases{{"highway=pedestrian,bicycle:conditional=yes @ (20:00-08:00)", "walked"},
+                                           {"bicycle:conditional=dismount @ (10:00-18:00)", "walked"},
+                                           {"oneway:conditional=-1 @ (10:00-18:00)", "walked"},
+                                           {"vehicle:conditional=no @ (10:00-18:00)", "walked"},
+                                           {"vehicle:conditional=no @ (10:00-18:00),foot=no", "closed"},
+                                           {"bicycle:conditional=no @ (10:00-18:00)", "closed"},
+                                           {"access:conditional=no @ (10:00-18:00)", "closed"}}) {
+    const map::Map map = test::make_map(one_way_with(tags).import({}, {kBicycle}).network);
+    const auto state_at = [&](const std::string& time) {
+      const map::InForce rules = map::rules_in_force(map, 1000 * seconds_at(time));
+      return std::string{rules.closed.empty() ? "" : "closed"} + (rules.walked.empty() ? "" : "walked");
+    };
+    EXPECT_EQ(state_at("2027-01-04 12:00"), at_noon) << tags;
+    EXPECT_EQ(state_at("2027-01-04 23:00"), "") << tags;
   }
 }
 
@@ -123,6 +155,7 @@ TEST(Profiles, ACountrysLawClosesRoadsUnlessASignOpensThem) {
   const Coordinate jakarta = Coordinate::from_degrees(106.8, -6.3);
   EXPECT_EQ(users_of(one_way_with("highway=motorway", jakarta), "AB"), "ct..");
   EXPECT_EQ(users_of(one_way_with("highway=motorway,motorcycle=yes", jakarta), "AB"), "ctm.");
+  EXPECT_EQ(users_of(one_way_with("highway=motorway,motor_vehicle=designated", jakarta), "AB"), "ct..");
   EXPECT_EQ(users_of(one_way_with("highway=trunk", Coordinate::from_degrees(2, 47)), "AB"), "ctm.");
 }
 

@@ -451,9 +451,9 @@ TEST_F(Placing, AnOwnerPlansDetoursOnceNoOldNodeReadsItsSeals) {
   way({{0, 400}, {500, 400}, {500, 0}}, tag("access", "destination"));
   way({{500, 0}, {1000, 0}});
   ingest::BarrierKeeper keeper{build(), RegionId{0}};
-  keeper.update({}, kJuly2019Ms, closures::Readers::kOfAnyRelease);
+  keeper.update({}, kJuly2019Ms, 0);
   EXPECT_TRUE(keeper.barriers()->approaches.empty());
-  keeper.update({}, kJuly2019Ms, closures::Readers::kCurrent);
+  keeper.update({}, kJuly2019Ms, 1);
   EXPECT_FALSE(keeper.barriers()->approaches.empty());
 }
 

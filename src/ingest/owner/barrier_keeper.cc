@@ -17,13 +17,22 @@ std::vector<SegmentId> closed_by(const std::vector<OverrideSpeeds>& overrides) {
 
 }  // namespace
 
-void BarrierKeeper::update(const std::vector<OverrideSpeeds>& overrides, int64_t unix_ms, closures::Readers readers) {
+void BarrierKeeper::update(const std::vector<OverrideSpeeds>& overrides, int64_t unix_ms, FeatureLevel level) {
   map::InForce in_force = map::rules_in_force(map_, unix_ms);
-  if (std::exchange(readers_, readers) == readers && in_force == in_force_ && overrides == overrides_) return;
+  if (level < 2) in_force.walked.clear();
+  if (std::exchange(level_, level) == level && in_force == in_force_ && overrides == overrides_) return;
   overrides_ = overrides;
   in_force_ = std::move(in_force);
-  if (plan_.update(closures::barred_by(map_, closed_by(overrides), in_force_), readers))
+  const auto readers = level >= 1 ? closures::Readers::kCurrent : closures::Readers::kOfAnyRelease;
+  if (plan_.update(closures::barred_by(map_, closed_by(overrides), in_force_, level), readers))
     blob_ = barriers() ? snapshot::encode_barriers(*barriers()) : "";
+}
+
+void BarrierKeeper::apply_rules(IdRange<SegmentId> range, std::span<map::Speed> speeds) const {
+  map::slow_to_walking(in_force_.walked, range, speeds);
+  for (const SegmentId id : in_force_.closed) {
+    if (range.contains(id)) speeds[range.index_of(id)] = map::Speed::closed();
+  }
 }
 
 }  // namespace kestrel::ingest

@@ -18,21 +18,23 @@ class BarrierKeeper {
  public:
   BarrierKeeper(const map::Map& map, RegionId region) : map_(map), plan_(map, region) {}
 
-  // `overrides` include every one that closes a road, anywhere on the map.
-  void update(const std::vector<OverrideSpeeds>& overrides, int64_t unix_ms,
-              closures::Readers readers = closures::Readers::kCurrent);
+  // `overrides` include every one that closes a road, anywhere on the map. Neighbours' plans must fit together, so all
+  // owners plan by the rules of the cluster's `level`.
+  void update(const std::vector<OverrideSpeeds>& overrides, int64_t unix_ms, FeatureLevel level = kOwnFeatureLevel);
 
   // Null if there are none, and the blob is then empty.
   const std::shared_ptr<const map::Barriers>& barriers() const { return plan_.barriers(); }
   const std::string& blob() const { return blob_; }
-  // The segments that a timed rule closes, anywhere on the map.
-  const std::vector<SegmentId>& closed_by_rules() const { return in_force_.closed; }
+  // Whether a timed rule closes a segment or has it walked, anywhere on the map.
+  bool rules_set_speeds() const { return !in_force_.closed.empty() || !in_force_.walked.empty(); }
+  // `speeds` are the range's.
+  void apply_rules(IdRange<SegmentId> range, std::span<map::Speed> speeds) const;
 
  private:
   const map::Map map_;
   std::vector<OverrideSpeeds> overrides_;
   map::InForce in_force_;
-  closures::Readers readers_ = closures::Readers::kCurrent;
+  FeatureLevel level_ = kOwnFeatureLevel;
   closures::PlanKeeper plan_;
   std::string blob_;
 };

@@ -129,15 +129,12 @@ Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const sna
   std::vector<uint8_t>& evidence = draft.estimate.evidence;
   std::vector<map::Wait>& waits = draft.estimate.waits;
   const IdRange<SegmentId> segments = map_.region(region_).segments;
-  keeper_.update(overrides, draft.seal.made_unix_ms(),
-                 level >= 1 ? closures::Readers::kCurrent : closures::Readers::kOfAnyRelease);
+  keeper_.update(overrides, draft.seal.made_unix_ms(), level);
   std::vector<uint8_t> beneath = std::move(draft.unborrowed);
-  if (beneath.empty() && last_.is_checkpoint && (!overrides.empty() || !keeper_.closed_by_rules().empty()))
+  if (beneath.empty() && last_.is_checkpoint && (!overrides.empty() || keeper_.rules_set_speeds()))
     beneath = replaceable_part(draft.estimate);
   const snapshot::Measured measured = apply_overrides(overrides, segments, draft.estimate);
-  for (const SegmentId id : keeper_.closed_by_rules()) {
-    if (segments.contains(id)) speeds[segments.index_of(id)] = map::Speed::closed();
-  }
+  keeper_.apply_rules(segments, speeds);
 
   Sealed sealed{.seal = std::move(draft.seal), .complete_as_of = draft.complete_as_of};
   snapshot::pb::Seal& seal = sealed.seal;

@@ -48,7 +48,7 @@ std::shared_ptr<const PastSnapshot> PastCluster::snapshot_at(int64_t unix_ms) {
     made.live.barriers.set(region, barriers_[region].barriers());
     made.blobs.insert(keepers_[region].blobs().begin(), keepers_[region].blobs().end());
   }
-  for (const SegmentId id : barriers_.front().closed_by_rules()) made.live.speeds[id] = map::Speed::closed();
+  barriers_.front().apply_rules(map_.segments(), {made.live.speeds.data(), made.live.speeds.size()});
   return newest_ = std::make_shared<const PastSnapshot>(std::move(made));
 }
 
