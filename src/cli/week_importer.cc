@@ -8,6 +8,7 @@
 #include "cluster/methods.h"
 #include "ingest/history/history_desk.h"
 #include "ingest/history/week_loan.h"
+#include "snapshot/format.h"
 #include "snapshot/methods.h"
 
 namespace kestrel::cli {
@@ -138,6 +139,8 @@ void WeekImporter::await_service() const {
 Result<> WeekImporter::check_has_borrowed(const std::string& url, RegionId region) const {
   const Result<pb::Manifest> manifest = newest(url);
   if (!manifest) return error_of(manifest);
+  // An owner of 0.9.0 never will.
+  if (snapshot::level_of(*manifest) < 2) return {};
   const Result<history::Week> known = index_of(url, region);
   if (!known) return error_of(known);
   ingest::WeekLoan loan;

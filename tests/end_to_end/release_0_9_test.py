@@ -1,4 +1,4 @@
-"""A cluster of release 0.9.0 is upgraded one node at a time, or from its stopped folders, and its backup is restored."""
+"""A cluster of release 0.9.0 is upgraded node by node, or from its stopped folders, and its backup is restored."""
 
 import hashlib
 import itertools
@@ -57,7 +57,7 @@ class FromItsBackup(backup_test.Backup):
 
 
 def add_rules(osm):
-    """Gives some of a generated town's roads tolls, timed rules and lanes for taxis. Returns each road's nodes, by its id."""
+    """Gives a generated town tolls, timed rules and lanes for taxis. Returns each side street's nodes, by its id."""
     dice, tree, roads = random.Random(1), ElementTree.parse(osm), {}
     for way in tree.iterfind("way/tag[@k='highway']/.."):
         if way.find("tag[@v='residential']") is not None:
@@ -105,8 +105,10 @@ class SameWeights(unittest.TestCase):
         self.addCleanup(lambda: self.cluster.stop(self.cluster.everyone()))
         self.cluster.bring_up({"ingest": 1, "traffic": 1, "query": 1})
 
-        succeed("probes", "generate", "--map", self.map, "--drivers", 3, "--days", 2.5, "--out", probes)
-        self.do(OLD, "history", "import", probes)
+        succeed(
+            "probes", "generate", "--map", self.map, "--drivers", 3, "--days", 2.5, "--out", self.folder / "week.csv"
+        )
+        self.do(OLD, "history", "import", self.folder / "week.csv")
         # This reaches the taxis too, and leaves most of their lanes undriven.
         pieces = [
             piece for way in dice.sample(sorted(roads), len(roads) // 4) for piece in itertools.pairwise(roads[way])
@@ -178,6 +180,7 @@ class SameWeights(unittest.TestCase):
 
     def test_both_releases_agree_while_they_share_a_cluster(self):
         self.began = time.time()
+        self.do(KESTREL, "history", "import", self.folder / "week.csv")
         self.upgrade([self.cluster.add("query")])
         wait_for("the new node", lambda: self.cluster.is_ready("query-1"))
         self.assert_nodes_agree(["query-0", "query-1"])
