@@ -6,7 +6,7 @@ Status: fixed. Found by a tester (a model) while testing 0.9.0.
 
 **Cause.** Every taxi's fix also went to the cars' regions. Those lack the taxis' road, so the fix was matched to the street.
 
-**Fix.** The intake keeps a taxi's fix from the cars if the taxis' nearest road is nearer than any of the cars'.
+**Fix.** The intake, `history import` and `evaluate` keep a taxi's fix from the cars if the taxis' nearest road is nearer than any of the cars'.
 
 **Tests.** `ProfileRoads.ATaxiOnARoadOfItsOwnSaysNothingOfTheStreetBesideIt`.
 

@@ -51,7 +51,7 @@ int ask(const Options& options, const map::Map& map) {
   std::ofstream out{draft.path(), std::ios::binary};
   if (!out) draft.fail_to_write();
   BadRows bad_rows;
-  const std::vector<traffic::Fix> fixes = std::move(options.probes.read({Profile::kCar}, bad_rows)[Profile::kCar]);
+  const std::vector<traffic::Fix> fixes = std::move(options.probes.read(map, {Profile::kCar}, bad_rows)[Profile::kCar]);
   const auto is_off_map = [&](const traffic::Fix& fix) { return map.region_grid().near(fix.place).empty(); };
   if (!fixes.empty() && std::ranges::all_of(fixes, is_off_map)) fail_as_off_map(options);
 

@@ -63,7 +63,7 @@ int import_history(const Options& options) {
   const WeekImporter importer{options.cluster, options.maps, from_seconds(options.timeout_s)};
   BadRows bad_rows;
   ByProfile<std::vector<Fix>> fixes =
-      options.probes.read(importer.map().profiles(), bad_rows, importer.vehicle_labels());
+      options.probes.read(importer.map(), importer.map().profiles(), bad_rows, importer.vehicle_labels());
   HalfHours half_hours;
   // Cars come last, so that their week only fills in what the motorbikes' own lacks.
   for (const Profile profile : std::views::reverse(kProfiles)) {

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "ingest/intake/probes.h"
+#include "ingest/intake/taxi_roads.h"
 
 namespace kestrel::cli {
 
@@ -34,8 +35,8 @@ void OldProbeOptions::add_to(CLI::App& app, const std::string& files_help) {
       ->allow_extra_args(false);
 }
 
-ByProfile<std::vector<traffic::Fix>> OldProbeOptions::read(const std::vector<Profile>& profiles, BadRows& bad_rows,
-                                                           std::vector<std::string> labels) const {
+ByProfile<std::vector<traffic::Fix>> OldProbeOptions::read(const map::Map& map, const std::vector<Profile>& profiles,
+                                                           BadRows& bad_rows, std::vector<std::string> labels) const {
   const probes::FieldMap field_map = value_or_fail(probes::parse_field_map(fields));
   labels.insert(labels.end(), car_labels.begin(), car_labels.end());
   const ingest::CarLabels cars{labels};
@@ -51,8 +52,10 @@ ByProfile<std::vector<traffic::Fix>> OldProbeOptions::read(const std::vector<Pro
       for (const Profile profile : profiles) {
         const bool counts =
             profile == Profile::kCar ? cars.has(probe.vehicle()) : cars.profile_of(probe.vehicle()) == profile;
-        if (fix && counts) all[profile].push_back(*fix);
         is_ignored &= !counts;
+        if (!fix || !counts) continue;
+        const bool is_lent = profile == Profile::kCar && cars.profile_of(probe.vehicle()) == Profile::kTaxi;
+        if (!is_lent || !ingest::is_on_road_for_taxis_only(map, fix->place)) all[profile].push_back(*fix);
       }
       if (is_ignored) {
         ++ignored;

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "cli/command.h"
+#include "map/map.h"
 #include "probes/bad_rows.h"
 #include "probes/probe_reader.h"
 #include "traffic/fix.h"
@@ -21,8 +22,8 @@ struct OldProbeOptions {
   void add_to(CLI::App& app, const std::string& files_help);
   // Those that would count towards the speeds of each of these profiles, by time and without repeats. It tells of
   // those whose label has no such profile. The options' labels outrank `labels`.
-  ByProfile<std::vector<traffic::Fix>> read(const std::vector<Profile>& profiles, BadRows& bad_rows,
-                                            std::vector<std::string> labels = {}) const;
+  ByProfile<std::vector<traffic::Fix>> read(const map::Map& map, const std::vector<Profile>& profiles,
+                                            BadRows& bad_rows, std::vector<std::string> labels = {}) const;
 
   std::vector<std::string> files;
   std::vector<std::string> fields;
