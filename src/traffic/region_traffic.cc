@@ -233,9 +233,11 @@ class RegionTraffic::Parts {
     const float length_m = static_cast<float>(segment.length_cm) / 100;
     const float moving_s = length_m / metres_per_second(segment.free_flow) + jam.delay_s -
                            static_cast<float>(estimate.waits[jam.index].seconds);
-    if (moving_s <= length_m / metres_per_second(estimate.speeds[jam.index])) return;
-    estimate.speeds[jam.index] = map::Speed::from_kmh(3.6F * length_m / moving_s);
-    estimate.evidence[jam.index] = kJamEvidence;
+    const bool is_slower = moving_s > length_m / metres_per_second(estimate.speeds[jam.index]);
+    if (is_slower) estimate.speeds[jam.index] = map::Speed::from_kmh(3.6F * length_m / moving_s);
+    // It is still a jam once the mean speed has come down to it.
+    if (is_slower || moving_s > length_m / metres_per_second(segment.free_flow))
+      estimate.evidence[jam.index] = kJamEvidence;
   }
 
   // The calendar may step, but evidence only ever gets older.

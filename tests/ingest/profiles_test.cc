@@ -5,7 +5,6 @@
 #include "ingest/simulated_cluster.h"
 #include "map/geometry.h"
 #include "snapshot/methods.h"
-#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -228,7 +227,9 @@ TEST_F(Profiles, ALastingJamPrevailsOverASpeedFile) {
   run_for(20s);
   EXPECT_LT(kmh(kCar), 2 * kJamKmh);
   load_file(28, {});
-  test::expect_known_bug("speed-file-hides-lasting-jam", kmh(kCar) < 2 * kJamKmh);
+  for (int minute = 0; minute < 5; ++minute, run_for(1min)) {
+    for (const Profile profile : {kCar, kTaxi, kMotorbike}) EXPECT_LT(kmh(profile), 2 * kJamKmh) << name_of(profile);
+  }
 }
 
 }  // namespace
