@@ -43,7 +43,6 @@ class Downloader {
   Downloader(const net::LoopThread& caller, const Download& download) : caller_(caller), download_(download) {
     request_.set_map(download.map_id);
     request_.set_reader(random_());
-    request_.set_pass_on(download.pass_on);
   }
 
   map::Map run() {
@@ -87,13 +86,24 @@ class Downloader {
     while (!writer_ || !writer_->is_whole()) {
       if (!download_.go_on(writer_ ? writer_->share_done() : 0)) fail(Code::kCanceled, "the download was given up");
       request_.set_index(writer_ ? writer_->next_index() : 0);
-      const Result<pb::MapChunk> chunk = caller_.call(url, kMapChunk, request_, kChunkTimeout);
+      const Result<pb::MapChunk> chunk = chunk_from(url);
       if (!chunk) return error_of(chunk);
       if (!writer_) writer_.emplace(download_.file, download_.map_id, chunk->file_bytes(), download_.reserve_bytes);
       if (const Result<> appended = writer_->append(*chunk); !appended) return appended;
       last_answer_ = BootClock::now();
     }
     return {};
+  }
+
+  // A node of 0.9.0 refuses `pass_on`, so that goes only to one that lacks the file.
+  Result<pb::MapChunk> chunk_from(const std::string& url) const {
+    Result<pb::MapChunk> own = caller_.call(url, kMapChunk, request_, kChunkTimeout);
+    if (own || own.error().code != Code::kNotFound || !download_.pass_on) return own;
+    pb::MapChunkRequest request = request_;
+    request.set_pass_on(true);
+    Result<pb::MapChunk> passed_on = caller_.call(url, kMapChunk, request, kChunkTimeout);
+    if (!passed_on && passed_on.error().code == Code::kInvalidArgument) return own;
+    return passed_on;
   }
 
   const net::LoopThread& caller_;
