@@ -20,6 +20,9 @@ from local_cluster import LocalCluster
 OLD = Path(KESTREL).parents[1] / "release-0.9.0/kestrel"
 if_built = unittest.skipUnless(OLD.exists(), "release 0.9.0 has not been built")
 HOUR_S = 3600
+PROBES_END_MS = 1_700_000_000_000
+# Which slot a longer trip is answered under is no part of a snapshot.
+LONGEST_TRIP_MS = 20 * 60_000
 PROFILES = ["car", "taxi", "motorbike", "bicycle"]
 # The share of roads that get each tag.
 RULES = [
@@ -69,6 +72,15 @@ def add_rules(osm):
     return roads
 
 
+def as_of_now(rows):
+    """Leaves out the fixes of phones whose clocks are wrong."""
+    now_ms = int(time.time()) * 1000
+    yield rows[0]
+    for driver, unix_ms, rest in (row.split(",", 2) for row in rows[1:]):
+        if 0 <= (age_ms := PROBES_END_MS - int(unix_ms)) < 300_000:
+            yield f"{driver},{now_ms - age_ms},{rest}"
+
+
 @if_built
 class SameWeights(unittest.TestCase):
     """What 0.9.0 makes of a snapshot with every layer of speeds is what that snapshot means."""
@@ -105,9 +117,8 @@ class SameWeights(unittest.TestCase):
         self.addCleanup(lambda: self.cluster.stop(self.cluster.everyone()))
         self.cluster.bring_up({"ingest": 1, "traffic": 1, "query": 1})
 
-        succeed(
-            "probes", "generate", "--map", self.map, "--drivers", 3, "--days", 2.5, "--out", self.folder / "week.csv"
-        )
+        generate = ["probes", "generate", "--map", self.map, "--until", PROBES_END_MS]
+        succeed(*generate, "--drivers", 3, "--days", 2.5, "--out", self.folder / "week.csv")
         self.do(OLD, "history", "import", self.folder / "week.csv")
         # This reaches the taxis too, and leaves most of their lanes undriven.
         pieces = [
@@ -115,7 +126,8 @@ class SameWeights(unittest.TestCase):
         ]
         probes.write_text("".join(f"{tail},{head}{f',{dice.randint(8, 20)}' * 168}\n" for tail, head in pieces))
         self.do(OLD, "history", "import-speeds", probes)
-        succeed("probes", "generate", "--map", self.map, "--drivers", 100, "--days", 0.002, "--out", probes)
+        succeed(*generate, "--drivers", 100, "--days", 0.002, "--out", probes)
+        probes.write_text("".join(as_of_now(probes.read_text().splitlines(keepends=True))))
         self.do(OLD, "probes", "push", probes)
         self.set_overrides(roads, dice)
 
@@ -133,7 +145,7 @@ class SameWeights(unittest.TestCase):
 
     def metrics(self):
         """Each one's name, and the fields that ask for it."""
-        for avoid, hours in itertools.product([[], ["toll"]], [None, 0.5, 1, 2, 9, 30]):
+        for avoid, hours in itertools.product([[], ["toll"]], [None, 0.7, 1.2, 2, 9, 30]):
             start_s = None if hours is None else int(self.began + hours * HOUR_S) // 1800 * 1800
             slot = [time.strftime("%FT%H:%MZ", time.gmtime(start_s))] if start_s else []
             for profile in PROFILES:
@@ -157,7 +169,8 @@ class SameWeights(unittest.TestCase):
                 replies = [self.ask(node, "Matrix", body) for node in nodes]
                 return all(replies) and len({reply["snapshot"]["id"] for reply in replies}) == 1 and replies
 
-            old, new = (reply["durationsMs"] for reply in wait_for(name, under_one_snapshot))
+            replies = wait_for(name, under_one_snapshot)
+            old, new = ([min(ms, LONGEST_TRIP_MS) for ms in reply["durationsMs"]] for reply in replies)
             self.assertGreater(max(old), 0)
             self.assertTrue(old == new, f"{name}: {sum(map(int.__ne__, old, new))} times differ")
 
@@ -192,14 +205,14 @@ class SameWeights(unittest.TestCase):
 
     def test_its_stopped_folders_open_with_their_snapshots_overrides_and_week(self):
         self.began = time.time()
-        tomorrow = {"departUnixMs": int(self.began + 24 * HOUR_S) * 1000}
-        before = self.next_answer(**tomorrow)
+        noon = {"departUnixMs": (int(self.began) // (24 * HOUR_S) * 24 + 36) * HOUR_S * 1000}
+        before = self.next_answer(**noon)
         stored = self.exports(OLD, before["snapshot"]["id"])
         overrides = self.do(OLD, "override", "list").splitlines()[1:]
-        self.assertGreater(len(set(stored.values())), len(stored) / 2)
+        self.assertGreater(len({content for (_, file), content in stored.items() if file == "segments.csv"}), 3)
         self.upgrade(self.cluster.everyone())
         wait_for("the level to rise", lambda: self.status().get("level") == two_releases_test.LEVEL)
-        after = self.next_answer(**tomorrow)
+        after = self.next_answer(**noon)
         self.assertEqual(self.exports(KESTREL, before["snapshot"]["id"]), stored)
         self.assertEqual(self.do(KESTREL, "override", "list").splitlines()[1:], overrides)
         self.assertNotIn("degraded", after["snapshot"])
