@@ -1,5 +1,7 @@
 #include "import/cut_ways.h"
 
+#include <set>
+
 #include <algorithm>
 
 namespace kestrel::import {
@@ -25,6 +27,7 @@ class Cutter {
   explicit Cutter(const Extract& extract) : extract_(extract), junction_at_(extract.nodes.size()) {}
 
   CutWays run(Report& report) && {
+    find_lone_booths();
     add_junctions();
     reserve();
     for (const Way& way : extract_.ways) {
@@ -42,6 +45,16 @@ class Cutter {
  private:
   enum class Use : uint8_t { kNone, kShape, kJunction };
 
+  void find_lone_booths() {
+    for (const NodeIndex node : extract_.nodes.ids()) {
+      if (std::ranges::count(extract_.nodes[node].rules.toll, true) > 0) lone_booths_.insert(node);
+    }
+    for (const Way& way : extract_.ways) {
+      if (!way.rules.charges_anybody) continue;
+      for (const NodeIndex node : extract_.nodes_of(way)) lone_booths_.erase(node);
+    }
+  }
+
   IdVector<NodeIndex, Use> find_uses() const {
     IdVector<NodeIndex, Use> uses(extract_.nodes.size(), Use::kNone);
     for (const Way& way : extract_.ways) {
@@ -51,6 +64,11 @@ class Cutter {
           uses[node] = plain ? Use::kShape : Use::kJunction;
         }
         uses[stretch.front()] = uses[stretch.back()] = Use::kJunction;
+        // So that only the last bit of road before a booth has its toll.
+        for (size_t at = 1; at < stretch.size(); ++at) {
+          if (lone_booths_.contains(stretch[at - 1]) || lone_booths_.contains(stretch[at]))
+            uses[stretch[at - 1]] = uses[stretch[at]] = Use::kJunction;
+        }
       });
     }
     for (const RestrictionRelation& restriction : extract_.restrictions) {
@@ -105,11 +123,12 @@ class Cutter {
       const WayRules::Direction& rules = way.rules.directions[direction];
       if (!rules.open) continue;
       const bool reversed = direction == kBackward;
-      const JunctionId head = junction_at_[reversed ? nodes.front() : nodes.back()];
+      const NodeIndex last = reversed ? nodes.front() : nodes.back();
+      const JunctionId head = junction_at_[last];
       const int flags = rules.flags | (kinds_[head] == NodeRules::Kind::kGate ? Segment::kGateAhead : 0) |
-                        (reversed ? Segment::kReversed : 0) |
-                        (meets(&NodeRules::signal, nodes, direction) ? Segment::kSignal : 0);
-      const bool pays_at_booth = !rules.is_toll_exempt && meets(&NodeRules::toll, nodes, direction);
+                        (reversed ? Segment::kReversed : 0) | (meets_signal(nodes, direction) ? Segment::kSignal : 0);
+      const bool pays_at_booth =
+          !rules.is_toll_exempt && lone_booths_.contains(last) && extract_.nodes[last].rules.toll[direction];
       network_.segments.add(Segment{.tail = junction_at_[reversed ? nodes.back() : nodes.front()],
                                     .head = head,
                                     .road = road,
@@ -122,10 +141,10 @@ class Cutter {
     }
   }
 
-  // A signal or a booth at the tail is behind the car.
-  bool meets(std::array<bool, 2> NodeRules::* what, Nodes nodes, size_t direction) const {
+  // A signal at the tail is behind the car.
+  bool meets_signal(Nodes nodes, size_t direction) const {
     const Nodes ahead = nodes.subspan(direction == kForward ? 1 : 0, nodes.size() - 1);
-    return std::ranges::any_of(ahead, [&](NodeIndex node) { return (extract_.nodes[node].rules.*what)[direction]; });
+    return std::ranges::any_of(ahead, [&](NodeIndex node) { return extract_.nodes[node].rules.signal[direction]; });
   }
 
   // Unknown for a clipped ferry, whose duration covers more than the file holds.
@@ -135,6 +154,8 @@ class Cutter {
   }
 
   const Extract& extract_;
+  // Those that lie on no way whose own tags charge anybody.
+  std::set<NodeIndex> lone_booths_;
   IdVector<NodeIndex, JunctionId> junction_at_;
   map::RoadNetwork network_;
   IdVector<JunctionId, NodeRules::Kind> kinds_;

@@ -53,6 +53,11 @@ class Tags {
     }
     return {};
   }
+  // Whether any key that begins so has that value.
+  bool has_any(std::string_view start, std::string_view value) const {
+    return std::ranges::any_of(pairs_,
+                               [&](const auto& tag) { return tag.first.starts_with(start) && tag.second == value; });
+  }
   bool says_yes(std::string_view key) const { return !is_one_of(get(key), {"", "no"}); }
 
  private:

@@ -202,7 +202,7 @@ uint16_t flags_of(const Tags& tags) {
 bool charges(std::string_view value) { return is_one_of(value, {"yes", "true", "1"}); }
 
 bool is_toll_exempt(const Tags& tags, std::string_view direction) {
-  return tags.first_of(tags.keys().toll, direction) == "no" && tags.get("toll") != "no";
+  return tags.first_of(tags.keys().toll, direction) == "no" && tags.has_any("toll:", "no");
 }
 
 // One that is due only at some hours counts at all of them.
@@ -220,8 +220,9 @@ bool has_toll(const Tags& tags, std::string_view direction, Doubts& doubts, bool
 }
 
 bool collects_toll(const Tags& tags, Doubts& doubts) {
+  const bool is_for_all = tags.vehicle().has_motor && !tags.has_any("toll:", "yes");
   const bool is_booth = tags.get("barrier").find("toll_booth") != std::string_view::npos;
-  return (is_booth || tags.get("highway") == "toll_gantry") && has_toll(tags, "", doubts, tags.vehicle().has_motor);
+  return (is_booth || tags.get("highway") == "toll_gantry") && has_toll(tags, "", doubts, is_for_all);
 }
 
 double free_flow_kmh(const Tags& tags, const Highway& highway, size_t direction) {
@@ -288,6 +289,7 @@ OrSkipped<ReadWay> rules_in_one_gait(const Tags& tags, Doubts& doubts) {
         .has_toll = has_toll(tags, suffix, doubts),
         .is_toll_exempt = is_toll_exempt(tags, suffix)};
   }
+  read.rules.charges_anybody = tags.get("toll") == "yes" || tags.has_any("toll:", "yes");
   if (std::ranges::none_of(read.rules.directions, &WayRules::Direction::open) ||
       is_closed_outright(tags, highway->road_class)) {
     if (needs_own_sign(tags) || is_meant_for_others(tags)) return skipped("ways not meant for {}");

@@ -37,6 +37,8 @@ struct WayRules {
 
   std::array<Direction, 2> directions;
   map::RoadClass road_class = map::RoadClass::kResidential;
+  // Some vehicle pays on it. Its own tags then say who does, and its booths add nothing.
+  bool charges_anybody = false;
   // A ferry whose own tags do not say whether it takes the vehicle.
   bool takes_it_by_default = false;
   // The key that names the vehicle itself has opened it.

@@ -33,6 +33,14 @@ constexpr float kUnseenSpeed = 3;
 
 bool jumps_to(const Mark& mark) { return mark.way == Mark::Way::kNoRoad; }
 
+// So long, and no further than traffic gets meanwhile, that the fix is likelier to be true than wild.
+bool is_after_long_drive(const Motion& before, const Fix& fix) {
+  constexpr float kLeastS = 150;
+  constexpr float kMostSpeed = 20;
+  const float elapsed_s = before.seconds_to(fix);
+  return elapsed_s > kLeastS && distance_m(before.place(), fix.place) < kMostSpeed * elapsed_s;
+}
+
 // GPS error seems to move a slow car back and forth on its segment.
 void keep_from_reversing(std::span<Mark> marks) {
   for (size_t first = 0, end = 0; first < marks.size(); first = end) {
@@ -121,7 +129,7 @@ class Tracer {
     Trace trace;
     for (const TidyFix& fix : fixes) {
       if (is_spent()) return;
-      const bool follows_silence = !placed_.empty() && fix.unix_ms - trace.motion().unix_ms() > kGapMs;
+      const bool follows_silence = !placed_.empty() && is_after_long_drive(trace.motion(), fix);
       if (!trace.is_news(fix) || follower_.follow(trace, fix))
         placed_.push_back({fix.index, lineage_.generations() - 1, follows_silence});
     }

@@ -15,8 +15,6 @@ constexpr size_t kFullBatchBytes = 1 << 20;
 constexpr Duration kLeastPause = 200ms;
 constexpr Duration kLongestTry = 1min;
 constexpr int64_t kHarmlessExcess = 10;
-// That many good probes make up for any number of unusable ones.
-constexpr int64_t kMostExcess = 1000;
 
 // A reply names only the first labels that it ignored, and cuts long ones. If they do not account for all, then only
 // labels that came before the last of them are known to be stored.
@@ -155,7 +153,7 @@ void Pusher::report_in_order(const Batch& batch, const v1::PushProbesResponse& r
     auto& [lines, unwanted, had_bad, unusable] = *unreported_.front();
     is_in_doubt_ = lines.empty() && (is_in_doubt_ || had_bad);
     const bool was_held = excess_ > kHarmlessExcess;
-    excess_ = std::clamp<int64_t>(excess_ + unusable - std::ssize(lines), 0, kMostExcess);
+    excess_ = std::max<int64_t>(excess_ + unusable - std::ssize(lines) - std::ssize(unwanted), 0);
     if (excess_ > kHarmlessExcess) {
       if (!was_held && options_.on_stored)
         spdlog::warn("most probes are unreadable or of an unknown vehicle, so nothing is committed until that ends");

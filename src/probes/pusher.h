@@ -115,7 +115,7 @@ class Pusher {
   uint64_t reported_ = 0;
   // Nothing has been stored since a bad probe, so the settings may be wrong.
   bool is_in_doubt_ = false;
-  // By how many the unusable probes have lately outnumbered the stored.
+  // By how many the unusable probes have lately outnumbered the stored and the unwanted.
   int64_t excess_ = 0;
   bool is_finishing_ = false;
   Totals totals_;

@@ -22,6 +22,11 @@ page.on('pageerror', (error) => faults.push(error.message));
 page.on('request', (request) => new URL(request.url()).origin === url || faults.push(`fetched ${request.url()}`));
 page.on('console', (message) =>
   message.type() !== 'error' || /status of (40[0134]|429|503)/.test(message.text()) || faults.push(message.text()));
+// Only a departure that is past may be refused as bad.
+page.on('response', (response) => {
+  const isPast = () => response.request().postDataJSON()?.departUnixMs < Date.now();
+  if (response.status() === 400 && !isPast()) faults.push(`${response.url()} is refused as bad`);
+});
 
 const pixelOf = (place) => page.evaluate((at) => Object.values(map.project(at)), place);
 const click = async (place) => page.mouse.click(...(await pixelOf(place)));

@@ -75,6 +75,15 @@ class PartsCluster(unittest.TestCase):
     def maps_of(cls, name):
         return cls.cluster.nodes[name].data / "maps"
 
+    @staticmethod
+    def osrm_routes(url):
+        def ask():
+            status, text = get(url)
+            assert status in (0, 200, 429, 503, 504), text
+            return status == 200 and json.loads(text)["routes"]
+
+        return wait_for("a route", ask)
+
     @classmethod
     def answer(cls, method, body, name="query-0"):
         def ask():
@@ -106,7 +115,7 @@ class PartsCluster(unittest.TestCase):
             replies.append(cls.answer("Navigate", {"position": start, "destination": end, **way})["current"])
             url = f"{cls.cluster.nodes['traffic-0'].url}/route/v1/car/{start['lon']},{start['lat']};"
             url += f"{end['lon']},{end['lat']}?steps=true&overview=full&geometries=geojson"
-            replies.append(wait_for("a route", lambda: json.loads(get(url)[1] or "{}").get("routes")))  # noqa: B023
+            replies.append(cls.osrm_routes(url))
             line = replies[-1][0]["geometry"]["coordinates"]
             replies.append(cls.answer("Match", {"fixes": [{"lon": lon, "lat": lat} for lon, lat in line[::2]]}))
         return without_snapshots(replies)

@@ -108,6 +108,7 @@ TEST_F(BorrowedWeek, AVendorsRowsAreNoProbesOfMotorbikes) {
         .pace;
   };
   EXPECT_NEAR(mean_pace(2), mean_pace(0), 0.01);
+  EXPECT_EQ(pace_tomorrow(kMotorbike), pace_tomorrow(kCar));
 }
 
 TEST_F(BorrowedWeek, ANewOwnerDoesNotBorrowTheSameWeekAgain) {

@@ -8,7 +8,9 @@ namespace {
 // The directions that pay, on a way with a node in its middle.
 std::string tolled(std::string_view way, std::string_view node, Profile profile = Profile::kCar) {
   const Streets streets = DrawnOsm{{"A X B"}}.way("AXB", way).node('X', node).import({}, {profile});
-  return std::string{streets.segment("BA").has_toll ? "<" : ""} + (streets.segment("AB").has_toll ? ">" : "");
+  const bool is_cut = streets.has("AX");
+  return std::string{streets.segment(is_cut ? "BX" : "BA").has_toll ? "<" : ""} +
+         (streets.segment(is_cut ? "AX" : "AB").has_toll ? ">" : "");
 }
 
 TEST(Tolls, ABoothOrGantryCountsUnlessItIsFree) {
@@ -19,6 +21,21 @@ TEST(Tolls, ABoothOrGantryCountsUnlessItIsFree) {
   EXPECT_EQ(tolled("", "barrier=toll_booth,toll=no"), "");
   EXPECT_EQ(tolled("", "barrier=toll_booth", Profile::kBicycle), "");
   EXPECT_EQ(tolled("toll=yes,toll:motorcycle=no", "barrier=toll_booth", Profile::kMotorbike), "");
+}
+
+TEST(Tolls, ABoothForOtherVehiclesCountsForNothing) {
+  EXPECT_EQ(tolled("", "highway=toll_gantry,toll:hgv=yes"), "");
+  EXPECT_EQ(tolled("toll=no,toll:hgv=yes", "highway=toll_gantry"), "");
+  EXPECT_EQ(tolled("toll=no,toll:motorcar=no", "highway=toll_gantry"), "");
+}
+
+TEST(Tolls, TheRoadToABoothIsFreeUpToItsLastNode) {
+  const Streets lone = DrawnOsm{{"A P X Q B"}}.way("APXQB").node('X', "barrier=toll_booth").import();
+  ASSERT_TRUE(lone.has("AP"));
+  EXPECT_FALSE(lone.segment("AP").has_toll);
+  EXPECT_TRUE(lone.segment("PX").has_toll);
+  const Streets bridge = DrawnOsm{{"A X B"}}.way("AX").way("XB", "toll=yes").node('X', "barrier=toll_booth").import();
+  EXPECT_FALSE(bridge.segment("AX").has_toll);
 }
 
 TEST(Tolls, OneAtSomeHoursCountsIfItIsForTheVehicle) {

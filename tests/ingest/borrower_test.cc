@@ -50,7 +50,10 @@ class Borrowing : public testing::Test {
                       .waits = std::vector<map::Wait>(size)};
     draft.seal.set_made_unix_ms(kNowMs);
     draft.seal.set_fixes_unix_ms(kNowMs - to_ms(side.age));
-    const SquareFeed place{.square = square(), .usual_drivers = side.usual_drivers, .has_old_jam = side.has_old_jam};
+    const SquareFeed place{.square = square(),
+                           .undated = side.is_undated,
+                           .usual_drivers = side.usual_drivers,
+                           .has_old_jam = side.has_old_jam};
     snapshot::set_places({&place, 1}, draft.seal);
     return draft;
   }
@@ -118,6 +121,12 @@ TEST_F(Borrowing, CarsOfUnknownAgeKeepTheirSpeedsAndLeaveThePlaceWithoutOne) {
   const Draft long_ago = borrow(kMotorbike, {}, {.kmh = 20, .evidence = kThreeCars, .age = 11min, .is_undated = true});
   EXPECT_EQ(long_ago.estimate.speeds[0].kmh(), kFreeKmh);
   EXPECT_FALSE(snapshot::places_of(long_ago.seal).at(0).undated);
+}
+
+TEST_F(Borrowing, SoDoMotorbikes) {
+  const Draft draft = borrow(kMotorbike, {.kmh = 20, .evidence = kThreeCars, .age = 10s, .is_undated = true}, {});
+  EXPECT_EQ(draft.estimate.speeds[0].kmh(), 20);
+  EXPECT_TRUE(snapshot::places_of(draft.seal).at(0).undated);
 }
 
 TEST_F(Borrowing, APlaceIsAsBusyAsItsBusierSide) {

@@ -96,6 +96,8 @@ TEST(LongSilence, CountsThoughTheOneFixAfterItLiesOffTheRoads) {
     fixes.push_back({1'700'000'000'000 + int64_t{5000} * step, plane.to_coordinate({2000 + 50.0 * step, 2000})});
   fixes.push_back({fixes.back().unix_ms + 480'000, plane.to_coordinate({6200, 2150})});
   EXPECT_NEAR(value_or_fail(match_trip(map, fixes, false)).length_cm() / 100.0, 4200, 250);
+  fixes.back() = {fixes[9].unix_ms + 50'000, plane.to_coordinate({4200, 2150})};
+  EXPECT_NEAR(value_or_fail(match_trip(map, fixes, false)).length_cm() / 100.0, 450, 50);
 }
 
 TEST(LongSilence, IsAGapThoughNoRoadLeadsToTheLastFix) {

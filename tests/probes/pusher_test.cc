@@ -130,6 +130,20 @@ TEST(Pusher, CallsNothingStoredWhileMostProbesAreUnusable) {
   EXPECT_EQ(stored_of(labels, {.batch_probes = 1}).back(), 600);
 }
 
+TEST(Pusher, ARunOfGoodProbesMakesUpOnlyForAsManyUnusableOnes) {
+  std::vector<std::string> labels(9000, "x");
+  labels.resize(11'000, "car");
+  EXPECT_TRUE(stored_of(labels).empty());
+}
+
+TEST(Pusher, UnwantedProbesAreNotUnusable) {
+  std::vector<std::string> labels(1000, "bus");
+  std::fill_n(labels.begin(), 60, "x");
+  std::fill_n(labels.rbegin(), 40, "car");
+  labels.front() = "car";
+  EXPECT_EQ(stored_of(labels, {.unwanted = {"bus"}}).size(), 941);
+}
+
 TEST(Pusher, AnEmptyLabelIsNeverUnwanted) {
   std::atomic<int> sent = 0;
   const auto send = [&](const v1::PushProbesRequest& request, Duration) {

@@ -137,13 +137,13 @@ Borrower::Lags Borrower::merge_places(snapshot::pb::Seal& seal) const {
     if (std::abs(own.unix_ms - cars.unix_ms) > kMostLagMs) {
       DatedPlace& older = own.unix_ms < cars.unix_ms ? own : cars;
       Lag& lag = lags[square] = {&older == &own ? traffic::Lagging::kOwn : traffic::Lagging::kCars};
-      lag.has_old_speeds =
-          seal.made_unix_ms() - (&older == &own ? own.unix_ms : cars.claimed_unix_ms) > to_ms(timers::kOldestUnmarked);
+      lag.has_old_speeds = seal.made_unix_ms() - older.claimed_unix_ms > to_ms(timers::kOldestUnmarked);
       // Vehicles that stand date no place, so their jam may be much newer than that.
       if (lag.has_old_speeds) lag.has_old_jams = std::exchange(older.place.has_old_jam, false);
     }
+    const bool keeps_undated_speeds =
+        std::min(cars.unix_ms, own.unix_ms) == 0 && lags.contains(square) && !lags[square].has_old_speeds;
     add(cars, all);
-    const bool keeps_undated_speeds = cars.unix_ms == 0 && lags.contains(square) && !lags[square].has_old_speeds;
     if (keeps_undated_speeds) own.unix_ms = 0;
   }
   set_places(all, seal);
