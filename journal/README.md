@@ -63,5 +63,6 @@ untuned study that came before this code.
 | [Traffic judge](traffic-judge.md) | Scoring jams against a traffic simulator that we did not write |
 | [Store simulation](store-simulation.md), [fault testing](fault-testing.md), [audit](audit.md) | Seeded faults in one process; faults on real ones; the promises checked from outside, under the mission load |
 | [Independent tests](independent-tests.md) | Other feeds, devices, closures and calendars on 0.9.0: what held, and what broke |
+| [The fixes of 0.10.0](fixes-of-0.10.md) | What was tested, what the fixes broke, and what is left |
 | [Bugs](bugs) | One file for each bug since 0.5.0: how it showed, its cause, its fix, its test and its cost |
 | [Assumptions](assumptions.md), [structure](structure.md) | The code against what it relies on, and as a newcomer reads it |

@@ -16,6 +16,8 @@ That costs one more blob for each seal of the cars' regions, on maps with taxis 
 Its size on a large map was not measured. Slots do not use it, as every query node and the archive would then need it. So a slot takes a road
 whose traffic an override hides now to be as usual once that has ended.
 
+Speed files that 0.9.0 stored are [fitted again](bugs/admin-old-speed-file-misses-taxis.md) at feature level 2, so nobody need load them again.
+
 A speed file that 0.9.0 stored has only the cars' rows. It is still lent, until it is loaded again or fitted to a new map.
 
 ## Rules go by the manifest
