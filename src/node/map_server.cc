@@ -35,11 +35,14 @@ net::Task<> MapServer::pass_on(net::Call<pb::MapChunkRequest, pb::MapChunk> call
   pb::MapChunkRequest request = call.request();
   request.clear_pass_on();
   Result<pb::MapChunk> outcome = error(Code::kNotFound, "no ingest node has that map");
-  const std::vector<std::string> urls = views_.view()->urls_of(cluster::pb::INGEST);
+  std::vector<std::string> urls = views_.view()->urls_of(cluster::pb::INGEST);
+  std::ranges::rotate(urls, std::ranges::find(urls, last_giver_));
   for (const std::string& url : urls) {
     Result<pb::MapChunk> chunk = co_await scope_.call(url, kMapChunk, request, kPassOnTimeout);
     if (chunk || chunk.error().code != Code::kNotFound) outcome = std::move(chunk);
-    if (outcome) break;
+    if (!outcome) continue;
+    last_giver_ = url;
+    break;
   }
   call.reply(outcome);
 }

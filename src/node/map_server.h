@@ -35,6 +35,8 @@ class MapServer {
   const cluster::ViewSource& views_;
   // Until when each keeps its place.
   std::map<uint64_t, Instant> readers_;
+  // The ingest node that is asked first for a chunk to pass on, so that a silent one is waited for only once.
+  std::string last_giver_;
   Instant uploader_heard_;
   std::optional<ChunkWriter> upload_;
   net::LoopThread thread_;
