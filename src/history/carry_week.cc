@@ -13,55 +13,58 @@ void for_each_hour(const auto& visit) {
   }
 }
 
-// The mean pace of some roads of each flow, with the waits. A flow's hours are read as multiples of that, so they must
-// be scaled whenever it gains or loses roads.
-class FlowPaces {
+// Names a flow in any week.
+struct FlowKey {
+  static FlowKey of(const map::Map& map, const map::Segment& segment) {
+    return {Patch::key_of(map, segment), Patch::flow_of(map, segment)};
+  }
+  auto operator<=>(const FlowKey&) const = default;
+
+  uint32_t patch_key = 0;
+  uint32_t flow = 0;
+};
+
+// All passages of some roads.
+struct Driving {
+  void add(const map::Segment& segment, Going going, float passages) {
+    moving_s += passages * going.pace * free_flow_s(segment);
+    waiting_s += passages * going.wait_s;
+    unhindered_s += passages * free_flow_s(segment);
+  }
+  double seconds() const { return std::max(moving_s + waiting_s, moving_s / 2); }
+  // With the waits, and 0 if there are no roads.
+  double pace() const { return unhindered_s == 0 ? 0 : seconds() / unhindered_s; }
+
+  double moving_s = 0;
+  double waiting_s = 0;
+  double unhindered_s = 0;
+};
+
+// A flow's hours are read as multiples of its roads' mean pace, so they must be made anew whenever it gains or loses
+// roads.
+class FlowMeans {
  public:
-  FlowPaces() = default;
-  FlowPaces(const map::Map& map, RegionId region, const Week& week) {
+  FlowMeans(const map::Map& map, RegionId region, const Week& week) {
     for (size_t index = 0; index < week.roads.size(); ++index) {
       const RoadMean road = week.roads[index];
-      if (road.passages_64ths != 0)
-        add(map, map.segment(map.region(region).segments[index]), road.going(), road.passages());
+      if (road.passages_64ths == 0) continue;
+      const map::Segment& segment = map.segment(map.region(region).segments[index]);
+      patches_[Patch::key_of(map, segment)][Patch::flow_of(map, segment)].add(segment, road.going(), road.passages());
     }
   }
 
-  void add(const map::Map& map, const map::Segment& segment, Going going, float passages) {
-    Sums& sums = patches_[Patch::key_of(map, segment)][Patch::flow_of(map, segment)];
-    sums.moving_s += passages * going.pace * free_flow_s(segment);
-    sums.waiting_s += passages * going.wait_s;
-    sums.free_flow_s += passages * free_flow_s(segment);
-  }
-
-  // 0 if either has none of the flow's roads.
-  float ratio_to(const FlowPaces& other, uint32_t key, uint32_t flow) const {
-    return other.pace(key, flow) == 0 ? 0 : static_cast<float>(pace(key, flow) / other.pace(key, flow));
+  Driving of(FlowKey key) const {
+    const auto found = patches_.find(key.patch_key);
+    return found == patches_.end() ? Driving{} : found->second[key.flow];
   }
 
  private:
-  struct Sums {
-    double moving_s = 0;
-    double waiting_s = 0;
-    double free_flow_s = 0;
-  };
-
-  double pace(uint32_t key, uint32_t flow) const {
-    const auto found = patches_.find(key);
-    const Sums sums = found == patches_.end() ? Sums{} : found->second[flow];
-    return sums.free_flow_s == 0 ? 0 : std::max(sums.moving_s + sums.waiting_s, sums.moving_s / 2) / sums.free_flow_s;
-  }
-
-  std::unordered_map<uint32_t, std::array<Sums, Patch::kFlows>> patches_;
+  std::unordered_map<uint32_t, std::array<Driving, Patch::kFlows>> patches_;
 };
 
-void scale_hours(const FlowPaces& before, const FlowPaces& after, Week& week) {
-  for (uint32_t flow = 0; flow < week.patches().size() * Patch::kFlows; ++flow) {
-    const float ratio = after.ratio_to(before, week.patches()[flow / Patch::kFlows].key, flow % Patch::kFlows);
-    for_each_hour([&](Hour hour) {
-      if (week.mean(flow, hour).minutes_code == 0) return;
-      const HourMean old = std::exchange(week.edit_mean(flow, hour), {});
-      if (ratio > 0) week.edit_mean(flow, hour).add(old.pace() * ratio, old.minutes());
-    });
+void for_each_flow(const Week& week, const auto& visit) {
+  for (const Patch& patch : week.patches()) {
+    for (uint32_t flow = 0; flow < Patch::kFlows; ++flow) visit(FlowKey{patch.key, flow});
   }
 }
 
@@ -73,6 +76,56 @@ Hour later(Hour hour, int slots) {
   return {static_cast<map::DayKind>(slot / kSlotsInDay), slot % kSlotsInDay};
 }
 
+// The hours of one flow, made from those of the flows that its roads come from.
+class HourBlend {
+ public:
+  // Those roads were driven for `seconds` in all. Their hours come so many slots later.
+  void add(const Week& week, const FlowMeans& means, FlowKey key, double seconds, int slots = 0) {
+    const uint32_t patch = week.find_patch(key.patch_key);
+    const double pace = means.of(key).pace();
+    if (patch == Week::kNoPatch || pace == 0) return;
+    for_each_hour([&](Hour hour) {
+      const HourMean mean = week.mean(patch * Patch::kFlows + key.flow, hour);
+      if (mean.minutes_code == 0) return;
+      Sums& sums = sums_[index_of(later(hour, slots))];
+      sums.multiples += seconds * mean.pace() / pace;
+      sums.seconds += seconds;
+      sums.minutes += mean.minutes();
+    });
+  }
+
+  // Replaces the hours of a flow whose patch the week has.
+  void write(Week& week, const FlowMeans& means, FlowKey key) const {
+    const uint32_t flow = week.find_patch(key.patch_key) * Patch::kFlows + key.flow;
+    const double pace = means.of(key).pace();
+    for_each_hour([&](Hour hour) {
+      const Sums& sums = sums_[index_of(hour)];
+      HourMean mean;
+      if (sums.seconds > 0) mean.add(static_cast<float>(pace * sums.multiples / sums.seconds), sums.minutes);
+      if (mean != week.mean(flow, hour)) week.edit_mean(flow, hour) = mean;
+    });
+  }
+
+ private:
+  struct Sums {
+    double multiples = 0;
+    double seconds = 0;
+    float minutes = 0;
+  };
+
+  static size_t index_of(Hour hour) { return static_cast<size_t>(hour.day) * kSlotsInDay + hour.slot_of_day; }
+
+  std::array<Sums, size_t{kKindsOfDay} * kSlotsInDay> sums_{};
+};
+
+void scale_hours(const FlowMeans& before, const FlowMeans& after, Week& week) {
+  for_each_flow(week, [&](FlowKey key) {
+    HourBlend blend;
+    blend.add(week, before, key, 1);
+    blend.write(week, after, key);
+  });
+}
+
 // Its rows are in local time, whatever the map's clock.
 bool is_vendors_alone(const Week& week) {
   return !week.sources().empty() && week.sources().back().slot == kVendorsSlot;
@@ -80,14 +133,33 @@ bool is_vendors_alone(const Week& week) {
 
 }  // namespace
 
+void join_week(const map::Map& map, RegionId region, const Week& more, Week& week) {
+  const FlowMeans own{map, region, week};
+  const FlowMeans other{map, region, more};
+  week.roads.resize(std::max(week.roads.size(), more.roads.size()));
+  for (size_t index = 0; index < more.roads.size(); ++index)
+    week.roads[index].add(more.roads[index].going(), more.roads[index].passages());
+  const FlowMeans all{map, region, week};
+  for (const Patch& patch : more.patches()) week.find_or_add(patch);
+  for_each_flow(more, [&](FlowKey key) {
+    if (other.of(key).pace() == 0) return;
+    HourBlend blend;
+    blend.add(week, own, key, own.of(key).seconds());
+    blend.add(more, other, key, other.of(key).seconds());
+    blend.write(week, all, key);
+  });
+  week.note(more.sources());
+}
+
 void carry_week(const map::Map& from, RegionId source, const Week& known, const map::Map& to, RegionId region, Slot now,
-                Week& week) {
+                Carried& carried) {
   constexpr double kSameJunctionM = 15;
   const IdRange<SegmentId> segments = to.region(region).segments;
   const map::Map& own = to.of(region);
   const auto is_near = [&](Coordinate point) { return std::ranges::count(own.region_grid().near(point), region) != 0; };
-  std::map<uint32_t, map::LocaleId> patches;
-  FlowPaces carried;
+  Week week;
+  // By the new flow and the old.
+  std::map<FlowKey, std::map<FlowKey, Driving>> origins;
   for (size_t index = 0; index < known.roads.size(); ++index) {
     const RoadMean road = known.roads[index];
     const map::Segment& old = from.segment(from.region(source).segments[index]);
@@ -100,43 +172,56 @@ void carry_week(const map::Map& from, RegionId source, const Week& known, const 
       const bool has_end = overlap.share_of_sought > 0.99 ||
                            distance_m(from.junction(old.head), to.junction(found.head)) < kSameJunctionM;
       const auto share = static_cast<float>(overlap.share_of_found);
+      // It keeps its speed under new tags.
+      const auto pace = static_cast<float>(road.going().pace * found.free_flow.kmh() / old.free_flow.kmh());
+      const Going going{pace, has_end ? road.going().wait_s / share : 0};
       week.roads.resize(segments.size());
-      const Going going{road.going().pace, has_end ? road.going().wait_s / share : 0};
       week.roads[segments.index_of(id)].add(going, road.passages() * share);
-      carried.add(to, found, going, road.passages() * share);
-      patches.try_emplace(Patch::key_of(to, found), to.locale_of(found.tail));
+      origins[FlowKey::of(to, found)][FlowKey::of(from, old)].add(found, going, road.passages() * share);
+      week.find_or_add({Patch::key_of(to, found), to.locale_of(found.tail)});
     }
   }
-  if (patches.empty()) return;
-  const FlowPaces all{from, source, known};
-  for (const auto& [key, locale] : patches) {
-    const uint32_t patch = week.find_or_add({key, locale});
-    const uint32_t old = known.find_patch(key);
-    if (old == Week::kNoPatch) continue;
+  if (origins.empty()) return;
+
+  const auto slots_ahead = [&](FlowKey key, FlowKey old_key) {
+    const uint32_t old = known.find_patch(old_key.patch_key);
+    if (old == Week::kNoPatch || is_vendors_alone(known)) return 0;
     const int64_t unix_s = now * kSlotMs / 1000;
-    const int64_t ahead_s = map::local_time(to, week.patches()[patch].locale, unix_s).seconds -
+    const int64_t ahead_s = map::local_time(to, week.patches()[week.find_patch(key.patch_key)].locale, unix_s).seconds -
                             map::local_time(from, known.patches()[old].locale, unix_s).seconds;
-    const auto ahead = static_cast<int>(is_vendors_alone(known) ? 0 : slot_at(ahead_s * 1000 + kSlotMs / 2));
-    for (uint32_t flow = 0; flow < Patch::kFlows; ++flow) {
-      const float ratio = carried.ratio_to(all, key, flow);
-      if (ratio == 0) continue;
-      for_each_hour([&](Hour hour) {
-        const HourMean mean = known.mean(old * Patch::kFlows + flow, hour);
-        if (mean.minutes_code != 0)
-          week.edit_mean(patch * Patch::kFlows + flow, later(hour, ahead)).add(mean.pace() * ratio, mean.minutes());
-      });
+    return static_cast<int>(slot_at(ahead_s * 1000 + kSlotMs / 2));
+  };
+  const FlowMeans before{from, source, known};
+  const FlowMeans after{to, region, week};
+  for (const auto& [key, old_flows] : origins) {
+    HourBlend blend;
+    for (const auto& [old_key, driving] : old_flows) {
+      const int ahead = slots_ahead(key, old_key);
+      if (ahead != 0) carried.shifted_patches.insert(key.patch_key);
+      blend.add(known, before, old_key, driving.seconds(), ahead);
     }
+    blend.write(week, after, key);
   }
   week.note(known.sources());
-  week.rest_on(known.half_hours());
+  join_week(to, region, week, carried.week);
+  carried.week.rest_on(known.half_hours());
 }
 
-void restore_week(const map::Map& map, RegionId region, Week former, Week& week) {
+void restore_week(const map::Map& map, RegionId region, Week former, Carried& carried) {
+  Week& week = carried.week;
   Week joined = week;
   joined.take(former, Week::Taking::kShortfall);
-  const FlowPaces all{map, region, joined};
+  const FlowMeans all{map, region, joined};
+  const FlowMeans former_means{map, region, former};
   scale_hours({map, region, week}, all, week);
-  scale_hours({map, region, former}, all, former);
+  scale_hours(former_means, all, former);
+  // These hours were not shifted on the way out, and cannot be told from what probes have added since.
+  if (is_vendors_alone(former)) {
+    for_each_flow(week, [&](FlowKey key) {
+      if (carried.shifted_patches.contains(key.patch_key) && former_means.of(key).pace() != 0)
+        HourBlend{}.write(week, all, key);
+    });
+  }
   week.take(former, Week::Taking::kShortfall);
   week.note(former.sources());
 }

@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "history/usual.h"
 #include "ingest/history/week_keeper.h"
+#include "support/maps.h"
 #include "support/town.h"
 
 namespace kestrel::history {
@@ -27,21 +28,49 @@ class CarriedWeek : public testing::Test {
       week.learn(whole_.map(), kRegion,
                  {{slot}, {{whole_.segment("AB").value, {2}, 2}, {whole_.segment("BC").value, {6}, 2}}});
     }
-    pb::Week stored;
-    snapshot::save_week(week, stored, store_);
-    return stored;
+    return stored(week);
   }
 
-  static pb::SealRequest inheriting(const Town& from, const pb::Week& week, const pb::Week& former = {}) {
+  pb::Week stored(const Week& week) {
+    pb::Week saved;
+    snapshot::save_week(week, saved, store_);
+    return saved;
+  }
+
+  // As from a vendor's file: one road, with a rush from 07:00 to 10:00 in which it takes `rush` times as long.
+  static Week typical(const map::Map& map, SegmentId road, float pace, float rush, Slot source = kVendorsSlot) {
+    const RegionId region = map.region_of(road);
+    const auto index = static_cast<uint32_t>(map.region(region).segments.index_of(road));
+    Week week;
+    week.note(std::array{Source{source, {road.value}}});
+    for (int slot = 0; slot < kSlotsInWeek; ++slot) {
+      const Hour hour{static_cast<map::DayKind>(slot / kSlotsInDay), slot % kSlotsInDay};
+      const bool is_rush = hour.slot_of_day >= 14 && hour.slot_of_day < 20;
+      week.add_driving(map, region, std::array{Lesson::Road{index, {is_rush ? pace * rush : pace}, 2}},
+                       [hour](map::LocaleId) { return hour; });
+    }
+    return week;
+  }
+
+  Week loaded(const map::Map& map, const pb::Week& week) const {
+    return value_or_fail(snapshot::load_week(map, kRegion, week, snapshot::source_of(store_)));
+  }
+
+  float pace_at(const map::Map& map, const pb::Week& saved, SegmentId road, int utc_hour) const {
+    const Week week = loaded(map, saved);
+    return UsualTraffic{map, kRegion, week}.at(map, week, kSlotsInWeek + Slot{2} * utc_hour + 1)[road.value].pace;
+  }
+
+  static pb::SealRequest inheriting(const map::Map& from, const pb::Week& week, const pb::Week& former = {}) {
     pb::SealRequest request;
-    request.mutable_inheritance()->set_map(from.map().id());
+    request.mutable_inheritance()->set_map(from.id());
     *request.mutable_inheritance()->add_sources()->mutable_week() = week;
     *request.mutable_former_week() = former;
     return request;
   }
 
-  WeekKeeper::Update seal(const Town& town, const pb::SealRequest& request) {
-    WeekKeeper keeper{town.map(), kRegion, {}, &maps_};
+  WeekKeeper::Update seal(const map::Map& map, const pb::SealRequest& request) {
+    WeekKeeper keeper{map, kRegion, {}, &maps_};
     for (const store::BlobHash hash : keeper.wanted(request)) {
       if (store_.contains(hash)) keeper.supply(hash, *store_[hash]);
     }
@@ -50,9 +79,8 @@ class CarriedWeek : public testing::Test {
     return update;
   }
 
-  float usual_pace(const Town& town, const pb::Week& stored, std::string_view name) const {
-    const Week week = value_or_fail(snapshot::load_week(town.map(), kRegion, stored, snapshot::source_of(store_)));
-    return UsualTraffic{town.map(), kRegion, week}.at(town.map(), week, kSlotsInWeek)[town.segment(name).value].pace;
+  float usual_pace(const Town& town, const pb::Week& week, std::string_view name) const {
+    return pace_at(town.map(), week, town.segment(name), 0);
   }
 
   Town whole_{"A-B-C", {.column_m = 100}};
@@ -63,18 +91,97 @@ class CarriedWeek : public testing::Test {
 
 TEST_F(CarriedWeek, ARoadKeepsItsPaceWhenASlowerNeighbourIsGone) {
   ASSERT_NEAR(usual_pace(whole_, learned(), "AB"), 2, 0.1);
-  EXPECT_NEAR(usual_pace(shorter_, seal(shorter_, inheriting(whole_, learned())).week, "AB"), 2, 0.1);
+  EXPECT_NEAR(usual_pace(shorter_, seal(shorter_.map(), inheriting(whole_.map(), learned())).week, "AB"), 2, 0.1);
 }
 
 TEST_F(CarriedWeek, ARollBackBringsBackTheRoadsThatTheOtherMapLacked) {
-  const pb::Week there = seal(shorter_, inheriting(whole_, learned())).week;
-  const pb::Week back = seal(whole_, inheriting(shorter_, there, learned())).week;
+  const pb::Week there = seal(shorter_.map(), inheriting(whole_.map(), learned())).week;
+  const pb::Week back = seal(whole_.map(), inheriting(shorter_.map(), there, learned())).week;
   EXPECT_NEAR(usual_pace(whole_, back, "AB"), 2, 0.1);
   EXPECT_NEAR(usual_pace(whole_, back, "BC"), 6, 0.3);
 }
 
+TEST_F(CarriedWeek, ARollBackLeavesAVendorsRushWhereItWasThoughProbesCameUnderAnotherClock) {
+  const auto map_ahead_by = [this](int hours) {
+    map::RoadNetwork network = test::grid_network(2, 2);
+    network.clock_changes.front().offset_s = hours * 3600;
+    map::Map map = test::make_map(std::move(network));
+    maps_.add(map);
+    return map;
+  };
+  const map::Map good = map_ahead_by(9);
+  const map::Map bad = map_ahead_by(0);
+  const SegmentId road{0};
+  const pb::Week before = stored(typical(good, road, 1, 4));
+  Week there = loaded(bad, seal(bad, inheriting(good, before)).week);
+  there.learn(bad, kRegion, {{0}, {{road.value, {1}, 1}}});
+  const pb::Week back = seal(good, inheriting(bad, stored(there), before)).week;
+  ASSERT_GT(pace_at(good, before, road, 23), 3);
+  for (const int utc_hour : {8, 23})
+    EXPECT_NEAR(pace_at(good, back, road, utc_hour), pace_at(good, before, road, utc_hour), 0.1);
+}
+
+TEST_F(CarriedWeek, ARoadWithANewLimitOrClassKeepsItsTimes) {
+  const auto retag = [](std::string_view name, map::Segment& segment) {
+    segment.free_flow = map::Speed::from_kmh(18);
+    if (name == "BC") segment.road_class = map::RoadClass::kMotorway;
+  };
+  const Town retagged{"A-B-C", {.column_m = 100, .edit = retag}};
+  for (const std::string_view name : {"AB", "BC"}) {
+    const pb::Week before = stored(typical(whole_.map(), whole_.segment(name), 2, 3));
+    const pb::Week after = seal(retagged.map(), inheriting(whole_.map(), before)).week;
+    EXPECT_NEAR(pace_at(retagged.map(), after, retagged.segment(name), 8), 3, 0.25) << name;
+    EXPECT_NEAR(pace_at(retagged.map(), after, retagged.segment(name), 14), 1, 0.1) << name;
+  }
+}
+
+// The short road is always slow. Both take so long that their hours count for about the same.
+class JoinedWeek : public CarriedWeek {
+ protected:
+  static Town town(uint32_t region_segments) {
+    return Town{"A-B---------------------------------------C",
+                {.origin = Coordinate::from_degrees(10.005, 45),
+                 .column_m = 25,
+                 .kmh = 0.5,
+                 .build = {.region_segments = region_segments}}};
+  }
+
+  void expect_own_paces(const pb::Week& week) const {
+    ASSERT_EQ(loaded(town_.map(), week).patches().size(), 1);
+    EXPECT_NEAR(pace_at(town_.map(), week, town_.segment("AB"), 14), 10, 1.5);
+    EXPECT_NEAR(pace_at(town_.map(), week, town_.segment("BC"), 14), 1, 0.15);
+    EXPECT_NEAR(pace_at(town_.map(), week, town_.segment("BC"), 8), 2, 0.35);
+  }
+
+  Town town_ = town(100);
+};
+
+TEST_F(JoinedWeek, RoadsKeepTheirPacesWhenTheirRegionsBecomeOne) {
+  const Town cut = town(1);
+  maps_.add(cut.map());
+  ASSERT_NE(cut.map().region_of(cut.segment("AB")), cut.map().region_of(cut.segment("BC")));
+  pb::SealRequest request;
+  request.mutable_inheritance()->set_map(cut.map().id());
+  const auto add = [&](SegmentId road, float pace, float rush) {
+    pb::Inheritance::Source& source = *request.mutable_inheritance()->add_sources();
+    source.set_region(cut.map().region_of(road).value);
+    *source.mutable_week() = stored(typical(cut.map(), road, pace, rush));
+  };
+  add(cut.segment("AB"), 10, 1);
+  add(cut.segment("BC"), 1, 2);
+  expect_own_paces(seal(town_.map(), request).week);
+}
+
+TEST_F(JoinedWeek, OldRoadsKeepTheirPacesWhenAFileIsImportedAgainForNewOnes) {
+  pb::SealRequest request;
+  request.set_level(2);
+  *request.mutable_previous()->mutable_week() = stored(typical(town_.map(), town_.segment("BC"), 1, 2));
+  *request.add_offered_weeks() = stored(typical(town_.map(), town_.segment("AB"), 10, 1, kRepeatsSlot));
+  expect_own_paces(seal(town_.map(), request).week);
+}
+
 TEST_F(CarriedWeek, ItIsReadAgainstNoOtherMapOrRegion) {
-  const pb::Week week = seal(shorter_, inheriting(whole_, learned())).week;
+  const pb::Week week = seal(shorter_.map(), inheriting(whole_.map(), learned())).week;
   EXPECT_FALSE(snapshot::load_week_index(whole_.map(), week, snapshot::source_of(store_)));
   EXPECT_FALSE(snapshot::load_week(shorter_.map(), RegionId{5}, week, snapshot::source_of(store_)));
 }
@@ -82,19 +189,19 @@ TEST_F(CarriedWeek, ItIsReadAgainstNoOtherMapOrRegion) {
 TEST_F(CarriedWeek, OnlyAForcedSwitchLeavesAnUnreadableOneBehind) {
   pb::Week week = learned();
   week.set_roads(0, week.index());
-  pb::SealRequest request = inheriting(whole_, week);
-  EXPECT_NE(seal(shorter_, request).weeks_inherited, snapshot::mark_of_weeks_to_inherit(request));
-  EXPECT_THAT(seal(shorter_, request).problem, testing::HasSubstr("--force"));
+  pb::SealRequest request = inheriting(whole_.map(), week);
+  EXPECT_NE(seal(shorter_.map(), request).weeks_inherited, snapshot::mark_of_weeks_to_inherit(request));
+  EXPECT_THAT(seal(shorter_.map(), request).problem, testing::HasSubstr("--force"));
   request.set_may_leave_weeks(true);
-  EXPECT_EQ(seal(shorter_, request).weeks_inherited, snapshot::mark_of_weeks_to_inherit(request));
+  EXPECT_EQ(seal(shorter_.map(), request).weeks_inherited, snapshot::mark_of_weeks_to_inherit(request));
 }
 
 TEST_F(CarriedWeek, EvenAForcedSwitchWaitsForOneThatIsLate) {
   const pb::Week week = learned();
   store_.erase(week.roads(0));
-  pb::SealRequest request = inheriting(whole_, week);
+  pb::SealRequest request = inheriting(whole_.map(), week);
   request.set_may_leave_weeks(true);
-  EXPECT_NE(seal(shorter_, request).weeks_inherited, snapshot::mark_of_weeks_to_inherit(request));
+  EXPECT_NE(seal(shorter_.map(), request).weeks_inherited, snapshot::mark_of_weeks_to_inherit(request));
 }
 
 }  // namespace

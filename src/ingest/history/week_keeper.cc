@@ -104,7 +104,7 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
   if (const auto late = std::ranges::count_if(needed, [this](store::BlobHash hash) { return !blobs_.contains(hash); }))
     return error(Code::kUnavailable, "{} of its {} blobs have yet to reach its owner", late, needed.size());
 
-  Week week;
+  history::Carried all;
   int64_t used_from_unix_ms = INT64_MAX;
   const auto take = [&](const map::Map& map, RegionId region, const Stored& stored, const auto& add) -> Result<> {
     const Result<Week> known = snapshot::load_week(map, region, stored, snapshot::source_of(blobs_));
@@ -120,18 +120,18 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
     const Result<> carried = maps_->find(request.inheritance().map()).and_then([&](const map::Map& from) {
       const RegionId region{source.region()};
       return take(from, region, source.week(), [&](const Week& known) {
-        history::carry_week(from, region, known, map_, region_, history::slot_at(request.unix_ms()), week);
+        history::carry_week(from, region, known, map_, region_, history::slot_at(request.unix_ms()), all);
       });
     });
     if (!carried) return error_of(carried);
   }
   const Result<> restored = take(map_, region_, request.former_week(),
-                                 [&](const Week& former) { history::restore_week(map_, region_, former, week); });
+                                 [&](const Week& former) { history::restore_week(map_, region_, former, all); });
   if (!restored) return error_of(restored);
 
   Stored stored;
-  if (week.roads.empty()) return stored;
-  save(week, stored, ~history::DayParts{});
+  if (all.week.roads.empty()) return stored;
+  save(all.week, stored, ~history::DayParts{});
   stored.set_used_from_unix_ms(used_from_unix_ms);
   return stored;
 }
@@ -164,7 +164,11 @@ Result<> WeekKeeper::add_offered(const Stored& offered, Stored& stored) {
   more = snapshot::load_week(map_, region_, offered, blobs);
   if (!own || !more) return error_of(own ? more : own);
   if (more->sources().empty()) return error(Code::kInvalidArgument, "it does not say what it was learned from");
-  own->add(*more);
+  if (more->sources().front().slot == history::kRepeatsSlot) {
+    history::join_week(map_, region_, *more, *own);
+  } else {
+    own->add(*more);
+  }
   save(*own, stored, ~history::DayParts{});
   stored.clear_used_from_unix_ms();
   return {};
