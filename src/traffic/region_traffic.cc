@@ -76,7 +76,7 @@ class RegionTraffic::Parts {
   }
 
   void hold_jams() {
-    if (jams_) held_jams_.give_grace(jams_->now());
+    if (jams_) held_jams_.bridge_gap();
   }
 
   void note_renaming(int64_t unix_ms) { renamed_unix_ms_ = unix_ms; }

@@ -77,6 +77,36 @@ class Region {
     return seal();
   }
 
+  // Nothing is heard or sealed for so long. By then, the probes since the checkpoint are gone.
+  void change_owner_after_outage(int seconds) {
+    outage_s_ = seconds;
+    request.set_unix_ms(now_ms());
+    sealer_.emplace(city(), kRegion);
+    tracker_ = Succession{request, city(), city(), 2, {}, blobs, {}, Succession::Gap{}}.start(*sealer_);
+  }
+
+  // Only cars that cross these roads, which go east, are heard meanwhile.
+  void cross_for(int seconds, std::span<const size_t> roads) {
+    for (int left = seconds; left > 0; left -= 5) {
+      second_ += 5;
+      std::string bytes;
+      for (const size_t road : roads) {
+        const Plane plane{city().junction(city().segment(SegmentId(road)).tail)};
+        const auto driver = static_cast<traffic::DriverHash>(1000 * road + second_);
+        for (int step = 0; step < 5; ++step) {
+          const Coordinate place = plane.to_coordinate({0, 10. + 10 * step});
+          traffic::pack_fix({driver, now_ms() - int64_t{1000} * (4 - step), place, 0, 10}, now_ms(), bytes);
+        }
+      }
+      store::RegionRead read{.coverage = store::Coverage{seal().coverage()}};
+      const store::Receipt receipt{store::MemberId{0}, {1, static_cast<uint64_t>(second_)}};
+      read.items.push_back({receipt, bytes});
+      read.coverage.extend(receipt);
+      tracker_->take({&read, 1}, now_ms());
+      make_seal();
+    }
+  }
+
   const Seal& seal() const { return request.previous(); }
   const snapshot::RegionSpeeds& speeds() const { return reader_.values(); }
   size_t jammed() const { return jammed_; }
@@ -85,8 +115,12 @@ class Region {
   // Only those that the last seal names.
   std::map<store::BlobHash, std::string> blobs;
   size_t bytes_sent = 0;
+  // They go into the seals, as if from probes that no other owner gets.
+  std::map<size_t, map::Speed> planted_jams;
 
  private:
+  int64_t now_ms() const { return unix_ms(second_ + outage_s_); }
+
   void take(int after, int until) {
     store::RegionRead read{.more = until < second_};
     for (int log = 0; log < kLogs; ++log) {
@@ -97,12 +131,16 @@ class Region {
         read.items.push_back({receipt(second), batches()[second][log]});
       read.coverage.extend(receipt(until));
     }
-    tracker_->take({&read, 1}, unix_ms(second_));
+    tracker_->take({&read, 1}, now_ms());
   }
 
   void make_seal() {
     sealer_->set_level(request.level());
-    Draft draft = tracker_->draft(unix_ms(second_), {}, sealer_->keeping_for(request));
+    Draft draft = tracker_->draft(now_ms(), {}, sealer_->keeping_for(request));
+    for (const auto& [road, speed] : planted_jams) {
+      draft.estimate.speeds[road] = speed;
+      draft.estimate.evidence[road] = traffic::kJamEvidence;
+    }
     jammed_ = traffic::jammed_in(draft.estimate).size();
     const Sealed sealed = sealer_->seal(std::move(draft), {}, request.rewrite() ? Seal{} : seal());
     auto stored = std::exchange(blobs, {});
@@ -116,6 +154,7 @@ class Region {
   }
 
   int second_ = 0;
+  int outage_s_ = 0;
   std::optional<Sealer> sealer_;
   std::shared_ptr<Tracker> tracker_;
   snapshot::SealedSpeeds reader_;
@@ -159,6 +198,31 @@ TEST(Succession, WithoutTheWholeStateANewOwnerFindsTheJamsThatFormedSinceTheChec
     region.run_until(180);
     EXPECT_GE(region.jammed(), before);
   }
+}
+
+TEST(Succession, TheLastSealsJamsAreHeldFor100SecondsAfterAnOutage) {
+  Region region{kAmpleRoom};
+  region.run_until(30);
+  std::vector<size_t> roads;
+  for (size_t road = 20'000; roads.size() < 2; road += 1001) {
+    const map::Segment& segment = city().segment(SegmentId(road));
+    if (city().junction(segment.head).x <= city().junction(segment.tail).x) continue;
+    region.planted_jams[road] = map::Speed::from_kmh(segment.free_flow.kmh() / (roads.empty() ? 4 : 14));
+    roads.push_back(road);
+  }
+  region.run_until(35);
+  const auto jams = std::exchange(region.planted_jams, {});
+  const auto held = [&] {
+    return std::ranges::count_if(roads, [&](size_t road) { return region.speeds().speeds[road] == jams.at(road); });
+  };
+  ASSERT_EQ(held(), 2);
+  region.change_owner_after_outage(135);
+  region.cross_for(5, roads);
+  EXPECT_EQ(held(), 2);
+  region.cross_for(95, roads);
+  EXPECT_EQ(held(), 2);
+  region.cross_for(35, roads);
+  EXPECT_EQ(held(), 0);
 }
 
 TEST(Succession, ANewOwnerAsksForNoProbesThatTheStoreHasDropped) {

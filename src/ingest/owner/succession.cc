@@ -53,11 +53,13 @@ Result<traffic::Estimate> estimate_of(const Succession& start, const Source& sou
                          {region, snapshot::encode_speeds(start.from, region, values, waits), std::move(*evidence)});
 }
 
-// A seal has no evidence of its own, so a jam is known by its speed: slower than flowing traffic is ever taken to be.
-uint8_t evidence_for(map::Speed speed, uint8_t evidence_before, map::Speed free_flow) {
+// A seal has no evidence of its own, so a jam is known by its speed: slower than flowing traffic is ever taken to be,
+// or slow and far slower than at the checkpoint.
+uint8_t evidence_for(map::Speed speed, map::Speed speed_before, uint8_t evidence_before, map::Speed free_flow) {
   constexpr uint8_t kSomePassages = 128;
   const bool was_jam = evidence_before == traffic::kJamEvidence;
-  if (free_flow.kmh() / speed.kmh() > (was_jam ? 2 : 8)) return traffic::kJamEvidence;
+  const bool has_dropped = speed_before.kmh() / speed.kmh() > 1.5;
+  if (free_flow.kmh() / speed.kmh() > (was_jam || has_dropped ? 2 : 8)) return traffic::kJamEvidence;
   return was_jam ? kSomePassages : std::max(evidence_before, kSomePassages);
 }
 
@@ -82,8 +84,8 @@ traffic::Estimate with_last_seal(const Succession& start, traffic::Estimate esti
     if (is_set[index] || speeds[index].is_closed()) continue;
     if (!waits.empty()) estimate.waits[index] = waits[index];
     if (speeds[index] == checked->values().speeds[index]) continue;
-    estimate.evidence[index] =
-        evidence_for(speeds[index], estimate.evidence[index], start.map.segment(segments[index]).free_flow);
+    estimate.evidence[index] = evidence_for(speeds[index], estimate.speeds[index], estimate.evidence[index],
+                                            start.map.segment(segments[index]).free_flow);
     estimate.speeds[index] = speeds[index];
   }
   return estimate;

@@ -9,6 +9,11 @@
 #include "traffic/steady_speeds.h"
 
 namespace kestrel::traffic {
+namespace {
+
+constexpr int32_t kGraceS = 100;
+
+}  // namespace
 
 void HeldJams::remember(const Estimate& estimate, int32_t now, const auto& heard_at) {
   const std::vector<Jam> before = std::exchange(jams_, {});
@@ -25,12 +30,7 @@ void HeldJams::restore(const Estimate& estimate, int32_t now) {
   remember(estimate, now,
            [&](uint32_t index) { return now - static_cast<int32_t>(places_.jam_age_s(square_of(index))); });
   // A seal of the first format does not say who is in its jams.
-  if (estimate.spells.empty()) give_grace(now);
-}
-
-void HeldJams::give_grace(int32_t now) {
-  constexpr int32_t kGraceS = 100;
-  grace_until_ = now + kGraceS;
+  if (estimate.spells.empty()) grace_until_ = now + kGraceS;
 }
 
 bool HeldJams::is_from_before_renaming(int32_t heard, int32_t now) const {
@@ -48,9 +48,9 @@ bool HeldJams::stands(const Jam& jam, int32_t heard, int32_t now, const Estimate
   constexpr double kSameRatio = 0.04;
   constexpr int32_t kLongestHeldS = 120;
   const Square square = square_of(jam.index);
-  const bool is_renamed = is_from_before_renaming(heard, now);
-  if (!is_renamed && places_.has_outlived(square, now - heard)) return false;
-  const bool is_unheard = is_renamed || now < grace_until_ || (heard == jam.heard && places_.is_starved(square));
+  const bool lacks_drivers = now < bridged_until_ || is_from_before_renaming(heard, now);
+  if (!lacks_drivers && places_.has_outlived(square, now - heard)) return false;
+  const bool is_unheard = lacks_drivers || now < grace_until_ || (heard == jam.heard && places_.is_starved(square));
   if (estimate.evidence[jam.index] != kJamEvidence) return is_unheard && estimate.evidence[jam.index] < kDrivenEvidence;
   const double ratio = estimate.speeds[jam.index].kmh() / jam.speed.kmh();
   const bool is_due = now - jam.since > kLongestHeldS && std::abs(ratio - 1) > kSameRatio;
@@ -58,6 +58,7 @@ bool HeldJams::stands(const Jam& jam, int32_t heard, int32_t now, const Estimate
 }
 
 void HeldJams::apply(std::span<const Jams::Jammed> found, int32_t now, Estimate& estimate) {
+  if (bridged_until_ == kNotBegun) bridged_until_ = now + kGraceS;
   std::unordered_map<uint32_t, int32_t> heard;
   for (const Jams::Jammed& jam : found) heard[jam.index] = jam.heard;
   for (const Jam& jam : jams_) {

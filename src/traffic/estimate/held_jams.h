@@ -21,8 +21,9 @@ class HeldJams {
 
   // Call it first, once the places are restored.
   void restore(const Estimate& estimate, int32_t now);
-  // Where it is not known who is in the jams, they stand until that can be known again.
-  void give_grace(int32_t now);
+  // It is not known who is in the jams, nor when they were heard. They stand until that can be known again, which
+  // counts from the next estimate, since an outage lies before that.
+  void bridge_gap() { bridged_until_ = kNotBegun; }
   // All drivers got new hashes so long ago. Cars that have stood since look parked, so a jam that was last heard
   // before then stands until somebody drives the road. Its place grows old meanwhile.
   void note_renaming(int64_t ago_s) { renamed_ago_s_ = ago_s; }
@@ -31,9 +32,11 @@ class HeldJams {
   // For Places::note_jams.
   std::map<Square, int64_t> ages_s(int32_t now) const;
 
-  void keep(auto& keeper) { keeper(jams_, grace_until_); }
+  void keep(auto& keeper) { keeper(jams_, grace_until_, bridged_until_); }
 
  private:
+  static constexpr int32_t kNotBegun = INT32_MAX;
+
   struct Jam {
     uint32_t index = 0;
     map::Speed speed;
@@ -53,6 +56,7 @@ class HeldJams {
   // By index.
   std::vector<Jam> jams_;
   int32_t grace_until_ = INT32_MIN;
+  int32_t bridged_until_ = INT32_MIN;
   int64_t renamed_ago_s_ = INT32_MAX;
 };
 
