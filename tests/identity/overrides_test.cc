@@ -5,6 +5,7 @@
 #include "ingest/overrides/named_roads.h"
 #include "ingest/overrides/override_change.h"
 #include "net/json.h"
+#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -140,6 +141,20 @@ TEST(OverrideOnNextMap, AClosureIsLostWithAnyOfItsDirections) {
   EXPECT_THAT(lost(plan(before, kCloseAb)), IsEmpty());
   EXPECT_EQ(value_or_fail(fit_override(divided, both.override().about(), both.roads(), &before)).fit.missing_roads(),
             1);
+}
+
+TEST(OverrideOnNextMap, ARollBackLosesNoClosureThatItsMapHadInFull) {
+  const map::Map first = test::map_of(town().way("AB", "oneway=yes"));
+  const map::Map second = test::map_of(town().way("AB", "oneway=yes").way("BFEA"));
+  const map::Map two_way = test::map_of(town().way("AB").way("BFEA"));
+  const auto lost = [](const snapshot::pb::Order& change, const map::Map& served, const map::Map& next) {
+    return value_or_fail(closed_ways_lost(served, next, change.override().about(), change.roads()));
+  };
+  EXPECT_THAT(lost(plan(second, kCloseFirstWay), two_way, second), IsEmpty());
+  const snapshot::pb::Order older = plan(first, kCloseFirstWay);
+  EXPECT_THAT(lost(older, first, second), IsEmpty());
+  EXPECT_THAT(lost(older, second, two_way), IsEmpty());
+  test::expect_known_bug("refix-rollback-refused-after-second-switch", lost(older, two_way, second).empty());
 }
 
 }  // namespace

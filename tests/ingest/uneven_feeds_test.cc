@@ -111,6 +111,34 @@ TEST_P(FirstMinute, ASenderThatUploadsSeldomAndFailsIsMissed) {
 
 INSTANTIATE_TEST_SUITE_P(, FirstMinute, testing::Values(0, 10, 20, 25, 40, 50), testing::PrintToStringParamName());
 
+class UpgradedFeed : public FedTowns {
+ protected:
+  // Its seals had a place's usual fixes a minute, and its checkpoints nothing on drivers.
+  void take_over_from_0_8_0(int fixes_a_minute) {
+    snapshot::pb::Places& places = *seal_.mutable_places();
+    places.set_counts_drivers(false);
+    for (uint32_t& usual : *places.mutable_usual()) {
+      if (usual != 0) usual = std::lround(4 * std::log2(1 + fixes_a_minute));
+    }
+    estimate_.places = {};
+    take_over();
+  }
+};
+
+TEST_F(UpgradedFeed, ThatWasMostlyLostBeforeStaysOld) {
+  fleets_['A'] = {600};
+  run_for(5min);
+  fleets_['A'] = {30};
+  run_for(11min);
+  take_over();
+  run_for(2min);
+  ASSERT_GT(age_s('A'), 600);
+  // As from 600 cars with a fix every 15 s.
+  take_over_from_0_8_0(2400);
+  run_for(2min);
+  test::expect_known_bug("ops-upgrade-hides-lost-feed", age_s('A') > 600);
+}
+
 using YoungFeed = FedTowns;
 
 TEST_F(YoungFeed, ThatFallsToAHundredthAfter75SecondsIsOld) {
@@ -263,6 +291,14 @@ TEST_F(Uploads, OneFromBeforeALivingFeedAgesItOnlyForItsFirstMinutes) {
   fleets_['D'] = {1};
   run_for(11min);
   EXPECT_GT(age_s('D'), 600);
+}
+
+TEST_F(Uploads, ABackfillFromBeforeALivingFeedDoesNotAgeItWhileItComes) {
+  fleets_ = {{'D', {40}}};
+  run_for(75s);
+  ASSERT_LT(age_s('D'), 6);
+  fleets_['E'] = {.cars = 320, .late_s = 900};
+  test::expect_known_bug("traffic-backfill-degrades-live-feed", ages_during(2min, 'D').second < 60);
 }
 
 TEST_F(Uploads, ABackfillFromBeforeALivingFeedDoesNotAgeItOnceItHasEnded) {
