@@ -144,3 +144,8 @@ acknowledgement, and keeps its limits on freshness and recovery, but counts none
 `Forks.ABatchThatItsWriterBringsBackIsCoveredOnlyOnceAnOwnerHasReadIt` failed after an unrelated change of timing. A trace showed that the owner read the batch 0.4 s
 before it sealed. The test asked the node's report, which is made only now and then. It now asks the owners, with the same seed and assertions.
 A first guess, that the counts were copied too late after a seal, changed nothing.
+
+## A speed file's count of segments after an upgrade
+
+`release_0_9_test` demanded the same list of overrides after an upgrade. Since stored speed files are [fitted again](bugs/admin-old-speed-file-misses-taxis.md) at level 2, they cover
+more segments. The test now lets that one number grow, and compares all else as before.

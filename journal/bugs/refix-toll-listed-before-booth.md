@@ -1,13 +1,14 @@
 # A toll was listed for the free road before a booth
 
-Status: fixed. Found by a tester (a model), in a fix that was never released.
+Status: fixed where a way at the booth has toll tags, and open elsewhere. Found by a tester (a model), in a fix that was never released.
 
 **Seen.** A trip that ended 2.2 km before the booth had a toll, and `avoid` moved its end.
 
 **Cause.** The whole segment before a booth was flagged.
 
-**Fix.** A booth on a way that has toll tags adds nothing to those. At any other, the road is cut at the nodes beside it.
+**Fix.** A booth on a way that has toll tags adds nothing to those. Any other still gives its whole segment a toll.
 
-**Tests.** `Tolls.TheRoadToABoothIsFreeUpToItsLastNode`. `tolled` in that file now finds its segments whether or not the road is cut.
+**Failed attempt.** Cutting the road at the nodes beside such a booth shortened that stretch. But a booth is meant to be no junction (`Barriers.StopCarsUnlessTheyOpenOrAllowThem`),
+and on the changed map of Malta `GpsNoise` gave 0.103% against its limit of 0.1%. It was undone.
 
-**Cost.** Each lone booth adds up to three junctions. The road from the last node before it still counts.
+**Tests.** `Tolls.TheRoadToABoothIsFree`, whose second half is expected to fail.

@@ -64,11 +64,6 @@ class Cutter {
           uses[node] = plain ? Use::kShape : Use::kJunction;
         }
         uses[stretch.front()] = uses[stretch.back()] = Use::kJunction;
-        // So that only the last bit of road before a booth has its toll.
-        for (size_t at = 1; at < stretch.size(); ++at) {
-          if (lone_booths_.contains(stretch[at - 1]) || lone_booths_.contains(stretch[at]))
-            uses[stretch[at - 1]] = uses[stretch[at]] = Use::kJunction;
-        }
       });
     }
     for (const RestrictionRelation& restriction : extract_.restrictions) {
@@ -123,12 +118,10 @@ class Cutter {
       const WayRules::Direction& rules = way.rules.directions[direction];
       if (!rules.open) continue;
       const bool reversed = direction == kBackward;
-      const NodeIndex last = reversed ? nodes.front() : nodes.back();
-      const JunctionId head = junction_at_[last];
+      const JunctionId head = junction_at_[reversed ? nodes.front() : nodes.back()];
       const int flags = rules.flags | (kinds_[head] == NodeRules::Kind::kGate ? Segment::kGateAhead : 0) |
                         (reversed ? Segment::kReversed : 0) | (meets_signal(nodes, direction) ? Segment::kSignal : 0);
-      const bool pays_at_booth =
-          !rules.is_toll_exempt && lone_booths_.contains(last) && extract_.nodes[last].rules.toll[direction];
+      const bool pays_at_booth = !rules.is_toll_exempt && meets_booth(nodes, direction);
       network_.segments.add(Segment{.tail = junction_at_[reversed ? nodes.back() : nodes.front()],
                                     .head = head,
                                     .road = road,
@@ -141,10 +134,20 @@ class Cutter {
     }
   }
 
-  // A signal at the tail is behind the car.
+  // A signal or a booth at the tail is behind the car.
+  static Nodes ahead_in(Nodes nodes, size_t direction) {
+    return nodes.subspan(direction == kForward ? 1 : 0, nodes.size() - 1);
+  }
+
   bool meets_signal(Nodes nodes, size_t direction) const {
-    const Nodes ahead = nodes.subspan(direction == kForward ? 1 : 0, nodes.size() - 1);
-    return std::ranges::any_of(ahead, [&](NodeIndex node) { return extract_.nodes[node].rules.signal[direction]; });
+    return std::ranges::any_of(ahead_in(nodes, direction),
+                               [&](NodeIndex node) { return extract_.nodes[node].rules.signal[direction]; });
+  }
+
+  bool meets_booth(Nodes nodes, size_t direction) const {
+    return std::ranges::any_of(ahead_in(nodes, direction), [&](NodeIndex node) {
+      return extract_.nodes[node].rules.toll[direction] && lone_booths_.contains(node);
+    });
   }
 
   // Unknown for a clipped ferry, whose duration covers more than the file holds.

@@ -4,6 +4,7 @@ import hashlib
 import itertools
 import json
 import random
+import re
 import signal
 import tempfile
 import time
@@ -214,7 +215,11 @@ class SameWeights(unittest.TestCase):
         wait_for("the level to rise", lambda: self.status().get("level") == two_releases_test.LEVEL)
         after = self.next_answer(**noon)
         self.assertEqual(self.exports(KESTREL, before["snapshot"]["id"]), stored)
-        self.assertEqual(self.do(KESTREL, "override", "list").splitlines()[1:], overrides)
+        for new, old in zip(self.do(KESTREL, "override", "list").splitlines()[1:], overrides, strict=True):
+            # At level 2, a speed file is fitted to the other profiles' segments too.
+            new, old = (re.split(r"(?<=speed_file on )(\d+)", line) for line in (new, old))
+            self.assertEqual(new[::2], old[::2])
+            self.assertGreaterEqual(list(map(int, new[1::2])), list(map(int, old[1::2])))
         self.assertNotIn("degraded", after["snapshot"])
         self.assertAlmostEqual(sum(after["durationsMs"]) / sum(before["durationsMs"]), 1, delta=0.02)
         self.assertEqual(self.cluster.crashes, [])
