@@ -8,9 +8,9 @@ Status: fixed, with a gap. Found by a tester (a model) in the [new ranking](../l
 
 **Fix.** For a file that the seal lacks, a slot takes a speed for the probes' only if it is under half of what the week and the vendors give now.
 
-**Gap.** That is an inference. By the code, a jam that probes show and that the week or a vendor has too, or a mild one, gives way to the file in slots until the file starts. There is no test of that.
+**Gap.** That is an inference. By the code, a jam that probes show and that the week or a vendor has too, or a mild one, gives way to the file in slots until the file starts.
 The exact way is a blob of the evidence in each seal of a region with such a file, kept for answers and archived. It was not built.
 
-**Test.** `LaterFile.GivesWayToNoRoadThatIsSlowWithoutProbes`.
+**Test.** `LaterFile.GivesWayToNoRoadThatIsSlowWithoutProbes`. `LaterFile.GivesWayToAMildJamAsOneThatHasStartedDoes` is an expected failure.
 
 **Cost.** Such a region's slots of the next three hours take a second forecast, and read the vendors' blobs.

@@ -18,7 +18,8 @@ that leaves out `segmentsPassed` seldom has the earlier part: 2 of those 73 rema
 **Attempt.** Without asking for a heading, 592 drivers with none had over 40 m left, for 983. But 42 of 12,348 noisy fixes from before the
 destination counted as arrived, for 35. That is the worse error, so it was not kept.
 
-**Test.** `Placing.NavigateTakesADriverJustPastTheDestinationForArrivedBesideAnEarlierPartOfTheRoute`, which also has the expected failure.
+**Test.** `Placing.NavigateTakesADriverJustPastTheDestinationForArrivedBesideAnEarlierPartOfTheRoute`.
+`Trails.NavigateTakesADriverJustPastTheDestinationForArrivedWithNoTrail` is an expected failure.
 
 **Cost.** With GPS errors of 3 to 10 m, 4 of 12,408 fixes with a heading from within 60 m of the destination count as arrived too soon, for 3.
 Snapshots of 0.5.0 and before keep their answer. No format changes.

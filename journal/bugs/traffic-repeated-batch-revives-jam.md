@@ -21,5 +21,6 @@ and on none of 1,800 after.
 **Limits.** A driver who has been silent for over 10 minutes is forgotten. Its repeats raise no jam, and weigh a thousandth in a
 speed, but count again in the wait at a light. By reading, a repeat also counts if it comes later than its clock is ahead, while
 newer fixes of that phone are still ahead.
+`BrokenFeed.ABatchThatIsSentAgainAfterTenSilentMinutesChangesNoWait` is an expected failure: a wait of 5 s becomes 8 s.
 
 **Cost.** About 10 bytes in each seal for each such spell, and 6 for each driver.

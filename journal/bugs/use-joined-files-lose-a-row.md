@@ -23,6 +23,7 @@ there the first line is bad only if the next is narrower, or if there is none. A
 **Tests.** `Overrides.RowsThatMatchNothingAreCountedWithTheirReason`, `Overrides.ARowThatRunsOnFromASpeedsDecimalsIsRefused`,
 `ProbeReader.RefusesTwoRowsOnOneLineWithoutAHeaderToo`, `ProbeReader.RefusesTwoRowsOnTheFirstLine`,
 `ProbeReader.TakesFurtherColumnsWithATimeAndAPlaceForNoRow`.
+`Overrides.AClosureThatRunsOnFromARateOrACommentIsNotLost` is an expected failure.
 
 **Cost.** A file that used a huge speed to mean "as fast as can be" is refused. So is a true row that has decimals in
 its speed, a whole rate over 1,000 and a bare number as its comment. In a probe file with no header whose further columns hold

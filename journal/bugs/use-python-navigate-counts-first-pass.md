@@ -10,5 +10,6 @@ Status: fixed. Found by a tester (a model) while driving routes round a block, w
 itself, as a route may be used for several drivers or guesses. So a program that sends the whole route each time still gets the first pass.
 
 **Test.** `test_python_can_leave_out_the_segments_that_a_driver_has_passed` in `tests/end_to_end/clients_test.py`.
+`Navigate.TimesADriverWhoHasComeRoundTheBlockFromTheLastPass` is an expected failure.
 
 **Cost.** None.

@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "ingest/history/week_keeper.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
 
@@ -91,6 +92,15 @@ TEST_F(BorrowedWeek, AFewMotorbikesLeanOnTheCars) {
   live(1, 3, 1.5);
   live(2 * kSlotsInDay + 20, 3);
   EXPECT_NEAR(pace_tomorrow(kMotorbike), 3, 0.15);
+}
+
+TEST_F(BorrowedWeek, MotorbikesThatRodeOnceStillFollowTheCarsWeeksLater) {
+  live(1, 2, 2);
+  live(7 * kSlotsInDay, 2);
+  EXPECT_NEAR(pace_tomorrow(kMotorbike), 2, 0.1);
+  live(14 * kSlotsInDay, 4);
+  EXPECT_GT(pace_tomorrow(kCar), 3);
+  test::expect_known_bug("week-motorbikes-stop-following-cars", pace_tomorrow(kMotorbike) > 0.9 * pace_tomorrow(kCar));
 }
 
 TEST_F(BorrowedWeek, AVendorsRowsAreNoProbesOfMotorbikes) {

@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "import/drawn_osm.h"
+#include "support/known_bug.h"
 
 namespace kestrel::import {
 namespace {
@@ -91,6 +92,25 @@ TEST(Restrictions, ViaWaysBindOnlyCarsThatCameAllTheWay) {
   for (const char* other : {"FGC", "EFGC", "BFGH", "CGFB"}) EXPECT_TRUE(streets.allow(other)) << other;
   EXPECT_EQ(streets.copies(), 1);
   EXPECT_TRUE(streets.network.segments[streets.find("FG").next()].has(map::Segment::kCopy));
+}
+
+TEST(Restrictions, ViaWaysBindACarThatStartsOnThemAndCanHaveComeNoOtherWay) {
+  DrawnOsm osm{{"G A B C E H", "    F D    "}};
+  osm.way("AB", "oneway=yes")
+      .way("BC", "oneway=yes")
+      .way("BF", "oneway=yes")
+      .way("CD")
+      .way("CE")
+      .way("ED")
+      .way("DF")
+      .way("FA")
+      .way("AG")
+      .way("EH");
+  const Streets streets = osm.restriction("restriction=no_right_turn", {"AB", "BC", "CD"}).import();
+  EXPECT_EQ(streets.report.restrictions, 1);
+  EXPECT_TRUE(streets.has("BC"));
+  EXPECT_FALSE(streets.allow("ABCD"));
+  test::expect_known_bug("exact-start-within-restriction-is-unbound", !streets.allow("BCD"));
 }
 
 TEST(Restrictions, ViaWaysMayBeListedInAnyOrder) {

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "import/drawn_osm.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 
 namespace kestrel::import {
@@ -64,6 +65,19 @@ TEST(Steps, ACyclistIsToldWhereToWalkAndWhereToRideAgain) {
   osm.way("AB", "name=Long").way("BC", "name=Long,oneway=-1").way("CD", "name=Long");
   EXPECT_THAT(words_along(osm, "ABCD", Profile::kBicycle),
               ElementsAre("notification straight|Long||", "notification straight|Long||"));
+}
+
+TEST(Steps, ACyclistIsToldToWalkInTheHoursWhenAStreetMayNotBeRidden) {
+  const auto mode_at_walking_pace = [](std::string_view tags) {
+    const map::Map map = test::make_map(DrawnOsm{{"A B"}}.way("AB", tags).import({}, {Profile::kBicycle}).network);
+    const SegmentId id{0};
+    const directions::Leg leg{
+        {id, directions::pieces_of(map, id, 0, map::Position::kEnd), 100, map.weight(id, map::kPushingSpeed).ms()}};
+    return steps_of(map, leg).front().words.mode();
+  };
+  EXPECT_EQ(mode_at_walking_pace("bicycle=dismount"), "pushing bike");
+  test::expect_known_bug("user-timed-rule-stops-walked-bicycle",
+                         mode_at_walking_pace("bicycle:conditional=dismount @ (10:00-18:00)") == "pushing bike");
 }
 
 TEST(Steps, AnEntranceIsNoExitThoughABicycleMayBeWalkedThere) {

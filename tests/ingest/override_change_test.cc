@@ -7,6 +7,7 @@
 #include "ingest/overrides/road_choice.h"
 #include "net/json.h"
 #include "snapshot/overrides.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
 #include "support/town.h"
@@ -166,6 +167,14 @@ TEST_F(Overrides, ARowThatRunsOnFromASpeedsDecimalsIsRefused) {
     EXPECT_THAT(refusal(speed_file(first + "1000000066,1000000068,0\n")), HasSubstr("is a line end missing?"));
   for (const char* row : {"65,66,30.5,2000\n", "65,66,30.5,2000,rain\n", "65,66,30.5,8,17\n", "65,66,30.5,x,17\n"})
     EXPECT_THAT(kmh(speed_file(row)), UnorderedElementsAre(Pair("AB", 30.5))) << row;
+}
+
+TEST_F(Overrides, AClosureThatRunsOnFromARateOrACommentIsNotLost) {
+  for (const std::string first : {"65,66,30,8", "65,66,30,8,rain"}) {
+    EXPECT_THAT(kmh(speed_file(first + "\n66,68,0\n")), UnorderedElementsAre(Pair("AB", 30), Pair("BD", 0)));
+    const v1::SetOverrideRequest joined = speed_file(first + "66,68,0\n");
+    test::expect_known_bug("use-joined-files-lose-a-row", refusal(joined) != "accepted" || kmh(joined).contains("BD"));
+  }
 }
 
 TEST(NodeFinder, TakesTheRoadThatCanBeDrivenFromTheOneNodeToTheOther) {

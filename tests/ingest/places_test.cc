@@ -4,6 +4,7 @@
 #include "base/random.h"
 #include "ingest/fed_towns.h"
 #include "ingest/loss_watch.h"
+#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -17,6 +18,23 @@ TEST_F(PlacesTest, AQuietStreetInALiveTownIsFreshAndATownWithNoProbesIsNot) {
   EXPECT_LT(age_s('B'), 2);
   EXPECT_EQ(age_s('C'), kUnknown);
   EXPECT_EQ(famine(), "");
+}
+
+TEST_F(PlacesTest, APlaceWithNoProbesIsNotFreshSixKilometresFromTheNearestCar) {
+  run_for(12min);
+  const auto age_east_s = [&](double metres) { return age_at_s(Plane{town_.place('A')}.to_coordinate({metres, 0})); };
+  EXPECT_EQ(age_east_s(12'000), kUnknown);
+  test::expect_known_bug("traffic-town-beside-live-one-is-fresh", std::min(age_east_s(6900), age_east_s(-6000)) > 600);
+}
+
+TEST_F(PlacesTest, ALargeSenderThatIsAlwaysLateShowsWhenItJoinsALivingPlace) {
+  fleets_ = {{'D', {8}}};
+  run_for(30min);
+  fleets_['E'] = {.cars = 100, .late_s = 700};
+  run_for(30min);
+  test::expect_known_bug("traffic-late-sender-passes-as-fresh", age_s('D') > 600);
+  run_for(70min);
+  EXPECT_GT(age_s('D'), 600);
 }
 
 TEST_F(PlacesTest, ParkedPhonesKeepNoPlaceFresh) {

@@ -5,6 +5,7 @@
 #include "closures/reference.h"
 #include "map/open_turns.h"
 #include "query/closures.h"
+#include "support/known_bug.h"
 #include "support/town.h"
 
 namespace kestrel::query {
@@ -83,6 +84,14 @@ TEST_P(HighStreet, ASideStreetThatIsShutInIsNeitherLeftNorEntered) {
   ASSERT_EQ(reply.unreachable_size(), 4);
   EXPECT_THAT(reply.unreachable(0).reason(), testing::HasSubstr("closures shut it in"));
   EXPECT_EQ(all_closed().route({at("AB", 0.5), at("SP", 0.5)})->moved_size(), 1);
+}
+
+TEST_P(HighStreet, ADriverWhoIsShutInGetsToAPickupInTheSameStreet) {
+  v1::MatrixRequest request;
+  *request.add_sources() = at("SP", 0.2, true);
+  *request.add_targets() = at("SP", 0.7);
+  EXPECT_NEAR(closing({}).matrix(request).durations_ms(0), 5000, 100);
+  test::expect_known_bug("exact-shut-in-driver-gets-no-time", all_closed().matrix(request).durations_ms(0) > 0);
 }
 
 TEST_P(HighStreet, AWaypointThatIsShutInStaysIfTheRouteCanGoOnFromThere) {

@@ -3,6 +3,7 @@
 #include "client/fixes.h"
 #include "import/read_osm.h"
 #include "query/closures.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 #include "support/town.h"
@@ -194,6 +195,21 @@ TEST_F(NavigateWithAStop, ChangesARouteThatDoesNotMakeIt) {
   *trip.add_stops() = point_on(map, town.position("FG", 0.5), false);
   EXPECT_EQ(open.navigate(trip)->current().problem(), "other_destination");
   EXPECT_EQ(open.navigate(trip)->best().legs_size(), 3);
+}
+
+TEST(Navigate, TimesADriverWhoHasComeRoundTheBlockFromTheLastPass) {
+  const test::Town town{"A->-B\n|   |\nD---C"};
+  const map::Map& map = town.map();
+  Closures open{map, {}};
+  const std::vector points{point_on(map, town.position("AB", 0.9), true),
+                           point_on(map, town.position("AB", 0.5), false)};
+  v1::NavigateRequest trip = trip_along(map, points, value_or_fail(open.route(points)));
+  ASSERT_EQ(trip.segments_size(), 5);
+  *trip.mutable_position() = point_on(map, town.position("AB", 0.2), false);
+  const auto left_ms = [&] { return value_or_fail(open.navigate(trip)).current().duration_ms(); };
+  test::expect_known_bug("use-python-navigate-counts-first-pass", left_ms() < 7000);
+  trip.mutable_segments()->erase(trip.segments().begin(), trip.segments().end() - 1);
+  EXPECT_NEAR(left_ms(), 6000, 50);
 }
 
 TEST(Navigate, NeverCallsANewRouteClosedWhateverTheTrail) {

@@ -6,6 +6,7 @@
 #include "overlay/all_costs.h"
 #include "query/matrix_job.h"
 #include "query/navigate_job.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "tools/check/placing.h"
 
@@ -186,6 +187,14 @@ TEST_F(Trails, NavigateTellsArrivingFromAnEarlierPartBesideItByTheTrail) {
   const v1::Remainder left = navigate({"BC", "CF", "FE"}, '3', driver());
   EXPECT_EQ(left.problem(), "");
   EXPECT_EQ(left.distance_m(), 0);
+}
+
+TEST_F(Trails, NavigateTakesADriverJustPastTheDestinationForArrivedWithNoTrail) {
+  car_.along("BC").along("CF").along("FE", 0, 0.44);
+  EXPECT_EQ(navigate({"BC", "CF", "FE"}, '3', alone(driver())).distance_m(), 0);
+  drift({0, 15});
+  test::expect_known_bug("exact-navigate-misses-arrival",
+                         navigate({"BC", "CF", "FE"}, '3', alone(driver())).distance_m() < 40);
 }
 
 TEST(RandomTrails, WhatAThreadHasPlacedBeforeChangesNothing) {

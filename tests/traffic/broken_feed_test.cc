@@ -336,6 +336,36 @@ TEST(BrokenFeed, OrdinaryTrafficThatIsSentAgainToANewOwnerChangesNothing) {
   EXPECT_EQ(outcome(true), outcome(false));
 }
 
+TEST(BrokenFeed, ABatchThatIsSentAgainAfterTenSilentMinutesChangesNoWait) {
+  const auto delay_s = [](std::optional<int> again_s) {
+    Street street{kMain, {.has_lights = true}};
+    street.drive_past_signal(60, 40, 12, 200);
+    for (const auto& [at_s, fix] : std::multimap{street.uploads()}) {
+      if (again_s) street.upload(fix, *again_s);
+    }
+    street.drive_every(20, street.free_flow(), 400, 1200);
+    street.run_until(1200);
+    return street.delay_s();
+  };
+  EXPECT_NEAR(delay_s(450), delay_s({}), 1);
+  test::expect_known_bug("traffic-repeated-batch-revives-jam", std::abs(delay_s(1050) - delay_s({})) < 1);
+}
+
+TEST(BrokenFeed, ANewOwnerLearnsTheHalfHourUnderWay) {
+  const auto roads_learned = [](bool changes_owner) {
+    Street street{kMain};
+    street.drive_every(30, street.queue(0, 2000, 7), 0, 300);
+    street.run_until(900);
+    if (changes_owner) street.take_over_exactly();
+    street.run_until(1805);
+    size_t roads = 0;
+    for (const history::Lesson& lesson : street.traffic().take_lessons()) roads += lesson.roads.size();
+    return roads;
+  };
+  EXPECT_GT(roads_learned(false), 0);
+  test::expect_known_bug("week-new-owner-loses-half-hour", roads_learned(true) > 0);
+}
+
 TEST(BrokenFeed, ClocksThatAreBehindHideNoStandstill) {
   using Clocks = std::vector<double>;
   for (const Clocks& behind_s : {Clocks{0, 90, 150}, {150, 150, 150}, {180, 180, 180, 180}, {280, 0, 400}}) {

@@ -1,6 +1,7 @@
 // Devices that misreport in ordinary ways, on a road of 2 km that takes 133 s in free flow.
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
 #include "traffic/street.h"
 
 namespace kestrel::traffic {
@@ -44,13 +45,15 @@ void pinned_while_standing(std::vector<Fix>& fixes) {
   sending_each_place(1)(fixes);
 }
 
-void every_ten_metres(std::vector<Fix>& fixes) {
-  Coordinate sent;
-  std::erase_if(fixes, [&sent](const Fix& fix) {
-    if (distance_m(sent, fix.place) < 10) return true;
-    sent = fix.place;
-    return false;
-  });
+Device every_metres(double metres) {
+  return [metres](std::vector<Fix>& fixes) {
+    Coordinate sent;
+    std::erase_if(fixes, [&](const Fix& fix) {
+      if (distance_m(sent, fix.place) < metres) return true;
+      sent = fix.place;
+      return false;
+    });
+  };
 }
 
 // A car halts every 15 s from second 100 on, each 24 m behind the last.
@@ -137,15 +140,33 @@ TEST(Devices, AStandstillShowsThoughItsCarsAreSilent) {
   for (const Road& road : {kMain, kMotorway, kSideStreet}) {
     Street street{road};
     form_standstill(street, 40);
-    send_through(every_ten_metres, street);
+    send_through(every_metres(10), street);
     EXPECT_GT(street.delays(260, 700).least_s, 100) << road;
   }
+}
+
+TEST(Devices, AStandstillOfFiveSilentCarsShows) {
+  const auto delay_s = [](bool are_silent) {
+    Street street{kMain};
+    form_standstill(street, 5);
+    if (are_silent) send_through(every_metres(10), street);
+    return street.delays(280, 600).most_s;
+  };
+  EXPECT_GT(delay_s(false), 100);
+  test::expect_known_bug("traffic-silent-standstill-unseen", delay_s(true) > 100);
+}
+
+TEST(Devices, AStandstillShowsThoughItsCarsReportOnlyEveryHundredMetres) {
+  Street street{kMain};
+  form_standstill(street, 40);
+  send_through(every_metres(100), street);
+  test::expect_known_bug("traffic-silent-standstill-unseen", street.delays(260, 700).least_s > 100);
 }
 
 TEST(Devices, AStandstillOfSilentCarsEndsWhenTheyDriveOn) {
   Street street{kMain};
   for (int car = 0; car < 25; ++car) street.drive(street.queue(1100 - 24 * car, 99, 0.0, 0, 320), 15 * car);
-  send_through(every_ten_metres, street);
+  send_through(every_metres(10), street);
   EXPECT_GT(street.delays(260, 320).least_s, 100);
   EXPECT_LT(street.delays(410, 500).most_s, 45);
 }
@@ -155,7 +176,7 @@ TEST(Devices, CarsThatParkInSilenceWhileOthersPassAreNoJam) {
     Street street{kMain};
     form_standstill(street);
     street.drive_every(passer_every_s, street.free_flow(), 0, 500);
-    send_through(every_ten_metres, street);
+    send_through(every_metres(10), street);
     EXPECT_LT(street.delays(5, 500).most_s, 45) << passer_every_s;
   }
 }
@@ -163,7 +184,7 @@ TEST(Devices, CarsThatParkInSilenceWhileOthersPassAreNoJam) {
 TEST(Devices, CarsThatAreSilentAtARedLightAreNoJam) {
   Street street{kMain, {.has_lights = true}};
   street.drive_past_signal(90, 60, 12, 600);
-  send_through(every_ten_metres, street);
+  send_through(every_metres(10), street);
   EXPECT_LT(street.delays(5, 600).most_s, 90);
 }
 
@@ -286,6 +307,30 @@ TEST(Devices, FixesThatAreSentAgainUnderAFastClockChangeNothing) {
     twice.run_until(second);
     ASSERT_EQ(once.estimate().speeds, twice.estimate().speeds) << second;
   }
+}
+
+TEST(Devices, AFastClockMakesNoFeedYoungerThatIsLateFromItsStart) {
+  const auto age_s = [](double clock_ahead_s) {
+    Street street{kMain};
+    street.drive_every(6, street.queue(0, 2000, 7), 0, 400, {.upload_delay_s = 700, .clock_ahead_s = clock_ahead_s});
+    street.run_until(1000);
+    return 1000 - (street.traffic().places().times().newest_unix_ms - Scene::kStartUnixMs) / 1000;
+  };
+  EXPECT_GE(age_s(0), 700);
+  test::expect_known_bug("traffic-fast-clock-hides-late-feed", age_s(280) > 600);
+}
+
+// The cars creep along until second 320, and their clocks are put right at 300.
+TEST(Devices, AStandstillShowsJustAfterItsCarsClocksWerePutBack) {
+  const auto added_delay_s = [](int64_t ahead_ms) {
+    Street street{kMain};
+    street.drive_every(4, [](double, double second) { return second < 320 ? 4.0 : 0.0; }, 0, 80);
+    for (auto& [at_s, fix] : street.uploads()) fix.unix_ms += at_s < 300 ? ahead_ms : 0;
+    const double before_s = street.delays(300, 300).most_s;
+    return street.delays(440, 540).most_s - before_s;
+  };
+  EXPECT_GT(added_delay_s(0), 200);
+  test::expect_known_bug("traffic-clock-put-back-mutes-driver", added_delay_s(280'000) > 200);
 }
 
 }  // namespace
