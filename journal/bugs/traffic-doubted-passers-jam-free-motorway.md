@@ -1,6 +1,6 @@
 # Beside a ramp, a few cars on the shoulder could jam a free motorway
 
-Status: partly fixed. What is left has no test, as such scenes are now [judged by real trips](../real-trips.md).
+Status: partly fixed.
 Found by a tester (a model) while trying to break [the fix for hidden standstills](traffic-free-ramp-hides-motorway-standstill.md).
 That fix caused it, and no release had it.
 
@@ -30,7 +30,7 @@ On a cluster, all 12 of the tester's cases now give at most 5 s, but for two tha
 **Tests.** `Ramps.NorAreTheyWherePassersAreFew` and `Ramps.NorIsAQueueOnOneThatWasEnteredAtSpeed`.
 
 **Left.** Eight cars on the shoulder, with a passer every 60 s and an error about as large as the distance to the ramp, are a jam in
-35 to 48% of answers. It takes several such passers to tell the roads apart. `Ramps.NorAreManyWhereTheErrorReachesTheRamp` is
+35 to 48% of answers. It takes several such passers to tell the roads apart. `Ramps.ManyCarsOnTheShoulderAreNoJamWhereTheErrorReachesTheRamp` is
 expected to fail.
 
 **Failed attempt.** Doubling what a passer's speed counts for brought those to 18 to 33%. But four cars that blocked the motorway,

@@ -1,6 +1,6 @@
 # A ramp's jam showed on the motorway beside it
 
-Status: partly fixed. What is left has no test, as such scenes are now [judged by real trips](../real-trips.md).
+Status: partly fixed.
 Found by a tester (a model) while testing 0.5.0. It was seen in 3 of 38 replays, and then brought about with a ramp
 10 m from its motorway and 8 m of GPS error.
 
@@ -46,7 +46,7 @@ These are wrong answers on 300 random streets of each kind, with seeds on which 
 The last two rows are its cost. With 100 s in place of 150 the fifth was a point worse. Asking that a later car has got past the
 standing ones lost two thirds of the gain, and saved little.
 
-**Left.** Where both stand, only their places tell the two lines apart. `Ramps.NorIfBothStand` is expected to fail.
+**Left.** Where both stand, only their places tell the two lines apart. `Ramps.AStandstillOnBothShowsOnTheMotorway` is expected to fail.
 
 A further attempt kept the cars that are matched to the motorway on it, if three had stood for a minute with their own fixes near its line. Each form
 jammed free motorways, so it was undone. These are wrong answers on 300 random streets of each kind, with untuned seeds, 8 to 30 cars on the ramp and no passers.

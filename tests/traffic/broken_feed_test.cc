@@ -366,6 +366,19 @@ TEST(BrokenFeed, ANewOwnerLearnsTheHalfHourUnderWay) {
   test::expect_known_bug("week-new-owner-loses-half-hour", roads_learned(true) > 0);
 }
 
+TEST(BrokenFeed, CarsThatHaltJustBeforeATakeoverLeaveTheOtherSideOfTheRoadFree) {
+  const auto other_side_kmh = [](int stood_s) {
+    Street street{kMain};
+    for (int car = 0; car < 12; ++car) street.halt(car, 200, {.has_sensors = false});
+    street.run_until(200 + stood_s);
+    street.take_over();
+    street.run_until(450);
+    return street.kmh("GF");
+  };
+  EXPECT_GT(other_side_kmh(20), 40);
+  test::expect_known_bug("traffic-new-owner-jams-other-side", other_side_kmh(5) > 40);
+}
+
 TEST(BrokenFeed, ClocksThatAreBehindHideNoStandstill) {
   using Clocks = std::vector<double>;
   for (const Clocks& behind_s : {Clocks{0, 90, 150}, {150, 150, 150}, {180, 180, 180, 180}, {280, 0, 400}}) {

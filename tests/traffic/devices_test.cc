@@ -233,11 +233,26 @@ void expect_no_jam_through(const Device& gateway) {
 
 TEST(Devices, AGatewayThatFreezesAndRepeatsTheLastPlacesMakesNoJam) { expect_no_jam_through(frozen_from_400); }
 
+void frozen_with_speeds_of_zero(std::vector<Fix>& fixes) {
+  frozen_from_400(fixes);
+  for (Fix& fix : fixes) fix.speed_m_s = fix.unix_ms > Scene::kStartUnixMs + 400'000 ? 0 : fix.speed_m_s;
+}
+
 TEST(Devices, AFrozenGatewayThatGivesItsRepeatsASpeedOfZeroMakesNoJam) {
-  expect_no_jam_through([](std::vector<Fix>& fixes) {
-    frozen_from_400(fixes);
-    for (Fix& fix : fixes) fix.speed_m_s = fix.unix_ms > Scene::kStartUnixMs + 400'000 ? 0 : fix.speed_m_s;
-  });
+  expect_no_jam_through(frozen_with_speeds_of_zero);
+}
+
+TEST(Devices, NorDoesItMakeOneForANewOwnerThatHasOnlyASummary) {
+  const auto delay_s = [](bool changes_owner) {
+    Street street{kMain};
+    street.drive_every(3, street.free_flow(), 0, 400);
+    send_through(frozen_with_speeds_of_zero, street);
+    street.run_until(450);
+    if (changes_owner) street.take_over();
+    return street.delays(455, 900).most_s;
+  };
+  EXPECT_LT(delay_s(false), 30);
+  test::expect_known_bug("traffic-frozen-gateway-makes-jam", delay_s(true) < 30);
 }
 
 TEST(Devices, SlowTrafficTakesItsTimeThoughPlacesAreRoundedOrVague) {
@@ -261,6 +276,15 @@ TEST(Devices, SlowTrafficTakesItsTimeThoughPlacesAreRoundedOrVague) {
       EXPECT_LT(delays.most_s, true_s + 75) << m_s << " m/s, every " << every_s;
     }
   }
+}
+
+TEST(Devices, TrafficAt18KmhTakesItsTimeThoughPlacesAreVague) {
+  Street street{kMain};
+  street.drive_every(12, [](double, double) { return 5.0; }, 0, 700);
+  for (auto& [at_s, fix] : street.uploads()) fix = {fix.driver, fix.unix_ms, fix.place, fix.heading, 0, 50};
+  const double seconds = 2000 / kMain.m_s() + street.delays(600, 700).least_s;
+  EXPECT_GT(seconds, 250);
+  test::expect_known_bug("traffic-vague-places-shorten-slow-traffic", seconds > 360);
 }
 
 TEST(Devices, AFirstPlaceThatWasAlreadyOldMakesNoRoadFaster) {

@@ -1,6 +1,7 @@
 // A ramp runs beside its motorway, within GPS error of it.
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
 #include "traffic/scene.h"
 
 namespace kestrel::traffic {
@@ -208,6 +209,20 @@ TEST(Ramps, NorIsAQueueOnOneThatWasEnteredAtSpeed) {
     EXPECT_LT(road.share_jammed(200, 900), error_m < 0.8 * apart_m ? 0.05 : 0.2)
         << apart_m << " m apart, error " << error_m << " m";
   }
+}
+
+TEST(Ramps, AStandstillOnBothShowsOnTheMotorway) {
+  Bypassed road{7, 3};
+  for (int car = 0; car < 20; ++car) road.add({"ABEFCD", 160.0 + 4 * car, {{20, 58 - 0.4 * car}, {0, 700}}, 4, 3});
+  road.add_standing(5, 3);
+  test::expect_known_bug("traffic-ramp-jam-shows-on-motorway", road.share_jammed(400, 900) > 0.95);
+}
+
+TEST(Ramps, ManyCarsOnTheShoulderAreNoJamWhereTheErrorReachesTheRamp) {
+  Bypassed road{10, 9};
+  road.add_flow("ABCD", 0, 900, 60, 27);
+  road.add_standing(8);
+  test::expect_known_bug("traffic-doubted-passers-jam-free-motorway", road.share_jammed(440, 900) < 0.05);
 }
 
 }  // namespace

@@ -1,0 +1,9 @@
+# A frozen gateway can make a false jam
+
+Status: open. Found by reading the design (a model), and then shown by a test.
+
+**Seen.** A gateway repeats drivers' last places with new times and a speed of 0. The road stays free until a takeover with only a summary, and is then slowed.
+
+**Cause.** A summary [lacks the note that a place has only been repeated](../devices.md#a-speed-of-0-where-a-car-was-driving). [Other such jams](../devices.md#a-frozen-gateway) have no test.
+
+**Test.** `Devices.NorDoesItMakeOneForANewOwnerThatHasOnlyASummary` is an expected failure.
