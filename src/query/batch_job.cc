@@ -23,6 +23,8 @@ using client::with_request;
 constexpr int kPointsTogether = 64;
 // Their pieces go before other nodes' trips, so a batch must not send thousands at once.
 constexpr size_t kCrossingCallsAtOnce = 16;
+// Metrics that the batch itself has just used count as in steady use for 3 s.
+constexpr Duration kPatienceForRoom = 5s;
 // A server sends no larger answer. The limits on a request bound its matrices, but not how long its routes are.
 constexpr size_t kMostRouteMiB = 192;
 
@@ -252,7 +254,9 @@ net::Task<Result<>> BatchJob::finish(Instant deadline) {
   outcome_ = {};
   // Shares that were turned down add to the crossing calls.
   while (has_open_calls() && tools_.scope.now() < deadline) {
-    const std::vector<net::Future<std::monostate>> lanes(std::min(crossing_.size(), kCrossingCallsAtOnce));
+    if (pace_ == Pace::kWindingDown) pace_ = Pace::kOneByOne;
+    const size_t most_lanes = pace_ == Pace::kOneByOne ? 1 : kCrossingCallsAtOnce;
+    const std::vector<net::Future<std::monostate>> lanes(std::min(crossing_.size(), most_lanes));
     for (const auto& ended : lanes) tools_.scope.spawn(work_off_crossing_calls(deadline, ended));
     const std::vector<Share> sent = std::exchange(shares_, {});
     for (const Share& share : sent) {
@@ -273,7 +277,7 @@ net::Task<Result<>> BatchJob::finish(Instant deadline) {
 }
 
 net::Task<> BatchJob::work_off_crossing_calls(Instant deadline, net::Future<std::monostate> ended) {
-  while (!crossing_.empty() && outcome_ && !stopped_ && tools_.scope.now() < deadline) {
+  while (!crossing_.empty() && outcome_ && !stopped_ && pace_ != Pace::kWindingDown && tools_.scope.now() < deadline) {
     const int call = crossing_.back();
     crossing_.pop_back();
     try {
@@ -303,8 +307,19 @@ net::Task<> BatchJob::solve_across_regions(int call, Request request, Instant de
 template <typename Request>
 net::Task<> BatchJob::solve_under_metric(int call, const Request& request, Instant deadline) {
   MetricCallFor<Request> under{staged_, request, tools_};
-  const Result<> solved = co_await under.solve(deadline);
-  solved ? settle(call, under.take_answer()) : note_failure(solved.error());
+  Result<> solved = co_await under.solve(deadline);
+  const Instant last_try = std::min(deadline, tools_.scope.now() + kPatienceForRoom);
+  while (pace_ == Pace::kOneByOne && request_.calls_size() > 1 && !stopped_ && !solved) {
+    const Duration pause = solved.error().retry_after;
+    if (solved.error().code != Code::kResourceExhausted || pause <= 0s || tools_.scope.now() + pause >= last_try) break;
+    co_await tools_.scope.sleep(pause);
+    solved = co_await under.solve(deadline);
+  }
+  if (solved) co_return settle(call, under.take_answer());
+  if (solved.error().code != Code::kResourceExhausted || pace_ == Pace::kOneByOne)
+    co_return note_failure(solved.error());
+  pace_ = Pace::kWindingDown;
+  crossing_.push_back(call);
 }
 
 void BatchJob::note_failure(const Error& piece) {

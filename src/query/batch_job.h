@@ -73,6 +73,9 @@ class BatchJob {
   std::vector<Share> shares_;
   // Open calls that need a region which is not held or not customized, and that are in no share.
   Indexes crossing_;
+  // Calls that wait together hold their metrics together. Once one has found no room, the rest go one by one.
+  enum class Pace : uint8_t { kTogether, kWindingDown, kOneByOne };
+  Pace pace_ = Pace::kTogether;
   Result<> outcome_;
 };
 

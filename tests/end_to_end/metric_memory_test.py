@@ -1,4 +1,4 @@
-"""A query node whose --metric-memory holds only a part of one slot."""
+"""A query node whose --metric-memory is too small for what is asked."""
 
 import time
 import unittest
@@ -17,6 +17,18 @@ class MetricMemory(ClusterTest):
         self.assertEqual(status, 429, reply)
         self.assertIn("--metric-memory", reply["message"])
         self.call("Matrix", wide | {"sources": self.middles[:1], "targets": self.middles[:1]})
+
+
+class RoomForAFewSlots(ClusterTest):
+    query_nodes = 1
+    node_flags = ("--metric-memory", 9_000_000)
+
+    def test_a_batch_of_departures_leaves_room_for_its_own_calls(self):
+        tomorrow = int(time.time() + 86_400) * 1000
+        points = [self.middles[0], self.middles[-1]]
+        calls = [{"route": {"points": points, "departUnixMs": tomorrow + slot * 1_800_000}} for slot in range(48)]
+        results = self.call("Batch", {"calls": calls})["results"]
+        self.assertEqual([list(result) for result in results], [["route"]] * len(calls))
 
 
 if __name__ == "__main__":

@@ -8,6 +8,7 @@
 #include "map/geometry.h"
 #include "net/echo_server.h"
 #include "overlay/labels.h"
+#include "query/metrics/metric_keeper.h"
 #include "query/region_work.h"
 #include "snapshot/format.h"
 #include "support/maps.h"
@@ -168,6 +169,49 @@ std::string without_snapshot(Result<Response> answer) {
   if (!answer) return answer.error().message;
   answer->clear_snapshot();
   return answer->ShortDebugString();
+}
+
+TEST(Engine, RefusesALargeMatrixThatHasNoRoomToWaitForSlots) {
+  const map::Map map = test::make_map(test::grid_network(4, 4, 500, Coordinate::from_degrees(10, 45)));
+  Staged staged = stage(map, 7, [](SegmentId) { return map::Speed::from_kmh(36); });
+  std::const_pointer_cast<snapshot::Snapshot>(staged.snapshot)->manifest.set_version(snapshot::manifest_version(1));
+  for (const RegionId region : map.regions()) {
+    const size_t segments = map.region(region).segments.size();
+    staged.speeds.add(std::make_shared<const snapshot::RegionSpeeds>(
+        snapshot::RegionSpeeds{std::vector(segments, map::Speed::from_kmh(36)), std::vector<map::Wait>(segments)}));
+  }
+  Shelf shelf;
+  shelf.put(std::make_shared<const Staged>(std::move(staged)));
+  shelf.set_in_service(7);
+  const cluster::ViewSource views;
+  net::LoopThread thread{"calls"};
+  net::Router no_methods;
+  net::Server ingest{{}};
+  ingest.start(no_methods);
+  const snapshot::Feed feed{thread.loop(), {.source_urls = {ingest.url()}}};
+  MetricKeeper keeper{shelf, views, feed, {.budget_bytes = 1 << 30}};
+  Engine engine{thread.loop(), shelf, views, 10min, &keeper};
+  const auto ask = [&](int side) {
+    v1::MatrixRequest request;
+    request.set_depart_unix_ms(unix_now_ms() + to_ms(24h));
+    for (int i = 0; i < side; ++i) *request.add_sources() = point_at(Coordinate::from_degrees(10, 45));
+    *request.mutable_targets() = request.sources();
+    const auto answer = std::make_shared<std::promise<Result<v1::MatrixResponse>>>();
+    thread.run([&] {
+      engine.answer(request, Terms{0, {}, BootClock::now() + net::kPatience},
+                    Done<v1::MatrixResponse>{[answer](auto got) { answer->set_value(std::move(got)); }});
+    });
+    return answer->get_future().get();
+  };
+
+  net::ByteBudget::Share others{keeper.unfinished_answers()};
+  others.set(size_t{1} << 30);
+  EXPECT_THAT(ask(100), FailsWith(Code::kResourceExhausted, "waiting for slots"));
+  EXPECT_TRUE(ask(10));
+  others.set(0);
+  EXPECT_TRUE(ask(100));
+  thread.stop();
+  ingest.stop();
 }
 
 // The overlay's own tests compare it with Dijkstra. These show that splitting a call over nodes changes nothing.

@@ -4,10 +4,14 @@
 #include "query/far_points.h"
 #include "query/jobs.h"
 #include "query/limits.h"
+#include "query/metrics/metric_keeper.h"
 #include "snapshot/metric_recipe.h"
 
 namespace kestrel::query {
 namespace {
+
+// What MidTrip keeps: a slot, a duration, a distance, a range and the index of a metric.
+constexpr size_t kBytesOfPair = sizeof(TimeSlot) + 5 * sizeof(int32_t);
 
 // A job names only its profile.
 void complete_name(std::string& name, MetricId metric) {
@@ -74,8 +78,21 @@ bool MetricCall<In, Out>::solve_here() {
   return true;
 }
 
+// Other calls start while this one waits, so the number of threads does not bound what they hold.
+template <typename In, typename Out>
+bool MetricCall<In, Out>::reserve_room_to_wait() {
+  if constexpr (std::is_same_v<In, v1::MatrixRequest>) {
+    if (!view_->metric().slot) return true;
+    room_.emplace(tools_.metrics->unfinished_answers());
+    return room_->try_set(kBytesOfPair * request_.sources_size() * request_.targets_size());
+  }
+  return true;
+}
+
 template <typename In, typename Out>
 net::Task<Result<>> MetricCall<In, Out>::solve(Instant deadline) {
+  if (has_work() && !reserve_room_to_wait())
+    answer_ = tl::unexpected{Error{Code::kResourceExhausted, "too many large matrices are waiting for slots", 1s}};
   while (has_work()) {
     const Result<> ready = co_await view_->make_ready(deadline);
     if (!ready) co_return ready;

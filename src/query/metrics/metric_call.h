@@ -1,5 +1,6 @@
 #pragma once
 
+#include "net/byte_budget.h"
 #include "query/metrics/metric_view.h"
 #include "query/metrics/mid_trip.h"
 
@@ -24,6 +25,7 @@ class MetricCall {
 
  private:
   bool has_work();
+  bool reserve_room_to_wait();
   // Unless the job must be run again.
   void accept(auto& job);
   net::Task<Result<>> run_job(Instant deadline);
@@ -36,6 +38,7 @@ class MetricCall {
   std::optional<MetricId> next_;
   MidTrip<In, Out> slots_;
   std::optional<Result<Out>> answer_;
+  std::optional<net::ByteBudget::Share> room_;
 };
 
 }  // namespace kestrel::query

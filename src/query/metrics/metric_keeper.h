@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/view_source.h"
+#include "net/byte_budget.h"
 #include "net/loop_thread.h"
 #include "query/region_work.pb.h"
 #include "query/shelf.h"
@@ -40,10 +41,13 @@ class MetricKeeper {
   void renew();
 
   uint64_t bytes() const;
+  // For the answers that calls hold while they wait for a further slot.
+  const net::ByteBudget& unfinished_answers() const { return unfinished_answers_; }
 
  private:
   class Workshop;
   std::unique_ptr<Workshop> workshop_;
+  net::ByteBudget unfinished_answers_{size_t{256} << 20};
 };
 
 }  // namespace kestrel::query
