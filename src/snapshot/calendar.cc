@@ -52,6 +52,12 @@ Result<> Calendar::check_agreed() const {
                               1s}};
 }
 
+void Calendar::note_passed(int64_t unix_ms) {
+  if (has_agreed_) return;
+  passed_offset_ms_ = std::max(passed_offset_ms_, unix_ms - boot_ms());
+  count_votes();
+}
+
 std::vector<std::string> Calendar::peers() const {
   std::vector<std::string> urls = voters_();
   std::erase(urls, self_url_);
@@ -103,7 +109,7 @@ void Calendar::count_votes() {
   has_agreed_ |= is_agreed;
   if (is_agreed) offset_ms_ = read->latest_ms();
   // Traffic that has aged by a wrong clock stays lost, while answers are marked for as long as this may be too early.
-  if (!has_agreed_) offset_ms_ = read->earliest_ms();
+  if (!has_agreed_) offset_ms_ = std::max(read->earliest_ms(), std::min(passed_offset_ms_, read->latest_ms()));
   const bool was_disputed = dispute_ms_.exchange(is_agreed ? 0 : offsets.back() - offsets.front()) > 0;
   if (is_agreed && was_disputed) spdlog::info("a majority of the ingest nodes' clocks agrees again");
   if (!is_agreed && !was_disputed) spdlog::warn("{}", check_agreed().error().message);

@@ -32,8 +32,10 @@ class Calendar {
   // Fails with `unavailable`, and what an operator can do, unless a majority agrees.
   Result<> check_agreed() const;
   // The later bound, so that it makes no age too low. Without a majority it runs on from the last agreement, and before
-  // the first it is the earlier bound.
+  // the first it is the earliest time within the bounds that note_passed() allows.
   int64_t unix_ms() const { return boot_ms() + offset_ms_; }
+  // A stored seal was made at this time, so a clock that is behind it is not followed until a majority bears it out.
+  void note_passed(int64_t unix_ms);
   // Whether this is the only ingest node.
   bool is_alone() const { return peers().empty(); }
 
@@ -70,6 +72,7 @@ class Calendar {
   const std::function<std::vector<std::string>()> voters_;
   std::map<std::string, Reading> readings_;
   bool has_agreed_ = false;
+  int64_t passed_offset_ms_ = INT64_MIN;
   std::atomic<int64_t> offset_ms_{0};
   // How far apart the clocks are, or 0 if a majority agrees.
   std::atomic<int64_t> dispute_ms_{kUnread};

@@ -57,7 +57,7 @@ void keep_probes_for(const SealOrders& next, store::Manifest& stored) {
 
 }  // namespace
 
-Publisher::Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulletin, const Calendar& calendar,
+Publisher::Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulletin, Calendar& calendar,
                      const cluster::ViewSource& views, const cluster::Leadership& leadership, const map::Library& maps,
                      OwnPlace own_place, HighestNamed highest_named, FitOverrides fit_overrides, Duration period)
     : store_(store),
@@ -169,6 +169,7 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
   const bool has_lost_some = highest > last || (last != 0 && last <= accepted->salvaged_after);
   const std::optional<Calendar::Bounds> now = calendar_.bounds();
   if (!now) co_return error(Code::kUnavailable, "the other ingest nodes' clocks have yet to be read");
+  for (const pb::Seal& seal : basis->committed().seals()) calendar_.note_passed(seal.made_unix_ms());
   // Ids never come back from the future, so they follow no clock that a majority does not bear out.
   const int64_t unix_ms = calendar_.check_agreed() ? calendar_.unix_ms() : now->earliest_ms;
   const SnapshotId id = next_id(highest, unix_ms, *own_place) + (has_lost_some ? kLostIds : 0);

@@ -29,7 +29,7 @@ class Publisher {
   // The highest id that any node has been told to put into service.
   using HighestNamed = std::function<SnapshotId()>;
 
-  Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulletin, const Calendar& calendar,
+  Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulletin, Calendar& calendar,
             const cluster::ViewSource& views, const cluster::Leadership& leadership, const map::Library& maps,
             OwnPlace own_place, HighestNamed highest_named, FitOverrides fit_overrides, Duration period);
 
@@ -63,7 +63,7 @@ class Publisher {
 
   store::StoreClient& store_;
   const Bulletin& bulletin_;
-  const Calendar& calendar_;
+  Calendar& calendar_;
   const cluster::ViewSource& views_;
   const cluster::Leadership& leadership_;
   const map::Library& maps_;
