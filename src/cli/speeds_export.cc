@@ -48,7 +48,11 @@ size_t export_archive(const Options& options) {
   for (const auto& [period, id] : by_period) {
     const snapshot::Archived archived = snapshot::read_archived(options.archive, id);
     std::optional<speeds::Grounds> grounds;
-    if (!archived.grounds.empty()) grounds = value_or_fail(speeds::Grounds::from_blob(archived.map, archived.grounds));
+    if (has_grounds(id)) {
+      Result<speeds::Grounds> read = speeds::Grounds::from_blob(archived.map, archived.grounds);
+      if (!read) fail(Code::kDataLoss, "{} is damaged", snapshot::grounds_file(options.archive, id).string());
+      grounds = std::move(*read);
+    }
     write(options, id, snapshot::made_unix_ms_of(options.archive, id), archived, grounds);
   }
   return by_period.size();

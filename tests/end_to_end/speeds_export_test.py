@@ -114,6 +114,29 @@ class WaysThatDoubleBack(ClusterTest):
         self.assertEqual(len({row["wkt"] for row in roads}), len(roads) - 3)
         self.assertCountEqual({row["road"] for row in roads}, [row["road"] for row in speeds])
 
+    def test_damaged_grounds_in_an_archive_give_no_other_rows(self):
+        archive, out = self.folder / "archive", self.folder / "archived"
+
+        def newest_grounds():
+            succeed("snapshot", "archive", "--once", "--url", self.url, "--out", archive)
+            return max(archive.glob("*/*.grounds"), default=None)
+
+        def rows():
+            done = run("speeds", "export", "--archive", archive, "--every", 1, "--out", out)
+            if done.returncode == 0:
+                return [table.read_text() for table in sorted((out / "speeds").iterdir())]
+            self.assertIn(f"{grounds} is damaged", done.stderr)
+            return None
+
+        grounds = wait_for("grounds", newest_grounds)
+        sound, right = grounds.read_bytes(), rows()
+        self.assertTrue(right)
+        for at, byte in enumerate(sound):
+            grounds.write_bytes(sound[:at] + bytes([byte ^ 2]) + sound[at + 1 :])
+            self.assertIn(rows(), (right, None))
+        grounds.write_bytes(b"")
+        self.assertIsNone(rows())
+
     def test_a_vendor_is_named_as_the_source_of_its_speeds(self):
         (self.folder / "vendor.csv").write_text("1,2,9\n")
         succeed("override", "vendor", "acme", self.folder / "vendor.csv", "--for", "1h", "--url", self.url)

@@ -96,7 +96,7 @@ Result<Grounds> Grounds::from_blob(const map::Map& map, std::string_view blob) {
   });
 }
 
-std::string Grounds::to_blob() const { return snapshot::pack_bytes(kMagic, bytes_); }
+std::string Grounds::to_blob() const { return snapshot::pack_bytes_with_checksum(kMagic, bytes_); }
 
 std::optional<double> Grounds::samples(SegmentId id) const {
   if (bytes_[id.value] == traffic::kJamEvidence) return std::nullopt;
