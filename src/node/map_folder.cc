@@ -78,11 +78,13 @@ map::Map share_or_get(
   return shared ? *shared : get();
 }
 
-// Nodes may start in any order, so this waits for as long as it takes, or until the process is asked to stop.
-map::Map once_cluster_answers(const fs::path& missing, const std::function<map::Map()>& fetch) {
+// Nodes may start in any order, so this waits for as long as it takes, or until the process is asked to stop. Gives
+// nothing if the file is put in place meanwhile.
+std::optional<map::Map> once_cluster_answers(const fs::path& missing, const std::function<map::Map()>& fetch) {
   constexpr Duration kPause = 500ms;
   constexpr Duration kWarningPeriod = 30s;
   for (Instant next_warning = BootClock::now(); !StopSignals::is_pending(); std::this_thread::sleep_for(kPause)) {
+    if (fs::exists(missing)) return std::nullopt;
     try {
       return fetch();
     } catch (const Failure& failure) {
@@ -104,11 +106,13 @@ MapFolder::MapFolder(const fs::path& initial, fs::path folder, uint64_t reserve_
       library_(open_first(initial, large)) {
   const map::Map& first = library_.initial();
   large_.note(first);
+  std::shared_ptr<ChunkReader> borrowed;
   if (inode_of(file_of(first.id())) != 0) {
     open_reader(first.id());
   } else if (first.pager() == nullptr) {
-    readers_[first.id()] = std::make_shared<ChunkReader>(initial);
+    readers_[first.id()] = borrowed = std::make_shared<ChunkReader>(initial);
   }
+  watch_ = watch_maps(library_, folder_, std::move(borrowed));
 }
 
 map::Map MapFolder::open_first(const fs::path& initial, const LargeMapOptions& cluster) {
@@ -156,9 +160,9 @@ map::Map MapFolder::fetch_first(const fs::path& initial, const LargeMapOptions& 
     const fs::path own = place_for(index.map());
     return share_or_get(own, [&] { return fetch_map(own, index.map(), cluster.ingest_urls, cluster.credentials); });
   };
-  const map::Map fetched = once_cluster_answers(
+  const std::optional<map::Map> fetched = once_cluster_answers(
       initial, [&] { return fetch_map(initial, {}, cluster.ingest_urls, cluster.credentials, if_large); });
-  return fs::exists(initial) ? open_given(initial) : fetched;
+  return fetched && !fs::exists(initial) ? *fetched : open_given(initial);
 }
 
 std::optional<map::Map> MapFolder::open_kept(const std::string& map_id) {

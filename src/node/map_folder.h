@@ -67,7 +67,7 @@ class MapFolder {
   std::map<std::string, std::shared_ptr<ChunkReader>> readers_;
   uint64_t room_wanted_ = 0;
   Instant wanted_until_;
-  std::jthread watch_ = watch_maps(library_, folder_);
+  std::jthread watch_;
 };
 
 }  // namespace kestrel::node

@@ -22,11 +22,21 @@ struct Seen {
   int checks_due = 0;
 };
 
-std::array<fs::file_time_type, 2> last_writes(const fs::path& folder, const std::string& map_id) {
-  std::error_code absent;
-  return {fs::last_write_time(folder / (map_id + ".map"), absent),
-          fs::last_write_time(folder / (map_id + ".parts"), absent)};
-}
+struct Files {
+  std::array<fs::file_time_type, 2> last_writes(const std::string& map_id) const {
+    if (borrowed && map_id == initial_id) return {borrowed->last_write()};
+    std::error_code absent;
+    return {fs::last_write_time(folder / (map_id + ".map"), absent),
+            fs::last_write_time(folder / (map_id + ".parts"), absent)};
+  }
+  std::string place_of(const std::string& map_id) const {
+    return borrowed && map_id == initial_id ? "that --map names" : "in " + folder.string();
+  }
+
+  fs::path folder;
+  std::string initial_id;
+  std::shared_ptr<const ChunkReader> borrowed;
+};
 
 bool is_intact(const map::Map& map) {
   if (map.pager() != nullptr) return map.pager()->file().is_intact();
@@ -38,21 +48,23 @@ bool is_intact(const map::Map& map) {
   return true;
 }
 
-void look_at(const map::Map& map, const fs::path& folder, Seen& seen) {
-  if (const auto written = last_writes(folder, map.id()); written != seen.written) seen = {written, 2};
+void look_at(const map::Map& map, const Files& files, Seen& seen) {
+  if (const auto written = files.last_writes(map.id()); written != seen.written) seen = {written, 2};
   if (seen.checks_due == 0) return;
   --seen.checks_due;
   if (is_intact(map)) return;
-  fmt::print(stderr, "kestrel: the file of map {} in {} was overwritten while in use\n", map.id(), folder.string());
+  fmt::print(stderr, "kestrel: the file of map {} {} was overwritten while in use\n", map.id(),
+             files.place_of(map.id()));
   std::_Exit(EXIT_FAILURE);
 }
 
 }  // namespace
 
-std::jthread watch_maps(const map::Library& maps, fs::path folder) {
+std::jthread watch_maps(const map::Library& maps, fs::path folder, std::shared_ptr<const ChunkReader> borrowed) {
+  const Files files{std::move(folder), maps.initial().id(), std::move(borrowed)};
   std::map<std::string, Seen> seen;
-  for (const std::string& id : maps.ids()) seen[id].written = last_writes(folder, id);
-  return std::jthread{[&maps, folder = std::move(folder), seen](const std::stop_token& stop) mutable {
+  for (const std::string& id : maps.ids()) seen[id].written = files.last_writes(id);
+  return std::jthread{[&maps, files, seen](const std::stop_token& stop) mutable {
     std::mutex mutex;
     std::unique_lock lock{mutex};
     std::condition_variable_any stopping;
@@ -60,7 +72,7 @@ std::jthread watch_maps(const map::Library& maps, fs::path folder) {
       const Instant began = BootClock::now();
       for (const std::string& id : maps.ids()) {
         const Result<map::Map> map = maps.find(id);
-        if (map) look_at(*map, folder, seen.try_emplace(id, last_writes(folder, id)).first->second);
+        if (map) look_at(*map, files, seen.try_emplace(id, files.last_writes(id)).first->second);
       }
       stopping.wait_for(lock, stop, kLookEvery + kRestAfterCheck * (BootClock::now() - began), [] { return false; });
     }

@@ -1,6 +1,7 @@
 """A new node joins with one command, and gets the map from its peers."""
 
 import json
+import shutil
 import subprocess
 import unittest
 
@@ -28,9 +29,9 @@ class Join(ClusterTest):
         self.assertEqual(there["durationMs"], self.call("Route", trip)["durationMs"])
 
     def start_waiting(self, map_file, port):
-        log = self.folder / f"{map_file.name}.log"
+        log = self.folder / f"waiting-{map_file.stem}.log"
         with log.open("w") as out:
-            node = subprocess.Popen(command(*self.node(map_file, f"127.0.0.1:{port}", map_file.stem)), stderr=out)
+            node = subprocess.Popen(command(*self.node(map_file, f"127.0.0.1:{port}", log.stem)), stderr=out)
         self.addCleanup(stop, node)
         wait_for("its warning", lambda: f"there is no map {map_file}; waiting for a cluster" in log.read_text())
         return node
@@ -40,7 +41,13 @@ class Join(ClusterTest):
         self.assertIsNone(node.poll())
         node.terminate()
         node.wait(10)
-        self.assertFalse((self.folder / "typo.map").exists())
+        self.assertEqual(list(self.folder.glob("typo*")), [])
+
+    def test_a_node_that_waits_takes_a_map_that_is_put_in_place(self):
+        given = self.folder / "given.map"
+        self.start_waiting(given, self.port + 151)
+        shutil.copy(self.map, self.folder / "draft").rename(given)
+        wait_for("its own copy", lambda: list(self.folder.glob("waiting-given/maps/*.map")))
 
     def test_a_node_that_starts_first_gets_the_map_once_its_cluster_is_up(self):
         copy, address = self.folder / "early.map", f"127.0.0.1:{self.port + 152}"

@@ -134,5 +134,20 @@ TEST_F(MapFolderTest, EndsTheProcessIfAMapIsOverwrittenBeyondItsHeader) {
   EXPECT_EXIT(overwrite(), testing::ExitedWithCode{1}, "overwritten while in use");
 }
 
+TEST_F(MapFolderTest, EndsTheProcessIfAMapThatItHadNoRoomToCopyIsOverwritten) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto overwrite = [this] {
+    const MapFolder full{build("given.map", 4), data_ / "full", uint64_t{1} << 60};
+    const fs::path file = data_ / "renamed.map";
+    fs::rename(data_ / "given.map", file);
+    const auto written = fs::last_write_time(file);
+    std::fstream{file}.seekp(-8, std::ios::end) << "overlaid";
+    fs::last_write_time(file, written + 1s);
+    fs::remove_all(data_ / "");  // This process will run no destructor.
+    std::this_thread::sleep_for(30s);
+  };
+  EXPECT_EXIT(overwrite(), testing::ExitedWithCode{1}, "that --map names was overwritten while in use");
+}
+
 }  // namespace
 }  // namespace kestrel::node
