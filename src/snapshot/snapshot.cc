@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "snapshot/vendor_cover.h"
 
 namespace kestrel::snapshot {
 
@@ -77,9 +78,10 @@ void Snapshot::index_places() {
   for (const Profile profile : kProfiles) {
     PlaceIndex& index = profile == Profile::kCar ? places : other_places[profile];
     index = PlaceIndex{manifest, fixes_as_of, profile};
+    const VendorCover cover{manifest, profile};
     for (const RegionId region : freshness.ids()) {
       const std::optional<Instant> made = freshness[region].complete_as_of;
-      if (made && profile_of(seal(region)) == profile) index.add_vendors(seal(region), *made);
+      if (made && profile_of(seal(region)) == profile) index.add_vendors(cover.trim(seal(region)), *made);
     }
     if (index.has_vendors()) index.list_stale();
   }

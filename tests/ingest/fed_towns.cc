@@ -2,6 +2,7 @@
 
 #include "ingest/owner/places_format.h"
 #include "snapshot/overrides.h"
+#include "snapshot/vendor_cover.h"
 #include "traffic/carry_over.h"
 
 namespace kestrel::ingest {
@@ -116,8 +117,10 @@ snapshot::PlaceIndex FedTowns::index(const std::vector<snapshot::pb::Seal>& seal
     fixes_as_of.emplace_back(Instant{} - 1ms * (now_ms() - seal.fixes_unix_ms()));
   }
   snapshot::PlaceIndex places{manifest, fixes_as_of};
+  const snapshot::VendorCover cover{manifest, Profile::kCar};
   for (const snapshot::pb::Seal& seal : seals)
-    places.add_vendors(seal, Instant{} - 1ms * (now_ms() - seal.made_unix_ms()));
+    places.add_vendors(cover.trim(seal), Instant{} - 1ms * (now_ms() - seal.made_unix_ms()));
+  if (places.has_vendors()) places.list_stale();
   return places;
 }
 

@@ -4,6 +4,7 @@
 #include "client/methods.h"
 #include "ingest/fed_towns.h"
 #include "ingest/simulated_cluster.h"
+#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -23,6 +24,63 @@ TEST_F(VendorAges, APlaceThatAVendorDatesOwesNothingToItsDeadProbes) {
   run_for(2min + 10s);
   EXPECT_LT(age_s('E'), 1);
   EXPECT_NEAR(kmh("EF"), 9, 0.5);
+}
+
+TEST_F(VendorAges, APlaceThatAVendorDatesOwesNothingToALateFeed) {
+  fleets_ = {{'E', {.cars = 200, .late_s = 660, .trip_s = 120}}};
+  vendors_ = {{"EF", 9}};
+  run_for(5min);
+  EXPECT_LT(age_s('E'), 1);
+  EXPECT_NEAR(kmh("EF"), 9, 0.1);
+}
+
+// Two regions share a place. Its probes stopped 20 minutes ago, and a vendor has roads there in the first.
+class VendorAgesAtABorder : public testing::Test {
+ protected:
+  VendorAgesAtABorder() {
+    for (snapshot::pb::Seal& seal : seals()) snapshot::set_places(std::array{dead_}, seal);
+    cover(seals()[0]);
+  }
+
+  google::protobuf::RepeatedPtrField<snapshot::pb::Seal>& seals() { return *snapshot_.manifest.mutable_seals(); }
+
+  void cover(snapshot::pb::Seal& seal) const {
+    snapshot::pb::VendorPlaces& vendor = *seal.add_vendors();
+    vendor.set_unix_ms(seal.made_unix_ms());
+    vendor.add_square_steps(dead_.square.key);
+  }
+
+  Duration age() {
+    snapshot_.index_places();
+    return Instant{} - snapshot_.places.oldest_of(std::array{dead_.square.centre()}).as_of;
+  }
+
+  static snapshot::Snapshot of_two_regions() {
+    snapshot::Snapshot both;
+    for (int region = 0; region < 2; ++region) {
+      both.manifest.add_seals();
+      snapshot::Freshness fresh;
+      fresh.complete_as_of = fresh.fixes_as_of = Instant{};
+      both.freshness.push_back(fresh);
+    }
+    return both;
+  }
+
+  SquareFeed dead_{Square::at(Coordinate::from_degrees(10, 45)), to_ms(20min), false, 40, 30};
+  snapshot::Snapshot snapshot_ = of_two_regions();
+};
+
+TEST_F(VendorAgesAtABorder, APlaceIsAsOldAsTheProbesThatAnyRegionKeeps) {
+  EXPECT_EQ(age(), 20min);
+  cover(seals()[1]);
+  EXPECT_EQ(age(), 0s);
+}
+
+TEST_F(VendorAgesAtABorder, ARegionThatNeverHadProbesThereIsNoObstacle) {
+  dead_.lag_ms = SquareFeed::kNeverMs;
+  dead_.undated = true;
+  snapshot::set_places(std::array{dead_}, seals()[1]);
+  EXPECT_EQ(age(), 0s);
 }
 
 TEST_F(VendorAges, AVendorEndsTheLastJamOfADeadFeed) {
@@ -65,6 +123,34 @@ TEST_F(VendorAges, AVendorDatesTheMiddleOfALongRoad) {
     EXPECT_LT(age_at_s(Plane{town_.place('C')}.to_coordinate({east_m, 0})), 1) << east_m;
 }
 
+void set_vendor(SimulatedCluster& cluster, SegmentId street) {
+  const map::Map& map = SimulatedCluster::map();
+  const RoadId road = map.segment(street).road;
+  v1::SetOverrideRequest vendor;
+  vendor.set_name("acme");
+  vendor.set_duration_s(3600);
+  vendor.mutable_vendor()->set_speed_file(
+      fmt::format("{0},{1},12\n{1},{0},12\n", map.point_nodes(road).front(), map.point_nodes(road).back()));
+  vendor.mutable_vendor()->set_measured_unix_ms(cluster.newest()->seal(map.region_of(street)).made_unix_ms());
+  value_or_fail(cluster.call(*cluster.ingest[0], client::kSetOverride, vendor));
+}
+
+TEST(VendorAgesInACluster, ReachEveryRegionOfAPlace) {
+  SimulatedCluster cluster{1};
+  cluster.assign({cluster.traffic[0]});
+  cluster.world.run_for(30s);
+  const map::Map& map = SimulatedCluster::map();
+  const SegmentId street = SimulatedCluster::street(0);
+  const std::vector<RegionId> regions =
+      map.region_grid().by_square().at(Square::at(map.junction(map.segment(street).tail)));
+  ASSERT_GT(regions.size(), 1);
+  const auto is_dated = [&](RegionId region) { return !cluster.newest()->seal(region).vendors().empty(); };
+  set_vendor(cluster, street);
+  cluster.world.run_for(60s);
+  EXPECT_TRUE(is_dated(map.region_of(street)));
+  test::expect_known_bug("feed-vendor-stops-at-region-border", std::ranges::all_of(regions, is_dated));
+}
+
 TEST(VendorAgesInACluster, OutlastTheSealsThatOnlyChangeOverrides) {
   SimulatedCluster cluster{1};
   cluster.assign({cluster.traffic[0]});
@@ -73,13 +159,7 @@ TEST(VendorAgesInACluster, OutlastTheSealsThatOnlyChangeOverrides) {
   const RoadId road = map.segment(SimulatedCluster::street(3)).road;
   const RegionId region = map.region_of(SimulatedCluster::street(3));
   const auto is_dated = [&] { return !cluster.newest()->seal(region).vendors().empty(); };
-  v1::SetOverrideRequest vendor;
-  vendor.set_name("acme");
-  vendor.set_duration_s(3600);
-  vendor.mutable_vendor()->set_speed_file(
-      fmt::format("{0},{1},12\n{1},{0},12\n", map.point_nodes(road).front(), map.point_nodes(road).back()));
-  vendor.mutable_vendor()->set_measured_unix_ms(cluster.newest()->seal(region).made_unix_ms());
-  value_or_fail(cluster.call(*cluster.ingest[0], client::kSetOverride, vendor));
+  set_vendor(cluster, SimulatedCluster::street(3));
   ASSERT_TRUE(cluster.world.run_until(is_dated, 20s));
   for (auto& [machine, jobs] : cluster.jobs) jobs.delay = 4s;
   v1::SetOverrideRequest slow;
