@@ -93,7 +93,7 @@ snapshot::Switcher::Hooks Pipeline::switcher_hooks() {
           .hear_of = [this](SnapshotId id) { replica_.hear_of(id); },
           .cluster = [this] { return replica_.status()->cluster; },
           .is_whole = [this] { return replica_.is_whole(); },
-          .is_stopped = [this] { return replica_.status()->missing != 0; }};
+          .missing = [this] { return replica_.status()->missing; }};
 }
 
 net::Task<Result<>> Pipeline::complete(snapshot::pb::Manifest& manifest) {

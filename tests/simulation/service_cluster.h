@@ -48,6 +48,7 @@ class ServiceCluster {
     bool lags = false;
     // Its store is stopped, so it commits nothing.
     bool is_stopped = false;
+    SnapshotId missing = 1;
     // So many more of its runs know nothing of seats, as those of 0.8.0.
     uint64_t old_runs = 0;
     std::string zone;

@@ -127,6 +127,18 @@ TEST_P(SeatStory, AStoppedStoresRestartedMembersGrantForAsLongAsItIsStopped) {
   EXPECT_TRUE(moves_on(query[0]));
 }
 
+TEST_P(SeatStory, AStoppedStoreGrantsNothingOlderThanWhatItLacks) {
+  ASSERT_TRUE(moves_on(query[0]));
+  for (Machine* node : ingest) {
+    node->kill();
+    cluster.host(*node).is_stopped = true;
+    cluster.host(*node).missing = UINT64_MAX;
+  }
+  for (Machine* node : {ingest[0], ingest[2]}) node->start();
+  world.run_for(2 * kSeat);
+  EXPECT_EQ(cluster.sure_share(query, 10s), 0);
+}
+
 TEST_P(SeatStory, AVoterThatIsCutOnlyFromTheIngestNodesKeepsItsLease) {
   cluster.cut(ingest, {query[0]});
   cluster.cut({query[0]}, ingest);

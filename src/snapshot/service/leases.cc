@@ -40,7 +40,7 @@ pb::Note Leases::request(Instant now) const {
   note.set_target(target_);
   note.set_wants_grant(is_query_node_);
   note.set_is_member(is_member_);
-  note.set_store_is_stopped(is_member_ && stopped_since_ <= now - kNewsSpreadIn);
+  if (is_member_ && stopped_since_ <= now - kNewsSpreadIn) note.set_store_stopped_for(missing_);
   if (stands_in_from_ > now) note.set_stands_in_after_ns((stands_in_from_ - now).count());
   departures_.write(note, now);
   retirements_.write(note, now);
@@ -88,7 +88,8 @@ void Leases::hold_grant(const pb::Note& reply, Instant request_sent) {
   grants_.add(reply, request_sent, reply.own().snapshot(), kLease);
 
   const auto granted = switches_.find(reply.own().snapshot());
-  if (!reply.store_is_stopped() || granted == switches_.end()) return;
+  if (reply.store_stopped_for() == 0 || granted == switches_.end() || granted->first < reply.store_stopped_for())
+    return;
   for (const pb::Voter& named : current_group(granted->second, false).voters()) {
     if (named.url() != reply.sender().url() || named.life() == 0) continue;
     pb::Note borrowed = reply;
@@ -97,13 +98,15 @@ void Leases::hold_grant(const pb::Note& reply, Instant request_sent) {
   }
 }
 
-void Leases::set_store_stopped(bool is_stopped, Instant now) {
+void Leases::set_store_stopped(SnapshotId missing, Instant now) {
+  missing_ = missing;
+  const bool is_stopped = missing != 0;
   stopped_since_ = is_stopped ? std::min(stopped_since_, now) : Instant::max();
   if (is_stopped) borrowed_until_ = now + kNewsSpreadIn;
 }
 
 void Leases::hear(const pb::Note& note, Instant now) {
-  if (note.store_is_stopped()) borrowed_until_ = now + kNewsSpreadIn;
+  if (note.store_stopped_for() != 0) borrowed_until_ = now + kNewsSpreadIn;
   of_life_[note.sender().life()].add(note.own(), now);
   if (note.is_member()) {
     pb::Clearance for_earlier_lives = note.own();

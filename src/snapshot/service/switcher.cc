@@ -92,7 +92,7 @@ void Switcher::ask_store() {
   // In this order, a node that was a member in an earlier epoch does not seem to be one in the next.
   Epochs epochs = hooks_.epochs();
   leases_.set_member(hooks_.is_member(), std::move(epochs), scope_.now());
-  leases_.set_store_stopped(hooks_.is_stopped(), scope_.now());
+  leases_.set_store_stopped(hooks_.missing(), scope_.now());
 }
 
 void Switcher::tick() {

@@ -41,8 +41,8 @@ class Switcher {
     std::function<uint64_t()> cluster = [] { return 0; };
     // Whether the store is known to have built on all of those. No switch begins otherwise.
     std::function<bool()> is_whole = [] { return true; };
-    // Whether it is known to lack one.
-    std::function<bool()> is_stopped = [] { return false; };
+    // The newest that it is known to lack, or 0.
+    std::function<SnapshotId()> missing = [] { return 0; };
   };
 
   struct Status {
