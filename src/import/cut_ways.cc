@@ -50,8 +50,10 @@ class Cutter {
       if (std::ranges::count(extract_.nodes[node].rules.toll, true) > 0) lone_booths_.insert(node);
     }
     for (const Way& way : extract_.ways) {
-      if (!way.rules.charges_anybody) continue;
-      for (const NodeIndex node : extract_.nodes_of(way)) lone_booths_.erase(node);
+      if (!way.rules.has_plain_toll && !way.rules.has_toll_for_some) continue;
+      for (const NodeIndex node : extract_.nodes_of(way)) {
+        if (way.rules.has_plain_toll || !extract_.nodes[node].rules.states_toll) lone_booths_.erase(node);
+      }
     }
   }
 
@@ -157,7 +159,7 @@ class Cutter {
   }
 
   const Extract& extract_;
-  // Those that lie on no way whose own tags charge anybody.
+  // Those that lie on no way whose own tags say who pays.
   std::set<NodeIndex> lone_booths_;
   IdVector<NodeIndex, JunctionId> junction_at_;
   map::RoadNetwork network_;

@@ -289,7 +289,9 @@ OrSkipped<ReadWay> rules_in_one_gait(const Tags& tags, Doubts& doubts) {
         .has_toll = has_toll(tags, suffix, doubts),
         .is_toll_exempt = is_toll_exempt(tags, suffix)};
   }
-  read.rules.charges_anybody = tags.get("toll") == "yes" || tags.has_any("toll:", "yes");
+  read.rules.has_plain_toll =
+      tags.get("toll") == "yes" || std::ranges::any_of(read.rules.directions, &WayRules::Direction::has_toll);
+  read.rules.has_toll_for_some = tags.has_any("toll:", "yes");
   if (std::ranges::none_of(read.rules.directions, &WayRules::Direction::open) ||
       is_closed_outright(tags, highway->road_class)) {
     if (needs_own_sign(tags) || is_meant_for_others(tags)) return skipped("ways not meant for {}");
@@ -438,7 +440,7 @@ ReadNode node_rules(const Tags& tags, Doubts& doubts) {
     return std::array{is_there && direction != "backward", is_there && direction != "forward"};
   };
   return {{kind, facing(signal, {"traffic_signals:direction", "direction"}),
-           facing(collects_toll(tags, doubts), {"direction"})},
+           facing(collects_toll(tags, doubts), {"direction"}), charges(tags.first_of(tags.keys().toll))},
           std::move(shut)};
 }
 

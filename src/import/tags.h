@@ -37,8 +37,9 @@ struct WayRules {
 
   std::array<Direction, 2> directions;
   map::RoadClass road_class = map::RoadClass::kResidential;
-  // Some vehicle pays on it. Its own tags then say who does, and its booths add nothing.
-  bool charges_anybody = false;
+  // Its tags say who pays, so its booths add nothing. If they name only other vehicles, a booth may name this one.
+  bool has_plain_toll = false;
+  bool has_toll_for_some = false;
   // A ferry whose own tags do not say whether it takes the vehicle.
   bool takes_it_by_default = false;
   // The key that names the vehicle itself has opened it.
@@ -74,6 +75,8 @@ struct NodeRules {
   Kind kind = Kind::kPlain;
   std::array<bool, 2> signal{};
   std::array<bool, 2> toll{};
+  // By a tag, and not by default.
+  bool states_toll = false;
 };
 
 struct ReadNode {

@@ -28,6 +28,10 @@ TEST(Tolls, ABoothForOtherVehiclesCountsForNothing) {
   EXPECT_EQ(tolled("toll=no,toll:motorcar=no", "highway=toll_gantry"), "");
 }
 
+TEST(Tolls, ABoothThatChargesCarsCountsOnAWayThatChargesTrucks) {
+  EXPECT_EQ(tolled("toll:hgv=yes", "barrier=toll_booth,toll=yes"), "<>");
+}
+
 TEST(Tolls, TheRoadToABoothIsFree) {
   const Streets bridge = DrawnOsm{{"A X B"}}.way("AX").way("XB", "toll=yes").node('X', "barrier=toll_booth").import();
   EXPECT_FALSE(bridge.segment("AX").has_toll);
