@@ -242,6 +242,9 @@ TEST_P(MapSwitch, OfAClosureAndASwitchThatWouldReopenItAtMostOnePasses) {
 }
 
 TEST_P(MapSwitch, AfterAPowerCutTheNextMapWaitsUntilTheServedOneIsFresh) {
+  // Placing both maps would otherwise move regions, whose former owners stay for a while and would be counted.
+  cluster_.assign(cluster_.traffic);
+  world_.run_for(30s);
   order(switch_order());
   cluster_.place_both_maps(false);
   world_.run_for(15s);
