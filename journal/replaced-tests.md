@@ -149,3 +149,9 @@ A first guess, that the counts were copied too late after a seal, changed nothin
 
 `release_0_9_test` demanded the same list of overrides after an upgrade. Since stored speed files are [fitted again](bugs/admin-old-speed-file-misses-taxis.md) at level 2, they cover
 more segments. The test now lets that one number grow, and compares all else as before.
+
+## Former owners in a count of owners
+
+`MapSwitch.AfterAPowerCutTheNextMapWaitsUntilTheServedOneIsFresh` counted 14 owners for 12 before its power cut, on 5 seeds of 40. A checkpoint that grew by four bytes
+made seed 3 one of them. The test's own placement moved two regions, and a former owner stays for 9.5 s after its last answer. The test now makes that placement 30 s earlier.
+Its seeds, waits and assertions are the same, and 100 seeds pass.

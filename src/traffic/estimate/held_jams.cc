@@ -63,8 +63,8 @@ void HeldJams::apply(std::span<const Jams::Jammed> found, int32_t now, Estimate&
   for (const Jams::Jammed& jam : found) heard[jam.index] = jam.heard;
   for (const Jam& jam : jams_) {
     int32_t& newest = heard.try_emplace(jam.index, jam.heard).first->second;
-    // One that is found only as it fades has no fix.
-    if (is_from_before_renaming(jam.heard, now)) newest = std::max(newest, jam.heard);
+    // A restored one that is found only as it fades has no fix.
+    if (newest == INT32_MIN || is_from_before_renaming(jam.heard, now)) newest = std::max(newest, jam.heard);
     if (!stands(jam, newest, now, estimate)) continue;
     estimate.speeds[jam.index] = jam.speed;
     estimate.waits[jam.index] = jam.wait;
