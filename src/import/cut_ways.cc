@@ -22,6 +22,13 @@ void for_each_stretch(const Extract& extract, const Way& way, Visit visit) {
   }
 }
 
+// Whether a way charges this very vehicle, or frees it of a toll that others pay.
+bool says_whether_it_pays(const WayRules& rules) {
+  return std::ranges::any_of(rules.directions, [&](const WayRules::Direction& one) {
+    return one.has_toll || (one.is_toll_exempt && rules.charges_anybody);
+  });
+}
+
 class Cutter {
  public:
   explicit Cutter(const Extract& extract) : extract_(extract), junction_at_(extract.nodes.size()) {}
@@ -50,9 +57,10 @@ class Cutter {
       if (std::ranges::count(extract_.nodes[node].rules.toll, true) > 0) lone_booths_.insert(node);
     }
     for (const Way& way : extract_.ways) {
-      if (!way.rules.has_plain_toll && !way.rules.has_toll_for_some) continue;
+      const bool is_settled = says_whether_it_pays(way.rules);
+      if (!is_settled && !way.rules.charges_anybody) continue;
       for (const NodeIndex node : extract_.nodes_of(way)) {
-        if (way.rules.has_plain_toll || !extract_.nodes[node].rules.states_toll) lone_booths_.erase(node);
+        if (is_settled || !extract_.nodes[node].rules.states_toll) lone_booths_.erase(node);
       }
     }
   }

@@ -100,7 +100,9 @@ bool has_room_against_traffic(const Tags& tags, size_t direction) {
   }
   const auto is_contraflow = [&](std::string_view key) {
     const std::string_view oneway = tags.get(key, ":oneway");
-    return tags.get(key).starts_with("opposite") || (is_oneway_value(oneway) && !goes_against(oneway, direction)) ||
+    const bool may_have_lane = !is_one_of(tags.get(key), {"no", "none", "separate"});
+    return tags.get(key).starts_with("opposite") ||
+           (may_have_lane && is_oneway_value(oneway) && !goes_against(oneway, direction)) ||
            !is_one_of(tags.get("lanes:", key, kDirectionSuffixes[direction]), {"", "0"});
   };
   return std::ranges::any_of(vehicle.contraflow_keys, is_contraflow);
@@ -201,8 +203,12 @@ uint16_t flags_of(const Tags& tags) {
 
 bool charges(std::string_view value) { return is_one_of(value, {"yes", "true", "1"}); }
 
+// A plain `toll=no` may mean only that the toll is paid at the booth.
 bool is_toll_exempt(const Tags& tags, std::string_view direction) {
-  return tags.first_of(tags.keys().toll, direction) == "no" && tags.has_any("toll:", "no");
+  const auto frees_it = [&](std::string_view key) {
+    return tags.get(key, direction) == "no" || (key != "toll" && tags.get(key) == "no");
+  };
+  return tags.first_of(tags.keys().toll, direction) == "no" && std::ranges::any_of(tags.keys().toll, frees_it);
 }
 
 // One that is due only at some hours counts at all of them.
@@ -289,9 +295,7 @@ OrSkipped<ReadWay> rules_in_one_gait(const Tags& tags, Doubts& doubts) {
         .has_toll = has_toll(tags, suffix, doubts),
         .is_toll_exempt = is_toll_exempt(tags, suffix)};
   }
-  read.rules.has_plain_toll =
-      tags.get("toll") == "yes" || std::ranges::any_of(read.rules.directions, &WayRules::Direction::has_toll);
-  read.rules.has_toll_for_some = tags.has_any("toll:", "yes");
+  read.rules.charges_anybody = charges(tags.get("toll")) || tags.has_any("toll:", "yes");
   if (std::ranges::none_of(read.rules.directions, &WayRules::Direction::open) ||
       is_closed_outright(tags, highway->road_class)) {
     if (needs_own_sign(tags) || is_meant_for_others(tags)) return skipped("ways not meant for {}");
@@ -439,8 +443,9 @@ ReadNode node_rules(const Tags& tags, Doubts& doubts) {
     const std::string_view direction = tags.first_of(keys);
     return std::array{is_there && direction != "backward", is_there && direction != "forward"};
   };
-  return {{kind, facing(signal, {"traffic_signals:direction", "direction"}),
-           facing(collects_toll(tags, doubts), {"direction"}), charges(tags.first_of(tags.keys().toll))},
+  const bool collects = collects_toll(tags, doubts);
+  return {{kind, facing(signal, {"traffic_signals:direction", "direction"}), facing(collects, {"direction"}),
+           collects && has_toll(tags, "", doubts)},
           std::move(shut)};
 }
 

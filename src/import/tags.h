@@ -37,9 +37,8 @@ struct WayRules {
 
   std::array<Direction, 2> directions;
   map::RoadClass road_class = map::RoadClass::kResidential;
-  // Its tags say who pays, so its booths add nothing. If they name only other vehicles, a booth may name this one.
-  bool has_plain_toll = false;
-  bool has_toll_for_some = false;
+  // Some vehicle pays on it.
+  bool charges_anybody = false;
   // A ferry whose own tags do not say whether it takes the vehicle.
   bool takes_it_by_default = false;
   // The key that names the vehicle itself has opened it.

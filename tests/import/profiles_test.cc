@@ -90,6 +90,8 @@ TEST(Profiles, OneWaysHaveTheirExceptions) {
              {"oneway=yes,cycleway:left=opposite_lane", "...b"},
              {"oneway=yes,cycleway:left=lane,cycleway:left:oneway=-1", "...b"},
              {"oneway=yes,cycleway:right=lane", "...w"},
+             {"oneway=yes,cycleway:left=no,cycleway:left:oneway=no", "...w"},
+             {"oneway=yes,cycleway:left=separate,cycleway:left:oneway=-1", "...w"},
              {"oneway=yes,lanes=2,lanes:psv:backward=1,oneway:bicycle=no", ".t.b"},
              {"oneway=yes,lanes=2,lanes:psv:backward=1,cycleway:left=opposite_share_busway", ".t.b"},
              {"lanes=2,bus:lanes:backward=designated,cycleway=lane", "...b"},

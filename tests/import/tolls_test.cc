@@ -28,8 +28,19 @@ TEST(Tolls, ABoothForOtherVehiclesCountsForNothing) {
   EXPECT_EQ(tolled("toll=no,toll:motorcar=no", "highway=toll_gantry"), "");
 }
 
-TEST(Tolls, ABoothThatChargesCarsCountsOnAWayThatChargesTrucks) {
+TEST(Tolls, ABoothThatChargesAVehicleCountsWhateverItsWaySaysOfOthers) {
   EXPECT_EQ(tolled("toll:hgv=yes", "barrier=toll_booth,toll=yes"), "<>");
+  EXPECT_EQ(tolled("toll:hgv=yes", "barrier=toll_booth,toll:conditional=yes @ (07:00-19:00)"), "<>");
+  EXPECT_EQ(tolled("toll=no,toll:bicycle=no", "barrier=toll_booth,toll=yes"), "<>");
+  EXPECT_EQ(tolled("toll=yes", "barrier=toll_booth,toll:bicycle=yes", Profile::kBicycle), "<>");
+}
+
+TEST(Tolls, AVehicleThatABridgeFreesPaysNothingAtItsBooth) {
+  DrawnOsm osm{{"A X B"}};
+  osm.way("AX").way("XB", "toll=yes,toll:motorcycle=no").node('X', "barrier=toll_booth,toll=yes");
+  const Streets streets = osm.import({}, {Profile::kMotorbike});
+  EXPECT_FALSE(streets.segment("AX").has_toll);
+  EXPECT_FALSE(streets.segment("BX").has_toll);
 }
 
 TEST(Tolls, TheRoadToABoothIsFree) {
