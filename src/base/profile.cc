@@ -20,4 +20,16 @@ Result<Profile> parse_profile(std::string_view name) {
   return error(Code::kInvalidArgument, "profile: is none of {}", fmt::join(kNames, ", "));
 }
 
+std::string folded_label(std::string_view label) {
+  std::string letters;
+  for (const char byte : label) {
+    if ((byte & 0x80) != 0) {
+      letters.push_back(byte);
+    } else if (std::isalnum(byte) != 0) {
+      letters.push_back(static_cast<char>(std::tolower(byte)));
+    }
+  }
+  return letters;
+}
+
 }  // namespace kestrel

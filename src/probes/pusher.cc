@@ -6,6 +6,8 @@
 #include <set>
 #include <utility>
 
+#include "base/profile.h"
+
 namespace kestrel::probes {
 namespace {
 
@@ -44,6 +46,13 @@ std::vector<size_t> surely_stored(const v1::PushProbesRequest& request, const v1
   return unnamed.size() == reply.accepted() - reply.ignored() ? unnamed : of_known;
 }
 
+// An empty label is among none, as it may come from a variable that is not set.
+bool is_among(std::string_view label, std::span<const std::string> labels) {
+  return !label.empty() && std::ranges::any_of(labels, [&](const std::string& other) {
+    return !other.empty() && folded_label(other) == folded_label(label);
+  });
+}
+
 }  // namespace
 
 Pusher::Pusher(Send send, OnRejected on_rejected, Options options)
@@ -57,7 +66,7 @@ bool Pusher::add(const v1::Probe& probe, size_t line) {
   std::unique_lock lock{mutex_};
   changed_.wait(lock, [&] { return failure_ || !is_full(); });
   if (failure_) return false;
-  if (!probe.vehicle().empty() && std::ranges::count(options_.unwanted, probe.vehicle()) != 0) {
+  if (is_among(probe.vehicle(), options_.unwanted)) {
     ++totals_.accepted;
     ++totals_.ignored;
     ++totals_.unwanted;

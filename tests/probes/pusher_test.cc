@@ -122,6 +122,11 @@ TEST(Pusher, IsDoneWithUnwantedProbesUnlessNothingIsStoredSinceABadOne) {
             (std::vector<size_t>{1, 4, 5}));
 }
 
+TEST(Pusher, UnwantedLabelsAreComparedAsNodesCompareLabels) {
+  EXPECT_EQ(stored_of({"xBus", "x_tram", "car"}, {.batch_probes = 1, .unwanted = {"xbus", "X Tram"}}),
+            (std::vector<size_t>{1, 2, 3}));
+}
+
 TEST(Pusher, CallsNothingStoredWhileMostProbesAreUnusable) {
   std::vector<std::string> labels(300, "x");
   for (size_t at = 49; at < labels.size(); at += 50) labels[at] = "car";

@@ -18,27 +18,15 @@ constexpr Duration kNamedFor = 10min;
 
 bool is_ascii(char byte) { return (byte & 0x80) == 0; }
 
-// Unlike simplified(), it keeps other scripts, whose labels would else all be empty.
-std::string folded(std::string_view label) {
-  std::string letters;
-  for (const char byte : label) {
-    if (!is_ascii(byte)) {
-      letters.push_back(byte);
-    } else if (std::isalnum(byte) != 0) {
-      letters.push_back(static_cast<char>(std::tolower(byte)));
-    }
-  }
-  return letters;
-}
-
 }  // namespace
 
 CarLabels::CarLabels(std::span<const std::string> own) {
   for (const std::string_view entry : own) {
     const size_t equals = entry.find('=');
-    const Result<Profile> profile = parse_profile(equals == std::string_view::npos ? "" : folded(entry.substr(equals)));
+    const Result<Profile> profile =
+        parse_profile(equals == std::string_view::npos ? "" : folded_label(entry.substr(equals)));
     if (!profile) fail(Code::kInvalidArgument, "in the vehicle label \"{}\", the {}", entry, profile.error().message);
-    own_[folded(entry.substr(0, equals))] = *profile;
+    own_[folded_label(entry.substr(0, equals))] = *profile;
   }
 }
 
@@ -50,7 +38,7 @@ std::vector<std::string> CarLabels::own() const {
 }
 
 std::optional<Profile> CarLabels::profile_of_other(std::string_view label) const {
-  const std::string name = folded(label);
+  const std::string name = folded_label(label);
   if (const auto own = own_.find(name); own != own_.end()) return own->second;
   for (const Profile profile : kProfiles) {
     if (std::ranges::count(kLabels[profile], name) != 0) return profile;
