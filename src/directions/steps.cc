@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "map/geometry.h"
+#include "map/timed_rules.h"
 
 namespace kestrel::directions {
 namespace {
@@ -56,10 +57,17 @@ bool is_walked(const map::Map& map, SegmentId id) {
   return map.profile_of(id) == Profile::kBicycle && map.segment(id).free_flow.kmh() <= map::kPushingSpeed.kmh();
 }
 
-std::string_view mode_on(const map::Map& map, SegmentId id) {
-  if (map.segment(id).road_class == map::RoadClass::kFerry) return "ferry";
-  if (map.profile_of(id) != Profile::kBicycle) return "driving";
-  return is_walked(map, id) ? "pushing bike" : "cycling";
+// The time tells whether such hours hold under the answer's weights, so every node says the same whatever its clock.
+bool is_walked_for_now(const map::Map& map, const Drive& drive) {
+  constexpr double kRounding = 1.1;
+  return map::has_hours_for_walking(map, drive.segment) && drive.driving_ms > 0 &&
+         drive.length_m * 3600 / drive.driving_ms < map::kPushingSpeed.kmh() * kRounding;
+}
+
+std::string_view mode_on(const map::Map& map, const Drive& drive) {
+  if (map.segment(drive.segment).road_class == map::RoadClass::kFerry) return "ferry";
+  if (map.profile_of(drive.segment) != Profile::kBicycle) return "driving";
+  return is_walked(map, drive.segment) || is_walked_for_now(map, drive) ? "pushing bike" : "cycling";
 }
 
 // Counts the exits of the roundabout that leg[first] enters, up to the one taken. A way that can only be walked, such
@@ -90,7 +98,7 @@ std::optional<Maneuver> maneuver_onto(const map::Map& map, const Leg& leg, size_
     return Maneuver{"roundabout", modifier, roundabout_exit(map, leg, at)};
   }
   std::optional<Maneuver> new_mode;
-  if (mode_on(map, leg[at - 1].segment) != mode_on(map, leg[at].segment)) new_mode = {"notification", modifier};
+  if (mode_on(map, leg[at - 1]) != mode_on(map, leg[at])) new_mode = {"notification", modifier};
   if (onto.has(Segment::kRoundabout)) return new_mode;
   if (from.road == onto.road && from.has(Segment::kReversed) != onto.has(Segment::kReversed)) {
     return Maneuver{"continue", "uturn"};
@@ -184,7 +192,7 @@ Step step_of(const map::Map& map, std::span<const Drive> leg, size_t first, size
     length_m += drive.length_m;
   }
   words.set_distance_m(std::round(length_m * 100) / 100);
-  words.set_mode(std::string{mode_on(map, ahead[0].segment)});
+  words.set_mode(std::string{mode_on(map, ahead[0])});
   words.set_driving_side(map.drives_on_left(ahead[0].segment) ? "left" : "right");
   maneuver.type == "roundabout" ? name_roundabout(map, leg[first - 1], ahead, words) : name_road(map, ahead, words);
   return step;

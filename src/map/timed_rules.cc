@@ -92,6 +92,11 @@ class Judge {
 
 }  // namespace
 
+bool has_hours_for_walking(const Map& map, SegmentId segment) {
+  return std::ranges::any_of(std::ranges::equal_range(map.arrays().timed_rules, segment, {}, &TimedRule::segment),
+                             is_for_walking);
+}
+
 void slow_to_walking(std::span<const SegmentId> walked, IdRange<SegmentId> range, std::span<Speed> speeds) {
   for (const SegmentId id : walked) {
     if (range.contains(id) && speeds[range.index_of(id)].kmh() > kPushingSpeed.kmh())

@@ -31,6 +31,7 @@ struct InForce {
 
 // A rule of a whole segment that is its own exception. Releases up to 0.9.0 take it for one that never holds.
 inline bool is_for_walking(const TimedRule& rule) { return rule.turn == TimedRule::kNone && rule.unless == rule.when; }
+bool has_hours_for_walking(const Map& map, SegmentId segment);
 
 // Gives those of the `walked` that lie in a range at most a walker's speed. `speeds` are the range's.
 void slow_to_walking(std::span<const SegmentId> walked, IdRange<SegmentId> range, std::span<Speed> speeds);

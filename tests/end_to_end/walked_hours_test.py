@@ -37,6 +37,13 @@ class WalkedHours(ClusterTest):
             (time_ms,) = self.call("Matrix", trip | leaving)["durationsMs"]
             self.assertAlmostEqual(3600 * STREET_M / time_ms, kmh, delta=0.5, msg=hours)
 
+    def test_steps_say_when_to_walk(self):
+        trip = {"points": [at(STREET_M - 50), at(2 * STREET_M + 50)], "profile": "bicycle", "withSteps": True}
+        night = {"departUnixMs": (self.start_s + 12 * HOUR_S) * 1000}
+        for leaving, modes in ({}, ["cycling", "pushing bike", "cycling"]), (night, ["cycling"]):
+            (leg,) = self.call("Route", trip | leaving)["legs"]
+            self.assertEqual([step["mode"] for step in leg["steps"][:-1]], modes)
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -4,7 +4,6 @@
 #include <gmock/gmock.h>
 
 #include "import/drawn_osm.h"
-#include "support/known_bug.h"
 #include "support/maps.h"
 
 namespace kestrel::import {
@@ -68,16 +67,18 @@ TEST(Steps, ACyclistIsToldWhereToWalkAndWhereToRideAgain) {
 }
 
 TEST(Steps, ACyclistIsToldToWalkInTheHoursWhenAStreetMayNotBeRidden) {
-  const auto mode_at_walking_pace = [](std::string_view tags) {
+  const auto mode_at = [](map::Speed speed, std::string_view tags) {
     const map::Map map = test::make_map(DrawnOsm{{"A B"}}.way("AB", tags).import({}, {Profile::kBicycle}).network);
     const SegmentId id{0};
-    const directions::Leg leg{
-        {id, directions::pieces_of(map, id, 0, map::Position::kEnd), 100, map.weight(id, map::kPushingSpeed).ms()}};
+    const directions::Leg leg{{id, directions::pieces_of(map, id, 0, map::Position::kEnd),
+                               map.segment(id).length_cm / 100.0, map.weight(id, speed).ms()}};
     return steps_of(map, leg).front().words.mode();
   };
-  EXPECT_EQ(mode_at_walking_pace("bicycle=dismount"), "pushing bike");
-  test::expect_known_bug("user-timed-rule-stops-walked-bicycle",
-                         mode_at_walking_pace("bicycle:conditional=dismount @ (10:00-18:00)") == "pushing bike");
+  constexpr std::string_view kTimed = "bicycle:conditional=dismount @ (10:00-18:00)";
+  EXPECT_EQ(mode_at(map::kPushingSpeed, "bicycle=dismount"), "pushing bike");
+  EXPECT_EQ(mode_at(map::kPushingSpeed, kTimed), "pushing bike");
+  EXPECT_EQ(mode_at(map::Speed::from_kmh(5), kTimed), "cycling");
+  EXPECT_EQ(mode_at(map::kPushingSpeed, ""), "cycling");
 }
 
 TEST(Steps, AnEntranceIsNoExitThoughABicycleMayBeWalkedThere) {
