@@ -19,5 +19,8 @@ stay listed until another takes over or the request times out.
 cuts and restarts lacked an override that was in use, on a node that had just restarted. That this gap was its cause is a guess. The list now takes in those snapshots too
 (`OverrideList.OneThatOnlyASnapshotOnItsWayIntoServiceHasIsListed`).
 
-**Limits**, from reading. The list can still miss an override that no committed manifest had, or that comes in a seal
-ordered before a switch of maps.
+**A third gap.** A late seal could have an ended override that no committed manifest had under that blob: it was ordered in a round that failed, or for the next map before a switch.
+A round now passes over a seal with an override that it could not list, which costs that region one seal. `BriefOverride.IsNeverUsedUnlistedIfItsOnlyRoundFailed` shows the first case.
+The second is known only from reading: 160 simulated switches with a slow owner did not show it, even without the fix.
+
+**Limit**, from reading. A new leader may have to keep a seal of a manifest that it does not know to be committed. An override that was new in that one, and has since been removed, is unlisted until the next seal.

@@ -286,6 +286,14 @@ std::vector<uint64_t> far_closures_for(const pb::OverrideTable& table, RegionId 
   return blobs;
 }
 
+bool can_list(const pb::Seal& seal, const pb::OverrideTable& before, const pb::OverrideTable& table) {
+  std::unordered_set<uint64_t> unknown{seal.overrides().begin(), seal.overrides().end()};
+  for (const auto* entries : {&table.overrides(), &before.overrides(), &before.lingering(), &before.looming()}) {
+    for (const pb::Override& entry : *entries) unknown.erase(entry.blob());
+  }
+  return unknown.empty();
+}
+
 void note_lingering(const pb::OverrideTable& before, pb::Manifest& manifest) {
   pb::OverrideTable& table = *manifest.mutable_overrides();
   *table.mutable_lingering() = ended_in(manifest.seals(), before, table);

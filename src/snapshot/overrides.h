@@ -84,6 +84,8 @@ std::vector<uint64_t> overrides_for(const pb::OverrideTable& table, RegionId reg
 // The blobs of the other overrides that may close a road.
 std::vector<uint64_t> far_closures_for(const pb::OverrideTable& table, RegionId region);
 
+// Whether a manifest with `table` that builds on `before` could list every override of the seal.
+bool can_list(const pb::Seal& seal, const pb::OverrideTable& before, const pb::OverrideTable& table);
 // Call it once the manifest has its seals. `before` is the table of the one that it builds on.
 void note_lingering(const pb::OverrideTable& before, pb::Manifest& manifest);
 // Likewise for the seals that may yet go into a later manifest.

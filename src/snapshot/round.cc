@@ -76,7 +76,9 @@ Result<Snapshot> Round::with_seals(pb::Manifest manifest, const SealOrders& orde
   IdVector<RegionId, Freshness> freshness(manifest.seals_size());
   for (const RegionId region : freshness.ids()) {
     const int index = static_cast<int>(region.value);
-    const std::optional<Offer> offer = orders.best(region, basis.at_least(manifest.map(), region));
+    std::optional<Offer> offer = orders.best(region, basis.at_least(manifest.map(), region));
+    // It may have been ordered before a switch of maps, or in a round that failed, with an override that has ended.
+    if (offer && !can_list(offer->seal, basis.committed().overrides(), manifest.overrides())) offer.reset();
     const pb::Manifest* kept = basis.far_enough(manifest.map(), region);
     // Only the committed manifest's blobs are sure to be there.
     const bool can_keep = kept != nullptr && (!blobs_lost || kept->id() == basis.committed().id());
