@@ -1,6 +1,6 @@
 # An override can outlive its end while disks are full
 
-Status: open. Found by a tester (a model) while testing 0.5.0.
+Status: open, though such answers are marked. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** In 5 of 6,754 looks during a run with a burst of probes and full disks, an override was still in answers over
 20 s after its end.
@@ -19,4 +19,7 @@ it. Committing it ahead of time does not help: every later snapshot needs a high
 an override that lies ahead, sealed and stored in full. Room that is set aside would only put the case off: a node already keeps 256 MiB from
 itself, any reserve is used up by enough ends, and a full disk that copies on write refuses even writes in place. What is left is to refuse calls, which is worse than a road that stays closed.
 
-**Tests.** `OverrideEnd.ComesOnTimeWithAMinorityOfDisksFull` passes. `ComesOnTimeWithEveryDiskFull` is expected to fail.
+**The mark.** An answer for now is degraded if the seal of a region that it uses lacks an end, or a later start, that was due over 30 s ago. A query node tells that from the seals' ages, and not from its own calendar.
+A removal is not marked, as the snapshot may not know of it. Nor is a departure, whose slot goes by the override's times.
+
+**Tests.** `OverrideEnd.AnswersAreMarkedWhileAnEndOrAStartIsOverdue`. `OverrideEnd.ComesOnTimeWithAMinorityOfDisksFull` passes. `ComesOnTimeWithEveryDiskFull` is expected to fail.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "snapshot/overdue.h"
 #include "snapshot/vendor_cover.h"
 
 namespace kestrel::snapshot {
@@ -73,6 +74,7 @@ int64_t Snapshot::set_back_ms(RegionId region, int64_t unix_ms, Instant now) con
 }
 
 void Snapshot::index_places() {
+  overdue = find_overdue(*this);
   std::vector<std::optional<Instant>> fixes_as_of(freshness.size());
   std::ranges::transform(freshness, fixes_as_of.begin(), &Freshness::fixes_as_of);
   for (const Profile profile : kProfiles) {

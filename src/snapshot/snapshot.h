@@ -57,11 +57,12 @@ struct Snapshot {
   // How far a calendar that says `unix_ms` has been set back since the region's seal was dated, or 0.
   int64_t set_back_ms(RegionId region, int64_t unix_ms, Instant now) const;
   size_t regions_sealed_by(std::string_view url) const;
-  // Fills `places`. The Bulletin calls it once `freshness` is final.
+  // Fills `places` and `overdue`. The Bulletin calls it once `freshness` is final.
   void index_places();
   const PlaceIndex& places_for(Profile profile) const {
     return profile == Profile::kCar ? places : other_places[profile];
   }
+  bool is_overdue(RegionId region, Instant now) const { return region.value < overdue.size() && now > overdue[region]; }
   // Of the first profile that has one.
   const Famine& famine() const;
 
@@ -71,6 +72,8 @@ struct Snapshot {
   // The cars' places.
   PlaceIndex places;
   ByProfile<PlaceIndex> other_places;
+  // See overdue.h.
+  IdVector<RegionId, Instant> overdue;
 };
 
 using SnapshotPtr = std::shared_ptr<const Snapshot>;

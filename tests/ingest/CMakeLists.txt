@@ -1,1 +1,1 @@
-kestrel_test(ingest kestrel_ingest kestrel_simulation kestrel_test_support)
+kestrel_test(ingest kestrel_ingest kestrel_query kestrel_simulation kestrel_test_support)

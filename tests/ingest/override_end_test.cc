@@ -1,8 +1,9 @@
 // An override ends on time while disks are full.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
+#include "query/citation.h"
 #include "support/known_bug.h"
 
 namespace kestrel::ingest {
@@ -41,6 +42,38 @@ TEST(OverrideEnd, ComesOnTimeWithAMinorityOfDisksFull) {
 TEST(OverrideEnd, ComesOnTimeWithEveryDiskFull) {
   SimulatedCluster cluster{1};
   test::expect_known_bug("override-outlives-its-end", overstay(cluster, {0, 1, 2}) < 20s);
+}
+
+// Of a live answer in the region of that block.
+std::string mark_at(SimulatedCluster& cluster, size_t block) {
+  const RegionId region = SimulatedCluster::map().region_of(SimulatedCluster::street(block));
+  v1::Snapshot citation;
+  query::cite(*cluster.newest(), {.regions = {&region, 1}}, cluster.query->now(), snapshot::kDegradedAfter, citation);
+  return citation.degraded_reason();
+}
+
+TEST(OverrideEnd, AnswersAreMarkedWhileAnEndOrAStartIsOverdue) {
+  for (const bool starts_later : {false, true}) {
+    SimulatedCluster cluster{1};
+    const map::Map& map = SimulatedCluster::map();
+    cluster.world.run_for(25s);
+    v1::SetOverrideRequest request;
+    request.set_name("works");
+    request.set_duration_s(starts_later ? 3600 : 30);
+    if (starts_later) request.set_start_unix_ms(cluster.query->unix_ms() + 30'000);
+    request.set_close(true);
+    request.mutable_roads()->add_ways(map.road(map.segment(SimulatedCluster::street(3)).road).osm_way);
+    value_or_fail(cluster.call(*cluster.ingest[0], client::kSetOverride, request));
+    cluster.world.run_for(15s);
+    for (simulation::FaultyDisk& disk : cluster.disks) disk.set_full(true);
+    cluster.world.run_for(35s);
+    EXPECT_EQ(mark_at(cluster, 3), "");
+    cluster.world.run_for(20s);
+    EXPECT_THAT(mark_at(cluster, 3), testing::HasSubstr("an override"));
+    for (simulation::FaultyDisk& disk : cluster.disks) disk.set_full(false);
+    cluster.world.run_for(20s);
+    EXPECT_EQ(mark_at(cluster, 3), "");
+  }
 }
 
 }  // namespace

@@ -1,0 +1,70 @@
+#include "snapshot/overdue.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "snapshot/overrides.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+// Three times what a change of overrides may take to show.
+constexpr Duration kGrace = 30s;
+
+// The instant at which the ingest nodes' calendar says that. Ages err only towards the old, so the latest is nearest.
+std::optional<Instant> instant_of(int64_t unix_ms, const Snapshot& snapshot) {
+  std::optional<Instant> latest;
+  const auto count = [&](std::optional<Instant> then, int64_t then_unix_ms) {
+    if (then && then_unix_ms != 0)
+      latest = std::max(latest, std::optional<Instant>{*then + (unix_ms - then_unix_ms) * 1ms});
+  };
+  for (const RegionId region : snapshot.freshness.ids()) {
+    count(snapshot.freshness[region].complete_as_of, snapshot.seal(region).made_unix_ms());
+    count(snapshot.freshness[region].fixes_as_of, snapshot.seal(region).fixes_unix_ms());
+  }
+  return latest;
+}
+
+// Overrides with equal roads and speeds share a blob, which then lasts as long as any of them.
+std::unordered_map<uint64_t, int64_t> ends_by_blob(const pb::OverrideTable& table) {
+  std::unordered_map<uint64_t, int64_t> ends;
+  for (const auto* entries : {&table.overrides(), &table.lingering()}) {
+    for (const pb::Override& entry : *entries) {
+      if (is_active(entry) && !is_pending(entry) && entry.about().action() != kVendorAction)
+        ends[entry.blob()] = std::max(ends[entry.blob()], entry.about().expires_unix_ms());
+    }
+  }
+  return ends;
+}
+
+// The first start or end that each region's seal lacks, in Unix ms.
+IdVector<RegionId, int64_t> next_changes(const Snapshot& snapshot) {
+  const pb::OverrideTable& table = snapshot.manifest.overrides();
+  const std::unordered_map<uint64_t, int64_t> ends = ends_by_blob(table);
+  IdVector<RegionId, int64_t> next(snapshot.freshness.size(), INT64_MAX);
+  for (const RegionId region : next.ids()) {
+    const auto& sealed = snapshot.seal(region).overrides();
+    for (const uint64_t blob : sealed) {
+      if (ends.contains(blob)) next[region] = std::min(next[region], ends.at(blob));
+    }
+    for (const pb::Override& entry : table.overrides()) {
+      const v1::Override& about = entry.about();
+      if (about.start_unix_ms() != 0 && concerns(entry, region) && std::ranges::count(sealed, entry.blob()) == 0)
+        next[region] = std::min(next[region], std::max(about.start_unix_ms(), about.set_unix_ms()));
+    }
+  }
+  return next;
+}
+
+}  // namespace
+
+IdVector<RegionId, Instant> find_overdue(const Snapshot& snapshot) {
+  IdVector<RegionId, Instant> overdue;
+  for (const int64_t unix_ms : next_changes(snapshot)) {
+    const std::optional<Instant> due = unix_ms == INT64_MAX ? std::nullopt : instant_of(unix_ms, snapshot);
+    overdue.add(due ? *due + kGrace : Instant::max());
+  }
+  return overdue;
+}
+
+}  // namespace kestrel::snapshot

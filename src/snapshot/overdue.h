@@ -1,0 +1,12 @@
+// An override starts and ends only with a new seal, so a region whose seals have stopped gets out of date.
+#pragma once
+
+#include "snapshot/snapshot.h"
+
+namespace kestrel::snapshot {
+
+// For each region, from when its seal lacks a start or an end that is long due. Instant::max() if it never will, or if
+// no seal's age is known. Vendors' speeds do not count, as they have an age.
+IdVector<RegionId, Instant> find_overdue(const Snapshot& snapshot);
+
+}  // namespace kestrel::snapshot
