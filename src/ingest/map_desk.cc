@@ -85,16 +85,17 @@ net::Task<Result<>> MapDesk::give(const Call& call) {
     const Result<> held = co_await propose(order);
     if (!held) co_return held;
   }
-  co_return co_await append(order);
+  co_return co_await conclude(order);
 }
 
 net::Task<Result<>> MapDesk::give_again(pb::MapOrder order) {
   order.clear_proposals();
+  order.clear_refused_through();
   pb::MapOrder staging;
   *staging.mutable_staged() = order.staged();
   Result<> done = co_await append(staging);
   if (done && !order.last_switch().forced()) done = co_await propose(order);
-  if (done) done = co_await append(order);
+  if (done) done = co_await conclude(order);
   co_return done;
 }
 
@@ -105,14 +106,25 @@ net::Task<Result<>> MapDesk::propose(pb::MapOrder& order) {
   pb::MapOrder::Proposal& proposal = *notice.add_proposals();
   proposal.set_map(outcome);
   proposal.set_version(order.last_switch().version());
+  if (const uint64_t refused = book_.last_read()->maps().order().refused_through(); refused >= proposal.version())
+    proposal.set_ticket(refused + 1);
   const Result<> stored = co_await append(notice);
   if (!stored) co_return stored;
   const Result<> held = co_await closures_.check_proposal(outcome);
   proposal.set_withdrawn(true);
   *order.mutable_proposals() = notice.proposals();
   if (held) co_return held;
-  co_await append(notice);  // If this fails, closing the roads that the map lacks is refused until the next order.
+  co_await append(notice);  // If this fails, the proposal lapses.
   co_return held;
+}
+
+net::Task<Result<>> MapDesk::conclude(const pb::MapOrder& order) {
+  const Result<> stored = co_await append(order);
+  if (!stored || order.proposals().empty()) co_return stored;
+  const Result<OrderBook::Orders> after = co_await book_.read();
+  if (after && snapshot::last_ticket(order) > (*after)->maps().order().refused_through()) co_return stored;
+  co_return error(Code::kDeadlineExceeded, "{}, so the change may or may not be made; sending it again is safe",
+                  after ? "checking the closures took too long" : after.error().message);
 }
 
 net::Task<Result<>> MapDesk::append(const pb::MapOrder& order) {

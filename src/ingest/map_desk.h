@@ -22,6 +22,8 @@ class MapDesk {
   net::Task<Result<>> give(const Call& call);
   // Succeeds if the order may be given, as it reopens no closed road. The order then ends the proposal.
   net::Task<Result<>> propose(snapshot::pb::MapOrder& order);
+  // Stores the order, and fails if its proposal may have lapsed before that.
+  net::Task<Result<>> conclude(const snapshot::pb::MapOrder& order);
   net::Task<Result<>> append(const snapshot::pb::MapOrder& order);
   Result<> check(const snapshot::pb::OrderMapRequest& request, const snapshot::pb::Manifest& known) const;
   Result<> check_switch(const snapshot::pb::OrderMapRequest& request, const snapshot::pb::Manifest& known) const;

@@ -18,6 +18,8 @@ constexpr Duration kKeepReadsFor = 30s;
 constexpr Duration kRefusalPeriod = 20s;
 // A voter that is back has entered by then what the others lacked.
 constexpr Duration kRescueTime = 3min;
+// How long a change of maps may be checked against the closures.
+constexpr Duration kProposalLasts = 2min;
 
 // Releases up to 0.5.0 stored no draws, so their versions stand only in the orders.
 uint64_t highest_version(const pb::Manifest& orders) {
@@ -40,6 +42,7 @@ OrderBook::OrderBook(net::Loop& loop, net::Router& router, store::Replica& repli
       scope_(loop) {
   scope_.serve(router, client::kDrawVersion, [this](const auto& call) { scope_.spawn(answer(call)); });
   scope_.spawn(refuse_old_versions());
+  scope_.spawn(refuse_old_proposals());
 }
 
 Result<snapshot::SnapshotPtr> OrderBook::newest_snapshot() const {
@@ -176,6 +179,23 @@ net::Task<> OrderBook::refuse_old_versions() {
     pb::Order notice;
     notice.set_refused_through(snapshot::newest_stale_version(table, now->earliest_ms, spared));
     if (notice.refused_through() > table.refused_through()) co_await append(notice);
+  }
+}
+
+// A proposal holds up closures, and its node may have died. But that may also be paused, and give its order later.
+net::Task<> OrderBook::refuse_old_proposals() {
+  uint64_t ticket = 0;
+  for (Instant first_seen = scope_.now();;) {
+    co_await scope_.sleep(kRefusalPeriod);
+    const Result<snapshot::SnapshotPtr> known = newest_snapshot();
+    if (!known || snapshot::level_of((*known)->manifest) < 2) continue;
+    const pb::MapOrder& held = (*known)->manifest.maps().order();
+    if (const uint64_t last = snapshot::last_ticket(held); std::exchange(ticket, last) != last)
+      first_seen = scope_.now();
+    if (ticket <= held.refused_through() || scope_.now() - first_seen < kProposalLasts) continue;
+    pb::Order notice;
+    notice.mutable_map_order()->set_refused_through(ticket);
+    co_await append(notice);
   }
 }
 

@@ -60,6 +60,7 @@ class OrderBook {
   net::Task<> read_while_awaited();
   void settle(const Result<Orders>& outcome, Instant asked_by);
   net::Task<> refuse_old_versions();
+  net::Task<> refuse_old_proposals();
 
   store::Replica& replica_;
   store::StoreClient& store_;

@@ -14,6 +14,12 @@ void keep_later(Order& held, const Order& other) {
   if (rank(other) > rank(held)) held = other;
 }
 
+uint64_t ticket_of(const pb::MapOrder::Proposal& proposal) { return std::max(proposal.ticket(), proposal.version()); }
+
+bool is_void(const pb::MapOrder::Proposal& proposal, const pb::MapOrder& held) {
+  return held.void_through() != 0 && ticket_of(proposal) <= held.void_through();
+}
+
 void enter_proposals(pb::MapOrder& held, const pb::MapOrder& order) {
   auto& open = *held.mutable_proposals();
   open.Add(order.proposals().begin(), order.proposals().end());
@@ -22,7 +28,8 @@ void enter_proposals(pb::MapOrder& held, const pb::MapOrder& order) {
            std::ranges::any_of(
                order.proposals(),
                [&](const pb::MapOrder::Proposal& other) {
-                 return other.withdrawn() && other.version() == one.version() && other.map() == one.map();
+                 return other.withdrawn() && other.version() == one.version() && ticket_of(other) == ticket_of(one) &&
+                        other.map() == one.map();
                });
   };
   open.erase(std::remove_if(open.begin(), open.end(), has_ended), open.end());
@@ -53,9 +60,25 @@ std::string_view next_map(const pb::Manifest& manifest) {
 void enter_map_order(pb::Manifest& manifest, const pb::MapOrder& order) {
   pb::MapOrder& held = *manifest.mutable_maps()->mutable_order();
   keep_later(*held.mutable_staged(), order.staged());
-  keep_later(*held.mutable_last_switch(), order.last_switch());
+  const auto has_lapsed = [&](const pb::MapOrder::Proposal& own) { return own.withdrawn() && is_void(own, held); };
+  if (std::ranges::none_of(order.proposals(), has_lapsed)) keep_later(*held.mutable_last_switch(), order.last_switch());
+  held.set_refused_through(std::max(held.refused_through(), order.refused_through()));
   held.set_rollback_version(std::max(held.rollback_version(), order.rollback_version()));
   enter_proposals(held, order);
+}
+
+uint64_t last_ticket(const pb::MapOrder& order) {
+  uint64_t last = 0;
+  for (const pb::MapOrder::Proposal& proposal : order.proposals()) last = std::max(last, ticket_of(proposal));
+  return last;
+}
+
+void void_proposals(pb::Manifest& manifest, uint64_t through) {
+  if (!manifest.maps().has_order()) return;
+  pb::MapOrder& held = *manifest.mutable_maps()->mutable_order();
+  auto& open = *held.mutable_proposals();
+  open.erase(std::remove_if(open.begin(), open.end(), [&](const auto& one) { return is_void(one, held); }), open.end());
+  held.set_void_through(std::max(held.void_through(), through));
 }
 
 pb::Manifest switched_to(pb::Manifest manifest, const std::string& map_id, size_t region_count) {

@@ -21,8 +21,13 @@ bool is_rolled_back(const pb::Manifest& manifest);
 // The map that a switch or a roll-back is under way to, or empty.
 std::string_view next_map(const pb::Manifest& manifest);
 
-// Orders may come in any order. A proposal that comes after its withdrawal stays until the next switch or roll-back.
+// Orders may come in any order. A proposal that comes after its withdrawal stays until it is void.
 void enter_map_order(pb::Manifest& manifest, const pb::MapOrder& order);
+// The highest ticket among the proposals, or 0.
+uint64_t last_ticket(const pb::MapOrder& order);
+// Passes over the orders with tickets up to `through` from now on. Their proposals end only at the next call, for the
+// next manifest: a new leader may not know that this one was committed, and enter a late order after all.
+void void_proposals(pb::Manifest& manifest, uint64_t through);
 
 // The manifest as it is once it has switched to `map_id`, with a blank seal for each region.
 pb::Manifest switched_to(pb::Manifest manifest, const std::string& map_id, size_t region_count);

@@ -211,7 +211,8 @@ net::Task<Result<>> Publisher::enter_orders(const Basis& basis, pb::Manifest& ma
   if (blobs_lost_) co_await drop_lost_weeks(store_, *manifest.mutable_maps());
   is_behind_ = read->more;
   if (const auto now = calendar_.bounds()) expire_overrides(overrides, now->earliest_ms);
-  forget_names(overrides, *read);
+  void_versions(overrides, refused_versions_.settled(overrides.refused_through(), *read, scope_.now()));
+  void_proposals(manifest, refused_tickets_.settled(manifest.maps().order().refused_through(), *read, scope_.now()));
   co_return co_await fit_overrides_(manifest);
 }
 
@@ -235,16 +236,6 @@ net::Task<Result<OrdersRead>> Publisher::read_orders(const Basis& basis, pb::Man
     if (scope_.now() > started + kOrdersPatience) co_return error(Code::kUnavailable, "cannot read the newest orders");
     co_await scope_.sleep(kReadPause);
   }
-}
-
-// A desk stores a change, and acknowledges it only if it then reads no refusal of its version. So a read that begins
-// after the refusal was stored has every such change.
-void Publisher::forget_names(pb::OverrideTable& table, const OrdersRead& read) {
-  const bool has_read_all = read.complete_as_of >= refused_since_;
-  void_versions(table, has_read_all ? refused_through_ : 0);
-  if (!has_read_all || table.refused_through() == refused_through_) return;
-  refused_through_ = table.refused_through();
-  refused_since_ = scope_.now();
 }
 
 net::Task<Result<>> Publisher::seal_and_commit(const Round& round, const pb::Manifest& manifest) {

@@ -13,6 +13,7 @@
 #include "snapshot/level_keeper.h"
 #include "snapshot/map_switcher.h"
 #include "snapshot/override_log.h"
+#include "snapshot/refusal_watch.h"
 #include "store/store_client.h"
 
 namespace kestrel::snapshot {
@@ -56,7 +57,6 @@ class Publisher {
   pb::Manifest begin_manifest(const Basis& basis, const cluster::Mandate& mandate, SnapshotId id) const;
   net::Task<Result<>> enter_orders(const Basis& basis, pb::Manifest& manifest);
   net::Task<Result<OrdersRead>> read_orders(const Basis& basis, pb::Manifest& manifest);
-  void forget_names(pb::OverrideTable& table, const OrdersRead& read);
   net::Task<Result<>> seal_and_commit(const Round& round, const pb::Manifest& manifest);
   net::Task<Result<>> commit_seals(const Round& round, const pb::Manifest& manifest);
   net::Task<Result<>> commit(const Round& round, Snapshot snapshot);
@@ -88,9 +88,8 @@ class Publisher {
   std::string last_complaint_;
   // The last round left orders for the next.
   bool is_behind_ = false;
-  // A value of OverrideTable.refused_through, and an instant by which a majority held it.
-  uint64_t refused_through_ = 0;
-  Instant refused_since_;
+  RefusalWatch refused_versions_;
+  RefusalWatch refused_tickets_;
 
   std::atomic<uint64_t> stored_term_{0};
   mutable std::mutex verdicts_mutex_;

@@ -5,7 +5,6 @@
 #include "ingest/overrides/named_roads.h"
 #include "ingest/overrides/override_change.h"
 #include "net/json.h"
-#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -147,14 +146,18 @@ TEST(OverrideOnNextMap, ARollBackLosesNoClosureThatItsMapHadInFull) {
   const map::Map first = test::map_of(town().way("AB", "oneway=yes"));
   const map::Map second = test::map_of(town().way("AB", "oneway=yes").way("BFEA"));
   const map::Map two_way = test::map_of(town().way("AB").way("BFEA"));
-  const auto lost = [](const snapshot::pb::Order& change, const map::Map& served, const map::Map& next) {
-    return value_or_fail(closed_ways_lost(served, next, change.override().about(), change.roads()));
+  const auto lost = [](const snapshot::pb::Order& change, const map::Map& served, const map::Map& next,
+                       Going going = Going::kOn) {
+    return value_or_fail(closed_ways_lost(served, next, change.override().about(), change.roads(), going));
   };
   EXPECT_THAT(lost(plan(second, kCloseFirstWay), two_way, second), IsEmpty());
   const snapshot::pb::Order older = plan(first, kCloseFirstWay);
   EXPECT_THAT(lost(older, first, second), IsEmpty());
   EXPECT_THAT(lost(older, second, two_way), IsEmpty());
-  test::expect_known_bug("refix-rollback-refused-after-second-switch", lost(older, two_way, second).empty());
+  EXPECT_THAT(lost(older, two_way, second, Going::kBack), IsEmpty());
+  EXPECT_THAT(lost(older, two_way, second), ElementsAre(1));
+  const snapshot::pb::Order both = plan(test::map_of(town().way("AB")), kCloseFirstWay);
+  EXPECT_THAT(lost(both, two_way, second, Going::kBack), ElementsAre(1));
 }
 
 }  // namespace

@@ -8,7 +8,6 @@
 #include "snapshot/map_history.h"
 #include "snapshot/methods.h"
 #include "store/wire.h"
-#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -263,37 +262,67 @@ TEST_P(MapSwitch, AfterAPowerCutTheNextMapWaitsUntilTheServedOneIsFresh) {
   EXPECT_TRUE(comes_to(new_));
 }
 
-TEST_P(MapSwitch, AnOrderWhoseNodeDiesWhileCheckingItHoldsUpNoClosure) {
-  OrderMapRequest staging, switching;
-  staging.set_stage(SimulatedCluster::shorter_map().id());
-  switching.set_switch_to(staging.stage());
-  order(staging);
-  const auto close = [&](size_t block) {
+// The second ingest node is checking a switch to a map that lacks block 14.
+class SlowMapOrder : public MapSwitch {
+ protected:
+  void begin_check(Duration takes) {
+    OrderMapRequest staging;
+    staging.set_stage(SimulatedCluster::shorter_map().id());
+    order(staging);
+    // The check of this one waits for a worker.
+    value_or_fail(close(3));
+    world_.run_for(10s);
+    switching_.set_switch_to(staging.stage());
+    switching_.set_version(value_or_fail(cluster_.call(checker_, client::kDrawVersion, {})).version());
+    cluster_.jobs[&checker_].delay = takes;
+    net::call(*cluster_.query, checker_.url(), snapshot::kOrderMap, switching_, 10min,
+              [this](const auto& reply) { outcome_ = reply ? "given" : reply.error().message; });
+    world_.run_for(2s);
+    cluster_.jobs[&checker_].delay = 0s;
+  }
+  Result<v1::SetOverrideResponse> close(size_t block) {
     v1::SetOverrideRequest closing;
     closing.set_name(fmt::format("block-{}", block));
     closing.set_duration_s(3600);
     closing.set_close(true);
     closing.mutable_roads()->add_ways(old_.road(old_.segment(SimulatedCluster::street(block)).road).osm_way);
     return cluster_.call(*cluster_.ingest[0], client::kSetOverride, closing);
-  };
-  // The check of this one waits for a worker.
-  value_or_fail(close(3));
-  world_.run_for(10s);
-  cluster_.jobs[cluster_.ingest[1]].delay = 1min;
-  net::call(*cluster_.query, cluster_.ingest[1]->url(), snapshot::kOrderMap, switching, 10s, [](const auto&) {});
-  world_.run_for(2s);
-  cluster_.ingest[1]->kill();
-  cluster_.jobs[cluster_.ingest[1]].delay = 0s;
-  world_.run_for(5min);
-  ASSERT_EQ(snapshot::next_map(cluster_.newest()->manifest), "");
-
-  const auto closed = close(14);
-  test::expect_known_bug("map-order-interrupted-refuses-closures", closed.has_value());
-  if (!closed) {
-    EXPECT_THAT(closed.error().message, HasSubstr("interrupted"));
   }
+  bool is_switching() const { return !snapshot::next_map(cluster_.newest()->manifest).empty(); }
+
+  Machine& checker_ = *cluster_.ingest[1];
+  OrderMapRequest switching_;
+  std::string outcome_;
+};
+
+TEST_P(SlowMapOrder, WhoseNodeDiesHoldsUpNoClosureForLong) {
+  begin_check(1min);
+  checker_.kill();
+  world_.run_for(20s);
+  EXPECT_FALSE(close(14));
+  world_.run_for(160s);
+  EXPECT_FALSE(is_switching());
+  EXPECT_TRUE(close(14));
 }
 
+TEST_P(SlowMapOrder, ThatComesAfterItHasLapsedReopensNoRoad) {
+  begin_check(4min);
+  world_.run_for(3min);
+  ASSERT_TRUE(close(14));
+  EXPECT_FALSE(world_.run_until([&] { return is_switching(); }, 90s));
+  EXPECT_THAT(outcome_, HasSubstr("may or may not"));
+  EXPECT_FALSE(cluster_.call(checker_, snapshot::kOrderMap, switching_));
+}
+
+TEST_P(SlowMapOrder, ThatHasLapsedCanBeSentAgain) {
+  begin_check(1min);
+  checker_.kill();
+  world_.run_for(3min);
+  value_or_fail(cluster_.call(*cluster_.ingest[0], snapshot::kOrderMap, switching_));
+  EXPECT_TRUE(world_.run_until([&] { return is_switching(); }, 15s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowMapOrder, testing::ValuesIn(simulation::seeds(2)));
 INSTANTIATE_TEST_SUITE_P(Seeds, MapSwitch, testing::ValuesIn(simulation::seeds(4)));
 
 }  // namespace

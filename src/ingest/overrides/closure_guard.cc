@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "ingest/overrides/named_roads.h"
 #include "snapshot/map_history.h"
 
 namespace kestrel::ingest {
@@ -22,7 +21,8 @@ std::string final_map(const pb::Manifest& manifest) {
   return next.empty() ? manifest.map() : std::string{next};
 }
 
-// With the proposed ones. A proposal whose node has died stays, but nodes keep only maps that an order names.
+// With the proposed ones. A proposal whose node has died stays for a while, but nodes keep only maps that an order
+// names.
 std::set<std::string> coming_maps(const pb::Manifest& manifest) {
   std::set<std::string> maps{final_map(manifest)};
   const pb::MapOrder& order = manifest.maps().order();
@@ -38,7 +38,9 @@ std::set<std::string> coming_maps(const pb::Manifest& manifest) {
 std::string ClosureGuard::outcome_of(const pb::MapOrder& order, pb::Manifest orders) {
   const std::string ordered_before = final_map(orders);
   snapshot::enter_map_order(orders, order);
-  return final_map(orders) == ordered_before ? "" : final_map(orders);
+  // These orders may have a late switch that snapshots pass over.
+  const bool is_sure = orders.maps().order().refused_through() <= orders.maps().order().void_through();
+  return is_sure && final_map(orders) == ordered_before ? "" : final_map(orders);
 }
 
 net::Task<Result<>> ClosureGuard::check_proposal(std::string map_id) {
@@ -54,7 +56,8 @@ net::Task<Result<>> ClosureGuard::check_proposal(std::string map_id) {
     Result<std::string> roads = co_await snapshot::get_override_roads(store_, entry);
     // The next snapshot names the roads of an override that has only segments.
     if (!roads) co_return error(Code::kUnavailable, "cannot check the closures yet: {}", roads.error().message);
-    const Result<std::string> ways = co_await lost_ways(closed_on, map_id, entry.about(), std::move(*roads));
+    const Result<std::string> ways =
+        co_await lost_ways(closed_on, map_id, entry.about(), std::move(*roads), going_to(map_id, *manifest));
     if (!ways) co_return error_of(ways);
     if (!ways->empty()) reopened.push_back(fmt::format("override '{}' ({})", entry.about().name(), *ways));
   }
@@ -71,13 +74,13 @@ net::Task<Result<>> ClosureGuard::check_override(const pb::Order& change, const 
   for (const std::string& map_id : coming_maps(orders)) {
     if (map_id == change.map()) continue;
     const Result<std::string> ways =
-        co_await lost_ways(change.map(), map_id, change.override().about(), change.roads());
+        co_await lost_ways(change.map(), map_id, change.override().about(), change.roads(), Going::kOn);
     if (!ways) co_return error_of(ways);
     if (ways->empty()) continue;
     if (map_id != final_map(orders)) {
       co_return error(Code::kFailedPrecondition,
                       "an order to switch to map {} is being checked or was interrupted, and that map lacks {}; close "
-                      "it with --box, or give that order again and close it after the switch",
+                      "it with --box, or try again in three minutes",
                       map_id, *ways);
     }
     co_return error(Code::kFailedPrecondition,
@@ -100,12 +103,12 @@ net::Task<Result<pb::Manifest>> ClosureGuard::with_acknowledged() {
 }
 
 net::Task<Result<std::string>> ClosureGuard::lost_ways(std::string from_id, std::string to_id, v1::Override about,
-                                                       std::string roads) {
+                                                       std::string roads, Going going) {
   const Result<map::Map> from = maps_.find(from_id);
   const Result<map::Map> to = maps_.find(to_id);
   if (!from || !to) co_return error_of(from ? to : from);
-  auto job = [from = *from, to = *to, about = std::move(about), roads = std::move(roads)] {
-    return closed_ways_lost(from, to, about, roads);
+  auto job = [from = *from, to = *to, about = std::move(about), roads = std::move(roads), going] {
+    return closed_ways_lost(from, to, about, roads, going);
   };
   const auto finding = workers_.run(scope_.loop(), std::move(job));
   const Result<std::vector<int64_t>> ways = co_await finding;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ingest/overrides/named_roads.h"
 #include "ingest/workers.h"
 #include "map/library.h"
 #include "net/scope.h"
@@ -19,7 +20,7 @@ class ClosureGuard {
                const snapshot::Bulletin& bulletin)
       : maps_(maps), store_(store), workers_(workers), bulletin_(bulletin), scope_(loop) {}
 
-  // The map that would be served in the end, were this order added to `orders`. Empty if it would change nothing.
+  // The map that would be served in the end, were this order added to `orders`. Empty if it surely changes nothing.
   static std::string outcome_of(const snapshot::pb::MapOrder& order, snapshot::pb::Manifest orders);
   // Call it once a proposal of that map is stored, and give the order only if it passes.
   net::Task<Result<>> check_proposal(std::string map_id);
@@ -32,7 +33,7 @@ class ClosureGuard {
   net::Task<Result<snapshot::pb::Manifest>> with_acknowledged();
   // Names the closed ways that the second map lacks. Empty if there are none.
   net::Task<Result<std::string>> lost_ways(std::string from_id, std::string to_id, v1::Override about,
-                                           std::string roads);
+                                           std::string roads, Going going);
 
   const map::Library& maps_;
   store::StoreClient& store_;

@@ -62,7 +62,18 @@ Result<pb::OverrideRoads> parse(std::string_view blob) {
   return stored;
 }
 
-// Calls visit(road, forward speed, backward speed).
+// Bits as in OverrideRoads.lacked.
+using Directions = uint32_t;
+
+Directions direction_bit(Profile profile, SegmentId map::Overlap::* direction) {
+  return (direction == &map::Overlap::forward ? 1U : 2U) << (2 * static_cast<int>(profile));
+}
+
+bool is_closed(std::optional<map::Speed> forward, std::optional<map::Speed> backward) {
+  return forward == map::Speed::closed() || backward == map::Speed::closed();
+}
+
+// Calls visit(road, forward speed, backward speed, the directions that a closed road lacked when it was named).
 template <typename Visit>
 void for_each_road(const pb::OverrideRoads& stored, Visit visit) {
   const auto speed_at = [&stored](int index) {
@@ -72,7 +83,7 @@ void for_each_road(const pb::OverrideRoads& stored, Visit visit) {
   Cursor last;
   std::vector<int64_t> nodes;
   std::vector<Coordinate> points;
-  for (int road = 0, point = 0; road < stored.way_steps_size(); ++road) {
+  for (int road = 0, point = 0, closed = 0; road < stored.way_steps_size(); ++road) {
     nodes.clear();
     points.clear();
     for (; nodes.size() < stored.point_counts(road); ++point) {
@@ -80,8 +91,10 @@ void for_each_road(const pb::OverrideRoads& stored, Visit visit) {
       points.push_back({static_cast<int32_t>(take_step(stored.x_steps(point), last.x)),
                         static_cast<int32_t>(take_step(stored.y_steps(point), last.y))});
     }
-    visit(map::OsmRoad{take_step(stored.way_steps(road), last.way), nodes, points}, speed_at(2 * road),
-          speed_at(2 * road + 1));
+    const auto forward = speed_at(2 * road);
+    const auto backward = speed_at(2 * road + 1);
+    visit(map::OsmRoad{take_step(stored.way_steps(road), last.way), nodes, points}, forward, backward,
+          is_closed(forward, backward) && closed < stored.lacked_size() ? stored.lacked(closed++) : 0);
   }
 }
 
@@ -109,10 +122,22 @@ ByProfile<std::vector<map::Overlap>> find_in_each_profile(const map::Map& map, c
   return all;
 }
 
+Directions directions_lacked(const map::Map& map, const map::OsmRoad& road) {
+  const auto found = find_in_each_profile(map, road);
+  Directions lacked = 0;
+  for (const Profile profile : kProfiles) {
+    for (const auto direction : {&map::Overlap::forward, &map::Overlap::backward}) {
+      if (std::ranges::none_of(found[profile], &SegmentId::valid, direction))
+        lacked |= direction_bit(profile, direction);
+    }
+  }
+  return lacked;
+}
+
 // Whether some profile loses a closed direction of the road. Its traffic may have got a new way beside it.
 bool may_reopen(const map::Map& served, const map::Map& next, const v1::Override& about, const map::OsmRoad& road,
-                std::optional<map::Speed> forward, std::optional<map::Speed> backward) {
-  if (forward != map::Speed::closed() && backward != map::Speed::closed()) return false;
+                std::optional<map::Speed> forward, std::optional<map::Speed> backward, Directions exempt) {
+  if (!is_closed(forward, backward)) return false;
   const auto before = find_in_each_profile(served, road);
   const auto after = find_in_each_profile(next, road);
   return std::ranges::any_of(profiles_stopped_by(next, about), [&](Profile profile) {
@@ -121,7 +146,8 @@ bool may_reopen(const map::Map& served, const map::Map& next, const v1::Override
         std::erase_if(overlaps, [&](const map::Overlap& overlap) { return !(overlap.*direction).valid(); });
         return share_of(overlaps);
       };
-      return share_in(after[profile]) < kEnoughFound * share_in(before[profile]);
+      return (exempt & direction_bit(profile, direction)) == 0 &&
+             share_in(after[profile]) < kEnoughFound * share_in(before[profile]);
     };
     return (forward == map::Speed::closed() && loses(&map::Overlap::forward)) ||
            (backward == map::Speed::closed() && loses(&map::Overlap::backward));
@@ -140,7 +166,8 @@ class Fitting {
     fit_.set_map(map.id());
   }
 
-  void add_road(const map::OsmRoad& road, std::optional<map::Speed> forward, std::optional<map::Speed> backward) {
+  void add_road(const map::OsmRoad& road, std::optional<map::Speed> forward, std::optional<map::Speed> backward,
+                Directions exempt) {
     double found = 0;
     const ByProfile<std::vector<map::Overlap>> overlaps = find_in_each_profile(map_, road);
     for (const Profile profile : stopped_) {
@@ -150,7 +177,8 @@ class Fitting {
       };
       found = std::max(found, add_parts(overlaps[profile], taken(forward), taken(backward)));
     }
-    if (found >= kEnoughFound && (served_ == nullptr || !may_reopen(*served_, map_, about_, road, forward, backward)))
+    if (found >= kEnoughFound &&
+        (served_ == nullptr || !may_reopen(*served_, map_, about_, road, forward, backward, exempt)))
       return;
     fit_.set_missing_roads(fit_.missing_roads() + 1);
     if (fit_.missing_ways_size() < kMaxWaysListed && std::ranges::count(fit_.missing_ways(), road.way) == 0) {
@@ -271,25 +299,31 @@ std::string name_roads(const map::Map& map, std::vector<RoadSpeed> roads, std::s
     stored.set_speeds(stored.speeds_size() - (along.reversed ? 1 : 2), speed.code + 1);
   }
   stored.set_named_on(map.id());
+  for_each_road(stored, [&](const map::OsmRoad& road, auto forward, auto backward, Directions) {
+    if (is_closed(forward, backward)) stored.add_lacked(directions_lacked(map, road));
+  });
   return std::string{kMagic} + stored.SerializeAsString();
 }
 
 Result<Fitted> fit_override(const map::Map& map, const v1::Override& about, std::string_view roads_blob,
-                            const map::Map* served) {
+                            const map::Map* served, Going going) {
   return parse(roads_blob).map([&](const pb::OverrideRoads& stored) {
     Fitting fitting{map, about, stored.named_on() == map.id() ? nullptr : served};
-    for_each_road(stored, [&](const auto&... road) { fitting.add_road(road...); });
+    for_each_road(stored, [&](const map::OsmRoad& road, auto forward, auto backward, Directions lacked) {
+      fitting.add_road(road, forward, backward, going == Going::kBack ? lacked : 0);
+    });
     for (const v1::Box& box : stored.boxes()) fitting.add_box(box);
     return std::move(fitting).finish();
   });
 }
 
 Result<std::vector<int64_t>> closed_ways_lost(const map::Map& served, const map::Map& next, const v1::Override& about,
-                                              std::string_view roads_blob) {
+                                              std::string_view roads_blob, Going going) {
   return parse(roads_blob).map([&](const pb::OverrideRoads& stored) {
     std::set<int64_t> ways;
-    for_each_road(stored, [&](const map::OsmRoad& road, auto forward, auto backward) {
-      if (stored.named_on() != next.id() && may_reopen(served, next, about, road, forward, backward))
+    for_each_road(stored, [&](const map::OsmRoad& road, auto forward, auto backward, Directions lacked) {
+      if (stored.named_on() != next.id() &&
+          may_reopen(served, next, about, road, forward, backward, going == Going::kBack ? lacked : 0))
         ways.insert(road.way);
     });
     return std::vector<int64_t>{ways.begin(), ways.end()};

@@ -57,22 +57,22 @@ net::Task<Result<>> OverrideFitter::fit(pb::Manifest& manifest) {
     snapshot::use_fit(entry, manifest.map(), coming);
     if (works_ahead && snapshot::find_fit(entry, coming) == nullptr) {
       // A staged map may still be on its way to this node. The switch waits for what is left undone here.
-      const Result<> fitted = co_await fit_one(entry, coming);
+      const Result<> fitted = co_await fit_one(entry, coming, going_to(coming, manifest));
       works_ahead = fitted && loop_.now() < started + kWorkAheadFor;
     }
   }
   co_return Result<>{};
 }
 
-net::Task<Result<>> OverrideFitter::fit_one(pb::Override& entry, std::string map_id) {
+net::Task<Result<>> OverrideFitter::fit_one(pb::Override& entry, std::string map_id, Going going) {
   const Result<map::Map> map = maps_.find(map_id);
   if (!map) co_return error_of(map);
   Result<std::string> roads = co_await roads_of(entry);
   if (!roads) co_return error_of(roads);
 
   const Result<map::Map> served = entry.fits().empty() ? map : maps_.find(entry.fits(0).map());
-  auto job = [map = *map, served, about = entry.about(), roads = std::move(*roads)] {
-    return fit_override(map, about, roads, served ? &*served : nullptr);
+  auto job = [map = *map, served, about = entry.about(), roads = std::move(*roads), going] {
+    return fit_override(map, about, roads, served ? &*served : nullptr, going);
   };
   const auto fitting = workers_.run(loop_, std::move(job));
   Result<Fitted> fitted = co_await fitting;

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "ingest/overrides/named_roads.h"
 #include "ingest/workers.h"
 #include "map/library.h"
 #include "snapshot/snapshot.pb.h"
@@ -23,7 +24,7 @@ class OverrideFitter {
   net::Task<Result<>> fit(snapshot::pb::Manifest& manifest);
 
  private:
-  net::Task<Result<>> fit_one(snapshot::pb::Override& entry, std::string map_id);
+  net::Task<Result<>> fit_one(snapshot::pb::Override& entry, std::string map_id, Going going = Going::kOn);
   net::Task<Result<std::string>> roads_of(snapshot::pb::Override& entry);
 
   net::Loop& loop_;
