@@ -10,8 +10,8 @@ code 0, and the second file's first row, a closure, was lost. A probe file lost 
 **Cause.** Any speed was rounded to the highest, and without a header a row could have any number of cells.
 
 **Fix.** A speed over 1,000 km/h fails the file with its line. Without a header, a row with more cells than the first row
-and than the known columns is bad. A row that runs on from a speed file's rate or comment gives the same bytes as a comment
-with commas, so nothing can see it.
+and than the known columns is bad. A row that runs on from a speed file's rate or comment looks like a comment
+with commas, so the map decides: the file fails if a cell's last digits and the next cell are nodes that a road joins, and a number follows.
 
 A tester (a model) then found that a speed such as `30.0` took the next node as more decimals, and the closure was still
 lost. Such a row has a node for its rate and a number for its comment, and now fails the file.
@@ -22,8 +22,10 @@ there the first line is bad only if the next is narrower, or if there is none. A
 
 **Tests.** `Overrides.RowsThatMatchNothingAreCountedWithTheirReason`, `Overrides.ARowThatRunsOnFromASpeedsDecimalsIsRefused`,
 `ProbeReader.RefusesTwoRowsOnOneLineWithoutAHeaderToo`, `ProbeReader.RefusesTwoRowsOnTheFirstLine`,
-`ProbeReader.TakesFurtherColumnsWithATimeAndAPlaceForNoRow`.
-`Overrides.AClosureThatRunsOnFromARateOrACommentIsNotLost` is an expected failure.
+`ProbeReader.TakesFurtherColumnsWithATimeAndAPlaceForNoRow`,
+`Overrides.AClosureThatRunsOnFromARateOrACommentIsNotLost`.
+
+**What cannot be seen.** `65,66,30` that is cut to `65,66,3` has the very bytes of a whole file with no last line end, which 0.9.0 takes.
 
 **Cost.** A file that used a huge speed to mean "as fast as can be" is refused. So is a true row that has decimals in
 its speed, a whole rate over 1,000 and a bare number as its comment. In a probe file with no header whose further columns hold

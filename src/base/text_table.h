@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -55,6 +56,10 @@ class TextTable {
   bool names(size_t column) const { return !header_.empty() && places_[column] != kAbsent; }
   // Without a header: how many cells from a column's on are numbers, before the first that is any other text.
   size_t numbers_from(size_t column) const;
+  // The row's cells from a column's on, whatever they stand for.
+  std::span<const std::string> cells_from(size_t column) const {
+    return std::span{cells_}.subspan(std::min(places_[column], cells_.size()));
+  }
   // The headers' cells that name no column.
   const std::vector<std::string>& ignored() const { return ignored_; }
   // Where the row starts.

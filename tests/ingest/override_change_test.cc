@@ -7,7 +7,6 @@
 #include "ingest/overrides/road_choice.h"
 #include "net/json.h"
 #include "snapshot/overrides.h"
-#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
 #include "support/town.h"
@@ -170,11 +169,14 @@ TEST_F(Overrides, ARowThatRunsOnFromASpeedsDecimalsIsRefused) {
 }
 
 TEST_F(Overrides, AClosureThatRunsOnFromARateOrACommentIsNotLost) {
-  for (const std::string first : {"65,66,30,8", "65,66,30,8,rain"}) {
+  for (const std::string first :
+       {"65,66,30,8", "65,66,30,8,rain", "65,66,30,8,", "65,66,30,8,lanes 1,2", "65,66,30.0"}) {
     EXPECT_THAT(kmh(speed_file(first + "\n66,68,0\n")), UnorderedElementsAre(Pair("AB", 30), Pair("BD", 0)));
-    const v1::SetOverrideRequest joined = speed_file(first + "66,68,0\n");
-    test::expect_known_bug("use-joined-files-lose-a-row", refusal(joined) != "accepted" || kmh(joined).contains("BD"));
+    for (const char* second : {"66,68,0\n", "66,68,0,1,works"})
+      EXPECT_THAT(refusal(speed_file(first + second)), HasSubstr("is a line end missing?")) << first << second;
   }
+  for (const char* row : {"65,66,30,8,lanes 1,2,3", "65,66,30,8,\"as 66,68,0\"", "65,66,30,8,as 66,68"})
+    EXPECT_THAT(kmh(speed_file(row)), UnorderedElementsAre(Pair("AB", 30))) << row;
 }
 
 TEST(NodeFinder, TakesTheRoadThatCanBeDrivenFromTheOneNodeToTheOther) {

@@ -1,6 +1,7 @@
 #include "ingest/overrides/speed_file.h"
 
 #include <algorithm>
+#include <charconv>
 #include <unordered_map>
 
 #include "base/text_table.h"
@@ -13,6 +14,7 @@ constexpr double kMostKmh = 1000;
 constexpr int64_t kMostRate = 1000;
 // A comment may start with a number or two. More are a series of speeds, as for each five minutes of a week.
 constexpr size_t kMostNumbersInComment = 2;
+constexpr size_t kMostDigitsInNode = 19;
 
 struct Row {
   int64_t from = 0;
@@ -21,10 +23,35 @@ struct Row {
   size_t line = 0;
 };
 
+struct Rows {
+  std::vector<Row> plain;
+  // What lines would also hold, had files been joined with no line end.
+  std::vector<Row> supposed;
+};
+
 // A speed for each piece between two points of a road, where a row gives one.
 using Pieces = std::vector<std::optional<double>>;
 
-Result<std::vector<Row>> read_rows(std::string text) try {
+std::optional<int64_t> node_in(std::string_view digits) {
+  int64_t node = 0;
+  const auto [end, fault] = std::from_chars(digits.begin(), digits.end(), node);
+  return fault == std::errc{} && end == digits.end() && !digits.starts_with('0') ? std::optional{node} : std::nullopt;
+}
+
+// A row that runs on from a cell has its first node in that cell's last digits, and then its second node and its speed.
+// Only the map can tell that from a rate or a comment.
+void add_rows_within(std::span<const std::string> cells, size_t line, std::vector<Row>& rows) {
+  for (; cells.size() >= 3; cells = cells.subspan(1)) {
+    const std::optional<int64_t> to = node_in(cells[1]);
+    if (!to || cells[2].find_first_of("0123456789") != 0) continue;
+    const std::string_view joint = cells[0];
+    for (size_t digits = 1; digits <= std::min(joint.size(), kMostDigitsInNode); ++digits) {
+      if (const auto from = node_in(joint.substr(joint.size() - digits))) rows.push_back({*from, *to, {}, line});
+    }
+  }
+}
+
+Result<Rows> read_rows(std::string text) try {
   enum { kFrom, kTo, kKmh, kRate, kComment };
   TextTable table{LineReader::of_text(std::move(text), "the speed file"),
                   {{.names = {"from_osm_node", "from_osm_id", "from_node", "from"}, .is_numeric = true},
@@ -33,6 +60,7 @@ Result<std::vector<Row>> read_rows(std::string text) try {
                    {{"rate"}, false},
                    {.names = {"comment"}, .required = false, .is_free_text = true}}};
   std::vector<Row> rows;
+  std::vector<Row> supposed;
   while (table.next()) {
     if (table.numbers_from(kComment) > kMostNumbersInComment) {
       return table.fault(
@@ -48,8 +76,9 @@ Result<std::vector<Row>> read_rows(std::string text) try {
     if (has_decimals && table.integer(kRate).value_or(0) > kMostRate && table.number(kComment)) {
       return table.fault(kRate, "looks like another row's node; is a line end missing?");
     }
+    add_rows_within(table.cells_from(kKmh), table.line_number(), supposed);
   }
-  return rows;
+  return Rows{std::move(rows), std::move(supposed)};
 } catch (const Failure& failure) {
   return error(Code::kInvalidArgument, "{}", failure.what());
 }
@@ -81,20 +110,28 @@ map::Speed speed_over(const map::Map& map, const map::Segment& segment, const Pi
 
 Result<SpeedFile> read_speed_file(const map::Map& map, std::string text, std::vector<Profile> profiles,
                                   std::vector<Profile> stopped) {
-  const Result<std::vector<Row>> rows = read_rows(std::move(text));
+  const Result<Rows> rows = read_rows(std::move(text));
   if (!rows) return error_of(rows);
   std::vector<int64_t> nodes;
-  for (const Row& row : *rows) nodes.insert(nodes.end(), {row.from, row.to});
+  for (const Row& row : rows->plain) nodes.insert(nodes.end(), {row.from, row.to});
+  for (const Row& row : rows->supposed) nodes.insert(nodes.end(), {row.from, row.to});
   const auto closes = [](const Row& row) { return row.kmh == 0; };
   std::optional<NodeFinder> for_closures;
-  if (stopped != profiles && std::ranges::any_of(*rows, closes)) for_closures.emplace(map, nodes, std::move(stopped));
+  if (stopped != profiles && (std::ranges::any_of(rows->plain, closes) || !rows->supposed.empty()))
+    for_closures.emplace(map, nodes, std::move(stopped));
   const NodeFinder finder{map, nodes, std::move(profiles)};
+  for (const Row& row : rows->supposed) {
+    if (!(for_closures ? *for_closures : finder).between(row.from, row.to)) continue;
+    return error(Code::kInvalidArgument,
+                 "the speed file line {}: a row from node {} to {} starts within this one; is a line end missing?",
+                 row.line, row.from, row.to);
+  }
 
   SpeedFile file;
   std::unordered_map<size_t, Pieces> roads;
   // Spares most of the map's segments a look-up in `roads`.
   std::vector<bool> named(map.roads().size() * 2);
-  for (const Row& row : *rows) {
+  for (const Row& row : rows->plain) {
     const Result<std::vector<Stretch>> stretches =
         (for_closures && closes(row) ? *for_closures : finder).between(row.from, row.to);
     if (!stretches || !row.kmh) {
