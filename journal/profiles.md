@@ -82,8 +82,8 @@ A week notes the hash of what it has borrowed among its sources. So a new owner 
 code, as it is the borrowed speed less the borrowed week.
 
 Taxis' probes are among the cars', so the cars' means simply replace theirs, except in their own lanes. Motorbikes with probes of their own take only the weight by which
-a mean falls short of the cars'. A half hour counts for two passages at most, so two motorbikes decide a road, as they do live. The limit of that: once both weights are full, after
-some weeks, only motorbikes move the mean. On a road that they never ride it then stops following the cars'. It was tested on drawn roads only.
+a mean falls short of the cars'. A half hour counts for two passages at most, so two motorbikes decide a road, as they do live. Their own probes' week is
+[kept apart](bugs/week-motorbikes-stop-following-cars.md), or old loans would pass for it. It was tested on drawn roads only.
 
 The test found that `history import` had taught motorbikes and bicycles nothing, as it matched their fixes on the cars' roads.
 

@@ -11,4 +11,4 @@ A switch that an earlier leader may have committed cannot be put off. A region t
 
 Failing the seal was rejected: the publisher would take the owner for slow, and hand its region to a node that has fetched even less.
 
-A served week of which every voter has lost a blob is [still begun again](bugs/week-lost-blob-drops-the-rest.md).
+A served week of which every voter has lost a blob [keeps the rest](bugs/week-lost-blob-drops-the-rest.md).

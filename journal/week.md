@@ -13,7 +13,7 @@
 | **Plain means: one for each road, and one for each flow and half hour** | Two weeks add up. All shrinking is done when they are read, so it can change with no new format |
 | Roads keyed by OSM identity | 8 more bytes a segment, and a look-up for each in every forecast. They are in the map's order, and are carried over at a switch |
 | In the owner's checkpoint | It would be stored every 30 s, and a second owner could undo an import |
-| **In the seal, built on the seal before, with a generation** | The publisher keeps the higher generation. A new owner loses only the half hour under way |
+| **In the seal, built on the seal before, with a generation** | The publisher keeps the higher generation. Only the half hour under way is in checkpoints |
 
 A week lists its half hours. An imported one has the four least hashes of its fixes, so the same file, or one with most of the same rows, is known again on any map. Another fleet's file of the
 same hours is not, and counts. Replaying batches needs nothing more.

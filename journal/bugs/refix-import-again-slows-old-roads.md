@@ -8,6 +8,9 @@ Status: fixed. Found by a tester (a model).
 
 **Fix.** `join_week` blends the hours as multiples of each side's mean, by the time driven on each side's roads.
 
-**Test.** `JoinedWeek.OldRoadsKeepTheirPacesWhenAFileIsImportedAgainForNewOnes`.
+Any two files that covered different roads of one square skewed each other too. `join_week` would not do there, as it would flatten a file of mornings and one of evenings.
+`add_week` measures each side's roads by the joint means, so files of the same roads add up as before.
 
-**Cost.** Three passes over the region's roads for such an import. An owner of 0.9.0 still merges by minutes, so import again only after an upgrade has ended.
+**Tests.** `JoinedWeek.OldRoadsKeepTheirPacesWhenAFileIsImportedAgainForNewOnes`, `TwoFilesOfDifferentRoadsLeaveEachItsPace`, `TwoFilesOfDifferentHoursLeaveEachItsPace`.
+
+**Cost.** Three passes over the region's roads for each import. An owner of 0.9.0 still merges by minutes, so import again only after an upgrade has ended.

@@ -6,10 +6,11 @@ Status: fixed. Found by a tester (a model).
 
 **Cause.** The fix of [lead-rebuilt-map-shifts-rush-hour](lead-rebuilt-map-shifts-rush-hour.md) decides by a week's sources at each switch. So the week was shifted on the way back, but not on the way out.
 
-**Fix.** Where the former week was from vendors alone, its hours replace those that a roll-back has shifted.
+**Fix.** From level 2 on, a week with a vendor's keeps that of its probes alone too, and a switch moves only their part of each hour.
+For a week that was mixed before, the vendor's former hours replace those that a roll-back has shifted.
 
-**Test.** `CarriedWeek.ARollBackLeavesAVendorsRushWhereItWasThoughProbesCameUnderAnotherClock`.
+**Tests.** `CarriedWeek.AnotherClockMovesTheProbesRushAndLeavesTheVendors`, `ARollBackLeavesAVendorsRushWhereItWasThoughProbesCameUnderAnotherClock`.
 
-**Cost.** Those flows lose the hours that they learned under the other clock. Their roads' means stay. A switch to a third map has no former week, and still moves a week of both kinds whole.
+**Cost.** A region with both kinds stores two weeks, and adds each lesson to both. A week that 0.9.0 has mixed holds only the joint means, so that much of it moves whole.
 
 Not shifting on the way back was rejected, as the probes' rush would then come at a wrong hour.

@@ -1,11 +1,19 @@
-# One lost blob drops a region's whole week
+# One lost blob dropped a region's whole week
 
-Status: open. Found by a developer (a model), in the code.
+Status: fixed. Found by a developer (a model), in the code.
 
-**Seen.** If every voter lacks one blob of a region's week, its owner begins the week again and logs an error. No operator is asked. Departures there are degraded until it has a week again.
+**Seen.** If every voter lacked one blob of a region's week, its owner began the week again. A week whose blobs made no sense failed every departure there.
 
-**Cause.** The store commits no manifest that names a lost blob, so a seal cannot keep its reference. `WeekKeeper::base_for` drops the other blobs with it.
+**Cause.** The store commits no manifest that names a lost blob, and `WeekKeeper` dropped the other blobs with it. Nothing marked an unreadable week.
 
-**Fix.** None was tried. Keeping only the other blobs would keep the list of sources too, and an import could then not fill the hole. It needs a seal that holds a damaged week apart, and an order that gives it up.
+**Fix.** `cut_out` blanks only the lost blob, also in the weeks that are kept for a roll-back. The seal notes the damage. Departures are degraded until an import, or 48 more lessons.
+The week keeps its sources, so an import learns the known ones again and offers only the lost parts. Hours go to a new map with their roads, so meanwhile a switch needs `--force` if roads were lost.
 
-**Test.** `WeekTest.OnlyAnOperatorGivesUpWhatIsLeftOfADamagedWeek`, which is expected to fail.
+From level 2 on, an owner reads once, whole, any week that it did not make. It marks one that is unreadable, which is kept and counts as no history until an import or a forced switch replaces it.
+
+Letting a query node fall back on free flow was rejected: one snapshot would have two meanings. For that reason a node that cannot yet fetch a sound week still fails the call.
+
+**Tests.** `WeekTest.ALostBlobCostsOnlyItsOwnPartAndDegradesDeparturesForADay`, `AWeekGoesOnWithoutAnyOfItsBlobs`, `AnUnreadableWeekDegradesDeparturesAndIsKeptUntilAnImport`,
+`CarriedWeek.OnlyAForcedSwitchTakesOneThatHasLostRoadsAndItStaysDamaged`, `BorrowedWeek.ItIsDamagedOnlyWhileTheCarsIs`, and `history_test.py`.
+
+**Cost.** A new owner decodes the whole week. A lost index takes the hours with it, as only it has their places, and an import then counts twice in the roads' weights.

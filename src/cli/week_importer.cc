@@ -10,6 +10,7 @@
 #include "ingest/history/week_loan.h"
 #include "snapshot/format.h"
 #include "snapshot/methods.h"
+#include "snapshot/week_damage.h"
 
 namespace kestrel::cli {
 namespace {
@@ -35,13 +36,13 @@ Result<std::vector<std::string>> labels_in(const cluster::pb::Status& status) {
   return labels;
 }
 
-// Stands for those sources until the next switch of maps.
-history::Source repeat_of(std::span<const history::Source> sources, SnapshotId switched_at) {
-  uint64_t hash = switched_at;
+// Stands for those sources on one occasion: a switch of maps, or a loss.
+history::Source stand_in_for(std::span<const history::Source> sources, history::Slot kind, uint64_t occasion) {
+  uint64_t hash = occasion;
   for (const history::Source& source : sources) {
     for (const uint32_t mark : source.marks) hash = mix64(hash + mark);
   }
-  return {history::kRepeatsSlot, {static_cast<uint32_t>(hash)}};
+  return {kind, {static_cast<uint32_t>(hash)}};
 }
 
 }  // namespace
@@ -74,23 +75,41 @@ std::vector<std::string> WeekImporter::vehicle_labels() const {
 WeekImporter::HalfHours WeekImporter::add(RegionId region, std::vector<history::Source> sources,
                                           const Learner& learn) const {
   const history::Week index = insist([&](const std::string& url) { return index_of(url, region); });
+  const pb::WeekDamage damage = insist([&](const std::string& url) { return stored_week(url, region); }).damage();
   HalfHours half_hours;
+  std::vector<history::Source> known;
   std::vector<history::Source> repeated;
   for (const history::Source& source : sources) {
-    if (index.knows(source)) half_hours.known.insert(source.slot);
+    if (!index.knows(source)) continue;
+    half_hours.known.insert(source.slot);
+    known.push_back(source);
     if (index.has_learned(source) && switched_at_ != 0) repeated.push_back(source);
   }
-  if (const history::Source repeat = repeat_of(repeated, switched_at_); !repeated.empty() && !index.knows(repeat)) {
-    history::Week week = for_new_roads(region, repeated, learn);
+  const auto hand_over_as = [&](const history::Source& stand_in, history::Week week) {
     for (const history::Source& source : week.sources()) half_hours.learned.insert(source.slot);
     for (const history::Slot slot : half_hours.learned) week.forget(slot);
-    week.note({&repeat, 1});
+    week.note({&stand_in, 1});
     hand_over(region, week);
+  };
+  const history::Source mend = stand_in_for(sources, history::kMendsSlot, switched_at_ + damage.generation());
+  const bool mends = damage.generation() != 0 && !index.knows(mend);
+  if (mends && !known.empty()) {
+    history::Week week = learn(known, history::every_road);
+    snapshot::keep_only(damage, week);
+    hand_over_as(mend, std::move(week));
+  }
+  if (!repeated.empty()) {
+    const bool is_vendors = repeated.front().slot == history::kVendorsSlot;
+    const history::Source repeat =
+        stand_in_for(repeated, is_vendors ? history::kVendorsRepeatsSlot : history::kRepeatsSlot, switched_at_);
+    if (!index.knows(repeat)) hand_over_as(repeat, for_new_roads(region, repeated, learn));
   }
   std::erase_if(sources, [&](const history::Source& source) { return index.knows(source); });
   if (sources.empty()) return half_hours;
-  const history::Week week = learn(sources, history::every_road);
+  history::Week week = learn(sources, history::every_road);
   for (const history::Source& source : week.sources()) half_hours.learned.insert(source.slot);
+  // These come after the loss, so a repeat of the command has nothing to mend.
+  if (mends && known.empty()) week.note({&mend, 1});
   hand_over(region, week);
   return half_hours;
 }
@@ -161,7 +180,9 @@ Result<pb::Week> WeekImporter::stored_week(const std::string& url, RegionId regi
   const Result<pb::Manifest> manifest = newest(url);
   if (!manifest) return error_of(manifest);
   if (const Result<> takes = ingest::check_takes_history(*manifest, map_.id()); !takes) return error_of(takes);
-  return manifest->seals(static_cast<int>(region.value)).week();
+  const pb::Week& week = manifest->seals(static_cast<int>(region.value)).week();
+  // An import replaces it.
+  return week.unreadable() ? pb::Week{} : week;
 }
 
 snapshot::BlobSource WeekImporter::blobs_at(const std::string& url) const {

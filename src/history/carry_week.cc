@@ -44,12 +44,14 @@ struct Driving {
 // roads.
 class FlowMeans {
  public:
-  FlowMeans(const map::Map& map, RegionId region, const Week& week) {
-    for (size_t index = 0; index < week.roads.size(); ++index) {
-      const RoadMean road = week.roads[index];
-      if (road.passages_64ths == 0) continue;
+  FlowMeans(const map::Map& map, RegionId region, const Week& week) : FlowMeans(map, region, week.roads, week) {}
+  // Of the passages in `driven`, had they gone as the week has them.
+  FlowMeans(const map::Map& map, RegionId region, std::span<const RoadMean> driven, const Week& week) {
+    for (size_t index = 0; index < driven.size(); ++index) {
+      if (driven[index].passages_64ths == 0) continue;
       const map::Segment& segment = map.segment(map.region(region).segments[index]);
-      patches_[Patch::key_of(map, segment)][Patch::flow_of(map, segment)].add(segment, road.going(), road.passages());
+      Driving& flow = patches_[Patch::key_of(map, segment)][Patch::flow_of(map, segment)];
+      flow.add(segment, week.roads[index].going(), driven[index].passages());
     }
   }
 
@@ -76,18 +78,40 @@ Hour later(Hour hour, int slots) {
   return {static_cast<map::DayKind>(slot / kSlotsInDay), slot % kSlotsInDay};
 }
 
+// Borrows the week, which may lack the flow.
+auto hours_of(const Week& week, FlowKey key) {
+  return [&week, key, patch = week.find_patch(key.patch_key)](Hour hour) {
+    return patch == Week::kNoPatch ? HourMean{} : week.mean(patch * Patch::kFlows + key.flow, hour);
+  };
+}
+
+HourMean without(HourMean whole, HourMean part) {
+  if (part.minutes_code == 0) return whole;
+  HourMean rest;
+  if (const float minutes = whole.minutes() - part.minutes(); minutes > 0)
+    rest.add((whole.pace() * whole.minutes() - part.pace() * part.minutes()) / minutes, minutes);
+  return rest;
+}
+
 // The hours of one flow, made from those of the flows that its roads come from.
 class HourBlend {
  public:
-  // Those roads were driven for `seconds` in all. Their hours come so many slots later.
-  void add(const Week& week, const FlowMeans& means, FlowKey key, double seconds, int slots = 0) {
-    const uint32_t patch = week.find_patch(key.patch_key);
+  // Those roads were driven for `seconds` in all. The part of their hours that is `moving` comes so many slots later.
+  void add(const Week& week, const FlowMeans& means, FlowKey key, double seconds, const Week& moving = {},
+           int slots = 0) {
     const double pace = means.of(key).pace();
-    if (patch == Week::kNoPatch || pace == 0) return;
-    for_each_hour([&](Hour hour) {
-      const HourMean mean = week.mean(patch * Patch::kFlows + key.flow, hour);
+    if (pace == 0) return;
+    const auto whole = hours_of(week, key);
+    const auto part = hours_of(moving, key);
+    for_each_hour([&](Hour earlier) {
+      const Hour hour = later(earlier, slots);
+      HourMean mean = whole(hour);
+      if (slots != 0) {
+        mean = without(mean, part(hour));
+        mean.add(part(earlier).pace(), part(earlier).minutes());
+      }
       if (mean.minutes_code == 0) return;
-      Sums& sums = sums_[index_of(later(hour, slots))];
+      Sums& sums = sums_[index_of(hour)];
       sums.multiples += seconds * mean.pace() / pace;
       sums.seconds += seconds;
       sums.minutes += mean.minutes();
@@ -126,11 +150,6 @@ void scale_hours(const FlowMeans& before, const FlowMeans& after, Week& week) {
   });
 }
 
-// Its rows are in local time, whatever the map's clock.
-bool is_vendors_alone(const Week& week) {
-  return !week.sources().empty() && week.sources().back().slot == kVendorsSlot;
-}
-
 }  // namespace
 
 void join_week(const map::Map& map, RegionId region, const Week& more, Week& week) {
@@ -151,33 +170,92 @@ void join_week(const map::Map& map, RegionId region, const Week& more, Week& wee
   week.note(more.sources());
 }
 
-void carry_week(const map::Map& from, RegionId source, const Week& known, const map::Map& to, RegionId region, Slot now,
-                Carried& carried) {
+void add_week(const map::Map& map, RegionId region, const Week& more, Week& week) {
+  const Week own = week;
+  if (!week.add(more)) return;
+  const FlowMeans all{map, region, week};
+  // By the joint means, so that two sides differ only as far as their roads do, and not by when they drove.
+  const std::array sides{std::pair{&own, FlowMeans{map, region, own.roads, week}},
+                         std::pair{&more, FlowMeans{map, region, more.roads, week}}};
+  for_each_flow(more, [&](FlowKey key) {
+    if (std::ranges::any_of(sides, [key](const auto& side) { return side.second.of(key).pace() == 0; })) return;
+    const uint32_t flow = week.find_patch(key.patch_key) * Patch::kFlows + key.flow;
+    for_each_hour([&](Hour hour) {
+      double multiples = 0;
+      double weight = 0;
+      for (const auto& [side, means] : sides) {
+        const HourMean mean = hours_of(*side, key)(hour);
+        multiples += mean.minutes() * mean.pace();
+        weight += mean.minutes() * means.of(key).pace();
+      }
+      if (weight == 0) return;
+      HourMean& mean = week.edit_mean(flow, hour);
+      const float minutes = std::exchange(mean, {}).minutes();
+      mean.add(static_cast<float>(all.of(key).pace() * multiples / weight), minutes);
+    });
+  });
+}
+
+void take_week(const map::Map& map, RegionId region, Week other, Week::Taking taking, Week& week) {
+  Week joined = week;
+  joined.take(other, taking);
+  const FlowMeans all{map, region, joined};
+  scale_hours({map, region, week}, all, week);
+  scale_hours({map, region, other}, all, other);
+  week.take(other, taking);
+}
+
+void copy_hours(const map::Map& map, RegionId source, const Week& known, RegionId region, Week& week) {
+  const FlowMeans theirs{map, source, known};
+  const FlowMeans own{map, region, week};
+  for_each_flow(known, [&](FlowKey key) {
+    if (own.of(key).pace() == 0) return;
+    week.find_or_add(known.patches()[known.find_patch(key.patch_key)]);
+    HourBlend blend;
+    blend.add(known, theirs, key, 1);
+    blend.write(week, own, key);
+  });
+}
+
+std::vector<Lesson::Road> carry_road(const map::Map& from, SegmentId segment, Going going, float passages,
+                                     const map::Map& to, RegionId region) {
   constexpr double kSameJunctionM = 15;
   const IdRange<SegmentId> segments = to.region(region).segments;
   const map::Map& own = to.of(region);
   const auto is_near = [&](Coordinate point) { return std::ranges::count(own.region_grid().near(point), region) != 0; };
+  const map::Segment& old = from.segment(segment);
+  std::vector<Lesson::Road> parts;
+  if (std::ranges::none_of(from.points(old.road), is_near)) return parts;
+  for (const map::Overlap& overlap : map::find_road(own, map::OsmRoad::of(from, old.road))) {
+    const SegmentId id = old.has(map::Segment::kReversed) ? overlap.backward : overlap.forward;
+    if (!id.valid() || !segments.contains(id)) continue;
+    const map::Segment& found = to.segment(id);
+    // The wait goes to the part that has the old road's end, whole.
+    const bool has_end =
+        overlap.share_of_sought > 0.99 || distance_m(from.junction(old.head), to.junction(found.head)) < kSameJunctionM;
+    const auto share = static_cast<float>(overlap.share_of_found);
+    // It keeps its speed under new tags.
+    const auto pace = static_cast<float>(going.pace * found.free_flow.kmh() / old.free_flow.kmh());
+    parts.push_back({segments.index_of(id), {pace, has_end ? going.wait_s / share : 0}, passages * share});
+  }
+  return parts;
+}
+
+void carry_week(const map::Map& from, RegionId source, const Week& known, const Week& probes, const map::Map& to,
+                RegionId region, Slot now, Carried& carried) {
+  const IdRange<SegmentId> segments = to.region(region).segments;
   Week week;
   // By the new flow and the old.
   std::map<FlowKey, std::map<FlowKey, Driving>> origins;
   for (size_t index = 0; index < known.roads.size(); ++index) {
     const RoadMean road = known.roads[index];
-    const map::Segment& old = from.segment(from.region(source).segments[index]);
-    if (road.passages_64ths == 0 || std::ranges::none_of(from.points(old.road), is_near)) continue;
-    for (const map::Overlap& overlap : map::find_road(own, map::OsmRoad::of(from, old.road))) {
-      const SegmentId id = old.has(map::Segment::kReversed) ? overlap.backward : overlap.forward;
-      if (!id.valid() || !segments.contains(id)) continue;
-      const map::Segment& found = to.segment(id);
-      // The wait goes to the part that has the old road's end, whole.
-      const bool has_end = overlap.share_of_sought > 0.99 ||
-                           distance_m(from.junction(old.head), to.junction(found.head)) < kSameJunctionM;
-      const auto share = static_cast<float>(overlap.share_of_found);
-      // It keeps its speed under new tags.
-      const auto pace = static_cast<float>(road.going().pace * found.free_flow.kmh() / old.free_flow.kmh());
-      const Going going{pace, has_end ? road.going().wait_s / share : 0};
+    if (road.passages_64ths == 0) continue;
+    const SegmentId old = from.region(source).segments[index];
+    for (const Lesson::Road& part : carry_road(from, old, road.going(), road.passages(), to, region)) {
+      const map::Segment& found = to.segment(segments[part.index]);
       week.roads.resize(segments.size());
-      week.roads[segments.index_of(id)].add(going, road.passages() * share);
-      origins[FlowKey::of(to, found)][FlowKey::of(from, old)].add(found, going, road.passages() * share);
+      week.roads[part.index].add(part.going, part.passages);
+      origins[FlowKey::of(to, found)][FlowKey::of(from, from.segment(old))].add(found, part.going, part.passages);
       week.find_or_add({Patch::key_of(to, found), to.locale_of(found.tail)});
     }
   }
@@ -185,7 +263,7 @@ void carry_week(const map::Map& from, RegionId source, const Week& known, const 
 
   const auto slots_ahead = [&](FlowKey key, FlowKey old_key) {
     const uint32_t old = known.find_patch(old_key.patch_key);
-    if (old == Week::kNoPatch || is_vendors_alone(known)) return 0;
+    if (old == Week::kNoPatch || probes.find_patch(old_key.patch_key) == Week::kNoPatch) return 0;
     const int64_t unix_s = now * kSlotMs / 1000;
     const int64_t ahead_s = map::local_time(to, week.patches()[week.find_patch(key.patch_key)].locale, unix_s).seconds -
                             map::local_time(from, known.patches()[old].locale, unix_s).seconds;
@@ -197,8 +275,8 @@ void carry_week(const map::Map& from, RegionId source, const Week& known, const 
     HourBlend blend;
     for (const auto& [old_key, driving] : old_flows) {
       const int ahead = slots_ahead(key, old_key);
-      if (ahead != 0) carried.shifted_patches.insert(key.patch_key);
-      blend.add(known, before, old_key, driving.seconds(), ahead);
+      if (ahead != 0 && &probes == &known) carried.shifted_patches.insert(key.patch_key);
+      blend.add(known, before, old_key, driving.seconds(), probes, ahead);
     }
     blend.write(week, after, key);
   }
@@ -209,21 +287,16 @@ void carry_week(const map::Map& from, RegionId source, const Week& known, const 
 
 void restore_week(const map::Map& map, RegionId region, Week former, Carried& carried) {
   Week& week = carried.week;
-  Week joined = week;
-  joined.take(former, Week::Taking::kShortfall);
-  const FlowMeans all{map, region, joined};
-  const FlowMeans former_means{map, region, former};
-  scale_hours({map, region, week}, all, week);
-  scale_hours(former_means, all, former);
-  // These hours were not shifted on the way out, and cannot be told from what probes have added since.
-  if (is_vendors_alone(former)) {
+  // These hours were not shifted on the way out, and below feature level 2 cannot be told from what probes have added.
+  if (former.is_vendors_alone()) {
+    const FlowMeans former_means{map, region, former};
     for_each_flow(week, [&](FlowKey key) {
       if (carried.shifted_patches.contains(key.patch_key) && former_means.of(key).pace() != 0)
-        HourBlend{}.write(week, all, key);
+        HourBlend{}.write(week, former_means, key);
     });
   }
-  week.take(former, Week::Taking::kShortfall);
   week.note(former.sources());
+  take_week(map, region, std::move(former), Week::Taking::kShortfall, week);
 }
 
 }  // namespace kestrel::history

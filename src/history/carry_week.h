@@ -9,17 +9,31 @@ namespace kestrel::history {
 // Adds what another week of the region has learned of other roads, over the same hours. Each road keeps its pace.
 void join_week(const map::Map& map, RegionId region, const Week& more, Week& week);
 
+// As Week::add, for a week of any roads and hours: neither's roads pass their pace on to the other's.
+void add_week(const map::Map& map, RegionId region, const Week& more, Week& week);
+
+// As Week::take, with each road's pace kept though its flow gains roads.
+void take_week(const map::Map& map, RegionId region, Week other, Week::Taking taking, Week& week);
+
+// Gives a week that has only roads the rhythms of their flows in another region of the map.
+void copy_hours(const map::Map& map, RegionId source, const Week& known, RegionId region, Week& week);
+
+// The driving on a segment of `from`, on those of the region's that are the same road.
+std::vector<Lesson::Road> carry_road(const map::Map& from, SegmentId segment, Going going, float passages,
+                                     const map::Map& to, RegionId region);
+
 struct Carried {
   Week week;
-  // The keys of those whose hours were moved to another clock.
+  // The keys of those whose hours were all moved to another clock.
   std::set<uint32_t> shifted_patches;
 };
 
 // Adds to the week of a region of `to` what a region of another map knows of the same roads and patches. Roads
 // are found by OSM identity. One that is not found starts again from its flow. Where the maps' clocks differ `now`,
-// what probes have taught keeps to the moments at which they drove.
-void carry_week(const map::Map& from, RegionId source, const Week& known, const map::Map& to, RegionId region, Slot now,
-                Carried& carried);
+// what probes have taught keeps to the moments at which they drove, and the rest to its local time. `probes` is their
+// part of `known`, and may be that very week.
+void carry_week(const map::Map& from, RegionId source, const Week& known, const Week& probes, const map::Map& to,
+                RegionId region, Slot now, Carried& carried);
 
 // Makes up what a week has lost, on its way to another map and back, of what the region knew before.
 void restore_week(const map::Map& map, RegionId region, Week former, Carried& carried);

@@ -11,11 +11,14 @@ namespace kestrel::history {
 using Slot = int64_t;
 constexpr int64_t kSlotMs = 1'800'000;
 constexpr Slot slot_at(int64_t unix_ms) { return (unix_ms - (unix_ms < 0 ? kSlotMs - 1 : 0)) / kSlotMs; }
-// No probe is as old as these, which stand for a vendor's file, the cars' week, and files that have been imported again
-// for a new map's roads.
+// No probe is as old as these, which stand for a vendor's file and the cars' week,
 constexpr Slot kVendorsSlot = -1;
 constexpr Slot kLoansSlot = -2;
+// for probes and a vendor's file that have been imported again for a new map's roads,
 constexpr Slot kRepeatsSlot = -3;
+constexpr Slot kVendorsRepeatsSlot = -4;
+// and for any that have been imported again for what a week has lost.
+constexpr Slot kMendsSlot = -5;
 
 // Tells whether two lessons came from the same probes, and nothing of those.
 struct Source {
@@ -46,6 +49,8 @@ struct Lesson {
     Going going;
     float passages = 0;
   };
+
+  void keep(auto& keeper) { keeper(source.slot, source.marks, roads); }
 
   Source source;
   std::vector<Road> roads;

@@ -31,6 +31,13 @@ uint8_t code_in(const Scale& scale, float value) {
   return above - scale.begin() - (value - above[-1] < *above - value ? 1 : 0);
 }
 
+// None if that part of the day lacks the flow's patch.
+auto means_of(auto& part, uint32_t flow) {
+  constexpr size_t kMeans = Week::kMeansOfPatchInPart / Patch::kFlows;
+  const std::span all{part};
+  return flow * kMeans < all.size() ? all.subspan(flow * kMeans, kMeans) : all.first(0);
+}
+
 struct Driven {
   float seconds = 0;
   float free_flow_s = 0;
@@ -205,10 +212,17 @@ void Week::take(const Week& other, Taking taking) {
     roads[index].add(more.going(), more.passages() - roads[index].passages());
   }
   for (uint32_t patch = 0; patch < other.patches_.size(); ++patch) {
-    merge_hours(find_or_add(other.patches_[patch]), other, patch, [taking](HourMean& own, HourMean more) {
-      if (taking == Taking::kAll) own = {};
-      own.add(more.pace(), more.minutes() - own.minutes());
-    });
+    const uint32_t own_patch = find_or_add(other.patches_[patch]);
+    for (uint32_t flow = 0; taking == Taking::kAll && flow < Patch::kFlows; ++flow) {
+      const auto has_hours = [&](const auto& part) {
+        return std::ranges::any_of(means_of(part, patch * Patch::kFlows + flow),
+                                   [](HourMean mean) { return mean.minutes_code != 0; });
+      };
+      if (std::ranges::none_of(other.hours, has_hours)) continue;
+      for (auto& part : hours) std::ranges::fill(means_of(part, own_patch * Patch::kFlows + flow), HourMean{});
+    }
+    merge_hours(own_patch, other, patch,
+                [](HourMean& own, HourMean more) { own.add(more.pace(), more.minutes() - own.minutes()); });
   }
 }
 

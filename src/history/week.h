@@ -100,7 +100,8 @@ class Week {
   // Both change nothing, and return false, if they would count any probes twice.
   bool learn(const map::Map& map, RegionId region, const Lesson& lesson);
   bool add(const Week& other);
-  // Where the other has a mean, that replaces this week's, or makes up the weight by which this one's is less.
+  // The other's roads and flows replace this week's, or each of its means makes up the weight by which this one's is
+  // less.
   enum class Taking : uint8_t { kAll, kShortfall };
   void take(const Week& other, Taking taking);
   // What `learn` does with a lesson's roads.
@@ -108,6 +109,8 @@ class Week {
                    const std::function<Hour(map::LocaleId)>& hour_in);
 
   std::span<const Source> sources() const { return sources_; }
+  bool has_probes() const { return !sources_.empty() && sources_.back().slot >= 0; }
+  bool is_vendors_alone() const { return !sources_.empty() && sources_.back().slot == kVendorsSlot; }
   void note(std::span<const Source> sources);
   void forget(Slot sources_of);
   // How many its means rest on, which may be another week's.

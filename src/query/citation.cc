@@ -89,8 +89,12 @@ void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Dura
   };
   for_each_region(snapshot, grounds, count);
   if (reason.empty()) reason = reason_at(places, now, degraded_after);
-  if (reason.empty() && !is_live && sources.unlearned.valid())
-    reason = fmt::format("region {} has not yet learned its week, so its roads count as free", sources.unlearned);
+  if (reason.empty() && !is_live && sources.unlearned.valid()) {
+    reason = fmt::format("region {} {}", sources.unlearned,
+                         snapshot::is_damaged(snapshot.seal(sources.unlearned).week())
+                             ? "has a damaged week; import its history again"
+                             : "has not yet learned its week, so its roads count as free");
+  }
   if (reason.empty() && !is_live && has_live_traffic(grounds.profile)) {
     if (const std::optional<Coordinate> point = snapshot.places_for(grounds.profile).without_history(grounds.points))
       reason = fmt::format("the week has no history around {:.3f},{:.3f}", point->lon(), point->lat());

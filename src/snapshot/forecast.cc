@@ -78,9 +78,7 @@ Going going_of(const map::Segment& segment, const RegionSpeeds& today, size_t in
   speed = map::Speed::from_kmh(segment.free_flow.kmh() * history::free_flow_s(segment) / moving_s);
 }
 
-}  // namespace
-
-std::vector<store::BlobHash> blobs_of(const pb::Week& week) {
+std::vector<store::BlobHash> blobs_in_use(const pb::Week& week) {
   std::vector<store::BlobHash> blobs{week.index()};
   blobs.insert(blobs.end(), week.roads().begin(), week.roads().end());
   blobs.insert(blobs.end(), week.hours().begin(), week.hours().end());
@@ -88,8 +86,16 @@ std::vector<store::BlobHash> blobs_of(const pb::Week& week) {
   return blobs;
 }
 
+}  // namespace
+
+std::vector<store::BlobHash> blobs_of(const pb::Week& week) {
+  std::vector<store::BlobHash> blobs = blobs_in_use(week);
+  std::ranges::copy(blobs_in_use(week.probes()), std::back_inserter(blobs));
+  return blobs;
+}
+
 std::vector<store::BlobHash> forecast_blobs(const pb::Manifest& manifest, RegionId region) {
-  return blobs_of(week_in_use(seal_of(manifest, region)));
+  return blobs_in_use(week_in_use(seal_of(manifest, region)));
 }
 
 size_t Groundwork::bytes() const { return usual ? usual->bytes() : 0; }
@@ -106,10 +112,11 @@ ForecastBasis forecast_basis(const pb::Manifest& manifest, RegionId region, int6
   const Horizon horizon{seal, slot_start_unix_ms};
   ForecastBasis basis{.kept = horizon.kept(),
                       .uses_today = horizon.kept() > 0,
-                      .has_history = is_in_use(seal.week(), seal.made_unix_ms())};
+                      .has_history = is_in_use(seal.week(), seal.made_unix_ms()) && !is_damaged(seal.week())};
   const auto mix = [&](uint64_t value) { basis.key = mix64(basis.key + 1) ^ value; };
   mix(horizon.then);
   mix(groundwork_key(manifest, region));
+  std::ranges::for_each(week_in_use(seal).hours(), mix);
   if (basis.uses_today) {
     mix(horizon.step);
     mix(seal.speeds());

@@ -22,8 +22,9 @@ using BlobSource = std::function<Result<store::Bytes>(store::BlobHash)>;
 
 // Until then the week stands for free flow.
 inline bool is_in_use(const pb::Week& week, int64_t unix_ms) {
-  return !week.roads().empty() && unix_ms >= week.used_from_unix_ms();
+  return !week.roads().empty() && !week.unreadable() && unix_ms >= week.used_from_unix_ms();
 }
+inline bool is_damaged(const pb::Week& week) { return week.unreadable() || week.damage().half_hours_owed() > 0; }
 std::vector<store::BlobHash> blobs_of(const pb::Week& week);
 
 struct ForecastBasis {

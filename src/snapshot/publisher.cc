@@ -9,6 +9,7 @@
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
 #include "snapshot/overrides.h"
+#include "snapshot/week_damage.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -35,14 +36,13 @@ void enter_drains(pb::Manifest& manifest, const cluster::Mandate& mandate) {
   manifest.mutable_drained()->Assign(names.begin(), names.end());
 }
 
-net::Task<> drop_lost_weeks(store::StoreClient& store, pb::MapHistory& maps) {
+net::Task<> cut_lost_blobs_from_weeks(store::StoreClient& store, pb::MapHistory& maps) {
   for (pb::Week& week : *maps.mutable_previous_weeks()) {
     for (const store::BlobHash blob : blobs_of(week)) {
       const bool is_lost = co_await store.is_blob_lost(blob);
-      if (!is_lost) continue;
-      spdlog::error("a week of map {} is lost from every ingest node, so no roll-back brings it back", maps.previous());
-      week.Clear();
-      break;
+      if (is_lost && cut_out({&blob, 1}, week))
+        spdlog::error("part of a week of map {} is lost from every ingest node, so no roll-back brings it back",
+                      maps.previous());
     }
   }
 }
@@ -208,7 +208,7 @@ net::Task<Result<>> Publisher::enter_orders(const Basis& basis, pb::Manifest& ma
   const Result<OrdersRead> read = co_await read_orders(basis, manifest);
   if (!read) co_return error_of(read);
   if (blobs_lost_) co_await drop_lost_overrides(store_, overrides);
-  if (blobs_lost_) co_await drop_lost_weeks(store_, *manifest.mutable_maps());
+  if (blobs_lost_) co_await cut_lost_blobs_from_weeks(store_, *manifest.mutable_maps());
   is_behind_ = read->more;
   if (const auto now = calendar_.bounds()) expire_overrides(overrides, now->earliest_ms);
   void_versions(overrides, refused_versions_.settled(overrides.refused_through(), *read, scope_.now()));

@@ -16,7 +16,6 @@ using history::Week;
 constexpr std::string_view kIndexMagic = "KWI1";
 constexpr std::string_view kRoadsMagic = "KWR1";
 constexpr std::string_view kHoursMagic = "KWH1";
-constexpr size_t kRoadsInBlob = size_t{1} << 20;
 
 auto misfit() { return error(Code::kDataLoss, "a week's blobs do not fit its region"); }
 
@@ -107,9 +106,9 @@ BlobSource source_of(const Blobs& blobs) {
 }
 
 Result<Week> load_week_index(const map::Map& map, const pb::Week& stored, const BlobSource& blobs) {
-  if (stored.index() == 0) return Week{};
   if (!stored.map().empty() && stored.map() != map.id())
     return error(Code::kDataLoss, "a week of map {} does not fit map {}", stored.map(), map.id());
+  if (stored.index() == 0) return Week{};
   return blobs(stored.index())
       .and_then([](const store::Bytes& blob) { return unpack_bytes(kIndexMagic, *blob); })
       .and_then([&](const auto& bytes) { return decode_index(map, bytes, stored.half_hours()); });

@@ -10,6 +10,8 @@
 
 namespace kestrel::snapshot {
 
+constexpr size_t kRoadsInBlob = size_t{1} << 20;
+
 using Blobs = std::map<store::BlobHash, store::Bytes>;
 // Borrows them.
 BlobSource source_of(const Blobs& blobs);

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <utility>
 
+#include "history/carry_week.h"
 #include "map/geometry.h"
 #include "map/same_road.h"
 #include "map/snap.h"
@@ -58,6 +59,7 @@ void CarryOver::add(RegionId source, const Estimate& estimate) {
   for (const Spell& spell : estimate.spells) carry(spell, segments);
   for (const SavedGate& gate : estimate.gates) carry(gate, segments);
   for (const AwaitedCar& car : estimate.awaited) carry(car, segments);
+  for (const history::Lesson& lesson : estimate.lessons) carry(lesson, segments);
 }
 
 bool CarryOver::is_near(std::span<const Coordinate> points) const {
@@ -172,6 +174,17 @@ void CarryOver::carry(AwaitedCar car, IdRange<SegmentId> source) {
   awaited_.push_back(car);
 }
 
+void CarryOver::carry(const history::Lesson& lesson, IdRange<SegmentId> source) {
+  history::Lesson carried{lesson.source};
+  for (const history::Lesson::Road& road : lesson.roads) {
+    const SegmentId id = source[road.index];
+    if (!from_.segment(id).has(map::Segment::kCopy))
+      std::ranges::copy(history::carry_road(from_, id, road.going, road.passages, to_, region_),
+                        std::back_inserter(carried.roads));
+  }
+  if (!carried.roads.empty()) lessons_.push_back(std::move(carried));
+}
+
 Estimate CarryOver::estimate() const {
   Estimate estimate{std::vector<map::Speed>(known_.size()), std::vector<uint8_t>(known_.size()), spells_,
                     std::vector<map::Wait>(known_.size())};
@@ -187,6 +200,7 @@ Estimate CarryOver::estimate() const {
   estimate.drivers = drivers_;
   estimate.heard = heard_;
   estimate.places = places_;
+  estimate.lessons = lessons_;
   for (const SegmentId id : segments_) {
     const Known& known = known_[segments_.index_of(to_.original_of(id))];
     const map::Speed free_flow = to_.segment(id).free_flow;

@@ -65,6 +65,7 @@ class CarryOver {
   void keep(Spell spell);
   void carry(SavedGate gate, IdRange<SegmentId> source);
   void carry(AwaitedCar car, IdRange<SegmentId> source);
+  void carry(const history::Lesson& lesson, IdRange<SegmentId> source);
 
   map::Map from_;
   map::Map to_;
@@ -83,6 +84,7 @@ class CarryOver {
   std::vector<KnownDriver> drivers_;
   std::vector<HeardTimes::Slots> heard_;
   Places::Memory places_;
+  std::vector<history::Lesson> lessons_;
 };
 
 }  // namespace kestrel::traffic

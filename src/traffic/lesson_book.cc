@@ -55,7 +55,7 @@ KESTREL_HOT_PATH void LessonBook::add(const std::vector<Passage>& passages) {
   });
 }
 
-std::vector<history::Lesson::Road> LessonBook::take() {
+std::vector<history::Lesson::Road> LessonBook::roads() const {
   std::vector<history::Lesson::Road> roads;
   sums_.for_each([&](uint32_t index, Sums sums) {
     if (!sums.crawl.is_borne_out) {
@@ -73,18 +73,69 @@ std::vector<history::Lesson::Road> LessonBook::take() {
     roads.push_back(
         {index, {std::clamp(pace, kFastestPace, kSlowestPace), (sums.waiting_s + slowed_s) / passages}, passages});
   });
-  sums_.clear();
   return roads;
+}
+
+std::vector<history::Lesson::Road> LessonBook::take() {
+  std::vector<history::Lesson::Road> all = roads();
+  sums_.clear();
+  return all;
+}
+
+// Regions take turns, over five minutes, since each then stores its week.
+history::Slot LessonBook::slot_at(int64_t unix_ms) const {
+  return history::slot_at(unix_ms + 5000 * ((int64_t{region_.value} + 30) % 60 - 30));
 }
 
 void LessonBook::pass_time(int64_t now_unix_ms) {
   constexpr size_t kMostEnded = 4;
-  // Regions take turns, over five minutes, since each then stores its week.
-  const int64_t lead_ms = 5000 * ((int64_t{region_.value} + 30) % 60 - 30);
-  const history::Slot last = std::exchange(slot_, history::slot_at(now_unix_ms + lead_ms));
+  const history::Slot last = std::exchange(slot_, slot_at(now_unix_ms));
   if (last == slot_) return;
   if (history::Lesson lesson{{last}, take()}; !lesson.roads.empty()) ended_.push_back(std::move(lesson));
   if (ended_.size() > kMostEnded) ended_.erase(ended_.begin());
+}
+
+std::vector<history::Lesson> LessonBook::memory() const {
+  std::vector<history::Lesson> lessons = ended_;
+  if (history::Lesson lesson{{slot_}, roads()}; !lesson.roads.empty()) lessons.push_back(std::move(lesson));
+  return lessons;
+}
+
+void LessonBook::add(const history::Lesson::Road& road) {
+  const map::Segment& segment = map_.segment(segments_[road.index]);
+  Sums& sums = sums_.edit(road.index);
+  sums.driven_m += road.passages * static_cast<float>(std::max(segment.length_cm, 10U)) / 100;
+  sums.moving_s += road.passages * road.going.pace * history::free_flow_s(segment);
+  sums.waiting_s += road.passages * road.going.wait_s;
+}
+
+void LessonBook::restore(std::span<const history::Lesson> lessons, int64_t now_unix_ms) {
+  slot_ = slot_at(now_unix_ms);
+  for (const history::Lesson& lesson : lessons) {
+    // Another region's turn may have come a little sooner.
+    if (lesson.source.slot >= slot_) {
+      for (const history::Lesson::Road& road : lesson.roads) add(road);
+    } else if (const auto same = std::ranges::find(ended_, lesson.source, &history::Lesson::source);
+               same != ended_.end()) {
+      same->roads.insert(same->roads.end(), lesson.roads.begin(), lesson.roads.end());
+    } else {
+      ended_.push_back(lesson);
+    }
+  }
+}
+
+void LessonBook::Sums::keep(Keeper& keeper) {
+  bool has_crawl = crawl != Crawl{};
+  keeper(driven_m, moving_s, waiting_s, turning_s, has_crawl);
+  if (has_crawl) keeper(crawl);
+}
+
+void LessonBook::keep(Keeper& keeper, const Whereabouts& present) {
+  sums_.keep(keeper, [&](uint32_t index, Sums& sums) {
+    if (sums.crawl != Crawl{} && !std::ranges::binary_search(present, std::pair{segments_[index], sums.crawl.driver}))
+      sums.crawl.driver = kNameless;
+  });
+  keeper(slot_, ended_);
 }
 
 }  // namespace kestrel::traffic

@@ -2,15 +2,16 @@
 
 #include <utility>
 
+#include "base/keeper.h"
 #include "history/lesson.h"
 #include "traffic/estimate/observations.h"
+#include "traffic/privacy.h"
 #include "traffic/sparse_array.h"
 
 namespace kestrel::traffic {
 
 // Sums the passages on each of a region's segments, for its week. Unlike Flow it counts queues too, since those that
-// come every day are usual, but only once a second driver bears them out. It is in no checkpoint, so a new owner's
-// first lesson is of the rest of its half hour.
+// come every day are usual, but only once a second driver bears them out.
 class LessonBook {
  public:
   LessonBook(const map::Map& map, RegionId region)
@@ -25,15 +26,26 @@ class LessonBook {
   void pass_time(int64_t now_unix_ms);
   std::vector<history::Lesson> take_ended() { return std::exchange(ended_, {}); }
 
+  // For a checkpoint's summary: those that wait, and the one under way. They lack any crawl that is not borne out.
+  std::vector<history::Lesson> memory() const;
+  // Takes those of any number of books, for this region's segments.
+  void restore(std::span<const history::Lesson> lessons, int64_t now_unix_ms);
+  void keep(Keeper& keeper, const Whereabouts& present);
+
  private:
   // What drivers lose beyond the most that one device may claim.
   struct Crawl {
+    bool operator==(const Crawl&) const = default;
+
     float moving_s = 0;
     float waiting_s = 0;
     DriverTag driver = 0;
     bool is_borne_out = false;
   };
   struct Sums {
+    bool operator==(const Sums&) const = default;
+    void keep(Keeper& keeper);
+
     float driven_m = 0;
     float moving_s = 0;
     float waiting_s = 0;
@@ -43,6 +55,9 @@ class LessonBook {
     Crawl crawl;
   };
 
+  history::Slot slot_at(int64_t unix_ms) const;
+  std::vector<history::Lesson::Road> roads() const;
+  void add(const history::Lesson::Road& road);
   float usual_stop_s(const Passage& passage) const;
   void add_crawl(const Passage& passage, float queued_s, Crawl& crawl) const;
 

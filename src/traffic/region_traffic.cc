@@ -59,6 +59,7 @@ class RegionTraffic::Parts {
     places_.pass_time(made_unix_ms);
     places_.restore(estimate.places);
     heard_.restore(estimate.heard);
+    lessons_.restore(estimate.lessons, made_unix_ms);
     if (!knows_of_cars(estimate)) return {};
     wake();
     jams_->restore(estimate);
@@ -84,7 +85,9 @@ class RegionTraffic::Parts {
   void keep(Keeper& keeper) {
     wake();
     drivers_->keep(keeper, now_unix_ms_.value_or(0));
-    flow_.keep(keeper, keeper.redacts() ? drivers_->whereabouts(now_unix_ms_.value_or(0)) : Whereabouts{});
+    const Whereabouts present = keeper.redacts() ? drivers_->whereabouts(now_unix_ms_.value_or(0)) : Whereabouts{};
+    flow_.keep(keeper, present);
+    lessons_.keep(keeper, present);
     heard_.keep(keeper, now_unix_ms_.value_or(0));
     keeper(*jams_, places_, held_jams_, now_unix_ms_, set_back_ms_, since_drop_ms_);
   }
@@ -138,6 +141,7 @@ class RegionTraffic::Parts {
     estimate.lasting = flow_.lasting();
     estimate.heard = heard_.memory();
     estimate.places = places_.memory();
+    estimate.lessons = lessons_.memory();
     if (!drivers_) return;
     std::vector<Vanished> silent;
     for (const Shard& shard : drivers_->shards()) {

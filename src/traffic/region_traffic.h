@@ -65,6 +65,8 @@ struct Estimate {
   std::vector<HeardTimes::Slots> heard;
   std::vector<AwaitedCar> awaited;
   Places::Memory places;
+  // What the week has yet to learn.
+  std::vector<history::Lesson> lessons;
 };
 
 // Totals since construction.

@@ -191,6 +191,26 @@ class History(unittest.TestCase):
         probes.write_text("".join(old_probes(int(time.time()))))
         self.do("history", "import", probes)
 
+    def test_a_week_that_has_lost_blobs_keeps_the_rest_and_an_import_mends_it(self):
+        self.start_small("--profiles", "car")
+        self.import_old_probes()
+        tomorrow = int(time.time() + 24 * HOUR_S) * 1000
+        for magic in b"KWR1", b"KWH1", b"KWI1":
+            self.cluster.stop(self.cluster.everyone())
+            for blob in (self.cluster.nodes["ingest-0"].data / "store/blobs").iterdir():
+                if blob.read_bytes().startswith(magic):
+                    blob.unlink()
+            self.cluster.start(self.cluster.everyone())
+            self.next_answer()
+            answer = wait_for("a forecast", partial(self.ask, departUnixMs=tomorrow))
+            self.assertIn("has a damaged week", answer["snapshot"]["degradedReason"])
+            if magic == b"KWR1":
+                self.assert_speed(answer, SLOW_M_S)
+            again = "history", "import", self.folder / "probes.csv", "--json"
+            self.assertGreater(json.loads(self.do(*again))["halfHours"], 0)
+            self.assert_forecasts()
+            self.assertEqual(json.loads(self.do(*again))["halfHours"], 0)
+
     def test_a_roll_back_brings_back_the_week_of_roads_that_a_map_lacked(self):
         self.start_small()
         self.import_old_probes()

@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "history/usual.h"
 #include "ingest/history/week_keeper.h"
+#include "snapshot/week_damage.h"
 #include "support/maps.h"
 #include "support/town.h"
 
@@ -79,6 +80,21 @@ class CarriedWeek : public testing::Test {
     return update;
   }
 
+  pb::Week imported(const map::Map& map, std::initializer_list<Week> files) {
+    pb::SealRequest request;
+    request.set_level(2);
+    for (const Week& file : files) *request.add_offered_weeks() = stored(file);
+    return seal(map, request).week;
+  }
+
+  map::Map map_ahead_by(int hours) {
+    map::RoadNetwork network = test::grid_network(2, 2);
+    network.clock_changes.front().offset_s = hours * 3600;
+    map::Map map = test::make_map(std::move(network));
+    maps_.add(map);
+    return map;
+  }
+
   float usual_pace(const Town& town, const pb::Week& week, std::string_view name) const {
     return pace_at(town.map(), week, town.segment(name), 0);
   }
@@ -102,13 +118,6 @@ TEST_F(CarriedWeek, ARollBackBringsBackTheRoadsThatTheOtherMapLacked) {
 }
 
 TEST_F(CarriedWeek, ARollBackLeavesAVendorsRushWhereItWasThoughProbesCameUnderAnotherClock) {
-  const auto map_ahead_by = [this](int hours) {
-    map::RoadNetwork network = test::grid_network(2, 2);
-    network.clock_changes.front().offset_s = hours * 3600;
-    map::Map map = test::make_map(std::move(network));
-    maps_.add(map);
-    return map;
-  };
   const map::Map good = map_ahead_by(9);
   const map::Map bad = map_ahead_by(0);
   const SegmentId road{0};
@@ -119,6 +128,25 @@ TEST_F(CarriedWeek, ARollBackLeavesAVendorsRushWhereItWasThoughProbesCameUnderAn
   ASSERT_GT(pace_at(good, before, road, 23), 3);
   for (const int utc_hour : {8, 23})
     EXPECT_NEAR(pace_at(good, back, road, utc_hour), pace_at(good, before, road, utc_hour), 0.1);
+}
+
+TEST_F(CarriedWeek, AnotherClockMovesTheProbesRushAndLeavesTheVendors) {
+  const std::array maps{map_ahead_by(0), map_ahead_by(9), map_ahead_by(4)};
+  const SegmentId road{0};
+  const Week vendors = typical(maps[0], road, 1, 5);
+  const Week probes = typical(maps[0], road, 1, 3, 1);
+  const auto expect_rushes = [&](const map::Map& map, const pb::Week& saved, int probes_hour) {
+    const Week week = loaded(map, saved);
+    for (const int hour : {8, 12, 17}) {
+      const float pace = week.mean(Patch::flow_of(map, map.segment(road)), {map::DayKind::kFriday, 2 * hour}).pace();
+      EXPECT_NEAR(pace, 1 + 2 * (hour == 8) + (hour == probes_hour), 0.25) << hour;
+    }
+  };
+  for (const pb::Week& both : {imported(maps[0], {vendors, probes}), imported(maps[0], {probes, vendors})}) {
+    const pb::Week second = seal(maps[1], inheriting(maps[0], both)).week;
+    expect_rushes(maps[1], second, 17);
+    expect_rushes(maps[2], seal(maps[2], inheriting(maps[1], second)).week, 12);
+  }
 }
 
 TEST_F(CarriedWeek, ARoadWithANewLimitOrClassKeepsItsTimes) {
@@ -180,6 +208,42 @@ TEST_F(JoinedWeek, OldRoadsKeepTheirPacesWhenAFileIsImportedAgainForNewOnes) {
   expect_own_paces(seal(town_.map(), request).week);
 }
 
+TEST_F(JoinedWeek, TwoFilesOfDifferentRoadsLeaveEachItsPace) {
+  const map::Map& map = town_.map();
+  const pb::Week week =
+      imported(map, {typical(map, town_.segment("BC"), 1, 1), typical(map, town_.segment("AB"), 10, 1)});
+  EXPECT_NEAR(usual_pace(town_, week, "AB"), 10, 0.5);
+  EXPECT_NEAR(usual_pace(town_, week, "BC"), 1, 0.05);
+}
+
+TEST_F(JoinedWeek, TwoFilesOfDifferentHoursLeaveEachItsPace) {
+  const SegmentId road = town_.segment("BC");
+  std::array<Week, 2> halves;
+  for (Slot slot = 0; slot < kSlotsInWeek; ++slot) {
+    const bool is_morning = slot % kSlotsInDay < kSlotsInDay / 2;
+    halves[is_morning ? 0 : 1].learn(town_.map(), kRegion, {{slot}, {{road.value, {is_morning ? 3.F : 1.F}, 2}}});
+  }
+  const pb::Week week = imported(town_.map(), {halves[0], halves[1]});
+  EXPECT_NEAR(pace_at(town_.map(), week, road, 6), 3, 0.15);
+  EXPECT_NEAR(pace_at(town_.map(), week, road, 18), 1, 0.05);
+}
+
+TEST_F(JoinedWeek, ABorrowerOfOneRoadGetsNothingOfTheOthersPace) {
+  const map::Map& map = town_.map();
+  const SegmentId slow = town_.segment("AB");
+  pb::Seal cars;
+  *cars.mutable_week() = imported(map, {typical(map, town_.segment("BC"), 1, 1), typical(map, slow, 10, 1)});
+  ingest::WeekLoan loan;
+  loan.add(kRegion, cars);
+  traffic::BorrowedSpeeds::Twin twin;
+  twin.car = slow;
+  twin.index = slow.value;
+  twin.share = 1;
+  Week week;
+  ASSERT_TRUE(loan.pay_into(week, {}, map, kRegion, {&twin, 1}, snapshot::source_of(store_)));
+  EXPECT_NEAR(usual_pace(town_, stored(week), "AB"), 10, 0.5);
+}
+
 TEST_F(CarriedWeek, ItIsReadAgainstNoOtherMapOrRegion) {
   const pb::Week week = seal(shorter_.map(), inheriting(whole_.map(), learned())).week;
   EXPECT_FALSE(snapshot::load_week_index(whole_.map(), week, snapshot::source_of(store_)));
@@ -191,6 +255,17 @@ TEST_F(CarriedWeek, OnlyAForcedSwitchLeavesAnUnreadableOneBehind) {
   week.set_roads(0, week.index());
   pb::SealRequest request = inheriting(whole_.map(), week);
   EXPECT_NE(seal(shorter_.map(), request).weeks_inherited, snapshot::mark_of_weeks_to_inherit(request));
+  EXPECT_THAT(seal(shorter_.map(), request).problem, testing::HasSubstr("--force"));
+  request.set_may_leave_weeks(true);
+  EXPECT_EQ(seal(shorter_.map(), request).weeks_inherited, snapshot::mark_of_weeks_to_inherit(request));
+}
+
+TEST_F(CarriedWeek, OnlyAForcedSwitchTakesOneThatHasLostRoadsAndItStaysDamaged) {
+  pb::Week week = learned();
+  snapshot::cut_out(std::array{week.hours(0)}, week);
+  EXPECT_TRUE(snapshot::is_damaged(seal(shorter_.map(), inheriting(whole_.map(), week)).week));
+  snapshot::cut_out(std::array{week.roads(0)}, week);
+  pb::SealRequest request = inheriting(whole_.map(), week);
   EXPECT_THAT(seal(shorter_.map(), request).problem, testing::HasSubstr("--force"));
   request.set_may_leave_weeks(true);
   EXPECT_EQ(seal(shorter_.map(), request).weeks_inherited, snapshot::mark_of_weeks_to_inherit(request));

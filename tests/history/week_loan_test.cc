@@ -2,7 +2,7 @@
 
 #include "base/hash.h"
 #include "ingest/history/week_keeper.h"
-#include "support/known_bug.h"
+#include "snapshot/week_damage.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
 
@@ -42,7 +42,7 @@ class BorrowedWeek : public testing::Test {
     if (pace > 0) lessons.push_back({{now_}, {{0, {pace}, 5}, {1, {pace}, 5}}});
     for (int round = 0; round < 2; ++round) {
       pb::SealRequest request;
-      request.set_level(1);
+      request.set_level(level_);
       *request.mutable_previous() = seal;
       if (profile != kCar) *request.add_lenders()->mutable_seal() = manifest_.seals(0);
       for (const store::BlobHash hash : keeper.wanted(request)) keeper.supply(hash, *store_.at(hash));
@@ -71,6 +71,7 @@ class BorrowedWeek : public testing::Test {
   pb::Manifest manifest_;
   snapshot::Blobs store_;
   Slot now_ = kMonday;
+  FeatureLevel level_ = 2;
 };
 
 TEST_F(BorrowedWeek, TaxisAndMotorbikesWithoutProbesFollowTheCarsWeekOnceThatIsInUse) {
@@ -100,7 +101,7 @@ TEST_F(BorrowedWeek, MotorbikesThatRodeOnceStillFollowTheCarsWeeksLater) {
   EXPECT_NEAR(pace_tomorrow(kMotorbike), 2, 0.1);
   live(14 * kSlotsInDay, 4);
   EXPECT_GT(pace_tomorrow(kCar), 3);
-  test::expect_known_bug("week-motorbikes-stop-following-cars", pace_tomorrow(kMotorbike) > 0.9 * pace_tomorrow(kCar));
+  EXPECT_NEAR(pace_tomorrow(kMotorbike) / pace_tomorrow(kCar), 1, 0.05);
 }
 
 TEST_F(BorrowedWeek, AVendorsRowsAreNoProbesOfMotorbikes) {
@@ -119,6 +120,28 @@ TEST_F(BorrowedWeek, AVendorsRowsAreNoProbesOfMotorbikes) {
   };
   EXPECT_NEAR(mean_pace(2), mean_pace(0), 0.01);
   EXPECT_EQ(pace_tomorrow(kMotorbike), pace_tomorrow(kCar));
+}
+
+TEST_F(BorrowedWeek, ItIsDamagedOnlyWhileTheCarsIs) {
+  live(2 * kSlotsInDay, 2);
+  const auto taxis_are_damaged_after_loss_in = [&](int region) {
+    pb::Week& week = *manifest_.mutable_seals(region)->mutable_week();
+    snapshot::cut_out(std::array{week.hours(0)}, week);
+    seal(kTaxi);
+    return snapshot::is_damaged(manifest_.seals(1).week());
+  };
+  EXPECT_FALSE(taxis_are_damaged_after_loss_in(1));
+  EXPECT_EQ(pace_tomorrow(kTaxi), pace_tomorrow(kCar));
+  EXPECT_TRUE(taxis_are_damaged_after_loss_in(0));
+}
+
+TEST_F(BorrowedWeek, NoneIsLentWhileANodeOfTheLastReleaseMayReadIt) {
+  level_ = 1;
+  live(2 * kSlotsInDay, 2);
+  for (const Profile profile : {kTaxi, kMotorbike}) EXPECT_EQ(pace_tomorrow(profile), 1);
+  level_ = 2;
+  seal(kTaxi);
+  EXPECT_GT(pace_tomorrow(kTaxi), 1.9);
 }
 
 TEST_F(BorrowedWeek, ANewOwnerDoesNotBorrowTheSameWeekAgain) {

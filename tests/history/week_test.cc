@@ -2,11 +2,11 @@
 
 #include "ingest/history/typical_speeds.h"
 #include "ingest/history/week_keeper.h"
+#include "ingest/owner/lesson_format.h"
 #include "snapshot/format.h"
 #include "snapshot/metric_recipe.h"
 #include "snapshot/overrides.h"
 #include "snapshot/places.h"
-#include "support/known_bug.h"
 #include "support/town.h"
 #include "traffic/old_probes.h"
 #include "traffic/region_traffic.h"
@@ -67,11 +67,12 @@ class WeekTest : public testing::Test {
   // As a new owner would each time.
   WeekKeeper::Update seal(int64_t unix_ms, std::vector<Lesson> lessons = {}, const pb::Week* offered = nullptr) {
     pb::SealRequest request;
-    request.set_level(1);
+    request.set_level(2);
     *request.mutable_previous() = manifest_.seals(0);
     if (offered != nullptr) *request.add_offered_weeks() = *offered;
     WeekKeeper keeper{town_.map(), kRegion};
-    for (const store::BlobHash hash : keeper.wanted(request)) keeper.supply(hash, *store_.at(hash));
+    for (const store::BlobHash hash : keeper.wanted(request))
+      store_.contains(hash) ? keeper.supply(hash, *store_[hash]) : keeper.note_lost(hash);
     WeekKeeper::Update update = keeper.update(request, std::move(lessons), unix_ms);
     for (const std::string& blob : update.new_blobs) store_[hash64(blob)] = std::make_shared<const std::string>(blob);
     *manifest_.mutable_seals(0)->mutable_week() = update.week;
@@ -345,23 +346,64 @@ TEST_F(WeekTest, ALessonWhoseSealWasNotCommittedGoesIntoTheNext) {
   EXPECT_EQ(keeper.update(request, {}, kMondayMs + kSlotMs + 5000).new_blobs, lost.new_blobs);
 }
 
-TEST_F(WeekTest, AWeekThatEveryDiskHasLostIsBegunAgain) {
-  pb::SealRequest request;
-  *request.mutable_previous()->mutable_week() = seal(kNextMondayMs, {lesson_at(kMondayMs)}).week;
-  WeekKeeper keeper{town_.map(), kRegion};
-  keeper.note_lost(request.previous().week().roads(0));
-  const pb::Week week = keeper.update(request, {}, kNextMondayMs).week;
-  EXPECT_EQ(week.generation(), 2);
-  EXPECT_THAT(snapshot::blobs_of(week), testing::IsEmpty());
+TEST_F(WeekTest, ALostBlobCostsOnlyItsOwnPartAndDegradesDeparturesForADay) {
+  live(kMondayMs, kNextMondayMs);
+  const double rush_s = foreseen_s("AB", kNextMondayMs + 7 * kHourMs);
+  const uint64_t key = basis(kNextMondayMs + 10 * kHourMs).key;
+  store_.erase(manifest_.seals(0).week().hours(3));
+  seal(kNextMondayMs);
+  EXPECT_EQ(foreseen_s("AB", kNextMondayMs + 7 * kHourMs), rush_s);
+  EXPECT_NE(basis(kNextMondayMs + 10 * kHourMs).key, key);
+  live(kNextMondayMs, kNextMondayMs + kDayMs - kSlotMs);
+  EXPECT_FALSE(basis(kNextMondayMs + 2 * kDayMs).has_history);
+  live(kNextMondayMs + kDayMs - kSlotMs, kNextMondayMs + kDayMs);
+  EXPECT_TRUE(basis(kNextMondayMs + 2 * kDayMs).has_history);
 }
 
-TEST_F(WeekTest, OnlyAnOperatorGivesUpWhatIsLeftOfADamagedWeek) {
-  pb::SealRequest request;
-  *request.mutable_previous()->mutable_week() = seal(kNextMondayMs, {lesson_at(kMondayMs)}).week;
-  WeekKeeper keeper{town_.map(), kRegion};
-  keeper.note_lost(request.previous().week().roads(0));
-  test::expect_known_bug("week-lost-blob-drops-the-rest",
-                         keeper.update(request, {}, kNextMondayMs).week.index() == request.previous().week().index());
+TEST_F(WeekTest, AWeekGoesOnWithoutAnyOfItsBlobs) {
+  live(kMondayMs, kMondayMs + kDayMs);
+  const pb::Week whole = manifest_.seals(0).week();
+  const snapshot::Blobs all = store_;
+  for (const store::BlobHash lost : snapshot::blobs_of(whole)) {
+    *manifest_.mutable_seals(0)->mutable_week() = whole;
+    (store_ = all).erase(lost);
+    const pb::Week left = seal(kNextMondayMs).week;
+    EXPECT_GT(left.generation(), whole.generation());
+    std::vector<store::BlobHash> rest = lost == whole.index() ? std::vector{whole.roads(0)} : snapshot::blobs_of(whole);
+    std::erase(rest, lost);
+    EXPECT_EQ(snapshot::blobs_of(left), rest);
+    live(kNextMondayMs, kNextMondayMs + kDayMs);
+    EXPECT_GT(foreseen_s("AB", kNextMondayMs + kDayMs + 8 * kHourMs), 220);
+  }
+}
+
+TEST_F(WeekTest, AnUnreadableWeekDegradesDeparturesAndIsKeptUntilAnImport) {
+  live(kMondayMs, kMondayMs + 2 * kDayMs);
+  pb::Week& week = *manifest_.mutable_seals(0)->mutable_week();
+  week.set_hours(2, week.index());
+  const std::vector<store::BlobHash> blobs = snapshot::blobs_of(week);
+  EXPECT_EQ(snapshot::blobs_of(seal(kNextMondayMs + kSlotMs, {lesson_at(kNextMondayMs)}).week), blobs);
+  EXPECT_NEAR(foreseen_s("AB", kNextMondayMs + 8 * kHourMs), 100, 0.5);
+  EXPECT_FALSE(basis(kNextMondayMs + 8 * kHourMs).has_history);
+
+  const pb::Week file = week_of(cars(kMondayMs + 8 * kHourMs, 20, 5));
+  seal(kNextMondayMs + kSlotMs, {}, &file);
+  EXPECT_GT(foreseen_s("AB", kNextMondayMs + 8 * kHourMs), 150);
+  EXPECT_TRUE(basis(kNextMondayMs + 8 * kHourMs).has_history);
+}
+
+TEST(StoredLesson, ComesBackNearlyAsItWasAndOnlyIntoItsRegion) {
+  const Lesson lesson{{7}, {{3, {0.4F, -4}, 0.25F}, {90, {10, 120}, 400}}};
+  const Lesson back = value_or_fail(ingest::decode_lesson(ingest::encode_lesson(lesson), 91));
+  EXPECT_EQ(back.source, lesson.source);
+  for (size_t at = 0; const Lesson::Road& road : lesson.roads) {
+    const Lesson::Road& read = back.roads.at(at++);
+    EXPECT_EQ(read.index, road.index);
+    EXPECT_NEAR(read.going.pace / road.going.pace, 1, 0.02);
+    EXPECT_NEAR(read.going.wait_s / road.going.wait_s, 1, 0.02);
+    EXPECT_NEAR(read.passages / road.passages, 1, 0.02);
+  }
+  EXPECT_FALSE(ingest::decode_lesson(ingest::encode_lesson(lesson), 90));
 }
 
 TEST_F(WeekTest, TheLiveFeedGivesALessonWhenItsHalfHourEnds) {

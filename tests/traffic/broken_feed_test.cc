@@ -352,18 +352,25 @@ TEST(BrokenFeed, ABatchThatIsSentAgainAfterTenSilentMinutesChangesNoWait) {
 }
 
 TEST(BrokenFeed, ANewOwnerLearnsTheHalfHourUnderWay) {
-  const auto roads_learned = [](bool changes_owner) {
+  const auto lessons_after = [](void (Scene::*change)()) {
     Street street{kMain};
     street.drive_every(30, street.queue(0, 2000, 7), 0, 300);
     street.run_until(900);
-    if (changes_owner) street.take_over_exactly();
+    if (change != nullptr) (street.*change)();
     street.run_until(1805);
-    size_t roads = 0;
-    for (const history::Lesson& lesson : street.traffic().take_lessons()) roads += lesson.roads.size();
-    return roads;
+    return street.traffic().take_lessons();
   };
-  EXPECT_GT(roads_learned(false), 0);
-  test::expect_known_bug("week-new-owner-loses-half-hour", roads_learned(true) > 0);
+  const history::Lesson steady = lessons_after(nullptr).at(0);
+  for (const auto change : {&Scene::take_over_exactly, &Scene::take_over, &Scene::switch_maps}) {
+    const std::vector<history::Lesson> lessons = lessons_after(change);
+    ASSERT_EQ(lessons.size(), 1);
+    EXPECT_EQ(lessons[0].source, steady.source);
+    ASSERT_EQ(lessons[0].roads.size(), steady.roads.size());
+    for (size_t at = 0; at < steady.roads.size(); ++at) {
+      EXPECT_NEAR(lessons[0].roads[at].going.pace, steady.roads[at].going.pace, 0.01);
+      EXPECT_NEAR(lessons[0].roads[at].passages, steady.roads[at].passages, 0.01);
+    }
+  }
 }
 
 TEST(BrokenFeed, CarsThatHaltJustBeforeATakeoverLeaveTheOtherSideOfTheRoadFree) {

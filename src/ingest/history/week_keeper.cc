@@ -8,6 +8,7 @@
 #include "snapshot/format.h"
 #include "snapshot/overrides.h"
 #include "snapshot/places.h"
+#include "snapshot/week_damage.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -26,6 +27,10 @@ void append(const Stored& week, std::vector<store::BlobHash>& hashes) {
 
 // Until the switch, `previous` is at most some owner's offer, whose week may be behind the served map's.
 bool inherits(const Request& request) { return !snapshot::blobs_of_weeks_to_inherit(request).empty(); }
+
+void owe(uint32_t half_hours, Stored& week) {
+  if (half_hours != week.damage().half_hours_owed()) week.mutable_damage()->set_half_hours_owed(half_hours);
+}
 
 }  // namespace
 
@@ -51,11 +56,13 @@ void WeekKeeper::supply(store::BlobHash hash, std::string blob) {
 WeekKeeper::Update WeekKeeper::update(const Request& request, std::vector<history::Lesson> lessons, int64_t unix_ms) {
   std::ranges::move(lessons, std::back_inserter(lessons_));
   while (lessons_.size() > kMostLessons) lessons_.pop_front();
+  level_ = request.level();
   const Result<Stored> base = base_for(request);
   Update update{.week = base.value_or(Stored{}),
                 .weeks_inherited = base ? snapshot::mark_of_weeks_to_inherit(request) : 0,
                 .problem = base ? "" : base.error().message};
-  if (base && request.level() >= 1) {
+  if (level_ >= 2 && !inherits(request)) check_readable(update.week);
+  if (base && level_ >= 1) {
     if (const Result<> learned = learn(update.week); !learned)
       spdlog::warn("region {} cannot add to its week yet: {}", region_, learned.error().message);
     for (const Stored& offered : request.offered_weeks()) {
@@ -91,12 +98,25 @@ Result<Stored> WeekKeeper::base_for(const Request& request) {
   }
   inherited_ = Stored{};
   inherited_from_.clear();
-  const Stored& previous = request.previous().week();
-  if (std::ranges::find_first_of(lost, snapshot::blobs_of(previous)) == lost.end()) return previous;
-  spdlog::error("region {}'s week is lost from every ingest node; import its history again", region_);
-  Stored empty;
-  empty.set_generation(previous.generation() + 1);
-  return empty;
+  Stored previous = request.previous().week();
+  if (snapshot::cut_out(lost, previous))
+    spdlog::error("part of region {}'s week is lost from every ingest node; import its history again", region_);
+  return previous;
+}
+
+// A query node may not decide this, or one snapshot would have two meanings.
+void WeekKeeper::check_readable(Stored& stored) {
+  const std::vector<store::BlobHash> hashes = snapshot::blobs_of(stored);
+  if (hashes != checked_) {
+    if (!has_all(hashes)) return;
+    const Result<Week> read = load(stored).and_then([&](const Week&) { return load(stored.probes()); });
+    if (!read) spdlog::error("region {} cannot use its week: {}; an import replaces it", region_, read.error().message);
+    checked_ = hashes;
+    is_unreadable_ = !read;
+  }
+  if (stored.unreadable() == is_unreadable_) return;
+  stored.set_unreadable(is_unreadable_);
+  stored.set_generation(stored.generation() + 1);
 }
 
 Result<Stored> WeekKeeper::inherit(const Request& request) {
@@ -104,40 +124,89 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
   if (const auto late = std::ranges::count_if(needed, [this](store::BlobHash hash) { return !blobs_.contains(hash); }))
     return error(Code::kUnavailable, "{} of its {} blobs have yet to reach its owner", late, needed.size());
 
+  const auto has_probes_apart = [](const auto& source) { return source.week().has_probes(); };
+  const bool keeps_apart = std::ranges::any_of(request.inheritance().sources(), has_probes_apart);
   history::Carried all;
+  history::Carried of_probes;
+  Stored heir;
   int64_t used_from_unix_ms = INT64_MAX;
   const auto take = [&](const map::Map& map, RegionId region, const Stored& stored, const auto& add) -> Result<> {
-    const Result<Week> known = snapshot::load_week(map, region, stored, snapshot::source_of(blobs_));
+    const Result<Week> apart = snapshot::load_week(map, region, stored.probes(), snapshot::source_of(blobs_));
+    const Result<Week> known = apart ? snapshot::load_week(map, region, stored, snapshot::source_of(blobs_)) : apart;
     if (!known && !request.may_leave_weeks())
       return error(Code::kDataLoss, "{}; to go on without it, repeat the command with --force", known.error().message);
     if (!known) spdlog::error("region {} leaves a week behind, as ordered: {}", region_, known.error().message);
     if (!known || known->roads.empty()) return {};
-    add(*known);
+    const Week& probes = stored.has_probes() || known->is_vendors_alone() ? *apart : *known;
+    add(*known, probes, all);
+    if (keeps_apart) add(probes, probes, of_probes);
     used_from_unix_ms = std::min(used_from_unix_ms, stored.used_from_unix_ms());
     return {};
   };
   for (const auto& source : request.inheritance().sources()) {
     const Result<> carried = maps_->find(request.inheritance().map()).and_then([&](const map::Map& from) {
       const RegionId region{source.region()};
-      return take(from, region, source.week(), [&](const Week& known) {
-        history::carry_week(from, region, known, map_, region_, history::slot_at(request.unix_ms()), all);
+      return take(from, region, source.week(), [&](const Week& known, const Week& probes, history::Carried& into) {
+        history::carry_week(from, region, known, probes, map_, region_, history::slot_at(request.unix_ms()), into);
       });
     });
     if (!carried) return error_of(carried);
+    const snapshot::pb::WeekDamage& damage = source.week().damage();
+    if (damage.half_hours_owed() == 0) continue;
+    // Hours pass to another map with their roads.
+    if (!damage.roads().empty() && !request.may_leave_weeks())
+      return error(Code::kDataLoss,
+                   "it is damaged; import its history again first, or repeat the command with --force");
+    snapshot::pass_on(damage, *heir.mutable_damage());
   }
-  const Result<> restored = take(map_, region_, request.former_week(),
-                                 [&](const Week& former) { history::restore_week(map_, region_, former, all); });
+  const Result<> restored =
+      take(map_, region_, request.former_week(), [&](const Week& former, const Week&, history::Carried& into) {
+        history::restore_week(map_, region_, former, into);
+      });
   if (!restored) return error_of(restored);
 
-  Stored stored;
-  if (all.week.roads.empty()) return stored;
-  save(all.week, stored, ~history::DayParts{});
-  stored.set_used_from_unix_ms(used_from_unix_ms);
-  return stored;
+  if (all.week.roads.empty()) return Stored{};
+  if (keeps_apart) snapshot::save_week(of_probes.week, *heir.mutable_probes(), blobs_);
+  save(all.week, heir, ~history::DayParts{});
+  heir.set_used_from_unix_ms(used_from_unix_ms);
+  return heir;
+}
+
+Result<Week> WeekKeeper::load(const Stored& stored, history::DayParts parts) const {
+  return snapshot::load_week(map_, region_, stored, snapshot::source_of(blobs_), parts);
+}
+
+bool WeekKeeper::has_all(std::span<const store::BlobHash> hashes) const {
+  return std::ranges::all_of(hashes, [this](store::BlobHash hash) { return blobs_.contains(hash); });
+}
+
+void WeekKeeper::set_probes_apart(const Week& week, Stored& stored) const {
+  if (level_ < 2 || stored.has_probes()) return;
+  Stored& probes = *stored.mutable_probes();
+  if (!week.has_probes()) return;
+  probes.set_index(stored.index());
+  *probes.mutable_roads() = stored.roads();
+  *probes.mutable_hours() = stored.hours();
+}
+
+Result<> WeekKeeper::change(Stored& stored, history::DayParts parts, history::Slot kind,
+                            const std::function<void(Week&)>& add) {
+  Result<Week> week = load(stored, parts);
+  if (!week) return error_of(week);
+  if (kind == history::kVendorsSlot || week->is_vendors_alone()) set_probes_apart(*week, stored);
+  if ((kind >= 0 || kind == history::kRepeatsSlot) && stored.has_probes()) {
+    Result<Week> probes = load(stored.probes(), parts);
+    if (!probes) return error_of(probes);
+    add(*probes);
+    snapshot::save_week(*probes, *stored.mutable_probes(), blobs_, parts);
+  }
+  add(*week);
+  save(*week, stored, parts);
+  return {};
 }
 
 Result<> WeekKeeper::learn(Stored& stored) {
-  if (lessons_.empty()) return {};
+  if (lessons_.empty() || stored.unreadable()) return {};
   const Result<Week> index = snapshot::load_week_index(map_, stored, snapshot::source_of(blobs_));
   if (!index) return error_of(index);
   std::erase_if(lessons_, [&](const history::Lesson& lesson) { return index->knows(lesson.source); });
@@ -145,52 +214,67 @@ Result<> WeekKeeper::learn(Stored& stored) {
 
   history::DayParts parts;
   for (const history::Lesson& lesson : lessons_) parts |= Week::parts_for(map_, lesson.source.slot);
-  return snapshot::load_week(map_, region_, stored, snapshot::source_of(blobs_), parts).map([&](Week week) {
+  const auto add = [this](Week& week) {
+    for (const history::Lesson& lesson : lessons_) week.learn(map_, region_, lesson);
+  };
+  const bool is_first = stored.roads().empty();
+  return change(stored, parts, lessons_.back().source.slot, add).map([&] {
     // The calendar may have been set back since the first lesson.
     const int64_t used_from_unix_ms = lessons_.front().source.slot * history::kSlotMs + kUnusedForMs;
-    if (week.roads.empty() || used_from_unix_ms < stored.used_from_unix_ms())
-      stored.set_used_from_unix_ms(used_from_unix_ms);
-    for (const history::Lesson& lesson : lessons_) week.learn(map_, region_, lesson);
-    save(week, stored, parts);
+    if (is_first || used_from_unix_ms < stored.used_from_unix_ms()) stored.set_used_from_unix_ms(used_from_unix_ms);
+    const uint32_t owed = stored.damage().half_hours_owed();
+    owe(owed - std::min<uint32_t>(owed, lessons_.size()), stored);
   });
 }
 
 Result<> WeekKeeper::add_offered(const Stored& offered, Stored& stored) {
-  const snapshot::BlobSource blobs = snapshot::source_of(blobs_);
-  Result<Week> own = snapshot::load_week_index(map_, stored, blobs);
-  Result<Week> more = snapshot::load_week_index(map_, offered, blobs);
+  Stored next = stored.unreadable() ? Stored{} : stored;
+  next.set_generation(stored.generation());
+  const Result<Week> own = snapshot::load_week_index(map_, next, snapshot::source_of(blobs_));
+  Result<Week> more = snapshot::load_week_index(map_, offered, snapshot::source_of(blobs_));
   if (own && more && own->knows_any_of(*more)) return {};
-  own = snapshot::load_week(map_, region_, stored, blobs);
-  more = snapshot::load_week(map_, region_, offered, blobs);
-  if (!own || !more) return error_of(own ? more : own);
+  more = load(offered);
+  if (!more) return error_of(more);
   if (more->sources().empty()) return error(Code::kInvalidArgument, "it does not say what it was learned from");
-  if (more->sources().front().slot == history::kRepeatsSlot) {
-    history::join_week(map_, region_, *more, *own);
-  } else {
-    own->add(*more);
-  }
-  save(*own, stored, ~history::DayParts{});
-  stored.clear_used_from_unix_ms();
-  return {};
+  const history::Slot kind = more->sources().back().slot;
+  const auto add = [&](Week& week) {
+    if (kind == history::kMendsSlot) {
+      week.add(*more);
+    } else if (kind == history::kRepeatsSlot || kind == history::kVendorsRepeatsSlot) {
+      history::join_week(map_, region_, *more, week);
+    } else {
+      history::add_week(map_, region_, *more, week);
+    }
+  };
+  return change(next, ~history::DayParts{}, kind, add).map([&] {
+    next.clear_used_from_unix_ms();
+    owe(0, next);
+    stored = std::move(next);
+  });
 }
 
 WeekLoan WeekKeeper::loan_due(const Request& request, const Stored& stored) const {
   WeekLoan loan;
+  // Release 0.9.0 would forecast otherwise from a borrowed week.
+  if (stored.unreadable() || request.level() < 2) return loan;
   for (const snapshot::pb::Lender& lender : request.lenders()) {
     if (const RegionId region{lender.region()}; map_.regions().contains(region)) loan.add(region, lender.seal());
   }
-  if (loan.empty()) return loan;
+  if (loan.empty() || loan.half_hours_owed() < stored.damage().half_hours_owed()) return loan;
   const Result<Week> index = snapshot::load_week_index(map_, stored, snapshot::source_of(blobs_));
   return index && !loan.is_in(*index) ? loan : WeekLoan{};
 }
 
 Result<> WeekKeeper::borrow(const WeekLoan& loan, Stored& stored) {
-  const auto is_here = [this](store::BlobHash hash) { return blobs_.contains(hash); };
-  if (loan.empty() || !std::ranges::all_of(loan.blobs(), is_here)) return {};
-  const snapshot::BlobSource blobs = snapshot::source_of(blobs_);
-  Result<Week> week = snapshot::load_week(map_, region_, stored, blobs);
+  if (loan.empty() || !has_all(loan.blobs())) return {};
+  Result<Week> week = load(stored);
   if (!week) return error_of(week);
-  return loan.pay_into(*week, map_, region_, twins_(), blobs).map([&](bool has_gained) {
+  if (has_own_say()) set_probes_apart(*week, stored);
+  Result<Week> ridden = has_own_say() ? load(stored.probes()) : Week{};
+  if (!ridden) return error_of(ridden);
+  const snapshot::BlobSource blobs = snapshot::source_of(blobs_);
+  return loan.pay_into(*week, std::move(*ridden), map_, region_, twins_(), blobs).map([&](bool has_gained) {
+    owe(loan.half_hours_owed(), stored);
     save(*week, stored, ~history::DayParts{});
     if (has_gained) stored.clear_used_from_unix_ms();
   });
@@ -205,6 +289,10 @@ void WeekKeeper::save(const Week& week, Stored& stored, history::DayParts parts)
   }
   snapshot::set_squares(squares, *stored.mutable_square_steps());
   stored.set_generation(stored.generation() + 1);
+  if (parts.all() || !checked_.empty()) {
+    checked_ = snapshot::blobs_of(stored);
+    is_unreadable_ = false;
+  }
 }
 
 std::optional<traffic::Expected> WeekKeeper::expect(const Request& request, const Stored& stored, int64_t unix_ms) {

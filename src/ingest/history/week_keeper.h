@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "base/features.h"
 #include "ingest/history/vendor_layer.h"
 #include "ingest/history/week_loan.h"
 #include "map/library.h"
@@ -36,7 +37,7 @@ class WeekKeeper {
   // The blobs that the update for this request needs, and it lacks. Without some, that does what it can.
   std::vector<store::BlobHash> wanted(const snapshot::pb::SealRequest& request) const;
   void supply(store::BlobHash hash, std::string blob);
-  // No node has it. A week that names it is given up.
+  // No node has it. A week that names it goes on without it.
   void note_lost(store::BlobHash hash) { lost_.push_back(hash); }
 
   Update update(const snapshot::pb::SealRequest& request, std::vector<history::Lesson> lessons, int64_t unix_ms);
@@ -47,11 +48,22 @@ class WeekKeeper {
   // Fails while any of the weeks that it is to inherit is late or unreadable.
   Result<snapshot::pb::Week> base_for(const snapshot::pb::SealRequest& request);
   Result<snapshot::pb::Week> inherit(const snapshot::pb::SealRequest& request);
+  void check_readable(snapshot::pb::Week& stored);
+  // Applies `add` to those parts of the week. What is of probes, by its `kind` of source, also goes to the week of the
+  // probes alone, if any.
+  Result<> change(snapshot::pb::Week& stored, history::DayParts parts, history::Slot kind,
+                  const std::function<void(history::Week&)>& add);
+  // Before anything but probes is mixed into that week.
+  void set_probes_apart(const history::Week& week, snapshot::pb::Week& stored) const;
   Result<> learn(snapshot::pb::Week& stored);
   Result<> add_offered(const snapshot::pb::Week& offered, snapshot::pb::Week& stored);
   // Empty unless that week is known to lack it.
   WeekLoan loan_due(const snapshot::pb::SealRequest& request, const snapshot::pb::Week& stored) const;
   Result<> borrow(const WeekLoan& loan, snapshot::pb::Week& stored);
+  Result<history::Week> load(const snapshot::pb::Week& stored, history::DayParts parts = ~history::DayParts{}) const;
+  // Taxis' probes are among the cars'.
+  bool has_own_say() const { return map_.profile_of(region_) == Profile::kMotorbike; }
+  bool has_all(std::span<const store::BlobHash> hashes) const;
   void save(const history::Week& week, snapshot::pb::Week& stored, history::DayParts parts);
   std::optional<traffic::Expected> expect(const snapshot::pb::SealRequest& request, const snapshot::pb::Week& stored,
                                           int64_t unix_ms);
@@ -63,6 +75,11 @@ class WeekKeeper {
   const map::Library* maps_;
   snapshot::Blobs blobs_;
   std::vector<store::BlobHash> lost_;
+  // The last request's.
+  FeatureLevel level_ = 0;
+  // The blobs of the last week that it has read whole, or made.
+  std::vector<store::BlobHash> checked_;
+  bool is_unreadable_ = false;
   // Until a request's week knows them.
   std::deque<history::Lesson> lessons_;
   Result<snapshot::pb::Week> inherited_;

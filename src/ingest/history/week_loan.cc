@@ -1,6 +1,7 @@
 #include "ingest/history/week_loan.h"
 
 #include "base/hash.h"
+#include "history/carry_week.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -14,19 +15,17 @@ void carry_over(const map::Map& map, RegionId lender, const Week& known, RegionI
                 Week& lent) {
   const IdRange<SegmentId> cars = map.region(lender).segments;
   const IdRange<SegmentId> own = map.region(region).segments;
-  std::vector<bool> is_carried(known.patches().size());
+  Week more;
   for (const Twin& twin : twins) {
     if (!cars.contains(twin.car)) continue;
     const history::RoadMean road = known.roads[cars.index_of(twin.car)];
     if (road.passages_64ths == 0) continue;
-    lent.roads.resize(own.size());
-    lent.roads[twin.index].add({road.going().pace, twin.has_same_head ? road.going().wait_s / twin.share : 0},
+    more.roads.resize(own.size());
+    more.roads[twin.index].add({road.going().pace, twin.has_same_head ? road.going().wait_s / twin.share : 0},
                                road.passages() * twin.share);
-    const uint32_t patch = known.find_patch(history::Patch::key_of(map, map.segment(own[twin.index])));
-    if (patch == Week::kNoPatch || is_carried[patch]) continue;
-    is_carried[patch] = true;
-    lent.add_hours(lent.find_or_add(known.patches()[patch]), known, patch);
   }
+  history::copy_hours(map, lender, known, region, more);
+  history::join_week(map, region, more, lent);
 }
 
 }  // namespace
@@ -47,8 +46,14 @@ history::Source WeekLoan::source() const {
   return {kLoansSlot, {static_cast<uint32_t>(mark)}};
 }
 
-Result<bool> WeekLoan::pay_into(Week& week, const map::Map& map, RegionId region, std::span<const Twin> twins,
-                                const snapshot::BlobSource& blobs) const {
+uint32_t WeekLoan::half_hours_owed() const {
+  uint32_t most = 0;
+  for (const auto& [lender, week] : weeks_) most = std::max(most, week.damage().half_hours_owed());
+  return most;
+}
+
+Result<bool> WeekLoan::pay_into(Week& week, Week ridden, const map::Map& map, RegionId region,
+                                std::span<const Twin> twins, const snapshot::BlobSource& blobs) const {
   Week lent;
   for (const auto& [lender, stored] : weeks_) {
     const Result<Week> known = snapshot::load_week(map, lender, stored, blobs);
@@ -57,11 +62,8 @@ Result<bool> WeekLoan::pay_into(Week& week, const map::Map& map, RegionId region
     lent.rest_on(known->half_hours());
   }
   week.forget(kLoansSlot);
-  const auto is_of_probes = [](const history::Source& source) { return source.slot >= 0; };
-  // Taxis' probes are among the cars'.
-  const bool has_own_say =
-      map.profile_of(region) == Profile::kMotorbike && std::ranges::any_of(week.sources(), is_of_probes);
-  week.take(lent, has_own_say ? Week::Taking::kShortfall : Week::Taking::kAll);
+  history::take_week(map, region, lent, Week::Taking::kShortfall, ridden);
+  history::take_week(map, region, std::move(ridden), Week::Taking::kAll, week);
   week.note(std::array{source()});
   return !lent.roads.empty();
 }

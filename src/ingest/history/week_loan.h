@@ -19,10 +19,13 @@ class WeekLoan {
   // Whether that week, or its index, has all of it.
   bool is_in(const history::Week& week) const { return empty() || week.has_learned(source()); }
 
-  // A taxi takes the cars' means, but keeps those of its own lanes. So does a motorbike, until it has probes of its
-  // own. From then on the cars only make up the weight by which its means fall short of theirs. Returns whether the
-  // cars know any of the region's roads.
-  Result<bool> pay_into(history::Week& week, const map::Map& map, RegionId region,
+  // The most that any of those weeks has yet to learn after a loss.
+  uint32_t half_hours_owed() const;
+
+  // The week takes the cars' means where they have any, and so a taxi keeps those of its own lanes. Where `ridden` has
+  // a mean, the cars only make up the weight by which that falls short of theirs. Returns whether the cars know any of
+  // the region's roads.
+  Result<bool> pay_into(history::Week& week, history::Week ridden, const map::Map& map, RegionId region,
                         std::span<const traffic::BorrowedSpeeds::Twin> twins, const snapshot::BlobSource& blobs) const;
 
  private:

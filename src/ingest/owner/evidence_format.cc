@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "ingest/owner/evidence.pb.h"
+#include "ingest/owner/lesson_format.h"
 #include "ingest/owner/places_format.h"
 #include "snapshot/format.h"
 #include "snapshot/packed_bytes.h"
@@ -368,6 +369,7 @@ std::string encode_evidence(const traffic::Estimate& estimate, std::vector<uint8
     out.set_crossing_s(car.crossing_s);
   }
   evidence.set_places(encode_places(estimate.places));
+  for (const history::Lesson& lesson : estimate.lessons) *evidence.add_lessons() = encode_lesson(lesson);
   return std::string{kMagic} + evidence.SerializeAsString();
 }
 
@@ -385,6 +387,11 @@ Result<traffic::Estimate> decode_estimate(const map::Map& map, const StoredEstim
   Result<traffic::Places::Memory> places = decode_places(held->places());
   if (!places) return error_of(places);
   estimate.places = std::move(*places);
+  for (const pb::Lesson& one : held->lessons()) {
+    Result<history::Lesson> lesson = decode_lesson(one, estimate.speeds.size());
+    if (!lesson) return error_of(lesson);
+    estimate.lessons.push_back(std::move(*lesson));
+  }
   return uncover(held->beneath(), estimate).map([&] { return std::move(estimate); });
 }
 

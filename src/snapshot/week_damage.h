@@ -1,0 +1,17 @@
+// How a week goes on without blobs that every ingest node has lost, and gets their contents back.
+#pragma once
+
+#include "snapshot/week_format.h"
+
+namespace kestrel::snapshot {
+
+// Keeps all the rest, and notes the damage. Returns whether the week had any of those.
+bool cut_out(std::span<const store::BlobHash> lost, pb::Week& week);
+
+// Blanks all but the parts that were lost.
+void keep_only(const pb::WeekDamage& damage, history::Week& week);
+
+// Adds what holds on any map: roads have other places there.
+void pass_on(const pb::WeekDamage& damage, pb::WeekDamage& heir);
+
+}  // namespace kestrel::snapshot
