@@ -7,8 +7,6 @@ import http.server
 import json
 import select
 import signal
-import socket
-import socketserver
 import struct
 import subprocess
 import tempfile
@@ -20,9 +18,9 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import grpc
-from balancers import DEPLOY, start_haproxy, start_nginx
+from balancers import DEPLOY, Relay, start_haproxy, start_nginx
 from harness import KESTREL, PATIENCE_S, as_admin, command, free_ports, get, stop, succeed, wait_for
-from known_bug import TRIES, expect_known_bug
+from known_bug import expect_known_bug
 
 PUSH = "/kestrel.v1.Kestrel/PushProbes"
 MATRIX = "/kestrel.v1.Kestrel/Matrix"
@@ -82,32 +80,6 @@ class Node(http.server.BaseHTTPRequestHandler):
         pass
 
 
-class Relay(socketserver.ThreadingTCPServer):
-    """Stands before a gRPC server, which can neither pass a check over HTTP/1.1 nor hang up."""
-
-    allow_reuse_address = daemon_threads = True
-
-    def __init__(self, port, node_port):
-        super().__init__(("127.0.0.1", port), None)
-        self.node_port, self.callers = node_port, []
-
-    def finish_request(self, caller, _):
-        with contextlib.suppress(OSError):
-            first = caller.recv(65536)
-            if first.startswith(b"GET"):
-                return caller.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
-            self.callers.append(caller)
-            with socket.create_connection(("127.0.0.1", self.node_port)) as node:
-                node.sendall(first)
-                while data := (ready := select.select([caller, node], [], [])[0][0]).recv(65536):
-                    (node if ready is caller else caller).sendall(data)
-
-    def hang_up(self):
-        for caller in self.callers:
-            with contextlib.suppress(OSError):
-                caller.shutdown(socket.SHUT_RDWR)
-
-
 def send(urls, path, size, timeout_s=PATIENCE_S):
     """Gives the status, Retry-After and the body."""
     address = urlsplit(urls["http"]).netloc
@@ -135,9 +107,10 @@ class Refusals(unittest.TestCase):
             self.addCleanup(node.shutdown)
 
     @contextlib.contextmanager
-    def balancer(self, start, haproxy_setting_to_drop, tracks=True):
+    def balancer(self, start, haproxy_setting_to_drop, tracks=True, has_one_thread=False):
         shipped = (DEPLOY / "haproxy/haproxy.cfg").read_text()
         shipped = shipped if tracks else shipped.replace("track patient/query-0", "")
+        shipped += "global\n    nbthread 1\n" if has_one_thread else ""
         settings = [shipped.replace(haproxy_setting_to_drop, "")] if start is start_haproxy else []
         addresses = [f"127.0.0.1:{port}" for port in self.nodes]
         with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
@@ -299,8 +272,15 @@ class Refusals(unittest.TestCase):
 
     def test_a_reload_of_haproxy_fails_no_call(self):
         def reload_under_the_call():
-            reload()
+            master.send_signal(signal.SIGUSR2)
             time.sleep(1)
+            return 200
+
+        def replace_under_the_call():
+            """The old process has the call until it ends, however late the new one starts."""
+            start_another("-sf", str(plain.pid))
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                plain.wait(BEFORE_A_LONG_TRY_ENDS_S)
             return 200
 
         def passes(urls):
@@ -310,29 +290,22 @@ class Refusals(unittest.TestCase):
         def start_another(*flags):
             process = subprocess.Popen([*self.process.args, *flags])
             self.addCleanup(stop, process)
-            started.append(process)
             return process
 
-        started = []
-        self.next_step = reload_under_the_call
+        self.next_step = lambda: under_the_call()
         self.start_http_nodes(self.nodes)
         with self.balancer(start_haproxy, "default-server proto h2") as urls:
             stop(self.process)
             master = start_another("-W")
             wait_for("the balancer", lambda: get(urls["http"] + "/ready")[0])
-            reload = functools.partial(master.send_signal, signal.SIGUSR2)
+            under_the_call = reload_under_the_call
             self.assertTrue(passes(urls))
             stop(master)
 
-            for _ in range(TRIES):
-                plain = start_another()
-                wait_for("the balancer", lambda: get(urls["http"] + "/ready")[0])
-                reload = functools.partial(start_another, "-sf", str(plain.pid))
-                if not (passed := passes(urls)):
-                    break
-                for process in started:
-                    stop(process)
-            expect_known_bug("wire-haproxy-reload-crashes", passed)
+            under_the_call = replace_under_the_call
+            plain = start_another()
+            wait_for("the balancer", lambda: get(urls["http"] + "/ready")[0])
+            expect_known_bug("wire-haproxy-reload-crashes", passes(urls))
 
     def start_grpc_node(self, port, **more_handlers):
         def push(_, context):
@@ -356,8 +329,6 @@ class Refusals(unittest.TestCase):
 
     def serve_grpc(self, port, node):
         relay = self.enterContext(Relay(port, node.add_insecure_port("127.0.0.1:0")))
-        threading.Thread(target=relay.serve_forever, args=[0.02]).start()
-        self.addCleanup(relay.shutdown)
         node.start()
         self.addCleanup(node.stop, None)
         return relay
@@ -441,38 +412,36 @@ class Refusals(unittest.TestCase):
         self.assertIsNone(node.poll())
         self.metadata = [("authorization", as_admin()["Authorization"])]
 
-    def start_lone_node_that_passes_checks(self, ports):
-        """As in the moments before HAProxy notices that it is cut off."""
-        self.start_lone_node(self.port + 8)
-        for port in ports:
-            relay = self.enterContext(Relay(port, self.port + 8))
-            threading.Thread(target=relay.serve_forever, args=[0.02]).start()
-            self.addCleanup(relay.shutdown)
-
     def test_haproxy_takes_grpc_calls_past_a_node_that_is_cut_off(self):
-        self.script = [grpc.StatusCode.OK]
-        self.start_lone_node_that_passes_checks(self.nodes[:1])
-        for port in self.nodes[1:]:
-            self.start_grpc_node(port, Matrix=lambda *_: b"answer")
+        """Whichever node gets the first try is cut off, and still passes its checks."""
+        self.script, lone_port, called = [grpc.StatusCode.OK], self.port + 8, []
+
+        def port_to_call(relay):
+            called.append(relay)
+            return lone_port if relay is called[0] else relay.node_port
+
+        def cut_off_the_next():
+            for relay in relays:
+                relay.hang_up()
+            called.clear()
+
+        self.start_lone_node(lone_port)
+        relays = [self.start_grpc_node(port, Matrix=lambda *_: b"answer") for port in self.nodes]
+        for relay in relays:
+            relay.port_to_call = functools.partial(port_to_call, relay)
+        with self.balancer(start_haproxy, "") as urls, ThreadPoolExecutor(6) as pool:
+            cut_off_the_next()
+            pushes = pool.map(lambda _: self.grpc_call(urls, timeout_s=PATIENCE_S), range(18))
+            self.assertEqual({push.code() for push in pushes}, {grpc.StatusCode.OK})
+
         # A source and a target, 350 times.
         matrix = 350 * (ROUTE_REQUEST[:20] + b"\x12" + ROUTE_REQUEST[1:20])
-
-        def six_calls(*call, timeout_s, tries=TRIES):
-            """Again and again, until one has failed."""
-            for _ in range(tries):
-                calls = list(pool.map(lambda _: self.grpc_call(urls, *call, timeout_s=timeout_s), range(6)))
-                if any(each.code() != grpc.StatusCode.OK for each in calls):
-                    break
-            return calls
-
-        with self.balancer(start_haproxy, "") as urls, ThreadPoolExecutor(6) as pool:
-            pushes = six_calls(timeout_s=PATIENCE_S, tries=3)
-            codes = {call.code() for call in six_calls(MATRIX, matrix, timeout_s=5)}
-        self.assertEqual({push.code() for push in pushes}, {grpc.StatusCode.OK})
-        self.assertLessEqual(
-            codes, {grpc.StatusCode.OK, grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED}
-        )
-        expect_known_bug("wire-haproxy-grpc-fails-on-cut-node", codes == {grpc.StatusCode.OK})
+        with self.balancer(start_haproxy, "") as urls:
+            cut_off_the_next()
+            code = self.grpc_call(urls, MATRIX, matrix, SOON_S).code()
+        self.assertTrue(called, "no node got the call")
+        self.assertIn(code, (grpc.StatusCode.OK, grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED))
+        expect_known_bug("wire-haproxy-grpc-fails-on-cut-node", code == grpc.StatusCode.OK)
 
     def test_haproxy_calls_no_stored_grpc_batch_refused_when_no_node_is_ready(self):
         stored = threading.Event()
@@ -538,29 +507,26 @@ class Refusals(unittest.TestCase):
         """It no longer reads that connection to the node, so no call should follow on it."""
         unread, followed = set(), set()
 
-        def navigate(port, request, context):
+        def navigate(port, _, context):
             via = f"{context.peer()} to {port}"
             followed.update({via} & unread)
             context.send_initial_metadata([("via", via)])
-            return request or bytes(8_000_000)
+            return bytes(8_000_000)
+
+        def leave_another_unread():
+            caller = http.client.HTTPConnection(urlsplit(urls["http"]).netloc, timeout=PATIENCE_S)
+            self.addCleanup(caller.close)
+            caller.request("POST", NAVIGATE, bytes(5), {"Content-Type": "application/grpc", "TE": "trailers"})
+            wait_for("the answer to begin", lambda: followed or select.select([caller.sock], [], [], 0)[0])
+            if not followed and (reply := self.enterContext(caller.getresponse())).status == 200:
+                unread.add(reply.headers["via"])
+            return followed or len(unread) == 4 * len(self.nodes)
 
         for port in self.nodes:
             self.start_grpc_node(port, Navigate=functools.partial(navigate, port))
-        for _ in range(TRIES):
-            unread.clear()
-            with self.balancer(start_haproxy, "") as urls:
-                for request in [b""] * 6 + [b"short"] * 30:
-                    caller = http.client.HTTPConnection(urlsplit(urls["http"]).netloc, timeout=PATIENCE_S)
-                    self.addCleanup(caller.close)
-                    body = struct.pack(">BI", 0, len(request)) + request
-                    caller.request("POST", NAVIGATE, body, {"Content-Type": "application/grpc", "TE": "trailers"})
-                    reply = self.enterContext(caller.getresponse())
-                    if reply.status != 200 or followed:
-                        break
-                    if not request:
-                        unread.add(reply.headers["via"])
-            if followed:
-                break
+        # Only calls on the same thread share a connection that is in use.
+        with self.balancer(start_haproxy, "", has_one_thread=True) as urls:
+            wait_for("more unread routes than nodes", leave_another_unread)
         expect_known_bug("wire-haproxy-slow-reader-stalls-matching", not followed)
 
     def test_haproxy_gives_each_sender_its_own_connection(self):

@@ -5,6 +5,7 @@ How soon they are tried again is for balancer_tries_test.py, since a busy machin
 """
 
 import contextlib
+import functools
 import http.client
 import itertools
 import json
@@ -23,9 +24,9 @@ from threading import Event
 from urllib.parse import urlsplit
 
 import grpc
-from balancers import DEPLOY, start_haproxy, start_nginx
+from balancers import DEPLOY, Relay, start_haproxy, start_nginx
 from harness import KESTREL, PATIENCE_S, command, free_ports, get, post, run, stop, succeed, wait_for
-from known_bug import TRIES, expect_known_bug
+from known_bug import expect_known_bug
 from links import OUTSIDE
 from local_cluster import PORTS_OF_NODE, LocalCluster
 
@@ -310,22 +311,25 @@ class Balancers(unittest.TestCase):
             self.assertEqual(self.send(url, "Matrix", question).getresponse().status, 200)
 
     def test_a_large_push_passes_a_frozen_node(self):
-        url = dict(self.start(start_haproxy, self.port, self.direct))["http"]
-        batch = self.batch(3000)
-        self.addCleanup(self.cluster.send, self.queries[:1], signal.SIGCONT)
+        """Whichever node gets the push is frozen as its body arrives."""
+        batch, frozen, is_armed = self.batch(3000), [], Event()
 
-        def passes_haproxy():
-            # So that it has connections to every node.
-            for connection in [self.send(url, "PushProbes", batch) for _ in range(6)]:
-                self.assertEqual(connection.getresponse().status, 200)
-            self.cluster.send(self.queries[:1], signal.SIGSTOP)
-            sent = [self.send(url, "PushProbes", batch) for _ in range(4)]
-            statuses = {connection.getresponse().status for connection in sent}
-            self.cluster.send(self.queries[:1], signal.SIGCONT)
-            wait_for("the node to be ready", lambda: self.cluster.is_ready(self.queries[0]))
-            return statuses == {200}
+        def freeze(name, data):
+            if is_armed.is_set() and b"unixMs" in data and not frozen:
+                frozen.append(name)
+                self.cluster.send(frozen, signal.SIGSTOP)
 
-        expect_known_bug("wire-balancers-lose-pushes", all(passes_haproxy() for _ in range(TRIES)))
+        ports = range(self.port + 3, self.port + 6)
+        for port, name in zip(ports, self.queries):
+            self.enterContext(Relay(port, self.cluster.nodes[name].port, functools.partial(freeze, name)))
+        self.addCleanup(self.cluster.send, frozen, signal.SIGCONT)
+        url = dict(self.start(start_haproxy, self.port, [f"127.0.0.1:{port}" for port in ports]))["http"]
+        self.assertEqual(self.send(url, "PushProbes", batch).getresponse().status, 200)
+        is_armed.set()
+        status = self.send(url, "PushProbes", batch).getresponse().status
+        self.assertTrue(frozen, "no node got the batch")
+        self.assertIn(status, (200, 504))
+        expect_known_bug("wire-balancers-lose-pushes", status == 200)
 
     def matrix_messages(self):
         subprocess.run(["protoc", f"--python_out={self.folder}", f"-I{DEPLOY}/../proto", PROTO], check=True)

@@ -1,8 +1,5 @@
 """Marks one expectation as expected to fail. Unlike unittest.expectedFailure, no other error passes for the bug."""
 
-# How often a test provokes a bug that shows only now and then, before it takes the bug for gone.
-TRIES = 20
-
 
 def expect_known_bug(name, right):
     """`right` says whether the product did the right thing, despite the open bug in journal/bugs/NAME.md.
