@@ -1,6 +1,6 @@
 # A batch of departures refused itself
 
-Status: fixed for batches; open for single calls. Found by a tester (a model).
+Status: fixed. Found by a tester (a model).
 
 **Seen.** On an idle node with room for three slots, a batch of one trip at 48 half hours always got 429.
 
@@ -12,4 +12,4 @@ Status: fixed for batches; open for single calls. Found by a tester (a model).
 
 **Cost.** Such a batch is slower, and in a true overload it is refused up to 4 s later.
 
-**Open.** One use of a part that is over 1 s old counts as steady use, which keeps the part for 3 s. So if the 48 calls come singly, and begin with slots that are still kept, 38 get 429 until that time is over. That is so without this fix and with no batch. It now fails the control of the tester's case, which follows the batches. Counting uses would mend it, and was not tried. It has no expected failure, as it shows only if the calls come within those 3 s.
+**Single calls.** One use of a part that was over 1 s old counted as steady use, which kept the part for 3 s. So if the 48 calls came singly, and began with slots that were still kept, 38 got 429. Use is now steady once it has gone on for over a second with no pause of 3 s, and all 48 are answered. The test is `MetricCacheTest.OneCallAfterARestIsNoSteadyUse`.

@@ -79,6 +79,19 @@ TEST_F(MetricCacheTest, PartsInSteadyUseLeaveNoRoomUntilOneRests) {
   EXPECT_TRUE(!has(0) && has(1) && has(2));
 }
 
+TEST_F(MetricCacheTest, OneCallAfterARestIsNoSteadyUse) {
+  for (int slot = 0; slot < 3; ++slot) add(slot);
+  const auto call_after = [&](Duration pause, int first_slot) {
+    now += pause;
+    for (int slot = first_slot; slot < first_slot + 3; ++slot) cache.part(live, key_of(slot))->note_use(now += 100ms);
+  };
+  call_after(20s, 0);
+  ASSERT_EQ(cache.make_room(kPartBytes, key_of(3), now), MetricCache::Room::kNow);
+  add(3);
+  call_after(2s, 1);
+  EXPECT_EQ(cache.make_room(kPartBytes, key_of(4), now), MetricCache::Room::kNone);
+}
+
 TEST_F(MetricCacheTest, ACallDoesNotWaitForThePartsThatItHolds) {
   const std::array parts{add(0), add(1), add(2)};
   for (int slot = 0; slot < 3; ++slot) cache.pin(key_of(slot));

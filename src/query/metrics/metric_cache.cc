@@ -9,9 +9,8 @@ namespace kestrel::query {
 namespace {
 
 constexpr Duration kLongestIdle = 10min;
-// A part that was used this lately is renewed, and one that was used just now is not dropped.
+// A part that was used this lately is renewed.
 constexpr Duration kLately = 15s;
-constexpr Duration kJustNow = 3s;
 
 bool serves(const MetricPart& part, const Staged& live, const MetricCache::Key& key) {
   return part.border && live.costs.regions.ids().contains(key.region) &&
@@ -20,12 +19,6 @@ bool serves(const MetricPart& part, const Staged& live, const MetricCache::Key& 
 }
 
 }  // namespace
-
-Instant MetricCache::Entry::used() const {
-  Instant last = made;
-  for (const MetricPartPtr& part : parts) last = std::max(last, part->used.load());
-  return last;
-}
 
 template <typename T>
 std::shared_ptr<const T> MetricCache::counted(std::unique_ptr<T> value, size_t bytes) {
@@ -81,7 +74,7 @@ MetricPartPtr MetricCache::add(const Key& key, std::unique_ptr<MetricPart> part,
   const size_t bytes = part->bytes;
   make_room(bytes, key, now);
   Entry& entry = entries_.try_emplace(key, Entry{.made = now}).first->second;
-  part->used = entry.used();
+  part->usage = entry.usage;
   std::erase_if(entry.parts, [](const MetricPartPtr& earlier) { return !earlier->border; });
   return entry.parts.emplace_back(counted(std::move(part), bytes));
 }
@@ -158,8 +151,7 @@ MetricCache::Room MetricCache::make_room(uint64_t bytes, const Key& spared, Inst
   bytes -= std::min(bytes, bytes_to_inherit(spared));
   const auto rank = [&](const auto& one) {
     const auto& [key, entry] = one;
-    return key == spared || pinned_.contains(key) || entry.is_in_use_since(now - kJustNow) ? Instant::max()
-                                                                                           : entry.rank();
+    return key == spared || pinned_.contains(key) || entry.usage->is_steady(now) ? Instant::max() : entry.rank();
   };
   while (bytes_kept() + bytes > budget_bytes_ && entries_.size() > entries_.count(spared)) {
     const auto least = std::ranges::min_element(entries_, {}, rank);
@@ -201,7 +193,6 @@ bool MetricCache::drop_doubles(uint64_t bytes, const Key& wanted, const StagedPt
 }
 
 bool MetricCache::trim(const Key& key, Entry& entry, std::span<const StagedPtr> snapshots, Instant now) {
-  const Instant used = entry.used();
   const MetricPartPtr newest = entry.parts.back();
   std::erase_if(entry.parts, [&](const MetricPartPtr& part) {
     return std::ranges::none_of(snapshots, [&](const StagedPtr& live) { return serves(*part, *live, key); });
@@ -213,9 +204,7 @@ bool MetricCache::trim(const Key& key, Entry& entry, std::span<const StagedPtr> 
     const size_t bytes = rest->bytes;
     entry.parts.push_back(counted(std::move(rest), bytes));
   }
-  if (entry.parts.empty()) return false;
-  entry.parts.back()->note_use(used);
-  return now - used <= kLongestIdle;
+  return !entry.parts.empty() && now - entry.used() <= kLongestIdle;
 }
 
 void MetricCache::tidy(const Shelf& shelf, Instant now) {

@@ -54,7 +54,7 @@ class MetricCache {
 
  private:
   struct Entry {
-    Instant used() const;
+    Instant used() const { return usage->last(); }
     // The lowest goes first. What has been in use for a while outlasts a flood of parts that are used once.
     Instant rank() const { return used() + std::min<Duration>(used() - made, 10s); }
     bool is_in_use_since(Instant then) const { return used() > std::max(then, made + 1s); }
@@ -62,6 +62,7 @@ class MetricCache {
     // The newest is last.
     std::vector<MetricPartPtr> parts;
     Instant made;
+    std::shared_ptr<Usage> usage = std::make_shared<Usage>(made);
   };
   struct View {
     StagedPtr staged;

@@ -8,12 +8,31 @@
 
 namespace kestrel::query {
 
+// When calls have needed one region under one metric, whatever their snapshots. Any thread may use it.
+class Usage {
+ public:
+  explicit Usage(Instant first) : last_(first), since_(first) {}
+
+  // Threads seldom write, so that they can share the cache line.
+  void note(Instant now) {
+    const Duration pause = now - last();
+    if (pause > kLongestPause) since_.store(now, std::memory_order_relaxed);
+    if (pause > 50ms) last_.store(now, std::memory_order_relaxed);
+  }
+  Instant last() const { return last_.load(std::memory_order_relaxed); }
+  // Whether calls have kept coming for over a second, and still do.
+  bool is_steady(Instant now) const { return now - last() < kLongestPause && last() - since_.load() > 1s; }
+
+ private:
+  static constexpr Duration kLongestPause = 3s;
+
+  std::atomic<Instant> last_;
+  std::atomic<Instant> since_;
+};
+
 // One region under one metric. It serves every snapshot that gives its key.
 struct MetricPart {
-  // Threads seldom write, so that they can share the cache line.
-  void note_use(Instant now) const {
-    if (now - used.load(std::memory_order_relaxed) > 50ms) used.store(now, std::memory_order_relaxed);
-  }
+  void note_use(Instant now) const { usage->note(now); }
 
   // See snapshot::metric_key.
   uint64_t key = 0;
@@ -27,8 +46,8 @@ struct MetricPart {
   // Without what it shares with the live costs, and how much of that would go with its own.
   size_t bytes = 0;
   size_t bytes_of_costs = 0;
-  // When a call last needed it.
-  mutable std::atomic<Instant> used;
+  // Set by the cache.
+  std::shared_ptr<Usage> usage;
 };
 
 using MetricPartPtr = std::shared_ptr<const MetricPart>;
