@@ -32,9 +32,10 @@ net::Task<> finish_share(BatchJob job, Instant deadline, Done<v1::BatchResponse>
 }  // namespace
 
 Engine::Engine(net::Loop& loop, const Shelf& shelf, const cluster::ViewSource& views, Duration degraded_after,
-               MetricKeeper* metrics)
+               MetricKeeper* metrics, Claims* claims)
     : shelf_(shelf),
       metrics_(metrics),
+      claims_(claims),
       replier_(degraded_after),
       replicas_(loop, views, {.detours = true}),
       scope_(loop) {}
@@ -45,9 +46,15 @@ std::optional<Duration> Engine::pause_before(int restart, Instant deadline) cons
   return restart == 0 ? 0ms : is_quick ? kRestartPause : kWaitPause;
 }
 
+StagedPtr Engine::pin(const auto& request, SnapshotId floor, const Terms& terms) const {
+  StagedPtr staged = shelf_.choose(floor, terms.in_service);
+  if (!staged || claims_ == nullptr || !client::is_bulk(request)) return staged;
+  return claims_->claim(std::move(staged));
+}
+
 template <typename In, typename Out>
 void Engine::answer(const In& request, const Terms& terms, Done<Out> done) {
-  const StagedPtr staged = shelf_.choose(terms.floor, terms.in_service);
+  const StagedPtr staged = pin(request, terms.floor, terms);
   if (!staged) return done(tl::unexpected{no_snapshot(shelf_, terms.floor)});
   if (is_placeable(request, *staged)) return answer_under<In, Out>(staged, request, terms, std::move(done));
   spawn_for_call(tools(), answer_with_far_points<In, Out>(staged, request, terms, std::move(done)));
@@ -68,7 +75,7 @@ net::Task<> Engine::answer_with_far_points(StagedPtr staged, const In& request, 
   const auto hinted = std::make_shared<In>(request);
   const Result<> has_roads = co_await make_placeable(*hinted, *staged, replicas_, terms.deadline);
   if (!has_roads) co_return done(error_of(has_roads));
-  const StagedPtr newest = shelf_.choose(staged->id(), terms.in_service);
+  const StagedPtr newest = pin(request, staged->id(), terms);
   if (!newest || newest->map_key != staged->map_key || !can_move_points(*hinted, *newest))
     co_return answer<In, Out>(request, terms, std::move(done));
   answer_under<In, Out>(newest, *hinted, terms,
@@ -94,7 +101,7 @@ net::Task<> Engine::run_across_regions(const typename J::Request& request, J fir
 template <Job J>
 net::Task<Result<>> Engine::solve_under_newest(const typename J::Request& request, PinnedJob<J>& work,
                                                const Terms& terms) {
-  if (const StagedPtr staged = shelf_.choose(work.staged->id(), terms.in_service); staged && staged != work.staged) {
+  if (const StagedPtr staged = pin(request, work.staged->id(), terms); staged && staged != work.staged) {
     const Result<> has_roads = co_await keep_placeable(request, work.staged->map_key, *staged, scope_, terms.deadline);
     if (!has_roads) co_return has_roads;
     work.job.emplace(job_for(*staged, request));
@@ -122,7 +129,7 @@ net::Task<> Engine::finish_under_metric(const In& request, MetricCall<In, Out> f
     if (!pause || solved.error().code != Code::kAborted)
       co_return done(tl::unexpected{for_lack_of_region(solved.error())});
     co_await scope_.sleep(*pause);
-    StagedPtr staged = shelf_.choose(call->snapshot() + 1, terms.in_service);
+    StagedPtr staged = pin(request, call->snapshot() + 1, terms);
     if (!staged) continue;
     const Result<> has_roads = co_await keep_placeable(request, call->map_key(), *staged, scope_, terms.deadline);
     if (!has_roads) co_return done(error_of(has_roads));
@@ -131,7 +138,7 @@ net::Task<> Engine::finish_under_metric(const In& request, MetricCall<In, Out> f
 }
 
 void Engine::answer(const v1::BatchRequest& request, const BatchTerms& terms, Done<v1::BatchResponse> done) {
-  StagedPtr staged = shelf_.choose(terms.floor, terms.in_service);
+  StagedPtr staged = pin(request, terms.floor, terms);
   if (!staged) return done(tl::unexpected{no_snapshot(shelf_, terms.floor)});
   BatchJob job{std::move(staged), request, tools(), terms.deadline};
   if (terms.at_once) {
@@ -156,7 +163,7 @@ net::Task<> Engine::finish_batch(const v1::BatchRequest& request, BatchJob first
     const std::optional<Duration> pause = pause_before(restart, terms.deadline);
     if (!pause) co_return done(tl::unexpected{for_lack_of_region(finished.error())});
     co_await scope_.sleep(*pause);
-    const StagedPtr staged = shelf_.choose(job->snapshot() + 1, terms.in_service);
+    const StagedPtr staged = pin(request, job->snapshot() + 1, terms);
     if (staged) job.emplace(staged, request, tools(), terms.deadline);
     job->start_with_shares(terms.deadline);
   }

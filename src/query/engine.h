@@ -3,6 +3,7 @@
 #include "client/balancer.h"
 #include "kestrel/v1/kestrel.pb.h"
 #include "query/batch_job.h"
+#include "query/claims.h"
 #include "query/metrics/metric_call.h"
 #include "query/shelf.h"
 
@@ -21,7 +22,7 @@ struct BatchTerms : Terms {
 class Engine {
  public:
   Engine(net::Loop& loop, const Shelf& shelf, const cluster::ViewSource& views, Duration degraded_after,
-         MetricKeeper* metrics = nullptr);
+         MetricKeeper* metrics = nullptr, Claims* claims = nullptr);
 
   // For Matrix, Route and Navigate. The request has passed check_request, and lives as long as `done` does.
   template <typename In, typename Out>
@@ -42,6 +43,8 @@ class Engine {
     std::optional<J> job;
   };
 
+  // As Shelf::choose. A large call claims its snapshot too, since it may outlast it.
+  StagedPtr pin(const auto& request, SnapshotId floor, const Terms& terms) const;
   template <typename In, typename Out>
   void answer_under(const StagedPtr& staged, const In& request, const Terms& terms, Done<Out> done);
   template <typename In, typename Out>
@@ -62,6 +65,7 @@ class Engine {
 
   const Shelf& shelf_;
   MetricKeeper* const metrics_;
+  Claims* const claims_;
   overlay::Search search_;
   Replier replier_;
   client::Balancer replicas_;

@@ -32,7 +32,7 @@ tl::unexpected<Error> lacks(SnapshotId id) { return error(Code::kAborted, "a rep
 
 struct QueryRole::Worker {
   Worker(net::Loop& loop, QueryRole& role, const cluster::ViewSource& views, Duration degraded_after)
-      : engine(loop, role.shelf_, views, degraded_after, &role.metrics_), queue(loop) {}
+      : engine(loop, role.shelf_, views, degraded_after, &role.metrics_, &role.claims_), queue(loop) {}
 
   Engine engine;
   CallQueue queue;
@@ -43,8 +43,10 @@ struct QueryRole::Worker {
 QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> server_loops, net::Router& router,
                      cluster::Directory& directory, const QueryOptions& options)
     : answers_without_lease_(options.answers_without_lease),
+      shelf_(directory.self().max_segments()),
       feed_thread_("feed", options.credentials),
       feed_(feed_thread_.loop(), {directory.ingest_urls(), &directory, directory.self().name()}),
+      claims_(feed_thread_.loop(), router, shelf_, directory),
       metrics_(shelf_, directory, feed_,
                {options.credentials, static_cast<int>(server_loops.size()), metric_budget(options, directory)}),
       lease_thread_("lease", options.credentials),

@@ -122,6 +122,7 @@ class QueryRole {
   LoadMeter meter_;
   net::LoopThread feed_thread_;
   snapshot::Feed feed_;
+  Claims claims_;
   std::deque<net::LoopThread> bulk_threads_;
   MetricKeeper metrics_;
   std::vector<std::unique_ptr<Worker>> workers_;

@@ -16,6 +16,17 @@ uint64_t segments_to_lay_out(const Staged* staged, const snapshot::Snapshot& nex
   return segments;
 }
 
+uint64_t held_segments(const Staged& staged) {
+  uint64_t segments = 0;
+  for (const RegionId region : staged.regions()) segments += staged.costs.map().region(region).segments.size();
+  return segments;
+}
+
+StagedPtr without_labels(Staged staged) {
+  staged.costs.labels.clear();
+  return std::make_shared<const Staged>(std::move(staged));
+}
+
 }  // namespace
 
 std::vector<RegionId> Staged::regions() const {
@@ -33,24 +44,39 @@ void Shelf::put(StagedPtr staged) {
   (place != staged_.end() && (*place)->id() == staged->id() ? *place : *staged_.emplace(place)).swap(staged);
 }
 
-void Shelf::keep_only(std::span<const SnapshotId> ids) {
+void Shelf::keep_only(std::span<const SnapshotId> ids, Instant now) {
   const StagedPtr answering = choose(0);
-  std::vector<StagedPtr> before;
+  std::vector<StagedPtr> kept;
   const std::scoped_lock lock{mutex_};
-  before = staged_;
-  std::erase_if(staged_,
-                [&](const StagedPtr& one) { return one != answering && std::ranges::count(ids, one->id()) == 0; });
+  std::erase_if(claimed_until_, [now](const auto& claim) { return claim.second <= now; });
+  uint64_t claimed_segments = 0;
+  for (const StagedPtr& one : staged_) {
+    if (one == answering || std::ranges::count(ids, one->id()) > 0) {
+      kept.push_back(one);
+    } else if (claimed_until_.contains(one->id())) {
+      const bool is_oldest = claimed_segments == 0;
+      claimed_segments += held_segments(*one);
+      if (is_oldest || claimed_segments <= max_segments_) kept.push_back(without_labels(*one));
+    }
+  }
+  staged_.swap(kept);
+}
+
+void Shelf::claim(SnapshotId id, Instant until) {
+  const std::scoped_lock lock{mutex_};
+  claimed_until_[id] = until;
+}
+
+bool Shelf::is_claimed(SnapshotId id, Instant now) const {
+  const std::scoped_lock lock{mutex_};
+  return claimed_until_.contains(id) && now < claimed_until_.at(id);
 }
 
 void Shelf::drop_labels() {
   std::vector<StagedPtr> before;
   const std::scoped_lock lock{mutex_};
   before = staged_;
-  for (StagedPtr& staged : staged_) {
-    Staged bare = *staged;
-    bare.costs.labels.clear();
-    staged = std::make_shared<const Staged>(std::move(bare));
-  }
+  for (StagedPtr& staged : staged_) staged = without_labels(*staged);
 }
 
 StagedPtr Shelf::choose(SnapshotId floor, SnapshotId in_service) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -64,10 +65,16 @@ using StagedPtr = std::shared_ptr<const Staged>;
 // Keeps the snapshot in service and those to come, usually two in all. Every method may be called from any thread.
 class Shelf {
  public:
+  // The snapshots that are kept only for claims have no more segments in all than the node may hold.
+  explicit Shelf(uint64_t max_segments = 0) : max_segments_(max_segments) {}
+
   // Adds a snapshot, or replaces one with the same id and other regions.
   void put(StagedPtr staged);
-  // Drops the others, but not the one that it answers from.
-  void keep_only(std::span<const SnapshotId> ids);
+  // Drops the others, but not the one that it answers from. Claimed ones stay without their labels: the oldest, and
+  // then as many as fit.
+  void keep_only(std::span<const SnapshotId> ids, Instant now = BootClock::now());
+  void claim(SnapshotId id, Instant until);
+  bool is_claimed(SnapshotId id, Instant now) const;
   // Of every snapshot. Their memory is freed once no call uses them.
   void drop_labels();
   void set_in_service(SnapshotId id) { in_service_ = id; }
@@ -89,7 +96,9 @@ class Shelf {
   std::vector<StagedPtr> all() const;
 
  private:
+  const uint64_t max_segments_;
   mutable std::mutex mutex_;
+  std::map<SnapshotId, Instant> claimed_until_;
   // Ascending.
   std::vector<StagedPtr> staged_;
   std::atomic<SnapshotId> in_service_{0};

@@ -55,7 +55,8 @@ Staged stage(const map::Map& map, SnapshotId id, const std::function<map::Speed(
 
 // A query node whose snapshots the test puts on its shelf.
 struct TestNode {
-  explicit TestNode(const cluster::ViewSource& views) : engine(server.loop(0), shelf, views, 10min) {
+  explicit TestNode(const cluster::ViewSource& views)
+      : claims(server.loop(0), router, shelf, views), engine(server.loop(0), shelf, views, 10min, nullptr, &claims) {
     serve(kLabel);
     serve(kBlock);
     serve(kLeg);
@@ -92,7 +93,7 @@ struct TestNode {
       if (!holds(region)) staged.costs.regions[region] = nullptr;
     }
     const std::array id{staged.id()};
-    shelf.keep_only(id);
+    shelf.keep_only(id, started);
     shelf.put(std::make_shared<const Staged>(std::move(staged)));
     shelf.set_in_service(id[0]);
   }
@@ -117,9 +118,12 @@ struct TestNode {
   std::atomic<void (*)(v1::BatchResponse&)> spoil_share = nullptr;
   bool is_gathered = false;
   Duration patience = net::kPatience;
+  // Its shelf has this time, so no claim lapses.
+  const Instant started = BootClock::now();
   Shelf shelf;
   net::Router router;
   net::Server server{{}};
+  Claims claims;
   Engine engine;
 };
 
@@ -458,6 +462,37 @@ TEST_F(StreetBatch, WaitsForAReplicaToStageItsSnapshot) {
     cluster.put(2, at_kmh(2, 18));
   }};
   EXPECT_EQ(expect_answers_of_whole_node(cluster.nodes[0].batch(batch)), 0);
+}
+
+TEST_F(StreetBatch, ALongOneEndsUnderItsSnapshotThoughAReplicaHasMovedOn) {
+  while (!client::is_bulk(batch)) batch.MergeFrom(v1::BatchRequest{batch});
+  for (const uint32_t node : {0, 1, 3}) cluster.put(node, at_kmh(1, 36));
+  const std::jthread switches{[&] {
+    const TestNode& replica = cluster.nodes[1];
+    while (!replica.shelf.is_claimed(1, replica.started) && BootClock::now() < replica.started + net::kPatience)
+      std::this_thread::sleep_for(10ms);
+    for (const SnapshotId id : {2, 3, 4}) cluster.put(1, at_kmh(id, 18));
+    cluster.put(2, at_kmh(1, 36));
+  }};
+  EXPECT_EQ(expect_answers_of_whole_node(cluster.nodes[0].batch(batch)), 0);
+  EXPECT_TRUE(cluster.nodes[1].shelf.find(1) && !cluster.nodes[1].shelf.find(2));
+}
+
+TEST_F(Street, AShelfKeepsTheOldestClaimedSnapshotsThatFitUntilTheirClaimsLapse) {
+  Shelf shelf{2ULL * town.map().segments().size()};
+  const Instant now = BootClock::now();
+  const auto kept_at = [&](Instant time) {
+    shelf.keep_only({}, time);
+    std::vector<SnapshotId> ids;
+    std::ranges::transform(shelf.all(), std::back_inserter(ids), &Staged::id);
+    return ids;
+  };
+  for (const SnapshotId id : {1, 2, 3, 4, 5}) shelf.put(std::make_shared<const Staged>(at_kmh(id, 36)));
+  for (const SnapshotId id : {2, 3, 4}) shelf.claim(id, now + 2s);
+  shelf.set_in_service(5);
+  EXPECT_THAT(kept_at(now + 1s), testing::ElementsAre(2, 3, 5));
+  EXPECT_EQ(shelf.choose(0)->id(), 5);
+  EXPECT_THAT(kept_at(now + 2s), testing::ElementsAre(5));
 }
 
 TEST_F(StreetBatch, AsksAReplicaThatLacksBatchForPieces) {
