@@ -1,7 +1,6 @@
 #include "api/connect_api.h"
 
 #include "api/floor.h"
-#include "api/usual_calls.h"
 #include "client/batches.h"
 #include "client/error_details.h"
 #include "client/methods.h"
@@ -31,14 +30,14 @@ template <typename In, typename Out>
 void serve_query(net::Router& router, const net::Method<In, Out>& method, Front& front) {
   router.handle_call(method.path, method.access, [&front, &method](const net::ExchangePtr& exchange) {
     const net::Call<In, Out> call{exchange};
-    if (const Result<> decoded = exchange->decode(call.request(), parse_usual_call); !decoded)
-      return exchange->fail(decoded.error());
-    front.answer(method, call.exchange(), call.request(), [call](const Result<Out>& answer) {
-      if (answer) return call.reply(*answer, headers_of(answer->snapshot()));
-      net::Response response = net::error_response(answer.error());
-      if (const std::optional<v1::Snapshot> snapshot = client::detail_of<v1::Snapshot>(answer.error()))
-        response.headers = headers_of(*snapshot, std::move(response.headers));
-      call.exchange().respond(std::move(response));
+    front.decode(exchange, call.request(), [&front, &method, call] {
+      front.answer(method, call.exchange(), call.request(), [call](const Result<Out>& answer) {
+        if (answer) return call.reply(*answer, headers_of(answer->snapshot()));
+        net::Response response = net::error_response(answer.error());
+        if (const std::optional<v1::Snapshot> snapshot = client::detail_of<v1::Snapshot>(answer.error()))
+          response.headers = headers_of(*snapshot, std::move(response.headers));
+        call.exchange().respond(std::move(response));
+      });
     });
   });
 }

@@ -1,7 +1,6 @@
 #include "api/front.h"
 
 #include "api/floor.h"
-#include "api/usual_calls.h"
 #include "client/batches.h"
 #include "client/changes.h"
 #include "client/error_details.h"
@@ -29,8 +28,6 @@ constexpr Duration kLapsedPatience = 25ms;
 // A node that has just started has its first lease within a few round trips, and as yet knows no other node to ask.
 constexpr Duration kFirstLeasePatience = 1s;
 constexpr Duration kFirstLeasePause = 2ms;
-// As JSON it takes about 0.2 ms.
-constexpr size_t kMostBytesDecodedAtOnce = 48 << 10;
 // By the numbers that they are counted under.
 constexpr std::array kBatchedPaths{client::kMatrix.path, client::kRoute.path};
 
@@ -307,12 +304,9 @@ void Front::wait_for_roads(const net::Exchange& exchange, std::function<bool()> 
   scope.spawn(tell_of_roads(scope, deadline, std::move(ask), std::move(then)));
 }
 
-void Front::decode(const net::ExchangePtr& exchange, google::protobuf::Message& request, Callback<void()> then) {
-  if (queries_ == nullptr || exchange->request().body.size() <= kMostBytesDecodedAtOnce) {
-    const Result<> decoded = exchange->decode(request, parse_usual_call);
-    return decoded ? then() : exchange->fail(decoded.error());
-  }
-  floor_of(*exchange);  // Only now can its failure become the call's.
+void Front::decode_in_turn(const net::ExchangePtr& exchange, google::protobuf::Message& request,
+                           Callback<void()> then) {
+  then = [exchange, rest = std::move(then)]() mutable { net::run_for(*exchange, rest); };
   const net::Scope& scope = per_loop_.at(&exchange->loop()).scope;
   queries_->run_in_turn(*exchange, client::Urgency::kBulk, exchange->deadline(),
                         [&scope, exchange, &request, then = std::move(then)](const Result<>& admitted) mutable {

@@ -3,6 +3,7 @@
 #include <map>
 #include <span>
 
+#include "api/usual_calls.h"
 #include "client/balancer.h"
 #include "cluster/directory.h"
 #include "net/call_counts.h"
@@ -47,7 +48,13 @@ class Front {
 
   // Decodes the exchange's request, and if that works calls `then` on its loop. A query node decodes a large body on a
   // thread for large calls.
-  void decode(const net::ExchangePtr& exchange, google::protobuf::Message& request, Callback<void()> then);
+  template <typename In, std::invocable F>
+  void decode(const net::ExchangePtr& exchange, In& request, F then) {
+    if (queries_ != nullptr && exchange->request().body.size() > kMostBytesDecodedAtOnce<In>)
+      return decode_in_turn(exchange, request, std::move(then));
+    const Result<> decoded = exchange->decode(request, parse_usual_call);
+    decoded ? then() : exchange->fail(decoded.error());
+  }
 
   // The calls in batches, as if each had come alone. Both may be called from any thread.
   void count(const net::Exchange& exchange, const v1::BatchRequest& batch, const Result<v1::BatchResponse>& answer);
@@ -63,6 +70,10 @@ class Front {
   void forward_piece(const net::ExchangePtr& exchange);
 
  private:
+  // JSON takes about 4 ms a megabyte. A matching call must wait behind no large one, and its trails may have 800 kB.
+  template <typename In>
+  static constexpr size_t kMostBytesDecodedAtOnce = std::is_same_v<In, v1::BatchRequest> ? 48 << 10 : 1 << 20;
+
   // What the cluster serves, as of one generation of the view.
   struct Served {
     template <typename In>
@@ -104,6 +115,7 @@ class Front {
                        query::Terms terms, query::Done<Out> done);
   template <typename In, typename Out>
   void send_change(const net::Method<In, Out>& method, const net::Call<In, Out>& call);
+  void decode_in_turn(const net::ExchangePtr& exchange, google::protobuf::Message& request, Callback<void()> then);
   void wait_for_roads(const net::Exchange& exchange, std::function<bool()> ask, Callback<void(Result<>)> then);
   std::string served_id(const cluster::ClusterView& view) const;
   // Takes no lock unless the view has changed since this loop last asked.

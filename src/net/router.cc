@@ -65,14 +65,14 @@ void Router::dispatch(const ExchangePtr& exchange) const {
 void Router::run(const Route& route, const ExchangePtr& exchange) {
   if (const Result<> timed = exchange->check_timeout(); !timed) return exchange->fail(timed.error());
   if (route.access != Access::kNode) exchange->be_strict();
-  try {
-    route.handler(exchange);
-  } catch (const Failure& failure) {
-    exchange->fail({failure.code(), failure.what()});
-  } catch (const std::exception& problem) {
-    spdlog::error("a handler failed: {}", problem.what());  // Not the path, which may hold positions.
-    exchange->fail({Code::kInternal, problem.what()});
-  }
+  run_for(*exchange, [&] { route.handler(exchange); });
+}
+
+void fail_with(Exchange& exchange, const std::exception& problem) {
+  if (const auto* failure = dynamic_cast<const Failure*>(&problem))
+    return exchange.fail({failure->code(), failure->what()});
+  spdlog::error("a handler failed: {}", problem.what());  // Not the path, which may hold positions.
+  exchange.fail({Code::kInternal, problem.what()});
 }
 
 const std::vector<Router::Route>* Router::routes_by_prefix(std::string_view path) const {

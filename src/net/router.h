@@ -91,4 +91,15 @@ class Router {
   std::vector<std::string> paths_{"other"};
 };
 
+void fail_with(Exchange& exchange, const std::exception& problem);
+
+// Runs a handler, or a later step of one. What it throws becomes the call's error.
+void run_for(Exchange& exchange, std::invocable auto&& step) {
+  try {
+    step();
+  } catch (const std::exception& problem) {
+    fail_with(exchange, problem);
+  }
+}
+
 }  // namespace kestrel::net

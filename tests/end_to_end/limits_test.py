@@ -30,6 +30,15 @@ def resident_bytes(pid):
     return int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) * 1024
 
 
+def cpu_ms(pid, thread_name):
+    ticks = 0
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            name, _, fields = (thread / "stat").read_text().rpartition(")")
+            ticks += sum(map(int, fields.split()[11:13])) if name.endswith(f"({thread_name}") else 0
+    return 10 * ticks
+
+
 class Limits(ClusterTest):
     node_flags = ("--threads", 4)
 
@@ -69,6 +78,22 @@ class Limits(ClusterTest):
     def test_body(self):
         self.call("Matrix", json.dumps(self.trip).encode().ljust(BODY))
         self.assert_refused("Matrix", json.dumps(self.trip).encode().ljust(BODY + 1), str(BODY))
+
+    def test_a_large_body_is_decoded_on_a_thread_that_gives_way_to_matching_calls(self):
+        node = next(node for node in self.nodes if node["role"] == "query")
+        fix = self.point | {"unixMs": 1}
+        # It is refused for its last field, so decoding is all of its work.
+        body = json.dumps({"sources": [fix | {"trail": [fix] * 12}] * 8000, "surprise": 1}).encode()
+
+        def lead_over_idle_threads_ms():
+            return cpu_ms(node["pid"], "batch") - cpu_ms(node["pid"], "bulk")
+
+        def has_worked():
+            self.assertIn("surprise", post(node["url"], "Matrix", body)[1]["message"])
+            return lead_over_idle_threads_ms() > before + 300
+
+        before = lead_over_idle_threads_ms()
+        wait_for("those threads to work", has_worked)
 
     def test_bodies_that_are_small_on_the_wire_and_large_in_memory(self):
         def send(url, method, kind, body):
