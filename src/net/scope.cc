@@ -22,6 +22,8 @@ Future<std::monostate> Scope::sleep(Duration delay) const {
 Task<> Scope::run_and_forget(Task<> task, Tasks::iterator place) {
   try {
     co_await task;
+  } catch (const std::exception& problem) {
+    if_thrown_ ? if_thrown_(problem) : std::terminate();
   } catch (...) {
     std::terminate();
   }

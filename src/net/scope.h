@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <memory>
 #include <variant>
@@ -20,7 +21,9 @@ namespace kestrel::net {
 // loop's thread, and so does the destructor unless the loop has stopped.
 class Scope {
  public:
-  explicit Scope(Loop& loop) : loop_(loop) {}
+  // An exception that leaves a spawned task goes to `if_thrown`. With none, it ends the process.
+  explicit Scope(Loop& loop, std::function<void(const std::exception&)> if_thrown = {})
+      : loop_(loop), if_thrown_(std::move(if_thrown)) {}
   Scope(const Scope&) = delete;
   ~Scope();
 
@@ -73,6 +76,7 @@ class Scope {
   Task<> repeat(Duration period, Callback<void()> work) const;
 
   Loop& loop_;
+  const std::function<void(const std::exception&)> if_thrown_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>(true);
   Tasks tasks_;
 };

@@ -29,8 +29,8 @@ struct Outcome<void> {
 
 }  // namespace detail
 
-// Starts when it is awaited. Destroying it ends it where it stands. What it throws goes to whoever awaits it, and ends
-// the process if it leaves a task that was spawned.
+// Starts when it is awaited. Destroying it ends it where it stands. What it throws goes to whoever awaits it, or
+// to the scope that spawned it.
 template <typename T = void>
 class [[nodiscard]] Task {
  public:

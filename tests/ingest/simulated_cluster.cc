@@ -44,6 +44,7 @@ class SimulatedWorkers final : public Workers {
   SimulatedWorkers(Machine& machine, SimulatedCluster& cluster) : machine_(machine), jobs_(cluster.jobs[&machine]) {}
   int threads() const override { return 1; }
   void start(Callback<void()> job, Pace pace) override {
+    if (jobs_.throw_at_start) throw_if_due();
     ++jobs_.started;
     jobs_.paces.insert(pace);
     machine_.after(jobs_.delay + machine_.world().between(1ms, 50ms), std::move(job));
@@ -51,6 +52,9 @@ class SimulatedWorkers final : public Workers {
 
  private:
   void before_job() override {
+    if (!jobs_.throw_at_start) throw_if_due();
+  }
+  void throw_if_due() {
     if (jobs_.throwing == 0) return;
     --jobs_.throwing;
     throw std::bad_alloc{};

@@ -39,6 +39,8 @@ class SimulatedCluster {
     size_t started = 0;
     // So many of the next throw.
     int throwing = 0;
+    // Whether they throw as they are handed over, on the loop.
+    bool throw_at_start = false;
     std::set<Workers::Pace> paces;
   };
 

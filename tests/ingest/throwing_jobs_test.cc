@@ -6,10 +6,11 @@
 namespace kestrel::ingest {
 namespace {
 
-TEST(ThrowingJob, MakesItsOwnerStartAgainFromItsCheckpoint) {
+void expect_owner_to_start_again(bool throw_at_start) {
   SimulatedCluster cluster{1};
   simulation::Machine& owner = *cluster.traffic[0];
   const auto kmh = [&] { return cluster.speed(SimulatedCluster::street(3)).kmh(); };
+  cluster.jobs[&owner].throw_at_start = throw_at_start;
   cluster.assign({&owner});
   cluster.drivers.kmh = 6;
   cluster.world.run_for(90s);
@@ -24,6 +25,10 @@ TEST(ThrowingJob, MakesItsOwnerStartAgainFromItsCheckpoint) {
   EXPECT_EQ(cluster.jobs[&owner].throwing, 0);
   EXPECT_EQ(cluster.regions_sealed_by(owner), SimulatedCluster::map().regions().size());
 }
+
+TEST(ThrowingJob, MakesItsOwnerStartAgainFromItsCheckpoint) { expect_owner_to_start_again(false); }
+
+TEST(ThrowingOwner, StartsAgainFromItsCheckpoint) { expect_owner_to_start_again(true); }
 
 TEST(ThrowingJob, FailsOnlyTheOverrideThatItPlans) {
   SimulatedCluster cluster{1};

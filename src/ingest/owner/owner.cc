@@ -54,7 +54,7 @@ Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
       sealer_(std::make_shared<Sealer>(map_, region_)),
       undated_fixes_unix_ms_(first.request().previous().fixes_unix_ms()),
       last_report_(shop.loop.now()),
-      scope_(shop.loop) {
+      scope_(shop.loop, [this](const std::exception& problem) { break_off({Code::kUnavailable, problem.what()}); }) {
   ask(first);
   scope_.spawn(run(first.request()));
 }
@@ -108,7 +108,8 @@ net::Future<std::invoke_result_t<Job&>> Owner::work(Job job, bool is_urgent) {
   return done;
 }
 
-// What a job has left half done must reach no seal. Its coroutine waits until the next owner takes this one's place.
+// What an exception has left half done must reach no seal. Coroutines that wait for that work stay until the next owner
+// takes this one's place.
 void Owner::break_off(const Error& why) {
   spdlog::error("region {} starts again from its checkpoint: {}", region_, why.message);
   is_broken_ = gave_up_ = true;
