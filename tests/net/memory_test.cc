@@ -3,8 +3,10 @@
 #include <sys/resource.h>
 
 #include <deque>
+#include <fstream>
 #include <thread>
 
+#include "base/scope_exit.h"
 #include "net/asio/http2.h"
 #include "net/deflated.h"
 #include "net/echo_server.h"
@@ -279,6 +281,40 @@ TEST(Clients, SmallCallsThatWaitAreBoundedToo) {
   EXPECT_TRUE(server.is_live());
   server.let_go();
   EXPECT_TRUE(server.call("query", kEcho, 30'000));
+}
+
+// The process's size, as RLIMIT_DATA counts it.
+size_t data_bytes() {
+  std::ifstream status{"/proc/self/status"};
+  size_t kib = 0;
+  for (std::string word; status >> word;) {
+    if (word == "VmData:") status >> kib;
+  }
+  return kib << 10;
+}
+
+TEST(FailedAllocation, EndsOnlyTheConnectionOfItsRequestOrResponse) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer ends the process itself";
+#endif
+  constexpr size_t kLarge = 250 << 20;
+  EchoServer echo;
+  Response large{.body = std::string(kLarge, ' ')};
+  echo.router.handle_call("/large", Access::kNode, [&](const ExchangePtr& call) { call->respond(std::move(large)); });
+  const std::string& url = echo.start();
+  const auto post = [&](std::string_view path, size_t announced) {
+    const std::string head =
+        fmt::format("POST {} HTTP/1.1\r\nContent-Type: {}\r\nContent-Length: {}\r\n\r\n", path, kProtoType, announced);
+    return RawClient{url}.send(head).read("\r\n");
+  };
+  rlimit usual{};
+  getrlimit(RLIMIT_DATA, &usual);
+  const rlimit tight{data_bytes() + kLarge / 2, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_DATA, &tight), 0);
+  const ScopeExit lift{[&] { setrlimit(RLIMIT_DATA, &usual); }};
+  EXPECT_EQ(post("/large", kLarge), "");
+  EXPECT_EQ(post("/large", 0), "");
+  EXPECT_EQ(post(kEcho.path, 0), "HTTP/1.1 200 OK\r\n");
 }
 
 }  // namespace

@@ -289,7 +289,8 @@ void ServerConnection::respond(const Ticket& ticket, Response response) {
   census_.calls.count(ticket.route != nullptr ? ticket.route->number : 0, response.status, now - ticket.arrived);
   if (is_closed()) return;
   has_last_answers_ |= service_.is_port_closed.load(std::memory_order_relaxed);
-  protocol_->write(ticket, std::move(response));
+  attempt([&] { protocol_->write(ticket, std::move(response)); });
+  if (is_closed()) return;
   if (is_stranger()) {
     charge_stranger(read_buffer_bytes());
   } else if (Allowances::counts_response(ticket.granted)) {

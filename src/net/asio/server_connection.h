@@ -84,6 +84,7 @@ class ServerConnection final : public Wire {
   void fill_outbox(std::string& out) override;
   void on_end_of_input() override;
   void on_sent() override;
+  bool can_fail_alone() const override { return true; }
   void on_closed(std::string_view reason) override;
 
   Service& service_;

@@ -92,9 +92,11 @@ void Wire::reset_when_closed() {
 void Wire::resume_reading() {
   if (reading_ || closed_) return;
   reading_ = true;
-  taken_ += on_bytes(std::string_view{input_}.substr(taken_, filled_ - taken_));
-  reading_ = !closed_ && wants_bytes();
-  if (reading_) read();
+  attempt([this] {
+    taken_ += on_bytes(std::string_view{input_}.substr(taken_, filled_ - taken_));
+    reading_ = !closed_ && wants_bytes();
+    if (reading_) read();
+  });
 }
 
 void Wire::read() {
@@ -170,6 +172,10 @@ void Wire::release_sent() {
 }
 
 void Wire::write_now() {
+  attempt([this] { write(); });
+}
+
+void Wire::write() {
   is_write_due_ = false;
   if (!open_ || closed_ || is_sending_) return;
   if (sent_ == sending_.size()) {

@@ -51,6 +51,18 @@ class Wire : public std::enable_shared_from_this<Wire> {
   // After each write, and when there was nothing to write.
   virtual void on_sent() {}
   virtual void on_closed(std::string_view /*reason*/) {}
+  // Whether a step that breaks off harms only this connection. A client's steps run its callers' own code.
+  virtual bool can_fail_alone() const { return false; }
+
+  // Closes the connection if an allocation fails in `step`, and it can fail alone.
+  void attempt(std::invocable auto step) {
+    try {
+      step();
+    } catch (const std::bad_alloc&) {
+      if (!can_fail_alone()) throw;
+      close("out of memory");
+    }
+  }
 
   // Connects, and opens as a client. Under TLS it offers `protocol` by ALPN, unless that is empty.
   void connect_to(const Address& address, std::string_view protocol);
@@ -90,6 +102,7 @@ class Wire : public std::enable_shared_from_this<Wire> {
   void note_read(Instant now);
   size_t take_further_records(size_t from);
   void make_room();
+  void write();
   bool send_at_once();
   void release_sent();
 
