@@ -165,6 +165,45 @@ class Refusals(unittest.TestCase):
         self.assertEqual(self.push(start_haproxy, [FROZEN, 200])[0], 200)
         self.assertLess(time.monotonic() - start, BEFORE_A_LONG_TRY_ENDS_S)
 
+    def test_haproxy_soon_takes_a_large_query_past_a_frozen_node(self):
+        self.start_http_nodes(self.nodes)
+        self.script, status = [FROZEN, 200], None
+        with self.balancer(start_haproxy, "default-server proto h2") as urls:
+            with contextlib.suppress(TimeoutError):
+                status = send(urls, MATRIX, 50_000, SOON_S)[0]
+            wait_for("a node to get the call", lambda: FROZEN not in self.script)
+        self.assertIn(status, (200, None))
+        expect_known_bug("conn-haproxy-frozen-node-fails-python", status == 200)
+
+    def test_haproxy_replies_to_a_push_when_no_node_is_left_for_its_next_try(self):
+        class KeepsConnections(Node):
+            protocol_version = "HTTP/1.1"
+
+            def do_GET(self):
+                self.reply(503 if is_lost.is_set() else 200)
+
+        def lose_every_node_at_last():
+            if self.script:
+                return self.script.pop()
+            is_lost.set()
+            wait_for("the checks to fail", lambda: "No server" in get(urls["http"] + "/ready")[1])
+            return 504
+
+        is_lost, self.next_step = threading.Event(), lose_every_node_at_last
+        self.start_http_nodes(self.nodes, KeepsConnections)
+        with self.balancer(start_haproxy, "default-server proto h2", has_one_thread=True) as urls:
+            # It hung up only after a try on a kept connection.
+            caller = http.client.HTTPConnection(urlsplit(urls["http"]).netloc, timeout=PATIENCE_S)
+            self.addCleanup(caller.close)
+            self.script = [200] * 12
+            while not is_lost.is_set():
+                caller.request("POST", PUSH, b" ")
+                reply = json.load(caller.getresponse())
+            self.assertEqual(reply["code"], "deadline_exceeded")
+            self.assertEqual(json.loads(send(urls, PUSH, 10)[2])["code"], "unavailable")
+            call = self.grpc_call(urls)
+            self.assertEqual((call.code(), call.details()), (grpc.StatusCode.UNAVAILABLE, "no node takes the call"))
+
     def test_a_large_query_passes_a_node_that_refuses_it(self):
         self.start_http_nodes(self.nodes)
         self.assertEqual(self.push(start_haproxy, [503, 200], 50_000, MATRIX)[0], 200)
