@@ -23,4 +23,5 @@ cuts and restarts lacked an override that was in use, on a node that had just re
 A round now passes over a seal with an override that it could not list, which costs that region one seal. `BriefOverride.IsNeverUsedUnlistedIfItsOnlyRoundFailed` shows the first case.
 The second is known only from reading: 160 simulated switches with a slow owner did not show it, even without the fix.
 
-**Limit**, from reading. A new leader may have to keep a seal of a manifest that it does not know to be committed. An override that was new in that one, and has since been removed, is unlisted until the next seal.
+**A fourth gap**, from reading. A new leader may have to keep a seal of a manifest that it does not know to be committed. An override that was new in that one, and had since been removed, was unlisted until the next seal.
+The leader now knows the overrides of every accepted manifest (`Basis.ARemovedOverrideStaysListedWhileASealOfAnAcceptedManifestHasIt`).

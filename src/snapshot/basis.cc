@@ -35,11 +35,14 @@ Result<Basis> Basis::from(const store::Accepted& accepted, const map::Map& initi
     const pb::Manifest& first = basis.known_.front().manifest;
     basis.committed_ = accepted.newest_committed ? first : blank_manifest(first.map(), first.seals_size());
   }
-  // Any of them may turn out committed, and so have raised the feature level, or had its voters give leases.
+  // Any of them may turn out committed, and so have raised the feature level, or had its voters give leases. Its
+  // seals may have to be kept, with their overrides.
   for (const Known& known : basis.known_) {
     if (known.manifest.id() == basis.committed_.id()) continue;
     basis.committed_.set_version(std::max(basis.committed_.version(), known.manifest.version()));
     succeed(*basis.committed_.mutable_electorate(), known.manifest.electorate(), known.manifest.id());
+    for (const auto* entries : {&known.manifest.overrides().overrides(), &known.manifest.overrides().lingering()})
+      basis.committed_.mutable_overrides()->mutable_looming()->MergeFrom(*entries);
   }
   const store::Coverage covered = basis.covered_anywhere();
   for (const store::Receipt& end : covered.ends()) {
