@@ -6,7 +6,7 @@ Status: fixed for callers' connections; open elsewhere. Found by a tester (a mod
 
 **Cause.** Only the work on calls contained exceptions. Traces had them from a connection's read buffer, and from a request's body.
 
-**Fix.** A server's connection that cannot allocate as it reads or writes is closed. None of eight bursts then ended the node, with 100 or 30 MB to spare, against two of four before.
+**Fix.** A server's connection that cannot allocate as it reads or writes is closed. Under a debugger, none of eight bursts then ended the node, with 100 or 30 MB to spare, against two of four before. But the tester's own case still fails: one burst of five ended the node, at a place that was not traced.
 
 **Failed attempt.** Catching only where the read buffer grows left the body.
 
