@@ -55,6 +55,7 @@ std::vector<store::BlobHash> blobs_for_answers(const pb::Seal& seal) {
   std::vector<store::BlobHash> blobs = speed_blobs(seal);
   blobs.push_back(seal.border());
   if (seal.barriers() != 0) blobs.push_back(seal.barriers());
+  if (seal.jams() != 0) blobs.push_back(seal.jams());
   return blobs;
 }
 

@@ -12,6 +12,7 @@ using traffic::kEvidenceOfTwo;
 using traffic::kJamEvidence;
 
 constexpr std::string_view kMagic = "KME1";
+constexpr std::string_view kJamsMagic = "KJA1";
 
 // Where cars are so slow that their mean speed says it all, the evidence is not marked as a jam's.
 bool hides_jam(map::Speed set, map::Speed live, uint8_t evidence) {
@@ -89,6 +90,24 @@ Result<Measured> decode_measured(std::string_view blob, const RegionSpeeds& seal
     }
     return measured;
   });
+}
+
+std::string encode_jams(const Measured& measured, IdRange<SegmentId> region,
+                        std::span<const std::span<const SetSpeed>> files) {
+  std::vector<uint8_t> grades;
+  for (const std::span<const SetSpeed> file : files) {
+    for (const SetSpeed& set : speeds_within(file, region)) {
+      const uint32_t index = region.index_of(set.segment);
+      if (!hides_jam(set.speed, measured.speeds[index], measured.evidence[index])) continue;
+      grades.resize(region.size());
+      grades[index] = grade_of(measured.evidence[index]);
+    }
+  }
+  return grades.empty() ? "" : pack_bytes(kJamsMagic, grades);
+}
+
+Result<std::vector<uint8_t>> decode_jams(std::string_view blob, size_t segments) {
+  return unpack_bytes(kJamsMagic, blob, segments);
 }
 
 }  // namespace kestrel::snapshot

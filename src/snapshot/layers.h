@@ -31,6 +31,13 @@ Measured infer_measured(const RegionSpeeds& sealed, IdRange<SegmentId> region,
 std::string encode_measured(const Measured& measured, const RegionSpeeds& sealed);
 Result<Measured> decode_measured(std::string_view blob, const RegionSpeeds& sealed);
 
+// The blob from which slots tell where a jam prevails over any of these speed files, whether or not it has started.
+// It is empty if none does.
+std::string encode_jams(const Measured& measured, IdRange<SegmentId> region,
+                        std::span<const std::span<const SetSpeed>> files);
+// The evidence of those jams, and none for the other segments.
+Result<std::vector<uint8_t>> decode_jams(std::string_view blob, size_t segments);
+
 // Those of an override's speeds that replace any in a region.
 std::span<const SetSpeed> speeds_within(std::span<const SetSpeed> speeds, IdRange<SegmentId> region);
 

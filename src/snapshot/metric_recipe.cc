@@ -151,6 +151,9 @@ std::vector<store::BlobHash> blobs_for_metrics(const pb::Manifest& manifest) {
   for (int region = 0; region < manifest.seals_size(); ++region)
     std::ranges::copy(forecast_blobs(manifest, RegionId(region)), std::back_inserter(blobs));
   for (const pb::Override* entry : overrides_in_order(manifest.overrides())) blobs.push_back(entry->blob());
+  for (const pb::Seal& seal : manifest.seals()) {
+    if (seal.jams() != 0) blobs.push_back(seal.jams());
+  }
   return blobs;
 }
 

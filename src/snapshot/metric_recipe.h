@@ -33,7 +33,7 @@ struct MetricRecipe {
 Result<Conditions> conditions_under(const MetricId& metric, Conditions live, const pb::Manifest& manifest,
                                     const BlobSource& blobs);
 
-// Those that a region's slots may read, besides its forecast_blobs.
+// Those that a region's slots may read, besides its forecast_blobs and its seal's jams.
 std::vector<store::BlobHash> override_blobs(const pb::Manifest& manifest, RegionId region);
 // All that any of the snapshot's metrics may ask `blobs` for.
 std::vector<store::BlobHash> blobs_for_metrics(const pb::Manifest& manifest);

@@ -294,6 +294,15 @@ bool can_list(const pb::Seal& seal, const pb::OverrideTable& before, const pb::O
   return unknown.empty();
 }
 
+std::vector<uint64_t> speed_files_for(const pb::OverrideTable& table, RegionId region) {
+  std::vector<uint64_t> blobs;
+  for (const pb::Override& entry : table.overrides()) {
+    if (is_active(entry) && entry.about().action() == kSpeedFileAction && concerns(entry, region))
+      blobs.push_back(entry.blob());
+  }
+  return blobs;
+}
+
 void note_lingering(const pb::OverrideTable& before, pb::Manifest& manifest) {
   pb::OverrideTable& table = *manifest.mutable_overrides();
   *table.mutable_lingering() = ended_in(manifest.seals(), before, table);

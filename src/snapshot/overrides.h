@@ -83,6 +83,8 @@ std::vector<const pb::Override*> overrides_in_order(const pb::OverrideTable& tab
 std::vector<uint64_t> overrides_for(const pb::OverrideTable& table, RegionId region);
 // The blobs of the other overrides that may close a road.
 std::vector<uint64_t> far_closures_for(const pb::OverrideTable& table, RegionId region);
+// Those of its speed files, pending or not.
+std::vector<uint64_t> speed_files_for(const pb::OverrideTable& table, RegionId region);
 
 // Whether a manifest with `table` that builds on `before` could list every override of the seal.
 bool can_list(const pb::Seal& seal, const pb::OverrideTable& before, const pb::OverrideTable& table);

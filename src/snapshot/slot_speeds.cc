@@ -5,7 +5,6 @@
 #include "base/hash.h"
 #include "snapshot/format.h"
 #include "snapshot/layers.h"
-#include "traffic/region_traffic.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -143,63 +142,19 @@ std::vector<SegmentId> take_out_closures(std::span<Layer> layers) {
   return closed;
 }
 
-// Those whose speeds lie beneath a region's live ones.
-std::vector<const pb::Override*> sealed_vendors(const pb::Manifest& manifest, RegionId region) {
-  const auto& sealed = manifest.seals(static_cast<int>(region.value)).overrides();
-  std::vector<const pb::Override*> vendors = overrides_in_order(manifest.overrides());
-  std::erase_if(vendors, [&](const pb::Override* entry) {
-    return entry->about().action() != kVendorAction || std::ranges::count(sealed, entry->blob()) == 0;
-  });
-  return vendors;
-}
-
-// What a region's live speeds would be with no probe: the slowest of the week's and the vendors'.
-Result<RegionSpeeds> speeds_without_probes(const map::Map& map, const pb::Manifest& manifest, RegionId region,
-                                           const BlobSource& blobs, Groundwork* known) {
-  const IdRange<SegmentId> own = map.region(region).segments;
-  const int64_t now_ms = manifest.seals(static_cast<int>(region.value)).made_unix_ms();
-  const RegionSpeeds unknown{std::vector(own.size(), map::Speed::closed()), {}};
-  Result<RegionSpeeds> usual = forecast(map, manifest, region, now_ms, unknown, blobs, known);
-  if (!usual) return usual;
-  for (const pb::Override* vendor : sealed_vendors(manifest, region)) {
-    const Result<std::vector<SetSpeed>> speeds = speeds_set_by(*vendor, blobs);
-    if (!speeds) return error_of(speeds);
-    for (const SetSpeed& set : *speeds) {
-      if (!own.contains(set.segment)) continue;
-      map::Speed& slowest = usual->speeds[own.index_of(set.segment)];
-      if (set.speed.half_kmh() < slowest.half_kmh()) slowest = set.speed;
-    }
-  }
-  return usual;
-}
-
-bool is_unsealed_file(const Layer& layer) {
-  return layer.is_in_force && !layer.is_sealed && layer.entry->about().action() == kSpeedFileAction;
-}
-
-// A seal tells where a jam prevails only over the files that it has. For any other, probes are taken to show one where
-// a road has under half the speed that it would have without them.
-void keep_evidence_of_probes(const RegionSpeeds& without_probes, Measured& today) {
-  for (size_t index = 0; index < today.speeds.size(); ++index) {
-    if (today.evidence[index] != traffic::kJamEvidence &&
-        2 * today.speeds[index].half_kmh() >= without_probes.speeds[index].half_kmh())
-      today.evidence[index] = 0;
-  }
+Result<std::vector<uint8_t>> jams_of(const pb::Seal& seal, size_t segments, const BlobSource& blobs) {
+  return blobs(seal.jams()).and_then([&](const store::Bytes& blob) { return decode_jams(*blob, segments); });
 }
 
 Result<RegionSpeeds> ranked_speeds(std::span<Layer> layers, IdRange<SegmentId> region, Minutes minutes, float kept,
-                                   const RegionSpeeds& live, const Foresee& foresee,
-                                   const std::function<Result<RegionSpeeds>()>& without_probes) {
+                                   const RegionSpeeds& live, std::span<const uint8_t> jams, const Foresee& foresee) {
   std::vector<std::span<const SetSpeed>> sealed;
   for (const Layer& layer : layers) {
     if (layer.is_sealed) sealed.emplace_back(layer.speeds);
   }
   Measured today = infer_measured(live, region, sealed);
-  if (kept > 0 && std::ranges::any_of(layers, is_unsealed_file)) {
-    const Result<RegionSpeeds> unprobed = without_probes();
-    if (!unprobed) return error_of(unprobed);
-    keep_evidence_of_probes(*unprobed, today);
-  }
+  std::ranges::transform(today.speeds, jams, today.evidence.begin(),
+                         [](map::Speed speed, uint8_t jam) { return speed.is_closed() ? 0 : jam; });
   Result<RegionSpeeds> made = foresee({today.speeds, today.waits});
   if (!made) return made;
   const std::vector<SegmentId> closed = take_out_closures(layers);
@@ -258,11 +213,9 @@ uint64_t slot_speeds_key(const pb::Manifest& manifest, RegionId region, TimeSlot
     add(layer.minutes.first);
     add(layer.minutes.end);
   }
-  if (basis.uses_today && std::ranges::any_of(layers, is_unsealed_file)) {
-    add(manifest.seals(static_cast<int>(region.value)).made_unix_ms() / (TimeSlot::kMinutes * kMinuteMs));
-    for (const pb::Override* vendor : sealed_vendors(manifest, region)) add(vendor->blob());
-  }
-  const Minutes minutes = minutes_that_count(manifest.seals(static_cast<int>(region.value)), slot);
+  const pb::Seal& seal = manifest.seals(static_cast<int>(region.value));
+  if (basis.uses_today) add(seal.jams());
+  const Minutes minutes = minutes_that_count(seal, slot);
   if (split(minutes, layers).size() > 1) add(minutes.first);
   return key;
 }
@@ -282,9 +235,11 @@ Result<RegionSpeeds> slot_speeds(const map::Map& map, const pb::Manifest& manife
     std::ranges::copy(speeds_within(*speeds, own), std::back_inserter(layer.speeds));
   }
   if (level_of(manifest) < 2) return speeds_at_level_1(layers, own, live, foresee);
-  const Minutes minutes = minutes_that_count(manifest.seals(static_cast<int>(region.value)), slot);
-  return ranked_speeds(layers, own, minutes, basis.kept, live, foresee,
-                       [&] { return speeds_without_probes(map, manifest, region, blobs, known); });
+  const pb::Seal& seal = manifest.seals(static_cast<int>(region.value));
+  const Result<std::vector<uint8_t>> jams =
+      basis.uses_today && seal.jams() != 0 ? jams_of(seal, own.size(), blobs) : std::vector<uint8_t>(own.size());
+  if (!jams) return error_of(jams);
+  return ranked_speeds(layers, own, minutes_that_count(seal, slot), basis.kept, live, *jams, foresee);
 }
 
 }  // namespace kestrel::snapshot

@@ -2,12 +2,14 @@
 #include <gmock/gmock.h>
 
 #include "base/hash.h"
+#include "ingest/owner/sealer.h"
 #include "snapshot/format.h"
 #include "snapshot/metric_recipe.h"
 #include "snapshot/overrides.h"
+#include "snapshot/sealed_speeds.h"
 #include "snapshot/week_format.h"
-#include "support/known_bug.h"
 #include "support/town.h"
+#include "traffic/borrowed_speeds.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -33,12 +35,31 @@ class LaterFile : public testing::Test {
     entry.mutable_about()->set_expires_unix_ms(kNowMs + to_ms(5h));
     entry.add_regions(0);
     entry.set_blob(hash64(blob));
-    if (start_ms == 0) manifest_.mutable_seals(0)->add_overrides(entry.blob());
+    const auto rows = std::make_shared<const std::vector<SetSpeed>>(1, row);
+    if (row.yields_to_jams) files_.push_back(rows);
+    if (start_ms != 0) return;
+    manifest_.mutable_seals(0)->add_overrides(entry.blob());
+    started_.push_back(rows);
   }
 
-  double kmh_under_file(double live_kmh) const {
-    RegionSpeeds live{std::vector(2, town_.map().segment(road_).free_flow)};
-    live.speeds[road_.value] = map::Speed::from_kmh(live_kmh);
+  // Returns the live speeds.
+  RegionSpeeds seal(double measured_kmh, uint8_t evidence) {
+    ingest::Draft draft;
+    draft.estimate = {.speeds = std::vector(2, map::Speed::from_kmh(measured_kmh)),
+                      .evidence = std::vector(2, evidence),
+                      .waits = std::vector<map::Wait>(2)};
+    ingest::Sealer sealer{town_.map(), RegionId{0}};
+    sealer.set_speed_files(files_);
+    const ingest::Sealed sealed = sealer.seal(std::move(draft), started_, {});
+    for (const std::string& blob : sealed.new_blobs) store_[hash64(blob)] = std::make_shared<const std::string>(blob);
+    manifest_.mutable_seals(0)->set_jams(sealed.seal.jams());
+    SealedSpeeds live;
+    EXPECT_TRUE(live.add(town_.map(), RegionId{0}, *store_.at(sealed.seal.speeds())));
+    return live.values();
+  }
+
+  double kmh_under_file(double measured_kmh, uint8_t evidence) {
+    const RegionSpeeds live = seal(measured_kmh, evidence);
     const MetricId metric{.slot = TimeSlot{kStartMs}};
     const RegionSpeeds speeds =
         value_or_fail(MetricRecipe{town_.map(), manifest_, {}, source_of(store_), metric}.speeds(RegionId{0}, live));
@@ -50,22 +71,42 @@ class LaterFile : public testing::Test {
   const SegmentId road_ = town_.segment("AB");
   pb::Manifest manifest_;
   Blobs store_;
+  std::vector<ingest::OverrideSpeeds> files_;
+  std::vector<ingest::OverrideSpeeds> started_;
 };
 
 TEST_F(LaterFile, GivesWayToNoRoadThatIsSlowWithoutProbes) {
   set(kSpeedFileAction, 90, kStartMs);
-  EXPECT_NEAR(kmh_under_file(36), 90, 1);
+  EXPECT_NEAR(kmh_under_file(36, 0), 90, 1);
   set(kVendorAction, 9, 0);
-  EXPECT_NEAR(kmh_under_file(9), 90, 1);
-  EXPECT_LT(kmh_under_file(3), 9);
+  EXPECT_NEAR(kmh_under_file(9, 0), 90, 1);
+  EXPECT_LT(kmh_under_file(3, traffic::kEvidenceOfTwo), 9);
 }
 
 TEST_F(LaterFile, GivesWayToAMildJamAsOneThatHasStartedDoes) {
   set(kSpeedFileAction, 90, kStartMs);
-  test::expect_known_bug("admin-later-file-yields-to-no-jam", kmh_under_file(20) < 60);
+  const double before_start = kmh_under_file(20, traffic::kEvidenceOfTwo);
+  EXPECT_LT(before_start, 60);
   manifest_.clear_overrides();
   set(kSpeedFileAction, 90, 0);
-  EXPECT_LT(kmh_under_file(20), 60);
+  EXPECT_EQ(kmh_under_file(20, traffic::kEvidenceOfTwo), before_start);
+}
+
+TEST_F(LaterFile, JudgesAJamByItsOwnSpeedAndNotByAnEarlierFiles) {
+  set(kSpeedFileAction, 90, 0);
+  set(kSpeedFileAction, 30, kStartMs);
+  EXPECT_EQ(kmh_under_file(20, traffic::kEvidenceOfTwo), 30);
+  EXPECT_LT(kmh_under_file(20, traffic::kJamEvidence), 27);
+}
+
+TEST_F(LaterFile, ItsJamsAreStoredAndArchivedWithTheSnapshotAndRenewItsSlots) {
+  const auto key = [&] { return metric_key(manifest_, RegionId{0}, {.slot = TimeSlot{kStartMs}}); };
+  set(kSpeedFileAction, 90, kStartMs);
+  const uint64_t with_no_jam = key();
+  seal(20, traffic::kJamEvidence);
+  EXPECT_NE(key(), with_no_jam);
+  EXPECT_THAT(to_stored(manifest_).blobs, testing::Contains(manifest_.seals(0).jams()));
+  EXPECT_THAT(blobs_for_metrics(manifest_), testing::Contains(manifest_.seals(0).jams()));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "ingest/history/week_keeper.h"
 #include "ingest/owner/lesson_format.h"
 #include "snapshot/format.h"
+#include "snapshot/layers.h"
 #include "snapshot/metric_recipe.h"
 #include "snapshot/overrides.h"
 #include "snapshot/places.h"
@@ -179,6 +180,10 @@ TEST_F(WeekTest, ASpeedFileHoldsWhileItLastsAndAJamFadesIntoIt) {
   store_[1] = std::make_shared<const std::string>(snapshot::encode_override(rows));
   std::ranges::fill(today_.speeds, map::Speed::from_kmh(18));
   today_.speeds[town_.segment("AB").value] = map::Speed::from_kmh(6);
+  const snapshot::Measured measured{today_.speeds, {}, std::vector(rows.size(), traffic::kJamEvidence)};
+  const std::span<const snapshot::SetSpeed> of_file{rows};
+  store_[2] = std::make_shared<const std::string>(encode_jams(measured, town_.map().segments(), {&of_file, 1}));
+  manifest_.mutable_seals(0)->set_jams(2);
   const auto seconds = [&](std::string_view name, int64_t ahead_ms) {
     const MetricId metric{.slot = TimeSlot{kMondayMs + ahead_ms}};
     return seconds_in(snapshot::MetricRecipe{town_.map(), manifest_, {}, snapshot::source_of(store_), metric}
@@ -246,6 +251,19 @@ TEST_F(WeekTest, AnExpectedJamThatHasClearedSpeedsUpNoOtherRoad) {
   const traffic::Estimate estimate = run(cars(kMondayMs, 20, 10), kMondayMs, kMondayMs + 20 * kMinuteMs);
   EXPECT_LT(seconds_in(estimate, "AB"), 250);
   EXPECT_NEAR(seconds_in(estimate, "BA"), 100, 1);
+}
+
+TEST_F(WeekTest, AnExpectedStandstillGivesWayToManyCarsThatDriveThroughButNotToOne) {
+  traffic::Expected expected{std::vector<Going>(4)};
+  expected.roads[town_.segment("AB").value].pace = 36;
+  traffic_.expect(expected);
+  EXPECT_GT(seconds_in(run(cars(kMondayMs, 1, 10), kMondayMs, kMondayMs + 2 * kMinuteMs), "AB"), 1000);
+  constexpr int64_t kLaterMs = kMondayMs + 2 * kMinuteMs;
+  std::vector<traffic::Fix> fixes;
+  for (const int64_t third : {0, 1, 2})
+    std::ranges::copy(cars(kLaterMs + third * 20'000, 10, 10, 100 * (third + 1)), std::back_inserter(fixes));
+  std::ranges::stable_sort(fixes, {}, &traffic::Fix::unix_ms);
+  EXPECT_LT(seconds_in(run(fixes, kLaterMs, kLaterMs + 6 * kMinuteMs), "AB"), 125);
 }
 
 TEST_F(WeekTest, AFarForecastChangesWithTheWeekAlone) {

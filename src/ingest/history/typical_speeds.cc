@@ -102,6 +102,8 @@ history::Week TypicalSpeeds::week_of(RegionId region, const history::RoadFilter&
   for (const SegmentId id : segments) {
     const auto found = roads_.find(DirectedRoad::of(map_.segment(id)).index());
     if (found == roads_.end() || map_.segment(id).has(map::Segment::kCopy) || !roads(segments.index_of(id))) continue;
+    // A vendor's speeds are the cars', and say nothing of the lanes beside them.
+    if (map_.segment(id).has_own_lane) continue;
     driven.push_back({static_cast<uint32_t>(segments.index_of(id)), {}, 1});
     series.push_back(&found->second);
   }

@@ -233,9 +233,9 @@ class Fitting {
     return found;
   }
 
-  // The cars' speed file says nothing of the lanes beside them.
+  // The cars' speed file, or a vendor's, says nothing of the lanes beside them.
   bool is_beside_cars(const snapshot::SetSpeed& set) const {
-    return set.yields_to_jams && !set.speed.is_closed() && profiles_.front() == Profile::kCar &&
+    return (set.yields_to_jams || set.lies_beneath) && !set.speed.is_closed() && profiles_.front() == Profile::kCar &&
            traffic::borrows_from_cars(map_.profile_of(set.segment)) && map_.segment(set.segment).has_own_lane;
   }
 

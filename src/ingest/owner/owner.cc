@@ -333,13 +333,17 @@ net::Task<Result<snapshot::pb::SealReply>> Owner::store_seal(const SealCall& cal
   hashes.insert(hashes.end(), request.far_closures().begin(), request.far_closures().end());
   Result<std::vector<OverrideSpeeds>> loaded = co_await load_overrides(std::move(hashes));
   if (!loaded) co_return error_of(loaded);
+  hashes.assign(request.speed_files().begin(), request.speed_files().end());
+  Result<std::vector<OverrideSpeeds>> files = co_await load_overrides(std::move(hashes));
+  if (!files) co_return error_of(files);
   std::vector<OverrideSpeeds> vendors = vendors_among(*loaded);
   if (!draft && vendors != sealed_vendors_)
     co_return error(Code::kAborted, "a vendor's speeds have changed, which takes a new estimate");
   const bool is_urgent = !draft;
   sealer_->set_level(request.level());
-  auto job = [sealer = sealer_, draft = std::move(draft), overrides = std::move(*loaded),
+  auto job = [sealer = sealer_, draft = std::move(draft), overrides = std::move(*loaded), files = std::move(*files),
               previous = request.rewrite() ? snapshot::pb::Seal{} : request.previous()]() mutable {
+    sealer->set_speed_files(std::move(files));
     return draft ? sealer->seal(std::move(*draft), overrides, previous) : sealer->reseal(overrides, previous);
   };
   Sealed sealed = co_await work(std::move(job), is_urgent);

@@ -37,6 +37,14 @@ snapshot::Measured apply_overrides(const std::vector<OverrideSpeeds>& overrides,
   return measured;
 }
 
+std::string jams_over(const std::vector<OverrideSpeeds>& files, IdRange<SegmentId> region,
+                      const snapshot::Measured& measured) {
+  std::vector<std::span<const snapshot::SetSpeed>> rows;
+  rows.reserve(files.size());
+  for (const OverrideSpeeds& file : files) rows.emplace_back(*file);
+  return snapshot::encode_jams(measured, region, rows);
+}
+
 // The cars' speeds have been held back already, and taxis would lag by as much again.
 void hold_steady(traffic::SteadySpeeds& steady, Draft& draft) {
   traffic::Estimate& estimate = draft.estimate;
@@ -67,6 +75,11 @@ void Sealer::resume(const snapshot::pb::Seal& previous, snapshot::SealedSpeeds s
   if (previous.overrides().empty())
     steady_.resume(speeds.values().speeds, speeds.values().waits, previous.made_unix_ms());
   speeds_.push_back(std::move(speeds));
+}
+
+void Sealer::set_speed_files(std::vector<OverrideSpeeds> files) {
+  const std::lock_guard lock{mutex_};
+  speed_files_ = std::move(files);
 }
 
 Keeping Sealer::keeping_for(const snapshot::pb::SealRequest& request) {
@@ -149,6 +162,8 @@ Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const sna
   }
   const bool is_lender = level >= 2 && traffic::is_lender(map_, region_);
   seal.set_measured(is_lender ? add_blob(snapshot::encode_measured(measured, {speeds, waits}), blobs) : 0);
+  std::string jams = jams_over(speed_files_, segments, measured);
+  seal.set_jams(jams.empty() ? 0 : add_blob(std::move(jams), blobs));
   seal.set_barriers(keeper_.barriers() ? add_blob(keeper_.blob(), blobs) : 0);
   const bool is_same =
       snapshot::speed_blobs(seal) == snapshot::speed_blobs(previous) && seal.barriers() == previous.barriers();

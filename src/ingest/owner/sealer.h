@@ -39,6 +39,8 @@ class Sealer {
   void resume(const snapshot::pb::Seal& previous, snapshot::SealedSpeeds speeds);
   // The cluster's, for the seals that follow. It may be called from any thread.
   void set_level(FeatureLevel level) { level_ = level; }
+  // The region's, started or not. The seals that follow tell where jams prevail over them.
+  void set_speed_files(std::vector<OverrideSpeeds> files);
   // For the draft that is to meet this request.
   Keeping keeping_for(const snapshot::pb::SealRequest& request);
   Sealed seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous);
@@ -72,6 +74,7 @@ class Sealer {
   Blobs checked_blobs_;
   traffic::SteadySpeeds steady_;
   std::vector<OverrideSpeeds> vendors_;
+  std::vector<OverrideSpeeds> speed_files_;
   BarrierKeeper keeper_;
   // Built when first needed, which a region with no traffic may never do.
   std::optional<overlay::BorderKeeper> border_;

@@ -15,6 +15,7 @@ std::map<store::BlobHash, RegionId> wanted_by(const Shelf& shelf) {
     for (const RegionId region : staged->regions()) {
       for (const store::BlobHash hash : snapshot::forecast_blobs(manifest, region)) wanted[hash] = region;
       for (const store::BlobHash hash : snapshot::override_blobs(manifest, region)) wanted[hash] = {};
+      if (const store::BlobHash jams = staged->snapshot->seal(region).jams(); jams != 0) wanted[jams] = region;
     }
   }
   return wanted;

@@ -14,6 +14,10 @@ constexpr float kSignalPriorWeight = 2;
 constexpr float kWaitPriorWeight = 10;
 // A learned week is a better guess than free flow, and so counts for this many times as much.
 constexpr float kLearnedPaceSay = 1.5F;
+// Beside two cars, a week or a vendor counts as at most so many times slower than they were. One device, which never
+// has more than kOneDeviceWeight, brings none of that about.
+constexpr float kSlowestPriorRatio = 2;
+constexpr float kOneDeviceWeight = 1.1F;
 
 // Every estimate reads all roads, so four are worked on at once.
 constexpr size_t kLanes = 4;
@@ -50,6 +54,13 @@ Floats greater(Floats a, Floats b) { return a > b ? a : b; }
 Wholes whole(Floats values, float most) {
   values = greater(values, Floats{});
   return __builtin_convertvector(values < most ? values : Floats{} + most, Wholes);
+}
+
+// Paces have no upper bound, so a standstill that was expected would outweigh any number of cars that drive through.
+Floats refuted_by(BasicTally<Floats> driven, Floats prior) {
+  const Floats say = (driven.weight - kOneDeviceWeight) / (2 - kOneDeviceWeight);
+  const Floats excess = prior - kSlowestPriorRatio * driven.sum / greater(driven.weight, Floats{} + 1);
+  return prior - greater(say < 1 ? say : Floats{} + 1, Floats{}) * greater(excess, Floats{});
 }
 
 Block transposed(const Block& rows) {
@@ -157,7 +168,9 @@ class RoadPass {
     const Floats usual_pace = of_usual(first, &history::Going::pace);
     // However busy a segment is, it is one sample of its zone.
     const Floats scale = 1 / (pace.weight + prior_weight_);
-    const Floats mean_pace = (pace.sum + presumed_pace(zone_pace, usual_pace, expected_) * prior_weight_) * scale;
+    Floats prior = presumed_pace(zone_pace, usual_pace, expected_);
+    if (!expected_.roads.empty()) prior = refuted_by(pace, prior);
+    const Floats mean_pace = (pace.sum + prior * prior_weight_) * scale;
     const Floats mean_wait_s =
         wait_s.mean_with(prior_wait_s(is_learned_, of_usual(first, &history::Going::wait_s), zone_share, free_flow_s),
                          wait_prior_weight);
