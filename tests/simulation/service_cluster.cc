@@ -286,9 +286,9 @@ bool ServiceCluster::reaches_majority(const Machine* node, const Machines& of) c
   return runs(node) && 2 * std::ranges::count_if(of, is_reached) > std::ssize(of);
 }
 
-Timetable::Slot ServiceCluster::slot_of(Machine& node) {
-  return node.program<QueryNode>()->lease.timetable().at(node.now());
-}
+Timetable ServiceCluster::timetable_of(Machine& node) { return node.program<QueryNode>()->lease.timetable(); }
+
+Timetable::Slot ServiceCluster::slot_of(Machine& node) { return timetable_of(node).at(node.now()); }
 
 bool ServiceCluster::has_joined(Machine& node) { return node.program<QueryNode>()->lease.has_joined(); }
 

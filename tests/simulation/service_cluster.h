@@ -88,6 +88,7 @@ class ServiceCluster {
   bool has_folder_of(const snapshot::pb::Voter& voter) const;
   bool said_farewell(const snapshot::pb::Voter& voter) const;
 
+  static snapshot::Timetable timetable_of(Machine& node);
   static snapshot::Timetable::Slot slot_of(Machine& node);
   static bool has_joined(Machine& node);
   // The share of the time in which each of the nodes is sure of a snapshot, at least.

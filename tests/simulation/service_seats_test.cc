@@ -139,6 +139,22 @@ TEST_P(SeatStory, AStoppedStoreGrantsNothingOlderThanWhatItLacks) {
   EXPECT_EQ(cluster.sure_share(query, 10s), 0);
 }
 
+TEST_P(SeatStory, AStoppedStoreThatLacksOnlyATargetGrantsTheSnapshotInService) {
+  ASSERT_TRUE(moves_on(query[0]));
+  for (Machine* node : query) cluster.host(*node).staging_time = 1h;
+  world.run_for(8s);
+  const snapshot::Timetable table = ServiceCluster::timetable_of(*query[0]);
+  ASSERT_GT(table.target, table.switching_to);
+  for (Machine* node : ingest) {
+    node->kill();
+    cluster.host(*node).is_stopped = true;
+    cluster.host(*node).missing = table.target;
+  }
+  for (Machine* node : {ingest[0], ingest[2]}) node->start();
+  world.run_for(2 * kSeat);
+  EXPECT_GT(cluster.sure_share(query, 10s), 0.998);
+}
+
 TEST_P(SeatStory, AVoterThatIsCutOnlyFromTheIngestNodesKeepsItsLease) {
   cluster.cut(ingest, {query[0]});
   cluster.cut({query[0]}, ingest);

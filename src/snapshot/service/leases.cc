@@ -99,7 +99,8 @@ void Leases::hold_grant(const pb::Note& reply, Instant request_sent) {
 }
 
 void Leases::set_store_stopped(SnapshotId missing, Instant now) {
-  missing_ = missing;
+  // A target that is still being staged has been in no answer.
+  missing_ = missing == 0 || missing > target_ ? missing : std::max({newest(), witnessed_, SnapshotId{1}});
   const bool is_stopped = missing != 0;
   stopped_since_ = is_stopped ? std::min(stopped_since_, now) : Instant::max();
   if (is_stopped) borrowed_until_ = now + kNewsSpreadIn;

@@ -173,11 +173,12 @@ void Switcher::send_notes(const std::set<std::string>& urls) {
   }
 }
 
-void Switcher::tell_store_of(const pb::Note& note) const {
+void Switcher::tell_store_of(const pb::Note& note) {
   hooks_.hear_of(note.target());
   hooks_.hear_of(note.newest().snapshot());
-  if (note.has_witnessed() && note.witnessed().cluster() == hooks_.cluster())
-    hooks_.hear_of(note.witnessed().snapshot());
+  if (!note.has_witnessed() || note.witnessed().cluster() != hooks_.cluster()) return;
+  hooks_.hear_of(note.witnessed().snapshot());
+  leases_.note_witnessed(note.witnessed().snapshot());
 }
 
 // Voters that hear of a switch together end their grants together, which keeps the doubt about its instant short.

@@ -89,7 +89,7 @@ class Switcher {
   void await_staging();
   void begin_if_enough_answer();
   void send_notes(const std::set<std::string>& urls);
-  void tell_store_of(const pb::Note& note) const;
+  void tell_store_of(const pb::Note& note);
   void after_hearing();
   void look_around();
   void hurry_if_out_of_date();
