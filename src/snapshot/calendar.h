@@ -36,6 +36,8 @@ class Calendar {
   int64_t unix_ms() const { return boot_ms() + offset_ms_; }
   // A stored seal was made at this time, so a clock that is behind it is not followed until a majority bears it out.
   void note_passed(int64_t unix_ms);
+  // Until then, unix_ms() may be behind by any time.
+  bool has_agreed() const { return has_agreed_; }
   // Whether this is the only ingest node.
   bool is_alone() const { return peers().empty(); }
 

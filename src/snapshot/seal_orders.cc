@@ -50,6 +50,7 @@ net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> reque
   for (const RegionId id : regions_.ids()) {
     Region& region = regions_[id];
     region.request = std::move(requests[id.value]);
+    region.request.set_may_be_behind(!calendar_.has_agreed());
     if (!region.began_at) region.began_at.emplace(checkpoint_of(region.request.previous()).coverage());
     for (auto& [from, news] : std::exchange(region.news, {})) region.request.add_news(std::move(news));
     region.awaited = 0;
@@ -177,6 +178,7 @@ void SealOrders::ask_between_rounds(RegionId id, Worker& worker) {
   if (worker.url.empty() || worker.asking) return;
   pb::SealRequest& request = regions_[id].request;
   request.set_unix_ms(calendar_.unix_ms());
+  request.set_may_be_behind(!calendar_.has_agreed());
   if (const std::optional<Offer> later = best(id, store::Coverage{request.at_least()})) {
     *request.mutable_previous() = later->seal;
     *request.mutable_at_least() = later->seal.coverage();

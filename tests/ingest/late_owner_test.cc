@@ -149,6 +149,17 @@ INSTANTIATE_TEST_SUITE_P(, HeldUpRequests,
                          testing::Values(std::vector{0, 0, 15, 0, 15, 0}, std::vector{0, 0, 15, 9}, std::vector{15, 0},
                                          std::vector{15, 9, 0}, std::vector{0, 1, 0, 1, 0}));
 
+TEST(OwnerClock, TakesTheRiseOfACalendarThatWasOnlyALowerBoundForTimeThatHasPassed) {
+  OwnerClock clock;
+  Instant now;
+  for (const Duration offset : {0min, 0min, 0min, 11min}) {
+    now += 5s;
+    clock.hear(to_ms(now.time_since_epoch() + offset), now, offset == 0min);
+  }
+  EXPECT_EQ(clock.unix_ms(now), to_ms(now.time_since_epoch() + 11min));
+  EXPECT_EQ(clock.take_step_ms(), 0);
+}
+
 TEST(OwnerClock, FollowsAStepForwardAtOnceAndOneBackAtTheSecondRequest) {
   OwnerClock clock;
   Instant now;

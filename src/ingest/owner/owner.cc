@@ -67,7 +67,7 @@ void Owner::ask(const SealCall& call) {
   hold_ = std::chrono::milliseconds{call.request().hold_ms()};
   asked_ = scope_.now();
   wanted_until_ = asked_ + hold_;
-  clock_.hear(call.request().unix_ms(), call.exchange().arrived());
+  clock_.hear(call.request().unix_ms(), call.exchange().arrived(), call.request().may_be_behind());
   shop_.lanes.live.hurry();
 }
 

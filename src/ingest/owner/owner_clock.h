@@ -13,14 +13,14 @@ namespace kestrel::ingest {
 // So a step back counts only once a later request bears it out, and no rise is a step until one has been borne out.
 class OwnerClock {
  public:
-  void hear(int64_t unix_ms, Instant arrived) {
+  void hear(int64_t unix_ms, Instant arrived, bool may_be_behind = false) {
     const int64_t offset_ms = unix_ms - to_ms(arrived.time_since_epoch());
     if (!streak_ || std::abs(offset_ms - streak_->offset_ms) > to_ms(kUsualDelay)) streak_ = {offset_ms, arrived};
     const bool is_borne_out = arrived - streak_->since >= kUsualDelay;
     if (is_settled_ && offset_ms - offset_ms_ > to_ms(kUsualDelay)) step_ms_ += offset_ms - offset_ms_;
     if (is_borne_out && offset_ms_ > offset_ms + to_ms(kUsualDelay)) set_back_ms_ += offset_ms_ - offset_ms;
     if (is_borne_out || offset_ms > offset_ms_) offset_ms_ = offset_ms;
-    is_settled_ |= is_borne_out;
+    is_settled_ |= is_borne_out && !may_be_behind;
   }
 
   // Call hear() first.
