@@ -76,8 +76,10 @@ class RegionTraffic::Parts {
     if (places.newest_unix_ms != 0) wake();
   }
 
-  void hold_jams() {
-    if (jams_) held_jams_.bridge_gap();
+  void hold_jams(const Places::Times& sealed, int64_t sealed_unix_ms) {
+    if (!jams_) return;
+    const int64_t later_ms = std::clamp<int64_t>(sealed_unix_ms - now_unix_ms_.value_or(0), 0, kLongestRoundMs);
+    held_jams_.bridge_gap(sealed, jams_->now() + static_cast<int32_t>(later_ms / 1000));
   }
 
   void note_renaming(int64_t unix_ms) { renamed_unix_ms_ = unix_ms; }
@@ -273,6 +275,8 @@ class RegionTraffic::Parts {
   std::vector<Passage> add_holds(Observations& observations) {
     std::erase_if(observations.held, [this](const auto& one) { return may_be_frozen(std::get_if<Hold>(&one)); });
     for (auto& report : observations.held) {
+      if (Hold* const hold = std::get_if<Hold>(&report))
+        hold->drove_in |= held_jams_.awaits_drivers(hold->segment, jams_->now());
       Gap* const gap = std::get_if<Gap>(&report);
       if (gap == nullptr) continue;
       if (!gap->from.segment.valid()) gap->from = jams_->inherited_start(*gap);
@@ -334,7 +338,9 @@ Result<> RegionTraffic::restore(const Estimate& estimate, int64_t made_unix_ms) 
 void RegionTraffic::restore(const Places::Times& places, int64_t made_unix_ms, bool undated, int64_t set_back_ms) {
   parts_->restore(places, made_unix_ms, undated, set_back_ms);
 }
-void RegionTraffic::hold_jams() { parts_->hold_jams(); }
+void RegionTraffic::hold_jams(const Places::Times& sealed, int64_t sealed_unix_ms) {
+  parts_->hold_jams(sealed, sealed_unix_ms);
+}
 void RegionTraffic::note_renaming(int64_t unix_ms) { parts_->note_renaming(unix_ms); }
 void RegionTraffic::keep(Keeper& keeper) { parts_->keep(keeper); }
 void RegionTraffic::doubt_times(bool undated, int64_t set_back_ms) { parts_->doubt_times(undated, set_back_ms); }

@@ -109,8 +109,8 @@ class RegionTraffic {
   // Call it before that. With `undated`, the calendar may have been set back since by any time. Otherwise that is at
   // most `set_back_ms`, by which these places and backdated fixes count as older.
   void restore(const Places::Times& places, int64_t made_unix_ms, bool undated, int64_t set_back_ms = 0);
-  // Call it after restoring an estimate that has jams without their drivers.
-  void hold_jams();
+  // Call it after restoring an estimate that has a later seal's jams, without their drivers.
+  void hold_jams(const Places::Times& sealed, int64_t sealed_unix_ms);
   // All drivers got new hashes at that time, unless it is 0. This is no part of the state.
   void note_renaming(int64_t unix_ms);
   // Saves all of its state, or loads it in place of any `restore`. The same calls then give the same speeds as from

@@ -85,8 +85,8 @@ class Region {
     tracker_ = Succession{request, city(), city(), 2, {}, blobs, {}, Succession::Gap{}}.start(*sealer_);
   }
 
-  // Only cars that cross these roads, which go east, are heard meanwhile.
-  void cross_for(int seconds, std::span<const size_t> roads) {
+  // Only cars that cross these roads, which go east, are heard meanwhile, and so many that stand on each.
+  void cross_for(int seconds, std::span<const size_t> roads, int standing = 0) {
     for (int left = seconds; left > 0; left -= 5) {
       second_ += 5;
       std::string bytes;
@@ -96,6 +96,11 @@ class Region {
         for (int step = 0; step < 5; ++step) {
           const Coordinate place = plane.to_coordinate({0, 10. + 10 * step});
           traffic::pack_fix({driver, now_ms() - int64_t{1000} * (4 - step), place, 0, 10}, now_ms(), bytes);
+        }
+        for (int car = 0; car < standing; ++car) {
+          const map::Position at{SegmentId(road), static_cast<uint16_t>(map::Position::kEnd / 10 * (8 - car))};
+          const auto stander = static_cast<traffic::DriverHash>(1000 * road + 999 - car);
+          traffic::pack_fix({stander, now_ms(), map::pose_at(city(), at).place, 90, 0}, now_ms(), bytes);
         }
       }
       store::RegionRead read{.coverage = store::Coverage{seal().coverage()}};
@@ -200,22 +205,47 @@ TEST(Succession, WithoutTheWholeStateANewOwnerFindsTheJamsThatFormedSinceTheChec
   }
 }
 
-TEST(Succession, TheLastSealsJamsAreHeldFor100SecondsAfterAnOutage) {
-  Region region{kAmpleRoom};
-  region.run_until(30);
-  std::vector<size_t> roads;
-  for (size_t road = 20'000; roads.size() < 2; road += 1001) {
-    const map::Segment& segment = city().segment(SegmentId(road));
-    if (city().junction(segment.head).x <= city().junction(segment.tail).x) continue;
-    region.planted_jams[road] = map::Speed::from_kmh(segment.free_flow.kmh() / (roads.empty() ? 4 : 14));
-    roads.push_back(road);
+// Two jams that the last seal has, and its checkpoint lacks.
+class LastSealsJams : public testing::Test {
+ protected:
+  void SetUp() override {
+    region.run_until(30);
+    for (size_t road = 20'000; roads.size() < 2; road += 1001) {
+      const map::Segment& segment = city().segment(SegmentId(road));
+      if (city().junction(segment.head).x <= city().junction(segment.tail).x) continue;
+      region.planted_jams[road] = map::Speed::from_kmh(segment.free_flow.kmh() / (roads.empty() ? 4 : 14));
+      roads.push_back(road);
+    }
+    region.run_until(35);
+    jams = std::exchange(region.planted_jams, {});
+    ASSERT_EQ(held(), 2);
   }
-  region.run_until(35);
-  const auto jams = std::exchange(region.planted_jams, {});
-  const auto held = [&] {
+
+  ptrdiff_t held() const {
     return std::ranges::count_if(roads, [&](size_t road) { return region.speeds().speeds[road] == jams.at(road); });
-  };
-  ASSERT_EQ(held(), 2);
+  }
+
+  Region region{kAmpleRoom};
+  std::vector<size_t> roads;
+  std::map<size_t, map::Speed> jams;
+};
+
+TEST_F(LastSealsJams, KeepTheirAgeThroughAnOutage) {
+  const uint32_t age_ms = region.seal().places().jam_age_ms();
+  region.change_owner_after_outage(330);
+  region.cross_for(30, roads);
+  EXPECT_EQ(held(), 2);
+  EXPECT_EQ(region.seal().places().with_old_jam_size(), 0);
+  EXPECT_NEAR(region.seal().places().jam_age_ms(), age_ms + 360'000, 2000);
+}
+
+TEST_F(LastSealsJams, StayWhileTheirCarsStand) {
+  region.change_owner_after_outage(135);
+  region.cross_for(200, roads, 6);
+  EXPECT_LT(region.speeds().speeds[roads[1]].kmh(), city().segment(SegmentId(roads[1])).free_flow.kmh() / 4);
+}
+
+TEST_F(LastSealsJams, AreHeldFor100SecondsAfterAnOutage) {
   region.change_owner_after_outage(135);
   region.cross_for(5, roads);
   EXPECT_EQ(held(), 2);

@@ -137,7 +137,7 @@ std::shared_ptr<Tracker> start_tracker(const Succession& start) {
   const Result<> restored = decoding.get().and_then([&](const auto& estimate) { return tracker->restore(estimate); });
   // New probes rebuild the speeds within a minute or two, which beats never sealing again.
   if (!restored) spdlog::warn("region {} starts from free flow: {}", region, restored.error().message);
-  if (start.gap) tracker->hold_jams();
+  if (start.gap) tracker->hold_jams(request.previous());
   return tracker;
 }
 

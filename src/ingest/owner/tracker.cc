@@ -77,6 +77,11 @@ Result<> Tracker::restore(const traffic::Estimate& estimate) {
   return traffic_.restore(estimate, start_.made_unix_ms());
 }
 
+void Tracker::hold_jams(const snapshot::pb::Seal& last) {
+  traffic_.hold_jams({last.fixes_unix_ms(), snapshot::places_of(last), last.places().jam_age_ms()},
+                     last.made_unix_ms());
+}
+
 Result<> Tracker::load(Keeper state, const pb::Steps& steps) {
   state(traffic_, jammed_);
   if (!state.has_loaded_all()) return error(Code::kDataLoss, "its whole state is of another build");

@@ -69,7 +69,7 @@ class Tracker {
   // fails, the tracker is of no use.
   Result<> load(Keeper state, const pb::Steps& steps);
   // As in RegionTraffic.
-  void hold_jams() { traffic_.hold_jams(); }
+  void hold_jams(const snapshot::pb::Seal& last);
   void note_renaming(int64_t unix_ms) { traffic_.note_renaming(unix_ms); }
 
   // Matches one or more successive reads, and returns how many of their fixes were not replayed.

@@ -33,6 +33,23 @@ void HeldJams::restore(const Estimate& estimate, int32_t now) {
   if (estimate.spells.empty()) grace_until_ = now + kGraceS;
 }
 
+void HeldJams::bridge_gap(const Places::Times& sealed, int32_t sealed_at) {
+  bridged_until_ = kNotBegun;
+  std::set<Square> with_old_jam;
+  for (const SquareFeed& place : sealed.entries) {
+    if (place.has_old_jam) with_old_jam.insert(place.square);
+  }
+  for (Jam& jam : jams_) {
+    if (!with_old_jam.contains(square_of(jam.index)))
+      jam.heard = std::max(jam.heard, sealed_at - static_cast<int32_t>(sealed.jam_age_ms / 1000));
+  }
+}
+
+bool HeldJams::awaits_drivers(SegmentId segment, int32_t now) const {
+  return now < bridged_until_ && segments_.contains(segment) &&
+         std::ranges::binary_search(jams_, segments_.index_of(segment), {}, &Jam::index);
+}
+
 bool HeldJams::is_from_before_renaming(int32_t heard, int32_t now) const {
   // By then its cars would count as parked under any name.
   constexpr int32_t kLongestRenamedS = 2 * 3600;
@@ -48,9 +65,10 @@ bool HeldJams::stands(const Jam& jam, int32_t heard, int32_t now, const Estimate
   constexpr double kSameRatio = 0.04;
   constexpr int32_t kLongestHeldS = 120;
   const Square square = square_of(jam.index);
-  const bool lacks_drivers = now < bridged_until_ || is_from_before_renaming(heard, now);
-  if (!lacks_drivers && places_.has_outlived(square, now - heard)) return false;
-  const bool is_unheard = lacks_drivers || now < grace_until_ || (heard == jam.heard && places_.is_starved(square));
+  const bool is_renamed = is_from_before_renaming(heard, now);
+  if (!is_renamed && places_.has_outlived(square, now - heard)) return false;
+  const bool is_unheard =
+      is_renamed || now < std::max(bridged_until_, grace_until_) || (heard == jam.heard && places_.is_starved(square));
   if (estimate.evidence[jam.index] != kJamEvidence) return is_unheard && estimate.evidence[jam.index] < kDrivenEvidence;
   const double ratio = estimate.speeds[jam.index].kmh() / jam.speed.kmh();
   const bool is_due = now - jam.since > kLongestHeldS && std::abs(ratio - 1) > kSameRatio;
@@ -64,7 +82,8 @@ void HeldJams::apply(std::span<const Jams::Jammed> found, int32_t now, Estimate&
   for (const Jam& jam : jams_) {
     int32_t& newest = heard.try_emplace(jam.index, jam.heard).first->second;
     // A restored one that is found only as it fades has no fix.
-    if (newest == INT32_MIN || is_from_before_renaming(jam.heard, now)) newest = std::max(newest, jam.heard);
+    if (newest == INT32_MIN || now < bridged_until_ || is_from_before_renaming(jam.heard, now))
+      newest = std::max(newest, jam.heard);
     if (!stands(jam, newest, now, estimate)) continue;
     estimate.speeds[jam.index] = jam.speed;
     estimate.waits[jam.index] = jam.wait;

@@ -21,9 +21,11 @@ class HeldJams {
 
   // Call it first, once the places are restored.
   void restore(const Estimate& estimate, int32_t now);
-  // It is not known who is in the jams, nor when they were heard. They stand until that can be known again, which
-  // counts from the next estimate, since an outage lies before that.
-  void bridge_gap() { bridged_until_ = kNotBegun; }
+  // The jams are those of a later seal, made at `sealed_at`, and it is not known who is in them. They stand until that
+  // can be known again, which counts from the next estimate, since an outage lies before that.
+  void bridge_gap(const Places::Times& sealed, int32_t sealed_at);
+  // Meanwhile, a car that stands in one is taken to have driven in.
+  bool awaits_drivers(SegmentId segment, int32_t now) const;
   // All drivers got new hashes so long ago. Cars that have stood since look parked, so a jam that was last heard
   // before then stands until somebody drives the road. Its place grows old meanwhile.
   void note_renaming(int64_t ago_s) { renamed_ago_s_ = ago_s; }
