@@ -20,4 +20,4 @@ Of the 17 places, three are far from any road where a car may stand. At the othe
 ban or a dead end beside a street. A car [must be on one side](use-driver-jumps-barrier.md) of those, and nothing tells which. Counting ways in as equally near within 3 m and not 2 gave 0.135%.
 A driver's earlier fixes would tell.
 
-Test: `GpsNoise.MovingAPointByThreeMetresRarelyChangesATimeByHalfAMinute` expects this one share to miss 0.1%, and to stay under 0.2%.
+Test: `GpsNoise.MovingAPointByThreeMetresRarelyChangesATimeByHalfAMinute` expects this one share to stay under 0.2%, and to miss 0.1% on 150,000 junctions. On 10,000 it passed by chance, at 0.090%, once roads were cut beside toll booths.

@@ -10,6 +10,9 @@ namespace {
 using map::Segment;
 using Nodes = std::span<const NodeIndex>;
 
+// A road is cut beside a booth only if that frees more than this of its toll.
+constexpr double kLeastFreedM = 200;
+
 // Calls `visit` with each stretch of the way whose nodes are all in the file. No road is drawn across a gap.
 template <typename Visit>
 void for_each_stretch(const Extract& extract, const Way& way, Visit visit) {
@@ -82,7 +85,25 @@ class Cutter {
         if (via.valid() && uses[via] == Use::kShape) uses[via] = Use::kJunction;
       }
     }
+    for (const Way& way : extract_.ways)
+      for_each_stretch(extract_, way, [&](Nodes stretch) { cut_beside_booths(stretch, uses); });
     return uses;
+  }
+
+  // A segment has a toll as a whole.
+  void cut_beside_booths(Nodes stretch, IdVector<NodeIndex, Use>& uses) const {
+    const auto is_junction = [&](NodeIndex node) { return uses[node] == Use::kJunction; };
+    for (auto booth = stretch.begin(); booth != stretch.end(); ++booth) {
+      if (!lone_booths_.contains(*booth)) continue;
+      if (booth != stretch.begin()) {
+        const Nodes before{std::find_if(std::reverse_iterator{booth}, stretch.rend(), is_junction).base() - 1, booth};
+        if (extract_.length_m(before) > kLeastFreedM) uses[before.back()] = Use::kJunction;
+      }
+      if (booth + 1 != stretch.end()) {
+        const Nodes after{booth + 1, std::find_if(booth + 1, stretch.end(), is_junction) + 1};
+        if (extract_.length_m(after) > kLeastFreedM) uses[after.front()] = Use::kJunction;
+      }
+    }
   }
 
   void add_junctions() {

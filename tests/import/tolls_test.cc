@@ -50,6 +50,13 @@ TEST(Tolls, TheRoadToABoothIsFree) {
   test::expect_known_bug("refix-toll-listed-before-booth", !lone.segment("AX").has_toll);
 }
 
+TEST(Tolls, ALongRoadHasItsTollOnlyBesideTheBooth) {
+  const Streets streets = DrawnOsm{{"A       P X N       B"}}.way("APXNB").node('X', "barrier=toll_booth").import();
+  ASSERT_EQ(streets.route('A', 'B'), "APNB");
+  for (const char* free : {"AP", "PA", "NB", "BN"}) EXPECT_FALSE(streets.segment(free).has_toll);
+  for (const char* paid : {"PN", "NP"}) EXPECT_TRUE(streets.segment(paid).has_toll);
+}
+
 TEST(Tolls, OneAtSomeHoursCountsIfItIsForTheVehicle) {
   EXPECT_EQ(tolled("toll=no,toll:conditional=yes @ (07:00-19:00)", ""), "<>");
   EXPECT_EQ(tolled("toll:conditional=yes @ (weight>7.5)", ""), "");

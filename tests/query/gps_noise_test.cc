@@ -53,9 +53,9 @@ class GpsNoise : public testing::TestWithParam<const char*> {
   }
 
   // The share of times that change by much, to or from random places, when a point on a junction is moved.
-  double share_changed(const map::SnapRule& rule, bool with_heading, bool as_source) {
+  double share_changed(const map::SnapRule& rule, bool with_heading, bool as_source, int junctions = kJunctions) {
     int changed = 0;
-    for (int trial = 0; trial < kJunctions; ++trial) {
+    for (int trial = 0; trial < junctions; ++trial) {
       const map::Pose pose = map::pose_at(map_, {random_segment(), random_.chance(0.5) ? uint16_t{0} : kEnd});
       map::Pin exact{.place = pose.place, .rule = &rule};
       if (with_heading) exact.heading = pose.heading;
@@ -70,7 +70,7 @@ class GpsNoise : public testing::TestWithParam<const char*> {
         changed += std::abs(time(exact) - time(moved)) > kLargeChangeMs ? 1 : 0;
       }
     }
-    return static_cast<double>(changed) / (kJunctions * kPartners);
+    return static_cast<double>(changed) / (junctions * kPartners);
   }
 
   // Drives the fastest route between two random places, under unchanging traffic, and asks once on each segment.
@@ -146,10 +146,14 @@ TEST_P(GpsNoise, MovingAPointByThreeMetresRarelyChangesATimeByHalfAMinute) {
       fmt::print("{}, {} {} a heading: {:.3f}% changed, and {:.3f}% by the first rule\n", GetParam(),
                  as_source ? "sources" : "targets", with_heading ? "with" : "without", 100 * share, 100 * plain_share);
       const bool is_known = as_source && !with_heading && GetParam() == std::string_view{"porto"};
-      if (is_known) test::expect_known_bug("use-no-heading-beside-barrier", share < kMostLargeChanges);
       EXPECT_LT(share, kMostLargeChanges * (is_known ? 2 : 1));
       EXPECT_GT(plain_share, kMostLargeChanges) << "the test would miss a rule that knows no junctions";
     }
+  }
+  // The usual sample is too small to show it whichever junctions are drawn.
+  if (GetParam() == std::string_view{"porto"}) {
+    test::expect_known_bug("use-no-heading-beside-barrier",
+                           share_changed(map::kSnapRule, false, true, 15 * kJunctions) < kMostLargeChanges);
   }
 }
 
