@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <set>
+#include <span>
 
 #include "snapshot/places.h"
 
@@ -18,5 +20,11 @@ class VendorCover {
  private:
   std::set<Square> kept_by_probes_;
 };
+
+// Makes the vendors' ages in a seal those of the speeds that it has borrowed. A square that `is_shared` with cars stays
+// a vendor's only if it is one's in the lenders' seals too, and is then no younger than it is there. A lender has
+// dropped its probes only if they were older than `old_after` when it was sealed.
+void borrow_vendors(std::span<const pb::Seal* const> lenders, const std::function<bool(Square)>& is_shared,
+                    Duration old_after, pb::Seal& seal);
 
 }  // namespace kestrel::snapshot

@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 
 #include "snapshot/format.h"
+#include "snapshot/snapshot.h"
+#include "snapshot/vendor_cover.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
 
@@ -25,6 +27,8 @@ struct Side {
   uint32_t usual_drivers = 5;
   bool has_old_jam = false;
   bool is_undated = false;
+  std::optional<Duration> vendors_age;
+  Duration seals_age = 0s;
 };
 
 class Borrowing : public testing::Test {
@@ -48,13 +52,18 @@ class Borrowing : public testing::Test {
     draft.estimate = {.speeds = std::vector(size, map::Speed::from_kmh(side.kmh)),
                       .evidence = std::vector(size, side.evidence),
                       .waits = std::vector<map::Wait>(size)};
-    draft.seal.set_made_unix_ms(kNowMs);
+    draft.seal.set_made_unix_ms(kNowMs - to_ms(side.seals_age));
     draft.seal.set_fixes_unix_ms(kNowMs - to_ms(side.age));
     const SquareFeed place{.square = square(),
                            .undated = side.is_undated,
                            .usual_drivers = side.usual_drivers,
                            .has_old_jam = side.has_old_jam};
     snapshot::set_places({&place, 1}, draft.seal);
+    if (side.vendors_age) {
+      snapshot::pb::VendorPlaces& vendor = *draft.seal.add_vendors();
+      vendor.set_unix_ms(kNowMs - to_ms(*side.vendors_age));
+      vendor.add_square_steps(square().key);
+    }
     return draft;
   }
 
@@ -75,6 +84,15 @@ class Borrowing : public testing::Test {
     return draft;
   }
   double kmh(Profile profile, Side own, Side cars) const { return borrow(profile, own, cars).estimate.speeds[0].kmh(); }
+  // Of the motorbikes' street, whose own feed is dead, and whose own region has a vendor's file of just now.
+  Duration age_beside(Side cars) const {
+    snapshot::Snapshot one;
+    const snapshot::pb::Seal& seal = *one.manifest.add_seals() =
+        borrow(kMotorbike, {.age = cars.age, .vendors_age = 0s}, cars).seal;
+    one.freshness.add({Instant{}, Instant{} - 1ms * (kNowMs - seal.fixes_unix_ms())});
+    one.index_places();
+    return Instant{} - one.places.oldest_of(std::array{square().centre()}).as_of;
+  }
   void set_for_cars(snapshot::SetSpeed set) {
     set.segment = map_.region(region_of(kCar)).segments.first;
     overrides_ = {std::make_shared<const std::vector<snapshot::SetSpeed>>(
@@ -132,6 +150,29 @@ TEST_F(Borrowing, SoDoMotorbikes) {
 TEST_F(Borrowing, APlaceIsAsBusyAsItsBusierSide) {
   const Draft draft = borrow(kTaxi, {.age = 56s}, {.age = 60s, .usual_drivers = 90});
   EXPECT_NEAR(snapshot::places_of(draft.seal).at(0).usual_drivers, 90, 9);
+}
+
+TEST_F(Borrowing, AVendorsAgeComesNoSoonerThanItsSpeeds) {
+  EXPECT_EQ(age_beside({.age = 20min}), 20min);
+  EXPECT_EQ(age_beside({.age = 20min, .vendors_age = 5min}), 5min);
+  EXPECT_EQ(age_beside({.age = 20min, .vendors_age = 0s}), 0s);
+}
+
+TEST_F(Borrowing, AVendorDoesNotDateTheProbesOfALenderThatHasStopped) {
+  EXPECT_EQ(age_beside({.age = 11min, .vendors_age = 3min, .seals_age = 3min}), 11min);
+  EXPECT_EQ(age_beside({.age = 13min, .vendors_age = 3min, .seals_age = 3min}), 3min);
+}
+
+TEST_F(Borrowing, AVendorDoesNotDateAPlaceWhereAnyLenderKeepsDeadProbes) {
+  const snapshot::pb::Seal west = draft_of(kCar, {.age = 20min, .vendors_age = 0s}).seal;
+  const auto is_dated_beside = [&](Side side) {
+    const snapshot::pb::Seal east = draft_of(kCar, side).seal;
+    snapshot::pb::Seal own = west;
+    snapshot::borrow_vendors(std::array{&west, &east}, [](Square) { return true; }, 9min, own);
+    return std::ranges::any_of(own.vendors(), &snapshot::pb::VendorPlaces::square_steps_size);
+  };
+  EXPECT_FALSE(is_dated_beside({.age = 20min}));
+  EXPECT_TRUE(is_dated_beside({.age = 20min, .vendors_age = 0s}));
 }
 
 TEST_F(Borrowing, NoOverrideIsLentButASpeedFileOfTheLastFormat) {

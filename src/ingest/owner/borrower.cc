@@ -4,6 +4,7 @@
 
 #include "base/timers.h"
 #include "ingest/owner/evidence_format.h"
+#include "snapshot/vendor_cover.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -86,6 +87,9 @@ void Borrower::prepare() {
   for (const auto& [square, regions] : map_.of(region_).region_grid().by_square()) {
     if (std::ranges::count(regions, region_) != 0) own_squares_.insert(square);
   }
+  for (const auto& [square, regions] : map_.of(Profile::kCar).region_grid().by_square()) {
+    if (own_squares_.contains(square)) shared_squares_.insert(square);
+  }
 }
 
 std::span<const traffic::BorrowedSpeeds::Twin> Borrower::twins() {
@@ -151,6 +155,14 @@ Borrower::Lags Borrower::merge_places(snapshot::pb::Seal& seal) const {
   return lags;
 }
 
+void Borrower::merge_vendors(snapshot::pb::Seal& seal) const {
+  std::vector<const snapshot::pb::Seal*> lenders;
+  lenders.reserve(loans_.size());
+  for (const auto& [region, loan] : loans_) lenders.push_back(&loan.lender.seal());
+  const auto is_shared = [this](Square square) { return shared_squares_.contains(square); };
+  snapshot::borrow_vendors(lenders, is_shared, traffic::Places::kOldAfter, seal);
+}
+
 Borrower::Lag Borrower::lag_at(const Lags& lags, SegmentId id) const {
   const auto found = lags.find(Square::at(map_.junction(map_.segment(id).tail)));
   return found == lags.end() ? Lag{} : found->second;
@@ -184,6 +196,7 @@ void Borrower::apply(const std::vector<Delivery>& deliveries, Draft& draft) {
   if (!twins_) prepare();
   if (draft.is_checkpoint) draft.unborrowed = replaceable_part(draft.estimate);
   const Lags lags = merge_places(draft.seal);
+  merge_vendors(draft.seal);
   drop_old_evidence(lags, draft.estimate);
   draft.is_lent = twins_->apply({.of_cars = [&](SegmentId car) { return speed_of(car, lags); },
                                  .lagging = [&](SegmentId own) { return lag_at(lags, own).side; }},

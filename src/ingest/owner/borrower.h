@@ -14,8 +14,8 @@ namespace kestrel::ingest {
 inline auto decode_for_seals(const map::Map& /*map*/, std::string_view blob) { return snapshot::decode_override(blob); }
 
 // Gives the drafts of a region of taxis or motorbikes the traffic of the cars' last seals, from before any override,
-// and the times of their places. A seal then holds both, so it is no younger than what it has borrowed. Use from one
-// thread at a time.
+// and the times of their places and vendors. A seal then holds both, so it is no younger than what it has borrowed. Use
+// from one thread at a time.
 class Borrower {
  public:
   // A lender's seal, with the blobs that were lacking, and its overrides.
@@ -56,6 +56,7 @@ class Borrower {
   Result<> take(const Delivery& delivery);
   Result<snapshot::Measured> measured_in(const Delivery& delivery, const snapshot::RegionSpeeds& sealed) const;
   Lags merge_places(snapshot::pb::Seal& seal) const;
+  void merge_vendors(snapshot::pb::Seal& seal) const;
   Lag lag_at(const Lags& lags, SegmentId id) const;
   void drop_old_evidence(const Lags& lags, traffic::Estimate& estimate) const;
   traffic::CarSpeed speed_of(SegmentId car, const Lags& lags) const;
@@ -63,9 +64,11 @@ class Borrower {
   const map::Map map_;
   const RegionId region_;
   std::map<RegionId, Loan> loans_;
-  // These two are made when they are first needed.
+  // These are made when they are first needed.
   std::optional<traffic::BorrowedSpeeds> twins_;
   std::set<Square> own_squares_;
+  // Those of them that a region of the cars has too.
+  std::set<Square> shared_squares_;
 };
 
 }  // namespace kestrel::ingest
