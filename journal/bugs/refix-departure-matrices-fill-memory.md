@@ -8,8 +8,8 @@ Status: fixed. Found by a tester (a model).
 
 **Fix.** Before it first waits, such a matrix reserves 28 bytes a pair from a budget of the node's, or is refused. The node now grows by 0.8 GB, where one call alone takes 0.5 GB.
 
-**Test.** `Engine.RefusesALargeMatrixThatHasNoRoomToWaitForSlots`.
+**Test.** `Engine.RefusesLargeCallsThatHaveNoRoomToWait`.
 
 **Cost.** Only seven of the largest matrices can wait at once, so 193 of the 200 get `resource_exhausted`, with `Retry-After`.
 
-**Not counted** (read, not tried): the finished results of a batch that waits, and a live matrix that waits for other nodes.
+**Not counted** (read, not tried): a live matrix that waits for other nodes.

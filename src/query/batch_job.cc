@@ -8,6 +8,7 @@
 #include "query/fleet_job.h"
 #include "query/limits.h"
 #include "query/metrics/metric_call.h"
+#include "query/metrics/metric_keeper.h"
 #include "query/old_nodes.h"
 #include "query/piece_shapes.h"
 #include "query/route_job.h"
@@ -27,11 +28,25 @@ constexpr size_t kCrossingCallsAtOnce = 16;
 constexpr Duration kPatienceForRoom = 5s;
 // A server sends no larger answer. The limits on a request bound its matrices, but not how long its routes are.
 constexpr size_t kMostRouteMiB = 192;
+// A batch counts for no more while it waits, so that the largest still fits on an idle node.
+constexpr size_t kMostWaitingBytes = size_t{128} << 20;
+// About what a result takes beside its lists, and what a matrix takes for each of its points.
+constexpr size_t kBytesOfResult = 512;
+constexpr size_t kBytesOfPoint = 64;
+constexpr auto kRetryAfter = 1s;
 
 // In memory, which is about as much as in JSON.
 size_t bytes_of(const v1::RouteResponse& route) {
   if (route.segments().empty() && route.alternatives().empty()) return route.polyline().size();
   return route.SpaceUsedLong() + sizeof(uint32_t) * (route.segments_size() + route.segment_times_ms_size());
+}
+
+size_t bytes_of(const v1::MatrixResponse& matrix) {
+  return sizeof(int32_t) * (matrix.durations_ms_size() + matrix.low_ms_size() + matrix.high_ms_size() +
+                            matrix.metric_indexes_size()) +
+         sizeof(double) * matrix.distances_m_size() +
+         kBytesOfPoint * (matrix.unplaced_size() + matrix.source_positions_size() + matrix.target_positions_size() +
+                          matrix.unreachable_size() + matrix.moved_size() + matrix.off_road_size());
 }
 
 Placer placer_of(const Staged& staged) { return {staged.costs, snapshot::snap_rule_of(staged.snapshot->manifest)}; }
@@ -71,9 +86,11 @@ void BatchJob::settle(int call, auto answer) {
 void BatchJob::count_result(int call) {
   if (result(call).has_error()) {  // In a share from a node of 0.9.0, it may be for a lost region.
     Error failure = client::error_in(result(call).error());
+    if (failure.code == Code::kResourceExhausted) failure.retry_after = kRetryAfter;  // A result has no field for it.
     if (is_transient(failure.code) && !is_refusal_to_be_degraded(failure)) stop(std::move(failure));
     return;
   }
+  bytes_of_matrices_ += bytes_of(result(call).matrix());
   bytes_of_routes_ += bytes_of(result(call).route());
   if (bytes_of_routes_ > kMostRouteMiB << 20)
     stop(error(Code::kInvalidArgument, "the routes of a batch exceed {} MiB; split it", kMostRouteMiB).value());
@@ -90,6 +107,16 @@ void BatchJob::give_up(const std::exception& problem) {
 
 bool BatchJob::goes_on() {
   if (!stopped_ && tools_.scope.now() >= deadline_) stopped_ = {Code::kDeadlineExceeded, "the batch took too long"};
+  return !stopped_;
+}
+
+// Other batches start while this one waits, so the number of threads does not bound what they hold.
+bool BatchJob::may_wait() {
+  if (stopped_ || tools_.metrics == nullptr) return !stopped_;
+  if (!room_) room_.emplace(tools_.metrics->unfinished_answers());
+  const size_t bytes = bytes_of_routes_ + bytes_of_matrices_ + kBytesOfResult * request_.calls_size();
+  if (!room_->try_set(std::min(bytes, kMostWaitingBytes)))
+    stop({Code::kResourceExhausted, "too many large batches are waiting for metrics or other nodes", kRetryAfter});
   return !stopped_;
 }
 
@@ -260,7 +287,7 @@ net::Task<Result<>> BatchJob::finish(Instant deadline) {
     for (const auto& ended : lanes) tools_.scope.spawn(work_off_crossing_calls(deadline, ended));
     const std::vector<Share> sent = std::exchange(shares_, {});
     for (const Share& share : sent) {
-      if (stopped_) break;
+      if (!may_wait()) break;
       Result<v1::BatchResponse> reply = co_await share.reply;
       try {
         accept(share, std::move(reply), deadline);
@@ -277,7 +304,7 @@ net::Task<Result<>> BatchJob::finish(Instant deadline) {
 }
 
 net::Task<> BatchJob::work_off_crossing_calls(Instant deadline, net::Future<std::monostate> ended) {
-  while (!crossing_.empty() && outcome_ && !stopped_ && pace_ != Pace::kWindingDown && tools_.scope.now() < deadline) {
+  while (!crossing_.empty() && outcome_ && pace_ != Pace::kWindingDown && tools_.scope.now() < deadline && may_wait()) {
     const int call = crossing_.back();
     crossing_.pop_back();
     try {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "net/byte_budget.h"
 #include "query/job_tools.h"
 
 namespace kestrel::query {
@@ -47,6 +48,7 @@ class BatchJob {
   void stop(Error failure);
   void give_up(const std::exception& problem);
   bool goes_on();
+  bool may_wait();
   Indexes check_open_calls();
   void send_shares_by_node(ByRegion away, Instant deadline);
   void send_shares_by_region(const ByRegion& away, Instant deadline);
@@ -69,6 +71,9 @@ class BatchJob {
   Instant deadline_;
   v1::BatchResponse response_;
   size_t bytes_of_routes_ = 0;
+  size_t bytes_of_matrices_ = 0;
+  // For its results so far, once it has waited.
+  std::optional<net::ByteBudget::Share> room_;
   std::optional<Error> stopped_;
   std::vector<Share> shares_;
   // Open calls that need a region which is not held or not customized, and that are in no share.

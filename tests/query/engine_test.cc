@@ -175,7 +175,7 @@ std::string without_snapshot(Result<Response> answer) {
   return answer->ShortDebugString();
 }
 
-TEST(Engine, RefusesALargeMatrixThatHasNoRoomToWaitForSlots) {
+TEST(Engine, RefusesLargeCallsThatHaveNoRoomToWait) {
   const map::Map map = test::make_map(test::grid_network(4, 4, 500, Coordinate::from_degrees(10, 45)));
   Staged staged = stage(map, 7, [](SegmentId) { return map::Speed::from_kmh(36); });
   std::const_pointer_cast<snapshot::Snapshot>(staged.snapshot)->manifest.set_version(snapshot::manifest_version(1));
@@ -195,25 +195,41 @@ TEST(Engine, RefusesALargeMatrixThatHasNoRoomToWaitForSlots) {
   const snapshot::Feed feed{thread.loop(), {.source_urls = {ingest.url()}}};
   MetricKeeper keeper{shelf, views, feed, {.budget_bytes = 1 << 30}};
   Engine engine{thread.loop(), shelf, views, 10min, &keeper};
-  const auto ask = [&](int side) {
+  const auto matrix = [](int side, Duration until_departure) {
     v1::MatrixRequest request;
-    request.set_depart_unix_ms(unix_now_ms() + to_ms(24h));
+    if (until_departure > 0s) request.set_depart_unix_ms(unix_now_ms() + to_ms(until_departure));
     for (int i = 0; i < side; ++i) *request.add_sources() = point_at(Coordinate::from_degrees(10, 45));
     *request.mutable_targets() = request.sources();
-    const auto answer = std::make_shared<std::promise<Result<v1::MatrixResponse>>>();
+    return request;
+  };
+  const auto ask = [&]<typename Response>(const auto& request, const Response& /*kind*/) {
+    const auto answer = std::make_shared<std::promise<Result<Response>>>();
     thread.run([&] {
-      engine.answer(request, Terms{0, {}, BootClock::now() + net::kPatience},
-                    Done<v1::MatrixResponse>{[answer](auto got) { answer->set_value(std::move(got)); }});
+      engine.answer(request, BatchTerms{{0, {}, BootClock::now() + net::kPatience}},
+                    Done<Response>{[answer](auto got) { answer->set_value(std::move(got)); }});
     });
-    return answer->get_future().get();
+    Result<Response> got = answer->get_future().get();
+    EXPECT_TRUE(got || got.error().retry_after > 0s) << got.error().message;
+    return got;
+  };
+  const auto alone = [&](const v1::MatrixRequest& call) { return ask(call, v1::MatrixResponse{}); };
+  const auto batch = [&](const std::vector<v1::MatrixRequest>& calls) {
+    v1::BatchRequest request;
+    for (const v1::MatrixRequest& call : calls) *request.add_calls()->mutable_matrix() = call;
+    return ask(request, v1::BatchResponse{});
   };
 
   net::ByteBudget::Share others{keeper.unfinished_answers()};
   others.set(size_t{1} << 30);
-  EXPECT_THAT(ask(100), FailsWith(Code::kResourceExhausted, "waiting for slots"));
-  EXPECT_TRUE(ask(10));
+  EXPECT_THAT(alone(matrix(100, 24h)), FailsWith(Code::kResourceExhausted, "waiting for slots"));
+  EXPECT_THAT(batch({matrix(100, 24h)}), FailsWith(Code::kResourceExhausted, "waiting for slots"));
+  EXPECT_THAT(batch({matrix(200, 0s), matrix(1, 26h)}), FailsWith(Code::kResourceExhausted, "batches are waiting"));
+  EXPECT_TRUE(alone(matrix(10, 28h)));
+  EXPECT_TRUE(batch({matrix(10, 0s), matrix(1, 30h)}));
+  EXPECT_TRUE(batch({matrix(200, 0s)}));
   others.set(0);
-  EXPECT_TRUE(ask(100));
+  EXPECT_TRUE(alone(matrix(100, 24h)));
+  EXPECT_TRUE(batch({matrix(200, 0s), matrix(100, 26h)}));
   thread.stop();
   ingest.stop();
 }

@@ -92,7 +92,7 @@ bool MetricCall<In, Out>::reserve_room_to_wait() {
 template <typename In, typename Out>
 net::Task<Result<>> MetricCall<In, Out>::solve(Instant deadline) {
   if (has_work() && !reserve_room_to_wait())
-    answer_ = tl::unexpected{Error{Code::kResourceExhausted, "too many large matrices are waiting for slots", 1s}};
+    co_return tl::unexpected{Error{Code::kResourceExhausted, "too many large matrices are waiting for slots", 1s}};
   while (has_work()) {
     const Result<> ready = co_await view_->make_ready(deadline);
     if (!ready) co_return ready;
