@@ -34,6 +34,7 @@ struct Driving {
   double seconds() const { return std::max(moving_s + waiting_s, moving_s / 2); }
   // With the waits, and 0 if there are no roads.
   double pace() const { return unhindered_s == 0 ? 0 : seconds() / unhindered_s; }
+  bool operator==(const Driving&) const = default;
 
   double moving_s = 0;
   double waiting_s = 0;
@@ -147,6 +148,69 @@ void scale_hours(const FlowMeans& before, const FlowMeans& after, Week& week) {
     HourBlend blend;
     blend.add(week, before, key, 1);
     blend.write(week, after, key);
+  });
+}
+
+// One figure of a week: before it left a map, as the way out and back alone would leave it, and as it has come back.
+template <typename T>
+struct RoundTrip {
+  auto transform(const auto& read) const {
+    return RoundTrip<decltype(read(former))>{read(former), read(echo), read(back)};
+  }
+
+  T former;
+  T echo;
+  T back;
+};
+
+struct Mean {
+  float value = 0;
+  float weight = 0;
+};
+
+// The former mean, changed only by what sets the one that came back apart from the echo.
+Mean restored(RoundTrip<Mean> trip) {
+  const auto [former, echo, back] = trip;
+  const float gained = std::max(back.weight - echo.weight, 0.F);
+  const float weight = former.weight + gained;
+  if (back.weight == 0 || weight == 0) return former;
+  const float drift = echo.weight == 0 ? 0 : back.value - echo.value;
+  const float value =
+      std::lerp(former.value, back.value - drift, gained / weight) + std::min(back.weight / weight, 1.F) * drift;
+  // A blend may have fallen by more than all that this part of it had.
+  const float least = std::min(former.value, back.value);
+  return {std::max(value, std::min(least, least * former.weight / weight)), weight};
+}
+
+RoadMean restored(RoundTrip<RoadMean> trip) {
+  const auto mean_of = [&](float Going::* figure) {
+    return restored(trip.transform([=](RoadMean road) { return Mean{road.going().*figure, road.passages()}; }));
+  };
+  const Mean pace = mean_of(&Going::pace);
+  RoadMean road;
+  road.add({pace.value, mean_of(&Going::wait_s).value}, pace.weight);
+  return road;
+}
+
+void restore_hours(const map::Map& map, RegionId region, RoundTrip<const Week*> weeks, Week& week) {
+  const auto sides = weeks.transform([&](const Week* side) { return std::pair{side, FlowMeans{map, region, *side}}; });
+  const FlowMeans means{map, region, week};
+  for_each_flow(week, [&](FlowKey key) {
+    const auto pace = static_cast<float>(means.of(key).pace());
+    if (pace == 0) return;
+    const auto rhythms = sides.transform([key](const auto& side) {
+      return [hours = hours_of(*side.first, key), usual = static_cast<float>(side.second.of(key).pace())](Hour hour) {
+        return usual == 0 ? Mean{} : Mean{hours(hour).pace() / usual, hours(hour).minutes()};
+      };
+    });
+    // If not, its hours differ from the echo only by a clock, or by what other regions' roads have blended in.
+    const bool has_learned = means.of(key) != sides.former.second.of(key);
+    const uint32_t flow = week.find_patch(key.patch_key) * Patch::kFlows + key.flow;
+    for_each_hour([&](Hour hour) {
+      const RoundTrip<Mean> trip = rhythms.transform([hour](const auto& rhythm) { return rhythm(hour); });
+      const Mean multiple = has_learned || trip.former.weight == 0 ? restored(trip) : trip.former;
+      if (multiple.weight > 0) week.edit_mean(flow, hour).add(pace * multiple.value, multiple.weight);
+    });
   });
 }
 
@@ -264,10 +328,8 @@ void carry_week(const map::Map& from, RegionId source, const Week& known, const 
   const auto slots_ahead = [&](FlowKey key, FlowKey old_key) {
     const uint32_t old = known.find_patch(old_key.patch_key);
     if (old == Week::kNoPatch || probes.find_patch(old_key.patch_key) == Week::kNoPatch) return 0;
-    const int64_t unix_s = now * kSlotMs / 1000;
-    const int64_t ahead_s = map::local_time(to, week.patches()[week.find_patch(key.patch_key)].locale, unix_s).seconds -
-                            map::local_time(from, known.patches()[old].locale, unix_s).seconds;
-    return static_cast<int>(slot_at(ahead_s * 1000 + kSlotMs / 2));
+    return static_cast<int>(local_slot(to, week.patches()[week.find_patch(key.patch_key)].locale, now) -
+                            local_slot(from, known.patches()[old].locale, now));
   };
   const FlowMeans before{from, source, known};
   const FlowMeans after{to, region, week};
@@ -285,7 +347,16 @@ void carry_week(const map::Map& from, RegionId source, const Week& known, const 
   carried.week.rest_on(known.half_hours());
 }
 
-void restore_week(const map::Map& map, RegionId region, Week former, Carried& carried) {
+void echo_week(const map::Map& map, RegionId region, const Week& former, const map::Map& other, RegionId through,
+               Carried& carried) {
+  Carried there;
+  carry_week(map, region, former, {}, other, through, 0, there);
+  Carried back{.week = std::move(carried.echo)};
+  carry_week(other, through, there.week, {}, map, region, 0, back);
+  carried.echo = std::move(back.week);
+}
+
+void restore_week(const map::Map& map, RegionId region, const Week& former, Carried& carried) {
   Week& week = carried.week;
   // These hours were not shifted on the way out, and below feature level 2 cannot be told from what probes have added.
   if (former.is_vendors_alone()) {
@@ -296,7 +367,20 @@ void restore_week(const map::Map& map, RegionId region, Week former, Carried& ca
     });
   }
   week.note(former.sources());
-  take_week(map, region, std::move(former), Week::Taking::kShortfall, week);
+  week.rest_on(former.half_hours());
+  for (const Patch& patch : former.patches()) week.find_or_add(patch);
+  week.roads.resize(former.roads.size());
+  carried.echo.roads.resize(former.roads.size());
+
+  const Week back = week;
+  const RoundTrip<const Week*> weeks{&former, &carried.echo, &back};
+  for (size_t index = 0; index < week.roads.size(); ++index) {
+    const RoundTrip<RoadMean> trip = weeks.transform([index](const Week* side) { return side->roads[index]; });
+    // Such a road was part of a longer one there, whose rest may be another region's, and so not in the echo.
+    week.roads[index] = carried.echo.lacks_road_of(former, index) ? trip.former : restored(trip);
+  }
+  week.hours = {};
+  restore_hours(map, region, weeks, week);
 }
 
 }  // namespace kestrel::history

@@ -26,6 +26,8 @@ struct Carried {
   Week week;
   // The keys of those whose hours were all moved to another clock.
   std::set<uint32_t> shifted_patches;
+  // In a roll-back: what `week` would be, had nothing been learned on the other map.
+  Week echo;
 };
 
 // Adds to the week of a region of `to` what a region of another map knows of the same roads and patches. Roads
@@ -35,7 +37,12 @@ struct Carried {
 void carry_week(const map::Map& from, RegionId source, const Week& known, const Week& probes, const map::Map& to,
                 RegionId region, Slot now, Carried& carried);
 
-// Makes up what a week has lost, on its way to another map and back, of what the region knew before.
-void restore_week(const map::Map& map, RegionId region, Week former, Carried& carried);
+// Adds to the echo what is left of the region's former week after the way to one region of another map and back.
+void echo_week(const map::Map& map, RegionId region, const Week& former, const map::Map& other, RegionId through,
+               Carried& carried);
+
+// Undoes what the way to another map and back has dropped or blended: the week becomes `former`, which has roads, with
+// what was learned there.
+void restore_week(const map::Map& map, RegionId region, const Week& former, Carried& carried);
 
 }  // namespace kestrel::history

@@ -43,10 +43,18 @@ struct Driven {
   float free_flow_s = 0;
 };
 
+map::LocalTime middle_of(const map::Map& map, map::LocaleId locale, Slot slot) {
+  return map::local_time(map, locale, (slot * kSlotMs + kSlotMs / 2) / 1000);
+}
+
 }  // namespace
 
+Slot local_slot(const map::Map& map, map::LocaleId locale, Slot slot) {
+  return slot_at(middle_of(map, locale, slot).seconds * 1000);
+}
+
 Hour Hour::of(const map::Map& map, map::LocaleId locale, Slot slot) {
-  const map::LocalTime time = map::local_time(map, locale, (slot * kSlotMs + kSlotMs / 2) / 1000);
+  const map::LocalTime time = middle_of(map, locale, slot);
   return {time.kind_of_day(), time.minute_of_day() / 30};
 }
 

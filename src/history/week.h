@@ -23,6 +23,9 @@ constexpr int kDayParts = 8;
 constexpr int kSlotsInPart = kSlotsInDay / kDayParts;
 using DayParts = std::bitset<kDayParts>;
 
+// The half hour of a place's clock, counted from 1970, that has the slot's middle.
+Slot local_slot(const map::Map& map, map::LocaleId locale, Slot slot);
+
 // Where a slot falls in one place's week.
 struct Hour {
   static Hour of(const map::Map& map, map::LocaleId locale, Slot slot);

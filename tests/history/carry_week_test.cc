@@ -87,9 +87,9 @@ class CarriedWeek : public testing::Test {
     return seal(map, request).week;
   }
 
-  map::Map map_ahead_by(int hours) {
+  map::Map map_ahead_by(int hours, int minutes = 0) {
     map::RoadNetwork network = test::grid_network(2, 2);
-    network.clock_changes.front().offset_s = hours * 3600;
+    network.clock_changes.front().offset_s = hours * 3600 + minutes * 60;
     map::Map map = test::make_map(std::move(network));
     maps_.add(map);
     return map;
@@ -115,6 +115,44 @@ TEST_F(CarriedWeek, ARollBackBringsBackTheRoadsThatTheOtherMapLacked) {
   const pb::Week back = seal(whole_.map(), inheriting(shorter_.map(), there, learned())).week;
   EXPECT_NEAR(usual_pace(whole_, back, "AB"), 2, 0.1);
   EXPECT_NEAR(usual_pace(whole_, back, "BC"), 6, 0.3);
+}
+
+TEST_F(CarriedWeek, ARollBackPartsRushesThatTheOtherMapBlendedAndKeepsWhatItLearned) {
+  const auto town_of = [this](map::RoadClass kind) {
+    const auto retag = [kind](std::string_view, map::Segment& segment) { segment.road_class = kind; };
+    Town town{"A-B", {.origin = Coordinate::from_degrees(10.005, 45), .column_m = 100, .kmh = 2, .edit = retag}};
+    maps_.add(town.map());
+    return town;
+  };
+  const Town good = town_of(map::RoadClass::kPrimary);
+  const Town bad = town_of(map::RoadClass::kResidential);
+  const SegmentId east = good.segment("AB");
+  const SegmentId west = good.segment("BA");
+  const pb::Week before = imported(good.map(), {typical(good.map(), east, 1, 4), typical(good.map(), west, 1, 1)});
+  Week there = loaded(bad.map(), seal(bad.map(), inheriting(good.map(), before)).week);
+  ASSERT_GT(pace_at(bad.map(), stored(there), bad.segment("BA"), 8), 1.5);
+  const auto back = [&] { return seal(good.map(), inheriting(bad.map(), stored(there), before)).week; };
+  EXPECT_EQ(loaded(good.map(), back()).roads, loaded(good.map(), before).roads);
+  EXPECT_EQ(loaded(good.map(), back()).hours, loaded(good.map(), before).hours);
+
+  for (Slot slot = 38; slot < 45; ++slot)
+    there.learn(bad.map(), kRegion, {{slot}, {{bad.segment("AB").value, {6}, 2}}});
+  for (const SegmentId road : {east, west})
+    EXPECT_NEAR(pace_at(good.map(), back(), road, 8) / pace_at(good.map(), before, road, 8), 1, 0.15);
+  EXPECT_GT(pace_at(good.map(), back(), east, 20), 2);
+}
+
+TEST_F(CarriedWeek, ProbesKeepTheirMomentsOnTheWayToAndFromAClockOfThreeQuarters) {
+  const map::Map greenwich = map_ahead_by(0);
+  const map::Map nepal = map_ahead_by(5, 45);
+  const SegmentId road{0};
+  const pb::Week before = stored(typical(greenwich, road, 1, 4, 1));
+  const pb::Week there = seal(nepal, inheriting(greenwich, before)).week;
+  const pb::Week back = seal(greenwich, inheriting(nepal, there)).week;
+  for (const int utc_hour : {6, 7, 9, 10}) {
+    EXPECT_NEAR(pace_at(nepal, there, road, utc_hour), pace_at(greenwich, before, road, utc_hour), 0.05);
+    EXPECT_NEAR(pace_at(greenwich, back, road, utc_hour), pace_at(greenwich, before, road, utc_hour), 0.05);
+  }
 }
 
 TEST_F(CarriedWeek, ARollBackLeavesAVendorsRushWhereItWasThoughProbesCameUnderAnotherClock) {

@@ -143,9 +143,11 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
     used_from_unix_ms = std::min(used_from_unix_ms, stored.used_from_unix_ms());
     return {};
   };
+  std::vector<std::pair<map::Map, RegionId>> visited;
   for (const auto& source : request.inheritance().sources()) {
     const Result<> carried = maps_->find(request.inheritance().map()).and_then([&](const map::Map& from) {
       const RegionId region{source.region()};
+      visited.emplace_back(from, region);
       return take(from, region, source.week(), [&](const Week& known, const Week& probes, history::Carried& into) {
         history::carry_week(from, region, known, probes, map_, region_, history::slot_at(request.unix_ms()), into);
       });
@@ -161,6 +163,7 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
   }
   const Result<> restored =
       take(map_, region_, request.former_week(), [&](const Week& former, const Week&, history::Carried& into) {
+        for (const auto& [other, through] : visited) history::echo_week(map_, region_, former, other, through, into);
         history::restore_week(map_, region_, former, into);
       });
   if (!restored) return error_of(restored);
