@@ -63,7 +63,7 @@ WeekImporter::WeekImporter(const ClusterOptions& cluster, const std::vector<std:
   const pb::Manifest manifest = insist([this](const std::string& url) { return newest(url); });
   patience_ = patience;
   map_ = value_or_fail(ClusterMaps{map_files, cluster}.open(manifest.map()));
-  switched_at_ = manifest.maps().switched_at();
+  map_term_ = hash64(manifest.map()) + manifest.maps().switched_at();
 }
 
 std::vector<std::string> WeekImporter::vehicle_labels() const {
@@ -83,7 +83,7 @@ WeekImporter::HalfHours WeekImporter::add(RegionId region, std::vector<history::
     if (!index.knows(source)) continue;
     half_hours.known.insert(source.slot);
     known.push_back(source);
-    if (index.has_learned(source) && switched_at_ != 0) repeated.push_back(source);
+    if (index.has_learned(source)) repeated.push_back(source);
   }
   const auto hand_over_as = [&](const history::Source& stand_in, history::Week week) {
     for (const history::Source& source : week.sources()) half_hours.learned.insert(source.slot);
@@ -91,7 +91,7 @@ WeekImporter::HalfHours WeekImporter::add(RegionId region, std::vector<history::
     week.note({&stand_in, 1});
     hand_over(region, week);
   };
-  const history::Source mend = stand_in_for(sources, history::kMendsSlot, switched_at_ + damage.generation());
+  const history::Source mend = stand_in_for(sources, history::kMendsSlot, map_term_ + damage.generation());
   const bool mends = damage.generation() != 0 && !index.knows(mend);
   if (mends && !known.empty()) {
     history::Week week = learn(known, history::every_road);
@@ -101,7 +101,7 @@ WeekImporter::HalfHours WeekImporter::add(RegionId region, std::vector<history::
   if (!repeated.empty()) {
     const bool is_vendors = repeated.front().slot == history::kVendorsSlot;
     const history::Source repeat =
-        stand_in_for(repeated, is_vendors ? history::kVendorsRepeatsSlot : history::kRepeatsSlot, switched_at_);
+        stand_in_for(repeated, is_vendors ? history::kVendorsRepeatsSlot : history::kRepeatsSlot, map_term_);
     if (!index.knows(repeat)) hand_over_as(repeat, for_new_roads(region, repeated, learn));
   }
   std::erase_if(sources, [&](const history::Source& source) { return index.knows(source); });

@@ -50,8 +50,8 @@ class WeekImporter {
   Duration patience_;
   net::LoopThread caller_;
   map::Map map_;
-  // 0 if the cluster has had no other map.
-  SnapshotId switched_at_ = 0;
+  // Changes with each switch of maps. A restored cluster knows of no switch, so the map's id is part of it.
+  uint64_t map_term_ = 0;
 };
 
 }  // namespace kestrel::cli

@@ -176,15 +176,46 @@ class History(unittest.TestCase):
         self.assert_forecasts()
         self.assertEqual(json.loads(self.do("history", "import", probes, "--json"))["halfHours"], 0)
 
-    def test_a_vendors_week_is_imported_again_for_a_new_maps_roads(self):
+    def assert_vendors_week_is_imported_again(self, after):
         self.start_small(road_m=800)
         typical = self.folder / "typical.csv"
         typical.write_text("".join(f"{node},{node + 1}{',18' * 168}\n" for node in range(1, ROAD_M // 200 + 1)))
         self.do("history", "import-speeds", typical)
-        self.switch_to()
+        after()
         self.do("history", "import-speeds", typical)
         tomorrow = int(time.time() + 24 * HOUR_S) * 1000
         self.assert_speed(wait_for("a forecast", partial(self.ask, departUnixMs=tomorrow)), SLOW_M_S)
+
+    def test_a_vendors_week_is_imported_again_for_a_new_maps_roads(self):
+        self.assert_vendors_week_is_imported_again(after=self.switch_to)
+
+    def test_a_restored_week_is_imported_again_for_a_new_maps_roads(self):
+        def switch_and_restore():
+            self.switch_to()
+            self.do("backup", "--out", self.folder / "backup")
+            self.cluster.stop(self.cluster.everyone())
+            new = self.new_cluster("new", self.folder / "second.map")
+            new.members = [new.add("ingest")]
+            new.start([*new.members, new.add("query")])
+            new.command("init", "--ingest", new.urls(new.members), "--from", self.folder / "backup").check_returncode()
+            wait_for("an answer", self.ask)
+
+        self.assert_vendors_week_is_imported_again(after=switch_and_restore)
+
+    def test_a_roll_back_parts_the_weeks_of_roads_that_a_map_joined(self):
+        self.start_small("--region-segments", 16)
+        typical = self.folder / "typical.csv"
+        typical.write_text("".join(f"{n + 1},{n + 2}{(',9' if n % 4 < 2 else ',54') * 168}\n" for n in range(20)))
+        self.do("history", "import-speeds", typical)
+        ends = [at(metres) for metres in range(390, 4000, 400)]
+        ask = partial(self.ask, sources=[at(10)], targets=ends, departUnixMs=int(time.time() + 24 * HOUR_S) * 1000)
+        before = wait_for("a forecast", ask)["durationsMs"]
+        self.do("map", "stage", self.build_map("joined.map", 4000))
+        self.do("map", "switch", "--force")
+        self.assertLess(wait_for("a forecast", ask)["durationsMs"][0], 0.8 * before[0])
+        self.do("map", "rollback")
+        for now, then in zip(wait_for("a forecast", ask)["durationsMs"], before, strict=True):
+            self.assertAlmostEqual(now / then, 1, delta=0.02)
 
     def import_old_probes(self):
         probes = self.folder / "probes.csv"
