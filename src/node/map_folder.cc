@@ -78,21 +78,27 @@ map::Map share_or_get(
   return shared ? *shared : get();
 }
 
-// Nodes may start in any order, so this waits for as long as it takes, or until the process is asked to stop. Gives
-// nothing if the file is put in place meanwhile.
-std::optional<map::Map> once_cluster_answers(const fs::path& missing, const std::function<map::Map()>& fetch) {
+// Nodes may start in any order, so this waits for as long as it takes, or until the process is asked to stop. A file
+// that appears meanwhile may be unsound only because it is still being copied.
+map::Map await_map(const fs::path& missing, const std::function<map::Map()>& get) {
   constexpr Duration kPause = 500ms;
   constexpr Duration kWarningPeriod = 30s;
+  bool was_there = false;
   for (Instant next_warning = BootClock::now(); !StopSignals::is_pending(); std::this_thread::sleep_for(kPause)) {
-    if (fs::exists(missing)) return std::nullopt;
+    std::string awaited;
     try {
-      return fetch();
+      return get();
+    } catch (const map::UnsoundFile& unsound) {
+      if (!fs::exists(missing)) throw;
+      awaited = fmt::format("the file to be whole: {}", unsound.what());
     } catch (const Failure& failure) {
       if (failure.code() != Code::kUnavailable && failure.code() != Code::kDeadlineExceeded) throw;
-      if (BootClock::now() < next_warning) continue;
-      next_warning = BootClock::now() + kWarningPeriod;
-      spdlog::warn("there is no map {}; waiting for a cluster to fetch it from: {}", missing.string(), failure.what());
+      awaited = fmt::format("a cluster to fetch it from: {}", failure.what());
     }
+    const bool is_there = fs::exists(missing);
+    if (std::exchange(was_there, is_there) == is_there && BootClock::now() < next_warning) continue;
+    next_warning = BootClock::now() + kWarningPeriod;
+    spdlog::warn("there is no map {}; waiting for {}", missing.string(), awaited);
   }
   fail(Code::kCanceled, "there is no map {}, and the node was stopped while it waited for a cluster", missing.string());
 }
@@ -160,9 +166,11 @@ map::Map MapFolder::fetch_first(const fs::path& initial, const LargeMapOptions& 
     const fs::path own = place_for(index.map());
     return share_or_get(own, [&] { return fetch_map(own, index.map(), cluster.ingest_urls, cluster.credentials); });
   };
-  const std::optional<map::Map> fetched = once_cluster_answers(
-      initial, [&] { return fetch_map(initial, {}, cluster.ingest_urls, cluster.credentials, if_large); });
-  return fetched && !fs::exists(initial) ? *fetched : open_given(initial);
+  return await_map(initial, [&] {
+    if (fs::exists(initial)) return open_given(initial);
+    const map::Map fetched = fetch_map(initial, {}, cluster.ingest_urls, cluster.credentials, if_large);
+    return fs::exists(initial) ? open_given(initial) : fetched;
+  });
 }
 
 std::optional<map::Map> MapFolder::open_kept(const std::string& map_id) {

@@ -49,6 +49,17 @@ class Join(ClusterTest):
         shutil.copy(self.map, self.folder / "draft").rename(given)
         wait_for("its own copy", lambda: list(self.folder.glob("waiting-given/maps/*.map")))
 
+    def test_a_node_that_waits_outlasts_the_copying_of_its_map(self):
+        given, whole = self.folder / "copied.map", self.map.read_bytes()
+        node = self.start_waiting(given, self.port + 151)
+        log = self.folder / "waiting-copied.log"
+        with given.open("wb", buffering=0) as out:
+            out.write(whole[: len(whole) // 2])
+            wait_for("its look at the file", lambda: node.poll() is not None or "to be whole" in log.read_text())
+            self.assertIsNone(node.poll())
+            out.write(whole[len(whole) // 2 :])
+        wait_for("its own copy", lambda: list(self.folder.glob("waiting-copied/maps/*.map")))
+
     def test_a_node_that_starts_first_gets_the_map_once_its_cluster_is_up(self):
         copy, address = self.folder / "early.map", f"127.0.0.1:{self.port + 152}"
         self.start_waiting(copy, self.port + 152)
