@@ -90,9 +90,10 @@ int init(const Options& options) {
   Caller caller{options};
   const bool made =
       restore ? restore->await_nodes(caller.thread) : caller.run(store::init(caller.scope, options.ingest, timeout));
-  if (restore && made) {
+  if (restore) {
+    // Of a cluster that has begun, this only checks that it was made for this backup.
     caller.run(store::init(caller.scope, options.ingest, timeout, restore->hash()));
-    restore->finish(caller.thread);
+    if (made) restore->finish(caller.thread);
   }
   const char* success = restore ? "Restored the backup." : "Made a new cluster.";
   const char* outcome = made ? success : "These nodes already have a cluster; nothing was changed.";

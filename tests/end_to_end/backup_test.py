@@ -156,6 +156,11 @@ class Backup(Clusters):
         self.assertIn("nothing was changed", self.restore(new, backup).stdout)
         wait_for("the open road", lambda: ask(new).get("durationsMs") == free)
 
+        self.do(new, "backup", "--out", self.folder / "another")
+        refused = self.restore(new, self.folder / "another")
+        self.assertNotEqual(refused.returncode, 0)
+        self.assertIn("another backup", refused.stderr)
+
 
 if __name__ == "__main__":
     unittest.main()
