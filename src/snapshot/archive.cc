@@ -239,7 +239,8 @@ size_t ArchiveWriter::add(WholeSnapshot whole, std::string_view grounds) {
   write_file(manifest_file(folder_, snapshot.id()), with_checksum(for_metrics(snapshot.manifest).SerializeAsString()));
   for (const store::BlobHash hash : blobs_for_metrics(snapshot.manifest)) {
     const fs::path copy = blob_file(folder_, snapshot.id(), hash);
-    if (fs::exists(copy)) continue;
+    // Weeks are large, so a copy is read back only once for each chain.
+    if (chain_length_ == 0 ? read_blob(folder_, snapshot.id(), hash).has_value() : fs::exists(copy)) continue;
     const Result<store::Bytes> blob = whole.blobs(hash);
     if (!blob && blob.error().code == Code::kNotFound) {
       spdlog::warn("departures under snapshot {} cannot be explained: {}", snapshot.id(), blob.error().message);

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "base/hash.h"
 #include "base/random.h"
 #include "snapshot/format.h"
 #include "support/maps.h"
@@ -77,6 +78,28 @@ TEST_F(Archive, DatesASnapshotByItsSealsThoughItsIdIsAhead) {
   EXPECT_EQ(made_unix_ms_of(folder_, snapshot->id()), made_ms);
   EXPECT_THAT(archived_ids(folder_, "2027-01-15"), testing::ElementsAre(snapshot->id()));
   EXPECT_THAT(archived_ids(folder_, "2027-01-16"), testing::IsEmpty());
+}
+
+TEST_F(Archive, ReplacesADamagedBlobWithinAChain) {
+  const map::Map map = value_or_fail(writer_.keep_map(served_));
+  const store::Bytes blob = std::make_shared<const std::string>("a week's index");
+  const auto add_with_week = [&](int step) {
+    const auto snapshot = std::make_shared<Snapshot>();
+    snapshot->manifest.set_id(next_id(0, kMorningMs + step, 1));
+    snapshot->manifest.set_version(manifest_version(2));
+    pb::Week& week = *snapshot->manifest.add_seals()->mutable_week();
+    week.set_generation(1);
+    week.set_index(hash64(*blob));
+    week.add_roads(hash64(*blob));
+    WholeSnapshot whole{{map, AllSpeeds(map.segments().size())}, snapshot};
+    whole.blobs = [&](store::BlobHash) { return Result<store::Bytes>{blob}; };
+    writer_.add(std::move(whole));
+    return grounds_file(folder_, snapshot->id()).replace_filename(fmt::format("{:016x}.blob", hash64(*blob)));
+  };
+  const fs::path copy = add_with_week(0);
+  fs::resize_file(copy, 3);
+  for (int step = 1; step <= 60; ++step) add_with_week(step);
+  EXPECT_EQ(fs::file_size(copy), blob->size());
 }
 
 TEST_F(Archive, KeepsWaitsAndBarriersAsTheyComeAndGo) {
