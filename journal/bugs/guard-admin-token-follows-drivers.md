@@ -14,5 +14,5 @@ them out until it is upgraded.
 
 **Cost.** None.
 
-**Left.** [The evidence](guard-admin-token-reads-evidence.md) is still open to the admin. Nothing is encrypted, so whoever reads the files
+**Left.** [The evidence](guard-admin-token-reads-evidence.md) needed a fix of its own. Nothing is encrypted, so whoever reads the files
 of the store reads the fixes (K57, K58).

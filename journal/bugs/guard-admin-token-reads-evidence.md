@@ -1,11 +1,16 @@
-# The admin token reads the hashes and places of cars in queues
+# The admin token read the hashes and places of cars in queues
 
-Status: open. Found by a developer (a model) in the code, while [closing the checkpoints](guard-admin-token-follows-drivers.md).
+Status: fixed. Found by a developer (a model) in the code, while [closing the checkpoints](guard-admin-token-follows-drivers.md).
 
-**Seen.** `Snapshots/GetBlob` gives the admin a seal's evidence. That has 32 bits of the hash of each held-up car, with its segments, and no raw fix.
+**Seen.** `Snapshots/GetBlob` gave the admin a seal's evidence. That had 32 bits of the hash of each held-up car, with its segments, and no raw fix.
 
 **Cause.** Exports and archives read each segment's count of samples from the same blob, and check the blob against its hash.
 
-**Fix.** Not tried. The drivers' part could be encrypted under the drivers' key from feature level 2 on, or be a blob of its own.
+**Fix.** From feature level 2 on, the evidence has only the bytes for each segment. All else is in the checkpoint's `private_evidence`, which
+`Snapshots/GetBlob` gives to nobody. A new owner gets it from the store, and appends it. Two other ways were weighed and not built: encryption would
+need the drivers' key on traffic nodes, and a blob that is cut down as it is served no longer matches its hash.
 
-**Test.** `tests/end_to_end/admin_token_test.py` has the expected failure.
+**Tests.** `Succession.TheEvidenceThatTheAdminReadsTellsOnlyOfRoads`, `EvidenceInTwoPartsTellsANewOwnerAsMuchAsInOne` and `admin_token_test.py`.
+The last had expected all evidence to be refused, which would end exports.
+
+**Cost.** One more blob in each checkpoint. Evidence from before level 2 stays readable until newer checkpoints have replaced it.

@@ -47,6 +47,7 @@ pb::Inheritance::Source source_of(const pb::Seal& seal, RegionId region) {
   source.set_speeds(checkpoint.speeds());
   *source.mutable_speed_changes() = checkpoint.speed_changes();
   source.set_evidence(seal.evidence());
+  source.set_private_evidence(checkpoint.private_evidence());
   if (seal.has_week()) *source.mutable_week() = seal.week();
   return source;
 }
@@ -64,6 +65,7 @@ std::vector<store::BlobHash> blobs_for_owners(const pb::Seal& seal) {
   std::vector<store::BlobHash> blobs = speed_blobs(checkpoint);
   blobs.insert(blobs.end(), checkpoint.state().begin(), checkpoint.state().end());
   blobs.push_back(checkpoint.steps());
+  blobs.push_back(checkpoint.private_evidence());
   blobs.push_back(seal.measured());
   std::erase_if(blobs, [named = speed_blobs(seal)](store::BlobHash blob) {
     return blob == 0 || std::ranges::count(named, blob) != 0;

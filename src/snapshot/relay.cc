@@ -47,7 +47,7 @@ net::Future<Result<store::Bytes>> Relay::blob(const pb::GetBlobRequest& request)
 net::Task<> Relay::fetch(pb::GetBlobRequest request) {
   Result<std::string> fetched = co_await origin_.blob(request);
   if (fetched && is_private(*fetched))
-    fetched = error(Code::kPermissionDenied, "a checkpoint's state has drivers' fixes, and is only for its next owner");
+    fetched = error(Code::kPermissionDenied, "that blob tells of drivers, and is only for a region's next owner");
   const Result<store::Bytes> blob =
       std::move(fetched).map([](std::string bytes) { return std::make_shared<const std::string>(std::move(bytes)); });
   if (blob) {

@@ -1,12 +1,10 @@
-"""The admin token reads snapshots, but no driver's fix."""
+"""The admin token reads snapshots, but no driver's fix or hash."""
 
-import base64
 import tempfile
 import time
 import unittest
 
 from harness import LOCAL_SECRET, ClusterTest, post, wait_for
-from known_bug import expect_known_bug
 
 TOKEN = "a-token-for-operators"
 SNAPSHOTS = "kestrel.snapshot.pb.Snapshots"
@@ -47,8 +45,15 @@ class AdminToken(ClusterTest):
 
     def test_nor_the_evidence_with_its_cars_in_queues(self):
         wait_for("a whole checkpoint", self.seal)
-        _, reply = self.ask(self.url, "GetBlob", {"hash": self.seal()["evidence"]})
-        expect_known_bug("guard-admin-token-reads-evidence", not base64.b64decode(reply.get("blob", "")))
+        for node in self.nodes:
+            if node["role"] == "traffic":
+                continue
+            url, seal = node["url"], self.seal()
+            private = {"hash": seal["checkpoint"]["privateEvidence"]}
+            self.assertEqual(self.ask(url, "GetBlob", private)[0], 403, node["role"])
+            # Exports need the rest. succession_test.cc checks that it tells only of roads.
+            status, reply = self.ask(url, "GetBlob", {"hash": seal["evidence"], "more": [private]})
+            self.assertEqual((status, reply.get("more", [])), (200, []))
 
 
 if __name__ == "__main__":

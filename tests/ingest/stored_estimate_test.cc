@@ -48,13 +48,13 @@ TEST_F(StoredEstimateTest, KeepsTheDriversWhoAreHeldUp) {
                        .marks = {{0, 100, 65535, -900, -400}, {3, 0, 9, -400, -3}}},
                       {.driver = 2, .is_off_road = true, .crossed_gap = true},
                       {.driver = 3, .got_away = true, .marks = {{.index = 1}}}};
-  EXPECT_EQ(open(encode_evidence(estimate_)).value().spells, estimate_.spells);
+  EXPECT_EQ(open(encode_evidence(estimate_).whole()).value().spells, estimate_.spells);
 }
 
 TEST_F(StoredEstimateTest, OpensASealThatMarksItsDriversAsRenamed) {
   pb::Evidence older;
   estimate_.spells = {{.driver = 2}};
-  ASSERT_TRUE(older.ParseFromString(encode_evidence(estimate_).substr(4)));
+  ASSERT_TRUE(older.ParseFromString(encode_evidence(estimate_).whole().substr(4)));
   // As 0.8.0 wrote it after a change of the secret.
   pb::Spells& spells = *older.mutable_spells();
   spells.set_flags(0, 32);
@@ -65,7 +65,7 @@ TEST_F(StoredEstimateTest, OpensASealThatMarksItsDriversAsRenamed) {
 
 TEST_F(StoredEstimateTest, KeepsTheSpellsThatHaveEnded) {
   estimate_.ended = {{4'000'000'000, -500, -200}, {7, -90, -1}};
-  EXPECT_EQ(open(encode_evidence(estimate_)).value().ended, estimate_.ended);
+  EXPECT_EQ(open(encode_evidence(estimate_).whole()).value().ended, estimate_.ended);
 }
 
 TEST_F(StoredEstimateTest, KeepsWhenDriversAndSquaresWereHeard) {
@@ -74,28 +74,28 @@ TEST_F(StoredEstimateTest, KeepsWhenDriversAndSquaresWereHeard) {
                        {(uint64_t{1} << 40) - 1, {kMadeMs - 2000, kMadeMs - 90'000, kMadeMs - 2000}, 1, true, true}};
   estimate_.heard = {{Square{}, {180'000'000, 180'000'001}},
                      {Square::at(town_.place('A')), {179'999'990, 179'999'993}, {179'999'993}}};
-  const traffic::Estimate opened = open(encode_evidence(estimate_)).value();
+  const traffic::Estimate opened = open(encode_evidence(estimate_).whole()).value();
   EXPECT_EQ(opened.drivers, estimate_.drivers);
   EXPECT_EQ(opened.heard, estimate_.heard);
 
   pb::Evidence damaged;
-  ASSERT_TRUE(damaged.ParseFromString(encode_evidence(estimate_).substr(4)));
+  ASSERT_TRUE(damaged.ParseFromString(encode_evidence(estimate_).whole().substr(4)));
   damaged.mutable_drivers()->mutable_gap_ended()->RemoveLast();
   EXPECT_EQ(open("KEV4" + damaged.SerializeAsString()).error().code, Code::kDataLoss);
 }
 
 TEST_F(StoredEstimateTest, KeepsTheCarsThatAreOverdueInATunnel) {
   estimate_.awaited = {{3, -400}, {3, -130, 95}};
-  EXPECT_EQ(open(encode_evidence(estimate_)).value().awaited, estimate_.awaited);
+  EXPECT_EQ(open(encode_evidence(estimate_).whole()).value().awaited, estimate_.awaited);
   estimate_.awaited[1].index = 4;
-  EXPECT_EQ(open(encode_evidence(estimate_)).error().code, Code::kDataLoss);
+  EXPECT_EQ(open(encode_evidence(estimate_).whole()).error().code, Code::kDataLoss);
 }
 
 TEST_F(StoredEstimateTest, KeepsWhoHasGotThroughNearThem) {
   estimate_.gates = {{3, {{{{-70, 12345, 314}, {-90, 7, 12}}}, 200, 3, false, 0, 0.25F, 2, 11.5F}}, {0, {}}};
-  EXPECT_EQ(open(encode_evidence(estimate_)).value().gates, estimate_.gates);
+  EXPECT_EQ(open(encode_evidence(estimate_).whole()).value().gates, estimate_.gates);
   pb::Evidence older;
-  ASSERT_TRUE(older.ParseFromString(encode_evidence(estimate_).substr(4)));
+  ASSERT_TRUE(older.ParseFromString(encode_evidence(estimate_).whole().substr(4)));
   older.mutable_gates()->clear_entered_before();
   older.mutable_gates()->clear_driver_before();
   older.mutable_gates()->clear_took_s_before();
@@ -103,7 +103,7 @@ TEST_F(StoredEstimateTest, KeepsWhoHasGotThroughNearThem) {
   estimate_.gates[0] = {3, {{{{-70, 12345, 314}}}, 200, 0, false, 0, 0.25F, 2, 11.5F}};
   EXPECT_EQ(open("KEV4" + older.SerializeAsString()).value().gates, estimate_.gates) << "as 0.6.0 wrote it";
   estimate_.gates[0].index = 4;
-  EXPECT_EQ(open(encode_evidence(estimate_)).error().code, Code::kDataLoss);
+  EXPECT_EQ(open(encode_evidence(estimate_).whole()).error().code, Code::kDataLoss);
 }
 
 TEST_F(StoredEstimateTest, AStandstillInTheSecondOrThirdFormatGoesOn) {
@@ -119,7 +119,7 @@ TEST_F(StoredEstimateTest, AStandstillInTheSecondOrThirdFormatGoesOn) {
                                 .marks = {{ab_, offset, offset, -290, 0}}});
   }
   pb::Evidence third;
-  ASSERT_TRUE(third.ParseFromString(encode_evidence(estimate_).substr(4)));
+  ASSERT_TRUE(third.ParseFromString(encode_evidence(estimate_).whole().substr(4)));
   third.clear_drivers();
   third.clear_heard();
   EXPECT_EQ(open("KEV4" + third.SerializeAsString()).value().spells, estimate_.spells) << "as 0.6.0 wrote it";
@@ -153,10 +153,10 @@ TEST_F(StoredEstimateTest, AJamInTheFirstFormatIsKeptForAWhile) {
 
 TEST_F(StoredEstimateTest, RefusesDamagedEvidence) {
   estimate_.spells = {{.driver = 1, .marks = {{.index = 1}}}};
-  const std::string whole = encode_evidence(estimate_);
+  const std::string whole = encode_evidence(estimate_).whole();
   EXPECT_EQ(open(whole.substr(0, whole.size() - 1)).error().code, Code::kDataLoss);
   estimate_.spells[0].marks[0].index = 4;
-  EXPECT_EQ(open(encode_evidence(estimate_)).error().code, Code::kDataLoss);
+  EXPECT_EQ(open(encode_evidence(estimate_).whole()).error().code, Code::kDataLoss);
 }
 
 }  // namespace

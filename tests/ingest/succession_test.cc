@@ -5,9 +5,11 @@
 
 #include "base/random.h"
 #include "ingest/owner/checkpoint_format.h"
+#include "ingest/owner/evidence.pb.h"
 #include "ingest/owner/evidence_format.h"
 #include "map/geometry.h"
 #include "snapshot/format.h"
+#include "snapshot/private_blobs.h"
 #include "support/maps.h"
 
 namespace kestrel::ingest {
@@ -203,6 +205,36 @@ TEST(Succession, WithoutTheWholeStateANewOwnerFindsTheJamsThatFormedSinceTheChec
     region.run_until(180);
     EXPECT_GE(region.jammed(), before);
   }
+}
+
+TEST(Succession, TheEvidenceThatTheAdminReadsTellsOnlyOfRoads) {
+  Region region{0, 2};
+  const Seal& seal = region.run_until(150);
+  ASSERT_GT(region.jammed(), 0);
+  pb::Evidence evidence;
+  ASSERT_TRUE(evidence.ParseFromString(value_or_fail(unpack_evidence(region.blobs.at(seal.evidence()))).substr(4)));
+  EXPECT_FALSE(evidence.segments().empty());
+  evidence.clear_segments();
+  evidence.clear_beneath();
+  ASSERT_EQ(evidence.ByteSizeLong(), 0);
+  EXPECT_TRUE(snapshot::is_private(region.blobs.at(seal.checkpoint().private_evidence())));
+}
+
+TEST(Succession, EvidenceInTwoPartsTellsANewOwnerAsMuchAsInOne) {
+  Region whole{0, 1};
+  Region parted{0, 1};
+  for (int second = 5; second <= kSeconds; second += 5) {
+    if (second == 70) parted.request.set_level(2);
+    whole.run_until(second);
+    parted.run_until(second);
+    ASSERT_TRUE(parted.speeds() == whole.speeds()) << second;
+    if (std::ranges::count(std::array{75, 125, 160}, second) == 0) continue;
+    whole.change_owner();
+    parted.change_owner();
+  }
+  EXPECT_GT(parted.jammed(), 10);
+  EXPECT_THAT((Succession{parted.request, city(), city()}.wanted()),
+              testing::Contains(parted.seal().checkpoint().private_evidence()));
 }
 
 // Two jams that the last seal has, and its checkpoint lacks.

@@ -171,8 +171,8 @@ class Replica {
     const std::string speeds = snapshot::encode_speeds(map_, RegionId{0}, last.estimate.speeds, last.estimate.waits);
     const snapshot::pb::Seal start = ingest::start_at(last.seal, unix_ms(second));
     tracker_.emplace(map_, RegionId{0}, 1, start);
-    value_or_fail(tracker_->restore(
-        value_or_fail(ingest::decode_estimate(map_, {RegionId{0}, speeds, ingest::encode_evidence(last.estimate)}))));
+    value_or_fail(tracker_->restore(value_or_fail(
+        ingest::decode_estimate(map_, {RegionId{0}, speeds, ingest::encode_evidence(last.estimate).whole()}))));
     const auto index_of = [](const auto& coverage) {
       return static_cast<int>(store::Coverage{coverage}.of(kWriter).index);
     };
@@ -253,7 +253,7 @@ TEST(Handover, SavedAndLoadedStateGivesTheSameBytes) {
       const auto bytes_of = [second](Street& street) {
         street.run_until(second);
         const Estimate& estimate = street.estimate();
-        return std::pair{ingest::replaceable_part(estimate), ingest::encode_evidence(estimate)};
+        return std::pair{ingest::replaceable_part(estimate), ingest::encode_evidence(estimate).whole()};
       };
       ASSERT_TRUE(bytes_of(handed_on.street()) == bytes_of(steady.street())) << steady.about() << ": at " << second;
       handed_on.street().take_over_by(Keeper::saving_unredacted());

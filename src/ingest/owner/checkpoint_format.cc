@@ -6,6 +6,7 @@
 namespace kestrel::ingest {
 namespace {
 
+using snapshot::kPrivateEvidenceMagic;
 using snapshot::kStateMagic;
 using snapshot::kStepsMagic;
 
@@ -27,6 +28,10 @@ std::string pack_evidence(std::string_view evidence) { return pack(kEvidenceMagi
 Result<std::string> unpack_evidence(std::string_view blob) {
   return blob.starts_with(kEvidenceMagic) ? unpack(kEvidenceMagic, blob) : std::string{blob};
 }
+
+std::string pack_private_evidence(std::string_view part) { return pack(kPrivateEvidenceMagic, part); }
+
+Result<std::string> unpack_private_evidence(std::string_view blob) { return unpack(kPrivateEvidenceMagic, blob); }
 
 std::vector<std::string> encode_state(const Keeper& saved) {
   const std::vector<uint8_t> bytes = saved.bytes();

@@ -19,6 +19,8 @@ inline bool has_own_state(const snapshot::pb::Checkpoint& checkpoint) { return c
 // Compresses a blob of evidence_format.h. Unpacking takes one that was not compressed too.
 std::string pack_evidence(std::string_view evidence);
 Result<std::string> unpack_evidence(std::string_view blob);
+std::string pack_private_evidence(std::string_view part);
+Result<std::string> unpack_private_evidence(std::string_view blob);
 
 std::vector<std::string> encode_state(const Keeper& saved);
 Result<Keeper> decode_state(std::span<const std::string_view> blobs);

@@ -349,13 +349,14 @@ std::vector<uint8_t> replaceable_part(const traffic::Estimate& estimate) {
   return bytes;
 }
 
-std::string encode_evidence(const traffic::Estimate& estimate, std::vector<uint8_t> beneath) {
-  pb::Evidence evidence;
+EvidenceParts encode_evidence(const traffic::Estimate& estimate, std::vector<uint8_t> beneath) {
+  pb::Evidence of_roads;
   if (!beneath.empty()) {
     std::ranges::transform(beneath, replaceable_part(estimate), beneath.begin(), std::bit_xor<uint8_t>{});
-    evidence.set_beneath(snapshot::pack_bytes(kBeneathMagic, beneath));
+    of_roads.set_beneath(snapshot::pack_bytes(kBeneathMagic, beneath));
   }
-  evidence.set_segments(snapshot::encode_evidence(estimate.evidence));
+  of_roads.set_segments(snapshot::encode_evidence(estimate.evidence));
+  pb::Evidence evidence;
   for (const Spell& spell : estimate.spells) encode(spell, *evidence.mutable_spells());
   encode(estimate.lasting, *evidence.mutable_lasting());
   encode(estimate.gates, *evidence.mutable_gates());
@@ -370,7 +371,7 @@ std::string encode_evidence(const traffic::Estimate& estimate, std::vector<uint8
   }
   evidence.set_places(encode_places(estimate.places));
   for (const history::Lesson& lesson : estimate.lessons) *evidence.add_lessons() = encode_lesson(lesson);
-  return std::string{kMagic} + evidence.SerializeAsString();
+  return {std::string{kMagic} + of_roads.SerializeAsString(), evidence.SerializeAsString()};
 }
 
 Result<traffic::Estimate> decode_estimate(const map::Map& map, const StoredEstimate& stored) {

@@ -172,8 +172,12 @@ net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first) {
 // A later checkpoint has all of the trimmed probes, so this is only for the newest.
 net::Task<Result<>> Owner::bridge_gap(Succession& succession) {
   const snapshot::pb::Seal& previous = succession.request.previous();
-  const Result<> is_newest = co_await check_is_named(shop_.store, previous.evidence());
-  if (!is_newest) co_return is_newest;
+  const std::array parts{previous.evidence(), previous.checkpoint().private_evidence()};
+  for (const store::BlobHash part : parts) {
+    if (part == 0) continue;
+    const Result<> is_newest = co_await check_is_named(shop_.store, part);
+    if (!is_newest) co_return is_newest;
+  }
   std::vector<store::BlobHash> hashes{previous.overrides().begin(), previous.overrides().end()};
   Result<std::vector<OverrideSpeeds>> overrides = co_await load_overrides(std::move(hashes));
   if (!overrides && is_silence(overrides.error().code)) co_return error_of(overrides);

@@ -198,13 +198,15 @@ void Sealer::seal_speeds(snapshot::RegionSpeeds speeds, const snapshot::pb::Seal
   speeds_.push_back(std::move(next));
 }
 
-void Sealer::make_checkpoint(const std::string& evidence, const snapshot::pb::Seal& seal, const Blobs& speeds,
+void Sealer::make_checkpoint(const EvidenceParts& evidence, const snapshot::pb::Seal& seal, const Blobs& speeds,
                              FeatureLevel level) {
   checked_ = seal;
   checked_blobs_ = speeds;
-  if (level < 1) return checked_.set_evidence(add_blob(evidence, checked_blobs_));
-  checked_.set_evidence(add_blob(pack_evidence(evidence), checked_blobs_));
+  if (level < 1) return checked_.set_evidence(add_blob(evidence.whole(), checked_blobs_));
+  const bool is_split = level >= 2;
+  checked_.set_evidence(add_blob(pack_evidence(is_split ? evidence.public_part : evidence.whole()), checked_blobs_));
   snapshot::pb::Checkpoint& checkpoint = *checked_.mutable_checkpoint() = snapshot::checkpoint_of(seal);
+  if (is_split) checkpoint.set_private_evidence(add_blob(pack_private_evidence(evidence.private_part), checked_blobs_));
   checkpoint.set_state_bytes(last_.state_bytes);
   if (const auto state = std::exchange(last_.state, nullptr)) {
     checkpoint.set_release(own_release());

@@ -9,6 +9,7 @@
 
 #include "base/features.h"
 #include "ingest/owner/barrier_keeper.h"
+#include "ingest/owner/evidence_format.h"
 #include "ingest/owner/tracker.h"
 #include "overlay/border_keeper.h"
 #include "snapshot/sealed_speeds.h"
@@ -55,7 +56,7 @@ class Sealer {
   Sealed seal_last(const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous);
   void seal_speeds(snapshot::RegionSpeeds speeds, const snapshot::pb::Seal& previous, snapshot::pb::Seal& seal,
                    Blobs& blobs);
-  void make_checkpoint(const std::string& evidence, const snapshot::pb::Seal& seal, const Blobs& speeds,
+  void make_checkpoint(const EvidenceParts& evidence, const snapshot::pb::Seal& seal, const Blobs& speeds,
                        FeatureLevel level);
   void name_checkpoint(snapshot::pb::Seal& seal, Blobs& blobs) const;
   bool has_border() const { return !map_.entries(region_).empty() && !map_.exits(region_).empty(); }

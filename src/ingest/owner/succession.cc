@@ -48,6 +48,13 @@ Result<traffic::Estimate> estimate_of(const Succession& start, const Source& sou
   Result<std::string> evidence =
       find(start, std::array{source.evidence()}).and_then([](const auto& one) { return unpack_evidence(one[0]); });
   if (!evidence) return error_of(evidence);
+  if (source.private_evidence() != 0) {
+    const Result<std::string> rest = find(start, std::array{source.private_evidence()}).and_then([](const auto& one) {
+      return unpack_private_evidence(one[0]);
+    });
+    if (!rest) return error_of(rest);
+    *evidence += *rest;
+  }
   const auto& [values, waits] = speeds->values();
   return decode_estimate(start.from,
                          {region, snapshot::encode_speeds(start.from, region, values, waits), std::move(*evidence)});
@@ -149,6 +156,7 @@ std::vector<store::BlobHash> Succession::wanted() const {
   for (const Source& source : sources_for(request)) {
     add(snapshot::speed_blobs(source));
     hashes.push_back(source.evidence());
+    if (source.private_evidence() != 0) hashes.push_back(source.private_evidence());
   }
   if (!snapshot::is_blank(request.previous())) add(snapshot::speed_blobs(request.previous()));
   if (const snapshot::pb::Checkpoint& checkpoint = request.previous().checkpoint(); has_own_state(checkpoint)) {
