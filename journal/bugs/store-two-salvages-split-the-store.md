@@ -1,6 +1,6 @@
 # Two salvages at once left two stores
 
-Status: fixed. Found by a tester (a model) while running `members salvage` on both survivors of five, a second apart.
+Status: fixed for survivors that reach each other, and impossible for others. Found by a tester (a model) while running `members salvage` on both survivors of five, a second apart.
 
 **Seen.** Both commands succeeded. Each node then served alone, and what one of them acknowledged never reached a snapshot.
 
@@ -9,6 +9,10 @@ Status: fixed. Found by a tester (a model) while running `members salvage` on bo
 **Fix.** As its last step, a salvage has every survivor that answered promise not to be salvaged for two minutes. After that the first one's majority
 refuses it. Survivors that cannot reach each other can still both be salvaged: each takes the operator's word that the rest are gone.
 
-**Test.** `DiskStory.OfTwoSalvagesAtOnceAtMostOneSucceeds`.
+**Why no rule can mend that.** A salvage must succeed on A if all other nodes are gone for good, and likewise on B. Across a cut, each gets the same
+messages as in that case, so both succeed. A restore beside a cluster that it cannot reach is the same. Asking the query nodes would only move the
+cut, as they can be lost or split too. So the operator has to fence the others.
+
+**Tests.** `DiskStory.OfTwoSalvagesAtOnceAtMostOneSucceeds`. `OfTwoSalvagesAcrossACutAtMostOneSucceeds` is the expected failure.
 
 **Cost.** Two salvages at once may both be refused, and a node that has promised must wait out the two minutes. Members serve a new call, `GiveWay`.

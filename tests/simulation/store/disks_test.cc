@@ -3,6 +3,7 @@
 #include "store/admin.h"
 #include "store/cluster_finder.h"
 #include "store/replica/storage.h"
+#include "support/known_bug.h"
 
 namespace kestrel::simulation {
 namespace {
@@ -720,6 +721,22 @@ TEST_F(DiskStory, OfTwoSalvagesAtOnceAtMostOneSucceeds) {
     EXPECT_EQ(successes, 1) << to_ms(gap);
     EXPECT_NE(counts(kA), counts(kB)) << to_ms(gap);
   }
+}
+
+// Each survivor sees just what it would if the other were gone too, and it must then go on.
+TEST_F(DiskStory, OfTwoSalvagesAcrossACutAtMostOneSucceeds) {
+  begin(5);
+  cluster_->stop_watching_disks();
+  append(kA);
+  cut_all_power();
+  for (const size_t node : {kB, kC, size_t{3}, size_t{4}}) cluster_->isolate(node);
+  for (const size_t node : {kA, kB}) machine(node).start();
+  wait(5s);
+  ASSERT_TRUE(salvage(kA));
+  const Result<> second = salvage(kB);
+  wait(5s);
+  ASSERT_TRUE(counts(kA));
+  test::expect_known_bug("store-two-salvages-split-the-store", !second || !counts(kB));
 }
 
 TEST_F(DiskStory, ALongCatalogIsCopiedInPagesThatAreKept) {
