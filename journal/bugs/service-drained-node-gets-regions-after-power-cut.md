@@ -8,8 +8,11 @@ Status: fixed. Found by a tester (a model) while cutting the power of all nodes.
 
 **Fix.** Until then, an ingest node reports the drains in the newest manifest on its disk. Since that disk may be old, the leader heeds them only for nodes that serve no region.
 
-**What stays.** If no disk has opened by the first plan, or none that has the drain, the node holds regions until one has.
+That failed if no disk had opened by the first plan, or none that had the drain. So a drained query node also keeps the file `drained` in its own folder, and reports
+itself in the same way.
+
+**What stays.** Until such a disk opens, a node gets regions if it is no query node, has lost its folder, or was away when it was drained.
 
 **Test.** `Drains` in `ingest_disks_test.py`.
 
-**Cost.** A node whose drain was undone while that disk was away gets no regions until a majority is back.
+**Cost.** A node whose drain was undone while it or that disk was away gets no regions until a majority is back.

@@ -138,6 +138,7 @@ void Node::start_role(NodeOptions& options) {
         maps, router_, directory_,
         ingest::TrafficOptions{credentials, options.threads, options.ingest.usual, options.ingest.max_memory});
   } else {
+    drain_mark_.emplace(options.ingest.data, directory_);
     options.query.credentials = credentials;
     options.query.voter = this_voter_.voter();
     options.query.witnessed = read_witnessed(options.ingest.data);

@@ -11,6 +11,7 @@
 #include "ingest/traffic_role.h"
 #include "net/server.h"
 #include "node/arrival.h"
+#include "node/drain_mark.h"
 #include "node/map_keeper.h"
 #include "node/map_server.h"
 #include "node/symptoms.h"
@@ -89,6 +90,7 @@ class Node {
   std::optional<ingest::TrafficRole> traffic_;
   std::optional<query::QueryRole> query_;
   std::jthread witness_;
+  std::optional<DrainMark> drain_mark_;
   std::optional<store::ClusterFinder> cluster_finder_;
   std::optional<MapServer> map_server_;
   std::optional<MapKeeper> map_keeper_;

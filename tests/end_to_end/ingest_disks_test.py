@@ -201,6 +201,43 @@ class Disks(Nodes):
         succeed("members", "salvage", "--url", self.url("i0"), "--accept-data-loss")
         wait_for("answers without the override", lambda: self.trip_ms("q0") == usual)
 
+    def served_id(self):
+        return int(
+            wait_for("an answer", lambda: self.ask("q0", "Route", {"points": self.points}).get("snapshot"))["id"]
+        )
+
+    def lose_ids_far_ahead(self):
+        """Stops all nodes and deletes i0's folder. Returns the last id, which is 51 minutes ahead of both backups."""
+        self.found(("i0",), "q0")
+        succeed("backup", "--out", self.folder / "saved", "--url", self.url("i0"))
+        # Each start from a copy skips 17 minutes.
+        for old in ("backup", "second", "third"):
+            self.kill("i0", "q0")
+            shutil.copytree((self.folder / "i0").rename(self.folder / old), self.folder / "i0")
+            self.start("i0", "q0", ingest=("i0",))
+            self.await_snapshot_of_a_new_batch("i0")
+        last = self.served_id()
+        note = self.folder / "q0/last-snapshot"
+        noted = note.read_bytes()
+        wait_for("q0 to note a later id", lambda: note.read_bytes() != noted)
+        self.kill("i0", "q0")
+        shutil.rmtree(self.folder / "i0")
+        return last
+
+    def test_a_query_nodes_folder_keeps_ids_rising_after_a_restore_of_all_ingest_folders(self):
+        last = self.lose_ids_far_ahead()
+        shutil.copytree(self.folder / "backup", self.folder / "i0")
+        self.start("i0", "q0", ingest=("i0",))
+        self.await_stop("i0")
+        succeed("members", "salvage", "--url", self.url("i0"), "--accept-data-loss")
+        self.assertGreater(self.served_id(), last)
+
+    def test_and_after_a_restore_of_a_backup(self):
+        last = self.lose_ids_far_ahead()
+        self.start("i0", "q0", ingest=("i0",))
+        succeed("init", "--ingest", self.url("i0"), "--from", self.folder / "saved")
+        expect_known_bug("store-restore-turns-ids-back", self.served_id() > last)
+
     def test_a_position_leaves_the_files_of_a_node_that_waits_for_its_peers(self):
         self.found(("i0", "i1", "i2"), "q0")
         fix = self.store_a_covered_fix("i0")
@@ -327,20 +364,39 @@ class Export(Nodes):
 
 
 class Drains(Nodes):
-    def test_one_holds_after_a_power_cut_before_a_majority_is_back(self):
-        self.found(("i0", "i1", "i2"), "q0")
+    def drain_and_cut_power(self):
         self.start("q1")
         wait_for("the drain", lambda: run("drain", "q1", "--url", self.url("i0")).returncode == 0)
         self.await_snapshot_of_a_new_batch("i0")
+        wait_for("q1 to hear of it", (self.folder / "q1/drained").exists)
         self.kill(*self.running)
+
+    def holders(self, name):
+        nodes = json.loads(run("status", "--json", "--url", self.url(name)).stdout or "{}").get("nodes", [])
+        return {one["node"]["name"]: ("regions" in one, "draining" in one["node"]) for one in nodes}
+
+    def test_one_holds_after_a_power_cut_before_a_majority_is_back(self):
+        self.found(("i0", "i1", "i2"), "q0")
+        self.drain_and_cut_power()
+        (self.folder / "q1/drained").unlink()
         self.start("i0", "q0", "q1")
-
-        def holders():
-            nodes = json.loads(run("status", "--json", "--url", self.url("i0")).stdout or "{}").get("nodes", [])
-            return {one["node"]["name"]: ("regions" in one, "draining" in one["node"]) for one in nodes}
-
         wanted = {"i0": (False, False), "q0": (True, False), "q1": (False, True)}
-        wait_for("q0 alone to hold the regions", lambda: holders() == wanted)
+        wait_for("q0 alone to hold the regions", lambda: self.holders("i0") == wanted)
+
+    def test_also_if_the_first_disk_to_return_has_missed_it(self):
+        self.found(("i0", "i1", "i2"), "q0")
+        self.kill("i2")
+        self.drain_and_cut_power()
+        self.start("i2", "q1")
+        wait_for("a plan for q1", lambda: any(self.holders("i2").get("q1", ())))
+        self.assertEqual(self.holders("i2")["q1"], (False, True))
+
+    def test_a_nodes_own_mark_gives_way_to_the_snapshots(self):
+        self.found(("i0", "i1", "i2"), "q0")
+        self.drain_and_cut_power()
+        shutil.rmtree(self.folder / "i0")
+        self.found(("i0",), "q1")
+        wait_for("the mark to go", lambda: not (self.folder / "q1/drained").exists())
 
 
 class Replacement(Nodes):
