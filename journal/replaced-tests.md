@@ -155,3 +155,17 @@ more segments. The test now lets that one number grow, and compares all else as 
 `MapSwitch.AfterAPowerCutTheNextMapWaitsUntilTheServedOneIsFresh` counted 14 owners for 12 before its power cut, on 5 seeds of 40. A checkpoint that grew by four bytes
 made seed 3 one of them. The test's own placement moved two regions, and a former owner stays for 9.5 s after its last answer. The test now makes that placement 30 s earlier.
 Its seeds, waits and assertions are the same, and 100 seeds pass.
+
+## Those tests, read again
+
+A model that wrote none of these changes read them, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| The power cut in a switch | The same assertions, but no region moves before the cut any more |
+| `BorrowedWeek` | As strict, with a new test at level 1. `WeekTest` now runs only at level 2 |
+| HAProxy's reload, and its cut-off node | As strict |
+| Its push to a frozen node | Stricter about the status, but health checks pass throughout |
+| Its slow reader | Narrower: it has one thread, and lacks 30 short calls |
+
+`GpsNoise` keeps its limits on 10,000 junctions, and judges only its expected failure on 150,000. A model that did not write that change found it as strict.

@@ -30,6 +30,8 @@ constexpr size_t kMostKnownIds = 1000;
 
 // More ids than 12 days take at one a second, and 17 minutes of the calendar.
 constexpr SnapshotId kLostIds = SnapshotId{1} << (20 + kPublisherBits);
+// Another cluster may have gone on for over an hour after a query node last noted its id. It is 1 s of the calendar.
+constexpr SnapshotId kUnnotedIds = SnapshotId{1000} << kPublisherBits;
 
 void enter_drains(pb::Manifest& manifest, const cluster::Mandate& mandate) {
   const auto names = cluster::with_drains({manifest.drained().begin(), manifest.drained().end()}, mandate.drains);
@@ -144,7 +146,7 @@ net::Task<> Publisher::publish_on_schedule(const cluster::Mandate& mandate) {
 net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kind) {
   const std::optional<size_t> own_place = own_place_();
   if (!own_place) co_return error(Code::kUnavailable, "this node is not a member of the store yet");
-  const SnapshotId named = highest_named_();
+  const Named named = highest_named_();
   const Result<store::Accepted> accepted = co_await store_.accepted();
   if (!accepted) co_return error_of(accepted);
   if (accepted->newest_committed) note_committed(accepted->newest_committed);
@@ -160,7 +162,7 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
 
   const SnapshotId last = basis->last_id();
   const SnapshotId highest = std::max(last, accepted->given_up);
-  if (const SnapshotId needed = std::max(named, accepted->missing); needed > highest) {
+  if (const SnapshotId needed = std::max(named.own, accepted->missing); needed > highest) {
     co_return error(Code::kUnavailable, "the store lacks snapshot {}", needed);
   }
 
@@ -172,7 +174,8 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
   for (const pb::Seal& seal : basis->committed().seals()) calendar_.note_passed(seal.made_unix_ms());
   // Ids never come back from the future, so they follow no clock that a majority does not bear out.
   const int64_t unix_ms = calendar_.check_agreed() ? calendar_.unix_ms() : now->earliest_ms;
-  const SnapshotId id = next_id(highest, unix_ms, *own_place) + (has_lost_some ? kLostIds : 0);
+  const SnapshotId after = named.foreign > highest ? named.foreign + kUnnotedIds : highest;
+  const SnapshotId id = next_id(after, unix_ms, *own_place) + (has_lost_some ? kLostIds : 0);
   const Round round{std::move(*basis), period_, bulletin_.newest(), blobs_lost_};
   pb::Manifest manifest = begin_manifest(round.basis, mandate, id);
   const Result<> entered = co_await enter_orders(round.basis, manifest);

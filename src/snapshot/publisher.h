@@ -27,8 +27,12 @@ class Publisher {
  public:
   // This node's place among the store's members, which keeps its snapshot ids apart from theirs. Empty if it has none.
   using OwnPlace = std::function<std::optional<size_t>()>;
-  // The highest id that any node has been told to put into service.
-  using HighestNamed = std::function<SnapshotId()>;
+  // The highest ids that any node has been told to put into service, by this cluster and by any other.
+  struct Named {
+    SnapshotId own = 0;
+    SnapshotId foreign = 0;
+  };
+  using HighestNamed = std::function<Named()>;
 
   Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulletin, Calendar& calendar,
             const cluster::ViewSource& views, const cluster::Leadership& leadership, const map::Library& maps,

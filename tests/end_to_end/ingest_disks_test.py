@@ -236,7 +236,7 @@ class Disks(Nodes):
         last = self.lose_ids_far_ahead()
         self.start("i0", "q0", ingest=("i0",))
         succeed("init", "--ingest", self.url("i0"), "--from", self.folder / "saved")
-        expect_known_bug("store-restore-turns-ids-back", self.served_id() > last)
+        self.assertGreater(self.served_id(), last)
 
     def test_a_position_leaves_the_files_of_a_node_that_waits_for_its_peers(self):
         self.found(("i0", "i1", "i2"), "q0")

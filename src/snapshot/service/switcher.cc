@@ -118,7 +118,8 @@ void Switcher::choose_target(const Timetable& table) {
                                      can_switch_to(*newest, now - kUnansweredAfter);
   const bool gives_up = awaits_expired_voters || (target == wait_.target() && wait_.is_in_vain(now));
   // After a full stop, the newest on one node's disk may be older than the last that was in service.
-  if (newest && !query_nodes_.empty() && (is_served || gives_up) && hooks_.is_up_to_date() && hooks_.is_whole()) {
+  if (newest && newest->id() > foreign_ && !query_nodes_.empty() && (is_served || gives_up) && hooks_.is_up_to_date() &&
+      hooks_.is_whole()) {
     target = std::max(target, newest->id());
   }
   leases_.raise_target(target);
@@ -176,7 +177,10 @@ void Switcher::send_notes(const std::set<std::string>& urls) {
 void Switcher::tell_store_of(const pb::Note& note) {
   hooks_.hear_of(note.target());
   hooks_.hear_of(note.newest().snapshot());
-  if (!note.has_witnessed() || note.witnessed().cluster() != hooks_.cluster()) return;
+  if (note.witnessed().cluster() != hooks_.cluster()) {
+    foreign_ = std::max(foreign_, note.witnessed().snapshot());
+    return;
+  }
   hooks_.hear_of(note.witnessed().snapshot());
   leases_.note_witnessed(note.witnessed().snapshot());
 }
@@ -390,6 +394,7 @@ void Switcher::update_status() {
   next.sure_until = is_behind || !hooks_.is_member() ? Instant::min() : majority_answered(witnesses) + kLease;
   next.switching_to = table.switching_to;
   next.target = table.target;
+  next.foreign = foreign_;
   next.unswitched_until = table.switching_to > id ? std::min(next.unswitched_until, next.sure_until) : next.sure_until;
   const std::lock_guard lock{mutex_};
   status_ = std::move(next);

@@ -60,6 +60,8 @@ class Switcher {
     // The snapshot of the newest switch that has begun, and the one to stage for the next.
     SnapshotId switching_to = 0;
     SnapshotId target = 0;
+    // The highest that a query node has served in another cluster, as before a restore. Callers may have it as a floor.
+    SnapshotId foreign = 0;
     // Each node knows the instant of a switch only as well as its notes were prompt. From this instant on, another may
     // take the one under way to be over. With none under way, it is `sure_until`.
     Instant unswitched_until = Instant::min();
@@ -127,6 +129,7 @@ class Switcher {
   const Hooks hooks_;
   const Instant started_;
   Leases leases_;
+  SnapshotId foreign_ = 0;
   Contacts contacts_;
   QueryNodes query_nodes_;
   // By any ingest node, as far as this one knows.
