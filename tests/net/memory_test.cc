@@ -225,8 +225,10 @@ TEST(Strangers, AtTheLimitOneGivesItsPlaceToACallerWithAToken) {
 // AddressSanitizer does, in order to see its use.
 #ifdef __has_feature
 constexpr bool kKeepsFreedMemory = __has_feature(address_sanitizer);
+constexpr bool kAbortsWithoutMemory = kKeepsFreedMemory || __has_feature(thread_sanitizer);
 #else
 constexpr bool kKeepsFreedMemory = false;
+constexpr bool kAbortsWithoutMemory = false;
 #endif
 
 size_t peak_resident_bytes() {
@@ -294,9 +296,7 @@ size_t data_bytes() {
 }
 
 TEST(FailedAllocation, EndsOnlyTheConnectionOfItsRequestOrResponse) {
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-  GTEST_SKIP() << "a sanitizer ends the process itself";
-#endif
+  if (kAbortsWithoutMemory) GTEST_SKIP() << "a sanitizer ends the process itself";
   constexpr size_t kLarge = 250 << 20;
   EchoServer echo;
   Response large{.body = std::string(kLarge, ' ')};
