@@ -97,8 +97,7 @@ void serve_connect_api(net::Router& router, Front& front, const std::function<bo
   pass_on_change(client::kSetOverride);
   pass_on_change(client::kRemoveOverride);
   pass_on_change(snapshot::kOrderMap);
-  for (const std::string_view path : {query::kLabel.path, query::kBlock.path, query::kLeg.path, query::kFill.path,
-                                      query::kWeigh.path, query::kShare.path}) {
+  for (const std::string_view path : query::kPiecePaths) {
     if (router.handles("POST", path)) continue;
     router.handle_call(path, net::Access::kNode, [&front](const auto& exchange) { front.forward_piece(exchange); });
   }

@@ -19,6 +19,9 @@ constexpr net::Method<pb::PlateauRequest, pb::PlateauResponse> kPlateaus{"/kestr
 constexpr net::Method<pb::DrawRequest, pb::DrawResponse> kDraw{"/kestrel.query.pb.Region/Draw"};
 // See Engine::answer_share.
 constexpr net::Method<pb::ShareRequest, v1::BatchResponse> kShare{"/kestrel.query.pb.Region/Share"};
+// Ingest nodes pass these on round a cut.
+inline constexpr std::array kPiecePaths{kLabel.path,  kBlock.path,    kLeg.path,  kFill.path, kWeigh.path,
+                                        kBorder.path, kPlateaus.path, kDraw.path, kShare.path};
 
 Result<pb::LabelResponse> work_on(const pb::LabelRequest& request, const Staged& staged, overlay::Search& search);
 Result<pb::BlockResponse> work_on(const pb::BlockRequest& request, const Staged& staged, overlay::Search& search);

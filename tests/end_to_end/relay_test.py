@@ -3,7 +3,6 @@
 import unittest
 
 from harness import ClusterTest, as_admin, post
-from known_bug import expect_known_bug
 
 
 class Relay(ClusterTest):
@@ -16,11 +15,9 @@ class Relay(ClusterTest):
         return reply.get("code") != "unimplemented"
 
     def test_an_ingest_node_takes_every_kind_of_piece(self):
-        for piece in "Label", "Block", "Leg", "Fill", "Weigh", "Share":
-            self.assertTrue(self.is_known_to("ingest", piece), piece)
-        for piece in "Draw", "Plateaus", "Border":
+        for piece in "Label", "Block", "Leg", "Fill", "Weigh", "Share", "Draw", "Plateaus", "Border":
             self.assertTrue(self.is_known_to("query", piece), piece)
-            expect_known_bug("lead-cut-fails-isochrones-and-metrics", self.is_known_to("ingest", piece))
+            self.assertTrue(self.is_known_to("ingest", piece), piece)
 
 
 if __name__ == "__main__":
