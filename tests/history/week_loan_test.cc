@@ -32,16 +32,16 @@ class BorrowedWeek : public testing::Test {
   }
 
   // As a new owner would. A pace of 0 stands for no probes.
-  void seal(Profile profile, float pace = 0) {
+  void seal(Profile profile, float pace = 0, const pb::SealRequest& asked = {}) {
     const RegionId region(static_cast<int>(profile));
     pb::Seal& seal = *manifest_.mutable_seals(static_cast<int>(profile));
     seal.set_made_unix_ms((now_ + 1) * kSlotMs);
     const traffic::BorrowedSpeeds twins{map_, region};
-    ingest::WeekKeeper keeper{map_, region, [&] { return twins.twins(); }};
+    ingest::WeekKeeper keeper{map_, region, [&] { return twins.twins(); }, &maps_};
     std::vector<Lesson> lessons;
     if (pace > 0) lessons.push_back({{now_}, {{0, {pace}, 5}, {1, {pace}, 5}}});
     for (int round = 0; round < 2; ++round) {
-      pb::SealRequest request;
+      pb::SealRequest request = asked;
       request.set_level(level_);
       *request.mutable_previous() = seal;
       if (profile != kCar) *request.add_lenders()->mutable_seal() = manifest_.seals(0);
@@ -60,6 +60,15 @@ class BorrowedWeek : public testing::Test {
     }
   }
 
+  void import_week(Profile profile, float pace) {
+    Week week;
+    for (Slot slot = 0; slot < Slot{7} * kSlotsInDay; ++slot)
+      week.learn(map_, RegionId(static_cast<int>(profile)), {{slot}, {{0, {pace}, 5}, {1, {pace}, 5}}});
+    pb::SealRequest request;
+    snapshot::save_week(week, *request.add_offered_weeks(), store_);
+    seal(profile, 0, request);
+  }
+
   double pace_tomorrow(Profile profile) const {
     const RegionId region(static_cast<int>(profile));
     const snapshot::RegionSpeeds speeds = value_or_fail(
@@ -68,6 +77,7 @@ class BorrowedWeek : public testing::Test {
   }
 
   map::Map map_ = one_street();
+  map::Library maps_{map_};
   pb::Manifest manifest_;
   snapshot::Blobs store_;
   Slot now_ = kMonday;
@@ -87,6 +97,38 @@ TEST_F(BorrowedWeek, TaxisAndMotorbikesWithoutProbesFollowTheCarsWeekOnceThatIsI
 TEST_F(BorrowedWeek, MotorbikesThatAreAsManyAsTheCarsKeepTheirOwnWeek) {
   live(2 * kSlotsInDay, 3, 1.5);
   EXPECT_NEAR(pace_tomorrow(kMotorbike), 1.5, 0.05);
+}
+
+TEST_F(BorrowedWeek, AnImportAfterTheLoanIsMixedAsOneBeforeIt) {
+  import_week(kCar, 3);
+  for (const Profile profile : {kTaxi, kMotorbike}) {
+    seal(profile);
+    import_week(profile, 1.5);
+  }
+  EXPECT_NEAR(pace_tomorrow(kMotorbike), 1.5, 0.05);
+  EXPECT_EQ(pace_tomorrow(kTaxi), pace_tomorrow(kCar));
+}
+
+TEST_F(BorrowedWeek, LiveMotorbikesOutweighCarsWhoseWeekNoLongerChanges) {
+  import_week(kCar, 3);
+  live(7 * kSlotsInDay, 0, 1.5);
+  EXPECT_NEAR(pace_tomorrow(kMotorbike), 1.5, 0.05);
+}
+
+TEST_F(BorrowedWeek, ARollBackKeepsNothingOfTheOtherMapsLoan) {
+  import_week(kCar, 3);
+  seal(kMotorbike);
+  const pb::Manifest before = manifest_;
+  live(7 * kSlotsInDay, 6);
+  pb::SealRequest request;
+  request.mutable_inheritance()->set_map(map_.id());
+  pb::Inheritance::Source& source = *request.mutable_inheritance()->add_sources();
+  source.set_region(2);
+  *source.mutable_week() = manifest_.seals(2).week();
+  *request.mutable_former_week() = before.seals(2).week();
+  manifest_ = before;
+  seal(kMotorbike, 0, request);
+  EXPECT_EQ(pace_tomorrow(kMotorbike), pace_tomorrow(kCar));
 }
 
 TEST_F(BorrowedWeek, AFewMotorbikesLeanOnTheCars) {

@@ -39,7 +39,9 @@ std::vector<store::BlobHash> WeekKeeper::named_by(const Request& request) const 
   if (!inherits(request)) append(request.previous().week(), hashes);
   for (const Stored& offered : request.offered_weeks()) append(offered, hashes);
   for (const snapshot::pb::Override& vendor : request.vendors()) hashes.push_back(vendor.blob());
-  std::ranges::copy(loan_due(request, request.previous().week()).blobs(), std::back_inserter(hashes));
+  const bool may_change = inherits(request) || !request.offered_weeks().empty();
+  const WeekLoan loan = loan_due(request, may_change ? Stored::default_instance() : request.previous().week());
+  std::ranges::copy(loan.blobs(), std::back_inserter(hashes));
   return hashes;
 }
 
@@ -170,6 +172,7 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
 
   if (all.week.roads.empty()) return Stored{};
   if (keeps_apart) snapshot::save_week(of_probes.week, *heir.mutable_probes(), blobs_);
+  WeekLoan::make_due(all.week);
   save(all.week, heir, ~history::DayParts{});
   heir.set_used_from_unix_ms(used_from_unix_ms);
   return heir;
@@ -204,6 +207,7 @@ Result<> WeekKeeper::change(Stored& stored, history::DayParts parts, history::Sl
     snapshot::save_week(*probes, *stored.mutable_probes(), blobs_, parts);
   }
   add(*week);
+  WeekLoan::make_due(*week);
   save(*week, stored, parts);
   return {};
 }

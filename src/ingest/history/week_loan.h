@@ -18,6 +18,8 @@ class WeekLoan {
   std::vector<store::BlobHash> blobs() const;
   // Whether that week, or its index, has all of it.
   bool is_in(const history::Week& week) const { return empty() || week.has_learned(source()); }
+  // A loan depends on the week that takes it, so any other change to that calls for a new one.
+  static void make_due(history::Week& week) { week.forget(history::kLoansSlot); }
 
   // The most that any of those weeks has yet to learn after a loss.
   uint32_t half_hours_owed() const;
