@@ -94,23 +94,90 @@ HourMean without(HourMean whole, HourMean part) {
   return rest;
 }
 
+std::vector<RoadMean> roads_without(const Week& whole, const Week& part) {
+  std::vector<RoadMean> rest = whole.roads;
+  for (size_t index = 0; index < part.roads.size(); ++index) {
+    const int more = rest[index].passages_64ths - part.roads[index].passages_64ths;
+    // A busy road's passages are at their cap, and only its mean shows that a vendor has had a say.
+    const uint16_t hidden = rest[index] == part.roads[index] ? 0 : RoadMean::kVendors64ths;
+    rest[index].passages_64ths = more > 0 ? more : std::min(hidden, rest[index].passages_64ths);
+  }
+  return rest;
+}
+
+// One flow of a week, part of which probes have taught. Borrows both weeks.
+class MixedFlow {
+ public:
+  // Of each side's passages, as the whole week has their roads.
+  struct Paces {
+    double whole = 0;
+    double probes = 0;
+    double rest = 0;
+  };
+
+  MixedFlow(const Week& whole, const Week& probes, FlowKey key, Paces paces)
+      : whole_(hours_of(whole, key)), probes_(hours_of(probes, key)), paces_(paces) {
+    double stored = 0;
+    double plain = 0;
+    double scaled = 0;
+    for_each_hour([&](Hour hour) {
+      const HourMean part = probes_(hour);
+      const float rest = rest_minutes(hour);
+      const double driven = part.minutes() * part.pace() + rest * paces_.rest;
+      stored += whole_(hour).minutes() * whole_(hour).pace();
+      plain += driven;
+      scaled += driven * scale(part.minutes(), rest);
+    });
+    if (scaled != plain) share_scaled_ = std::clamp((stored - plain) / (scaled - plain), 0.0, 1.0);
+  }
+
+  // That hour, with the probes of another in place of its own.
+  HourMean with_probes_of(Hour other, Hour hour) const {
+    const HourMean leaving = probes_(hour);
+    const HourMean coming = probes_(other);
+    if (leaving == coming) return whole_(hour);
+    const float rest = rest_minutes(hour);
+    HourMean mean = without(times(whole_(hour), 1 / scale(leaving.minutes(), rest)), leaving);
+    mean.add(coming.pace(), coming.minutes());
+    return times(mean, scale(coming.minutes(), rest));
+  }
+
+ private:
+  using Hours = decltype(hours_of(std::declval<const Week&>(), {}));
+
+  static HourMean times(HourMean mean, double factor) {
+    HourMean product;
+    product.add(static_cast<float>(mean.pace() * factor), mean.minutes());
+    return product;
+  }
+
+  float rest_minutes(Hour hour) const { return std::max(whole_(hour).minutes() - probes_(hour).minutes(), 0.F); }
+
+  // An hour's pace, divided by the plain mean of its two sides. See add_week.
+  double scale(float probes_minutes, float other_minutes) const {
+    const double weight = probes_minutes * paces_.probes + other_minutes * paces_.rest;
+    if (paces_.probes == 0 || paces_.rest == 0 || weight == 0) return 1;
+    return std::lerp(1.0, paces_.whole * (probes_minutes + other_minutes) / weight, share_scaled_);
+  }
+
+  Hours whole_;
+  Hours probes_;
+  Paces paces_;
+  // An import scales the hours and a live lesson does not. Their level tells how much of each there has been.
+  double share_scaled_ = 1;
+};
+
 // The hours of one flow, made from those of the flows that its roads come from.
 class HourBlend {
  public:
-  // Those roads were driven for `seconds` in all. The part of their hours that is `moving` comes so many slots later.
-  void add(const Week& week, const FlowMeans& means, FlowKey key, double seconds, const Week& moving = {},
-           int slots = 0) {
-    const double pace = means.of(key).pace();
+  // Those roads were driven for `seconds` in all.
+  void add(const Week& week, const FlowMeans& means, FlowKey key, double seconds) {
+    add(hours_of(week, key), means.of(key).pace(), seconds);
+  }
+  void add(const auto& hours, double pace, double seconds) {
     if (pace == 0) return;
-    const auto whole = hours_of(week, key);
-    const auto part = hours_of(moving, key);
-    for_each_hour([&](Hour earlier) {
-      const Hour hour = later(earlier, slots);
-      HourMean mean = whole(hour);
-      if (slots != 0) {
-        mean = without(mean, part(hour));
-        mean.add(part(earlier).pace(), part(earlier).minutes());
-      }
+    for_each_hour([&](Hour hour) {
+      const HourMean mean = hours(hour);
       if (mean.minutes_code == 0) return;
       Sums& sums = sums_[index_of(hour)];
       sums.multiples += seconds * mean.pace() / pace;
@@ -332,13 +399,22 @@ void carry_week(const map::Map& from, RegionId source, const Week& known, const 
                             local_slot(from, known.patches()[old].locale, now));
   };
   const FlowMeans before{from, source, known};
+  const FlowMeans of_probes{from, source, probes.roads, known};
+  const FlowMeans of_rest{from, source, roads_without(known, probes), known};
   const FlowMeans after{to, region, week};
   for (const auto& [key, old_flows] : origins) {
     HourBlend blend;
     for (const auto& [old_key, driving] : old_flows) {
       const int ahead = slots_ahead(key, old_key);
-      if (ahead != 0 && &probes == &known) carried.shifted_patches.insert(key.patch_key);
-      blend.add(known, before, old_key, driving.seconds(), probes, ahead);
+      if (ahead == 0) {
+        blend.add(known, before, old_key, driving.seconds());
+        continue;
+      }
+      if (&probes == &known) carried.shifted_patches.insert(key.patch_key);
+      const MixedFlow::Paces paces{before.of(old_key).pace(), of_probes.of(old_key).pace(), of_rest.of(old_key).pace()};
+      const MixedFlow mixed{known, probes, old_key, paces};
+      const auto shifted = [&](Hour hour) { return mixed.with_probes_of(later(hour, -ahead), hour); };
+      blend.add(shifted, paces.whole, driving.seconds());
     }
     blend.write(week, after, key);
   }

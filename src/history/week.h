@@ -57,6 +57,9 @@ inline float free_flow_s(const map::Segment& segment) {
 
 // A segment's mean over all hours.
 struct RoadMean {
+  // The passages that a vendor's week counts for.
+  static constexpr uint16_t kVendors64ths = 32 * 64;
+
   Going going() const { return {static_cast<float>(pace_4096ths) / 4096, static_cast<float>(wait_256ths) / 256}; }
   float passages() const { return static_cast<float>(passages_64ths) / 64; }
   void add(Going more, float more_passages);

@@ -5,6 +5,7 @@
 #include "history/usual.h"
 #include "ingest/history/week_keeper.h"
 #include "snapshot/week_damage.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/town.h"
 
@@ -70,12 +71,12 @@ class CarriedWeek : public testing::Test {
     return request;
   }
 
-  WeekKeeper::Update seal(const map::Map& map, const pb::SealRequest& request) {
+  WeekKeeper::Update seal(const map::Map& map, const pb::SealRequest& request, std::vector<Lesson> lessons = {}) {
     WeekKeeper keeper{map, kRegion, {}, &maps_};
     for (const store::BlobHash hash : keeper.wanted(request)) {
       if (store_.contains(hash)) keeper.supply(hash, *store_[hash]);
     }
-    WeekKeeper::Update update = keeper.update(request, {}, 0);
+    WeekKeeper::Update update = keeper.update(request, std::move(lessons), 0);
     for (const std::string& blob : update.new_blobs) store_[hash64(blob)] = std::make_shared<const std::string>(blob);
     return update;
   }
@@ -184,6 +185,37 @@ TEST_F(CarriedWeek, AnotherClockMovesTheProbesRushAndLeavesTheVendors) {
     const pb::Week second = seal(maps[1], inheriting(maps[0], both)).week;
     expect_rushes(maps[1], second, 17);
     expect_rushes(maps[2], seal(maps[2], inheriting(maps[1], second)).week, 12);
+  }
+}
+
+TEST_F(CarriedWeek, AnotherClockChangesNoMomentBesideAVendorsRoadThatIsAlwaysSlow) {
+  const map::Map greenwich = map_ahead_by(0);
+  const map::Map tokyo = map_ahead_by(9);
+  const SegmentId driven{0};
+  const SegmentId slow{1};
+  Week vendors = typical(greenwich, slow, 5, 1);
+  Week of_both = typical(greenwich, driven, 1, 1);
+  of_both.roads[driven.value].passages_64ths = vendors.roads[slow.value].passages_64ths = RoadMean::kVendors64ths;
+  of_both.add(vendors);
+  const Week probes = typical(greenwich, driven, 1, 3, 1);
+  pb::SealRequest live;
+  live.set_level(2);
+  *live.mutable_previous()->mutable_week() = imported(greenwich, {vendors});
+  for (Slot slot = 0; slot < kSlotsInWeek; ++slot) {
+    const float pace = slot % kSlotsInDay >= 14 && slot % kSlotsInDay < 20 ? 3 : 1;
+    *live.mutable_previous()->mutable_week() = seal(greenwich, live, {{{slot}, {{driven.value, {pace}, 2}}}}).week;
+  }
+  const float live_pace = pace_at(greenwich, live.previous().week(), driven, 14);
+  test::expect_known_bug("week-live-probes-take-vendors-pace", std::abs(live_pace - 1) < 0.3);
+  const auto flows_pace = [&](const map::Map& map, const pb::Week& week, int hour) {
+    return loaded(map, week).mean(Patch::flow_of(map, map.segment(driven)), {map::DayKind::kFriday, 2 * hour}).pace();
+  };
+  for (const pb::Week& before : {imported(greenwich, {probes, vendors}), imported(greenwich, {vendors, probes}),
+                                 imported(greenwich, {probes, of_both}), live.previous().week()}) {
+    ASSERT_EQ(loaded(greenwich, before).patches().size(), 1);
+    const pb::Week after = seal(tokyo, inheriting(greenwich, before)).week;
+    for (const int hour : {8, 14, 23})
+      EXPECT_NEAR(flows_pace(tokyo, after, (hour + 9) % 24) / flows_pace(greenwich, before, hour), 1, 0.07) << hour;
   }
 }
 

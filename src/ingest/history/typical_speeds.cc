@@ -10,8 +10,6 @@ namespace kestrel::ingest {
 namespace {
 
 constexpr float kMostKmh = 250;
-// What a road's mean counts for, in 1/64 of a passage.
-constexpr uint16_t kRoadWeight = 32 * 64;
 
 struct Row {
   int64_t from = 0;
@@ -119,7 +117,8 @@ history::Week TypicalSpeeds::week_of(RegionId region, const history::RoadFilter&
                              static_cast<int>(slot % history::kSlotsInDay)};
     week.add_driving(map_, region, driven, [hour](map::LocaleId) { return hour; });
   }
-  for (history::RoadMean& road : week.roads) road.passages_64ths = std::min(road.passages_64ths, kRoadWeight);
+  for (history::RoadMean& road : week.roads)
+    road.passages_64ths = std::min(road.passages_64ths, history::RoadMean::kVendors64ths);
   return week;
 }
 
