@@ -110,7 +110,7 @@ while any of it is under 22 minutes old. So a first late batch counts at once, a
 | All that is over a minute late is history | A young feed of two-minute batches could be lost unnoticed |
 | History never becomes usual | A large sender that is always 12 minutes late would never show |
 
-Only the first was built. The price of the choice is paid by a sender that was never under ten minutes late. If it joins a living place, it shows up to an hour later than before.
+Only the first was built. The price of the choice is paid by a sender that was never under ten minutes late. If it joins a living place, it [shows only after ten minutes](bugs/traffic-late-sender-passes-as-fresh.md).
 If it dies in its first hour, or is over 18 minutes late and pauses for over four, the place goes by its prompt drivers. None of its fixes could have made that place fresh.
 
 ### Fast clocks

@@ -169,3 +169,16 @@ A model that wrote none of these changes read them, and ran nothing.
 | Its slow reader | Narrower: it has one thread, and lacks 30 short calls |
 
 `GpsNoise` keeps its limits on 10,000 junctions, and judges only its expected failure on 150,000. A model that did not write that change found it as strict.
+
+## A burst with which a feed begins
+
+`ABurstOfAMinuteNeverAgesTheFeed` and `TwoShortBurstsNeverAgeTheFeedWhoeverOwnsIt`, at second 0, demanded freshness of a feed that begins with 20,012 cars and has 12 a minute later.
+That is [a young feed's loss](bugs/traffic-young-feed-hides-its-loss.md), which must show. `FeedThatBeginsWithACrowd.*` has the same fixes. It demands the true age for 20 minutes, through takeovers and switches,
+and the old limit for an hour after the doubt ends. The five later seconds are unchanged.
+
+A second model, which did not write that change, checked it. **Verdict: it follows the aim, and is as strict with one assertion put back.** The aim is that a young cluster which cannot tell a burst from a collapse degrades, for a bounded time.
+
+- The burst of a minute differs from `YoungFeed.ThatFallsWithinItsFirstMinuteIsOld` only in its size and by five seconds, so the old test contradicted that aim.
+- The two short bursts are the same drivers, so they are also a feed of a minute with an outage of 30 s.
+- The new tests keep the fleets and the 6 s, bound the age from both sides, and have ten takeovers and ten switches for one takeover. They check no age in the two minutes in which the doubt ends.
+- They had dropped the demand that the place is fresh between the two bursts. It is back, and passes.

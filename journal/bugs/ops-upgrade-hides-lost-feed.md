@@ -1,13 +1,16 @@
 # An upgrade from 0.8.0 makes a mostly lost feed fresh
 
-Status: open. Found by a tester (a model) while testing 0.9.0.
+Status: fixed. Found by a tester (a model) while testing 0.9.0.
 
 **Seen.** 600 drivers sent a fix every 15 s to a cluster of 0.8.0, and all but 30 were lost. Answers were degraded. After the upgrade they were unmarked and 13 s old, with 95% of the feed still away. The same loss after the upgrade stays degraded.
 
 **Cause.** 0.8.0 stores a place's usual fixes a minute. `unpack_usual` assumes a fix every 2 s, so 600 drivers become 80. `Places::restore` lets that figure stand for only one minute, so the remainder soon becomes usual.
 
-**Fix.** None was tried.
+**Fix.** Fixes are compared with fixes. A place from such a seal keeps its `UsualFixes` until one minute has had a quarter of them, counted as 0.8.0 did. Meanwhile its age is unknown,
+and its drivers do not become usual. One that was not starved is trusted for three minutes, so a whole feed is not marked. `--usual-drivers` ends the wait, as does the fifth day.
 
-**Way round.** Upgrade while the feed is whole, or set `--usual-drivers`.
+**Not built.** Any fixed number of fixes for a driver either hides a loss of sparse phones, or puts the quorum out of reach of frequent ones.
 
-**Test.** `UpgradedFeed.ThatWasMostlyLostBeforeStaysOld`, which is expected to fail. It rewrites a seal as 0.8.0 wrote it.
+**Tests.** `UpgradedFeed.*`, which rewrite a seal as 0.8.0 wrote it.
+
+**Cost.** A new list in the places' memory, which 0.9.0 ignores. A lost feed that comes back takes up to 30 s longer to be fresh. A cluster that went through 0.9.0 has no such figure left.

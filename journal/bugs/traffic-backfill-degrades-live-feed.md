@@ -1,6 +1,6 @@
 # Late or repeated fixes made a healthy feed stale
 
-Status: open again since 0.9.0, for a backfill from before a cluster's first prompt fixes. Repeats do no harm. Found by a tester (a model) while testing 0.5.0.
+Status: fixed, for a backfill that takes up to eight minutes. Repeats do no harm. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** With old fixes at eight times the live volume, a town's age grew until it was degraded.
 
@@ -13,6 +13,13 @@ time dates it too. A feed that was always late never has a recent time, so a few
 
 **Its cost.** During a backfill, ages are about half a round higher.
 
-**Open.** 75 s into a new cluster's feed, another fleet sent fixes that were 15 minutes late. The town was then over 600 s old, and degraded.
-[The quorum of drivers](../quorum-of-drivers.md#history-and-late-feeds) takes such history for a late feed, as it does [one upload](traffic-upload-ages-young-feed.md).
-`Uploads.ABackfillFromBeforeALivingFeedDoesNotAgeItWhileItComes` is expected to fail.
+**Seen again in 0.9.0.** 75 s into a new cluster's feed, another fleet sent fixes that were 15 minutes late. The town was then over 600 s old, and degraded.
+By the fixes' own times, the place had begun with that history.
+
+**Fix.** `Arrivals` records when a place had its first quorum, and when history began to come. History that comes over a minute later is a backfill.
+
+**Tests.** `Uploads.ABackfillFromBeforeALivingFeedDoesNotAgeItWhileItComes` and `ShortOnesThatComeNowAndThenAreNoLateFeed`.
+
+**Cost.** A new list in the places' memory, which 0.9.0 ignores: 0.6 kB for San Francisco. A late sender that joins a young feed shows after ten minutes, not at once.
+
+**What stays.** A backfill that keeps coming for over eight minutes is [taken for a late sender](traffic-late-sender-passes-as-fresh.md). So is [one in a feed's first minute](traffic-upload-ages-young-feed.md).

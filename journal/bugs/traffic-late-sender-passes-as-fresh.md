@@ -1,9 +1,16 @@
 # A large sender that is always late passes as fresh
 
-Status: open. Found by reading the design (a model), and then shown by a test.
+Status: fixed. Found by reading the design (a model), and then shown by a test.
 
 **Seen.** 100 cars that are 700 s late join 8 prompt ones. Half an hour later their place is not yet old.
 
 **Cause.** Such fixes look like a backfill, and [become usual only after an hour](../quorum-of-drivers.md#history-and-late-feeds).
 
-**Test.** `PlacesTest.ALargeSenderThatIsAlwaysLateShowsWhenItJoinsALivingPlace` is an expected failure.
+**Fix.** History that outnumbers the feed, and has kept coming for over eight minutes, sets the quorum while any of it is under 22 minutes old. A pause counts only as far as the next batch covers it,
+so short uploads add little.
+
+**Tests.** `LateSender.*`.
+
+**Cost.** A large backfill that takes longer degrades its place while it comes, and for up to 22 minutes more. At the pace of a feed it has the same fixes as a late sender, and doubt must degrade.
+
+**What stays.** If such a sender dies in its first hour, or is over 18 minutes late and pauses for over four, the place goes by its prompt drivers. Rare batches take longer to show.

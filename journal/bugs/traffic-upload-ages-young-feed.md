@@ -1,6 +1,6 @@
 # One large upload of history can degrade a young, healthy feed
 
-Status: fixed for history that begins after a living feed, and goes on for under 40 minutes. Found by a tester (a model). Its test had passed only because the fixture lost the upload.
+Status: fixed for history that begins after a living feed, and goes on for up to eight minutes. Found by a tester (a model). Its test had passed only because the fixture lost the upload.
 
 **Seen.** Five cars had sent for 20 minutes, when 500 s of a hundred other cars' history came in one batch, ending 200 s before. The place's age then grew
 for as long as it was watched, to 1,700 s. 0.8.0 forgot such an upload in 135 s.
@@ -12,5 +12,5 @@ before them, so they become the median. Later minutes have under a quarter of th
 
 **Tests.** `Uploads.OneThatCoversMostOfAYoungFeedsLifeDoesNotAgeIt` and `OneLargeUploadDoesNotAgeAFeedThatIsOlderThanIt`.
 
-**Open.** History from before a cluster's first prompt fixes looks like a late feed. It degrades its place while it comes, and for up to 22 minutes more.
+**Open.** History from before a cluster's first prompt fixes looks like a late feed, if it begins to come within a minute of them. It degrades its place while it comes, and for up to 22 minutes more.
 `OneFromBeforeALivingFeedAgesItOnlyForItsFirstMinutes` is expected to fail on that.

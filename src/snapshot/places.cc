@@ -139,6 +139,15 @@ void set_places(std::span<const SquareFeed> places, pb::Seal& seal) {
   }
 }
 
+std::map<Square, int64_t> usual_fixes_of(const pb::Seal& seal) {
+  std::map<Square, int64_t> fixes;
+  if (seal.places().counts_drivers()) return fixes;
+  for (const SquareFeed& place : places_of(seal)) {
+    if (place.usual_drivers != 0) fixes[place.square] = std::lround(kFixesPerDriver * place.usual_drivers);
+  }
+  return fixes;
+}
+
 void set_squares(const std::set<Square>& squares, google::protobuf::RepeatedField<uint32_t>& steps) {
   steps.Clear();
   for (uint32_t last = 0; const Square square : squares) steps.Add(square.key - std::exchange(last, square.key));

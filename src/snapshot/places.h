@@ -23,6 +23,8 @@ inline Profile profile_of(const pb::Seal& seal) { return static_cast<Profile>(se
 // as their times may be those of a feed's last few cars.
 std::vector<SquareFeed> places_of(const pb::Seal& seal);
 void set_places(std::span<const SquareFeed> places, pb::Seal& seal);
+// In a minute. Only seals of 0.8.0 and earlier have any.
+std::map<Square, int64_t> usual_fixes_of(const pb::Seal& seal);
 void set_squares(const std::set<Square>& squares, google::protobuf::RepeatedField<uint32_t>& steps);
 
 // Gives the seal that a region of another map starts from the places of the seals that it overlaps.

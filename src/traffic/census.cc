@@ -142,9 +142,13 @@ DriversByTick::DriversByTick(const SquareCensus& square, int64_t first_minute, s
   for (const auto& [key, drivers] : square.under_way) {
     const auto tick = static_cast<size_t>(key.first - first_minute * kTicksPerMinute);
     if (tick >= ticks) continue;
-    std::vector<uint32_t>& counts = (key.second & SquareCensus::kHistory) != 0 ? history_ : feed_;
-    if (counts.empty()) counts.resize(ticks);
-    counts[tick] += drivers;
+    const auto count_in = [&](std::vector<uint32_t>& counts) {
+      if (counts.empty()) counts.resize(ticks);
+      counts[tick] += drivers;
+    };
+    const bool is_history = (key.second & SquareCensus::kHistory) != 0;
+    count_in(is_history ? history_ : feed_);
+    if (!is_history && (key.second & SquareCensus::kJoined) != 0) count_in(joined_);
   }
 }
 
@@ -155,6 +159,21 @@ KESTREL_HOT_PATH void DriversByTick::add(const DriversByTick& other) {
   };
   add(other.feed_, feed_);
   add(other.history_, history_);
+  add(other.joined_, joined_);
+}
+
+uint32_t DriversByTick::at_opening(uint32_t least_feed, int64_t quorum_tick) const {
+  // Phones take their first fixes at different times, so the first ticks have only some of them.
+  constexpr size_t kTicksToGather = 3;
+  const auto founders = [this](size_t tick) { return feed_[tick] - (joined_.empty() ? 0 : joined_[tick]); };
+  size_t first = 0;
+  while (first < feed_.size() && founders(first) < least_feed) ++first;
+  // Those who join are told from the founders only for their first minute.
+  if (first == 0 || static_cast<int64_t>(first + kTicksToGather) >= quorum_tick + kTicksPerMinute) return 0;
+  uint32_t most = 0;
+  for (size_t tick = first; tick <= first + kTicksToGather && tick + 2 < feed_.size(); ++tick)
+    most = std::max(most, std::min({founders(tick), founders(tick + 1), founders(tick + 2)}));
+  return most;
 }
 
 std::optional<int64_t> DriversByTick::last_with(uint32_t drivers, int64_t ticks) const {

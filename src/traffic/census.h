@@ -26,6 +26,8 @@ struct SquareCensus {
   // Set in the name of a count of what drivers brought with them, as in UnderWay. That may be one upload, or the start
   // of a late feed.
   static constexpr uint32_t kHistory = 1;
+  // Set in the name of a count of new drivers who came to a young place after its first quorum.
+  static constexpr uint32_t kJoined = 1U << 31;
   bool operator==(const SquareCensus&) const = default;
 
   static int64_t sighting_of(DriverHash driver, int64_t second) {
@@ -50,10 +52,12 @@ struct SquareCensus {
 
 // A time for which a fix shows that its driver was under way, and which no other fix has shown.
 struct UnderWay {
-  int32_t lasted_ms = 0;
-  int32_t ended_after_fix_ms : 31 = 0;
+  int64_t lasted_ms : 24 = 0;
+  int64_t ended_after_fix_ms : 31 = 0;
   // Whether the driver's fixes have been coming in time for under a minute. What is then over a minute old is history.
   bool is_new : 1 = false;
+  // If so, for how long.
+  uint8_t new_for_s = 0;
 };
 
 // By the squares' keys.
@@ -74,6 +78,9 @@ class DriversByTick {
   void add(const DriversByTick& other);
   // Empty if there are no drivers.
   std::vector<MinuteDrivers> by_minute() const;
+  // Of the drivers with whom a feed began, the most that were under way for half a minute. It is 0 if the feed began
+  // before these minutes, or was under `least_feed` until well after the tick of its first quorum.
+  uint32_t at_opening(uint32_t least_feed, int64_t quorum_tick) const;
   // The latest of the first `ticks` at which so many were under way.
   std::optional<int64_t> last_with(uint32_t drivers, int64_t ticks) const;
 
@@ -81,6 +88,8 @@ class DriversByTick {
   // Each is empty in place of all zeros.
   std::vector<uint32_t> feed_;
   std::vector<uint32_t> history_;
+  // These are in `feed_` too.
+  std::vector<uint32_t> joined_;
 };
 
 }  // namespace kestrel::traffic

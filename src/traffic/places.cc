@@ -27,12 +27,12 @@ constexpr size_t kMostUnfiled = size_t{1} << 17;
 constexpr uint64_t kMostTold = 16;
 
 // As far to the east and west as to the north and south.
-std::vector<Square> squares_near(Square middle, int more_columns = 0) {
+std::vector<Square> squares_near(Square middle, int more_columns = 0, int rows = kNearbyRows) {
   const double width = std::max(std::cos(middle.centre().lat() * kRadiansPerDegree), 0.25);
-  const int columns = static_cast<int>(std::lround(kNearbyRows / width)) + more_columns;
+  const int columns = static_cast<int>(std::lround(rows / width)) + more_columns;
   std::vector<Square> near;
-  near.reserve(static_cast<size_t>(2 * columns + 1) * (2 * kNearbyRows + 1));
-  for (int row = -kNearbyRows; row <= kNearbyRows; ++row) {
+  near.reserve(static_cast<size_t>(2 * columns + 1) * (2 * rows + 1));
+  for (int row = -rows; row <= rows; ++row) {
     for (int column = -columns; column <= columns; ++column) near.push_back(middle.moved(row, column));
   }
   return near;
@@ -60,6 +60,8 @@ std::optional<uint32_t> drivers_set_at(Square square, const UsualSettings& setti
 void Places::Memory::merge(const Memory& other) {
   traffic::merge(other.census, census);
   for (const auto& [square, theirs] : other.usual) usual[square] = std::max(usual[square], theirs);
+  for (const auto& [square, theirs] : other.arrivals) arrivals[square] = std::max(arrivals[square], theirs);
+  for (const auto& [square, theirs] : other.usual_fixes) usual_fixes[square] = std::max(usual_fixes[square], theirs);
   for (const auto& [square, theirs] : other.jam_heard) {
     int64_t& heard = jam_heard.try_emplace(square, theirs).first->second;
     heard = std::min(heard, theirs);
@@ -67,7 +69,9 @@ void Places::Memory::merge(const Memory& other) {
 }
 
 Places::Places(map::Map map, RegionId region, const UsualSettings& settings)
-    : map_(std::move(map)), region_(region), counter_(static_cast<uint32_t>(hash64(map_.id()) + region.value) << 1) {
+    : map_(std::move(map)),
+      region_(region),
+      counter_((static_cast<uint32_t>(hash64(map_.id()) + region.value) << 1) & ~SquareCensus::kJoined) {
   const std::map<Square, std::vector<RegionId>> regions = map_.region_grid().by_square();
   for (const auto& [square, there] : regions) {
     if (std::ranges::count(there, region) == 0) continue;
@@ -98,8 +102,14 @@ void Places::restore(const Times& times, int64_t made_unix_ms, bool undated, int
       place.fed = place.undated ? 0 : *place.time;
     }
     place.usual = entry.usual_drivers;
+    place.can_starve = place.usual >= SquareFeed::kSeveralDrivers;
     // It stands for one minute if no memory follows.
     if (place.usual != 0) place.settled.hour = {place.usual};
+    if (const auto fixes = times.usual_fixes.find(entry.square); fixes != times.usual_fixes.end()) {
+      const bool was_starved = place.time < now() - kStarvedAfterS;
+      place.usual_fixes = {fixes->second, now(), was_starved ? 0 : now() + UsualFixes::kTrustedForS};
+      awaits_fixes_ = true;
+    }
   }
 }
 
@@ -110,6 +120,9 @@ void Places::restore(const Memory& memory) {
   for (auto& [square, place] : places_) {
     const auto found = memory.usual.find(square);
     place.settled = found == memory.usual.end() ? UsualDrivers{} : found->second;
+    if (memory.arrivals.contains(square)) place.arrivals = memory.arrivals.at(square);
+    if (memory.usual_fixes.contains(square)) place.usual_fixes = memory.usual_fixes.at(square);
+    awaits_fixes_ |= place.usual_fixes.are_awaited();
   }
   if (doubts_sightings_) {
     for (auto& [key, square] : census_) square.sightings.clear();
@@ -126,7 +139,9 @@ void Places::pass_time(int64_t now_unix_ms) {
   if (const int64_t minutes = std::min(now_unix_ms / 60'000 - now() / 60, kOpenMinutes); minutes > 0) {
     file_reports();
     const BySquare<DriversByTick> ticks = open_ticks();
+    fixes_in_minute_.clear();
     for (auto& [square, place] : places_) {
+      if (place.usual_fixes.are_missed(now())) continue;
       int64_t minute = first_open_minute();
       for (const MinuteDrivers drivers : total_in(squares_near(square), ticks).by_minute() | std::views::take(minutes))
         place.settled.learn(minute++, drivers, place.set_drivers);
@@ -146,6 +161,7 @@ void Places::skip_time(int64_t step_ms) {
   for (auto& [square, place] : places_) {
     if (place.time) *place.time += step_s;
     place.fed += step_s;
+    place.arrivals.skip_time(step_s);
     place.settled.last_minute = std::min(place.settled.last_minute, first_open_minute() - 1);
   }
   for (auto& [key, square] : census_) {
@@ -162,13 +178,22 @@ void Places::add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay
   if (worth != Worth::kNone) {
     const int64_t sighting = SquareCensus::sighting_of(fix.driver, std::min(fix.unix_ms, latest_ms) / 1000);
     sighted_.push_back({square, worth == Worth::kFollowed ? sighting : Sighted::kOnlyHeard});
+    if (awaits_fixes_ && now_unix_ms_ - fix.unix_ms <= UsualFixes::kTimelyMs) ++fixes_in_minute_[square];
   }
   const int64_t end_ms = std::min(fix.unix_ms + under_way.ended_after_fix_ms, latest_ms);
   for (int64_t tick = end_ms / 1000 / kTickS; tick * kTickS * 1000 > end_ms - under_way.lasted_ms; --tick) {
     if (map_.region_grid().at(fix.place) != region_) return;
-    const bool is_history = under_way.is_new && received_unix_ms / 1000 - tick * kTickS >= 60;
-    ticked_.push_back({square, counter_ | (is_history ? SquareCensus::kHistory : 0), static_cast<int32_t>(tick)});
+    const uint32_t name =
+        under_way.is_new ? name_of_new(square, tick, received_unix_ms / 1000, under_way.new_for_s) : counter_;
+    ticked_.push_back({square, name, static_cast<int32_t>(tick)});
   }
+}
+
+uint32_t Places::name_of_new(Square square, int64_t tick, int64_t received_s, int64_t new_for_s) const {
+  if (received_s - tick * kTickS >= 60) return counter_ | SquareCensus::kHistory;
+  const Place& place = place_at(square);
+  const bool joined = place.is_young() && place.arrivals.had_feed_before(received_s - new_for_s);
+  return counter_ | (joined ? SquareCensus::kJoined : 0);
 }
 
 void Places::file_reports() {
@@ -206,17 +231,47 @@ BySquare<DriversByTick> Places::open_ticks() const {
   return ticks;
 }
 
-// History with which a place began is taken for a late feed, for as long as some of it is in the open minutes.
-void Places::find_usual(std::span<const MinuteDrivers> open_minutes, Place& place) const {
+// As UsualFixes were counted.
+int64_t Places::fixes_near(Square square) const {
+  const auto within = [&](int rows) {
+    int64_t fixes = 0;
+    for (const Square near : squares_near(square, 0, rows)) {
+      if (const uint32_t* const found = fixes_in_minute_.find(near)) fixes += *found;
+    }
+    return fixes;
+  };
+  return within(1) + (within(kNearbyRows) - within(1)) / UsualFixes::kFainter;
+}
+
+// What may be a place's feed is taken for it, for as long as some of it is in the open minutes: the crowd or the
+// history with which the place began, and history that keeps coming.
+void Places::find_usual(const DriversByTick& under_way, Place& place) const {
+  const std::vector<MinuteDrivers> open_minutes = under_way.by_minute();
+  place.arrivals.note_history(first_open_minute(), open_minutes, now());
   UsualDrivers usual = place.settled;
-  uint32_t late = 0;
+  uint32_t in_doubt = 0;
+  uint32_t late_drivers = 0;
+  uint32_t late_minutes = 0;
   int64_t minute = first_open_minute();
   for (const MinuteDrivers drivers : open_minutes) {
     usual.learn(minute++, drivers, place.set_drivers);
-    if (drivers.is_history() && usual.began_with_history()) late = std::max(late, drivers.feed + drivers.history);
+    if (!drivers.is_history()) continue;
+    if (usual.began_with_history() && !place.arrivals.history_joined_a_feed())
+      in_doubt = std::max(in_doubt, drivers.feed + drivers.history);
+    late_drivers += drivers.feed + drivers.history;
+    ++late_minutes;
   }
-  place.usual = place.set_drivers.value_or(std::max(usual.at(now() / 60), late));
-  place.minutes = place.set_drivers ? SquareFeed::kSettledMinutes : std::max<size_t>(usual.hour.size(), late != 0);
+  // Their mean, as each new owner counts a very late feed's last minutes again.
+  if (late_minutes != 0 && place.arrivals.history_keeps_coming())
+    in_doubt = std::max(in_doubt, late_drivers / late_minutes);
+  const uint32_t learned = usual.at(now() / 60);
+  place.can_starve = place.set_drivers.value_or(std::max(learned, in_doubt)) >= SquareFeed::kSeveralDrivers;
+  if (place.is_young()) {
+    const int64_t began = place.arrivals.first_quorum != 0 ? place.arrivals.first_quorum : now();
+    in_doubt = std::max(in_doubt, under_way.at_opening(kLeastQuorum, (began - first_open_minute() * 60) / kTickS));
+  }
+  place.usual = place.set_drivers.value_or(std::max(learned, in_doubt));
+  place.minutes = place.set_drivers ? SquareFeed::kSettledMinutes : std::max<size_t>(usual.hour.size(), in_doubt != 0);
 }
 
 void Places::count_sightings() {
@@ -230,8 +285,10 @@ void Places::close_round() {
   count_sightings();
   const BySquare<DriversByTick> ticks = open_ticks();
   std::optional<int64_t> newest;
+  awaits_fixes_ = false;
   for (auto& [square, place] : places_) {
     date(square, ticks, place);
+    awaits_fixes_ |= place.usual_fixes.are_awaited();
     if (!place.undated) newest = std::max(newest, place.time);
   }
   if (newest && std::exchange(newest_, newest) != newest) newest_unix_ms_ = *newest * 1000;
@@ -268,10 +325,16 @@ std::optional<int64_t> Places::last_quorum(std::span<const SquareCensus* const> 
 void Places::date(Square square, const BySquare<DriversByTick>& ticks, Place& place) {
   const std::vector<Square> near = squares_near(square);
   const DriversByTick under_way = total_in(near, ticks);
-  find_usual(under_way.by_minute(), place);
+  find_usual(under_way, place);
+  if (place.set_drivers) place.usual_fixes = {};
+  if (place.usual_fixes.are_awaited()) place.usual_fixes.note(fixes_near(square), now());
 
   const std::optional<int64_t> before = place.time;
-  const std::optional<int64_t> counted = last_quorum(census_of(near), under_way, place.usual);
+  const bool lacks_fixes = place.usual_fixes.are_missed(now());
+  place.undated |= lacks_fixes;
+  const std::optional<int64_t> counted =
+      lacks_fixes ? std::nullopt : last_quorum(census_of(near), under_way, place.usual);
+  if (counted) place.arrivals.note_quorum(now());
   if (counted && std::exchange(place.undated, false)) place.time.reset();
   // Its last time stands only as far as the sightings that gave it are forgotten.
   if (place.time) place.time = std::min(*place.time, std::max(forgotten_until_, now() - kFreshS - 1));
@@ -299,7 +362,7 @@ bool Places::is_starved(Square square) const { return was_still(square, kStarved
 
 bool Places::was_still(Square square, int64_t fix_age_s) const {
   const Place& place = place_at(square);
-  return place.usual >= SquareFeed::kSeveralDrivers && place.time < now() - fix_age_s - kStillAfterS;
+  return place.can_starve && place.time < now() - fix_age_s - kStillAfterS;
 }
 
 bool Places::has_outlived(Square square, int64_t jam_age_s) const {
@@ -345,6 +408,8 @@ Places::Memory Places::memory() const {
   for (const auto& [square, name, tick] : ticked_) memory.census[square.key].count_under_way(tick, name);
   for (const auto& [square, place] : places_) {
     if (place.settled != UsualDrivers{}) memory.usual[square] = place.settled;
+    if (place.arrivals != Arrivals{}) memory.arrivals[square] = place.arrivals;
+    if (place.usual_fixes.are_awaited()) memory.usual_fixes[square] = place.usual_fixes;
   }
   return memory;
 }

@@ -8,9 +8,11 @@
 #include "base/square.h"
 #include "base/timers.h"
 #include "map/map.h"
+#include "traffic/arrivals.h"
 #include "traffic/by_square.h"
 #include "traffic/census.h"
 #include "traffic/usual_drivers.h"
+#include "traffic/usual_fixes.h"
 #include "traffic/usual_setting.h"
 
 namespace kestrel::traffic {
@@ -52,6 +54,8 @@ class Places {
     std::vector<SquareFeed> entries;
     // The longest that any jam has gone without a fix, but for those by which an entry is dated.
     int64_t jam_age_ms = 0;
+    // Only from a seal of 0.8.0 or earlier: the fixes that each square usually has in a minute.
+    std::map<Square, int64_t> usual_fixes;
   };
 
   // What else a later owner needs, to go on exactly as this one would.
@@ -64,6 +68,8 @@ class Places {
     std::map<Square, UsualDrivers> usual;
     // In Unix seconds: the newest fix of the place's jam that has been unheard for longest.
     std::map<Square, int64_t> jam_heard;
+    std::map<Square, Arrivals> arrivals;
+    std::map<Square, UsualFixes> usual_fixes;
   };
 
   // What one region has heard near the places of another.
@@ -114,14 +120,19 @@ class Places {
 
   void keep(auto& keeper) {
     file_reports();
-    for (auto& [square, place] : places_)
-      keeper(place.settled, place.usual, place.minutes, place.time, place.undated, place.fed);
+    for (auto& [square, place] : places_) {
+      keeper(place.settled, place.usual, place.can_starve, place.minutes, place.time, place.undated, place.fed);
+      keeper(place.arrivals, place.usual_fixes);
+    }
+    keeper(awaits_fixes_, fixes_in_minute_);
     keeper(census_, jam_heard_, heard_, now_unix_ms_, forgotten_until_, doubts_sightings_, newest_, newest_unix_ms_);
   }
 
  private:
   // Times are Unix seconds.
   struct Place {
+    bool is_young() const { return settled.minutes_learned == 0; }
+
     std::optional<uint32_t> set_drivers;
     // The other regions with a place nearby.
     std::vector<RegionId> neighbours;
@@ -132,7 +143,11 @@ class Places {
     uint32_t minutes = 0;
     std::optional<int64_t> time;
     bool undated = false;
+    // Whether it has several drivers without the crowd with which it began, which only ages it.
+    bool can_starve = false;
     int64_t fed = 0;
+    Arrivals arrivals;
+    UsualFixes usual_fixes;
   };
 
   // Fixes come from all over the region. They wait in these lists, and are filed by square many at a time.
@@ -153,7 +168,9 @@ class Places {
   const Place& place_at(Square square) const;
   std::vector<const SquareCensus*> census_of(std::span<const Square> squares) const;
   BySquare<DriversByTick> open_ticks() const;
-  void find_usual(std::span<const MinuteDrivers> open_minutes, Place& place) const;
+  uint32_t name_of_new(Square square, int64_t tick, int64_t received_s, int64_t new_for_s) const;
+  int64_t fixes_near(Square square) const;
+  void find_usual(const DriversByTick& under_way, Place& place) const;
   void file_reports();
   void count_sightings();
   std::optional<int64_t> last_quorum(std::span<const SquareCensus* const> census, const DriversByTick& under_way,
@@ -173,6 +190,9 @@ class Places {
   BySquare<std::vector<int64_t>> heard_;
   std::vector<Sighted> sighted_;
   std::vector<Ticked> ticked_;
+  // Fixes are counted only while some place has UsualFixes.
+  bool awaits_fixes_ = false;
+  BySquare<uint32_t> fixes_in_minute_;
 
   int64_t now_unix_ms_ = 0;
   // The census lacks sightings up to this second that an earlier owner had.

@@ -11,7 +11,6 @@ namespace {
 constexpr size_t kDays = 7;
 constexpr int64_t kMinutesInDay = 24 * 60;
 constexpr size_t kMinutesInHour = 60;
-constexpr int64_t kLongestPauseInHistory = 15;
 
 // Of two in the middle it is the greater, by which a place is sooner old.
 uint32_t median_of(auto values) {

@@ -26,6 +26,7 @@ struct MinuteDrivers {
 // Minutes are counted from the Unix epoch. Of two regions' records of one place, the greater knows more.
 struct UsualDrivers {
   static constexpr size_t kHalfHoursInWeek = 7 * 48;
+  static constexpr int64_t kLongestPauseInHistory = 15;
   auto operator<=>(const UsualDrivers&) const = default;
 
   uint32_t at(int64_t minute) const;

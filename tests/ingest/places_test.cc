@@ -27,15 +27,19 @@ TEST_F(PlacesTest, APlaceWithNoProbesIsNotFreshSixKilometresFromTheNearestCar) {
   test::expect_known_bug("traffic-town-beside-live-one-is-fresh", std::min(age_east_s(6900), age_east_s(-6000)) > 600);
 }
 
-TEST_F(PlacesTest, ALargeSenderThatIsAlwaysLateShowsWhenItJoinsALivingPlace) {
+// The parameters are the seconds by which it is late, and those between its batches.
+class LateSender : public FedTowns, public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(LateSender, ThatJoinsALivingPlaceShowsInTenMinutes) {
+  const auto [late_s, every_s] = GetParam();
   fleets_ = {{'D', {8}}};
   run_for(30min);
-  fleets_['E'] = {.cars = 100, .late_s = 700};
-  run_for(30min);
-  test::expect_known_bug("traffic-late-sender-passes-as-fresh", age_s('D') > 600);
-  run_for(70min);
-  EXPECT_GT(age_s('D'), 600);
+  fleets_['E'] = {.cars = 100, .late_s = late_s, .sends_every_s = every_s};
+  for (int owner = 0; owner < 2; ++owner, take_over()) run_for(5min);
+  EXPECT_GT(ages_during(2h, 'D').first, 600);
 }
+
+INSTANTIATE_TEST_SUITE_P(, LateSender, testing::Combine(testing::Values(700, 1500), testing::Values(1, 60)));
 
 TEST_F(PlacesTest, ParkedPhonesKeepNoPlaceFresh) {
   fleets_ = {{'A', {8}}, {'C', {.cars = 10, .is_parked = true}}};

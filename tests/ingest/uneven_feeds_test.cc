@@ -73,14 +73,17 @@ class FirstMinute : public FedTowns, public testing::WithParamInterface<int> {
   }
 };
 
-TEST_P(FirstMinute, ABurstOfAMinuteNeverAgesTheFeed) {
+// At second 0 a burst is a feed that falls. FeedThatBeginsWithACrowd has those two cases.
+class BurstInFirstMinute : public FirstMinute {};
+
+TEST_P(BurstInFirstMinute, ABurstOfAMinuteNeverAgesTheFeed) {
   fleets_['E'] = {20'000};
   run_for(1min);
   fleets_.erase('E');
   EXPECT_LT(ages_during(4min, 'D').second, 6);
 }
 
-TEST_P(FirstMinute, TwoShortBurstsNeverAgeTheFeedWhoeverOwnsIt) {
+TEST_P(BurstInFirstMinute, TwoShortBurstsNeverAgeTheFeedWhoeverOwnsIt) {
   for (int burst = 0; burst < 2; ++burst) {
     fleets_['E'] = {20'000};
     run_for(15s);
@@ -90,6 +93,8 @@ TEST_P(FirstMinute, TwoShortBurstsNeverAgeTheFeedWhoeverOwnsIt) {
   take_over();
   EXPECT_LT(ages_during(3min, 'D').second, 6);
 }
+
+INSTANTIATE_TEST_SUITE_P(, BurstInFirstMinute, testing::Values(10, 20, 25, 40, 50), testing::PrintToStringParamName());
 
 TEST_P(FirstMinute, ASenderThatJoinsAndFailsAfter90SecondsIsMissedWhoeverOwnsIt) {
   fleets_['E'] = {400};
@@ -135,8 +140,30 @@ TEST_F(UpgradedFeed, ThatWasMostlyLostBeforeStaysOld) {
   ASSERT_GT(age_s('A'), 600);
   // As from 600 cars with a fix every 15 s.
   take_over_from_0_8_0(2400);
-  run_for(2min);
-  test::expect_known_bug("ops-upgrade-hides-lost-feed", age_s('A') > 600);
+  for (int owner = 0; owner < 3; ++owner, take_over()) EXPECT_GT(ages_during(20min, 'A').first, 600) << owner;
+  // These send as many fixes as the 600 did.
+  fleets_['A'] = {160};
+  run_for(30s);
+  EXPECT_LT(ages_during(15min, 'A').second, 6);
+}
+
+TEST_F(UpgradedFeed, ThatIsMostlyLostMeanwhileGrowsOld) {
+  run_for(5min);
+  fleets_['A'] = {30};
+  run_for(30s);
+  take_over_from_0_8_0(2400);
+  run_for(9min + 30s);
+  EXPECT_GT(ages_during(30min, 'A').first, 600);
+  usual_ = {{.drivers = 30}};
+  take_over();
+  run_for(10s);
+  EXPECT_LT(age_s('A'), 6);
+}
+
+TEST_F(UpgradedFeed, ThatIsWholeStaysFresh) {
+  run_for(5min);
+  take_over_from_0_8_0(6000);
+  EXPECT_LT(ages_during(30min, 'A').second, 6);
 }
 
 using YoungFeed = FedTowns;
@@ -157,8 +184,63 @@ TEST_F(YoungFeed, ThatFallsWithinItsFirstMinuteIsOld) {
   run_for(55s);
   fleets_['A'] = {4};
   run_for(11min);
-  test::expect_known_bug("traffic-young-feed-hides-its-loss", age_s('A') > 600);
+  EXPECT_NEAR(age_s('A'), 660, 6);
 }
+
+TEST_F(YoungFeed, ThatIsQuietDoesNotBeginAgainWithALaterCrowd) {
+  fleets_ = {{'D', {.cars = 2, .trip_s = 120}}};
+  run_for(10min);
+  fleets_['E'] = {200};
+  run_for(2min);
+  fleets_.erase('E');
+  EXPECT_LT(ages_during(10min, 'D').second, 130);
+}
+
+class FeedThatBeginsWithACrowd : public FedTowns {
+ protected:
+  void crowd_for(Duration time) {
+    fleets_ = {{'D', {12}}, {'E', {20'000}}};
+    run_for(time);
+    fleets_.erase('E');
+  }
+
+  void expect_doubt_until_its_23rd_minute() {
+    for (int minute = 1; minute <= 20; ++minute) {
+      run_for(1min);
+      EXPECT_NEAR(age_s('D'), 60 * minute, 6);
+      minute % 2 == 0 ? switch_maps() : take_over();
+    }
+    run_for(2min);
+    EXPECT_LT(ages_during(1h, 'D').second, 6);
+  }
+};
+
+TEST_F(FeedThatBeginsWithACrowd, ThatStaysForAMinuteAgesForABoundedTime) {
+  crowd_for(1min);
+  expect_doubt_until_its_23rd_minute();
+}
+
+TEST_F(FeedThatBeginsWithACrowd, ThatIsHeardTwiceInAMinuteAgesForABoundedTime) {
+  crowd_for(15s);
+  EXPECT_LT(ages_during(30s, 'D').second, 6);
+  crowd_for(15s);
+  expect_doubt_until_its_23rd_minute();
+}
+
+// The parameter is the second of a minute at which the feed begins.
+class EarlyLoss : public FedTowns, public testing::WithParamInterface<int> {};
+
+TEST_P(EarlyLoss, ShowsAfterAFeedOf40SecondsWhoeverOwnsIt) {
+  second_ = GetParam();
+  run_for(15s);
+  take_over();
+  run_for(25s);
+  fleets_['A'] = {60};
+  run_for(11min);
+  EXPECT_NEAR(age_s('A'), 660, 11);
+}
+
+INSTANTIATE_TEST_SUITE_P(, EarlyLoss, testing::Range(0, 60, 7), testing::PrintToStringParamName());
 
 TEST_F(YoungFeed, IsLearnedFromProbesThatWaitedOutRestartsOfAllIngestNodes) {
   for (int restart = 0; restart < 2; ++restart) {
@@ -298,7 +380,18 @@ TEST_F(Uploads, ABackfillFromBeforeALivingFeedDoesNotAgeItWhileItComes) {
   run_for(75s);
   ASSERT_LT(age_s('D'), 6);
   fleets_['E'] = {.cars = 320, .late_s = 900};
-  test::expect_known_bug("traffic-backfill-degrades-live-feed", ages_during(2min, 'D').second < 60);
+  for (int owner = 0; owner < 3; ++owner, take_over()) EXPECT_LT(ages_during(2min, 'D').second, 6) << owner;
+  fleets_.erase('E');
+  EXPECT_LT(ages_during(30min, 'D').second, 6);
+}
+
+TEST_F(Uploads, ShortOnesThatComeNowAndThenAreNoLateFeed) {
+  fleets_ = {{'D', {8}}};
+  run_for(5min);
+  for (int uploads = 0; uploads < 4; ++uploads) {
+    upload('E', {.cars = 200, .late_s = 700}, 60);
+    EXPECT_LT(ages_during(10min, 'D').second, 15) << uploads;
+  }
 }
 
 TEST_F(Uploads, ABackfillFromBeforeALivingFeedDoesNotAgeItOnceItHasEnded) {

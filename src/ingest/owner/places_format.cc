@@ -79,6 +79,15 @@ traffic::Places::Memory memory_of(const pb::PlacesMemory& stored) {
                                          .history_until = in.history_until()};
   }
   for (const pb::PlacesMemory::Jam& jam : stored.jams()) memory.jam_heard[Square{jam.square()}] = jam.heard_unix_s();
+  for (const pb::PlacesMemory::Arrivals& in : stored.arrivals()) {
+    memory.arrivals[Square{in.square()}] = {.history_came_s = in.history_came_s(),
+                                            .first_quorum = in.first_quorum(),
+                                            .history_began = in.history_began(),
+                                            .newest_minute = in.newest_minute(),
+                                            .history_grew = in.history_grew()};
+  }
+  for (const pb::PlacesMemory::UsualFixes& in : stored.usual_fixes())
+    memory.usual_fixes[Square{in.square()}] = {in.per_minute(), in.sealed(), in.trusted_until()};
   return memory;
 }
 
@@ -102,6 +111,22 @@ std::string encode_places(const traffic::Places::Memory& memory) {
     pb::PlacesMemory::Jam& jam = *stored.add_jams();
     jam.set_square(square.key);
     jam.set_heard_unix_s(heard);
+  }
+  for (const auto& [square, arrivals] : memory.arrivals) {
+    pb::PlacesMemory::Arrivals& out = *stored.add_arrivals();
+    out.set_square(square.key);
+    out.set_history_came_s(arrivals.history_came_s);
+    out.set_first_quorum(arrivals.first_quorum);
+    out.set_history_began(arrivals.history_began);
+    out.set_newest_minute(arrivals.newest_minute);
+    out.set_history_grew(arrivals.history_grew);
+  }
+  for (const auto& [square, fixes] : memory.usual_fixes) {
+    pb::PlacesMemory::UsualFixes& out = *stored.add_usual_fixes();
+    out.set_square(square.key);
+    out.set_per_minute(fixes.per_minute);
+    out.set_sealed(fixes.sealed);
+    out.set_trusted_until(fixes.trusted_until);
   }
   return pack(memory.census, stored);
 }

@@ -62,7 +62,10 @@ Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapsh
       set_back_ms_(set_back_ms) {
   // The other profiles' seals have places that are not their own. The census dates those that are.
   if (start.made_unix_ms() != 0 && map_.profile() == Profile::kCar) {
-    traffic_.restore({start.fixes_unix_ms(), snapshot::places_of(start)}, start_.made_unix_ms(), undated, set_back_ms);
+    const traffic::Places::Times times{.newest_unix_ms = start.fixes_unix_ms(),
+                                       .entries = snapshot::places_of(start),
+                                       .usual_fixes = snapshot::usual_fixes_of(start)};
+    traffic_.restore(times, start_.made_unix_ms(), undated, set_back_ms);
   }
   milestones_.push_back({store::Coverage{start.replay_from()}});
 }

@@ -40,8 +40,9 @@ UnderWay Presence::add(int64_t fix_unix_ms, int64_t received_unix_ms, int64_t le
   int64_t until = tick;
   while (from > earliest && mark(counted_, from)) --from;
   while (until < latest && mark(counted_, until + 1)) ++until;
-  return {static_cast<int32_t>((until - from) * kTickMs), static_cast<int32_t>(until * kTickMs - fix_unix_ms),
-          received_unix_ms - met_unix_ms_ < kShortestFeedMs};
+  const int64_t known_ms = std::clamp<int64_t>(received_unix_ms - met_unix_ms_, 0, kShortestFeedMs);
+  return {(until - from) * kTickMs, until * kTickMs - fix_unix_ms, known_ms < kShortestFeedMs,
+          static_cast<uint8_t>((known_ms + 999) / 1000)};
 }
 
 bool Presence::mark(Ticks& ticks, int64_t tick) const {
