@@ -12,6 +12,8 @@ namespace kestrel::traffic {
 struct FixTimes {
   // One leg tells too little of a longer gap to make the fixes in it needless, should they come late.
   static constexpr int64_t kGapMs = 20'000;
+  // A clock that is less far ahead has no lead.
+  static constexpr int kOnTimeS = 15;
   bool operator==(const FixTimes&) const = default;
 
   // Whether a fix that later ones have overtaken tells of a time of which nothing is known.
@@ -25,7 +27,6 @@ struct FixTimes {
   }
   // A fix that comes before its time shows a fast clock, and only one that is on time shows that it was put right.
   void note_lateness(float late_s) {
-    constexpr float kOnTimeS = 15;
     lead_s = std::abs(late_s) < kOnTimeS ? 0 : std::max<int64_t>(lead_s, static_cast<int64_t>(-late_s));
   }
 

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "traffic/known_driver.h"
 #include "traffic/spell.h"
 
 namespace kestrel::traffic {
@@ -180,7 +181,9 @@ void Places::add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay
     sighted_.push_back({square, worth == Worth::kFollowed ? sighting : Sighted::kOnlyHeard});
     if (awaits_fixes_ && now_unix_ms_ - fix.unix_ms <= UsualFixes::kTimelyMs) ++fixes_in_minute_[square];
   }
-  const int64_t end_ms = std::min(fix.unix_ms + under_way.ended_after_fix_ms, latest_ms);
+  // A fix that comes a little early keeps its ticks. Moved back, it would count its driver twice in the tick before.
+  const int64_t end_ms =
+      std::min(fix.unix_ms + under_way.ended_after_fix_ms, latest_ms + to_ms(1s * FixTimes::kOnTimeS));
   for (int64_t tick = end_ms / 1000 / kTickS; tick * kTickS * 1000 > end_ms - under_way.lasted_ms; --tick) {
     if (map_.region_grid().at(fix.place) != region_) return;
     const uint32_t name =

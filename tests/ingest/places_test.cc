@@ -41,6 +41,15 @@ TEST_P(LateSender, ThatJoinsALivingPlaceShowsInTenMinutes) {
 
 INSTANTIATE_TEST_SUITE_P(, LateSender, testing::Combine(testing::Values(700, 1500), testing::Values(1, 60)));
 
+TEST_F(PlacesTest, TheRemainsOfAFeedCountOnceIfTheirFixesBeginToComeEarly) {
+  fleets_ = {{'A', {.cars = 120, .trip_s = 120}}};
+  run_for(5min);
+  fleets_['A'].cars = 20;
+  run_for(11min);
+  fleets_['A'].late_s = -4;
+  EXPECT_GT(ages_during(2min, 'A').first, 600);
+}
+
 TEST_F(PlacesTest, ParkedPhonesKeepNoPlaceFresh) {
   fleets_ = {{'A', {8}}, {'C', {.cars = 10, .is_parked = true}}};
   run_for(3min);

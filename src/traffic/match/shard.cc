@@ -67,6 +67,7 @@ void Shard::follow(Queued& one, uint32_t track, int64_t now_unix_ms) {
   under_way = presence->add(fix.unix_ms, received_unix_ms + lead_ms, worth == Worth::kFollowed ? leg_ms : 0,
                             fix.unix_ms < times.seen_unix_ms && tracks_[track].has_driven_from(fix.place));
   if (&followed != &tracks_[track] && follow_later_fixes(followed, one, now_unix_ms)) worth = Worth::kFollowed;
+  under_way.ended_after_fix_ms -= lead_ms;
   // It dates its place as if it had come at once.
   if (lead_ms != 0) received_unix_ms = std::min(received_unix_ms, fix.unix_ms - lead_ms);
 }
