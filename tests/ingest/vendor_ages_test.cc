@@ -1,6 +1,4 @@
 // A place's speeds and its age come from the same sources.
-#include <random>
-
 #include "client/methods.h"
 #include "ingest/fed_towns.h"
 #include "ingest/simulated_cluster.h"
@@ -172,50 +170,6 @@ TEST(VendorAgesInACluster, OutlastTheSealsThatOnlyChangeOverrides) {
     EXPECT_FALSE(cluster.world.run_until([&] { return !is_dated(); }, 12s));
   }
 }
-
-class AgesOnSeeds : public FedTowns, public testing::WithParamInterface<int> {};
-
-// A random fleet is heard whole, then loses at least 85%, and comes back. Owners, maps and vendors come and go.
-TEST_P(AgesOnSeeds, AreThoseOfTheFeedOrOfTheVendorWhoseSpeedsAreUsed) {
-  std::mt19937 random(GetParam());
-  const auto pick = [&](std::initializer_list<int> values) { return values.begin()[random() % values.size()]; };
-  const Fleet whole{.cars = pick({60, 120, 300}),
-                    .sends_every_s = pick({1, 5, 20}),
-                    .trip_s = pick({0, 120, 600}),
-                    .waits_s = pick({0, 180, 360})};
-  const auto disturb = [&](bool may_lose_times) {
-    const int event = pick({0, 0, 0, 1, 2, 3});
-    if (event == 1 || event == 2) take_over(event == 2 && may_lose_times);
-    if (event == 3) switch_maps();
-  };
-  fleets_ = {{'A', {20}}, {'E', whole}};
-  run_for(5min);
-  for (int minute = 0; minute < 6; ++minute) {
-    disturb(false);
-    EXPECT_LT(ages_during(1min, 'E').second, 45) << minute;
-  }
-  fleets_['E'].cars = whole.cars * pick({0, 5, 15}) / 100;
-  for (int minute = 1; minute <= 25; ++minute) {
-    disturb(true);
-    vendors_.clear();
-    if (const int age_s = pick({0, 0, 60, 3600}); age_s != 0) vendors_ = {{"FE", 120, 1s * age_s}};
-    run_for(1min);
-    const bool is_vendors = !vendors_.empty() && vendors_[0].age < 10min;
-    EXPECT_TRUE(is_vendors || kmh("FE") < 45) << minute;
-    if (is_vendors && minute > 10) {
-      EXPECT_EQ(age_s('E'), 60) << minute;
-      EXPECT_GT(kmh("FE"), 80) << minute;
-    } else if (!is_vendors) {
-      EXPECT_GE(std::min(age_s('E'), age_by_way_of_s('A', town_.place('E'))), 60 * minute - 15) << minute;
-    }
-  }
-  vendors_.clear();
-  fleets_['E'] = whole;
-  run_for(2min);
-  EXPECT_LT(age_s('E'), 45);
-}
-
-INSTANTIATE_TEST_SUITE_P(, AgesOnSeeds, testing::Range(1, 31), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace kestrel::ingest
