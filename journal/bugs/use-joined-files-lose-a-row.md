@@ -11,7 +11,7 @@ code 0, and the second file's first row, a closure, was lost. A probe file lost 
 
 **Fix.** A speed over 1,000 km/h fails the file with its line. Without a header, a row with more cells than the first row
 and than the known columns is bad. A row that runs on from a speed file's rate or comment looks like a comment
-with commas, so the map decides: the file fails if a cell's last digits and the next cell are nodes that a road joins, and a number follows.
+with commas, so the map decides: the file fails if a cell's last digits and the next cell are nodes that a road joins, and [a speed follows](week-sound-speed-file-refused.md).
 
 A tester (a model) then found that a speed such as `30.0` took the next node as more decimals, and the closure was still
 lost. Such a row has a node for its rate and a number for its comment, and now fails the file.

@@ -254,6 +254,7 @@ bool TextTable::read_row() {
   if (!line) return false;
   line_number_ = lines_.line_number();
   cells_.clear();
+  quoted_bytes_.clear();
   malformed_ = LineReader::damage_in(*line);
   if (!malformed_.empty()) return true;
   if (separator_ == 0) separator_ = separator_of(*line);
@@ -263,6 +264,7 @@ bool TextTable::read_row() {
     if (rest.starts_with('"') && !read_quoted(rest, cell) && !is_free_text(cells_.size() - 1)) {
       malformed_ = "a quote is never closed";
     }
+    if (!cell.empty()) quoted_bytes_[cells_.size() - 1] = trimmed(cell).size();
     const size_t end = std::min(rest.find(separator_), rest.size());
     cell += rest.substr(0, end);
     if (const std::string_view bare = trimmed(cell); bare.size() < cell.size()) cell = std::string{bare};
@@ -333,6 +335,21 @@ size_t TextTable::numbers_from(size_t column) const {
   const auto rest = std::span{cells_}.subspan(column);
   const auto is_text = [](const std::string& cell) { return !is_number(cell) && !is_no_value(cell); };
   return std::count_if(rest.begin(), std::ranges::find_if(rest, is_text), is_number);
+}
+
+std::vector<std::vector<std::string_view>> TextTable::readings_from(size_t column) const {
+  if (!header_.empty() || column >= cells_.size()) return {};
+  const auto rest = std::span{cells_}.subspan(column);
+  std::vector<std::vector<std::string_view>> readings;
+  readings.emplace_back(rest.begin(), rest.end());
+  for (size_t place = column; place < cells_.size(); ++place) {
+    const size_t quoted = quoted_bytes_.contains(place) ? quoted_bytes_.at(place) : 0;
+    for (const char separator : kSeparators) {
+      if (cells_[place].find(separator, quoted) != std::string::npos)
+        readings.push_back(split(cells_[place], separator));
+    }
+  }
+  return readings;
 }
 
 Result<int64_t> TextTable::integer(size_t column) const {

@@ -6,8 +6,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -56,10 +56,9 @@ class TextTable {
   bool names(size_t column) const { return !header_.empty() && places_[column] != kAbsent; }
   // Without a header: how many cells from a column's on are numbers, before the first that is any other text.
   size_t numbers_from(size_t column) const;
-  // The row's cells from a column's on, whatever they stand for.
-  std::span<const std::string> cells_from(size_t column) const {
-    return std::span{cells_}.subspan(std::min(places_[column], cells_.size()));
-  }
+  // Without a header: the row's cells from a column's on, and then each that has another separator outside quotes, as
+  // that one divides it.
+  std::vector<std::vector<std::string_view>> readings_from(size_t column) const;
   // The headers' cells that name no column.
   const std::vector<std::string>& ignored() const { return ignored_; }
   // Where the row starts.
@@ -98,6 +97,8 @@ class TextTable {
   char separator_ = 0;
 
   std::vector<std::string> cells_;
+  // By place, for the cells that start with a quote: how many of their bytes were within it.
+  std::map<size_t, size_t> quoted_bytes_;
   size_t cells_in_row_ = 0;
   size_t cells_in_first_row_ = 0;
   size_t fewest_cells_before_ = 0;

@@ -170,13 +170,20 @@ TEST_F(Overrides, ARowThatRunsOnFromASpeedsDecimalsIsRefused) {
 
 TEST_F(Overrides, AClosureThatRunsOnFromARateOrACommentIsNotLost) {
   for (const std::string first :
-       {"65,66,30,8", "65,66,30,8,rain", "65,66,30,8,", "65,66,30,8,lanes 1,2", "65,66,30.0"}) {
+       {"65,66,30,8", "65,66,30,8,rain", "65,66,30,8,", "65,66,30,8,lanes 1,2", "65,66,30,8,\"rain\""}) {
     EXPECT_THAT(kmh(speed_file(first + "\n66,68,0\n")), UnorderedElementsAre(Pair("AB", 30), Pair("BD", 0)));
-    for (const char* second : {"66,68,0\n", "66,68,0,1,works"})
+    for (const char* second : {"66,68,0\n", "66,68,0,1,works", R"("66","68","0")", "66;68;0;8,3", "66\t68\t0"})
       EXPECT_THAT(refusal(speed_file(first + second)), HasSubstr("is a line end missing?")) << first << second;
   }
   for (const char* row : {"65,66,30,8,lanes 1,2,3", "65,66,30,8,\"as 66,68,0\"", "65,66,30,8,as 66,68"})
     EXPECT_THAT(kmh(speed_file(row)), UnorderedElementsAre(Pair("AB", 30))) << row;
+}
+
+TEST_F(Overrides, ASoundRowIsNotTakenForTwo) {
+  for (const char* file : {"kmh,from,to,rate\n66,65,66,8.3", "speed,from,to,measured\n66,65,66,2027-01-09",
+                           "65,66,66,68,2027-01-09", "65,66,66,68,17", "65,66,66,8,by 66,68,9 January",
+                           "65,66,66,8,65;66;41", "65,66,66,8,\"as 66;68;0\"", "65;66;66;8,66;68,5"})
+    EXPECT_THAT(kmh(speed_file(file)), UnorderedElementsAre(Pair("AB", 66))) << file;
 }
 
 TEST(NodeFinder, TakesTheRoadThatCanBeDrivenFromTheOneNodeToTheOther) {

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <unordered_map>
 
+#include "base/text.h"
 #include "base/text_table.h"
 
 namespace kestrel::ingest {
@@ -38,15 +39,29 @@ std::optional<int64_t> node_in(std::string_view digits) {
   return fault == std::errc{} && end == digits.end() && !digits.starts_with('0') ? std::optional{node} : std::nullopt;
 }
 
+std::string_view unquoted(std::string_view cell) {
+  cell.remove_prefix(std::min(cell.find_first_not_of("\" "), cell.size()));
+  return cell.substr(0, cell.find_last_not_of("\" ") + 1);
+}
+
+std::optional<double> speed_in(std::string cell) {
+  std::ranges::replace(cell, ',', '.');
+  const std::optional<double> kmh = parse_number<double>(cell);
+  return kmh >= 0 && kmh <= kMostKmh ? kmh : std::nullopt;
+}
+
 // A row that runs on from a cell has its first node in that cell's last digits, and then its second node and its speed.
 // Only the map can tell that from a rate or a comment.
-void add_rows_within(std::span<const std::string> cells, size_t line, std::vector<Row>& rows) {
+void add_rows_within(std::span<const std::string_view> cells, const Row& own, std::vector<Row>& rows) {
   for (; cells.size() >= 3; cells = cells.subspan(1)) {
-    const std::optional<int64_t> to = node_in(cells[1]);
-    if (!to || cells[2].find_first_of("0123456789") != 0) continue;
-    const std::string_view joint = cells[0];
+    const std::optional<int64_t> to = node_in(unquoted(cells[1]));
+    const std::optional<double> kmh = speed_in(std::string{unquoted(cells[2])});
+    if (!to || !kmh) continue;
+    // A comment may quote the row that this one was made from.
+    if (to == own.to && kmh != 0) continue;
+    const std::string_view joint = unquoted(cells[0]);
     for (size_t digits = 1; digits <= std::min(joint.size(), kMostDigitsInNode); ++digits) {
-      if (const auto from = node_in(joint.substr(joint.size() - digits))) rows.push_back({*from, *to, {}, line});
+      if (const auto from = node_in(joint.substr(joint.size() - digits))) rows.push_back({*from, *to, kmh, own.line});
     }
   }
 }
@@ -76,7 +91,7 @@ Result<Rows> read_rows(std::string text) try {
     if (has_decimals && table.integer(kRate).value_or(0) > kMostRate && table.number(kComment)) {
       return table.fault(kRate, "looks like another row's node; is a line end missing?");
     }
-    add_rows_within(table.cells_from(kKmh), table.line_number(), supposed);
+    for (const auto& cells : table.readings_from(kRate)) add_rows_within(cells, rows.back(), supposed);
   }
   return Rows{std::move(rows), std::move(supposed)};
 } catch (const Failure& failure) {
