@@ -74,15 +74,21 @@ std::vector<std::string> WeekImporter::vehicle_labels() const {
 
 WeekImporter::HalfHours WeekImporter::add(RegionId region, std::vector<history::Source> sources,
                                           const Learner& learn) const {
-  const history::Week index = insist([&](const std::string& url) { return index_of(url, region); });
-  const pb::WeekDamage damage = insist([&](const std::string& url) { return stored_week(url, region); }).damage();
+  pb::WeekDamage damage;
+  const history::Week index = insist([&](const std::string& url) {
+    return stored_week(url, region).and_then([&](const pb::Week& stored) {
+      damage = stored.damage();
+      return snapshot::load_week_index(map_, stored, blobs_at(url));
+    });
+  });
   HalfHours half_hours;
-  std::vector<history::Source> known;
+  std::vector<history::Source> lost;
   std::vector<history::Source> repeated;
   for (const history::Source& source : sources) {
     if (!index.knows(source)) continue;
     half_hours.known.insert(source.slot);
-    known.push_back(source);
+    if (std::ranges::any_of(index.lost, [&](const history::Source& one) { return one.overlaps(source); }))
+      lost.push_back(source);
     if (index.has_learned(source)) repeated.push_back(source);
   }
   const auto hand_over_as = [&](const history::Source& stand_in, history::Week week) {
@@ -91,10 +97,10 @@ WeekImporter::HalfHours WeekImporter::add(RegionId region, std::vector<history::
     week.note({&stand_in, 1});
     hand_over(region, week);
   };
-  const history::Source mend = stand_in_for(sources, history::kMendsSlot, map_term_ + damage.generation());
-  const bool mends = damage.generation() != 0 && !index.knows(mend);
-  if (mends && !known.empty()) {
-    history::Week week = learn(known, history::every_road);
+  if (!lost.empty()) {
+    const history::Source mend = stand_in_for(lost, history::kMendsSlot, map_term_ + damage.generation());
+    history::Week week = learn(lost, history::every_road);
+    week.lost = std::move(lost);
     snapshot::keep_only(damage, week);
     hand_over_as(mend, std::move(week));
   }
@@ -108,8 +114,6 @@ WeekImporter::HalfHours WeekImporter::add(RegionId region, std::vector<history::
   if (sources.empty()) return half_hours;
   history::Week week = learn(sources, history::every_road);
   for (const history::Source& source : week.sources()) half_hours.learned.insert(source.slot);
-  // These come after the loss, so a repeat of the command has nothing to mend.
-  if (mends && known.empty()) week.note({&mend, 1});
   hand_over(region, week);
   return half_hours;
 }

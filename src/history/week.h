@@ -140,6 +140,9 @@ class Week {
   std::vector<RoadMean> roads;
   // By flow, slot and kind of day. A part may lack the last patches.
   std::array<std::vector<HourMean>, kDayParts> hours;
+  // The sources that it knew when it lost blobs, and has not been taught again. In an offer, those that it teaches
+  // again. See snapshot/week_damage.h.
+  std::vector<Source> lost;
 
  private:
   static size_t index_of(uint32_t flow, Hour hour) {

@@ -30,6 +30,37 @@ bool blank(std::span<const store::BlobHash> lost, pb::Week& week, pb::WeekDamage
   return blobs_of(week) != before;
 }
 
+// Stands for those of a lost index.
+bool is_unknown(const history::Source& source) { return source.slot == history::kMendsSlot; }
+bool is_live(const history::Source& source) { return source.slot >= 0 && source.marks.empty(); }
+
+// Files that are imported together share one source, so some of them may come again without the others.
+void strike_off(const history::Source& taught, std::vector<history::Source>& lost) {
+  std::vector<uint32_t> unseen = taught.marks;
+  std::vector<history::Source> rests;
+  for (const history::Source& source : lost) {
+    if (!source.overlaps(taught)) continue;
+    std::erase_if(unseen, [&](uint32_t mark) { return has(source.marks, mark); });
+    history::Source rest = source;
+    std::erase_if(rest.marks, [&](uint32_t mark) { return has(taught.marks, mark); });
+    if (!rest.marks.empty()) rests.push_back(std::move(rest));
+  }
+  std::erase_if(lost, [&](const history::Source& source) { return source.overlaps(taught); });
+  // New marks have taken the place of those that went with the other files.
+  if (!unseen.empty()) std::ranges::move(rests, std::back_inserter(lost));
+}
+
+bool has_nearly_all_passages(const history::Week& offer, const history::Week& week) {
+  constexpr double kLeastShare = 0.9;
+  double all = 0;
+  double offered = 0;
+  for (size_t index = 0; index < std::min(week.roads.size(), offer.roads.size()); ++index) {
+    all += week.roads[index].passages();
+    offered += std::min(week.roads[index].passages(), offer.roads[index].passages());
+  }
+  return offered > kLeastShare * all;
+}
+
 }  // namespace
 
 bool cut_out(std::span<const store::BlobHash> lost, pb::Week& week) {
@@ -37,12 +68,40 @@ bool cut_out(std::span<const store::BlobHash> lost, pb::Week& week) {
   week.set_generation(week.generation() + 1);
   if (pb::WeekDamage unseen; week.has_probes()) blank(lost, *week.mutable_probes(), unseen);
   if (pb::WeekDamage damage = week.damage(); blank(lost, week, damage)) {
-    damage.set_generation(week.generation());
+    // A week's generations begin again on each map.
+    damage.set_generation(std::max(week.generation(), damage.generation() + 1));
     // A new week comes into use after as many.
     damage.set_half_hours_owed(history::kSlotsInDay);
     *week.mutable_damage() = std::move(damage);
   }
   return true;
+}
+
+void lose_sources(history::Week& week) {
+  std::erase_if(week.lost, [&](const history::Source& source) { return !is_unknown(source) && week.knows(source); });
+  for (const history::Source& source : week.sources()) {
+    if (source.slot >= history::kVendorsSlot) week.lost.push_back(source);
+  }
+}
+
+history::Week week_with_lost_index() {
+  history::Week week;
+  week.lost.push_back({history::kMendsSlot, {}});
+  return week;
+}
+
+bool strike_off(const history::Week& offer, const pb::WeekDamage& damage, history::Week& week) {
+  if (week.lost.empty()) return false;
+  const bool lacked_files = !std::ranges::all_of(week.lost, is_live);
+  for (const history::Source& source : offer.lost) strike_off(source, week.lost);
+  for (const history::Source& source : offer.sources()) {
+    if (source.slot >= history::kVendorsSlot) strike_off(source, week.lost);
+  }
+  // Only the roads still tell how much the week knew.
+  if (std::ranges::any_of(week.lost, is_unknown)) return damage.roads().empty() && has_nearly_all_passages(offer, week);
+  // Less than a day of the live feed makes no week.
+  return week.lost.empty() ||
+         (lacked_files && std::ranges::all_of(week.lost, is_live) && std::ssize(week.lost) < history::kSlotsInDay);
 }
 
 void keep_only(const pb::WeekDamage& damage, history::Week& week) {

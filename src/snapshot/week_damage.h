@@ -8,6 +8,13 @@ namespace kestrel::snapshot {
 // Keeps all the rest, and notes the damage. Returns whether the week had any of those.
 bool cut_out(std::span<const store::BlobHash> lost, pb::Week& week);
 
+// What an index from before the latest loss stands for, and one that was itself lost.
+void lose_sources(history::Week& week);
+history::Week week_with_lost_index();
+
+// Strikes what an offer teaches off the week's lost sources, before it is added. Returns whether that ends the damage.
+bool strike_off(const history::Week& offer, const pb::WeekDamage& damage, history::Week& week);
+
 // Blanks all but the parts that were lost.
 void keep_only(const pb::WeekDamage& damage, history::Week& week);
 

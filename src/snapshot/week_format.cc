@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "snapshot/packed_bytes.h"
 #include "snapshot/week.pb.h"
+#include "snapshot/week_damage.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -43,7 +44,7 @@ auto roads_in_blob(auto& roads, size_t blob) {
   return std::span{roads}.subspan(blob * kRoadsInBlob, std::min(kRoadsInBlob, roads.size() - blob * kRoadsInBlob));
 }
 
-std::string encode_index(const Week& week) {
+std::string encode_index(const Week& week, const pb::WeekDamage& damage) {
   pb::WeekIndex index;
   for (const history::Patch patch : week.patches()) {
     index.add_patches(patch.key);
@@ -54,11 +55,17 @@ std::string encode_index(const Week& week) {
     index.add_mark_counts(source.marks.size());
     index.mutable_marks()->Add(source.marks.begin(), source.marks.end());
   }
+  index.set_damage_generation(damage.generation());
+  for (const history::Source& source : week.lost) {
+    pb::WeekIndex::Source& lost = *index.add_lost();
+    lost.set_slot(source.slot);
+    lost.mutable_marks()->Add(source.marks.begin(), source.marks.end());
+  }
   const std::string bytes = index.SerializeAsString();
   return pack_bytes(kIndexMagic, {reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()});
 }
 
-Result<Week> decode_index(const map::Map& map, std::span<const uint8_t> bytes, size_t half_hours) {
+Result<Week> decode_index(const map::Map& map, std::span<const uint8_t> bytes, const pb::Week& stored) {
   pb::WeekIndex index;
   if (!index.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
       index.patches_size() != index.locales_size() || index.slot_steps_size() != index.mark_counts_size() ||
@@ -77,7 +84,9 @@ Result<Week> decode_index(const map::Map& map, std::span<const uint8_t> bytes, s
     sources.push_back({last + index.slot_steps(at), {marks, marks + index.mark_counts(at)}});
   }
   week.note(sources);
-  week.rest_on(half_hours);
+  week.rest_on(stored.half_hours());
+  for (const auto& lost : index.lost()) week.lost.push_back({lost.slot(), {lost.marks().begin(), lost.marks().end()}});
+  if (stored.damage().generation() > index.damage_generation()) lose_sources(week);
   return week;
 }
 
@@ -108,10 +117,10 @@ BlobSource source_of(const Blobs& blobs) {
 Result<Week> load_week_index(const map::Map& map, const pb::Week& stored, const BlobSource& blobs) {
   if (!stored.map().empty() && stored.map() != map.id())
     return error(Code::kDataLoss, "a week of map {} does not fit map {}", stored.map(), map.id());
-  if (stored.index() == 0) return Week{};
+  if (stored.index() == 0) return stored.damage().generation() == 0 ? Week{} : week_with_lost_index();
   return blobs(stored.index())
       .and_then([](const store::Bytes& blob) { return unpack_bytes(kIndexMagic, *blob); })
-      .and_then([&](const auto& bytes) { return decode_index(map, bytes, stored.half_hours()); });
+      .and_then([&](const auto& bytes) { return decode_index(map, bytes, stored); });
 }
 
 Result<Week> load_week(const map::Map& map, RegionId region, const pb::Week& stored, const BlobSource& blobs,
@@ -155,7 +164,7 @@ void save_week(const Week& week, pb::Week& stored, Blobs& blobs, history::DayPar
     blobs[hash] = std::make_shared<const std::string>(std::move(blob));
     return hash;
   };
-  stored.set_index(add(encode_index(week)));
+  stored.set_index(add(encode_index(week, stored.damage())));
   stored.set_half_hours(week.half_hours());
   stored.clear_roads();
   for (size_t blob = 0; blob * kRoadsInBlob < week.roads.size(); ++blob)

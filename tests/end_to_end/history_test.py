@@ -222,17 +222,41 @@ class History(unittest.TestCase):
         probes.write_text("".join(old_probes(int(time.time()))))
         self.do("history", "import", probes)
 
+    def lose_blobs(self, magic):
+        self.cluster.stop(self.cluster.everyone())
+        for blob in (self.cluster.nodes["ingest-0"].data / "store/blobs").iterdir():
+            if blob.read_bytes().startswith(magic):
+                blob.unlink()
+        self.cluster.start(self.cluster.everyone())
+        self.next_answer()
+
+    def test_each_file_mends_a_week_once_and_the_last_ends_its_damage(self):
+        self.start_small("--profiles", "car")
+        today = int(time.time()) // (24 * HOUR_S) * 24 * HOUR_S
+        first, second, third, fourth = files = [self.folder / f"{day}.csv" for day in range(4)]
+        for day, file in enumerate(files):
+            start = today - (day + 2) * 24 * HOUR_S + 60
+            rows = (row(n, start + 60 * n + s, s * SLOW_M_S, SLOW_M_S) for n in range(5) for s in range(0, 790, 10))
+            file.write_text(HEADER + "".join(rows))
+
+        def learned_and_damaged(*given):
+            learned = json.loads(self.do("history", "import", *given, "--json"))["halfHours"]
+            answer = wait_for("a forecast", partial(self.ask, departUnixMs=(today + 48 * HOUR_S) * 1000))
+            return learned, "damaged week" in answer["snapshot"].get("degradedReason", "")
+
+        self.assertEqual(learned_and_damaged(first, second), (2, False))
+        self.lose_blobs(b"KWH1")
+        self.assertEqual(learned_and_damaged(third), (1, True))
+        self.assertEqual(learned_and_damaged(first, third), (1, True))
+        self.assertEqual(learned_and_damaged(first, second, third), (1, False))
+        self.assertEqual(learned_and_damaged(first, second, third, fourth), (1, False))
+
     def test_a_week_that_has_lost_blobs_keeps_the_rest_and_an_import_mends_it(self):
         self.start_small("--profiles", "car")
         self.import_old_probes()
         tomorrow = int(time.time() + 24 * HOUR_S) * 1000
         for magic in b"KWR1", b"KWH1", b"KWI1":
-            self.cluster.stop(self.cluster.everyone())
-            for blob in (self.cluster.nodes["ingest-0"].data / "store/blobs").iterdir():
-                if blob.read_bytes().startswith(magic):
-                    blob.unlink()
-            self.cluster.start(self.cluster.everyone())
-            self.next_answer()
+            self.lose_blobs(magic)
             answer = wait_for("a forecast", partial(self.ask, departUnixMs=tomorrow))
             self.assertIn("has a damaged week", answer["snapshot"]["degradedReason"])
             if magic == b"KWR1":

@@ -395,6 +395,21 @@ TEST_F(WeekTest, AWeekGoesOnWithoutAnyOfItsBlobs) {
   }
 }
 
+TEST_F(WeekTest, AnImportOfOtherProbesLeavesAWeekDamaged) {
+  live(kMondayMs, kMondayMs + kDayMs);
+  const pb::Week other = week_of(cars(kMondayMs - kDayMs, 20, 5));
+  const pb::Week whole = manifest_.seals(0).week();
+  const snapshot::Blobs all = store_;
+  for (const store::BlobHash lost : snapshot::blobs_of(whole)) {
+    *manifest_.mutable_seals(0)->mutable_week() = whole;
+    (store_ = all).erase(lost);
+    const uint64_t before = seal(kNextMondayMs).week.generation();
+    const pb::Week after = seal(kNextMondayMs, {}, &other).week;
+    EXPECT_GT(after.generation(), before);
+    EXPECT_TRUE(snapshot::is_damaged(after));
+  }
+}
+
 TEST_F(WeekTest, AnUnreadableWeekDegradesDeparturesAndIsKeptUntilAnImport) {
   live(kMondayMs, kMondayMs + 2 * kDayMs);
   pb::Week& week = *manifest_.mutable_seals(0)->mutable_week();

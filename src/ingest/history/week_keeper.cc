@@ -131,6 +131,7 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
   history::Carried all;
   history::Carried of_probes;
   Stored heir;
+  std::vector<history::Source> lost;
   int64_t used_from_unix_ms = INT64_MAX;
   const auto take = [&](const map::Map& map, RegionId region, const Stored& stored, const auto& add) -> Result<> {
     const Result<Week> apart = snapshot::load_week(map, region, stored.probes(), snapshot::source_of(blobs_));
@@ -162,6 +163,9 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
       return error(Code::kDataLoss,
                    "it is damaged; import its history again first, or repeat the command with --force");
     snapshot::pass_on(damage, *heir.mutable_damage());
+    const Result<Week> index =
+        snapshot::load_week_index(visited.back().first, source.week(), snapshot::source_of(blobs_));
+    if (index) std::ranges::copy(index->lost, std::back_inserter(lost));
   }
   const Result<> restored =
       take(map_, region_, request.former_week(), [&](const Week& former, const Week&, history::Carried& into) {
@@ -173,6 +177,7 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
   if (all.week.roads.empty()) return Stored{};
   if (keeps_apart) snapshot::save_week(of_probes.week, *heir.mutable_probes(), blobs_);
   WeekLoan::make_due(all.week);
+  all.week.lost = std::move(lost);
   save(all.week, heir, ~history::DayParts{});
   heir.set_used_from_unix_ms(used_from_unix_ms);
   return heir;
@@ -203,6 +208,8 @@ Result<> WeekKeeper::change(Stored& stored, history::DayParts parts, history::Sl
   if ((kind >= 0 || kind == history::kRepeatsSlot) && stored.has_probes()) {
     Result<Week> probes = load(stored.probes(), parts);
     if (!probes) return error_of(probes);
+    // Its index may be a copy of the whole week's.
+    probes->lost.clear();
     add(*probes);
     snapshot::save_week(*probes, *stored.mutable_probes(), blobs_, parts);
   }
@@ -245,6 +252,10 @@ Result<> WeekKeeper::add_offered(const Stored& offered, Stored& stored) {
   if (more->sources().empty()) return error(Code::kInvalidArgument, "it does not say what it was learned from");
   const history::Slot kind = more->sources().back().slot;
   const auto add = [&](Week& week) {
+    if (snapshot::strike_off(*more, next.damage(), week)) {
+      week.lost.clear();
+      next.clear_damage();
+    }
     if (kind == history::kMendsSlot) {
       week.add(*more);
     } else if (kind == history::kRepeatsSlot || kind == history::kVendorsRepeatsSlot) {
@@ -255,7 +266,6 @@ Result<> WeekKeeper::add_offered(const Stored& offered, Stored& stored) {
   };
   return change(next, ~history::DayParts{}, kind, add).map([&] {
     next.clear_used_from_unix_ms();
-    owe(0, next);
     stored = std::move(next);
   });
 }
