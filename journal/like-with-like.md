@@ -29,13 +29,14 @@ A fleet whose drivers never wait has no such margin. An owner that has no ticks 
 
 | Pickups that are degraded | Target | First week | Second week |
 |---|---|---|---|
-| The feed as it was | 0.1% at most | 0.018% | 0.022% |
+| The feed as it was | 0.1% at most | 0.084% | 0.022% |
 | The same, with an id for each fare | | 0.018% | 0.019% |
 | 95% of the cabs lost | 98% | 99.3% | 99.3% |
 | 95% of the cabs 12 minutes late | 98% | 99.3% | 99.3% |
 | 85% of the cabs lost | | 90.0% | 86.4% |
 | 85% lost, with an id for each fare | | 88.4% | 87.9% |
 
+The rows with 85% lost or an id for each fare are from before [the fixes for young and late feeds](bugs/traffic-young-feed-hides-its-loss.md).
 0.9.0 degraded 0.016% and 0.010% of the healthy feed's, and 98.6% with 95% lost.
 
 ## Vendors

@@ -13,6 +13,6 @@ Status: fixed where a way at the booth has toll tags, and open close to other bo
 **Failed attempt.** Cutting the road at the nodes beside every such booth shortened that stretch. But a booth is meant to be no junction (`Barriers.StopCarsUnlessTheyOpenOrAllowThem`),
 and on the changed map of Malta `GpsNoise` gave 0.103% against its limit of 0.1%. It was undone.
 
-**Cost.** Porto gets six more junctions, and Malta none.
+**Cost.** Porto gets six more junctions, and Malta none. With `avoid`, a driver on a long road whose only way out passes a booth now has no route.
 
 **Tests.** `Tolls.ALongRoadHasItsTollOnlyBesideTheBooth`, and `Tolls.TheRoadToABoothIsFree`, whose second half is expected to fail.

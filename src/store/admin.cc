@@ -37,8 +37,11 @@ bool are_one_cluster(const Hellos& hellos) {
 
 Result<> check_made_for(uint64_t backup_hash, const pb::Roster& roster) {
   if (roster.cluster() == made_for_backup(roster.cluster(), backup_hash)) return {};
-  return error(Code::kFailedPrecondition, "{}: its cluster was made with {} backup; empty the nodes' folders first",
-               roster.url(), origin_of(roster.cluster()) == Origin::kBackup ? "another" : "no");
+  return error(Code::kFailedPrecondition,
+               "{}: its cluster was made with {}, and stays as it is. Only if all that it holds may be lost, empty the "
+               "nodes' folders first",
+               roster.url(),
+               origin_of(roster.cluster()) == Origin::kBackup ? "another backup or by release 0.9.0" : "no backup");
 }
 
 bool is_worth_retrying(const Error& failure) { return is_silence(failure.code) || failure.code == Code::kAborted; }

@@ -160,6 +160,7 @@ class Backup(Clusters):
         refused = self.restore(new, self.folder / "another")
         self.assertNotEqual(refused.returncode, 0)
         self.assertIn("another backup", refused.stderr)
+        self.assertIn("Only if all that it holds may be lost", refused.stderr)
 
 
 if __name__ == "__main__":
