@@ -3,7 +3,7 @@
 Times are Unix seconds and speeds km/h. Where the manual gives no exact speed, the model gives the least and the most.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from statistics import harmonic_mean
 
 MOTOR = ("car", "taxi", "motorbike")
@@ -42,6 +42,10 @@ class Traffic:
     week_in_slot: float
     has_probes: bool
     shows_jam: bool
+
+    def jam_below(self, file_kmh):
+        """The live speed under which a file gives way."""
+        return file_kmh / (1 if self.shows_jam else 2)
 
 
 def between(*speeds):
@@ -83,7 +87,7 @@ def deciding(overrides, traffic):
     speeds = [o for o in overrides if o.kind in ("speed", "file")]
     if not speeds:
         return next((o for o in overrides if o.kind == "ignore"), None), False
-    is_jam = traffic.has_probes and traffic.live < speeds[-1].kmh / (1 if traffic.shows_jam else 2)
+    is_jam = traffic.has_probes and traffic.live < traffic.jam_below(speeds[-1].kmh)
     return speeds[-1], is_jam and not any(o.kind in ("speed", "ignore") for o in overrides)
 
 
@@ -109,3 +113,12 @@ def speed(overrides, traffic, now, slot=None):
     minutes = [(max(start, now), start + 60) for start in range(slot, slot + SLOT_S, 60) if start + 60 > now]
     speeds = [under([o for o in overrides if o.start <= start and end <= o.end]) for start, end in minutes]
     return tuple(map(harmonic_mean, zip(*speeds)))
+
+
+def speed_within(error, overrides, traffic, now, slot=None):
+    """The same, if today's speeds may be off by that share. It jumps where a file gives way, so both sides count."""
+    jumps = [traffic.jam_below(o.kmh) / traffic.live for o in overrides if o.kind == "file"]
+    sides = [jump + step for jump in jumps if abs(jump - 1) < error for step in (-1e-9, 1e-9)]
+    factors = (1 - error, 1 + error, *sides)
+    alike = [replace(traffic, live=traffic.live * by, in_slot=traffic.in_slot * by) for by in factors]
+    return between(*(end for one in alike for end in speed(overrides, one, now, slot)))

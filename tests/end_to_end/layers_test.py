@@ -257,9 +257,7 @@ class Layers(ClusterTest):
             # Speeds are rounded, and those of probes are estimates.
             slack = 0.02
             if road != first:
-                errors = (0.88, 1.12) if probes else (1,)
-                alike = [replace(traffic, live=traffic.live * by, in_slot=traffic.in_slot * by) for by in errors]
-                least, most = model.between(*(end for one in alike for end in model.speed(own, one, now, slot)))
+                least, most = model.speed_within(0.12 if probes else 0, own, traffic, now, slot)
             elif slot:
                 least, most = model.faded(traffic.live, traffic.week_in_slot, now, slot)
             elif profile == "motorbike" and not family.motorbikes_kmh:
