@@ -37,9 +37,14 @@ is checked within bounds, and then tells the model what lies beneath its sibling
 | [A file that is yet to start hid a jam](bugs/admin-later-file-yields-to-no-jam.md) | The product |
 | [A vendor's standstill outweighed many cars](bugs/model-vendor-outweighs-probes.md) | The product, and for jams the manual |
 | [A vendor slowed the taxis' lane](bugs/model-vendor-slows-taxi-lane.md) | The product |
+| [A jam kept a vendor's old speed](bugs/model-jam-keeps-vendors-speed.md) | The product |
 | A file that is slower than a jam holds | The manual |
 | A closure hides today's traffic from later slots, as other overrides do | The manual |
 | A vendor's 0 is 1 km/h, and a vendor takes no profiles or start | The manual |
+| Cars at 31.5 km/h under a file of 70 left their deviation in later slots (seed 6) | The model |
+
+A sibling's speed may be 12% off the first road's. The model took only the two ends of that range, though a slot's speed jumps where a file gives way, here at 35 km/h.
+So it refused even the first road's own speed. It now takes both sides of each jump within the same range.
 
 ## Accuracy
 

@@ -45,6 +45,7 @@ class RegionTraffic::Parts {
 
   void expect(Expected expected) {
     places_.note_vendors(expected.vendor_squares);
+    if (jams_) held_jams_.note_change(flow_.expected(), expected, jams_->now());
     flow_.expect(std::move(expected));
   }
   std::vector<history::Lesson> take_lessons() { return lessons_.take_ended(); }

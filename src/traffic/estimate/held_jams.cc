@@ -12,6 +12,7 @@ namespace kestrel::traffic {
 namespace {
 
 constexpr int32_t kGraceS = 100;
+constexpr int32_t kLongestHeldS = 120;
 
 }  // namespace
 
@@ -50,6 +51,13 @@ bool HeldJams::awaits_drivers(SegmentId segment, int32_t now) const {
          std::ranges::binary_search(jams_, segments_.index_of(segment), {}, &Jam::index);
 }
 
+void HeldJams::note_change(const Expected& before, const Expected& after, int32_t now) {
+  for (Jam& jam : jams_) {
+    const auto pace_in = [&](const Expected& one) { return one.roads.empty() ? 1 : one.roads[jam.index].pace; };
+    if (pace_in(before) != pace_in(after)) jam.since = now - kLongestHeldS - 1;
+  }
+}
+
 bool HeldJams::is_from_before_renaming(int32_t heard, int32_t now) const {
   // By then its cars would count as parked under any name.
   constexpr int32_t kLongestRenamedS = 2 * 3600;
@@ -63,7 +71,6 @@ bool HeldJams::stands(const Jam& jam, int32_t heard, int32_t now, const Estimate
   constexpr double kSlowerRatio = 0.87;
   constexpr double kFasterRatio = 1.35;
   constexpr double kSameRatio = 0.04;
-  constexpr int32_t kLongestHeldS = 120;
   const Square square = square_of(jam.index);
   const bool is_renamed = is_from_before_renaming(heard, now);
   if (!is_renamed && places_.has_outlived(square, now - heard)) return false;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "traffic/estimate/jams.h"
+#include "traffic/expected.h"
 
 namespace kestrel::traffic {
 
@@ -29,6 +30,8 @@ class HeldJams {
   // All drivers got new hashes so long ago. Cars that have stood since look parked, so a jam that was last heard
   // before then stands until somebody drives the road. Its place grows old meanwhile.
   void note_renaming(int64_t ago_s) { renamed_ago_s_ = ago_s; }
+  // A jam may have the speed of a slower vendor or week. Where that changes, its two minutes are up.
+  void note_change(const Expected& before, const Expected& after, int32_t now);
   // Puts back the jams of the estimate before, where they should stand. `found` has every jam that is in this one.
   void apply(std::span<const Jams::Jammed> found, int32_t now, Estimate& estimate);
   // For Places::note_jams.
