@@ -6,7 +6,8 @@
 ## What the fixes broke
 
 Further testers took the core, the clients and the operator's tools, and others read each batch of fixes and tried to break it. Their cases begin with
-`conn-`, `admin-`, `check-`, `refix-`, `core2-`, `calls-` and `again-`. Every batch had new bugs, of four kinds:
+`conn-`, `admin-`, `check-`, `refix-`, `core2-`, `calls-`, `again-`, `week-` and `last-`. They reported 77 bugs, of which about five were repeats.
+Every batch had new ones, often of these kinds:
 
 | Kind | Example | What to check next time |
 |---|---|---|
@@ -20,8 +21,17 @@ Further testers took the core, the clients and the operator's tools, and others 
 A simulation's seed is no guard against a change of four bytes in a message, and a sample of a real map none against six more junctions.
 [Replaced tests](replaced-tests.md) has each one. Try a new simulation on 40 seeds, though CI runs four.
 
+## Runs
+
+| Code | Run | Result |
+|---|---|---|
+| Before the last fixes to weeks, feeds and relays | 151 cases of 0.9.0, without the six at the real size | 147 passed. Three have passed since. The other tests the old promise for batches, and [was replaced](bugs/call-silent-region-fails-whole-batch.md) |
+| The same | `.ci/run`, on crowded cores | One test failed, as its guard for sanitizers knew only GCC's |
+| f10f3ef4, 2b9da0c2 | `.ci/run`, on crowded cores | Both passed, in 15 minutes with a warm compiler cache |
+
 ## Not yet done
 
+- Testers for the last fixes: young and late feeds, damaged weeks, weeks in a new time zone, relayed pieces, and a vendor's change in a jam.
 - Ten runs of the end-to-end tests and the fault runs, and `check-all` with strict timing.
 - A promise check in CI that follows weeks and closures through switches for over 45 s. A tester's own did, over 39 rounds of faults and 28 switches, with matrices alone.
 - Any run at the real size with default settings, and the sizes of seals and checkpoints there.
@@ -34,6 +44,8 @@ A simulation's seed is no guard against a change of four bytes in a message, and
 These were seen once, or only read.
 
 - After a takeover, motorbikes kept a cleared jam 30 to 75 s longer than cars.
+- [The healthy cabs' false marks](like-with-like.md#measurements) rose fourfold with the fixes for young and late feeds, and are near their limit.
+- Seed 9 of the seeded test of ages failed on a draft of those fixes, and was not traced.
 - `Navigate` once called its own route on Malta `closed`.
 - Plain calls got a burst of 503 as a stopped store went on.
 - `Week::note` forgets sources beyond 20,000, even while it merges duplicates.

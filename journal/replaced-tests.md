@@ -183,3 +183,4 @@ A second model, which did not write that change, checked it. **Verdict: it follo
 - The new tests keep the fleets and the 6 s, bound the age from both sides, and have ten takeovers and ten switches for one takeover. They check no age in the two minutes in which the doubt ends.
 - They had dropped the demand that the place is fresh between the two bursts. It is back, and passes.
 It also agreed that [the row that left the test of joined speed files](bugs/week-sound-speed-file-refused.md) is a sound one.
+And it agreed that the model of [layers](layers.md) must take both sides of the jump where a speed file gives way.
