@@ -2,9 +2,11 @@
 #include <tbb/global_control.h>
 #include <valgrind/callgrind.h>
 
+#include <thread>
+
 #include "bench/workload.h"
 #include "cli/command.h"
-#include "net/loop_thread.h"
+#include "net/asio/asio_loop.h"
 #include "overlay/labels.h"
 #include "query/engine.h"
 #include "snapshot/format.h"
@@ -121,15 +123,16 @@ int run(const Options& options) {
   const sim::Places places{map};
   const sim::Demand demand{places};
   const cluster::ViewSource views;
-  net::LoopThread thread{"calls"};
-  query::Engine engine{thread.loop(), shelf, views, 10min};
-  thread.run([&] {
+  // A new thread has a heap of its own. The loop is never run, so no race with it changes that heap.
+  std::thread{[&] {
+    net::AsioLoop loop{{}};
+    query::Engine engine{loop, shelf, views, 10min};
     Random random{kSeed};
     count_calls<v1::MatrixResponse>("matching", 200, engine, [&] { return demand.matching(random); });
     count_calls<v1::MatrixResponse>("trip", 1500, engine, [&] { return demand.travel_time(random); });
     count_calls<v1::RouteResponse>("route", 1000, engine, [&] { return demand.route(random); });
-  });
-  thread.stop();
+    loop.close();
+  }}.join();
   return cli::kExitOk;
 }
 
