@@ -11,8 +11,10 @@ Status: fixed. Found by a tester (a model) while cutting the power of all nodes.
 That failed if no disk had opened by the first plan, or none that had the drain. So a drained query node also keeps the file `drained` in its own folder, and reports
 itself in the same way.
 
+A node with no such file still kept its regions if the leader's disk opened after the first plan, which failed the test on crowded cores. The leader now heeds its own disk for every node that came to it with no region.
+
 **What stays.** Until such a disk opens, a node gets regions if it is no query node, has lost its folder, or was away when it was drained.
 
-**Test.** `Drains` in `ingest_disks_test.py`.
+**Test.** `Drains` in `ingest_disks_test.py`, and `Drain.HoldsAfterAPowerCutThoughTheLeadersDiskOpensAfterItsFirstPlan`.
 
 **Cost.** A node whose drain was undone while it or that disk was away gets no regions until a majority is back.

@@ -60,5 +60,31 @@ TEST(Drain, AnOrderFromBeforeTheNewestSnapshotIsNotObeyed) {
   EXPECT_TRUE(drains_after(0s));
 }
 
+TEST(Drain, HoldsAfterAPowerCutThoughTheLeadersDiskOpensAfterItsFirstPlan) {
+  SimulatedCluster cluster{1, {}};
+  cluster.drained = {"query-2"};
+  const auto run_with_disks = [&](Conditions::Disk disk) {
+    for (const char* name : {"ingest-0", "ingest-1", "ingest-2"}) cluster.conditions[name].disk = disk;
+    cluster.world.run_for(1min);
+    EXPECT_TRUE(cluster.is_whole());
+    return cluster.replicas_on("query-2");
+  };
+  ASSERT_GT(run_with_disks(Conditions::Disk::kOpening), 0);
+  EXPECT_EQ(run_with_disks(Conditions::Disk::kUnconfirmed), 0);
+}
+
+TEST(Drain, OnADiskThatMayBeOldTakesNoNodeOutOfServiceThatKeptRunning) {
+  SimulatedCluster cluster{1, {}};
+  cluster.world.run_for(30s);
+  for (const char* name : {"ingest-0", "ingest-1", "ingest-2"}) {
+    cluster.machine(name).kill();
+    cluster.conditions[name].disk = Conditions::Disk::kUnconfirmed;
+  }
+  cluster.drained = {"query-2"};
+  for (const char* name : {"ingest-0", "ingest-1", "ingest-2"}) cluster.machine(name).start();
+  cluster.world.run_for(1min);
+  EXPECT_GT(cluster.replicas_on("query-2"), 0);
+}
+
 }  // namespace
 }  // namespace kestrel::cluster

@@ -70,6 +70,8 @@ class SimulatedCluster::Program {
     report.set_snapshot(std::max(Duration{0}, (now + timers::kLease - conditions_.staging).time_since_epoch()) /
                         kSnapshotPeriod);
     report.set_in_service(std::max(Duration{0}, (now - Conditions{}.staging).time_since_epoch()) / kSnapshotPeriod);
+    if (conditions_.disk != Conditions::Disk::kConfirmed) report.clear_snapshot();
+    if (conditions_.disk == Conditions::Disk::kOpening) report.clear_drained();
     for (const auto& [region, ready_at] : ready_at_) {
       if (!holds(region)) continue;
       pb::RegionReport& one = *report.add_regions();

@@ -43,6 +43,7 @@ struct Conditions {
   bool stopping = false;
   std::string warning;
   std::map<RegionId, double> load;
+  enum class Disk { kOpening, kUnconfirmed, kConfirmed } disk = Disk::kConfirmed;
 };
 
 class SimulatedCluster {

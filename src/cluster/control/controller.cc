@@ -82,10 +82,12 @@ std::set<std::string> Controller::drained() const {
   std::set<std::string> names;
   for (const auto& [name, member] : roster_.members()) {
     if (member.says_drained) names.insert(name);
-    // That disk may be old, so its word takes no node out of service.
+    // That disk may be old, so its word takes no node out of service. The leader's own counts as if it had opened first.
+    const bool is_own = name == options_.self.name();
     for (const std::string& named : member.report.drained()) {
       const auto node = roster_.members().find(named);
-      if (node != roster_.members().end() && node->second.report.regions().empty()) names.insert(named);
+      if (node == roster_.members().end()) continue;
+      if (node->second.report.regions().empty() || (is_own && node->second.came_empty)) names.insert(named);
     }
   }
   return with_drains(std::move(names), drains_);

@@ -81,6 +81,7 @@ Result<> KnownNodes::hear(const pb::HeartbeatRequest& heartbeat, Instant now) {
   member.orphaned = heartbeat.orphaned();
   member.fit = heartbeat.fit();
   member.says_drained = heartbeat.drained();
+  if (is_new) member.came_empty = member.report.regions().empty();
   if (member.node.role() == pb::INGEST && member.report.snapshot() > drained_as_of_) {
     drained_as_of_ = member.report.snapshot();
     last_commit_ = now;

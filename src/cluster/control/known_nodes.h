@@ -31,6 +31,8 @@ struct Member {
   bool orphaned = false;
   bool fit = false;
   bool says_drained = false;
+  // It held no region when this leader first heard of it.
+  bool came_empty = false;
   // Since the last roll call. It counts as dead at the next, so that planners let go of it.
   bool changed_role = false;
 
