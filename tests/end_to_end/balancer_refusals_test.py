@@ -30,6 +30,7 @@ ROUTE_REQUEST = 2 * (b"\n\x12" + struct.pack("<BdBd", 9, 1, 17, 1))
 HANG_UP = None
 SLOW_ANSWER = "slow"
 FROZEN = "frozen"
+FROZEN_WITH_ITS_CHECKS = "frozen with its checks"
 # A long try takes 35 s.
 BEFORE_A_LONG_TRY_ENDS_S = 30
 # Half of what the Python client waits.
@@ -50,11 +51,16 @@ BALANCERS = (start_haproxy, start_nginx)
 
 class Node(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
-        self.reply(200)
+        if self.server.is_frozen:
+            self.rfile.read()
+        else:
+            self.reply(200)
 
     def do_POST(self):
         self.rfile.read(int(self.headers["Content-Length"]))
-        status = self.server.next_step()
+        status = FROZEN if self.server.is_frozen else self.server.next_step()
+        if status == FROZEN_WITH_ITS_CHECKS:
+            self.server.is_frozen, status = True, FROZEN
         if status == SLOW_ANSWER:
             self.reply(200, pause_s=0.5)
         elif status == FROZEN:
@@ -102,7 +108,7 @@ class Refusals(unittest.TestCase):
     def start_http_nodes(self, ports, handler=Node):
         for port in ports:
             node = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", port), handler))
-            node.next_step = self.next_step
+            node.next_step, node.is_frozen = self.next_step, False
             threading.Thread(target=node.serve_forever, args=[0.02]).start()
             self.addCleanup(node.shutdown)
 
@@ -161,9 +167,11 @@ class Refusals(unittest.TestCase):
 
     def test_haproxy_soon_takes_a_push_past_a_frozen_node(self):
         self.start_http_nodes(self.nodes)
-        start = time.monotonic()
-        self.assertEqual(self.push(start_haproxy, [FROZEN, 200])[0], 200)
-        self.assertLess(time.monotonic() - start, BEFORE_A_LONG_TRY_ENDS_S)
+        for fault in (FROZEN, FROZEN_WITH_ITS_CHECKS):
+            with self.subTest(fault):
+                start = time.monotonic()
+                self.assertEqual(self.push(start_haproxy, [fault, 200])[0], 200)
+                self.assertLess(time.monotonic() - start, BEFORE_A_LONG_TRY_ENDS_S)
 
     def test_haproxy_soon_takes_a_large_query_past_a_frozen_node(self):
         self.start_http_nodes(self.nodes)
@@ -416,6 +424,15 @@ class Refusals(unittest.TestCase):
                 with grpc.insecure_channel(urlsplit(urls["grpc"]).netloc, options) as channel:
                     self.assertEqual(channel.unary_unary(PUSH)(b"", timeout=SOON_S, wait_for_ready=True), b"receipt")
 
+    def test_haproxy_refuses_a_watch_of_health_with_the_type_that_grpc_demands(self):
+        self.start_http_nodes(self.nodes)
+        with self.balancer(start_haproxy, "default-server proto h2") as urls:
+            caller = http.client.HTTPConnection(urlsplit(urls["http"]).netloc, timeout=PATIENCE_S)
+            self.addCleanup(caller.close)
+            caller.request("POST", "/grpc.health.v1.Health/Watch", bytes(5), {"Content-Type": "application/grpc"})
+            headers = caller.getresponse().headers
+        self.assertEqual((headers["grpc-status"], headers["content-type"]), ("12", "application/grpc"))
+
     def test_nginx_takes_a_grpc_call_past_a_node_that_hangs_up(self):
         for port in self.nodes:
             self.start_grpc_node(port)
@@ -470,7 +487,7 @@ class Refusals(unittest.TestCase):
             relay.port_to_call = functools.partial(port_to_call, relay)
         with self.balancer(start_haproxy, "") as urls, ThreadPoolExecutor(6) as pool:
             cut_off_the_next()
-            pushes = pool.map(lambda _: self.grpc_call(urls, timeout_s=PATIENCE_S), range(18))
+            pushes = pool.map(lambda _: self.grpc_call(urls, timeout_s=PATIENCE_S), range(120))
             self.assertEqual({push.code() for push in pushes}, {grpc.StatusCode.OK})
 
         # A source and a target, 350 times.
@@ -546,11 +563,11 @@ class Refusals(unittest.TestCase):
         """It no longer reads that connection to the node, so no call should follow on it."""
         unread, followed = set(), set()
 
-        def navigate(port, _, context):
+        def navigate(port, request, context):
             via = f"{context.peer()} to {port}"
             followed.update({via} & unread)
             context.send_initial_metadata([("via", via)])
-            return bytes(8_000_000)
+            return request or bytes(8_000_000)
 
         def leave_another_unread():
             caller = http.client.HTTPConnection(urlsplit(urls["http"]).netloc, timeout=PATIENCE_S)
@@ -563,9 +580,13 @@ class Refusals(unittest.TestCase):
 
         for port in self.nodes:
             self.start_grpc_node(port, Navigate=functools.partial(navigate, port))
-        # Only calls on the same thread share a connection that is in use.
-        with self.balancer(start_haproxy, "", has_one_thread=True) as urls:
-            wait_for("more unread routes than nodes", leave_another_unread)
+        # Only calls on the same thread share a connection that is in use, so with several it takes chance.
+        for has_one_thread in (True, False):
+            unread.clear()
+            with self.balancer(start_haproxy, "", has_one_thread=has_one_thread) as urls:
+                wait_for("more unread routes than nodes", leave_another_unread)
+                for _ in range(0 if followed else 30):
+                    self.assertEqual(self.grpc_call(urls, NAVIGATE, b"short").result(), b"short")
         expect_known_bug("wire-haproxy-slow-reader-stalls-matching", not followed)
 
     def test_haproxy_gives_each_sender_its_own_connection(self):
