@@ -184,3 +184,22 @@ A second model, which did not write that change, checked it. **Verdict: it follo
 - They had dropped the demand that the place is fresh between the two bursts. It is back, and passes.
 It also agreed that [the row that left the test of joined speed files](bugs/week-sound-speed-file-refused.md) is a sound one.
 And it agreed that the model of [layers](layers.md) must take both sides of the jump where a speed file gives way.
+
+## Narrowed tests, made whole
+
+| Test | What is back |
+|---|---|
+| `PowerCutInASwitch` | A second form, in which regions move just before the cut |
+| `SlowMapOrder.WhoseNodeDies…` | The refusal's words |
+| HAProxy's push to a frozen node | A second form, in which that node's checks freeze too |
+| Its cut-off node | 120 pushes |
+| Its slow reader | Several threads, and 30 short calls |
+| `RandomHints.ThatAreMadeUp…` | Over ten hints must change where a route starts |
+| The fault run `disks` | Whole maps. `parts` has the same faults on maps in parts |
+
+## Two rules of the promise check that failed right answers
+
+| Rule | Seen on crowded cores | Now |
+|---|---|---|
+| B7 | A receipt's follower asked with no floor, and then with the receipt's older snapshot as its floor. A node that was cut off answered from that, marked `noLease`, as N1 allows | The two calls count as two clients'. N1 and N4 judge both as before |
+| O4 | Two of a closed street's eight segments had left the network while the list said that its closure was not yet in effect everywhere. The check took the street for open | Such a snapshot is not compared with the first, as was already so for the other closures |

@@ -240,26 +240,43 @@ TEST_P(MapSwitch, OfAClosureAndASwitchThatWouldReopenItAtMostOnePasses) {
   EXPECT_THAT(outcomes, testing::IsSupersetOf({std::pair{true, false}, std::pair{false, true}}));
 }
 
-TEST_P(MapSwitch, AfterAPowerCutTheNextMapWaitsUntilTheServedOneIsFresh) {
-  // Placing both maps would otherwise move regions, whose former owners stay for a while and would be counted.
-  cluster_.assign(cluster_.traffic);
-  world_.run_for(30s);
-  order(switch_order());
-  cluster_.place_both_maps(false);
-  world_.run_for(15s);
-  const auto at_work = [&] {
+class PowerCutInASwitch : public MapSwitch {
+ protected:
+  void begin_switch() {
+    order(switch_order());
+    cluster_.place_both_maps(false);
+    world_.run_for(15s);
+  }
+  size_t at_work() const {
     return SimulatedCluster::regions_owned_by(*cluster_.traffic[0]) +
            SimulatedCluster::regions_owned_by(*cluster_.traffic[1]);
-  };
-  ASSERT_EQ(at_work(), old_.regions().size() + new_.regions().size());
-  std::vector<Machine*> machines = cluster_.ingest;
-  machines.insert(machines.end(), {cluster_.traffic[0], cluster_.traffic[1], cluster_.query});
-  for (Machine* machine : machines) machine->cut_power();
-  for (const Machine* owner : cluster_.traffic) cluster_.jobs[owner].delay = 500ms;
-  for (Machine* machine : machines) machine->start();
-  ASSERT_TRUE(world_.run_until([&] { return cluster_.degraded_reason().empty(); }, 20s));
-  EXPECT_EQ(at_work(), old_.regions().size());
-  EXPECT_TRUE(comes_to(new_));
+  }
+  size_t regions_of_both() const { return old_.regions().size() + new_.regions().size(); }
+  void expect_served_map_first_after_a_cut() {
+    ASSERT_EQ(at_work(), regions_of_both());
+    std::vector<Machine*> machines = cluster_.ingest;
+    machines.insert(machines.end(), {cluster_.traffic[0], cluster_.traffic[1], cluster_.query});
+    for (Machine* machine : machines) machine->cut_power();
+    for (const Machine* owner : cluster_.traffic) cluster_.jobs[owner].delay = 500ms;
+    for (Machine* machine : machines) machine->start();
+    ASSERT_TRUE(world_.run_until([&] { return cluster_.degraded_reason().empty(); }, 20s));
+    EXPECT_EQ(at_work(), old_.regions().size());
+    EXPECT_TRUE(comes_to(new_));
+  }
+};
+
+TEST_P(PowerCutInASwitch, HasTheNextMapWaitUntilTheServedOneIsFresh) {
+  cluster_.assign(cluster_.traffic);
+  world_.run_for(30s);
+  begin_switch();
+  expect_served_map_first_after_a_cut();
+}
+
+TEST_P(PowerCutInASwitch, ThatHasJustMovedRegionsHasTheNextMapWaitToo) {
+  begin_switch();
+  // A former owner stays for 9.5 s after its last answer.
+  world_.run_until([&] { return at_work() <= regions_of_both(); }, 10s);
+  expect_served_map_first_after_a_cut();
 }
 
 // The second ingest node is checking a switch to a map that lacks block 14.
@@ -299,7 +316,9 @@ TEST_P(SlowMapOrder, WhoseNodeDiesHoldsUpNoClosureForLong) {
   begin_check(1min);
   checker_.kill();
   world_.run_for(20s);
-  EXPECT_FALSE(close(14));
+  const auto refused = close(14);
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr("interrupted"));
   world_.run_for(160s);
   EXPECT_FALSE(is_switching());
   EXPECT_TRUE(close(14));
@@ -322,6 +341,7 @@ TEST_P(SlowMapOrder, ThatHasLapsedCanBeSentAgain) {
   EXPECT_TRUE(world_.run_until([&] { return is_switching(); }, 15s));
 }
 
+INSTANTIATE_TEST_SUITE_P(Seeds, PowerCutInASwitch, testing::ValuesIn(simulation::seeds(4)));
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowMapOrder, testing::ValuesIn(simulation::seeds(2)));
 INSTANTIATE_TEST_SUITE_P(Seeds, MapSwitch, testing::ValuesIn(simulation::seeds(4)));
 

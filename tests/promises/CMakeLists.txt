@@ -29,8 +29,9 @@ endfunction()
 # At the full load, a node that lacks a core for a moment rightly refuses calls.
 short_run(power none 1 --seed 2
           --faults minority+kill_query:8,switch+freeze_leader:8,wipe+most_query:8,power:3)
-short_run(disks loose 0.2 --seed 4 --query 3 --parts
-          --faults kill_query+unplug_ingest:6,switch+wipe+freeze_traffic:6,mute_zone:6,old_disk:6,switch+power:6)
+set(disk_faults kill_query+unplug_ingest:6,switch+wipe+freeze_traffic:6,mute_zone:6,old_disk:6,switch+power:6)
+short_run(disks loose 0.2 --seed 4 --query 3 --faults ${disk_faults})
+short_run(parts loose 0.2 --seed 4 --query 3 --parts --faults ${disk_faults})
 short_run(pools loose 0.2 --seed 1 --ingest 3 --query 3
           --faults restored_volume:15,lose_all_query:1)
 short_run(feeds loose 0.2 --seed 5 --ingest 3 --query 3 --feeds-fail 110

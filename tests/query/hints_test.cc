@@ -103,7 +103,7 @@ TEST_P(RandomHints, ThatAreMadeUpLeadIntoNoClosedRoadAndHideNoDistance) {
   const v1::MatrixResponse models = closing(0).matrix(random_table());
   Closures closures = closing(0.1);
   if (GetParam() % 2 == 0) closures.add_labels();
-  int routes = 0;
+  int moved_by_hints = 0;
   for (int round = 0; round < 3000; ++round) {
     v1::RouteRequest route;
     route.set_with_positions(round % 4 != 0);
@@ -128,7 +128,12 @@ TEST_P(RandomHints, ThatAreMadeUpLeadIntoNoClosedRoadAndHideNoDistance) {
         std::none_of(reply->moved().begin(), reply->moved().end(), is_first)) {
       ASSERT_LT(distance_m(start, client::place_of(route.points(0))), 100) << round;
     }
-    ++routes;
+    v1::RouteRequest bare = route;
+    bare.mutable_points(0)->clear_hint();
+    const Result<v1::RouteResponse> bare_reply = closures.solve<RouteJob>(bare);
+    if (bare_reply && bare_reply->legs(0).start().SerializeAsString() != reply->legs(0).start().SerializeAsString()) {
+      ++moved_by_hints;
+    }
 
     v1::NavigateRequest navigate;
     *navigate.mutable_position() = route.points(0);
@@ -139,7 +144,7 @@ TEST_P(RandomHints, ThatAreMadeUpLeadIntoNoClosedRoadAndHideNoDistance) {
     const Result<v1::NavigateResponse> advice = closures.navigate(navigate);
     ASSERT_TRUE(advice || advice.error().code == Code::kNotFound) << advice.error().message;
   }
-  EXPECT_GT(routes, 10);
+  EXPECT_GT(moved_by_hints, 10);
 }
 
 class OneHint : public testing::Test {

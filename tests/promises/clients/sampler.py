@@ -117,8 +117,14 @@ def closed_in(truth):
     def shut(ways):
         return [way for way in ways if not truth.segments("entered", truth.segments("ways", [way]))]
 
-    roads, streets = shut(WORLD["closed"]), shut(park[5]["way"] for park in PARKS[:3])
-    return truth.segments("ways", roads + streets) if roads in ([], WORLD["closed"]) else None
+    def is_partly_shut(way):
+        segments = truth.segments("ways", [way])
+        return set() < truth.segments("entered", segments) < segments
+
+    roads, streets = shut(WORLD["closed"]), [park[5]["way"] for park in PARKS[:3]]
+    if roads not in ([], WORLD["closed"]) or any(map(is_partly_shut, streets)):
+        return None
+    return truth.segments("ways", roads + shut(streets))
 
 
 def export(id, map, folder, metric=None):
