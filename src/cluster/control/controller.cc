@@ -82,7 +82,8 @@ std::set<std::string> Controller::drained() const {
   std::set<std::string> names;
   for (const auto& [name, member] : roster_.members()) {
     if (member.says_drained) names.insert(name);
-    // That disk may be old, so its word takes no node out of service. The leader's own counts as if it had opened first.
+    // That disk may be old, so its word takes no node out of service.
+    // The leader's own counts as if it had opened before the first plan.
     const bool is_own = name == options_.self.name();
     for (const std::string& named : member.report.drained()) {
       const auto node = roster_.members().find(named);
