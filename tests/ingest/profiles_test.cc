@@ -4,6 +4,7 @@
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
 #include "map/geometry.h"
+#include "snapshot/format.h"
 #include "snapshot/methods.h"
 
 namespace kestrel::ingest {
@@ -140,6 +141,67 @@ TEST_F(Profiles, EachKeepsItsOwnSpeedThroughAChangeOfOwnerAndOfMap) {
   cluster_.place_both_maps(true);
   watch_for(60s);
   EXPECT_EQ(map().id(), SimulatedCluster::next_map().id());
+}
+
+// The owner and the store are away for so long that the probes since the last checkpoint are gone.
+class ProfilesAfterAnOutage : public Profiles {
+ protected:
+  const snapshot::pb::Seal& seal() const { return cluster_.newest()->seal(map().region_of(street(kMotorbike))); }
+  int64_t checked_at() const { return snapshot::checkpoint_of(seal()).made_unix_ms(); }
+
+  // So the last seal has that speed, and its checkpoint lacks it.
+  void drive_just_before_outage(double speed_kmh) {
+    cluster_.assign({cluster_.traffic[0]});
+    cluster_.drivers.sending = false;
+    run_for(60s);
+    ASSERT_TRUE(cluster_.world.run_until([&, before = checked_at()] { return checked_at() > before; }, 1min));
+    const int64_t checked = checked_at();
+    cluster_.drivers.sending = true;
+    cluster_.drivers.kmh = speed_kmh;
+    run_for(27s);
+    cluster_.drivers.sending = false;
+    ASSERT_EQ(checked_at(), checked);
+    sealed_kmh_ = kmh(kMotorbike);
+
+    for (simulation::Machine* node : {cluster_.traffic[0], cluster_.ingest[1], cluster_.ingest[2]}) node->kill();
+    for (simulation::Machine* node : cluster_.ingest) {
+      if (node != cluster_.ingest[0]) node->start();
+      run_for(150s);
+      node->kill();
+    }
+    for (simulation::Machine* node : cluster_.ingest) node->start();
+    cluster_.traffic[0]->start();
+    const auto has_sealed = [&, before = seal().made_unix_ms()] { return seal().made_unix_ms() > before; };
+    ASSERT_TRUE(cluster_.world.run_until(has_sealed, 1min));
+  }
+
+  double sealed_kmh_ = 0;
+};
+
+TEST_F(ProfilesAfterAnOutage, ABorrowedJamEndsWithThatOfTheCars) {
+  ASSERT_NO_FATAL_FAILURE(drive_just_before_outage(kJamKmh));
+  ASSERT_LT(kmh(kMotorbike), 2 * kJamKmh);
+  cluster_.drivers = {};
+  run_for(60s);
+  ASSERT_GT(kmh(kCar), 30);
+  for (const Profile profile : {kTaxi, kMotorbike}) EXPECT_NEAR(kmh(profile), kmh(kCar), 2);
+}
+
+TEST_F(ProfilesAfterAnOutage, ABorrowedSpeedHidesNoNewJamOfTheCars) {
+  ASSERT_NO_FATAL_FAILURE(drive_just_before_outage(25));
+  ASSERT_LT(sealed_kmh_, kFreeKmh);
+  cluster_.drivers = {.kmh = kJamKmh};
+  run_for(50s);
+  ASSERT_LT(kmh(kCar), 2 * kJamKmh);
+  for (const Profile profile : {kTaxi, kMotorbike}) EXPECT_LT(kmh(profile), 2 * kJamKmh);
+}
+
+TEST_F(ProfilesAfterAnOutage, AJamOfMotorbikesAloneIsKept) {
+  cluster_.drivers.vehicle = "motorbike";
+  ASSERT_NO_FATAL_FAILURE(drive_just_before_outage(kJamKmh));
+  ASSERT_LT(sealed_kmh_, 2 * kJamKmh);
+  run_for(30s);
+  EXPECT_LT(kmh(kMotorbike), 2 * kJamKmh);
 }
 
 TEST_F(Profiles, BorrowedPlacesHaveNoAgeAfterARestartWithTheClocksSetBack) {

@@ -182,7 +182,8 @@ net::Task<Result<>> Owner::bridge_gap(Succession& succession) {
   Result<std::vector<OverrideSpeeds>> overrides = co_await load_overrides(std::move(hashes));
   if (!overrides && is_silence(overrides.error().code)) co_return error_of(overrides);
   spdlog::warn("region {} lacks probes since its checkpoint, and takes the last seal's speeds in their place", region_);
-  succession.gap = {std::move(overrides).value_or(std::vector<OverrideSpeeds>{})};
+  std::vector<Borrower::Delivery> loans = co_await fetch_loans(succession.request);
+  succession.gap = {std::move(overrides).value_or(std::vector<OverrideSpeeds>{}), std::move(loans)};
   co_return Result<>{};
 }
 
@@ -287,7 +288,7 @@ net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update we
 }
 
 // A region goes on sealing without a lender, whose places then grow old in it.
-net::Task<Draft> Owner::borrow(const snapshot::pb::SealRequest& request, Draft draft) {
+net::Task<std::vector<Borrower::Delivery>> Owner::fetch_loans(const snapshot::pb::SealRequest& request) {
   std::vector<Borrower::Delivery> deliveries;
   for (const snapshot::pb::Lender& lender : request.lenders()) {
     if (snapshot::is_blank(lender.seal()) || !map_.regions().contains(RegionId{lender.region()})) continue;
@@ -295,6 +296,11 @@ net::Task<Draft> Owner::borrow(const snapshot::pb::SealRequest& request, Draft d
     if (delivery) deliveries.push_back(std::move(*delivery));
     if (!delivery) spdlog::info("region {} lacks the cars' latest speeds: {}", region_, delivery.error().message);
   }
+  co_return deliveries;
+}
+
+net::Task<Draft> Owner::borrow(const snapshot::pb::SealRequest& request, Draft draft) {
+  std::vector<Borrower::Delivery> deliveries = co_await fetch_loans(request);
   auto job = [borrower = borrower_, deliveries = std::move(deliveries), draft = std::move(draft)]() mutable {
     borrower->apply(deliveries, draft);
     return std::move(draft);

@@ -81,6 +81,7 @@ class Owner {
   net::Task<> start_seal();
   net::Task<> finish_seal(SealCall call, Draft draft, WeekKeeper::Update week);
   net::Task<Draft> borrow(const snapshot::pb::SealRequest& request, Draft draft);
+  net::Task<std::vector<Borrower::Delivery>> fetch_loans(const snapshot::pb::SealRequest& request);
   net::Task<Result<Borrower::Delivery>> fetch_loan(const snapshot::pb::Lender& lender);
   net::Task<> finish_reseal(SealCall call);
   net::Task<Result<snapshot::pb::SealReply>> store_seal(const SealCall& call, std::optional<Draft> draft);

@@ -60,14 +60,36 @@ Result<traffic::Estimate> estimate_of(const Succession& start, const Source& sou
                          {region, snapshot::encode_speeds(start.from, region, values, waits), std::move(*evidence)});
 }
 
+bool is_far_slower(map::Speed speed, map::Speed other) { return other.kmh() / speed.kmh() > 1.5; }
+
 // A seal has no evidence of its own, so a jam is known by its speed: slower than flowing traffic is ever taken to be,
 // or slow and far slower than at the checkpoint.
 uint8_t evidence_for(map::Speed speed, map::Speed speed_before, uint8_t evidence_before, map::Speed free_flow) {
   constexpr uint8_t kSomePassages = 128;
   const bool was_jam = evidence_before == traffic::kJamEvidence;
-  const bool has_dropped = speed_before.kmh() / speed.kmh() > 1.5;
+  const bool has_dropped = is_far_slower(speed, speed_before);
   if (free_flow.kmh() / speed.kmh() > (was_jam || has_dropped ? 2 : 8)) return traffic::kJamEvidence;
   return was_jam ? kSomePassages : std::max(evidence_before, kSomePassages);
+}
+
+// What the region would seal if it had no probes of its own.
+Draft borrowed_alone(const Succession& start) {
+  const RegionId region{start.request.region()};
+  Draft draft;
+  if (start.gap->loans.empty()) return draft;
+  for (const SegmentId id : start.map.region(region).segments)
+    draft.estimate.speeds.push_back(start.map.segment(id).free_flow);
+  draft.estimate.evidence.resize(draft.estimate.speeds.size());
+  draft.estimate.waits.resize(draft.estimate.speeds.size());
+  draft.seal.set_made_unix_ms(start.request.previous().made_unix_ms());
+  Borrower{start.map, region}.apply(start.gap->loans, draft);
+  return draft;
+}
+
+// Such a speed must not become the region's own evidence, which no later car could overrule.
+bool was_borrowed(const Draft& lent, uint32_t index, map::Speed sealed, uint8_t evidence_before) {
+  return !lent.is_lent.empty() && lent.is_lent[index] && evidence_before < traffic::kEvidenceOfTwo &&
+         !is_far_slower(sealed, lent.estimate.speeds[index]);
 }
 
 traffic::Estimate with_last_seal(const Succession& start, traffic::Estimate estimate) {
@@ -86,9 +108,11 @@ traffic::Estimate with_last_seal(const Succession& start, traffic::Estimate esti
     }
   }
   const auto& [speeds, waits] = sealed->values();
+  const Draft lent = borrowed_alone(start);
   estimate.waits.resize(waits.empty() ? estimate.waits.size() : segments.size());
   for (uint32_t index = 0; index < segments.size(); ++index) {
     if (is_set[index] || speeds[index].is_closed()) continue;
+    if (was_borrowed(lent, index, speeds[index], estimate.evidence[index])) continue;
     if (!waits.empty()) estimate.waits[index] = waits[index];
     if (speeds[index] == checked->values().speeds[index]) continue;
     estimate.evidence[index] = evidence_for(speeds[index], estimate.speeds[index], estimate.evidence[index],
