@@ -13,6 +13,8 @@ namespace {
 
 constexpr int32_t kGraceS = 100;
 constexpr int32_t kLongestHeldS = 120;
+// The `since` of a speed that may have come of a vendor or a week which no longer gives it.
+constexpr int32_t kWithdrawn = INT32_MIN;
 
 }  // namespace
 
@@ -21,7 +23,8 @@ void HeldJams::remember(const Estimate& estimate, int32_t now, const auto& heard
   for (const uint32_t index : jammed_in(estimate)) {
     if (estimate.speeds[index].is_closed()) continue;
     const auto old = std::ranges::lower_bound(before, index, {}, &Jam::index);
-    const bool is_same = old != before.end() && old->index == index && old->speed == estimate.speeds[index];
+    const bool is_same = old != before.end() && old->index == index && old->speed == estimate.speeds[index] &&
+                         old->since != kWithdrawn;
     jams_.push_back({index, estimate.speeds[index], estimate.waits.empty() ? map::Wait{} : estimate.waits[index],
                      is_same ? old->since : now, heard_at(index)});
   }
@@ -54,7 +57,11 @@ bool HeldJams::awaits_drivers(SegmentId segment, int32_t now) const {
 void HeldJams::note_change(const Expected& before, const Expected& after, int32_t now) {
   for (Jam& jam : jams_) {
     const auto pace_in = [&](const Expected& one) { return one.roads.empty() ? 1 : one.roads[jam.index].pace; };
-    if (pace_in(before) != pace_in(after)) jam.since = now - kLongestHeldS - 1;
+    if (pace_in(before) == pace_in(after) || jam.since == kWithdrawn) continue;
+    // The roads around may have made what was expected up to about twice as slow.
+    const double beneath_kmh = map_.segment(segments_[jam.index]).free_flow.kmh() / pace_in(before) / 2;
+    const bool is_withdrawn = pace_in(after) < pace_in(before) && beneath_kmh < jam.speed.kmh();
+    jam.since = is_withdrawn ? kWithdrawn : now - kLongestHeldS - 1;
   }
 }
 
@@ -77,6 +84,7 @@ bool HeldJams::stands(const Jam& jam, int32_t heard, int32_t now, const Estimate
   const bool is_unheard =
       is_renamed || now < std::max(bridged_until_, grace_until_) || (heard == jam.heard && places_.is_starved(square));
   if (estimate.evidence[jam.index] != kJamEvidence) return is_unheard && estimate.evidence[jam.index] < kDrivenEvidence;
+  if (jam.since == kWithdrawn) return false;
   const double ratio = estimate.speeds[jam.index].kmh() / jam.speed.kmh();
   const bool is_due = now - jam.since > kLongestHeldS && std::abs(ratio - 1) > kSameRatio;
   return ratio >= kSlowerRatio && (is_unheard || (ratio <= kFasterRatio && !is_due));

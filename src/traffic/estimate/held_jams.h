@@ -31,6 +31,7 @@ class HeldJams {
   // before then stands until somebody drives the road. Its place grows old meanwhile.
   void note_renaming(int64_t ago_s) { renamed_ago_s_ = ago_s; }
   // A jam may have the speed of a slower vendor or week. Where that changes, its two minutes are up.
+  // If it may have been the slower, the jam goes back to its cars' speed even while they are unheard.
   void note_change(const Expected& before, const Expected& after, int32_t now);
   // Puts back the jams of the estimate before, where they should stand. `found` has every jam that is in this one.
   void apply(std::span<const Jams::Jammed> found, int32_t now, Estimate& estimate);
