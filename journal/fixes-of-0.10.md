@@ -43,7 +43,6 @@ A simulation's seed is no guard against a change of four bytes in a message, and
 
 These were seen once, or only read.
 
-- After a takeover, motorbikes kept a cleared jam 30 to 75 s longer than cars.
 - [The healthy cabs' false marks](like-with-like.md#measurements) rose fourfold with the fixes for young and late feeds, and are near their limit.
 - Seed 9 of the seeded test of ages failed on a draft of those fixes, and was not traced.
 - `Navigate` once called its own route on Malta `closed`.

@@ -9,7 +9,7 @@ The [earlier fix](stress-vendor-speeds-come-late.md) covered only `SteadySpeeds`
 
 **Fix.** Where the pace that is expected of a jammed road changes, the jam's two minutes are up. The manual now gives the rule for holding.
 
-**What stays.** By the code, a jam whose cars are unheard still gets no faster, and a file that changes just as a region changes owner can still wait two minutes. Neither was run.
+**What stays.** By the code, a file that changes just as a region changes owner can still wait two minutes. That was not run. [Silent jams](feeds-vendor-speed-sticks-in-silent-jam.md) took a second fix.
 
 **Test.** `Queues.AVendorsSlowerSpeedInAJamComesAndGoesWithItsFile`, and `layers_test.py` with seed 2.
 
