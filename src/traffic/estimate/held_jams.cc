@@ -23,8 +23,8 @@ void HeldJams::remember(const Estimate& estimate, int32_t now, const auto& heard
   for (const uint32_t index : jammed_in(estimate)) {
     if (estimate.speeds[index].is_closed()) continue;
     const auto old = std::ranges::lower_bound(before, index, {}, &Jam::index);
-    const bool is_same = old != before.end() && old->index == index && old->speed == estimate.speeds[index] &&
-                         old->since != kWithdrawn;
+    const bool is_same =
+        old != before.end() && old->index == index && old->speed == estimate.speeds[index] && old->since != kWithdrawn;
     jams_.push_back({index, estimate.speeds[index], estimate.waits.empty() ? map::Wait{} : estimate.waits[index],
                      is_same ? old->since : now, heard_at(index)});
   }
