@@ -337,12 +337,13 @@ size_t TextTable::numbers_from(size_t column) const {
   return std::count_if(rest.begin(), std::ranges::find_if(rest, is_text), is_number);
 }
 
-std::vector<std::vector<std::string_view>> TextTable::readings_from(size_t column) const {
-  if (!header_.empty() || column >= cells_.size()) return {};
-  const auto rest = std::span{cells_}.subspan(column);
+std::vector<std::vector<std::string_view>> TextTable::readings_of_rest() const {
+  const size_t first = std::ranges::max(std::span{places_}.first(required_columns())) + 1;
+  if (first >= cells_.size()) return {};
+  const auto rest = std::span{cells_}.subspan(first);
   std::vector<std::vector<std::string_view>> readings;
   readings.emplace_back(rest.begin(), rest.end());
-  for (size_t place = column; place < cells_.size(); ++place) {
+  for (size_t place = first; place < cells_.size(); ++place) {
     const size_t quoted = quoted_bytes_.contains(place) ? quoted_bytes_.at(place) : 0;
     for (const char separator : kSeparators) {
       if (cells_[place].find(separator, quoted) != std::string::npos)

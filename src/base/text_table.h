@@ -56,9 +56,9 @@ class TextTable {
   bool names(size_t column) const { return !header_.empty() && places_[column] != kAbsent; }
   // Without a header: how many cells from a column's on are numbers, before the first that is any other text.
   size_t numbers_from(size_t column) const;
-  // Without a header: the row's cells from a column's on, and then each that has another separator outside quotes, as
-  // that one divides it.
-  std::vector<std::vector<std::string_view>> readings_from(size_t column) const;
+  // The row's cells after the last required one, and then each that has another separator outside quotes, as that one
+  // divides it.
+  std::vector<std::vector<std::string_view>> readings_of_rest() const;
   // The headers' cells that name no column.
   const std::vector<std::string>& ignored() const { return ignored_; }
   // Where the row starts.

@@ -179,10 +179,20 @@ TEST_F(Overrides, AClosureThatRunsOnFromARateOrACommentIsNotLost) {
     EXPECT_THAT(kmh(speed_file(row)), UnorderedElementsAre(Pair("AB", 30))) << row;
 }
 
+TEST_F(Overrides, ARowThatRunsOnIsNotLostUnderAHeaderOrForItsNodes) {
+  for (const std::string first :
+       {"65,66,30,8", "from,to,kmh,rate,source,day\n65,66,30,8", "from,to,kmh,source,day,lane\n65,66,30,loop 7"}) {
+    EXPECT_THAT(kmh(speed_file(first)), UnorderedElementsAre(Pair("AB", 30))) << first;
+    for (const char* second : {"66,68,0", "68,66,5", "65,66,5"})
+      EXPECT_THAT(refusal(speed_file(first + second)), HasSubstr("is a line end missing?")) << first << second;
+  }
+}
+
 TEST_F(Overrides, ASoundRowIsNotTakenForTwo) {
-  for (const char* file : {"kmh,from,to,rate\n66,65,66,8.3", "speed,from,to,measured\n66,65,66,2027-01-09",
-                           "65,66,66,68,2027-01-09", "65,66,66,68,17", "65,66,66,8,by 66,68,9 January",
-                           "65,66,66,8,65;66;41", "65,66,66,8,\"as 66;68;0\"", "65;66;66;8,66;68,5"})
+  for (const char* file :
+       {"from,to,kmh,next from,next to,next kmh\n65,66,66,66,68,0", "kmh,from,to,rate\n66,65,66,8.3",
+        "speed,from,to,measured\n66,65,66,2027-01-09", "65,66,66,68,2027-01-09", "65,66,66,68,17",
+        "65,66,66,8,by 66,68,9 January", "65,66,66,8,65;66;41", "65,66,66,8,\"as 66;68;0\"", "65;66;66;8,66;68,5"})
     EXPECT_THAT(kmh(speed_file(file)), UnorderedElementsAre(Pair("AB", 66))) << file;
 }
 

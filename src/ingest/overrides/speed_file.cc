@@ -52,16 +52,20 @@ std::optional<double> speed_in(std::string cell) {
 
 // A row that runs on from a cell has its first node in that cell's last digits, and then its second node and its speed.
 // Only the map can tell that from a rate or a comment.
-void add_rows_within(std::span<const std::string_view> cells, const Row& own, std::vector<Row>& rows) {
+void add_rows_within(std::span<const std::string_view> cells, const Row& own, bool has_header, std::vector<Row>& rows) {
   for (; cells.size() >= 3; cells = cells.subspan(1)) {
     const std::optional<int64_t> to = node_in(unquoted(cells[1]));
     const std::optional<double> kmh = speed_in(std::string{unquoted(cells[2])});
     if (!to || !kmh) continue;
-    // A comment may quote the row that this one was made from.
-    if (to == own.to && kmh != 0) continue;
     const std::string_view joint = unquoted(cells[0]);
     for (size_t digits = 1; digits <= std::min(joint.size(), kMostDigitsInNode); ++digits) {
-      if (const auto from = node_in(joint.substr(joint.size() - digits))) rows.push_back({*from, *to, kmh, own.line});
+      const std::string_view before = joint.substr(0, joint.size() - digits);
+      const std::optional<int64_t> from = node_in(joint.substr(before.size()));
+      // A column may hold another road's node, and a comment may quote the row that this one was made from.
+      const bool is_a_column = has_header && before.empty();
+      const bool follows_a_number = !before.empty() && before.back() >= '0' && before.back() <= '9';
+      const bool is_a_quote = from == own.from && to == own.to && kmh != 0 && !follows_a_number;
+      if (from && !is_a_column && !is_a_quote) rows.push_back({*from, *to, kmh, own.line});
     }
   }
 }
@@ -91,7 +95,8 @@ Result<Rows> read_rows(std::string text) try {
     if (has_decimals && table.integer(kRate).value_or(0) > kMostRate && table.number(kComment)) {
       return table.fault(kRate, "looks like another row's node; is a line end missing?");
     }
-    for (const auto& cells : table.readings_from(kRate)) add_rows_within(cells, rows.back(), supposed);
+    for (const auto& cells : table.readings_of_rest())
+      add_rows_within(cells, rows.back(), table.names(kFrom), supposed);
   }
   return Rows{std::move(rows), std::move(supposed)};
 } catch (const Failure& failure) {
