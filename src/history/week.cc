@@ -13,8 +13,6 @@ constexpr float kMostMinutesInSlot = 15;
 // A road remembers so many passages, and an hour this share of what it knew a week before.
 constexpr float kMostPassages = 512;
 constexpr float kKeptForWeek = 0.75F;
-// Over a year's.
-constexpr size_t kMostSources = 20'000;
 
 // The library's logarithm may differ between machines.
 using Scale = std::array<float, 256>;
@@ -123,13 +121,11 @@ bool Week::lacks_road_of(const Week& other, size_t index) const {
 }
 
 void Week::note(std::span<const Source> sources) {
-  // The oldest make room first, so that a repeat of what came last is always noticed.
-  const size_t excess = std::max(sources_.size() + sources.size(), kMostSources) - kMostSources;
-  sources_.erase(sources_.begin(), sources_.begin() + static_cast<ptrdiff_t>(std::min(excess, sources_.size())));
-  for (const Source& source : sources) {
-    if (!has_learned(source))
-      sources_.insert(std::ranges::upper_bound(sources_, source.slot, {}, &Source::slot), source);
-  }
+  std::vector<Source> fresh;
+  std::ranges::copy_if(sources, std::back_inserter(fresh), [this](const Source& one) { return !has_learned(one); });
+  std::ranges::stable_sort(fresh, {}, &Source::slot);
+  const auto first = sources_.insert(sources_.end(), std::move_iterator{fresh.begin()}, std::move_iterator{fresh.end()});
+  std::ranges::inplace_merge(sources_, first, {}, &Source::slot);
 }
 
 void Week::forget(Slot sources_of) {

@@ -152,7 +152,7 @@ class Week {
 
   void merge_hours(uint32_t patch, const Week& other, uint32_t other_patch, const auto& merge);
 
-  // By slot.
+  // By slot. None is ever dropped for its age, as its file would then count again. A year of one feed has 17,520.
   std::vector<Source> sources_;
   size_t least_half_hours_ = 0;
   std::vector<Patch> patches_;

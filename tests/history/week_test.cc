@@ -26,10 +26,10 @@ constexpr int64_t kDayMs = 24 * kHourMs;
 constexpr int64_t kMondayMs = 1'799'020'800'000;
 constexpr int64_t kNextMondayMs = kMondayMs + 7 * kDayMs;
 
-class WeekTest : public testing::Test {
+class WeekTest : public testing::TestWithParam<FeatureLevel> {
  protected:
   WeekTest() {
-    manifest_.set_version(snapshot::kManifestVersion);
+    manifest_.set_version(snapshot::manifest_version(GetParam()));
     manifest_.add_seals();
   }
 
@@ -68,7 +68,7 @@ class WeekTest : public testing::Test {
   // As a new owner would each time.
   WeekKeeper::Update seal(int64_t unix_ms, std::vector<Lesson> lessons = {}, const pb::Week* offered = nullptr) {
     pb::SealRequest request;
-    request.set_level(2);
+    request.set_level(GetParam());
     *request.mutable_previous() = manifest_.seals(0);
     if (offered != nullptr) *request.add_offered_weeks() = *offered;
     WeekKeeper keeper{town_.map(), kRegion};
@@ -138,7 +138,12 @@ class WeekTest : public testing::Test {
   snapshot::Blobs store_;
 };
 
-TEST_F(WeekTest, ARushHourIsForeseenOnlyInItsDirectionAndOnItsDays) {
+INSTANTIATE_TEST_SUITE_P(, WeekTest, testing::Values(1, 2), testing::PrintToStringParamName());
+// Of the rules that level 1 lacks.
+class WeekAtLevelTwo : public WeekTest {};
+INSTANTIATE_TEST_SUITE_P(, WeekAtLevelTwo, testing::Values(2), testing::PrintToStringParamName());
+
+TEST_P(WeekTest, ARushHourIsForeseenOnlyInItsDirectionAndOnItsDays) {
   live(kMondayMs, kNextMondayMs);
   EXPECT_NEAR(foreseen_s("AB", kNextMondayMs + 8 * kHourMs), 300, 30);
   EXPECT_NEAR(foreseen_s("BA", kNextMondayMs + 8 * kHourMs), 100, 10);
@@ -146,19 +151,19 @@ TEST_F(WeekTest, ARushHourIsForeseenOnlyInItsDirectionAndOnItsDays) {
   EXPECT_NEAR(foreseen_s("AB", kNextMondayMs + 6 * kDayMs + 8 * kHourMs), 100, 10);
 }
 
-TEST_F(WeekTest, AWeekendThatWasNeverSeenHasNoRushHour) {
+TEST_P(WeekTest, AWeekendThatWasNeverSeenHasNoRushHour) {
   live(kMondayMs, kMondayMs + 3 * kDayMs);
   EXPECT_GT(foreseen_s("AB", kMondayMs + 4 * kDayMs + 8 * kHourMs), 250);
   EXPECT_LT(foreseen_s("AB", kMondayMs + 5 * kDayMs + 8 * kHourMs), 150);
 }
 
-TEST_F(WeekTest, TheFirstDaysJamsAreNotYetUsual) {
+TEST_P(WeekTest, TheFirstDaysJamsAreNotYetUsual) {
   live(kMondayMs + 7 * kHourMs, kMondayMs + 10 * kHourMs);
   EXPECT_FALSE(basis(kMondayMs + kDayMs).has_history);
   EXPECT_NEAR(foreseen_s("AB", kMondayMs + kDayMs + 8 * kHourMs), 100, 0.5);
 }
 
-TEST_F(WeekTest, AJamFadesWithTheHorizonAndAClosedRoadCountsAsUsual) {
+TEST_P(WeekTest, AJamFadesWithTheHorizonAndAClosedRoadCountsAsUsual) {
   seal(kMondayMs);
   today_.speeds[town_.segment("AB").value] = map::Speed::from_kmh(6);
   today_.speeds[town_.segment("BC").value] = map::Speed::closed();
@@ -168,7 +173,7 @@ TEST_F(WeekTest, AJamFadesWithTheHorizonAndAClosedRoadCountsAsUsual) {
   EXPECT_NEAR(foreseen_s("BC", kMondayMs), 100, 0.5);
 }
 
-TEST_F(WeekTest, ASpeedFileHoldsWhileItLastsAndAJamFadesIntoIt) {
+TEST_P(WeekAtLevelTwo, ASpeedFileHoldsWhileItLastsAndAJamFadesIntoIt) {
   seal(kMondayMs);
   std::vector<snapshot::SetSpeed> rows;
   for (const SegmentId id : town_.map().segments()) rows.push_back({id, map::Speed::from_kmh(18), true});
@@ -200,7 +205,7 @@ TEST_F(WeekTest, ASpeedFileHoldsWhileItLastsAndAJamFadesIntoIt) {
   EXPECT_NEAR(seconds("AB", 0), 600, 3);
 }
 
-TEST_F(WeekTest, ASpeedCountsForItsShareOfASlotAndAClosureTakesItWhole) {
+TEST_P(WeekAtLevelTwo, ASpeedCountsForItsShareOfASlotAndAClosureTakesItWhole) {
   constexpr int64_t kSlot = kMondayMs + kDayMs;
   seal(kMondayMs);
   set_override(snapshot::kSpeedAction, 9, kSlot - kMinuteMs, kSlot + kSlotMs + 10 * kMinuteMs);
@@ -211,7 +216,7 @@ TEST_F(WeekTest, ASpeedCountsForItsShareOfASlotAndAClosureTakesItWhole) {
   EXPECT_TRUE(in_slot(kSlot).speeds[town_.segment("AB").value].is_closed());
 }
 
-TEST_F(WeekTest, OfThePresentSlotOnlyTheRestCountsAndAFileLeavesNothingBehind) {
+TEST_P(WeekAtLevelTwo, OfThePresentSlotOnlyTheRestCountsAndAFileLeavesNothingBehind) {
   const auto key = [&] { return snapshot::metric_key(manifest_, kRegion, {.slot = TimeSlot{kMondayMs}}); };
   set_override(snapshot::kSpeedFileAction, 9, 0, kMondayMs + 20 * kMinuteMs);
   seal(kMondayMs);
@@ -223,7 +228,7 @@ TEST_F(WeekTest, OfThePresentSlotOnlyTheRestCountsAndAFileLeavesNothingBehind) {
   EXPECT_NEAR(seconds_in(in_slot(kMondayMs + kSlotMs), "AB"), 100, 1);
 }
 
-TEST_F(WeekTest, ASnapshotOfLevelOneKeepsItsWeights) {
+TEST_P(WeekTest, ASnapshotOfLevelOneKeepsItsWeights) {
   manifest_.set_version(snapshot::manifest_version(1));
   seal(kMondayMs);
   set_override(snapshot::kSpeedFileAction, 6, 0, kMondayMs + kDayMs);
@@ -233,7 +238,7 @@ TEST_F(WeekTest, ASnapshotOfLevelOneKeepsItsWeights) {
   EXPECT_NEAR(seconds_in(in_slot(kNextMondayMs), "AB"), 400, 1);
 }
 
-TEST_F(WeekTest, ARushThatStaysAwayMakesNoLaterSlotFasterThanFreeFlow) {
+TEST_P(WeekAtLevelTwo, ARushThatStaysAwayMakesNoLaterSlotFasterThanFreeFlow) {
   constexpr int64_t kNowMs = kMondayMs + 3 * kDayMs + 9 * kHourMs;
   live(kMondayMs, kNowMs);
   const auto fastest_s = [&] {
@@ -244,7 +249,7 @@ TEST_F(WeekTest, ARushThatStaysAwayMakesNoLaterSlotFasterThanFreeFlow) {
   EXPECT_LT(fastest_s(), 99.5);
 }
 
-TEST_F(WeekTest, AnExpectedJamThatHasClearedSpeedsUpNoOtherRoad) {
+TEST_P(WeekTest, AnExpectedJamThatHasClearedSpeedsUpNoOtherRoad) {
   traffic::Expected expected{std::vector<Going>(4)};
   for (const char* name : {"AB", "BC"}) expected.roads[town_.segment(name).value].pace = 4;
   traffic_.expect(expected);
@@ -253,7 +258,7 @@ TEST_F(WeekTest, AnExpectedJamThatHasClearedSpeedsUpNoOtherRoad) {
   EXPECT_NEAR(seconds_in(estimate, "BA"), 100, 1);
 }
 
-TEST_F(WeekTest, AnExpectedStandstillGivesWayToManyCarsThatDriveThroughButNotToOne) {
+TEST_P(WeekTest, AnExpectedStandstillGivesWayToManyCarsThatDriveThroughButNotToOne) {
   traffic::Expected expected{std::vector<Going>(4)};
   expected.roads[town_.segment("AB").value].pace = 36;
   traffic_.expect(expected);
@@ -266,7 +271,7 @@ TEST_F(WeekTest, AnExpectedStandstillGivesWayToManyCarsThatDriveThroughButNotToO
   EXPECT_LT(seconds_in(run(fixes, kLaterMs, kLaterMs + 6 * kMinuteMs), "AB"), 125);
 }
 
-TEST_F(WeekTest, AFarForecastChangesWithTheWeekAlone) {
+TEST_P(WeekTest, AFarForecastChangesWithTheWeekAlone) {
   live(kMondayMs, kMondayMs + 2 * kDayMs);
   const snapshot::ForecastBasis far = basis(kNextMondayMs);
   const snapshot::ForecastBasis near = basis(kMondayMs + 2 * kDayMs + kHourMs);
@@ -279,7 +284,7 @@ TEST_F(WeekTest, AFarForecastChangesWithTheWeekAlone) {
   EXPECT_NE(basis(kNextMondayMs).key, far.key);
 }
 
-TEST_F(WeekTest, NoProbeCountsTwiceButOtherProbesOfTheSameTimeCount) {
+TEST_P(WeekTest, NoProbeCountsTwiceButOtherProbesOfTheSameTimeCount) {
   const std::vector<traffic::Fix> fixes = cars(kMondayMs, 5, 5);
   const pb::Week file = week_of(fixes);
   const pb::Week longer_file = week_of(cars(kMondayMs, 6, 5));
@@ -294,7 +299,21 @@ TEST_F(WeekTest, NoProbeCountsTwiceButOtherProbesOfTheSameTimeCount) {
   EXPECT_EQ(seal(kNextMondayMs + kSlotMs, {lesson_at(kNextMondayMs)}, &heard_live).week.generation(), 3);
 }
 
-TEST_F(WeekTest, AVendorsTypicalWeekStartsOnSundayAndGivesWayToProbes) {
+TEST_P(WeekTest, NoFileCountsAgainAfterYearsOfOthers) {
+  const auto offer_of = [this](Slot first, Slot count) {
+    Week week;
+    for (Slot slot = first; slot < first + count; ++slot) week.learn(town_.map(), kRegion, {{slot, {7}}, {{0, {2}, 1}}});
+    pb::Week stored;
+    snapshot::save_week(week, stored, store_);
+    return stored;
+  };
+  constexpr Slot kYear = Slot{365} * kSlotsInDay;
+  const std::array files{offer_of(kVendorsSlot, 1), offer_of(0, 1), offer_of(1 + kYear, kYear), offer_of(1, kYear)};
+  for (const pb::Week& file : files) seal(kMondayMs, {}, &file);
+  for (const pb::Week& file : files) EXPECT_EQ(seal(kMondayMs, {}, &file).week.generation(), files.size());
+}
+
+TEST_P(WeekTest, AVendorsTypicalWeekStartsOnSundayAndGivesWayToProbes) {
   std::string row = "from,to,speeds\r\n65,66";
   for (int hour = 0; hour < 168; ++hour) row += hour >= 24 + 12 && hour < 24 + 16 ? ",18" : ",36";
   pb::Week typical;
@@ -309,7 +328,7 @@ TEST_F(WeekTest, AVendorsTypicalWeekStartsOnSundayAndGivesWayToProbes) {
   EXPECT_THROW((ingest::TypicalSpeeds{town_.map(), LineReader::of_text(row + ",1", "file")}), Failure);
 }
 
-TEST_F(WeekTest, OneDeviceMakesNoJamUsualButTwoDo) {
+TEST_P(WeekTest, OneDeviceMakesNoJamUsualButTwoDo) {
   const auto seconds_after = [&](int walkers) {
     manifest_.mutable_seals(0)->clear_week();
     std::vector<traffic::Fix> fixes = cars(kMondayMs, walkers, 1.5F);
@@ -329,7 +348,7 @@ TEST_F(WeekTest, OneDeviceMakesNoJamUsualButTwoDo) {
   EXPECT_GT(seconds_after(2), 450);
 }
 
-TEST_F(WeekTest, APlaceFarFromEveryRoadThatItKnowsHasNoHistory) {
+TEST_P(WeekTest, APlaceFarFromEveryRoadThatItKnowsHasNoHistory) {
   live(kMondayMs, kMondayMs + 2 * kDayMs);
   const auto lacks_history = [this](double east_m) {
     const std::array point{Plane{town_.place('C')}.to_coordinate({east_m, 0})};
@@ -343,28 +362,28 @@ TEST_F(WeekTest, APlaceFarFromEveryRoadThatItKnowsHasNoHistory) {
   EXPECT_FALSE(lacks_history(0));
 }
 
-TEST_F(WeekTest, ItsBytesDoNotDependOnWhoDrove) {
+TEST_P(WeekTest, ItsBytesDoNotDependOnWhoDrove) {
   ASSERT_GT(week_of(cars(kMondayMs, 1, 5, 1)).roads_size(), 0);
   EXPECT_EQ(snapshot::blobs_of(week_of(cars(kMondayMs, 1, 5, 1))),
             snapshot::blobs_of(week_of(cars(kMondayMs, 1, 5, 777))));
 }
 
-TEST_F(WeekTest, AnOfferThatDoesNotFitChangesNothing) {
+TEST_P(WeekTest, AnOfferThatDoesNotFitChangesNothing) {
   pb::Week offered = week_of(cars(kMondayMs, 5, 5));
   offered.set_roads(0, offered.index());
   EXPECT_EQ(seal(kNextMondayMs, {}, &offered).week.generation(), 0);
 }
 
-TEST_F(WeekTest, ALessonWhoseSealWasNotCommittedGoesIntoTheNext) {
+TEST_P(WeekTest, ALessonWhoseSealWasNotCommittedGoesIntoTheNext) {
   pb::SealRequest request;
-  request.set_level(1);
+  request.set_level(GetParam());
   WeekKeeper keeper{town_.map(), kRegion};
   const WeekKeeper::Update lost = keeper.update(request, {lesson_at(kMondayMs)}, kMondayMs + kSlotMs);
   ASSERT_THAT(lost.new_blobs, testing::Not(testing::IsEmpty()));
   EXPECT_EQ(keeper.update(request, {}, kMondayMs + kSlotMs + 5000).new_blobs, lost.new_blobs);
 }
 
-TEST_F(WeekTest, ALostBlobCostsOnlyItsOwnPartAndDegradesDeparturesForADay) {
+TEST_P(WeekTest, ALostBlobCostsOnlyItsOwnPartAndDegradesDeparturesForADay) {
   live(kMondayMs, kNextMondayMs);
   const double rush_s = foreseen_s("AB", kNextMondayMs + 7 * kHourMs);
   const uint64_t key = basis(kNextMondayMs + 10 * kHourMs).key;
@@ -378,7 +397,7 @@ TEST_F(WeekTest, ALostBlobCostsOnlyItsOwnPartAndDegradesDeparturesForADay) {
   EXPECT_TRUE(basis(kNextMondayMs + 2 * kDayMs).has_history);
 }
 
-TEST_F(WeekTest, AWeekGoesOnWithoutAnyOfItsBlobs) {
+TEST_P(WeekTest, AWeekGoesOnWithoutAnyOfItsBlobs) {
   live(kMondayMs, kMondayMs + kDayMs);
   const pb::Week whole = manifest_.seals(0).week();
   const snapshot::Blobs all = store_;
@@ -395,7 +414,7 @@ TEST_F(WeekTest, AWeekGoesOnWithoutAnyOfItsBlobs) {
   }
 }
 
-TEST_F(WeekTest, AnImportOfOtherProbesLeavesAWeekDamaged) {
+TEST_P(WeekTest, AnImportOfOtherProbesLeavesAWeekDamaged) {
   live(kMondayMs, kMondayMs + kDayMs);
   const pb::Week other = week_of(cars(kMondayMs - kDayMs, 20, 5));
   const pb::Week whole = manifest_.seals(0).week();
@@ -410,7 +429,7 @@ TEST_F(WeekTest, AnImportOfOtherProbesLeavesAWeekDamaged) {
   }
 }
 
-TEST_F(WeekTest, AnUnreadableWeekDegradesDeparturesAndIsKeptUntilAnImport) {
+TEST_P(WeekAtLevelTwo, AnUnreadableWeekDegradesDeparturesAndIsKeptUntilAnImport) {
   live(kMondayMs, kMondayMs + 2 * kDayMs);
   pb::Week& week = *manifest_.mutable_seals(0)->mutable_week();
   week.set_hours(2, week.index());
@@ -439,7 +458,7 @@ TEST(StoredLesson, ComesBackNearlyAsItWasAndOnlyIntoItsRegion) {
   EXPECT_FALSE(ingest::decode_lesson(ingest::encode_lesson(lesson), 90));
 }
 
-TEST_F(WeekTest, TheLiveFeedGivesALessonWhenItsHalfHourEnds) {
+TEST_P(WeekTest, TheLiveFeedGivesALessonWhenItsHalfHourEnds) {
   run(cars(kMondayMs, 10, 5), kMondayMs, kMondayMs + kSlotMs);
   EXPECT_THAT(traffic_.take_lessons(), testing::IsEmpty());
   traffic_.advance(kMondayMs + kSlotMs);
@@ -450,7 +469,7 @@ TEST_F(WeekTest, TheLiveFeedGivesALessonWhenItsHalfHourEnds) {
   EXPECT_NEAR(lessons[0].roads[0].going.pace, 2, 0.05);
 }
 
-TEST_F(WeekTest, ProbesOutweighTheWeekWhichStandsBeforeThemAndLongAfterAndDatesNoPlace) {
+TEST_P(WeekTest, ProbesOutweighTheWeekWhichStandsBeforeThemAndLongAfterAndDatesNoPlace) {
   constexpr int64_t kStartMs = kNextMondayMs + 8 * kHourMs;
   live(kMondayMs, kNextMondayMs);
   traffic_.expect(seal(kStartMs).expected.value_or(traffic::Expected{}));
