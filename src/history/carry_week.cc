@@ -49,7 +49,7 @@ class FlowMeans {
   // Of the passages in `driven`, had they gone as the week has them.
   FlowMeans(const map::Map& map, RegionId region, std::span<const RoadMean> driven, const Week& week) {
     for (size_t index = 0; index < driven.size(); ++index) {
-      if (driven[index].passages_64ths == 0) continue;
+      if (driven[index].passages_64ths == 0 || week.roads[index].passages_64ths == 0) continue;
       const map::Segment& segment = map.segment(map.region(region).segments[index]);
       Driving& flow = patches_[Patch::key_of(map, segment)][Patch::flow_of(map, segment)];
       flow.add(segment, week.roads[index].going(), driven[index].passages());
@@ -94,78 +94,12 @@ HourMean without(HourMean whole, HourMean part) {
   return rest;
 }
 
-std::vector<RoadMean> roads_without(const Week& whole, const Week& part) {
-  std::vector<RoadMean> rest = whole.roads;
-  for (size_t index = 0; index < part.roads.size(); ++index) {
-    const int more = rest[index].passages_64ths - part.roads[index].passages_64ths;
-    // A busy road's passages are at their cap, and only its mean shows that a vendor has had a say.
-    const uint16_t hidden = rest[index] == part.roads[index] ? 0 : RoadMean::kVendors64ths;
-    rest[index].passages_64ths = more > 0 ? more : std::min(hidden, rest[index].passages_64ths);
-  }
-  return rest;
+HourMean exchanged(HourMean whole, HourMean leaving, HourMean coming) {
+  if (leaving == coming) return whole;
+  HourMean mean = without(whole, leaving);
+  mean.add(coming.pace(), coming.minutes());
+  return mean;
 }
-
-// One flow of a week, part of which probes have taught. Borrows both weeks.
-class MixedFlow {
- public:
-  // Of each side's passages, as the whole week has their roads.
-  struct Paces {
-    double whole = 0;
-    double probes = 0;
-    double rest = 0;
-  };
-
-  MixedFlow(const Week& whole, const Week& probes, FlowKey key, Paces paces)
-      : whole_(hours_of(whole, key)), probes_(hours_of(probes, key)), paces_(paces) {
-    double stored = 0;
-    double plain = 0;
-    double scaled = 0;
-    for_each_hour([&](Hour hour) {
-      const HourMean part = probes_(hour);
-      const float rest = rest_minutes(hour);
-      const double driven = part.minutes() * part.pace() + rest * paces_.rest;
-      stored += whole_(hour).minutes() * whole_(hour).pace();
-      plain += driven;
-      scaled += driven * scale(part.minutes(), rest);
-    });
-    if (scaled != plain) share_scaled_ = std::clamp((stored - plain) / (scaled - plain), 0.0, 1.0);
-  }
-
-  // That hour, with the probes of another in place of its own.
-  HourMean with_probes_of(Hour other, Hour hour) const {
-    const HourMean leaving = probes_(hour);
-    const HourMean coming = probes_(other);
-    if (leaving == coming) return whole_(hour);
-    const float rest = rest_minutes(hour);
-    HourMean mean = without(times(whole_(hour), 1 / scale(leaving.minutes(), rest)), leaving);
-    mean.add(coming.pace(), coming.minutes());
-    return times(mean, scale(coming.minutes(), rest));
-  }
-
- private:
-  using Hours = decltype(hours_of(std::declval<const Week&>(), {}));
-
-  static HourMean times(HourMean mean, double factor) {
-    HourMean product;
-    product.add(static_cast<float>(mean.pace() * factor), mean.minutes());
-    return product;
-  }
-
-  float rest_minutes(Hour hour) const { return std::max(whole_(hour).minutes() - probes_(hour).minutes(), 0.F); }
-
-  // An hour's pace, divided by the plain mean of its two sides. See add_week.
-  double scale(float probes_minutes, float other_minutes) const {
-    const double weight = probes_minutes * paces_.probes + other_minutes * paces_.rest;
-    if (paces_.probes == 0 || paces_.rest == 0 || weight == 0) return 1;
-    return std::lerp(1.0, paces_.whole * (probes_minutes + other_minutes) / weight, share_scaled_);
-  }
-
-  Hours whole_;
-  Hours probes_;
-  Paces paces_;
-  // An import scales the hours and a live lesson does not. Their level tells how much of each there has been.
-  double share_scaled_ = 1;
-};
 
 // The hours of one flow, made from those of the flows that its roads come from.
 class HourBlend {
@@ -303,26 +237,32 @@ void join_week(const map::Map& map, RegionId region, const Week& more, Week& wee
 
 void add_week(const map::Map& map, RegionId region, const Week& more, Week& week) {
   const Week own = week;
-  if (!week.add(more)) return;
+  if (week.add(more)) mix_hours(map, region, own, more, week);
+}
+
+void mix_hours(const map::Map& map, RegionId region, const Week& one, const Week& other, Week& week) {
   const FlowMeans all{map, region, week};
   // By the joint means, so that two sides differ only as far as their roads do, and not by when they drove.
-  const std::array sides{std::pair{&own, FlowMeans{map, region, own.roads, week}},
-                         std::pair{&more, FlowMeans{map, region, more.roads, week}}};
-  for_each_flow(more, [&](FlowKey key) {
-    if (std::ranges::any_of(sides, [key](const auto& side) { return side.second.of(key).pace() == 0; })) return;
+  const FlowMeans of_one{map, region, one.roads, week};
+  const FlowMeans of_other{map, region, other.roads, week};
+  for_each_flow(week, [&](FlowKey key) {
+    const std::array sides{std::pair{hours_of(one, key), of_one.of(key).pace()},
+                           std::pair{hours_of(other, key), of_other.of(key).pace()}};
+    if (std::ranges::any_of(sides, [](const auto& side) { return side.second == 0; })) return;
     const uint32_t flow = week.find_patch(key.patch_key) * Patch::kFlows + key.flow;
+    const double joint_pace = all.of(key).pace();
     for_each_hour([&](Hour hour) {
       double multiples = 0;
       double weight = 0;
-      for (const auto& [side, means] : sides) {
-        const HourMean mean = hours_of(*side, key)(hour);
+      for (const auto& [hours, pace] : sides) {
+        const HourMean mean = hours(hour);
         multiples += mean.minutes() * mean.pace();
-        weight += mean.minutes() * means.of(key).pace();
+        weight += mean.minutes() * pace;
       }
       if (weight == 0) return;
       HourMean& mean = week.edit_mean(flow, hour);
       const float minutes = std::exchange(mean, {}).minutes();
-      mean.add(static_cast<float>(all.of(key).pace() * multiples / weight), minutes);
+      mean.add(static_cast<float>(joint_pace * multiples / weight), minutes);
     });
   });
 }
@@ -399,8 +339,6 @@ void carry_week(const map::Map& from, RegionId source, const Week& known, const 
                             local_slot(from, known.patches()[old].locale, now));
   };
   const FlowMeans before{from, source, known};
-  const FlowMeans of_probes{from, source, probes.roads, known};
-  const FlowMeans of_rest{from, source, roads_without(known, probes), known};
   const FlowMeans after{to, region, week};
   for (const auto& [key, old_flows] : origins) {
     HourBlend blend;
@@ -411,10 +349,10 @@ void carry_week(const map::Map& from, RegionId source, const Week& known, const 
         continue;
       }
       if (&probes == &known) carried.shifted_patches.insert(key.patch_key);
-      const MixedFlow::Paces paces{before.of(old_key).pace(), of_probes.of(old_key).pace(), of_rest.of(old_key).pace()};
-      const MixedFlow mixed{known, probes, old_key, paces};
-      const auto shifted = [&](Hour hour) { return mixed.with_probes_of(later(hour, -ahead), hour); };
-      blend.add(shifted, paces.whole, driving.seconds());
+      const auto shifted = [ahead, whole = hours_of(known, old_key), part = hours_of(probes, old_key)](Hour hour) {
+        return exchanged(whole(hour), part(hour), part(later(hour, -ahead)));
+      };
+      blend.add(shifted, before.of(old_key).pace(), driving.seconds());
     }
     blend.write(week, after, key);
   }

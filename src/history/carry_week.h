@@ -12,6 +12,9 @@ void join_week(const map::Map& map, RegionId region, const Week& more, Week& wee
 // As Week::add, for a week of any roads and hours: neither's roads pass their pace on to the other's.
 void add_week(const map::Map& map, RegionId region, const Week& more, Week& week);
 
+// Makes anew the paces of the hours of each flow that both sides have taught. `week` is their sum.
+void mix_hours(const map::Map& map, RegionId region, const Week& one, const Week& other, Week& week);
+
 // As Week::take, with each road's pace kept though its flow gains roads.
 void take_week(const map::Map& map, RegionId region, Week other, Week::Taking taking, Week& week);
 
@@ -33,7 +36,7 @@ struct Carried {
 // Adds to the week of a region of `to` what a region of another map knows of the same roads and patches. Roads
 // are found by OSM identity. One that is not found starts again from its flow. Where the maps' clocks differ `now`,
 // what probes have taught keeps to the moments at which they drove, and the rest to its local time. `probes` is their
-// part of `known`, and may be that very week.
+// part of `known`, and may be that very week. Hours that have both need `mix_hours` afterwards.
 void carry_week(const map::Map& from, RegionId source, const Week& known, const Week& probes, const map::Map& to,
                 RegionId region, Slot now, Carried& carried);
 

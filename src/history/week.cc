@@ -1,6 +1,8 @@
 #include "history/week.h"
 
 #include <cmath>
+#include <set>
+#include <utility>
 
 namespace kestrel::history {
 namespace {
@@ -178,6 +180,20 @@ void Week::add_driving(const map::Map& map, RegionId region, std::span<const Les
     const Hour hour = hour_in(patches_[flow / Patch::kFlows].locale);
     edit_mean(flow, hour)
         .add(flows[flow].seconds / flows[flow].free_flow_s, minutes / (1 + minutes / kMostMinutesInSlot), kKeptForWeek);
+  }
+}
+
+void Week::fade_for(const map::Map& map, RegionId region, const Lesson& lesson) {
+  std::set<uint32_t> flows;
+  for (const Lesson::Road& road : lesson.roads) {
+    const map::Segment& segment = map.segment(map.region(region).segments[road.index]);
+    if (const uint32_t patch = find_patch(Patch::key_of(map, segment)); patch != kNoPatch)
+      flows.insert(patch * Patch::kFlows + Patch::flow_of(map, segment));
+  }
+  for (const uint32_t flow : flows) {
+    HourMean& mean = edit_mean(flow, Hour::of(map, patches_[flow / Patch::kFlows].locale, lesson.source.slot));
+    const HourMean before = std::exchange(mean, {});
+    mean.add(before.pace(), kKeptForWeek * before.minutes());
   }
 }
 

@@ -113,6 +113,8 @@ class Week {
   // What `learn` does with a lesson's roads.
   void add_driving(const map::Map& map, RegionId region, std::span<const Lesson::Road> driven,
                    const std::function<Hour(map::LocaleId)>& hour_in);
+  // Ages the hours that `learn` would add to, and adds nothing.
+  void fade_for(const map::Map& map, RegionId region, const Lesson& lesson);
 
   std::span<const Source> sources() const { return sources_; }
   bool has_probes() const { return !sources_.empty() && sources_.back().slot >= 0; }

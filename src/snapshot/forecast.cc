@@ -90,7 +90,8 @@ std::vector<store::BlobHash> blobs_in_use(const pb::Week& week) {
 
 std::vector<store::BlobHash> blobs_of(const pb::Week& week) {
   std::vector<store::BlobHash> blobs = blobs_in_use(week);
-  std::ranges::copy(blobs_in_use(week.probes()), std::back_inserter(blobs));
+  for (const pb::Week* side : {&week.probes(), &week.vendors()})
+    std::ranges::copy(blobs_in_use(*side), std::back_inserter(blobs));
   return blobs;
 }
 

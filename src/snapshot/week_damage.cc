@@ -64,8 +64,11 @@ bool has_nearly_all_passages(const history::Week& offer, const history::Week& we
 }  // namespace
 
 bool cut_out(std::span<const store::BlobHash> lost, pb::Week& week) {
-  if (std::ranges::find_first_of(lost, blobs_of(week)) == lost.end()) return false;
+  const auto is_hit = [lost](const pb::Week& one) { return std::ranges::find_first_of(lost, blobs_of(one)) != lost.end(); };
+  if (!is_hit(week)) return false;
   week.set_generation(week.generation() + 1);
+  // Mixing anew would spread a side's loss to the whole. Without its index, the whole takes files that a side refuses.
+  if (is_hit(week.probes()) || is_hit(week.vendors()) || has(lost, week.index())) week.clear_vendors();
   if (pb::WeekDamage unseen; week.has_probes()) blank(lost, *week.mutable_probes(), unseen);
   if (pb::WeekDamage damage = week.damage(); blank(lost, week, damage)) {
     // A week's generations begin again on each map.

@@ -88,6 +88,24 @@ class CarriedWeek : public testing::Test {
     return seal(map, request).week;
   }
 
+  // With those half hours of live probes on one road, which takes three times as long in the rush.
+  pb::Week lived(const map::Map& map, const pb::Week& week, SegmentId road, Slot first = 0, Slot count = kSlotsInWeek) {
+    pb::SealRequest request;
+    request.set_level(2);
+    pb::Week& last = *request.mutable_previous()->mutable_week() = week;
+    for (Slot slot = first; slot < first + count; ++slot) {
+      const float pace = slot % kSlotsInDay >= 14 && slot % kSlotsInDay < 20 ? 3 : 1;
+      last = seal(map, request, {{{slot}, {{road.value, {pace}, 2}}}}).week;
+    }
+    return last;
+  }
+
+  static Week always_slow(const map::Map& map, SegmentId road) {
+    Week week = typical(map, road, 5, 1);
+    week.roads[road.value].passages_64ths = RoadMean::kVendors64ths;
+    return week;
+  }
+
   map::Map map_ahead_by(int hours, int minutes = 0) {
     map::RoadNetwork network = test::grid_network(2, 2);
     network.clock_changes.front().offset_s = hours * 3600 + minutes * 60;
@@ -198,25 +216,83 @@ TEST_F(CarriedWeek, AnotherClockChangesNoMomentBesideAVendorsRoadThatIsAlwaysSlo
   of_both.roads[driven.value].passages_64ths = vendors.roads[slow.value].passages_64ths = RoadMean::kVendors64ths;
   of_both.add(vendors);
   const Week probes = typical(greenwich, driven, 1, 3, 1);
-  pb::SealRequest live;
-  live.set_level(2);
-  *live.mutable_previous()->mutable_week() = imported(greenwich, {vendors});
-  for (Slot slot = 0; slot < kSlotsInWeek; ++slot) {
-    const float pace = slot % kSlotsInDay >= 14 && slot % kSlotsInDay < 20 ? 3 : 1;
-    *live.mutable_previous()->mutable_week() = seal(greenwich, live, {{{slot}, {{driven.value, {pace}, 2}}}}).week;
-  }
-  const float live_pace = pace_at(greenwich, live.previous().week(), driven, 14);
-  test::expect_known_bug("week-live-probes-take-vendors-pace", std::abs(live_pace - 1) < 0.3);
+  const pb::Week live = lived(greenwich, imported(greenwich, {vendors}), driven);
+  EXPECT_NEAR(pace_at(greenwich, live, driven, 14), 1, 0.3);
   const auto flows_pace = [&](const map::Map& map, const pb::Week& week, int hour) {
     return loaded(map, week).mean(Patch::flow_of(map, map.segment(driven)), {map::DayKind::kFriday, 2 * hour}).pace();
   };
   for (const pb::Week& before : {imported(greenwich, {probes, vendors}), imported(greenwich, {vendors, probes}),
-                                 imported(greenwich, {probes, of_both}), live.previous().week()}) {
+                                 imported(greenwich, {probes, of_both}), live}) {
     ASSERT_EQ(loaded(greenwich, before).patches().size(), 1);
     const pb::Week after = seal(tokyo, inheriting(greenwich, before)).week;
     for (const int hour : {8, 14, 23})
       EXPECT_NEAR(flows_pace(tokyo, after, (hour + 9) % 24) / flows_pace(greenwich, before, hour), 1, 0.07) << hour;
   }
+}
+
+class MixedWeek : public CarriedWeek {
+ protected:
+  static constexpr SegmentId kDriven{0};
+  static constexpr SegmentId kSlow{1};
+
+  // The two roads share a rhythm, so the slow one gets up to a fifth faster outside the other's rush.
+  void expect_own_paces(const map::Map& map, const pb::Week& week) const {
+    EXPECT_NEAR(pace_at(map, week, kDriven, 14), 1.1, 0.2);
+    EXPECT_NEAR(pace_at(map, week, kSlow, 14), 4.4, 0.7);
+  }
+
+  map::Map map_ = map_ahead_by(0);
+  map::Map tokyo_ = map_ahead_by(9);
+  pb::Week vendors_ = imported(map_, {always_slow(map_, kSlow)});
+};
+
+TEST_F(MixedWeek, LiveProbesAndAVendorsOtherRoadKeepTheirPacesWhileTheVendorFades) {
+  const pb::Week first_day = lived(map_, vendors_, kDriven, 0, kSlotsInDay);
+  expect_own_paces(map_, first_day);
+  EXPECT_LT(pace_at(map_, first_day, kDriven, 8), 1.7);
+  const pb::Week later = lived(map_, first_day, kDriven, kSlotsInDay, 3 * kSlotsInWeek);
+  expect_own_paces(map_, later);
+  EXPECT_GT(pace_at(map_, later, kDriven, 8), 2.2);
+}
+
+TEST_F(MixedWeek, AVendorsWeekOfTheLastReleaseSkewsNoLiveProbes) {
+  expect_own_paces(map_, lived(map_, stored(always_slow(map_, kSlow)), kDriven));
+}
+
+TEST_F(MixedWeek, AVendorThatComesAfterLiveProbesSkewsNoLaterOnes) {
+  pb::SealRequest request;
+  request.set_level(2);
+  *request.mutable_previous()->mutable_week() = lived(map_, {}, kDriven, 0, 1);
+  *request.add_offered_weeks() = stored(always_slow(map_, kSlow));
+  expect_own_paces(map_, lived(map_, seal(map_, request).week, kDriven, 1));
+}
+
+TEST_F(MixedWeek, ItsSidesStayApartThroughASwitchAndARollBack) {
+  const pb::Week there = lived(tokyo_, seal(tokyo_, inheriting(map_, vendors_)).week, kDriven);
+  expect_own_paces(tokyo_, there);
+  const pb::Week back = seal(map_, inheriting(tokyo_, there, vendors_)).week;
+  expect_own_paces(map_, back);
+  EXPECT_EQ(loaded(map_, back.probes()).roads, loaded(tokyo_, there.probes()).roads);
+  expect_own_paces(map_, lived(map_, back, kDriven, kSlotsInWeek));
+}
+
+TEST_F(MixedWeek, TheLossOfASidesBlobChangesNoForecast) {
+  const pb::Week whole = lived(map_, vendors_, kDriven);
+  const pb::Week expected = lived(map_, whole, kDriven, kSlotsInWeek, 1);
+  for (const store::BlobHash lost : snapshot::blobs_of(whole)) {
+    pb::Week week = whole;
+    snapshot::cut_out({&lost, 1}, week);
+    EXPECT_THAT(snapshot::blobs_of(week), testing::Not(testing::Contains(lost)));
+    if (snapshot::is_damaged(week)) continue;
+    week = lived(map_, week, kDriven, kSlotsInWeek, 1);
+    EXPECT_NEAR(pace_at(map_, week, kDriven, 8), pace_at(map_, expected, kDriven, 8), 0.03);
+  }
+}
+
+TEST_F(MixedWeek, ARoadThatIsNoLongerDrivenSkewsNoOther) {
+  const pb::Week before = imported(map_, {typical(map_, kSlow, 5, 1, 0)});
+  const float pace = pace_at(map_, lived(map_, before, kDriven, 1, 4 * kSlotsInWeek), kDriven, 14);
+  test::expect_known_bug("week-fleet-on-other-roads-skews-flow", std::abs(pace - 1) < 0.2);
 }
 
 TEST_F(CarriedWeek, ARoadWithANewLimitOrClassKeepsItsTimes) {

@@ -28,6 +28,28 @@ void append(const Stored& week, std::vector<store::BlobHash>& hashes) {
 // Until the switch, `previous` is at most some owner's offer, whose week may be behind the served map's.
 bool inherits(const Request& request) { return !snapshot::blobs_of_weeks_to_inherit(request).empty(); }
 
+enum Side : uint8_t { kWhole, kProbes, kVendors, kSides };
+using Sides = std::array<Week, kSides>;
+
+Result<Sides> load_sides(const map::Map& map, RegionId region, const Stored& stored, const snapshot::Blobs& blobs,
+                         history::DayParts parts = ~history::DayParts{}) {
+  Sides sides;
+  for (size_t side = 0; const Stored* one : {&stored, &stored.probes(), &stored.vendors()}) {
+    Result<Week> week = snapshot::load_week(map, region, *one, snapshot::source_of(blobs), parts);
+    if (!week) return error_of(week);
+    sides[side++] = std::move(*week);
+  }
+  return sides;
+}
+
+Stored blobs_alone(const Stored& week) {
+  Stored side;
+  side.set_index(week.index());
+  *side.mutable_roads() = week.roads();
+  *side.mutable_hours() = week.hours();
+  return side;
+}
+
 void owe(uint32_t half_hours, Stored& week) {
   if (half_hours != week.damage().half_hours_owed()) week.mutable_damage()->set_half_hours_owed(half_hours);
 }
@@ -111,7 +133,7 @@ void WeekKeeper::check_readable(Stored& stored) {
   const std::vector<store::BlobHash> hashes = snapshot::blobs_of(stored);
   if (hashes != checked_) {
     if (!has_all(hashes)) return;
-    const Result<Week> read = load(stored).and_then([&](const Week&) { return load(stored.probes()); });
+    const Result<Sides> read = load_sides(map_, region_, stored, blobs_);
     if (!read) spdlog::error("region {} cannot use its week: {}; an import replaces it", region_, read.error().message);
     checked_ = hashes;
     is_unreadable_ = !read;
@@ -127,35 +149,40 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
     return error(Code::kUnavailable, "{} of its {} blobs have yet to reach its owner", late, needed.size());
 
   const auto has_probes_apart = [](const auto& source) { return source.week().has_probes(); };
-  const bool keeps_apart = std::ranges::any_of(request.inheritance().sources(), has_probes_apart);
-  history::Carried all;
-  history::Carried of_probes;
+  const bool keeps_apart =
+      request.former_week().has_probes() || std::ranges::any_of(request.inheritance().sources(), has_probes_apart);
+  bool keeps_vendors = keeps_apart && !traffic::borrows_from_cars(map_.profile_of(region_));
+  std::array<history::Carried, kSides> carried;
   Stored heir;
   std::vector<history::Source> lost;
   int64_t used_from_unix_ms = INT64_MAX;
   const auto take = [&](const map::Map& map, RegionId region, const Stored& stored, const auto& add) -> Result<> {
-    const Result<Week> apart = snapshot::load_week(map, region, stored.probes(), snapshot::source_of(blobs_));
-    const Result<Week> known = apart ? snapshot::load_week(map, region, stored, snapshot::source_of(blobs_)) : apart;
+    Result<Sides> known = load_sides(map, region, stored, blobs_);
     if (!known && !request.may_leave_weeks())
       return error(Code::kDataLoss, "{}; to go on without it, repeat the command with --force", known.error().message);
     if (!known) spdlog::error("region {} leaves a week behind, as ordered: {}", region_, known.error().message);
-    if (!known || known->roads.empty()) return {};
-    const Week& probes = stored.has_probes() || known->is_vendors_alone() ? *apart : *known;
-    add(*known, probes, all);
-    if (keeps_apart) add(probes, probes, of_probes);
+    if (!known || (*known)[kWhole].roads.empty()) return {};
+    auto& [whole, apart, vendors] = *known;
+    for (Week& side : *known) side.roads.resize(whole.roads.size());
+    const Week& probes = stored.has_probes() || whole.is_vendors_alone() ? apart : whole;
+    add(whole, probes, kWhole);
+    if (keeps_apart) add(probes, probes, kProbes);
+    const bool is_probes_alone = !stored.has_probes() && !whole.knows({history::kVendorsSlot, {}});
+    keeps_vendors &= stored.has_vendors() || whole.is_vendors_alone() || is_probes_alone;
+    if (keeps_vendors) add(stored.has_vendors() || is_probes_alone ? vendors : whole, Week{}, kVendors);
     used_from_unix_ms = std::min(used_from_unix_ms, stored.used_from_unix_ms());
     return {};
   };
   std::vector<std::pair<map::Map, RegionId>> visited;
   for (const auto& source : request.inheritance().sources()) {
-    const Result<> carried = maps_->find(request.inheritance().map()).and_then([&](const map::Map& from) {
+    const Result<> taken = maps_->find(request.inheritance().map()).and_then([&](const map::Map& from) {
       const RegionId region{source.region()};
       visited.emplace_back(from, region);
-      return take(from, region, source.week(), [&](const Week& known, const Week& probes, history::Carried& into) {
-        history::carry_week(from, region, known, probes, map_, region_, history::slot_at(request.unix_ms()), into);
+      return take(from, region, source.week(), [&](const Week& known, const Week& probes, Side side) {
+        history::carry_week(from, region, known, probes, map_, region_, history::slot_at(request.unix_ms()), carried[side]);
       });
     });
-    if (!carried) return error_of(carried);
+    if (!taken) return error_of(taken);
     const snapshot::pb::WeekDamage& damage = source.week().damage();
     if (damage.half_hours_owed() == 0) continue;
     // Hours pass to another map with their roads.
@@ -168,14 +195,19 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
     if (index) std::ranges::copy(index->lost, std::back_inserter(lost));
   }
   const Result<> restored =
-      take(map_, region_, request.former_week(), [&](const Week& former, const Week&, history::Carried& into) {
-        for (const auto& [other, through] : visited) history::echo_week(map_, region_, former, other, through, into);
-        history::restore_week(map_, region_, former, into);
+      take(map_, region_, request.former_week(), [&](const Week& former, const Week&, Side side) {
+        for (const auto& [other, through] : visited) history::echo_week(map_, region_, former, other, through, carried[side]);
+        history::restore_week(map_, region_, former, carried[side]);
       });
   if (!restored) return error_of(restored);
 
+  auto& [all, of_probes, of_vendors] = carried;
   if (all.week.roads.empty()) return Stored{};
   if (keeps_apart) snapshot::save_week(of_probes.week, *heir.mutable_probes(), blobs_);
+  if (keeps_vendors) {
+    snapshot::save_week(of_vendors.week, *heir.mutable_vendors(), blobs_);
+    history::mix_hours(map_, region_, of_probes.week, of_vendors.week, all.week);
+  }
   WeekLoan::make_due(all.week);
   all.week.lost = std::move(lost);
   save(all.week, heir, ~history::DayParts{});
@@ -183,39 +215,47 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
   return heir;
 }
 
-Result<Week> WeekKeeper::load(const Stored& stored, history::DayParts parts) const {
-  return snapshot::load_week(map_, region_, stored, snapshot::source_of(blobs_), parts);
+Result<Week> WeekKeeper::load(const Stored& stored) const {
+  return snapshot::load_week(map_, region_, stored, snapshot::source_of(blobs_));
 }
 
 bool WeekKeeper::has_all(std::span<const store::BlobHash> hashes) const {
   return std::ranges::all_of(hashes, [this](store::BlobHash hash) { return blobs_.contains(hash); });
 }
 
-void WeekKeeper::set_probes_apart(const Week& week, Stored& stored) const {
-  if (level_ < 2 || stored.has_probes()) return;
-  Stored& probes = *stored.mutable_probes();
-  if (!week.has_probes()) return;
-  probes.set_index(stored.index());
-  *probes.mutable_roads() = stored.roads();
-  *probes.mutable_hours() = stored.hours();
+void WeekKeeper::set_apart(const Week& week, Stored& stored) const {
+  if (level_ < 2) return;
+  if (!stored.has_vendors() && !traffic::borrows_from_cars(map_.profile_of(region_))) {
+    if (week.is_vendors_alone() && stored.probes().roads().empty()) *stored.mutable_vendors() = blobs_alone(stored);
+    if (!stored.has_probes()) stored.mutable_vendors();
+  }
+  if (!stored.has_probes()) *stored.mutable_probes() = week.has_probes() ? blobs_alone(stored) : Stored{};
 }
 
-Result<> WeekKeeper::change(Stored& stored, history::DayParts parts, history::Slot kind,
-                            const std::function<void(Week&)>& add) {
-  Result<Week> week = load(stored, parts);
-  if (!week) return error_of(week);
-  if (kind == history::kVendorsSlot || week->is_vendors_alone()) set_probes_apart(*week, stored);
-  if ((kind >= 0 || kind == history::kRepeatsSlot) && stored.has_probes()) {
-    Result<Week> probes = load(stored.probes(), parts);
-    if (!probes) return error_of(probes);
+Result<> WeekKeeper::change(Stored& stored, history::DayParts parts, history::Slot kind, const Edit& add,
+                            const Edit& fade) {
+  const Result<Week> index = snapshot::load_week_index(map_, stored, snapshot::source_of(blobs_));
+  if (!index) return error_of(index);
+  const bool is_of_probes = kind >= 0 || kind == history::kRepeatsSlot;
+  const bool is_of_vendor = kind == history::kVendorsSlot || kind == history::kVendorsRepeatsSlot;
+  if (is_of_vendor || (kind >= 0 && index->is_vendors_alone())) set_apart(*index, stored);
+  if (stored.has_vendors()) parts.set();
+  Result<Sides> sides = load_sides(map_, region_, stored, blobs_, parts);
+  if (!sides) return error_of(sides);
+  auto& [week, probes, vendors] = *sides;
+
+  const auto edit = [&](Week& side, Stored& apart, const Edit& apply) {
     // Its index may be a copy of the whole week's.
-    probes->lost.clear();
-    add(*probes);
-    snapshot::save_week(*probes, *stored.mutable_probes(), blobs_, parts);
-  }
-  add(*week);
-  WeekLoan::make_due(*week);
-  save(*week, stored, parts);
+    side.lost.clear();
+    apply(side);
+    snapshot::save_week(side, apart, blobs_, parts);
+  };
+  if (stored.has_probes() && is_of_probes) edit(probes, *stored.mutable_probes(), add);
+  if (stored.has_vendors() && (is_of_vendor || fade)) edit(vendors, *stored.mutable_vendors(), fade ? fade : add);
+  add(week);
+  if (stored.has_vendors()) history::mix_hours(map_, region_, probes, vendors, week);
+  WeekLoan::make_due(week);
+  save(week, stored, parts);
   return {};
 }
 
@@ -231,8 +271,11 @@ Result<> WeekKeeper::learn(Stored& stored) {
   const auto add = [this](Week& week) {
     for (const history::Lesson& lesson : lessons_) week.learn(map_, region_, lesson);
   };
+  const auto fade = [this](Week& week) {
+    for (const history::Lesson& lesson : lessons_) week.fade_for(map_, region_, lesson);
+  };
   const bool is_first = stored.roads().empty();
-  return change(stored, parts, lessons_.back().source.slot, add).map([&] {
+  return change(stored, parts, lessons_.back().source.slot, add, fade).map([&] {
     // The calendar may have been set back since the first lesson.
     const int64_t used_from_unix_ms = lessons_.front().source.slot * history::kSlotMs + kUnusedForMs;
     if (is_first || used_from_unix_ms < stored.used_from_unix_ms()) stored.set_used_from_unix_ms(used_from_unix_ms);
@@ -286,7 +329,7 @@ Result<> WeekKeeper::borrow(const WeekLoan& loan, Stored& stored) {
   if (loan.empty() || !has_all(loan.blobs())) return {};
   Result<Week> week = load(stored);
   if (!week) return error_of(week);
-  if (has_own_say()) set_probes_apart(*week, stored);
+  if (has_own_say()) set_apart(*week, stored);
   Result<Week> ridden = has_own_say() ? load(stored.probes()) : Week{};
   if (!ridden) return error_of(ridden);
   const snapshot::BlobSource blobs = snapshot::source_of(blobs_);

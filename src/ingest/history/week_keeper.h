@@ -49,18 +49,19 @@ class WeekKeeper {
   Result<snapshot::pb::Week> base_for(const snapshot::pb::SealRequest& request);
   Result<snapshot::pb::Week> inherit(const snapshot::pb::SealRequest& request);
   void check_readable(snapshot::pb::Week& stored);
-  // Applies `add` to those parts of the week. What is of probes, by its `kind` of source, also goes to the week of the
-  // probes alone, if any.
-  Result<> change(snapshot::pb::Week& stored, history::DayParts parts, history::Slot kind,
-                  const std::function<void(history::Week&)>& add);
-  // Before anything but probes is mixed into that week.
-  void set_probes_apart(const history::Week& week, snapshot::pb::Week& stored) const;
+  // Applies `add` to those parts of the week, and to the side that its `kind` of source belongs to, if that is kept
+  // apart. `fade` ages the vendors' side as `add` does the whole.
+  using Edit = std::function<void(history::Week&)>;
+  Result<> change(snapshot::pb::Week& stored, history::DayParts parts, history::Slot kind, const Edit& add,
+                  const Edit& fade = {});
+  // Before probes and anything else are mixed in that week.
+  void set_apart(const history::Week& week, snapshot::pb::Week& stored) const;
   Result<> learn(snapshot::pb::Week& stored);
   Result<> add_offered(const snapshot::pb::Week& offered, snapshot::pb::Week& stored);
   // Empty unless that week is known to lack it.
   WeekLoan loan_due(const snapshot::pb::SealRequest& request, const snapshot::pb::Week& stored) const;
   Result<> borrow(const WeekLoan& loan, snapshot::pb::Week& stored);
-  Result<history::Week> load(const snapshot::pb::Week& stored, history::DayParts parts = ~history::DayParts{}) const;
+  Result<history::Week> load(const snapshot::pb::Week& stored) const;
   // Taxis' probes are among the cars'.
   bool has_own_say() const { return map_.profile_of(region_) == Profile::kMotorbike; }
   bool has_all(std::span<const store::BlobHash> hashes) const;
