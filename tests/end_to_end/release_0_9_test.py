@@ -22,8 +22,6 @@ OLD = Path(KESTREL).parents[1] / "release-0.9.0/kestrel"
 if_built = unittest.skipUnless(OLD.exists(), "release 0.9.0 has not been built")
 HOUR_S = 3600
 PROBES_END_MS = 1_700_000_000_000
-# Which slot a longer trip is answered under is no part of a snapshot.
-LONGEST_TRIP_MS = 20 * 60_000
 PROFILES = ["car", "taxi", "motorbike", "bicycle"]
 # The share of roads that get each tag.
 RULES = [
@@ -80,6 +78,13 @@ def as_of_now(rows):
     for driver, unix_ms, rest in (row.split(",", 2) for row in rows[1:]):
         if 0 <= (age_ms := PROBES_END_MS - int(unix_ms)) < 300_000:
             yield f"{driver},{now_ms - age_ms},{rest}"
+
+
+def pairs_of(matrix):
+    """Each one's metric and time."""
+    times = matrix["durationsMs"]
+    metrics = matrix.get("metrics", [matrix["snapshot"].get("metric", "")])
+    return zip((metrics[index] for index in matrix.get("metricIndexes", [0] * len(times))), times, strict=True)
 
 
 @if_built
@@ -171,9 +176,13 @@ class SameWeights(unittest.TestCase):
                 return all(replies) and len({reply["snapshot"]["id"] for reply in replies}) == 1 and replies
 
             replies = wait_for(name, under_one_snapshot)
-            old, new = ([min(ms, LONGEST_TRIP_MS) for ms in reply["durationsMs"]] for reply in replies)
-            self.assertGreater(max(old), 0)
-            self.assertTrue(old == new, f"{name}: {sum(map(int.__ne__, old, new))} times differ")
+            self.assertGreater(max(replies[0]["durationsMs"]), 0)
+            for (old_metric, old_ms), (new_metric, new_ms) in zip(*map(pairs_of, replies), strict=True):
+                if new_metric == old_metric:
+                    self.assertEqual(new_ms, old_ms, name)
+                else:
+                    # Which slot answers is no part of a snapshot. A trip of an hour may now keep its departure's.
+                    self.assertGreaterEqual(new_ms, 1000 * HOUR_S, name)
 
     def upgrade(self, names):
         self.cluster.stop(names, signal.SIGTERM)
