@@ -1,5 +1,6 @@
 #include "cli/week_importer.h"
 
+#include <map>
 #include <ranges>
 #include <thread>
 
@@ -82,13 +83,14 @@ WeekImporter::HalfHours WeekImporter::add(RegionId region, std::vector<history::
     });
   });
   HalfHours half_hours;
-  std::vector<history::Source> lost;
+  // By when they were last taught.
+  std::map<uint64_t, std::vector<history::Source>> lost;
   std::vector<history::Source> repeated;
   for (const history::Source& source : sources) {
     if (!index.knows(source)) continue;
     half_hours.known.insert(source.slot);
-    if (std::ranges::any_of(index.lost, [&](const history::Source& one) { return one.overlaps(source); }))
-      lost.push_back(source);
+    auto same = index.lost | std::views::filter([&](const auto& one) { return one.source.overlaps(source); });
+    if (!same.empty()) lost[std::ranges::min(same, {}, &history::LostSource::taught_at).taught_at].push_back(source);
     if (index.has_learned(source)) repeated.push_back(source);
   }
   const auto hand_over_as = [&](const history::Source& stand_in, history::Week week) {
@@ -97,11 +99,11 @@ WeekImporter::HalfHours WeekImporter::add(RegionId region, std::vector<history::
     week.note({&stand_in, 1});
     hand_over(region, week);
   };
-  if (!lost.empty()) {
-    const history::Source mend = stand_in_for(lost, history::kMendsSlot, map_term_ + damage.generation());
-    history::Week week = learn(lost, history::every_road);
-    week.lost = std::move(lost);
-    snapshot::keep_only(damage, week);
+  for (const auto& [taught_at, group] : lost) {
+    const history::Source mend = stand_in_for(group, history::kMendsSlot, map_term_ + damage.generation());
+    history::Week week = learn(group, history::every_road);
+    for (const history::Source& source : group) week.lost.push_back({source, damage.generation()});
+    snapshot::keep_only(damage, taught_at, week);
     hand_over_as(mend, std::move(week));
   }
   if (!repeated.empty()) {

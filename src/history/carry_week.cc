@@ -152,6 +152,13 @@ void scale_hours(const FlowMeans& before, const FlowMeans& after, Week& week) {
   });
 }
 
+bool comes_near(const map::Map& from, const map::Segment& segment, const map::Map& to, RegionId region) {
+  const map::Map& own = to.of(region);
+  return std::ranges::any_of(from.points(segment.road), [&](Coordinate point) {
+    return std::ranges::count(own.region_grid().near(point), region) != 0;
+  });
+}
+
 // One figure of a week: before it left a map, as the way out and back alone would leave it, and as it has come back.
 template <typename T>
 struct RoundTrip {
@@ -293,10 +300,9 @@ std::vector<Lesson::Road> carry_road(const map::Map& from, SegmentId segment, Go
   constexpr double kSameJunctionM = 15;
   const IdRange<SegmentId> segments = to.region(region).segments;
   const map::Map& own = to.of(region);
-  const auto is_near = [&](Coordinate point) { return std::ranges::count(own.region_grid().near(point), region) != 0; };
   const map::Segment& old = from.segment(segment);
   std::vector<Lesson::Road> parts;
-  if (std::ranges::none_of(from.points(old.road), is_near)) return parts;
+  if (!comes_near(from, old, to, region)) return parts;
   for (const map::Overlap& overlap : map::find_road(own, map::OsmRoad::of(from, old.road))) {
     const SegmentId id = old.has(map::Segment::kReversed) ? overlap.backward : overlap.forward;
     if (!id.valid() || !segments.contains(id)) continue;
@@ -361,13 +367,33 @@ void carry_week(const map::Map& from, RegionId source, const Week& known, const 
   carried.week.rest_on(known.half_hours());
 }
 
-void echo_week(const map::Map& map, RegionId region, const Week& former, const map::Map& other, RegionId through,
-               Carried& carried) {
-  Carried there;
-  carry_week(map, region, former, {}, other, through, 0, there);
-  Carried back{.week = std::move(carried.echo)};
-  carry_week(other, through, there.week, {}, map, region, 0, back);
-  carried.echo = std::move(back.week);
+void Echo::pass_through(const map::Map& other, RegionId through) {
+  stops_.push_back({other, through, {}});
+  std::set<uint32_t> returning;
+  for (const SegmentId id : other.region(through).segments) {
+    const map::Segment& segment = other.segment(id);
+    const uint32_t key = Patch::key_of(other, segment);
+    if (!returning.contains(key) && comes_near(other, segment, map_, region_)) returning.insert(key);
+  }
+  for (const SegmentId id : other.region(through).segments) {
+    const map::Segment& segment = other.segment(id);
+    if (!returning.contains(Patch::key_of(other, segment))) continue;
+    for (const Coordinate point : other.points(segment.road)) reach_.insert(Patch::key_at(point));
+  }
+}
+
+void Echo::send(RegionId source, Week former) {
+  // Finding a road on the other map costs far more than this.
+  for (size_t index = 0; source != region_ && index < former.roads.size(); ++index) {
+    if (!reach_.contains(Patch::key_of(map_, map_.segment(map_.region(source).segments[index])))) former.roads[index] = {};
+  }
+  for (Stop& stop : stops_) carry_week(map_, source, former, {}, stop.map, stop.region, 0, stop.carried);
+}
+
+Week Echo::receive() const {
+  Carried back;
+  for (const Stop& stop : stops_) carry_week(stop.map, stop.region, stop.carried.week, {}, map_, region_, 0, back);
+  return std::move(back.week);
 }
 
 void restore_week(const map::Map& map, RegionId region, const Week& former, Carried& carried) {
@@ -390,7 +416,7 @@ void restore_week(const map::Map& map, RegionId region, const Week& former, Carr
   const RoundTrip<const Week*> weeks{&former, &carried.echo, &back};
   for (size_t index = 0; index < week.roads.size(); ++index) {
     const RoundTrip<RoadMean> trip = weeks.transform([index](const Week* side) { return side->roads[index]; });
-    // Such a road was part of a longer one there, whose rest may be another region's, and so not in the echo.
+    // Such a road was part of a longer one there, whose rest may lie beyond the neighbours, and so the echo.
     week.roads[index] = carried.echo.lacks_road_of(former, index) ? trip.former : restored(trip);
   }
   week.hours = {};

@@ -40,9 +40,30 @@ struct Carried {
 void carry_week(const map::Map& from, RegionId source, const Week& known, const Week& probes, const map::Map& to,
                 RegionId region, Slot now, Carried& carried);
 
-// Adds to the echo what is left of the region's former week after the way to one region of another map and back.
-void echo_week(const map::Map& map, RegionId region, const Week& former, const map::Map& other, RegionId through,
-               Carried& carried);
+// The way of a region's former week to some regions of another map, and back.
+class Echo {
+ public:
+  Echo(map::Map map, RegionId region) : map_(std::move(map)), region_(region) {}
+
+  void pass_through(const map::Map& other, RegionId through);
+  // After all of those. Takes the former weeks of the region and its neighbours, which the other map may blend.
+  void send(RegionId source, Week former);
+  // What is left of them in the region.
+  Week receive() const;
+
+ private:
+  struct Stop {
+    map::Map map;
+    RegionId region;
+    Carried carried;
+  };
+
+  map::Map map_;
+  RegionId region_;
+  std::vector<Stop> stops_;
+  // The keys of the patches from which anything can come back to the region.
+  std::set<uint32_t> reach_;
+};
 
 // Undoes what the way to another map and back has dropped or blended: the week becomes `former`, which has roads, with
 // what was learned there.

@@ -58,10 +58,11 @@ Hour Hour::of(const map::Map& map, map::LocaleId locale, Slot slot) {
   return {time.kind_of_day(), time.minute_of_day() / 30};
 }
 
-uint32_t Patch::key_of(const map::Map& map, const map::Segment& segment) {
-  const Coordinate tail = map.junction(segment.tail);
-  return static_cast<uint32_t>(tail.y) >> kPatchBits << 16 | static_cast<uint32_t>(tail.x) >> kPatchBits;
+uint32_t Patch::key_at(Coordinate place) {
+  return static_cast<uint32_t>(place.y) >> kPatchBits << 16 | static_cast<uint32_t>(place.x) >> kPatchBits;
 }
+
+uint32_t Patch::key_of(const map::Map& map, const map::Segment& segment) { return key_at(map.junction(segment.tail)); }
 
 uint32_t Patch::flow_of(const map::Map& map, const map::Segment& segment) {
   if (segment.road_class > map::RoadClass::kTertiary) return kFlows - 1;

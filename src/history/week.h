@@ -42,6 +42,7 @@ struct Patch {
   static constexpr uint32_t kFlows = 9;
   static constexpr uint32_t kKindsOfRoad = 3;
   static constexpr uint32_t kind_of_road(uint32_t flow) { return flow % kFlows / 4; }
+  static uint32_t key_at(Coordinate place);
   static uint32_t key_of(const map::Map& map, const map::Segment& segment);
   static uint32_t flow_of(const map::Map& map, const map::Segment& segment);
   bool operator==(const Patch&) const = default;
@@ -82,6 +83,12 @@ struct HourMean {
 
   uint8_t pace_code = 0;
   uint8_t minutes_code = 0;
+};
+
+struct LostSource {
+  Source source;
+  // The generation of the damage under which it was last taught. It is missing from the parts that were lost later.
+  uint64_t taught_at = 0;
 };
 
 // Chooses among a region's segments, which are counted from its first.
@@ -144,7 +151,7 @@ class Week {
   std::array<std::vector<HourMean>, kDayParts> hours;
   // The sources that it knew when it lost blobs, and has not been taught again. In an offer, those that it teaches
   // again. See snapshot/week_damage.h.
-  std::vector<Source> lost;
+  std::vector<LostSource> lost;
 
  private:
   static size_t index_of(uint32_t flow, Hour hour) {

@@ -36,6 +36,16 @@ pb::Seal earliest_of(const std::vector<const pb::Seal*>& seals) {
   return earliest;
 }
 
+void add_former_neighbours(const map::Map& map, const pb::MapHistory& maps, pb::SealRequest& request) {
+  const RegionId region{request.region()};
+  for (const RegionId other : map::regions_overlapping(map, map, region)) {
+    if (other == region || std::cmp_greater_equal(other.value, maps.previous_weeks_size())) continue;
+    pb::Inheritance::Source& source = *request.add_former_neighbours();
+    source.set_region(other.value);
+    *source.mutable_week() = maps.previous_weeks(static_cast<int>(other.value));
+  }
+}
+
 }  // namespace
 
 // Reading all of a batch is always right, and naming the overlaps only saves work.
@@ -66,6 +76,10 @@ Result<> MapBridge::inherit(const pb::Manifest& served, pb::SealRequest& request
   request.set_may_leave_weeks(maps.order().last_switch().forced());
   if (request.map() == maps.previous() && std::cmp_less(request.region(), maps.previous_weeks_size()))
     *request.mutable_former_week() = maps.previous_weeks(static_cast<int>(request.region()));
+  request.clear_former_neighbours();
+  if (!request.former_week().roads().empty()) {
+    if (const Result<map::Map> map = maps_.find(request.map())) add_former_neighbours(*map, maps, request);
+  }
   const auto seal_of = [&](RegionId region) -> const pb::Seal& { return served.seals(static_cast<int>(region.value)); };
 
   std::vector<const pb::Seal*> seals;

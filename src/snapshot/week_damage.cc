@@ -3,19 +3,30 @@
 namespace kestrel::snapshot {
 namespace {
 
-using Parts = google::protobuf::RepeatedField<uint32_t>;
+using history::LostSource;
+using Part = pb::WeekDamage::Part;
+using Parts = google::protobuf::RepeatedPtrField<Part>;
 
 bool has(const auto& all, uint64_t one) { return std::ranges::count(all, one) != 0; }
 
-void note(uint32_t part, Parts& parts) {
-  if (!has(parts, part)) parts.Add(part);
+// 0 if never.
+uint64_t lost_at(const Parts& parts, size_t place) {
+  const auto found = std::ranges::find(parts, place, &Part::place);
+  return found == parts.end() ? 0 : found->generation();
 }
 
-void blank(auto& blobs, const auto& is_lost, Parts& parts) {
+void note(uint32_t place, uint64_t generation, Parts& parts) {
+  const auto found = std::ranges::find(parts, place, &Part::place);
+  Part& part = found == parts.end() ? *parts.Add() : *found;
+  part.set_place(place);
+  part.set_generation(std::max(part.generation(), generation));
+}
+
+void blank(auto& blobs, const auto& is_lost, uint64_t generation, Parts& parts) {
   for (int part = 0; part < blobs.size(); ++part) {
     if (!is_lost(blobs[part])) continue;
     blobs[part] = 0;
-    note(part, parts);
+    note(part, generation, parts);
   }
 }
 
@@ -24,28 +35,27 @@ bool blank(std::span<const store::BlobHash> lost, pb::Week& week, pb::WeekDamage
   const auto is_lost = [lost](store::BlobHash blob) { return has(lost, blob); };
   // Only the index says which places the hours are of.
   const auto is_void = [&](store::BlobHash blob) { return is_lost(blob) || is_lost(week.index()); };
-  blank(*week.mutable_roads(), is_lost, *damage.mutable_roads());
-  blank(*week.mutable_hours(), is_void, *damage.mutable_hours());
+  blank(*week.mutable_roads(), is_lost, damage.generation(), *damage.mutable_roads());
+  blank(*week.mutable_hours(), is_void, damage.generation(), *damage.mutable_hours());
   if (is_lost(week.index())) week.clear_index();
   return blobs_of(week) != before;
 }
 
 // Stands for those of a lost index.
-bool is_unknown(const history::Source& source) { return source.slot == history::kMendsSlot; }
-bool is_live(const history::Source& source) { return source.slot >= 0 && source.marks.empty(); }
+bool is_unknown(const LostSource& lost) { return lost.source.slot == history::kMendsSlot; }
+bool is_live(const LostSource& lost) { return lost.source.slot >= 0 && lost.source.marks.empty(); }
 
 // Files that are imported together share one source, so some of them may come again without the others.
-void strike_off(const history::Source& taught, std::vector<history::Source>& lost) {
+void strike_off(const history::Source& taught, std::vector<LostSource>& lost) {
   std::vector<uint32_t> unseen = taught.marks;
-  std::vector<history::Source> rests;
-  for (const history::Source& source : lost) {
-    if (!source.overlaps(taught)) continue;
-    std::erase_if(unseen, [&](uint32_t mark) { return has(source.marks, mark); });
-    history::Source rest = source;
-    std::erase_if(rest.marks, [&](uint32_t mark) { return has(taught.marks, mark); });
-    if (!rest.marks.empty()) rests.push_back(std::move(rest));
+  std::vector<LostSource> rests;
+  for (LostSource rest : lost) {
+    if (!rest.source.overlaps(taught)) continue;
+    std::erase_if(unseen, [&](uint32_t mark) { return has(rest.source.marks, mark); });
+    std::erase_if(rest.source.marks, [&](uint32_t mark) { return has(taught.marks, mark); });
+    if (!rest.source.marks.empty()) rests.push_back(std::move(rest));
   }
-  std::erase_if(lost, [&](const history::Source& source) { return source.overlaps(taught); });
+  std::erase_if(lost, [&](const LostSource& one) { return one.source.overlaps(taught); });
   // New marks have taken the place of those that went with the other files.
   if (!unseen.empty()) std::ranges::move(rests, std::back_inserter(lost));
 }
@@ -70,9 +80,10 @@ bool cut_out(std::span<const store::BlobHash> lost, pb::Week& week) {
   // Mixing anew would spread a side's loss to the whole. Without its index, the whole takes files that a side refuses.
   if (is_hit(week.probes()) || is_hit(week.vendors()) || has(lost, week.index())) week.clear_vendors();
   if (pb::WeekDamage unseen; week.has_probes()) blank(lost, *week.mutable_probes(), unseen);
-  if (pb::WeekDamage damage = week.damage(); blank(lost, week, damage)) {
-    // A week's generations begin again on each map.
-    damage.set_generation(std::max(week.generation(), damage.generation() + 1));
+  pb::WeekDamage damage = week.damage();
+  // A week's generations begin again on each map.
+  damage.set_generation(std::max(week.generation(), damage.generation() + 1));
+  if (blank(lost, week, damage)) {
     // A new week comes into use after as many.
     damage.set_half_hours_owed(history::kSlotsInDay);
     *week.mutable_damage() = std::move(damage);
@@ -80,23 +91,28 @@ bool cut_out(std::span<const store::BlobHash> lost, pb::Week& week) {
   return true;
 }
 
-void lose_sources(history::Week& week) {
-  std::erase_if(week.lost, [&](const history::Source& source) { return !is_unknown(source) && week.knows(source); });
+void lose_sources(uint64_t taught_at, history::Week& week) {
   for (const history::Source& source : week.sources()) {
-    if (source.slot >= history::kVendorsSlot) week.lost.push_back(source);
+    if (source.slot >= history::kVendorsSlot) week.lost.push_back({source, taught_at});
   }
+  std::ranges::sort(week.lost, {}, [](const LostSource& one) { return std::tie(one.source.slot, one.source.marks, one.taught_at); });
+  week.lost.erase(std::ranges::unique(week.lost, {}, &LostSource::source).begin(), week.lost.end());
 }
 
 history::Week week_with_lost_index() {
   history::Week week;
-  week.lost.push_back({history::kMendsSlot, {}});
+  week.lost.push_back({{history::kMendsSlot, {}}});
   return week;
 }
 
 bool strike_off(const history::Week& offer, const pb::WeekDamage& damage, history::Week& week) {
   if (week.lost.empty()) return false;
   const bool lacked_files = !std::ranges::all_of(week.lost, is_live);
-  for (const history::Source& source : offer.lost) strike_off(source, week.lost);
+  for (const LostSource& taught : offer.lost) {
+    strike_off(taught.source, week.lost);
+    // More was lost while the offer was under way.
+    if (taught.taught_at < damage.generation()) week.lost.push_back(taught);
+  }
   for (const history::Source& source : offer.sources()) {
     if (source.slot >= history::kVendorsSlot) strike_off(source, week.lost);
   }
@@ -107,17 +123,17 @@ bool strike_off(const history::Week& offer, const pb::WeekDamage& damage, histor
          (lacked_files && std::ranges::all_of(week.lost, is_live) && std::ssize(week.lost) < history::kSlotsInDay);
 }
 
-void keep_only(const pb::WeekDamage& damage, history::Week& week) {
+void keep_only(const pb::WeekDamage& damage, uint64_t taught_at, history::Week& week) {
   for (size_t index = 0; index < week.roads.size(); ++index) {
-    if (!has(damage.roads(), index / kRoadsInBlob)) week.roads[index] = {};
+    if (lost_at(damage.roads(), index / kRoadsInBlob) <= taught_at) week.roads[index] = {};
   }
   for (size_t part = 0; part < week.hours.size(); ++part) {
-    if (!has(damage.hours(), part)) week.hours[part].clear();
+    if (lost_at(damage.hours(), part) <= taught_at) week.hours[part].clear();
   }
 }
 
 void pass_on(const pb::WeekDamage& damage, pb::WeekDamage& heir) {
-  for (const uint32_t part : damage.hours()) note(part, *heir.mutable_hours());
+  for (const Part& part : damage.hours()) note(part.place(), part.generation(), *heir.mutable_hours());
   heir.set_generation(std::max(heir.generation(), damage.generation()));
   heir.set_half_hours_owed(std::max(heir.half_hours_owed(), damage.half_hours_owed()));
 }

@@ -9,14 +9,14 @@ namespace kestrel::snapshot {
 bool cut_out(std::span<const store::BlobHash> lost, pb::Week& week);
 
 // What an index from before the latest loss stands for, and one that was itself lost.
-void lose_sources(history::Week& week);
+void lose_sources(uint64_t taught_at, history::Week& week);
 history::Week week_with_lost_index();
 
 // Strikes what an offer teaches off the week's lost sources, before it is added. Returns whether that ends the damage.
 bool strike_off(const history::Week& offer, const pb::WeekDamage& damage, history::Week& week);
 
-// Blanks all but the parts that were lost.
-void keep_only(const pb::WeekDamage& damage, history::Week& week);
+// Blanks all but the parts that were lost after that generation.
+void keep_only(const pb::WeekDamage& damage, uint64_t taught_at, history::Week& week);
 
 // Adds what holds on any map: roads have other places there.
 void pass_on(const pb::WeekDamage& damage, pb::WeekDamage& heir);

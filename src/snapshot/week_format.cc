@@ -56,9 +56,10 @@ std::string encode_index(const Week& week, const pb::WeekDamage& damage) {
     index.mutable_marks()->Add(source.marks.begin(), source.marks.end());
   }
   index.set_damage_generation(damage.generation());
-  for (const history::Source& source : week.lost) {
+  for (const auto& [source, taught_at] : week.lost) {
     pb::WeekIndex::Source& lost = *index.add_lost();
     lost.set_slot(source.slot);
+    lost.set_taught_at(taught_at);
     lost.mutable_marks()->Add(source.marks.begin(), source.marks.end());
   }
   const std::string bytes = index.SerializeAsString();
@@ -85,8 +86,8 @@ Result<Week> decode_index(const map::Map& map, std::span<const uint8_t> bytes, c
   }
   week.note(sources);
   week.rest_on(stored.half_hours());
-  for (const auto& lost : index.lost()) week.lost.push_back({lost.slot(), {lost.marks().begin(), lost.marks().end()}});
-  if (stored.damage().generation() > index.damage_generation()) lose_sources(week);
+  for (const auto& lost : index.lost()) week.lost.push_back({{lost.slot(), {lost.marks().begin(), lost.marks().end()}}, lost.taught_at()});
+  if (stored.damage().generation() > index.damage_generation()) lose_sources(index.damage_generation(), week);
   return week;
 }
 
@@ -178,8 +179,10 @@ void save_week(const Week& week, pb::Week& stored, Blobs& blobs, history::DayPar
 
 std::vector<store::BlobHash> blobs_of_weeks_to_inherit(const pb::SealRequest& request) {
   std::vector<store::BlobHash> blobs = blobs_of(request.former_week());
-  for (const pb::Inheritance::Source& source : request.inheritance().sources())
-    std::ranges::copy(blobs_of(source.week()), std::back_inserter(blobs));
+  for (const auto* sources : {&request.inheritance().sources(), &request.former_neighbours()}) {
+    for (const pb::Inheritance::Source& source : *sources)
+      std::ranges::copy(blobs_of(source.week()), std::back_inserter(blobs));
+  }
   return blobs;
 }
 

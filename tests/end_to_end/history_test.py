@@ -152,10 +152,10 @@ class History(unittest.TestCase):
         self.assertLess(int(own["snapshot"]["ageMs"]), 120_000)
         wait_for("their speeds", lambda: self.ask().get("durationsMs", [1e9])[0] < 0.7 * dated["durationsMs"][0])
 
-    def start_small(self, *flags, road_m=ROAD_M, node_flags=()):
+    def start_small(self, *flags, road_m=ROAD_M, piece_m=400, node_flags=()):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
         self.ports = itertools.count(free_ports(), 2)
-        first = self.build_map("first.map", 400, *flags, road_m=road_m)
+        first = self.build_map("first.map", piece_m, *flags, road_m=road_m)
         self.new_cluster("small", first, *node_flags).bring_up({"ingest": 1, "traffic": 1, "query": 1})
 
     def switch_to(self, *flags):
@@ -217,6 +217,26 @@ class History(unittest.TestCase):
         for now, then in zip(wait_for("a forecast", ask)["durationsMs"], before, strict=True):
             self.assertAlmostEqual(now / then, 1, delta=0.02)
 
+    def write_half_hour(self, name, start, speed):
+        """Five cars drive the road."""
+        fixes = list(enumerate(range(0, ROAD_M - 50, 10 * speed)))
+        rows = (row(car, start + 60 * (car + 1) + 10 * step, m, speed) for car in range(5) for step, m in fixes)
+        (self.folder / name).write_text(HEADER + "".join(rows))
+        return self.folder / name
+
+    def test_a_roll_back_parts_a_long_road_from_a_short_one_of_another_region(self):
+        self.start_small("--region-segments", 2, "--leaf-junctions", 1, piece_m=3800)
+        typical = self.folder / "typical.csv"
+        typical.write_text("".join(f"{n + 1},{n + 2}{(',54' if n < 19 else ',5') * 168}\n" for n in range(20)))
+        self.do("history", "import-speeds", typical)
+        ask = partial(self.ask, departUnixMs=int(time.time() + 24 * HOUR_S) * 1000)
+        [before] = wait_for("a forecast", ask)["durationsMs"]
+        self.do("map", "stage", self.build_map("joined.map", 4000))
+        self.do("map", "switch", "--force")
+        self.assertGreater(wait_for("a forecast", ask)["durationsMs"][0], 1.2 * before)
+        self.do("map", "rollback")
+        self.assertAlmostEqual(wait_for("a forecast", ask)["durationsMs"][0] / before, 1, delta=0.02)
+
     def import_old_probes(self):
         probes = self.folder / "probes.csv"
         probes.write_text("".join(old_probes(int(time.time()))))
@@ -250,6 +270,25 @@ class History(unittest.TestCase):
         self.assertEqual(learned_and_damaged(first, third), (1, True))
         self.assertEqual(learned_and_damaged(first, second, third), (1, False))
         self.assertEqual(learned_and_damaged(first, second, third, fourth), (1, False))
+
+    def test_a_second_loss_counts_no_file_twice_in_what_the_first_took(self):
+        self.start_small("--profiles", "car", "--time-zone", "UTC")
+        today = int(time.time()) // (24 * HOUR_S) * 24 * HOUR_S
+        slow = self.write_half_hour("slow.csv", today - 5 * 24 * HOUR_S, SLOW_M_S)
+        fast = self.write_half_hour("fast.csv", today - 12 * 24 * HOUR_S, FAST_M_S)
+
+        def forecast_after(*files):
+            for file in files:
+                self.do("history", "import", file)
+            return wait_for("a forecast", partial(self.ask, departUnixMs=(today + 48 * HOUR_S) * 1000))
+
+        before = forecast_after(slow, fast)
+        self.lose_blobs(b"KWH1")
+        forecast_after(slow)
+        self.lose_blobs(b"KWR1")
+        after = forecast_after(slow, fast)
+        self.assertNotIn("degraded", after["snapshot"])
+        self.assertAlmostEqual(after["durationsMs"][0] / before["durationsMs"][0], 1, delta=0.02)
 
     def test_a_week_that_has_lost_blobs_keeps_the_rest_and_an_import_mends_it(self):
         self.start_small("--profiles", "car")

@@ -8,6 +8,7 @@
 #include "snapshot/metric_recipe.h"
 #include "snapshot/overrides.h"
 #include "snapshot/places.h"
+#include "snapshot/week_damage.h"
 #include "support/town.h"
 #include "traffic/old_probes.h"
 #include "traffic/region_traffic.h"
@@ -427,6 +428,32 @@ TEST_P(WeekTest, AnImportOfOtherProbesLeavesAWeekDamaged) {
     EXPECT_GT(after.generation(), before);
     EXPECT_TRUE(snapshot::is_damaged(after));
   }
+}
+
+TEST_P(WeekTest, AMendThatASecondLossOvertakesLeavesAWeekDamaged) {
+  const std::vector<traffic::Fix> fixes = cars(kMondayMs, 5, 5);
+  const pb::Week file = week_of(fixes);
+  seal(kNextMondayMs, {}, &file);
+  const auto mend_of = [&](const pb::WeekDamage& damage, uint64_t taught_at) {
+    Week week = value_or_fail(snapshot::load_week(town_.map(), kRegion, file, snapshot::source_of(store_)));
+    week.lost.push_back({week.sources().front(), damage.generation()});
+    week.forget(slot_at(kMondayMs));
+    week.note(std::array{Source{kMendsSlot, {static_cast<uint32_t>(damage.generation())}}});
+    snapshot::keep_only(damage, taught_at, week);
+    pb::Week stored;
+    snapshot::save_week(week, stored, store_);
+    return stored;
+  };
+  pb::Week& week = *manifest_.mutable_seals(0)->mutable_week();
+  snapshot::cut_out(std::array{week.hours(0)}, week);
+  const pb::WeekDamage first = week.damage();
+  snapshot::cut_out(std::array{week.roads(0)}, week);
+  const pb::Week late = mend_of(first, 0);
+  EXPECT_TRUE(snapshot::is_damaged(seal(kNextMondayMs, {}, &late).week));
+  const pb::Week rest = mend_of(week.damage(), first.generation());
+  EXPECT_FALSE(snapshot::is_damaged(seal(kNextMondayMs, {}, &rest).week));
+  EXPECT_EQ(week.hours(0), file.hours(0));
+  EXPECT_EQ(week.roads(0), file.roads(0));
 }
 
 TEST_P(WeekAtLevelTwo, AnUnreadableWeekDegradesDeparturesAndIsKeptUntilAnImport) {

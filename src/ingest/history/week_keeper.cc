@@ -28,6 +28,13 @@ void append(const Stored& week, std::vector<store::BlobHash>& hashes) {
 // Until the switch, `previous` is at most some owner's offer, whose week may be behind the served map's.
 bool inherits(const Request& request) { return !snapshot::blobs_of_weeks_to_inherit(request).empty(); }
 
+// In the order in which they left for the other map.
+std::map<RegionId, const Stored*> former_weeks(const Request& request, RegionId own) {
+  std::map<RegionId, const Stored*> weeks{{own, &request.former_week()}};
+  for (const auto& source : request.former_neighbours()) weeks[RegionId{source.region()}] = &source.week();
+  return weeks;
+}
+
 enum Side : uint8_t { kWhole, kProbes, kVendors, kSides };
 using Sides = std::array<Week, kSides>;
 
@@ -154,7 +161,7 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
   bool keeps_vendors = keeps_apart && !traffic::borrows_from_cars(map_.profile_of(region_));
   std::array<history::Carried, kSides> carried;
   Stored heir;
-  std::vector<history::Source> lost;
+  std::vector<history::LostSource> lost;
   int64_t used_from_unix_ms = INT64_MAX;
   const auto take = [&](const map::Map& map, RegionId region, const Stored& stored, const auto& add) -> Result<> {
     Result<Sides> known = load_sides(map, region, stored, blobs_);
@@ -194,11 +201,19 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
         snapshot::load_week_index(visited.back().first, source.week(), snapshot::source_of(blobs_));
     if (index) std::ranges::copy(index->lost, std::back_inserter(lost));
   }
-  const Result<> restored =
-      take(map_, region_, request.former_week(), [&](const Week& former, const Week&, Side side) {
-        for (const auto& [other, through] : visited) history::echo_week(map_, region_, former, other, through, carried[side]);
-        history::restore_week(map_, region_, former, carried[side]);
-      });
+  history::Echo way{map_, region_};
+  if (!request.former_week().roads().empty()) {
+    for (const auto& [other, through] : visited) way.pass_through(other, through);
+  }
+  std::vector echoes(kSides, way);
+  for (const auto& [region, stored] : former_weeks(request, region_)) {
+    const auto send = [&](const Week& former, const Week&, Side side) { echoes[side].send(region, former); };
+    if (const Result<> sent = take(map_, region, *stored, send); !sent) return error_of(sent);
+  }
+  const Result<> restored = take(map_, region_, request.former_week(), [&](const Week& former, const Week&, Side side) {
+    carried[side].echo = echoes[side].receive();
+    history::restore_week(map_, region_, former, carried[side]);
+  });
   if (!restored) return error_of(restored);
 
   auto& [all, of_probes, of_vendors] = carried;
