@@ -33,17 +33,20 @@ void drop_future(std::vector<Fix>& fixes) {
 
 void import_region(const WeekImporter& importer, RegionId region, std::span<const Fix> fixes,
                    std::vector<Source> sources, HalfHours& half_hours) {
-  std::set<history::Slot> driven;
-  for (const Fix& fix : fixes) driven.insert(driven.end(), history::slot_at(fix.unix_ms));
-  std::erase_if(sources, [&](const Source& source) { return !driven.contains(source.slot); });
   const auto learn = [&](std::span<const Source> wanted, const history::RoadFilter& roads) {
     history::Week week;
+    if (fixes.empty()) return week;
     traffic::for_each_lesson(importer.map().of(region), region, fixes, wanted, [&](history::Lesson lesson) {
       std::erase_if(lesson.roads, [&](const history::Lesson::Road& road) { return !roads(road.index); });
       if (!lesson.roads.empty()) week.learn(importer.map(), region, lesson);
     });
     return week;
   };
+  half_hours.learned.merge(importer.mend(region, sources, learn));
+  if (fixes.empty()) return;
+  std::set<history::Slot> driven;
+  for (const Fix& fix : fixes) driven.insert(driven.end(), history::slot_at(fix.unix_ms));
+  std::erase_if(sources, [&](const Source& source) { return !driven.contains(source.slot); });
   HalfHours own = importer.add(region, std::move(sources), learn);
   half_hours.learned.merge(own.learned);
   half_hours.known.merge(own.known);
@@ -56,7 +59,10 @@ void import_profile(const WeekImporter& importer, Profile profile, std::span<con
     for (const RegionId region : importer.map().of(profile).region_grid().near(fix.place))
       regions[region].push_back(fix);
   }
-  for (const auto& [region, own] : regions) import_region(importer, region, own, sources, half_hours);
+  for (const RegionId region : importer.map().regions()) {
+    if (!sources.empty() && importer.map().profile_of(region) == profile)
+      import_region(importer, region, regions[region], sources, half_hours);
+  }
 }
 
 int import_history(const Options& options) {
@@ -98,9 +104,11 @@ int import_speeds(const Options& options) {
   if (speeds.rows_used() == 0)
     fail(Code::kInvalidArgument, "no row of {} matches a road of map {}", options.speed_file, importer.map().id());
   for (const RegionId region : importer.map().regions()) {
-    importer.add(region, {speeds.source()}, [&](std::span<const Source>, const history::RoadFilter& roads) {
+    const auto learn = [&](std::span<const Source>, const history::RoadFilter& roads) {
       return speeds.week_of(region, roads);
-    });
+    };
+    importer.mend(region, std::array{speeds.source()}, learn);
+    importer.add(region, {speeds.source()}, learn);
   }
   importer.await_service();
   if (options.json) {

@@ -73,44 +73,45 @@ std::vector<std::string> WeekImporter::vehicle_labels() const {
   });
 }
 
-WeekImporter::HalfHours WeekImporter::add(RegionId region, std::vector<history::Source> sources,
-                                          const Learner& learn) const {
-  pb::WeekDamage damage;
-  const history::Week index = insist([&](const std::string& url) {
-    return stored_week(url, region).and_then([&](const pb::Week& stored) {
-      damage = stored.damage();
-      return snapshot::load_week_index(map_, stored, blobs_at(url));
+std::set<history::Slot> WeekImporter::mend(RegionId region, std::span<const history::Source> sources,
+                                           const Learner& learn) const {
+  const pb::Week stored = insist([&](const std::string& url) { return stored_week(url, region); });
+  if (!stored.has_damage() && !stored.probes().has_damage()) return {};
+  const history::Week whole = insist([&](const std::string& url) { return index_of(url, region); });
+  const history::Week probes = insist([&](const std::string& url) {
+    return stored_week(url, region).and_then([&](const pb::Week& week) {
+      return snapshot::load_week_index(map_, week.probes(), blobs_at(url));
     });
   });
+  // Those of one group are missing from the same parts.
+  std::map<std::array<uint64_t, 2>, std::vector<history::Source>> groups;
+  for (const history::Source& source : sources)
+    groups[{whole.taught_at(source), probes.taught_at(source)}].push_back(source);
+  groups.erase({history::Week::kNotLost, history::Week::kNotLost});
+  std::set<history::Slot> learned;
+  for (const std::vector<history::Source>& group : std::views::values(groups)) {
+    history::Week week = learn(group, history::every_road);
+    for (const history::Source& source : group) week.lost.push_back({source});
+    const history::Source stand_in = stand_in_for(group, history::kMendsSlot, map_term_ + stored.generation());
+    learned.merge(hand_over_as(stand_in, region, std::move(week)));
+  }
+  return learned;
+}
+
+WeekImporter::HalfHours WeekImporter::add(RegionId region, std::vector<history::Source> sources,
+                                          const Learner& learn) const {
+  const history::Week index = insist([&](const std::string& url) { return index_of(url, region); });
   HalfHours half_hours;
-  // By when they were last taught.
-  std::map<uint64_t, std::vector<history::Source>> lost;
   std::vector<history::Source> repeated;
   for (const history::Source& source : sources) {
-    if (!index.knows(source)) continue;
-    half_hours.known.insert(source.slot);
-    auto same = index.lost | std::views::filter([&](const auto& one) { return one.source.overlaps(source); });
-    if (!same.empty()) lost[std::ranges::min(same, {}, &history::LostSource::taught_at).taught_at].push_back(source);
+    if (index.knows(source)) half_hours.known.insert(source.slot);
     if (index.has_learned(source)) repeated.push_back(source);
-  }
-  const auto hand_over_as = [&](const history::Source& stand_in, history::Week week) {
-    for (const history::Source& source : week.sources()) half_hours.learned.insert(source.slot);
-    for (const history::Slot slot : half_hours.learned) week.forget(slot);
-    week.note({&stand_in, 1});
-    hand_over(region, week);
-  };
-  for (const auto& [taught_at, group] : lost) {
-    const history::Source mend = stand_in_for(group, history::kMendsSlot, map_term_ + damage.generation());
-    history::Week week = learn(group, history::every_road);
-    for (const history::Source& source : group) week.lost.push_back({source, damage.generation()});
-    snapshot::keep_only(damage, taught_at, week);
-    hand_over_as(mend, std::move(week));
   }
   if (!repeated.empty()) {
     const bool is_vendors = repeated.front().slot == history::kVendorsSlot;
     const history::Source repeat =
         stand_in_for(repeated, is_vendors ? history::kVendorsRepeatsSlot : history::kRepeatsSlot, map_term_);
-    if (!index.knows(repeat)) hand_over_as(repeat, for_new_roads(region, repeated, learn));
+    if (!index.knows(repeat)) half_hours.learned = hand_over_as(repeat, region, for_new_roads(region, repeated, learn));
   }
   std::erase_if(sources, [&](const history::Source& source) { return index.knows(source); });
   if (sources.empty()) return half_hours;
@@ -125,7 +126,12 @@ history::Week WeekImporter::for_new_roads(RegionId region, std::span<const histo
   const history::Week taught = learn(known, history::every_road);
   const history::Week own = insist([&](const std::string& url) {
     return stored_week(url, region).and_then([&](const pb::Week& stored) {
-      return snapshot::load_week(map_, region, stored, blobs_at(url), history::DayParts{});
+      const auto roads_of = [&](const pb::Week& side) {
+        return snapshot::load_week(map_, region, side, blobs_at(url), history::DayParts{});
+      };
+      // The whole has others' passages too.
+      Result<history::Week> side = roads_of(known.front().slot < 0 ? stored.vendors() : stored.probes());
+      return !side || side->has_learned(known.front()) ? std::move(side) : roads_of(stored);
     });
   });
   const auto is_new = [&](size_t index) { return own.lacks_road_of(taught, index); };
@@ -133,8 +139,18 @@ history::Week WeekImporter::for_new_roads(RegionId region, std::span<const histo
                                                                                        : history::Week{};
 }
 
+std::set<history::Slot> WeekImporter::hand_over_as(const history::Source& stand_in, RegionId region,
+                                                   history::Week week) const {
+  std::set<history::Slot> learned;
+  for (const history::Source& source : week.sources()) learned.insert(source.slot);
+  for (const history::Slot slot : learned) week.forget(slot);
+  week.note({&stand_in, 1});
+  hand_over(region, week);
+  return learned;
+}
+
 void WeekImporter::hand_over(RegionId region, const history::Week& week) const {
-  if (week.roads.empty()) return;
+  if (week.roads.empty() && week.lost.empty()) return;
 
   pb::WeekOffer offered;
   offered.set_map(map_.id());

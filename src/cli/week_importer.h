@@ -31,6 +31,9 @@ class WeekImporter {
   // Teaches the region the sources that it does not know, and those that it does to roads which have come with a later
   // map. Returns once a snapshot has that.
   HalfHours add(RegionId region, std::vector<history::Source> sources, const Learner& learn) const;
+  // Before that: gives back what the week has lost of those sources, and returns their half hours. A region that was
+  // cut from a larger one also waits for sources that have none of its roads.
+  std::set<history::Slot> mend(RegionId region, std::span<const history::Source> sources, const Learner& learn) const;
   // Returns once calls are answered with all that was added.
   void await_service() const;
 
@@ -38,6 +41,7 @@ class WeekImporter {
   auto insist(const auto& attempt) const;
   Result<snapshot::pb::Manifest> newest(const std::string& url) const;
   history::Week for_new_roads(RegionId region, std::span<const history::Source> known, const Learner& learn) const;
+  std::set<history::Slot> hand_over_as(const history::Source& stand_in, RegionId region, history::Week week) const;
   void hand_over(RegionId region, const history::Week& week) const;
   Result<snapshot::pb::Week> stored_week(const std::string& url, RegionId region) const;
   snapshot::BlobSource blobs_at(const std::string& url) const;

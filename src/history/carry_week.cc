@@ -191,7 +191,7 @@ Mean restored(RoundTrip<Mean> trip) {
 }
 
 RoadMean restored(RoundTrip<RoadMean> trip) {
-  const auto mean_of = [&](float Going::* figure) {
+  const auto mean_of = [&](float Going::*figure) {
     return restored(trip.transform([=](RoadMean road) { return Mean{road.going().*figure, road.passages()}; }));
   };
   const Mean pace = mean_of(&Going::pace);
@@ -272,6 +272,29 @@ void mix_hours(const map::Map& map, RegionId region, const Week& one, const Week
       mean.add(static_cast<float>(joint_pace * multiples / weight), minutes);
     });
   });
+}
+
+void mend_week(const map::Map& map, RegionId region, const Week& taught, Week missing, DayParts lost, Week& week) {
+  Week joined = week;
+  if (!joined.add(missing)) return;
+  const FlowMeans all{map, region, joined};
+  const auto scale = [&](std::span<const RoadMean> driven, Week& side) {
+    const FlowMeans own{map, region, driven, joined};
+    for_each_flow(side, [&](FlowKey key) {
+      if (own.of(key).pace() == 0) return;
+      const auto factor = static_cast<float>(all.of(key).pace() / own.of(key).pace());
+      const uint32_t flow = side.find_patch(key.patch_key) * Patch::kFlows + key.flow;
+      for_each_hour([&](Hour hour) {
+        const HourMean before = side.mean(flow, hour);
+        if (before.minutes_code == 0 || !lost[hour.slot_of_day / kSlotsInPart]) return;
+        // Slower roads weigh more, as in mix_hours.
+        (side.edit_mean(flow, hour) = {}).add(before.pace() * factor, before.minutes() / factor);
+      });
+    });
+  };
+  scale(taught.roads, missing);
+  scale(week.roads, week);
+  week.add(missing);
 }
 
 void take_week(const map::Map& map, RegionId region, Week other, Week::Taking taking, Week& week) {
@@ -385,7 +408,8 @@ void Echo::pass_through(const map::Map& other, RegionId through) {
 void Echo::send(RegionId source, Week former) {
   // Finding a road on the other map costs far more than this.
   for (size_t index = 0; source != region_ && index < former.roads.size(); ++index) {
-    if (!reach_.contains(Patch::key_of(map_, map_.segment(map_.region(source).segments[index])))) former.roads[index] = {};
+    if (!reach_.contains(Patch::key_of(map_, map_.segment(map_.region(source).segments[index]))))
+      former.roads[index] = {};
   }
   for (Stop& stop : stops_) carry_week(map_, source, former, {}, stop.map, stop.region, 0, stop.carried);
 }

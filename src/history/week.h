@@ -108,6 +108,9 @@ class Week {
   bool has_learned(const Source& source) const;
   bool knows(const Source& source) const;
   bool knows_any_of(const Week& other) const;
+  // As in LostSource.
+  static constexpr uint64_t kNotLost = UINT64_MAX;
+  uint64_t taught_at(const Source& source) const;
   // Whether that road has too few passages to have learned what the other week has of it.
   bool lacks_road_of(const Week& other, size_t index) const;
   // Both change nothing, and return false, if they would count any probes twice.

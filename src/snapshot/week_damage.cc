@@ -1,5 +1,7 @@
 #include "snapshot/week_damage.h"
 
+#include "base/hash.h"
+
 namespace kestrel::snapshot {
 namespace {
 
@@ -30,15 +32,23 @@ void blank(auto& blobs, const auto& is_lost, uint64_t generation, Parts& parts) 
   }
 }
 
-bool blank(std::span<const store::BlobHash> lost, pb::Week& week, pb::WeekDamage& damage) {
+void blank(std::span<const store::BlobHash> lost, pb::Week& week) {
   const std::vector<store::BlobHash> before = blobs_of(week);
+  pb::WeekDamage damage = week.damage();
+  // A week's generations begin again on each map.
+  damage.set_generation(std::max(week.generation(), damage.generation() + 1));
   const auto is_lost = [lost](store::BlobHash blob) { return has(lost, blob); };
   // Only the index says which places the hours are of.
   const auto is_void = [&](store::BlobHash blob) { return is_lost(blob) || is_lost(week.index()); };
   blank(*week.mutable_roads(), is_lost, damage.generation(), *damage.mutable_roads());
   blank(*week.mutable_hours(), is_void, damage.generation(), *damage.mutable_hours());
-  if (is_lost(week.index())) week.clear_index();
-  return blobs_of(week) != before;
+  if (is_lost(week.index())) {
+    week.clear_index();
+    if (damage.files() == 0 || damage.half_hours_owed() == 0) damage.set_files(week.files());
+  }
+  // A new week comes into use after as many.
+  damage.set_half_hours_owed(history::kSlotsInDay);
+  if (blobs_of(week) != before && !week.roads().empty()) *week.mutable_damage() = std::move(damage);
 }
 
 // Stands for those of a lost index.
@@ -60,34 +70,18 @@ void strike_off(const history::Source& taught, std::vector<LostSource>& lost) {
   if (!unseen.empty()) std::ranges::move(rests, std::back_inserter(lost));
 }
 
-bool has_nearly_all_passages(const history::Week& offer, const history::Week& week) {
-  constexpr double kLeastShare = 0.9;
-  double all = 0;
-  double offered = 0;
-  for (size_t index = 0; index < std::min(week.roads.size(), offer.roads.size()); ++index) {
-    all += week.roads[index].passages();
-    offered += std::min(week.roads[index].passages(), offer.roads[index].passages());
-  }
-  return offered > kLeastShare * all;
-}
-
 }  // namespace
 
 bool cut_out(std::span<const store::BlobHash> lost, pb::Week& week) {
-  const auto is_hit = [lost](const pb::Week& one) { return std::ranges::find_first_of(lost, blobs_of(one)) != lost.end(); };
+  const auto is_hit = [lost](const pb::Week& one) {
+    return std::ranges::find_first_of(lost, blobs_of(one)) != lost.end();
+  };
   if (!is_hit(week)) return false;
   week.set_generation(week.generation() + 1);
   // Mixing anew would spread a side's loss to the whole. Without its index, the whole takes files that a side refuses.
   if (is_hit(week.probes()) || is_hit(week.vendors()) || has(lost, week.index())) week.clear_vendors();
-  if (pb::WeekDamage unseen; week.has_probes()) blank(lost, *week.mutable_probes(), unseen);
-  pb::WeekDamage damage = week.damage();
-  // A week's generations begin again on each map.
-  damage.set_generation(std::max(week.generation(), damage.generation() + 1));
-  if (blank(lost, week, damage)) {
-    // A new week comes into use after as many.
-    damage.set_half_hours_owed(history::kSlotsInDay);
-    *week.mutable_damage() = std::move(damage);
-  }
+  if (week.has_probes()) blank(lost, *week.mutable_probes());
+  blank(lost, week);
   return true;
 }
 
@@ -95,7 +89,8 @@ void lose_sources(uint64_t taught_at, history::Week& week) {
   for (const history::Source& source : week.sources()) {
     if (source.slot >= history::kVendorsSlot) week.lost.push_back({source, taught_at});
   }
-  std::ranges::sort(week.lost, {}, [](const LostSource& one) { return std::tie(one.source.slot, one.source.marks, one.taught_at); });
+  std::ranges::sort(week.lost, {},
+                    [](const LostSource& one) { return std::tie(one.source.slot, one.source.marks, one.taught_at); });
   week.lost.erase(std::ranges::unique(week.lost, {}, &LostSource::source).begin(), week.lost.end());
 }
 
@@ -105,36 +100,48 @@ history::Week week_with_lost_index() {
   return week;
 }
 
+uint64_t hash_of_files(const history::Week& week) {
+  uint64_t sum = 0;
+  int live = 0;
+  for (const history::Source& source : week.sources()) {
+    if (source.slot < history::kVendorsSlot) continue;
+    if (source.marks.empty()) ++live;
+    for (const uint32_t mark : source.marks) sum += mix64(mix64(source.slot) + mark);
+  }
+  return live < history::kSlotsInDay ? sum : 0;
+}
+
 bool strike_off(const history::Week& offer, const pb::WeekDamage& damage, history::Week& week) {
   if (week.lost.empty()) return false;
   const bool lacked_files = !std::ranges::all_of(week.lost, is_live);
-  for (const LostSource& taught : offer.lost) {
-    strike_off(taught.source, week.lost);
-    // More was lost while the offer was under way.
-    if (taught.taught_at < damage.generation()) week.lost.push_back(taught);
-  }
+  for (const LostSource& taught : offer.lost) strike_off(taught.source, week.lost);
   for (const history::Source& source : offer.sources()) {
     if (source.slot >= history::kVendorsSlot) strike_off(source, week.lost);
   }
-  // Only the roads still tell how much the week knew.
-  if (std::ranges::any_of(week.lost, is_unknown)) return damage.roads().empty() && has_nearly_all_passages(offer, week);
+  if (std::ranges::any_of(week.lost, is_unknown))
+    return damage.files() != 0 && damage.files() == hash_of_files(week) + hash_of_files(offer);
   // Less than a day of the live feed makes no week.
   return week.lost.empty() ||
          (lacked_files && std::ranges::all_of(week.lost, is_live) && std::ssize(week.lost) < history::kSlotsInDay);
 }
 
-void keep_only(const pb::WeekDamage& damage, uint64_t taught_at, history::Week& week) {
-  for (size_t index = 0; index < week.roads.size(); ++index) {
-    if (lost_at(damage.roads(), index / kRoadsInBlob) <= taught_at) week.roads[index] = {};
+history::DayParts keep_lost(const pb::WeekDamage& damage, const history::Week& week, history::Week& offer) {
+  const uint64_t taught_at = offer.lost.empty() ? history::Week::kNotLost : week.taught_at(offer.lost.front().source);
+  for (size_t index = 0; index < offer.roads.size(); ++index) {
+    if (lost_at(damage.roads(), index / kRoadsInBlob) <= taught_at) offer.roads[index] = {};
   }
-  for (size_t part = 0; part < week.hours.size(); ++part) {
-    if (lost_at(damage.hours(), part) <= taught_at) week.hours[part].clear();
+  history::DayParts parts;
+  for (size_t part = 0; part < offer.hours.size(); ++part) {
+    parts[part] = lost_at(damage.hours(), part) > taught_at;
+    if (!parts[part]) offer.hours[part].clear();
   }
+  return parts;
 }
 
 void pass_on(const pb::WeekDamage& damage, pb::WeekDamage& heir) {
   for (const Part& part : damage.hours()) note(part.place(), part.generation(), *heir.mutable_hours());
   heir.set_generation(std::max(heir.generation(), damage.generation()));
+  if (heir.files() == 0) heir.set_files(damage.files());
   heir.set_half_hours_owed(std::max(heir.half_hours_owed(), damage.half_hours_owed()));
 }
 

@@ -12,11 +12,15 @@ bool cut_out(std::span<const store::BlobHash> lost, pb::Week& week);
 void lose_sources(uint64_t taught_at, history::Week& week);
 history::Week week_with_lost_index();
 
+// Outlasts the index, as Week.files.
+uint64_t hash_of_files(const history::Week& week);
+
 // Strikes what an offer teaches off the week's lost sources, before it is added. Returns whether that ends the damage.
 bool strike_off(const history::Week& offer, const pb::WeekDamage& damage, history::Week& week);
 
-// Blanks all but the parts that were lost after that generation.
-void keep_only(const pb::WeekDamage& damage, uint64_t taught_at, history::Week& week);
+// Blanks all of an offer but what the week has lost of its `lost` sources, which must be the same for each. Returns the
+// parts of the day that it has lost.
+history::DayParts keep_lost(const pb::WeekDamage& damage, const history::Week& week, history::Week& offer);
 
 // Adds what holds on any map: roads have other places there.
 void pass_on(const pb::WeekDamage& damage, pb::WeekDamage& heir);

@@ -86,7 +86,8 @@ Result<Week> decode_index(const map::Map& map, std::span<const uint8_t> bytes, c
   }
   week.note(sources);
   week.rest_on(stored.half_hours());
-  for (const auto& lost : index.lost()) week.lost.push_back({{lost.slot(), {lost.marks().begin(), lost.marks().end()}}, lost.taught_at()});
+  for (const auto& lost : index.lost())
+    week.lost.push_back({{lost.slot(), {lost.marks().begin(), lost.marks().end()}}, lost.taught_at()});
   if (stored.damage().generation() > index.damage_generation()) lose_sources(index.damage_generation(), week);
   return week;
 }
@@ -167,6 +168,7 @@ void save_week(const Week& week, pb::Week& stored, Blobs& blobs, history::DayPar
   };
   stored.set_index(add(encode_index(week, stored.damage())));
   stored.set_half_hours(week.half_hours());
+  stored.set_files(hash_of_files(week));
   stored.clear_roads();
   for (size_t blob = 0; blob * kRoadsInBlob < week.roads.size(); ++blob)
     stored.add_roads(add(pack_columns(kRoadsMagic, roads_in_blob(week.roads, blob))));

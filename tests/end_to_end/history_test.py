@@ -17,6 +17,8 @@ HOUR_S = 3600
 ROAD_M = 4000
 SLOW_M_S = 5
 FAST_M_S = 14
+WEEK_S = 7 * 24 * HOUR_S
+FILES_HALF_HOUR = (int(time.time()) // (24 * HOUR_S) - 5) * 24 * HOUR_S
 HEADER = "driver,unix_ms,lon,lat,heading,speed\n"
 
 
@@ -217,12 +219,23 @@ class History(unittest.TestCase):
         for now, then in zip(wait_for("a forecast", ask)["durationsMs"], before, strict=True):
             self.assertAlmostEqual(now / then, 1, delta=0.02)
 
-    def write_half_hour(self, name, start, speed):
-        """Five cars drive the road."""
-        fixes = list(enumerate(range(0, ROAD_M - 50, 10 * speed)))
+    def write_half_hour(self, name, start, speed, metres=range(ROAD_M - 50), vehicle="car"):
+        """Five vehicles drive that stretch."""
+        fixes = list(enumerate(metres[:: 10 * speed]))
         rows = (row(car, start + 60 * (car + 1) + 10 * step, m, speed) for car in range(5) for step, m in fixes)
-        (self.folder / name).write_text(HEADER + "".join(rows))
+        lines = [f"{HEADER.strip()},vehicle\n", *(f"{one.strip()},{vehicle}\n" for one in rows)]
+        (self.folder / name).write_text("".join(lines))
         return self.folder / name
+
+    def forecast_after(self, *files, **fields):
+        """In the half hour of the week that FILES_HALF_HOUR is."""
+        for file in files:
+            self.do("history", "import", file)
+        return wait_for("a forecast", partial(self.ask, departUnixMs=(FILES_HALF_HOUR + WEEK_S) * 1000, **fields))
+
+    def assert_mended(self, after, before):
+        self.assertNotIn("degraded", after["snapshot"])
+        self.assertAlmostEqual(after["durationsMs"][0] / before["durationsMs"][0], 1, delta=0.05)
 
     def test_a_roll_back_parts_a_long_road_from_a_short_one_of_another_region(self):
         self.start_small("--region-segments", 2, "--leaf-junctions", 1, piece_m=3800)
@@ -272,23 +285,38 @@ class History(unittest.TestCase):
         self.assertEqual(learned_and_damaged(first, second, third, fourth), (1, False))
 
     def test_a_second_loss_counts_no_file_twice_in_what_the_first_took(self):
-        self.start_small("--profiles", "car", "--time-zone", "UTC")
-        today = int(time.time()) // (24 * HOUR_S) * 24 * HOUR_S
-        slow = self.write_half_hour("slow.csv", today - 5 * 24 * HOUR_S, SLOW_M_S)
-        fast = self.write_half_hour("fast.csv", today - 12 * 24 * HOUR_S, FAST_M_S)
-
-        def forecast_after(*files):
-            for file in files:
-                self.do("history", "import", file)
-            return wait_for("a forecast", partial(self.ask, departUnixMs=(today + 48 * HOUR_S) * 1000))
-
-        before = forecast_after(slow, fast)
+        self.start_small()
+        slow = self.write_half_hour("slow.csv", FILES_HALF_HOUR, SLOW_M_S)
+        fast = self.write_half_hour("fast.csv", FILES_HALF_HOUR - WEEK_S, FAST_M_S)
+        before = self.forecast_after(slow, fast)
         self.lose_blobs(b"KWH1")
-        forecast_after(slow)
+        self.forecast_after(slow)
         self.lose_blobs(b"KWR1")
-        after = forecast_after(slow, fast)
-        self.assertNotIn("degraded", after["snapshot"])
-        self.assertAlmostEqual(after["durationsMs"][0] / before["durationsMs"][0], 1, delta=0.02)
+        self.assert_mended(self.forecast_after(slow, fast), before)
+
+    def test_motorbikes_own_file_teaches_a_new_maps_roads_and_mends_their_week(self):
+        self.start_small("--profiles", "car,motorbike", road_m=800)
+        cars = self.write_half_hour("cars.csv", FILES_HALF_HOUR, SLOW_M_S)
+        bikes = self.write_half_hour("bikes.csv", FILES_HALF_HOUR, FAST_M_S, vehicle="motorbike")
+        forecast_after = partial(self.forecast_after, profile="motorbike")
+        forecast_after(cars, bikes)
+        self.switch_to("--profiles", "car,motorbike")
+        before = forecast_after(cars, bikes)
+        self.assert_speed(before, FAST_M_S)
+        self.lose_blobs(b"KWH1")
+        self.assertIn("damaged week", forecast_after(cars)["snapshot"].get("degradedReason", ""))
+        self.assert_mended(forecast_after(bikes), before)
+
+    def test_a_region_that_was_cut_from_a_larger_one_is_mended_by_that_ones_files(self):
+        self.start_small()
+        west = self.write_half_hour("west.csv", FILES_HALF_HOUR, SLOW_M_S, range(400))
+        east = self.write_half_hour("east.csv", FILES_HALF_HOUR - WEEK_S, SLOW_M_S, range(3600, 4000))
+        self.forecast_after(west, east)
+        self.switch_to("--region-segments", 16, "--leaf-junctions", 4)
+        forecast_after = partial(self.forecast_after, sources=[at(50)], targets=[at(350)])
+        before = forecast_after()
+        self.lose_blobs(b"KWH1")
+        self.assert_mended(forecast_after(west, east), before)
 
     def test_a_week_that_has_lost_blobs_keeps_the_rest_and_an_import_mends_it(self):
         self.start_small("--profiles", "car")

@@ -289,6 +289,32 @@ TEST_F(MixedWeek, TheLossOfASidesBlobChangesNoForecast) {
   }
 }
 
+TEST_F(MixedWeek, ItsFilesMendItAndItsProbesSideAsTheyWere) {
+  const std::array files{typical(map_, kDriven, 1, 3, 1), always_slow(map_, kSlow)};
+  const pb::Week whole = imported(map_, {files[0], files[1]});
+  for (const bool loses_roads : {false, true}) {
+    pb::SealRequest request;
+    request.set_level(2);
+    pb::Week& week = *request.mutable_previous()->mutable_week() = whole;
+    for (const pb::Week& side : {whole, whole.probes()}) {
+      snapshot::cut_out(std::vector(side.hours().begin(), side.hours().end()), week);
+      if (loses_roads) snapshot::cut_out(std::array{side.roads(0)}, week);
+    }
+    for (Week mend : files) {
+      const Source source = mend.sources().front();
+      mend.lost.push_back({source});
+      mend.forget(source.slot);
+      mend.note(std::array{Source{kMendsSlot, source.marks}});
+      *request.add_offered_weeks() = stored(mend);
+    }
+    week = seal(map_, request).week;
+    EXPECT_FALSE(snapshot::is_damaged(week));
+    EXPECT_EQ(loaded(map_, week.probes()).hours, loaded(map_, whole.probes()).hours);
+    for (const int hour : {8, 14})
+      EXPECT_NEAR(pace_at(map_, week, kDriven, hour) / pace_at(map_, whole, kDriven, hour), 1, 0.07) << hour;
+  }
+}
+
 TEST_F(MixedWeek, ARoadThatIsNoLongerDrivenSkewsNoOther) {
   const pb::Week before = imported(map_, {typical(map_, kSlow, 5, 1, 0)});
   const float pace = pace_at(map_, lived(map_, before, kDriven, 1, 4 * kSlotsInWeek), kDriven, 14);

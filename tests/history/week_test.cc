@@ -8,7 +8,6 @@
 #include "snapshot/metric_recipe.h"
 #include "snapshot/overrides.h"
 #include "snapshot/places.h"
-#include "snapshot/week_damage.h"
 #include "support/town.h"
 #include "traffic/old_probes.h"
 #include "traffic/region_traffic.h"
@@ -303,7 +302,8 @@ TEST_P(WeekTest, NoProbeCountsTwiceButOtherProbesOfTheSameTimeCount) {
 TEST_P(WeekTest, NoFileCountsAgainAfterYearsOfOthers) {
   const auto offer_of = [this](Slot first, Slot count) {
     Week week;
-    for (Slot slot = first; slot < first + count; ++slot) week.learn(town_.map(), kRegion, {{slot, {7}}, {{0, {2}, 1}}});
+    for (Slot slot = first; slot < first + count; ++slot)
+      week.learn(town_.map(), kRegion, {{slot, {7}}, {{0, {2}, 1}}});
     pb::Week stored;
     snapshot::save_week(week, stored, store_);
     return stored;
@@ -430,30 +430,17 @@ TEST_P(WeekTest, AnImportOfOtherProbesLeavesAWeekDamaged) {
   }
 }
 
-TEST_P(WeekTest, AMendThatASecondLossOvertakesLeavesAWeekDamaged) {
-  const std::vector<traffic::Fix> fixes = cars(kMondayMs, 5, 5);
-  const pb::Week file = week_of(fixes);
-  seal(kNextMondayMs, {}, &file);
-  const auto mend_of = [&](const pb::WeekDamage& damage, uint64_t taught_at) {
-    Week week = value_or_fail(snapshot::load_week(town_.map(), kRegion, file, snapshot::source_of(store_)));
-    week.lost.push_back({week.sources().front(), damage.generation()});
-    week.forget(slot_at(kMondayMs));
-    week.note(std::array{Source{kMendsSlot, {static_cast<uint32_t>(damage.generation())}}});
-    snapshot::keep_only(damage, taught_at, week);
-    pb::Week stored;
-    snapshot::save_week(week, stored, store_);
-    return stored;
-  };
-  pb::Week& week = *manifest_.mutable_seals(0)->mutable_week();
-  snapshot::cut_out(std::array{week.hours(0)}, week);
-  const pb::WeekDamage first = week.damage();
-  snapshot::cut_out(std::array{week.roads(0)}, week);
-  const pb::Week late = mend_of(first, 0);
-  EXPECT_TRUE(snapshot::is_damaged(seal(kNextMondayMs, {}, &late).week));
-  const pb::Week rest = mend_of(week.damage(), first.generation());
-  EXPECT_FALSE(snapshot::is_damaged(seal(kNextMondayMs, {}, &rest).week));
-  EXPECT_EQ(week.hours(0), file.hours(0));
-  EXPECT_EQ(week.roads(0), file.roads(0));
+TEST_P(WeekTest, AfterALostIndexOnlyAllItsOwnFilesEndTheDamage) {
+  const std::array files{week_of(cars(kMondayMs, 5, 5)), week_of(cars(kMondayMs + kDayMs, 5, 5))};
+  for (const pb::Week& file : files) seal(kNextMondayMs, {}, &file);
+  store_.erase(manifest_.seals(0).week().index());
+  const pb::Week damaged = seal(kNextMondayMs).week;
+  EXPECT_TRUE(snapshot::is_damaged(seal(kNextMondayMs, {}, &files.back()).week));
+  EXPECT_FALSE(snapshot::is_damaged(seal(kNextMondayMs, {}, &files.front()).week));
+
+  *manifest_.mutable_seals(0)->mutable_week() = damaged;
+  const pb::Week other = week_of(cars(kMondayMs - kDayMs, 80, 10));
+  EXPECT_TRUE(snapshot::is_damaged(seal(kNextMondayMs, {}, &other).week));
 }
 
 TEST_P(WeekAtLevelTwo, AnUnreadableWeekDegradesDeparturesAndIsKeptUntilAnImport) {

@@ -49,11 +49,13 @@ Result<Sides> load_sides(const map::Map& map, RegionId region, const Stored& sto
   return sides;
 }
 
-Stored blobs_alone(const Stored& week) {
+Stored side_of(const Stored& week) {
   Stored side;
   side.set_index(week.index());
   *side.mutable_roads() = week.roads();
   *side.mutable_hours() = week.hours();
+  side.set_files(week.files());
+  if (week.has_damage()) *side.mutable_damage() = week.damage();
   return side;
 }
 
@@ -161,7 +163,6 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
   bool keeps_vendors = keeps_apart && !traffic::borrows_from_cars(map_.profile_of(region_));
   std::array<history::Carried, kSides> carried;
   Stored heir;
-  std::vector<history::LostSource> lost;
   int64_t used_from_unix_ms = INT64_MAX;
   const auto take = [&](const map::Map& map, RegionId region, const Stored& stored, const auto& add) -> Result<> {
     Result<Sides> known = load_sides(map, region, stored, blobs_);
@@ -186,20 +187,24 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
       const RegionId region{source.region()};
       visited.emplace_back(from, region);
       return take(from, region, source.week(), [&](const Week& known, const Week& probes, Side side) {
-        history::carry_week(from, region, known, probes, map_, region_, history::slot_at(request.unix_ms()), carried[side]);
+        history::carry_week(from, region, known, probes, map_, region_, history::slot_at(request.unix_ms()),
+                            carried[side]);
       });
     });
     if (!taken) return error_of(taken);
     const snapshot::pb::WeekDamage& damage = source.week().damage();
-    if (damage.half_hours_owed() == 0) continue;
     // Hours pass to another map with their roads.
-    if (!damage.roads().empty() && !request.may_leave_weeks())
+    if (damage.half_hours_owed() != 0 && !damage.roads().empty() && !request.may_leave_weeks())
       return error(Code::kDataLoss,
                    "it is damaged; import its history again first, or repeat the command with --force");
-    snapshot::pass_on(damage, *heir.mutable_damage());
-    const Result<Week> index =
-        snapshot::load_week_index(visited.back().first, source.week(), snapshot::source_of(blobs_));
-    if (index) std::ranges::copy(index->lost, std::back_inserter(lost));
+    const auto pass_on = [&](const Stored& from, Stored& to, Week& week) {
+      if (from.damage().half_hours_owed() == 0) return;
+      snapshot::pass_on(from.damage(), *to.mutable_damage());
+      const Result<Week> index = snapshot::load_week_index(visited.back().first, from, snapshot::source_of(blobs_));
+      if (index) std::ranges::copy(index->lost, std::back_inserter(week.lost));
+    };
+    pass_on(source.week(), heir, carried[kWhole].week);
+    if (keeps_apart) pass_on(source.week().probes(), *heir.mutable_probes(), carried[kProbes].week);
   }
   history::Echo way{map_, region_};
   if (!request.former_week().roads().empty()) {
@@ -224,7 +229,6 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
     history::mix_hours(map_, region_, of_probes.week, of_vendors.week, all.week);
   }
   WeekLoan::make_due(all.week);
-  all.week.lost = std::move(lost);
   save(all.week, heir, ~history::DayParts{});
   heir.set_used_from_unix_ms(used_from_unix_ms);
   return heir;
@@ -241,10 +245,10 @@ bool WeekKeeper::has_all(std::span<const store::BlobHash> hashes) const {
 void WeekKeeper::set_apart(const Week& week, Stored& stored) const {
   if (level_ < 2) return;
   if (!stored.has_vendors() && !traffic::borrows_from_cars(map_.profile_of(region_))) {
-    if (week.is_vendors_alone() && stored.probes().roads().empty()) *stored.mutable_vendors() = blobs_alone(stored);
+    if (week.is_vendors_alone() && stored.probes().roads().empty()) *stored.mutable_vendors() = side_of(stored);
     if (!stored.has_probes()) stored.mutable_vendors();
   }
-  if (!stored.has_probes()) *stored.mutable_probes() = week.has_probes() ? blobs_alone(stored) : Stored{};
+  if (!stored.has_probes()) *stored.mutable_probes() = week.has_probes() ? side_of(stored) : Stored{};
 }
 
 Result<> WeekKeeper::change(Stored& stored, history::DayParts parts, history::Slot kind, const Edit& add,
@@ -260,14 +264,13 @@ Result<> WeekKeeper::change(Stored& stored, history::DayParts parts, history::Sl
   auto& [week, probes, vendors] = *sides;
 
   const auto edit = [&](Week& side, Stored& apart, const Edit& apply) {
-    // Its index may be a copy of the whole week's.
-    side.lost.clear();
-    apply(side);
+    if (kind == history::kMendsSlot && !apart.has_damage()) return;
+    apply(side, apart);
     snapshot::save_week(side, apart, blobs_, parts);
   };
-  if (stored.has_probes() && is_of_probes) edit(probes, *stored.mutable_probes(), add);
-  if (stored.has_vendors() && (is_of_vendor || fade)) edit(vendors, *stored.mutable_vendors(), fade ? fade : add);
-  add(week);
+  if (stored.has_probes() && !is_of_vendor) edit(probes, *stored.mutable_probes(), add);
+  if (stored.has_vendors() && (!is_of_probes || fade)) edit(vendors, *stored.mutable_vendors(), fade ? fade : add);
+  add(week, stored);
   if (stored.has_vendors()) history::mix_hours(map_, region_, probes, vendors, week);
   WeekLoan::make_due(week);
   save(week, stored, parts);
@@ -283,10 +286,12 @@ Result<> WeekKeeper::learn(Stored& stored) {
 
   history::DayParts parts;
   for (const history::Lesson& lesson : lessons_) parts |= Week::parts_for(map_, lesson.source.slot);
-  const auto add = [this](Week& week) {
+  const auto add = [this](Week& week, Stored& side) {
     for (const history::Lesson& lesson : lessons_) week.learn(map_, region_, lesson);
+    const uint32_t owed = side.damage().half_hours_owed();
+    owe(owed - std::min<uint32_t>(owed, lessons_.size()), side);
   };
-  const auto fade = [this](Week& week) {
+  const auto fade = [this](Week& week, const Stored&) {
     for (const history::Lesson& lesson : lessons_) week.fade_for(map_, region_, lesson);
   };
   const bool is_first = stored.roads().empty();
@@ -294,8 +299,6 @@ Result<> WeekKeeper::learn(Stored& stored) {
     // The calendar may have been set back since the first lesson.
     const int64_t used_from_unix_ms = lessons_.front().source.slot * history::kSlotMs + kUnusedForMs;
     if (is_first || used_from_unix_ms < stored.used_from_unix_ms()) stored.set_used_from_unix_ms(used_from_unix_ms);
-    const uint32_t owed = stored.damage().half_hours_owed();
-    owe(owed - std::min<uint32_t>(owed, lessons_.size()), stored);
   });
 }
 
@@ -309,13 +312,15 @@ Result<> WeekKeeper::add_offered(const Stored& offered, Stored& stored) {
   if (!more) return error_of(more);
   if (more->sources().empty()) return error(Code::kInvalidArgument, "it does not say what it was learned from");
   const history::Slot kind = more->sources().back().slot;
-  const auto add = [&](Week& week) {
-    if (snapshot::strike_off(*more, next.damage(), week)) {
+  const auto add = [&](Week& week, Stored& side) {
+    Week missing = kind == history::kMendsSlot ? *more : Week{};
+    const history::DayParts lost = snapshot::keep_lost(side.damage(), week, missing);
+    if (snapshot::strike_off(*more, side.damage(), week)) {
       week.lost.clear();
-      next.clear_damage();
+      side.clear_damage();
     }
     if (kind == history::kMendsSlot) {
-      week.add(*more);
+      history::mend_week(map_, region_, *more, std::move(missing), lost, week);
     } else if (kind == history::kRepeatsSlot || kind == history::kVendorsRepeatsSlot) {
       history::join_week(map_, region_, *more, week);
     } else {
@@ -335,9 +340,13 @@ WeekLoan WeekKeeper::loan_due(const Request& request, const Stored& stored) cons
   for (const snapshot::pb::Lender& lender : request.lenders()) {
     if (const RegionId region{lender.region()}; map_.regions().contains(region)) loan.add(region, lender.seal());
   }
-  if (loan.empty() || loan.half_hours_owed() < stored.damage().half_hours_owed()) return loan;
+  if (loan.empty() || owed_with(loan, stored) < stored.damage().half_hours_owed()) return loan;
   const Result<Week> index = snapshot::load_week_index(map_, stored, snapshot::source_of(blobs_));
   return index && !loan.is_in(*index) ? loan : WeekLoan{};
+}
+
+uint32_t WeekKeeper::owed_with(const WeekLoan& loan, const Stored& stored) const {
+  return std::max(loan.half_hours_owed(), has_own_say() ? stored.probes().damage().half_hours_owed() : 0);
 }
 
 Result<> WeekKeeper::borrow(const WeekLoan& loan, Stored& stored) {
@@ -349,7 +358,7 @@ Result<> WeekKeeper::borrow(const WeekLoan& loan, Stored& stored) {
   if (!ridden) return error_of(ridden);
   const snapshot::BlobSource blobs = snapshot::source_of(blobs_);
   return loan.pay_into(*week, std::move(*ridden), map_, region_, twins_(), blobs).map([&](bool has_gained) {
-    owe(loan.half_hours_owed(), stored);
+    owe(owed_with(loan, stored), stored);
     save(*week, stored, ~history::DayParts{});
     if (has_gained) stored.clear_used_from_unix_ms();
   });

@@ -51,7 +51,7 @@ class WeekKeeper {
   void check_readable(snapshot::pb::Week& stored);
   // Applies `add` to those parts of the week, and to the side that its `kind` of source belongs to, if that is kept
   // apart. `fade` ages the vendors' side as `add` does the whole.
-  using Edit = std::function<void(history::Week&)>;
+  using Edit = std::function<void(history::Week&, snapshot::pb::Week&)>;
   Result<> change(snapshot::pb::Week& stored, history::DayParts parts, history::Slot kind, const Edit& add,
                   const Edit& fade = {});
   // Before probes and anything else are mixed in that week.
@@ -60,6 +60,7 @@ class WeekKeeper {
   Result<> add_offered(const snapshot::pb::Week& offered, snapshot::pb::Week& stored);
   // Empty unless that week is known to lack it.
   WeekLoan loan_due(const snapshot::pb::SealRequest& request, const snapshot::pb::Week& stored) const;
+  uint32_t owed_with(const WeekLoan& loan, const snapshot::pb::Week& stored) const;
   Result<> borrow(const WeekLoan& loan, snapshot::pb::Week& stored);
   Result<history::Week> load(const snapshot::pb::Week& stored) const;
   // Taxis' probes are among the cars'.
