@@ -37,7 +37,7 @@ A simulation's seed is no guard against a change of four bytes in a message, and
 - Any run at the real size with default settings, and the sizes of seals and checkpoints there.
 - Encrypting drivers' fixes, and the attempt at late, false and missed jams.
 - Expected failures for the open bugs that need load or a large map.
-- The day-ahead bias on the real cabs [grew](../docs/measurements.md#accuracy), which has not been traced. Jams were not scored again against SUMO.
+- Jams were not scored again against SUMO.
 
 ## Leads
 
@@ -47,7 +47,6 @@ These were seen once, or only read.
 - Seed 9 of the seeded test of ages failed on a draft of those fixes, and was not traced.
 - `Navigate` once called its own route on Malta `closed`.
 - Plain calls got a burst of 503 as a stopped store went on.
-- `Week::note` forgets sources beyond 20,000, even while it merges duplicates.
 - A "Total" row passes `probes push --dry-run` as a probe.
 - Some replies of 33 MB were cut short in an overload.
 - On saturated cores a promise check broke B14, L5, L6, O2 to O4, H1, H2, M3 and E6. It was not repeated on idle ones. Its rule for D2 may reject right answers.

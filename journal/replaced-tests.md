@@ -150,6 +150,9 @@ A first guess, that the counts were copied too late after a seal, changed nothin
 `release_0_9_test` demanded the same list of overrides after an upgrade. Since stored speed files are [fitted again](bugs/admin-old-speed-file-misses-taxis.md) at level 2, they cover
 more segments. The test now lets that one number grow, and compares all else as before.
 
+It also clipped times at 20 minutes, as the releases can answer a long trip under different slots. It now compares every pair for which both name the same slot, however long.
+Any other must take an hour under the new release, as only such a trip has its middle in a later slot. None was seen.
+
 ## Former owners in a count of owners
 
 `MapSwitch.AfterAPowerCutTheNextMapWaitsUntilTheServedOneIsFresh` counted 14 owners for 12 before its power cut, on 5 seeds of 40. A checkpoint that grew by four bytes
@@ -163,7 +166,7 @@ A model that wrote none of these changes read them, and ran nothing.
 | Test | Verdict |
 |---|---|
 | The power cut in a switch | The same assertions, but no region moves before the cut any more |
-| `BorrowedWeek` | As strict, with a new test at level 1. `WeekTest` now runs only at level 2 |
+| `BorrowedWeek` | As strict, with a new test at level 1. `WeekTest` runs at both levels, but for five tests of rules that level 1 lacks |
 | HAProxy's reload, and its cut-off node | As strict |
 | Its push to a frozen node | Stricter about the status, but health checks pass throughout |
 | Its slow reader | Narrower: it has one thread, and lacks 30 short calls |

@@ -13,7 +13,8 @@ A flow whose roads have learned nothing gets its former hours exactly.
 
 **Cost.** A roll-back carries each week three times in place of once. A road whose echo has lost over a tenth of its weight gets its former mean, without what the other map learned of the longer road that it was part of.
 
-The echo alone was not enough: an owner has only its own region's former week, and a road that was joined across a border came back 18% wrong. What is blended in across a border still counts as learned in a road that is
-over nine tenths of the joined one, and in the hours of a flow that has learned since.
+An echo of the region's own week was not enough: a road that was joined across a border came back 18% wrong, and with that rule still 46% if it was over nine tenths of the joined one.
+So the owner also fetches its neighbours' former weeks, and echoes those of their squares that can come back to it. That is `test_a_roll_back_parts_a_long_road_from_a_short_one_of_another_region`.
+Its time and memory were not measured on a large map.
 
 Taking the former week whole was rejected, as it drops all that was learned since the switch. So was topping it up by weight: a busy road's weight is at its cap, and would hide the same.

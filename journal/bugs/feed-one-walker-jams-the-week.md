@@ -20,4 +20,16 @@ Status: fixed. Found by a tester (a model).
 | A limit of 3, which leaves no room for stops | | 13.5, −1.1 | | 14.2, −5.6 |
 | **2.5, and at lights a wait of up to one leg** | 13.4, −0.6 | 13.5, −1.0 | 13.8, −4.2 | 14.3, −5.5 |
 
+That limit is the whole of the bias that 0.10.0 adds a day ahead. These are 22,371 fares of the last seven days:
+
+| | Asked the day before | With a tenth |
+|---|---|---|
+| 0.9.0 | | 13.6, −1.2 |
+| 0.10.0 without the limit | 13.5, −1.6 | 13.6, −1.2 |
+| **0.10.0** | 13.4, −3.3 | 13.8, −4.2 |
+| With an unseen stop of up to 15 s at every junction | | 13.6, −2.1 |
+| The same, only above 2 m/s and for legs of over 15 s | | 13.6, −2.9 |
+
+Neither of the last two was kept. On blocks of 50 m at 50 km/h, they would let one slow device with sparse fixes claim over six times the free-flow time.
+
 A lone trip still sets the mean of a square in which nobody else drove, within that limit. Stored weeks keep what they have learned.

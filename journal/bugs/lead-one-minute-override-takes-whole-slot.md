@@ -8,6 +8,6 @@ Status: fixed. Found by a tester (a model) while testing 0.9.0.
 
 **Fix.** A slot has the mean time of its minutes.
 
-**Tests.** `WeekTest.ASpeedCountsForItsShareOfASlotAndAClosureTakesItWhole`.
+**Tests.** `WeekAtLevelTwo.ASpeedCountsForItsShareOfASlotAndAClosureTakesItWhole`.
 
 **Cost.** The overrides' rows are read once or twice for each minute in which one starts or ends.

@@ -8,6 +8,6 @@ Status: fixed. Found by a tester (a model) while testing 0.9.0.
 
 **Fix.** From feature level 2 on, a slot is no faster than the fastest of free flow, its week and today's speed.
 
-**Tests.** `WeekTest.ARushThatStaysAwayMakesNoLaterSlotFasterThanFreeFlow`.
+**Tests.** `WeekAtLevelTwo.ARushThatStaysAwayMakesNoLaterSlotFasterThanFreeFlow`.
 
 **Cost.** None known. Accuracy on real trips was not measured again.

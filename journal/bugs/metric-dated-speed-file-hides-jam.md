@@ -8,4 +8,4 @@ Status: fixed, probably by 242f974e. Found by a tester (a model) while testing 0
 
 **Fix.** Slots [rank overrides as live speeds do](../layers.md).
 
-**Test.** `WeekTest.ASpeedFileHoldsWhileItLastsAndAJamFadesIntoIt`.
+**Test.** `WeekAtLevelTwo.ASpeedFileHoldsWhileItLastsAndAJamFadesIntoIt`.

@@ -152,6 +152,34 @@ void scale_hours(const FlowMeans& before, const FlowMeans& after, Week& week) {
   });
 }
 
+struct Ingredient {
+  const Week& week;
+  // What its hours are multiples of.
+  double pace = 0;
+  // What each of their minutes counts for.
+  double weight = 0;
+};
+
+// Gives the flow's hours in those parts of the day new paces, as multiples of `pace`. They keep their minutes.
+void mix_flow(const std::array<Ingredient, 2>& sides, FlowKey key, double pace, DayParts parts, Week& week) {
+  if (sides[0].pace == 0 || sides[1].pace == 0) return;
+  const std::array hours{hours_of(sides[0].week, key), hours_of(sides[1].week, key)};
+  const uint32_t flow = week.find_patch(key.patch_key) * Patch::kFlows + key.flow;
+  for_each_hour([&](Hour hour) {
+    double multiples = 0;
+    double weight = 0;
+    for (size_t side = 0; side < sides.size(); ++side) {
+      const HourMean mean = hours[side](hour);
+      multiples += mean.minutes() * mean.pace() * (sides[side].weight / sides[side].pace);
+      weight += mean.minutes() * sides[side].weight;
+    }
+    if (weight == 0 || !parts[hour.slot_of_day / kSlotsInPart]) return;
+    HourMean& mean = week.edit_mean(flow, hour);
+    const float minutes = std::exchange(mean, {}).minutes();
+    mean.add(static_cast<float>(pace * multiples / weight), minutes);
+  });
+}
+
 bool comes_near(const map::Map& from, const map::Segment& segment, const map::Map& to, RegionId region) {
   const map::Map& own = to.of(region);
   return std::ranges::any_of(from.points(segment.road), [&](Coordinate point) {
@@ -191,7 +219,7 @@ Mean restored(RoundTrip<Mean> trip) {
 }
 
 RoadMean restored(RoundTrip<RoadMean> trip) {
-  const auto mean_of = [&](float Going::*figure) {
+  const auto mean_of = [&](float Going::* figure) {
     return restored(trip.transform([=](RoadMean road) { return Mean{road.going().*figure, road.passages()}; }));
   };
   const Mean pace = mean_of(&Going::pace);
@@ -253,48 +281,33 @@ void mix_hours(const map::Map& map, RegionId region, const Week& one, const Week
   const FlowMeans of_one{map, region, one.roads, week};
   const FlowMeans of_other{map, region, other.roads, week};
   for_each_flow(week, [&](FlowKey key) {
-    const std::array sides{std::pair{hours_of(one, key), of_one.of(key).pace()},
-                           std::pair{hours_of(other, key), of_other.of(key).pace()}};
-    if (std::ranges::any_of(sides, [](const auto& side) { return side.second == 0; })) return;
-    const uint32_t flow = week.find_patch(key.patch_key) * Patch::kFlows + key.flow;
-    const double joint_pace = all.of(key).pace();
-    for_each_hour([&](Hour hour) {
-      double multiples = 0;
-      double weight = 0;
-      for (const auto& [hours, pace] : sides) {
-        const HourMean mean = hours(hour);
-        multiples += mean.minutes() * mean.pace();
-        weight += mean.minutes() * pace;
-      }
-      if (weight == 0) return;
-      HourMean& mean = week.edit_mean(flow, hour);
-      const float minutes = std::exchange(mean, {}).minutes();
-      mean.add(static_cast<float>(joint_pace * multiples / weight), minutes);
-    });
+    const auto side = [key](const Week& from, const FlowMeans& means) {
+      return Ingredient{from, means.of(key).pace(), means.of(key).pace()};
+    };
+    mix_flow({side(one, of_one), side(other, of_other)}, key, all.of(key).pace(), ~DayParts{}, week);
   });
 }
 
-void mend_week(const map::Map& map, RegionId region, const Week& taught, Week missing, DayParts lost, Week& week) {
-  Week joined = week;
-  if (!joined.add(missing)) return;
-  const FlowMeans all{map, region, joined};
-  const auto scale = [&](std::span<const RoadMean> driven, Week& side) {
-    const FlowMeans own{map, region, driven, joined};
-    for_each_flow(side, [&](FlowKey key) {
-      if (own.of(key).pace() == 0) return;
-      const auto factor = static_cast<float>(all.of(key).pace() / own.of(key).pace());
-      const uint32_t flow = side.find_patch(key.patch_key) * Patch::kFlows + key.flow;
-      for_each_hour([&](Hour hour) {
-        const HourMean before = side.mean(flow, hour);
-        if (before.minutes_code == 0 || !lost[hour.slot_of_day / kSlotsInPart]) return;
-        // Slower roads weigh more, as in mix_hours.
-        (side.edit_mean(flow, hour) = {}).add(before.pace() * factor, before.minutes() / factor);
-      });
-    });
-  };
-  scale(taught.roads, missing);
-  scale(week.roads, week);
-  week.add(missing);
+void mend_week(const map::Map& map, RegionId region, const Week& taught, const Week& missing, DayParts lost,
+               Week& week) {
+  const Week own = week;
+  if (!week.add(missing)) return;
+  const FlowMeans all{map, region, week};
+  const FlowMeans of_own{map, region, own.roads, week};
+  const FlowMeans of_taught{map, region, taught.roads, week};
+  std::vector<RoadMean> others = week.roads;
+  for (size_t index = 0; index < taught.roads.size(); ++index)
+    others[index].passages_64ths -= std::min(others[index].passages_64ths, taught.roads[index].passages_64ths);
+  const FlowMeans of_others{map, region, others, week};
+  for_each_flow(week, [&](FlowKey key) {
+    const double own_pace = of_own.of(key).pace();
+    const double taught_pace = of_taught.of(key).pace();
+    const double others_pace = of_others.of(key).pace();
+    // Its hours so far are of the other files, though they are scaled to all the roads that it has.
+    mix_flow(
+        {Ingredient{own, own_pace, others_pace == 0 ? taught_pace : others_pace}, {missing, taught_pace, taught_pace}},
+        key, all.of(key).pace(), lost, week);
+  });
 }
 
 void take_week(const map::Map& map, RegionId region, Week other, Week::Taking taking, Week& week) {

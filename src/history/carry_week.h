@@ -16,7 +16,8 @@ void add_week(const map::Map& map, RegionId region, const Week& more, Week& week
 void mix_hours(const map::Map& map, RegionId region, const Week& one, const Week& other, Week& week);
 
 // Gives back `missing`, which is what the week has lost of `taught`, at the scale that `add_week` gave it.
-void mend_week(const map::Map& map, RegionId region, const Week& taught, Week missing, DayParts lost, Week& week);
+void mend_week(const map::Map& map, RegionId region, const Week& taught, const Week& missing, DayParts lost,
+               Week& week);
 
 // As Week::take, with each road's pace kept though its flow gains roads.
 void take_week(const map::Map& map, RegionId region, Week other, Week::Taking taking, Week& week);

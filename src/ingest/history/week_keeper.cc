@@ -320,7 +320,7 @@ Result<> WeekKeeper::add_offered(const Stored& offered, Stored& stored) {
       side.clear_damage();
     }
     if (kind == history::kMendsSlot) {
-      history::mend_week(map_, region_, *more, std::move(missing), lost, week);
+      history::mend_week(map_, region_, *more, missing, lost, week);
     } else if (kind == history::kRepeatsSlot || kind == history::kVendorsRepeatsSlot) {
       history::join_week(map_, region_, *more, week);
     } else {
