@@ -433,8 +433,9 @@ Week Echo::receive() const {
   return std::move(back.week);
 }
 
-void restore_week(const map::Map& map, RegionId region, const Week& former, Carried& carried) {
+void restore_week(const map::Map& map, RegionId region, Week former, Carried& carried) {
   Week& week = carried.week;
+  former.roads.resize(std::max(former.roads.size(), week.roads.size()));
   // These hours were not shifted on the way out, and below feature level 2 cannot be told from what probes have added.
   if (former.is_vendors_alone()) {
     const FlowMeans former_means{map, region, former};

@@ -69,8 +69,8 @@ class Echo {
   std::set<uint32_t> reach_;
 };
 
-// Undoes what the way to another map and back has dropped or blended: the week becomes `former`, which has roads, with
+// Undoes what the way to another map and back has dropped or blended: the week becomes `former`, with
 // what was learned there.
-void restore_week(const map::Map& map, RegionId region, const Week& former, Carried& carried);
+void restore_week(const map::Map& map, RegionId region, Week former, Carried& carried);
 
 }  // namespace kestrel::history

@@ -160,7 +160,14 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
   const auto has_probes_apart = [](const auto& source) { return source.week().has_probes(); };
   const bool keeps_apart =
       request.former_week().has_probes() || std::ranges::any_of(request.inheritance().sources(), has_probes_apart);
-  bool keeps_vendors = keeps_apart && !traffic::borrows_from_cars(map_.profile_of(region_));
+  const auto has_probes = [](const Stored& week) {
+    return !(week.has_probes() ? week.probes() : week).roads().empty();
+  };
+  // A week of vendors alone is set apart when the first probes come.
+  const bool is_mixed =
+      has_probes(request.former_week()) ||
+      std::ranges::any_of(request.inheritance().sources(), has_probes, &snapshot::pb::Inheritance::Source::week);
+  bool keeps_vendors = keeps_apart && is_mixed && !traffic::borrows_from_cars(map_.profile_of(region_));
   std::array<history::Carried, kSides> carried;
   Stored heir;
   int64_t used_from_unix_ms = INT64_MAX;
@@ -171,7 +178,6 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
     if (!known) spdlog::error("region {} leaves a week behind, as ordered: {}", region_, known.error().message);
     if (!known || (*known)[kWhole].roads.empty()) return {};
     auto& [whole, apart, vendors] = *known;
-    for (Week& side : *known) side.roads.resize(whole.roads.size());
     const Week& probes = stored.has_probes() || whole.is_vendors_alone() ? apart : whole;
     add(whole, probes, kWhole);
     if (keeps_apart) add(probes, probes, kProbes);
