@@ -19,8 +19,12 @@ No answer may lack a closure, also if the command or a node dies half way. These
 | Write the backup into each node's store as the cluster is made | A new stored record, which rebuilding a disk and changing members must carry |
 | **Mark the cluster's id, and make no snapshot until the leader has been given the backup** | Built. The id is already durable and on every node. Ids had always been odd |
 
-The nodes keep the backup in memory only, and the command sends it again until a snapshot is committed. The leader stores the blobs at each attempt, so none can be
-trimmed first.
+The nodes store the blobs as they arrive, and trim none before the first snapshot. They keep the rest in memory only, so the command sends the file again to a node that restarts.
+
+## An interrupted restore
+
+Once the leader has the whole file, it goes on without the command. Before that, the missing part is only in the operator's folder, and may hold a closure.
+A cluster that went on would answer through it, so none can until the command is run again.
 
 ## Ids
 

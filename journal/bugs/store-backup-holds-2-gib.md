@@ -1,13 +1,16 @@
-# A backup holds only 2 GiB
+# A backup held only 2 GiB
 
-Status: open. Found by a developer (a model) in the code.
+Status: fixed. Found by a developer (a model) in the code.
 
-**Seen.** Encoding 2 GiB of blobs fails with "the overrides and the history are too large for a backup, which holds 2 GiB". `kestrel backup` encodes
-before it replaces the last backup, so that one stays whole.
+**Seen.** Encoding 2 GiB of blobs failed with "the overrides and the history are too large for a backup, which holds 2 GiB".
 
-**Cause.** The file `state` is one protobuf message.
+**Cause.** The file `state` was one protobuf message. A restore also had each node hold it whole, and decode it within one call of 10 s. The leader then had
+60 s to store every blob, before the first were trimmed as unnamed.
 
-**Fix.** Not tried. The same bytes could be written and read a blob at a time. But a restore also has each node hold the whole file, and decode it
-within one call of 10 s. Lifting only the first limit could give backups that succeed and cannot be restored.
+**Fix.** The format stays, but is written and read a field at a time. A node stores blobs as they arrive, and takes no more while 64 MiB wait. A restored cluster
+trims no blob before its first snapshot. `init --from` goes on where a node has got to, and its timeout starts again whenever one gets further.
 
-**Test.** `Backup.OfOver2GiBIsWholeOrSaysWhyNot` checks the error, and is the expected failure.
+**Tests.** `Backup.*` in `backup_test.cc`, `DiskStory.ABackupsBlobsStayUntilTheFirstSnapshotHoweverLateThatIs`, and `FromItsBackup` for a backup of 0.9.0.
+No learned week of that size has been backed up.
+
+**Cost.** Each ingest node stores the blobs on a majority, and not only the leader. A backup also has the blobs that were replaced while it was made.

@@ -25,15 +25,42 @@ struct Options {
   bool json = false;
 };
 
-using Blobs = std::map<uint64_t, std::string>;
+// The file `state`, while it is written.
+class StateDraft {
+ public:
+  explicit StateDraft(const std::filesystem::path& folder) : draft_(folder / kStateFile) { write(writer_.head()); }
 
-// Adds to `got`, which spares the next try all but what has changed.
-Result<pb::Backup> fetch(const net::LoopThread& caller, const std::string& url, Blobs& got) {
+  const std::set<uint64_t>& blobs() const { return blobs_; }
+
+  void add(uint64_t hash, std::string blob) {
+    write(writer_.add_blob(hash, std::move(blob)));
+    blobs_.insert(hash);
+  }
+
+  void finish(const pb::Backup& backup) {
+    write(writer_.add(backup));
+    out_.seekp(0);
+    write(writer_.head());
+    draft_.put_in_place(DraftFile::kSynced);
+  }
+
+ private:
+  void write(std::string_view bytes) {
+    if (!(out_ << bytes << std::flush)) draft_.fail_to_write();
+  }
+
+  const DraftFile draft_;
+  std::ofstream out_{draft_.path(), std::ios::binary};
+  snapshot::BackupWriter writer_;
+  std::set<uint64_t> blobs_;
+};
+
+// Adds its blobs to `state`, which spares the next try all but what has changed.
+Result<pb::Backup> fetch(const net::LoopThread& caller, const std::string& url, StateDraft& state) {
   Result<pb::Backup> backup = call_any(caller, url, snapshot::kTakeBackup, {}, kCallTimeout);
   if (!backup) return backup;
-  const std::set<uint64_t> named = snapshot::blobs_named_by(*backup);
   std::vector<uint64_t> lacking;
-  std::ranges::copy_if(named, std::back_inserter(lacking), [&](uint64_t hash) { return !got.contains(hash); });
+  std::ranges::set_difference(snapshot::blobs_named_by(*backup), state.blobs(), std::back_inserter(lacking));
   for (size_t next = 0, bundle = 1; next < lacking.size();) {
     pb::GetBlobRequest request;
     request.set_hash(lacking[next]);
@@ -44,26 +71,24 @@ Result<pb::Backup> fetch(const net::LoopThread& caller, const std::string& url, 
       return error(Code::kAborted, "an override or a week has been replaced");
     if (!blobs && blobs.error().code == Code::kDataLoss) return error(Code::kAborted, "{}", blobs.error().message);
     if (!blobs) return error_of(blobs);
-    for (std::string& blob : *blobs) got[lacking[next++]] = std::move(blob);
+    for (std::string& blob : *blobs) state.add(lacking[next++], std::move(blob));
     // The node fetches all of a bundle, though few of a week's blobs fit in its reply.
     bundle = std::min(2 * blobs->size(), snapshot::kMostBlobsInBundle);
   }
-  for (const uint64_t hash : named) (*backup->mutable_blobs())[hash] = std::move(got[hash]);
   return backup;
 }
 
 // The timeout starts again whenever it gets further.
-pb::Backup fetch_from_any(const Options& options) {
+pb::Backup fetch_from_any(const Options& options, StateDraft& state) {
   const net::LoopThread caller{"backup", options.cluster.credentials.read()};
-  Blobs got;
   for (Instant progressed = BootClock::now();;) {
-    const size_t had = got.size();
+    const size_t had = state.blobs().size();
     Result<pb::Backup> backup;
     for (const std::string& url : options.cluster.urls) {
-      backup = fetch(caller, url, got);
+      backup = fetch(caller, url, state);
       if (backup || !is_transient(backup.error().code)) return value_or_fail(std::move(backup));
     }
-    if (got.size() > had) progressed = BootClock::now();
+    if (state.blobs().size() > had) progressed = BootClock::now();
     if (BootClock::now() > progressed + from_seconds(options.timeout_s)) throw Failure{backup.error()};
     std::this_thread::sleep_for(500ms);
   }
@@ -74,17 +99,15 @@ int back_up(const Options& options) {
   std::filesystem::create_directories(options.out, problem);
   if (problem) fail(Code::kInvalidArgument, "cannot make the folder {}: {}", options.out.string(), problem.message());
   DraftFile::remove_abandoned(options.out);
-  const pb::Backup backup = fetch_from_any(options);
+  StateDraft state{options.out};
+  const pb::Backup backup = fetch_from_any(options, state);
 
   // The map comes first, so that the folder holds a whole backup at every moment.
   const std::filesystem::path map_file = options.out / (backup.map() + ".map");
   if (!std::filesystem::exists(map_file)) value_or_fail(ClusterMaps{{}, options.cluster}.copy(backup.map(), map_file));
   if (map::Map::open(map_file).id() != backup.map())
     fail(Code::kFailedPrecondition, "{} holds another map; delete it", map_file.string());
-  const DraftFile draft{options.out / kStateFile};
-  if (!(std::ofstream{draft.path(), std::ios::binary} << snapshot::encode_backup(backup) << std::flush))
-    draft.fail_to_write();
-  draft.put_in_place(DraftFile::kSynced);
+  state.finish(backup);
 
   const auto overrides = std::ranges::count_if(backup.overrides().overrides(), snapshot::is_active);
   if (options.json) {

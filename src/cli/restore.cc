@@ -1,6 +1,6 @@
 #include "cli/restore.h"
 
-#include <fstream>
+#include <map>
 #include <thread>
 
 namespace kestrel::cli {
@@ -14,14 +14,13 @@ constexpr Duration kCallTimeout = 10s;
 }  // namespace
 
 Restore::Restore(const std::filesystem::path& folder, std::vector<std::string> ingest_urls, Duration timeout)
-    : urls_(std::move(ingest_urls)), timeout_(timeout) {
-  std::ifstream in{folder / kStateFile, std::ios::binary};
-  if (!in || !std::filesystem::is_regular_file(folder / kStateFile)) {
-    fail(Code::kInvalidArgument, "cannot read {}; give a folder that `kestrel backup` has written",
-         (folder / kStateFile).string());
-  }
-  state_.assign(std::istreambuf_iterator<char>{in}, {});
-  const Result<pb::Backup> backup = snapshot::decode_backup(state_);
+    : urls_(std::move(ingest_urls)), timeout_(timeout), file_(folder / kStateFile), state_(file_, std::ios::binary) {
+  if (!state_ || !std::filesystem::is_regular_file(file_))
+    fail(Code::kInvalidArgument, "cannot read {}; give a folder that `kestrel backup` has written", file_.string());
+  snapshot::BackupReader reader;
+  for (pb::RestoreRequest next; !next.is_last(); reader.read(next.part())) next = part_at(reader.bytes_read());
+  hash_ = reader.hash();
+  const Result<pb::Backup> backup = reader.finish();
   if (!backup) fail(backup.error().code, "{}: {}", folder.string(), backup.error().message);
   map_id_ = backup->map();
 }
@@ -29,36 +28,46 @@ Restore::Restore(const std::filesystem::path& folder, std::vector<std::string> i
 bool Restore::await_nodes(const net::LoopThread& caller) const {
   const Instant began = BootClock::now();
   for (const std::string& url : urls_) {
-    Result<pb::RestoreReply> reply = send(caller, url, {});
-    for (; !reply; reply = send(caller, url, {})) pause_after(url, reply.error(), began);
+    Result<pb::RestoreReply> reply = call(caller, url);
+    for (; !reply; reply = call(caller, url)) pause_after(url, reply.error(), began);
     if (reply->has_begun()) return false;
   }
   return true;
 }
 
 void Restore::finish(const net::LoopThread& caller) const {
-  for (const Instant began = BootClock::now();;) {
+  std::map<std::string, uint64_t> last_progress;
+  for (Instant progressed = BootClock::now();;) {
     for (const std::string& url : urls_) {
-      Result<pb::RestoreReply> reply = send(caller, url, {});
-      if (reply && !reply->has_backup() && !reply->has_begun()) reply = send(caller, url, state_);
-      if (reply && reply->has_begun()) return;
-      pause_after(url, reply ? Error{Code::kUnavailable, "it has no snapshot yet"} : reply.error(), began);
+      Result<pb::RestoreReply> reply = call(caller, url);
+      for (uint64_t offset = reply ? reply->bytes_received() : 0; reply; offset += kPartBytes) {
+        if (reply->has_begun()) return;
+        const uint64_t progress = reply->bytes_received() + reply->blobs_stored();
+        if (std::exchange(last_progress[url], progress) < progress) progressed = BootClock::now();
+        if (reply->has_backup()) break;
+        reply = call(caller, url, part_at(offset));
+      }
+      pause_after(url, reply ? Error{Code::kUnavailable, "it has no snapshot yet"} : reply.error(), progressed);
     }
   }
 }
 
-Result<pb::RestoreReply> Restore::send(const net::LoopThread& caller, const std::string& url,
-                                       std::string_view state) const {
-  pb::RestoreRequest request;
+Result<pb::RestoreReply> Restore::call(const net::LoopThread& caller, const std::string& url,
+                                       pb::RestoreRequest request) const {
   request.set_map(map_id_);
-  for (size_t offset = 0;; offset += kPartBytes) {
-    const bool is_last = offset + kPartBytes >= state.size();
-    request.set_offset(offset);
-    request.set_part(std::string{state.substr(offset, kPartBytes)});
-    request.set_is_last(is_last && !state.empty());
-    Result<pb::RestoreReply> reply = caller.call(url, snapshot::kRestore, request, kCallTimeout);
-    if (!reply || is_last) return reply;
-  }
+  return caller.call(url, snapshot::kRestore, request, kCallTimeout);
+}
+
+pb::RestoreRequest Restore::part_at(uint64_t offset) const {
+  pb::RestoreRequest request;
+  request.set_offset(offset);
+  std::string& part = *request.mutable_part();
+  part.resize(kPartBytes);
+  state_.clear();
+  part.resize(state_.seekg(static_cast<std::streamoff>(offset)).read(part.data(), kPartBytes).gcount());
+  request.set_is_last(state_.peek() == EOF);
+  if (state_.bad()) fail(Code::kDataLoss, "cannot read all of {}", file_.string());
+  return request;
 }
 
 void Restore::pause_after(const std::string& url, const Error& hindrance, Instant began) const {

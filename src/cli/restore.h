@@ -2,8 +2,8 @@
 #pragma once
 
 #include <filesystem>
+#include <fstream>
 
-#include "base/hash.h"
 #include "net/loop_thread.h"
 #include "snapshot/backup.h"
 
@@ -17,20 +17,24 @@ class Restore {
  public:
   Restore(const std::filesystem::path& folder, std::vector<std::string> ingest_urls, Duration timeout);
 
-  uint64_t hash() const { return hash64(state_); }
+  uint64_t hash() const { return hash_; }
   // Waits until every node is up and has the backup's map. False if they have a cluster that has made a snapshot.
   bool await_nodes(const net::LoopThread& caller) const;
-  // Gives the nodes the backup, and waits for the first snapshot.
+  // Gives the nodes the backup, and waits for the first snapshot. The timeout starts again whenever one gets further.
   void finish(const net::LoopThread& caller) const;
 
  private:
-  Result<snapshot::pb::RestoreReply> send(const net::LoopThread& caller, const std::string& url,
-                                          std::string_view state) const;
+  Result<snapshot::pb::RestoreReply> call(const net::LoopThread& caller, const std::string& url,
+                                          snapshot::pb::RestoreRequest request = {}) const;
+  snapshot::pb::RestoreRequest part_at(uint64_t offset) const;
   void pause_after(const std::string& url, const Error& hindrance, Instant began) const;
 
   const std::vector<std::string> urls_;
   const Duration timeout_;
-  std::string state_;
+  const std::filesystem::path file_;
+  // It stays open, as a newer backup may take its name.
+  mutable std::ifstream state_;
+  uint64_t hash_ = 0;
   std::string map_id_;
 };
 

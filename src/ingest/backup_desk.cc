@@ -12,6 +12,8 @@ namespace pb = snapshot::pb;
 
 constexpr Duration kSnapshotPatience = 20s;
 constexpr Duration kPollPeriod = 50ms;
+constexpr Duration kRetryPause = 250ms;
+constexpr uint64_t kMostUnstoredBytes = uint64_t{64} << 20;
 // The old cluster went on after the backup. Its clocks may have been ahead, and a salvage skips 17 minutes of ids.
 constexpr SnapshotId kLaterIds = SnapshotId{to_ms(20min)} << snapshot::kPublisherBits;
 
@@ -58,7 +60,7 @@ net::Task<Result<pb::Backup>> BackupDesk::take() {
 Result<pb::RestoreReply> BackupDesk::receive(const pb::RestoreRequest& request) {
   pb::RestoreReply reply;
   if (bulletin_.newest()) {
-    backup_.reset();
+    arrival_.reset();
     reply.set_has_begun(true);
     return reply;
   }
@@ -66,30 +68,66 @@ Result<pb::RestoreReply> BackupDesk::receive(const pb::RestoreRequest& request) 
     return error(Code::kFailedPrecondition,
                  "it has map {}; start the nodes with empty folders and with the backup's {}.map", own, request.map());
   }
-  if (!request.part().empty()) {
-    if (store::origin_of(replica_.status()->cluster) != store::Origin::kBackup)
-      return error(Code::kFailedPrecondition, "its cluster was made with no backup; empty the nodes' folders first");
-    if (request.offset() > arriving_.size()) return error(Code::kAborted, "it has restarted during the restore");
-    arriving_.replace(request.offset(), std::string::npos, request.part());
+  if (const uint64_t cluster = replica_.status()->cluster; !arrival_ || arrival_->cluster != cluster) {
+    arrival_ = std::make_shared<Arrival>();
+    arrival_->cluster = cluster;
   }
-  if (request.is_last()) {
-    Result<pb::Backup> backup = snapshot::decode_backup(std::exchange(arriving_, {}));
-    if (!backup) return error_of(backup);
-    backup_ = std::make_shared<const pb::Backup>(std::move(*backup));
+  if (!arrival_->storing)
+    return error(Code::kUnavailable, "it cannot store the backup: {}", arrival_->storing.error().message);
+  if (!request.part().empty() && !arrival_->whole) {
+    if (const Result<> taken = take_part(request); !taken) return error_of(taken);
   }
-  reply.set_has_backup(backup_ != nullptr);
+  reply.set_has_backup(arrival_->whole.has_value());
+  reply.set_bytes_received(arrival_->reader.bytes_read());
+  reply.set_blobs_stored(arrival_->blobs_stored);
   return reply;
 }
 
-net::Task<Result<>> BackupDesk::restore_into(pb::Manifest& manifest) {
-  if (store::origin_of(replica_.status()->cluster) != store::Origin::kBackup || !is_first(manifest))
-    co_return Result<>{};
-  const std::shared_ptr<const pb::Backup> backup = backup_;
-  if (!backup) co_return error(Code::kUnavailable, "the restore is unfinished; run `kestrel init --from` again");
-  for (const auto& [hash, blob] : backup->blobs()) {
-    const Result<store::BlobHash> stored = co_await store_.put_blob(blob);
-    if (!stored) co_return error_of(stored);
+Result<> BackupDesk::take_part(const pb::RestoreRequest& request) {
+  Arrival& arrival = *arrival_;
+  if (store::origin_of(arrival.cluster) != store::Origin::kBackup)
+    return error(Code::kFailedPrecondition, "its cluster was made with no backup; empty the nodes' folders first");
+  const uint64_t received = arrival.reader.bytes_read();
+  if (request.offset() > received) return error(Code::kAborted, "it has restarted during the restore");
+  if (request.offset() + request.part().size() <= received) return {};
+  if (arrival.unstored_bytes > kMostUnstoredBytes) return error(Code::kUnavailable, "it is still storing the backup");
+
+  const bool was_idle = arrival.unstored.empty();
+  for (std::string& blob : arrival.reader.read(std::string_view{request.part()}.substr(received - request.offset())))
+    arrival.unstored_bytes += arrival.unstored.emplace_back(std::move(blob)).size();
+  if (was_idle && !arrival.unstored.empty()) scope_.spawn(store_blobs(arrival_));
+  if (!request.is_last()) return {};
+  Result<pb::Backup> backup = arrival.reader.finish();
+  if (!backup) {
+    arrival_.reset();
+    return error_of(backup);
   }
+  arrival.whole = std::move(*backup);
+  return {};
+}
+
+net::Task<> BackupDesk::store_blobs(std::shared_ptr<Arrival> arrival) {
+  while (arrival == arrival_ && !arrival->unstored.empty() && !bulletin_.newest()) {
+    const Result<store::BlobHash> stored = co_await store_.put_blob(arrival->unstored.front());
+    arrival->storing = stored.map([](store::BlobHash) {});
+    if (!stored) {
+      co_await scope_.sleep(kRetryPause);
+      continue;
+    }
+    arrival->unstored_bytes -= arrival->unstored.front().size();
+    arrival->unstored.pop_front();
+    ++arrival->blobs_stored;
+  }
+  if (bulletin_.newest()) arrival_.reset();
+}
+
+Result<> BackupDesk::restore_into(pb::Manifest& manifest) const {
+  const uint64_t cluster = replica_.status()->cluster;
+  if (store::origin_of(cluster) != store::Origin::kBackup || !is_first(manifest)) return {};
+  if (!arrival_ || arrival_->cluster != cluster || !arrival_->whole)
+    return error(Code::kUnavailable, "the restore is unfinished; run `kestrel init --from` again if it has ended");
+  if (!arrival_->unstored.empty()) return error(Code::kUnavailable, "the backup is still being stored");
+  const std::optional<pb::Backup>& backup = arrival_->whole;
   pb::OverrideTable table = backup->overrides();
   *table.mutable_coverage() = manifest.overrides().coverage();
   if (const auto now = calendar_.bounds()) snapshot::expire_overrides(table, now->earliest_ms);
@@ -100,7 +138,7 @@ net::Task<Result<>> BackupDesk::restore_into(pb::Manifest& manifest) {
   }
   const size_t publisher = snapshot::publisher_of(manifest.id());
   manifest.set_id(snapshot::next_id(std::max(manifest.id(), backup->snapshot()), 0, publisher) + kLaterIds);
-  co_return Result<>{};
+  return {};
 }
 
 }  // namespace kestrel::ingest

@@ -100,7 +100,7 @@ snapshot::Switcher::Hooks Pipeline::switcher_hooks() {
 }
 
 net::Task<Result<>> Pipeline::complete(snapshot::pb::Manifest& manifest) {
-  const Result<> restored = co_await backups_.restore_into(manifest);
+  const Result<> restored = backups_.restore_into(manifest);
   if (!restored) co_return restored;
   history_.drop_lapsed_offers(manifest);
   switcher_.enrol(manifest);

@@ -1,6 +1,8 @@
 #include "snapshot/backup.h"
 
-#include "base/hash.h"
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
+
 #include "snapshot/forecast.h"
 #include "snapshot/overrides.h"
 
@@ -9,8 +11,15 @@ namespace {
 
 constexpr std::string_view kMagic = "KBK1";
 constexpr size_t kHeadBytes = kMagic.size() + 16;
+// Far more than a blob has. It bounds what a damaged length can take.
+constexpr size_t kMostFieldBytes = size_t{512} << 20;
 
-std::string head_for(std::string_view body) { return fmt::format("{}{:016x}", kMagic, hash64(body)); }
+// 0 unless the bytes start with a whole field.
+size_t length_of_first_field(std::string_view bytes) {
+  google::protobuf::io::CodedInputStream in{reinterpret_cast<const uint8_t*>(bytes.data()),
+                                            static_cast<int>(std::min(bytes.size(), kMostFieldBytes))};
+  return google::protobuf::internal::WireFormatLite::SkipField(&in, in.ReadTag()) ? in.CurrentPosition() : 0;
+}
 
 }  // namespace
 
@@ -41,20 +50,54 @@ std::set<uint64_t> blobs_named_by(const pb::Backup& backup) {
   return hashes;
 }
 
-std::string encode_backup(const pb::Backup& backup) {
-  const std::string body = backup.SerializeAsString();
-  if (body.empty())
-    fail(Code::kOutOfRange, "the overrides and the history are too large for a backup, which holds 2 GiB");
-  return head_for(body) + body;
+BackupHead::BackupHead() { KESTREL_CHECK(XXH3_64bits_reset(state_.get()) == XXH_OK); }
+
+void BackupHead::add(std::string_view rest) { XXH3_64bits_update(state_.get(), rest.data(), rest.size()); }
+
+uint64_t BackupHead::hash() const { return XXH3_64bits_digest(state_.get()); }
+
+std::string BackupHead::bytes() const { return fmt::format("{}{:016x}", kMagic, hash()); }
+
+std::string BackupWriter::add_blob(uint64_t hash, std::string blob) {
+  pb::Backup field;
+  (*field.mutable_blobs())[hash] = std::move(blob);
+  return add(field);
 }
 
-Result<pb::Backup> decode_backup(std::string_view bytes) {
-  if (!bytes.starts_with(kMagic)) return error(Code::kInvalidArgument, "it is no backup that this release can read");
-  const std::string_view body = bytes.substr(std::min(kHeadBytes, bytes.size()));
-  pb::Backup backup;
-  if (!bytes.starts_with(head_for(body)) || !backup.ParseFromArray(body.data(), static_cast<int>(body.size())))
+std::string BackupWriter::add(const pb::Backup& fields) {
+  std::string piece = fields.SerializeAsString();
+  head_.add(piece);
+  return piece;
+}
+
+std::vector<std::string> BackupReader::read(std::string_view part) {
+  bytes_read_ += part.size();
+  const std::string_view of_head = part.substr(0, kHeadBytes - head_.size());
+  head_ += of_head;
+  part.remove_prefix(of_head.size());
+  is_damaged_ |= unfinished_field_.size() > kMostFieldBytes;
+  if (is_damaged_) return {};
+  expected_.add(part);
+
+  std::vector<std::string> blobs;
+  std::string_view rest = unfinished_field_ += part;
+  while (const size_t length = length_of_first_field(rest)) {
+    pb::Backup field;
+    is_damaged_ |= !field.ParseFromArray(rest.data(), static_cast<int>(length));
+    for (auto& [hash, blob] : *field.mutable_blobs()) blobs.push_back(std::move(blob));
+    field.clear_blobs();
+    backup_.MergeFrom(field);
+    rest.remove_prefix(length);
+  }
+  unfinished_field_.erase(0, unfinished_field_.size() - rest.size());
+  return blobs;
+}
+
+Result<pb::Backup> BackupReader::finish() const {
+  if (!head_.starts_with(kMagic)) return error(Code::kInvalidArgument, "it is no backup that this release can read");
+  if (is_damaged_ || !unfinished_field_.empty() || head_ != expected_.bytes())
     return error(Code::kInvalidArgument, "the backup is cut short or damaged");
-  return backup;
+  return backup_;
 }
 
 }  // namespace kestrel::snapshot

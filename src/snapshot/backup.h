@@ -1,6 +1,9 @@
 // Backups, whose bytes backup.proto gives.
 #pragma once
 
+#include <xxhash.h>
+
+#include <memory>
 #include <set>
 
 #include "net/method.h"
@@ -16,7 +19,48 @@ constexpr net::Method<pb::RestoreRequest, pb::RestoreReply> kRestore{"/kestrel.s
 pb::Backup backup_of(const pb::Manifest& manifest);
 std::set<uint64_t> blobs_named_by(const pb::Backup& backup);
 
-std::string encode_backup(const pb::Backup& backup);
-Result<pb::Backup> decode_backup(std::string_view bytes);
+// The head of the file `state`, for the rest of it so far.
+class BackupHead {
+ public:
+  BackupHead();
+
+  void add(std::string_view rest);
+  uint64_t hash() const;
+  // Their length is fixed.
+  std::string bytes() const;
+
+ private:
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state_{XXH3_createState(), XXH3_freeState};
+};
+
+// Encodes that file a piece at a time. The head goes before all the pieces, and is right once they are added.
+class BackupWriter {
+ public:
+  std::string add_blob(uint64_t hash, std::string blob);
+  std::string add(const pb::Backup& fields);
+  std::string head() const { return head_.bytes(); }
+
+ private:
+  BackupHead head_;
+};
+
+// Decodes that file from parts of any length. It keeps no blob.
+class BackupReader {
+ public:
+  // Gives the blobs that end in this part. Damage shows only in finish().
+  std::vector<std::string> read(std::string_view part);
+  uint64_t bytes_read() const { return bytes_read_; }
+  uint64_t hash() const { return expected_.hash(); }
+  // Without its blobs.
+  Result<pb::Backup> finish() const;
+
+ private:
+  uint64_t bytes_read_ = 0;
+  std::string head_;
+  BackupHead expected_;
+  std::string unfinished_field_;
+  bool is_damaged_ = false;
+  pb::Backup backup_;
+};
 
 }  // namespace kestrel::snapshot

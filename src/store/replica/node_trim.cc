@@ -1,5 +1,6 @@
 // What a Node deletes: old probes, snapshots and blobs, also from tables that it has set aside.
 #include "store/hello.h"
+#include "store/origin.h"
 #include "store/replica/node.h"
 
 namespace kestrel::store {
@@ -68,6 +69,8 @@ void Node::trim() {
                   (has_less_than(3) && would_help) || can_make_room, listener_.in_use());
   }
   logs_.trim(has_less_than(2));
+  // Only the first snapshot names a backup's blobs, however long they take to arrive.
+  if (origin_of(roster_.cluster()) == Origin::kBackup && !catalog_.newest(pb::STAGE_DECIDED)) return;
   std::vector<BlobHash> named = catalog_.named_blobs();
   if (const ManifestPtr& kept = forks_.left_behind()) {
     named.insert(named.end(), kept->blobs.begin(), kept->blobs.end());
