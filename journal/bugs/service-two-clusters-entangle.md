@@ -11,5 +11,20 @@ Tests: `TwoClusters` in `ingest_disks_test.py`, `DiskStory.AFollowerKeepsToItsCl
 `AFollowerMovesToAClusterThatWasMadeAnew`.
 
 Cost: about 40 bytes on each call, and a hello to each ingest node once a second. A start takes up to a second longer if
-a node of `--ingest` is silent. A node does not join while half of its `--ingest` are silent and were never members. Tools
-and clients name no cluster, so they still believe whatever answers at a URL.
+a node of `--ingest` is silent. A node does not join while half of its `--ingest` are silent and were never members.
+
+## Commands
+
+Commands named no cluster. Given two URLs, of which the first had passed to another cluster, `backup` replaced a sound backup with that one's.
+
+Those that make many calls now first ask every URL for its cluster, fail if two answer, and name the one in each later call: `backup`, `history import`, `map`, `drain`,
+`verify`, the exports and the archiver. A restore changes the id, so the archiver moves on once only another cluster answers. `override`, `status` and `members` name none.
+
+Tests: `test_a_backup_is_not_replaced_by_that_of_a_cluster_which_has_taken_one_of_its_urls`, and `FarBackup` for the header.
+
+Cost: one more call to each URL, and a second if one is frozen. A command that gets no view in that second names no cluster.
+
+## What cannot be mended
+
+A caller brings only its URLs and its token. Let only cluster B answer there, and accept that token. A caller who means A and one who means B then send the same bytes,
+and the second must be served. So only tokens can tell them apart: give each cluster its own.

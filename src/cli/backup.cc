@@ -80,7 +80,7 @@ Result<pb::Backup> fetch(const net::LoopThread& caller, const std::string& url, 
 
 // The timeout starts again whenever it gets further.
 pb::Backup fetch_from_any(const Options& options, StateDraft& state) {
-  const net::LoopThread caller{"backup", options.cluster.credentials.read()};
+  const net::LoopThread caller{"backup", options.cluster.for_one_cluster()};
   for (Instant progressed = BootClock::now();;) {
     const size_t had = state.blobs().size();
     Result<pb::Backup> backup;

@@ -1,11 +1,15 @@
 #include "cli/cluster_options.h"
 
+#include "cli/one_cluster.h"
+
 namespace kestrel::cli {
 
 void NodeUrlOptions::add_to(CLI::App& app) {
   app.add_option("--url", url, "Any node")->capture_default_str();
   credentials.add_to(app);
 }
+
+net::Credentials NodeUrlOptions::for_one_cluster() const { return cli::for_one_cluster({url}, credentials.read()); }
 
 CLI::Option* ClusterOptions::add_to(CLI::App& app) {
   CLI::Option* url = app.add_option("--url", urls, "Any node of the cluster, or several")->delimiter(',');
@@ -23,6 +27,8 @@ client::Options ClusterOptions::for_client() const {
   // Where the local secret is in use, queries and pushes need no token.
   return {.urls = urls, .token = read.is_local ? "" : read.token, .ca_file = read.ca_file, .zone = zone};
 }
+
+net::Credentials ClusterOptions::for_one_cluster() const { return cli::for_one_cluster(urls, credentials.read()); }
 
 void add_map_option(CLI::App& app, std::filesystem::path& map) {
   app.add_option("--map", map, "The cluster's map")->required();

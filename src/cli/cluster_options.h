@@ -14,6 +14,8 @@ constexpr const char* kLocalUrl = "http://127.0.0.1:8470";
 // For a command that calls one node.
 struct NodeUrlOptions {
   void add_to(CLI::App& app);
+  // See one_cluster.h.
+  net::Credentials for_one_cluster() const;
 
   std::string url = kLocalUrl;
   CredentialOptions credentials;
@@ -26,6 +28,8 @@ struct ClusterOptions {
   // For a command that sends much.
   void add_zone_to(CLI::App& app);
   client::Options for_client() const;
+  // See one_cluster.h.
+  net::Credentials for_one_cluster() const;
 
   std::vector<std::string> urls;
   std::string zone;

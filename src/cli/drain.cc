@@ -18,7 +18,7 @@ struct Options {
 };
 
 int drain(const Options& options) {
-  const net::LoopThread caller{"drain", options.any.credentials.read()};
+  const net::LoopThread caller{"drain", options.any.for_one_cluster()};
   cluster::pb::DrainRequest request;
   request.set_node(options.node);
   request.set_undo(options.undo);

@@ -74,7 +74,7 @@ std::string progress_in(const Status& status, const std::string& map_id) {
 
 class Session {
  public:
-  explicit Session(const Options& options) : options_(options), caller_("map", options.any.credentials.read()) {}
+  explicit Session(const Options& options) : options_(options), caller_("map", options.any.for_one_cluster()) {}
 
   Status status() const {
     Status status = value_or_fail(call(cluster::kStatus, {}, BootClock::now()));

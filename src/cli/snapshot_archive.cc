@@ -5,6 +5,7 @@
 
 #include "base/process.h"
 #include "cli/cluster_maps.h"
+#include "cli/one_cluster.h"
 #include "snapshot/archive.h"
 #include "snapshot/format.h"
 #include "snapshot/reader.h"
@@ -100,20 +101,28 @@ int follow(const Options& options) {
   ClusterMaps maps{options.maps, options.cluster};
   snapshot::ArchiveWriter archive{options.out, std::bind_front(&ClusterMaps::copy, &maps)};
   std::optional<snapshot::Reader> reader;
-  const auto read_token = [&] {
-    const net::Credentials credentials = options.cluster.credentials.read();
+  net::Credentials credentials = options.cluster.for_one_cluster();
+  const auto connect = [&] {
     maps.use(credentials);
     reader.emplace(std::bind_front(&snapshot::ArchiveWriter::keep_map, &archive), options.cluster.urls, credentials);
   };
-  read_token();
+  // A cluster that is restored gets a new id, so the archive moves on once only another answers.
+  const auto reconnect = [&](Code failure) {
+    net::Credentials next = failure == Code::kUnauthenticated ? options.cluster.credentials.read() : credentials;
+    next.cluster = nullptr;
+    const uint64_t cluster = cluster_at(options.cluster.urls, next).value_or(0);
+    next.cluster = cluster != 0 ? std::make_shared<net::ClusterId>(cluster) : credentials.cluster;
+    credentials = std::move(next);
+    connect();
+  };
+  connect();
   value_or_fail(reader->find(0));  // A wrong address or token ends the command now. Later faults are waited out.
   Progress progress;
-  bool was_refused = false;
+  Result<> copied;
   do {
     try {
-      if (was_refused) read_token();  // If this throws there may be no reader, until it works.
-      const Result<> copied = copy_new(options, *reader, archive, stop, progress);
-      was_refused = !copied && copied.error().code == Code::kUnauthenticated;
+      if (!copied) reconnect(copied.error().code);  // If this throws there may be no reader, until it works.
+      copied = copy_new(options, *reader, archive, stop, progress);
       value_or_fail(copied);
     } catch (const std::runtime_error& problem) {  // A full disk too.
       if (options.once) throw;

@@ -20,7 +20,7 @@ int export_snapshot(const Options& options) {
   const MetricId metric = value_or_fail(MetricId::parse(options.metric));
   ClusterMaps maps{options.maps, options.cluster};
   const snapshot::Reader reader{std::bind_front(&ClusterMaps::open, &maps), options.cluster.urls,
-                                options.cluster.credentials.read()};
+                                options.cluster.for_one_cluster()};
   snapshot::WholeSnapshot whole = value_or_fail(reader.read(named != 0 ? named : value_or_fail(reader.newest_id())));
   if (!metric.has_live_costs()) whole = value_or_fail(whole.under(metric));
   const snapshot::ExportedRows rows = snapshot::export_graph(whole, options.out);

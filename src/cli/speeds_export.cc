@@ -26,7 +26,7 @@ void write(const Options& options, SnapshotId id, int64_t made_unix_ms, const sn
 size_t export_newest(const Options& options) {
   ClusterMaps maps{options.maps, options.cluster};
   const snapshot::Reader reader{std::bind_front(&ClusterMaps::open, &maps), options.cluster.urls,
-                                options.cluster.credentials.read()};
+                                options.cluster.for_one_cluster()};
   // First, since the map may take longer to come than a snapshot's grounds are kept.
   value_or_fail(maps.open(value_or_fail(reader.find(0))->manifest.map()));
   const snapshot::WholeSnapshot whole = value_or_fail(reader.read(value_or_fail(reader.newest_id())));

@@ -15,7 +15,7 @@ struct Options {
 };
 
 int verify(const Options& options) {
-  const net::Credentials credentials = options.cluster.credentials.read();
+  const net::Credentials credentials = options.cluster.for_one_cluster();
   ClusterMaps maps{options.maps, options.cluster};
   const snapshot::Reader reader{std::bind_front(&ClusterMaps::open, &maps), options.cluster.urls, credentials};
   value_or_fail(reader.find(0));  // Fails at once for a cluster that is down.

@@ -60,7 +60,7 @@ auto WeekImporter::insist(const auto& attempt) const {
 
 WeekImporter::WeekImporter(const ClusterOptions& cluster, const std::vector<std::filesystem::path>& map_files,
                            Duration patience)
-    : urls_(cluster.urls), patience_(std::min<Duration>(patience, 3s)), caller_("history", cluster.credentials.read()) {
+    : urls_(cluster.urls), patience_(std::min<Duration>(patience, 3s)), caller_("history", cluster.for_one_cluster()) {
   const pb::Manifest manifest = insist([this](const std::string& url) { return newest(url); });
   patience_ = patience;
   map_ = value_or_fail(ClusterMaps{map_files, cluster}.open(manifest.map()));

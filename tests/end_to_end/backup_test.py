@@ -47,12 +47,14 @@ class CountingProxy(socketserver.ThreadingTCPServer):
         super().__init__(("127.0.0.1", 0), None)
         self.target = ("127.0.0.1", int(url.rsplit(":", 1)[1]))
         self.round_trips = 0
+        self.requests = b""
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def finish_request(self, client, _):
         with socket.create_connection(self.target) as server, contextlib.suppress(ConnectionError):
             last = None
             while data := (source := select.select([client, server], [], [])[0][0]).recv(1 << 20):
+                self.requests += data if source is client else b""
                 (client if source is server else server).sendall(data)
                 self.round_trips += source is server and last is client
                 last = source
@@ -109,6 +111,9 @@ class FarBackup(Clusters):
         done = cluster.command("backup", "--out", self.folder / "backup", "--json", "--url", url)
         self.assertEqual(json.loads(done.stdout)["overrides"], 100)
         self.assertLess(proxy.round_trips, 50)
+        # Or another cluster that took the address halfway would answer them.
+        later_calls = proxy.requests[proxy.requests.index(b"Backups/Take") :].split(b"POST /")
+        self.assertTrue(all(b"Kestrel-Cluster:" in request for request in later_calls[:3]))
 
 
 class Backup(Clusters):

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import re
 import shutil
 import signal
@@ -95,21 +96,23 @@ class Nodes(unittest.TestCase):
 
 
 class Disks(Nodes):
-    def restore_as_a_volume(self, name, backup):
-        """A volume's snapshot keeps inode numbers and times of birth. The node looks at those of one file."""
-        mark = self.folder / name / "store/table/SYNCED"
-        kept = mark.rename(self.folder / "SYNCED")
-        shutil.rmtree(self.folder / name)
-        backup.rename(self.folder / name)
-        kept.write_bytes(mark.read_bytes())
-        kept.replace(mark)
+    def snapshot_volume(self, name):
+        """Returns what restores it. A volume's snapshot keeps inode numbers and times of birth."""
+        contents = shutil.copytree(self.folder / name, self.folder / "contents")
+        inodes = shutil.copytree(self.folder / name, self.folder / "inodes", copy_function=os.link)
+
+        def restore():
+            shutil.rmtree(self.folder / name)
+            shutil.copytree(contents, inodes.rename(self.folder / name), dirs_exist_ok=True)
+
+        return restore
 
     def lose_an_override(self, query_node_too=False):
         """Leaves i1 and i2 running, and stopped. Returns a trip's time without the override, and with it."""
         self.found(("i0", "i1", "i2"), "q0")
         usual = self.trip_ms("q0")
         self.kill("i2", "i1")
-        backup = shutil.copytree(self.folder / "i1", self.folder / "backup")
+        restore = self.snapshot_volume("i1")
         self.start("i1")
         self.slow_all_roads("i1")
         slow = wait_for("slow roads", lambda: (ms := self.trip_ms("q0")) != usual and ms)
@@ -117,7 +120,7 @@ class Disks(Nodes):
         self.forgotten = {"receipt": self.push("i1")}
         self.kill("i0", "i1", *["q0"] * query_node_too)
 
-        self.restore_as_a_volume("i1", backup)
+        restore()
         self.start("i1", "i2", *["q0"] * query_node_too)
         self.await_stop("i1")
         self.assertEqual(self.ask("i1", "CheckReceipt", self.forgotten).get("code"), "unavailable")
@@ -295,6 +298,16 @@ class TwoClusters(Nodes):
         for ingest, names in (("i0", {"i0", "i1", "q0"}), ("i2", {"i2", "q1"})):
             status = json.loads(run("status", "--url", self.url(ingest), "--json").stdout)
             self.assertLessEqual({node["node"]["name"] for node in status["nodes"]} - {"i2"}, names)
+
+    def test_a_backup_is_not_replaced_by_that_of_a_cluster_which_has_taken_one_of_its_urls(self):
+        self.found(("i0",), "q0")
+        self.slow_all_roads("i0")
+        backup = ("backup", "--out", self.folder / "backup", "--url", self.urls("i1", "i0"))
+        succeed(*backup)
+        saved = (self.folder / "backup/state").read_bytes()
+        self.found(("i1",), "q1")
+        self.assertIn("are in different clusters", run(*backup).stderr)
+        self.assertEqual((self.folder / "backup/state").read_bytes(), saved)
 
 
 class OldMaps(Nodes):
