@@ -739,6 +739,65 @@ TEST_F(DiskStory, OfTwoSalvagesAcrossACutAtMostOneSucceeds) {
   test::expect_known_bug("store-two-salvages-split-the-store", !second || !counts(kB));
 }
 
+TEST_F(DiskStory, OfTwoSalvagedStoresOneStopsForGoodWhenTheyMeet) {
+  const std::set<size_t> of_a{kA, 5, 6}, of_b{kB, 7, 8};
+  for (const bool have_grown : {false, true}) {
+    begin(5, 4);
+    cluster_->stop_watching_disks();
+    append(kA);
+    cut_all_power();
+    const auto split = [&] {
+      for (const size_t one : of_a) {
+        for (const size_t other : of_b) {
+          cluster_->world().network().block_calls(machine(one), machine(other));
+          cluster_->world().network().block_calls(machine(other), machine(one));
+        }
+      }
+    };
+    split();
+    for (const std::set<size_t>& side : {of_a, of_b}) {
+      for (const size_t node : side) {
+        cluster_->node(node).seeds = cluster_->urls({*side.begin()});
+        machine(node).start();
+      }
+      wait(5s);
+      ASSERT_TRUE(salvage(*side.begin()));
+      ASSERT_TRUE(!have_grown || change({*side.begin()}, side));
+    }
+    const auto confirms = [&](const std::set<size_t>& side) {
+      return std::ranges::any_of(side, [&](size_t node) { return cluster_->append(node).has_value(); });
+    };
+    ASSERT_TRUE(confirms(of_a) && confirms(of_b));
+
+    cluster_->world().network().mend_all();
+    wait(10s);
+    const bool has_a_won = confirms(of_a);
+    EXPECT_NE(confirms(of_b), has_a_won) << have_grown;
+
+    split();
+    cut_all_power();
+    for (const std::set<size_t>& side : {of_a, of_b}) {
+      for (const size_t node : side) machine(node).start();
+    }
+    wait(20s);
+    EXPECT_EQ(confirms(of_a), has_a_won) << have_grown;
+    EXPECT_NE(confirms(of_b), has_a_won) << have_grown;
+  }
+}
+
+TEST_F(DiskStory, ABackupsBlobsStayUntilTheFirstSnapshotHoweverLateThatIs) {
+  constexpr size_t kNew = 1;
+  begin(1, 1);
+  found_another({kNew}, 17);
+  client_.emplace(cluster_->operator_machine(), cluster_->urls({kNew}));
+  const Manifest first = seal(1);
+  const store::BlobHash unnamed = value_or_fail(cluster_->run(client_->put_blob("replaced")));
+  wait(5min);
+  ASSERT_TRUE(commit(first));
+  wait(10s);
+  EXPECT_FALSE(cluster_->run(client_->get_blob(unnamed)));
+}
+
 TEST_F(DiskStory, ALongCatalogIsCopiedInPagesThatAreKept) {
   machine(kC).cut_power();
   for (SnapshotId id = 1; id <= 40; ++id) {
