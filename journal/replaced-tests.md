@@ -206,3 +206,10 @@ And it agreed that the model of [layers](layers.md) must take both sides of the 
 |---|---|---|
 | B7 | A receipt's follower asked with no floor, and then with the receipt's older snapshot as its floor. A node that was cut off answered from that, marked `noLease`, as N1 allows | The two calls count as two clients'. N1 and N4 judge both as before |
 | O4 | Two of a closed street's eight segments had left the network while the list said that its closure was not yet in effect everywhere. The check took the street for open | Such a snapshot is not compared with the first, as was already so for the other closures |
+
+## Large backups, and restored volumes
+
+`Backup.OfOver2GiBIsWholeOrSaysWhyNot` was an expected failure. `OfOver2GiBIsReadBackWhole` demands that such a backup is written, and also read back.
+
+`ingest_disks_test.py` stood in for a restored volume by keeping one file's inode. [A node now tells that](bugs/store-copy-then-power-cut-loses-overrides.md), so it keeps every
+inode, as a volume does. No assertion has changed.

@@ -82,6 +82,8 @@ struct Table {
     return medium.open().and_then([this] { return log.emplace(medium, medium.place()).open(); });
   }
 
+  uint64_t place() const { return medium.place() + 2 * log->times_copied(); }
+
   logged::FolderMedium medium;
   std::optional<logged::LoggedTable> log;
 };
@@ -238,7 +240,7 @@ class RocksDisk final : public Disk {
     std::vector<rocksdb::Env::FileAttributes> listed;
     Status status = env().GetChildrenFileAttributes(files(), &listed);
     // Programs that copy a folder sync nothing. To sync at every start would wait for all that others have written.
-    const std::string place = fmt::format("{:016x}", table->medium.place());
+    const std::string place = fmt::format("{:016x}", table->place());
     std::string synced_place;
     rocksdb::ReadFileToString(&env(), folder_ / "PLACE", &synced_place).PermitUncheckedError();
     const bool may_be_copy = synced_place != place && (had_table || !listed.empty());
@@ -249,7 +251,7 @@ class RocksDisk final : public Disk {
     if (!status.ok()) return error(Code::kUnavailable, "{}", status.ToString());
 
     Opened opened{.lost_writes = table->log->lost_writes(),
-                  .place = table->medium.place(),
+                  .place = table->place(),
                   .placed_unix_ms = table->medium.placed_unix_ms()};
     for (const auto& file : listed) opened.files.push_back({file.name, file.size_bytes});
     opened.lacks_journal = lacks_journal(folder_);

@@ -199,6 +199,29 @@ TEST_F(RocksDiskTest, TellsACopyOfItsFilesFromThemselves) {
   EXPECT_NE(value_or_fail(try_to_open()).place, place);
 }
 
+// As by `cp`, which leaves the newer files, and by `rsync --inplace --delete`.
+TEST_F(RocksDiskTest, TellsOldFilesThatWereWrittenOverItsOwn) {
+  for (const bool deletes_the_rest : {false, true}) {
+    const uint64_t place = value_or_fail(try_to_open()).place;
+    put("A");
+    disk_.reset();
+    fs::remove_all(folder_ / "old");
+    fs::copy(folder_ / "table", folder_ / "old");
+    open();
+    put("B");
+    ASSERT_EQ(value_or_fail(try_to_open()).place, place);
+    disk_.reset();
+
+    for (const fs::path& file : files_named("")) {
+      if (deletes_the_rest && !fs::exists(folder_ / "old" / file.filename())) fs::remove(file);
+    }
+    fs::copy(folder_ / "old", folder_ / "table", fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+    const Disk::Opened opened = value_or_fail(try_to_open());
+    EXPECT_TRUE(opened.place != place || opened.lost_writes) << deletes_the_rest;
+    EXPECT_EQ(value_or_fail(try_to_open()).place, opened.place);
+  }
+}
+
 // `cp`, `rsync` and `tar` sync nothing.
 TEST_F(RocksDiskTest, SyncsFilesThatWereCopiedOnceBeforeItOpens) {
   const auto syncs_to_open = [&](bool afresh) {

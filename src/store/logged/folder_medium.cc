@@ -89,6 +89,12 @@ Result<std::string> FolderMedium::read(SegmentNumber segment, uint64_t offset, u
   return bytes;
 }
 
+Result<uint64_t> FolderMedium::place_of(SegmentNumber segment) {
+  const std::optional<rocks::FilePlace> found = rocks::FilePlace::of(path_of(segment));
+  if (!found) return failure_of(segment);
+  return found->hash;
+}
+
 // One that stays goes at the next checkpoint.
 void FolderMedium::remove(SegmentNumber segment) { std::ignore = remove_file(path_of(segment)); }
 

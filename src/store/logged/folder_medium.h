@@ -31,6 +31,7 @@ class FolderMedium final : public Medium {
   Result<> append(SegmentNumber segment, uint64_t offset, std::span<const std::string_view> pieces) override;
   Result<> sync(SegmentNumber segment) override;
   Result<std::string> read(SegmentNumber segment, uint64_t offset, uint64_t size) override;
+  Result<uint64_t> place_of(SegmentNumber segment) override;
   void remove(SegmentNumber segment) override;
 
   uint64_t mark() const override { return mark_.sequence(); }

@@ -95,12 +95,21 @@ Result<> LoggedTable::load_checkpoint() {
   end_ = {stored.salt(), stored.segment()};
   sequence_ = stored.sequence();
   lost_writes_ = stored.lost_writes();
+  times_copied_ = stored.times_copied();
 
   const Result<Rows> indexes = medium_.scan_rows(BulkIndex::kFirstKey, BulkIndex::kEndKey, SIZE_MAX);
   if (!indexes) return error_of(indexes);
   for (const Disk::Row& index : *indexes) {
     if (Result<> loaded = index_.load(index); !loaded) return loaded;
   }
+  return look_for_copies(stored.place());
+}
+
+// A checkpoint's segment is removed only after a later checkpoint, so old files bring it back as a new file.
+Result<> LoggedTable::look_for_copies(uint64_t stored_place) {
+  const Result<uint64_t> place = medium_.place_of(end_.segment);
+  if (!place && place.error().code != Code::kDataLoss) return error_of(place);
+  if (place && stored_place != 0 && *place != stored_place) ++times_copied_;
   return {};
 }
 
@@ -156,7 +165,8 @@ void LoggedTable::apply(Record& record) {
 
 Result<> LoggedTable::checkpoint() {
   const SegmentNumber next = end_.segment + 1;
-  if (Result<> created = medium_.create(next); !created) return created;
+  const Result<uint64_t> place = medium_.create(next).and_then([&] { return medium_.place_of(next); });
+  if (!place) return error_of(place);
   std::vector<Disk::Change> changes;
   {
     const std::scoped_lock lock{write_mutex_, memory_mutex_};
@@ -170,6 +180,8 @@ Result<> LoggedTable::checkpoint() {
     stored.set_sequence(sequence_);
     stored.set_segment(next);
     stored.set_lost_writes(lost_writes_);
+    stored.set_place(*place);
+    stored.set_times_copied(times_copied_);
     changes.push_back({kCheckpointKey, share(stored.SerializeAsString())});
   }
   return medium_.write_rows(changes).and_then([&] { return remove_segments_before(next); });

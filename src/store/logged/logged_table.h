@@ -29,6 +29,8 @@ class LoggedTable {
   Result<> open();
   // It is said again at each opening, until the next write.
   bool lost_writes() const { return lost_writes_; }
+  // It rises when an opening finds that the segments are copies, even ones that were written over the originals.
+  uint64_t times_copied() const { return times_copied_; }
 
   // After a write or a checkpoint has failed, all writes do.
   Result<> write(const std::vector<Disk::Change>& changes);
@@ -38,6 +40,7 @@ class LoggedTable {
  private:
   Result<> check_format();
   Result<> load_checkpoint();
+  Result<> look_for_copies(uint64_t stored_place);
   Result<> replay();
   // False if its records do not follow those so far.
   Result<bool> replay(SegmentNumber segment);
@@ -56,6 +59,7 @@ class LoggedTable {
   // Releases up to 0.8.0 kept bulk rows among the medium's, where they stay until they are erased.
   std::atomic<bool> has_old_bulk_{false};
   std::atomic<bool> lost_writes_{false};
+  uint64_t times_copied_ = 0;
 
   // The mutexes are taken in this order.
   std::mutex rows_mutex_;

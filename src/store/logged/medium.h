@@ -35,6 +35,8 @@ class Medium {
   virtual Result<> sync(SegmentNumber segment) = 0;
   // Gives fewer bytes at the segment's end, and `data_loss` if there is no such segment.
   virtual Result<std::string> read(SegmentNumber segment, uint64_t offset, uint64_t size) = 0;
+  // A number that no copy of the segment has.
+  virtual Result<uint64_t> place_of(SegmentNumber segment) = 0;
   virtual void remove(SegmentNumber segment) = 0;
 
   // A number kept beside the segments. A power cut may undo its rises, but not its falls.

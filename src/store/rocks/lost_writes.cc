@@ -20,6 +20,13 @@ constexpr const char* kAnchor = "#";
 
 }  // namespace
 
+std::optional<FilePlace> FilePlace::of(const std::filesystem::path& file) {
+  struct statx facts{};
+  if (statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0) return std::nullopt;
+  return FilePlace{mix64(mix64(mix64(facts.stx_ino) ^ facts.stx_btime.tv_sec) ^ facts.stx_btime.tv_nsec) | 1,
+                   facts.stx_btime.tv_sec * 1000 + facts.stx_btime.tv_nsec / 1'000'000};
+}
+
 Status SyncMark::open(const std::filesystem::path& path) {
   rocksdb::Env& env = *rocksdb::Env::Default();
   Status status = env.FileExists(path);
@@ -34,11 +41,9 @@ Status SyncMark::open(const std::filesystem::path& path) {
   if (!status.ok()) return status;
   sequence_ = words[1] == mix64(words[0]) ? words[0] : 0;
 
-  struct statx facts{};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0)
-    return Status::IOError(path.string(), std::generic_category().message(errno));
-  place_ = mix64(mix64(mix64(facts.stx_ino) ^ facts.stx_btime.tv_sec) ^ facts.stx_btime.tv_nsec) | 1;
-  born_unix_ms_ = facts.stx_btime.tv_sec * 1000 + facts.stx_btime.tv_nsec / 1'000'000;
+  const std::optional<FilePlace> found = FilePlace::of(path);
+  if (!found) return Status::IOError(path.string(), std::generic_category().message(errno));
+  place_ = *found;
   return status;
 }
 

@@ -6,11 +6,22 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
 
 namespace kestrel::store::rocks {
+
+struct FilePlace {
+  // If it is empty, errno says why.
+  static std::optional<FilePlace> of(const std::filesystem::path& file);
+
+  // Of the file's inode number and time of birth, which no copy of it has. Never 0.
+  uint64_t hash = 0;
+  // 0 if the file system does not say.
+  int64_t born_unix_ms = 0;
+};
 
 // The number of the last synced write, kept beside the database. It is synced itself only when it goes down, as it does
 // after a loss, so it may only lag.
@@ -20,16 +31,13 @@ class SyncMark {
   // 0 if the file is new or damaged.
   uint64_t sequence() const { return sequence_; }
   rocksdb::Status write(uint64_t sequence);
-  // A hash of the file's inode number and time of birth, which no copy of it has. Never 0.
-  uint64_t place() const { return place_; }
-  // 0 if the file system does not say.
-  int64_t born_unix_ms() const { return born_unix_ms_; }
+  uint64_t place() const { return place_.hash; }
+  int64_t born_unix_ms() const { return place_.born_unix_ms; }
 
  private:
   std::unique_ptr<rocksdb::RandomRWFile> file_;
   uint64_t sequence_ = 0;
-  uint64_t place_ = 0;
-  int64_t born_unix_ms_ = 0;
+  FilePlace place_;
 };
 
 // Every write adds a row, its link, to each column family and deletes the link before it. Where writes are missing, as

@@ -79,6 +79,7 @@ class MemoryMedium final : public store::logged::Medium {
     const std::string& bytes = files_.at(segment).bytes;
     return bytes.substr(std::min(offset, bytes.size()), size);
   }
+  Result<uint64_t> place_of(SegmentNumber segment) override { return segment; }
   void remove(SegmentNumber segment) override {
     std::ignore = step([&] {
       stale_ = files_.at(segment).bytes;
