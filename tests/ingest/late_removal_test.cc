@@ -56,6 +56,38 @@ class BriefOverride : public testing::TestWithParam<int> {
   simulation::Machine& owner_ = *cluster_.traffic[0];
 };
 
+TEST(RemovedOverride, IsListedWhileTheFirstSnapshotToServeHasIt) {
+  SimulatedCluster cluster{1};
+  const simulation::Machine& node = *cluster.ingest[0];
+  const auto listed = [&] { return value_or_fail(cluster.call(node, client::kListOverrides, {})).overrides_size(); };
+  const map::Map& map = SimulatedCluster::map();
+  v1::SetOverrideRequest slow;
+  slow.set_name("works");
+  slow.set_duration_s(3600);
+  slow.set_speed_kmh(5);
+  slow.mutable_roads()->add_ways(map.road(map.segment(SimulatedCluster::street(3)).road).osm_way);
+  cluster.world.run_for(20s);
+  ASSERT_TRUE(cluster.call(node, client::kSetOverride, slow));
+  cluster.world.run_for(20s);
+
+  cluster.holds_up_staging = true;
+  cluster.add_voting_query_node();
+  cluster.world.run_for(1s);
+  v1::RemoveOverrideRequest removal;
+  removal.set_name("works");
+  ASSERT_TRUE(cluster.call(node, client::kRemoveOverride, removal));
+  const auto has_left_the_newest = [&] {
+    SimulatedCluster::publish_early(cluster.publisher());
+    return snapshot::list_overrides(*cluster.newest(), nullptr).overrides().empty();
+  };
+  ASSERT_TRUE(cluster.world.run_until(has_left_the_newest, 20s));
+  EXPECT_EQ(listed(), 1);
+
+  cluster.holds_up_staging = false;
+  cluster.world.run_for(1min);
+  EXPECT_EQ(listed(), 0);
+}
+
 TEST_P(BriefOverride, IsNeverUsedOnceItHasLeftTheList) {
   int came_late = 0;
   for (Duration cut_after = 4600ms; cut_after <= 5400ms; cut_after += 200ms) {

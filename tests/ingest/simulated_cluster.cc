@@ -137,8 +137,8 @@ struct SimulatedCluster::VotingNode {
   VotingNode(Machine& machine, SimulatedCluster& cluster)
       : directory(machine, machine.router(), cluster.directory_options(machine, cluster::pb::QUERY)),
         lease(machine, machine.router(), voter_on(machine), [&] { return cluster.ingest_urls_; }) {
-    lease.on_change([this, target = SnapshotId{0}](const snapshot::Timetable& table) mutable {
-      if (std::exchange(target, table.target) == table.target) return;
+    lease.on_change([this, &cluster, target = SnapshotId{0}](const snapshot::Timetable& table) mutable {
+      if (cluster.holds_up_staging || std::exchange(target, table.target) == table.target) return;
       snapshot::pb::Staging staging;
       staging.set_snapshot(target);
       for (const RegionId region : map().regions()) staging.add_regions(region.value);

@@ -102,6 +102,8 @@ class SimulatedCluster {
   std::map<const simulation::Machine*, Jobs> jobs;
   // The next `assign` leaves it with no room anywhere.
   RegionId unplaced;
+  // While set, the voting query nodes stage nothing.
+  bool holds_up_staging = false;
   Traffic drivers;
   // As many more.
   Traffic riders{.sending = false};

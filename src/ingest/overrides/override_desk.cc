@@ -162,15 +162,18 @@ net::Task<Result<v1::ListOverridesResponse>> OverrideDesk::list() {
     const bool is_sure = service.is_sure(scope_.now());
     was_always_sure &= is_sure;
     const auto list_beside = [&](const snapshot::SnapshotPtr& served) {
-      return snapshot::list_overrides(*known, served.get(),
-                                      bulletin_.between(served ? served->id() : known->id(), known->id()));
+      std::vector<snapshot::SnapshotPtr> others = bulletin_.between(served ? served->id() : known->id(), known->id());
+      others.insert(others.end(), service.coming.begin(), service.coming.end());
+      return snapshot::list_overrides(*known, served.get(), others);
     };
     if (is_sure && service.in_service) co_return list_beside(service.in_service);
     if (scope_.now() < until) continue;
     if (!is_sure) {
       co_return error(Code::kUnavailable, "this node does not hear most ingest nodes, so its list may be old");
     }
-    if (!service.in_use || (*service.in_use && !was_always_sure)) {
+    const bool lacks_target = !service.is_stalled && service.target > service.last_in_service &&
+                              (service.coming.empty() || service.coming.back()->id() < service.target);
+    if (lacks_target || !service.in_use || (*service.in_use && !was_always_sure)) {
       co_return error(Code::kUnavailable, "this node cannot tell which overrides the query nodes use");
     }
     co_return list_beside(*service.in_use);

@@ -394,6 +394,10 @@ void Switcher::update_status() {
   next.sure_until = is_behind || !hooks_.is_member() ? Instant::min() : majority_answered(witnesses) + kLease;
   next.switching_to = table.switching_to;
   next.target = table.target;
+  next.coming.clear();
+  for (const auto& [target, snapshot] : targets_) {
+    if (target > id) next.coming.push_back(snapshot);
+  }
   next.foreign = foreign_;
   next.unswitched_until = table.switching_to > id ? std::min(next.unswitched_until, next.sure_until) : next.sure_until;
   const std::lock_guard lock{mutex_};

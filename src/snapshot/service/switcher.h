@@ -60,6 +60,8 @@ class Switcher {
     // The snapshot of the newest switch that has begun, and the one to stage for the next.
     SnapshotId switching_to = 0;
     SnapshotId target = 0;
+    // Those that are on their way into service, as far as this node has them.
+    std::vector<SnapshotPtr> coming;
     // The highest that a query node has served in another cluster, as before a restore. Callers may have it as a floor.
     SnapshotId foreign = 0;
     // Each node knows the instant of a switch only as well as its notes were prompt. From this instant on, another may
