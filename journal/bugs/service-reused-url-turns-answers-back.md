@@ -22,3 +22,14 @@ clone of a running node's whole disk, started at the same URL, still passes for 
 Voters that 0.5.0 named have no such marks. They count as ended, so an upgrade must stop every node first.
 
 **Tests.** `ServiceStory.NewNodesAtTheUrlsOfVotersThatAreCutOffDoNotSpeakForThem` and `tests/snapshot/process_test.cc`.
+
+## Why a clone cannot be told
+
+Compare two runs. In one, the only query voter loses power, and starts again from its disk. In the other it is cut off, and a clone of that disk starts at its URL.
+The new process has the same files in both, and every node on its side gets the same messages.
+
+In the first, fresh answers are promised within 20 s. In the second, the old node may give leases for the [60 s of its seat](../expiring-seats.md), so no newer snapshot may
+serve for that long. No rule does both, and the one chosen serves the power cut. Seats of under 20 s would allow both, but would refuse plain calls that soon after the ingest
+majority is lost, where 0.9.0 promises a minute.
+
+`members forget` is the operator's word that silent voters have stopped. Nodes that run beyond a cut send just as little, so nothing can check that word.

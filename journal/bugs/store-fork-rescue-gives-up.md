@@ -17,3 +17,14 @@ names for ever was rejected, as every manifest would carry them.
 other names first.
 
 **Cost.** While a voter is away, a manifest has up to 1,000 more names, of about 30 bytes and the name each.
+
+## What cannot come back
+
+**A batch that only lost snapshots had read.** Probes are [kept for under a minute](../../docs/security.md). Until a volume is restored, a run with a fork is the same as
+one without, so every node has deleted the batch by then. What is left is the lost side's speeds. Many sets of batches give the same speeds, so nothing can work out what
+this one would add to the other side's. Its receipt says `data_loss`.
+
+**A switch that would reopen a road.** One side confirmed a switch to a map, and the other a closure that does not fit that map. No snapshot can have both. The closure is kept,
+as the operator can order the switch again.
+
+The limit of 1,000 names is no such case. It bounds the size of a manifest, and stays open.

@@ -32,6 +32,9 @@ are a program that writes a table and blobs, cut by freezing the file system und
 with shared blocks fell from 29% to 5%, but not to none, and each small blob would cost a slow disk a third sync. Drafts were not the cause, as that program writes none. Files that other programs remove can do
 the same harm, so the manual asks for a journal.
 
+**Why no program can end it.** In that third way `e2fsck` overwrites blocks of a file that was written and synced, while no node runs. What sets it off may be any other program's
+removed file, and it may hit any new block, so a second copy only lowers the odds. A node has nothing stronger than a sync.
+
 **Cost.** One more sync for each removed file of over 16 KiB, in the background but for drafts, and one for each 16 MiB of a log after the first. An open log
 looks up to 16 MiB larger than it is. With the earlier attempt, the median push of 200 probes took 3.8 and 4.9 ms in two runs of 600 on a shared machine,
 against 3.5 and 3.9 ms before. With every sync 300 ms slower, a batch reached a snapshot in 11 s, against 9 s, in one run each.
