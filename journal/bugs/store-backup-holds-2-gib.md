@@ -11,6 +11,9 @@ Status: fixed. Found by a developer (a model) in the code.
 trims no blob before its first snapshot. `init --from` goes on where a node has got to, and its timeout starts again whenever one gets further.
 
 **Tests.** `Backup.*` in `backup_test.cc`, `DiskStory.ABackupsBlobsStayUntilTheFirstSnapshotHoweverLateThatIs`, and `FromItsBackup` for a backup of 0.9.0.
-No learned week of that size has been backed up.
+
+**Measured,** once each, with backups that were padded with unnamed blobs. No learned week of that size has been backed up. One of 2.25 GB was restored to one ingest node, with the command
+killed and run again 65 s later. That took 20 s, and the node's memory peaked at 148 MB. One of 300 MB was restored while two nodes of three were killed and restarted.
+The command of 0.9.0 restored to these nodes, and this command to nodes of 0.9.0.
 
 **Cost.** Each ingest node stores the blobs on a majority, and not only the leader. A backup also has the blobs that were replaced while it was made.
