@@ -146,12 +146,8 @@ class RegionTraffic::Parts {
     estimate.places = places_.memory();
     estimate.lessons = lessons_.memory();
     if (!drivers_) return;
-    std::vector<Vanished> silent;
-    for (const Shard& shard : drivers_->shards()) {
-      shard.list_drivers(now_unix_ms_.value_or(0), estimate.drivers);
-      shard.list_silent(now_unix_ms_.value_or(0), silent);
-    }
-    jams_->summarize(silent, estimate);
+    for (const Shard& shard : drivers_->shards()) shard.list_drivers(now_unix_ms_.value_or(0), estimate.drivers);
+    jams_->summarize(silent_cars(), estimate);
   }
 
   const Places& places() const { return places_; }
@@ -176,9 +172,15 @@ class RegionTraffic::Parts {
     threads_.share(segments_.size() * kNsPerSegment, {make_drivers, make_jams});
   }
 
+  std::vector<Vanished> silent_cars() const {
+    std::vector<Vanished> silent;
+    for (const Shard& shard : drivers_->shards()) shard.list_silent(now_unix_ms_.value_or(0), silent);
+    return silent;
+  }
+
   Estimate estimate_with_jams() {
     jams_->add(drivers_->review_silence(now_unix_ms_.value_or(0)));
-    std::vector<Jams::Jammed> jammed = jams_->find(places_, threads_);
+    std::vector<Jams::Jammed> jammed = jams_->find(places_, silent_cars(), threads_);
     std::erase_if(jammed, [this](const Jams::Jammed& jam) {
       return places_.has_outlived(held_jams_.square_of(jam.index), jams_->now() - jam.heard);
     });

@@ -47,6 +47,24 @@ TEST(Tunnels, OneThatIsBlockedShowsUntilCarsGetThrough) {
   }
 }
 
+TEST(Tunnels, ABusyOneShowsItsBlockageInFourMinutesWheneverThatBegins) {
+  for (int blocked_s = 300; blocked_s < 420; blocked_s += 20) {
+    Tunnel tunnel{kMain};
+    const Speeds speeds = tunnel.queue(1000, 99, 0.0, blocked_s);
+    for (int start_s = 0; start_s < 700; start_s += 10) tunnel.drive_through(speeds, start_s);
+    EXPECT_GT(tunnel.delays(blocked_s + 220, blocked_s + 300).least_s, 100) << blocked_s;
+  }
+}
+
+TEST(Tunnels, ButCarsWhoseFixesComeLateAreNotOverdue) {
+  Tunnel tunnel{kMain};
+  const Speeds speeds = tunnel.queue(850, 300, 2.0, 400);
+  for (int start_s = 0; start_s < 900; start_s += 10) tunnel.drive_through(speeds, start_s);
+  for (const auto& [second, fix] : std::exchange(tunnel.uploads(), {})) tunnel.upload(fix, second + 200);
+  tunnel.add_stream({"FEDCBA", 0, {{kMain.m_s()}}}, 250, 4);
+  EXPECT_LT(tunnel.delays(5, 1000).most_s, 2 * tunnel.true_delay_s(speeds, 500));
+}
+
 TEST(Tunnels, AlsoWhereOnlyTwoRareProbesHadGotThrough) {
   for (const int gap_s : {130, 150}) {
     Tunnel tunnel{kMain};

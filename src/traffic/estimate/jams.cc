@@ -84,12 +84,12 @@ const Jams::Jammed* Jams::last_at(uint32_t index) const {
   return last != last_.end() && last->index == index ? &*last : nullptr;
 }
 
-std::vector<Jams::Jammed> Jams::find(const Places& places, Threads& threads) {
+std::vector<Jams::Jammed> Jams::find(const Places& places, std::span<const Vanished> silent, Threads& threads) {
   const Spells::Reviewed reviewed =
       spells_.review(places, [this](uint32_t index) { return last_at(index) != nullptr; });
   survey_.take(reviewed.on_road);
   std::vector<Jammed> jammed = judge_queues(threads);
-  add_blocked_tunnels(places, jammed);
+  add_blocked_tunnels(places, silent, jammed);
   std::erase_if(jammed, [](const Jammed& jam) { return jam.worst_pace < kQueuePace; });
   ease_off(jammed, tunnels_.unheard_queues(reviewed.across_gaps), just_lapsed(reviewed.lapsed));
   last_ = jammed;
@@ -159,8 +159,8 @@ void Jams::judge(size_t queue, Survey::View& view, std::vector<Jammed>& jammed) 
   for (Jammed& jam : std::span{jammed}.subspan(before)) jam.heard = heard;
 }
 
-void Jams::add_blocked_tunnels(const Places& places, std::vector<Jammed>& jammed) {
-  for (const auto [index, delay_s, heard] : tunnels_.review()) {
+void Jams::add_blocked_tunnels(const Places& places, std::span<const Vanished> silent, std::vector<Jammed>& jammed) {
+  for (const auto [index, delay_s, heard] : tunnels_.review(silent)) {
     // Cars may be coming out unheard.
     if (places.is_starved(Square::at(map_.junction(map_.segment(segments_[index]).tail)))) continue;
     auto jam = std::ranges::find(jammed, index, &Jammed::index);

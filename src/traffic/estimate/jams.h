@@ -50,14 +50,14 @@ class Jams {
   void restore(const Estimate& estimate);
 
   // Returns the region's jammed segments, each once.
-  std::vector<Jammed> find(const Places& places, Threads& threads);
+  std::vector<Jammed> find(const Places& places, std::span<const Vanished> silent, Threads& threads);
   // Adds what `restore` needs, as of that call. It leaves out the rim.
   void summarize(std::span<const Vanished> silent, Estimate& out) const;
 
   void keep(auto& keeper) { keeper(spells_, tunnels_, last_, last_s_); }
 
  private:
-  void add_blocked_tunnels(const Places& places, std::vector<Jammed>& jammed);
+  void add_blocked_tunnels(const Places& places, std::span<const Vanished> silent, std::vector<Jammed>& jammed);
   void ease_off(std::vector<Jammed>& jammed, std::span<const uint32_t> unheard, std::span<const uint32_t> lapsed) const;
   float free_m_s(uint32_t index) const;
   float pace_of(const Survey::Cell& cell, const Survey::Description& description) const;

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "map/geometry.h"
+#include "match/follower.h"
 #include "traffic/arithmetic.h"
 
 namespace kestrel::traffic {
@@ -35,6 +36,10 @@ constexpr float kMostLeaversShare = 0.5F;
 // And so many trips in a row must have less than this chance of ending there. Few tunnels have a garage at all.
 constexpr float kMostChance = 0.015F;
 constexpr float kPresumedLeavers = 0.04F;
+// A run that needs cars which have only just fallen silent must be this unlikely. It must also outlast the longest
+// crossing that is too short to be measured.
+constexpr float kMostChanceIfEarly = 1e-6F;
+constexpr float kLeastSpreadIfEarlyS = match::kLongestMoveMs / 1000.F + kSpreadS;
 // Rare probes take longer to make such a run than any is awaited. Those that were given up count if it is this
 // unlikely, and those who got through were rare too: about one in 80 s at most.
 constexpr float kMostChanceIfRare = 0.0015F;
@@ -266,7 +271,7 @@ int32_t Tunnels::oldest_awaited(std::span<const uint32_t> way, uint32_t index) c
   return spells_.now() - std::max(kAwaitedS, shows_s + kAwaitedS / 2);
 }
 
-float Tunnels::lost_s(std::span<const Car> cars, std::span<const uint32_t> way, uint32_t index) const {
+float Tunnels::lost_s(std::span<const Car> cars, std::span<const uint32_t> way, uint32_t index, Proof proof) const {
   const int32_t now = spells_.now();
   const int32_t passed = passed_at(index);
   const float free_s = free_flow_s(way);
@@ -289,14 +294,17 @@ float Tunnels::lost_s(std::span<const Car> cars, std::span<const uint32_t> way, 
     std::erase_if(silent_s, is_given_up);
   if (std::ssize(silent_s) < kOverdueCars) return 0;
   const auto [least_s, most_s] = std::ranges::minmax(silent_s);
-  if (most_s - least_s < spread_s(way, index)) return 0;
+  if (most_s - least_s < std::max(spread_s(way, index), proof.least_spread_s)) return 0;
   const float vanishers = static_cast<float>(silent_s.size() - 1) / (most_s - least_s) * Gate::kEarlierS;
   if (passers < kLeastPassersShare * vanishers || leavers > kMostLeaversShare * vanishers) return 0;
-  if (chance_of_run(silent_s.size(), leavers, passers) > kMostChance) return 0;
+  if (chance_of_run(silent_s.size(), leavers, passers) > proof.most_chance) return 0;
   return std::min(most_s - free_s, is_very_long(free_s) ? kLeastLostCrossings * free_s : kAwaitedS);
 }
 
-std::vector<Tunnels::Delay> Tunnels::review() {
+std::vector<Tunnels::Delay> Tunnels::review(std::span<const Vanished> silent) {
+  Inside lately;
+  add(silent, lately);
+  for (const auto& [first, cars] : lately) inside_.try_emplace(first);
   std::vector<Delay> delays;
   for (auto& [first, cars] : inside_) {
     const std::vector<uint32_t> way = way_through(first);
@@ -307,10 +315,13 @@ std::vector<Tunnels::Delay> Tunnels::review() {
     for (Car& car : cars) car.is_passed = car.heard < passed;
     std::erase_if(cars, [&](const Car& car) { return car.heard < (car.is_passed ? passed - kAwaitedS : forgotten); });
     if (!can_hide_queue(way)) continue;
+    std::vector<Car>& all = lately[first];
+    all.insert(all.end(), cars.begin(), cars.end());
     for (const auto rest : rests) {
-      const float seconds = lost_s(cars, way, rest.front());
+      const float seconds = std::max(lost_s(cars, way, rest.front(), {kMostChance}),
+                                     lost_s(all, way, rest.front(), {kMostChanceIfEarly, kLeastSpreadIfEarlyS}));
       if (seconds == 0) continue;
-      const int32_t heard = std::ranges::max(cars, {}, &Car::heard).heard;
+      const int32_t heard = std::ranges::max(all, {}, &Car::heard).heard;
       for (const uint32_t index : rest)
         delays.push_back({index, seconds / free_flow_s(rest) * free_flow_s(index), heard});
       break;

@@ -24,8 +24,9 @@ class Tunnels {
 
   // Takes observations on any segments, and keeps the region's.
   void add(const Observations& observations);
-  // Returns what the cars that nobody has got past have lost so far, on each blocked segment.
-  std::vector<Delay> review();
+  // Returns what the cars that nobody has got past have lost so far, on each blocked segment. The `silent` cars
+  // have yet to be reported as vanished, and count only in a very plain case.
+  std::vector<Delay> review(std::span<const Vanished> silent);
   // The segments, in order, on which the last car to come out had queued, and of which there is no news since. Takes
   // the spells that crossed a gap.
   std::vector<uint32_t> unheard_queues(std::span<const Spell* const> spells) const;
@@ -62,6 +63,12 @@ class Tunnels {
     int32_t seconds = 0;
   };
 
+  // What a run of overdue cars must have to make a blockage.
+  struct Proof {
+    float most_chance = 0;
+    float least_spread_s = 0;
+  };
+
   bool is_tunnel(uint32_t index) const;
   float free_flow_s(uint32_t index) const;
   // The first segment of the tunnel that a car is in or reaches in so long, or Corridors::kEnd.
@@ -81,7 +88,7 @@ class Tunnels {
   void add(const Gap& gap);
   void add(const FirstFix& fix);
   // What the cars have lost that are overdue from `index` on. 0 unless it is blocked there.
-  float lost_s(std::span<const Car> cars, std::span<const uint32_t> way, uint32_t index) const;
+  float lost_s(std::span<const Car> cars, std::span<const uint32_t> way, uint32_t index, Proof proof) const;
   bool can_hide_queue(const std::vector<uint32_t>& way) const;
 
   const map::Map& map_;

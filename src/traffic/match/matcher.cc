@@ -178,13 +178,6 @@ void Matcher::report_vanished(const Track& track, int64_t now_unix_ms) {
   if (const auto car = vanished(track, now_unix_ms)) output_.observations.vanished.push_back(*car);
 }
 
-void Matcher::list_silent(std::span<const Track> tracks, int64_t now_unix_ms, std::vector<Vanished>& out) const {
-  for (const Track& track : tracks) {
-    if (now_unix_ms - track.times.seen_unix_ms <= kLongestMoveMs) continue;
-    if (const auto car = vanished(track, now_unix_ms)) out.push_back(*car);
-  }
-}
-
 void Matcher::list_halted(std::span<const Track* const> tracks, int64_t now_unix_ms,
                           std::vector<SilentCar>& out) const {
   const auto add = [&](DriverHash driver, int64_t unix_ms, auto spot) {

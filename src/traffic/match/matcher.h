@@ -77,8 +77,8 @@ class Matcher {
   void age_partings();
   // Reports a track that is to be dropped, if its car was under way.
   void report_vanished(const Track& track, int64_t now_unix_ms);
-  // Adds the cars under way that have been silent for too long to be followed, though their tracks are not yet dropped.
-  void list_silent(std::span<const Track> tracks, int64_t now_unix_ms, std::vector<Vanished>& out) const;
+  // Where a silent car was last heard, if it was under way.
+  std::optional<Vanished> vanished(const Track& track, int64_t now_unix_ms) const;
   // Adds the cars, of these tracks or of dropped ones, whose silence may mean that they stand.
   void list_halted(std::span<const Track* const> tracks, int64_t now_unix_ms, std::vector<SilentCar>& out) const;
 
@@ -112,7 +112,6 @@ class Matcher {
 
   // Gives a track what is known of its driver from before, at the first fix that is news.
   void recall(Track& track);
-  std::optional<Vanished> vanished(const Track& track, int64_t now_unix_ms) const;
   static KnownDriver known_of(const Track& track);
   static std::optional<Parting> parting_of(const Track& track);
   // Where the car was before a fix that its track cannot reach, if that is known and not long ago.

@@ -23,6 +23,7 @@ Presence::Presence(int64_t seen_unix_ms, int64_t received_unix_ms)
 }
 
 UnderWay Presence::add(int64_t fix_unix_ms, int64_t received_unix_ms, int64_t leg_ms, bool drove_on) {
+  silent_from_unix_ms_ = received_unix_ms + std::max<int64_t>(received_unix_ms - fix_unix_ms, 0);
   if (received_unix_ms - fix_unix_ms > to_ms(timers::kOldestUnmarked)) met_unix_ms_ = received_unix_ms;
   // All of a very late batch falls on one tick, so it reaches back as far as any leg.
   const int64_t unix_ms = std::max(fix_unix_ms, received_unix_ms - SquareCensus::kLatestS * 1000);

@@ -16,6 +16,8 @@ class Presence {
   // Returns what a fix adds. `leg_ms` is the time for which the car was followed to it, or 0. One that `drove_on` from
   // there to fixes that came earlier was under way between this fix's neighbours in time too.
   UnderWay add(int64_t fix_unix_ms, int64_t received_unix_ms, int64_t leg_ms, bool drove_on);
+  // The driver's silence counts from when its last fix came. If that was late, the next may be as much later again.
+  int64_t silent_from_unix_ms() const { return silent_from_unix_ms_; }
 
  private:
   using Ticks = std::bitset<128>;
@@ -31,6 +33,7 @@ class Presence {
   int64_t newest_;
   // When the driver was first received, or last too late to make a place fresh. It is 0 if before this record.
   int64_t met_unix_ms_;
+  int64_t silent_from_unix_ms_ = 0;
 };
 
 }  // namespace kestrel::traffic

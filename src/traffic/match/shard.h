@@ -39,9 +39,8 @@ class Shard {
   void list_drivers(int64_t now_unix_ms, std::vector<KnownDriver>& out) const {
     matcher_.list_drivers(tracks_, now_unix_ms, out);
   }
-  void list_silent(int64_t now_unix_ms, std::vector<Vanished>& out) const {
-    matcher_.list_silent(tracks_, now_unix_ms, out);
-  }
+  // Adds the cars under way of which nothing has come for too long to follow them, though their tracks are still here.
+  void list_silent(int64_t now_unix_ms, std::vector<Vanished>& out) const;
   void list_halted(int64_t now_unix_ms, std::vector<SilentCar>& out) const;
   void list_whereabouts(int64_t now_unix_ms, Whereabouts& out) const;
   void restore(const KnownDriver& known) { matcher_.restore(known); }
