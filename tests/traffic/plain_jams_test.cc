@@ -423,6 +423,17 @@ TEST(PlainJams, AShortLineInTownIsBackAfterTwoVehiclesGetBy) {
   test::expect_known_bug("traffic-two-passers-erase-standstill", street.delays(520, 900).least_s > 200);
 }
 
+TEST(PlainJams, AQueueShowsInTwoMinutesOfItsThirdProbeHoweverRareTheyAre) {
+  const auto shows = [](int gap_s) {
+    Street street{kMain};
+    street.drive_every(gap_s, street.queue(900, 250, 1.5), 0, 3 * gap_s);
+    const int third_s = 2 * gap_s + 60;
+    return street.delays(third_s, third_s + 120).most_s > 60;
+  };
+  EXPECT_TRUE(shows(60));
+  test::expect_known_bug("traffic-jams-show-late", shows(480));
+}
+
 TEST(PlainJams, AShortLineIsBackOnceOthersDrawUpBehindIt) {
   for (const int cars : {3, 5}) {
     for (const int passers : {2, 5}) {
