@@ -1,0 +1,11 @@
+# Some jams do not show in two minutes
+
+Status: open, after attempts that failed. Found by `kestrel score` in SUMO's worlds.
+
+**Seen.** 2% to 21% of a run's jams are late or never show, and 8% of all.
+
+**Cause.** In over half, fewer than two probes had yet lost the time. [Late jams](../late-jams.md) sorts the rest.
+
+**Failed attempts.** That entry has about thirty changes and three fits. Each either gained next to nothing or made more false jams.
+
+**Test.** `PlainJams.AQueueShowsInTwoMinutesOfItsThirdProbeHoweverRareTheyAre` is an expected failure, for one of the causes.
