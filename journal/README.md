@@ -34,6 +34,7 @@ untuned study that came before this code.
 | [A model of delay](delay-model.md) | A fitted model in place of the queue rules, its bounds, and what got worse |
 | [Bounds on the model](measured-bounds.md) | Holding a jam to what its cars measured, and what that cost |
 | [A quorum of drivers](quorum-of-drivers.md), [like with like](like-with-like.md), [devices](devices.md) | Ages by five sentences; believing a phone as far as its positions bear it out |
+| [Late jams](late-jams.md) | Why some jams miss the two minutes, and what was tried |
 | [Real trips](real-trips.md), [the drivers' key](driver-key.md) | The judge, the bound on jams, and which rules stay; hashes that outlast a secret |
 | [The learned week](week.md) | Where it lives, and how it was fitted |
 | [Probe backlog](probe-backlog.md), [takeovers under load](takeover-under-load.md), [recovery that never ended](push-collapse.md) | Bursts; taking over a region without overloading the store; retried batches that starved replication |

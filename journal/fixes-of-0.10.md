@@ -35,9 +35,8 @@ A simulation's seed is no guard against a change of four bytes in a message, and
 - Ten runs of the end-to-end tests and the fault runs, and `check-all` with strict timing.
 - A promise check in CI that follows weeks and closures through switches for over 45 s. A tester's own did, over 39 rounds of faults and 28 switches, with matrices alone.
 - Any run at the real size with default settings, and the sizes of seals and checkpoints there.
-- Encrypting drivers' fixes, and the attempt at late, false and missed jams.
+- Encrypting drivers' fixes.
 - Expected failures for the open bugs that need load or a large map.
-- Jams were not scored again against SUMO.
 
 ## Leads
 

@@ -45,3 +45,5 @@ answers on 150 random streets of each kind.
 | 1 | 3.1% | 2.5% | 6.8% | 3.2% |
 | 2 | 2.3% | 1.2% | 12.0% | 6.5% |
 | 4 | 2.3% | 0.8% | 20.1% | 18.4% |
+
+**Verdict.** Tried and failed, and not proved impossible. [A refit and looser constants](../late-jams.md#refitting) left the expected failure too.

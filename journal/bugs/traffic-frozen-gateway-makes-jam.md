@@ -7,3 +7,5 @@ Status: open. Found by reading the design (a model), and then shown by a test.
 **Cause.** A summary [lacks the note that a place has only been repeated](../devices.md#a-speed-of-0-where-a-car-was-driving). [Other such jams](../devices.md#a-frozen-gateway) have no test.
 
 **Test.** `Devices.NorDoesItMakeOneForANewOwnerThatHasOnlyASummary` is an expected failure.
+
+**Verdict.** Tried and failed. Doubting the repeats of every track that has not driven left the test failing. Putting the note in the summary was not tried. Telling one frozen sender from another that moves needs batches to name their sender, which is a new capability.

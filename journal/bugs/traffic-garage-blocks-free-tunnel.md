@@ -80,3 +80,5 @@ and `ButRareProbesThatComeAtRandomSeldomBlockIt`. For the opposite case, `ButABl
 
 **Cost.** With fixes over 10 s apart, only some cars count, so a blocked tunnel shows later. Cars that crawl into it are left to the rules for any jam.
 Seals keep the nameless times of cars that vanished in the 10 minutes before the last passer, and for 30 minutes those of cars that vanished after it.
+
+**Verdict.** A garage that fills as probes stop driving through is proved impossible. Runs by chance were tried, and that failed.

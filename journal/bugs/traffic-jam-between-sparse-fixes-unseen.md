@@ -69,3 +69,6 @@ place is degraded after ten minutes. The fix first caused [jams after a jump of 
 **Failed attempt.** The time of a gap into or out of a queue is spread over its whole way, most of which may be free. It was put only on the
 stretch that the car's speed in the queue explains, and half as much again. On 300 random streets with a fix every 90 to 120 s and untuned seeds, answers of over
 1.5 times the delay fell from 49.6% to 41.0%, and in stop and go from 46.3% to 42.0%. But those of under half rose from 3.6% to 4.4%, and from 8.8% to 9.0%. It was undone.
+
+**Verdict.** An unmapped tunnel is proved impossible, and the attempt at sparse fixes failed. The wait in a mapped tunnel is partly fixed: [a busy one shows sooner](../late-jams.md#blocked-tunnels), though not in two minutes.
+The tests are `Tunnels.ABusyOneShowsItsBlockageInFourMinutesWheneverThatBegins` and `ButCarsWhoseFixesComeLateAreNotOverdue`. That costs 8 bytes a driver, and 2.4% more cache misses a probe.

@@ -47,3 +47,5 @@ These are wrong answers in the five minutes after a change of owner, on 300 rand
 **No bug.** The tester also saw 58 s beside the side lane. Those taxis drove the whole road at 70% of free flow.
 
 **Cost.** Four bytes of memory for each segment.
+
+**Verdict.** A lane that is seldom passed is proved impossible from fixes alone. The side lane after a takeover was tried, and that failed.

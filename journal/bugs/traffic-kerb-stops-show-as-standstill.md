@@ -21,3 +21,5 @@ which must show within 120 s. `Twins.ALineThatNoProbePassesIsABlockedRoadAndNotA
 The jam is the safer answer: it costs a detour, where a missed one strands a driver, and two passers end it. A line of six where no probe has lately passed shows after 30 s,
 and on motorways there is no wait. `PlainJams.CarsAtAKerbThatNobodyPassesCostNothing` and the old
 `Takeover.ARankIsNoJamThoughItsCarsAreAllNewToTheOwner`, whose 33 cars do just that, are expected to fail.
+
+**Verdict.** What is left is proved impossible from fixes alone, by the two worlds above.

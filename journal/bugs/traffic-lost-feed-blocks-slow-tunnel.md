@@ -17,3 +17,5 @@ streets are overstated. Reckoning with at least 75 s left 1.2%, but changed a ne
 `Tunnels.NorAShortOneThatTakesAMinuteToCross` is expected to fail.
 
 **Cost.** A blocked tunnel can show later, by two thirds of a crossing's time.
+
+**Verdict.** Tried and failed, as above. It is not proved impossible.

@@ -20,3 +20,5 @@ the gap. A false jam cannot feed on that. The jam does not ease off in those 75 
 
 **Cost.** After a gap, a jam that has eased keeps its old delay for up to 75 s more, unless somebody gets
 through. If all of a queue's known cars have left during the gap, it can still dip for a minute, until the new ones have moved up.
+
+**Verdict.** The dip that is left is not proved impossible. Only [slower easing off](../late-jams.md#constants-and-rules) was tried, in SUMO, and it made more false jams.

@@ -34,7 +34,7 @@ A standing car's wait now leaves out such a gap of 40 to 75 s too.
 `NorAreTheyForANewOwnerWhoMissesAPasserInAShortGap`.
 
 **A young blockage** showed late, since a seal had a tunnel's cars only once their tracks were dropped, after 2 to 4 minutes. It now has
-those that have been silent for 75 s, still without names. An owner's own verdicts do not use them. The tests are
+those that have been silent for 75 s, still without names. An owner's own verdicts [use them in a very plain case](../late-jams.md#blocked-tunnels), which the table below is from before. The tests are
 `Tunnels.AndAsSoonIfItsOwnerChangesBeforeItsCarsAreMissed` and `Privacy.ASealAwaitsOnlyCarsThatHaveLongBeenSilentInATunnel`.
 
 These are 200 random streets of each kind, with seeds on which nothing was tuned. The owner changed within four minutes of the event.

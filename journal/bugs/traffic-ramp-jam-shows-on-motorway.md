@@ -56,3 +56,5 @@ jammed free motorways, so it was undone. These are wrong answers on 300 random s
 | Both stand | 22.2% | 5.6% | 10.1% |
 | Only the ramp stands | 0.0% | 3.7% | 0.9% |
 | Only the ramp stops and goes | 2.3% | 2.9% | 2.3% |
+
+**Verdict.** Tried and failed, and not proved impossible. [A refit and looser constants](../late-jams.md#refitting) left the expected failure too.

@@ -20,3 +20,5 @@ expected to fail.
 
 **Cost.** A turning lane's queue [shows on the whole road](traffic-kerb-lane-jams-free-road.md) if probes seldom use the
 other lane.
+
+**Verdict.** What is left is proved impossible from fixes alone, by the two worlds above.

@@ -14,3 +14,5 @@ the other side.
 
 **Cost.** A standstill off the motorways shows after about 100 s, where it often took 30 to 60. A red of
 over 100 s still looks like one. [Bounds on the model](../measured-bounds.md) has the cost and what else was tried.
+
+**Verdict.** A red of over 100 s is proved impossible: until it ends, it has [the fixes of a blocked road](traffic-kerb-stops-show-as-standstill.md).

@@ -31,3 +31,5 @@ within 120 s, and in one it went from 92% to 91%. False jams did not rise in any
 still expected to fail.
 
 **Cost.** A standstill whose first car is just past a light counts for no more than its wait in the first 100 s, as one at the light does.
+
+**Verdict.** Tried and failed, and not proved impossible. [A refit and looser constants](../late-jams.md#refitting) left the expected failure too.

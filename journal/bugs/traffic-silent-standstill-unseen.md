@@ -7,3 +7,5 @@ Status: open. Found by reading the design (a model), and then shown by a test.
 **Cause.** Silent cars count only once four more have joined their line, or [drop-offs would be jams](../devices.md#drop-offs).
 
 **Test.** `Devices.AStandstillOfFiveSilentCarsShows` and `Devices.AStandstillShowsThoughItsCarsReportOnlyEveryHundredMetres` are expected failures.
+
+**Verdict.** Tried and failed. Asking for three joiners, or two, in place of four left both expected failures. With two, drop-offs were jams again.

@@ -24,3 +24,5 @@ cars, as in the last test. They show once they move up.
 **Cost.** The place of a car that fell silent in a jam stays in the seals for 30 minutes in place of 5, and for as long as
 its feed is down. The seal's evidence is now `KEV4`, with six more columns for each spell. The fix first caused
 [false jams at kerbs](traffic-outage-makes-kerb-jams.md).
+
+**Verdict.** What is left is proved impossible from fixes alone, by the two worlds above.

@@ -16,3 +16,5 @@ ordinary traffic and too short for a queue.
 there had joined ordinary stops downtown.
 
 **Limit.** A roll of over 200 m still ends a spell.
+
+**Verdict.** Tried and failed. [Slower easing off](../late-jams.md#constants-and-rules) raised the answers that show a lasting jam from 89.1% to 90.3%, with 7% to 14% more false jams. Rolls of up to 400 m pass the tests of queues, but were not scored.

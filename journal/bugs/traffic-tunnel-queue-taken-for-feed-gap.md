@@ -15,3 +15,5 @@ region fell silent too.
 
 **Cost.** If the feed of a quiet place is lost while the rest of the region is heard, its cars' gaps count as waits again.
 If a region's only probes enter a tunnel within seconds of each other, that still passes for a gap in the feed.
+
+**Verdict.** What is left was not tried again. A region whose only probes fall silent together has the fixes of a lost feed, but no test builds both worlds.

@@ -22,3 +22,5 @@ the probes that bring a real jam back, while a false jam keeps away those that w
 `PlainJams.AShortLineInTownIsBackAfterTwoVehiclesGetBy` is expected to fail.
 
 **Cost.** None showed in SUMO's scores.
+
+**Verdict.** What is left is proved impossible from fixes alone, by the two worlds above.

@@ -7,3 +7,5 @@ Status: open. Found by reading the design (a model), and then shown by a test.
 **Cause.** Such a car is [never sure to have driven](../devices.md#coarse-and-old-places).
 
 **Test.** `Devices.TrafficAt18KmhTakesItsTimeThoughPlacesAreVague` is an expected failure.
+
+**Verdict.** Tried and failed, and not proved impossible. [A refit and looser constants](../late-jams.md#refitting) left the expected failure too.
