@@ -15,3 +15,5 @@ Callgrind has no AVX-512, so it counts the AVX2 kernels. It ignores prefetches, 
 A matching call's misses went from 2,344 to 2,469, which failed the check. By function, most of the rise is in [the paced search](served-call.md): `Onwards` has 32 more, `leave_blocks` 29,
 and the rounds of hubs about 30. That search is 6% to 9% faster in process, since its misses overlap, which the simulated cache cannot show. So the budget was raised.
 Between builds in which the search did not change, the count lay from 2.9% to 6.9% over the old budget.
+
+A probe's misses rose by 2.4% to 73.9, as each estimate now looks for [cars that are silent in tunnels](late-jams.md#blocked-tunnels). That budget was raised too.
