@@ -31,7 +31,7 @@ struct Options {
   std::string probes;
   std::string pickups;
   std::filesystem::path map;
-  int left_percent = 5;
+  std::vector<int> left_percents{5, 15};
 };
 
 std::vector<traffic::Fix> read_fixes(const std::string& file) {
@@ -91,7 +91,7 @@ struct Tally {
 
 // A copy of the healthy places, from whose feed most drivers are missing or come late.
 struct Fault {
-  void play(std::span<const Matched> fixes, int64_t now_ms, int left_percent) {
+  void play(std::span<const Matched> fixes, int64_t now_ms) {
     std::vector<Matched> sent;
     for (const Matched& one : fixes) {
       if (std::cmp_less(mix64(one.fix.driver + began_ms) % 100, left_percent)) {
@@ -105,8 +105,11 @@ struct Fault {
     play_round(sent, now_ms, regions);
   }
 
+  std::string name() const { return fmt::format("{}% {}", 100 - left_percent, is_late ? "late" : "lost"); }
+
   Regions regions;
   int64_t began_ms = 0;
+  int left_percent = 0;
   bool is_late = false;
   std::deque<Matched> late;
 };
@@ -157,7 +160,10 @@ int run(const Options& options) {
   const int64_t start_ms = fixes.front().unix_ms;
   for (int64_t now_ms = start_ms + kRoundMs; !fixes.empty(); now_ms += kRoundMs) {
     const int64_t phase_ms = (now_ms - start_ms) % kFaultEveryMs;
-    if (phase_ms == 0) faults = {{healthy, now_ms, false}, {healthy, now_ms, true}};
+    if (phase_ms == 0) {
+      faults = {{healthy, now_ms, options.left_percents.front(), true}};
+      for (const int left_percent : options.left_percents) faults.push_back({healthy, now_ms, left_percent, false});
+    }
     if (phase_ms == kFaultLastsMs) faults.clear();
     std::vector<Coordinate> asked;
     for (const traffic::Fix& pickup : take_until(pickups, now_ms)) {
@@ -169,13 +175,12 @@ int run(const Options& options) {
     play_round(matched, now_ms, healthy);
     tallies[when + "healthy"].ask(healthy, asked, now_ms);
     for (Fault& fault : faults) {
-      fault.play(matched, now_ms, options.left_percent);
-      if (phase_ms >= to_ms(snapshot::kDegradedAfter))
-        tallies[when + (fault.is_late ? "late" : "lost")].ask(fault.regions, asked, now_ms);
+      fault.play(matched, now_ms);
+      if (phase_ms >= to_ms(snapshot::kDegradedAfter)) tallies[when + fault.name()].ask(fault.regions, asked, now_ms);
     }
   }
   for (const auto& [name, tally] : tallies) {
-    fmt::print("{:<20} {:7.3f}% of {:.0f} pickups degraded, an alarm {:.2f}% of the time\n", name,
+    fmt::print("{:<22} {:7.3f}% of {:.0f} pickups degraded, an alarm {:.2f}% of the time\n", name,
                100 * tally.degraded / tally.asked, tally.asked, 100 * tally.alarms / tally.rounds);
   }
   for (const Places& places : healthy) {
@@ -189,7 +194,8 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("PROBES", options.probes, "The feed, as for `probes push`")->required();
   app.add_option("--pickups", options.pickups, "Where and when to ask, in the same form")->required();
   app.add_option("--map", options.map)->required();
-  app.add_option("--left", options.left_percent, "The percentage of drivers that a fault spares");
+  app.add_option("--left", options.left_percents,
+                 "The percentages of drivers that a loss spares. A delay has the first");
 }
 
 const cli::Command kFeedLoss{"feed-loss", "Count the degraded pickups of a recorded feed, healthy and with faults",

@@ -176,12 +176,28 @@ uint32_t DriversByTick::at_opening(uint32_t least_feed, int64_t quorum_tick) con
   return most;
 }
 
+uint32_t DriversByTick::all_at(int64_t tick) const {
+  const auto in = [=](const std::vector<uint32_t>& counts) {
+    return tick >= 0 && tick < std::ssize(counts) ? counts[tick] : 0;
+  };
+  return in(feed_) + in(history_);
+}
+
 std::optional<int64_t> DriversByTick::last_with(uint32_t drivers, int64_t ticks) const {
   for (int64_t tick = ticks - 1; tick >= 0; --tick) {
-    const auto in = [=](const std::vector<uint32_t>& counts) { return tick < std::ssize(counts) ? counts[tick] : 0; };
-    if (in(feed_) + in(history_) >= drivers) return tick;
+    if (all_at(tick) < drivers) continue;
+    if (drivers > kSample || all_at(tick) >= 2 * drivers || !had_fewer_before(drivers, tick)) return tick;
   }
   return std::nullopt;
+}
+
+// As in least_in_a_minute, an outage and its edges are left out.
+bool DriversByTick::had_fewer_before(uint32_t drivers, int64_t tick) const {
+  for (int64_t earlier = tick - kTicksPerMinute; earlier < tick; ++earlier) {
+    if (all_at(earlier) < drivers && std::min({all_at(earlier - 1), all_at(earlier), all_at(earlier + 1)}) != 0)
+      return true;
+  }
+  return false;
 }
 
 std::vector<MinuteDrivers> DriversByTick::by_minute() const {

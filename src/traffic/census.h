@@ -81,10 +81,15 @@ class DriversByTick {
   // Of the drivers with whom a feed began, the most that were under way for half a minute. It is 0 if the feed began
   // before these minutes, or was under `least_feed` until well after the tick of its first quorum.
   uint32_t at_opening(uint32_t least_feed, int64_t quorum_tick) const;
-  // The latest of the first `ticks` at which so many were under way.
+  // The latest of the first `ticks` at which so many were under way. A few drivers reach a brief peak by chance. So up
+  // to kSample must have been for a minute, like the usual ones, unless there are twice as many.
   std::optional<int64_t> last_with(uint32_t drivers, int64_t ticks) const;
+  // Whether some were under way in the minute before that tick, but at times fewer than that.
+  bool had_fewer_before(uint32_t drivers, int64_t tick) const;
 
  private:
+  uint32_t all_at(int64_t tick) const;
+
   // Each is empty in place of all zeros.
   std::vector<uint32_t> feed_;
   std::vector<uint32_t> history_;

@@ -317,11 +317,13 @@ std::optional<int64_t> Places::last_quorum(std::span<const SquareCensus* const> 
     until = first_s + (*tick + 1) * kTickS;
   if (sighted <= until) return sighted;
   // A feed that is just back, or new to this owner, may have had no tick. Those who were sighted within one tick's time
-  // were under way at once too. A sample's error lasts as long as the ids, so it takes twice as many to outweigh
-  // earlier ticks.
+  // were under way at once too. It takes twice as many to outweigh a minute that had too few, or any earlier ticks if
+  // they are estimated, as a sample's error lasts as long as the ids.
   const int64_t before = time_of_quorum(census, 1).value_or(now()) - kTickS;
   const bool has_ticks = under_way.last_with(1, (before - first_s) / kTickS + 1).has_value();
-  const uint32_t enough = has_ticks && quarter > SquareCensus::kSample ? 2 * quarter : quarter;
+  const bool is_doubted =
+      quarter > SquareCensus::kSample ? has_ticks : under_way.had_fewer_before(quarter, (before - first_s) / kTickS);
+  const uint32_t enough = is_doubted ? 2 * quarter : quarter;
   return time_of_quorum(census, enough) > before ? sighted : until;
 }
 

@@ -118,6 +118,19 @@ TEST_F(PlacesTest, ALossShowsAmongDriversWhoWaitBetweenRides) {
   EXPECT_GT(ages_during(30min, 'A').first, 600);
 }
 
+TEST_F(PlacesTest, ABriefPeakOfASmallFleetsRemainsDatesNothingButAsManySteadyCarsDo) {
+  fleets_['A'] = {.cars = 60, .trip_s = 600, .waits_s = 360};
+  usual_ = {{20}};
+  take_over();
+  run_for(5min);
+  fleets_['A'].cars = 9;
+  run_for(10min + 20s);
+  EXPECT_GT(ages_during(1h, 'A').first, 600);
+  fleets_['A'] = {9};
+  run_for(2min);
+  EXPECT_LT(ages_during(10min, 'A').second, 15);
+}
+
 TEST_F(PlacesTest, ALossShowsAmongIdsThatLastOneTrip) {
   fleets_ = {{'A', {.cars = 100, .trip_s = 600}}, {'C', {.cars = 100, .trip_s = 120}}};
   run_for(1min);

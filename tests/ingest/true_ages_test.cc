@@ -52,6 +52,9 @@ TEST_P(AgesOnSeeds, AreThoseOfTheFeedOrOfTheVendorWhoseSpeedsAreUsed) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, AgesOnSeeds, testing::Range(1, 31), testing::PrintToStringParamName());
+// In these, five of the nine cars that are left are briefly under way at once.
+INSTANTIATE_TEST_SUITE_P(WithAPeak, AgesOnSeeds, testing::Values(34, 72, 94, 99, 194),
+                         testing::PrintToStringParamName());
 
 class OnSeeds : public testing::WithParamInterface<int> {
  protected:
