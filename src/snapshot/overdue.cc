@@ -25,15 +25,25 @@ std::optional<Instant> instant_of(int64_t unix_ms, const Snapshot& snapshot) {
   return latest;
 }
 
+// Of one that has left the table. The change that took its name is kept for some minutes.
+int64_t end_of_lingering(const pb::Override& entry, const pb::OverrideTable& table) {
+  const pb::Override* const next = find_override(table, entry.about().name());
+  if (next == nullptr) return entry.about().set_unix_ms();
+  const v1::Override& change = next->about();
+  const bool is_replaced = next->version() != entry.version() && change.set_unix_ms() != 0;
+  return std::min(entry.about().expires_unix_ms(), is_replaced ? change.set_unix_ms() : change.expires_unix_ms());
+}
+
+bool counts(const pb::Override& entry) { return is_active(entry) && entry.about().action() != kVendorAction; }
+
 // Overrides with equal roads and speeds share a blob, which then lasts as long as any of them.
 std::unordered_map<uint64_t, int64_t> ends_by_blob(const pb::OverrideTable& table) {
   std::unordered_map<uint64_t, int64_t> ends;
-  for (const auto* entries : {&table.overrides(), &table.lingering()}) {
-    for (const pb::Override& entry : *entries) {
-      if (is_active(entry) && !is_pending(entry) && entry.about().action() != kVendorAction)
-        ends[entry.blob()] = std::max(ends[entry.blob()], entry.about().expires_unix_ms());
-    }
-  }
+  const auto note = [&](const pb::Override& entry, int64_t end) {
+    if (counts(entry) && !is_pending(entry)) ends[entry.blob()] = std::max(ends[entry.blob()], end);
+  };
+  for (const pb::Override& entry : table.overrides()) note(entry, entry.about().expires_unix_ms());
+  for (const pb::Override& entry : table.lingering()) note(entry, end_of_lingering(entry, table));
   return ends;
 }
 
@@ -49,7 +59,7 @@ IdVector<RegionId, int64_t> next_changes(const Snapshot& snapshot) {
     }
     for (const pb::Override& entry : table.overrides()) {
       const v1::Override& about = entry.about();
-      if (about.start_unix_ms() != 0 && concerns(entry, region) && std::ranges::count(sealed, entry.blob()) == 0)
+      if (counts(entry) && concerns(entry, region) && std::ranges::count(sealed, entry.blob()) == 0)
         next[region] = std::min(next[region], std::max(about.start_unix_ms(), about.set_unix_ms()));
     }
   }

@@ -76,5 +76,37 @@ TEST(OverrideEnd, AnswersAreMarkedWhileAnEndOrAStartIsOverdue) {
   }
 }
 
+TEST(OverrideEnd, AnswersAreMarkedWhileALateOwnerLacksAChange) {
+  SimulatedCluster cluster{1};
+  const map::Map& map = SimulatedCluster::map();
+  cluster.world.run_for(25s);
+  const auto expect_mark_after = [&](const auto& method, const auto& change) {
+    SCOPED_TRACE(change.ShortDebugString());
+    value_or_fail(cluster.call(*cluster.ingest[0], method, change));
+    for (auto& [machine, jobs] : cluster.jobs) jobs.delay = 50s;
+    cluster.world.run_for(20s);
+    EXPECT_EQ(mark_at(cluster, 3), "");
+    cluster.world.run_for(20s);
+    EXPECT_THAT(mark_at(cluster, 3), testing::HasSubstr("an override"));
+    for (auto& [machine, jobs] : cluster.jobs) jobs.delay = 0s;
+    cluster.world.run_for(80s);
+    EXPECT_EQ(mark_at(cluster, 3), "");
+  };
+  const auto closure_of = [&](size_t block) {
+    v1::SetOverrideRequest closure;
+    closure.set_name("works");
+    closure.set_duration_s(3600);
+    closure.set_close(true);
+    closure.mutable_roads()->add_ways(map.road(map.segment(SimulatedCluster::street(block)).road).osm_way);
+    return closure;
+  };
+  v1::RemoveOverrideRequest removal;
+  removal.set_name("works");
+  expect_mark_after(client::kSetOverride, closure_of(3));
+  expect_mark_after(client::kRemoveOverride, removal);
+  expect_mark_after(client::kSetOverride, closure_of(3));
+  expect_mark_after(client::kSetOverride, closure_of(14));
+}
+
 }  // namespace
 }  // namespace kestrel::ingest
