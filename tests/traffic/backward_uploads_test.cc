@@ -44,7 +44,7 @@ TEST_P(BackwardUploads, ShowACrawl) {
   EXPECT_GT(street_.delays(700, 900).least_s, street_.true_delay_s(crawl, 0) / 2);
 }
 
-INSTANTIATE_TEST_SUITE_P(, BackwardUploads, testing::Values(1, 4, 15, 30));
+INSTANTIATE_TEST_SUITE_P(, BackwardUploads, testing::Values(1, 4, 15, 30, 60));
 
 }  // namespace
 }  // namespace kestrel::traffic

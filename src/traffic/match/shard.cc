@@ -87,7 +87,7 @@ bool Shard::follow_later_fixes(Track& oldest, const Queued& one, int64_t now_uni
     fixes[number] = {one.fix.driver, motion.unix_ms(),      motion.place(),
                      Fix::kUnknown,  motion.reported_m_s(), one.fix.accuracy_m};
   }
-  if (spare < 2 || (spare < kSpareTracks && fixes[0].unix_ms - oldest.unix_ms() < kTellingMs)) return false;
+  if (spare < kSpareTracks && fixes[0].unix_ms - oldest.unix_ms() < kTellingMs) return false;
 
   const auto [counts, listed] = std::pair{output().counts, output().matches.size()};
   bool was_under_way = false;
