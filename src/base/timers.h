@@ -14,6 +14,9 @@ constexpr Duration kProbeInSnapshotWithin = 120s;
 constexpr Duration kLostFeedRaisesAlertWithin = 120s;
 // An answer that rests on an older feed or jam is marked as degraded.
 constexpr Duration kOldestUnmarked = 10min;
+// Older speeds are left out of a seal, or date their place. That leaves a minute for the seal to come into service and
+// be replaced.
+constexpr Duration kOldestSealed = kOldestUnmarked - 1min;
 
 // How often the leader looks at what has changed.
 constexpr Duration kLeaderTick = 50ms;

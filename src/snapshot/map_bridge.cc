@@ -7,6 +7,7 @@
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
 #include "snapshot/places.h"
+#include "snapshot/vendor_cover.h"
 #include "traffic/borrowed_speeds.h"
 
 namespace kestrel::snapshot {
@@ -98,6 +99,7 @@ Result<> MapBridge::inherit(const pb::Manifest& served, pb::SealRequest& request
   *request.mutable_previous() = earliest_of(seals);
   if ((*found)->main.valid()) request.mutable_previous()->set_fixes_unix_ms(seal_of((*found)->main).fixes_unix_ms());
   inherit_places(seals, *request.mutable_previous());
+  inherit_vendors_squares(seals, request);
   return {};
 }
 

@@ -153,6 +153,12 @@ void set_squares(const std::set<Square>& squares, google::protobuf::RepeatedFiel
   for (uint32_t last = 0; const Square square : squares) steps.Add(square.key - std::exchange(last, square.key));
 }
 
+std::set<Square> squares_in(const google::protobuf::RepeatedField<uint32_t>& steps) {
+  std::set<Square> squares;
+  for (uint32_t key = 0; const uint32_t step : steps) squares.insert(squares.end(), {key += step});
+  return squares;
+}
+
 void inherit_places(std::span<const pb::Seal* const> sources, pb::Seal& start) {
   std::vector<Candidate> all;
   for (const pb::Seal* source : sources) {

@@ -26,6 +26,7 @@ void set_places(std::span<const SquareFeed> places, pb::Seal& seal);
 // In a minute. Only seals of 0.8.0 and earlier have any.
 std::map<Square, int64_t> usual_fixes_of(const pb::Seal& seal);
 void set_squares(const std::set<Square>& squares, google::protobuf::RepeatedField<uint32_t>& steps);
+std::set<Square> squares_in(const google::protobuf::RepeatedField<uint32_t>& steps);
 
 // Gives the seal that a region of another map starts from the places of the seals that it overlaps.
 void inherit_places(std::span<const pb::Seal* const> sources, pb::Seal& start);

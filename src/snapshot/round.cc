@@ -3,6 +3,7 @@
 #include "base/timers.h"
 #include "snapshot/format.h"
 #include "snapshot/overrides.h"
+#include "snapshot/vendor_cover.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -72,6 +73,7 @@ std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, 
       request.set_set_back_ms(heard->set_back_ms(region, unix_ms, now));
     request.set_undated(undated || request.set_back_ms() > kUndatedFromMs);
   }
+  share_vendors_squares(requests);
   return requests;
 }
 

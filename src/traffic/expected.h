@@ -13,7 +13,7 @@ struct Expected {
   std::vector<history::Going> roads;
   // Whether it comes of the fleet's own week, and so includes its usual queues.
   bool is_learned = false;
-  // Ascending. Those where a vendor's live speeds are among the roads, and can date the place.
+  // Ascending. Those where a vendor's live speeds are among any region's roads, and can date the place.
   std::vector<Square> vendor_squares;
 };
 

@@ -42,9 +42,8 @@ enum class Worth : uint8_t {
 // query/citation.h has the fifth sentence. Use from one thread at a time. Keeps a copy of the map.
 class Places {
  public:
-  // An older jam or vendor's file is in no unmarked answer. That leaves a minute for a seal to come into service and be
-  // replaced.
-  static constexpr Duration kOldAfter = timers::kOldestUnmarked - 1min;
+  // An older jam or vendor's file is in no unmarked answer.
+  static constexpr Duration kOldAfter = timers::kOldestSealed;
 
   // What query nodes need. A later owner goes on from it too, on any map.
   struct Times {

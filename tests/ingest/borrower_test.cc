@@ -29,6 +29,8 @@ struct Side {
   bool is_undated = false;
   std::optional<Duration> vendors_age;
   Duration seals_age = 0s;
+  bool has_yielded = false;
+  bool needs_no_loan = false;
 };
 
 class Borrowing : public testing::Test {
@@ -59,6 +61,8 @@ class Borrowing : public testing::Test {
                            .usual_drivers = side.usual_drivers,
                            .has_old_jam = side.has_old_jam};
     snapshot::set_places({&place, 1}, draft.seal);
+    if (side.has_yielded) draft.seal.add_yielded_square_steps(square().key);
+    if (side.needs_no_loan) draft.needs_no_loan = {square()};
     if (side.vendors_age) {
       snapshot::pb::VendorPlaces& vendor = *draft.seal.add_vendors();
       vendor.set_unix_ms(kNowMs - to_ms(*side.vendors_age));
@@ -85,10 +89,10 @@ class Borrowing : public testing::Test {
   }
   double kmh(Profile profile, Side own, Side cars) const { return borrow(profile, own, cars).estimate.speeds[0].kmh(); }
   // Of the motorbikes' street, whose own feed is dead, and whose own region has a vendor's file of just now.
-  Duration age_beside(Side cars) const {
+  Duration age_beside(Side cars) const { return age(kMotorbike, {.age = cars.age, .vendors_age = 0s}, cars); }
+  Duration age(Profile profile, Side own, Side cars) const {
     snapshot::Snapshot one;
-    const snapshot::pb::Seal& seal = *one.manifest.add_seals() =
-        borrow(kMotorbike, {.age = cars.age, .vendors_age = 0s}, cars).seal;
+    const snapshot::pb::Seal& seal = *one.manifest.add_seals() = borrow(profile, own, cars).seal;
     one.freshness.add({Instant{}, Instant{} - 1ms * (kNowMs - seal.fixes_unix_ms())});
     one.index_places();
     return Instant{} - one.places.oldest_of(std::array{square().centre()}).as_of;
@@ -158,6 +162,24 @@ TEST_F(Borrowing, AVendorsAgeComesNoSoonerThanItsSpeeds) {
   EXPECT_EQ(age_beside({.age = 20min, .vendors_age = 0s}), 0s);
 }
 
+TEST_F(Borrowing, TheCarsVendorDatesTaxisThatHaveOnlyTheirOwnLanesOnItsRoads) {
+  const Side cars{.age = 20min, .vendors_age = 1min};
+  EXPECT_EQ(age(kTaxi, {.age = 20min}, cars), 20min);
+  EXPECT_EQ(age(kTaxi, {.age = 20min, .has_yielded = true}, cars), 1min);
+}
+
+TEST_F(Borrowing, AVendorOfRoadsForTaxisAloneDatesThemUnlessCarsKeepDeadProbes) {
+  const Side own{.age = 20min, .vendors_age = 1min, .needs_no_loan = true};
+  EXPECT_EQ(age(kTaxi, own, {.age = 20min}), 20min);
+  EXPECT_EQ(age(kTaxi, own, {.age = 20min, .has_yielded = true}), 1min);
+}
+
+TEST_F(Borrowing, ARegionHasNotYieldedWhereItBorrowsDeadProbes) {
+  const Side yielded{.age = 20min, .has_yielded = true};
+  EXPECT_EQ(borrow(kTaxi, yielded, {.age = 20min}).seal.yielded_square_steps_size(), 0);
+  EXPECT_EQ(borrow(kTaxi, yielded, yielded).seal.yielded_square_steps_size(), 1);
+}
+
 TEST_F(Borrowing, AVendorDoesNotDateTheProbesOfALenderThatHasStopped) {
   EXPECT_EQ(age_beside({.age = 11min, .vendors_age = 3min, .seals_age = 3min}), 11min);
   EXPECT_EQ(age_beside({.age = 13min, .vendors_age = 3min, .seals_age = 3min}), 3min);
@@ -168,7 +190,8 @@ TEST_F(Borrowing, AVendorDoesNotDateAPlaceWhereAnyLenderKeepsDeadProbes) {
   const auto is_dated_beside = [&](Side side) {
     const snapshot::pb::Seal east = draft_of(kCar, side).seal;
     snapshot::pb::Seal own = west;
-    snapshot::borrow_vendors(std::array{&west, &east}, [](Square) { return true; }, 9min, own);
+    snapshot::borrow_vendors(
+        std::array{&west, &east}, [](Square) { return true; }, {}, own);
     return std::ranges::any_of(own.vendors(), &snapshot::pb::VendorPlaces::square_steps_size);
   };
   EXPECT_FALSE(is_dated_beside({.age = 20min}));

@@ -2,7 +2,7 @@
 #include "client/methods.h"
 #include "ingest/fed_towns.h"
 #include "ingest/simulated_cluster.h"
-#include "support/known_bug.h"
+#include "snapshot/methods.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -74,6 +74,16 @@ TEST_F(VendorAgesAtABorder, APlaceIsAsOldAsTheProbesThatAnyRegionKeeps) {
   EXPECT_EQ(age(), 0s);
 }
 
+TEST_F(VendorAgesAtABorder, ARegionThatStoppedSealingBeforeItsProbesGaveWayKeepsThem) {
+  snapshot::pb::Seal& stopped = seals()[1];
+  stopped.add_yielded_square_steps(dead_.square.key);
+  EXPECT_EQ(age(), 0s);
+  stopped.set_made_unix_ms(stopped.made_unix_ms() - to_ms(12min));
+  EXPECT_EQ(age(), 20min);
+  cover(stopped);
+  EXPECT_EQ(age(), 20min);
+}
+
 TEST_F(VendorAgesAtABorder, ARegionThatNeverHadProbesThereIsNoObstacle) {
   dead_.lag_ms = SquareFeed::kNeverMs;
   dead_.undated = true;
@@ -136,17 +146,39 @@ void set_vendor(SimulatedCluster& cluster, SegmentId street) {
 TEST(VendorAgesInACluster, ReachEveryRegionOfAPlace) {
   SimulatedCluster cluster{1};
   cluster.assign({cluster.traffic[0]});
-  cluster.world.run_for(30s);
+  cluster.drivers.kmh = 20;
+  cluster.world.run_for(90s);
   const map::Map& map = SimulatedCluster::map();
   const SegmentId street = SimulatedCluster::street(0);
-  const std::vector<RegionId> regions =
-      map.region_grid().by_square().at(Square::at(map.junction(map.segment(street).tail)));
-  ASSERT_GT(regions.size(), 1);
-  const auto is_dated = [&](RegionId region) { return !cluster.newest()->seal(region).vendors().empty(); };
+  const Coordinate place = map.junction(map.segment(street).tail);
+  SegmentId beyond = street;
+  for (size_t block = 1; map.region_of(beyond) == map.region_of(street); ++block)
+    beyond = SimulatedCluster::street(block);
+  ASSERT_EQ(Square::at(map.junction(map.segment(beyond).tail)), Square::at(place));
+
+  cluster.drivers.sending = false;
+  cluster.world.run_for(8min);
   set_vendor(cluster, street);
-  cluster.world.run_for(60s);
-  EXPECT_TRUE(is_dated(map.region_of(street)));
-  test::expect_known_bug("feed-vendor-stops-at-region-border", std::ranges::all_of(regions, is_dated));
+  cluster.world.run_for(30s);
+  EXPECT_LT(cluster.speed(beyond).kmh(), 28);
+  cluster.world.run_for(2min);
+  EXPECT_NEAR(cluster.speed(street).kmh(), 12, 0.5);
+  EXPECT_NEAR(cluster.speed(beyond).kmh(), SimulatedCluster::kFreeFlowKmh, 0.5);
+  const auto is_old = [&] {
+    const auto oldest = cluster.newest()->places.oldest_of({&place, 1});
+    return oldest.unknown || oldest.as_of < cluster.query->now() - 5min;
+  };
+  EXPECT_FALSE(is_old());
+
+  cluster.place_both_maps(true);
+  snapshot::pb::OrderMapRequest order;
+  order.set_stage(SimulatedCluster::next_map().id());
+  value_or_fail(cluster.call(*cluster.ingest[0], snapshot::kOrderMap, order));
+  cluster.world.run_for(10s);
+  order.set_switch_to(SimulatedCluster::next_map().id());
+  value_or_fail(cluster.call(*cluster.ingest[0], snapshot::kOrderMap, order));
+  EXPECT_FALSE(cluster.world.run_until(is_old, 1min));
+  EXPECT_EQ(cluster.newest()->manifest.map(), order.switch_to());
 }
 
 TEST(VendorAgesInACluster, OutlastTheSealsThatOnlyChangeOverrides) {

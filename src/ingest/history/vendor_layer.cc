@@ -27,19 +27,22 @@ VendorLayer::Files VendorLayer::usable(const snapshot::pb::SealRequest& request,
   return files;
 }
 
-void VendorLayer::append_key(const Files& files, std::vector<uint64_t>& key) {
+void VendorLayer::append_key(const Files& files, const snapshot::pb::SealRequest& request, std::vector<uint64_t>& key) {
+  key.insert(key.end(), request.vendor_square_steps().begin(), request.vendor_square_steps().end());
   for (const snapshot::pb::Override* file : files)
     key.insert(key.end(), {file->blob(), measured_unix_ms(file) != 0 ? 1U : 0U});
 }
 
 void VendorLayer::lay(const Files& files, const snapshot::Blobs& blobs, const map::Map& map, RegionId region,
-                      traffic::Expected& expected) {
+                      std::span<const traffic::BorrowedSpeeds::Twin> twins, traffic::Expected& expected) {
   laid_.clear();
+  needs_no_loan_.clear();
   if (files.empty()) return;
   const IdRange<SegmentId> segments = map.region(region).segments;
   expected.roads.resize(segments.size());
   std::vector<bool> is_taken(segments.size());
   std::set<Square> dated;
+  std::set<Square> borrowed;
   for (const snapshot::pb::Override* file : files) {
     std::set<Square> squares;
     for (const snapshot::SetSpeed& set :
@@ -48,13 +51,23 @@ void VendorLayer::lay(const Files& files, const snapshot::Blobs& blobs, const ma
       if (!segments.contains(set.segment) || is_taken[index]) continue;
       is_taken[index] = true;
       expected.roads[index] = {static_cast<float>(map.segment(set.segment).free_flow.kmh() / set.speed.kmh())};
-      if (measured_unix_ms(file) != 0) map::add_squares_of(map, set.segment, squares);
+      if (measured_unix_ms(file) == 0) continue;
+      map::add_squares_of(map, set.segment, squares);
+      if (std::ranges::binary_search(twins, index, {}, &traffic::BorrowedSpeeds::Twin::index))
+        map::add_squares_of(map, set.segment, borrowed);
     }
     snapshot::set_squares(squares, *laid_.emplace_back().mutable_square_steps());
     dated.merge(squares);
   }
   expected.vendor_squares.assign(dated.begin(), dated.end());
+  std::ranges::set_difference(dated, borrowed, std::inserter(needs_no_loan_, needs_no_loan_.end()));
   redate(files);
+}
+
+void VendorLayer::yield(const snapshot::pb::SealRequest& request, traffic::Expected& expected) {
+  std::set<Square> all = yielded_ = snapshot::squares_in(request.vendor_square_steps());
+  all.insert(expected.vendor_squares.begin(), expected.vendor_squares.end());
+  expected.vendor_squares.assign(all.begin(), all.end());
 }
 
 void VendorLayer::redate(const Files& files) {

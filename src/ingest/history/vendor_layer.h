@@ -1,6 +1,9 @@
 #pragma once
 
+#include <set>
+
 #include "snapshot/week_format.h"
+#include "traffic/borrowed_speeds.h"
 #include "traffic/expected.h"
 
 namespace kestrel::ingest {
@@ -13,18 +16,26 @@ class VendorLayer {
 
   // Those of a request that are at hand and young enough, with the one that prevails first. They point into it.
   static Files usable(const snapshot::pb::SealRequest& request, const snapshot::Blobs& blobs, int64_t unix_ms);
-  // Files that append the same give the same expectation.
-  static void append_key(const Files& files, std::vector<uint64_t>& key);
+  // Files and requests that append the same give the same expectation.
+  static void append_key(const Files& files, const snapshot::pb::SealRequest& request, std::vector<uint64_t>& key);
 
+  // `twins` are the roads that the region borrows from the cars.
   void lay(const Files& files, const snapshot::Blobs& blobs, const map::Map& map, RegionId region,
-           traffic::Expected& expected);
+           std::span<const traffic::BorrowedSpeeds::Twin> twins, traffic::Expected& expected);
+  // Call it after that. It lets old probes give way to the vendors of other regions too.
+  void yield(const snapshot::pb::SealRequest& request, traffic::Expected& expected);
   // Takes files with the key of those that were laid.
   void redate(const Files& files);
   // For each that was laid and has a time, the squares in which its speeds are used.
   std::vector<snapshot::pb::VendorPlaces> places() const;
+  const std::set<Square>& yielded() const { return yielded_; }
+  // The squares of those places in which none of the roads that were laid has a twin.
+  const std::set<Square>& needs_no_loan() const { return needs_no_loan_; }
 
  private:
   std::vector<snapshot::pb::VendorPlaces> laid_;
+  std::set<Square> yielded_;
+  std::set<Square> needs_no_loan_;
 };
 
 }  // namespace kestrel::ingest

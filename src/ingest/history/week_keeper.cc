@@ -107,6 +107,8 @@ WeekKeeper::Update WeekKeeper::update(const Request& request, std::vector<histor
   }
   update.expected = expect(request, update.week, unix_ms);
   update.vendors = vendors_.places();
+  update.yielded = vendors_.yielded();
+  update.needs_no_loan = vendors_.needs_no_loan();
 
   const std::vector<store::BlobHash> stored = snapshot::blobs_of(request.previous().week());
   std::vector<store::BlobHash> kept = named_by(request);
@@ -391,7 +393,7 @@ std::optional<traffic::Expected> WeekKeeper::expect(const Request& request, cons
   std::vector<uint64_t> from;
   if (expected.is_learned) append(stored, from = {static_cast<uint64_t>(slot)});
   const VendorLayer::Files vendors = VendorLayer::usable(request, blobs_, unix_ms);
-  VendorLayer::append_key(vendors, from);
+  VendorLayer::append_key(vendors, request, from);
   if (from == expected_from_) {
     vendors_.redate(vendors);
     return std::nullopt;
@@ -402,7 +404,10 @@ std::optional<traffic::Expected> WeekKeeper::expect(const Request& request, cons
     if (!week) return std::nullopt;
     expected.roads = history::UsualTraffic{map_, region_, *week}.at(map_, *week, slot);
   }
-  vendors_.lay(vendors, blobs_, map_, region_, expected);
+  std::span<const traffic::BorrowedSpeeds::Twin> twins;
+  if (!vendors.empty() && !request.lenders().empty()) twins = twins_();
+  vendors_.lay(vendors, blobs_, map_, region_, twins, expected);
+  vendors_.yield(request, expected);
   expected_from_ = std::move(from);
   return expected;
 }

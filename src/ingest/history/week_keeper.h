@@ -21,6 +21,9 @@ class WeekKeeper {
     // Those of its blobs that the store may lack.
     std::vector<std::string> new_blobs;
     std::vector<snapshot::pb::VendorPlaces> vendors;
+    // These two are as in VendorLayer.
+    std::set<Square> yielded;
+    std::set<Square> needs_no_loan;
     // The week, with any vendors' live speeds over it. Only if it has changed.
     std::optional<traffic::Expected> expected;
     // As in SealReply.

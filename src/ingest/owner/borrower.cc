@@ -155,12 +155,12 @@ Borrower::Lags Borrower::merge_places(snapshot::pb::Seal& seal) const {
   return lags;
 }
 
-void Borrower::merge_vendors(snapshot::pb::Seal& seal) const {
+void Borrower::merge_vendors(Draft& draft) const {
   std::vector<const snapshot::pb::Seal*> lenders;
   lenders.reserve(loans_.size());
   for (const auto& [region, loan] : loans_) lenders.push_back(&loan.lender.seal());
   const auto is_shared = [this](Square square) { return shared_squares_.contains(square); };
-  snapshot::borrow_vendors(lenders, is_shared, traffic::Places::kOldAfter, seal);
+  snapshot::borrow_vendors(lenders, is_shared, draft.needs_no_loan, draft.seal);
 }
 
 Borrower::Lag Borrower::lag_at(const Lags& lags, SegmentId id) const {
@@ -196,7 +196,7 @@ void Borrower::apply(const std::vector<Delivery>& deliveries, Draft& draft) {
   if (!twins_) prepare();
   if (draft.is_checkpoint) draft.unborrowed = replaceable_part(draft.estimate);
   const Lags lags = merge_places(draft.seal);
-  merge_vendors(draft.seal);
+  merge_vendors(draft);
   drop_old_evidence(lags, draft.estimate);
   draft.is_lent = twins_->apply({.of_cars = [&](SegmentId car) { return speed_of(car, lags); },
                                  .lagging = [&](SegmentId own) { return lag_at(lags, own).side; }},

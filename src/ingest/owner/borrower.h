@@ -56,7 +56,7 @@ class Borrower {
   Result<> take(const Delivery& delivery);
   Result<snapshot::Measured> measured_in(const Delivery& delivery, const snapshot::RegionSpeeds& sealed) const;
   Lags merge_places(snapshot::pb::Seal& seal) const;
-  void merge_vendors(snapshot::pb::Seal& seal) const;
+  void merge_vendors(Draft& draft) const;
   Lag lag_at(const Lags& lags, SegmentId id) const;
   void drop_old_evidence(const Lags& lags, traffic::Estimate& estimate) const;
   traffic::CarSpeed speed_of(SegmentId car, const Lags& lags) const;

@@ -54,7 +54,9 @@ Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
       sealer_(std::make_shared<Sealer>(map_, region_)),
       undated_fixes_unix_ms_(first.request().previous().fixes_unix_ms()),
       last_report_(shop.loop.now()),
-      scope_(shop.loop, [this](const std::exception& problem) { break_off({Code::kUnavailable, problem.what()}); }) {
+      scope_(shop.loop, [this](const std::exception& problem) {
+        break_off({Code::kUnavailable, problem.what()});
+      }) {
   ask(first);
   scope_.spawn(run(first.request()));
 }
@@ -270,6 +272,8 @@ net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update we
   const net::Future<Result<>> storing_week = start(scope_, store_blobs(std::move(week.new_blobs)));
   sealing_overrides_.emplace(call.request().overrides().begin(), call.request().overrides().end());
   draft.seal.mutable_vendors()->Assign(week.vendors.begin(), week.vendors.end());
+  snapshot::set_squares(week.yielded, *draft.seal.mutable_yielded_square_steps());
+  draft.needs_no_loan = std::move(week.needs_no_loan);
   std::map<RegionId, std::string> news = std::move(draft.news);
   if (!call.request().lenders().empty()) draft = co_await borrow(call.request(), std::move(draft));
   Result<snapshot::pb::SealReply> reply = co_await store_seal(call, std::move(draft));

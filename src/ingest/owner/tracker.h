@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -22,6 +23,8 @@ struct Draft {
   std::vector<uint8_t> unborrowed;
   // Empty, or whether each segment has the cars' time alone.
   std::vector<bool> is_lent;
+  // For snapshot::borrow_vendors.
+  std::set<Square> needs_no_loan;
   // Its coverage and times, with no blobs yet.
   snapshot::pb::Seal seal;
   std::optional<Instant> complete_as_of;
