@@ -26,8 +26,11 @@ struct FixTimes {
     if (unix_ms > seen_unix_ms) seen_unix_ms = unix_ms;
   }
   // A fix that comes before its time shows a fast clock, and only one that is on time shows that it was put right.
+  // It takes the newest fix of an upload, as an older one may seem on time.
   void note_lateness(float late_s) {
-    lead_s = std::abs(late_s) < kOnTimeS ? 0 : std::max<int64_t>(lead_s, static_cast<int64_t>(-late_s));
+    const auto early_s = static_cast<int64_t>(-late_s);
+    const bool is_right = std::abs(late_s) < kOnTimeS && (lead_s == 0 || lead_s - early_s >= kOnTimeS);
+    lead_s = is_right ? 0 : std::max<int64_t>(lead_s, early_s);
   }
 
   // Of the latest fix, matched or not.

@@ -36,24 +36,32 @@ Shard::Shard(const PieceGraph& graph, bool lists_matches)
 void Shard::advance(int64_t now_unix_ms) {
   if (queue_.empty()) return;
   plan_jobs();
-  for (size_t i = 0; i < jobs_.size(); ++i) {
+  for (size_t i = 0, last = 0; i < jobs_.size(); ++i) {
     if (i % kGroup == 0) load_ahead(i);
+    if (i >= last) last = end_of_upload(i);
     Queued& one = queue_[jobs_[i].queued];
     const uint32_t track = jobs_[i].track;
     was_heard_[track] = true;
     if (one.use == Use::kTracksOnly && jobs_.size() > kFewFixes && is_superseded(i)) {
       tracks_[track].times.note(one.fix.unix_ms);
     } else {
-      follow(one, track, now_unix_ms);
+      follow(one, track, queue_[jobs_[last].queued].fix.unix_ms, now_unix_ms);
     }
   }
 }
 
-void Shard::follow(Queued& one, uint32_t track, int64_t now_unix_ms) {
+size_t Shard::end_of_upload(size_t job) const {
+  const auto received = [this](size_t at) { return queue_[jobs_[at].queued].received_unix_ms; };
+  while (job + 1 < jobs_.size() && jobs_[job + 1].track == jobs_[job].track && received(job + 1) == received(job))
+    ++job;
+  return job;
+}
+
+void Shard::follow(Queued& one, uint32_t track, int64_t upload_unix_ms, int64_t now_unix_ms) {
   auto& [fix, received_unix_ms, use, worth, under_way] = one;
   FixTimes times = matcher_.times_of(tracks_[track], use);
   const float late_s = static_cast<float>(received_unix_ms - fix.unix_ms) * 1e-3F;
-  times.note_lateness(late_s);
+  times.note_lateness(static_cast<float>(received_unix_ms - upload_unix_ms) * 1e-3F);
   Track& followed = tracks_[track_for(fix, track, use)];
   const int64_t leg_ms = fix.unix_ms - followed.unix_ms();
   followed.times.lead_s = times.lead_s;

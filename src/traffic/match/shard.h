@@ -59,7 +59,9 @@ class Shard {
 
   size_t home_of(DriverHash driver) const;
   uint32_t find_or_add(DriverHash driver);
-  void follow(Queued& one, uint32_t track, int64_t now_unix_ms);
+  // The last job of the same driver that was received with that one.
+  size_t end_of_upload(size_t job) const;
+  void follow(Queued& one, uint32_t track, int64_t upload_unix_ms, int64_t now_unix_ms);
   bool follow_later_fixes(Track& oldest, const Queued& one, int64_t now_unix_ms);
   bool is_superseded(size_t job) const;
   uint32_t track_for(const Fix& fix, uint32_t track, Use use);
