@@ -27,6 +27,8 @@ constexpr size_t kMostUnfiled = size_t{1} << 17;
 // News is passed on, so a place with more neighbours tells only about so many, by lot, in each round.
 constexpr uint64_t kMostTold = 16;
 
+uint32_t quorum_of(uint32_t usual) { return std::max(quarter_of(usual), kLeastQuorum); }
+
 // As far to the east and west as to the north and south.
 std::vector<Square> squares_near(Square middle, int more_columns = 0, int rows = kNearbyRows) {
   const double width = std::max(std::cos(middle.centre().lat() * kRadiansPerDegree), 0.25);
@@ -309,7 +311,7 @@ void Places::close_round() {
 std::optional<int64_t> Places::last_quorum(std::span<const SquareCensus* const> census, const DriversByTick& under_way,
                                            uint32_t usual) const {
   const uint32_t quarter = quarter_of(usual);
-  const std::optional<int64_t> sighted = time_of_quorum(census, std::max(quarter, kLeastQuorum));
+  const std::optional<int64_t> sighted = time_of_quorum(census, quorum_of(usual));
   if (!sighted) return std::nullopt;
   const int64_t first_s = first_open_minute() * 60;
   std::optional<int64_t> until;
@@ -330,6 +332,7 @@ std::optional<int64_t> Places::last_quorum(std::span<const SquareCensus* const> 
 void Places::date(Square square, const BySquare<DriversByTick>& ticks, Place& place) {
   const std::vector<Square> near = squares_near(square);
   const DriversByTick under_way = total_in(near, ticks);
+  const uint32_t quorum_before = quorum_of(place.usual);
   find_usual(under_way, place);
   if (place.set_drivers) place.usual_fixes = {};
   if (place.usual_fixes.are_awaited()) place.usual_fixes.note(fixes_near(square), now());
@@ -341,8 +344,10 @@ void Places::date(Square square, const BySquare<DriversByTick>& ticks, Place& pl
       lacks_fixes ? std::nullopt : last_quorum(census_of(near), under_way, place.usual);
   if (counted) place.arrivals.note_quorum(now());
   if (counted && std::exchange(place.undated, false)) place.time.reset();
-  // Its last time stands only as far as the sightings that gave it are forgotten.
-  if (place.time) place.time = std::min(*place.time, std::max(forgotten_until_, now() - kFreshS - 1));
+  // Its last time stands only as far as the sightings that gave it are forgotten, and the quorum is still much the
+  // same.
+  const bool may_stand = place.undated || quorum_of(place.usual) <= 2 * quorum_before;
+  if (place.time) place.time = std::min(*place.time, std::max(may_stand ? forgotten_until_ : 0, now() - kFreshS - 1));
   place.time = std::max(place.time, counted);
 
   const auto was_heard = [this](Square one) { return heard_.contains(one); };

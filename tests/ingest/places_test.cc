@@ -39,6 +39,17 @@ TEST_P(LateSender, ThatJoinsALivingPlaceShowsInTenMinutes) {
   EXPECT_GT(ages_during(2h, 'D').first, 600);
 }
 
+TEST_P(LateSender, ShowsAsSoonThoughAllNodesRestartMeanwhile) {
+  const auto [late_s, every_s] = GetParam();
+  fleets_ = {{'D', {8}}};
+  run_for(30min);
+  fleets_['E'] = {.cars = 100, .late_s = late_s, .sends_every_s = every_s};
+  run_for(6min);
+  take_over(true);
+  run_for(5min);
+  EXPECT_GT(ages_during(10min, 'D').first, 600);
+}
+
 INSTANTIATE_TEST_SUITE_P(, LateSender, testing::Combine(testing::Values(700, 1500), testing::Values(1, 60)));
 
 TEST_F(PlacesTest, TheRemainsOfAFeedCountOnceIfTheirFixesBeginToComeEarly) {
@@ -49,6 +60,20 @@ TEST_F(PlacesTest, TheRemainsOfAFeedCountOnceIfTheirFixesBeginToComeEarly) {
   fleets_['A'].late_s = -4;
   EXPECT_GT(ages_during(2min, 'A').first, 600);
 }
+
+// The parameter is by how many seconds.
+class FastPhones : public FedTowns, public testing::WithParamInterface<int> {};
+
+TEST_P(FastPhones, ThatUploadEachMinuteHideNoLoss) {
+  fleets_['A'] = {.cars = 500, .late_s = -GetParam(), .sends_every_s = 60};
+  run_for(2min);
+  EXPECT_LT(ages_during(3min, 'A').second, 75);
+  fleets_['A'].cars = 90;
+  run_for(11min);
+  EXPECT_GT(ages_during(10min, 'A').first, 600);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FastPhones, testing::Values(10, 16, 20, 30, 45, 70, 200), testing::PrintToStringParamName());
 
 TEST_F(PlacesTest, ParkedPhonesKeepNoPlaceFresh) {
   fleets_ = {{'A', {8}}, {'C', {.cars = 10, .is_parked = true}}};

@@ -160,6 +160,37 @@ TEST_F(UpgradedFeed, ThatIsMostlyLostMeanwhileGrowsOld) {
   EXPECT_LT(age_s('A'), 6);
 }
 
+TEST_F(UpgradedFeed, ThatIsBackForAMomentGrowsOldAgain) {
+  run_for(5min);
+  fleets_['A'] = {30};
+  run_for(2min);
+  take_over_from_0_8_0(2400);
+  run_for(2min);
+  fleets_['A'] = {400};
+  run_for(15s);
+  fleets_['A'] = {30};
+  take_over();
+  run_for(12min);
+  EXPECT_GT(ages_during(30min, 'A').first, 600);
+}
+
+TEST_F(UpgradedFeed, ThatIsWholeAndSomeMinutesLateKeepsItsAge) {
+  fleets_['A'] = {.cars = 40, .late_s = 300};
+  run_for(5min);
+  take_over_from_0_8_0(600);
+  run_for(1min);
+  EXPECT_LT(ages_during(30min, 'A').second, 310);
+}
+
+TEST_F(UpgradedFeed, ThatWasWholeMayThinOutSlowlyWhoeverOwnsIt) {
+  run_for(5min);
+  take_over_from_0_8_0(6000);
+  for (int cars = 400; cars > 40; cars = cars * 49 / 50, take_over()) {
+    fleets_['A'] = {cars};
+    ASSERT_LT(ages_during(1min, 'A').second, 15) << cars;
+  }
+}
+
 TEST_F(UpgradedFeed, ThatIsWholeStaysFresh) {
   run_for(5min);
   take_over_from_0_8_0(6000);

@@ -87,7 +87,7 @@ traffic::Places::Memory memory_of(const pb::PlacesMemory& stored) {
                                             .history_grew = in.history_grew()};
   }
   for (const pb::PlacesMemory::UsualFixes& in : stored.usual_fixes())
-    memory.usual_fixes[Square{in.square()}] = {in.per_minute(), in.sealed(), in.trusted_until()};
+    memory.usual_fixes[Square{in.square()}] = {in.per_minute(), in.sealed(), in.trusted_until(), in.met_since()};
   return memory;
 }
 
@@ -127,6 +127,7 @@ std::string encode_places(const traffic::Places::Memory& memory) {
     out.set_per_minute(fixes.per_minute);
     out.set_sealed(fixes.sealed);
     out.set_trusted_until(fixes.trusted_until);
+    out.set_met_since(fixes.met_since);
   }
   return pack(memory.census, stored);
 }
@@ -143,8 +144,9 @@ std::string encode_news(const traffic::Places::News& news) {
 }
 
 Result<traffic::Places::News> decode_news(std::string_view bytes) {
-  return unpack(bytes).map(
-      [](const pb::PlacesMemory& stored) { return traffic::Places::News{stored.unix_ms(), census_of(stored)}; });
+  return unpack(bytes).map([](const pb::PlacesMemory& stored) {
+    return traffic::Places::News{stored.unix_ms(), census_of(stored)};
+  });
 }
 
 }  // namespace kestrel::ingest
