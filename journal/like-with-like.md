@@ -13,7 +13,7 @@ estimated, so that takes twice the quorum if the census has any earlier tick.
 
 ## The margin that chance needs
 
-The usual number is the least of a minute's ticks, and one good tick in ten minutes keeps a place fresh. Both work for freshness. If the
+The usual number is the least of a minute's ticks, and at first one good tick in ten minutes kept any place fresh. Both work for freshness. If the
 drivers that are left are under way independently, with a mean of m at once, the best tick has about m + 2√m. By that estimate, a loss shows
 throughout where it is at least this:
 
@@ -21,23 +21,27 @@ throughout where it is at least this:
 |---|---|---|---|---|
 | Loss | 80% | 83% | 87% | 92% |
 
+That was still unlike with unlike, and `AgesOnSeeds` failed on 5 of 200 seeds. Each left 9 of 60 waiting cars, of which five were briefly under way at once, against a usual 20.
+So up to a quorum of 32, a tick now counts only if no tick of the minute before had fewer, outages aside, or if it has twice the quorum. All 200 seeds pass. The table is now an upper bound for such fleets.
+The same rule for larger ones was dropped: a whole feed that came back took over 10 s to date its place.
+
+Some margin must stay. Remains that keep a quarter of the usual under way for a minute send the same fixes as a whole fleet in a lull.
+
 A fleet whose drivers never wait has no such margin. An owner that has no ticks at all, as after a seal of 0.8.0, goes by the sample once.
 
 ## Measurements
 
-`kestrel_bench feed-loss` on San Francisco's cabs, with a pickup wherever a fare begins. With an id for each fare, a cab takes a new one as a fare begins.
+[The docs](../docs/measurements.md#accuracy) have the figures of `kestrel_bench feed-loss` on San Francisco's cabs. A pickup is a cab's first hired fix after one that was not.
+With an id for each fare, a cab takes a new one at each such fix. 0.9.0 degraded 0.016% and 0.010% of the healthy feed's pickups, and 98.6% with 95% lost.
 
-| Pickups that are degraded | Target | First week | Second week |
-|---|---|---|---|
-| The feed as it was | 0.1% at most | 0.084% | 0.022% |
-| The same, with an id for each fare | | 0.018% | 0.019% |
-| 95% of the cabs lost | 98% | 99.3% | 99.3% |
-| 95% of the cabs 12 minutes late | 98% | 99.3% | 99.3% |
-| 85% of the cabs lost | | 90.0% | 86.4% |
-| 85% lost, with an id for each fare | | 88.4% | 87.9% |
+The healthy first week once seemed to rise from 0.018% to 0.084% with [the fixes for young and late feeds](bugs/traffic-young-feed-hides-its-loss.md). That was the list of pickups.
+The figure comes back exactly if each cab that is already hired at its first fix counts as a pickup. Of the 114 that are then degraded, 98 lie before the trace is 80 s old, when no place has an age yet.
 
-The rows with 85% lost or an id for each fare are from before [the fixes for young and late feeds](bugs/traffic-young-feed-hides-its-loss.md).
-0.9.0 degraded 0.016% and 0.010% of the healthy feed's, and 98.6% with 95% lost.
+| | One tick dates a place | A minute does, in a small fleet |
+|---|---|---|
+| Healthy pickups that are degraded, second week | 0.022% | 0.026% |
+| With 95% lost, first and second week | 99.3%, 99.3% | 99.6%, 99.4% |
+| Time with an alarm on the healthy feed | 0.25%, 0.37% | 0.37%, 0.55% |
 
 ## Vendors
 

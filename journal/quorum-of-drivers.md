@@ -75,9 +75,9 @@ without end. One run had shown an age of about 230 s, and was taken for a cure. 
 |---|---|
 | Let an overtaken fix date its place | The place would be fresh with no speeds measured |
 | Keep such fixes until the gap closes | More positions in checkpoints |
-| Once three or more tracks hold one fix each, and span 50 s or are all eight, the oldest follows the others' fixes (chosen) | |
+| Once two or more tracks hold one fix each, and span 50 s or are all eight, the oldest follows the others' fixes (chosen) | |
 
-That needs no new state, and `bench/counts` does not move. Only the newest part of each upload gives speeds, and an upload of two fixes gives none.
+That needs no new state, and `bench/counts` does not move. Only the newest part of each upload gives speeds. At first it took three tracks, so uploads of two fixes left their place degraded.
 `BackwardUploads.*` test it.
 
 ### Uploads of history
@@ -123,8 +123,10 @@ A fix was dated by the earlier of its stamp and its receipt. Under a clock 280 s
 | Take each fix that is over five minutes late as five older | Degrades true clocks at half the limit |
 | Keep the most by which a driver's fix has come early, and keep such a driver that much longer (chosen) | |
 
-A fix within 15 s of its stamp clears that lead, or a clock that is put right would age its driver for good. So a delay that grows slowly
+An upload whose [newest fix](bugs/feeds-fast-batching-phones-hide-loss.md) is within 15 s of its stamp clears that lead, or a clock that is put right would age its driver for good. So a delay that grows slowly
 through the lead is taken for that, and a driver who was never prompt has none.
+
+No rule can mend that. A clock that is 200 s fast, behind a link that takes 200 s, gives the same stamps and receipts as a true clock and a prompt link. To allow for it, every age would have to be five minutes more.
 
 ### Rounded places
 

@@ -213,3 +213,8 @@ And it agreed that the model of [layers](layers.md) must take both sides of the 
 
 `ingest_disks_test.py` stood in for a restored volume by keeping one file's inode. [A node now tells that](bugs/store-copy-then-power-cut-loses-overrides.md), so it keeps every
 inode, as a volume does. No assertion has changed.
+
+## A vendor across a border
+
+The expected failure of `VendorAgesInACluster.ReachEveryRegionOfAPlace` wanted the vendor listed in each region's seal, which was one design for [the fix](bugs/feed-vendor-stops-at-region-border.md).
+It now demands what a caller sees: the vendor's speed on its street, no dead probes' speed beyond the border, and a place that is fresh, also through a switch of maps. No second model has checked that change.

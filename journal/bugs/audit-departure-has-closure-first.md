@@ -1,6 +1,6 @@
 # A departure has a new closure before a call for now does
 
-Status: open. Found by the [audit](../audit.md), which a model ran.
+Status: open, though such answers are marked after 30 s. Found by the [audit](../audit.md), which a model ran.
 
 **Seen.** Under one snapshot, a departure had a new closure and calls for now did not. Their region was 20 to 37 s old.
 
@@ -14,4 +14,7 @@ Status: open. Found by the [audit](../audit.md), which a model ran.
 | Slots take just the seal's overrides | The same crossing. And a manifest keeps no blob of an override that has ended |
 | Query nodes add the closure to the live costs | Each would have to plan the barriers and work out the region's border, which is the owner's job that is late |
 
-**Test.** `LateOwner.LeavesCallsForNowWithTheClosuresOfADepartureNow` has an expected failure.
+**The mark.** Only scheduled starts and ends made a seal overdue. So a confirmed closure, replacement or removal could be missing, unmarked, until the region was ten minutes old. Now each of them does, 30 s after it was made.
+That costs degraded answers while an owner is so late.
+
+**Tests.** `OverrideEnd.AnswersAreMarkedWhileALateOwnerLacksAChange`. `LateOwner.LeavesCallsForNowWithTheClosuresOfADepartureNow` has an expected failure.

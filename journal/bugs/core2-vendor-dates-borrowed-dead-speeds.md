@@ -10,4 +10,4 @@ Status: fixed. Found by a tester (a model) who tried to break the fix of refix-v
 
 **Tests.** `Borrowing.AVendorDoesNotDate*`.
 
-**Cost.** Taxis and motorbikes share the cars' [false marks at a border](feed-vendor-stops-at-region-border.md). A file whose only roads in a square are closed to cars does not date it, if cars have roads in or near it.
+**Cost.** False marks [at a border](feed-vendor-stops-at-region-border.md) and [on taxis' own roads](last-vendor-no-longer-dates-taxis.md), both since fixed.

@@ -1,11 +1,14 @@
-# A vendor's file that has only taxis' own lanes in a place does not date it
+# A vendor's file that had only taxis' own lanes in a place did not date it
 
-Status: open. Found by a tester (a model), in a fix that was never released.
+Status: fixed. Found by a tester (a model), in a fix that was never released.
 
-**Seen.** With no probes, and a fresh file whose only road in a place has a taxi lane or is for taxis alone, taxis' routes there are degraded. 0.9.0 answers them as fresh.
+**Seen.** With no probes, and a fresh file whose only road in a place had a taxi lane or was for taxis alone, taxis' routes there were degraded. 0.9.0 answers them as fresh.
 
-**Cause.** Vendors' speeds no longer count on taxi lanes. And a vendor dates a place for taxis [only if it does for cars](core2-vendor-dates-borrowed-dead-speeds.md), whose speeds they borrow.
+**Cause.** A vendor dated a place for taxis [only if both their seal and the cars' had its speeds there](core2-vendor-dates-borrowed-dead-speeds.md). A lane is only in the cars', and a road for taxis only in theirs.
 
-**Fix.** None was tried. The rule stays, as without it old speeds passed as fresh.
+**Fix.** Taxis' regions [yield](feed-vendor-stops-at-region-border.md) to the cars' vendors too. And a square waits for the cars' seal only if one of the vendor's roads in it is borrowed.
+Where cars keep dead probes' speeds, it is still degraded, as taxis use those.
 
-**Test.** There is none.
+**Tests.** `Borrowing.TheCarsVendorDatesTaxis*` and `AVendorOfRoadsForTaxisAlone*`.
+
+**Cost.** A borrower looks up each road of a new file among those that it borrows.

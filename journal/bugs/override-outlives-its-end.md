@@ -1,6 +1,6 @@
 # An override can outlive its end while disks are full
 
-Status: open, though such answers are marked. Found by a tester (a model) while testing 0.5.0.
+Status: cannot be fixed, though such answers are marked. Found by a tester (a model) while testing 0.5.0.
 
 **Seen.** In 5 of 6,754 looks during a run with a burst of probes and full disks, an override was still in answers over
 20 s after its end.
@@ -20,6 +20,6 @@ an override that lies ahead, sealed and stored in full. Room that is set aside w
 itself, any reserve is used up by enough ends, and a full disk that copies on write refuses even writes in place. What is left is to refuse calls, which is worse than a road that stays closed.
 
 **The mark.** An answer for now is degraded if the seal of a region that it uses lacks an end, or a later start, that was due over 30 s ago. A query node tells that from the seals' ages, and not from its own calendar.
-A removal is not marked, as the snapshot may not know of it. Nor is a departure, whose slot goes by the override's times.
+So is [any other change that the snapshot knows of](audit-departure-has-closure-first.md). A departure is not, as its slot goes by the override's times.
 
 **Tests.** `OverrideEnd.AnswersAreMarkedWhileAnEndOrAStartIsOverdue`. `OverrideEnd.ComesOnTimeWithAMinorityOfDisksFull` passes. `ComesOnTimeWithEveryDiskFull` is expected to fail.

@@ -1,6 +1,6 @@
 # Across a region's border, a vendor dated dead probes' speeds
 
-Status: the silently stale answer is fixed, and is now degraded. The rest is feed-vendor-stops-at-region-border. Found by a tester (a model) who tried to break the fix of feed-vendor-dates-dead-probes.
+Status: fixed. Found by a tester (a model) who tried to break the fix of feed-vendor-dates-dead-probes.
 
 **Seen.** A place lay in two regions, and a vendor had roads in one. The other's street kept its dead probes' 100 s, unmarked and with the vendor's age.
 
@@ -10,4 +10,4 @@ Status: the silently stale answer is fixed, and is now degraded. The rest is fee
 
 **Tests.** `VendorAgesAtABorder.*`.
 
-**Cost.** False marks while a feed is dead. A region has a time for each square that it is near, up to about 1 km away, even with no road in it. So even a vendor that has every road no longer dates such a square. How many those are was not measured.
+**Cost.** False marks while a feed was dead, until [regions were told of each other's vendors](feed-vendor-stops-at-region-border.md).
