@@ -190,8 +190,7 @@ TEST_F(Borrowing, AVendorDoesNotDateAPlaceWhereAnyLenderKeepsDeadProbes) {
   const auto is_dated_beside = [&](Side side) {
     const snapshot::pb::Seal east = draft_of(kCar, side).seal;
     snapshot::pb::Seal own = west;
-    snapshot::borrow_vendors(
-        std::array{&west, &east}, [](Square) { return true; }, {}, own);
+    snapshot::borrow_vendors(std::array{&west, &east}, [](Square) { return true; }, {}, own);
     return std::ranges::any_of(own.vendors(), &snapshot::pb::VendorPlaces::square_steps_size);
   };
   EXPECT_FALSE(is_dated_beside({.age = 20min}));

@@ -144,9 +144,8 @@ std::string encode_news(const traffic::Places::News& news) {
 }
 
 Result<traffic::Places::News> decode_news(std::string_view bytes) {
-  return unpack(bytes).map([](const pb::PlacesMemory& stored) {
-    return traffic::Places::News{stored.unix_ms(), census_of(stored)};
-  });
+  return unpack(bytes).map(
+      [](const pb::PlacesMemory& stored) { return traffic::Places::News{stored.unix_ms(), census_of(stored)}; });
 }
 
 }  // namespace kestrel::ingest
