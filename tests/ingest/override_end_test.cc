@@ -82,6 +82,8 @@ TEST(OverrideEnd, AnswersAreMarkedWhileALateOwnerLacksAChange) {
   cluster.world.run_for(25s);
   const auto expect_mark_after = [&](const auto& method, const auto& change) {
     SCOPED_TRACE(change.ShortDebugString());
+    // The ingest nodes need their workers for the change, and must then not take the regions over.
+    for (const simulation::Machine* owner : cluster.traffic) cluster.jobs[owner].delay = 50s;
     value_or_fail(cluster.call(*cluster.ingest[0], method, change));
     for (auto& [machine, jobs] : cluster.jobs) jobs.delay = 50s;
     cluster.world.run_for(20s);
