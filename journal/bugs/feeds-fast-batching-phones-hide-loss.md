@@ -10,4 +10,4 @@ Status: fixed. Found by a tester (a model). 0.9.0 has it too.
 
 **Test.** `FastPhones.*`. Without the fix it fails at a lead of 16 s.
 
-**Cost.** A comparison for each probe. An upload that is split over batches, oldest first, is still judged part by part.
+**Cost.** About 0.3% more instructions for each probe. An upload that is split over batches, oldest first, is still judged part by part.
