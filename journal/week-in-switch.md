@@ -12,3 +12,12 @@ A switch that an earlier leader may have committed cannot be put off. A region t
 Failing the seal was rejected: the publisher would take the owner for slow, and hand its region to a node that has fetched even less.
 
 A served week of which every voter has lost a blob [keeps the rest](bugs/week-lost-blob-drops-the-rest.md).
+
+## In the promise check
+
+The fault run `metrics` can order its switch within 45 s of its first import, and never rolls back. `weeks` imports old probes and a typical week, waits 47 s, and then switches and rolls back.
+In each, both traffic nodes are killed and started once two snapshots have the order. Closures and the served map are followed as well.
+
+On 0.9.0 it breaks H1 and H7: one departure of 117,820 ms took 51,841 after the switch, and the other after the roll-back. Now both stay the same to the millisecond. It takes about 200 s on two cores.
+
+Adding these rounds to `metrics` was tried first. With its four profiles on two cores, staging alone took 50 s. Its later imports may also move the times that are compared.

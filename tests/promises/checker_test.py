@@ -179,6 +179,13 @@ class Story(Record):
                 seen = dict(kind=kind, number=0, applies=True, shows=True, vendors=["vendor-0"], age=25_000)
                 self.answer(f"{kind} {t}", "sight", t, **seen)
 
+    def follow_old_week(self):
+        self.run["world"] = {"has_old_weeks": True}
+        for kind, t in ("switch", 550), ("rollback", 600):
+            self.fault(kind, t, t + 20, routine=True).fault("all_traffic", t + 10, t + 12, down=["t0"])
+            self.answer(f"week after {kind}", "sight", t + 30, kind="week", number=0, applies=True, shows=True)
+        return self.change("week 511", "week 520", "week after switch", "week after rollback", ms=120_000)
+
 
 # The promise that breaks if the named events get these fields.
 FLAWS = [
@@ -314,6 +321,8 @@ STORIES = [
     ("B6", lambda s: s.hold_batch_up(200).change("covered 0", "later 0", ms=FREE_FLOW_MS)),
     ("B10", lambda s: s.change("batch", status=0).change("covered 1", "later 1", ms=FREE_FLOW_MS)),
     ("B12", lambda s: s.hold_batch_up(125).fault("kill", 210, 240, down=["i1"])),
+    ("H7", lambda s: s.follow_old_week().change("week after switch", ms=110_000)),
+    ("H7", lambda s: s.follow_old_week().change("week after rollback", ms=130_000)),
     ("L1", lambda s: s.fault("kill", 109, 130, down=["i1"]).change("push", **FAIL)),
     ("L2", lambda s: s.fault("kill", 100, 130, down=["i1"]).change("probes ack", failed=1)),
     ("L3", lambda s: s.fault("kill", 100, 130, down=["q1"]).change("call 110", **FAIL)),
@@ -337,12 +346,15 @@ STORIES = [
     ("Z1", lambda s: s.fault("kill_zone", 100, 130, down=["i1", "q1"]).change("balanced", failed=1)),
     ("check", lambda s: s.fault("kill", 100, 130, down=["q0"])),
     ("check", lambda s: s.isolate("q1", 500, 530).change("cut", dropped=0)),
+    ("check", lambda s: s.follow_old_week().change("switch", t0=540)),
+    ("check", lambda s: s.follow_old_week().change("week after rollback", **FAIL)),
 ]
 
 
 class CheckerTest(unittest.TestCase):
     def test_a_sound_record_breaks_no_promise(self):
         self.assertEqual(Story().broken(), set())
+        self.assertEqual(Story().follow_old_week().broken(), set())
 
     def test_each_flaw_breaks_its_promise(self):
         for id, labels, fields in FLAWS:

@@ -15,6 +15,8 @@ BUILD = Path(os.environ.get("KESTREL_BUILD", PROJECT / "build/release")).resolve
 SKIPPED = 77
 # Not a promise, but more than the busiest machine needs.
 PATIENCE_S = 180
+# For so long a new owner reads an import again, which would hide the loss of its week.
+IMPORT_OFFERED_S = 45
 STARTED = time.time()
 
 

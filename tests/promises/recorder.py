@@ -78,9 +78,10 @@ class Recorder:
             ("balanced", "http://127.0.0.1:8480", "http"),
         ):
             load(name, urls, (100, 50, 50), "--via", via, "--clients", 20)
-        if has_profiles := "yard" in self.world:
+        if has_profiles := self.world.get("has_profiles", False):
             self.start_tool("riders", "simulate", self.url_list(running), "--drivers", 3000, "--profile", "motorbike")
-        for group in GROUPS + ["metrics", "facts"] * has_profiles + ["batches"] * self.options.batches:
+        more = {"metrics": has_profiles, "facts": "yard" in self.world, "batches": self.options.batches}
+        for group in GROUPS + list(filter(more.get, more)):
             self.tools.start(f"clients-{group}", "-B", "-m", "clients", self.folder, group, program=sys.executable)
         time.sleep(3)
         self.log("begin", t=time.time())

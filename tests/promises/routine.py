@@ -1,10 +1,11 @@
 """Routine work, which is promised to cost nothing. It runs beside the faults, and excuses no failed call."""
 import contextlib
 import json
+import os
 import threading
 import time
 
-from programs import cli, in_background, say
+from programs import IMPORT_OFFERED_S, cli, in_background, say, wait_until
 from restore import restore
 
 ROUTINE = "switch restart drain members backup".split()
@@ -36,9 +37,12 @@ class Routine:
     def doing(self, name):
         return name in self.work and self.work[name].is_alive()
 
-    def beside(self, name, job):
+    def start_job(self, name, job):
         if not self.doing(name):
             self.work[name] = in_background(job)
+
+    def beside(self, name, job):
+        self.start_job(name, job)
         time.sleep(self.rnd.uniform(0, 6))
         yield None
 
@@ -64,22 +68,39 @@ class Routine:
         yield
         self.log("fault", kind=kind, routine=True, t0=t0, t1=time.time(), **what)
 
-    def switch(self):
-        def job():
-            maps = self.world["maps"]
-            while not self.staged:
-                self.staged = self.command(
-                    "stage", "map", "stage", maps[1]["path"], "--url", self.via(), "--timeout", 120
-                )
-            verb = "rollback" if self.served else "switch"
-            with self.routine(verb):
-                while not self.command(
-                    verb, "map", verb, "--url", self.via(), "--timeout", 120, map=maps[1 - self.served]["id"]
-                ):
-                    time.sleep(3)
-            self.served = 1 - self.served
+    def stage(self):
+        path = self.world["maps"][1]["path"]
+        self.staged = self.staged or self.command("stage", "map", "stage", path, "--url", self.via(), "--timeout", 120)
+        return self.staged
 
-        return self.beside("switch", job)
+    def change_map(self):
+        while not self.stage():
+            pass
+        verb, other = "rollback" if self.served else "switch", self.world["maps"][1 - self.served]
+        with self.routine(verb):
+            while not self.command(verb, "map", verb, "--url", self.via(), "--timeout", 120, map=other["id"]):
+                time.sleep(3)
+        self.served = 1 - self.served
+
+    def switch(self):
+        return self.beside("switch", self.change_map)
+
+    def late_switch(self):
+        """Begins once the imports of `--weeks` are old. The round's next fault finds the next map's owners at work."""
+        imported, snapshots_with_order = f"{self.nodes.folder}/imported", set()
+
+        def is_under_way():
+            maps = json.loads(cli("status", "--json", "--url", self.via()).stdout or "{}").get("maps", {})
+            if maps.get("wanted"):
+                snapshots_with_order.add(maps["asOf"])
+            return len(snapshots_with_order) > 1 or not self.doing("switch")
+
+        wait_until(self.stage)
+        wait_until(lambda: os.path.exists(imported) and time.time() > os.path.getmtime(imported) + IMPORT_OFFERED_S + 2)
+        wait_until(lambda: not self.doing("switch"))
+        self.start_job("switch", self.change_map)
+        wait_until(is_under_way)
+        yield None
 
     def restart(self):
         def job():

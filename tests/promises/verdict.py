@@ -10,7 +10,7 @@ from rules import answers, metrics, overrides, service, traffic
 RULES = [answers.snapshots, answers.exactness, answers.batches_and_trails]
 RULES += [traffic.ages, traffic.feeds, traffic.marked_batches]
 RULES += [overrides.overrides, overrides.ledger, overrides.closures]
-RULES += [metrics.choices, metrics.facts]
+RULES += [metrics.choices, metrics.facts, metrics.old_weeks]
 RULES += [service.errors, service.availability, service.tools, service.operations, service.meaningful]
 PROMISES = dict(
     re.findall(r"^\| ([A-Z]\d+|check) \| (.*?) \|", Path(__file__).with_name("promises.md").read_text(), re.M)

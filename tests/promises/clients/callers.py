@@ -12,6 +12,7 @@ from world import DOWNTOWN, point
 
 CALLS = WORLD["calls"]
 MIX = ["near"] * 3 + ["matching"] * 4 + ["across", "far", "town"]
+STRANGE_VEHICLE = "tram" if WORLD.get("has_profiles") else "bicycle"
 FRONTS = ["matrix"] * 5 + ["osrm table", "batch", "hints"]
 # Calls at once, which is enough for the Python client to gather some into a batch.
 GATHERED = 16
@@ -109,7 +110,7 @@ def plain():
             }
             r = conn.call(
                 "PushProbes",
-                {"probes": [good, {**good, "lat": 95}, {**good, "vehicle": "tram" if "yard" in WORLD else "bicycle"}]},
+                {"probes": [good, {**good, "lat": 95}, {**good, "vehicle": STRANGE_VEHICLE}]},
             )
             note(
                 "push",

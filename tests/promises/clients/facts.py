@@ -14,6 +14,7 @@ from world import COLUMNS, FREE_FLOW_MS, LENGTH, OUTPOST_ROWS, OUTPOSTS, PROFILE
 
 HOUR_S, DAY_S = 3600, 86400
 WEEK_M_S, VENDOR_KMH = 3, 50
+KINDS = ("profile", "later", "week", "vendor") if WORLD.get("has_profiles") else ("later", "week")
 
 
 def street_of(kind, number):
@@ -84,13 +85,16 @@ def facts():
                 if not pause(0.5):
                     return
             log("fact", kind=kind, number=number, t0=t0, t1=time.time(), measured=t0)
-            pause(max(8, RUN["seconds"] / OUTPOSTS))
+            if kind != "week" or not WORLD["has_old_weeks"]:
+                pause(max(8, RUN["seconds"] / OUTPOSTS))
+            elif number == 1:
+                return Path(FOLDER, "imported").touch()
 
     def look():
         roamer = Roamer(timeout=4)
         while pause(0.05 if begun else 1):
             kind, number = random.choice(random.choice((begun, begun[-8:])))
-            profile = random.choice(PROFILES) if kind in ("profile", "later") else "car"
+            profile = random.choice(PROFILES) if kind in ("profile", "later") and WORLD["has_profiles"] else "car"
             is_far = kind == "week" or kind != "vendor" and random.random() < 0.5
             floor = int(random.random() < 0.4)  # With any floor, a node that is cut off answers too.
             terms = {"profile": profile, "departUnixMs": FAR_MS * is_far, "minSnapshot": floor}
@@ -100,4 +104,4 @@ def facts():
             seen = dict(ms=r.ms[0], shows=shows(kind, r), vendors=r.snap.get("vendors")) if r.ok else {}
             note("sight", node, r, floor=floor or None, **asked, **seen)
 
-    return [thread(tell, kind) for kind in ("profile", "later", "week", "vendor")] + [thread(look)]
+    return [thread(tell, kind) for kind in KINDS] + [thread(look)]

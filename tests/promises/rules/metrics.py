@@ -1,7 +1,11 @@
 """The promises about profiles, avoided roads, departures, imported weeks and vendors."""
 from datetime import datetime
 
+from programs import IMPORT_OFFERED_S
+
 SLOT_MS = 1_800_000
+# What a region learns live at each half hour may round a road's 11 km/h to the next half km/h.
+SPEED_STEP = 0.05
 PROMISE_OF = {"profile": "P2", "later": "D4", "week": "H1", "vendor": "H2"}
 
 
@@ -54,3 +58,21 @@ def facts(judge):
             judge.note("imports that met a change of map, and were run again", x)
         elif state.calm and x.node not in state.down:
             judge.timely("H1", x.code == 0, x, ample=True)
+
+
+def old_weeks(judge):
+    """Nothing is imported after the first two weeks, so their departures must stay as they were."""
+    if not (judge.record.run.world or {}).get("has_old_weeks"):
+        return
+    changes = sorted((f for f in judge.faults if f.kind in ("switch", "rollback")), key=lambda f: f.t0)
+    for week in (x for x in judge.record.events["fact"] if x.kind == "week"):
+        sights = [x for x in judge.answers if (x.kind, x.number) == ("week", week.number) and x.t0 > week.t1]
+        sights = [x for x in sights if not x.floor and not judge.may_lag(x)]
+        for x in sights:
+            judge.holds("H7", abs(x.ms / sights[0].ms - 1) <= SPEED_STEP, x, f"it had taken {sights[0].ms} ms")
+        late = [f for f in changes if sights and f.t0 > max(week.t1 + IMPORT_OFFERED_S, sights[0].t1)]
+        outlasted = {f.kind for f in late if f.t1 < sights[-1].t0}
+        judge.holds("check", len(outlasted) == 2, week, "it was not followed through a late switch and a roll-back")
+    for change in changes:
+        if not any(change.t0 < f.begun < change.t1 for f in judge.faults if not f.routine):
+            judge.note("changes of map that ended before a fault struck", change)

@@ -7,7 +7,7 @@ from rules.traffic import JAMMED
 
 CODES = {404: "not_found", 429: "resource_exhausted", 503: "unavailable", 504: "deadline_exceeded"}
 IN_EVERY_RUN = "A1 A8 B1 B2 B4 B5 B7 B9 B12 C2 E6 L5 L6 N1 N2 N5 O1 O4 O10 S2 S12 X1".split()
-WITH_METRICS = "D1 D2 D3 D4 D5 H1 H2 H3 P1 P2".split()
+IN_SOME_RUNS = {"has_profiles": "D1 D2 D3 D4 D5 H1 H2 H3 P1 P2".split(), "has_old_weeks": "D4 H1 H7 M2".split()}
 
 
 def waits_long(call):
@@ -212,13 +212,13 @@ def meaningful(judge):
         judge.holds("check", f.running or not heard, f, f"{heard} went on replying")
         if f.dropped is not None and not f.dialling and f.ending > f.begun + 5 and len(judge.at(f).faults) == 1:
             judge.holds("check", f.dropped, f, "it dropped no packet")
-    has_metrics = "yard" in (record.run.world or {})
-    for kind in [kind for kind in (*QUERIES, "push") if kind != "sight" or has_metrics]:
+    world = record.run.world or {}
+    for kind in [kind for kind in (*QUERIES, "push") if kind != "sight" or "yard" in world]:
         good, calls = sum(x.status == 200 for x in record.events[kind]), len(record.events[kind])
         judge.holds("check", good > calls / 4, whole, f"only {good} of {calls} of the kind {kind} succeeded")
     before = [x.ms >= JAMMED for x in judge.answers if x.before]
     judge.holds(
         "check", sum(before) <= len(before) / 10, whole, f"{sum(before)} streets were jammed before their batch"
     )
-    for id in IN_EVERY_RUN + WITH_METRICS * has_metrics:
+    for id in IN_EVERY_RUN + [id for feature, ids in IN_SOME_RUNS.items() if world.get(feature) for id in ids]:
         judge.holds("check", judge.judged[id], whole, f"{id} was never put to the test")
