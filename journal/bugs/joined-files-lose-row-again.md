@@ -11,3 +11,4 @@ Status: fixed. Found by a tester (a model) in the fix of [week-sound-speed-file-
 **Test.** `Overrides.ARowThatRunsOnIsNotLostUnderAHeaderOrForItsNodes`.
 
 **Cost.** None. Under a header, a row that runs on from an empty cell looks like further columns, and is taken for them.
+`JoinedFiles.LoseNoRowAfterAShortOneThatEndsInAnEmptyCell` is expected to fail.

@@ -14,6 +14,7 @@ itself in the same way.
 A node with no such file still kept its regions if the leader's disk opened after the first plan, which failed the test on crowded cores. The leader now heeds its own disk for every node that came to it with no region.
 
 **What stays.** Until such a disk opens, a node gets regions if it is no query node, has lost its folder, or was away when it was drained.
+`Drain.HoldsAfterAPowerCutWhileNoDiskHasOpened` is expected to fail.
 
 **Test.** `Drains` in `ingest_disks_test.py`, and `Drain.HoldsAfterAPowerCutThoughTheLeadersDiskOpensAfterItsFirstPlan`.
 

@@ -26,6 +26,7 @@ there the first line is bad only if the next is narrower, or if there is none. A
 `Overrides.AClosureThatRunsOnFromARateOrACommentIsNotLost`.
 
 **What cannot be seen.** `65,66,30` that is cut to `65,66,3` has the very bytes of a whole file with no last line end, which 0.9.0 takes.
+`Overrides.AFileThatIsCutWithinItsLastCellSetsNoWrongSpeed` is expected to fail.
 
 **Cost.** A file that used a huge speed to mean "as fast as can be" is refused. So is a true row that has decimals in
 its speed, a whole rate over 1,000 and a bare number as its comment. In a probe file with no header whose further columns hold

@@ -3,6 +3,7 @@
 
 #include "cluster/methods.h"
 #include "cluster/simulated_cluster.h"
+#include "support/known_bug.h"
 
 namespace kestrel::cluster {
 namespace {
@@ -71,6 +72,15 @@ TEST(Drain, HoldsAfterAPowerCutThoughTheLeadersDiskOpensAfterItsFirstPlan) {
   };
   ASSERT_GT(run_with_disks(Conditions::Disk::kOpening), 0);
   EXPECT_EQ(run_with_disks(Conditions::Disk::kUnconfirmed), 0);
+}
+
+TEST(Drain, HoldsAfterAPowerCutWhileNoDiskHasOpened) {
+  SimulatedCluster cluster{1, {}};
+  cluster.drained = {"query-2"};
+  for (const char* name : {"ingest-0", "ingest-1", "ingest-2"})
+    cluster.conditions[name].disk = Conditions::Disk::kOpening;
+  cluster.world.run_for(1min);
+  test::expect_known_bug("service-drained-node-gets-regions-after-power-cut", cluster.replicas_on("query-2") == 0);
 }
 
 TEST(Drain, OnADiskThatMayBeOldTakesNoNodeOutOfServiceThatKeptRunning) {

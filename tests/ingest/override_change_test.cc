@@ -7,6 +7,7 @@
 #include "ingest/overrides/road_choice.h"
 #include "net/json.h"
 #include "snapshot/overrides.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
 #include "support/town.h"
@@ -46,6 +47,7 @@ class Overrides : public testing::Test {
     const Result<PlannedOverride> planned = plan_override(town_.map(), request, 0);
     return planned ? "accepted" : planned.error().message;
   }
+  bool is_refused(const std::string& file) const { return !plan_override(town_.map(), speed_file(file), 0); }
   std::string close_at(char mark, const std::string& more = "") const {
     return fmt::format(R"("close":true,"roads":{{"points":[{{"lon":{},"lat":{}{}}}]}})", town_.place(mark).lon(),
                        town_.place(mark).lat(), more);
@@ -186,6 +188,36 @@ TEST_F(Overrides, ARowThatRunsOnIsNotLostUnderAHeaderOrForItsNodes) {
     for (const char* second : {"66,68,0", "68,66,5", "65,66,5"})
       EXPECT_THAT(refusal(speed_file(first + second)), HasSubstr("is a line end missing?")) << first << second;
   }
+}
+
+TEST_F(Overrides, AFileThatIsCutWithinItsLastCellSetsNoWrongSpeed) {
+  const std::string cut = "66,68,20\n65,66,3";
+  ASSERT_THAT(kmh(speed_file(cut + "0\n")), UnorderedElementsAre(Pair("AB", 30), Pair("BD", 20)));
+  test::expect_known_bug("use-joined-files-lose-a-row", is_refused(cut) || !kmh(speed_file(cut)).contains("AB"));
+}
+
+class JoinedFiles : public Overrides {
+ protected:
+  bool lose_no_closure_after(const std::string& first) const {
+    const std::string closure = "66,68,0\n";
+    const auto both = kmh(speed_file(first + "\n" + closure));
+    EXPECT_THAT(both, UnorderedElementsAre(Pair("AB", 30), Pair("BD", 0)));
+    return is_refused(first + closure) || kmh(speed_file(first + closure)) == both;
+  }
+};
+
+TEST_F(JoinedFiles, LoseNoRowAfterAShortOneThatEndsInAnEmptyCell) {
+  test::expect_known_bug("joined-files-lose-row-again",
+                         lose_no_closure_after("from,to,kmh,rate,source,day\n65,66,30,"));
+}
+
+TEST_F(JoinedFiles, LoseNoRowWithSmallNodeIds) {
+  test::expect_known_bug("week-sound-speed-file-refused", lose_no_closure_after("65,66,30.0"));
+}
+
+TEST_F(Overrides, ACommentWithNoQuotesMayNameAnotherRoadAndItsSpeed) {
+  ASSERT_FALSE(is_refused("65,66,30,8,\"as 66,68,20\"\n"));
+  test::expect_known_bug("week-sound-speed-file-refused", !is_refused("65,66,30,8,as 66,68,20\n"));
 }
 
 TEST_F(Overrides, ASoundRowIsNotTakenForTwo) {
