@@ -207,6 +207,20 @@ And it agreed that the model of [layers](layers.md) must take both sides of the 
 | B7 | A receipt's follower asked with no floor, and then with the receipt's older snapshot as its floor. A node that was cut off answered from that, marked `noLease`, as N1 allows | The two calls count as two clients'. N1 and N4 judge both as before |
 | O4 | Two of a closed street's eight segments had left the network while the list said that its closure was not yet in effect everywhere. The check took the street for open | Such a snapshot is not compared with the first, as was already so for the other closures |
 
+## A review of those two sections
+
+A model that wrote none of them read these changes, and that of [the counts](bugs/counts-depend-on-the-heap.md).
+
+| Change | Verdict |
+|---|---|
+| The tests made whole | As strict, or stricter. The slow reader's several threads and short calls do nothing while its bug is open, since the pass with one thread has then shown it |
+| B7 | The old rule was wrong, and the new one weaker: a client with one call cannot go back, and N1 excuses any call with a floor while a query node is struck. The follower is one client again, and only its answer that has a floor and says `noLease` may go back |
+| O4 | The old rule was wrong. A street that stayed half closed would now pass, which is accepted, as O4 and O11 still find that on the other 16 roads |
+| O4, on those 16 | By reading, the same mistake remained where none of them was yet closed for every profile. Such a snapshot now passes only if no answer named it while the list called them open or closed |
+| `bench/counts` | The limits are the same. Another checkout gave the same instructions, and misses within 0.4%. A probe's budget of instructions also rose by 2.6%, which is the fixes' recorded cost and no part of the noise |
+
+`checker_test.py` has both sides of B7's exception and of the new one in O4. No second model has read those two.
+
 ## Large backups, and restored volumes
 
 `Backup.OfOver2GiBIsWholeOrSaysWhyNot` was an expected failure. `OfOver2GiBIsReadBackWhole` demands that such a backup is written, and also read back.

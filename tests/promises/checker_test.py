@@ -403,6 +403,16 @@ class CheckerTest(unittest.TestCase):
         self.assertEqual(story.call("", 109, client="other", **under(23)).broken(), set())
         self.assertEqual(story.change("call 110", no_lease=None).broken(), {"N1"})
 
+    def test_a_receipts_follower_may_go_back_to_its_floor_only_in_a_marked_answer(self):
+        story = Story().isolate("q1", 100, 130).change("call 110", "floor", client="mark-0")
+        self.assertEqual(story.change("floor", node="q1", no_lease=True, **under(22)).broken(), set())
+        self.assertEqual(story.change("floor", node="q0", no_lease=None).broken(), {"B7"})
+
+    def test_roads_may_be_partly_closed_only_while_their_closure_changes(self):
+        story = Story().change("network", lost=[7], closing=True)
+        self.assertEqual(story.change("network", of=snapshot_at(297)).broken(), set())
+        self.assertEqual(story.change("network", of=snapshot_at(290)).broken(), {"O4"})
+
     def test_a_receipt_binds_no_answer_while_its_snapshot_is_not_in_service(self):
         self.assertEqual(Story().change("later", covered=999, not_in_service=True).broken(), set())
 

@@ -65,9 +65,8 @@ def marks():
             look(roamer, streets[i := random.randrange(2)], mark=mark, street=i)
             time.sleep(0.5 if time.time() < sent + 20 else 2)
         if covered:  # The receipt binds a call with no floor too, and any front must take it as a floor at once.
-            # These are two clients, since one would send the first answer's snapshot as its floor.
             for floor in 0, covered:
-                ask(roamer.call, f"mark-{mark}-{floor}", "near", floor)
+                ask(roamer.call, f"mark-{mark}", "near", floor)
         for seconds in (0, 8, 25, 57) if receipt else (12, 25, 40):
             pause(seconds)
             for i, s in enumerate(streets):

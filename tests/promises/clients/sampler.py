@@ -214,7 +214,11 @@ def exact():
             networks[map_of[id]] = Network(Truth(f"{FOLDER}/export", served["car_segments"]), served["segments"])
         if closed is not None and (network := networks.get(map_of[id])):
             barred = network.without(closed)
-            log("network", t=time.time(), of=id, lost=sorted(network.lost_in(truth).difference(*barred))[:20])
+            lost = network.lost_in(truth).difference(*barred)
+            is_closing = bool(lost & closable)
+            log("network", t=time.time(), of=id, lost=sorted(lost)[:20], closing=is_closing or None)
+            if is_closing:
+                return
             snaps = score(
                 served["path"],
                 [snap for body, reply in calls for snap in snaps_of(body, reply, network.size)],

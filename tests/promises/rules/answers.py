@@ -36,7 +36,8 @@ def snapshots(judge):
                     rule("N1", False, a, f"{newest.before(a.t0)} had been given out")
         else:
             judge.holds("N1", a.id >= newest.before(a.t0), a, f"{newest.before(a.t0)} had been given out")
-        if a.client:
+        # A receipt's follower sends the receipt's snapshot as its floor, though it may have seen a newer one.
+        if a.client and not (a.client.startswith("mark-") and a.floor and a.no_lease):
             judge.holds("B7", a.id >= own.get(a.client, 0), a, f"it had seen {own.get(a.client)}")
             own[a.client] = max(a.id, own.get(a.client, 0))
     for x in judge.record.of("report"):

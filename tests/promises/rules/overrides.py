@@ -158,5 +158,6 @@ def closures(judge):
     for x in judge.record.of("recomputed", "network"):
         if closed_in.get(x.of) and x.entered is not None:
             judge.holds("O11", not x.entered, x, "a route or an allowed turn enters a closed road")
-        if x.e == "network":
+        # While the closure comes or goes, one profile's region can have it and another's not.
+        if x.e == "network" and (x.of in closed_in or not x.closing):
             judge.holds("O4", not x.lost, x, "roads that no closure bars have left the network")
