@@ -149,6 +149,7 @@ auto pass_back_to(const net::ExchangePtr& exchange) {
 Front::PerLoop::PerLoop(net::Loop& loop, const cluster::Directory& directory, const query::QueryRole* queries)
     : balancer(loop, directory, client::Seeds{.detours = queries != nullptr}),
       to_ingest(loop, directory, client::Seeds{.ingest = directory.ingest_urls()}),
+      round_cuts(loop, directory, client::Seeds{.detours = true}),
       scope(loop) {
   if (queries != nullptr) lease.emplace(queries->lease());
 }
@@ -397,7 +398,12 @@ void Front::forward_piece(const net::ExchangePtr& exchange) {
   if (!holders) return exchange->fail(holders.error());
   const client::Effort effort{
       .deadline = exchange->deadline(), .lane = query::lane_of_piece(exchange->request()), .persist = false};
-  per_loop_.at(&exchange->loop()).balancer.send(*holders, copy_of(exchange->request()), effort, pass_back_to(exchange));
+  net::Request piece = copy_of(exchange->request());
+  piece.target = exchange->request().target;
+  piece.headers.add(client::kRelayedHeader, "1");
+  PerLoop& own = per_loop_.at(&exchange->loop());
+  client::Balancer& balancer = exchange->request().headers.find(client::kRelayedHeader) ? own.balancer : own.round_cuts;
+  balancer.send(*holders, std::move(piece), effort, pass_back_to(exchange));
 }
 
 }  // namespace kestrel::api

@@ -95,6 +95,8 @@ class Front {
     client::Balancer balancer;
     // Apart, or a query node that holds a relayed batch would seem to be silent to queries too.
     client::Balancer to_ingest;
+    // For a query node's pieces. This node may be behind the same cut, so they can go on through one more.
+    client::Balancer round_cuts;
     std::optional<Served> served;
     std::optional<snapshot::LeaseHolder::Reader> lease;
     net::CallCounter batched_calls;

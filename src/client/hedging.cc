@@ -49,9 +49,10 @@ bool may_hedge(const PendingCall& call, const NodeChooser& peers, const Pace& pa
   if (is_push(call) && in_flight > 1 && now - call.started < until_known) return false;
   const bool is_cut =
       in_flight <= kMaxInFlight && peers.is_cut_from({call.tried.data(), call.tried.size()}, now, call.patience());
-  // A node may still be at work on a large call, so that gets one detour only.
+  // A node may still be at work on a large call, so that gets a second detour only once the first is lost.
   const bool lost = now - call.started >= kLostAfter &&
-                    (call.effort.lane == net::Lane::kQuick ? in_flight == 1 || is_cut : in_flight == 1 && is_cut);
+                    (call.effort.lane == net::Lane::kQuick ? in_flight == 1 || is_cut
+                                                           : is_cut && (in_flight == 1 || call.is_stranded()));
   // If so many have said nothing at all, the caller may be cut from them, and one more attempt goes to another kind.
   const auto has_spoken = [&](const Peer* peer) { return peer->health.was_heard_since(call.started); };
   const bool is_unheard =

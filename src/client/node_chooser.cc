@@ -76,6 +76,7 @@ void NodeChooser::follow_view(Instant now) {
 void NodeChooser::follow_layout(const cluster::ClusterView& view) {
   nodes_ = query_nodes_ = ingest_nodes_ = near_query_nodes_ = near_ingest_nodes_ = {};
   self_ = nullptr;
+  const Peer* relay = nullptr;
   for (const cluster::pb::Node& node : view.nodes()) {
     Peer* peer = nodes_.emplace_back(peer_at(node.url()));
     peer->regions.clear();
@@ -84,9 +85,12 @@ void NodeChooser::follow_layout(const cluster::ClusterView& view) {
     peer->is_absent = false;
     peer->is_near = cluster::is_near(node, views_.zone());
     if (node.role() == cluster::pb::QUERY && node.name() == views_.self_name()) self_ = peer;
+    if (node.role() == cluster::pb::INGEST && node.name() == views_.self_name() && detours_) relay = peer;
     if (node.role() == cluster::pb::QUERY && !node.draining()) query_nodes_.push_back(peer);
     if (node.role() == cluster::pb::INGEST && !node.draining()) ingest_nodes_.push_back(peer);
   }
+  // An ingest node's own detours leave its zone, as that is most likely cut as a whole.
+  if (relay != nullptr) std::erase_if(ingest_nodes_, [&](const Peer* peer) { return peer == relay || peer->is_near; });
   std::ranges::copy_if(query_nodes_, std::back_inserter(near_query_nodes_), &Peer::is_near);
   std::ranges::copy_if(ingest_nodes_, std::back_inserter(near_ingest_nodes_), &Peer::is_near);
   std::erase(near_query_nodes_, self_);
