@@ -58,7 +58,8 @@ struct ServiceCluster::QueryNode {
       : world(machine.world()),
         host(cluster.host(machine)),
         voter(cluster.voter_on(machine)),
-        lease(machine, machine.router(), voter, [&cluster] { return ingest_urls(cluster); }),
+        lease(
+            machine, machine.router(), voter, [&cluster] { return ingest_urls(cluster); }, host.witnessed),
         reader(lease),
         scope(machine) {
     lease.on_change([&](const Timetable& table) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "simulation/world/world.h"
+#include "snapshot/service/lease_holder.h"
 #include "snapshot/service/switcher.h"
 
 namespace kestrel::simulation {
@@ -49,6 +50,8 @@ class ServiceCluster {
     // Its store is stopped, so it commits nothing.
     bool is_stopped = false;
     SnapshotId missing = 1;
+    // What a query node finds in its folder when it starts.
+    snapshot::Recollection witnessed;
     // So many more of its runs know nothing of seats, as those of 0.8.0.
     uint64_t old_runs = 0;
     std::string zone;

@@ -155,6 +155,31 @@ TEST_P(SeatStory, AStoppedStoreThatLacksOnlyATargetGrantsTheSnapshotInService) {
   EXPECT_GT(cluster.sure_share(query, 10s), 0.998);
 }
 
+TEST_P(SeatStory, ARestartedQueryNodeEndsAStoppedStoresGrantsOnlyIfItKnewALaterSwitch) {
+  ASSERT_TRUE(moves_on(query[0]));
+  for (Machine* node : query) cluster.host(*node).staging_time = 1h;
+  world.run_for(8s);
+  const snapshot::Timetable table = ServiceCluster::timetable_of(*query[0]);
+  ASSERT_GT(table.target, table.switching_to);
+  for (Machine* node : ingest) {
+    node->kill();
+    cluster.host(*node).is_stopped = true;
+    cluster.host(*node).missing = table.target;
+  }
+  for (Machine* node : {ingest[0], ingest[2]}) node->start();
+  const auto share_after_restart = [&](SnapshotId switching_to) {
+    snapshot::Recollection& witnessed = cluster.host(*query[1]).witnessed;
+    witnessed.target.set_snapshot(table.target);
+    witnessed.switching_to = switching_to;
+    query[1]->kill(), query[1]->start();
+    return cluster.sure_share({query[0]}, 10s);
+  };
+  world.run_for(2 * kSeat);
+  EXPECT_GT(share_after_restart(table.switching_to), 0.998);
+  EXPECT_LT(share_after_restart(table.target), 0.3);
+  EXPECT_EQ(share_after_restart(table.switching_to), 0) << "with a folder that has gone back";
+}
+
 TEST_P(SeatStory, AVoterThatIsCutOnlyFromTheIngestNodesKeepsItsLease) {
   cluster.cut(ingest, {query[0]});
   cluster.cut({query[0]}, ingest);
