@@ -354,6 +354,12 @@ size_t SimulatedCluster::regions_owned_by(Machine& traffic_node) {
   return report.regions_size();
 }
 
+std::vector<std::string> SimulatedCluster::problems_of(Machine& traffic_node) {
+  cluster::pb::Report report;
+  traffic_node.program<TrafficNode>()->owners.add_to(report);
+  return {report.feed_problems().begin(), report.feed_problems().end()};
+}
+
 size_t SimulatedCluster::regions_sealed_by(const Machine& machine) const {
   return newest()->regions_sealed_by(machine.url());
 }

@@ -76,6 +76,8 @@ class SimulatedCluster {
   std::string degraded_reason() const;
   simulation::Machine& publisher() const;
   size_t regions_sealed_by(const simulation::Machine& machine) const;
+  // As `status` lists them.
+  static std::vector<std::string> problems_of(simulation::Machine& traffic_node);
   static void publish_early(simulation::Machine& ingest_node);
   // The nodes that take themselves for the leader.
   std::vector<simulation::Machine*> leaders() const;

@@ -30,6 +30,21 @@ TEST(ThrowingJob, MakesItsOwnerStartAgainFromItsCheckpoint) { expect_owner_to_st
 
 TEST(ThrowingOwner, StartsAgainFromItsCheckpoint) { expect_owner_to_start_again(true); }
 
+TEST(ThrowingJob, IsReportedForAsLongAsItKeepsARegionFromBeingSealed) {
+  SimulatedCluster cluster{1};
+  simulation::Machine& owner = *cluster.traffic[0];
+  cluster.jobs[&owner].throwing = 1'000'000;
+  cluster.assign({&owner});
+  cluster.world.run_for(30s);
+  for (int second = 0; second < 90; ++second) {
+    cluster.world.run_for(1s);
+    ASSERT_THAT(SimulatedCluster::problems_of(owner),
+                testing::Contains(testing::HasSubstr("region 0 could not be sealed: a worker has failed")));
+  }
+  cluster.jobs[&owner].throwing = 0;
+  EXPECT_TRUE(cluster.world.run_until([&] { return SimulatedCluster::problems_of(owner).empty(); }, 30s));
+}
+
 TEST(ThrowingJob, FailsOnlyTheOverrideThatItPlans) {
   SimulatedCluster cluster{1};
   cluster.assign({cluster.traffic[0]});

@@ -112,7 +112,8 @@ net::Future<std::invoke_result_t<Job&>> Owner::work(Job job, bool is_urgent) {
 // takes this one's place.
 void Owner::break_off(const Error& why) {
   spdlog::error("region {} starts again from its checkpoint: {}", region_, why.message);
-  is_broken_ = gave_up_ = true;
+  broken_by_ = why;
+  gave_up_ = true;
   if (const std::optional<SealCall> call = std::exchange(waiting_, std::nullopt)) call->reply(tl::unexpected{why});
 }
 
@@ -362,7 +363,7 @@ net::Task<Result<snapshot::pb::SealReply>> Owner::store_seal(const SealCall& cal
   if (!is_urgent) sealed_vendors_ = std::move(vendors);
   const Result<> stored = co_await store_blobs(std::move(sealed.new_blobs));
   if (!stored) co_return error_of(stored);
-  if (is_broken_) co_return error(Code::kAborted, "the region's owner is starting again");
+  if (broken_by_) co_return error(Code::kAborted, "the region's owner is starting again");
 
   snapshot::pb::SealReply reply;
   *reply.mutable_ages() =

@@ -53,6 +53,9 @@ class Owner {
   // True once nobody has asked for a while although the store was up, or once it has fallen so far behind that it must
   // start again.
   bool is_finished() const { return gave_up_ || scope_.now() > wanted_until_; }
+  // Set once an exception has ended it.
+  const std::optional<Error>& broken_by() const { return broken_by_; }
+  bool has_sealed() const { return has_sealed_; }
   const map::Map& map() const { return map_; }
   RegionId region() const { return region_; }
   bool has_been_complete() const { return complete_as_of_.has_value(); }
@@ -113,7 +116,7 @@ class Owner {
   Instant wanted_until_;
   OwnerClock clock_;
   bool gave_up_ = false;
-  bool is_broken_ = false;
+  std::optional<Error> broken_by_;
 
   const Instant started_ = shop_.loop.now();
   Instant restored_;

@@ -48,6 +48,7 @@ void Owners::on_request(const SealCall& call) {
   if (const auto owner = owners_.find(key); owner != owners_.end() && !owner->second.is_finished()) {
     return owner->second.ask(call);
   }
+  note_breakdowns();
   owners_.erase(key);
   owners_.try_emplace(key, shop_, *map, call);
 }
@@ -73,7 +74,18 @@ uint64_t Owners::fixes_read() const {
   return fixes;
 }
 
+void Owners::note_breakdowns() {
+  // By then the region has gone to another node.
+  constexpr Duration kForgottenAfter = 1min;
+  std::erase_if(breakdowns_, [&](const auto& entry) { return scope_.now() - entry.second.seen > kForgottenAfter; });
+  for (const auto& [key, owner] : owners_) {
+    if (owner.has_sealed()) breakdowns_.erase(key);
+    if (const std::optional<Error>& why = owner.broken_by()) breakdowns_[key] = {why->message, scope_.now()};
+  }
+}
+
 void Owners::tidy_and_report() {
+  note_breakdowns();
   for (auto& [region, owner] : owners_) owner.wait_out_outage();
   std::erase_if(owners_,
                 [this](const auto& entry) { return entry.second.is_finished() || is_dismissed(entry.second); });
@@ -81,6 +93,8 @@ void Owners::tidy_and_report() {
   shop_.throughput.end_window(scope_.now(), std::ranges::any_of(owners_, is_behind));
   cluster::pb::Report reports;
   for (auto& [region, owner] : owners_) owner.add_to(reports);
+  for (const auto& [key, breakdown] : breakdowns_)
+    reports.add_feed_problems(fmt::format("region {} could not be sealed: {}", key.second, breakdown.reason));
   if (max_memory_) *reports.mutable_owner_memory() = measure_memory();
   const std::lock_guard lock{reports_mutex_};
   reports_ = std::move(reports);

@@ -25,9 +25,17 @@ class Owners {
   uint64_t fixes_read() const;
 
  private:
+  // A map's id and a region.
+  using Key = std::pair<std::string, RegionId>;
+  struct Breakdown {
+    std::string reason;
+    Instant seen;
+  };
+
   void on_request(const SealCall& call);
   void on_reseal(const SealCall& call);
   void leave_lost_ingest_nodes();
+  void note_breakdowns();
   void tidy_and_report();
   bool is_dismissed(const Owner& owner) const;
   cluster::pb::OwnerMemory measure_memory();
@@ -40,8 +48,9 @@ class Owners {
   // The live ones, in that layout.
   std::vector<std::string> ingest_urls_;
   Workshop shop_;
-  // By map and region.
-  std::map<std::pair<std::string, RegionId>, Owner> owners_;
+  std::map<Key, Owner> owners_;
+  // They outlast their owners, until the next has made a seal.
+  std::map<Key, Breakdown> breakdowns_;
   mutable std::mutex reports_mutex_;
   cluster::pb::Report reports_;
   net::Scope scope_;
