@@ -16,12 +16,6 @@ inline auto last_fixes_of(const v1::Point& point) {
   return point.trail() | std::views::drop(std::max(0, point.trail_size() - kMostTrailFixes));
 }
 
-// No car gets further in the time that a trail counts for. Such a fix is wild, so no node needs the roads there.
-inline bool is_in_trail(Coordinate fix, Coordinate point) {
-  constexpr double kLongestTrailM = 6000;
-  return distance_m(fix, point) <= kLongestTrailM;
-}
-
 // Of a fix or a point, whose coordinates must be in range. The rest is only evidence, and nonsense counts as none.
 match::Fix fix_of(const auto& message) {
   constexpr double kMostSpeed = 150;
@@ -70,7 +64,6 @@ inline std::vector<match::Fix> fixes_of(const v1::Point& point) {
   }
   fixes.push_back(now);
   match::drop_wild_headings(fixes);
-  std::erase_if(fixes, [&](const match::Fix& fix) { return !is_in_trail(fix.place, now.place); });
   return fixes;
 }
 

@@ -154,7 +154,7 @@ bool Follower::search(Trace& trace, const Fix& fix, const Sighting& sighting) {
   const float noise_variance = Receiver::fresh(sighting.error_m).noise_variance;
   search_.start(sighting);
   if (trace.hypotheses_.empty()) {
-    search_.look_around(noise_variance, 0);
+    if (looks_around_) search_.look_around(noise_variance, 0);
     return search_.has_found();
   }
 
@@ -172,7 +172,7 @@ bool Follower::search(Trace& trace, const Fix& fix, const Sighting& sighting) {
   // One wild fix is a stray. When the next is wild too, the car is not where we thought, or has turned in the road.
   const bool is_wild = search_.best_cost() > kWildCost;
   if (!std::exchange(trace.was_wild_, is_wild) && is_wild) return false;
-  if (search_.best_cost() > kLooseCost || is_far_off(trace.hypotheses_[0], sighting))
+  if ((search_.best_cost() > kLooseCost || is_far_off(trace.hypotheses_[0], sighting)) && looks_around_)
     search_.look_around(noise_variance, kRestartCost);
   return search_.has_found();
 }

@@ -96,6 +96,8 @@ class Follower {
   // Nothing for a stray, or a fix that is near no road. A car that `has_long_stood` takes more to stir, which saves
   // most of the searches for those that are parked.
   std::optional<Move> follow(Trace& trace, const Fix& fix, bool has_long_stood = false);
+  // While it does not, a fix can be only on roads that the car's earlier places lead to.
+  void set_looks_around(bool looks) { looks_around_ = looks; }
   size_t pieces_queued() const { return search_.pieces_queued(); }
 
  private:
@@ -110,6 +112,7 @@ class Follower {
   const Lineage* lineage_ = nullptr;
   float last_heading_ = Fix::kUnknown;
   bool is_anywhere_ = false;
+  bool looks_around_ = true;
 };
 
 }  // namespace kestrel::match

@@ -86,6 +86,7 @@ std::vector<Whereabouts> follow_trail(const map::Map& map, std::span<const Fix> 
   Trace trace;
   bool is_placed = false;
   for (const Fix& fix : telling) {
+    workspace.follower.set_looks_around(is_in_trail(fix.place, fixes.back().place));
     if (trace.is_news(fix)) is_placed = workspace.follower.follow(trace, fix).has_value();
   }
   if (!is_placed) return {};

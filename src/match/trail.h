@@ -16,6 +16,12 @@ struct Whereabouts {
   float cost = 0;
 };
 
+// No car gets further in the time that a trail counts for. Such a fix is wild, and the roads there are not read.
+inline bool is_in_trail(Coordinate fix, Coordinate driver) {
+  constexpr double kLongestTrailM = 6000;
+  return distance_m(fix, driver) <= kLongestTrailM;
+}
+
 // Takes fixes whose times rise, of which the last is the driver's now. Likeliest first, and empty if they tell no more
 // than that one does alone.
 std::vector<Whereabouts> follow_trail(const map::Map& map, std::span<const Fix> fixes);

@@ -50,7 +50,7 @@ void RoadsNeeded::add(const v1::Point& point, Role role) {
   add(point.lon(), point.lat(), point.radius_m() > map::Pin::kDefaultRadiusM ? kAnyRadius : kUsualRadius);
   for (const v1::Fix& fix : client::last_fixes_of(point)) {
     if (Coordinate::in_range(fix.lon(), fix.lat()) &&
-        client::is_in_trail(client::place_of(fix), client::place_of(point)))
+        match::is_in_trail(client::place_of(fix), client::place_of(point)))
       add(fix.lon(), fix.lat());
   }
 }

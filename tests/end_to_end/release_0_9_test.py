@@ -1,5 +1,6 @@
 """A cluster of release 0.9.0 is upgraded node by node, or from its stopped folders, and its backup is restored."""
 
+import functools
 import hashlib
 import itertools
 import json
@@ -14,9 +15,11 @@ from unittest import mock
 from xml.etree import ElementTree
 
 import backup_test
+import trip_slots_test
 import two_releases_test
 from harness import KESTREL, free_ports, post, succeed, wait_for
 from local_cluster import LocalCluster
+from trip_slots_test import BRIDGE, CLOSES, MINUTE, ON_THE_WAY_ROUND, WEST
 
 OLD = Path(KESTREL).parents[1] / "release-0.9.0/kestrel"
 if_built = unittest.skipUnless(OLD.exists(), "release 0.9.0 has not been built")
@@ -167,15 +170,18 @@ class SameWeights(unittest.TestCase):
                 hashes[name, file.name] = hashlib.sha256(file.read_bytes()).hexdigest()[:16]
         return hashes
 
+    def under_one_snapshot(self, nodes, matrix):
+        def both():
+            replies = [self.ask(node, "Matrix", matrix) for node in nodes]
+            is_one = all(replies) and len({reply["snapshot"]["id"] for reply in replies}) == 1
+            return is_one and replies
+
+        return wait_for("answers under one snapshot", both)
+
     def assert_nodes_agree(self, nodes):
         for name, fields in self.metrics():
             body = {"sources": self.points, "targets": self.points, **fields}
-
-            def under_one_snapshot():
-                replies = [self.ask(node, "Matrix", body) for node in nodes]
-                return all(replies) and len({reply["snapshot"]["id"] for reply in replies}) == 1 and replies
-
-            replies = wait_for(name, under_one_snapshot)
+            replies = self.under_one_snapshot(nodes, body)
             self.assertGreater(max(replies[0]["durationsMs"]), 0)
             for (old_metric, old_ms), (new_metric, new_ms) in zip(*map(pairs_of, replies), strict=True):
                 if new_metric == old_metric:
@@ -183,6 +189,20 @@ class SameWeights(unittest.TestCase):
                 else:
                     # Which slot answers is no part of a snapshot. A trip of an hour may now keep its departure's.
                     self.assertGreaterEqual(new_ms, 1000 * HOUR_S, name)
+
+    def assert_wild_fixes_count_alike(self, nodes):
+        """Each driver has come from the west, and has one fix that is far off the map."""
+        for wild in range(8):
+            drivers = []
+            for point in self.points:
+                fixes = [
+                    point | {"lon": point["lon"] + at / 4000, "unixMs": PROBES_END_MS + 4000 * at} for at in range(9)
+                ]
+                fixes[wild]["lat"] += 2
+                drivers.append(fixes.pop() | {"trail": fixes})
+            replies = self.under_one_snapshot(nodes, {"sources": drivers, "targets": self.points})
+            old, new = (reply["durationsMs"] for reply in replies)
+            self.assertTrue(old == new, f"fix {wild}: {sum(map(int.__ne__, old, new))} times differ")
 
     def upgrade(self, names):
         self.cluster.stop(names, signal.SIGTERM)
@@ -210,6 +230,7 @@ class SameWeights(unittest.TestCase):
         self.upgrade(["ingest-0", "traffic-0"])
         snapshot = self.next_answer()["snapshot"]["id"]
         self.assert_nodes_agree(["query-0", "query-1"])
+        self.assert_wild_fixes_count_alike(["query-0", "query-1"])
         self.assertEqual(self.exports(KESTREL, snapshot), self.exports(OLD, snapshot))
         self.assertEqual((self.status()["level"], self.cluster.crashes), (1, []))
 
@@ -232,6 +253,57 @@ class SameWeights(unittest.TestCase):
         self.assertNotIn("degraded", after["snapshot"])
         self.assertAlmostEqual(sum(after["durationsMs"]) / sum(before["durationsMs"]), 1, delta=0.02)
         self.assertEqual(self.cluster.crashes, [])
+
+
+@if_built
+class SameSlots(unittest.TestCase):
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        self.map = self.folder / "town.map"
+        with mock.patch("harness.KESTREL", OLD):
+            succeed("map", "build", trip_slots_test.draw_town(self.folder), "--out", self.map)
+        ports = itertools.count(free_ports(), 2)
+        self.cluster = LocalCluster(OLD.parent, self.map, self.folder, ports, ["--snapshot-period", "2"])
+        self.addCleanup(lambda: self.cluster.stop(self.cluster.everyone()))
+        self.cluster.bring_up({"ingest": 1, "query": 1})
+        self.cluster.kestrel = Path(KESTREL)
+        self.cluster.start([self.cluster.add("query")])
+
+    do, ask = SameWeights.do, SameWeights.ask
+
+    def answers(self, method, **body):
+        """The old node's and the new one's, under a snapshot that was begun after this call."""
+        body["minSnapshot"] = int(time.time() * 1000) << 8
+        return [wait_for(node, functools.partial(self.ask, node, method, body)) for node in ("query-0", "query-1")]
+
+    def verified_routes(self, **request):
+        request["withPositions"] = True
+        old, new = self.answers("Route", **request)
+        record = self.folder / "record.jsonl"
+        record.write_text(f'{{"version": 3}}\n{json.dumps({"route": {"request": request, "answer": new}})}\n')
+        verdict = json.loads(self.do(KESTREL, "verify", "--map", self.map, "--record", record, "--json"))
+        self.assertEqual((verdict["checked"], verdict["different"]), (1, 0), verdict)
+        return old, new
+
+    def test_a_trip_gets_the_old_nodes_slot_if_it_is_under_way_in_that(self):
+        crawl = ["--way", trip_slots_test.WAY_ROUND, "--kmh", 7, "--for", "1h"]
+        self.do(OLD, "override", "speed", "crawl", *crawl, "--from", CLOSES - 120 * MINUTE)
+        self.do(OLD, "override", "speed", "again", *crawl, "--from", CLOSES - 210 * MINUTE)
+        self.do(OLD, "override", "close", "works", "--way", BRIDGE, "--from", CLOSES, "--for", "2h")
+        # The new node passes calls to the old one at first, which sends this trip over the closed bridge.
+        trip = {"points": [WEST, trip_slots_test.EAST], "arriveUnixMs": CLOSES + 10 * MINUTE}
+        wait_for("the way round", lambda: self.ask("query-1", "Route", trip).get("distanceM", 0) > 20_000)
+
+        with self.subTest("an arrival as a slot begins"):
+            old, new = self.verified_routes(points=[WEST, ON_THE_WAY_ROUND], arriveUnixMs=CLOSES - 120 * MINUTE)
+            self.assertEqual(new["durationMs"], old["durationMs"])
+        with self.subTest("areas"):
+            old, new = self.answers("Isochrone", point=WEST, seconds=[900, 1500], departUnixMs=CLOSES - 10 * MINUTE)
+            self.assertTrue(new["geojson"] == old["geojson"])
+        with self.subTest("a bridge that is closed throughout"):
+            old, new = self.verified_routes(**trip)
+            self.assertLess(old["distanceM"], 2000)
+            self.assertGreater(new["distanceM"], 20_000)
 
 
 if __name__ == "__main__":

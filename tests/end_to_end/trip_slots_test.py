@@ -9,7 +9,7 @@ from harness import ClusterTest, run, succeed, wait_for
 MINUTE = 60_000
 CLOSES = (int(time.time()) // 3600 + 48) * 60 * MINUTE
 OPENS = CLOSES + 120 * MINUTE
-BRIDGE, LANE = 2, 5
+BRIDGE, WAY_ROUND, LANE = 2, 4, 5
 
 
 def place(x, y):
@@ -21,19 +21,23 @@ WEST, EAST, ON_THE_WAY_ROUND = place(0, 0), place(9, 0), place(2, 100)
 PICKUP, NEAR_PICKUP = place(39, 0), place(38, 0)
 
 
+def draw_town(folder):
+    """A bridge, a way round of half an hour, and a lane to a pickup. The bridge and the lane close together."""
+    places = [(0, 0), (2, 0), (7, 0), (10, 0), (2, 140), (7, 140), (40, 0)]
+    lines = ['<node id="{}" lon="{lon}" lat="{lat}"/>'.format(id, **place(*at)) for id, at in enumerate(places, 1)]
+    for id, nodes in enumerate([[1, 2], [2, 3], [3, 4], [2, 5, 6, 3], [4, 7]], 1):
+        lines += [f'<way id="{id}">', *(f'<nd ref="{node}"/>' for node in nodes)]
+        lines += ['<tag k="highway" v="primary"/></way>']
+    (folder / "town.osm").write_text(f'<osm version="0.6">{"".join(lines)}</osm>')
+    return folder / "town.osm"
+
+
 class TripSlots(ClusterTest):
     query_nodes = 1
 
     @classmethod
     def draw_roads(cls):
-        """A bridge, a way round of half an hour, and a lane to a pickup. The bridge and the lane close together."""
-        places = [(0, 0), (2, 0), (7, 0), (10, 0), (2, 140), (7, 140), (40, 0)]
-        lines = ['<node id="{}" lon="{lon}" lat="{lat}"/>'.format(id, **place(*at)) for id, at in enumerate(places, 1)]
-        for id, nodes in enumerate([[1, 2], [2, 3], [3, 4], [2, 5, 6, 3], [4, 7]], 1):
-            lines += [f'<way id="{id}">', *(f'<nd ref="{node}"/>' for node in nodes)]
-            lines += ['<tag k="highway" v="primary"/></way>']
-        (cls.folder / "town.osm").write_text(f'<osm version="0.6">{"".join(lines)}</osm>')
-        return cls.folder / "town.osm"
+        return draw_town(cls.folder)
 
     @classmethod
     def setUpClass(cls):

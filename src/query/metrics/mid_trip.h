@@ -2,6 +2,8 @@
 // That gives the slot of its middle, which answers unless its own trip would be too short to get there. So a trip is
 // always under way in its slot. Each pair of a matrix is a trip, and so are a whole route and each area of an
 // isochrone.
+//
+// Below feature level 2, a trip gets the slot that 0.9.0 gives it, if it is under way in that.
 #pragma once
 
 #include <algorithm>
@@ -30,9 +32,15 @@ template <typename In, typename Out>
 class MidTrip {
  public:
   std::optional<TimeSlot> accept(const In& request, TimeSlot slot, Result<Out> reply) {
-    if (answer_ && reply && !is_under_way_in(slot, request, trip_ms(*reply))) return std::nullopt;
-    const bool is_first = !std::exchange(answer_, std::move(reply));
-    if (!is_first || !*answer_) return std::nullopt;
+    const TimeSlot first = slot_after(request, 0);
+    if (request.depart_unix_ms() == 0 && slot > first) {  // 0.9.0 times a trip under the slot that begins as it ends.
+      knows_middle_ = reply.has_value();
+      return reply ? slot_after(request, trip_ms(*reply) / 2) : first;
+    }
+    if (slot != first && reply && !is_under_way_in(slot, request, trip_ms(*reply)))
+      return answer_ ? std::nullopt : std::optional{first};
+    answer_ = std::move(reply);
+    if (std::exchange(knows_middle_, true) || !*answer_) return std::nullopt;
     const TimeSlot middle = slot_after(request, trip_ms(**answer_) / 2);
     return middle == slot ? std::nullopt : std::optional{middle};
   }
@@ -43,6 +51,7 @@ class MidTrip {
   static int64_t trip_ms(const v1::NavigateResponse& reply) { return reply.best().duration_ms(); }
 
   std::optional<Result<Out>> answer_;
+  bool knows_middle_ = false;
 };
 
 // A reply has one place for each point. So unless all pairs take one slot, a pair keeps its first slot if that of its
@@ -64,6 +73,8 @@ class MidTrip<v1::MatrixRequest, v1::MatrixResponse> {
 template <>
 class MidTrip<v1::IsochroneRequest, v1::IsochroneResponse> {
  public:
+  // As in 0.9.0, but only for the areas that reach it.
+  void share_largest_areas_slot() { shares_slot_ = true; }
   std::optional<TimeSlot> accept(const v1::IsochroneRequest& request, TimeSlot slot,
                                  Result<v1::IsochroneResponse> reply);
   Result<v1::IsochroneResponse> take_answer() { return std::move(answer_.value()); }
@@ -72,6 +83,7 @@ class MidTrip<v1::IsochroneRequest, v1::IsochroneResponse> {
   std::optional<Result<v1::IsochroneResponse>> answer_;
   // For each area, once its slot has answered. It names its metric.
   std::vector<std::string> features_;
+  bool shares_slot_ = false;
 };
 
 }  // namespace kestrel::query

@@ -74,6 +74,7 @@ void SnapshotChecker::use(const map::Map& map) {
 Result<Coverage> SnapshotChecker::check(const Under& under, const sim::pb::RecordLine& call) {
   Result<MetricId> asked = call.has_matrix() ? metric_of(call.matrix().request()) : metric_of(call.route().request());
   if (!asked) return error_of(asked);
+  const MetricId of_asked_time = asked->of_costs();
   if (asked->slot) asked->slot = slot_after(call, 0);
   const auto first = under(asked->of_costs());
   const map::Map& map = first->map;
@@ -84,6 +85,11 @@ Result<Coverage> SnapshotChecker::check(const Under& under, const sim::pb::Recor
 
   std::vector<int64_t> times;
   if (asked->slot) times = least_times(map, *first, *dijkstra_, call, rule);
+  if (of_asked_time != asked->of_costs() && snapshot::level_of(first->snapshot->manifest) < 2) {
+    // 0.9.0 finds an arrival's middle under the slot that begins as the trip ends.
+    std::vector<int64_t> after = least_times(map, *under(of_asked_time), *dijkstra_, call, rule);
+    if (std::ranges::count(after, kNoAnswer) == 0) times = std::move(after);
+  }
   std::vector<MetricId> metrics(std::max<size_t>(times.size(), 1), asked->of_costs());
   for (size_t trip = 0; trip < times.size(); ++trip)
     metrics[trip].slot = slot_after(call, times[trip] == kNoAnswer ? 0 : times[trip] / 2);
