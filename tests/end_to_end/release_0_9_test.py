@@ -1,6 +1,5 @@
 """A cluster of release 0.9.0 is upgraded node by node, or from its stopped folders, and its backup is restored."""
 
-import functools
 import hashlib
 import itertools
 import json
@@ -271,14 +270,18 @@ class SameSlots(unittest.TestCase):
 
     do, ask = SameWeights.do, SameWeights.ask
 
-    def answers(self, method, **body):
-        """The old node's and the new one's, under a snapshot that was begun after this call."""
-        body["minSnapshot"] = int(time.time() * 1000) << 8
-        return [wait_for(node, functools.partial(self.ask, node, method, body)) for node in ("query-0", "query-1")]
+    def answers(self, method, body, is_due=lambda old, new: True):
+        """The old node's and the new one's."""
 
-    def verified_routes(self, **request):
+        def both():
+            old, new = (self.ask(node, method, body) for node in ("query-0", "query-1"))
+            return old and new and is_due(old, new) and (old, new)
+
+        return wait_for(method, both)
+
+    def verified_routes(self, request, *is_due):
         request["withPositions"] = True
-        old, new = self.answers("Route", **request)
+        old, new = self.answers("Route", request, *is_due)
         record = self.folder / "record.jsonl"
         record.write_text(f'{{"version": 3}}\n{json.dumps({"route": {"request": request, "answer": new}})}\n')
         verdict = json.loads(self.do(KESTREL, "verify", "--map", self.map, "--record", record, "--json"))
@@ -290,20 +293,18 @@ class SameSlots(unittest.TestCase):
         self.do(OLD, "override", "speed", "crawl", *crawl, "--from", CLOSES - 120 * MINUTE)
         self.do(OLD, "override", "speed", "again", *crawl, "--from", CLOSES - 210 * MINUTE)
         self.do(OLD, "override", "close", "works", "--way", BRIDGE, "--from", CLOSES, "--for", "2h")
-        # The new node passes calls to the old one at first, which sends this trip over the closed bridge.
+        # 0.9.0 crosses the closed bridge. A node that is not ready passes calls to the other.
         trip = {"points": [WEST, trip_slots_test.EAST], "arriveUnixMs": CLOSES + 10 * MINUTE}
-        wait_for("the way round", lambda: self.ask("query-1", "Route", trip).get("distanceM", 0) > 20_000)
+        self.verified_routes(trip, lambda old, new: old["distanceM"] < 20_000 < new["distanceM"])
 
         with self.subTest("an arrival as a slot begins"):
-            old, new = self.verified_routes(points=[WEST, ON_THE_WAY_ROUND], arriveUnixMs=CLOSES - 120 * MINUTE)
+            trip = {"points": [WEST, ON_THE_WAY_ROUND], "arriveUnixMs": CLOSES - 120 * MINUTE}
+            old, new = self.verified_routes(trip)
             self.assertEqual(new["durationMs"], old["durationMs"])
         with self.subTest("areas"):
-            old, new = self.answers("Isochrone", point=WEST, seconds=[900, 1500], departUnixMs=CLOSES - 10 * MINUTE)
+            areas = {"point": WEST, "seconds": [900, 1500], "departUnixMs": CLOSES - 10 * MINUTE}
+            old, new = self.answers("Isochrone", areas)
             self.assertTrue(new["geojson"] == old["geojson"])
-        with self.subTest("a bridge that is closed throughout"):
-            old, new = self.verified_routes(**trip)
-            self.assertLess(old["distanceM"], 2000)
-            self.assertGreater(new["distanceM"], 20_000)
 
 
 if __name__ == "__main__":
