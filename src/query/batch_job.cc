@@ -86,7 +86,10 @@ void BatchJob::settle(int call, auto answer) {
 void BatchJob::count_result(int call) {
   if (result(call).has_error()) {  // In a share from a node of 0.9.0, it may be for a lost region.
     Error failure = client::error_in(result(call).error());
-    if (failure.code == Code::kResourceExhausted) failure.retry_after = kRetryAfter;  // A result has no field for it.
+    if (failure.code == Code::kResourceExhausted) {
+      if (snapshot::level_of(staged_->snapshot->manifest) >= 2) return;  // Only 0.9.0 makes a result of an overload.
+      failure.retry_after = kRetryAfter;
+    }
     if (is_transient(failure.code) && !is_refusal_to_be_degraded(failure)) stop(std::move(failure));
     return;
   }
@@ -343,6 +346,8 @@ net::Task<> BatchJob::solve_under_metric(int call, const Request& request, Insta
     solved = co_await under.solve(deadline);
   }
   if (solved) co_return settle(call, under.take_answer());
+  if (solved.error().code == Code::kResourceExhausted && solved.error().retry_after <= 0s)  // No retry can mend it.
+    co_return set_result(for_lack_of_region(solved.error()), result(call));
   if (solved.error().code != Code::kResourceExhausted || pace_ == Pace::kOneByOne)
     co_return note_failure(solved.error());
   pace_ = Pace::kWindingDown;
