@@ -15,5 +15,6 @@ before any is banned, since a ban could split a group, and so take a map that wa
 
 **Cost.** Both commands take the time of one layout more. A node's own `--map` is not checked at its start, which would slow every
 restart. So a file of this kind from an earlier release, given there, ended an owner of a region with a border up to 0.9.0.
-Since [a job's exception ends no node](call-exception-ends-node.md) (`ThrowingJob`), the owner logs the place and the remedy at each try, and no snapshot is made. `status` does not give that reason.
-Both were seen on the real programs, with a map of two regions that was built with the check taken out.
+Since [a job's exception ends no node](call-exception-ends-node.md) (`ThrowingJob`), the owner logs the place and the remedy at each try, and no snapshot is made.
+That was seen on the real programs, with a map of two regions that was built with the check taken out.
+The owner's node now reports the reason for `status` until the region has a seal (`ThrowingJob.IsReportedForAsLongAsItKeepsARegionFromBeingSealed`). That was run only in a simulation, with another exception.

@@ -6,8 +6,8 @@ Status: fixed. Found by a tester (a model) in 0.9.0.
 
 **Cause.** The roads were awaited round every fix. Skipping only the wait would not do, as following a trail reads them.
 
-**Fix.** A fix over 6 km from its point is left out, on every node, and so not asked for.
+**Fix.** No node looks for roads at a fix over 6 km from its point, so they are not asked for. The first fix left such fixes out, which [changed times](upgrade-nodes-differ-under-one-snapshot.md).
 
-**Tests.** `RoadsNeeded.AreNotThoseAtAWildFixOfATrail`.
+**Tests.** `RoadsNeeded.AreNotThoseAtAWildFixOfATrail` and `AreAllThatATrailWithWildFixesReads`.
 
-**Cost.** The rule has no version of its own, so 0.9.0 may place a trail with such a fix otherwise under the same snapshot.
+**Cost.** 0.9.0 may place a trail that begins with such a fix, or has two in a row, otherwise under the same snapshot.
