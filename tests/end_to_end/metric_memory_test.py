@@ -18,6 +18,13 @@ class MetricMemory(ClusterTest):
         self.assertIn("--metric-memory", reply["message"])
         self.call("Matrix", wide | {"sources": self.middles[:1], "targets": self.middles[:1]})
 
+    def test_in_a_batch_that_refusal_is_only_its_result(self):
+        live = {"sources": self.middles, "targets": self.middles}
+        wide = live | {"departUnixMs": int(time.time() + 86_400) * 1000}
+        answered, refused = self.call("Batch", {"calls": [{"matrix": live}, {"matrix": wide}]})["results"]
+        self.assertEqual(len(answered["matrix"]["durationsMs"]), len(self.middles) ** 2)
+        self.assertEqual(refused["error"]["message"], post(self.url, "Matrix", wide)[1]["message"])
+
 
 class RoomForAFewSlots(ClusterTest):
     query_nodes = 1

@@ -32,12 +32,14 @@ TEST(RoadsNeeded, AreAllThatATrailWithWildFixesReads) {
   const auto [south, north] = std::ranges::minmax(whole.arrays().points, {}, &Coordinate::y);
   map.pager()->load(map, map.region_grid().at(south));
   const uint64_t faults = map.pager()->file().status().faults;
+  // The map's two ends share pages.
+  const Coordinate far{south.x, north.y - (north.y - south.y) / 3};
   constexpr int kFixes = 5;
   for (int wild = 0; wild < 1 << kFixes; ++wild) {
     const auto put = [&](auto& message, int fix) {
-      const Coordinate place = (wild >> fix & 1) != 0 ? north : south;
+      const Coordinate place = (wild >> fix & 1) != 0 ? far : south;
       message.set_lon(place.lon());
-      message.set_lat(place.lat() + fix * (place == north ? -0.001 : 0.001));
+      message.set_lat(place.lat() + fix * 0.001);
       message.set_unix_ms(1'700'000'000'000 + int64_t{15'000} * fix);
     };
     v1::Point driver;
@@ -47,6 +49,8 @@ TEST(RoadsNeeded, AreAllThatATrailWithWildFixesReads) {
     EXPECT_TRUE(is_placed || wild != 0);
     ASSERT_EQ(map.pager()->file().status().faults, faults) << wild;
   }
+  EXPECT_TRUE(map::snap(map, {.place = far}).placed());
+  EXPECT_GT(map.pager()->file().status().faults, faults);
 }
 
 }  // namespace
