@@ -9,6 +9,7 @@
 
 #include "base/line_reader.h"
 #include "base/text.h"
+#include "probes/driver_id.h"
 #include "probes/fields.h"
 #include "probes/timestamp.h"
 
@@ -90,7 +91,7 @@ std::string_view set_field(Name name, Json value, v1::Probe& probe) {
   if (name.field == kDriver || name.field == kVehicle) {
     if (!value.is_string() && !value.is_int64() && !value.is_uint64()) return "expected a string";
     *(name.field == kDriver ? probe.mutable_driver() : probe.mutable_vehicle()) = text_in(value);
-    return "";
+    return name.field == kDriver ? fault_in_driver_id(probe.driver()) : "";
   }
   const std::optional<double> number = number_in(value);
   if (!number) return "expected a number";

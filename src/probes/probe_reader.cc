@@ -3,6 +3,7 @@
 #include <simdjson.h>
 
 #include "base/text.h"
+#include "probes/driver_id.h"
 #include "probes/fields.h"
 #include "probes/timestamp.h"
 
@@ -41,6 +42,8 @@ Result<std::string> utf8_cell(const TextTable& table, Field field) {
 v1::Probe probe_in_row(const TextTable& table) {
   v1::Probe probe;
   probe.set_driver(value_or_fail(utf8_cell(table, kDriver)));
+  if (const std::string_view fault = fault_in_driver_id(probe.driver()); !fault.empty())
+    throw Failure{table.fault(kDriver, fault).value()};
   const std::optional<int64_t> unix_ms = parse_unix_ms(value_or_fail(table.text(kTime)));
   if (!unix_ms) throw Failure{table.fault(kTime, kNotATime).value()};
   probe.set_unix_ms(*unix_ms);

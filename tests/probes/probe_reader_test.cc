@@ -57,6 +57,28 @@ TEST(ProbeReader, ABadRowCostsOnlyItself) {
   EXPECT_THROW(read("[{}]"), Failure);
 }
 
+// As CSV and as JSON.
+std::vector<std::string> read_driver(std::string_view id) {
+  return {read(fmt::format("time;driver;lon;lat\n1800000000;{};1;2\n", id)).at(0),
+          read(fmt::format(R"({{"driver":{:?},"time":1800000000,"lon":1,"lat":2}})", id)).at(0)};
+}
+
+TEST(ProbeReader, NamesAnIdThatManyDriversWouldShare) {
+  for (const char* id : {"3.56938E+14", "3,56938E+14", "1.23457e+06", "4E+14", "NULL", "null", "None", "NaN", "NA",
+                         "#N/A", "\\N", "undefined", "Total", "Grand Total"}) {
+    for (const std::string& row : read_driver(id))
+      EXPECT_TRUE(row.starts_with("p line ") && row.find(": driver") != std::string::npos) << row;
+  }
+}
+
+TEST(ProbeReader, KeepsARealIdAsText) {
+  for (const char* id : {"12e45678", "12E4", "356938035643809", "3.56938035643809E+14", "1.5", "12e4-5678", "1e-5",
+                         "+35699123456", "3E+14x", "3E+", "E+14", "aE+14", "Nan", "Na", "n", "null-7", "司机"}) {
+    for (const std::string& row : read_driver(id))
+      EXPECT_TRUE(row.starts_with(fmt::format(R"({{"driver":"{}",)", id))) << row;
+  }
+}
+
 TEST(ProbeReader, ADamagedLineCostsOnlyItself) {
   for (const std::string row : {"a,1800000000,1,2\n", "{\"driver\":\"a\",\"unixMs\":5,\"lon\":1,\"lat\":2}\n"}) {
     const auto rows =
