@@ -67,7 +67,7 @@ void FedTowns::pack(char mark, const Fleet& fleet, int ago_s, std::string& part)
     const int64_t own_second = second + 371 * car;
     if (fleet.trip_s != 0) fix.driver += own_second / fleet.trip_s * 1000;
     const int64_t waited_s = own_second / 600 * fleet.waits_s + std::min<int64_t>(own_second % 600, fleet.waits_s);
-    int64_t east_m = fleet.is_parked ? 300 * car : ((second - waited_s % 90) * 10 + car * 37) % 900;
+    int64_t east_m = fleet.is_parked ? 300 * car : ((second - waited_s % 90) * fleet.speed_m_s + car * 37) % 900;
     if (fleet.queues_from) {
       const int64_t halt_m = 500 - 8 * car;
       east_m = std::min((second_ - ago_s - *fleet.queues_from - 3 * car) * 10, halt_m);
@@ -98,6 +98,11 @@ void FedTowns::take_over(bool undated) {
   estimate_.places = decode_places(encode_places(estimate_.places)).value();
   ASSERT_TRUE(tracker_->restore(estimate_));
   if (!undated) tracker_->take(std::vector(latest_.begin(), latest_.end()), now_ms());
+}
+
+void FedTowns::step_forward(Duration step) {
+  calendar_step_ms_ += to_ms(step);
+  tracker_->skip_time(to_ms(step));
 }
 
 void FedTowns::switch_maps() {

@@ -32,6 +32,7 @@ class FedTowns : public testing::Test {
     int trip_s = 0;
     // For how much of every ten minutes each car waits where it is.
     int waits_s = 0;
+    int speed_m_s = 10;
   };
 
   // It sends a file for every seal, with one road that was measured so long before.
@@ -49,6 +50,7 @@ class FedTowns : public testing::Test {
   void upload(char mark, const Fleet& fleet, int history_s);
   void take_over(bool undated = false);
   void switch_maps();
+  void step_forward(Duration step);
 
   double age_s(char mark, std::vector<snapshot::pb::Seal> others = {}) const {
     return age_at_s(town_.place(mark), std::move(others));

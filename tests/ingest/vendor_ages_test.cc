@@ -103,6 +103,22 @@ TEST_F(VendorAges, AVendorEndsTheLastJamOfADeadFeed) {
   EXPECT_NEAR(kmh("EF"), 30, 1);
 }
 
+TEST_F(VendorAges, CarsOnOtherRoadsDoNotScaleAVendorsSpeed) {
+  fleets_ = {{'D', {.cars = 200, .trip_s = 120, .speed_m_s = 6}}};
+  vendors_ = {{"FE", 15}};
+  run_for(5min);
+  EXPECT_EQ(kmh("FE"), 15);
+}
+
+TEST_F(VendorAges, AFileThatAgreesWithTheCarsLeavesTheirDeviationToOtherRoads) {
+  fleets_ = {{'D', {.cars = 200, .trip_s = 120, .speed_m_s = 6}}};
+  run_for(5min);
+  const double beside_kmh = kmh("ED");
+  vendors_ = {{"DE", kmh("DE")}};
+  run_for(5min);
+  EXPECT_NEAR(kmh("ED"), beside_kmh, 0.6);
+}
+
 TEST_F(VendorAges, AFileThatIsKnownToBeOldIsLeftOutOfALivingTown) {
   fleets_ = {{'D', {40}}};
   vendors_ = {{"FE", 5, 8min}};

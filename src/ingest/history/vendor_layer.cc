@@ -40,7 +40,7 @@ void VendorLayer::lay(const Files& files, const snapshot::Blobs& blobs, const ma
   if (files.empty()) return;
   const IdRange<SegmentId> segments = map.region(region).segments;
   expected.roads.resize(segments.size());
-  std::vector<bool> is_taken(segments.size());
+  expected.replaced_paces.resize(segments.size());
   std::set<Square> dated;
   std::set<Square> borrowed;
   for (const snapshot::pb::Override* file : files) {
@@ -48,8 +48,8 @@ void VendorLayer::lay(const Files& files, const snapshot::Blobs& blobs, const ma
     for (const snapshot::SetSpeed& set :
          snapshot::decode_override(*blobs.at(file->blob())).value_or(std::vector<snapshot::SetSpeed>{})) {
       const uint32_t index = segments.index_of(set.segment);
-      if (!segments.contains(set.segment) || is_taken[index]) continue;
-      is_taken[index] = true;
+      if (!segments.contains(set.segment) || expected.is_vendors(index)) continue;
+      expected.replaced_paces[index] = expected.roads[index].pace;
       expected.roads[index] = {static_cast<float>(map.segment(set.segment).free_flow.kmh() / set.speed.kmh())};
       if (measured_unix_ms(file) == 0) continue;
       map::add_squares_of(map, set.segment, squares);

@@ -62,8 +62,8 @@ void Flow::expect(Expected expected) {
 
 Road& Flow::add_road(uint32_t index) {
   Road& road = roads_.edit(index) = Road::of(map_.segment(segments_[index]));
-  road.expected_1024ths =
-      Road::in_1024ths(presumed_pace(zones_.of(index).pace[road.group], usual(index).pace, expected_));
+  const float zone_pace = expected_.is_vendors(index) ? 1 : zones_.of(index).pace[road.group];
+  road.expected_1024ths = Road::in_1024ths(presumed_pace(zone_pace, usual(index).pace, expected_));
   return road;
 }
 
@@ -181,7 +181,8 @@ void Flow::restore(const Estimate& estimate) {
     float wait_s = has_waits ? static_cast<float>(estimate.waits[index].seconds) : 0;
     if (!has_waits && road.signal && weight > 0) wait_s = time_s - road.expected_pace() * road.free_flow_s();
     if (wait_s <= 0) return;
-    const float expected_s = road.mean_wait_s(zones_.of(index), usual(index), expected_.is_learned);
+    const bool has_queues = expected_.is_learned || expected_.is_vendors(index);
+    const float expected_s = road.mean_wait_s(zones_.of(index), usual(index), has_queues);
     if (wait_s < expected_s + kRoundingS) return;
     // So that the tally, with its prior, gives just that wait.
     const float prior = road.wait_prior_weight();

@@ -18,6 +18,8 @@ constexpr float kLearnedPaceSay = 1.5F;
 // has more than kOneDeviceWeight, brings none of that about.
 constexpr float kSlowestPriorRatio = 2;
 constexpr float kOneDeviceWeight = 1.1F;
+// A vendor's jam makes any crawl credible on its road. For the roads around, that is at most so many times the usual.
+constexpr float kSlowestVendorsSample = 2.5F;
 
 // Every estimate reads all roads, so four are worked on at once.
 constexpr size_t kLanes = 4;
@@ -80,8 +82,8 @@ void part(Floats both, Tally& one, Tally& other) {
 }
 
 template <typename Number>
-Number prior_wait_s(bool is_learned, Number usual_s, Number zone_share, Number free_flow_s) {
-  return is_learned ? usual_s : zone_share * free_flow_s;
+Number prior_wait_s(bool usual_has_queues, Number usual_s, Number zone_share, Number free_flow_s) {
+  return usual_has_queues ? usual_s : zone_share * free_flow_s;
 }
 
 // Goes through one zone, a block of segments at a time.
@@ -131,6 +133,26 @@ class RoadPass {
     return in_lanes([&](size_t lane) { return usual_[offsets_[first + lane]].*field; });
   }
 
+  Floats replaced_paces(size_t first) const {
+    return in_lanes([&](size_t lane) { return expected_.replaced_paces[first_ + offsets_[first + lane]]; });
+  }
+
+  void spare_vendors_roads(size_t first, Floats& zone_pace, Floats& zone_share) const {
+    if (!has_vendor_) return;
+    const Wholes is_vendors = replaced_paces(first) > 0;
+    zone_pace = is_vendors ? Floats{} + 1 : zone_pace;
+    zone_share = is_vendors ? Floats{} : zone_share;
+  }
+
+  // A zone's pace is for the roads that no vendor gives, so it is measured against the week on the others too.
+  Floats deviation(size_t first, BasicTally<Floats> sample, Floats usual_pace) const {
+    if (!has_vendor_) return sample.sum / usual_pace;
+    const Floats replaced = replaced_paces(first);
+    const Floats from_week = sample.sum / (replaced > 0 ? replaced : usual_pace);
+    const Floats most = sample.weight * kSlowestVendorsSample;
+    return replaced > 0 && from_week > most ? most : from_week;
+  }
+
   // What `estimate` gives for roads with no evidence.
   Means presume(const map::Segment* segments, size_t first) const {
     const auto of = [&](auto get) {
@@ -140,8 +162,9 @@ class RoadPass {
     const Floats length_m = greater(length_cm / 100, Floats{} + Road::kShortestM);
     const Floats free_flow_s =
         length_m / of([](const map::Segment& one) { return kMetresPerSecond[one.free_flow.code]; });
-    const Floats zone_pace = of([this](const map::Segment& one) { return zone_.pace[group_at(one)]; });
-    const Floats zone_share = of([this](const map::Segment& one) { return zone_.wait_share[group_at(one)]; });
+    Floats zone_pace = of([this](const map::Segment& one) { return zone_.pace[group_at(one)]; });
+    Floats zone_share = of([this](const map::Segment& one) { return zone_.wait_share[group_at(one)]; });
+    spare_vendors_roads(first, zone_pace, zone_share);
     const Floats pace = presumed_pace(zone_pace, of_usual(first, &history::Going::pace), expected_);
     return {length_m, pace, pace * free_flow_s,
             prior_wait_s(is_learned_, of_usual(first, &history::Going::wait_s), zone_share, free_flow_s), Floats{}};
@@ -162,8 +185,9 @@ class RoadPass {
     pace.fade(pace_kept_);
     wait_s.fade(wait_kept_);
 
-    const Floats zone_pace = of_roads([this](const Road& road) { return zone_.pace[road.group]; });
-    const Floats zone_share = of_roads([this](const Road& road) { return zone_.wait_share[road.group]; });
+    Floats zone_pace = of_roads([this](const Road& road) { return zone_.pace[road.group]; });
+    Floats zone_share = of_roads([this](const Road& road) { return zone_.wait_share[road.group]; });
+    spare_vendors_roads(first, zone_pace, zone_share);
     const Floats wait_prior_weight = of_roads([](const Road& road) { return road.wait_prior_weight(); });
     const Floats usual_pace = of_usual(first, &history::Going::pace);
     // However busy a segment is, it is one sample of its zone.
@@ -176,7 +200,8 @@ class RoadPass {
                          wait_prior_weight);
 
     tallies = transposed({pace.sum, pace.weight, wait_s.sum, wait_s.weight});
-    const Block samples = transposed({alone_s, driven_s, pace.sum * scale / usual_pace, pace.weight * scale});
+    const BasicTally<Floats> sample{pace.sum * scale, pace.weight * scale};
+    const Block samples = transposed({alone_s, driven_s, deviation(first, sample, usual_pace), sample.weight});
 #pragma GCC unroll 4
     for (size_t lane = 0; lane < kLanes && lane < count; ++lane) {
       Road& road = roads[first + lane];
@@ -241,6 +266,7 @@ class RoadPass {
   const Expected& expected_;
   Estimate& out_;
   bool is_learned_;
+  bool has_vendor_ = !expected_.replaced_paces.empty();
   float prior_weight_ = kPacePriorWeight * (is_learned_ ? kLearnedPaceSay : 1);
   float pace_kept_ = std::exp(-zone_.faded_s / Road::kPaceMemoryS);
   float wait_kept_ = std::exp(-zone_.faded_s / Road::kWaitMemoryS);
@@ -258,8 +284,8 @@ class RoadPass {
 
 float Road::wait_prior_weight() const { return kWaitPriorWeights[signal ? 1 : 0]; }
 
-float Road::mean_wait_s(const Zones::Zone& zone, history::Going usual, bool is_learned) const {
-  return wait_s.mean_with(prior_wait_s(is_learned, usual.wait_s, zone.wait_share[group], free_flow_s()),
+float Road::mean_wait_s(const Zones::Zone& zone, history::Going usual, bool usual_has_queues) const {
+  return wait_s.mean_with(prior_wait_s(usual_has_queues, usual.wait_s, zone.wait_share[group], free_flow_s()),
                           wait_prior_weight());
 }
 

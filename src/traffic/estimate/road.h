@@ -44,7 +44,7 @@ struct alignas(32) Road {
   float free_flow_s() const { return length_m / metres_per_second(free_flow); }
   float expected_pace() const { return static_cast<float>(expected_1024ths) / 1024; }
   float wait_prior_weight() const;
-  float mean_wait_s(const Zones::Zone& zone, history::Going usual, bool is_learned) const;
+  float mean_wait_s(const Zones::Zone& zone, history::Going usual, bool usual_has_queues) const;
 
   Tally pace;
   Tally wait_s;
