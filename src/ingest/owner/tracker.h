@@ -78,7 +78,7 @@ class Tracker {
   // Matches one or more successive reads, and returns how many of their fixes were not replayed.
   size_t take(std::span<const store::RegionRead> reads, int64_t unix_ms);
 
-  // The calendar has stepped forward, which must not age the evidence.
+  // The calendar has stepped forward, which must not age the evidence, unless it makes up for an outage.
   void skip_time(int64_t step_ms);
   // It has stepped back, at the latest at `by`. Batches that were stored until then count as that much older.
   void set_back(int64_t step_ms, Instant by);
