@@ -44,8 +44,6 @@ These were seen once, or only read.
 
 - [The healthy cabs' false marks](like-with-like.md#measurements) rose fourfold with the fixes for young and late feeds, and are near their limit.
 - Seed 9 of the seeded test of ages failed on a draft of those fixes, and was not traced.
-- `Navigate` once called its own route on Malta `closed`.
 - Plain calls got a burst of 503 as a stopped store went on.
-- A "Total" row passes `probes push --dry-run` as a probe.
 - Some replies of 33 MB were cut short in an overload.
 - On saturated cores a promise check broke B14, L5, L6, O2 to O4, H1, H2, M3 and E6. It was not repeated on idle ones. Its rule for D2 may reject right answers.

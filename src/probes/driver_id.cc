@@ -10,8 +10,8 @@ namespace {
 
 // As databases, spreadsheets and languages spell them. The case matters, since "Nan" and "Na" are names.
 constexpr auto kNoIds = std::to_array<std::string_view>(
-    {"NULL", "Null", "null", "(null)", "\\N", "None", "nil", "<nil>", "undefined", "NaN", "nan", "NA", "<NA>", "N/A",
-     "n/a", "#N/A", "#REF!", "#VALUE!", "#NAME?", "Total", "TOTAL", "total", "Grand Total"});
+    {"NULL", "Null", "null", "(null)", "\\N",   "None",    "nil",    "<nil>", "undefined", "NaN",   "nan",        "NA",
+     "<NA>", "N/A",  "n/a",  "#N/A",   "#REF!", "#VALUE!", "#NAME?", "Total", "TOTAL",     "total", "Grand Total"});
 
 // Like "3.56938E+14", with fewer digits than the number has. No hexadecimal id has the sign.
 bool is_rounded(std::string_view id) {

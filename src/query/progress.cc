@@ -70,6 +70,26 @@ bool shuns_nearer_road(const map::Map& map, const map::Pin& pin, const map::Snap
   return !map::roads_near(map, pin.place, placed.distance_m - kAlikeM, nearest).empty();
 }
 
+// The index of the last segment where a driver may be, as no other fits clearly better. 0 if there is none.
+size_t furthest_reached(const map::Map& map, const map::Pin& driver, std::span<const SegmentId> segments) {
+  const auto count_up_to = [&](map::Position place) -> size_t {
+    return segments.rend() - std::ranges::find(segments.rbegin(), segments.rend(), place.segment,
+                                               [&](SegmentId id) { return map.original_of(id); });
+  };
+  if (const size_t count = count_up_to(driver.road); count > 0) return count - 1;
+  std::vector<std::pair<double, size_t>> fits;
+  for (const map::NearPosition& place : map::positions_near(map, driver, kOnRouteWithinM)) {
+    if (const size_t count = count_up_to(place.position); count > 0)
+      fits.emplace_back(misfit_m(map, driver, place.position), count - 1);
+  }
+  std::ranges::sort(fits);
+  size_t furthest = 0;
+  for (const auto& [off_m, at] : fits) {
+    if (off_m < fits.front().first + kClearlyBetterM) furthest = std::max(furthest, at);
+  }
+  return furthest;
+}
+
 class Finder {
  public:
   Finder(const overlay::Costs& costs, const v1::NavigateRequest& request, const map::SnapRule& rule,
@@ -90,7 +110,7 @@ class Finder {
   // Returns false unless the route makes the stops and ends at the destination.
   bool find_legs();
   // Whether a stop that the request no longer names lies just before that segment.
-  bool has_stopped_before(const map::Path& leg, size_t at) const;
+  bool has_stopped_before(const map::Path& leg, size_t at);
   // Where a trip starts for a driver who is shut in, which may be the other way round or at a junction behind.
   std::vector<map::NearPosition> starts_in_closure() const;
   void find_driver(const map::Path& route, const map::Pin& driver, std::span<const map::NearPosition> places);
@@ -106,15 +126,21 @@ class Finder {
   const std::span<const SegmentId> all_segments_;
   // Of the leg that is being driven.
   uint16_t end_offset_ = 0;
+  std::optional<size_t> reached_;
   Progress progress_;
 };
 
-// A spare turn that is not in use is a stop for a driver who is there, and else a detour that has ended.
-bool Finder::has_stopped_before(const map::Path& leg, size_t at) const {
+// A spare turn that is not in use is a stop for a driver who is there or beyond, and else a detour that has ended.
+bool Finder::has_stopped_before(const map::Path& leg, size_t at) {
   if (!leg.turn_ms(map_, at - 1)) return true;
+  if (costs_.barriers.has_turn(map_, {leg.segments[at], leg.segments[at - 1]})) return false;
   const Coordinate junction = map_.junction(map_.segment(leg.segments[at]).tail);
-  return !costs_.barriers.has_turn(map_, {leg.segments[at], leg.segments[at - 1]}) &&
-         distance_m(client::place_of(request_.position()), junction) <= kOnRouteWithinM;
+  if (distance_m(client::place_of(request_.position()), junction) <= kOnRouteWithinM) return true;
+  if (!reached_) {
+    const map::Pin driver = Placer{costs_, rule_}.pin_of(request_.position(), Role::kStart, map_.profile());
+    reached_ = furthest_reached(map_, driver, leg.segments);
+  }
+  return *reached_ >= at;
 }
 
 bool Finder::find_legs() {

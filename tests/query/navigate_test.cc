@@ -183,6 +183,30 @@ TEST(Navigate, TakesASpareTurnAtTheDriverForAStopThatWasMade) {
   EXPECT_EQ(value_or_fail(open.navigate(trip)).current().problem(), "");
 }
 
+TEST(Navigate, TakesASpareTurnFarBehindTheDriverForAStopThatWasMade) {
+  const auto file = test::real_data("maps/malta.osm.pbf");
+  if (!file) GTEST_SKIP() << "KESTREL_REAL_DATA is not set";
+  const map::Map map = test::make_map(import::read_osm(*file).network);
+  const auto point = [](double lon, double lat) {
+    v1::Point made;
+    made.set_lon(lon);
+    made.set_lat(lat);
+    return made;
+  };
+  Closures open{map, {}};
+  // The driver is 71 m past the first trip's stop, and 15 m past the second's.
+  for (const auto& [start, stop, driver, end] :
+       {std::array{point(14.4987697, 35.8791197), point(14.5001435, 35.8784162), point(14.5000847, 35.8789766),
+                   point(14.4974479, 35.8830198)},
+        std::array{point(14.5002516, 35.8784323), point(14.4976281, 35.8802095), point(14.4970266, 35.8809145),
+                   point(14.4997939, 35.8761405)}}) {
+    const v1::RouteResponse route = value_or_fail(open.route(std::vector{start, stop, end}));
+    const v1::Remainder left = value_or_fail(open.navigate(trip_along(map, std::vector{driver, end}, route))).current();
+    EXPECT_EQ(left.problem(), "");
+    EXPECT_NEAR(route.legs(1).distance_m() - left.distance_m(), 45, 35);
+  }
+}
+
 TEST_F(NavigateWithAStop, CountsTheLegToItAsPassedOnceItIsLeftOut) {
   trip.clear_stops();
   *trip.mutable_position() = point_on(map, town.position("BC", 0.5), true);
