@@ -44,6 +44,7 @@ These were seen once, or only read.
 
 - [The healthy cabs' false marks](like-with-like.md#measurements) rose fourfold with the fixes for young and late feeds, and are near their limit.
 - Seed 9 of the seeded test of ages failed on a draft of those fixes, and was not traced.
+- `Navigate` said `off_route` 34 to 40 m past a stop in 3 of 3,835 random drives in Porto. The next stop may have been on the same segment.
 - Plain calls got a burst of 503 as a stopped store went on.
 - Some replies of 33 MB were cut short in an overload.
 - On saturated cores a promise check broke B14, L5, L6, O2 to O4, H1, H2, M3 and E6. It was not repeated on idle ones. Its rule for D2 may reject right answers.
