@@ -8,7 +8,7 @@ Status: fixed. Found by a tester (a model) in the fix of [week-sound-speed-file-
 
 **Fix.** The search begins after the last required cell, with a header too. A quote must have both nodes, and must not run on from a number.
 
-**Test.** `Overrides.ARowThatRunsOnIsNotLostUnderAHeaderOrForItsNodes`.
+**Test.** `SpeedFile.ARowThatRunsOnIsNotLostUnderAHeader`, `Overrides.ARowThatRunsOnIsNotLostForSharingItsNodes`.
 
-**Cost.** None. Under a header, a row that runs on from an empty cell looks like further columns, and is taken for them.
+**Cost.** None. Under a header, a row that runs on from an empty cell, or from punctuation, looks like further columns, and is taken for them.
 `JoinedFiles.LoseNoRowAfterAShortOneThatEndsInAnEmptyCell` is expected to fail.

@@ -1,4 +1,5 @@
 #include "ingest/overrides/override_change.h"
+#include "ingest/overrides/speed_file.h"
 
 #include <gmock/gmock.h>
 
@@ -181,13 +182,31 @@ TEST_F(Overrides, AClosureThatRunsOnFromARateOrACommentIsNotLost) {
     EXPECT_THAT(kmh(speed_file(row)), UnorderedElementsAre(Pair("AB", 30))) << row;
 }
 
-TEST_F(Overrides, ARowThatRunsOnIsNotLostUnderAHeaderOrForItsNodes) {
+TEST_F(Overrides, ARowThatRunsOnIsNotLostForSharingItsNodes) {
+  for (const std::string second : {"68,66,5", "65,66,5"})
+    EXPECT_THAT(refusal(speed_file("65,66,30,8" + second)), HasSubstr("is a line end missing?")) << second;
+}
+
+TEST(SpeedFile, ARowThatRunsOnIsNotLostUnderAHeader) {
+  test::NetworkBuilder builder;
+  const auto junction = [&](int n) {
+    return builder.add_junction(Coordinate::from_degrees(10 + n / 1000.0, 0), 5000 + n);
+  };
+  const JunctionId middle = junction(2);
+  for (const int end : {1, 3}) builder.add_road(middle, junction(end));
+  const map::Map map = test::make_map(std::move(builder).finish());
+  const auto is_taken = [&](const std::string& file) {
+    return read_speed_file(map, file, {Profile::kCar}, {Profile::kCar}).has_value();
+  };
   for (const std::string first :
-       {"65,66,30,8", "from,to,kmh,rate,source,day\n65,66,30,8", "from,to,kmh,source,day,lane\n65,66,30,loop 7"}) {
-    EXPECT_THAT(kmh(speed_file(first)), UnorderedElementsAre(Pair("AB", 30))) << first;
-    for (const char* second : {"66,68,0", "68,66,5", "65,66,5"})
-      EXPECT_THAT(refusal(speed_file(first + second)), HasSubstr("is a line end missing?")) << first << second;
+       {"from,to,kmh,rate,source,day\n5001,5002,30,8", "from,to,kmh,source,day,lane\n5001,5002,30,loop 7",
+        "from,to,kmh,source,day,lane\n5001,5002,30,loop", "from,to,kmh,source,day\n5001,5002,30.5"}) {
+    EXPECT_TRUE(is_taken(first)) << first;
+    for (const char* second : {"5002,5003,0", "5003,5002,5", "5001,5002,5"})
+      EXPECT_FALSE(is_taken(first + second)) << first << second;
   }
+  for (const std::string rest : {"node/5001,5002,0", "5002,5003,0"})
+    EXPECT_TRUE(is_taken("from,to,kmh,a,b,c\n5001,5002,0," + rest)) << rest;
 }
 
 TEST_F(Overrides, AFileThatIsCutWithinItsLastCellSetsNoWrongSpeed) {
@@ -222,7 +241,8 @@ TEST_F(Overrides, ACommentWithNoQuotesMayNameAnotherRoadAndItsSpeed) {
 
 TEST_F(Overrides, ASoundRowIsNotTakenForTwo) {
   for (const char* file :
-       {"from,to,kmh,next from,next to,next kmh\n65,66,66,66,68,0", "kmh,from,to,rate\n66,65,66,8.3",
+       {"from,to,kmh,samples,free_flow,confidence\n65,66,66,166,68,1",
+        "from,to,kmh,next from,next to,next kmh\n65,66,66,66,68,0", "kmh,from,to,rate\n66,65,66,8.3",
         "speed,from,to,measured\n66,65,66,2027-01-09", "65,66,66,68,2027-01-09", "65,66,66,68,17",
         "65,66,66,8,by 66,68,9 January", "65,66,66,8,65;66;41", "65,66,66,8,\"as 66;68;0\"", "65;66;66;8,66;68,5"})
     EXPECT_THAT(kmh(speed_file(file)), UnorderedElementsAre(Pair("AB", 66))) << file;

@@ -1,6 +1,7 @@
 #include "ingest/overrides/speed_file.h"
 
 #include <algorithm>
+#include <cctype>
 #include <charconv>
 #include <unordered_map>
 
@@ -61,10 +62,10 @@ void add_rows_within(std::span<const std::string_view> cells, const Row& own, bo
     for (size_t digits = 1; digits <= std::min(joint.size(), kMostDigitsInNode); ++digits) {
       const std::string_view before = joint.substr(0, joint.size() - digits);
       const std::optional<int64_t> from = node_in(joint.substr(before.size()));
-      // A column may hold another road's node, and a comment may quote the row that this one was made from.
-      const bool is_a_column = has_header && before.empty();
-      const bool follows_a_number = !before.empty() && before.back() >= '0' && before.back() <= '9';
-      const bool is_a_quote = from == own.from && to == own.to && kmh != 0 && !follows_a_number;
+      const bool runs_on = !before.empty() && std::isalnum(static_cast<unsigned char>(before.back())) != 0;
+      // Columns may hold another road's nodes or small numbers, and a comment may quote the row's source.
+      const bool is_a_column = has_header && (!runs_on || std::min(from, to) <= kMostRate);
+      const bool is_a_quote = from == own.from && to == own.to && kmh != 0 && !runs_on;
       if (from && !is_a_column && !is_a_quote) rows.push_back({*from, *to, kmh, own.line});
     }
   }
@@ -95,8 +96,11 @@ Result<Rows> read_rows(std::string text) try {
     if (has_decimals && table.integer(kRate).value_or(0) > kMostRate && table.number(kComment)) {
       return table.fault(kRate, "looks like another row's node; is a line end missing?");
     }
-    for (const auto& cells : table.readings_of_rest())
-      add_rows_within(cells, rows.back(), table.names(kFrom), supposed);
+    const bool has_header = table.names(kFrom);
+    for (std::vector<std::string_view>& cells : table.readings_of_rest()) {
+      if (has_header && has_decimals) cells.insert(cells.begin(), *table.text(kKmh));
+      add_rows_within(cells, rows.back(), has_header, supposed);
+    }
   }
   return Rows{std::move(rows), std::move(supposed)};
 } catch (const Failure& failure) {
