@@ -290,6 +290,26 @@ TEST(BrokenFeed, ALongLineOnAQuietStreetShowsThoughItSoonFallsSilent) {
   EXPECT_GT(street.delays(265, 500).least_s, 200);
 }
 
+TEST(BrokenFeed, ASilentJamEndsAsSoonForAnOwnerThatMakesNoEstimateWhileItCatchesUp) {
+  const auto end_s = [](int caught_up_s) {
+    Street street{kMain};
+    add_other_traffic(street, 0, 900, 1);
+    add_brief_creep(street, "FGH", 200);
+    street.run_until(210);
+    street.switch_maps();
+    int second = 210;
+    while (second < caught_up_s) {
+      street.stall_until(++second);
+      street.traffic().advance(Scene::kStartUnixMs + second * 1000);
+    }
+    for (; street.kmh("FG") < 7 && second < 900; second += 5) street.run_until(second);
+    return second;
+  };
+  const int punctual_s = end_s(210);
+  EXPECT_GT(punctual_s, 490);
+  EXPECT_NEAR(end_s(330), punctual_s, 5);
+}
+
 TEST(BrokenFeed, ASilentJamLastsFiveMinutesWhoeverElseIsHeldUp) {
   for (const std::string route : {"DEF", "HIJ", "FGH"}) {
     Street street{kMain};

@@ -26,7 +26,7 @@ class Spells {
 
   // Takes observations on any segments, and keeps the region's. Returns the passages that cars made unheard in tunnels.
   std::vector<Passage> add(const Observations& observations);
-  void pass_time(float elapsed_s) { now_s_ += elapsed_s; }
+  void pass_time(float elapsed_s);
   int32_t now() const { return seconds_ago(0); }
 
   // Whether a segment was in a jam at the last review.

@@ -7,7 +7,8 @@
 namespace kestrel::traffic {
 namespace {
 
-// A longer time between two reviews is an outage, in which nobody could have seen a jam.
+// A longer step of time is an outage, in which nobody could have seen a jam. An owner that catches up takes short
+// steps, however seldom it reviews.
 constexpr int32_t kLongestRoundS = 15;
 
 // A car that lags is believed over those who seem to have passed after it, once it has gone on reporting for this long
@@ -16,10 +17,17 @@ constexpr int32_t kOutlastsPassersS = 90;
 
 }  // namespace
 
+void Spells::pass_time(float elapsed_s) {
+  const int32_t before = now();
+  now_s_ += elapsed_s;
+  reviewed_s_ += std::max(now() - before - kLongestRoundS, 0);
+}
+
 // A feed that has failed, wholly or mostly, says nothing of the cars that it no longer has.
 bool Spells::count_silence(Spell& spell, const Places& places, bool is_in_jam) const {
+  const auto elapsed_s = static_cast<float>(std::max(now() - std::max(reviewed_s_, spell.received), 0));
   float share = 1;
-  if (spell.silent_s > kLongestRoundS && !spell.marks.empty()) {
+  if (std::max(spell.silent_s, elapsed_s) > kLongestRoundS && !spell.marks.empty()) {
     const Square square = Square::at(map_.junction(map_.segment(segments_[spell.marks.back().index]).tail));
     if (places.has_outlived(square, now() - spell.heard))
       spell.silent_s = std::max<float>(spell.silent_s, Spell::kStandsS + 1);
@@ -27,8 +35,7 @@ bool Spells::count_silence(Spell& spell, const Places& places, bool is_in_jam) c
     // But a driver's place is not kept all night for that.
     if (!is_in_jam) share = std::max(share, Spell::kStandsS / kRememberedS);
   }
-  const int32_t elapsed_s = std::clamp(now() - std::max(reviewed_s_, spell.received), 0, kLongestRoundS);
-  spell.silent_s += share * static_cast<float>(elapsed_s);
+  spell.silent_s += share * elapsed_s;
   return share < 1;
 }
 
