@@ -60,6 +60,12 @@ net::Task<Result<pb::Manifest>> MapSwitcher::next_manifest(const pb::Manifest& s
   co_return next;
 }
 
+bool MapSwitcher::is_nearly_done(const pb::Manifest& served) const {
+  const std::string_view next_id = next_map(served);
+  return orders_ && !next_id.empty() && orders_->are_for(next_id) && views_.view()->is_ready_for(key_of_map(next_id)) &&
+         orders_->all_are_nearly_met();
+}
+
 bool MapSwitcher::may_put_off(const Basis& basis, const pb::Manifest& served) const {
   const std::string_view next_id = next_map(served);
   if (next_id.empty()) return true;

@@ -24,6 +24,8 @@ class MapSwitcher {
   net::Task<Result<Snapshot>> try_switch(const Round& round, const pb::Manifest& served);
   // Whether another snapshot of the served map may be committed instead.
   bool may_put_off(const Basis& basis, const pb::Manifest& served) const;
+  // Whether the switch waits only for seals that cover the newest batches.
+  bool is_nearly_done(const pb::Manifest& served) const;
 
   // The orders for the next map's seals. Null unless a switch is under way.
   const SealOrders* orders() const { return orders_.get(); }

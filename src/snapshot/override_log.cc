@@ -1,5 +1,6 @@
 #include "snapshot/override_log.h"
 
+#include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
 #include <map>
@@ -115,6 +116,17 @@ store::Coverage coverage_without(const store::RegionRead& read, std::span<const 
 }
 
 }  // namespace
+
+bool says_the_same(pb::Manifest one, pb::Manifest other) {
+  for (pb::Manifest* manifest : {&one, &other}) {
+    manifest->clear_id();
+    pb::OverrideTable& table = *manifest->mutable_overrides();
+    table.clear_coverage();
+    table.clear_looming();
+    table.clear_looming_in();
+  }
+  return google::protobuf::util::MessageDifferencer::Equivalent(one, other);
+}
 
 net::Task<Result<OrdersRead>> skim_orders(store::StoreClient& store, pb::Manifest& manifest) {
   const Result<store::RegionRead> read = co_await read_page(store, manifest);

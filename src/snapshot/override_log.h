@@ -11,6 +11,9 @@ inline store::Coverage orders_covered(const pb::Manifest& manifest) {
   return store::Coverage{manifest.overrides().coverage()};
 }
 
+// Whether they differ at most in their ids, in how far they have looked for orders, and in the seals that they await.
+bool says_the_same(pb::Manifest one, pb::Manifest other);
+
 struct OrdersRead {
   // The instant before which every acknowledged order has been read, if that is known.
   std::optional<Instant> complete_as_of;

@@ -266,6 +266,14 @@ net::Task<Result<>> Publisher::seal_and_commit(const Round& round, const pb::Man
 }
 
 net::Task<Result<>> Publisher::commit_seals(const Round& round, const pb::Manifest& manifest) {
+  // Every search for orders begins where the last snapshot's ended, so a pause also ends once that takes long.
+  if (pause_.repeats(round, manifest, !is_behind_ && switcher_.is_nearly_done(manifest), scope_.now())) {
+    Snapshot repeat{.manifest = round.basis.committed()};
+    repeat.manifest.set_id(manifest.id());
+    note_looming(round.basis.committed().overrides(), orders_->seals_to_come(), repeat.manifest);
+    spdlog::info("snapshot {} repeats the last, so that the next map's seals can catch up", manifest.id());
+    co_return co_await commit(round, std::move(repeat));
+  }
   Result<Snapshot> snapshot = round.with_seals(manifest, *orders_);
   if (!snapshot) co_return error_of(snapshot);
   orders_->note_used();

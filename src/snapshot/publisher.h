@@ -14,6 +14,7 @@
 #include "snapshot/map_switcher.h"
 #include "snapshot/override_log.h"
 #include "snapshot/refusal_watch.h"
+#include "snapshot/switch_pause.h"
 #include "store/store_client.h"
 
 namespace kestrel::snapshot {
@@ -78,6 +79,7 @@ class Publisher {
   MapBridge bridge_;
   Announcer announcer_;
   MapSwitcher switcher_;
+  SwitchPause pause_;
   ClosureWatch closures_;
   LevelKeeper levels_;
   std::unique_ptr<SealOrders> orders_;

@@ -103,6 +103,14 @@ bool SealOrders::all_are_met() const {
   return !regions_.empty();
 }
 
+bool SealOrders::all_are_nearly_met() const {
+  if (!all_have_started()) return false;
+  for (const RegionId id : regions_.ids()) {
+    if (regions_[id].offer->freshness.complete_as_of < scope_.now() - kOfferLasts || lacks_week(id)) return false;
+  }
+  return true;
+}
+
 bool SealOrders::lacks_week(RegionId region) const {
   const std::optional<Offer>& offer = regions_[region].offer;
   return offer && offer->weeks_inherited != mark_of_weeks_to_inherit(regions_[region].request);

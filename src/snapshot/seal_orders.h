@@ -42,6 +42,8 @@ class SealOrders {
   // Whether every region has been sealed at some time; and whether each has a seal that meets its latest request.
   bool all_have_started() const;
   bool all_are_met() const;
+  // Whether each has a seal that lacks at most the newest batches and overrides.
+  bool all_are_nearly_met() const;
   // Whether the region's newest seal lacks a week that it is to inherit; and why the first such does, or nothing.
   bool lacks_week(RegionId region) const;
   std::string week_awaited() const;

@@ -5,6 +5,7 @@
 
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
+#include "snapshot/backup.h"
 #include "snapshot/map_history.h"
 #include "snapshot/methods.h"
 #include "store/wire.h"
@@ -239,6 +240,72 @@ TEST_P(MapSwitch, OfAClosureAndASwitchThatWouldReopenItAtMostOnePasses) {
   EXPECT_EQ(cluster_.newest()->manifest.maps().order().proposals_size(), 0);
   EXPECT_THAT(outcomes, testing::IsSupersetOf({std::pair{true, false}, std::pair{false, true}}));
 }
+
+TEST_P(MapSwitch, ItEndsUnderProbesThoughEverySealTakesLongerThanARound) {
+  cluster_.assign(cluster_.traffic);
+  order(switch_order());
+  cluster_.place_both_maps(false);
+  world_.run_for(20s);
+  cluster_.jobs[cluster_.traffic[0]].delay = 2500ms;
+  world_.run_for(20s);
+  const Instant start = world_.now();
+  ASSERT_TRUE(comes_to(new_, 45s));
+  world_.run_for(20s);
+  EXPECT_LT(to_seconds(cluster_.longest_wait(start)), 60);
+}
+
+TEST_P(MapSwitch, TheNextMapMakesNoMoreCheckpointsThanUsual) {
+  order(switch_order());
+  cluster_.place_both_maps(false);
+  world_.run_for(40s);
+  ASSERT_TRUE(comes_to(new_));
+  EXPECT_TRUE(std::ranges::any_of(cluster_.newest()->manifest.seals(), [](const snapshot::pb::Seal& seal) {
+    return seal.checkpoint().made_unix_ms() < seal.made_unix_ms();
+  }));
+}
+
+// One region of the next map stops sealing just as the switch is due.
+class PausedSwitch : public MapSwitch {
+ protected:
+  void SetUp() override {
+    MapSwitch::SetUp();
+    cluster_.assign(cluster_.traffic);
+    order(switch_order());
+    cluster_.place_both_maps(false);
+    world_.run_for(30s);
+    cluster_.unplaced = RegionId{new_.regions().size() - 1};
+    cluster_.assign(cluster_.traffic);
+    world_.run_for(5s);
+    cluster_.place_both_maps(true);
+    snapshot::SnapshotPtr last = cluster_.newest();
+    const auto is_repeated = [&] {
+      const snapshot::SnapshotPtr before = std::exchange(last, cluster_.newest());
+      return before->id() != last->id() &&
+             before->seal(RegionId{0}).made_unix_ms() == last->seal(RegionId{0}).made_unix_ms();
+    };
+    ASSERT_TRUE(world_.run_until(is_repeated, 20s));
+  }
+};
+
+TEST_P(PausedSwitch, HoldsUpNoBatchForLong) {
+  const Instant start = world_.now();
+  ASSERT_FALSE(comes_to(new_, 2min));
+  EXPECT_LT(to_seconds(cluster_.longest_wait(start)), 45);
+}
+
+TEST_P(PausedSwitch, HoldsUpNoClosure) {
+  v1::SetOverrideRequest closing;
+  closing.set_name("works");
+  closing.set_duration_s(3600);
+  closing.set_close(true);
+  closing.mutable_roads()->add_ways(old_.road(old_.segment(SimulatedCluster::street(7)).road).osm_way);
+  value_or_fail(cluster_.call(*cluster_.ingest[0], client::kSetOverride, closing));
+  EXPECT_TRUE(world_.run_until([&] { return cluster_.speed(SimulatedCluster::street(7)).is_closed(); }, 10s));
+}
+
+TEST_P(PausedSwitch, HoldsUpNoBackup) { value_or_fail(cluster_.call(*cluster_.ingest[0], snapshot::kTakeBackup, {})); }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PausedSwitch, testing::ValuesIn(simulation::seeds(3)));
 
 class PowerCutInASwitch : public MapSwitch {
  protected:

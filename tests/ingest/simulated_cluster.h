@@ -36,6 +36,8 @@ class SimulatedCluster {
   // One node's workers.
   struct Jobs {
     Duration delay{0};
+    // So much more for those of an owner's first seconds.
+    Duration starting_delay{0};
     size_t started = 0;
     // So many of the next throw.
     int throwing = 0;

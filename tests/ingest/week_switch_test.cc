@@ -143,6 +143,34 @@ TEST_P(WeekInSwitch, ASwitchWaitsForItOnSlowLinksWhileTheOldMapIsPublished) {
   expect_whole_week();
 }
 
+TEST_P(WeekInSwitch, ARollBackEndsThoughCarryingItTakesLongerThanProbesAreKept) {
+  cluster_.assign(cluster_.traffic);
+  import_week();
+  order_map(new_);
+  ASSERT_TRUE(comes_to(new_));
+  world_.run_for(20s);
+  for (const simulation::Machine* owner : cluster_.traffic) cluster_.jobs[owner].starting_delay = 150s;
+  order_map(old_);
+  ASSERT_FALSE(comes_to(old_, 150s));
+  ASSERT_TRUE(comes_to(old_, 1min));
+  expect_whole_week();
+}
+
+TEST_P(WeekInSwitch, ItIsNotStoredAgainInEveryRound) {
+  constexpr uint32_t kMarks = 100'000;
+  cluster_.assign({cluster_.traffic[0]});
+  import_week(kMarks);
+  order_map(new_);
+  cluster_.place_both_maps(false);
+  world_.run_for(20s);
+  const uint64_t before = world_.network().bytes_from(*cluster_.traffic[0]);
+  world_.run_for(16 * 5s);
+  const uint64_t sent = world_.network().bytes_from(*cluster_.traffic[0]) - before;
+  EXPECT_LT(sent / (sizeof kMarks * kMarks * new_.regions().size()), 8);
+  ASSERT_TRUE(comes_to(new_));
+  expect_whole_week();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, WeekInSwitch, testing::ValuesIn(simulation::seeds(3)));
 
 }  // namespace

@@ -4,9 +4,11 @@
 
 #include <future>
 
+#include "base/hash.h"
 #include "base/scope_exit.h"
 #include "base/timers.h"
 #include "snapshot/format.h"
+#include "snapshot/week_format.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -18,6 +20,9 @@ constexpr Duration kFirstCatchUp = 1500ms;
 constexpr Duration kFirstNewsWithin = 5s;
 // With nothing left to read, an owner is complete to within a second or so while a majority of the store is up.
 constexpr Duration kOutageAfter = 10s;
+// How long an owner of the next map puts off its start for the blobs of the weeks that it inherits.
+constexpr Duration kWeekPatience = 15s;
+constexpr Duration kWeekPause = 500ms;
 constexpr uint64_t kFewFixes = 5'000;
 
 template <typename T>
@@ -50,23 +55,31 @@ Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
     : shop_(shop),
       map_(std::move(map)),
       region_(first.request().region()),
-      reader_(shop.loop, shop.lanes, region_, start_at(first.request().previous(), first.request().unix_ms())),
       sealer_(std::make_shared<Sealer>(map_, region_)),
       undated_fixes_unix_ms_(first.request().previous().fixes_unix_ms()),
       last_report_(shop.loop.now()),
-      scope_(shop.loop, [this](const std::exception& problem) { break_off({Code::kUnavailable, problem.what()}); }) {
+      scope_(shop.loop, [this](const std::exception& problem) {
+        break_off({Code::kUnavailable, problem.what()});
+      }) {
+  read_from(first.request());
   ask(first);
   scope_.spawn(run(first.request()));
+}
+
+void Owner::read_from(const snapshot::pb::SealRequest& first) {
+  reader_.emplace(shop_.loop, shop_.lanes, region_, start_at(first.previous(), first.unix_ms()));
+  reader_->select(first.selection());
 }
 
 void Owner::ask(const SealCall& call) {
   if (waiting_) waiting_->reply(error(Code::kAborted, "a later request has taken its place"));
   waiting_ = call;
   if (!is_undated(call.request())) undated_fixes_unix_ms_.reset();
-  reader_.select(call.request().selection());
+  reader_->select(call.request().selection());
   hold_ = std::chrono::milliseconds{call.request().hold_ms()};
   asked_ = scope_.now();
-  wanted_until_ = asked_ + hold_;
+  // The leader waits nearly a whole hold for an answer before it asks again, and inheriting can take longer.
+  wanted_until_ = asked_ + hold_ * (call.request().has_inheritance() ? 2 : 1);
   clock_.hear(call.request().unix_ms(), call.exchange().arrived(), call.request().may_be_behind());
   shop_.lanes.live.hurry();
 }
@@ -82,7 +95,7 @@ void Owner::add_to(cluster::pb::Report& all) {
   report.set_map(key_of_map(map_.id()).value);
   report.set_region(region_.value);
   report.set_load(static_cast<float>(busy_s_->exchange(0) / std::max(to_seconds(elapsed), 0.1)));
-  report.set_backlog(reader_.backlog());
+  report.set_backlog(reader_->backlog());
   if (complete_as_of_) report.set_age_ms(to_ms(scope_.now() - *complete_as_of_));
   report.set_matched(counts_.matched);
   report.set_unmatched(counts_.unmatched);
@@ -118,7 +131,17 @@ void Owner::break_off(const Error& why) {
 }
 
 net::Task<> Owner::run(snapshot::pb::SealRequest first) {
-  Result<> going = co_await start_from(first);
+  traffic::Expected expected;
+  // Carrying a week over can take longer than probes are kept, so the traffic is inherited afterwards.
+  if (!snapshot::blobs_of_weeks_to_inherit(first).empty()) {
+    expected = co_await inherit_week(first);
+    first = waiting_->request();
+    read_from(first);
+    // What it inherits has been through these.
+    clock_.take_step_ms();
+    clock_.take_set_back_ms();
+  }
+  Result<> going = co_await start_from(first, std::move(expected));
   while (going) {
     going = co_await match_next();
     if (going && can_seal()) co_await start_seal();
@@ -128,8 +151,20 @@ net::Task<> Owner::run(snapshot::pb::SealRequest first) {
   gave_up_ = true;
 }
 
+net::Task<traffic::Expected> Owner::inherit_week(const snapshot::pb::SealRequest& request) {
+  while (true) {
+    co_await week_fetcher_.supply(*week_, request);
+    if (week_->wanted(request).empty() || scope_.now() - started_ >= kWeekPatience) break;
+    co_await scope_.sleep(kWeekPause);
+  }
+  auto job = [week = week_, request] {
+    return week->update(request, {}, request.unix_ms()).expected.value_or(traffic::Expected{});
+  };
+  co_return co_await work(std::move(job));
+}
+
 // The blobs are fetched before any work, which may have to queue: evidence is kept for only a few snapshots.
-net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first) {
+net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first, traffic::Expected expected) {
   const bool inherits = snapshot::is_blank(first.previous()) && first.has_inheritance();
   const Result<map::Map> from = inherits ? shop_.maps.find(first.inheritance().map()) : map_;
   if (!from) co_return error_of(from);
@@ -151,23 +186,25 @@ net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first) {
   }
   // A region's age is unknown until it has got as far as the logs reached at its first read. After an outage they grow
   // fast, so that read does not wait for the restore.
-  const Result<> reading = co_await reader_.read(true);
+  const Result<> reading = co_await reader_->read(true);
   if (!reading) co_return reading;
-  if (reader_.has_gap() && inherits) co_return error(Code::kAborted, "the probes since its inheritance are trimmed");
-  if (reader_.has_gap() && !snapshot::is_blank(first.previous())) {
+  if (reader_->has_gap() && inherits) co_return error(Code::kAborted, "the probes since its inheritance are trimmed");
+  if (reader_->has_gap() && !snapshot::is_blank(first.previous())) {
     const Result<> bridged = co_await bridge_gap(succession);
     if (!bridged) co_return bridged;
   }
 
   co_await week_fetcher_.supply(*week_, first);
+  succession.expected = std::move(expected);
   auto job = [succession = std::move(succession), sealer = sealer_, week = week_]() mutable {
     const int64_t checked_unix_ms = snapshot::checkpoint_of(succession.request.previous()).made_unix_ms();
-    succession.expected = week->update(succession.request, {}, checked_unix_ms).expected.value_or(traffic::Expected{});
+    WeekKeeper::Update update = week->update(succession.request, {}, checked_unix_ms);
+    if (update.expected) succession.expected = std::move(*update.expected);
     return succession.start(*sealer);
   };
   tracker_ = co_await work(std::move(job));
   restored_ = replayed_ = scope_.now();
-  co_return co_await reader_.read(can_seal());
+  co_return co_await reader_->read(can_seal());
 }
 
 // A later checkpoint has all of the trimmed probes, so this is only for the newest.
@@ -190,14 +227,14 @@ net::Task<Result<>> Owner::bridge_gap(Succession& succession) {
 
 net::Task<Result<>> Owner::match_next() {
   Result<> going;
-  while (going && !reader_.has_reads()) going = co_await reader_.read(can_seal());
+  while (going && !reader_->has_reads()) going = co_await reader_->read(can_seal());
   if (!going) co_return going;
 
   const int64_t step_ms = clock_.take_step_ms();
-  const uint64_t backlog = reader_.backlog();
-  std::vector<store::RegionRead> reads = reader_.take_reads(slice_.fixes());
-  const uint64_t taken = backlog - reader_.backlog();
-  has_backlog_ = reader_.behind_since() && backlog > kFewFixes;
+  const uint64_t backlog = reader_->backlog();
+  std::vector<store::RegionRead> reads = reader_->take_reads(slice_.fixes());
+  const uint64_t taken = backlog - reader_->backlog();
+  has_backlog_ = reader_->behind_since() && backlog > kFewFixes;
   const auto matching = work([&loop = shop_.loop, tracker = tracker_, reads = std::move(reads), now = unix_ms(),
                               step_ms, set_back_ms = clock_.take_set_back_ms()] {
     const Instant started = loop.now();
@@ -206,7 +243,7 @@ net::Task<Result<>> Owner::match_next() {
     const size_t fixes = tracker->take(reads, now);
     return std::pair<size_t, Duration>{fixes, loop.now() - started};
   });
-  while (going && !matching.ready() && reader_.can_read_ahead()) going = co_await reader_.read(true);
+  while (going && !matching.ready() && reader_->can_read_ahead()) going = co_await reader_->read(true);
   const auto [fixes, took] = co_await matching;
   slice_.learn(taken, took);
   shop_.throughput.count(fixes);
@@ -215,14 +252,14 @@ net::Task<Result<>> Owner::match_next() {
                  to_seconds(restored_ - started_), to_seconds(scope_.now() - restored_));
   }
   complete_as_of_ = tracker_->complete_as_of();
-  if (!tracker_->covered().covers(reader_.sealed())) replayed_ = scope_.now();
+  if (!tracker_->covered().covers(reader_->sealed())) replayed_ = scope_.now();
   counts_ = tracker_->counts();
   co_return going;
 }
 
 void Owner::wait_out_outage() {
   const bool store_is_down =
-      reader_.backlog() == 0 && complete_as_of_ && scope_.now() - *complete_as_of_ > kOutageAfter;
+      reader_->backlog() == 0 && complete_as_of_ && scope_.now() - *complete_as_of_ > kOutageAfter;
   if (store_is_down && !is_finished()) wanted_until_ = scope_.now() + hold_;
 }
 
@@ -234,10 +271,10 @@ bool Owner::can_seal() const {
   const snapshot::pb::SealRequest& request = waiting_->request();
   const bool has_news = (complete_as_of_ && (has_sealed_ || !undated_fixes_unix_ms_)) ||
                         !std::ranges::equal(request.overrides(), request.previous().overrides());
-  if (!has_news && reader_.behind_since() && scope_.now() - replayed_ < kFirstNewsWithin) return false;
+  if (!has_news && reader_->behind_since() && scope_.now() - replayed_ < kFirstNewsWithin) return false;
   // After a restart, one batch more lets the first seal be dated.
   const bool is_behind =
-      reader_.behind_since() || reader_.has_reads() || (!has_sealed_ && tracker_->awaits_new_batch());
+      reader_->behind_since() || reader_->has_reads() || (!has_sealed_ && tracker_->awaits_new_batch());
   if (is_behind && waited < (has_sealed_ ? kCatchUp : kFirstCatchUp)) return false;
   return tracker_->covered().covers(store::Coverage{request.at_least()});
 }
@@ -268,7 +305,7 @@ snapshot::Freshness Owner::freshness_of(const snapshot::pb::Seal& seal, std::opt
 }
 
 net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update week) {
-  const net::Future<Result<>> storing_week = start(scope_, store_blobs(std::move(week.new_blobs)));
+  const net::Future<Result<>> storing_week = start(scope_, store_blobs(call.request(), std::move(week.new_blobs)));
   sealing_overrides_.emplace(call.request().overrides().begin(), call.request().overrides().end());
   draft.seal.mutable_vendors()->Assign(week.vendors.begin(), week.vendors.end());
   snapshot::set_squares(week.yielded, *draft.seal.mutable_yielded_square_steps());
@@ -361,7 +398,7 @@ net::Task<Result<snapshot::pb::SealReply>> Owner::store_seal(const SealCall& cal
   };
   Sealed sealed = co_await work(std::move(job), is_urgent);
   if (!is_urgent) sealed_vendors_ = std::move(vendors);
-  const Result<> stored = co_await store_blobs(std::move(sealed.new_blobs));
+  const Result<> stored = co_await store_blobs(request, std::move(sealed.new_blobs));
   if (!stored) co_return error_of(stored);
   if (broken_by_) co_return error(Code::kAborted, "the region's owner is starting again");
 
@@ -395,13 +432,17 @@ net::Task<Result<std::vector<OverrideSpeeds>>> Owner::load_overrides(std::vector
   co_return wanted;
 }
 
-net::Task<Result<>> Owner::store_blobs(std::vector<std::string> blobs) {
+net::Task<Result<>> Owner::store_blobs(const snapshot::pb::SealRequest& request, std::vector<std::string> blobs) {
+  const Instant began = scope_.now();
+  if (request.has_inheritance() && !request.rewrite())
+    std::erase_if(blobs, [&](const std::string& blob) { return recent_puts_.has(hash64(blob), began); });
   std::vector<net::Future<Result<store::BlobHash>>> puts;
   puts.reserve(blobs.size());
   for (std::string& blob : blobs) puts.push_back(start(scope_, shop_.store.put_blob(std::move(blob))));
   for (const auto& put : puts) {
     const Result<store::BlobHash> stored = co_await put;
     if (!stored) co_return error_of(stored);
+    recent_puts_.note(*stored, began);
   }
   co_return Result<>{};
 }

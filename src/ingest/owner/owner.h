@@ -10,6 +10,7 @@
 #include "ingest/loss_watch.h"
 #include "ingest/owner/borrower.h"
 #include "ingest/owner/owner_clock.h"
+#include "ingest/owner/recent_puts.h"
 #include "ingest/owner/region_reader.h"
 #include "ingest/owner/sealer.h"
 #include "ingest/owner/slices.h"
@@ -67,7 +68,7 @@ class Owner {
   void wait_out_outage();
   // Whether every read for so long has left more to read, and not because it is still restoring or replaying.
   bool is_behind_for(Duration time) const {
-    return has_sealed_ && reader_.behind_since().value_or(scope_.now()) <= scope_.now() - time;
+    return has_sealed_ && reader_->behind_since().value_or(scope_.now()) <= scope_.now() - time;
   }
   // Its load is since the last report.
   void add_to(cluster::pb::Report& all);
@@ -75,7 +76,9 @@ class Owner {
 
  private:
   net::Task<> run(snapshot::pb::SealRequest first);
-  net::Task<Result<>> start_from(const snapshot::pb::SealRequest& first);
+  void read_from(const snapshot::pb::SealRequest& first);
+  net::Task<traffic::Expected> inherit_week(const snapshot::pb::SealRequest& request);
+  net::Task<Result<>> start_from(const snapshot::pb::SealRequest& first, traffic::Expected expected);
   net::Task<Result<>> bridge_gap(Succession& succession);
   net::Task<Result<>> match_next();
   void break_off(const Error& why);
@@ -89,7 +92,7 @@ class Owner {
   net::Task<> finish_reseal(SealCall call);
   net::Task<Result<snapshot::pb::SealReply>> store_seal(const SealCall& call, std::optional<Draft> draft);
   net::Task<Result<std::vector<OverrideSpeeds>>> load_overrides(std::vector<store::BlobHash> hashes);
-  net::Task<Result<>> store_blobs(std::vector<std::string> blobs);
+  net::Task<Result<>> store_blobs(const snapshot::pb::SealRequest& request, std::vector<std::string> blobs);
   int64_t unix_ms() const { return clock_.unix_ms(scope_.now()); }
   template <typename Job>
   net::Future<std::invoke_result_t<Job&>> work(Job job, bool is_urgent = false);
@@ -97,7 +100,8 @@ class Owner {
   Workshop& shop_;
   const map::Map map_;
   const RegionId region_;
-  RegionReader reader_;
+  // Never empty.
+  std::optional<RegionReader> reader_;
   SliceSize slice_;
   // Of its own fixes. A burst in another region leaves its reads unfinished too, since they share the logs.
   bool has_backlog_ = false;
@@ -108,6 +112,7 @@ class Owner {
   std::shared_ptr<WeekKeeper> week_ =
       std::make_shared<WeekKeeper>(map_, region_, std::bind_front(&Borrower::twins, borrower_), &shop_.maps);
   WeekFetcher week_fetcher_{shop_.loop, shop_.store};
+  RecentPuts recent_puts_;
 
   std::optional<SealCall> waiting_;
   Duration hold_{};

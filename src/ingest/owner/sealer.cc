@@ -91,8 +91,8 @@ Keeping Sealer::keeping_for(const snapshot::pb::SealRequest& request) {
     return checked_blobs_.contains(blob) || std::ranges::count(stored, blob) != 0;
   });
   // The next map's regions inherit from several, and would count some batches twice if their checkpoints differed.
-  return {.may_put_off = is_at_hand && !request.rewrite() && request.other_map().empty(),
-          .state_room = request.state_room()};
+  const bool bequeaths = !request.other_map().empty() && !request.has_inheritance();
+  return {.may_put_off = is_at_hand && !request.rewrite() && !bequeaths, .state_room = request.state_room()};
 }
 
 Sealed Sealer::seal(Draft draft, const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {
