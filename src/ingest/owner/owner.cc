@@ -58,9 +58,7 @@ Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
       sealer_(std::make_shared<Sealer>(map_, region_)),
       undated_fixes_unix_ms_(first.request().previous().fixes_unix_ms()),
       last_report_(shop.loop.now()),
-      scope_(shop.loop, [this](const std::exception& problem) {
-        break_off({Code::kUnavailable, problem.what()});
-      }) {
+      scope_(shop.loop, [this](const std::exception& problem) { break_off({Code::kUnavailable, problem.what()}); }) {
   read_from(first.request());
   ask(first);
   scope_.spawn(run(first.request()));
