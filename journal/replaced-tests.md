@@ -232,3 +232,8 @@ inode, as a volume does. No assertion has changed.
 
 The expected failure of `VendorAgesInACluster.ReachEveryRegionOfAPlace` wanted the vendor listed in each region's seal, which was one design for [the fix](bugs/feed-vendor-stops-at-region-border.md).
 It now demands what a caller sees: the vendor's speed on its street, no dead probes' speed beyond the border, and a place that is fresh, also through a switch of maps. No second model has checked that change.
+
+## A seal that contradicted its own age
+
+`Engine.AMatrixBetweenAVendorsPlacesIsAsOldAsTheOldestThatItPasses` made its probes 20 minutes old, but left a seal that called them new when it was made.
+Such probes have not given way to a vendor, which the product now reads from the seal. The seal now has the same age. The assertions are the same.

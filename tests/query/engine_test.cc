@@ -810,6 +810,7 @@ TEST(Engine, AMatrixBetweenAVendorsPlacesIsAsOldAsTheOldestThatItPasses) {
     };
     // The only probes were in the town at B.
     snapshot::set_places(std::array{SquareFeed{Square::at(town.place('B')), 0, false, 6000, 30}}, seal);
+    seal.set_fixes_unix_ms(seal.made_unix_ms() - to_ms(20min));
     *snapshot->freshness[RegionId{0}].fixes_as_of -= 20min;
     for (const char end : {'1', '2'}) cover(end, 0s);
     if (has_stuck_vendor) cover('B', 15min);

@@ -229,6 +229,7 @@ net::Task<Result<>> Owner::match_next() {
   if (!going) co_return going;
 
   const int64_t step_ms = clock_.take_step_ms();
+  trackers_clock_ = clock_;
   const uint64_t backlog = reader_->backlog();
   std::vector<store::RegionRead> reads = reader_->take_reads(slice_.fixes());
   const uint64_t taken = backlog - reader_->backlog();
@@ -282,6 +283,7 @@ net::Task<> Owner::start_seal() {
   SealCall call = *std::exchange(waiting_, std::nullopt);
   sealing_ = true;
   co_await week_fetcher_.supply(*week_, call.request());
+  drafts_clock_ = trackers_clock_;
   auto job = [tracker = tracker_, sealer = sealer_, week = week_, now = unix_ms(), request = call.request()] {
     WeekKeeper::Update update = week->update(request, tracker->take_lessons(), now);
     if (update.expected) tracker->expect(std::move(*update.expected));
@@ -294,7 +296,9 @@ net::Task<> Owner::start_seal() {
 
 snapshot::Freshness Owner::freshness_of(const snapshot::pb::Seal& seal, std::optional<Instant> complete_as_of) const {
   const int64_t fixes_unix_ms = seal.fixes_unix_ms();
-  const Instant dated = scope_.now() - std::chrono::milliseconds{std::max<int64_t>(unix_ms() - fixes_unix_ms, 0)};
+  // A step back that the draft knew nothing of makes its fixes no younger.
+  const int64_t now_ms = std::max(unix_ms(), drafts_clock_.unix_ms(scope_.now()));
+  const Instant dated = scope_.now() - std::chrono::milliseconds{std::max<int64_t>(now_ms - fixes_unix_ms, 0)};
   snapshot::Freshness freshness{.complete_as_of = complete_as_of};
   if (undated_fixes_unix_ms_ && undated_fixes_unix_ms_ != fixes_unix_ms && fixes_unix_ms != 0)
     freshness.fixes_as_of = dated;

@@ -120,6 +120,9 @@ class Owner {
   Instant answered_;
   Instant wanted_until_;
   OwnerClock clock_;
+  // As it was when the tracker last took its steps, and when it had last done so before the latest draft.
+  OwnerClock trackers_clock_;
+  OwnerClock drafts_clock_;
   bool gave_up_ = false;
   std::optional<Error> broken_by_;
 
