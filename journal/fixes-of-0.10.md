@@ -7,7 +7,7 @@
 
 Further testers took the core, the clients and the operator's tools, and others read each batch of fixes and tried to break it. Their cases begin with
 `conn-`, `admin-`, `check-`, `refix-`, `core2-`, `calls-`, `again-`, `week-` and `last-`. They reported 77 bugs, of which about five were repeats.
-Every batch had new ones, often of these kinds:
+Later testers' cases have other names; [their count](#later-testers) is below. Every batch had new ones, often of these kinds:
 
 | Kind | Example | What to check next time |
 |---|---|---|
@@ -28,23 +28,60 @@ A simulation's seed is no guard against a change of four bytes in a message, and
 | Before the last fixes to weeks, feeds and relays | 151 cases of 0.9.0, without the six at the real size | 147 passed. Three have passed since. The other tests the old promise for batches, and [was replaced](bugs/call-silent-region-fails-whole-batch.md) |
 | The same | `.ci/run`, on crowded cores | One test failed, as its guard for sanitizers knew only GCC's |
 | f10f3ef4, 2b9da0c2 | `.ci/run`, on crowded cores | Both passed, in 15 minutes with a warm compiler cache |
+| 4fea2d11 | CI | [`bench.counts` failed](bugs/counts-depend-on-the-heap.md) |
+| 4fea2d11 | The six `load-` and six `stress-` cases | All but [one](bugs/stress-switch-outgrows-sizing.md) passed |
+| 4fea2d11 | 435 tests that use real time or sockets, eight times | All passed |
+
+### Repeats on crowded cores
+
+The 87 end-to-end tests and fault runs of 4fea2d11 ran four times, on 17 cores that builds and other clusters also used.
+
+| Load average | Failures |
+|---|---|
+| 130 to 260 | Ten. Nodes stood still for seconds, and most were refusals, lapsed leases or time-outs. New query nodes took 100 s to serve, for 90, which was not traced. One was [a bug](bugs/service-drained-node-gets-regions-after-power-cut.md), and one rule was [wrong](replaced-tests.md#two-rules-of-the-promise-check-that-failed-right-answers) |
+| 45 to 85 | One, from the other wrong rule |
+| 45 to 80 | One: a node that was 350 ms late refused one call, 11 s after a roll-back (L5). Nothing was changed |
+| About 60 | None |
+
+### `check-all` with strict timing
+
+These ran at 4fea2d11 on five cores of a crowded machine. The last four had `--load 0.25 --batches`.
+
+| Seed | Broken |
+|---|---|
+| 91200, with `--metrics` | 15 rules, probably for lack of cores |
+| 91201 | It was stopped |
+| 91204 | None |
+| 91205 | B11: calls were held for up to 1.9 s as the ingest majority returned. Also the check that enough calls succeed, which counts planned outages |
+| 91206 | C2, for one call |
+| 91207 | That check of enough calls |
+
+## Later testers
+
+Their finds have files in [bugs](bugs).
 
 ## Not yet done
 
-- Testers for the last fixes: young and late feeds, damaged weeks, weeks in a new time zone, relayed pieces, and a vendor's change in a jam.
-- Ten runs of the end-to-end tests and the fault runs, and `check-all` with strict timing.
-- A promise check in CI that follows weeks and closures through switches for over 45 s. A tester's own did, over 39 rounds of faults and 28 switches, with matrices alone.
-- Any run at the real size with default settings, and the sizes of seals and checkpoints there.
+- Ten runs of the end-to-end tests and the fault runs, and `check-all` with strict timing on idle cores.
 - Encrypting drivers' fixes.
-- Expected failures for the open bugs that need load or a large map.
+- Expected failures for about twenty open bugs, most of which need load or a large map.
+- `parts-customizer-reads-unasked`, the rest of `call-long-batch-never-ends`, and failed allocations.
+- A run at the real size since the fixes to slow switches, other than of those switches.
 
 ## Leads
 
 These were seen once, or only read.
 
-- [The healthy cabs' false marks](like-with-like.md#measurements) rose fourfold with the fixes for young and late feeds, and are near their limit.
-- Seed 9 of the seeded test of ages failed on a draft of those fixes, and was not traced.
 - `Navigate` said `off_route` 34 to 40 m past a stop in 3 of 3,835 random drives in Porto. The next stop may have been on the same segment.
 - Plain calls got a burst of 503 as a stopped store went on.
 - Some replies of 33 MB were cut short in an overload.
 - On saturated cores a promise check broke B14, L5, L6, O2 to O4, H1, H2, M3 and E6. It was not repeated on idle ones. Its rule for D2 may reject right answers.
+- A jam of 530 s carried a vendor's age of 30 s.
+- Fixes in pairs, newest first, once hid a loss of 82%.
+- A sender that was 1,500 s late, in batches of five minutes, was still unmarked after 16 minutes.
+- A vendor does not date a town whose feed is 11 minutes late.
+- Phones that go from a fix every 2 s to every 15 s just after an upgrade from 0.8.0 stay degraded.
+- Importing cars on a neighbouring road changed a taxi lane's week from 128 and 360 s to 295 and 182 s.
+- Fifteen exports failed in 17 rounds of faults.
+- With a wrong `--map` path, `init --from` says only that nothing answered in time.
+- With a map of one region that is beyond the overlay's limits, only the query node's log names the limit.

@@ -237,3 +237,14 @@ It now demands what a caller sees: the vendor's speed on its street, no dead pro
 
 `Engine.AMatrixBetweenAVendorsPlacesIsAsOldAsTheOldestThatItPasses` made its probes 20 minutes old, but left a seal that called them new when it was made.
 Such probes have not given way to a vendor, which the product now reads from the seal. The seal now has the same age. The assertions are the same.
+
+## Second readers of the later fixes
+
+Models that wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| The second forms of B7 and O4 | Each excuses only what the promises allow |
+| A backup of over 2 GiB | Stricter than its expected failure, but covers only encoding and decoding |
+| The stand-in for a restored volume | As strict, and more faithful |
+| `VendorAgesInACluster.ReachEveryRegionOfAPlace` | Stricter, though another test now checks that a seal lists the vendor |

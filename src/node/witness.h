@@ -11,7 +11,7 @@
 namespace kestrel::node {
 
 // Empty if the file is missing or damaged.
-snapshot::Recollection read_witnessed(const std::filesystem::path& folder);
+snapshot::pb::Witnessed read_witnessed(const std::filesystem::path& folder);
 // Keeps the file up to date until the thread is destroyed. Nothing waits for it. Borrows the lease and the cluster.
 std::jthread keep_witnessed(const std::filesystem::path& folder, const snapshot::LeaseHolder& lease,
                             const net::ClusterId& cluster);

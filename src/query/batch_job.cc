@@ -346,7 +346,8 @@ net::Task<> BatchJob::solve_under_metric(int call, const Request& request, Insta
     solved = co_await under.solve(deadline);
   }
   if (solved) co_return settle(call, under.take_answer());
-  if (solved.error().code == Code::kResourceExhausted && solved.error().retry_after <= 0s)  // No retry can mend it.
+  const bool can_never_fit = solved.error().code == Code::kResourceExhausted && solved.error().retry_after <= 0s;
+  if (can_never_fit && snapshot::level_of(staged_->snapshot->manifest) >= 2)
     co_return set_result(for_lack_of_region(solved.error()), result(call));
   if (solved.error().code != Code::kResourceExhausted || pace_ == Pace::kOneByOne)
     co_return note_failure(solved.error());

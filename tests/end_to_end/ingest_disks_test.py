@@ -227,12 +227,6 @@ class Disks(Nodes):
         shutil.rmtree(self.folder / "i0")
         return last
 
-    def test_a_query_nodes_folder_names_its_last_switch(self):
-        self.found(("i0",), "q0")
-        served, note = self.served_id(), self.folder / "q0/last-snapshot"
-        wait_for("q0 to note it", lambda: note.exists() and len(note.read_text().split()) == 4)
-        wait_for("the switch", lambda: int(note.read_text().split()[2]) >= served)
-
     def test_a_query_nodes_folder_keeps_ids_rising_after_a_restore_of_all_ingest_folders(self):
         last = self.lose_ids_far_ahead()
         shutil.copytree(self.folder / "backup", self.folder / "i0")

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "simulation/world/world.h"
-#include "snapshot/service/lease_holder.h"
 #include "snapshot/service/switcher.h"
 
 namespace kestrel::simulation {
@@ -51,7 +50,7 @@ class ServiceCluster {
     bool is_stopped = false;
     SnapshotId missing = 1;
     // What a query node finds in its folder when it starts.
-    snapshot::Recollection witnessed;
+    snapshot::pb::Witnessed witnessed;
     // So many more of its runs know nothing of seats, as those of 0.8.0.
     uint64_t old_runs = 0;
     std::string zone;

@@ -18,7 +18,7 @@ pb::Voter new_life(pb::Voter node, const net::Loop& loop) {
 }
 
 LeaseHolder::LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& self,
-                         std::function<std::vector<std::string>()> ingest_urls, Recollection witnessed)
+                         std::function<std::vector<std::string>()> ingest_urls, pb::Witnessed witnessed)
     : ingest_urls_(std::move(ingest_urls)),
       witnessed_(std::move(witnessed)),
       leases_(new_life(self, loop), true, loop.now()),
@@ -113,11 +113,8 @@ void LeaseHolder::ask(const std::string& url, pb::Note& note) {
   scope_.call(url, kExchangeNotes, note, kLease, hear);
 }
 
-// A stopped store grants nothing older than what is witnessed. So once others know of the target, it names the switch.
 pb::Note LeaseHolder::with_witnessed(pb::Note note) const {
-  if (timetable().current.snapshot >= witnessed_.target.snapshot()) return note;
-  *note.mutable_witnessed() = witnessed_.target;
-  if (note.target() >= witnessed_.target.snapshot()) note.mutable_witnessed()->set_snapshot(witnessed_.switching_to);
+  if (timetable().current.snapshot < witnessed_.snapshot()) *note.mutable_witnessed() = witnessed_;
   return note;
 }
 

@@ -16,13 +16,6 @@ constexpr Duration kLately = 2 * kRenewalPeriod;
 // `node` with a life of its own.
 pb::Voter new_life(pb::Voter node, const net::Loop& loop);
 
-// What a query node's earlier lives knew, as its data folder says.
-struct Recollection {
-  pb::Witnessed target;
-  // No later snapshot was in an answer of theirs.
-  SnapshotId switching_to = 0;
-};
-
 // A query node's part in keeping one snapshot in service. It renews its lease with the ingest nodes, or failing those
 // with the query nodes that vote, and gives grants as one of them.
 //
@@ -48,7 +41,7 @@ class LeaseHolder {
 
   // `ingest_urls` is called on the loop.
   LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& self,
-              std::function<std::vector<std::string>()> ingest_urls, Recollection witnessed = {});
+              std::function<std::vector<std::string>()> ingest_urls, pb::Witnessed witnessed = {});
 
   // `listener` runs on the loop when the timetable may have changed, as when its next snapshot has become current.
   void on_change(std::function<void(const Timetable&)> listener) {
@@ -82,7 +75,7 @@ class LeaseHolder {
   void try_to_join();
 
   const std::function<std::vector<std::string>()> ingest_urls_;
-  const Recollection witnessed_;
+  const pb::Witnessed witnessed_;
   std::function<void(const Timetable&)> on_change_ = [](const Timetable&) {};
   Leases leases_;
   pb::Staging staging_;

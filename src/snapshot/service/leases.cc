@@ -99,11 +99,8 @@ void Leases::hold_grant(const pb::Note& reply, Instant request_sent) {
 }
 
 void Leases::set_store_stopped(SnapshotId missing, Instant now) {
-  std::erase_if(witnessed_, [this](const auto& entry) { return entry.second <= newest(); });
-  SnapshotId last_switch = std::max(newest(), SnapshotId{1});
-  for (const SnapshotId id : witnessed_ | std::views::values) last_switch = std::max(last_switch, id);
   // A target that is still being staged has been in no answer.
-  missing_ = missing == 0 || missing > target_ ? missing : last_switch;
+  missing_ = missing == 0 || missing > target_ ? missing : std::max({newest(), witnessed_, SnapshotId{1}});
   const bool is_stopped = missing != 0;
   stopped_since_ = is_stopped ? std::min(stopped_since_, now) : Instant::max();
   if (is_stopped) borrowed_until_ = now + kNewsSpreadIn;

@@ -49,8 +49,8 @@ class Leases {
   // No snapshot that names the members' present lives can come into service while the store is stopped. So they grant
   // in the place of the lives that are named, but nothing older than what may have been in service. 0 is no stop.
   void set_store_stopped(SnapshotId missing, Instant now);
-  // A query node may have had this in service before it restarted. That replaces what its present life said before.
-  void note_witnessed(uint64_t life, SnapshotId id) { witnessed_[life] = id; }
+  // A query node had this in service before it restarted.
+  void note_witnessed(SnapshotId id) { witnessed_ = std::max(witnessed_, id); }
   // Whether such grants may still run. A switch would not wait for them, so none may begin.
   bool has_borrowed_grants(Instant now) const { return now < borrowed_until_; }
 
@@ -102,7 +102,7 @@ class Leases {
   Retirements retirements_;
   bool is_member_ = false;
   SnapshotId missing_ = 0;
-  std::map<uint64_t, SnapshotId> witnessed_;
+  SnapshotId witnessed_ = 0;
   Instant stopped_since_ = Instant::max();
   Instant borrowed_until_ = Instant::min();
   Instant counts_since_ = Instant::max();
