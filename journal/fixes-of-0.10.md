@@ -85,3 +85,6 @@ These were seen once, or only read.
 - Fifteen exports failed in 17 rounds of faults.
 - With a wrong `--map` path, `init --from` says only that nothing answered in time.
 - With a map of one region that is beyond the overlay's limits, only the query node's log names the limit.
+- One slow car raises a parallel road from 152 to 264 s. With a vendor's file that agrees about the car's road, that is now 300 s, and was 152.
+- A jam of 15 s vanished after an immediate restart with a slow clock, in 2 runs of 42.
+- A young cluster with six jams was still degraded 40 s after a plain restart, in 4 runs of 4.

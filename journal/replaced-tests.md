@@ -248,3 +248,4 @@ Models that wrote none of these changes read them.
 | A backup of over 2 GiB | Stricter than its expected failure, but covers only encoding and decoding |
 | The stand-in for a restored volume | As strict, and more faithful |
 | `VendorAgesInACluster.ReachEveryRegionOfAPlace` | Stricter, though another test now checks that a seal lists the vendor |
+| The seal in `Engine.AMatrixBetweenAVendorsPlaces…` | Right, and as strict |

@@ -200,7 +200,8 @@ TEST(SpeedFile, ARowThatRunsOnIsNotLostUnderAHeader) {
   };
   for (const std::string first :
        {"from,to,kmh,rate,source,day\n5001,5002,30,8", "from,to,kmh,source,day,lane\n5001,5002,30,loop 7",
-        "from,to,kmh,source,day,lane\n5001,5002,30,loop", "from,to,kmh,source,day\n5001,5002,30.5"}) {
+        "from,to,kmh,source,day,lane\n5001,5002,30,loop", "from,to,kmh,source,day,lane\n5001,5002,30,Maré",
+        "from,to,kmh,source,day\n5001,5002,30.5"}) {
     EXPECT_TRUE(is_taken(first)) << first;
     for (const char* second : {"5002,5003,0", "5003,5002,5", "5001,5002,5"})
       EXPECT_FALSE(is_taken(first + second)) << first << second;

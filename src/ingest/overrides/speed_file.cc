@@ -62,7 +62,8 @@ void add_rows_within(std::span<const std::string_view> cells, const Row& own, bo
     for (size_t digits = 1; digits <= std::min(joint.size(), kMostDigitsInNode); ++digits) {
       const std::string_view before = joint.substr(0, joint.size() - digits);
       const std::optional<int64_t> from = node_in(joint.substr(before.size()));
-      const bool runs_on = !before.empty() && std::isalnum(static_cast<unsigned char>(before.back())) != 0;
+      const unsigned char last = before.empty() ? ' ' : before.back();
+      const bool runs_on = std::isspace(last) == 0 && std::ispunct(last) == 0;
       // Columns may hold another road's nodes or small numbers, and a comment may quote the row's source.
       const bool is_a_column = has_header && (!runs_on || std::min(from, to) <= kMostRate);
       const bool is_a_quote = from == own.from && to == own.to && kmh != 0 && !runs_on;
