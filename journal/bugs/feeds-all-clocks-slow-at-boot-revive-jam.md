@@ -1,6 +1,6 @@
 # Clocks that all started slow made an old jam fresh
 
-Status: fixed for clocks that are over 5 minutes slow. Found by a tester (a model).
+Status: fixed for clocks that are over 5 minutes slow, unless they take [kept fixes](vendor-kept-fixes-defeat-slow-boot-fix.md). Found by a tester (a model).
 
 **Seen.** After 620 s with no power, all ingest clocks started 615 s or an hour behind, and were put right 30 s later. A jam of 12 minutes before was answered as 8 s old.
 

@@ -57,5 +57,15 @@ TEST_F(SlowBoot, AgesAJamThoughTheClocksWereNearEnoughToTakeProbes) {
                          !has_jam() || seal_.places().jam_age_ms() >= to_ms(4min));
 }
 
+TEST_F(SlowBoot, RevivesNoJamThoughKeptFixesFitTheSlowClocks) {
+  restart();
+  fleets_ = {{'D', {200}}};
+  run_for(15s);
+  fleets_.clear();
+  run_for(10s);
+  put_right(11min);
+  test::expect_known_bug("vendor-kept-fixes-defeat-slow-boot-fix", !has_fresh_jam());
+}
+
 }  // namespace
 }  // namespace kestrel::ingest

@@ -183,16 +183,17 @@ TEST(Navigate, TakesASpareTurnAtTheDriverForAStopThatWasMade) {
   EXPECT_EQ(value_or_fail(open.navigate(trip)).current().problem(), "");
 }
 
+v1::Point point(double lon, double lat) {
+  v1::Point made;
+  made.set_lon(lon);
+  made.set_lat(lat);
+  return made;
+}
+
 TEST(Navigate, TakesASpareTurnFarBehindTheDriverForAStopThatWasMade) {
   const auto file = test::real_data("maps/malta.osm.pbf");
   if (!file) GTEST_SKIP() << "KESTREL_REAL_DATA is not set";
   const map::Map map = test::make_map(import::read_osm(*file).network);
-  const auto point = [](double lon, double lat) {
-    v1::Point made;
-    made.set_lon(lon);
-    made.set_lat(lat);
-    return made;
-  };
   Closures open{map, {}};
   // The driver is 71 m past the first trip's stop, and 15 m past the second's.
   for (const auto& [start, stop, driver, end] :
@@ -205,6 +206,30 @@ TEST(Navigate, TakesASpareTurnFarBehindTheDriverForAStopThatWasMade) {
     EXPECT_EQ(left.problem(), "");
     EXPECT_NEAR(route.legs(1).distance_m() - left.distance_m(), 45, 35);
   }
+}
+
+TEST(Navigate, KeepsTheRouteOfADriverWhoseTrailHasJustTurnedRoundAtAStop) {
+  const auto file = test::real_data("maps/malta.osm.pbf");
+  if (!file) GTEST_SKIP() << "KESTREL_REAL_DATA is not set";
+  const map::Map map = test::make_map(import::read_osm(*file).network);
+  Closures open{map, {}};
+  const std::vector points{point(14.487663, 35.866831), point(14.489542, 35.869499), point(14.490127, 35.871832)};
+  const v1::RouteResponse route = value_or_fail(open.route(points));
+  // The driver has come 15 m back from the stop.
+  v1::NavigateRequest trip = trip_along(map, std::vector{point(14.4897453, 35.8695503), points.back()}, route);
+  EXPECT_EQ(value_or_fail(open.navigate(trip)).current().problem(), "");
+  int64_t unix_ms = 1'700'000'000'000;
+  for (const v1::Point& at : {point(14.4900622, 35.8694739), point(14.4899001, 35.8695031),
+                              point(14.4897443, 35.8695506), point(14.4895895, 35.8695978)}) {
+    v1::Fix& fix = *trip.mutable_position()->add_trail();
+    fix.set_lon(at.lon());
+    fix.set_lat(at.lat());
+    fix.set_unix_ms(unix_ms);
+    unix_ms += 2000;
+  }
+  trip.mutable_position()->set_unix_ms(unix_ms);
+  test::expect_known_bug("vendor-navigate-closed-after-stop-with-trail",
+                         value_or_fail(open.navigate(trip)).current().problem() != "closed");
 }
 
 TEST_F(NavigateWithAStop, CountsTheLegToItAsPassedOnceItIsLeftOut) {
