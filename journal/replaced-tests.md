@@ -221,6 +221,11 @@ A model that wrote none of them read these changes, and that of [the counts](bug
 
 `checker_test.py` has both sides of B7's exception and of the new one in O4. No second model has read those two.
 
+## Two salvaged stores
+
+`DiskStory.OfTwoSalvagedStoresOneStopsForGoodWhenTheyMeet` went with [the fix that was undone](bugs/store-two-salvages-split-the-store.md).
+Its first check is now the expected failure `OfTwoSalvagedStoresOneStopsWhenTheyMeet`.
+
 ## Large backups, and restored volumes
 
 `Backup.OfOver2GiBIsWholeOrSaysWhyNot` was an expected failure. `OfOver2GiBIsReadBackWhole` demands that such a backup is written, and also read back.

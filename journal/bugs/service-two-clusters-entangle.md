@@ -18,11 +18,11 @@ a node of `--ingest` is silent. A node does not join while half of its `--ingest
 Commands named no cluster. Given two URLs, of which the first had passed to another cluster, `backup` replaced a sound backup with that one's.
 
 Those that make many calls now first ask every URL for its cluster, fail if two answer, and name the one in each later call: `backup`, `history import`, `map`, `drain`,
-`verify`, the exports and the archiver. A restore changes the id, so the archiver moves on once only another cluster answers. `override`, `status` and `members` name none.
+`verify`, the exports and the archiver. A restore changes the id, so the archiver [moves on once another cluster answers at every URL](archiver-stays-with-stranger.md). `override`, `status` and `members` name none.
 
 Tests: `test_a_backup_is_not_replaced_by_that_of_a_cluster_which_has_taken_one_of_its_urls`, and `FarBackup` for the header.
 
-Cost: one more call to each URL, and a second if one is frozen. A command that gets no view in that second names no cluster.
+Cost: one more call to each URL, and [up to 5 s](backup-takes-stranger-after-pause.md) if one is frozen. A command that gets no view in that time names no cluster.
 
 ## What cannot be mended
 

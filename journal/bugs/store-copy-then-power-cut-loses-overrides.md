@@ -19,6 +19,7 @@ These keep the inode of `SYNCED`, so they were trusted as current. This entry on
 once its probes are, so old files bring it back as a new file. Each checkpoint now has its segment's inode number and time of birth, and a folder in which they differ is a copy.
 
 **What stays.** A copy so young that its segment is still there, if the newer files are deleted too, as by `rsync --inplace --delete`. That is usually under a minute.
+With no checkpoint since the copy, [plain `cp` is enough](plain-cp-over-own-files.md).
 It is then like [a restored volume](store-old-disk-loses-override.md). So are files that 0.9.0 wrote.
 
 **Test.** `RocksDiskTest.TellsOldFilesThatWereWrittenOverItsOwn`.

@@ -13,11 +13,12 @@ refuses it. Survivors that cannot reach each other can still both be salvaged: e
 messages as in that case, so both succeed. A restore beside a cluster that it cannot reach is the same. Asking the query nodes would only move the
 cut, as they can be lost or split too. So the operator has to fence the others.
 
-**When they meet.** Neither store listed the other, so both went on confirming after the cut had healed. A salvaged node now keeps the URLs of the members that it gave up,
-and says hello to each once a second. If one serves under a higher membership, this node takes that, and so leaves the store for good, with any members that it has gained.
-The side that has changed its members more often stays, and otherwise chance decides. What the other has confirmed meanwhile is not carried over. Only the salvaged node asks,
-so a side that has since lost that node or its disk does not notice. A restored cluster has another id, and may well be meant to run beside the old one.
+**When they meet.** Open. Neither store lists the other, so both go on confirming after the cut has healed.
 
-**Tests.** `DiskStory.OfTwoSalvagesAtOnceAtMostOneSucceeds` and `OfTwoSalvagedStoresOneStopsForGoodWhenTheyMeet`. `OfTwoSalvagesAcrossACutAtMostOneSucceeds` is the expected failure.
+**A failed attempt.** A salvaged node kept the URLs of the members that it gave up, said hello to each once a second, and left the store if one had a higher membership.
+[A live store then yielded to a stale one](live-store-yields-to-stale-salvage.md), and [the secret went to those addresses for ever](salvaged-node-sends-secret-for-ever.md).
+Both are worse than this bug, which needs an operator's mistake, so it was undone. Another try must compare what each side has confirmed, and send no secret.
+
+**Tests.** `DiskStory.OfTwoSalvagesAtOnceAtMostOneSucceeds`. `OfTwoSalvagesAcrossACutAtMostOneSucceeds` and `OfTwoSalvagedStoresOneStopsWhenTheyMeet` are expected failures.
 
 **Cost.** Two salvages at once may both be refused, and a node that has promised must wait out the two minutes. Members serve a new call, `GiveWay`.

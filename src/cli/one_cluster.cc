@@ -1,32 +1,41 @@
 #include "cli/one_cluster.h"
 
-#include <map>
-
 #include "cluster/methods.h"
 #include "net/loop_thread.h"
 
 namespace kestrel::cli {
 
-Result<uint64_t> cluster_at(const std::vector<std::string>& urls, const net::Credentials& credentials) {
+ClustersAt::ClustersAt(const std::vector<std::string>& urls, const net::Credentials& credentials) {
   constexpr Duration kTimeout = 1s;
+  const Instant patient_until = BootClock::now() + 5s;
   const net::LoopThread caller{"cluster", credentials};
   std::vector<std::future<Result<cluster::pb::View>>> views;
   views.reserve(urls.size());
   for (const std::string& url : urls)
     views.push_back(std::async(std::launch::async, [&] { return caller.call(url, cluster::kGetView, {}, kTimeout); }));
-  std::map<uint64_t, std::string> found;
   for (size_t node = 0; node < urls.size(); ++node) {
-    if (const auto view = views[node].get(); view && view->cluster() != 0) found.emplace(view->cluster(), urls[node]);
+    Result<cluster::pb::View> view = views[node].get();
+    const auto may_be_passed_over = [&] {
+      return !view && view.error().code == Code::kDeadlineExceeded && urls_by_cluster.empty() && node + 1 < urls.size();
+    };
+    if (const Duration left = patient_until - BootClock::now(); may_be_passed_over() && left > 0s)
+      view = caller.call(urls[node], cluster::kGetView, {}, left);
+    is_in_doubt |= may_be_passed_over();
+    if (view && view->cluster() != 0) urls_by_cluster[view->cluster()].push_back(urls[node]);
   }
-  if (found.size() > 1) {
-    return error(Code::kFailedPrecondition, "{} and {} are in different clusters; give --url the nodes of only one",
-                 found.begin()->second, found.rbegin()->second);
+}
+
+uint64_t ClustersAt::only() const {
+  if (urls_by_cluster.size() > 1) {
+    fail(Code::kFailedPrecondition, "{} and {} are in different clusters; give --url the nodes of only one",
+         urls_by_cluster.begin()->second.front(), urls_by_cluster.rbegin()->second.front());
   }
-  return found.empty() ? 0 : found.begin()->first;
+  return urls_by_cluster.empty() ? 0 : urls_by_cluster.begin()->first;
 }
 
 net::Credentials for_one_cluster(const std::vector<std::string>& urls, net::Credentials credentials) {
-  if (const uint64_t cluster = value_or_fail(cluster_at(urls, credentials)))
+  const ClustersAt found{urls, credentials};
+  if (const uint64_t cluster = found.only(); cluster != 0 && !found.is_in_doubt)
     credentials.cluster = std::make_shared<net::ClusterId>(cluster);
   return credentials;
 }

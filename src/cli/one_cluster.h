@@ -1,6 +1,7 @@
 // Keeps a command that makes many calls to one cluster, though an address may pass to another.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -8,10 +9,20 @@
 
 namespace kestrel::cli {
 
-// The cluster that answers at `urls`, or 0 if none does. Fails if two do.
-Result<uint64_t> cluster_at(const std::vector<std::string>& urls, const net::Credentials& credentials);
+// Which clusters answer at some URLs. One that is slow gets longer while no earlier one has answered.
+struct ClustersAt {
+  ClustersAt(const std::vector<std::string>& urls, const net::Credentials& credentials);
 
-// Names that cluster, if any, in the credentials, so that another refuses their calls. Throws a Failure.
+  // 0 if none answers. Throws a Failure if two do.
+  uint64_t only() const;
+
+  std::map<uint64_t, std::vector<std::string>> urls_by_cluster;
+  // A URL before the first that answered has timed out.
+  bool is_in_doubt = false;
+};
+
+// Names the only cluster in the credentials, unless it is in doubt, so that another refuses their calls. Throws a
+// Failure.
 net::Credentials for_one_cluster(const std::vector<std::string>& urls, net::Credentials credentials);
 
 }  // namespace kestrel::cli

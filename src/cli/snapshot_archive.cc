@@ -96,24 +96,32 @@ Result<> copy_new(const Options& options, const snapshot::Reader& reader, snapsh
   return error(Code::kUnavailable, "snapshots may be missing, as the node cannot reach a majority of ingest nodes");
 }
 
+// A cluster that is restored gets a new id, so the archive moves on to one that has left its own no URL.
+uint64_t cluster_to_follow(uint64_t own, const std::vector<std::string>& urls, const net::Credentials& credentials) {
+  const ClustersAt found{urls, credentials};
+  if (found.urls_by_cluster.empty() || found.urls_by_cluster.contains(own)) return own;
+  const uint64_t other = found.only();
+  if (const std::vector<std::string>& taken = found.urls_by_cluster.at(other); own != 0 && taken != urls) {
+    fail(Code::kUnavailable,
+         "the archive's cluster does not answer, and {} is in another; to follow that, give --url only its live nodes",
+         taken.front());
+  }
+  return other;
+}
+
 int follow(const Options& options) {
   StopSignals stop;
   ClusterMaps maps{options.maps, options.cluster};
   snapshot::ArchiveWriter archive{options.out, std::bind_front(&ClusterMaps::copy, &maps)};
   std::optional<snapshot::Reader> reader;
-  net::Credentials credentials = options.cluster.for_one_cluster();
+  net::Credentials credentials = options.cluster.credentials.read();
+  uint64_t cluster = archive.cluster();
   const auto connect = [&] {
-    maps.use(credentials);
-    reader.emplace(std::bind_front(&snapshot::ArchiveWriter::keep_map, &archive), options.cluster.urls, credentials);
-  };
-  // A cluster that is restored gets a new id, so the archive moves on once only another answers.
-  const auto reconnect = [&](Code failure) {
-    net::Credentials next = failure == Code::kUnauthenticated ? options.cluster.credentials.read() : credentials;
-    next.cluster = nullptr;
-    const uint64_t cluster = cluster_at(options.cluster.urls, next).value_or(0);
-    next.cluster = cluster != 0 ? std::make_shared<net::ClusterId>(cluster) : credentials.cluster;
-    credentials = std::move(next);
-    connect();
+    cluster = cluster_to_follow(cluster, options.cluster.urls, credentials);
+    net::Credentials named = credentials;
+    if (cluster != 0) named.cluster = std::make_shared<net::ClusterId>(cluster);
+    maps.use(named);
+    reader.emplace(std::bind_front(&snapshot::ArchiveWriter::keep_map, &archive), options.cluster.urls, named);
   };
   connect();
   value_or_fail(reader->find(0));  // A wrong address or token ends the command now. Later faults are waited out.
@@ -121,8 +129,10 @@ int follow(const Options& options) {
   Result<> copied;
   do {
     try {
-      if (!copied) reconnect(copied.error().code);  // If this throws there may be no reader, until it works.
+      if (!copied && copied.error().code == Code::kUnauthenticated) credentials = options.cluster.credentials.read();
+      if (!copied || cluster == 0) connect();  // If this throws there may be no reader, until it works.
       copied = copy_new(options, *reader, archive, stop, progress);
+      archive.note_cluster(cluster);  // Only now has a full disk got room.
       value_or_fail(copied);
     } catch (const std::runtime_error& problem) {  // A full disk too.
       if (options.once) throw;

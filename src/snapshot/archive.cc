@@ -27,6 +27,7 @@ constexpr std::string_view kChangesMagic = "KAR1";
 constexpr std::string_view kChecksumTag = "\xf9\x7f";
 constexpr size_t kChecksumBytes = kChecksumTag.size() + 8;
 constexpr std::string_view kMapsFolder = "maps";
+constexpr const char* kClusterFile = "cluster";
 constexpr std::array<std::string_view, 4> kExtensions{".speeds", ".manifest", ".blob", ".grounds"};
 // Bounds the work of reading one snapshot, and what one damaged file costs: five minutes at the default period.
 constexpr int kMaxChainLength = 60;
@@ -205,6 +206,12 @@ Result<map::Map> ArchiveWriter::keep_map(const std::string& map_id) {
     open_map_ = map::Map::open(file);
   }
   return *open_map_;
+}
+
+uint64_t ArchiveWriter::cluster() const { return std::strtoull(bytes_in(folder_ / kClusterFile).c_str(), nullptr, 10); }
+
+void ArchiveWriter::note_cluster(uint64_t id) const {
+  if (id != cluster()) write_file(folder_ / kClusterFile, fmt::format("{}\n", id));
 }
 
 bool ArchiveWriter::holds(SnapshotId id) const { return fs::exists(snapshot_file(folder_, id)); }

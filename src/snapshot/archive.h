@@ -28,6 +28,10 @@ class ArchiveWriter {
   // Opens the archive's copy of a map, which is made if it is missing or damaged. Fails as `copy_map` does.
   Result<map::Map> keep_map(const std::string& map_id);
 
+  // The cluster whose snapshots were added last, from the file `cluster`, or 0 if that does not say.
+  uint64_t cluster() const;
+  void note_cluster(uint64_t id) const;
+
   bool holds(SnapshotId id) const;
   // Snapshots may come in any order, and be of any maps that are kept. Returns the bytes written.
   size_t add(WholeSnapshot whole, std::string_view grounds = {});

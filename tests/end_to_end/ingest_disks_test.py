@@ -309,6 +309,41 @@ class TwoClusters(Nodes):
         self.assertIn("are in different clusters", run(*backup).stderr)
         self.assertEqual((self.folder / "backup/state").read_bytes(), saved)
 
+    def test_a_command_waits_for_a_slow_url_before_it_takes_the_cluster_of_a_later_one(self):
+        self.found(("i0",), "q0")
+        self.slow_all_roads("i0")
+        self.found(("i1",), "q1")
+        self.running["i0"].send_signal(signal.SIGSTOP)
+        words = command("backup", "--json", "--out", self.folder / "backup", "--url", self.urls("i0", "i1"))
+        with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as backup:
+            time.sleep(2)
+            self.running["i0"].send_signal(signal.SIGCONT)
+            self.assertRegex(backup.communicate()[0], 'are in different clusters|"overrides":1')
+
+    def test_an_archive_keeps_to_its_cluster_until_another_has_all_of_its_urls(self):
+        archive, log = self.folder / "archive", self.folder / "archive.log"
+        words = ("snapshot", "archive", "--out", archive, "--url")
+
+        def await_archived(query):
+            answer = wait_for("an answer", lambda: self.ask(query, "Route", {"points": self.points}).get("snapshot"))
+            wait_for("the archive", lambda: any(archive.glob(f"*/{answer['id']}.speeds")))
+
+        self.found(("i0",), "q0")
+        with log.open("w") as out:
+            self.running["archiver"] = subprocess.Popen(command(*words, self.urls("i0", "i1")), stderr=out)
+        await_archived("q0")
+        self.found(("i1",), "q1")
+        self.kill("i0")
+        wait_for("the refusal", lambda: "is in another" in log.read_text())
+        self.start("i0", ingest=("i0",))
+        self.await_snapshot_of_a_new_batch("i0")
+        await_archived("q0")
+
+        self.kill("archiver", "i0")
+        self.assertIn("is in another", run(*words, self.urls("i0", "i1"), "--once").stderr)
+        self.running["archiver"] = subprocess.Popen(command(*words, self.url("i1")))
+        await_archived("q1")
+
 
 class OldMaps(Nodes):
     def switch_twice(self):

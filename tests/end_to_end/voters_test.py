@@ -182,6 +182,14 @@ class VotersTest(unittest.TestCase):
         wait_for("the salvage", lambda: self.command(self.ingest[0], *salvage).returncode == 0)
         self.wait_for_switches(self.queries[0])
 
+    def test_and_those_that_were_killed_a_moment_ago(self):
+        self.bring_up(query=1)
+        self.wait_for_switches(self.queries[0])
+        self.cluster.send(self.ingest[1:], signal.SIGKILL)
+        salvage = ["members", "salvage", "--accept-data-loss"]
+        wait_for("the salvage", lambda: self.command(self.ingest[0], *salvage).returncode == 0)
+        self.wait_for_switches(self.queries[0])
+
     def test_the_new_nodes_of_a_failed_change_get_no_vote(self):
         self.bring_up(query=1)
         new = [self.cluster.add("ingest") for _ in range(2)]

@@ -17,6 +17,7 @@
 #include "net/loop_thread.h"
 #include "store/logged/medium.h"
 #include "store/rocks/table.h"
+#include "support/known_bug.h"
 #include "support/temp_dir.h"
 
 namespace {
@@ -67,6 +68,7 @@ extern "C" int syncfs(int /*file*/) {
   ++syncs_of_file_systems;
   return 0;
 }
+#include "store/logged/folder_medium.h"
 
 namespace kestrel::store {
 namespace {
@@ -220,6 +222,22 @@ TEST_F(RocksDiskTest, TellsOldFilesThatWereWrittenOverItsOwn) {
     EXPECT_TRUE(opened.place != place || opened.lost_writes) << deletes_the_rest;
     EXPECT_EQ(value_or_fail(try_to_open()).place, opened.place);
   }
+}
+
+TEST_F(RocksDiskTest, TellsFilesFromSinceItsLastCheckpointThatWereWrittenOverItsOwn) {
+  const uint64_t place = value_or_fail(try_to_open()).place;
+  put("A");
+  // A write changes only these, and RocksDB may be deleting others.
+  fs::create_directory(folder_ / "old");
+  for (const fs::path& file : fs::directory_iterator{folder_ / "table"}) {
+    if (file.extension() == logged::kSegmentExtension || file.filename() == "APPENDED") fs::copy(file, folder_ / "old");
+  }
+  put("B");
+  disk_.reset();
+
+  fs::copy(folder_ / "old", folder_ / "table", fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+  const Disk::Opened opened = value_or_fail(try_to_open());
+  test::expect_known_bug("plain-cp-over-own-files", opened.place != place || opened.lost_writes);
 }
 
 // `cp`, `rsync` and `tar` sync nothing.

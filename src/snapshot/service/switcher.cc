@@ -321,12 +321,13 @@ Result<pb::ForgetVotersResponse> Switcher::forget_voters(const pb::ForgetVotersR
   for (const pb::VoterGroup& group : known_groups()) {
     const bool is_stuck = group.sitting() == 0 && !can_stop(group, since);
     for (const pb::Voter& voter : group.voters()) {
-      if (!is_silent(voter)) continue;
       const bool was_removed = !group.of_query_nodes() && std::ranges::count(members, voter.url()) == 0;
-      if (request.after_salvage() ? was_removed : is_stuck && !will_stop(voter, group, since))
+      const bool is_given_up = request.after_salvage() && was_removed && voter.life() != 0;
+      if (is_silent(voter) && (request.after_salvage() ? is_given_up : is_stuck && !will_stop(voter, group, since)))
         leases_.add_left(voter.life(), scope_.now());
-      if (leases_.has_left(voter) && counts_on(newest->manifest.electorate(), voter.life()))
-        response.add_unsaved(voter.name());
+      // One that has only just stopped is not silent yet, so the caller must ask again.
+      const bool is_meant = is_given_up || (is_silent(voter) && leases_.has_left(voter));
+      if (is_meant && counts_on(newest->manifest.electorate(), voter.life())) response.add_unsaved(voter.name());
     }
   }
   return response;

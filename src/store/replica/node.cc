@@ -219,7 +219,6 @@ net::Task<> Node::join(uint64_t epoch) {
   snapshots_.start();
   forks_.start(std::bind_front(&Node::append, this));
   scope_.spawn(stop_if_outvoted());
-  if (!roster_.given_up().empty()) scope_.spawn(yield_to_other_salvages());
   scope_.spawn(look_for_named_snapshots());
   phase_ = Phase::kCounting;
   set_state("serving");

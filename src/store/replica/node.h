@@ -105,7 +105,6 @@ class Node {
   net::Task<Result<std::vector<Result<pb::HelloReply>>>> ask_for_salvage();
   // Makes the receipts of all that a stopped store lacks fail for good.
   void write_off_lost_batches();
-  net::Task<> yield_to_other_salvages();
   net::Task<> stop_if_outvoted();
   void start_sifting();
   // For as long as the node waits, drops what it has set aside as far as a peer's snapshot covers it.

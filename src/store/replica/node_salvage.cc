@@ -1,7 +1,6 @@
 // How an operator makes a Node the only ingest node, or gives up a lost snapshot.
 #include <spdlog/spdlog.h>
 
-#include "store/hello.h"
 #include "store/replica/node.h"
 #include "store/replica/survey.h"
 
@@ -39,29 +38,6 @@ net::Task<Result<pb::Nothing>> Node::on_salvage(pb::Nothing&) {
   co_await storage_.synced();
   restart({.cause = "an operator made this the only ingest node"});
   co_return pb::Nothing{};
-}
-
-// Survivors that were salvaged on both sides of a cut do not list each other, so neither would ever call the other.
-// As everywhere, the higher membership holds. Members that this node has gained since learn of it from its headers.
-net::Task<> Node::yield_to_other_salvages() {
-  constexpr Duration kPeriod = 1s;
-  while (true) {
-    std::vector<std::string> urls;
-    std::ranges::copy_if(roster_.given_up(), std::back_inserter(urls),
-                         [this](const std::string& url) { return !roster_.membership().lists(member_at(url)); });
-    const std::vector<Result<pb::HelloReply>> replies = co_await say_hello(scope_, urls);
-    for (const Result<pb::HelloReply>& reply : replies) {
-      if (!reply || !reply->counts() || reply->roster().cluster() != roster_.cluster()) continue;
-      Membership theirs = Membership::from(reply->roster().membership());
-      if (ended_ || theirs.version <= roster_.membership().version) continue;
-      spdlog::error("store: {} has been salvaged too, and goes on. It lacks what this node has confirmed since",
-                    reply->roster().url());
-      roster_.raise_ballot(reply->roster().highest_ballot());
-      roster_.set_membership(std::move(theirs));
-      report_status();
-    }
-    co_await scope_.sleep(kPeriod);
-  }
 }
 
 // Which start went on from an old disk is not known, and the gap before any other holds nothing that was acknowledged.

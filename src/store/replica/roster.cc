@@ -60,7 +60,6 @@ net::Task<> Roster::load(const Disk::Opened& opened) {
   if (stored.url() == self_.url) {
     adopt(stored);
     for (const pb::Progress& fork : stored.forks()) forks_[MemberId{fork.member()}] = fork.epoch();
-    given_up_.insert(stored.given_up().begin(), stored.given_up().end());
   } else {
     other_owner_ = stored.url();
   }
@@ -188,8 +187,6 @@ void Roster::set_cutoff(Position last) {
 void Roster::note_salvage(SnapshotId newest) {
   salvaged_after_ = std::max(salvaged_after_, newest);
   cutoffs_.clear();
-  for (const Member& member : membership_.everyone()) given_up_.insert(member.url);
-  given_up_.erase(self_.url);
   for (const auto& [member, progress] : seen_) salvaged_in_[member] = progress.epoch;
   save();
 }
@@ -359,7 +356,6 @@ std::string Roster::serialize() const {
   pb::Roster roster;
   describe(roster);
   roster.set_place(place_);
-  roster.mutable_given_up()->Add(given_up_.begin(), given_up_.end());
   for (const auto& [member, epoch] : forks_) {
     pb::Progress& fork = *roster.add_forks();
     fork.set_member(member.value);

@@ -84,8 +84,6 @@ class Roster {
   void set_cutoff(Position last);
   // Forgets the cutoffs, as the entries that they name may be lost. Each writer's next cutoff then counts as a loss.
   void note_salvage(SnapshotId newest);
-  // The URLs of the other members at those times.
-  const std::set<std::string>& given_up() const { return given_up_; }
   // The voters have just started from copies alone, which may be backups. That loses as a salvage does.
   void note_restore(SnapshotId newest);
   // 0 if there has been neither.
@@ -135,7 +133,6 @@ class Roster {
   std::map<MemberId, Starts> starts_;
   std::map<MemberId, uint64_t> salvaged_in_;
   SnapshotId salvaged_after_ = 0;
-  std::set<std::string> given_up_;
   std::set<Gap> losses_;
   Rescues rescues_;
   pb::Missing missing_;
