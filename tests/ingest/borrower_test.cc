@@ -3,9 +3,11 @@
 
 #include <gmock/gmock.h>
 
+#include "ingest/owner/succession.h"
 #include "snapshot/format.h"
 #include "snapshot/snapshot.h"
 #include "snapshot/vendor_cover.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
 
@@ -71,11 +73,10 @@ class Borrowing : public testing::Test {
     return draft;
   }
 
-  Draft borrow(Profile profile, Side own, Side cars) const {
+  Borrower::Delivery loan_to(Borrower& borrower, Side cars) const {
     Sealer sealer{map_, region_of(kCar)};
     sealer.set_level(level_);
     const Sealed sealed = sealer.seal(draft_of(kCar, cars), overrides_, {});
-    Borrower borrower{map_, region_of(profile)};
     Borrower::Delivery delivery{.overrides = overrides_};
     delivery.lender.set_region(region_of(kCar).value);
     *delivery.lender.mutable_seal() = sealed.seal;
@@ -83,9 +84,31 @@ class Borrowing : public testing::Test {
     for (const store::BlobHash hash : borrower.lacking(delivery.lender))
       delivery.blobs.push_back(
           *std::ranges::find(sealed.new_blobs, hash, [](const std::string& blob) { return hash64(blob); }));
+    return delivery;
+  }
+  Draft borrow(Profile profile, Side own, Side cars) const {
+    Borrower borrower{map_, region_of(profile)};
     Draft draft = draft_of(profile, own);
-    borrower.apply({delivery}, draft);
+    borrower.apply({loan_to(borrower, cars)}, draft);
     return draft;
+  }
+  // The motorbikes' last seal borrowed from `lent`, after a checkpoint in free flow. The cars' last seal is `latest`.
+  double own_kmh_after_outage(Side lent, Side latest) const {
+    const RegionId region = region_of(kMotorbike);
+    Borrower borrower{map_, region};
+    Succession next{.map = map_, .from = map_, .gap = Succession::Gap{.loans = {loan_to(borrower, latest)}}};
+    next.request.set_region(region.value);
+    next.request.set_unix_ms(kNowMs + to_ms(125s));
+    Draft last = borrow(kMotorbike, {}, lent);
+    last.is_checkpoint = false;
+    Sealer sealer{map_, region};
+    for (const Draft& draft : {Tracker{map_, region, 1, snapshot::pb::Seal{}}.draft(kNowMs - to_ms(20s)), last}) {
+      const Sealed sealed = sealer.seal(draft, {}, next.request.previous());
+      *next.request.mutable_previous() = sealed.seal;
+      for (const std::string& blob : sealed.new_blobs) next.blobs[hash64(blob)] = blob;
+    }
+    Sealer next_sealer{map_, region};
+    return next.start(next_sealer)->draft(next.request.unix_ms()).estimate.speeds[0].kmh();
   }
   double kmh(Profile profile, Side own, Side cars) const { return borrow(profile, own, cars).estimate.speeds[0].kmh(); }
   // Of the motorbikes' street, whose own feed is dead, and whose own region has a vendor's file of just now.
@@ -120,6 +143,12 @@ TEST_F(Borrowing, LateMotorbikesKeepTheirJamsAndTheRoadsThatNoCarHasDriven) {
   EXPECT_EQ(kmh(kMotorbike, {4, kJam, 90s}, {30, kThreeCars}), 4);
   EXPECT_EQ(kmh(kMotorbike, {20, kThreeCars, 90s}, {}), 20);
   EXPECT_EQ(kmh(kMotorbike, {20, kThreeCars, 90s}, {30, kThreeCars}), 30);
+}
+
+TEST_F(Borrowing, AJamThatEndsJustBeforeAnOutageDoesNotBecomeTheMotorbikesOwn) {
+  EXPECT_NEAR(own_kmh_after_outage({4, kJam}, {4, kJam}), kFreeKmh, 1);
+  test::expect_known_bug("ages-outage-keeps-cleared-jam-for-motorbikes",
+                         own_kmh_after_outage({4, kJam}, {kFreeKmh, kThreeCars}) > kFreeKmh / 2);
 }
 
 TEST_F(Borrowing, AStandstillLastsThoughItsVehiclesDateNoPlace) {

@@ -157,6 +157,32 @@ TEST(Tunnels, AFeedThatFailsBlocksNoneInWhichCarsAreSlow) {
   EXPECT_LT(tunnel.delays(300, 1200).most_s, 2 * tunnel.true_delay_s(speeds, 300));
 }
 
+TEST(Tunnels, AYoungBlockageOutlastsItsFeed) {
+  Tunnel tunnel{kMain};
+  const Speeds speeds = tunnel.queue(1000, 99, 0.0, 300);
+  for (int start_s = 0; start_s < 530; start_s += 6) tunnel.drive_through(speeds, start_s, 530);
+  ASSERT_GT(tunnel.delays(525, 530).least_s, 100);
+  test::expect_known_bug("ages-lost-feed-clears-blocked-tunnel", tunnel.delays(535, 770).least_s > 100);
+}
+
+// The most delay that a newly slow tunnel gets, over the true one. Its sender stalls while others are heard.
+double overstatement_after_stall(double stalls_s) {
+  Tunnel tunnel{kMain};
+  const Speeds speeds = tunnel.queue(810, 380, 2.0, 300);
+  for (int start_s = 0; start_s < 700; start_s += 6) tunnel.drive_through(speeds, start_s);
+  for (const auto& [second, fix] : std::exchange(tunnel.uploads(), {}))
+    tunnel.upload(fix, second < stalls_s ? second : std::max(second, stalls_s + 200));
+  tunnel.add_stream({"LBA", 0, {{15}}}, 350, 2);
+  return tunnel.delays(5, 700).most_s / tunnel.true_delay_s(speeds, 300);
+}
+
+TEST(Tunnels, ASenderThatStallsBlocksNoneThatHasJustSlowed) {
+  EXPECT_LT(overstatement_after_stall(kForEverS), 1.3);
+  double worst = 0;
+  for (int stalls_s = 350; stalls_s <= 450; stalls_s += 5) worst = std::max(worst, overstatement_after_stall(stalls_s));
+  test::expect_known_bug("ages-stalled-sender-blocks-slow-tunnel", worst < 1.3);
+}
+
 TEST(Tunnels, ABlockageShowsInHeavyTraffic) {
   for (const double share : {0.4, 0.55}) {
     Tunnel tunnel{kMain};
