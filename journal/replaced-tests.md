@@ -254,3 +254,7 @@ Models that wrote none of these changes read them.
 | The stand-in for a restored volume | As strict, and more faithful |
 | `VendorAgesInACluster.ReachEveryRegionOfAPlace` | Stricter, though another test now checks that a seal lists the vendor |
 | The seal in `Engine.AMatrixBetweenAVendorsPlaces…` | Right, and as strict |
+| `release_0_9_test`'s long trips | Stricter where the slots match. Where they differ, any time of an hour passes |
+| The tests of a second loss of a week | b6c640e7 deleted `AMendThatASecondLossOvertakesLeavesAWeekDamaged` with the function that it called, and widened a limit from 2% to 5%. Both tests were a few commits old. Neither is restored |
+
+`OfTwoSalvagedStoresOneStopsWhenTheyMeet` is an expected failure again, as [its fix was undone](bugs/store-two-salvages-split-the-store.md).

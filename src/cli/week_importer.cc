@@ -88,6 +88,9 @@ std::set<history::Slot> WeekImporter::mend(RegionId region, std::span<const hist
   for (const history::Source& source : sources)
     groups[{whole.taught_at(source), probes.taught_at(source)}].push_back(source);
   groups.erase({history::Week::kNotLost, history::Week::kNotLost});
+  // An owner of 0.9.0 would add a mend whole.
+  if (!groups.empty() && snapshot::level_of(insist([this](const std::string& url) { return newest(url); })) < 2)
+    fail(Code::kFailedPrecondition, "region {}'s week is damaged; finish the upgrade, and then import again", region);
   std::set<history::Slot> learned;
   for (const std::vector<history::Source>& group : std::views::values(groups)) {
     history::Week week = learn(group, history::every_road);

@@ -78,10 +78,13 @@ bool cut_out(std::span<const store::BlobHash> lost, pb::Week& week) {
   };
   if (!is_hit(week)) return false;
   week.set_generation(week.generation() + 1);
+  const bool loses_mixed_index = week.has_vendors() && has(lost, week.index());
   // Mixing anew would spread a side's loss to the whole. Without its index, the whole takes files that a side refuses.
   if (is_hit(week.probes()) || is_hit(week.vendors()) || has(lost, week.index())) week.clear_vendors();
   if (week.has_probes()) blank(lost, *week.mutable_probes());
   blank(lost, week);
+  // Its files would not give the same mix again, so they cannot end the damage.
+  if (loses_mixed_index && week.has_damage()) week.mutable_damage()->clear_files();
   return true;
 }
 
@@ -118,8 +121,11 @@ bool strike_off(const history::Week& offer, const pb::WeekDamage& damage, histor
   for (const history::Source& source : offer.sources()) {
     if (source.slot >= history::kVendorsSlot) strike_off(source, week.lost);
   }
-  if (std::ranges::any_of(week.lost, is_unknown))
-    return damage.files() != 0 && damage.files() == hash_of_files(week) + hash_of_files(offer);
+  if (std::ranges::any_of(week.lost, is_unknown)) {
+    const auto is_known_file = [](const LostSource& one) { return !is_unknown(one) && !is_live(one); };
+    return std::ranges::none_of(week.lost, is_known_file) && damage.files() != 0 &&
+           damage.files() == hash_of_files(week) + hash_of_files(offer);
+  }
   // Less than a day of the live feed makes no week.
   return week.lost.empty() ||
          (lacked_files && std::ranges::all_of(week.lost, is_live) && std::ssize(week.lost) < history::kSlotsInDay);

@@ -315,6 +315,16 @@ TEST_F(MixedWeek, ItsFilesMendItAndItsProbesSideAsTheyWere) {
   }
 }
 
+TEST_F(MixedWeek, StaysDamagedAfterALostIndexThoughItsFilesComeAgain) {
+  const std::array files{typical(map_, kDriven, 1, 3, 1), always_slow(map_, kSlow)};
+  pb::SealRequest request;
+  request.set_level(2);
+  pb::Week& week = *request.mutable_previous()->mutable_week() = imported(map_, {files[0], files[1]});
+  snapshot::cut_out(std::array{week.index()}, week);
+  for (const Week& file : files) *request.add_offered_weeks() = stored(file);
+  EXPECT_TRUE(snapshot::is_damaged(seal(map_, request).week));
+}
+
 TEST_F(MixedWeek, ARoadThatIsNoLongerDrivenSkewsNoOther) {
   const pb::Week before = imported(map_, {typical(map_, kSlow, 5, 1, 0)});
   const float pace = pace_at(map_, lived(map_, before, kDriven, 1, 4 * kSlotsInWeek), kDriven, 14);

@@ -8,6 +8,7 @@
 #include "snapshot/metric_recipe.h"
 #include "snapshot/overrides.h"
 #include "snapshot/places.h"
+#include "snapshot/week_damage.h"
 #include "support/town.h"
 #include "traffic/old_probes.h"
 #include "traffic/region_traffic.h"
@@ -441,6 +442,17 @@ TEST_P(WeekTest, AfterALostIndexOnlyAllItsOwnFilesEndTheDamage) {
   *manifest_.mutable_seals(0)->mutable_week() = damaged;
   const pb::Week other = week_of(cars(kMondayMs - kDayMs, 80, 10));
   EXPECT_TRUE(snapshot::is_damaged(seal(kNextMondayMs, {}, &other).week));
+}
+
+TEST_P(WeekTest, ASecondLossAfterALostIndexKeepsTheDamage) {
+  const std::array files{week_of(cars(kMondayMs, 5, 5)), week_of(cars(kMondayMs + kDayMs, 5, 5))};
+  for (const pb::Week& file : files) seal(kNextMondayMs, {}, &file);
+  store_.erase(manifest_.seals(0).week().index());
+  seal(kNextMondayMs);
+  seal(kNextMondayMs, {}, &files.front());
+  pb::Week& week = *manifest_.mutable_seals(0)->mutable_week();
+  ASSERT_TRUE(snapshot::cut_out(std::array{week.hours(0)}, week));
+  EXPECT_TRUE(snapshot::is_damaged(seal(kNextMondayMs, {}, &files.back()).week));
 }
 
 TEST_P(WeekAtLevelTwo, AnUnreadableWeekDegradesDeparturesAndIsKeptUntilAnImport) {

@@ -51,8 +51,7 @@ class DiskStory : public StoreStory {
   std::shared_ptr<net::ClusterId> add_follower(const std::set<size_t>& seeds) {
     auto id = std::make_shared<net::ClusterId>(0);
     cluster_->world().add_machine(fmt::format("http://follower-{}:1", ++followers_), [=, this](Machine& machine) {
-      return std::make_shared<store::ClusterFinder>(
-          machine, cluster_->urls(seeds), [] { return 0; }, id);
+      return std::make_shared<store::ClusterFinder>(machine, cluster_->urls(seeds), [] { return 0; }, id);
     });
     return id;
   }
