@@ -58,13 +58,13 @@ These ran at 4fea2d11 on five cores of a crowded machine. The last four had `--l
 
 ## Later testers
 
-Four took the real size, the record of calls, feeds and the operator's tools at 4fea2d11, and found 20 bugs. Six then read the fixes, and found 23 more. Each has a file in [bugs](bugs).
+Four took the real size, the record of calls, feeds and the operator's tools at 4fea2d11, and found 20 bugs. Seven then read the fixes, and found 26 more. Each has a file in [bugs](bugs).
 Two fixes were undone, as what they broke was worse: [salvaged stores that meet](bugs/store-two-salvages-split-the-store.md), and [a restart in a stopped store](bugs/rec-restart-in-stopped-store-refuses-calls.md).
 
 ## Not yet done
 
 - Ten runs of the end-to-end tests and the fault runs, and `check-all` with strict timing on idle cores.
-- Testers for the last fixes: a week's lost index, an archive's cluster, a slow first URL, and a prompt salvage.
+- A simpler rule for mending a week's lost index. Three rounds of testers have each broken the present one.
 - A fix for [ages-upgrade-degrades-batched-feed](bugs/ages-upgrade-degrades-batched-feed.md), which a fix caused. Trusting a large batch for longer ends it, but lets one upload hide a loss for ten minutes.
 - Encrypting drivers' fixes.
 - Expected failures for about twenty open bugs, most of which need load or a large map.

@@ -1,0 +1,11 @@
+# A second lost index forgets which files a mixed week had
+
+Status: open. Found by a tester (a model), in fixes that were never released.
+
+**Seen.** Lose the index, import the vendor's file, and do both again: 246 s is 165 s, unmarked.
+
+**Cause.** By reading: after `clear_files`, `blank` takes the hash of only the files that have come since.
+
+**Tried.** Nothing yet.
+
+**Test.** None.
