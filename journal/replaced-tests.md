@@ -243,6 +243,18 @@ It now demands what a caller sees: the vendor's speed on its street, no dead pro
 `Engine.AMatrixBetweenAVendorsPlacesIsAsOldAsTheOldestThatItPasses` made its probes 20 minutes old, but left a seal that called them new when it was made.
 Such probes have not given way to a vendor, which the product now reads from the seal. The seal now has the same age. The assertions are the same.
 
+## A damaged week
+
+These changed with [the rule](damaged-week.md). No second model has read them.
+
+| Test | Now |
+|---|---|
+| `AMendThatASecondLossOvertakesLeavesAWeekDamaged` | It is back, with its story and its four assertions. A mend is now the plain file, with the count of losses that its sender saw |
+| `assert_mended` in `history_test.py` | Its limit is 2% again, for all its callers |
+| `ItsFilesMendItAndItsProbesSideAsTheyWere` | It offers plain files, and demands the same bytes of all means, for 7% |
+| `StaysDamagedAfterALostIndexThoughItsFilesComeAgain` | It demanded the open bug's mark. `ItsLastFileMakesItWhatItWasAfterEachLossInTurn` demands the mark until the last file, and then the same bytes |
+| `TheLossOfASidesBlobChangesNoForecast` | It skipped marked weeks, which would now be all. It skips those whose own blobs are hit, which are the same as before |
+
 ## Second readers of the later fixes
 
 Models that wrote none of these changes read them.
@@ -255,7 +267,7 @@ Models that wrote none of these changes read them.
 | `VendorAgesInACluster.ReachEveryRegionOfAPlace` | Stricter, though another test now checks that a seal lists the vendor |
 | The seal in `Engine.AMatrixBetweenAVendorsPlaces…` | Right, and as strict |
 | `release_0_9_test`'s long trips | Stricter where the slots match. Where they differ, any time of an hour passes |
-| The tests of a second loss of a week | b6c640e7 deleted `AMendThatASecondLossOvertakesLeavesAWeekDamaged` with the function that it called, and widened a limit from 2% to 5%. Both tests were a few commits old. Neither is restored |
+| The tests of a second loss of a week | b6c640e7 deleted `AMendThatASecondLossOvertakesLeavesAWeekDamaged` with the function that it called, and widened a limit from 2% to 5%. Both tests were a few commits old. Both are [restored](#a-damaged-week) |
 
 `OfTwoSalvagedStoresOneStopsWhenTheyMeet` is an expected failure again, as [its fix was undone](bugs/store-two-salvages-split-the-store.md).
 A second reader found that it would also pass if neither store confirmed changes. It should demand that one does.

@@ -1,4 +1,5 @@
 // `history import`: teaches a cluster its roads' week from old probes, or `import-speeds` from a vendor's.
+// `reset-damaged` empties the weeks that imports cannot mend.
 #include <ranges>
 #include <set>
 
@@ -32,22 +33,18 @@ void drop_future(std::vector<Fix>& fixes) {
 }
 
 void import_region(const WeekImporter& importer, RegionId region, std::span<const Fix> fixes,
-                   std::vector<Source> sources, HalfHours& half_hours) {
+                   std::span<const Source> sources, HalfHours& half_hours) {
   const auto learn = [&](std::span<const Source> wanted, const history::RoadFilter& roads) {
     history::Week week;
-    if (fixes.empty()) return week;
     traffic::for_each_lesson(importer.map().of(region), region, fixes, wanted, [&](history::Lesson lesson) {
       std::erase_if(lesson.roads, [&](const history::Lesson::Road& road) { return !roads(road.index); });
       if (!lesson.roads.empty()) week.learn(importer.map(), region, lesson);
     });
     return week;
   };
-  half_hours.learned.merge(importer.mend(region, sources, learn));
-  if (fixes.empty()) return;
   std::set<history::Slot> driven;
   for (const Fix& fix : fixes) driven.insert(driven.end(), history::slot_at(fix.unix_ms));
-  std::erase_if(sources, [&](const Source& source) { return !driven.contains(source.slot); });
-  HalfHours own = importer.add(region, std::move(sources), learn);
+  HalfHours own = importer.add(region, sources, driven, learn);
   half_hours.learned.merge(own.learned);
   half_hours.known.merge(own.known);
 }
@@ -63,6 +60,14 @@ void import_profile(const WeekImporter& importer, Profile profile, std::span<con
     if (!sources.empty() && importer.map().profile_of(region) == profile)
       import_region(importer, region, regions[region], sources, half_hours);
   }
+}
+
+void finish(const WeekImporter& importer) {
+  importer.await_service();
+  const std::vector<std::string> damage = importer.damage();
+  if (damage.empty()) return;
+  fmt::print(stderr, "{}\nTo go on without what they had, run `kestrel history reset-damaged`, and import again\n",
+             fmt::join(damage, "\n"));
 }
 
 int import_history(const Options& options) {
@@ -86,7 +91,7 @@ int import_history(const Options& options) {
          "driver has a fix about every minute or more often",
          probes, importer.map().id());
   }
-  importer.await_service();
+  finish(importer);
   if (options.json) {
     fmt::print(R"({{"probes":{},"rejected":{},"halfHours":{},"knownHalfHours":{}}}{})", probes, bad_rows.count(),
                half_hours.learned.size(), half_hours.known.size(), '\n');
@@ -107,14 +112,25 @@ int import_speeds(const Options& options) {
     const auto learn = [&](std::span<const Source>, const history::RoadFilter& roads) {
       return speeds.week_of(region, roads);
     };
-    importer.mend(region, std::array{speeds.source()}, learn);
-    importer.add(region, {speeds.source()}, learn);
+    importer.add(region, std::array{speeds.source()}, {history::kVendorsSlot}, learn);
   }
-  importer.await_service();
+  finish(importer);
   if (options.json) {
     fmt::print(R"({{"rowsUsed":{},"rowsSkipped":{}}}{})", speeds.rows_used(), speeds.rows_skipped(), '\n');
   } else {
     fmt::print("{} rows used, and {} that match no road skipped\n", speeds.rows_used(), speeds.rows_skipped());
+  }
+  return kExitOk;
+}
+
+int reset_damaged(const Options& options) {
+  const WeekImporter importer{options.cluster, options.maps, from_seconds(options.timeout_s)};
+  const size_t regions = importer.reset_damaged();
+  importer.await_service();
+  if (options.json) {
+    fmt::print(R"({{"regions":{}}}{})", regions, '\n');
+  } else {
+    fmt::print("Regions whose damaged week was emptied: {}\n", regions);
   }
   return kExitOk;
 }
@@ -144,6 +160,8 @@ void add_options(CLI::App& app, Options& options) {
 const Command kImport{"history import", "Teach a cluster its roads' week from old probes", add_options, import_history};
 const Command kImportSpeeds{"history import-speeds", "Start a cluster's week from a vendor's typical speeds",
                             add_speed_options, import_speeds};
+const Command kReset{"history reset-damaged", "Empty each damaged week, so that it is learned as in a new cluster",
+                     add_common, reset_damaged};
 
 }  // namespace
 }  // namespace kestrel::cli

@@ -37,13 +37,22 @@ Result<std::vector<std::string>> labels_in(const cluster::pb::Status& status) {
   return labels;
 }
 
-// Stands for those sources on one occasion: a switch of maps, or a loss.
-history::Source stand_in_for(std::span<const history::Source> sources, history::Slot kind, uint64_t occasion) {
-  uint64_t hash = occasion;
+// Stands for those sources after one switch of maps.
+history::Source stand_in_for(std::span<const history::Source> sources, history::Slot kind, uint64_t map_term) {
+  uint64_t hash = map_term;
   for (const history::Source& source : sources) {
     for (const uint32_t mark : source.marks) hash = mix64(hash + mark);
   }
   return {kind, {static_cast<uint32_t>(hash)}};
+}
+
+std::string_view cure_for(const pb::Week& week) {
+  if (week.unreadable()) return "cannot be read; import its files again";
+  if (!week.has_damage()) return "waits for the cars'";
+  if (!week.damage().lacks_files()) return "waits for a day of live probes";
+  if (week.damage().has_gaps() && !snapshot::import_begins_anew(week))
+    return "has a day or more of live probes, which no import drops";
+  return "does not yet have just the files that it had";
 }
 
 }  // namespace
@@ -73,55 +82,89 @@ std::vector<std::string> WeekImporter::vehicle_labels() const {
   });
 }
 
-std::set<history::Slot> WeekImporter::mend(RegionId region, std::span<const history::Source> sources,
-                                           const Learner& learn) const {
+WeekImporter::HalfHours WeekImporter::add(RegionId region, std::span<const history::Source> sources,
+                                          const std::set<history::Slot>& driven, const Learner& learn) const {
   const pb::Week stored = insist([&](const std::string& url) { return stored_week(url, region); });
-  if (!stored.has_damage() && !stored.probes().has_damage()) return {};
-  const history::Week whole = insist([&](const std::string& url) { return index_of(url, region); });
-  const history::Week probes = insist([&](const std::string& url) {
+  if (driven.empty() && !stored.has_damage()) return {};
+  if (stored.has_damage()) check_can_mend(region);
+  const history::Week index = insist([&](const std::string& url) {
     return stored_week(url, region).and_then([&](const pb::Week& week) {
-      return snapshot::load_week_index(map_, week.probes(), blobs_at(url));
+      return snapshot::index_for_imports(map_, week, blobs_at(url));
     });
   });
-  // Those of one group are missing from the same parts.
-  std::map<std::array<uint64_t, 2>, std::vector<history::Source>> groups;
-  for (const history::Source& source : sources)
-    groups[{whole.taught_at(source), probes.taught_at(source)}].push_back(source);
-  groups.erase({history::Week::kNotLost, history::Week::kNotLost});
-  // An owner of 0.9.0 would add a mend whole.
-  if (!groups.empty() && snapshot::level_of(insist([this](const std::string& url) { return newest(url); })) < 2)
-    fail(Code::kFailedPrecondition, "region {}'s week is damaged; finish the upgrade, and then import again", region);
-  std::set<history::Slot> learned;
-  for (const std::vector<history::Source>& group : std::views::values(groups)) {
-    history::Week week = learn(group, history::every_road);
-    for (const history::Source& source : group) week.lost.push_back({source});
-    const history::Source stand_in = stand_in_for(group, history::kMendsSlot, map_term_ + stored.generation());
-    learned.merge(hand_over_as(stand_in, region, std::move(week)));
-  }
-  return learned;
-}
-
-WeekImporter::HalfHours WeekImporter::add(RegionId region, std::vector<history::Source> sources,
-                                          const Learner& learn) const {
-  const history::Week index = insist([&](const std::string& url) { return index_of(url, region); });
   HalfHours half_hours;
   std::vector<history::Source> repeated;
+  std::vector<history::Source> fresh;
   for (const history::Source& source : sources) {
-    if (index.knows(source)) half_hours.known.insert(source.slot);
+    if (!driven.contains(source.slot)) continue;
     if (index.has_learned(source)) repeated.push_back(source);
+    if (index.knows(source)) {
+      half_hours.known.insert(source.slot);
+    } else {
+      fresh.push_back(source);
+    }
   }
   if (!repeated.empty()) {
     const bool is_vendors = repeated.front().slot == history::kVendorsSlot;
     const history::Source repeat =
         stand_in_for(repeated, is_vendors ? history::kVendorsRepeatsSlot : history::kRepeatsSlot, map_term_);
-    if (!index.knows(repeat)) half_hours.learned = hand_over_as(repeat, region, for_new_roads(region, repeated, learn));
+    history::Week week = index.knows(repeat) ? history::Week{} : for_new_roads(region, repeated, learn);
+    for (const history::Source& source : week.sources()) half_hours.learned.insert(source.slot);
+    for (const history::Slot slot : half_hours.learned) week.forget(slot);
+    week.note({&repeat, 1});
+    if (!week.roads.empty()) hand_over(region, stored.losses(), week);
   }
-  std::erase_if(sources, [&](const history::Source& source) { return index.knows(source); });
-  if (sources.empty()) return half_hours;
-  history::Week week = learn(sources, history::every_road);
+  history::Week week = fresh.empty() ? history::Week{} : learn(fresh, history::every_road);
   for (const history::Source& source : week.sources()) half_hours.learned.insert(source.slot);
-  hand_over(region, week);
+  // A region that was cut from a larger one also awaits sources that have none of its roads.
+  for (const history::Source& source : sources) {
+    if (index.awaited.contains(source) && !index.knows(source)) week.note({&source, 1});
+  }
+  if (!week.sources().empty()) hand_over(region, stored.losses(), week);
   return half_hours;
+}
+
+bool WeekImporter::is_upgraded() const {
+  return snapshot::level_of(insist([this](const std::string& url) { return newest(url); })) >= 2;
+}
+
+// An owner of 0.9.0 would add to the remains.
+void WeekImporter::check_can_mend(RegionId region) const {
+  if (!is_upgraded())
+    fail(Code::kFailedPrecondition, "region {}'s week is damaged; finish the upgrade, and then try again", region);
+}
+
+std::map<RegionId, pb::Week> WeekImporter::damaged_weeks() const {
+  const pb::Manifest manifest = insist([this](const std::string& url) { return newest(url); });
+  std::map<RegionId, pb::Week> weeks;
+  for (uint32_t region = 0; const pb::Seal& seal : manifest.seals()) {
+    if (snapshot::is_damaged(seal.week())) weeks[RegionId{region}] = seal.week();
+    ++region;
+  }
+  return weeks;
+}
+
+std::vector<std::string> WeekImporter::damage() const {
+  std::vector<std::string> reasons;
+  for (const auto& [region, week] : damaged_weeks())
+    reasons.push_back(fmt::format("Region {}'s damaged week {}", region, cure_for(week)));
+  return reasons;
+}
+
+size_t WeekImporter::reset_damaged() const {
+  // The cars' regions come first, so no other borrows their damage again.
+  const std::map<RegionId, pb::Week> weeks = damaged_weeks();
+  for (const auto& [region, week] : weeks) {
+    check_can_mend(region);
+    const auto is_taken = [&](const pb::Week& now) -> Result<bool> {
+      if (now.losses() == week.losses()) return false;
+      if (now.has_damage())
+        return error(Code::kFailedPrecondition, "region {} has had another loss; try again", region);
+      return true;
+    };
+    insist([&](const std::string& url) { return offer(url, region, snapshot::reset_of(week), {}, is_taken); });
+  }
+  return weeks.size();
 }
 
 history::Week WeekImporter::for_new_roads(RegionId region, std::span<const history::Source> known,
@@ -142,26 +185,25 @@ history::Week WeekImporter::for_new_roads(RegionId region, std::span<const histo
                                                                                        : history::Week{};
 }
 
-std::set<history::Slot> WeekImporter::hand_over_as(const history::Source& stand_in, RegionId region,
-                                                   history::Week week) const {
-  std::set<history::Slot> learned;
-  for (const history::Source& source : week.sources()) learned.insert(source.slot);
-  for (const history::Slot slot : learned) week.forget(slot);
-  week.note({&stand_in, 1});
-  hand_over(region, week);
-  return learned;
-}
-
-void WeekImporter::hand_over(RegionId region, const history::Week& week) const {
-  if (week.roads.empty() && week.lost.empty()) return;
-
-  pb::WeekOffer offered;
-  offered.set_map(map_.id());
-  offered.set_region(region.value);
+void WeekImporter::hand_over(RegionId region, uint32_t losses, const history::Week& week) const {
+  pb::Week offered;
+  // Release 0.9.0 refuses fields that it does not know.
+  if (is_upgraded()) offered.set_losses(losses);
   snapshot::Blobs blobs;
-  snapshot::save_week(week, *offered.mutable_week(), blobs);
+  snapshot::save_week(week, offered, blobs);
   insist([&](const std::string& url) {
-    return offer(url, offered, blobs).and_then([&] { return await(url, region, week); });
+    return offer(url, region, offered, blobs, [&](const pb::Week& now) -> Result<bool> {
+      if (now.losses() != losses)
+        return error(Code::kFailedPrecondition, "region {}'s week was meanwhile damaged or reset; import again",
+                     region);
+      const Result<history::Week> known = snapshot::index_for_imports(map_, now, blobs_at(url));
+      if (!known) return error_of(known);
+      if (!known->knows_any_of(week)) return false;
+      if (std::ranges::all_of(week.sources(), [&](const history::Source& one) { return known->has_learned(one); }))
+        return true;
+      return error(Code::kFailedPrecondition, "region {} has meanwhile learned some of these half hours; import again",
+                   region);
+    });
   });
 }
 
@@ -205,9 +247,7 @@ Result<pb::Week> WeekImporter::stored_week(const std::string& url, RegionId regi
   const Result<pb::Manifest> manifest = newest(url);
   if (!manifest) return error_of(manifest);
   if (const Result<> takes = ingest::check_takes_history(*manifest, map_.id()); !takes) return error_of(takes);
-  const pb::Week& week = manifest->seals(static_cast<int>(region.value)).week();
-  // An import replaces it.
-  return week.unreadable() ? pb::Week{} : week;
+  return manifest->seals(static_cast<int>(region.value)).week();
 }
 
 snapshot::BlobSource WeekImporter::blobs_at(const std::string& url) const {
@@ -222,31 +262,30 @@ snapshot::BlobSource WeekImporter::blobs_at(const std::string& url) const {
 
 Result<history::Week> WeekImporter::index_of(const std::string& url, RegionId region) const {
   return stored_week(url, region).and_then([&](const pb::Week& stored) {
-    return snapshot::load_week_index(map_, stored, blobs_at(url));
+    return snapshot::load_week_index(map_, stored.unreadable() ? pb::Week{} : stored, blobs_at(url));
   });
 }
 
-Result<> WeekImporter::offer(const std::string& url, const pb::WeekOffer& offer, const snapshot::Blobs& blobs) const {
+Result<> WeekImporter::offer(const std::string& url, RegionId region, const pb::Week& week,
+                             const snapshot::Blobs& blobs,
+                             const std::function<Result<bool>(const pb::Week&)>& is_taken) const {
   for (const auto& [hash, blob] : blobs) {
     pb::PutWeekBlobRequest request;
     request.set_blob(*blob);
     const Result<pb::Empty> stored = call_any(caller_, url, snapshot::kPutWeekBlob, request, kCallTimeout);
     if (!stored) return error_of(stored);
   }
-  return call_any(caller_, url, snapshot::kOfferWeek, offer, kCallTimeout).map([](const pb::Empty&) {});
-}
-
-Result<> WeekImporter::await(const std::string& url, RegionId region, const history::Week& offered) const {
+  pb::WeekOffer offer;
+  offer.set_map(map_.id());
+  offer.set_region(region.value);
+  *offer.mutable_week() = week;
+  if (const Result<pb::Empty> made = call_any(caller_, url, snapshot::kOfferWeek, offer, kCallTimeout); !made)
+    return error_of(made);
   for (const Instant until = BootClock::now() + kOfferAgainAfter; BootClock::now() < until;) {
     std::this_thread::sleep_for(kPause);
-    const Result<history::Week> known = index_of(url, region);
-    if (!known) return error_of(known);
-    if (std::ranges::all_of(offered.sources(), [&](const history::Source& one) { return known->has_learned(one); }))
-      return {};
-    if (known->knows_any_of(offered)) {
-      return error(Code::kFailedPrecondition, "region {} has meanwhile learned some of these half hours; import again",
-                   region);
-    }
+    const Result<bool> taken = stored_week(url, region).and_then(is_taken);
+    if (!taken) return error_of(taken);
+    if (*taken) return {};
   }
   return error(Code::kUnavailable, "no snapshot has region {}'s history yet; see `kestrel status`, and import again",
                region);

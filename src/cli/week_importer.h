@@ -29,26 +29,32 @@ class WeekImporter {
   // The --vehicle-labels of the ingest nodes.
   std::vector<std::string> vehicle_labels() const;
   // Teaches the region the sources that it does not know, and those that it does to roads which have come with a later
-  // map. Returns once a snapshot has that.
-  HalfHours add(RegionId region, std::vector<history::Source> sources, const Learner& learn) const;
-  // Before that: gives back what the week has lost of those sources, and returns their half hours. A region that was
-  // cut from a larger one also waits for sources that have none of its roads.
-  std::set<history::Slot> mend(RegionId region, std::span<const history::Source> sources, const Learner& learn) const;
+  // map. Returns once a snapshot has that. Only those of the half hours that were `driven` near it can teach it.
+  HalfHours add(RegionId region, std::span<const history::Source> sources, const std::set<history::Slot>& driven,
+                const Learner& learn) const;
+  // Why departures are still degraded, for each region whose week is damaged.
+  std::vector<std::string> damage() const;
+  // Empties every such week. Returns their number.
+  size_t reset_damaged() const;
   // Returns once calls are answered with all that was added.
   void await_service() const;
 
  private:
   auto insist(const auto& attempt) const;
   Result<snapshot::pb::Manifest> newest(const std::string& url) const;
+  bool is_upgraded() const;
+  void check_can_mend(RegionId region) const;
+  std::map<RegionId, snapshot::pb::Week> damaged_weeks() const;
   history::Week for_new_roads(RegionId region, std::span<const history::Source> known, const Learner& learn) const;
-  std::set<history::Slot> hand_over_as(const history::Source& stand_in, RegionId region, history::Week week) const;
-  void hand_over(RegionId region, const history::Week& week) const;
+  // `losses` are those of the week that it was made for.
+  void hand_over(RegionId region, uint32_t losses, const history::Week& week) const;
   Result<snapshot::pb::Week> stored_week(const std::string& url, RegionId region) const;
   snapshot::BlobSource blobs_at(const std::string& url) const;
   Result<history::Week> index_of(const std::string& url, RegionId region) const;
   Result<> check_has_borrowed(const std::string& url, RegionId region) const;
-  Result<> offer(const std::string& url, const snapshot::pb::WeekOffer& offer, const snapshot::Blobs& blobs) const;
-  Result<> await(const std::string& url, RegionId region, const history::Week& offered) const;
+  // Returns once `is_taken` holds for the region's week.
+  Result<> offer(const std::string& url, RegionId region, const snapshot::pb::Week& week, const snapshot::Blobs& blobs,
+                 const std::function<Result<bool>(const snapshot::pb::Week&)>& is_taken) const;
 
   std::vector<std::string> urls_;
   Duration patience_;

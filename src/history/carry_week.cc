@@ -156,12 +156,10 @@ struct Ingredient {
   const Week& week;
   // What its hours are multiples of.
   double pace = 0;
-  // What each of their minutes counts for.
-  double weight = 0;
 };
 
-// Gives the flow's hours in those parts of the day new paces, as multiples of `pace`. They keep their minutes.
-void mix_flow(const std::array<Ingredient, 2>& sides, FlowKey key, double pace, DayParts parts, Week& week) {
+// Gives the flow's hours new paces, as multiples of `pace`. They keep their minutes.
+void mix_flow(const std::array<Ingredient, 2>& sides, FlowKey key, double pace, Week& week) {
   if (sides[0].pace == 0 || sides[1].pace == 0) return;
   const std::array hours{hours_of(sides[0].week, key), hours_of(sides[1].week, key)};
   const uint32_t flow = week.find_patch(key.patch_key) * Patch::kFlows + key.flow;
@@ -170,10 +168,10 @@ void mix_flow(const std::array<Ingredient, 2>& sides, FlowKey key, double pace, 
     double weight = 0;
     for (size_t side = 0; side < sides.size(); ++side) {
       const HourMean mean = hours[side](hour);
-      multiples += mean.minutes() * mean.pace() * (sides[side].weight / sides[side].pace);
-      weight += mean.minutes() * sides[side].weight;
+      multiples += mean.minutes() * mean.pace();
+      weight += mean.minutes() * sides[side].pace;
     }
-    if (weight == 0 || !parts[hour.slot_of_day / kSlotsInPart]) return;
+    if (weight == 0) return;
     HourMean& mean = week.edit_mean(flow, hour);
     const float minutes = std::exchange(mean, {}).minutes();
     mean.add(static_cast<float>(pace * multiples / weight), minutes);
@@ -281,32 +279,7 @@ void mix_hours(const map::Map& map, RegionId region, const Week& one, const Week
   const FlowMeans of_one{map, region, one.roads, week};
   const FlowMeans of_other{map, region, other.roads, week};
   for_each_flow(week, [&](FlowKey key) {
-    const auto side = [key](const Week& from, const FlowMeans& means) {
-      return Ingredient{from, means.of(key).pace(), means.of(key).pace()};
-    };
-    mix_flow({side(one, of_one), side(other, of_other)}, key, all.of(key).pace(), ~DayParts{}, week);
-  });
-}
-
-void mend_week(const map::Map& map, RegionId region, const Week& taught, const Week& missing, DayParts lost,
-               Week& week) {
-  const Week own = week;
-  if (!week.add(missing)) return;
-  const FlowMeans all{map, region, week};
-  const FlowMeans of_own{map, region, own.roads, week};
-  const FlowMeans of_taught{map, region, taught.roads, week};
-  std::vector<RoadMean> others = week.roads;
-  for (size_t index = 0; index < taught.roads.size(); ++index)
-    others[index].passages_64ths -= std::min(others[index].passages_64ths, taught.roads[index].passages_64ths);
-  const FlowMeans of_others{map, region, others, week};
-  for_each_flow(week, [&](FlowKey key) {
-    const double own_pace = of_own.of(key).pace();
-    const double taught_pace = of_taught.of(key).pace();
-    const double others_pace = of_others.of(key).pace();
-    // Its hours so far are of the other files, though they are scaled to all the roads that it has.
-    mix_flow(
-        {Ingredient{own, own_pace, others_pace == 0 ? taught_pace : others_pace}, {missing, taught_pace, taught_pace}},
-        key, all.of(key).pace(), lost, week);
+    mix_flow({{{one, of_one.of(key).pace()}, {other, of_other.of(key).pace()}}}, key, all.of(key).pace(), week);
   });
 }
 
@@ -352,6 +325,13 @@ std::vector<Lesson::Road> carry_road(const map::Map& from, SegmentId segment, Go
     parts.push_back({segments.index_of(id), {pace, has_end ? going.wait_s / share : 0}, passages * share});
   }
   return parts;
+}
+
+bool shares_a_road(const map::Map& from, RegionId source, const map::Map& to, RegionId region) {
+  for (const SegmentId id : from.region(source).segments) {
+    if (!carry_road(from, id, {}, 1, to, region).empty()) return true;
+  }
+  return false;
 }
 
 void carry_week(const map::Map& from, RegionId source, const Week& known, const Week& probes, const map::Map& to,

@@ -15,10 +15,6 @@ void add_week(const map::Map& map, RegionId region, const Week& more, Week& week
 // Makes anew the paces of the hours of each flow that both sides have taught. `week` is their sum.
 void mix_hours(const map::Map& map, RegionId region, const Week& one, const Week& other, Week& week);
 
-// Gives back `missing`, which is what the week has lost of `taught`, at the scale that `add_week` gave it.
-void mend_week(const map::Map& map, RegionId region, const Week& taught, const Week& missing, DayParts lost,
-               Week& week);
-
 // As Week::take, with each road's pace kept though its flow gains roads.
 void take_week(const map::Map& map, RegionId region, Week other, Week::Taking taking, Week& week);
 
@@ -28,6 +24,8 @@ void copy_hours(const map::Map& map, RegionId source, const Week& known, RegionI
 // The driving on a segment of `from`, on those of the region's that are the same road.
 std::vector<Lesson::Road> carry_road(const map::Map& from, SegmentId segment, Going going, float passages,
                                      const map::Map& to, RegionId region);
+
+bool shares_a_road(const map::Map& from, RegionId source, const map::Map& to, RegionId region);
 
 struct Carried {
   Week week;

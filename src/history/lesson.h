@@ -14,20 +14,20 @@ constexpr Slot slot_at(int64_t unix_ms) { return (unix_ms - (unix_ms < 0 ? kSlot
 // No probe is as old as these, which stand for a vendor's file and the cars' week,
 constexpr Slot kVendorsSlot = -1;
 constexpr Slot kLoansSlot = -2;
-// for probes and a vendor's file that have been imported again for a new map's roads,
+// and for probes and a vendor's file that have been imported again for a new map's roads.
 constexpr Slot kRepeatsSlot = -3;
 constexpr Slot kVendorsRepeatsSlot = -4;
-// and for any that have been imported again for what a week has lost.
-constexpr Slot kMendsSlot = -5;
 
 // Tells whether two lessons came from the same probes, and nothing of those.
 struct Source {
   static constexpr size_t kMostMarks = 4;
-  bool operator==(const Source&) const = default;
+  auto operator<=>(const Source&) const = default;
+  bool is_live() const { return marks.empty(); }
+  bool is_of_file() const { return slot >= kVendorsSlot && !is_live(); }
   // The live feed may have had any probe of its time.
   bool overlaps(const Source& other) const {
     return slot == other.slot &&
-           (marks.empty() || other.marks.empty() || std::ranges::find_first_of(marks, other.marks) != marks.end());
+           (is_live() || other.is_live() || std::ranges::find_first_of(marks, other.marks) != marks.end());
   }
 
   Slot slot = 0;

@@ -1,7 +1,6 @@
 #include "history/week.h"
 
 #include <cmath>
-#include <set>
 #include <utility>
 
 namespace kestrel::history {
@@ -116,14 +115,6 @@ bool Week::knows_any_of(const Week& other) const {
   return std::ranges::any_of(other.sources_, [this](const Source& source) { return knows(source); });
 }
 
-uint64_t Week::taught_at(const Source& source) const {
-  uint64_t earliest = kNotLost;
-  for (const LostSource& one : lost) {
-    if (one.source.overlaps(source)) earliest = std::min(earliest, one.taught_at);
-  }
-  return earliest;
-}
-
 bool Week::lacks_road_of(const Week& other, size_t index) const {
   // A road whose ends a new map has moved keeps a little less than all of its passages.
   constexpr float kLeastShare = 0.9F;
@@ -134,6 +125,7 @@ bool Week::lacks_road_of(const Week& other, size_t index) const {
 void Week::note(std::span<const Source> sources) {
   std::vector<Source> fresh;
   std::ranges::copy_if(sources, std::back_inserter(fresh), [this](const Source& one) { return !has_learned(one); });
+  for (const Source& source : fresh) awaited.erase(source);
   std::ranges::stable_sort(fresh, {}, &Source::slot);
   const auto first =
       sources_.insert(sources_.end(), std::move_iterator{fresh.begin()}, std::move_iterator{fresh.end()});

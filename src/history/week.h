@@ -6,6 +6,7 @@
 #include <array>
 #include <bitset>
 #include <functional>
+#include <set>
 #include <span>
 #include <unordered_map>
 #include <vector>
@@ -85,12 +86,6 @@ struct HourMean {
   uint8_t minutes_code = 0;
 };
 
-struct LostSource {
-  Source source;
-  // The generation of the damage under which it was last taught. It is missing from the parts that were lost later.
-  uint64_t taught_at = 0;
-};
-
 // Chooses among a region's segments, which are counted from its first.
 using RoadFilter = std::function<bool(size_t)>;
 inline bool every_road(size_t /*index*/) { return true; }
@@ -108,9 +103,6 @@ class Week {
   bool has_learned(const Source& source) const;
   bool knows(const Source& source) const;
   bool knows_any_of(const Week& other) const;
-  // As in LostSource.
-  static constexpr uint64_t kNotLost = UINT64_MAX;
-  uint64_t taught_at(const Source& source) const;
   // Whether that road has too few passages to have learned what the other week has of it.
   bool lacks_road_of(const Week& other, size_t index) const;
   // Both change nothing, and return false, if they would count any probes twice.
@@ -152,9 +144,8 @@ class Week {
   std::vector<RoadMean> roads;
   // By flow, slot and kind of day. A part may lack the last patches.
   std::array<std::vector<HourMean>, kDayParts> hours;
-  // The sources that it knew when it lost blobs, and has not been taught again. In an offer, those that it teaches
-  // again. See snapshot/week_damage.h.
-  std::vector<LostSource> lost;
+  // The files' sources that it knew before a loss, and has not been taught again. See snapshot/week_damage.h.
+  std::set<Source> awaited;
 
  private:
   static size_t index_of(uint32_t flow, Hour hour) {

@@ -24,7 +24,7 @@ using BlobSource = std::function<Result<store::Bytes>(store::BlobHash)>;
 inline bool is_in_use(const pb::Week& week, int64_t unix_ms) {
   return !week.roads().empty() && !week.unreadable() && unix_ms >= week.used_from_unix_ms();
 }
-inline bool is_damaged(const pb::Week& week) { return week.unreadable() || week.damage().half_hours_owed() > 0; }
+inline bool is_damaged(const pb::Week& week) { return week.unreadable() || week.has_damage() || week.borrows_damage(); }
 std::vector<store::BlobHash> blobs_of(const pb::Week& week);
 
 struct ForecastBasis {

@@ -5,150 +5,139 @@
 namespace kestrel::snapshot {
 namespace {
 
-using history::LostSource;
-using Part = pb::WeekDamage::Part;
-using Parts = google::protobuf::RepeatedPtrField<Part>;
+using history::Source;
 
-bool has(const auto& all, uint64_t one) { return std::ranges::count(all, one) != 0; }
+// A hash that no files match.
+constexpr uint64_t kUnknownFiles = 1;
 
-// 0 if never.
-uint64_t lost_at(const Parts& parts, size_t place) {
-  const auto found = std::ranges::find(parts, place, &Part::place);
-  return found == parts.end() ? 0 : found->generation();
+// Two hashes do not give that of their files together, which may overlap.
+void add_unlisted(uint64_t files, pb::WeekDamage& damage) {
+  if (files == 0 || files == damage.unlisted_files()) return;
+  damage.set_unlisted_files(damage.unlisted_files() == 0 ? files : kUnknownFiles);
 }
 
-void note(uint32_t place, uint64_t generation, Parts& parts) {
-  const auto found = std::ranges::find(parts, place, &Part::place);
-  Part& part = found == parts.end() ? *parts.Add() : *found;
-  part.set_place(place);
-  part.set_generation(std::max(part.generation(), generation));
+pb::WeekSummary summary_or_worst(const pb::Week& week) {
+  if (week.summary().index() == week.index()) return week.summary();
+  pb::WeekSummary worst;
+  worst.set_files(kUnknownFiles);
+  worst.set_live_half_hours(history::kSlotsInDay);
+  return worst;
 }
 
-void blank(auto& blobs, const auto& is_lost, uint64_t generation, Parts& parts) {
-  for (int part = 0; part < blobs.size(); ++part) {
-    if (!is_lost(blobs[part])) continue;
-    blobs[part] = 0;
-    note(part, generation, parts);
-  }
-}
+bool lacks_nothing(const pb::WeekDamage& damage) { return !damage.lacks_files() && damage.half_hours_owed() == 0; }
 
-void blank(std::span<const store::BlobHash> lost, pb::Week& week) {
-  const std::vector<store::BlobHash> before = blobs_of(week);
-  pb::WeekDamage damage = week.damage();
-  // A week's generations begin again on each map.
-  damage.set_generation(std::max(week.generation(), damage.generation() + 1));
-  const auto is_lost = [lost](store::BlobHash blob) { return has(lost, blob); };
+void blank(const auto& is_lost, pb::Week& side) {
+  std::ranges::replace_if(*side.mutable_roads(), is_lost, 0);
+  std::ranges::replace_if(*side.mutable_hours(), is_lost, 0);
+  if (!is_lost(side.index())) return;
   // Only the index says which places the hours are of.
-  const auto is_void = [&](store::BlobHash blob) { return is_lost(blob) || is_lost(week.index()); };
-  blank(*week.mutable_roads(), is_lost, damage.generation(), *damage.mutable_roads());
-  blank(*week.mutable_hours(), is_void, damage.generation(), *damage.mutable_hours());
-  if (is_lost(week.index())) {
-    week.clear_index();
-    if (damage.files() == 0 || damage.half_hours_owed() == 0) damage.set_files(week.files());
-  }
-  // A new week comes into use after as many.
-  damage.set_half_hours_owed(history::kSlotsInDay);
-  if (blobs_of(week) != before && !week.roads().empty()) *week.mutable_damage() = std::move(damage);
-}
-
-// Stands for those of a lost index.
-bool is_unknown(const LostSource& lost) { return lost.source.slot == history::kMendsSlot; }
-bool is_live(const LostSource& lost) { return lost.source.slot >= 0 && lost.source.marks.empty(); }
-
-// Files that are imported together share one source, so some of them may come again without the others.
-void strike_off(const history::Source& taught, std::vector<LostSource>& lost) {
-  std::vector<uint32_t> unseen = taught.marks;
-  std::vector<LostSource> rests;
-  for (LostSource rest : lost) {
-    if (!rest.source.overlaps(taught)) continue;
-    std::erase_if(unseen, [&](uint32_t mark) { return has(rest.source.marks, mark); });
-    std::erase_if(rest.source.marks, [&](uint32_t mark) { return has(taught.marks, mark); });
-    if (!rest.source.marks.empty()) rests.push_back(std::move(rest));
-  }
-  std::erase_if(lost, [&](const LostSource& one) { return one.source.overlaps(taught); });
-  // New marks have taken the place of those that went with the other files.
-  if (!unseen.empty()) std::ranges::move(rests, std::back_inserter(lost));
+  std::ranges::fill(*side.mutable_hours(), 0);
+  side.clear_index();
+  side.clear_summary();
 }
 
 }  // namespace
 
 bool cut_out(std::span<const store::BlobHash> lost, pb::Week& week) {
-  const auto is_hit = [lost](const pb::Week& one) {
-    return std::ranges::find_first_of(lost, blobs_of(one)) != lost.end();
-  };
+  const auto is_lost = [lost](store::BlobHash blob) { return std::ranges::count(lost, blob) != 0; };
+  const auto is_hit = [&](const pb::Week& side) { return std::ranges::any_of(blobs_of(side), is_lost); };
   if (!is_hit(week)) return false;
   week.set_generation(week.generation() + 1);
-  const bool loses_mixed_index = week.has_vendors() && has(lost, week.index());
+  week.set_losses(week.losses() + 1);
+  note_loss(week);
+  if (std::ranges::any_of(week.roads(), is_lost)) week.mutable_damage()->set_lacks_roads(true);
+  if (is_lost(week.index())) add_unlisted(summary_or_worst(week).files(), *week.mutable_damage());
   // Mixing anew would spread a side's loss to the whole. Without its index, the whole takes files that a side refuses.
-  if (is_hit(week.probes()) || is_hit(week.vendors()) || has(lost, week.index())) week.clear_vendors();
-  if (week.has_probes()) blank(lost, *week.mutable_probes());
-  blank(lost, week);
-  // Its files would not give the same mix again, so they cannot end the damage.
-  if (loses_mixed_index && week.has_damage()) week.mutable_damage()->clear_files();
+  if (is_hit(week.probes()) || is_hit(week.vendors()) || is_lost(week.index())) week.clear_vendors();
+  if (week.has_probes()) blank(is_lost, *week.mutable_probes());
+  blank(is_lost, week);
+  // It had only a loan, and takes that again.
+  if (lacks_nothing(week.damage())) week = reset_of(week);
   return true;
 }
 
-void lose_sources(uint64_t taught_at, history::Week& week) {
-  for (const history::Source& source : week.sources()) {
-    if (source.slot >= history::kVendorsSlot) week.lost.push_back({source, taught_at});
-  }
-  std::ranges::sort(week.lost, {},
-                    [](const LostSource& one) { return std::tie(one.source.slot, one.source.marks, one.taught_at); });
-  week.lost.erase(std::ranges::unique(week.lost, {}, &LostSource::source).begin(), week.lost.end());
-}
-
-history::Week week_with_lost_index() {
-  history::Week week;
-  week.lost.push_back({{history::kMendsSlot, {}}});
-  return week;
-}
-
-uint64_t hash_of_files(const history::Week& week) {
-  uint64_t sum = 0;
-  int live = 0;
-  for (const history::Source& source : week.sources()) {
-    if (source.slot < history::kVendorsSlot) continue;
-    if (source.marks.empty()) ++live;
-    for (const uint32_t mark : source.marks) sum += mix64(mix64(source.slot) + mark);
-  }
-  return live < history::kSlotsInDay ? sum : 0;
-}
-
-bool strike_off(const history::Week& offer, const pb::WeekDamage& damage, history::Week& week) {
-  if (week.lost.empty()) return false;
-  const bool lacked_files = !std::ranges::all_of(week.lost, is_live);
-  for (const LostSource& taught : offer.lost) strike_off(taught.source, week.lost);
-  for (const history::Source& source : offer.sources()) {
-    if (source.slot >= history::kVendorsSlot) strike_off(source, week.lost);
-  }
-  if (std::ranges::any_of(week.lost, is_unknown)) {
-    const auto is_known_file = [](const LostSource& one) { return !is_unknown(one) && !is_live(one); };
-    return std::ranges::none_of(week.lost, is_known_file) && damage.files() != 0 &&
-           damage.files() == hash_of_files(week) + hash_of_files(offer);
-  }
-  // Less than a day of the live feed makes no week.
-  return week.lost.empty() ||
-         (lacked_files && std::ranges::all_of(week.lost, is_live) && std::ssize(week.lost) < history::kSlotsInDay);
-}
-
-history::DayParts keep_lost(const pb::WeekDamage& damage, const history::Week& week, history::Week& offer) {
-  const uint64_t taught_at = offer.lost.empty() ? history::Week::kNotLost : week.taught_at(offer.lost.front().source);
-  for (size_t index = 0; index < offer.roads.size(); ++index) {
-    if (lost_at(damage.roads(), index / kRoadsInBlob) <= taught_at) offer.roads[index] = {};
-  }
-  history::DayParts parts;
-  for (size_t part = 0; part < offer.hours.size(); ++part) {
-    parts[part] = lost_at(damage.hours(), part) > taught_at;
-    if (!parts[part]) offer.hours[part].clear();
-  }
-  return parts;
+void note_loss(pb::Week& week) {
+  const pb::WeekSummary had = summary_or_worst(week);
+  pb::WeekDamage& damage = *week.mutable_damage();
+  damage.set_has_gaps(true);
+  if (had.files() != 0) damage.set_lacks_files(true);
+  // A new week comes into use after as many.
+  if (had.live_half_hours() != 0) damage.set_half_hours_owed(history::kSlotsInDay);
 }
 
 void pass_on(const pb::WeekDamage& damage, pb::WeekDamage& heir) {
-  for (const Part& part : damage.hours()) note(part.place(), part.generation(), *heir.mutable_hours());
-  heir.set_generation(std::max(heir.generation(), damage.generation()));
-  if (heir.files() == 0) heir.set_files(damage.files());
+  // Even if that week had begun anew, the heir may know from another what those roads still lack.
+  heir.set_has_gaps(true);
+  if (damage.lacks_files()) heir.set_lacks_files(true);
+  add_unlisted(damage.unlisted_files(), heir);
   heir.set_half_hours_owed(std::max(heir.half_hours_owed(), damage.half_hours_owed()));
+}
+
+std::set<Source> files_of(const history::Week& index) {
+  std::set<Source> files = index.awaited;
+  std::ranges::copy_if(index.sources(), std::inserter(files, files.end()), &Source::is_of_file);
+  return files;
+}
+
+pb::WeekSummary summary_of(const pb::Week& week, const history::Week& index) {
+  pb::WeekSummary summary;
+  summary.set_index(week.index());
+  for (const Source& source : files_of(index)) {
+    for (const uint32_t mark : source.marks) summary.set_files(mix64(summary.files() + mix64(source.slot) + mark));
+  }
+  summary.set_live_half_hours(std::ranges::count_if(index.sources(), &Source::is_live));
+  return summary;
+}
+
+void renew_summary(const history::Week& index, pb::Week& week) {
+  const pb::WeekSummary before = std::exchange(*week.mutable_summary(), summary_of(week, index));
+  // That release drops the list of those that are awaited.
+  if (week.damage().lacks_files() && before.files() != week.summary().files())
+    add_unlisted(before.files(), *week.mutable_damage());
+  week.set_generation(week.generation() + 1);
+}
+
+bool import_begins_anew(const pb::Week& week) {
+  return week.unreadable() ||
+         (week.damage().has_gaps() && summary_or_worst(week).live_half_hours() < history::kSlotsInDay);
+}
+
+pb::Week begun_anew(pb::Week week) {
+  pb::Week next = reset_of(week);
+  if (week.unreadable()) return next;
+  note_loss(week);
+  *next.mutable_damage() = week.damage();
+  next.mutable_damage()->clear_has_gaps();
+  next.mutable_damage()->clear_lacks_roads();
+  return next;
+}
+
+Result<history::Week> index_for_imports(const map::Map& map, const pb::Week& week, const BlobSource& blobs) {
+  if (week.unreadable()) return history::Week{};
+  Result<history::Week> index = load_week_index(map, week, blobs);
+  if (!index || !import_begins_anew(week)) return index;
+  history::Week empty;
+  empty.awaited = files_of(*index);
+  return empty;
+}
+
+void strike_off(const history::Week& index, pb::Week& week) {
+  pb::WeekDamage& damage = *week.mutable_damage();
+  const bool has_files = damage.lacks_files() && !damage.has_gaps() && index.awaited.empty() &&
+                         (damage.unlisted_files() == 0 || damage.unlisted_files() == week.summary().files());
+  if (!has_files && !lacks_nothing(damage)) return;
+  week.set_generation(week.generation() + 1);
+  damage.clear_lacks_files();
+  damage.clear_unlisted_files();
+  if (lacks_nothing(damage)) week.clear_damage();
+}
+
+pb::Week reset_of(const pb::Week& week) {
+  pb::Week next;
+  next.set_generation(week.generation());
+  next.set_losses(week.losses());
+  next.set_began_anew(true);
+  return next;
 }
 
 }  // namespace kestrel::snapshot

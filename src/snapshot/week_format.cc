@@ -7,7 +7,6 @@
 #include "base/hash.h"
 #include "snapshot/packed_bytes.h"
 #include "snapshot/week.pb.h"
-#include "snapshot/week_damage.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -44,7 +43,7 @@ auto roads_in_blob(auto& roads, size_t blob) {
   return std::span{roads}.subspan(blob * kRoadsInBlob, std::min(kRoadsInBlob, roads.size() - blob * kRoadsInBlob));
 }
 
-std::string encode_index(const Week& week, const pb::WeekDamage& damage) {
+std::string encode_index(const Week& week) {
   pb::WeekIndex index;
   for (const history::Patch patch : week.patches()) {
     index.add_patches(patch.key);
@@ -55,12 +54,10 @@ std::string encode_index(const Week& week, const pb::WeekDamage& damage) {
     index.add_mark_counts(source.marks.size());
     index.mutable_marks()->Add(source.marks.begin(), source.marks.end());
   }
-  index.set_damage_generation(damage.generation());
-  for (const auto& [source, taught_at] : week.lost) {
-    pb::WeekIndex::Source& lost = *index.add_lost();
-    lost.set_slot(source.slot);
-    lost.set_taught_at(taught_at);
-    lost.mutable_marks()->Add(source.marks.begin(), source.marks.end());
+  for (const history::Source& source : week.awaited) {
+    pb::WeekIndex::Source& awaited = *index.add_awaited();
+    awaited.set_slot(source.slot);
+    awaited.mutable_marks()->Add(source.marks.begin(), source.marks.end());
   }
   const std::string bytes = index.SerializeAsString();
   return pack_bytes(kIndexMagic, {reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()});
@@ -86,9 +83,7 @@ Result<Week> decode_index(const map::Map& map, std::span<const uint8_t> bytes, c
   }
   week.note(sources);
   week.rest_on(stored.half_hours());
-  for (const auto& lost : index.lost())
-    week.lost.push_back({{lost.slot(), {lost.marks().begin(), lost.marks().end()}}, lost.taught_at()});
-  if (stored.damage().generation() > index.damage_generation()) lose_sources(index.damage_generation(), week);
+  for (const auto& one : index.awaited()) week.awaited.insert({one.slot(), {one.marks().begin(), one.marks().end()}});
   return week;
 }
 
@@ -119,7 +114,7 @@ BlobSource source_of(const Blobs& blobs) {
 Result<Week> load_week_index(const map::Map& map, const pb::Week& stored, const BlobSource& blobs) {
   if (!stored.map().empty() && stored.map() != map.id())
     return error(Code::kDataLoss, "a week of map {} does not fit map {}", stored.map(), map.id());
-  if (stored.index() == 0) return stored.damage().generation() == 0 ? Week{} : week_with_lost_index();
+  if (stored.index() == 0) return Week{};
   return blobs(stored.index())
       .and_then([](const store::Bytes& blob) { return unpack_bytes(kIndexMagic, *blob); })
       .and_then([&](const auto& bytes) { return decode_index(map, bytes, stored); });
@@ -166,9 +161,8 @@ void save_week(const Week& week, pb::Week& stored, Blobs& blobs, history::DayPar
     blobs[hash] = std::make_shared<const std::string>(std::move(blob));
     return hash;
   };
-  stored.set_index(add(encode_index(week, stored.damage())));
+  stored.set_index(add(encode_index(week)));
   stored.set_half_hours(week.half_hours());
-  stored.set_files(hash_of_files(week));
   stored.clear_roads();
   for (size_t blob = 0; blob * kRoadsInBlob < week.roads.size(); ++blob)
     stored.add_roads(add(pack_columns(kRoadsMagic, roads_in_blob(week.roads, blob))));
@@ -191,6 +185,11 @@ std::vector<store::BlobHash> blobs_of_weeks_to_inherit(const pb::SealRequest& re
 uint64_t mark_of_weeks_to_inherit(const pb::SealRequest& request) {
   uint64_t mark = 0;
   for (const store::BlobHash blob : blobs_of_weeks_to_inherit(request)) mark = mix64(mark + blob);
+  // A week that has lost all its blobs still has its damage to pass on.
+  if (request.former_week().has_damage()) ++mark;
+  for (const pb::Inheritance::Source& source : request.inheritance().sources()) {
+    if (source.week().has_damage()) ++mark;
+  }
   return mark == 0 ? 0 : mix64(mark + hash64(request.inheritance().map()));
 }
 

@@ -26,7 +26,7 @@ Result<history::Week> load_week(const map::Map& map, RegionId region, const pb::
 void save_week(const history::Week& week, pb::Week& stored, Blobs& blobs,
                history::DayParts parts = ~history::DayParts{});
 
-// The blobs of the weeks that a region of the next map takes on, and a hash of them, which is 0 if there are none.
+// The blobs of the weeks that a region of the next map takes on, and a hash of those weeks, or 0 if there are none.
 std::vector<store::BlobHash> blobs_of_weeks_to_inherit(const pb::SealRequest& request);
 uint64_t mark_of_weeks_to_inherit(const pb::SealRequest& request);
 

@@ -235,7 +235,7 @@ class History(unittest.TestCase):
 
     def assert_mended(self, after, before):
         self.assertNotIn("degraded", after["snapshot"])
-        self.assertAlmostEqual(after["durationsMs"][0] / before["durationsMs"][0], 1, delta=0.05)
+        self.assertAlmostEqual(after["durationsMs"][0] / before["durationsMs"][0], 1, delta=0.02)
 
     def test_a_roll_back_parts_a_long_road_from_a_short_one_of_another_region(self):
         self.start_small("--region-segments", 2, "--leaf-junctions", 1, piece_m=3800)
@@ -317,6 +317,22 @@ class History(unittest.TestCase):
         before = forecast_after()
         self.lose_blobs(b"KWH1")
         self.assert_mended(forecast_after(west, east), before)
+
+    def test_a_reset_ends_the_damage_of_a_week_whose_file_is_gone(self):
+        self.start_small("--profiles", "car,taxi,motorbike")
+        kept = self.write_half_hour("kept.csv", FILES_HALF_HOUR, SLOW_M_S)
+        profiles = "car", "taxi", "motorbike"
+        alone = [self.forecast_after(kept, profile=profile) for profile in profiles]
+        self.forecast_after(self.write_half_hour("gone.csv", FILES_HALF_HOUR - WEEK_S, FAST_M_S))
+        reset = partial(self.do, "history", "reset-damaged", "--json")
+        self.assertEqual(json.loads(reset()), {"regions": 0})
+        self.lose_blobs(b"KWI1")
+        self.assertIn("history reset-damaged", self.run_command("history", "import", kept).stderr)
+        for profile in profiles:
+            self.assertIn("damaged week", self.forecast_after(profile=profile)["snapshot"]["degradedReason"])
+        self.assertEqual(json.loads(reset()), {"regions": 3})
+        for profile, before in zip(profiles, alone, strict=True):
+            self.assert_mended(self.forecast_after(kept, profile=profile), before)
 
     def test_a_week_that_has_lost_blobs_keeps_the_rest_and_an_import_mends_it(self):
         self.start_small("--profiles", "car")

@@ -81,9 +81,10 @@ class CarriedWeek : public testing::Test {
     return update;
   }
 
-  pb::Week imported(const map::Map& map, std::initializer_list<Week> files) {
+  pb::Week imported(const map::Map& map, std::initializer_list<Week> files, const pb::Week& before = {}) {
     pb::SealRequest request;
     request.set_level(2);
+    *request.mutable_previous()->mutable_week() = before;
     for (const Week& file : files) *request.add_offered_weeks() = stored(file);
     return seal(map, request).week;
   }
@@ -241,6 +242,11 @@ class MixedWeek : public CarriedWeek {
     EXPECT_NEAR(pace_at(map, week, kSlow, 14), 4.4, 0.7);
   }
 
+  static void expect_same_means(pb::Week one, pb::Week other) {
+    for (pb::Week* week : {&one, &other}) week->mutable_probes()->clear_index();
+    EXPECT_EQ(snapshot::blobs_of(one), snapshot::blobs_of(other));
+  }
+
   map::Map map_ = map_ahead_by(0);
   map::Map tokyo_ = map_ahead_by(9);
   pb::Week vendors_ = imported(map_, {always_slow(map_, kSlow)});
@@ -283,7 +289,7 @@ TEST_F(MixedWeek, TheLossOfASidesBlobChangesNoForecast) {
     pb::Week week = whole;
     snapshot::cut_out({&lost, 1}, week);
     EXPECT_THAT(snapshot::blobs_of(week), testing::Not(testing::Contains(lost)));
-    if (snapshot::is_damaged(week)) continue;
+    if (week.index() == 0 || week.roads(0) == 0 || !std::ranges::equal(week.hours(), whole.hours())) continue;
     week = lived(map_, week, kDriven, kSlotsInWeek, 1);
     EXPECT_NEAR(pace_at(map_, week, kDriven, 8), pace_at(map_, expected, kDriven, 8), 0.03);
   }
@@ -300,29 +306,51 @@ TEST_F(MixedWeek, ItsFilesMendItAndItsProbesSideAsTheyWere) {
       snapshot::cut_out(std::vector(side.hours().begin(), side.hours().end()), week);
       if (loses_roads) snapshot::cut_out(std::array{side.roads(0)}, week);
     }
-    for (Week mend : files) {
-      const Source source = mend.sources().front();
-      mend.lost.push_back({source});
-      mend.forget(source.slot);
-      mend.note(std::array{Source{kMendsSlot, source.marks}});
-      *request.add_offered_weeks() = stored(mend);
-    }
+    for (const Week& file : files) *request.add_offered_weeks() = stored(file);
     week = seal(map_, request).week;
     EXPECT_FALSE(snapshot::is_damaged(week));
-    EXPECT_EQ(loaded(map_, week.probes()).hours, loaded(map_, whole.probes()).hours);
-    for (const int hour : {8, 14})
-      EXPECT_NEAR(pace_at(map_, week, kDriven, hour) / pace_at(map_, whole, kDriven, hour), 1, 0.07) << hour;
+    expect_same_means(week, whole);
   }
 }
 
-TEST_F(MixedWeek, StaysDamagedAfterALostIndexThoughItsFilesComeAgain) {
+TEST_F(MixedWeek, ItsLastFileMakesItWhatItWasAfterEachLossInTurn) {
   const std::array files{typical(map_, kDriven, 1, 3, 1), always_slow(map_, kSlow)};
-  pb::SealRequest request;
-  request.set_level(2);
-  pb::Week& week = *request.mutable_previous()->mutable_week() = imported(map_, {files[0], files[1]});
+  const pb::Week whole = imported(map_, {files[0], files[1]});
+  pb::Week week = whole;
+  for (const store::BlobHash lost : {whole.hours(2), whole.index(), whole.probes().index(), whole.vendors().index()}) {
+    ASSERT_TRUE(snapshot::cut_out({&lost, 1}, week));
+    week = imported(map_, {files[0]}, week);
+    EXPECT_TRUE(snapshot::is_damaged(week));
+    week = imported(map_, {files[1]}, week);
+    EXPECT_FALSE(snapshot::is_damaged(week));
+    expect_same_means(week, whole);
+  }
+}
+
+TEST_F(MixedWeek, AForcedSwitchTakesOneWhoseSidesAloneHaveRoads) {
+  pb::Week week = imported(map_, {typical(map_, kDriven, 1, 3, 1)}, vendors_);
+  snapshot::cut_out(std::array{week.roads(0)}, week);
+  pb::SealRequest request = inheriting(map_, week);
+  request.set_may_leave_weeks(true);
+  EXPECT_TRUE(snapshot::is_damaged(seal(tokyo_, request).week));
+}
+
+TEST_F(MixedWeek, ASecondLostIndexForgetsNoFile) {
+  pb::Week week = imported(map_, {typical(map_, kDriven, 1, 3, 1)}, vendors_);
+  for (int loss = 0; loss < 2; ++loss) {
+    snapshot::cut_out(std::array{week.index()}, week);
+    week = imported(map_, {always_slow(map_, kSlow)}, week);
+    EXPECT_TRUE(snapshot::is_damaged(week));
+  }
+}
+
+TEST_F(MixedWeek, ItsFileMendsAWeekOfTheLastReleaseThatHasLostItsIndex) {
+  const pb::Week old = stored(always_slow(map_, kSlow));
+  pb::Week week = imported(map_, {}, old);
   snapshot::cut_out(std::array{week.index()}, week);
-  for (const Week& file : files) *request.add_offered_weeks() = stored(file);
-  EXPECT_TRUE(snapshot::is_damaged(seal(map_, request).week));
+  week = imported(map_, {always_slow(map_, kSlow)}, week);
+  EXPECT_FALSE(snapshot::is_damaged(week));
+  EXPECT_EQ(loaded(map_, week).roads, loaded(map_, old).roads);
 }
 
 TEST_F(MixedWeek, ARoadThatIsNoLongerDrivenSkewsNoOther) {

@@ -431,6 +431,54 @@ TEST_P(WeekTest, AnImportOfOtherProbesLeavesAWeekDamaged) {
   }
 }
 
+TEST_P(WeekTest, AMendThatASecondLossOvertakesLeavesAWeekDamaged) {
+  const std::vector<traffic::Fix> fixes = cars(kMondayMs, 5, 5);
+  const pb::Week file = week_of(fixes);
+  seal(kNextMondayMs, {}, &file);
+  const auto mend_of = [&](const pb::Week& damaged) {
+    pb::Week offer = file;
+    offer.set_losses(damaged.losses());
+    return offer;
+  };
+  pb::Week& week = *manifest_.mutable_seals(0)->mutable_week();
+  snapshot::cut_out(std::array{week.hours(0)}, week);
+  const pb::Week late = mend_of(week);
+  snapshot::cut_out(std::array{week.roads(0)}, week);
+  EXPECT_TRUE(snapshot::is_damaged(seal(kNextMondayMs, {}, &late).week));
+  const pb::Week rest = mend_of(week);
+  EXPECT_FALSE(snapshot::is_damaged(seal(kNextMondayMs, {}, &rest).week));
+  EXPECT_EQ(week.hours(0), file.hours(0));
+  EXPECT_EQ(week.roads(0), file.roads(0));
+}
+
+TEST_P(WeekTest, LiveProbesStandInForNoFileAndOnlyAResetDropsADayOfThem) {
+  const pb::Week file = week_of(cars(kMondayMs - kDayMs, 5, 5));
+  seal(kMondayMs, {}, &file);
+  pb::Week& week = *manifest_.mutable_seals(0)->mutable_week();
+  snapshot::cut_out(std::array{week.hours(0)}, week);
+  live(kMondayMs, kMondayMs + 2 * kDayMs);
+  const pb::Week remains = week;
+  EXPECT_TRUE(snapshot::is_damaged(seal(kNextMondayMs, {}, &file).week));
+  EXPECT_EQ(snapshot::blobs_of(week), snapshot::blobs_of(remains));
+
+  // An offer comes with every request until it lapses.
+  const pb::Week reset = snapshot::reset_of(week);
+  for (const pb::Week* offer : {&reset, &file, &reset}) seal(kNextMondayMs, {}, offer);
+  EXPECT_FALSE(snapshot::is_damaged(week));
+  EXPECT_EQ(snapshot::blobs_of(week), snapshot::blobs_of(file));
+}
+
+TEST_P(WeekTest, FilesStandInForNoLiveProbes) {
+  const pb::Week file = week_of(cars(kMondayMs - kDayMs, 5, 5));
+  seal(kMondayMs, {}, &file);
+  pb::Week& week = *manifest_.mutable_seals(0)->mutable_week();
+  snapshot::cut_out(std::array{week.hours(0)}, week);
+  live(kMondayMs, kMondayMs + kHourMs);
+  EXPECT_TRUE(snapshot::is_damaged(seal(kNextMondayMs, {}, &file).week));
+  live(kNextMondayMs, kNextMondayMs + kDayMs);
+  EXPECT_FALSE(snapshot::is_damaged(week));
+}
+
 TEST_P(WeekTest, AfterALostIndexOnlyAllItsOwnFilesEndTheDamage) {
   const std::array files{week_of(cars(kMondayMs, 5, 5)), week_of(cars(kMondayMs + kDayMs, 5, 5))};
   for (const pb::Week& file : files) seal(kNextMondayMs, {}, &file);

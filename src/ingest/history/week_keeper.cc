@@ -26,7 +26,7 @@ void append(const Stored& week, std::vector<store::BlobHash>& hashes) {
 }
 
 // Until the switch, `previous` is at most some owner's offer, whose week may be behind the served map's.
-bool inherits(const Request& request) { return !snapshot::blobs_of_weeks_to_inherit(request).empty(); }
+bool inherits(const Request& request) { return snapshot::mark_of_weeks_to_inherit(request) != 0; }
 
 // In the order in which they left for the other map.
 std::map<RegionId, const Stored*> former_weeks(const Request& request, RegionId own) {
@@ -54,13 +54,7 @@ Stored side_of(const Stored& week) {
   side.set_index(week.index());
   *side.mutable_roads() = week.roads();
   *side.mutable_hours() = week.hours();
-  side.set_files(week.files());
-  if (week.has_damage()) *side.mutable_damage() = week.damage();
   return side;
-}
-
-void owe(uint32_t half_hours, Stored& week) {
-  if (half_hours != week.damage().half_hours_owed()) week.mutable_damage()->set_half_hours_owed(half_hours);
 }
 
 }  // namespace
@@ -104,6 +98,7 @@ WeekKeeper::Update WeekKeeper::update(const Request& request, std::vector<histor
     }
     if (const Result<> borrowed = borrow(loan_due(request, update.week), update.week); !borrowed)
       spdlog::warn("region {} cannot take on the cars' week yet: {}", region_, borrowed.error().message);
+    strike_off(request, update.week);
   }
   update.expected = expect(request, update.week, unix_ms);
   update.vendors = vendors_.places();
@@ -134,9 +129,17 @@ Result<Stored> WeekKeeper::base_for(const Request& request) {
   inherited_ = Stored{};
   inherited_from_.clear();
   Stored previous = request.previous().week();
+  if (previous.summary().index() != previous.index()) {
+    if (const Result<Week> index = load_index(previous)) snapshot::renew_summary(*index, previous);
+  }
   if (snapshot::cut_out(lost, previous))
     spdlog::error("part of region {}'s week is lost from every ingest node; import its history again", region_);
   return previous;
+}
+
+void WeekKeeper::strike_off(const Request& request, Stored& stored) const {
+  if (!stored.has_damage() || !loan_due(request, stored).empty()) return;
+  if (const Result<Week> index = load_index(stored)) snapshot::strike_off(*index, stored);
 }
 
 // A query node may not decide this, or one snapshot would have two meanings.
@@ -171,7 +174,6 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
       std::ranges::any_of(request.inheritance().sources(), has_probes, &snapshot::pb::Inheritance::Source::week);
   bool keeps_vendors = keeps_apart && is_mixed && !traffic::borrows_from_cars(map_.profile_of(region_));
   std::array<history::Carried, kSides> carried;
-  Stored heir;
   int64_t used_from_unix_ms = INT64_MAX;
   const auto take = [&](const map::Map& map, RegionId region, const Stored& stored, const auto& add) -> Result<> {
     Result<Sides> known = load_sides(map, region, stored, blobs_);
@@ -200,19 +202,10 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
       });
     });
     if (!taken) return error_of(taken);
-    const snapshot::pb::WeekDamage& damage = source.week().damage();
     // Hours pass to another map with their roads.
-    if (damage.half_hours_owed() != 0 && !damage.roads().empty() && !request.may_leave_weeks())
+    if (source.week().damage().lacks_roads() && !request.may_leave_weeks())
       return error(Code::kDataLoss,
                    "it is damaged; import its history again first, or repeat the command with --force");
-    const auto pass_on = [&](const Stored& from, Stored& to, Week& week) {
-      if (from.damage().half_hours_owed() == 0) return;
-      snapshot::pass_on(from.damage(), *to.mutable_damage());
-      const Result<Week> index = snapshot::load_week_index(visited.back().first, from, snapshot::source_of(blobs_));
-      if (index) std::ranges::copy(index->lost, std::back_inserter(week.lost));
-    };
-    pass_on(source.week(), heir, carried[kWhole].week);
-    if (keeps_apart) pass_on(source.week().probes(), *heir.mutable_probes(), carried[kProbes].week);
   }
   history::Echo way{map_, region_};
   if (!request.former_week().roads().empty()) {
@@ -230,7 +223,10 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
   if (!restored) return error_of(restored);
 
   auto& [all, of_probes, of_vendors] = carried;
-  if (all.week.roads.empty()) return Stored{};
+  Stored heir;
+  all.week.awaited = inherit_damage(request, heir);
+  if (all.week.roads.empty() && !heir.has_damage()) return Stored{};
+  all.week.roads.resize(map_.region(region_).segments.size());
   if (keeps_apart) snapshot::save_week(of_probes.week, *heir.mutable_probes(), blobs_);
   if (keeps_vendors) {
     snapshot::save_week(of_vendors.week, *heir.mutable_vendors(), blobs_);
@@ -240,6 +236,34 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
   save(all.week, heir, ~history::DayParts{});
   heir.set_used_from_unix_ms(used_from_unix_ms);
   return heir;
+}
+
+std::set<history::Source> WeekKeeper::inherit_damage(const Request& request, Stored& heir) const {
+  std::set<history::Source> files;
+  const auto take = [&](const map::Map& map, RegionId region, const Stored& week) {
+    if (week.losses() > heir.losses()) heir.set_losses(week.losses());
+    if (!snapshot::is_damaged(week) || !history::shares_a_road(map, region, map_, region_)) return;
+    if (week.borrows_damage()) heir.set_borrows_damage(true);
+    if (!week.has_damage()) return;
+    snapshot::pass_on(week.damage(), *heir.mutable_damage());
+    if (const Result<Week> index = snapshot::load_week_index(map, week, snapshot::source_of(blobs_)))
+      files.merge(snapshot::files_of(*index));
+  };
+  // A roll-back takes what comes back for the former weeks, with what was learned since.
+  bool is_round_trip =
+      std::ranges::none_of(request.former_neighbours(), &Stored::has_damage, &snapshot::pb::Inheritance::Source::week);
+  for (const auto& source : request.inheritance().sources()) {
+    take(maps_->find(request.inheritance().map()).value(), RegionId{source.region()}, source.week());
+    is_round_trip &= !source.week().began_anew();
+  }
+  Stored former = request.former_week();
+  if (!is_round_trip && !former.roads().empty()) snapshot::note_loss(former);
+  take(map_, region_, former);
+  return files;
+}
+
+Result<Week> WeekKeeper::load_index(const Stored& stored) const {
+  return snapshot::load_week_index(map_, stored, snapshot::source_of(blobs_));
 }
 
 Result<Week> WeekKeeper::load(const Stored& stored) const {
@@ -261,7 +285,7 @@ void WeekKeeper::set_apart(const Week& week, Stored& stored) const {
 
 Result<> WeekKeeper::change(Stored& stored, history::DayParts parts, history::Slot kind, const Edit& add,
                             const Edit& fade) {
-  const Result<Week> index = snapshot::load_week_index(map_, stored, snapshot::source_of(blobs_));
+  const Result<Week> index = load_index(stored);
   if (!index) return error_of(index);
   const bool is_of_probes = kind >= 0 || kind == history::kRepeatsSlot;
   const bool is_of_vendor = kind == history::kVendorsSlot || kind == history::kVendorsRepeatsSlot;
@@ -272,13 +296,12 @@ Result<> WeekKeeper::change(Stored& stored, history::DayParts parts, history::Sl
   auto& [week, probes, vendors] = *sides;
 
   const auto edit = [&](Week& side, Stored& apart, const Edit& apply) {
-    if (kind == history::kMendsSlot && !apart.has_damage()) return;
-    apply(side, apart);
+    apply(side);
     snapshot::save_week(side, apart, blobs_, parts);
   };
   if (stored.has_probes() && !is_of_vendor) edit(probes, *stored.mutable_probes(), add);
   if (stored.has_vendors() && (!is_of_probes || fade)) edit(vendors, *stored.mutable_vendors(), fade ? fade : add);
-  add(week, stored);
+  add(week);
   if (stored.has_vendors()) history::mix_hours(map_, region_, probes, vendors, week);
   WeekLoan::make_due(week);
   save(week, stored, parts);
@@ -287,23 +310,23 @@ Result<> WeekKeeper::change(Stored& stored, history::DayParts parts, history::Sl
 
 Result<> WeekKeeper::learn(Stored& stored) {
   if (lessons_.empty() || stored.unreadable()) return {};
-  const Result<Week> index = snapshot::load_week_index(map_, stored, snapshot::source_of(blobs_));
+  const Result<Week> index = load_index(stored);
   if (!index) return error_of(index);
   std::erase_if(lessons_, [&](const history::Lesson& lesson) { return index->knows(lesson.source); });
   if (lessons_.empty()) return {};
 
   history::DayParts parts;
   for (const history::Lesson& lesson : lessons_) parts |= Week::parts_for(map_, lesson.source.slot);
-  const auto add = [this](Week& week, Stored& side) {
+  const auto add = [this](Week& week) {
     for (const history::Lesson& lesson : lessons_) week.learn(map_, region_, lesson);
-    const uint32_t owed = side.damage().half_hours_owed();
-    owe(owed - std::min<uint32_t>(owed, lessons_.size()), side);
   };
-  const auto fade = [this](Week& week, const Stored&) {
+  const auto fade = [this](Week& week) {
     for (const history::Lesson& lesson : lessons_) week.fade_for(map_, region_, lesson);
   };
   const bool is_first = stored.roads().empty();
   return change(stored, parts, lessons_.back().source.slot, add, fade).map([&] {
+    if (const uint32_t owed = stored.damage().half_hours_owed(); owed != 0)
+      stored.mutable_damage()->set_half_hours_owed(owed - std::min<uint32_t>(owed, lessons_.size()));
     // The calendar may have been set back since the first lesson.
     const int64_t used_from_unix_ms = lessons_.front().source.slot * history::kSlotMs + kUnusedForMs;
     if (is_first || used_from_unix_ms < stored.used_from_unix_ms()) stored.set_used_from_unix_ms(used_from_unix_ms);
@@ -311,25 +334,28 @@ Result<> WeekKeeper::learn(Stored& stored) {
 }
 
 Result<> WeekKeeper::add_offered(const Stored& offered, Stored& stored) {
-  Stored next = stored.unreadable() ? Stored{} : stored;
-  next.set_generation(stored.generation());
-  const Result<Week> own = snapshot::load_week_index(map_, next, snapshot::source_of(blobs_));
-  Result<Week> more = snapshot::load_week_index(map_, offered, snapshot::source_of(blobs_));
-  if (own && more && own->knows_any_of(*more)) return {};
+  if (offered.has_losses() && offered.losses() != stored.losses()) return {};
+  if (offered.began_anew()) {
+    stored = snapshot::reset_of(stored);
+    stored.set_generation(stored.generation() + 1);
+    stored.set_losses(stored.losses() + 1);
+    return {};
+  }
+  const Result<Week> own = snapshot::index_for_imports(map_, stored, snapshot::source_of(blobs_));
+  if (!own) return error_of(own);
+  Result<Week> more = load_index(offered);
+  if (more && own->knows_any_of(*more)) return {};
   more = load(offered);
   if (!more) return error_of(more);
   if (more->sources().empty()) return error(Code::kInvalidArgument, "it does not say what it was learned from");
   const history::Slot kind = more->sources().back().slot;
-  const auto add = [&](Week& week, Stored& side) {
-    Week missing = kind == history::kMendsSlot ? *more : Week{};
-    const history::DayParts lost = snapshot::keep_lost(side.damage(), week, missing);
-    if (snapshot::strike_off(*more, side.damage(), week)) {
-      week.lost.clear();
-      side.clear_damage();
-    }
-    if (kind == history::kMendsSlot) {
-      history::mend_week(map_, region_, *more, missing, lost, week);
-    } else if (kind == history::kRepeatsSlot || kind == history::kVendorsRepeatsSlot) {
+  const bool is_repeat = kind == history::kRepeatsSlot || kind == history::kVendorsRepeatsSlot;
+  // It is only part of a file.
+  if (is_repeat && snapshot::import_begins_anew(stored)) return {};
+  Stored next = stored;
+  if (snapshot::import_begins_anew(stored)) save(*own, next = snapshot::begun_anew(stored), ~history::DayParts{});
+  const auto add = [&](Week& week) {
+    if (is_repeat) {
       history::join_week(map_, region_, *more, week);
     } else {
       history::add_week(map_, region_, *more, week);
@@ -348,13 +374,9 @@ WeekLoan WeekKeeper::loan_due(const Request& request, const Stored& stored) cons
   for (const snapshot::pb::Lender& lender : request.lenders()) {
     if (const RegionId region{lender.region()}; map_.regions().contains(region)) loan.add(region, lender.seal());
   }
-  if (loan.empty() || owed_with(loan, stored) < stored.damage().half_hours_owed()) return loan;
-  const Result<Week> index = snapshot::load_week_index(map_, stored, snapshot::source_of(blobs_));
+  if (loan.empty()) return loan;
+  const Result<Week> index = load_index(stored);
   return index && !loan.is_in(*index) ? loan : WeekLoan{};
-}
-
-uint32_t WeekKeeper::owed_with(const WeekLoan& loan, const Stored& stored) const {
-  return std::max(loan.half_hours_owed(), has_own_say() ? stored.probes().damage().half_hours_owed() : 0);
 }
 
 Result<> WeekKeeper::borrow(const WeekLoan& loan, Stored& stored) {
@@ -366,7 +388,7 @@ Result<> WeekKeeper::borrow(const WeekLoan& loan, Stored& stored) {
   if (!ridden) return error_of(ridden);
   const snapshot::BlobSource blobs = snapshot::source_of(blobs_);
   return loan.pay_into(*week, std::move(*ridden), map_, region_, twins_(), blobs).map([&](bool has_gained) {
-    owe(owed_with(loan, stored), stored);
+    stored.set_borrows_damage(loan.is_damaged());
     save(*week, stored, ~history::DayParts{});
     if (has_gained) stored.clear_used_from_unix_ms();
   });
@@ -374,6 +396,7 @@ Result<> WeekKeeper::borrow(const WeekLoan& loan, Stored& stored) {
 
 void WeekKeeper::save(const Week& week, Stored& stored, history::DayParts parts) {
   snapshot::save_week(week, stored, blobs_, parts);
+  *stored.mutable_summary() = snapshot::summary_of(stored, week);
   stored.set_map(map_.id());
   std::set<Square> squares;
   for (uint32_t index = 0; index < week.roads.size(); ++index) {

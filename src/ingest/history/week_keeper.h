@@ -51,10 +51,13 @@ class WeekKeeper {
   // Fails while any of the weeks that it is to inherit is late or unreadable.
   Result<snapshot::pb::Week> base_for(const snapshot::pb::SealRequest& request);
   Result<snapshot::pb::Week> inherit(const snapshot::pb::SealRequest& request);
+  // Gives the heir the damage of the weeks that it is made from. Returns the files that those knew.
+  std::set<history::Source> inherit_damage(const snapshot::pb::SealRequest& request, snapshot::pb::Week& heir) const;
+  void strike_off(const snapshot::pb::SealRequest& request, snapshot::pb::Week& stored) const;
   void check_readable(snapshot::pb::Week& stored);
   // Applies `add` to those parts of the week, and to the side that its `kind` of source belongs to, if that is kept
   // apart. `fade` ages the vendors' side as `add` does the whole.
-  using Edit = std::function<void(history::Week&, snapshot::pb::Week&)>;
+  using Edit = std::function<void(history::Week&)>;
   Result<> change(snapshot::pb::Week& stored, history::DayParts parts, history::Slot kind, const Edit& add,
                   const Edit& fade = {});
   // Before probes and anything else are mixed in that week.
@@ -63,9 +66,9 @@ class WeekKeeper {
   Result<> add_offered(const snapshot::pb::Week& offered, snapshot::pb::Week& stored);
   // Empty unless that week is known to lack it.
   WeekLoan loan_due(const snapshot::pb::SealRequest& request, const snapshot::pb::Week& stored) const;
-  uint32_t owed_with(const WeekLoan& loan, const snapshot::pb::Week& stored) const;
   Result<> borrow(const WeekLoan& loan, snapshot::pb::Week& stored);
   Result<history::Week> load(const snapshot::pb::Week& stored) const;
+  Result<history::Week> load_index(const snapshot::pb::Week& stored) const;
   // Taxis' probes are among the cars'.
   bool has_own_say() const { return map_.profile_of(region_) == Profile::kMotorbike; }
   bool has_all(std::span<const store::BlobHash> hashes) const;

@@ -32,6 +32,7 @@ void carry_over(const map::Map& map, RegionId lender, const Week& known, RegionI
 
 void WeekLoan::add(RegionId lender, const snapshot::pb::Seal& seal) {
   if (snapshot::is_in_use(seal.week(), seal.made_unix_ms())) weeks_[lender] = seal.week();
+  is_damaged_ |= seal.week().has_damage();
 }
 
 std::vector<store::BlobHash> WeekLoan::blobs() const {
@@ -41,15 +42,9 @@ std::vector<store::BlobHash> WeekLoan::blobs() const {
 }
 
 history::Source WeekLoan::source() const {
-  uint64_t mark = 0;
+  uint64_t mark = is_damaged_ ? 1 : 0;
   for (const store::BlobHash blob : blobs()) mark = mix64(mark + blob);
   return {kLoansSlot, {static_cast<uint32_t>(mark)}};
-}
-
-uint32_t WeekLoan::half_hours_owed() const {
-  uint32_t most = 0;
-  for (const auto& [lender, week] : weeks_) most = std::max(most, week.damage().half_hours_owed());
-  return most;
 }
 
 Result<bool> WeekLoan::pay_into(Week& week, Week ridden, const map::Map& map, RegionId region,

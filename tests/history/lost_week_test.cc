@@ -1,0 +1,296 @@
+// Random stories of two clusters that get the same imports and maps, while one of them loses blobs.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "base/hash.h"
+#include "history/usual.h"
+#include "ingest/history/week_keeper.h"
+#include "map/same_road.h"
+#include "snapshot/week_damage.h"
+#include "support/maps.h"
+#include "support/network_builder.h"
+
+namespace kestrel::history {
+namespace {
+
+namespace pb = snapshot::pb;
+using enum Profile;
+
+constexpr Slot kMonday = 1'799'020'800'000 / kSlotMs;
+constexpr int kStreets = 5;
+
+// The streets are in a row. The first two are of one flow, and the last two of another.
+Coordinate corner(int number) { return Coordinate::from_degrees((number < 3 ? 10.005 : 10.06) + 0.001 * number, 45); }
+
+map::Map town(int hours_ahead, uint32_t region_segments) {
+  map::RoadNetwork network;
+  for (const Profile profile : {kCar, kTaxi, kMotorbike}) {
+    test::NetworkBuilder roads;
+    JunctionId last = roads.add_junction(corner(0), 1);
+    for (int street = 1; street <= kStreets; ++street) {
+      const JunctionId next = roads.add_junction(corner(street), street + 1);
+      roads.add_road(std::exchange(last, next), next);
+    }
+    network.append(profile, std::move(roads).finish());
+  }
+  for (auto& change : network.clock_changes) change.offset_s = hours_ahead * 3600;
+  return test::make_map(std::move(network), {.region_segments = region_segments});
+}
+
+// A day on one street, with a rush of three hours.
+struct File {
+  bool is_vendors() const { return profiles.size() == 3; }
+  Source source(int half_hour) const {
+    return {is_vendors() ? kVendorsSlot : kMonday + half_hour, {static_cast<uint32_t>(rush_hour)}};
+  }
+  Week week_of(const map::Map& map, RegionId region) const {
+    Week week;
+    const IdRange<SegmentId> segments = map.region(region).segments;
+    for (uint32_t index = 0; index < segments.size(); ++index) {
+      const map::Segment& segment = map.segment(segments[index]);
+      if (map.junction(segment.tail) != corner(street) || map.junction(segment.head) != corner(street + 1)) continue;
+      for (int at = 0; at < kSlotsInDay; ++at) {
+        const bool is_rush = at / 2 >= rush_hour && at / 2 < rush_hour + 3;
+        week.note(std::array{source(at)});
+        week.add_driving(map, region, std::array{Lesson::Road{index, {is_rush ? 3 * pace : pace}, 2}},
+                         [&](map::LocaleId locale) {
+                           return is_vendors() ? Hour{map::DayKind::kMonday, at} : Hour::of(map, locale, kMonday + at);
+                         });
+      }
+    }
+    return week;
+  }
+
+  std::vector<Profile> profiles;
+  int street = 0;
+  float pace = 1;
+  int rush_hour = 0;
+};
+
+class Cluster {
+ public:
+  Cluster(const map::Library& maps, map::Map map) : maps_(maps), map_(std::move(map)), weeks_(map_.regions().size()) {}
+
+  // As the command does.
+  void import(const File& file) {
+    for (const RegionId region : map_.regions()) {
+      if (std::ranges::count(file.profiles, map_.profile_of(region)) == 0) continue;
+      Week week = file.week_of(map_, region);
+      pb::SealRequest request = next_request(region);
+      pb::Week& offer = *request.add_offered_weeks();
+      const Week index = snapshot::index_for_imports(map_, weeks_[region.value], snapshot::source_of(store_)).value();
+      for (int at = 0; at < kSlotsInDay; ++at) {
+        if (index.awaited.contains(file.source(at))) week.note(std::array{file.source(at)});
+      }
+      offer.set_losses(weeks_[region.value].losses());
+      if (week.sources().empty()) continue;
+      snapshot::save_week(week, offer, store_);
+      seal(region, request);
+    }
+    seal_all();
+  }
+
+  void reset_damaged() {
+    const std::vector<pb::Week> seen = weeks_;
+    for (const RegionId region : map_.regions()) {
+      pb::SealRequest request = next_request(region);
+      if (snapshot::is_damaged(seen[region.value]))
+        *request.add_offered_weeks() = snapshot::reset_of(seen[region.value]);
+      seal(region, request);
+    }
+  }
+
+  void lose_blob(size_t choice) {
+    std::vector<store::BlobHash> all;
+    for (const auto* weeks : {&weeks_, &former_weeks_}) {
+      for (const pb::Week& week : *weeks) {
+        std::ranges::copy(snapshot::blobs_of(week), std::back_inserter(all));
+        // Few blobs are indexes, and their loss is the hardest.
+        if (week.index() != 0) all.insert(all.end(), 8, week.index());
+      }
+    }
+    if (all.empty()) return;
+    const store::BlobHash lost = all[choice % all.size()];
+    store_.erase(lost);
+    for (pb::Week& week : former_weeks_) snapshot::cut_out({&lost, 1}, week);
+    restart();
+  }
+
+  void restart() {
+    keepers_.clear();
+    seal_all();
+  }
+
+  void switch_to(const map::Map& next) {
+    if (next.id() == map_.id()) return;
+    const map::Map from = std::exchange(map_, next);
+    const bool is_roll_back = std::exchange(former_map_, from.id()) == next.id();
+    const std::vector<pb::Week> former = std::exchange(former_weeks_, weeks_);
+    weeks_.assign(map_.regions().size(), {});
+    keepers_.clear();
+    const auto add = [](RegionId region, const std::vector<pb::Week>& weeks, pb::Inheritance::Source& source) {
+      source.set_region(region.value);
+      *source.mutable_week() = weeks[region.value];
+    };
+    for (const RegionId region : map_.regions()) {
+      pb::SealRequest request = next_request(region);
+      request.mutable_inheritance()->set_map(from.id());
+      for (const RegionId source : map::regions_overlapping(from, map_, region))
+        add(source, former_weeks_, *request.mutable_inheritance()->add_sources());
+      if (is_roll_back) *request.mutable_former_week() = former[region.value];
+      for (const RegionId other : map::regions_overlapping(map_, map_, region)) {
+        if (other != region && !request.former_week().roads().empty())
+          add(other, former, *request.add_former_neighbours());
+      }
+      seal(region, request);
+    }
+    seal_all();
+  }
+
+  IdRange<RegionId> regions() const { return map_.regions(); }
+  bool is_damaged(RegionId region) const { return snapshot::is_damaged(weeks_[region.value]); }
+  bool is_marked(RegionId region) const { return is_damaged(region) || !snapshot::is_in_use(weeks_[region.value], 0); }
+
+  // Of each segment, in every other hour of the files' day.
+  std::vector<float> paces(RegionId region) const {
+    const Week week = snapshot::load_week(map_, region, weeks_[region.value], snapshot::source_of(store_)).value();
+    const UsualTraffic usual{map_, region, week};
+    std::vector<float> all;
+    for (Slot slot = kMonday; slot < kMonday + kSlotsInDay; slot += 4)
+      std::ranges::transform(usual.at(map_, week, slot), std::back_inserter(all), &Going::pace);
+    return all;
+  }
+
+ private:
+  pb::SealRequest next_request(RegionId region) const {
+    pb::SealRequest request;
+    request.set_level(2);
+    request.set_rewrite(true);
+    *request.mutable_previous()->mutable_week() = weeks_[region.value];
+    for (const RegionId cars : traffic::lenders_of(map_, region)) {
+      pb::Lender& lender = *request.add_lenders();
+      lender.set_region(cars.value);
+      *lender.mutable_seal()->mutable_week() = weeks_[cars.value];
+    }
+    return request;
+  }
+
+  void seal(RegionId region, const pb::SealRequest& request) {
+    const auto twins = [speeds = std::make_shared<traffic::BorrowedSpeeds>(map_, region)] { return speeds->twins(); };
+    ingest::WeekKeeper& keeper = keepers_.try_emplace(region, map_, region, twins, &maps_).first->second;
+    for (const store::BlobHash hash : keeper.wanted(request))
+      store_.contains(hash) ? keeper.supply(hash, *store_[hash]) : keeper.note_lost(hash);
+    pb::SealRequest forced = request;
+    forced.set_may_leave_weeks(true);
+    const ingest::WeekKeeper::Update update = keeper.update(forced, {}, 0);
+    EXPECT_EQ(update.problem, "");
+    for (const std::string& blob : update.new_blobs) store_[hash64(blob)] = std::make_shared<const std::string>(blob);
+    weeks_[region.value] = update.week;
+  }
+
+  // An owner learns in the first round which of the cars' blobs it needs.
+  void seal_all() {
+    for (int round = 0; round < 2; ++round) {
+      for (const RegionId region : map_.regions()) seal(region, next_request(region));
+    }
+  }
+
+  const map::Library& maps_;
+  map::Map map_;
+  std::string former_map_;
+  std::vector<pb::Week> weeks_;
+  std::vector<pb::Week> former_weeks_;
+  std::map<RegionId, ingest::WeekKeeper> keepers_;
+  snapshot::Blobs store_;
+};
+
+class LostWeek : public testing::TestWithParam<int> {
+ protected:
+  LostWeek() {
+    for (const map::Map& map : std::span{towns_}.subspan(1)) maps_.add(map);
+  }
+
+  void import(size_t file) {
+    story_ += fmt::format(" import {},", file);
+    if (std::ranges::count(given_, file) == 0) given_.push_back(file);
+    for (Cluster* cluster : {&unlucky_, &lucky_}) cluster->import(files_[file]);
+  }
+
+  void import_all_again() {
+    std::ranges::shuffle(given_, random_);
+    for (const size_t file : std::vector{given_}) import(file);
+  }
+
+  void follow_runbook() {
+    story_ += " reset,";
+    unlucky_.reset_damaged();
+    import_all_again();
+    for (const RegionId region : lucky_.regions()) {
+      EXPECT_FALSE(unlucky_.is_damaged(region)) << story_;
+      EXPECT_EQ(unlucky_.is_marked(region), lucky_.is_marked(region)) << story_;
+    }
+  }
+
+  void take_step() {
+    const size_t choice = random_() >> 8;
+    if (const size_t kind = random_() % 16; kind < 6) {
+      import(choice % files_.size());
+    } else if (kind < 8) {
+      import_all_again();
+    } else if (kind < 12) {
+      story_ += " loss,";
+      unlucky_.lose_blob(choice);
+    } else if (kind < 14) {
+      story_ += fmt::format(" map {},", choice % towns_.size());
+      for (Cluster* cluster : {&unlucky_, &lucky_}) cluster->switch_to(towns_[choice % towns_.size()]);
+    } else if (kind < 15) {
+      unlucky_.restart();
+    } else {
+      follow_runbook();
+    }
+  }
+
+  void compare() const {
+    for (const RegionId region : lucky_.regions()) {
+      if (unlucky_.is_marked(region)) continue;
+      const std::vector<float> right = lucky_.paces(region);
+      float worst = 0;
+      for (size_t at = 0; const float pace : unlucky_.paces(region))
+        worst = std::max(worst, std::abs(pace / right[at++] - 1));
+      ASSERT_LT(worst, 0.02) << "in region " << region.value << " after" << story_;
+    }
+  }
+
+  std::array<map::Map, 3> towns_{town(0, 100), town(9, 100), town(0, 6)};
+  std::array<File, 6> files_{{{{kCar}, 0, 1, 7},
+                              {{kCar}, 4, 2, 16},
+                              {{kCar, kTaxi}, 0, 1.5, 12},
+                              {{kMotorbike}, 0, 1, 19},
+                              {{kCar, kTaxi, kMotorbike}, 1, 4, 3},
+                              {{kCar, kTaxi, kMotorbike}, 0, 1, 9}}};
+  map::Library maps_{towns_[0]};
+  Cluster unlucky_{maps_, towns_[0]};
+  Cluster lucky_{maps_, towns_[0]};
+  std::vector<size_t> given_;
+  std::mt19937_64 random_{static_cast<uint64_t>(GetParam())};
+  std::string story_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, LostWeek, testing::Range(0, 40), testing::PrintToStringParamName());
+
+TEST_P(LostWeek, IsMarkedOrAsIfNothingWereLostAndTheRunbookEndsTheMark) {
+  // A border within a flow would part its roads' rhythms only where they are learned afterwards, with or without a
+  // loss.
+  ASSERT_EQ(towns_[2].regions().size(), 2 * towns_[0].regions().size());
+  for (int step = 0; step < 40 && !HasFailure(); ++step) {
+    take_step();
+    compare();
+  }
+  if (HasFailure()) return;
+  follow_runbook();
+  compare();
+}
+
+}  // namespace
+}  // namespace kestrel::history
