@@ -12,3 +12,5 @@ Status: fixed. Found by a tester (a model) in the fix of [week-sound-speed-file-
 
 **Cost.** None. Under a header, a row that runs on from an empty cell, or from punctuation, looks like further columns, and is taken for them.
 `JoinedFiles.LoseNoRowAfterAShortOneThatEndsInAnEmptyCell` is expected to fail.
+
+What is expected to fail [cannot be told apart](../joined-speed-files.md).

@@ -31,3 +31,5 @@ there the first line is bad only if the next is narrower, or if there is none. A
 **Cost.** A file that used a huge speed to mean "as fast as can be" is refused. So is a true row that has decimals in
 its speed, a whole rate over 1,000 and a bare number as its comment. In a probe file with no header whose further columns hold
 a time and two numbers, the first row waits for the second line, and is refused if it is the only one.
+
+What is expected to fail [cannot be told apart](../joined-speed-files.md).

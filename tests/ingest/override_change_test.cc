@@ -187,14 +187,41 @@ TEST_F(Overrides, ARowThatRunsOnIsNotLostForSharingItsNodes) {
     EXPECT_THAT(refusal(speed_file("65,66,30,8" + second)), HasSubstr("is a line end missing?")) << second;
 }
 
-TEST(SpeedFile, ARowThatRunsOnIsNotLostUnderAHeader) {
+// Their nodes are 5001, 5002 and 5003.
+map::Map two_roads() {
   test::NetworkBuilder builder;
   const auto junction = [&](int n) {
     return builder.add_junction(Coordinate::from_degrees(10 + n / 1000.0, 0), 5000 + n);
   };
   const JunctionId middle = junction(2);
   for (const int end : {1, 3}) builder.add_road(middle, junction(end));
-  const map::Map map = test::make_map(std::move(builder).finish());
+  return test::make_map(std::move(builder).finish());
+}
+
+TEST(SpeedFile, NoRowIsLostAfterOneThatHasAllItsFilesColumns) {
+  const map::Map map = two_roads();
+  const std::vector<std::pair<std::string, std::vector<std::string>>> endings{
+      {"", {""}},
+      {",rate", {",", ",8", ",8.5"}},
+      {",rate,comment", {",,", ",8,rain", ",8,rain.", ",8,as ", ",8,7", R"(,8,"a, b")"}},
+      {",rate,source,day", {",,,", ",8,loop,2027-01-09", ",8,7,-"}}};
+  for (const auto& [columns, rests] : endings) {
+    for (const std::string& header : {std::string{}, "from,to,kmh" + columns + "\n"}) {
+      for (const std::string& rest : rests) {
+        for (const char* speed : {"0", "30", "30.5", "NaN"}) {
+          const std::string first = fmt::format("{}5001,5002,{}{}", header, speed, rest);
+          for (const std::string& second : {"5002,5003,0" + rest, "5003,5002,5.5" + rest}) {
+            EXPECT_TRUE(read_speed_file(map, fmt::format("{}\n{}", first, second))) << first;
+            EXPECT_FALSE(read_speed_file(map, first + second)) << first << second;
+          }
+        }
+      }
+    }
+  }
+}
+
+TEST(SpeedFile, ARowThatRunsOnIsNotLostUnderAHeader) {
+  const map::Map map = two_roads();
   const auto is_taken = [&](const std::string& file) {
     return read_speed_file(map, file, {Profile::kCar}, {Profile::kCar}).has_value();
   };
