@@ -17,6 +17,7 @@ std::string pack_with(std::string_view magic, std::span<const uint8_t> bytes, co
   const size_t size = compress(blob.data() + magic.size(), blob.size() - magic.size(), bytes.data(), bytes.size());
   KESTREL_CHECK(!ZSTD_isError(size));
   blob.resize(magic.size() + size);
+  blob.shrink_to_fit();
   return blob;
 }
 
