@@ -267,6 +267,7 @@ TEST_P(SeatStory, OldMembersThatDiedBeforeTheyHandedOverNeedAnOperatorToo) {
   world.run_for(20s);
   Machine& member = *cluster.members[0];
   EXPECT_THAT(ServiceCluster::named_as_lost(member), ElementsAre(ingest[0]->url(), ingest[1]->url(), ingest[2]->url()));
+  test::expect_known_bug("service-old-members-hold-up-snapshots", is_fresh_within(query[0], 3 * kSeat));
   ServiceCluster::forget_voters(member);
   EXPECT_TRUE(moves_on(query[0]));
 }
