@@ -110,6 +110,7 @@ pb::Overview LiveMap::overview() const {
   *overview.mutable_downtown() = to_place(atlas_->downtown());
   for (const RegionId region : atlas_->regions()) *overview.add_regions() = to_place(atlas_->downtown(region));
   overview.set_map(map_.id());
+  overview.set_profile(std::string{name_of(map_.profiles().front())});
   overview.set_node_url(options_.node_url);
   overview.set_demo(!options_.simulator_url.empty());
   return overview;

@@ -4,19 +4,12 @@
 /* global document, map */
 import assert from 'node:assert/strict';
 
-import {chromium} from 'playwright-core';
+import {openPage, PATIENCE_MS} from './browser.js';
 
 const [executablePath, url, token, secret, roadName, nodePid] = process.argv.slice(2);
 const CENTRE = [10, 45];
-// Only ends a test that hangs. Nothing here measures speed.
-const PATIENCE_MS = 300_000;
-// The last lets WebGL run without a graphics card.
-const args = ['--disable-quic', '--disable-background-networking', '--disable-component-update', '--disable-sync',
-  '--no-first-run', '--enable-unsafe-swiftshader'];
 
-const browser = await chromium.launch({executablePath, args, timeout: PATIENCE_MS});
-const page = await browser.newPage({viewport: {width: 1100, height: 600}, hasTouch: true});
-page.setDefaultTimeout(PATIENCE_MS);
+const {browser, page} = await openPage(executablePath);
 const faults = [];
 page.on('pageerror', (error) => faults.push(error.message));
 page.on('request', (request) => new URL(request.url()).origin === url || faults.push(`fetched ${request.url()}`));

@@ -69,6 +69,8 @@ class OrdinaryCluster(ClusterTest):
 
 
 class DemoCluster(unittest.TestCase):
+    profile = "car"
+
     @classmethod
     def setUpClass(cls):
         folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
@@ -76,7 +78,7 @@ class DemoCluster(unittest.TestCase):
         (folder / "token").write_text(TOKEN)
         (folder / "secret").write_text(SECRET)
         town, data, port = folder / "town.map", folder / "cluster", free_ports()
-        succeed("map", "build", folder / "town.osm", "--out", town)
+        succeed("map", "build", folder / "town.osm", "--out", town, "--profiles", cls.profile)
         cls.url, cls.simulator = f"http://127.0.0.1:{port}", f"http://127.0.0.1:{port + 9}"
 
         up = command("up", "--map", town, "--data", data, "--query", 1, "--port", port, "--allow-origin", "*")
@@ -87,11 +89,16 @@ class DemoCluster(unittest.TestCase):
         nodes = json.loads((data / "cluster.json").read_text())["nodes"]
         (cls.pid,) = [node["pid"] for node in nodes if node["url"] == cls.url]
         simulate = command("simulate", "--map", town, "--url", cls.url, "--token-file", folder / "secret")
-        simulate += ["--drivers", "4000", "--listen", cls.simulator]
+        simulate += ["--drivers", "4000", "--listen", cls.simulator, "--profile", cls.profile]
         cls.addClassCleanup(stop, subprocess.Popen(simulate, stdin=subprocess.DEVNULL))
         wait_for(
             "the simulator", lambda: status_of(cls.url, ORDER, CLEAR, {"Authorization": f"Bearer {SECRET}"}) == 200
         )
+
+    def browse(self, script, *arguments):
+        browser = shutil.which("chromium")
+        self.assertTrue(browser, "chromium is not on the PATH")
+        subprocess.run(["node", Path(__file__).with_name(script), browser, self.url, TOKEN, *arguments], check=True)
 
 
 class Demo(DemoCluster):
@@ -110,10 +117,14 @@ class Demo(DemoCluster):
 
 class Page(DemoCluster):
     def test_in_a_browser(self):
-        browser = shutil.which("chromium")
-        self.assertTrue(browser, "chromium is not on the PATH")
-        script = Path(__file__).with_name("live_map_browser.js")
-        subprocess.run(["node", script, browser, self.url, TOKEN, SECRET, ROAD_NAME, str(self.pid)], check=True)
+        self.browse("live_map_browser.js", SECRET, ROAD_NAME, str(self.pid))
+
+
+class PageWithoutCars(DemoCluster):
+    profile = "motorbike"
+
+    def test_clicks_are_answered(self):
+        self.browse("live_map_profile.js")
 
 
 if __name__ == "__main__":

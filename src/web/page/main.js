@@ -5,7 +5,7 @@ import {demoTools} from './demo_tools.js';
 import {byId, isPhone, messageOf, onChoice, show} from './dom.js';
 import {MapView} from './map_view.js';
 import {matchTool} from './match_tool.js';
-import {onMetricChange} from './metric.js';
+import {onMetricChange, useProfile} from './metric.js';
 import {Question} from './question.js';
 import {routeTool} from './route_tool.js';
 
@@ -75,6 +75,7 @@ async function start() {
   // On a phone the open panel would leave no room for the map.
   byId('cluster').toggleAttribute('open', !isPhone());
   const overview = await call('Overview');
+  useProfile(overview.profile);
   const view = new MapView(overview);
   await view.ready;
   const question = new Question(view);

@@ -1,5 +1,12 @@
-// When the trips on show start, and which roads they keep off.
+// Who makes the trips on show, when they start, and which roads they keep off.
 import {byId} from './dom.js';
+
+let profile = 'car';
+
+/** @param {string} drawn */
+export function useProfile(drawn) {
+  profile = drawn;
+}
 
 const isHalfTyped = () => /** @type {HTMLInputElement} */ (byId('metric').querySelector('input')).validity.badInput;
 
@@ -9,7 +16,11 @@ export function chosenMetric() {
   const form = new FormData(/** @type {HTMLFormElement} */ (byId('metric')));
   const depart = String(form.get('depart'));
   const avoid = form.getAll('avoid');
-  return {...(avoid.length > 0 && {avoid}), ...(depart !== '' && {departUnixMs: new Date(depart).getTime()})};
+  return {
+    ...(profile !== 'car' && {profile}),
+    ...(avoid.length > 0 && {avoid}),
+    ...(depart !== '' && {departUnixMs: new Date(depart).getTime()}),
+  };
 }
 
 /** @param {() => void} changed */

@@ -59,6 +59,7 @@ interface Replies {
   Overview: {
     map: string;
     nodeUrl: string;
+    profile: string;
     southWest: Place;
     northEast: Place;
     downtown: Place;
