@@ -55,14 +55,20 @@ bool needs_own_sign(const Tags& tags) {
                          : !tags.vehicle().has_motor && has_motorway_rules(tags);
 }
 
+bool is_lane(std::string_view value) { return is_one_of(value, {"lane", "track", "share_busway"}); }
+
 // Whether the tags name other traffic as its users, so that the vehicle needs a tag that opens it.
 bool is_meant_for_others(const Tags& tags) {
   if (is_ferry(tags)) {
-    if (!tags.vehicle().has_motor || tags.vehicle().access_named(tags.get("motorcar")) == Access::kYes) return false;
+    const auto for_cars = tags.vehicle().access_named(tags.get("motorcar"));
+    if (!tags.vehicle().has_motor || for_cars == Access::kYes) return false;
+    if (for_cars == Access::kNo) return true;
     const std::string_view kind = tags.get("ferry");
     return path_named(kind, tags.vehicle()) != nullptr || is_one_of(kind, {"footway", "steps", "bridleway"}) ||
            (is_one_of(kind, {"", "yes"}) && (tags.says_yes("foot") || tags.says_yes("bicycle")));
   }
+  const auto has_lane = [&](std::string_view key) { return is_lane(tags.get(key)); };
+  if (!tags.vehicle().has_motor && std::ranges::any_of(tags.vehicle().contraflow_keys, has_lane)) return false;
   return is_one_of(tags.get("service"), {"bus", "busway"}) ||
          (tags.get("highway") == "service" && tags.first_of({"bus", "psv"}) == "designated");
 }
@@ -114,8 +120,7 @@ bool has_room_beside_lanes(const Tags& tags, size_t direction) {
   const bool is_against = goes_against(tags.get("oneway"), direction);
   const auto has_lane = [&](std::string_view key) {
     if (tags.get(key).starts_with("opposite")) return is_against;
-    return is_one_of(tags.get(key), {"lane", "track", "share_busway"}) &&
-           !goes_against(tags.get(key, ":oneway"), direction);
+    return is_lane(tags.get(key)) && !goes_against(tags.get(key, ":oneway"), direction);
   };
   return std::ranges::any_of(tags.vehicle().contraflow_keys, has_lane) ||
          (is_against && !tags.vehicle().has_motor && tags.get("oneway:", tags.keys().own.front()) == "no");

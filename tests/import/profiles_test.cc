@@ -72,6 +72,9 @@ TEST(Profiles, EachHasItsOwnRoads) {
                                          {"lanes=2,lanes:bus=2", "...w"},
                                          {"maxwidth=1.2", "..mb"},
                                          {"lanes=2,lanes:bus=2,cycleway=lane", "...b"},
+                                         {"highway=service,bus=designated,cycleway=share_busway", "...b"},
+                                         {"route=ferry,motorcar=no", "...b"},
+                                         {"route=ferry,motorcar=no,motorcycle=yes", "..mb"},
                                          {"route=ferry,foot=yes,motorcar=yes", "ctmb"},
                                          {"route=ferry,foot=yes,motorcar=yes,motorcycle=no", "ct.b"},
                                          {"route=ferry,foot=yes", "...b"}}) {
