@@ -28,6 +28,10 @@ int bearing_at(const map::Map& map, SegmentId segment, uint16_t offset) {
   return static_cast<int>(std::lround(map::pose_at(map, {segment, offset}).heading)) % 360;
 }
 
+double bend_between(const map::Map& map, SegmentId from, SegmentId onto) {
+  return std::remainder(bearing_at(map, onto, 0) - bearing_at(map, from, map::Position::kEnd), 360.0);
+}
+
 map::Signs signs_of(const map::Map& map, const Drive& drive) { return map.signs(map.segment(drive.segment).road); }
 std::string_view name_of(const map::Map& map, const Drive& drive) { return signs_of(map, drive).name; }
 std::string_view destinations_of(const map::Map& map, const Drive& drive) {
@@ -53,10 +57,6 @@ std::vector<SegmentId> choices_after(const map::Map& map, SegmentId from) {
   return choices;
 }
 
-bool is_walked(const map::Map& map, SegmentId id) {
-  return map.profile_of(id) == Profile::kBicycle && map.segment(id).free_flow.kmh() <= map::kPushingSpeed.kmh();
-}
-
 // The time tells whether such hours hold under the answer's weights, so every node says the same whatever its clock.
 bool is_walked_for_now(const map::Map& map, const Drive& drive) {
   constexpr double kRounding = 1.1;
@@ -67,14 +67,14 @@ bool is_walked_for_now(const map::Map& map, const Drive& drive) {
 std::string_view mode_on(const map::Map& map, const Drive& drive) {
   if (map.segment(drive.segment).road_class == map::RoadClass::kFerry) return "ferry";
   if (map.profile_of(drive.segment) != Profile::kBicycle) return "driving";
-  return is_walked(map, drive.segment) || is_walked_for_now(map, drive) ? "pushing bike" : "cycling";
+  return map.is_walked(drive.segment) || is_walked_for_now(map, drive) ? "pushing bike" : "cycling";
 }
 
 // Counts the exits of the roundabout that leg[first] enters, up to the one taken. A way that can only be walked, such
 // as an entrance, counts only if it is taken.
 int roundabout_exit(const map::Map& map, const Leg& leg, size_t first) {
   const auto is_round = [&](SegmentId id) { return map.segment(id).has(Segment::kRoundabout); };
-  const auto is_exit = [&](SegmentId id) { return !is_round(id) && !is_walked(map, id); };
+  const auto is_exit = [&](SegmentId id) { return !is_round(id) && !map.is_walked(id); };
   int exit = 0;
   for (size_t at = first; at < leg.size() && is_round(leg[at].segment); ++at) {
     const bool leaves = at + 1 < leg.size() && !is_round(leg[at + 1].segment);
@@ -83,14 +83,57 @@ int roundabout_exit(const map::Map& map, const Leg& leg, size_t first) {
   return std::max(exit, 1);
 }
 
+// What a driver needs in order to join a fast road, or to take the right one of several.
+std::optional<Maneuver> choice_onto(const map::Map& map, const Drive& last, const Drive& next) {
+  const Segment& from = map.segment(last.segment);
+  const Segment& onto = map.segment(next.segment);
+  const auto bend = [&](SegmentId id) { return bend_between(map, last.segment, id); };
+  const double degrees = bend(next.segment);
+  const std::string_view modifier = modifier_for(degrees);
+  const bool gentle = std::abs(degrees) < kTurnDegrees;
+  const std::string_view name = name_of(map, next);
+  std::vector<SegmentId> others = choices_after(map, last.segment);
+  std::erase_if(others, [&](SegmentId id) { return map.original_of(id) == map.original_of(next.segment); });
+
+  const auto is_fast = [](const Segment& segment) { return segment.road_class <= map::RoadClass::kTrunk; };
+  const auto is_joined = [&](SegmentId id) { return is_fast(map.segment(id)) && !map.segment(id).has(Segment::kLink); };
+  if (from.has(Segment::kLink) && is_joined(next.segment)) {
+    const bool flows = gentle || onto.road_class == map::RoadClass::kMotorway;
+    if (!flows || std::ranges::any_of(others, is_joined)) return Maneuver{"turn", modifier};
+    // A ramp from the right bends to the right as it joins, and the driver then moves left.
+    return Maneuver{"merge",
+                    (degrees == 0 ? !map.drives_on_left(next.segment) : degrees > 0) ? "slight left" : "slight right"};
+  }
+  if (others.empty()) return std::nullopt;
+
+  const SegmentId rival = std::ranges::min(others, {}, [&](SegmentId id) { return std::abs(bend(id)); });
+  const auto has_branch = [&](double least, double most) {
+    return std::ranges::any_of(others, [&](SegmentId id) { return bend(id) > least && bend(id) < most; });
+  };
+  const bool is_middle = has_branch(-kTurnDegrees, degrees) && has_branch(degrees, kTurnDegrees);
+  const std::string_view side = is_middle ? "straight" : degrees > bend(rival) ? "slight right" : "slight left";
+  if (onto.has(Segment::kLink) && !from.has(Segment::kLink))
+    return Maneuver{is_fast(from) ? "off ramp" : is_fast(onto) ? "on ramp" : "turn", gentle ? side : modifier};
+  if (!gentle) return Maneuver{name != name_of(map, last) || name.empty() ? "turn" : "continue", modifier};
+  const Segment& other = map.segment(rival);
+  const bool alike = other.road_class <= onto.road_class && other.has(Segment::kLink) == onto.has(Segment::kLink);
+  if (alike && std::abs(bend(rival)) < std::abs(degrees) + kStraightDegrees) return Maneuver{"fork", side};
+
+  // Nothing else tells that a road with no name is not the one that the driver is following.
+  const auto goes_on = [&](SegmentId id) {
+    const Segment& onward = map.segment(id);
+    return (onward.road_class == from.road_class && from.road_class < onto.road_class) ||
+           (!name_of(map, last).empty() && map.signs(onward.road).name == name_of(map, last));
+  };
+  if (!name.empty() || std::ranges::none_of(others, goes_on)) return std::nullopt;
+  return Maneuver{"turn", std::abs(bend(rival)) < kTurnDegrees ? side : modifier};
+}
+
 // What to tell a driver on reaching leg[at], if anything.
 std::optional<Maneuver> maneuver_onto(const map::Map& map, const Leg& leg, size_t at) {
   const Segment& from = map.segment(leg[at - 1].segment);
   const Segment& onto = map.segment(leg[at].segment);
-  const int before = bearing_at(map, leg[at - 1].segment, map::Position::kEnd);
-  const auto bend = [&](SegmentId id) { return std::remainder(bearing_at(map, id, 0) - before, 360.0); };
-  const double degrees = bend(leg[at].segment);
-  const std::string_view modifier = modifier_for(degrees);
+  const std::string_view modifier = modifier_for(bend_between(map, leg[at - 1].segment, leg[at].segment));
   const bool renamed = name_of(map, leg[at - 1]) != name_of(map, leg[at]);
 
   if (onto.has(Segment::kRoundabout) != from.has(Segment::kRoundabout)) {
@@ -105,27 +148,7 @@ std::optional<Maneuver> maneuver_onto(const map::Map& map, const Leg& leg, size_
   }
   if (new_mode && (from.road_class == map::RoadClass::kFerry || onto.road_class == map::RoadClass::kFerry))
     return new_mode;
-  const auto is_fast = [](const Segment& segment) { return segment.road_class <= map::RoadClass::kTrunk; };
-  if (from.has(Segment::kLink) && !onto.has(Segment::kLink) && is_fast(onto)) {
-    // A ramp from the right bends to the right as it joins, and the driver then moves left.
-    return Maneuver{
-        "merge", (degrees == 0 ? !map.drives_on_left(leg[at].segment) : degrees > 0) ? "slight left" : "slight right"};
-  }
-
-  std::vector<SegmentId> others = choices_after(map, leg[at - 1].segment);
-  std::erase_if(others, [&](SegmentId id) { return map.original_of(id) == map.original_of(leg[at].segment); });
-  if (!others.empty()) {
-    const SegmentId rival = std::ranges::min(others, {}, [&](SegmentId id) { return std::abs(bend(id)); });
-    const std::string_view side = degrees > bend(rival) ? "slight right" : "slight left";
-    const bool gentle = std::abs(degrees) < kTurnDegrees;
-    if (onto.has(Segment::kLink) && !from.has(Segment::kLink)) {
-      return Maneuver{is_fast(from) ? "off ramp" : is_fast(onto) ? "on ramp" : "turn", gentle ? side : modifier};
-    }
-    if (!gentle) return Maneuver{renamed || name_of(map, leg[at]).empty() ? "turn" : "continue", modifier};
-    const Segment& other = map.segment(rival);
-    const bool alike = other.road_class <= onto.road_class && other.has(Segment::kLink) == onto.has(Segment::kLink);
-    if (alike && std::abs(bend(rival)) < std::abs(degrees) + kStraightDegrees) return Maneuver{"fork", side};
-  }
+  if (const std::optional<Maneuver> choice = choice_onto(map, leg[at - 1], leg[at])) return choice;
   if (renamed && !name_of(map, leg[at]).empty()) return Maneuver{"new name", modifier};
   return new_mode;
 }

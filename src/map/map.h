@@ -144,6 +144,10 @@ class Map {
   IdRange<SegmentId> segments_of(Profile profile) const { return of(profile).own_segments_; }
   Profile profile_of(RegionId id) const;
   Profile profile_of(SegmentId id) const;
+  // Whether it is a bicycle's, which must be pushed there at all hours.
+  bool is_walked(SegmentId id) const {
+    return segment(id).free_flow.kmh() <= kPushingSpeed.kmh() && profile_of(id) == Profile::kBicycle;
+  }
 
   IdRange<JunctionId> junctions() const { return arrays_.junctions.ids(); }
   Coordinate junction(JunctionId id) const { return arrays_.junctions[id]; }

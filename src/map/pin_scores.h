@@ -89,7 +89,9 @@ class PinScores {
   }
 
   // Whether a car on a segment has the pin on its kerb side, or as good as ahead, if the pin is this far to its right.
-  bool is_at_kerb(SegmentId on, float right_m) const {
+  // Either side will do where only one direction can be ridden.
+  bool is_at_kerb(SegmentId on, SegmentId opposite, float right_m) const {
+    if (pin_.rule->version >= 5 && map_.is_walked(on) != map_.is_walked(opposite)) return true;
     return (map_.drives_on_left(on) ? -right_m : right_m) > -kCentreLineM;
   }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <initializer_list>
 
 namespace kestrel::map {
 
@@ -26,13 +27,17 @@ struct SnapRule {
   // shorter than this count as one.
   float junction_m = 0;
   // Of placing as a whole. A snapshot's answers keep to the version that it was published under.
-  uint32_t version = 4;
+  uint32_t version = 5;
 };
 
 inline constexpr SnapRule kSnapRule{
     .moving = {.ferry_m = 100, .tunnel_m = 5},
     .standing = {.ferry_m = 500, .motorway_m = 100, .expressway_m = 100, .bridge_m = 20, .tunnel_m = 100},
     .junction_m = 6};
+
+// With `curb`, takes a one-way street that a bicycle can be walked back on for a two-way one.
+inline constexpr SnapRule kFourthSnapRule{
+    .moving = kSnapRule.moving, .standing = kSnapRule.standing, .junction_m = kSnapRule.junction_m, .version = 4};
 
 // Takes a car off a main road that leaves the map, and knows no shut-in roads.
 inline constexpr SnapRule kThirdSnapRule{
@@ -47,7 +52,10 @@ inline constexpr SnapRule kFirstSnapRule{
     .moving = {.tunnel_m = 5}, .standing = {.ferry_m = 15, .motorway_m = 15, .tunnel_m = 40}, .version = 1};
 
 constexpr const SnapRule& snap_rule_of(uint32_t version) {
-  return version == 1 ? kFirstSnapRule : version == 2 ? kSecondSnapRule : version == 3 ? kThirdSnapRule : kSnapRule;
+  for (const SnapRule* rule : {&kFirstSnapRule, &kSecondSnapRule, &kThirdSnapRule, &kFourthSnapRule}) {
+    if (rule->version == version) return *rule;
+  }
+  return kSnapRule;
 }
 
 // Junctions count as one with a pin's only if short roads lead to them from it in less than this.

@@ -69,8 +69,10 @@ class Snapper {
     bool backward = backward_score <= score + kBothWaysM;
     if (pin_.curb && forward && backward) {
       const float right_m = scores_.right_m(step, piece.start());
-      forward = scores_.is_at_kerb(WayWord::segment(piece.word(kForwardRow)), right_m);
-      backward = scores_.is_at_kerb(WayWord::segment(piece.word(kBackwardRow)), -right_m);
+      const SegmentId there = WayWord::segment(piece.word(kForwardRow));
+      const SegmentId back = WayWord::segment(piece.word(kBackwardRow));
+      forward = scores_.is_at_kerb(there, back, right_m);
+      backward = scores_.is_at_kerb(back, there, -right_m);
     }
     if (is_at_inner_end(piece)) [[unlikely]]
       piece.share = share_beyond_cut(map_, pin_, scores_, NearPiece{piece});

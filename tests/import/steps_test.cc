@@ -59,6 +59,40 @@ TEST(Steps, ASlipRoadOffAStreetIsTold) {
   EXPECT_THAT(words_along(osm, "ABE"), ElementsAre("turn slight right|||"));
 }
 
+TEST(Steps, ALinkThatEndsOnATwoWayTrunkRoadIsATurn) {
+  DrawnOsm osm{{"A   B   C", "D   E"}};
+  osm.way("ABC", "highway=trunk,name=Main");
+  for (const char* link : {"DB", "EB"}) osm.way(link, "highway=trunk_link,oneway=yes");
+  EXPECT_THAT(words_along(osm, "EBC"), ElementsAre("turn right|Main||"));
+  EXPECT_THAT(words_along(osm, "EBA"), ElementsAre("turn left|Main||"));
+  EXPECT_THAT(words_along(osm, "DBC"), ElementsAre("turn slight right|Main||"));
+}
+
+TEST(Steps, LeavingARoadThatGoesOnIsToldThoughTheNextHasNoName) {
+  for (const auto& [first, onward, taken] :
+       {std::array{"highway=primary", "highway=primary", "highway=residential"},
+        {"highway=primary,name=Main", "highway=secondary,name=Main", "highway=primary"}}) {
+    DrawnOsm osm{{"        D", "A   B   C"}};
+    const bool bends = std::string_view{taken} == "highway=primary";
+    osm.way("AB", first).way(bends ? "BC" : "BD", onward).way(bends ? "BD" : "BC", taken);
+    EXPECT_THAT(words_along(osm, bends ? "ABD" : "ABC"),
+                ElementsAre(bends ? "turn slight left|||" : "turn slight right|||"));
+  }
+}
+
+TEST(Steps, CrossingAMainRoadIsNotTold) {
+  DrawnOsm osm{{"  D", "A B C", "  E"}};
+  EXPECT_THAT(words_along(osm.way("ABC").way("DBE", "highway=primary,name=Main"), "ABC"), ElementsAre());
+}
+
+TEST(Steps, EachBranchOfAForkHasItsOwnWords) {
+  DrawnOsm osm{{"          C", "A B       D", "          E"}};
+  osm.way("AB").way("BC").way("BD").way("BE");
+  EXPECT_THAT(words_along(osm, "ABC"), ElementsAre("fork slight left|||"));
+  EXPECT_THAT(words_along(osm, "ABD"), ElementsAre("fork straight|||"));
+  EXPECT_THAT(words_along(osm, "ABE"), ElementsAre("fork slight right|||"));
+}
+
 TEST(Steps, ACyclistIsToldWhereToWalkAndWhereToRideAgain) {
   DrawnOsm osm{{"A B C D"}};
   osm.way("AB", "name=Long").way("BC", "name=Long,oneway=-1").way("CD", "name=Long");
