@@ -11,7 +11,8 @@ try {
   await page.fill('#token', token);
   await page.keyboard.press('Enter');
   await page.evaluate(async () => void (await import('/web/main.js')));
-  for (const [tool, call, clicks] of [['Match', /Matrix/, [550]], ['Area', /Isochrone/, [550]], ['Route', /Route/, [550, 600]]]) {
+  const tools = [['Match', /Matrix/, [550]], ['Area', /Isochrone/, [550]], ['Route', /Route/, [550, 600]]];
+  for (const [tool, call, clicks] of tools) {
     await page.locator('label', {hasText: tool}).click();
     const reply = page.waitForResponse((response) => call.test(response.url()) && response.status() <= 400);
     for (const x of clicks) await page.mouse.click(x, 300);
