@@ -16,4 +16,11 @@ Status: fixed for the disk, and open for memory. Found by a tester (a model).
 With a week and 2.5 M drivers, the traffic nodes went from 5.3 GB to 15.3 GB in a switch, 8.9 GB after it, and 22.4 GB in a roll-back that followed at once.
 Before [the fixes for stalls](size-switch-stalls-under-large-fleet.md), the peaks were 16.5 and 23.9 GB. No test shows it, as it needs the large map.
 
-**Tried.** Trimming the heap every 5 s while a node has regions of two maps gave 15.7 and 24.1 GB, on busier cores. So the memory seems to be in use. No heap profile was made.
+**Tried.** Trimming the heap every 5 s while a node has regions of two maps gave 15.7 and 24.1 GB, on busier cores. So the memory seems to be in use.
+
+**A heap profile** of one traffic node, with 1 M segments and 125,000 drivers, had 1.3 GB at the peak of a roll-back, and about 0.4 GB in calm.
+
+- 230 MB were packed blobs that kept the capacity of their unpacked size. That is fixed (`PackedBytes.TakeNoMoreMemoryThanTheirPackedSize`).
+  In three runs each, in turn, the node's peak in a switch fell from 1,329 to 1,350 MB to 1,155 to 1,199. That of the roll-back stayed at about 1,415 MB, so it is still over three times the usual.
+- About 180 MB were copies for whole checkpoints, which a large fleet does not make.
+- 73 MB were inherited drivers. A new region gets all those of every old region that overlaps it, and passes them on in a roll-back. They have no places to choose them by.
