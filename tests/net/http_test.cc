@@ -340,6 +340,21 @@ TEST_F(CrowdedServer, UnreadAnswersAreCappedAndSoonDropped) {
     ASSERT_LT(BootClock::now(), end);
 }
 
+TEST_F(CrowdedServer, ThePauseSinceItsLastCallDoesNotMakeACallerSlow) {
+  const std::string request = post(std::string(300'000, ' ') + "{}");
+  const std::string most = request.substr(0, request.size() - 2);
+  RawClient& caller = connect();
+  ASSERT_THAT(caller.send(request).read("}"), StartsWith(kOk));
+  std::this_thread::sleep_for(kPacePeriod / 2);
+  const Instant begun = BootClock::now();
+  caller.send(most);
+  connect().send(most);
+  std::this_thread::sleep_for(kPacePeriod * 3 / 4);
+  const std::string status = caller.send("{}").read("\r\n");
+  if (BootClock::now() - begun >= kPacePeriod) GTEST_SKIP() << "The machine has made the caller slow indeed";
+  EXPECT_EQ(status, kOk);
+}
+
 TEST_F(CrowdedServer, AtTheConnectionLimitNodesAndMonitoringGetIn) {
   for (int i = 0; i < 20; ++i) EXPECT_THAT(connect().send(post(kOne)).read(kOne), StartsWith(kOk));
   for (int silent = 0; silent < 400; ++silent) connect();

@@ -144,7 +144,7 @@ void ServerConnection::charge_stranger(size_t read_buffer_bytes) {
 
 void ServerConnection::charge_output() {
   memory_.hold_output(all_output_bytes());
-  if (memory_.holds_output()) watch_pace();
+  watch_pace();
 }
 
 bool ServerConnection::wants_bytes() const {
@@ -209,7 +209,7 @@ void ServerConnection::recognize_caller(const Request& request) {
 
 Result<> ServerConnection::hold_input(size_t bytes, Access access) {
   Result<> held = memory_.hold_input(bytes, access);
-  if (held && memory_.has_share()) watch_pace();
+  watch_pace();
   return held;
 }
 
@@ -354,8 +354,9 @@ void ServerConnection::watch_idleness() {
 
 // Runs for as long as the connection has a share of a budget.
 void ServerConnection::watch_pace() {
-  if (std::exchange(watches_pace_, true)) return;
-  loop().after(kPacePeriod, [this, alive = weak_from_this(), moved_before = moved_bytes()] {
+  if (std::exchange(watches_pace_, memory_.has_share()) == memory_.has_share()) return;
+  if (!watches_pace_) return loop().cancel(pace_timer_);
+  pace_timer_ = loop().after(kPacePeriod, [this, alive = weak_from_this(), moved_before = moved_bytes()] {
     const auto self = alive.lock();
     if (!self || is_closed()) return;
     watches_pace_ = false;
@@ -365,7 +366,7 @@ void ServerConnection::watch_pace() {
       protocol_->refuse_unfinished(
           error_response({Code::kResourceExhausted, "this request is too slow for a node that is short of room", 1s}));
     }
-    if (memory_.has_share()) watch_pace();
+    watch_pace();
   });
 }
 

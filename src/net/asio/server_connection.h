@@ -115,6 +115,7 @@ class ServerConnection final : public Wire {
   // A caller that has come back to a leaving node would do so again, for each call.
   Instant stays_until_;
   TimerId idle_timer_;
+  TimerId pace_timer_;
 };
 
 }  // namespace kestrel::net
