@@ -25,6 +25,9 @@ struct Name {
   size_t rank = SIZE_MAX;
 };
 
+// Log shippers add keys of their own, such as "@timestamp" and "_time".
+bool is_marked(std::string_view key) { return std::isalpha(static_cast<unsigned char>(key.front())) == 0; }
+
 Name name_of(std::string_view key) {
   static const auto& api = *v1::Probe::descriptor();
   for (int field = 0; field < kFieldCount; ++field) {
@@ -42,9 +45,7 @@ Name name_of(std::string_view key) {
   }();
   const auto found = names.find(simplified(key));
   if (found == names.end()) return {};
-  // Log shippers add keys of their own, such as "@timestamp" and "_time".
-  const bool is_marked = std::isalpha(static_cast<unsigned char>(key.front())) == 0;
-  return {found->second.field, found->second.rank + (is_marked ? names.size() : 0)};
+  return {found->second.field, found->second.rank + (is_marked(key) ? names.size() : 0)};
 }
 
 // A stream's objects nearly all have the same keys in the same order, and a name takes long to look up.
@@ -176,11 +177,22 @@ Result<v1::Probe> probe_in_json(std::string_view json, const FieldMap& fields, s
     Json value;
   };
   std::array<Member, kFieldCount> chosen;
+  std::array<Name, kFieldCount> empty;
   thread_local LastKeys keys;
   for (size_t place = 0; const auto [key, value] : object) {
     const Name name = keys.name_at(place++, key);
-    if (name.field == kFieldCount || is_absent(value) || is_pointed_into(key, fields)) continue;
-    if (name.rank <= chosen[name.field].name.rank) chosen[name.field] = {name, key, value};
+    if (name.field == kFieldCount || is_pointed_into(key, fields)) continue;
+    if (is_absent(value)) {
+      empty[name.field].rank = std::min(empty[name.field].rank, name.rank);
+    } else if (name.rank <= chosen[name.field].name.rank) {
+      chosen[name.field] = {name, key, value};
+    }
+  }
+  for (size_t field = 0; field < kFieldCount; ++field) {
+    const Member& member = chosen[field];
+    const bool stands_in = !member.key.empty() && empty[field].rank < member.name.rank;
+    if (stands_in && (is_marked(member.key) || (ignored != nullptr && std::ranges::count(*ignored, member.key) > 0)))
+      chosen[field] = {};
   }
   for (size_t field = 0; field < kFieldCount; ++field) {
     if (fields[field].empty()) continue;

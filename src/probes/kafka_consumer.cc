@@ -20,12 +20,15 @@ constexpr int kOffsetBits = 48;
 constexpr int kLagTimeoutMs = 2000;
 
 // A new group loses nothing, and a killed member's partitions wait 10 s for the next and not 45. librdkafka stops
-// fetching for a second once its queue is full, so the queue must hold more than a second of work.
+// fetching for a second once its queue is full, so the queue must hold more than a second of work. New partitions are
+// found within 10 s and not five minutes, which would by itself make what is known of them expire in 30 s.
 constexpr std::array kDefaults{"auto.offset.reset=earliest",
                                "auto.commit.interval.ms=1000",
                                "session.timeout.ms=10000",
                                "queued.min.messages=1000000",
                                "queued.max.messages.kbytes=131072",
+                               "topic.metadata.refresh.interval.ms=10000",
+                               "metadata.max.age.ms=900000",
                                "client.id=kestrel",
                                "log_level=4"};
 constexpr std::array<std::string_view, 2> kFixed{"enable.auto.commit=true", "enable.auto.offset.store=false"};
@@ -172,6 +175,8 @@ KafkaConsumer::KafkaConsumer(const Options& options, Duration patience)
 KafkaConsumer::~KafkaConsumer() {
   message_.reset();
   rd_kafka_consumer_close(kafka_.get());
+  // librdkafka 2.0 aborts as it destroys a sticky member that has had no partition.
+  if (marked_.empty()) rd_kafka_set_log_level(kafka_.release(), 0);
 }
 
 std::optional<KafkaConsumer::Message> KafkaConsumer::next(Duration patience) {
@@ -198,6 +203,15 @@ void KafkaConsumer::mark_stored(std::span<const Place> places) {
     rd_kafka_topic_partition_list_add(offsets.get(), topic_.c_str(), partition)->offset = offset + 1;
   // This fails for a partition that has gone to another member, which then reads these messages again.
   rd_kafka_offsets_store(kafka_.get(), offsets.get());
+  // librdkafka's timer commits no offset below the last commit, which is past the end of a log that has lost its tail.
+  const auto maybe_lower = own(rd_kafka_topic_partition_list_new(0));
+  for (const rd_kafka_topic_partition_t& one : std::span{offsets->elems, last.size()}) {
+    if (one.err) continue;
+    int64_t& marked = marked_.try_emplace(one.partition, INT64_MAX).first->second;
+    if (std::exchange(marked, one.offset) >= one.offset)
+      rd_kafka_topic_partition_list_add(maybe_lower.get(), one.topic, one.partition)->offset = one.offset;
+  }
+  if (maybe_lower->cnt > 0) rd_kafka_commit(kafka_.get(), maybe_lower.get(), 1);
 }
 
 Result<int64_t> KafkaConsumer::lag() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -53,6 +54,8 @@ class KafkaConsumer {
  private:
   std::string topic_;
   bool skips_history_ = false;
+  // By partition: the offset that `mark_stored` has last stored.
+  std::map<int32_t, int64_t> marked_;
   std::unique_ptr<rd_kafka_s, void (*)(rd_kafka_s*)> kafka_;
   std::unique_ptr<rd_kafka_message_s, void (*)(rd_kafka_message_s*)> message_;
 };

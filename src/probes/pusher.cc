@@ -155,14 +155,16 @@ Result<v1::PushProbesResponse> Pusher::send_patiently(const Batch& batch) {
 }
 
 void Pusher::report_in_order(const Batch& batch, const v1::PushProbesResponse& reply) {
-  const bool has_bad = batch.unreadable > 0 || reply.rejected_size() > 0 || reply.ignored() > 0;
-  unreported_[batch.number - reported_] = Outcome{surely_stored(*batch.request, reply, batch.lines),
-                                                  batch.unwanted_lines, has_bad, batch.unreadable + reply.ignored()};
+  unreported_[batch.number - reported_] =
+      Outcome{surely_stored(*batch.request, reply, batch.lines), batch.unwanted_lines, batch.unreadable,
+              reply.ignored(), reply.rejected_size()};
   for (; !unreported_.empty() && unreported_.front(); unreported_.pop_front(), ++reported_) {
-    auto& [lines, unwanted, had_bad, unusable] = *unreported_.front();
-    is_in_doubt_ = lines.empty() && (is_in_doubt_ || had_bad);
+    auto& [lines, unwanted, unreadable, unknown, rejected] = *unreported_.front();
+    is_in_doubt_ = lines.empty() && (is_in_doubt_ || unreadable + unknown + rejected > 0);
     const bool was_held = excess_ > kHarmlessExcess;
-    excess_ = std::max<int64_t>(excess_ + unusable - std::ssize(lines) - std::ssize(unwanted), 0);
+    const int64_t made_up = std::min(rejected, unreadable_excess_ + unreadable);
+    excess_ = std::max<int64_t>(excess_ + unreadable + unknown - made_up - std::ssize(lines) - std::ssize(unwanted), 0);
+    unreadable_excess_ = std::min(unreadable_excess_ + unreadable - made_up, excess_);
     if (excess_ > kHarmlessExcess) {
       if (!was_held && options_.on_stored)
         spdlog::warn("most probes are unreadable or of an unknown vehicle, so nothing is committed until that ends");

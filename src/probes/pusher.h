@@ -84,9 +84,9 @@ class Pusher {
   struct Outcome {
     std::vector<size_t> stored;
     std::vector<size_t> unwanted;
-    bool has_bad = false;
-    // Unreadable, or of an unknown vehicle.
-    int64_t unusable = 0;
+    int64_t unreadable = 0;
+    int64_t of_unknown_vehicles = 0;
+    int64_t rejected = 0;
   };
 
   bool is_full() const;
@@ -115,8 +115,10 @@ class Pusher {
   uint64_t reported_ = 0;
   // Nothing has been stored since a bad probe, so the settings may be wrong.
   bool is_in_doubt_ = false;
-  // By how many the unusable probes have lately outnumbered the stored and the unwanted.
+  // By how many unreadable probes and unknown vehicles have lately outnumbered the stored and the unwanted.
   int64_t excess_ = 0;
+  // The unreadable ones' part of that. A rejected probe was readable, and so makes up for one of these.
+  int64_t unreadable_excess_ = 0;
   bool is_finishing_ = false;
   Totals totals_;
   std::optional<Error> failure_;

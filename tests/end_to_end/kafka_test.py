@@ -11,6 +11,7 @@ from pathlib import Path
 
 from confluent_kafka import Consumer, Producer, TopicPartition
 from harness import PATIENCE_S, ClusterTest, command, get, run, wait_for
+from kafka_broker import Broker
 
 PARTITIONS = 4
 NESTED = ["--field", "driver=car.id", "--field", "lon=at.0", "--field", "lat=at.1"]
@@ -125,6 +126,38 @@ class Kafka(ClusterTest):
         self.consume("--kafka-option", "auto.offset.reset=latest")
         wait_for("its partitions", lambda: set(self.lags()) - {None})
         self.assertEqual(self.committed(), 8)
+
+    def own_broker(self):
+        broker = self.enterContext(Broker())
+        self.addCleanup(broker.shutdown)
+        self.brokers = "%s:%d" % broker.server_address
+        return broker
+
+    def broker_with_commit(self):
+        broker = self.own_broker()
+        fix = {"car": {"id": 1}, "time": int(time.time()), "at": [self.middles[0]["lon"], self.middles[0]["lat"]]}
+        broker.logs[0] = [json.dumps(fix).encode()] * 20
+        self.consume()
+        wait_for("a commit", lambda: broker.committed.get(0) == 20)
+        return broker
+
+    def test_the_commit_goes_back_with_a_log_that_has_lost_its_tail(self):
+        broker = self.broker_with_commit()
+        del broker.logs[0][5:]
+        wait_for("the commit to go back", lambda: broker.committed[0] == 5)
+
+    def test_a_new_partition_is_soon_read(self):
+        broker = self.broker_with_commit()
+        broker.logs.append(broker.logs[0][:3])
+        wait_for("its commit", lambda: broker.committed.get(1) == 3)
+
+    def test_a_sticky_member_stops_cleanly_in_its_first_rebalance(self):
+        broker = self.own_broker()
+        broker.keeps_rebalancing = True
+        consumer = self.consume("--kafka-option", "partition.assignment.strategy=cooperative-sticky")
+        wait_for("it to join", lambda: broker.generation)
+        consumer.terminate()
+        self.assertEqual(consumer.wait(PATIENCE_S), 0)
 
     def test_a_message_too_large_for_a_call_is_skipped(self):
         huge = {"car": {"id": "x" * (17 << 20)}, "time": int(time.time()), "at": [1, 2]}

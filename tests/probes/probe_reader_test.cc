@@ -237,6 +237,16 @@ TEST(ProbeReader, TakesTheFixsTimeBeforeAShippersAndNamesTheOther) {
   }
 }
 
+TEST(ProbeReader, LetsNoShippersOrIgnoredKeyStandInForAnEmptyOne) {
+  for (const char* json : {R"({"driver":"a","lon":1,"lat":2,"timestamp":null,"@timestamp":1800000900})",
+                           R"({"device":"Pixel 7","driver_id":"","lon":1,"lat":2,"time":1800000000})"}) {
+    std::vector<std::string> ignored_before{"device"};
+    const Result<v1::Probe> probe = probe_in_json(json, {}, &ignored_before);
+    ASSERT_FALSE(probe) << json;
+    EXPECT_TRUE(probe.error().message.ends_with("is missing or empty"));
+  }
+}
+
 TEST(ProbeReader, NamesAKeyBesideAPath) {
   const std::string entry = "driver=vehicle.id";
   std::vector<std::string> ignored;

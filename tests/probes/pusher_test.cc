@@ -141,6 +141,22 @@ TEST(Pusher, ARunOfGoodProbesMakesUpOnlyForAsManyUnusableOnes) {
   EXPECT_TRUE(stored_of(labels).empty());
 }
 
+TEST(Pusher, AFewUnreadableProbesAmongRejectedOnesHoldNothingUp) {
+  const auto send = [](const v1::PushProbesRequest& request, Duration) {
+    if (request.probes(0).driver() == "live") return store(request);
+    Result<v1::PushProbesResponse> reply;
+    reply->add_rejected()->set_reason("too old");
+    return reply;
+  };
+  std::vector<size_t> stored;
+  const auto note = [&](std::span<const size_t> lines) { stored.assign(lines.begin(), lines.end()); };
+  Pusher pusher{send, [](size_t, std::string_view) {}, {.batch_probes = 1, .on_stored = note}};
+  for (int bad = 0; bad < 20; ++bad) pusher.add_unreadable();
+  for (size_t line = 21; line <= 100; ++line) pusher.add(probe_of(line < 100 ? "old" : "live"), line);
+  EXPECT_TRUE(pusher.finish());
+  EXPECT_EQ(stored, std::vector<size_t>{100});
+}
+
 TEST(Pusher, UnwantedProbesAreNotUnusable) {
   std::vector<std::string> labels(1000, "bus");
   std::fill_n(labels.begin(), 60, "x");
