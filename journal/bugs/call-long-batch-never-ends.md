@@ -14,4 +14,6 @@ Keeping a snapshot while pieces ask for it needs no new method, but was not buil
 
 **Cost.** A new method between nodes, which those of 0.9.0 refuse. A node may keep older costs, without labels, for as many segments as it may hold: up to about a quarter of its memory.
 
-**Left.** So a node that is over half full keeps only the oldest claimed snapshot. Long calls under later ones start again meanwhile, and may time out.
+**Shared cells.** At first each claimed snapshot counted whole, so a node that was over half full kept only the oldest, however little had changed. Each now counts for the cells that it does not share. The test is `Shelf.AFullOneKeepsEveryClaimedSnapshotWhileFewCellsChange`.
+
+**What cannot be mended.** If most cells change with each snapshot, such a node still keeps only the oldest. Long calls under later ones start again meanwhile, and may time out. They cannot use the oldest, as answers would go back. A further copy does not fit: of 400 bytes a segment, up to 200 are in use, 100 are for the oldest, and the map's pages need the rest. That leaves waiting, as in any overload.

@@ -22,6 +22,22 @@ uint64_t held_segments(const Staged& staged) {
   return segments;
 }
 
+// Snapshots share the costs of the cells in which nothing has changed. So this is the share of its held segments that
+// takes memory beside `other`.
+uint64_t segments_beyond(const Staged& staged, const Staged& other) {
+  if (&staged.costs.top->layout() != &other.costs.top->layout()) return held_segments(staged);
+  uint64_t all = 0;
+  uint64_t own = 0;
+  for (const RegionId region : staged.regions()) {
+    const overlay::RegionCosts& costs = *staged.costs.regions[region];
+    all += costs.bytes();
+    const bool may_share = other.holds(region) && &other.costs.regions[region]->layout() == &costs.layout();
+    own += may_share ? costs.bytes_beyond(*other.costs.regions[region]) : costs.bytes();
+  }
+  own += staged.costs.top->bytes_beyond(*other.costs.top);
+  return own >= all ? held_segments(staged) : held_segments(staged) * own / all;
+}
+
 StagedPtr without_labels(Staged staged) {
   staged.costs.labels.clear();
   return std::make_shared<const Staged>(std::move(staged));
@@ -50,13 +66,17 @@ void Shelf::keep_only(std::span<const SnapshotId> ids, Instant now) {
   const std::scoped_lock lock{mutex_};
   std::erase_if(claimed_until_, [now](const auto& claim) { return claim.second <= now; });
   uint64_t claimed_segments = 0;
+  const Staged* last_claimed = nullptr;
   for (const StagedPtr& one : staged_) {
     if (one == answering || std::ranges::count(ids, one->id()) > 0) {
       kept.push_back(one);
     } else if (claimed_until_.contains(one->id())) {
-      const bool is_oldest = claimed_segments == 0;
-      claimed_segments += held_segments(*one);
-      if (is_oldest || claimed_segments <= max_segments_) kept.push_back(without_labels(*one));
+      const Staged* const beside = last_claimed != nullptr ? last_claimed : answering.get();
+      const uint64_t segments = beside != nullptr ? segments_beyond(*one, *beside) : held_segments(*one);
+      if (last_claimed != nullptr && claimed_segments + segments > max_segments_) continue;
+      claimed_segments += segments;
+      last_claimed = one.get();
+      kept.push_back(without_labels(*one));
     }
   }
   staged_.swap(kept);

@@ -65,7 +65,7 @@ using StagedPtr = std::shared_ptr<const Staged>;
 // Keeps the snapshot in service and those to come, usually two in all. Every method may be called from any thread.
 class Shelf {
  public:
-  // The snapshots that are kept only for claims have no more segments in all than the node may hold.
+  // The snapshots that are kept only for claims have costs of their own for no more segments than the node may hold.
   explicit Shelf(uint64_t max_segments = 0) : max_segments_(max_segments) {}
 
   // Adds a snapshot, or replaces one with the same id and other regions.
