@@ -8,6 +8,6 @@ Status: fixed. Found by a tester (a model) in the fix of [rec-too-wide-departure
 
 **Fix.** Below level 2 it fails the batch at once, and asks for no retry.
 
-**Test.** Only the tester's case, as it needs two releases and a map that is split between nodes.
+**Test.** `Engine.ADepartureThatCanNeverFitAsksForNoRetryOfItsBatch`.
 
 **Cost.** Until the upgrade ends, one such call still fails its batch.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "map/paging/impatience.h"
+
 namespace kestrel::closures {
 namespace {
 
@@ -32,6 +34,17 @@ OpenRoads::OpenRoads(const map::Map& map, map::Predecessors& predecessors, const
   for (const TurnKey turn : barred.shut) marks_[turn.to] |= kEndsShutTurn;
 }
 
+std::span<const map::Turn> OpenRoads::turns_from(SegmentId id) const {
+  for (const map::Turn& turn : map_.turns(id)) map::await_roads(map_, turn.to);
+  return map_.turns(id);
+}
+
+std::span<const SegmentId> OpenRoads::ways_into(SegmentId id) {
+  const std::span<const SegmentId> before = predecessors_.of(id);
+  for (const SegmentId from : before) map::await_roads(map_, from);
+  return before;
+}
+
 bool OpenRoads::is_ruled_out(TurnKey turn) {
   return has(turn.to, kEndsRuledTurn) && std::ranges::binary_search(barred_.ruled_out, turn);
 }
@@ -44,9 +57,9 @@ bool OpenRoads::is_shut(TurnKey turn) {
 Turns OpenRoads::turns(SegmentId id, Way way) {
   Turns found;
   if (way == Way::kOut) {
-    for (const map::Turn& turn : map_.turns(id)) found.push_back({turn.to, id});
+    for (const map::Turn& turn : turns_from(id)) found.push_back({turn.to, id});
   } else {
-    for (const SegmentId from : predecessors_.of(id)) found.push_back({id, from});
+    for (const SegmentId from : ways_into(id)) found.push_back({id, from});
   }
   return found;
 }
@@ -62,10 +75,10 @@ Turns OpenRoads::last_resorts(SegmentId id, Way way) {
   const bool is_model = map::model_of(map_, id) == id;
   if (way == Way::kOut) {
     if (!is_model) return found;
-    for (const map::Turn& turn : map_.turns(id)) found.push_back({map::model_of(map_, turn.to), id});
+    for (const map::Turn& turn : turns_from(id)) found.push_back({map::model_of(map_, turn.to), id});
   } else if (is_model) {
     for (const SegmentId onto : IdRange<SegmentId>{id, map::zone_copies_of(map_, id).last}) {
-      for (const SegmentId from : predecessors_.of(onto)) {
+      for (const SegmentId from : ways_into(onto)) {
         if (map::model_of(map_, from) != from) continue;
         found.push_back({id, from});
         for (const SegmentId copy : map::zone_copies_of(map_, from)) found.push_back({id, copy});
@@ -88,7 +101,7 @@ map::Reach::Steps OpenRoads::steps(Turns (OpenRoads::*turns_of)(SegmentId, Way),
 }
 
 bool OpenRoads::is_last_resort(TurnKey turn) {
-  const bool is_own = std::ranges::count(map_.turns(turn.from), turn.to, &map::Turn::to) > 0;
+  const bool is_own = std::ranges::count(turns_from(turn.from), turn.to, &map::Turn::to) > 0;
   if (is_closed(turn.to) || (is_own && !is_ruled_out(turn))) return false;
   const auto is_banned_to_all = [&](TurnKey like) {
     return is_ruled_out(like) && !std::ranges::binary_search(barred_.liftable, like);
@@ -99,7 +112,7 @@ bool OpenRoads::is_last_resort(TurnKey turn) {
 
 Turns OpenRoads::alike(SegmentId from, SegmentId to) const {
   Turns found;
-  for (const map::Turn& turn : map_.turns(from)) {
+  for (const map::Turn& turn : turns_from(from)) {
     if (map::model_of(map_, turn.to) == map::model_of(map_, to)) found.push_back({turn.to, from});
   }
   return found;

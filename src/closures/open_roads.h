@@ -73,6 +73,9 @@ class OpenRoads {
     runs_read_[id.value / kRunSegments] = true;
     return (marks_[id] & mark) != 0;
   }
+  // Searches come to further segments only through these two, which await their roads.
+  std::span<const map::Turn> turns_from(SegmentId id) const;
+  std::span<const SegmentId> ways_into(SegmentId id);
   bool is_last_resort(map::TurnKey turn);
   // The map's turns from a segment onto the model of `to`, or onto that one's copies.
   Turns alike(SegmentId from, SegmentId to) const;

@@ -3,6 +3,8 @@
 #include <numeric>
 #include <set>
 
+#include "map/paging/impatience.h"
+
 namespace kestrel::map {
 
 std::span<const SegmentId> Predecessors::of(SegmentId id) {
@@ -17,6 +19,7 @@ Predecessors::Index Predecessors::index_of(RegionId region) const {
   const IdRange<SegmentId> segments = map_.region(region).segments;
   const auto for_each_turn = [&](auto visit) {
     const auto visit_from = [&](SegmentId from) {
+      await_roads(map_, from);
       for (const Turn& turn : map_.turns(from)) {
         if (segments.contains(turn.to)) visit(from, segments.index_of(turn.to));
       }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <unordered_set>
 
+#include "map/paging/impatience.h"
 #include "map/spare_turns.h"
 
 namespace kestrel::map {
@@ -40,6 +41,7 @@ InForce with_needless_gates_banned(const Map& map, InForce in_force, std::span<c
   SegmentTable<bool> is_closed{map};
   for (const SegmentId id : closed) is_closed[id] = true;
   const auto open_steps = [&](SegmentId from, std::vector<SegmentId>& next) {
+    await_roads(map, from);
     for (uint32_t turn = arrays.first_turn[from.value]; turn < arrays.first_turn[from.value + 1]; ++turn) {
       const SegmentId to = arrays.turns[turn].to;
       if (!std::ranges::binary_search(in_force.shut_turns, turn) &&
@@ -51,6 +53,7 @@ InForce with_needless_gates_banned(const Map& map, InForce in_force, std::span<c
   std::vector<uint32_t> needless;
   std::ranges::copy_if(in_force.gate_turns, std::back_inserter(needless), [&](uint32_t turn) {
     const SegmentId to = arrays.turns[turn].to;
+    await_roads(map, to);
     return !std::ranges::binary_search(in_force.banned_turns, turn) &&
            has_way_round(start_of_turn(map, turn), to, model_of(map, to), open_steps, level);
   });

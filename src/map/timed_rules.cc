@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/text.h"
+#include "map/paging/impatience.h"
 #include "map/schedule.h"
 
 namespace kestrel::map {
@@ -14,7 +15,9 @@ std::array<Coordinate, 4> corners_of_rules(const Map& map) {
   Coordinate least{INT32_MAX, INT32_MAX};
   Coordinate most{INT32_MIN, INT32_MIN};
   for (const TimedRule& rule : map.arrays().timed_rules) {
-    const Coordinate place = map.points(map.segment(rule.segment).road).front();
+    const RoadId road = awaited(map, map.segment(rule.segment)).road;
+    await_bytes(map, std::as_bytes(std::span{&map.road(road), 2}));
+    const Coordinate place = awaited(map, map.points(road).front());
     least = {std::min(least.x, place.x), std::min(least.y, place.y)};
     most = {std::max(most.x, place.x), std::max(most.y, place.y)};
   }
@@ -106,7 +109,8 @@ void slow_to_walking(std::span<const SegmentId> walked, IdRange<SegmentId> range
 
 SegmentId start_of_turn(const Map& map, uint32_t turn) {
   const std::span<const uint32_t> first_turn = map.arrays().first_turn;
-  return SegmentId(std::ranges::upper_bound(first_turn, turn) - first_turn.begin() - 1);
+  const auto read = [&map](const uint32_t& first) { return awaited(map, first); };
+  return SegmentId(std::ranges::upper_bound(first_turn, turn, {}, read) - first_turn.begin() - 1);
 }
 
 InForce rules_in_force(const Map& map, int64_t unix_ms, int minutes) {
@@ -119,6 +123,7 @@ InForce rules_in_force(const Map& map, int64_t unix_ms, int minutes) {
       if (judge.says_shut(rule)) in_force.walked.push_back(rule.segment);
       continue;
     }
+    await_roads(map, rule.segment);
     const uint32_t turn = map.arrays().first_turn[rule.segment.value] + rule.turn;
     if (judge.is_in_force(rule)) {
       in_force.banned_turns.push_back(turn);

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "closures/random_country.h"
+#include "map/paging/impatience.h"
+#include "support/map_in_parts.h"
 
 namespace kestrel::test {
 namespace {
@@ -20,6 +22,38 @@ TEST(Surveys, ThatRegionsAndMetricsShareGiveThePlansThatEachGetsAlone) {
       for (const closures::Barred& barred : metrics)
         ASSERT_EQ(plan_barriers(shared, region, barred).barriers, plan_barriers(map, region, barred).barriers) << seed;
     }
+  }
+}
+
+TEST(Surveys, OfAMapInPartsAwaitEveryRoadThatTheyRead) {
+  map::RoadNetwork network = grid_network(10, 3000, 300);
+  network.schedules = {"+00:00-24:00", map::TimedRule::kNoWayRound};
+  for (uint32_t id = 5000; id < network.segments.size(); id += 30'000)
+    network.timed_rules.push_back({.segment = SegmentId{id}, .turn = 0, .when = 0, .unless = 1});
+  const map::Map whole = make_map(network, {.region_segments = 20'000});
+  std::vector<SegmentId> closed;
+  for (const SegmentId id : whole.segments()) {
+    if (Random{1, id.value}.chance(0.1)) closed.push_back(id);
+  }
+  const auto barriers_of = [&](const map::Map& map, RegionId region) {
+    const map::InForce rules = map::rules_in_force(map, 1'800'000'000'000);
+    EXPECT_FALSE(rules.gate_turns.empty());
+    return plan_barriers(map, region, closures::barred_by(map, closed, rules)).barriers;
+  };
+  const map::Impatience impatience;
+  for (const RegionId region : whole.regions()) {
+    const map::Map parts = in_parts(whole);
+    parts.pager()->load(parts, region);
+    std::optional<map::Barriers> planned;
+    while (!planned) {
+      try {
+        planned = barriers_of(parts, region);
+      } catch (const map::MissingRoads&) {
+        continue;  // The machine is crowded.
+      }
+    }
+    EXPECT_EQ(planned, barriers_of(whole, region));
+    EXPECT_EQ(parts.pager()->file().status().faults, 0);
   }
 }
 

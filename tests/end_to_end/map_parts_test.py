@@ -11,7 +11,6 @@ import unittest
 from pathlib import Path
 
 from harness import command, free_ports, get, post, succeed, wait_for
-from known_bug import expect_known_bug
 from local_cluster import PORTS_OF_NODE, LocalCluster
 
 
@@ -245,7 +244,7 @@ class LaterClosures(PartsCluster):
         for start, end in zip(self.places, shut[1:] + shut[:1]):
             trip = {"sources": [start], "targets": [end], "departUnixMs": closes}
             wait_for("the closure", lambda: "moved" in self.answer("Matrix", trip))  # noqa: B023
-        expect_known_bug("parts-customizer-reads-unasked", self.total("kestrel_map_waits_total") == waits)
+        self.assertEqual(self.total("kestrel_map_waits_total"), waits)
 
 
 if __name__ == "__main__":

@@ -7,10 +7,12 @@
 #include "client/methods.h"
 #include "map/geometry.h"
 #include "net/echo_server.h"
+#include "overlay/border_floor.h"
 #include "overlay/labels.h"
 #include "query/metrics/metric_keeper.h"
 #include "query/region_work.h"
 #include "snapshot/format.h"
+#include "support/map_in_parts.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
 #include "support/temp_dir.h"
@@ -175,26 +177,113 @@ std::string without_snapshot(Result<Response> answer) {
   return answer->ShortDebugString();
 }
 
-TEST(Engine, RefusesLargeCallsThatHaveNoRoomToWait) {
-  const map::Map map = test::make_map(test::grid_network(4, 4, 500, Coordinate::from_degrees(10, 45)));
-  Staged staged = stage(map, 7, [](SegmentId) { return map::Speed::from_kmh(36); });
-  std::const_pointer_cast<snapshot::Snapshot>(staged.snapshot)->manifest.set_version(snapshot::manifest_version(1));
-  for (const RegionId region : map.regions()) {
-    const size_t segments = map.region(region).segments.size();
-    staged.speeds.add(std::make_shared<const snapshot::RegionSpeeds>(
-        snapshot::RegionSpeeds{std::vector(segments, map::Speed::from_kmh(36)), std::vector<map::Wait>(segments)}));
+// A node on its own that customizes metrics.
+struct MetricNode {
+  MetricNode(
+      const map::Map& map, FeatureLevel level, uint64_t budget_bytes,
+      const Holds& holds = [](RegionId) { return true; })
+      : keeper(shelf, views, feed, {.budget_bytes = budget_bytes}) {
+    auto snapshot = std::make_shared<snapshot::Snapshot>();
+    snapshot->manifest.set_id(7);
+    snapshot->manifest.set_version(snapshot::manifest_version(level));
+    Staged staged{snapshot};
+    overlay::Borders borders;
+    for (const RegionId region : map.regions()) {
+      const size_t segments = map.region(region).segments.size();
+      const snapshot::RegionSpeeds live{std::vector(segments, map::Speed::from_kmh(36)),
+                                        std::vector<map::Wait>(segments)};
+      staged.speeds.add(std::make_shared<const snapshot::RegionSpeeds>(live));
+      const auto costs =
+          holds(region) ? customize(std::make_shared<const overlay::RegionLayout>(map, region), std::span{live.speeds})
+                        : nullptr;
+      staged.costs.regions.add(costs);
+      borders.add(std::make_shared<const overlay::BorderCosts>(costs ? border_costs(*costs)
+                                                                     : overlay::border_floor(map, region)));
+      snapshot->freshness.add({BootClock::now(), BootClock::now()});
+      snapshot->manifest.add_seals();
+    }
+    snapshot->index_places();
+    staged.costs.top = customize(std::make_shared<const overlay::TopLayout>(map), borders);
+    shelf.put(std::make_shared<const Staged>(std::move(staged)));
+    shelf.set_in_service(7);
+    ingest.start(no_methods);
   }
+  ~MetricNode() {
+    thread.stop();
+    ingest.stop();
+  }
+
+  template <typename Response>
+  Result<Response> ask(const auto& request) {
+    const auto answer = std::make_shared<std::promise<Result<Response>>>();
+    thread.run([&] {
+      Done<Response> done{[answer](auto got) { answer->set_value(std::move(got)); }};
+      const Instant deadline = BootClock::now() + net::kPatience;
+      if constexpr (std::is_same_v<decltype(request), const pb::ShareRequest&>) {
+        engine.answer_share(request, shelf.newest(), deadline, std::move(done));
+      } else {
+        engine.answer(request, BatchTerms{{0, {}, deadline}}, std::move(done));
+      }
+    });
+    return answer->get_future().get();
+  }
+
   Shelf shelf;
-  shelf.put(std::make_shared<const Staged>(std::move(staged)));
-  shelf.set_in_service(7);
   const cluster::ViewSource views;
   net::LoopThread thread{"calls"};
   net::Router no_methods;
   net::Server ingest{{}};
-  ingest.start(no_methods);
   const snapshot::Feed feed{thread.loop(), {.source_urls = {ingest.url()}}};
-  MetricKeeper keeper{shelf, views, feed, {.budget_bytes = 1 << 30}};
+  MetricKeeper keeper;
   Engine engine{thread.loop(), shelf, views, 10min, &keeper};
+};
+
+TEST(Engine, ADepartureThatCanNeverFitAsksForNoRetryOfItsBatch) {
+  const test::Town town{"A-B-C-D-E-F-G-H-I-J-K-L", {.build = {.region_segments = 6, .leaf_junctions = 2}}};
+  pb::ShareRequest share;
+  v1::MatrixRequest& trip = *share.mutable_batch()->add_calls()->mutable_matrix();
+  *trip.add_sources() = point_at(town.place('A'));
+  *trip.add_targets() = point_at(town.place('L'));
+  trip.set_depart_unix_ms(unix_now_ms() + to_ms(24h));
+
+  // The share's sender would take such a result for an overload, as it is from a node of 0.9.0.
+  MetricNode in_upgrade{town.map(), 1, 1};
+  for (const auto& answer :
+       {in_upgrade.ask<v1::BatchResponse>(share), in_upgrade.ask<v1::BatchResponse>(share.batch())}) {
+    ASSERT_THAT(answer, FailsWith(Code::kResourceExhausted, "split it"));
+    EXPECT_EQ(answer.error().retry_after, 0s);
+  }
+  MetricNode upgraded{town.map(), 2, 1};
+  EXPECT_THAT(value_or_fail(upgraded.ask<v1::BatchResponse>(share)).results(0).error().message(),
+              testing::HasSubstr("split it"));
+}
+
+TEST(Engine, AMetricWhoseRoadsDoNotComeHoldsUpNoOther) {
+  const auto is_cut_off = std::make_shared<std::atomic<bool>>(false);
+  const map::Map map =
+      test::in_parts(test::make_map(test::grid_network(10, 3000, 300), {.region_segments = 30'000}), is_cut_off);
+  const RegionId near{0};
+  map.pager()->load(map, near);
+  MetricNode node{map, 2, 1 << 30, [&](RegionId region) { return region == near; }};
+  const auto provide = [&](const MetricId& metric) {
+    const auto view = std::make_shared<std::promise<Result<StagedPtr>>>();
+    node.keeper.provide(node.shelf.newest(), metric, {near}, BootClock::now() + 3 * net::kPatience,
+                        [view](Result<StagedPtr> got) { view->set_value(std::move(got)); });
+    return view->get_future();
+  };
+  *is_cut_off = true;
+  auto with_far_roads = provide(*MetricId::parse("no-toll"));
+  auto with_nothing_barred = provide(*MetricId::parse("2027-01-09T08:00Z"));
+  EXPECT_EQ(with_nothing_barred.wait_for(net::kPatience), std::future_status::ready);
+  EXPECT_EQ(with_far_roads.wait_for(0s), std::future_status::timeout);
+  *is_cut_off = false;
+  EXPECT_TRUE(with_nothing_barred.get());
+  EXPECT_TRUE(with_far_roads.get());
+  EXPECT_EQ(map.pager()->file().status().faults, 0);
+}
+
+TEST(Engine, RefusesLargeCallsThatHaveNoRoomToWait) {
+  MetricNode node{test::make_map(test::grid_network(4, 4, 500, Coordinate::from_degrees(10, 45))), 1, 1 << 30};
   const auto matrix = [](int side, Duration until_departure) {
     v1::MatrixRequest request;
     if (until_departure > 0s) request.set_depart_unix_ms(unix_now_ms() + to_ms(until_departure));
@@ -203,12 +292,7 @@ TEST(Engine, RefusesLargeCallsThatHaveNoRoomToWait) {
     return request;
   };
   const auto ask = [&]<typename Response>(const auto& request, const Response& /*kind*/) {
-    const auto answer = std::make_shared<std::promise<Result<Response>>>();
-    thread.run([&] {
-      engine.answer(request, BatchTerms{{0, {}, BootClock::now() + net::kPatience}},
-                    Done<Response>{[answer](auto got) { answer->set_value(std::move(got)); }});
-    });
-    Result<Response> got = answer->get_future().get();
+    Result<Response> got = node.ask<Response>(request);
     EXPECT_TRUE(got || got.error().retry_after > 0s) << got.error().message;
     return got;
   };
@@ -219,7 +303,7 @@ TEST(Engine, RefusesLargeCallsThatHaveNoRoomToWait) {
     return ask(request, v1::BatchResponse{});
   };
 
-  net::ByteBudget::Share others{keeper.unfinished_answers()};
+  net::ByteBudget::Share others{node.keeper.unfinished_answers()};
   others.set(size_t{1} << 30);
   EXPECT_THAT(alone(matrix(100, 24h)), FailsWith(Code::kResourceExhausted, "waiting for slots"));
   EXPECT_THAT(batch({matrix(100, 24h)}), FailsWith(Code::kResourceExhausted, "waiting for slots"));
@@ -230,8 +314,6 @@ TEST(Engine, RefusesLargeCallsThatHaveNoRoomToWait) {
   others.set(0);
   EXPECT_TRUE(alone(matrix(100, 24h)));
   EXPECT_TRUE(batch({matrix(200, 0s), matrix(100, 26h)}));
-  thread.stop();
-  ingest.stop();
 }
 
 // The overlay's own tests compare it with Dijkstra. These show that splitting a call over nodes changes nothing.
@@ -509,6 +591,28 @@ TEST_F(Street, AShelfKeepsTheOldestClaimedSnapshotsThatFitUntilTheirClaimsLapse)
   EXPECT_THAT(kept_at(now + 1s), testing::ElementsAre(2, 3, 5));
   EXPECT_EQ(shelf.choose(0)->id(), 5);
   EXPECT_THAT(kept_at(now + 2s), testing::ElementsAre(5));
+}
+
+TEST(Shelf, AFullOneKeepsEveryClaimedSnapshotWhileFewCellsChange) {
+  const map::Map map = test::make_map(test::grid_network(200, 200), {.region_segments = 200'000});
+  const RegionId region{0};
+  std::vector speeds(map.segments().size(), map::Speed::from_kmh(36));
+  Staged staged = stage(map, 1, [&](SegmentId id) { return speeds[id.value]; });
+  Shelf shelf{map.segments().size()};
+  const Instant now = BootClock::now();
+  for (const SnapshotId id : {1, 2, 3}) {
+    auto snapshot = std::make_shared<snapshot::Snapshot>();
+    snapshot->manifest.set_id(id);
+    staged.snapshot = snapshot;
+    speeds[1000 * id] = map::Speed::from_kmh(5);
+    auto& costs = staged.costs.regions[region];
+    costs = overlay::customize(costs->shared_layout(), speeds, {}, costs);
+    shelf.put(std::make_shared<const Staged>(staged));
+    shelf.set_in_service(id);
+    shelf.claim(id, now + 2s);
+    shelf.keep_only({}, now);
+    EXPECT_EQ(shelf.all().size(), id);
+  }
 }
 
 TEST_F(StreetBatch, AsksAReplicaThatLacksBatchForPieces) {

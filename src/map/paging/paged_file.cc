@@ -6,7 +6,6 @@
 #include <cstring>
 #include <random>
 
-#include "base/clock.h"
 #include "base/hash.h"
 
 namespace kestrel::map {
@@ -92,6 +91,18 @@ bool PagedFile::ask(uint32_t page) {
   if (has(page)) return true;
   if (!pages_[page].is_asked.exchange(true)) sem_post(&urgent_.news);
   return false;
+}
+
+bool PagedFile::await(std::span<const std::byte> bytes, Duration patience) {
+  const size_t start = reinterpret_cast<const char*>(bytes.data()) - start_.get();
+  for (size_t page = start / page_bytes_; page * page_bytes_ < start + bytes.size(); ++page) {
+    if (!pages_[page].is_held && !pages_[page].was_touched) pages_[page].was_touched = true;
+    if (has(page)) continue;
+    for (const Instant since = BootClock::now(); !ask(page); std::this_thread::sleep_for(200us)) {
+      if (BootClock::now() - since > patience) return false;
+    }
+  }
+  return true;
 }
 
 void PagedFile::let_this_thread_wait_again() { touches_only_ask = true; }

@@ -8,9 +8,11 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <thread>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/error.h"
 #include "map/paging/page_faults.h"
 #include "map/paging/page_store.h"
@@ -58,6 +60,8 @@ class PagedFile {
 
   // Returns whether the page is there. If so it stays until the next sweep but one, and if not it is fetched at once.
   bool ask(uint32_t page);
+  // Like touching these bytes of the file, but it returns false once a page has taken longer than `patience`.
+  bool await(std::span<const std::byte> bytes, Duration patience);
   // Has these pages fetched in the background and kept, in place of those that were held before.
   void hold(const std::vector<bool>& pages);
   bool has(uint32_t page) const { return pages_[page].is_present; }

@@ -23,6 +23,8 @@ constexpr Duration kTidyingPeriod = 1s;
 constexpr Duration kSurveysKeptFor = 10s;
 constexpr Duration kRenewalPatience = 3s;
 constexpr Duration kLongestHoldUp = 1s;
+// After a part has had to wait for roads, those that have not go first for so long.
+constexpr Duration kOthersGoFirstFor = 2s;
 // For replicas that have yet to stage a snapshot.
 constexpr Duration kStagingPause = 40ms;
 // Customizing has every thread for at most one part in so many of the time, and otherwise a quarter of them.
@@ -112,6 +114,8 @@ class MetricKeeper::Workshop {
     // That of a wish which has ended is ready.
     std::vector<ComingPart> outcomes;
     bool is_for_call = false;
+    bool lacked_roads = false;
+    bool is_being_made = false;
   };
 
   Need need_of(const Wish& wish) const {
@@ -161,7 +165,8 @@ class MetricKeeper::Workshop {
 
   void drop_unwanted() {
     std::erase_if(waiting_, [this](const auto& one) {
-      const bool is_unwanted = std::ranges::all_of(one.second.outcomes, &ComingPart::ready);
+      const bool is_unwanted =
+          !one.second.is_being_made && std::ranges::all_of(one.second.outcomes, &ComingPart::ready);
       if (is_unwanted) finish(one.first, too_busy());
       return is_unwanted;
     });
@@ -235,7 +240,9 @@ class MetricKeeper::Workshop {
 
   void enqueue(const Wish& wish, const Version& version) {
     std::set<MetricId> metrics{wish.metric};
-    for (const auto& [other, waiting] : waiting_) metrics.insert(std::get<Key>(other).metric);
+    for (const auto& [other, waiting] : waiting_) {
+      if (!waiting.is_being_made) metrics.insert(std::get<Key>(other).metric);
+    }
     if (metrics.size() > kMostWaitingMetrics && need_of(wish) == Need::kOtherCall) return finish(version, too_busy());
     waiting_[version] = {wish.live, {need_of(wish), scope_.now()}, {}};
     if (!std::exchange(is_customizing_, true)) scope_.spawn(work_off_queue());
@@ -256,7 +263,10 @@ class MetricKeeper::Workshop {
     using enum MetricCache::Room;
     Instant had_room = scope_.now();
     while (!waiting_.empty()) {
-      const auto next = std::ranges::min_element(waiting_, {}, [](const auto& one) { return one.second.turn; });
+      const bool others_go_first = scope_.now() < lacked_roads_at_ + kOthersGoFirstFor;
+      const auto next = std::ranges::min_element(waiting_, {}, [&](const auto& one) {
+        return std::pair{others_go_first && one.second.lacked_roads, one.second.turn};
+      });
       const Version version = next->first;
       const Key key = std::get<Key>(version);
       std::shared_ptr<const overlay::RegionCosts> salvage;
@@ -266,8 +276,8 @@ class MetricKeeper::Workshop {
         continue;
       }
       const StagedPtr live = next->second.live;
-      waiting_.erase(next);
       if (room != kNow) {
+        waiting_.erase(next);
         finish(version, too_full());
         continue;
       }
@@ -275,11 +285,25 @@ class MetricKeeper::Workshop {
       order.to_overwrite = std::move(salvage);
       order.surveys = surveys_of(live->costs.map());
       const auto customized = customize(std::move(order));
-      finish(version, co_await customized);
-      if (surveys_ && surveys_->are_large()) surveys_ = nullptr;
+      next->second.is_being_made = true;
+      Result<std::unique_ptr<MetricPart>> part = co_await customized;
+      if (!part || !*part || (surveys_ && surveys_->are_large())) surveys_ = nullptr;
+      if (part && !*part) {
+        put_back(next->second);
+      } else {
+        waiting_.erase(next);
+        finish(version, std::move(part));
+      }
       had_room = scope_.now();
     }
     is_customizing_ = false;
+  }
+
+  void put_back(Waiting& waiting) {
+    waiting.is_being_made = false;
+    waiting.lacked_roads = true;
+    waiting.turn.second = lacked_roads_at_ = scope_.now();
+    drop_unwanted();
   }
 
   std::shared_ptr<closures::Surveys> surveys_of(const map::Map& map) {
@@ -345,6 +369,7 @@ class MetricKeeper::Workshop {
   std::set<MetricId> in_demand_;
   std::shared_ptr<closures::Surveys> surveys_;
   Instant surveyed_at_;
+  Instant lacked_roads_at_;
   // Only the customizer touches these three.
   YieldingArena all_;
   YieldingArena few_;

@@ -2,6 +2,7 @@
 
 #include <tbb/parallel_invoke.h>
 
+#include "map/paging/impatience.h"
 #include "snapshot/barrier_format.h"
 #include "snapshot/metric_recipe.h"
 
@@ -36,6 +37,17 @@ LayoutPtr layout_with(const BarriersPtr& barriers, const overlay::RegionCosts& l
   return std::make_shared<const overlay::RegionLayout>(live.layout(), barriers);
 }
 
+// Returns whether the roads that it needs have come.
+bool try_with_far_roads(const auto& work) {
+  try {
+    const map::Impatience impatience;
+    work();
+    return true;
+  } catch (const map::MissingRoads&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 Result<std::unique_ptr<MetricPart>> customize_part(PartOrder order, const snapshot::BlobSource& blobs) {
@@ -47,15 +59,16 @@ Result<std::unique_ptr<MetricPart>> customize_part(PartOrder order, const snapsh
       order.similar_plan ? *order.similar_plan : closures::PlanKeeper{recipe.map, region});
   Result<snapshot::RegionSpeeds> speeds;
   snapshot::Groundwork groundwork = order.groundwork;
-  Result<> planned;
+  Result<closures::Barred> barred;
+  // This awaits the roads of the timed rules, which bicycles' speeds read too.
+  if (!try_with_far_roads([&] { barred = recipe.barred(region); })) return nullptr;
+  if (!barred) return error_of(barred);
+  const auto update_plan = [&] { plan->update(*barred, closures::Readers::kCurrent, order.surveys.get()); };
+  bool is_planned = false;
   tbb::parallel_invoke([&] { speeds = recipe.speeds(region, *staged.speeds[region], &groundwork); },
-                       [&] {
-                         planned = recipe.barred(region).map([&](const closures::Barred& barred) {
-                           plan->update(barred, closures::Readers::kCurrent, order.surveys.get());
-                         });
-                       });
+                       [&] { is_planned = try_with_far_roads(update_plan); });
   if (!speeds) return error_of(speeds);
-  if (!planned) return error_of(planned);
+  if (!is_planned) return nullptr;
 
   const std::shared_ptr<const overlay::RegionCosts>& live = staged.costs.regions[region];
   const std::shared_ptr<const overlay::RegionCosts> earlier = order.earlier ? order.earlier->costs : nullptr;

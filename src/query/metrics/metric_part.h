@@ -66,7 +66,8 @@ struct PartOrder {
   std::shared_ptr<const overlay::RegionCosts> to_overwrite;
 };
 
-// For a held region. It works in the caller's TBB arena, and fails as `blobs` does.
+// For a held region. It works in the caller's TBB arena, and fails as `blobs` does. It gives null if far roads have not
+// come yet. Unless it gives a part, the order's surveys may be half done, and must not be used again.
 Result<std::unique_ptr<MetricPart>> customize_part(PartOrder order, const snapshot::BlobSource& blobs);
 // For any other, from what its replica has sent.
 Result<std::unique_ptr<MetricPart>> read_part(const PartOrder& order, std::string_view border,
