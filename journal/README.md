@@ -36,6 +36,7 @@ untuned study that came before this code.
 | [A quorum of drivers](quorum-of-drivers.md), [like with like](like-with-like.md), [devices](devices.md) | Ages by five sentences; believing a phone as far as its positions bear it out |
 | [Late jams](late-jams.md) | Why some jams miss the two minutes, and what was tried |
 | [Real trips](real-trips.md), [the drivers' key](driver-key.md) | The judge, the bound on jams, and which rules stay; hashes that outlast a secret |
+| [Encrypting positions](encrypted-checkpoints.md) | Why checkpoints stay in clear |
 | [The learned week](week.md) | Where it lives, and how it was fitted |
 | [Probe backlog](probe-backlog.md), [takeovers under load](takeover-under-load.md), [recovery that never ended](push-collapse.md) | Bursts; taking over a region without overloading the store; retried batches that starved replication |
 | [What a probe costs](probe-costs.md), [checkpoints](checkpoints.md), [the probe log](probe-log.md) | Work that follows the probes; small seals and takeovers; a plain log against RocksDB |

@@ -54,7 +54,7 @@ By these figures a disk of 8 GiB keeps about 11 of the 15 minutes at 60 M segmen
 | Default | Why |
 |---|---|
 | On loopback there is no secret, so the machine's other users can read the last 45 s of probes | With one, a node that joins `kestrel up` and a plain `curl` of probes would both need it. A shared machine should give `--secret-file` |
-| A secret's file may be readable by others | Mounted secrets usually are, and the mode alone does not say who can reach the file. The guides make them under `umask 077` |
+| A secret's file [may be readable by others](bugs/secret-file-readable-by-others.md) | Mounted secrets usually are, and the mode alone does not say who can reach the file. The guides make them under `umask 077` |
 | A command sends its token to an `http://` URL | The user typed that URL, and no node serves one beyond loopback unless its network is trusted |
 | `/live`, `/ready`, etcd's `/health` and the live map's own files need no token | They hold no positions, and load balancers have no token |
 | Exports and `load` records take the user's umask | One is a single snapshot, made to be handed to a checker, and the other holds made-up points |

@@ -10,4 +10,4 @@ Status: fixed. Found by a tester (a model).
 
 **Test.** `MetricCacheTest.OneCallAfterARestIsNoSteadyUse`.
 
-**Limit.** A batch that is repeated every second does use its slots steadily, and they do not all fit. About one such repeat in seven got 429, and each time the retry was answered.
+**Limit.** A batch that is repeated every second does use its slots steadily, and they do not all fit. About one such repeat in seven got 429, and each time the retry was answered. That is no bug: the manual promises `resource_exhausted` once metrics in steady use fill `--metric-memory`. Dropping them instead would let one batch have every other caller's slots made again and again.

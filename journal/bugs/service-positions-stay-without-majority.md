@@ -17,7 +17,7 @@ table whose note is damaged too, or that 0.6.0 or earlier wrote, waits for a pee
 
 That cannot be mended without risking confirmed data. Without the note, a readable manifest or a peer, a file of covered batches cannot be told from one that
 holds the last copy of a batch or an override, as when a power cut has damaged two tables. Deleting it after a minute would keep the limit on positions, and
-could lose what was acknowledged. A second note would only move the case to the loss of both.
+could lose what was acknowledged. A second note would only move the case to the loss of both. [Encrypted probes](../encrypted-checkpoints.md#why-the-condition-cannot-be-met) would be lost with the secret.
 
 Tests: the `test_a_position_leaves_*` and `test_a_peer_says_what_may_go_*` in `ingest_disks_test.py`, and
 `RocksDiskTest.SiftsOutOfAnOldTableOnlyTheFilesThatAreNotNeeded`. The expected failure is

@@ -25,8 +25,8 @@ other the reverse. Only the files outlast a power cut, so they must differ betwe
 then learn where a driver stood, by making up such fixes and seeing which jam ends.
 
 So the choice is between the promise and the verdicts. Aliases, hashes of place and driver, and encryption all either lose that
-difference or keep it. Keeping the spells only in memory would lose it at a power cut. Encryption would hide it from somebody who has
-the files but not the secret, and was not built.
+difference or keep it. Keeping the spells only in memory would lose it at a power cut. Encryption hides it from somebody who has
+the files but not the secret. It [was built](../encrypted-checkpoints.md), and not kept, as losing the secret then lost jams.
 
 **What changed.** A car that is in no jam is forgotten after 30 minutes even while the feed is down. It had been kept all
 night. No release had that. What a seal has since gained for [new owners](traffic-new-owner-changes-verdicts.md) ties no other
