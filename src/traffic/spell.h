@@ -164,6 +164,8 @@ struct AwaitedCar {
   int32_t heard = 0;
   // How long the last car to come out took, or 0.
   int32_t crossing_s = 0;
+  // Whether a car behind it fell silent on the open road at about that time.
+  bool is_cut_off = false;
 };
 
 }  // namespace kestrel::traffic

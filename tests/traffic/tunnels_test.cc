@@ -162,25 +162,50 @@ TEST(Tunnels, AYoungBlockageOutlastsItsFeed) {
   const Speeds speeds = tunnel.queue(1000, 99, 0.0, 300);
   for (int start_s = 0; start_s < 530; start_s += 6) tunnel.drive_through(speeds, start_s, 530);
   ASSERT_GT(tunnel.delays(525, 530).least_s, 100);
-  test::expect_known_bug("ages-lost-feed-clears-blocked-tunnel", tunnel.delays(535, 770).least_s > 100);
+  EXPECT_GT(tunnel.delays(535, 770).least_s, 100);
+  tunnel.take_over();
+  EXPECT_GT(tunnel.delays(775, 1200).least_s, 100);
+  for (int start_s = 1200; start_s < 1500; start_s += 6) tunnel.drive_through(tunnel.free_flow(), start_s);
+  EXPECT_LT(tunnel.delays(1400, 1500).most_s, 30);
+}
+
+TEST(Tunnels, HoweverSoonAfterItHasShownThatFails) {
+  for (int fails_s = 420; fails_s <= 700; fails_s += 40) {
+    Tunnel tunnel{kMain};
+    const Speeds speeds = tunnel.queue(1000, 99, 0.0, 300);
+    for (int start_s = 0; start_s < fails_s; start_s += 6) tunnel.drive_through(speeds, start_s, fails_s);
+    const double shown_s = tunnel.delays(300, fails_s + 100).most_s;
+    EXPECT_GT(tunnel.delays(fails_s + 105, fails_s + 600).least_s, shown_s / 2 - 10) << fails_s;
+  }
 }
 
 // The most delay that a newly slow tunnel gets, over the true one. Its sender stalls while others are heard.
-double overstatement_after_stall(double stalls_s) {
+double overstatement_after_stall(double stalls_s, void (Scene::*change)() = nullptr) {
   Tunnel tunnel{kMain};
   const Speeds speeds = tunnel.queue(810, 380, 2.0, 300);
   for (int start_s = 0; start_s < 700; start_s += 6) tunnel.drive_through(speeds, start_s);
   for (const auto& [second, fix] : std::exchange(tunnel.uploads(), {}))
     tunnel.upload(fix, second < stalls_s ? second : std::max(second, stalls_s + 200));
   tunnel.add_stream({"LBA", 0, {{15}}}, 350, 2);
-  return tunnel.delays(5, 700).most_s / tunnel.true_delay_s(speeds, 300);
+  const double before_s = tunnel.delays(5, 540).most_s;
+  if (change != nullptr) (tunnel.*change)();
+  return std::max(before_s, tunnel.delays(545, 700).most_s) / tunnel.true_delay_s(speeds, 300);
 }
 
 TEST(Tunnels, ASenderThatStallsBlocksNoneThatHasJustSlowed) {
   EXPECT_LT(overstatement_after_stall(kForEverS), 1.3);
-  double worst = 0;
-  for (int stalls_s = 350; stalls_s <= 450; stalls_s += 5) worst = std::max(worst, overstatement_after_stall(stalls_s));
-  test::expect_known_bug("ages-stalled-sender-blocks-slow-tunnel", worst < 1.3);
+  for (int stalls_s = 350; stalls_s <= 450; stalls_s += 5) {
+    EXPECT_LT(overstatement_after_stall(stalls_s), 1.3) << stalls_s;
+    EXPECT_LT(overstatement_after_stall(stalls_s, &Scene::switch_maps), 1.3) << stalls_s;
+  }
+}
+
+TEST(Tunnels, ButABlockageGoesOnGrowingIfDriversKeepAway) {
+  Tunnel tunnel{kMain};
+  const Speeds speeds = tunnel.queue(1000, 99, 0.0, 300);
+  for (int start_s = 0; start_s < 400; start_s += 6) tunnel.drive_through(speeds, start_s);
+  tunnel.add_stream({"LBA", 0, {{15}}}, 400, 2);
+  EXPECT_GT(tunnel.delays(780, 800).least_s, 380);
 }
 
 TEST(Tunnels, ABlockageShowsInHeavyTraffic) {

@@ -304,7 +304,7 @@ std::vector<traffic::HeardTimes::Slots> decode(const google::protobuf::RepeatedP
 
 std::vector<traffic::AwaitedCar> decode(const google::protobuf::RepeatedPtrField<pb::AwaitedCar>& in) {
   std::vector<traffic::AwaitedCar> all;
-  for (const pb::AwaitedCar& car : in) all.push_back({car.index(), -car.heard(), car.crossing_s()});
+  for (const pb::AwaitedCar& car : in) all.push_back({car.index(), -car.heard(), car.crossing_s(), car.is_cut_off()});
   return all;
 }
 
@@ -368,6 +368,7 @@ EvidenceParts encode_evidence(const traffic::Estimate& estimate, std::vector<uin
     out.set_index(car.index);
     out.set_heard(-car.heard);
     out.set_crossing_s(car.crossing_s);
+    out.set_is_cut_off(car.is_cut_off);
   }
   evidence.set_places(encode_places(estimate.places));
   for (const history::Lesson& lesson : estimate.lessons) *evidence.add_lessons() = encode_lesson(lesson);

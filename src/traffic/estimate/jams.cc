@@ -169,6 +169,7 @@ void Jams::add_blocked_tunnels(const Places& places, std::span<const Vanished> s
     jam->heard = std::max(jam->heard, heard);
     const float pace = 1 + delay_s * free_m_s(index) / std::max(corridors_[index].length_m, 0.1F);
     jam->worst_pace = std::max(jam->worst_pace, pace);
+    jam->is_deep = true;
   }
 }
 

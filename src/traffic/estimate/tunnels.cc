@@ -39,7 +39,8 @@ constexpr float kPresumedLeavers = 0.04F;
 // A run that needs cars which have only just fallen silent must be this unlikely. It must also outlast the longest
 // crossing that is too short to be measured.
 constexpr float kMostChanceIfEarly = 1e-6F;
-constexpr float kLeastSpreadIfEarlyS = match::kLongestMoveMs / 1000.F + kSpreadS;
+constexpr float kMissedAfterS = match::kLongestMoveMs / 1000.F;
+constexpr float kLeastSpreadIfEarlyS = kMissedAfterS + kSpreadS;
 // Rare probes take longer to make such a run than any is awaited. Those that were given up count if it is this
 // unlikely, and those who got through were rare too: about one in 80 s at most.
 constexpr float kMostChanceIfRare = 0.0015F;
@@ -48,6 +49,10 @@ constexpr float kMostPassersIfRare = 5.5F;
 constexpr int32_t kUsedS = 1800;
 // A car that has come out tells of the queue behind it for this long.
 constexpr int32_t kJustOutS = 20;
+// A car that falls silent within so much driving of the mouth, and within so long of one that went in, was cut off
+// with it.
+constexpr float kOpenRoadS = 90;
+constexpr int32_t kAtOnceS = 15;
 // A shorter one hides no queue.
 constexpr float kShortestM = 100;
 
@@ -175,7 +180,7 @@ std::vector<AwaitedCar> Tunnels::awaited(std::span<const Vanished> silent) const
   for (const auto& [first, cars] : inside) {
     const std::vector<uint32_t> way = way_through(first);
     const int32_t took_s = crossing_s(first, way.empty() ? first : rests_of(way).back().front());
-    for (const Car& car : cars) all.push_back({first, car.heard - spells_.now(), took_s});
+    for (const Car& car : cars) all.push_back({first, car.heard - spells_.now(), took_s, car.is_cut_off});
   }
   return all;
 }
@@ -184,7 +189,7 @@ std::vector<AwaitedCar> Tunnels::awaited(std::span<const Vanished> silent) const
 void Tunnels::restore(const AwaitedCar& car) {
   const uint32_t first = tunnel_at({segments_[car.index], 0}, 0);
   if (first == Corridors::kEnd) return;
-  inside_[first].push_back({.heard = spells_.now() + car.heard});
+  inside_[first].push_back({.heard = spells_.now() + car.heard, .is_cut_off = car.is_cut_off});
   crossings_[first] = {spells_.now(), car.crossing_s};
   restored_ = spells_.now();
 }
@@ -211,6 +216,15 @@ void Tunnels::add(std::span<const Vanished> cars, Inside& inside) const {
     if (first != Corridors::kEnd)
       inside[first].push_back({car.driver, spells_.now() - static_cast<int32_t>(car.age_s)});
   }
+  if (inside.empty()) return;
+  for (const Vanished& car : cars) note_cut_off(car, inside);
+}
+
+void Tunnels::note_cut_off(const Vanished& behind, Inside& inside) const {
+  const auto found = inside.find(tunnel_at(behind.position, kOpenRoadS));
+  if (found == inside.end() || tunnel_at(behind.position, kApproachS) != Corridors::kEnd) return;
+  const int32_t heard = spells_.now() - static_cast<int32_t>(behind.age_s);
+  for (Car& car : found->second) car.is_cut_off |= std::abs(car.heard - heard) <= kAtOnceS;
 }
 
 void Tunnels::add(const Observations& observations) {
@@ -298,7 +312,10 @@ float Tunnels::lost_s(std::span<const Car> cars, std::span<const uint32_t> way, 
   const float vanishers = static_cast<float>(silent_s.size() - 1) / (most_s - least_s) * Gate::kEarlierS;
   if (passers < kLeastPassersShare * vanishers || leavers > kMostLeaversShare * vanishers) return 0;
   if (chance_of_run(silent_s.size(), leavers, passers) > proof.most_chance) return 0;
-  return std::min(most_s - free_s, is_very_long(free_s) ? kLeastLostCrossings * free_s : kAwaitedS);
+  // Since their sender was missed, they may have come out unheard.
+  const Car last = std::ranges::max(cars, {}, &Car::heard);
+  const float unheard_s = last.is_cut_off ? std::max(static_cast<float>(now - last.heard) - kMissedAfterS, 0.F) : 0;
+  return std::min(most_s - unheard_s - free_s, is_very_long(free_s) ? kLeastLostCrossings * free_s : kAwaitedS);
 }
 
 std::vector<Tunnels::Delay> Tunnels::review(std::span<const Vanished> silent) {

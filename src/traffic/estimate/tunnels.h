@@ -52,6 +52,8 @@ class Tunnels {
     bool is_passed = false;
     // A later car has come out by a turn, so this one got at least that far.
     bool is_past_turn = false;
+    // As in an AwaitedCar. If it is the last to have gone in, its sender may have stalled.
+    bool is_cut_off = false;
   };
 
   // By the tunnel's first segment.
@@ -85,6 +87,7 @@ class Tunnels {
   float spread_s(std::span<const uint32_t> way, uint32_t index) const;
   int32_t oldest_awaited(std::span<const uint32_t> way, uint32_t index) const;
   void add(std::span<const Vanished> cars, Inside& inside) const;
+  void note_cut_off(const Vanished& behind, Inside& inside) const;
   void add(const Gap& gap);
   void add(const FirstFix& fix);
   // What the cars have lost that are overdue from `index` on. 0 unless it is blocked there.
