@@ -67,6 +67,7 @@ std::vector<store::BlobHash> blobs_for_owners(const pb::Seal& seal) {
   blobs.push_back(checkpoint.steps());
   blobs.push_back(checkpoint.private_evidence());
   blobs.push_back(seal.measured());
+  blobs.push_back(seal.lent());
   std::erase_if(blobs, [named = speed_blobs(seal)](store::BlobHash blob) {
     return blob == 0 || std::ranges::count(named, blob) != 0;
   });

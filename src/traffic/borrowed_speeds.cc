@@ -88,15 +88,17 @@ double BorrowedSpeeds::share_of_queues(const Sides& sides, const Estimate& own) 
   return met / weight;
 }
 
-std::vector<bool> BorrowedSpeeds::apply(const Sides& sides, Estimate& estimate) const {
-  std::vector<bool> is_lent(segments_.size());
+std::vector<Lent> BorrowedSpeeds::apply(const Sides& sides, Estimate& estimate) const {
+  std::vector<Lent> lent(segments_.size());
   const bool passes_queues = profile_ == Profile::kMotorbike;
   const double share_passed = passes_queues ? 1 - share_of_queues(sides, estimate) : 0;
   for_each_shared(sides, [&](uint32_t index, CarSpeed cars) {
     const map::Segment& segment = map_.segment(segments_[index]);
     const double trust = own_say(sides, index, estimate.evidence[index], cars);
-    if (trust < 1) estimate.evidence[index] = cars.evidence;
-    is_lent[index] = trust == 0;
+    if (trust < 1) {
+      estimate.evidence[index] = cars.evidence;
+      lent[index] = trust == 0 ? Lent::kAll : Lent::kPart;
+    }
     const double cars_pace = pace_of(segment, cars.speed);
     const double pace =
         std::lerp(cars_pace - share_passed * queue_in(cars_pace), pace_of(segment, estimate.speeds[index]), trust);
@@ -108,9 +110,9 @@ std::vector<bool> BorrowedSpeeds::apply(const Sides& sides, Estimate& estimate) 
     estimate.speeds[index] = estimate.speeds[index - 1];
     estimate.waits[index] = estimate.waits[index - 1];
     estimate.evidence[index] = estimate.evidence[index - 1];
-    is_lent[index] = is_lent[index - 1];
+    lent[index] = lent[index - 1];
   }
-  return is_lent;
+  return lent;
 }
 
 }  // namespace kestrel::traffic

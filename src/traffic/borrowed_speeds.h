@@ -31,6 +31,9 @@ struct CarSpeed {
 // Whose feed lags well behind the other's, in one place.
 enum class Lagging : uint8_t { kNeither, kCars, kOwn };
 
+// How much of a segment's time is the cars'. The numbers are stored.
+enum class Lent : uint8_t { kNone, kPart, kAll };
+
 // Knows which of the cars' segments lie on each of one region's. Immutable. Keeps a copy of the map.
 class BorrowedSpeeds {
  public:
@@ -57,8 +60,7 @@ class BorrowedSpeeds {
   // A taxi takes the cars' time, except where it has a lane of its own. A motorbike takes it until two motorbikes have
   // lately been through. Even so it meets only that share of a queue which motorbikes are seen to meet elsewhere.
   // A side that lags gives way only on the roads that the other has driven, and the region's own jams never do.
-  // Returns whether each segment now has the cars' time alone.
-  std::vector<bool> apply(const Sides& sides, Estimate& estimate) const;
+  std::vector<Lent> apply(const Sides& sides, Estimate& estimate) const;
 
  private:
   // Calls visit(index, speed) for each original of which the cars say something.

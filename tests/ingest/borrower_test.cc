@@ -7,7 +7,6 @@
 #include "snapshot/format.h"
 #include "snapshot/snapshot.h"
 #include "snapshot/vendor_cover.h"
-#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
 
@@ -93,15 +92,16 @@ class Borrowing : public testing::Test {
     return draft;
   }
   // The motorbikes' last seal borrowed from `lent`, after a checkpoint in free flow. The cars' last seal is `latest`.
-  double own_kmh_after_outage(Side lent, Side latest) const {
+  double own_kmh_after_outage(Side lent, Side latest, Side own = {}) const {
     const RegionId region = region_of(kMotorbike);
     Borrower borrower{map_, region};
     Succession next{.map = map_, .from = map_, .gap = Succession::Gap{.loans = {loan_to(borrower, latest)}}};
     next.request.set_region(region.value);
     next.request.set_unix_ms(kNowMs + to_ms(125s));
-    Draft last = borrow(kMotorbike, {}, lent);
+    Draft last = borrow(kMotorbike, own, lent);
     last.is_checkpoint = false;
     Sealer sealer{map_, region};
+    sealer.set_level(level_);
     for (const Draft& draft : {Tracker{map_, region, 1, snapshot::pb::Seal{}}.draft(kNowMs - to_ms(20s)), last}) {
       const Sealed sealed = sealer.seal(draft, {}, next.request.previous());
       *next.request.mutable_previous() = sealed.seal;
@@ -147,8 +147,16 @@ TEST_F(Borrowing, LateMotorbikesKeepTheirJamsAndTheRoadsThatNoCarHasDriven) {
 
 TEST_F(Borrowing, AJamThatEndsJustBeforeAnOutageDoesNotBecomeTheMotorbikesOwn) {
   EXPECT_NEAR(own_kmh_after_outage({4, kJam}, {4, kJam}), kFreeKmh, 1);
-  test::expect_known_bug("ages-outage-keeps-cleared-jam-for-motorbikes",
-                         own_kmh_after_outage({4, kJam}, {kFreeKmh, kThreeCars}) > kFreeKmh / 2);
+  EXPECT_NEAR(own_kmh_after_outage({4, kJam}, {kFreeKmh, kThreeCars}), kFreeKmh, 1);
+  const Side one_motorbike{20, kThreeCars / 3};
+  EXPECT_NEAR(own_kmh_after_outage({4, kJam}, {kFreeKmh, kThreeCars}, one_motorbike), kFreeKmh, 1);
+}
+
+TEST_F(Borrowing, OnlyTheMotorbikesOwnJamIsTheirsAfterAnOutageAtAnyLevel) {
+  for (level_ = 1; level_ <= kOwnFeatureLevel; ++level_) {
+    EXPECT_NEAR(own_kmh_after_outage({}, {}, {4, kJam}), 4, 1) << level_;
+    EXPECT_NEAR(own_kmh_after_outage({4, kJam}, {4, kJam}), kFreeKmh, 1) << level_;
+  }
 }
 
 TEST_F(Borrowing, AStandstillLastsThoughItsVehiclesDateNoPlace) {

@@ -198,9 +198,9 @@ void Borrower::apply(const std::vector<Delivery>& deliveries, Draft& draft) {
   const Lags lags = merge_places(draft.seal);
   merge_vendors(draft);
   drop_old_evidence(lags, draft.estimate);
-  draft.is_lent = twins_->apply({.of_cars = [&](SegmentId car) { return speed_of(car, lags); },
-                                 .lagging = [&](SegmentId own) { return lag_at(lags, own).side; }},
-                                draft.estimate);
+  draft.lent = twins_->apply({.of_cars = [&](SegmentId car) { return speed_of(car, lags); },
+                              .lagging = [&](SegmentId own) { return lag_at(lags, own).side; }},
+                             draft.estimate);
 }
 
 }  // namespace kestrel::ingest

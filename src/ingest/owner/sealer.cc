@@ -8,6 +8,7 @@
 #include "base/memory.h"
 #include "ingest/owner/checkpoint_format.h"
 #include "ingest/owner/evidence_format.h"
+#include "ingest/owner/lent_format.h"
 #include "snapshot/format.h"
 #include "snapshot/layers.h"
 #include "traffic/borrowed_speeds.h"
@@ -51,10 +52,10 @@ void hold_steady(traffic::SteadySpeeds& steady, Draft& draft) {
   // The next owner goes on from all that the probes have said.
   if (draft.is_checkpoint && draft.unborrowed.empty()) draft.unborrowed = replaceable_part(estimate);
   snapshot::RegionSpeeds latest;
-  if (!draft.is_lent.empty()) latest = {estimate.speeds, estimate.waits};
+  if (!draft.lent.empty()) latest = {estimate.speeds, estimate.waits};
   steady.apply(estimate, draft.seal.made_unix_ms());
-  for (size_t index = 0; index < draft.is_lent.size(); ++index) {
-    if (!draft.is_lent[index]) continue;
+  for (size_t index = 0; index < draft.lent.size(); ++index) {
+    if (draft.lent[index] != traffic::Lent::kAll) continue;
     estimate.speeds[index] = latest.speeds[index];
     estimate.waits[index] = latest.waits[index];
   }
@@ -162,6 +163,7 @@ Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const sna
   }
   const bool is_lender = level >= 2 && traffic::is_lender(map_, region_);
   seal.set_measured(is_lender ? add_blob(snapshot::encode_measured(measured, {speeds, waits}), blobs) : 0);
+  seal.set_lent(level >= 2 && !draft.lent.empty() ? add_blob(encode_lent(draft.lent), blobs) : 0);
   std::string jams = jams_over(speed_files_, segments, measured);
   seal.set_jams(jams.empty() ? 0 : add_blob(std::move(jams), blobs));
   seal.set_barriers(keeper_.barriers() ? add_blob(keeper_.blob(), blobs) : 0);

@@ -6,6 +6,7 @@
 
 #include "ingest/owner/checkpoint_format.h"
 #include "ingest/owner/evidence_format.h"
+#include "ingest/owner/lent_format.h"
 #include "snapshot/format.h"
 #include "traffic/carry_over.h"
 
@@ -86,10 +87,20 @@ Draft borrowed_alone(const Succession& start) {
   return draft;
 }
 
-// Such a speed must not become the region's own evidence, which no later car could overrule.
-bool was_borrowed(const Draft& lent, uint32_t index, map::Speed sealed, uint8_t evidence_before) {
-  return !lent.is_lent.empty() && lent.is_lent[index] && evidence_before < traffic::kEvidenceOfTwo &&
-         !is_far_slower(sealed, lent.estimate.speeds[index]);
+// Seals below feature level 2 do not say what they have borrowed, so their speeds are compared with the cars' latest.
+std::vector<traffic::Lent> lent_to_last_seal(const Succession& start, std::span<const map::Speed> sealed,
+                                             std::span<const uint8_t> evidence_before) {
+  const auto recorded = find(start, std::array{start.request.previous().lent()}).and_then([&](const auto& one) {
+    return decode_lent(one[0], sealed.size());
+  });
+  if (recorded) return *recorded;
+  Draft alone = borrowed_alone(start);
+  for (size_t index = 0; index < alone.lent.size(); ++index) {
+    if (evidence_before[index] >= traffic::kEvidenceOfTwo || is_far_slower(sealed[index], alone.estimate.speeds[index]))
+      alone.lent[index] = traffic::Lent::kNone;
+  }
+  alone.lent.resize(sealed.size());
+  return std::move(alone.lent);
 }
 
 traffic::Estimate with_last_seal(const Succession& start, traffic::Estimate estimate) {
@@ -108,11 +119,14 @@ traffic::Estimate with_last_seal(const Succession& start, traffic::Estimate esti
     }
   }
   const auto& [speeds, waits] = sealed->values();
-  const Draft lent = borrowed_alone(start);
+  const std::vector<traffic::Lent> lent = lent_to_last_seal(start, speeds, estimate.evidence);
   estimate.waits.resize(waits.empty() ? estimate.waits.size() : segments.size());
   for (uint32_t index = 0; index < segments.size(); ++index) {
     if (is_set[index] || speeds[index].is_closed()) continue;
-    if (was_borrowed(lent, index, speeds[index], estimate.evidence[index])) continue;
+    // The cars' delay must not become the region's own evidence, which no later car could overrule.
+    const bool eases_own_jam =
+        estimate.evidence[index] == traffic::kJamEvidence && speeds[index].kmh() > estimate.speeds[index].kmh();
+    if (lent[index] != traffic::Lent::kNone && !eases_own_jam) continue;
     if (!waits.empty()) estimate.waits[index] = waits[index];
     if (speeds[index] == checked->values().speeds[index]) continue;
     estimate.evidence[index] = evidence_for(speeds[index], estimate.speeds[index], estimate.evidence[index],
@@ -183,6 +197,7 @@ std::vector<store::BlobHash> Succession::wanted() const {
     if (source.private_evidence() != 0) hashes.push_back(source.private_evidence());
   }
   if (!snapshot::is_blank(request.previous())) add(snapshot::speed_blobs(request.previous()));
+  if (request.previous().lent() != 0) hashes.push_back(request.previous().lent());
   if (const snapshot::pb::Checkpoint& checkpoint = request.previous().checkpoint(); has_own_state(checkpoint)) {
     add(checkpoint.state());
     hashes.push_back(checkpoint.steps());

@@ -10,6 +10,7 @@
 #include "ingest/owner/replay.h"
 #include "snapshot/snapshot.h"
 #include "store/store_client.h"
+#include "traffic/borrowed_speeds.h"
 #include "traffic/region_traffic.h"
 
 namespace kestrel::ingest {
@@ -21,8 +22,8 @@ struct Draft {
   traffic::Estimate estimate;
   // Of a checkpoint with the cars' speeds in it, or some held back: the replaceable_part of the estimate before that.
   std::vector<uint8_t> unborrowed;
-  // Empty, or whether each segment has the cars' time alone.
-  std::vector<bool> is_lent;
+  // Empty, or for each segment.
+  std::vector<traffic::Lent> lent;
   // For snapshot::borrow_vendors.
   std::set<Square> needs_no_loan;
   // Its coverage and times, with no blobs yet.
@@ -78,7 +79,7 @@ class Tracker {
   // Matches one or more successive reads, and returns how many of their fixes were not replayed.
   size_t take(std::span<const store::RegionRead> reads, int64_t unix_ms);
 
-  // The calendar has stepped forward, which must not age the evidence, unless it makes up for an outage.
+  // The calendar has stepped forward, as in RegionTraffic::step_forward.
   void skip_time(int64_t step_ms);
   // It has stepped back, at the latest at `by`. Batches that were stored until then count as that much older.
   void set_back(int64_t step_ms, Instant by);
