@@ -34,3 +34,20 @@ The mark travels with a snapshot's ages and is not stored. Nodes of 0.8.0 drop i
 
 With a node away and a wrong clock, a prompt feed used to keep answers fresh. Now they are degraded until the clock is corrected or the node is back.
 In return no batch is decoded twice, no node calls other machines for their time, and no id or version waits 3 s for a verdict.
+
+## A step forward
+
+When the agreed time steps forward, a jam that was heard just before may be new, or older by the step: clocks that start slow hide an outage, and make fixes that were kept in it look prompt.
+The cluster gets the same input from senders who share the clocks' error, so no rule can tell which.
+
+| Option | Outcome |
+|---|---|
+| The step is no time | [An old jam passes as fresh](bugs/vendor-kept-fixes-defeat-slow-boot-fix.md) |
+| It is time that has passed | [Jams that were just acknowledged are erased](fault-testing.md) |
+| It ages only what is from before a restart | Kept fixes that hold the jam still pass as fresh |
+| It counts in ages, but ends no jam | Chosen. It needs no record of restarts |
+
+Places keep their times, and ordinary speeds fade as after an outage. `Places` lists the steps, and adds to a jam's age those since its newest fix. Where a vendor dates the place, a jam that is then too old goes.
+The part of a step that only brings the calendar back to the last fix does not count. If no place has had an age since a restart, nothing is new, and [the time passes for jams too](bugs/feeds-all-clocks-slow-at-boot-revive-jam.md).
+
+The cost is false marks. After a step of over about four minutes, a jam whose cars are not heard again degrades its place for up to the five minutes that it lasts.

@@ -65,7 +65,6 @@ Two fixes were undone, as what they broke was worse: [salvaged stores that meet]
 
 - Ten runs of the end-to-end tests and the fault runs, and `check-all` with strict timing on idle cores.
 - A simpler rule for mending a week's lost index. Three rounds of testers have each broken the present one.
-- A fix for [ages-upgrade-degrades-batched-feed](bugs/ages-upgrade-degrades-batched-feed.md), which a fix caused. Trusting a large batch for longer ends it, but lets one upload hide a loss for ten minutes.
 - Expected failures for about twenty open bugs, most of which need load or a large map.
 - A run at the real size since the fixes to slow switches, other than of those switches.
 

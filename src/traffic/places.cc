@@ -49,6 +49,24 @@ DriversByTick total_in(std::span<const Square> squares, const BySquare<DriversBy
   return total;
 }
 
+// As UsualFixes were counted.
+int64_t fixes_near(Square square, const BySquare<uint32_t>& counts) {
+  const auto within = [&](int rows) {
+    int64_t fixes = 0;
+    for (const Square near : squares_near(square, 0, rows)) {
+      if (const uint32_t* const found = counts.find(near)) fixes += *found;
+    }
+    return fixes;
+  };
+  return within(1) + (within(kNearbyRows) - within(1)) / UsualFixes::kFainter;
+}
+
+// The jams' clock makes no steps, so its times move with the calendar.
+void shift_jams(int64_t step_s, std::map<Square, int64_t>& jam_heard, Places::Rises& rises) {
+  for (auto& [square, heard] : jam_heard) heard += step_s;
+  for (const auto& [at, rise_s] : std::exchange(rises, {})) rises[at + step_s] = rise_s;
+}
+
 std::optional<uint32_t> drivers_set_at(Square square, const UsualSettings& settings) {
   const UsualSetting* best = nullptr;
   for (const UsualSetting& one : settings) {
@@ -69,6 +87,8 @@ void Places::Memory::merge(const Memory& other) {
     int64_t& heard = jam_heard.try_emplace(square, theirs).first->second;
     heard = std::min(heard, theirs);
   }
+  // All regions have had the same, and each has kept the latest few.
+  if (other.rises.size() > rises.size()) rises = other.rises;
 }
 
 Places::Places(map::Map map, RegionId region, const UsualSettings& settings)
@@ -120,11 +140,13 @@ void Places::restore(const Memory& memory) {
   if (memory == Memory{}) return;
   for (const auto& [key, square] : memory.census) census_[Square{key}] = square;
   jam_heard_ = memory.jam_heard;
+  rises_ = memory.rises;
   for (auto& [square, place] : places_) {
     const auto found = memory.usual.find(square);
     place.settled = found == memory.usual.end() ? UsualDrivers{} : found->second;
     if (memory.arrivals.contains(square)) place.arrivals = memory.arrivals.at(square);
     if (memory.usual_fixes.contains(square)) place.usual_fixes = memory.usual_fixes.at(square);
+    if (doubts_sightings_) place.usual_fixes.last_met = 0;
     awaits_fixes_ |= place.usual_fixes.are_awaited();
   }
   if (doubts_sightings_) {
@@ -142,7 +164,8 @@ void Places::pass_time(int64_t now_unix_ms) {
   if (const int64_t minutes = std::min(now_unix_ms / 60'000 - now() / 60, kOpenMinutes); minutes > 0) {
     file_reports();
     const BySquare<DriversByTick> ticks = open_ticks();
-    fixes_in_minute_.clear();
+    fixes_by_minute_.erase(fixes_by_minute_.begin(),
+                           fixes_by_minute_.lower_bound((now_unix_ms - UsualFixes::kTimelyMs) / 60'000));
     for (auto& [square, place] : places_) {
       if (place.usual_fixes.are_missed(now())) continue;
       int64_t minute = first_open_minute();
@@ -160,11 +183,13 @@ void Places::skip_time(int64_t step_ms) {
   doubts_sightings_ |= step_ms < 0;
   forgotten_until_ += step_s;
   if (newest_) *newest_ += step_s;
-  for (auto& [square, heard] : jam_heard_) heard += step_s;
+  shift_jams(step_s, jam_heard_, rises_);
+  fixes_by_minute_.clear();
   for (auto& [square, place] : places_) {
     if (place.time) *place.time += step_s;
     place.fed += step_s;
     place.arrivals.skip_time(step_s);
+    place.usual_fixes.skip_time(step_s);
     place.settled.last_minute = std::min(place.settled.last_minute, first_open_minute() - 1);
   }
   for (auto& [key, square] : census_) {
@@ -174,6 +199,19 @@ void Places::skip_time(int64_t step_ms) {
   }
 }
 
+void Places::note_rise(int64_t rise_ms) {
+  pass_time(now_unix_ms_ + rise_ms);
+  shift_jams(rise_ms / 1000, jam_heard_, rises_);
+  rises_[now()] += (rise_ms + 999) / 1000;
+}
+
+int64_t Places::with_rises_s(int64_t jam_age_s) const {
+  constexpr int64_t kRoundingS = 2;
+  const int64_t heard = now() - jam_age_s;
+  for (const auto& [at, rise_s] : rises_) jam_age_s += heard <= at + kRoundingS ? rise_s : 0;
+  return jam_age_s;
+}
+
 void Places::add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay under_way) {
   if (std::max(sighted_.size(), ticked_.size()) >= kMostUnfiled) file_reports();
   const Square square = Square::at(fix.place);
@@ -181,7 +219,8 @@ void Places::add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay
   if (worth != Worth::kNone) {
     const int64_t sighting = SquareCensus::sighting_of(fix.driver, std::min(fix.unix_ms, latest_ms) / 1000);
     sighted_.push_back({square, worth == Worth::kFollowed ? sighting : Sighted::kOnlyHeard});
-    if (awaits_fixes_ && now_unix_ms_ - fix.unix_ms <= UsualFixes::kTimelyMs) ++fixes_in_minute_[square];
+    if (awaits_fixes_ && now_unix_ms_ - fix.unix_ms <= UsualFixes::kTimelyMs)
+      ++fixes_by_minute_[std::min(fix.unix_ms, latest_ms) / 60'000][square];
   }
   // A fix that comes a little early keeps its ticks. Moved back, it would count its driver twice in the tick before.
   const int64_t end_ms =
@@ -236,16 +275,11 @@ BySquare<DriversByTick> Places::open_ticks() const {
   return ticks;
 }
 
-// As UsualFixes were counted.
-int64_t Places::fixes_near(Square square) const {
-  const auto within = [&](int rows) {
-    int64_t fixes = 0;
-    for (const Square near : squares_near(square, 0, rows)) {
-      if (const uint32_t* const found = fixes_in_minute_.find(near)) fixes += *found;
-    }
-    return fixes;
-  };
-  return within(1) + (within(kNearbyRows) - within(1)) / UsualFixes::kFainter;
+void Places::note_fixes(Square square, UsualFixes& usual) const {
+  for (const auto& [minute, fixes] : fixes_by_minute_) {
+    if (usual.awaits(minute, now())) usual.note(minute, fixes_near(square, fixes), now());
+  }
+  if (now() > usual.sealed + UsualFixes::kKeptForS) usual = {};
 }
 
 // What may be a place's feed is taken for it, for as long as some of it is in the open minutes: the crowd or the
@@ -299,6 +333,10 @@ void Places::close_round() {
   if (newest && std::exchange(newest_, newest) != newest) newest_unix_ms_ = *newest * 1000;
 
   heard_.clear();
+  // Cars that are held up may yet make a jam.
+  int64_t oldest_heard = now() - kFreshS;
+  for (const auto& [square, heard] : jam_heard_) oldest_heard = std::min(oldest_heard, heard - kFreshS);
+  rises_.erase(rises_.begin(), rises_.lower_bound(oldest_heard));
   doubts_sightings_ = false;
   forgotten_until_ = std::max(forgotten_until_, now() - kFreshS - 1);
   // A region that inherits this census may not have settled the last minute yet.
@@ -335,10 +373,14 @@ void Places::date(Square square, const BySquare<DriversByTick>& ticks, Place& pl
   const uint32_t quorum_before = quorum_of(place.usual);
   find_usual(under_way, place);
   if (place.set_drivers) place.usual_fixes = {};
-  if (place.usual_fixes.are_awaited()) place.usual_fixes.note(fixes_near(square), now());
+  if (place.usual_fixes.are_awaited()) note_fixes(square, place.usual_fixes);
 
   const std::optional<int64_t> before = place.time;
   const bool lacks_fixes = place.usual_fixes.are_missed(now());
+  if (lacks_fixes && place.usual_fixes.last_met != 0) {
+    place.time = std::min(place.time, std::optional{place.usual_fixes.last_met});
+    return;
+  }
   place.undated |= lacks_fixes;
   const std::optional<int64_t> counted =
       lacks_fixes ? std::nullopt : last_quorum(census_of(near), under_way, place.usual);
@@ -376,10 +418,10 @@ bool Places::was_still(Square square, int64_t fix_age_s) const {
 }
 
 bool Places::has_outlived(Square square, int64_t jam_age_s) const {
-  if (jam_age_s <= kOldJamS) return false;
+  if (with_rises_s(jam_age_s) <= kOldJamS) return false;
   if (std::ranges::binary_search(vendor_squares_, square)) return true;
   const Place& place = place_at(square);
-  return !place.undated && place.time > now() - jam_age_s + Spell::kStandsS;
+  return jam_age_s > kOldJamS && !place.undated && place.time > now() - jam_age_s + Spell::kStandsS;
 }
 
 void Places::note_jams(const std::map<Square, int64_t>& ages_s) {
@@ -395,7 +437,7 @@ int64_t Places::jam_age_s(Square square) const {
 Places::Times Places::times() const {
   Times times{newest_unix_ms_};
   for (const auto& [square, place] : places_) {
-    const int64_t jam_s = jam_heard_.contains(square) ? jam_age_s(square) : 0;
+    const int64_t jam_s = jam_heard_.contains(square) ? with_rises_s(jam_age_s(square)) : 0;
     const bool has_old_jam = jam_s > kOldJamS;
     if (!has_old_jam) times.jam_age_ms = std::max(times.jam_age_ms, jam_s * 1000);
     const bool has_time = place.time || has_old_jam;
@@ -413,7 +455,7 @@ Places::Times Places::times() const {
 }
 
 Places::Memory Places::memory() const {
-  Memory memory{.jam_heard = jam_heard_};
+  Memory memory{.jam_heard = jam_heard_, .rises = rises_};
   for (const auto& [square, census] : census_) memory.census[square.key] = census;
   for (const auto& [square, name, tick] : ticked_) memory.census[square.key].count_under_way(tick, name);
   for (const auto& [square, place] : places_) {

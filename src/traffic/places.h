@@ -57,6 +57,9 @@ class Places {
     std::map<Square, int64_t> usual_fixes;
   };
 
+  // The seconds by which the calendar has stepped forward, by the Unix second that it then showed.
+  using Rises = std::map<int64_t, int64_t>;
+
   // What else a later owner needs, to go on exactly as this one would.
   struct Memory {
     bool operator==(const Memory&) const = default;
@@ -69,6 +72,7 @@ class Places {
     std::map<Square, int64_t> jam_heard;
     std::map<Square, Arrivals> arrivals;
     std::map<Square, UsualFixes> usual_fixes;
+    Rises rises;
   };
 
   // What one region has heard near the places of another.
@@ -88,6 +92,9 @@ class Places {
   void pass_time(int64_t now_unix_ms);
   // The calendar has stepped by this much, which is no time that has passed.
   void skip_time(int64_t step_ms);
+  // It has stepped forward by this much, and may have been that slow before. So all that was heard until now counts as
+  // that much older, though the jams' own clock has stood still.
+  void note_rise(int64_t rise_ms);
   // Takes each fix once, in any order.
   void add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay under_way);
   void add(const News& news);
@@ -123,7 +130,8 @@ class Places {
       keeper(place.settled, place.usual, place.can_starve, place.minutes, place.time, place.undated, place.fed);
       keeper(place.arrivals, place.usual_fixes);
     }
-    keeper(awaits_fixes_, fixes_in_minute_);
+    keeper(awaits_fixes_, fixes_by_minute_);
+    keeper(rises_);
     keeper(census_, jam_heard_, heard_, now_unix_ms_, forgotten_until_, doubts_sightings_, newest_, newest_unix_ms_);
   }
 
@@ -168,7 +176,8 @@ class Places {
   std::vector<const SquareCensus*> census_of(std::span<const Square> squares) const;
   BySquare<DriversByTick> open_ticks() const;
   uint32_t name_of_new(Square square, int64_t tick, int64_t received_s, int64_t new_for_s) const;
-  int64_t fixes_near(Square square) const;
+  int64_t with_rises_s(int64_t jam_age_s) const;
+  void note_fixes(Square square, UsualFixes& usual) const;
   void find_usual(const DriversByTick& under_way, Place& place) const;
   void file_reports();
   void count_sightings();
@@ -184,14 +193,15 @@ class Places {
   BySquare<Place> places_;
   BySquare<SquareCensus> census_;
   std::map<Square, int64_t> jam_heard_;
+  Rises rises_;
   std::vector<Square> vendor_squares_;
   // The squares that have had a fix in this round, with the sightings that the census has yet to take.
   BySquare<std::vector<int64_t>> heard_;
   std::vector<Sighted> sighted_;
   std::vector<Ticked> ticked_;
-  // Fixes are counted only while some place has UsualFixes.
+  // Fixes are counted only while some place has UsualFixes, by the minute in which they were taken.
   bool awaits_fixes_ = false;
-  BySquare<uint32_t> fixes_in_minute_;
+  std::map<int64_t, BySquare<uint32_t>> fixes_by_minute_;
 
   int64_t now_unix_ms_ = 0;
   // The census lacks sightings up to this second that an earlier owner had.

@@ -125,6 +125,22 @@ class RegionTraffic::Parts {
     places_.skip_time(step_ms);
   }
 
+  void step_forward(int64_t step_ms) {
+    if (!now_unix_ms_) return;
+    const Places::Times times = places_.times();
+    const int64_t until_last_fix_ms = std::clamp<int64_t>(times.newest_unix_ms - *now_unix_ms_, 0, step_ms);
+    skip_time(until_last_fix_ms);
+    const int64_t rise_ms = step_ms - until_last_fix_ms;
+    // A calendar that starts far behind takes no probes. Nothing is then new, and the next `advance` lets the time
+    // pass.
+    const bool was_outage =
+        step_ms > kMostLeadMs && !times.entries.empty() && std::ranges::all_of(times.entries, &SquareFeed::undated);
+    if (rise_ms == 0 || was_outage) return;
+    *now_unix_ms_ += rise_ms;
+    places_.note_rise(rise_ms);
+    fade_flow(std::min(rise_ms, kLongestRoundMs));
+  }
+
   void backdate_by(int64_t set_back_ms) { set_back_ms_ = set_back_ms; }
 
   Estimate estimate_speeds() {
@@ -249,6 +265,10 @@ class RegionTraffic::Parts {
       estimate.evidence[jam.index] = kJamEvidence;
   }
 
+  void fade_flow(int64_t elapsed_ms) {
+    flow_.pass_time(static_cast<float>(elapsed_ms) / 1000 / (is_live() ? 1 : kSlowAverageFactor));
+  }
+
   // The calendar may step, but evidence only ever gets older.
   int64_t pass_time(int64_t now_unix_ms) {
     places_.pass_time(now_unix_ms);
@@ -256,7 +276,7 @@ class RegionTraffic::Parts {
         std::clamp<int64_t>(now_unix_ms - now_unix_ms_.value_or(now_unix_ms), 0, kLongestRoundMs);
     now_unix_ms_ = now_unix_ms;
     lessons_.pass_time(now_unix_ms);
-    flow_.pass_time(static_cast<float>(elapsed_ms) / 1000 / (is_live() ? 1 : kSlowAverageFactor));
+    fade_flow(elapsed_ms);
     if (jams_) jams_->pass_time(static_cast<float>(elapsed_ms) / 1000);
     return elapsed_ms;
   }
@@ -353,6 +373,7 @@ void RegionTraffic::add(std::span<const Fix> fixes, int64_t received_unix_ms, Us
 void RegionTraffic::add(const Places::News& news) { parts_->add(news); }
 void RegionTraffic::advance(int64_t now_unix_ms) { parts_->advance(now_unix_ms); }
 void RegionTraffic::skip_time(int64_t step_ms) { parts_->skip_time(step_ms); }
+void RegionTraffic::step_forward(int64_t step_ms) { parts_->step_forward(step_ms); }
 void RegionTraffic::backdate_by(int64_t set_back_ms) { parts_->backdate_by(set_back_ms); }
 Estimate RegionTraffic::estimate_speeds() { return parts_->estimate_speeds(); }
 void RegionTraffic::summarize(Estimate& estimate) const { parts_->summarize(estimate); }

@@ -132,6 +132,9 @@ class RegionTraffic {
 
   // The clock has stepped by this much, which is no time that has passed.
   void skip_time(int64_t step_ms);
+  // It has stepped forward, perhaps because it was slow. So the step counts in all ages, but ends no jam that may be
+  // new.
+  void step_forward(int64_t step_ms);
   // From now on, backdated fixes count as this much older.
   void backdate_by(int64_t set_back_ms);
 

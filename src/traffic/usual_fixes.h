@@ -28,20 +28,30 @@ struct UsualFixes {
   bool are_awaited() const { return per_minute != 0; }
   // Its drivers may then be a feed's remains, which neither date it nor become usual.
   bool are_missed(int64_t now) const { return are_awaited() && now > trusted_until; }
-  void note(int64_t fixes_in_minute, int64_t now) {
-    const bool are_met = 4 * fixes_in_minute >= per_minute;
-    if (are_met) {
-      if (met_since == 0 || are_missed(now)) met_since = now;
-      trusted_until = std::max(trusted_until, now + kRenewedForS);
-    }
-    if ((are_met && now >= met_since + kMetForS) || now > sealed + kKeptForS) *this = {};
+  // Whether the fixes that were taken in that minute of the calendar can tell anything new.
+  bool awaits(int64_t minute, int64_t now) const {
+    return are_awaited() && (minute * 60 > last_met || minute == now / 60);
+  }
+  // Takes such minutes in order.
+  void note(int64_t minute, int64_t fixes, int64_t now) {
+    if (4 * fixes < per_minute) return;
+    if (minute > last_met / 60 + 1) met_since = now;
+    last_met = minute * 60;
+    trusted_until = std::max(trusted_until, now + kRenewedForS);
+    if (now >= met_since + kMetForS) *this = {};
+  }
+  void skip_time(int64_t step_s) {
+    for (int64_t* time : {&sealed, &trusted_until, &met_since, &last_met}) *time += *time != 0 ? step_s : 0;
   }
 
   int64_t per_minute = 0;
   int64_t sealed = 0;
   // It is 0 if the place was starved when it was sealed.
   int64_t trusted_until = 0;
+  // When the first of the latest unbroken run of minutes with enough was counted.
   int64_t met_since = 0;
+  // The start of the last, or 0. While fixes are missed, that is the place's time.
+  int64_t last_met = 0;
 };
 
 }  // namespace kestrel::traffic

@@ -1,6 +1,5 @@
 // After a power cut, all clocks go on from where they stopped, or from earlier. Later they are put right.
 #include "ingest/fed_towns.h"
-#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -53,8 +52,7 @@ TEST_F(SlowBoot, AgesAJamThoughTheClocksWereNearEnoughToTakeProbes) {
   fleets_ = {{'D', {200}}};
   restart();
   put_right(4min);
-  test::expect_known_bug("feeds-all-clocks-slow-at-boot-revive-jam",
-                         !has_jam() || seal_.places().jam_age_ms() >= to_ms(4min));
+  EXPECT_TRUE(!has_jam() || seal_.places().jam_age_ms() >= to_ms(4min));
 }
 
 TEST_F(SlowBoot, RevivesNoJamThoughKeptFixesFitTheSlowClocks) {
@@ -64,7 +62,50 @@ TEST_F(SlowBoot, RevivesNoJamThoughKeptFixesFitTheSlowClocks) {
   fleets_.clear();
   run_for(10s);
   put_right(11min);
-  test::expect_known_bug("vendor-kept-fixes-defeat-slow-boot-fix", !has_fresh_jam());
+  for (int round = 0; round < 70; ++round, run_for(5s)) {
+    ASSERT_FALSE(has_fresh_jam()) << round;
+    if (round == 3) take_over();
+    if (round == 6) switch_maps();
+  }
+  EXPECT_LT(age_s('E'), 10);
+}
+
+TEST_F(SlowBoot, NorIfTheyArePutRightInSeveralSteps) {
+  fleets_ = {{'D', {200}}};
+  restart();
+  for (int step = 0; step < 3; ++step) put_right(220s);
+  EXPECT_FALSE(has_fresh_jam());
+}
+
+TEST_F(SlowBoot, NorBesideAVendor) {
+  fleets_ = {{'D', {200}}};
+  vendors_ = {{"EF", 30}};
+  restart();
+  put_right(11min);
+  EXPECT_FALSE(has_fresh_jam());
+}
+
+// Its fixes were kept during the power cut, or are new and from a sender that shared the error.
+TEST_F(SlowBoot, MarksAJamThatWasHeardBeforeTheCorrectionUntilItIsHeardAgain) {
+  const Fleet queue{.cars = 10, .queues_from = 0};
+  fleets_ = {{'D', {200}}, {'E', queue}};
+  restart();
+  run_for(20s);
+  put_right(11min);
+  EXPECT_TRUE(has_jam());
+  EXPECT_GT(age_s('E'), 660);
+  fleets_['E'] = queue;
+  run_for(30s);
+  EXPECT_TRUE(has_fresh_jam());
+}
+
+TEST_F(SlowBoot, AgesATownThatSentOnlyKeptFixes) {
+  fleets_ = {{'A', {200}}};
+  run_for(2min);
+  restart();
+  run_for(20s);
+  put_right(11min);
+  EXPECT_GT(age_s('A'), 660);
 }
 
 }  // namespace

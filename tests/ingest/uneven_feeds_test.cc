@@ -197,6 +197,59 @@ TEST_F(UpgradedFeed, ThatIsWholeStaysFresh) {
   EXPECT_LT(ages_during(30min, 'A').second, 6);
 }
 
+TEST_F(UpgradedFeed, ThatWasLostIsNoYoungerThanWhatItUploads) {
+  run_for(5min);
+  fleets_['A'] = {30};
+  run_for(9min);
+  take_over_from_0_8_0(6000);
+  run_for(1min);
+  upload('B', {.cars = 400, .late_s = 300}, 280);
+  run_for(80s);
+  for (int since_s = 80; since_s < 1800; since_s += 20, run_for(20s)) ASSERT_GE(age_s('A'), 300 + since_s);
+}
+
+// The parameter is the seconds between two batches.
+class UpgradedBatches : public UpgradedFeed, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    fleets_['A'] = {.cars = 100, .sends_every_s = GetParam()};
+    run_for(2 * period());
+    take_over_from_0_8_0(1500);
+  }
+  static Duration period() { return 1s * GetParam(); }
+
+  void expect_loss_to_show_after(int batches) {
+    run_for((batches - 1) * period() + 5s);
+    fleets_['A'] = {15};
+    run_for(10min);
+    EXPECT_GT(ages_during(30min, 'A').first, 600);
+  }
+};
+
+TEST_P(UpgradedBatches, ThatAreWholeStayFreshWhoeverOwnsThem) {
+  for (int owner = 0; owner < 20; ++owner, take_over())
+    ASSERT_LT(ages_during(100s, 'A').second, GetParam() + 80) << owner;
+}
+
+TEST_P(UpgradedBatches, MayThinOutSlowly) {
+  for (int cars = 100; cars > 15; cars = cars * 9 / 10) {
+    fleets_['A'].cars = cars;
+    ASSERT_LT(ages_during(10min, 'A').second, GetParam() + 80) << cars;
+  }
+}
+
+TEST_P(UpgradedBatches, ThatLackMostDriversGrowOld) {
+  fleets_['A'].cars = 20;
+  run_for(10min);
+  EXPECT_GT(ages_during(30min, 'A').first, 600);
+}
+
+TEST_P(UpgradedBatches, ThatEndAfterOneGrowOld) { expect_loss_to_show_after(1); }
+TEST_P(UpgradedBatches, ThatEndAfterTwoGrowOld) { expect_loss_to_show_after(2); }
+TEST_P(UpgradedBatches, ThatEndAfterThreeGrowOld) { expect_loss_to_show_after(3); }
+
+INSTANTIATE_TEST_SUITE_P(, UpgradedBatches, testing::Values(90, 150, 300, 480), testing::PrintToStringParamName());
+
 using YoungFeed = FedTowns;
 
 TEST_F(YoungFeed, ThatFallsToAHundredthAfter75SecondsIsOld) {

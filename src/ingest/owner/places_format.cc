@@ -87,7 +87,9 @@ traffic::Places::Memory memory_of(const pb::PlacesMemory& stored) {
                                             .history_grew = in.history_grew()};
   }
   for (const pb::PlacesMemory::UsualFixes& in : stored.usual_fixes())
-    memory.usual_fixes[Square{in.square()}] = {in.per_minute(), in.sealed(), in.trusted_until(), in.met_since()};
+    memory.usual_fixes[Square{in.square()}] = {in.per_minute(), in.sealed(), in.trusted_until(), in.met_since(),
+                                               in.last_met()};
+  for (const pb::PlacesMemory::Rise& rise : stored.rises()) memory.rises[rise.unix_s()] = rise.seconds();
   return memory;
 }
 
@@ -128,6 +130,12 @@ std::string encode_places(const traffic::Places::Memory& memory) {
     out.set_sealed(fixes.sealed);
     out.set_trusted_until(fixes.trusted_until);
     out.set_met_since(fixes.met_since);
+    out.set_last_met(fixes.last_met);
+  }
+  for (const auto& [unix_s, seconds] : memory.rises) {
+    pb::PlacesMemory::Rise& rise = *stored.add_rises();
+    rise.set_unix_s(unix_s);
+    rise.set_seconds(seconds);
   }
   return pack(memory.census, stored);
 }

@@ -36,15 +36,6 @@ uint64_t batches_between(const store::Coverage& earlier, const store::Coverage& 
   return batches;
 }
 
-// A calendar that starts far behind takes no probes, so no place gets an age. Its rise is then the time of the outage,
-// apart from what only brings it back to the last fix.
-int64_t timeless_part_ms(int64_t step_ms, int64_t from_unix_ms, const traffic::Places& places) {
-  if (step_ms <= traffic::kMostLeadMs) return step_ms;
-  const traffic::Places::Times times = places.times();
-  if (times.entries.empty() || !std::ranges::all_of(times.entries, &SquareFeed::undated)) return step_ms;
-  return std::clamp<int64_t>(times.newest_unix_ms - from_unix_ms, 0, step_ms);
-}
-
 }  // namespace
 
 snapshot::pb::Seal start_at(snapshot::pb::Seal seal, int64_t unix_ms) {
@@ -149,8 +140,9 @@ void Tracker::call_for_checkpoint() {
 }
 
 void Tracker::skip_time(int64_t step_ms) {
-  if (step_ms != 0) call_for_checkpoint();
-  traffic_.skip_time(timeless_part_ms(step_ms, matched_unix_ms_, traffic_.places()));
+  if (step_ms == 0) return;
+  call_for_checkpoint();
+  traffic_.step_forward(step_ms);
 }
 
 void Tracker::set_back(int64_t step_ms, Instant by) {
