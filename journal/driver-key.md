@@ -33,4 +33,4 @@ just halted. The handover tests that renamed drivers now keep the names, and all
 The end-to-end test first failed, and we blamed the key. It failed with an unchanged secret too, and the seals had the
 same hashes before and after. Its cars had stood for only 5 s when all nodes stopped, which is too short for a seal to
 have their places. The next owner heard them only standing, and put the jam on the other side of the two-way road.
-[That is still so](bugs/traffic-new-owner-jams-other-side.md): it needs a seal that keeps each driver's last fix. The test's cars now stand for 14 s first.
+[That was fixed later](bugs/traffic-new-owner-jams-other-side.md). The test's cars now stand for 14 s first.

@@ -18,9 +18,10 @@ repeat does not count towards a place's volume either.
 `Handover.BatchesThatAreSentAgainChangeNothing` demands the very same speeds on random streets. It failed on 86 of 120 before,
 and on none of 1,800 after.
 
-**Limits.** A driver who has been silent for over 10 minutes is forgotten. Its repeats raise no jam, and weigh a thousandth in a
-speed, but count again in the wait at a light. By reading, a repeat also counts if it comes later than its clock is ahead, while
-newer fixes of that phone are still ahead.
-`BrokenFeed.ABatchThatIsSentAgainAfterTenSilentMinutesChangesNoWait` is an expected failure: a wait of 5 s becomes 8 s.
+A driver who has been silent for over 10 minutes is forgotten, and its repeats counted again in the wait at a light: 5 s became 8 s.
+A passage of over 10 minutes ago now counts for no live speed, as it already did for no week. The test is `BrokenFeed.ABatchThatIsSentAgainAfterTenSilentMinutesChangesNoWait`.
 
-**Cost.** About 10 bytes in each seal for each such spell, and 6 for each driver.
+**Limits.** By reading, a repeat counts if it comes later than its clock is ahead, while
+newer fixes of that phone are still ahead.
+
+**Cost.** About 10 bytes in each seal for each such spell, and 6 for each driver. Fixes that come over 10 minutes late teach no waits.

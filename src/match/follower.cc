@@ -114,6 +114,19 @@ KESTREL_HOT_PATH std::optional<Move> Follower::follow(Trace& trace, const Fix& f
   return move;
 }
 
+void Follower::face(Vec direction, Trace& trace, Move& move) const {
+  constexpr float kOppositeCosine = -0.7F;
+  const auto is_opposite = [&](const Hypothesis& one) {
+    return graph_[one.spot.piece].direction().dot(direction) < kOppositeCosine;
+  };
+  Hypotheses& all = trace.hypotheses_;
+  if (std::ranges::all_of(all, is_opposite)) return;
+  all.erase(std::ranges::remove_if(all, is_opposite).begin(), all.end());
+  const float least = all[0].cost;
+  for (Hypothesis& one : all) one.cost -= least;
+  move.path = {.to = all[0].spot};
+}
+
 // A car that stands needs no search, though it gets one now and then in case it is misplaced.
 bool Follower::is_at_rest(const Trace& trace, const Fix& fix, const Sighting& sighting, bool has_long_stood) const {
   const auto is_nil = [](float m_s) { return m_s >= 0 && m_s < kRestingSpeed; };

@@ -96,6 +96,8 @@ class Follower {
   // Nothing for a stray, or a fix that is near no road. A car that `has_long_stood` takes more to stir, which saves
   // most of the searches for those that are parked.
   std::optional<Move> follow(Trace& trace, const Fix& fix, bool has_long_stood = false);
+  // Call it after a trace's first move, if it is known from elsewhere roughly which way the car faces.
+  void face(Vec direction, Trace& trace, Move& move) const;
   // While it does not, a fix can be only on roads that the car's earlier places lead to.
   void set_looks_around(bool looks) { looks_around_ = looks; }
   size_t pieces_queued() const { return search_.pieces_queued(); }

@@ -46,6 +46,9 @@ struct FixTimes {
 struct KnownDriver {
   // The time between two sweeps of silent tracks.
   static constexpr int64_t kSweepMs = 120'000;
+  // A driver is remembered until a repeat of its last fix would be too old to count, by its own clock.
+  static constexpr int64_t kRememberedMs = 600'000;
+  static constexpr uint8_t kCompassPoints = 8;
   bool operator==(const KnownDriver&) const = default;
 
   DriverHash driver = 0;
@@ -56,6 +59,8 @@ struct KnownDriver {
   bool has_driven = false;
   // Whether it stood when it was last heard.
   bool stood = false;
+  // If it was slow then, the point of the compass that it faced: from 1 for north-east to 8 for north. Otherwise 0.
+  uint8_t facing = 0;
 };
 
 }  // namespace kestrel::traffic

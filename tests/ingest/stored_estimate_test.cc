@@ -71,7 +71,7 @@ TEST_F(StoredEstimateTest, KeepsTheSpellsThatHaveEnded) {
 TEST_F(StoredEstimateTest, KeepsWhenDriversAndSquaresWereHeard) {
   estimate_.drivers = {{3, {kMadeMs - 400, 0, kMadeMs - 9000}, 0, true, false},
                        {4, {kMadeMs + 3'600'000}, 4, false, true},
-                       {(uint64_t{1} << 40) - 1, {kMadeMs - 2000, kMadeMs - 90'000, kMadeMs - 2000}, 1, true, true}};
+                       {(uint64_t{1} << 40) - 1, {kMadeMs - 2000, kMadeMs - 90'000, kMadeMs - 2000}, 1, true, true, 8}};
   estimate_.heard = {{Square{}, {180'000'000, 180'000'001}},
                      {Square::at(town_.place('A')), {179'999'990, 179'999'993}, {179'999'993}}};
   const traffic::Estimate opened = open(encode_evidence(estimate_).whole()).value();
@@ -85,7 +85,7 @@ TEST_F(StoredEstimateTest, KeepsWhenDriversAndSquaresWereHeard) {
 }
 
 TEST_F(StoredEstimateTest, KeepsTheCarsThatAreOverdueInATunnel) {
-  estimate_.awaited = {{3, -400}, {3, -130, 95}};
+  estimate_.awaited = {{3, -400}, {3, -130, 95, true}};
   EXPECT_EQ(open(encode_evidence(estimate_).whole()).value().awaited, estimate_.awaited);
   estimate_.awaited[1].index = 4;
   EXPECT_EQ(open(encode_evidence(estimate_).whole()).error().code, Code::kDataLoss);

@@ -368,7 +368,7 @@ TEST(BrokenFeed, ABatchThatIsSentAgainAfterTenSilentMinutesChangesNoWait) {
     return street.delay_s();
   };
   EXPECT_NEAR(delay_s(450), delay_s({}), 1);
-  test::expect_known_bug("traffic-repeated-batch-revives-jam", std::abs(delay_s(1050) - delay_s({})) < 1);
+  for (int again_s = 750; again_s <= 1050; again_s += 100) EXPECT_NEAR(delay_s(again_s), delay_s({}), 1) << again_s;
 }
 
 TEST(BrokenFeed, ANewOwnerLearnsTheHalfHourUnderWay) {
@@ -403,7 +403,7 @@ TEST(BrokenFeed, CarsThatHaltJustBeforeATakeoverLeaveTheOtherSideOfTheRoadFree) 
     return street.kmh("GF");
   };
   EXPECT_GT(other_side_kmh(20), 40);
-  test::expect_known_bug("traffic-new-owner-jams-other-side", other_side_kmh(5) > 40);
+  for (const int stood_s : {0, 5, 10, 15}) EXPECT_GT(other_side_kmh(stood_s), 40) << stood_s;
 }
 
 TEST(BrokenFeed, ClocksThatAreBehindHideNoStandstill) {

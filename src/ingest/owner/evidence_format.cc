@@ -240,12 +240,13 @@ void encode(std::vector<traffic::KnownDriver> all, pb::KnownDrivers& out) {
   std::ranges::nth_element(seen_ms, middle);
   out.set_seen_unix_ds(*middle / kMsPerTenth);
   traffic::DriverHash last = 0;
-  for (const auto& [driver, times, age, has_driven, stood] : all) {
+  for (const auto& [driver, times, age, has_driven, stood, facing] : all) {
     const bool has_gap = times.gap_until_unix_ms > times.seen_unix_ms - kOldestGapMs;
     out.add_driver_steps(driver - std::exchange(last, driver));
     out.add_flags(has_driven * kHasDriven | stood * kStood | has_gap * kHasGap | age * kAgeUnit |
                   times.lead_s * kLeadUnit);
     out.add_seen(out.seen_unix_ds() - times.seen_unix_ms / kMsPerTenth);
+    out.mutable_facing()->push_back(static_cast<char>(facing));
     if (!has_gap) continue;
     out.add_gap_ended((times.seen_unix_ms - times.gap_until_unix_ms) / kMsPerTenth);
     out.add_gap_lasted(times.gap_from_unix_ms == 0 ? 0
@@ -276,6 +277,7 @@ std::vector<traffic::KnownDriver> decode(const pb::KnownDrivers& in) {
     }
     all.push_back({driver += in.driver_steps(i), times, static_cast<uint8_t>(flags / kAgeUnit),
                    (flags & kHasDriven) != 0, (flags & kStood) != 0});
+    if (i < std::ssize(in.facing())) all.back().facing = static_cast<uint8_t>(in.facing()[i]);
   }
   return all;
 }

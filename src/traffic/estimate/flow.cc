@@ -39,6 +39,8 @@ constexpr int64_t kLongStillS = 480;
 constexpr float kForeverS = 1e5;
 // Nor does a late feed's older passage count there, as it would be given the vendor's age.
 constexpr auto kOldS = static_cast<float>(to_ms(Places::kOldAfter)) / 1000;
+// An older one may be a repeat whose driver is forgotten.
+constexpr auto kOldestS = static_cast<float>(KnownDriver::kRememberedMs) / 1000;
 
 float weight_of(uint8_t evidence) { return static_cast<float>(evidence) / Road::kEvidencePerWeight; }
 
@@ -74,7 +76,7 @@ KESTREL_HOT_PATH void Flow::add(const std::vector<Passage>& passages) {
     zones_.load_ahead(segments_.index_of(one.segment));
   }
   roads_.for_each_on(segments_, passages, [this](const Passage& one, uint32_t index) {
-    const bool is_outdated = one.age_s > kOldS && zones_.of(index).is_left_to_vendor;
+    const bool is_outdated = one.age_s > kOldS && (one.age_s > kOldestS || zones_.of(index).is_left_to_vendor);
     if (!one.is_crawler && !is_outdated) add(one, road_at(index));
   });
 }

@@ -1,6 +1,7 @@
 #include "traffic/match/matcher.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/hot_path.h"
@@ -15,8 +16,6 @@ using match::kLongestMoveMs;
 constexpr int64_t kLongestGapMs = 600'000;
 // After this, nor does it matter that the car drove before.
 constexpr int64_t kLongestSilenceMs = 1'800'000;
-// A driver is remembered until a repeat of its last fix would be too old to count, by its own clock.
-constexpr int64_t kRememberedMs = 600'000;
 constexpr size_t kFewDrivers = 1000;
 // A car has driven during a gap if it is this far away after it, plus so many GPS errors.
 constexpr float kDrivenM = 40;
@@ -81,6 +80,17 @@ void note_halting(Track& track, const Leg& leg, float before_m_s) {
 
 int64_t halted_unix_ms(const Track& track) { return track.is_halting ? track.heard_unix_ms() : 0; }
 
+match::Vec direction_of(uint8_t facing) {
+  return match::heading_vector(360.F / KnownDriver::kCompassPoints * static_cast<float>(facing));
+}
+
+uint8_t facing_of(const PieceGraph& graph, const Track& track) {
+  if (track.trace.motion().speed_m_s() >= kHaltingSpeed || !track.holds.has_driven()) return 0;
+  const match::Vec direction = graph[track.spot().piece].direction();
+  return std::ranges::max(std::views::iota(1, KnownDriver::kCompassPoints + 1), {},
+                          [&](int facing) { return direction_of(facing).dot(direction); });
+}
+
 void doubt(Track& track) { track.doubts += track.doubts < kMostDoubts; }
 
 // Whether a leg is part of a car's way. Where many cars share an id, one now and then follows on by chance.
@@ -130,13 +140,17 @@ bool Matcher::Parting::was_alone() const {
   return unix_ms == known.times.gap_until_unix_ms && unix_ms - known.times.gap_from_unix_ms > kLongestMoveMs;
 }
 
-KnownDriver Matcher::known_of(const Track& track) {
+KnownDriver Matcher::known_of(const Track& track) const {
   const float m_s = track.trace.motion().reported_m_s();
   const bool stood = m_s >= 0 ? m_s < match::kRestingSpeed : track.holds.is_in_spell() && !track.holds.is_held_up();
-  return {.driver = track.driver, .times = track.times, .has_driven = track.holds.has_driven(), .stood = stood};
+  return {.driver = track.driver,
+          .times = track.times,
+          .has_driven = track.holds.has_driven(),
+          .stood = stood,
+          .facing = facing_of(graph_, track)};
 }
 
-std::optional<Matcher::Parting> Matcher::parting_of(const Track& track) {
+std::optional<Matcher::Parting> Matcher::parting_of(const Track& track) const {
   if (!track.is_on_road()) return std::nullopt;
   return Parting{known_of(track), track.spot(), track.unix_ms(), false, halted_unix_ms(track), track.placed_unix_ms()};
 }
@@ -197,7 +211,7 @@ void Matcher::age_partings() {
   for (auto& [driver, parting] : partings_) ++parting.known.age;
   std::erase_if(partings_, [](const auto& entry) {
     const KnownDriver& known = entry.second.known;
-    return known.age * KnownDriver::kSweepMs >= kRememberedMs + int64_t{1000} * known.times.lead_s;
+    return known.age * KnownDriver::kSweepMs >= KnownDriver::kRememberedMs + int64_t{1000} * known.times.lead_s;
   });
 }
 
@@ -267,13 +281,17 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_
 
   const float before_m_s = track.trace.motion().speed_m_s();
   const Spot last_end = track.is_on_road() ? track.spot() : Spot{};
-  const std::optional<match::Move> move = follower_.follow(track.trace, reading, track.holds.is_settled());
+  std::optional<match::Move> move = follower_.follow(track.trace, reading, track.holds.is_settled());
   if (!move) {
     track.is_halting = false;
     doubt(track);
     list(fix, std::nullopt);
     return Worth::kNone;
   }
+  // Another owner heard it drive up. Now that it stands, its fixes fit either side of the road.
+  if (parting && !parting->spot.piece.valid() && parting->known.facing != 0 &&
+      fix.unix_ms <= parting->unix_ms + kLongestMoveMs && (move->to_m_s < 0 || move->is_standstill(move->to_m_s)))
+    follower_.face(direction_of(parting->known.facing), track.trace, *move);
   Leg leg = leg_of(graph_, track, *move);
   leg.last_end = last_end;
   leg.age_s =

@@ -112,8 +112,8 @@ class Matcher {
 
   // Gives a track what is known of its driver from before, at the first fix that is news.
   void recall(Track& track);
-  static KnownDriver known_of(const Track& track);
-  static std::optional<Parting> parting_of(const Track& track);
+  KnownDriver known_of(const Track& track) const;
+  std::optional<Parting> parting_of(const Track& track) const;
   // Where the car was before a fix that its track cannot reach, if that is known and not long ago.
   std::optional<Parting> parting_before(const Track& track, const Fix& fix);
   // Takes the first leg of a track that has a parting before it.
