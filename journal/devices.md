@@ -62,8 +62,7 @@ a fix. The profile showed stalls where a track's motion was copied. Without that
 ## A clock that is put back
 
 The matcher took a fix far before a driver's newest, while that lay in the future, for a clock that was put right. A batch
-that is sent again under a fast clock looks the same, and revived its jam. The rule is deleted. Such a driver now goes
-unheard for up to the five minutes by which a probe may be ahead.
+that is sent again under a fast clock looks the same, and revived its jam. The rule is deleted. A later one [compares places](bugs/traffic-clock-put-back-mutes-driver.md).
 
 ## Vehicles
 

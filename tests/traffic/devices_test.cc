@@ -346,15 +346,35 @@ TEST(Devices, AFastClockMakesNoFeedYoungerThatIsLateFromItsStart) {
 
 // The cars creep along until second 320, and their clocks are put right at 300.
 TEST(Devices, AStandstillShowsJustAfterItsCarsClocksWerePutBack) {
-  const auto added_delay_s = [](int64_t ahead_ms) {
+  const auto added_delay_s = [](int64_t ahead_ms, int64_t then_ahead_ms = 0) {
     Street street{kMain};
     street.drive_every(4, [](double, double second) { return second < 320 ? 4.0 : 0.0; }, 0, 80);
-    for (auto& [at_s, fix] : street.uploads()) fix.unix_ms += at_s < 300 ? ahead_ms : 0;
+    for (auto& [at_s, fix] : street.uploads()) fix.unix_ms += at_s < 300 ? ahead_ms : then_ahead_ms;
     const double before_s = street.delays(300, 300).most_s;
     return street.delays(440, 540).most_s - before_s;
   };
   EXPECT_GT(added_delay_s(0), 200);
-  test::expect_known_bug("traffic-clock-put-back-mutes-driver", added_delay_s(280'000) > 200);
+  for (const int ahead_s : {30, 100, 200, 280})
+    EXPECT_NEAR(added_delay_s(ahead_s * int64_t{1000}), added_delay_s(0), 100) << ahead_s;
+  test::expect_known_bug("traffic-clock-put-back-mutes-driver", added_delay_s(0, -280'000) > 200);
+}
+
+TEST(Devices, FixesThatAreSentAgainUnderAFastClockReviveNoJamWhetherOrNotItIsPutRight) {
+  for (const int right_s : {300, 1000}) {
+    for (int again_s = 240; again_s <= 400; again_s += 20) {
+      const auto delay_s = [=](bool repeats) {
+        Street street{kMain, {.block_m = 600}};
+        street.drive_every(6, street.queue(1100, 99, 0.0, 0, 220), 0, 60);
+        for (auto& [at_s, fix] : street.uploads()) fix.unix_ms += at_s < right_s ? 120'000 : 0;
+        for (const auto& [at_s, fix] : std::multimap{street.uploads()}) {
+          if (repeats && at_s > 130 && at_s < 215) street.upload(fix, again_s + at_s - 130);
+          if (repeats && at_s > 130 && at_s < 215) street.upload(fix, again_s);
+        }
+        return street.delays(again_s + 40, 500).most_s;
+      };
+      EXPECT_NEAR(delay_s(true), delay_s(false), 20) << right_s << ", " << again_s;
+    }
+  }
 }
 
 }  // namespace

@@ -174,6 +174,26 @@ void Matcher::recall(Track& track) {
   if (replaced && replaced.mapped().known.has_driven) track.holds.resume(false);
 }
 
+bool Matcher::was_put_right(const Track& track, const Fix& fix) const {
+  constexpr float kTopSpeed = 50;
+  const int64_t elapsed_ms = fix.unix_ms - track.times.seen_unix_ms + int64_t{1000} * track.times.lead_s;
+  if (!track.is_on_road() || fix.unix_ms > track.times.seen_unix_ms || std::abs(elapsed_ms) > kLongestMoveMs)
+    return false;
+  const match::Motion& motion = track.trace.motion();
+  const match::Vec step = motion.step_to(motion.frame_at(fix.place));
+  const float slack_m = track.trace.receiver().error_m();
+  return step.dot(graph_[track.spot().piece].direction()) > -slack_m &&
+         step.length() < slack_m + kTopSpeed * static_cast<float>(elapsed_ms) * 1e-3F;
+}
+
+void Matcher::turn_back(Track& track, const Fix& fix) {
+  KnownDriver known = known_of(track);
+  known.times = {std::min(track.times.seen_unix_ms - int64_t{1000} * track.times.lead_s, fix.unix_ms - 1)};
+  track = {.driver = track.driver};
+  partings_.erase(track.driver);
+  restore(known);
+}
+
 void Matcher::part_from(Track& track) {
   if (!track.has_recalled) recall(track);
   std::optional<Parting> parting = parting_of(track);

@@ -57,8 +57,30 @@ size_t Shard::end_of_upload(size_t job) const {
   return job;
 }
 
+bool Shard::note_clock_put_right(const Queued& one, uint32_t track, int64_t upload_unix_ms) {
+  constexpr int64_t kOnTimeMs = int64_t{1000} * FixTimes::kOnTimeS;
+  const FixTimes& times = tracks_[track].times;
+  if (upload_unix_ms - one.received_unix_ms >= kOnTimeMs) {
+    const auto before = put_right_.find(one.fix.driver);
+    return before != put_right_.end() && one.fix.unix_ms <= before->second;
+  }
+  const bool was_ahead = times.seen_unix_ms - one.received_unix_ms >= kOnTimeMs;
+  if (!was_ahead || one.fix.unix_ms > times.seen_unix_ms || times.lacks(one.fix.unix_ms)) return false;
+  if (one.received_unix_ms - upload_unix_ms >= kOnTimeMs || !matcher_.was_put_right(tracks_[track], one.fix))
+    return true;
+  put_right_[one.fix.driver] = times.seen_unix_ms;
+  matcher_.turn_back(tracks_[track], one.fix);
+  presences_[track].reset();
+  return false;
+}
+
 void Shard::follow(Queued& one, uint32_t track, int64_t upload_unix_ms, int64_t now_unix_ms) {
   auto& [fix, received_unix_ms, use, worth, under_way] = one;
+  if (note_clock_put_right(one, track, upload_unix_ms)) {
+    ++output().counts.fixes;
+    ++output().counts.stale;
+    return;
+  }
   FixTimes times = matcher_.times_of(tracks_[track], use);
   const float late_s = static_cast<float>(received_unix_ms - fix.unix_ms) * 1e-3F;
   times.note_lateness(static_cast<float>(received_unix_ms - upload_unix_ms) * 1e-3F);
@@ -257,13 +279,14 @@ void Shard::keep(Keeper& keeper, int64_t now_unix_ms) {
       if (track.unix_ms() != 0 && !track.may_store_fix(now_unix_ms)) track.restart();
     }
   });
-  keeper(presences_, was_heard_, is_halting_);
+  keeper(presences_, was_heard_, is_halting_, put_right_);
   if (keeper.is_loading()) rebuild_index(std::bit_ceil(2 * tracks_.size() + index_.size()));
 }
 
 void Shard::drop_silent_tracks(int64_t now_unix_ms) {
   // Cars that stop while the whole feed is away must not pass for parked ones when it is back.
   if (std::ranges::count(was_heard_, true) != 0) matcher_.age_partings();
+  std::erase_if(put_right_, [=](const auto& one) { return one.second < now_unix_ms; });
   size_t kept = 0;
   for (size_t track = 0; track < tracks_.size(); ++track) {
     if (was_heard_[track]) {

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -62,6 +63,8 @@ class Shard {
   // The last job of the same driver that was received with that one.
   size_t end_of_upload(size_t job) const;
   void follow(Queued& one, uint32_t track, int64_t upload_unix_ms, int64_t now_unix_ms);
+  // Returns whether the fix is a repeat from before that.
+  bool note_clock_put_right(const Queued& one, uint32_t track, int64_t upload_unix_ms);
   bool follow_later_fixes(Track& oldest, const Queued& one, int64_t now_unix_ms);
   bool is_superseded(size_t job) const;
   uint32_t track_for(const Fix& fix, uint32_t track, Use use);
@@ -83,6 +86,8 @@ class Shard {
   std::vector<bool> was_heard_;
   // As in the track, so that a review reads only those few.
   std::vector<bool> is_halting_;
+  // The latest time that each driver's clock showed before it was put right, until that time has come.
+  std::map<DriverHash, int64_t> put_right_;
 };
 
 }  // namespace kestrel::traffic
