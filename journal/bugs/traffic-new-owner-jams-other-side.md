@@ -8,6 +8,8 @@ Status: fixed. Found by reading the design (a model), and then shown by a test.
 
 **Fix.** A summary has the point of the compass that each slow car faced. If its next fix comes within 75 s and shows no motion, the new owner rules out the roads that lead the other way.
 
+At first that was kept also where both sides were as likely. A guess then outlived each takeover, and `AgesOnSeeds` failed on seed 25.
+
 **Cost.** A byte a driver in each summary, before compression. It tells no place.
 
 **Limits.** A summary of 0.9.0 lacks it. After a longer gap in its fixes a car may have turned, so it is not used then.

@@ -59,7 +59,7 @@ struct KnownDriver {
   bool has_driven = false;
   // Whether it stood when it was last heard.
   bool stood = false;
-  // If it was slow then, the point of the compass that it faced: from 1 for north-east to 8 for north. Otherwise 0.
+  // If it was slow then, the point of the compass that it faced: from 1 for north-east to 8 for north. 0 if unknown.
   uint8_t facing = 0;
 };
 

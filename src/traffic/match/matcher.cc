@@ -87,6 +87,12 @@ match::Vec direction_of(uint8_t facing) {
 uint8_t facing_of(const PieceGraph& graph, const Track& track) {
   if (track.trace.motion().speed_m_s() >= kHaltingSpeed || !track.holds.has_driven()) return 0;
   const match::Vec direction = graph[track.spot().piece].direction();
+  // The next owner must not take a guess for a fact.
+  const auto raises_doubt = [&](const match::Hypothesis& other) {
+    constexpr float kUnlikelyCost = 2;
+    return other.cost < kUnlikelyCost && graph[other.spot.piece].direction().dot(direction) < 0;
+  };
+  if (std::ranges::any_of(track.trace.hypotheses(), raises_doubt)) return 0;
   return std::ranges::max(std::views::iota(1, KnownDriver::kCompassPoints + 1), {},
                           [&](int facing) { return direction_of(facing).dot(direction); });
 }
