@@ -5,7 +5,6 @@
 #include "history/usual.h"
 #include "ingest/history/week_keeper.h"
 #include "snapshot/week_damage.h"
-#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/town.h"
 
@@ -355,8 +354,22 @@ TEST_F(MixedWeek, ItsFileMendsAWeekOfTheLastReleaseThatHasLostItsIndex) {
 
 TEST_F(MixedWeek, ARoadThatIsNoLongerDrivenSkewsNoOther) {
   const pb::Week before = imported(map_, {typical(map_, kSlow, 5, 1, 0)});
-  const float pace = pace_at(map_, lived(map_, before, kDriven, 1, 4 * kSlotsInWeek), kDriven, 14);
-  test::expect_known_bug("week-fleet-on-other-roads-skews-flow", std::abs(pace - 1) < 0.2);
+  for (const Slot count : {Slot{kSlotsInDay}, kSlotsInWeek})
+    expect_own_paces(map_, lived(map_, before, kDriven, 1, count));
+  const pb::Week after = lived(map_, before, kDriven, 1, 4 * kSlotsInWeek);
+  expect_own_paces(map_, after);
+  EXPECT_NEAR(pace_at(map_, after, kDriven, 14), 1, 0.1);
+  EXPECT_NEAR(pace_at(map_, after, kDriven, 8), 3, 0.4);
+}
+
+TEST_F(MixedWeek, AFileWhoseFleetDrivesASlowRoadByNightAndAFastOneByDaySkewsNeither) {
+  Week week;
+  for (Slot slot = 0; slot < 2 * kSlotsInWeek; ++slot) {
+    const bool is_night = slot % kSlotsInDay < 12;
+    week.learn(map_, kRegion, {{slot}, {{(is_night ? kSlow : kDriven).value, {is_night ? 5.F : 1.F}, 2}}});
+  }
+  EXPECT_NEAR(pace_at(map_, stored(week), kSlow, 2), 5, 0.5);
+  EXPECT_NEAR(pace_at(map_, stored(week), kDriven, 14), 1, 0.1);
 }
 
 TEST_F(CarriedWeek, ARoadWithANewLimitOrClassKeepsItsTimes) {

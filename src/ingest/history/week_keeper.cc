@@ -38,11 +38,10 @@ std::map<RegionId, const Stored*> former_weeks(const Request& request, RegionId 
 enum Side : uint8_t { kWhole, kProbes, kVendors, kSides };
 using Sides = std::array<Week, kSides>;
 
-Result<Sides> load_sides(const map::Map& map, RegionId region, const Stored& stored, const snapshot::Blobs& blobs,
-                         history::DayParts parts = ~history::DayParts{}) {
+Result<Sides> load_sides(const map::Map& map, RegionId region, const Stored& stored, const snapshot::Blobs& blobs) {
   Sides sides;
   for (size_t side = 0; const Stored* one : {&stored, &stored.probes(), &stored.vendors()}) {
-    Result<Week> week = snapshot::load_week(map, region, *one, snapshot::source_of(blobs), parts);
+    Result<Week> week = snapshot::load_week(map, region, *one, snapshot::source_of(blobs));
     if (!week) return error_of(week);
     sides[side++] = std::move(*week);
   }
@@ -233,7 +232,7 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
     history::mix_hours(map_, region_, of_probes.week, of_vendors.week, all.week);
   }
   WeekLoan::make_due(all.week);
-  save(all.week, heir, ~history::DayParts{});
+  save(all.week, heir);
   heir.set_used_from_unix_ms(used_from_unix_ms);
   return heir;
 }
@@ -283,28 +282,26 @@ void WeekKeeper::set_apart(const Week& week, Stored& stored) const {
   if (!stored.has_probes()) *stored.mutable_probes() = week.has_probes() ? side_of(stored) : Stored{};
 }
 
-Result<> WeekKeeper::change(Stored& stored, history::DayParts parts, history::Slot kind, const Edit& add,
-                            const Edit& fade) {
+Result<> WeekKeeper::change(Stored& stored, history::Slot kind, const Edit& add, const Edit& fade) {
   const Result<Week> index = load_index(stored);
   if (!index) return error_of(index);
   const bool is_of_probes = kind >= 0 || kind == history::kRepeatsSlot;
   const bool is_of_vendor = kind == history::kVendorsSlot || kind == history::kVendorsRepeatsSlot;
   if (is_of_vendor || (kind >= 0 && index->is_vendors_alone())) set_apart(*index, stored);
-  if (stored.has_vendors()) parts.set();
-  Result<Sides> sides = load_sides(map_, region_, stored, blobs_, parts);
+  Result<Sides> sides = load_sides(map_, region_, stored, blobs_);
   if (!sides) return error_of(sides);
   auto& [week, probes, vendors] = *sides;
 
   const auto edit = [&](Week& side, Stored& apart, const Edit& apply) {
     apply(side);
-    snapshot::save_week(side, apart, blobs_, parts);
+    snapshot::save_week(side, apart, blobs_);
   };
   if (stored.has_probes() && !is_of_vendor) edit(probes, *stored.mutable_probes(), add);
   if (stored.has_vendors() && (!is_of_probes || fade)) edit(vendors, *stored.mutable_vendors(), fade ? fade : add);
   add(week);
   if (stored.has_vendors()) history::mix_hours(map_, region_, probes, vendors, week);
   WeekLoan::make_due(week);
-  save(week, stored, parts);
+  save(week, stored);
   return {};
 }
 
@@ -315,8 +312,6 @@ Result<> WeekKeeper::learn(Stored& stored) {
   std::erase_if(lessons_, [&](const history::Lesson& lesson) { return index->knows(lesson.source); });
   if (lessons_.empty()) return {};
 
-  history::DayParts parts;
-  for (const history::Lesson& lesson : lessons_) parts |= Week::parts_for(map_, lesson.source.slot);
   const auto add = [this](Week& week) {
     for (const history::Lesson& lesson : lessons_) week.learn(map_, region_, lesson);
   };
@@ -324,7 +319,7 @@ Result<> WeekKeeper::learn(Stored& stored) {
     for (const history::Lesson& lesson : lessons_) week.fade_for(map_, region_, lesson);
   };
   const bool is_first = stored.roads().empty();
-  return change(stored, parts, lessons_.back().source.slot, add, fade).map([&] {
+  return change(stored, lessons_.back().source.slot, add, fade).map([&] {
     if (const uint32_t owed = stored.damage().half_hours_owed(); owed != 0)
       stored.mutable_damage()->set_half_hours_owed(owed - std::min<uint32_t>(owed, lessons_.size()));
     // The calendar may have been set back since the first lesson.
@@ -353,7 +348,7 @@ Result<> WeekKeeper::add_offered(const Stored& offered, Stored& stored) {
   // It is only part of a file.
   if (is_repeat && snapshot::import_begins_anew(stored)) return {};
   Stored next = stored;
-  if (snapshot::import_begins_anew(stored)) save(*own, next = snapshot::begun_anew(stored), ~history::DayParts{});
+  if (snapshot::import_begins_anew(stored)) save(*own, next = snapshot::begun_anew(stored));
   const auto add = [&](Week& week) {
     if (is_repeat) {
       history::join_week(map_, region_, *more, week);
@@ -361,7 +356,7 @@ Result<> WeekKeeper::add_offered(const Stored& offered, Stored& stored) {
       history::add_week(map_, region_, *more, week);
     }
   };
-  return change(next, ~history::DayParts{}, kind, add).map([&] {
+  return change(next, kind, add).map([&] {
     next.clear_used_from_unix_ms();
     stored = std::move(next);
   });
@@ -389,13 +384,13 @@ Result<> WeekKeeper::borrow(const WeekLoan& loan, Stored& stored) {
   const snapshot::BlobSource blobs = snapshot::source_of(blobs_);
   return loan.pay_into(*week, std::move(*ridden), map_, region_, twins_(), blobs).map([&](bool has_gained) {
     stored.set_borrows_damage(loan.is_damaged());
-    save(*week, stored, ~history::DayParts{});
+    save(*week, stored);
     if (has_gained) stored.clear_used_from_unix_ms();
   });
 }
 
-void WeekKeeper::save(const Week& week, Stored& stored, history::DayParts parts) {
-  snapshot::save_week(week, stored, blobs_, parts);
+void WeekKeeper::save(const Week& week, Stored& stored) {
+  snapshot::save_week(week, stored, blobs_);
   *stored.mutable_summary() = snapshot::summary_of(stored, week);
   stored.set_map(map_.id());
   std::set<Square> squares;
@@ -404,10 +399,8 @@ void WeekKeeper::save(const Week& week, Stored& stored, history::DayParts parts)
   }
   snapshot::set_squares(squares, *stored.mutable_square_steps());
   stored.set_generation(stored.generation() + 1);
-  if (parts.all() || !checked_.empty()) {
-    checked_ = snapshot::blobs_of(stored);
-    is_unreadable_ = false;
-  }
+  checked_ = snapshot::blobs_of(stored);
+  is_unreadable_ = false;
 }
 
 std::optional<traffic::Expected> WeekKeeper::expect(const Request& request, const Stored& stored, int64_t unix_ms) {
