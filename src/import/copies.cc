@@ -56,6 +56,7 @@ void Copies::move_to_originals() && {
   network_.segments = std::move(moved.segments);
   network_.first_turn = std::move(moved.first_turn);
   network_.turns = std::move(moved.turns);
+  for (map::Booth& booth : network_.booths) booth.segment = new_id[booth.segment];
   for (map::TimedRule& rule : network_.timed_rules) rule.segment = new_id[rule.segment];
 }
 

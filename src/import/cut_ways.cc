@@ -90,7 +90,7 @@ class Cutter {
     return uses;
   }
 
-  // A segment has a toll as a whole.
+  // `avoid` bars a segment as a whole.
   void cut_beside_booths(Nodes stretch, IdVector<NodeIndex, Use>& uses) const {
     const auto is_junction = [&](NodeIndex node) { return uses[node] == Use::kJunction; };
     for (auto booth = stretch.begin(); booth != stretch.end(); ++booth) {
@@ -152,7 +152,7 @@ class Cutter {
       const JunctionId head = junction_at_[reversed ? nodes.front() : nodes.back()];
       const int flags = rules.flags | (kinds_[head] == NodeRules::Kind::kGate ? Segment::kGateAhead : 0) |
                         (reversed ? Segment::kReversed : 0) | (meets_signal(nodes, direction) ? Segment::kSignal : 0);
-      const bool pays_at_booth = !rules.is_toll_exempt && meets_booth(nodes, direction);
+      const bool pays_at_booth = !rules.has_toll && !rules.is_toll_exempt && add_booths(nodes, direction);
       network_.segments.add(Segment{.tail = junction_at_[reversed ? nodes.back() : nodes.front()],
                                     .head = head,
                                     .road = road,
@@ -175,10 +175,18 @@ class Cutter {
                                [&](NodeIndex node) { return extract_.nodes[node].rules.signal[direction]; });
   }
 
-  bool meets_booth(Nodes nodes, size_t direction) const {
-    return std::ranges::any_of(ahead_in(nodes, direction), [&](NodeIndex node) {
-      return extract_.nodes[node].rules.toll[direction] && lone_booths_.contains(node);
-    });
+  // Of the segment that is added next. Returns whether it has any.
+  bool add_booths(Nodes nodes, size_t direction) {
+    const size_t before = network_.booths.size();
+    for (const NodeIndex& node : ahead_in(nodes, direction)) {
+      if (!extract_.nodes[node].rules.toll[direction] || !lone_booths_.contains(node)) continue;
+      const size_t at = &node - nodes.data();
+      const double gone_m = extract_.length_m(direction == kForward ? nodes.first(at + 1) : nodes.subspan(at));
+      const double offset = gone_m > 0 ? std::ceil(gone_m / extract_.length_m(nodes) * map::Position::kEnd) : 1;
+      network_.booths.push_back(
+          {SegmentId{network_.segments.size()}, static_cast<uint32_t>(std::min<double>(offset, map::Position::kEnd))});
+    }
+    return network_.booths.size() > before;
   }
 
   // Unknown for a clipped ferry, whose duration covers more than the file holds.

@@ -102,6 +102,7 @@ class Map {
     std::span<const Holiday> holidays;
     // In the order of Profile. Empty if the map has only cars.
     std::span<const ProfileEnds> profiles;
+    std::span<const Booth> booths;  // Ascending.
   };
 
   // Checks the version and every checksum. Throws UnsoundFile, or another Failure if the file cannot be read.

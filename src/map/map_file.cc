@@ -83,6 +83,7 @@ size_t for_each_section(Arrays& arrays, Visit visit) {
   visit(index++, "junction_locales", arrays.junction_locales);
   visit(index++, "holidays", arrays.holidays);
   visit(index++, "profiles", arrays.profiles);
+  visit(index++, "booths", arrays.booths);
   return index;
 }
 

@@ -25,6 +25,7 @@ void shift_indexes(const RoadNetwork& before, RoadNetwork& more) {
   }
   for (uint32_t& first : more.first_turn) first += before.turns.size();
   for (Turn& turn : more.turns) turn.to.value += before.segments.size();
+  for (Booth& booth : more.booths) booth.segment.value += before.segments.size();
   for (TimedRule& rule : more.timed_rules) {
     rule.segment.value += before.segments.size();
     rule.when += before.schedules.size();
@@ -66,6 +67,7 @@ void RoadNetwork::append(Profile profile, RoadNetwork more) {
   move_onto(segments, more.segments);
   move_onto(first_turn, more.first_turn);
   move_onto(turns, more.turns);
+  move_onto(booths, more.booths);
   move_onto(timed_rules, more.timed_rules);
   move_onto(schedules, more.schedules);
   locales = std::move(more.locales);

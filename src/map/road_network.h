@@ -46,7 +46,8 @@ struct RoadNetwork {
   std::vector<uint32_t> first_turn{0};
   std::vector<Turn> turns;
 
-  // In any order.
+  // Both in any order.
+  std::vector<Booth> booths;
   std::vector<TimedRule> timed_rules;
   // Texts for Schedule::parse.
   std::vector<std::string> schedules;

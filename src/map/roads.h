@@ -110,6 +110,15 @@ struct Position {
   uint16_t offset = 0;
 };
 
+// Where an original that has its toll only from booths passes one.
+struct Booth {
+  auto operator<=>(const Booth&) const = default;
+
+  SegmentId segment;
+  // As in a Position, and never 0.
+  uint32_t offset = 0;
+};
+
 // The length from a segment's tail to `offset`.
 inline uint32_t part_cm(const Segment& segment, uint16_t offset) {
   return static_cast<uint32_t>(uint64_t{segment.length_cm} * offset / Position::kEnd);

@@ -12,6 +12,14 @@ struct TollRun {
   uint64_t length_cm = 0;
 };
 
+// Whether a drive between two offsets of a segment has a toll.
+inline bool has_toll(const Map& map, SegmentId id, uint16_t from, uint16_t to) {
+  if (!map.segment(id).has_toll) return false;
+  const auto booths = std::ranges::equal_range(map.arrays().booths, map.original_of(id), {}, &Booth::segment);
+  return booths.empty() ||
+         std::ranges::any_of(booths, [&](const Booth& booth) { return from < booth.offset && booth.offset <= to; });
+}
+
 // Measures a trip part by part.
 struct TollMeter {
   void add_toll(uint64_t start_cm, uint64_t length_cm) {
@@ -55,7 +63,7 @@ inline void append_toll_pieces(const Map& map, const Path& path, uint64_t start_
   if (!has_toll(map, path.segments)) return;
   for (size_t at = 0; at < path.segments.size(); ++at) {
     const uint32_t length_cm = path.length_cm(map, at);
-    if (length_cm > 0 && map.segment(path.segments[at]).has_toll)
+    if (length_cm > 0 && has_toll(map, path.segments[at], path.from(at), path.to(at)))
       pieces.push_back({path.segments[at], path.from(at), path.to(at), start_cm});
     start_cm += length_cm;
   }

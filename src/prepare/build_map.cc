@@ -116,7 +116,8 @@ void build_map(map::RoadNetwork network, const BuildOptions& options, const std:
                        .locales = {network.locales},
                        .junction_locales = network.junction_locales,
                        .holidays = network.holidays,
-                       .profiles = index.ends},
+                       .profiles = index.ends,
+                       .booths = network.booths},
                       file, options.check);
   options.progress("writing", 1);
 }

@@ -76,6 +76,8 @@ void renumber_segments(RoadNetwork& network, std::vector<SegmentId> next_out) {
   network.first_turn = std::move(first_turn);
   tbb::parallel_for(size_t{0}, network.turns.size(),
                     [&](size_t index) { network.turns[index].to = new_id[network.turns[index].to]; });
+  for (map::Booth& booth : network.booths) booth.segment = new_id[booth.segment];
+  std::ranges::sort(network.booths);
   for (map::TimedRule& rule : network.timed_rules) rule.segment = new_id[rule.segment];
   std::ranges::stable_sort(network.timed_rules, {},
                            [](const map::TimedRule& rule) { return std::pair{rule.segment, rule.turn}; });

@@ -16,7 +16,7 @@ void draw(const map::Map& map, const map::Path& path, pb::Line& line) {
   for (const Coordinate point : points) line.add_points(std::bit_cast<uint64_t>(point));
   map::TollMeter meter;
   for (size_t at = 0; at < path.segments.size(); ++at)
-    meter.drive(path.length_cm(map, at), map.segment(path.segments[at]).has_toll);
+    meter.drive(path.length_cm(map, at), map::has_toll(map, path.segments[at], path.from(at), path.to(at)));
   line.set_length_cm(meter.driven_cm);
   for (const map::TollRun& run : meter.runs) {
     pb::Line::Toll& toll = *line.add_tolls();

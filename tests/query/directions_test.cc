@@ -40,6 +40,9 @@ TEST(Tolls, AreTheSameFromTheLinesThatLabelsKeep) {
     segment.has_toll = random.chance(0.05);
     segment.free_flow = map::Speed::from_kmh(random.uniform(20, 60));
   }
+  for (const SegmentId id : network.segments.ids()) {
+    if (network.segments[id].has_toll && id.value % 3 > 0) network.booths.push_back({id, id.value % 3 * 20'000});
+  }
   const map::Map map = test::make_map(network);
   Closures town{map, {}};
   town.add_labels();

@@ -356,6 +356,9 @@ TEST(Engine, ReplicasDrawTheSameLinesAndTollsAsOneNode) {
   map::RoadNetwork with_tolls = test::grid_network(20, 20);
   Random random{1};
   for (map::Segment& segment : with_tolls.segments) segment.has_toll = random.chance(0.6);
+  for (const SegmentId id : with_tolls.segments.ids()) {
+    if (with_tolls.segments[id].has_toll && id.value % 3 > 0) with_tolls.booths.push_back({id, id.value % 3 * 20'000});
+  }
   int tolls = 0;
   for (uint64_t seed = 0; seed <= 30; ++seed) {
     const map::Map map = seed == 0 ? test::make_map(with_tolls, {.region_segments = 150}) : test::random_map(seed);

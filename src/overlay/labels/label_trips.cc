@@ -78,7 +78,8 @@ RouteLine LabelTrips::draw(const map::Map& map, const Route& parts) const {
 
   map::TollMeter meter;
   const map::Segment &first = map.segment(segments.front()), &last = map.segment(segments.back());
-  meter.drive(first.length_cm - map::part_cm(first, parts.source.offset), first.has_toll);
+  meter.drive(first.length_cm - map::part_cm(first, parts.source.offset),
+              map::has_toll(map, segments.front(), parts.source.offset, map::Position::kEnd));
   meter.drive(map, segments.subspan(1, starts.front() - 1));
   const uint32_t* start = starts.data();
   for (size_t i = 0; i < kept_.size(); ++i) {
@@ -103,7 +104,7 @@ RouteLine LabelTrips::draw(const map::Map& map, const Route& parts) const {
   const std::span<const SegmentId> rest = segments.subspan(starts.back(), segments.size() - 1 - starts.back());
   writer.add(rest);
   meter.drive(map, rest);
-  meter.drive(map::part_cm(last, parts.target.offset), last.has_toll);
+  meter.drive(map::part_cm(last, parts.target.offset), map::has_toll(map, segments.back(), 0, parts.target.offset));
   map::Line line = std::move(writer).end_at(parts.target);
   return {.length_cm = meter.driven_cm,
           .polyline = std::move(line.polyline),
