@@ -47,8 +47,8 @@ driver on its closed bridge could be turned back into it. The largest piece of t
 would have to search the whole map. With 20,000, an owner searches that many segments a few times, and a call into a cut-off town at most as many.
 A chain of such towns can be longer.
 
-A pickup among fewer than 1,000 cut-off segments is still moved, as a side street's must be. So a driver who is shut in with it gets no
-time to it. Giving the point both places would put two meanings in one column.
+A pickup among fewer than 1,000 cut-off segments is still moved, as a side street's must be. In 0.9.0 a driver who was shut in with it got no
+time to it, since giving the point both places puts two meanings in one column. It [now has both](bugs/exact-shut-in-driver-gets-no-time.md).
 
 ## Wrong guesses
 

@@ -211,7 +211,13 @@ bool start_clear_of(const map::Map& map, const map::MapBarriers& barriers, const
 }
 
 bool end_clear_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin, map::Snap& snap) {
-  return arrive_clear_of(map, barriers, pin, map::Visit::kEnds, snap);
+  const map::Snap asked = snap;
+  if (!arrive_clear_of(map, barriers, pin, map::Visit::kEnds, snap)) return false;
+  for (const map::Position at : asked.positions()) {
+    if (pin.rule->version >= 5 && snap.count < map::Snap::kMaxPositions && !is_closed(map, barriers, at.segment))
+      snap.add(at);
+  }
+  return true;
 }
 
 bool waypoint_clear_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin, map::Snap& snap) {

@@ -16,7 +16,8 @@ constexpr uint32_t kMouthCm = 2500;
 bool start_clear_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin, map::Snap& snap);
 
 // Where a trip ends. It keeps only positions that are not cut off. With none it goes to the nearest place that a car
-// can get to and stop at, up to Pin::kMaxRadiusM away, and else stays. Returns whether the place has changed.
+// can get to and stop at, up to Pin::kMaxRadiusM away, and else stays. It then keeps its own open positions
+// too, for a car that is cut off with it. Returns whether the place has changed.
 bool end_clear_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& pin, map::Snap& snap);
 
 // Likewise for a trip that goes on, and so must keep out of a zone that it could leave only by a closed road.

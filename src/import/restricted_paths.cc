@@ -1,6 +1,7 @@
 #include "import/restricted_paths.h"
 
 #include <algorithm>
+#include <set>
 
 #include "import/angles.h"
 
@@ -13,6 +14,60 @@ namespace {
 
 // On a via way that is shorter than this, a U-turn only serves to get round the restriction.
 constexpr uint32_t kWidestMedianCm = 10'000;
+
+void remove_turns_to_nowhere(RoadNetwork& network) {
+  uint32_t kept = 0;
+  for (const SegmentId id : network.segments.ids()) {
+    const std::span<const Turn> turns = network.turns_of(id);
+    network.first_turn[id.value] = kept;
+    for (const Turn& turn : turns) {
+      if (turn.to.valid()) network.turns[kept++] = turn;
+    }
+  }
+  network.first_turn.back() = kept;
+  network.turns.resize(kept);
+}
+
+// Leaves an original only the turns that some of these copies have. The others then lead to no segment.
+void keep_turns_of(RoadNetwork& network, const Copies& copies, std::span<const SegmentId> models, SegmentId original) {
+  for (Turn& turn : network.turns_of(original)) {
+    std::set<SegmentId> onto;
+    for (const SegmentId copy : models) {
+      for (const Turn& like : network.turns_of(copy)) {
+        if (copies.original_of(like.to) == copies.original_of(turn.to)) onto.insert(like.to);
+      }
+    }
+    if (onto.size() <= 1) turn.to = onto.empty() ? SegmentId{} : *onto.begin();
+  }
+}
+
+// A trip starts on an original. If cars get onto a one-way road only by its copies, that car came by one too.
+void bind_starts(RoadNetwork& network, const Copies& copies) {
+  const auto is_one_way = [&](SegmentId id) {
+    return std::ranges::none_of(std::array{SegmentId{id.value - 1}, id.next()}, [&](SegmentId other) {
+      return other < copies.first() && network.segments[other].road == network.segments[id].road;
+    });
+  };
+  // Binding one via way can take the last turn onto the next.
+  for (std::set<SegmentId> bound;;) {
+    std::vector<bool> is_entered(network.segments.size());
+    for (const Turn& turn : network.turns) {
+      if (turn.to.valid()) is_entered[turn.to.value] = true;
+    }
+    std::map<SegmentId, std::vector<SegmentId>> ways_in;
+    for (const SegmentId copy : IdRange<SegmentId>{copies.first(), network.segments.ids().last}) {
+      const SegmentId original = copies.original_of(copy);
+      if (is_entered[copy.value] && !is_entered[original.value] && is_one_way(original) && !bound.contains(original) &&
+          !network.turns_of(copy).empty())
+        ways_in[original].push_back(copy);
+    }
+    if (ways_in.empty()) return remove_turns_to_nowhere(network);
+    for (const auto& [original, models] : ways_in) {
+      keep_turns_of(network, copies, models, original);
+      bound.insert(original);
+    }
+  }
+}
 
 }  // namespace
 
@@ -49,6 +104,7 @@ void copy_restricted_paths(RoadNetwork& network, const Restrictions& restriction
       if (turn.to == driven.back()) turn.to = state_after({driven.front()}, turn.to);
     }
   }
+  bind_starts(network, copies);
 }
 
 TimedBans timed_bans_of(const Restrictions& restrictions, const Copies& copies) {

@@ -15,9 +15,10 @@
 namespace kestrel::map {
 namespace {
 
+// Of placing. A hint holds under the later ones too.
 constexpr uint32_t kFirstVersion = 4;
 
-enum Flag : uint8_t { kHasTrail = 1, kHasAsked = 2, kFitsCar = 4, kFitsPickup = 8 };
+enum Flag : uint8_t { kHasTrail = 1, kHasAsked = 2, kFitsCar = 4, kFitsPickup = 8, kKnowsRestrictions = 16 };
 
 // The digits of each kind of number.
 constexpr size_t kFlags = 1;
@@ -77,8 +78,8 @@ class Reader {
 uint32_t heading_word(const Pin& pin) { return pin.heading ? std::bit_cast<uint32_t>(*pin.heading) : kNoHeading; }
 
 uint64_t checksum_of(const Map& map, const Pin& asked, std::string_view fields) {
-  uint64_t seed = hash64(
-      map.id(), uint64_t{static_cast<uint8_t>(map.profile())} << 32 | asked.rule->version << 1 | uint32_t{asked.curb});
+  uint64_t seed =
+      hash64(map.id(), uint64_t{static_cast<uint8_t>(map.profile())} << 32 | kFirstVersion << 1 | uint32_t{asked.curb});
   seed = mix64(seed ^ std::bit_cast<uint64_t>(asked.place));
   seed = mix64(seed ^ (uint64_t{heading_word(asked)} << 32 | std::bit_cast<uint32_t>(asked.radius_m)));
   return mix64(seed ^ hash64(fields)) >> (64 - 6 * kChecksum);
@@ -179,7 +180,8 @@ std::string hint_for(const Map& map, const Pin& asked, const Pin& pin, const Sna
   const bool has_asked = roles != 0 && !snap.asked_about.empty();
   std::string text;
   text.reserve(64 + kPosition * snap.count);
-  append(text, kFlags, roles | (pin.trail != 0 ? kHasTrail : 0) | (has_asked ? kHasAsked : 0));
+  const uint32_t of_trail = kHasTrail | (pin.rule->version >= 5 ? kKnowsRestrictions : 0);
+  append(text, kFlags, roles | (pin.trail != 0 ? of_trail : 0) | (has_asked ? kHasAsked : 0));
   if (pin.trail != 0) {
     append(text, kWord, pin.trail);
     append(text, kWord, heading_word(pin));
@@ -210,6 +212,7 @@ HintGives take_hint(const Map& map, std::string_view hint, Pin& pin, Snap& snap)
 
   Reader fields{text};
   const uint64_t flags = fields.number<kFlags>();
+  if (pin.trail != 0 && pin.rule->version >= 5 && (flags & kKnowsRestrictions) == 0) return HintGives::kNothing;
   if ((flags & kHasTrail) != 0 ? !read_trail(map, fields, is_vouched_for, pin) : pin.trail != 0)
     return HintGives::kNothing;
   if ((flags & (pin.is_car() ? kFitsCar : kFitsPickup)) == 0) return HintGives::kPin;

@@ -33,8 +33,8 @@ struct Pin {
   const SnapRule* rule = &kSnapRule;
   // Set if a trip starts here. The pin is then a car, which cannot walk past a bollard or a ban as a rider can.
   const MapBarriers* starts_under = nullptr;
-  // If its segment is valid, an original that the pin is known to be on, which spares the search. Without a heading the
-  // pin gets the road's other direction too. One outside the radius counts for nothing.
+  // If its segment is valid, where the pin is known to be, which spares the search. Without a heading the pin gets the
+  // road's other direction too. One outside the radius counts for nothing, and a copy only for bind_to_restriction.
   Position road;
   // A hash of the earlier fixes that say which road and heading it has, or 0 if it has none.
   uint32_t trail = 0;

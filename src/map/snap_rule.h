@@ -36,6 +36,7 @@ inline constexpr SnapRule kSnapRule{
     .junction_m = 6};
 
 // With `curb`, takes a one-way street that a bicycle can be walked back on for a two-way one.
+// Lets no trail bind a car to a restriction via ways, and leaves a pickup that is moved none of its own positions.
 inline constexpr SnapRule kFourthSnapRule{
     .moving = kSnapRule.moving, .standing = kSnapRule.standing, .junction_m = kSnapRule.junction_m, .version = 4};
 

@@ -95,7 +95,29 @@ bool ends_at_shut_gate(const Map& map, const MapBarriers& barriers, SegmentId id
          std::ranges::any_of(map.turns(id), [&](const Turn& turn) { return enters_zone(map, barriers, id, turn.to); });
 }
 
+// Plans do not say whether a copy is shut in, and restrictions that contradict each other may leave it no way at all.
+bool has_way_on(const Map& map, const MapBarriers& barriers, SegmentId copy) {
+  std::vector reached{copy};
+  // NOLINTNEXTLINE(modernize-loop-convert): the list grows.
+  for (size_t at = 0; at < reached.size(); ++at) {
+    const SegmentId id = reached[at], original = map.original_of(id);
+    if (map.segment(id).has(Segment::kZoneCopy) || leads_nowhere(map, original) || is_stuck(map, barriers, original))
+      continue;
+    if (id == original) return true;
+    for (const SegmentId to : open_turns(map, barriers, id)) {
+      if (std::ranges::count(reached, to) == 0) reached.push_back(to);
+    }
+  }
+  return false;
+}
+
 }  // namespace
+
+void bind_to_restriction(const Map& map, const MapBarriers& barriers, const Pin& car, Snap& start) {
+  const SegmentId copy = car.road.segment;
+  if (!copy.valid() || car.rule->version < 5 || start.count != 1 || start.slots[0].segment == copy) return;
+  if (start.slots[0].segment == map.original_of(copy) && has_way_on(map, barriers, copy)) start.slots[0].segment = copy;
+}
 
 Snap outside_gates(const Map& map, const MapBarriers& barriers, Snap snap) {
   snap.drop_unless_all([&](Position at) {

@@ -12,6 +12,10 @@ namespace kestrel::map {
 // The segment on which a car goes on after it has stopped on `arrived`: the same one, unless that is a zone's copy.
 SegmentId segment_after_stop(const Map& map, SegmentId arrived);
 
+// Moves the start of a car whose trail has entered a restriction via ways onto that one's copy, unless the barriers
+// leave it no way on from there.
+void bind_to_restriction(const Map& map, const MapBarriers& barriers, const Pin& car, Snap& start);
+
 // A stop at a shut gate gives a car no business behind it. So this drops the positions on that side, unless there are
 // no others.
 Snap outside_gates(const Map& map, const MapBarriers& barriers, Snap snap);

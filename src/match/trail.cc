@@ -2,6 +2,7 @@
 
 #include "map/geometry.h"
 #include "match/follower.h"
+#include "match/trip.h"
 
 namespace kestrel::match {
 namespace {
@@ -76,7 +77,30 @@ std::vector<Fix> telling_fixes(std::span<const Fix> fixes) {
   return kept;
 }
 
+bool has_restricted_copy(const map::Map& map, SegmentId original) {
+  const SegmentId next = map::zone_copies_of(map, original).last;
+  return map.version() > 1 && map.segments().contains(next) && map.segment(next).has(map::Segment::kCopy);
+}
+
 }  // namespace
+
+SegmentId as_entered(const map::Map& map, std::span<const Fix> fixes, SegmentId road) {
+  if (!has_restricted_copy(map, road)) return road;
+  const std::optional<std::vector<Fix>> shortened = without_wait(fixes);
+  std::vector<Fix> telling = telling_fixes(shortened ? *shortened : fixes);
+  std::erase_if(telling, [&](const Fix& fix) { return !is_in_trail(fix.place, fixes.back().place); });
+  std::vector<SegmentId> driven = match_trip(map, telling).value_or(Trip{}).segments;
+  // The path may end just short of the road, or beyond it.
+  if (std::ranges::count(driven, road) == 0) driven.push_back(road);
+  while (driven.back() != road) driven.pop_back();
+  SegmentId on = driven.front();
+  for (const SegmentId next : std::span{driven}.subspan(1)) {
+    const std::span<const map::Turn> turns = map.turns(on);
+    const auto turn = std::ranges::find(turns, next, [&](const map::Turn& one) { return map.original_of(one.to); });
+    on = turn == turns.end() ? next : map::model_of(map, turn->to);
+  }
+  return on;
+}
 
 std::vector<Whereabouts> follow_trail(const map::Map& map, std::span<const Fix> fixes) {
   const std::optional<std::vector<Fix>> shortened = without_wait(fixes);

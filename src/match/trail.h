@@ -29,4 +29,8 @@ std::vector<Whereabouts> follow_trail(const map::Map& map, std::span<const Fix> 
 // The pin of a driver who is at the first of some places. Snapping puts it exactly there, facing as the car does.
 map::Pin pin_at(const map::Map& map, std::span<const Whereabouts> places, map::Pin pin);
 
+// For a driver whom the fixes have led onto an original: its copy for the restriction via ways that they have entered,
+// or else itself.
+SegmentId as_entered(const map::Map& map, std::span<const Fix> fixes, SegmentId road);
+
 }  // namespace kestrel::match

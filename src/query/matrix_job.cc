@@ -34,8 +34,17 @@ void list_placements(const Side& side, std::span<const map::Snap> snaps, std::sp
   }
 }
 
+// So that a moved target's first position is at the place that is listed for it.
+void put_cut_off_last(const overlay::Costs& costs, v1::Placement& target) {
+  std::stable_partition(target.mutable_positions()->pointer_begin(), target.mutable_positions()->pointer_end(),
+                        [&](const v1::Position* at) {
+                          return !costs.barriers.is_cut_off(costs.map(),
+                                                            costs.map().original_of(SegmentId{at->segment()}));
+                        });
+}
+
 Snaps clear_all(const overlay::Costs& costs, const v1::MatrixRequest& request, Snapped& snapped, MovedPoints& moved) {
-  if (!costs.barriers.any()) return std::move(snapped.snaps);
+  if (!costs.barriers.any() && std::ranges::none_of(snapped.pins, &map::Pin::trail)) return std::move(snapped.snaps);
   const int sources = request.sources_size();
   for (int i = 0; i < sources; ++i) snapped.clear_barriers(costs, i, Role::kStart, "source", i, moved);
   for (int i = 0; i < request.targets_size(); ++i) {
@@ -204,6 +213,10 @@ Result<v1::MatrixResponse> MatrixJob::reply() {
     for (const Part& part : targets_.parts()) {
       to_wire(closures::on_arrival_copies(costs_.map(), costs_.barriers, targets_.positions(part)),
               *response->mutable_target_positions(static_cast<int>(part.point))->mutable_positions());
+    }
+    for (const v1::Moved& point : response->moved()) {
+      if (point.side() == "target")
+        put_cut_off_last(costs_, *response->mutable_target_positions(static_cast<int>(point.index())));
     }
   }
   return response;

@@ -87,13 +87,14 @@ void NavigateJob::bind(map::Snap& start) {
   const SegmentId copy = map::segment_after_stop(map_, progress_.remainder.segments.front());
   const SegmentId original = map_.original_of(copy);
   if (copy == original || map::is_stuck(map_, costs_.barriers, copy)) return;
-  is_bound_ = std::ranges::count(start.positions(), original, &map::Position::segment) > 0;
+  const auto original_of = [&](map::Position at) { return map_.original_of(at.segment); };
+  is_bound_ = std::ranges::count(start.positions(), original, original_of) > 0;
   if (!is_bound_) return;
   // At a junction, the other ways include the one that is banned.
   const map::Snap unbound = start;
   start.count = 0;
   for (const map::Position at : unbound.positions()) {
-    if (at.segment == original) start.add({copy, at.offset});
+    if (original_of(at) == original) start.add({copy, at.offset});
     if (at.segment == map::opposite_of(map_, original)) start.add(at);
   }
 }

@@ -7,6 +7,7 @@
 #include "closures/open_places.h"
 #include "map/hints.h"
 #include "map/paging/pager.h"
+#include "map/waypoints.h"
 #include "query/limits.h"
 
 namespace kestrel::query {
@@ -73,7 +74,8 @@ map::Pin Placer::pin_of(const v1::Point& point, Role role, Profile profile) cons
 bool Placer::is_placed_by_hint(const v1::Point& point, Role role, Profile profile) const {
   map::Pin pin = asked_pin(point, role);
   map::Snap unused;
-  return map::take_hint(costs_.map().of(profile), point.hint(), pin, unused) == map::HintGives::kPinAndSnap;
+  return map::take_hint(costs_.map().of(profile), point.hint(), pin, unused) == map::HintGives::kPinAndSnap &&
+         !(pin.road.segment.valid() && map::is_copy(costs_.map(), pin.road.segment));
 }
 
 map::Snap Placer::snap(const v1::Point& point, Role role, Profile profile) const {
@@ -128,6 +130,7 @@ Snapped Placer::snap_all(const CallPoints& call) const {
 
 void Snapped::clear_barriers(const overlay::Costs& costs, size_t point, Role role, std::string_view side, int index,
                              MovedPoints& moved) {
+  if (role == Role::kStart) map::bind_to_restriction(costs.map(), costs.barriers, pins[point], snaps[point]);
   if (!costs.barriers.any()) return;
   const auto clear = role == Role::kStart ? closures::start_clear_of
                      : role == Role::kEnd ? closures::end_clear_of

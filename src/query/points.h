@@ -47,7 +47,7 @@ struct CallPoints {
 
 // A call's points on their roads, before barriers have moved any. It is good under the snapshot of its Placer.
 struct Snapped {
-  // Moves a point as the barriers require, and lists it in `moved` if its place has changed.
+  // Moves a point as the barriers and its trail require, and lists it in `moved` if its place has changed.
   void clear_barriers(const overlay::Costs& costs, size_t point, Role role, std::string_view side, int index,
                       MovedPoints& moved);
 
@@ -65,6 +65,7 @@ class Placer {
 
   // With what the point's trail says, or its hint in place of that.
   map::Pin pin_of(const v1::Point& point, Role role, Profile profile = Profile::kCar) const;
+  // Whether that spares reading the roads there. A car within a restriction needs those ahead.
   bool is_placed_by_hint(const v1::Point& point, Role role, Profile profile) const;
   map::Snap snap(const v1::Point& point, Role role, Profile profile) const;
   Snapped snap_all(const CallPoints& call) const;

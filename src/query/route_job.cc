@@ -79,6 +79,8 @@ RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, Snapped&
       const auto shut_in = closures::shut_in_waypoint(map_, costs.barriers, snapped.pins[point], snaps[point]);
       if (shut_in) add_stops(costs.barriers, point, *shut_in, true);
     }
+    const auto is_cut_off = [&](map::Position at) { return costs.barriers.is_cut_off(map_, at.segment); };
+    if (role == Role::kEnd && std::ranges::all_of(snaps[point].positions(), is_cut_off)) cut_off_end_ = snaps[point];
     snapped.clear_barriers(costs, point, role, "point", point, moved_);
     if (point == 0 && edit_start.cleared) edit_start.cleared(snaps.front());
     add_stops(costs.barriers, point, snaps[point]);
@@ -117,7 +119,7 @@ Side RouteJob::side_of(const Stop& stop, overlay::Direction direction) const {
 }
 
 bool RouteJob::needs_only_a_line() const {
-  return legs_.size() == 1 && !needs_segments() && request_.alternatives() == 0 &&
+  return legs_.size() == 1 && !needs_segments() && request_.alternatives() == 0 && !cut_off_end_ &&
          !GatedTrips::to(costs_, legs_.front().target, false);
 }
 
@@ -318,16 +320,22 @@ Result<v1::RouteResponse> RouteJob::reply() {
   if (!legs) return error_of(legs);
   Result<Response> response;
   list_if_off_road(stops_.front().snap, "point", 0, *response->mutable_off_road());
+  const auto ends_cut_off = [&](const Leg& leg) {
+    return cut_off_end_ && leg.to + 1 == stops_.size() &&
+           costs_.barriers.is_cut_off(map_, map_.original_of(leg.route->target.segment));
+  };
+  const auto ends_where_asked = [&](const Leg& leg) { return stops_[leg.to].is_shut_in || ends_cut_off(leg); };
   uint64_t time_ms = 0;
   for (const Leg* leg : *legs) {
-    list_if_off_road(stops_[leg->to].snap, "point", stops_[leg->to].point, *response->mutable_off_road());
+    list_if_off_road(ends_cut_off(*leg) ? *cut_off_end_ : stops_[leg->to].snap, "point", stops_[leg->to].point,
+                     *response->mutable_off_road());
     time_ms += leg->route->time_ms;
   }
   if (time_ms >= overlay::kNoPath) return error(Code::kNotFound, "the route takes over 24 days; split it");
   describe(*legs, *response);
   for (const Leg& other : alternatives_) describe(std::array{&other}, *response->add_alternatives());
   for (const v1::Moved& point : moved_) {
-    if (point.index() == 0 || !stops_[(*legs)[point.index() - 1]->to].is_shut_in) *response->add_moved() = point;
+    if (point.index() == 0 || !ends_where_asked(*(*legs)[point.index() - 1])) *response->add_moved() = point;
   }
   // During an upgrade there are none, and an old node that passes the reply on would not know the field.
   if (!hints_.empty() && !hints_.front().empty()) response->mutable_hints()->Add(hints_.begin(), hints_.end());

@@ -99,6 +99,8 @@ class RouteJob {
   const Request& request_;
   std::vector<std::string> hints_;
   MovedPoints moved_;
+  // The last point before it was moved, if all its positions are cut off. A car that is cut off too may get there.
+  std::optional<map::Snap> cut_off_end_;
   // By point.
   ShortList<Stop, 2> stops_;
   // From each stop to each of the next point's, by point. Empty if a point is off the map.

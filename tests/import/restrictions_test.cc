@@ -5,7 +5,6 @@
 
 #include "base/random.h"
 #include "import/drawn_osm.h"
-#include "support/known_bug.h"
 
 namespace kestrel::import {
 namespace {
@@ -110,7 +109,8 @@ TEST(Restrictions, ViaWaysBindACarThatStartsOnThemAndCanHaveComeNoOtherWay) {
   EXPECT_EQ(streets.report.restrictions, 1);
   EXPECT_TRUE(streets.has("BC"));
   EXPECT_FALSE(streets.allow("ABCD"));
-  test::expect_known_bug("exact-start-within-restriction-is-unbound", !streets.allow("BCD"));
+  EXPECT_FALSE(streets.allow("BCD"));
+  EXPECT_TRUE(streets.allow("BCE"));
 }
 
 TEST(Restrictions, ViaWaysMayBeListedInAnyOrder) {

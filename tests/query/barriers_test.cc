@@ -5,7 +5,6 @@
 #include "closures/reference.h"
 #include "map/open_turns.h"
 #include "query/closures.h"
-#include "support/known_bug.h"
 #include "support/town.h"
 
 namespace kestrel::query {
@@ -91,7 +90,19 @@ TEST_P(HighStreet, ADriverWhoIsShutInGetsToAPickupInTheSameStreet) {
   *request.add_sources() = at("SP", 0.2, true);
   *request.add_targets() = at("SP", 0.7);
   EXPECT_NEAR(closing({}).matrix(request).durations_ms(0), 5000, 100);
-  test::expect_known_bug("exact-shut-in-driver-gets-no-time", all_closed().matrix(request).durations_ms(0) > 0);
+  *request.add_sources() = at("AB", 0.5, true);
+  *request.add_sources() = at("TQ", 0.5, true);
+  const v1::MatrixResponse reply = all_closed().matrix(request);
+  EXPECT_NEAR(reply.durations_ms(0), 5000, 100);
+  EXPECT_NEAR(reply.durations_ms(1), 5000, 100);
+  EXPECT_EQ(reply.durations_ms(2), -1);
+  ASSERT_EQ(reply.moved_size(), 1);
+  EXPECT_EQ(map::pose_at(town.map(), client::position_of(reply.target_positions(0).positions(0))).place,
+            town.place('B'));
+
+  const v1::RouteResponse within = value_or_fail(all_closed().route({request.sources(0), request.targets(0)}));
+  EXPECT_EQ(within.duration_ms(), reply.durations_ms(0));
+  EXPECT_EQ(within.moved_size() + within.off_road_size(), 0);
 }
 
 TEST_P(HighStreet, AWaypointThatIsShutInStaysIfTheRouteCanGoOnFromThere) {

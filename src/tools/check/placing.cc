@@ -24,6 +24,7 @@ map::Snap place(const map::Map& map, const v1::Point& point, const map::SnapRule
   map::Pin pin = pin_of(map, point, rule);
   pin.starts_under = clear == closures::start_clear_of ? &barriers : nullptr;
   map::Snap snap = map::snap(map, pin);
+  if (pin.is_car()) map::bind_to_restriction(map, barriers, pin, snap);
   clear(map, barriers, pin, snap);
   return snap;
 }

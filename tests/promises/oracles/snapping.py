@@ -240,7 +240,7 @@ class Snap:
                 return True
         return not self.winners or len(self.positions) >= MOST_POSITIONS
 
-    def faults(self, shut_in=frozenset(), cut_off=frozenset()):
+    def faults(self, shut_in=frozenset(), cut_off=frozenset(), closed=frozenset()):
         """What is wrong with the placement, if closures have shut in and cut off these segments."""
         allowed, barred, stated_m = self.allowed(), shut_in | cut_off, self.placement.get("distanceM", 0)
         if self.is_at_the_edge_of_its_radius():
@@ -258,7 +258,9 @@ class Snap:
         else:
             passed = [segment for segment, m in self.nearer if m < self.moved_m - JUNCTION_M - 2 * DOUBT_M]
             holds = {"moved past an open road": barred.issuperset(passed)}
-            holds["moved to a closed road"] = cut_off.isdisjoint(at.get("segment", 0) for at in self.positions)
+            own = [at for at in self.positions[1:] if self.is_on_its_road(at) and at.get("segment", 0) not in closed]
+            new = [at.get("segment", 0) for at in self.positions if at not in own]
+            holds["moved to a closed road"] = cut_off.isdisjoint(new)
         return [fault for fault, held in holds.items() if not held]
 
 
