@@ -1,6 +1,6 @@
 # Navigate gave hundreds of metres left to a driver who was just past the destination
 
-Status: partly fixed. Found by a tester (a model) while driving routes on beyond their ends.
+Status: fixed as far as a call tells. Found by a tester (a model) while driving routes on beyond their ends.
 
 **How it showed.** A driver 10 or 25 m past the destination had 55 to 345 m left, or was `off_route` after a sharp corner.
 
@@ -31,3 +31,4 @@ A [trail](../trails.md) tells the two apart: `Trails.NavigateTellsArrivingFromAn
 
 A fix that states its accuracy needs a margin of only twice that, and at least 6 m. This follows from a normal error, and was not measured:
 `Placing.NavigateTellsArrivingFromAnEarlierPartBesideItByTheAccuracy`. What is left cannot be mended, as two drivers who need opposite answers send the same call.
+The test of the trail has such a pair: their fixes are under 1 m apart, with the same route and accuracy, and one has 450 m left.

@@ -1,6 +1,6 @@
 # `Navigate` called its own route `closed` after a stop
 
-Status: fixed, but [not with a trail](vendor-navigate-closed-after-stop-with-trail.md). A tester (a model) saw it once on Malta, and random drives repeated it.
+Status: fixed, and later [with a trail too](vendor-navigate-closed-after-stop-with-trail.md). A tester (a model) saw it once on Malta, and random drives repeated it.
 
 **Seen.** None of 155,000 fresh routes on Malta, Monaco and Porto was `closed` at its start, for all profiles, with stops, `avoid` and 2% of the ways closed.
 But 24 of 6,484 that were driven to their end were, each soon after a stop.

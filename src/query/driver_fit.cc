@@ -50,7 +50,27 @@ std::optional<map::Position> likeliest_on(const map::Map& map, const map::Path& 
   return chosen ? std::optional{chosen->position} : std::nullopt;
 }
 
+// Where the route does so, a heading shows it some fixes before the trail.
+bool has_just_turned_round(const map::Map& map, const map::Path& route, const map::Pin& driver, map::Position at) {
+  constexpr double kBackDegrees = 135;
+  const auto turns_here = [&](SegmentId from, SegmentId to) {
+    return map.original_of(from) == at.segment && turns_round(map, from, to);
+  };
+  return driver.heading && heading_difference(*driver.heading, map::pose_at(map, at).heading) > kBackDegrees &&
+         std::ranges::adjacent_find(route.segments, turns_here) != route.segments.end();
+}
+
 }  // namespace
+
+bool turns_round(const map::Map& map, SegmentId from, SegmentId to) {
+  return map::opposite_of(map, map.original_of(from)) == map.original_of(to);
+}
+
+map::Pin bare_pin(const v1::Point& driver) {
+  map::Pin pin = client::pin_of(driver);
+  if (driver.has_speed() && driver.speed() >= 0 && driver.speed() < kHeadingSpeed) pin.heading.reset();
+  return pin;
+}
 
 DriverFit fit_driver(const map::Map& map, const v1::Point& driver, map::Position hinted, const map::Path& route) {
   const std::vector<match::Fix> fixes = client::fixes_of(driver);
@@ -58,11 +78,14 @@ DriverFit fit_driver(const map::Map& map, const v1::Point& driver, map::Position
   const std::optional<float> claimed_m = accuracy_m(fixes);
   const float reach_m = places.empty() ? kSpareM + kAccuracies * claimed_m.value_or(0)
                                        : kSpareWithTrailM + kAccuracies * claimed_m.value_or(kPoorAccuracyM);
-  DriverFit fit{client::pin_of(driver), std::clamp(reach_m, kOnRouteWithinM, kMostWithinM), claimed_m};
-  if (driver.has_speed() && driver.speed() >= 0 && driver.speed() < kHeadingSpeed) fit.pin.heading.reset();
-  if (places.empty() && hinted.segment.valid()) places.push_back({hinted});
+  DriverFit fit{bare_pin(driver), std::clamp(reach_m, kOnRouteWithinM, kMostWithinM), claimed_m};
+  if (places.empty() && hinted.segment.valid()) places.push_back({{map.original_of(hinted.segment), hinted.offset}});
   const std::optional<map::Position> on_route = likeliest_on(map, route, places);
-  if (!on_route) return fit;
+  if (!on_route || has_just_turned_round(map, route, fit.pin, *on_route)) return fit;
+  // A trail may still lead towards the stop from which the route turns back. Its other places are then worth less than
+  // the fix.
+  if (places.front().position != *on_route && turns_round(map, places.front().position.segment, route.segments.front()))
+    return fit;
   const map::Pose pose = map::pose_at(map, *on_route);
   if (distance_m(pose.place, fit.pin.place) > 2 * fit.within_m) return fit;
   fit.pin = {.place = pose.place, .heading = pose.heading, .road = *on_route};

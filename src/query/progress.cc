@@ -3,9 +3,11 @@
 #include <limits>
 
 #include "closures/open_places.h"
+#include "map/geometry.h"
 #include "map/open_turns.h"
 #include "query/later_legs.h"
 #include "query/points.h"
+#include "query/stops_made.h"
 
 namespace kestrel::query {
 namespace {
@@ -14,9 +16,7 @@ namespace {
 constexpr float kOtherPassM = 2 * kOnRouteWithinM;
 // A fix that fits one pass so much better than another may still be a GPS error.
 constexpr float kAlikeM = 3;
-// A driver is taken off their route for a road beyond its end only if that fits so much better.
-constexpr float kClearlyBetterM = 10;
-// With no heading, a GPS error more often looks like that.
+// With no heading, a GPS error more often passes kClearlyBetterM.
 constexpr float kClearlyNearerM = 18;
 // So many times the fix's accuracy are enough too. A fix errs that far in one direction once in 800.
 constexpr float kClearAccuracies = 2;
@@ -70,26 +70,6 @@ bool shuns_nearer_road(const map::Map& map, const map::Pin& pin, const map::Snap
   return !map::roads_near(map, pin.place, placed.distance_m - kAlikeM, nearest).empty();
 }
 
-// The index of the last segment where a driver may be, as no other fits clearly better. 0 if there is none.
-size_t furthest_reached(const map::Map& map, const map::Pin& driver, std::span<const SegmentId> segments) {
-  const auto count_up_to = [&](map::Position place) -> size_t {
-    return segments.rend() - std::ranges::find(segments.rbegin(), segments.rend(), place.segment,
-                                               [&](SegmentId id) { return map.original_of(id); });
-  };
-  if (const size_t count = count_up_to(driver.road); count > 0) return count - 1;
-  std::vector<std::pair<double, size_t>> fits;
-  for (const map::NearPosition& place : map::positions_near(map, driver, kOnRouteWithinM)) {
-    if (const size_t count = count_up_to(place.position); count > 0)
-      fits.emplace_back(misfit_m(map, driver, place.position), count - 1);
-  }
-  std::ranges::sort(fits);
-  size_t furthest = 0;
-  for (const auto& [off_m, at] : fits) {
-    if (off_m < fits.front().first + kClearlyBetterM) furthest = std::max(furthest, at);
-  }
-  return furthest;
-}
-
 class Finder {
  public:
   Finder(const overlay::Costs& costs, const v1::NavigateRequest& request, const map::SnapRule& rule,
@@ -109,14 +89,16 @@ class Finder {
   Result<std::string_view> find_remainder();
   // Returns false unless the route makes the stops and ends at the destination.
   bool find_legs();
-  // Whether a stop that the request no longer names lies just before that segment.
-  bool has_stopped_before(const map::Path& leg, size_t at);
   // Where a trip starts for a driver who is shut in, which may be the other way round or at a junction behind.
   std::vector<map::NearPosition> starts_in_closure() const;
   void find_driver(const map::Path& route, const map::Pin& driver, std::span<const map::NearPosition> places);
   void prefer_start(const map::Path& route);
+  // Both count fewer segments as passed.
+  void keep_roads_near_fix();
+  void keep_spurs();
   // `possible` has what would be left of the route at each place where the driver may be.
   void prefer_earlier_pass(const map::Pin& driver, std::span<const map::Path> possible);
+  void skip_way_round_block();
   void skip_mouth_of_way_out(const map::Pin& driver, std::span<const map::Path> possible);
 
   const map::Map& map_;
@@ -126,42 +108,34 @@ class Finder {
   const std::span<const SegmentId> all_segments_;
   // Of the leg that is being driven.
   uint16_t end_offset_ = 0;
-  std::optional<size_t> reached_;
+  bool begins_at_start_ = true;
+  // Of the whole route.
+  bool may_end_either_way_ = false;
   Progress progress_;
 };
-
-// A spare turn that is not in use is a stop for a driver who is there or beyond, and else a detour that has ended.
-bool Finder::has_stopped_before(const map::Path& leg, size_t at) {
-  if (!leg.turn_ms(map_, at - 1)) return true;
-  if (costs_.barriers.has_turn(map_, {leg.segments[at], leg.segments[at - 1]})) return false;
-  const Coordinate junction = map_.junction(map_.segment(leg.segments[at]).tail);
-  if (distance_m(client::place_of(request_.position()), junction) <= kOnRouteWithinM) return true;
-  if (!reached_) {
-    const map::Pin driver = Placer{costs_, rule_}.pin_of(request_.position(), Role::kStart, map_.profile());
-    reached_ = furthest_reached(map_, driver, leg.segments);
-  }
-  return *reached_ >= at;
-}
 
 bool Finder::find_legs() {
   const map::Pin destination = Placer{costs_, rule_}.pin_of(request_.destination(), Role::kEnd, map_.profile());
   std::vector<map::NearPosition> ends = candidates(map_, destination, kOnRouteWithinM);
-  if (map::Snap moved = map::snap(map_, destination); costs_.barriers.any()) {
+  map::Snap moved = map::snap(map_, destination);
+  if (costs_.barriers.any()) {
     closures::end_clear_of(map_, costs_.barriers, destination, moved);
     for (const map::Position position : moved.positions()) ends.push_back({position});
   }
   const auto end = std::ranges::find(ends, map_.original_of(all_segments_.back()),
                                      [](const map::NearPosition& one) { return one.position.segment; });
   if (end == ends.end()) return false;
+  may_end_either_way_ = std::ranges::count(moved.positions(), map::turned_round(map_, end->position)) > 0;
   std::vector<map::Pin> stops;
   for (const v1::Point& stop : request_.stops())
     stops.push_back(Placer{costs_, rule_}.pin_of(stop, Role::kWaypoint, map_.profile()));
   const std::vector<map::Path> legs =
       split_at_stops(map_, costs_.barriers, stops, {all_segments_, 0, end->position.offset});
   if (legs.empty()) return false;
-  size_t first = legs.front().segments.size() - 1;
-  while (first > 0 && !has_stopped_before(legs.front(), first)) --first;
-  progress_.segments = legs.front().segments.subspan(first);
+  const AfterStops after = first_after_stops(map_, costs_.barriers, {costs_, rule_}, request_.position(), legs.front(),
+                                             may_end_either_way_ && stops.empty());
+  progress_.segments = legs.front().segments.subspan(after.first);
+  begins_at_start_ = after.is_start;
   end_offset_ = legs.front().end_offset;
   progress_.later_legs.assign(legs.begin() + 1, legs.end());
   for (size_t at = 0; at < stops.size() && progress_.may_leave_stops; ++at)
@@ -198,8 +172,13 @@ Result<std::string_view> Finder::find_remainder() {
   driver.starts_under = &costs_.barriers;
   find_driver(route, driver, candidates(map_, driver, progress_.driver.within_m));
   if (progress_.remainder.segments.empty()) find_driver(route, driver, starts_in_closure());
-  if (rule_.version >= 4 && (fix.trail().empty() || progress_.remainder.segments.empty())) prefer_start(route);
-  return progress_.remainder.segments.empty() ? "off_route" : "";
+  if (rule_.version >= 4 && ((begins_at_start_ && fix.trail().empty()) || progress_.remainder.segments.empty()))
+    prefer_start(route);
+  if (progress_.remainder.segments.empty()) return "off_route";
+  skip_way_round_block();
+  if (progress_.driver.is_followed()) keep_roads_near_fix();
+  keep_spurs();
+  return "";
 }
 
 // At a junction or a closure a trip may start on another road than the driver's nearest, and come by that one later.
@@ -222,12 +201,37 @@ void Finder::prefer_start(const map::Path& route) {
     if (skipped_m <= kOtherPassM) return;
     // A driver who has gone straight on into such a road is put back at its mouth.
     const bool has_gone_on = first->offset == map::Position::kEnd && skipped_m <= 2 * start.distance_m + kOtherPassM;
+    const double off_m = misfit_m(map_, pin, {progress_.remainder.segments.front(), progress_.remainder.start_offset});
+    // A car may wait above a tunnel or under a bridge, but not on a motorway.
+    const map::Segment& later = map_.segment(progress_.remainder.segments.front());
+    const bool is_on_it = !later.has(map::Segment::kTunnel) && !later.has(map::Segment::kBridge) &&
+                          later.road_class != map::RoadClass::kFerry && off_m <= kClearlyBetterM &&
+                          start.distance_m > off_m + kClearlyNearerM;
     if (100 * start.distance_m > map::kOneJunctionCm &&
-        (pin.heading || has_gone_on || !shuns_nearer_road(map_, pin, start)))
+        (pin.heading || has_gone_on || is_on_it || !shuns_nearer_road(map_, pin, start)))
       return;
   }
   progress_.remainder = progress_.least_remainder = *whole;
   progress_.passed = 0;
+}
+
+// A trail can run ahead of the driver, or lead to a later part beside them.
+void Finder::keep_roads_near_fix() {
+  for (const map::NearPosition& near : map::positions_near(map_, bare_pin(request_.position()), kOnRouteWithinM)) {
+    const std::span<const SegmentId> passed = progress_.segments.first(progress_.passed);
+    progress_.passed =
+        std::ranges::find(passed, near.position.segment, [&](SegmentId id) { return map_.original_of(id); }) -
+        passed.begin();
+  }
+}
+
+// Once its stop has been made, only the whole of a spur shows that the driver need not go on to turn round.
+void Finder::keep_spurs() {
+  const std::span<const SegmentId> rest = all_segments_.subspan(progress_.segments.data() - all_segments_.data());
+  for (size_t at = progress_.passed + 1; at <= progress_.segments.size(); ++at) {
+    if (const auto foot = foot_of_spur(map_, costs_.barriers, rest, at, may_end_either_way_))
+      progress_.passed = std::min(progress_.passed, *foot);
+  }
 }
 
 std::vector<map::NearPosition> Finder::starts_in_closure() const {
@@ -287,6 +291,15 @@ void Finder::prefer_earlier_pass(const map::Pin& driver, std::span<const map::Pa
     progress_.remainder = *earliest;
 }
 
+// A route that comes back to its first segment starts beyond its end. So a driver who is short of that has come round.
+void Finder::skip_way_round_block() {
+  const map::Path& left = progress_.remainder;
+  const map::Path last{left.segments.last(1), left.start_offset, left.end_offset};
+  if (map_.original_of(left.segments.front()) == map_.original_of(left.segments.back()) &&
+      last.start_offset < last.end_offset && static_cast<float>(last.length_cm(map_)) > 100 * kAlikeM)
+    progress_.remainder = progress_.least_remainder = last;
+}
+
 // A route that starts on a closed road starts beyond its mouth. One that leads onto it keeps the segment before, until
 // the driver is past the mouth. So a driver who seems to be there has come round to a later part, if one fits as well.
 void Finder::skip_mouth_of_way_out(const map::Pin& driver, std::span<const map::Path> possible) {
@@ -315,7 +328,12 @@ std::vector<SegmentId> Progress::segments_left() const {
 
 Progress find_progress(const overlay::Costs& costs, const v1::NavigateRequest& request, const map::SnapRule& rule,
                        std::span<const SegmentId> route) {
-  return Finder{costs, request, rule, route}.find();
+  Progress progress = Finder{costs, request, rule, route}.find();
+  if (progress.problem != "off_route" || progress.later_legs.empty()) return progress;
+  // What was taken for the next stop may be one on the same road that has been made.
+  Progress later =
+      Finder{costs, request, rule, route.subspan(progress.later_legs.front().segments.data() - route.data())}.find();
+  return later.problem == "" ? later : progress;
 }
 
 bool is_sent_on_from(const overlay::Costs& costs, const map::SnapRule& rule, map::Position at) {

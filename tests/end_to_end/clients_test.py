@@ -69,6 +69,15 @@ class Clients(ClusterTest):
         second = client.navigate(position, self.places[1], rest)
         self.assertEqual((second.problem, second.remaining, second.segments_passed), ("", first.remaining, 0))
 
+    def test_python_leaves_out_the_legs_to_stops_that_were_made(self):
+        client, (here, there) = self.python_client(), self.places[:2]
+        route = client.route([here, there, here])
+        to_stop = route.leg_segments[0]
+        # A node refuses these, if they are sent.
+        route.segments[:to_stop] = [2**31] * to_stop
+        advice = client.navigate(there, here, route)
+        self.assertEqual((advice.problem, advice.segments_passed), ("", to_stop))
+
     def test_python_probes_may_have_numbers_as_ids_and_fractions_of_milliseconds(self):
         # Read, and then rejected for its place, so that this cluster still has no probes.
         lost = {"driver": 17, "unix_ms": time.time() * 1000 + 0.5, "lon": 0, "lat": 0}

@@ -3,7 +3,6 @@
 #include "client/fixes.h"
 #include "import/read_osm.h"
 #include "query/closures.h"
-#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 #include "support/town.h"
@@ -228,8 +227,7 @@ TEST(Navigate, KeepsTheRouteOfADriverWhoseTrailHasJustTurnedRoundAtAStop) {
     unix_ms += 2000;
   }
   trip.mutable_position()->set_unix_ms(unix_ms);
-  test::expect_known_bug("vendor-navigate-closed-after-stop-with-trail",
-                         value_or_fail(open.navigate(trip)).current().problem() != "closed");
+  EXPECT_EQ(value_or_fail(open.navigate(trip)).current().problem(), "");
 }
 
 TEST_F(NavigateWithAStop, CountsTheLegToItAsPassedOnceItIsLeftOut) {
@@ -256,9 +254,53 @@ TEST(Navigate, TimesADriverWhoHasComeRoundTheBlockFromTheLastPass) {
   ASSERT_EQ(trip.segments_size(), 5);
   *trip.mutable_position() = point_on(map, town.position("AB", 0.2), false);
   const auto left_ms = [&] { return value_or_fail(open.navigate(trip)).current().duration_ms(); };
-  test::expect_known_bug("use-python-navigate-counts-first-pass", left_ms() < 7000);
+  EXPECT_NEAR(left_ms(), 6000, 50);
   trip.mutable_segments()->erase(trip.segments().begin(), trip.segments().end() - 1);
   EXPECT_NEAR(left_ms(), 6000, 50);
+}
+
+// The stops are in a dead end of 300 m, at whose end the same segments would turn round.
+class NavigateAfterTurningRound : public testing::Test {
+ protected:
+  v1::Point at(std::string_view name, double share, bool with_heading = false) const {
+    return point_on(town.map(), town.position(name, share), with_heading);
+  }
+  v1::Remainder left_at(const v1::Point& driver) {
+    *trip.mutable_position() = driver;
+    const v1::Remainder left = value_or_fail(open.navigate(trip)).current();
+    trip.mutable_segments()->erase(trip.segments().begin(), trip.segments().begin() + left.segments_passed());
+    return left;
+  }
+  void plan(const std::vector<v1::Point>& points) {
+    trip = trip_along(town.map(), points, value_or_fail(open.route(points)));
+  }
+
+  const test::Town town{R"(
+    A
+    |
+    B---C-----D
+    |
+    E)"};
+  Closures open{town.map(), {}};
+  v1::NavigateRequest trip;
+};
+
+TEST_F(NavigateAfterTurningRound, SendsNobodyOnToTheEndOfTheStreet) {
+  plan({at("AB", 0.5, true), at("CD", 0.5), at("BE", 0.5)});
+  EXPECT_NEAR(left_at(at("CD", 0.4)).distance_m(), 30 + 150 + 200 + 50, 5);
+  trip.clear_stops();
+  EXPECT_NEAR(left_at(at("CD", 0.4)).distance_m(), 120 + 200 + 50, 5);
+  EXPECT_NEAR(left_at(at("BC", 0.5)).distance_m(), 100 + 50, 5);
+}
+
+TEST_F(NavigateAfterTurningRound, KeepsADriverBetweenTwoStopsInOneStreetOnTheRoute) {
+  for (const auto& [start, along, back] : {std::array{"AB", "BC", "CB"}, {"DC", "CB", "BC"}}) {
+    plan({at(start, 0.1, true), at(along, 0.8), at(along, 0.2), at(along, 0.9)});
+    trip.mutable_stops()->erase(trip.stops().begin());
+    const v1::Remainder left = left_at(at(back, 0.5, true));
+    EXPECT_EQ(left.problem(), "");
+    EXPECT_NEAR(left.distance_m(), 60 + 140, 5);
+  }
 }
 
 TEST(Navigate, NeverCallsANewRouteClosedWhateverTheTrail) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/random.h"
+#include "client/fixes.h"
 #include "closures/nearest_open.h"
 #include "closures/planner.h"
 #include "import/read_osm.h"
@@ -15,6 +16,7 @@
 #include "query/matrix_job.h"
 #include "query/navigate_job.h"
 #include "query/polygons.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 #include "tools/check/answers.h"
@@ -163,6 +165,7 @@ class Placing : public testing::Test {
       const v1::Point place = at(spot.first, spot.second);
       file << fmt::format(R"(<node id="{}" lon="{:.7f}" lat="{:.7f}">{}</node>)", id, place.lon(), place.lat(),
                           spot == bollard        ? tag("barrier", "bollard")
+                          : spot == booth        ? tag("barrier", "toll_booth")
                           : gates.contains(spot) ? tag("barrier", "gate") + tag("access", "private")
                           : gate_hours.contains(spot)
                               ? tag("barrier", "gate") + tag("opening_hours", gate_hours.at(spot))
@@ -186,6 +189,7 @@ class Placing : public testing::Test {
   static constexpr int64_t kJuly2019Ms = 1'562'000'000'000;
   static constexpr double kRoundM = 5000;
   std::optional<Spot> bollard;
+  std::optional<Spot> booth;
   std::set<Spot> gates;
   std::map<Spot, std::string> gate_hours;
 
@@ -763,6 +767,18 @@ TEST_F(Placing, NavigateTellsArrivingFromAnEarlierPartBesideItByTheAccuracy) {
   EXPECT_GT(left_m(15), 500) << "a driver on the first side often sends this very call";
 }
 
+TEST_F(Placing, NavigateLeavesADriverOnAMotorwayThatPassesTheStart) {
+  two_banks();
+  way({{0, 0}, {1000, 0}}, one_way, "motorway");
+  way({{0, 100}, {200, 50}, {600, 50}});
+  Traffic traffic = closing({});
+  const v1::RouteResponse route = traffic.route({at(400, 20), east_bank});
+  EXPECT_EQ(traffic.navigate(route, at(400, 20), east_bank).current().duration_ms(), route.duration_ms());
+  const v1::NavigateResponse reply = traffic.navigate(route, at(400, 5), east_bank);
+  EXPECT_NEAR(reply.current().distance_m(), 750, 5);
+  EXPECT_FALSE(reply.change_route());
+}
+
 // The tunnel is one-way, so a route to the east bank goes through it and one to the west bank does not.
 TEST_F(Placing, NavigateFindsADriverAboveATunnelWhereTheRouteStarts) {
   two_banks();
@@ -829,6 +845,19 @@ TEST_F(Placing, NavigateStartsTheBestRouteInTheTunnelThatFitsTheDriverBest) {
 }
 
 // A car that has come along the first 200 m may not turn south at 400 m.
+TEST_F(Placing, OnlyATripThatPassesABoothHasItsToll) {
+  two_banks();
+  booth = {150, 0};
+  way({{0, 0}, *booth, {1000, 0}});
+  Traffic traffic = closing({});
+  for (const int from : {-50, 50, 140, 160, 900, 1050}) {
+    for (const int to : {-50, 50, 140, 160, 900, 1050}) {
+      EXPECT_EQ(traffic.route({at(from, 0), at(to, 0)}).tolls_size(), int{(from < 150) != (to < 150)})
+          << from << " to " << to;
+    }
+  }
+}
+
 class PlacingOnAViaWay : public Placing {
  protected:
   PlacingOnAViaWay() {
@@ -840,8 +869,53 @@ class PlacingOnAViaWay : public Placing {
     ban(first, "way", via, way({{400, 0}, {450, -10}, {400, -100}}));
   }
 
+  static v1::Point after(std::initializer_list<Spot> trail) {
+    v1::Point driver = at(300, 0);
+    driver.set_unix_ms(kJuly2019Ms);
+    for (const auto& [east_m, north_m] : trail) {
+      client::write_fix({driver.unix_ms(), client::place_of(at(east_m, north_m))}, *driver.add_trail());
+      driver.set_unix_ms(driver.unix_ms() + 5000);
+    }
+    return driver;
+  }
+
   int ahead = 0;
+  const v1::Point bound = after({{100, 0}, {140, 0}, {180, 0}, {220, 0}, {260, 0}});
+  const v1::Point past_the_ban = at(425, -55);
 };
+
+TEST_F(PlacingOnAViaWay, ATrailThatHasEnteredTheRestrictionBindsTheDriver) {
+  Traffic traffic = closing({});
+  EXPECT_NEAR(traffic.metres({bound, past_the_ban}), 651, 10);
+  const v1::Point from_the_side = after({{200, -95}, {200, -60}, {200, -20}, {220, 0}, {260, 0}});
+  EXPECT_NEAR(traffic.metres({from_the_side, past_the_ban}), 202, 10);
+  EXPECT_NEAR(traffic.record({bound, past_the_ban}, map::kFourthSnapRule).route().answer().distance_m(), 202, 10);
+  EXPECT_NEAR(closing({ahead}).metres({bound, past_the_ban}), 202, 10);
+}
+
+TEST_F(PlacingOnAViaWay, AStopDoesNotLiftTheBan) {
+  Traffic traffic = closing({});
+  const std::vector points{at(100, 0, kEast), at(300, 0), past_the_ban};
+  test::expect_known_bug("exact-start-within-restriction-is-unbound", traffic.metres(points) > 500);
+  traffic.goes_straight = true;
+  EXPECT_GT(traffic.metres(points), 500);
+}
+
+TEST_F(PlacingOnAViaWay, AHintKeepsWhatTheTrailSaidAcrossAnUpgrade) {
+  Traffic traffic = closing({});
+  const auto ask = [&](v1::Point driver, const std::string& hint, const map::SnapRule& rule) {
+    driver.set_hint(hint);
+    const sim::pb::RecordLine call = traffic.record({driver, past_the_ban}, rule);
+    EXPECT_TRUE(traffic.verify(call, rule));
+    return call.route().answer();
+  };
+  const v1::RouteResponse old = ask(bound, "", map::kFourthSnapRule), now = ask(bound, "", map::kSnapRule);
+  EXPECT_GT(now.distance_m(), 500);
+  EXPECT_EQ(ask(at(300, 0), now.hints(0), map::kSnapRule).distance_m(), now.distance_m());
+  EXPECT_EQ(ask(bound, old.hints(0), map::kSnapRule).distance_m(), now.distance_m());
+  EXPECT_EQ(ask(at(300, 0), old.hints(0), map::kSnapRule).distance_m(), old.distance_m());
+  EXPECT_EQ(ask(bound, now.hints(0), map::kFourthSnapRule).distance_m(), old.distance_m());
+}
 
 TEST_F(PlacingOnAViaWay, NavigateFindsARouteWhenTheOnlyLawfulOneCloses) {
   const v1::RouteResponse route = closing({}).route({at(100, 0, kEast), at(700, 0)});

@@ -198,6 +198,8 @@ class Route:
     # If they were asked for. Each leg's steps run from "depart" to "arrive".
     steps: list[Step] = field(default_factory=list, repr=False)
     alternatives: list["Route"] = field(default_factory=list)
+    # How many segments each leg has.
+    leg_segments: list[int] = field(default_factory=list, repr=False)
 
     @property
     def coordinates(self) -> Floats:
@@ -218,6 +220,7 @@ class Route:
             tolls=read_tolls(reply),
             steps=[Step.read(step) for leg in reply.legs for step in leg.steps],
             alternatives=[Route.read(other, snapshot) for other in reply.alternatives],
+            leg_segments=[leg.segment_count for leg in reply.legs],
         )
 
 

@@ -174,8 +174,9 @@ class Client:
         (start,), (end,) = fields_of_points("position", position), fields_of_points("destination", destination)
         has_stops = not isinstance(stops, Sized) or len(stops) > 0
         ahead = fields_of_points("stops", stops) if stops is not None and has_stops else []
+        legs_left = route.segments[-sum(route.leg_segments[-1 - len(ahead) :]) :]
         with checked():
-            request = pb.NavigateRequest(position=start, destination=end, segments=route.segments, stops=ahead)
+            request = pb.NavigateRequest(position=start, destination=end, segments=legs_left, stops=ahead)
             request.with_steps = bool(steps)
             request.map, request.profile = route.snapshot.map, on_wire(profile)
             if min_saving is not None:
@@ -186,6 +187,8 @@ class Client:
         reply = self._ask(Query("Navigate", request, is_bulk, has_trails=has_trails))
         if ahead and len(reply.best.legs) <= len(ahead):
             raise KestrelError("failed_precondition", "a node ignored the stops; upgrade the cluster")
+        if not reply.current.problem:
+            reply.current.segments_passed += len(route.segments) - len(legs_left)
         return Navigation.read(reply)
 
     def isochrone(
