@@ -276,4 +276,3 @@ A second reader found that it would also pass if neither store confirmed changes
 
 The fault tests' rule of placing let a moved pickup have no cut-off position. It [now keeps its own](bugs/exact-shut-in-driver-gets-no-time.md).
 The rule allows just those that are on the point's own road, are open, and are not the first. `test_a_moved_pickup_keeps_no_cut_off_position_but_its_own_open_ones` checks the rule.
-The archive's test of versions now expects placing 5 under the newest manifest, and 4 under that of 0.9.0.

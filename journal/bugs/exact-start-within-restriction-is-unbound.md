@@ -9,7 +9,7 @@ Status: fixed with a trail, and where the road has no other way in. Found by rea
 **Fix.**
 
 - On a road that has such a copy, a trail's path is matched, and followed over the map's turns. The trip starts on the copy that this ends on, unless that is shut in or leads nowhere.
-  This is version 5 of placing, which starts at feature level 2. A hint keeps the copy, and hints of version 4 stay good.
+  This is version 5 of placing, which starts at feature level 2. A hint keeps the copy, and hints of version 4 stay good, except with `curb`.
 - A one-way original that no turn leads onto keeps only the turns of the copies that cars do get onto.
 
 **What cannot be mended.** With no trail, a driver who came from a side road and one who came from the restricted way send the same point. The turn is lawful for the first, so it stays.

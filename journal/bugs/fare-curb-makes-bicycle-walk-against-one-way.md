@@ -10,4 +10,4 @@ Status: fixed. Found by a tester (a model). 0.9.0 has it.
 
 **Test.** `Kerbs.AStreetIsOneWayThoughABicycleCanBeWalkedBack`.
 
-**Cost.** An archive's version is that of its placing, so it is now 5. Hints from before the level rose are ignored.
+**Cost.** An archive's version is that of its placing, so it is now 5. With `curb`, hints from before the level rose are ignored.

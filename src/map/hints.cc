@@ -15,7 +15,7 @@
 namespace kestrel::map {
 namespace {
 
-// Of placing. A hint holds under the later ones too.
+// Of placing. A hint holds under the later ones too, unless its point has `curb`, whose rule has changed.
 constexpr uint32_t kFirstVersion = 4;
 
 enum Flag : uint8_t { kHasTrail = 1, kHasAsked = 2, kFitsCar = 4, kFitsPickup = 8, kKnowsRestrictions = 16 };
@@ -78,8 +78,9 @@ class Reader {
 uint32_t heading_word(const Pin& pin) { return pin.heading ? std::bit_cast<uint32_t>(*pin.heading) : kNoHeading; }
 
 uint64_t checksum_of(const Map& map, const Pin& asked, std::string_view fields) {
+  const uint32_t version = asked.curb ? asked.rule->version : kFirstVersion;
   uint64_t seed =
-      hash64(map.id(), uint64_t{static_cast<uint8_t>(map.profile())} << 32 | kFirstVersion << 1 | uint32_t{asked.curb});
+      hash64(map.id(), uint64_t{static_cast<uint8_t>(map.profile())} << 32 | version << 1 | uint32_t{asked.curb});
   seed = mix64(seed ^ std::bit_cast<uint64_t>(asked.place));
   seed = mix64(seed ^ (uint64_t{heading_word(asked)} << 32 | std::bit_cast<uint32_t>(asked.radius_m)));
   return mix64(seed ^ hash64(fields)) >> (64 - 6 * kChecksum);
