@@ -28,11 +28,14 @@ constexpr size_t kCrossingCallsAtOnce = 16;
 constexpr Duration kPatienceForRoom = 5s;
 // A server sends no larger answer. The limits on a request bound its matrices, but not how long its routes are.
 constexpr size_t kMostRouteMiB = 192;
-// A batch counts for no more while it waits, so that the largest still fits on an idle node.
-constexpr size_t kMostWaitingBytes = size_t{128} << 20;
+// A batch counts for no more, so that the largest still fits on an idle node.
+constexpr size_t kMostReservedBytes = size_t{128} << 20;
 // About what a result takes beside its lists, and what a matrix takes for each of its points.
 constexpr size_t kBytesOfResult = 512;
 constexpr size_t kBytesOfPoint = 64;
+// A batch reserves room for all of its routes by its first results, and is not refused later for growing so much.
+constexpr size_t kResultsToGoBy = 200;
+constexpr size_t kMostGrowth = 2;
 constexpr auto kRetryAfter = 1s;
 
 // In memory, which is about as much as in JSON.
@@ -84,6 +87,7 @@ void BatchJob::settle(int call, auto answer) {
 }
 
 void BatchJob::count_result(int call) {
+  ++results_counted_;
   if (result(call).has_error()) {  // In a share from a node of 0.9.0, it may be for a lost region.
     Error failure = client::error_in(result(call).error());
     if (failure.code == Code::kResourceExhausted) {
@@ -97,6 +101,7 @@ void BatchJob::count_result(int call) {
   bytes_of_routes_ += bytes_of(result(call).route());
   if (bytes_of_routes_ > kMostRouteMiB << 20)
     stop(error(Code::kInvalidArgument, "the routes of a batch exceed {} MiB; split it", kMostRouteMiB).value());
+  if (bytes_of_routes_ > net::kFreeBytes) reserve_room();
 }
 
 void BatchJob::stop(Error failure) {
@@ -115,12 +120,21 @@ bool BatchJob::goes_on() {
 
 // Other batches start while this one waits, so the number of threads does not bound what they hold.
 bool BatchJob::may_wait() {
-  if (stopped_ || tools_.metrics == nullptr) return !stopped_;
-  if (!room_) room_.emplace(tools_.metrics->unfinished_answers());
-  const size_t bytes = bytes_of_routes_ + bytes_of_matrices_ + kBytesOfResult * request_.calls_size();
-  if (!room_->try_set(std::min(bytes, kMostWaitingBytes)))
-    stop({Code::kResourceExhausted, "too many large batches are waiting for metrics or other nodes", kRetryAfter});
+  reserve_room();
   return !stopped_;
+}
+
+void BatchJob::reserve_room() {
+  if (stopped_ || tools_.metrics == nullptr) return;
+  if (!room_) room_.emplace(tools_.metrics->unfinished_answers());
+  const size_t calls = request_.calls_size();
+  const bool foresees = results_counted_ >= kResultsToGoBy;
+  const size_t routes = foresees ? bytes_of_routes_ * calls / results_counted_ : bytes_of_routes_;
+  const size_t bytes = std::min(routes + bytes_of_matrices_ + kBytesOfResult * calls, kMostReservedBytes);
+  if (bytes <= kMostGrowth * foreseen_bytes_) return room_->set(bytes);
+  if (!room_->try_set(bytes))
+    return stop({Code::kResourceExhausted, "too many large batches are waiting or under way", kRetryAfter});
+  if (foresees) foreseen_bytes_ = bytes;
 }
 
 // Returns those that stay open.

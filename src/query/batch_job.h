@@ -49,6 +49,7 @@ class BatchJob {
   void give_up(const std::exception& problem);
   bool goes_on();
   bool may_wait();
+  void reserve_room();
   Indexes check_open_calls();
   void send_shares_by_node(ByRegion away, Instant deadline);
   void send_shares_by_region(const ByRegion& away, Instant deadline);
@@ -72,7 +73,9 @@ class BatchJob {
   v1::BatchResponse response_;
   size_t bytes_of_routes_ = 0;
   size_t bytes_of_matrices_ = 0;
-  // For its results so far, once it has waited.
+  size_t results_counted_ = 0;
+  size_t foreseen_bytes_ = 0;
+  // For its results, once it has waited or its routes are large.
   std::optional<net::ByteBudget::Share> room_;
   std::optional<Error> stopped_;
   std::vector<Share> shares_;

@@ -316,6 +316,43 @@ TEST(Engine, RefusesLargeCallsThatHaveNoRoomToWait) {
   EXPECT_TRUE(batch({matrix(200, 0s), matrix(100, 26h)}));
 }
 
+struct LongRoutes : testing::Test {
+  // They cross that share of the map.
+  void add(int count, double share) {
+    const auto [south, north] = std::ranges::minmax(map.arrays().points, {}, &Coordinate::y);
+    v1::RouteRequest route;
+    route.set_with_segment_times(true);
+    for (const double part : {0.0, share})
+      *route.add_points() = point_at(Coordinate::from_degrees(south.lon(), std::lerp(south.lat(), north.lat(), part)));
+    while (count-- > 0) *batch.add_calls()->mutable_route() = route;
+  }
+  Result<> ask_with_room(size_t mib) {
+    net::ByteBudget::Share others{node.keeper.unfinished_answers(), 0};
+    others.set((192 - mib) << 20);
+    return node.ask<v1::BatchResponse>(batch).map([](const auto&) {});
+  }
+
+  map::Map map = test::make_map(test::grid_network(2, 1000));
+  MetricNode node{map, 2, 1 << 30};
+  v1::BatchRequest batch;
+};
+
+TEST_F(LongRoutes, TakeRoomOnTheNodeThoughTheirBatchWaitsForNothing) {
+  add(400, 1);
+  EXPECT_THAT(ask_with_room(2), FailsWith(Code::kResourceExhausted, "large batches"));
+  EXPECT_TRUE(ask_with_room(100));
+}
+
+TEST_F(LongRoutes, ABatchThatWasLetInIsNotRefusedLateForSomewhatLongerOnes) {
+  add(400, 0.6);
+  size_t least_mib = 1;
+  while (!ask_with_room(least_mib)) ASSERT_LT(++least_mib, 100);
+  ASSERT_GT(least_mib, 1);
+  batch.mutable_calls()->DeleteSubrange(200, 200);
+  add(200, 1);
+  EXPECT_TRUE(ask_with_room(least_mib));
+}
+
 // The overlay's own tests compare it with Dijkstra. These show that splitting a call over nodes changes nothing.
 TEST(Engine, AnswersTheSameWhicheverRegionsANodeHolds) {
   for (uint64_t seed = 1; seed <= 40; ++seed) {
