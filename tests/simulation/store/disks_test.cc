@@ -756,7 +756,9 @@ TEST_F(DiskStory, OfTwoSalvagedStoresOneStopsWhenTheyMeet) {
 
   cluster_->world().network().mend_all();
   wait(10s);
-  test::expect_known_bug("store-two-salvages-split-the-store", confirms(kA) != confirms(kB));
+  const auto confirming = std::ranges::count_if(std::array{kA, kB}, confirms);
+  ASSERT_GT(confirming, 0);
+  test::expect_known_bug("store-two-salvages-split-the-store", confirming == 1);
 }
 
 TEST_F(DiskStory, ABackupsBlobsStayUntilTheFirstSnapshotHoweverLateThatIs) {
