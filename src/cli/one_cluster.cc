@@ -4,6 +4,16 @@
 #include "net/loop_thread.h"
 
 namespace kestrel::cli {
+namespace {
+
+bool knows(const cluster::pb::View& view, const std::string& url) {
+  cluster::pb::Layout layout;
+  const auto has_url = [&](const cluster::pb::Node& node) { return node.url() == url; };
+  return layout.ParseFromString(view.layout()) &&
+         (std::ranges::any_of(layout.nodes(), has_url) || std::ranges::any_of(layout.silent(), has_url));
+}
+
+}  // namespace
 
 ClustersAt::ClustersAt(const std::vector<std::string>& urls, const net::Credentials& credentials) {
   constexpr Duration kTimeout = 1s;
@@ -20,8 +30,10 @@ ClustersAt::ClustersAt(const std::vector<std::string>& urls, const net::Credenti
     };
     if (const Duration left = patient_until - BootClock::now(); may_be_passed_over() && left > 0s)
       view = caller.call(urls[node], cluster::kGetView, {}, left);
-    is_in_doubt |= may_be_passed_over();
-    if (view && view->cluster() != 0) urls_by_cluster[view->cluster()].push_back(urls[node]);
+    if (may_be_passed_over()) in_doubt.push_back(urls[node]);
+    if (!view || view->cluster() == 0) continue;
+    urls_by_cluster[view->cluster()].push_back(urls[node]);
+    std::erase_if(in_doubt, std::bind_front(knows, std::cref(*view)));
   }
 }
 
@@ -35,7 +47,7 @@ uint64_t ClustersAt::only() const {
 
 net::Credentials for_one_cluster(const std::vector<std::string>& urls, net::Credentials credentials) {
   const ClustersAt found{urls, credentials};
-  if (const uint64_t cluster = found.only(); cluster != 0 && !found.is_in_doubt)
+  if (const uint64_t cluster = found.only(); cluster != 0 && found.in_doubt.empty())
     credentials.cluster = std::make_shared<net::ClusterId>(cluster);
   return credentials;
 }

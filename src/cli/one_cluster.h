@@ -17,8 +17,8 @@ struct ClustersAt {
   uint64_t only() const;
 
   std::map<uint64_t, std::vector<std::string>> urls_by_cluster;
-  // A URL before the first that answered has timed out.
-  bool is_in_doubt = false;
+  // The URLs before the first that answered which have timed out, and are not of nodes that its cluster knows.
+  std::vector<std::string> in_doubt;
 };
 
 // Names the only cluster in the credentials, unless it is in doubt, so that another refuses their calls. Throws a

@@ -106,6 +106,10 @@ uint64_t cluster_to_follow(uint64_t own, const std::vector<std::string>& urls, c
          "the archive's cluster does not answer, and {} is in another; to follow that, give --url only its live nodes",
          taken.front());
   }
+  if (!found.in_doubt.empty()) {
+    fail(Code::kUnavailable, "{} does not answer, and may be in another cluster; try again, or leave it out of --url",
+         found.in_doubt.front());
+  }
   return other;
 }
 

@@ -320,6 +320,17 @@ class TwoClusters(Nodes):
             self.running["i0"].send_signal(signal.SIGCONT)
             self.assertRegex(backup.communicate()[0], 'are in different clusters|"overrides":1')
 
+    def test_a_new_archive_passes_over_a_frozen_url_only_for_that_urls_own_cluster(self):
+        self.found(("i0",), "q0")
+        self.found(("i1",), "q1")
+        self.running["q0"].send_signal(signal.SIGSTOP)
+        archive = self.folder / "archive"
+        words = ("snapshot", "archive", "--once", "--out", archive, "--url")
+        self.assertIn("may be in another cluster", run(*words, self.urls("q0", "i1")).stderr)
+        self.assertFalse(any(archive.glob("*/*.speeds")))
+        succeed(*words, self.urls("q0", "i0"))
+        self.assertTrue(any(archive.glob("*/*.speeds")))
+
     def test_an_archive_keeps_to_its_cluster_until_another_has_all_of_its_urls(self):
         archive, log = self.folder / "archive", self.folder / "archive.log"
         words = ("snapshot", "archive", "--out", archive, "--url")
