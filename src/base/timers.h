@@ -1,6 +1,8 @@
 // The timers that a promise rests on, and the sums that tie them to it. docs/promises.md states the promises.
 #pragma once
 
+#include <algorithm>
+
 #include "base/clock.h"
 
 namespace kestrel::timers {
@@ -32,8 +34,14 @@ constexpr Duration kSnapshotPeriod = 5s;
 constexpr Duration kMaxSnapshotPeriod = 15s;
 // How long a round waits for a late seal.
 constexpr Duration seal_patience(Duration period) { return period * 3 / 5; }
-// A leader that commits nothing for this long is replaced.
-constexpr Duration leader_patience(Duration period) { return period + seal_patience(period) + 1500ms; }
+// No round waits longer for seals of any map.
+constexpr Duration longest_seal_wait(Duration period) { return seal_patience(period) + 1s; }
+// How long one waits for those of the next map, once a switch is due.
+constexpr Duration switch_patience(Duration period) {
+  return std::min(seal_patience(period) * 3 / 2, longest_seal_wait(period));
+}
+// A leader that commits nothing for this long is replaced. A quick round may be followed by the slowest.
+constexpr Duration leader_patience(Duration period) { return period + longest_seal_wait(period) + 500ms; }
 
 // How long, beyond one period, a region's seals may stand still before it gets help: under one owner, and however often
 // the owner changes.

@@ -26,7 +26,7 @@ net::Task<Result<Snapshot>> MapSwitcher::try_switch(const Round& round, const pb
   if (!orders_) orders_ = std::make_unique<SealOrders>(loop_, views_, calendar_, round.period);
   // Until then, waiting for these seals would only delay the served map's.
   const bool is_due = is_accepted || (view->is_ready_for(key_of_map(next_id)) && orders_->all_have_started());
-  const auto sealing = orders_->order(std::move(requests), timers::seal_patience(round.period) * 3 / 2,
+  const auto sealing = orders_->order(std::move(requests), timers::switch_patience(round.period),
                                       is_accepted ? Haste::kPromised : Haste::kCanWait);
   if (is_due) co_await sealing;
   if (!is_accepted && !(is_due && orders_->all_are_met())) {

@@ -254,6 +254,26 @@ TEST_P(MapSwitch, ItEndsUnderProbesThoughEverySealTakesLongerThanARound) {
   EXPECT_LT(to_seconds(cluster_.longest_wait(start)), 60);
 }
 
+class LongestPeriod : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(LongestPeriod, ASwitchThatWaitsForASlowOwnerUnseatsNoLeader) {
+  SimulatedCluster cluster{GetParam(), 3, timers::kMaxSnapshotPeriod};
+  cluster.assign(cluster.traffic);
+  for (const OrderMapRequest& order : {stage_order(), switch_order()}) {
+    cluster.world.run_for(40s);
+    value_or_fail(cluster.call(*cluster.ingest[0], snapshot::kOrderMap, order));
+  }
+  cluster.place_both_maps(false);
+  cluster.world.run_for(1min);
+  const uint64_t term = cluster.newest()->manifest.term();
+  cluster.jobs[cluster.traffic[0]].delay = 8s;
+  cluster.place_both_maps(true);
+  EXPECT_TRUE(cluster.world.run_until([&] { return &cluster.newest_map() == &SimulatedCluster::next_map(); }, 3min));
+  EXPECT_EQ(cluster.newest()->manifest.term(), term);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LongestPeriod, testing::ValuesIn(simulation::seeds(2)));
+
 TEST_P(MapSwitch, TheNextMapMakesNoMoreCheckpointsThanUsual) {
   order(switch_order());
   cluster_.place_both_maps(false);

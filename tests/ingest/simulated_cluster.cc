@@ -85,7 +85,7 @@ struct SimulatedCluster::IngestNode {
         workers(machine, cluster),
         directory(machine, machine.router(), cluster.directory_options(machine, cluster::pb::INGEST)),
         pipeline(machine, machine.router(), maps, replica, workers, views, directory.leadership(),
-                 {machine.url(), cluster.ingest_urls_}) {
+                 {machine.url(), cluster.ingest_urls_, cluster.period_}) {
     maps.add(next_map());
     maps.add(shorter_map());
     directory.add_reporter([this](cluster::pb::Report& report) { pipeline.add_to(report); });
@@ -205,7 +205,7 @@ class SimulatedCluster::Sender {
   net::Scope scope_;
 };
 
-SimulatedCluster::SimulatedCluster(uint64_t seed, size_t ingest_count) : world(seed) {
+SimulatedCluster::SimulatedCluster(uint64_t seed, size_t ingest_count, Duration period) : world(seed), period_(period) {
   for (size_t i = 0; i < ingest_count; ++i) ingest_urls_.push_back(fmt::format("http://ingest-{}:1", i));
   for (const std::string& url : ingest_urls_) {
     ingest.push_back(&add<IngestNode>(world, url, *this, disks.emplace_back(world)));
@@ -241,6 +241,7 @@ cluster::DirectoryOptions SimulatedCluster::directory_options(const Machine& mac
   options.self.set_name(machine.url());
   options.self.set_url(machine.url());
   options.self.set_role(role);
+  options.snapshot_period = period_;
   for (const RegionId region : map().regions()) options.region_segments.push_back(map().region(region).segments.size());
   return options;
 }

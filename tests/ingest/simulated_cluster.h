@@ -47,7 +47,7 @@ class SimulatedCluster {
   };
 
   // Returns once the cluster is initialized.
-  explicit SimulatedCluster(uint64_t seed, size_t ingest_count = 3);
+  explicit SimulatedCluster(uint64_t seed, size_t ingest_count = 3, Duration period = timers::kSnapshotPeriod);
   ~SimulatedCluster() { world.shut_down(); }
 
   static const map::Map& map();
@@ -124,6 +124,7 @@ class SimulatedCluster {
   cluster::ClusterView with_assignments(const cluster::ClusterView& view) const;
 
   simulation::SimulatedLog log_{world};
+  const Duration period_;
   std::vector<std::string> ingest_urls_;
   std::optional<std::vector<simulation::Machine*>> owners_;
   std::optional<bool> other_map_ready_;
