@@ -172,7 +172,27 @@ TEST_P(SeatStory, ARestartedQueryNodeThatWasOnlyStagingEndsNoGrantsOfAStoppedSto
   ASSERT_GT(cluster.sure_share({query[0]}, 10s), 0.998);
   cluster.host(*query[1]).witnessed.set_snapshot(table.target);
   query[1]->kill(), query[1]->start();
-  test::expect_known_bug("rec-restart-in-stopped-store-refuses-calls", cluster.sure_share({query[0]}, 10s) > 0.998);
+  EXPECT_GT(cluster.sure_share({query[0]}, 10s), 0.998);
+}
+
+// The members last heard of it as a target, and the only node that is left to know better has restarted.
+TEST_P(SeatStory, AStoppedStoreGrantsNothingOlderThanWhatARestartedQueryNodeMayHaveServed) {
+  ASSERT_TRUE(moves_on(query[0]));
+  for (Machine* node : query) cluster.host(*node).staging_time = 1h;
+  world.run_for(8s);
+  const snapshot::Timetable table = ServiceCluster::timetable_of(*query[0]);
+  ASSERT_GT(table.target, table.switching_to);
+  query[1]->kill();
+  for (Machine* node : ingest) {
+    node->kill();
+    cluster.host(*node).is_stopped = true;
+    cluster.host(*node).missing = table.target;
+  }
+  cluster.host(*query[1]).witnessed.set_snapshot(table.target);
+  for (Machine* node : {ingest[0], ingest[2], query[1]}) node->start();
+  world.run_for(2 * kSeat);
+  query[1]->kill(), query[1]->start();
+  EXPECT_EQ(cluster.sure_share(query, 10s), 0);
 }
 
 TEST_P(SeatStory, AVoterThatIsCutOnlyFromTheIngestNodesKeepsItsLease) {

@@ -40,7 +40,7 @@ pb::Note Leases::request(Instant now) const {
   note.set_target(target_);
   note.set_wants_grant(is_query_node_);
   note.set_is_member(is_member_);
-  if (is_member_ && stopped_since_ <= now - kNewsSpreadIn) note.set_store_stopped_for(missing_);
+  if (lends_grants(now)) note.set_store_stopped_for(missing_);
   if (stands_in_from_ > now) note.set_stands_in_after_ns((stands_in_from_ - now).count());
   departures_.write(note, now);
   retirements_.write(note, now);
@@ -104,9 +104,18 @@ void Leases::set_store_stopped(SnapshotId missing, Instant now) {
   const bool is_stopped = missing != 0;
   stopped_since_ = is_stopped ? std::min(stopped_since_, now) : Instant::max();
   if (is_stopped) borrowed_until_ = now + kNewsSpreadIn;
+  if (!is_stopped) targets_in_stop_.clear();
 }
 
+void Leases::note_witnessed(const std::string& url, SnapshotId id) {
+  const auto heard = targets_in_stop_.find(url);
+  if (heard == targets_in_stop_.end() || heard->second < id) witnessed_ = std::max(witnessed_, id);
+}
+
+bool Leases::lends_grants(Instant now) const { return is_member_ && stopped_since_ <= now - kNewsSpreadIn; }
+
 void Leases::hear(const pb::Note& note, Instant now) {
+  if (lends_grants(now) && !note.has_witnessed()) targets_in_stop_[note.sender().url()] = note.target();
   if (note.store_stopped_for() != 0) borrowed_until_ = now + kNewsSpreadIn;
   of_life_[note.sender().life()].add(note.own(), now);
   if (note.is_member()) {

@@ -49,8 +49,9 @@ class Leases {
   // No snapshot that names the members' present lives can come into service while the store is stopped. So they grant
   // in the place of the lives that are named, but nothing older than what may have been in service. 0 is no stop.
   void set_store_stopped(SnapshotId missing, Instant now);
-  // A query node had this in service before it restarted.
-  void note_witnessed(SnapshotId id) { witnessed_ = std::max(witnessed_, id); }
+  // The query node at `url` was told to stage this before it restarted. So it may have served it, unless it was heard
+  // to be still staging it when the store had stopped, after which no switch begins.
+  void note_witnessed(const std::string& url, SnapshotId id);
   // Whether such grants may still run. A switch would not wait for them, so none may begin.
   bool has_borrowed_grants(Instant now) const { return now < borrowed_until_; }
 
@@ -72,6 +73,7 @@ class Leases {
 
  private:
   bool has_seat_on(SnapshotId id, Instant now) const;
+  bool lends_grants(Instant now) const;
   void grant(pb::Note& reply, Instant now);
   void hold_grant(const pb::Note& reply, Instant request_sent);
   void hear(const pb::Note& note, Instant now);
@@ -103,6 +105,8 @@ class Leases {
   bool is_member_ = false;
   SnapshotId missing_ = 0;
   SnapshotId witnessed_ = 0;
+  // By URL: the targets of the nodes that have told all that they know of switches during this stop.
+  std::map<std::string, SnapshotId> targets_in_stop_;
   Instant stopped_since_ = Instant::max();
   Instant borrowed_until_ = Instant::min();
   Instant counts_since_ = Instant::max();

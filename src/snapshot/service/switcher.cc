@@ -182,7 +182,7 @@ void Switcher::tell_store_of(const pb::Note& note) {
     return;
   }
   hooks_.hear_of(note.witnessed().snapshot());
-  leases_.note_witnessed(note.witnessed().snapshot());
+  leases_.note_witnessed(note.sender().url(), note.witnessed().snapshot());
 }
 
 // Voters that hear of a switch together end their grants together, which keeps the doubt about its instant short.
