@@ -39,6 +39,7 @@ OrderBook::OrderBook(net::Loop& loop, net::Router& router, store::Replica& repli
       calendar_(calendar),
       bulletin_(bulletin),
       own_place_(std::move(own_place)),
+      incomplete_at_(loop.now()),
       scope_(loop) {
   scope_.serve(router, client::kDrawVersion, [this](const auto& call) { scope_.spawn(answer(call)); });
   scope_.spawn(refuse_old_versions());
@@ -51,6 +52,10 @@ Result<snapshot::SnapshotPtr> OrderBook::newest_snapshot() const {
   if (!known) return error(Code::kUnavailable, "this node has no snapshot yet");
   if (!own_place_()) return error(Code::kUnavailable, "this node is not a member of the store yet");
   return known;
+}
+
+bool OrderBook::may_have_forked() const {
+  return !replica_.status()->hears_all || scope_.now() - incomplete_at_ < kRescueTime;
 }
 
 net::Task<> OrderBook::answer(net::Call<v1::DrawVersionRequest, v1::DrawVersionResponse> call) {
@@ -165,13 +170,13 @@ void OrderBook::settle(const Result<Orders>& outcome, Instant asked_by) {
 
 // The first step towards forgetting the names of overrides that have ended. The publisher takes the second.
 //
-// A voter that is away may be on the other side of a fork (override_rescue.h), and the two tables can be merged only as
-// far as neither has forgotten a name.
+// A voter that is away may be on the other side of a fork (override_rescue.h), and a node of 0.9.0 merges the two
+// tables only as far as neither has dropped a name.
 net::Task<> OrderBook::refuse_old_versions() {
-  for (Instant incomplete_at = scope_.now();;) {
+  while (true) {
     co_await scope_.sleep(kRefusalPeriod);
-    if (!replica_.status()->hears_all) incomplete_at = scope_.now();
-    const size_t spared = scope_.now() - incomplete_at < kRescueTime ? kSparedNames : 0;
+    if (!replica_.status()->hears_all) incomplete_at_ = scope_.now();
+    const size_t spared = may_have_forked() ? kSparedNames : 0;
     const Result<snapshot::SnapshotPtr> known = newest_snapshot();
     const std::optional<snapshot::Calendar::Bounds> now = calendar_.bounds();
     if (!known || !now) continue;

@@ -14,7 +14,7 @@
 
 namespace kestrel::ingest {
 
-// How many names of ended overrides are kept while a voter is away.
+// How many names of ended overrides stay in the table while a voter is away. See also snapshot/void_names.h.
 constexpr size_t kSparedNames = 1'000;
 
 // Of two orders, the one with the higher version wins, whichever arrives first. A version is drawn once, before its
@@ -36,6 +36,9 @@ class OrderBook {
   Result<> check_whole() const { return replica_.status()->check_whole(); }
   // Fails while this node cannot take orders. The other calls need it to have succeeded.
   Result<snapshot::SnapshotPtr> newest_snapshot() const;
+
+  // Whether a voter is away, or has come back too lately to have given the orders again that only it may have.
+  bool may_have_forked() const;
 
   // The version for a request: the one that it names, or else a new one, if its caller is then still waiting.
   net::Task<Result<uint64_t>> version_for(uint64_t named, net::Exchange& exchange);
@@ -67,6 +70,8 @@ class OrderBook {
   const snapshot::Calendar& calendar_;
   const snapshot::Bulletin& bulletin_;
   const OwnPlace own_place_;
+  // When this node last missed a voter.
+  Instant incomplete_at_;
   uint64_t last_drawn_ = 0;
   uint64_t last_ballot_ = 0;
   Orders last_read_;

@@ -95,6 +95,7 @@ store::Manifest to_stored(const pb::Manifest& manifest) {
   for (const pb::Week& week : manifest.maps().previous_weeks())
     std::ranges::copy(blobs_of(week), std::back_inserter(stored.recent_blobs));
   stored.coverage.emplace_back(manifest.overrides().coverage());
+  std::ranges::copy(manifest.overrides().void_names().blobs(), std::back_inserter(stored.recent_blobs));
   for (const pb::Override& entry : manifest.overrides().overrides()) {
     if (entry.blob() != 0) stored.blobs.push_back(entry.blob());
     stored.recent_blobs.insert(stored.recent_blobs.end(), entry.roads().begin(), entry.roads().end());

@@ -34,7 +34,7 @@ pb::Order parse_order(std::string_view bytes) {
 void enter_order(pb::Manifest& manifest, const pb::Order& order) {
   pb::OverrideTable& table = *manifest.mutable_overrides();
   if (order.has_map_order()) enter_map_order(manifest, order.map_order());
-  if (order.has_override()) enter_override(table, order.override());
+  if (order.has_override()) enter_override(table, order.override(), order.checked_through());
   if (order.has_week()) *manifest.add_week_offers() = order.week();
   if (order.has_claim()) enter_claim(table, order.claim());
   table.set_drawn(std::max(table.drawn(), order.drawn()));
@@ -69,7 +69,7 @@ net::Task<Result<>> enter_step(net::Scope& scope, store::StoreClient& store, std
   std::vector<net::Future<Result<pb::Order>>> storing(items.size());
   for (size_t i = 0; i < items.size(); ++i) {
     pb::Order order = parse_order(items[i].bytes);
-    if (is_active(order.override()) && !is_outvoted(manifest.overrides(), order.override())) {
+    if (is_active(order.override()) && !is_outvoted(manifest.overrides(), order.override(), order.checked_through())) {
       scope.spawn(put_blobs(store, std::move(order), storing[i]));
     } else {
       storing[i].set(std::move(order));

@@ -26,9 +26,10 @@ using Turn = std::pair<uint64_t, uint64_t>;
 
 Turn turn_of(const auto& change) { return {change.version(), change.ballot()}; }
 
-bool is_outvoted(const pb::OverrideTable& table, std::string_view name, Turn turn) {
+bool is_outvoted(const pb::OverrideTable& table, std::string_view name, Turn turn, uint64_t checked_through = 0) {
   const pb::Override* held = find_override(table, name);
-  return is_void(table, turn.first) || (held != nullptr && turn_of(*held) >= turn);
+  const bool may_have_forgotten = is_void(table, turn.first) && checked_through < table.void_through();
+  return may_have_forgotten || (held != nullptr && turn_of(*held) >= turn);
 }
 
 void list_missing_roads(const pb::Override& entry, const std::string& served_map, v1::Override& listed) {
@@ -180,12 +181,12 @@ void use_fit(pb::Override& entry, std::string_view map_id, std::string_view next
   entry.mutable_about()->set_segments(fit->segments());
 }
 
-bool is_outvoted(const pb::OverrideTable& table, const pb::Override& change) {
-  return is_outvoted(table, change.about().name(), turn_of(change));
+bool is_outvoted(const pb::OverrideTable& table, const pb::Override& change, uint64_t checked_through) {
+  return is_outvoted(table, change.about().name(), turn_of(change), checked_through);
 }
 
-void enter_override(pb::OverrideTable& table, const pb::Override& change) {
-  if (is_outvoted(table, change)) return;
+void enter_override(pb::OverrideTable& table, const pb::Override& change, uint64_t checked_through) {
+  if (is_outvoted(table, change, checked_through)) return;
   const std::string& name = change.about().name();
   auto& entries = *table.mutable_overrides();
   erase_if(entries, [&](const pb::Override& entry) { return entry.about().name() == name; });

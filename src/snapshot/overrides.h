@@ -55,10 +55,11 @@ bool are_all_fitted(const pb::OverrideTable& table, std::string_view map_id);
 // fits only the one for `next_map_id` stays.
 void use_fit(pb::Override& entry, std::string_view map_id, std::string_view next_map_id = {});
 
-// Whether the table has that change or a later one of its name, or may have forgotten one.
-bool is_outvoted(const pb::OverrideTable& table, const pb::Override& change);
+// Whether the table has that change or a later one of its name, or may have forgotten one. `checked_through` is as in
+// pb::Order.
+bool is_outvoted(const pb::OverrideTable& table, const pb::Override& change, uint64_t checked_through = 0);
 // Enters a change, unless it is outvoted. Changes may come in any order.
-void enter_override(pb::OverrideTable& table, const pb::Override& change);
+void enter_override(pb::OverrideTable& table, const pb::Override& change, uint64_t checked_through = 0);
 void enter_claim(pb::OverrideTable& table, const pb::OverrideClaim& claim);
 // The table's entry if it has the change's name and version, or else null.
 const pb::Override* find_copy(const pb::OverrideTable& table, const pb::Override& change);

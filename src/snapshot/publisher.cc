@@ -9,6 +9,7 @@
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
 #include "snapshot/overrides.h"
+#include "snapshot/void_names.h"
 #include "snapshot/week_damage.h"
 
 namespace kestrel::snapshot {
@@ -61,7 +62,8 @@ void keep_probes_for(const SealOrders& next, store::Manifest& stored) {
 
 Publisher::Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulletin, Calendar& calendar,
                      const cluster::ViewSource& views, const cluster::Leadership& leadership, const map::Library& maps,
-                     OwnPlace own_place, HighestNamed highest_named, FitOverrides fit_overrides, Duration period)
+                     OwnPlace own_place, HighestNamed highest_named, MayHaveForked may_have_forked,
+                     FitOverrides fit_overrides, Duration period)
     : store_(store),
       bulletin_(bulletin),
       calendar_(calendar),
@@ -70,6 +72,7 @@ Publisher::Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulle
       maps_(maps),
       own_place_(std::move(own_place)),
       highest_named_(std::move(highest_named)),
+      may_have_forked_(std::move(may_have_forked)),
       fit_overrides_(std::move(fit_overrides)),
       period_(period),
       bridge_(maps),
@@ -211,10 +214,18 @@ net::Task<Result<>> Publisher::enter_orders(const Basis& basis, pb::Manifest& ma
   const Result<OrdersRead> read = co_await read_orders(basis, manifest);
   if (!read) co_return error_of(read);
   if (blobs_lost_) co_await drop_lost_overrides(store_, overrides);
+  if (blobs_lost_) co_await drop_lost_void_names(store_, overrides);
   if (blobs_lost_) co_await cut_lost_blobs_from_weeks(store_, *manifest.mutable_maps());
   is_behind_ = read->more;
   if (const auto now = calendar_.bounds()) expire_overrides(overrides, now->earliest_ms);
-  void_versions(overrides, refused_versions_.settled(overrides.refused_through(), *read, scope_.now()));
+  const uint64_t settled = refused_versions_.settled(overrides.refused_through(), *read, scope_.now());
+  if (may_have_forked_()) {
+    const Result<> kept = co_await keep_void_names(store_, overrides, settled);
+    if (!kept) co_return kept;
+  } else {
+    overrides.clear_void_names();
+  }
+  void_versions(overrides, settled);
   void_proposals(manifest, refused_tickets_.settled(manifest.maps().order().refused_through(), *read, scope_.now()));
   co_return co_await fit_overrides_(manifest);
 }

@@ -34,10 +34,13 @@ class Publisher {
     SnapshotId foreign = 0;
   };
   using HighestNamed = std::function<Named()>;
+  // Whether a voter may yet come back from the other side of a fork.
+  using MayHaveForked = std::function<bool()>;
 
   Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulletin, Calendar& calendar,
             const cluster::ViewSource& views, const cluster::Leadership& leadership, const map::Library& maps,
-            OwnPlace own_place, HighestNamed highest_named, FitOverrides fit_overrides, Duration period);
+            OwnPlace own_place, HighestNamed highest_named, MayHaveForked may_have_forked, FitOverrides fit_overrides,
+            Duration period);
 
   // Tells it of a commit that the local replica has learned of.
   void note_committed(const store::ManifestPtr& stored);
@@ -74,6 +77,7 @@ class Publisher {
   const map::Library& maps_;
   const OwnPlace own_place_;
   const HighestNamed highest_named_;
+  const MayHaveForked may_have_forked_;
   const FitOverrides fit_overrides_;
   const Duration period_;
   MapBridge bridge_;

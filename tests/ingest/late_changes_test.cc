@@ -218,6 +218,43 @@ TEST_F(LateChanges, ThoseThatAVolumesSnapshotLacksComeBackAfterALongTime) {
   EXPECT_TRUE(is_closed());
 }
 
+TEST_F(LateChanges, AndThoughEachSideHasForgottenTheirNames) {
+  const auto forget_names = [&](std::string_view side) {
+    for (size_t other = 0; other <= kSparedNames; ++other) {
+      net::call(*cluster_.query, cluster_.ingest[1]->url(), client::kRemoveOverride,
+                removal(fmt::format("{} {}", side, other)), 10s, [](const auto&) {});
+    }
+    world_.run_for(5min);
+  };
+  for (const char* name : {"removed before", "removed after", "set again"})
+    ASSERT_TRUE(call(0, client::kSetOverride, closure(name)));
+  world_.run_for(10s);
+  cluster_.ingest[2]->cut_power();
+  const simulation::FaultyDisk::Contents volume = cluster_.disks[1].contents();
+  world_.run_for(10s);
+  for (const char* name : {"removed before", "set again"}) ASSERT_TRUE(call(0, client::kRemoveOverride, removal(name)));
+  for (const char* name : {"works", "set before"}) ASSERT_TRUE(call(0, client::kSetOverride, closure(name)));
+  forget_names("lost");
+  ASSERT_EQ(snapshot::find_override(table(), "removed before"), nullptr);
+
+  cluster_.history.allow_fork();
+  for (const size_t node : {0, 1}) cluster_.ingest[node]->cut_power();
+  cluster_.disks[1].contents() = volume;
+  for (const size_t node : {1, 2}) cluster_.ingest[node]->start();
+  world_.run_for(30s);
+  for (const char* name : {"removed after", "set before"}) ASSERT_TRUE(call(1, client::kRemoveOverride, removal(name)));
+  ASSERT_TRUE(call(1, client::kSetOverride, closure("set again")));
+  forget_names("other");
+  ASSERT_EQ(snapshot::find_override(table(), "set before"), nullptr);
+
+  cluster_.ingest[0]->start();
+  world_.run_for(5min);
+  const snapshot::pb::OverrideTable merged = table();
+  std::vector<std::string> names;
+  for (const auto& entry : merged.overrides()) names.push_back(entry.about().name());
+  EXPECT_THAT(names, testing::ElementsAre("works", "set again"));
+}
+
 // Its version is about to be given up, because a name with a later one is being forgotten.
 TEST_F(LateChanges, AnOldOneTakesEffectIfItIsAcknowledged) {
   std::vector<uint64_t> versions(60);

@@ -5,6 +5,7 @@
 #include "snapshot/format.h"
 #include "snapshot/override_log.h"
 #include "snapshot/overrides.h"
+#include "snapshot/void_names.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -66,15 +67,20 @@ net::Task<Result<>> OverrideRescue::rescue(const store::Manifest& stored) {
   const Result<> noted = co_await orders_.append(drawn);
   if (!noted) co_return noted;
 
-  for (const pb::Override& entry : manifest->overrides().overrides()) {
-    if (snapshot::is_outvoted((*present)->overrides(), entry)) {
-      if (snapshot::is_active(entry) && !snapshot::find_override((*present)->overrides(), entry.about().name())) {
+  const auto own = co_await snapshot::with_void_names(store_, manifest->overrides(), (*present)->overrides());
+  if (!own) co_return error_of(own);
+  const auto theirs = co_await snapshot::with_void_names(store_, (*present)->overrides(), *own);
+  if (!theirs) co_return error_of(theirs);
+  for (const pb::Override& entry : own->overrides()) {
+    if (snapshot::is_outvoted(*theirs, entry)) {
+      if (snapshot::is_active(entry) && !snapshot::find_override(*theirs, entry.about().name())) {
         spdlog::error("override '{}' is not entered again, as a later removal may have been forgotten",
                       entry.about().name());
       }
       continue;
     }
-    const Result<> ordered = co_await order_again(entry, manifest->map());
+    // The read has every change up to that refusal which will ever be acknowledged.
+    const Result<> ordered = co_await order_again(entry, manifest->map(), theirs->refused_through());
     if (!ordered) co_return ordered;
   }
   co_return co_await rescue_maps(manifest->maps().order());
@@ -98,8 +104,10 @@ net::Task<Result<>> OverrideRescue::rescue_maps(const pb::MapOrder& order) {
   co_return Result<>{};
 }
 
-net::Task<Result<>> OverrideRescue::order_again(const pb::Override& entry, const std::string& map_id) {
+net::Task<Result<>> OverrideRescue::order_again(const pb::Override& entry, const std::string& map_id,
+                                                uint64_t checked_through) {
   pb::Order order;
+  order.set_checked_through(checked_through);
   order.set_map(map_id);
   *order.mutable_override() = entry;
   if (snapshot::is_active(entry)) {

@@ -21,7 +21,8 @@ class OverrideRescue {
   net::Task<Result<>> rescue_maps(const snapshot::pb::MapOrder& order);
   net::Task<Result<>> rescue(const store::Manifest& stored);
   net::Task<Result<>> await_snapshot_of_all_orders();
-  net::Task<Result<>> order_again(const snapshot::pb::Override& entry, const std::string& map_id);
+  net::Task<Result<>> order_again(const snapshot::pb::Override& entry, const std::string& map_id,
+                                  uint64_t checked_through);
 
   store::Replica& replica_;
   store::StoreClient& store_;
