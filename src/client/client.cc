@@ -11,6 +11,7 @@
 #include "client/grids.h"
 #include "client/holdout.h"
 #include "client/methods.h"
+#include "client/stale_mark.h"
 #include "cluster/view_follower.h"
 #include "net/json.h"
 #include "net/loop_thread.h"
@@ -192,7 +193,7 @@ struct Client::State {
       const Result<MetricId> metric = metric_to_require(request);
       if (!metric) return reply(error_of(metric));
       auto accept = [this, &worker, least = request.min_snapshot(), asked = *metric, trails = has_trails(request),
-                     mixed = is_mixed(request),
+                     mixed = is_mixed(request), refusals = refusals_of(request),
                      reply = std::move(reply)](const Result<net::Response>& response) mutable {
         Result<Out> answer = past_floor(decode<Out>(response, options.json), least);
         if constexpr (!std::is_same_v<Out, v1::BatchResponse>) {
@@ -203,6 +204,7 @@ struct Client::State {
         }
         if (mixed && answer && !names_metrics(*answer))
           answer = error(Code::kFailedPrecondition, "a node ignored the sources' profiles; upgrade the cluster");
+        mark_if_stale(answer, holdout->held_back(), refusals);
         reply(std::move(answer));
       };
       send_query(worker, request, encode(method.path, request), effort, std::move(accept));

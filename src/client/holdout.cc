@@ -31,6 +31,9 @@ void Holdout::send(net::Loop& loop, Balancer& balancer, const Destination& desti
     }
     if (!copy || snapshot_of(first) <= floor || !is_on(now)) return done(std::move(first));
 
+    const SnapshotId newer = snapshot_of(first);
+    for (SnapshotId seen = held_back_; seen < newer && !held_back_.compare_exchange_weak(seen, newer);) {
+    }
     Effort again = effort;
     // The first answer must still be in time.
     again.deadline -= (effort.deadline - now) / 4;

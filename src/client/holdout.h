@@ -19,6 +19,8 @@ class Holdout {
   // As Balancer::send, for a query that carries `floor`. The balancer must be that of `loop`.
   void send(net::Loop& loop, Balancer& balancer, const Destination& destination, net::Request query, SnapshotId floor,
             const Effort& effort, Callback<void(Result<net::Response>)> done);
+  // The newest snapshot whose answer it has held back, or 0. An answer from an older one is known to be stale.
+  SnapshotId held_back() const { return held_back_; }
 
  private:
   void note_answer_without_lease(const Destination& destination, Instant now);
@@ -26,6 +28,7 @@ class Holdout {
 
   const cluster::ViewSource& views_;
   std::atomic<Instant> until_{Instant::min()};
+  std::atomic<SnapshotId> held_back_{0};
 };
 
 }  // namespace kestrel::client
