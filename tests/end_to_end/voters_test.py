@@ -111,6 +111,22 @@ class VotersTest(unittest.TestCase):
         self.cluster.send(self.queries[1:2] + self.ingest[:1], signal.SIGSTOP)
         check_refusals(self.queries[0])
 
+    def test_they_are_not_held_for_the_switch_that_brings_the_leases_back(self):
+        self.bring_up(query=3)
+        lost = self.ingest[1:] + self.queries[2:]
+
+        def longest_call():
+            self.wait_for_switches(self.queries[2])
+            self.cluster.stop(lost)
+            wait_for("the leases to lapse", lambda: not any(map(self.cluster.is_ready, self.queries[:2])))
+            self.cluster.start(lost)
+            calls = []
+            wait_for("an answer", lambda: calls.append(self.match(self.queries[0])) or calls[-1][0] == 200)
+            return max(seconds for _, _, seconds in calls)
+
+        # A switch takes 1.5 s every time, and a crowded machine stands still only now and then.
+        self.assertTrue(any(longest_call() < 1 for _ in range(3)))
+
     def test_a_node_that_may_answer_without_a_lease_stays_ready_and_marks_its_answers(self):
         self.bring_up(query=2, more=["--without-lease", "answer"])
         last, before = self.queries[0], self.snapshot_on(self.queries[0])

@@ -128,6 +128,17 @@ TEST_P(SeatStory, AStoppedStoresRestartedMembersGrantForAsLongAsItIsStopped) {
   EXPECT_TRUE(moves_on(query[0]));
 }
 
+TEST_P(SeatStory, LeasesLastWhileAStoreThatWasLongStoppedGoesOn) {
+  ASSERT_TRUE(moves_on(query[0]));
+  for (Machine* node : ingest) node->kill(), cluster.host(*node).is_stopped = true;
+  for (Machine* node : ingest) node->start();
+  world.run_for(2 * kSeat);
+  ASSERT_GT(cluster.sure_share(query, 10s), 0.998);
+  for (Machine* node : ingest) cluster.host(*node).is_stopped = false;
+  test::expect_known_bug("stop-ends-with-refusals", cluster.sure_share(query, 10s) > 0.99);
+  EXPECT_GT(cluster.sure_share(query, 10s), 0.99);
+}
+
 TEST_P(SeatStory, AStoppedStoreGrantsNothingOlderThanWhatItLacks) {
   ASSERT_TRUE(moves_on(query[0]));
   for (Machine* node : ingest) {
