@@ -270,7 +270,7 @@ Models that wrote none of these changes read them.
 | The tests of a second loss of a week | b6c640e7 deleted `AMendThatASecondLossOvertakesLeavesAWeekDamaged` with the function that it called, and widened a limit from 2% to 5%. Both tests were a few commits old. Both are [restored](#a-damaged-week) |
 
 `OfTwoSalvagedStoresOneStopsWhenTheyMeet` is an expected failure again, as [its fix was undone](bugs/store-two-salvages-split-the-store.md).
-A second reader found that it would also pass if neither store confirmed changes. It should demand that one does.
+A second reader found that it would also pass if neither store confirmed changes. It now demands that one does.
 
 ## A moved pickup's positions
 

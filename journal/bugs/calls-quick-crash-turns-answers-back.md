@@ -8,6 +8,6 @@ Status: fixed. Found by a tester (a model), in a fix that was never released.
 
 **Fix.** That fix is undone, with the test of its note.
 
-**Test.** `SeatStory.AStoppedStoreGrantsNothingOlder…` has the rule. The expected failure of the other bug passes, and so fails CI, if such grants come back.
+**Test.** `SeatStory.AStoppedStoreGrantsNothingOlder…` have the rule.
 
-**Cost.** Those refusals are back.
+**Cost.** Those refusals were back until their second fix.
