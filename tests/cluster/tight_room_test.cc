@@ -3,6 +3,7 @@
 
 #include "cluster/methods.h"
 #include "cluster/simulated_cluster.h"
+#include "support/known_bug.h"
 
 namespace kestrel::cluster {
 namespace {
@@ -59,6 +60,18 @@ TEST_P(TightRoom, ADrainEndsAndLeavesNoRegionUnservedMeanwhile) {
     EXPECT_FALSE(cluster.world.run_until([&] { return !is_served(cluster); }, 60s));
     EXPECT_EQ(cluster.replicas_on(name), 0);
   }
+}
+
+TEST(TightDrain, EndsThoughTwoFullNodesMustSwapRegions) {
+  // Only 1.5 + 1.33 + 0.67 and 1.5 + 1 + 0.8 million segments fit on two nodes.
+  SimulatedCluster cluster{1, {.query = 3, .regions = 6, .max_segments = 3'600'000, .largest_region = 1'500'000}};
+  cluster.world.run_for(40s);
+  pb::DrainRequest drain;
+  drain.set_node("query-1");
+  ASSERT_TRUE(cluster.call("ingest-0", kDrain, drain));
+  cluster.world.run_for(5min);
+  for (const pb::RegionPlacement& region : cluster.view().layout().regions()) EXPECT_GT(region.replicas_size(), 0);
+  test::expect_known_bug("parts-spare-copies-leave-region-unserved", cluster.replicas_on("query-1") == 0);
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ import backup_test
 import trip_slots_test
 import two_releases_test
 from harness import KESTREL, free_ports, post, succeed, wait_for
+from known_bug import expect_known_bug
 from local_cluster import LocalCluster
 from trip_slots_test import BRIDGE, CLOSES, MINUTE, ON_THE_WAY_ROUND, WEST
 
@@ -182,12 +183,8 @@ class SameWeights(unittest.TestCase):
             body = {"sources": self.points, "targets": self.points, **fields}
             replies = self.under_one_snapshot(nodes, body)
             self.assertGreater(max(replies[0]["durationsMs"]), 0)
-            for (old_metric, old_ms), (new_metric, new_ms) in zip(*map(pairs_of, replies), strict=True):
-                if new_metric == old_metric:
-                    self.assertEqual(new_ms, old_ms, name)
-                else:
-                    # Which slot answers is no part of a snapshot. A trip of an hour may now keep its departure's.
-                    self.assertGreaterEqual(new_ms, 1000 * HOUR_S, name)
+            for old, new in zip(*map(pairs_of, replies), strict=True):
+                self.assertEqual(new, old, name)
 
     def assert_wild_fixes_count_alike(self, nodes):
         """Each driver has come from the west, and has one fix that is far off the map."""
@@ -296,6 +293,10 @@ class SameSlots(unittest.TestCase):
         # 0.9.0 crosses the closed bridge. A node that is not ready passes calls to the other.
         trip = {"points": [WEST, trip_slots_test.EAST], "arriveUnixMs": CLOSES + 10 * MINUTE}
         self.verified_routes(trip, lambda old, new: old["distanceM"] < 20_000 < new["distanceM"])
+        old, new = self.answers(
+            "Route", trip, lambda old, new: old["snapshot"]["id"] == new["snapshot"]["id"] and new["distanceM"] > 20_000
+        )
+        expect_known_bug("upgrade-nodes-differ-under-one-snapshot", old["durationMs"] == new["durationMs"])
 
         with self.subTest("an arrival as a slot begins"):
             trip = {"points": [WEST, ON_THE_WAY_ROUND], "arriveUnixMs": CLOSES - 120 * MINUTE}

@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
+
 namespace kestrel::ingest {
 namespace {
 
@@ -36,6 +38,12 @@ TEST_F(DriverKeyTest, OutlastsTwoChangesOfTheSecret) {
     EXPECT_EQ(key_under({secrets.present}), first_);
   }
   EXPECT_NE(key_under({"second"}), first_);
+}
+
+TEST_F(DriverKeyTest, DoesNotFollowFromASecretThatHasBeenReplaced) {
+  wrap_driver_key(manifest_, {"second", "first"}, kCluster);
+  test::expect_known_bug("privacy-old-secret-gives-driver-key",
+                         key_under({"second"}) != driver_key({}, {"first"}, kCluster));
 }
 
 TEST_F(DriverKeyTest, GoesWithItsManifestIntoAnotherCluster) {

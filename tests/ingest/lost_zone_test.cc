@@ -3,6 +3,7 @@
 
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
+#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -43,10 +44,16 @@ TEST_P(LostZone, ItsReturnChangesNoLeaderAndDelaysNoBatch) {
   EXPECT_GT(cluster_.regions_sealed_by(*zone_[1]), 0);
 }
 
-TEST(LaggingRegion, HoldsUpMixedBatchesOnlyAfterAWhileAndLosesNoProbe) {
-  SimulatedCluster cluster{1};
-  const map::Map& map = SimulatedCluster::map();
-  const auto push_to = [&](std::initializer_list<size_t> blocks) {
+// No node has room for the region of block 0.
+class LaggingRegion : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.world.run_for(20s);
+    cluster.unplaced = map.region_of(SimulatedCluster::street(0));
+    cluster.assign(cluster.traffic);
+  }
+
+  Result<v1::PushProbesResponse> push_to(std::initializer_list<size_t> blocks) {
     v1::PushProbesRequest request;
     for (const size_t block : blocks) {
       const Coordinate place = map.junction(map.segment(SimulatedCluster::street(block)).tail);
@@ -57,10 +64,13 @@ TEST(LaggingRegion, HoldsUpMixedBatchesOnlyAfterAWhileAndLosesNoProbe) {
       probe.set_lat(place.lat());
     }
     return cluster.call(*cluster.ingest[0], client::kPushProbes, request);
-  };
-  cluster.world.run_for(20s);
-  cluster.unplaced = map.region_of(SimulatedCluster::street(0));
-  cluster.assign(cluster.traffic);
+  }
+
+  SimulatedCluster cluster{1};
+  const map::Map& map = SimulatedCluster::map();
+};
+
+TEST_F(LaggingRegion, HoldsUpMixedBatchesOnlyAfterAWhileAndLosesNoProbe) {
   const Instant start = cluster.world.now();
   const size_t acknowledged = cluster.history.acknowledged();
 
@@ -86,6 +96,12 @@ TEST(LaggingRegion, HoldsUpMixedBatchesOnlyAfterAWhileAndLosesNoProbe) {
   cluster.world.run_for(1min);
   EXPECT_LT(cluster.longest_wait(start), 115s);
   EXPECT_EQ(push_to({0, 13, 14}).value().accepted(), 3);
+}
+
+TEST_F(LaggingRegion, NeverHoldsUpTheProbesOfOtherRegions) {
+  cluster.world.run_for(105s);
+  EXPECT_TRUE(push_to({13, 14}));
+  test::expect_known_bug("load-lagging-region-holds-up-batches", push_to({13, 0, 14}).has_value());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LostZone, testing::Range<uint64_t>(1, 7));

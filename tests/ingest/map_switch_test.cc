@@ -9,6 +9,7 @@
 #include "snapshot/map_history.h"
 #include "snapshot/methods.h"
 #include "store/wire.h"
+#include "support/known_bug.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -178,6 +179,25 @@ TEST_P(MapSwitch, ProbesAreKeptForARegionOfTheNextMapThatHasYetToSeal) {
   world_.run_for(20s);
   EXPECT_TRUE(are_trimmed());
 }
+
+class SlowStartInASwitch : public MapSwitch {
+ protected:
+  bool ends_if_owners_start_in(Duration time) {
+    cluster_.assign(cluster_.traffic);
+    world_.run_for(1min);
+    for (const Machine* owner : cluster_.traffic) cluster_.jobs[owner].starting_delay = time;
+    order(switch_order());
+    return comes_to(new_, 2 * time + 30s);
+  }
+};
+
+TEST_P(SlowStartInASwitch, OfUnderTwoMinutesLetsItEnd) { EXPECT_TRUE(ends_if_owners_start_in(100s)); }
+
+TEST_P(SlowStartInASwitch, OfOverTwoMinutesLetsItEnd) {
+  test::expect_known_bug("stress-slow-switch-never-ends", ends_if_owners_start_in(150s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowStartInASwitch, testing::ValuesIn(simulation::seeds(1)));
 
 TEST_P(MapSwitch, AMapThatIsNotStagedIsRefused) {
   OrderMapRequest request;

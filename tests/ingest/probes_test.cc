@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "ingest/intake/admission.h"
 #include "ingest/intake/receipt.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/town.h"
 
@@ -230,6 +231,21 @@ TEST(SparseDrivers, AreToldFromTheirSecondFixOn) {
   EXPECT_GT(extra_work_for_each_fix_s(70, 1, 2), 20e-6);
   EXPECT_GT(extra_work_for_each_fix_s(30, 1, 2, /*is_backlog=*/true), 10e-6);
   EXPECT_LT(extra_work_for_each_fix_s(4, 5, 20), 1e-6);
+}
+
+TEST(SparseDrivers, AreToldThoughEachFixGoesToAnotherNode) {
+  const auto extra_work_for_each_driver_s = [](size_t ingest_nodes) {
+    std::vector<SparseDrivers> nodes(ingest_nodes);
+    double seconds = 0;
+    for (int64_t step = 0; step < 3; ++step) {
+      const int64_t unix_ms = 1'800'000'000'000 + step * 70'000;
+      for (traffic::DriverHash driver = 0; driver < 6400; ++driver)
+        seconds += nodes[step % ingest_nodes].extra_work_s({driver, unix_ms}, unix_ms);
+    }
+    return seconds / 6400;
+  };
+  EXPECT_GT(extra_work_for_each_driver_s(1), 60e-6);
+  test::expect_known_bug("traffic-costly-burst-outlasts-two-minutes", extra_work_for_each_driver_s(3) > 20e-6);
 }
 
 TEST(PromisedWork, IsLimitedForEachOwnerUntilASnapshotHasIt) {

@@ -250,6 +250,17 @@ TEST_P(UpgradedBatches, ThatEndAfterThreeGrowOld) { expect_loss_to_show_after(3)
 
 INSTANTIATE_TEST_SUITE_P(, UpgradedBatches, testing::Values(90, 150, 300, 480), testing::PrintToStringParamName());
 
+TEST_F(UpgradedFeed, WhoseParkedPhonesHaveGoneStaysFresh) {
+  run_for(5min);
+  // Its 400 cars sent 6,000 of these, and parked phones the rest.
+  take_over_from_0_8_0(36'000);
+  test::expect_known_bug("ages-upgrade-counts-parked-phones", ages_during(20min, 'A').second < 600);
+  usual_ = {{.drivers = 400}};
+  take_over();
+  run_for(10s);
+  EXPECT_LT(age_s('A'), 6);
+}
+
 using YoungFeed = FedTowns;
 
 TEST_F(YoungFeed, ThatFallsToAHundredthAfter75SecondsIsOld) {

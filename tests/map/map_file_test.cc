@@ -7,6 +7,7 @@
 #include "map/timed_rules.h"
 #include "map/waypoints.h"
 #include "prepare/build_map.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 
@@ -122,6 +123,16 @@ TEST_F(MapFile, IsRefusedIfItHasSectionsThatAreNotKnown) {
     std::ranges::for_each(std::array{kSize, 0UL, hash64("")}, add);
   add(hash64(bytes));
   EXPECT_THAT(complaint_about_bytes(bytes), HasSubstr("is from a newer release"));
+}
+
+TEST_F(MapFile, ThatIsOverwrittenChangesNoRoadOfAnOpenMap) {
+  const Map map = Map::open(folder_ / "good.map");
+  const Segment& segment = map.segment(SegmentId{0});
+  const auto length_cm = segment.length_cm;
+  ASSERT_GT(length_cm, 0);
+  const std::ptrdiff_t offset = reinterpret_cast<const char*>(&segment) - map.file_bytes().data();
+  ASSERT_TRUE(std::fstream{folder_ / "good.map"}.seekp(offset) << std::string(sizeof segment, '\0') << std::flush);
+  test::expect_known_bug("parts-damage-while-running", map.segment(SegmentId{0}).length_cm == length_cm);
 }
 
 TEST(OverwrittenMap, TakesTheBlameForAnyCheckThatFailsWhileItIsOpen) {

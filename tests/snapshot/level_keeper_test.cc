@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/hash.h"
+#include "support/known_bug.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -69,6 +70,17 @@ TEST(LevelKeeper, WaitsTenMinutesForAnOldNodeThatHasOnlyGoneSilent) {
   EXPECT_EQ(keeper.next(1, kStart + 9min), 1);
   keeper.observe(view_of({2}), kStart + 11min);
   EXPECT_EQ(keeper.next(1, kStart + 12min), 2);
+}
+
+TEST(LevelKeeper, LeavesAnOldNodeAWayBackAfterALongCut) {
+  LevelKeeper keeper;
+  FeatureLevel level = 1;
+  for (Duration time = 0s; time <= 15min; time += 5s) {
+    const bool is_cut_off = time > 0s && time < 15min;
+    keeper.observe(is_cut_off ? view_of({2}) : view_of({2, 1}), kStart + time);
+    level = keeper.next(level, kStart + time);
+  }
+  test::expect_known_bug("ops-cut-in-upgrade-freezes-answers", level == 1);
 }
 
 TEST(LevelKeeper, DoesNotWaitForAnOldNodeThatStoppedOrWasDrained) {

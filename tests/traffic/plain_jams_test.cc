@@ -139,6 +139,28 @@ TEST(PlainJams, StopAndGoHasASteadyDelay) {
   }
 }
 
+// Cars stand and roll for that long in turn, which costs each over 150 s.
+Street::Range delays_in_long_waves(double phase_s) {
+  Street street{kMain};
+  const auto waves = [phase_s](double at_m, double second) {
+    return std::fmod(second + at_m / 5, 2 * phase_s) < phase_s ? 0 : kMain.m_s();
+  };
+  const Speeds speeds = street.queue(500, 800, waves, 200);
+  street.drive_every(8, speeds, 0, 1000);
+  for (int start_s = 500; start_s < 1000; start_s += 5) EXPECT_GT(street.true_delay_s(speeds, start_s), 150);
+  return street.delays(500, 1000);
+}
+
+TEST(PlainJams, StopAndGoWithLongRollsHasASteadyDelayToo) {
+  const Street::Range delays = delays_in_long_waves(60);
+  EXPECT_GT(delays.most_s, 150);
+  test::expect_known_bug("traffic-stop-and-go-flickers", delays.most_s < 5 * delays.least_s);
+}
+
+TEST(PlainJams, StopAndGoWithLongerRollsStillShows) {
+  test::expect_known_bug("traffic-stop-and-go-flickers", delays_in_long_waves(90).most_s > 75);
+}
+
 TEST(PlainJams, ARedLightNeverCostsMoreThanItsRed) {
   for (const Road& road : {kMain, kRoads[2]}) {
     for (const auto& [red_s, green_s] : {std::pair{45, 45}, {75, 45}, {90, 30}}) {

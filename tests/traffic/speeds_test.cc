@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
 #include "traffic/scene.h"
 
 namespace kestrel::traffic {
@@ -268,6 +269,31 @@ TEST(Jams, OneDeviceCannotClearOne) {
       EXPECT_LT(scene.kmh("CD"), 10) << second << " s, error " << error_m;
     }
   }
+}
+
+TEST(Jams, TwoDevicesCannotMakeOneOnAQuietRoad) {
+  Scene scene{kAvenue, main_roads()};
+  for (const uint64_t liar : {1, 2})
+    scene.add_stream({.route = "CDE", .phases = {{1.5, 58}}, .every_s = 1, .driver = liar}, 20, 60);
+  scene.run_until(1200);
+  test::expect_known_bug("traffic-two-liars-decide-a-jam", scene.lowest_kmh("CD") > kFreeKmh / 2);
+}
+
+TEST(Jams, TwoDevicesCannotClearOne) {
+  const auto most_kmh = [](uint64_t liars) {
+    Scene scene{kAvenue, main_roads()};
+    scene.add_stream(through_jam(0), 20, 60);
+    for (uint64_t liar = 1; liar <= liars; ++liar)
+      scene.add_stream({.route = "BCDE", .phases = {{30}}, .every_s = 1, .driver = liar}, 20, 21);
+    double kmh = 0;
+    for (int second = 200; second <= 400; second += 5) {
+      scene.run_until(second);
+      kmh = std::max(kmh, scene.kmh("CD"));
+    }
+    return kmh;
+  };
+  EXPECT_LT(most_kmh(1), 10);
+  test::expect_known_bug("traffic-two-liars-decide-a-jam", most_kmh(2) < kFreeKmh / 2);
 }
 
 TEST(Jams, ALateUploadSpeaksOfItsOwnTime) {
