@@ -276,3 +276,21 @@ A second reader found that it would also pass if neither store confirmed changes
 
 The fault tests' rule of placing let a moved pickup have no cut-off position. It [now keeps its own](bugs/exact-shut-in-driver-gets-no-time.md).
 The rule allows just those that are on the point's own road, are open, and are not the first. `test_a_moved_pickup_keeps_no_cut_off_position_but_its_own_open_ones` checks the rule.
+
+## Every change since 0.9.0
+
+A model that wrote none of them read each line that a test or benchmark lost after c144d78d.
+
+| Weaker than before | Now |
+|---|---|
+| `release_0_9_test` let a trip of an hour differ from 0.9.0's by any amount | Every pair must have the same slot and the same time, and does |
+| `OfTwoSalvagedStoresOneStopsWhenTheyMeet` passed if both stores stopped | One must go on |
+
+| Changed with cause, and not named above | Verdict |
+|---|---|
+| A batch with a lost region fails whole, in `engine_test` | The old tests demanded [the bug](bugs/call-silent-region-fails-whole-batch.md). As strict |
+| A node with no map and no cluster waits, in `join_test`, where it had to exit | The product changed. It must still name the missing file, and make none |
+| A probe may cost 11,026 instructions and 73.9 misses, for 10,695 and 69.8 | Loosened, for the fixes' [recorded cost](counts.md#a-budget-that-was-raised). The simulated cache also has more ways, so misses do not compare with 0.9.0's |
+| `map_parts_test` empties a node that has one region, and repeats calls that were refused for now | The same limit on stored bytes. It no longer shows that a first OSRM call succeeds |
+| A node's own mark of its drain is deleted in `Drains` | That keeps the test about the ingest disk, as it was |
+| `stored_estimate`, `late_removal`, `overrides`, `customize`, `disks` and `probe_reader` | New signatures or fixtures, with the same assertions or more |

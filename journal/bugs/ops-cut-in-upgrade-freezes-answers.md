@@ -11,3 +11,5 @@ Status: fixed. Found by a tester (a model) while testing 0.9.0.
 **Tests.** `LevelKeeper.WaitsTenMinutesForAnOldNodeThatHasOnlyGoneSilent` and the two after it.
 
 **Cost.** An old node that is killed and never comes back delays new features by 10 minutes, unless it is drained. An old node is still shut out by a longer cut, or by one in which the leader has restarted and hears an upgraded query node.
+
+`LevelKeeper.LeavesAnOldNodeAWayBackAfterALongCut` is the expected failure for the longer cut.

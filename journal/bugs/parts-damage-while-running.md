@@ -6,3 +6,5 @@ Status: fixed. Found by a tester, a model. With 64 KiB in the middle of a runnin
 - **Fix:** A thread looks at the files' times four times a second, checks the map again after a write, and ends the process if it is damaged.
 - **Test:** `PagedFileTest.FindsThatAPageInUseWasOverwritten`, `MapFolderTest.EndsTheProcessIfAMapIsOverwrittenBeyondItsHeader`.
 - **Cost:** Up to 2% of a core while nodes write pages. Answers can be wrong until the next look: 250 ms, plus 50 times what the last check took. Only a private copy of the map in memory would close that gap. Damage that changes no time of a file is found at the next start.
+
+`MapFile.ThatIsOverwrittenChangesNoRoadOfAnOpenMap` is the expected failure for that gap.

@@ -15,3 +15,5 @@ a keeper.
 
 **Cost.** Where regions must swap between full nodes, the smallest is unserved while it moves. That is done only to end an outage. A drain
 that would need it waits, and meanwhile no copies move for load.
+
+`TightDrain.EndsThoughTwoFullNodesMustSwapRegions` is the expected failure for such a drain.

@@ -13,3 +13,5 @@ fall behind. Ages show that, but `kestrel status` [names no problem](use-status-
 **Test.** `RocksDiskTest.SyncsFilesSideBySideAndOpensOnlyOnceAllAreWritten`.
 
 **Cost.** Fifteen more threads in an ingest node, which mostly sleep. Drafts are named `unfinished-N`.
+
+`SlowDisks.ThatStillTakeTheBatchesHoldNoSnapshotBack` is the expected failure for slower disks. With syncs of 800 ms a batch waits 43 s, on simulated disks that write one file at a time.

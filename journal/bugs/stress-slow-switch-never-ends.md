@@ -11,3 +11,5 @@ Status: fixed. Found by a tester (a model).
 **Test.** `MapSwitch.ProbesAreKeptForARegionOfTheNextMapThatHasYetToSeal`.
 
 **Cost.** Up to two minutes of probes on the ingest nodes' disks, which is the store's bound for any replay. An owner that starts more slowly still needs a longer `--probe-history`. A new leader begins its hold afresh.
+
+`SlowStartInASwitch.OfOverTwoMinutesLetsItEnd` is the expected failure for the slower owner.

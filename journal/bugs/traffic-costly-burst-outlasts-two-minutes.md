@@ -25,3 +25,5 @@ until the first seals report the speed.
 
 **Cost.** By the sums, one owner takes at most about 70,000 fixes a second through each ingest node from drivers that
 report every 30 s, however fast it is. Intake keeps a table of 2 MB.
+
+`SparseDrivers.AreToldThoughEachFixGoesToAnotherNode` is the expected failure for the limit. It shows that intake foresees no work, and not the wait that follows.

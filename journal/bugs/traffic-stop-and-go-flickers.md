@@ -18,3 +18,5 @@ there had joined ordinary stops downtown.
 **Limit.** A roll of over 200 m still ends a spell.
 
 **Verdict.** Tried and failed. [Slower easing off](../late-jams.md#constants-and-rules) raised the answers that show a lasting jam from 89.1% to 90.3%, with 7% to 14% more false jams. Rolls of up to 400 m pass the tests of queues, but were not scored.
+
+**Expected failures.** In `PlainJams.StopAndGoWithLongRollsHasASteadyDelayToo`, cars stand and roll for 60 s in turn, and the delay swings from 62 to 494 s. In `StopAndGoWithLongerRollsStillShows` they do so for 90 s. The delay is then at most 13 s, though every car loses over 170 s.

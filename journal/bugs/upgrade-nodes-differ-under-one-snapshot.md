@@ -30,7 +30,7 @@ One node of each release shared a cluster on Porto's map, at free flow. There we
 
 ## What still differs
 
-To agree here, new nodes would have to keep a fault of 0.9.0.
+To agree here, new nodes would have to keep a fault of 0.9.0. `SameSlots` has an expected failure for the first.
 
 | Call | What 0.9.0 does |
 |---|---|

@@ -1,0 +1,7 @@
+# An upgrade from 0.8.0 ages a place whose parked phones have gone
+
+Status: open. [Found](../independent-tests.md#left-open) by a tester (a model).
+
+**Cause.** 0.8.0 stored a place's usual fixes, parked phones' included. The place is held to a quarter of those, which its moving drivers alone may never send.
+
+**Test.** `UpgradedFeed.WhoseParkedPhonesHaveGoneStaysFresh` is an expected failure. It also shows that `--usual-drivers` makes the place fresh.
