@@ -12,6 +12,7 @@
 #include "query/metrics/metric_keeper.h"
 #include "query/region_work.h"
 #include "snapshot/format.h"
+#include "support/known_bug.h"
 #include "support/map_in_parts.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
@@ -253,6 +254,8 @@ TEST(Engine, ADepartureThatCanNeverFitAsksForNoRetryOfItsBatch) {
     ASSERT_THAT(answer, FailsWith(Code::kResourceExhausted, "split it"));
     EXPECT_EQ(answer.error().retry_after, 0s);
   }
+  test::expect_known_bug("calls-wide-departure-hangs-batch-in-upgrade",
+                         in_upgrade.ask<v1::BatchResponse>(share.batch()).has_value());
   MetricNode upgraded{town.map(), 2, 1};
   EXPECT_THAT(value_or_fail(upgraded.ask<v1::BatchResponse>(share)).results(0).error().message(),
               testing::HasSubstr("split it"));
