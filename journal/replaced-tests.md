@@ -284,7 +284,6 @@ A model that wrote none of them read each line that a test or benchmark lost aft
 | Weaker than before | Now |
 |---|---|
 | `release_0_9_test` let a trip of an hour differ from 0.9.0's by any amount | Every pair must have the same slot and the same time, and does |
-| `OfTwoSalvagedStoresOneStopsWhenTheyMeet` passed if both stores stopped | One must go on |
 
 | Changed with cause, and not named above | Verdict |
 |---|---|
