@@ -293,3 +293,6 @@ A model that wrote none of them read each line that a test or benchmark lost aft
 | `map_parts_test` empties a node that has one region, and repeats calls that were refused for now | The same limit on stored bytes. It no longer shows that a first OSRM call succeeds |
 | A node's own mark of its drain is deleted in `Drains` | That keeps the test about the ingest disk, as it was |
 | `stored_estimate`, `late_removal`, `overrides`, `customize`, `disks` and `probe_reader` | New signatures or fixtures, with the same assertions or more |
+| [A damaged week](#a-damaged-week) | Stricter |
+| [A moved pickup's positions](#a-moved-pickups-positions) | It excuses only what the fix adds. A closed position, or a first one that is cut off, still fails |
+| Expected failures that became assertions | Each demands at least what it did. That of a clock that is put back stays for a slow one |

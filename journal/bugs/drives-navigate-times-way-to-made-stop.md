@@ -26,7 +26,7 @@ Half the drivers each have a heading, have a trail, and leave out `segmentsPasse
 
 Some calls that were right are wrong now, and some are wrong in another way.
 
-**What is left.** A route that turns round on its first segments is also that of a driver who has yet to get to the U-turn. The other wrong times were not read one by one.
+**What is left.** A route that turns round on its first segments is also that of a driver who has yet to get to the U-turn. `NorIfTheTripBeganInThatStreet` is the expected failure. The other wrong times were not read one by one.
 
 **Wrong guesses.** That a spur at a route's end is needless whenever the destination has no kerb or heading. Where a U-turn costs nothing, it ties with ending before the turn.
 

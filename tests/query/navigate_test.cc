@@ -3,6 +3,7 @@
 #include "client/fixes.h"
 #include "import/read_osm.h"
 #include "query/closures.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 #include "support/town.h"
@@ -291,6 +292,15 @@ TEST_F(NavigateAfterTurningRound, SendsNobodyOnToTheEndOfTheStreet) {
   trip.clear_stops();
   EXPECT_NEAR(left_at(at("CD", 0.4)).distance_m(), 120 + 200 + 50, 5);
   EXPECT_NEAR(left_at(at("BC", 0.5)).distance_m(), 100 + 50, 5);
+}
+
+TEST_F(NavigateAfterTurningRound, NorIfTheTripBeganInThatStreet) {
+  plan({at("CD", 0.1, true), at("CD", 0.5), at("BE", 0.5)});
+  EXPECT_NEAR(left_at(at("CD", 0.4)).distance_m(), 30 + 150 + 200 + 50, 5);
+  trip.clear_stops();
+  const v1::Remainder left = left_at(at("CD", 0.4));
+  EXPECT_EQ(left.problem(), "");
+  test::expect_known_bug("drives-navigate-times-way-to-made-stop", left.distance_m() < 400);
 }
 
 TEST_F(NavigateAfterTurningRound, KeepsADriverBetweenTwoStopsInOneStreetOnTheRoute) {
