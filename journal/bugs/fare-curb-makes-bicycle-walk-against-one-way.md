@@ -6,7 +6,7 @@ Status: fixed. Found by a tester (a model). 0.9.0 has it.
 
 **Cause.** Such a street has a walked segment the other way, so it counted as two-way.
 
-**Fix.** Version 5 of placing ignores `curb` where just one direction is walked. It applies from feature level 2.
+**Fix.** Version 5 of placing ignores `curb` where [a direction is walked](mix-curb-sends-walker-round-the-block.md). It applies from feature level 2.
 
 **Test.** `Kerbs.AStreetIsOneWayThoughABicycleCanBeWalkedBack`.
 

@@ -97,7 +97,12 @@ std::optional<Maneuver> choice_onto(const map::Map& map, const Drive& last, cons
 
   const auto is_fast = [](const Segment& segment) { return segment.road_class <= map::RoadClass::kTrunk; };
   const auto is_joined = [&](SegmentId id) { return is_fast(map.segment(id)) && !map.segment(id).has(Segment::kLink); };
-  if (from.has(Segment::kLink) && is_joined(next.segment)) {
+  const auto is_fast_branch = [&](SegmentId id) {
+    return is_fast(map.segment(id)) && std::abs(bend(id)) < kTurnDegrees;
+  };
+  const bool ramp_forks =
+      from.has(Segment::kLink) && is_fast_branch(next.segment) && std::ranges::any_of(others, is_fast_branch);
+  if (from.has(Segment::kLink) && is_joined(next.segment) && !ramp_forks) {
     const bool flows = gentle || onto.road_class == map::RoadClass::kMotorway;
     if (!flows || std::ranges::any_of(others, is_joined)) return Maneuver{"turn", modifier};
     // A ramp from the right bends to the right as it joins, and the driver then moves left.
@@ -110,14 +115,16 @@ std::optional<Maneuver> choice_onto(const map::Map& map, const Drive& last, cons
   const auto has_branch = [&](double least, double most) {
     return std::ranges::any_of(others, [&](SegmentId id) { return bend(id) > least && bend(id) < most; });
   };
-  const bool is_middle = has_branch(-kTurnDegrees, degrees) && has_branch(degrees, kTurnDegrees);
+  const bool is_middle = 2 * std::abs(degrees) < std::abs(bend(rival)) && has_branch(-kTurnDegrees, degrees) &&
+                         has_branch(degrees, kTurnDegrees);
   const std::string_view side = is_middle ? "straight" : degrees > bend(rival) ? "slight right" : "slight left";
   if (onto.has(Segment::kLink) && !from.has(Segment::kLink))
     return Maneuver{is_fast(from) ? "off ramp" : is_fast(onto) ? "on ramp" : "turn", gentle ? side : modifier};
   if (!gentle) return Maneuver{name != name_of(map, last) || name.empty() ? "turn" : "continue", modifier};
   const Segment& other = map.segment(rival);
   const bool alike = other.road_class <= onto.road_class && other.has(Segment::kLink) == onto.has(Segment::kLink);
-  if (alike && std::abs(bend(rival)) < std::abs(degrees) + kStraightDegrees) return Maneuver{"fork", side};
+  if (ramp_forks || (alike && std::abs(bend(rival)) < std::abs(degrees) + kStraightDegrees))
+    return Maneuver{"fork", side};
 
   // Nothing else tells that a road with no name is not the one that the driver is following.
   const auto goes_on = [&](SegmentId id) {

@@ -6,6 +6,7 @@
 
 #include "map/snap.h"
 #include "map/tile_search.h"
+#include "map/timed_rules.h"
 
 namespace kestrel::map {
 
@@ -89,9 +90,12 @@ class PinScores {
   }
 
   // Whether a car on a segment has the pin on its kerb side, or as good as ahead, if the pin is this far to its right.
-  // Either side will do where only one direction can be ridden.
+  // Either side will do unless both directions can always be ridden.
   bool is_at_kerb(SegmentId on, SegmentId opposite, float right_m) const {
-    if (pin_.rule->version >= 5 && map_.is_walked(on) != map_.is_walked(opposite)) return true;
+    const auto may_be_walked = [this](SegmentId id) { return map_.is_walked(id) || has_hours_for_walking(map_, id); };
+    if (map_.profile() == Profile::kBicycle && pin_.rule->version >= 5 &&
+        (may_be_walked(on) || may_be_walked(opposite)))
+      return true;
     return (map_.drives_on_left(on) ? -right_m : right_m) > -kCentreLineM;
   }
 

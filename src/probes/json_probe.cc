@@ -188,7 +188,7 @@ Result<v1::Probe> probe_in_json(std::string_view json, const FieldMap& fields, s
       chosen[name.field] = {name, key, value};
     }
   }
-  for (size_t field = 0; field < kFieldCount; ++field) {
+  for (size_t field = 0; field < kHeading; ++field) {
     const Member& member = chosen[field];
     const bool stands_in = !member.key.empty() && empty[field].rank < member.name.rank;
     if (stands_in && (is_marked(member.key) || (ignored != nullptr && std::ranges::count(*ignored, member.key) > 0)))

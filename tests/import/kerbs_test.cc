@@ -20,6 +20,8 @@ TEST(Kerbs, AStreetIsOneWayThoughABicycleCanBeWalkedBack) {
     EXPECT_EQ(ways("oneway=yes", share, false), 2);
     EXPECT_EQ(ways("oneway=yes", share, true), 2);
     EXPECT_EQ(ways("oneway=yes", share, true, map::snap_rule_of(4)), 1);
+    EXPECT_EQ(ways("oneway:conditional=yes @ (07:00-19:00)", share, true), 2);
+    EXPECT_EQ(ways("highway=pedestrian", share, true), 2);
     EXPECT_EQ(ways("", share, true), 1);
   }
 }

@@ -93,6 +93,21 @@ TEST(Steps, EachBranchOfAForkHasItsOwnWords) {
   EXPECT_THAT(words_along(osm, "ABE"), ElementsAre("fork slight right|||"));
 }
 
+TEST(Steps, ABranchBetweenTwoIsNotStraightIfAnotherIsStraighter) {
+  DrawnOsm osm{{"A B       C", "          D", "          E"}};
+  osm.way("ABC").way("BD").way("BE", "highway=service");
+  EXPECT_THAT(words_along(osm, "ABD"), ElementsAre("fork slight right|||"));
+}
+
+TEST(Steps, ARampThatForksIsToldBySidesWhateverItLeadsOnto) {
+  for (const char* right : {"highway=motorway", "highway=motorway_link"}) {
+    DrawnOsm osm{{"          C", "A B", "          D"}};
+    osm.way("AB", "highway=motorway_link").way("BC", "highway=motorway").way("BD", right);
+    EXPECT_THAT(words_along(osm, "ABC"), ElementsAre("fork slight left|||"));
+    EXPECT_THAT(words_along(osm, "ABD"), ElementsAre("fork slight right|||"));
+  }
+}
+
 TEST(Steps, ACyclistIsToldWhereToWalkAndWhereToRideAgain) {
   DrawnOsm osm{{"A B C D"}};
   osm.way("AB", "name=Long").way("BC", "name=Long,oneway=-1").way("CD", "name=Long");

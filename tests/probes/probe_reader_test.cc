@@ -247,6 +247,12 @@ TEST(ProbeReader, LetsNoShippersOrIgnoredKeyStandInForAnEmptyOne) {
   }
 }
 
+TEST(ProbeReader, MakesNoCarOfAVehicleWhoseFirstKeyIsEmpty) {
+  std::vector<std::string> ignored_before{"vehicle_type"};
+  const auto* json = R"({"driver":"a","unixMs":5,"lon":1,"lat":2,"vehicle":null,"vehicle_type":"bicycle"})";
+  EXPECT_EQ(probe_in_json(json, {}, &ignored_before).value().vehicle(), "bicycle");
+}
+
 TEST(ProbeReader, NamesAKeyBesideAPath) {
   const std::string entry = "driver=vehicle.id";
   std::vector<std::string> ignored;
