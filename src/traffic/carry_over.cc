@@ -113,23 +113,51 @@ std::optional<map::Position> CarryOver::carry(map::Position position, const Succ
   return std::nullopt;
 }
 
-// Where a mark's segment was cut, it keeps its two ends: a queue covers what lies between its marks.
-void CarryOver::carry(Spell spell, IdRange<SegmentId> source) {
-  for (const Spell::Mark& mark : std::exchange(spell.marks, {})) {
-    const SegmentId id = source[mark.index];
-    Successors onto = successors_in_any_region(id);
-    std::erase_if(onto, [this](const auto& successor) { return !watched_.contains(successor.first); });
-    for (const uint16_t offset : {mark.from, mark.to}) {
-      const std::optional<map::Position> found = carry({id, offset}, onto);
-      if (!found) continue;
-      const uint32_t index = watched_.index_of(found->segment);
-      if (spell.marks.empty() || spell.marks.back().index != index)
-        spell.marks.push_back({index, found->offset, found->offset, mark.since, mark.until});
-      Spell::Mark& last = spell.marks.back();
-      last.to = std::max(last.to, found->offset);
-      last.until = mark.until;
-    }
+// In driving order.
+std::vector<CarryOver::Stretch> CarryOver::carry(Stretch stretch) const {
+  Successors onto = successors_in_any_region(stretch.segment);
+  const std::optional<map::Position> start = carry({stretch.segment, stretch.from}, onto);
+  const std::optional<map::Position> end = carry({stretch.segment, stretch.to}, onto);
+  if (!start && !end) return {};
+  const map::Position last = end ? *end : *start;
+  map::Position at = start.value_or(last);
+  std::vector<Stretch> parts;
+  while (at.segment != last.segment) {
+    parts.push_back({at.segment, at.offset, map::Position::kEnd});
+    std::erase_if(onto, [&](const auto& one) { return one.first == at.segment; });
+    const auto next = std::ranges::find(onto, to_.segment(at.segment).head,
+                                        [this](const auto& one) { return to_.segment(one.first).tail; });
+    at = {next == onto.end() ? last.segment : next->first, 0};
   }
+  parts.push_back({at.segment, at.offset, std::max(at.offset, last.offset)});
+  return parts;
+}
+
+// Where a mark's segment was cut, the parts share its time by their lengths.
+void CarryOver::carry(const Spell::Mark& mark, SegmentId id, Spell& onto) const {
+  const std::vector<Stretch> parts = carry(Stretch{id, mark.from, mark.to});
+  const auto length_cm = [this](const Stretch& part) {
+    return 1 + part_cm(to_.segment(part.segment), part.to - part.from);
+  };
+  int64_t left_cm = 0;
+  for (const Stretch& part : parts) left_cm += length_cm(part);
+  int32_t until = mark.since;
+  for (const Stretch& part : parts) {
+    const int32_t since = until;
+    until += static_cast<int32_t>(int64_t{mark.until - since} * length_cm(part) / left_cm);
+    left_cm -= length_cm(part);
+    if (!watched_.contains(part.segment)) continue;
+    const uint32_t index = watched_.index_of(part.segment);
+    if (onto.marks.empty() || onto.marks.back().index != index)
+      onto.marks.push_back({index, part.from, part.to, since});
+    Spell::Mark& last = onto.marks.back();
+    last.to = std::max(last.to, part.to);
+    last.until = until;
+  }
+}
+
+void CarryOver::carry(Spell spell, IdRange<SegmentId> source) {
+  for (const Spell::Mark& mark : std::exchange(spell.marks, {})) carry(mark, source[mark.index], spell);
   if (spell.marks.empty()) return;
   watched_.drop_marks_on_rim(spell);
   keep(std::move(spell));

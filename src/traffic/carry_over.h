@@ -52,6 +52,13 @@ class CarryOver {
     float most_weight = 0;
   };
 
+  // Part of a segment, between two offsets.
+  struct Stretch {
+    SegmentId segment;
+    uint16_t from = 0;
+    uint16_t to = 0;
+  };
+
   // The region's segments that lie on an old one, each with the share of its length that does.
   using Successors = std::vector<std::pair<SegmentId, double>>;
 
@@ -61,6 +68,8 @@ class CarryOver {
   Successors successors_in_any_region(SegmentId id) const;
   void carry(SegmentId id, map::Speed speed, uint8_t evidence, map::Wait wait);
   std::optional<map::Position> carry(map::Position position, const Successors& onto) const;
+  std::vector<Stretch> carry(Stretch stretch) const;
+  void carry(const Spell::Mark& mark, SegmentId id, Spell& onto) const;
   void carry(Spell spell, IdRange<SegmentId> source);
   void keep(Spell spell);
   void carry(SavedGate gate, IdRange<SegmentId> source);

@@ -78,6 +78,26 @@ TEST(CarryOver, AJamOnOnePartIsAJamOnTheWhole) {
   EXPECT_THAT(update.carried("ABC"), Pair(testing::DoubleNear(3.75, 0.25), kJamEvidence));
 }
 
+TEST(CarryOver, TheTimeThatACarLostOnACutSegmentIsSharedByItsParts) {
+  const DrawnOsm street = DrawnOsm{{"A B C D E", "  F G H  "}}.way("ABCDE");
+  const map::Map before = test::map_of(street);
+  const map::Map after = test::map_of(DrawnOsm{street}.way("BF").way("CG").way("DH"));
+  constexpr uint16_t kEighth = map::Position::kEnd / 8;
+  Estimate old = uniform(before, RegionId{0}, {.kmh = 1});
+  old.spells = {{.marks = {{test::segment_named(before, "ABCDE").value, kEighth, 5 * kEighth, -200, 0}}}};
+  CarryOver carry{before, after, RegionId{0}};
+  carry.add(RegionId{0}, old);
+
+  const Spell carried = carry.estimate().spells.at(0);
+  std::vector<std::string> marks;
+  std::ranges::transform(carried.marks, std::back_inserter(marks), [&](const Spell::Mark& mark) {
+    return fmt::format("{} {:.1f} to {:.1f}, {} to {} s", test::name_of(after, SegmentId{mark.index}),
+                       mark.from / 8.0 / kEighth, mark.to / 8.0 / kEighth, mark.since, mark.until);
+  });
+  EXPECT_THAT(marks, testing::ElementsAre("AB 0.5 to 1.0, -200 to -150 s", "BC 0.0 to 1.0, -150 to -50 s",
+                                          "CD 0.0 to 0.5, -50 to 0 s"));
+}
+
 // What becomes of a gate and an overdue car on one segment: the names of the new segments that have each.
 using Names = std::vector<std::string>;
 std::pair<Names, Names> carry_tunnel_state(const DrawnOsm& old_osm, const DrawnOsm& new_osm, std::string_view name) {
