@@ -245,6 +245,53 @@ TEST(BrokenFeed, ALateFeedShowsItsJams) {
   }
 }
 
+TEST(BrokenFeed, ALateFeedEndsItsJams) {
+  for (const int late_s : {120, 300, 400, 480}) {
+    for (const double batch_s : {1, 60}) {
+      SCOPED_TRACE(testing::Message() << late_s << " s late, in batches of " << batch_s << " s");
+      Street street{kMain};
+      const auto sent = [=](double second) { return std::floor(second / batch_s) * batch_s + late_s; };
+      street.drive_every(12, street.queue(900, 90, 0.7, 0, 600), 0, 1000, {.sent = sent});
+      EXPECT_GT(street.delays(400 + late_s, 540 + late_s).least_s, 80);
+      EXPECT_LT(street.delays(700 + late_s, 900 + late_s).most_s, 30);
+    }
+  }
+}
+
+TEST(BrokenFeed, ALateFeedIsNotAgedByTheRoadThatItsQueueHasLeft) {
+  Street street{kMain};
+  const Speeds longer = street.queue(700, 290, 1.5);
+  const Speeds shorter = street.queue(900, 90, 0.7);
+  const auto speeds = [&](double at_m, double second) { return (second < 400 ? longer : shorter)(at_m, second); };
+  street.drive_every(8, speeds, 0, 1200, {.upload_delay_s = 400});
+  for (int second = 700; second < 1500; second += 5) {
+    ASSERT_GT(street.delays(second, second).least_s, 50) << second;
+    ASSERT_TRUE(std::ranges::none_of(street.traffic().places().times().entries, &SquareFeed::has_old_jam)) << second;
+  }
+}
+
+TEST(BrokenFeed, AQueueKeepsItsDelayOnceTheFeedHasStopped) {
+  for (const auto& [length_m, m_s] : {std::pair{90, 0.7}, {150, 1.2}, {600, 3.0}}) {
+    for (const int gap_s : {8, 40}) {
+      for (const int takeover_s : {0, 700, 900}) {
+        SCOPED_TRACE(testing::Message() << length_m << " m, a car every " << gap_s << " s, takeover " << takeover_s);
+        Street street{kMain};
+        const auto sent = [](double second) { return second < 600 ? std::optional{second} : std::nullopt; };
+        street.drive_every(gap_s, street.queue(900, length_m, m_s), 0, 600, {.sent = sent});
+        const double last_s = street.delays(605, 605).most_s;
+        if (takeover_s != 0) {
+          street.run_until(takeover_s);
+          street.take_over();
+        }
+        const Street::Range delays = street.delays(std::max(takeover_s, 605) + 5, 1100);
+        EXPECT_LT(delays.most_s, 1.2 * last_s);
+        // Where drivers are few, their silence is no outage, so the jam ends.
+        if (gap_s == 8) EXPECT_GT(delays.least_s, last_s / 1.2);
+      }
+    }
+  }
+}
+
 TEST(BrokenFeed, ALateSenderRaisesNoJamWhereTimelyCarsDrive) {
   Street street{kMain};
   const Speeds speeds = street.queue(900, 300, 1, 0, 600);

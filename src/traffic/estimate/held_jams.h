@@ -10,7 +10,7 @@ namespace kestrel::traffic {
 
 // Keeps jams from one estimate to the next. A jam keeps its speed through small changes for two minutes, as they
 // would only make work for the query nodes. After its drivers have fallen silent, it stands while their place is
-// starved, until it has outlived its time or somebody is heard to drive the road.
+// starved, until it has outlived its time, somebody is heard to drive the road, or a late feed goes on without it.
 //
 // Times are on the clock of Jams. Borrows the map and the places.
 class HeldJams {

@@ -23,6 +23,8 @@ constexpr float kJustLapsedS = 60;
 // Ordinary traffic is seldom slower than this.
 constexpr float kDeepPace = 6;
 constexpr float kEvidencePerPassage = 16;
+// A fix has had all its effect on a queue this long after it was received.
+constexpr int32_t kSettledS = 30;
 
 // The segments, in order, whose cars have just been silent for too long.
 std::vector<uint32_t> just_lapsed(std::span<const Spell* const> spells) {
@@ -59,8 +61,9 @@ void Jams::restore(const Estimate& estimate) {
     } else if (!estimate.speeds[index].is_closed()) {
       spells_.presume_queue(index);
       const float pace = free_m_s(index) / metres_per_second(estimate.speeds[index]);
-      last_.push_back(
-          {index, (pace - 1) * corridors_[index].length_m / free_m_s(index), pace, false, kEstablishedS / 2});
+      const float wait_s = estimate.waits.empty() ? 0 : static_cast<float>(estimate.waits[index].seconds);
+      const float delay_s = (pace - 1) * corridors_[index].length_m / free_m_s(index) + wait_s;
+      last_.push_back({index, delay_s, pace, false, kEstablishedS / 2});
     }
   }
   last_s_ = spells_.now();
@@ -88,7 +91,7 @@ std::vector<Jams::Jammed> Jams::find(const Places& places, std::span<const Vanis
   const Spells::Reviewed reviewed =
       spells_.review(places, [this](uint32_t index) { return last_at(index) != nullptr; });
   survey_.take(reviewed.on_road);
-  std::vector<Jammed> jammed = judge_queues(threads);
+  std::vector<Jammed> jammed = judge_queues(places, threads);
   add_blocked_tunnels(places, silent, jammed);
   std::erase_if(jammed, [](const Jammed& jam) { return jam.worst_pace < kQueuePace; });
   ease_off(jammed, tunnels_.unheard_queues(reviewed.across_gaps), just_lapsed(reviewed.lapsed));
@@ -118,7 +121,7 @@ void Jams::summarize(std::span<const Vanished> silent, Estimate& out) const {
   for (Spell& spell : out.spells) segments_.drop_marks_on_rim(spell);
 }
 
-std::vector<Jams::Jammed> Jams::judge_queues(Threads& threads) const {
+std::vector<Jams::Jammed> Jams::judge_queues(const Places& places, Threads& threads) const {
   constexpr size_t kNsPerQueue = 10'000;
   std::vector<std::vector<Jammed>> parts(survey_.queue_count());
   threads.share(parts.size(), parts.size() * kNsPerQueue, [&](size_t first, size_t end) {
@@ -129,8 +132,24 @@ std::vector<Jams::Jammed> Jams::judge_queues(Threads& threads) const {
     }
   });
   std::vector<Jammed> jammed;
-  for (const std::vector<Jammed>& part : parts) jammed.insert(jammed.end(), part.begin(), part.end());
+  for (size_t queue = 0; queue < parts.size(); ++queue) {
+    std::vector<Jammed>& part = parts[queue];
+    if (!part.empty() && lacks_feed(survey_.queue(queue).traces, places)) limit_to_last(part);
+    jammed.insert(jammed.end(), part.begin(), part.end());
+  }
   return jammed;
+}
+
+bool Jams::lacks_feed(std::span<const Trace> queue, const Places& places) const {
+  return std::ranges::all_of(queue, [&](const Trace& trace) {
+    return trace.spell->received < last_s_ - kSettledS && !places.is_fed(square_of(trace.mark->index));
+  });
+}
+
+// With no feed, nobody is heard to get through a queue. That does not make it worse.
+void Jams::limit_to_last(std::vector<Jammed>& jammed) const {
+  std::erase_if(jammed, [this](const Jammed& jam) { return last_at(jam.index) == nullptr; });
+  for (Jammed& jam : jammed) jam.delay_s = std::min(jam.delay_s, last_at(jam.index)->delay_s);
 }
 
 void Jams::judge(size_t queue, Survey::View& view, std::vector<Jammed>& jammed) const {
@@ -162,7 +181,7 @@ void Jams::judge(size_t queue, Survey::View& view, std::vector<Jammed>& jammed) 
 void Jams::add_blocked_tunnels(const Places& places, std::span<const Vanished> silent, std::vector<Jammed>& jammed) {
   for (const auto [index, delay_s, heard] : tunnels_.review(silent)) {
     // Cars may be coming out unheard.
-    if (places.is_starved(Square::at(map_.junction(map_.segment(segments_[index]).tail)))) continue;
+    if (places.is_starved(square_of(index))) continue;
     auto jam = std::ranges::find(jammed, index, &Jammed::index);
     if (jam == jammed.end()) jam = jammed.insert(jam, {index});
     jam->delay_s = std::max(jam->delay_s, delay_s);
@@ -200,6 +219,8 @@ void Jams::ease_off(std::vector<Jammed>& jammed, std::span<const uint32_t> unhea
     }
   }
 }
+
+Square Jams::square_of(uint32_t index) const { return Square::at(map_.junction(map_.segment(segments_[index]).tail)); }
 
 float Jams::free_m_s(uint32_t index) const { return metres_per_second(map_.segment(segments_[index]).free_flow); }
 

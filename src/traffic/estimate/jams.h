@@ -59,10 +59,13 @@ class Jams {
  private:
   void add_blocked_tunnels(const Places& places, std::span<const Vanished> silent, std::vector<Jammed>& jammed);
   void ease_off(std::vector<Jammed>& jammed, std::span<const uint32_t> unheard, std::span<const uint32_t> lapsed) const;
+  Square square_of(uint32_t index) const;
   float free_m_s(uint32_t index) const;
   float pace_of(const Survey::Cell& cell, const Survey::Description& description) const;
   const Jammed* last_at(uint32_t index) const;
-  std::vector<Jammed> judge_queues(Threads& threads) const;
+  std::vector<Jammed> judge_queues(const Places& places, Threads& threads) const;
+  bool lacks_feed(std::span<const Trace> queue, const Places& places) const;
+  void limit_to_last(std::vector<Jammed>& jammed) const;
   // Adds its segments, if it is a jam.
   void judge(size_t queue, Survey::View& view, std::vector<Jammed>& jammed) const;
   void add_delays(std::span<const Survey::Cell> cells, const Survey::View& view, const Bounds& bounds,
