@@ -80,6 +80,7 @@ void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Dura
   std::string reason;
   const auto count = [&](RegionId region) {
     snapshot::Freshness freshness = snapshot.freshness[region];
+    if (is_live && freshness.complete_as_of) *freshness.complete_as_of -= snapshot.seal(region).loan_lag_ms() * 1ms;
     if (!grounds.points.empty() || !is_live) freshness.fixes_as_of = now;
     oldest = std::min({oldest, freshness.complete_as_of.value_or(now), freshness.fixes_as_of.value_or(now)});
     if (reason.empty()) reason = freshness.degraded_reason(region, now, degraded_after);

@@ -188,6 +188,16 @@ TEST_F(Borrowing, SoDoMotorbikes) {
   EXPECT_TRUE(snapshot::places_of(draft.seal).at(0).undated);
 }
 
+TEST_F(Borrowing, SpeedsOfUnknownAgeThatAreNotUsedLeaveThePlaceFresh) {
+  const Side undated{.kmh = 20, .evidence = kThreeCars, .age = 10s, .is_undated = true};
+  for (const Draft& draft : {borrow(kTaxi, undated, {}), borrow(kMotorbike, undated, {kFreeKmh, kThreeCars}),
+                             borrow(kMotorbike, {.age = 10s, .is_undated = true}, {})}) {
+    EXPECT_EQ(draft.estimate.speeds[0].kmh(), kFreeKmh);
+    EXPECT_FALSE(snapshot::places_of(draft.seal).at(0).undated);
+    EXPECT_EQ(draft.seal.fixes_unix_ms(), kNowMs);
+  }
+}
+
 TEST_F(Borrowing, APlaceIsAsBusyAsItsBusierSide) {
   const Draft draft = borrow(kTaxi, {.age = 56s}, {.age = 60s, .usual_drivers = 90});
   EXPECT_NEAR(snapshot::places_of(draft.seal).at(0).usual_drivers, 90, 9);

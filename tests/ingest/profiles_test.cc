@@ -4,6 +4,7 @@
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
 #include "map/geometry.h"
+#include "query/citation.h"
 #include "snapshot/format.h"
 #include "snapshot/methods.h"
 
@@ -71,6 +72,25 @@ TEST_F(Profiles, TaxisAndMotorbikesHaveTheJamAndTheAgeOfTheCars) {
   cluster_.drivers.sending = false;
   run_for(100s);
   for (const Profile profile : {kTaxi, kMotorbike}) EXPECT_GE(age_s(profile), 100);
+}
+
+TEST_F(Profiles, AnAnswerIsAsOldAsTheCarsSpeedsThatItBorrows) {
+  cluster_.drivers.vehicle = "taxi";
+  cluster_.riders = {.vehicle = "motorbike"};
+  run_for(60s);
+  for (int round = 0; round < 5; ++round) {
+    const snapshot::SnapshotPtr lending = cluster_.newest();
+    ASSERT_TRUE(cluster_.world.run_until([&] { return cluster_.newest() != lending; }, 20s));
+    const Instant now = cluster_.query->now();
+    const int64_t lent_ms = to_ms(now - lending->freshness[map().region_of(street(kCar))].complete_as_of.value());
+    for (const Profile profile : {kTaxi, kMotorbike}) {
+      const std::array point{map().junction(map().segment(street(profile)).tail)};
+      v1::Snapshot cited;
+      query::cite(*cluster_.newest(), {.points = point, .profile = profile}, now, lent_ms * 1ms - 100ms, cited);
+      EXPECT_NEAR(cited.age_ms(), lent_ms + 450, 500);
+      EXPECT_TRUE(cited.degraded());
+    }
+  }
 }
 
 TEST_F(Profiles, ATownWithOnlyMotorbikesIsFreshAndShowsTheirJam) {

@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/timers.h"
 #include "ingest/owner/evidence_format.h"
+#include "map/road_squares.h"
 #include "snapshot/vendor_cover.h"
 
 namespace kestrel::ingest {
@@ -41,7 +44,7 @@ void add_places_of(const snapshot::pb::Seal& seal, bool is_undated, DatedPlaces&
   }
 }
 
-void set_places(const DatedPlaces& all, snapshot::pb::Seal& seal) {
+void set_places(const DatedPlaces& all, int64_t jam_age_ms, snapshot::pb::Seal& seal) {
   int64_t newest_ms = 0;
   for (const auto& [square, one] : all) newest_ms = std::max(newest_ms, std::min(one.unix_ms, seal.made_unix_ms()));
   std::vector<SquareFeed> places;
@@ -52,6 +55,7 @@ void set_places(const DatedPlaces& all, snapshot::pb::Seal& seal) {
   }
   seal.set_fixes_unix_ms(newest_ms);
   snapshot::set_places(places, seal);
+  seal.mutable_places()->set_jam_age_ms(std::min<int64_t>(jam_age_ms, UINT32_MAX));
 }
 
 // See SetSpeed::is_lent.
@@ -142,17 +146,42 @@ Borrower::Lags Borrower::merge_places(snapshot::pb::Seal& seal) const {
       DatedPlace& older = own.unix_ms < cars.unix_ms ? own : cars;
       Lag& lag = lags[square] = {&older == &own ? traffic::Lagging::kOwn : traffic::Lagging::kCars};
       lag.has_old_speeds = seal.made_unix_ms() - older.claimed_unix_ms > to_ms(timers::kOldestUnmarked);
+      lag.has_undated_speeds = older.unix_ms == 0 && !lag.has_old_speeds;
       // Vehicles that stand date no place, so their jam may be much newer than that.
       if (lag.has_old_speeds) lag.has_old_jams = std::exchange(older.place.has_old_jam, false);
     }
-    const bool keeps_undated_speeds =
-        std::min(cars.unix_ms, own.unix_ms) == 0 && lags.contains(square) && !lags[square].has_old_speeds;
     add(cars, all);
-    if (keeps_undated_speeds) own.unix_ms = 0;
   }
-  set_places(all, seal);
-  seal.mutable_places()->set_jam_age_ms(std::min<int64_t>(jam_age_ms, UINT32_MAX));
+  set_places(all, jam_age_ms, seal);
   return lags;
+}
+
+// The cars' speeds are used wherever there are no others, and the region's own only where they have a say.
+void Borrower::undate_places(const Lags& lags, std::span<const uint8_t> own_evidence, Draft& draft) const {
+  if (std::ranges::none_of(lags | std::views::values, &Lag::has_undated_speeds)) return;
+  const IdRange<SegmentId> segments = map_.region(region_).segments;
+  std::set<Square> with_own_speeds;
+  for (uint32_t index = 0; index < segments.size(); ++index) {
+    if (own_evidence[index] != 0 && draft.lent[index] != traffic::Lent::kAll)
+      map::add_squares_of(map_, segments[index], with_own_speeds);
+  }
+  DatedPlaces all;
+  add_places_of(draft.seal, false, all);
+  for (const auto& [square, lag] : lags) {
+    if (lag.has_undated_speeds && (lag.side == traffic::Lagging::kCars || with_own_speeds.contains(square)))
+      all.at(square).unix_ms = 0;
+  }
+  set_places(all, draft.seal.places().jam_age_ms(), draft.seal);
+}
+
+uint32_t Borrower::loan_lag_ms(const snapshot::pb::Seal& seal) const {
+  const auto complete_unix_ms = [](const snapshot::pb::Seal& of) {
+    return of.complete_unix_ms() != 0 ? of.complete_unix_ms() : of.made_unix_ms();
+  };
+  int64_t lag_ms = 0;
+  for (const auto& [region, loan] : loans_)
+    lag_ms = std::max(lag_ms, complete_unix_ms(seal) - complete_unix_ms(loan.lender.seal()));
+  return std::min<int64_t>(lag_ms, UINT32_MAX);
 }
 
 void Borrower::merge_vendors(Draft& draft) const {
@@ -198,9 +227,12 @@ void Borrower::apply(const std::vector<Delivery>& deliveries, Draft& draft) {
   const Lags lags = merge_places(draft.seal);
   merge_vendors(draft);
   drop_old_evidence(lags, draft.estimate);
+  const std::vector<uint8_t> own_evidence = draft.estimate.evidence;
   draft.lent = twins_->apply({.of_cars = [&](SegmentId car) { return speed_of(car, lags); },
                               .lagging = [&](SegmentId own) { return lag_at(lags, own).side; }},
                              draft.estimate);
+  undate_places(lags, own_evidence, draft);
+  draft.seal.set_loan_lag_ms(loan_lag_ms(draft.seal));
 }
 
 }  // namespace kestrel::ingest

@@ -14,8 +14,8 @@ namespace kestrel::ingest {
 inline auto decode_for_seals(const map::Map& /*map*/, std::string_view blob) { return snapshot::decode_override(blob); }
 
 // Gives the drafts of a region of taxis or motorbikes the traffic of the cars' last seals, from before any override,
-// and the times of their places and vendors. A seal then holds both, so it is no younger than what it has borrowed. Use
-// from one thread at a time.
+// and the times of their places and vendors. A seal then holds both, and how far those seals are behind it, so it is no
+// younger than what it has borrowed. Use from one thread at a time.
 class Borrower {
  public:
   // A lender's seal, with the blobs that were lacking, and its overrides.
@@ -45,6 +45,8 @@ class Borrower {
     // Whether that side's ordinary speeds, and its jams, are too old for an unmarked answer.
     bool has_old_speeds = false;
     bool has_old_jams = false;
+    // Whether they are kept, though only the calendar tells their age.
+    bool has_undated_speeds = false;
 
     bool outdates(traffic::Lagging whose, uint8_t evidence) const {
       return side == whose && (evidence == traffic::kJamEvidence ? has_old_jams : has_old_speeds);
@@ -56,6 +58,8 @@ class Borrower {
   Result<> take(const Delivery& delivery);
   Result<snapshot::Measured> measured_in(const Delivery& delivery, const snapshot::RegionSpeeds& sealed) const;
   Lags merge_places(snapshot::pb::Seal& seal) const;
+  void undate_places(const Lags& lags, std::span<const uint8_t> own_evidence, Draft& draft) const;
+  uint32_t loan_lag_ms(const snapshot::pb::Seal& seal) const;
   void merge_vendors(Draft& draft) const;
   Lag lag_at(const Lags& lags, SegmentId id) const;
   void drop_old_evidence(const Lags& lags, traffic::Estimate& estimate) const;

@@ -313,6 +313,10 @@ net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update we
   snapshot::set_squares(week.yielded, *draft.seal.mutable_yielded_square_steps());
   draft.needs_no_loan = std::move(week.needs_no_loan);
   std::map<RegionId, std::string> news = std::move(draft.news);
+  if (!call.request().lenders().empty() || traffic::is_lender(map_, region_)) {
+    draft.seal.set_complete_unix_ms(draft.complete_as_of ? unix_ms() - to_ms(scope_.now() - *draft.complete_as_of)
+                                                         : call.request().previous().complete_unix_ms());
+  }
   if (!call.request().lenders().empty()) draft = co_await borrow(call.request(), std::move(draft));
   Result<snapshot::pb::SealReply> reply = co_await store_seal(call, std::move(draft));
   const Result<> stored_week = co_await storing_week;
