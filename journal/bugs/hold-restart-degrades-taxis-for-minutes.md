@@ -6,10 +6,12 @@ Status: fixed. Found by a tester (a model), in [a fix](refix-restart-drops-motor
 
 **Cause.** A place had no age while its own side's was unknown, even if none of that side's speeds was used.
 
-**Fix.** The own side leaves a place without an age only if its evidence has a say on some road there.
+**Fix.** The own side's speeds of unknown age are left out of a place, unless that changes some road's speed by over a quarter. Only then has the place no age.
 
-**Rejected on paper.** Dropping that evidence would bring back the earlier bug.
+**Failed attempt.** Marking wherever they have any say left motorbikes degraded on and off, as they have one on each road that two cars have not just driven.
+
+**Rejected on paper.** Always dropping them would bring back the earlier bug.
 
 **Test.** `Borrowing.SpeedsOfUnknownAgeThatAreNotUsedLeaveThePlaceFresh`.
 
-**Cost.** The mark stays, for up to ten minutes, where speeds from before the restart are used: in taxis' own lanes, in motorbikes' own jams, and on roads that motorbikes have driven and no car has.
+**Cost.** The mark stays, for up to ten minutes, where they do differ that much, as in a jam of motorbikes alone.

@@ -188,10 +188,11 @@ TEST_F(Borrowing, SoDoMotorbikes) {
   EXPECT_TRUE(snapshot::places_of(draft.seal).at(0).undated);
 }
 
-TEST_F(Borrowing, SpeedsOfUnknownAgeThatAreNotUsedLeaveThePlaceFresh) {
+TEST_F(Borrowing, SpeedsOfUnknownAgeThatAreNotNeededLeaveThePlaceFresh) {
   const Side undated{.kmh = 20, .evidence = kThreeCars, .age = 10s, .is_undated = true};
-  for (const Draft& draft : {borrow(kTaxi, undated, {}), borrow(kMotorbike, undated, {kFreeKmh, kThreeCars}),
-                             borrow(kMotorbike, {.age = 10s, .is_undated = true}, {})}) {
+  for (const Draft& draft :
+       {borrow(kTaxi, undated, {}), borrow(kMotorbike, undated, {kFreeKmh, kThreeCars}),
+        borrow(kMotorbike, {.kmh = 32, .evidence = kThreeCars, .age = 10s, .is_undated = true}, {})}) {
     EXPECT_EQ(draft.estimate.speeds[0].kmh(), kFreeKmh);
     EXPECT_FALSE(snapshot::places_of(draft.seal).at(0).undated);
     EXPECT_EQ(draft.seal.fixes_unix_ms(), kNowMs);

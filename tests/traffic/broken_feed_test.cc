@@ -286,7 +286,8 @@ TEST(BrokenFeed, AQueueKeepsItsDelayOnceTheFeedHasStopped) {
         const Street::Range delays = street.delays(std::max(takeover_s, 605) + 5, 1100);
         EXPECT_LT(delays.most_s, 1.2 * last_s);
         // Where drivers are few, their silence is no outage, so the jam ends.
-        if (gap_s == 8) EXPECT_GT(delays.least_s, last_s / 1.2);
+        if (gap_s == 40) continue;
+        EXPECT_GT(delays.least_s, last_s / 1.2);
       }
     }
   }

@@ -14,6 +14,7 @@ namespace {
 
 // Evidence does not fade where its feed is away. So a side that is this much older gives way to the other.
 constexpr int64_t kMostLagMs = to_ms(timers::kStarvedAfter);
+constexpr double kSameSpeedRatio = 1.25;
 
 struct DatedPlace {
   SquareFeed place;
@@ -156,22 +157,39 @@ Borrower::Lags Borrower::merge_places(snapshot::pb::Seal& seal) const {
   return lags;
 }
 
-// The cars' speeds are used wherever there are no others, and the region's own only where they have a say.
-void Borrower::undate_places(const Lags& lags, std::span<const uint8_t> own_evidence, Draft& draft) const {
+void Borrower::undate_places(const Lags& lags, snapshot::pb::Seal& seal) {
   if (std::ranges::none_of(lags | std::views::values, &Lag::has_undated_speeds)) return;
-  const IdRange<SegmentId> segments = map_.region(region_).segments;
-  std::set<Square> with_own_speeds;
-  for (uint32_t index = 0; index < segments.size(); ++index) {
-    if (own_evidence[index] != 0 && draft.lent[index] != traffic::Lent::kAll)
-      map::add_squares_of(map_, segments[index], with_own_speeds);
-  }
   DatedPlaces all;
-  add_places_of(draft.seal, false, all);
+  add_places_of(seal, false, all);
   for (const auto& [square, lag] : lags) {
-    if (lag.has_undated_speeds && (lag.side == traffic::Lagging::kCars || with_own_speeds.contains(square)))
-      all.at(square).unix_ms = 0;
+    if (lag.has_undated_speeds) all.at(square).unix_ms = 0;
   }
-  set_places(all, draft.seal.places().jam_age_ms(), draft.seal);
+  set_places(all, seal.places().jam_age_ms(), seal);
+}
+
+// The region's own speeds of unknown age would degrade their place. They are left out where the cars' are much the
+// same.
+Borrower::Lags Borrower::without_needless_speeds(const Lags& lags, const traffic::Estimate& own) const {
+  Lags fewer = lags;
+  for (auto& [square, lag] : fewer) {
+    if (lag.side == traffic::Lagging::kOwn && lag.has_undated_speeds)
+      lag = {.side = lag.side, .has_old_speeds = true, .has_old_jams = true};
+  }
+  if (fewer == lags) return fewer;
+  traffic::Estimate with{.speeds = own.speeds, .evidence = own.evidence, .waits = own.waits};
+  traffic::Estimate without = with;
+  mix(lags, with);
+  mix(fewer, without);
+  const IdRange<SegmentId> segments = map_.region(region_).segments;
+  std::set<Square> differing;
+  for (uint32_t index = 0; index < segments.size(); ++index) {
+    const double ratio = with.speeds[index].kmh() / without.speeds[index].kmh();
+    if (std::max(ratio, 1 / ratio) > kSameSpeedRatio) map::add_squares_of(map_, segments[index], differing);
+  }
+  for (auto& [square, lag] : fewer) {
+    if (differing.contains(square)) lag = lags.at(square);
+  }
+  return fewer;
 }
 
 uint32_t Borrower::loan_lag_ms(const snapshot::pb::Seal& seal) const {
@@ -217,6 +235,13 @@ traffic::CarSpeed Borrower::speed_of(SegmentId car, const Lags& lags) const {
   return {};
 }
 
+std::vector<traffic::Lent> Borrower::mix(const Lags& lags, traffic::Estimate& estimate) const {
+  drop_old_evidence(lags, estimate);
+  return twins_->apply({.of_cars = [&](SegmentId car) { return speed_of(car, lags); },
+                        .lagging = [&](SegmentId own) { return lag_at(lags, own).side; }},
+                       estimate);
+}
+
 void Borrower::apply(const std::vector<Delivery>& deliveries, Draft& draft) {
   for (const Delivery& delivery : deliveries) {
     if (const Result<> taken = take(delivery); !taken)
@@ -224,14 +249,10 @@ void Borrower::apply(const std::vector<Delivery>& deliveries, Draft& draft) {
   }
   if (!twins_) prepare();
   if (draft.is_checkpoint) draft.unborrowed = replaceable_part(draft.estimate);
-  const Lags lags = merge_places(draft.seal);
+  const Lags lags = without_needless_speeds(merge_places(draft.seal), draft.estimate);
+  undate_places(lags, draft.seal);
   merge_vendors(draft);
-  drop_old_evidence(lags, draft.estimate);
-  const std::vector<uint8_t> own_evidence = draft.estimate.evidence;
-  draft.lent = twins_->apply({.of_cars = [&](SegmentId car) { return speed_of(car, lags); },
-                              .lagging = [&](SegmentId own) { return lag_at(lags, own).side; }},
-                             draft.estimate);
-  undate_places(lags, own_evidence, draft);
+  draft.lent = mix(lags, draft.estimate);
   draft.seal.set_loan_lag_ms(loan_lag_ms(draft.seal));
 }
 

@@ -48,6 +48,7 @@ class Borrower {
     // Whether they are kept, though only the calendar tells their age.
     bool has_undated_speeds = false;
 
+    bool operator==(const Lag&) const = default;
     bool outdates(traffic::Lagging whose, uint8_t evidence) const {
       return side == whose && (evidence == traffic::kJamEvidence ? has_old_jams : has_old_speeds);
     }
@@ -58,12 +59,14 @@ class Borrower {
   Result<> take(const Delivery& delivery);
   Result<snapshot::Measured> measured_in(const Delivery& delivery, const snapshot::RegionSpeeds& sealed) const;
   Lags merge_places(snapshot::pb::Seal& seal) const;
-  void undate_places(const Lags& lags, std::span<const uint8_t> own_evidence, Draft& draft) const;
+  static void undate_places(const Lags& lags, snapshot::pb::Seal& seal);
+  Lags without_needless_speeds(const Lags& lags, const traffic::Estimate& own) const;
   uint32_t loan_lag_ms(const snapshot::pb::Seal& seal) const;
   void merge_vendors(Draft& draft) const;
   Lag lag_at(const Lags& lags, SegmentId id) const;
   void drop_old_evidence(const Lags& lags, traffic::Estimate& estimate) const;
   traffic::CarSpeed speed_of(SegmentId car, const Lags& lags) const;
+  std::vector<traffic::Lent> mix(const Lags& lags, traffic::Estimate& estimate) const;
 
   const map::Map map_;
   const RegionId region_;
