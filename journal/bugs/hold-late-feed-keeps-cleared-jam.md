@@ -13,3 +13,5 @@ Status: fixed. Found by a tester (a model). 0.9.0 has it too.
 **Tests.** `BrokenFeed.ALateFeedEndsItsJams` and `BrokenFeed.ALateFeedIsNotAgedByTheRoadThatItsQueueHasLeft`.
 
 **Cost.** None seen. Such a jam eases off over about a minute, where prompt passers end it at once.
+
+**Also seen.** With and without the fix, a lasting queue's trip was 246 to 308 s under feeds 120 to 340 s late, and 198 s under a prompt one. That was not traced.
