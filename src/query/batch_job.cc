@@ -76,6 +76,7 @@ bool is_open(const v1::BatchResult& result) { return result.result_case() == v1:
 
 BatchJob::BatchJob(StagedPtr staged, const v1::BatchRequest& request, const JobTools& tools, Instant deadline)
     : staged_(std::move(staged)), request_(request), tools_(tools), deadline_(deadline) {
+  routes_ = std::count_if(request.calls().begin(), request.calls().end(), std::mem_fn(&v1::BatchCall::has_route));
   response_.set_snapshot_id(staged_->id());
   response_.mutable_results()->Reserve(request.calls_size());
   for (int call = 0; call < request.calls_size(); ++call) response_.add_results();
@@ -87,7 +88,7 @@ void BatchJob::settle(int call, auto answer) {
 }
 
 void BatchJob::count_result(int call) {
-  ++results_counted_;
+  routes_counted_ += request_.calls(call).has_route() ? 1 : 0;
   if (result(call).has_error()) {  // In a share from a node of 0.9.0, it may be for a lost region.
     Error failure = client::error_in(result(call).error());
     if (failure.code == Code::kResourceExhausted) {
@@ -127,10 +128,10 @@ bool BatchJob::may_wait() {
 void BatchJob::reserve_room() {
   if (stopped_ || tools_.metrics == nullptr) return;
   if (!room_) room_.emplace(tools_.metrics->unfinished_answers());
-  const size_t calls = request_.calls_size();
-  const bool foresees = results_counted_ >= kResultsToGoBy;
-  const size_t routes = foresees ? bytes_of_routes_ * calls / results_counted_ : bytes_of_routes_;
-  const size_t bytes = std::min(routes + bytes_of_matrices_ + kBytesOfResult * calls, kMostReservedBytes);
+  const bool foresees = routes_counted_ >= kResultsToGoBy;
+  const size_t routes = foresees ? bytes_of_routes_ * routes_ / routes_counted_ : bytes_of_routes_;
+  const size_t bytes =
+      std::min(routes + bytes_of_matrices_ + kBytesOfResult * request_.calls_size(), kMostReservedBytes);
   if (bytes <= kMostGrowth * foreseen_bytes_) return room_->set(bytes);
   if (!room_->try_set(bytes))
     return stop({Code::kResourceExhausted, "too many large batches are waiting or under way", kRetryAfter});

@@ -346,6 +346,14 @@ TEST_F(LongRoutes, TakeRoomOnTheNodeThoughTheirBatchWaitsForNothing) {
   EXPECT_TRUE(ask_with_room(100));
 }
 
+TEST_F(LongRoutes, ReserveNothingForMatricesThatFollowThem) {
+  add(200, 1);
+  v1::MatrixRequest matrix;
+  *matrix.add_sources() = *matrix.add_targets() = batch.calls(0).route().points(0);
+  while (batch.calls_size() < 4000) *batch.add_calls()->mutable_matrix() = matrix;
+  EXPECT_TRUE(ask_with_room(20));
+}
+
 TEST_F(LongRoutes, ABatchThatWasLetInIsNotRefusedLateForSomewhatLongerOnes) {
   add(400, 0.6);
   size_t least_mib = 1;
