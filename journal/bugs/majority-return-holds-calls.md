@@ -6,9 +6,9 @@ Status: fixed. Found by a tester (a model) in the check of the promises: seed 91
 
 **Cause.** A node with no lease refuses a call within 50 ms, unless it knows when the next switch ends. It then tried the other nodes until the call's deadline. After such an outage none has a lease before that switch, which takes 1.5 s.
 
-**Fix.** A node that has found that the others have no lease either goes on refusing until one has.
+**Fix.** It waits only for a switch that ends within 2 s of its last lease.
 
-**A failed attempt.** It held calls for the last 200 ms of the switch. But the first switch can be to a snapshot that gives no lease, and those calls still took 2.6 s.
+**Failed attempts.** One went on refusing once a peer had refused for lack of a lease. The test failed with it, probably as no such refusal had come. Another held calls for the last 200 ms of the switch. But the first switch can be to a snapshot that gives no lease, and those calls still took 2.6 s.
 
 **Test.** `test_they_are_not_held_for_the_switch_that_brings_the_leases_back`.
 

@@ -25,6 +25,8 @@ constexpr Duration kDoubtPause = 500us;
 constexpr Duration kFloorPause = 20ms;
 // How long a node whose lease has lapsed looks for one that has a lease. Its caller must have time left to do the same.
 constexpr Duration kLapsedPatience = 25ms;
+// A longer gap between leases began before its switch was known, so calls have been refused already.
+constexpr Duration kLongestBridgedGap = 2s;
 // A node that has just started has its first lease within a few round trips, and as yet knows no other node to ask.
 constexpr Duration kFirstLeasePatience = 1s;
 constexpr Duration kFirstLeasePause = 2ms;
@@ -215,7 +217,6 @@ void Front::answer_or_wait(const net::Method<In, Out>& method, net::Exchange& ex
     });
     return;
   }
-  if (is_sure) own.is_refusing = false;
   terms.in_service = slot.snapshot;
   const bool may_answer = is_sure || has_floor(request) || queries_->answers_without_lease();
   terms.floor = may_answer ? std::max<SnapshotId>(terms.floor, is_sure ? slot.snapshot : 1) : 0;
@@ -229,7 +230,8 @@ void Front::answer_or_wait(const net::Method<In, Out>& method, net::Exchange& ex
   if (retries) return done(unsure());
   const bool needs_lease = !is_sure && (terms.floor == 0 || terms.floor > slot.snapshot);
   const snapshot::Timetable::Slot& next = own.lease->timetable().next;
-  const bool is_switch_near = next.snapshot != 0 && now < next.from && !own.is_refusing;
+  const bool is_switch_near =
+      next.snapshot != 0 && now < next.from && next.from < slot.lease_until + kLongestBridgedGap;
   needs_lease && !is_switch_near ? pass_on_briefly(method, exchange, request, terms, std::move(done))
                                  : pass_on(method, exchange, request, terms, std::move(done));
 }
@@ -239,13 +241,11 @@ void Front::pass_on_briefly(const net::Method<In, Out>& method, net::Exchange& e
                             query::Terms terms, query::Done<Out> done) {
   if (client::is_bulk(request)) return done(unsure());
   terms.deadline = std::min(terms.deadline, exchange.loop().now() + kLapsedPatience);
-  pass_on<In, Out>(method, exchange, request, terms,
-                   [&own = per_loop_.at(&exchange.loop()), done = std::move(done)](Result<Out> answer) mutable {
-                     own.is_refusing = !answer && (own.is_refusing || is_for_lack_of_lease(answer.error()));
-                     if (answer || !is_transient(answer.error().code) || is_for_lack_of_lease(answer.error()))
-                       return done(std::move(answer));
-                     done(error(Code::kUnavailable, "{}; and {}", answer.error().message, kUnsure));
-                   });
+  pass_on<In, Out>(method, exchange, request, terms, [done = std::move(done)](Result<Out> answer) mutable {
+    if (answer || !is_transient(answer.error().code) || is_for_lack_of_lease(answer.error()))
+      return done(std::move(answer));
+    done(error(Code::kUnavailable, "{}; and {}", answer.error().message, kUnsure));
+  });
 }
 
 // The request keeps the caller's own floor. A higher one would let a node with no lease answer it.

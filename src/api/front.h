@@ -99,8 +99,6 @@ class Front {
     client::Balancer round_cuts;
     std::optional<Served> served;
     std::optional<snapshot::LeaseHolder::Reader> lease;
-    // Since this node last had a lease, it has found that the others have none either.
-    bool is_refusing = false;
     net::CallCounter batched_calls;
     net::Scope scope;
   };
