@@ -296,3 +296,8 @@ A model that wrote none of them read each line that a test or benchmark lost aft
 | [A damaged week](#a-damaged-week) | Stricter |
 | [A moved pickup's positions](#a-moved-pickups-positions) | It excuses only what the fix adds. A closed position, or a first one that is cut off, still fails |
 | Expected failures that became assertions | Each demands at least what it did. That of a clock that is put back stays for a slow one |
+
+## Random trips that leave the roads
+
+`RandomTrips.AnyFixesGiveAPathWhoseSegmentsJoinAndRunForwards` must check over 5,000 steps. Fixes that [drift far from their road](bugs/fare-slow-ride-comes-out-short.md)
+no longer get marks, so its 120 seeds gave 4,231. It now runs those and 40 more, with the same checks and the same least count.

@@ -49,3 +49,18 @@ A fare must not include that detour, so the first is the default. OSRM's format 
 no timestamps it gives 97.8% in one piece. The limits of the search were set on these same traces. Much of the time goes to trying to mend jumps.
 
 20,000 random places took 10 s, so a call may queue only 8 million pieces.
+
+## Leaps
+
+Runs of [strays](bugs/fare-two-stray-fixes-are-billed.md) and of [frozen places](bugs/fare-frozen-position-is-no-gap.md) are taken out before the search, as spikes are.
+These rules and those for [sparse ends](bugs/fare-fixes-near-roads-are-not-found.md) and [slow rides](bugs/fare-slow-ride-comes-out-short.md) were compared with the code before them.
+Real traces have no true length, so the yardstick for San Francisco is 1.12 times the line through the fixes. The limits were set on Porto and on one in 25 of those fares.
+
+| Traces | Changed by over 2% and 50 m |
+|---|---|
+| Porto, 989 | 13. Those that were looked at have strays of their own |
+| The same with no times | 45, all towards the length with times |
+| San Francisco's first 120,000 fares: the 113,285 with no step over 40 m/s | 1,359 towards the yardstick and 95 away, nine of them by over 500 m. 76 are `not_found`, down from 291 |
+| The other 6,715, where it means little | 187 towards it and 68 away |
+
+The fair share of simulated trips moved by -0.1 to +0.2 points, on three maps at five intervals.

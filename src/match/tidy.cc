@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "match/arithmetic.h"
+#include "match/leaps.h"
 #include "match/vec.h"
 
 namespace kestrel::match {
@@ -26,6 +27,8 @@ constexpr int64_t kStandMs = 100'000;
 constexpr float kLeastStandM = 15;
 constexpr float kMostStandM = 100;
 constexpr float kCreepingSpeed = 1;
+// A slower creep stands out from the error only over this long.
+constexpr float kCreepShowsInS = 15;
 // How long an error is taken to persist.
 constexpr float kStandMemoryS = 30;
 
@@ -34,6 +37,17 @@ double driving_s(const Fix& from, const Fix& to) {
   if (elapsed_s > 0 && elapsed_s <= kLongestIdleS) return elapsed_s;
   const double step_m = distance_m(from.place, to.place);
   return elapsed_s == 0 ? 1 + step_m / kUsualSpeed : std::min(elapsed_s, kLongestIdleS + step_m / kSlowSpeed);
+}
+
+std::vector<TidyFix> retimed_and_thinned(std::span<const TidyFix> fixes) {
+  std::vector<TidyFix> kept;
+  int64_t unix_ms = 1;
+  for (size_t at = 0; at < fixes.size(); ++at) {
+    if (at > 0) unix_ms += std::llround(1000 * driving_s(fixes[at - 1], fixes[at]));
+    if (at > 0 && at + 1 < fixes.size() && unix_ms < kept.back().unix_ms + kLeastStepMs) continue;
+    kept.emplace_back(fixes[at]).unix_ms = unix_ms;
+  }
+  return kept;
 }
 
 // How far a fix lies from where a steady drive between its neighbours would put it, and how far driving can explain.
@@ -135,20 +149,35 @@ Cluster core_of(Cluster cluster) {
   return Cluster{{first, std::find_if(cluster.fixes.rbegin(), cluster.fixes.rend(), is_near).base()}};
 }
 
+// How each step of so many fixes differs from the one before, and how it agrees with it. Both are means, in m².
+struct Steadiness {
+  float swerving = 0;
+  float going_on = 0;
+};
+
+Steadiness steadiness_of(const Cluster& cluster, size_t stride) {
+  const std::span<const TidyFix> fixes = cluster.fixes;
+  const Frame frame{cluster.middle, Frame::metres_per_x_at(cluster.middle)};
+  const auto count = static_cast<float>(fixes.size() - 2 * stride);
+  Steadiness mean;
+  for (size_t at = stride; at + stride < fixes.size(); ++at) {
+    const Vec here = frame.to_metres(fixes[at].place);
+    const Vec to = here - frame.to_metres(fixes[at - stride].place);
+    const Vec from = frame.to_metres(fixes[at + stride].place) - here;
+    mean.swerving += (from - to).dot(from - to) / count;
+    mean.going_on += to.dot(from) / count;
+  }
+  return mean;
+}
+
 // Whether GPS error explains the scatter. Error makes fixes swerve at once, where a car goes on as it went.
 bool is_stand(const Cluster& cluster) {
   const std::span<const TidyFix> fixes = cluster.fixes;
-  const Frame frame{cluster.middle, Frame::metres_per_x_at(cluster.middle)};
-  float swerving = 0;
-  float going_on = 0;
-  for (size_t at = 1; at + 1 < fixes.size(); ++at) {
-    const Vec here = frame.to_metres(fixes[at].place);
-    const Vec to = here - frame.to_metres(fixes[at - 1].place), from = frame.to_metres(fixes[at + 1].place) - here;
-    swerving += (from - to).dot(from - to) / static_cast<float>(fixes.size() - 2);
-    going_on += to.dot(from) / static_cast<float>(fixes.size() - 2);
-  }
+  const auto [swerving, going_on] = steadiness_of(cluster, 1);
   const float step_s =
       static_cast<float>(fixes.back().unix_ms - fixes.front().unix_ms) / 1000 / static_cast<float>(fixes.size() - 1);
+  const Steadiness slow = steadiness_of(cluster, static_cast<size_t>(std::ceil(kCreepShowsInS / step_s)));
+  if (cluster.scatter_m > kLeastStandM && 3 * slow.going_on > slow.swerving) return false;
   const float kept = std::exp(-step_s / kStandMemoryS);
   const float error_m = std::sqrt(swerving / (6 - 8 * kept + 2 * kept * kept));
   return going_on < square(kCreepingSpeed * step_s) && cluster.scatter_m <= error_m + kLeastStandM;
@@ -190,14 +219,6 @@ void fold_stands(std::vector<TidyFix>& fixes) {
 // Times below this are not since 1970, in any unit.
 constexpr int64_t kFirstSeconds = 1'000'000'000;
 
-// Each range is the years 2001 to 2096.
-int64_t in_ms(int64_t time) {
-  const auto counts = [&](int64_t per_second) {
-    return time >= kFirstSeconds * per_second && time < 4 * kFirstSeconds * per_second;
-  };
-  return counts(1) ? time * 1000 : counts(1'000'000) ? time / 1000 : counts(1'000'000'000) ? time / 1'000'000 : time;
-}
-
 bool is_relative(const Fix& fix) { return fix.unix_ms >= 0 && fix.unix_ms < kFirstSeconds; }
 
 // Times from any start are in seconds if no car could make most steps otherwise.
@@ -226,6 +247,14 @@ void guess_times(std::span<Fix> fixes) {
 
 }  // namespace
 
+// Each range is the years 2001 to 2096.
+int64_t in_ms(int64_t time) {
+  const auto counts = [&](int64_t per_second) {
+    return time >= kFirstSeconds * per_second && time < 4 * kFirstSeconds * per_second;
+  };
+  return counts(1) ? time * 1000 : counts(1'000'000) ? time / 1000 : counts(1'000'000'000) ? time / 1'000'000 : time;
+}
+
 void mend_times(std::span<Fix> fixes) {
   if (fixes.size() < 2) return;
   for (Fix& fix : fixes) fix.unix_ms = in_ms(fix.unix_ms);
@@ -253,21 +282,22 @@ void drop_wild_headings(std::span<Fix> fixes) {
   }
 }
 
-std::vector<TidyFix> tidied(std::span<const Fix> given) {
+std::vector<Fix> as_meant(std::span<const Fix> given) {
   std::vector<Fix> fixes{given.begin(), given.end()};
+  for (Fix& fix : fixes) fix.unix_ms = in_ms(fix.unix_ms);
   mend_relative_seconds(fixes);
   drop_wild_headings(fixes);
+  return fixes;
+}
+
+std::vector<TidyFix> tidied(std::span<const Fix> fixes, const StraightRoadTest& is_straight_road) {
   std::vector<TidyFix> tidy;
   tidy.reserve(fixes.size());
-  int64_t unix_ms = 1;
-  for (uint32_t index = 0, before = 0; index < fixes.size(); ++index) {
-    if (is_untimed_spike(fixes, index)) continue;
-    if (index > 0) unix_ms += std::llround(1000 * driving_s(fixes[before], fixes[index]));
-    before = index;
-    if (index > 0 && index + 1 < fixes.size() && unix_ms < tidy.back().unix_ms + kLeastStepMs) continue;
-    tidy.push_back({fixes[index], index});
-    tidy.back().unix_ms = unix_ms;
+  for (uint32_t index = 0; index < fixes.size(); ++index) {
+    if (!is_untimed_spike(fixes, index)) tidy.push_back({fixes[index], index});
   }
+  drop_leaps(tidy, is_straight_road);
+  tidy = retimed_and_thinned(tidy);
   drop_spikes(tidy);
   drop_nil_speeds(tidy);
   fold_stands(tidy);

@@ -1,6 +1,7 @@
 // Readies fixes for following. Nothing here knows any road.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -13,6 +14,9 @@ struct TidyFix : Fix {
   uint32_t index = 0;
 };
 
+// A time since 1970 that may be in seconds, µs or ns. Any other stays as it is.
+int64_t in_ms(int64_t time);
+
 // Reads times that are in seconds, µs or ns as they were meant. If no fix before the last has one, they follow from the
 // distances. The last one's becomes 0 if it counts from another start than the others.
 void mend_times(std::span<Fix> fixes);
@@ -20,8 +24,14 @@ void mend_times(std::span<Fix> fixes);
 // Some receivers hold their heading while the car stands, and others give any. Takes it off the fixes of the second.
 void drop_wild_headings(std::span<Fix> fixes);
 
+// A whole trace with its times in milliseconds, and no wild headings.
+std::vector<Fix> as_meant(std::span<const Fix> given);
+
+// Whether a road leads straight from one fix to the other.
+using StraightRoadTest = std::function<bool(const Fix&, const Fix&)>;
+
 // Gives the fixes times that rise, with no long stands between them, and thins them. Leaves out those that no car
 // could have got to and back from. The times that are given must not fall.
-std::vector<TidyFix> tidied(std::span<const Fix> fixes);
+std::vector<TidyFix> tidied(std::span<const Fix> fixes, const StraightRoadTest& is_straight_road);
 
 }  // namespace kestrel::match

@@ -2,7 +2,7 @@
 
 #include "map/geometry.h"
 #include "match/follower.h"
-#include "match/tidy.h"
+#include "match/leaps.h"
 
 namespace kestrel::match {
 namespace {
@@ -17,15 +17,23 @@ constexpr int64_t kAroundJumpMs = 110'000;
 constexpr uint64_t kLikelyDetourCm = 30'000;
 constexpr uint64_t kAnyDetourCm = 500'000;
 
-// A step that takes longer and leads further is a gap.
-constexpr int64_t kGapMs = 45'000;
+constexpr double kNearRoadM = 100;
+// GPS error explains no more than these together.
+constexpr double kMostErrorM = 120;
+constexpr double kMostErrorAccuracies = 3;
+// Where no two fixes fit, they are worse than they claim. With this accuracy, all near roads are tried.
+constexpr float kPoorAccuracyM = 50;
+
+// A silence that leads further is a gap.
 constexpr uint64_t kGapCm = 10'000;
-// So is a shorter one, if several fixes were left out in it.
+// So is a step of over this long, if several fixes were left out in it.
 constexpr int64_t kOffRoadMs = 10'000;
+// And one with no times that leads further than this.
+constexpr uint64_t kUntimedGapCm = 50'000;
 
 // The standard deviation of a length grows with the metres to an end that was left out, with those that a step leads
 // and leads off its straight line, and with the seconds in which a car turns round or is on no road. Each end adds
-// its own accuracy.
+// its own accuracy, or its distance from the road.
 constexpr float kDoubtPerLeftOutM = 0.5F;
 constexpr float kDoubtPerM = 0.01F;
 constexpr float kDoubtPerBentM = 0.25F;
@@ -33,12 +41,22 @@ constexpr float kUnseenSpeed = 3;
 
 bool jumps_to(const Mark& mark) { return mark.way == Mark::Way::kNoRoad; }
 
-// So long, and no further than traffic gets meanwhile, that the fix is likelier to be true than wild.
-bool is_after_long_drive(const Motion& before, const Fix& fix) {
-  constexpr float kLeastS = 150;
+// How far from its road a stray may lie, and still show how far the car came. After a silence it is likelier to be true
+// than wild, if traffic gets that far meanwhile.
+double leeway_m(const Motion& before, const Fix& fix) {
+  constexpr float kLongSilenceS = 150;
   constexpr float kMostSpeed = 20;
   const float elapsed_s = before.seconds_to(fix);
-  return elapsed_s > kLeastS && distance_m(before.place(), fix.place) < kMostSpeed * elapsed_s;
+  if (1000 * elapsed_s <= kSilenceMs) return 0;
+  const double step_m = distance_m(before.place(), fix.place);
+  if (elapsed_s > kLongSilenceS && step_m < kMostSpeed * elapsed_s) return std::numeric_limits<double>::infinity();
+  return std::min(kNearRoadM, step_m / 2);
+}
+
+// The search can take a slow drive away from its road for an error that grows without end.
+bool has_drifted_off(const Trace& trace, const Fix& fix) {
+  return !trace.hypotheses().empty() &&
+         trace.hypotheses()[0].belief.bias.length() > kMostErrorM + kMostErrorAccuracies * fix.accuracy_m;
 }
 
 // GPS error seems to move a slow car back and forth on its segment.
@@ -88,6 +106,13 @@ class Tracer {
     return trip;
   }
 
+  bool is_straight_road(const Fix& from, const Fix& to) {
+    constexpr double kMostBend = 0.01;
+    const double line_m = distance_m(from.place, to.place);
+    const Trip trip = trace(tidied(std::array{from, to}, [](const Fix&, const Fix&) { return true; }));
+    return std::abs(static_cast<double>(trip.length_cm()) / 100 - line_m) < kMostBend * line_m;
+  }
+
   // Roads may join what lies on either side of a jump, once the fixes that led the search astray are gone. Gives those,
   // or none if the way would be a detour, as where the map lacks the road that was driven.
   std::span<const TidyFix> misleading_fixes(std::span<const TidyFix> fixes, const Mark& from, const Mark& to,
@@ -117,10 +142,10 @@ class Tracer {
 
  private:
   struct Placed {
-    uint32_t fix = 0;
+    TidyFix fix;
     // The fix of a car at rest shares that of the fix before.
     uint32_t generation = 0;
-    bool follows_silence = false;
+    double leeway_m = 0;
   };
 
   void follow(std::span<const TidyFix> fixes) {
@@ -129,10 +154,15 @@ class Tracer {
     Trace trace;
     for (const TidyFix& fix : fixes) {
       if (is_spent()) return;
-      const bool follows_silence = !placed_.empty() && is_after_long_drive(trace.motion(), fix);
+      if (has_drifted_off(trace, fix)) trace.restart();
+      const double leeway = leeway_m(trace.motion(), fix);
       if (!trace.is_news(fix) || follower_.follow(trace, fix))
-        placed_.push_back({fix.index, lineage_.generations() - 1, follows_silence});
+        placed_.push_back({fix, lineage_.generations() - 1, leeway});
     }
+  }
+
+  bool is_within_leeway(const Placed& placed, Spot spot) const {
+    return distance_m(placed.fix.place, pose_at(graph_.map(), graph_.position_of(spot)).place) < placed.leeway_m;
   }
 
   // Takes steps that roads join.
@@ -147,10 +177,10 @@ class Tracer {
       std::ranges::copy(lineage_.entered_in(step), std::back_inserter(trip.segments));
       const bool turns_here = &step != &steps.back() && (&step + 1)->account == Account::kTurnsRound;
       const auto placed = std::ranges::equal_range(placed_, step.generation, {}, &Placed::generation);
-      // A fix that is a little off still shows how far the car came in a silence.
-      if (step.account == Account::kStray && !turns_here && !placed.front().follows_silence) continue;
+      if (step.account == Account::kStray && !turns_here && !is_within_leeway(placed.front(), step.spot)) continue;
       for (const Placed& one : placed)
-        trip.marks.push_back({one.fix, static_cast<uint32_t>(trip.segments.size() - 1), graph_.position_of(step.spot)});
+        trip.marks.push_back(
+            {one.fix.index, static_cast<uint32_t>(trip.segments.size() - 1), graph_.position_of(step.spot)});
     }
     // A fix that no road joins to any other is a stray.
     if (trip.marks.size() == first_mark + 1) trip.marks.pop_back();
@@ -168,8 +198,64 @@ class Tracer {
   std::vector<Placed> placed_;
 };
 
-// Names the gaps, and adds up how far each step's length may be off.
-void judge(const map::Map& map, std::span<const Fix> fixes, Trip& trip) {
+float off_line_m(Coordinate place, std::span<const Coordinate> line) {
+  const Frame frame{place, Frame::metres_per_x_at(place)};
+  float least_m = frame.to_metres(line.front()).length();
+  for (size_t at = 1; at < line.size(); ++at) {
+    const Vec start = frame.to_metres(line[at - 1]), along = frame.to_metres(line[at]) - start;
+    const float share = std::clamp(-start.dot(along) / std::max(along.dot(along), 1.F), 0.F, 1.F);
+    least_m = std::min(least_m, (start + along * share).length());
+  }
+  return least_m;
+}
+
+// The fixes that were left out on the way to a mark, and lie far from it.
+struct FarFixes {
+  // One that no car could have been at is a mere outlier.
+  bool make_a_gap() const { return count > 1 || credible_m > 0; }
+
+  int count = 0;
+  // How far off the furthest lies that a car could have been at.
+  float credible_m = 0;
+};
+
+FarFixes far_fixes(const map::Map& map, std::span<const Fix> fixes, std::span<const TidyFix> credible, const Trip& trip,
+                   size_t mark) {
+  const uint32_t first = trip.marks[mark - 1].fix + 1, end = trip.marks[mark].fix;
+  if (first == end) return {};
+  std::vector<Coordinate> line{pose_at(map, trip.marks[mark - 1].position).place};
+  if (!jumps_to(trip.marks[mark])) {
+    const map::Path path = trip.path_to(mark);
+    map::append_path_points(map, path.segments, path.start_offset, path.end_offset, line);
+  }
+  line.push_back(pose_at(map, trip.marks[mark].position).place);
+  FarFixes far;
+  for (uint32_t fix = first; fix < end; ++fix) {
+    const float off_m = off_line_m(fixes[fix].place, line);
+    if (100 * off_m <= kGapCm) continue;
+    ++far.count;
+    if (std::ranges::binary_search(credible, fix, {}, &TidyFix::index))
+      far.credible_m = std::max(far.credible_m, off_m);
+  }
+  return far;
+}
+
+Mark::Way way_by_road(std::span<const Fix> fixes, const Mark& from, const Mark& to) {
+  const uint64_t step_cm = to.driven_cm - from.driven_cm;
+  if (step_cm <= kGapCm) return Mark::Way::kFollowed;
+  const int64_t step_ms = fixes[to.fix].unix_ms - fixes[from.fix].unix_ms;
+  bool is_long = step_ms == 0 ? step_cm > kUntimedGapCm : step_ms > kSilenceMs;
+  int places = 0;
+  for (size_t at = from.fix + 1; at <= to.fix; ++at) {
+    places += fixes[at].place == fixes[from.fix].place ? 0 : 1;
+    is_long = is_long || ends_hidden_silence(fixes, at);
+  }
+  if (places > 2 && (step_ms == 0 || step_ms > kOffRoadMs)) return Mark::Way::kOffRoad;
+  return is_long ? Mark::Way::kNoFixes : Mark::Way::kFollowed;
+}
+
+// Names the gaps, and adds up how far each step's length may be off. A car may have been at any `credible` fix.
+void judge(const map::Map& map, std::span<const Fix> fixes, std::span<const TidyFix> credible, Trip& trip) {
   if (trip.marks.empty()) return;
   const auto left_out_m = [&](const Fix& end, const Mark& mark) {
     return distance_m(end.place, fixes[mark.fix].place);
@@ -182,23 +268,29 @@ void judge(const map::Map& map, std::span<const Fix> fixes, Trip& trip) {
   double variance =
       square(left_out_m(fixes.front(), trip.marks.front())) + square(left_out_m(fixes.back(), trip.marks.back()));
   variance *= square(kDoubtPerLeftOutM);
-  for (const Mark& end : {trip.marks.front(), trip.marks.back()}) variance += square(fixes[end.fix].accuracy_m);
+  for (const Mark& end : {trip.marks.front(), trip.marks.back()}) {
+    const double off_m = distance_m(fixes[end.fix].place, pose_at(map, end.position).place);
+    variance += square(std::max<double>(fixes[end.fix].accuracy_m, kDoubtPerLeftOutM * off_m));
+  }
+  double far_count = 0;
   for (size_t at = 1; at < trip.marks.size(); ++at) {
     const Mark& from = trip.marks[at - 1];
     Mark& to = trip.marks[at];
     const uint64_t step_cm = to.driven_cm - from.driven_cm;
     const int64_t step_ms = fixes[to.fix].unix_ms - fixes[from.fix].unix_ms;
-    if (!jumps_to(to) && step_cm > kGapCm) {
-      if (step_ms > kGapMs) to.way = Mark::Way::kNoFixes;
-      if (to.fix > from.fix + 2 && (step_ms == 0 || step_ms > kOffRoadMs)) to.way = Mark::Way::kOffRoad;
-    }
+    const FarFixes far = far_fixes(map, fixes, credible, trip, at);
+    if (far.count > 1) variance += square(far.credible_m);
+    far_count += far.count;
+    if (!jumps_to(to)) to.way = far.make_a_gap() ? Mark::Way::kOffRoad : way_by_road(fixes, from, to);
     const double step_m = static_cast<double>(step_cm) / 100;
     const double bent_m = jumps_to(to) ? step_m : step_m - chord_m(map, from, to);
-    const double unseen_m = from.turns_round || jumps_to(to) ? kUnseenSpeed * std::min(step_ms, kGapMs) / 1000 : 0;
+    const double unseen_m = from.turns_round || jumps_to(to) ? kUnseenSpeed * std::min(step_ms, kSilenceMs) / 1000 : 0;
     variance += square(kDoubtPerBentM * bent_m + kDoubtPerM * step_m + unseen_m);
   }
   const double fair_m = std::max(50.0, 0.02 * static_cast<double>(trip.length_cm()) / 100);
-  trip.confidence = std::erf(fair_m / std::sqrt(2 * variance + 1));
+  // The more fixes are far off, the likelier it is that they were the true ones.
+  const double near_share = 1 - far_count / static_cast<double>(fixes.size());
+  trip.confidence = near_share * std::erf(fair_m / std::sqrt(2 * variance + 1));
 }
 
 // Gives a mark to each fix that was not followed, if it lies near where a steady drive along the path would put it.
@@ -236,11 +328,17 @@ map::Path Trip::path_to(size_t mark) const {
   return {std::span{segments}.subspan(first, to.segment_index + 1 - first), start, to.position.offset};
 }
 
-Result<Trip> match_trip(const map::Map& map, std::span<const Fix> fixes, bool keeps_to_roads) {
+Result<Trip> match_trip(const map::Map& map, std::span<const Fix> given, bool keeps_to_roads) {
+  const std::vector<Fix> fixes = as_meant(given);
   const uint64_t most_detour_cm = keeps_to_roads ? kAnyDetourCm : kLikelyDetourCm;
-  std::vector<TidyFix> tidy = tidied(fixes);
   Tracer tracer{map};
+  const std::vector<TidyFix> credible = tidied(fixes, std::bind_front(&Tracer::is_straight_road, &tracer));
+  std::vector<TidyFix> tidy = credible;
   Trip trip = tracer.trace(tidy);
+  if (trip.marks.empty()) {
+    for (Fix& fix : tidy) fix.accuracy_m = std::max(fix.accuracy_m, kPoorAccuracyM);
+    trip = tracer.trace(tidy);
+  }
   std::vector<bool> misleads(fixes.size());
   for (size_t at = 1; at < trip.marks.size() && !tracer.is_spent(); ++at) {
     if (!jumps_to(trip.marks[at])) continue;
@@ -250,7 +348,7 @@ Result<Trip> match_trip(const map::Map& map, std::span<const Fix> fixes, bool ke
   if (std::erase_if(tidy, [&](const TidyFix& fix) { return misleads[fix.index]; }) > 0) trip = tracer.trace(tidy);
   if (tracer.is_spent())
     return error(Code::kInvalidArgument, "fixes: too many are far apart or far from any road; split the trace");
-  judge(map, fixes, trip);
+  judge(map, fixes, credible, trip);
   mark_the_rest(map, fixes, trip);
   return trip;
 }

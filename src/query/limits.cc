@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "base/metric.h"
 #include "client/points.h"
+#include "match/tidy.h"
 #include "snapshot/snapshot.pb.h"
 
 namespace kestrel::query {
@@ -73,14 +74,18 @@ Result<> check_side(std::string_view field, const Points& points) {
   return error(Code::kInvalidArgument, "{}[0]: {}", field, problem_with(points[0]));
 }
 
-Result<> check_fix(const v1::Fix& fix, int64_t before_ms) {
+Result<> check_fix(const v1::Fix& fix, const v1::Fix& before) {
   // As seconds, the first two are the years 2001 and 2286.
   constexpr int64_t kFirstSeconds = 1e9, kLastSeconds = 1e10, kLastMs = 1e13;
   if (!Coordinate::in_range(fix.lon(), fix.lat()))
     return error(Code::kInvalidArgument, "lon {} and lat {} must be numbers within ±180 and ±90", fix.lon(), fix.lat());
-  if (fix.unix_ms() < 0 || fix.unix_ms() > kLastMs || (fix.unix_ms() > kFirstSeconds && fix.unix_ms() < kLastSeconds))
-    return error(Code::kInvalidArgument, "unixMs {} must be in milliseconds since 1970", fix.unix_ms());
-  if (fix.unix_ms() >= before_ms) return {};
+  const int64_t ms = match::in_ms(fix.unix_ms()), before_ms = match::in_ms(before.unix_ms());
+  const bool mixes_units = (ms == fix.unix_ms()) != (before_ms == before.unix_ms());
+  if (mixes_units || ms < 0 || ms > kLastMs || (ms > kFirstSeconds && ms < kLastSeconds)) {
+    return error(Code::kInvalidArgument,
+                 "unixMs {}: times must all be in milliseconds since 1970, or all in seconds, µs or ns", fix.unix_ms());
+  }
+  if (ms >= before_ms) return {};
   return error(Code::kInvalidArgument, "unixMs {} is below that of the fix before; give the oldest first",
                fix.unix_ms());
 }
@@ -161,7 +166,7 @@ Result<> check_request(const v1::MatchRequest& request) {
   if (fixes.size() < 2 || fixes.size() > kMaxMatchFixes)
     return error(Code::kInvalidArgument, "fixes: has {}, and must have from 2 to {}", fixes.size(), kMaxMatchFixes);
   for (int i = 0; i < fixes.size(); ++i) {
-    if (const Result<> sound = check_fix(fixes[i], i == 0 ? 0 : fixes[i - 1].unix_ms()); !sound)
+    if (const Result<> sound = check_fix(fixes[i], fixes[std::max(0, i - 1)]); !sound)
       return error(Code::kInvalidArgument, "fixes[{}]: {}", i, sound.error().message);
   }
   return check_metric(request);

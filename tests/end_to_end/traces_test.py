@@ -53,6 +53,12 @@ class Traces(ClusterTest):
         self.assertGreater(replies[0]["confidence"], 0.95)
         self.assertNotIn("gaps", replies[0])
 
+    def test_times_may_be_in_any_unit_that_a_trail_takes(self):
+        usual = self.call("Match", {"fixes": self.fixes})
+        for per_second in (1, 10**6, 10**9):
+            fixes = [fix | {"unixMs": str(fix["unixMs"] // 1000 * per_second)} for fix in self.fixes]
+            self.assertEqual(self.call("Match", {"fixes": fixes}) | {"snapshot": usual["snapshot"]}, usual)
+
     def test_a_closure_changes_no_match(self):
         before = self.call("Match", {"fixes": self.fixes})
         middle = places_of([self.fixes[len(self.fixes) // 2]])

@@ -1,6 +1,7 @@
 #include "match/trip.h"
 
 #include "match/drawn_drives.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 
 namespace kestrel::match {
@@ -9,6 +10,14 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 using Way = Mark::Way;
+
+std::vector<Way> gaps_of(const Trip& trip) {
+  std::vector<Way> ways;
+  for (const Mark& mark : trip.marks) {
+    if (mark.way != Way::kFollowed) ways.push_back(mark.way);
+  }
+  return ways;
+}
 
 // Every block is 400 m long. The map lacks a road from D to X.
 class Trips : public testing::Test {
@@ -22,13 +31,7 @@ class Trips : public testing::Test {
     std::ranges::transform(trip_.segments, names.begin(), [&](SegmentId id) { return town_.name(id); });
     return names;
   }
-  std::vector<Way> gaps() const {
-    std::vector<Way> ways;
-    for (const Mark& mark : trip_.marks) {
-      if (mark.way != Way::kFollowed) ways.push_back(mark.way);
-    }
-    return ways;
-  }
+  std::vector<Way> gaps() const { return gaps_of(trip_); }
 
   const test::Town town_{R"(
     A-B-C-D X-Y-Z
@@ -72,6 +75,132 @@ TEST(StrayFix, AddsNoLengthWithoutTimes) {
     fixes[37].place = plane.to_coordinate({1600, 200 + off_m});
     EXPECT_NEAR(value_or_fail(match_trip(map, fixes, false)).length_cm() / 100.0, 3000, 50) << off_m;
   }
+}
+
+// A cab drives 6 km east along a town's south edge, with a fix every 150 m and 15 s.
+class Fare : public testing::Test {
+ protected:
+  Fare() {
+    for (int at = 0; at <= 40; ++at) places_.push_back({100 + 150.0 * at, 0});
+  }
+
+  void match(int64_t step_ms = 15'000) {
+    std::vector<Fix> fixes;
+    fixes.reserve(places_.size());
+    for (const Metres place : places_) fixes.push_back({step_ms * std::ssize(fixes), plane_.to_coordinate(place)});
+    trip_ = value_or_fail(match_trip(map_, fixes));
+  }
+  double metres() const { return static_cast<double>(trip_.length_cm()) / 100; }
+
+  const map::Map map_ = test::make_map(test::grid_network(35, 35, 200));
+  const Plane plane_ = from_south_west(map_);
+  std::vector<Metres> places_;
+  Trip trip_;
+};
+
+TEST_F(Fare, ListsADriveOffTheMapAndBackByTheSameGate) {
+  for (int at = 0; at < 12; ++at) places_.insert(places_.begin() + 21, {3100, -150.0 * (6 - std::abs(at - 6))});
+  match();
+  EXPECT_THAT(gaps_of(trip_), ElementsAre(Way::kOffRoad));
+  EXPECT_LT(trip_.confidence, 0.3);
+}
+
+TEST_F(Fare, LeavesOutSeveralStraysWithTimesOrWithout) {
+  const std::vector<Metres> driven = places_;
+  for (const std::vector<int>& strays : {std::vector{20, 21}, {20, 22}, {20, 21, 22}}) {
+    for (const int64_t step_ms : {15'000, 0}) {
+      places_ = driven;
+      for (const int at : strays) places_[at].north += 2000;
+      match(step_ms);
+      EXPECT_NEAR(metres(), 6000, 20) << step_ms << testing::PrintToString(strays);
+    }
+  }
+}
+
+TEST_F(Fare, LeavesOutTwoNearStrays) {
+  for (const int at : {20, 21}) places_[at].north += 600;
+  match();
+  test::expect_known_bug("fare-two-stray-fixes-are-billed", std::abs(metres() - 6000) < 120);
+}
+
+TEST_F(Fare, LeavesOutTwoStraysAtEitherEnd) {
+  for (const int at : {0, 1, 39, 40}) places_[at].north += 2000;
+  match();
+  EXPECT_NEAR(metres(), 5400, 20);
+  EXPECT_TRUE(trip_.lacks_start && trip_.lacks_end);
+}
+
+TEST_F(Fare, LeavesOutAStrayAtEitherEndWithoutTimes) {
+  for (const int at : {0, 40}) places_[at].north += 2000;
+  match(0);
+  EXPECT_NEAR(metres(), 5700, 20);
+  EXPECT_TRUE(trip_.lacks_start && trip_.lacks_end);
+}
+
+TEST_F(Fare, CountsAndListsASilenceWithoutTimesThatTwoFixesFollow) {
+  places_.erase(places_.begin() + 25, places_.end() - 2);
+  match(0);
+  EXPECT_NEAR(metres(), 6000, 20);
+  EXPECT_THAT(gaps_of(trip_), ElementsAre(Way::kNoFixes));
+}
+
+TEST_F(Fare, CountsAndListsTheWayFromAFrozenPlace) {
+  const std::vector<Metres> driven = places_;
+  for (const auto& [first, count] : {std::pair{15, 4}, {15, 9}, {0, 12}, {25, 14}}) {
+    places_ = driven;
+    std::fill_n(places_.begin() + first, count, driven[first]);
+    match();
+    EXPECT_NEAR(metres(), 6000, 20) << first << ' ' << count;
+    EXPECT_THAT(gaps_of(trip_), ElementsAre(Way::kNoFixes)) << first << ' ' << count;
+  }
+}
+
+TEST_F(Fare, HasNoGapWhereAStandingCarRepeatsItsPlace) {
+  places_.insert(places_.begin() + 20, 9, Metres{places_[20]});
+  match();
+  EXPECT_NEAR(metres(), 6000, 20);
+  EXPECT_THAT(gaps_of(trip_), IsEmpty());
+}
+
+TEST(Creep, RoundAHairpinIsNoStand) {
+  const test::Town town{R"(
+    A-B
+      |
+    D-C)",
+                        {.column_m = 200, .row_m = 10}};
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    Random random{seed};
+    std::vector<Fix> fixes;
+    for (const auto& [name, from_m, length_m] : {std::tuple{"AB", 360, 400}, {"BC", 0, 20}, {"CD", 0, 400}}) {
+      for (int metres = from_m; metres < length_m; metres += 3) {
+        const map::Pose pose = map::pose_at(town.map(), town.position(name, 1.0 * metres / length_m));
+        fixes.push_back({4000 * std::ssize(fixes), pose.place});
+        test::shift(fixes.back(), {random.uniform(-5, 5), random.uniform(-5, 5)});
+      }
+    }
+    EXPECT_NEAR(value_or_fail(match_trip(town.map(), fixes)).length_cm() / 100.0, 460, 25) << seed;
+  }
+}
+
+TEST_F(Fare, ListsASlowDriveAwayFromTheRoads) {
+  places_.clear();
+  for (int at = 0; at <= 150; ++at) places_.push_back({100 + 8.0 * at, -2.0 * at});
+  match(4000);
+  EXPECT_TRUE(trip_.lacks_end);
+  EXPECT_GT(places_[trip_.marks.back().fix].north, -150);
+}
+
+TEST_F(Fare, ReachesASparseLastFixThatIsNearItsRoad) {
+  places_ = {{100, 0}, {500, 0}, {900, 0}, {1300, -70}};
+  match(60'000);
+  EXPECT_NEAR(metres(), 1200, 50);
+}
+
+TEST_F(Fare, IsFoundThoughEveryFixIsOnlyNearTheRoad) {
+  places_ = {{100, -80}, {250, -80}, {400, -80}};
+  match();
+  EXPECT_NEAR(metres(), 300, 50);
+  EXPECT_LT(trip_.confidence, 0.8);
 }
 
 TEST(LongSilence, IsCrossedByRoadsThoughOneFixFollowsIt) {
@@ -229,7 +358,7 @@ TEST_F(Trips, FixesFarFromAnyRoadHaveNoPath) {
 
 TEST(RandomTrips, AnyFixesGiveAPathWhoseSegmentsJoinAndRunForwards) {
   size_t steps = 0;
-  for (uint64_t seed = 1; seed <= 120; ++seed) {
+  for (uint64_t seed = 1; seed <= 160; ++seed) {
     const map::Map map = test::random_map(1 + seed / 10);
     if (map.segments().empty()) continue;
     Random random{seed};

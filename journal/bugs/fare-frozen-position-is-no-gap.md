@@ -1,0 +1,14 @@
+# The way from a frozen position was no gap
+
+Status: fixed. Found by a tester (a model). 0.9.0 has it too.
+
+**Seen.** A phone repeated its last place for two minutes, and then leapt. 168 of 182 real trips listed no gap, and 12 were over 400 m shorter than with a silent phone.
+
+**Cause.** Each repeat got a mark, so the step seemed to take 15 s.
+
+**Fix.** A step that is too long for a standing start is timed from the first fix at its place. If no car could make it, the repeats are not followed. All of 179 trips list a gap, and six are that much shorter.
+Dropping repeats of under 45 s too was tried first. It made a quarter of Monaco's trips worse where a phone renews its place every 20 s.
+
+**Tests.** `Fare.CountsAndListsTheWayFromAFrozenPlace` and `HasNoGapWhereAStandingCarRepeatsItsPlace`.
+
+**Cost.** None was seen.
