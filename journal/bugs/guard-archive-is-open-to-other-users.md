@@ -11,3 +11,5 @@ Status: fixed. Found by a tester (a model) in 0.9.0.
 **Tests.** `Archive.ClosesEachDayToOtherUsersThoughItsOwnFolderIsOpen`.
 
 **Cost.** `explain` must run as the archiver's user.
+
+The case later failed again, as the new file with the cluster's id was open to others. It holds nothing of drivers, and is now closed too.

@@ -211,7 +211,9 @@ Result<map::Map> ArchiveWriter::keep_map(const std::string& map_id) {
 uint64_t ArchiveWriter::cluster() const { return std::strtoull(bytes_in(folder_ / kClusterFile).c_str(), nullptr, 10); }
 
 void ArchiveWriter::note_cluster(uint64_t id) const {
-  if (id != cluster()) write_file(folder_ / kClusterFile, fmt::format("{}\n", id));
+  if (id == cluster()) return;
+  write_file(folder_ / kClusterFile, fmt::format("{}\n", id));
+  fs::permissions(folder_ / kClusterFile, fs::perms::owner_read | fs::perms::owner_write);
 }
 
 bool ArchiveWriter::holds(SnapshotId id) const { return fs::exists(snapshot_file(folder_, id)); }

@@ -29,7 +29,12 @@ class Timeouts(unittest.TestCase):
             (100, lambda size: client.matrix([POINT] * size, POINT)),
             (5, lambda size: client.matrix([POINT] * size, [POINT] * 2, distances=True)),
             (8, lambda size: client.route([POINT] * size)),
-            (10_000, lambda size: client.navigate(POINT, POINT, mock.Mock(segments=[0] * size, snapshot=SNAPSHOT))),
+            (
+                10_000,
+                lambda size: client.navigate(
+                    POINT, POINT, mock.Mock(segments=[0] * size, leg_segments=[size], snapshot=SNAPSHOT)
+                ),
+            ),
         ]:
             for size, timeout in [(most_quick, 1), (most_quick + 1, 2)]:
                 self.assertRaises(Sent, call, size)
@@ -50,7 +55,7 @@ class Metrics(unittest.TestCase):
             ("no-toll,no-ferry", {}, ("", ["toll", "ferry"])),
             ("no-toll", {"avoid": ()}, ("", [])),
         ]:
-            route = mock.Mock(segments=[0], snapshot=Snapshot(1, 0, False, "", "map", metric))
+            route = mock.Mock(segments=[0], leg_segments=[1], snapshot=Snapshot(1, 0, False, "", "map", metric))
             self.assertRaises(Sent, client.navigate, POINT, POINT, route, **given)
             request = pb.NavigateRequest.FromString(send.call_args.args[1])
             self.assertEqual((request.profile, list(request.avoid)), asked)

@@ -66,6 +66,8 @@ TEST_F(Archive, GivesBackEverySnapshotWithNothingButItsFolder) {
 TEST_F(Archive, ClosesEachDayToOtherUsersThoughItsOwnFolderIsOpen) {
   fs::permissions(folder_, fs::perms::all);
   EXPECT_EQ(fs::status(grounds_file(folder_, add(0s)).parent_path()).permissions(), fs::perms::owner_all);
+  writer_.note_cluster(7);
+  EXPECT_EQ(fs::status(folder_ / "cluster").permissions(), fs::perms::owner_read | fs::perms::owner_write);
 }
 
 TEST_F(Archive, DatesASnapshotByItsSealsThoughItsIdIsAhead) {
