@@ -37,6 +37,6 @@ were carried there do. So files that come again after such a switch give a new c
 
 - While files come again, departures rest on those that have come so far. They are marked.
 - A day of live probes no longer stands in for lost files, nor files for a few live half hours. A week of both usually needs a reset, and then loses what it had heard live.
-- A reset also empties the weeks of taxis and motorbikes that borrowed the damage.
+- A reset takes [the loan](bugs/anew-reset-drops-motorbikes-sound-week.md) from taxis and motorbikes that borrowed the damage.
 - An import drops the roads' means of a live week that has lost its index, or is under a day old.
 - A seal's week has about 15 more bytes.

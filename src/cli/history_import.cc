@@ -130,7 +130,7 @@ int reset_damaged(const Options& options) {
   if (options.json) {
     fmt::print(R"({{"regions":{}}}{})", regions, '\n');
   } else {
-    fmt::print("Regions whose damaged week was emptied: {}\n", regions);
+    fmt::print("Regions whose damaged week was reset: {}\n", regions);
   }
   return kExitOk;
 }

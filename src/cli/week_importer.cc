@@ -152,19 +152,23 @@ std::vector<std::string> WeekImporter::damage() const {
 }
 
 size_t WeekImporter::reset_damaged() const {
+  size_t count = 0;
   // The cars' regions come first, so no other borrows their damage again.
-  const std::map<RegionId, pb::Week> weeks = damaged_weeks();
-  for (const auto& [region, week] : weeks) {
+  for (const auto& [region, week] : damaged_weeks()) {
     check_can_mend(region);
     const auto is_taken = [&](const pb::Week& now) -> Result<bool> {
-      if (now.losses() == week.losses()) return false;
+      if (now.losses() < week.losses()) return false;
+      // An owner passes over a week that has been mended meanwhile, unless it has a loan to drop.
+      if (now.losses() == week.losses())
+        return !snapshot::is_damaged(now) && !traffic::borrows_from_cars(map_.profile_of(region));
       if (now.has_damage())
         return error(Code::kFailedPrecondition, "region {} has had another loss; try again", region);
+      ++count;
       return true;
     };
     insist([&](const std::string& url) { return offer(url, region, snapshot::reset_of(week), {}, is_taken); });
   }
-  return weeks.size();
+  return count;
 }
 
 history::Week WeekImporter::for_new_roads(RegionId region, std::span<const history::Source> known,

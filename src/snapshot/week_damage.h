@@ -32,7 +32,7 @@ Result<history::Week> index_for_imports(const map::Map& map, const pb::Week& wee
 // Strikes off what the week has got back, and the damage with the last of it.
 void strike_off(const history::Week& index, pb::Week& week);
 
-// A week that knows and lacks nothing. As an offer, it replaces that one.
+// A week that knows and lacks nothing. As an offer, it replaces that one if it is still damaged.
 pb::Week reset_of(const pb::Week& week);
 
 }  // namespace kestrel::snapshot

@@ -91,8 +91,9 @@ class Cluster {
     seal_all();
   }
 
-  void reset_damaged() {
-    const std::vector<pb::Week> seen = weeks_;
+  std::vector<pb::Week> weeks() const { return weeks_; }
+  void reset_damaged() { reset_damaged(weeks()); }
+  void reset_damaged(const std::vector<pb::Week>& seen) {
     for (const RegionId region : map_.regions()) {
       pb::SealRequest request = next_request(region);
       if (snapshot::is_damaged(seen[region.value]))
@@ -110,8 +111,10 @@ class Cluster {
         if (week.index() != 0) all.insert(all.end(), 8, week.index());
       }
     }
-    if (all.empty()) return;
-    const store::BlobHash lost = all[choice % all.size()];
+    if (!all.empty()) lose(all[choice % all.size()]);
+  }
+
+  void lose(store::BlobHash lost) {
     store_.erase(lost);
     for (pb::Week& week : former_weeks_) snapshot::cut_out({&lost, 1}, week);
     restart();
@@ -204,6 +207,56 @@ class Cluster {
   std::map<RegionId, ingest::WeekKeeper> keepers_;
   snapshot::Blobs store_;
 };
+
+class WeekReset : public testing::Test {
+ protected:
+  static constexpr RegionId kCars{0};
+  static constexpr RegionId kTaxis{1};
+  static constexpr RegionId kMotorbikes{2};
+
+  WeekReset() {
+    cluster_.import({{kMotorbike}, 0, 2, 19});
+    ridden_ = cluster_.paces(kMotorbikes);
+    cluster_.import(cars_);
+    cluster_.lose(cluster_.weeks()[kCars.value].index());
+  }
+
+  map::Map town_ = town(0, 100);
+  map::Library maps_{town_};
+  Cluster cluster_{maps_, town_};
+  File cars_{{kCar}, 4, 3, 7};
+  std::vector<float> ridden_;
+};
+
+TEST_F(WeekReset, ThatRestsOnAnOldSnapshotLeavesMendedWeeksAlone) {
+  const std::vector<pb::Week> seen = cluster_.weeks();
+  ASSERT_TRUE(std::ranges::all_of(seen, snapshot::is_damaged));
+  cluster_.import(cars_);
+  std::map<RegionId, std::vector<float>> mended;
+  for (const RegionId region : cluster_.regions()) mended[region] = cluster_.paces(region);
+  cluster_.reset_damaged(seen);
+  for (const RegionId region : cluster_.regions()) {
+    EXPECT_FALSE(cluster_.is_marked(region));
+    EXPECT_THAT(cluster_.paces(region), testing::Pointwise(testing::FloatNear(0.01F), mended[region]));
+  }
+}
+
+TEST_F(WeekReset, ForTheCarsLossTakesOnlyTheLoanFromMotorbikes) {
+  ASSERT_TRUE(cluster_.is_damaged(kMotorbikes));
+  cluster_.reset_damaged();
+  EXPECT_FALSE(cluster_.is_marked(kMotorbikes));
+  EXPECT_THAT(cluster_.paces(kMotorbikes), testing::Pointwise(testing::FloatNear(0.01F), ridden_));
+  // Taxis have nothing to go by until the cars do.
+  EXPECT_FALSE(cluster_.is_damaged(kTaxis));
+  EXPECT_TRUE(cluster_.is_marked(kTaxis));
+}
+
+TEST_F(WeekReset, KeepsARoadThatCarsDoNotShare) {
+  const Week week = cars_.week_of(town_, kTaxis);
+  const Week own = ingest::WeekLoan::taken_out_of(week, {}, town_, kTaxis, {});
+  EXPECT_EQ(own.roads, week.roads);
+  EXPECT_EQ(own.hours, week.hours);
+}
 
 class LostWeek : public testing::TestWithParam<int> {
  protected:

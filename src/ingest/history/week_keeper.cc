@@ -48,6 +48,13 @@ Result<Sides> load_sides(const map::Map& map, RegionId region, const Stored& sto
   return sides;
 }
 
+// When a week of just those probes comes into use. One of none waits for a lesson, an import or a loan.
+int64_t first_use_of(const Week& probes) {
+  if (std::ranges::any_of(probes.sources(), &history::Source::is_of_file)) return 0;
+  const auto first = std::ranges::find_if(probes.sources(), &history::Source::is_live);
+  return first == probes.sources().end() ? INT64_MAX : first->slot * history::kSlotMs + kUnusedForMs;
+}
+
 Stored side_of(const Stored& week) {
   Stored side;
   side.set_index(week.index());
@@ -328,14 +335,30 @@ Result<> WeekKeeper::learn(Stored& stored) {
   });
 }
 
-Result<> WeekKeeper::add_offered(const Stored& offered, Stored& stored) {
-  if (offered.has_losses() && offered.losses() != stored.losses()) return {};
-  if (offered.began_anew()) {
+// The order may rest on an old snapshot, so the week itself decides what is dropped.
+Result<> WeekKeeper::reset(Stored& stored) {
+  if (stored.has_damage() || stored.unreadable()) {
     stored = snapshot::reset_of(stored);
     stored.set_generation(stored.generation() + 1);
-    stored.set_losses(stored.losses() + 1);
+  } else if (traffic::borrows_from_cars(map_.profile_of(region_))) {
+    // Even if it is unmarked: the cars' reset can end the mark, and leave their remains here. A sound loan comes again.
+    Result<Sides> sides = load_sides(map_, region_, stored, blobs_);
+    if (!sides) return error_of(sides);
+    Week ridden = has_own_say() ? std::move((*sides)[kProbes]) : Week{};
+    stored.clear_hours();
+    stored.clear_borrows_damage();
+    stored.set_used_from_unix_ms(first_use_of(ridden));
+    save(WeekLoan::taken_out_of((*sides)[kWhole], std::move(ridden), map_, region_, twins_()), stored);
+  } else {
     return {};
   }
+  stored.set_losses(stored.losses() + 1);
+  return {};
+}
+
+Result<> WeekKeeper::add_offered(const Stored& offered, Stored& stored) {
+  if (offered.has_losses() && offered.losses() != stored.losses()) return {};
+  if (offered.began_anew()) return reset(stored);
   const Result<Week> own = snapshot::index_for_imports(map_, stored, snapshot::source_of(blobs_));
   if (!own) return error_of(own);
   Result<Week> more = load_index(offered);

@@ -62,6 +62,7 @@ class WeekKeeper {
   // Before probes and anything else are mixed in that week.
   void set_apart(const history::Week& week, snapshot::pb::Week& stored) const;
   Result<> learn(snapshot::pb::Week& stored);
+  Result<> reset(snapshot::pb::Week& stored);
   Result<> add_offered(const snapshot::pb::Week& offered, snapshot::pb::Week& stored);
   // Empty unless that week is known to lack it.
   WeekLoan loan_due(const snapshot::pb::SealRequest& request, const snapshot::pb::Week& stored) const;

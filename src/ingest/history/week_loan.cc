@@ -63,4 +63,17 @@ Result<bool> WeekLoan::pay_into(Week& week, Week ridden, const map::Map& map, Re
   return !lent.roads.empty();
 }
 
+Week WeekLoan::taken_out_of(const Week& week, Week ridden, const map::Map& map, RegionId region,
+                            std::span<const Twin> twins) {
+  Week own;
+  own.roads = week.roads;
+  own.roads.resize(map.region(region).segments.size());
+  for (const Twin& twin : twins) own.roads[twin.index] = {};
+  history::copy_hours(map, region, week, region, own);
+  history::take_week(map, region, std::move(ridden), Week::Taking::kAll, own);
+  own.note(week.sources());
+  make_due(own);
+  return own;
+}
+
 }  // namespace kestrel::ingest

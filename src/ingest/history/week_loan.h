@@ -27,6 +27,9 @@ class WeekLoan {
   // the region's roads.
   Result<bool> pay_into(history::Week& week, history::Week ridden, const map::Map& map, RegionId region,
                         std::span<const traffic::BorrowedSpeeds::Twin> twins, const snapshot::BlobSource& blobs) const;
+  // What is left of that week with no loan: its sources, what was `ridden`, and the roads that cars do not share.
+  static history::Week taken_out_of(const history::Week& week, history::Week ridden, const map::Map& map,
+                                    RegionId region, std::span<const traffic::BorrowedSpeeds::Twin> twins);
 
  private:
   history::Source source() const;
