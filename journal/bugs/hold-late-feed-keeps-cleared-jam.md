@@ -14,4 +14,4 @@ Status: fixed. Found by a tester (a model). 0.9.0 has it too.
 
 **Cost.** None seen. Such a jam eases off over about a minute, where prompt passers end it at once.
 
-**Also seen.** With and without the fix, a lasting queue's trip was 246 to 308 s under feeds 120 to 340 s late, and 198 s under a prompt one. That was not traced.
+**Also seen.** With and without the fix, a lasting queue's trip was 246 to 308 s under feeds 120 to 340 s late, and 198 s under a prompt one. That is [another bug](late-feed-overprices-queue.md).

@@ -8,6 +8,6 @@ Status: fixed. Found by a tester (a model), in a fix that was never released.
 
 **Fix.** That field went with [the old rule for damaged weeks](../damaged-week.md).
 
-**Test.** The tester's case passes.
+**Test.** The tester's case, and `test_both_releases_agree_while_they_share_a_cluster`.
 
 **Cost.** None.

@@ -135,6 +135,7 @@ class SameWeights(unittest.TestCase):
         ]
         probes.write_text("".join(f"{tail},{head}{f',{dice.randint(8, 20)}' * 168}\n" for tail, head in pieces))
         self.do(OLD, "history", "import-speeds", probes)
+        (self.folder / "typical.csv").write_text("".join(f"{tail},{head}{',14' * 168}\n" for tail, head in pieces[:20]))
         succeed(*generate, "--drivers", 100, "--days", 0.002, "--out", probes)
         probes.write_text("".join(as_of_now(probes.read_text().splitlines(keepends=True))))
         self.do(OLD, "probes", "push", probes)
@@ -220,6 +221,7 @@ class SameWeights(unittest.TestCase):
     def test_both_releases_agree_while_they_share_a_cluster(self):
         self.began = time.time()
         self.do(KESTREL, "history", "import", self.folder / "week.csv")
+        self.do(KESTREL, "history", "import-speeds", self.folder / "typical.csv")
         self.upgrade([self.cluster.add("query")])
         wait_for("the new node", lambda: self.cluster.is_ready("query-1"))
         self.assert_nodes_agree(["query-0", "query-1"])

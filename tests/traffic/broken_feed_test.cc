@@ -245,6 +245,21 @@ TEST(BrokenFeed, ALateFeedShowsItsJams) {
   }
 }
 
+TEST(BrokenFeed, ALateFeedPricesAQueueAsAPromptOneDoes) {
+  const auto most_delay_s = [](int late_s, double batch_s) {
+    Street street{kMain};
+    const auto sent = [=](double second) { return std::ceil(second / batch_s) * batch_s + late_s; };
+    street.drive_every(12, street.queue(900, 90, 0.7), 0, 1000, {.sent = sent});
+    return street.delays(400 + late_s, 900 + late_s).most_s;
+  };
+  const double prompt_s = most_delay_s(0, 1);
+  for (const int late_s : {120, 200, 340}) {
+    for (const double batch_s : {1, 10})
+      EXPECT_NEAR(most_delay_s(late_s, batch_s), prompt_s, prompt_s / 5) << late_s << " s late, batches of " << batch_s;
+  }
+  test::expect_known_bug("late-feed-overprices-queue", most_delay_s(480, 1) < 1.2 * prompt_s);
+}
+
 TEST(BrokenFeed, ALateFeedEndsItsJams) {
   for (const int late_s : {120, 300, 400, 480}) {
     for (const double batch_s : {1, 60}) {
