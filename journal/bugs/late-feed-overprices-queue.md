@@ -1,15 +1,15 @@
 # A late feed made a lasting queue dearer
 
-Status: fixed up to 340 s, and open at 480 s, for a reason that was not traced. Found by a model, while fixing [another bug of late feeds](hold-late-feed-keeps-cleared-jam.md).
+Status: fixed. Found by a model, while fixing [another bug of late feeds](hold-late-feed-keeps-cleared-jam.md).
 
 **Seen.** A queue that cost at most 120 s under a prompt feed cost up to 172 s under one that was two minutes late or more.
 
 **Cause.** Such a feed counted as failed, so the silence of cars that had gone never counted, and their jam could not ease.
 
-**Fix.** Silence counts once the feed has got well beyond the car's last fix, as for jams that are held.
+**Fix.** Silence counts while the place's time goes on rising, however late it is.
 
-**Wrong guesses.** Taking the lag off the age of a queue's outflow changed nothing. Nor did forgetting the flow under a jam.
+**Wrong guesses.** Taking the lag off the age of a queue's outflow changed nothing. Nor did forgetting the flow under a jam, or counting silence only once the feed is 15 s beyond the car's last fix.
 
-**Test.** `BrokenFeed.ALateFeedPricesAQueueAsAPromptOneDoes`, which has the expected failure too.
+**Test.** `BrokenFeed.ALateFeedPricesAQueueAsAPromptOneDoes`.
 
 **Cost.** None was seen.

@@ -417,8 +417,8 @@ bool Places::was_still(Square square, int64_t fix_age_s) const {
   return place.can_starve && place.time < now() - fix_age_s - kStillAfterS;
 }
 
-bool Places::is_starved_since(Square square, int64_t fix_age_s) const {
-  return is_starved(square) && !(is_fed(square) && place_at(square).time > now() - fix_age_s + kStillAfterS);
+bool Places::goes_on_after(Square square, int64_t fix_age_s) const {
+  return is_fed(square) && place_at(square).time > now() - fix_age_s + kStillAfterS;
 }
 
 bool Places::has_outlived(Square square, int64_t jam_age_s) const {

@@ -253,11 +253,10 @@ TEST(BrokenFeed, ALateFeedPricesAQueueAsAPromptOneDoes) {
     return street.delays(400 + late_s, 900 + late_s).most_s;
   };
   const double prompt_s = most_delay_s(0, 1);
-  for (const int late_s : {120, 200, 340}) {
+  for (const int late_s : {120, 200, 340, 480}) {
     for (const double batch_s : {1, 10})
       EXPECT_NEAR(most_delay_s(late_s, batch_s), prompt_s, prompt_s / 5) << late_s << " s late, batches of " << batch_s;
   }
-  test::expect_known_bug("late-feed-overprices-queue", most_delay_s(480, 1) < 1.2 * prompt_s);
 }
 
 TEST(BrokenFeed, ALateFeedEndsItsJams) {

@@ -81,7 +81,7 @@ bool HeldJams::stands(const Jam& jam, int32_t heard, int32_t now, const Estimate
   const Square square = square_of(jam.index);
   const bool is_renamed = is_from_before_renaming(heard, now);
   if (!is_renamed && places_.has_outlived(square, now - heard)) return false;
-  const bool is_starved = places_.is_starved_since(square, int64_t{now} - heard);
+  const bool is_starved = places_.is_starved(square) && !places_.goes_on_after(square, int64_t{now} - heard);
   const bool is_unheard =
       is_renamed || now < std::max(bridged_until_, grace_until_) || (heard == jam.heard && is_starved);
   if (estimate.evidence[jam.index] != kJamEvidence) return is_unheard && estimate.evidence[jam.index] < kDrivenEvidence;
