@@ -301,3 +301,8 @@ A model that wrote none of them read each line that a test or benchmark lost aft
 
 `RandomTrips.AnyFixesGiveAPathWhoseSegmentsJoinAndRunForwards` must check over 5,000 steps. Fixes that [drift far from their road](bugs/fare-slow-ride-comes-out-short.md)
 no longer get marks, so its 120 seeds gave 4,231. It now runs those and 40 more, with the same checks and the same least count.
+
+## After the scaling of a flow's hours was undone
+
+`MixedWeek.ARoadThatIsNoLongerDrivenSkewsNoOther` is again the expected failure that it was before [that fix](bugs/week-fleet-on-other-roads-skews-flow.md).
+`AFileWhoseFleetDrivesASlowRoadByNightAndAFastOneByDaySkewsNeither` came with the fix, and is now an expected failure with the same limits.

@@ -14,4 +14,4 @@ Adding each lesson as an import had given 5.7 and 1.5, probably as small rescali
 **Tests.** `MixedWeek.*`, and `CarriedWeek.AnotherClockChangesNoMomentBesideAVendorsRoadThatIsAlwaysSlow`.
 
 **Cost.** A region with both stores three weeks, and each half hour rewrites all eight parts of the mixed one's day, in place of one. That was not measured at scale.
-A week that 0.9.0 has mixed cannot be parted, nor can one that has lost its index or a side's blob. Those rest on the fix of [the wider bug](week-fleet-on-other-roads-skews-flow.md).
+A week that 0.9.0 has mixed cannot be parted, nor can one that has lost its index or a side's blob. Those have [the wider bug](week-fleet-on-other-roads-skews-flow.md).

@@ -9,6 +9,8 @@ namespace {
 // What free flow counts for in a patch's mean, and that in a flow's, in seconds of driving.
 constexpr float kFreeFlowWeightS = 30;
 constexpr float kPatchWeightS = 30;
+// What the flow's mean counts for in a road's, in passages.
+constexpr float kFlowWeight = 2;
 
 template <typename Time, int kUnitsInSecond>
 struct SumsOf {
@@ -103,7 +105,7 @@ void UsualTraffic::lean_on_flows(const map::Map& map, const Week& week, std::spa
       const RoadMean road = week.roads[segments_.index_of(map.original_of(segments_[index]))];
       if (level_ >= 2 && road.passages_64ths == 0 && segment.has_own_lane) mean.flow = kNoFlow;
       if (mean.flow == kNoFlow) continue;
-      const float own = road.own_share();
+      const float own = road.passages() / (road.passages() + kFlowWeight);
       mean.pace = own * road.going().pace + (1 - own) * priors[mean.flow].pace;
       mean.wait_s = own * road.going().wait_s + (1 - own) * priors[mean.flow].wait_s * free_flow_s(segment);
     }

@@ -3,16 +3,16 @@
 #include <cmath>
 #include <utility>
 
-#include "history/flow_scale.h"
-
 namespace kestrel::history {
 namespace {
 
 constexpr int kPatchBits = 17;
 
 // However busy a half hour was, it counts for about this much, so that one incident does not become usual.
+constexpr float kMostPassagesInSlot = 2;
 constexpr float kMostMinutesInSlot = 15;
-// An hour remembers this share of what it knew a week before.
+// A road remembers so many passages, and an hour this share of what it knew a week before.
+constexpr float kMostPassages = 512;
 constexpr float kKeptForWeek = 0.75F;
 
 // The library's logarithm may differ between machines.
@@ -22,7 +22,7 @@ constexpr Scale scale_of(double least, double step) {
   for (size_t code = 1; code < scale.size(); ++code, least *= step) scale[code] = static_cast<float>(least);
   return scale;
 }
-constexpr Scale kPaces = scale_of(0.3, HourMean::kPaceStep);
+constexpr Scale kPaces = scale_of(0.3, 1.016);
 constexpr Scale kMinutes = scale_of(0.02, 1.15);
 
 uint8_t code_in(const Scale& scale, float value) {
@@ -156,25 +156,23 @@ HourMean& Week::edit_mean(uint32_t flow, Hour hour) {
 bool Week::learn(const map::Map& map, RegionId region, const Lesson& lesson) {
   if (knows(lesson.source)) return false;
   note({&lesson.source, 1});
-  const std::vector<float> factors = rescale_for(map, region, lesson.roads, *this);
-  add_driving(
-      map, region, lesson.roads, [&](map::LocaleId locale) { return Hour::of(map, locale, lesson.source.slot); },
-      factors);
+  add_driving(map, region, lesson.roads,
+              [&](map::LocaleId locale) { return Hour::of(map, locale, lesson.source.slot); });
   return true;
 }
 
 void Week::add_driving(const map::Map& map, RegionId region, std::span<const Lesson::Road> driven,
-                       const std::function<Hour(map::LocaleId)>& hour_in, std::span<const float> factors) {
+                       const std::function<Hour(map::LocaleId)>& hour_in) {
   const IdRange<SegmentId> segments = map.region(region).segments;
   roads.resize(segments.size());
   std::vector<Driven> flows;
   for (const Lesson::Road& road : driven) {
     const map::Segment& segment = map.segment(segments[road.index]);
-    roads[road.index].add(road.going, std::min(road.passages, RoadMean::kMostInSlot));
+    roads[road.index].add(road.going, std::min(road.passages, kMostPassagesInSlot));
     const uint32_t patch = find_or_add({Patch::key_of(map, segment), map.locale_of(segment.tail)});
     flows.resize(patches_.size() * Patch::kFlows);
     Driven& flow = flows[patch * Patch::kFlows + Patch::flow_of(map, segment)];
-    const float passages = std::min(road.passages, RoadMean::kMostInSlot);
+    const float passages = std::min(road.passages, kMostPassagesInSlot);
     flow.seconds += passages * (road.going.pace * free_flow_s(segment) + road.going.wait_s);
     flow.free_flow_s += passages * free_flow_s(segment);
   }
@@ -182,8 +180,8 @@ void Week::add_driving(const map::Map& map, RegionId region, std::span<const Les
     const float minutes = flows[flow].free_flow_s / 60;
     if (minutes == 0) continue;
     const Hour hour = hour_in(patches_[flow / Patch::kFlows].locale);
-    const float pace = (flow < factors.size() ? factors[flow] : 1) * flows[flow].seconds / flows[flow].free_flow_s;
-    edit_mean(flow, hour).add(pace, minutes / (1 + minutes / kMostMinutesInSlot), kKeptForWeek);
+    edit_mean(flow, hour)
+        .add(flows[flow].seconds / flows[flow].free_flow_s, minutes / (1 + minutes / kMostMinutesInSlot), kKeptForWeek);
   }
 }
 

@@ -19,7 +19,7 @@ namespace kestrel::history {
 
 constexpr int kSlotsInDay = 48;
 constexpr int kKindsOfDay = 8;
-// The day is stored in parts, so that a forecast reads at most two.
+// The day is stored in parts, so that a lesson rewrites one of them and a forecast reads at most two.
 constexpr int kDayParts = 8;
 constexpr int kSlotsInPart = kSlotsInDay / kDayParts;
 using DayParts = std::bitset<kDayParts>;
@@ -61,15 +61,9 @@ inline float free_flow_s(const map::Segment& segment) {
 struct RoadMean {
   // The passages that a vendor's week counts for.
   static constexpr uint16_t kVendors64ths = 32 * 64;
-  // The passages that it remembers, and that even the busiest half hour counts for.
-  static constexpr float kMostPassages = 512;
-  static constexpr float kMostInSlot = 2;
-  // What its flow's mean counts for in it, in passages.
-  static constexpr float kFlowWeight = 2;
 
   Going going() const { return {static_cast<float>(pace_4096ths) / 4096, static_cast<float>(wait_256ths) / 256}; }
   float passages() const { return static_cast<float>(passages_64ths) / 64; }
-  float own_share() const { return passages() / (passages() + kFlowWeight); }
   void add(Going more, float more_passages);
   bool operator==(const RoadMean&) const = default;
 
@@ -80,8 +74,6 @@ struct RoadMean {
 
 // A flow's mean in one half hour of the week. Both bytes are logarithms.
 struct HourMean {
-  static constexpr double kPaceStep = 1.016;
-
   // With the waits.
   float pace() const;
   // Of driving, at free flow.
@@ -104,7 +96,7 @@ class Week {
   static constexpr uint32_t kNoPatch = UINT32_MAX;
   static constexpr size_t kMeansOfPatchInPart = size_t{Patch::kFlows} * kSlotsInPart * kKindsOfDay;
 
-  // Those that the usual speeds of that slot rest on. A lesson may change all.
+  // Those that a lesson of that slot changes, or its usual speeds rest on.
   static DayParts parts_for(const map::Map& map, Slot slot);
 
   // Whether it has learned from that very source, and whether from any of its probes.
@@ -120,9 +112,9 @@ class Week {
   // less.
   enum class Taking : uint8_t { kAll, kShortfall };
   void take(const Week& other, Taking taking);
-  // What `learn` does with a lesson's roads. Any `factors` are as in flow_scale.h.
+  // What `learn` does with a lesson's roads.
   void add_driving(const map::Map& map, RegionId region, std::span<const Lesson::Road> driven,
-                   const std::function<Hour(map::LocaleId)>& hour_in, std::span<const float> factors = {});
+                   const std::function<Hour(map::LocaleId)>& hour_in);
   // Ages the hours that `learn` would add to, and adds nothing.
   void fade_for(const map::Map& map, RegionId region, const Lesson& lesson);
 
@@ -152,8 +144,6 @@ class Week {
   std::vector<RoadMean> roads;
   // By flow, slot and kind of day. A part may lack the last patches.
   std::array<std::vector<HourMean>, kDayParts> hours;
-  // By flow: the factor, of under a step, that its hours still lack. See flow_scale.h. The last flows may have none.
-  std::vector<float> unscaled;
   // The files' sources that it knew before a loss, and has not been taught again. See snapshot/week_damage.h.
   std::set<Source> awaited;
 

@@ -59,7 +59,6 @@ std::string encode_index(const Week& week) {
     awaited.set_slot(source.slot);
     awaited.mutable_marks()->Add(source.marks.begin(), source.marks.end());
   }
-  index.mutable_unscaled()->Add(week.unscaled.begin(), week.unscaled.end());
   const std::string bytes = index.SerializeAsString();
   return pack_bytes(kIndexMagic, {reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()});
 }
@@ -83,8 +82,6 @@ Result<Week> decode_index(const map::Map& map, std::span<const uint8_t> bytes, c
     sources.push_back({last + index.slot_steps(at), {marks, marks + index.mark_counts(at)}});
   }
   week.note(sources);
-  week.unscaled.assign(index.unscaled().begin(), index.unscaled().end());
-  if (!std::ranges::all_of(week.unscaled, [](float factor) { return factor > 0.5F && factor < 2; })) return misfit();
   week.rest_on(stored.half_hours());
   for (const auto& one : index.awaited()) week.awaited.insert({one.slot(), {one.marks().begin(), one.marks().end()}});
   return week;
@@ -158,7 +155,7 @@ Result<Week> load_week(const map::Map& map, RegionId region, const pb::Week& sto
   return week;
 }
 
-void save_week(const Week& week, pb::Week& stored, Blobs& blobs) {
+void save_week(const Week& week, pb::Week& stored, Blobs& blobs, history::DayParts parts) {
   const auto add = [&](std::string blob) {
     const store::BlobHash hash = hash64(blob);
     blobs[hash] = std::make_shared<const std::string>(std::move(blob));
@@ -171,7 +168,8 @@ void save_week(const Week& week, pb::Week& stored, Blobs& blobs) {
     stored.add_roads(add(pack_columns(kRoadsMagic, roads_in_blob(week.roads, blob))));
   stored.mutable_hours()->Resize(history::kDayParts, 0);
   for (int part = 0; part < history::kDayParts; ++part) {
-    if (!week.hours[part].empty()) stored.set_hours(part, add(pack_columns(kHoursMagic, std::span{week.hours[part]})));
+    if (parts[part] && !week.hours[part].empty())
+      stored.set_hours(part, add(pack_columns(kHoursMagic, std::span{week.hours[part]})));
   }
 }
 

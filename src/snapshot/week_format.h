@@ -22,8 +22,9 @@ enum class WeekRoads : uint8_t { kLoaded, kLeftOut };
 // With its roads too, and those parts of the day.
 Result<history::Week> load_week(const map::Map& map, RegionId region, const pb::Week& stored, const BlobSource& blobs,
                                 history::DayParts parts = ~history::DayParts{}, WeekRoads roads = WeekRoads::kLoaded);
-// Adds its blobs, and names them in `stored`.
-void save_week(const history::Week& week, pb::Week& stored, Blobs& blobs);
+// Adds its blobs, and names them in `stored`. Other parts of the day stay as they are there.
+void save_week(const history::Week& week, pb::Week& stored, Blobs& blobs,
+               history::DayParts parts = ~history::DayParts{});
 
 // The blobs of the weeks that a region of the next map takes on, and a hash of those weeks, or 0 if there are none.
 std::vector<store::BlobHash> blobs_of_weeks_to_inherit(const pb::SealRequest& request);

@@ -5,6 +5,7 @@
 #include "history/usual.h"
 #include "ingest/history/week_keeper.h"
 #include "snapshot/week_damage.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/town.h"
 
@@ -241,6 +242,20 @@ class MixedWeek : public CarriedWeek {
     EXPECT_NEAR(pace_at(map, week, kSlow, 14), 4.4, 0.7);
   }
 
+  // Of those two roads in one half hour, with 0 for one that is not heard.
+  using Paces = std::array<float, 2>;
+  pb::Week fortnight(Paces (*paces_in)(Slot)) {
+    Week week;
+    for (Slot slot = 0; slot < 2 * kSlotsInWeek; ++slot) {
+      Lesson lesson{{slot}, {}};
+      for (const SegmentId road : {kDriven, kSlow}) {
+        if (const float pace = paces_in(slot)[road.value]; pace != 0) lesson.roads.push_back({road.value, {pace}, 2});
+      }
+      week.learn(map_, kRegion, lesson);
+    }
+    return stored(week);
+  }
+
   static void expect_same_means(pb::Week one, pb::Week other) {
     for (pb::Week* week : {&one, &other}) week->mutable_probes()->clear_index();
     EXPECT_EQ(snapshot::blobs_of(one), snapshot::blobs_of(other));
@@ -354,22 +369,35 @@ TEST_F(MixedWeek, ItsFileMendsAWeekOfTheLastReleaseThatHasLostItsIndex) {
 
 TEST_F(MixedWeek, ARoadThatIsNoLongerDrivenSkewsNoOther) {
   const pb::Week before = imported(map_, {typical(map_, kSlow, 5, 1, 0)});
-  for (const Slot count : {Slot{kSlotsInDay}, kSlotsInWeek})
-    expect_own_paces(map_, lived(map_, before, kDriven, 1, count));
-  const pb::Week after = lived(map_, before, kDriven, 1, 4 * kSlotsInWeek);
-  expect_own_paces(map_, after);
-  EXPECT_NEAR(pace_at(map_, after, kDriven, 14), 1, 0.1);
-  EXPECT_NEAR(pace_at(map_, after, kDriven, 8), 3, 0.4);
+  const float pace = pace_at(map_, lived(map_, before, kDriven, 1, 4 * kSlotsInWeek), kDriven, 14);
+  test::expect_known_bug("week-fleet-on-other-roads-skews-flow", std::abs(pace - 1) < 0.2);
 }
 
 TEST_F(MixedWeek, AFileWhoseFleetDrivesASlowRoadByNightAndAFastOneByDaySkewsNeither) {
-  Week week;
-  for (Slot slot = 0; slot < 2 * kSlotsInWeek; ++slot) {
-    const bool is_night = slot % kSlotsInDay < 12;
-    week.learn(map_, kRegion, {{slot}, {{(is_night ? kSlow : kDriven).value, {is_night ? 5.F : 1.F}, 2}}});
-  }
-  EXPECT_NEAR(pace_at(map_, stored(week), kSlow, 2), 5, 0.5);
-  EXPECT_NEAR(pace_at(map_, stored(week), kDriven, 14), 1, 0.1);
+  const pb::Week week = fortnight([](Slot slot) { return slot % kSlotsInDay < 12 ? Paces{0, 5} : Paces{1, 0}; });
+  test::expect_known_bug(
+      "week-fleet-on-other-roads-skews-flow",
+      std::abs(pace_at(map_, week, kSlow, 2) - 5) <= 0.5 && std::abs(pace_at(map_, week, kDriven, 14) - 1) <= 0.1);
+}
+
+TEST_F(MixedWeek, ARoadThatIsDrivenOnlyInTheRushLeavesAnothersRush) {
+  const pb::Week week = fortnight(
+      [](Slot slot) { return slot % kSlotsInDay >= 14 && slot % kSlotsInDay < 20 ? Paces{3, 3} : Paces{1, 0}; });
+  const float rush = pace_at(map_, week, kDriven, 8);
+  EXPECT_NEAR(rush / pace_at(map_, week, kDriven, 14), 3, 0.4);
+  test::expect_known_bug("anew-rush-on-more-roads-is-erased", std::abs(rush - 3) < 0.3);
+}
+
+TEST_F(MixedWeek, TheFirstLessonsOnAFreeRoadSpeedUpNoOther) {
+  const pb::Week week =
+      fortnight([](Slot slot) { return std::abs(slot - (kSlotsInWeek + 29)) <= 2 ? Paces{1, 4} : Paces{0, 4}; });
+  test::expect_known_bug("week-fleet-on-other-roads-skews-flow", std::abs(pace_at(map_, week, kSlow, 14) - 4) < 0.2);
+}
+
+TEST_F(MixedWeek, WorksOnOneRoadSpeedUpNoOther) {
+  const pb::Week week = fortnight([](Slot slot) { return slot / kSlotsInDay < 10 ? Paces{1, 1} : Paces{1, 3}; });
+  test::expect_known_bug("anew-works-on-other-roads-speed-up-road",
+                         std::abs(pace_at(map_, week, kDriven, 14) - 1) < 0.05);
 }
 
 TEST_F(CarriedWeek, ARoadWithANewLimitOrClassKeepsItsTimes) {

@@ -38,10 +38,11 @@ std::map<RegionId, const Stored*> former_weeks(const Request& request, RegionId 
 enum Side : uint8_t { kWhole, kProbes, kVendors, kSides };
 using Sides = std::array<Week, kSides>;
 
-Result<Sides> load_sides(const map::Map& map, RegionId region, const Stored& stored, const snapshot::Blobs& blobs) {
+Result<Sides> load_sides(const map::Map& map, RegionId region, const Stored& stored, const snapshot::Blobs& blobs,
+                         history::DayParts parts = ~history::DayParts{}) {
   Sides sides;
   for (size_t side = 0; const Stored* one : {&stored, &stored.probes(), &stored.vendors()}) {
-    Result<Week> week = snapshot::load_week(map, region, *one, snapshot::source_of(blobs));
+    Result<Week> week = snapshot::load_week(map, region, *one, snapshot::source_of(blobs), parts);
     if (!week) return error_of(week);
     sides[side++] = std::move(*week);
   }
@@ -239,7 +240,7 @@ Result<Stored> WeekKeeper::inherit(const Request& request) {
     history::mix_hours(map_, region_, of_probes.week, of_vendors.week, all.week);
   }
   WeekLoan::make_due(all.week);
-  save(all.week, heir);
+  save(all.week, heir, ~history::DayParts{});
   heir.set_used_from_unix_ms(used_from_unix_ms);
   return heir;
 }
@@ -289,26 +290,28 @@ void WeekKeeper::set_apart(const Week& week, Stored& stored) const {
   if (!stored.has_probes()) *stored.mutable_probes() = week.has_probes() ? side_of(stored) : Stored{};
 }
 
-Result<> WeekKeeper::change(Stored& stored, history::Slot kind, const Edit& add, const Edit& fade) {
+Result<> WeekKeeper::change(Stored& stored, history::DayParts parts, history::Slot kind, const Edit& add,
+                            const Edit& fade) {
   const Result<Week> index = load_index(stored);
   if (!index) return error_of(index);
   const bool is_of_probes = kind >= 0 || kind == history::kRepeatsSlot;
   const bool is_of_vendor = kind == history::kVendorsSlot || kind == history::kVendorsRepeatsSlot;
   if (is_of_vendor || (kind >= 0 && index->is_vendors_alone())) set_apart(*index, stored);
-  Result<Sides> sides = load_sides(map_, region_, stored, blobs_);
+  if (stored.has_vendors()) parts.set();
+  Result<Sides> sides = load_sides(map_, region_, stored, blobs_, parts);
   if (!sides) return error_of(sides);
   auto& [week, probes, vendors] = *sides;
 
   const auto edit = [&](Week& side, Stored& apart, const Edit& apply) {
     apply(side);
-    snapshot::save_week(side, apart, blobs_);
+    snapshot::save_week(side, apart, blobs_, parts);
   };
   if (stored.has_probes() && !is_of_vendor) edit(probes, *stored.mutable_probes(), add);
   if (stored.has_vendors() && (!is_of_probes || fade)) edit(vendors, *stored.mutable_vendors(), fade ? fade : add);
   add(week);
   if (stored.has_vendors()) history::mix_hours(map_, region_, probes, vendors, week);
   WeekLoan::make_due(week);
-  save(week, stored);
+  save(week, stored, parts);
   return {};
 }
 
@@ -319,6 +322,8 @@ Result<> WeekKeeper::learn(Stored& stored) {
   std::erase_if(lessons_, [&](const history::Lesson& lesson) { return index->knows(lesson.source); });
   if (lessons_.empty()) return {};
 
+  history::DayParts parts;
+  for (const history::Lesson& lesson : lessons_) parts |= Week::parts_for(map_, lesson.source.slot);
   const auto add = [this](Week& week) {
     for (const history::Lesson& lesson : lessons_) week.learn(map_, region_, lesson);
   };
@@ -326,7 +331,7 @@ Result<> WeekKeeper::learn(Stored& stored) {
     for (const history::Lesson& lesson : lessons_) week.fade_for(map_, region_, lesson);
   };
   const bool is_first = stored.roads().empty();
-  return change(stored, lessons_.back().source.slot, add, fade).map([&] {
+  return change(stored, parts, lessons_.back().source.slot, add, fade).map([&] {
     if (const uint32_t owed = stored.damage().half_hours_owed(); owed != 0)
       stored.mutable_damage()->set_half_hours_owed(owed - std::min<uint32_t>(owed, lessons_.size()));
     // The calendar may have been set back since the first lesson.
@@ -348,7 +353,8 @@ Result<> WeekKeeper::reset(Stored& stored) {
     stored.clear_hours();
     stored.clear_borrows_damage();
     stored.set_used_from_unix_ms(first_use_of(ridden));
-    save(WeekLoan::taken_out_of((*sides)[kWhole], std::move(ridden), map_, region_, twins_()), stored);
+    save(WeekLoan::taken_out_of((*sides)[kWhole], std::move(ridden), map_, region_, twins_()), stored,
+         ~history::DayParts{});
   } else {
     return {};
   }
@@ -371,7 +377,7 @@ Result<> WeekKeeper::add_offered(const Stored& offered, Stored& stored) {
   // It is only part of a file.
   if (is_repeat && snapshot::import_begins_anew(stored)) return {};
   Stored next = stored;
-  if (snapshot::import_begins_anew(stored)) save(*own, next = snapshot::begun_anew(stored));
+  if (snapshot::import_begins_anew(stored)) save(*own, next = snapshot::begun_anew(stored), ~history::DayParts{});
   const auto add = [&](Week& week) {
     if (is_repeat) {
       history::join_week(map_, region_, *more, week);
@@ -379,7 +385,7 @@ Result<> WeekKeeper::add_offered(const Stored& offered, Stored& stored) {
       history::add_week(map_, region_, *more, week);
     }
   };
-  return change(next, kind, add).map([&] {
+  return change(next, ~history::DayParts{}, kind, add).map([&] {
     next.clear_used_from_unix_ms();
     stored = std::move(next);
   });
@@ -407,13 +413,13 @@ Result<> WeekKeeper::borrow(const WeekLoan& loan, Stored& stored) {
   const snapshot::BlobSource blobs = snapshot::source_of(blobs_);
   return loan.pay_into(*week, std::move(*ridden), map_, region_, twins_(), blobs).map([&](bool has_gained) {
     stored.set_borrows_damage(loan.is_damaged());
-    save(*week, stored);
+    save(*week, stored, ~history::DayParts{});
     if (has_gained) stored.clear_used_from_unix_ms();
   });
 }
 
-void WeekKeeper::save(const Week& week, Stored& stored) {
-  snapshot::save_week(week, stored, blobs_);
+void WeekKeeper::save(const Week& week, Stored& stored, history::DayParts parts) {
+  snapshot::save_week(week, stored, blobs_, parts);
   *stored.mutable_summary() = snapshot::summary_of(stored, week);
   stored.set_map(map_.id());
   std::set<Square> squares;
@@ -422,8 +428,10 @@ void WeekKeeper::save(const Week& week, Stored& stored) {
   }
   snapshot::set_squares(squares, *stored.mutable_square_steps());
   stored.set_generation(stored.generation() + 1);
-  checked_ = snapshot::blobs_of(stored);
-  is_unreadable_ = false;
+  if (parts.all() || !checked_.empty()) {
+    checked_ = snapshot::blobs_of(stored);
+    is_unreadable_ = false;
+  }
 }
 
 std::optional<traffic::Expected> WeekKeeper::expect(const Request& request, const Stored& stored, int64_t unix_ms) {

@@ -55,10 +55,11 @@ class WeekKeeper {
   std::set<history::Source> inherit_damage(const snapshot::pb::SealRequest& request, snapshot::pb::Week& heir) const;
   void strike_off(const snapshot::pb::SealRequest& request, snapshot::pb::Week& stored) const;
   void check_readable(snapshot::pb::Week& stored);
-  // Applies `add` to the week, and to the side that its `kind` of source belongs to, if that is kept
+  // Applies `add` to those parts of the week, and to the side that its `kind` of source belongs to, if that is kept
   // apart. `fade` ages the vendors' side as `add` does the whole.
   using Edit = std::function<void(history::Week&)>;
-  Result<> change(snapshot::pb::Week& stored, history::Slot kind, const Edit& add, const Edit& fade = {});
+  Result<> change(snapshot::pb::Week& stored, history::DayParts parts, history::Slot kind, const Edit& add,
+                  const Edit& fade = {});
   // Before probes and anything else are mixed in that week.
   void set_apart(const history::Week& week, snapshot::pb::Week& stored) const;
   Result<> learn(snapshot::pb::Week& stored);
@@ -72,7 +73,7 @@ class WeekKeeper {
   // Taxis' probes are among the cars'.
   bool has_own_say() const { return map_.profile_of(region_) == Profile::kMotorbike; }
   bool has_all(std::span<const store::BlobHash> hashes) const;
-  void save(const history::Week& week, snapshot::pb::Week& stored);
+  void save(const history::Week& week, snapshot::pb::Week& stored, history::DayParts parts);
   std::optional<traffic::Expected> expect(const snapshot::pb::SealRequest& request, const snapshot::pb::Week& stored,
                                           int64_t unix_ms);
   std::vector<store::BlobHash> named_by(const snapshot::pb::SealRequest& request) const;

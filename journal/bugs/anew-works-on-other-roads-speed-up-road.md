@@ -1,0 +1,11 @@
+# Road works on its neighbours make a free road too quick
+
+Status: open, as in 0.9.0. Found by a tester (a model).
+
+**Seen.** Ten roads of a flow are heard for two weeks. For the last four days nine take 3 times free flow. The tenth is always free, and is forecast at 0.67 times on the other days, unmarked.
+
+**Cause.** Hours hold paces, and are read as multiples of the flow's mean. When some roads' means rise, each hour that has not been heard since shrinks for the others. By reading, that fades over weeks.
+
+**Tried.** Nothing for this bug. [Scaling by which roads were driven](week-fleet-on-other-roads-skews-flow.md) left it as it was. Storing hours as multiples needs a new format.
+
+**Test.** An expected failure in `MixedWeek.WorksOnOneRoadSpeedUpNoOther`.
