@@ -33,8 +33,9 @@ constexpr size_t kMostReservedBytes = size_t{128} << 20;
 // About what a result takes beside its lists, and what a matrix takes for each of its points.
 constexpr size_t kBytesOfResult = 512;
 constexpr size_t kBytesOfPoint = 64;
-// A batch reserves room for all of its routes by its first results, and is not refused later for growing so much.
-constexpr size_t kResultsToGoBy = 200;
+// A batch reserves room for its further routes by those that it has, but at most so many times theirs.
+constexpr size_t kMostForesight = 4;
+// Once it has room for all, it is not refused for growing so much.
 constexpr size_t kMostGrowth = 2;
 constexpr auto kRetryAfter = 1s;
 
@@ -128,8 +129,8 @@ bool BatchJob::may_wait() {
 void BatchJob::reserve_room() {
   if (stopped_ || tools_.metrics == nullptr) return;
   if (!room_) room_.emplace(tools_.metrics->unfinished_answers());
-  const bool foresees = routes_counted_ >= kResultsToGoBy;
-  const size_t routes = foresees ? bytes_of_routes_ * routes_ / routes_counted_ : bytes_of_routes_;
+  const bool foresees = routes_counted_ * kMostForesight > routes_;
+  const size_t routes = foresees ? bytes_of_routes_ * routes_ / routes_counted_ : bytes_of_routes_ * kMostForesight;
   const size_t bytes =
       std::min(routes + bytes_of_matrices_ + kBytesOfResult * request_.calls_size(), kMostReservedBytes);
   if (bytes <= kMostGrowth * foreseen_bytes_) return room_->set(bytes);

@@ -354,6 +354,12 @@ TEST_F(LongRoutes, ReserveNothingForMatricesThatFollowThem) {
   EXPECT_TRUE(ask_with_room(20));
 }
 
+TEST_F(LongRoutes, ReserveLittleForManyShortOnesThatFollowThem) {
+  add(200, 1);
+  add(4000, 0.001);
+  EXPECT_TRUE(ask_with_room(40));
+}
+
 TEST_F(LongRoutes, ABatchThatWasLetInIsNotRefusedLateForSomewhatLongerOnes) {
   add(400, 0.6);
   size_t least_mib = 1;
