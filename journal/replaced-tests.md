@@ -306,3 +306,8 @@ no longer get marks, so its 120 seeds gave 4,231. It now runs those and 40 more,
 
 `MixedWeek.ARoadThatIsNoLongerDrivenSkewsNoOther` is again the expected failure that it was before [that fix](bugs/week-fleet-on-other-roads-skews-flow.md).
 `AFileWhoseFleetDrivesASlowRoadByNightAndAFastOneByDaySkewsNeither` came with the fix, and is now an expected failure with the same limits.
+
+## A driver on a motorway beside the start
+
+`Placing.NavigateLeavesADriverOnAMotorwayThatPassesTheStart` demanded the later pass for a request that [a fresh route sends too](bugs/calls-navigate-puts-driver-back-at-start.md). That fix was undone.
+`NavigateTellsAStartBesideAMotorwayFromALaterPass` demands `Route`'s time for that request, and the later pass with a heading or without the first segment.

@@ -1,6 +1,6 @@
 # `Navigate` puts a driver on a motorway back at the start beside it
 
-Status: fixed, except in tunnels and on bridges, where it cannot be. Found by a tester (a model).
+Status: cannot be mended. Its fix was undone. Found by a tester (a model).
 
 **Seen.** On Porto, a driver 1,950 m along a route got 409 s, where 0.9.0 gives 301 s. That was 6 of 14,025 fixes with no heading or trail.
 
@@ -8,11 +8,10 @@ Status: fixed, except in tunnels and on bridges, where it cannot be. Found by a 
 
 **Tried.** A driver who has not moved sends the same request, and [needs the other answer](conn-navigate-rejects-own-route.md). A heading, a trail, or leaving out the segments that were passed tells them apart.
 
-**Fix.** A fix within 10 m of a later part at ground level, and 18 m nearer to it than to the start, is on that part. No car waits there, so this holds even if the route was asked for from that point.
+**Undone.** A fix within 10 m of a later part at ground level, and 18 m nearer to it than to the start, was taken to be on that part. A tester (a model) then saw a fresh route timed 2.2 km short.
+At the starts of 15,000 routes between random points in Porto, with no heading, `Navigate` was over 100 m short 25 times with that rule, by up to 2.5 km. It was so 3 times without the rule, and 96 times in 0.9.0.
+The caller of a fresh route has no passed segments to leave out, so that error is the worse one.
 
-**What cannot be mended.** A car that waits above a tunnel or under a bridge has the same coordinates as one that drives there later, and both send the whole route.
-Including tunnels in the fix failed `Placing.NavigateFindsADriverAboveATunnelWhereTheRouteStarts`.
+**Why it cannot be mended.** `Route` starts a fix on the motorway on the street beside it. So a driver who has just asked, and one who passes there later, send the same fix and the same segments.
 
-**Test.** `Placing.NavigateLeavesADriverOnAMotorwayThatPassesTheStart`. The tester's own six fixes were not kept, and were not run again.
-
-**Cost.** For a route that was asked for from the motorway itself with no heading, `Navigate` gives less time than `Route` did.
+**Test.** `Placing.NavigateTellsAStartBesideAMotorwayFromALaterPass` shows that the requests are the same, and what tells them apart.

@@ -19,4 +19,4 @@ Status: fixed with a trail, and where the road has no other way in. Found by rea
 **Tests.** `Restrictions.ViaWaysBindACarThatStartsOnThemAndCanHaveComeNoOtherWay`, `PlacingOnAViaWay.ATrailThatHasEnteredTheRestrictionBindsTheDriver` and `AHintKeepsWhatTheTrailSaidAcrossAnUpgrade`.
 `PlacingOnAViaWay.AStopDoesNotLiftTheBan` is an expected failure.
 
-**Cost.** Maps must be built again. A trail on such a road is matched twice, which was not timed. If a closure takes the only lawful way on, a driver on a road with no other way in is shut in.
+**Cost.** Maps must be built again. A trail on such a road is matched twice, which was not timed. At first it [stranded drivers](drive-closure-strands-driver-on-via-way.md) whose only lawful way closed.

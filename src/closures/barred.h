@@ -26,12 +26,6 @@ struct Barred {
   FeatureLevel level = kOwnFeatureLevel;
 };
 
-inline bool is_avoided(const map::Segment& segment, Avoid avoid) {
-  return (avoid.has(Avoid::kToll) && segment.has_toll) ||
-         (avoid.has(Avoid::kMotorway) && segment.road_class == map::RoadClass::kMotorway) ||
-         (avoid.has(Avoid::kFerry) && segment.road_class == map::RoadClass::kFerry);
-}
-
 // `closed` are the segments that overrides close, with their copies.
 Barred barred_by(const map::Map& map, std::vector<SegmentId> closed, const map::InForce& rules,
                  FeatureLevel level = kOwnFeatureLevel);

@@ -7,6 +7,7 @@
 #include "map/geometry.h"
 #include "map/open_turns.h"
 #include "map/snap_junction.h"
+#include "map/waypoints.h"
 
 namespace kestrel::closures {
 namespace {
@@ -167,6 +168,7 @@ bool start_on_shut_in_road(const map::Map& map, const map::MapBarriers& barriers
   for (const map::Position at : open.positions()) {
     if (const auto moved = back_out(map, barriers, pin, at, kMouthCm, snap)) return *moved;
   }
+  if (pin.rule->version >= 5) free_from_restriction(map, barriers, snap);
   return false;
 }
 

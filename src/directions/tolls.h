@@ -10,6 +10,10 @@ inline bool knows_tolls(const map::Map& map) { return map.version() >= 4; }
 
 void set_lengths(const map::TollRun& run, v1::Toll& toll);
 
+// For a path that starts `start_cm` into its trip. A fix or a stop does not end a piece.
+void append_toll_pieces(const map::Map& map, const map::Path& path, uint64_t start_cm,
+                        std::vector<map::TollPiece>& pieces);
+
 // Joins a trip's pieces, which are in driving order, into unbroken stretches. `in_detail` adds their lines and ways.
 void add_tolls(const map::Map& map, std::span<const map::TollPiece> pieces, bool in_detail,
                google::protobuf::RepeatedPtrField<v1::Toll>& tolls);

@@ -41,15 +41,29 @@ void keep_turns_of(RoadNetwork& network, const Copies& copies, std::span<const S
   }
 }
 
+// Each keeps the turns that its original had, for a car whose lawful ways are closed. Only such a start gets onto them.
+void add_unbound_copies(const RoadNetwork& network, std::map<SegmentId, std::vector<Turn>> originals, Copies& copies) {
+  std::map<SegmentId, SegmentId> copy_of;
+  for (const auto& [original, turns] : originals)
+    copy_of.emplace(original, SegmentId{network.segments.size() + copy_of.size()});
+  for (auto& [original, turns] : originals) {
+    for (Turn& turn : turns) {
+      if (copy_of.contains(turn.to)) turn.to = copy_of[turn.to];
+    }
+    copies.add(original, turns);
+  }
+}
+
 // A trip starts on an original. If cars get onto a one-way road only by its copies, that car came by one too.
-void bind_starts(RoadNetwork& network, const Copies& copies) {
+void bind_starts(RoadNetwork& network, Copies& copies) {
   const auto is_one_way = [&](SegmentId id) {
     return std::ranges::none_of(std::array{SegmentId{id.value - 1}, id.next()}, [&](SegmentId other) {
       return other < copies.first() && network.segments[other].road == network.segments[id].road;
     });
   };
+  std::map<SegmentId, std::vector<Turn>> bound;
   // Binding one via way can take the last turn onto the next.
-  for (std::set<SegmentId> bound;;) {
+  while (true) {
     std::vector<bool> is_entered(network.segments.size());
     for (const Turn& turn : network.turns) {
       if (turn.to.valid()) is_entered[turn.to.value] = true;
@@ -61,12 +75,14 @@ void bind_starts(RoadNetwork& network, const Copies& copies) {
           !network.turns_of(copy).empty())
         ways_in[original].push_back(copy);
     }
-    if (ways_in.empty()) return remove_turns_to_nowhere(network);
+    if (ways_in.empty()) break;
     for (const auto& [original, models] : ways_in) {
+      std::ranges::copy(network.turns_of(original), std::back_inserter(bound[original]));
       keep_turns_of(network, copies, models, original);
-      bound.insert(original);
     }
   }
+  remove_turns_to_nowhere(network);
+  add_unbound_copies(network, std::move(bound), copies);
 }
 
 }  // namespace
@@ -109,12 +125,12 @@ void copy_restricted_paths(RoadNetwork& network, const Restrictions& restriction
 
 TimedBans timed_bans_of(const Restrictions& restrictions, const Copies& copies) {
   return [&, approaches = restrictions.approaches()](SegmentId from, SegmentId to) {
-    // Restrictions' copies were the first to be made.
-    const auto driven_by = [&](const SegmentId& model) -> std::span<const SegmentId> {
-      if (model < copies.first()) return {&model, 1};
-      return approaches[model.value - copies.first().value];
-    };
-    return restrictions.bans(driven_by(copies.model_of(from)), copies.original_of(to));
+    const SegmentId model = copies.model_of(from), original = copies.original_of(from);
+    std::span<const SegmentId> driven{&original, 1};
+    // The approaches' copies were the first to be made.
+    if (model >= copies.first() && model.value - copies.first().value < approaches.size())
+      driven = approaches[model.value - copies.first().value];
+    return restrictions.bans(driven, copies.original_of(to));
   };
 }
 

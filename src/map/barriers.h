@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/metric.h"
 #include "map/spare_turns.h"
 
 namespace kestrel::map {
@@ -17,6 +18,12 @@ struct TurnKey {
   SegmentId to;
   SegmentId from;
 };
+
+inline bool is_avoided(const Segment& segment, Avoid avoid) {
+  return (avoid.has(Avoid::kToll) && segment.has_toll) ||
+         (avoid.has(Avoid::kMotorway) && segment.road_class == RoadClass::kMotorway) ||
+         (avoid.has(Avoid::kFerry) && segment.road_class == RoadClass::kFerry);
+}
 
 // The barriers of one region. Every list ascends.
 struct Barriers {
@@ -67,6 +74,10 @@ class MapBarriers {
     adds_any_ = std::ranges::any_of(regions_, [](const auto& one) { return one && !one->added.empty(); });
     has_approaches_ = std::ranges::any_of(regions_, [](const auto& one) { return one && !one->approaches.empty(); });
   }
+
+  // The kinds of road that these barriers close besides.
+  Avoid avoided() const { return avoided_; }
+  void set_avoided(Avoid avoid) { avoided_ = avoid; }
 
   // Whether a turn that it has may be made. In a region without barriers, no turn leads into a closed segment.
   bool allows(const Map& map, TurnKey turn, Weight onto) const {
@@ -156,6 +167,7 @@ class MapBarriers {
   IdVector<RegionId, std::shared_ptr<const Barriers>> regions_;
   // Nearly all of a call's points are far from any barrier, and this spares them the searches of the lists.
   std::vector<bool> touched_runs_;
+  Avoid avoided_;
   bool any_ = false;
   bool adds_any_ = false;
   bool has_approaches_ = false;

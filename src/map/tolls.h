@@ -43,7 +43,7 @@ struct TollMeter {
   std::vector<TollRun> runs;
 };
 
-// The driven part of one segment that has a toll.
+// The driven part of one segment that has a toll. The part may be free, if it passes no booth.
 struct TollPiece {
   Path path() const { return {{&segment, 1}, from, to}; }
 
@@ -56,17 +56,6 @@ struct TollPiece {
 
 inline bool has_toll(const Map& map, std::span<const SegmentId> segments) {
   return std::ranges::any_of(segments, [&](SegmentId id) { return map.segment(id).has_toll; });
-}
-
-// For a path that starts `start_cm` into its trip.
-inline void append_toll_pieces(const Map& map, const Path& path, uint64_t start_cm, std::vector<TollPiece>& pieces) {
-  if (!has_toll(map, path.segments)) return;
-  for (size_t at = 0; at < path.segments.size(); ++at) {
-    const uint32_t length_cm = path.length_cm(map, at);
-    if (length_cm > 0 && has_toll(map, path.segments[at], path.from(at), path.to(at)))
-      pieces.push_back({path.segments[at], path.from(at), path.to(at), start_cm});
-    start_cm += length_cm;
-  }
 }
 
 }  // namespace kestrel::map

@@ -12,6 +12,8 @@ namespace {
 
 // More segments than a restriction has via ways, and so few that a large zone costs no more than a small one.
 constexpr size_t kMaxSegmentsCompared = 64;
+// A car that can get to more is taken to be shut in only by the roads that it avoids.
+constexpr size_t kMaxShutInSegments = 1000;
 
 // A file of version 1 does not say what a copy is for, but its turns do. Let two cars, one on each segment, drive the
 // same roads. A restriction ends, and they meet on one segment. In a zone they never do, and the copy has no turn of
@@ -95,15 +97,23 @@ bool ends_at_shut_gate(const Map& map, const MapBarriers& barriers, SegmentId id
          std::ranges::any_of(map.turns(id), [&](const Turn& turn) { return enters_zone(map, barriers, id, turn.to); });
 }
 
+}  // namespace
+
 // Plans do not say whether a copy is shut in, and restrictions that contradict each other may leave it no way at all.
-bool has_way_on(const Map& map, const MapBarriers& barriers, SegmentId copy) {
-  std::vector reached{copy};
+bool has_way_on(const Map& map, const MapBarriers& barriers, SegmentId from) {
+  const auto is_avoided_way = [&](SegmentId id) {
+    return is_avoided(map.segment(id), barriers.avoided()) && barriers.way_out_cm(map, id) < Barriers::Stuck::kInVainCm;
+  };
+  if (is_avoided_way(from)) return true;
+  std::vector reached{from};
   // NOLINTNEXTLINE(modernize-loop-convert): the list grows.
   for (size_t at = 0; at < reached.size(); ++at) {
     const SegmentId id = reached[at], original = map.original_of(id);
-    if (map.segment(id).has(Segment::kZoneCopy) || leads_nowhere(map, original) || is_stuck(map, barriers, original))
+    if (map.segment(id).has(Segment::kZoneCopy) || leads_nowhere(map, original) || is_closed(map, barriers, original))
       continue;
-    if (id == original) return true;
+    if (id == original && !is_shut_in(map, barriers, id)) return true;
+    if (id == original && !barriers.avoided().any()) continue;
+    if (std::ranges::any_of(map.turns(id), is_avoided_way, &Turn::to) || at > kMaxShutInSegments) return true;
     for (const SegmentId to : open_turns(map, barriers, id)) {
       if (std::ranges::count(reached, to) == 0) reached.push_back(to);
     }
@@ -111,12 +121,23 @@ bool has_way_on(const Map& map, const MapBarriers& barriers, SegmentId copy) {
   return false;
 }
 
-}  // namespace
-
 void bind_to_restriction(const Map& map, const MapBarriers& barriers, const Pin& car, Snap& start) {
   const SegmentId copy = car.road.segment;
   if (!copy.valid() || car.rule->version < 5 || start.count != 1 || start.slots[0].segment == copy) return;
   if (start.slots[0].segment == map.original_of(copy) && has_way_on(map, barriers, copy)) start.slots[0].segment = copy;
+}
+
+void free_from_restriction(const Map& map, const MapBarriers& barriers, Snap& start) {
+  const Snap bound = start;
+  const auto goes_on = [&](SegmentId id) { return has_way_on(map, barriers, id); };
+  for (const Position at : bound.positions()) {
+    SegmentId last = at.segment;
+    while (map.segments().contains(last.next()) && map.segment(last.next()).has(Segment::kCopy)) last = last.next();
+    const SegmentId unbound = model_of(map, last);
+    if (unbound != at.segment && goes_on(unbound) &&
+        std::ranges::none_of(bound.positions(), goes_on, &Position::segment))
+      start.add({unbound, at.offset});
+  }
 }
 
 Snap outside_gates(const Map& map, const MapBarriers& barriers, Snap snap) {

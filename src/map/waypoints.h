@@ -12,9 +12,15 @@ namespace kestrel::map {
 // The segment on which a car goes on after it has stopped on `arrived`: the same one, unless that is a zone's copy.
 SegmentId segment_after_stop(const Map& map, SegmentId arrived);
 
-// Moves the start of a car whose trail has entered a restriction via ways onto that one's copy, unless the barriers
-// leave it no way on from there.
+// Whether closures and restrictions leave a car on a segment a lawful way on, be it by an avoided road.
+bool has_way_on(const Map& map, const MapBarriers& barriers, SegmentId from);
+
+// Moves the start of a car whose trail has entered a restriction via ways onto that one's copy, unless it has no way on
+// from there.
 void bind_to_restriction(const Map& map, const MapBarriers& barriers, const Pin& car, Snap& start);
+
+// Where the map itself binds a start that has no way on, adds the copy that is free of the restriction.
+void free_from_restriction(const Map& map, const MapBarriers& barriers, Snap& start);
 
 // A stop at a shut gate gives a car no business behind it. So this drops the positions on that side, unless there are
 // no others.

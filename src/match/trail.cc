@@ -59,10 +59,7 @@ std::optional<std::vector<Fix>> without_wait(std::span<const Fix> fixes) {
   return kept;
 }
 
-std::vector<Fix> telling_fixes(std::span<const Fix> fixes) {
-  const bool is_blind = std::ranges::all_of(fixes, [](const Fix& fix) { return fix.heading <= 0; });
-  const size_t most = is_blind ? kMostBlindFixes : kMostFixes;
-  const int64_t percent = is_blind ? kBlindStepPercentOfAge : kStepPercentOfAge;
+std::vector<Fix> thinned(std::span<const Fix> fixes, size_t most, int64_t percent) {
   std::vector<Fix> kept;
   kept.reserve(most);
   for (auto fix = fixes.rbegin(); fix != fixes.rend() && kept.size() < most; ++fix) {
@@ -77,6 +74,12 @@ std::vector<Fix> telling_fixes(std::span<const Fix> fixes) {
   return kept;
 }
 
+std::vector<Fix> telling_fixes(std::span<const Fix> fixes) {
+  const bool is_blind = std::ranges::all_of(fixes, [](const Fix& fix) { return fix.heading <= 0; });
+  return is_blind ? thinned(fixes, kMostBlindFixes, kBlindStepPercentOfAge)
+                  : thinned(fixes, kMostFixes, kStepPercentOfAge);
+}
+
 bool has_restricted_copy(const map::Map& map, SegmentId original) {
   const SegmentId next = map::zone_copies_of(map, original).last;
   return map.version() > 1 && map.segments().contains(next) && map.segment(next).has(map::Segment::kCopy);
@@ -87,7 +90,8 @@ bool has_restricted_copy(const map::Map& map, SegmentId original) {
 SegmentId as_entered(const map::Map& map, std::span<const Fix> fixes, SegmentId road) {
   if (!has_restricted_copy(map, road)) return road;
   const std::optional<std::vector<Fix>> shortened = without_wait(fixes);
-  std::vector<Fix> telling = telling_fixes(shortened ? *shortened : fixes);
+  // The old fixes tell the most about how the car came.
+  std::vector<Fix> telling = thinned(shortened ? *shortened : fixes, fixes.size(), 0);
   std::erase_if(telling, [&](const Fix& fix) { return !is_in_trail(fix.place, fixes.back().place); });
   std::vector<SegmentId> driven = match_trip(map, telling).value_or(Trip{}).segments;
   // The path may end just short of the road, or beyond it.

@@ -31,7 +31,7 @@ void list_tolls(const map::Map& map, const match::Trip& trip, v1::MatchResponse&
   std::vector<map::TollPiece> pieces;
   for (size_t at = 1; at < trip.marks.size(); ++at) {
     if (trip.marks[at].way != Way::kNoRoad)
-      map::append_toll_pieces(map, trip.path_to(at), trip.marks[at - 1].driven_cm, pieces);
+      directions::append_toll_pieces(map, trip.path_to(at), trip.marks[at - 1].driven_cm, pieces);
   }
   directions::add_tolls(map, pieces, true, *response.mutable_tolls());
   response.set_tolls_unknown(!directions::knows_tolls(map));

@@ -82,11 +82,17 @@ void NavigateJob::keep_to_route(map::Snap& start) const {
   start = {place, static_cast<float>(distance_m(client::place_of(request_.position()), place)), 1, {on_route}};
 }
 
+// An avoided road is no reason to break a restriction.
+bool NavigateJob::stays_bound() const {
+  return rule_.version >= 5 && costs_.barriers.avoided().any() &&
+         map::has_way_on(map_, costs_.barriers, map::segment_after_stop(map_, progress_.remainder.segments.front()));
+}
+
 void NavigateJob::bind(map::Snap& start) {
   if (progress_.remainder.segments.empty()) return;
   const SegmentId copy = map::segment_after_stop(map_, progress_.remainder.segments.front());
   const SegmentId original = map_.original_of(copy);
-  if (copy == original || map::is_stuck(map_, costs_.barriers, copy)) return;
+  if (copy == original || (map::is_stuck(map_, costs_.barriers, copy) && !stays_bound())) return;
   const auto original_of = [&](map::Position at) { return map_.original_of(at.segment); };
   is_bound_ = std::ranges::count(start.positions(), original, original_of) > 0;
   if (!is_bound_) return;
@@ -122,7 +128,7 @@ net::Task<Result<>> NavigateJob::solve(AcrossRegions& regions) {
 
 bool NavigateJob::needs_freer_start() {
   best_route_ = best_->reply();
-  if (best_route_) return false;
+  if (best_route_ || (is_bound_ && stays_bound())) return false;
   if (std::exchange(is_bound_, false) && costs_.barriers.any()) {
     best_.emplace(costs_, *best_request_, rule_,
                   RouteJob::EditStart{.snapped = std::bind_front(&NavigateJob::keep_to_route, this)});

@@ -31,6 +31,7 @@ class NavigateJob {
   void keep_to_route(map::Snap& start) const;
   // Keeps a driver who is partway through a restriction via ways to it, unless barriers have shut them in there.
   void bind(map::Snap& start);
+  bool stays_bound() const;
   // Takes the best route's answer. If there is none, it makes `best_` anew: unbound, and at last just as Route would.
   bool needs_freer_start();
   // Makes `from_route_` if that has to confirm a saving.

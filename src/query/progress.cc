@@ -201,14 +201,8 @@ void Finder::prefer_start(const map::Path& route) {
     if (skipped_m <= kOtherPassM) return;
     // A driver who has gone straight on into such a road is put back at its mouth.
     const bool has_gone_on = first->offset == map::Position::kEnd && skipped_m <= 2 * start.distance_m + kOtherPassM;
-    const double off_m = misfit_m(map_, pin, {progress_.remainder.segments.front(), progress_.remainder.start_offset});
-    // A car may wait above a tunnel or under a bridge, but not on a motorway.
-    const map::Segment& later = map_.segment(progress_.remainder.segments.front());
-    const bool is_on_it = !later.has(map::Segment::kTunnel) && !later.has(map::Segment::kBridge) &&
-                          later.road_class != map::RoadClass::kFerry && off_m <= kClearlyBetterM &&
-                          start.distance_m > off_m + kClearlyNearerM;
     if (100 * start.distance_m > map::kOneJunctionCm &&
-        (pin.heading || has_gone_on || is_on_it || !shuns_nearer_road(map_, pin, start)))
+        (pin.heading || has_gone_on || !shuns_nearer_road(map_, pin, start)))
       return;
   }
   progress_.remainder = progress_.least_remainder = *whole;

@@ -243,10 +243,12 @@ net::Task<Result<>> RouteJob::solve(AcrossRegions& regions) {
 
 Result<std::vector<const RouteJob::Leg*>> RouteJob::fastest_legs() const {
   struct Arrival {
-    auto rank() const { return std::pair{-shut_in_stops, time_ms}; }
+    auto rank() const { return std::tuple{-shut_in_stops, time_ms, stops_ms}; }
 
     int shut_in_stops = 0;
     uint64_t time_ms = 0;
+    // The sum of the times to the stops before, so that one which is passed twice is made at the first pass.
+    uint64_t stops_ms = 0;
     const Leg* by = nullptr;
   };
   ShortList<std::optional<Arrival>, 2> arrivals(stops_.size());
@@ -254,8 +256,9 @@ Result<std::vector<const RouteJob::Leg*>> RouteJob::fastest_legs() const {
   int reached = 0;
   for (const Leg& leg : legs_) {
     if (!leg.route || !arrivals[leg.from]) continue;
-    const Arrival arrival{arrivals[leg.from]->shut_in_stops + int{stops_[leg.to].is_shut_in},
-                          arrivals[leg.from]->time_ms + leg.route->time_ms, &leg};
+    const Arrival& before = *arrivals[leg.from];
+    const Arrival arrival{before.shut_in_stops + int{stops_[leg.to].is_shut_in}, before.time_ms + leg.route->time_ms,
+                          before.stops_ms + before.time_ms, &leg};
     if (!arrivals[leg.to] || arrival.rank() < arrivals[leg.to]->rank()) arrivals[leg.to] = arrival;
     reached = stops_[leg.to].point;
   }
@@ -290,7 +293,7 @@ void RouteJob::describe(std::span<const Leg* const> legs, Response& response) {
   for (const Leg* leg : legs) {
     const overlay::Route& route = *leg->route;
     const map::Path path{route.segments, route.source.offset, route.target.offset};
-    map::append_toll_pieces(map_, path, length_cm, tolls);
+    directions::append_toll_pieces(map_, path, length_cm, tolls);
     response.set_duration_ms(response.duration_ms() + route.time_ms);
     length_cm += route.length_cm;
     regions_.insert(regions_.end(), route.regions.begin(), route.regions.end());

@@ -125,6 +125,7 @@ Result<Conditions> conditions_under(const MetricId& metric, Conditions live, con
   if (metric.has_live_costs()) return live;
   const map::MapBarriers live_barriers = std::exchange(live.barriers, {});
   const MetricRecipe recipe{live.map, manifest, live_barriers, blobs, metric};
+  live.barriers.set_avoided(metric.avoid);
   live.waits.resize(live.speeds.size());
   IdVector<RegionId, Result<std::shared_ptr<const map::Barriers>>> barriers(live.map.regions().size());
   tbb::parallel_for(0U, live.map.regions().size(), [&](uint32_t region) {

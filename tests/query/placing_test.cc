@@ -13,6 +13,7 @@
 #include "map/geometry.h"
 #include "overlay/all_costs.h"
 #include "query/isochrone_job.h"
+#include "query/match_job.h"
 #include "query/matrix_job.h"
 #include "query/navigate_job.h"
 #include "query/polygons.h"
@@ -65,7 +66,22 @@ class Traffic {
     }
     customize(closed);
   }
+  Traffic(const map::Map& map, std::vector<SegmentId> closed, Avoid avoid) : conditions{map} {
+    conditions.barriers.set_avoided(avoid);
+    for (const RegionId region : map.regions()) {
+      const auto plan = closures::plan_barriers(map, region, {.closed = closed, .avoid = avoid});
+      conditions.barriers.set(region, std::make_shared<map::Barriers>(plan.barriers));
+    }
+    for (const SegmentId id : map.segments()) {
+      if (is_avoided(map.segment(id), avoid)) closed.push_back(id);
+    }
+    std::ranges::sort(closed);
+    customize(closed);
+  }
 
+  v1::MatchResponse match(const v1::MatchRequest& trace) const {
+    return value_or_fail(MatchJob{costs_, trace}.reply());
+  }
   template <Job J>
   Result<typename J::Response> ask(const typename J::Request& request, const map::SnapRule& rule = map::kSnapRule) {
     J job{costs_, request, rule};
@@ -174,13 +190,13 @@ class Placing : public testing::Test {
     file << objects_ << "</osm>" << std::flush;
     return test::make_map(import::read_osm(folder / "roads.osm").network);
   }
-  Traffic closing(std::initializer_list<int> ways) const {
+  Traffic closing(std::initializer_list<int> ways, Avoid avoid = {}) const {
     const map::Map map = build();
     std::vector<SegmentId> closed;
     for (const SegmentId id : map.segments()) {
       if (std::ranges::count(ways, map.road(map.segment(id).road).osm_way) > 0) closed.push_back(id);
     }
-    return Traffic{map, closed, kJuly2019Ms};
+    return avoid.any() ? Traffic{map, closed, avoid} : Traffic{map, closed, kJuly2019Ms};
   }
 
   const std::string one_way = tag("oneway", "yes");
@@ -767,16 +783,23 @@ TEST_F(Placing, NavigateTellsArrivingFromAnEarlierPartBesideItByTheAccuracy) {
   EXPECT_GT(left_m(15), 500) << "a driver on the first side often sends this very call";
 }
 
-TEST_F(Placing, NavigateLeavesADriverOnAMotorwayThatPassesTheStart) {
+TEST_F(Placing, NavigateTellsAStartBesideAMotorwayFromALaterPass) {
   two_banks();
   way({{0, 0}, {1000, 0}}, one_way, "motorway");
   way({{0, 100}, {200, 50}, {600, 50}});
   Traffic traffic = closing({});
   const v1::RouteResponse route = traffic.route({at(400, 20), east_bank});
   EXPECT_EQ(traffic.navigate(route, at(400, 20), east_bank).current().duration_ms(), route.duration_ms());
-  const v1::NavigateResponse reply = traffic.navigate(route, at(400, 5), east_bank);
-  EXPECT_NEAR(reply.current().distance_m(), 750, 5);
-  EXPECT_FALSE(reply.change_route());
+  const v1::RouteResponse fresh = traffic.route({at(400, 5), east_bank});
+  EXPECT_THAT(fresh.segments(), testing::ElementsAreArray(route.segments()));
+  EXPECT_EQ(traffic.navigate(fresh, at(400, 5), east_bank).current().duration_ms(), fresh.duration_ms());
+  v1::RouteResponse rest = route;
+  rest.mutable_segments()->erase(rest.segments().begin());
+  for (const v1::NavigateResponse& reply :
+       {traffic.navigate(rest, at(400, 5), east_bank), traffic.navigate(route, at(400, 5, kEast), east_bank)}) {
+    EXPECT_NEAR(reply.current().distance_m(), 750, 5);
+    EXPECT_FALSE(reply.change_route());
+  }
 }
 
 // The tunnel is one-way, so a route to the east bank goes through it and one to the west bank does not.
@@ -858,17 +881,40 @@ TEST_F(Placing, OnlyATripThatPassesABoothHasItsToll) {
   }
 }
 
-class PlacingOnAViaWay : public Placing {
- protected:
-  PlacingOnAViaWay() {
-    grid({0, -400}, 9, 4);
-    for (const int x : {0, 200, 600, 800}) way({{x, -100}, {x, 0}});
-    const int first = way({{0, 0}, {200, 0}}), via = way({{200, 0}, {400, 0}}, one_way);
-    ahead = way({{400, 0}, {600, 0}});
-    way({{600, 0}, {800, 0}});
-    ban(first, "way", via, way({{400, 0}, {450, -10}, {400, -100}}));
-  }
+TEST_F(Placing, FixesAndStopsDoNotShortenABoothsToll) {
+  two_banks();
+  booth = {150, 0};
+  way({{0, 0}, *booth, {1000, 0}});
+  Traffic traffic = closing({});
+  const auto tolls_up_to = [&](int last_m) {
+    v1::MatchRequest trace;
+    for (int x = -40; x <= last_m; x += 20)
+      client::write_fix({kJuly2019Ms + int64_t{100} * x, client::place_of(at(x, 0))}, *trace.add_fixes());
+    return traffic.match(trace).tolls();
+  };
+  const auto is_whole_road =
+      testing::ElementsAre(testing::Property(&v1::Toll::distance_m, testing::DoubleNear(1000, 5)));
+  EXPECT_THAT(tolls_up_to(1060), is_whole_road);
+  EXPECT_TRUE(tolls_up_to(140).empty());
+  EXPECT_THAT(traffic.route({west_bank, at(500, 0), east_bank}).tolls(), is_whole_road);
+}
 
+TEST_F(Placing, ARouteThatGoesStraightMakesItsStopAtTheFirstPass) {
+  grid({0, 0}, 9, 5);
+  way({{400, 0}, {400, -500}});
+  way({{400, 400}, {400, 900}});
+  Traffic traffic = closing({});
+  traffic.goes_straight = true;
+  for (int in_m = 50; in_m < 450; in_m += 7) {
+    for (const auto& [street, stop] : {Spot{0, -in_m}, Spot{400, 400 + in_m}}) {
+      EXPECT_NEAR(traffic.route({at(250, street, kEast), at(400, stop), at(650, street)}).legs(0).distance_m(),
+                  150 + in_m, 5);
+    }
+  }
+}
+
+class PlacingAfterATrail : public Placing {
+ protected:
   static v1::Point after(std::initializer_list<Spot> trail) {
     v1::Point driver = at(300, 0);
     driver.set_unix_ms(kJuly2019Ms);
@@ -883,6 +929,78 @@ class PlacingOnAViaWay : public Placing {
   const v1::Point bound = after({{100, 0}, {140, 0}, {180, 0}, {220, 0}, {260, 0}});
   const v1::Point past_the_ban = at(425, -55);
 };
+
+// The parameters say whether a side road joins the via way, and which road has a toll, counted from the via way.
+class PlacingBeforeAToll : public PlacingAfterATrail, public testing::WithParamInterface<std::tuple<bool, int>> {
+ protected:
+  PlacingBeforeAToll() {
+    const auto tags = [&](int road) { return one_way + (road == std::get<int>(GetParam()) ? tag("toll", "yes") : ""); };
+    grid({0, -400}, 9, 4);
+    for (const int x : {0, 800}) way({{x, -100}, {x, 0}});
+    if (std::get<bool>(GetParam())) way({{200, -100}, {200, 0}});
+    const int first = way({{0, 0}, {200, 0}}), via = way({{200, 0}, {400, 0}}, tags(0));
+    ahead = way({{400, 0}, {600, 0}}, tags(1));
+    way({{600, 0}, {800, 0}}, tags(2));
+    ban(first, "way", via, way({{400, 0}, {450, -10}, {400, -100}}));
+  }
+
+  const v1::Point goal = at(750, -100);
+};
+INSTANTIATE_TEST_SUITE_P(Roads, PlacingBeforeAToll, testing::Combine(testing::Bool(), testing::Range(0, 3)));
+
+TEST_P(PlacingBeforeAToll, AClosureOfTheOnlyLawfulWayLiftsTheBan) {
+  EXPECT_GT(closing({}).metres({bound, past_the_ban}), 1000);
+  Traffic traffic = closing({ahead});
+  EXPECT_NEAR(traffic.metres({bound, past_the_ban}), 202, 10);
+  const v1::NavigateResponse reply = traffic.navigate(closing({}).route({bound, goal}), bound, goal);
+  EXPECT_EQ(reply.current().problem(), "closed");
+  EXPECT_FALSE(traffic.navigate(reply.best(), bound, goal).change_route());
+  EXPECT_NEAR(closing({ahead}, {Avoid::kFerry}).metres({bound, past_the_ban}), 202, 10);
+}
+
+TEST_P(PlacingBeforeAToll, AvoidingItLiftsNoBan) {
+  Traffic traffic = closing({}, {Avoid::kToll});
+  const bool is_on_it = std::get<int>(GetParam()) == 0;
+  const v1::RouteResponse lawful = closing({}).route({bound, past_the_ban});
+  EXPECT_EQ(traffic.metres({bound, past_the_ban}), is_on_it ? lawful.distance_m() : 0);
+  v1::NavigateRequest trip;
+  *trip.mutable_segments() = lawful.segments();
+  *trip.mutable_destination() = past_the_ban;
+  trip.set_map(traffic.conditions.map.id());
+  for (const v1::Point& driver : {bound, at(300, 0, kEast)}) {
+    *trip.mutable_position() = driver;
+    const v1::NavigateResponse reply = traffic.ask<NavigateJob>(trip).value_or(v1::NavigateResponse{});
+    EXPECT_EQ(reply.best().distance_m(), is_on_it ? lawful.distance_m() : 0);
+    EXPECT_FALSE(reply.change_route());
+  }
+}
+
+class PlacingOnAViaWay : public PlacingAfterATrail {
+ protected:
+  PlacingOnAViaWay() {
+    grid({0, -400}, 9, 4);
+    for (const int x : {0, 200, 600, 800}) way({{x, -100}, {x, 0}});
+    const int first = way({{0, 0}, {200, 0}}), via = way({{200, 0}, {400, 0}}, one_way);
+    ahead = way({{400, 0}, {600, 0}});
+    way({{600, 0}, {800, 0}});
+    ban(first, "way", via, way({{400, 0}, {450, -10}, {400, -100}}));
+  }
+};
+
+TEST_F(PlacingOnAViaWay, TheOldestFixesOfATrailBindADriverWhoWaits) {
+  Traffic traffic = closing({});
+  for (const int every_s : {1, 2, 4, 5}) {
+    v1::Point driver = at(390, 0, kEast);
+    driver.set_unix_ms(kJuly2019Ms + 60'000);
+    for (int second = 0; second < 60; second += every_s) {
+      v1::Fix& fix = *driver.add_trail();
+      client::write_fix(
+          {kJuly2019Ms + int64_t{1000} * second, client::place_of(at(std::min(120 + 10 * second, 390), 0))}, fix);
+      fix.set_heading(kEast);
+    }
+    EXPECT_GT(traffic.metres({driver, past_the_ban}), 500) << every_s;
+  }
+}
 
 TEST_F(PlacingOnAViaWay, ATrailThatHasEnteredTheRestrictionBindsTheDriver) {
   Traffic traffic = closing({});

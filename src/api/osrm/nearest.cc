@@ -1,7 +1,7 @@
 #include "api/osrm/nearest.h"
 
-#include "closures/barred.h"
 #include "directions/leg.h"
+#include "map/barriers.h"
 
 namespace kestrel::api::osrm {
 namespace {
@@ -21,7 +21,7 @@ std::vector<map::Position> nearest_roads(const map::Map& map, const map::Pin& pi
   for (const map::NearRoad& road : found) {
     if (positions.size() == number || road.forward == first.segment || road.backward == first.segment) continue;
     const map::Position position = road.forward.valid() ? road.forward_position() : road.backward_position();
-    if (!closures::is_avoided(map.segment(position.segment), avoid)) positions.push_back(position);
+    if (!map::is_avoided(map.segment(position.segment), avoid)) positions.push_back(position);
   }
   return positions;
 }
