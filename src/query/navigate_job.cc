@@ -56,6 +56,11 @@ void NavigateJob::keep_to_route(map::Snap& start) const {
   const map::Pin& driver = progress_.driver.pin;
   const map::Position on_route{map_.original_of(progress_.remainder.segments.front()),
                                progress_.remainder.start_offset};
+  // The way off an avoided road may begin by turning round. To start from there would lose the trail's restriction.
+  if (rule_.version >= 5 && map::is_avoided(map_.segment(on_route.segment), costs_.barriers.avoided()) &&
+      start.count == 1 && turns_round(map_, start.slots[0].segment, on_route.segment) &&
+      map::is_closed(map_, costs_.barriers, start.slots[0].segment))
+    return;
   // A heading that start_of_best has lent may fit a third road, which is neither the driver's nor Route's.
   const bool is_lent = client::has_heading(best_request_->points(0)) && !client::has_heading(request_.position());
   const map::Snap as_route =

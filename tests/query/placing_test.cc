@@ -930,6 +930,18 @@ class PlacingAfterATrail : public Placing {
   const v1::Point past_the_ban = at(425, -55);
 };
 
+TEST_F(PlacingAfterATrail, NavigateKeepsTheBanWhereTheWayOffAnAvoidedRoadTurnsRound) {
+  grid({0, -400}, 9, 4);
+  for (const int x : {0, 200, 800}) way({{x, -100}, {x, 0}});
+  const int first = way({{0, 0}, {200, 0}}), via = way({{200, 0}, {360, 0}}, tag("toll", "yes"));
+  way({{360, 0}, {800, 0}}, tag("toll", "yes"));
+  ban(first, "way", via, way({{360, 0}, {450, -10}, {400, -100}}));
+  Traffic traffic = closing({}, {Avoid::kToll});
+  const v1::RouteResponse route = traffic.route({bound, past_the_ban});
+  EXPECT_NEAR(route.distance_m(), 451, 10);
+  EXPECT_EQ(traffic.navigate(route, bound, past_the_ban).best().distance_m(), route.distance_m());
+}
+
 // The parameters say whether a side road joins the via way, and which road has a toll, counted from the via way.
 class PlacingBeforeAToll : public PlacingAfterATrail, public testing::WithParamInterface<std::tuple<bool, int>> {
  protected:
