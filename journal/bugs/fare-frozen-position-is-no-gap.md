@@ -11,4 +11,4 @@ Dropping repeats of under 45 s too was tried first. It made a quarter of Monaco'
 
 **Tests.** `Fare.CountsAndListsTheWayFromAFrozenPlace` and `HasNoGapWhereAStandingCarRepeatsItsPlace`.
 
-**Cost.** None was seen.
+**Cost.** It [cut the fares of phones that freeze often](bill-stale-places-cut-fares.md), which is fixed.

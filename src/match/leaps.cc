@@ -36,20 +36,38 @@ bool is_out_of_reach(const Fix& from, const Fix& to) {
   return to.unix_ms > from.unix_ms && apart_m(from, to) > kLeastLeapM + kTopSpeed * apart_s(from, to);
 }
 
+bool outruns_a_start(const Fix& from, const Fix& to) {
+  const double step_s = apart_s(from, to);
+  return apart_m(from, to) > step_s * std::min(kStartMPerS2 * step_s, kStartSpeed);
+}
+
 size_t first_at_place(const auto& fixes, size_t at) {
   while (at > 0 && fixes[at - 1].place == fixes[at].place) --at;
   return at;
 }
 
-// What three steps in four are within, of those that move.
+// What three steps in four are within. A step lasts until the car has moved, so a wait makes none.
 double longer_step_m(Fixes fixes) {
+  constexpr double kLeastStepM = kLeastLeapM / kLeapSteps;
   std::vector<double> steps{0};
-  for (size_t at = 1; at < fixes.size(); ++at) {
-    if (fixes[at - 1].place != fixes[at].place) steps.push_back(apart_m(fixes[at - 1], fixes[at]));
+  for (size_t from = 0, at = 1; at < fixes.size(); ++at) {
+    const double step_m = apart_m(fixes[from], fixes[at]);
+    if (step_m < kLeastStepM) continue;
+    steps.push_back(step_m);
+    from = at;
   }
   const auto longer = steps.begin() + (std::ssize(steps) - 1) * 3 / 4;
   std::ranges::nth_element(steps, longer);
   return *longer;
+}
+
+// The time that a step may have taken. Fixes that share a time may be from any moment between the times around them.
+double most_apart_s(Fixes fixes, const TidyFix& from, const TidyFix& to) {
+  const Fixes with_from = std::ranges::equal_range(fixes, from.unix_ms, {}, &Fix::unix_ms);
+  const Fixes with_to = std::ranges::equal_range(fixes, to.unix_ms, {}, &Fix::unix_ms);
+  const bool may_be_earlier = with_from.size() > 1 && &with_from.front() != &fixes.front();
+  const bool may_be_later = with_to.size() > 1 && &with_to.back() != &fixes.back();
+  return apart_s(may_be_earlier ? *(&with_from.front() - 1) : from, may_be_later ? *(&with_to.back() + 1) : to);
 }
 
 bool dwarfs(double leap_m, Fixes rest) {
@@ -61,28 +79,39 @@ bool dwarfs(double leap_m, Fixes rest) {
 // What a trace's steps are like.
 class Pace {
  public:
-  explicit Pace(Fixes fixes) : step_m_(longer_step_m(fixes)), is_timed_(apart_s(fixes.front(), fixes.back()) > 0) {}
+  Pace(Fixes fixes, const StraightRoadTest& is_straight_road)
+      : fixes_(fixes.begin(), fixes.end()),
+        is_straight_road_(is_straight_road),
+        step_m_(longer_step_m(fixes)),
+        is_timed_(apart_s(fixes.front(), fixes.back()) > 0) {}
 
   bool leaps(const TidyFix& from, const TidyFix& to) const {
     const double leap_m = apart_m(from, to);
-    if (is_timed_) return leap_m > std::max(kLeastLeapM + kLeapSpeed * apart_s(from, to), kLeapSteps * step_m_);
+    if (is_timed_)
+      return leap_m > std::max(kLeastLeapM + kLeapSpeed * most_apart_s(fixes_, from, to), kLeapSteps * step_m_);
     return leap_m > std::max(kLeastUntimedLeapM, kLeapSteps * step_m_ * (to.index - from.index));
   }
 
+  // A route's own line has no times, and long steps where its road is straight.
+  bool is_drawn(const Fix& from, const Fix& to) const { return !is_timed_ && is_straight_road_(from, to); }
+
   // Whether the step to `fixes[at]` cuts a stray end off the trace.
-  bool breaks_at(Fixes fixes, size_t at, const StraightRoadTest& is_straight_road) const {
+  bool breaks_at(Fixes fixes, size_t at) const {
     const TidyFix &from = fixes[at - 1], &to = fixes[at];
     const double leap_m = apart_m(from, to);
-    if (leap_m <= std::max({kLeastEndLeapM, kLeapSteps * step_m_, kTopSpeed * apart_s(from, to)})) return false;
+    if (leap_m <= std::max({kLeastEndLeapM, kLeapSteps * step_m_, kTopSpeed * most_apart_s(fixes_, from, to)}))
+      return false;
     if (!is_timed_) {
       const bool is_lone = at == 1 || at + 1 == fixes.size();
-      return is_lone && dwarfs(leap_m, fixes.subspan(1, fixes.size() - 2)) && !is_straight_road(from, to);
+      return is_lone && dwarfs(leap_m, fixes.subspan(1, fixes.size() - 2)) && !is_drawn(from, to);
     }
     // The place before it may have been frozen.
     return leap_m > kStartSpeed * apart_s(fixes[first_at_place(fixes, at - 1)], to);
   }
 
  private:
+  std::vector<TidyFix> fixes_;
+  const StraightRoadTest& is_straight_road_;
   double step_m_;
   bool is_timed_;
 };
@@ -97,12 +126,13 @@ bool is_brief(Fixes run, size_t share = 1) {
 size_t strays_before(Fixes fixes, Fixes rest, const Pace& pace) {
   const TidyFix& next = rest.front();
   if (fixes.empty() || !pace.leaps(fixes.back(), next)) return 0;
-  const auto next_leap = std::ranges::adjacent_find(rest, std::bind_front(&Pace::leaps, pace));
+  const auto next_leap = std::ranges::adjacent_find(rest, std::bind_front(&Pace::leaps, &pace));
   const size_t most = std::min(fixes.size() - 1, (fixes.size() + (next_leap - rest.begin())) / 2);
   for (size_t count = 1; count <= most && is_brief(fixes.last(count)); ++count) {
     const TidyFix &before = fixes[fixes.size() - count - 1], &first = fixes[fixes.size() - count];
     const bool comes_back = apart_m(before, first) + apart_m(fixes.back(), next) > 2 * apart_m(before, next);
-    if (comes_back && pace.leaps(before, first) && !pace.leaps(before, next)) return count;
+    if (comes_back && pace.leaps(before, first) && !pace.leaps(before, next))
+      return pace.is_drawn(before, first) || pace.is_drawn(fixes.back(), next) ? 0 : count;
   }
   return 0;
 }
@@ -116,46 +146,51 @@ void drop_excursions(std::vector<TidyFix>& fixes, const Pace& pace) {
   fixes.resize(kept);
 }
 
-void drop_stray_ends(std::vector<TidyFix>& fixes, const Pace& pace, const StraightRoadTest& is_straight_road) {
+void drop_stray_ends(std::vector<TidyFix>& fixes, const Pace& pace) {
   const Fixes all = fixes;
   size_t first = 0, end = all.size();
   for (size_t count = 1; 4 * count <= all.size(); ++count) {
-    if (is_brief(all.first(count), kEndShare) && pace.breaks_at(all, count, is_straight_road)) first = count;
-    if (is_brief(all.last(count), kEndShare) && pace.breaks_at(all, all.size() - count, is_straight_road))
-      end = all.size() - count;
+    if (is_brief(all.first(count), kEndShare) && pace.breaks_at(all, count)) first = count;
+    if (is_brief(all.last(count), kEndShare) && pace.breaks_at(all, all.size() - count)) end = all.size() - count;
   }
   fixes.resize(end);
   fixes.erase(fixes.begin(), fixes.begin() + static_cast<ptrdiff_t>(first));
 }
 
-// A phone that has lost GPS may repeat its last place. One last fix is too little to show that.
+// A phone that has lost GPS may repeat its last place. A step out of reach shows that, unless it is the last. So do two
+// that are too long for a standing start. Then no long run of repeats is trusted, as a lone fix just after one would
+// seem to be a stray.
 void drop_frozen(std::vector<TidyFix>& fixes) {
-  size_t kept = 0;
+  std::vector<TidyFix> kept;
+  bool freezes = false;
+  int flying_starts = 0;
   for (const TidyFix& fix : fixes) {
-    if (kept > 0 && &fix != &fixes.back() && is_out_of_reach(fixes[kept - 1], fix)) {
-      const size_t first = first_at_place(fixes, kept - 1);
-      if (fix.unix_ms - fixes[first].unix_ms > kSilenceMs) kept = first + 1;
+    if (!kept.empty() && fix.place != kept.back().place) {
+      const size_t first = first_at_place(kept, kept.size() - 1);
+      if (first + 1 < kept.size() && fix.unix_ms - kept[first].unix_ms > kSilenceMs) {
+        freezes = freezes || (&fix != &fixes.back() && is_out_of_reach(kept.back(), fix));
+        if (apart_m(kept.back(), fix) > kLeastLeapM && outruns_a_start(kept.back(), fix)) ++flying_starts;
+        kept.resize(first + 1);
+      }
     }
-    fixes[kept++] = fix;
+    kept.push_back(fix);
   }
-  fixes.resize(kept);
+  if (freezes || flying_starts > 1) fixes = std::move(kept);
 }
 
 }  // namespace
 
 bool ends_hidden_silence(std::span<const Fix> fixes, size_t at) {
   const Fix &from = fixes[at - 1], &to = fixes[at];
-  const double step_m = apart_m(from, to), step_s = apart_s(from, to);
-  if (step_m > kLeastUntimedLeapM && is_out_of_reach(from, to)) return true;
-  if (step_m <= step_s * std::min(kStartMPerS2 * step_s, kStartSpeed)) return false;
-  return to.unix_ms - fixes[first_at_place(fixes, at - 1)].unix_ms > kSilenceMs;
+  if (apart_m(from, to) > kLeastUntimedLeapM && is_out_of_reach(from, to)) return true;
+  return outruns_a_start(from, to) && to.unix_ms - fixes[first_at_place(fixes, at - 1)].unix_ms > kSilenceMs;
 }
 
 void drop_leaps(std::vector<TidyFix>& fixes, const StraightRoadTest& is_straight_road) {
   if (fixes.size() < 4) return;
-  const Pace pace{fixes};
+  const Pace pace{fixes, is_straight_road};
   drop_excursions(fixes, pace);
-  drop_stray_ends(fixes, pace, is_straight_road);
+  drop_stray_ends(fixes, pace);
   drop_frozen(fixes);
 }
 

@@ -84,10 +84,11 @@ class Fare : public testing::Test {
     for (int at = 0; at <= 40; ++at) places_.push_back({100 + 150.0 * at, 0});
   }
 
-  void match(int64_t step_ms = 15'000) {
+  void match(int64_t step_ms = 15'000, int64_t tick_ms = 1) {
     std::vector<Fix> fixes;
     fixes.reserve(places_.size());
-    for (const Metres place : places_) fixes.push_back({step_ms * std::ssize(fixes), plane_.to_coordinate(place)});
+    for (const Metres place : places_)
+      fixes.push_back({step_ms * std::ssize(fixes) / tick_ms * tick_ms, plane_.to_coordinate(place)});
     trip_ = value_or_fail(match_trip(map_, fixes));
   }
   double metres() const { return static_cast<double>(trip_.length_cm()) / 100; }
@@ -153,6 +154,47 @@ TEST_F(Fare, CountsAndListsTheWayFromAFrozenPlace) {
     EXPECT_NEAR(metres(), 6000, 20) << first << ' ' << count;
     EXPECT_THAT(gaps_of(trip_), ElementsAre(Way::kNoFixes)) << first << ' ' << count;
   }
+}
+
+TEST_F(Fare, IsTheSameWhetherOrNotAPhoneRepeatsItsStalePlaces) {
+  for (const std::vector<double>& easts : {std::vector<double>{100, 1300, 2100, 3300, 4100, 5300},
+                                           {100, 900, 2100, 2900, 4100, 4200},
+                                           {100, 1000, 1900, 2800, 3700}}) {
+    places_.clear();
+    for (const double east : easts) places_.insert(places_.end(), east == easts.back() ? 1 : 6, {east, 0});
+    match();
+    EXPECT_NEAR(metres(), easts.back() - 100, 20) << testing::PrintToString(easts);
+    EXPECT_THAT(gaps_of(trip_), testing::Each(Way::kNoFixes)) << testing::PrintToString(easts);
+  }
+}
+
+TEST_F(Fare, ReachesALastFixAfterItsOnlyFrozenPlace) {
+  std::fill_n(places_.begin() + 31, 9, places_[30]);
+  match();
+  test::expect_known_bug("bill-frozen-phone-loses-end", std::abs(metres() - 6000) < 120);
+}
+
+TEST_F(Fare, KeepsADriveOutAndBackAfterAWaitWithTimesInWholeMinutes) {
+  for (int wait = 120; wait < 124; ++wait) {
+    places_.clear();
+    for (int at = 0; at < wait; ++at) places_.push_back({200.0 + at % 2, 0});
+    for (int at = 1; at <= 20; ++at) places_.push_back({2200 - 200.0 * std::abs(at - 10), 0});
+    match(15'000, 60'000);
+    EXPECT_NEAR(metres(), 4000, 50) << wait;
+  }
+}
+
+TEST_F(Fare, KeepsTheWayToAStopInARoutesOwnLine) {
+  places_ = {{100, 0},    {200, 0}, {400, 0},  {600, 0},  {600, 2000},
+             {800, 2000}, {800, 0}, {1000, 0}, {1200, 0}, {1300, 0}};
+  match(0);
+  EXPECT_NEAR(metres(), 5200, 50);
+}
+
+TEST_F(Fare, KeepsTheWayToAStopThatIsOnePointOfARoutesOwnLine) {
+  places_ = {{100, 0}, {400, 0}, {600, 0}, {600, 2000}, {600, 200}, {800, 200}, {1100, 200}};
+  match(0);
+  test::expect_known_bug("bill-untimed-line-loses-way-to-stop", std::abs(metres() - 4800) < 120);
 }
 
 TEST_F(Fare, HasNoGapWhereAStandingCarRepeatsItsPlace) {
