@@ -50,6 +50,19 @@ beyond the gap was built on one that covered that part. A stopped store calls no
 Once the promises' checker could follow these batches, it found that the first snapshot after the stop lacked them, and still gave a fresh age. So publishers now wait, for up to 15 s, until the peer has stored them.
 At first the returning peer's own receipts could fail too, when its trimmed logs arrived before its manifests. So a stopped store writes nothing off.
 
+## Orders that no snapshot has
+
+An override is confirmed seconds before a snapshot has it, so [a disk from those seconds](bugs/plain-cp-over-own-files.md) lacked no id.
+
+| Option | Outcome |
+|---|---|
+| Confirm only once a query node has noted a later snapshot | Each change would take seconds, and none could be made while snapshots stand still |
+| Have query nodes note the highest version | The other side's next draw hides the loss |
+| Have them note the order's receipt | Chosen. In a sound store, no acknowledged entry lies in a gap or beyond a majority's logs |
+
+The roster does not record this stop, as query nodes name their last order for good. Each ingest node ends it by itself once its log has the entry, the roster
+has the loss, or the writer is no member. Snapshots are committed meanwhile, but none comes into service. One of them may once the stop ends, so the order can show a period later.
+
 ## What stays
 
 - With no query node that was given a lost snapshot, or has the folder of one, the two nodes get the same messages as if the third had died when the volume was

@@ -272,6 +272,8 @@ Models that wrote none of these changes read them.
 `OfTwoSalvagedStoresOneStopsWhenTheyMeet` is an expected failure again, as [its fix was undone](bugs/store-two-salvages-split-the-store.md).
 A second reader found that it would also pass if neither store confirmed changes. It now demands that one does.
 
+`TellsFilesFromSinceItsLastCheckpointThatWereWrittenOverItsOwn` is unchanged, but is now an expected failure of [restored volumes](bugs/store-old-disk-loses-override.md). [Its own bug](bugs/plain-cp-over-own-files.md) was fixed without telling the files apart.
+
 ## A moved pickup's positions
 
 The fault tests' rule of placing let a moved pickup have no cut-off position. It [now keeps its own](bugs/exact-shut-in-driver-gets-no-time.md).

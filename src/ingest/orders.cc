@@ -5,6 +5,7 @@
 #include "snapshot/map_history.h"
 #include "snapshot/override_log.h"
 #include "snapshot/overrides.h"
+#include "snapshot/service/lease_holder.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -13,6 +14,7 @@ namespace pb = snapshot::pb;
 
 constexpr Duration kReadPatience = 5s;
 constexpr Duration kReadPause = 10ms;
+constexpr Duration kWitnessPatience = 500ms;
 // Only a snapshot ends overrides and forgets names, so a read builds on earlier ones for no longer than this.
 constexpr Duration kKeepReadsFor = 30s;
 constexpr Duration kRefusalPeriod = 20s;
@@ -33,11 +35,13 @@ uint64_t highest_version(const pb::Manifest& orders) {
 }  // namespace
 
 OrderBook::OrderBook(net::Loop& loop, net::Router& router, store::Replica& replica, store::StoreClient& store,
-                     const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin, OwnPlace own_place)
+                     const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin,
+                     const cluster::ViewSource& views, OwnPlace own_place)
     : replica_(replica),
       store_(store),
       calendar_(calendar),
       bulletin_(bulletin),
+      views_(views),
       own_place_(std::move(own_place)),
       incomplete_at_(loop.now()),
       scope_(loop) {
@@ -124,11 +128,42 @@ net::Task<Result<>> OrderBook::append(pb::Order order) {
     loop.post([storing, receipt = std::move(receipt)] { storing.set(receipt); });
   });
   const Result<store::Receipt> stored = co_await storing;
+  if (stored && (order.has_override() || order.has_map_order())) {
+    // These only guard against old disks, so the order holds without them.
+    co_await spread_progress();
+    co_await tell_witnesses(*stored);
+  }
   if (stored) co_return Result<>{};
   if (stored.error().code != Code::kDeadlineExceeded) co_return error_of(stored);
   co_return error(Code::kDeadlineExceeded,
                   "a majority of ingest nodes did not confirm the change in time, so it may or may not be made; "
                   "sending it again is safe");
+}
+
+net::Future<std::monostate> OrderBook::spread_progress() {
+  const net::Future<std::monostate> spread;
+  const auto end = scope_.guard([spread] { spread.set({}); });
+  scope_.after(kWitnessPatience, end);
+  replica_.spread_progress([&loop = scope_.loop(), end] { loop.post(end); });
+  return spread;
+}
+
+// Ends once one query node's disk has the order, or none will.
+net::Future<std::monostate> OrderBook::tell_witnesses(const store::Receipt& order) {
+  pb::StoredOrder stored;
+  stored.set_cluster(replica_.status()->cluster);
+  stored.set_snapshot(bulletin_.newest()->id());
+  stored.set_receipt(order.text());
+  const std::vector<std::string> urls = views_.view()->urls_of(cluster::pb::QUERY);
+  const net::Future<std::monostate> told;
+  if (urls.empty()) told.set({});
+  const auto left = std::make_shared<size_t>(urls.size());
+  for (const std::string& url : urls) {
+    scope_.call(url, snapshot::kWitnessOrder, stored, kWitnessPatience, [told, left](const auto& kept) {
+      if (kept || --*left == 0) told.set({});
+    });
+  }
+  return told;
 }
 
 net::Future<Result<OrderBook::Orders>> OrderBook::read() {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/view_source.h"
 #include "net/scope.h"
 #include "snapshot/bulletin.h"
 #include "snapshot/calendar.h"
@@ -30,7 +31,8 @@ class OrderBook {
   using OwnPlace = std::function<std::optional<size_t>()>;
 
   OrderBook(net::Loop& loop, net::Router& router, store::Replica& replica, store::StoreClient& store,
-            const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin, OwnPlace own_place);
+            const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin, const cluster::ViewSource& views,
+            OwnPlace own_place);
 
   // Fails while the store knows that it lacks orders.
   Result<> check_whole() const { return replica_.status()->check_whole(); }
@@ -60,6 +62,8 @@ class OrderBook {
 
   net::Task<Result<uint64_t>> draw();
   net::Task<> answer(net::Call<v1::DrawVersionRequest, v1::DrawVersionResponse> call);
+  net::Future<std::monostate> spread_progress();
+  net::Future<std::monostate> tell_witnesses(const store::Receipt& order);
   net::Task<> read_while_awaited();
   void settle(const Result<Orders>& outcome, Instant asked_by);
   net::Task<> refuse_old_versions();
@@ -69,6 +73,7 @@ class OrderBook {
   store::StoreClient& store_;
   const snapshot::Calendar& calendar_;
   const snapshot::Bulletin& bulletin_;
+  const cluster::ViewSource& views_;
   const OwnPlace own_place_;
   // When this node last missed a voter.
   Instant incomplete_at_;

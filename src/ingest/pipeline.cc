@@ -57,7 +57,7 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
           options.snapshot_period),
       adopted_(loop, router, maps, store_, workers, views, options.self_url, options.usual, options.max_memory),
       intake_(loop, router, maps, replica, calendar_, bulletin_, switcher_, secrets_, options.cars),
-      orders_(loop, router, replica, store_, calendar_, bulletin_,
+      orders_(loop, router, replica, store_, calendar_, bulletin_, views,
               std::bind_front(place_among_voters, std::cref(replica), options.self_url)),
       closures_(loop, maps, store_, workers, bulletin_),
       overrides_(loop, router, maps, orders_, workers, closures_, calendar_, bulletin_, switcher_),
@@ -88,13 +88,17 @@ snapshot::Switcher::Hooks Pipeline::switcher_hooks() {
     const snapshot::SnapshotPtr posted = bulletin_.newest();
     return !stored || (posted && posted->id() >= stored->id);
   };
+  const auto hear_of_order = [this](const snapshot::pb::StoredOrder& order) {
+    if (const auto receipt = store::Receipt::parse(order.receipt())) replica_.hear_of({order.snapshot(), *receipt});
+  };
   return {.members = [this] { return replica_.status()->voters; },
           .is_member = is_member,
           .epochs = [this] { return replica_.status()->epochs; },
           .is_up_to_date = is_up_to_date,
           .committed = [this](SnapshotId id) { return id == 0 ? bulletin_.newest() : bulletin_.recent(id); },
           .hurry = [this] { publisher_.hurry(); },
-          .hear_of = [this](SnapshotId id) { replica_.hear_of(id); },
+          .hear_of = [this](SnapshotId id) { replica_.hear_of({id}); },
+          .hear_of_order = hear_of_order,
           .cluster = [this] { return replica_.status()->cluster; },
           .is_whole = [this] { return replica_.is_whole(); },
           .missing = [this] { return replica_.status()->missing; }};

@@ -9,7 +9,6 @@
 #include "map/paging/page_faults.h"
 #include "node/member_guard.h"
 #include "node/metrics.h"
-#include "node/witness.h"
 
 namespace kestrel::node {
 namespace {
@@ -143,7 +142,7 @@ void Node::start_role(NodeOptions& options) {
     options.query.voter = this_voter_.voter();
     options.query.witnessed = read_witnessed(options.ingest.data);
     query_.emplace(maps, loops_, router_, directory_, options.query);
-    witness_ = keep_witnessed(options.ingest.data, query_->lease(), *cluster_);
+    witness_.emplace(options.ingest.data, router_, query_->lease(), *cluster_);
   }
 }
 

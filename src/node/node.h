@@ -16,6 +16,7 @@
 #include "node/map_server.h"
 #include "node/symptoms.h"
 #include "node/vitals.h"
+#include "node/witness.h"
 #include "snapshot/service/process.h"
 #include "store/cluster_finder.h"
 #include "web/live_map.h"
@@ -89,7 +90,7 @@ class Node {
   std::optional<ingest::IngestRole> ingest_;
   std::optional<ingest::TrafficRole> traffic_;
   std::optional<query::QueryRole> query_;
-  std::jthread witness_;
+  std::optional<Witness> witness_;
   std::optional<DrainMark> drain_mark_;
   std::optional<store::ClusterFinder> cluster_finder_;
   std::optional<MapServer> map_server_;

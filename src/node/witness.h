@@ -1,19 +1,43 @@
-// A query node keeps the id of its last snapshot in its data folder. It names that when it starts, so a store that has
-// lost the snapshot stops, though every machine was down meanwhile.
+// A query node keeps the id of its last snapshot in its data folder, and the place of the last order in the store. It
+// names them when it starts, so a store that has lost either stops, though every machine was down meanwhile.
 #pragma once
 
 #include <filesystem>
-#include <thread>
 
 #include "net/cluster_id.h"
+#include "net/loop_thread.h"
 #include "snapshot/service/lease_holder.h"
 
 namespace kestrel::node {
 
 // Empty if the file is missing or damaged.
 snapshot::pb::Witnessed read_witnessed(const std::filesystem::path& folder);
-// Keeps the file up to date until the thread is destroyed. Nothing waits for it. Borrows the lease and the cluster.
-std::jthread keep_witnessed(const std::filesystem::path& folder, const snapshot::LeaseHolder& lease,
-                            const net::ClusterId& cluster);
+
+// Keeps the files up to date on a thread of its own, for which no answer waits. Serves WitnessOrder. Borrows the lease
+// and the cluster.
+class Witness {
+ public:
+  Witness(std::filesystem::path folder, net::Router& router, snapshot::LeaseHolder& lease,
+          const net::ClusterId& cluster);
+  ~Witness() { thread_.stop(); }
+
+ private:
+  using OrderCall = net::Call<snapshot::pb::StoredOrder, snapshot::pb::WitnessOrderResponse>;
+
+  void keep_snapshot();
+  void keep_order();
+  Result<> write(std::string_view file, const std::string& words);
+
+  const std::filesystem::path folder_;
+  snapshot::LeaseHolder& lease_;
+  const net::ClusterId& cluster_;
+  const snapshot::pb::Witnessed stored_;
+  SnapshotId last_ = 0;
+  // They share one write.
+  std::vector<OrderCall> waiting_;
+  bool has_failed_ = false;
+  net::LoopThread thread_{"witness"};
+  net::Scope scope_{thread_.loop()};
+};
 
 }  // namespace kestrel::node

@@ -61,6 +61,12 @@ class Replica::Host final : public Node::Listener {
     });
   }
 
+  void spread_progress(Callback<void()> done) {
+    scope_.post([this, done = std::move(done)]() mutable {
+      node_->part<net::Scope>().spawn(node_->spread_progress(std::move(done)));
+    });
+  }
+
   ManifestPtr newest_committed() const {
     const std::lock_guard lock{mutex_};
     return newest_;
@@ -79,9 +85,9 @@ class Replica::Host final : public Node::Listener {
     in_use_ = std::move(in_use);
   }
 
-  void hear_of(SnapshotId id) {
+  void hear_of(const Named& named) {
     const std::lock_guard lock{mutex_};
-    if (id != 0 && !looked_for_.contains(id)) named_.insert(id);
+    if (named.snapshot != 0 && !looked_for_.contains(named)) named_.insert(named);
   }
 
   bool is_whole() const {
@@ -136,6 +142,11 @@ class Replica::Host final : public Node::Listener {
 
   void replace_node(Node::Start start) {
     node_.reset();
+    {
+      // Which orders are missing is not on the disk.
+      const std::lock_guard lock{mutex_};
+      std::erase_if(looked_for_, [](const Named& named) { return named.order.has_value(); });
+    }
     node_ = std::make_unique<Node>(scope_.loop(), disk_, options_, random_, *this, std::move(start));
   }
 
@@ -144,20 +155,20 @@ class Replica::Host final : public Node::Listener {
     return in_use_;
   }
 
-  SnapshotId next_named() override {
+  std::optional<Named> next_named() override {
     const std::lock_guard lock{mutex_};
-    return named_.empty() ? 0 : *named_.begin();
+    return named_.empty() ? std::nullopt : std::optional{*named_.begin()};
   }
 
-  void on_looked_for(SnapshotId named) override {
+  void on_looked_for(const Named& named) override {
     const std::lock_guard lock{mutex_};
     named_.erase(named);
-    if (looked_for_.size() >= kMostLookedFor) looked_for_.erase(looked_for_.begin());
+    if (looked_for_.size() >= kMostLookedFor) looked_for_.clear();
     looked_for_.insert(named);
   }
 
   void on_published(const ManifestPtr& manifest) override {
-    on_looked_for(manifest->id);
+    on_looked_for({manifest->id});
     {
       const std::lock_guard lock{mutex_};
       if (newest_ && newest_->id >= manifest->id) return;
@@ -181,8 +192,8 @@ class Replica::Host final : public Node::Listener {
   mutable std::mutex mutex_;
   ManifestPtr newest_;
   std::set<SnapshotId> in_use_;
-  std::set<SnapshotId> named_;
-  std::set<SnapshotId> looked_for_;
+  std::set<Named> named_;
+  std::set<Named> looked_for_;
   std::shared_ptr<const ReplicaStatus> status_ =
       std::make_shared<const ReplicaStatus>(ReplicaStatus{.state = "starting"});
 
@@ -214,13 +225,15 @@ Result<Receipt> ReplicaStatus::follow(Receipt receipt, Instant now) const {
 
 Result<> ReplicaStatus::check_whole() const {
   if (missing == 0) return {};
-  return tl::unexpected{Error{
-      Code::kUnavailable,
-      fmt::format("the store is stopped, as it has lost confirmed data: it lacks snapshot {}, as after a start from an "
-                  "old disk. Start the ingest nodes that are down, or if the data is gone for good, run `kestrel "
-                  "members salvage --accept-data-loss`",
-                  missing),
-      2s}};
+  return tl::unexpected{
+      Error{Code::kUnavailable,
+            fmt::format(
+                "the store is stopped, as it has lost confirmed data: it lacks snapshot {} or a change just after it, "
+                "as after a start from an "
+                "old disk. Start the ingest nodes that are down, or if the data is gone for good, run `kestrel "
+                "members salvage --accept-data-loss`",
+                missing),
+            2s}};
 }
 
 Replica::Replica(net::Loop& loop, net::Router& router, Disk& disk, ReplicaOptions options)
@@ -236,7 +249,8 @@ void Replica::on_committed(std::function<void(const ManifestPtr&)> listener) {
 }
 void Replica::forget_left_behind(SnapshotId id) { host_->forget_left_behind(id); }
 void Replica::keep(std::set<SnapshotId> in_use) { host_->keep(std::move(in_use)); }
-void Replica::hear_of(SnapshotId id) { host_->hear_of(id); }
+void Replica::spread_progress(Callback<void()> done) { host_->spread_progress(std::move(done)); }
+void Replica::hear_of(const Named& named) { host_->hear_of(named); }
 bool Replica::is_whole() const { return host_->is_whole(); }
 std::shared_ptr<const ReplicaStatus> Replica::status() const { return host_->status(); }
 

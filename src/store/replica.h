@@ -81,6 +81,16 @@ struct ReplicaStatus {
   SnapshotId missing = 0;
 };
 
+// What another node knows the store to have had.
+struct Named {
+  auto operator<=>(const Named&) const = default;
+
+  // It was committed.
+  SnapshotId snapshot = 0;
+  // It was acknowledged after that.
+  std::optional<Receipt> order;
+};
+
 // One ingest node's share of the majority store. It opens the disk, finds out whether the disk can be trusted, catches
 // up, serves Clients and its peers, and starts over by itself if the disk fails.
 //
@@ -96,6 +106,10 @@ class Replica {
   // another) and `resource_exhausted` (disk or backlog) say when to retry.
   void append(Entry batch, Callback<void(Result<Receipt>)> done);
 
+  // Has a majority sync how far this node has got, which peers otherwise do only now and then. A disk of this node that
+  // lacks what it has acknowledged is then noticed, however soon the power fails. `done` may never be called.
+  void spread_progress(Callback<void()> done);
+
   // The newest manifest that this node knows to be committed, or null. Once a majority has confirmed the disk
   // after a start it needs none, and it never goes back while the process lives.
   ManifestPtr newest_committed() const;
@@ -107,8 +121,8 @@ class Replica {
 
   // From now on these snapshots are kept, however old, in place of those of the last call.
   void keep(std::set<SnapshotId> in_use);
-  // Another node knows this snapshot to be committed, so the store stops if it lacks it. Repeats are cheap.
-  void hear_of(SnapshotId id);
+  // The store stops if it lacks this. Repeats are cheap.
+  void hear_of(const Named& named);
   // Whether it has looked for all of those, and is not stopped.
   bool is_whole() const;
 

@@ -280,6 +280,32 @@ class Disks(Nodes):
         wait_for("the position to go", lambda: fix not in self.stored("i0"))
 
 
+class YoungCopy(Nodes):
+    snapshot_period = 5
+
+    def test_one_that_lacks_only_an_override_which_no_snapshot_had_stops_the_store(self):
+        self.found(("i0", "i1", "i2"), "q0")
+        usual = self.trip_ms("q0")
+        self.kill("i2")
+        self.await_snapshot_of_a_new_batch("i0")
+        self.running["i1"].send_signal(signal.SIGSTOP)
+        os.waitpid(self.running["i1"].pid, os.WUNTRACED)
+        copy = shutil.copytree(self.folder / "i1/store", self.folder / "copy")
+        self.running["i1"].send_signal(signal.SIGCONT)
+        self.slow_all_roads("i0")
+        self.kill("i0", "i1")
+        wait_for("q0's note, if its disk is slow", (self.folder / "q0/last-order").exists)
+        self.kill("q0")
+
+        shutil.copytree(copy, self.folder / "i1/store", dirs_exist_ok=True)
+        self.start("i1", "i2", "q0")
+        # With a checkpoint since the copy, i1 distrusts its files.
+        wait_for("a stop", lambda: re.search("is stopped|sound disks", run("status", "--url", self.url("i1")).stdout))
+        self.assertEqual(self.ask("i1", "ListOverrides", {}).get("code"), "unavailable")
+        self.start("i0")
+        wait_for("slow roads", lambda: self.trip_ms("q0") not in (usual, None))
+
+
 class TwoClusters(Nodes):
     def test_an_address_that_passes_to_another_cluster_links_them_in_no_way(self):
         self.found(("i0", "i1", "i2"), "q0")

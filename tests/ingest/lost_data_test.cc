@@ -245,6 +245,49 @@ TEST_P(LostData, GoesUnseenIfEveryWitnessIsLostToo) {
   expect_peer_to_bring_it_back();
 }
 
+// The volume has every snapshot, and lacks only the closure, which either of the other nodes has taken.
+class LostOrder : public LostData {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(close(restored, "old", 5));
+    world.run_for(10s);
+    lagging.cut_power();
+    world.run_for(20s);
+    const SnapshotId before = cluster.newest()->id();
+    ASSERT_TRUE(world.run_until([&] { return cluster.newest()->id() > before; }, 10s));
+    world.run_for(500ms);
+    lost_ = cluster.newest()->id();
+    const simulation::FaultyDisk::Contents volume = disk.contents();
+    ASSERT_TRUE(close(GetParam() % 2 == 0 ? returning : restored, "bridge"));
+    for (Machine* node : {&returning, &restored}) node->cut_power();
+    disk.contents() = volume;
+    for (Machine* node : {&restored, &lagging}) node->start();
+    if (GetParam() % 4 < 2) witness_.pause();
+    world.run_for(30s);
+    if (GetParam() % 4 < 2) witness_.resume();
+    world.run_for(5s);
+  }
+};
+
+TEST_P(LostOrder, StopsTheStoreUntilThePeerIsBack) {
+  expect_stopped();
+  for (Machine* node : {&restored, &lagging}) restart(*node, 10s);
+  expect_stopped();
+  EXPECT_LE(SimulatedCluster::switched_to(witness_), lost_);
+  returning.start();
+  world.run_for(1min);
+  expect_to_go_on();
+  EXPECT_THAT(closures(), ElementsAre("bridge", "new", "old"));
+}
+
+TEST_P(LostOrder, OnceAcceptedStopsItNoMore) {
+  ASSERT_TRUE(accept_loss());
+  for (Machine* node : {&restored, &lagging}) restart(*node, 10s);
+  expect_to_go_on();
+  EXPECT_THAT(closures(), ElementsAre("new", "old"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LostOrder, testing::ValuesIn(simulation::seeds(4)));
 INSTANTIATE_TEST_SUITE_P(Seeds, LostData, testing::ValuesIn(simulation::seeds(4)));
 
 }  // namespace

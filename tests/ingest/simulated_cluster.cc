@@ -138,6 +138,10 @@ struct SimulatedCluster::VotingNode {
   VotingNode(Machine& machine, SimulatedCluster& cluster)
       : directory(machine, machine.router(), cluster.directory_options(machine, cluster::pb::QUERY)),
         lease(machine, machine.router(), voter_on(machine), [&] { return cluster.ingest_urls_; }) {
+    machine.router().handle(snapshot::kWitnessOrder, [this](const auto& call) {
+      lease.set_last_order(call.request());
+      call.reply(snapshot::pb::WitnessOrderResponse{});
+    });
     lease.on_change([this, &cluster, target = SnapshotId{0}](const snapshot::Timetable& table) mutable {
       if (cluster.holds_up_staging || std::exchange(target, table.target) == table.target) return;
       snapshot::pb::Staging staging;

@@ -237,7 +237,7 @@ TEST_F(RocksDiskTest, TellsFilesFromSinceItsLastCheckpointThatWereWrittenOverIts
 
   fs::copy(folder_ / "old", folder_ / "table", fs::copy_options::overwrite_existing | fs::copy_options::recursive);
   const Disk::Opened opened = value_or_fail(try_to_open());
-  test::expect_known_bug("plain-cp-over-own-files", opened.place != place || opened.lost_writes);
+  test::expect_known_bug("store-old-disk-loses-override", opened.place != place || opened.lost_writes);
 }
 
 // `cp`, `rsync` and `tar` sync nothing.

@@ -55,6 +55,10 @@ void LeaseHolder::set_failed(SnapshotId id) {
   scope_.post([this, id] { staging_.set_failed(id); });
 }
 
+void LeaseHolder::set_last_order(pb::StoredOrder order) {
+  scope_.post([this, order = std::move(order)] { last_order_ = order; });
+}
+
 void LeaseHolder::resign() {
   scope_.post([this] {
     leases_.add_left(leases_.self().life(), scope_.now());
@@ -115,6 +119,7 @@ void LeaseHolder::ask(const std::string& url, pb::Note& note) {
 
 pb::Note LeaseHolder::with_witnessed(pb::Note note) const {
   if (timetable().current.snapshot < witnessed_.snapshot()) *note.mutable_witnessed() = witnessed_;
+  if (last_order_.cluster() != 0) *note.mutable_last_order() = last_order_;
   return note;
 }
 

@@ -9,6 +9,9 @@
 namespace kestrel::snapshot {
 
 constexpr net::Method<pb::Note, pb::Note> kExchangeNotes{"/kestrel.snapshot.pb.Service/ExchangeNotes"};
+// For query nodes, which reply once their disk has it.
+constexpr net::Method<pb::StoredOrder, pb::WitnessOrderResponse> kWitnessOrder{
+    "/kestrel.snapshot.pb.Service/WitnessOrder"};
 using timers::kRenewalPeriod;
 // What `hears_you` in a note looks back on. One late or lost reply does not make a node unheard.
 constexpr Duration kLately = 2 * kRenewalPeriod;
@@ -57,6 +60,8 @@ class LeaseHolder {
   void set_staging(pb::Staging staging);
   // Tells them that it has tried to stage this snapshot, and could not.
   void set_failed(SnapshotId id);
+  // Tells them from now on that the store must have this.
+  void set_last_order(pb::StoredOrder order);
 
   // For a node that is leaving. It stops granting for good and says so, but goes on renewing its own lease.
   void resign();
@@ -79,6 +84,7 @@ class LeaseHolder {
   std::function<void(const Timetable&)> on_change_ = [](const Timetable&) {};
   Leases leases_;
   pb::Staging staging_;
+  pb::StoredOrder last_order_;
   // When each node last replied.
   std::map<std::string, Instant> replied_;
   // When each member of the store last called.

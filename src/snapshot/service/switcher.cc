@@ -177,6 +177,7 @@ void Switcher::send_notes(const std::set<std::string>& urls) {
 void Switcher::tell_store_of(const pb::Note& note) {
   hooks_.hear_of(note.target());
   hooks_.hear_of(note.newest().snapshot());
+  if (note.has_last_order() && note.last_order().cluster() == hooks_.cluster()) hooks_.hear_of_order(note.last_order());
   if (note.witnessed().cluster() != hooks_.cluster()) {
     foreign_ = std::max(foreign_, note.witnessed().snapshot());
     return;

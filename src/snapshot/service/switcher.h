@@ -37,6 +37,8 @@ class Switcher {
     std::function<void()> hurry;
     // Another node names this snapshot, so it was committed. That is how the store learns of one that it has lost.
     std::function<void(SnapshotId)> hear_of = [](SnapshotId) {};
+    // Likewise for an order that it has confirmed.
+    std::function<void(const pb::StoredOrder&)> hear_of_order = [](const pb::StoredOrder&) {};
     // The store's id, or 0.
     std::function<uint64_t()> cluster = [] { return 0; };
     // Whether the store is known to have built on all of those. No switch begins otherwise.

@@ -5,6 +5,10 @@
 //   - A peer brings the manifests back, and nothing has passed over them.
 //   - A snapshot has the orders that a peer gave again, from the manifest that it kept.
 //   - An operator gives them up.
+//
+// They also name the last order that was acknowledged, which no snapshot may have had. It is missing if it lies in a
+// gap of its log, or beyond what a majority has. That stops each node that hears of it, until a peer brings the log or
+// notices the fork, or an operator gives it up.
 #pragma once
 
 #include "store/replica/snapshots.h"
@@ -13,16 +17,16 @@ namespace kestrel::store {
 
 class MissingSnapshots {
  public:
-  MissingSnapshots(Roster& roster, const Catalog& catalog, Snapshots& snapshots)
-      : roster_(roster), catalog_(catalog), snapshots_(snapshots) {}
+  MissingSnapshots(Roster& roster, MemberLinks& peers, const Logs& logs, const Catalog& catalog, Snapshots& snapshots)
+      : roster_(roster), peers_(peers), logs_(logs), catalog_(catalog), snapshots_(snapshots) {}
 
-  // The one for which the store is stopped, or 0.
+  // The one for which the store is stopped, or that a missing order followed, or 0.
   SnapshotId id() const;
   // Whether it is beyond the newest manifest, so that the next will build on it if a peer brings it.
   bool is_ahead() const;
 
-  // Finds out whether this committed snapshot is missing. Fails if that takes a majority, and none answers.
-  net::Task<Result<>> look_for(SnapshotId id);
+  // Finds out whether this is missing. Fails if that takes a majority, and none answers.
+  net::Task<Result<>> look_for(Named named);
   // A round that was under way, or a leader of 0.8.0, may have published in spite of the stop.
   void look_again();
 
@@ -33,10 +37,15 @@ class MissingSnapshots {
  private:
   // `last_kept` is the manifest before those that were lost.
   void note(SnapshotId id, SnapshotId last_kept, bool is_passed_over);
+  // `held` is how far the logs are known to go.
+  bool lacks_order(const Named& named, const Coverage& held) const;
 
   Roster& roster_;
+  MemberLinks& peers_;
+  const Logs& logs_;
   const Catalog& catalog_;
   Snapshots& snapshots_;
+  std::set<Named> orders_;
 };
 
 }  // namespace kestrel::store

@@ -190,6 +190,7 @@ net::Task<> Node::stop_if_outvoted() {
 }
 
 net::Task<> Node::join(uint64_t epoch) {
+  storage_.resume_sequence();
   // A lone node has nobody to catch up from.
   const bool is_lone = roster_.membership().all_voters() == Members{roster_.self()};
   const bool is_lone_copy = is_lone && roster_.copied();
@@ -246,14 +247,22 @@ net::Task<> Node::close_earlier_epochs() {
   co_await catch_up("catching up", 0s);
 }
 
+net::Task<> Node::spread_progress(Callback<void()> done) {
+  if (phase_ == Phase::kCounting) {
+    pb::ShareRequest only_header;
+    co_await peers_.poll(wire::kShare, only_header, 1s, peers_.quorum());
+  }
+  done();
+}
+
 net::Task<> Node::look_for_named_snapshots() {
   while (true) {
     missing_.look_again();
-    while (const SnapshotId named = listener_.next_named()) {
-      const Result<> looked = co_await missing_.look_for(named);
+    while (const std::optional<Named> named = listener_.next_named()) {
+      const Result<> looked = co_await missing_.look_for(*named);
       if (!looked) break;
       report_status();
-      listener_.on_looked_for(named);
+      listener_.on_looked_for(*named);
     }
     co_await scope_.sleep(kTickPeriod);
   }

@@ -64,14 +64,15 @@ class Node {
     virtual void on_published(const ManifestPtr& manifest) = 0;
     virtual void on_status(std::shared_ptr<const ReplicaStatus> status) = 0;
     // A snapshot that another node has named, or 0. It stays until the status shows whether it is missing.
-    virtual SnapshotId next_named() = 0;
-    virtual void on_looked_for(SnapshotId named) = 0;
+    virtual std::optional<Named> next_named() = 0;
+    virtual void on_looked_for(const Named& named) = 0;
     virtual std::set<SnapshotId> in_use() = 0;
   };
 
   Node(net::Loop& loop, Disk& disk, const ReplicaOptions& options, Random& random, Listener& listener, Start start);
 
   void append(Entry batch, Writer::Done done);
+  net::Task<> spread_progress(Callback<void()> done);
 
   // Fails with `unavailable`, and what the node is doing, unless it has reached this phase.
   Result<> check_reached(Phase phase) const;
@@ -164,7 +165,7 @@ class Node {
   Reads reads_{scope_, roster_, peers_, logs_};
   Snapshots snapshots_{scope_, storage_, roster_, peers_, catalog_, blobs_};
   Recovery recovery_{scope_, storage_, roster_, peers_, logs_, catalog_, blobs_};
-  MissingSnapshots missing_{roster_, catalog_, snapshots_};
+  MissingSnapshots missing_{roster_, peers_, logs_, catalog_, snapshots_};
   Forks forks_{scope_, storage_, roster_, logs_, catalog_, snapshots_, missing_};
   Survivors survivors_{scope_, storage_, roster_, logs_, catalog_, blobs_};
   MemberChange member_change_{scope_, roster_, peers_, random_};

@@ -17,7 +17,7 @@ constexpr Duration kScrubPeriod = 5s;
 
 }  // namespace
 
-Snapshots::Snapshots(net::Scope& scope, Storage& storage, const Roster& roster, MemberLinks& peers, Catalog& catalog,
+Snapshots::Snapshots(net::Scope& scope, Storage& storage, Roster& roster, MemberLinks& peers, Catalog& catalog,
                      Blobs& blobs)
     : scope_(scope), storage_(storage), roster_(roster), peers_(peers), catalog_(catalog), blobs_(blobs) {}
 
@@ -62,6 +62,8 @@ net::Task<Result<pb::PeerReply>> Snapshots::on_propose(pb::ProposeRequest& reque
 
 net::Task<Result<pb::ShareReply>> Snapshots::on_share(pb::ShareRequest& request) {
   catalog_.merge(request.offered());
+  // One with only a header is from Replica::spread_progress().
+  if (!request.has_offered() && !request.has_summary()) roster_.save_sequences();
   co_await storage_.synced();
   pb::ShareReply reply;
   if (request.has_summary()) *reply.mutable_catalog() = catalog_.missing_from(request.summary());

@@ -9,8 +9,7 @@ namespace kestrel::store {
 // client. Any node gathers them, and any number at once.
 class Snapshots {
  public:
-  Snapshots(net::Scope& scope, Storage& storage, const Roster& roster, MemberLinks& peers, Catalog& catalog,
-            Blobs& blobs);
+  Snapshots(net::Scope& scope, Storage& storage, Roster& roster, MemberLinks& peers, Catalog& catalog, Blobs& blobs);
 
   // Starts fetching, in the background, whatever this node has missed.
   void start();
@@ -42,7 +41,7 @@ class Snapshots {
 
   net::Scope& scope_;
   Storage& storage_;
-  const Roster& roster_;
+  Roster& roster_;
   MemberLinks& peers_;
   Catalog& catalog_;
   Blobs& blobs_;

@@ -66,7 +66,7 @@ void Storage::fail(const Error& cause) {
 
 void Storage::put(std::string key, Bytes value) {
   next_.bytes += value->size();
-  next_.advances_sequence = true;
+  next_.advances_sequence = is_sequence_resumed_;
   add({.key = std::move(key), .value = std::move(value)});
 }
 

@@ -55,6 +55,8 @@ class Storage {
 
   // Counts the synced writes over the life of the disk. An old copy of the disk has a lower one.
   uint64_t sequence() const { return sequence_; }
+  // Until then no write counts, or those that a start makes as it loads would pass for the last that an old disk lacks.
+  void resume_sequence() { is_sequence_resumed_ = true; }
   // So much is waiting for the disk that no more probes should be taken.
   bool is_congested() const;
   // For how long a write has been under way.
@@ -91,6 +93,7 @@ class Storage {
   std::function<void(const Error&)> on_failure_;
   bool failed_ = false;
   uint64_t sequence_ = 0;
+  bool is_sequence_resumed_ = false;
   std::optional<Group> writing_;
   Group next_;
   Instant last_write_;
