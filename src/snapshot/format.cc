@@ -48,6 +48,7 @@ pb::Inheritance::Source source_of(const pb::Seal& seal, RegionId region) {
   *source.mutable_speed_changes() = checkpoint.speed_changes();
   source.set_evidence(seal.evidence());
   source.set_private_evidence(checkpoint.private_evidence());
+  source.set_made_unix_ms(checkpoint.made_unix_ms());
   if (seal.has_week()) *source.mutable_week() = seal.week();
   return source;
 }

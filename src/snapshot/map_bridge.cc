@@ -15,22 +15,24 @@ namespace {
 
 constexpr size_t kMostPairs = 4;
 
-// A seal with no blobs, from which reading misses nothing that any of `seals` lacks.
+// A seal with no blobs, from which reading misses nothing that any of `seals` lacks. Its times are their latest.
 pb::Seal earliest_of(const std::vector<const pb::Seal*>& seals) {
   store::Coverage coverage{seals.front()->coverage()};
   store::Coverage replay_from{seals.front()->replay_from()};
   store::Coverage checked = coverage;
+  int64_t checked_unix_ms = 0;
   pb::Seal earliest;
   for (const pb::Seal* seal : seals) {
-    if (seal->has_checkpoint()) {
-      pb::Checkpoint& checkpoint = *earliest.mutable_checkpoint();
-      checked.intersect(store::Coverage{seal->checkpoint().coverage()});
-      checked.save(*checkpoint.mutable_coverage());
-      checkpoint.set_made_unix_ms(std::max(checkpoint.made_unix_ms(), seal->checkpoint().made_unix_ms()));
-    }
+    const pb::Checkpoint checkpoint = checkpoint_of(*seal);
+    checked.intersect(store::Coverage{checkpoint.coverage()});
+    checked_unix_ms = std::max(checked_unix_ms, checkpoint.made_unix_ms());
     coverage.intersect(store::Coverage{seal->coverage()});
     replay_from.intersect(store::Coverage{seal->replay_from()});
     earliest.set_made_unix_ms(std::max(earliest.made_unix_ms(), seal->made_unix_ms()));
+  }
+  if (std::ranges::any_of(seals, &pb::Seal::has_checkpoint)) {
+    checked.save(*earliest.mutable_checkpoint()->mutable_coverage());
+    earliest.mutable_checkpoint()->set_made_unix_ms(checked_unix_ms);
   }
   coverage.save(*earliest.mutable_coverage());
   replay_from.save(*earliest.mutable_replay_from());

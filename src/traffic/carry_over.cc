@@ -14,7 +14,7 @@
 namespace kestrel::traffic {
 namespace {
 
-// Takes two spells of one driver. Regions are sealed at different times, so the times of two copies differ a little.
+// Takes two spells of one driver. Each region rounds by its own clock, so the times of two copies differ a little.
 bool are_one(const Spell& a, const Spell& b) {
   return std::abs(a.since - b.since) <= Spell::kUnreportedS ||
          std::min(a.heard, b.heard) - std::max(a.since, b.since) > Spell::kUnreportedS;
@@ -35,7 +35,7 @@ CarryOver::CarryOver(map::Map from, const map::Map& to, RegionId region)
       segments_(to_.region(region).segments),
       known_(segments_.size()) {}
 
-void CarryOver::add(RegionId source, const Estimate& estimate) {
+void CarryOver::add(RegionId source, const Estimate& estimate, int64_t age_ms) {
   const IdRange<SegmentId> segments = from_.region(source).segments;
   KESTREL_CHECK(estimate.speeds.size() == segments.size() && estimate.evidence.size() == segments.size());
   for (const SegmentId id : segments) {
@@ -50,16 +50,30 @@ void CarryOver::add(RegionId source, const Estimate& estimate) {
     lasting.pace.add(one.pace, one.weight);
     lasting.most_weight = std::max(lasting.most_weight, one.weight);
   }
-  ended_.insert(ended_.end(), estimate.ended.begin(), estimate.ended.end());
   drivers_.insert(drivers_.end(), estimate.drivers.begin(), estimate.drivers.end());
   for (const HeardTimes::Slots& heard : estimate.heard) {
     if (heard.square == Square{} || is_near(map::RegionGrid::corners_in(heard.square))) heard_.push_back(heard);
   }
   places_.merge(estimate.places);
-  for (const Spell& spell : estimate.spells) carry(spell, segments);
-  for (const SavedGate& gate : estimate.gates) carry(gate, segments);
-  for (const AwaitedCar& car : estimate.awaited) carry(car, segments);
+  carry_cars(estimate, segments, static_cast<int32_t>(std::clamp<int64_t>(age_ms, 0, kLongestRoundMs) / 1000));
   for (const history::Lesson& lesson : estimate.lessons) carry(lesson, segments);
+}
+
+// The order in which cars stopped and passed tells a queue from a rank, so all regions' times go onto one clock.
+void CarryOver::carry_cars(const Estimate& estimate, IdRange<SegmentId> source, int32_t age_s) {
+  for (const EndedSpell& one : estimate.ended) ended_.push_back({one.driver, one.since - age_s, one.until - age_s});
+  for (Spell spell : estimate.spells) {
+    spell.shift(-age_s);
+    carry(spell, source);
+  }
+  for (SavedGate saved : estimate.gates) {
+    saved.gate.shift(-age_s);
+    carry(saved, source);
+  }
+  for (AwaitedCar car : estimate.awaited) {
+    car.heard -= age_s;
+    carry(car, source);
+  }
 }
 
 bool CarryOver::is_near(std::span<const Coordinate> points) const {
@@ -156,10 +170,13 @@ void CarryOver::carry(const Spell::Mark& mark, SegmentId id, Spell& onto) const 
   }
 }
 
+// Unlike a seal, the result has the marks on the region's rim. A car that an older source last heard a while ago is
+// known for the same one only by its place.
 void CarryOver::carry(Spell spell, IdRange<SegmentId> source) {
-  for (const Spell::Mark& mark : std::exchange(spell.marks, {})) carry(mark, source[mark.index], spell);
+  for (const Spell::Mark& mark : std::exchange(spell.marks, {})) {
+    if (mark.index < source.size()) carry(mark, source[mark.index], spell);
+  }
   if (spell.marks.empty()) return;
-  watched_.drop_marks_on_rim(spell);
   keep(std::move(spell));
 }
 

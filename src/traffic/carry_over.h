@@ -31,8 +31,9 @@ class CarryOver {
  public:
   CarryOver(map::Map from, const map::Map& to, RegionId region);
 
-  // Takes the estimate of a region of `from`, each at most once. Its sizes must be that region's.
-  void add(RegionId source, const Estimate& estimate);
+  // Takes the estimate of a region of `from`, each at most once. Its sizes must be that region's. It was made
+  // `age_ms` before the time as of which the result is restored.
+  void add(RegionId source, const Estimate& estimate, int64_t age_ms = 0);
 
   // Segments to which nothing was carried have their free-flow speed and no evidence.
   Estimate estimate() const;
@@ -70,6 +71,7 @@ class CarryOver {
   std::optional<map::Position> carry(map::Position position, const Successors& onto) const;
   std::vector<Stretch> carry(Stretch stretch) const;
   void carry(const Spell::Mark& mark, SegmentId id, Spell& onto) const;
+  void carry_cars(const Estimate& estimate, IdRange<SegmentId> source, int32_t age_s);
   void carry(Spell spell, IdRange<SegmentId> source);
   void keep(Spell spell);
   void carry(SavedGate gate, IdRange<SegmentId> source);

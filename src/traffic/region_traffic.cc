@@ -14,8 +14,6 @@
 namespace kestrel::traffic {
 namespace {
 
-// A bigger step of the clock is taken for a step, not for time that has passed.
-constexpr int64_t kLongestRoundMs = 600'000;
 // Without live traffic, evidence lasts so many times as long: a road's pace for about a day.
 constexpr float kSlowAverageFactor = 1000;
 static_assert(kJamEvidence > Flow::kMostEvidence);

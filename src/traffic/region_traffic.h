@@ -29,6 +29,8 @@ namespace kestrel::traffic {
 
 // A batch that was received later than that after the present has been stamped by another clock.
 constexpr int64_t kMostLeadMs = 60'000;
+// A bigger step of the clock is taken for a step, not for time that has passed.
+constexpr int64_t kLongestRoundMs = 600'000;
 
 // What a fix is used for. Those that a restored estimate already covers only rebuild tracks and duplicate detection.
 // Undated ones are evidence that makes no place fresh. Backdated ones may be from before the calendar was set back.

@@ -132,6 +132,12 @@ struct Gate {
   static constexpr float kEarlierS = 400;
   static constexpr uint8_t kOvertakingPassers = 3;
   bool operator==(const Gate&) const = default;
+  void shift(int32_t seconds) {
+    counted += seconds;
+    for (Passer& passer : passers) {
+      if (passer.entered != kNever) passer.entered += seconds;
+    }
+  }
 
   // The latest two who surely did, the later one first.
   std::array<Passer, 2> passers;

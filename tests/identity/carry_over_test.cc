@@ -128,6 +128,26 @@ TEST(CarryOver, ATunnelThatIsCutOrJoinedKeepsItsPassersAndEachOverdueCarOnce) {
   EXPECT_THAT(carry_tunnel_state(with_turn, tunnel, "AB"), Pair(Names{"ABC"}, Names{"ABC"}));
 }
 
+TEST(CarryOver, TheTimesOfAnOlderEstimateCountFromTheNewOne) {
+  const map::Map map = test::map_of(DrawnOsm{{"A B C"}}.way("ABC", "tunnel=yes"));
+  const uint32_t index = test::segment_named(map, "ABC").value;
+  Estimate old = uniform(map, RegionId{0}, {.kmh = 1});
+  old.spells = {{.driver = 1, .since = -100, .heard = -2, .marks = {{index, 0, 0, -90, -2}}}};
+  old.ended = {{2, -300, -200}};
+  old.gates = {{index}};
+  old.gates[0].gate.passers[0].entered = -120;
+  old.awaited = {{.index = index, .heard = -60}};
+  CarryOver carry{map, map, RegionId{0}};
+  carry.add(RegionId{0}, old, 25'000);
+  const Estimate carried = carry.estimate();
+  EXPECT_EQ(carried.spells.at(0).since, -125);
+  EXPECT_EQ(carried.spells.at(0).marks.at(0).until, -27);
+  EXPECT_THAT(carried.ended, testing::ElementsAre(EndedSpell{2, -325, -225}));
+  EXPECT_EQ(carried.gates.at(0).gate.passers[0].entered, -145);
+  EXPECT_EQ(carried.gates.at(0).gate.passers[1].entered, Gate::kNever);
+  EXPECT_EQ(carried.awaited.at(0).heard, -85);
+}
+
 // Every old segment is at 7 km/h.
 Estimate carry_into(const test::TwoWeeks& maps, RegionId region, const std::vector<RegionId>& sources) {
   CarryOver carry{maps.before, maps.after, region};

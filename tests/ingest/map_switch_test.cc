@@ -111,6 +111,24 @@ TEST_P(MapSwitch, AStandstillOutlastsARestartOfItsOwnersAndASwitch) {
   EXPECT_THAT(kmh_along_street(), testing::Each(testing::Lt(4)));
 }
 
+// Cars that seem to have stopped later than those behind them look like a rank.
+TEST_P(MapSwitch, AStandstillIsInheritedFromSealsOfDifferentTimes) {
+  cluster_.drivers.kmh = 0;
+  world_.run_for(2min);
+  cluster_.unplaced = old_.region_of(SimulatedCluster::street(12));
+  cluster_.assign(cluster_.traffic);
+  world_.run_for(20s);
+  order(switch_order());
+  world_.run_for(10s);
+  cluster_.place_both_maps(false);
+  world_.run_for(10s);
+  cluster_.unplaced = {};
+  cluster_.place_both_maps(true);
+  ASSERT_TRUE(world_.run_until([&] { return &cluster_.newest_map() == &new_; }, 1min));
+  world_.run_for(90s);
+  EXPECT_THAT(kmh_along_street(), testing::Each(testing::Lt(6)));
+}
+
 TEST_P(MapSwitch, BatchesPackedForTheOldMapCountUnderTheNewOne) {
   order(switch_order());
   cluster_.place_both_maps(false);

@@ -141,10 +141,12 @@ Result<traffic::Estimate> estimate_of(const Succession& start) {
   if (start.from.id() == start.map.id())
     return estimate_of(start, sources.front()).map(std::bind_front(with_last_seal, std::cref(start)));
   traffic::CarryOver carry{start.from, start.map, RegionId{start.request.region()}};
+  const int64_t start_unix_ms = snapshot::checkpoint_of(start.request.previous()).made_unix_ms();
   for (const Source& source : sources) {
     const Result<traffic::Estimate> estimate = estimate_of(start, source);
     if (!estimate) return estimate;
-    carry.add(RegionId{source.region()}, *estimate);
+    const int64_t age_ms = source.made_unix_ms() == 0 ? 0 : start_unix_ms - source.made_unix_ms();
+    carry.add(RegionId{source.region()}, *estimate, age_ms);
   }
   return carry.estimate();
 }

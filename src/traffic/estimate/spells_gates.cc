@@ -24,13 +24,6 @@ constexpr float kLatelyS = 90;
 constexpr float kSteadyPassers = 3;
 constexpr float kMissingPassers = 4;
 
-void shift(Gate& gate, int32_t seconds) {
-  gate.counted += seconds;
-  for (Gate::Passer& passer : gate.passers) {
-    if (passer.entered != Gate::kNever) passer.entered += seconds;
-  }
-}
-
 void fade(Gate& gate, int32_t until) {
   const auto elapsed_s = static_cast<float>(until - std::exchange(gate.counted, until));
   gate.just_now *= faded(elapsed_s * (1 / kJustNowS));
@@ -75,7 +68,7 @@ bool Spells::is_often_passed(uint32_t index) const {
 Gate Spells::gate(uint32_t index) const {
   Gate gate = gates_[index];
   fade(gate, std::max(now(), gate.counted));
-  shift(gate, -now());
+  gate.shift(-now());
   return gate;
 }
 
@@ -144,7 +137,7 @@ void Spells::keep(Keeper& keeper) {
 
 void Spells::restore(const SavedGate& saved) {
   gates_.edit(saved.index) = saved.gate;
-  shift(gates_.edit(saved.index), now());
+  gates_.edit(saved.index).shift(now());
 }
 
 }  // namespace kestrel::traffic
