@@ -3,6 +3,7 @@
 
 #include "ingest/fork.h"
 #include "store/replica/storage.h"
+#include "store/wire.h"
 #include "support/known_bug.h"
 
 namespace kestrel::ingest {
@@ -278,6 +279,17 @@ TEST_P(LostOrder, StopsTheStoreUntilThePeerIsBack) {
   world.run_for(1min);
   expect_to_go_on();
   EXPECT_THAT(closures(), ElementsAre("bridge", "new", "old"));
+}
+
+TEST_P(LostOrder, KeepsItsHolderAMember) {
+  store::pb::Members wanted;
+  for (const Machine* node : {&restored, &lagging}) wanted.add_urls(node->url());
+  for (const Machine* node : {&restored, &lagging}) {
+    const auto changed = cluster.call(*node, store::wire::kChangeMembers, wanted);
+    EXPECT_TRUE(!changed && changed.error().code == Code::kFailedPrecondition);
+  }
+  world.run_for(10s);
+  expect_stopped();
 }
 
 TEST_P(LostOrder, OnceAcceptedStopsItNoMore) {

@@ -13,6 +13,12 @@ constexpr Duration kCheckPeriod = 100ms;
 net::Task<Result<pb::Nothing>> MemberChange::on_change(pb::Members& wanted) {
   const Result<Members> members = parse_members({wanted.urls().begin(), wanted.urls().end()});
   if (!members) co_return error_of(members);
+  // It could drop the one node that has the data.
+  if (missing_.id() != 0) {
+    co_return error(Code::kFailedPrecondition,
+                    "the store has lost confirmed data; first bring back the ingest node that has it, or run `kestrel "
+                    "members salvage --accept-data-loss`");
+  }
   const uint64_t ballot = draw_ballot();
 
   Result<> done = co_await take_over(ballot, wanted.has_seen_ballot() ? wanted.seen_ballot() : UINT64_MAX);

@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "store/replica/member_links.h"
+#include "store/replica/missing_snapshots.h"
 
 namespace kestrel::store {
 
@@ -17,8 +18,8 @@ namespace kestrel::store {
 // refused if there has been a change since. A sender that is still waiting then looks again.
 class MemberChange {
  public:
-  MemberChange(net::Scope& scope, Roster& roster, MemberLinks& peers, Random& random)
-      : scope_(scope), roster_(roster), peers_(peers), random_(random) {}
+  MemberChange(net::Scope& scope, Roster& roster, MemberLinks& peers, const MissingSnapshots& missing, Random& random)
+      : scope_(scope), roster_(roster), peers_(peers), missing_(missing), random_(random) {}
 
   // If it fails, the cluster works on in whichever step it had reached, and the next change starts from there.
   net::Task<Result<pb::Nothing>> on_change(pb::Members& wanted);
@@ -38,6 +39,7 @@ class MemberChange {
   net::Scope& scope_;
   Roster& roster_;
   MemberLinks& peers_;
+  const MissingSnapshots& missing_;
   Random& random_;
 };
 

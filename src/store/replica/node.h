@@ -168,7 +168,7 @@ class Node {
   MissingSnapshots missing_{roster_, peers_, logs_, catalog_, snapshots_};
   Forks forks_{scope_, storage_, roster_, logs_, catalog_, snapshots_, missing_};
   Survivors survivors_{scope_, storage_, roster_, logs_, catalog_, blobs_};
-  MemberChange member_change_{scope_, roster_, peers_, random_};
+  MemberChange member_change_{scope_, roster_, peers_, missing_, random_};
   net::Scope scope_;
 };
 
