@@ -1,9 +1,13 @@
-# A map switch does not end after an accepted loss
+# A map switch did not end after an accepted loss
 
-Status: open. Found by a model, in the simulation.
+Status: fixed. Found by a model, in the simulation, when another change shifted its seeds.
 
-**Seen.** Seed 1 of `LostData.OnceAcceptedLetsTheMapBeSwitchedThoughOwnersHadReadIt` fails, and seeds 2 to 12 pass. Seven of the next map's eight regions give no seal.
+**Seen.** In 3 seeds of 60, most of the next map's regions gave no seal.
 
-**Cause.** Each must cover what any old region has read (`Basis::at_least`). Some old regions had read batch 0x27 of the lost writer, and the others only 0x26.
+**Cause.** Each must cover what any old region has read. Only some of those had read the last batch that was lost, and nobody could read it again.
 
-**Tried.** Starting heirs beyond the ends in `Basis::lost`, where their next batch is in the same loss. The seed still failed.
+**Fix.** A new region starts beyond such batches, if nothing that the store still has lies between.
+
+**Test.** Seed 1 of `LostData.OnceAcceptedLetsTheMapBeSwitchedThoughOwnersHadReadIt`.
+
+**Cost.** None.

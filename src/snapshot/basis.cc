@@ -49,7 +49,20 @@ Result<Basis> Basis::from(const store::Accepted& accepted, const map::Map& initi
     if (std::ranges::any_of(accepted.losses, [&](const store::Gap& loss) { return loss.holds(end); }))
       basis.lost_.extend(end);
   }
+  basis.losses_.assign(accepted.losses.begin(), accepted.losses.end());
   return basis;
+}
+
+void Basis::skip_lost(store::pb::Coverage& read) const {
+  store::Coverage coverage{read};
+  for (const store::Receipt& end : lost_.ends()) {
+    store::Receipt next{end.writer, coverage.of(end.writer)};
+    ++next.position.index;
+    if (std::ranges::any_of(losses_, [&](const store::Gap& loss) { return loss.holds(next) && loss.holds(end); }))
+      coverage.extend(end);
+  }
+  read.Clear();
+  coverage.save(read);
 }
 
 bool Basis::has_manifest_of(std::string_view map_id) const {

@@ -27,6 +27,8 @@ class Basis {
   store::Coverage covered_anywhere() const;
   // Those of its ends that the store has lost, though an owner had read them.
   const store::Coverage& lost() const { return lost_; }
+  // Takes a reader over those, where nothing that the store still has lies between.
+  void skip_lost(store::pb::Coverage& read) const;
   // An accepted manifest whose seal of that region covers as much, or null. If the committed one does, it is that.
   const pb::Manifest* far_enough(std::string_view map_id, RegionId region) const;
   // Enters the orders of every accepted manifest.
@@ -43,6 +45,7 @@ class Basis {
   uint64_t last_term_ = 0;
   pb::Manifest committed_;
   store::Coverage lost_;
+  std::vector<store::Gap> losses_;
   // The committed one comes first.
   std::vector<Known> known_;
 };

@@ -21,6 +21,10 @@ net::Task<Result<Snapshot>> MapSwitcher::try_switch(const Round& round, const pb
       round.seal_requests(*next, served.map(), bridge_, calendar_.unix_ms(), loop_.now());
   for (pb::SealRequest& request : requests) {
     if (const Result<> inherited = bridge_.inherit(served, request); !inherited) co_return error_of(inherited);
+    // Its seal must cover what any old region has read, though its own sources may not have.
+    pb::Seal& start = *request.mutable_previous();
+    round.basis.skip_lost(*start.mutable_coverage());
+    if (start.has_checkpoint()) round.basis.skip_lost(*start.mutable_checkpoint()->mutable_coverage());
   }
 
   if (!orders_) orders_ = std::make_unique<SealOrders>(loop_, views_, calendar_, round.period);
