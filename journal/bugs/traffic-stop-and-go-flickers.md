@@ -21,16 +21,17 @@ there had joined ordinary stops downtown.
 
 **Expected failure.** In `PlainJams.StopAndGoWithLongRollsHasASteadyDelayToo`, cars stand and roll for 60 s in turn, and the delay swings from 62 to 494 s.
 
-## Long waves never showed
+## Long waves never show
 
 Found by a tester (a model) in a drawn scene. With waves of 90 s, every car lost over 170 s, and the delay was at most 13 s.
 
 **Cause.** Cars roll some 340 m between waves, so each stop is a spell of its own. A car that has only stood, for under 100 s, may be at a kerb or a light that the map
 lacks, and such cars start no jam (`Bounds::only_waits`). A long line of them was an exception only on a road that had had no passers.
 
-**Fix.** It is one on any road, away from lights, if four cars have stood for 30 s, the line is over 200 m long, and nobody has got past any of its cars.
+**A fix that was undone.** It was one on any road, away from lights, if four cars had stood for 30 s, the line was over 200 m long, and nobody had got past any of its cars.
+The scene then gave 260 to 577 s. But [one red at a light that the map lacks](wave-one-red-or-four-kerb-stops-make-jam.md) made a jam too.
 
-**Test.** `PlainJams.StopAndGoWithLongerRollsStillShows`. Its delay is now 260 to 577 s, which is often too much.
+**Test.** `PlainJams.StopAndGoWithLongerRollsStillShows`. It is an expected failure.
 
 **Failed attempts.** Letting a spell last through a roll of 500 m also ends the flicker, but more than doubled false jams where drivers stop twice at kerbs.
 So the second stop was doubted: after a roll of 150 m, it counted only if three cars made one and none was passed. That is the best rule on drawn streets, but in SUMO it
@@ -40,7 +41,7 @@ showed fewer jams in time, with more false ones. With 120 m it had no more false
 SUMO's rows pool eight runs: Porto and Malta on seeds 7302 and 7303, with 5% and 15% of cars sending. We tried rules on 7301, chose the 150 m on 7302, and chose between the two rules by this table.
 [The patch](../../experiments/long_waves.patch) has the rules and the streets.
 
-| | Before | **A long line (kept)** | A doubted second stop |
+| | Before | A long line | A doubted second stop |
 |---|---|---|---|
 | Stops of 60 to 120 s: streets that never show half of their delay | 62 | 1 | 9 |
 | Their estimates under half of it, and over twice | 31.1%, 10.2% | 8.0%, 13.4% | 7.7%, 11.3% |
@@ -52,5 +53,3 @@ SUMO's rows pool eight runs: Porto and Malta on seeds 7302 and 7303, with 5% and
 | SUMO: jams shown in time, of 702 | 630 | 630 | 348 for 350 on 7303 |
 | False answers where cars stand, of 752,059 | 2,340 | 2,341 | 1,504 for 1,501 on 7303 |
 | Elsewhere, of 5.2 million | 3,157 | 3,157 | 1,168 for 1,133 on 7303 |
-
-**Cost.** The few more false jams where many drivers stop again and again, and more overstated waves.

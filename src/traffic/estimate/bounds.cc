@@ -21,9 +21,6 @@ constexpr float kWeightBeside = 0.6F;
 constexpr float kFewPassers = 0.3F;
 constexpr int kLongLine = 6;
 constexpr int32_t kLongLineS = 30;
-// Nor, on any road, are so many along this much of it with nobody getting past. They are a wave of stop and go.
-constexpr int kWaveCars = 4;
-constexpr float kWaveM = 200;
 
 // GPS error may put the first car of a line so many errors past its light, and make one in so many seem to creep.
 constexpr float kPastLightErrors = 6;
@@ -107,7 +104,6 @@ struct Cars {
   int all = 0;
   int not_waiting = 0;
   int aside = 0;
-  int overtaken = 0;
   // Those whom just one has passed, and whether that was ever another driver.
   int passed_once = 0;
   std::optional<DriverTag> passer;
@@ -133,7 +129,6 @@ void Cars::add(const Trace& trace, const Spells& spells) {
   const Spell& spell = *trace.spell;
   ++all;
   not_waiting += spells.is_motorway(trace.mark->index) || !is_waiting(trace);
-  overtaken += spell.overtakers != 0;
   if (!is_traffic(spell)) {
     ++aside;
     return;
@@ -247,9 +242,8 @@ Bounds::Bounds(const Corridors& corridors, const Spells& spells, std::span<const
       corridors.segment_at(head.mark->index, head_m_ - kPastLightErrors * static_cast<float>(head.spell->error_m));
   const bool is_at_lights =
       corridors[head.mark->index].halts == Corridors::kForLights || corridors[behind].halts == Corridors::kForLights;
-  const bool fills_quiet_road = cars.held_a_while >= kLongLine && spells.gate(head.mark->index).earlier < kFewPassers;
-  const bool is_wave = cars.held_a_while >= kWaveCars && head_m_ - tail_m_ > kWaveM && cars.overtaken == 0;
-  const bool is_long_line = !is_at_lights && (fills_quiet_road || is_wave);
+  const bool is_long_line =
+      !is_at_lights && cars.held_a_while >= kLongLine && spells.gate(head.mark->index).earlier < kFewPassers;
   only_waits_ = !is_long_line && cars.not_waiting < (weight_beside < kWeightBeside ? 2 : 1);
   const bool creeps = cars.creeping >= std::max(2, cars.all / kCarsPerFalseCreep);
   may_be_red_light_ = is_at_lights && cars.longest_s <= Spell::kLongestRedS && !creeps && 2 * cars.moved_up <= cars.all;
