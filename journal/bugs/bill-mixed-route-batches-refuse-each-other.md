@@ -11,3 +11,5 @@ Status: fixed. Found by a tester (a model), in a fix that was never released.
 **Test.** `LongRoutes.ReserveLittleForManyShortOnesThatFollowThem`.
 
 **Cost.** A refusal can come after a quarter of the work.
+
+All such foresight [has since gone](end-small-batches-are-all-refused.md).

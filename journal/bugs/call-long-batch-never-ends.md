@@ -1,6 +1,6 @@
 # A batch across nodes that outlasted its snapshot never ended
 
-Status: fixed within a bound on memory. Found by a tester (a model) while testing 0.9.0.
+Status: fixed within a bound on memory, but a late refusal is open. Found by a tester (a model) while testing 0.9.0.
 
 **Seen.** Two query nodes shared a map, with no fault. In batches of 500 they answered 27,000 routes in 15 s. As three batches of 9,000, all failed after 27 to 30 s.
 
@@ -20,6 +20,6 @@ Keeping a snapshot while pieces ask for it needs no new method, but was not buil
 
 An attempt had a batch reserve room for all of its results from the 200th on, at their mean size. In two runs, one batch was refused after 3 s, but others after 11 and 30 s, so it was undone. A batch first asks for room only after its local calls, and routes across regions are probably longer than those. Reserving the most at once was not tried: two nodes with a batch each would refuse each other's shares.
 
-Now a batch reserves by the first quarter of its routes, local ones too, and may then grow to twice that unasked (`LongRoutes.ABatchThatWasLetInIsNotRefusedLateForSomewhatLongerOnes`). So batches can hold twice the budget, and one whose later routes are far longer can still be refused late. The case passed once. On more crowded cores, one of its batches ran out of its 30 s.
+Another reserved by the first routes, local ones too, and let a batch grow to twice that unasked. The case then passed, but [small batches refused each other](end-small-batches-are-all-refused.md), so that was undone too. `LongRoutes.ABatchThatWasLetInIsNotRefusedLateForSomewhatLongerOnes` is the expected failure.
 
 **What cannot be mended.** If most cells change with each snapshot, such a node still keeps only the oldest. Long calls under later ones start again meanwhile, and may time out. They cannot use the oldest, as answers would go back. A further copy does not fit: of 400 bytes a segment, up to 200 are in use, 100 are for the oldest, and the map's pages need the rest. That leaves waiting, as in any overload.

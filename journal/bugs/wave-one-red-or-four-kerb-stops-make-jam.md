@@ -6,6 +6,6 @@ Status: fixed by undoing its cause. Found by a tester (a model), in a fix that w
 
 **Cause.** [The rule for long waves](traffic-stop-and-go-flickers.md#long-waves-never-show) needed only one stop, which was then priced as a new standstill. Its 300 random streets of each kind had not shown that.
 
-**Test.** Only the tester's case.
+**Test.** `PlainJams.FourCarsThatStopFarApartAtAKerbMakeNoJam`.
 
 **Cost.** Long waves do not show. Pricing such a line by its longest wait was not tried.

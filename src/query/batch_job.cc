@@ -33,10 +33,6 @@ constexpr size_t kMostReservedBytes = size_t{128} << 20;
 // About what a result takes beside its lists, and what a matrix takes for each of its points.
 constexpr size_t kBytesOfResult = 512;
 constexpr size_t kBytesOfPoint = 64;
-// A batch reserves room for its further routes by those that it has, but at most so many times theirs.
-constexpr size_t kMostForesight = 4;
-// Once it has room for all, it is not refused for growing so much.
-constexpr size_t kMostGrowth = 2;
 constexpr auto kRetryAfter = 1s;
 
 // In memory, which is about as much as in JSON.
@@ -77,7 +73,6 @@ bool is_open(const v1::BatchResult& result) { return result.result_case() == v1:
 
 BatchJob::BatchJob(StagedPtr staged, const v1::BatchRequest& request, const JobTools& tools, Instant deadline)
     : staged_(std::move(staged)), request_(request), tools_(tools), deadline_(deadline) {
-  routes_ = std::count_if(request.calls().begin(), request.calls().end(), std::mem_fn(&v1::BatchCall::has_route));
   response_.set_snapshot_id(staged_->id());
   response_.mutable_results()->Reserve(request.calls_size());
   for (int call = 0; call < request.calls_size(); ++call) response_.add_results();
@@ -89,7 +84,6 @@ void BatchJob::settle(int call, auto answer) {
 }
 
 void BatchJob::count_result(int call) {
-  routes_counted_ += request_.calls(call).has_route() ? 1 : 0;
   if (result(call).has_error()) {  // In a share from a node of 0.9.0, it may be for a lost region.
     Error failure = client::error_in(result(call).error());
     if (failure.code == Code::kResourceExhausted) {
@@ -129,14 +123,9 @@ bool BatchJob::may_wait() {
 void BatchJob::reserve_room() {
   if (stopped_ || tools_.metrics == nullptr) return;
   if (!room_) room_.emplace(tools_.metrics->unfinished_answers());
-  const bool foresees = routes_counted_ * kMostForesight > routes_;
-  const size_t routes = foresees ? bytes_of_routes_ * routes_ / routes_counted_ : bytes_of_routes_ * kMostForesight;
-  const size_t bytes =
-      std::min(routes + bytes_of_matrices_ + kBytesOfResult * request_.calls_size(), kMostReservedBytes);
-  if (bytes <= kMostGrowth * foreseen_bytes_) return room_->set(bytes);
-  if (!room_->try_set(bytes))
-    return stop({Code::kResourceExhausted, "too many large batches are waiting or under way", kRetryAfter});
-  if (foresees) foreseen_bytes_ = bytes;
+  const size_t bytes = bytes_of_routes_ + bytes_of_matrices_ + kBytesOfResult * request_.calls_size();
+  if (!room_->try_set(std::min(bytes, kMostReservedBytes)))
+    stop({Code::kResourceExhausted, "too many large batches are waiting or under way", kRetryAfter});
 }
 
 // Returns those that stay open.

@@ -73,9 +73,6 @@ class BatchJob {
   v1::BatchResponse response_;
   size_t bytes_of_routes_ = 0;
   size_t bytes_of_matrices_ = 0;
-  size_t routes_ = 0;
-  size_t routes_counted_ = 0;
-  size_t foreseen_bytes_ = 0;
   // For its results, once it has waited or its routes are large.
   std::optional<net::ByteBudget::Share> room_;
   std::optional<Error> stopped_;

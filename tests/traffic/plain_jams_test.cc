@@ -414,6 +414,13 @@ TEST(PlainJams, CarsThatStopAtAKerbForAMinuteAndAHalfCostNothing) {
   EXPECT_LT(street.delays(200, 295).most_s, 30);
 }
 
+TEST(PlainJams, FourCarsThatStopFarApartAtAKerbMakeNoJam) {
+  Street street{kMain};
+  street.drive_every(20, street.free_flow(), 0, 300);
+  for (int car = 0; car < 4; ++car) street.drive(street.queue(1100 - 75 * car, 99, 0.0, 0, 480), 320 + 4 * car);
+  EXPECT_LT(street.delays(380, 600).most_s, 120);
+}
+
 TEST(PlainJams, CarsInACarParkBesideTheRoadCostNothing) {
   for (const Road& road : {kMain, kSideStreet}) {
     for (const double off_m : {35, 45}) {

@@ -31,7 +31,7 @@ bool Spells::count_silence(Spell& spell, const Places& places, bool is_in_jam) c
     const Square square = Square::at(map_.junction(map_.segment(segments_[spell.marks.back().index]).tail));
     if (places.has_outlived(square, now() - spell.heard))
       spell.silent_s = std::max<float>(spell.silent_s, Spell::kStandsS + 1);
-    if (places.is_starved(square) && !places.is_fed(square)) share = 0;
+    if (places.is_starved(square)) share = 0;
     // But a driver's place is not kept all night for that.
     if (!is_in_jam) share = std::max(share, Spell::kStandsS / kRememberedS);
   }
