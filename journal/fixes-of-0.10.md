@@ -61,20 +61,41 @@ These ran at 4fea2d11 on five cores of a crowded machine. The last four had `--l
 Four took the real size, the record of calls, feeds and the operator's tools at 4fea2d11, and found 20 bugs. Seven then read the fixes, and found 26 more. Each has a file in [bugs](bugs).
 Two fixes were undone, as what they broke was worse: [salvaged stores that meet](bugs/store-two-salvages-split-the-store.md), and [a restart in a stopped store](bugs/rec-restart-in-stopped-store-refuses-calls.md).
 
+## The third batch
+
+Three testers took the record of calls, fares with the live map, and the connectors at 517ab4a9. They found 24 bugs (`hold-`, `fare-`, `link-`). Others read the fixes and found 32 more
+(`mix-`, `drive-`, `anew-`, `seen-`, `bill-`, `wave-`, `end-`), of which about half were new with those fixes.
+
+Five fixes were undone, as what they broke was worse. Each had passed its own tests, and three a comparison on thousands of random cases.
+
+| Fix | What it broke |
+|---|---|
+| [A flow's hours apart from its roads](bugs/week-fleet-on-other-roads-skews-flow.md) | [A rush on more roads](bugs/anew-rush-on-more-roads-is-erased.md) |
+| [Long waves of stop and go](bugs/traffic-stop-and-go-flickers.md) | [Unmapped lights and kerbs](bugs/wave-one-red-or-four-kerb-stops-make-jam.md) |
+| [Queues under late feeds](bugs/late-feed-overprices-queue.md) | [Standstills under throttled ones](bugs/wave-slow-feed-drops-standstill.md) |
+| [`Navigate` on a motorway beside the start](bugs/calls-navigate-puts-driver-back-at-start.md) | Drivers who had not left |
+| [Early refusal of long batches](bugs/call-long-batch-never-ends.md) | [Small batches](bugs/end-small-batches-are-all-refused.md) |
+
+| Code | Run | Result |
+|---|---|---|
+| 517ab4a9 | The 97 end-to-end tests and fault runs, three times, at load averages of 40 to 130 on 32 cores | None failed. The first began before the old releases were built, so it may have skipped tests of upgrades |
+| 1a19054e | The cases of 0.9.0 and earlier, without `load-`, `stress-`, `use-` and `wire-` | 244 of 247 passed. One tests the old promise for batches, [one](bugs/guard-archive-is-open-to-other-users.md) has since been fixed, and [one](bugs/record-avoid-across-towns-times-out.md) missed its time on crowded cores. `call-long-batch-never-ends` passed with a fix that was then undone |
+| f36f6519 | `.ci/run`, on crowded cores | Two failed: a fix that had been simplified after its last run, and a mock that lacked a new field |
+
+Two simulations failed only when another change shifted their seeds. Both were real bugs: [a lost standstill](bugs/standstill-lost-after-restart-and-switch.md) in 1 seed of 160, and [a switch that hung](bugs/switch-hangs-after-accepted-loss.md) in 3 of 60.
+So the other simulations should be run on hundreds of seeds too.
+
 ## Not yet done
 
-- Ten runs of the end-to-end tests and the fault runs, and `check-all` with strict timing on idle cores.
-- A simpler rule for mending a week's lost index. Three rounds of testers have each broken the present one.
-- Expected failures for about twenty open bugs, most of which need load or a large map.
+- Three more of the ten runs of the end-to-end tests and the fault runs, and `check-all` with strict timing on idle cores.
+- Expected failures for the README's lines that say that there is no test. Most need load or a large map.
 - A run at the real size since the fixes to slow switches, other than of those switches.
+- The real cabs' figures for lost feeds, since the last changes to ages.
 
 ## Leads
 
 These were seen once, or only read.
 
-- `Navigate` said `off_route` 34 to 40 m past a stop in 3 of 3,835 random drives in Porto. The next stop may have been on the same segment.
-- Plain calls got a burst of 503 as a stopped store went on.
-- Some replies of 33 MB were cut short in an overload.
 - On saturated cores a promise check broke B14, L5, L6, O2 to O4, H1, H2, M3 and E6. It was not repeated on idle ones. Its rule for D2 may reject right answers.
 - A jam of 530 s carried a vendor's age of 30 s.
 - Fixes in pairs, newest first, once hid a loss of 82%.
@@ -88,3 +109,13 @@ These were seen once, or only read.
 - One slow car raises a parallel road from 152 to 264 s. With a vendor's file that agrees about the car's road, that is now 300 s, and was 152.
 - A jam of 15 s vanished after an immediate restart with a slow clock, in 2 runs of 42.
 - A young cluster with six jams was still degraded 40 s after a plain restart, in 4 runs of 4.
+- Replacing an override with a vendor's file briefly gave taxis free flow.
+- The thread that customizes metrics reads parts of the map unasked in `decode_barriers`. Three tries made no stall of it.
+- A taxi drove 60 km round a service road of 400 m.
+- A speed file of zeros left one walked segment open to bicycles.
+- Under many closures, a few isochrones cover roads that cannot be reached.
+- A standstill of 14 cars with a fix every 90 s had not shown after 400 s.
+- Under 40 m of GPS error, 7 of 120 traces now have a `no_road` gap, and none had before. A phone that froze for three minutes lost 710 m with no gap.
+- Tombstones at a partition's end keep Kafka's lag above 0, and a message with a byte order mark is refused.
+- With a frozen first URL, `snapshot archive --once` takes 26 s, and took 16.
+- A query node that had just restarted once closed a connection with no reply.

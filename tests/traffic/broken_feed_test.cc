@@ -259,6 +259,8 @@ TEST(BrokenFeed, AThrottledFeedKeepsItsStandstill) {
   Street street{kMain};
   const auto sent = [](double second) { return second < 500 ? second : 500 + 10 * (second - 500); };
   for (int place = 0; place < 14; ++place) street.halt(place, 200 + 4 * place, {.every_s = 60, .sent = sent});
+  for (int start_s = 0; start_s < 600; start_s += 4)
+    street.drive(street.free_flow(), start_s, {.every_s = 1, .sent = sent}, start_s + 40);
   ASSERT_GT(street.delays(490, 500).least_s, 200);
   EXPECT_GT(street.delays(505, 980).least_s, 200);
 }
