@@ -8,4 +8,4 @@ Status: fixed by undoing its cause. Found by a tester (a model), in a fix that w
 
 **Test.** `BrokenFeed.AThrottledFeedKeepsItsStandstill`.
 
-**Cost.** That bug is open again.
+**Cost.** That bug needed another fix.

@@ -417,6 +417,10 @@ bool Places::was_still(Square square, int64_t fix_age_s) const {
   return place.can_starve && place.time < now() - fix_age_s - kStillAfterS;
 }
 
+bool Places::keeps_pace(Square square, int64_t lag_s) const {
+  return place_at(square).time >= now() - lag_s - kStarvedAfterS;
+}
+
 bool Places::goes_on_after(Square square, int64_t fix_age_s) const {
   return is_fed(square) && place_at(square).time > now() - fix_age_s + kStillAfterS;
 }

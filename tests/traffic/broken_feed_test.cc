@@ -252,7 +252,11 @@ TEST(BrokenFeed, ALateFeedPricesAQueueAsAPromptOneDoes) {
     street.drive_every(12, street.queue(900, 90, 0.7), 0, 1000, {.sent = sent});
     return street.delays(400 + late_s, 900 + late_s).most_s;
   };
-  test::expect_known_bug("late-feed-overprices-queue", most_delay_s(200, 1) < 1.2 * most_delay_s(0, 1));
+  for (const double batch_s : {1, 15, 60}) {
+    const double prompt_s = most_delay_s(0, batch_s);
+    for (const int late_s : {90, 200, 450})
+      EXPECT_NEAR(most_delay_s(late_s, batch_s), prompt_s, 0.2 * prompt_s) << late_s << " s late, every " << batch_s;
+  }
 }
 
 TEST(BrokenFeed, AThrottledFeedKeepsItsStandstill) {

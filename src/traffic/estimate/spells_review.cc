@@ -27,16 +27,20 @@ void Spells::pass_time(float elapsed_s) {
 bool Spells::count_silence(Spell& spell, const Places& places, bool is_in_jam) const {
   const auto elapsed_s = static_cast<float>(std::max(now() - std::max(reviewed_s_, spell.received), 0));
   float share = 1;
+  bool has_feed_failed = false;
   if (std::max(spell.silent_s, elapsed_s) > kLongestRoundS && !spell.marks.empty()) {
     const Square square = Square::at(map_.junction(map_.segment(segments_[spell.marks.back().index]).tail));
     if (places.has_outlived(square, now() - spell.heard))
       spell.silent_s = std::max<float>(spell.silent_s, Spell::kStandsS + 1);
-    if (places.is_starved(square)) share = 0;
+    if (places.is_starved(square)) {
+      share = 0;
+      has_feed_failed = !places.keeps_pace(square, spell.received - spell.heard);
+    }
     // But a driver's place is not kept all night for that.
     if (!is_in_jam) share = std::max(share, Spell::kStandsS / kRememberedS);
   }
   spell.silent_s += share * elapsed_s;
-  return share < 1;
+  return has_feed_failed;
 }
 
 // The jam's tail may have no probe car on it yet.
