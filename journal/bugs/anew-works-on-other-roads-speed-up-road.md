@@ -6,6 +6,6 @@ Status: open, as in 0.9.0. Found by a tester (a model).
 
 **Cause.** Hours hold paces, and are read as multiples of the flow's mean. When some roads' means rise, each hour that has not been heard since shrinks for the others. By reading, that fades over weeks.
 
-**Tried.** Nothing for this bug. [Scaling by which roads were driven](week-fleet-on-other-roads-skews-flow.md) left it as it was. Storing hours as multiples needs a new format.
+**Tried.** [Dividing roads by their lesson's multiple](anew-rush-on-more-roads-is-erased.md) took the test's road only from 0.77 to 0.83. [Scaling by which roads were driven](week-fleet-on-other-roads-skews-flow.md) left it as it was. Storing hours as multiples needs a new format.
 
 **Test.** An expected failure in `MixedWeek.WorksOnOneRoadSpeedUpNoOther`.
