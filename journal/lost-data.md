@@ -60,8 +60,8 @@ An override is confirmed seconds before a snapshot has it, so [a disk from those
 | Have query nodes note the highest version | The other side's next draw hides the loss |
 | Have them note the order's receipt | Chosen. In a sound store, no acknowledged entry lies in a gap or beyond a majority's logs |
 
-The roster does not record this stop, as query nodes name their last order for good. Each ingest node ends it by itself once its log has the entry, the roster
-has the loss, or the writer is no member. Snapshots are committed meanwhile, but none comes into service. One of them may once the stop ends, so the order can show a period later.
+Snapshots are committed during this stop, but none comes into service. The roster records it, and it ends with [the first snapshot that has the order](bugs/seen-first-snapshot-after-stop-lacks-override.md),
+or when an operator accepts the loss. [Removing the writer](bugs/wave-early-members-set-loses-override.md) does not end it.
 
 ## What stays
 

@@ -9,7 +9,8 @@ std::vector<std::string> Vitals::reasons_not_ready() const {
   if (!report) return {"it is starting"};
   std::vector<std::string> reasons;
   if (!report->problem().empty()) reasons.push_back(report->problem());
-  if (self.role() == cluster::pb::QUERY && !snapshot) reasons.emplace_back("it has no snapshot yet");
+  const bool awaits_snapshot = self.role() == cluster::pb::QUERY || (store && store->joined_with_snapshot);
+  if (awaits_snapshot && !snapshot) reasons.emplace_back("it has no snapshot yet");
 
   // Every role takes queries, and passes them on by its view.
   const cluster::pb::Layout& layout = view->layout();

@@ -48,6 +48,16 @@ inline void save(Position position, pb::Position& stored) {
   stored.set_index(position.index);
 }
 
+inline Receipt receipt_in(const pb::Receipt& stored) {
+  return {MemberId{stored.writer()}, {stored.epoch(), stored.index()}};
+}
+
+inline void save(const Receipt& receipt, pb::Receipt& stored) {
+  stored.set_writer(receipt.writer.value);
+  stored.set_epoch(receipt.position.epoch);
+  stored.set_index(receipt.position.index);
+}
+
 inline Gap gap_in(const pb::Loss& stored) {
   return {position_in(stored.before()), position_in(stored.after()), MemberId{stored.writer()}};
 }

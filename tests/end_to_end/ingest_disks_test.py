@@ -306,6 +306,15 @@ class YoungCopy(Nodes):
         wait_for("slow roads", lambda: self.trip_ms("q0") not in (usual, None))
 
 
+class Restart(Nodes):
+    def test_a_node_takes_overrides_as_soon_as_it_is_ready(self):
+        self.found(("i0",), "q0")
+        self.kill("i0")
+        self.start("i0", ingest=("i0",))
+        wait_for("i0 to be ready", lambda: get(self.url("i0") + "/ready")[0] == 200)
+        self.assertIn("version", self.ask("i0", "DrawVersion", {}))
+
+
 class TwoClusters(Nodes):
     def test_an_address_that_passes_to_another_cluster_links_them_in_no_way(self):
         self.found(("i0", "i1", "i2"), "q0")

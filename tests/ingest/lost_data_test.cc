@@ -74,6 +74,12 @@ class LostData : public testing::TestWithParam<uint64_t>, protected Fork {
     }
   }
 
+  Result<store::pb::Nothing> set_members(const std::vector<Machine*>& nodes) {
+    store::pb::Members wanted;
+    for (const Machine* node : nodes) wanted.add_urls(node->url());
+    return cluster.call(lagging, store::wire::kChangeMembers, wanted);
+  }
+
   void lose_data() {
     returning.cut_power();
     world.run_for(2s);
@@ -247,9 +253,11 @@ TEST_P(LostData, GoesUnseenIfEveryWitnessIsLostToo) {
 }
 
 // The volume has every snapshot, and lacks only the closure, which either of the other nodes has taken.
-class LostOrder : public LostData {
+class UnseenLostOrder : public LostData {
  protected:
-  void SetUp() override {
+  void SetUp() override { lose_order(true); }
+
+  void lose_order(bool is_witness_away) {
     ASSERT_TRUE(close(restored, "old", 5));
     world.run_for(10s);
     lagging.cut_power();
@@ -263,8 +271,46 @@ class LostOrder : public LostData {
     for (Machine* node : {&returning, &restored}) node->cut_power();
     disk.contents() = volume;
     for (Machine* node : {&restored, &lagging}) node->start();
-    if (GetParam() % 4 < 2) witness_.pause();
+    if (is_witness_away) witness_.pause();
     world.run_for(30s);
+  }
+
+  void remove_holder() {
+    ASSERT_TRUE(set_members({&restored, &lagging}));
+    world.run_for(10s);
+    witness_.resume();
+    world.run_for(5s);
+  }
+
+  // A snapshot from before the closure may stay in service, or finish its switch.
+  void expect_only_closed_snapshots() {
+    ASSERT_TRUE(world.run_until([&] { return SimulatedCluster::switched_to(witness_) > lost_; }, 1min));
+    keep_closed_for(30s);
+    expect_to_go_on();
+    EXPECT_THAT(closures(), ElementsAre("bridge", "new", "old"));
+  }
+};
+
+TEST_P(UnseenLostOrder, StopsTheStoreThoughItsHolderWasRemoved) {
+  remove_holder();
+  expect_stopped();
+  ASSERT_TRUE(accept_loss());
+  for (Machine* node : {&restored, &lagging}) restart(*node, 10s);
+  expect_to_go_on();
+}
+
+TEST_P(UnseenLostOrder, ComesBackWithAHolderThatIsAddedAgain) {
+  remove_holder();
+  returning.start();
+  world.run_until([&] { return SimulatedCluster::switched_to(witness_) > lost_; }, 20s);
+  ASSERT_TRUE(set_members(cluster.ingest));
+  expect_only_closed_snapshots();
+}
+
+class LostOrder : public UnseenLostOrder {
+ protected:
+  void SetUp() override {
+    lose_order(GetParam() % 4 < 2);
     if (GetParam() % 4 < 2) witness_.resume();
     world.run_for(5s);
   }
@@ -277,6 +323,27 @@ TEST_P(LostOrder, StopsTheStoreUntilThePeerIsBack) {
   EXPECT_LE(SimulatedCluster::switched_to(witness_), lost_);
   returning.start();
   world.run_for(1min);
+  expect_to_go_on();
+  EXPECT_THAT(closures(), ElementsAre("bridge", "new", "old"));
+}
+
+TEST_P(LostOrder, IsInTheFirstSnapshotAfterTheStop) {
+  world.run_for(world.between(0s, 5s));
+  returning.start();
+  if (world.random().chance(0.5)) {
+    world.run_for(world.between(0s, 2s));
+    restart(*cluster.ingest[world.random().below(3)], 0s);
+  }
+  expect_only_closed_snapshots();
+}
+
+TEST_P(LostOrder, IsRememberedWhenTheWitnessIsGoneAndAllRestart) {
+  for (Machine* machine : {&witness_, &restored, &lagging}) machine->cut_power();
+  for (Machine* machine : {&restored, &lagging}) machine->start();
+  world.run_for(20s);
+  expect_stopped();
+  returning.start();
+  world.run_for(30s);
   expect_to_go_on();
   EXPECT_THAT(closures(), ElementsAre("bridge", "new", "old"));
 }
@@ -299,6 +366,49 @@ TEST_P(LostOrder, OnceAcceptedStopsItNoMore) {
   EXPECT_THAT(closures(), ElementsAre("new", "old"));
 }
 
+// The witness goes on naming an order whose writer is no member.
+class FormerWriter : public LostData {
+ protected:
+  void SetUp() override {}
+
+  void expect_no_stop(Duration time) {
+    for (const Instant end = world.now() + time; world.now() < end; world.run_for(200ms))
+      ASSERT_FALSE(tells_of_loss(cluster.call(lagging, client::kListOverrides, {})));
+  }
+};
+
+TEST_P(FormerWriter, StopsNoSoundStore) {
+  ASSERT_TRUE(close(returning, "bridge"));
+  ASSERT_TRUE(set_members({&restored, &lagging}));
+  expect_no_stop(world.between(0s, 90s));
+  for (size_t node = 0; node < cluster.ingest.size(); ++node) {
+    cluster.ingest[node]->cut_power();
+    cluster.disks[node].contents() = {};
+    cluster.ingest[node]->start();
+    expect_no_stop(20s);
+  }
+  expect_to_go_on();
+}
+
+TEST_P(FormerWriter, StopsNoStoreThatWasSalvagedWithoutIt) {
+  lagging.cut_power();
+  if (GetParam() % 2 == 0) restart(returning, 0s);
+  world.run_for(20s);
+  ASSERT_TRUE(close(returning, "bridge"));
+  for (Machine* node : {&returning, &restored}) node->cut_power();
+  witness_.pause();
+  lagging.start();
+  world.run_for(5s);
+  ASSERT_TRUE(accept_loss());
+  // By then no manifest from around the salvage is kept.
+  world.run_for(GetParam() % 4 < 2 ? 20min : 10s);
+  witness_.resume();
+  expect_no_stop(20s);
+  EXPECT_TRUE(close(lagging, "new", 7));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FormerWriter, testing::ValuesIn(simulation::seeds(4)));
+INSTANTIATE_TEST_SUITE_P(Seeds, UnseenLostOrder, testing::ValuesIn(simulation::seeds(4)));
 INSTANTIATE_TEST_SUITE_P(Seeds, LostOrder, testing::ValuesIn(simulation::seeds(4)));
 INSTANTIATE_TEST_SUITE_P(Seeds, LostData, testing::ValuesIn(simulation::seeds(4)));
 

@@ -118,8 +118,8 @@ void Switcher::choose_target(const Timetable& table) {
                                      can_switch_to(*newest, now - kUnansweredAfter);
   const bool gives_up = awaits_expired_voters || (target == wait_.target() && wait_.is_in_vain(now));
   // After a full stop, the newest on one node's disk may be older than the last that was in service.
-  if (newest && newest->id() > foreign_ && !query_nodes_.empty() && (is_served || gives_up) && hooks_.is_up_to_date() &&
-      hooks_.is_whole()) {
+  if (newest && newest->id() > foreign_ && !query_nodes_.empty() && (is_served || gives_up) && hooks_.is_whole() &&
+      hooks_.is_up_to_date()) {
     target = std::max(target, newest->id());
   }
   leases_.raise_target(target);

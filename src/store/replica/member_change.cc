@@ -13,8 +13,9 @@ constexpr Duration kCheckPeriod = 100ms;
 net::Task<Result<pb::Nothing>> MemberChange::on_change(pb::Members& wanted) {
   const Result<Members> members = parse_members({wanted.urls().begin(), wanted.urls().end()});
   if (!members) co_return error_of(members);
-  // It could drop the one node that has the data.
-  if (missing_.id() != 0) {
+  // It could drop the one node that has the data. That one may also have to be added again.
+  const auto stays = [&](const Member& voter) { return std::ranges::count(*members, voter) > 0; };
+  if (missing_.id() != 0 && !std::ranges::all_of(roster_.membership().all_voters(), stays)) {
     co_return error(Code::kFailedPrecondition,
                     "the store has lost confirmed data; first bring back the ingest node that has it, or run `kestrel "
                     "members salvage --accept-data-loss`");

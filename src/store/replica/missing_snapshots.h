@@ -7,8 +7,8 @@
 //   - An operator gives them up.
 //
 // They also name the last order that was acknowledged, which no snapshot may have had. It is missing if it lies in a
-// gap of its log, or beyond what a majority has. That stops each node that hears of it, until a peer brings the log or
-// notices the fork, or an operator gives it up.
+// gap of its log, or beyond what a majority has. That stops the store too, until a snapshot has it or an operator gives
+// it up. Snapshots are committed meanwhile, so the roster also keeps the peer that brings it back from serving those.
 #pragma once
 
 #include "store/replica/snapshots.h"
@@ -37,14 +37,17 @@ class MissingSnapshots {
  private:
   // `last_kept` is the manifest before those that were lost.
   void note(SnapshotId id, SnapshotId last_kept, bool is_passed_over);
-  // `held` is how far the logs are known to go.
+  // An order counts as there if it is within `held`, or a published snapshot has it.
   bool lacks_order(const Named& named, const Coverage& held) const;
+  void note_order(const Named& named, SnapshotId back_in);
+  SnapshotId newest_published() const;
 
   Roster& roster_;
   MemberLinks& peers_;
   const Logs& logs_;
   const Catalog& catalog_;
   Snapshots& snapshots_;
+  // The roster has only the latest.
   std::set<Named> orders_;
 };
 

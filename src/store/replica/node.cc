@@ -221,6 +221,7 @@ net::Task<> Node::join(uint64_t epoch) {
   forks_.start(std::bind_front(&Node::append, this));
   scope_.spawn(stop_if_outvoted());
   scope_.spawn(look_for_named_snapshots());
+  joined_with_snapshot_ = catalog_.newest(pb::STAGE_PUBLISHED) != nullptr;
   phase_ = Phase::kCounting;
   set_state("serving");
   report_status();

@@ -138,6 +138,7 @@ class Node {
   Phase phase_ = Phase::kOpening;
   bool ended_ = false;
   bool lacks_journal_ = false;
+  bool joined_with_snapshot_ = false;
   uint64_t confirmed_ = 0;
   // A seed has called as a member of another cluster.
   bool is_claimed_ = false;

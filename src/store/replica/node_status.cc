@@ -99,6 +99,7 @@ void Node::report_status() {
       .oldest_snapshot = catalog_.oldest_id(),
       .maps = catalog_.maps(),
       .newest_on_disk = catalog_.newest(pb::STAGE_ACCEPTED),
+      .joined_with_snapshot = joined_with_snapshot_,
       .history_cut_to = catalog_.history_cut_to(),
       .gaps = logs_.gaps(),
       .rescues = live_rescues(roster_),

@@ -215,6 +215,13 @@ std::optional<MemberSet> Roster::open_logs() const {
   return writers;
 }
 
+// A start from copies sets `salvaged_after_` too, but settles nothing.
+bool Roster::has_given_up_log_of(const Receipt& entry) const {
+  if (membership_.lists(entry.writer) || missing_.settled() == 0 || !may_have_forgotten_writers()) return false;
+  const uint64_t epoch = entry.position.epoch;
+  return epoch > seen(entry.writer).epoch || !is_since_salvage({.before = entry.position, .writer = entry.writer});
+}
+
 uint64_t Roster::least_epoch() const {
   uint64_t least = 0;
   for (const Gap& loss : losses_) {
@@ -326,8 +333,14 @@ bool Roster::merge_losses(const pb::Roster& other) {
 }
 
 bool Roster::merge_missing(const pb::Missing& other) {
-  const bool has_news = other.ahead() > missing_.ahead() || other.passed_over() > missing_.passed_over() ||
-                        other.settled() > missing_.settled() || (other.accepted() && !missing_.accepted());
+  const auto rank = [](const pb::MissingOrder& order) {
+    return std::tuple{order.snapshot(), wire::receipt_in(order.receipt()), order.back_in()};
+  };
+  const bool has_later_order = rank(other.order()) > rank(missing_.order());
+  if (has_later_order) *missing_.mutable_order() = other.order();
+  const bool has_news = has_later_order || other.ahead() > missing_.ahead() ||
+                        other.passed_over() > missing_.passed_over() || other.settled() > missing_.settled() ||
+                        (other.accepted() && !missing_.accepted());
   missing_.set_accepted(missing_.accepted() || other.accepted());
   missing_.set_ahead(std::max(missing_.ahead(), other.ahead()));
   missing_.set_passed_over(std::max(missing_.passed_over(), other.passed_over()));

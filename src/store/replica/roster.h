@@ -91,6 +91,8 @@ class Roster {
   // After either: the writers that are members, or have noted their loss. After `init --from` or an accepted loss: all
   // that are known. Any other's log will get no longer.
   std::optional<MemberSet> open_logs() const;
+  // Whether it is by a former member, in a start that is not known to have followed an operator's giving up data.
+  bool has_given_up_log_of(const Receipt& entry) const;
   // From now on the node at `url` counts as a former member.
   void note_known(const std::string& url);
   void raise_ballot(uint64_t ballot);

@@ -74,9 +74,7 @@ net::Task<Result<>> Survivors::copy_logs(const pb::HelloReply& peer) {
     while (log.end() < end.position) {
       const Position from = log.end();
       pb::Receipt after;
-      after.set_writer(end.writer.value);
-      after.set_epoch(from.epoch);
-      after.set_index(from.index);
+      wire::save(Receipt{end.writer, from}, after);
       Result<pb::Page> page = co_await scope_.call(peer.roster().url(), wire::kGetPage, after, kFetchTimeout);
       if (!page) co_return error_of(page);
       // Skipping ahead drops this node's own entries, which only its own snapshots make up for.
