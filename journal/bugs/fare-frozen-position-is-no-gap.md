@@ -12,3 +12,7 @@ Dropping repeats of under 45 s too was tried first. It made a quarter of Monaco'
 **Tests.** `Fare.CountsAndListsTheWayFromAFrozenPlace` and `HasNoGapWhereAStandingCarRepeatsItsPlace`.
 
 **Cost.** It [cut the fares of phones that freeze often](bill-stale-places-cut-fares.md), which is fixed.
+
+**Later.** A tester (a model) saw a phone that froze for three minutes lose 710 m with no gap. With such a freeze, 3 of 890 trips of Porto lost over 200 m so.
+In one, the step was too long for a standing start only by road, which now counts: `Fare.ListsTheWayFromAFrozenPlaceThatIsLongOnlyByRoad`. That adds a gap to 6 of 8,989 real trips.
+The other two came back to within 270 m of the frozen place, and a car that stood there sends the same fixes.

@@ -36,9 +36,9 @@ bool is_out_of_reach(const Fix& from, const Fix& to) {
   return to.unix_ms > from.unix_ms && apart_m(from, to) > kLeastLeapM + kTopSpeed * apart_s(from, to);
 }
 
-bool outruns_a_start(const Fix& from, const Fix& to) {
+bool outruns_a_start(const Fix& from, const Fix& to, double driven_m = 0) {
   const double step_s = apart_s(from, to);
-  return apart_m(from, to) > step_s * std::min(kStartMPerS2 * step_s, kStartSpeed);
+  return std::max(apart_m(from, to), driven_m) > step_s * std::min(kStartMPerS2 * step_s, kStartSpeed);
 }
 
 size_t first_at_place(const auto& fixes, size_t at) {
@@ -46,8 +46,9 @@ size_t first_at_place(const auto& fixes, size_t at) {
   return at;
 }
 
-// What three steps in four are within. A step lasts until the car has moved, so a wait makes none.
-double longer_step_m(Fixes fixes) {
+// What three steps in four are within, but for the longest few. A step lasts until the car has moved, so a wait makes
+// none.
+double longer_step_m(Fixes fixes, ptrdiff_t left_out = 0) {
   constexpr double kLeastStepM = kLeastLeapM / kLeapSteps;
   std::vector<double> steps{0};
   for (size_t from = 0, at = 1; at < fixes.size(); ++at) {
@@ -56,7 +57,7 @@ double longer_step_m(Fixes fixes) {
     steps.push_back(step_m);
     from = at;
   }
-  const auto longer = steps.begin() + (std::ssize(steps) - 1) * 3 / 4;
+  const auto longer = steps.begin() + std::max<ptrdiff_t>(std::ssize(steps) - 1 - left_out, 0) * 3 / 4;
   std::ranges::nth_element(steps, longer);
   return *longer;
 }
@@ -68,6 +69,19 @@ double most_apart_s(Fixes fixes, const TidyFix& from, const TidyFix& to) {
   const bool may_be_earlier = with_from.size() > 1 && &with_from.front() != &fixes.front();
   const bool may_be_later = with_to.size() > 1 && &with_to.back() != &fixes.back();
   return apart_s(may_be_earlier ? *(&with_from.front() - 1) : from, may_be_later ? *(&with_to.back() + 1) : to);
+}
+
+// How many steps may lead to strays or back: two for each that is too fast even from a frozen place. Many such show a
+// wrong clock instead.
+ptrdiff_t count_stray_steps(Fixes fixes) {
+  ptrdiff_t count = 0;
+  for (size_t at = 1; at < fixes.size(); ++at) {
+    const double step_m = apart_m(fixes[at - 1], fixes[at]);
+    if (step_m <= kLeastUntimedLeapM) continue;
+    const double step_s = most_apart_s(fixes, fixes[first_at_place(fixes, at - 1)], fixes[at]);
+    if (step_m > kLeastLeapM + kLeapSpeed * step_s) ++count;
+  }
+  return 4 * count < std::ssize(fixes) ? 2 * count : 0;
 }
 
 bool dwarfs(double leap_m, Fixes rest) {
@@ -83,13 +97,14 @@ class Pace {
       : fixes_(fixes.begin(), fixes.end()),
         is_straight_road_(is_straight_road),
         step_m_(longer_step_m(fixes)),
+        true_step_m_(longer_step_m(fixes, count_stray_steps(fixes))),
         is_timed_(apart_s(fixes.front(), fixes.back()) > 0) {}
 
   bool leaps(const TidyFix& from, const TidyFix& to) const {
     const double leap_m = apart_m(from, to);
     if (is_timed_)
-      return leap_m > std::max(kLeastLeapM + kLeapSpeed * most_apart_s(fixes_, from, to), kLeapSteps * step_m_);
-    return leap_m > std::max(kLeastUntimedLeapM, kLeapSteps * step_m_ * (to.index - from.index));
+      return leap_m > std::max(kLeastLeapM + kLeapSpeed * most_apart_s(fixes_, from, to), kLeapSteps * true_step_m_);
+    return leap_m > std::max(kLeastUntimedLeapM, kLeapSteps * true_step_m_ * (to.index - from.index));
   }
 
   // A route's own line has no times, and long steps where its road is straight.
@@ -113,6 +128,9 @@ class Pace {
   std::vector<TidyFix> fixes_;
   const StraightRoadTest& is_straight_road_;
   double step_m_;
+  // Or else the strays of a car that only waits would set its pace. An end is not held to it, as a clock may skip
+  // there.
+  double true_step_m_;
   bool is_timed_;
 };
 
@@ -180,10 +198,15 @@ void drop_frozen(std::vector<TidyFix>& fixes) {
 
 }  // namespace
 
+bool leaves_frozen_place(std::span<const Fix> fixes, size_t from, size_t to, double driven_m) {
+  return outruns_a_start(fixes[from], fixes[to], driven_m) &&
+         fixes[to].unix_ms - fixes[first_at_place(fixes, from)].unix_ms > kSilenceMs;
+}
+
 bool ends_hidden_silence(std::span<const Fix> fixes, size_t at) {
   const Fix &from = fixes[at - 1], &to = fixes[at];
   if (apart_m(from, to) > kLeastUntimedLeapM && is_out_of_reach(from, to)) return true;
-  return outruns_a_start(from, to) && to.unix_ms - fixes[first_at_place(fixes, at - 1)].unix_ms > kSilenceMs;
+  return leaves_frozen_place(fixes, at - 1, at, 0);
 }
 
 void drop_leaps(std::vector<TidyFix>& fixes, const StraightRoadTest& is_straight_road) {

@@ -65,7 +65,7 @@ Swerve swerve_of(const Fix& before, const Fix& fix, const Fix& after) {
   return {steady.length(), kMostSwerving * to_s * from_s / 2};
 }
 
-void drop_spikes(std::vector<TidyFix>& fixes) {
+void drop_spikes(std::vector<TidyFix>& fixes, bool keeps_ends = false) {
   if (fixes.size() < 4) return;
   std::vector<Swerve> swerves(fixes.size());
   for (size_t at = 1; at + 1 < fixes.size(); ++at) swerves[at] = swerve_of(fixes[at - 1], fixes[at], fixes[at + 1]);
@@ -82,6 +82,7 @@ void drop_spikes(std::vector<TidyFix>& fixes) {
     const bool is_lone = beside_m < off_m / 4;
     is_spike[fixes[is_lone && at == 1 ? 0 : is_lone && at + 1 == last ? last : at].index] = true;
   }
+  if (keeps_ends) is_spike[fixes.front().index] = is_spike[fixes.back().index] = false;
   std::erase_if(fixes, [&](const TidyFix& fix) { return is_spike[fix.index]; });
 }
 
@@ -302,6 +303,14 @@ std::vector<TidyFix> tidied(std::span<const Fix> fixes, const StraightRoadTest& 
   drop_nil_speeds(tidy);
   fold_stands(tidy);
   return tidy;
+}
+
+std::vector<TidyFix> without_inner_spikes(std::span<const Fix> fixes) {
+  std::vector<TidyFix> kept;
+  kept.reserve(fixes.size());
+  for (uint32_t index = 0; index < fixes.size(); ++index) kept.push_back({fixes[index], index});
+  drop_spikes(kept, true);
+  return kept;
 }
 
 }  // namespace kestrel::match

@@ -34,4 +34,7 @@ using StraightRoadTest = std::function<bool(const Fix&, const Fix&)>;
 // could have got to and back from. The times that are given must not fall.
 std::vector<TidyFix> tidied(std::span<const Fix> fixes, const StraightRoadTest& is_straight_road);
 
+// For fixes whose times rise. It keeps both ends, as only the roads tell one that lies beyond a corner from a spike.
+std::vector<TidyFix> without_inner_spikes(std::span<const Fix> fixes);
+
 }  // namespace kestrel::match

@@ -93,7 +93,7 @@ SegmentId as_entered(const map::Map& map, std::span<const Fix> fixes, SegmentId 
   // The old fixes tell the most about how the car came.
   std::vector<Fix> telling = thinned(shortened ? *shortened : fixes, fixes.size(), 0);
   std::erase_if(telling, [&](const Fix& fix) { return !is_in_trail(fix.place, fixes.back().place); });
-  std::vector<SegmentId> driven = match_trip(map, telling).value_or(Trip{}).segments;
+  std::vector<SegmentId> driven = segments_along(map, telling);
   // The path may end just short of the road, or beyond it.
   if (std::ranges::count(driven, road) == 0) driven.push_back(road);
   while (driven.back() != road) driven.pop_back();

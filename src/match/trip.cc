@@ -245,6 +245,8 @@ Mark::Way way_by_road(std::span<const Fix> fixes, const Mark& from, const Mark& 
   if (step_cm <= kGapCm) return Mark::Way::kFollowed;
   const int64_t step_ms = fixes[to.fix].unix_ms - fixes[from.fix].unix_ms;
   bool is_long = step_ms == 0 ? step_cm > kUntimedGapCm : step_ms > kSilenceMs;
+  is_long =
+      is_long || (step_ms > 0 && leaves_frozen_place(fixes, from.fix, to.fix, static_cast<double>(step_cm) / 100));
   int places = 0;
   for (size_t at = from.fix + 1; at <= to.fix; ++at) {
     places += fixes[at].place == fixes[from.fix].place ? 0 : 1;
@@ -351,6 +353,10 @@ Result<Trip> match_trip(const map::Map& map, std::span<const Fix> given, bool ke
   judge(map, fixes, credible, trip);
   mark_the_rest(map, fixes, trip);
   return trip;
+}
+
+std::vector<SegmentId> segments_along(const map::Map& map, std::span<const Fix> fixes) {
+  return Tracer{map}.trace(without_inner_spikes(fixes)).segments;
 }
 
 }  // namespace kestrel::match

@@ -54,4 +54,8 @@ struct Trip {
 // jump.
 Result<Trip> match_trip(const map::Map& map, std::span<const Fix> fixes, bool keeps_to_roads = false);
 
+// The originals that a few fixes with rising times lead over. Unlike a trip's, the first and the last are
+// always followed.
+std::vector<SegmentId> segments_along(const map::Map& map, std::span<const Fix> fixes);
+
 }  // namespace kestrel::match

@@ -93,6 +93,7 @@ class Finder {
   std::vector<map::NearPosition> starts_in_closure() const;
   void find_driver(const map::Path& route, const map::Pin& driver, std::span<const map::NearPosition> places);
   void prefer_start(const map::Path& route);
+  void prefer_way_out(const map::Path& route);
   // Both count fewer segments as passed.
   void keep_roads_near_fix();
   void keep_spurs();
@@ -175,6 +176,7 @@ Result<std::string_view> Finder::find_remainder() {
   if (rule_.version >= 4 && ((begins_at_start_ && fix.trail().empty()) || progress_.remainder.segments.empty()))
     prefer_start(route);
   if (progress_.remainder.segments.empty()) return "off_route";
+  if (rule_.version >= 4 && begins_at_start_ && costs_.barriers.any()) prefer_way_out(route);
   skip_way_round_block();
   if (progress_.driver.is_followed()) keep_roads_near_fix();
   keep_spurs();
@@ -207,6 +209,28 @@ void Finder::prefer_start(const map::Path& route) {
   }
   progress_.remainder = progress_.least_remainder = *whole;
   progress_.passed = 0;
+}
+
+// A closure may start a trip the other way round, or at a junction behind. Any later part nearby then fits the driver
+// better than that start does, so it is weighed against the road that they are on.
+void Finder::prefer_way_out(const map::Path& route) {
+  const map::Path& found = progress_.remainder;
+  if (progress_.driver.is_followed()) return;
+  const map::Pin pin = Placer{costs_, rule_}.pin_of(request_.position(), Role::kStart, map_.profile());
+  const map::Snap own = map::snap(map_, pin);
+  map::Snap start = own;
+  closures::start_clear_of(map_, costs_.barriers, pin, start);
+  const SegmentId front = map_.original_of(route.segments.front());
+  const auto first = std::ranges::find(start.positions(), front, &map::Position::segment);
+  if (first == start.positions().end() || std::ranges::count(own.positions(), *first) > 0) return;
+  const double most_m = misfit_m(map_, progress_.driver.pin, {found.segments.front(), found.start_offset}) +
+                        (pin.road.segment.valid() ? kClearlyBetterM : 0);
+  const auto fits_better = [&](map::Position at) { return misfit_m(map_, progress_.driver.pin, at) < most_m; };
+  if (std::ranges::none_of(own.positions(), fits_better)) return;
+  if (const std::optional<map::Path> whole = ahead_of(map_, route, 0, *first)) {
+    progress_.remainder = progress_.least_remainder = *whole;
+    progress_.passed = 0;
+  }
 }
 
 // A trail can run ahead of the driver, or lead to a later part beside them.

@@ -118,6 +118,35 @@ TEST_F(Fare, LeavesOutSeveralStraysWithTimesOrWithout) {
   }
 }
 
+TEST_F(Fare, LeavesOutTheStraysOfACarThatOnlyStands) {
+  for (const std::vector<int>& strays : {std::vector{12, 13}, {12, 13, 14}, {6, 7, 20, 21}}) {
+    for (const int64_t step_ms : {15'000, 0}) {
+      for (const double jitter_m : {0, 2}) {
+        places_.clear();
+        for (int at = 0; at < 28; ++at) places_.push_back({300 + jitter_m * (at % 3), 0});
+        for (const int at : strays) places_[at] = {300.0 + at, 2000};
+        match(step_ms);
+        EXPECT_LT(metres(), 20) << step_ms << ' ' << jitter_m << testing::PrintToString(strays);
+      }
+    }
+  }
+}
+
+TEST_F(Fare, KeepsAStartBeforeAClockSkipsInASparseTrace) {
+  std::vector<Fix> fixes{{0, plane_.to_coordinate({100, 0})}, {200'000, plane_.to_coordinate({2100, 0})}};
+  for (const double east : {4100, 4900, 5700, 5900, 6000, 6100, 6200, 6300, 6400, 6500})
+    fixes.push_back({81'000 + 60'000 * std::ssize(fixes), plane_.to_coordinate({east, 0})});
+  EXPECT_NEAR(value_or_fail(match_trip(map_, fixes)).length_cm(), 6400'00, 20'00);
+}
+
+TEST_F(Fare, ListsTheWayFromAFrozenPlaceThatIsLongOnlyByRoad) {
+  places_ = {{200, 0}, {350, 0}};
+  places_.insert(places_.end(), 12, {500, 0});
+  for (const double east : {500, 350, 200}) places_.push_back({east, 200});
+  match();
+  EXPECT_THAT(gaps_of(trip_), ElementsAre(Way::kNoFixes));
+}
+
 TEST_F(Fare, LeavesOutTwoNearStrays) {
   for (const int at : {20, 21}) places_[at].north += 600;
   match();

@@ -987,6 +987,43 @@ TEST_P(PlacingBeforeAToll, AvoidingItLiftsNoBan) {
   }
 }
 
+TEST_F(PlacingAfterATrail, ACornerAtEitherEndOfItBindsTheDriver) {
+  grid({0, -400}, 9, 4);
+  way({{800, -100}, {800, 0}, {400, 0}});
+  way({{0, -100}, {0, 600}, {200, 600}});
+  way({{200, -100}, {200, 0}});
+  const int first = way({{200, 600}, {200, 0}}), via = way({{200, 0}, {400, 0}}, one_way);
+  ban(first, "way", via, way({{400, 0}, {450, -10}, {400, -100}}));
+  Traffic traffic = closing({});
+  const auto past_corner = [](int metres) { return at(200 + std::max(metres, 0), std::max(-metres, 0)); };
+  for (const int count : {4, 8}) {
+    for (int past_m = 20; past_m <= 180; past_m += 4) {
+      v1::Point driver = past_corner(past_m);
+      driver.set_unix_ms(kJuly2019Ms);
+      for (int age = count; age > 0; --age) {
+        client::write_fix({kJuly2019Ms - int64_t{5000} * age, client::place_of(past_corner(past_m - 50 * age))},
+                          *driver.add_trail());
+      }
+      EXPECT_GT(traffic.metres({driver, past_the_ban}), 800) << count << ' ' << past_m;
+    }
+  }
+}
+
+TEST_F(PlacingAfterATrail, NavigateCountsTheWayOutOfAClosureBesideALaterStreet) {
+  grid({-400, 0}, 5, 5);
+  way({{0, 0}, {0, -30}, {900, -30}, {900, 0}});
+  Traffic traffic = closing({way({{0, 0}, {900, 0}})});
+  const v1::Point goal = at(800, -30);
+  for (const v1::Point& driver : {bound, at(300, 0, kEast), at(300, 0)}) {
+    const v1::RouteResponse route = traffic.route({driver, goal});
+    const v1::NavigateResponse reply = traffic.navigate(route, driver, goal);
+    EXPECT_NEAR(reply.current().distance_m(), 1130, 5);
+    EXPECT_NEAR(reply.best().distance_m(), 1130, 5);
+    EXPECT_EQ(reply.current().segments_passed(), 0);
+    EXPECT_NEAR(traffic.navigate(route, at(300, -20, kEast), goal).current().distance_m(), 500, 5);
+  }
+}
+
 class PlacingOnAViaWay : public PlacingAfterATrail {
  protected:
   PlacingOnAViaWay() {
