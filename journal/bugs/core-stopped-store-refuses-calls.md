@@ -14,5 +14,5 @@ weighed on paper: it does nothing for a restarted voter.
 
 **Test.** `SeatStory.AStoppedStoresRestartedMembersGrantForAsLongAsItIsStopped`.
 
-**Cost.** A field in `Note`, which 0.9.0 ignores. The first switch after a stop waits 3 s. If every node that knows of a later switch is cut
+**Cost.** A field in `Note`, which 0.9.0 ignores. The first switch after a stop [can wait](stop-ends-with-refusals.md). If every node that knows of a later switch is cut
 off from the restored majority, that majority grants the snapshot before it, just as it would go on if no witness had stopped it.

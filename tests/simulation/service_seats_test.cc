@@ -135,6 +135,19 @@ TEST_P(SeatStory, LeasesLastWhileAStoreThatWasLongStoppedGoesOn) {
   world.run_for(2 * kSeat);
   ASSERT_GT(cluster.sure_share(query, 10s), 0.998);
   for (Machine* node : ingest) cluster.host(*node).is_stopped = false;
+  const SnapshotId last = cluster.newest();
+  EXPECT_GT(cluster.sure_share(query, 10s), 0.99);
+  EXPECT_GT(ServiceCluster::slot_of(*query[0]).snapshot, last);
+  EXPECT_GT(cluster.sure_share(query, 10s), 0.99);
+}
+
+TEST_P(SeatStory, LeasesLastWhileItGoesOnWithAMemberDown) {
+  ASSERT_TRUE(moves_on(query[0]));
+  for (Machine* node : ingest) node->kill(), cluster.host(*node).is_stopped = true;
+  for (Machine* node : {ingest[0], ingest[2]}) node->start();
+  world.run_for(2 * kSeat);
+  ASSERT_GT(cluster.sure_share(query, 10s), 0.998);
+  for (Machine* node : ingest) cluster.host(*node).is_stopped = false;
   test::expect_known_bug("stop-ends-with-refusals", cluster.sure_share(query, 10s) > 0.99);
   EXPECT_GT(cluster.sure_share(query, 10s), 0.99);
 }
@@ -325,6 +338,45 @@ TEST_P(SeatStory, AVoterThatRunsCannotBeForgottenAndOneThatWasStopsVoting) {
   cluster.heal();
   EXPECT_TRUE(moves_on(query[0]));
   EXPECT_THAT(cluster.query_voters(), ElementsAre(fresh));
+}
+
+class EndOfAStop : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, EndOfAStop, testing::ValuesIn(seeds(16)));
+
+TEST_P(EndOfAStop, TurnsNoAnswerBackAmidFaults) {
+  ServiceCluster cluster{GetParam(), GetParam() % 4 == 0 ? 5U : 3U, 3};
+  World& world = cluster.world;
+  const auto any_of = [&](const Machines& nodes) { return nodes[world.random().below(nodes.size())]; };
+  cluster.let_clocks_drift();
+  world.run_for(world.between(15s, 20s));
+  for (Machine* node : cluster.ingest) node->kill(), cluster.host(*node).is_stopped = true;
+  Machine* returning = any_of(cluster.ingest);
+  for (Machine* node : cluster.ingest) {
+    if (node != returning) node->start();
+  }
+  world.run_for(kSeat + 5s);
+  returning->start();
+  world.run_for(world.between(0s, 2s));
+  for (Machine* node : cluster.ingest)
+    world.after(world.between(0s, 500ms), [&cluster, node] { cluster.host(*node).is_stopped = false; });
+
+  for (int fault = 0; fault < 6; ++fault) {
+    world.run_for(world.between(0s, 2s));
+    Machine* node = any_of(cluster.everyone());
+    if (const uint64_t kind = world.random().below(4); kind == 0) {
+      node->kill(), node->start();
+    } else if (kind == 1) {
+      cluster.part({any_of(cluster.ingest), any_of(cluster.query)});
+    } else if (kind == 2) {
+      cluster.cut({node}, {any_of(cluster.everyone())});
+    } else {
+      cluster.heal();
+    }
+  }
+  world.run_for(10s);
+  cluster.heal();
+  EXPECT_TRUE(cluster.moves_on(*cluster.query[0]));
+  EXPECT_THAT(cluster.violations(), IsEmpty());
 }
 
 }  // namespace

@@ -56,6 +56,10 @@ bool names(const pb::VoterGroup& group, uint64_t life) {
   return std::ranges::count(group.voters(), life, &pb::Voter::life) > 0;
 }
 
+bool has_same_urls(const pb::VoterGroup& a, const pb::VoterGroup& b) {
+  return std::ranges::equal(a.voters(), b.voters(), {}, &pb::Voter::url, &pb::Voter::url);
+}
+
 bool has_same_voters(const pb::VoterGroup& a, const pb::VoterGroup& b) {
   return std::ranges::equal(a.voters(), b.voters(), [](const pb::Voter& one, const pb::Voter& other) {
     return one.url() == other.url() && one.life() == other.life();

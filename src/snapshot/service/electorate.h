@@ -28,6 +28,7 @@ std::vector<const pb::VoterGroup*> groups_of(const pb::Electorate& electorate);
 // It has no voters if there is none.
 const pb::VoterGroup& current_group(const pb::Electorate& electorate, bool of_query_nodes);
 bool names(const pb::VoterGroup& group, uint64_t life);
+bool has_same_urls(const pb::VoterGroup& a, const pb::VoterGroup& b);
 bool has_same_voters(const pb::VoterGroup& a, const pb::VoterGroup& b);
 
 // Adds the groups of snapshot `id` to those that a switch must stop.

@@ -90,12 +90,23 @@ void Leases::hold_grant(const pb::Note& reply, Instant request_sent) {
   const auto granted = switches_.find(reply.own().snapshot());
   if (reply.store_stopped_for() == 0 || granted == switches_.end() || granted->first < reply.store_stopped_for())
     return;
-  for (const pb::Voter& named : current_group(granted->second, false).voters()) {
-    if (named.url() != reply.sender().url() || named.life() == 0) continue;
-    pb::Note borrowed = reply;
-    borrowed.mutable_sender()->set_life(named.life());
-    grants_.add(borrowed, request_sent, granted->first, kLease);
-  }
+  const auto borrow = [&](const pb::VoterGroup& group, SnapshotId id, Duration length) {
+    for (const pb::Voter& named : group.voters()) {
+      if (named.url() != reply.sender().url() || named.life() == 0) continue;
+      pb::Note borrowed = reply;
+      borrowed.mutable_sender()->set_life(named.life());
+      grants_.add(borrowed, request_sent, id, length);
+    }
+  };
+  const pb::VoterGroup& voters = current_group(granted->second, false);
+  borrow(voters, granted->first, kLease);
+
+  // A switch that names the lenders at the same URLs waits for one of every majority of them.
+  const auto previous = switches_.find(reply.previous());
+  if (on_previous <= 0s || previous == switches_.end() || previous->first < reply.store_stopped_for()) return;
+  const pb::VoterGroup& earlier = current_group(previous->second, false);
+  if (names(voters, reply.sender().life()) && has_same_urls(voters, earlier))
+    borrow(earlier, previous->first, on_previous);
 }
 
 void Leases::set_store_stopped(SnapshotId missing, Instant now) {
@@ -105,6 +116,12 @@ void Leases::set_store_stopped(SnapshotId missing, Instant now) {
   stopped_since_ = is_stopped ? std::min(stopped_since_, now) : Instant::max();
   if (is_stopped) borrowed_until_ = now + kNewsSpreadIn;
   if (!is_stopped) targets_in_stop_.clear();
+}
+
+void Leases::keep_lending(Instant now) {
+  missing_ = std::max(missing_, witnessed_);
+  borrowed_until_ = now + kNewsSpreadIn;
+  targets_in_stop_.clear();
 }
 
 void Leases::note_witnessed(const std::string& url, SnapshotId id) {

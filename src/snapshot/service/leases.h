@@ -49,10 +49,13 @@ class Leases {
   // No snapshot that names the members' present lives can come into service while the store is stopped. So they grant
   // in the place of the lives that are named, but nothing older than what may have been in service. 0 is no stop.
   void set_store_stopped(SnapshotId missing, Instant now);
+  bool lends_grants(Instant now) const;
+  // In place of set_store_stopped, to go on lending once the stop has ended.
+  void keep_lending(Instant now);
   // The query node at `url` was told to stage this before it restarted. So it may have served it, unless it was heard
   // to be still staging it when the store had stopped, after which no switch begins.
   void note_witnessed(const std::string& url, SnapshotId id);
-  // Whether such grants may still run. A switch would not wait for them, so none may begin.
+  // Whether such grants may still run. Only a switch that waits for the lenders may then begin.
   bool has_borrowed_grants(Instant now) const { return now < borrowed_until_; }
 
   Timetable timetable(Instant now) const;
@@ -73,7 +76,6 @@ class Leases {
 
  private:
   bool has_seat_on(SnapshotId id, Instant now) const;
-  bool lends_grants(Instant now) const;
   void grant(pb::Note& reply, Instant now);
   void hold_grant(const pb::Note& reply, Instant request_sent);
   void hear(const pb::Note& note, Instant now);

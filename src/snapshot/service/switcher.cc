@@ -19,6 +19,10 @@ constexpr Duration kRollCall = kLately + 2 * kRenewalPeriod;
 constexpr Duration kVotersLostAfter = 10s;
 constexpr Duration kStalledAfter = 20s;
 constexpr Duration kBetweenHurries = 1s;
+// Time to commit and stage a snapshot that names the members' present lives, and to switch to it.
+constexpr Duration kLentAfterStop = 15s;
+// A member that has answered so lately holds its switches back for longer than a grant that is lent now will last.
+constexpr Duration kLenderHeardWithin = kLease - kRenewalPeriod;
 // With no query node to take their place, the voters are retired after so long. New nodes then have less to wait.
 constexpr Duration kRetiredAfter = 5s;
 // The promise for a loss of every query node. It takes a manifest to retire them, and another to forget them.
@@ -92,7 +96,23 @@ void Switcher::ask_store() {
   // In this order, a node that was a member in an earlier epoch does not seem to be one in the next.
   Epochs epochs = hooks_.epochs();
   leases_.set_member(hooks_.is_member(), std::move(epochs), scope_.now());
-  leases_.set_store_stopped(hooks_.missing(), scope_.now());
+  const SnapshotId missing = hooks_.missing();
+  if (missing != 0) last_stopped_ = scope_.now();
+  if (missing == 0 && may_keep_lending()) return leases_.keep_lending(scope_.now());
+  leases_.set_store_stopped(missing, scope_.now());
+}
+
+// Below level 2 a member may be of 0.9.0, which holds no switch back.
+bool Switcher::may_keep_lending() const {
+  const Instant now = scope_.now();
+  if (!leases_.lends_grants(now) || now > last_stopped_ + kLentAfterStop) return false;
+  const SnapshotPtr newest = hooks_.committed(0);
+  if (!newest || level_of(newest->manifest) < 2 || !keeps_members(*newest)) return false;
+  if (leases_.timetable(now).current.from > last_stopped_) return false;
+  return std::ranges::all_of(hooks_.members(), [&](const std::string& url) {
+    const pb::Voter* member = contacts_.voter_at(url);
+    return member != nullptr && contacts_.answered(*member) >= now - kLenderHeardWithin;
+  });
 }
 
 void Switcher::tick() {
@@ -116,7 +136,10 @@ void Switcher::choose_target(const Timetable& table) {
   const SnapshotPtr aimed_at = committed(target);
   const bool awaits_expired_voters = newest && aimed_at && !can_switch_to(*aimed_at, now - kUnansweredAfter) &&
                                      can_switch_to(*newest, now - kUnansweredAfter);
-  const bool gives_up = awaits_expired_voters || (target == wait_.target() && wait_.is_in_vain(now));
+  const bool awaits_lenders = newest && aimed_at && target > leases_.newest() && leases_.has_borrowed_grants(now) &&
+                              !waits_for_lenders(*aimed_at, now - kUnansweredAfter) &&
+                              waits_for_lenders(*newest, now - kUnansweredAfter);
+  const bool gives_up = awaits_expired_voters || awaits_lenders || (target == wait_.target() && wait_.is_in_vain(now));
   // After a full stop, the newest on one node's disk may be older than the last that was in service.
   if (newest && newest->id() > foreign_ && !query_nodes_.empty() && (is_served || gives_up) && hooks_.is_whole() &&
       hooks_.is_up_to_date()) {
@@ -144,9 +167,10 @@ void Switcher::await_staging() {
 
 // A switch cannot be undone, and ends the old leases. So it begins only when enough voters have just answered.
 void Switcher::begin_if_enough_answer() {
-  if (!roll_call_ || !hooks_.is_whole() || leases_.has_borrowed_grants(scope_.now())) return;
+  if (!roll_call_ || !hooks_.is_whole()) return;
   const Snapshot& target = *targets_.at(wait_.target());
   if (!can_switch_to(target, *roll_call_)) return;
+  if (leases_.has_borrowed_grants(scope_.now()) && !waits_for_lenders(target, *roll_call_)) return;
   pb::Switch to;
   to.set_snapshot(wait_.target());
   *to.mutable_electorate() = target.manifest.electorate();
@@ -270,6 +294,21 @@ bool Switcher::can_stop(const pb::VoterGroup& group, Instant since) const {
 bool Switcher::can_switch_to(const Snapshot& snapshot, Instant since) const {
   return std::ranges::all_of(groups_of(snapshot.manifest.electorate()),
                              [&](const pb::VoterGroup* group) { return can_stop(*group, since); });
+}
+
+// A voter that is gone would count as stopped, though its successor may lend.
+bool Switcher::waits_for_lenders(const Snapshot& snapshot, Instant since) const {
+  const pb::VoterGroup& group = current_group(snapshot.manifest.electorate(), false);
+  const auto runs = [&](const pb::Voter& voter) {
+    return !leases_.is_gone(voter) && contacts_.answered(voter) >= since;
+  };
+  return hooks_.is_member() && keeps_members(snapshot) && std::ranges::all_of(group.voters(), runs);
+}
+
+bool Switcher::keeps_members(const Snapshot& snapshot) const {
+  return std::ranges::all_of(leases_.switches(), [&](const auto& known) {
+    return has_same_urls(current_group(known.second, false), current_group(snapshot.manifest.electorate(), false));
+  });
 }
 
 bool Switcher::will_stop(const pb::Voter& voter, const pb::VoterGroup& group, Instant since) const {

@@ -90,6 +90,7 @@ class Switcher {
 
  private:
   void ask_store();
+  bool may_keep_lending() const;
   void tick();
   void choose_target(const Timetable& table);
   void await_staging();
@@ -109,6 +110,10 @@ class Switcher {
   // Whether enough of the group have answered since then, or are gone, for it to stop giving leases.
   bool can_stop(const pb::VoterGroup& group, Instant since) const;
   bool can_switch_to(const Snapshot& snapshot, Instant since) const;
+  // Whether a switch to it would wait for all grants that are lent, by the answers since then.
+  bool waits_for_lenders(const Snapshot& snapshot, Instant since) const;
+  // Whether its ingest voters have the URLs of those of every known switch.
+  bool keeps_members(const Snapshot& snapshot) const;
   bool will_stop(const pb::Voter& voter, const pb::VoterGroup& group, Instant since) const;
 
   // That of snapshot `id`, if it has the manifest's level and follows its electorate.
@@ -151,6 +156,7 @@ class Switcher {
   // When this node last knew of no snapshot that was not in service, or of a switch.
   Instant progressed_;
   Instant last_stalled_ = Instant::min();
+  Instant last_stopped_ = Instant::min();
   bool has_resigned_ = false;
 
   mutable std::mutex mutex_;
