@@ -8,7 +8,7 @@ Status: fixed. Found by a tester (a model). 0.9.0 has it too.
 
 **Fix.** A jam is not held where the place's time keeps advancing and has passed the jam's newest fix: the feed has gone on without it.
 
-**Not done.** A late place is still starved for the other rules. Tunnels judge silence by the present, so each car of a late feed would be overdue.
+**Not done.** A late place is still starved for the other rules. Tunnels [were mended later](tick-late-feed-shows-no-tunnel-jam.md).
 
 **Tests.** `BrokenFeed.ALateFeedEndsItsJams` and `BrokenFeed.ALateFeedIsNotAgedByTheRoadThatItsQueueHasLeft`.
 

@@ -32,6 +32,9 @@ struct FixTimes {
     const bool is_right = std::abs(late_s) < kOnTimeS && (lead_s == 0 || lead_s - early_s >= kOnTimeS);
     lead_s = is_right ? 0 : std::max<int64_t>(lead_s, early_s);
   }
+  float age_s(int64_t fix_unix_ms, int64_t now_unix_ms) const {
+    return static_cast<float>(std::max<int64_t>(now_unix_ms - fix_unix_ms + int64_t{1000} * lead_s, 0)) * 1e-3F;
+  }
 
   // Of the latest fix, matched or not.
   int64_t seen_unix_ms = 0;

@@ -417,6 +417,12 @@ bool Places::was_still(Square square, int64_t fix_age_s) const {
   return place.can_starve && place.time < now() - fix_age_s - kStillAfterS;
 }
 
+int64_t Places::lag_s(Square square) const {
+  if (!is_starved(square)) return 0;
+  const std::optional<int64_t> time = place_at(square).time;
+  return time ? now() - *time : INT64_MAX;
+}
+
 bool Places::keeps_pace(Square square, int64_t lag_s) const {
   return place_at(square).time >= now() - lag_s - kStarvedAfterS;
 }

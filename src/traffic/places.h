@@ -112,6 +112,8 @@ class Places {
   bool is_starved(Square square) const;
   // Whether it usually has several drivers, and they had ceased to move well before a fix of that age.
   bool was_still(Square square, int64_t fix_age_s) const;
+  // How far behind its feed is, if it is starved, and else 0.
+  int64_t lag_s(Square square) const;
   // Whether it would not be starved but for a lag of that much.
   bool keeps_pace(Square square, int64_t lag_s) const;
   // Whether its feed keeps coming, however late, and has got well beyond a fix of that age.

@@ -28,6 +28,10 @@ class Tunnel : public Street {
   }
   // The driver switches off at its mouth.
   void vanish(double start_s) { drive_through(free_flow(), start_s, start_s + 4 * block_s_); }
+  void delay_feed(double late_s, double since_s = 0) {
+    for (const auto& [second, fix] : std::exchange(uploads(), {}))
+      upload(fix, second + (second < since_s ? 0 : late_s));
+  }
 
  private:
   double block_s_;
@@ -60,7 +64,7 @@ TEST(Tunnels, ButCarsWhoseFixesComeLateAreNotOverdue) {
   Tunnel tunnel{kMain};
   const Speeds speeds = tunnel.queue(850, 300, 2.0, 400);
   for (int start_s = 0; start_s < 900; start_s += 10) tunnel.drive_through(speeds, start_s);
-  for (const auto& [second, fix] : std::exchange(tunnel.uploads(), {})) tunnel.upload(fix, second + 200);
+  tunnel.delay_feed(200);
   tunnel.add_stream({"FEDCBA", 0, {{kMain.m_s()}}}, 250, 4);
   EXPECT_LT(tunnel.delays(5, 1000).most_s, 2 * tunnel.true_delay_s(speeds, 500));
 }
@@ -205,6 +209,55 @@ TEST(Tunnels, ButABlockageGoesOnGrowingIfDriversKeepAway) {
   const Speeds speeds = tunnel.queue(1000, 99, 0.0, 300);
   for (int start_s = 0; start_s < 400; start_s += 6) tunnel.drive_through(speeds, start_s);
   tunnel.add_stream({"LBA", 0, {{15}}}, 400, 2);
+  EXPECT_GT(tunnel.delays(780, 800).least_s, 380);
+}
+
+TEST(Tunnels, AlsoIfOnePhoneGoesOffAsTheLastCarGoesIn) {
+  for (int off_s = 430; off_s < 465; off_s += 4) {
+    Tunnel tunnel{kMain};
+    const Speeds speeds = tunnel.queue(1000, 99, 0.0, 300);
+    for (int start_s = 0; start_s < 400; start_s += 6) tunnel.drive_through(speeds, start_s);
+    tunnel.drive_through(tunnel.free_flow(), off_s - 20, off_s);
+    tunnel.add_stream({"LBA", 0, {{15}}}, 400, 2);
+    EXPECT_GT(tunnel.delays(780, 800).least_s, 380) << off_s;
+  }
+}
+
+TEST(Tunnels, ALateFeedShowsABlockageUntilCarsGetThrough) {
+  for (const int late_s : {90, 200, 400}) {
+    for (const int since_s : {0, 700}) {
+      SCOPED_TRACE(testing::Message() << late_s << " s late from second " << since_s);
+      Tunnel tunnel{kMain};
+      const Speeds speeds = tunnel.queue(1000, 99, 0.0, 300, 1200);
+      for (int start_s = 0; start_s < 1600; start_s += 10) tunnel.drive_through(speeds, start_s);
+      tunnel.add_stream({"LBA", 0, {{15}}}, 400, 4);
+      tunnel.delay_feed(late_s, since_s);
+      EXPECT_GT(tunnel.delays(since_s == 0 ? 610 + late_s : 610, 1200 + late_s).least_s, 200);
+      EXPECT_LT(tunnel.delays(1500 + late_s, 1600 + late_s).most_s, 30);
+    }
+  }
+}
+
+TEST(Tunnels, ButBlocksNoneThatIsOnlySlowOrLong) {
+  for (const int late_s : {90, 400, 550}) {
+    for (const auto& [block_m, m_s] : {std::pair{200.0, 2.0}, {1500.0, kMain.m_s()}}) {
+      Tunnel tunnel{kMain, {.block_m = block_m, .has_tunnel = true}};
+      const Speeds speeds = tunnel.queue(4 * block_m + 30, 2 * block_m - 30, m_s, 300);
+      for (int start_s = 0; start_s < 1800; start_s += 10) tunnel.drive_through(speeds, start_s);
+      tunnel.delay_feed(late_s);
+      EXPECT_LT(tunnel.delays(5, 1800 + late_s).most_s, 1.5 * tunnel.true_delay_s(speeds, 400) + 30)
+          << late_s << " s late, " << block_m << " m";
+    }
+  }
+}
+
+TEST(Tunnels, FastClocksDelayNoBlockage) {
+  Tunnel tunnel{kMain};
+  const Speeds speeds = tunnel.queue(1000, 99, 0.0, 300);
+  for (int start_s = 0; start_s < 800; start_s += 10) tunnel.drive_through(speeds, start_s);
+  for (auto& [second, fix] : tunnel.uploads()) fix.unix_ms += 240'000;
+  EXPECT_LT(tunnel.delays(5, 300).most_s, 30);
+  EXPECT_GT(tunnel.delays(520, 600).least_s, 100);
   EXPECT_GT(tunnel.delays(780, 800).least_s, 380);
 }
 

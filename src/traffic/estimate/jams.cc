@@ -179,9 +179,7 @@ void Jams::judge(size_t queue, Survey::View& view, std::vector<Jammed>& jammed) 
 }
 
 void Jams::add_blocked_tunnels(const Places& places, std::span<const Vanished> silent, std::vector<Jammed>& jammed) {
-  for (const auto [index, delay_s, heard] : tunnels_.review(silent)) {
-    // Cars may be coming out unheard.
-    if (places.is_starved(square_of(index))) continue;
+  for (const auto [index, delay_s, heard] : tunnels_.review(places, silent)) {
     auto jam = std::ranges::find(jammed, index, &Jammed::index);
     if (jam == jammed.end()) jam = jammed.insert(jam, {index});
     jam->delay_s = std::max(jam->delay_s, delay_s);

@@ -53,6 +53,8 @@ constexpr int32_t kJustOutS = 20;
 // with it.
 constexpr float kOpenRoadS = 90;
 constexpr int32_t kAtOnceS = 15;
+// It takes so many to show a stall, as any one phone may go off.
+constexpr uint8_t kCutOffCars = 2;
 // A shorter one hides no queue.
 constexpr float kShortestM = 100;
 
@@ -180,7 +182,8 @@ std::vector<AwaitedCar> Tunnels::awaited(std::span<const Vanished> silent) const
   for (const auto& [first, cars] : inside) {
     const std::vector<uint32_t> way = way_through(first);
     const int32_t took_s = crossing_s(first, way.empty() ? first : rests_of(way).back().front());
-    for (const Car& car : cars) all.push_back({first, car.heard - spells_.now(), took_s, car.is_cut_off});
+    for (const Car& car : cars)
+      all.push_back({first, car.heard - spells_.now(), took_s, car.cut_off_with == kCutOffCars});
   }
   return all;
 }
@@ -189,7 +192,8 @@ std::vector<AwaitedCar> Tunnels::awaited(std::span<const Vanished> silent) const
 void Tunnels::restore(const AwaitedCar& car) {
   const uint32_t first = tunnel_at({segments_[car.index], 0}, 0);
   if (first == Corridors::kEnd) return;
-  inside_[first].push_back({.heard = spells_.now() + car.heard, .is_cut_off = car.is_cut_off});
+  inside_[first].push_back(
+      {.heard = spells_.now() + car.heard, .cut_off_with = car.is_cut_off ? kCutOffCars : uint8_t{0}});
   crossings_[first] = {spells_.now(), car.crossing_s};
   restored_ = spells_.now();
 }
@@ -224,7 +228,9 @@ void Tunnels::note_cut_off(const Vanished& behind, Inside& inside) const {
   const auto found = inside.find(tunnel_at(behind.position, kOpenRoadS));
   if (found == inside.end() || tunnel_at(behind.position, kApproachS) != Corridors::kEnd) return;
   const int32_t heard = spells_.now() - static_cast<int32_t>(behind.age_s);
-  for (Car& car : found->second) car.is_cut_off |= std::abs(car.heard - heard) <= kAtOnceS;
+  for (Car& car : found->second) {
+    if (std::abs(car.heard - heard) <= kAtOnceS && car.cut_off_with < kCutOffCars) ++car.cut_off_with;
+  }
 }
 
 void Tunnels::add(const Observations& observations) {
@@ -285,8 +291,9 @@ int32_t Tunnels::oldest_awaited(std::span<const uint32_t> way, uint32_t index) c
   return spells_.now() - std::max(kAwaitedS, shows_s + kAwaitedS / 2);
 }
 
-float Tunnels::lost_s(std::span<const Car> cars, std::span<const uint32_t> way, uint32_t index, Proof proof) const {
-  const int32_t now = spells_.now();
+float Tunnels::lost_s(std::span<const Car> cars, std::span<const uint32_t> way, uint32_t index, int32_t lag_s,
+                      Proof proof) const {
+  const int32_t now = spells_.now() - lag_s;
   const int32_t passed = passed_at(index);
   const float free_s = free_flow_s(way);
   std::vector<float> silent_s;
@@ -301,7 +308,7 @@ float Tunnels::lost_s(std::span<const Car> cars, std::span<const uint32_t> way, 
       silent_s.push_back(static_cast<float>(now - car.heard));
     }
   }
-  const auto awaited_s = static_cast<float>(now - oldest_awaited(way, index));
+  const auto awaited_s = static_cast<float>(spells_.now() - oldest_awaited(way, index));
   const auto is_given_up = [=](float seconds) { return seconds > awaited_s; };
   if (std::ranges::all_of(silent_s, is_given_up) || passers > kMostPassersIfRare ||
       chance_of_run(silent_s.size(), leavers, passers) > kMostChanceIfRare)
@@ -314,11 +321,18 @@ float Tunnels::lost_s(std::span<const Car> cars, std::span<const uint32_t> way, 
   if (chance_of_run(silent_s.size(), leavers, passers) > proof.most_chance) return 0;
   // Since their sender was missed, they may have come out unheard.
   const Car last = std::ranges::max(cars, {}, &Car::heard);
-  const float unheard_s = last.is_cut_off ? std::max(static_cast<float>(now - last.heard) - kMissedAfterS, 0.F) : 0;
+  const float unheard_s =
+      last.cut_off_with == kCutOffCars ? std::max(static_cast<float>(now - last.heard) - kMissedAfterS, 0.F) : 0;
   return std::min(most_s - unheard_s - free_s, is_very_long(free_s) ? kLeastLostCrossings * free_s : kAwaitedS);
 }
 
-std::vector<Tunnels::Delay> Tunnels::review(std::span<const Vanished> silent) {
+int32_t Tunnels::feed_lag_s(const Places& places, std::span<const uint32_t> way) const {
+  const int64_t in_s = places.lag_s(Square::at(map_.junction(map_.segment(segments_[way.front()]).tail)));
+  const int64_t out_s = places.lag_s(Square::at(map_.junction(map_.segment(segments_[way.back()]).head)));
+  return static_cast<int32_t>(std::min<int64_t>(std::max(in_s, out_s), kUsedS));
+}
+
+std::vector<Tunnels::Delay> Tunnels::review(const Places& places, std::span<const Vanished> silent) {
   Inside lately;
   add(silent, lately);
   for (const auto& [first, cars] : lately) inside_.try_emplace(first);
@@ -332,11 +346,12 @@ std::vector<Tunnels::Delay> Tunnels::review(std::span<const Vanished> silent) {
     for (Car& car : cars) car.is_passed = car.heard < passed;
     std::erase_if(cars, [&](const Car& car) { return car.heard < (car.is_passed ? passed - kAwaitedS : forgotten); });
     if (!can_hide_queue(way)) continue;
+    const int32_t lag_s = feed_lag_s(places, way);
     std::vector<Car>& all = lately[first];
     all.insert(all.end(), cars.begin(), cars.end());
     for (const auto rest : rests) {
-      const float seconds = std::max(lost_s(cars, way, rest.front(), {kMostChance}),
-                                     lost_s(all, way, rest.front(), {kMostChanceIfEarly, kLeastSpreadIfEarlyS}));
+      const float seconds = std::max(lost_s(cars, way, rest.front(), lag_s, {kMostChance}),
+                                     lost_s(all, way, rest.front(), lag_s, {kMostChanceIfEarly, kLeastSpreadIfEarlyS}));
       if (seconds == 0) continue;
       const int32_t heard = std::ranges::max(all, {}, &Car::heard).heard;
       for (const uint32_t index : rest)

@@ -25,8 +25,9 @@ class Tunnels {
   // Takes observations on any segments, and keeps the region's.
   void add(const Observations& observations);
   // Returns what the cars that nobody has got past have lost so far, on each blocked segment. The `silent` cars
-  // have yet to be reported as vanished, and count only in a very plain case.
-  std::vector<Delay> review(std::span<const Vanished> silent);
+  // have yet to be reported as vanished, and count only in a very plain case. In a starved place, cars may have come
+  // out unheard, so a tunnel there is judged as of the time that its feed has reached.
+  std::vector<Delay> review(const Places& places, std::span<const Vanished> silent);
   // The segments, in order, on which the last car to come out had queued, and of which there is no news since. Takes
   // the spells that crossed a gap.
   std::vector<uint32_t> unheard_queues(std::span<const Spell* const> spells) const;
@@ -52,8 +53,9 @@ class Tunnels {
     bool is_passed = false;
     // A later car has come out by a turn, so this one got at least that far.
     bool is_past_turn = false;
-    // As in an AwaitedCar. If it is the last to have gone in, its sender may have stalled.
-    bool is_cut_off = false;
+    // How many cars on the open road behind it fell silent with it, as far as that matters. If it is the last to have
+    // gone in, its sender may have stalled.
+    uint8_t cut_off_with = 0;
   };
 
   // By the tunnel's first segment.
@@ -90,8 +92,10 @@ class Tunnels {
   void note_cut_off(const Vanished& behind, Inside& inside) const;
   void add(const Gap& gap);
   void add(const FirstFix& fix);
-  // What the cars have lost that are overdue from `index` on. 0 unless it is blocked there.
-  float lost_s(std::span<const Car> cars, std::span<const uint32_t> way, uint32_t index, Proof proof) const;
+  // What the cars have lost that are overdue from `index` on. 0 unless it is blocked there, as of `lag_s` ago.
+  float lost_s(std::span<const Car> cars, std::span<const uint32_t> way, uint32_t index, int32_t lag_s,
+               Proof proof) const;
+  int32_t feed_lag_s(const Places& places, std::span<const uint32_t> way) const;
   bool can_hide_queue(const std::vector<uint32_t>& way) const;
 
   const map::Map& map_;

@@ -210,7 +210,7 @@ void Matcher::part_from(Track& track) {
 
 std::optional<Vanished> Matcher::vanished(const Track& track, int64_t now_unix_ms) const {
   if (!track.is_on_road() || !track.holds.has_driven() || track.holds.is_in_spell()) return std::nullopt;
-  const float age_s = static_cast<float>(std::max<int64_t>(now_unix_ms - track.unix_ms(), 0)) * 1e-3F;
+  const float age_s = track.times.age_s(track.unix_ms(), now_unix_ms);
   return Vanished{graph_.position_of(track.spot()), static_cast<uint32_t>(track.driver), age_s};
 }
 
@@ -320,8 +320,7 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_
     follower_.face(direction_of(parting->known.facing), track.trace, *move);
   Leg leg = leg_of(graph_, track, *move);
   leg.last_end = last_end;
-  leg.age_s =
-      static_cast<float>(std::max<int64_t>(0, now_unix_ms - fix.unix_ms + int64_t{1000} * track.times.lead_s)) * 1e-3F;
+  leg.age_s = track.times.age_s(fix.unix_ms, now_unix_ms);
   leg.late_s = std::max(late_s + static_cast<float>(track.times.lead_s), 0.F);
   report(track, leg, use);
   if (parting) bridge(track, *parting, fix, leg, use);

@@ -246,8 +246,9 @@ void Shard::load_ahead(size_t job) const {
 }
 
 void Shard::list_silent(int64_t now_unix_ms, std::vector<Vanished>& out) const {
-  const int64_t since_unix_ms = now_unix_ms - match::kLongestMoveMs;
   for (size_t track = 0; track < tracks_.size(); ++track) {
+    // By the phone's clock.
+    const int64_t since_unix_ms = now_unix_ms - match::kLongestMoveMs + int64_t{1000} * tracks_[track].times.lead_s;
     if (presences_[track] && presences_[track]->silent_from_unix_ms() >= since_unix_ms) continue;
     if (tracks_[track].times.seen_unix_ms >= since_unix_ms) continue;
     if (const auto car = matcher_.vanished(tracks_[track], now_unix_ms)) out.push_back(*car);
