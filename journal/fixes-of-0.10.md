@@ -111,11 +111,11 @@ These were seen once, or only read.
 - A young cluster with six jams was still degraded 40 s after a plain restart, in 4 runs of 4.
 - Replacing an override with a vendor's file briefly gave taxis free flow.
 - The thread that customizes metrics reads parts of the map unasked in `decode_barriers`. Three tries made no stall of it.
-- A taxi drove 60 km round a service road of 400 m.
+- A taxi drove 60 km round a service road of 400 m. Trips along 16,000 service roads of four maps did not repeat it.
 - A speed file of zeros left one walked segment open to bicycles.
-- Under many closures, a few isochrones cover roads that cannot be reached.
+- Under many closures, a few isochrones cover roads that cannot be reached. With 5% of Porto's ways closed, `Matrix` had a time for all 13,000 points in areas of 180 s. It was over 240 s for 58, of which 45 are on roads that closures cut off or shut in.
 - A standstill of 14 cars with a fix every 90 s had not shown after 400 s.
-- Under 40 m of GPS error, 7 of 120 traces now have a `no_road` gap, and none had before. A phone that froze for three minutes lost 710 m with no gap.
+- Under 40 m of GPS error, 7 of 120 traces now have a `no_road` gap, and none had before. A phone that froze for three minutes [lost 710 m with no gap](bugs/fare-frozen-position-is-no-gap.md).
 - Tombstones at a partition's end keep Kafka's lag above 0, and a message with a byte order mark is refused.
 - With a frozen first URL, `snapshot archive --once` takes 26 s, and took 16.
 - A query node that had just restarted once closed a connection with no reply.
