@@ -74,6 +74,24 @@ TEST(ProfileRoads, OnlyTheZerosOfASpeedFileConcernBicycles) {
   EXPECT_THAT(ways_under("1,2,9"), ElementsAre("car 1"));
 }
 
+TEST(ProfileRoads, TwoNodesCloseThePathStraightBetweenThemThoughAStreetAlsoJoinsThem) {
+  map::RoadNetwork network;
+  for (const Profile profile : {kCar, kBicycle}) {
+    test::NetworkBuilder roads;
+    const JunctionId west = roads.add_junction(at(0, 0)), east = roads.add_junction(at(200, 0));
+    roads.add_road(west, east, test::NetworkBuilder::Flow::kBothWays, {at(100, 80)});
+    if (profile == kBicycle) roads.add_road(west, east);
+    network.append(profile, std::move(roads).finish());
+  }
+  const map::Map map = test::make_map(std::move(network));
+  v1::SetOverrideRequest file;
+  file.set_name("file");
+  file.set_duration_s(60);
+  file.set_speed_file("1,2,0");
+  for (const auto& planned : {plan_override(map, file, 0), close(map, R"("roads":{"paths":[{"nodes":[1,2]}]})")})
+    EXPECT_THAT(ways_in(map, planned), ElementsAre("bicycle 1", "bicycle 2", "car 1"));
+}
+
 TEST(ProfileRoads, AClosureFromAMapOfCarsStopsTheProfilesThatALaterMapAdds) {
   EXPECT_THAT(ways_in(street_for({kCar, kBicycle}), close(street_for({kCar}), R"("roads":{"ways":[1]})")),
               ElementsAre("bicycle 1", "car 1"));

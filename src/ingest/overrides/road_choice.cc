@@ -36,6 +36,8 @@ IdRange<RoadId> roads_of(const map::Map& map, Profile profile) {
   return {first_from(map.segments_of(profile).first), first_from(map.segments_of(profile).last)};
 }
 
+bool skips_points(const Stretch& stretch) { return stretch.last - stretch.first > 1; }
+
 std::string plural_of(const Profiles& profiles) {
   std::string text;
   for (const Profile profile : profiles) text += fmt::format("{}{}s", text.empty() ? "" : " or ", name_of(profile));
@@ -197,11 +199,20 @@ std::span<const NodeFinder::Place> NodeFinder::places_of(int64_t node, Profile p
 }
 
 Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to) const {
-  Result<std::vector<Stretch>> first = between(from, to, profiles_.front());
-  for (size_t next = 1; !first && next < profiles_.size(); ++next) {
-    if (Result<std::vector<Stretch>> other = between(from, to, profiles_[next])) return other;
+  Result<std::vector<Stretch>> found = between(from, to, profiles_.front());
+  for (const Profile profile : std::span{profiles_}.subspan(1)) {
+    Result<std::vector<Stretch>> more = between(from, to, profile);
+    if (!more) continue;
+    if (!found) {
+      found = std::move(more);
+      continue;
+    }
+    const auto way_of = [this](const Stretch& stretch) { return map_.road(stretch.along.road).osm_way; };
+    for (const Stretch& stretch : *more) {
+      if (!skips_points(stretch) && std::ranges::count(*found, way_of(stretch), way_of) == 0) found->push_back(stretch);
+    }
   }
-  return first;
+  return found;
 }
 
 Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to, Profile profile) const {
@@ -218,7 +229,6 @@ Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to, Profi
   }
   if (stretches.empty()) return no_match("no road joins the nodes without a junction between");
 
-  const auto skips_points = [](const Stretch& stretch) { return stretch.last - stretch.first > 1; };
   // Neighbours on a loop never mean the long way round it.
   std::vector<RoadId> side_by_side;
   for (const Stretch& stretch : stretches) {

@@ -39,7 +39,8 @@ std::vector<Profile> profiles_under(const map::Map& map, const v1::Override& abo
 // Likewise for the roads that it closes, as a speed file does by a 0.
 std::vector<Profile> profiles_stopped_by(const map::Map& map, const v1::Override& about);
 
-// Finds the stretches between OSM nodes, for the first of some profiles that has any. Borrows the map.
+// Finds the stretches between OSM nodes, for the first of some profiles that has any. The others add only
+// further ways that lead straight from one node to the next. Borrows the map.
 class NodeFinder {
  public:
   NodeFinder(const map::Map& map, std::span<const int64_t> nodes, std::vector<Profile> profiles = {Profile::kCar});
