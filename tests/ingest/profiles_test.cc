@@ -43,6 +43,20 @@ class Profiles : public testing::Test {
     file.set_speed_file(fmt::format("{0},{1},{2}\n{1},{0},{2}\n", nodes.front(), nodes.back(), kmh));
     set_override(file, profiles);
   }
+  v1::SetOverrideRequest vendors_file(int kmh) const {
+    const std::span<const int64_t> nodes = map().point_nodes(map().segment(street(kCar)).road);
+    v1::SetOverrideRequest file;
+    file.set_name("file");
+    file.set_duration_s(600);
+    file.mutable_vendor()->set_speed_file(fmt::format("{0},{1},{2}\n{1},{0},{2}\n", nodes.front(), nodes.back(), kmh));
+    return file;
+  }
+  // Whether taxis or motorbikes are ever over 1 km/h from the cars, while the change takes effect.
+  bool parts_profiles(const v1::SetOverrideRequest& change) {
+    value_or_fail(cluster_.call(*cluster_.ingest[0], client::kSetOverride, change));
+    const auto differs = [this](Profile profile) { return std::abs(kmh(profile) - kmh(kCar)) > 1; };
+    return cluster_.world.run_until([&] { return differs(kTaxi) || differs(kMotorbike); }, 20s);
+  }
   void ignore_live(const std::vector<std::string>& profiles) {
     v1::SetOverrideRequest ignore;
     ignore.set_ignore_live(true);
@@ -72,6 +86,20 @@ TEST_F(Profiles, TaxisAndMotorbikesHaveTheJamAndTheAgeOfTheCars) {
   cluster_.drivers.sending = false;
   run_for(100s);
   for (const Profile profile : {kTaxi, kMotorbike}) EXPECT_GE(age_s(profile), 100);
+}
+
+TEST_F(Profiles, NoneHasFreeFlowBetweenAnOverrideAndTheVendorsFileThatReplacesIt) {
+  cluster_.drivers.sending = false;
+  run_for(20s);
+  load_file(10, {});
+  EXPECT_FALSE(parts_profiles(vendors_file(11)));
+  EXPECT_THAT(all_kmh(), testing::ElementsAre(11, 11, 11, kFreeKmh));
+}
+
+TEST_F(Profiles, ANewVendorsFileOutweighsTheCarsProbesForNone) {
+  run_for(90s);
+  value_or_fail(cluster_.call(*cluster_.ingest[0], client::kSetOverride, vendors_file(5)));
+  EXPECT_FALSE(cluster_.world.run_until([&] { return std::ranges::min(all_kmh()) < 15; }, 20s));
 }
 
 TEST_F(Profiles, AnAnswerIsAsOldAsTheCarsSpeedsThatItBorrows) {

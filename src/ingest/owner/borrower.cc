@@ -78,6 +78,16 @@ void apply_lent_files(std::vector<std::span<const snapshot::SetSpeed>> files, Id
   }
 }
 
+std::vector<bool> covered_by(const std::vector<OverrideSpeeds>& files, IdRange<SegmentId> segments) {
+  std::vector<bool> covered(segments.size());
+  for (const OverrideSpeeds& file : files) {
+    auto row = std::ranges::lower_bound(*file, segments.first, {}, &snapshot::SetSpeed::segment);
+    for (; row != file->end() && segments.contains(row->segment); ++row)
+      covered[segments.index_of(row->segment)] = true;
+  }
+  return covered;
+}
+
 }  // namespace
 
 std::vector<store::BlobHash> Borrower::lacking(const snapshot::pb::Lender& lender) {
@@ -112,6 +122,7 @@ Result<> Borrower::take(const Delivery& delivery) {
   return measured_in(delivery, loan.speeds.values()).map([&](snapshot::Measured measured) {
     loan.lender = delivery.lender;
     loan.measured = std::move(measured);
+    loan.vendors = vendors_among(delivery.overrides);
   });
 }
 
@@ -242,7 +253,33 @@ std::vector<traffic::Lent> Borrower::mix(const Lags& lags, traffic::Estimate& es
                        estimate);
 }
 
-void Borrower::apply(const std::vector<Delivery>& deliveries, Draft& draft) {
+std::vector<uint32_t> Borrower::awaiting(const std::vector<OverrideSpeeds>& vendors,
+                                         const traffic::Estimate& own) const {
+  std::vector<uint32_t> indexes;
+  for (const auto& [region, loan] : loans_) {
+    if (vendors.empty() || vendors == loan.vendors) continue;
+    const IdRange<SegmentId> cars = map_.region(region).segments;
+    const std::vector<bool> is_given = covered_by(vendors, cars);
+    const std::vector<bool> was_given = covered_by(loan.vendors, cars);
+    for (const traffic::BorrowedSpeeds::Twin& twin : twins_->twins()) {
+      const uint32_t car = cars.index_of(twin.car);
+      if (car >= loan.measured.evidence.size() || !is_given[car] || was_given[car]) continue;
+      if (loan.measured.evidence[car] == 0 && own.evidence[twin.index] == 0) indexes.push_back(twin.index);
+    }
+  }
+  return indexes;
+}
+
+void Borrower::slow_to(map::Speed speed, uint32_t original, Draft& draft) const {
+  const IdRange<SegmentId> segments = map_.region(region_).segments;
+  if (speed.half_kmh() >= draft.estimate.speeds[original].half_kmh()) return;
+  for (uint32_t index = original; index < segments.size() && map_.original_of(segments[index]) == segments[original];
+       ++index)
+    draft.estimate.speeds[index] = speed;
+}
+
+void Borrower::apply(const std::vector<Delivery>& deliveries, Draft& draft,
+                     const std::vector<OverrideSpeeds>& vendors) {
   for (const Delivery& delivery : deliveries) {
     if (const Result<> taken = take(delivery); !taken)
       spdlog::error("region {} passes over the cars' speeds: {}", region_, taken.error().message);
@@ -252,7 +289,12 @@ void Borrower::apply(const std::vector<Delivery>& deliveries, Draft& draft) {
   const Lags lags = without_needless_speeds(merge_places(draft.seal), draft.estimate);
   undate_places(lags, draft.seal);
   merge_vendors(draft);
+  // Such a file may have replaced an override, whose road would else be free for one snapshot.
+  std::vector<std::pair<uint32_t, map::Speed>> of_vendors;
+  for (const uint32_t index : awaiting(vendors, draft.estimate))
+    of_vendors.emplace_back(index, draft.estimate.speeds[index]);
   draft.lent = mix(lags, draft.estimate);
+  for (const auto& [index, speed] : of_vendors) slow_to(speed, index, draft);
   draft.seal.set_loan_lag_ms(loan_lag_ms(draft.seal));
 }
 

@@ -28,8 +28,8 @@ class Borrower {
   Borrower(map::Map map, RegionId region) : map_(std::move(map)), region_(region) {}
 
   std::vector<store::BlobHash> lacking(const snapshot::pb::Lender& lender);
-  // A lender with no delivery keeps its last one.
-  void apply(const std::vector<Delivery>& deliveries, Draft& draft);
+  // A lender with no delivery keeps its last one. `vendors` are the files under which the draft was made.
+  void apply(const std::vector<Delivery>& deliveries, Draft& draft, const std::vector<OverrideSpeeds>& vendors = {});
   std::span<const traffic::BorrowedSpeeds::Twin> twins();
 
  private:
@@ -37,6 +37,7 @@ class Borrower {
     snapshot::pb::Lender lender;
     snapshot::SealedSpeeds speeds;
     snapshot::Measured measured;
+    std::vector<OverrideSpeeds> vendors;
   };
 
   // Of a square where one side's feed is well behind the other's.
@@ -67,6 +68,9 @@ class Borrower {
   void drop_old_evidence(const Lags& lags, traffic::Estimate& estimate) const;
   traffic::CarSpeed speed_of(SegmentId car, const Lags& lags) const;
   std::vector<traffic::Lent> mix(const Lags& lags, traffic::Estimate& estimate) const;
+  // The indexes of the roads that lack probes, and whose first vendor's file the cars' seals have yet to bring.
+  std::vector<uint32_t> awaiting(const std::vector<OverrideSpeeds>& vendors, const traffic::Estimate& own) const;
+  void slow_to(map::Speed speed, uint32_t original, Draft& draft) const;
 
   const map::Map map_;
   const RegionId region_;

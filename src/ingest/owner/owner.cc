@@ -347,8 +347,12 @@ net::Task<std::vector<Borrower::Delivery>> Owner::fetch_loans(const snapshot::pb
 
 net::Task<Draft> Owner::borrow(const snapshot::pb::SealRequest& request, Draft draft) {
   std::vector<Borrower::Delivery> deliveries = co_await fetch_loans(request);
-  auto job = [borrower = borrower_, deliveries = std::move(deliveries), draft = std::move(draft)]() mutable {
-    borrower->apply(deliveries, draft);
+  std::vector<store::BlobHash> hashes;
+  for (const snapshot::pb::Override& vendor : request.vendors()) hashes.push_back(vendor.blob());
+  Result<std::vector<OverrideSpeeds>> vendors = co_await load_overrides(std::move(hashes));
+  auto job = [borrower = borrower_, deliveries = std::move(deliveries), draft = std::move(draft),
+              vendors = std::move(vendors).value_or(std::vector<OverrideSpeeds>{})]() mutable {
+    borrower->apply(deliveries, draft, vendors);
     return std::move(draft);
   };
   co_return co_await work(std::move(job));
