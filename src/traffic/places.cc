@@ -67,6 +67,24 @@ void shift_jams(int64_t step_s, std::map<Square, int64_t>& jam_heard, Places::Ri
   for (const auto& [at, rise_s] : std::exchange(rises, {})) rises[at + step_s] = rise_s;
 }
 
+// From any time on, these add up to the greater of the two sums. Owners notice one step at different times, so a union
+// would count it twice.
+Places::Rises greater_of(const Places::Rises& one, const Places::Rises& other) {
+  std::map<int64_t, std::pair<int64_t, int64_t>, std::greater<>> latest_first;
+  for (const auto& [at, rise_s] : one) latest_first[at].first = rise_s;
+  for (const auto& [at, rise_s] : other) latest_first[at].second = rise_s;
+  Places::Rises greater;
+  int64_t ones_s = 0;
+  int64_t others_s = 0;
+  for (const auto& [at, rises_s] : latest_first) {
+    const int64_t later_s = std::max(ones_s, others_s);
+    ones_s += rises_s.first;
+    others_s += rises_s.second;
+    if (const int64_t rise_s = std::max(ones_s, others_s) - later_s; rise_s > 0) greater[at] = rise_s;
+  }
+  return greater;
+}
+
 std::optional<uint32_t> drivers_set_at(Square square, const UsualSettings& settings) {
   const UsualSetting* best = nullptr;
   for (const UsualSetting& one : settings) {
@@ -87,8 +105,7 @@ void Places::Memory::merge(const Memory& other) {
     int64_t& heard = jam_heard.try_emplace(square, theirs).first->second;
     heard = std::min(heard, theirs);
   }
-  // All regions have had the same, and each has kept the latest few.
-  if (other.rises.size() > rises.size()) rises = other.rises;
+  rises = greater_of(rises, other.rises);
 }
 
 Places::Places(map::Map map, RegionId region, const UsualSettings& settings)

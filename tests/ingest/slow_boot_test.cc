@@ -108,5 +108,21 @@ TEST_F(SlowBoot, AgesATownThatSentOnlyKeptFixes) {
   EXPECT_GT(age_s('A'), 660);
 }
 
+TEST(MergedRises, AgeEveryJamAsMuchAsEitherRegionDidAndCountNoStepTwice) {
+  using Rises = traffic::Places::Rises;
+  const auto expect_merged = [](const Rises& one, const Rises& other, const Rises& both) {
+    for (const auto& [first, second] : {std::pair{one, other}, std::pair{other, one}}) {
+      traffic::Places::Memory memory{.rises = first};
+      memory.merge({.rises = second});
+      EXPECT_EQ(memory.rises, both);
+    }
+  };
+  expect_merged({{100, 60}, {400, 30}}, {{400, 30}}, {{100, 60}, {400, 30}});
+  // Two owners noticed one step at different times.
+  expect_merged({{100, 60}}, {{104, 60}}, {{104, 60}});
+  // One owner started after the first step, and took the second for two.
+  expect_merged({{100, 600}, {400, 30}}, {{398, 10}, {400, 20}}, {{100, 600}, {400, 30}});
+}
+
 }  // namespace
 }  // namespace kestrel::ingest
