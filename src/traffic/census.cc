@@ -203,10 +203,14 @@ bool DriversByTick::had_fewer_before(uint32_t drivers, int64_t tick) const {
 std::vector<MinuteDrivers> DriversByTick::by_minute() const {
   if (feed_.empty() && history_.empty()) return {};
   std::vector<MinuteDrivers> minutes(std::max(feed_.size(), history_.size()) / kTicksPerMinute - 1);
+  std::vector<uint32_t> all = history_;
+  if (!all.empty()) std::transform(feed_.begin(), feed_.end(), all.begin(), all.begin(), std::plus{});
   for (size_t tick = 0; tick < minutes.size() * kTicksPerMinute; ++tick) {
     MinuteDrivers& most = minutes[tick / kTicksPerMinute];
     if (!feed_.empty() && feed_[tick] > most.feed) most.feed = std::max(most.feed, least_in_a_minute(feed_, tick));
-    if (!history_.empty()) most.history = std::max(most.history, history_[tick]);
+    if (history_.empty()) continue;
+    most.history = std::max(most.history, history_[tick]);
+    if (all[tick] > most.all) most.all = std::max(most.all, least_in_a_minute(all, tick));
   }
   return minutes;
 }

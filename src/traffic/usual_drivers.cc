@@ -50,11 +50,12 @@ uint32_t UsualDrivers::at(int64_t minute) const { return median_of_days(week, mi
 
 void UsualDrivers::learn(int64_t minute, MinuteDrivers counted, std::optional<uint32_t> set) {
   if (minute <= last_minute) return;
-  uint32_t drivers = counted.feed;
+  // In a feed of batches, the start of each new id is history. It counts towards a quorum, so it must here too.
+  uint32_t drivers = counted.all <= 2 * counted.feed ? std::max(counted.all, counted.feed) : counted.feed;
   if (counted.is_history()) {
     const int64_t step = minute - std::exchange(history_until, minute);
     history_minutes = step >= 0 && step <= kLongestPauseInHistory ? history_minutes + step : 1;
-    if (history_minutes > kMinutesInHour) drivers += counted.history;
+    if (history_minutes > kMinutesInHour) drivers = counted.feed + counted.history;
   }
   if (drivers == 0) return;
   if (pending_minutes != 0 && minute / 30 != last_minute / 30) {

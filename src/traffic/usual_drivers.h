@@ -16,12 +16,15 @@ struct MinuteDrivers {
   uint32_t feed = 0;
   // The most at any of its ticks that only history shows.
   uint32_t history = 0;
+  // As `feed`, with history too. It may be 0 if there is none.
+  uint32_t all = 0;
 };
 
 // The median, over the last seven days, of a place's drivers in the same half hour. A day on which it had none then, or
 // that is before its time, counts as the median of the last 60 minutes in which it had a quarter of the usual. So a
 // burst must outlast half of those minutes to become usual, and a fall below a quarter must come on four days.
-// History counts only once it has gone on for an hour, so no upload and no short backfill becomes usual.
+// History that outnumbers the feed counts only once it has gone on for an hour, so no upload and no short backfill puts
+// a quorum beyond half of the feed.
 //
 // Minutes are counted from the Unix epoch. Of two regions' records of one place, the greater knows more.
 struct UsualDrivers {

@@ -52,6 +52,50 @@ TEST_P(LateSender, ShowsAsSoonThoughAllNodesRestartMeanwhile) {
 
 INSTANTIATE_TEST_SUITE_P(, LateSender, testing::Combine(testing::Values(700, 1500), testing::Values(1, 60)));
 
+// The parameters are how late a batch's newest fix is, and the time between two batches, in seconds.
+class RareLateBatches : public FedTowns, public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(RareLateBatches, MarkALivingPlaceWithNoBreak) {
+  const auto [late_s, every_s] = GetParam();
+  fleets_ = {{'D', {8}}};
+  run_for(30min);
+  fleets_['E'] = {.cars = 100, .late_s = late_s, .sends_every_s = every_s};
+  run_for(2s * every_s);
+  for (int owner = 0; owner < 3; ++owner, take_over()) EXPECT_GT(ages_during(13min, 'D').first, 600) << owner;
+  fleets_.erase('E');
+  run_for(12min);
+  EXPECT_LT(age_s('D'), 6);
+}
+
+INSTANTIATE_TEST_SUITE_P(, RareLateBatches, testing::Combine(testing::Values(1000, 1500), testing::Values(300, 600)));
+
+TEST_F(PlacesTest, RareLateBatchesMarkAPlaceThoughIdsAreMuchShorter) {
+  fleets_ = {{'D', {8}}};
+  run_for(30min);
+  fleets_['E'] = {.cars = 100, .late_s = 1500, .sends_every_s = 600, .trip_s = 120};
+  run_for(20min);
+  test::expect_known_bug("ages-rare-late-batches-pass-as-fresh", ages_during(40min, 'D').first > 600);
+}
+
+// The parameters are the time between two batches, and the life of an id, in seconds.
+class IdsOfFewBatches : public FedTowns, public testing::WithParamInterface<std::pair<int, int>> {};
+
+TEST_P(IdsOfFewBatches, HideNoLoss) {
+  const auto [every_s, trip_s] = GetParam();
+  fleets_ = {{'A', {.cars = 200, .sends_every_s = every_s, .trip_s = trip_s}}};
+  run_for(40min);
+  EXPECT_LT(age_s('A'), every_s + 10);
+  fleets_['A'].cars = 40;
+  run_for(11min);
+  const bool shows = ages_during(25min, 'A').first > 600;
+  if (trip_s < every_s) return test::expect_known_bug("ages-ids-of-few-batches-hide-loss", shows);
+  EXPECT_TRUE(shows);
+}
+
+INSTANTIATE_TEST_SUITE_P(, IdsOfFewBatches,
+                         testing::Values(std::pair{120, 120}, std::pair{180, 300}, std::pair{300, 600},
+                                         std::pair{300, 120}));
+
 TEST_F(PlacesTest, TheRemainsOfAFeedCountOnceIfTheirFixesBeginToComeEarly) {
   fleets_ = {{'A', {.cars = 120, .trip_s = 120}}};
   run_for(5min);

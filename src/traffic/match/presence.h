@@ -22,6 +22,9 @@ class Presence {
  private:
   using Ticks = std::bitset<128>;
 
+  // A fix that is too late for the census is moved into it. If it ends a pause, those that follow are moved as far, so
+  // that a rare batch covers the time since the last one.
+  int64_t counted_at(int64_t fix_unix_ms, int64_t received_unix_ms);
   // Returns whether it was not yet set. One that is too old to be kept never is.
   bool mark(Ticks& ticks, int64_t tick) const;
   // The nearest tick with a fix in that direction, or `tick` if no car is followed that far.
@@ -30,7 +33,9 @@ class Presence {
   // Both run back from the newest tick. A fix belongs to the last tick before it.
   Ticks heard_;
   Ticks counted_;
-  int64_t newest_;
+  int32_t newest_;
+  // By how much the first fix after the last pause was too late for the census.
+  int32_t moved_s_ = 0;
   // When the driver was first received, or last too late to make a place fresh. It is 0 if before this record.
   int64_t met_unix_ms_;
   int64_t silent_from_unix_ms_ = 0;
