@@ -495,6 +495,23 @@ TEST_F(JoinedWeek, ABorrowerOfOneRoadGetsNothingOfTheOthersPace) {
   EXPECT_NEAR(usual_pace(town_, stored(week), "AB"), 10, 0.5);
 }
 
+TEST_F(JoinedWeek, ALaneKeepsItsOwnRushBesideABorrowedRoad) {
+  const map::Map& map = town_.map();
+  const SegmentId shared = town_.segment("AB");
+  const SegmentId lane = town_.segment("BC");
+  Week week = loaded(map, imported(map, {typical(map, lane, 1, 3)}));
+  const auto rush = [&] { return pace_at(map, stored(week), lane, 8) / pace_at(map, stored(week), lane, 14); };
+  ASSERT_GT(rush(), 2.5);
+  pb::Seal cars;
+  *cars.mutable_week() = imported(map, {typical(map, shared, 1, 1)});
+  ingest::WeekLoan loan;
+  loan.add(kRegion, cars);
+  const traffic::BorrowedSpeeds::Twin twin{.index = shared.value, .car = shared};
+  ASSERT_TRUE(loan.pay_into(week, {}, map, kRegion, {&twin, 1}, snapshot::source_of(store_)));
+  EXPECT_NEAR(pace_at(map, stored(week), shared, 8), 1, 0.05);
+  test::expect_known_bug("week-loan-replaces-lanes-rhythm", rush() > 2.5);
+}
+
 TEST_F(CarriedWeek, ItIsReadAgainstNoOtherMapOrRegion) {
   const pb::Week week = seal(shorter_.map(), inheriting(whole_.map(), learned())).week;
   EXPECT_FALSE(snapshot::load_week_index(whole_.map(), week, snapshot::source_of(store_)));

@@ -103,6 +103,20 @@ TEST_F(VendorAges, AVendorEndsTheLastJamOfADeadFeed) {
   EXPECT_NEAR(kmh("EF"), 30, 1);
 }
 
+TEST_F(VendorAges, AJamWhoseCarsOutlastTheMovingOnesStaysForUnderTenMinutes) {
+  fleets_ = {{'D', {60}}, {'E', {.cars = 10, .queues_from = 0}}};
+  vendors_ = {{"EF", 30, 30s}};
+  run_for(6min);
+  fleets_.erase('D');
+  run_for(130s);
+  fleets_.clear();
+  run_for(510s);
+  EXPECT_TRUE(has_jam());
+  EXPECT_EQ(age_s('E'), 30);
+  run_for(40s);
+  EXPECT_FALSE(has_jam());
+}
+
 TEST_F(VendorAges, CarsOnOtherRoadsDoNotScaleAVendorsSpeed) {
   fleets_ = {{'D', {.cars = 200, .trip_s = 120, .speed_m_s = 6}}};
   vendors_ = {{"FE", 15}};
