@@ -85,34 +85,39 @@ Five fixes were undone, as what they broke was worse. Each had passed its own te
 Two simulations failed only when another change shifted their seeds. Both were real bugs: [a lost standstill](bugs/standstill-lost-after-restart-and-switch.md) in 1 seed of 160, and [a switch that hung](bugs/switch-hangs-after-accepted-loss.md) in 3 of 60.
 So the other simulations should be run on hundreds of seeds too.
 
+## Settled leads about ages and layers
+
+| Lead | Result |
+|---|---|
+| A vendor's file that replaced an override gave taxis free flow | [Fixed](bugs/vendor-file-gives-taxis-free-flow.md) |
+| A speed file of zeros left a walked segment open | [Fixed](bugs/override-nodes-miss-straight-path.md) |
+| A sender that was 1,500 s late stayed unmarked | [Fixed](bugs/ages-rare-late-batches-pass-as-fresh.md), but for very short ids |
+| Fixes in pairs, newest first, hid a loss of 82% | [Fixed](bugs/ages-ids-of-few-batches-hide-loss.md), but for very short ids and small fleets |
+| A merge kept the longer list of the clocks' steps | [Fixed](bugs/ages-switch-drops-clock-steps.md) |
+| Importing cars changed a taxi lane's week | [Real, and open](bugs/week-loan-replaces-lanes-rhythm.md) |
+| A jam of 530 s carried a vendor's age of 30 s | Repeated, and within the rules. Its cars were heard after the moving ones. No jam under nine minutes old sets an age, and it then goes. `VendorAges.AJamWhoseCarsOutlastTheMovingOnesStaysForUnderTenMinutes` checks that |
+| A vendor does not date a town whose feed is 11 minutes late | Not repeated in one region, whether the feed was always late or became so, came in batches, or had a jam |
+| A young cluster with six jams stayed degraded after a restart | Repeated, and within the rules. Of 66 cars, 60 stood still, so no quorum moved to end the unknown age. Towns whose queues crawled or grew, or that had 60 moving cars, were fresh 10 s after the restart |
+
 ## Not yet done
 
 - Three more of the ten runs of the end-to-end tests and the fault runs, and `check-all` with strict timing on idle cores.
 - Expected failures for the README's lines that say that there is no test. Most need load or a large map.
 - A run at the real size since the fixes to slow switches, other than of those switches.
-- The real cabs' figures for lost feeds, since the last changes to ages.
 
 ## Leads
 
 These were seen once, or only read.
 
 - On saturated cores a promise check broke B14, L5, L6, O2 to O4, H1, H2, M3 and E6. It was not repeated on idle ones. Its rule for D2 may reject right answers.
-- A jam of 530 s carried a vendor's age of 30 s.
-- Fixes in pairs, newest first, once hid a loss of 82%.
-- A sender that was 1,500 s late, in batches of five minutes, was still unmarked after 16 minutes.
-- A vendor does not date a town whose feed is 11 minutes late.
 - Phones that go from a fix every 2 s to every 15 s just after an upgrade from 0.8.0 stay degraded.
-- Importing cars on a neighbouring road changed a taxi lane's week from 128 and 360 s to 295 and 182 s.
 - Fifteen exports failed in 17 rounds of faults.
 - With a wrong `--map` path, `init --from` says only that nothing answered in time.
 - With a map of one region that is beyond the overlay's limits, only the query node's log names the limit.
 - One slow car raises a parallel road from 152 to 264 s. With a vendor's file that agrees about the car's road, that is now 300 s, and was 152.
 - A jam of 15 s vanished after an immediate restart with a slow clock, in 2 runs of 42.
-- A young cluster with six jams was still degraded 40 s after a plain restart, in 4 runs of 4.
-- Replacing an override with a vendor's file briefly gave taxis free flow.
 - The thread that customizes metrics reads parts of the map unasked in `decode_barriers`. Three tries made no stall of it.
 - A taxi drove 60 km round a service road of 400 m. Trips along 16,000 service roads of four maps did not repeat it.
-- A speed file of zeros left one walked segment open to bicycles.
 - Under many closures, a few isochrones cover roads that cannot be reached. With 5% of Porto's ways closed, `Matrix` had a time for all 13,000 points in areas of 180 s. It was over 240 s for 58, of which 45 are on roads that closures cut off or shut in.
 - A standstill of 14 cars with a fix every 90 s had not shown after 400 s.
 - Under 40 m of GPS error, 7 of 120 traces now have a `no_road` gap, and none had before. A phone that froze for three minutes [lost 710 m with no gap](bugs/fare-frozen-position-is-no-gap.md).

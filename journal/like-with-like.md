@@ -34,6 +34,9 @@ A fleet whose drivers never wait has no such margin. An owner that has no ticks 
 [The docs](../docs/measurements.md#accuracy) have the figures of `kestrel_bench feed-loss` on San Francisco's cabs. A pickup is a cab's first hired fix after one that was not.
 With an id for each fare, a cab takes a new one at each such fix. 0.9.0 degraded 0.016% and 0.010% of the healthy feed's pickups, and 98.6% with 95% lost.
 
+The figures were measured again before and after [the fixes for rare batches](bugs/ages-ids-of-few-batches-hide-loss.md), which moved none by over 0.05 points. Those by cab were as recorded.
+With an id for each fare, 95% lost gave 99.1% in the second week, for 99.3%, and 85% lost gave 88.3% and 87.0%, for 89.9% and 88.5%. The ids were made anew, and their hashes choose who is lost, which probably explains that.
+
 The healthy first week once seemed to rise from 0.018% to 0.084% with [the fixes for young and late feeds](bugs/traffic-young-feed-hides-its-loss.md). That was the list of pickups.
 The figure comes back exactly if each cab that is already hired at its first fix counts as a pickup. Of the 114 that are then degraded, 98 lie before the trace is 80 s old, when no place has an age yet.
 
