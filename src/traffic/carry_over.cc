@@ -84,6 +84,7 @@ bool CarryOver::is_near(std::span<const Coordinate> points) const {
 void CarryOver::carry(SegmentId id, map::Speed speed, uint8_t evidence, map::Wait wait) {
   constexpr double kSameJunctionM = 15;
   const map::Segment& segment = from_.segment(id);
+  CutJam parts;
   for (const auto& [found, share_of_found] : successors(id)) {
     const auto share = static_cast<float>(share_of_found);
     Known& known = known_[segments_.index_of(found)];
@@ -92,9 +93,12 @@ void CarryOver::carry(SegmentId id, map::Speed speed, uint8_t evidence, map::Wai
     }
     if (evidence == 0) continue;
     known.speed.add(share, speed);
-    if (evidence == kJamEvidence) known.jammed_hours_per_km += share / static_cast<float>(speed.kmh());
     known.evidence += share * static_cast<float>(evidence);
+    if (evidence != kJamEvidence) continue;
+    known.jammed_hours_per_km += share / static_cast<float>(speed.kmh());
+    parts.push_back(segments_.index_of(found));
   }
+  if (parts.size() > 1) cut_jams_.push_back(std::move(parts));
 }
 
 CarryOver::Successors CarryOver::successors(SegmentId id) const {
@@ -257,6 +261,12 @@ Estimate CarryOver::estimate() const {
     estimate.waits[index] = known.wait;
     estimate.evidence[index] = is_jammed ? kJamEvidence : evidence;
     estimate.speeds[index] = estimate.evidence[index] == 0 ? free_flow : known.speed.speed(free_flow);
+  }
+  move_delays_to_queues(to_, region_, cut_jams_, estimate);
+  for (const SegmentId id : segments_) {
+    const uint32_t original = segments_.index_of(to_.original_of(id));
+    estimate.speeds[segments_.index_of(id)] = estimate.speeds[original];
+    estimate.evidence[segments_.index_of(id)] = estimate.evidence[original];
   }
   return estimate;
 }

@@ -15,14 +15,16 @@
 
 #include "map/map.h"
 #include "map/mixed_speed.h"
+#include "traffic/cut_jams.h"
 #include "traffic/estimate/watched_segments.h"
 #include "traffic/estimate/zones.h"
 #include "traffic/region_traffic.h"
 
 namespace kestrel::traffic {
 
-// The parts of a segment that was cut each get its speed. Segments that were joined add up their times, with free flow
-// for any part of which nothing is known. Speeds with no evidence, which are priors and overrides, stay behind.
+// The parts of a segment that was cut each get its speed, but a jam's delay goes to those that have its queue.
+// Segments that were joined add up their times, with free flow for any part of which nothing is known.
+// Speeds with no evidence, which are priors and overrides, stay behind.
 // Drivers who are held up keep their places, and roads their passers and the cars that are overdue in them. What
 // several regions hold counts once: `RegionTraffic::restore` merges ended spells, drivers and heard times.
 //
@@ -84,6 +86,7 @@ class CarryOver {
   IdRange<SegmentId> segments_;
   WatchedSegments watched_{to_, region_};
   std::vector<Known> known_;
+  std::vector<CutJam> cut_jams_;
   // By row, column and group.
   std::map<std::tuple<int32_t, int32_t, uint32_t>, Lasting> lasting_;
   std::vector<Spell> spells_;

@@ -73,6 +73,16 @@ void Jams::restore(const Estimate& estimate) {
   for (const AwaitedCar& car : estimate.awaited) tunnels_.restore(car);
 }
 
+std::vector<Jams::Jammed> Jams::restored_queues() {
+  const Spells::Reviewed reviewed = spells_.reviewed();
+  survey_.take(reviewed.on_road);
+  Survey::View view{survey_};
+  std::vector<Jammed> jammed;
+  for (size_t queue = 0; queue < survey_.queue_count(); ++queue) judge(queue, view, jammed);
+  std::erase_if(jammed, [](const Jammed& jam) { return jam.worst_pace < kQueuePace; });
+  return jammed;
+}
+
 map::Position Jams::inherited_start(const Gap& gap) {
   if (!segments_.contains(gap.to.segment)) return {};
   const map::Position start = spells_.inherited_start(gap);

@@ -48,6 +48,8 @@ class Jams {
 
   // Goes on from an earlier estimate. Call it first.
   void restore(const Estimate& estimate);
+  // The jams that its cars make, whatever its speeds say. Some may be on the rim.
+  std::vector<Jammed> restored_queues();
 
   // Returns the region's jammed segments, each once.
   std::vector<Jammed> find(const Places& places, std::span<const Vanished> silent, Threads& threads);
