@@ -359,6 +359,56 @@ TEST(Devices, AStandstillShowsJustAfterItsCarsClocksWerePutBack) {
   test::expect_known_bug("traffic-clock-put-back-mutes-driver", added_delay_s(0, -280'000) > 200);
 }
 
+// Eight cars halt after 1,800 m, on their route's last road. Each one's clock is put right after 45 s.
+double kmh_where_cars_halt(Car car, int64_t ahead_ms, double gap_s = 0) {
+  Scene scene{"A---------------B-----C---------------D", main_roads()};
+  for (int place = 0; place < 8; ++place) {
+    car.start_s = 100 + 6 * place;
+    car.driver = 1 + place;
+    car.phases = {{12, 150 - place * 8.0 / 12}, {0, 300}};
+    const double right_s = car.start_s + 45;
+    car.sent = [=](double at_s) {
+      return at_s > right_s && at_s < right_s + gap_s ? std::nullopt : std::optional{at_s};
+    };
+    scene.add({.route = car.route,
+               .start_s = -200,
+               .phases = {{0, 200 + car.start_s}},
+               .upload_delay_s = car.upload_delay_s,
+               .driver = car.driver});
+    scene.add(car);
+    for (auto& [at_s, fix] : scene.uploads())
+      fix.unix_ms += fix.driver == car.driver && at_s - car.upload_delay_s <= right_s ? ahead_ms : 0;
+  }
+  scene.run_until(380 + static_cast<int>(car.upload_delay_s));
+  return scene.kmh(car.route.substr(car.route.size() - 2));
+}
+
+TEST(Devices, AStandstillShowsAfterFastClocksWerePutRightInALateFeed) {
+  for (const double late_s : {0, 20, 60})
+    EXPECT_LT(kmh_where_cars_halt({.route = "BCD", .upload_delay_s = late_s}, 280'000), 30) << late_s;
+}
+
+TEST(Devices, AStandstillShowsAfterFastClocksWerePutRightWhileTheCarsTurnedRound) {
+  EXPECT_LT(kmh_where_cars_halt({.route = "BCBA"}, 0, 25), 30);
+  test::expect_known_bug("tick-clock-put-right-still-mutes", kmh_where_cars_halt({.route = "BCBA"}, 280'000, 25) < 30);
+}
+
+// The cars stand from second 40 to 160, and then turn round and come back past that place.
+TEST(Devices, LateRepeatsUnderAFastClockAreNoNewsThoughTheirCarsDriveBackToThem) {
+  for (const bool has_sensors : {true, false}) {
+    for (int again_s = 300; again_s <= 360; again_s += 10) {
+      Scene scene{"A------------B", main_roads()};
+      scene.add_stream(
+          {.route = "ABA", .phases = {{12, 40}, {0, 120}, {10}}, .has_sensors = has_sensors, .clock_ahead_s = 120}, 8,
+          1);
+      const std::multimap repeats(scene.uploads().begin(), scene.uploads().lower_bound(160));
+      for (const auto& [at_s, fix] : repeats) scene.upload(fix, again_s);
+      scene.run_until(again_s + 20);
+      EXPECT_EQ(scene.traffic().counts().stale, repeats.size()) << has_sensors << ", " << again_s;
+    }
+  }
+}
+
 TEST(Devices, FixesThatAreSentAgainUnderAFastClockReviveNoJamWhetherOrNotItIsPutRight) {
   for (const int right_s : {300, 1000}) {
     for (int again_s = 240; again_s <= 400; again_s += 20) {

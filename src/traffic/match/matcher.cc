@@ -180,15 +180,24 @@ void Matcher::recall(Track& track) {
   if (replaced && replaced.mapped().known.has_driven) track.holds.resume(false);
 }
 
-bool Matcher::was_put_right(const Track& track, const Fix& fix) const {
+bool Matcher::was_put_right(const Track& track, const Fix& fix, int64_t upload_late_ms) const {
   constexpr float kTopSpeed = 50;
-  const int64_t elapsed_ms = fix.unix_ms - track.times.seen_unix_ms + int64_t{1000} * track.times.lead_s;
+  constexpr float kSameWayCosine = 0.7F;
+  const bool is_late = upload_late_ms >= int64_t{1000} * FixTimes::kOnTimeS;
+  // A late feed has hidden that much of the lead.
+  const int64_t lead_ms = int64_t{1000} * track.times.lead_s + (is_late ? upload_late_ms : 0);
+  const int64_t elapsed_ms = fix.unix_ms - track.times.seen_unix_ms + lead_ms;
+  if (upload_late_ms > kLongestMoveMs) return false;
   if (!track.is_on_road() || fix.unix_ms > track.times.seen_unix_ms || std::abs(elapsed_ms) > kLongestMoveMs)
     return false;
   const match::Motion& motion = track.trace.motion();
   const match::Vec step = motion.step_to(motion.frame_at(fix.place));
   const float slack_m = track.trace.receiver().error_m();
-  return step.dot(graph_[track.spot().piece].direction()) > -slack_m &&
+  const match::Vec direction = graph_[track.spot().piece].direction();
+  // A car that has turned round has its old fixes ahead of it.
+  const bool has_driven_on = step.dot(direction) > kDrivenM + kDrivenErrors * slack_m && fix.heading >= 0 &&
+                             match::heading_vector(fix.heading).dot(direction) > kSameWayCosine;
+  return (is_late ? has_driven_on : step.dot(direction) > -slack_m) &&
          step.length() < slack_m + kTopSpeed * static_cast<float>(elapsed_ms) * 1e-3F;
 }
 

@@ -72,9 +72,9 @@ class Matcher {
 
   // What a fix is compared with: a new track has yet to take up its driver's past, and a replay goes over that again.
   const FixTimes& times_of(const Track& track, Use use) const;
-  // Whether a fix that is on time, but no later than the track's last by a fast clock, is new. A repeat would lie
-  // behind the car.
-  bool was_put_right(const Track& track, const Fix& fix) const;
+  // Whether a fix that is not early, but no later than the track's last by a fast clock, is new. A repeat would lie
+  // behind the car, or where it stands. So a fix whose upload is late must show that the car has driven on.
+  bool was_put_right(const Track& track, const Fix& fix, int64_t upload_late_ms) const;
   // Starts the track again, with the driver's past as of just before that fix.
   void turn_back(Track& track, const Fix& fix);
   // Notes where a track that is to be dropped has ended, until the fourth call of `age_partings` from now.

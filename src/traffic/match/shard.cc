@@ -66,8 +66,7 @@ bool Shard::note_clock_put_right(const Queued& one, uint32_t track, int64_t uplo
   }
   const bool was_ahead = times.seen_unix_ms - one.received_unix_ms >= kOnTimeMs;
   if (!was_ahead || one.fix.unix_ms > times.seen_unix_ms || times.lacks(one.fix.unix_ms)) return false;
-  if (one.received_unix_ms - upload_unix_ms >= kOnTimeMs || !matcher_.was_put_right(tracks_[track], one.fix))
-    return true;
+  if (!matcher_.was_put_right(tracks_[track], one.fix, one.received_unix_ms - upload_unix_ms)) return true;
   put_right_[one.fix.driver] = times.seen_unix_ms;
   matcher_.turn_back(tracks_[track], one.fix);
   presences_[track].reset();
