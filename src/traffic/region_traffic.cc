@@ -121,6 +121,7 @@ class RegionTraffic::Parts {
     if (!now_unix_ms_ || step_ms == 0) return;
     *now_unix_ms_ += step_ms;
     places_.skip_time(step_ms);
+    if (jams_ && step_ms < 0) jams_->note_set_back(-step_ms / 1000);
   }
 
   void step_forward(int64_t step_ms) {

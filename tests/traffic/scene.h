@@ -55,6 +55,8 @@ class Scene {
   void run_until(int second);
   // Makes no estimate until then, and takes all that was sent meanwhile in one piece.
   void stall_until(int second);
+  // From now on the cluster's calendar is so far ahead: where fixes are received, and as their owner knows it.
+  void set_calendar(int receiver_ahead_s, int owner_ahead_s);
   // Replaces the estimator by one restored from the last estimate.
   void take_over();
   // By one that has loaded all of its state.
@@ -92,6 +94,8 @@ class Scene {
   std::map<std::pair<DriverHash, int64_t>, map::Position> truth_;
   size_t right_ = 0;
   int second_ = 0;
+  int receiver_ahead_s_ = 0;
+  int owner_ahead_s_ = 0;
   Estimate estimate_;
   std::vector<double> lowest_kmh_;
 };

@@ -208,6 +208,7 @@ void Spells::add(const Hold& hold) {
   if (entry == nullptr ? hold.late_s > kRepeatSlackS && is_repeat(hold.driver, time)
                        : entry->spell.drove_in && time >= entry->spell.since && time < entry->spell.heard)
     return;
+  if (entry != nullptr && !hold.is_first) redate(entry->spell, since, time);
   const bool may_be_another = entry != nullptr && since > entry->spell.heard + kSameSpellS &&
                               ((hold.is_first && hold.drove_in) || entry->spell.has_lapsed());
   if (may_be_another && (entry->spell.is_pulling_away || !is_near(entry->spell, position_of(hold))))
@@ -227,6 +228,19 @@ void Spells::add(const Hold& hold) {
                         .drove_in = cannot_park || came_unseen});
   }
   extend(*entry, hold);
+}
+
+// A spell that began under a fast calendar is dated too early. Its track shows that, by a start that is one step later.
+void Spells::redate(Spell& spell, int32_t since, int32_t time) const {
+  constexpr int32_t kRoundingS = 4;
+  const int32_t early_s = since - spell.since;
+  if (early_s <= kRoundingS || std::abs(early_s - set_back_.step_s) > kRoundingS ||
+      spell.heard + early_s > std::min(time, set_back_.at + kRoundingS)) {
+    return;
+  }
+  spell.shift(early_s);
+  // These may have been right.
+  for (int32_t* at : {&spell.first_received, &spell.passable}) *at = std::min(*at, time);
 }
 
 // Given time, GPS error passes for any small move. So a car that has long been still must get beyond where it has been.
