@@ -93,7 +93,9 @@ Result<> copy_new(const Options& options, const snapshot::Reader& reader, snapsh
   if (!progress.has_checked_maps) mend_maps(reader, archive, *kept);
   progress.has_checked_maps = true;
   if (!kept->may_lack_some()) return check_expired(reader, missed);
-  return error(Code::kUnavailable, "snapshots may be missing, as the node cannot reach a majority of ingest nodes");
+  return error(
+      Code::kUnavailable,
+      "snapshots may be missing, as the node cannot reach a majority of ingest nodes, or the store is stopped");
 }
 
 // A cluster that is restored gets a new id, so the archive moves on to one that has left its own no URL.

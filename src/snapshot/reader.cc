@@ -22,8 +22,8 @@ Result<SnapshotId> Reader::newest_id() const {
   if (kept && !kept->may_lack_some()) return kept->ids().empty() ? 0 : *kept->ids().rbegin();
   return find(0).and_then([](const SnapshotPtr& last) -> Result<SnapshotId> {
     return error(Code::kUnavailable,
-                 "the node cannot reach a majority of ingest nodes, so there may be a newer snapshot than its last; "
-                 "for that one, run `kestrel snapshot export {}`",
+                 "the node cannot reach a majority of ingest nodes, or the store is stopped, so there may be a newer "
+                 "snapshot than its last; for that one, run `kestrel snapshot export {}`",
                  last->id());
   });
 }

@@ -110,7 +110,7 @@ class Replica::Host final : public Node::Listener {
     route(router, wire::kGetPage, Phase::kSurveying, &Survivors::on_get_page);
     route(router, wire::kGetBlob, Phase::kSurveying, &Snapshots::on_get_blob);
     route(router, wire::kCommitted, Phase::kJoining, &Snapshots::on_committed);
-    route(router, wire::kCommittedIds, Phase::kJoining, &Snapshots::on_committed_ids);
+    route(router, wire::kCommittedIds, Phase::kJoining, &Node::on_committed_ids);
 
     route(router, wire::kPush, Phase::kJoining, &Copier::on_push);
     route(router, wire::kPull, Phase::kJoining, &Copier::on_pull);

@@ -135,6 +135,11 @@ class Disks(Nodes):
 
     def test_a_store_that_lacks_served_snapshots_stops_until_the_third_node_is_back(self):
         _, slow = self.lose_an_override()
+        self.await_stop("i2")
+        for words in ["snapshot", "export", "newest"], ["speeds", "export"]:
+            refused = run(*words, "--url", self.url("i1"), "--out", self.folder / words[0])
+            self.assertNotEqual(refused.returncode, 0)
+            self.assertIn("there may be a newer snapshot", refused.stderr)
         self.start("i0")
         wait_for("the report", lambda: "old copy of its disk" in run("status", "--url", self.url("i1")).stdout)
         wait_for("the override", lambda: self.ask("i1", "ListOverrides", {}).get("overrides"))

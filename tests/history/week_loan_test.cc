@@ -177,6 +177,27 @@ TEST_F(BorrowedWeek, ItIsDamagedOnlyWhileTheCarsIs) {
   EXPECT_TRUE(taxis_are_damaged_after_loss_in(0));
 }
 
+TEST_F(BorrowedWeek, TheCarsRemainsGoWithTheMarkThoughOnlyTheCarsWereReset) {
+  live(2 * kSlotsInDay, 3);
+  pb::Week& cars = *manifest_.mutable_seals(0)->mutable_week();
+  snapshot::cut_out(std::array{cars.hours(4)}, cars);
+  live(1, 0);
+  cars = snapshot::reset_of(cars);
+  Week of_other_road;
+  for (Slot slot = 0; slot < Slot{7} * kSlotsInDay; ++slot)
+    of_other_road.learn(map_, RegionId{0}, {{slot}, {{1, {1}, 5}}});
+  pb::SealRequest request;
+  snapshot::save_week(of_other_road, *request.add_offered_weeks(), store_);
+  seal(kCar, 0, request);
+  for (const Profile profile : {kTaxi, kMotorbike}) {
+    const pb::Seal& own = manifest_.seals(static_cast<int>(profile));
+    ASSERT_TRUE(snapshot::is_damaged(own.week()));
+    seal(profile);
+    EXPECT_FALSE(snapshot::is_damaged(own.week()));
+    EXPECT_NEAR(pace_tomorrow(profile), pace_tomorrow(kCar), 0.05);
+  }
+}
+
 TEST_F(BorrowedWeek, NoneIsLentWhileANodeOfTheLastReleaseMayReadIt) {
   level_ = 1;
   live(2 * kSlotsInDay, 2);

@@ -340,21 +340,25 @@ Result<> WeekKeeper::learn(Stored& stored) {
   });
 }
 
+Result<> WeekKeeper::drop_loan(Stored& stored) {
+  Result<Sides> sides = load_sides(map_, region_, stored, blobs_);
+  if (!sides) return error_of(sides);
+  Week ridden = has_own_say() ? std::move((*sides)[kProbes]) : Week{};
+  stored.clear_hours();
+  stored.clear_borrows_damage();
+  stored.set_used_from_unix_ms(first_use_of(ridden));
+  save(WeekLoan::taken_out_of((*sides)[kWhole], std::move(ridden), map_, region_, twins_()), stored,
+       ~history::DayParts{});
+  return {};
+}
+
 // The order may rest on an old snapshot, so the week itself decides what is dropped.
 Result<> WeekKeeper::reset(Stored& stored) {
   if (stored.has_damage() || stored.unreadable()) {
     stored = snapshot::reset_of(stored);
     stored.set_generation(stored.generation() + 1);
   } else if (traffic::borrows_from_cars(map_.profile_of(region_))) {
-    // Even if it is unmarked: the cars' reset can end the mark, and leave their remains here. A sound loan comes again.
-    Result<Sides> sides = load_sides(map_, region_, stored, blobs_);
-    if (!sides) return error_of(sides);
-    Week ridden = has_own_say() ? std::move((*sides)[kProbes]) : Week{};
-    stored.clear_hours();
-    stored.clear_borrows_damage();
-    stored.set_used_from_unix_ms(first_use_of(ridden));
-    save(WeekLoan::taken_out_of((*sides)[kWhole], std::move(ridden), map_, region_, twins_()), stored,
-         ~history::DayParts{});
+    if (const Result<> dropped = drop_loan(stored); !dropped) return dropped;
   } else {
     return {};
   }
@@ -405,6 +409,11 @@ WeekLoan WeekKeeper::loan_due(const Request& request, const Stored& stored) cons
 
 Result<> WeekKeeper::borrow(const WeekLoan& loan, Stored& stored) {
   if (loan.empty() || !has_all(loan.blobs())) return {};
+  // A loan replaces only the roads that it has, and the mark must not end before the remains are gone.
+  if (stored.borrows_damage() && !loan.is_damaged()) {
+    Stored next = stored;
+    return drop_loan(next).and_then([&] { return borrow(loan, next); }).map([&] { stored = std::move(next); });
+  }
   Result<Week> week = load(stored);
   if (!week) return error_of(week);
   if (has_own_say()) set_apart(*week, stored);

@@ -63,6 +63,8 @@ class WeekKeeper {
   // Before probes and anything else are mixed in that week.
   void set_apart(const history::Week& week, snapshot::pb::Week& stored) const;
   Result<> learn(snapshot::pb::Week& stored);
+  // A sound loan comes again.
+  Result<> drop_loan(snapshot::pb::Week& stored);
   Result<> reset(snapshot::pb::Week& stored);
   Result<> add_offered(const snapshot::pb::Week& offered, snapshot::pb::Week& stored);
   // Empty unless that week is known to lack it.

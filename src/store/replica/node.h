@@ -82,6 +82,7 @@ class Node {
   net::Task<Result<pb::HelloReply>> on_hello(pb::Nothing&);
   net::Task<Result<pb::Nothing>> on_init(pb::InitRequest& request);
   net::Task<Result<pb::Nothing>> on_salvage(pb::Nothing&);
+  net::Task<Result<pb::ManifestNames>> on_committed_ids(pb::Nothing&);
 
   void forget_left_behind(SnapshotId id);
 

@@ -129,6 +129,12 @@ std::map<std::string, uint64_t> Node::epochs() const {
   return epochs;
 }
 
+net::Task<Result<pb::ManifestNames>> Node::on_committed_ids(pb::Nothing&) {
+  pb::ManifestNames names = co_await snapshots_.committed_ids();
+  if (missing_.id() != 0) names.set_may_lack_some(true);
+  co_return names;
+}
+
 void Node::set_state(std::string state) {
   if (state != state_) spdlog::info("store: {} is {}", options_.url, state);
   state_ = std::move(state);

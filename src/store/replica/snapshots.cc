@@ -142,7 +142,7 @@ net::Task<Result<pb::Manifest>> Snapshots::on_committed(pb::ManifestName& name) 
   co_return found;
 }
 
-net::Task<Result<pb::ManifestNames>> Snapshots::on_committed_ids(pb::Nothing&) {
+net::Task<pb::ManifestNames> Snapshots::committed_ids() {
   pb::ManifestNames names;
   const Result<SnapshotId> left_out = co_await learn_from_quorum(kListTimeout);
   names.set_may_lack_some(!left_out || *left_out != 0);

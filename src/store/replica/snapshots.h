@@ -18,6 +18,7 @@ class Snapshots {
   size_t blobs_to_copy() const;
   // Takes from a quorum the manifests that the next must follow, and the newest published one.
   net::Task<Result<>> learn_newest();
+  net::Task<pb::ManifestNames> committed_ids();
 
   net::Task<Result<pb::PeerReply>> on_hold(pb::HoldRequest& request);
   net::Task<Result<pb::PeerReply>> on_propose(pb::ProposeRequest& request);
@@ -28,7 +29,6 @@ class Snapshots {
   net::Task<Result<pb::AcceptedReply>> on_accepted(pb::Nothing&);
   net::Task<Result<pb::Nothing>> on_commit(pb::Manifest& manifest);
   net::Task<Result<pb::Manifest>> on_committed(pb::ManifestName& name);
-  net::Task<Result<pb::ManifestNames>> on_committed_ids(pb::Nothing&);
 
  private:
   // Takes one page of manifests from each of a quorum. Gives the newest id that a page left out, or 0.
