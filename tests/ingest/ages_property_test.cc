@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "ingest/owner/places_format.h"
+#include "simulation/world/world.h"
 #include "snapshot/places.h"
 #include "support/town.h"
 
@@ -119,9 +120,9 @@ std::vector<std::vector<Fix>> random_feed(Random& random) {
   return feed;
 }
 
-class Ages : public testing::TestWithParam<int> {
+class Ages : public testing::TestWithParam<uint64_t> {
  protected:
-  Random random_{static_cast<uint64_t>(GetParam())};
+  Random random_{GetParam()};
   const std::vector<std::vector<Fix>> feed_ = random_feed(random_);
   const std::array<map::Map, 3> maps_{road_in_regions_of(1000), road_in_regions_of(16), road_in_regions_of(9)};
 };
@@ -167,7 +168,7 @@ TEST_P(Ages, ANewOwnerGoesOnToStoreTheSameBytes) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(, Ages, testing::Range(1, 13), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, Ages, testing::ValuesIn(simulation::seeds(12)), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace kestrel::ingest

@@ -99,10 +99,10 @@ TEST(LateOwner, LeavesCallsForNowWithTheClosuresOfADepartureNow) {
 }
 
 // The parameter is the seed.
-class StarvedOwners : public testing::TestWithParam<int> {};
+class StarvedOwners : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(StarvedOwners, ShowEachChangeOnTimeAndForGoodWhileTrafficGoesOn) {
-  SimulatedCluster cluster{static_cast<uint64_t>(GetParam())};
+  SimulatedCluster cluster{GetParam()};
   simulation::World& world = cluster.world;
   cluster.assign({cluster.traffic[0]});
   world.run_for(30s);
@@ -129,7 +129,7 @@ TEST_P(StarvedOwners, ShowEachChangeOnTimeAndForGoodWhileTrafficGoesOn) {
   EXPECT_LT(cluster.longest_wait(starved), 60s);
 }
 
-INSTANTIATE_TEST_SUITE_P(, StarvedOwners, testing::Range(1, 5), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, StarvedOwners, testing::ValuesIn(simulation::seeds(4)), testing::PrintToStringParamName());
 
 // The parameter is how late each request is, in seconds. They are sent 20 s apart, and the calendar never steps.
 class HeldUpRequests : public testing::TestWithParam<std::vector<int>> {};

@@ -104,7 +104,7 @@ TEST_F(LaggingRegion, NeverHoldsUpTheProbesOfOtherRegions) {
   test::expect_known_bug("load-lagging-region-holds-up-batches", push_to({13, 0, 14}).has_value());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, LostZone, testing::Range<uint64_t>(1, 7));
+INSTANTIATE_TEST_SUITE_P(Seeds, LostZone, testing::ValuesIn(simulation::seeds(6)));
 
 }  // namespace
 }  // namespace kestrel::ingest

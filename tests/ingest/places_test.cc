@@ -4,6 +4,7 @@
 #include "base/random.h"
 #include "ingest/fed_towns.h"
 #include "ingest/loss_watch.h"
+#include "simulation/world/world.h"
 #include "support/known_bug.h"
 
 namespace kestrel::ingest {
@@ -458,10 +459,10 @@ TEST_F(OldJam, MarksARouteThatOnlyPassesItAfterARestart) {
   EXPECT_EQ(age_by_way_of_s('A', town_.place('E')), kUnknown);
 }
 
-class OldJamOnSeeds : public OldJam, public testing::WithParamInterface<int> {};
+class OldJamOnSeeds : public OldJam, public testing::WithParamInterface<uint64_t> {};
 
 TEST_P(OldJamOnSeeds, IsInNoUnmarkedAnswerWhateverTheFeedDoes) {
-  Random random{static_cast<uint64_t>(GetParam())};
+  Random random{GetParam()};
   for (const int64_t heard = second_; second_ < heard + 1500;) {
     fleets_['D'] = {.cars = std::array{0, 0, 2, 10, 10, 60, 200}[random.below(7)],
                     .late_s = std::array{0, 0, 200, 480, 720}[random.below(5)]};
@@ -476,7 +477,7 @@ TEST_P(OldJamOnSeeds, IsInNoUnmarkedAnswerWhateverTheFeedDoes) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(, OldJamOnSeeds, testing::Range(1, 21), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, OldJamOnSeeds, testing::ValuesIn(simulation::seeds(20)), testing::PrintToStringParamName());
 
 TEST(LossWatch, SpeaksWhileMostProbesAreLost) {
   LossWatch watch;

@@ -9,7 +9,7 @@ namespace {
 
 using simulation::Machine;
 
-class ReturningLeader : public testing::TestWithParam<int> {};
+class ReturningLeader : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(ReturningLeader, OpensNoRoadThatWasClosedMeanwhile) {
   SimulatedCluster cluster(GetParam());
@@ -56,7 +56,8 @@ TEST_P(ReturningLeader, OpensNoRoadThatWasClosedMeanwhile) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(, ReturningLeader, testing::Range(1, 41), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, ReturningLeader, testing::ValuesIn(simulation::seeds(40)),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace kestrel::ingest

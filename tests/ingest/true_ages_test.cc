@@ -9,7 +9,7 @@
 namespace kestrel::ingest {
 namespace {
 
-class AgesOnSeeds : public FedTowns, public testing::WithParamInterface<int> {};
+class AgesOnSeeds : public FedTowns, public testing::WithParamInterface<uint64_t> {};
 
 // A random fleet is heard whole, then loses at least 85%, and comes back. Owners, maps and vendors come and go.
 TEST_P(AgesOnSeeds, AreThoseOfTheFeedOrOfTheVendorWhoseSpeedsAreUsed) {
@@ -51,12 +51,12 @@ TEST_P(AgesOnSeeds, AreThoseOfTheFeedOrOfTheVendorWhoseSpeedsAreUsed) {
   EXPECT_LT(age_s('E'), 45);
 }
 
-INSTANTIATE_TEST_SUITE_P(, AgesOnSeeds, testing::Range(1, 31), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, AgesOnSeeds, testing::ValuesIn(simulation::seeds(30)), testing::PrintToStringParamName());
 // In these, five of the nine cars that are left are briefly under way at once.
 INSTANTIATE_TEST_SUITE_P(WithAPeak, AgesOnSeeds, testing::Values(34, 72, 94, 99, 194),
                          testing::PrintToStringParamName());
 
-class OnSeeds : public testing::WithParamInterface<int> {
+class OnSeeds : public testing::WithParamInterface<uint64_t> {
  protected:
   int pick(std::initializer_list<int> values) { return values.begin()[random_() % values.size()]; }
 
@@ -126,7 +126,7 @@ TEST_P(TripsOnSeeds, AreAsOldAsTheTownThatTheyCross) {
   expect_ages(from_a_to_e(), 0, 15);
 }
 
-INSTANTIATE_TEST_SUITE_P(, TripsOnSeeds, testing::Range(1, 31), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, TripsOnSeeds, testing::ValuesIn(simulation::seeds(30)), testing::PrintToStringParamName());
 
 // A whole cluster, whose street has cars and motorbikes.
 class ProfilesOnSeeds : public testing::Test, public OnSeeds {
@@ -181,7 +181,7 @@ class ProfilesOnSeeds : public testing::Test, public OnSeeds {
 
   const SimulatedCluster::AllProfiles all_profiles_;
   const map::Map& map_ = SimulatedCluster::map();
-  SimulatedCluster cluster_{static_cast<uint64_t>(GetParam())};
+  SimulatedCluster cluster_{GetParam()};
   std::map<Profile, int> heard_;
 
  private:
@@ -231,7 +231,8 @@ TEST_P(ProfilesOnSeeds, AreAsOldAsTheFeedOrVendorThatTheyGoBy) {
   for (const Profile profile : kProfiles) expect_ages(along_the_street(profile), 0, 45);
 }
 
-INSTANTIATE_TEST_SUITE_P(, ProfilesOnSeeds, testing::Range(1, 13), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, ProfilesOnSeeds, testing::ValuesIn(simulation::seeds(12)),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace kestrel::ingest

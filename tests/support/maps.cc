@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "support/network_builder.h"
+#include "support/shifted_seed.h"
 #include "support/temp_dir.h"
 
 namespace kestrel::test {
@@ -104,7 +105,7 @@ map::RoadNetwork grid_network(uint32_t columns, uint32_t rows, double spacing_m,
 }
 
 map::RoadNetwork random_network(uint64_t seed, uint32_t junctions, Coordinate centre) {
-  return RandomTown{seed, centre}.make(junctions);
+  return RandomTown{shifted_seed(seed), centre}.make(junctions);
 }
 
 map::Map random_map(uint64_t seed, uint32_t max_junctions) {

@@ -13,12 +13,13 @@
 #include "base/random.h"
 #include "simulation/world/machine.h"
 #include "simulation/world/network.h"
+#include "support/shifted_seed.h"
 
 namespace kestrel::simulation {
 
 class World {
  public:
-  explicit World(uint64_t seed) : random_(seed) {}
+  explicit World(uint64_t seed) : random_(test::shifted_seed(seed)) {}
   ~World() { shut_down(); }
 
   // True time. Each machine's clocks differ from it.
