@@ -1,4 +1,4 @@
-// Ages depend only on which drivers moved where and when.
+// Ages depend only on which drivers moved where and when, and on when each place's first quorum arrived.
 #include <gtest/gtest.h>
 
 #include <set>
@@ -83,6 +83,11 @@ class Owners {
     return ages;
   }
 
+  size_t first_quorums() const {
+    return std::ranges::count_if(regions_.front().memory().arrivals,
+                                 [](const auto& place) { return place.second.first_quorum != 0; });
+  }
+
   std::string stored() const { return encode_places(regions_.front().memory()) + sealed().SerializeAsString(); }
 
  private:
@@ -134,6 +139,7 @@ TEST_P(Ages, AreTheSameForAnyBatchesOwnersBordersAndMaps) {
   Owners troubled{maps_[2]};
   std::vector<Fix> held;
   std::set<int64_t> seen;
+  size_t first_quorums = 0;
   for (int second = 0; second < std::ssize(feed_); ++second) {
     plain.play_round(second, feed_[second]);
     for (const Fix& fix : feed_[second]) {
@@ -146,7 +152,8 @@ TEST_P(Ages, AreTheSameForAnyBatchesOwnersBordersAndMaps) {
       held.resize(kept);
       if (random_.below(5) == 0) troubled.start_on(maps_[random_.below(maps_.size())]);
     }
-    if (second % 290 != 0) continue;
+    const size_t before = std::exchange(first_quorums, plain.first_quorums());
+    if (second % 290 != 0 && first_quorums == before) continue;
     troubled.play_round(second, std::exchange(held, {}));
     // News takes a round to cross a border.
     troubled.play_round(second, {});

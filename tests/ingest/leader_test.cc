@@ -81,6 +81,7 @@ TEST_P(Leader, OneThatCanCallButCannotBeCalledIsReplacedAndAgesStayLow) {
 }
 
 TEST_P(Leader, OneThatCanBeCalledButCannotCallIsReplaced) {
+  cluster_.drivers.tries_twice = true;
   Machine& old = cluster_.publisher();
   for (const Machine* other : everyone()) world_.network().block_calls(old, *other);
   EXPECT_TRUE(is_replaced(old, 15s));

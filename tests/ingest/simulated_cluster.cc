@@ -197,8 +197,13 @@ class SimulatedCluster::Sender {
       probe.set_speed(fleet.kmh / 3.6);
     }
     cluster_.history.note_sent(cluster_.world.now() - fleet.lateness);
-    const std::string& url = cluster_.ingest_urls_[cluster_.world.random().below(cluster_.ingest_urls_.size())];
-    scope_.call(url, client::kPushProbes, request, 5s, [this](const Result<v1::PushProbesResponse>& reply) {
+    push(request, cluster_.world.random().below(cluster_.ingest_urls_.size()), fleet.tries_twice);
+  }
+
+  void push(const v1::PushProbesRequest& request, size_t node, bool may_retry) {
+    const std::string& url = cluster_.ingest_urls_[node % cluster_.ingest_urls_.size()];
+    scope_.call(url, client::kPushProbes, request, 5s, [=, this](const Result<v1::PushProbesResponse>& reply) {
+      if (!reply && may_retry) return push(request, node + 1, false);
       if (!reply || reply->accepted() == 0) return;
       cluster_.history.note_acknowledged(BatchReceipt::parse(reply->receipt()).value(), cluster_.world.now());
     });

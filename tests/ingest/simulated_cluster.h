@@ -23,6 +23,8 @@ class SimulatedCluster {
     double kmh = kFreeFlowKmh;
     Duration lateness{0};
     std::string vehicle;
+    // Whether a batch that fails goes to the next node, or is lost.
+    bool tries_twice = false;
   };
 
   // While one lives, `map` and `next_map` give every profile the same streets.
