@@ -8,8 +8,6 @@
 namespace kestrel::snapshot {
 namespace {
 
-// An owner that ignores `set_back_ms` can only doubt every time, which a small step is not worth.
-constexpr int64_t kUndatedFromMs = 10'000;
 // While all owners' states together are smaller, checkpoints have them whole. See journal/checkpoints.md.
 constexpr uint64_t kMostStateBytes = uint64_t{128} << 20;
 
@@ -69,9 +67,9 @@ std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, 
     request.set_other_map(std::string{other_map});
     if (is_blank(previous)) continue;
     const bool undated = is_undated(heard, manifest, region);
+    request.set_undated(undated);
     if (!undated && heard->manifest.map() == manifest.map())
-      request.set_set_back_ms(heard->set_back_ms(region, unix_ms, now));
-    request.set_undated(undated || request.set_back_ms() > kUndatedFromMs);
+      add_step_back(heard->set_back_ms(region, unix_ms, now), request);
   }
   share_vendors_squares(requests);
   return requests;

@@ -20,12 +20,20 @@ constexpr Duration kOfferLasts = 40s;
 constexpr Duration kAskAgainAfter = 1s;
 // How long a change of overrides waits for a region's next seal, before it goes into the last one.
 constexpr Duration kResealAfter = 500ms;
+// An owner that ignores `set_back_ms` can only doubt every time, which a small step is not worth.
+constexpr int64_t kUndatedFromMs = 10'000;
 
 Offer offer_in(const pb::SealReply& reply, Instant sent, uint64_t round) {
   return {reply.seal(), from_ages(reply.ages(), sent), sent, round, reply.weeks_inherited(), reply.week_problem()};
 }
 
 }  // namespace
+
+void add_step_back(int64_t step_ms, pb::SealRequest& request) {
+  if (is_undated(request)) return;
+  request.set_set_back_ms(request.set_back_ms() + step_ms);
+  request.set_undated(request.set_back_ms() > kUndatedFromMs);
+}
 
 bool SealOrders::Region::lacks_overrides() const {
   return !std::ranges::equal(latest().overrides(), request.overrides());
@@ -52,7 +60,10 @@ net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> reque
     region.request = std::move(requests[id.value]);
     region.request.set_may_be_behind(!calendar_.has_agreed());
     if (!region.began_at) region.began_at.emplace(checkpoint_of(region.request.previous()).coverage());
-    for (auto& [from, news] : std::exchange(region.news, {})) region.request.add_news(std::move(news));
+    region.offset_ms = offset_ms();
+    for (auto& [from, news] : std::exchange(region.news, {})) {
+      if (news.offset_ms - region.offset_ms <= kLeastStepMs) region.request.add_news(std::move(news.bytes));
+    }
     region.awaited = 0;
     region.delivered = view->lacks_room(id, map_);
     if (region.reseal_from) region.reseal_from = scope_.now() + kResealAfter;
@@ -186,6 +197,11 @@ void SealOrders::ask_between_rounds(RegionId id, Worker& worker) {
   if (worker.url.empty() || worker.asking) return;
   pb::SealRequest& request = regions_[id].request;
   request.set_unix_ms(calendar_.unix_ms());
+  if (const int64_t step_ms = regions_[id].offset_ms - offset_ms(); step_ms > kLeastStepMs) {
+    regions_[id].offset_ms -= step_ms;
+    add_step_back(step_ms, request);
+    request.clear_news();
+  }
   request.set_may_be_behind(!calendar_.has_agreed());
   if (const std::optional<Offer> later = best(id, store::Coverage{request.at_least()})) {
     *request.mutable_previous() = later->seal;
@@ -211,7 +227,7 @@ void SealOrders::ask(RegionId id, Worker& asked) {
   asked.asking = asked.has_been_asked = true;
   ++regions_[id].awaited;
 
-  auto on_reply = [this, id, number = asked.number, round = round_, sent = scope_.now(),
+  auto on_reply = [this, id, number = asked.number, round = round_, sent = scope_.now(), offset = offset_ms(),
                    at_least = store::Coverage{request.at_least()}](const Result<pb::SealReply>& reply) {
     Worker* const found = crews_.find(id, number);
     if (found == nullptr) return;
@@ -222,7 +238,7 @@ void SealOrders::ask(RegionId id, Worker& asked) {
     if (!reply && !worker.failure && reply.error().code != Code::kAborted)
       spdlog::warn("no seal of region {} from {}: {}", id, worker.url, reply.error().message);
     worker.failure = reply ? std::nullopt : std::optional{reply.error().code};
-    if (reply) keep_news(id, *reply);
+    if (reply) keep_news(id, *reply, offset);
     const bool advanced = reply && take_offer(id, worker, offer_in(*reply, sent, round), at_least);
     // It was still at work on an earlier request when the overrides changed.
     if (reply && round != round_ && region.lacks_overrides()) ask_between_rounds(id, worker);
@@ -235,9 +251,9 @@ void SealOrders::ask(RegionId id, Worker& asked) {
   send(kSeal, id, asked.url, std::move(on_reply));
 }
 
-void SealOrders::keep_news(RegionId from, const pb::SealReply& reply) {
+void SealOrders::keep_news(RegionId from, const pb::SealReply& reply, int64_t ordered_offset_ms) {
   for (const auto& [to, news] : reply.news()) {
-    if (to < regions_.size()) regions_[RegionId{to}].news[from] = news;
+    if (to < regions_.size()) regions_[RegionId{to}].news[from] = {news, ordered_offset_ms};
   }
 }
 

@@ -72,7 +72,7 @@ void Owner::read_from(const snapshot::pb::SealRequest& first) {
 void Owner::ask(const SealCall& call) {
   if (waiting_) waiting_->reply(error(Code::kAborted, "a later request has taken its place"));
   waiting_ = call;
-  if (!is_undated(call.request())) undated_fixes_unix_ms_.reset();
+  if (!snapshot::is_undated(call.request())) undated_fixes_unix_ms_.reset();
   reader_->select(call.request().selection());
   hold_ = std::chrono::milliseconds{call.request().hold_ms()};
   asked_ = scope_.now();
@@ -313,6 +313,9 @@ net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update we
   snapshot::set_squares(week.yielded, *draft.seal.mutable_yielded_square_steps());
   draft.needs_no_loan = std::move(week.needs_no_loan);
   std::map<RegionId, std::string> news = std::move(draft.news);
+  // Its neighbours may have followed a step back that it has yet to, and would take its times for later ones.
+  if (drafts_clock_.unix_ms(call.exchange().arrived()) > call.request().unix_ms() + snapshot::kLeastStepMs)
+    news.clear();
   if (!call.request().lenders().empty() || traffic::is_lender(map_, region_)) {
     draft.seal.set_complete_unix_ms(draft.complete_as_of ? unix_ms() - to_ms(scope_.now() - *draft.complete_as_of)
                                                          : call.request().previous().complete_unix_ms());

@@ -167,7 +167,7 @@ std::shared_ptr<Tracker> start_tracker(const Succession& start) {
   const auto make = [&] {
     auto tracker =
         std::make_shared<Tracker>(start.map, region, start.threads, start_at(request.previous(), request.unix_ms()),
-                                  is_undated(request), request.set_back_ms(), start.usual);
+                                  snapshot::is_undated(request), request.set_back_ms(), start.usual);
     tracker->expect(start.expected);
     tracker->note_renaming(request.renamed_unix_ms());
     return tracker;

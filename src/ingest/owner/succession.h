@@ -11,10 +11,6 @@
 
 namespace kestrel::ingest {
 
-inline bool is_undated(const snapshot::pb::SealRequest& request) {
-  return request.undated() && request.set_back_ms() == 0;
-}
-
 // It takes the best that there is: the last owner's whole state, or its evidence, or that of another map's regions, or
 // else free flow. It does no I/O.
 struct Succession {
