@@ -55,7 +55,13 @@ Verdict judge(const Roster& own, const std::vector<Result<pb::HelloReply>>& repl
   if (camp.newest) verdict.roster = *camp.newest;
   const Membership theirs = Membership::from(verdict.roster.membership());
   const Membership& newest = theirs.version > own.membership().version ? theirs : own.membership();
-  if (newest.is_quorum(camp.members)) verdict.kind = Verdict::Kind::kOwnCluster;
+  // An unsound disk may have forgotten how far this node got, and who the members are. No node could count with fewer
+  // witnesses than these anyway: see Recovery.
+  camp.trusted.insert(self);
+  const bool has_witnesses =
+      !own.trusted() || newest.meets_every_quorum(camp.trusted) ||
+      std::ranges::all_of(newest.all_voters(), [&](const Member& voter) { return camp.members.contains(voter.id); });
+  if (newest.is_quorum(camp.members) && has_witnesses) verdict.kind = Verdict::Kind::kOwnCluster;
   return verdict;
 }
 

@@ -223,6 +223,35 @@ TEST_F(DiskStory, ACopyThatStartsWithItsClockBehindIsNoFork) {
   EXPECT_EQ(status(kC)->fork_warning, "");
 }
 
+TEST_F(DiskStory, AnOldDiskIsNotBelievedOnTheWordOfARemovedNodeWhoseDiskIsUnsound) {
+  constexpr size_t kD = 3;
+  begin(3, 1);
+  append(kA);
+  wait(1s);
+  const FaultyDisk::Contents old = disk(kA);
+  FaultyDisk::Contents unsound = disk(kC);
+  unsound.lost_writes = true;
+  machine(kC).kill();
+  ASSERT_TRUE(change({kA, kB}, {kA, kB, kD}));
+  wait(2s);
+  machine(kD).kill();
+  const Receipt receipt = append(kB);
+  cut_all_power();
+  cluster_->stop_watching_disks();
+  cluster_->replace_disk(kA, old);
+  cluster_->replace_disk(kC, unsound);
+  for (const size_t node : {kA, kC}) machine(node).start();
+  wait(5s);
+  machine(kD).start();
+  EXPECT_FALSE(comes_to_serve(kD)) << "only B has the batch";
+
+  machine(kB).start();
+  ASSERT_TRUE(comes_to_serve(kA) && comes_to_serve(kB) && comes_to_serve(kD));
+  wait(1s);
+  EXPECT_TRUE(cluster_->disk_holds(kA, receipt) && cluster_->disk_holds(kD, receipt));
+  EXPECT_EQ(status(kB)->fork_warning, "");
+}
+
 TEST_F(DiskStory, AForkIsNoticedThoughARebuildWasBegunBeforeIt) {
   fork([&] {
     ASSERT_TRUE(commit(seal(1)));
