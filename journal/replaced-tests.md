@@ -313,3 +313,13 @@ no longer get marks, so its 120 seeds gave 4,231. It now runs those and 40 more,
 
 `Placing.NavigateLeavesADriverOnAMotorwayThatPassesTheStart` demanded the later pass for a request that [a fresh route sends too](bugs/calls-navigate-puts-driver-back-at-start.md). That fix was undone.
 `NavigateTellsAStartBesideAMotorwayFromALaterPass` demands `Route`'s time for that request, and the later pass with a heading or without the first segment.
+
+## On new seeds
+
+Both passed on CI's seeds, and failed on [others](many-seeds.md).
+
+`Ages.AreTheSameForAnyBatchesOwnersBordersAndMaps` took it that fixes may arrive at any time. But a place's [opening crowd](bugs/feeds-second-gateway-hides-early-loss.md) depends on when its first quorum came.
+In all seven failures the held fixes gave the older age. It now also hands them over at each first quorum, and compares there too. It still demands equal ages, and passed on 450 seeds.
+
+The sender of `Leader.OneThatCanBeCalledButCannotCallIsReplaced` dropped each batch that the faulty node refused. After about six in a row, an age of 15.6 s was true.
+It now tries the next node too. The limit is still 15 s, and 60 seeds passed.
