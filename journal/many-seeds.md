@@ -24,3 +24,5 @@ Some of the scenes draw no random numbers. The slowest tests got one seed or a f
 | `Service.SnapshotsComeIntoServiceHoweverSlowlyTheyAreStaged` | 1 of 1 | Not traced. A snapshot stayed 18 s, and the limit is 17 |
 | `SlowLoading.SteadyLoadIsEvenAndTakesNoRegionFromANode`, 36 nodes | 1 of 1 | Not traced. The imbalance was 1.26, and the limit is 1.2 |
 | `AtSize.FollowsAHotRegionWithinTenSecondsAndThenRests`, 64 nodes | 1 of 1 | Not traced. It was 1.34, and the limit is 1.3 |
+
+With the fixes, the two main tests of the store passed on 326 and 343 seeds.
