@@ -23,7 +23,8 @@ Result<> wait_for(RegionId region) {
 
 }  // namespace
 
-void Admission::update(const IdVector<RegionId, store::Backlog>& backlog, const snapshot::Snapshot* newest) {
+void Admission::update(const IdVector<RegionId, store::Backlog>& backlog, const snapshot::Snapshot* newest,
+                       Duration since_outage) {
   const auto seal_of = [newest](RegionId region) -> const snapshot::pb::Seal& {
     const bool known = newest != nullptr && newest->freshness.ids().contains(region);
     return known ? newest->seal(region) : snapshot::pb::Seal::default_instance();
@@ -42,7 +43,8 @@ void Admission::update(const IdVector<RegionId, store::Backlog>& backlog, const 
       const uint32_t measured = seal_of(region).fixes_per_s();
       const double fixes = static_cast<double>(bytes) / traffic::kPackedFixBytes;
       const Duration to_clear = from_seconds(fixes / (measured != 0 ? measured : kAssumedFixesPerS));
-      regions_[region].is_full = to_clear > timers::kMaxTimeToClear || backlog[region].age > kLongestWait;
+      const bool is_stuck = backlog[region].age > kLongestWait && since_outage > timers::kRecoveredWithin;
+      regions_[region].is_full = to_clear > timers::kMaxTimeToClear || is_stuck;
       if (!regions_[region].is_full) regions_[region].overfilled.reset();
     }
   }

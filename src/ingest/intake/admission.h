@@ -12,8 +12,10 @@ namespace kestrel::ingest {
 // region, so a few full ones must not hold them up at once. For one thread at a time.
 class Admission {
  public:
-  // `newest` may be null.
-  void update(const IdVector<RegionId, store::Backlog>& backlog, const snapshot::Snapshot* newest);
+  // `newest` may be null. Batches wait through an outage of the store however well their owners are, so their age
+  // counts only once the cluster has had time to recover.
+  void update(const IdVector<RegionId, store::Backlog>& backlog, const snapshot::Snapshot* newest,
+              Duration since_outage = Duration::max());
 
   // Fails with `resource_exhausted` and a time to retry if most of the batch is for full regions, or any of it for one
   // that has long stayed full while others went on.

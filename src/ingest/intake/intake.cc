@@ -183,9 +183,12 @@ ProbeCounts Intake::counts() const {
 void Intake::refresh() {
   const auto status = replica_.status();
   if (!status->counts) last_unfit_ = scope_.now();
+  constexpr Duration kShortestOutage = 5s;
+  if (scope_.now() - majority_heard_ > kShortestOutage) last_outage_ = scope_.now();
+  if (status->hears_majority) majority_heard_ = scope_.now();
   const snapshot::SnapshotPtr newest = bulletin_.newest();
   const std::lock_guard lock{mutex_};
-  admission_.update(status->backlog, newest.get());
+  admission_.update(status->backlog, newest.get(), scope_.now() - last_outage_);
 }
 
 }  // namespace kestrel::ingest

@@ -59,6 +59,9 @@ class Intake {
   SparseDrivers sparse_drivers_;
   // When the replica was last seen not to count.
   std::atomic<Instant> last_unfit_;
+  // When it was last seen to hear a majority, and when that was last long ago, as in a cut or after a pause.
+  Instant majority_heard_;
+  Instant last_outage_;
 
   mutable std::mutex mutex_;
   Admission admission_;
