@@ -323,3 +323,21 @@ In all seven failures the held fixes gave the older age. It now also hands them 
 
 The sender of `Leader.OneThatCanBeCalledButCannotCallIsReplaced` dropped each batch that the faulty node refused. After about six in a row, an age of 15.6 s was true.
 It now tries the next node too. The limit is still 15 s, and 60 seeds passed.
+
+## Voters that had no time to vote again
+
+In seed 93000 every node was killed, and 2 to 3 s after their start the ingest nodes were killed again. From 20 s after the first fault, the check demanded answers to calls with no floor (L7, B11, R5), as all query nodes ran.
+But the voters were their killed runs, and L7 says that such calls are refused "if a voting query node is lost too". The 20 s of recovery need an ingest majority.
+
+The rule now takes the seats for lapsed if a query node was killed, and lost the ingest majority within 5 s of its start. A frozen one, a killed ingest node or a later loss excuses nothing, and calls with a floor are judged as before.
+`test_it_may_fail_sooner_only_if_a_killed_voter_had_no_time_to_vote_again` checks the rule.
+
+## A node that was drained as it was cut off
+
+Seed 93001 broke L9 with three time-outs, and so did a run that cuts a drained node off and then undoes the drain. Such a node holds no region (R3), cannot hear of the change, and reaches no replica, which L3 needs. The rule excused that only until the command returned.
+It now excuses that one node for as long as a cut lasts that began in its drain. `test_a_call_with_a_floor_may_fail_on_a_node_that_was_drained_as_it_was_cut_off` checks the rule.
+
+## A place a millimetre short of a junction
+
+The rule of placing (E6) took two roads for an exact tie, and demanded the lower segment. One's nearest place was the junction, and the other's 0.9 mm before it, which is 0.00003 mm nearer to the point. Only exact ties have an order, and the rule lets any other scores within 5 cm win.
+A place at a road's end now ties only with another such. `test_a_place_a_millimetre_short_of_the_junction_may_win_or_lose` checks that, and that true ties keep their order.

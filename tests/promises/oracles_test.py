@@ -76,7 +76,7 @@ class SnapTest(unittest.TestCase):
         self.assertEqual(found, {0: (0, 0, 5, -4), 1: (1, 60, 5, 4)})
 
 
-def accepted_at_a_bollard(arms, with_hairpin_ban=()):
+def accepted_at_a_bollard(arms, with_hairpin_ban=(), just_short=()):
     """The segments that the rules let a source have alone. An arm is a one-way road: (segment, leads in, penalty)."""
     arms = [
         Candidate(segment, segment, 0, False, False, 100, int(leads_in), penalty_m, 0, 0, original=segment)
@@ -84,6 +84,7 @@ def accepted_at_a_bollard(arms, with_hairpin_ban=()):
     ]
     arms = [arm._replace(has_hairpin_ban=arm.segment in with_hairpin_ban) for arm in arms]
     tied = [arm._replace(score_m=0, ends=((), arms) if arm.share else (arms, ())) for arm in arms]
+    tied = [arm._replace(share=0.99999) if arm.segment in just_short else arm for arm in tied]
     # A way in has a turn that no other has, as onto a road that is too unlikely to be listed.
     arms[:] = [arm._replace(turns=(100 + arm.segment,) * arm.share) for arm in arms]
 
@@ -107,6 +108,9 @@ class TieTest(unittest.TestCase):
 
     def test_a_source_with_no_heading_is_on_a_way_in_with_no_ban_on_a_hairpin(self):
         self.assertEqual(accepted_at_a_bollard([(2, True, 0), (3, True, 0)], with_hairpin_ban=[2]), [3])
+
+    def test_a_place_a_millimetre_short_of_the_junction_may_win_or_lose(self):
+        self.assertEqual(accepted_at_a_bollard([(2, True, 0), (3, True, 0), (4, True, 0)], just_short=[2]), [2, 3])
 
 
 # A two-way street 8 m from the point, a fifth of the way along, and a copy of its first direction.

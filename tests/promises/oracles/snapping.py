@@ -158,7 +158,9 @@ class Snap:
             yield from self._outcomes_on_road(winner)
 
     def ties_with(self, winner):
-        return [each for each in self.winners if abs(each.score_m - winner.score_m) < EXACT_TIE_M]
+        """A place a millimetre short of a junction scores all but the same as the junction, and yet is no tie."""
+        alike = [each for each in self.winners if (each.share in (0, 1)) == (winner.share in (0, 1))]
+        return [each for each in alike if abs(each.score_m - winner.score_m) < EXACT_TIE_M]
 
     def _loses_tie(self, winner, arms):
         """Whether a source at this junction must be on another road, however the thresholds in doubt turn out."""

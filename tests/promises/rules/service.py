@@ -54,6 +54,12 @@ def errors(judge):
             judge.holds("X1", x.status == 401, x)
 
 
+def left_drained(judge, call):
+    """Whether its node was drained as its cut began, so that it holds no region, and cannot hear that it is to."""
+    cuts = [f for f in judge.at(call).faults if any(call.node in link for link in f.cuts or [])]
+    return any(f.t0 < cut.t0 < f.t1 for f in judge.faults if call.node in (f.drained or []) for cut in cuts)
+
+
 def availability(judge):
     for c in judge.record.of(*REPLIES):
         state, ok = judge.at(c), c.status in (200, 404) or c.code == "data_loss"
@@ -83,7 +89,7 @@ def availability(judge):
             and state.callable(c.node)
             and not state.loaded
         ):
-            if not state.drained and all(c.t1 < f.ending for f in state.faults):
+            if not state.drained and all(c.t1 < f.ending for f in state.faults) and not left_drained(judge, c):
                 judge.timely("L9", ok, c)
         if (
             c.name == "matching"
