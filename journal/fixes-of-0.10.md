@@ -56,6 +56,31 @@ These ran at 4fea2d11 on five cores of a crowded machine. The last four had `--l
 | 91206 | C2, for one call |
 | 91207 | That check of enough calls |
 
+These had five cores each, which were idle unless it says otherwise. *Mended* is b5e7d6cb with the two fixes of the next table.
+
+| Seed | Code | Broken |
+|---|---|---|
+| 93000 | b5e7d6cb | A2, O2 and C1 once each, L3 for 84 calls, L6, and B11, R5 and L7 for about 770 |
+| 93001 | b5e7d6cb | L9, for three calls |
+| 93002, 93003 | b5e7d6cb | None |
+| 93000, twice more | b5e7d6cb | A2, S6, L6, B11, R5 and L7 in both. By today's rules, the first three |
+| 93001 again | b5e7d6cb | N8, O2 and O3, in one switch during which other tests shared the cores |
+| 93000 with five listed rounds | b5e7d6cb | It was stopped, for rounds that change the leader |
+| 93000 with a burst and four outages in switches | b5e7d6cb | E6, for one point |
+| The same, partly beside other tests | Mended | None |
+| 93001 with four cuts during drains, beside other tests | Mended | L9, for three calls. None by today's rules |
+
+| Rule | Cause | State |
+|---|---|---|
+| A2, S6 | [A restored volume that no query node could reveal](bugs/strict-unseen-fork-hides-batches-age.md) | Open, so seed 93000 still fails |
+| O2, O3, N8 | [Slow rounds in a map switch](bugs/strict-override-late-in-switch.md) | Open |
+| L3 | [A restarted member's grants](bugs/strict-restarted-member-gives-no-lease.md) | Open |
+| L6 | [An outage counted as a backlog](bugs/strict-outage-counts-as-backlog.md), and [the next map's owners started first](bugs/strict-next-map-slows-recovery.md) | Fixed, the second in part |
+| C1, and L6 with an age of 544 s | [Not traced](bugs/strict-untraced-misses.md) | Open |
+| B11, R5, L7, L9, E6 | Three wrong rules | [Replaced](replaced-tests.md#voters-that-had-no-time-to-vote-again) |
+
+None of the traced causes lies in what 6d71f15f, af2ca16b or c5221e61 changed. That is by reading: no run left them out.
+
 ## Later testers
 
 Four took the real size, the record of calls, feeds and the operator's tools at 4fea2d11, and found 20 bugs. Seven then read the fixes, and found 26 more. Each has a file in [bugs](bugs).
@@ -101,7 +126,7 @@ So the other simulations should be run on hundreds of seeds too.
 
 ## Not yet done
 
-- Three more of the ten runs of the end-to-end tests and the fault runs, and `check-all` with strict timing on idle cores.
+- Three more of the ten runs of the end-to-end tests and the fault runs.
 - Expected failures for the README's lines that say that there is no test. Most need load or a large map.
 - A run at the real size since the fixes to slow switches, other than of those switches.
 

@@ -21,6 +21,7 @@ int64_t inherited_step_back_ms(const SnapshotPtr& heard, const pb::SealRequest& 
 }  // namespace
 
 net::Task<Result<Snapshot>> MapSwitcher::try_switch(const Round& round, const pb::Manifest& served) {
+  note_lag(round);
   const std::string next_id{next_map(served)};
   const cluster::ViewPtr view = views_.view();
   const bool is_accepted = round.basis.has_manifest_of(next_id);
@@ -54,9 +55,19 @@ net::Task<Result<Snapshot>> MapSwitcher::try_switch(const Round& round, const pb
   co_return round.with_seals(std::move(*next), *orders_);
 }
 
-// After a power cut, answers are degraded until the served map's owners have replayed, and the next map's would take
+void MapSwitcher::note_lag(const Round& round) {
+  const auto lags = [&](const Freshness& region) {
+    return region.complete_as_of && *region.complete_as_of < loop_.now() - round.period - timers::kOwnerPatience;
+  };
+  const bool some_lag = round.heard && std::ranges::any_of(round.heard->freshness, lags);
+  lagging_since_ = some_lag ? std::optional{lagging_since_.value_or(loop_.now())} : std::nullopt;
+}
+
+// After an outage, answers are degraded until the served map's owners have replayed, and the next map's would take
 // half of their cores. But a switch may also be the way out of a map that cannot be sealed.
 bool MapSwitcher::is_recovering(const Round& round) const {
+  // Once the next map's seals are ordered, the switch may itself be the cause of a lag, and ends it soonest.
+  if (!orders_ && lagging_since_ > loop_.now() - timers::kRecoveredWithin) return true;
   if (loop_.now() > started_ + timers::kRecoveredWithin) return false;
   if (!round.heard) return true;
   for (const RegionId region : round.heard->freshness.ids()) {

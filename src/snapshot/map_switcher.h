@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "snapshot/round.h"
 
@@ -32,6 +33,7 @@ class MapSwitcher {
   std::unique_ptr<SealOrders> release_orders() { return std::move(orders_); }
 
  private:
+  void note_lag(const Round& round);
   bool is_recovering(const Round& round) const;
   net::Task<Result<pb::Manifest>> next_manifest(const pb::Manifest& served, bool is_accepted);
 
@@ -43,6 +45,8 @@ class MapSwitcher {
   MapBridge& bridge_;
   const FitOverrides& fit_overrides_;
   std::unique_ptr<SealOrders> orders_;
+  // In every round since then, some region of the served map was behind.
+  std::optional<Instant> lagging_since_;
 };
 
 }  // namespace kestrel::snapshot

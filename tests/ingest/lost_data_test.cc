@@ -252,6 +252,15 @@ TEST_P(LostData, GoesUnseenIfEveryWitnessIsLostToo) {
   expect_peer_to_bring_it_back();
 }
 
+TEST_P(LostData, ThatGoesUnseenLeavesAgesHonest) {
+  witness_.cut_power();
+  const v1::CheckReceiptRequest receipt = push(restored);
+  const Instant acknowledged = cluster.query->now();
+  begin_other_side();
+  expect_called_lost(receipt);
+  test::expect_known_bug("strict-unseen-fork-hides-batches-age", cluster.newest()->as_of() <= acknowledged);
+}
+
 // The volume has every snapshot, and lacks only the closure, which either of the other nodes has taken.
 class UnseenLostOrder : public LostData {
  protected:

@@ -292,6 +292,26 @@ TEST_P(MapSwitch, ItEndsUnderProbesThoughEverySealTakesLongerThanARound) {
   EXPECT_LT(to_seconds(cluster_.longest_wait(start)), 60);
 }
 
+TEST_P(MapSwitch, AnOverrideShowsInTimeThoughARoundWaitsForTheNextMap) {
+  cluster_.assign(cluster_.traffic);
+  order(switch_order());
+  cluster_.place_both_maps(false);
+  world_.run_for(20s);
+  ASSERT_TRUE(world_.run_until([&, last = cluster_.newest()] { return cluster_.newest() != last; }, 10s));
+  v1::SetOverrideRequest slowing;
+  slowing.set_name("works");
+  slowing.set_duration_s(3600);
+  slowing.set_speed_kmh(kJamKmh);
+  slowing.mutable_roads()->add_ways(old_.road(old_.segment(SimulatedCluster::street(2)).road).osm_way);
+  value_or_fail(cluster_.call(*cluster_.ingest[0], client::kSetOverride, slowing));
+  for (const Machine* owner : cluster_.traffic) cluster_.jobs[owner].delay = 2500ms;
+  cluster_.place_both_maps(true);
+  const auto shows = [&] { return kmh_along_street().front() < 2 * kJamKmh; };
+  const Duration into_service = timers::kRenewalPeriod + timers::kLease;
+  test::expect_known_bug("strict-override-late-in-switch", world_.run_until(shows, 10s - into_service));
+  EXPECT_TRUE(world_.run_until(shows, 1s));
+}
+
 class LongestPeriod : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(LongestPeriod, ASwitchThatWaitsForASlowOwnerUnseatsNoLeader) {
@@ -402,6 +422,37 @@ TEST_P(PowerCutInASwitch, ThatHasJustMovedRegionsHasTheNextMapWaitToo) {
   // A former owner stays for 9.5 s after its last answer.
   world_.run_until([&] { return at_work() <= regions_of_both(); }, 10s);
   expect_served_map_first_after_a_cut();
+}
+
+TEST_P(PowerCutInASwitch, OfTheLeaderAndTheOwnersAloneHasTheNextMapWaitToo) {
+  cluster_.assign(cluster_.traffic);
+  world_.run_for(30s);
+  begin_switch();
+  const std::vector<Machine*> machines{&cluster_.publisher(), cluster_.traffic[0], cluster_.traffic[1]};
+  for (Machine* machine : machines) machine->cut_power();
+  Machine* const follower = *std::ranges::find_if(cluster_.ingest, &Machine::is_up);
+  follower->pause();
+  world_.run_for(20s);
+  const Instant mended = cluster_.query->now();
+  for (const Machine* owner : cluster_.traffic) cluster_.jobs[owner].delay = 500ms;
+  for (Machine* owner : cluster_.traffic) owner->start();
+  follower->resume();
+  const auto has_caught_up = [&](const snapshot::Freshness& region) { return region.complete_as_of > mended; };
+  ASSERT_TRUE(world_.run_until([&] { return std::ranges::all_of(cluster_.newest()->freshness, has_caught_up); }, 20s));
+  EXPECT_EQ(at_work(), old_.regions().size());
+  EXPECT_TRUE(comes_to(new_));
+}
+
+TEST_P(MapSwitch, ItIsAWayOutOfAMapWhoseSealsHaveJustStopped) {
+  cluster_.assign(cluster_.traffic);
+  order(switch_order());
+  ASSERT_TRUE(comes_to(new_));
+  cluster_.unplaced = RegionId{new_.regions().size() - 1};
+  ASSERT_FALSE(old_.regions().contains(cluster_.unplaced));
+  cluster_.assign(cluster_.traffic);
+  world_.run_for(15s);
+  order(rollback_order());
+  EXPECT_TRUE(comes_to(old_, 45s));
 }
 
 // The second ingest node is checking a switch to a map that lacks block 14.
