@@ -69,6 +69,7 @@ These had five cores each, which were idle unless it says otherwise. *Mended* is
 | 93000 with a burst and four outages in switches | b5e7d6cb | E6, for one point |
 | The same, partly beside other tests | Mended | None |
 | 93001 with four cuts during drains, beside other tests | Mended | L9, for three calls. None by today's rules |
+| 93000, by today's rules | Mended | A2, S6, and L3 for 80 calls |
 
 | Rule | Cause | State |
 |---|---|---|

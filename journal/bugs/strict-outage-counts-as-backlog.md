@@ -9,7 +9,7 @@ needed several fixes to date their places again. Any ingest node that is cut off
 
 **Fix.** The age of a backlog counts only once the node has heard a majority for 20 s, with no gap of over 5 s. Its size always counts.
 
-**Measured,** once, with the ingest nodes cut apart for 75 s in a roll-back. Plain clients got 215 such refusals without the fix, and none with it. Answers were fresh after 17 and 10 s.
+**Measured,** once, with the ingest nodes cut apart for 75 s in a roll-back. Plain clients got 215 such refusals without the fix, and none with it. Answers were fresh after 17 and 10 s. Seed 93000 then kept L6, in one run.
 
 **Test.** `PipelineTest.BatchesThatWaitOutAnOutageOfTheStoreAreNoBacklog`.
 
