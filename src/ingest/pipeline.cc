@@ -100,7 +100,7 @@ snapshot::Switcher::Hooks Pipeline::switcher_hooks() {
           .hear_of = [this](SnapshotId id) { replica_.hear_of({id}); },
           .hear_of_order = hear_of_order,
           .cluster = [this] { return replica_.status()->cluster; },
-          .is_whole = [this] { return replica_.is_whole(); },
+          .is_whole = [this](SnapshotId through) { return replica_.is_whole(through); },
           .missing = [this] { return replica_.status()->missing; }};
 }
 

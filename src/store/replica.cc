@@ -87,12 +87,15 @@ class Replica::Host final : public Node::Listener {
 
   void hear_of(const Named& named) {
     const std::lock_guard lock{mutex_};
-    if (named.snapshot != 0 && !looked_for_.contains(named)) named_.insert(named);
+    for (const Named& part : {Named{named.snapshot}, named}) {
+      if (part.snapshot != 0 && !looked_for_.contains(part)) named_.insert(part);
+    }
   }
 
-  bool is_whole() const {
+  bool is_whole(SnapshotId through) const {
     const std::lock_guard lock{mutex_};
-    return named_.empty() && status_->missing == 0;
+    const auto is_later_order = [&](const Named& named) { return named.order && named.snapshot >= through; };
+    return std::ranges::all_of(named_, is_later_order) && status_->missing == 0;
   }
 
   std::shared_ptr<const ReplicaStatus> status() const {
@@ -155,9 +158,9 @@ class Replica::Host final : public Node::Listener {
     return in_use_;
   }
 
-  std::optional<Named> next_named() override {
+  std::set<Named> all_named() override {
     const std::lock_guard lock{mutex_};
-    return named_.empty() ? std::nullopt : std::optional{*named_.begin()};
+    return named_;
   }
 
   void on_looked_for(const Named& named) override {
@@ -251,7 +254,7 @@ void Replica::forget_left_behind(SnapshotId id) { host_->forget_left_behind(id);
 void Replica::keep(std::set<SnapshotId> in_use) { host_->keep(std::move(in_use)); }
 void Replica::spread_progress(Callback<void()> done) { host_->spread_progress(std::move(done)); }
 void Replica::hear_of(const Named& named) { host_->hear_of(named); }
-bool Replica::is_whole() const { return host_->is_whole(); }
+bool Replica::is_whole(SnapshotId through) const { return host_->is_whole(through); }
 std::shared_ptr<const ReplicaStatus> Replica::status() const { return host_->status(); }
 
 }  // namespace kestrel::store

@@ -125,8 +125,9 @@ class Replica {
   void keep(std::set<SnapshotId> in_use);
   // The store stops if it lacks this. Repeats are cheap.
   void hear_of(const Named& named);
-  // Whether it has looked for all of those, and is not stopped.
-  bool is_whole() const;
+  // Whether it has looked for all of those, and is not stopped. Orders that came after the snapshot `through` need
+  // not have been looked for: it cannot be blamed for lacking them, and they may never end.
+  bool is_whole(SnapshotId through = UINT64_MAX) const;
 
   // At most a quarter of a second old.
   std::shared_ptr<const ReplicaStatus> status() const;

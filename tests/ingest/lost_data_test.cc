@@ -416,6 +416,30 @@ TEST_P(FormerWriter, StopsNoStoreThatWasSalvagedWithoutIt) {
   EXPECT_TRUE(close(lagging, "new", 7));
 }
 
+class SteadyOrders : public FormerWriter {};
+
+TEST_P(SteadyOrders, HoldUpNoSwitchOnSlowDisks) {
+  world.run_for(20s);
+  for (simulation::FaultyDisk& one : cluster.disks) one.set_sync_time(300ms, 300ms);
+  const map::Map& map = SimulatedCluster::map();
+  v1::SetOverrideRequest request;
+  request.set_duration_s(3600);
+  request.set_speed_kmh(10);
+  request.mutable_roads()->add_ways(map.road(map.segment(SimulatedCluster::street(3)).road).osm_way);
+  const auto confirmed = std::make_shared<int>();
+  for (int spell = 0; spell < 3; ++spell) {
+    const SnapshotId before = SimulatedCluster::switched_to(witness_);
+    for (int order = 0; order < 300; ++order, world.run_for(50ms)) {
+      request.set_name(fmt::format("slow-{}", order % 8));
+      net::call(*cluster.query, cluster.ingest[order % 3]->url(), client::kSetOverride, request, 10s,
+                [confirmed](const auto& reply) { *confirmed += reply ? 1 : 0; });
+    }
+    EXPECT_GT(std::exchange(*confirmed, 0), 100);
+    EXPECT_GT(SimulatedCluster::switched_to(witness_), before);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SteadyOrders, testing::ValuesIn(simulation::seeds(2)));
 INSTANTIATE_TEST_SUITE_P(Seeds, FormerWriter, testing::ValuesIn(simulation::seeds(4)));
 INSTANTIATE_TEST_SUITE_P(Seeds, UnseenLostOrder, testing::ValuesIn(simulation::seeds(4)));
 INSTANTIATE_TEST_SUITE_P(Seeds, LostOrder, testing::ValuesIn(simulation::seeds(4)));

@@ -43,7 +43,7 @@ struct ServiceCluster::IngestNode {
                                                                                    : cluster.committed_[id - 1];
                   },
                   .hurry = [this, &cluster] { cluster.is_hurried_ = cluster.is_hurried_ || is_member; },
-                  .is_whole = [&] { return !cluster.host(machine).is_stopped; },
+                  .is_whole = [&](SnapshotId) { return !cluster.host(machine).is_stopped; },
                   .missing = [&] { return cluster.host(machine).is_stopped ? cluster.host(machine).missing : 0; }}) {}
 
   const snapshot::pb::Voter voter;

@@ -141,8 +141,8 @@ void Switcher::choose_target(const Timetable& table) {
                               waits_for_lenders(*newest, now - kUnansweredAfter);
   const bool gives_up = awaits_expired_voters || awaits_lenders || (target == wait_.target() && wait_.is_in_vain(now));
   // After a full stop, the newest on one node's disk may be older than the last that was in service.
-  if (newest && newest->id() > foreign_ && !query_nodes_.empty() && (is_served || gives_up) && hooks_.is_whole() &&
-      hooks_.is_up_to_date()) {
+  if (newest && newest->id() > foreign_ && !query_nodes_.empty() && (is_served || gives_up) &&
+      hooks_.is_whole(newest->id()) && hooks_.is_up_to_date()) {
     target = std::max(target, newest->id());
   }
   leases_.raise_target(target);
@@ -167,7 +167,7 @@ void Switcher::await_staging() {
 
 // A switch cannot be undone, and ends the old leases. So it begins only when enough voters have just answered.
 void Switcher::begin_if_enough_answer() {
-  if (!roll_call_ || !hooks_.is_whole()) return;
+  if (!roll_call_ || !hooks_.is_whole(wait_.target())) return;
   const Snapshot& target = *targets_.at(wait_.target());
   if (!can_switch_to(target, *roll_call_)) return;
   if (leases_.has_borrowed_grants(scope_.now()) && !waits_for_lenders(target, *roll_call_)) return;

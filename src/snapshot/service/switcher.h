@@ -41,8 +41,9 @@ class Switcher {
     std::function<void(const pb::StoredOrder&)> hear_of_order = [](const pb::StoredOrder&) {};
     // The store's id, or 0.
     std::function<uint64_t()> cluster = [] { return 0; };
-    // Whether the store is known to have built on all of those. No switch begins otherwise.
-    std::function<bool()> is_whole = [] { return true; };
+    // Whether the store is known to have built on all of those, but for orders after this snapshot. No switch to it
+    // begins otherwise.
+    std::function<bool(SnapshotId)> is_whole = [](SnapshotId) { return true; };
     // The newest that it is known to lack, or 0.
     std::function<SnapshotId()> missing = [] { return 0; };
   };

@@ -24,22 +24,26 @@ bool MissingSnapshots::is_ahead() const {
   return roster_.missing().ahead() > std::max(roster_.missing().settled(), catalog_.newest_id());
 }
 
-net::Task<Result<>> MissingSnapshots::look_for(Named named) {
-  const SnapshotId id = named.snapshot;
-  if (id > catalog_.newest_id()) {
-    const Result<> learnt = co_await snapshots_.learn_newest();
-    if (!learnt) co_return learnt;
+net::Task<Result<>> MissingSnapshots::look_for(std::set<Named> all) {
+  bool has_learnt = false;
+  for (const Named& named : all) {
+    const SnapshotId id = named.snapshot;
+    if (id > catalog_.newest_id() && !std::exchange(has_learnt, true)) {
+      const Result<> learnt = co_await snapshots_.learn_newest();
+      if (!learnt) co_return learnt;
+    }
+    if (id > catalog_.newest_id()) note(id, catalog_.newest_id(), false);
+    if (const ManifestPtr later = catalog_.passing_over(id)) note(id, later->seen_below - 1, true);
   }
-  if (id > catalog_.newest_id()) note(id, catalog_.newest_id(), false);
-  if (const ManifestPtr later = catalog_.passing_over(id)) note(id, later->seen_below - 1, true);
-  if (!named.order) co_return Result<>{};
+  if (std::ranges::none_of(all, [](const Named& named) { return named.order.has_value(); })) co_return Result<>{};
 
   pb::ShareRequest nothing;
   const auto replies = co_await peers_.poll(wire::kShare, nothing, kPollTimeout, peers_.quorum());
   if (!replies) co_return error_of(replies);
   Coverage held;
   for (const pb::ShareReply& reply : *replies) held.extend(Coverage{reply.header().ends()});
-  if (lacks_order(named, held)) {
+  for (const Named& named : all) {
+    if (!named.order || !lacks_order(named, held)) continue;
     orders_.insert(named);
     note_order(named, 0);
   }

@@ -25,8 +25,9 @@ class MissingSnapshots {
   // Whether it is beyond the newest manifest, so that the next will build on it if a peer brings it.
   bool is_ahead() const;
 
-  // Finds out whether this is missing. Fails if that takes a majority, and none answers.
-  net::Task<Result<>> look_for(Named named);
+  // Finds out which of these are missing, with one poll for all orders. Fails if that takes a majority, and none
+  // answers.
+  net::Task<Result<>> look_for(std::set<Named> all);
   // A round that was under way, or a leader of 0.8.0, may have published in spite of the stop.
   void look_again();
 

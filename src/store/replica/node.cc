@@ -259,11 +259,11 @@ net::Task<> Node::spread_progress(Callback<void()> done) {
 net::Task<> Node::look_for_named_snapshots() {
   while (true) {
     missing_.look_again();
-    while (const std::optional<Named> named = listener_.next_named()) {
-      const Result<> looked = co_await missing_.look_for(*named);
-      if (!looked) break;
+    const std::set<Named> all = listener_.all_named();
+    const Result<> looked = co_await missing_.look_for(all);
+    if (looked && !all.empty()) {
       report_status();
-      listener_.on_looked_for(*named);
+      for (const Named& named : all) listener_.on_looked_for(named);
     }
     co_await scope_.sleep(kTickPeriod);
   }

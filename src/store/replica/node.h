@@ -63,8 +63,8 @@ class Node {
     virtual void restart(Start start) = 0;
     virtual void on_published(const ManifestPtr& manifest) = 0;
     virtual void on_status(std::shared_ptr<const ReplicaStatus> status) = 0;
-    // A snapshot that another node has named, or 0. It stays until the status shows whether it is missing.
-    virtual std::optional<Named> next_named() = 0;
+    // What other nodes have named. Each stays until the status shows whether it is missing.
+    virtual std::set<Named> all_named() = 0;
     virtual void on_looked_for(const Named& named) = 0;
     virtual std::set<SnapshotId> in_use() = 0;
   };
