@@ -341,3 +341,8 @@ It now excuses that one node for as long as a cut lasts that began in its drain.
 
 The rule of placing (E6) took two roads for an exact tie, and demanded the lower segment. One's nearest place was the junction, and the other's 0.9 mm before it, which is 0.00003 mm nearer to the point. Only exact ties have an order, and the rule lets any other scores within 5 cm win.
 A place at a road's end now ties only with another such. `test_a_place_a_millimetre_short_of_the_junction_may_win_or_lose` checks that, and that true ties keep their order.
+
+## A freeze that had not begun
+
+`split_map_test` froze one side and thawed the other in the same instant. At a load average of 250 its expected failure once did not show: the thawed side had the newer snapshot.
+A process runs on until a thread takes `SIGSTOP`, which is the likely cause. The test now waits until the nodes have stopped. Its assertions are the same.

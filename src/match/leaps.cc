@@ -71,14 +71,28 @@ double most_apart_s(Fixes fixes, const TidyFix& from, const TidyFix& to) {
   return apart_s(may_be_earlier ? *(&with_from.front() - 1) : from, may_be_later ? *(&with_to.back() + 1) : to);
 }
 
+// Whether every step is GPS error, or a lone leap between two places at which the car stood.
+bool only_stands(Fixes fixes) {
+  bool has_just_leapt = false;
+  for (size_t at = 1; at < fixes.size(); ++at) {
+    const double step_m = apart_m(fixes[at - 1], fixes[at]);
+    if (step_m > kLeastLeapM && (has_just_leapt || step_m <= kLeastUntimedLeapM)) return false;
+    has_just_leapt = step_m > kLeastLeapM;
+  }
+  return true;
+}
+
 // How many steps may lead to strays or back: two for each that is too fast even from a frozen place. Many such show a
-// wrong clock instead.
+// wrong clock instead. With no times, a sparse trip's steps look the same.
 ptrdiff_t count_stray_steps(Fixes fixes) {
+  if (apart_s(fixes.front(), fixes.back()) <= 0 && !only_stands(fixes)) return 0;
   ptrdiff_t count = 0;
   for (size_t at = 1; at < fixes.size(); ++at) {
     const double step_m = apart_m(fixes[at - 1], fixes[at]);
     if (step_m <= kLeastUntimedLeapM) continue;
-    const double step_s = most_apart_s(fixes, fixes[first_at_place(fixes, at - 1)], fixes[at]);
+    const size_t first = first_at_place(fixes, at - 1);
+    const bool comes_back = first > 0 && apart_m(fixes[first - 1], fixes[at]) <= kLeastLeapM;
+    const double step_s = most_apart_s(fixes, fixes[comes_back ? at - 1 : first], fixes[at]);
     if (step_m > kLeastLeapM + kLeapSpeed * step_s) ++count;
   }
   return 4 * count < std::ssize(fixes) ? 2 * count : 0;
@@ -209,10 +223,11 @@ bool ends_hidden_silence(std::span<const Fix> fixes, size_t at) {
   return leaves_frozen_place(fixes, at - 1, at, 0);
 }
 
-void drop_leaps(std::vector<TidyFix>& fixes, const StraightRoadTest& is_straight_road) {
+void drop_leaps(std::vector<TidyFix>& fixes, const StraightRoadTest& is_straight_road, bool keeps_ends) {
   if (fixes.size() < 4) return;
   const Pace pace{fixes, is_straight_road};
   drop_excursions(fixes, pace);
+  if (keeps_ends) return;
   drop_stray_ends(fixes, pace);
   drop_frozen(fixes);
 }

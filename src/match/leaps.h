@@ -10,7 +10,8 @@ namespace kestrel::match {
 constexpr int64_t kSilenceMs = 45'000;
 
 // Leaves out short runs of strays, and the repeats of a place that the car had left. The fixes have their own times.
-void drop_leaps(std::vector<TidyFix>& fixes, const StraightRoadTest& is_straight_road);
+// With `keeps_ends`, only strays between other fixes go.
+void drop_leaps(std::vector<TidyFix>& fixes, const StraightRoadTest& is_straight_road, bool keeps_ends = false);
 
 // Whether a place that was long repeated is left faster than a car starts, by a road of that length or straight.
 bool leaves_frozen_place(std::span<const Fix> fixes, size_t from, size_t to, double driven_m);

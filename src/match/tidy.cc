@@ -305,11 +305,13 @@ std::vector<TidyFix> tidied(std::span<const Fix> fixes, const StraightRoadTest& 
   return tidy;
 }
 
-std::vector<TidyFix> without_inner_spikes(std::span<const Fix> fixes) {
+std::vector<TidyFix> tidied_between_ends(std::span<const Fix> fixes) {
   std::vector<TidyFix> kept;
   kept.reserve(fixes.size());
   for (uint32_t index = 0; index < fixes.size(); ++index) kept.push_back({fixes[index], index});
+  drop_leaps(kept, [](const Fix&, const Fix&) { return false; }, true);
   drop_spikes(kept, true);
+  drop_nil_speeds(kept);
   return kept;
 }
 

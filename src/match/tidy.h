@@ -35,6 +35,6 @@ using StraightRoadTest = std::function<bool(const Fix&, const Fix&)>;
 std::vector<TidyFix> tidied(std::span<const Fix> fixes, const StraightRoadTest& is_straight_road);
 
 // For fixes whose times rise. It keeps both ends, as only the roads tell one that lies beyond a corner from a spike.
-std::vector<TidyFix> without_inner_spikes(std::span<const Fix> fixes);
+std::vector<TidyFix> tidied_between_ends(std::span<const Fix> fixes);
 
 }  // namespace kestrel::match

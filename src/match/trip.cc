@@ -356,7 +356,7 @@ Result<Trip> match_trip(const map::Map& map, std::span<const Fix> given, bool ke
 }
 
 std::vector<SegmentId> segments_along(const map::Map& map, std::span<const Fix> fixes) {
-  return Tracer{map}.trace(without_inner_spikes(fixes)).segments;
+  return Tracer{map}.trace(tidied_between_ends(fixes)).segments;
 }
 
 }  // namespace kestrel::match

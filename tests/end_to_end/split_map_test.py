@@ -3,6 +3,7 @@
 import os
 import signal
 import unittest
+from pathlib import Path
 
 from harness import ClusterTest, post, wait_for
 from known_bug import expect_known_bug
@@ -11,6 +12,13 @@ from known_bug import expect_known_bug
 def send(nodes, number):
     for node in nodes:
         os.kill(node["pid"], number)
+
+
+def freeze(nodes):
+    """A process runs on until one of its threads gets a core to take the signal."""
+    send(nodes, signal.SIGSTOP)
+    states = [Path(f"/proc/{node['pid']}/status") for node in nodes]
+    wait_for("the freeze", lambda: all("T (stopped)" in state.read_text() for state in states))
 
 
 class SplitMap(ClusterTest):
@@ -35,9 +43,9 @@ class SplitMap(ClusterTest):
         near, *far = [node for node in self.nodes if node["role"] == "query"]
         self.third_snapshot_on(near)
         self.addCleanup(send, self.nodes, signal.SIGCONT)
-        send(far, signal.SIGSTOP)
+        freeze(far)
         floor = self.third_snapshot_on(near)
-        send([node for node in self.nodes if node not in far], signal.SIGSTOP)
+        freeze([node for node in self.nodes if node not in far])
         send(far, signal.SIGCONT)
 
         wait_for("the far side", lambda: self.snapshot_on(far[0], 1))

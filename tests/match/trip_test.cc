@@ -132,6 +132,21 @@ TEST_F(Fare, LeavesOutTheStraysOfACarThatOnlyStands) {
   }
 }
 
+TEST_F(Fare, AlsoIfTheyRepeatOnePlace) {
+  places_.assign(28, {300, 0});
+  for (const int at : {12, 13, 14}) places_[at] = {300, 1600};
+  match(15'000);
+  EXPECT_LT(metres(), 20);
+}
+
+TEST_F(Fare, ButKeepsASparseRoundTripWithNoTimes) {
+  places_.assign(9, {300, 0});
+  places_.insert(places_.end(), {{1100, 600}, {1900, 1200}, {1902, 1200}, {1904, 1200}, {1100, 600}});
+  places_.insert(places_.end(), 9, {300, 0});
+  match(0);
+  EXPECT_GT(metres(), 3900);
+}
+
 TEST_F(Fare, KeepsAStartBeforeAClockSkipsInASparseTrace) {
   std::vector<Fix> fixes{{0, plane_.to_coordinate({100, 0})}, {200'000, plane_.to_coordinate({2100, 0})}};
   for (const double east : {4100, 4900, 5700, 5900, 6000, 6100, 6200, 6300, 6400, 6500})

@@ -1005,6 +1005,22 @@ TEST_F(PlacingAfterATrail, ACornerAtEitherEndOfItBindsTheDriver) {
                           *driver.add_trail());
       }
       EXPECT_GT(traffic.metres({driver, past_the_ban}), 800) << count << ' ' << past_m;
+      v1::Point nil = driver;
+      nil.set_speed(0);
+      for (auto& fix : *nil.mutable_trail()) fix.set_speed(0);
+      const bool is_bound = traffic.metres({nil, past_the_ban}) > 800;
+      if (count == 4 && past_m < 70) {
+        test::expect_known_bug("ride-zero-speeds-lift-turn-ban", is_bound);
+      } else {
+        EXPECT_TRUE(is_bound) << "speeds of 0, " << past_m;
+      }
+      if (count < 8) continue;
+      v1::Point strayed = driver;
+      for (const int age : {3, 4}) {
+        client::write_fix({kJuly2019Ms - int64_t{5000} * age, client::place_of(at(800 - age, -400))},
+                          *strayed.mutable_trail(count - age));
+      }
+      EXPECT_GT(traffic.metres({strayed, past_the_ban}), 800) << "two strays, " << past_m;
     }
   }
 }
