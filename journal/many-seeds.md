@@ -18,7 +18,7 @@ Some of the scenes draw no random numbers. The slowest tests got one seed or a f
 |---|---|---|
 | `StoreUnderFaults.KeepsItsPromises` | 1 of 428 | [A bug](bugs/seed-unsound-disk-vouches-for-old-one.md), fixed |
 | `WaitingBatch.LooksNoYoungerForAStepBack` | 3 of 4 | [A bug](bugs/seed-small-step-back-looks-young.md), fixed |
-| `Ages.AreTheSameForAnyBatchesOwnersBordersAndMaps` | 1 of 25, then 6 of 272 | [The test was wrong](replaced-tests.md#on-new-seeds) |
+| `Ages.AreTheSameForAnyBatchesOwnersBordersAndMaps` | 1 of 25, then 6 of 272 | [A bug](bugs/ages-late-first-quorum-changes-age.md), open |
 | `Leader.OneThatCanBeCalledButCannotCallIsReplaced` | 1 of 22 | [The test was wrong](replaced-tests.md#on-new-seeds) |
 | `Takeover.OneIngestNodeGoesOnPlacing` | 1 of 5 | Left. A leader took over in 1.3 s, but the client lost a second asking the dead one, and heard of it just after the limit of 3 s |
 | `Service.SnapshotsComeIntoServiceHoweverSlowlyTheyAreStaged` | 1 of 1 | Not traced. A snapshot stayed 18 s, and the limit is 17 |

@@ -319,7 +319,7 @@ no longer get marks, so its 120 seeds gave 4,231. It now runs those and 40 more,
 Both passed on CI's seeds, and failed on [others](many-seeds.md).
 
 `Ages.AreTheSameForAnyBatchesOwnersBordersAndMaps` took it that fixes may arrive at any time. But a place's [opening crowd](bugs/feeds-second-gateway-hides-early-loss.md) depends on when its first quorum came.
-In all seven failures the held fixes gave the older age. It now also hands them over at each first quorum, and compares there too. It still demands equal ages, and passed on 450 seeds.
+In all seven failures the held fixes gave the older age. It now also hands them over at each first quorum, and compares there too. It still demands equal ages, and passed on 450 seeds. [The old form is back beside it](#the-last-review-of-0100).
 
 The sender of `Leader.OneThatCanBeCalledButCannotCallIsReplaced` dropped each batch that the faulty node refused. After about six in a row, an age of 15.6 s was true.
 It now tries the next node too. The limit is still 15 s, and 60 seeds passed.
@@ -329,8 +329,7 @@ It now tries the next node too. The limit is still 15 s, and 60 seeds passed.
 In seed 93000 every node was killed, and 2 to 3 s after their start the ingest nodes were killed again. From 20 s after the first fault, the check demanded answers to calls with no floor (L7, B11, R5), as all query nodes ran.
 But the voters were their killed runs, and L7 says that such calls are refused "if a voting query node is lost too". The 20 s of recovery need an ingest majority.
 
-The rule now takes the seats for lapsed if a query node was killed, and lost the ingest majority within 5 s of its start. A frozen one, a killed ingest node or a later loss excuses nothing, and calls with a floor are judged as before.
-`test_it_may_fail_sooner_only_if_a_killed_voter_had_no_time_to_vote_again` checks the rule.
+For a while the rule took the seats for lapsed if a query node was killed, and lost the ingest majority within 5 s of its start. [That was undone](#the-last-review-of-0100).
 
 ## A node that was drained as it was cut off
 
@@ -346,3 +345,27 @@ A place at a road's end now ties only with another such. `test_a_place_a_millime
 
 `split_map_test` froze one side and thawed the other in the same instant. At a load average of 250 its expected failure once did not show: the thawed side had the newer snapshot.
 A process runs on until a thread takes `SIGSTOP`, which is the likely cause. The test now waits until the nodes have stopped. Its assertions are the same.
+
+## The last review of 0.10.0
+
+A model that wrote none of them read each change to an existing test after b5e7d6cb, and two older ones.
+
+| Weaker than before | Why that is not justified | Now |
+|---|---|---|
+| [Voters that had no time to vote again](#voters-that-had-no-time-to-vote-again) | L7 excuses a voter that is lost, and these ran again in their folders. The change also stopped judging N1 for calls with a floor in that time | The old rule is back, so seed 93000 shows [an open bug](bugs/strict-restarted-voters-give-no-lease.md). None of CI's runs loses the majority so soon after a restart |
+| `Ages.AreTheSameForAnyBatchesOwnersBordersAndMaps` held no fix past a first quorum | The promise (A10) has no such exception | The old test is back, and passes on its 12 seeds. The new form runs beside it, and two failing seeds are [expected failures](bugs/ages-late-first-quorum-changes-age.md) |
+| `map_parts_test` repeated an OSRM call after any passing error, and a batch that had one in a result | No reason was recorded, and a call that fails whenever it first needs a part would pass. In 15 runs on crowded cores, none of 225 OSRM calls and 45 batches needed it | An error in a result fails. An OSRM call is repeated only for lack of a lease, the one refusal that the other calls met |
+
+| Changed with cause | Verdict |
+|---|---|
+| [A drained node that is cut off](#a-node-that-was-drained-as-it-was-cut-off) (L9) | Right. 0.9.0 promises an answer only if the client reaches a replica of each region. Only that node is excused, and only for that cut |
+| [A place just short of a junction](#a-place-a-millimetre-short-of-a-junction) (E6) | Right, as only exact ties have an order. It also excuses a true tie between one road's end and another's middle |
+| The sender of `Leader.OneThatCanBeCalledButCannotCallIsReplaced` tries twice | Right. No promise bounds an age while no batch is acknowledged, and the limits are the same |
+| The two tests of `MixedWeek` that are expected failures | Right, as their fix was undone, and the README has the bug. One has the same limits. The other is in its older form, with 0.2 for 0.1 and no check of the rush or of shorter times. A fix should bring those back |
+| `Vitals` lets a new cluster's ingest node be ready with no snapshot | Narrower than the expected failure, but the bug was about restarts |
+| `BrokenFeed.ALateFeedPricesAQueueAsAPromptOneDoes`, and `SeatStory.LeasesLastWhileAStoreThatWasLongStoppedGoesOn` | Expected failures that became assertions, and demand more |
+| [A freeze that had not begun](#a-freeze-that-had-not-begun) | As strict. It only waits for its fault to take hold |
+| Seeds come from `simulation::seeds`, and can be shifted | Each test keeps its seeds by default |
+
+Of the limits that were said to be past mending, the journal shows that for `Navigate`, joined speed files, a stalled tunnel, a young feed and a town beside a live one: two cases that need opposite answers give the same input. In a split, two promises exclude each other.
+It does not for a failed allocation, which it only calls harmless, or for long calls on full nodes, which rests on one budget of memory. For slow clocks it does only if the senders share their error. Those three are open bugs again.

@@ -22,4 +22,4 @@ An attempt had a batch reserve room for all of its results from the 200th on, at
 
 Another reserved by the first routes, local ones too, and let a batch grow to twice that unasked. The case then passed, but [small batches refused each other](end-small-batches-are-all-refused.md), so that was undone too. `LongRoutes.ABatchThatWasLetInIsNotRefusedLateForSomewhatLongerOnes` is the expected failure.
 
-**What cannot be mended.** If most cells change with each snapshot, such a node still keeps only the oldest. Long calls under later ones start again meanwhile, and may time out. They cannot use the oldest, as answers would go back. A further copy does not fit: of 400 bytes a segment, up to 200 are in use, 100 are for the oldest, and the map's pages need the rest. That leaves waiting, as in any overload.
+**What stays open.** If most cells change with each snapshot, such a node still keeps only the oldest. Long calls under later ones start again meanwhile, and may time out. They cannot use the oldest, as answers would go back. A further copy does not fit: of 400 bytes a segment, up to 200 are in use, 100 are for the oldest, and the map's pages need the rest. That leaves waiting, as in any overload.

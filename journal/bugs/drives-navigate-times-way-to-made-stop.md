@@ -24,7 +24,7 @@ Half the drivers each have a heading, have a trail, and leave out `segmentsPasse
 | `off_route` | 282 | 208 |
 | Told to change an open route | 248 | 76 |
 
-Some calls that were right are wrong now, and some are wrong in another way. Of 272,000 new routes under closures, seven became over 80 m too short at their start. In the three that were read, the route turns round on its first road, and the last fix overruled the trail.
+Some calls that were right are wrong now, and some are wrong in another way. Of 272,000 new routes under closures, seven became over 80 m too short at their start. In the three that were read, the route turns round on its first road, and the last fix overruled the trail. `PlacingAfterATrail.NavigateTimesAFreshRouteWholeThoughTheLastHeadingIsWrong` is the expected failure: 500 m for 900.
 Of 520,000 calls under way, about 50 with a trail became over 80 m too long, and ten `closed`. Most of those had no heading.
 
 **What is left.** A route that turns round on its first segments is also that of a driver who has yet to get to the U-turn. `NorIfTheTripBeganInThatStreet` is the expected failure. The other wrong times were not read one by one.

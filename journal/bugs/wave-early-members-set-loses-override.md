@@ -12,3 +12,5 @@ that drops no voter, so the node with the data can be added again.
 **Tests.** `UnseenLostOrder.*`. `FormerWriter.*` shows that a sound or a salvaged store goes on. On real processes the store stopped, and the override came back with its holder.
 
 **Cost.** After an accepted loss, an order is still passed over if its writer is no member and the store has never heard of the start that wrote it. A salvage loses just such starts.
+That is open, and `SecondLoss.*` is its expected failure. Without the holder's restart, the store stops.
+With another node as the holder, the store stops on some seeds, and others (27, 33 and 39) give one snapshot id two manifests. Neither was traced.

@@ -78,7 +78,7 @@ class PartsCluster(unittest.TestCase):
     def osrm_routes(url):
         def ask():
             status, text = get(url)
-            assert status in (0, 200, 429, 503, 504), text
+            assert status == 200 or "lack of a lease" in text, (status, text)
             return status == 200 and json.loads(text)["routes"]
 
         return wait_for("a route", ask)
@@ -87,9 +87,8 @@ class PartsCluster(unittest.TestCase):
     def answer(cls, method, body, name="query-0"):
         def ask():
             status, reply = post(cls.cluster.nodes[name].url, method, body)
-            codes = {result["error"]["code"] for result in reply.get("results", []) if "error" in result}
-            assert codes <= {"unavailable", "deadline_exceeded", "resource_exhausted"}, reply
-            return status == 200 and not codes and reply
+            assert not any("error" in result for result in reply.get("results", [])), reply
+            return status == 200 and reply
 
         return wait_for(f"an answer to {method}", ask)
 

@@ -1,4 +1,4 @@
-// Ages depend only on which drivers moved where and when, and on when each place's first quorum arrived.
+// Ages depend only on which drivers moved where and when.
 #include <gtest/gtest.h>
 
 #include <set>
@@ -7,6 +7,7 @@
 #include "ingest/owner/places_format.h"
 #include "simulation/world/world.h"
 #include "snapshot/places.h"
+#include "support/known_bug.h"
 #include "support/town.h"
 
 namespace kestrel::ingest {
@@ -127,42 +128,52 @@ std::vector<std::vector<Fix>> random_feed(Random& random) {
 
 class Ages : public testing::TestWithParam<uint64_t> {
  protected:
+  // One owner gets each fix at once. Others get them late and shuffled, amid changes of owner and map.
+  testing::AssertionResult are_the_same_if_troubled(bool may_delay_first_quorums) {
+    EXPECT_EQ(maps_[0].regions().size(), 1);
+    EXPECT_GT(maps_[2].regions().size(), 3);
+    Owners plain{maps_[0]};
+    Owners troubled{maps_[2]};
+    std::vector<Fix> held;
+    std::set<int64_t> seen;
+    size_t first_quorums = 0;
+    for (int second = 0; second < std::ssize(feed_); ++second) {
+      plain.play_round(second, feed_[second]);
+      for (const Fix& fix : feed_[second]) {
+        held.push_back(fix);
+        std::swap(held.back(), held[random_.below(held.size())]);
+      }
+      if (random_.below(20) == 0) {
+        const size_t kept = random_.below(held.size() + 1);
+        troubled.play_round(second, std::span{held}.subspan(kept));
+        held.resize(kept);
+        if (random_.below(5) == 0) troubled.start_on(maps_[random_.below(maps_.size())]);
+      }
+      const size_t before = std::exchange(first_quorums, plain.first_quorums());
+      if (second % 290 != 0 && (may_delay_first_quorums || first_quorums == before)) continue;
+      troubled.play_round(second, std::exchange(held, {}));
+      // News takes a round to cross a border.
+      troubled.play_round(second, {});
+      const std::vector<int64_t> ages = plain.ages_s();
+      if (troubled.ages_s() != ages) {
+        return testing::AssertionFailure()
+               << "at second " << second << ": " << testing::PrintToString(troubled.ages_s()) << " for "
+               << testing::PrintToString(ages);
+      }
+      seen.insert(ages.begin(), ages.end());
+    }
+    EXPECT_GT(seen.size(), 5) << "the feed should give fresh, ageing and degraded places";
+    return testing::AssertionSuccess();
+  }
+
   Random random_{GetParam()};
   const std::vector<std::vector<Fix>> feed_ = random_feed(random_);
   const std::array<map::Map, 3> maps_{road_in_regions_of(1000), road_in_regions_of(16), road_in_regions_of(9)};
 };
 
-TEST_P(Ages, AreTheSameForAnyBatchesOwnersBordersAndMaps) {
-  ASSERT_EQ(maps_[0].regions().size(), 1);
-  ASSERT_GT(maps_[2].regions().size(), 3);
-  Owners plain{maps_[0]};
-  Owners troubled{maps_[2]};
-  std::vector<Fix> held;
-  std::set<int64_t> seen;
-  size_t first_quorums = 0;
-  for (int second = 0; second < std::ssize(feed_); ++second) {
-    plain.play_round(second, feed_[second]);
-    for (const Fix& fix : feed_[second]) {
-      held.push_back(fix);
-      std::swap(held.back(), held[random_.below(held.size())]);
-    }
-    if (random_.below(20) == 0) {
-      const size_t kept = random_.below(held.size() + 1);
-      troubled.play_round(second, std::span{held}.subspan(kept));
-      held.resize(kept);
-      if (random_.below(5) == 0) troubled.start_on(maps_[random_.below(maps_.size())]);
-    }
-    const size_t before = std::exchange(first_quorums, plain.first_quorums());
-    if (second % 290 != 0 && first_quorums == before) continue;
-    troubled.play_round(second, std::exchange(held, {}));
-    // News takes a round to cross a border.
-    troubled.play_round(second, {});
-    const std::vector<int64_t> ages = plain.ages_s();
-    ASSERT_EQ(troubled.ages_s(), ages) << "at second " << second;
-    seen.insert(ages.begin(), ages.end());
-  }
-  EXPECT_GT(seen.size(), 5) << "the feed should give fresh, ageing and degraded places";
-}
+TEST_P(Ages, AreTheSameForAnyBatchesOwnersBordersAndMaps) { EXPECT_TRUE(are_the_same_if_troubled(true)); }
+
+TEST_P(Ages, AreTheSameIfFirstQuorumsComeOnTime) { EXPECT_TRUE(are_the_same_if_troubled(false)); }
 
 TEST_P(Ages, ANewOwnerGoesOnToStoreTheSameBytes) {
   Owners steady{maps_[0]};
@@ -176,6 +187,14 @@ TEST_P(Ages, ANewOwnerGoesOnToStoreTheSameBytes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, Ages, testing::ValuesIn(simulation::seeds(12)), testing::PrintToStringParamName());
+
+class AgesAfterALateFirstQuorum : public Ages {};
+
+TEST_P(AgesAfterALateFirstQuorum, AreTheSame) {
+  test::expect_known_bug("ages-late-first-quorum-changes-age", static_cast<bool>(are_the_same_if_troubled(true)));
+}
+
+INSTANTIATE_TEST_SUITE_P(, AgesAfterALateFirstQuorum, testing::Values(52, 96), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace kestrel::ingest

@@ -271,12 +271,20 @@ class UnseenLostOrder : public LostData {
     world.run_for(10s);
     lagging.cut_power();
     world.run_for(20s);
+    const simulation::FaultyDisk::Contents volume = copy_volume_after_a_snapshot();
+    ASSERT_TRUE(close(GetParam() % 2 == 0 ? returning : restored, "bridge"));
+    go_back_to(volume, is_witness_away);
+  }
+
+  simulation::FaultyDisk::Contents copy_volume_after_a_snapshot() {
     const SnapshotId before = cluster.newest()->id();
-    ASSERT_TRUE(world.run_until([&] { return cluster.newest()->id() > before; }, 10s));
+    EXPECT_TRUE(world.run_until([&] { return cluster.newest()->id() > before; }, 10s));
     world.run_for(500ms);
     lost_ = cluster.newest()->id();
-    const simulation::FaultyDisk::Contents volume = disk.contents();
-    ASSERT_TRUE(close(GetParam() % 2 == 0 ? returning : restored, "bridge"));
+    return disk.contents();
+  }
+
+  void go_back_to(const simulation::FaultyDisk::Contents& volume, bool is_witness_away) {
     for (Machine* node : {&returning, &restored}) node->cut_power();
     disk.contents() = volume;
     for (Machine* node : {&restored, &lagging}) node->start();
@@ -440,6 +448,39 @@ TEST_P(SteadyOrders, HoldUpNoSwitchOnSlowDisks) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SteadyOrders, testing::ValuesIn(simulation::seeds(2)));
+
+class SecondLoss : public UnseenLostOrder {
+ protected:
+  void SetUp() override {
+    LostData::SetUp();  // NOLINT(bugprone-parent-virtual-call)
+    lose_data();
+    ASSERT_TRUE(accept_loss());
+    cluster.disks[GetParam() % 3].contents() = {};
+    returning.start();
+    world.run_for(1min);
+  }
+};
+
+TEST_P(SecondLoss, StopsTheStoreThoughItsHolderHadRestartedAndWasRemoved) {
+  lagging.cut_power();
+  simulation::FaultyDisk::Contents volume;
+  // Until a restart falls between two snapshots, so that the volume lacks none.
+  for (int tries = 0; cluster.newest()->id() != lost_; ++tries) {
+    ASSERT_LT(tries, 10);
+    world.run_for(20s);
+    volume = copy_volume_after_a_snapshot();
+    restart(returning, 2s);
+  }
+  ASSERT_TRUE(close(returning, "tunnel", 7));
+  go_back_to(volume, true);
+  remove_holder();
+  EXPECT_THAT(closures(), ElementsAre("old"));
+  test::expect_known_bug("wave-early-members-set-loses-override",
+                         tells_of_loss(cluster.call(lagging, client::kListOverrides, {})));
+}
+
+// The seed also chooses the holder. These take the last node.
+INSTANTIATE_TEST_SUITE_P(Seeds, SecondLoss, testing::Values(2, 5));
 INSTANTIATE_TEST_SUITE_P(Seeds, FormerWriter, testing::ValuesIn(simulation::seeds(4)));
 INSTANTIATE_TEST_SUITE_P(Seeds, UnseenLostOrder, testing::ValuesIn(simulation::seeds(4)));
 INSTANTIATE_TEST_SUITE_P(Seeds, LostOrder, testing::ValuesIn(simulation::seeds(4)));

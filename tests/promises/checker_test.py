@@ -419,16 +419,6 @@ class CheckerTest(unittest.TestCase):
     def test_a_call_with_no_floor_may_fail_a_minute_after_the_majority_is_lost(self):
         self.assertEqual(Story().fault("kill", 114, 180, down=INGEST).change("call 170", **FAIL).broken(), set())
 
-    def test_it_may_fail_sooner_only_if_a_killed_voter_had_no_time_to_vote_again(self):
-        def broken(down, killed, majority_lost):
-            story = Story().fault("before", 110, 130, down=down, killed=killed).fault("leader", 131, 180, down=["i0"])
-            return story.fault("rest", majority_lost, 180, down=INGEST[1:]).change("call 170", **FAIL).broken()
-
-        self.assertNotIn("L7", broken(["q1"], True, 133))
-        self.assertIn("L7", broken(["q1"], True, 136))
-        self.assertIn("L7", broken(["q1"], False, 133))
-        self.assertIn("L7", broken(["i1"], True, 133))
-
     def test_a_call_with_a_floor_may_fail_on_a_node_that_was_drained_as_it_was_cut_off(self):
         def broken(node, undone):
             story = Story().fault("drain", 90, undone, routine=True, drained=[node]).isolate("q0", 100, 130)

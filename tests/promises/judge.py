@@ -130,14 +130,8 @@ class Judge:
             until = min(t1, max((f.t1 + ONSET for f in faults if not f.routine), default=0))
             seats_lapsed = any(f.t0 + SEAT <= until for f in faults if not f.routine)
             member_sets = [m.names for m in self.changes_of_members[last:] if m.t <= t1]
-            seats_lapsed |= any(self.left_unseated(f, faults, member_sets) for f in self.faults if f.t1 + after <= t0)
             self.states[key] = State(self.record, faults, member_sets, seats_lapsed)
         return self.states[key]
-
-    def left_unseated(self, earlier, faults, member_sets):
-        """Whether it killed a query node that `faults` cut from the ingest majority before it could vote again."""
-        soon = State(self.record, [f for f in faults if f.t0 < earlier.t1 + ONSET], member_sets)
-        return bool(earlier.killed) and any(q in earlier.down and not soon.reaches_majority(q) for q in soon.query)
 
     def at(self, event):
         return self.state(event.t0, event.t1)

@@ -2,6 +2,7 @@
 #include "query/closures.h"
 #include "query/isochrone_job.h"
 #include "query/polygons.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/town.h"
 
@@ -86,6 +87,27 @@ TEST(Isochrone, FollowsAOneWayRoadFromThePointOrTowardsIt) {
     std::erase_if(marks, [&](char mark) { return !area.contain(town.place(mark)); });
     EXPECT_EQ(marks, inbound ? "23" : "34");
   }
+}
+
+TEST(Isochrone, AnInboundOneHoldsNoRoadFromWhichAMatrixTakesMuchLonger) {
+  const map::Map map = test::make_map(test::grid_network(8, 8, 400));
+  Random random{6};
+  std::vector<bool> is_closed;
+  while (is_closed.size() < map.segments().size()) is_closed.push_back(random.chance(0.35));
+  std::vector<SegmentId> closed;
+  std::vector<SegmentId> open;
+  for (const SegmentId id : map.segments()) (is_closed[map.segment(id).road.value] ? closed : open).push_back(id);
+  Closures town{map, closed};
+  const v1::Point pickup = point_on(map, {open[open.size() / 2], 30000}, false);
+  const test::Polygons area = area_of(town, pickup, 180, true);
+  const auto is_wrongly_held = [&](SegmentId id) {
+    v1::MatrixRequest request;
+    *request.add_sources() = point_on(map, {id, 32000}, false);
+    *request.add_targets() = pickup;
+    return town.matrix(request).durations_ms(0) > 240'000 && area.contain(client::place_of(request.sources(0)));
+  };
+  EXPECT_TRUE(std::ranges::none_of(open, is_wrongly_held));
+  test::expect_known_bug("isochrone-holds-slow-closed-roads", std::ranges::none_of(closed, is_wrongly_held));
 }
 
 TEST(Isochrone, ManyEndsAtOnceGiveTheLeastOfTheirOwnTimes) {

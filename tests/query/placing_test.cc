@@ -1040,6 +1040,22 @@ TEST_F(PlacingAfterATrail, NavigateCountsTheWayOutOfAClosureBesideALaterStreet) 
   }
 }
 
+TEST_F(PlacingAfterATrail, NavigateTimesAFreshRouteWholeThoughTheLastHeadingIsWrong) {
+  grid({-400, 0}, 5, 5);
+  way({{0, 0}, {500, 0}});
+  Traffic traffic = closing({});
+  const v1::Point goal = at(-200, 0);
+  const auto metres_left = [&](double heading) {
+    v1::Point driver = bound;
+    driver.set_heading(heading);
+    const v1::RouteResponse route = traffic.route({driver, goal});
+    EXPECT_NEAR(route.distance_m(), 900, 5);
+    return traffic.navigate(route, driver, goal).current().distance_m();
+  };
+  EXPECT_NEAR(metres_left(kEast), 900, 5);
+  test::expect_known_bug("drives-navigate-times-way-to-made-stop", metres_left(kEast + 180) > 820);
+}
+
 class PlacingOnAViaWay : public PlacingAfterATrail {
  protected:
   PlacingOnAViaWay() {
