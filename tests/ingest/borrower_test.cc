@@ -258,5 +258,15 @@ TEST_F(Borrowing, NoOverrideIsLentButASpeedFileOfTheLastFormat) {
   }
 }
 
+TEST_F(Borrowing, ANewVendorsFileDoesNotOutrankASpeedFileOfTheLastFormat) {
+  set_for_cars({.speed = map::Speed::from_kmh(12), .lies_beneath = true});
+  const std::vector<OverrideSpeeds> vendors = overrides_;
+  set_for_cars({.speed = map::Speed::from_kmh(30), .yields_to_jams = true, .is_lent = true});
+  Borrower borrower{map_, region_of(kTaxi)};
+  Draft draft = draft_of(kTaxi, {12});
+  borrower.apply({loan_to(borrower, {})}, draft, vendors);
+  EXPECT_EQ(draft.estimate.speeds[0].kmh(), 30);
+}
+
 }  // namespace
 }  // namespace kestrel::ingest

@@ -123,6 +123,8 @@ Result<> Borrower::take(const Delivery& delivery) {
     loan.lender = delivery.lender;
     loan.measured = std::move(measured);
     loan.vendors = vendors_among(delivery.overrides);
+    loan.lent_files = delivery.overrides;
+    std::erase_if(loan.lent_files, [](const OverrideSpeeds& file) { return file->empty() || !file->front().is_lent; });
   });
 }
 
@@ -261,9 +263,10 @@ std::vector<uint32_t> Borrower::awaiting(const std::vector<OverrideSpeeds>& vend
     const IdRange<SegmentId> cars = map_.region(region).segments;
     const std::vector<bool> is_given = covered_by(vendors, cars);
     const std::vector<bool> was_given = covered_by(loan.vendors, cars);
+    const std::vector<bool> is_outranked = covered_by(loan.lent_files, cars);
     for (const traffic::BorrowedSpeeds::Twin& twin : twins_->twins()) {
       const uint32_t car = cars.index_of(twin.car);
-      if (car >= loan.measured.evidence.size() || !is_given[car] || was_given[car]) continue;
+      if (car >= loan.measured.evidence.size() || !is_given[car] || was_given[car] || is_outranked[car]) continue;
       if (loan.measured.evidence[car] == 0 && own.evidence[twin.index] == 0) indexes.push_back(twin.index);
     }
   }

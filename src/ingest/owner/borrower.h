@@ -38,6 +38,8 @@ class Borrower {
     snapshot::SealedSpeeds speeds;
     snapshot::Measured measured;
     std::vector<OverrideSpeeds> vendors;
+    // See SetSpeed::is_lent.
+    std::vector<OverrideSpeeds> lent_files;
   };
 
   // Of a square where one side's feed is well behind the other's.
