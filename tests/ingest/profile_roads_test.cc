@@ -4,7 +4,9 @@
 #include "ingest/intake/probes.h"
 #include "ingest/overrides/named_roads.h"
 #include "ingest/overrides/override_change.h"
+#include "ingest/overrides/speed_file.h"
 #include "net/json.h"
+#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
 
@@ -74,16 +76,59 @@ TEST(ProfileRoads, OnlyTheZerosOfASpeedFileConcernBicycles) {
   EXPECT_THAT(ways_under("1,2,9"), ElementsAre("car 1"));
 }
 
-TEST(ProfileRoads, TwoNodesCloseThePathStraightBetweenThemThoughAStreetAlsoJoinsThem) {
+// Way 1 is a street from node 1 by node 1000000001 to node 2. Way 2 leads straight there, and is not for cars.
+map::Map bend_with_shortcut_for(Profile other) {
   map::RoadNetwork network;
-  for (const Profile profile : {kCar, kBicycle}) {
+  for (const Profile profile : {kCar, other}) {
     test::NetworkBuilder roads;
     const JunctionId west = roads.add_junction(at(0, 0)), east = roads.add_junction(at(200, 0));
     roads.add_road(west, east, test::NetworkBuilder::Flow::kBothWays, {at(100, 80)});
-    if (profile == kBicycle) roads.add_road(west, east);
+    if (profile == other) roads.add_road(west, east);
     network.append(profile, std::move(roads).finish());
   }
-  const map::Map map = test::make_map(std::move(network));
+  return test::make_map(std::move(network));
+}
+
+std::vector<std::string> speeds_beside_shortcut(Profile other, const std::string& rows) {
+  const map::Map map = bend_with_shortcut_for(other);
+  const SpeedFile file = value_or_fail(read_speed_file(map, rows, profiles_under(map, {}), map.profiles()));
+  std::vector<std::string> speeds;
+  speeds.reserve(file.speeds.size());
+  for (const auto& [along, speed] : file.speeds)
+    speeds.push_back(fmt::format("way {} at {:.0f}", map.road(along.road).osm_way, speed.kmh()));
+  return speeds;
+}
+
+TEST(ProfileRoads, ASpeedForAStreetLeavesTheTaxisRoadThatJoinsTheSameNodes) {
+  EXPECT_THAT(speeds_beside_shortcut(kTaxi, "1,2,5"), ElementsAre("way 1 at 5"));
+  const map::Map map = bend_with_shortcut_for(kTaxi);
+  v1::SetOverrideRequest slow;
+  value_or_fail(
+      net::from_json(R"({"name":"x","durationS":60,"speedKmh":5,"roads":{"paths":[{"nodes":[1,2]}]}})", slow));
+  EXPECT_THAT(ways_in(map, plan_override(map, slow, 0)), ElementsAre("car 1", "taxi 1"));
+}
+
+TEST(ProfileRoads, ARowForAShortcutDoesNotReopenTheStreetBesideIt) {
+  for (const Profile other : {kTaxi, kBicycle})
+    EXPECT_THAT(speeds_beside_shortcut(other, "1,1000000001,0\n1,2,40"), ElementsAre("way 1 at 0"));
+}
+
+TEST(ProfileRoads, ARowReachesAShortcutBesideAStreetThatHasItsOwnRows) {
+  const std::vector<std::string> right{"way 1 at 5", "way 2 at 40"};
+  test::expect_known_bug("sender-cars-file-slows-taxi-road",
+                         speeds_beside_shortcut(kTaxi, "1,1000000001,5\n1000000001,2,5\n1,2,40") == right);
+}
+
+TEST(ProfileRoads, ALaterRowForTheSameNodesUndoesAllOfAClosure) {
+  for (const Profile other : {kTaxi, kBicycle}) {
+    EXPECT_THAT(speeds_beside_shortcut(other, "1,2,0\n1,2,40"), ElementsAre("way 1 at 40"));
+    EXPECT_THAT(speeds_beside_shortcut(other, "1,2,0\n1,2,40\n1,2,0\n1,2,NaN"),
+                ElementsAre("way 1 at 0", "way 2 at 0"));
+  }
+}
+
+TEST(ProfileRoads, TwoNodesCloseThePathStraightBetweenThemThoughAStreetAlsoJoinsThem) {
+  const map::Map map = bend_with_shortcut_for(kBicycle);
   v1::SetOverrideRequest file;
   file.set_name("file");
   file.set_duration_s(60);

@@ -105,7 +105,8 @@ Result<> check_profiles(const map::Map& map, const v1::Override& about) {
 
 Result<Speeds> speeds_of_roads(const map::Map& map, const v1::Roads& roads, const v1::Override& about) {
   const map::Speed speed = speed_set_by(about);
-  return choose_roads(map, roads, profiles_under(map, about)).map([&](const std::vector<DirectedRoad>& chosen) {
+  const bool closes = about.action() == snapshot::kCloseAction;
+  return choose_roads(map, roads, profiles_under(map, about), closes).map([&](const std::vector<DirectedRoad>& chosen) {
     Speeds speeds;
     speeds.reserve(chosen.size());
     for (const DirectedRoad along : chosen) speeds.push_back({along, speed});

@@ -36,8 +36,6 @@ IdRange<RoadId> roads_of(const map::Map& map, Profile profile) {
   return {first_from(map.segments_of(profile).first), first_from(map.segments_of(profile).last)};
 }
 
-bool skips_points(const Stretch& stretch) { return stretch.last - stretch.first > 1; }
-
 std::string plural_of(const Profiles& profiles) {
   std::string text;
   for (const Profile profile : profiles) text += fmt::format("{}{}s", text.empty() ? "" : " or ", name_of(profile));
@@ -59,7 +57,8 @@ Result<> choose_ways(const map::Map& map, const v1::Roads& roads, const Profiles
   return no_match("OSM way {} is no road for {} in this map", *missing.begin(), plural_of(profiles));
 }
 
-Result<> choose_paths(const map::Map& map, const v1::Roads& roads, const Profiles& profiles, Chosen& chosen) {
+Result<> choose_paths(const map::Map& map, const v1::Roads& roads, const Profiles& profiles, bool closes,
+                      Chosen& chosen) {
   if (roads.paths().empty()) return {};
   std::vector<int64_t> nodes;
   for (const v1::NodePath& path : roads.paths()) nodes.insert(nodes.end(), path.nodes().begin(), path.nodes().end());
@@ -67,7 +66,7 @@ Result<> choose_paths(const map::Map& map, const v1::Roads& roads, const Profile
   for (const v1::NodePath& path : roads.paths()) {
     if (path.nodes_size() < 2) return no_match("a path needs two OSM nodes or more, in driving order");
     for (int i = 1; i < path.nodes_size(); ++i) {
-      const auto stretches = finder.between(path.nodes(i - 1), path.nodes(i));
+      const auto stretches = finder.between(path.nodes(i - 1), path.nodes(i), closes);
       if (!stretches) {
         return no_match("from OSM node {} to {}: {}", path.nodes(i - 1), path.nodes(i), stretches.error().message);
       }
@@ -198,9 +197,10 @@ std::span<const NodeFinder::Place> NodeFinder::places_of(int64_t node, Profile p
                                   &Place::profile);
 }
 
-Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to) const {
+Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to, bool closes) const {
   Result<std::vector<Stretch>> found = between(from, to, profiles_.front());
   for (const Profile profile : std::span{profiles_}.subspan(1)) {
+    if (found && !closes) break;
     Result<std::vector<Stretch>> more = between(from, to, profile);
     if (!more) continue;
     if (!found) {
@@ -245,12 +245,13 @@ Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to, Profi
 }
 
 Result<std::vector<DirectedRoad>> choose_roads(const map::Map& map, const v1::Roads& roads,
-                                               const std::vector<Profile>& profiles) {
+                                               const std::vector<Profile>& profiles, bool closes) {
   if (roads.ByteSizeLong() == 0) return no_match("no roads are named; give ways, paths, points or boxes");
   if (roads.boxes_size() > kMaxBoxes) return no_match("{} boxes exceed {}", roads.boxes_size(), kMaxBoxes);
   Chosen chosen;
-  Result<> matched =
-      choose_ways(map, roads, profiles, chosen).and_then([&] { return choose_paths(map, roads, profiles, chosen); });
+  Result<> matched = choose_ways(map, roads, profiles, chosen).and_then([&] {
+    return choose_paths(map, roads, profiles, closes, chosen);
+  });
   for (const v1::Point& point : roads.points())
     matched = matched.and_then([&] { return choose_point(map, point, profiles, chosen); });
   for (const v1::Box& box : roads.boxes()) matched = matched.and_then([&] { return check_box(map, box, profiles); });

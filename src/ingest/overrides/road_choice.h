@@ -33,21 +33,23 @@ struct Stretch {
   uint32_t last = 0;
 };
 
+inline bool skips_points(const Stretch& stretch) { return stretch.last - stretch.first > 1; }
+
 // Those of the map that an override applies to. Unless it names them, a closure stops all, and nothing else concerns
 // bicycles.
 std::vector<Profile> profiles_under(const map::Map& map, const v1::Override& about);
 // Likewise for the roads that it closes, as a speed file does by a 0.
 std::vector<Profile> profiles_stopped_by(const map::Map& map, const v1::Override& about);
 
-// Finds the stretches between OSM nodes, for the first of some profiles that has any. The others add only
-// further ways that lead straight from one node to the next. Borrows the map.
+// Finds the stretches between OSM nodes, for the first of some profiles that has any. Borrows the map.
 class NodeFinder {
  public:
   NodeFinder(const map::Map& map, std::span<const int64_t> nodes, std::vector<Profile> profiles = {Profile::kCar});
 
   // Both nodes must have been given to the constructor. Where one road leads straight from the one to the other, those
   // that pass further nodes do not count. An error's message is the bare reason, the same for any nodes.
-  Result<std::vector<Stretch>> between(int64_t from, int64_t to) const;
+  // For what `closes` roads, the other profiles add further ways that lead straight from the one to the other.
+  Result<std::vector<Stretch>> between(int64_t from, int64_t to, bool closes = false) const;
 
  private:
   struct Place {
@@ -81,7 +83,8 @@ inline map::Speed speed_set_by(const v1::Override& about) {
 // is named for both. Fails, naming it, on any item that matches no road, boxes included. Each item gives the roads of
 // only one of the profiles, by which fit_override finds those of the others.
 Result<std::vector<DirectedRoad>> choose_roads(const map::Map& map, const v1::Roads& roads,
-                                               const std::vector<Profile>& profiles = {Profile::kCar});
+                                               const std::vector<Profile>& profiles = {Profile::kCar},
+                                               bool closes = false);
 
 // Original segments, ascending. The box must have passed choose_roads.
 std::vector<SegmentId> segments_touching(const map::Map& map, const v1::Box& box);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cctype>
 #include <charconv>
+#include <set>
 #include <unordered_map>
 
 #include "base/text.h"
@@ -108,6 +109,29 @@ Result<Rows> read_rows(std::string text) try {
   return error(Code::kInvalidArgument, "{}", failure.what());
 }
 
+bool closes(const Row& row) { return row.kmh == 0; }
+
+// The nodes of each 0 that no later row for the same nodes replaces.
+std::set<std::pair<int64_t, int64_t>> lasting_closures(std::span<const Row> rows, const NodeFinder& finder) {
+  std::set<std::pair<int64_t, int64_t>> closed;
+  for (const Row& row : rows) {
+    const std::pair nodes{row.from, row.to};
+    if (closes(row)) {
+      closed.insert(nodes);
+    } else if (row.kmh && closed.contains(nodes) && finder.between(row.from, row.to)) {
+      closed.erase(nodes);
+    }
+  }
+  return closed;
+}
+
+// Whether another way leads straight between the row's nodes, while the stretch goes round by further ones.
+bool may_mean_shortcut(const Row& row, const Stretch& stretch, const NodeFinder& finder) {
+  if (!skips_points(stretch)) return false;
+  const Result<std::vector<Stretch>> all = finder.between(row.from, row.to, true);
+  return all && !std::ranges::all_of(*all, skips_points);
+}
+
 void count_skipped(SpeedFile& file, const std::string& reason, size_t line) {
   auto found = std::ranges::find(file.skipped, reason, &v1::SkippedRows::reason);
   if (found == file.skipped.end()) {
@@ -140,35 +164,40 @@ Result<SpeedFile> read_speed_file(const map::Map& map, std::string text, std::ve
   std::vector<int64_t> nodes;
   for (const Row& row : rows->plain) nodes.insert(nodes.end(), {row.from, row.to});
   for (const Row& row : rows->supposed) nodes.insert(nodes.end(), {row.from, row.to});
-  const auto closes = [](const Row& row) { return row.kmh == 0; };
   std::optional<NodeFinder> for_closures;
   if (stopped != profiles && (std::ranges::any_of(rows->plain, closes) || !rows->supposed.empty()))
     for_closures.emplace(map, nodes, std::move(stopped));
   const NodeFinder finder{map, nodes, std::move(profiles)};
+  const NodeFinder& widest = for_closures ? *for_closures : finder;
   for (const Row& row : rows->supposed) {
-    if (!(for_closures ? *for_closures : finder).between(row.from, row.to)) continue;
+    if (!widest.between(row.from, row.to)) continue;
     return error(Code::kInvalidArgument,
                  "the speed file line {}: a row from node {} to {} starts within this one; is a line end missing?",
                  row.line, row.from, row.to);
   }
 
+  const std::set<std::pair<int64_t, int64_t>> closed = lasting_closures(rows->plain, finder);
   SpeedFile file;
   std::unordered_map<size_t, Pieces> roads;
   // Spares most of the map's segments a look-up in `roads`.
   std::vector<bool> named(map.roads().size() * 2);
   for (const Row& row : rows->plain) {
     const Result<std::vector<Stretch>> stretches =
-        (for_closures && closes(row) ? *for_closures : finder).between(row.from, row.to);
+        (closes(row) ? widest : finder).between(row.from, row.to, closes(row));
     if (!stretches || !row.kmh) {
       count_skipped(file, stretches ? "the row has no speed" : stretches.error().message, row.line);
       continue;
     }
     ++file.rows_used;
+    if (closes(row) && !closed.contains({row.from, row.to})) continue;
     for (const Stretch& stretch : *stretches) {
       named[stretch.along.index()] = true;
       Pieces& pieces = roads[stretch.along.index()];
       pieces.resize(map.points(stretch.along.road).size() - 1);
-      std::fill(pieces.begin() + stretch.first, pieces.begin() + stretch.last, row.kmh);
+      const bool reopens = closed.empty() || !may_mean_shortcut(row, stretch, widest);
+      for (uint32_t piece = stretch.first; piece < stretch.last; ++piece) {
+        if (reopens || pieces[piece] != 0) pieces[piece] = row.kmh;
+      }
     }
   }
   for (const SegmentId id : map.segments()) {
