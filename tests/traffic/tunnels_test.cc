@@ -380,6 +380,25 @@ TEST(Tunnels, NorDoCarsWhoseFixesAreTooFarApartToShowThemBraking) {
   }
 }
 
+TEST(Tunnels, ASlowQueueShowsUnderALateFeedUntilItEnds) {
+  for (const int late_s : {90, 200, 400}) {
+    Tunnel tunnel{kMain};
+    const Speeds speeds = tunnel.queue(830, 370, 2.5, 100, 500);
+    for (int start_s = 0; start_s < 900; start_s += 8) tunnel.drive_through(speeds, start_s);
+    tunnel.delay_feed(late_s);
+    EXPECT_GT(tunnel.delays(320 + late_s, 480 + late_s).least_s, 90) << late_s;
+    EXPECT_LT(tunnel.delays(620 + late_s, 800 + late_s).most_s, 30) << late_s;
+  }
+}
+
+TEST(Tunnels, AYoungQueueOutlastsItsFeed) {
+  Tunnel tunnel{kMain};
+  const Speeds speeds = tunnel.queue(830, 370, 2.5, 100);
+  for (int start_s = 0; start_s < 300; start_s += 8) tunnel.drive_through(speeds, start_s, 300);
+  ASSERT_GT(tunnel.delays(300, 500).least_s, 90);
+  test::expect_known_bug("lag-stopped-feed-drops-slow-tunnel", tunnel.delays(505, 850).least_s > 60);
+}
+
 TEST(Tunnels, ASlowQueueOutlastsItsFeed) {
   for (const int gap_s : {10, 25, 50}) {
     Tunnel tunnel{kMain};

@@ -104,6 +104,8 @@ struct Gap {
   bool stood = false;
   // Whether only a change of owner has broken a standing car's track. That matters only if it is blind.
   bool is_short = false;
+  // Whether the driver's fixes before it were about as late, so that this is a lag and no backlog.
+  bool was_as_late = false;
 };
 
 // The first place that this owner has for a driver, or the first after too long for a gap. It has no start or length.

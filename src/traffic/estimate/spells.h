@@ -146,7 +146,7 @@ class Spells {
   void add(Gap gap);
   void pass_through(const Gap& gap, std::span<const Spell::Mark> way, float free_s);
   void leave_out(const Gap& gap);
-  void add_slow(Hold hold, std::span<const Spell::Mark> way, float free_s);
+  void add_slow(Hold hold, std::span<const Spell::Mark> way, float free_s, bool was_as_late);
   float free_flow_s(const Spell::Mark& mark) const;
   // The parts of a corridor from one end of a gap to the other, with no times. Empty if the end does not lie ahead.
   std::vector<Spell::Mark> way_across(const Gap& gap) const;

@@ -119,7 +119,7 @@ void Spells::add(Gap gap) {
     hold.seconds = hold.lasted_s = gap.seconds - free_s;
     add(hold);
   } else if (is_slow && !gap.is_blind && !has_set_off) {
-    add_slow(hold, way, free_s);
+    add_slow(hold, way, free_s, gap.was_as_late);
     if (is_fast) add(Getaway{gap.driver, gap.age_s});
   } else if (entry != nullptr && entry->spell.heard <= since + 1) {
     entry->spell.is_pulling_away |= !way.empty();
@@ -178,7 +178,7 @@ void Spells::leave_out(const Gap& gap) {
 }
 
 // Nobody knows where on the way the time went, so each part gets its share. All of it is news.
-void Spells::add_slow(Hold hold, std::span<const Spell::Mark> way, float free_s) {
+void Spells::add_slow(Hold hold, std::span<const Spell::Mark> way, float free_s, bool was_as_late) {
   for (const Spell::Mark& mark : way) hold.gained_m += corridors_.metres_of(mark);
   hold.moved_up = 1;
   hold.has_moved = true;
@@ -192,6 +192,10 @@ void Spells::add_slow(Hold hold, std::span<const Spell::Mark> way, float free_s)
   entry->spell.marks = std::move(marks);
   entry->spell.passable = time;
   entry->spell.crossed_gap = true;
+  if (was_as_late) {
+    const int32_t went_in = entry->spell.received - static_cast<int32_t>(hold.seconds);
+    entry->spell.first_received = std::min(entry->spell.first_received, went_in);
+  }
   for (const Spell::Mark& mark : way) {
     const auto took_s = static_cast<int32_t>(hold.seconds * free_flow_s(mark) / free_s);
     auto& all = entry->spell.marks;

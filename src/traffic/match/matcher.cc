@@ -360,6 +360,7 @@ void Matcher::bridge(Track& track, const Parting& parting, const Fix& fix, const
   gap.is_blind = parting.has_jumped;
   gap.stood |= parting.known.stood;
   gap.is_short = !is_gap;
+  gap.was_as_late = knows_spot && static_cast<float>(parting.placed_unix_ms - parting.unix_ms) * 1e-3F > leg.late_s / 2;
   output_.observations.held.emplace_back(gap);
 }
 
