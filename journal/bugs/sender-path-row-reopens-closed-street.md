@@ -1,6 +1,6 @@
 # A row for a busway reopened the closed street beside it
 
-Status: fixed where the map has the busway. Found by a tester (a model).
+Status: fixed where the map has the busway. Found by a tester (a model). 0.9.0 has it too.
 
 **Seen.** A speed file had a 0 for each piece of a bent street, and then 40 km/h for a busway straight between its ends. Cars drove through the street, in 128 s where the detour takes 455 s.
 

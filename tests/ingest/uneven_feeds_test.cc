@@ -489,6 +489,27 @@ TEST_F(Uploads, ShortOnesThatComeNowAndThenAreNoLateFeed) {
   }
 }
 
+TEST_F(Uploads, TwoOfTheSameCarsDoNotAgeAWholeFeed) {
+  fleets_ = {{'D', {12}}};
+  run_for(110s);
+  upload('E', {.cars = 80, .late_s = 2510}, 600);
+  EXPECT_LT(ages_during(9min, 'D').second, 15);
+  upload('E', {.cars = 80, .late_s = 2450}, 600);
+  test::expect_known_bug("sender-two-uploads-degrade-whole-feed", ages_during(12min, 'D').second < 15);
+  EXPECT_LT(ages_during(20min, 'D').second, 15);
+}
+
+TEST_F(Uploads, OneThatIsSmallerThanAYoungFeedDoesNotRaiseItsQuorum) {
+  fleets_ = {{'A', {40}}, {'D', {40}}};
+  run_for(5min);
+  upload('E', {.cars = 36, .late_s = 10}, 890);
+  run_for(30s);
+  fleets_ = {{'A', {16}}, {'D', {16}}};
+  run_for(1h);
+  EXPECT_LT(age_s('A'), 15);
+  test::expect_known_bug("sender-backfill-doubles-quorum", age_s('D') < 600);
+}
+
 TEST_F(Uploads, ABackfillFromBeforeALivingFeedDoesNotAgeItOnceItHasEnded) {
   fleets_ = {{'D', {8}}};
   run_for(10s);
