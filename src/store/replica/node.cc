@@ -124,11 +124,20 @@ net::Task<std::optional<uint64_t>> Node::survey() {
             : roster_.other_owner().empty()
                 ? "blank, and waiting for `kestrel init` or for its cluster's other nodes"
                 : fmt::format("holding the data of {}, and waiting for its own cluster", roster_.other_owner()));
+  // By any peer so far: one that has answered may be gone before there is a verdict.
+  Progress remembered;
+  const auto distrust_if_old = [&] {
+    if (remembered <= roster_.seen(roster_.self().id)) return;
+    spdlog::warn("store: the disk is an old copy: a peer has seen this node get further");
+    roster_.distrust();
+  };
   Verdict verdict;
   while (true) {
     const std::vector<Result<pb::HelloReply>> replies = co_await ask_peers();
     verdict = judge(roster_, replies);
     if (verdict.kind == Verdict::Kind::kOtherCluster) break;
+    remembered = std::max(remembered, verdict.remembered);
+    if (roster_.trusted()) distrust_if_old();
     if (verdict.kind == Verdict::Kind::kOwnCluster) {
       // No peer has answered, or none that a copy could lean on.
       const bool is_alone = verdict.roster.cluster() == 0 || (roster_.copied() && !verdict.roster.trusted());
@@ -149,15 +158,11 @@ net::Task<std::optional<uint64_t>> Node::survey() {
     co_return std::nullopt;
   }
   confirmed_ = roster_.cluster();
-  if (verdict.remembered > roster_.seen(roster_.self().id) && (roster_.trusted() || roster_.copied())) {
-    spdlog::warn("store: the disk is an old copy: a peer has seen this node get further");
-    roster_.distrust();
-  }
+  if (roster_.copied()) distrust_if_old();
   roster_.merge(verdict.roster);
   // The calendar and the random part keep apart two starts that know nothing of each other. Neither has to be right.
   const uint64_t calendar = epoch_at(scope_.loop().unix_ms());
-  co_return std::max({roster_.epoch(), verdict.remembered.epoch, roster_.least_epoch(), calendar}) + 1 +
-      random_.below(1 << 16);
+  co_return std::max({roster_.epoch(), remembered.epoch, roster_.least_epoch(), calendar}) + 1 + random_.below(1 << 16);
 }
 
 net::Task<std::vector<Result<pb::HelloReply>>> Node::ask_peers() {

@@ -252,6 +252,33 @@ TEST_F(DiskStory, AnOldDiskIsNotBelievedOnTheWordOfARemovedNodeWhoseDiskIsUnsoun
   EXPECT_EQ(status(kB)->fork_warning, "");
 }
 
+TEST_F(DiskStory, AnOldDiskHeedsAPeerThatLeavesBeforeTheSurveyEnds) {
+  constexpr size_t kD = 3, kE = 4;
+  begin(5);
+  append(kA);
+  wait(1s);
+  for (const size_t node : {kD, kE}) machine(node).kill();
+  const FaultyDisk::Contents old = disk(kA);
+  const Receipt receipt = append(kB);
+  wait(1s);
+  cut_all_power();
+  FaultyDisk::Contents unsound = disk(kC);
+  unsound.lost_writes = true;
+  cluster_->stop_watching_disks();
+  cluster_->replace_disk(kA, old);
+  cluster_->replace_disk(kC, unsound);
+  for (const size_t node : {kA, kB, kC}) machine(node).start();
+  wait(5s);
+  cut_all_power();
+  for (const size_t node : {kA, kD, kE}) machine(node).start();
+  EXPECT_FALSE(comes_to_serve(kA)) << "only B and C have the batch";
+
+  for (const size_t node : {kB, kC}) machine(node).start();
+  for (const size_t node : {kA, kB, kC, kD, kE}) ASSERT_TRUE(comes_to_serve(node));
+  EXPECT_TRUE(cluster_->disk_holds(kA, receipt));
+  EXPECT_EQ(status(kB)->fork_warning, "");
+}
+
 TEST_F(DiskStory, AForkIsNoticedThoughARebuildWasBegunBeforeIt) {
   fork([&] {
     ASSERT_TRUE(commit(seal(1)));
