@@ -259,6 +259,24 @@ TEST(BrokenFeed, ALateFeedPricesAQueueAsAPromptOneDoes) {
   }
 }
 
+TEST(BrokenFeed, CarsThatPullAwayAsTheMapIsSwitchedLeaveNoStandstill) {
+  for (const int switched_s : {0, 410, 415, 420, 425}) {
+    Street street{kMain, {.block_m = 1000}};
+    for (int place = 1; place <= 10; ++place) {
+      const auto speeds = [place, stop_m = 1300 - 8 * place](double at_m, double second) {
+        return second >= 400 + place ? 15 : at_m >= stop_m ? 0 : std::min(15.0, std::sqrt(4 * (stop_m - at_m)) + 0.5);
+      };
+      street.drive(speeds, 160 + 6 * place);
+    }
+    street.drive_every(6, street.free_flow(), 0, 160);
+    street.add_stream({"LBA", 0, {{15}}}, 150, 4);
+    ASSERT_GT(street.delays(390, 400).least_s, 150);
+    street.run_until(switched_s);
+    if (switched_s != 0) street.switch_maps();
+    EXPECT_LT(street.delays(480, 520).most_s, 100) << switched_s;
+  }
+}
+
 TEST(BrokenFeed, AThrottledFeedKeepsItsStandstill) {
   Street street{kMain};
   const auto sent = [](double second) { return second < 500 ? second : 500 + 10 * (second - 500); };
