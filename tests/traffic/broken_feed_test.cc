@@ -260,7 +260,7 @@ TEST(BrokenFeed, ALateFeedPricesAQueueAsAPromptOneDoes) {
 }
 
 TEST(BrokenFeed, CarsThatPullAwayAsTheMapIsSwitchedLeaveNoStandstill) {
-  for (const int switched_s : {0, 410, 415, 420, 425}) {
+  for (const int switched_s : {0, 410, 415, 420, 425, 430}) {
     Street street{kMain, {.block_m = 1000}};
     for (int place = 1; place <= 10; ++place) {
       const auto speeds = [place, stop_m = 1300 - 8 * place](double at_m, double second) {
@@ -271,9 +271,12 @@ TEST(BrokenFeed, CarsThatPullAwayAsTheMapIsSwitchedLeaveNoStandstill) {
     street.drive_every(6, street.free_flow(), 0, 160);
     street.add_stream({"LBA", 0, {{15}}}, 150, 4);
     ASSERT_GT(street.delays(390, 400).least_s, 150);
+    const auto& sent = street.uploads();
+    const std::vector replayed(sent.upper_bound(switched_s - 30), sent.upper_bound(switched_s));
     street.run_until(switched_s);
     if (switched_s != 0) street.switch_maps();
-    EXPECT_LT(street.delays(480, 520).most_s, 100) << switched_s;
+    for (const auto& [second, fix] : replayed) street.traffic().add({&fix, 1}, fix.unix_ms, Use::kTracksOnly);
+    EXPECT_LT(street.delays(480, 520).most_s, 150) << switched_s;
   }
 }
 

@@ -344,9 +344,7 @@ void Spells::restore(Spell spell) {
   // Of a driver's two spells, the present one comes first.
   uint32_t key = spell.driver;
   if (find(key, INT32_MAX) != nullptr) key = ~key;
-  Entry& entry = open(key, std::move(spell));
-  // Its car's new track knows of no spell, and so would never end it.
-  if (entry.spell.is_pulling_away && !entry.spell.got_away) close(entry);
+  open(key, std::move(spell));
 }
 
 // After a switch of maps, several regions may have known it, each with slightly different times.

@@ -24,6 +24,8 @@ class HoldMeter {
     has_driven_ = true;
     if (after_gap) entered_ = {};
   }
+  // What it has reported was dropped, so an earlier track's spell may still need its end.
+  void owe_getaway() { has_got_away_ = false; }
   // Forgets where the car was before its latest fix, unless that was in a hold-up that it has reported.
   void forget_way() {
     if (!spell_.is_reported) spell_.shift = {};

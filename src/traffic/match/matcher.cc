@@ -381,7 +381,9 @@ void Matcher::report(Track& track, const Leg& leg, Use use) {
   track.headway.add(leg);
   if (leg.is_first && track.holds.has_driven()) track.headway.note_progress();
   track.meter.add(graph_, leg, track.holds, out.passages);
-  if (use == Use::kTracksOnly) unused_.clear();
+  if (use != Use::kTracksOnly) return;
+  unused_.clear();
+  track.holds.owe_getaway();
 }
 
 void Matcher::list(const Fix& fix, std::optional<Spot> spot) {
