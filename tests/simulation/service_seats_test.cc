@@ -316,6 +316,25 @@ TEST_P(SeatStory, OldMembersThatDiedBeforeTheyHandedOverNeedAnOperatorToo) {
   EXPECT_TRUE(moves_on(query[0]));
 }
 
+TEST_P(SeatStory, MembersThatLostTheirDisksHandOverWhileNoQueryNodeRuns) {
+  ASSERT_TRUE(moves_on(query[0]));
+  cluster.stop(query);
+  settle();
+  for (Machine* node : {ingest[0], ingest[1]}) {
+    cluster.wipe(*node);
+    node->start();
+    settle();
+  }
+  const Machines former = cluster.members;
+  ASSERT_TRUE(cluster.set_members({cluster.add_ingest_node(), cluster.add_ingest_node(), cluster.add_ingest_node()}));
+  settle();
+  cluster.stop(former);
+  for (Machine* node : query) node->start();
+  test::expect_known_bug("halt-members-set-without-query-nodes-never-serves", is_fresh_within(query[0], 3 * kSeat));
+  ServiceCluster::forget_voters(*cluster.members[0]);
+  EXPECT_TRUE(moves_on(query[0]));
+}
+
 TEST_P(SeatStory, AnOperatorsWordDoesNotCutShortSeatsThatExpire) {
   cluster.add_query_node();
   cluster.part(query);
