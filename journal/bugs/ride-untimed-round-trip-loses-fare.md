@@ -6,7 +6,7 @@ Status: fixed. Found by a tester (a model), in a fix that was never released.
 
 **Cause.** [A parked car's strays](end-parked-car-is-billed-strays.md) were left out of its pace. With no times, every step over 700 m passed for one.
 
-**Fix.** With no times, that holds only if every step is GPS error or a lone leap between two stands.
+**Fix.** With no times, that holds only if every step is GPS error or a leap from the first place or back to it.
 
 **Test.** `Fare.ButKeepsASparseRoundTripWithNoTimes`.
 

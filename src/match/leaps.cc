@@ -71,15 +71,13 @@ double most_apart_s(Fixes fixes, const TidyFix& from, const TidyFix& to) {
   return apart_s(may_be_earlier ? *(&with_from.front() - 1) : from, may_be_later ? *(&with_to.back() + 1) : to);
 }
 
-// Whether every step is GPS error, or a lone leap between two places at which the car stood.
+// Whether every step is GPS error, or a leap from the first place or back to it.
 bool only_stands(Fixes fixes) {
-  bool has_just_leapt = false;
-  for (size_t at = 1; at < fixes.size(); ++at) {
-    const double step_m = apart_m(fixes[at - 1], fixes[at]);
-    if (step_m > kLeastLeapM && (has_just_leapt || step_m <= kLeastUntimedLeapM)) return false;
-    has_just_leapt = step_m > kLeastLeapM;
-  }
-  return true;
+  const auto is_driven = [&](const Fix& from, const Fix& to) {
+    const bool is_at_stand = std::min(apart_m(fixes.front(), from), apart_m(fixes.front(), to)) <= kLeastLeapM;
+    return apart_m(from, to) > kLeastLeapM && (!is_at_stand || apart_m(from, to) <= kLeastUntimedLeapM);
+  };
+  return std::ranges::adjacent_find(fixes, is_driven) == fixes.end();
 }
 
 // How many steps may lead to strays or back: two for each that is too fast even from a frozen place. Many such show a
@@ -91,7 +89,8 @@ ptrdiff_t count_stray_steps(Fixes fixes) {
     const double step_m = apart_m(fixes[at - 1], fixes[at]);
     if (step_m <= kLeastUntimedLeapM) continue;
     const size_t first = first_at_place(fixes, at - 1);
-    const bool comes_back = first > 0 && apart_m(fixes[first - 1], fixes[at]) <= kLeastLeapM;
+    const bool comes_back = first > 0 && apart_m(fixes[first - 1], fixes[at]) <= kLeastLeapM &&
+                            apart_s(fixes[first], fixes[at]) <= kLongestStrayS;
     const double step_s = most_apart_s(fixes, fixes[comes_back ? at - 1 : first], fixes[at]);
     if (step_m > kLeastLeapM + kLeapSpeed * step_s) ++count;
   }

@@ -147,6 +147,18 @@ TEST_F(Fare, ButKeepsASparseRoundTripWithNoTimes) {
   EXPECT_GT(metres(), 3900);
 }
 
+TEST_F(Fare, AndOneWhosePhoneHoldsEachPlaceForMinutes) {
+  const auto metres_via = [&](const std::vector<Metres>& far, int64_t step_ms) {
+    places_.assign(12, {300, 0});
+    for (const Metres place : far) places_.insert(places_.end(), 6 / far.size(), place);
+    places_.insert(places_.end(), 12, {300, 0});
+    match(step_ms);
+    return metres();
+  };
+  EXPECT_GT(metres_via({{1500, 1000}}, 30'000), 3000);
+  EXPECT_GT(metres_via({{1100, 600}, {1900, 1200}, {1100, 600}}, 0), 3900);
+}
+
 TEST_F(Fare, KeepsAStartBeforeAClockSkipsInASparseTrace) {
   std::vector<Fix> fixes{{0, plane_.to_coordinate({100, 0})}, {200'000, plane_.to_coordinate({2100, 0})}};
   for (const double east : {4100, 4900, 5700, 5900, 6000, 6100, 6200, 6300, 6400, 6500})
