@@ -125,11 +125,24 @@ So the other simulations should be run on hundreds of seeds too.
 | A vendor does not date a town whose feed is 11 minutes late | Not repeated in one region, whether the feed was always late or became so, came in batches, or had a jam |
 | A young cluster with six jams stayed degraded after a restart | Repeated, and within the rules. Of 66 cars, 60 stood still, so no quorum moved to end the unknown age. Towns whose queues crawled or grew, or that had 60 moving cars, were fresh 10 s after the restart |
 
+## The fourth batch
+
+Testers found 33 bugs with cases, 21 of them while checking this batch.
+
+| Code | Run | Result |
+|---|---|---|
+| e4c510bf | 286 cases of 0.9.0 and earlier, and the two largest `stress-` cases | `call-long-batch-never-ends` failed, and one case tests the old promise for batches |
+| b5e7d6cb | The other ten `load-` and `stress-` cases | All passed |
+| 295acd41 | `.ci/run`, on crowded cores | `split_map_test` failed, and [was mended](replaced-tests.md) |
+| 32108117 | The fault runs, linters and sanitizers | All passed |
+| 338e97e8 | An upgrade of eight loaded nodes from 0.9.0 | No call failed, and nothing was lost or wrong |
+| 338e97e8 | Strict `check-all 93000`, on 20 cores of its own | 93000 broke A2, B11, L3, L7 and R5, as before. The other three broke nothing. A run from 94000 had been stopped after two minutes, to take in a fix |
+
 ## Not yet done
 
-- Three more of the ten runs of the end-to-end tests and the fault runs.
-- Expected failures for the README's lines that say that there is no test. Most need load or a large map.
-- A run at the real size since the fixes to slow switches, other than of those switches.
+- Ten whole runs of the end-to-end tests and the fault runs. Seven were made, and an eighth in two parts.
+- Expected failures for the README's lines that say that there is no test.
+- A tester for [replayed tracks](bugs/swap-switch-keeps-ended-standstill.md) and [held places](bugs/fin-held-places-lose-round-trip.md).
 
 ## Leads
 
@@ -150,3 +163,6 @@ These were seen once, or only read.
 - Tombstones at a partition's end keep Kafka's lag above 0, and a message with a byte order mark is refused.
 - With a frozen first URL, `snapshot archive --once` takes 26 s, and took 16.
 - A query node that had just restarted once closed a connection with no reply.
+- With an ingest member of 0.9.0 in the surviving majority, snapshots were twice served without a lost override.
+- A simulation of a target from just before a stop began no switch in three minutes. The scene may be at fault.
+- A skipped backlog priced a slow tunnel as blocked for 40 s. A creeping queue grew when its sender stopped in a late town.
