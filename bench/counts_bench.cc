@@ -8,7 +8,7 @@
 #include "cli/command.h"
 #include "net/asio/asio_loop.h"
 #include "overlay/labels.h"
-#include "query/engine.h"
+#include "query/engine/engine.h"
 #include "snapshot/format.h"
 #include "tools/check/score/local_engine.h"
 #include "tools/sim/simulation.h"

@@ -5,8 +5,8 @@
 #include "bench/trips.h"
 #include "cli/command.h"
 #include "overlay/labels.h"
-#include "query/isochrone_job.h"
-#include "query/matrix_job.h"
+#include "query/isochrone/isochrone_job.h"
+#include "query/matrix/matrix_job.h"
 #include "query/polygons.h"
 
 namespace kestrel::bench {

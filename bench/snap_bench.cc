@@ -10,7 +10,7 @@
 #include "client/points.h"
 #include "map/barriers.h"
 #include "map/geometry.h"
-#include "map/hints.h"
+#include "map/placing/hints.h"
 #include "tools/sim/demand.h"
 #include "tools/sim/places.h"
 

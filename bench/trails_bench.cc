@@ -4,8 +4,8 @@
 
 #include "bench/trips.h"
 #include "cli/command.h"
-#include "query/matrix_job.h"
-#include "query/navigate_job.h"
+#include "query/matrix/matrix_job.h"
+#include "query/navigate/navigate_job.h"
 #include "tools/sim/car.h"
 
 namespace kestrel::bench {

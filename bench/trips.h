@@ -4,7 +4,7 @@
 #include "bench/workload.h"
 #include "client/fixes.h"
 #include "overlay/all_costs.h"
-#include "query/route_job.h"
+#include "query/route/route_job.h"
 #include "support/drives.h"
 
 namespace kestrel::bench {

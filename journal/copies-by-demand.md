@@ -16,7 +16,7 @@ runs on a shared Zen 5, or about 70 ns a segment. Three copies of 30 M segments 
 | Decoding speeds and customizing | 18 | 1.3 |
 | Block labels | 50 | 3.6 |
 
-Labels take twice what they do on separate metros, as cuts and borders are wider. By the savings that `query/label_keeper.h` assumes, they spare
+Labels take twice what they do on separate metros, as cuts and borders are wider. By the savings that `query/staging/label_keeper.h` assumes, they spare
 calls about twice their cost at this load. Leaving them out would meet the aim and use more cores, so they stay. Making them cheaper is what is left.
 
 ## Options

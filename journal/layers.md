@@ -1,6 +1,6 @@
 # One ranking of overrides and traffic
 
-The borrower, the sealer and the slots each ranked overrides in their own way. Now all call `apply_override` in `src/snapshot/layers.cc`.
+The borrower, the sealer and the slots each ranked overrides in their own way. Now all call `apply_override` in `src/snapshot/weights/layers.cc`.
 
 ## What is lent
 

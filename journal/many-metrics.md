@@ -6,7 +6,7 @@ segment. So none can be made ahead, and yet every answer must be exact and the s
 ## A metric is a function of the snapshot
 
 Owners could seal the popular metrics, but that costs every cluster work and storage, and leaves the rest unsolved. In place of that,
-`snapshot/metric_recipe.h` gives a region's speeds and barriers from the manifest and its blobs alone. Nodes, `export`, `explain` and `verify`
+`snapshot/weights/metric_recipe.h` gives a region's speeds and barriers from the manifest and its blobs alone. Nodes, `export`, `explain` and `verify`
 all call it. So `verify` checks the searches and the choice of slot independently, but not the recipe; a drawn town tests that.
 
 An avoided road is a closed one. A penalty would let trips use it where nothing else leads, but then the answer is no longer a

@@ -6,7 +6,7 @@ Status: fixed within a bound on memory, but a late refusal is open. Found by a t
 
 **Cause.** A replica kept a snapshot for 5 to 10 s, and then answered pieces with `aborted`. The batch threw all results away and started again, with the same end. So would any other long call.
 
-**Fix.** A large call that has run for half a second claims its snapshot, on its own node and on the replicas of the regions that its node lacks (`query/claims.h`). The tester's three batches, of 7,500 on that machine, now end in 19 to 21 s.
+**Fix.** A large call that has run for half a second claims its snapshot, on its own node and on the replicas of the regions that its node lacks (`query/engine/claims.h`). The tester's three batches, of 7,500 on that machine, now end in 19 to 21 s.
 
 Keeping a snapshot while pieces ask for it needs no new method, but was not built: a batch sends none while it works on its own regions.
 

@@ -6,7 +6,7 @@ Status: mostly fixed. Found by a developer (a model) with random drives.
 
 **Cause.** A call does not name the stops that were made. One showed only where no turn joined two segments, but turning round at a stop reads like a U-turn at the street's end.
 
-**Fix.** `query/stops_made.h` also finds a stop where the route does what no fastest route does: it drives a needless spur, or a segment twice.
+**Fix.** `query/navigate/stops_made.h` also finds a stop where the route does what no fastest route does: it drives a needless spur, or a segment twice.
 
 - `segmentsPassed` leaves a spur in until its tip is passed, and whatever lies near the fix if a trail has placed the driver.
 - Where the route turns round, the last fix goes before a trail that has not yet turned.

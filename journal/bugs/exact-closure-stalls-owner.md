@@ -8,7 +8,7 @@ region's traffic stood still meanwhile.
 **Cause.** For every shut-in town, and for every open road that its closed roads led to, the planner searched from all of the
 town's ways in again.
 
-**Fix.** The planner was rewritten around one search for strong components that remembers its verdicts (`map/reach.h`), so it
+**Fix.** The planner was rewritten around one search for strong components that remembers its verdicts (`map/connectivity/reach.h`), so it
 takes a few passes over a region. A town has at most 64 candidate exits, the searches from its ways in are shared among them,
 and both finding and judging towns have a budget of steps. The closure is now in effect after 6 s.
 

@@ -8,7 +8,7 @@ after 12.8 s. The promise is 10 s.
 **Cause.** Four waits in a row: up to 5 s for the next round, a new layout on the owner, the same on each query node, and the leases.
 
 **First fix.** The leader reads the orders twice a second, and starts a round as soon as they hold a closure that the newest snapshot lacks
-(`snapshot/closure_watch.h`). It did so at most once in two periods. A closure that closely followed another was still late, as the
+(`snapshot/overrides/closure_watch.h`). It did so at most once in two periods. A closure that closely followed another was still late, as the
 layouts queued.
 
 **Second fix.** Barriers change only the turns within leaves. So a new layout now takes the last whole one's cells, and makes forks

@@ -36,7 +36,7 @@ just before it to just behind it (`import/ways_nearby.h`). That adds only rules.
   The second fix caused this.
 
 **Third fix.** Both came from judging ways round when the map is built. The map now only marks the gates that may have one, and what can be
-shut. Each region's owner looks for the way under the rules and closures of the moment (`map/shut_gates.h`).
+shut. Each region's owner looks for the way under the rules and closures of the moment (`map/hours/shut_gates.h`).
 
 **A failed attempt for shut roads.** Trips may end on such a road, so the same ban needs copies of it for each way in. That left 816 of the
 1,111. Accepting a way round that ends on any copy of the same road left 637, but then nothing proves that no place is cut off. It made

@@ -4,9 +4,9 @@
 #include "client/batches.h"
 #include "client/error_details.h"
 #include "client/methods.h"
-#include "snapshot/backup.h"
+#include "snapshot/archive/backup.h"
 #include "snapshot/methods.h"
-#include "snapshot/week_methods.h"
+#include "snapshot/week/week_methods.h"
 
 namespace kestrel::api {
 namespace {

@@ -8,7 +8,7 @@
 #include "cluster/directory.h"
 #include "net/call_counts.h"
 #include "query/query_role.h"
-#include "query/roads_needed.h"
+#include "query/regions/roads_needed.h"
 
 namespace kestrel::api {
 

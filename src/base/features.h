@@ -1,5 +1,5 @@
 // What a node understands, as one number. Nodes report theirs, and a cluster uses a format, a protocol or a way of
-// answering only once its own level has reached that feature's. See snapshot/level_keeper.h.
+// answering only once its own level has reached that feature's. See snapshot/publishing/level_keeper.h.
 #pragma once
 
 #include <cstdint>

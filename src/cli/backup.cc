@@ -8,8 +8,8 @@
 #include "cli/output.h"
 #include "cli/restore.h"
 #include "snapshot/methods.h"
-#include "snapshot/overrides.h"
-#include "snapshot/remote_origin.h"
+#include "snapshot/overrides/overrides.h"
+#include "snapshot/spreading/remote_origin.h"
 
 namespace kestrel::cli {
 namespace {

@@ -11,7 +11,7 @@
 #include "cli/command.h"
 #include "cli/daemon_options.h"
 #include "cli/security_options.h"
-#include "query/label_keeper.h"
+#include "query/staging/label_keeper.h"
 
 namespace kestrel::cli {
 namespace {

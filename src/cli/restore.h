@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "net/loop_thread.h"
-#include "snapshot/backup.h"
+#include "snapshot/archive/backup.h"
 
 namespace kestrel::cli {
 

@@ -6,9 +6,9 @@
 #include "base/process.h"
 #include "cli/cluster_maps.h"
 #include "cli/one_cluster.h"
-#include "snapshot/archive.h"
+#include "snapshot/archive/archive.h"
 #include "snapshot/format.h"
-#include "snapshot/reader.h"
+#include "snapshot/spreading/reader.h"
 #include "tools/speeds/grounds.h"
 
 namespace kestrel::cli {

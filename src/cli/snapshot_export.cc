@@ -1,7 +1,7 @@
 #include "cli/arguments.h"
 #include "cli/cluster_maps.h"
-#include "snapshot/export.h"
-#include "snapshot/reader.h"
+#include "snapshot/archive/export.h"
+#include "snapshot/spreading/reader.h"
 
 namespace kestrel::cli {
 namespace {

@@ -1,5 +1,5 @@
 #include "cli/cluster_maps.h"
-#include "snapshot/archive.h"
+#include "snapshot/archive/archive.h"
 #include "tools/speeds/tables.h"
 
 namespace kestrel::cli {

@@ -8,7 +8,7 @@
 #include "cli/security_options.h"
 #include "cluster/launch/launcher.h"
 #include "prepare/build_map.h"
-#include "query/label_keeper.h"
+#include "query/staging/label_keeper.h"
 #include "store/admin.h"
 
 namespace kestrel::cli {

@@ -2,7 +2,7 @@
 
 #include "cli/cluster_maps.h"
 #include "net/json.h"
-#include "snapshot/reader.h"
+#include "snapshot/spreading/reader.h"
 
 namespace kestrel::cli {
 namespace {

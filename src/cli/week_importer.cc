@@ -11,7 +11,7 @@
 #include "ingest/history/week_loan.h"
 #include "snapshot/format.h"
 #include "snapshot/methods.h"
-#include "snapshot/week_damage.h"
+#include "snapshot/week/week_damage.h"
 
 namespace kestrel::cli {
 namespace {

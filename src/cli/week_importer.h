@@ -7,7 +7,7 @@
 #include "cli/cluster_maps.h"
 #include "history/week.h"
 #include "net/loop_thread.h"
-#include "snapshot/week_format.h"
+#include "snapshot/week/week_format.h"
 
 namespace kestrel::cli {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "kestrel/v1/kestrel.pb.h"
-#include "map/snap.h"
+#include "map/placing/snap.h"
 
 namespace kestrel::client {
 

@@ -1,6 +1,6 @@
 #include "closures/barred.h"
 
-#include "map/shut_gates.h"
+#include "map/hours/shut_gates.h"
 
 namespace kestrel::closures {
 namespace {

@@ -5,7 +5,7 @@
 #include "base/features.h"
 #include "base/metric.h"
 #include "map/barriers.h"
-#include "map/timed_rules.h"
+#include "map/hours/timed_rules.h"
 
 namespace kestrel::closures {
 

@@ -3,7 +3,7 @@
 #include <functional>
 #include <vector>
 
-#include "map/reach.h"
+#include "map/connectivity/reach.h"
 
 namespace kestrel::closures {
 

@@ -4,8 +4,8 @@
 #include <unordered_map>
 
 #include "closures/ties.h"
-#include "map/snap.h"
-#include "map/tile_search.h"
+#include "map/placing/snap.h"
+#include "map/placing/tile_search.h"
 
 namespace kestrel::closures {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "map/open_turns.h"
-#include "map/snap_rule.h"
+#include "map/placing/snap_rule.h"
 
 namespace kestrel::closures {
 

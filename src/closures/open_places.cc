@@ -6,8 +6,8 @@
 #include "closures/ties.h"
 #include "map/geometry.h"
 #include "map/open_turns.h"
-#include "map/snap_junction.h"
-#include "map/waypoints.h"
+#include "map/placing/snap_junction.h"
+#include "map/placing/waypoints.h"
 
 namespace kestrel::closures {
 namespace {

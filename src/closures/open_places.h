@@ -2,7 +2,7 @@
 #pragma once
 
 #include "map/barriers.h"
-#include "map/snap.h"
+#include "map/placing/snap.h"
 
 namespace kestrel::closures {
 

@@ -7,8 +7,8 @@
 #include <boost/container/small_vector.hpp>
 
 #include "closures/barred.h"
-#include "map/main_network.h"
-#include "map/reach.h"
+#include "map/connectivity/main_network.h"
+#include "map/connectivity/reach.h"
 
 namespace kestrel::closures {
 

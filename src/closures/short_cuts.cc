@@ -1,6 +1,6 @@
 #include "closures/short_cuts.h"
 
-#include "map/shut_gates.h"
+#include "map/hours/shut_gates.h"
 
 namespace kestrel::closures {
 namespace {

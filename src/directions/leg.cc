@@ -5,7 +5,7 @@
 #include "closures/arrival_copies.h"
 #include "map/geometry.h"
 #include "map/path.h"
-#include "map/snap_rule.h"
+#include "map/placing/snap_rule.h"
 
 namespace kestrel::directions {
 namespace {

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "map/geometry.h"
-#include "map/timed_rules.h"
+#include "map/hours/timed_rules.h"
 
 namespace kestrel::directions {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "map/same_road.h"
+#include "map/identity/same_road.h"
 
 namespace kestrel::history {
 namespace {

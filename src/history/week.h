@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "history/lesson.h"
-#include "map/local_time.h"
+#include "map/hours/local_time.h"
 #include "map/map.h"
 
 namespace kestrel::history {
@@ -144,7 +144,7 @@ class Week {
   std::vector<RoadMean> roads;
   // By flow, slot and kind of day. A part may lack the last patches.
   std::array<std::vector<HourMean>, kDayParts> hours;
-  // The files' sources that it knew before a loss, and has not been taught again. See snapshot/week_damage.h.
+  // The files' sources that it knew before a loss, and has not been taught again. See snapshot/week/week_damage.h.
   std::set<Source> awaited;
 
  private:

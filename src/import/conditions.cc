@@ -4,7 +4,7 @@
 #include "import/read_hours.h"
 #include "import/tag_list.h"
 #include "import/values.h"
-#include "map/schedule.h"
+#include "map/hours/schedule.h"
 
 namespace kestrel::import {
 namespace {

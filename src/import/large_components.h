@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "map/strong_components.h"
+#include "map/connectivity/strong_components.h"
 
 namespace kestrel::import {
 

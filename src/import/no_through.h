@@ -5,7 +5,7 @@
 #include <set>
 
 #include "import/copies.h"
-#include "map/strong_components.h"
+#include "map/connectivity/strong_components.h"
 
 namespace kestrel::import {
 

@@ -8,7 +8,7 @@
 #include "import/large_components.h"
 #include "import/through_roads.h"
 #include "import/turns.h"
-#include "map/strong_components.h"
+#include "map/connectivity/strong_components.h"
 
 namespace kestrel::import {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "import/values.h"
-#include "map/schedule.h"
+#include "map/hours/schedule.h"
 
 namespace kestrel::import {
 namespace {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "map/locale.h"
+#include "map/hours/locale.h"
 
 namespace kestrel::import {
 

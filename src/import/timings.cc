@@ -2,7 +2,7 @@
 
 #include "import/no_through.h"
 #include "import/ways_nearby.h"
-#include "map/schedule.h"
+#include "map/hours/schedule.h"
 
 namespace kestrel::import {
 

@@ -4,7 +4,7 @@
 #include <tuple>
 
 #include "import/turns.h"
-#include "map/shut_gates.h"
+#include "map/hours/shut_gates.h"
 
 namespace kestrel::import {
 

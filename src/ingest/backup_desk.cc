@@ -1,8 +1,8 @@
 #include "ingest/backup_desk.h"
 
 #include "snapshot/format.h"
-#include "snapshot/override_log.h"
-#include "snapshot/overrides.h"
+#include "snapshot/overrides/override_log.h"
+#include "snapshot/overrides/overrides.h"
 #include "store/admin.h"
 
 namespace kestrel::ingest {

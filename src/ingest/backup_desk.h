@@ -4,7 +4,7 @@
 
 #include "ingest/orders.h"
 #include "map/library.h"
-#include "snapshot/backup.h"
+#include "snapshot/archive/backup.h"
 
 namespace kestrel::ingest {
 

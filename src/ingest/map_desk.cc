@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "map/region_shares.h"
+#include "map/identity/region_shares.h"
 #include "snapshot/map_history.h"
 #include "snapshot/methods.h"
 

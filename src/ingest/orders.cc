@@ -3,8 +3,8 @@
 #include "client/methods.h"
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
-#include "snapshot/override_log.h"
-#include "snapshot/overrides.h"
+#include "snapshot/overrides/override_log.h"
+#include "snapshot/overrides/overrides.h"
 #include "snapshot/service/lease_holder.h"
 
 namespace kestrel::ingest {

@@ -8,14 +8,14 @@
 
 #include "cluster/view_source.h"
 #include "net/scope.h"
-#include "snapshot/bulletin.h"
 #include "snapshot/calendar.h"
+#include "snapshot/spreading/bulletin.h"
 #include "store/replica.h"
 #include "store/store_client.h"
 
 namespace kestrel::ingest {
 
-// How many names of ended overrides stay in the table while a voter is away. See also snapshot/void_names.h.
+// How many names of ended overrides stay in the table while a voter is away. See also snapshot/overrides/void_names.h.
 constexpr size_t kSparedNames = 1'000;
 
 // Of two orders, the one with the higher version wins, whichever arrives first. A version is drawn once, before its

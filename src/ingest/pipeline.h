@@ -12,9 +12,9 @@
 #include "ingest/overrides/override_fitter.h"
 #include "ingest/overrides/override_rescue.h"
 #include "ingest/owner/owners.h"
-#include "snapshot/publisher.h"
+#include "snapshot/publishing/publisher.h"
 #include "snapshot/service/switcher.h"
-#include "snapshot/store_origin.h"
+#include "snapshot/spreading/store_origin.h"
 
 namespace kestrel::ingest {
 

@@ -3,7 +3,7 @@
 #include "base/memory.h"
 #include "ingest/owner/owners.h"
 #include "net/loop_thread.h"
-#include "snapshot/feed.h"
+#include "snapshot/spreading/feed.h"
 
 namespace kestrel::ingest {
 

@@ -1,6 +1,6 @@
 #include "isochrone/raster.h"
 
-#include "map/snap_rule.h"
+#include "map/placing/snap_rule.h"
 
 namespace kestrel::isochrone {
 namespace {

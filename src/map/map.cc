@@ -7,7 +7,7 @@
 #include <mutex>
 #include <set>
 
-#include "map/inbound.h"
+#include "map/connectivity/inbound.h"
 #include "map/map_file.h"
 
 namespace kestrel::map {

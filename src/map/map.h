@@ -18,7 +18,7 @@
 
 #include "base/error.h"
 #include "base/profile.h"
-#include "map/locale.h"
+#include "map/hours/locale.h"
 #include "map/region_grid.h"
 #include "map/roads.h"
 #include "map/signs.h"

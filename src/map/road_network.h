@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/profile.h"
-#include "map/locale.h"
+#include "map/hours/locale.h"
 #include "map/roads.h"
 
 namespace kestrel::map {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "map/geometry.h"
-#include "map/snap.h"
+#include "map/placing/snap.h"
 
 #include "base/hot_path.h"
 

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "map/snap.h"
+#include "map/placing/snap.h"
 #include "match/fix.h"
 
 namespace kestrel::match {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "closures/approaches.h"
-#include "query/across_regions.h"
+#include "query/regions/across_regions.h"
 
 namespace kestrel::query {
 

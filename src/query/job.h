@@ -2,7 +2,7 @@
 
 #include <concepts>
 
-#include "query/across_regions.h"
+#include "query/regions/across_regions.h"
 
 namespace kestrel::query {
 

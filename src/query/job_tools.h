@@ -1,6 +1,6 @@
 #pragma once
 
-#include "query/replier.h"
+#include "query/reply/replier.h"
 
 namespace kestrel::query {
 

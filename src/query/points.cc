@@ -5,9 +5,9 @@
 #include "base/hash.h"
 #include "client/fixes.h"
 #include "closures/open_places.h"
-#include "map/hints.h"
 #include "map/paging/pager.h"
-#include "map/waypoints.h"
+#include "map/placing/hints.h"
+#include "map/placing/waypoints.h"
 #include "query/limits.h"
 
 namespace kestrel::query {

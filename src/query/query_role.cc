@@ -1,8 +1,8 @@
 #include "query/query_role.h"
 
 #include "base/priority.h"
-#include "query/call_tasks.h"
-#include "query/region_work.h"
+#include "query/engine/call_tasks.h"
+#include "query/regions/region_work.h"
 
 namespace kestrel::query {
 namespace {

@@ -5,12 +5,12 @@
 #include "client/batches.h"
 #include "cluster/directory.h"
 #include "net/loop_thread.h"
-#include "query/bulk_queue.h"
-#include "query/call_queue.h"
-#include "query/engine.h"
-#include "query/load_meter.h"
+#include "query/engine/bulk_queue.h"
+#include "query/engine/call_queue.h"
+#include "query/engine/engine.h"
+#include "query/engine/load_meter.h"
 #include "query/metrics/metric_keeper.h"
-#include "query/stager.h"
+#include "query/staging/stager.h"
 #include "snapshot/service/lease_holder.h"
 
 namespace kestrel::query {

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "base/features.h"
-#include "snapshot/forecast.h"
 #include "snapshot/map_history.h"
 #include "snapshot/packed_bytes.h"
 #include "snapshot/sealed_speeds.h"
+#include "snapshot/weights/forecast.h"
 
 namespace kestrel::snapshot {
 namespace {

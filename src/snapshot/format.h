@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/features.h"
-#include "map/snap_rule.h"
+#include "map/placing/snap_rule.h"
 #include "snapshot/conditions.h"
 #include "snapshot/snapshot.h"
 #include "store/manifest.h"

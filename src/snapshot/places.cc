@@ -6,7 +6,7 @@
 #include <numbers>
 
 #include "base/timers.h"
-#include "snapshot/forecast.h"
+#include "snapshot/weights/forecast.h"
 
 namespace kestrel::snapshot {
 namespace {

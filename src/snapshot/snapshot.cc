@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
-#include "snapshot/overdue.h"
+#include "snapshot/overrides/overdue.h"
 #include "snapshot/vendor_cover.h"
 
 namespace kestrel::snapshot {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "map/identity/same_road.h"
 #include "map/mixed_speed.h"
-#include "map/same_road.h"
 
 namespace kestrel::traffic {
 namespace {

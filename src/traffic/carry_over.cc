@@ -8,8 +8,8 @@
 
 #include "history/carry_week.h"
 #include "map/geometry.h"
-#include "map/same_road.h"
-#include "map/snap.h"
+#include "map/identity/same_road.h"
+#include "map/placing/snap.h"
 
 namespace kestrel::traffic {
 namespace {

@@ -39,7 +39,7 @@ enum class Worth : uint8_t {
 // 4. The place's age is how far back one must go to count a quorum of different drivers, and to find that quarter
 //    under way at once.
 //
-// query/citation.h has the fifth sentence. Use from one thread at a time. Keeps a copy of the map.
+// query/reply/citation.h has the fifth sentence. Use from one thread at a time. Keeps a copy of the map.
 class Places {
  public:
   // An older jam or vendor's file is in no unmarked answer.

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "net/loop_thread.h"
-#include "snapshot/feed.h"
+#include "snapshot/spreading/feed.h"
 
 namespace kestrel::web {
 

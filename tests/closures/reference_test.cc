@@ -12,8 +12,8 @@
 #include "map/open_turns.h"
 #include "overlay/all_costs.h"
 #include "overlay/labels.h"
-#include "query/matrix_job.h"
-#include "query/route_job.h"
+#include "query/matrix/matrix_job.h"
+#include "query/route/route_job.h"
 #include "tools/check/answers.h"
 
 namespace kestrel::test {

@@ -10,8 +10,8 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "generate/generated.h"
+#include "map/connectivity/strong_components.h"
 #include "map/map.h"
-#include "map/strong_components.h"
 #include "prepare/build_map.h"
 #include "tools/generate/land.h"
 

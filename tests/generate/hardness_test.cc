@@ -8,7 +8,7 @@
 
 #include "base/random.h"
 #include "generate/generated.h"
-#include "map/strong_components.h"
+#include "map/connectivity/strong_components.h"
 
 namespace kestrel::generate {
 namespace {

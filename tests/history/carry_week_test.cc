@@ -4,7 +4,7 @@
 #include "base/hash.h"
 #include "history/usual.h"
 #include "ingest/history/week_keeper.h"
-#include "snapshot/week_damage.h"
+#include "snapshot/week/week_damage.h"
 #include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/town.h"

@@ -4,10 +4,10 @@
 #include "base/hash.h"
 #include "ingest/owner/sealer.h"
 #include "snapshot/format.h"
-#include "snapshot/metric_recipe.h"
-#include "snapshot/overrides.h"
+#include "snapshot/overrides/overrides.h"
 #include "snapshot/sealed_speeds.h"
-#include "snapshot/week_format.h"
+#include "snapshot/week/week_format.h"
+#include "snapshot/weights/metric_recipe.h"
 #include "support/town.h"
 #include "traffic/borrowed_speeds.h"
 

@@ -6,8 +6,8 @@
 #include "base/hash.h"
 #include "history/usual.h"
 #include "ingest/history/week_keeper.h"
-#include "map/same_road.h"
-#include "snapshot/week_damage.h"
+#include "map/identity/same_road.h"
+#include "snapshot/week/week_damage.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
 

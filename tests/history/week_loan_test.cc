@@ -2,7 +2,7 @@
 
 #include "base/hash.h"
 #include "ingest/history/week_keeper.h"
-#include "snapshot/week_damage.h"
+#include "snapshot/week/week_damage.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
 

@@ -6,7 +6,7 @@
 #include <cstdlib>
 
 #include "identity/extracts.h"
-#include "map/same_road.h"
+#include "map/identity/same_road.h"
 
 namespace kestrel::traffic {
 namespace {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "identity/extracts.h"
-#include "map/same_road.h"
+#include "map/identity/same_road.h"
 #include "support/maps.h"
 #include "traffic/carry_over.h"
 

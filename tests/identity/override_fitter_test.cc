@@ -8,8 +8,8 @@
 #include "ingest/overrides/override_change.h"
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
-#include "snapshot/override_log.h"
-#include "snapshot/overrides.h"
+#include "snapshot/overrides/override_log.h"
+#include "snapshot/overrides/overrides.h"
 #include "store/local_store.h"
 #include "support/temp_dir.h"
 

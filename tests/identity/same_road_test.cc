@@ -1,4 +1,4 @@
-#include "map/same_road.h"
+#include "map/identity/same_road.h"
 
 #include <gmock/gmock.h>
 

@@ -7,7 +7,7 @@
 
 #include "import/conditions.h"
 #include "import/drawn_osm.h"
-#include "map/schedule.h"
+#include "map/hours/schedule.h"
 
 namespace kestrel::import {
 namespace {

@@ -11,7 +11,7 @@
 #include "closures/arrival_copies.h"
 #include "closures/planner.h"
 #include "import/values.h"
-#include "map/shut_gates.h"
+#include "map/hours/shut_gates.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 

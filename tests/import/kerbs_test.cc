@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "import/drawn_osm.h"
-#include "map/snap.h"
+#include "map/placing/snap.h"
 #include "support/maps.h"
 
 namespace kestrel::import {

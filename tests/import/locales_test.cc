@@ -6,8 +6,8 @@
 #include "base/line_reader.h"
 #include "import/drawn_osm.h"
 #include "import/world/zones_at.h"
-#include "map/local_time.h"
-#include "map/timed_rules.h"
+#include "map/hours/local_time.h"
+#include "map/hours/timed_rules.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 

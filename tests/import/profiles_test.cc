@@ -4,8 +4,8 @@
 
 #include "closures/nearest_open.h"
 #include "import/drawn_osm.h"
-#include "map/snap.h"
-#include "map/timed_rules.h"
+#include "map/hours/timed_rules.h"
+#include "map/placing/snap.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 #include "tools/generate/generate.h"

@@ -1,4 +1,4 @@
-#include "map/waypoints.h"
+#include "map/placing/waypoints.h"
 
 #include <gtest/gtest.h>
 

@@ -4,8 +4,8 @@
 
 #include "base/random.h"
 #include "ingest/overrides/override_change.h"
-#include "map/main_network.h"
-#include "map/reach.h"
+#include "map/connectivity/main_network.h"
+#include "map/connectivity/reach.h"
 #include "support/maps.h"
 
 namespace kestrel::ingest {

@@ -1,6 +1,6 @@
 #include "ingest/every_call.h"
 
-#include "query/engine.h"
+#include "query/engine/engine.h"
 
 namespace kestrel::ingest {
 namespace {

@@ -1,7 +1,7 @@
 #include "ingest/fed_towns.h"
 
 #include "ingest/owner/places_format.h"
-#include "snapshot/overrides.h"
+#include "snapshot/overrides/overrides.h"
 #include "snapshot/vendor_cover.h"
 #include "traffic/carry_over.h"
 

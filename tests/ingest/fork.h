@@ -5,7 +5,7 @@
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
 #include "snapshot/methods.h"
-#include "snapshot/overrides.h"
+#include "snapshot/overrides/overrides.h"
 #include "store/wire.h"
 
 namespace kestrel::ingest {

@@ -6,7 +6,7 @@
 #include "ingest/simulated_cluster.h"
 #include "snapshot/map_history.h"
 #include "snapshot/methods.h"
-#include "snapshot/overrides.h"
+#include "snapshot/overrides/overrides.h"
 
 namespace kestrel::ingest {
 namespace {

@@ -6,8 +6,8 @@
 #include "ingest/owner/owner_clock.h"
 #include "ingest/simulated_cluster.h"
 #include "snapshot/methods.h"
-#include "snapshot/metric_recipe.h"
-#include "snapshot/overrides.h"
+#include "snapshot/overrides/overrides.h"
+#include "snapshot/weights/metric_recipe.h"
 #include "support/known_bug.h"
 
 namespace kestrel::ingest {

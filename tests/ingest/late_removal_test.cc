@@ -3,7 +3,7 @@
 
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
-#include "snapshot/overrides.h"
+#include "snapshot/overrides/overrides.h"
 
 namespace kestrel::ingest {
 namespace {

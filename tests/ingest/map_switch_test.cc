@@ -5,7 +5,7 @@
 
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
-#include "snapshot/backup.h"
+#include "snapshot/archive/backup.h"
 #include "snapshot/map_history.h"
 #include "snapshot/methods.h"
 #include "store/wire.h"

@@ -6,7 +6,7 @@
 #include "client/methods.h"
 #include "snapshot/map_history.h"
 #include "snapshot/methods.h"
-#include "snapshot/overrides.h"
+#include "snapshot/overrides/overrides.h"
 
 namespace kestrel::ingest {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "ingest/overrides/road_choice.h"
 #include "net/json.h"
-#include "snapshot/overrides.h"
+#include "snapshot/overrides/overrides.h"
 #include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/network_builder.h"

@@ -3,7 +3,7 @@
 
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
-#include "query/citation.h"
+#include "query/reply/citation.h"
 #include "support/known_bug.h"
 
 namespace kestrel::ingest {

@@ -4,7 +4,7 @@
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
 #include "map/geometry.h"
-#include "query/citation.h"
+#include "query/reply/citation.h"
 #include "snapshot/format.h"
 #include "snapshot/methods.h"
 

@@ -1,4 +1,4 @@
-#include "snapshot/round.h"
+#include "snapshot/publishing/round.h"
 
 #include <gtest/gtest.h>
 

@@ -5,9 +5,9 @@
 #include "base/hash.h"
 #include "client/methods.h"
 #include "ingest/pipeline.h"
-#include "map/snap.h"
+#include "map/placing/snap.h"
 #include "snapshot/methods.h"
-#include "snapshot/remote_origin.h"
+#include "snapshot/spreading/remote_origin.h"
 #include "store/admin.h"
 #include "support/maps.h"
 

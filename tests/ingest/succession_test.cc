@@ -9,7 +9,7 @@
 #include "ingest/owner/evidence_format.h"
 #include "map/geometry.h"
 #include "snapshot/format.h"
-#include "snapshot/private_blobs.h"
+#include "snapshot/spreading/private_blobs.h"
 #include "support/maps.h"
 
 namespace kestrel::ingest {

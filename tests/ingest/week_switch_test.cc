@@ -5,8 +5,8 @@
 #include "cluster/methods.h"
 #include "ingest/simulated_cluster.h"
 #include "snapshot/methods.h"
-#include "snapshot/week_format.h"
-#include "snapshot/week_methods.h"
+#include "snapshot/week/week_format.h"
+#include "snapshot/week/week_methods.h"
 
 namespace kestrel::ingest {
 namespace {

@@ -3,9 +3,9 @@
 #include <fstream>
 
 #include "base/hash.h"
-#include "map/local_time.h"
-#include "map/timed_rules.h"
-#include "map/waypoints.h"
+#include "map/hours/local_time.h"
+#include "map/hours/timed_rules.h"
+#include "map/placing/waypoints.h"
 #include "prepare/build_map.h"
 #include "support/known_bug.h"
 #include "support/maps.h"

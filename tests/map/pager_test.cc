@@ -4,7 +4,7 @@
 
 #include "base/clock.h"
 #include "map/paging/index.h"
-#include "map/snap.h"
+#include "map/placing/snap.h"
 #include "support/map_in_parts.h"
 #include "support/maps.h"
 

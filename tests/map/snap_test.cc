@@ -1,4 +1,4 @@
-#include "map/snap.h"
+#include "map/placing/snap.h"
 
 #include <gmock/gmock.h>
 

@@ -7,9 +7,9 @@
 #include "base/random.h"
 #include "map/barriers.h"
 #include "map/geometry.h"
-#include "map/snap_junction.h"
-#include "map/snap_rule.h"
-#include "map/snapper.h"
+#include "map/placing/snap_junction.h"
+#include "map/placing/snap_rule.h"
+#include "map/placing/snapper.h"
 #include "support/maps.h"
 
 namespace kestrel::map {

@@ -1,6 +1,6 @@
 #include "net/echo_server.h"
 #include "query/limits.h"
-#include "query/shelf.h"
+#include "query/staging/shelf.h"
 
 namespace kestrel::query {
 namespace {

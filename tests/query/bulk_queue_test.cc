@@ -1,4 +1,4 @@
-#include "query/bulk_queue.h"
+#include "query/engine/bulk_queue.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "query/call_queue.h"
+#include "query/engine/call_queue.h"
 
 #include <gtest/gtest.h>
 

@@ -6,9 +6,9 @@
 #include "map/geometry.h"
 #include "overlay/all_costs.h"
 #include "overlay/labels.h"
-#include "query/matrix_job.h"
-#include "query/navigate_job.h"
-#include "query/route_job.h"
+#include "query/matrix/matrix_job.h"
+#include "query/navigate/navigate_job.h"
+#include "query/route/route_job.h"
 #include "tools/check/answers.h"
 
 namespace kestrel::query {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/random.h"
-#include "query/call_queue.h"
+#include "query/engine/call_queue.h"
 
 namespace kestrel::query {
 

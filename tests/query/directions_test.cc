@@ -5,7 +5,7 @@
 #include "client/fixes.h"
 #include "match/drawn_drives.h"
 #include "query/closures.h"
-#include "query/match_job.h"
+#include "query/match/match_job.h"
 #include "support/maps.h"
 
 namespace kestrel::query {

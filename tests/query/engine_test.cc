@@ -1,4 +1,4 @@
-#include "query/engine.h"
+#include "query/engine/engine.h"
 
 #include <deque>
 #include <numeric>
@@ -10,7 +10,7 @@
 #include "overlay/border_floor.h"
 #include "overlay/labels.h"
 #include "query/metrics/metric_keeper.h"
-#include "query/region_work.h"
+#include "query/regions/region_work.h"
 #include "snapshot/format.h"
 #include "support/known_bug.h"
 #include "support/map_in_parts.h"

@@ -1,4 +1,4 @@
-#include "query/glance.h"
+#include "query/engine/glance.h"
 
 #include <gtest/gtest.h>
 

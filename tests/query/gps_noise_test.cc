@@ -5,7 +5,7 @@
 #include "base/random.h"
 #include "import/read_osm.h"
 #include "map/geometry.h"
-#include "query/navigate_job.h"
+#include "query/navigate/navigate_job.h"
 #include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"

@@ -1,5 +1,5 @@
 // Hints that replies have given, and hints that are made up, on random maps under random closures.
-#include "map/hints.h"
+#include "map/placing/hints.h"
 
 #include "base/random.h"
 #include "query/closures.h"

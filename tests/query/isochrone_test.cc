@@ -1,6 +1,6 @@
 #include "base/random.h"
 #include "query/closures.h"
-#include "query/isochrone_job.h"
+#include "query/isochrone/isochrone_job.h"
 #include "query/polygons.h"
 #include "support/known_bug.h"
 #include "support/maps.h"

@@ -1,9 +1,9 @@
-#include "query/label_keeper.h"
+#include "query/staging/label_keeper.h"
 
 #include <gmock/gmock.h>
 
 #include "overlay/all_costs.h"
-#include "query/shelf.h"
+#include "query/staging/shelf.h"
 #include "support/maps.h"
 
 namespace kestrel::query {

@@ -1,4 +1,4 @@
-#include "query/layouts.h"
+#include "query/staging/layouts.h"
 
 #include <gtest/gtest.h>
 #include <tbb/global_control.h>

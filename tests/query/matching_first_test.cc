@@ -6,7 +6,7 @@
 
 #include "net/echo_server.h"
 #include "net/raw_client.h"
-#include "query/call_queue.h"
+#include "query/engine/call_queue.h"
 
 namespace kestrel::query {
 namespace {

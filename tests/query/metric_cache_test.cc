@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "overlay/border_floor.h"
-#include "snapshot/metric_recipe.h"
+#include "snapshot/weights/metric_recipe.h"
 #include "support/maps.h"
 
 namespace kestrel::query {

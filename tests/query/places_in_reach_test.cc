@@ -1,4 +1,4 @@
-#include "query/places_in_reach.h"
+#include "query/reply/places_in_reach.h"
 
 #include <gtest/gtest.h>
 

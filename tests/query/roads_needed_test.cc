@@ -1,4 +1,4 @@
-#include "query/roads_needed.h"
+#include "query/regions/roads_needed.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "snapshot/archive.h"
+#include "snapshot/archive/archive.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "snapshot/backup.h"
+#include "snapshot/archive/backup.h"
 
 #include <gmock/gmock.h>
 

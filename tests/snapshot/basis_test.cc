@@ -1,9 +1,9 @@
-#include "snapshot/basis.h"
+#include "snapshot/publishing/basis.h"
 
 #include <gtest/gtest.h>
 
 #include "snapshot/format.h"
-#include "snapshot/overrides.h"
+#include "snapshot/overrides/overrides.h"
 
 namespace kestrel::snapshot {
 namespace {

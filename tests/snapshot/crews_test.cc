@@ -1,5 +1,5 @@
 // When a region is adopted from an owner that answers.
-#include "snapshot/crews.h"
+#include "snapshot/publishing/crews.h"
 
 #include <gtest/gtest.h>
 

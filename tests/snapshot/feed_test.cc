@@ -1,4 +1,4 @@
-#include "snapshot/feed.h"
+#include "snapshot/spreading/feed.h"
 
 #include <gtest/gtest.h>
 

@@ -6,7 +6,7 @@
 #include <sstream>
 
 #include "base/random.h"
-#include "snapshot/export.h"
+#include "snapshot/archive/export.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 #include "support/town.h"

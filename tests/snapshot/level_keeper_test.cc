@@ -1,4 +1,4 @@
-#include "snapshot/level_keeper.h"
+#include "snapshot/publishing/level_keeper.h"
 
 #include <gtest/gtest.h>
 

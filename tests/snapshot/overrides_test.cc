@@ -1,8 +1,8 @@
-#include "snapshot/overrides.h"
+#include "snapshot/overrides/overrides.h"
 
 #include <gmock/gmock.h>
 
-#include "snapshot/layers.h"
+#include "snapshot/weights/layers.h"
 
 namespace kestrel::snapshot {
 namespace {

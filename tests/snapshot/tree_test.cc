@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "snapshot/remote_origin.h"
+#include "snapshot/spreading/remote_origin.h"
 
 namespace kestrel::snapshot {
 namespace {

@@ -8,7 +8,7 @@
 #include "base/text.h"
 #include "client/points.h"
 #include "map/geometry.h"
-#include "map/snap.h"
+#include "map/placing/snap.h"
 
 namespace kestrel::api::osrm {
 namespace {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/geo.h"
-#include "map/locale.h"
+#include "map/hours/locale.h"
 
 namespace kestrel::import {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ingest/orders.h"
-#include "snapshot/week_methods.h"
+#include "snapshot/week/week_methods.h"
 
 namespace kestrel::ingest {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "map/road_squares.h"
-#include "snapshot/overrides.h"
+#include "snapshot/overrides/overrides.h"
 #include "snapshot/places.h"
 #include "traffic/places.h"
 

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "snapshot/week_format.h"
+#include "snapshot/week/week_format.h"
 #include "traffic/borrowed_speeds.h"
 #include "traffic/expected.h"
 

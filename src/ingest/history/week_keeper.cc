@@ -6,9 +6,9 @@
 #include "history/usual.h"
 #include "map/road_squares.h"
 #include "snapshot/format.h"
-#include "snapshot/overrides.h"
+#include "snapshot/overrides/overrides.h"
 #include "snapshot/places.h"
-#include "snapshot/week_damage.h"
+#include "snapshot/week/week_damage.h"
 
 namespace kestrel::ingest {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "snapshot/week_format.h"
+#include "snapshot/week/week_format.h"
 #include "traffic/borrowed_speeds.h"
 
 namespace kestrel::ingest {

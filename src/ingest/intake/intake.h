@@ -8,9 +8,9 @@
 #include "ingest/intake/probe_counts.h"
 #include "ingest/intake/probes.h"
 #include "map/library.h"
-#include "snapshot/bulletin.h"
 #include "snapshot/calendar.h"
 #include "snapshot/service/switcher.h"
+#include "snapshot/spreading/bulletin.h"
 #include "store/replica.h"
 
 namespace kestrel::ingest {

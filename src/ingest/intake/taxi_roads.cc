@@ -1,6 +1,6 @@
 #include "ingest/intake/taxi_roads.h"
 
-#include "map/snap.h"
+#include "map/placing/snap.h"
 
 namespace kestrel::ingest {
 

@@ -4,8 +4,8 @@
 #include "ingest/workers.h"
 #include "map/library.h"
 #include "net/scope.h"
-#include "snapshot/bulletin.h"
-#include "snapshot/override_log.h"
+#include "snapshot/overrides/override_log.h"
+#include "snapshot/spreading/bulletin.h"
 
 namespace kestrel::ingest {
 

@@ -5,9 +5,9 @@
 #include <set>
 
 #include "base/hash.h"
-#include "map/main_network.h"
+#include "map/connectivity/main_network.h"
+#include "map/identity/same_road.h"
 #include "map/mixed_speed.h"
-#include "map/same_road.h"
 #include "traffic/borrowed_speeds.h"
 
 namespace kestrel::ingest {

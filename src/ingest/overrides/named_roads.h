@@ -8,7 +8,7 @@
 
 #include "ingest/overrides/road_choice.h"
 #include "map/map.h"
-#include "snapshot/overrides.h"
+#include "snapshot/overrides/overrides.h"
 
 namespace kestrel::ingest {
 

@@ -6,7 +6,7 @@
 #include "client/methods.h"
 #include "ingest/overrides/override_change.h"
 #include "snapshot/format.h"
-#include "snapshot/overrides.h"
+#include "snapshot/overrides/overrides.h"
 
 namespace kestrel::ingest {
 namespace {

@@ -4,9 +4,9 @@
 #include "ingest/overrides/closure_guard.h"
 #include "ingest/workers.h"
 #include "map/library.h"
-#include "snapshot/bulletin.h"
 #include "snapshot/calendar.h"
 #include "snapshot/service/switcher.h"
+#include "snapshot/spreading/bulletin.h"
 
 namespace kestrel::ingest {
 

@@ -5,7 +5,7 @@
 #include "ingest/overrides/named_roads.h"
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
-#include "snapshot/override_log.h"
+#include "snapshot/overrides/override_log.h"
 
 namespace kestrel::ingest {
 namespace {

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "snapshot/format.h"
-#include "snapshot/override_log.h"
-#include "snapshot/overrides.h"
-#include "snapshot/void_names.h"
+#include "snapshot/overrides/override_log.h"
+#include "snapshot/overrides/overrides.h"
+#include "snapshot/overrides/void_names.h"
 
 namespace kestrel::ingest {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "kestrel/v1/kestrel.pb.h"
 #include "map/map.h"
-#include "snapshot/overrides.h"
+#include "snapshot/overrides/overrides.h"
 
 namespace kestrel::ingest {
 

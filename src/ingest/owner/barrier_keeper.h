@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "closures/plan_keeper.h"
-#include "map/timed_rules.h"
-#include "snapshot/overrides.h"
+#include "map/hours/timed_rules.h"
+#include "snapshot/overrides/overrides.h"
 
 namespace kestrel::ingest {
 

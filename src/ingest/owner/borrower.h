@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "ingest/owner/sealer.h"
-#include "snapshot/layers.h"
+#include "snapshot/weights/layers.h"
 #include "traffic/borrowed_speeds.h"
 
 namespace kestrel::ingest {

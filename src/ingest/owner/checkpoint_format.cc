@@ -1,7 +1,7 @@
 #include "ingest/owner/checkpoint_format.h"
 
 #include "snapshot/packed_bytes.h"
-#include "snapshot/private_blobs.h"
+#include "snapshot/spreading/private_blobs.h"
 
 namespace kestrel::ingest {
 namespace {

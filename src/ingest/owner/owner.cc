@@ -8,7 +8,7 @@
 #include "base/scope_exit.h"
 #include "base/timers.h"
 #include "snapshot/format.h"
-#include "snapshot/week_format.h"
+#include "snapshot/week/week_format.h"
 
 namespace kestrel::ingest {
 namespace {

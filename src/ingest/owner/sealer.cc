@@ -10,7 +10,7 @@
 #include "ingest/owner/evidence_format.h"
 #include "ingest/owner/lent_format.h"
 #include "snapshot/format.h"
-#include "snapshot/layers.h"
+#include "snapshot/weights/layers.h"
 #include "traffic/borrowed_speeds.h"
 
 namespace kestrel::ingest {

@@ -8,7 +8,7 @@
 
 #include "base/hash.h"
 #include "map/map_file.h"
-#include "map/tile_search.h"
+#include "map/placing/tile_search.h"
 
 namespace kestrel::map {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "map/map_file.h"
 #include "map/paging/index.h"
-#include "map/snap.h"
+#include "map/placing/snap.h"
 
 namespace kestrel::map {
 namespace {

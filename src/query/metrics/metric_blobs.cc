@@ -1,7 +1,7 @@
 #include "query/metrics/metric_blobs.h"
 
 #include "snapshot/format.h"
-#include "snapshot/metric_recipe.h"
+#include "snapshot/weights/metric_recipe.h"
 
 namespace kestrel::query {
 namespace {

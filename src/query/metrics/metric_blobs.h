@@ -4,8 +4,8 @@
 #include <mutex>
 
 #include "net/loop_thread.h"
-#include "query/shelf.h"
-#include "snapshot/feed.h"
+#include "query/staging/shelf.h"
+#include "snapshot/spreading/feed.h"
 #include "store/manifest.h"
 
 namespace kestrel::query {

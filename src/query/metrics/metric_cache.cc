@@ -3,7 +3,7 @@
 #include <tbb/parallel_for.h>
 
 #include "overlay/border_floor.h"
-#include "snapshot/metric_recipe.h"
+#include "snapshot/weights/metric_recipe.h"
 
 namespace kestrel::query {
 namespace {

@@ -1,12 +1,12 @@
 #include "query/metrics/metric_call.h"
 
 #include "client/error_details.h"
-#include "query/far_points.h"
-#include "query/jobs.h"
+#include "query/engine/jobs.h"
 #include "query/limits.h"
 #include "query/metrics/metric_keeper.h"
+#include "query/regions/far_points.h"
 #include "snapshot/format.h"
-#include "snapshot/metric_recipe.h"
+#include "snapshot/weights/metric_recipe.h"
 
 namespace kestrel::query {
 namespace {

@@ -4,12 +4,12 @@
 
 #include "closures/survey.h"
 #include "net/shared_fetches.h"
-#include "query/across_regions.h"
 #include "query/metrics/metric_blobs.h"
 #include "query/metrics/metric_cache.h"
-#include "query/yielding_arena.h"
+#include "query/regions/across_regions.h"
+#include "query/staging/yielding_arena.h"
 #include "snapshot/barrier_format.h"
-#include "snapshot/metric_recipe.h"
+#include "snapshot/weights/metric_recipe.h"
 
 namespace kestrel::query {
 namespace {

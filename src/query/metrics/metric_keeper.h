@@ -4,8 +4,8 @@
 #include "net/byte_budget.h"
 #include "net/loop_thread.h"
 #include "query/region_work.pb.h"
-#include "query/shelf.h"
-#include "snapshot/feed.h"
+#include "query/staging/shelf.h"
+#include "snapshot/spreading/feed.h"
 
 namespace kestrel::query {
 

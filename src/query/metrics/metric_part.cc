@@ -4,7 +4,7 @@
 
 #include "map/paging/impatience.h"
 #include "snapshot/barrier_format.h"
-#include "snapshot/metric_recipe.h"
+#include "snapshot/weights/metric_recipe.h"
 
 namespace kestrel::query {
 namespace {

@@ -3,8 +3,8 @@
 #include <atomic>
 
 #include "closures/plan_keeper.h"
-#include "query/shelf.h"
-#include "snapshot/forecast.h"
+#include "query/staging/shelf.h"
+#include "snapshot/weights/forecast.h"
 
 namespace kestrel::query {
 

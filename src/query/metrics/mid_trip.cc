@@ -1,7 +1,7 @@
 #include "query/metrics/mid_trip.h"
 
-#include "query/area_features.h"
-#include "query/joint_age.h"
+#include "query/isochrone/area_features.h"
+#include "query/reply/joint_age.h"
 
 namespace kestrel::query {
 namespace {

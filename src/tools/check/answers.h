@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/error.h"
-#include "map/snap_rule.h"
+#include "map/placing/snap_rule.h"
 #include "tools/check/dijkstra.h"
 #include "tools/sim/record.pb.h"
 

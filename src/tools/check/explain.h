@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "snapshot/archive.h"
+#include "snapshot/archive/archive.h"
 #include "tools/check/results.pb.h"
 
 namespace kestrel::check {

@@ -2,8 +2,8 @@
 
 #include "client/fixes.h"
 #include "closures/open_places.h"
-#include "map/hints.h"
-#include "map/waypoints.h"
+#include "map/placing/hints.h"
+#include "map/placing/waypoints.h"
 
 namespace kestrel::check {
 namespace {

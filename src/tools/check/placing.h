@@ -2,7 +2,7 @@
 #pragma once
 
 #include "kestrel/v1/kestrel.pb.h"
-#include "map/snap_rule.h"
+#include "map/placing/snap_rule.h"
 #include "tools/check/dijkstra.h"
 
 namespace kestrel::check {

@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "snapshot/reader.h"
+#include "snapshot/spreading/reader.h"
 #include "tools/check/answers.h"
 
 namespace kestrel::check {

@@ -7,7 +7,7 @@
 
 #include "base/clock.h"
 #include "base/error.h"
-#include "snapshot/reader.h"
+#include "snapshot/spreading/reader.h"
 #include "tools/check/results.pb.h"
 
 namespace kestrel::check {

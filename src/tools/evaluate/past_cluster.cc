@@ -4,7 +4,7 @@
 
 #include "base/features.h"
 #include "snapshot/format.h"
-#include "snapshot/metric_recipe.h"
+#include "snapshot/weights/metric_recipe.h"
 
 namespace kestrel::evaluate {
 namespace {

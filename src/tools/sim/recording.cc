@@ -6,7 +6,7 @@
 #include <cmath>
 #include <fstream>
 
-#include "map/snap.h"
+#include "map/placing/snap.h"
 
 namespace kestrel::sim {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "map/snap.h"
+#include "map/placing/snap.h"
 
 namespace kestrel::sim {
 namespace {

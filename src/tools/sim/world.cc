@@ -4,7 +4,7 @@
 #include <cmath>
 #include <mutex>
 
-#include "map/local_time.h"
+#include "map/hours/local_time.h"
 
 namespace kestrel::sim {
 namespace {

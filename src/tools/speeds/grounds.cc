@@ -2,8 +2,8 @@
 
 #include "ingest/owner/checkpoint_format.h"
 #include "ingest/owner/evidence_format.h"
-#include "map/same_road.h"
-#include "snapshot/overrides.h"
+#include "map/identity/same_road.h"
+#include "snapshot/overrides/overrides.h"
 #include "snapshot/packed_bytes.h"
 #include "traffic/borrowed_speeds.h"
 

@@ -1,7 +1,7 @@
 // What each speed of a snapshot rests on.
 #pragma once
 
-#include "snapshot/reader.h"
+#include "snapshot/spreading/reader.h"
 
 namespace kestrel::speeds {
 

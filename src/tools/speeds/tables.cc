@@ -6,7 +6,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/hash.h"
-#include "snapshot/export.h"
+#include "snapshot/archive/export.h"
 #include "snapshot/format.h"
 
 namespace kestrel::speeds {

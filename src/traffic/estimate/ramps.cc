@@ -5,7 +5,7 @@
 #include <cmath>
 
 #include "map/geometry.h"
-#include "map/snap.h"
+#include "map/placing/snap.h"
 #include "traffic/arithmetic.h"
 
 namespace kestrel::traffic {

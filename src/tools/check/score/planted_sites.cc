@@ -4,7 +4,7 @@
 #include <array>
 #include <unordered_set>
 
-#include "map/snap.h"
+#include "map/placing/snap.h"
 
 namespace kestrel::check {
 namespace {

@@ -1,0 +1,37 @@
+// A hint is text that holds how a pin was placed, so that a later call need not search again. It holds nothing that
+// depends on barriers. Its checksum covers the map, its profile, the rule and the pin. That is no secret, so what a
+// hint says is held against the map: its roads must be as near to the pin as it claims, and within the radius.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "map/placing/snap.h"
+
+namespace kestrel::map {
+
+// Of letters, digits, '-' and '_'. `pin` is `asked` after its trail has been followed, and `snap` is where it went,
+// before barriers have moved it. Empty for a pin off the map, and under the rules that had no hints.
+std::string hint_for(const Map& map, const Pin& asked, const Pin& pin, const Snap& snap);
+
+// Joins one point's hints for several profiles into one.
+constexpr char kBetweenHints = '.';
+
+enum class HintGives : uint8_t {
+  kNothing,
+  // The pin still has to be snapped: it has another role now, or barriers touch its junction.
+  kPin,
+  kPinAndSnap,
+};
+
+// Takes a pin as it is asked for. One with no trail gets what the hint's trail said, and one with another trail gets
+// nothing. The snap is void unless it is given.
+HintGives take_hint(const Map& map, std::string_view hint, Pin& pin, Snap& snap);
+
+// For a hint that a replica has made. This process then takes it without reading its roads, which it may lack.
+std::string vouched_for(std::string_view hint);
+
+// Ends the fields of a hint with their checksum.
+std::string with_checksum(const Map& map, const Pin& asked, std::string fields);
+
+}  // namespace kestrel::map

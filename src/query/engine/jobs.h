@@ -1,0 +1,27 @@
+// Makes the Job of each query.
+#pragma once
+
+#include "query/isochrone/isochrone_job.h"
+#include "query/match/match_job.h"
+#include "query/matrix/fleet_job.h"
+#include "query/navigate/navigate_job.h"
+#include "query/route/route_job.h"
+#include "snapshot/format.h"
+
+namespace kestrel::query {
+
+inline const map::SnapRule& rule_of(const Staged& staged) { return snapshot::snap_rule_of(staged.snapshot->manifest); }
+
+inline FleetJob job_for(const Staged& staged, const v1::MatrixRequest& call) { return {staged, call}; }
+inline RouteJob job_for(const Staged& staged, const v1::RouteRequest& call) {
+  return {staged.costs, call, rule_of(staged)};
+}
+inline NavigateJob job_for(const Staged& staged, const v1::NavigateRequest& call) {
+  return {staged.costs, call, rule_of(staged)};
+}
+inline IsochroneJob job_for(const Staged& staged, const v1::IsochroneRequest& call) {
+  return {staged.costs, call, rule_of(staged)};
+}
+inline MatchJob job_for(const Staged& staged, const v1::MatchRequest& call) { return {staged.costs, call}; }
+
+}  // namespace kestrel::query

@@ -1,0 +1,69 @@
+#include "query/navigate/barriers_ahead.h"
+
+#include "closures/open_places.h"
+#include "map/open_turns.h"
+#include "query/points.h"
+
+namespace kestrel::query {
+
+std::optional<size_t> BarriersAhead::start_of_way_out() const {
+  if (!map::is_closed(map_, costs_.barriers, map_.original_of(progress_.remainder.segments.front())))
+    return std::nullopt;
+  for (size_t at = progress_.segments.size() - progress_.remainder.segments.size(); at-- > 0;) {
+    if (std::ranges::count(map::open_turns(map_, costs_.barriers, progress_.segments[at]),
+                           progress_.segments[at + 1]) == 0)
+      break;
+    if (is_sent_on_from(costs_, rule_, {map_.original_of(progress_.segments[at]), map::Position::kEnd})) return at;
+  }
+  return std::nullopt;
+}
+
+// Of a trail's places Route takes the likeliest, and Navigate the likeliest on the route, which may lie further on.
+bool BarriersAhead::is_led_here() const {
+  const map::Pin pin = Placer{costs_, rule_}.pin_of(request_.position(), Role::kStart, map_.profile());
+  map::Snap start = map::snap(map_, pin);
+  closures::start_clear_of(map_, costs_.barriers, pin, start);
+  for (size_t at = progress_.segments.size() - progress_.remainder.segments.size();; --at) {
+    if (std::ranges::count(start.positions(), map_.original_of(progress_.segments[at]), &map::Position::segment) > 0)
+      return true;
+    if (at == 0 || std::ranges::count(map::open_turns(map_, costs_.barriers, progress_.segments[at - 1]),
+                                      progress_.segments[at]) == 0)
+      return false;
+  }
+}
+
+bool BarriersAhead::must_go_back(const v1::RouteResponse& best) const {
+  const map::Position driver{map_.original_of(progress_.remainder.segments.front()), progress_.remainder.start_offset};
+  const auto is_drivers = [&](uint32_t id) { return map_.original_of(SegmentId{id}) == driver.segment; };
+  if (!map::is_closed(map_, costs_.barriers, driver.segment) || progress_.remainder.length_cm(map_) == 0 ||
+      std::ranges::any_of(std::span{best.segments().data(), best.legs(0).segment_count()}, is_drivers)) {
+    return false;
+  }
+  // The best route may also lack the segment because the driver is at its end, or by a GPS error.
+  const map::Segment& segment = map_.segment(driver.segment);
+  const auto is_within_junction = [&](uint32_t length_cm) { return length_cm < 100 * rule_.junction_m; };
+  const SegmentId first_of_best{best.segments(0)};
+  if (is_within_junction(segment.length_cm) && std::ranges::count(progress_.remainder.segments, first_of_best) > 0)
+    return false;
+  const bool is_at_mouth =
+      driver.offset <= map::Position::kEnd / 2 && is_within_junction(map::part_cm(segment, driver.offset));
+  return (is_at_mouth || !is_sent_on_from(costs_, rule_, driver)) && !is_led_here();
+}
+
+// Once it has passed a gate, a leg may take only approaches.
+bool BarriersAhead::allow_turns(std::span<const map::Weight> weights_left) const {
+  const map::MapBarriers& barriers = costs_.barriers;
+  const auto allows = [&](const map::Path& leg) {
+    const map::Weight* const weights = &weights_left[leg.segments.data() - progress_.remainder.segments.data()];
+    bool is_past_gate = false;
+    for (size_t at = 1; at < leg.segments.size(); ++at) {
+      const map::TurnKey turn{leg.segments[at], leg.segments[at - 1]};
+      is_past_gate = is_past_gate || !barriers.has_turn(map_, turn) || !barriers.allows(map_, turn, weights[at]);
+      if (is_past_gate && !barriers.is_approach(map_, turn)) return false;
+    }
+    return true;
+  };
+  return progress_.may_leave_stops && allows(progress_.remainder) && std::ranges::all_of(progress_.later_legs, allows);
+}
+
+}  // namespace kestrel::query

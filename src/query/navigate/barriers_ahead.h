@@ -1,0 +1,37 @@
+// Whether closures and timed rules let a driver go on along their route.
+#pragma once
+
+#include "query/navigate/progress.h"
+
+namespace kestrel::query {
+
+// Borrows its arguments. The progress must have a remainder.
+class BarriersAhead {
+ public:
+  BarriersAhead(const overlay::Costs& costs, const v1::NavigateRequest& request, const map::SnapRule& rule,
+                const Progress& progress)
+      : map_(costs.map().of(progress.segments.front())),
+        costs_(costs),
+        request_(request),
+        rule_(rule),
+        progress_(progress) {}
+
+  // If the driver is following a way out of a closure: the index of an earlier segment from which it is the one given.
+  std::optional<size_t> start_of_way_out() const;
+  // Whether the driver is on a closed road, and is to leave it backwards.
+  bool must_go_back(const v1::RouteResponse& best) const;
+  // Every one that is left. Takes the weights of Progress::segments_left().
+  bool allow_turns(std::span<const map::Weight> weights_left) const;
+
+ private:
+  // Whether Route would start the driver on the route, and open turns lead on from there to the remainder.
+  bool is_led_here() const;
+
+  const map::Map& map_;
+  const overlay::Costs& costs_;
+  const v1::NavigateRequest& request_;
+  const map::SnapRule& rule_;
+  const Progress& progress_;
+};
+
+}  // namespace kestrel::query

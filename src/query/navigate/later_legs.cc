@@ -1,0 +1,144 @@
+#include "query/navigate/later_legs.h"
+
+#include <map>
+
+#include "closures/open_places.h"
+#include "map/open_turns.h"
+#include "map/placing/waypoints.h"
+
+namespace kestrel::query {
+namespace {
+
+// At the place that was asked for, and at that to which closures move it.
+std::vector<map::Halt> halts_for(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& stop) {
+  const map::Snap asked = map::snap(map, stop);
+  map::Snap moved = asked;
+  if (barriers.any()) closures::waypoint_clear_of(map, barriers, stop, moved);
+  std::vector<map::Halt> halts;
+  for (const map::Snap& snap : {moved, asked}) {
+    if (snap.placed()) std::ranges::copy(map::halts_at(map, barriers, snap), std::back_inserter(halts));
+  }
+  return halts;
+}
+
+// The offset on each original where a route may arrive at a stop, or leave it.
+std::map<SegmentId, uint16_t> places_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& stop) {
+  std::map<SegmentId, uint16_t> places;
+  for (const map::Halt& halt : halts_for(map, barriers, stop)) {
+    for (const map::Snap* side : {&halt.arrivals, &halt.departures}) {
+      for (const map::Position at : side->positions()) places.emplace(map.original_of(at.segment), at.offset);
+    }
+  }
+  return places;
+}
+
+// Where one leg may end and the next start.
+struct Split {
+  // Of the next one's first segment.
+  size_t index = 0;
+  uint16_t arrival = 0;
+  uint16_t departure = 0;
+  // What the turns that are not made would cost, here and at the best splits for the earlier stops. -1 if none fit.
+  int64_t spared_ms = -1;
+  const Split* before = nullptr;
+};
+
+// A junction offers several splits, and stops near each other share them. So all are chosen together, as those that
+// make the route fastest.
+class Splitter {
+ public:
+  Splitter(const map::Map& map, const map::Path& route) : map_(map), route_(route), breaks_(route.segments.size()) {
+    for (size_t at = 1; at < route.segments.size(); ++at) {
+      breaks_[at] = breaks_[at - 1] + (route.turn_ms(map, at - 1) ? 0 : 1);
+      indexes_.emplace(map.original_of(route.segments[at]), at);
+    }
+  }
+
+  void add_stop(const std::map<SegmentId, uint16_t>& places) {
+    std::vector<Split> splits;
+    for (const auto& [segment, offset] : places) {
+      for (auto [at, end] = indexes_.equal_range(segment); at != end && splits.size() < kMostSplits; ++at) {
+        const auto arrival = places.find(map_.original_of(route_.segments[at->second - 1]));
+        if (arrival != places.end()) splits.push_back(linked({at->second, arrival->second, offset}));
+      }
+    }
+    by_stop_.push_back(std::move(splits));
+  }
+
+  std::vector<map::Path> legs() const {
+    const Split end = linked({route_.segments.size(), route_.end_offset});
+    std::vector<map::Path> all;
+    for (const Split* to = &end; to != nullptr && end.spared_ms >= 0; to = to->before) {
+      const Split from = to->before != nullptr ? *to->before : Split{};
+      all.push_back({route_.segments.subspan(from.index, to->index - from.index), from.departure, to->arrival});
+    }
+    std::ranges::reverse(all);
+    return all;
+  }
+
+ private:
+  // Enough for a route that comes back to one place after each other stop.
+  static constexpr size_t kMostSplits = 512;
+  // Where there is no turn. It is more than any costs.
+  static constexpr uint32_t kBreakMs = UINT32_MAX;
+
+  Split linked(Split split) const {
+    const int64_t own_ms = route_.turn_ms(map_, split.index - 1).value_or(kBreakMs);
+    // On the first segment the stop may lie behind the driver, who then has to turn back to it.
+    const bool is_doubtful = split.index == 1 && own_ms != kBreakMs;
+    if (by_stop_.empty()) return {split.index, split.arrival, split.departure, is_doubtful ? 0 : own_ms + 1};
+    for (const Split& from : by_stop_.back()) {
+      const bool is_leg = from.index < split.index && breaks_[from.index] == breaks_[split.index - 1] &&
+                          (from.index + 1 < split.index || from.departure <= split.arrival);
+      if (!is_leg || from.spared_ms < 0 || from.spared_ms + own_ms <= split.spared_ms) continue;
+      split.spared_ms = from.spared_ms + own_ms;
+      split.before = &from;
+    }
+    return split;
+  }
+
+  const map::Map& map_;
+  const map::Path route_;
+  // For each segment, how many up to it no turn leads onto.
+  std::vector<uint32_t> breaks_;
+  // Of each original but the first.
+  std::multimap<SegmentId, size_t> indexes_;
+  std::vector<std::vector<Split>> by_stop_;
+};
+
+}  // namespace
+
+std::vector<map::Path> split_at_stops(const map::Map& map, const map::MapBarriers& barriers,
+                                      std::span<const map::Pin> stops, map::Path route) {
+  if (stops.empty()) return {route};
+  Splitter splitter{map, route};
+  for (const map::Pin& stop : stops) splitter.add_stop(places_of(map, barriers, stop));
+  return splitter.legs();
+}
+
+bool may_go_on(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& stop, const map::Path& to_stop,
+               const map::Path& from_stop) {
+  const SegmentId arrival = to_stop.segments.back(), departure = from_stop.segments.front();
+  if (!barriers.any() || from_stop.length_cm(map, 0) == 0 ||
+      std::ranges::count(map::open_turns(map, barriers, arrival), departure) > 0)
+    return true;
+  const auto has = [&](const map::Snap& side, SegmentId id) {
+    return std::ranges::any_of(side.positions(),
+                               [&](map::Position at) { return map.original_of(at.segment) == map.original_of(id); });
+  };
+  return std::ranges::any_of(halts_for(map, barriers, stop), [&](const map::Halt& halt) {
+    return has(halt.arrivals, arrival) && has(halt.departures, departure);
+  });
+}
+
+bool may_halt_between(const map::Map& map, SegmentId arrival, SegmentId departure) {
+  const map::Segment &from = map.segment(arrival), &to = map.segment(departure);
+  for (const JunctionId one : {from.tail, from.head}) {
+    for (const JunctionId other : {to.tail, to.head}) {
+      if (100 * distance_m(map.junction(one), map.junction(other)) <= 2 * map::kOneJunctionCm) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace kestrel::query

@@ -1,0 +1,22 @@
+// Finds the legs of a route with stops in the one list of its segments.
+#pragma once
+
+#include "map/barriers.h"
+#include "map/path.h"
+#include "map/placing/snap.h"
+
+namespace kestrel::query {
+
+// A leg to each stop and one on to the route's end, or none if the route does not make those stops in that order. The
+// first leg has all the segments before, which may not join up.
+std::vector<map::Path> split_at_stops(const map::Map& map, const map::MapBarriers& barriers,
+                                      std::span<const map::Pin> stops, map::Path route);
+
+// Whether one leg may end on a segment and the next start on another.
+bool may_halt_between(const map::Map& map, SegmentId arrival, SegmentId departure);
+
+// Whether closures and timed rules allow the step from one leg to the next.
+bool may_go_on(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& stop, const map::Path& to_stop,
+               const map::Path& from_stop);
+
+}  // namespace kestrel::query

@@ -1,0 +1,134 @@
+#include "query/regions/far_points.h"
+
+#include "client/batches.h"
+#include "client/methods.h"
+#include "map/placing/hints.h"
+#include "query/points.h"
+#include "query/reply/replier.h"
+#include "snapshot/format.h"
+
+namespace kestrel::query {
+namespace {
+
+std::optional<Error> passing_failure(const Result<v1::BatchResponse>& placed) {
+  if (!placed) return is_transient(placed.error().code) ? std::optional{placed.error()} : std::nullopt;
+  for (const v1::BatchResult& result : placed->results()) {
+    if (!result.has_error()) continue;
+    if (Error failure = client::error_in(result.error()); is_transient(failure.code)) return failure;
+  }
+  return std::nullopt;
+}
+
+// The points of one call.
+class FarPoints {
+ public:
+  FarPoints(const Staged& staged, Profile profile, client::Balancer& replicas, Instant deadline)
+      : staged_(staged), map_(staged.costs.map().of(profile)), replicas_(replicas), deadline_(deadline) {}
+
+  void add(v1::Point& point, Role role) {
+    if (RoadsNeeded::are_there(map_, point)) return;
+    const RegionId region = client::is_sound(point) ? map_.region_grid().at(client::pin_of(point).place) : RegionId{};
+    if (!region.valid() || staged_.holds(region)) return need_roads_.push_back(&point);
+    by_region_[region].push_back({&point, role});
+  }
+
+  net::Task<Result<>> make_placeable() {
+    std::map<RegionId, net::Future<Result<v1::BatchResponse>>> replies;
+    for (const auto& [region, points] : by_region_) replies.emplace(region, ask_to_place(region, points));
+    for (const auto& [region, reply] : replies) {
+      const Result<v1::BatchResponse> placed = co_await reply;
+      // Fetching the roads would only add to an overload, and the call cannot do without that region.
+      if (const std::optional<Error> failure = passing_failure(placed))
+        co_return tl::unexpected{for_lack_of_region(*failure)};
+      take_hints(by_region_.at(region), placed);
+    }
+    const std::function<bool()> ask = [this] { return ask_for_the_rest(); };
+    co_return co_await RoadsNeeded::wait(replicas_.scope(), deadline_, ask);
+  }
+
+ private:
+  struct Far {
+    v1::Point* point;
+    Role role;
+  };
+
+  // A hint holds under any snapshot of its map.
+  net::Future<Result<v1::BatchResponse>> ask_to_place(RegionId region, const std::vector<Far>& points) {
+    v1::BatchRequest batch;
+    batch.set_min_snapshot(1);
+    for (const Far& far : points) {
+      v1::MatrixRequest& to_itself = *batch.add_calls()->mutable_matrix();
+      *to_itself.add_sources() = *to_itself.add_targets() = *far.point;
+      to_itself.set_with_positions(true);
+      if (map_.profile() != Profile::kCar) to_itself.set_profile(std::string{name_of(map_.profile())});
+    }
+    net::Future<Result<v1::BatchResponse>> reply;
+    replicas_.call(client::Destination::holder_of(region).on(staged_.map_key), client::kBatch, batch,
+                   {deadline_, client::is_bulk(batch) ? net::Lane::kBulk : net::Lane::kQuick, false},
+                   [reply](Result<v1::BatchResponse> placed) { reply.set(std::move(placed)); });
+    return reply;
+  }
+
+  void take_hints(const std::vector<Far>& points, const Result<v1::BatchResponse>& placed) {
+    for (int i = 0; i < std::ssize(points); ++i) {
+      const bool has_hint = placed && i < placed->results_size() && take_hint(points[i], placed->results(i).matrix());
+      if (!has_hint) need_roads_.push_back(points[i].point);
+    }
+  }
+
+  // Moving a point off a closed road takes the roads round it.
+  bool take_hint(const Far& far, const v1::MatrixResponse& placed) {
+    const auto& placements = far.role == Role::kStart ? placed.source_positions() : placed.target_positions();
+    if (placements.empty() || !placed.moved().empty() || placed.snapshot().map() != map_.id()) return false;
+    if (placements[0].hint().empty()) return false;
+    far.point->set_hint(map::vouched_for(placements[0].hint()));
+    const Placer placer{staged_.costs, snapshot::snap_rule_of(staged_.snapshot->manifest)};
+    return placer.is_placed_by_hint(*far.point, far.role, map_.profile());
+  }
+
+  bool ask_for_the_rest() {
+    std::erase_if(need_roads_, [this](const v1::Point* point) { return RoadsNeeded::ask(map_, *point); });
+    return need_roads_.empty();
+  }
+
+  const Staged& staged_;
+  const map::Map& map_;
+  client::Balancer& replicas_;
+  const Instant deadline_;
+  std::map<RegionId, std::vector<Far>> by_region_;
+  std::vector<const v1::Point*> need_roads_;
+};
+
+// It may be another node's, which must not be passed round.
+bool only_places(const v1::MatrixRequest& request) {
+  return request.with_positions() && request.sources_size() == 1 && request.targets_size() == 1 &&
+         request.sources(0).lon() == request.targets(0).lon() && request.sources(0).lat() == request.targets(0).lat();
+}
+
+}  // namespace
+
+// Roads that are avoided may move a point, and a mixed fleet's pickup is placed in several graphs.
+net::Task<Result<>> place_far_points(v1::MatrixRequest& request, const Staged& staged, client::Balancer& replicas,
+                                     Instant deadline) {
+  const bool is_mixed = std::any_of(request.sources().begin(), request.sources().end(),
+                                    [](const v1::Point& point) { return !point.profile().empty(); });
+  if (is_mixed || only_places(request) || !request.avoid().empty())
+    co_return co_await RoadsNeeded::wait(replicas.scope(), deadline, staged.costs.map(), request);
+  FarPoints points{staged, CallPoints{request}.profile, replicas, deadline};
+  for (v1::Point& point : *request.mutable_sources()) points.add(point, Role::kStart);
+  for (v1::Point& point : *request.mutable_targets()) points.add(point, Role::kEnd);
+  co_return co_await points.make_placeable();
+}
+
+// Stopping at a waypoint takes the turns there.
+net::Task<Result<>> place_far_points(v1::RouteRequest& request, const Staged& staged, client::Balancer& replicas,
+                                     Instant deadline) {
+  if (request.points_size() != 2 || !request.avoid().empty())
+    co_return co_await RoadsNeeded::wait(replicas.scope(), deadline, staged.costs.map(), request);
+  FarPoints points{staged, CallPoints{request}.profile, replicas, deadline};
+  points.add(*request.mutable_points(0), Role::kStart);
+  points.add(*request.mutable_points(1), Role::kEnd);
+  co_return co_await points.make_placeable();
+}
+
+}  // namespace kestrel::query

@@ -1,0 +1,81 @@
+#include "query/regions/roads_needed.h"
+
+#include "client/fixes.h"
+#include "map/open_turns.h"
+#include "map/paging/pager.h"
+
+namespace kestrel::query {
+
+bool RoadsNeeded::ask(const map::Map& map, const std::vector<SegmentId>& segments) {
+  return map.pager() == nullptr || map.pager()->ask(segments);
+}
+
+bool RoadsNeeded::ask_for_lines(const map::Map& map, std::span<const SegmentId> segments) {
+  return map.pager() == nullptr || map.pager()->ask_for_lines(map, segments);
+}
+
+net::Task<Result<>> RoadsNeeded::wait(const net::Scope& scope, Instant deadline, const std::function<bool()>& ask) {
+  constexpr Duration kLongestPause = 8ms;
+  for (Duration pause = 1ms; !ask(); pause = std::min(pause * 5 / 4, kLongestPause)) {
+    if (scope.now() + 2 * pause >= deadline) {
+      co_return error(Code::kUnavailable, "this node has not yet got the part of the map that the call needs");
+    }
+    co_await scope.sleep(pause);
+  }
+  co_return Result<>{};
+}
+
+void RoadsNeeded::add(double lon, double lat, map::Pager::Reach reach) {
+  constexpr double kUnitsInDegree = 1e7;
+  if (!Coordinate::in_range(lon, lat)) return;
+  const Coordinate place{static_cast<int32_t>(lon * kUnitsInDegree), static_cast<int32_t>(lat * kUnitsInDegree)};
+  const map::Map& map = map_.of(profile_);
+  are_there_ &= fetches_ ? map.pager()->ask(map, place, reach) : map.pager()->has(map, place, reach);
+}
+
+void RoadsNeeded::add_matrix(const List<v1::Point>& sources, const List<v1::Point>& targets) {
+  const Profile of_call = profile_;
+  ByProfile<bool> has_targets{};
+  for (const v1::Point& source : sources) {
+    profile_ = profile_in(source, of_call);
+    add(source, Role::kStart);
+    if (!std::exchange(has_targets[profile_], true)) add(targets);
+  }
+}
+
+void RoadsNeeded::add(const v1::Point& point, Role role) {
+  using enum map::Pager::Reach;
+  if (!client::is_sound(point)) return;
+  if (moving_) return add_if_moved(point, role);
+  add(point.lon(), point.lat(), point.radius_m() > map::Pin::kDefaultRadiusM ? kAnyRadius : kUsualRadius);
+  for (const v1::Fix& fix : client::last_fixes_of(point)) {
+    if (Coordinate::in_range(fix.lon(), fix.lat()) &&
+        match::is_in_trail(client::place_of(fix), client::place_of(point)))
+      add(fix.lon(), fix.lat());
+  }
+}
+
+void RoadsNeeded::add_if_moved(const v1::Point& point, Role role) {
+  const map::Map& map = map_.of(profile_);
+  if (map.pager()->has(map, client::place_of(point), map::Pager::Reach::kMove)) return;
+  const map::MapBarriers& barriers = moving_->first;
+  const auto is_blocked = [&](map::Position at) {
+    return barriers.is_cut_off(map, at.segment) || map::is_stuck(map, barriers, at.segment);
+  };
+  const map::Snap snap = moving_->second.snap(point, role, profile_);
+  if (std::ranges::any_of(snap.positions(), is_blocked)) add(point.lon(), point.lat(), map::Pager::Reach::kMove);
+}
+
+void RoadsNeeded::add(const List<v1::Point>& points, Role of_first) {
+  for (const v1::Point& point : points) add(point, std::exchange(of_first, Role::kEnd));
+}
+
+void RoadsNeeded::add(const List<v1::Fix>& fixes) {
+  for (const v1::Fix& fix : fixes) add(fix.lon(), fix.lat());
+}
+
+void RoadsNeeded::add(const google::protobuf::RepeatedField<uint32_t>& segments) {
+  are_there_ &= ask(map_, std::vector<SegmentId>(segments.begin(), segments.end()));
+}
+
+}  // namespace kestrel::query

@@ -1,0 +1,84 @@
+#pragma once
+
+#include "client/methods.h"
+#include "query/matrix/fleet_job.h"
+#include "query/reply/citation.h"
+#include "query/reply/ranges.h"
+
+namespace kestrel::query {
+
+// Turns a solved job into its answer, which names its snapshot and its age. Holds scratch space, so it is for one
+// thread.
+class Replier {
+ public:
+  explicit Replier(Duration degraded_after) : degraded_after_(degraded_after) {}
+
+  Result<v1::MatrixResponse> reply(FleetJob& job, const Staged& staged, const v1::MatrixRequest& /*request*/,
+                                   Instant now) {
+    return job.reply([&](MatrixJob& part, const v1::MatrixRequest& own) { return reply(part, staged, own, now); });
+  }
+
+  template <PlainJob J>
+  Result<typename J::Response> reply(J& job, const Staged& staged, const typename J::Request& request, Instant now) {
+    const bool refuse_degraded = request.refuse_degraded();
+    const bool has_trails = client::has_trails(request);
+    if (has_trails && !heeds_trails(staged))
+      return error(Code::kFailedPrecondition, "a trail or an accuracy needs 0.9.0 on every node; finish the upgrade");
+    const Profile profile = profile_in(request);
+    if (!staged.costs.map().has(profile)) return error_of(staged.costs.map().profile_named(request.profile()));
+    Result<typename J::Response> response = job.reply();
+    places_.clear();
+    job.append_places(places_);
+    const std::span<const Coordinate> passed = places_on_the_way(job, response, staged.snapshot->places_for(profile));
+    // "No route" is an answer too, and rests on every region.
+    const Grounds grounds{response ? job.regions_used() : std::span<const RegionId>{}, places_, passed,
+                          !std::is_same_v<typename J::Request, v1::MatchRequest>,      profile, staged.metric.slot};
+    if (!response) {
+      cite_in(response.error(), staged, grounds, refuse_degraded, now);
+      return response;
+    }
+    if (++replies_ % LabelDemand::kSampling == 0 && staged.demand && grounds.regions.size() == 1) {
+      staged.demand->add_sample(grounds.regions.front(), places_.size(), distances_in(*response));
+    }
+    cite(*staged.snapshot, grounds, now, degraded_after_, *response->mutable_snapshot());
+    response->mutable_snapshot()->set_with_trails(has_trails);
+    if constexpr (requires { request.with_range(); }) {
+      if (request.with_range()) add_range(staged, *response);
+    }
+    if (refuse_degraded && response->snapshot().degraded()) response = tl::unexpected{refusal_of(response->snapshot())};
+    return response;
+  }
+
+ private:
+  // Those that the job passed, and for a route those that it may have gone round. They last until the next reply.
+  std::span<const Coordinate> places_on_the_way(const auto& job, const auto& response,
+                                                const snapshot::PlaceIndex& index) {
+    if constexpr (requires { job.append_stale_in_reach(index, *response, on_the_way_); }) {
+      if (response && index.has_stale()) {
+        on_the_way_.assign(job.places_passed().begin(), job.places_passed().end());
+        job.append_stale_in_reach(index, *response, on_the_way_);
+        return on_the_way_;
+      }
+    }
+    return job.places_passed();
+  }
+
+  static size_t distances_in(const v1::MatrixResponse& response) { return response.distances_m_size(); }
+  static size_t distances_in(const auto& /*response*/) { return 0; }
+  static bool heeds_trails(const Staged& staged);
+  static Error refusal_of(const v1::Snapshot& degraded);
+  void cite_in(Error& answer, const Staged& staged, const Grounds& grounds, bool refuse_degraded, Instant now) const;
+
+  const Duration degraded_after_;
+  std::vector<Coordinate> places_;
+  std::vector<Coordinate> on_the_way_;
+  uint32_t replies_ = 0;
+};
+
+// For a call whose floor is above the newest snapshot that the node may use.
+Error below_floor(SnapshotId floor, SnapshotId newest);
+// What a call fails with, if a piece of it has failed so for good.
+Error for_lack_of_region(Error piece);
+bool is_refusal_to_be_degraded(const Error& failure);
+
+}  // namespace kestrel::query

@@ -1,0 +1,348 @@
+#include "query/route/route_job.h"
+
+#include <algorithm>
+
+#include "base/square.h"
+#include "closures/arrival_copies.h"
+#include "closures/open_places.h"
+#include "directions/steps.h"
+#include "directions/tolls.h"
+#include "map/geometry.h"
+#include "map/path.h"
+#include "query/route/alternatives.h"
+
+namespace kestrel::query {
+namespace {
+
+void add_leg(const overlay::Route& route, bool with_positions, v1::RouteResponse& response) {
+  v1::Leg& leg = *response.add_legs();
+  leg.set_duration_ms(route.time_ms);
+  leg.set_distance_m(static_cast<double>(route.length_cm) / 100);
+  if (!with_positions) return;
+  to_wire(route.source, *leg.mutable_start());
+  to_wire(route.target, *leg.mutable_end());
+  leg.set_segment_count(route.segments.size());
+  *response.add_positions() = leg.start();
+  *response.add_positions() = leg.end();
+  for (const SegmentId segment : route.segments) response.add_segments(segment.value);
+}
+
+// Has the last leg name arrival copies, from one of its segments on.
+void name_copies(const map::Map& map, size_t first_copy, v1::RouteResponse& response) {
+  v1::Leg& leg = *response.mutable_legs()->rbegin();
+  if (first_copy >= leg.segment_count()) return;
+  const std::span numbers{response.mutable_segments()->mutable_data(), static_cast<size_t>(response.segments_size())};
+  for (uint32_t& number : numbers.last(leg.segment_count() - first_copy)) {
+    number = closures::arrival_copy_of(map, SegmentId{number}).value;
+  }
+  leg.mutable_end()->set_segment(numbers.back());
+  *response.mutable_positions()->rbegin() = leg.end();
+}
+
+// Returns false if that needs a region which is not held.
+bool route_here(const overlay::Costs& costs, overlay::Search& search, const Side& source, const Side& target,
+                std::optional<overlay::Route>& fastest) {
+  if (!source.is_held(costs) || !target.is_held(costs)) return false;
+  fastest.reset();
+  for (const Part& from : source.parts()) {
+    for (const Part& to : target.parts()) {
+      auto route = search.route(costs, source.end(from), target.end(to));
+      if (is_faster(route, fastest)) fastest = std::move(route);
+    }
+  }
+  return !fastest || fastest->gaps.empty();
+}
+
+Error off_map_error(int index, const v1::Point& point) {
+  v1::Unplaced unplaced;
+  unplaced.set_side("point");
+  unplaced.set_index(index);
+  unplaced.set_reason(off_map_reason(point));
+  return {.code = Code::kNotFound,
+          .message = fmt::format("points[{}]: {}", index, unplaced.reason()),
+          .details = {{unplaced.GetTypeName(), unplaced.SerializeAsString()}}};
+}
+
+}  // namespace
+
+RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule,
+                   const EditStart& edit_start)
+    : RouteJob(costs, request, Placer{costs, rule}.snap_all(request), edit_start) {}
+
+RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, Snapped&& snapped, const EditStart& edit_start)
+    : costs_(costs), map_(costs.map().of(snapped.profile)), request_(request), hints_(std::move(snapped.hints)) {
+  Snaps& snaps = snapped.snaps;
+  if (edit_start.snapped) edit_start.snapped(snaps.front());
+  for (int point = 0; point < request.points_size(); ++point) {
+    const Role role = point == 0 ? Role::kStart : point + 1 == request.points_size() ? Role::kEnd : Role::kWaypoint;
+    if (role == Role::kWaypoint) {
+      const auto shut_in = closures::shut_in_waypoint(map_, costs.barriers, snapped.pins[point], snaps[point]);
+      if (shut_in) add_stops(costs.barriers, point, *shut_in, true);
+    }
+    const auto is_cut_off = [&](map::Position at) { return costs.barriers.is_cut_off(map_, at.segment); };
+    if (role == Role::kEnd && std::ranges::all_of(snaps[point].positions(), is_cut_off)) cut_off_end_ = snaps[point];
+    snapped.clear_barriers(costs, point, role, "point", point, moved_);
+    if (point == 0 && edit_start.cleared) edit_start.cleared(snaps.front());
+    add_stops(costs.barriers, point, snaps[point]);
+  }
+  if (std::ranges::all_of(span_of(snaps), &map::Snap::placed)) add_legs();
+}
+
+void RouteJob::add_legs() {
+  for (size_t from = 0; from < stops_.size(); ++from) {
+    for (const Stop& to : std::ranges::equal_range(span_of(stops_), stops_[from].point + 1, {}, &Stop::point)) {
+      legs_.push_back({.from = from,
+                       .to = static_cast<size_t>(&to - stops_.data()),
+                       .source = side_of(stops_[from], overlay::Direction::kFromSource),
+                       .target = side_of(to, overlay::Direction::kToTarget)});
+    }
+  }
+}
+
+void RouteJob::add_stops(const map::MapBarriers& barriers, int point, const map::Snap& snap, bool is_shut_in) {
+  if (point == 0 || point + 1 == request_.points_size() || !snap.placed()) {
+    stops_.push_back({point, snap, snap});
+  } else if (request_.continue_straight()) {
+    for (map::Pass& pass : map::passes_at(map_, map::outside_gates(map_, barriers, snap)))
+      stops_.push_back({point, snap, snap, std::move(pass), is_shut_in});
+  } else {
+    for (const map::Halt& halt : map::halts_at(map_, barriers, map::outside_gates(map_, barriers, snap)))
+      stops_.push_back({point, halt.arrivals, halt.departures, {}, is_shut_in});
+  }
+}
+
+Side RouteJob::side_of(const Stop& stop, overlay::Direction direction) const {
+  const bool leaves = direction == overlay::Direction::kFromSource;
+  if (!stop.pass) return {map_, {leaves ? &stop.departure : &stop.snap, 1}, direction};
+  return {map_, leaves ? std::span{&stop.pass->departure, 1} : std::span{stop.pass->arrivals}, stop.snap.place,
+          direction};
+}
+
+bool RouteJob::needs_only_a_line() const {
+  return legs_.size() == 1 && !needs_segments() && request_.alternatives() == 0 && !cut_off_end_ &&
+         !GatedTrips::to(costs_, legs_.front().target, false);
+}
+
+bool RouteJob::find_here(const overlay::Costs& costs, overlay::Search& search, Leg& leg) {
+  if (!route_here(costs, search, leg.source, leg.target, leg.route)) return false;
+  const std::unique_ptr<GatedTrips> gated = GatedTrips::to(costs, leg.target, false);
+  if (!gated) return true;
+  if (!gated->solve_here(costs, search, leg.source)) return false;
+  if (const std::optional<Side> gate = gated->gate_that_beats(leg.route)) {
+    if (!route_here(costs, search, leg.source, *gate, leg.route)) return false;
+    leg.to_gate_ms = leg.route.value().time_ms;
+    leg.first_copy = gated->extend(*leg.route);
+  }
+  return true;
+}
+
+net::Task<Result<>> RouteJob::find(const overlay::Costs& costs, AcrossRegions& regions, Leg& leg) {
+  Result<std::optional<overlay::Route>> route = co_await regions.leg(leg.source, leg.target);
+  if (!route) co_return error_of(route);
+  if (const std::unique_ptr<GatedTrips> gated = GatedTrips::to(costs, leg.target, false)) {
+    const Result<> solved = co_await gated->solve(regions, leg.source);
+    if (!solved) co_return solved;
+    if (const std::optional<Side> gate = gated->gate_that_beats(*route)) {
+      route = co_await regions.leg(leg.source, *gate);
+      if (!route) co_return error_of(route);
+      leg.to_gate_ms = route->value().time_ms;
+      leg.first_copy = gated->extend(**route);
+    }
+  }
+  leg.route = std::move(*route);
+  co_return Result<>{};
+}
+
+std::pair<overlay::Route, Side> RouteJob::open_part() const {
+  const Leg& leg = legs_.front();
+  overlay::Route open = *leg.route;
+  if (leg.first_copy >= open.segments.size()) return {open, leg.target};
+  open.segments.resize(leg.first_copy);
+  open.target = {open.segments.back(), map::Position::kEnd};
+  open.time_ms = leg.to_gate_ms;
+  open.length_cm = map::Path{open.segments, open.source.offset, open.target.offset}.length_cm(map_);
+  return {open, Side{map_, {&open.target.segment, 1}}};
+}
+
+void RouteJob::keep_alternatives(const overlay::Route& open, std::vector<overlay::Route> routes) {
+  const overlay::Route& whole = *legs_.front().route;
+  alternatives_.clear();
+  for (overlay::Route& route : routes) {
+    Leg& leg = alternatives_.emplace_back(legs_.front());
+    leg.first_copy = route.segments.size();
+    route.segments.insert(route.segments.end(), whole.segments.begin() + std::ssize(open.segments),
+                          whole.segments.end());
+    route.time_ms += whole.time_ms - open.time_ms;
+    route.length_cm += whole.length_cm - open.length_cm;
+    if (route.segments.size() > leg.first_copy) route.target = whole.target;
+    leg.route = std::move(route);
+  }
+}
+
+bool RouteJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {
+  if (needs_only_a_line() && legs_.front().source.parts().size() == 1 && legs_.front().target.parts().size() == 1) {
+    const Leg& leg = legs_.front();
+    line_ = search.line(costs, leg.source.end(leg.source.parts().front()), leg.target.end(leg.target.parts().front()));
+    if (line_) return true;
+  }
+  for (Leg& leg : legs_) {
+    if (!find_here(costs, search, leg)) return false;
+    if (leg.route && needs_times()) leg.weights = *held_weights(costs, leg.route->segments);
+  }
+  if (!wants_alternatives()) return true;
+  const auto [open, target] = open_part();
+  Alternatives others{map_,
+                      legs_.front().source,
+                      target,
+                      open,
+                      legs_.front().route->length_cm - open.length_cm,
+                      request_.alternatives()};
+  if (!others.solve_here(costs, search)) return false;
+  std::ranges::copy(others.regions(), std::back_inserter(regions_));
+  keep_alternatives(open, others.take());
+  for (Leg& leg : alternatives_) {
+    if (needs_times()) leg.weights = *held_weights(costs, leg.route->segments);
+  }
+  return true;
+}
+
+net::Task<Result<>> RouteJob::solve(AcrossRegions& regions) {
+  if (needs_only_a_line() && regions.draws_lines()) {
+    Result<std::optional<overlay::RouteLine>> line = co_await regions.line(legs_.front().source, legs_.front().target);
+    if (!line) co_return error_of(line);
+    line_ = std::move(*line);
+    co_return Result<>{};
+  }
+  for (Leg& leg : legs_) {
+    const Result<> found = co_await find(costs_, regions, leg);
+    if (!found) co_return found;
+    if (!leg.route || !needs_times()) continue;
+    Result<std::vector<map::Weight>> weights = co_await regions.weights(leg.route->segments);
+    if (!weights) co_return error_of(weights);
+    leg.weights = std::move(*weights);
+  }
+  if (!wants_alternatives()) co_return Result<>{};
+  const std::pair<overlay::Route, Side> open = open_part();
+  Alternatives others{map_,
+                      legs_.front().source,
+                      open.second,
+                      open.first,
+                      legs_.front().route->length_cm - open.first.length_cm,
+                      request_.alternatives()};
+  const Result<> solved = co_await others.solve(regions);
+  if (!solved) co_return solved;
+  keep_alternatives(open.first, others.take());
+  for (Leg& leg : alternatives_) {
+    if (!needs_times()) break;
+    Result<std::vector<map::Weight>> weights = co_await regions.weights(leg.route->segments);
+    if (!weights) co_return error_of(weights);
+    leg.weights = std::move(*weights);
+  }
+  co_return Result<>{};
+}
+
+Result<std::vector<const RouteJob::Leg*>> RouteJob::fastest_legs() const {
+  struct Arrival {
+    auto rank() const { return std::tuple{-shut_in_stops, time_ms, stops_ms}; }
+
+    int shut_in_stops = 0;
+    uint64_t time_ms = 0;
+    // The sum of the times to the stops before, so that one which is passed twice is made at the first pass.
+    uint64_t stops_ms = 0;
+    const Leg* by = nullptr;
+  };
+  ShortList<std::optional<Arrival>, 2> arrivals(stops_.size());
+  arrivals.front() = Arrival{};
+  int reached = 0;
+  for (const Leg& leg : legs_) {
+    if (!leg.route || !arrivals[leg.from]) continue;
+    const Arrival& before = *arrivals[leg.from];
+    const Arrival arrival{before.shut_in_stops + int{stops_[leg.to].is_shut_in}, before.time_ms + leg.route->time_ms,
+                          before.stops_ms + before.time_ms, &leg};
+    if (!arrivals[leg.to] || arrival.rank() < arrivals[leg.to]->rank()) arrivals[leg.to] = arrival;
+    reached = stops_[leg.to].point;
+  }
+  if (!arrivals.back()) {
+    return error(Code::kNotFound, "no open road leads from points[{}] to points[{}]", reached, reached + 1);
+  }
+  Result<std::vector<const Leg*>> legs;
+  for (const Leg* leg = arrivals.back()->by; leg != nullptr; leg = arrivals[leg->from]->by) legs->push_back(leg);
+  std::reverse(legs->begin(), legs->end());
+  return legs;
+}
+
+v1::RouteResponse RouteJob::reply_from_line() {
+  Response response;
+  for (const Stop& stop : stops_) list_if_off_road(stop.snap, "point", stop.point, *response.mutable_off_road());
+  add_leg({.time_ms = line_->time_ms, .length_cm = line_->length_cm}, false, response);
+  response.mutable_moved()->Swap(&moved_);
+  response.set_duration_ms(line_->time_ms);
+  response.set_distance_m(response.legs(0).distance_m());
+  response.set_polyline(std::move(line_->polyline));
+  for (const map::TollRun& run : line_->tolls) directions::set_lengths(run, *response.add_tolls());
+  response.set_tolls_unknown(!directions::knows_tolls(map_));
+  passed_ = std::move(line_->passed);
+  regions_.assign(line_->regions.begin(), line_->regions.end());
+  return response;
+}
+
+void RouteJob::describe(std::span<const Leg* const> legs, Response& response) {
+  uint64_t length_cm = 0;
+  std::vector<Coordinate> line;
+  std::vector<map::TollPiece> tolls;
+  for (const Leg* leg : legs) {
+    const overlay::Route& route = *leg->route;
+    const map::Path path{route.segments, route.source.offset, route.target.offset};
+    directions::append_toll_pieces(map_, path, length_cm, tolls);
+    response.set_duration_ms(response.duration_ms() + route.time_ms);
+    length_cm += route.length_cm;
+    regions_.insert(regions_.end(), route.regions.begin(), route.regions.end());
+    map::append_path_points(map_, path.segments, path.start_offset, path.end_offset, line);
+    add_leg(route, needs_segments(), response);
+    name_copies(map_, leg->first_copy, response);
+    for (size_t at = 0; at < leg->weights.size(); ++at) {
+      response.add_segment_times_ms(path.driving_ms(at, leg->weights[at]) + *path.turn_ms(map_, at));
+    }
+  }
+  response.set_distance_m(static_cast<double>(length_cm) / 100);
+  std::ranges::unique_copy(line, std::back_inserter(passed_), {}, &Square::at);
+  response.set_polyline(map::encode_polyline(line));
+  directions::add_tolls(map_, tolls, needs_segments(), *response.mutable_tolls());
+  response.set_tolls_unknown(!directions::knows_tolls(map_));
+  if (!request_.with_steps()) return;
+  directions::add_steps(map_, response);
+  if (!request_.with_segment_times()) response.clear_segment_times_ms();
+}
+
+Result<v1::RouteResponse> RouteJob::reply() {
+  if (line_) return reply_from_line();
+  for (const Stop& stop : stops_) {
+    if (!stop.snap.placed()) return tl::unexpected{off_map_error(stop.point, request_.points(stop.point))};
+  }
+  const Result<std::vector<const Leg*>> legs = fastest_legs();
+  if (!legs) return error_of(legs);
+  Result<Response> response;
+  list_if_off_road(stops_.front().snap, "point", 0, *response->mutable_off_road());
+  const auto ends_cut_off = [&](const Leg& leg) {
+    return cut_off_end_ && leg.to + 1 == stops_.size() &&
+           costs_.barriers.is_cut_off(map_, map_.original_of(leg.route->target.segment));
+  };
+  const auto ends_where_asked = [&](const Leg& leg) { return stops_[leg.to].is_shut_in || ends_cut_off(leg); };
+  uint64_t time_ms = 0;
+  for (const Leg* leg : *legs) {
+    list_if_off_road(ends_cut_off(*leg) ? *cut_off_end_ : stops_[leg->to].snap, "point", stops_[leg->to].point,
+                     *response->mutable_off_road());
+    time_ms += leg->route->time_ms;
+  }
+  if (time_ms >= overlay::kNoPath) return error(Code::kNotFound, "the route takes over 24 days; split it");
+  describe(*legs, *response);
+  for (const Leg& other : alternatives_) describe(std::array{&other}, *response->add_alternatives());
+  for (const v1::Moved& point : moved_) {
+    if (point.index() == 0 || !ends_where_asked(*(*legs)[point.index() - 1])) *response->add_moved() = point;
+  }
+  // During an upgrade there are none, and an old node that passes the reply on would not know the field.
+  if (!hints_.empty() && !hints_.front().empty()) response->mutable_hints()->Add(hints_.begin(), hints_.end());
+  return response;
+}
+
+}  // namespace kestrel::query

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <functional>
+
+#include "map/placing/waypoints.h"
+#include "query/gated_trips.h"
+#include "query/job.h"
+#include "query/reply/places_in_reach.h"
+
+namespace kestrel::query {
+
+// The Job of a Route call.
+class RouteJob {
+ public:
+  using Request = v1::RouteRequest;
+  using Response = v1::RouteResponse;
+
+  // May change the positions that the first point has got: before barriers have moved it, and after.
+  struct EditStart {
+    std::function<void(map::Snap&)> snapped;
+    std::function<void(map::Snap&)> cleared;
+  };
+
+  RouteJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule = map::kSnapRule,
+           const EditStart& edit_start = {});
+  // For a request whose points have been snapped under these costs.
+  RouteJob(const overlay::Costs& costs, const Request& request, Snapped&& snapped, const EditStart& edit_start = {});
+
+  bool solve_here(const overlay::Costs& costs, overlay::Search& search);
+  net::Task<Result<>> solve(AcrossRegions& regions);
+  Result<Response> reply();
+  std::span<const Coordinate> places_passed() const { return passed_; }
+  std::span<const RegionId> regions_used() const { return span_of(regions_); }
+  // For each leg of its reply, as in query/reply/places_in_reach.h.
+  void append_stale_in_reach(const snapshot::PlaceIndex& places, const Response& reply,
+                             std::vector<Coordinate>& out) const {
+    const auto place_of = [this](int point) {
+      return std::span{&std::ranges::lower_bound(span_of(stops_), point, {}, &Stop::point)->snap.place, 1};
+    };
+    for (int leg = 0; leg < reply.legs_size(); ++leg) {
+      const auto length_m = [&](size_t) { return reply.legs(leg).distance_m(); };
+      append_oldest_in_reach(places, {place_of(leg), place_of(leg + 1), length_m}, out);
+    }
+  }
+  void append_places(std::vector<Coordinate>& places) const {
+    for (const Stop& stop : stops_) {
+      if (stop.snap.placed()) places.push_back(stop.snap.place);
+    }
+  }
+
+ private:
+  // One way to pass a point: by one halt, or by one pass if the car must leave as it arrived.
+  struct Stop {
+    int point = 0;
+    // Where the car arrives, and where it leaves from.
+    map::Snap snap;
+    map::Snap departure;
+    std::optional<map::Pass> pass;
+    // See closures::shut_in_waypoint.
+    bool is_shut_in = false;
+  };
+  struct Leg {
+    // Indexes of stops.
+    size_t from = 0;
+    size_t to = 0;
+    Side source;
+    Side target;
+    // On the map's own segments. Those from `first_copy` on stand for their arrival copies.
+    std::optional<overlay::Route> route;
+    size_t first_copy = SIZE_MAX;
+    // Of the route's segments, if their times are asked for.
+    std::vector<map::Weight> weights;
+    // If it has copies, the time up to them.
+    uint32_t to_gate_ms = 0;
+  };
+
+  void add_stops(const map::MapBarriers& barriers, int point, const map::Snap& snap, bool is_shut_in = false);
+  void add_legs();
+  Side side_of(const Stop& stop, overlay::Direction direction) const;
+  // Both find the leg's route, as solve_here() and solve() do all.
+  static bool find_here(const overlay::Costs& costs, overlay::Search& search, Leg& leg);
+  static net::Task<Result<>> find(const overlay::Costs& costs, AcrossRegions& regions, Leg& leg);
+  // What the only leg's alternatives are compared with: its route up to the arrival copies, and where that ends.
+  std::pair<overlay::Route, Side> open_part() const;
+  // Takes alternatives to that, and drives them on to the leg's end.
+  void keep_alternatives(const overlay::Route& open, std::vector<overlay::Route> routes);
+  bool wants_alternatives() const { return request_.alternatives() > 0 && legs_.size() == 1 && legs_.front().route; }
+  bool needs_times() const { return request_.with_segment_times() || request_.with_steps(); }
+  bool needs_segments() const { return request_.with_positions() || needs_times(); }
+  bool needs_only_a_line() const;
+  // All that a route and its alternatives have in common.
+  void describe(std::span<const Leg* const> legs, Response& response);
+  v1::RouteResponse reply_from_line();
+  // The legs, in driving order, of the fastest way past every point that has the most shut-in stops.
+  Result<std::vector<const Leg*>> fastest_legs() const;
+
+  const overlay::Costs& costs_;
+  const map::Map& map_;
+  const Request& request_;
+  std::vector<std::string> hints_;
+  MovedPoints moved_;
+  // The last point before it was moved, if all its positions are cut off. A car that is cut off too may get there.
+  std::optional<map::Snap> cut_off_end_;
+  // By point.
+  ShortList<Stop, 2> stops_;
+  // From each stop to each of the next point's, by point. Empty if a point is off the map.
+  ShortList<Leg, 1> legs_;
+  std::vector<Leg> alternatives_;
+  // In place of the only leg's route, if the reply needs no segments.
+  std::optional<overlay::RouteLine> line_;
+  std::vector<Coordinate> passed_;
+  ShortList<RegionId, 4> regions_;
+};
+static_assert(Job<RouteJob>);
+
+}  // namespace kestrel::query

@@ -1,0 +1,145 @@
+#include "query/staging/shelf.h"
+
+#include <algorithm>
+
+namespace kestrel::query {
+namespace {
+
+// Those that `staged` holds, and that must be laid out again for the barriers of `next`.
+uint64_t segments_to_lay_out(const Staged* staged, const snapshot::Snapshot& next) {
+  if (staged == nullptr || staged->snapshot->manifest.map() != next.manifest.map()) return 0;
+  uint64_t segments = 0;
+  for (const RegionId region : staged->regions()) {
+    if (staged->snapshot->seal(region).barriers() == next.seal(region).barriers()) continue;
+    segments += staged->costs.map().region(region).segments.size();
+  }
+  return segments;
+}
+
+uint64_t held_segments(const Staged& staged) {
+  uint64_t segments = 0;
+  for (const RegionId region : staged.regions()) segments += staged.costs.map().region(region).segments.size();
+  return segments;
+}
+
+// Snapshots share the costs of the cells in which nothing has changed. So this is the share of its held segments that
+// takes memory beside `other`.
+uint64_t segments_beyond(const Staged& staged, const Staged& other) {
+  if (&staged.costs.top->layout() != &other.costs.top->layout()) return held_segments(staged);
+  uint64_t all = 0;
+  uint64_t own = 0;
+  for (const RegionId region : staged.regions()) {
+    const overlay::RegionCosts& costs = *staged.costs.regions[region];
+    all += costs.bytes();
+    const bool may_share = other.holds(region) && &other.costs.regions[region]->layout() == &costs.layout();
+    own += may_share ? costs.bytes_beyond(*other.costs.regions[region]) : costs.bytes();
+  }
+  own += staged.costs.top->bytes_beyond(*other.costs.top);
+  return own >= all ? held_segments(staged) : held_segments(staged) * own / all;
+}
+
+StagedPtr without_labels(Staged staged) {
+  staged.costs.labels.clear();
+  return std::make_shared<const Staged>(std::move(staged));
+}
+
+}  // namespace
+
+std::vector<RegionId> Staged::regions() const {
+  std::vector<RegionId> held;
+  for (const RegionId region : costs.regions.ids()) {
+    if (holds(region)) held.push_back(region);
+  }
+  return held;
+}
+
+void Shelf::put(StagedPtr staged) {
+  const std::scoped_lock lock{mutex_};
+  const auto place = std::ranges::lower_bound(staged_, staged->id(), {}, &Staged::id);
+  // What it replaces is freed after the lock is.
+  (place != staged_.end() && (*place)->id() == staged->id() ? *place : *staged_.emplace(place)).swap(staged);
+}
+
+void Shelf::keep_only(std::span<const SnapshotId> ids, Instant now) {
+  const StagedPtr answering = choose(0);
+  std::vector<StagedPtr> kept;
+  const std::scoped_lock lock{mutex_};
+  std::erase_if(claimed_until_, [now](const auto& claim) { return claim.second <= now; });
+  uint64_t claimed_segments = 0;
+  const Staged* last_claimed = nullptr;
+  for (const StagedPtr& one : staged_) {
+    if (one == answering || std::ranges::count(ids, one->id()) > 0) {
+      kept.push_back(one);
+    } else if (claimed_until_.contains(one->id())) {
+      const Staged* const beside = last_claimed != nullptr ? last_claimed : answering.get();
+      const uint64_t segments = beside != nullptr ? segments_beyond(*one, *beside) : held_segments(*one);
+      if (last_claimed != nullptr && claimed_segments + segments > max_segments_) continue;
+      claimed_segments += segments;
+      last_claimed = one.get();
+      kept.push_back(without_labels(*one));
+    }
+  }
+  staged_.swap(kept);
+}
+
+void Shelf::claim(SnapshotId id, Instant until) {
+  const std::scoped_lock lock{mutex_};
+  claimed_until_[id] = until;
+}
+
+bool Shelf::is_claimed(SnapshotId id, Instant now) const {
+  const std::scoped_lock lock{mutex_};
+  return claimed_until_.contains(id) && now < claimed_until_.at(id);
+}
+
+void Shelf::drop_labels() {
+  std::vector<StagedPtr> before;
+  const std::scoped_lock lock{mutex_};
+  before = staged_;
+  for (StagedPtr& staged : staged_) staged = without_labels(*staged);
+}
+
+StagedPtr Shelf::choose(SnapshotId floor, SnapshotId in_service) const {
+  const SnapshotId ceiling = std::max(in_service, in_service_.load());
+  const std::scoped_lock lock{mutex_};
+  const auto above = std::ranges::upper_bound(staged_, ceiling, {}, &Staged::id);
+  return above != staged_.begin() && above[-1]->id() >= floor ? above[-1] : nullptr;
+}
+
+bool Shelf::is_at_home(const Terms& terms) const {
+  const StagedPtr staged = choose(terms.floor, terms.in_service);
+  // Around a change of maps, `home` says nothing of the snapshot's regions.
+  return staged && (staged->map_key != terms.home.map_key || !terms.home.region.valid() || staged->holds(terms.home));
+}
+
+bool Shelf::is_ready_for(Home region) const {
+  const StagedPtr coming = newest();
+  const StagedPtr answering = in_service_ == 0 ? coming : choose(0);
+  return answering && answering->holds(region) && (coming->map_key != region.map_key || coming->holds(region));
+}
+
+uint64_t Shelf::segments_laid_out_twice(const snapshot::Snapshot& next) const {
+  const StagedPtr coming = newest();
+  if (!coming) return 0;
+  return segments_to_lay_out(choose(0).get(), *coming->snapshot) + segments_to_lay_out(coming.get(), next);
+}
+
+bool Shelf::is_behind() const { return in_service_ == 0 || !find(in_service_); }
+
+StagedPtr Shelf::find(SnapshotId id) const {
+  const std::scoped_lock lock{mutex_};
+  const auto found = std::ranges::find(staged_, id, &Staged::id);
+  return found == staged_.end() ? nullptr : *found;
+}
+
+std::vector<StagedPtr> Shelf::all() const {
+  const std::scoped_lock lock{mutex_};
+  return staged_;
+}
+
+StagedPtr Shelf::newest() const {
+  const std::scoped_lock lock{mutex_};
+  return staged_.empty() ? nullptr : staged_.back();
+}
+
+}  // namespace kestrel::query

@@ -1,0 +1,107 @@
+// The snapshots that a query node can answer from.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "base/metric.h"
+#include "client/node_chooser.h"
+#include "overlay/costs.h"
+#include "query/staging/label_keeper.h"
+#include "snapshot/conditions.h"
+#include "snapshot/snapshot.h"
+
+namespace kestrel::query {
+
+// The region whose replicas can best answer a call, and the map that it is a region of. Only a guess: the call may be
+// answered under another map. The region is not valid if the call is far from any road.
+struct Home {
+  client::Destination replicas() const { return client::Destination::near(region).on(map_key); }
+
+  MapKey map_key;
+  RegionId region;
+};
+
+// What a caller asks of an answer, besides its points.
+struct Terms {
+  // No older snapshot may be used.
+  SnapshotId floor = 0;
+  Home home;
+  Instant deadline;
+  // A snapshot that has come into service, which the shelf may not have been told yet.
+  SnapshotId in_service = 0;
+};
+
+struct MetricPart;
+
+// One snapshot with its map and one metric's costs. Immutable: a call pins one and sees nothing else.
+struct Staged {
+  SnapshotId id() const { return snapshot->id(); }
+  bool holds(RegionId region) const { return costs.regions[region] != nullptr; }
+  bool holds(Home home) const { return home.map_key == map_key && home.region.valid() && holds(home.region); }
+  // If not, the region is not held, and its border has only lower bounds. See MetricView.
+  bool is_exact(RegionId region) const { return parts.empty() || parts[region] != nullptr; }
+  // Those that it holds, ascending.
+  std::vector<RegionId> regions() const;
+
+  snapshot::SnapshotPtr snapshot;
+  overlay::Costs costs;
+  MapKey map_key;
+  // Where calls are counted. May be null.
+  std::shared_ptr<LabelDemand> demand;
+  // Under the live metric: what the held regions' costs were made from.
+  IdVector<RegionId, std::shared_ptr<const snapshot::RegionSpeeds>> speeds;
+  // Under any other: its name, and a part for each region that is exact.
+  MetricId metric;
+  IdVector<RegionId, std::shared_ptr<const MetricPart>> parts;
+};
+
+using StagedPtr = std::shared_ptr<const Staged>;
+
+// Keeps the snapshot in service and those to come, usually two in all. Every method may be called from any thread.
+class Shelf {
+ public:
+  // The snapshots that are kept only for claims have costs of their own for no more segments than the node may hold.
+  explicit Shelf(uint64_t max_segments = 0) : max_segments_(max_segments) {}
+
+  // Adds a snapshot, or replaces one with the same id and other regions.
+  void put(StagedPtr staged);
+  // Drops the others, but not the one that it answers from. Claimed ones stay without their labels: the oldest, and
+  // then as many as fit.
+  void keep_only(std::span<const SnapshotId> ids, Instant now = BootClock::now());
+  void claim(SnapshotId id, Instant until);
+  bool is_claimed(SnapshotId id, Instant now) const;
+  // Of every snapshot. Their memory is freed once no call uses them.
+  void drop_labels();
+  void set_in_service(SnapshotId id) { in_service_ = id; }
+
+  // The newest that has come into service, or null if that is below the floor. The arguments are as in Terms.
+  StagedPtr choose(SnapshotId floor, SnapshotId in_service = 0) const;
+  // Whether no other node is better placed to answer such a call.
+  bool is_at_home(const Terms& terms) const;
+  // Whether the region's calls can be answered, now and after the next switch.
+  bool is_ready_for(Home region) const;
+  // Of the held regions whose barriers change from the snapshot in service up to `next`, once for each change. The
+  // older snapshots keep their own layouts and costs while `next` is staged.
+  uint64_t segments_laid_out_twice(const snapshot::Snapshot& next) const;
+  // Whether it lacks the snapshot in service.
+  bool is_behind() const;
+  // Null if there is none. They need not be in service.
+  StagedPtr find(SnapshotId id) const;
+  StagedPtr newest() const;
+  std::vector<StagedPtr> all() const;
+
+ private:
+  const uint64_t max_segments_;
+  mutable std::mutex mutex_;
+  std::map<SnapshotId, Instant> claimed_until_;
+  // Ascending.
+  std::vector<StagedPtr> staged_;
+  std::atomic<SnapshotId> in_service_{0};
+};
+
+}  // namespace kestrel::query

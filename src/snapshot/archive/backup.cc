@@ -1,0 +1,103 @@
+#include "snapshot/archive/backup.h"
+
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
+
+#include "snapshot/overrides/overrides.h"
+#include "snapshot/weights/forecast.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+constexpr std::string_view kMagic = "KBK1";
+constexpr size_t kHeadBytes = kMagic.size() + 16;
+// Far more than a blob has. It bounds what a damaged length can take.
+constexpr size_t kMostFieldBytes = size_t{512} << 20;
+
+// 0 unless the bytes start with a whole field.
+size_t length_of_first_field(std::string_view bytes) {
+  google::protobuf::io::CodedInputStream in{reinterpret_cast<const uint8_t*>(bytes.data()),
+                                            static_cast<int>(std::min(bytes.size(), kMostFieldBytes))};
+  return google::protobuf::internal::WireFormatLite::SkipField(&in, in.ReadTag()) ? in.CurrentPosition() : 0;
+}
+
+}  // namespace
+
+pb::Backup backup_of(const pb::Manifest& manifest) {
+  pb::Backup backup;
+  backup.set_snapshot(manifest.id());
+  backup.set_map(manifest.map());
+  pb::OverrideTable& table = *backup.mutable_overrides();
+  table.set_drawn(manifest.overrides().drawn());
+  table.set_refused_through(manifest.overrides().refused_through());
+  table.set_void_through(manifest.overrides().void_through());
+  *table.mutable_overrides() = manifest.overrides().overrides();
+  for (pb::Override& entry : *table.mutable_overrides()) {
+    if (is_active(entry)) use_fit(entry, manifest.map());
+  }
+  for (const pb::Seal& seal : manifest.seals()) *backup.add_weeks() = seal.week();
+  return backup;
+}
+
+std::set<uint64_t> blobs_named_by(const pb::Backup& backup) {
+  std::set<uint64_t> hashes;
+  for (const pb::Override& entry : backup.overrides().overrides()) {
+    if (!is_active(entry)) continue;
+    hashes.insert(entry.blob());
+    hashes.insert(entry.roads().begin(), entry.roads().end());
+  }
+  for (const pb::Week& week : backup.weeks()) std::ranges::copy(blobs_of(week), std::inserter(hashes, hashes.end()));
+  return hashes;
+}
+
+BackupHead::BackupHead() { KESTREL_CHECK(XXH3_64bits_reset(state_.get()) == XXH_OK); }
+
+void BackupHead::add(std::string_view rest) { XXH3_64bits_update(state_.get(), rest.data(), rest.size()); }
+
+uint64_t BackupHead::hash() const { return XXH3_64bits_digest(state_.get()); }
+
+std::string BackupHead::bytes() const { return fmt::format("{}{:016x}", kMagic, hash()); }
+
+std::string BackupWriter::add_blob(uint64_t hash, std::string blob) {
+  pb::Backup field;
+  (*field.mutable_blobs())[hash] = std::move(blob);
+  return add(field);
+}
+
+std::string BackupWriter::add(const pb::Backup& fields) {
+  std::string piece = fields.SerializeAsString();
+  head_.add(piece);
+  return piece;
+}
+
+std::vector<std::string> BackupReader::read(std::string_view part) {
+  bytes_read_ += part.size();
+  const std::string_view of_head = part.substr(0, kHeadBytes - head_.size());
+  head_ += of_head;
+  part.remove_prefix(of_head.size());
+  is_damaged_ |= unfinished_field_.size() > kMostFieldBytes;
+  if (is_damaged_) return {};
+  expected_.add(part);
+
+  std::vector<std::string> blobs;
+  std::string_view rest = unfinished_field_ += part;
+  while (const size_t length = length_of_first_field(rest)) {
+    pb::Backup field;
+    is_damaged_ |= !field.ParseFromArray(rest.data(), static_cast<int>(length));
+    for (auto& [hash, blob] : *field.mutable_blobs()) blobs.push_back(std::move(blob));
+    field.clear_blobs();
+    backup_.MergeFrom(field);
+    rest.remove_prefix(length);
+  }
+  unfinished_field_.erase(0, unfinished_field_.size() - rest.size());
+  return blobs;
+}
+
+Result<pb::Backup> BackupReader::finish() const {
+  if (!head_.starts_with(kMagic)) return error(Code::kInvalidArgument, "it is no backup that this release can read");
+  if (is_damaged_ || !unfinished_field_.empty() || head_ != expected_.bytes())
+    return error(Code::kInvalidArgument, "the backup is cut short or damaged");
+  return backup_;
+}
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,61 @@
+#include "snapshot/overrides/closure_watch.h"
+
+#include <algorithm>
+#include <set>
+
+#include "snapshot/overrides/override_log.h"
+#include "snapshot/overrides/overrides.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+constexpr Duration kLookPeriod = 500ms;
+// With a shorter period, the next round comes as soon.
+constexpr Duration kShortestPeriod = 2s;
+// Early rounds that a quiet time saves up.
+constexpr int kMostInRow = 4;
+
+std::set<std::pair<std::string, uint64_t>> closures_in(const pb::OverrideTable& table) {
+  std::set<std::pair<std::string, uint64_t>> closures;
+  for (const pb::Override& entry : table.overrides()) {
+    if (is_active(entry) && may_close(entry)) closures.emplace(entry.about().name(), entry.version());
+  }
+  return closures;
+}
+
+}  // namespace
+
+ClosureWatch::ClosureWatch(net::Loop& loop, store::StoreClient& store, const Bulletin& bulletin,
+                           const cluster::Leadership& leadership, Duration period)
+    : store_(store), bulletin_(bulletin), leadership_(leadership), period_(period), scope_(loop) {
+  if (period >= kShortestPeriod) scope_.spawn(run());
+}
+
+bool ClosureWatch::take_early_round() {
+  const SnapshotPtr newest = bulletin_.newest();
+  if (!newest || lacking_ != newest->id() || scope_.now() < not_before_) return false;
+  const Duration gap = 2 * period_;
+  not_before_ = std::max(not_before_, scope_.now() - (kMostInRow - 1) * gap) + gap;
+  return true;
+}
+
+net::Task<> ClosureWatch::run() {
+  while (true) {
+    co_await scope_.sleep(kLookPeriod);
+    const SnapshotPtr newest = bulletin_.newest();
+    if (leadership_.mandate() && newest && lacking_ != newest->id() && scope_.now() >= not_before_) {
+      co_await look(newest);
+    }
+  }
+}
+
+// A read that fails costs only the early round.
+net::Task<> ClosureWatch::look(SnapshotPtr newest) {
+  if (skimmed_.id() != newest->id()) skimmed_ = newest->manifest;
+  const Result<OrdersRead> read = co_await skim_orders(store_, skimmed_);
+  if (read && !std::ranges::includes(closures_in(newest->manifest.overrides()), closures_in(skimmed_.overrides()))) {
+    lacking_ = newest->id();
+  }
+}
+
+}  // namespace kestrel::snapshot

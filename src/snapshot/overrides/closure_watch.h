@@ -1,0 +1,37 @@
+#pragma once
+
+#include "cluster/leadership.h"
+#include "snapshot/spreading/bulletin.h"
+#include "store/store_client.h"
+
+namespace kestrel::snapshot {
+
+// Looks out between rounds for closures that the newest snapshot lacks. A closure has its region planned again, which
+// in a large one leaves little time to wait for the next round too.
+//
+// Belongs to its loop, and borrows its arguments.
+class ClosureWatch {
+ public:
+  ClosureWatch(net::Loop& loop, store::StoreClient& store, const Bulletin& bulletin,
+               const cluster::Leadership& leadership, Duration period);
+
+  // Whether to start a round now. It says so a few times in a row, and then once in two periods.
+  bool take_early_round();
+
+ private:
+  net::Task<> run();
+  net::Task<> look(SnapshotPtr newest);
+
+  store::StoreClient& store_;
+  const Bulletin& bulletin_;
+  const cluster::Leadership& leadership_;
+  const Duration period_;
+  // A snapshot's manifest, with the orders that have been read since.
+  pb::Manifest skimmed_;
+  // The snapshot that was last found to lack a closure.
+  std::optional<SnapshotId> lacking_;
+  Instant not_before_ = Instant::min();
+  net::Scope scope_;
+};
+
+}  // namespace kestrel::snapshot

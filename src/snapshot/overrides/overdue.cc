@@ -1,0 +1,80 @@
+#include "snapshot/overrides/overdue.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "snapshot/overrides/overrides.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+// Three times what a change of overrides may take to show.
+constexpr Duration kGrace = 30s;
+
+// The instant at which the ingest nodes' calendar says that. Ages err only towards the old, so the latest is nearest.
+std::optional<Instant> instant_of(int64_t unix_ms, const Snapshot& snapshot) {
+  std::optional<Instant> latest;
+  const auto count = [&](std::optional<Instant> then, int64_t then_unix_ms) {
+    if (then && then_unix_ms != 0)
+      latest = std::max(latest, std::optional<Instant>{*then + (unix_ms - then_unix_ms) * 1ms});
+  };
+  for (const RegionId region : snapshot.freshness.ids()) {
+    count(snapshot.freshness[region].complete_as_of, snapshot.seal(region).made_unix_ms());
+    count(snapshot.freshness[region].fixes_as_of, snapshot.seal(region).fixes_unix_ms());
+  }
+  return latest;
+}
+
+// Of one that has left the table. The change that took its name is kept for some minutes.
+int64_t end_of_lingering(const pb::Override& entry, const pb::OverrideTable& table) {
+  const pb::Override* const next = find_override(table, entry.about().name());
+  if (next == nullptr) return entry.about().set_unix_ms();
+  const v1::Override& change = next->about();
+  const bool is_replaced = next->version() != entry.version() && change.set_unix_ms() != 0;
+  return std::min(entry.about().expires_unix_ms(), is_replaced ? change.set_unix_ms() : change.expires_unix_ms());
+}
+
+bool counts(const pb::Override& entry) { return is_active(entry) && entry.about().action() != kVendorAction; }
+
+// Overrides with equal roads and speeds share a blob, which then lasts as long as any of them.
+std::unordered_map<uint64_t, int64_t> ends_by_blob(const pb::OverrideTable& table) {
+  std::unordered_map<uint64_t, int64_t> ends;
+  const auto note = [&](const pb::Override& entry, int64_t end) {
+    if (counts(entry) && !is_pending(entry)) ends[entry.blob()] = std::max(ends[entry.blob()], end);
+  };
+  for (const pb::Override& entry : table.overrides()) note(entry, entry.about().expires_unix_ms());
+  for (const pb::Override& entry : table.lingering()) note(entry, end_of_lingering(entry, table));
+  return ends;
+}
+
+// The first start or end that each region's seal lacks, in Unix ms.
+IdVector<RegionId, int64_t> next_changes(const Snapshot& snapshot) {
+  const pb::OverrideTable& table = snapshot.manifest.overrides();
+  const std::unordered_map<uint64_t, int64_t> ends = ends_by_blob(table);
+  IdVector<RegionId, int64_t> next(snapshot.freshness.size(), INT64_MAX);
+  for (const RegionId region : next.ids()) {
+    const auto& sealed = snapshot.seal(region).overrides();
+    for (const uint64_t blob : sealed) {
+      if (ends.contains(blob)) next[region] = std::min(next[region], ends.at(blob));
+    }
+    for (const pb::Override& entry : table.overrides()) {
+      const v1::Override& about = entry.about();
+      if (counts(entry) && concerns(entry, region) && std::ranges::count(sealed, entry.blob()) == 0)
+        next[region] = std::min(next[region], std::max(about.start_unix_ms(), about.set_unix_ms()));
+    }
+  }
+  return next;
+}
+
+}  // namespace
+
+IdVector<RegionId, Instant> find_overdue(const Snapshot& snapshot) {
+  IdVector<RegionId, Instant> overdue;
+  for (const int64_t unix_ms : next_changes(snapshot)) {
+    const std::optional<Instant> due = unix_ms == INT64_MAX ? std::nullopt : instant_of(unix_ms, snapshot);
+    overdue.add(due ? *due + kGrace : Instant::max());
+  }
+  return overdue;
+}
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,329 @@
+#include "snapshot/publishing/seal_orders.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/timers.h"
+#include "snapshot/format.h"
+#include "snapshot/methods.h"
+#include "snapshot/week/week_format.h"
+
+namespace kestrel::snapshot {
+namespace {
+
+constexpr Duration kSealTimeout = 20s;
+// Well within the time for which the store keeps blobs that no manifest names.
+constexpr Duration kOfferLasts = 40s;
+// How long a new worker that has yet to catch up is left alone before it is asked again.
+constexpr Duration kAskAgainAfter = 1s;
+// How long a change of overrides waits for a region's next seal, before it goes into the last one.
+constexpr Duration kResealAfter = 500ms;
+// An owner that ignores `set_back_ms` can only doubt every time, which a small step is not worth.
+constexpr int64_t kUndatedFromMs = 10'000;
+
+Offer offer_in(const pb::SealReply& reply, Instant sent, uint64_t round) {
+  return {reply.seal(), from_ages(reply.ages(), sent), sent, round, reply.weeks_inherited(), reply.week_problem()};
+}
+
+}  // namespace
+
+void add_step_back(int64_t step_ms, pb::SealRequest& request) {
+  if (is_undated(request)) return;
+  request.set_set_back_ms(request.set_back_ms() + step_ms);
+  request.set_undated(request.set_back_ms() > kUndatedFromMs);
+}
+
+bool SealOrders::Region::lacks_overrides() const {
+  return !std::ranges::equal(latest().overrides(), request.overrides());
+}
+
+SealOrders::SealOrders(net::Loop& loop, const cluster::ViewSource& views, const Calendar& calendar, Duration period)
+    : views_(views), calendar_(calendar), crews_(period), scope_(loop) {
+  scope_.every(timers::kLeaderTick, [this] {
+    start_new_workers();
+    if (haste_ == Haste::kPromised) ask_for_reseals();
+  });
+}
+
+net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> requests, Duration patience, Haste haste) {
+  if (const MapKey map = key_of_map(requests.front().map()); std::exchange(map_, map) != map) reset();
+  regions_.resize(requests.size());
+  crews_.begin_round(map_, requests.size(), haste, scope_.now());
+  haste_ = haste;
+  ++round_;
+  round_done_ = {};
+  const cluster::ViewPtr view = views_.view();
+  for (const RegionId id : regions_.ids()) {
+    Region& region = regions_[id];
+    region.request = std::move(requests[id.value]);
+    region.request.set_may_be_behind(!calendar_.has_agreed());
+    if (!region.began_at) region.began_at.emplace(checkpoint_of(region.request.previous()).coverage());
+    region.offset_ms = offset_ms();
+    for (auto& [from, news] : std::exchange(region.news, {})) {
+      if (news.offset_ms - region.offset_ms <= kLeastStepMs) region.request.add_news(std::move(news.bytes));
+    }
+    region.awaited = 0;
+    region.delivered = view->lacks_room(id, map_);
+    if (region.reseal_from) region.reseal_from = scope_.now() + kResealAfter;
+    crews_.review(id, *view, scope_.now());
+    for (Worker* worker : crews_[id].workers()) {
+      // A new worker's first seal is probably about to come.
+      if (worker->asking && !worker->has_advanced) ++region.awaited;
+      ask(id, *worker);
+    }
+  }
+  scope_.after(patience, [this, done = round_done_, round = round_, haste] {
+    if (round == round_ && haste == Haste::kPromised) log_late_regions();
+    done.set({});
+  });
+  end_round_if_done();
+  return round_done_;
+}
+
+std::optional<Offer> SealOrders::best(RegionId region, const store::Coverage& at_least) const {
+  const std::optional<Offer>& offer = regions_[region].offer;
+  const bool usable =
+      offer && scope_.now() - offer->ordered < kOfferLasts && store::Coverage{offer->seal.coverage()}.covers(at_least);
+  return usable ? offer : std::nullopt;
+}
+
+std::vector<pb::Seal> SealOrders::seals_to_come() const {
+  std::vector<pb::Seal> seals;
+  for (const auto& [number, asked] : unanswered_) {
+    const std::optional<Offer>& offer = regions_[asked.region].offer;
+    if (!offer || asked.round >= offer->round) seals.push_back(asked.seal);
+  }
+  return seals;
+}
+
+bool SealOrders::all_have_started() const {
+  return !regions_.empty() && std::ranges::all_of(regions_, [](const Region& one) { return one.offer.has_value(); });
+}
+
+bool SealOrders::all_are_met() const {
+  for (const RegionId id : regions_.ids()) {
+    const pb::SealRequest& request = regions_[id].request;
+    const std::optional<Offer> offer = best(id, store::Coverage{request.at_least()});
+    if (!offer || !offer->freshness.complete_as_of || lacks_week(id) ||
+        !std::ranges::equal(offer->seal.overrides(), request.overrides())) {
+      return false;
+    }
+  }
+  return !regions_.empty();
+}
+
+bool SealOrders::all_are_nearly_met() const {
+  if (!all_have_started()) return false;
+  for (const RegionId id : regions_.ids()) {
+    if (regions_[id].offer->freshness.complete_as_of < scope_.now() - kOfferLasts || lacks_week(id)) return false;
+  }
+  return true;
+}
+
+bool SealOrders::lacks_week(RegionId region) const {
+  const std::optional<Offer>& offer = regions_[region].offer;
+  return offer && offer->weeks_inherited != mark_of_weeks_to_inherit(regions_[region].request);
+}
+
+std::string SealOrders::week_awaited() const {
+  for (const RegionId id : regions_.ids()) {
+    const std::optional<Offer>& offer = regions_[id].offer;
+    if (!offer || !lacks_week(id)) continue;
+    return fmt::format("region {} of the next map lacks its week: {}", id,
+                       offer->week_problem.empty() ? "its owner is late, or runs release 0.9.0" : offer->week_problem);
+  }
+  return "";
+}
+
+std::optional<store::Coverage> SealOrders::dispensable() const {
+  std::optional<store::Coverage> common;
+  for (const Region& region : regions_) {
+    const store::Coverage own = region.offer ? store::Coverage{checkpoint_of(region.offer->seal).coverage()}
+                                             : region.began_at.value_or(store::Coverage{});
+    if (!common) common = own;
+    common->intersect(own);
+  }
+  return common;
+}
+
+void SealOrders::note_used() {
+  for (Region& region : regions_) region.missed = !region.delivered || region.is_catching_up();
+  has_latecomer_ = false;
+  lacked_overrides_ = std::ranges::any_of(regions_, &Region::lacks_overrides);
+}
+
+bool SealOrders::have_latecomers_arrived() const {
+  if (lacked_overrides_ && std::ranges::none_of(regions_, &Region::lacks_overrides)) return true;
+  return has_latecomer_ && std::ranges::all_of(regions_, &Region::delivered);
+}
+
+void SealOrders::reset() {
+  regions_.clear();
+  unanswered_.clear();
+  forgotten_round_ = round_;
+  crews_.reset();
+  has_latecomer_ = lacked_overrides_ = false;
+}
+
+void SealOrders::send(const auto& method, RegionId id, const std::string& url, auto on_reply) {
+  const pb::SealRequest& request = regions_[id].request;
+  Unanswered& asked = unanswered_[++calls_] = {id, round_};
+  *asked.seal.mutable_overrides() = request.overrides();
+  scope_.call(url, method, request, kSealTimeout,
+              [this, number = calls_, on_reply = std::move(on_reply)](const Result<pb::SealReply>& reply) {
+                unanswered_.erase(number);
+                on_reply(reply);
+              });
+}
+
+// A large region takes seconds to restore and replay, so neither its start nor its end waits for the next round.
+void SealOrders::start_new_workers() {
+  const cluster::ViewPtr view = views_.view();
+  const bool has_changed = std::exchange(layout_followed_, view->layout_hash()) != view->layout_hash();
+  for (const RegionId id : regions_.ids()) {
+    if (has_changed) crews_.review(id, *view, scope_.now());
+    const Region& region = regions_[id];
+    const bool is_due =
+        haste_ == Haste::kPromised && region.is_catching_up() && scope_.now() - region.offered > kAskAgainAfter;
+    for (Worker* worker : crews_[id].workers()) {
+      if (!worker->has_been_asked || (is_due && !worker->failure)) ask_between_rounds(id, *worker);
+    }
+  }
+}
+
+void SealOrders::ask_between_rounds(RegionId id, Worker& worker) {
+  if (worker.url.empty() || worker.asking) return;
+  pb::SealRequest& request = regions_[id].request;
+  request.set_unix_ms(calendar_.unix_ms());
+  if (const int64_t step_ms = regions_[id].offset_ms - offset_ms(); step_ms > kLeastStepMs) {
+    regions_[id].offset_ms -= step_ms;
+    add_step_back(step_ms, request);
+    request.clear_news();
+  }
+  request.set_may_be_behind(!calendar_.has_agreed());
+  if (const std::optional<Offer> later = best(id, store::Coverage{request.at_least()})) {
+    *request.mutable_previous() = later->seal;
+    *request.mutable_at_least() = later->seal.coverage();
+  }
+  ask(id, worker);
+}
+
+// Returns false while the region must wait for them, or else the next map would start its taxis at free flow.
+bool SealOrders::fill_in_lenders(pb::SealRequest& request) const {
+  for (pb::Lender& lender : *request.mutable_lenders()) {
+    const Region& region = regions_[RegionId{lender.region()}];
+    if (is_blank(region.latest()) && region.request.has_inheritance()) return false;
+    *lender.mutable_seal() = region.latest();
+    lender.set_undated(region.request.undated() || region.request.set_back_ms() > 0);
+  }
+  return true;
+}
+
+void SealOrders::ask(RegionId id, Worker& asked) {
+  pb::SealRequest& request = regions_[id].request;
+  if (asked.url.empty() || asked.asking || !fill_in_lenders(request)) return;
+  asked.asking = asked.has_been_asked = true;
+  ++regions_[id].awaited;
+
+  auto on_reply = [this, id, number = asked.number, round = round_, sent = scope_.now(), offset = offset_ms(),
+                   at_least = store::Coverage{request.at_least()}](const Result<pb::SealReply>& reply) {
+    Worker* const found = crews_.find(id, number);
+    if (found == nullptr) return;
+    Region& region = regions_[id];
+    Worker& worker = *found;
+    worker.asking = false;
+    const bool was_awaited = !worker.has_advanced;
+    if (!reply && !worker.failure && reply.error().code != Code::kAborted)
+      spdlog::warn("no seal of region {} from {}: {}", id, worker.url, reply.error().message);
+    worker.failure = reply ? std::nullopt : std::optional{reply.error().code};
+    if (reply) keep_news(id, *reply, offset);
+    const bool advanced = reply && take_offer(id, worker, offer_in(*reply, sent, round), at_least);
+    // It was still at work on an earlier request when the overrides changed.
+    if (reply && round != round_ && region.lacks_overrides()) ask_between_rounds(id, worker);
+    if (round != round_ && !was_awaited) return;
+    // A new owner's first seals are older than the one that the former owner is making.
+    const bool is_enough = advanced && (worker.keeps_up || !crews_[id].former.asking);
+    region.awaited = is_enough ? 0 : std::max(0, region.awaited - 1);
+    end_round_if_done();
+  };
+  send(kSeal, id, asked.url, std::move(on_reply));
+}
+
+void SealOrders::keep_news(RegionId from, const pb::SealReply& reply, int64_t ordered_offset_ms) {
+  for (const auto& [to, news] : reply.news()) {
+    if (to < regions_.size()) regions_[RegionId{to}].news[from] = {news, ordered_offset_ms};
+  }
+}
+
+// A reseal shows no progress, so neither the crews nor the round hear of it.
+void SealOrders::ask_for_reseals() {
+  for (const RegionId id : regions_.ids()) {
+    Region& region = regions_[id];
+    if (!region.reseal_from || scope_.now() < region.reseal_from || !region.lacks_overrides()) continue;
+    const auto workers = crews_[id].workers();
+    const auto late = std::ranges::find_if(
+        workers, [&](const Worker* one) { return one->asking && owner_at(one->url) == region.latest().owner(); });
+    if (late == workers.end()) continue;
+    region.reseal_from.reset();
+    auto on_reply = [this, id, round = round_, sent = scope_.now()](const Result<pb::SealReply>& reply) {
+      if (round <= forgotten_round_) return;
+      regions_[id].reseal_from = scope_.now() + kResealAfter;
+      if (reply) take_reseal(id, offer_in(*reply, sent, round));
+    };
+    send(kReseal, id, (*late)->url, std::move(on_reply));
+  }
+}
+
+void SealOrders::take_reseal(RegionId id, Offer offer) {
+  Region& region = regions_[id];
+  const store::Coverage coverage{offer.seal.coverage()};
+  const bool goes_back = offer.seal.made_unix_ms() < region.latest().made_unix_ms() ||
+                         !coverage.covers(store::Coverage{region.latest().coverage()}) ||
+                         !coverage.covers(store::Coverage{region.request.at_least()});
+  if (goes_back || (region.offer && offer.round <= region.offer->round)) return;
+  // A reseal inherits no week by itself.
+  if (region.offer && region.offer->weeks_inherited != 0) {
+    *offer.seal.mutable_week() = region.offer->seal.week();
+    offer.weeks_inherited = region.offer->weeks_inherited;
+  }
+  region.offer = std::move(offer);
+}
+
+// Returns whether the offer shows progress.
+bool SealOrders::take_offer(RegionId id, Worker& worker, Offer offer, const store::Coverage& at_least) {
+  Region& region = regions_[id];
+  const store::Coverage coverage{offer.seal.coverage()};
+  const std::optional<Instant> complete_as_of = offer.freshness.complete_as_of;
+  const bool was_starting = !worker.has_been_current;
+  const bool advanced = crews_.note_seal(id, worker, coverage != at_least, complete_as_of, offer.ordered, scope_.now());
+  region.offered = scope_.now();
+  if (advanced && (complete_as_of || !region.request.undated())) {
+    region.delivered = true;
+    has_latecomer_ |= region.missed && was_starting;
+  }
+
+  // A seal from an earlier round may have older overrides, and within a round the further seal is the better.
+  const bool replaces = !region.offer || offer.round > region.offer->round ||
+                        (offer.round == region.offer->round && advanced &&
+                         coverage.covers(store::Coverage{region.offer->seal.coverage()}));
+  if (replaces) region.offer = std::move(offer);
+  return advanced;
+}
+
+void SealOrders::log_late_regions() const {
+  std::vector<uint32_t> late;
+  for (const RegionId id : regions_.ids()) {
+    if (regions_[id].awaited > 0) late.push_back(id.value);
+  }
+  if (!late.empty()) spdlog::info("these regions are late with their seals: {}", fmt::join(late, ", "));
+}
+
+void SealOrders::end_round_if_done() {
+  if (std::ranges::any_of(regions_, &Region::awaited)) return;
+  // Not from inside a reply's handler, as the round may go on to reset().
+  scope_.post([done = round_done_] { done.set({}); });
+}
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,137 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "cluster/view_source.h"
+#include "snapshot/calendar.h"
+#include "snapshot/publishing/crews.h"
+#include "snapshot/snapshot.h"
+#include "store/coverage.h"
+
+namespace kestrel::snapshot {
+
+// A seal that an owner has stored.
+struct Offer {
+  pb::Seal seal;
+  Freshness freshness;
+  // When it was ordered.
+  Instant ordered;
+  uint64_t round = 0;
+  // As in SealReply.
+  uint64_t weeks_inherited = 0;
+  std::string week_problem;
+};
+
+// Tells a new owner that the calendar has been set back by so much more since the batches that wait for it.
+void add_step_back(int64_t step_ms, pb::SealRequest& request);
+
+// Orders the seals of one map from the regions' crews, round by round, and keeps the best that come back.
+//
+// Belongs to its loop, apart from the constructor. Borrows its arguments.
+class SealOrders {
+ public:
+  SealOrders(net::Loop& loop, const cluster::ViewSource& views, const Calendar& calendar, Duration period);
+
+  // Sends one request for each region of one map. The result is set when all have been met or have failed, or after
+  // `patience`. A seal that comes later is there for the next manifest.
+  net::Future<std::monostate> order(std::vector<pb::SealRequest> requests, Duration patience, Haste haste);
+  // The furthest new seal of a region, if one covers `at_least`. It stays until a later one comes, or it is too old.
+  std::optional<Offer> best(RegionId region, const store::Coverage& at_least) const;
+  // One for each unanswered request whose seal could still become the best. They have only their overrides.
+  std::vector<pb::Seal> seals_to_come() const;
+  bool are_for(std::string_view map_id) const { return map_ == key_of_map(map_id); }
+  // Whether every region has been sealed at some time; and whether each has a seal that meets its latest request.
+  bool all_have_started() const;
+  bool all_are_met() const;
+  // Whether each has a seal that lacks at most the newest batches and overrides.
+  bool all_are_nearly_met() const;
+  // Whether the region's newest seal lacks a week that it is to inherit; and why the first such does, or nothing.
+  bool lacks_week(RegionId region) const;
+  std::string week_awaited() const;
+  // The batches that no worker needs any more, however long it takes to start. Nothing before the first order.
+  std::optional<store::Coverage> dispensable() const;
+
+  // Call it when the seals go into a manifest.
+  void note_used();
+  // Whether a region was behind in that manifest because its worker was only starting, and all have a seal now; or
+  // whether some lacked a change of overrides, and all have it now.
+  bool have_latecomers_arrived() const;
+
+  std::vector<cluster::pb::SlowOwner> verdicts() const { return crews_.verdicts(); }
+  // Forgets everything, as when another node has taken over.
+  void reset();
+
+ private:
+  struct News {
+    std::string bytes;
+    // The calendar's, when the seal that brought it was ordered.
+    int64_t offset_ms = 0;
+  };
+
+  struct Region {
+    bool is_catching_up() const { return offer && !offer->freshness.complete_as_of; }
+    const pb::Seal& latest() const { return offer ? offer->seal : request.previous(); }
+    bool lacks_overrides() const;
+
+    pb::SealRequest request;
+    // The calendar's, by which the request has its news and its step back.
+    int64_t offset_ms = 0;
+    std::optional<Offer> offer;
+    Instant offered;
+    // Of the checkpoint in its first request.
+    std::optional<store::Coverage> began_at;
+    // For its next request: the latest news from each of its neighbours.
+    std::map<RegionId, News> news;
+    // The round waits for this many of its calls, or for one that advances.
+    int awaited = 0;
+    // Since the round began, a seal has come that advances the region, and after a restart also tells its age. Or
+    // none is to come.
+    bool delivered = false;
+    bool missed = false;
+    // Empty while a reseal is on its way.
+    std::optional<Instant> reseal_from = Instant{};
+  };
+
+  struct Unanswered {
+    RegionId region;
+    uint64_t round = 0;
+    pb::Seal seal;
+  };
+
+  // The calendar less a clock that makes no steps.
+  int64_t offset_ms() const { return calendar_.unix_ms() - to_ms(scope_.now().time_since_epoch()); }
+  // Sends the region's request.
+  void send(const auto& method, RegionId id, const std::string& url, auto on_reply);
+  void start_new_workers();
+  void ask_between_rounds(RegionId id, Worker& worker);
+  bool fill_in_lenders(pb::SealRequest& request) const;
+  void ask(RegionId id, Worker& asked);
+  void keep_news(RegionId from, const pb::SealReply& reply, int64_t ordered_offset_ms);
+  void ask_for_reseals();
+  void take_reseal(RegionId id, Offer offer);
+  bool take_offer(RegionId id, Worker& worker, Offer offer, const store::Coverage& at_least);
+  void log_late_regions() const;
+  void end_round_if_done();
+
+  const cluster::ViewSource& views_;
+  const Calendar& calendar_;
+  MapKey map_;
+  Haste haste_ = Haste::kPromised;
+  Crews crews_;
+  IdVector<RegionId, Region> regions_;
+  // By the number of the call.
+  std::map<uint64_t, Unanswered> unanswered_;
+  uint64_t calls_ = 0;
+  uint64_t layout_followed_ = 0;
+  uint64_t round_ = 0;
+  // The last round before `regions_` was cleared.
+  uint64_t forgotten_round_ = 0;
+  bool has_latecomer_ = false;
+  bool lacked_overrides_ = false;
+  net::Future<std::monostate> round_done_;
+  net::Scope scope_;
+};
+
+}  // namespace kestrel::snapshot
