@@ -1,5 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
+kestrel_group_sources(sources)
 add_executable(kestrel ${sources})
+kestrel_precompile(kestrel common)
 target_compile_definitions(kestrel PRIVATE KESTREL_VERSION="${PROJECT_VERSION}")
 
 # The program uses every module.

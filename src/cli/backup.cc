@@ -11,7 +11,7 @@
 #include "snapshot/overrides/overrides.h"
 #include "snapshot/spreading/remote_origin.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::backup_command {
 namespace {
 
 namespace pb = snapshot::pb;
@@ -131,4 +131,4 @@ void add_options(CLI::App& app, Options& options) {
 const Command kBackup{"backup", "Save the map, the overrides and the history, for `init --from`", add_options, back_up};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::backup_command

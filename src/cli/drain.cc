@@ -4,7 +4,7 @@
 #include "cluster/methods.h"
 #include "net/loop_thread.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::drain_command {
 namespace {
 
 constexpr int kMostTries = 20;
@@ -72,4 +72,4 @@ void add_options(CLI::App& app, Options& options) {
 const Command kDrain{"drain", "Move a query or traffic node's regions to other nodes", add_options, drain};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::drain_command

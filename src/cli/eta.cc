@@ -2,7 +2,7 @@
 #include "cli/cluster_options.h"
 #include "cli/output.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::eta_command {
 namespace {
 
 struct Options {
@@ -74,4 +74,4 @@ void add_options(CLI::App& app, Options& options) {
 const Command kEta{"eta", "Ask how long it takes to drive to a place", add_options, run};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::eta_command

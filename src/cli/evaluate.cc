@@ -7,7 +7,7 @@
 #include "tools/evaluate/evaluation.h"
 #include "tools/evaluate/questions.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::evaluate_command {
 namespace {
 
 struct Options {
@@ -123,4 +123,4 @@ const Command kEvaluate{"evaluate", "Replay recorded trips, and compare travel t
                         add_options, evaluate};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::evaluate_command

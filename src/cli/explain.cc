@@ -6,7 +6,7 @@
 #include "cli/command.h"
 #include "net/json.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::explain_command {
 namespace {
 
 struct Options {
@@ -51,4 +51,4 @@ const Command kExplain{"explain", "Recompute an old answer from an archive, and 
                        add_options, explain};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::explain_command

@@ -9,7 +9,7 @@
 #include "ingest/intake/probes.h"
 #include "traffic/old_probes.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::history_import_command {
 namespace {
 
 using history::Source;
@@ -164,4 +164,4 @@ const Command kReset{"history reset-damaged", "Empty each damaged week, so that 
                      add_common, reset_damaged};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::history_import_command

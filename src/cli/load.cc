@@ -3,7 +3,7 @@
 #include "cli/arguments.h"
 #include "cli/tool_options.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::load_command {
 namespace {
 
 constexpr const char* kOrderHelp = R"(Orders, by --at or as lines on standard input:
@@ -256,4 +256,4 @@ void add_options(CLI::App& app, Options& options) {
 const Command kLoad{"load", "Call a cluster with the mission's mix, and time the answers", add_options, run_load};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::load_command

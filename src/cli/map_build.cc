@@ -13,7 +13,7 @@
 #include "overlay/layout.h"
 #include "prepare/build_map.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::map_build_command {
 namespace {
 
 struct Options {
@@ -120,4 +120,4 @@ void add_options(CLI::App& app, Options& options) {
 const Command kBuild{"map build", "Prepare a map from an OpenStreetMap file", add_options, build};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::map_build_command

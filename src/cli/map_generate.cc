@@ -4,7 +4,7 @@
 #include "cli/progress_bar.h"
 #include "tools/generate/generate.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::map_generate_command {
 namespace {
 
 struct Options {
@@ -54,4 +54,4 @@ void add_options(CLI::App& app, Options& options) {
 const Command kGenerate{"map generate", "Make up a country of cities, as an OpenStreetMap file", add_options, run};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::map_generate_command

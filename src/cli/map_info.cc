@@ -1,7 +1,7 @@
 #include "cli/command.h"
 #include "cli/map_summary.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::map_info_command {
 namespace {
 
 struct Options {
@@ -22,4 +22,4 @@ void add_options(CLI::App& app, Options& options) {
 const Command kInfo{"map info", "Check a map's checksums and list its regions", add_options, show};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::map_info_command

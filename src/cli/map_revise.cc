@@ -4,7 +4,7 @@
 #include "cli/command.h"
 #include "tools/generate/revise.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::map_revise_command {
 namespace {
 
 struct Options {
@@ -41,4 +41,4 @@ const Command kRevise{"map revise", "Make up next week's version of an OpenStree
                       add_options, run};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::map_revise_command

@@ -12,7 +12,7 @@
 #include "overlay/layout.h"
 #include "snapshot/methods.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::map_update_command {
 namespace {
 
 using cluster::pb::Maps;
@@ -277,4 +277,4 @@ const Command kRollback{"map rollback", "Undo the last switch, or cancel one tha
                         roll_back};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::map_update_command

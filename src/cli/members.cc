@@ -15,7 +15,7 @@
 #include "store/admin.h"
 #include "store/membership.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::members_command {
 namespace {
 
 struct Options {
@@ -250,4 +250,4 @@ const Command kSalvage{"members salvage",
                        add_salvage_options, salvage};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::members_command

@@ -13,7 +13,7 @@
 #include "cli/security_options.h"
 #include "query/staging/label_keeper.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::node_command {
 namespace {
 
 struct Options {
@@ -169,4 +169,4 @@ void add_options(CLI::App& app, Options& options) {
 const Command kNode{"node", "Run one node of a cluster", add_options, run};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::node_command

@@ -17,7 +17,7 @@
 #include "probes/timestamp.h"
 #include "query/old_nodes.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::override_command {
 namespace {
 
 constexpr Duration kPatience = 30s;
@@ -258,4 +258,4 @@ const Command kRemove{"override remove", "End an override", add_remove_options, 
 const Command kList{"override list", "List the overrides of the newest snapshot", add_common, list};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::override_command

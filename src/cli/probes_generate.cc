@@ -5,7 +5,7 @@
 #include "cli/tool_options.h"
 #include "probes/timestamp.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::probes_generate_command {
 namespace {
 
 struct Options {
@@ -72,4 +72,4 @@ const Command kGenerate{"probes generate", "Write simulated drivers' past days, 
                         add_options, generate};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::probes_generate_command

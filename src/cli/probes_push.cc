@@ -12,7 +12,7 @@
 #include "probes/kafka_consumer.h"
 #include "probes/pusher.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::probes_push_command {
 namespace {
 
 constexpr Duration kFilePatience = 60s;
@@ -256,4 +256,4 @@ const Command kPush{"probes push", "Send GPS fixes from CSV or JSON Lines, in a 
                     add_options, run};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::probes_push_command

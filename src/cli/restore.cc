@@ -9,7 +9,7 @@ namespace {
 namespace pb = snapshot::pb;
 
 constexpr size_t kPartBytes = size_t{4} << 20;
-constexpr Duration kCallTimeout = 10s;
+constexpr Duration kRestoreCallTimeout = 10s;
 
 }  // namespace
 
@@ -55,7 +55,7 @@ void Restore::finish(const net::LoopThread& caller) const {
 Result<pb::RestoreReply> Restore::call(const net::LoopThread& caller, const std::string& url,
                                        pb::RestoreRequest request) const {
   request.set_map(map_id_);
-  return caller.call(url, snapshot::kRestore, request, kCallTimeout);
+  return caller.call(url, snapshot::kRestore, request, kRestoreCallTimeout);
 }
 
 pb::RestoreRequest Restore::part_at(uint64_t offset) const {

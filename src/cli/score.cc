@@ -5,7 +5,7 @@
 #include "cli/tool_options.h"
 #include "net/json.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::score_command {
 namespace {
 
 struct Options {
@@ -62,4 +62,4 @@ void add_options(CLI::App& app, Options& options) {
 const Command kScore{"score", "Measure matching, travel times and jams against a simulated truth", add_options, score};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::score_command

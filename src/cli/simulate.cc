@@ -5,7 +5,7 @@
 #include "net/server.h"
 #include "web/methods.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::simulate_command {
 namespace {
 
 constexpr const char* kOrderHelp = R"(Orders, by --at or as lines on standard input:
@@ -175,4 +175,4 @@ void add_options(CLI::App& app, Options& options) {
 const Command kSimulate{"simulate", "Send a cluster the GPS fixes of simulated drivers", add_options, simulate};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::simulate_command

@@ -47,12 +47,12 @@ constexpr size_t kMostSpareBytes = 8 << 10;
 constinit thread_local std::array<Spare, 61> spares;
 constinit thread_local bool keeps_spares = false;
 
-struct Keeper {
-  Keeper() {
+struct BlockKeeper {
+  BlockKeeper() {
     kept.fill({.room_bytes = kKeptBytesOfClass});
     keeps_spares = true;
   }
-  ~Keeper() {
+  ~BlockKeeper() {
     keeps_spares = false;
     for (Spare& spare : spares) std::free(std::exchange(spare, {}).memory);
     for (Kept& some : kept) {
@@ -71,7 +71,7 @@ struct Keeper {
 [[gnu::noinline]] void give_back(void* memory) {
   constinit thread_local bool has_had_keeper = false;
   if (!std::exchange(has_had_keeper, true)) {
-    thread_local Keeper keeper;
+    thread_local BlockKeeper keeper;
   }
   std::free(memory);
 }

@@ -11,7 +11,7 @@
 #include "snapshot/spreading/reader.h"
 #include "tools/speeds/grounds.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::snapshot_archive_command {
 namespace {
 
 struct Options {
@@ -171,4 +171,4 @@ const Command kArchive{"snapshot archive", "Keep every snapshot in a folder, for
                        follow};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::snapshot_archive_command

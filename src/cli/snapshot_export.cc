@@ -3,7 +3,7 @@
 #include "snapshot/archive/export.h"
 #include "snapshot/spreading/reader.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::snapshot_export_command {
 namespace {
 
 struct Options {
@@ -47,4 +47,4 @@ const Command kExport{"snapshot export", "Write a snapshot's weights and turns a
                       add_options, export_snapshot};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::snapshot_export_command

@@ -2,7 +2,7 @@
 #include "snapshot/archive/archive.h"
 #include "tools/speeds/tables.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::speeds_export_command {
 namespace {
 
 struct Options {
@@ -84,4 +84,4 @@ const Command kSpeeds{"speeds export", "Write roads and their speeds as CSV, for
                       export_speeds};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::speeds_export_command

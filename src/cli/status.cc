@@ -4,7 +4,7 @@
 #include "net/json.h"
 #include "net/loop_thread.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::status_command {
 namespace {
 
 constexpr size_t kRegionsShown = 10;
@@ -34,4 +34,4 @@ void add_options(CLI::App& app, Options& options) {
 const Command kStatus{"status", "Show a cluster's nodes, regions, snapshot and backlog", add_options, show_status};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::status_command

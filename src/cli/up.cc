@@ -11,7 +11,7 @@
 #include "query/staging/label_keeper.h"
 #include "store/admin.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::up_command {
 namespace {
 
 struct Options {
@@ -79,4 +79,4 @@ void add_options(CLI::App& app, Options& options) {
 const Command kUp{"up", "Run a whole cluster on this machine", add_options, up};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::up_command

@@ -4,7 +4,7 @@
 #include "net/json.h"
 #include "snapshot/spreading/reader.h"
 
-namespace kestrel::cli {
+namespace kestrel::cli::verify_command {
 namespace {
 
 struct Options {
@@ -42,4 +42,4 @@ void add_options(CLI::App& app, Options& options) {
 const Command kVerify{"verify", "Recompute recorded answers by plain Dijkstra", add_options, verify};
 
 }  // namespace
-}  // namespace kestrel::cli
+}  // namespace kestrel::cli::verify_command

@@ -11,19 +11,19 @@
 namespace kestrel::cli {
 namespace {
 
-constexpr Duration kPollPeriod = 250ms;
-constexpr Duration kCallTimeout = 5s;
+constexpr Duration kVotersPollPeriod = 250ms;
+constexpr Duration kVotersCallTimeout = 5s;
 constexpr Duration kSavedWithin = 30s;
 
 bool may_pass(const Error& error) { return error.code == Code::kUnavailable || error.code == Code::kDeadlineExceeded; }
 
-struct Options {
+struct ForgetOptions {
   std::string url;
   CredentialOptions credentials;
   bool json = false;
 };
 
-int run(const Options& options) {
+int run(const ForgetOptions& options) {
   const net::LoopThread caller{"members", options.credentials.read()};
   const std::set<std::string> names = value_or_fail(forget_voters(caller, options.url, {}));
   if (options.json) {
@@ -38,7 +38,7 @@ int run(const Options& options) {
   return kExitOk;
 }
 
-void add_options(CLI::App& app, Options& options) {
+void add_options(CLI::App& app, ForgetOptions& options) {
   app.add_option("--url", options.url, "One of the present ingest nodes")->required();
   app.add_flag("--json", options.json, "Print JSON");
   options.credentials.add_to(app);
@@ -53,8 +53,8 @@ const Command kForget{"members forget", "Say that removed ingest nodes, or voter
 Result<std::set<std::string>> forget_voters(const net::LoopThread& caller, const std::string& url,
                                             const snapshot::pb::ForgetVotersRequest& request) {
   std::set<std::string> names;
-  for (const Instant deadline = BootClock::now() + kSavedWithin;; std::this_thread::sleep_for(kPollPeriod)) {
-    const auto reply = caller.call(url, snapshot::kForgetVoters, request, kCallTimeout);
+  for (const Instant deadline = BootClock::now() + kSavedWithin;; std::this_thread::sleep_for(kVotersPollPeriod)) {
+    const auto reply = caller.call(url, snapshot::kForgetVoters, request, kVotersCallTimeout);
     if (reply && reply->unsaved().empty()) return names;
     if (!reply && (!may_pass(reply.error()) || BootClock::now() > deadline)) return error_of(reply);
     if (BootClock::now() > deadline) {
@@ -71,8 +71,8 @@ Result<snapshot::pb::HandOverResponse> await_hand_over(const net::LoopThread& ca
   for (const std::string& url : members) request.add_members(value_or_fail(net::Address::parse(url)).url());
   // Query nodes take a moment to find members that are new.
   const Instant found_by = BootClock::now() + 5s;
-  for (size_t turn = 0;; std::this_thread::sleep_for(kPollPeriod)) {
-    const auto reply = caller.call(members[turn % members.size()], snapshot::kHandOver, request, kCallTimeout);
+  for (size_t turn = 0;; std::this_thread::sleep_for(kVotersPollPeriod)) {
+    const auto reply = caller.call(members[turn % members.size()], snapshot::kHandOver, request, kVotersCallTimeout);
     const Instant now = BootClock::now();
     if (now > std::min(found_by, deadline) && (!reply || reply->needs_old_members())) check();
     if (reply && (!reply->needs_old_members() || (!reply->can_switch() && now > found_by) || now > deadline)) {

@@ -18,7 +18,7 @@ namespace {
 
 namespace pb = snapshot::pb;
 
-constexpr Duration kCallTimeout = 20s;
+constexpr Duration kImportCallTimeout = 20s;
 constexpr Duration kOfferAgainAfter = 30s;
 constexpr Duration kPause = 250ms;
 
@@ -78,7 +78,7 @@ WeekImporter::WeekImporter(const ClusterOptions& cluster, const std::vector<std:
 
 std::vector<std::string> WeekImporter::vehicle_labels() const {
   return insist([this](const std::string& url) {
-    return call_any(caller_, url, cluster::kStatus, {}, kCallTimeout).and_then(labels_in);
+    return call_any(caller_, url, cluster::kStatus, {}, kImportCallTimeout).and_then(labels_in);
   });
 }
 
@@ -221,7 +221,7 @@ void WeekImporter::await_service() const {
   request.add_targets();
   request.set_min_snapshot(insist([this](const std::string& url) { return newest(url).map_error(not_yet_used); }).id());
   insist([&](const std::string& url) {
-    return call_any(caller_, url, client::kMatrix, request, std::clamp<Duration>(patience_, 1s, kCallTimeout))
+    return call_any(caller_, url, client::kMatrix, request, std::clamp<Duration>(patience_, 1s, kImportCallTimeout))
         .map_error(not_yet_used);
   });
 }
@@ -242,7 +242,7 @@ Result<> WeekImporter::check_has_borrowed(const std::string& url, RegionId regio
 }
 
 Result<pb::Manifest> WeekImporter::newest(const std::string& url) const {
-  return call_any(caller_, url, snapshot::kGetSnapshot, {}, kCallTimeout).map([](pb::SnapshotReply reply) {
+  return call_any(caller_, url, snapshot::kGetSnapshot, {}, kImportCallTimeout).map([](pb::SnapshotReply reply) {
     return std::move(*reply.mutable_manifest());
   });
 }
@@ -258,9 +258,8 @@ snapshot::BlobSource WeekImporter::blobs_at(const std::string& url) const {
   return [this, url](store::BlobHash hash) -> Result<store::Bytes> {
     pb::GetBlobRequest request;
     request.set_hash(hash);
-    return call_any(caller_, url, snapshot::kGetBlob, request, kCallTimeout).map([](const pb::GetBlobReply& reply) {
-      return std::make_shared<const std::string>(reply.blob());
-    });
+    return call_any(caller_, url, snapshot::kGetBlob, request, kImportCallTimeout)
+        .map([](const pb::GetBlobReply& reply) { return std::make_shared<const std::string>(reply.blob()); });
   };
 }
 
@@ -276,14 +275,14 @@ Result<> WeekImporter::offer(const std::string& url, RegionId region, const pb::
   for (const auto& [hash, blob] : blobs) {
     pb::PutWeekBlobRequest request;
     request.set_blob(*blob);
-    const Result<pb::Empty> stored = call_any(caller_, url, snapshot::kPutWeekBlob, request, kCallTimeout);
+    const Result<pb::Empty> stored = call_any(caller_, url, snapshot::kPutWeekBlob, request, kImportCallTimeout);
     if (!stored) return error_of(stored);
   }
   pb::WeekOffer offer;
   offer.set_map(map_.id());
   offer.set_region(region.value);
   *offer.mutable_week() = week;
-  if (const Result<pb::Empty> made = call_any(caller_, url, snapshot::kOfferWeek, offer, kCallTimeout); !made)
+  if (const Result<pb::Empty> made = call_any(caller_, url, snapshot::kOfferWeek, offer, kImportCallTimeout); !made)
     return error_of(made);
   for (const Instant until = BootClock::now() + kOfferAgainAfter; BootClock::now() < until;) {
     std::this_thread::sleep_for(kPause);

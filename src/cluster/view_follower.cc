@@ -7,9 +7,9 @@
 namespace kestrel::cluster {
 namespace {
 
-constexpr Duration kPeriod = 200ms;
+constexpr Duration kFollowPeriod = 200ms;
 constexpr Duration kPauseAfterFailure = 20ms;
-constexpr Duration kTimeout = 1s;
+constexpr Duration kFollowTimeout = 1s;
 constexpr Duration kFirstSeedAwaited = 250ms;
 // A live controller makes new views all the time, so a source with none for this long is cut off from it.
 constexpr Duration kStale = 1s;
@@ -54,14 +54,14 @@ net::Task<> ViewFollower::follow() {
     const bool is_poor = !got || scope_.now() - last_news_ > kStale;
     if (is_poor && source_ == asked) source_ = pick_source();
     failures = got ? 0 : std::min(failures + 1, 10);
-    co_await scope_.sleep(got ? kPeriod : kPauseAfterFailure * failures);
+    co_await scope_.sleep(got ? kFollowPeriod : kPauseAfterFailure * failures);
   }
 }
 
 // The majority's term may be the lower one. Two views in a row then show that its leader is still at work.
 net::Task<> ViewFollower::look_for_majority() {
   while (true) {
-    co_await scope_.sleep(kPeriod);
+    co_await scope_.sleep(kFollowPeriod);
     if (!view()->is_from_minority()) continue;
     const std::string url = pick_source();
     const Result<ClusterView> first = co_await fetch(url);
@@ -79,7 +79,7 @@ net::Task<Result<ClusterView>> ViewFollower::fetch(std::string url) {
   const ViewPtr known = view();
   pb::GetViewRequest request;
   request.set_known_layout_hash(known->layout_hash());
-  Result<pb::View> wire = co_await scope_.call(url, kGetView, request, kTimeout);
+  Result<pb::View> wire = co_await scope_.call(url, kGetView, request, kFollowTimeout);
   // A minority may be one node that was given another cluster's disk, so it binds the client to nothing.
   if (wire && wire->from_minority() && known->cluster() == 0) wire->clear_cluster();
   co_return wire ? ClusterView::from(std::move(*wire), *known) : error_of(wire);

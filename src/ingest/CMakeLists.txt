@@ -11,4 +11,4 @@ add_custom_command(
           -DPLATFORM=${CMAKE_SYSTEM_PROCESSOR}-${CMAKE_CXX_COMPILER_ID} -P ${PROJECT_SOURCE_DIR}/cmake/name_state.cmake
   DEPENDS ${state_sources} ${PROJECT_SOURCE_DIR}/cmake/name_state.cmake
   VERBATIM)
-target_sources(kestrel_ingest PRIVATE ${own_release})
+kestrel_add_generated(kestrel_ingest ${own_release})

@@ -8,8 +8,6 @@
 namespace kestrel::ingest {
 namespace {
 
-namespace pb = snapshot::pb;
-
 constexpr Duration kSnapshotPatience = 20s;
 constexpr Duration kPollPeriod = 50ms;
 constexpr Duration kRetryPause = 250ms;
@@ -17,7 +15,7 @@ constexpr uint64_t kMostUnstoredBytes = uint64_t{64} << 20;
 // The old cluster went on after the backup. Its clocks may have been ahead, and a salvage skips 17 minutes of ids.
 constexpr SnapshotId kLaterIds = SnapshotId{to_ms(20min)} << snapshot::kPublisherBits;
 
-bool is_first(const pb::Manifest& manifest) {
+bool is_first(const snapshot::pb::Manifest& manifest) {
   return manifest.maps().switched_at() == 0 && !manifest.maps().has_order() &&
          std::ranges::all_of(manifest.seals(), snapshot::is_blank);
 }
@@ -38,13 +36,13 @@ BackupDesk::BackupDesk(net::Loop& loop, net::Router& router, const map::Library&
   scope_.serve(router, snapshot::kRestore, [this](const auto& call) { call.reply(receive(call.request())); });
 }
 
-net::Task<> BackupDesk::answer(net::Call<pb::Empty, pb::Backup> call) {
-  const Result<pb::Backup> backup = co_await take();
+net::Task<> BackupDesk::answer(net::Call<snapshot::pb::Empty, snapshot::pb::Backup> call) {
+  const Result<snapshot::pb::Backup> backup = co_await take();
   call.reply(backup);
 }
 
 // Of a snapshot that has every order which was acknowledged before the call.
-net::Task<Result<pb::Backup>> BackupDesk::take() {
+net::Task<Result<snapshot::pb::Backup>> BackupDesk::take() {
   if (const auto known = book_.newest_snapshot(); !known) co_return error_of(known);
   const Result<OrderBook::Orders> orders = co_await book_.read();
   if (!orders) co_return error_of(orders);
@@ -59,8 +57,8 @@ net::Task<Result<pb::Backup>> BackupDesk::take() {
   co_return error(Code::kUnavailable, "no snapshot has the newest overrides yet; see `kestrel status`");
 }
 
-Result<pb::RestoreReply> BackupDesk::receive(const pb::RestoreRequest& request) {
-  pb::RestoreReply reply;
+Result<snapshot::pb::RestoreReply> BackupDesk::receive(const snapshot::pb::RestoreRequest& request) {
+  snapshot::pb::RestoreReply reply;
   if (bulletin_.newest()) {
     arrival_.reset();
     reply.set_has_begun(true);
@@ -85,7 +83,7 @@ Result<pb::RestoreReply> BackupDesk::receive(const pb::RestoreRequest& request) 
   return reply;
 }
 
-Result<> BackupDesk::take_part(const pb::RestoreRequest& request) {
+Result<> BackupDesk::take_part(const snapshot::pb::RestoreRequest& request) {
   Arrival& arrival = *arrival_;
   if (store::origin_of(arrival.cluster) != store::Origin::kBackup)
     return error(Code::kFailedPrecondition, "its cluster was made with no backup; empty the nodes' folders first");
@@ -99,7 +97,7 @@ Result<> BackupDesk::take_part(const pb::RestoreRequest& request) {
     arrival.unstored_bytes += arrival.unstored.emplace_back(std::move(blob)).size();
   if (was_idle && !arrival.unstored.empty()) scope_.spawn(store_blobs(arrival_));
   if (!request.is_last()) return {};
-  Result<pb::Backup> backup = arrival.reader.finish();
+  Result<snapshot::pb::Backup> backup = arrival.reader.finish();
   if (!backup) {
     arrival_.reset();
     return error_of(backup);
@@ -123,14 +121,14 @@ net::Task<> BackupDesk::store_blobs(std::shared_ptr<Arrival> arrival) {
   if (bulletin_.newest()) arrival_.reset();
 }
 
-Result<> BackupDesk::restore_into(pb::Manifest& manifest) const {
+Result<> BackupDesk::restore_into(snapshot::pb::Manifest& manifest) const {
   const uint64_t cluster = replica_.status()->cluster;
   if (store::origin_of(cluster) != store::Origin::kBackup || !is_first(manifest)) return {};
   if (!arrival_ || arrival_->cluster != cluster || !arrival_->whole)
     return error(Code::kUnavailable, "the restore is unfinished; run `kestrel init --from` again if it has ended");
   if (!arrival_->unstored.empty()) return error(Code::kUnavailable, "the backup is still being stored");
-  const std::optional<pb::Backup>& backup = arrival_->whole;
-  pb::OverrideTable table = backup->overrides();
+  const std::optional<snapshot::pb::Backup>& backup = arrival_->whole;
+  snapshot::pb::OverrideTable table = backup->overrides();
   *table.mutable_coverage() = manifest.overrides().coverage();
   if (const auto now = calendar_.bounds()) snapshot::expire_overrides(table, now->earliest_ms);
   *manifest.mutable_overrides() = std::move(table);

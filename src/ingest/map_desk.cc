@@ -9,8 +9,6 @@
 namespace kestrel::ingest {
 namespace {
 
-namespace pb = snapshot::pb;
-
 // A newer extract of the same area loses next to nothing, so more than this points to the wrong file.
 constexpr double kMostAreaLost = 0.1;
 
@@ -26,20 +24,21 @@ double share_lost(const map::Map& served, const map::Map& next) {
 }
 
 // Where a roll-back of a switch leads. One that only repeats a roll-back, or cancels a switch, has nothing to undo.
-std::string way_back(const std::string& to, const pb::Manifest& orders) {
-  const pb::MapOrder::Switch& last = orders.maps().order().last_switch();
+std::string way_back(const std::string& to, const snapshot::pb::Manifest& orders) {
+  const snapshot::pb::MapOrder::Switch& last = orders.maps().order().last_switch();
   if (to == last.from() && (snapshot::is_rolled_back(orders) || to == orders.map() || to == last.to())) return to;
   return to == orders.map() ? orders.maps().previous() : orders.map();
 }
 
-pb::MapOrder plan(const pb::OrderMapRequest& request, uint64_t version, const pb::Manifest& orders) {
-  pb::MapOrder order;
+snapshot::pb::MapOrder plan(const snapshot::pb::OrderMapRequest& request, uint64_t version,
+                            const snapshot::pb::Manifest& orders) {
+  snapshot::pb::MapOrder order;
   if (request.has_stage()) {
     order.mutable_staged()->set_map(request.stage());
     order.mutable_staged()->set_version(version);
     return order;
   }
-  pb::MapOrder::Switch& change = *order.mutable_last_switch();
+  snapshot::pb::MapOrder::Switch& change = *order.mutable_last_switch();
   if (request.roll_back()) {
     change = orders.maps().order().last_switch();
     change.set_undone(true);
@@ -63,24 +62,24 @@ MapDesk::MapDesk(net::Loop& loop, net::Router& router, const map::Library& maps,
 net::Task<> MapDesk::answer(Call call) {
   const Result<> stored = co_await give(call);
   if (stored) spdlog::info("an order about maps is stored: {}", call.request().ShortDebugString());
-  call.reply(stored.map([] { return pb::Empty{}; }));
+  call.reply(stored.map([] { return snapshot::pb::Empty{}; }));
 }
 
 net::Task<Result<>> MapDesk::give(const Call& call) {
-  const pb::OrderMapRequest& request = call.request();
+  const snapshot::pb::OrderMapRequest& request = call.request();
   const Result<> sound =
       book_.newest_snapshot().and_then([&](const auto& known) { return check(request, known->manifest); });
   if (!sound) co_return sound;
   const Result<uint64_t> version = co_await book_.version_for(request.version(), call.exchange());
   if (!version) co_return error_of(version);
   // The caller has the map from a status, which may be an old one. An order that has already lost changes nothing.
-  const pb::MapOrder& given = book_.last_read()->maps().order();
+  const snapshot::pb::MapOrder& given = book_.last_read()->maps().order();
   if (request.has_switch_to() && request.switch_to() != given.staged().map() &&
       *version > given.last_switch().version()) {
     co_return error(Code::kFailedPrecondition, "map {} is not the one that was staged last; see `kestrel status`",
                     request.switch_to());
   }
-  pb::MapOrder order = plan(request, *version, *book_.last_read());
+  snapshot::pb::MapOrder order = plan(request, *version, *book_.last_read());
   if (!order.has_staged() && !request.force()) {
     const Result<> held = co_await propose(order);
     if (!held) co_return held;
@@ -88,10 +87,10 @@ net::Task<Result<>> MapDesk::give(const Call& call) {
   co_return co_await conclude(order);
 }
 
-net::Task<Result<>> MapDesk::give_again(pb::MapOrder order) {
+net::Task<Result<>> MapDesk::give_again(snapshot::pb::MapOrder order) {
   order.clear_proposals();
   order.clear_refused_through();
-  pb::MapOrder staging;
+  snapshot::pb::MapOrder staging;
   *staging.mutable_staged() = order.staged();
   Result<> done = co_await append(staging);
   if (done && !order.last_switch().forced()) done = co_await propose(order);
@@ -99,11 +98,11 @@ net::Task<Result<>> MapDesk::give_again(pb::MapOrder order) {
   co_return done;
 }
 
-net::Task<Result<>> MapDesk::propose(pb::MapOrder& order) {
+net::Task<Result<>> MapDesk::propose(snapshot::pb::MapOrder& order) {
   const std::string outcome = ClosureGuard::outcome_of(order, *book_.last_read());
   if (outcome.empty()) co_return Result<>{};
-  pb::MapOrder notice;
-  pb::MapOrder::Proposal& proposal = *notice.add_proposals();
+  snapshot::pb::MapOrder notice;
+  snapshot::pb::MapOrder::Proposal& proposal = *notice.add_proposals();
   proposal.set_map(outcome);
   proposal.set_version(order.last_switch().version());
   if (const uint64_t refused = book_.last_read()->maps().order().refused_through(); refused >= proposal.version())
@@ -118,7 +117,7 @@ net::Task<Result<>> MapDesk::propose(pb::MapOrder& order) {
   co_return held;
 }
 
-net::Task<Result<>> MapDesk::conclude(const pb::MapOrder& order) {
+net::Task<Result<>> MapDesk::conclude(const snapshot::pb::MapOrder& order) {
   const Result<> stored = co_await append(order);
   if (!stored || order.proposals().empty()) co_return stored;
   const Result<OrderBook::Orders> after = co_await book_.read();
@@ -127,13 +126,13 @@ net::Task<Result<>> MapDesk::conclude(const pb::MapOrder& order) {
                   after ? "checking the closures took too long" : after.error().message);
 }
 
-net::Task<Result<>> MapDesk::append(const pb::MapOrder& order) {
-  pb::Order change;
+net::Task<Result<>> MapDesk::append(const snapshot::pb::MapOrder& order) {
+  snapshot::pb::Order change;
   *change.mutable_map_order() = order;
   return book_.append(std::move(change));
 }
 
-Result<> MapDesk::check(const pb::OrderMapRequest& request, const pb::Manifest& known) const {
+Result<> MapDesk::check(const snapshot::pb::OrderMapRequest& request, const snapshot::pb::Manifest& known) const {
   if (request.roll_back()) return {};
   if (!map::is_map_id(request.has_stage() ? request.stage() : request.switch_to())) {
     return error(Code::kInvalidArgument, "a map's id is 16 hexadecimal digits");
@@ -141,7 +140,8 @@ Result<> MapDesk::check(const pb::OrderMapRequest& request, const pb::Manifest& 
   return request.has_stage() ? Result<>{} : check_switch(request, known);
 }
 
-Result<> MapDesk::check_switch(const pb::OrderMapRequest& request, const pb::Manifest& known) const {
+Result<> MapDesk::check_switch(const snapshot::pb::OrderMapRequest& request,
+                               const snapshot::pb::Manifest& known) const {
   const std::string& id = request.switch_to();
   if (id == known.map() || id == snapshot::next_map(known)) return {};
   if (id != known.maps().order().staged().map()) {

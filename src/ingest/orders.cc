@@ -10,8 +10,6 @@
 namespace kestrel::ingest {
 namespace {
 
-namespace pb = snapshot::pb;
-
 constexpr Duration kReadPatience = 5s;
 constexpr Duration kReadPause = 10ms;
 constexpr Duration kWitnessPatience = 500ms;
@@ -24,9 +22,9 @@ constexpr Duration kRescueTime = 3min;
 constexpr Duration kProposalLasts = 2min;
 
 // Releases up to 0.5.0 stored no draws, so their versions stand only in the orders.
-uint64_t highest_version(const pb::Manifest& orders) {
-  const pb::OverrideTable& table = orders.overrides();
-  const pb::MapOrder& maps = orders.maps().order();
+uint64_t highest_version(const snapshot::pb::Manifest& orders) {
+  const snapshot::pb::OverrideTable& table = orders.overrides();
+  const snapshot::pb::MapOrder& maps = orders.maps().order();
   return std::max({table.drawn(), table.refused_through(),
                    table.overrides().empty() ? 0 : table.overrides().rbegin()->version(), maps.staged().version(),
                    maps.last_switch().version(), maps.rollback_version()});
@@ -84,7 +82,7 @@ net::Task<Result<uint64_t>> OrderBook::draw() {
   if (!place) co_return error(Code::kUnavailable, "nothing is changed: this node has left the store");
   const uint64_t version = last_drawn_ =
       snapshot::next_id(std::max(last_drawn_, highest_version(**orders)), now->latest_ms, *place);
-  pb::Order notice;
+  snapshot::pb::Order notice;
   notice.set_drawn(version);
   Result<> stored = co_await append(notice);
   if (stored) co_return version;
@@ -120,7 +118,7 @@ Result<uint64_t> OrderBook::ballot_above(uint64_t highest) {
   return last_ballot_ = snapshot::next_id(std::max(last_ballot_, highest), 0, *place);
 }
 
-net::Task<Result<>> OrderBook::append(pb::Order order) {
+net::Task<Result<>> OrderBook::append(snapshot::pb::Order order) {
   const std::string bytes = order.SerializeAsString();
   const store::Part part{snapshot::orders_region(bulletin_.newest()->manifest), bytes};
   const net::Future<Result<store::Receipt>> storing;
@@ -150,7 +148,7 @@ net::Future<std::monostate> OrderBook::spread_progress() {
 
 // Ends once one query node's disk has the order, or none will.
 net::Future<std::monostate> OrderBook::tell_witnesses(const store::Receipt& order) {
-  pb::StoredOrder stored;
+  snapshot::pb::StoredOrder stored;
   stored.set_cluster(replica_.status()->cluster);
   stored.set_snapshot(bulletin_.newest()->id());
   stored.set_receipt(order.text());
@@ -174,11 +172,11 @@ net::Future<Result<OrderBook::Orders>> OrderBook::read() {
 }
 
 net::Task<> OrderBook::read_while_awaited() {
-  pb::Manifest orders = bulletin_.newest()->manifest;
+  snapshot::pb::Manifest orders = bulletin_.newest()->manifest;
   for (Instant begun = scope_.now(); !waiters_.empty();) {
     const Result<snapshot::OrdersRead> got = co_await snapshot::skim_orders(store_, orders);
     if (got && got->complete_as_of >= waiters_.front().asked) {
-      last_read_ = std::make_shared<const pb::Manifest>(orders);
+      last_read_ = std::make_shared<const snapshot::pb::Manifest>(orders);
       settle(last_read_, *got->complete_as_of);
     }
     settle(error(Code::kUnavailable, "this node cannot read the newest orders from a majority of ingest nodes"),
@@ -215,8 +213,8 @@ net::Task<> OrderBook::refuse_old_versions() {
     const Result<snapshot::SnapshotPtr> known = newest_snapshot();
     const std::optional<snapshot::Calendar::Bounds> now = calendar_.bounds();
     if (!known || !now) continue;
-    const pb::OverrideTable& table = (*known)->manifest.overrides();
-    pb::Order notice;
+    const snapshot::pb::OverrideTable& table = (*known)->manifest.overrides();
+    snapshot::pb::Order notice;
     notice.set_refused_through(snapshot::newest_stale_version(table, now->earliest_ms, spared));
     if (notice.refused_through() > table.refused_through()) co_await append(notice);
   }
@@ -229,11 +227,11 @@ net::Task<> OrderBook::refuse_old_proposals() {
     co_await scope_.sleep(kRefusalPeriod);
     const Result<snapshot::SnapshotPtr> known = newest_snapshot();
     if (!known || snapshot::level_of((*known)->manifest) < 2) continue;
-    const pb::MapOrder& held = (*known)->manifest.maps().order();
+    const snapshot::pb::MapOrder& held = (*known)->manifest.maps().order();
     if (const uint64_t last = snapshot::last_ticket(held); std::exchange(ticket, last) != last)
       first_seen = scope_.now();
     if (ticket <= held.refused_through() || scope_.now() - first_seen < kProposalLasts) continue;
-    pb::Order notice;
+    snapshot::pb::Order notice;
     notice.mutable_map_order()->set_refused_through(ticket);
     co_await append(notice);
   }

@@ -7,10 +7,10 @@
 namespace kestrel::map {
 namespace {
 
-constexpr uint32_t kVersion = 1;
+constexpr uint32_t kGridVersion = 1;
 
-struct Header {
-  uint32_t version = kVersion;
+struct GridHeader {
+  uint32_t version = kGridVersion;
   uint32_t run_count = 0;
   uint32_t region_count = 0;
 };
@@ -37,10 +37,10 @@ RegionGrid::RegionGrid(std::vector<Run> runs, std::vector<RegionId> regions)
 }
 
 Result<RegionGrid> RegionGrid::from_bytes(std::string_view bytes) {
-  if (bytes.size() < sizeof(Header)) return error(Code::kDataLoss, "the region grid is cut short");
-  const Header header = take<Header>(bytes, 1).front();
-  if (header.version != kVersion) {
-    return error(Code::kDataLoss, "the region grid has version {}, not {}", header.version, kVersion);
+  if (bytes.size() < sizeof(GridHeader)) return error(Code::kDataLoss, "the region grid is cut short");
+  const GridHeader header = take<GridHeader>(bytes, 1).front();
+  if (header.version != kGridVersion) {
+    return error(Code::kDataLoss, "the region grid has version {}, not {}", header.version, kGridVersion);
   }
   if (bytes.size() != header.run_count * sizeof(Run) + header.region_count * sizeof(RegionId)) {
     return error(Code::kDataLoss, "the region grid has the wrong size");
@@ -57,10 +57,10 @@ Result<RegionGrid> RegionGrid::from_bytes(std::string_view bytes) {
 }
 
 std::string RegionGrid::to_bytes() const {
-  const Header header{.run_count = static_cast<uint32_t>(runs_.size()),
-                      .region_count = static_cast<uint32_t>(regions_.size())};
+  const GridHeader header{.run_count = static_cast<uint32_t>(runs_.size()),
+                          .region_count = static_cast<uint32_t>(regions_.size())};
   std::string bytes;
-  append<Header>(bytes, {&header, 1});
+  append<GridHeader>(bytes, {&header, 1});
   append<Run>(bytes, runs_);
   append<RegionId>(bytes, regions_);
   return bytes;

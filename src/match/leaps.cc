@@ -26,8 +26,8 @@ constexpr size_t kMostStrays = 6;
 constexpr double kLongestStrayS = 60;
 constexpr size_t kEndShare = 3;
 // In t seconds from a standstill, a car gets no further than the lesser of these.
-constexpr double kStartMPerS2 = 1.25;
-constexpr double kStartSpeed = 20;
+constexpr double kLeapStartMPerS2 = 1.25;
+constexpr double kLeapStartSpeed = 20;
 
 double apart_m(const Fix& from, const Fix& to) { return distance_m(from.place, to.place); }
 double apart_s(const Fix& from, const Fix& to) { return static_cast<double>(to.unix_ms - from.unix_ms) / 1000; }
@@ -38,7 +38,7 @@ bool is_out_of_reach(const Fix& from, const Fix& to) {
 
 bool outruns_a_start(const Fix& from, const Fix& to, double driven_m = 0) {
   const double step_s = apart_s(from, to);
-  return std::max(apart_m(from, to), driven_m) > step_s * std::min(kStartMPerS2 * step_s, kStartSpeed);
+  return std::max(apart_m(from, to), driven_m) > step_s * std::min(kLeapStartMPerS2 * step_s, kLeapStartSpeed);
 }
 
 size_t first_at_place(const auto& fixes, size_t at) {
@@ -134,7 +134,7 @@ class Pace {
       return is_lone && dwarfs(leap_m, fixes.subspan(1, fixes.size() - 2)) && !is_drawn(from, to);
     }
     // The place before it may have been frozen.
-    return leap_m > kStartSpeed * apart_s(fixes[first_at_place(fixes, at - 1)], to);
+    return leap_m > kLeapStartSpeed * apart_s(fixes[first_at_place(fixes, at - 1)], to);
   }
 
  private:

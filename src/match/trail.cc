@@ -14,7 +14,7 @@ constexpr Breadth kBreadth{.beam = 5, .pieces = 150, .long_gap_s = 0};
 constexpr size_t kMostFixes = 7;
 constexpr size_t kMostBlindFixes = 10;
 constexpr int64_t kOldestMs = 90'000;
-constexpr int64_t kLeastStepMs = 2500;
+constexpr int64_t kLeastTrailStepMs = 2500;
 constexpr int64_t kStepPercentOfAge = 40;
 constexpr int64_t kBlindStepPercentOfAge = 20;
 
@@ -66,7 +66,7 @@ std::vector<Fix> thinned(std::span<const Fix> fixes, size_t most, int64_t percen
     if (!kept.empty()) {
       const int64_t step_ms = kept.back().unix_ms - fix->unix_ms;
       if (step_ms > kLongestMoveMs || kept.front().unix_ms - fix->unix_ms > kOldestMs) break;
-      if (step_ms < kLeastStepMs + (kept.front().unix_ms - kept.back().unix_ms) * percent / 100) continue;
+      if (step_ms < kLeastTrailStepMs + (kept.front().unix_ms - kept.back().unix_ms) * percent / 100) continue;
     }
     kept.push_back(*fix);
   }

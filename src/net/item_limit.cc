@@ -6,20 +6,19 @@
 namespace kestrel::net {
 namespace {
 
-using google::protobuf::Descriptor;
 using google::protobuf::io::CodedInputStream;
-using Wire = google::protobuf::internal::WireFormatLite;
+using WireFormat = google::protobuf::internal::WireFormatLite;
 
 // A smaller body cannot have too many.
 constexpr size_t kSafeBytes = 2 * kMostItems;
 
 // Goes only as deep as the types do. Stops at the first damage, as the decoder will.
-size_t count_items(CodedInputStream& input, const Descriptor& type) {
+size_t count_items(CodedInputStream& input, const google::protobuf::Descriptor& type) {
   size_t items = 0;
   while (const uint32_t tag = input.ReadTag()) {
-    const auto* field = type.FindFieldByNumber(Wire::GetTagFieldNumber(tag));
-    const Wire::WireType wire_type = Wire::GetTagWireType(tag);
-    const bool has_length = wire_type == Wire::WIRETYPE_LENGTH_DELIMITED;
+    const auto* field = type.FindFieldByNumber(WireFormat::GetTagFieldNumber(tag));
+    const WireFormat::WireType wire_type = WireFormat::GetTagWireType(tag);
+    const bool has_length = wire_type == WireFormat::WIRETYPE_LENGTH_DELIMITED;
     if (field != nullptr && field->message_type() != nullptr && has_length) {
       const CodedInputStream::Limit outer = input.ReadLengthAndPushLimit();
       items += 1 + count_items(input, *field->message_type());
@@ -27,11 +26,12 @@ size_t count_items(CodedInputStream& input, const Descriptor& type) {
       continue;
     }
     const int start = input.CurrentPosition();
-    const bool skipped = Wire::SkipField(&input, tag);
+    const bool skipped = WireFormat::SkipField(&input, tag);
     // A group, which no proto3 sender makes, may be full of unknown fields.
-    if (wire_type == Wire::WIRETYPE_START_GROUP) items += input.CurrentPosition() - start;
+    if (wire_type == WireFormat::WIRETYPE_START_GROUP) items += input.CurrentPosition() - start;
     // A field of the wrong type is kept as an unknown one.
-    items += field == nullptr || wire_type != Wire::WireTypeForFieldType(static_cast<Wire::FieldType>(field->type()));
+    items += field == nullptr ||
+             wire_type != WireFormat::WireTypeForFieldType(static_cast<WireFormat::FieldType>(field->type()));
     if (!skipped) break;
   }
   return items;
@@ -44,7 +44,7 @@ Result<> check_count(size_t items) {
 
 }  // namespace
 
-Result<> check_proto_items(std::string_view body, const Descriptor& type) {
+Result<> check_proto_items(std::string_view body, const google::protobuf::Descriptor& type) {
   if (body.size() <= kSafeBytes) return {};
   CodedInputStream input{reinterpret_cast<const uint8_t*>(body.data()), static_cast<int>(body.size())};
   return check_count(count_items(input, type));

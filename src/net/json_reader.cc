@@ -19,7 +19,7 @@ namespace {
 
 using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
-using Wire = google::protobuf::internal::WireFormatLite;
+using WireFormat = google::protobuf::internal::WireFormatLite;
 using Field = MessageShape::Field;
 using Json = simdjson::dom::element;
 
@@ -169,34 +169,34 @@ class Reader {
   bool read_value(Json json, const Field& field) {
     switch (field.type) {
       case FieldDescriptor::TYPE_DOUBLE:
-        return read_number<double, Wire::WriteDoubleNoTagToArray>(json, field);
+        return read_number<double, WireFormat::WriteDoubleNoTagToArray>(json, field);
       case FieldDescriptor::TYPE_FLOAT:
-        return read_number<float, Wire::WriteFloatNoTagToArray>(json, field);
+        return read_number<float, WireFormat::WriteFloatNoTagToArray>(json, field);
       case FieldDescriptor::TYPE_INT32:
-        return read_number<int32_t, Wire::WriteInt32NoTagToArray>(json, field);
+        return read_number<int32_t, WireFormat::WriteInt32NoTagToArray>(json, field);
       case FieldDescriptor::TYPE_SINT32:
-        return read_number<int32_t, Wire::WriteSInt32NoTagToArray>(json, field);
+        return read_number<int32_t, WireFormat::WriteSInt32NoTagToArray>(json, field);
       case FieldDescriptor::TYPE_SFIXED32:
-        return read_number<int32_t, Wire::WriteSFixed32NoTagToArray>(json, field);
+        return read_number<int32_t, WireFormat::WriteSFixed32NoTagToArray>(json, field);
       case FieldDescriptor::TYPE_UINT32:
-        return read_number<uint32_t, Wire::WriteUInt32NoTagToArray>(json, field);
+        return read_number<uint32_t, WireFormat::WriteUInt32NoTagToArray>(json, field);
       case FieldDescriptor::TYPE_FIXED32:
-        return read_number<uint32_t, Wire::WriteFixed32NoTagToArray>(json, field);
+        return read_number<uint32_t, WireFormat::WriteFixed32NoTagToArray>(json, field);
       case FieldDescriptor::TYPE_INT64:
-        return read_number<int64_t, Wire::WriteInt64NoTagToArray>(json, field);
+        return read_number<int64_t, WireFormat::WriteInt64NoTagToArray>(json, field);
       case FieldDescriptor::TYPE_SINT64:
-        return read_number<int64_t, Wire::WriteSInt64NoTagToArray>(json, field);
+        return read_number<int64_t, WireFormat::WriteSInt64NoTagToArray>(json, field);
       case FieldDescriptor::TYPE_SFIXED64:
-        return read_number<int64_t, Wire::WriteSFixed64NoTagToArray>(json, field);
+        return read_number<int64_t, WireFormat::WriteSFixed64NoTagToArray>(json, field);
       case FieldDescriptor::TYPE_UINT64:
-        return read_number<uint64_t, Wire::WriteUInt64NoTagToArray>(json, field);
+        return read_number<uint64_t, WireFormat::WriteUInt64NoTagToArray>(json, field);
       case FieldDescriptor::TYPE_FIXED64:
-        return read_number<uint64_t, Wire::WriteFixed64NoTagToArray>(json, field);
+        return read_number<uint64_t, WireFormat::WriteFixed64NoTagToArray>(json, field);
       case FieldDescriptor::TYPE_BOOL:
-        return store<bool, Wire::WriteBoolNoTagToArray>(field, as<bool>(json), "true or false");
+        return store<bool, WireFormat::WriteBoolNoTagToArray>(field, as<bool>(json), "true or false");
       case FieldDescriptor::TYPE_ENUM:
-        return store<int, Wire::WriteEnumNoTagToArray>(field, as_enum(json, *field.descriptor),
-                                                       "one of the field's named values");
+        return store<int, WireFormat::WriteEnumNoTagToArray>(field, as_enum(json, *field.descriptor),
+                                                             "one of the field's named values");
       case FieldDescriptor::TYPE_STRING:
         return store_text(field, as<std::string_view>(json), "a string");
       case FieldDescriptor::TYPE_BYTES:

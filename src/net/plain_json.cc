@@ -11,7 +11,7 @@ namespace kestrel::net {
 namespace {
 
 using google::protobuf::FieldDescriptor;
-using Wire = google::protobuf::internal::WireFormatLite;
+using WireFormat = google::protobuf::internal::WireFormatLite;
 using Field = MessageShape::Field;
 
 // So many fit 64 bits.
@@ -127,7 +127,7 @@ class PlainReader {
     } else if (std::from_chars(first, at, number).ec != std::errc{}) {
       return nullptr;
     }
-    add<double, Wire::WriteDoubleNoTagToArray>(tag, number);
+    add<double, WireFormat::WriteDoubleNoTagToArray>(tag, number);
     return at;
   }
 
@@ -141,7 +141,7 @@ class PlainReader {
 
   const char* truth(const char* at, uint32_t tag) {
     const std::string_view word = *at == 't' ? "true" : "false";
-    add<bool, Wire::WriteBoolNoTagToArray>(tag, *at == 't');
+    add<bool, WireFormat::WriteBoolNoTagToArray>(tag, *at == 't');
     const auto [in_word, end] = std::mismatch(word.begin(), word.end(), at);
     return in_word == word.end() ? end : nullptr;
   }

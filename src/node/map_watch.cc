@@ -12,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kLookEvery = 250ms;
+constexpr Duration kLookAtMapsEvery = 250ms;
 // Nodes write into a map in parts all the time, so checks get only one part in so many of a core.
 constexpr int kRestAfterCheck = 50;
 
@@ -74,7 +74,8 @@ std::jthread watch_maps(const map::Library& maps, fs::path folder, std::shared_p
         const Result<map::Map> map = maps.find(id);
         if (map) look_at(*map, files, seen.try_emplace(id, files.last_writes(id)).first->second);
       }
-      stopping.wait_for(lock, stop, kLookEvery + kRestAfterCheck * (BootClock::now() - began), [] { return false; });
+      stopping.wait_for(lock, stop, kLookAtMapsEvery + kRestAfterCheck * (BootClock::now() - began),
+                        [] { return false; });
     }
   }};
 }

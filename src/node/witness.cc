@@ -18,7 +18,7 @@ using snapshot::pb::Witnessed;
 // Each has one line: the cluster's id, a snapshot's, the order's receipt in the second, and a checksum.
 constexpr std::string_view kSnapshotFile = "last-snapshot";
 constexpr std::string_view kOrderFile = "last-order";
-constexpr Duration kLookEvery = 50ms;
+constexpr Duration kWitnessEvery = 50ms;
 
 std::string with_checksum(const std::string& words) { return fmt::format("{} {}", words, hash64(words)); }
 
@@ -49,7 +49,7 @@ Witness::Witness(fs::path folder, net::Router& router, snapshot::LeaseHolder& le
     : folder_(std::move(folder)), lease_(lease), cluster_(cluster), stored_(read_witnessed(folder_)) {
   for (const std::string_view file : {kSnapshotFile, kOrderFile}) DraftFile::remove_abandoned(folder_, file);
   lease_.set_last_order(read(folder_ / kOrderFile));
-  scope_.every(kLookEvery, [this] { keep_snapshot(); });
+  scope_.every(kWitnessEvery, [this] { keep_snapshot(); });
   scope_.serve(router, snapshot::kWitnessOrder, [this](const OrderCall& call) {
     if (waiting_.empty()) scope_.post([this] { keep_order(); });
     waiting_.push_back(call);

@@ -7,7 +7,7 @@
 namespace kestrel::ingest {
 namespace {
 
-constexpr std::string_view kMagic = "KLN1";
+constexpr std::string_view kLentMagic = "KLN1";
 
 template <typename To, typename From>
 std::vector<To> cast_each(std::span<const From> values) {
@@ -19,11 +19,11 @@ std::vector<To> cast_each(std::span<const From> values) {
 }  // namespace
 
 std::string encode_lent(std::span<const traffic::Lent> lent) {
-  return snapshot::pack_bytes(kMagic, cast_each<uint8_t>(lent));
+  return snapshot::pack_bytes(kLentMagic, cast_each<uint8_t>(lent));
 }
 
 Result<std::vector<traffic::Lent>> decode_lent(std::string_view blob, size_t segments) {
-  return snapshot::unpack_bytes(kMagic, blob, segments).map(cast_each<traffic::Lent, uint8_t>);
+  return snapshot::unpack_bytes(kLentMagic, blob, segments).map(cast_each<traffic::Lent, uint8_t>);
 }
 
 }  // namespace kestrel::ingest

@@ -8,7 +8,7 @@
 namespace kestrel::ingest {
 namespace {
 
-constexpr std::string_view kMagic = "KPL1";
+constexpr std::string_view kPlacesMagic = "KPL1";
 
 void encode(const traffic::SquareCensus& square, pb::SquareCensus& out) {
   int64_t last = 0;
@@ -33,11 +33,11 @@ std::string pack(const traffic::Census& census, pb::PlacesMemory& stored) {
   }
   std::vector<uint8_t> bytes(stored.ByteSizeLong());
   stored.SerializeWithCachedSizesToArray(bytes.data());
-  return snapshot::pack_bytes(kMagic, bytes);
+  return snapshot::pack_bytes(kPlacesMagic, bytes);
 }
 
 Result<pb::PlacesMemory> unpack(std::string_view blob) {
-  const Result<std::vector<uint8_t>> bytes = snapshot::unpack_bytes(kMagic, blob);
+  const Result<std::vector<uint8_t>> bytes = snapshot::unpack_bytes(kPlacesMagic, blob);
   if (!bytes) return error_of(bytes);
   const auto has_whole_counts = [](const pb::SquareCensus& one) {
     return one.tick_steps_size() == one.drivers_size() && one.counters_size() == one.drivers_size();
@@ -49,7 +49,7 @@ Result<pb::PlacesMemory> unpack(std::string_view blob) {
   if (stored.ParseFromArray(bytes->data(), static_cast<int>(bytes->size())) &&
       std::ranges::all_of(stored.census(), has_whole_counts) && std::ranges::all_of(stored.usual(), has_whole_week))
     return stored;
-  return error(Code::kDataLoss, "a {} blob is damaged", kMagic);
+  return error(Code::kDataLoss, "a {} blob is damaged", kPlacesMagic);
 }
 
 traffic::Census census_of(const pb::PlacesMemory& stored) {

@@ -8,7 +8,7 @@ namespace kestrel::map {
 namespace {
 
 template <typename T>
-using Few = boost::container::small_vector<T, 32>;
+using FewAtJunction = boost::container::small_vector<T, 32>;
 
 // It looks at all, as the place of a find would be mispredicted.
 bool has(const auto& list, SegmentId id) {
@@ -61,7 +61,7 @@ class Arms {
 
   // The snap has the pin's positions on its road.
   void put_likely_ones_in(Snap& snap) const {
-    Few<Arm> kept;
+    FewAtJunction<Arm> kept;
     const auto is_likely_way = [&](SegmentId id) {
       return std::ranges::any_of(arms_, [&](const Arm& arm) { return arm.position.segment == id && is_likely(arm); });
     };
@@ -121,8 +121,8 @@ class Arms {
 
   // A car is on one road, even where several tie, as they do on the junction itself. Those may lie on both sides of a
   // barrier, so it gets the likeliest, and has not passed the junction unless it must have.
-  Few<Arm> own_road_of(const Snap& snap) const {
-    Few<Arm> own;
+  FewAtJunction<Arm> own_road_of(const Snap& snap) const {
+    FewAtJunction<Arm> own;
     std::ranges::copy_if(arms_, std::back_inserter(own), [&](const Arm& arm) { return is_own(snap, arm); });
     if (own.empty()) return own;
     const Arm chosen = std::ranges::min(own, {}, [&](const Arm& arm) {
@@ -136,8 +136,8 @@ class Arms {
 
   // The ways in whose turns a car may take. One that has just left a junction may still be on any way that led it
   // there, even if its road has since closed.
-  Few<SegmentId> ways_in_of(const Few<Arm>& own) const {
-    Few<SegmentId> ways_in, just_entered;
+  FewAtJunction<SegmentId> ways_in_of(const FewAtJunction<Arm>& own) const {
+    FewAtJunction<SegmentId> ways_in, just_entered;
     for (const Arm& arm : own) {
       if (!arm.leaves()) ways_in.push_back(arm.position.segment);
       const bool may_face_back = std::ranges::any_of(
@@ -163,9 +163,9 @@ class Arms {
   }
 
   // The segments that a car can get onto within the junction. A copy does not stand for its original, which is freer.
-  Few<SegmentId> ways_out_of(const Few<Arm>& own, const Few<SegmentId>& ways_in,
-                             const Few<SegmentId>& banned = {}) const {
-    Few<SegmentId> ways_out;
+  FewAtJunction<SegmentId> ways_out_of(const FewAtJunction<Arm>& own, const FewAtJunction<SegmentId>& ways_in,
+                                       const FewAtJunction<SegmentId>& banned = {}) const {
+    FewAtJunction<SegmentId> ways_out;
     const auto add_turns_of = [&](SegmentId from) {
       for (const SegmentId to : turns_from(from)) {
         if (!has(ways_out, to) && !has(banned, to)) ways_out.push_back(to);
@@ -183,7 +183,8 @@ class Arms {
   }
 
   // With no heading, a car may as well be on another way in that is hardly further off, unless a barrier parts the two.
-  void add_ways_as_near(float road_m, const Few<SegmentId>& ways_out, Few<SegmentId>& ways_in) const {
+  void add_ways_as_near(float road_m, const FewAtJunction<SegmentId>& ways_out,
+                        FewAtJunction<SegmentId>& ways_in) const {
     for (const Arm& arm : arms_) {
       const SegmentId in = arm.position.segment;
       if (arm.leaves() || arm.junction != junctions_.front().junction || arm.distance_m > road_m + kAsNearM ||
@@ -195,8 +196,8 @@ class Arms {
 
   // The ways out that a car's own road leads towards and has no turn onto. A hairpin is mostly missing for want of
   // room, so it counts only where the map says that it is banned.
-  Few<SegmentId> banned_to(const Few<Arm>& own, const Few<SegmentId>& ways_out) const {
-    Few<SegmentId> banned;
+  FewAtJunction<SegmentId> banned_to(const FewAtJunction<Arm>& own, const FewAtJunction<SegmentId>& ways_out) const {
+    FewAtJunction<SegmentId> banned;
     for (const Arm& in : own) {
       for (const Arm& out : arms_) {
         const auto leads_there = [&](SegmentId to) { return model_of(map_, to) == out.position.segment; };
@@ -211,10 +212,10 @@ class Arms {
 
   // Drops the arms that would take a car past a barrier or a ban. It then keeps its own road, however unlikely, as does
   // one that heads for the junction.
-  void keep_those_in_reach(const Snap& snap, Few<Arm>& kept) const {
-    const Few<Arm> own = own_road_of(snap);
-    Few<SegmentId> ways_in = ways_in_of(own);
-    Few<SegmentId> ways_out = ways_out_of(own, ways_in);
+  void keep_those_in_reach(const Snap& snap, FewAtJunction<Arm>& kept) const {
+    const FewAtJunction<Arm> own = own_road_of(snap);
+    FewAtJunction<SegmentId> ways_in = ways_in_of(own);
+    FewAtJunction<SegmentId> ways_out = ways_out_of(own, ways_in);
     if (!pin_.heading) {
       const size_t own_ways = ways_in.size();
       add_ways_as_near(snap.distance_m, ways_out, ways_in);
@@ -242,7 +243,7 @@ class Arms {
   }
 
   // The pin's own road, then the nearest ways into and out of the whole junction, and last the links within it.
-  void put_most_needed_first(const Snap& snap, Few<Arm>& kept) const {
+  void put_most_needed_first(const Snap& snap, FewAtJunction<Arm>& kept) const {
     std::ranges::sort(kept, {}, [&](const Arm& arm) {
       const SegmentId id = arm.position.segment;
       return std::tuple{!is_own(snap, arm), is_link(id), member(arm.junction)->away_cm, id};
@@ -311,7 +312,7 @@ class Arms {
   const PinScores& scores_;
   float least_penalty_m_ = std::numeric_limits<float>::max();
   boost::container::small_vector<Member, 8> junctions_;
-  Few<Arm> arms_;
+  FewAtJunction<Arm> arms_;
 };
 
 }  // namespace

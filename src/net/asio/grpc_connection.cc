@@ -7,7 +7,7 @@
 namespace kestrel::net {
 namespace {
 
-constexpr uint32_t kMaxHeaderBytes = 64 << 10;
+constexpr uint32_t kMaxGrpcHeaderBytes = 64 << 10;
 // The most that a grpc-timeout has digits for.
 constexpr int64_t kLongestTimeoutMs = 99'999'999;
 // An overloaded node is silent on a channel that it has shut, and a stock client waits for it.
@@ -20,7 +20,7 @@ GrpcConnection::GrpcConnection(AsioLoop& loop, Address address, asio::ssl::conte
       address_(std::move(address)),
       authority_(address_.authority()),
       authorization_(token.empty() ? "" : "Bearer " + token),
-      session_(http2::Session::Side::kClient, *this, 0, kMaxHeaderBytes) {}
+      session_(http2::Session::Side::kClient, *this, 0, kMaxGrpcHeaderBytes) {}
 
 bool GrpcConnection::takes_calls() const {
   return !retired_ && !is_closed() && nghttp2_session_check_request_allowed(session_.get()) != 0;
@@ -140,7 +140,7 @@ void GrpcConnection::on_field(int32_t stream, std::string_view name, std::string
     response.status = static_cast<int>(parse_unsigned(value).value_or(0));
   } else if (name == "grpc-status" && value == "0") {
     found->second.has_succeeded = true;
-  } else if (response.headers.text().size() < kMaxHeaderBytes) {
+  } else if (response.headers.text().size() < kMaxGrpcHeaderBytes) {
     response.headers.add(name, name == "content-type" ? grpc::connect_type(value).value_or(value) : value);
   }
 }

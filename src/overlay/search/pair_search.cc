@@ -8,7 +8,7 @@ namespace kestrel::overlay {
 namespace {
 
 // Few trips read much of a larger cell's matrix.
-constexpr uint32_t kPrefetchSegments = 1 << 20;
+constexpr uint32_t kPairPrefetchSegments = 1 << 20;
 
 class PairSearch {
  public:
@@ -52,7 +52,7 @@ class PairSearch {
       if (step->cell->kind == Cell::kLeaf) prefetch_start(step->cell, step->by, step->positions.front());
       std::ranges::copy_if(step->children, std::back_inserter(steps), std::identity{});
     }
-    plan_climbs(costs_, {steps.data(), steps.size()}, kPrefetchSegments, arena_);
+    plan_climbs(costs_, {steps.data(), steps.size()}, kPairPrefetchSegments, arena_);
   }
 
   void run_children(Step* source, Step* target) {

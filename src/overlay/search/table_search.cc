@@ -21,7 +21,7 @@ constexpr uint32_t kLoadedSegments = 1 << 14;
 constexpr size_t kRowsAhead = 2;
 
 // Some sources and targets in one inner cell, whose targets all have times for the same part of the cut.
-struct Block {
+struct TableBlock {
   Members sources;
   Members targets;
   Run cut;
@@ -146,11 +146,11 @@ class TableSearch {
     }
     bool is_useful = false;
     for_each_run(sources, targets,
-                 [&](const Block& block, size_t row, Run run) { is_useful |= lower(block, row, run); });
+                 [&](const TableBlock& block, size_t row, Run run) { is_useful |= lower(block, row, run); });
     return is_useful;
   }
 
-  bool lower(const Block& block, size_t row, Run run) {
+  bool lower(const TableBlock& block, size_t row, Run run) {
     uint32_t* const best = &matrix_.times_ms[pair_of(block.sources[row], block.targets[run.first])];
     return kernels::lower(best, block.to_targets[row] + run.first, run.size);
   }
@@ -164,14 +164,14 @@ class TableSearch {
         matrix_.lengths_cm[pair] = lengths_.new_sum(odometer_.length_of(path, target));
       });
     }
-    for_each_run(sources, targets, [this](const Block& block, size_t row, Run run) {
+    for_each_run(sources, targets, [this](const TableBlock& block, size_t row, Run run) {
       if (run.first == 0) lengths_to_cut_.assign(block.cut.size, kUnknown);
       if (!lower(block, row, run)) return;
       for (uint32_t column = run.first; column < run.end(); ++column) trace_path(block, row, column);
     });
   }
 
-  void trace_path(const Block& block, size_t row, size_t column) {
+  void trace_path(const TableBlock& block, size_t row, size_t column) {
     const size_t pair = pair_of(block.sources[row], block.targets[column]);
     const uint32_t time = block.to_targets[row][column];
     if (time != matrix_.times_ms[pair] || time == kNoPath) return;
@@ -224,7 +224,7 @@ class TableSearch {
   }
 
   void multiply_blocks(Members sources, Members targets, const auto& use) {
-    Block block = block_for(batch_from(sources, 0).size(), targets);
+    TableBlock block = block_for(batch_from(sources, 0).size(), targets);
     const kernels::Scratch from_cut = take_blank_rows(block.cut.size, targets.size(), arena_);
     const std::span rows{arena_.take<const uint32_t*>(targets.size()), targets.size()};
     for (size_t j = 0; j < targets.size(); ++j) rows[j] = targets[j].step->inner + block.cut.first;
@@ -247,8 +247,8 @@ class TableSearch {
     }
   }
 
-  Block block_for(size_t rows, Members targets) {
-    Block block{.targets = targets, .cut = targets.front().step->cut_part()};
+  TableBlock block_for(size_t rows, Members targets) {
+    TableBlock block{.targets = targets, .cut = targets.front().step->cut_part()};
     block.to_cut = take_blank_rows(rows, block.cut.size, arena_);
     block.to_targets = take_blank_rows(rows, targets.size(), arena_);
     for (uint32_t j = 0; j < targets.size(); ++j) {

@@ -16,7 +16,7 @@ constexpr Duration kUnansweredAfter = Contacts::kUnansweredAfter;
 constexpr Duration kAfterSwitch = 100ms;
 // Time for two notes from a voter that cannot be dialed, each of which shows that it has heard a reply since.
 constexpr Duration kRollCall = kLately + 2 * kRenewalPeriod;
-constexpr Duration kVotersLostAfter = 10s;
+constexpr Duration kVotersGivenUpAfter = 10s;
 constexpr Duration kStalledAfter = 20s;
 constexpr Duration kBetweenHurries = 1s;
 // Time to commit and stage a snapshot that names the members' present lives, and to switch to it.
@@ -412,7 +412,7 @@ void Switcher::update_status() {
   if (is_unused(id)) next.in_use = nullptr;
   next.last_in_service = id;
   // A node that is cut off misses voters that are well, and must not tell an operator that they are lost.
-  const bool is_late = now > progressed_ + kVotersLostAfter && hooks_.is_member() && !query_nodes_.empty();
+  const bool is_late = now > progressed_ + kVotersGivenUpAfter && hooks_.is_member() && !query_nodes_.empty();
   next.problem = is_late ? describe_lost_voters() : "";
   if (next.problem.empty() && now > progressed_ + kStalledAfter) {
     next.problem = "answers are getting older, because some region's replicas have not staged a newer snapshot";

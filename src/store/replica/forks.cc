@@ -6,9 +6,9 @@ namespace kestrel::store {
 namespace {
 
 constexpr uint64_t kPutBy = uint64_t{1} << 32;
-constexpr size_t kPageBytes = size_t{2} << 20;
+constexpr size_t kForkPageBytes = size_t{2} << 20;
 constexpr Duration kCheckPeriod = 50ms;
-constexpr Duration kRetryPause = 500ms;
+constexpr Duration kForkRetryPause = 500ms;
 constexpr Duration kWarnFor = 1h;
 
 net::Future<Result<Receipt>> outcome_of(const Forks::Append& append, Entry entry) {
@@ -95,7 +95,7 @@ net::Task<> Forks::put_by(MemberId writer) {
   const Cutoff cutoff = *std::ranges::lower_bound(cutoffs, epoch, {}, &Cutoff::epoch);
   roster_.note_loss({{cutoff.epoch, 0}, cutoff.last, writer});
   for (Position after = cutoff.last; after < log.end();) {
-    const Log::Page page = co_await log.read(after, log.end(), kPageBytes);
+    const Log::Page page = co_await log.read(after, log.end(), kForkPageBytes);
     for (const EntryPtr& entry : page.entries) {
       if (entry->part_count() == 0) continue;
       const Position at = entry->position();
@@ -118,9 +118,9 @@ net::Task<> Forks::append_again(Append append) {
   const std::string first_key = keys::make(keys::kEntry, {kPutBy});
   const std::string end_key = keys::after_all(keys::make(keys::kEntry));
   while (true) {
-    co_await scope_.sleep(kRetryPause);
+    co_await scope_.sleep(kForkRetryPause);
     while (std::exchange(may_have_entries_, false)) {
-      const Storage::Rows rows = co_await storage_.scan(first_key, end_key, kPageBytes);
+      const Storage::Rows rows = co_await storage_.scan(first_key, end_key, kForkPageBytes);
       std::vector<net::Future<Result<Receipt>>> appending;
       for (const Disk::Row& row : rows) {
         Result<Entry> entry = Entry::parse(row.value);
@@ -157,7 +157,7 @@ net::Task<> Forks::finish_rescue(Rescue rescue, Append append) {
   const Receipt beyond_gap{rescue.writer, {rescue.epoch, 0}};
   if (!logs_.covered_anywhere().covers(beyond_gap)) co_return;
   const std::string key = keys::make(keys::kPutByBounds, {rescue.writer.value, rescue.epoch});
-  const Storage::Rows rows = co_await storage_.scan(key, keys::after(key), kPageBytes);
+  const Storage::Rows rows = co_await storage_.scan(key, keys::after(key), kForkPageBytes);
   if (pb::LogBounds bounds; !rows.empty() && bounds.ParseFromString(rows[0].value)) {
     const Position floor = wire::position_in(bounds.floor());
     const ManifestPtr basis = catalog_.last_before(beyond_gap);
@@ -173,7 +173,7 @@ net::Task<> Forks::finish_rescue(Rescue rescue, Append append) {
 // that manifest was lost, and this node is not merely behind. But a store that is stopped still waits for it.
 net::Task<> Forks::write_off_floors() {
   while (true) {
-    co_await scope_.sleep(kRetryPause);
+    co_await scope_.sleep(kForkRetryPause);
     const Coverage floors = logs_.floors();
     Coverage explained = logs_.written_off();
     explained.extend(logs_.covered());
@@ -190,7 +190,7 @@ net::Task<> Forks::write_off_floors() {
     }
     // A snapshot that passes over the batches must find every node's status showing their loss.
     const Result<> told = co_await snapshots_.learn_newest();
-    co_await scope_.sleep(kRetryPause);
+    co_await scope_.sleep(kForkRetryPause);
     if (told) logs_.write_off(floors);
   }
 }

@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kConfirmTimeout = 3s;
 constexpr Duration kCatchUpTimeout = 10s;
 constexpr Duration kLearnerWait = 5s;
-constexpr Duration kCheckPeriod = 100ms;
+constexpr Duration kChangeCheckPeriod = 100ms;
 
 }  // namespace
 
@@ -67,7 +67,7 @@ net::Task<Result<>> MemberChange::admit_learners(uint64_t ballot, const Members&
       co_return error(Code::kUnavailable, "{} is not up or has not caught up",
                       late == learning.learners.end() ? "a majority of the wanted nodes" : late->url);
     }
-    co_await scope_.sleep(kCheckPeriod);
+    co_await scope_.sleep(kChangeCheckPeriod);
   }
 }
 

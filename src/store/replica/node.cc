@@ -9,13 +9,14 @@ namespace kestrel::store {
 namespace {
 
 constexpr Duration kTickPeriod = 50ms;
-constexpr Duration kRetryPause = 100ms;
+constexpr Duration kNodeRetryPause = 100ms;
 constexpr Duration kDiskRetryPause = 1s;
 
 Node::Start start_after(const Error& failure) {
   if (failure.code != Code::kDataLoss)
     return {.delay = kDiskRetryPause, .cause = "the disk failed: " + failure.message};
-  return {.afresh = true, .delay = kRetryPause, .cause = "the data is damaged, and is set aside: " + failure.message};
+  return {
+      .afresh = true, .delay = kNodeRetryPause, .cause = "the data is damaged, and is set aside: " + failure.message};
 }
 
 }  // namespace
@@ -148,7 +149,7 @@ net::Task<std::optional<uint64_t>> Node::survey() {
           "the right cluster, take them out of --ingest");
     }
     for (const Member& member : newest_membership_in(replies).everyone()) seeds_.insert(member.url);
-    co_await scope_.sleep(kRetryPause);
+    co_await scope_.sleep(kNodeRetryPause);
   }
 
   if (verdict.kind == Verdict::Kind::kOtherCluster) {
@@ -238,7 +239,7 @@ net::Task<> Node::catch_up(std::string doing, Duration patience) {
     const Result<> caught_up = co_await recovery_.catch_up(patience);
     if (caught_up) break;
     if (scope_.now() > quiet_until) set_state(fmt::format("{}, but {}", doing, caught_up.error().message));
-    co_await scope_.sleep(kRetryPause);
+    co_await scope_.sleep(kNodeRetryPause);
   }
 }
 

@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kMaxBounds = 64;
 // For each log. Regions whose cursors lie close together share a page.
-constexpr size_t kPageBytes = size_t{8} << 20;
+constexpr size_t kReadPageBytes = size_t{8} << 20;
 constexpr size_t kRegionBytes = size_t{1} << 20;
 
 template <typename Visit>
@@ -138,7 +138,7 @@ net::Task<> Reads::read_log(Receipt limit, const pb::ReadRequest& request, std::
     const Receipt from{limit.writer, cursors[index].of(limit.writer)};
     if (from.position >= limit.position) break;
     if (from.position >= page.through)
-      page = co_await logs_.of(limit.writer).read(from.position, limit.position, kPageBytes);
+      page = co_await logs_.of(limit.writer).read(from.position, limit.position, kReadPageBytes);
     pb::RegionRead& read = *reply.mutable_regions(index);
     // A reader that is as far as the newest snapshot could get no further by starting again.
     const bool ends_in_a_loss = page.after <= logs_.written_off().of(limit.writer);

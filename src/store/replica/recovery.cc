@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kWitnessTimeout = 3s;
 constexpr Duration kStall = 2s;
-constexpr Duration kCheckPeriod = 10ms;
+constexpr Duration kRecoveryCheckPeriod = 10ms;
 
 }  // namespace
 
@@ -107,7 +107,7 @@ net::Task<Result<>> Recovery::wait_for_logs(const Coverage& ends) {
   for (Instant moved = scope_.now(); reached != ends;) {
     if (scope_.now() - moved > kStall)
       co_return error(Code::kUnavailable, "the ingest node that has the newest probes went silent");
-    co_await scope_.sleep(kCheckPeriod);
+    co_await scope_.sleep(kRecoveryCheckPeriod);
     Coverage synced = logs_.synced_ends();
     synced.intersect(ends);
     if (std::exchange(reached, synced) != synced) moved = scope_.now();

@@ -14,7 +14,7 @@ constexpr Duration kMostSyncInterval = 16ms;
 // Beside so many bytes, the sync's own cost is small.
 constexpr uint64_t kLargeWriteBytes = uint64_t{1} << 20;
 constexpr Duration kHangsAfter = 10s;
-constexpr uint64_t kMaxUnsyncedBytes = uint64_t{64} << 20;
+constexpr uint64_t kMaxUnsyncedStorageBytes = uint64_t{64} << 20;
 
 Bytes share(std::string bytes) { return std::make_shared<const std::string>(std::move(bytes)); }
 
@@ -89,7 +89,7 @@ net::Future<std::monostate> Storage::synced() {
   return done;
 }
 
-bool Storage::is_congested() const { return next_.bytes + (writing_ ? writing_->bytes : 0) > kMaxUnsyncedBytes; }
+bool Storage::is_congested() const { return next_.bytes + (writing_ ? writing_->bytes : 0) > kMaxUnsyncedStorageBytes; }
 
 Duration Storage::busy_for() const { return writing_ ? scope_.now() - last_write_ : Duration{}; }
 

@@ -5,7 +5,7 @@
 namespace kestrel::store {
 namespace {
 
-constexpr Duration kFetchTimeout = 20s;
+constexpr Duration kSurvivorFetchTimeout = 20s;
 constexpr Duration kCallTimeout = 3s;
 // By then the other node has opened its disk again, and says that it is a majority.
 constexpr Duration kGiveWayFor = 2min;
@@ -75,7 +75,7 @@ net::Task<Result<>> Survivors::copy_logs(const pb::HelloReply& peer) {
       const Position from = log.end();
       pb::Receipt after;
       wire::save(Receipt{end.writer, from}, after);
-      Result<pb::Page> page = co_await scope_.call(peer.roster().url(), wire::kGetPage, after, kFetchTimeout);
+      Result<pb::Page> page = co_await scope_.call(peer.roster().url(), wire::kGetPage, after, kSurvivorFetchTimeout);
       if (!page) co_return error_of(page);
       // Skipping ahead drops this node's own entries, which only its own snapshots make up for.
       if (page->covered() && wire::position_in(page->after()) > covered.of(end.writer)) break;
@@ -94,7 +94,7 @@ net::Task<Result<>> Survivors::copy_blobs(std::string url) {
     if (blobs_.has(hash)) continue;
     pb::BlobName name;
     name.set_hash(hash);
-    Result<pb::Blob> blob = co_await scope_.call(url, wire::kGetBlob, name, kFetchTimeout);
+    Result<pb::Blob> blob = co_await scope_.call(url, wire::kGetBlob, name, kSurvivorFetchTimeout);
     if (!blob && blob.error().code == Code::kNotFound) continue;
     if (!blob) co_return error_of(blob);
     const Result<BlobHash> stored = co_await blobs_.put(std::move(*blob->mutable_data()));

@@ -9,14 +9,14 @@
 namespace kestrel::evaluate {
 namespace {
 
-constexpr int64_t kStepMs = 5'000;
+constexpr int64_t kClusterStepMs = 5'000;
 constexpr int64_t kSnapshotLastsMs = 30'000;
 // Evidence fades and spreads with each seal. So they come often just before a question, and else only keep the week.
 constexpr int64_t kRunUpMs = 600'000;
 constexpr int64_t kSealsApartInRunUpMs = 60'000;
 constexpr int64_t kSealsApartMs = 240'000;
 // After so long without a fix, no evidence is left to fade.
-constexpr int64_t kLongestIdleMs = int64_t{6} * 3'600'000;
+constexpr int64_t kLongestClusterIdleMs = int64_t{6} * 3'600'000;
 
 void enter(const snapshot::RegionSpeeds& own, RegionId region, snapshot::Conditions& all) {
   const uint32_t first = all.map.region(region).segments.first.value;
@@ -56,10 +56,11 @@ void PastCluster::go_to(int64_t unix_ms) {
   const auto next_event = [&] { return unsent_.empty() ? unix_ms : std::min(unsent_.front().unix_ms, unix_ms); };
   if (!now_unix_ms_) now_unix_ms_ = next_event() - 1;
   for (int64_t idle_since = *now_unix_ms_; *now_unix_ms_ < unix_ms;) {
-    if (*now_unix_ms_ - idle_since > kLongestIdleMs) now_unix_ms_ = std::max(*now_unix_ms_, next_event() - kRunUpMs);
+    if (*now_unix_ms_ - idle_since > kLongestClusterIdleMs)
+      now_unix_ms_ = std::max(*now_unix_ms_, next_event() - kRunUpMs);
     const int64_t apart_ms = unix_ms - *now_unix_ms_ <= kRunUpMs ? kSealsApartInRunUpMs : kSealsApartMs;
     const size_t unsent = unsent_.size();
-    step_towards(std::min(std::clamp(next_event(), *now_unix_ms_ + kStepMs, *now_unix_ms_ + apart_ms), unix_ms));
+    step_towards(std::min(std::clamp(next_event(), *now_unix_ms_ + kClusterStepMs, *now_unix_ms_ + apart_ms), unix_ms));
     if (unsent_.size() != unsent) idle_since = *now_unix_ms_;
     if (*now_unix_ms_ - sealed_unix_ms_ >= apart_ms || *now_unix_ms_ == unix_ms) seal();
   }

@@ -10,7 +10,7 @@ namespace kestrel::generate {
 namespace {
 
 constexpr OsmId kIdsPerMotorway = 1 << 17;
-constexpr double kCarriagewayOffset = 11 / kTileM;
+constexpr double kMotorwayCarriagewayOffset = 11 / kTileM;
 constexpr int kMaxStationsPerWay = 60;
 constexpr int kStationsBetweenExits = 22;
 constexpr int kStationsBetweenRuralExits = 80;
@@ -44,7 +44,7 @@ class Carriageways {
   }
 
   Anchor at(int station, Side side) const {
-    return {first_id_ + 2 * station + side, middle(station) + outwards(station, side) * kCarriagewayOffset};
+    return {first_id_ + 2 * station + side, middle(station) + outwards(station, side) * kMotorwayCarriagewayOffset};
   }
   // Where a driver on one side leaves for, and comes back from, a crossing just after `station`.
   Anchor exit(int station, Side side) const {
@@ -148,7 +148,7 @@ class Drawing {
       for (const Side from : {kRight, kLeft}) {
         for (const Side to : {kRight, kLeft}) {
           const Spot wide =
-              (road_.outwards(station, from) + other.outwards(other_station, to)) * (4 * kCarriagewayOffset);
+              (road_.outwards(station, from) + other.outwards(other_station, to)) * (4 * kMotorwayCarriagewayOffset);
           draw_ramp(road_.exit(station, from), road_.middle(station) + along_ours * ours + wide,
                     other.entry(other_station, to), true);
         }

@@ -16,7 +16,7 @@ using enum Dice::Purpose;
 using enum LandUse;
 
 // The mean number of imported segments that a tile of each use brings, with its share of the larger roads. Measured.
-constexpr std::array<uint64_t, 8> kSegmentsPerTile{0, 6, 30, 150, 305, 375, 390, 420};
+constexpr std::array<uint64_t, 8> kSegmentsPerLandTile{0, 6, 30, 150, 305, 375, 390, 420};
 constexpr double kMeanSegmentsPerTile = 290;
 constexpr uint64_t kSegmentsPerOuterEdge = 2;
 
@@ -119,7 +119,7 @@ uint64_t Land::grow(const Metro& metro, uint64_t segments, LandUse densest) {
     uses_[index(tile)] =
         std::min(densest, choose_use(tile, static_cast<double>(built) / static_cast<double>(segments)));
     const auto outer_edges = std::ranges::count(kCompass, unbuilt_, [&](Tile step) { return use(tile + step); });
-    built += kSegmentsPerTile[static_cast<size_t>(use(tile))] + (2 * outer_edges - 4) * kSegmentsPerOuterEdge;
+    built += kSegmentsPerLandTile[static_cast<size_t>(use(tile))] + (2 * outer_edges - 4) * kSegmentsPerOuterEdge;
   }
   return built;
 }

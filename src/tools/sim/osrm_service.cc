@@ -14,7 +14,7 @@ using Points = google::protobuf::RepeatedPtrField<v1::Point>;
 
 // OSRM drops roads outside this angle to a heading, where Kestrel only weighs them.
 constexpr int kBearingRange = 45;
-constexpr int kTries = 4;
+constexpr int kOsrmTries = 4;
 
 // "LON,LAT;LON,LAT?bearings=90,45;"
 std::string places_and_bearings(std::initializer_list<const Points*> lists) {
@@ -73,7 +73,7 @@ class OsrmService final : public Service {
  private:
   // OSRM closes a connection after 512 calls without saying so, and the call sent next on it must be sent again.
   template <typename Response>
-  void get(unsigned thread, const std::string& target, Duration timeout, Done<Response> done, int tries = kTries) {
+  void get(unsigned thread, const std::string& target, Duration timeout, Done<Response> done, int tries = kOsrmTries) {
     const Instant deadline = loop(thread).now() + timeout;
     const auto on_response = [=, this](const Result<net::Response>& response) {
       if (!response && response.error().code == Code::kUnavailable && tries > 1) {

@@ -17,7 +17,7 @@ namespace {
 constexpr int kTileBits = 16;  // 730 m from south to north.
 constexpr uint32_t kRunsWanted = 1'000'000;
 constexpr uint32_t kLongestRun = 16;
-constexpr int kTries = 48;
+constexpr int kPlaceTries = 48;
 
 // A metro is an unbroken area that is not far sparser than the densest spot of all, and its downtown is its own
 // densest.
@@ -189,7 +189,7 @@ const Metro& Places::any_metro(Random& random) const {
 
 map::Position Places::among(IdRange<SegmentId> segments, Random& random) const {
   SegmentId id;
-  for (int attempt = 0; attempt < kTries; ++attempt) {
+  for (int attempt = 0; attempt < kPlaceTries; ++attempt) {
     id = segments[random.below(segments.size())];
     if (is_ordinary(map_.segment(id))) break;
   }
@@ -260,7 +260,7 @@ std::vector<std::optional<map::Position>> Places::around(std::span<const Ring> r
   std::vector<Dart> darts;
   darts.reserve(rings.size());
   for (size_t i = 0; i < rings.size(); ++i) darts.emplace_back(*this, rings[i], hits[i]);
-  for (int attempt = 0; attempt < kTries && !darts.empty(); ++attempt) {
+  for (int attempt = 0; attempt < kPlaceTries && !darts.empty(); ++attempt) {
     for (Dart& dart : darts) dart.aim(random);
     for (Dart& dart : darts) dart.pick_run(random);
     for (Dart& dart : darts) dart.pick_segment(random);

@@ -16,7 +16,7 @@ constexpr float kQueuePace = 3;
 constexpr float kSuspectPace = 2.5F;
 // A jam eases off over this share of the time that it has lasted, counting at most so much of that.
 constexpr float kEaseShare = 0.2F;
-constexpr float kEstablishedS = 120;
+constexpr float kJamEstablishedS = 120;
 // It does so this much faster, for this long, if it has already stood for minutes on the word of silent cars.
 constexpr float kLapsedHaste = 2;
 constexpr float kJustLapsedS = 60;
@@ -63,7 +63,7 @@ void Jams::restore(const Estimate& estimate) {
       const float pace = free_m_s(index) / metres_per_second(estimate.speeds[index]);
       const float wait_s = estimate.waits.empty() ? 0 : static_cast<float>(estimate.waits[index].seconds);
       const float delay_s = (pace - 1) * corridors_[index].length_m / free_m_s(index) + wait_s;
-      last_.push_back({index, delay_s, pace, false, kEstablishedS / 2});
+      last_.push_back({index, delay_s, pace, false, kJamEstablishedS / 2});
     }
   }
   last_s_ = spells_.now();
@@ -170,7 +170,7 @@ void Jams::judge(size_t queue, Survey::View& view, std::vector<Jammed>& jammed) 
   for (const Survey::Cell& cell : cells) {
     const Jammed* const last = last_at(cell.index);
     was_jam |= last != nullptr;
-    has_lasted |= last != nullptr && last->lasted_s >= kEstablishedS / 2;
+    has_lasted |= last != nullptr && last->lasted_s >= kJamEstablishedS / 2;
   }
   const Bounds bounds{corridors_, spells_, traces, survey_.queue(queue).weight_beside, has_lasted};
   if (bounds.has_free_lane()) return;
@@ -220,7 +220,7 @@ void Jams::ease_off(std::vector<Jammed>& jammed, std::span<const uint32_t> unhea
     if (goes_on) {
       now->delay_s = std::max(now->delay_s, last.delay_s);
       now->worst_pace = std::max(now->worst_pace, last.worst_pace);
-      now->lasted_s = std::min(last.lasted_s + elapsed_s, kEstablishedS);
+      now->lasted_s = std::min(last.lasted_s + elapsed_s, kJamEstablishedS);
     } else if (last.worst_pace >= kQueuePace) {
       last.lasted_s = std::max(last.lasted_s - fading_s, 0.F);
       jammed.push_back(last);

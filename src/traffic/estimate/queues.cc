@@ -19,7 +19,7 @@ constexpr float kLeastWeight = 0.1F;
 constexpr float kAsideShare = 0.35F;
 constexpr float kLeadShare = 0.6F;
 // It fades between these times after its car has left.
-constexpr float kFreshS = 90;
+constexpr float kQueueFreshS = 90;
 constexpr float kStaleS = 300;
 // A queue may reach this far beyond a probe car, and further beyond one that creeps, as that must have road to gain.
 constexpr float kMarginM = 140;
@@ -68,7 +68,7 @@ Trace Queues::trace_of(const Spell& spell, const Spell::Mark& mark, float weight
               .is_last = &mark == &spell.marks.back()};
   const bool has_left = spell.got_away || !trace.is_last;
   trace.is_fresh = !has_left || trace.age_s(mark.until) < kOutlastsS;
-  if (has_left) trace.weight *= 1 - ramp(static_cast<float>(trace.age_s(mark.until)), kFreshS, kStaleS);
+  if (has_left) trace.weight *= 1 - ramp(static_cast<float>(trace.age_s(mark.until)), kQueueFreshS, kStaleS);
   trace.weight *= 1 - (1 - kLeadShare) * spells_.lead_of_passers(mark.index);
   return trace;
 }

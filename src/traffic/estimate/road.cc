@@ -22,10 +22,10 @@ constexpr float kOneDeviceWeight = 1.1F;
 constexpr float kSlowestVendorsSample = 2.5F;
 
 // Every estimate reads all roads, so four are worked on at once.
-constexpr size_t kLanes = 4;
-using Floats = float __attribute__((vector_size(kLanes * sizeof(float))));
-using Wholes = int32_t __attribute__((vector_size(kLanes * sizeof(int32_t))));
-using Block = std::array<Floats, kLanes>;
+constexpr size_t kRoadLanes = 4;
+using Floats = float __attribute__((vector_size(kRoadLanes * sizeof(float))));
+using Wholes = int32_t __attribute__((vector_size(kRoadLanes * sizeof(int32_t))));
+using Block = std::array<Floats, kRoadLanes>;
 
 // By quarters of a km/h, within which the code never changes.
 constexpr auto kSpeeds = [] {
@@ -98,8 +98,9 @@ class RoadPass {
     Sums sums;
     for (size_t group = 0; group < kRoadGroups; ++group) sums[group] = joined(zone_.lone[group], zone_.evidence[group]);
     size_t at = 0;
-    for (; at + kLanes <= count_; at += kLanes) means_[at / kLanes] = estimate(roads.items, at, kLanes, sums);
-    if (at < count_) means_[at / kLanes] = estimate(roads.items, at, count_ - at, sums);
+    for (; at + kRoadLanes <= count_; at += kRoadLanes)
+      means_[at / kRoadLanes] = estimate(roads.items, at, kRoadLanes, sums);
+    if (at < count_) means_[at / kRoadLanes] = estimate(roads.items, at, count_ - at, sums);
     for (size_t group = 0; group < kRoadGroups; ++group) part(sums[group], zone_.lone[group], zone_.evidence[group]);
     publish_speeds();
     publish_evidence(roads.items);
@@ -107,7 +108,7 @@ class RoadPass {
 
   void take_undriven(uint32_t first, uint64_t chosen, const map::Segment* segments) {
     choose(first, chosen);
-    for (size_t at = 0; at < count_; at += kLanes) means_[at / kLanes] = presume(segments + first, at);
+    for (size_t at = 0; at < count_; at += kRoadLanes) means_[at / kRoadLanes] = presume(segments + first, at);
     publish_speeds();
   }
 
@@ -125,7 +126,7 @@ class RoadPass {
     usual_ = expected_.roads.empty() ? kFreeFlow.data() : &expected_.roads[first];
     size_t count = 0;
     for_each_bit(bits, [&](uint32_t offset) { offsets_[count++] = offset; });
-    std::fill_n(&offsets_[count], kLanes, std::bit_width(bits) - 1);
+    std::fill_n(&offsets_[count], kRoadLanes, std::bit_width(bits) - 1);
     count_ = count;
   }
 
@@ -174,7 +175,8 @@ class RoadPass {
     const auto at = [=](size_t lane) { return first + std::min(lane, count - 1); };
     const auto of_roads = [&](auto get) { return in_lanes([&](size_t lane) { return get(roads[at(lane)]); }); };
     Block tallies;
-    for (size_t lane = 0; lane < kLanes; ++lane) tallies[lane] = joined(roads[at(lane)].pace, roads[at(lane)].wait_s);
+    for (size_t lane = 0; lane < kRoadLanes; ++lane)
+      tallies[lane] = joined(roads[at(lane)].pace, roads[at(lane)].wait_s);
     tallies = transposed(tallies);
     BasicTally<Floats> pace{tallies[0], tallies[1]}, wait_s{tallies[2], tallies[3]};
     const Floats length_m = of_roads([](const Road& road) { return road.length_m; });
@@ -203,7 +205,7 @@ class RoadPass {
     const BasicTally<Floats> sample{pace.sum * scale, pace.weight * scale};
     const Block samples = transposed({alone_s, driven_s, deviation(first, sample, usual_pace), sample.weight});
 #pragma GCC unroll 4
-    for (size_t lane = 0; lane < kLanes && lane < count; ++lane) {
+    for (size_t lane = 0; lane < kRoadLanes && lane < count; ++lane) {
       Road& road = roads[first + lane];
       sums[road.group] += samples[lane];
       part(tallies[lane], road.pace, road.wait_s);
@@ -217,8 +219,8 @@ class RoadPass {
 
   void publish_speeds() const {
     Column wait_s, quarter_kmh;
-    for (size_t first = 0; first < count_; first += kLanes) {
-      const Means& mean = means_[first / kLanes];
+    for (size_t first = 0; first < count_; first += kRoadLanes) {
+      const Means& mean = means_[first / kRoadLanes];
       // A wait has whole seconds and no sign, so the rest of it is spread over the road.
       const Wholes seconds = whole(mean.wait_s + 0.5F, map::Wait::kMaxSeconds);
       const Floats rest_s = mean.wait_s - __builtin_convertvector(seconds, Floats);
@@ -237,8 +239,8 @@ class RoadPass {
 
   void publish_evidence(std::span<Road> roads) const {
     Column evidence, expected_1024ths;
-    for (size_t first = 0; first < roads.size(); first += kLanes) {
-      const Means& mean = means_[first / kLanes];
+    for (size_t first = 0; first < roads.size(); first += kRoadLanes) {
+      const Means& mean = means_[first / kRoadLanes];
       store(whole(mean.weight * Road::kEvidencePerWeight, Road::kMostEvidence), first, evidence);
       store(whole(mean.pace * 1024, UINT16_MAX), first, expected_1024ths);
     }
@@ -275,9 +277,9 @@ class RoadPass {
   // The segments that are being worked on, counted from `first_`.
   uint32_t first_ = 0;
   size_t count_ = 0;
-  std::array<uint32_t, kBlockItems + kLanes> offsets_;
+  std::array<uint32_t, kBlockItems + kRoadLanes> offsets_;
   const history::Going* usual_ = nullptr;
-  std::array<Means, kBlockItems / kLanes> means_;
+  std::array<Means, kBlockItems / kRoadLanes> means_;
 };
 
 }  // namespace

@@ -19,10 +19,10 @@ constexpr float kCreepSpeedMemoryS = 20;
 // GPS error alone walks a standing car forward, but no faster than this.
 constexpr float kDriftSpeed = 0.13F;
 // After so long still, a car has moved only at this speed, or by so many GPS errors.
-constexpr int32_t kLongStillS = 600;
+constexpr int32_t kLongStillSpellS = 600;
 constexpr float kSureSpeed = 0.5F;
 constexpr float kSureErrors = 1.5F;
-constexpr float kSureCreep = 0.4F;
+constexpr float kSureSpellCreep = 0.4F;
 
 // A spell's weight rises to a most between two lengths.
 struct Rise {
@@ -246,7 +246,8 @@ void Spells::redate(Spell& spell, int32_t since, int32_t time) const {
 // Given time, GPS error passes for any small move. So a car that has long been still must get beyond where it has been.
 bool Spells::has_gained_ground(const Spell& spell, const Hold& hold) const {
   if (!hold.has_moved || spell.gained_m <= kDriftSpeed * spell.spent_s) return false;
-  if (spell.heard - spell.moved < kLongStillS || spell.gained_m > kSureSpeed * spell.spent_s || spell.marks.empty())
+  if (spell.heard - spell.moved < kLongStillSpellS || spell.gained_m > kSureSpeed * spell.spent_s ||
+      spell.marks.empty())
     return true;
   const Spell::Mark& last = spell.marks.back();
   const Corridors::Link link = corridors_[segments_.index_of(hold.segment)];
@@ -307,7 +308,7 @@ void Spells::place(Entry& entry, const Hold& hold, int32_t time) {
   if (goes_on && spell.marks.back().index != index) {
     Spell::Mark& last = spell.marks.back();
     has_entered = has_entered || follows(map_.segment(segments_[last.index]), map_.segment(hold.segment));
-    const bool stays = has_entered ? !hold.has_moved : hold.creeping < kSureCreep;
+    const bool stays = has_entered ? !hold.has_moved : hold.creeping < kSureSpellCreep;
     if (stays && is_near(spell, {hold.segment, offset})) {
       last.until = time;
       return;

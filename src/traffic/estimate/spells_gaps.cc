@@ -20,7 +20,7 @@ constexpr float kSamePlaceM = 30;
 // On a longer way a car may have gone anywhere, unless most of it is underground.
 constexpr float kLongestGapM = 5000;
 constexpr float kLongestTunnelM = 25'000;
-constexpr float kStandingSpeed = 0.25F;
+constexpr float kGapStandingSpeed = 0.25F;
 constexpr float kHeadingSpeed = 1.5F;
 
 }  // namespace
@@ -96,7 +96,7 @@ void Spells::add(Gap gap) {
             .late_s = gap.late_s,
             .error_m = gap.error_m,
             .drove_in = true};
-  const bool stands = gap.to_m_s >= 0 && gap.to_m_s < kStandingSpeed;
+  const bool stands = gap.to_m_s >= 0 && gap.to_m_s < kGapStandingSpeed;
   const bool is_fast = gap.to_m_s * kSlowGapPace > metres_per_second(map_.segment(gap.to.segment).free_flow);
   if (metres_between(map_, gap.from, gap.to) < kSamePlaceM + gap.error_m) {
     if (!is_fast) gap.is_blind ? leave_out(gap) : add(hold);

@@ -17,7 +17,7 @@ constexpr int32_t kQuietGaps = 6;
 // or so many cars in one line that had stood for longer than at any light.
 constexpr int kFewOvertakers = 4;
 constexpr int32_t kFewQuietGaps = 4;
-constexpr ptrdiff_t kLongLine = 8;
+constexpr ptrdiff_t kLongOvertakenLine = 8;
 // However many got by, the road is shut once so many later cars have drawn up behind, and nobody gets past those.
 constexpr ptrdiff_t kJoiners = 2;
 
@@ -90,7 +90,7 @@ void Spells::forget_few_overtakers() {
   for (const auto& [place, spell] : passed) {
     const auto has_joined = [&](const auto& car) { return car.second->since > spell->overtaken && car.first < place; };
     if (std::ranges::count_if(in_line(unpassed, place), has_joined) >= kJoiners ||
-        (spell->overtakers <= kFewOvertakers && std::ssize(in_line(stood_long, place)) >= kLongLine))
+        (spell->overtakers <= kFewOvertakers && std::ssize(in_line(stood_long, place)) >= kLongOvertakenLine))
       forget_overtakers(*spell);
   }
 }

@@ -18,7 +18,7 @@ constexpr float kNextFixS = 10;
 // least half of that after a blockage could first show. No blockage costs more.
 constexpr float kOverduePace = 3;
 constexpr int32_t kAwaitedS = 600;
-constexpr int32_t kRoundingS = 2;
+constexpr int32_t kTunnelRoundingS = 2;
 // A car that has been silent for so many times as long as one that took a turn has not taken it.
 constexpr int32_t kOverdueTurns = 3;
 // In a tunnel so long that this is no jam, a blockage costs so many crossings.
@@ -255,7 +255,7 @@ void Tunnels::add(const Gap& gap) {
   // One that has come out leaves nobody ahead of it.
   const int32_t heard = spells_.now() - static_cast<int32_t>(gap.age_s + gap.seconds);
   const auto was_ahead = [&](const Car& car) {
-    return !car.is_passed && car.heard < heard + (car.driver == 0 ? kRoundingS : 0);
+    return !car.is_passed && car.heard < heard + (car.driver == 0 ? kTunnelRoundingS : 0);
   };
   for (Car& car : found->second) car.is_past_turn |= may_have_turned && was_ahead(car);
   // Nothing tells when a car with no name comes out by the turn. But if it was long overdue there, it did not take it.

@@ -18,8 +18,8 @@ constexpr int64_t kLongestGapMs = 600'000;
 constexpr int64_t kLongestSilenceMs = 1'800'000;
 constexpr size_t kFewDrivers = 1000;
 // A car has driven during a gap if it is this far away after it, plus so many GPS errors.
-constexpr float kDrivenM = 40;
-constexpr float kDrivenErrors = 4;
+constexpr float kHasDrivenM = 40;
+constexpr float kHasDrivenErrors = 4;
 
 // A car is off the road if it is this far from it, and so many of the errors that its device claims.
 constexpr float kOffRoadM = 24;
@@ -115,7 +115,7 @@ bool Track::has_driven_from(Coordinate place) const {
   const float error_m = trace.receiver().error_m();
   if (!is_on_road() || is_vague(place, error_m)) return false;
   const float moved_m = trace.motion().step_to(trace.motion().frame_at(place)).length();
-  return is_under_way(*this) || moved_m > kDrivenM + kDrivenErrors * error_m;
+  return is_under_way(*this) || moved_m > kHasDrivenM + kHasDrivenErrors * error_m;
 }
 
 void Track::restart() {
@@ -195,7 +195,7 @@ bool Matcher::was_put_right(const Track& track, const Fix& fix, int64_t upload_l
   const float slack_m = track.trace.receiver().error_m();
   const match::Vec direction = graph_[track.spot().piece].direction();
   // A car that has turned round has its old fixes ahead of it.
-  const bool has_driven_on = step.dot(direction) > kDrivenM + kDrivenErrors * slack_m && fix.heading >= 0 &&
+  const bool has_driven_on = step.dot(direction) > kHasDrivenM + kHasDrivenErrors * slack_m && fix.heading >= 0 &&
                              match::heading_vector(fix.heading).dot(direction) > kSameWayCosine;
   return (is_late ? has_driven_on : step.dot(direction) > -slack_m) &&
          step.length() < slack_m + kTopSpeed * static_cast<float>(elapsed_ms) * 1e-3F;
@@ -346,7 +346,7 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_
 void Matcher::bridge(Track& track, const Parting& parting, const Fix& fix, const Leg& leg, Use use) {
   const bool knows_spot = parting.spot.piece.valid();
   const bool has_moved =
-      knows_spot && lies_beyond(graph_, parting.spot, leg.frame, kDrivenM + kDrivenErrors * leg.error_m);
+      knows_spot && lies_beyond(graph_, parting.spot, leg.frame, kHasDrivenM + kHasDrivenErrors * leg.error_m);
   if (!parting.known.has_driven && !has_moved) return;
   // An earlier owner would have followed the car over a shorter time.
   const bool is_gap = parting.has_jumped || fix.unix_ms > parting.unix_ms + kLongestMoveMs;

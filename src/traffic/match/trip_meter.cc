@@ -10,7 +10,7 @@ namespace kestrel::traffic {
 namespace {
 
 // A passage is reported in parts of this length, so that a long segment does not wait for its end.
-constexpr float kReportEveryS = 20;
+constexpr float kReportTripEveryS = 20;
 constexpr float kBriefStopS = 5;
 constexpr float kUnderWayJitters = 10;
 // The doubt in a speed, in m/s, at which a passage counts half.
@@ -18,13 +18,13 @@ constexpr float kTrustedDoubt = 1.5F;
 // A long passage is surer than its legs. Its own speed is not used for that, as slow cars would then count for more.
 constexpr float kUsualSpeed = 15;
 // With more error, a car may be in the next street.
-constexpr float kCertainErrorM = 16;
+constexpr float kCertainTripErrorM = 16;
 // Slower than this, beyond what GPS error explains, is standing. But error does not keep a car at the second.
 constexpr float kStandingSpeed = 0.4F;
 constexpr float kRollingSpeed = 3;
 // A car that has got this far ahead of such a speed is in traffic, however slow.
 constexpr float kLongestRankM = 150;
-constexpr float kRankSpeed = 1.7F;
+constexpr float kTripRankSpeed = 1.7F;
 // Two guesses of a fix's place are of one way if they are within so many GPS errors, and do not face each other.
 constexpr float kMostSkippedErrors = 2;
 constexpr float kTurnsRoundCosine = -0.9F;
@@ -103,7 +103,8 @@ KESTREL_HOT_PATH void TripMeter::add(const PieceGraph& graph, const Leg& leg, co
   // With no speedometer, a slow car may never be sure to have driven. A parked one soon falls below this.
   const bool may_drive = sense.has_driven() || (leg.to_m_s < 0 && leg.lately_m_s > kRollingSpeed / 2);
   if (!may_drive && crawled_m_ < kLongestRankM)
-    crawled_m_ = leg.path.is_known() ? std::max(crawled_m_ + leg.path.length_m - kRankSpeed * leg.elapsed_s, 0.F) : 0;
+    crawled_m_ =
+        leg.path.is_known() ? std::max(crawled_m_ + leg.path.length_m - kTripRankSpeed * leg.elapsed_s, 0.F) : 0;
   if (!leg.path.is_known() || !(may_drive || crawled_m_ >= kLongestRankM) || may_begin_at_old_place(graph, leg)) {
     current_ = previous_ = {};
     cruise_m_s_ = 0;
@@ -117,11 +118,11 @@ KESTREL_HOT_PATH void TripMeter::add(const PieceGraph& graph, const Leg& leg, co
   }
   const bool goes_on = graph[leg.path.from.piece].segment == current_.segment;
   goes_on ? share_out(graph, leg, out) : share_out(graph, resume(graph, leg), out);
-  current_.was_held_up |= sense.is_held_up() && leg.error_m < kCertainErrorM;
+  current_.was_held_up |= sense.is_held_up() && leg.error_m < kCertainTripErrorM;
   // Where a jam begins matters more than on which side of a junction a wait falls.
   if (is_clear_of_junction(leg) || sense.is_held_up()) flush(previous_, leg, out);
   const bool is_under_way = current_.stood_s < kBriefStopS && current_.driven_m > kUnderWayJitters * leg.jitter_m;
-  if (current_.moving_s > kReportEveryS && is_under_way) {
+  if (current_.moving_s > kReportTripEveryS && is_under_way) {
     const SegmentId segment = current_.segment;
     flush(current_, leg, out);
     current_.segment = segment;

@@ -13,7 +13,7 @@ namespace {
 
 constexpr int64_t kCallEveryMs = 1000;
 // A call's drivers are where cars are at that moment, at such a distance that the traffic decides between them.
-constexpr size_t kDrivers = 6;
+constexpr size_t kDriversPerPickup = 6;
 constexpr double kNearestM = 500;
 constexpr double kFurthestM = 1500;
 constexpr int kMostDraws = 300;
@@ -85,7 +85,7 @@ TripScore::Call TripScore::draw_call(int64_t ms) const {
   const auto tick_of = [](const auto& sample) { return sample.row.second * int64_t{1000} / sim::Recording::kSampleMs; };
   const auto cars = std::ranges::equal_range(recording_.samples(), ms / sim::Recording::kSampleMs, {}, tick_of);
   const Coordinate pickup = map::pose_at(map_, call.pickup).place;
-  for (int draw = 0; draw < kMostDraws && call.drivers.size() < kDrivers && !cars.empty(); ++draw) {
+  for (int draw = 0; draw < kMostDraws && call.drivers.size() < kDriversPerPickup && !cars.empty(); ++draw) {
     const auto& [row, position] = cars[static_cast<ptrdiff_t>(random.below(cars.size()))];
     const double away_m = distance_m(row.place, pickup);
     if (row.habit == sim::Habit::kDriving && away_m > kNearestM && away_m < kFurthestM)
