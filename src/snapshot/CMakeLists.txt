@@ -1,1 +1,1 @@
-kestrel_module(snapshot kestrel_closures kestrel_history kestrel_cluster kestrel_store kestrel_proto PkgConfig::zstd TBB::tbb)
+kestrel_module(snapshot kestrel_closures kestrel_traffic kestrel_cluster kestrel_store kestrel_proto PkgConfig::zstd TBB::tbb)
