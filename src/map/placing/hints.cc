@@ -78,7 +78,8 @@ class Reader {
 uint32_t heading_word(const Pin& pin) { return pin.heading ? std::bit_cast<uint32_t>(*pin.heading) : kNoHeading; }
 
 uint64_t checksum_of(const Map& map, const Pin& asked, std::string_view fields) {
-  const uint32_t version = asked.curb ? asked.rule->version : kFirstVersion;
+  // Versions 4 and 5 place a point alike unless it has `curb`, so they share their other hints.
+  const uint32_t version = asked.curb || asked.rule->version > 5 ? asked.rule->version : kFirstVersion;
   uint64_t seed =
       hash64(map.id(), uint64_t{static_cast<uint8_t>(map.profile())} << 32 | version << 1 | uint32_t{asked.curb});
   seed = mix64(seed ^ std::bit_cast<uint64_t>(asked.place));

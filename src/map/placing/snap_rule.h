@@ -26,14 +26,19 @@ struct SnapRule {
   // A place closer than this to an end of its road counts as that junction, and junctions that are joined by a road
   // shorter than this count as one.
   float junction_m = 0;
-  // Of placing as a whole. A snapshot's answers keep to the version that it was published under.
-  uint32_t version = 5;
+  // Of placing as a whole. A snapshot's answers keep to the version that it was published under. Version 6 comes with
+  // feature level 3.
+  uint32_t version = 6;
 };
 
 inline constexpr SnapRule kSnapRule{
     .moving = {.ferry_m = 100, .tunnel_m = 5},
     .standing = {.ferry_m = 500, .motorway_m = 100, .expressway_m = 100, .bridge_m = 20, .tunnel_m = 100},
     .junction_m = 6};
+
+// The rule of release 0.10.0. It can move a point from a street that joins nothing onto a motorway.
+inline constexpr SnapRule kFifthSnapRule{
+    .moving = kSnapRule.moving, .standing = kSnapRule.standing, .junction_m = kSnapRule.junction_m, .version = 5};
 
 // With `curb`, takes a one-way street that a bicycle can be walked back on for a two-way one.
 // Lets no trail bind a car to a restriction via ways, and leaves a pickup that is moved none of its own positions.
@@ -53,7 +58,7 @@ inline constexpr SnapRule kFirstSnapRule{
     .moving = {.tunnel_m = 5}, .standing = {.ferry_m = 15, .motorway_m = 15, .tunnel_m = 40}, .version = 1};
 
 constexpr const SnapRule& snap_rule_of(uint32_t version) {
-  for (const SnapRule* rule : {&kFirstSnapRule, &kSecondSnapRule, &kThirdSnapRule, &kFourthSnapRule}) {
+  for (const SnapRule* rule : {&kFirstSnapRule, &kSecondSnapRule, &kThirdSnapRule, &kFourthSnapRule, &kFifthSnapRule}) {
     if (rule->version == version) return *rule;
   }
   return kSnapRule;
@@ -64,6 +69,10 @@ constexpr uint32_t kOneJunctionCm = 1200;
 
 // For a segment with Segment::kIsland. A pin further than this from connected roads stays on its island.
 constexpr float kIslandM = 500;
+
+// From version 6 on, a pin is taken to be on an island if a road of that is nearer by over this much than the motorway,
+// tunnel or ferry that has won. It is more than GPS errs on an open road.
+constexpr float kOnIslandM = 25;
 
 // With a heading: for a road at right angles to it. It goes with 1 - cos(angle), so the opposite way costs twice this.
 constexpr float kCrosswiseM = 30;
