@@ -11,6 +11,12 @@ int64_t horizon_ms(const Staged& staged) {
   return std::max<int64_t>(0, staged.metric.slot->start_unix_ms - snapshot::rough_unix_ms_of(staged.id()));
 }
 
+void set_range(const Staged& staged, const v1::Snapshot& cited, auto& trip) {
+  const snapshot::LikelyRange range = snapshot::likely_range(trip.duration_ms(), horizon_ms(staged), cited.degraded());
+  trip.set_low_ms(range.low_ms);
+  trip.set_high_ms(range.high_ms);
+}
+
 }  // namespace
 
 void add_range(const Staged& staged, v1::MatrixResponse& reply) {
@@ -23,14 +29,13 @@ void add_range(const Staged& staged, v1::MatrixResponse& reply) {
 }
 
 void add_range(const Staged& staged, v1::RouteResponse& reply) {
-  const auto add = [&](v1::RouteResponse& route) {
-    const snapshot::LikelyRange range =
-        snapshot::likely_range(route.duration_ms(), horizon_ms(staged), reply.snapshot().degraded());
-    route.set_low_ms(range.low_ms);
-    route.set_high_ms(range.high_ms);
-  };
-  add(reply);
-  std::ranges::for_each(*reply.mutable_alternatives(), add);
+  set_range(staged, reply.snapshot(), reply);
+  for (v1::RouteResponse& other : *reply.mutable_alternatives()) set_range(staged, reply.snapshot(), other);
+}
+
+void add_range(const Staged& staged, v1::NavigateResponse& reply) {
+  set_range(staged, reply.snapshot(), *reply.mutable_best());
+  if (reply.current().problem().empty()) set_range(staged, reply.snapshot(), *reply.mutable_current());
 }
 
 }  // namespace kestrel::query
