@@ -8,6 +8,7 @@
 #include "bench/trips.h"
 #include "cli/command.h"
 #include "match/trip.h"
+#include "support/phone_faults.h"
 
 namespace kestrel::bench {
 namespace {
@@ -21,6 +22,7 @@ struct Options {
   bool with_motion = false;
   std::string out = "/dev/null";
   std::filesystem::path porto;
+  bool with_faults = false;
 };
 
 enum Trouble : uint8_t { kNone, kStop, kUTurn, kOutliers, kTunnel, kTroubles };
@@ -106,8 +108,15 @@ struct TimedMatcher {
 
 double length_m(const match::Trip& trip) { return static_cast<double>(trip.length_cm()) / 100; }
 
-void score(Trips& trips, const Options& options, int interval_s, fmt::ostream& out) {
-  constexpr float kSure = 0.8F;
+constexpr float kSure = 0.8F;
+
+bool is_fair(const match::Trip& trip, const Trace& trace) {
+  return std::abs(length_m(trip) - trace.length_m) <= std::max(50.0, 0.02 * trace.length_m);
+}
+
+// Returns the trips that have no trouble.
+std::vector<Trace> score(Trips& trips, const Options& options, int interval_s, fmt::ostream& out) {
+  std::vector<Trace> plain;
   Random random{options.seed};
   Share fair, sure, unsure, far_off, far_off_by_stop;
   std::array<Share, kTroubles> by_trouble;
@@ -117,8 +126,9 @@ void score(Trips& trips, const Options& options, int interval_s, fmt::ostream& o
     const Trace trace = simulate(trips, options, interval_s, trouble, random);
     out.print("{}\n", as_json(trace, interval_s, trouble));
     const match::Trip trip = matcher.match(trips.map, trace.fixes);
-    const bool is_fair = std::abs(length_m(trip) - trace.length_m) <= std::max(50.0, 0.02 * trace.length_m);
-    for (Share* share : {&fair, &by_trouble[trouble], trip.confidence >= kSure ? &sure : &unsure}) share->add(is_fair);
+    if (trouble == kNone) plain.push_back(trace);
+    for (Share* share : {&fair, &by_trouble[trouble], trip.confidence >= kSure ? &sure : &unsure})
+      share->add(is_fair(trip, trace));
     if (trouble <= kStop)
       (trouble == kStop ? far_off_by_stop : far_off).add(std::abs(length_m(trip) / trace.length_m - 1) > 0.1);
   }
@@ -128,6 +138,7 @@ void score(Trips& trips, const Options& options, int interval_s, fmt::ostream& o
   fmt::print(" over 10% off {:.1f}%, with a stop {:.1f}%;", far_off.percent(), far_off_by_stop.percent());
   fmt::print(" of {} sure {:.0f}%, of the others {:.0f}%; {:.1f} µs a fix\n", sure.all, sure.percent(),
              unsure.percent(), matcher.us_a_fix());
+  return plain;
 }
 
 // A row ends in "[[lon,lat],...]", with a fix every 15 s.
@@ -140,37 +151,97 @@ std::vector<match::Fix> fixes_in(std::string_view row) {
   return fixes;
 }
 
-void match_porto(const map::Map& map, const std::filesystem::path& file, bool keeps_to_roads) {
-  Share whole, too_long, used;
-  TimedMatcher matcher;
+using RealTraces = std::vector<std::vector<match::Fix>>;
+
+RealTraces read_porto(const std::filesystem::path& file) {
+  RealTraces traces;
   std::ifstream rows{file};
   for (std::string row; std::getline(rows, row);) {
-    const std::vector<match::Fix> fixes = fixes_in(row);
-    if (fixes.size() < 2) continue;
+    if (std::vector<match::Fix> fixes = fixes_in(row); fixes.size() >= 2) traces.push_back(std::move(fixes));
+  }
+  return traces;
+}
+
+bool has_gap(const match::Trip& trip) {
+  const auto is_gap = [](const match::Mark& mark) { return mark.way != match::Mark::Way::kFollowed; };
+  return trip.lacks_start || trip.lacks_end || std::ranges::any_of(trip.marks, is_gap);
+}
+
+// A real trace has no true length. Those that seem sound get the length that they are matched to with no fault.
+std::vector<Trace> sound_traces(const map::Map& map, const RealTraces& traces) {
+  const auto leaps = [](const match::Fix& from, const match::Fix& to) {
+    return distance_m(from.place, to.place) > 600;
+  };
+  std::vector<Trace> sound;
+  for (const std::vector<match::Fix>& fixes : traces) {
+    const match::Trip trip = value_or_fail(match::match_trip(map, fixes));
+    if (std::ranges::adjacent_find(fixes, leaps) == fixes.end() && !has_gap(trip) && length_m(trip) >= 1000)
+      sound.push_back({fixes, length_m(trip)});
+  }
+  return sound;
+}
+
+void score_faults(const map::Map& map, std::span<const Trace> traces, uint64_t seed) {
+  for (const auto& [name, spoil] : test::PhoneFaults::kKinds) {
+    Share over, under, unmarked, fair, sure, gaps;
+    TimedMatcher matcher;
+    for (Trace trace : traces) {
+      if (trace.fixes.size() < test::PhoneFaults::kLeastFixes) continue;
+      Random random{seed, std::bit_cast<uint64_t>(trace.fixes.front().place)};
+      spoil(trace.fixes, random);
+      const match::Trip trip = matcher.match(map, trace.fixes);
+      const double off_m = length_m(trip) - trace.length_m;
+      over.add(off_m > 500);
+      under.add(off_m < -500);
+      unmarked.add(std::abs(off_m) > 500 && !has_gap(trip) && trip.confidence >= 0.5F);
+      gaps.add(has_gap(trip));
+      fair.add(is_fair(trip, trace));
+      if (trip.confidence >= kSure) sure.add(is_fair(trip, trace));
+    }
+    fmt::print(
+        "{:30} of {}, over 500 m long {:4.1f}%, short {:4.1f}%, unmarked {:4.1f}%; gaps {:3.0f}%; fair {:4.1f}%, "
+        "of {:4} sure {:3.0f}%; {:.1f} µs a fix\n",
+        name, over.all, over.percent(), under.percent(), unmarked.percent(), gaps.percent(), fair.percent(), sure.all,
+        sure.percent(), matcher.us_a_fix());
+  }
+}
+
+void match_porto(const map::Map& map, const RealTraces& traces, bool keeps_to_roads, fmt::ostream& out) {
+  Share whole, too_long, too_short, used;
+  TimedMatcher matcher;
+  for (const std::vector<match::Fix>& fixes : traces) {
     const match::Trip trip = matcher.match(map, fixes, keeps_to_roads);
     whole.add(!trip.marks.empty() && std::ranges::count(trip.marks, match::Mark::Way::kNoRoad, &match::Mark::way) == 0);
     double line_m = 0;
     for (size_t at = 1; at < fixes.size(); ++at) line_m += distance_m(fixes[at - 1].place, fixes[at].place);
     too_long.add(length_m(trip) > 1.1 * line_m + 300);
+    too_short.add(length_m(trip) < 0.9 * line_m - 300);
+    if (!keeps_to_roads)
+      out.print(R"({{"line":{:.0f},"metres":{:.0f},"confidence":{:.3f}}})"
+                "\n",
+                line_m, length_m(trip), trip.confidence);
     used.so += trip.marks.size();
     used.all += fixes.size();
   }
   fmt::print(
-      "{} real traces{}: {:.1f}% in one piece, {:.1f}% far longer than their line, "
+      "{} real traces{}: {:.1f}% in one piece, {:.1f}% far longer than their line, {:.1f}% far shorter, "
       "{:.1f}% of fixes used; {:.1f} µs a fix\n",
-      whole.all, keeps_to_roads ? ", kept to roads" : "", whole.percent(), too_long.percent(), used.percent(),
-      matcher.us_a_fix());
+      whole.all, keeps_to_roads ? ", kept to roads" : "", whole.percent(), too_long.percent(), too_short.percent(),
+      used.percent(), matcher.us_a_fix());
 }
 
 int run(const Options& options) {
   Trips trips{options.map, options.seed};
   fmt::ostream out = fmt::output_file(options.out);
   for (const int interval_s : options.intervals_s) {
-    if (options.trips > 0) score(trips, options, interval_s, out);
+    if (options.trips == 0) break;
+    const std::vector<Trace> plain = score(trips, options, interval_s, out);
+    if (options.with_faults) score_faults(trips.map, plain, options.seed);
   }
-  for (const bool keeps_to_roads : {false, true}) {
-    if (!options.porto.empty()) match_porto(trips.map, options.porto, keeps_to_roads);
-  }
+  if (options.porto.empty()) return cli::kExitOk;
+  const RealTraces real = read_porto(options.porto);
+  for (const bool keeps_to_roads : {false, true}) match_porto(trips.map, real, keeps_to_roads, out);
+  if (options.with_faults) score_faults(trips.map, sound_traces(trips.map, real), options.seed);
   return cli::kExitOk;
 }
 
@@ -183,7 +254,8 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--error", options.error_m, "The least and the most GPS error of a trip, in metres on each axis");
   // Off, so that other matchers get the same evidence. Turn it on to see what that gains: journal/trips-from-traces.md.
   app.add_flag("--with-motion", options.with_motion, "Fixes have a heading, a speed and an accuracy");
-  app.add_option("--out", options.out, "Gets the simulated trips, for bench/valhalla.cjs");
+  app.add_flag("--with-faults", options.with_faults, "Also scores the trips with each fault of a phone added");
+  app.add_option("--out", options.out, "Gets the simulated trips, for bench/valhalla.cjs, and the real ones' lengths");
   app.add_option("--porto", options.porto, "Real traces, as in the ECML/PKDD 2015 taxi challenge")
       ->check(CLI::ExistingFile);
 }

@@ -38,7 +38,7 @@ void write_fix(const match::Fix& fix, auto& message) {
 
 // A point's trail and then the point, with times that rise. One phone must not fail a matching call, so fixes that are
 // out of range or of order are left out. A point with no time follows its trail as that one's last fix did.
-inline std::vector<match::Fix> fixes_of(const v1::Point& point) {
+inline std::vector<match::Fix> fixes_of(const v1::Point& point, const map::SnapRule& rule = map::kSnapRule) {
   constexpr int64_t kUsualStepMs = 4000;
   constexpr int64_t kLastMs = int64_t{1} << 60;
   std::vector<match::Fix> fixes;
@@ -63,13 +63,14 @@ inline std::vector<match::Fix> fixes_of(const v1::Point& point) {
     now.unix_ms = last_ms + (fixes.size() > 1 ? last_ms - fixes[fixes.size() - 2].unix_ms : kUsualStepMs);
   }
   fixes.push_back(now);
+  if (rule.version >= 6) match::drop_nil_speeds(fixes);
   match::drop_wild_headings(fixes);
   return fixes;
 }
 
 // Gives a point's pin the road and the heading that its trail shows.
 inline void follow_trail(const map::Map& map, const v1::Point& point, map::Pin& pin) {
-  const std::vector<match::Fix> fixes = fixes_of(point);
+  const std::vector<match::Fix> fixes = fixes_of(point, *pin.rule);
   pin = match::pin_at(map, match::follow_trail(map, fixes), pin);
   if (pin.rule->version >= 5 && pin.heading && pin.road.segment.valid())
     pin.road.segment = match::as_entered(map, fixes, pin.road.segment);

@@ -98,12 +98,6 @@ bool is_untimed_spike(std::span<const Fix> fixes, size_t at) {
          std::max({kLeastOffM, 2 * apart_m(at - 1, at + 1), 3 * beside_m});
 }
 
-// Many devices give a speed of 0 for none.
-void drop_nil_speeds(std::span<TidyFix> fixes) {
-  if (std::ranges::any_of(fixes, [](const Fix& fix) { return fix.speed_m_s > 0; })) return;
-  for (Fix& fix : fixes) fix.speed_m_s = Fix::kUnknown;
-}
-
 // Some fixes in a row.
 struct Cluster {
   explicit Cluster(std::span<const TidyFix> all) : fixes(all) {

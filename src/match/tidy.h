@@ -1,6 +1,7 @@
 // Readies fixes for following. Nothing here knows any road.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <span>
 #include <vector>
@@ -20,6 +21,12 @@ int64_t in_ms(int64_t time);
 // Reads times that are in seconds, µs or ns as they were meant. If no fix before the last has one, they follow from the
 // distances. The last one's becomes 0 if it counts from another start than the others.
 void mend_times(std::span<Fix> fixes);
+
+// Many devices give a speed of 0 for none. So speeds count only if one of the fixes has a higher one.
+void drop_nil_speeds(auto& fixes) {
+  if (std::ranges::any_of(fixes, [](const Fix& fix) { return fix.speed_m_s > 0; })) return;
+  for (Fix& fix : fixes) fix.speed_m_s = Fix::kUnknown;
+}
 
 // Some receivers hold their heading while the car stands, and others give any. Takes it off the fixes of the second.
 void drop_wild_headings(std::span<Fix> fixes);

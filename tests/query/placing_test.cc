@@ -1008,12 +1008,7 @@ TEST_F(PlacingAfterATrail, ACornerAtEitherEndOfItBindsTheDriver) {
       v1::Point nil = driver;
       nil.set_speed(0);
       for (auto& fix : *nil.mutable_trail()) fix.set_speed(0);
-      const bool is_bound = traffic.metres({nil, past_the_ban}) > 800;
-      if (count == 4 && past_m < 70) {
-        test::expect_known_bug("ride-zero-speeds-lift-turn-ban", is_bound);
-      } else {
-        EXPECT_TRUE(is_bound) << "speeds of 0, " << past_m;
-      }
+      EXPECT_GT(traffic.metres({nil, past_the_ban}), 800) << "speeds of 0, " << count << ' ' << past_m;
       if (count < 8) continue;
       v1::Point strayed = driver;
       for (const int age : {3, 4}) {

@@ -197,6 +197,35 @@ TEST_F(Trails, NavigateTakesADriverJustPastTheDestinationForArrivedWithNoTrail) 
                          navigate({"BC", "CF", "FE"}, '3', alone(driver())).distance_m() < 40);
 }
 
+TEST(RandomTrails, SpeedsOfZeroPlaceLikeNoneFromVersionSixOn) {
+  int moved_by_version_five = 0;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    const map::Map map = test::random_map(seed);
+    if (map.segments().empty()) continue;
+    Random random{seed};
+    for (int driver = 0; driver < 50; ++driver) {
+      std::vector<match::Fix> fixes{{1, map.junction(JunctionId{random.below(map.junctions().size())})}};
+      for (const size_t count = 2 + random.below(14); fixes.size() < count;) {
+        const Metres step{30 * random.normal(), 30 * random.normal()};
+        fixes.push_back({fixes.back().unix_ms + 4000, Plane{fixes.back().place}.to_coordinate(step),
+                         static_cast<float>(random.uniform(-360, 360))});
+      }
+      const auto placed_by = [&](const map::SnapRule& rule) {
+        const v1::Point point = point_of(fixes);
+        map::Pin pin = client::pin_of(point);
+        pin.rule = &rule;
+        client::follow_trail(map, point, pin);
+        return std::pair{pin.road, pin.heading};
+      };
+      const auto with_none = placed_by(map::kSnapRule), old_with_none = placed_by(map::kFifthSnapRule);
+      for (match::Fix& fix : fixes) fix.speed_m_s = 0;
+      ASSERT_TRUE(placed_by(map::kSnapRule) == with_none) << seed;
+      moved_by_version_five += placed_by(map::kFifthSnapRule) == old_with_none ? 0 : 1;
+    }
+  }
+  EXPECT_GT(moved_by_version_five, 100);
+}
+
 TEST(RandomTrails, WhatAThreadHasPlacedBeforeChangesNothing) {
   size_t places = 0;
   for (uint64_t seed = 1; seed <= 20; ++seed) {
