@@ -1,4 +1,4 @@
-"""A cluster of release 0.8.0 is upgraded one node at a time, under probes and queries.
+"""A cluster of the last release is upgraded one node at a time, under probes and queries.
 
 `scripts/old-releases` builds that release, or $KESTREL_LAST_RELEASE names it.
 """
@@ -17,22 +17,21 @@ from pathlib import Path
 from unittest import mock
 from urllib.request import Request, urlopen
 
-from harness import KESTREL, PATIENCE_S, ClusterTest, as_admin, command, get, post, run, stop, succeed, wait_for
+from harness import KESTREL, PATIENCE_S, ClusterTest, command, get, post, run, stop, succeed, wait_for
 
 OLD = os.environ.get("KESTREL_LAST_RELEASE", str(Path(KESTREL).parents[1] / "last-release/kestrel"))
 # How long the leader waits before it raises the level, and two snapshots.
 SETTLING_S = 10 + 2 * 2
-LEVEL = 2
+LEVEL = 3
 
 
-@unittest.skipUnless(Path(OLD).exists(), "release 0.8.0 has not been built")
+@unittest.skipUnless(Path(OLD).exists(), "the last release has not been built")
 class TwoReleases(ClusterTest):
     node_flags = ("--stop-delay", 1, "--snapshot-period", 2)
-    old = OLD
 
     @classmethod
     def setUpClass(cls):
-        with mock.patch("harness.KESTREL", cls.old):
+        with mock.patch("harness.KESTREL", OLD):
             super().setUpClass()
 
     def status(self):
@@ -88,64 +87,29 @@ class TwoReleases(ClusterTest):
         self.assertGreater(len(set(ids)), 5)
         self.assertEqual(ids, sorted(ids))
 
-    def assert_passes_on_no_new_field(self, url):
-        here = self.middles[0]
-        closure = {"name": "new", "close": True, "durationS": 60, "roads": {"ways": [1]}}
-        for method, body in [
-            ("Route", {"points": self.middles, "profile": "bicycle"}),
-            ("Route", {"points": self.middles, "withSteps": True}),
-            ("Matrix", {"sources": [here | {"profile": "bicycle"}], "targets": [here]}),
-            ("Navigate", {"position": here, "stops": [here], "destination": here, "segments": [0], "map": "any"}),
-            ("SetOverride", closure | {"startUnixMs": int(time.time() + 3600) * 1000}),
-            ("SetOverride", closure | {"profiles": ["bicycle"]}),
-        ]:
-            reply = post(url, method, body, headers=as_admin())[1]
-            self.assertIn("finish the upgrade", reply.get("message", ""), body)
-
     def upgrade_all(self):
         """The last is a query node, whose process this returns."""
         last = [node for node in self.nodes if node["role"] == "query"][-1]
-        first = next(node for node in self.nodes if node["role"] == "traffic")
-        self.upgrade(first)
-        self.assert_passes_on_no_new_field(first["url"])
         for node in self.nodes:
-            if node not in (first, last):
+            if node != last:
                 self.upgrade(node)
         time.sleep(SETTLING_S)
-        self.assertEqual(self.status()["level"], 0)
-        self.assertIn(f"level 0, until these are upgraded: {last['name']}\n", succeed("status", "--url", self.url))
-        succeed("map", "build", self.osm, "--out", self.folder / "new.map")
-        stage = ("map", "stage", self.folder / "new.map", "--url", self.url)
-        self.assertIn("first upgrade every node", run(*stage).stderr)
-        with_trail = {"sources": [self.middles[0] | {"trail": self.middles[:1]}], "targets": self.middles[:1]}
-        upgraded = next(node["url"] for node in self.nodes if node["role"] == "query")
-        self.assertIn("finish the upgrade", post(upgraded, "Matrix", with_trail)[1]["message"])
-        for field in [{"avoid": ["ferry"]}, {"withRange": True}]:
-            self.assertIn(
-                "finish the upgrade", post(upgraded, "Route", {"points": self.middles, **field})[1]["message"]
-            )
-        batch = {"calls": [{"route": {"points": self.middles[:1] * 2, "withSteps": steps}} for steps in (True, False)]}
-        refused, answered = self.call("Batch", batch, upgraded)["results"]
-        self.assertIn("finish the upgrade", refused.get("error", {}).get("message", ""))
-        self.assertIn("route", answered)
-        later = ("override", "close", "later", "--way", 1, "--from", int(time.time()) + 3600, "--for", "1h")
-        self.assertIn("finish the upgrade", run(*later, "--url", last["url"]).stderr)
+        waiting = f"level {LEVEL - 1}, until these are upgraded: {last['name']}\n"
+        self.assertIn(waiting, succeed("status", "--url", self.url))
         process = self.upgrade(last)
         wait_for("the level to rise", lambda: self.status()["level"] == LEVEL)
-        wait_for("a trail to count", lambda: post(upgraded, "Matrix", with_trail)[0] == 200)
-        succeed(*stage)
         return last, process
 
     def test_nothing_fails_or_is_lost_and_an_old_node_cannot_come_back(self):
         place = "{lon},{lat}".format(**self.middles[1])
         road = json.loads(get(f"{self.url}/nearest/v1/car/{place}")[1])["waypoints"][0]["location"]
-        with mock.patch("harness.KESTREL", self.old):
+        with mock.patch("harness.KESTREL", OLD):
             succeed("override", "close", "works", "--at={},{}".format(*road), "--for", "1h", "--url", self.url)
         record = self.folder / "record"
         calls = ("load", "--scale", 0.0005, "--deadline-ms", 60000)
         with (
-            self.no_failures_of(self.old, "simulate", "--drivers", 500),
-            self.no_failures_of(self.old, *calls),
+            self.no_failures_of(OLD, "simulate", "--drivers", 500),
+            self.no_failures_of(OLD, *calls),
             self.no_failures_of(KESTREL, *calls, "--record", record),
             self.plain_answers_never_go_back(),
         ):
@@ -155,7 +119,7 @@ class TwoReleases(ClusterTest):
         self.assertEqual([(one["name"], one["inEffect"]) for one in listed], [("works", True)])
 
         stop(process)
-        self.start(last, self.old)
+        self.start(last, OLD)
         refusal = f"{last['name']} cannot join, as its release is too old; upgrade it"
         wait_for("status to name it", lambda: refusal in self.status().get("problems", []))
         self.assertEqual(get(last["url"] + "/ready")[0], 503)

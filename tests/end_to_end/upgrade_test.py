@@ -41,24 +41,37 @@ def lock_beside(url):
         return socket.create_server((urlsplit(url).hostname, urlsplit(url).port - 1))
 
 
+def node_command(folder, role, url, ingest_url):
+    place = ["--data", folder / role, "--listen", url.removeprefix("http://")]
+    cluster = ["--map", folder / "first.map", "--ingest", ingest_url, "--snapshot-period", 2]
+    return command("node", "--role", role, "--name", role, "--stop-delay", 0.1, *place, *cluster)
+
+
 class OldCluster(unittest.TestCase):
-    def start(self, name):
+    def unpack(self, name):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
         with tarfile.open(Path(__file__).with_name(name)) as archive:
             archive.extractall(self.folder)
         self.facts = json.loads((self.folder / "facts.json").read_text())
-        self.enterContext(wait_for("another run of this test to end", lambda: lock_beside(self.facts["url"])))
         self.url = f"http://127.0.0.1:{free_ports()}"
         self.start_s = (self.folder / "facts.json").stat().st_mtime + 60
-        environment = clock_at(self.start_s)
-        for role, url in (("ingest", self.facts["url"]), ("query", self.url)):
-            place = ["--data", self.folder / role, "--listen", url.removeprefix("http://")]
-            cluster = ["--map", self.folder / "first.map", "--ingest", self.facts["url"], "--snapshot-period", 2]
-            words = command("node", "--role", role, "--name", role, "--stop-delay", 0.1, *place, *cluster)
+        self.environment = clock_at(self.start_s)
+
+    def start_nodes(self, ingest_url):
+        for role, url in (("ingest", ingest_url), ("query", self.url)):
             log = self.enterContext(open(self.folder / f"{role}.log", "w"))
             self.addCleanup(lambda path=Path(log.name): print(path.read_text()))
-            self.addCleanup(stop, subprocess.Popen(words, stdout=log, stderr=log, env=environment))
+            words = node_command(self.folder, role, url, ingest_url)
+            self.addCleanup(stop, subprocess.Popen(words, stdout=log, stderr=log, env=self.environment))
+
+    def await_answers(self):
         wait_for("the cluster", lambda: get(self.url + "/ready")[0] == 200)
+
+    def start(self, name):
+        self.unpack(name)
+        self.enterContext(wait_for("another run of this test to end", lambda: lock_beside(self.facts["url"])))
+        self.start_nodes(self.facts["url"])
+        self.await_answers()
 
     def tool(self, *words):
         return succeed(*words, "--url", self.url)

@@ -1,0 +1,110 @@
+"""What 0.9.0 and 0.10.0 stored opens whole: the nodes' folders, a backup and an archive.
+
+freeze_release.py made each fixture. Its cluster had every profile, weeks from probes and from a vendor, and every kind
+of override. It was killed just after it had acknowledged one more batch and one more closure.
+"""
+
+import json
+import shutil
+import subprocess
+import unittest
+
+from harness import LOCAL_SECRET, command, free_ports, get, post, run, succeed, wait_for
+from layered_town import hash_exports
+from upgrade_test import OldCluster
+
+LEVEL = 3
+
+
+class Of0_10_0(OldCluster):
+    fixture = "data_of_0.10.0.tar.xz"
+
+    def unpack(self, name):
+        super().unpack(name)
+        LOCAL_SECRET.parent.mkdir(exist_ok=True)
+        shutil.copy(self.folder / "secret", LOCAL_SECRET)
+
+    def overrides(self):
+        return {one["name"]: one for one in json.loads(self.tool("override", "list", "--json")).get("overrides", [])}
+
+    def check_overrides(self):
+        listed = wait_for("the closure", lambda: (now := self.overrides()).get("close-now", {}).get("inEffect") and now)
+        for old in self.facts["overrides"]:
+            new = listed[old["name"]]
+            for field in ("action", "startUnixMs", "expiresUnixMs"):
+                self.assertEqual(new.get(field), old.get(field), old["name"])
+            # 0.9.0 did not fit a speed file to the other profiles' segments.
+            self.assertGreaterEqual(new["segments"], old["segments"], old["name"])
+
+    def check_weeks(self):
+        pairs = {"sources": self.facts["points"], "targets": self.facts["points"]}
+        for old in self.facts["weeks"]:
+            reply = wait_for("a time", lambda: (got := post(self.url, "Matrix", pairs | old["ask"]))[0] == 200 and got)
+            both = [pair for pair in zip(reply[1]["durationsMs"], old["ms"], strict=True) if min(pair) > 0]
+            self.assertGreater(len(both), 200)
+            new_sum, old_sum = map(sum, zip(*both))
+            self.assertAlmostEqual(new_sum / old_sum, 1, delta=0.02, msg=old["ask"])
+
+    def await_own_level(self):
+        def level():
+            return json.loads(run("status", "--json", "--url", self.url).stdout or "{}").get("level")
+
+        wait_for("the level to rise", lambda: level() == LEVEL)
+
+    def test_the_folders_open_with_their_snapshot_overrides_weeks_and_last_batch(self):
+        self.start(self.fixture)
+        exports = hash_exports(self.tool, self.facts["snapshot"], self.facts["began"], self.folder)
+        self.assertEqual(exports, self.facts["exports"])
+        receipt = {"receipt": self.facts["uncoveredReceipt"]}
+        wait_for("the last batch", lambda: post(self.url, "CheckReceipt", receipt)[1].get("snapshotId"))
+        wait_for("the last closure", lambda: self.overrides().get("unpublished", {}).get("inEffect"))
+        self.await_own_level()
+        self.check_overrides()
+        self.check_weeks()
+
+        succeed(
+            "map",
+            "build",
+            self.folder / "town.osm",
+            "--profiles",
+            "car,taxi,motorbike,bicycle",
+            "--out",
+            self.folder / "next.map",
+        )
+        self.tool("map", "stage", self.folder / "next.map")
+        self.tool("map", "switch")
+        self.tool("map", "rollback")
+        self.check_overrides()
+        self.check_weeks()
+
+    def test_the_backup_is_restored_with_its_overrides_and_weeks(self):
+        self.unpack(self.fixture)
+        for role in ("ingest", "query"):
+            shutil.rmtree(self.folder / role)
+        ingest_url = f"http://127.0.0.1:{free_ports()}"
+        self.start_nodes(ingest_url)
+        wait_for("the ingest node", lambda: get(ingest_url + "/ready")[0] != 0)
+        restore = command("init", "--ingest", ingest_url, "--from", self.folder / "backup")
+        subprocess.run(restore, env=self.environment, check=True)
+        self.await_answers()
+        self.await_own_level()
+        self.check_overrides()
+        self.check_weeks()
+
+    def test_the_archive_explains_its_answers_to_the_millisecond(self):
+        self.unpack(self.fixture)
+        points = self.facts["points"]
+        for at in range(1, len(points) ** 2, 13):
+            source, target = (json.dumps(points[index]) for index in divmod(at, len(points)))
+            ends = ["--from", source, "--to", target]
+            done = run("explain", self.facts["snapshot"], "--archive", self.folder / "archive", *ends, "--json")
+            explained = -1 if done.returncode else json.loads(done.stdout).get("durationMs", 0)
+            self.assertEqual(explained, self.facts["durationsMs"][at], done.stderr)
+
+
+class Of0_9_0(Of0_10_0):
+    fixture = "data_of_0.9.0.tar.xz"
+
+
+if __name__ == "__main__":
+    unittest.main()
