@@ -104,6 +104,11 @@ store::Manifest to_stored(const pb::Manifest& manifest) {
       if (fit.blob() != entry.blob()) stored.recent_blobs.push_back(fit.blob());
     }
   }
+  for (const auto* ended : {&manifest.overrides().lingering(), &manifest.overrides().looming()}) {
+    for (const pb::Override& entry : *ended) {
+      if (!entry.regions().empty()) stored.blobs.push_back(entry.blob());
+    }
+  }
   return stored;
 }
 

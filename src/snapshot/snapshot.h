@@ -1,6 +1,7 @@
 // A committed snapshot, and how old its traffic is.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -62,7 +63,13 @@ struct Snapshot {
   const PlaceIndex& places_for(Profile profile) const {
     return profile == Profile::kCar ? places : other_places[profile];
   }
-  bool is_overdue(RegionId region, Instant now) const { return region.value < overdue.size() && now > overdue[region]; }
+  bool is_overdue(RegionId region, Instant now) const {
+    return region.value < overdue.size() && now > std::atomic_ref{overdue[region]}.load(std::memory_order_relaxed);
+  }
+  // Only the Bulletin's loop may call this.
+  void note_overdue(RegionId region, Instant from) const {
+    if (from < overdue[region]) std::atomic_ref{overdue[region]}.store(from, std::memory_order_relaxed);
+  }
   // Of the first profile that has one.
   const Famine& famine() const;
 
@@ -72,8 +79,8 @@ struct Snapshot {
   // The cars' places.
   PlaceIndex places;
   ByProfile<PlaceIndex> other_places;
-  // See overdue.h.
-  IdVector<RegionId, Instant> overdue;
+  // See overrides/overdue.h. It alone changes after the snapshot is posted, when a later one brings a closure.
+  mutable IdVector<RegionId, Instant> overdue;
 };
 
 using SnapshotPtr = std::shared_ptr<const Snapshot>;

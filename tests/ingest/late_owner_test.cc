@@ -70,34 +70,6 @@ TEST(StarvedOwner, HoldsUpNoOverride) {
   test::expect_known_bug("override-late-while-owner-is-starved", wait_for_override(11s) <= 10s);
 }
 
-TEST(LateOwner, LeavesCallsForNowWithTheClosuresOfADepartureNow) {
-  SimulatedCluster cluster{1};
-  cluster.world.run_for(30s);
-  const map::Map& map = SimulatedCluster::map();
-  const SegmentId street = SimulatedCluster::street(3);
-  v1::SetOverrideRequest closure;
-  closure.set_name("works");
-  closure.set_duration_s(3600);
-  closure.set_close(true);
-  closure.mutable_roads()->add_ways(map.road(map.segment(street).road).osm_way);
-  ASSERT_TRUE(cluster.call(*cluster.ingest[0], client::kSetOverride, closure));
-  for (auto& [machine, jobs] : cluster.jobs) jobs.delay = 10min;
-  cluster.world.run_for(30s);
-
-  const snapshot::BlobSource blobs = [&](store::BlobHash hash) -> Result<store::Bytes> {
-    snapshot::pb::GetBlobRequest request;
-    request.set_hash(hash);
-    const auto reply = value_or_fail(cluster.call(*cluster.query, snapshot::kGetBlob, request));
-    return std::make_shared<const std::string>(reply.blob());
-  };
-  const snapshot::SnapshotPtr newest = cluster.newest();
-  const MetricId now{.slot = TimeSlot{cluster.ingest[0]->unix_ms() / to_ms(30min) * to_ms(30min)}};
-  const closures::Barred barred =
-      value_or_fail(snapshot::MetricRecipe{map, newest->manifest, {}, blobs, now}.barred(map.region_of(street)));
-  EXPECT_THAT(barred.closed, testing::Contains(street));
-  test::expect_known_bug("audit-departure-has-closure-first", cluster.speed(street).is_closed());
-}
-
 // The parameter is the seed.
 class StarvedOwners : public testing::TestWithParam<uint64_t> {};
 

@@ -66,9 +66,10 @@ TEST(OverrideEnd, AnswersAreMarkedWhileAnEndOrAStartIsOverdue) {
     value_or_fail(cluster.call(*cluster.ingest[0], client::kSetOverride, request));
     cluster.world.run_for(15s);
     for (simulation::FaultyDisk& disk : cluster.disks) disk.set_full(true);
-    cluster.world.run_for(35s);
+    // The change is due after 15 s. A closure may then be missing for 10 s, and an opening for 30 s.
+    cluster.world.run_for(starts_later ? 22s : 35s);
     EXPECT_EQ(mark_at(cluster, 3), "");
-    cluster.world.run_for(20s);
+    cluster.world.run_for(starts_later ? 4s : 20s);
     EXPECT_THAT(mark_at(cluster, 3), testing::HasSubstr("an override"));
     for (simulation::FaultyDisk& disk : cluster.disks) disk.set_full(false);
     cluster.world.run_for(20s);
@@ -80,15 +81,15 @@ TEST(OverrideEnd, AnswersAreMarkedWhileALateOwnerLacksAChange) {
   SimulatedCluster cluster{1};
   const map::Map& map = SimulatedCluster::map();
   cluster.world.run_for(25s);
-  const auto expect_mark_after = [&](const auto& method, const auto& change) {
+  const auto expect_mark_after = [&](const auto& method, const auto& change, Duration grace) {
     SCOPED_TRACE(change.ShortDebugString());
     // The ingest nodes need their workers for the change, and must then not take the regions over.
     for (const simulation::Machine* owner : cluster.traffic) cluster.jobs[owner].delay = 50s;
     value_or_fail(cluster.call(*cluster.ingest[0], method, change));
     for (auto& [machine, jobs] : cluster.jobs) jobs.delay = 50s;
-    cluster.world.run_for(20s);
+    cluster.world.run_for(grace - 2s);
     EXPECT_EQ(mark_at(cluster, 3), "");
-    cluster.world.run_for(20s);
+    cluster.world.run_for(4s);
     EXPECT_THAT(mark_at(cluster, 3), testing::HasSubstr("an override"));
     for (auto& [machine, jobs] : cluster.jobs) jobs.delay = 0s;
     cluster.world.run_for(80s);
@@ -104,10 +105,10 @@ TEST(OverrideEnd, AnswersAreMarkedWhileALateOwnerLacksAChange) {
   };
   v1::RemoveOverrideRequest removal;
   removal.set_name("works");
-  expect_mark_after(client::kSetOverride, closure_of(3));
-  expect_mark_after(client::kRemoveOverride, removal);
-  expect_mark_after(client::kSetOverride, closure_of(3));
-  expect_mark_after(client::kSetOverride, closure_of(14));
+  expect_mark_after(client::kSetOverride, closure_of(3), 10s);
+  expect_mark_after(client::kRemoveOverride, removal, 30s);
+  expect_mark_after(client::kSetOverride, closure_of(3), 10s);
+  expect_mark_after(client::kSetOverride, closure_of(14), 10s);
 }
 
 }  // namespace

@@ -85,7 +85,7 @@ void cite(const snapshot::Snapshot& snapshot, Grounds grounds, Instant now, Dura
     oldest = std::min({oldest, freshness.complete_as_of.value_or(now), freshness.fixes_as_of.value_or(now)});
     if (reason.empty()) reason = freshness.degraded_reason(region, now, degraded_after);
     if (reason.empty() && is_live) reason = reason_in_jams(snapshot, region, now);
-    if (reason.empty() && !grounds.slot && snapshot.is_overdue(region, now))
+    if (reason.empty() && snapshot.is_overdue(region, now))
       reason = fmt::format("an override should have started or ended in region {}, whose snapshots are late", region);
   };
   for_each_region(snapshot, grounds, count);

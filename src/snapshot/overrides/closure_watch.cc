@@ -15,10 +15,12 @@ constexpr Duration kShortestPeriod = 2s;
 // Early rounds that a quiet time saves up.
 constexpr int kMostInRow = 4;
 
-std::set<std::pair<std::string, uint64_t>> closures_in(const pb::OverrideTable& table) {
-  std::set<std::pair<std::string, uint64_t>> closures;
+// Each one's name and version, and whether it is yet to start.
+std::set<std::tuple<std::string, uint64_t, bool>> closures_in(const pb::OverrideTable& table) {
+  std::set<std::tuple<std::string, uint64_t, bool>> closures;
   for (const pb::Override& entry : table.overrides()) {
-    if (is_active(entry) && may_close(entry)) closures.emplace(entry.about().name(), entry.version());
+    if (is_active(entry) && may_close(entry))
+      closures.emplace(entry.about().name(), entry.version(), is_pending(entry));
   }
   return closures;
 }
@@ -26,8 +28,8 @@ std::set<std::pair<std::string, uint64_t>> closures_in(const pb::OverrideTable& 
 }  // namespace
 
 ClosureWatch::ClosureWatch(net::Loop& loop, store::StoreClient& store, const Bulletin& bulletin,
-                           const cluster::Leadership& leadership, Duration period)
-    : store_(store), bulletin_(bulletin), leadership_(leadership), period_(period), scope_(loop) {
+                           const Calendar& calendar, const cluster::Leadership& leadership, Duration period)
+    : store_(store), bulletin_(bulletin), calendar_(calendar), leadership_(leadership), period_(period), scope_(loop) {
   if (period >= kShortestPeriod) scope_.spawn(run());
 }
 
@@ -53,6 +55,7 @@ net::Task<> ClosureWatch::run() {
 net::Task<> ClosureWatch::look(SnapshotPtr newest) {
   if (skimmed_.id() != newest->id()) skimmed_ = newest->manifest;
   const Result<OrdersRead> read = co_await skim_orders(store_, skimmed_);
+  if (const auto now = calendar_.bounds()) expire_overrides(*skimmed_.mutable_overrides(), now->earliest_ms);
   if (read && !std::ranges::includes(closures_in(newest->manifest.overrides()), closures_in(skimmed_.overrides()))) {
     lacking_ = newest->id();
   }

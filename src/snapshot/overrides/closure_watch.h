@@ -1,18 +1,19 @@
 #pragma once
 
 #include "cluster/leadership.h"
+#include "snapshot/calendar.h"
 #include "snapshot/spreading/bulletin.h"
 #include "store/store_client.h"
 
 namespace kestrel::snapshot {
 
-// Looks out between rounds for closures that the newest snapshot lacks. A closure has its region planned again, which
-// in a large one leaves little time to wait for the next round too.
+// Looks out between rounds for closures that have been set, or have come to their start, since the newest snapshot. A
+// closure has its region planned again, which in a large one leaves little time to wait for the next round too.
 //
 // Belongs to its loop, and borrows its arguments.
 class ClosureWatch {
  public:
-  ClosureWatch(net::Loop& loop, store::StoreClient& store, const Bulletin& bulletin,
+  ClosureWatch(net::Loop& loop, store::StoreClient& store, const Bulletin& bulletin, const Calendar& calendar,
                const cluster::Leadership& leadership, Duration period);
 
   // Whether to start a round now. It says so a few times in a row, and then once in two periods.
@@ -24,6 +25,7 @@ class ClosureWatch {
 
   store::StoreClient& store_;
   const Bulletin& bulletin_;
+  const Calendar& calendar_;
   const cluster::Leadership& leadership_;
   const Duration period_;
   // A snapshot's manifest, with the orders that have been read since.

@@ -1,6 +1,7 @@
 #include "snapshot/overrides/overdue.h"
 
 #include <algorithm>
+#include <set>
 #include <unordered_map>
 
 #include "snapshot/overrides/overrides.h"
@@ -8,8 +9,16 @@
 namespace kestrel::snapshot {
 namespace {
 
-// Three times what a change of overrides may take to show.
+// A route over a closed road is of no use, so a closure gets only the time that it is promised to take.
+constexpr Duration kClosureGrace = 10s;
+// A late speed or a late opening only makes a time less good, which is not worth a mark for every slow round.
 constexpr Duration kGrace = 30s;
+
+int64_t grace_ms(const pb::Override& missing) { return to_ms(may_close(missing) ? kClosureGrace : kGrace); }
+
+bool lacks(const pb::Seal& seal, const pb::Override& entry) {
+  return std::ranges::count(seal.overrides(), entry.blob()) == 0;
+}
 
 // The instant at which the ingest nodes' calendar says that. Ages err only towards the old, so the latest is nearest.
 std::optional<Instant> instant_of(int64_t unix_ms, const Snapshot& snapshot) {
@@ -47,20 +56,19 @@ std::unordered_map<uint64_t, int64_t> ends_by_blob(const pb::OverrideTable& tabl
   return ends;
 }
 
-// The first start or end that each region's seal lacks, in Unix ms.
-IdVector<RegionId, int64_t> next_changes(const Snapshot& snapshot) {
+// From when each region's seal has lacked a start or an end for too long, in Unix ms.
+IdVector<RegionId, int64_t> overdue_unix_ms(const Snapshot& snapshot) {
   const pb::OverrideTable& table = snapshot.manifest.overrides();
   const std::unordered_map<uint64_t, int64_t> ends = ends_by_blob(table);
   IdVector<RegionId, int64_t> next(snapshot.freshness.size(), INT64_MAX);
   for (const RegionId region : next.ids()) {
-    const auto& sealed = snapshot.seal(region).overrides();
-    for (const uint64_t blob : sealed) {
-      if (ends.contains(blob)) next[region] = std::min(next[region], ends.at(blob));
+    for (const uint64_t blob : snapshot.seal(region).overrides()) {
+      if (ends.contains(blob)) next[region] = std::min(next[region], ends.at(blob) + to_ms(kGrace));
     }
     for (const pb::Override& entry : table.overrides()) {
       const v1::Override& about = entry.about();
-      if (counts(entry) && concerns(entry, region) && std::ranges::count(sealed, entry.blob()) == 0)
-        next[region] = std::min(next[region], std::max(about.start_unix_ms(), about.set_unix_ms()));
+      if (counts(entry) && concerns(entry, region) && lacks(snapshot.seal(region), entry))
+        next[region] = std::min(next[region], std::max(about.start_unix_ms(), about.set_unix_ms()) + grace_ms(entry));
     }
   }
   return next;
@@ -70,11 +78,31 @@ IdVector<RegionId, int64_t> next_changes(const Snapshot& snapshot) {
 
 IdVector<RegionId, Instant> find_overdue(const Snapshot& snapshot) {
   IdVector<RegionId, Instant> overdue;
-  for (const int64_t unix_ms : next_changes(snapshot)) {
+  for (const int64_t unix_ms : overdue_unix_ms(snapshot)) {
     const std::optional<Instant> due = unix_ms == INT64_MAX ? std::nullopt : instant_of(unix_ms, snapshot);
-    overdue.add(due ? *due + kGrace : Instant::max());
+    overdue.add(due.value_or(Instant::max()));
   }
   return overdue;
+}
+
+void note_missed_closures(const Snapshot& newest, const std::deque<SnapshotPtr>& earlier) {
+  if (earlier.empty()) return;
+  std::set<std::pair<uint64_t, std::string_view>> known;
+  for (const pb::Override& entry : earlier.back()->manifest.overrides().overrides())
+    known.emplace(entry.version(), entry.about().name());
+  for (const pb::Override& entry : newest.manifest.overrides().overrides()) {
+    if (!is_active(entry) || !may_close(entry) || known.contains({entry.version(), entry.about().name()})) continue;
+    const std::optional<Instant> due = instant_of(entry.about().set_unix_ms() + grace_ms(entry), newest);
+    if (!due) continue;
+    for (const SnapshotPtr& old : earlier) {
+      // Nothing here tells which regions of another map the closure is in.
+      const bool is_other_map = old->manifest.map() != newest.manifest.map();
+      for (const RegionId region : old->overdue.ids()) {
+        if (is_other_map || (concerns(entry, region) && lacks(old->seal(region), entry)))
+          old->note_overdue(region, *due);
+      }
+    }
+  }
 }
 
 }  // namespace kestrel::snapshot

@@ -6,6 +6,8 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "snapshot/overrides/slot_overrides.h"
+
 namespace kestrel::snapshot {
 namespace {
 
@@ -43,11 +45,7 @@ void list_missing_roads(const pb::Override& entry, const std::string& served_map
   }
 }
 
-// Its place in the order of overrides_for().
-using Rank = std::pair<bool, uint64_t>;
-using RankByBlob = std::unordered_map<uint64_t, Rank>;
-
-Rank rank_of(const pb::Override& entry) { return {entry.about().action() != kIgnoreLiveAction, entry.version()}; }
+using RankByBlob = std::unordered_map<uint64_t, OverrideRank>;
 
 // For each region and each blob of its seal, the lowest rank that the seal has applied after that blob. Overrides with
 // equal roads and speeds share a blob, so a late seal can have a new one's blob in an old one's place.
@@ -62,7 +60,7 @@ std::vector<RankByBlob> ranks_applied_later(const pb::Manifest& manifest) {
   std::vector<RankByBlob> regions;
   for (const pb::Seal& seal : manifest.seals()) {
     RankByBlob& later = regions.emplace_back();
-    Rank lowest{true, UINT64_MAX};
+    OverrideRank lowest{true, UINT64_MAX};
     for (auto blob = seal.overrides().rbegin(); blob != seal.overrides().rend(); ++blob) {
       later.try_emplace(*blob, lowest);
       if (highest.contains(*blob)) lowest = std::min(lowest, highest.at(*blob));
@@ -98,11 +96,12 @@ auto ended_in(const auto& seals, const pb::OverrideTable& before, const pb::Over
       };
       if (!unlisted.contains(entry.blob()) || std::ranges::any_of(all, is_same)) continue;
       const pb::Override* present = find_override(table, entry.about().name());
-      if (present != nullptr && present->blob() == entry.blob()) continue;
+      if (present != nullptr && present->blob() == entry.blob() && !is_pending(*present)) continue;
       pb::Override& ended = *all.Add();
       *ended.mutable_about() = entry.about();
       ended.set_blob(entry.blob());
       ended.set_version(entry.version());
+      if (!is_pending(entry) && entry.about().action() != kVendorAction) *ended.mutable_regions() = entry.regions();
     }
   }
   return all;
@@ -188,12 +187,14 @@ bool is_outvoted(const pb::OverrideTable& table, const pb::Override& change, uin
 void enter_override(pb::OverrideTable& table, const pb::Override& change, uint64_t checked_through) {
   if (is_outvoted(table, change, checked_through)) return;
   const std::string& name = change.about().name();
+  const pb::Override* const replaced = find_override(table, name);
+  const bool is_foreseen = replaced != nullptr && replaced->foreseen();
   auto& entries = *table.mutable_overrides();
   erase_if(entries, [&](const pb::Override& entry) { return entry.about().name() == name; });
   erase_if(*table.mutable_claims(),
            [&](const pb::OverrideClaim& claim) { return claim.name() == name && turn_of(claim) <= turn_of(change); });
   const auto place = std::ranges::upper_bound(entries, change.version(), {}, &pb::Override::version) - entries.begin();
-  *entries.Add() = change;
+  (*entries.Add() = change).set_foreseen(is_foreseen);
   std::rotate(entries.pointer_begin() + place, entries.pointer_end() - 1, entries.pointer_end());
 }
 
@@ -307,6 +308,7 @@ std::vector<uint64_t> speed_files_for(const pb::OverrideTable& table, RegionId r
 void note_lingering(const pb::OverrideTable& before, pb::Manifest& manifest) {
   pb::OverrideTable& table = *manifest.mutable_overrides();
   *table.mutable_lingering() = ended_in(manifest.seals(), before, table);
+  hold_back_from_slots(manifest);
 }
 
 void note_looming(const pb::OverrideTable& before, std::span<const pb::Seal> to_come, pb::Manifest& manifest) {
@@ -330,7 +332,7 @@ v1::ListOverridesResponse list_overrides(const Snapshot& snapshot) {
                          std::ranges::all_of(entry.regions(), sealed_in));
     list_missing_roads(entry, snapshot.manifest.map(), listed);
   }
-  // A leader of 0.6.0 or earlier hands the lingering ones on for ever.
+  // A manifest from 0.6.0 or earlier can list as lingering what no seal has.
   const std::unordered_set<uint64_t> unlisted =
       unlisted_blobs(snapshot.manifest.overrides(), snapshot.manifest.seals());
   for (const pb::Override& entry : snapshot.manifest.overrides().lingering()) {

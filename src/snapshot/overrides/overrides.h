@@ -78,6 +78,11 @@ uint64_t newest_stale_version(const pb::OverrideTable& table, int64_t unix_ms, s
 // that can ever be acknowledged has been entered.
 void void_versions(pb::OverrideTable& table, uint64_t through);
 
+// Overrides apply in the order of their ranks: those that ignore live traffic first, and then by version.
+using OverrideRank = std::pair<bool, uint64_t>;
+inline OverrideRank rank_of(const pb::Override& entry) {
+  return {entry.about().action() != kIgnoreLiveAction, entry.version()};
+}
 // The active ones, in the order in which they apply.
 std::vector<const pb::Override*> overrides_in_order(const pb::OverrideTable& table);
 // The blobs to apply to a region, in order.

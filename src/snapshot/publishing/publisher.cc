@@ -8,6 +8,7 @@
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
 #include "snapshot/overrides/overrides.h"
+#include "snapshot/overrides/slot_overrides.h"
 #include "snapshot/overrides/void_names.h"
 #include "snapshot/week/week_damage.h"
 #include "snapshot/weights/forecast.h"
@@ -78,7 +79,7 @@ Publisher::Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulle
       bridge_(maps),
       announcer_(loop, bulletin, calendar),
       switcher_(loop, calendar, views, maps, bridge_, fit_overrides_),
-      closures_(loop, store, bulletin, leadership, period),
+      closures_(loop, store, bulletin, calendar, leadership, period),
       orders_(std::make_unique<SealOrders>(loop, views, calendar, period)),
       scope_(loop) {
   scope_.every(timers::kHeartbeatPeriod, [this] { share_verdicts(); });
@@ -293,6 +294,7 @@ net::Task<Result<>> Publisher::commit_seals(const Round& round, const pb::Manife
 
 net::Task<Result<>> Publisher::commit(const Round& round, Snapshot snapshot) {
   note_lingering(round.basis.committed().overrides(), snapshot.manifest);
+  if (blobs_lost_) forget_ended_speeds(*snapshot.manifest.mutable_overrides());
   store::Manifest stored = to_stored(snapshot.manifest);
   if (const SealOrders* next = switcher_.orders()) keep_probes_for(*next, stored);
   known_ids_.insert(stored.id);

@@ -6,6 +6,7 @@
 
 #include "snapshot/format.h"
 #include "snapshot/methods.h"
+#include "snapshot/overrides/overdue.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -109,6 +110,7 @@ void Bulletin::post(Snapshot snapshot) {
   if (snapshot.id() <= newest_id()) return;
   if (!recent_.empty()) inherit_ages(*recent_.back(), snapshot);
   snapshot.index_places();
+  note_missed_closures(snapshot, recent_);
   const auto posted = std::make_shared<const Snapshot>(std::move(snapshot));
 
   std::unique_lock lock{mutex_};

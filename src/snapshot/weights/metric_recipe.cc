@@ -7,6 +7,7 @@
 #include "map/open_turns.h"
 #include "snapshot/format.h"
 #include "snapshot/overrides/overrides.h"
+#include "snapshot/overrides/slot_overrides.h"
 #include "snapshot/sealed_speeds.h"
 #include "snapshot/weights/slot_speeds.h"
 
@@ -25,14 +26,15 @@ std::vector<SegmentId> closed_under(const map::Map& map, const map::MapBarriers&
   return closed;
 }
 
-Result<std::vector<SegmentId>> closed_in(TimeSlot slot, const pb::OverrideTable& table, const BlobSource& blobs) {
+Result<std::vector<SegmentId>> closed_in(const map::Map& map, TimeSlot slot, const pb::OverrideTable& table,
+                                         const BlobSource& blobs) {
   std::vector<SegmentId> closed;
-  for (const pb::Override& entry : table.overrides()) {
-    if (!may_close(entry) || !is_in_force_in(entry, slot)) continue;
-    const Result<std::vector<SetSpeed>> speeds = speeds_set_by(entry, blobs);
+  for (const pb::Override* entry : slot_overrides(table)) {
+    if (!may_close(*entry) || !is_in_force_in(*entry, slot)) continue;
+    const Result<std::vector<SetSpeed>> speeds = speeds_set_by(*entry, blobs);
     if (!speeds) return error_of(speeds);
     for (const SetSpeed& set : *speeds) {
-      if (set.speed.is_closed()) closed.push_back(set.segment);
+      if (set.speed.is_closed() && holds_in_slots(*entry, map.region_of(set.segment))) closed.push_back(set.segment);
     }
   }
   return closed;
@@ -70,7 +72,7 @@ Result<std::shared_ptr<const map::Barriers>> convert_region(const MetricRecipe& 
 
 Result<> check_metric(const map::Map& map, const pb::Manifest& manifest, const MetricId& metric) {
   if (!metric.has_live_costs() && level_of(manifest) < 1)
-    return error(Code::kFailedPrecondition, "avoid and a trip's time need 0.9.0 on every node; finish the upgrade");
+    return error(Code::kFailedPrecondition, "a snapshot from before 0.9.0 has no metric but the live one");
   if (metric.avoid.has(Avoid::kToll) && map.version() < 4)
     return error(Code::kFailedPrecondition, "avoid: a map from before 0.9.0 knows no tolls; build it again");
   return {};
@@ -88,15 +90,18 @@ uint64_t metric_key(const pb::Manifest& manifest, RegionId region, const MetricI
     return key;
   }
   add(slot_speeds_key(manifest, region, *metric.slot));
-  for (const pb::Override* entry : overrides_in_order(manifest.overrides())) {
-    if (may_close(*entry) && is_in_force_in(*entry, *metric.slot)) add(entry->blob());
+  for (const pb::Override* entry : slot_overrides(manifest.overrides())) {
+    if (!may_close(*entry) || !is_in_force_in(*entry, *metric.slot)) continue;
+    for (const uint32_t closed_region : entry->regions()) {
+      if (holds_in_slots(*entry, RegionId{closed_region})) add(entry->blob() + closed_region);
+    }
   }
   return key;
 }
 
 Result<closures::Barred> MetricRecipe::barred(RegionId region) const {
   Result<std::vector<SegmentId>> closed =
-      metric.slot ? closed_in(*metric.slot, manifest.overrides(), blobs) : closed_under(map, live_barriers);
+      metric.slot ? closed_in(map, *metric.slot, manifest.overrides(), blobs) : closed_under(map, live_barriers);
   if (!closed) return error_of(closed);
   const map::InForce rules =
       metric.slot ? map::rules_in_force(map, metric.slot->start_unix_ms, TimeSlot::kMinutes)
@@ -140,8 +145,8 @@ Result<Conditions> conditions_under(const MetricId& metric, Conditions live, con
 
 std::vector<store::BlobHash> override_blobs(const pb::Manifest& manifest, RegionId region) {
   std::vector<store::BlobHash> blobs;
-  for (const pb::Override& entry : manifest.overrides().overrides()) {
-    if (is_active(entry) && (may_close(entry) || sets_speeds_in(entry, region))) blobs.push_back(entry.blob());
+  for (const pb::Override* entry : slot_overrides(manifest.overrides())) {
+    if (may_close(*entry) || sets_speeds_in(*entry, region)) blobs.push_back(entry->blob());
   }
   return blobs;
 }
@@ -151,7 +156,7 @@ std::vector<store::BlobHash> blobs_for_metrics(const pb::Manifest& manifest) {
   if (level_of(manifest) < 1) return blobs;
   for (int region = 0; region < manifest.seals_size(); ++region)
     std::ranges::copy(forecast_blobs(manifest, RegionId(region)), std::back_inserter(blobs));
-  for (const pb::Override* entry : overrides_in_order(manifest.overrides())) blobs.push_back(entry->blob());
+  for (const pb::Override* entry : slot_overrides(manifest.overrides())) blobs.push_back(entry->blob());
   for (const pb::Seal& seal : manifest.seals()) {
     if (seal.jams() != 0) blobs.push_back(seal.jams());
   }

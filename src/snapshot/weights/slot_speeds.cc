@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "snapshot/format.h"
+#include "snapshot/overrides/slot_overrides.h"
 #include "snapshot/weights/layers.h"
 
 namespace kestrel::snapshot {
@@ -47,7 +48,7 @@ std::vector<Layer> layers_of(const pb::Manifest& manifest, RegionId region, Time
     return static_cast<int>(std::clamp<int64_t>((unix_ms - slot.start_unix_ms) / kMinuteMs, 0, TimeSlot::kMinutes));
   };
   std::vector<Layer> layers;
-  for (const pb::Override* entry : overrides_in_order(manifest.overrides())) {
+  for (const pb::Override* entry : slot_overrides(manifest.overrides())) {
     Layer layer{entry, is_in_force_in(*entry, slot)};
     const bool is_of_today = uses_today && !is_pending(*entry);
     if (!sets_speeds_in(*entry, region) || (!layer.is_in_force && !is_of_today)) continue;
@@ -193,7 +194,7 @@ bool is_in_force_in(const pb::Override& entry, TimeSlot slot) {
 }
 
 bool sets_speeds_in(const pb::Override& entry, RegionId region) {
-  return concerns(entry, region) && entry.about().action() != kVendorAction;
+  return holds_in_slots(entry, region) && entry.about().action() != kVendorAction;
 }
 
 Result<std::vector<SetSpeed>> speeds_set_by(const pb::Override& entry, const BlobSource& blobs) {
