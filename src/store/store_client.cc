@@ -356,7 +356,8 @@ net::Task<Result<Accepted>> StoreClient::accepted(Duration timeout) {
   if (!reply) co_return error_of(reply);
   Accepted accepted{.salvaged_after = reply->salvaged_after(),
                     .missing = reply->missing().ahead(),
-                    .given_up = reply->missing().settled()};
+                    .given_up = reply->missing().settled(),
+                    .era = Era::from(reply->era())};
   for (const pb::Manifest& manifest : reply->furthest()) accepted.furthest.push_back(share(manifest));
   for (const pb::Loss& loss : reply->losses()) accepted.losses.push_back(wire::gap_in(loss));
   if (reply->has_newest_committed()) accepted.newest_committed = share(reply->newest_committed());

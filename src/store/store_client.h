@@ -7,6 +7,7 @@
 
 #include "net/scope.h"
 #include "store/disk.h"
+#include "store/era.h"
 #include "store/manifest.h"
 #include "store/store.pb.h"
 
@@ -69,6 +70,7 @@ struct Accepted {
   SnapshotId given_up = 0;
   // The stretches of the logs that are not waited for either.
   std::vector<Gap> losses;
+  Era era;
 };
 
 struct KeptIds {

@@ -7,6 +7,7 @@
 #include "ingest/pipeline.h"
 #include "map/placing/snap.h"
 #include "snapshot/methods.h"
+#include "snapshot/publishing/snapshot_ids.h"
 #include "snapshot/spreading/remote_origin.h"
 #include "store/admin.h"
 #include "support/maps.h"
@@ -341,7 +342,9 @@ std::string SimulatedCluster::degraded_reason() const {
   return "";
 }
 
-Machine& SimulatedCluster::publisher() const { return *ingest[snapshot::publisher_of(newest()->id())]; }
+Machine& SimulatedCluster::publisher() const {
+  return *ingest[snapshot::publisher_of(newest()->id()) % snapshot::kPlacesInLane];
+}
 
 void SimulatedCluster::publish_early(Machine& ingest_node) {
   ingest_node.program<IngestNode>()->pipeline.publish_early();

@@ -25,6 +25,7 @@ Result<Basis> Basis::from(const store::Accepted& accepted, const map::Map& initi
   for (const store::ManifestPtr& stored : all) {
     Result<pb::Manifest> manifest = from_stored(*stored);
     if (!manifest) return error_of(manifest);
+    if (stored->id > basis.last_id_) basis.last_drawn_unix_ms_ = manifest->provenance().drawn_unix_ms();
     basis.last_id_ = std::max(basis.last_id_, stored->id);
     basis.last_term_ = std::max(basis.last_term_, stored->term);
     basis.known_.push_back({std::move(*manifest), stored, stored->covered_anywhere()});

@@ -15,6 +15,8 @@ class Basis {
   static Result<Basis> from(const store::Accepted& accepted, const map::Map& initial);
 
   SnapshotId last_id() const { return last_id_; }
+  // The calendar when that id was drawn, or 0 if its manifest does not say.
+  int64_t last_drawn_unix_ms() const { return last_drawn_unix_ms_; }
   uint64_t last_term() const { return last_term_; }
   // The newest committed manifest, or a blank one.
   const pb::Manifest& committed() const { return committed_; }
@@ -42,6 +44,7 @@ class Basis {
   };
 
   SnapshotId last_id_ = 0;
+  int64_t last_drawn_unix_ms_ = 0;
   uint64_t last_term_ = 0;
   pb::Manifest committed_;
   store::Coverage lost_;

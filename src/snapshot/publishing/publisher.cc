@@ -10,6 +10,7 @@
 #include "snapshot/overrides/overrides.h"
 #include "snapshot/overrides/slot_overrides.h"
 #include "snapshot/overrides/void_names.h"
+#include "snapshot/publishing/snapshot_ids.h"
 #include "snapshot/week/week_damage.h"
 #include "snapshot/weights/forecast.h"
 
@@ -29,11 +30,6 @@ constexpr Duration kOrdersTime = 1s;
 constexpr Duration kOrdersPatience = 3s;
 constexpr Duration kReadPause = 20ms;
 constexpr size_t kMostKnownIds = 1000;
-
-// More ids than 12 days take at one a second, and 17 minutes of the calendar.
-constexpr SnapshotId kLostIds = SnapshotId{1} << (20 + kPublisherBits);
-// Another cluster may have gone on for over an hour after a query node last noted its id. It is 1 s of the calendar.
-constexpr SnapshotId kUnnotedIds = SnapshotId{1000} << kPublisherBits;
 
 void enter_drains(pb::Manifest& manifest, const cluster::Mandate& mandate) {
   const auto names = cluster::with_drains({manifest.drained().begin(), manifest.drained().end()}, mandate.drains);
@@ -164,24 +160,21 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
   }
   if (basis->last_term() > mandate.term) co_return error(Code::kAborted, "a leader with a later term has published");
 
-  const SnapshotId last = basis->last_id();
-  const SnapshotId highest = std::max(last, accepted->given_up);
+  const SnapshotId highest = std::max(basis->last_id(), accepted->given_up);
   if (const SnapshotId needed = std::max(named.own, accepted->missing); needed > highest) {
     co_return error(Code::kUnavailable, "the store lacks snapshot {}", needed);
   }
 
-  // The id is drawn first, so that a round that is paused from here on loses to any that began later. The calendar
-  // lifts it above ids that the store has lost, unless those were ahead of the calendar.
-  const bool has_lost_some = highest > last || (last != 0 && last <= accepted->salvaged_after);
+  // The id is drawn first, so that a round that is paused from here on loses to any that began later.
   const std::optional<Calendar::Bounds> now = calendar_.bounds();
   if (!now) co_return error(Code::kUnavailable, "the other ingest nodes' clocks have yet to be read");
   for (const pb::Seal& seal : basis->committed().seals()) calendar_.note_passed(seal.made_unix_ms());
   // Ids never come back from the future, so they follow no clock that a majority does not bear out.
   const int64_t unix_ms = calendar_.check_agreed() ? calendar_.unix_ms() : now->earliest_ms;
-  const SnapshotId after = named.foreign > highest ? named.foreign + kUnnotedIds : highest;
-  const SnapshotId id = next_id(after, unix_ms, *own_place) + (has_lost_some ? kLostIds : 0);
+  const SnapshotId id = draw_id(*basis, *accepted, named.foreign, unix_ms, *own_place);
   const Round round{std::move(*basis), period_, bulletin_.newest(), blobs_lost_};
   pb::Manifest manifest = begin_manifest(round.basis, mandate, id);
+  note_provenance(accepted->era, unix_ms, manifest);
   const Result<> entered = co_await enter_orders(round.basis, manifest);
   if (!entered) co_return entered;
   if (kind == Kind::kRegular) co_return co_await seal_and_commit(round, manifest);
@@ -282,6 +275,7 @@ net::Task<Result<>> Publisher::commit_seals(const Round& round, const pb::Manife
   if (pause_.repeats(round, manifest, !is_behind_ && switcher_.is_nearly_done(manifest), scope_.now())) {
     Snapshot repeat{.manifest = round.basis.committed()};
     repeat.manifest.set_id(manifest.id());
+    if (repeat.manifest.has_provenance()) *repeat.manifest.mutable_provenance() = manifest.provenance();
     note_looming(round.basis.committed().overrides(), orders_->seals_to_come(), repeat.manifest);
     spdlog::info("snapshot {} repeats the last, so that the next map's seals can catch up", manifest.id());
     co_return co_await commit(round, std::move(repeat));

@@ -2,6 +2,8 @@
 
 #include <unordered_set>
 
+#include "store/era.h"
+
 namespace kestrel::store {
 namespace {
 
@@ -110,6 +112,7 @@ net::Task<Result<pb::AcceptedReply>> Snapshots::on_accepted(pb::Nothing&) {
   }
 
   pb::AcceptedReply reply;
+  Era{roster_.cluster()}.save(*reply.mutable_era());
   reply.set_salvaged_after(roster_.salvaged_after());
   *reply.mutable_missing() = roster_.missing();
   for (const Gap& loss : roster_.losses()) wire::save(loss, *reply.add_losses());
