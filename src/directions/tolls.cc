@@ -1,5 +1,8 @@
 #include "directions/tolls.h"
 
+#include <ranges>
+
+#include "map/booth.h"
 #include "map/geometry.h"
 
 namespace kestrel::directions {
@@ -47,6 +50,31 @@ void add_tolls(const map::Map& map, std::span<const map::TollPiece> pieces, bool
     set_lengths({start_cm, end_cm - start_cm}, toll);
     if (in_detail) toll.set_polyline(map::encode_polyline(line));
   }
+}
+
+void drop_repeated_booths(google::protobuf::RepeatedPtrField<v1::Toll>& tolls) {
+  constexpr double kFromTollRoadM = 500;
+  // This is short, as a car that turns round just past a booth pays there again.
+  constexpr double kBehindBoothM = 60;
+  const auto is_booth = [&](int at) { return tolls[at].distance_m() <= map::kLongestBoothM; };
+  const auto gap_m = [&](int from, int to) {
+    return tolls[to].start_m() - tolls[from].start_m() - tolls[from].distance_m();
+  };
+  const auto repeats = [&](int booth) {
+    if (booth > 0 && gap_m(booth - 1, booth) <= kBehindBoothM) return true;
+    for (int before = booth - 1; before >= 0 && gap_m(before, booth) <= kFromTollRoadM; --before) {
+      if (!is_booth(before)) return true;
+    }
+    for (int after = booth + 1; after < tolls.size() && gap_m(booth, after) <= kFromTollRoadM; ++after) {
+      if (!is_booth(after)) return true;
+    }
+    return false;
+  };
+  std::vector<int> repeated;
+  for (int at = 0; at < tolls.size(); ++at) {
+    if (is_booth(at) && repeats(at)) repeated.push_back(at);
+  }
+  for (const int at : std::views::reverse(repeated)) tolls.DeleteSubrange(at, 1);
 }
 
 }  // namespace kestrel::directions

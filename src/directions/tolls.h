@@ -18,4 +18,8 @@ void append_toll_pieces(const map::Map& map, const map::Path& path, uint64_t sta
 void add_tolls(const map::Map& map, std::span<const map::TollPiece> pieces, bool in_detail,
                google::protobuf::RepeatedPtrField<v1::Toll>& tolls);
 
+// One crossing is one toll, though it may be mapped as a toll road with a booth just off its end, or as a booth and a
+// gantry. So this drops the entry of a booth that is close to a toll road, or closer still behind another booth.
+void drop_repeated_booths(google::protobuf::RepeatedPtrField<v1::Toll>& tolls);
+
 }  // namespace kestrel::directions

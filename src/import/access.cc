@@ -6,33 +6,17 @@
 namespace kestrel::import {
 namespace {
 
-// By the most generous word of a list. Nothing if it says nothing.
-std::optional<Access> access_listed(std::string_view list, const Vehicle& vehicle, Doubts& doubts) {
+// By the most generous word of a list that is part of `tag`. Nothing if it says nothing.
+std::optional<Access> access_listed(std::string_view list, Tag tag, const Vehicle& vehicle, Doubts& doubts) {
   std::optional<Access> most;
   if (list.empty()) return most;
   for (const std::string_view word : words_of(list)) {
     if (is_one_of(word, {"", "unknown"})) continue;
     const std::optional<Access> access = vehicle.access_named(word);
-    doubts.unreadable = doubts.unreadable || !access;
+    if (!access) doubts.bar_for(tag);
     most = std::max(most.value_or(Access::kNo), access.value_or(Access::kPrivate));
   }
   return most;
-}
-
-void apply(const Clause& clause, const Vehicle& vehicle, Timeline<Access>& timeline, Doubts& doubts) {
-  const std::optional<Access> access =
-      clause.value == "none" ? Access::kYes : access_listed(clause.value, vehicle, doubts);
-  if (!access) return;
-  if (!clause.readable && *access != Access::kYes) timeline.cap(Access::kDestination, clause.hours);
-  if (!clause.sure_hours) return;
-  const std::string& hours = *clause.sure_hours;
-  if (!clause.purpose) {
-    timeline.set(*access, hours);
-  } else if (const Access granted = std::min(*access, *clause.purpose); hours.empty()) {
-    timeline.change_all([&](Access was) { return std::max(was, granted); });
-  } else if (granted > timeline.usual()) {
-    timeline.set(granted, hours);
-  }
 }
 
 // `access=designated` does not say for whom. Another key may.
@@ -78,11 +62,15 @@ Timeline<Access> access_by(const Tags& tags, const Vehicle::Names& keys, std::st
                            Doubts& doubts) {
   Timeline<Access> timeline{unstated};
   const auto read = [&](std::string_view key, std::string_view suffix) {
-    if (const std::optional<Access> access = access_listed(tags.get(key, suffix), tags.vehicle(), doubts))
+    const Tag plain = tags.find(key, suffix);
+    if (const std::optional<Access> access = access_listed(plain.value, plain, tags.vehicle(), doubts))
       timeline.set(*access);
     if (key == "access" && suffix.empty() && is_designated_for_others(tags)) timeline.set(Access::kNo);
-    for (const Clause& clause : clauses_of(tags.get(key, suffix, ":conditional"), doubts, tags.vehicle())) {
-      apply(clause, tags.vehicle(), timeline, doubts);
+    const Tag timed = tags.find(key, suffix, ":conditional");
+    for (const Clause& clause : clauses_of(timed, doubts, tags.vehicle())) {
+      const std::optional<Access> access =
+          clause.value == "none" ? Access::kYes : access_listed(clause.value, timed, tags.vehicle(), doubts);
+      if (access) apply(clause, *access, timeline);
     }
   };
   for (auto key = std::rbegin(keys); key != std::rend(keys); ++key) {
@@ -92,15 +80,42 @@ Timeline<Access> access_by(const Tags& tags, const Vehicle::Names& keys, std::st
   return timeline;
 }
 
-Access lane_access(const Tags& tags, std::string_view direction, bool one_way) {
-  const std::string_view lanes = tags.first_of(tags.keys().lanes, direction);
+void apply(const Clause& clause, Access access, Timeline<Access>& timeline) {
+  if (!clause.readable && access != Access::kYes) timeline.cap(Access::kDestination, clause.hours);
+  if (!clause.sure_hours) return;
+  const std::string& hours = *clause.sure_hours;
+  if (!clause.purpose) {
+    timeline.set(access, hours);
+    return;
+  }
+  // A clause for some purpose only ever opens a way, and only to trips that start or end there.
+  timeline.raise(std::min(access, *clause.purpose), hours);
+}
+
+void name_unknown_access_keys(const Tags& tags, Doubts& doubts) {
+  const Words read = {"forward",        "backward",       "conditional",         "lanes",
+                      "lanes:forward",  "lanes:backward", "forward:conditional", "backward:conditional",
+                      "lanes:both_ways"};
+  const Words remarks = {"note", "source", "description", "signed", "check_date"};
+  for (const Tag tag : tags.all()) {
+    const size_t colon = tag.key.find(':');
+    if (colon == std::string_view::npos || !is_one_of(tag.key.substr(0, colon), tags.keys().access)) continue;
+    const std::string_view rest = tag.key.substr(colon + 1);
+    if (!is_one_of(rest, read) && !is_one_of(rest.substr(0, rest.find(':')), remarks)) doubts.name(tag);
+  }
+}
+
+Access lane_access(const Tags& tags, std::string_view direction, bool one_way, Doubts& doubts) {
+  const Tag lanes = tags.find_first(tags.keys().lanes, direction);
   if (has_own_lane(tags, direction)) return Access::kYes;
-  if (!lanes.empty()) {
-    Doubts ignored;
+  if (!lanes.value.empty()) {
+    Doubts of_lanes;
     Access most = Access::kNo;
-    for (const std::string_view lane : items_of(lanes, '|')) {
-      most = std::max(most, access_listed(lane, tags.vehicle(), ignored).value_or(Access::kYes));
+    for (const std::string_view lane : items_of(lanes.value, '|')) {
+      most = std::max(most, access_listed(lane, lanes, tags.vehicle(), of_lanes).value_or(Access::kYes));
     }
+    of_lanes.unreadable = of_lanes.unreadable && most != Access::kYes;
+    doubts.add(of_lanes);
     return most;
   }
   if (tags.first_of(tags.keys().own, direction).empty() && has_only_others_lanes(tags, direction, one_way))
@@ -119,17 +134,6 @@ bool has_own_lane(const Tags& tags, std::string_view direction) {
   };
   return std::ranges::any_of(modes, has_some) ||
          lanes_for(tags, modes, direction).find("designated") != std::string_view::npos;
-}
-
-bool vehicle_fits(const Tags& tags, std::string_view direction) {
-  const Vehicle::Size& size = tags.vehicle().size;
-  const auto allows = [&](Words keys, auto read, double own) {
-    return std::ranges::all_of(
-        keys, [&](std::string_view key) { return read(tags.first_of({key}, direction)).value_or(own) >= own; });
-  };
-  return allows({"maxheight:physical", "maxheight"}, length_m, size.height_m) &&
-         allows({"maxwidth:physical", "maxwidth"}, length_m, size.width_m) &&
-         allows({"maxlength"}, length_m, size.length_m) && allows({"maxweight"}, weight_t, size.weight_t);
 }
 
 }  // namespace kestrel::import

@@ -38,18 +38,11 @@ std::optional<bool> meets(const Vehicle::Size& size, std::string_view condition)
   if (rest == std::string_view::npos) return std::nullopt;
   std::string_view property = trimmed(condition.substr(0, sign));
   if (property.starts_with("max")) property.remove_prefix(3);
-  const bool weighs = is_one_of(property, {"weight", "weightrating", "axleload"});
-  const std::optional<double> bound = (weighs ? weight_t : length_m)(trimmed(condition.substr(rest)));
-  const double own = property == "axleload"    ? size.weight_t / 2
-                     : weighs                  ? size.weight_t
-                     : property == "length"    ? size.length_m
-                     : property == "height"    ? size.height_m
-                     : property == "width"     ? size.width_m
-                     : property == "wheels"    ? size.wheels
-                     : property == "axles"     ? 2
-                     : property == "occupants" ? 1
-                                               : 0;
-  if (!bound || own == 0) return std::nullopt;
+  const auto dimension = std::ranges::find(dimensions(), property, &Dimension::name);
+  if (dimension == dimensions().end()) return std::nullopt;
+  const std::optional<double> bound = dimension->read(trimmed(condition.substr(rest)));
+  if (!bound) return std::nullopt;
+  const double own = dimension->of(size);
   const char relation = own < *bound ? '<' : own > *bound ? '>' : '=';
   return condition.substr(sign, rest - sign).find(relation) != std::string_view::npos;
 }
@@ -113,15 +106,15 @@ std::string both(const std::string& hours, const std::string& other_hours) {
   return hours + (hours.empty() || other_hours.empty() ? "" : "&") + other_hours;
 }
 
-std::vector<Clause> clauses_of(std::string_view conditional, Doubts& doubts, const Vehicle& vehicle) {
+std::vector<Clause> clauses_of(Tag conditional, Doubts& doubts, const Vehicle& vehicle) {
   std::vector<Clause> clauses;
-  if (conditional.empty()) return clauses;
-  for (const std::string_view text : clause_texts(conditional)) {
+  if (conditional.value.empty()) return clauses;
+  for (const std::string_view text : clause_texts(conditional.value)) {
     const size_t at = text.find('@');
     Clause clause{.value = trimmed(text.substr(0, at)), .readable = at != std::string_view::npos};
     if (!clause.readable) clause.sure_hours.reset();
     if (clause.readable && !add_condition(clause, text.substr(at + 1), vehicle, doubts)) continue;
-    doubts.unreadable = doubts.unreadable || !clause.readable;
+    if (!clause.readable) doubts.bar_for(conditional);
     clauses.push_back(std::move(clause));
   }
   return clauses;
@@ -130,7 +123,6 @@ std::vector<Clause> clauses_of(std::string_view conditional, Doubts& doubts, con
 Clause clause_during(std::string_view value, std::string_view hours, Doubts& doubts) {
   Clause clause{.value = value};
   add_hours(clause, hours, doubts);
-  doubts.unreadable = doubts.unreadable || !clause.readable;
   return clause;
 }
 

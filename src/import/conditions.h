@@ -9,15 +9,9 @@
 #include <utility>
 #include <vector>
 
-#include "import/vehicle.h"
+#include "import/doubts.h"
 
 namespace kestrel::import {
-
-// What to tell the user about an object's tags.
-struct Doubts {
-  bool unreadable = false;
-  bool holidays = false;
-};
 
 struct Clause {
   std::string_view value;
@@ -31,9 +25,8 @@ struct Clause {
 };
 
 // The clauses that may hold for the vehicle, in order. The last one that holds counts.
-std::vector<Clause> clauses_of(std::string_view conditional, Doubts& doubts,
-                               const Vehicle& vehicle = Vehicle::of(Profile::kCar));
-// One clause for plain opening hours.
+std::vector<Clause> clauses_of(Tag conditional, Doubts& doubts, const Vehicle& vehicle = Vehicle::of(Profile::kCar));
+// One clause for plain opening hours. If it is not readable, the caller names the tags that it came from.
 Clause clause_during(std::string_view value, std::string_view hours, Doubts& doubts);
 
 // The hours in which both hold.
@@ -57,9 +50,7 @@ class Timeline {
 
   // Lowers the value to that of `most`, whenever that is lower.
   void cap(const Timeline& most) {
-    // Each cap multiplies the steps. Beyond these, its lowest value holds at all times.
-    constexpr size_t kMostSteps = 64;
-    const T lowest = *most.values().begin();
+    const T lowest = most.lowest();
     if (highest() <= lowest) return;
     if (steps_.size() * most.steps_.size() > kMostSteps)
       return change_all([&](T was) { return std::min(was, lowest); });
@@ -73,9 +64,16 @@ class Timeline {
     during.set(most, hours);
     cap(during);
   }
+  // Raises the value to `least` during `hours`, whenever it is lower.
+  void raise(T least, const std::string& hours) {
+    if (hours.empty()) return change_all([&](T was) { return std::max(was, least); });
+    if (lowest() >= least || 2 * steps_.size() > kMostSteps) return;
+    for (const Step& step : std::vector{steps_}) set(std::max(step.value, least), both(step.hours, hours));
+  }
 
   T usual() const { return steps_.front().value; }
   T highest() const { return std::ranges::max(steps_, {}, &Step::value).value; }
+  T lowest() const { return std::ranges::min(steps_, {}, &Step::value).value; }
   std::set<T> values() const {
     std::set<T> values;
     for (const Step& step : steps_) values.insert(step.value);
@@ -92,6 +90,9 @@ class Timeline {
   }
 
  private:
+  // Caps and raises multiply the steps. Beyond so many, the lower value holds at all times.
+  static constexpr size_t kMostSteps = 64;
+
   struct Step {
     std::string hours;
     T value;

@@ -1,8 +1,10 @@
 #include "import/cut_ways.h"
 
+#include <algorithm>
 #include <set>
 
-#include <algorithm>
+#include "map/booth.h"
+#include "map/lines.h"
 
 namespace kestrel::import {
 namespace {
@@ -10,8 +12,23 @@ namespace {
 using map::Segment;
 using Nodes = std::span<const NodeIndex>;
 
-// A road is cut beside a booth only if that frees more than this of its toll.
-constexpr double kLeastFreedM = 200;
+// One of the points of a stretch of a way.
+struct LinePoint {
+  Coordinate place;
+  int64_t osm_node = 0;
+  // Invalid where the road goes on.
+  JunctionId junction;
+  std::array<bool, 2> signal{};
+  // The directions of this way that pay at a booth here.
+  std::array<bool, 2> toll{};
+};
+using Line = std::span<const LinePoint>;
+
+double length_of(Line line) {
+  double length_m = 0;
+  for (size_t i = 1; i < line.size(); ++i) length_m += distance_m(line[i - 1].place, line[i].place);
+  return length_m;
+}
 
 // Calls `visit` with each stretch of the way whose nodes are all in the file. No road is drawn across a gap.
 template <typename Visit>
@@ -85,25 +102,7 @@ class Cutter {
         if (via.valid() && uses[via] == Use::kShape) uses[via] = Use::kJunction;
       }
     }
-    for (const Way& way : extract_.ways)
-      for_each_stretch(extract_, way, [&](Nodes stretch) { cut_beside_booths(stretch, uses); });
     return uses;
-  }
-
-  // `avoid` bars a segment as a whole.
-  void cut_beside_booths(Nodes stretch, IdVector<NodeIndex, Use>& uses) const {
-    const auto is_junction = [&](NodeIndex node) { return uses[node] == Use::kJunction; };
-    for (auto booth = stretch.begin(); booth != stretch.end(); ++booth) {
-      if (!lone_booths_.contains(*booth)) continue;
-      if (booth != stretch.begin()) {
-        const Nodes before{std::find_if(std::reverse_iterator{booth}, stretch.rend(), is_junction).base() - 1, booth};
-        if (extract_.length_m(before) > kLeastFreedM) uses[before.back()] = Use::kJunction;
-      }
-      if (booth + 1 != stretch.end()) {
-        const Nodes after{booth + 1, std::find_if(booth + 1, stretch.end(), is_junction) + 1};
-        if (extract_.length_m(after) > kLeastFreedM) uses[after.front()] = Use::kJunction;
-      }
-    }
   }
 
   void add_junctions() {
@@ -128,32 +127,84 @@ class Cutter {
   }
 
   void add_roads(const Way& way, Nodes stretch) {
+    draw_line(way, stretch);
+    cut_round_booths();
     size_t first = 0;
-    for (size_t last = 1; last < stretch.size(); ++last) {
-      if (!junction_at_[stretch[last]].valid()) continue;
-      // A node follows itself where its twin across the antimeridian was.
-      if (stretch[last] != stretch[last - 1] || last > first + 1)
-        add_road(way, stretch.subspan(first, last - first + 1));
+    for (size_t last = 1; last < line_.size(); ++last) {
+      if (!line_[last].junction.valid()) continue;
+      // A junction follows itself where its twin across the antimeridian was.
+      if (line_[last].junction != line_[last - 1].junction) add_road(way, Line{line_}.subspan(first, last - first + 1));
       first = last;
     }
   }
 
-  void add_road(const Way& way, Nodes nodes) {
-    const RoadId road = network_.roads.add({way.id, static_cast<uint32_t>(network_.points.size()), way.name});
-    for (const NodeIndex node : nodes) {
-      network_.points.push_back(extract_.nodes[node].place);
-      network_.point_nodes.push_back(extract_.node_ids[node]);
+  void draw_line(const Way& way, Nodes stretch) {
+    line_.clear();
+    for (const NodeIndex id : stretch) {
+      const Node& node = extract_.nodes[id];
+      LinePoint& point = line_.emplace_back(node.place, extract_.node_ids[id], junction_at_[id], node.rules.signal);
+      for (const size_t direction : {kForward, kBackward}) {
+        const WayRules::Direction& rules = way.rules.directions[direction];
+        point.toll[direction] = node.rules.toll[direction] && rules.open && !rules.has_toll && !rules.is_toll_exempt &&
+                                lone_booths_.contains(id);
+      }
     }
-    const auto length_cm = static_cast<uint32_t>(std::min(extract_.length_m(nodes) * 100 + 0.5, 4e9));
+  }
+
+  // `avoid` bars a segment as a whole, so a booth gets a short road of its own, and the roads up to it stay free. Where
+  // a booth is a junction, only the roads that arrive at it pay.
+  void cut_round_booths() {
+    for (size_t at = 0; at < line_.size(); ++at) {
+      const LinePoint booth = line_[at];
+      const bool is_within_road = !booth.junction.valid() && (booth.toll[kForward] || booth.toll[kBackward]);
+      if (is_within_road || booth.toll[kBackward]) cut_beside(at, 1);
+      if ((is_within_road || booth.toll[kForward]) && cut_beside(at, -1)) ++at;
+    }
+  }
+
+  // Ends a booth's road on one side, unless a junction does so first. Returns whether that took a new point. Such a
+  // point repeats the OSM node before it, so that speed files name the rest of that piece by the same two nodes.
+  bool cut_beside(size_t booth, ptrdiff_t step) {
+    // An OSM node that is up to this much too far serves as it is.
+    constexpr double kSlackM = 1;
+    auto near = line_.begin() + static_cast<ptrdiff_t>(booth);
+    const auto last = step > 0 ? line_.end() - 1 : line_.begin();
+    for (double left_m = map::kBoothReachM; near != last; near += step) {
+      LinePoint& far = near[step];
+      const double apart_m = distance_m(near->place, far.place);
+      if (apart_m > left_m + kSlackM) {
+        const Coordinate place = map::between(near->place, far.place, left_m / apart_m);
+        line_.insert(step > 0 ? near + 1 : near, {place, near->osm_node, add_plain_junction(place)});
+        return true;
+      }
+      left_m -= apart_m;
+      if (left_m <= 0 && !far.junction.valid()) far.junction = add_plain_junction(far.place);
+      if (far.junction.valid()) break;
+    }
+    return false;
+  }
+
+  JunctionId add_plain_junction(Coordinate place) {
+    kinds_.add(NodeRules::Kind::kPlain);
+    return network_.junctions.add(place);
+  }
+
+  void add_road(const Way& way, Line line) {
+    const RoadId road = network_.roads.add({way.id, static_cast<uint32_t>(network_.points.size()), way.name});
+    for (const LinePoint& point : line) {
+      network_.points.push_back(point.place);
+      network_.point_nodes.push_back(point.osm_node);
+    }
+    const auto length_cm = static_cast<uint32_t>(std::min(length_of(line) * 100 + 0.5, 4e9));
     for (const size_t direction : {kForward, kBackward}) {
       const WayRules::Direction& rules = way.rules.directions[direction];
       if (!rules.open) continue;
       const bool reversed = direction == kBackward;
-      const JunctionId head = junction_at_[reversed ? nodes.front() : nodes.back()];
+      const JunctionId head = (reversed ? line.front() : line.back()).junction;
       const int flags = rules.flags | (kinds_[head] == NodeRules::Kind::kGate ? Segment::kGateAhead : 0) |
-                        (reversed ? Segment::kReversed : 0) | (meets_signal(nodes, direction) ? Segment::kSignal : 0);
-      const bool pays_at_booth = !rules.has_toll && !rules.is_toll_exempt && add_booths(nodes, direction);
-      network_.segments.add(Segment{.tail = junction_at_[reversed ? nodes.back() : nodes.front()],
+                        (reversed ? Segment::kReversed : 0) | (meets_signal(line, direction) ? Segment::kSignal : 0);
+      const bool pays_at_booth = add_booths(line, direction);
+      network_.segments.add(Segment{.tail = (reversed ? line.back() : line.front()).junction,
                                     .head = head,
                                     .road = road,
                                     .length_cm = length_cm,
@@ -166,23 +217,23 @@ class Cutter {
   }
 
   // A signal or a booth at the tail is behind the car.
-  static Nodes ahead_in(Nodes nodes, size_t direction) {
-    return nodes.subspan(direction == kForward ? 1 : 0, nodes.size() - 1);
+  static Line ahead_in(Line line, size_t direction) {
+    return line.subspan(direction == kForward ? 1 : 0, line.size() - 1);
   }
 
-  bool meets_signal(Nodes nodes, size_t direction) const {
-    return std::ranges::any_of(ahead_in(nodes, direction),
-                               [&](NodeIndex node) { return extract_.nodes[node].rules.signal[direction]; });
+  static bool meets_signal(Line line, size_t direction) {
+    return std::ranges::any_of(ahead_in(line, direction),
+                               [&](const LinePoint& point) { return point.signal[direction]; });
   }
 
   // Of the segment that is added next. Returns whether it has any.
-  bool add_booths(Nodes nodes, size_t direction) {
+  bool add_booths(Line line, size_t direction) {
     const size_t before = network_.booths.size();
-    for (const NodeIndex& node : ahead_in(nodes, direction)) {
-      if (!extract_.nodes[node].rules.toll[direction] || !lone_booths_.contains(node)) continue;
-      const size_t at = &node - nodes.data();
-      const double gone_m = extract_.length_m(direction == kForward ? nodes.first(at + 1) : nodes.subspan(at));
-      const double offset = gone_m > 0 ? std::ceil(gone_m / extract_.length_m(nodes) * map::Position::kEnd) : 1;
+    for (const LinePoint& point : ahead_in(line, direction)) {
+      if (!point.toll[direction]) continue;
+      const size_t at = &point - line.data();
+      const double gone_m = length_of(direction == kForward ? line.first(at + 1) : line.subspan(at));
+      const double offset = gone_m > 0 ? std::ceil(gone_m / length_of(line) * map::Position::kEnd) : 1;
       network_.booths.push_back(
           {SegmentId{network_.segments.size()}, static_cast<uint32_t>(std::min<double>(offset, map::Position::kEnd))});
     }
@@ -199,6 +250,8 @@ class Cutter {
   // Those that lie on no way whose own tags say who pays.
   std::set<NodeIndex> lone_booths_;
   IdVector<NodeIndex, JunctionId> junction_at_;
+  // The stretch that is being cut into roads.
+  std::vector<LinePoint> line_;
   map::RoadNetwork network_;
   IdVector<JunctionId, NodeRules::Kind> kinds_;
   std::map<JunctionId, std::string> timed_gates_;

@@ -15,6 +15,11 @@
 namespace kestrel::import {
 namespace {
 
+void name_tags(const Doubts& doubts, std::string_view whose, int64_t id, Report& report) {
+  for (const Tag tag : doubts.not_understood) report.note_not_understood(whose, tag.key, tag.value, id);
+}
+
+// For an object that is kept.
 void tell(const Doubts& doubts, std::string_view whose, int64_t id, Report& report) {
   if (doubts.unreadable)
     report.skip(fmt::format("{}' rules that cannot be read, and so bar through traffic", whose), id);
@@ -38,6 +43,7 @@ class WayCollector {
     if (!is_restriction(relation.tags())) return;
     Doubts doubts;
     const OrSkipped<std::vector<RestrictionRules>> rules = restriction_rules(Tags{relation.tags(), vehicle_}, doubts);
+    name_tags(doubts, "restrictions", relation.id(), report_);
     if (!rules) return report_.skip(rules.error(), relation.id());
     tell(doubts, "restrictions", relation.id(), report_);
     RestrictionRelation found{.id = relation.id(), .rules = *rules};
@@ -86,6 +92,7 @@ class WayCollector {
   }
 
   void add_read(const osmium::Way& way, const OrSkipped<ReadWay>& read, const Doubts& doubts) {
+    name_tags(doubts, "ways", way.id(), report_);
     if (!read) return report_.skip(read.error(), way.id());
     tell(doubts, "ways", way.id(), report_);
     const auto is_timed = [](const WayRules::Direction& one) { return (one.flags & map::Segment::kTimed) != 0; };
@@ -187,6 +194,7 @@ void read_nodes(const OsmFile& file, const Vehicle& vehicle, const Progress& pro
     if (!place.valid()) return;
     Doubts doubts;
     const ReadNode read = object.tags().empty() ? ReadNode{} : node_rules(Tags{object.tags(), vehicle}, doubts);
+    name_tags(doubts, "barriers", id, report);
     tell(doubts, "barriers", id, report);
     extract.nodes[index] = {{place.x(), place.y()}, read.rules, true};
     if (read.rules.kind == NodeRules::Kind::kTimedGate) extract.timed_gates.emplace(index, read.shut);

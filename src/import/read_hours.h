@@ -18,4 +18,7 @@ struct ReadHours {
 
 ReadHours read_hours(std::string_view text);
 
+// Whether a text names a month, and so holds for only part of the year.
+bool names_dates(std::string_view text);
+
 }  // namespace kestrel::import

@@ -18,11 +18,15 @@ struct Report {
 
   // `reason` starts with the kind of OSM object, as in "ways closed to {}", where the braces stand for `whom`.
   void skip(std::string_view reason, int64_t osm_id);
-  // One indented line for each reason.
+  // `whose` is the kind of OSM object, as in "ways".
+  void note_not_understood(std::string_view whose, std::string_view key, std::string_view value, int64_t osm_id);
+  // One indented line for each reason, and then one for each tag that is not understood, the most common first.
   std::string text() const;
 
   std::string_view whom = "cars";
   std::map<std::string, Skipped, std::less<>> skipped;
+  // By texts such as `ways with "motorcar=sometimes"`.
+  std::map<std::string, Skipped, std::less<>> not_understood;
   // Turn restrictions that the network obeys.
   uint64_t restrictions = 0;
   // Sentences about options that may not do what was meant.

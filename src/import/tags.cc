@@ -5,7 +5,10 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/text.h"
 #include "import/access.h"
+#include "import/read_hours.h"
+#include "import/size_limits.h"
 #include "import/values.h"
 #include "import/way_speed.h"
 
@@ -47,12 +50,13 @@ bool has_motorway_rules(const Tags& tags) {
   return tags.get("highway").starts_with("motorway") || tags.says_yes("motorroad");
 }
 
-// Whether only a key of the vehicle's own can open it.
-bool needs_own_sign(const Tags& tags) {
-  if (is_ferry(tags)) return false;
-  const Vehicle::Path* const path = path_named(tags.get("highway"), tags.vehicle());
-  return path != nullptr ? path->use == Vehicle::Path::kIfSigned
-                         : !tags.vehicle().has_motor && has_motorway_rules(tags);
+// The keys that can open a way which is closed to the vehicle without them. Null for any other way.
+const Vehicle::Names* keys_needed(const Tags& tags) {
+  if (is_ferry(tags)) return nullptr;
+  if (const Vehicle::Path* const path = path_named(tags.get("highway"), tags.vehicle()))
+    return path->use == Vehicle::Path::kIfSigned ? &tags.keys().modes : nullptr;
+  // On a motorway, `vehicle=yes` is not meant for bicycles.
+  return !tags.vehicle().has_motor && has_motorway_rules(tags) ? &tags.keys().own : nullptr;
 }
 
 bool is_lane(std::string_view value) { return is_one_of(value, {"lane", "track", "share_busway"}); }
@@ -139,10 +143,16 @@ Timeline<Access> oneway_access(const Tags& tags, size_t direction, Doubts& doubt
     keys = keys.first(keys.size() - 1);
   }
   for (const std::string_view key : std::views::reverse(keys)) {
-    if (is_oneway_value(tags.get(key))) timeline.set(under(tags.get(key)));
-    for (const Clause& clause : clauses_of(tags.get(key, ":conditional"), doubts, tags.vehicle())) {
+    const Tag plain = tags.find(key);
+    if (is_oneway_value(plain.value)) {
+      timeline.set(under(plain.value));
+    } else if (!is_one_of(plain.value, {"", "unknown"})) {
+      doubts.name(plain);
+    }
+    const Tag timed = tags.find(key, ":conditional");
+    for (const Clause& clause : clauses_of(timed, doubts, tags.vehicle())) {
       const bool known = is_oneway_value(clause.value);
-      doubts.unreadable = doubts.unreadable || !known;
+      if (!known) doubts.bar_for(timed);
       if (!known || (!clause.readable && under(clause.value) == Access::kNo)) {
         timeline.cap(Access::kDestination, clause.hours);
       }
@@ -152,13 +162,36 @@ Timeline<Access> oneway_access(const Tags& tags, size_t direction, Doubts& doubt
   return timeline;
 }
 
+// The tag which says that a way is there only in some season; empty if there is none.
+Tag season_of(const Tags& tags) {
+  for (const std::string_view key : {"ice_road", "winter_road"}) {
+    if (tags.says_yes(key)) return tags.find(key);
+  }
+  if (!tags.says_yes("seasonal")) return {};
+  const std::vector<std::string_view> seasons = words_of(tags.get("seasonal"));
+  const auto is_listed = [&](std::string_view season) { return is_one_of(season, seasons); };
+  const bool is_all_year = std::ranges::all_of(Words{"spring", "summer", "autumn", "winter"}, is_listed);
+  return is_all_year ? Tag{} : tags.find("seasonal");
+}
+
+// A season has no dates, so it bars through traffic all year, unless an access rule gives them.
+void keep_to_season(const Tags& tags, Timeline<Access>& timeline, Doubts& doubts) {
+  const Tag season = season_of(tags);
+  if (season.key.empty() || timeline.highest() != Access::kYes) return;
+  const auto closes_on_dates = [&](std::string_view key) { return names_dates(tags.get(key, ":conditional")); };
+  if (timeline.lowest() == Access::kNo && std::ranges::any_of(tags.keys().access, closes_on_dates)) return;
+  timeline.cap(Access::kDestination, "");
+  doubts.bar_for(season);
+}
+
 Timeline<Access> way_access(const Tags& tags, std::string_view direction, Doubts& doubts) {
-  const bool needs_sign = needs_own_sign(tags);
-  const Access unstated = needs_sign || is_meant_for_others(tags) ? Access::kNo : Access::kYes;
+  const Vehicle::Names* const needed = keys_needed(tags);
+  const Access unstated = needed != nullptr || is_meant_for_others(tags) ? Access::kNo : Access::kYes;
   Timeline<Access> timeline =
-      access_by(tags, needs_sign ? tags.keys().own : tags.keys().access, direction, unstated, doubts);
-  if (needs_sign || is_ferry(tags))
+      access_by(tags, needed != nullptr ? *needed : tags.keys().access, direction, unstated, doubts);
+  if (needed != nullptr || is_ferry(tags))
     timeline.change_all([](Access was) { return was == Access::kPrivate ? Access::kNo : was; });
+  keep_to_season(tags, timeline, doubts);
   return timeline;
 }
 
@@ -196,14 +229,38 @@ uint16_t flags_of(Access most, const Timing& timing) {
          (timing.closed.empty() && timing.limited.empty() ? 0 : Segment::kTimed);
 }
 
+// Whether a way has a `level`, and all of its levels pass the test. A ramp lists several.
+bool has_only_levels(const Tags& tags, bool (*test)(double level)) {
+  const std::string_view levels = tags.get("level");
+  return !levels.empty() && std::ranges::all_of(words_of(levels), [&](std::string_view text) {
+    const std::optional<double> level = parse_number<double>(text);
+    return level && test(*level);
+  });
+}
+
+// A negative `layer` alone says only that another way passes above.
+bool is_underground(const Tags& tags) {
+  if (tags.says_yes("tunnel") && tags.get("tunnel") != "building_passage") return true;
+  const bool is_roofed = tags.says_yes("covered") || tags.says_yes("indoor") || tags.get("service") == "parking_aisle";
+  return is_one_of(tags.get("location"), {"underground", "underwater"}) || tags.get("parking") == "underground" ||
+         has_only_levels(tags, [](double level) { return level < 0; }) ||
+         (is_roofed && tags.get("layer").starts_with('-') && tags.get("level").empty());
+}
+
+// On a bridge, or on an upper deck of a car park. In some countries, level 1 is the ground.
+bool is_raised(const Tags& tags) {
+  return tags.says_yes("bridge") || is_one_of(tags.get("location"), {"roof", "rooftop"}) ||
+         has_only_levels(tags, [](double level) { return level > 1; });
+}
+
 uint16_t flags_of(const Tags& tags) {
   const bool is_access_road =
       tags.get("highway") == "service" && !is_one_of(tags.get("service"), {"parking_aisle", "drive-through"});
   const bool no_stopping = has_motorway_rules(tags) || tags.says_yes("expressway") || is_ferry(tags);
   return (no_stopping ? Segment::kNoStopping : 0) | (is_access_road ? Segment::kAccessRoad : 0) |
          (tags.get("highway").ends_with("_link") ? Segment::kLink : 0) |
-         (is_roundabout(tags) ? Segment::kRoundabout : 0) | (tags.says_yes("bridge") ? Segment::kBridge : 0) |
-         (tags.says_yes("tunnel") && tags.get("tunnel") != "building_passage" ? Segment::kTunnel : 0);
+         (is_roundabout(tags) ? Segment::kRoundabout : 0) | (is_raised(tags) ? Segment::kBridge : 0) |
+         (is_underground(tags) ? Segment::kTunnel : 0);
 }
 
 bool charges(std::string_view value) { return is_one_of(value, {"yes", "true", "1"}); }
@@ -220,9 +277,8 @@ bool is_toll_exempt(const Tags& tags, std::string_view direction) {
 bool has_toll(const Tags& tags, std::string_view direction, Doubts& doubts, bool by_default = false) {
   for (const std::string_view key : tags.keys().toll) {
     for (const std::string_view suffix : {direction, std::string_view{}}) {
-      const std::string_view timed = tags.get(key, suffix, ":conditional");
-      if (!timed.empty() && std::ranges::any_of(clauses_of(timed, doubts, tags.vehicle()), charges, &Clause::value))
-        return true;
+      const Tag timed = tags.find(key, suffix, ":conditional");
+      if (std::ranges::any_of(clauses_of(timed, doubts, tags.vehicle()), charges, &Clause::value)) return true;
       if (const std::string_view value = tags.get(key, suffix); !value.empty())
         return by_default ? value != "no" : charges(value);
     }
@@ -238,7 +294,7 @@ bool collects_toll(const Tags& tags, Doubts& doubts) {
 
 double free_flow_kmh(const Tags& tags, const Highway& highway, size_t direction) {
   const std::optional<double> limit = limit_kmh(tags, kDirectionSuffixes[direction]);
-  const bool winding = (flags_of(tags) & (Segment::kLink | Segment::kRoundabout)) != 0;
+  const bool winding = tags.get("highway").ends_with("_link") || is_roundabout(tags);
   const double kmh = limit ? std::min(*limit * kShareOfLimit, highway.highest_kmh)
                            : highway.usual_kmh * (winding ? kLinkShareOfUsual : 1);
   if (is_ferry(tags) && !tags.vehicle().has_motor) return kmh;
@@ -261,7 +317,7 @@ bool has_timed_ban(const Tags& tags, std::string_view direction) {
     return value != "dismount" && tags.vehicle().access_named(value) == Access::kNo;
   };
   return std::ranges::any_of(Words{direction, ""}, [&](std::string_view suffix) {
-    const std::string_view timed = tags.get(tags.keys().own.front(), suffix, ":conditional");
+    const Tag timed = tags.find(tags.keys().own.front(), suffix, ":conditional");
     return std::ranges::any_of(clauses_of(timed, ignored, tags.vehicle()), bans, &Clause::value);
   });
 }
@@ -282,20 +338,23 @@ OrSkipped<ReadWay> rules_in_one_gait(const Tags& tags, Doubts& doubts) {
   ReadWay read{
       .rules = {.road_class = highway->road_class, .is_signed_open = !tags.get(tags.keys().own.front()).empty()}};
   const std::array oneway{oneway_access(tags, kForward, doubts), oneway_access(tags, kBackward, doubts)};
+  name_unknown_access_keys(tags, doubts);
+  const uint16_t way_flags = flags_of(tags);
   const Access by_surface = is_for_off_road_vehicles(tags) ? Access::kDestination : Access::kYes;
   for (const size_t direction : {kForward, kBackward}) {
     const std::string_view suffix = kDirectionSuffixes[direction];
-    const Timeline<Access> access = way_access(tags, suffix, doubts);
+    Timeline<Access> access = way_access(tags, suffix, doubts);
+    access.cap(access_by_size(tags, suffix, doubts));
     const Access by_lanes = has_room_beside_lanes(tags, direction)
                                 ? Access::kYes
-                                : lane_access(tags, suffix, oneway[1 - direction].highest() == Access::kNo);
+                                : lane_access(tags, suffix, oneway[1 - direction].highest() == Access::kNo, doubts);
     const Access most = std::min({access.highest(), oneway[direction].highest(), by_surface, by_lanes});
-    if (most == Access::kNo || !vehicle_fits(tags, suffix)) continue;
+    if (most == Access::kNo) continue;
     read.timings[direction] = timing_of(access, oneway[direction], most);
     read.rules.directions[direction] = {
         .open = true,
         .free_flow = map::Speed::from_kmh(free_flow_kmh(tags, *highway, direction)),
-        .flags = static_cast<uint16_t>(flags_of(tags) | flags_of(most, read.timings[direction])),
+        .flags = static_cast<uint16_t>(way_flags | flags_of(most, read.timings[direction])),
         .has_own_lane = has_own_lane(tags, suffix),
         .has_toll = has_toll(tags, suffix, doubts),
         .is_toll_exempt = is_toll_exempt(tags, suffix)};
@@ -303,7 +362,7 @@ OrSkipped<ReadWay> rules_in_one_gait(const Tags& tags, Doubts& doubts) {
   read.rules.charges_anybody = charges(tags.get("toll")) || tags.has_any("toll:", "yes");
   if (std::ranges::none_of(read.rules.directions, &WayRules::Direction::open) ||
       is_closed_outright(tags, highway->road_class)) {
-    if (needs_own_sign(tags) || is_meant_for_others(tags)) return skipped("ways not meant for {}");
+    if (keys_needed(tags) != nullptr || is_meant_for_others(tags)) return skipped("ways not meant for {}");
     return skipped(tags.get("oneway") == "reversible" ? "ways that change direction at unknown times"
                                                       : "ways closed to {}");
   }
@@ -319,12 +378,25 @@ bool is_always_open(std::string_view barrier, const Tags& tags) {
   if (barrier == "kerb") {
     return tags.get("kerb") != "raised" || tags.get("highway") == "crossing" || tags.says_yes("crossing");
   }
-  return is_one_of(barrier, {"no", "toll_booth", "cattle_grid", "height_restrictor", "arch"});
+  // A fence of sound keeps animals back where a real one meets the road.
+  if (is_one_of(tags.get("sensory"), {"audible", "audio"}) && barrier == "fence") return true;
+  return is_one_of(barrier, {"no", "none", "toll_booth", "toll_gantry", "cattle_grid", "height_restrictor", "arch",
+                             "coupure", "spikes", "speed_bump", "bump", "hump", "rumble_strip"});
 }
 
 bool is_gate(std::string_view barrier) {
   return is_one_of(barrier, {"gate", "lift_gate", "swing_gate", "sliding_gate", "bump_gate", "hampshire_gate",
                              "sliding_beam", "border_control", "checkpoint", "entrance", "sally_port"});
+}
+
+// The kinds that are known to stop a vehicle which they are not made for. An unknown kind stops it too.
+bool is_obstacle(std::string_view barrier) {
+  return is_one_of(barrier, {"yes", "bollard", "block", "jersey_barrier", "planter", "log", "debris", "kerb"}) ||
+         is_one_of(barrier, {"fence", "wall", "retaining_wall", "city_wall", "hedge", "ditch", "guard_rail"}) ||
+         is_one_of(barrier, {"chain", "rope", "bar", "barrier_board", "bus_trap", "sump_buster", "tank_trap"}) ||
+         is_one_of(barrier, {"cycle_barrier", "motorcycle_barrier", "wicket_gate", "kissing_gate", "door"}) ||
+         is_one_of(barrier, {"stile", "horse_stile", "turnstile", "full-height_turnstile"}) ||
+         is_one_of(barrier, {"wedge", "barricade", "cliff"});
 }
 
 Timeline<Access> node_access(const Tags& tags, Doubts& doubts) {
@@ -334,12 +406,14 @@ Timeline<Access> node_access(const Tags& tags, Doubts& doubts) {
     return Timeline{tags.first_of(tags.keys().access) == "no" && tags.vehicle().on_foot == nullptr ? Access::kNo
                                                                                                    : Access::kYes};
   }
-  if (!vehicle_fits(tags)) return Timeline{Access::kNo};
+  name_unknown_access_keys(tags, doubts);
   std::vector<std::string_view> shutters = words_of(tags.get("barrier"));
   std::erase_if(shutters, [&](std::string_view kind) { return kind.empty() || is_always_open(kind, tags); });
   const bool has_gap = std::ranges::all_of(shutters, [&](std::string_view kind) {
     return is_gate(kind) || is_one_of(kind, tags.vehicle().barriers_passed);
   });
+  const auto is_known = [](std::string_view kind) { return is_gate(kind) || is_obstacle(kind); };
+  if (!std::ranges::all_of(shutters, is_known)) doubts.name(tags.find("barrier"));
   const bool is_pushed_through = has_gap && may_be_pushed(tags, "") &&
                                  (tags.first_of(tags.keys().own) == "dismount" ||
                                   tags.vehicle().on_foot->access_named(tags.get("foot")) == Access::kYes);
@@ -350,29 +424,54 @@ Timeline<Access> node_access(const Tags& tags, Doubts& doubts) {
   const Access locked = std::min(usual, Access::kPrivate);
   if (const std::string_view hours = tags.get("opening_hours"); !shutters.empty() && !is_one_of(hours, {"", "24/7"})) {
     const Clause open = clause_during("", hours, doubts);
+    if (!open.readable) doubts.bar_for(tags.find("opening_hours"));
     timeline.set(locked);
     if (open.sure_hours) timeline.set(usual, *open.sure_hours);
   }
   if (tags.get("locked") == "yes") timeline.set(locked);
-  for (const Clause& clause : clauses_of(tags.get("locked:conditional"), doubts, tags.vehicle())) {
+  for (const Clause& clause : clauses_of(tags.find("locked:conditional"), doubts, tags.vehicle())) {
     if (clause.value != "no") timeline.set(locked, clause.hours);
     if (clause.value == "no" && clause.sure_hours) timeline.set(usual, *clause.sure_hours);
   }
+  timeline.cap(access_by_size(tags, "", doubts));
   return timeline;
 }
 
-// The opening hours that `day_on`, `day_off`, `hour_on` and `hour_off` stand for; empty without them.
+// The days that `day_on` and `day_off` stand for, as opening hours; empty without them.
+std::string days_on_and_off(const Tags& tags) {
+  return fmt::format("{}{}{}", tags.get("day_on"), tags.get("day_off").empty() ? "" : "-", tags.get("day_off"));
+}
+
+// Likewise the times of `hour_on` and `hour_off`.
 std::string hours_on_and_off(const Tags& tags) {
-  std::string hours{tags.get("day_on")};
-  if (!tags.get("day_off").empty()) hours += fmt::format("-{}", tags.get("day_off"));
+  std::string hours;
   if (tags.get("hour_on").empty()) return hours;
   const std::vector<std::string_view> on = items_of(tags.get("hour_on"));
   const std::vector<std::string_view> off = items_of(tags.get("hour_off"));
   const auto time = [](std::string_view hour) { return fmt::format("{}{}", hour, hour.size() <= 2 ? ":00" : ""); };
   for (size_t i = 0; i < on.size(); ++i) {
-    hours += fmt::format("{}{}-{}", i == 0 ? " " : ",", time(on[i]), i < off.size() ? time(off[i]) : "");
+    hours += fmt::format("{}{}-{}", i == 0 ? "" : ",", time(on[i]), i < off.size() ? time(off[i]) : "");
   }
   return hours;
+}
+
+// When a plain restriction holds, by those four keys. If its days cannot be read its hours still bound it, and the
+// other way round.
+Clause clause_on_and_off(std::string_view value, const Tags& tags, Doubts& doubts) {
+  const std::string days = days_on_and_off(tags);
+  const std::string hours = hours_on_and_off(tags);
+  if (days.empty() && hours.empty()) return {.value = value};
+  Clause clause = clause_during(value, trimmed(days + " " + hours), doubts);
+  if (clause.readable) return clause;
+  clause.hours.clear();
+  for (const auto& [part, stem] : {std::pair{days, "day"}, {hours, "hour"}}) {
+    const ReadHours read = read_hours(part);
+    clause.hours = both(clause.hours, read.at_most);
+    for (const Tag tag : {tags.find(stem, "_on"), tags.find(stem, "_off")}) {
+      if (!read.is_whole && !tag.value.empty()) doubts.bar_for(tag);
+    }
+  }
+  return clause;
 }
 
 // A restriction holds whenever it may, and is lifted only when that is sure.
@@ -383,11 +482,10 @@ Timeline<std::string_view> restriction_values(const Tags& tags, Doubts& doubts) 
     if (clause.purpose || (lifts && !clause.sure_hours)) return;
     timeline.set(lifts ? "" : clause.value, lifts ? *clause.sure_hours : clause.hours);
   };
-  const std::string hours = hours_on_and_off(tags);
   for (const std::string_view key : std::views::reverse(tags.keys().restriction)) {
     const std::string_view value = tags.get(key);
-    if (!value.empty()) add(hours.empty() ? Clause{.value = value} : clause_during(value, hours, doubts));
-    std::ranges::for_each(clauses_of(tags.get(key, ":conditional"), doubts, tags.vehicle()), add);
+    if (!value.empty()) add(clause_on_and_off(value, tags, doubts));
+    std::ranges::for_each(clauses_of(tags.find(key, ":conditional"), doubts, tags.vehicle()), add);
   }
   return timeline;
 }
@@ -479,7 +577,10 @@ OrSkipped<std::vector<RestrictionRules>> restriction_rules(const Tags& tags, Dou
                        .when = timeline.schedule([&](std::string_view now) { return now == list; })});
       } else if (!value.empty()) {
         reason_to_skip = "restrictions of an unknown kind";
-        doubts.unreadable = true;
+        const auto holds_value = [&](Tag tag) {
+          return tag.key.starts_with("restriction") && tag.value.find(value) != std::string_view::npos;
+        };
+        for (const Tag tag : tags.all() | std::views::filter(holds_value)) doubts.bar_for(tag);
       }
     }
   }

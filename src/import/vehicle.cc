@@ -1,6 +1,8 @@
 #include "import/vehicle.h"
 
+#include "base/text.h"
 #include "import/tag_list.h"
+#include "import/values.h"
 
 namespace kestrel::import {
 namespace {
@@ -109,6 +111,21 @@ Vehicle bicycle() {
 }
 
 }  // namespace
+
+std::span<const Dimension> dimensions() {
+  using Size = const Vehicle::Size&;
+  constexpr auto count = [](std::string_view text) -> std::optional<double> { return parse_number<uint8_t>(text); };
+  static constexpr Dimension kAll[] = {{"height", length_m, [](Size size) { return size.height_m; }},
+                                       {"width", length_m, [](Size size) { return size.width_m; }},
+                                       {"length", length_m, [](Size size) { return size.length_m; }},
+                                       {"weight", weight_t, [](Size size) { return size.weight_t; }},
+                                       {"weightrating", weight_t, [](Size size) { return size.weight_t; }},
+                                       {"axleload", weight_t, [](Size size) { return size.weight_t / size.axles; }},
+                                       {"axles", count, [](Size size) -> double { return size.axles; }},
+                                       {"wheels", count, [](Size size) -> double { return size.wheels; }},
+                                       {"occupants", count, [](Size) { return 1.0; }}};
+  return kAll;
+}
 
 const Vehicle& Vehicle::of(Profile profile) {
   static const ByProfile<Vehicle> all{{car(), taxi(), motorbike(), bicycle()}};

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <limits>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -39,6 +40,7 @@ struct Vehicle {
     double length_m = 0;
     double weight_t = 0;
     int wheels = 0;
+    int axles = 2;
   };
 
   // A kind of `highway` that is no road.
@@ -106,5 +108,16 @@ struct Vehicle {
   // Whether a one-way binds it only where there is no room to walk.
   bool walks = false;
 };
+
+// Something about a vehicle that a sign can limit. Its name serves both in keys, as in `maxaxleload`, and in
+// conditions, as in "axleload>5".
+struct Dimension {
+  std::string_view name;
+  // Reads a number with its unit.
+  std::optional<double> (*read)(std::string_view text);
+  double (*of)(const Vehicle::Size& size);
+};
+
+std::span<const Dimension> dimensions();
 
 }  // namespace kestrel::import

@@ -29,8 +29,10 @@ void mark_ways_nearby(map::RoadNetwork& network, const Copies& copies, const Lim
       const SegmentId to = network.turns_of(from)[turn].to;
       const Limit gate = gate_on(from, to);
       for (const Limit shut : {gate, limits.of_segment(to)}) {
-        if (shut == kNever || banned.contains({from, turn, shut})) continue;
-        const bool has_way = shut == gate && map::has_way_round(from, to, copies.model_of(to), steps_without(shut));
+        if (shut == kNever) continue;
+        // A turn that is banned then needs no way round. It is marked all the same, as a closure may lift the ban.
+        const bool has_way = shut == gate && !banned.contains({from, turn, shut}) &&
+                             map::has_way_round(from, to, copies.model_of(to), steps_without(shut));
         network.timed_rules.push_back({from, turn, shut, has_way ? no_way_round() : shut});
       }
     }

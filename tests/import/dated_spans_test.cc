@@ -15,7 +15,7 @@ namespace {
 // The hours of a restriction, which must be understood whole.
 map::OpeningHours hours_of(const std::string& conditional) {
   Doubts doubts;
-  const std::vector<Clause> clauses = clauses_of(conditional, doubts);
+  const std::vector<Clause> clauses = clauses_of({.value = conditional}, doubts);
   EXPECT_FALSE(doubts.unreadable) << conditional;
   return map::OpeningHours::parse(clauses.at(0).hours).value();
 }
@@ -43,7 +43,8 @@ TEST(DatedSpans, AreRefusedUnlessBothEndsHaveADayAndATime) {
 TEST(DatedSpans, ThatCouldBeTimesOrOtherDatesAreReported) {
   for (const std::string text : {"01.06-30.09", "1.1-1.3", "Mo-Fr 15.06-15.09", "2027-02", "Jun-15"}) {
     Doubts doubts;
-    clauses_of("no @ (" + text + ")", doubts);
+    const std::string conditional = "no @ (" + text + ")";
+    clauses_of({.value = conditional}, doubts);
     EXPECT_TRUE(doubts.unreadable) << text;
     EXPECT_TRUE(map::Schedule::parse("+" + text)) << "a stored map may hold " << text;
   }

@@ -4,7 +4,10 @@
 
 #include "base/random.h"
 #include "import/drawn_osm.h"
+#include "map/hours/shut_ways.h"
+#include "map/hours/timed_rules.h"
 #include "support/known_bug.h"
+#include "support/maps.h"
 
 namespace kestrel::import {
 namespace {
@@ -107,11 +110,13 @@ struct RandomTown {
       if ((node - 'A') % 5 != 4) add(node, static_cast<char>(node + 1));
       if (node < 'P') add(node, static_cast<char>(node + 5));
     }
-    on_monday = timed.import({.time_zone = "UTC"}).planned_at(kMonday);
+    with_hours = timed.import({.time_zone = "UTC"});
+    on_monday = with_hours.planned_at(kMonday);
     without_hours = untimed.import();
   }
 
   std::set<std::string> shut;
+  Streets with_hours;
   Streets on_monday;
   Streets without_hours;
 };
@@ -142,6 +147,37 @@ TEST(ShutEntrances, CutNoPlaceOffAndAreAvoidedWhereOpenRoadsLeadThereAndBack) {
   fmt::print("{} of {} trips pass a shut road\n", through_shut_roads, trips);
   EXPECT_LT(through_shut_roads, trips / 200);
   test::expect_known_bug("use-shut-gate-beats-open-one", through_shut_roads == 0);
+}
+
+// Each drive takes random turns, also those that only a closure would allow. Every block is a way of its own.
+TEST(ShutEntrances, ADriveListsExactlyTheShutWaysThatItEnters) {
+  size_t listed = 0;
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    const RandomTown town{seed};
+    const map::Map map = test::make_map(town.with_hours.network, {.region_segments = 30});
+    const auto way_of = [&](SegmentId id) { return map.road(map.segment(id).road).osm_way; };
+    const auto is_shut = [&](SegmentId id) {
+      const std::span<const int64_t> nodes = map.point_nodes(map.segment(id).road);
+      return town.shut.contains({static_cast<char>(nodes.front()), static_cast<char>(nodes.back())});
+    };
+    const auto at = [](const std::string& time) {
+      return [=](RegionId) { return map::RulesTime{1000 * seconds_at(time)}; };
+    };
+    Random random{seed};
+    for (int trip = 0; trip < 200; ++trip) {
+      std::vector<SegmentId> path{map.original_of(SegmentId{random.below(map.segments().size())})};
+      std::vector<int64_t> entered;
+      while (path.size() < 12 && !map.turns(path.back()).empty()) {
+        const SegmentId from = path.back();
+        const SegmentId to = path.emplace_back(map.turns(from)[random.below(map.turns(from).size())].to);
+        if (is_shut(to) && (way_of(to) != way_of(from) || path.size() == 2)) entered.push_back(way_of(to));
+      }
+      ASSERT_EQ(map::shut_ways_on(map, path, at(kMonday)), entered) << "seed " << seed << ", trip " << trip;
+      ASSERT_TRUE(map::shut_ways_on(map, path, at("2027-01-08 12:00")).empty()) << "seed " << seed;
+      listed += entered.size();
+    }
+  }
+  EXPECT_GT(listed, 1000);
 }
 
 // Open streets wind from S to T, and each has a shut gate to the main road close by. Trips out must take the one and

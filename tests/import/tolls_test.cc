@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "import/drawn_osm.h"
-#include "support/known_bug.h"
 
 namespace kestrel::import {
 namespace {
@@ -9,7 +8,12 @@ namespace {
 // The directions that pay, on a way with a node in its middle.
 std::string tolled(std::string_view way, std::string_view node, Profile profile = Profile::kCar) {
   const Streets streets = DrawnOsm{{"A X B"}}.way("AXB", way).node('X', node).import({}, {profile});
-  return std::string{streets.segment("BA").has_toll ? "<" : ""} + (streets.segment("AB").has_toll ? ">" : "");
+  const auto pays = [&](bool is_reversed) {
+    return std::ranges::any_of(streets.network.segments, [&](const map::Segment& segment) {
+      return segment.has_toll && segment.has(map::Segment::kReversed) == is_reversed;
+    });
+  };
+  return std::string{pays(true) ? "<" : ""} + (pays(false) ? ">" : "");
 }
 
 TEST(Tolls, ABoothOrGantryCountsUnlessItIsFree) {
@@ -47,14 +51,17 @@ TEST(Tolls, TheRoadToABoothIsFree) {
   const Streets bridge = DrawnOsm{{"A X B"}}.way("AX").way("XB", "toll=yes").node('X', "barrier=toll_booth").import();
   EXPECT_FALSE(bridge.segment("AX").has_toll);
   const Streets lone = DrawnOsm{{"A X B"}}.way("AX").way("XB").node('X', "barrier=toll_booth").import();
-  test::expect_known_bug("refix-toll-listed-before-booth", !lone.segment("AX").has_toll);
+  EXPECT_FALSE(lone.segment("AX").has_toll);
 }
 
 TEST(Tolls, ALongRoadHasItsTollOnlyBesideTheBooth) {
   const Streets streets = DrawnOsm{{"A       P X N       B"}}.way("APXNB").node('X', "barrier=toll_booth").import();
-  ASSERT_EQ(streets.route('A', 'B'), "APNB");
-  for (const char* free : {"AP", "PA", "NB", "BN"}) EXPECT_FALSE(streets.segment(free).has_toll);
-  for (const char* paid : {"PN", "NP"}) EXPECT_TRUE(streets.segment(paid).has_toll);
+  ASSERT_EQ(streets.route('A', 'B'), "AXXB");
+  for (const char* free : {"AX", "XA", "XB", "BX"}) EXPECT_FALSE(streets.segment(free).has_toll);
+  EXPECT_TRUE(streets.segment("XX").has_toll);
+  EXPECT_NEAR(streets.segment("XX").length_cm, 1300, 2);
+  EXPECT_EQ(streets.turning_s("AXXB"), 0);
+  EXPECT_FALSE(streets.allow("AXA"));
 }
 
 TEST(Tolls, OneAtSomeHoursCountsIfItIsForTheVehicle) {

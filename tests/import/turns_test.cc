@@ -103,7 +103,7 @@ TEST(Barriers, StopCarsUnlessTheyOpenOrAllowThem) {
   EXPECT_EQ(route_past("barrier=bollard"), "");
   EXPECT_EQ(route_past("barrier=bollard,motorcar=yes"), "AB");
   EXPECT_EQ(route_past("barrier=gate"), "AB");
-  EXPECT_EQ(route_past("barrier=toll_booth"), "AB");
+  EXPECT_EQ(route_past("barrier=toll_booth"), "AXXB");
   EXPECT_EQ(route_past("barrier=gate,access=no"), "");
   EXPECT_EQ(route_past("barrier=gate,motor_vehicle=hgv"), "");
 }

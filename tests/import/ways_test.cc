@@ -135,7 +135,9 @@ TEST(Nodes, StopCarsByTheirAccessTheirSizeOrTheirKerb) {
 bool is_passed_at_noon(std::string_view node_tags) {
   DrawnOsm osm{{"A B C D E", "", "", "  P   Q"}};
   osm.node('C', node_tags).way("AB").way("BC").way("CD").way("DE").way("BPQD");
-  return osm.import().at("2027-01-04 12:00").allow("ABCDE");
+  // A booth has a short road of its own on either side.
+  const bool is_booth = node_tags.find("toll_booth") != std::string_view::npos;
+  return osm.import().at("2027-01-04 12:00").allow(is_booth ? "ABCCCDE" : "ABCDE");
 }
 
 TEST(Nodes, ThatCarsCanPassCutNoRoad) {

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "map/barriers.h"
 #include "map/geometry.h"
+#include "map/placing/islands.h"
 #include "map/placing/snap_junction.h"
 #include "map/placing/snap_rule.h"
 #include "map/placing/snapper.h"
@@ -48,7 +49,7 @@ double distance_to(const Map& map, SegmentId id, Coordinate place) {
 
 double score_of(const Map& map, SegmentId id, const Pin& pin) {
   const Segment& segment = map.segment(id);
-  const RoadPenalties& penalties = pin.heading ? kSnapRule.moving : kSnapRule.standing;
+  const RoadPenalties& penalties = pin.heading ? pin.rule->moving : pin.rule->standing;
   const bool trunk = segment.road_class == RoadClass::kTrunk;
   double penalty_m = std::max({
       segment.road_class == RoadClass::kFerry ? penalties.ferry_m : 0,
@@ -72,6 +73,46 @@ std::vector<SegmentId> originals_of(const Map& map) {
     if (!map.segment(id).has(Segment::kCopy)) originals.push_back(id);
   }
   return originals;
+}
+
+// For a pin on an island, as snap_rule.md has it.
+constexpr RoadPenalties kFromIsland{
+    .ferry_m = 500, .motorway_m = 500, .expressway_m = 500, .bridge_m = 20, .tunnel_m = 500};
+constexpr SnapRule kFromIslandWithoutJunctions{.standing = kFromIsland};
+constexpr SnapRule kFromIslandRule{.standing = kFromIsland, .junction_m = kSnapRule.junction_m};
+
+bool has_entrances(const Segment& segment) {
+  return !segment.has(Segment::kNoStopping) && !segment.has(Segment::kTunnel) &&
+         segment.road_class != RoadClass::kMotorway && segment.road_class != RoadClass::kFerry;
+}
+
+// By how much the nearest street of an island is nearer than the place that wins; 0 if that is on a street.
+double lead_of_island_m(const Map& map, std::span<const SegmentId> originals, const Pin& pin) {
+  const SegmentId best = std::ranges::min(originals, {}, [&](SegmentId id) { return score_of(map, id, pin); });
+  if (has_entrances(map.segment(best)) || !std::isfinite(score_of(map, best, pin))) return 0;
+  const auto angle_m = [&](Foot foot) {
+    return pin.heading ? kCrosswiseM * (1 - std::cos((*pin.heading - foot.heading) * kRadiansPerDegree)) : 0;
+  };
+  const Foot won = std::ranges::min(feet_on(map, best, pin.place), {}, [&](Foot foot) {
+    return foot.distance_m <= pin.radius_m ? foot.distance_m + angle_m(foot) : INFINITY;
+  });
+  double island_m = INFINITY;
+  for (const SegmentId id : originals) {
+    const SegmentId back = opposite_of(map, id);
+    if (has_entrances(map.segment(id)) && map.segment(id).has(Segment::kIsland) &&
+        (!back.valid() || map.segment(back).has(Segment::kIsland)))
+      island_m = std::min(island_m, distance_to(map, id, pin.place));
+  }
+  return won.distance_m - island_m;
+}
+
+// The product's own verdict, which APinGoesToTheLeastScore checks.
+bool is_on_island(const Map& map, const Pin& pin) {
+  const PinScores scores{map, pin};
+  Snap placed;
+  Snapper snapper{map, pin, scores, placed};
+  snapper.search_all();
+  return placed.placed() && has_left_island(map, pin, scores, snapper.best());
 }
 
 struct Site {
@@ -108,26 +149,57 @@ class SnapTwin : public testing::TestWithParam<Site> {
   std::vector<SegmentId> originals_ = originals_of(map_);
 };
 
-TEST_P(SnapTwin, APinGoesToTheLeastScore) {
-  for (Pin pin : random_pins()) {
+// Counts the pins that are taken to be on an island.
+void expect_least_scores(const Map& map, const std::vector<Pin>& pins, int& on_islands) {
+  const std::vector<SegmentId> originals = originals_of(map);
+  for (Pin pin : pins) {
     pin.rule = &kWithoutJunctions;
     SCOPED_TRACE(fmt::format("pin at {},{}", pin.place.lon(), pin.place.lat()));
+    const Snap placed = snap(map, pin);
+    const double lead_m = lead_of_island_m(map, originals, pin);
+    if (std::abs(lead_m - 25) < kToleranceM) continue;
+    if (lead_m > 25) {
+      ++on_islands;
+      pin.heading.reset();
+      pin.rule = &kFromIslandWithoutJunctions;
+    }
     double best = INFINITY;
-    for (const SegmentId id : originals_) best = std::min(best, score_of(map_, id, pin));
-    const Snap placed = snap(map_, pin);
+    for (const SegmentId id : originals) best = std::min(best, score_of(map, id, pin));
     ASSERT_EQ(placed.placed(), std::isfinite(best));
     if (!placed.placed()) continue;
     double chosen = INFINITY;
     for (const Position position : placed.positions()) {
-      EXPECT_FALSE(map_.segment(position.segment).has(Segment::kCopy));
-      EXPECT_LE(score_of(map_, position.segment, pin), best + kBothWaysM + kToleranceM);
-      chosen = std::min(chosen, score_of(map_, position.segment, pin));
+      EXPECT_FALSE(map.segment(position.segment).has(Segment::kCopy));
+      EXPECT_LE(score_of(map, position.segment, pin), best + kBothWaysM + kToleranceM);
+      chosen = std::min(chosen, score_of(map, position.segment, pin));
     }
     EXPECT_NEAR(chosen, best, kToleranceM);
-    EXPECT_LT(distance_m(pose_at(map_, placed.positions()[0]).place, placed.place), kToleranceM);
+    EXPECT_LT(distance_m(pose_at(map, placed.positions()[0]).place, placed.place), kToleranceM);
     const Metres away = Plane{pin.place}.to_metres(placed.place);
     EXPECT_NEAR(std::hypot(away.east, away.north), placed.distance_m, kToleranceM);
   }
+}
+
+TEST_P(SnapTwin, APinGoesToTheLeastScore) {
+  int on_islands = 0;
+  expect_least_scores(map_, random_pins(), on_islands);
+}
+
+TEST(SnapTwinOnIslands, APinGoesToAStreetRatherThanToAMotorway) {
+  int on_islands = 0;
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Random random{seed};
+    const Map map = test::make_map(test::random_network(seed, 150));
+    std::vector<Pin> pins;
+    for (const SegmentId id : originals_of(map)) {
+      if (!map.segment(id).has(Segment::kIsland)) continue;
+      const Pose pose = pose_at(map, {id, static_cast<uint16_t>(random.below(65536))});
+      pins.push_back({.place = Plane{pose.place}.to_coordinate({5 * random.normal(), 5 * random.normal()})});
+      if (random.chance(0.7)) pins.back().heading = pose.heading;
+    }
+    expect_least_scores(map, pins, on_islands);
+  }
+  EXPECT_GT(on_islands, 20);
 }
 
 TEST_P(SnapTwin, APlaceNearTheEndOfItsRoadBecomesThatJunction) {
@@ -189,7 +261,9 @@ TEST_P(SnapTwin, ABatchGivesToTheBitWhatEachPinsWholeSearchDoes) {
   snap(map_, pins, batch);
   for (size_t index = 0; index < pins.size(); ++index) {
     Snap whole;
-    Snapper{map_, pins[index], PinScores{map_, pins[index]}, whole}.search_all();
+    Pin pin = pins[index];
+    if (is_on_island(map_, pin)) pin = {.place = pin.place, .curb = pin.curb, .rule = &kFromIslandWithoutJunctions};
+    Snapper{map_, pin, PinScores{map_, pin}, whole}.search_all();
     ASSERT_TRUE(std::ranges::equal(whole.positions(), batch[index].positions())) << index;
     ASSERT_EQ(whole.place, batch[index].place) << index;
     ASSERT_EQ(whole.distance_m, batch[index].distance_m) << index;
@@ -231,8 +305,12 @@ TEST_P(SnapTwin, ADriverAtAPlainCrossingGetsWhatTheWholeRuleGives) {
               .starts_under = &none};
       Snap expected = snap(map, pin);
       pin.rule = &kSnapRule;
-      if (expected.placed()) move_to_junction(map, pin, {map, pin}, expected);
       const Snap placed = snap(map, pin);
+      if (is_on_island(map, pin)) {
+        pin.heading.reset();
+        pin.rule = &kFromIslandRule;
+      }
+      if (expected.placed()) move_to_junction(map, pin, {map, pin}, expected);
       ASSERT_TRUE(std::ranges::equal(placed.positions(), expected.positions())) << round;
       ASSERT_EQ(std::tie(placed.place, placed.distance_m), std::tie(expected.place, expected.distance_m)) << round;
       for (const SegmentId id : expected.asked_about) ASSERT_TRUE(placed.asked_about.contains(id)) << round;

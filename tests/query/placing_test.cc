@@ -180,9 +180,9 @@ class Placing : public testing::Test {
     for (const auto& [spot, id] : nodes_) {
       const v1::Point place = at(spot.first, spot.second);
       file << fmt::format(R"(<node id="{}" lon="{:.7f}" lat="{:.7f}">{}</node>)", id, place.lon(), place.lat(),
-                          spot == bollard        ? tag("barrier", "bollard")
-                          : spot == booth        ? tag("barrier", "toll_booth")
-                          : gates.contains(spot) ? tag("barrier", "gate") + tag("access", "private")
+                          spot == bollard         ? tag("barrier", "bollard")
+                          : booths.contains(spot) ? tag("barrier", "toll_booth")
+                          : gates.contains(spot)  ? tag("barrier", "gate") + tag("access", "private")
                           : gate_hours.contains(spot)
                               ? tag("barrier", "gate") + tag("opening_hours", gate_hours.at(spot))
                               : "");
@@ -205,7 +205,7 @@ class Placing : public testing::Test {
   static constexpr int64_t kJuly2019Ms = 1'562'000'000'000;
   static constexpr double kRoundM = 5000;
   std::optional<Spot> bollard;
-  std::optional<Spot> booth;
+  std::set<Spot> booths;
   std::set<Spot> gates;
   std::map<Spot, std::string> gate_hours;
 
@@ -870,8 +870,8 @@ TEST_F(Placing, NavigateStartsTheBestRouteInTheTunnelThatFitsTheDriverBest) {
 // A car that has come along the first 200 m may not turn south at 400 m.
 TEST_F(Placing, OnlyATripThatPassesABoothHasItsToll) {
   two_banks();
-  booth = {150, 0};
-  way({{0, 0}, *booth, {1000, 0}});
+  booths = {{150, 0}};
+  way({{0, 0}, {150, 0}, {1000, 0}});
   Traffic traffic = closing({});
   for (const int from : {-50, 50, 140, 160, 900, 1050}) {
     for (const int to : {-50, 50, 140, 160, 900, 1050}) {
@@ -883,8 +883,8 @@ TEST_F(Placing, OnlyATripThatPassesABoothHasItsToll) {
 
 TEST_F(Placing, FixesAndStopsDoNotShortenABoothsToll) {
   two_banks();
-  booth = {150, 0};
-  way({{0, 0}, *booth, {1000, 0}});
+  booths = {{150, 0}};
+  way({{0, 0}, {150, 0}, {1000, 0}});
   Traffic traffic = closing({});
   const auto tolls_up_to = [&](int last_m) {
     v1::MatchRequest trace;
@@ -893,10 +893,125 @@ TEST_F(Placing, FixesAndStopsDoNotShortenABoothsToll) {
     return traffic.match(trace).tolls();
   };
   const auto is_whole_road =
-      testing::ElementsAre(testing::Property(&v1::Toll::distance_m, testing::DoubleNear(1000, 5)));
+      testing::ElementsAre(testing::Property(&v1::Toll::distance_m, testing::DoubleNear(13, 0.05)));
   EXPECT_THAT(tolls_up_to(1060), is_whole_road);
   EXPECT_TRUE(tolls_up_to(140).empty());
   EXPECT_THAT(traffic.route({west_bank, at(500, 0), east_bank}).tolls(), is_whole_road);
+  for (int x = 135; x <= 165; ++x)
+    EXPECT_THAT(traffic.route({west_bank, at(x, 0), east_bank}).tolls(), is_whole_road) << x;
+}
+
+// Each bridge has a booth somewhere, which may be where two ways join or a side road leaves. No way has toll tags.
+TEST_F(Placing, AvoidingTollsMovesNoPickupThatAFreeRoadReaches) {
+  Random random{1};
+  constexpr int kBridges = 24;
+  grid({-300, 0}, 4, kBridges);
+  grid({1000, 0}, 4, kBridges);
+  way({{0, 0}, {0, -500}, {1000, -500}, {1000, 0}});
+  std::vector<std::pair<int, bool>> bridges;
+  for (int y = 0; y < 100 * kBridges; y += 100) {
+    const auto [x, is_one_way] = bridges.emplace_back(100 + random.below(800), random.chance(0.3));
+    const std::string tags = is_one_way ? one_way : "";
+    const int near_m = random.chance(0.3) ? 1 : 1 + static_cast<int>(random.below(90));
+    booths.insert({x, y});
+    if (random.chance(0.5)) {
+      way({{0, y}, {x - near_m, y}, {x, y}, {1000, y}}, tags);
+      continue;
+    }
+    way({{0, y}, {x - near_m, y}, {x, y}}, tags);
+    way({{x, y}, {1000, y}}, tags);
+    if (random.chance(0.5)) way({{x, y}, {x, y + 30}});
+  }
+  Traffic traffic = closing({}, {Avoid::kToll});
+  for (int bridge = 0; bridge < kBridges; ++bridge) {
+    const auto [x, is_one_way] = bridges[bridge];
+    const int y = 100 * bridge;
+    for (const int before_m : {7, 20, 90}) {
+      SCOPED_TRACE(fmt::format("{} m from the booth of bridge {}", before_m, bridge));
+      const v1::RouteResponse route = traffic.route({at(-50, y), at(x - before_m, y)});
+      EXPECT_NEAR(route.distance_m(), 50 + x - before_m, 2);
+      EXPECT_EQ(route.moved_size() + route.tolls_size(), 0);
+      if (is_one_way) continue;
+      const v1::RouteResponse round = traffic.route({at(-50, y), at(x + before_m, y)});
+      EXPECT_GT(round.distance_m(), 2000);
+      EXPECT_EQ(round.moved_size() + round.tolls_size(), 0);
+      EXPECT_GT(traffic.metres({at(x - before_m, y, kEast), at(1050, y)}), 2000);
+    }
+  }
+}
+
+// A long road has a few crossings, far apart. Each is a tolled bridge or a booth, with more booths close by.
+TEST_F(Placing, ARouteAndAMatchListEachTollOnce) {
+  Random random{2};
+  constexpr int kCrossings = 12, kApartM = 2000;
+  for (int crossing = 0; crossing < kCrossings; ++crossing) {
+    const int x = crossing * kApartM;
+    const bool has_bridge = random.chance(0.6);
+    const int before = x + 600 - 10 - static_cast<int>(random.below(400));
+    const int after =
+        has_bridge ? x + 1010 + static_cast<int>(random.below(400)) : before + 5 + static_cast<int>(random.below(5));
+    if (!has_bridge || random.chance(0.5)) booths.insert({before, 0});
+    if (random.chance(0.7)) booths.insert({after, 0});
+    std::set<Spot> west{{x, 0}, {before, 0}, {x + 600, 0}}, east{{x + 1000, 0}, {x + kApartM, 0}};
+    (has_bridge ? east : west).insert({after, 0});
+    way({west.begin(), west.end()});
+    way({{x + 600, 0}, {x + 1000, 0}}, has_bridge ? tag("toll", "yes") : "");
+    way({east.begin(), east.end()});
+  }
+  Traffic traffic = closing({});
+  for (int trip = 0; trip < 40; ++trip) {
+    const int first = static_cast<int>(random.below(kCrossings + 1)),
+              last = static_cast<int>(random.below(kCrossings + 1));
+    if (first == last) continue;
+    const v1::Point from = at(first * kApartM, 0), to = at(last * kApartM, 0);
+    const int crossed = std::abs(last - first);
+    EXPECT_EQ(traffic.route({from, to}).tolls_size(), crossed) << first << " to " << last;
+    EXPECT_EQ(traffic.route({from, to, from}).tolls_size(), 2 * crossed) << first << " to " << last;
+    v1::RouteRequest plain;
+    for (const v1::Point& point : {from, to}) *plain.add_points() = point;
+    EXPECT_EQ(traffic.ask<RouteJob>(plain)->tolls_size(), crossed);
+    v1::MatchRequest trace;
+    for (int step = 0; step <= 20 * crossed; ++step) {
+      const int x = first * kApartM + (last > first ? 100 : -100) * step;
+      client::write_fix({kJuly2019Ms + int64_t{10'000} * step, client::place_of(at(x, 0))}, *trace.add_fixes());
+    }
+    EXPECT_EQ(traffic.match(trace).tolls_size(), crossed) << first << " to " << last;
+  }
+}
+
+// A driver waits 2 m short of a bollard, on either side. Both may send the very same fix, and so get the same time.
+TEST_F(Placing, OnlyATrailTellsWhichSideOfABollardADriverIsOn) {
+  two_banks();
+  bollard = {500, 0};
+  way({{0, 0}, *bollard, {1000, 0}});
+  Traffic traffic = closing({});
+  Random random{3};
+  for (int round = 0; round < 200; ++round) {
+    const v1::Point fix = at(500 + random.uniform(-3, 3), random.uniform(-3, 3));
+    for (const int side : {-1, 1}) {
+      v1::Point driver = fix;
+      driver.set_unix_ms(kJuly2019Ms);
+      for (int ago = 5; ago > 0; --ago) {
+        const v1::Point earlier = at(500 + side * 25 * ago + 3 * random.normal(), 3 * random.normal());
+        client::write_fix({kJuly2019Ms - int64_t{4000} * ago, client::place_of(earlier)}, *driver.add_trail());
+      }
+      EXPECT_EQ(traffic.metres({driver, east_bank}) > kRoundM, side < 0) << "round " << round;
+    }
+  }
+}
+
+TEST_F(Placing, ADriverOnAStreetThatJoinsNothingGoesToAStreetAndNotToAMotorway) {
+  grid({0, 320}, 12, 4);
+  way({{0, 320}, {0, 0}, {1100, 0}, {1100, 320}}, "", "motorway");
+  way({{400, 60}, {700, 60}});
+  Traffic traffic = closing({});
+  const v1::Point pickup = at(550, 420);
+  for (const std::optional<double> heading : {std::optional{kEast}, std::optional{kWest}, std::optional<double>{}}) {
+    EXPECT_NEAR(traffic.metres({at(550, 60, heading), pickup}), 200, 2);
+    // Snapshots of 0.10.0 keep their rule.
+    EXPECT_GT(traffic.record({at(550, 60, heading), pickup}, map::kFifthSnapRule).route().answer().distance_m(), 1000);
+  }
+  EXPECT_GT(traffic.metres({at(550, 35, kEast), pickup}), 1000) << "a poor fix of a car on the motorway";
 }
 
 TEST_F(Placing, ARouteThatGoesStraightMakesItsStopAtTheFirstPass) {

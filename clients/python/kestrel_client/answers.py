@@ -200,6 +200,8 @@ class Route:
     alternatives: list["Route"] = field(default_factory=list)
     # How many segments each leg has.
     leg_segments: list[int] = field(default_factory=list, repr=False)
+    # The OSM ways that it enters through a shut gate, or while they are shut to through traffic. Known with `segments`.
+    shut_ways: list[int] = field(default_factory=list)
 
     @property
     def coordinates(self) -> Floats:
@@ -221,6 +223,7 @@ class Route:
             steps=[Step.read(step) for leg in reply.legs for step in leg.steps],
             alternatives=[Route.read(other, snapshot) for other in reply.alternatives],
             leg_segments=[leg.segment_count for leg in reply.legs],
+            shut_ways=list(reply.shut_ways),
         )
 
 

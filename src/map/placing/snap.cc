@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "map/geometry.h"
+#include "map/placing/islands.h"
 #include "map/placing/plain_crossing.h"
 #include "map/placing/snap_junction.h"
 #include "map/placing/snapper.h"
@@ -86,6 +87,7 @@ class Batch {
     load_unusual_roads();
     move_to_junctions([this] { search_tiles_beside(); });
     check_unusual_roads();
+    check_far_roads();
     for (; unsettled_ != 0; unsettled_ &= unsettled_ - 1) search_all(std::countr_zero(unsettled_));
     move_to_junctions([] {});
   }
@@ -198,6 +200,12 @@ class Batch {
     }
   }
 
+  void check_far_roads() {
+    for (const uint32_t i : far_.pins()) {
+      unsettled_ |= uint64_t{may_have_left_island(map_, *pins_[i].pin, piece_of(i))} << i;
+    }
+  }
+
   void take_places() {
     List doubtful;
     for (size_t i = 0; i < count_; ++i) {
@@ -208,6 +216,7 @@ class Batch {
       take_place(i);
       const bool wins = wins_own_tile(i);
       near_ends_.add_if(int{wins} + int{rows_.to_end_m[i] < pins_[i].pin->rule->junction_m} == 2, i);
+      far_.add_if(rows_.distance_m[i] > kOnIslandM, i);
       doubtful.add_if(int{wins} + int{rows_.score_m[i] <= covered_m_[i]} < 2, i);
     }
     for (const uint32_t i : doubtful.pins()) list_tiles_beside(i);
@@ -273,6 +282,10 @@ class Batch {
     Snapper snapper{map_, *pins_[i].pin, scores, *pins_[i].snap};
     if (has_piece(i)) snapper.consider(piece_of(i));
     snapper.search_all();
+    if (pins_[i].snap->placed() && has_left_island(map_, *pins_[i].pin, scores, snapper.best())) {
+      *pins_[i].snap = place_from_island(map_, *pins_[i].pin);
+      return;
+    }
     if (snapper.may_be_at_junction()) junctions_.emplace_back(map_, pins_[i], scores, snapper.best());
   }
 
@@ -301,6 +314,8 @@ class Batch {
   std::array<std::array<uint32_t, 2>, kBatchPins> ways_;
   List unusual_;
   List near_ends_;
+  // Far enough from their road to be on an island instead.
+  List far_;
   Few<Likeliest, 2 * kBatchPins> beside_;
   std::array<uint8_t, 2 * kBatchPins> pin_beside_;
   Few<JunctionSteps, kBatchPins> junctions_;

@@ -55,7 +55,7 @@ FleetJob job_for(const Staged& staged, const v1::MatrixRequest& call, Snapped&& 
   return {staged, call, std::move(points)};
 }
 RouteJob job_for(const Staged& staged, const v1::RouteRequest& call, Snapped&& points) {
-  return {staged.costs, call, std::move(points)};
+  return {staged, call, std::move(points)};
 }
 
 template <typename Request>

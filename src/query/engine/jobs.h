@@ -13,9 +13,7 @@ namespace kestrel::query {
 inline const map::SnapRule& rule_of(const Staged& staged) { return snapshot::snap_rule_of(staged.snapshot->manifest); }
 
 inline FleetJob job_for(const Staged& staged, const v1::MatrixRequest& call) { return {staged, call}; }
-inline RouteJob job_for(const Staged& staged, const v1::RouteRequest& call) {
-  return {staged.costs, call, rule_of(staged)};
-}
+inline RouteJob job_for(const Staged& staged, const v1::RouteRequest& call) { return {staged, call}; }
 inline NavigateJob job_for(const Staged& staged, const v1::NavigateRequest& call) {
   return {staged.costs, call, rule_of(staged)};
 }

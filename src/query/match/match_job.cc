@@ -34,6 +34,7 @@ void list_tolls(const map::Map& map, const match::Trip& trip, v1::MatchResponse&
       directions::append_toll_pieces(map, trip.path_to(at), trip.marks[at - 1].driven_cm, pieces);
   }
   directions::add_tolls(map, pieces, true, *response.mutable_tolls());
+  directions::drop_repeated_booths(*response.mutable_tolls());
   response.set_tolls_unknown(!directions::knows_tolls(map));
 }
 

@@ -10,6 +10,9 @@
 #include "map/geometry.h"
 #include "map/path.h"
 #include "query/route/alternatives.h"
+#include "query/staging/shelf.h"
+#include "snapshot/format.h"
+#include "snapshot/weights/rules_time.h"
 
 namespace kestrel::query {
 namespace {
@@ -72,6 +75,7 @@ RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, const ma
 RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, Snapped&& snapped, const EditStart& edit_start)
     : costs_(costs), map_(costs.map().of(snapped.profile)), request_(request), hints_(std::move(snapped.hints)) {
   Snaps& snaps = snapped.snaps;
+  has_level_3_ = snapped.pins[0].rule->version >= 6;
   if (edit_start.snapped) edit_start.snapped(snaps.front());
   for (int point = 0; point < request.points_size(); ++point) {
     const Role role = point == 0 ? Role::kStart : point + 1 == request.points_size() ? Role::kEnd : Role::kWaypoint;
@@ -86,6 +90,17 @@ RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, Snapped&
     add_stops(costs.barriers, point, snaps[point]);
   }
   if (std::ranges::all_of(span_of(snaps), &map::Snap::placed)) add_legs();
+}
+
+RouteJob::RouteJob(const Staged& staged, const Request& request)
+    : RouteJob(staged, request,
+               Placer{staged.costs, snapshot::snap_rule_of(staged.snapshot->manifest)}.snap_all(request)) {}
+
+RouteJob::RouteJob(const Staged& staged, const Request& request, Snapped&& snapped)
+    : RouteJob(staged.costs, request, std::move(snapped)) {
+  rules_clock_ = [&staged](RegionId region) {
+    return snapshot::rules_time_of(staged.snapshot->manifest, staged.metric, region);
+  };
 }
 
 void RouteJob::add_legs() {
@@ -280,6 +295,7 @@ v1::RouteResponse RouteJob::reply_from_line() {
   response.set_distance_m(response.legs(0).distance_m());
   response.set_polyline(std::move(line_->polyline));
   for (const map::TollRun& run : line_->tolls) directions::set_lengths(run, *response.add_tolls());
+  if (has_level_3_) directions::drop_repeated_booths(*response.mutable_tolls());
   response.set_tolls_unknown(!directions::knows_tolls(map_));
   passed_ = std::move(line_->passed);
   regions_.assign(line_->regions.begin(), line_->regions.end());
@@ -294,6 +310,9 @@ void RouteJob::describe(std::span<const Leg* const> legs, Response& response) {
     const overlay::Route& route = *leg->route;
     const map::Path path{route.segments, route.source.offset, route.target.offset};
     directions::append_toll_pieces(map_, path, length_cm, tolls);
+    if (has_level_3_ && rules_clock_ && needs_segments()) {
+      for (const int64_t way : map::shut_ways_on(map_, path.segments, rules_clock_)) response.add_shut_ways(way);
+    }
     response.set_duration_ms(response.duration_ms() + route.time_ms);
     length_cm += route.length_cm;
     regions_.insert(regions_.end(), route.regions.begin(), route.regions.end());
@@ -308,6 +327,7 @@ void RouteJob::describe(std::span<const Leg* const> legs, Response& response) {
   std::ranges::unique_copy(line, std::back_inserter(passed_), {}, &Square::at);
   response.set_polyline(map::encode_polyline(line));
   directions::add_tolls(map_, tolls, needs_segments(), *response.mutable_tolls());
+  if (has_level_3_) directions::drop_repeated_booths(*response.mutable_tolls());
   response.set_tolls_unknown(!directions::knows_tolls(map_));
   if (!request_.with_steps()) return;
   directions::add_steps(map_, response);

@@ -2,12 +2,15 @@
 
 #include <functional>
 
+#include "map/hours/shut_ways.h"
 #include "map/placing/waypoints.h"
 #include "query/gated_trips.h"
 #include "query/job.h"
 #include "query/reply/places_in_reach.h"
 
 namespace kestrel::query {
+
+struct Staged;
 
 // The Job of a Route call.
 class RouteJob {
@@ -25,6 +28,10 @@ class RouteJob {
            const EditStart& edit_start = {});
   // For a request whose points have been snapped under these costs.
   RouteJob(const overlay::Costs& costs, const Request& request, Snapped&& snapped, const EditStart& edit_start = {});
+
+  // Both borrow the snapshot. Only with it can a reply tell which gates and roads were shut.
+  RouteJob(const Staged& staged, const Request& request);
+  RouteJob(const Staged& staged, const Request& request, Snapped&& snapped);
 
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
@@ -98,6 +105,9 @@ class RouteJob {
   const map::Map& map_;
   const Request& request_;
   std::vector<std::string> hints_;
+  // Until the snapshot has that feature level, nodes of 0.10.0 answer from it too, and replies must be like theirs.
+  bool has_level_3_ = false;
+  map::RulesClock rules_clock_;
   MovedPoints moved_;
   // The last point before it was moved, if all its positions are cut off. A car that is cut off too may get there.
   std::optional<map::Snap> cut_off_end_;

@@ -9,6 +9,7 @@
 #include "snapshot/overrides/overrides.h"
 #include "snapshot/overrides/slot_overrides.h"
 #include "snapshot/sealed_speeds.h"
+#include "snapshot/weights/rules_time.h"
 #include "snapshot/weights/slot_speeds.h"
 
 namespace kestrel::snapshot {
@@ -103,9 +104,8 @@ Result<closures::Barred> MetricRecipe::barred(RegionId region) const {
   Result<std::vector<SegmentId>> closed =
       metric.slot ? closed_in(map, *metric.slot, manifest.overrides(), blobs) : closed_under(map, live_barriers);
   if (!closed) return error_of(closed);
-  const map::InForce rules =
-      metric.slot ? map::rules_in_force(map, metric.slot->start_unix_ms, TimeSlot::kMinutes)
-                  : map::rules_in_force(map, manifest.seals(static_cast<int>(region.value)).made_unix_ms());
+  const map::RulesTime time = rules_time_of(manifest, metric, region);
+  const map::InForce rules = map::rules_in_force(map, time.unix_ms, time.minutes);
   closures::Barred barred = closures::barred_by(map, std::move(*closed), rules, level_of(manifest));
   barred.avoid = metric.avoid;
   return barred;

@@ -7,6 +7,7 @@
 // A point is `KIND LON LAT HEADING REACH_M`, with a heading of -1 for none. Each gets a line that is a JSON array. For
 // a `source` or a `target` that has the places that have a say in its positions, with the fields of `Candidate` in
 // snapping.py. For one that was `moved`, it has the segment and distance of each road in reach that takes pickups.
+// The array begins with "on_island" if the point is taken to be on one, or with "maybe_on_island" if that is in doubt.
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -38,6 +39,7 @@ constexpr double kEarthRadiusM = 6'371'008.8;
 // Scores this close may be in either order.
 constexpr double kDoubtM = 0.05;
 constexpr double kOtherDirectionM = 20;
+constexpr double kOnIslandM = 25;
 constexpr uint32_t kJunctionCm = 600;
 constexpr uint32_t kOneJunctionCm = 1200;
 // A driver may be put on a junction, and from there back to the mouth of a closure.
@@ -62,6 +64,11 @@ struct Segment {
     kHairpinBan = 1 << 15
   };
   enum Class : uint8_t { kMotorway = 0, kTrunk = 1, kPrimary = 2, kFerry = 9 };
+
+  bool has_entrances() const {
+    return !(flags & (kNoStopping | kTunnel)) && road_class != kMotorway && road_class != kFerry;
+  }
+
   uint32_t tail;
   uint32_t head;
   uint32_t road;
@@ -231,6 +238,11 @@ class Point {
     const double distance_m = nearest.length();
     if (distance_m > std::min(reach_m_, worst_of_interest_m())) return;
     if (was_moved_) return note_for_pickups(id, segment, distance_m);
+    if (segment.has_entrances() && !(segment.flags & Segment::kCopy)) {
+      Street& street = streets_[segment.road];
+      street.distance_m = std::min(street.distance_m, distance_m);
+      street.is_island = street.is_island && segment.flags & Segment::kTinyIsland;
+    }
 
     const double scale = (segment.flags & Segment::kAgainstPoints ? -1 : 1) / along.length();
     const Vector forward{along.x * scale, along.y * scale};
@@ -243,10 +255,33 @@ class Point {
     candidates_.push_back({id, piece, share, score_m, distance_m, forward.x * nearest.y - forward.y * nearest.x});
   }
 
+  // After all roads have been considered. Returns whether the point is on an island, and so has to consider them again.
+  bool finds_itself_on_island() {
+    double island_m = std::numeric_limits<double>::infinity();
+    for (const auto& [road, street] : streets_) {
+      if (street.is_island) island_m = std::min(island_m, street.distance_m);
+    }
+    bool may_be = false;
+    bool must_be = true;
+    for (const Candidate& candidate : candidates_) {
+      if (candidate.score_m > best_m_ + kDoubtM) continue;
+      const bool is_barred = !map_.segments()[candidate.segment].has_entrances();
+      may_be = may_be || (is_barred && island_m < candidate.distance_m - kOnIslandM + kDoubtM);
+      must_be = must_be && is_barred && island_m < candidate.distance_m - kOnIslandM - kDoubtM;
+    }
+    if (!may_be) return false;
+    verdict_ = must_be ? R"("on_island")" : R"("maybe_on_island")";
+    has_heading_ = false;
+    unlikely_m_ = 500;
+    best_m_ = std::numeric_limits<double>::infinity();
+    candidates_.clear();
+    return true;
+  }
+
   // Prints the candidates on the roads that may win.
   void print(const Map& map, const Junctions& junctions) const {
-    const char* separator = "";
-    std::cout << '[';
+    const char* separator = verdict_.empty() ? "" : ",";
+    std::cout << '[' << verdict_;
     for (const auto& [id, distance_m] : for_pickups_) {
       std::cout << std::exchange(separator, ",") << '[' << id << ',' << distance_m << ']';
     }
@@ -276,6 +311,11 @@ class Point {
   }
 
  private:
+  struct Street {
+    double distance_m = std::numeric_limits<double>::infinity();
+    bool is_island = true;
+  };
+
   void note_for_pickups(uint32_t id, const Segment& segment, double distance_m) {
     if (segment.flags & (Segment::kCopy | Segment::kNoStopping | Segment::kTunnel | Segment::kTinyIsland)) return;
     if (segment.road_class == Segment::kMotorway || segment.road_class == Segment::kFerry) return;
@@ -378,7 +418,7 @@ class Point {
     const bool is_fast =
         segment.road_class == Segment::kMotorway || segment.flags & Segment::kNoStopping || (is_trunk && is_bridge);
     const bool is_raised = is_bridge || (is_trunk && segment.flags & Segment::kLink);
-    return island_m + (is_tunnel ? 100 : 0) + std::max({is_ferry * 500, is_fast * 100, is_raised * 20});
+    return island_m + (is_tunnel ? unlikely_m_ : 0) + std::max({is_ferry * 500, is_fast * unlikely_m_, is_raised * 20});
   }
 
   double share_of_line(std::span<const Coordinate> line, const Candidate& candidate) const {
@@ -406,6 +446,11 @@ class Point {
   double best_m_ = std::numeric_limits<double>::infinity();
   std::vector<Candidate> candidates_;
   std::map<uint32_t, double> for_pickups_;
+  // By road.
+  std::map<uint32_t, Street> streets_;
+  std::string_view verdict_;
+  // What a motorway or a tunnel costs a point with no heading.
+  int unlikely_m_ = 100;
 };
 
 // Visits the key of each square, of about 700 m, in the box with these opposite corners.
@@ -419,10 +464,11 @@ void for_each_square(Coordinate one, Coordinate other, Visit visit) {
   }
 }
 
-void find_candidates(const Map& map, size_t car_segments, std::vector<Point>& points) {
+void find_candidates(const Map& map, size_t car_segments, const std::vector<Point*>& points) {
+  if (points.empty()) return;
   std::unordered_map<int64_t, std::vector<Point*>> in_reach;
-  for (Point& point : points) {
-    for_each_square(point.corner(-1), point.corner(1), [&](int64_t square) { in_reach[square].push_back(&point); });
+  for (Point* point : points) {
+    for_each_square(point->corner(-1), point->corner(1), [&](int64_t square) { in_reach[square].push_back(point); });
   }
   for (uint32_t id = 0; id < car_segments; ++id) {
     const Segment& segment = map.segments()[id];
@@ -447,7 +493,15 @@ int main(int argc, char** argv) try {
   for (double lon = 0, lat = 0, heading = 0, reach_m = 0; std::cin >> kind >> lon >> lat >> heading >> reach_m;) {
     points.emplace_back(map, kind, lon, lat, heading, reach_m);
   }
-  find_candidates(map, argc == 3 ? std::stoul(argv[2]) : map.segments().size(), points);
+  const size_t car_segments = argc == 3 ? std::stoul(argv[2]) : map.segments().size();
+  std::vector<Point*> unplaced;
+  for (Point& point : points) unplaced.push_back(&point);
+  find_candidates(map, car_segments, unplaced);
+  std::vector<Point*> on_islands;
+  for (Point* point : unplaced) {
+    if (point->finds_itself_on_island()) on_islands.push_back(point);
+  }
+  find_candidates(map, car_segments, on_islands);
   std::cout << std::setprecision(12);
   const Junctions junctions{map.segments()};
   for (const Point& point : points) point.print(map, junctions);

@@ -10,7 +10,7 @@ from programs import BUILD
 
 DEFAULT_RADIUS_M = 1000
 # No road can win that is further off than the answer's by more than all penalties together.
-PENALTIES_M = 100 + 500 + 500
+PENALTIES_M = 500 + 500 + 500
 # Distances are promised to about 1 cm. Two that differ by less than this may be in either order.
 DOUBT_M = 0.05
 EXACT_TIE_M = 1e-7
@@ -126,6 +126,9 @@ class Snap:
         return f"{kind} {place} {self.point.get('heading', -1)} {reach_m}\nmoved {place} -1 {self.moved_m or 0}\n"
 
     def take_scores(self, candidates, nearer=()):
+        self.island = candidates[0] if candidates and isinstance(candidates[0], str) else None
+        if self.island:
+            self.point, candidates = self.point | {"heading": -1}, candidates[1:]
         self.candidates, self.nearer = self._read(candidates), nearer
         best_m = min((each.score_m for each in self.candidates), default=0)
         self.winners = [each for each in self.candidates if each.score_m <= best_m + DOUBT_M]
@@ -245,7 +248,7 @@ class Snap:
     def faults(self, shut_in=frozenset(), cut_off=frozenset(), closed=frozenset()):
         """What is wrong with the placement, if closures have shut in and cut off these segments."""
         allowed, barred, stated_m = self.allowed(), shut_in | cut_off, self.placement.get("distanceM", 0)
-        if self.is_at_the_edge_of_its_radius():
+        if self.is_at_the_edge_of_its_radius() or self.island == "maybe_on_island":
             holds = {}
         elif barred.isdisjoint(each.segment for each in allowed):
             holds = {"wrong road": all(any(each.is_at(at) for each in allowed) for at in self.positions)}
