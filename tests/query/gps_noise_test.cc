@@ -15,6 +15,8 @@ namespace {
 constexpr int kJunctions = 10'000;
 constexpr int kPartners = 4;
 constexpr double kMostMovedM = 3;
+// With fewer, the error of the sample is a third of the limit, and any change of the map's numbering can fail the test.
+constexpr int kManyJunctions = 300'000;
 constexpr int64_t kLargeChangeMs = 30'000;
 constexpr double kMostLargeChanges = 0.001;
 
@@ -63,6 +65,9 @@ class GpsNoise : public testing::TestWithParam<const char*> {
       const double angle = random_.uniform(0, 2 * std::numbers::pi);
       const double away_m = kMostMovedM * std::sqrt(random_.uniform(0, 1));
       moved.place = Plane{pose.place}.to_coordinate({away_m * std::cos(angle), away_m * std::sin(angle)});
+      // Most points keep their positions, and so their times. That makes a large sample cheap.
+      const std::array snaps{map::snap(map_, exact), map::snap(map_, moved)};
+      if (std::ranges::equal(snaps[0].positions(), snaps[1].positions())) continue;
       for (int partner = 0; partner < kPartners; ++partner) {
         const map::Pin other{.place = map::pose_at(map_, {random_segment(), kEnd / 2}).place, .rule = &rule};
         const auto time = [&](const map::Pin& pin) { return as_source ? time_ms(pin, other) : time_ms(other, pin); };
@@ -140,21 +145,15 @@ class GpsNoise : public testing::TestWithParam<const char*> {
 TEST_P(GpsNoise, MovingAPointByThreeMetresRarelyChangesATimeByHalfAMinute) {
   for (const bool with_heading : {false, true}) {
     for (const bool as_source : {false, true}) {
-      const double share = share_changed(map::kSnapRule, with_heading, as_source);
+      const double share = share_changed(map::kSnapRule, with_heading, as_source, kManyJunctions);
       const double plain_share = share_changed(map::kFirstSnapRule, with_heading, as_source);
       fmt::print("{}, {} {} a heading: {:.3f}% changed, and {:.3f}% by the first rule\n", GetParam(),
                  as_source ? "sources" : "targets", with_heading ? "with" : "without", 100 * share, 100 * plain_share);
-      const bool is_known = as_source && !with_heading && GetParam() == std::string_view{"porto"};
-      EXPECT_LT(share, kMostLargeChanges * (is_known ? 2 : 1));
+      // Nothing in such a fix tells the side of a barrier, and docs/snapping.md gives this rate.
+      const bool has_no_side = as_source && !with_heading;
+      EXPECT_LT(share, kMostLargeChanges * (has_no_side ? 1.5 : 1));
       EXPECT_GT(plain_share, kMostLargeChanges) << "the test would miss a rule that knows no junctions";
     }
-  }
-  // Nothing in such a fix tells the side of a barrier, so docs/snapping.md gives this rate. The usual sample is too
-  // small to measure it.
-  if (GetParam() == std::string_view{"porto"}) {
-    const double share = share_changed(map::kSnapRule, false, true, 15 * kJunctions);
-    fmt::print("{:.3f}% of a larger sample of sources without a heading changed\n", 100 * share);
-    EXPECT_LT(share, 1.6 * kMostLargeChanges);
   }
 }
 
