@@ -68,11 +68,12 @@ constexpr auto kCheapestFirst = [](const auto& a, const auto& b) { return a.boun
 
 }  // namespace
 
-void BeamSearch::start(const Sighting& sighting) {
+void BeamSearch::start(const Sighting& sighting, const Terms& terms) {
   sighting_ = sighting;
   beam_ = breadth_.beam + kBeamPerErrorM * sighting.error_m;
-  cost_per_detour_m_ = 1 / (kDetourM + kDetourMPerS * sighting.elapsed_s);
-  best_cost_ = limit_ = hopeless_ = kHopeless + (lineage_ != nullptr ? kHopelessPerS * sighting.elapsed_s : 0);
+  cost_per_detour_m_ = 1 / (kDetourM + (terms.is_straight ? 0 : kDetourMPerS * sighting.elapsed_s));
+  best_cost_ = limit_ = hopeless_ =
+      std::min(kHopeless + (lineage_ != nullptr ? kHopelessPerS * sighting.elapsed_s : 0), terms.ceiling);
   candidate_count_ = 0;
   if (lineage_ != nullptr) lineage_->start_fix();
 }
@@ -84,7 +85,7 @@ void BeamSearch::expect(const Forecast& forecast) {
     most_taken_ = breadth_.pieces * static_cast<size_t>(square(std::clamp(sighting_.elapsed_s / kWideGapS, 1.F, 5.F)));
     forecast_.travel_variance = std::min(forecast.travel_variance, kMostTravelVariance);
     squeeze_ = std::sqrt(kMostTravelVariance / std::max(forecast.travel_variance, kMostTravelVariance));
-    pieces_queued_ += frontier_.size();
+    pieces_queued_ += frontier_.size() + taken_;
   }
   slack_m_ = kSlackErrors * std::sqrt(forecast_.step_variance());
   origins_.clear();

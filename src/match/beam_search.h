@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <limits>
 #include <optional>
 #include <span>
 #include <vector>
@@ -43,6 +44,16 @@ struct Breadth {
   float settled_errors = 1.2F;
 };
 
+// What a search with a lineage may make of one fix.
+struct Terms {
+  // It may then fit a road that is some hundred metres away, at a cost.
+  bool may_be_vague = true;
+  // The step to it is known to follow its road, so that its length allows no more of a detour.
+  bool is_straight = false;
+  // A way that costs more is of no interest.
+  float ceiling = std::numeric_limits<float>::infinity();
+};
+
 // One step of the hidden Markov model: from a driver's hypotheses and a new fix to the next hypotheses.
 //
 // It walks the roads onward from where the car may have been, so one short search finds the candidates and the paths
@@ -54,7 +65,7 @@ class BeamSearch {
   BeamSearch(PieceGraph& graph, const Breadth& breadth, Lineage* lineage)
       : graph_(graph), growing_(&graph), lineage_(lineage), breadth_(breadth) {}
 
-  void start(const Sighting& sighting);
+  void start(const Sighting& sighting, const Terms& terms);
 
   // Adds the places that the parents, which are best first, can drive to. Every one costs `extra_cost` more.
   void follow_roads(std::span<const Hypothesis> parents, const Forecast& forecast, float extra_cost,
@@ -72,6 +83,10 @@ class BeamSearch {
 
   // A measure of the work so far.
   size_t pieces_queued() const { return pieces_queued_; }
+  void forget_work() {
+    pieces_queued_ = taken_ = 0;
+    frontier_ = std::vector<Reach>{};
+  }
 
   // Replaces `survivors` with the hypotheses that are worth keeping, best first.
   void finish(Hypotheses& survivors);

@@ -14,7 +14,6 @@ constexpr float kRestartCost = 10;
 constexpr float kWildCost = 12;
 // A moving car whose fixes lie this many errors off its road may be on another.
 constexpr float kSuspectErrors = 2.5F;
-constexpr float kMovingSpeed = 1.5F;
 
 // These are for a search with a lineage, in which they all compete. The true way across a long gap costs much too.
 constexpr float kTurnRoundCost = 8;
@@ -153,7 +152,7 @@ bool Follower::is_at_rest(const Trace& trace, const Fix& fix, const Sighting& si
 [[gnu::noinline]] void Follower::try_other_accounts(const Trace& trace, const Sighting& sighting,
                                                     const Forecast& usual) {
   search_.turn_round(trace.hypotheses(), usual, kTurnRoundCost);
-  if (search_.best_cost() > kStrayCost / 2) {
+  if (terms_.may_be_vague && search_.best_cost() > kStrayCost / 2) {
     Forecast stray = usual;
     stray.noise_variance = square(kStrayErrorM);
     search_.follow_roads(trace.hypotheses(), stray, kStrayCost, Account::kStray);
@@ -165,7 +164,7 @@ bool Follower::is_at_rest(const Trace& trace, const Fix& fix, const Sighting& si
 
 bool Follower::search(Trace& trace, const Fix& fix, const Sighting& sighting) {
   const float noise_variance = Receiver::fresh(sighting.error_m).noise_variance;
-  search_.start(sighting);
+  search_.start(sighting, terms_);
   if (trace.hypotheses_.empty()) {
     if (looks_around_) search_.look_around(noise_variance, 0);
     return search_.has_found();

@@ -23,6 +23,8 @@ namespace kestrel::match {
 constexpr int64_t kLongestMoveMs = 75'000;
 // A lower reported speed is none at all.
 constexpr float kRestingSpeed = 0.25F;
+// A higher one is more than the error of a car that stands.
+constexpr float kMovingSpeed = 1.5F;
 
 // The drive from one matched fix to the next.
 struct Move {
@@ -58,6 +60,9 @@ class Trace {
   }
   // Forgets where the car was, but not how far its device can be believed.
   void restart();
+  void expect_error_scale(float scale) { receiver_.expect_scale(scale); }
+  // Takes the car to stand, whatever its speed was.
+  void halt() { motion_.correct_speed(0); }
   // Forgets only from where it came to its latest fix.
   void forget_way() { credit_.forget_way(); }
 
@@ -100,7 +105,15 @@ class Follower {
   void face(Vec direction, Trace& trace, Move& move) const;
   // While it does not, a fix can be only on roads that the car's earlier places lead to.
   void set_looks_around(bool looks) { looks_around_ = looks; }
+  // With a lineage, the next fix may follow any earlier one. This takes that one's heading.
+  void resume(float heading, const Terms& terms) {
+    last_heading_ = heading;
+    terms_ = terms;
+  }
+  // Of the last fix that was searched for and had a place.
+  float best_cost() const { return search_.best_cost(); }
   size_t pieces_queued() const { return search_.pieces_queued(); }
+  void forget_work() { search_.forget_work(); }
 
  private:
   bool is_at_rest(const Trace& trace, const Fix& fix, const Sighting& sighting, bool has_long_stood) const;
@@ -115,6 +128,7 @@ class Follower {
   float last_heading_ = Fix::kUnknown;
   bool is_anywhere_ = false;
   bool looks_around_ = true;
+  Terms terms_;
 };
 
 }  // namespace kestrel::match

@@ -22,9 +22,8 @@ void Lineage::keep(Way way, Spot spot) {
   steps_.push_back({generations_ - 1, links_[way].account, spot, links_[way].from, first, count});
 }
 
-std::vector<Lineage::Step> Lineage::best_steps() const {
-  if (steps_.empty()) return {};
-  std::vector<Step> steps{steps_[best_step_]};
+std::vector<Lineage::Step> Lineage::steps_to(uint32_t last) const {
+  std::vector<Step> steps{steps_[last]};
   while (steps.back().generation > 0) steps.push_back(steps_[steps.back().parent]);
   std::ranges::reverse(steps);
   return steps;

@@ -24,6 +24,8 @@ class Lineage {
   // A way from one hypothesis of the fix before. Good until the next fix starts.
   using Way = uint32_t;
 
+  static constexpr uint32_t kNoStep = UINT32_MAX;
+
   struct Step {
     // Counts the fixes that have had survivors.
     uint32_t generation = 0;
@@ -44,9 +46,17 @@ class Lineage {
   void start_generation();
   void keep(Way way, Spot spot);
 
+  // The next fix follows on from an earlier one, whose best hypothesis had this step, or else from none.
+  void resume(uint32_t best_step) {
+    best_step_ = best_step;
+    generations_ = best_step == kNoStep ? 0 : steps_[best_step].generation + 1;
+  }
+
   uint32_t generations() const { return generations_; }
-  // The steps that lead to the best hypothesis, one of each generation.
-  std::vector<Step> best_steps() const;
+  uint32_t best_step() const { return best_step_; }
+  const Step& operator[](uint32_t step) const { return steps_[step]; }
+  // The steps that lead to one, one of each generation.
+  std::vector<Step> steps_to(uint32_t last) const;
   // In driving order, without the one that the car turned round onto.
   std::span<const SegmentId> entered_in(const Step& step) const {
     return std::span{entered_}.subspan(step.first_entered, step.entered_count);

@@ -18,6 +18,13 @@ class Receiver {
   // Learns from the cost of the best explanation of the fix's place.
   void learn(float miss_cost);
 
+  // Starts as if it had learned that fixes err so many times as much as they claim.
+  void expect_scale(float scale) { scale_ = scale; }
+  // The standard deviation that a fix claims, on each axis.
+  static float claim_of(const Fix& fix) {
+    return fix.accuracy_m >= 0 ? std::max(fix.accuracy_m * kAccuracyToError, 1.F) : kDefaultErrorM;
+  }
+
   // Standard deviations, of the place on each axis and of the reported speed.
   float error_m() const { return error_m_; }
   float speed_error_m_s() const;
@@ -59,7 +66,7 @@ class Receiver {
 };
 
 inline void Receiver::hear(const Fix& fix) {
-  const float claimed_m = fix.accuracy_m >= 0 ? std::max(fix.accuracy_m * kAccuracyToError, 1.F) : kDefaultErrorM;
+  const float claimed_m = claim_of(fix);
   const bool has_changed = claimed_m > kChangeRatio * claimed_m_ || claimed_m_ > kChangeRatio * claimed_m;
   claimed_m_ = has_changed ? claimed_m : claimed_m_ + kClaimRate * (claimed_m - claimed_m_);
   error_m_ = std::clamp(claimed_m_ * scale_, kLeastErrorM, std::max(kMostLearnedErrorM, claimed_m_));

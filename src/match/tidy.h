@@ -2,18 +2,12 @@
 #pragma once
 
 #include <algorithm>
-#include <functional>
 #include <span>
 #include <vector>
 
 #include "match/fix.h"
 
 namespace kestrel::match {
-
-struct TidyFix : Fix {
-  // Among those that were given.
-  uint32_t index = 0;
-};
 
 // A time since 1970 that may be in seconds, µs or ns. Any other stays as it is.
 int64_t in_ms(int64_t time);
@@ -31,17 +25,7 @@ void drop_nil_speeds(auto& fixes) {
 // Some receivers hold their heading while the car stands, and others give any. Takes it off the fixes of the second.
 void drop_wild_headings(std::span<Fix> fixes);
 
-// A whole trace with its times in milliseconds, and no wild headings.
+// A whole trace with its times in milliseconds, and no wild headings or nil speeds.
 std::vector<Fix> as_meant(std::span<const Fix> given);
-
-// Whether a road leads straight from one fix to the other.
-using StraightRoadTest = std::function<bool(const Fix&, const Fix&)>;
-
-// Gives the fixes times that rise, with no long stands between them, and thins them. Leaves out those that no car
-// could have got to and back from. The times that are given must not fall.
-std::vector<TidyFix> tidied(std::span<const Fix> fixes, const StraightRoadTest& is_straight_road);
-
-// For fixes whose times rise. It keeps both ends, as only the roads tell one that lies beyond a corner from a spike.
-std::vector<TidyFix> tidied_between_ends(std::span<const Fix> fixes);
 
 }  // namespace kestrel::match

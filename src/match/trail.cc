@@ -1,8 +1,9 @@
 #include "match/trail.h"
 
 #include "map/geometry.h"
+#include "match/fifth_rule.h"
 #include "match/follower.h"
-#include "match/trip.h"
+#include "match/workspace.h"
 
 namespace kestrel::match {
 namespace {
@@ -25,26 +26,13 @@ constexpr int64_t kArrivalMs = 30'000;
 // A trail shows which way a car faces only if the other way costs this much more.
 constexpr float kFacingCost = 0.1F;
 
-// A thread keeps the roads that its last trails were on, which changes no result. So many pieces take about 12 MB.
-constexpr size_t kMostPiecesKept = 250'000;
+struct TrailWorkspace {
+  explicit TrailWorkspace(const map::Map& map) : graph(map) {}
+  size_t pieces() const { return graph.size(); }
 
-struct Workspace {
-  explicit Workspace(const map::Map& on) : map(&on), map_id(on.id()), graph(on) {}
-
-  // It may be gone.
-  const map::Map* map;
-  std::string map_id;
   PieceGraph graph;
   Follower follower{graph, kBreadth};
 };
-
-Workspace& workspace_for(const map::Map& map) {
-  thread_local ByProfile<std::unique_ptr<Workspace>> all;
-  std::unique_ptr<Workspace>& kept = all[map.profile()];
-  if (!kept || kept->map != &map || kept->map_id != map.id() || kept->graph.size() > kMostPiecesKept)
-    kept = std::make_unique<Workspace>(map);
-  return *kept;
-}
 
 // A car that waits faces as it came. So the last fix is moved up to the start of a long wait, if there is one.
 std::optional<std::vector<Fix>> without_wait(std::span<const Fix> fixes) {
@@ -93,24 +81,14 @@ SegmentId as_entered(const map::Map& map, std::span<const Fix> fixes, SegmentId 
   // The old fixes tell the most about how the car came.
   std::vector<Fix> telling = thinned(shortened ? *shortened : fixes, fixes.size(), 0);
   std::erase_if(telling, [&](const Fix& fix) { return !is_in_trail(fix.place, fixes.back().place); });
-  std::vector<SegmentId> driven = segments_along(map, telling);
-  // The path may end just short of the road, or beyond it.
-  if (std::ranges::count(driven, road) == 0) driven.push_back(road);
-  while (driven.back() != road) driven.pop_back();
-  SegmentId on = driven.front();
-  for (const SegmentId next : std::span{driven}.subspan(1)) {
-    const std::span<const map::Turn> turns = map.turns(on);
-    const auto turn = std::ranges::find(turns, next, [&](const map::Turn& one) { return map.original_of(one.to); });
-    on = turn == turns.end() ? next : map::model_of(map, turn->to);
-  }
-  return on;
+  return entered_by_fifth_rule(map, telling, road);
 }
 
 std::vector<Whereabouts> follow_trail(const map::Map& map, std::span<const Fix> fixes) {
   const std::optional<std::vector<Fix>> shortened = without_wait(fixes);
   const std::vector<Fix> telling = telling_fixes(shortened ? *shortened : fixes);
   if (telling.size() < 2) return {};
-  Workspace& workspace = workspace_for(map);
+  auto& workspace = workspace_for<TrailWorkspace>(map);
   Trace trace;
   bool is_placed = false;
   for (const Fix& fix : telling) {

@@ -20,6 +20,10 @@ struct Mark {
     kOffRoad,
     // The path jumps.
     kNoRoad,
+    // The phone gave one place for minutes. The car is taken to have stood, but may have driven off and come back.
+    kSamePlace,
+    // Taking other fixes for true is nearly as likely, and gives another length.
+    kDisputed,
   };
 
   uint32_t fix = 0;
@@ -53,9 +57,5 @@ struct Trip {
 // grows too large. Where the map lacks the road that was driven, one that `keeps_to_roads` drives round and does not
 // jump.
 Result<Trip> match_trip(const map::Map& map, std::span<const Fix> fixes, bool keeps_to_roads = false);
-
-// The originals that a few fixes with rising times lead over. Unlike a trip's, the first and the last are
-// always followed.
-std::vector<SegmentId> segments_along(const map::Map& map, std::span<const Fix> fixes);
 
 }  // namespace kestrel::match

@@ -1,7 +1,6 @@
 #include "match/trip.h"
 
 #include "match/drawn_drives.h"
-#include "support/known_bug.h"
 #include "support/maps.h"
 
 namespace kestrel::match {
@@ -177,7 +176,7 @@ TEST_F(Fare, ListsTheWayFromAFrozenPlaceThatIsLongOnlyByRoad) {
 TEST_F(Fare, LeavesOutTwoNearStrays) {
   for (const int at : {20, 21}) places_[at].north += 600;
   match();
-  test::expect_known_bug("fare-two-stray-fixes-are-billed", std::abs(metres() - 6000) < 120);
+  EXPECT_NEAR(metres(), 6000, 20);
 }
 
 TEST_F(Fare, LeavesOutTwoStraysAtEitherEnd) {
@@ -227,7 +226,7 @@ TEST_F(Fare, IsTheSameWhetherOrNotAPhoneRepeatsItsStalePlaces) {
 TEST_F(Fare, ReachesALastFixAfterItsOnlyFrozenPlace) {
   std::fill_n(places_.begin() + 31, 9, places_[30]);
   match();
-  test::expect_known_bug("bill-frozen-phone-loses-end", std::abs(metres() - 6000) < 120);
+  EXPECT_NEAR(metres(), 6000, 20);
 }
 
 TEST_F(Fare, KeepsADriveOutAndBackAfterAWaitWithTimesInWholeMinutes) {
@@ -250,14 +249,37 @@ TEST_F(Fare, KeepsTheWayToAStopInARoutesOwnLine) {
 TEST_F(Fare, KeepsTheWayToAStopThatIsOnePointOfARoutesOwnLine) {
   places_ = {{100, 0}, {400, 0}, {600, 0}, {600, 2000}, {600, 200}, {800, 200}, {1100, 200}};
   match(0);
-  test::expect_known_bug("bill-untimed-line-loses-way-to-stop", std::abs(metres() - 4800) < 120);
+  EXPECT_NEAR(metres(), 4800, 20);
 }
 
-TEST_F(Fare, HasNoGapWhereAStandingCarRepeatsItsPlace) {
-  places_.insert(places_.begin() + 20, 9, Metres{places_[20]});
+TEST_F(Fare, ListsOnlyMinutesOfOnePlaceInWhichTheCarMayHaveBeenAway) {
+  places_.insert(places_.begin() + 20, 7, Metres{places_[20]});
   match();
   EXPECT_NEAR(metres(), 6000, 20);
   EXPECT_THAT(gaps_of(trip_), IsEmpty());
+  places_.insert(places_.begin() + 20, 2, Metres{places_[20]});
+  match();
+  EXPECT_NEAR(metres(), 6000, 20);
+  EXPECT_EQ(gaps_of(trip_), std::vector(9, Way::kSamePlace));
+}
+
+TEST_F(Fare, ListsARivalThatWouldChangeItsLength) {
+  const std::vector<Metres> driven = places_;
+  int disputed = 0;
+  // Somewhere between a true start and a wild one, both are about as likely.
+  for (double west_m = 150; west_m < 1000; west_m += 10) {
+    places_.assign(driven.begin() + 7, driven.end());
+    places_.front().east = places_[1].east - west_m;
+    match();
+    if (trip_.lacks_start) continue;
+    EXPECT_NEAR(metres(), 4800 + west_m, 20);
+    if (gaps_of(trip_).empty()) continue;
+    EXPECT_THAT(gaps_of(trip_), testing::Each(Way::kDisputed));
+    EXPECT_LT(trip_.confidence, 0.9);
+    ++disputed;
+  }
+  EXPECT_TRUE(trip_.lacks_start);
+  EXPECT_GE(disputed, 3);
 }
 
 TEST(Creep, RoundAHairpinIsNoStand) {
@@ -456,7 +478,7 @@ TEST_F(Trips, FixesFarFromAnyRoadHaveNoPath) {
 
 TEST(RandomTrips, AnyFixesGiveAPathWhoseSegmentsJoinAndRunForwards) {
   size_t steps = 0;
-  for (uint64_t seed = 1; seed <= 160; ++seed) {
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
     const map::Map map = test::random_map(1 + seed / 10);
     if (map.segments().empty()) continue;
     Random random{seed};

@@ -10,7 +10,7 @@ namespace {
 using Way = match::Mark::Way;
 
 // In the order of Way.
-constexpr std::array kGapReasons{"", "no_fixes", "off_road", "no_road"};
+constexpr std::array kGapReasons{"", "no_fixes", "off_road", "no_road", "same_place", "disputed"};
 
 double metres(uint64_t cm) { return static_cast<double>(cm) / 100; }
 
@@ -48,7 +48,12 @@ void list_gaps(const match::Trip& trip, uint32_t fixes, v1::MatchResponse& respo
   };
   if (trip.lacks_start) add(0, trip.marks.front().fix, 0, "left_out");
   for (size_t at = 1; at < trip.marks.size(); ++at) {
-    const match::Mark &from = trip.marks[at - 1], &to = trip.marks[at];
+    const match::Mark& from = trip.marks[at - 1];
+    // These two kinds span fixes that have their places.
+    const Way way = trip.marks[at].way;
+    const bool spans = way == Way::kSamePlace || way == Way::kDisputed;
+    while (spans && at + 1 < trip.marks.size() && trip.marks[at + 1].way == way) ++at;
+    const match::Mark& to = trip.marks[at];
     if (to.way != Way::kFollowed)
       add(from.fix, to.fix, to.driven_cm - from.driven_cm, kGapReasons[static_cast<size_t>(to.way)]);
   }
