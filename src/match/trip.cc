@@ -35,6 +35,10 @@ constexpr float kDoubtPerLeftOutM = 0.5F;
 constexpr float kDoubtPerM = 0.01F;
 constexpr float kDoubtPerBentM = 0.25F;
 constexpr float kUnseenSpeed = 3;
+// It also grows with the seconds of a step between these two, in which a car can take a way that no fix shows.
+constexpr float kDoubtPerS = 0.4F;
+constexpr int64_t kShortStepMs = 15'000;
+constexpr int64_t kLongStepMs = 90'000;
 
 bool jumps_to(const Mark& mark) { return mark.way == Mark::Way::kNoRoad; }
 
@@ -215,6 +219,8 @@ void judge(const map::Map& map, const Readings& trace, Trip& trip) {
     const double bent_m = jumps_to(to) ? step_m : step_m - chord_m(map, from, to);
     const double unseen_m = from.turns_round || jumps_to(to) ? kUnseenSpeed * std::min(step_ms, kSilenceMs) / 1000 : 0;
     variance += square(kDoubtPerBentM * bent_m + kDoubtPerM * step_m + unseen_m);
+    if (trace.is_timed && step_cm > kGapCm)
+      variance += square(kDoubtPerS * (std::clamp(step_ms, kShortStepMs, kLongStepMs) - kShortStepMs) / 1000);
   }
   // The more fixes are far off, the likelier it is that they were the true ones.
   const double near_share = 1 - far_count / static_cast<double>(fixes.size());

@@ -79,7 +79,6 @@ void list_positions(const map::Map& map, const match::Trip& trip, int fixes, v1:
 
 MatchJob::MatchJob(const overlay::Costs& costs, const Request& request)
     : map_(costs.map().of(profile_in(request))), request_(request) {
-  map_.check_not_overwritten();
   std::vector<match::Fix> fixes;
   fixes.reserve(request.fixes_size());
   for (const v1::Fix& fix : request.fixes()) fixes.push_back(client::fix_of(fix));
