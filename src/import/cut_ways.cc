@@ -162,25 +162,29 @@ class Cutter {
     }
   }
 
-  // Ends a booth's road on one side, unless a junction does so first. Returns whether that took a new point. Such a
-  // point repeats the OSM node before it, so that speed files name the rest of that piece by the same two nodes.
+  // Ends a booth's road on one side, unless a junction is so near that this would leave a sliver. Returns whether that
+  // took a new point. Such a point repeats the OSM node before it, so that speed files name the rest of that piece by
+  // the same two nodes.
   bool cut_beside(size_t booth, ptrdiff_t step) {
     // An OSM node that is up to this much too far serves as it is.
     constexpr double kSlackM = 1;
     auto near = line_.begin() + static_cast<ptrdiff_t>(booth);
     const auto last = step > 0 ? line_.end() - 1 : line_.begin();
-    for (double left_m = map::kBoothReachM; near != last; near += step) {
-      LinePoint& far = near[step];
-      const double apart_m = distance_m(near->place, far.place);
+    double to_junction_m = 0;
+    for (auto at = near; at != last && (at == near || !at->junction.valid()); at += step)
+      to_junction_m += distance_m(at->place, at[step].place);
+    if (to_junction_m < 2 * map::kBoothReachM) return false;
+
+    for (double left_m = map::kBoothReachM; left_m > 0; near += step) {
+      const double apart_m = distance_m(near->place, near[step].place);
       if (apart_m > left_m + kSlackM) {
-        const Coordinate place = map::between(near->place, far.place, left_m / apart_m);
+        const Coordinate place = map::between(near->place, near[step].place, left_m / apart_m);
         line_.insert(step > 0 ? near + 1 : near, {place, near->osm_node, add_plain_junction(place)});
         return true;
       }
       left_m -= apart_m;
-      if (left_m <= 0 && !far.junction.valid()) far.junction = add_plain_junction(far.place);
-      if (far.junction.valid()) break;
     }
+    near->junction = add_plain_junction(near->place);
     return false;
   }
 

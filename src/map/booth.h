@@ -5,8 +5,9 @@
 
 namespace kestrel::map {
 
-// That road ends this far from the booth on either side. If it were shorter, placing would take its ends for one
-// junction, and a stop there would skip the toll. In maps from before 0.11.0 it can be of any length.
+// That road ends this far from the booth on either side, or at a junction up to twice as far. If it were shorter,
+// placing would take its ends for one junction, and a stop there would skip the toll. In maps from before 0.11.0 it can
+// be of any length.
 constexpr double kBoothReachM = 6.5;
 static_assert(kBoothReachM > kSnapRule.junction_m);
 

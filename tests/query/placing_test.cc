@@ -9,6 +9,7 @@
 #include "closures/nearest_open.h"
 #include "closures/planner.h"
 #include "import/read_osm.h"
+#include "ingest/overrides/road_choice.h"
 #include "ingest/owner/barrier_keeper.h"
 #include "map/geometry.h"
 #include "overlay/all_costs.h"
@@ -936,6 +937,43 @@ TEST_F(Placing, AvoidingTollsMovesNoPickupThatAFreeRoadReaches) {
       EXPECT_GT(round.distance_m(), 2000);
       EXPECT_EQ(round.moved_size() + round.tolls_size(), 0);
       EXPECT_GT(traffic.metres({at(x - before_m, y, kEast), at(1050, y)}), 2000);
+    }
+  }
+}
+
+// OSM has no junction where the map cuts a road for a booth, so overrides and speed files may name any two of its
+// nodes.
+TEST_F(Placing, TwoNodesNameTheRoadBetweenThemAcrossBooths) {
+  Random random{4};
+  std::vector<std::vector<Spot>> lines(20);
+  for (int y = 0; std::vector<Spot> & line : lines) {
+    for (int x = 0; line.size() < 8; x += 1 + static_cast<int>(random.below(random.chance(0.3) ? 8 : 300))) {
+      line.emplace_back(x, y);
+      if (random.chance(0.25)) booths.insert(line.back());
+    }
+    way(line, y % 200 == 0 ? one_way : "");
+    y += 100;
+  }
+  const map::Map map = build();
+  const ingest::NodeFinder finder{map, map.arrays().point_nodes};
+  for (const std::vector<Spot>& line : lines) {
+    for (const Spot& from : line) {
+      for (const Spot& to : line) {
+        SCOPED_TRACE(fmt::format("from {} to {} at {}", from.first, to.first, to.second));
+        const auto found = finder.between(node(from), node(to));
+        ASSERT_EQ(found.has_value(), from < to || (to < from && from.second % 200 != 0));
+        if (!found) continue;
+        std::set<std::pair<RoadId, uint32_t>> pieces;
+        for (const ingest::Stretch& stretch : *found) {
+          EXPECT_EQ(stretch.along.reversed, to < from);
+          for (uint32_t point = stretch.first; point < stretch.last; ++point) pieces.emplace(stretch.along.road, point);
+        }
+        double metres = 0;
+        for (const auto& [road, point] : pieces)
+          metres += distance_m(map.points(road)[point], map.points(road)[point + 1]);
+        // Either end may lack a booth's own road, or have it besides.
+        EXPECT_NEAR(metres, std::abs(to.first - from.first), 14);
+      }
     }
   }
 }

@@ -186,6 +186,66 @@ NodeFinder::NodeFinder(const map::Map& map, std::span<const int64_t> nodes, std:
     drivable_[DirectedRoad::of(segment).index()] = true;
     if (segment.has(map::Segment::kRoundabout)) on_roundabout_[segment.road.value] = true;
   }
+  find_cuts_at_booths();
+}
+
+void NodeFinder::find_cuts_at_booths() {
+  if (map_.arrays().booths.empty()) return;
+  std::vector<bool> ends_booth(map_.junctions().size());
+  for (const map::Booth& booth : map_.arrays().booths) {
+    const map::Segment& segment = map_.segment(booth.segment);
+    ends_booth[segment.tail.value] = ends_booth[segment.head.value] = true;
+  }
+  struct Meeting {
+    std::set<RoadId> ending;
+    std::set<RoadId> starting;
+  };
+  std::map<JunctionId, Meeting> meetings;
+  for (const SegmentId id : map_.segments()) {
+    const map::Segment& segment = map_.segment(id);
+    const JunctionId end = segment.has(map::Segment::kReversed) ? segment.tail : segment.head;
+    if (ends_booth[end.value]) meetings[end].ending.insert(segment.road);
+    if (ends_booth[segment.start_of_road().value]) meetings[segment.start_of_road()].starting.insert(segment.road);
+  }
+  for (const auto& [junction, roads] : meetings) {
+    if (roads.ending.size() != 1 || roads.starting.size() != 1) continue;
+    const RoadId before = *roads.ending.begin(), after = *roads.starting.begin();
+    if (map_.road(before).osm_way == map_.road(after).osm_way) after_cut_.emplace(before, after);
+  }
+}
+
+std::vector<Stretch> NodeFinder::across_booths(std::span<const Place> starts, std::span<const Place> ends) const {
+  // The lanes of a toll plaza are ways of their own between the same two nodes.
+  std::map<int64_t, std::vector<Stretch>> by_way;
+  const auto follow = [&](const Place& first, const Place& last, bool is_reversed) {
+    std::vector<Stretch> chain;
+    RoadId road = first.road;
+    uint32_t point = first.point;
+    for (size_t cuts = 0; road != last.road; ++cuts) {
+      const auto next = after_cut_.find(road);
+      if (next == after_cut_.end() || cuts == after_cut_.size()) return;
+      const auto end = static_cast<uint32_t>(map_.points(road).size() - 1);
+      if (point < end) chain.push_back({{road, is_reversed}, point, end});
+      road = next->second;
+      point = 0;
+    }
+    if (point < last.point) chain.push_back({{road, is_reversed}, point, last.point});
+    if (chain.empty() || !drivable_[chain.front().along.index()]) return;
+    std::vector<Stretch>& fewest = by_way[map_.road(road).osm_way];
+    if (fewest.empty() || chain.size() < fewest.size()) fewest = std::move(chain);
+  };
+  for (const Place& start : starts) {
+    for (const Place& end : ends) {
+      follow(start, end, false);
+      follow(end, start, true);
+    }
+  }
+  std::vector<Stretch> all;
+  for (const auto& [way, chain] : by_way) {
+    // Only a repeated node can be on one road with the other, and on a further road too.
+    if (chain.size() > 1) all.insert(all.end(), chain.begin(), chain.end());
+  }
+  return all;
 }
 
 bool NodeFinder::form_ring(RoadId a, RoadId b) const {
@@ -227,7 +287,8 @@ Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to, Profi
       stretches.push_back({{start.road, end.point < start.point}, first, last});
     }
   }
-  if (stretches.empty()) return no_match("no road joins the nodes without a junction between");
+  const std::vector<Stretch> chains = from == to ? std::vector<Stretch>{} : across_booths(starts, ends);
+  if (stretches.empty() && chains.empty()) return no_match("no road joins the nodes without a junction between");
 
   // Neighbours on a loop never mean the long way round it.
   std::vector<RoadId> side_by_side;
@@ -239,8 +300,12 @@ Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to, Profi
     return !drivable_[stretch.along.index()] ||
            (skips_points(stretch) && std::ranges::any_of(side_by_side, closes_ring));
   });
-  if (stretches.empty()) return no_match("the road is one-way, the other way");
-  if (!std::ranges::all_of(stretches, skips_points)) std::erase_if(stretches, skips_points);
+  if (stretches.empty() && chains.empty()) return no_match("the road is one-way, the other way");
+  if (std::ranges::all_of(stretches, skips_points)) {
+    stretches.insert(stretches.end(), chains.begin(), chains.end());
+  } else {
+    std::erase_if(stretches, skips_points);
+  }
   return stretches;
 }
 

@@ -2,6 +2,7 @@
 // of milliseconds on a large one.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -61,6 +62,9 @@ class NodeFinder {
 
   std::span<const Place> places_of(int64_t node, Profile profile) const;
   Result<std::vector<Stretch>> between(int64_t from, int64_t to, Profile profile) const;
+  void find_cuts_at_booths();
+  // For each way that leads from one node to the other only over such cuts, the fewest stretches that do.
+  std::vector<Stretch> across_booths(std::span<const Place> starts, std::span<const Place> ends) const;
   // Whether two roads that join the same nodes are the two ways round one loop.
   bool form_ring(RoadId a, RoadId b) const;
 
@@ -72,6 +76,9 @@ class NodeFinder {
   std::vector<bool> drivable_;
   // By road.
   std::vector<bool> on_roundabout_;
+  // The road that follows in the same way, where only a toll booth has parted the two. OSM has no junction there, so
+  // callers cannot name one.
+  std::map<RoadId, RoadId> after_cut_;
 };
 
 // The speed that a closure or a set speed gives its roads. For the other actions it means nothing.

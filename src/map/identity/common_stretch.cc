@@ -74,6 +74,11 @@ class Line {
   std::vector<double> along_;
 };
 
+// A point that was added beside a toll booth repeats its neighbour's node, so neither says where that node is.
+bool is_repeated(std::span<const int64_t> nodes, size_t at) {
+  return (at > 0 && nodes[at - 1] == nodes[at]) || (at + 1 < nodes.size() && nodes[at + 1] == nodes[at]);
+}
+
 // A place where a common stretch may begin or end: a node of both roads, or one road's end that lies by the other.
 struct Anchor {
   double along = 0;
@@ -113,6 +118,7 @@ class Comparison {
     for (size_t point = 0; point < road_.nodes.size(); ++point) {
       for (size_t other_point = 0; other_point < other_.nodes.size(); ++other_point) {
         if (road_.nodes[point] != other_.nodes[other_point]) continue;
+        if (is_repeated(road_.nodes, point) || is_repeated(other_.nodes, other_point)) continue;
         anchors.push_back({line_.along(point), other_line_.along(other_point), true});
       }
     }
