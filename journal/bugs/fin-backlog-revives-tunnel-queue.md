@@ -1,11 +1,11 @@
-# A backlog revives a tunnel's old queue
+# A backlog revived a tunnel's old queue
 
-Status: open. Found by a tester (a model), in [a fix](lag-late-feed-hides-slow-tunnel.md) that stays, as its bug was worse.
+Status: fixed. Found by a tester (a model), in [an earlier fix](lag-late-feed-hides-slow-tunnel.md).
 
 **Seen.** Old fixes were pushed at once, and no car had used the tunnel since. Answers were 259 s for 156 s, unmarked, until about 9 minutes after the last car.
 
-**Cause.** `was_as_late` has only a lower bound, and in a backlog the fix before the gap is always later still.
+**Cause.** A gap counted as part of a lag if the fix before it was at least half as late, which always holds in a backlog. The lateness that it was compared with had also taken in the fix after the gap.
 
-**Tried.** Nothing. An upper bound is the next thing to try.
+**Fix.** The two ends of the gap must have arrived at least half as far apart as they were made.
 
-**Test.** None.
+**Test.** `Tunnels.ABacklogRevivesNoQueue` tries random tunnels, with backlogs that come at once or at 4 to 20 times real time. Of its first 29 seeds, 28 failed before the fix, and none of 400 does now.

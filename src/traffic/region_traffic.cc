@@ -204,7 +204,10 @@ class RegionTraffic::Parts {
       if (jam.is_deep && !places_.is_starved(held_jams_.square_of(jam.index))) flow_.forget(jam.index);
     }
     Estimate estimate = flow_.estimate(places_);
-    for (const Jams::Jammed& jam : jammed) slow_down(jam, estimate);
+    for (Jams::Jammed& jam : jammed) {
+      jam.flow_evidence = estimate.evidence[jam.index];
+      slow_down(jam, estimate);
+    }
     held_jams_.note_renaming((now_unix_ms_.value_or(0) - renamed_unix_ms_) / 1000);
     held_jams_.apply(jammed, jams_->now(), estimate);
     return estimate;

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "support/known_bug.h"
+#include "traffic/seeds.h"
 #include "traffic/street.h"
 
 namespace kestrel::traffic {
@@ -12,7 +13,12 @@ constexpr double kForEverS = 1e9;
 class Tunnel : public Street {
  public:
   explicit Tunnel(const Road& road, const Layout& layout = {.has_tunnel = true})
-      : Street(road, layout), block_s_(layout.block_m / road.m_s()) {}
+      : Street(road, layout), block_m_(layout.block_m), block_s_(layout.block_m / road.m_s()) {}
+
+  // Free flow, but for a crawl from just inside its mouth to its end.
+  Speeds slow_inside(double m_s, double since_s) const {
+    return queue(4 * block_m_ + 30, 2 * block_m_ - 30, m_s, since_s);
+  }
 
   // The car is heard again as it comes out, unless its feed has failed by then.
   void drive_through(const Speeds& speeds, double start_s, double fails_s = kForEverS) {
@@ -34,6 +40,7 @@ class Tunnel : public Street {
   }
 
  private:
+  double block_m_;
   double block_s_;
 };
 
@@ -396,7 +403,51 @@ TEST(Tunnels, AYoungQueueOutlastsItsFeed) {
   const Speeds speeds = tunnel.queue(830, 370, 2.5, 100);
   for (int start_s = 0; start_s < 300; start_s += 8) tunnel.drive_through(speeds, start_s, 300);
   ASSERT_GT(tunnel.delays(300, 500).least_s, 90);
-  test::expect_known_bug("lag-stopped-feed-drops-slow-tunnel", tunnel.delays(505, 850).least_s > 60);
+  EXPECT_GT(tunnel.delays(505, 850).least_s, 60);
+}
+
+// Answers are marked ten minutes after a feed has stopped. Until then they must keep whatever queue they had, as
+// nobody has been heard to get through it.
+TEST(Tunnels, AnyQueueThatHasShownOutlastsItsFeed) {
+  int shown = 0;
+  for (uint64_t seed = 0; seed < seed_count(40); ++seed) {
+    Random random{seed};
+    const Road& road = kRoads[random.below(3)];
+    Tunnel tunnel{road, {.block_m = random.uniform(150, 350), .has_tunnel = true}};
+    const double since_s = random.uniform(100, 500);
+    const Speeds speeds = tunnel.slow_inside(road.m_s() / random.uniform(4, 9), since_s);
+    const int fails_s = static_cast<int>(since_s + tunnel.true_delay_s(speeds, since_s) + random.uniform(60, 200));
+    const double gap_s = random.uniform(4, 15);
+    for (double start_s = 0; start_s < fails_s; start_s += gap_s) tunnel.drive_through(speeds, start_s, fails_s);
+    tunnel.run_until(fails_s + 60);
+    const double shown_s = tunnel.delay_s();
+    if (shown_s < 60 || std::ranges::count(tunnel.estimate().evidence, kJamEvidence) == 0) continue;
+    ++shown;
+    if (random.chance(0.3)) tunnel.take_over_exactly();
+    EXPECT_GT(tunnel.delays(fails_s + 65, fails_s + 590).least_s, shown_s / 3) << "seed " << seed;
+  }
+  EXPECT_GT(shown, seed_count(40) / 2);
+}
+
+// A queue stands for five minutes after its last car, however the fixes of its cars are delivered.
+TEST(Tunnels, ABacklogRevivesNoQueue) {
+  for (uint64_t seed = 0; seed < seed_count(20); ++seed) {
+    Random random{seed};
+    const Road& road = kRoads[random.below(3)];
+    Tunnel tunnel{road, {.block_m = random.uniform(150, 300), .has_tunnel = true}};
+    const Speeds speeds = tunnel.slow_inside(random.uniform(1.5, 2.8), 0);
+    const double gap_s = random.uniform(5, 25);
+    for (double start_s = 0; start_s < 200; start_s += gap_s) tunnel.drive_through(speeds, start_s);
+    const double last_s = tunnel.uploads().rbegin()->first;
+    // The backlog comes at once, or is worked off at several times the speed at which it was made.
+    const double drained_s = last_s + random.uniform(60, 500);
+    const double haste = random.chance(0.5) ? 1e9 : random.uniform(4, 20);
+    for (const auto& [second, fix] : std::exchange(tunnel.uploads(), {}))
+      tunnel.upload(fix, drained_s - (last_s - second) / haste);
+    tunnel.add_stream({"LBA", 0, {{road.m_s()}}}, 500, 4);
+    const int over_s = static_cast<int>(last_s) + Spell::kStandsS + 45;
+    EXPECT_LT(tunnel.delays(over_s, over_s + 400).most_s, 30) << "seed " << seed;
+  }
 }
 
 TEST(Tunnels, ASlowQueueOutlastsItsFeed) {

@@ -18,21 +18,22 @@ constexpr int32_t kWithdrawn = INT32_MIN;
 
 }  // namespace
 
-void HeldJams::remember(const Estimate& estimate, int32_t now, const auto& heard_at) {
+void HeldJams::remember(const Estimate& estimate, int32_t now, const auto& news_at) {
   const std::vector<Jam> before = std::exchange(jams_, {});
   for (const uint32_t index : jammed_in(estimate)) {
     if (estimate.speeds[index].is_closed()) continue;
     const auto old = std::ranges::lower_bound(before, index, {}, &Jam::index);
     const bool is_same =
         old != before.end() && old->index == index && old->speed == estimate.speeds[index] && old->since != kWithdrawn;
+    const News news = news_at(index);
     jams_.push_back({index, estimate.speeds[index], estimate.waits.empty() ? map::Wait{} : estimate.waits[index],
-                     is_same ? old->since : now, heard_at(index)});
+                     is_same ? old->since : now, news.heard, news.earlier_evidence});
   }
 }
 
 void HeldJams::restore(const Estimate& estimate, int32_t now) {
   remember(estimate, now,
-           [&](uint32_t index) { return now - static_cast<int32_t>(places_.jam_age_s(square_of(index))); });
+           [&](uint32_t index) { return News{now - static_cast<int32_t>(places_.jam_age_s(square_of(index)))}; });
   // A seal of the first format does not say who is in its jams.
   if (estimate.spells.empty()) grace_until_ = now + kGraceS;
 }
@@ -84,7 +85,8 @@ bool HeldJams::stands(const Jam& jam, int32_t heard, int32_t now, const Estimate
   const bool is_starved = places_.is_starved(square) && !places_.goes_on_after(square, int64_t{now} - heard);
   const bool is_unheard =
       is_renamed || now < std::max(bridged_until_, grace_until_) || (heard == jam.heard && is_starved);
-  if (estimate.evidence[jam.index] != kJamEvidence) return is_unheard && estimate.evidence[jam.index] < kDrivenEvidence;
+  if (estimate.evidence[jam.index] != kJamEvidence)
+    return is_unheard && estimate.evidence[jam.index] < jam.earlier_evidence + kDrivenEvidence;
   if (jam.since == kWithdrawn) return false;
   const double ratio = estimate.speeds[jam.index].kmh() / jam.speed.kmh();
   const bool is_due = now - jam.since > kLongestHeldS && std::abs(ratio - 1) > kSameRatio;
@@ -93,19 +95,21 @@ bool HeldJams::stands(const Jam& jam, int32_t heard, int32_t now, const Estimate
 
 void HeldJams::apply(std::span<const Jams::Jammed> found, int32_t now, Estimate& estimate) {
   if (bridged_until_ == kNotBegun) bridged_until_ = now + kGraceS;
-  std::unordered_map<uint32_t, int32_t> heard;
-  for (const Jams::Jammed& jam : found) heard[jam.index] = jam.heard;
+  std::unordered_map<uint32_t, News> news;
+  for (const Jams::Jammed& jam : found) news[jam.index] = {jam.heard, jam.flow_evidence};
   for (const Jam& jam : jams_) {
-    int32_t& newest = heard.try_emplace(jam.index, jam.heard).first->second;
+    auto& [newest, earlier_evidence] =
+        news.try_emplace(jam.index, jam.heard, estimate.evidence[jam.index]).first->second;
     // A restored one that is found only as it fades has no fix.
     if (newest == INT32_MIN || now < bridged_until_ || is_from_before_renaming(jam.heard, now))
       newest = std::max(newest, jam.heard);
+    if (newest <= jam.heard) earlier_evidence = std::min(earlier_evidence, jam.earlier_evidence);
     if (!stands(jam, newest, now, estimate)) continue;
     estimate.speeds[jam.index] = jam.speed;
     estimate.waits[jam.index] = jam.wait;
     estimate.evidence[jam.index] = kJamEvidence;
   }
-  remember(estimate, now, [&](uint32_t index) { return heard.at(index); });
+  remember(estimate, now, [&](uint32_t index) { return news.at(index); });
 }
 
 std::map<Square, int64_t> HeldJams::ages_s(int32_t now) const {

@@ -50,11 +50,19 @@ class HeldJams {
     // When it got that speed, and its newest fix.
     int32_t since = 0;
     int32_t heard = 0;
+    // How much of the segment's evidence of ordinary traffic is from before that fix. Evidence does not fade while a
+    // feed is away, and only what came later shows that somebody has got through.
+    uint8_t earlier_evidence = 0;
+  };
+  // What is known of a jammed segment apart from its speed.
+  struct News {
+    int32_t heard = 0;
+    uint8_t earlier_evidence = 0;
   };
 
   bool is_from_before_renaming(int32_t heard, int32_t now) const;
   bool stands(const Jam& jam, int32_t heard, int32_t now, const Estimate& estimate) const;
-  void remember(const Estimate& estimate, int32_t now, const auto& heard_at);
+  void remember(const Estimate& estimate, int32_t now, const auto& news_at);
 
   const map::Map& map_;
   IdRange<SegmentId> segments_;

@@ -98,13 +98,13 @@ const Jams::Jammed* Jams::last_at(uint32_t index) const {
 }
 
 std::vector<Jams::Jammed> Jams::find(const Places& places, std::span<const Vanished> silent, Threads& threads) {
-  const Spells::Reviewed reviewed =
-      spells_.review(places, [this](uint32_t index) { return last_at(index) != nullptr; });
+  const Spells::WasJammed was_jammed = [this](uint32_t index) { return last_at(index) != nullptr; };
+  const Spells::Reviewed reviewed = spells_.review(places, was_jammed);
   survey_.take(reviewed.on_road);
   std::vector<Jammed> jammed = judge_queues(places, threads);
   add_blocked_tunnels(places, silent, jammed);
   std::erase_if(jammed, [](const Jammed& jam) { return jam.worst_pace < kQueuePace; });
-  ease_off(jammed, tunnels_.unheard_queues(reviewed.across_gaps), just_lapsed(reviewed.lapsed));
+  ease_off(jammed, tunnels_.unheard_queues(places, reviewed.across_gaps, was_jammed), just_lapsed(reviewed.lapsed));
   last_ = jammed;
   std::ranges::sort(last_, {}, &Jammed::index);
   last_s_ = spells_.now();

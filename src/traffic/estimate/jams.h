@@ -30,6 +30,8 @@ class Jams {
     float lasted_s = 0;
     // The time of the newest fix behind it, on the clock of `now`.
     int32_t heard = INT32_MIN;
+    // The evidence of ordinary traffic on the segment, which the jam's mark replaces in an estimate.
+    uint8_t flow_evidence = 0;
   };
 
   Jams(const map::Map& map, RegionId region);

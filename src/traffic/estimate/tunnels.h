@@ -28,9 +28,11 @@ class Tunnels {
   // have yet to be reported as vanished, and count only in a very plain case. In a starved place, cars may have come
   // out unheard, so a tunnel there is judged as of the time that its feed has reached.
   std::vector<Delay> review(const Places& places, std::span<const Vanished> silent);
-  // The segments, in order, on which the last car to come out had queued, and of which there is no news since. Takes
-  // the spells that crossed a gap.
-  std::vector<uint32_t> unheard_queues(std::span<const Spell* const> spells) const;
+  // The segments, in order, on which a queue cannot have been disproved. Either the last car to come out had queued
+  // and there is no news since, or a car is still inside while its place has no feed. Such a queue may reach
+  // beyond the tunnel's ends. Takes the spells that crossed a gap.
+  std::vector<uint32_t> unheard_queues(const Places& places, std::span<const Spell* const> spells,
+                                       const Spells::WasJammed& was_jammed) const;
   // The mouth of the tunnel that a car at this place has just left. Its segment is not valid if there is none.
   map::Position mouth_before(map::Position position) const;
 

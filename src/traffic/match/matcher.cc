@@ -303,11 +303,14 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_
   if (!track.has_recalled && use != Use::kTracksOnly) recall(track);
   const int64_t elapsed_ms =
       track.trace.receiver().claimed_m() == 0 ? 0 : std::max<int64_t>(fix.unix_ms - track.times.seen_unix_ms, 0);
+  const int64_t last_placed_unix_ms = track.placed_unix_ms();
   const bool has_jumped = track.clock.has_jumped(static_cast<float>(elapsed_ms) * 1e-3F, late_s);
   const bool goes_on = !has_jumped && track.trace.reaches(fix.unix_ms);
   std::optional<Parting> parting;
   if (!goes_on) parting = parting_before(track, fix);
   if (parting) parting->has_jumped = has_jumped;
+  // The clock has just taken in this fix's lateness, which says nothing of when the one before it came.
+  if (parting && parting->unix_ms == track.unix_ms()) parting->placed_unix_ms = last_placed_unix_ms;
   const bool is_stranger = track.times.seen_unix_ms == 0;
   const bool is_first =
       is_stranger || (parting && (!parting->spot.piece.valid() || fix.unix_ms > parting->unix_ms + kLongestGapMs));
@@ -360,7 +363,9 @@ void Matcher::bridge(Track& track, const Parting& parting, const Fix& fix, const
   gap.is_blind = parting.has_jumped;
   gap.stood |= parting.known.stood;
   gap.is_short = !is_gap;
-  gap.was_as_late = knows_spot && static_cast<float>(parting.placed_unix_ms - parting.unix_ms) * 1e-3F > leg.late_s / 2;
+  // Under a lag, the two ends of a gap arrive about as far apart as they were made. In a backlog they arrive together.
+  const float was_late_s = static_cast<float>(parting.placed_unix_ms - parting.unix_ms) * 1e-3F;
+  gap.was_as_late = knows_spot && was_late_s > leg.late_s / 2 && was_late_s < leg.late_s + gap.seconds / 2;
   output_.observations.held.emplace_back(gap);
 }
 
