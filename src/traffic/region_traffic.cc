@@ -7,6 +7,7 @@
 #include "map/geometry.h"
 #include "traffic/estimate/flow.h"
 #include "traffic/estimate/held_jams.h"
+#include "traffic/estimate/jam_floor.h"
 #include "traffic/estimate/jams.h"
 #include "traffic/lesson_book.h"
 #include "traffic/match/drivers.h"
@@ -62,6 +63,7 @@ class RegionTraffic::Parts {
     if (!knows_of_cars(estimate)) return {};
     wake();
     jams_->restore(estimate);
+    floor_->restore(estimate.spells, jams_->now());
     held_jams_.restore(estimate, jams_->now());
     for (const KnownDriver& known : estimate.drivers) drivers_->restore(known);
     return {};
@@ -90,7 +92,7 @@ class RegionTraffic::Parts {
     flow_.keep(keeper, present);
     lessons_.keep(keeper, present);
     heard_.keep(keeper, now_unix_ms_.value_or(0));
-    keeper(*jams_, places_, held_jams_, now_unix_ms_, set_back_ms_, since_drop_ms_);
+    keeper(*jams_, *floor_, places_, held_jams_, now_unix_ms_, set_back_ms_, since_drop_ms_);
   }
 
   void doubt_times(bool undated, int64_t set_back_ms) {
@@ -185,6 +187,7 @@ class RegionTraffic::Parts {
     };
     const auto make_jams = [this] { jams_ = std::make_unique<Jams>(map_, region_); };
     threads_.share(segments_.size() * kNsPerSegment, {make_drivers, make_jams});
+    floor_.emplace(map_, jams_->corridors());
   }
 
   std::vector<Vanished> silent_cars() const {
@@ -210,6 +213,7 @@ class RegionTraffic::Parts {
     }
     held_jams_.note_renaming((now_unix_ms_.value_or(0) - renamed_unix_ms_) / 1000);
     held_jams_.apply(jammed, jams_->now(), estimate);
+    floor_->apply(jams_->now(), estimate);
     return estimate;
   }
 
@@ -229,6 +233,8 @@ class RegionTraffic::Parts {
       });
       for (Shard& shard : drivers_->shards())
         std::ranges::copy(add_holds(shard.output().observations), std::back_inserter(underground));
+      for (Shard& shard : drivers_->shards()) floor_->add(shard.output().observations.losses, jams_->now());
+      for (Shard& shard : drivers_->shards()) floor_->add(shard.output().observations.passes, jams_->now());
     };
     constexpr size_t kNsPerFix = 300;
     threads_.share(drivers_->queued() * kNsPerFix, {tell_places, tell_flow, tell_jams});
@@ -335,6 +341,7 @@ class RegionTraffic::Parts {
   // These two hold most of the memory, and are made once there is a driver.
   std::unique_ptr<Drivers> drivers_;
   std::unique_ptr<Jams> jams_;
+  std::optional<JamFloor> floor_;
   Places places_;
   HeardTimes heard_;
   Flow flow_;

@@ -120,6 +120,9 @@ class Story(Record):
         self.answer("lone", "look", 210, mark=1, ms=FREE_FLOW_MS)
         for town, t in ("thin", 100), ("outage", 100), ("outage", 750):
             self.add("", "feed", t, town=town, newest=t)
+        for t in 300, 430:
+            self.add("", "standing", t, standstill=0, newest=t)
+        self.answer("standstill", "look", 435, standstill=0, ms=JAM_MS)
         self.add("", "jam", 100)
         self.answer("", "visit", 105, town="outage", ms=JAM_MS)
         self.answer("after the outage", "visit", 755, town="outage", ms=FREE_FLOW_MS)
@@ -217,6 +220,7 @@ FLAWS = [
     ("B13", ["call 10"], dict(age=31_000)),
     ("B14", ["library"], dict(failed=1)),
     ("B16", ["later 0"], dict(ms=FREE_FLOW_MS)),
+    ("B17", ["standstill"], dict(ms=FREE_FLOW_MS + 50_000)),
     ("C1", ["near"], FAIL),
     ("D1", ["by metric"], dict(got=[6])),
     ("D2", ["named"], dict(profiles=["car"])),

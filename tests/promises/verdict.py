@@ -8,7 +8,7 @@ from judge import RECOVERY, Judge
 from rules import answers, metrics, overrides, service, traffic
 
 RULES = [answers.snapshots, answers.exactness, answers.batches_and_trails]
-RULES += [traffic.ages, traffic.feeds, traffic.marked_batches]
+RULES += [traffic.ages, traffic.feeds, traffic.standstills, traffic.marked_batches]
 RULES += [overrides.overrides, overrides.ledger, overrides.closures]
 RULES += [metrics.choices, metrics.facts, metrics.old_weeks]
 RULES += [service.errors, service.availability, service.tools, service.operations, service.meaningful]

@@ -157,9 +157,7 @@ TEST(PlainJams, StopAndGoWithLongRollsHasASteadyDelayToo) {
   test::expect_known_bug("traffic-stop-and-go-flickers", delays.most_s < 5 * delays.least_s);
 }
 
-TEST(PlainJams, StopAndGoWithLongerRollsStillShows) {
-  test::expect_known_bug("traffic-stop-and-go-flickers", delays_in_long_waves(90).most_s > 75);
-}
+TEST(PlainJams, StopAndGoWithLongerRollsStillShows) { EXPECT_GT(delays_in_long_waves(90).most_s, 75); }
 
 TEST(PlainJams, ARedLightNeverCostsMoreThanItsRed) {
   for (const Road& road : {kMain, kRoads[2]}) {

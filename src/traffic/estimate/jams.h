@@ -48,6 +48,7 @@ class Jams {
   void pass_time(float elapsed_s) { spells_.pass_time(elapsed_s); }
   void note_set_back(int64_t step_s) { spells_.note_set_back(step_s); }
   int32_t now() const { return spells_.now(); }
+  const Corridors& corridors() const { return corridors_; }
 
   // Goes on from an earlier estimate. Call it first.
   void restore(const Estimate& estimate);

@@ -143,11 +143,31 @@ struct Pass {
   float error_m = 1;
 };
 
+// The time that a car has lost against free flow over its last 200 to 250 m.
+struct Loss {
+  // A smaller loss is reported only to take back a larger one.
+  static constexpr float kListedS = 12;
+  static constexpr float kSlowPace = 2;
+
+  map::Position position;
+  uint32_t driver = 0;
+  float lost_s = 0;
+  float age_s = 0;
+  // Whether the car is slow at that place. That is not reported if it has yet to drive, is off the road, or has poor
+  // GPS.
+  bool is_slow = false;
+  // Whether its track began less than 200 m ago, so that an earlier one may have measured more.
+  bool is_partial = false;
+  // Whether its track began so late that the car may already have been held up, and driven past.
+  bool began_held = false;
+};
+
 struct Observations {
   void clear() {
     passages.clear();
     passes.clear();
     held.clear();
+    losses.clear();
     vanished.clear();
     first_fixes.clear();
   }
@@ -157,6 +177,7 @@ struct Observations {
   std::vector<Pass> passes;
   // Of those who have slowed, until they get away. Each driver's are in order.
   std::vector<std::variant<Hold, Pass, Getaway, Gap>> held;
+  std::vector<Loss> losses;
   std::vector<Vanished> vanished;
   std::vector<FirstFix> first_fixes;
 };

@@ -124,6 +124,7 @@ void Track::restart() {
   meter = {};
   holds = {};
   headway = {};
+  losses = {};
 }
 
 void Track::forget_way() {
@@ -135,7 +136,7 @@ void Track::forget_way() {
 
 void Track::keep(Keeper& keeper) {
   std::array<uint8_t, 4> flags{doubts, has_recalled, is_heard_standing, is_halting};
-  keeper(driver, times, clock, flags, trace, meter, holds, headway);
+  keeper(driver, times, clock, flags, trace, meter, holds, headway, losses);
   doubts = flags[0];
   has_recalled = flags[1] != 0;
   is_heard_standing = flags[2] != 0;
@@ -383,6 +384,7 @@ Gap Matcher::gap_until(const Track& track, const Fix& fix, const Leg& leg) const
 void Matcher::report(Track& track, const Leg& leg, Use use) {
   Observations& out = use == Use::kTracksOnly ? unused_ : output_.observations;
   track.holds.add(graph_, leg, static_cast<uint32_t>(track.driver), out);
+  track.losses.add(graph_, leg, static_cast<uint32_t>(track.driver), track.holds.has_driven(), out);
   track.headway.add(leg);
   if (leg.is_first && track.holds.has_driven()) track.headway.note_progress();
   track.meter.add(graph_, leg, track.holds, out.passages);

@@ -8,6 +8,7 @@
 #include "match/follower.h"
 #include "traffic/match/headway.h"
 #include "traffic/match/hold_meter.h"
+#include "traffic/match/loss_meter.h"
 #include "traffic/match/sender_clock.h"
 #include "traffic/match/silent_lines.h"
 #include "traffic/match/trip_meter.h"
@@ -51,8 +52,9 @@ struct Track {
   TripMeter meter;
   HoldMeter holds;
   Headway headway;
+  LossMeter losses;
 };
-static_assert(sizeof(Track) <= 416);
+static_assert(sizeof(Track) <= 432);
 
 // Follows drivers along the roads, one fix at a time, and reports what they did.
 // Borrows the graph. Holds scratch space: use one per thread.

@@ -308,7 +308,7 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
 void Shard::drop_spare_room() {
   Observations& seen = output().observations;
   const auto shrink = [](auto&... lists) { (lists.shrink_to_fit(), ...); };
-  shrink(queue_, jobs_, sort_space_, seen.passages, seen.passes, seen.held, seen.first_fixes);
+  shrink(queue_, jobs_, sort_space_, seen.passages, seen.passes, seen.held, seen.losses, seen.first_fixes);
 }
 
 }  // namespace kestrel::traffic

@@ -5,7 +5,7 @@ from clients.common import GROUP
 from clients.facts import facts
 from clients.metrics import metrics
 from clients.overrides import closures, overrides
-from clients.probes import feeds, marks
+from clients.probes import feeds, marks, standstills
 from clients.sampler import exact
 from clients.trails import trails
 from clients.watch import watch
@@ -15,7 +15,7 @@ GROUPS = {
     "racers": [racers],
     "libraries": [libraries],
     "batches": [batches],
-    "probes": [marks, feeds],
+    "probes": [marks, standstills, feeds],
     "overrides": [overrides, closures],
     "exact": [exact, trails],
     "metrics": [metrics],

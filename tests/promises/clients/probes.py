@@ -9,7 +9,7 @@ from clients.callers import ask
 from clients.common import FOLDER, PARKS, RUN, URL, WORLD, Roamer, going, log, note, pause, starting, thread
 from connection import once
 from programs import PATIENCE_S
-from world import CLEAN_MS, ROWS, along, circling_fix, fix, free_fixes, jam_fixes, point_on
+from world import CLEAN_MS, COLUMNS, ROWS, along, circling_fix, fix, free_fixes, jam_fixes, point_on, standing_fixes
 
 # A slow car joins any other in line with it. So this row of each park has no jams, and always the same lone car.
 LONE_ROW = 1
@@ -110,6 +110,25 @@ def marks():
             time.sleep(0.1)
 
     return [thread(plant), thread(commute)]
+
+
+def standstills():
+    """In one park after another, three cars that have stood for 96 s stand for some minutes more. Nobody passes them."""
+
+    def stand():
+        roamer = Roamer()
+        for number, park in enumerate(PARKS):
+            street, halted, sent_s = park[(COLUMNS - 1) * ROWS + LONE_ROW], time.time() - 96, -28
+            while (now_s := int(time.time() - halted)) < 500 and starting():
+                seconds = range(sent_s, now_s + 1, FIX_EVERY_S)
+                probes = standing_fixes(f'{RUN["seed"]}-standing-{number}', street, halted, seconds) if seconds else []
+                if probes and roamer.call("PushProbes", {"probes": probes})[1].ok:
+                    sent_s = seconds[-1] + FIX_EVERY_S
+                    log("standing", standstill=number, t=time.time(), newest=halted + seconds[-1])
+                look(roamer, street, standstill=number)
+                pause(1)
+
+    return [thread(stand)]
 
 
 def feeds():

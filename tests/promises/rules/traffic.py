@@ -8,6 +8,8 @@ from world import CLEAN_MS, FREE_FLOW_MS, TOWNS
 FRESH, STALE = 120, 600
 # A jam must gain half of its delay, or 60 s. A marked batch's cars prove a delay of 124 s.
 JAMMED = FREE_FLOW_MS + 60_000
+# The floor gives a street 60 s of delay, and a look drives nine tenths of the street.
+AT_FLOOR = FREE_FLOW_MS + 54_000
 # One driver counts as at most 1.8 times slower than a street with no slow car.
 JAMMED_BY_LONE_CAR = 1.8 * CLEAN_MS
 
@@ -64,6 +66,23 @@ def feeds(judge):
         elif a.town != "parked" and least > STALE:
             judge.holds("A9", a.degraded, a, f"95% of its cars were last heard of {least:.0f} s before")
         showed |= a.town == "outage" and shows(a)
+
+
+def standstills(judge):
+    """Three drivers had each lost 90 s before their first batch was acknowledged, and have been heard ever since."""
+    sent = collections.defaultdict(list)
+    for x in judge.record.events["standing"]:
+        sent[x.standstill].append(x)
+    for a in (a for a in judge.answers if a.standstill is not None):
+        before = [x for x in sent[a.standstill] if x.t < a.t0]
+        if not before or a.t1 - before[-1].newest > 60:
+            continue
+        since = before[0].t
+        why = f"three drivers had lost 90 s there {a.t0 - since:.0f} s before"
+        if judge.with_majority(since, a.t0) > FRESH and not a.degraded:
+            judge.holds("B17", a.ms >= AT_FLOOR, a, why)
+        elif a.t0 > since + RECOVERY and judge.state(since, a.t1).calm:
+            judge.timely("B17", a.ms >= AT_FLOOR, a, why, ample=True)
 
 
 def shows(look):

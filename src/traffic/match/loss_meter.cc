@@ -1,0 +1,52 @@
+#include "traffic/match/loss_meter.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/hot_path.h"
+
+namespace kestrel::traffic {
+namespace {
+
+// With more error, a car may be in the next street.
+constexpr float kMostLossErrorM = 16;
+// A car that loses less on a stretch is still driving up to whatever will hold it.
+constexpr float kDrivingUpS = 8;
+
+}  // namespace
+
+KESTREL_HOT_PATH void LossMeter::add(const PieceGraph& graph, const Leg& leg, uint32_t driver, bool has_driven,
+                                     Observations& out) {
+  const float gained_m = leg.path.is_known() ? leg.path.length_m : leg.step.length();
+  const float free_s = gained_m / graph[leg.path.to.piece].free_flow_m_s();
+  const bool has_moved_on = measure(gained_m, leg.elapsed_s - free_s);
+  // A gateway that has lost its phones may go on sending their last places, so only a new place bears out a wait.
+  const bool is_slow = leg.path.is_known() && !leg.is_repeat() && leg.elapsed_s > Loss::kSlowPace * free_s;
+  const bool is_placed = has_driven && !leg.is_off_road && leg.error_m < kMostLossErrorM;
+  if (is_slow ? !is_placed : !(has_moved_on && may_be_listed_)) return;
+  const float counted_s = lost_s();
+  // A short track cannot take back what an earlier one has reported.
+  if (counted_s < Loss::kListedS && (is_partial() || !may_be_listed_)) return;
+  may_be_listed_ = counted_s >= Loss::kListedS;
+  out.losses.push_back(
+      {graph.position_of(leg.path.to), driver, counted_s, leg.age_s, is_slow, is_partial(), !has_driven_up_});
+}
+
+float LossMeter::lost_s() const { return static_cast<float>(std::reduce(lost_.begin(), lost_.end(), 0)) / kStepsPerS; }
+
+bool LossMeter::measure(float gained_m, float lost_s) {
+  float into_m = std::max(static_cast<float>(into_cm_) / 100 + gained_m, -kStretchM);
+  const auto passed = static_cast<size_t>(std::max(into_m, 0.F) / kStretchM);
+  if (passed != 0) {
+    stretches_ = static_cast<uint8_t>(std::min(stretches_ + passed, lost_.size()));
+    has_driven_up_ |= !is_partial() || static_cast<float>(lost_[0]) < kDrivingUpS * kStepsPerS;
+    std::fill(lost_.begin(), std::shift_right(lost_.begin(), lost_.end(), static_cast<ptrdiff_t>(passed)), 0);
+    into_m -= static_cast<float>(passed) * kStretchM;
+  }
+  into_cm_ = static_cast<int16_t>(into_m * 100);
+  const float steps = static_cast<float>(lost_[0]) + lost_s * kStepsPerS + 0.5F;
+  lost_[0] = static_cast<uint16_t>(std::clamp<float>(steps, 0, UINT16_MAX));
+  return passed != 0;
+}
+
+}  // namespace kestrel::traffic
