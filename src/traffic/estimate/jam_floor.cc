@@ -33,8 +33,8 @@ constexpr float kOrdinaryDelayS = 5;
 constexpr float kWanderM = 30;
 // Times of passing are no surer than this.
 constexpr float kPassingSlackS = 5;
-// The promise is for fixes that are at most 15 s apart and 45 s late.
-constexpr int32_t kSilentS = 65;
+// The promise is for fixes that are at most 15 s apart and 45 s late, and a slow car reports with every second one.
+constexpr int32_t kSilentS = 80;
 
 }  // namespace
 
@@ -116,8 +116,14 @@ void JamFloor::keep(Keeper& keeper) {
 }
 
 void JamFloor::merge_reports(int32_t now) {
-  std::ranges::stable_sort(cars_, {}, [](const Car& car) { return std::pair{car.driver, car.heard}; });
+  const auto is_before = [](const Car& one, const Car& other) {
+    return std::pair{one.driver, one.heard} < std::pair{other.driver, other.heard};
+  };
+  const auto reports = std::ranges::is_sorted_until(cars_, is_before);
+  std::stable_sort(reports, cars_.end(), is_before);
+  std::ranges::inplace_merge(cars_, reports, is_before);
   std::vector<Car> merged;
+  merged.reserve(cars_.size());
   for (const Car& car : cars_) {
     if (car.index != Corridors::kEnd) is_watched_[car.index] = false;
     if (!merged.empty() && merged.back().driver == car.driver) {

@@ -104,7 +104,8 @@ std::vector<Jams::Jammed> Jams::find(const Places& places, std::span<const Vanis
   std::vector<Jammed> jammed = judge_queues(places, threads);
   add_blocked_tunnels(places, silent, jammed);
   std::erase_if(jammed, [](const Jammed& jam) { return jam.worst_pace < kQueuePace; });
-  ease_off(jammed, tunnels_.unheard_queues(places, reviewed.across_gaps, was_jammed), just_lapsed(reviewed.lapsed));
+  ease_off(jammed, tunnels_.unheard_queues(places, silent, reviewed.across_gaps, was_jammed),
+           just_lapsed(reviewed.lapsed));
   last_ = jammed;
   std::ranges::sort(last_, {}, &Jammed::index);
   last_s_ = spells_.now();

@@ -146,9 +146,10 @@ struct Pass {
 // The time that a car has lost against free flow over its last 200 to 250 m.
 struct Loss {
   // A smaller loss is reported only to take back a larger one.
-  static constexpr float kListedS = 12;
+  static constexpr float kListedS = 20;
   static constexpr float kSlowPace = 2;
 
+  // Only of a car that is slow.
   map::Position position;
   uint32_t driver = 0;
   float lost_s = 0;

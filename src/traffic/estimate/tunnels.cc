@@ -156,7 +156,8 @@ map::Position Tunnels::mouth_before(map::Position position) const {
   return {segments_[tunnel_at({segments_[index], 0}, 0)], 0};
 }
 
-std::vector<uint32_t> Tunnels::unheard_queues(const Places& places, std::span<const Spell* const> spells,
+std::vector<uint32_t> Tunnels::unheard_queues(const Places& places, std::span<const Vanished> silent,
+                                              std::span<const Spell* const> spells,
                                               const Spells::WasJammed& was_jammed) const {
   std::map<uint32_t, int32_t> last_exits;
   for (const Spell* spell : spells) {
@@ -174,7 +175,9 @@ std::vector<uint32_t> Tunnels::unheard_queues(const Places& places, std::span<co
     if (last < -kJustOutS && spells_.gate(index).passers[0].entered < last) unheard.push_back(index);
   }
   // Drivers underground do not count among a place's usual ones, so it may not know that its feed has failed.
-  for (const auto& [first, cars] : inside_) {
+  Inside inside = inside_;
+  add(silent, inside);
+  for (const auto& [first, cars] : inside) {
     const Square mouth = Square::at(map_.junction(map_.segment(segments_[first]).tail));
     const auto is_awaited = [&](const Car& car) { return !car.is_passed && car.heard > spells_.now() - kAwaitedS; };
     if (places.is_fed(mouth) || std::ranges::none_of(cars, is_awaited)) continue;

@@ -31,8 +31,8 @@ class Tunnels {
   // The segments, in order, on which a queue cannot have been disproved. Either the last car to come out had queued
   // and there is no news since, or a car is still inside while its place has no feed. Such a queue may reach
   // beyond the tunnel's ends. Takes the spells that crossed a gap.
-  std::vector<uint32_t> unheard_queues(const Places& places, std::span<const Spell* const> spells,
-                                       const Spells::WasJammed& was_jammed) const;
+  std::vector<uint32_t> unheard_queues(const Places& places, std::span<const Vanished> silent,
+                                       std::span<const Spell* const> spells, const Spells::WasJammed& was_jammed) const;
   // The mouth of the tunnel that a car at this place has just left. Its segment is not valid if there is none.
   map::Position mouth_before(map::Position position) const;
 

@@ -1,6 +1,7 @@
 #include "traffic/match/loss_meter.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "base/hot_path.h"
@@ -12,6 +13,7 @@ namespace {
 constexpr float kMostLossErrorM = 16;
 // A car that loses less on a stretch is still driving up to whatever will hold it.
 constexpr float kDrivingUpS = 8;
+constexpr uint8_t kReportLossEveryS = 16;
 
 }  // namespace
 
@@ -19,20 +21,28 @@ KESTREL_HOT_PATH void LossMeter::add(const PieceGraph& graph, const Leg& leg, ui
                                      Observations& out) {
   const float gained_m = leg.path.is_known() ? leg.path.length_m : leg.step.length();
   const float free_s = gained_m / graph[leg.path.to.piece].free_flow_m_s();
+  const float before_s = may_be_listed_ ? lost_s() : 0;
   const bool has_moved_on = measure(gained_m, leg.elapsed_s - free_s);
+  const float counted_s = lost_s();
+  const bool is_listed = counted_s >= Loss::kListedS;
+  // A short track cannot take back what an earlier one has reported.
+  if (!is_listed && (!may_be_listed_ || is_partial())) return;
+  unreported_s_ = static_cast<uint8_t>(std::min<float>(unreported_s_ + std::ceil(leg.elapsed_s), kReportLossEveryS));
   // A gateway that has lost its phones may go on sending their last places, so only a new place bears out a wait.
   const bool is_slow = leg.path.is_known() && !leg.is_repeat() && leg.elapsed_s > Loss::kSlowPace * free_s;
   const bool is_placed = has_driven && !leg.is_off_road && leg.error_m < kMostLossErrorM;
-  if (is_slow ? !is_placed : !(has_moved_on && may_be_listed_)) return;
-  const float counted_s = lost_s();
-  // A short track cannot take back what an earlier one has reported.
-  if (counted_s < Loss::kListedS && (is_partial() || !may_be_listed_)) return;
-  may_be_listed_ = counted_s >= Loss::kListedS;
-  out.losses.push_back(
-      {graph.position_of(leg.path.to), driver, counted_s, leg.age_s, is_slow, is_partial(), !has_driven_up_});
+  const bool is_due = is_slow ? is_placed && (unreported_s_ == kReportLossEveryS || !may_be_listed_)
+                              : has_moved_on && may_be_listed_ && (!is_listed || counted_s < before_s - Loss::kListedS);
+  if (!is_due) return;
+  unreported_s_ = 0;
+  may_be_listed_ = is_listed;
+  out.losses.push_back({is_slow ? graph.position_of(leg.path.to) : map::Position{}, driver, counted_s, leg.age_s,
+                        is_slow, is_partial(), !has_driven_up_});
 }
 
-float LossMeter::lost_s() const { return static_cast<float>(std::reduce(lost_.begin(), lost_.end(), 0)) / kStepsPerS; }
+float LossMeter::lost_s() const {
+  return static_cast<float>(std::accumulate(lost_.begin(), lost_.end(), 0)) / kStepsPerS;
+}
 
 bool LossMeter::measure(float gained_m, float lost_s) {
   float into_m = std::max(static_cast<float>(into_cm_) / 100 + gained_m, -kStretchM);

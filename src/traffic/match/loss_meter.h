@@ -10,7 +10,7 @@ namespace kestrel::traffic {
 // time for each of the last few stretches of 50 m, and holds no place.
 class LossMeter {
  public:
-  // Reports the loss while it is large, and once more when it has ceased to be.
+  // Reports the loss every few fixes while it is large and the car is slow, and whenever much of it falls behind.
   void add(const PieceGraph& graph, const Leg& leg, uint32_t driver, bool has_driven, Observations& out);
 
   // Over at least the last 200 m, and at most the last 250.
@@ -30,6 +30,7 @@ class LossMeter {
   int16_t into_cm_ = 0;
   // How many stretches it has left behind, up to the number that are kept.
   uint8_t stretches_ = 0;
+  uint8_t unreported_s_ = UINT8_MAX;
   bool has_driven_up_ = false;
   // An earlier track of the same driver may have reported a loss.
   bool may_be_listed_ = true;
