@@ -1,6 +1,6 @@
 # Three metres change the time of a driver with no heading too often
 
-Status: open.
+Status: impossible to fix for a lone fix. A trail tells the cases apart, and the manual gives the rate.
 
 `GpsNoise` moves a point from a junction by up to 3 m, and allows 0.1% of times to change by over 30 s. For Porto's sources with no heading it had 0.088%. New rules for
 ramps and narrow roads renumbered the segments, so the same seed drew other junctions, and gave 0.168%.
@@ -20,4 +20,12 @@ Of the 17 places, three are far from any road where a car may stand. At the othe
 ban or a dead end beside a street. A car [must be on one side](use-driver-jumps-barrier.md) of those, and nothing tells which. Counting ways in as equally near within 3 m and not 2 gave 0.135%.
 A driver's earlier fixes would tell.
 
-Test: `GpsNoise.MovingAPointByThreeMetresRarelyChangesATimeByHalfAMinute` expects this one share to stay under 0.2%, and to miss 0.1% on 150,000 junctions. On 10,000 it passed by chance, at 0.090%, once roads were cut beside toll booths.
+**Why no rule can fix it.** Two drivers wait 2 m from a bollard, one on each side. With an error of 3 m, both can send the very same
+point. Their true times differ by the way round, and equal points must get equal times, so one of the two is wrong. Neither side is the safe
+one: the longer time loses the nearest driver, and the shorter sends one who cannot get there. Giving the car both sides was
+[the earlier bug](use-driver-jumps-barrier.md).
+
+On 1.2 million junctions, the share for sources with no heading is 0.119% on both Porto and Malta. With 0.10.0 it is 0.112% and 0.125%.
+
+Tests: `Placing.OnlyATrailTellsWhichSideOfABollardADriverIsOn` sends one fix with the trails of either side, and gets the right side in all 400 calls.
+`GpsNoise.MovingAPointByThreeMetresRarelyChangesATimeByHalfAMinute` holds this one share under 0.15%, on 300,000 junctions of each map.

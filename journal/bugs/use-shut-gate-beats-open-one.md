@@ -1,6 +1,6 @@
 # Cars were sent through a shut gate although another entrance was open
 
-Status: partly fixed.
+Status: partly fixed. What is left is no longer silent, as a route lists the shut ways that it enters.
 
 **Seen.** Where every entrance to some streets had hours, trips took the nearest, shut or not.
 
@@ -70,3 +70,6 @@ What is left of the others was not read one by one. By the rule, it passes a shu
 ones that start on that road would take a further copy of it for each group of streets, which no snapshot can hold.
 
 Maps now mark every shut turn, which gives San Francisco's 309 timed rules for 301. In one snapshot its exported turns were the same as before. Porto, Malta and Monaco have no timed rules.
+
+**Telling the caller.** With `withPositions` or `withSteps`, a route has `shutWays`, by the rules of the very time that its barriers were planned for. A `Matrix` has no paths, and so
+does not. The 804 trips are as before. `ShutEntrances.ADriveListsExactlyTheShutWaysThatItEnters` holds the list against the tags of random towns.

@@ -22,7 +22,8 @@ class LimitReader {
 
   Timeline<Access> read(const std::string& key, std::string_view direction) && {
     add_for(key, direction);
-    for (const std::string& mode : std::views::reverse(tags_.keys().modes)) add_for(key + ":" + mode, direction);
+    for (const std::string& mode : std::views::reverse(tags_.keys().modes))
+      add_for(fmt::format("{}:{}", key, mode), direction);
     return std::move(timeline_);
   }
 

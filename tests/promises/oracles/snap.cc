@@ -495,6 +495,7 @@ int main(int argc, char** argv) try {
   }
   const size_t car_segments = argc == 3 ? std::stoul(argv[2]) : map.segments().size();
   std::vector<Point*> unplaced;
+  unplaced.reserve(points.size());
   for (Point& point : points) unplaced.push_back(&point);
   find_candidates(map, car_segments, unplaced);
   std::vector<Point*> on_islands;
