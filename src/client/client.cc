@@ -124,7 +124,10 @@ struct Client::State {
     for (Worker& worker : workers)
       worker.balancer.emplace(worker.thread.loop(), *views, Seeds{options.urls, options.urls});
     scope.emplace(workers[0].thread.loop());
-    scope->every(50ms, [this] { follow_maps(); });
+    scope->every(50ms, [this] {
+      in_service = views->view()->servable_snapshot();
+      follow_maps();
+    });
   }
 
   void close() {
@@ -204,7 +207,7 @@ struct Client::State {
         }
         if (mixed && answer && !names_metrics(*answer))
           answer = error(Code::kFailedPrecondition, "a node ignored the sources' profiles; upgrade the cluster");
-        mark_if_stale(answer, holdout->held_back(), refusals);
+        mark_if_stale(answer, std::max(holdout->held_back(), in_service.load()), refusals);
         reply(std::move(answer));
       };
       send_query(worker, request, encode(method.path, request), effort, std::move(accept));
@@ -256,6 +259,8 @@ struct Client::State {
 
   Options options;
   std::atomic<SnapshotId> floor{0};
+  // The snapshot that the view calls in service. In a split, the nodes that answer this client may not know of it.
+  std::atomic<SnapshotId> in_service{0};
   std::atomic<unsigned> turn{0};
   std::atomic<bool> connected{false};
   std::optional<Holdout> holdout;

@@ -1,4 +1,5 @@
-// A node with no lease cannot tell that there is a newer snapshot. A client that has held one back can (holdout.h).
+// A node with no lease cannot tell that there is a newer snapshot. A client can, if its view names one or
+// it has held one back (holdout.h).
 #pragma once
 
 #include "client/batches.h"
@@ -23,18 +24,18 @@ Refusals refusals_of(const In& request) {
   }
 }
 
-// Degrades an answer that has no lease and is from a snapshot before `held_back`.
+// Degrades an answer that has no lease and is from a snapshot before `newest_known`.
 template <typename Out>
-void mark_if_stale(Result<Out>& answer, SnapshotId held_back, const Refusals& refusals, size_t call = 0) {
-  if (held_back == 0 || std::is_same_v<Out, v1::MatchResponse>) return;
+void mark_if_stale(Result<Out>& answer, SnapshotId newest_known, const Refusals& refusals, size_t call = 0) {
+  if (newest_known == 0 || std::is_same_v<Out, v1::MatchResponse>) return;
   std::optional<v1::Snapshot> of_error = answer ? std::nullopt : detail_of<v1::Snapshot>(answer.error());
   if (!answer && !of_error) return;
   v1::Snapshot& snapshot = answer ? *answer->mutable_snapshot() : *of_error;
-  if (!snapshot.no_lease() || snapshot.id() >= held_back || snapshot.degraded()) return;
+  if (!snapshot.no_lease() || snapshot.id() >= newest_known || snapshot.degraded()) return;
   snapshot.set_degraded(true);
   snapshot.set_degraded_reason(fmt::format(
-      "the cluster is split: snapshot {} may have newer closures, but its side lacks regions that this client uses",
-      held_back));
+      "the cluster is split: snapshot {} may have newer closures, but no node that has it can answer this client",
+      newest_known));
   if (call < refusals.size() && refusals[call]) {
     answer = error(Code::kUnavailable, "the answer would be degraded: {}", snapshot.degraded_reason());
   } else if (!answer) {
@@ -42,11 +43,11 @@ void mark_if_stale(Result<Out>& answer, SnapshotId held_back, const Refusals& re
   }
 }
 
-inline void mark_if_stale(Result<v1::BatchResponse>& batch, SnapshotId held_back, const Refusals& refusals) {
-  if (!batch || batch->snapshot_id() >= held_back) return;
+inline void mark_if_stale(Result<v1::BatchResponse>& batch, SnapshotId newest_known, const Refusals& refusals) {
+  if (!batch || batch->snapshot_id() >= newest_known) return;
   for (size_t call = 0; v1::BatchResult & result : *batch->mutable_results()) {
     const auto mark = [&]<typename Out>(Result<Out> answer) {
-      mark_if_stale(answer, held_back, refusals, call++);
+      mark_if_stale(answer, newest_known, refusals, call++);
       set_result(std::move(answer), result);
     };
     if (result.has_error()) {

@@ -58,15 +58,16 @@ v1::MatrixRequest matrix_at(double lon, bool refuse_degraded = false) {
   return request;
 }
 
-TEST(Client, DegradesAnswersOnceItHasHeldANewerSnapshotBack) {
-  Side far{kOld, false};
+// The near side's view names `in_service`, and has no replica of the far region.
+void start_split(Side& near, Side& far, SnapshotId in_service) {
   far.server.start(far.router);
-  Side near{kNew, true};
-  near.router.handle(cluster::kGetView, [&](const auto& call) {
+  near.router.handle(cluster::kGetView, [&near, &far, in_service](const auto& call) {
     cluster::pb::Layout layout = test::query_view({near.server.url()}, {{0}, {}}).layout();
     *layout.mutable_silent() = test::query_view({far.server.url()}, {}).nodes();
     layout.set_map("00000000000000aa");
-    call.reply(test::view_of(layout).to_wire(0));
+    cluster::pb::View view = test::view_of(layout).to_wire(0);
+    view.set_servable_snapshot(in_service);
+    call.reply(view);
   });
   near.router.handle(kGetRegionGrid, [](const auto& call) {
     pb::GetRegionGridResponse reply;
@@ -75,6 +76,27 @@ TEST(Client, DegradesAnswersOnceItHasHeldANewerSnapshotBack) {
     call.reply(reply);
   });
   near.server.start(near.router);
+}
+
+// The newer side answers none of this client's calls, so only the view tells of its snapshot.
+TEST(Client, DegradesAnswersWithNoLeaseThatAreOlderThanTheSnapshotInItsView) {
+  for (const SnapshotId in_service : {SnapshotId{0}, kOld - 1, kOld, kNew, kNew + 100}) {
+    Side far{kOld, false};
+    Side near{kNew, true};
+    start_split(near, far, in_service);
+    Client client{{.urls = {near.server.url()}, .query_deadline = net::kPatience, .threads = 1}};
+    ASSERT_TRUE(client.connect(net::kPatience));
+    const v1::Snapshot snapshot = value_or_fail(client.matrix(matrix_at(kLonOfFar))).snapshot();
+    EXPECT_EQ(snapshot.id(), kOld);
+    EXPECT_EQ(snapshot.degraded(), in_service > kOld) << in_service;
+    EXPECT_EQ(client.matrix(matrix_at(kLonOfFar, true)).has_value(), in_service <= kOld) << in_service;
+  }
+}
+
+TEST(Client, DegradesAnswersOnceItHasHeldANewerSnapshotBack) {
+  Side far{kOld, false};
+  Side near{kNew, true};
+  start_split(near, far, 0);
   Client client{{.urls = {near.server.url()}, .query_deadline = net::kPatience, .threads = 1}};
   ASSERT_TRUE(client.connect(net::kPatience));
 
