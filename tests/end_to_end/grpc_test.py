@@ -91,6 +91,7 @@ class Grpc(ClusterTest):
         self.assertEqual(lost.code(), grpc.StatusCode.NOT_FOUND)
         self.assertIn("points[1]: no road", lost.details())
         self.assertIn(b"type.googleapis.com/kestrel.v1.", dict(lost.trailing_metadata())["grpc-status-details-bin"])
+        self.assertIn("snapshot " + dict(lost.trailing_metadata())["kestrel-snapshot"], lost.details())
         raw = channel.unary_unary("/kestrel.v1.Kestrel/Route")
         for body in (b"\xff", b"", bytes(17 << 20)):
             for compression in (grpc.Compression.NoCompression, grpc.Compression.Gzip):

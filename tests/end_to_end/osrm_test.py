@@ -133,6 +133,18 @@ class Osrm(ClusterTest):
         distances = [waypoint["distance"] for waypoint in waypoints[1:]]
         self.assertEqual(distances, sorted(distances))
 
+    def test_nearest_gives_each_of_several_points_what_it_gets_alone(self):
+        places = self.places.split(";")
+        alone = [self.get(f"/nearest/v1/car/{place}?number=2")["waypoints"] for place in places]
+        *together, lost = self.get(f"/nearest/v1/car/{self.places};1,1?number=2")["waypoints"]
+        self.assertEqual((together, lost["code"]), (alone, "NoSegment"))
+
+    def test_a_repeated_option_adds_up_or_is_refused(self):
+        route = f"/route/v1/car/{self.places}?"
+        leg = self.get(route + "annotations=nodes&annotations=speed&steps=true&steps=true")["routes"][0]["legs"][0]
+        self.assertEqual(sorted(leg["annotation"]), ["nodes", "speed"])
+        self.assertIn("steps is given twice", self.get(route + "steps=true&steps=false")["message"])
+
     def test_a_heading_of_minus_one_is_none(self):
         unknown = [{**point, "heading": -1} for point in self.points]
         replies = [self.call("Matrix", {"sources": each, "targets": each}) for each in (self.points, unknown)]

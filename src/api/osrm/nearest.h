@@ -6,8 +6,8 @@
 
 namespace kestrel::api::osrm {
 
-// OSRM's nearest service. The Matrix call from the point to itself places it as any other call would, and names a
-// snapshot.
+// OSRM's nearest service. The Matrix call from the points to themselves places them as any other call would, and names
+// a snapshot.
 class Nearest {
  public:
   static constexpr const auto& kMethod = client::kMatrix;
@@ -18,6 +18,8 @@ class Nearest {
   v1::MatrixRequest request;
 
  private:
+  void write_roads(Writer& json, const map::Map& map, const v1::MatrixResponse& answer, int point) const;
+
   size_t number_ = 1;
   bool skip_waypoints_;
   bool with_hints_;

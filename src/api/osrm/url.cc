@@ -132,7 +132,13 @@ void Url::read_options(std::string_view query) {
     if (option.empty()) continue;
     const size_t equals = option.find('=');
     if (equals == std::string_view::npos) throw Refusal{"InvalidQuery", fmt::format("Option {} has no value", option)};
-    options_[std::string{option.substr(0, equals)}] = option.substr(equals + 1);
+    const std::string_view name = option.substr(0, equals), value = option.substr(equals + 1);
+    const auto [entry, is_first] = options_.try_emplace(std::string{name}, value);
+    if (is_first || entry->second == value) continue;
+    // HTTP libraries write a list as one option for each item.
+    if (name != "annotations" && name != "exclude")
+      throw Refusal{"InvalidQuery", fmt::format("Option {} is given twice, with different values", name)};
+    entry->second.append(",").append(value);
   }
 }
 

@@ -25,6 +25,10 @@ const Headers& trailers_of(const Response& failed, std::optional<uint64_t> timeo
   const auto wait = timeout_ms ? grpc::pushback(last.error.retry_after, *timeout_ms) : last.error.retry_after;
   if (std::exchange(last.wait, wait) != wait) {
     last.trailers = grpc::trailers_of({last.error.code, last.error.message, wait, last.error.details});
+    // "No route" is an answer, and names its snapshot in a field.
+    failed.headers.for_each([](std::string_view name, std::string_view value) {
+      if (name.starts_with("Kestrel-") && !name.starts_with("Kestrel-Retry")) last.trailers.add(name, value);
+    });
   }
   return last.trailers;
 }
