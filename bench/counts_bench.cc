@@ -102,7 +102,7 @@ void count_calls(std::string_view name, size_t calls, query::Engine& engine, con
     for (const auto last = body + static_cast<ptrdiff_t>(calls); body != last; ++body) {
       decltype(draw()) request;
       KESTREL_CHECK(request.ParseFromString(*body));
-      engine.answer(request, query::Terms{.deadline = BootClock::now() + 1h},
+      engine.answer(request, query::Context{{.deadline = BootClock::now() + 1h}},
                     query::Done<Response>{[&](const Result<Response>& reply) {
                       if (reply && !reply->SerializeAsString().empty()) ++answered;
                     }});

@@ -149,6 +149,23 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of {{ $labels.method }} calls are shed"
 
+      # A refusal is quick, so the next alert does not see it.
+      - alert: KestrelMatrixLost
+        expr: |
+          sum(rate(kestrel_calls_total{method=~"Kestrel/(Matrix|Batch)|/table/.*", status=~"429|499"}[2m]))
+            / sum(rate(kestrel_calls_total{method=~"Kestrel/(Matrix|Batch)|/table/.*"}[2m])) > 0.05
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of Matrix, Batch and table calls are shed, or given up by their callers"
+
+      - alert: KestrelStarved
+        expr: rate(kestrel_starved_seconds_total[2m]) > 0.25
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} waits for a core {{ $value | humanizePercentage }} of the time"
+
       - alert: KestrelMatrixSlow
         expr: |
           sum(rate(kestrel_call_seconds_bucket{method=~"Kestrel/Matrix|/table/.*", le="0.3"}[2m]))

@@ -150,8 +150,23 @@ tests:
         exp_samples:
           - {labels: '{alertname="KestrelBatchesFailing"}', value: 1}
           - {labels: '{alertname="KestrelShedding"}', value: 1}
+          - {labels: '{alertname="KestrelMatrixLost"}', value: 1}
           - {labels: '{alertname="KestrelMatrixSlow"}', value: 1}
           - {labels: '{alertname="KestrelRegionUnserved"}', value: 1}
+
+  - name: a node loses its core to its neighbours, and its callers give up
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_calls_total{method="Kestrel/Matrix", status="200"}', values: 0+1000x15}
+      - {series: 'kestrel_calls_total{method="Kestrel/Matrix", status="499"}', values: 0+5x5 500+500x9}
+      - {series: 'kestrel_starved_seconds_total{instance="a"}', values: 0+1x5 60+54x9}
+    promql_expr_test:
+      - {eval_time: 5m, expr: *firing}
+      - eval_time: 10m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KestrelMatrixLost"}', value: 1}
+          - {labels: '{alertname="KestrelStarved"}', value: 1}
 
   - name: all callers use OSRM's table, and its calls fail or come late
     interval: 1m

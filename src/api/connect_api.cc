@@ -26,22 +26,6 @@ net::Headers headers_of(const v1::Snapshot& snapshot, net::Headers others = {}) 
   return others;
 }
 
-template <typename In, typename Out>
-void serve_query(net::Router& router, const net::Method<In, Out>& method, Front& front) {
-  router.handle_call(method.path, method.access, [&front, &method](const net::ExchangePtr& exchange) {
-    const net::Call<In, Out> call{exchange};
-    front.decode(exchange, call.request(), [&front, &method, call] {
-      front.answer(method, call.exchange(), call.request(), [call](const Result<Out>& answer) {
-        if (answer) return call.reply(*answer, headers_of(answer->snapshot()));
-        net::Response response = net::error_response(answer.error());
-        if (const std::optional<v1::Snapshot> snapshot = client::detail_of<v1::Snapshot>(answer.error()))
-          response.headers = headers_of(*snapshot, std::move(response.headers));
-        call.exchange().respond(std::move(response));
-      });
-    });
-  });
-}
-
 // What all of its results' snapshots have in common.
 v1::Snapshot snapshot_of(const v1::BatchResponse& batch) {
   const auto lacks_lease = [](const v1::BatchResult& result) {
@@ -54,15 +38,30 @@ v1::Snapshot snapshot_of(const v1::BatchResponse& batch) {
   return snapshot;
 }
 
-void serve_batches(net::Router& router, Front& front) {
-  router.handle_call(client::kBatch.path, client::kBatch.access, [&front](const net::ExchangePtr& exchange) {
-    const net::Call<v1::BatchRequest, v1::BatchResponse> call{exchange};
-    front.decode(exchange, call.request(), [&front, call] {
-      front.answer(client::kBatch, call.exchange(), call.request(),
-                   [&front, call](const Result<v1::BatchResponse>& answer) {
-                     front.count(call.exchange(), call.request(), answer);
-                     answer ? call.reply(*answer, headers_of(snapshot_of(*answer))) : call.reply(error_of(answer));
-                   });
+template <typename In, typename Out>
+void reply_to(const net::Call<In, Out>& call, const Result<Out>& answer, Front& /*front*/) {
+  if (answer) return call.reply(*answer, headers_of(answer->snapshot()));
+  net::Response response = net::error_response(answer.error());
+  if (const std::optional<v1::Snapshot> snapshot = client::detail_of<v1::Snapshot>(answer.error()))
+    response.headers = headers_of(*snapshot, std::move(response.headers));
+  call.exchange().respond(std::move(response));
+}
+
+void reply_to(const net::Call<v1::BatchRequest, v1::BatchResponse>& call, const Result<v1::BatchResponse>& answer,
+              Front& front) {
+  front.count(call.exchange(), call.request(), answer);
+  answer ? call.reply(*answer, headers_of(snapshot_of(*answer))) : call.reply(error_of(answer));
+}
+
+template <typename In, typename Out>
+void serve_query(net::Router& router, const net::Method<In, Out>& method, Front& front) {
+  router.handle_call(method.path, method.access, [&front, &method](const net::ExchangePtr& exchange) {
+    front.admit(exchange, [&front, &method, exchange](query::Context admitted) {
+      const net::Call<In, Out> call{exchange};
+      front.decode(exchange, call.request(), std::move(admitted), [&front, &method, call](query::Context context) {
+        front.answer(method, call.exchange(), call.request(), std::move(context),
+                     [&front, call](const Result<Out>& answer) { reply_to(call, answer, front); });
+      });
     });
   });
 }
@@ -80,7 +79,7 @@ client::pb::GetRegionGridResponse grid_of(const map::Map& map) {
 void serve_connect_api(net::Router& router, Front& front, const std::function<bool()>& is_unfit) {
 #define KESTREL_SERVE(Name) serve_query(router, client::k##Name, front);
   KESTREL_FOR_EACH_QUERY(KESTREL_SERVE)
-  serve_batches(router, front);
+  KESTREL_SERVE(Batch)
   const auto forward = [&front](const net::ExchangePtr& exchange) { front.forward_to_ingest(exchange); };
   // A node or the client library tries the others itself, so no call goes round in a circle.
   const auto needs_help = [is_unfit](const net::Exchange& exchange) {

@@ -6,7 +6,6 @@
 #include "client/error_details.h"
 #include "client/methods.h"
 #include "query/limits.h"
-#include "query/old_nodes.h"
 #include "snapshot/format.h"
 #include "snapshot/methods.h"
 
@@ -35,8 +34,10 @@ constexpr std::array kBatchedPaths{client::kMatrix.path, client::kRoute.path};
 
 constexpr std::string_view kUnsure = "this node cannot be sure which snapshot is in service, for lack of a lease";
 
-tl::unexpected<Error> unsure() { return error(Code::kUnavailable, "{}", kUnsure); }
-bool is_for_lack_of_lease(const Error& refusal) { return refusal.message.ends_with(kUnsure); }
+tl::unexpected<Error> unsure(std::string message = std::string{kUnsure}) {
+  return tl::unexpected{client::with_reason(client::pb::Refusal::NO_LEASE, {Code::kUnavailable, std::move(message)})};
+}
+bool is_for_lack_of_lease(const Error& refusal) { return client::reason_of(refusal) == client::pb::Refusal::NO_LEASE; }
 
 // Each returns whether it found room for the mark.
 bool mark_no_lease(auto& answer) {
@@ -101,12 +102,15 @@ bool has_floor(const v1::BatchRequest& batch) {
   return batch.min_snapshot() != 0 || std::all_of(batch.calls().begin(), batch.calls().end(), own_floor);
 }
 
-query::Terms for_engine(const query::Terms& terms, const auto& /*request*/, const net::Exchange& /*exchange*/) {
-  return terms;
-}
-query::BatchTerms for_engine(const query::Terms& terms, const v1::BatchRequest& /*request*/,
-                             const net::Exchange& exchange) {
-  return {terms, exchange.request().headers.find(client::kGatheredHeader).has_value()};
+// Another node gets the whole context with the request.
+template <typename In, typename Out>
+void relay(client::Balancer& balancer, const client::Destination& to, const net::Method<In, Out>& method,
+           const In& request, const query::Context& context, const client::Effort& effort, query::Done<Out> done) {
+  net::Request encoded = net::encode_request(method.path, request);
+  context.pass_on_in(encoded.headers);
+  balancer.send(to, std::move(encoded), effort, [done = std::move(done)](const Result<net::Response>& reply) {
+    done(net::decode_response<Out>(reply));
+  });
 }
 
 int status_of(Code code) { return net::error_response({code}).status; }
@@ -176,89 +180,126 @@ const Front::Served& Front::served_now(PerLoop& own) const {
   if (own.served && own.served->generation == generation) return *own.served;
   const cluster::ViewPtr view = directory_.view();
   const std::string id = served_id(*view);
-  return own.served.emplace(Served{generation, key_of_map(id), maps_.find(id), view->servable_snapshot(),
-                                   view->servable_snapshot() != 0 && view->level() < 1});
+  return own.served.emplace(Served{generation, key_of_map(id), maps_.find(id), view->servable_snapshot()});
+}
+
+// The calls of a gathered batch have nothing to do with each other, so it goes by the first that can be answered.
+query::Home Front::home_of_gathered(const v1::BatchRequest& batch, const Served& served) const {
+  const cluster::ViewPtr view = directory_.view();
+  std::optional<query::Home> elsewhere;
+  for (const v1::BatchCall& call : batch.calls()) {
+    const query::Home home = client::with_request(call, [&](const auto& one) { return served.home_of(one); });
+    if (!home.region.valid()) continue;
+    if (queries_ != nullptr && queries_->is_at_home({.home = home})) return home;
+    if (!elsewhere && !view->replicas(home.region, home.map_key).empty()) elsewhere = home;
+  }
+  return elsewhere.value_or(served.home_of(batch));
 }
 
 template <typename In, typename Out>
-void Front::answer(const net::Method<In, Out>& method, net::Exchange& exchange, In& request,
+void Front::answer(const net::Method<In, Out>& method, net::Exchange& exchange, In& request, query::Context context,
                    std::type_identity_t<query::Done<Out>> done) {
   if (const Result<> checked = query::check_request(request); !checked) return done(error_of(checked));
-  const bool bulk = client::is_bulk(request);
-  PerLoop& own = per_loop_.at(&exchange.loop());
-  const Served& served = served_now(own);
-  if (served.is_upgrading) {
-    if (const Result<> suits = query::check_suits_old_nodes(request); !suits) return done(error_of(suits));
-  }
+  const Served& served = served_now(per_loop_.at(&exchange.loop()));
   request.set_min_snapshot(std::max(request.min_snapshot(), floor_of(exchange)));
-  const SnapshotId floor = awaited_floor(request, served.snapshot);
-  const Duration patience = bulk ? kBulkPatience : floor > served.snapshot ? kStagingPatience : kQuickPatience;
-  const query::Terms terms{.floor = floor,
-                           .home = served.home_of(request),
-                           .deadline = std::min(exchange.deadline(), exchange.arrived() + patience)};
-  queries_ != nullptr ? answer_or_wait(method, exchange, request, terms, std::move(done))
-                      : pass_on(method, exchange, request, terms, std::move(done));
+  context.floor = awaited_floor(request, served.snapshot);
+  context.home = served.home_of(request);
+  if constexpr (std::is_same_v<In, v1::BatchRequest>) {
+    if (context.is_gathered && (queries_ == nullptr || !context.session->multiplexed))
+      context.home = home_of_gathered(request, served);
+  }
+  const Duration patience = client::is_bulk(request)          ? kBulkPatience
+                            : context.floor > served.snapshot ? kStagingPatience
+                                                              : kQuickPatience;
+  context.deadline = std::min(context.deadline, context.admitted + patience);
+  queries_ != nullptr ? answer_or_wait(method, exchange, request, context, std::move(done))
+                      : send_on(method, exchange, request, context, std::move(done));
 }
 
-template <typename In, typename Out>
-void Front::answer_or_wait(const net::Method<In, Out>& method, net::Exchange& exchange, In& request, query::Terms terms,
-                           query::Done<Out> done) {
-  PerLoop& own = per_loop_.at(&exchange.loop());
-  const Instant now = own.scope.now();
+Duration Front::pause_of(PerLoop& own, const query::Context& context, Instant now) const {
   const snapshot::Timetable::Slot& slot = own.lease->timetable().at(now);
   const bool is_sure = slot.is_sure(now);
   Duration pause = 0ms;
   if (!is_sure && !slot.has_lapsed(now)) pause = kDoubtPause + (now - slot.lease_until) / 4;
-  if (!is_sure && now < started_ + kFirstLeasePatience && !exchange.session().multiplexed) pause = kFirstLeasePause;
-  if (is_sure && terms.floor > slot.snapshot && queries_->has_heard_of(terms.floor)) pause = kFloorPause;
-  if (pause > 0ms && now + pause < terms.deadline) {
-    own.scope.after(pause, [this, &method, &exchange, &request, terms, done = std::move(done)]() mutable {
-      answer_or_wait(method, exchange, request, terms, std::move(done));
-    });
-    return;
-  }
-  terms.in_service = slot.snapshot;
+  if (!is_sure && now < started_ + kFirstLeasePatience && !context.session->multiplexed) pause = kFirstLeasePause;
+  if (is_sure && context.floor > slot.snapshot && queries_->has_heard_of(context.floor)) pause = kFloorPause;
+  return now + pause < context.deadline ? pause : 0ms;
+}
+
+// All the calls that have waited become ready together, so each is admitted again.
+template <typename In, typename Out>
+void Front::wait_for_lease(const net::Method<In, Out>& method, net::Exchange& exchange, In& request,
+                           query::Context context, query::Done<Out> done, Duration pause) {
+  PerLoop& own = per_loop_.at(&exchange.loop());
+  own.scope.after(pause, [this, &own, &method, &exchange, &request, context, done = std::move(done)]() mutable {
+    const Instant now = own.scope.now();
+    if (const Duration more = pause_of(own, context, now); more > 0ms)
+      return wait_for_lease(method, exchange, request, std::move(context), std::move(done), more);
+    context.arrived = now;
+    queries_->admit(
+        exchange.loop(), context,
+        [this, &method, &exchange, &request, context, done = std::move(done)](const Result<Instant>& start) mutable {
+          if (!start) return done(error_of(start));
+          context.admitted = *start;
+          answer_or_wait(method, exchange, request, context, std::move(done));
+        });
+  });
+}
+
+template <typename In, typename Out>
+void Front::answer_or_wait(const net::Method<In, Out>& method, net::Exchange& exchange, In& request,
+                           query::Context& context, query::Done<Out> done) {
+  PerLoop& own = per_loop_.at(&exchange.loop());
+  const Instant now = own.scope.now();
+  if (const Duration pause = pause_of(own, context, now); pause > 0ms)
+    return wait_for_lease(method, exchange, request, context, std::move(done), pause);
+  const snapshot::Timetable::Slot& slot = own.lease->timetable().at(now);
+  const bool is_sure = slot.is_sure(now);
+  context.in_service = slot.snapshot;
   const bool may_answer = is_sure || has_floor(request) || queries_->answers_without_lease();
-  terms.floor = may_answer ? std::max<SnapshotId>(terms.floor, is_sure ? slot.snapshot : 1) : 0;
+  context.floor = may_answer ? std::max<SnapshotId>(context.floor, is_sure ? slot.snapshot : 1) : 0;
 
   // A node or the client library does its own retrying, so its call is never passed on from one query node to another.
-  const bool retries = exchange.session().multiplexed;
-  if (terms.floor != 0 && (retries || queries_->is_at_home(terms))) {
-    return queries_->answer(exchange, request, for_engine(terms, request, exchange),
+  const bool retries = context.session->multiplexed;
+  if (context.floor != 0 && (retries || queries_->is_at_home(context)))
+    return queries_->answer(exchange, request, context,
                             is_sure ? std::move(done) : with_no_lease<Out>(std::move(done)));
-  }
   if (retries) return done(unsure());
-  const bool needs_lease = !is_sure && (terms.floor == 0 || terms.floor > slot.snapshot);
+  const bool needs_lease = !is_sure && (context.floor == 0 || context.floor > slot.snapshot);
   const snapshot::Timetable::Slot& next = own.lease->timetable().next;
   const bool is_switch_near =
       next.snapshot != 0 && now < next.from && next.from < slot.lease_until + kLongestBridgedGap;
-  needs_lease && !is_switch_near ? pass_on_briefly(method, exchange, request, terms, std::move(done))
-                                 : pass_on(method, exchange, request, terms, std::move(done));
+  needs_lease && !is_switch_near ? pass_on_briefly(method, exchange, request, context, std::move(done))
+                                 : pass_on(method, exchange, request, context, std::move(done));
 }
 
 template <typename In, typename Out>
 void Front::pass_on_briefly(const net::Method<In, Out>& method, net::Exchange& exchange, const In& request,
-                            query::Terms terms, query::Done<Out> done) {
+                            query::Context context, query::Done<Out> done) {
   if (client::is_bulk(request)) return done(unsure());
-  terms.deadline = std::min(terms.deadline, exchange.loop().now() + kLapsedPatience);
-  pass_on<In, Out>(method, exchange, request, terms, [done = std::move(done)](Result<Out> answer) mutable {
+  context.deadline = std::min(context.deadline, exchange.loop().now() + kLapsedPatience);
+  send_on<In, Out>(method, exchange, request, context, [done = std::move(done)](Result<Out> answer) mutable {
     if (answer || !is_transient(answer.error().code) || is_for_lack_of_lease(answer.error()))
       return done(std::move(answer));
-    done(error(Code::kUnavailable, "{}; and {}", answer.error().message, kUnsure));
+    done(unsure(fmt::format("{}; and {}", answer.error().message, kUnsure)));
   });
 }
 
 // The request keeps the caller's own floor. A higher one would let a node with no lease answer it.
+//
+// Reading and writing out a million pairs takes about as long as finding them, so a large call is passed on by a thread
+// for large calls.
 template <typename In, typename Out>
 void Front::pass_on(const net::Method<In, Out>& method, net::Exchange& exchange, const In& request,
-                    const query::Terms& terms, query::Done<Out> done) {
-  if (queries_ == nullptr) return send_on(method, exchange, request, terms, std::move(done));
-  const client::Urgency urgency = client::urgency_of(request);
-  if (urgency == client::Urgency::kBulk) return queries_->pass_on(exchange, method, request, terms, std::move(done));
-  queries_->run_in_turn(
-      exchange, urgency, terms.deadline,
-      [this, &method, &exchange, &request, terms, done = std::move(done)](const Result<>& turn) mutable {
-        turn ? send_on(method, exchange, request, terms, std::move(done)) : done(error_of(turn));
+                    const query::Context& context, query::Done<Out> done) {
+  if (!client::is_bulk(request)) return send_on(method, exchange, request, context, std::move(done));
+  queries_->run_in_bulk(
+      exchange, context, query::workload_of(request),
+      [&method, &request, done = std::move(done)](const Result<query::Engine*>& engine, const auto& own) mutable {
+        engine ? relay((*engine)->replicas(), own.home.replicas(), method, request, own,
+                       client::Effort::bulk(own.deadline), std::move(done))
+               : done(error_of(engine));
+        return false;
       });
 }
 
@@ -266,12 +307,12 @@ void Front::pass_on(const net::Method<In, Out>& method, net::Exchange& exchange,
 // overloaded. A matching call goes alone, as it would else wait for the turn's slice of trips.
 template <typename In, typename Out>
 void Front::send_on(const net::Method<In, Out>& method, net::Exchange& exchange, const In& request,
-                    const query::Terms& terms, query::Done<Out> done) {
+                    const query::Context& context, query::Done<Out> done) {
   PerLoop& own = per_loop_.at(&exchange.loop());
   const client::Urgency urgency = client::urgency_of(request);
-  client::Destination replicas = terms.home.replicas();
-  client::Effort effort =
-      urgency == client::Urgency::kBulk ? client::Effort::bulk(terms.deadline) : client::Effort::quick(terms.deadline);
+  client::Destination replicas = context.home.replicas();
+  client::Effort effort = urgency == client::Urgency::kBulk ? client::Effort::bulk(context.deadline)
+                                                            : client::Effort::quick(context.deadline);
   if (queries_ == nullptr) effort.is_lasting = is_for_lack_of_lease;
   if constexpr (std::is_same_v<In, v1::MatrixRequest> || std::is_same_v<In, v1::RouteRequest>) {
     const Served& served = served_now(own);
@@ -285,9 +326,10 @@ void Front::send_on(const net::Method<In, Out>& method, net::Exchange& exchange,
   const net::Request& original = exchange.request();
   const bool passes_as_it_is = !std::is_same_v<In, v1::BatchRequest> && original.target == method.path &&
                                original.has_type(net::kProtoType) && floor_of(exchange) == 0;
-  if (!passes_as_it_is) return own.balancer.call(replicas, method, request, effort, std::move(done));
+  if (!passes_as_it_is) return relay(own.balancer, replicas, method, request, context, effort, std::move(done));
   net::Request same{.target = original.target, .body = original.body};
   same.headers.add("Content-Type", net::kProtoType);
+  context.pass_on_in(same.headers);
   own.balancer.send(replicas, std::move(same), effort,
                     [&exchange, done = std::move(done)](Result<net::Response> reply) mutable {
                       if (!reply || reply->headers.find("Content-Type") != net::kProtoType)
@@ -296,8 +338,8 @@ void Front::send_on(const net::Method<In, Out>& method, net::Exchange& exchange,
                     });
 }
 
-#define KESTREL_ANSWER(Name)                                                                  \
-  template void Front::answer(decltype(client::k##Name)&, net::Exchange&, v1::Name##Request&, \
+#define KESTREL_ANSWER(Name)                                                                                  \
+  template void Front::answer(decltype(client::k##Name)&, net::Exchange&, v1::Name##Request&, query::Context, \
                               query::Done<v1::Name##Response>);
 KESTREL_FOR_EACH_QUERY(KESTREL_ANSWER)
 KESTREL_ANSWER(Batch)
@@ -308,15 +350,23 @@ void Front::wait_for_roads(const net::Exchange& exchange, std::function<bool()> 
   scope.spawn(tell_of_roads(scope, deadline, std::move(ask), std::move(then)));
 }
 
-void Front::decode_in_turn(const net::ExchangePtr& exchange, google::protobuf::Message& request,
-                           Callback<void()> then) {
-  then = [exchange, rest = std::move(then)]() mutable { net::run_for(*exchange, rest); };
+void Front::decode_in_bulk(const net::ExchangePtr& exchange, google::protobuf::Message& request,
+                           const query::Context& context, Callback<void(query::Context)> then) {
   const net::Scope& scope = per_loop_.at(&exchange->loop()).scope;
-  queries_->run_in_turn(*exchange, client::Urgency::kBulk, exchange->deadline(),
-                        [&scope, exchange, &request, then = std::move(then)](const Result<>& admitted) mutable {
+  queries_->run_in_bulk(*exchange, context, query::workload_of_decoding(exchange->request().body.size()),
+                        [&scope, exchange, &request, then = std::move(then)](const Result<query::Engine*>& engine,
+                                                                             query::Context own) mutable {
                           const Result<> decoded =
-                              admitted.and_then([&] { return exchange->decode(request, parse_usual_call); });
-                          decoded ? scope.post(std::move(then)) : exchange->fail(decoded.error());
+                              engine ? exchange->decode(request, parse_usual_call) : Result<>{error_of(engine)};
+                          if (!decoded) {
+                            exchange->fail(decoded.error());
+                            return false;
+                          }
+                          scope.post([exchange, own = std::move(own), then = std::move(then)]() mutable {
+                            own.admitted = exchange->loop().now();
+                            net::run_for(*exchange, [&] { then(std::move(own)); });
+                          });
+                          return false;
                         });
 }
 
@@ -365,10 +415,6 @@ void Front::forward_change(const net::Method<In, Out>& method, const net::Exchan
   const net::Call<In, Out> call{exchange};
   if (const Result<> decoded = exchange->decode(call.request()); !decoded) return call.reply(error_of(decoded));
   PerLoop& own = per_loop_.at(&call.loop());
-  if constexpr (std::is_same_v<In, v1::SetOverrideRequest>) {
-    const Result<> suits = served_now(own).is_upgrading ? query::check_suits_old_nodes(call.request()) : Result<>{};
-    if (!suits) return call.reply(error_of(suits));
-  }
   if (call.request().version() != 0) return send_change(method, call);
   const auto send = [this, &method, call](const Result<>& waits) {
     waits ? send_change(method, call) : call.reply(error_of(waits));

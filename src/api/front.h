@@ -7,6 +7,7 @@
 #include "client/balancer.h"
 #include "cluster/directory.h"
 #include "net/call_counts.h"
+#include "query/engine/glance.h"
 #include "query/query_role.h"
 #include "query/regions/roads_needed.h"
 
@@ -24,12 +25,25 @@ class Front {
   const map::Library& maps() const { return maps_; }
   Result<map::Map> served_map() const { return maps_.find(served_id(*directory_.view())); }
 
+  // Every query begins here, before it is decoded. Unless it is refused, `then(Context)` is called on its loop.
+  template <std::invocable<query::Context> F>
+  void admit(const net::ExchangePtr& exchange, F then) {
+    if (queries_ == nullptr) return then(query::Context::of(*exchange, query::Urgency::kOrdinary));
+    query::Context context = query::Context::of(*exchange, query::urgency_at_a_glance(exchange->request()));
+    queries_->admit(exchange->loop(), context,
+                    [exchange, context, then = std::move(then)](const Result<Instant>& start) mutable {
+                      if (!start) return exchange->fail(start.error());
+                      context.admitted = *start;
+                      net::run_for(*exchange, [&] { then(std::move(context)); });
+                    });
+  }
+
   // Checks the request, and answers it under the snapshot in service. If this node cannot be sure which that is, it
   // answers only a call with a floor, from no older snapshot, unless it is set to answer without a lease. The exchange
   // and the request must live as long as `done` does, which may be called on another thread. If the exchange is the
   // method's own, in protobuf, another node's answer may go straight to it, and `done` is then dropped.
   template <typename In, typename Out>
-  void answer(const net::Method<In, Out>& method, net::Exchange& exchange, In& request,
+  void answer(const net::Method<In, Out>& method, net::Exchange& exchange, In& request, query::Context context,
               std::type_identity_t<query::Done<Out>> done);
 
   // For an API that reads the map to write out an answer, which may be another node's. Hands that to `then` once this
@@ -46,14 +60,14 @@ class Front {
                    [answer, then](const Result<>& got) { got ? then(answer) : then(Result<Out>{error_of(got)}); });
   }
 
-  // Decodes the exchange's request, and if that works calls `then` on its loop. A query node decodes a large body on a
-  // thread for large calls.
-  template <typename In, std::invocable F>
-  void decode(const net::ExchangePtr& exchange, In& request, F then) {
-    if (queries_ != nullptr && exchange->request().body.size() > kMostBytesDecodedAtOnce<In>)
-      return decode_in_turn(exchange, request, std::move(then));
+  // Decodes the exchange's request, and if that works calls `then(Context)` on its loop. A query node decodes a large
+  // body on a thread for large calls.
+  template <std::invocable<query::Context> F>
+  void decode(const net::ExchangePtr& exchange, google::protobuf::Message& request, query::Context context, F then) {
+    if (queries_ != nullptr && query::has_large_body(exchange->request()))
+      return decode_in_bulk(exchange, request, context, std::move(then));
     const Result<> decoded = exchange->decode(request, parse_usual_call);
-    decoded ? then() : exchange->fail(decoded.error());
+    decoded ? then(std::move(context)) : exchange->fail(decoded.error());
   }
 
   // The calls in batches, as if each had come alone. Both may be called from any thread.
@@ -70,10 +84,6 @@ class Front {
   void forward_piece(const net::ExchangePtr& exchange);
 
  private:
-  // JSON takes about 4 ms a megabyte. A matching call must wait behind no large one, and its trails may have 800 kB.
-  template <typename In>
-  static constexpr size_t kMostBytesDecodedAtOnce = std::is_same_v<In, v1::BatchRequest> ? 48 << 10 : 1 << 20;
-
   // What the cluster serves, as of one generation of the view.
   struct Served {
     template <typename In>
@@ -84,8 +94,6 @@ class Front {
     // Its file may be missing.
     Result<map::Map> map;
     SnapshotId snapshot = 0;
-    // A node that a call is passed on to may be of 0.8.0, and would ignore its new fields.
-    bool is_upgrading = false;
   };
 
   // What one loop's calls share.
@@ -103,21 +111,28 @@ class Front {
     net::Scope scope;
   };
 
+  query::Home home_of_gathered(const v1::BatchRequest& batch, const Served& served) const;
+  // How long a call should wait for a lease or for its floor before it looks again. Zero if it goes on now.
+  Duration pause_of(PerLoop& own, const query::Context& context, Instant now) const;
   template <typename In, typename Out>
-  void answer_or_wait(const net::Method<In, Out>& method, net::Exchange& exchange, In& request, query::Terms terms,
+  void wait_for_lease(const net::Method<In, Out>& method, net::Exchange& exchange, In& request, query::Context context,
+                      query::Done<Out> done, Duration pause);
+  template <typename In, typename Out>
+  void answer_or_wait(const net::Method<In, Out>& method, net::Exchange& exchange, In& request, query::Context& context,
                       query::Done<Out> done);
   template <typename In, typename Out>
   void pass_on(const net::Method<In, Out>& method, net::Exchange& exchange, const In& request,
-               const query::Terms& terms, query::Done<Out> done);
+               const query::Context& context, query::Done<Out> done);
   template <typename In, typename Out>
   void send_on(const net::Method<In, Out>& method, net::Exchange& exchange, const In& request,
-               const query::Terms& terms, query::Done<Out> done);
+               const query::Context& context, query::Done<Out> done);
   template <typename In, typename Out>
   void pass_on_briefly(const net::Method<In, Out>& method, net::Exchange& exchange, const In& request,
-                       query::Terms terms, query::Done<Out> done);
+                       query::Context context, query::Done<Out> done);
   template <typename In, typename Out>
   void send_change(const net::Method<In, Out>& method, const net::Call<In, Out>& call);
-  void decode_in_turn(const net::ExchangePtr& exchange, google::protobuf::Message& request, Callback<void()> then);
+  void decode_in_bulk(const net::ExchangePtr& exchange, google::protobuf::Message& request,
+                      const query::Context& context, Callback<void(query::Context)> then);
   void wait_for_roads(const net::Exchange& exchange, std::function<bool()> ask, Callback<void(Result<>)> then);
   std::string served_id(const cluster::ClusterView& view) const;
   // Takes no lock unless the view has changed since this loop last asked.

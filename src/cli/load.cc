@@ -168,6 +168,11 @@ void add_mix_options(CLI::App& app, Options& options) {
   // Saves the node placing the drivers. Off, as calls are then drawn from at most 20,000. Turn it on if your callers
   // send hints.
   app.add_flag("--hints", options.hints, "The drivers of matching calls have hints, which are fetched first");
+  // Measures the matching call as dispatch is advised to send it, which costs a node about ten times as much. Off, as
+  // the mission load has none. Turn it on if your callers send trails. See journal/one-door.md.
+  app.add_flag("--trails{50}", options.load.calls_with_trails,
+               "Matching calls are drawn from so many, whose drivers have a minute's trail")
+      ->excludes("--hints");
   app.add_option("--matching", options.matching, "Matching calls a second, whatever the scale")->check(rate);
   app.add_option("--travel-times", options.travel_times, "Single travel times a second, likewise")->check(rate);
   app.add_option("--routes", options.routes, "Routes a second, likewise")->check(rate);
@@ -238,7 +243,7 @@ void add_options(CLI::App& app, Options& options) {
   // Sends the same load to OSRM's API. Off, as such answers cannot be recorded for `verify`. Turn it on to compare
   // with OSRM. The gain is not measured. See journal/load-and-verify.md.
   app.add_flag("--osrm", options.osrm, "The URL serves OSRM's /table and /route")
-      ->excludes(record, via, "--continent", "--batch", "--hints", "--avoid", "--depart");
+      ->excludes(record, via, "--continent", "--batch", "--hints", "--trails", "--avoid", "--depart");
   app.add_option("--deadline-ms", options.deadline_ms, "After which a call has failed")
       ->check(between(1, 600'000))
       ->capture_default_str();

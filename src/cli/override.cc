@@ -15,7 +15,6 @@
 #include "cluster/methods.h"
 #include "net/loop_thread.h"
 #include "probes/timestamp.h"
-#include "query/old_nodes.h"
 
 namespace kestrel::cli::override_command {
 namespace {
@@ -40,27 +39,10 @@ struct Options {
   std::string measured;
 };
 
-// The node that is called may be one that would ignore a field. A view has no level until a snapshot is known.
-Result<> check_is_understood(const net::LoopThread& caller, std::string_view url,
-                             const v1::SetOverrideRequest& request) {
-  const Result<> suits_old_nodes = query::check_suits_old_nodes(request);
-  if (suits_old_nodes) return {};
-  for (const Instant deadline = BootClock::now() + kPatience; BootClock::now() < deadline;) {
-    const Result<cluster::pb::View> view = call_any(caller, url, cluster::kGetView, {}, kPatience);
-    if (!view) return error_of(view);
-    if (view->level() >= 1) return {};
-    if (view->servable_snapshot() != 0) return error_of(suits_old_nodes);
-    std::this_thread::sleep_for(100ms);
-  }
-  return error(Code::kUnavailable, "the cluster has no snapshot in service; see `kestrel status`");
-}
-
 template <typename In, typename Out, typename Print>
 int call(const Options& options, const net::Method<In, Out>& method, In request, Print print) {
   constexpr bool kIsChange = requires { request.version(); };
   const net::LoopThread thread{"override", options.any.credentials.read()};
-  if constexpr (std::is_same_v<In, v1::SetOverrideRequest>)
-    value_or_fail(check_is_understood(thread, options.any.url, request));
   if constexpr (kIsChange) {
     request.set_version(
         value_or_fail(call_any(thread, options.any.url, client::kDrawVersion, {}, kPatience)).version());

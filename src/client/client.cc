@@ -4,7 +4,6 @@
 #include <future>
 #include <thread>
 
-#include "base/metric.h"
 #include "client/balancer.h"
 #include "client/batch_parts.h"
 #include "client/error_details.h"
@@ -54,30 +53,6 @@ Result<Out> decode(const Result<net::Response>& response, bool json) {
   Out out;
   return net::from_json(response->body, out, net::UnknownFields::kSkip).map([&] { return std::move(out); });
 }
-
-Result<MetricId> metric_to_require(const auto& request) { return metric_of(request); }
-// A node that has Batch refuses what it does not know.
-Result<MetricId> metric_to_require(const v1::BatchRequest& /*request*/) { return {}; }
-
-// A long trip is answered under another slot than it starts in.
-bool fits(MetricId asked, std::string_view answered) {
-  const Result<MetricId> named = MetricId::parse(answered);
-  if (named && named->slot && asked.slot) asked.slot = named->slot;
-  return named == asked;
-}
-
-// A node of 0.8.0 ignores the fields that choose a metric, and answers for a car that leaves now.
-template <typename Out>
-void require_metric(Result<Out>& answer, MetricId asked) {
-  std::optional<v1::Snapshot> of_error;
-  if (!answer) of_error = detail_of<v1::Snapshot>(answer.error());
-  if ((!answer && !of_error) || fits(asked, (answer ? answer->snapshot() : *of_error).metric())) return;
-  answer = error(Code::kFailedPrecondition, "a node did not answer under the metric '{}'; upgrade the cluster",
-                 asked.name());
-}
-
-bool names_metrics(const v1::MatrixResponse& answer) { return !answer.metrics().empty(); }
-bool names_metrics(const auto& /*answer*/) { return false; }
 
 Result<map::RegionGrids> grids_in(const pb::GetRegionGridResponse& reply) {
   map::RegionGrids grids;
@@ -193,20 +168,12 @@ struct Client::State {
       if (urgency != Urgency::kBulk && !options.json) effort.work = work_of(request);
     }
     on_worker([=, this, request = std::move(request), reply = Reply<Out>{std::move(done)}](Worker& worker) mutable {
-      const Result<MetricId> metric = metric_to_require(request);
-      if (!metric) return reply(error_of(metric));
-      auto accept = [this, &worker, least = request.min_snapshot(), asked = *metric, trails = has_trails(request),
-                     mixed = is_mixed(request), refusals = refusals_of(request),
+      auto accept = [this, &worker, least = request.min_snapshot(), refusals = refusals_of(request),
                      reply = std::move(reply)](const Result<net::Response>& response) mutable {
         Result<Out> answer = past_floor(decode<Out>(response, options.json), least);
         if constexpr (!std::is_same_v<Out, v1::BatchResponse>) {
-          require_metric(answer, asked);
-          if (trails && answer && !answer->snapshot().with_trails())
-            answer = error(Code::kFailedPrecondition, "a node ignored a trail or an accuracy; upgrade the cluster");
           if (answer) worker.grids.note_answer(answer->snapshot());
         }
-        if (mixed && answer && !names_metrics(*answer))
-          answer = error(Code::kFailedPrecondition, "a node ignored the sources' profiles; upgrade the cluster");
         mark_if_stale(answer, std::max(holdout->held_back(), in_service.load()), refusals);
         reply(std::move(answer));
       };
@@ -287,13 +254,7 @@ void Client::route(v1::RouteRequest request, Done<v1::RouteResponse> done) {
 }
 
 void Client::navigate(v1::NavigateRequest request, Done<v1::NavigateResponse> done) {
-  Done<v1::NavigateResponse> checked = [stops = request.stops_size(),
-                                        done = std::move(done)](Result<v1::NavigateResponse> answer) mutable {
-    if (answer && stops > 0 && answer->best().legs_size() <= stops)
-      answer = error(Code::kFailedPrecondition, "a node ignored the stops; upgrade the cluster");
-    done(std::move(answer));
-  };
-  state_->query(kNavigate, std::move(request), std::move(checked));
+  state_->query(kNavigate, std::move(request), std::move(done));
 }
 
 void Client::isochrone(v1::IsochroneRequest request, Done<v1::IsochroneResponse> done) {

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/ids.h"
+#include "client/routing.pb.h"
 #include "kestrel/v1/kestrel.pb.h"
 
 namespace kestrel::client {
@@ -23,6 +24,26 @@ template <typename Message>
 void set_detail(Error& error, const Message& message) {
   std::erase_if(error.details, [&](const Error::Detail& detail) { return detail.type == message.GetTypeName(); });
   error.details.push_back({message.GetTypeName(), message.SerializeAsString()});
+}
+
+using Reason = pb::Refusal::Reason;
+
+inline Error with_reason(Reason reason, Error error) {
+  pb::Refusal refusal;
+  refusal.set_reason(reason);
+  set_detail(error, refusal);
+  return error;
+}
+
+inline Reason reason_of(const Error& error) {
+  return error.details.empty() ? pb::Refusal::REASON_UNSPECIFIED
+                               : detail_of<pb::Refusal>(error).value_or(pb::Refusal{}).reason();
+}
+
+// What a call with `refuse_degraded` gets in place of an answer that cites this snapshot.
+inline Error refusal_of_degraded(const v1::Snapshot& snapshot) {
+  return with_reason(pb::Refusal::WOULD_BE_DEGRADED,
+                     {Code::kUnavailable, "the answer would be degraded: " + snapshot.degraded_reason()});
 }
 
 // The snapshot of an answer, which "no route" is too. Any other error has none.

@@ -12,8 +12,6 @@ namespace {
 static_assert(Gatherer::kMostWork <= kMostQuickWork);
 // As exact as a deadline is on the wire.
 constexpr Duration kSameDeadline = 1ms;
-// By then the node may have been upgraded.
-constexpr Duration kSingleCallsFor = 10s;
 
 // Requests are already encoded, and answers are decoded by their callers, so both are passed through as bytes.
 void append_call(const net::Request& single, protozero::pbf_writer& batch) {
@@ -68,9 +66,8 @@ void Gatherer::send(Peer& peer, net::Request request, const Effort& effort, Done
 }
 
 void Gatherer::send_groups() {
-  const Instant now = scope_.now();
   for (Group& group : groups_) {
-    if (group.attempts.size() > 1 && now >= group.peer->lacks_batch_until) {
+    if (group.attempts.size() > 1) {
       send_together(*group.peer, std::move(group.attempts));
     } else {
       for (Attempt& attempt : group.attempts) send_alone(*group.peer, std::move(attempt));
@@ -107,7 +104,6 @@ void Gatherer::hand_out(Peer& peer, std::vector<Attempt> attempts, const Result<
   const std::vector<EncodedResult> results =
       reply->status == 200 ? results_in(reply->body) : std::vector<EncodedResult>{};
   if (results.size() != attempts.size()) {
-    peer.lacks_batch_until = scope_.now() + kSingleCallsFor;
     for (Attempt& attempt : attempts) send_alone(peer, std::move(attempt));
     return;
   }

@@ -32,21 +32,6 @@ uint32_t trails_in(const v1::MatrixRequest& request) {
 
 }  // namespace
 
-bool has_trails(const v1::MatrixRequest& request) { return trails_in(request) > 0; }
-bool has_trails(const v1::RouteRequest& request) { return trails_in(request.points()) > 0; }
-bool has_trails(const v1::NavigateRequest& request) {
-  return !request.position().trail().empty() || request.position().has_accuracy() ||
-         !request.destination().trail().empty() || trails_in(request.stops()) > 0;
-}
-bool has_trails(const v1::IsochroneRequest& request) { return !request.point().trail().empty(); }
-
-bool is_mixed(const v1::MatrixRequest& request) {
-  const auto differs = [of_call = profile_in(request)](const v1::Point& one) {
-    return profile_in(one, of_call) != of_call;
-  };
-  return std::any_of(request.sources().begin(), request.sources().end(), differs);
-}
-
 bool may_wait_for_costs(const v1::BatchRequest& request) {
   return std::any_of(request.calls().begin(), request.calls().end(), [](const v1::BatchCall& call) {
     return with_request(call, [](const auto& one) { return may_wait_for_costs(one); });

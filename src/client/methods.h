@@ -47,13 +47,6 @@ constexpr std::string_view kRelayedHeader = "Kestrel-Relayed";
 // On a Batch of calls that were made apart. One that needs another node gets `aborted`, and so holds up no other.
 constexpr std::string_view kGatheredHeader = "Kestrel-Gathered";
 
-// Whether a call has a trail, or in Navigate an accuracy. A node of 0.8.0 would ignore those.
-bool has_trails(const v1::MatrixRequest& request);
-bool has_trails(const v1::RouteRequest& request);
-bool has_trails(const v1::NavigateRequest& request);
-bool has_trails(const v1::IsochroneRequest& request);
-bool has_trails(const auto& /*request*/) { return false; }
-
 // Whether a node may have to customize a metric for a call.
 bool may_wait_for_costs(const auto& request) { return !asks_for_live_costs(request); }
 bool may_wait_for_costs(const v1::BatchRequest& request);
@@ -74,7 +67,7 @@ inline bool is_bulk(const v1::MatchRequest& /*request*/) { return true; }
 inline bool is_bulk(const v1::IsochroneRequest& /*request*/) { return true; }
 inline bool is_bulk(const v1::BatchRequest& request) { return work_of(request) > kMostQuickWork; }
 
-// In an overload, the less urgent calls are refused first.
+// How hard a sender tries with a call. A node ranks the calls that it gets by its own rules (query/engine/glance.h).
 enum class Urgency { kBulk, kOrdinary, kMatching };
 
 template <typename Request>
@@ -111,9 +104,5 @@ const map::RegionGrid& grid_for(const map::RegionGrids& grids, const v1::BatchRe
 const map::RegionGrid& grid_for(const map::RegionGrids& grids, const auto& request) {
   return grids[profile_in(request)];
 }
-
-// Whether a source has a profile that is not the call's.
-bool is_mixed(const v1::MatrixRequest& request);
-constexpr bool is_mixed(const auto& /*request*/) { return false; }
 
 }  // namespace kestrel::client

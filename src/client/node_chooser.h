@@ -59,8 +59,6 @@ struct Peer {
   Health health;
   // When it last answered without a lease, while that counts against it.
   std::optional<Instant> lacked_lease;
-  // It has turned down a Batch, and gets single calls until then.
-  Instant lacks_batch_until;
 };
 
 // What a call has been through.

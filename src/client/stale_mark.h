@@ -37,7 +37,7 @@ void mark_if_stale(Result<Out>& answer, SnapshotId newest_known, const Refusals&
       "the cluster is split: snapshot {} may have newer closures, but no node that has it can answer this client",
       newest_known));
   if (call < refusals.size() && refusals[call]) {
-    answer = error(Code::kUnavailable, "the answer would be degraded: {}", snapshot.degraded_reason());
+    answer = tl::unexpected{refusal_of_degraded(snapshot)};
   } else if (!answer) {
     set_detail(answer.error(), snapshot);
   }

@@ -11,8 +11,10 @@
 
 namespace kestrel::net {
 
-// The calls to one route. A call's time runs from reading its last byte to queueing its response.
+// The calls to one route. A call's time runs from the arrival of its last byte to the queueing of its response.
 struct CallCounts {
+  // The status under which a query is counted if its caller had gone before the response, whatever that was.
+  static constexpr int kAbandoned = 499;
   // 300 ms is a matching call's limit.
   static constexpr std::array<Duration, 14> kBounds{100us, 250us, 500us, 1ms, 2500us, 5ms, 10ms,
                                                     25ms,  100ms, 300ms, 1s,  3s,     10s, 30s};

@@ -20,13 +20,24 @@ std::optional<Duration> timeout_of(const Request& request) {
   return std::chrono::milliseconds{std::min(*asked_ms, kLongestMs)};
 }
 
+void watch(Loop& loop, std::shared_ptr<Session> session, uint64_t call, std::weak_ptr<std::atomic<bool>> flag) {
+  constexpr Duration kWatchPeriod = 50ms;
+  loop.after(kWatchPeriod, [&loop, session = std::move(session), call, flag = std::move(flag)]() mutable {
+    const auto has_gone = flag.lock();
+    if (!has_gone) return;
+    *has_gone = session->presence_of(call, true) == Presence::kGone;
+    if (!*has_gone) watch(loop, std::move(session), call, std::move(flag));
+  });
+}
+
 }  // namespace
 
 Exchange::Exchange(Loop& loop, Request request, std::shared_ptr<Session> session, Instant arrived,
-                   Callback<void(Response)> deliver)
+                   Callback<void(Response)> deliver, uint64_t call)
     : loop_(loop),
       request_(std::move(request)),
       session_(std::move(session)),
+      call_(call),
       arrived_(arrived),
       timeout_(timeout_of(request_)),
       deliver_(std::move(deliver)) {}
@@ -49,6 +60,12 @@ void Exchange::confirm_caller(Confirmed done) {
   loop_.post([ask = std::exchange(ask_caller_, nullptr), done = std::move(done)]() mutable {
     ask ? ask(std::move(done)) : done(Result<>{});
   });
+}
+
+std::shared_ptr<const std::atomic<bool>> Exchange::watch_caller() const {
+  auto has_gone = std::make_shared<std::atomic<bool>>(false);
+  watch(loop_, session_, call_, has_gone);
+  return has_gone;
 }
 
 Result<> Exchange::charge_decoded(size_t bytes) {

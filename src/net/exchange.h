@@ -19,15 +19,18 @@ namespace kestrel::net {
 // unanswered answers `unavailable`.
 class Exchange {
  public:
-  // Made by a server or a simulation. `deliver` is called once, on the thread that answers.
+  // Made by a server or a simulation. `deliver` is called once, on the thread that answers. `call` is the
+  // request's number in its session.
   Exchange(Loop& loop, Request request, std::shared_ptr<Session> session, Instant arrived,
-           Callback<void(Response)> deliver);
+           Callback<void(Response)> deliver, uint64_t call = 0);
   ~Exchange();
 
   // The loop that the request came in on.
   Loop& loop() const { return loop_; }
   const Request& request() const { return request_; }
   Session& session() const { return *session_; }
+  uint64_t call() const { return call_; }
+  // For a query, when its last byte reached this machine. For any other request, when that byte was read.
   Instant arrived() const { return arrived_; }
   // From Connect-Timeout-Ms, or a minute if that is absent.
   Instant deadline() const { return arrived_ + timeout_.value_or(0s); }
@@ -43,6 +46,10 @@ class Exchange {
   using Confirmed = Callback<void(Result<>)>;
   void confirm_caller(Confirmed done);
   void confirm_caller_by(Callback<void(Confirmed)> ask) { ask_caller_ = std::move(ask); }
+
+  // Gives a flag that is set soon after the caller has gone, for long work on another thread. Call it on loop(), which
+  // then looks for the caller now and then for as long as the flag is kept.
+  std::shared_ptr<const std::atomic<bool>> watch_caller() const;
 
   // Makes decode() refuse a request of more than kMostItems, or with a field that it does not know. Calls between nodes
   // are exempt, as the cluster's feature level says what they may rely on.
@@ -61,6 +68,7 @@ class Exchange {
   Loop& loop_;
   Request request_;
   std::shared_ptr<Session> session_;
+  uint64_t call_;
   Instant arrived_;
   std::optional<Duration> timeout_;
   Callback<void(Response)> deliver_;

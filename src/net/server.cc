@@ -60,12 +60,6 @@ size_t share_out_files(size_t files, Service& service) {
   return limit + spare;
 }
 
-std::vector<std::string> urgent_paths(const ServerOptions& options) {
-  std::vector<std::string> paths = options.monitoring_paths;
-  paths.emplace_back("/ready");
-  return paths;
-}
-
 void check_safe(const Address& address, const Security& security) {
   if (!security.secret.empty() && !security.is_secret_local) return;
   if (!address.is_loopback()) {
@@ -146,6 +140,16 @@ class Listener : public std::enable_shared_from_this<Listener> {
         workers_, {}, [](const Worker& one) { return std::pair{!one.has_room(), one.census.connections.load()}; });
   }
 
+  bool is_exempt(std::string_view verb, std::string_view path) const {
+    return service_.router->access_of(verb, path).value_or(Access::kQuery) != Access::kQuery;
+  }
+
+  bool has_room(Lobby::Rank rank) const {
+    if (rank != Lobby::Rank::kMatching) return freest_worker().has_room();
+    return std::ranges::any_of(
+        workers_, [now = loop_.now()](const Worker& one) { return one.census.door.has_room_for_matching(now); });
+  }
+
   void hand_over(int accepted) {
     const bool is_beyond_limit = connections() >= service_.options.max_connections;
     Worker& worker = freest_worker();
@@ -174,8 +178,10 @@ class Listener : public std::enable_shared_from_this<Listener> {
   std::unordered_map<int, uint64_t> arrivals_;
   Tcp::acceptor acceptor_;
   Tcp::endpoint endpoint_;
-  Lobby lobby_{tcp::lobby_sockets(), urgent_paths(service_.options), [this] { return freest_worker().has_room(); },
-               [this](int accepted) { hand_over(accepted); }};
+  Lobby lobby_{tcp::lobby_sockets(),
+               {.is_exempt = std::bind_front(&Listener::is_exempt, this),
+                .has_room = std::bind_front(&Listener::has_room, this),
+                .let_in = std::bind_front(&Listener::hand_over, this)}};
 };
 
 }  // namespace

@@ -87,13 +87,15 @@ std::string method_name(const std::string& route) {
 }
 
 void add_calls(Page& page, const net::CallCountsByRoute& calls) {
-  page.family(MetricType::Counter, "kestrel_calls_total", "Calls answered, by HTTP status; 429 is load shed");
+  page.family(MetricType::Counter, "kestrel_calls_total",
+              "Calls ended, by HTTP status; 429 is load shed, and 499 a query whose caller had gone");
   for (const auto& [route, counts] : calls) {
     for (const auto& [status, count] : counts.by_status) {
       page.add(count, {{"method", method_name(route)}, {"status", std::to_string(status)}});
     }
   }
-  page.family(MetricType::Histogram, "kestrel_call_seconds", "From reading a call to queueing its response");
+  page.family(MetricType::Histogram, "kestrel_call_seconds",
+              "From the arrival of a call to the queueing of its response");
   for (const auto& [route, counts] : calls) {
     page.add(0, {{"method", method_name(route)}}).histogram = histogram_of(counts);
   }
@@ -194,6 +196,8 @@ std::string metrics_text(const Vitals& vitals, const net::CallCountsByRoute& cal
   add_calls(page, calls);
   if (vitals.snapshot) add_snapshot(page, vitals, now);
   if (vitals.report) {
+    page.family(MetricType::Counter, "kestrel_starved_seconds_total", "Serving threads' wait for others' cores")
+        .add(static_cast<double>(vitals.report->symptoms().starved_ms()) / 1000);
     add_maps(page, *vitals.report);
     add_own_regions(page, *vitals.report, vitals.self);
   }

@@ -102,6 +102,7 @@ Node::Node(NodeOptions options)
   map_keeper_.emplace(
       map_folder_, router_, directory_, [this] { return newest_heard(); },
       [this] { return ingest_ ? ingest_->store_status() : nullptr; }, options.server.credentials);
+  for (net::Loop* loop : loops_) loop->post([this] { symptoms_.watch_this_thread(); });
   front_.emplace(map_folder_.library(), loops_, directory_, query_ ? &*query_ : nullptr);
   api::serve_connect_api(router_, *front_, [this] { return ingest_->is_unfit(); });
   api::osrm::serve(router_, *front_);

@@ -1,7 +1,9 @@
 #include "query/query_role.h"
 
+#include <ctime>
+
 #include "base/priority.h"
-#include "query/engine/call_tasks.h"
+#include "query/metrics/metric_view.h"
 #include "query/regions/region_work.h"
 
 namespace kestrel::query {
@@ -11,6 +13,8 @@ namespace {
 constexpr Duration kTransportCost = 6us;
 // How long other batches give way to those of matching calls.
 constexpr Duration kBatchesGiveWayFor = 200ms;
+// Any other large call gives way for this many times its cost.
+constexpr int kGivingWayToCost = 4;
 // How long a node that has started is not ready, while it waits to become one of the query nodes that vote.
 constexpr Duration kLongestJoining = 15s;
 
@@ -28,17 +32,16 @@ uint64_t metric_budget(const QueryOptions& options, const cluster::Directory& di
 
 tl::unexpected<Error> lacks(SnapshotId id) { return error(Code::kAborted, "a replica lacks snapshot {}", id); }
 
+Duration processor_time_of_thread() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds{time.tv_sec} + std::chrono::nanoseconds{time.tv_nsec};
+}
+
 }  // namespace
 
-struct QueryRole::Worker {
-  Worker(net::Loop& loop, QueryRole& role, const cluster::ViewSource& views, Duration degraded_after)
-      : engine(loop, role.shelf_, views, degraded_after, &role.metrics_, &role.claims_), queue(loop) {}
-
-  Engine engine;
-  CallQueue queue;
-  // What a call has cost lately, which is what a refused one is counted as.
-  Duration usual_cost = 0ms;
-};
+QueryRole::Worker::Worker(net::Loop& loop, QueryRole& role, const cluster::ViewSource& views, Duration degraded_after)
+    : engine(loop, role.shelf_, views, degraded_after, &role.metrics_, &role.claims_), queue(loop) {}
 
 QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> server_loops, net::Router& router,
                      cluster::Directory& directory, const QueryOptions& options)
@@ -67,7 +70,8 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
     stager_.follow(timetable);
     if (std::exchange(told, timetable.current.snapshot) != timetable.current.snapshot) directory.report_now();
   });
-  const auto add_thread = [&](Pool& pool, const std::string& name, void (*give_way)()) {
+  const auto add_thread = [&](BulkLane lane, const std::string& name, void (*give_way)()) {
+    Pool& pool = pools_.at(static_cast<size_t>(lane));
     net::Loop& loop = bulk_threads_.emplace_back(name, options.credentials).loop();
     loop.post(give_way);
     pool.queue.add_thread(loop);
@@ -76,8 +80,10 @@ QueryRole::QueryRole(const map::Library& maps, std::span<net::Loop* const> serve
   for (net::Loop* loop : server_loops) {
     workers_.push_back(std::make_unique<Worker>(*loop, *this, directory, options.degraded_after));
     loop->post([] { ask_for_slice(Slice::kShortest); });
-    add_thread(for_batches_, "batch", yield_to_calls);
-    add_thread(for_long_calls_, "bulk", yield_to_all);
+    add_thread(BulkLane::kSmallCalls, "batch", yield_to_calls);
+    add_thread(BulkLane::kShort, "short", yield_to_calls);
+    add_thread(BulkLane::kMedium, "medium", yield_to_all);
+    add_thread(BulkLane::kLong, "bulk", yield_to_all);
   }
   serve_peers(router, kLabel);
   serve_peers(router, kBlock);
@@ -107,55 +113,71 @@ QueryRole::~QueryRole() {
   for (net::LoopThread& thread : bulk_threads_) thread.stop();
 }
 
-void QueryRole::schedule(const net::Exchange& exchange, Rank rank, const Terms& terms, Work work) {
-  const net::Loop& loop = exchange.loop();
-  Worker& here = **std::ranges::find(workers_, &loop, [](const auto& worker) { return &worker->engine.loop(); });
-  here.queue.add(exchange.session(), rank.urgency, terms.deadline,
-                 [this, &here, rank, terms, work = std::move(work)](const Result<Instant>& start) mutable {
-                   if (!start) {
-                     meter_.add(terms.home.region, here.usual_cost);
-                     return work(error_of(start));
-                   }
-                   if (rank.urgency == Urgency::kBulk) return run_in_bulk(rank.if_bulk, terms, std::move(work));
-                   run(here, terms.home.region, work, *start);
+QueryRole::Worker& QueryRole::worker_on(const net::Loop& loop) const {
+  return **std::ranges::find(workers_, &loop, [](const auto& worker) { return &worker->engine.loop(); });
+}
+
+void QueryRole::note_work(Worker& worker, const Context& context) {
+  const Duration cost = BootClock::now() - context.admitted + kTransportCost;
+  worker.usual_cost += (cost - worker.usual_cost) / 64;
+  worker.last_region = context.home.region;
+  meter_.add(context.home.region, cost);
+}
+
+void QueryRole::run_in_bulk(const net::Exchange& exchange, Context context, const Workload& workload, LargeWork work) {
+  const BulkLane lane = costs_.lane_of(workload);
+  const bool is_urgent = context.urgency >= Urgency::kMatching;
+  // Their threads would take a third of the cores from the small calls.
+  if (!is_urgent && lane != BulkLane::kShort && worker_on(exchange.loop()).queue.is_overloaded()) {
+    work(CallLine::overloaded(), context);
+    return;
+  }
+  const Duration gives_way_for = lane != BulkLane::kSmallCalls ? kGivingWayToCost * costs_.cost_of(workload)
+                                 : workload.is_matching        ? 0s
+                                                               : kBatchesGiveWayFor;
+  if (!context.caller_gone) context.caller_gone = exchange.watch_caller();
+  Pool& pool = pools_.at(static_cast<size_t>(lane));
+  pool.queue.add(context, std::chrono::duration_cast<Duration>(gives_way_for / context.caller->share),
+                 [this, &pool, context, workload, work = std::move(work)](const Result<size_t>& thread) mutable {
+                   if (!thread) return void(work(error_of(thread), context));
+                   Worker& worker = *pool.workers[*thread];
+                   context.admitted = BootClock::now();
+                   run(worker, context, [&] {
+                     const Duration start = processor_time_of_thread();
+                     if (work(&worker.engine, context)) costs_.note(workload, processor_time_of_thread() - start);
+                   });
                  });
 }
 
-void QueryRole::run_in_bulk(BulkKind kind, const Terms& terms, Work work) {
-  Pool& pool = kind == BulkKind::kLong ? for_long_calls_ : for_batches_;
-  const Duration gives_way_for = kind == BulkKind::kBatch ? kBatchesGiveWayFor : 0s;
-  pool.queue.add(gives_way_for, [this, &pool, terms, work = std::move(work)](const Result<size_t>& thread) {
-    if (!thread) return work(error_of(thread));
-    const Instant now = BootClock::now();
-    if (now < terms.deadline) return run(*pool.workers[*thread], terms.home.region, work, now);
-    work(error(Code::kDeadlineExceeded, "the call waited behind other large calls until its deadline"));
+// A piece of another node's call has been admitted there, so it is refused only if the large calls' line is full.
+template <typename In, typename Out, typename F>
+void QueryRole::take_piece(const net::Call<In, Out>& call, Home home, const Workload& workload, F work) {
+  Context context = Context::of(call.exchange(), Urgency::kExempt);
+  context.home = home;
+  admit(call.loop(), context, [this, call, context, workload, work](const Result<Instant>& start) mutable {
+    if (!start) return call.reply(error_of(start));
+    context.admitted = *start;
+    if (!is_bulk(call.request())) {
+      Worker& here = worker_on(call.loop());
+      return run(here, context, [&] { work(here.engine, context); });
+    }
+    run_in_bulk(call.exchange(), context, workload, [call, work](const Result<Engine*>& engine, const Context& own) {
+      engine ? work(**engine, own) : call.reply(error_of(engine));
+      return false;
+    });
   });
 }
 
-void QueryRole::run(Worker& worker, RegionId region, const Work& work, Instant start) {
-  try {
-    work(&worker.engine);
-  } catch (const std::exception& problem) {  // Dropping its work answers the caller.
-    recover_from(problem, worker.engine.search());
-  }
-  const Duration cost = BootClock::now() - start + kTransportCost;
-  worker.usual_cost += (cost - worker.usual_cost) / 64;
-  meter_.add(region, cost);
-}
-
-// A piece of another node's call has been admitted there, and may be a matching call's, so it is the last to be shed.
 template <typename In, typename Out>
 void QueryRole::serve_peers(net::Router& router, const net::Method<In, Out>& method) {
-  router.handle(method, [this](net::Call<In, Out> call) {
+  router.handle(method, [this](const net::Call<In, Out>& call) {
     const StagedPtr staged = shelf_.find(call.request().snapshot());
     if (!staged) return call.reply(lacks(call.request().snapshot()));
-    const Terms terms{0, {staged->map_key, region_of(staged->costs.map(), call.request())}, call.deadline()};
-    const Urgency urgency = is_bulk(call.request()) ? Urgency::kBulk : Urgency::kMatching;
-    schedule(call.exchange(), {urgency, BulkKind::kLong}, terms, [call, staged](const Result<Engine*>& engine) {
-      if (!engine) return call.reply(error_of(engine));
-      if (call.request().metric().empty()) return call.reply(work_on(call.request(), *staged, (*engine)->search()));
-      const JobTools tools = (*engine)->tools();
-      spawn_for_call(tools, work_under_metric<In, Out>(call.request(), staged, tools, call.deadline(),
+    const Home home{staged->map_key, region_of(staged->costs.map(), call.request())};
+    take_piece(call, home, workload_of(call.request()), [call, staged](Engine& engine, const Context& context) {
+      if (call.request().metric().empty()) return call.reply(work_on(call.request(), *staged, engine.search()));
+      const JobTools tools = engine.tools();
+      spawn_for_call(tools, work_under_metric<In, Out>(call.request(), staged, tools, context.deadline,
                                                        [call](const Result<Out>& reply) { call.reply(reply); }));
     });
   });
@@ -168,12 +190,11 @@ void QueryRole::serve_shares(net::Router& router) {
     if (!staged) return call.reply(lacks(share.snapshot()));
     // Its work counts for its first call's region, which is a fair sample.
     const map::RegionGrid& grid = client::grid_for(staged->costs.map().region_grids(), share.batch());
-    const Terms terms{0, {staged->map_key, client::home_region(grid, share.batch())}, call.deadline()};
-    const Urgency urgency = share.bulk() ? Urgency::kBulk : Urgency::kMatching;
-    schedule(call.exchange(), rank_of(urgency, share.batch()), terms, [call, staged](const Result<Engine*>& engine) {
-      if (!engine) return call.reply(error_of(engine));
-      (*engine)->answer_share(call.request(), staged, call.deadline(),
-                              [call](const Result<v1::BatchResponse>& results) { call.reply(results); });
+    const Home home{staged->map_key, client::home_region(grid, share.batch())};
+    const Workload workload = share.bulk() ? workload_of(share.batch()) : Workload{};
+    take_piece(call, home, workload, [call, staged](Engine& engine, const Context& context) {
+      engine.answer_share(call.request(), staged, context,
+                          [call](const Result<v1::BatchResponse>& results) { call.reply(results); });
     });
   });
 }

@@ -2,11 +2,13 @@
 
 #include <deque>
 
-#include "client/batches.h"
+#include "client/methods.h"
 #include "cluster/directory.h"
 #include "net/loop_thread.h"
 #include "query/engine/bulk_queue.h"
 #include "query/engine/call_queue.h"
+#include "query/engine/call_tasks.h"
+#include "query/engine/costs.h"
 #include "query/engine/engine.h"
 #include "query/engine/load_meter.h"
 #include "query/metrics/metric_keeper.h"
@@ -56,58 +58,68 @@ class QueryRole {
     return answering ? answering->snapshot : nullptr;
   }
 
-  // Call it on the exchange's loop. `done` may be called on another thread. See Engine::answer.
-  template <typename In, typename Out>
-  void answer(const net::Exchange& exchange, const In& request, const std::derived_from<Terms> auto& terms,
-              Done<Out> done) {
-    const bool is_part = std::is_same_v<In, v1::BatchRequest> && exchange.request().headers.find(client::kPartHeader);
-    schedule(exchange, rank_of(is_part ? Urgency::kBulk : client::urgency_of(request), request), terms,
-             [&request, terms, done = std::move(done)](const Result<Engine*>& engine) mutable {
-               if (!engine) return done(error_of(engine));
-               (*engine)->answer(request, terms, std::move(done));
-             });
+  // The one step of admission, for a call that `loop` has read and has yet to decode. Calls `work(Result<Instant>)` on
+  // that loop, with the present time or with the reason why the call is refused. See CallQueue.
+  template <typename F>
+  void admit(const net::Loop& loop, const Context& context, F work) {
+    Worker& here = worker_on(loop);
+    here.queue.add(context, [this, &here, work = std::move(work)](const Result<Instant>& start) mutable {
+      // Placement must see the demand. A refused call's region is unknown, and the last answer's is a fair sample.
+      if (!start) meter_.add(here.last_region, here.usual_cost);
+      work(start);
+    });
   }
 
-  // Has a node at home answer a large call. Reading and writing out a million pairs takes about as long as finding
-  // them, so this too is done on a thread for large calls. Otherwise like `answer`.
+  // The rest is for a call that has been admitted, on the exchange's loop. `done` may be called on another thread.
+  // See Engine::answer.
   template <typename In, typename Out>
-  void pass_on(const net::Exchange& exchange, const net::Method<In, Out>& method, const In& request, const Terms& terms,
-               Done<Out> done) {
-    schedule(exchange, rank_of(Urgency::kBulk, request), terms,
-             [&method, &request, terms, done = std::move(done)](const Result<Engine*>& engine) mutable {
-               if (!engine) return done(error_of(engine));
-               (*engine)->replicas().call(terms.home.replicas(), method, request, client::Effort::bulk(terms.deadline),
-                                          std::move(done));
-             });
+  void answer(const net::Exchange& exchange, const In& request, const Context& context, Done<Out> done) {
+    if (!context.is_part && !client::is_bulk(request)) {
+      Worker& here = worker_on(exchange.loop());
+      return run(here, context, [&] { here.engine.answer(request, context, std::move(done)); });
+    }
+    run_in_bulk(exchange, context, workload_of(request),
+                [&request, done = std::move(done)](const Result<Engine*>& engine, const Context& own) mutable {
+                  if (engine) return (*engine)->answer(request, own, std::move(done));
+                  done(error_of(engine));
+                  return false;
+                });
   }
 
-  // Runs `work` when and where a call of this urgency would run, or has it refused. Otherwise like `answer`.
-  template <std::invocable<Result<>> F>
-  void run_in_turn(const net::Exchange& exchange, Urgency urgency, Instant deadline, F work) {
-    schedule(
-        exchange, {urgency}, {.deadline = deadline},
-        [work = std::move(work)](const Result<Engine*>& engine) mutable { work(engine.map([](const Engine*) {})); });
-  }
+  // Gets an engine on a thread for large calls, or the reason why the call is refused. Returns whether it has done all
+  // the work, whose cost is then learned from.
+  using LargeWork = Callback<bool(Result<Engine*>, const Context&)>;
+  // For any large step of a call, such as decoding it or passing it on.
+  void run_in_bulk(const net::Exchange& exchange, Context context, const Workload& workload, LargeWork work);
 
  private:
-  struct Worker;
-  // Gets an engine to work with, or the reason why the call is refused.
-  using Work = Callback<void(Result<Engine*>)>;
-  struct Rank {
-    Urgency urgency;
-    BulkKind if_bulk = BulkKind::kMatching;
+  struct Worker {
+    Worker(net::Loop& loop, QueryRole& role, const cluster::ViewSource& views, Duration degraded_after);
+
+    Engine engine;
+    CallQueue queue;
+    // What a call has cost lately, which is what a refused one is counted as.
+    Duration usual_cost = 0ms;
+    RegionId last_region;
   };
   struct Pool {
     BulkQueue queue;
     std::vector<std::unique_ptr<Worker>> workers;
   };
 
-  static Rank rank_of(Urgency urgency, const auto& request) {
-    return urgency == Urgency::kBulk ? Rank{urgency, bulk_kind_of(request)} : Rank{urgency};
+  Worker& worker_on(const net::Loop& loop) const;
+  // Dropping the call's `done` answers its caller if the work throws.
+  void run(Worker& worker, const Context& context, std::invocable auto work) {
+    try {
+      work();
+    } catch (const std::exception& problem) {
+      recover_from(problem, worker.engine.search());
+    }
+    note_work(worker, context);
   }
-  void schedule(const net::Exchange& exchange, Rank rank, const Terms& terms, Work work);
-  void run_in_bulk(BulkKind kind, const Terms& terms, Work work);
-  void run(Worker& worker, RegionId region, const Work& work, Instant start);
+  void note_work(Worker& worker, const Context& context);
+  template <typename In, typename Out, typename F>
+  void take_piece(const net::Call<In, Out>& call, Home home, const Workload& workload, F work);
   template <typename In, typename Out>
   void serve_peers(net::Router& router, const net::Method<In, Out>& method);
   void serve_shares(net::Router& router);
@@ -126,9 +138,9 @@ class QueryRole {
   std::deque<net::LoopThread> bulk_threads_;
   MetricKeeper metrics_;
   std::vector<std::unique_ptr<Worker>> workers_;
-  // A batch of small calls goes on in many short steps, and none of them should wait for a table to end.
-  Pool for_batches_;
-  Pool for_long_calls_;
+  CostMeter costs_;
+  // One for each BulkLane.
+  std::array<Pool, kBulkLanes> pools_;
   // When it first had a lease.
   std::optional<Instant> leased_since_;
   net::LoopThread lease_thread_;

@@ -65,28 +65,6 @@ TEST(Client, IsAnsweredWhileOneNodeIsSilentAndOneIsDead) {
   EXPECT_LT(nodes[0].calls, 50);
 }
 
-TEST(Client, RefusesAnAnswerUnderAnotherMetricThanItAskedFor) {
-  std::deque<FakeNode> nodes;
-  nodes.emplace_back(1);
-  Client client{options_for(nodes)};
-  v1::MatrixRequest request;
-  request.set_profile("car");
-  EXPECT_TRUE(client.matrix(request));
-  request.set_profile("bicycle");
-  EXPECT_THAT(client.matrix(request), FailsWith(Code::kFailedPrecondition, "metric 'bicycle'"));
-  request.set_profile("velo");
-  EXPECT_THAT(client.matrix(request), FailsWith(Code::kInvalidArgument, "car, taxi, motorbike, bicycle"));
-}
-
-TEST(Client, RefusesAnAnswerThatHasIgnoredATrail) {
-  std::deque<FakeNode> nodes;
-  nodes.emplace_back(1);
-  Client client{options_for(nodes)};
-  v1::MatrixRequest request;
-  request.add_sources()->add_trail();
-  EXPECT_THAT(client.matrix(request), FailsWith(Code::kFailedPrecondition, "ignored a trail"));
-}
-
 TEST(Client, IsRefusedForAFieldThatTheNodeDoesNotKnowAtAnyDepth) {
   std::deque<FakeNode> nodes;
   nodes.emplace_back(1);

@@ -122,15 +122,14 @@ TEST_F(Gathering, OnlyTheCallThatNeedsAnotherNodeIsSentAgain) {
   EXPECT_THAT(singles, ElementsAre(kNeedsAnotherNode));
 }
 
-TEST_F(Gathering, ANodeThatLacksBatchGetsSingleCallsUntilItHasIt) {
+TEST_F(Gathering, TheCallsOfABatchThatIsTurnedDownAreSentAlone) {
   lacks_batch = true;
   call_together({1, 2});
   call_together({3, 4});
   EXPECT_THAT(singles, UnorderedElementsAre(1, 2, 3, 4));
   lacks_batch = false;
-  world.run_for(10s);
   call_together({5, 6});
-  EXPECT_THAT(batches, ElementsAre(IsEmpty(), ElementsAre(5, 6)));
+  EXPECT_THAT(batches, ElementsAre(IsEmpty(), IsEmpty(), ElementsAre(5, 6)));
 }
 
 TEST_F(Gathering, TheCallsOfABatchThatMeetsAFrozenNodeAreAnsweredByAnother) {

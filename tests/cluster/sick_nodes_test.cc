@@ -15,6 +15,7 @@ class Sickness : public testing::Test {
   struct Trouble {
     uint64_t stalls = 0;
     uint64_t resent = 0;
+    uint64_t starved_ms = 0;
   };
 
   // As many query nodes live as there are troubles.
@@ -31,6 +32,7 @@ class Sickness : public testing::Test {
         totals.set_stalls(totals.stalls() + trouble.stalls);
         totals.set_packets(totals.packets() + 1000);
         totals.set_resent_packets(totals.resent_packets() + trouble.resent);
+        totals.set_starved_ms(totals.starved_ms() + trouble.starved_ms);
         living.push_back(&member);
       }
       nodes.observe(living, now_);
@@ -57,6 +59,15 @@ TEST_F(Sickness, ALossyNodeIsNamedAndAvoidedUntilItHasBeenWellForAWhile) {
 TEST_F(Sickness, TroubleThatAllShareIsNobodys) {
   run(20, {{6, 50}, {9, 90}, {5, 40}});
   EXPECT_THAT(nodes.describe(), IsEmpty());
+}
+
+TEST_F(Sickness, AStarvedNodeIsAvoidedUnlessAllAreStarved) {
+  run(20, {{.starved_ms = 900}, {.starved_ms = 600}, {.starved_ms = 800}});
+  EXPECT_THAT(nodes.describe(), IsEmpty());
+  run(7, {{}, {}, {}});
+  run(7, {{.starved_ms = 100}, {.starved_ms = 900}, {}});
+  EXPECT_THAT(nodes.describe(), ElementsAre(testing::StartsWith("q1 is sick: it waits for a core 90% of the time")));
+  EXPECT_EQ(nodes.avoided(), "q1");
 }
 
 TEST_F(Sickness, OnlyTheFirstOfSeveralIsAvoided) {

@@ -125,6 +125,23 @@ class Tries(unittest.TestCase):
             threading.Thread(target=call, args=[via, url, SERVICE + "Matrix", MARK.ljust(2000)], daemon=True).start()
             self.assertTrue(all(tries.acquire(timeout=BEFORE_A_LONG_TRY_ENDS_S) for _ in range(2)), way)
 
+    def test_haproxy_gives_a_call_one_long_try_once_short_ones_have_used_up_their_budget(self):
+        for way, via, url, tries in self.each_way(hangs_up=False, balancers=[start_haproxy]):
+
+            def start_trips(count):
+                for _ in range(count):
+                    threading.Thread(target=call, args=[via, url, SERVICE + "Matrix", MARK], daemon=True).start()
+
+            # Each of these takes 71 tries. The budget is used up before they end, and lasts 10 s.
+            start_trips(40)
+            self.assertTrue(all(tries.acquire(timeout=PATIENCE_S) for _ in range(40 * 70)), way)
+            while tries.acquire(timeout=0.5):
+                pass
+            start_trips(1)
+            self.assertTrue(tries.acquire(timeout=PATIENCE_S), way)
+            self.assertFalse(tries.acquire(timeout=1), way)
+            break
+
     def count_tries(self, path, **faults):
         counts = {}
         for way, via, url, tries in self.each_way(hangs_up=True, **faults):

@@ -86,7 +86,7 @@ class Limits(ClusterTest):
         body = json.dumps({"sources": [fix | {"trail": [fix] * 12}] * 8000, "surprise": 1}).encode()
 
         def lead_over_idle_threads_ms():
-            return cpu_ms(node["pid"], "batch") - cpu_ms(node["pid"], "bulk")
+            return sum(cpu_ms(node["pid"], lane) - cpu_ms(node["pid"], "bulk") for lane in ("short", "medium"))
 
         def has_worked():
             self.assertIn("surprise", post(node["url"], "Matrix", body)[1]["message"])

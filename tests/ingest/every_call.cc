@@ -23,7 +23,7 @@ query::StagedPtr at_free_flow(const map::Map& map, snapshot::SnapshotPtr snapsho
 template <typename Response>
 Response ask(simulation::Machine& node, query::Engine& engine, const auto& request) {
   std::optional<Result<Response>> answer;
-  engine.answer(request, query::BatchTerms{{.deadline = node.now() + 10s}},
+  engine.answer(request, query::Context{{.deadline = node.now() + 10s}},
                 query::Done<Response>{[&](Result<Response> got) { answer = std::move(got); }});
   KESTREL_CHECK(answer || node.world().run_until([&] { return answer.has_value(); }, 11s));
   return value_or_fail(std::move(*answer));

@@ -98,10 +98,13 @@ TEST(Grpc, CallsThatGatherWhileAConnectionRestsAreReadTogetherEvenUnderTls) {
   const test::TempDir folder;
   const auto own = test::write_certificate(folder / "own");
   std::set<Instant> reads;
+  std::map<Instant, Instant> read_by_arrival;
   EchoServer echo{{.security = {.certificate_file = own.certificate, .key_file = own.key}}};
   echo.router.handle(Method<Text, Text>{"/test/Trip", Access::kQuery}, [&](const TextCall& call) {
-    reads.insert(call.exchange().arrived());
-    call.exchange().session().restraints.rests_until = call.exchange().arrived() + kRest;
+    // The calls of one read have one time of arrival.
+    const Instant read = read_by_arrival.try_emplace(call.exchange().arrived(), call.loop().now()).first->second;
+    reads.insert(read);
+    call.exchange().session().restraints.rests_until = read + kRest;
     call.reply(call.request());
   });
   Caller caller{echo.start(), {"", own.certificate}};

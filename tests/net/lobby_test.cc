@@ -46,13 +46,19 @@ struct LobbyTest : testing::Test {
   size_t room = 0;
   std::vector<int> open;
   std::vector<int> let_in;
-  Lobby lobby{tcp::lobby_sockets(),
-              {"/live"},
-              [this] { return let_in.size() < room; },
-              [this](int socket) {
-                let_in.push_back(socket);
-                open.push_back(socket);
-              }};
+  bool has_room_for_matching = true;
+  Lobby lobby{
+      tcp::lobby_sockets(),
+      {.is_exempt = [](std::string_view /*verb*/, std::string_view path) { return path == "/live" || path == "/push"; },
+       .has_room =
+           [this](Lobby::Rank rank) {
+             return rank == Lobby::Rank::kMatching ? has_room_for_matching : let_in.size() < room;
+           },
+       .let_in =
+           [this](int socket) {
+             let_in.push_back(socket);
+             open.push_back(socket);
+           }}};
 };
 
 TEST_F(LobbyTest, LetsTheNewestInWhileThereIsRoom) {
@@ -85,7 +91,21 @@ TEST_F(LobbyTest, AMatchingCallIsKnownByItsSizeAndWaitsOnlyForTheFirstLook) {
   const int matrix = arrive("POST /test/Echo HTTP/1.1\r\nHost: a\r\nContent-Length: 1020\r\n\r\n");
   const int table = arrive("GET /table/v1/car/1,1;2,2;3,3?destinations=2 HTTP/1.1\r\n\r\n");
   lobby.review(kStart + Lobby::kFirstLook);
-  EXPECT_THAT(let_in, ElementsAre(matrix, table));
+  EXPECT_THAT(let_in, ElementsAre(table, matrix));
+}
+
+TEST_F(LobbyTest, MatchingCallsWaitWhileTheyAloneAreTooManyAndThoseThatGiveUpNeverGetIn) {
+  constexpr std::string_view kMatching = "POST /test/Echo HTTP/1.1\r\nContent-Length: 1020\r\n\r\n";
+  has_room_for_matching = false;
+  const int patient = arrive(kMatching);
+  for (size_t i = 0; i < Lobby::kCrowd; ++i) arrive(kTrip);
+  arrive(kMatching, true);
+  const int push = arrive("POST /push HTTP/1.1\r\nContent-Length: 1020\r\n\r\n");
+  lobby.review(kStart + Lobby::kFirstLook);
+  EXPECT_THAT(let_in, ElementsAre(push));
+  has_room_for_matching = true;
+  lobby.review(kStart + Lobby::kFirstLook);
+  EXPECT_THAT(let_in, ElementsAre(push, patient));
 }
 
 // The loop is held for longer than any caller waits, as it is in an overload.

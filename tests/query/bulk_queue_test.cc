@@ -5,9 +5,12 @@
 #include <latch>
 
 #include "net/loop_thread.h"
+#include "query/engine/costs.h"
 
 namespace kestrel::query {
 namespace {
+
+const Context kPatient{{.deadline = Instant::max()}};
 
 class BulkLine : public testing::Test {
  protected:
@@ -19,7 +22,7 @@ class BulkLine : public testing::Test {
   // Whether a call is taken.
   bool offer() {
     const auto is_refused = std::make_shared<std::atomic<bool>>();
-    queue_.add(0s, [is_refused](const Result<size_t>& thread) { *is_refused = !thread; });
+    queue_.add(kPatient, 0s, [is_refused](const Result<size_t>& thread) { *is_refused = !thread; });
     return !*is_refused;
   }
 
@@ -32,7 +35,7 @@ TEST_F(BulkLine, ACallGivesWayOnlyToThoseThatComeInItsTime) {
   std::string order;
   std::latch done{4};
   const auto add = [&](char name, Duration gives_way_for) {
-    queue_.add(gives_way_for, [&, name](const Result<size_t>&) {
+    queue_.add(kPatient, gives_way_for, [&, name](const Result<size_t>&) {
       order += name;
       done.count_down();
     });
@@ -61,32 +64,94 @@ TEST_F(BulkLine, BoundsABurst) {
   free_.count_down();
 }
 
+TEST_F(BulkLine, AFullLineRefusesItsDearestCallAndNotTheNewcomer) {
+  std::atomic<int> refused = 0;
+  for (size_t call = 0; call < BulkQueue::kMostInQuickLine; ++call)
+    queue_.add(kPatient, 1h, [&](const Result<size_t>& thread) { refused += thread ? 0 : 1; });
+  EXPECT_TRUE(offer());
+  EXPECT_EQ(refused, 1);
+  free_.count_down();
+  first_.stop();
+}
+
+TEST_F(BulkLine, RunsNoCallThatIsUnwantedAndThenTheNewestFirst) {
+  std::string outcomes;
+  std::latch done{6};
+  const auto add = [&](
+                       char name, const Context& context, const std::function<void()>& then = [] {}) {
+    std::this_thread::sleep_for(1ms);
+    queue_.add(context, 0s, [&, name, then](const Result<size_t>& thread) {
+      outcomes += thread ? std::string{name} : fmt::format("({})", code_name(thread.error().code));
+      then();
+      done.count_down();
+    });
+  };
+  const auto has_gone = std::make_shared<std::atomic<bool>>(false);
+  Context leaving = kPatient;
+  leaving.caller_gone = has_gone;
+  add('-', Context{{.deadline = BootClock::now()}});
+  add('a', kPatient, [&] { *has_gone = true; });
+  add('-', leaving);
+  for (const char name : {'b', 'c', 'd'}) add(name, kPatient);
+  free_.count_down();
+  done.wait();
+  first_.stop();
+  EXPECT_EQ(outcomes, "(deadline_exceeded)a(canceled)dcb");
+}
+
 TEST(BulkQueue, NoCallWaitsBehindALongOneWhileAThreadIsFree) {
   BulkQueue queue;
   std::latch others_done{10};
   std::promise<void> long_done;
   const net::LoopThread threads[] = {net::LoopThread{"first"}, net::LoopThread{"second"}};
   for (const net::LoopThread& thread : threads) queue.add_thread(thread.loop());
-  queue.add(0s, [&](const Result<size_t>&) {
+  queue.add(kPatient, 0s, [&](const Result<size_t>&) {
     others_done.wait();
     long_done.set_value();
   });
-  for (int call = 0; call < 10; ++call) queue.add(0s, [&](const Result<size_t>&) { others_done.count_down(); });
+  for (int call = 0; call < 10; ++call)
+    queue.add(kPatient, 0s, [&](const Result<size_t>&) { others_done.count_down(); });
   EXPECT_EQ(long_done.get_future().wait_for(60s), std::future_status::ready);
 }
 
-TEST(BulkQueue, ABatchIsAsUrgentAsItsLeastUrgentCall) {
+TEST(Costs, ABatchIsAsUrgentAsItsLeastUrgentCall) {
   v1::BatchRequest batch;
   const auto add = [&](int sources, int targets) {
     v1::MatrixRequest& matrix = *batch.add_calls()->mutable_matrix();
     while (matrix.sources_size() < sources) matrix.add_sources();
     while (matrix.targets_size() < targets) matrix.add_targets();
-    return bulk_kind_of(batch);
+    return std::pair{CostMeter{}.lane_of(workload_of(batch)), workload_of(batch).is_matching};
   };
-  EXPECT_EQ(add(50, 1), BulkKind::kMatching);
-  EXPECT_EQ(add(1, 1), BulkKind::kBatch);
-  EXPECT_EQ(add(50, 1), BulkKind::kBatch);
-  EXPECT_EQ(add(25, 25), BulkKind::kLong);
+  EXPECT_EQ(add(50, 1), std::pair(BulkLane::kSmallCalls, true));
+  EXPECT_EQ(add(1, 1), std::pair(BulkLane::kSmallCalls, false));
+  EXPECT_EQ(add(50, 1), std::pair(BulkLane::kSmallCalls, false));
+  EXPECT_EQ(add(1000, 1000), std::pair(BulkLane::kLong, false));
+}
+
+TEST(Costs, StepsFaresAndWideMatchingCallsShareNoLaneWithLongIsochrones) {
+  v1::RouteRequest steps;
+  steps.set_with_steps(true);
+  v1::MatchRequest fare;
+  v1::MatrixRequest matching;
+  matching.add_targets();
+  for (int i = 0; i < 150; ++i) fare.add_fixes(), matching.add_sources();
+  v1::IsochroneRequest hour, minutes;
+  hour.add_seconds(3600);
+  minutes.add_seconds(300);
+  const CostMeter costs;
+  for (const Workload& one : {workload_of(steps), workload_of(fare), workload_of(matching), workload_of(minutes)})
+    EXPECT_EQ(costs.lane_of(one), BulkLane::kShort);
+  EXPECT_EQ(costs.lane_of(workload_of(hour)), BulkLane::kLong);
+}
+
+TEST(Costs, AKindThatTurnsOutDearLeavesTheShortLaneAlone) {
+  const Workload area{Workload::Kind::kIsochrone, 10ms}, route{Workload::Kind::kRoute, 10ms};
+  CostMeter costs;
+  costs.note(area, 100ms);
+  EXPECT_EQ(costs.lane_of(area), BulkLane::kMedium);
+  EXPECT_EQ(costs.lane_of(route), BulkLane::kShort);
+  for (int call = 0; call < 100; ++call) costs.note(area, 5ms);
+  EXPECT_NEAR(to_seconds(costs.cost_of(area)), 0.005, 0.0005);
 }
 
 }  // namespace

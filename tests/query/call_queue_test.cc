@@ -80,7 +80,11 @@ class Node final : public net::Loop {
   void read(Urgency urgency, Instant came) {
     ++reads_;
     session_.multiplexed = !has_plain_calls;
-    queue_.add(session_, urgency, came + patience, [this, urgency, came](const Result<Instant>& start) {
+    Context context{{.deadline = came + patience}};
+    context.urgency = urgency;
+    context.arrived = came;
+    context.session = &session_;
+    queue_.add(context, [this, urgency, came](const Result<Instant>& start) {
       Outcomes& outcomes = of[urgency];
       ++(start                                           ? outcomes.answered
          : start.error().code == Code::kDeadlineExceeded ? outcomes.expired
@@ -235,6 +239,26 @@ TEST(CallQueue, ShedsMatchingCallsOnlyWhenTheyAloneAreTooMany) {
   EXPECT_GT(node.of[Urgency::kMatching].refused, 30'000);
   EXPECT_GT(node.of[Urgency::kMatching].answered, 38'000);
   EXPECT_LT(node.of[Urgency::kMatching].expired, 100);
+}
+
+TEST(CallQueue, ABurstOfMatchingCallsIsAnsweredWholeIfItsCallersCanWait) {
+  for (const bool is_plain : {false, true}) {
+    Node node;
+    node.has_plain_calls = is_plain;
+    node.patience = 3s;
+    for (int i = 0; i < 40'000; ++i) node.expect(Urgency::kMatching, 0s);
+    node.run();
+    EXPECT_EQ(node.of[Urgency::kMatching].answered, 40'000);
+  }
+}
+
+TEST(CallQueue, PeersPiecesAreNeverRefusedAndTripsKeepASmallShareBesideTooManyMatchingCalls) {
+  Node node;
+  for (Duration at = 0s; at < 3s; at += 10ms) node.expect(Urgency::kExempt, at);
+  node.serve(3s, 0.015, 3);
+  EXPECT_EQ(node.of[Urgency::kExempt].answered, 300);
+  EXPECT_LT(node.of[Urgency::kExempt].longest, 5ms);
+  EXPECT_EQ(node.of[Urgency::kOrdinary].refused, 0);
 }
 
 TEST(CallQueue, DropsCallsThatHaveWaitedUntilTheirDeadline) {

@@ -27,6 +27,11 @@ class CrowdedNode final : public net::Loop {
     size_t count;
     size_t most_in_flight;
     bool is_http2;
+    // Whether the node can see a caller give up, and whether it is told the deadline beforehand.
+    bool hangs_up = false;
+    bool names_deadline = true;
+    // A call that has timed out is made again so many times.
+    int retries = 0;
   };
   static Callers pools(size_t count, size_t connections) { return {count, connections, false}; }
   static Callers channels(size_t count) { return {count, SIZE_MAX, true}; }
@@ -37,9 +42,14 @@ class CrowdedNode final : public net::Loop {
     Instant sent = Instant::max();
     Instant ended = Instant::max();
     bool is_answered = false;
+    size_t number = 0;
 
     bool is_served() const { return is_answered && ended <= made + kPatience; }
   };
+
+  explicit CrowdedNode(Duration work_cost = kWorkCost, uint64_t seed = 1) : work_cost_(work_cost), random_(seed, 0) {}
+
+  Duration answer_cost() const { return kAnswerCost - kWorkCost + work_cost_; }
 
   // Returns the number of this crowd.
   size_t add(const Callers& callers) {
@@ -49,14 +59,10 @@ class CrowdedNode final : public net::Loop {
 
   // At random moments. A load of 1 is the node's capacity.
   void offer(size_t crowd, Urgency urgency, double load, Duration start, Duration end) {
-    const double gap_s = to_seconds(kAnswerCost) / load;
+    const double gap_s = to_seconds(answer_cost()) / load;
     for (Duration at = start; at < end; at += from_seconds(-std::log(1 - random_.uniform()) * gap_s)) {
       Client& client = crowds_[crowd][random_.below(crowds_[crowd].size())];
-      Call& call = calls.emplace_back(Call{urgency, kStart + at});
-      events_.emplace(call.made, [this, &client, &call] {
-        client.unsent.push_back(&call);
-        send_what_fits(client, call.made);
-      });
+      make(client, urgency, kStart + at, client.kind.retries);
     }
   }
 
@@ -134,8 +140,24 @@ class CrowdedNode final : public net::Loop {
     bool is_shut = false;
   };
 
+  void make(Client& client, Urgency urgency, Instant at, int retries) {
+    Call& call = calls.emplace_back(Call{.urgency = urgency, .made = at, .number = calls.size()});
+    events_.emplace(call.made, [this, &client, &call] {
+      client.unsent.push_back(&call);
+      send_what_fits(client, call.made);
+    });
+    if (retries == 0) return;
+    events_.emplace(at + kPatience, [=, this, &client, &call] {
+      if (call.ended > at + kPatience) make(client, urgency, at + kPatience, retries - 1);
+    });
+  }
+
   Connection& connect(Client& client) {
     Connection& connection = connections_.emplace_back(client);
+    connection.session.look_for_caller = [this, kind = client.kind](uint64_t call, bool /*prods*/) {
+      if (!kind.hangs_up || now_ < calls[call].made + kPatience) return net::Presence::kWaiting;
+      return kind.is_http2 ? net::Presence::kGone : net::Presence::kUnknown;
+    };
     connection.session.restraints.shut = [this, &connection]() -> net::Restraints::Reopen {
       if (std::exchange(connection.is_shut, true)) return nullptr;
       return [this, &connection] {
@@ -166,20 +188,27 @@ class CrowdedNode final : public net::Loop {
   void read(Connection& connection) {
     ++reads_;
     now_ += kReadCost;
+    // The kernel knows only when a socket's last bytes came.
+    const Instant arrived = std::min(now_, connection.unread.back()->sent);
     for (Call* call : std::exchange(connection.unread, {})) {
       now_ += kParseCost;
-      queue_.add(connection.session, call->urgency, now_ + kPatience,
-                 [this, &connection, call](const Result<Instant>& start) {
-                   call->is_answered = start.has_value();
-                   if (start) now_ += kWorkCost;
-                   if (connection.unwritten.empty()) writers_.push_back(&connection);
-                   connection.unwritten.push_back(call);
-                 });
+      Context context{{.deadline = arrived + (connection.client.kind.names_deadline ? kPatience : 1min)}};
+      context.urgency = call->urgency;
+      context.arrived = arrived;
+      context.session = &connection.session;
+      context.call = call->number;
+      queue_.add(context, [this, &connection, call](const Result<Instant>& start) {
+        call->is_answered = start.has_value();
+        if (start) now_ += work_cost_;
+        if (connection.unwritten.empty()) writers_.push_back(&connection);
+        connection.unwritten.push_back(call);
+      });
     }
   }
 
   Instant now_ = kStart;
-  Random random_{1, 0};
+  Duration work_cost_;
+  Random random_;
   std::deque<std::vector<Client>> crowds_;
   std::deque<Connection> connections_;
   std::multimap<Instant, Callback<void()>> events_;

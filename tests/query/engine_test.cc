@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/random.h"
+#include "client/batches.h"
 #include "client/methods.h"
 #include "map/geometry.h"
 #include "net/echo_server.h"
@@ -69,13 +70,13 @@ struct TestNode {
     serve(kDraw);
     router.handle(kShare, [this](const auto& call) {
       ++shares;
-      if (lacks_batch) return call.reply(error(Code::kUnimplemented, "no such method"));
       const StagedPtr staged = shelf.find(call.request().snapshot());
       if (!staged) return call.reply(error(Code::kAborted, "no such snapshot"));
-      engine.answer_share(call.request(), staged, call.deadline(), [this, call](Result<v1::BatchResponse> results) {
-        if (const auto spoil = spoil_share.load(); results && spoil != nullptr) spoil(*results);
-        call.reply(results);
-      });
+      engine.answer_share(call.request(), staged, Context::of(call.exchange(), Urgency::kExempt),
+                          [this, call](Result<v1::BatchResponse> results) {
+                            if (const auto spoil = spoil_share.load(); results && spoil != nullptr) spoil(*results);
+                            call.reply(results);
+                          });
     });
     server.start(router);
   }
@@ -104,7 +105,7 @@ struct TestNode {
   template <typename Response, typename Request>
   Result<Response> ask(const Request& request) {
     const auto answer = std::make_shared<std::promise<Result<Response>>>();
-    const BatchTerms terms{{request.min_snapshot(), {}, BootClock::now() + patience}, is_gathered};
+    const Context terms{{request.min_snapshot(), {}, BootClock::now() + patience}, is_gathered};
     server.loop(0).post([&] {
       engine.answer(request, terms,
                     Done<Response>{[answer](Result<Response> got) { answer->set_value(std::move(got)); }});
@@ -116,7 +117,6 @@ struct TestNode {
   Result<v1::BatchResponse> batch(const v1::BatchRequest& request) { return ask<v1::BatchResponse>(request); }
 
   std::atomic<int> shares = 0;
-  std::atomic<bool> lacks_batch = false;
   std::atomic<bool> sends_empty_pieces = false;
   std::atomic<void (*)(v1::BatchResponse&)> spoil_share = nullptr;
   bool is_gathered = false;
@@ -221,9 +221,9 @@ struct MetricNode {
       Done<Response> done{[answer](auto got) { answer->set_value(std::move(got)); }};
       const Instant deadline = BootClock::now() + net::kPatience;
       if constexpr (std::is_same_v<decltype(request), const pb::ShareRequest&>) {
-        engine.answer_share(request, shelf.newest(), deadline, std::move(done));
+        engine.answer_share(request, shelf.newest(), Context{{.deadline = deadline}}, std::move(done));
       } else {
-        engine.answer(request, BatchTerms{{0, {}, deadline}}, std::move(done));
+        engine.answer(request, Context{{0, {}, deadline}}, std::move(done));
       }
     });
     return answer->get_future().get();
@@ -247,18 +247,11 @@ TEST(Engine, ADepartureThatCanNeverFitAsksForNoRetryOfItsBatch) {
   *trip.add_targets() = point_at(town.place('L'));
   trip.set_depart_unix_ms(unix_now_ms() + to_ms(24h));
 
-  // The share's sender would take such a result for an overload, as it is from a node of 0.9.0.
-  MetricNode in_upgrade{town.map(), 1, 1};
-  for (const auto& answer :
-       {in_upgrade.ask<v1::BatchResponse>(share), in_upgrade.ask<v1::BatchResponse>(share.batch())}) {
-    ASSERT_THAT(answer, FailsWith(Code::kResourceExhausted, "split it"));
-    EXPECT_EQ(answer.error().retry_after, 0s);
-  }
-  test::expect_known_bug("calls-wide-departure-hangs-batch-in-upgrade",
-                         in_upgrade.ask<v1::BatchResponse>(share.batch()).has_value());
   MetricNode upgraded{town.map(), 2, 1};
   EXPECT_THAT(value_or_fail(upgraded.ask<v1::BatchResponse>(share)).results(0).error().message(),
               testing::HasSubstr("split it"));
+  const v1::BatchResponse alone = value_or_fail(upgraded.ask<v1::BatchResponse>(share.batch()));
+  EXPECT_EQ(client::reason_of(client::error_in(alone.results(0).error())), client::pb::Refusal::NEVER_FITS);
 }
 
 TEST(Engine, AMetricWhoseRoadsDoNotComeHoldsUpNoOther) {
@@ -672,12 +665,6 @@ TEST(Shelf, AFullOneKeepsEveryClaimedSnapshotWhileFewCellsChange) {
   }
 }
 
-TEST_F(StreetBatch, AsksAReplicaThatLacksBatchForPieces) {
-  cluster.put(at_kmh(1, 36));
-  cluster.nodes[1].lacks_batch = true;
-  EXPECT_EQ(expect_answers_of_whole_node(cluster.nodes[0].batch(batch)), 0);
-}
-
 TEST_F(StreetBatch, FailsWholeWhenARegionIsDown) {
   cluster.put(at_kmh(1, 36));
   cluster.nodes[1].server.stop();
@@ -705,15 +692,10 @@ TEST_F(StreetBatch, ARefusalToBeDegradedStaysTheResultOfItsCall) {
   EXPECT_EQ(expect_answers_of_whole_node(cluster.nodes[0].batch(batch)), batch.calls_size());
 }
 
-TEST_F(StreetBatch, AShareWithTooFewResultsOrALostRegionsErrorFailsIt) {
+TEST_F(StreetBatch, AShareWithTooFewResultsFailsIt) {
   cluster.put(at_kmh(1, 36));
   cluster.nodes[1].spoil_share = [](v1::BatchResponse& share) { share.mutable_results()->RemoveLast(); };
   EXPECT_THAT(cluster.nodes[0].batch(batch), FailsWith(Code::kUnavailable, "misshapen"));
-  cluster.nodes[2].spoil_share = [](v1::BatchResponse& share) {
-    share.mutable_results(0)->mutable_error()->set_code("unavailable");
-    share.mutable_results(0)->mutable_error()->set_message("as 0.9.0 does");
-  };
-  EXPECT_THAT(cluster.nodes[1].batch(batch), FailsWith(Code::kUnavailable, "as 0.9.0 does"));
 }
 
 TEST_F(Street, AMisshapenPieceFailsOnlyItsCall) {
@@ -735,7 +717,7 @@ TEST_F(Street, AnExceptionInACallsCoroutineFailsOnlyThatCall) {
   std::promise<void> answered;
   const std::future<void> dropped = answered.get_future();
   node.server.loop(0).post([&] {
-    node.engine.answer(trip, Terms{0, {}, BootClock::now() + node.patience},
+    node.engine.answer(trip, Context{{0, {}, BootClock::now() + node.patience}},
                        Done<v1::MatrixResponse>{[held = std::move(answered)](const auto&) { throw std::bad_alloc{}; }});
   });
   dropped.wait();
@@ -774,8 +756,6 @@ TEST(LargeBatch, SendsANodeOneShareAndALostRegionFailsAllOfIt) {
   EXPECT_EQ(cluster.nodes[1].shares, 1);
   EXPECT_EQ(cluster.nodes[2].shares, 1);
 
-  cluster.nodes[2].lacks_batch = true;
-  EXPECT_EQ(failures(), 0);
   cluster.nodes[1].server.stop();
   EXPECT_THAT(cluster.nodes[0].batch(batch), FailsWith(Code::kUnavailable, "a region of this call cannot answer"));
 }

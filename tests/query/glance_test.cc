@@ -2,29 +2,72 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "client/methods.h"
 #include "net/json.h"
 
 namespace kestrel::query {
 namespace {
 
-TEST(Glance, TellsATripFromTheSmallestMatchingCallInBothEncodings) {
+std::array<net::Request, 2> in_both_encodings(std::string_view path, const google::protobuf::Message& message) {
+  net::Request json{.target = std::string{path}, .body = net::to_json(message)};
+  json.headers.add("Content-Type", net::kJsonType);
+  return {json, net::encode_request(path, message)};
+}
+
+v1::MatrixRequest random_matrix(Random& random) {
   v1::MatrixRequest matrix;
-  matrix.add_targets()->set_heading(10);
-  matrix.set_min_snapshot(10);
-  for (int sources = 1; sources < 100; ++sources) {
-    matrix.add_sources();
-    net::Request json{.target = std::string{client::kMatrix.path}, .body = net::to_json(matrix)};
-    json.headers.add("Content-Type", net::kJsonType);
-    EXPECT_EQ(is_surely_no_matching_call(json), sources == 1);
-    EXPECT_EQ(is_surely_no_matching_call(net::encode_request(client::kMatrix.path, matrix)), sources == 1);
+  for (auto* side : {matrix.mutable_sources(), matrix.mutable_targets()}) {
+    for (size_t left = std::array{0, 1, 1, 2, 3, 20}[random.below(6)]; left > 0; --left) {
+      v1::Point& point = *side->Add();
+      point.set_lon(random.uniform());
+      for (size_t fixes = random.below(2) * random.below(9); fixes > 0; --fixes) point.add_trail()->set_lat(1);
+    }
+  }
+  matrix.set_min_snapshot(random.below(2) * 10);
+  matrix.set_with_distances(random.chance(0.5));
+  return matrix;
+}
+
+TEST(Glance, AgreesWithTheDecodedRequestAloneAndInABatch) {
+  for (uint64_t seed = 0; seed < 500; ++seed) {
+    Random random{seed, 0};
+    const v1::MatrixRequest matrix = random_matrix(random);
+    const Urgency right =
+        matrix.sources_size() > 1 && matrix.targets_size() == 1 ? Urgency::kMatching : Urgency::kOrdinary;
+    v1::BatchRequest batch;
+    for (int call = 0; call < 2; ++call) *batch.add_calls()->mutable_matrix() = matrix;
+    for (const auto& requests :
+         {in_both_encodings(client::kMatrix.path, matrix), in_both_encodings(client::kBatch.path, batch)}) {
+      for (net::Request request : requests) {
+        EXPECT_EQ(urgency_at_a_glance(request), right) << "seed " << seed;
+        // A body that is cut short may have any rank, but must not be read past its end.
+        request.body.resize(random.below(request.body.size() + 1));
+        EXPECT_NE(urgency_at_a_glance(request), Urgency::kExempt);
+      }
+    }
   }
 }
 
-TEST(Glance, LeavesBatchesAndPushesToBeDecoded) {
-  EXPECT_FALSE(is_surely_no_matching_call({.target = std::string{client::kBatch.path}}));
-  EXPECT_FALSE(is_surely_no_matching_call({.target = std::string{client::kPushProbes.path}}));
-  EXPECT_TRUE(is_surely_no_matching_call({.target = std::string{client::kRoute.path}}));
+TEST(Glance, ALargeBatchIsExemptFromTheLineOnlyIfItHasMatchingCalls) {
+  for (const int sources : {1, 2}) {
+    v1::BatchRequest batch;
+    for (int call = 0; call < 5'000; ++call) {
+      v1::MatrixRequest& matrix = *batch.add_calls()->mutable_matrix();
+      matrix.add_targets()->set_lon(1);
+      while (matrix.sources_size() < sources) matrix.add_sources()->set_lon(1);
+    }
+    for (const net::Request& request : in_both_encodings(client::kBatch.path, batch))
+      EXPECT_EQ(urgency_at_a_glance(request), sources == 1 ? Urgency::kBulk : Urgency::kExempt);
+  }
+}
+
+TEST(Glance, KnowsAMatchingCallInOsrmsForm) {
+  const auto urgency = [](const char* target) { return urgency_at_a_glance({.verb = "GET", .target = target}); };
+  EXPECT_EQ(urgency("/table/v1/car/1,1;2,2;3,3?sources=0;1&destinations=2"), Urgency::kMatching);
+  EXPECT_EQ(urgency("/table/v1/car/1,1;2,2;3,3?destinations=1;2&sources=0"), Urgency::kOrdinary);
+  EXPECT_EQ(urgency("/table/v1/car/1,1;2,2?sources=0&destinations=1"), Urgency::kOrdinary);
+  EXPECT_EQ(urgency("/route/v1/car/1,1;2,2;3,3"), Urgency::kOrdinary);
 }
 
 }  // namespace

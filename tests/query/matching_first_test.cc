@@ -25,11 +25,10 @@ class MatchingFirst : public testing::Test {
   MatchingFirst() {
     echo_.router.handle(kTrip, [this](const net::TextCall& call) {
       ++trips_read_;
-      queue_.add(call.exchange().session(), Urgency::kOrdinary, call.deadline(),
-                 [this, call](const auto&) { run_trip(call); });
+      queue_.add(Context::of(call.exchange(), Urgency::kOrdinary), [this, call](const auto&) { run_trip(call); });
     });
     echo_.router.handle(kMatching, [this](const net::TextCall& call) {
-      queue_.add(call.exchange().session(), Urgency::kMatching, call.deadline(), [this, call](const auto&) {
+      queue_.add(Context::of(call.exchange(), Urgency::kMatching), [this, call](const auto&) {
         trips_before_matching_ = trips_run_;
         call.reply(call.request());
       });

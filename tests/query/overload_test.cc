@@ -139,8 +139,57 @@ TEST(Overload, PoolsWithNoBoundGetWhatRefusalsLeaveAndNeverGiveUpAConnection) {
   offer_trips(node, CrowdedNode::pools(100, SIZE_MAX), kLoad);
   node.run();
   EXPECT_GT(share_of_capacity_served(node), 0.95 * (1 - refusal * kLoad) / (1 - refusal));
-  EXPECT_LT(node.connections(), 2 * CallQueue::kMostPlainCalls);
+  EXPECT_LT(node.connections(), 2 * CallLine::kMostPlainCalls);
   EXPECT_TRUE(std::ranges::all_of(node.calls, [](const Call& call) { return call.ended - call.sent < 250ms; }));
+}
+
+// Callers of any kind that time out, for calls that cost anything from a plain matching call to one with vague trails.
+struct RandomCallers {
+  explicit RandomCallers(uint64_t seed)
+      : random(seed, 1), node(from_seconds(400e-6 * std::pow(12, random.uniform())), seed) {
+    const size_t count = std::array{4, 100}[random.below(2)];
+    callers = random.chance(0.5) ? CrowdedNode::channels(count) : CrowdedNode::pools(count, SIZE_MAX);
+    callers.hangs_up = true;
+    callers.names_deadline = random.chance(0.5);
+  }
+
+  // As a share of the capacity.
+  double served(Duration start, Duration end) const {
+    const auto count = std::ranges::count_if(node.made(Urgency::kMatching, start, end), &Call::is_served);
+    return to_seconds(count * node.answer_cost()) / to_seconds(end - start);
+  }
+
+  Random random;
+  CrowdedNode node;
+  CrowdedNode::Callers callers{};
+};
+
+uint64_t seeds() {
+  const char* const asked = std::getenv("KESTREL_OVERLOAD_SEEDS");
+  return asked != nullptr ? std::stoull(asked) : 24;
+}
+
+TEST(Overload, MatchingCallsAloneNeverBringTheNodeToAStandstill) {
+  for (uint64_t seed = 0; seed < seeds(); ++seed) {
+    for (const auto& [load, least_served] : {std::pair{1.2, 0.9}, std::pair{2.0, 0.9}, std::pair{5.0, 0.75}}) {
+      RandomCallers run{seed};
+      run.node.offer(run.node.add(run.callers), Urgency::kMatching, load, 0s, 7s);
+      run.node.run();
+      EXPECT_GT(run.served(0s, 3s), least_served - 0.15) << "seed " << seed << ", load " << load;
+      EXPECT_GT(run.served(3s, 6s), least_served) << "seed " << seed << ", load " << load;
+    }
+  }
+}
+
+TEST(Overload, AllIsNormalTwoSecondsAfterAStallThoughCallersRetry) {
+  for (uint64_t seed = 0; seed < seeds(); ++seed) {
+    RandomCallers run{seed};
+    run.callers.retries = 2;
+    run.node.offer(run.node.add(run.callers), Urgency::kMatching, 0.7, 0s, 6s);
+    run.node.stall(1s, 1s);
+    run.node.run();
+    EXPECT_LT(slowest_ms(run.node.made(Urgency::kMatching, 4s, 6s)), 150) << "seed " << seed;
+  }
 }
 
 }  // namespace

@@ -23,7 +23,8 @@ net::Response refusal_response(const Refusal& refusal) {
 // What is wrong with the call is HTTP 400, as in OSRM. What is wrong with the cluster keeps its status, so that callers
 // know to retry.
 net::Response failure_response(const Error& failure, std::string_view not_found) {
-  if (failure.message.starts_with("profile:")) return refusal_response({"InvalidUrl", failure.message});
+  if (client::reason_of(failure) == client::pb::Refusal::NO_SUCH_PROFILE)
+    return refusal_response({"InvalidUrl", failure.message});
   if (failure.code == Code::kInvalidArgument) return refusal_response({"TooBig", failure.message});
   if (failure.code != Code::kNotFound) return net::error_response(failure);
   const std::optional<v1::Unplaced> point = client::detail_of<v1::Unplaced>(failure);
@@ -60,7 +61,7 @@ size_t bytes_of_points(const v1::MatrixRequest& table) {
 }
 
 template <typename Service>
-void start(const net::ExchangePtr& exchange, Front& front) {
+void start(const net::ExchangePtr& exchange, query::Context context, Front& front) {
   Url url{exchange->request()};
   // Off by default, for the reasons at MatrixRequest.refuse_degraded. See journal/defaults.md.
   const bool refuse_degraded = url.take_flag("refuse_degraded");
@@ -72,29 +73,34 @@ void start(const net::ExchangePtr& exchange, Front& front) {
     if (const Result<> charged = exchange->charge_decoded(bytes_of_points(service->request)); !charged)
       return exchange->fail(charged.error());
   }
-  front.answer(Service::kMethod, *exchange, service->request, [service, exchange, &front](const auto& answer) {
-    const Result<map::Map> map =
-        answer.and_then([&](const auto& it) { return front.maps().find(it.snapshot().map()); });
-    static const char* const kNoAnswer = std::is_same_v<Service, Match> ? "NoMatch" : "NoRoute";
-    if (!map) return exchange->respond(failure_response(map.error(), kNoAnswer));
-    front.with_roads(*exchange, *map, service->request, answer, [service, exchange, map](const auto& ready) {
-      try {
-        exchange->respond(ready ? answer_response(*service, *map, *ready) : failure_response(ready.error(), kNoAnswer));
-      } catch (const Refusal& refusal) {
-        exchange->respond(refusal_response(refusal));
-      }
-    });
-  });
+  front.answer(Service::kMethod, *exchange, service->request, std::move(context),
+               [service, exchange, &front](const auto& answer) {
+                 const Result<map::Map> map =
+                     answer.and_then([&](const auto& it) { return front.maps().find(it.snapshot().map()); });
+                 static const char* const kNoAnswer = std::is_same_v<Service, Match> ? "NoMatch" : "NoRoute";
+                 if (!map) return exchange->respond(failure_response(map.error(), kNoAnswer));
+                 front.with_roads(*exchange, *map, service->request, answer,
+                                  [service, exchange, map](const auto& ready) {
+                                    try {
+                                      exchange->respond(ready ? answer_response(*service, *map, *ready)
+                                                              : failure_response(ready.error(), kNoAnswer));
+                                    } catch (const Refusal& refusal) {
+                                      exchange->respond(refusal_response(refusal));
+                                    }
+                                  });
+               });
 }
 
 template <typename Service>
 void serve(net::Router& router, std::string_view prefix, Front& front) {
   router.handle("GET", prefix, net::Access::kQuery, [&front](const net::ExchangePtr& exchange) {
-    try {
-      start<Service>(exchange, front);
-    } catch (const Refusal& refusal) {
-      exchange->respond(refusal_response(refusal));
-    }
+    front.admit(exchange, [&front, exchange](query::Context context) {
+      try {
+        start<Service>(exchange, std::move(context), front);
+      } catch (const Refusal& refusal) {
+        exchange->respond(refusal_response(refusal));
+      }
+    });
   });
 }
 

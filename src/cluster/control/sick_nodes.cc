@@ -6,6 +6,7 @@ namespace kestrel::cluster {
 namespace {
 
 constexpr double kLeastStallsPerS = 4;
+constexpr double kLeastStarvedShare = 0.5;
 constexpr double kLeastResent = 12;
 constexpr double kLeastResentShare = 0.01;
 // Than the median of its role. A lossy node's peers resend too, and nodes on a crowded machine all stall.
@@ -25,7 +26,8 @@ std::optional<SickNodes::Rates> SickNodes::History::rates() const {
   const auto& [ended, last] = totals.back();
   const auto resent = static_cast<double>(last.resent_packets() - first.resent_packets());
   return Rates{static_cast<double>(last.stalls() - first.stalls()) / to_seconds(ended - began), resent,
-               resent / (static_cast<double>(last.packets() - first.packets()) + 1)};
+               resent / (static_cast<double>(last.packets() - first.packets()) + 1),
+               static_cast<double>(last.starved_ms() - first.starved_ms()) / 1000 / to_seconds(ended - began)};
 }
 
 void SickNodes::observe(Members living, Instant now) {
@@ -55,6 +57,7 @@ void SickNodes::compare(Members living, pb::Role role, Instant now) {
   std::vector<std::pair<History*, Rates>> judged;
   std::vector<double> stalls;
   std::vector<double> resent_shares;
+  std::vector<double> starved_shares;
   for (const Member* member : living) {
     History& history = nodes_.at(member->node.name());
     const std::optional<Rates> rates = history.rates();
@@ -62,12 +65,17 @@ void SickNodes::compare(Members living, pb::Role role, Instant now) {
     judged.emplace_back(&history, *rates);
     stalls.push_back(rates->stalls_per_s);
     resent_shares.push_back(rates->resent_share);
+    starved_shares.push_back(rates->starved_share);
   }
   if (judged.empty()) return;
   const double most_stalls = std::max(kLeastStallsPerS, kTimesWorse * lower_median(stalls));
   const double most_resent_share = std::max(kLeastResentShare, kTimesWorse * lower_median(resent_shares));
+  const double most_starved_share = std::max(kLeastStarvedShare, kTimesWorse * std::ranges::min(starved_shares));
   for (const auto& [history, rates] : judged) {
-    if (rates.stalls_per_s > most_stalls) {
+    if (rates.starved_share > most_starved_share) {
+      history->sickness = fmt::format("it waits for a core {:.0f}% of the time; check what else runs on its machine",
+                                      100 * std::min(rates.starved_share, 1.0));
+    } else if (rates.stalls_per_s > most_stalls) {
       history->sickness = fmt::format("it stalls {:.0f} times a second; check its CPU limit", rates.stalls_per_s);
     } else if (rates.resent >= kLeastResent && rates.resent_share > most_resent_share) {
       history->sickness = fmt::format("it resends {:.0f}% of its packets; check its link", 100 * rates.resent_share);

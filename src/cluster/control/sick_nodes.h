@@ -27,6 +27,7 @@ class SickNodes {
     double stalls_per_s = 0;
     double resent = 0;
     double resent_share = 0;
+    double starved_share = 0;
   };
   struct History {
     std::optional<Rates> rates() const;

@@ -11,6 +11,7 @@
 #include "net/loop.h"
 #include "net/napper.h"
 #include "net/overload/rounds.h"
+#include "net/overload/socket_waits.h"
 #include "net/security.h"
 
 namespace kestrel::net {
@@ -49,6 +50,7 @@ class AsioLoop final : public Loop {
   std::string take_buffer();
   void give_back(std::string buffer);
 
+  SocketWaits& socket_waits() { return socket_waits_; }
   Napper& napper() { return napper_; }
   asio::io_context& io() { return *io_; }
   const std::shared_ptr<Mailbox>& mailbox() const { return mailbox_; }
@@ -76,6 +78,7 @@ class AsioLoop final : public Loop {
   std::vector<std::string> buffers_;
   Napper napper_;
   Rounds rounds_;
+  SocketWaits socket_waits_;
   TurnQueue waiters_{*io_, Rounds::kWaitersInATurn};
   TurnQueue handshakes_{*io_, Rounds::kHandshakesInATurn};
   std::unique_ptr<ConnectionPool> pool_;

@@ -4,6 +4,7 @@
 
 #include <boost/beast/http/status.hpp>
 
+#include "net/asio/tcp_state.h"
 #include "net/cors.h"
 #include "net/gzip.h"
 
@@ -130,14 +131,21 @@ const Ticket& Http1Server::issue_ticket(bool keep_alive) {
 
 // Kestrel's own transport takes answers in any order, and never half-closes.
 void Http1Server::prod(const Ticket& ticket) {
-  if (ticket.call != 0) return;
-  has_prodded_ = true;
+  if (ticket.call != 0 || std::exchange(has_prodded_, true)) return;
   connection_.outbox() += kProd;
 }
 
 Presence Http1Server::presence(const Ticket& ticket) {
   if (ticket.call == 0) return connection_.presence_by_tcp();
   return connection_.has_input_ended() ? Presence::kGone : Presence::kWaiting;
+}
+
+// Nothing is read while a plain call is unanswered, so only the kernel knows whether its caller has closed.
+Presence Http1Server::look_for_caller(uint64_t call, bool prods) {
+  if (call != 0) return connection_.has_input_ended() ? Presence::kGone : Presence::kWaiting;
+  const Presence presence = tcp::presence(connection_.descriptor());
+  if (prods && presence == Presence::kUnknown && connection_.unanswered() > 0) prod({});
+  return presence;
 }
 
 void Http1Server::write(const Ticket& ticket, Response response) {

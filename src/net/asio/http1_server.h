@@ -19,6 +19,7 @@ class Http1Server final : public Protocol {
   void refuse_unfinished(const Response& refusal) override;
   void prod(const Ticket& ticket) override;
   Presence presence(const Ticket& ticket) override;
+  Presence look_for_caller(uint64_t call, bool prods) override;
   bool expects_request() const override { return parser_->is_header_done() || connection_.was_just_active(); }
   bool may_be_half_closed() const override { return !is_kept_by_pool_; }
   Instant last_request_began() const override { return last_request_began_; }

@@ -183,6 +183,11 @@ Presence Http2Server::presence(const Ticket& ticket) {
   return stream->has_answered_prod ? Presence::kWaiting : Presence::kUnknown;
 }
 
+Presence Http2Server::look_for_caller(uint64_t call, bool /*prods*/) {
+  if (find(static_cast<int32_t>(call)) == nullptr) return Presence::kGone;
+  return connection_.has_input_ended() ? Presence::kUnknown : Presence::kWaiting;
+}
+
 void Http2Server::take_header(Stream& stream) {
   opening_ = nullptr;
   stream.stage = Stage::kBody;

@@ -21,6 +21,7 @@ class Http2Server final : public Protocol, private http2::Events {
   void refuse_unfinished(const Response& refusal) override;
   void prod(const Ticket& ticket) override;
   Presence presence(const Ticket& ticket) override;
+  Presence look_for_caller(uint64_t call, bool prods) override;
   bool expects_request() const override { return farewell_ != Farewell::kSaid || input_bytes_ > 0; }
   bool acknowledges() const override { return true; }
   Instant last_request_began() const override { return last_request_began_; }

@@ -107,6 +107,9 @@ void ServerConnection::choose_protocol(std::string_view first_bytes) {
   } else if (!kPreface.starts_with(first_bytes)) {
     protocol_ = std::make_unique<Http1Server>(*this);
   }
+  session_->look_for_caller = [this, alive = weak_from_this()](uint64_t call, bool prods) {
+    return alive.expired() || is_closed() ? Presence::kGone : protocol_->look_for_caller(call, prods);
+  };
 }
 
 size_t ServerConnection::on_bytes(std::string_view bytes) {
@@ -157,7 +160,8 @@ bool ServerConnection::wants_bytes() const {
 
 void ServerConnection::obey_restraints(size_t bytes_read) {
   Restraints& restraints = session_->restraints;
-  if (std::exchange(restraints.is_among_too_many, false)) census_.door.note_full(last_read());
+  if (const Crowding crowding = std::exchange(restraints.crowding, {}); crowding != Crowding::kNone)
+    census_.door.note_full(crowding, last_read());
   const std::optional<Instant> end =
       restraints.end_of_pause(last_read(), loop().rounds().is_long(), bytes_read >= kFirstInputBytes);
   if (!end || std::exchange(gives_way_, true)) return;
@@ -223,12 +227,15 @@ void ServerConnection::dispatch(Ticket ticket, Request request) {
   if (!charge) return answer(ticket, error_response(charge.error()));
   if (last_read() > last_progress_) loop().napper().note_read(last_progress_, last_read());
   ++unanswered_;
-  last_progress_ = ticket.arrived = last_read();
+  last_progress_ = last_read();
+  const bool is_query = ticket.granted == Access::kQuery;
+  ticket.arrived = last_read() - (is_query ? unread_for() : 0s);
+  session_->restraints.has_more_to_read = has_filled_buffer();
   ticket.is_paced = ticket.route->is_paced;
   if (ticket.is_paced) paced_since_.insert(ticket.arrived);
-  has_queries_ |= ticket.granted == Access::kQuery;
-  const auto exchange = std::make_shared<Exchange>(loop(), std::move(request), session_, last_read(),
-                                                   way_back(ticket, std::move(*charge)));
+  has_queries_ |= is_query;
+  const auto exchange = std::make_shared<Exchange>(loop(), std::move(request), session_, ticket.arrived,
+                                                   way_back(ticket, std::move(*charge)), ticket.call);
   if (ticket.route->access == Access::kQuery) exchange->charge_to(memory_.share_for_decoding(exchange->request()));
   if (ticket.granted == Access::kAdmin) {
     exchange->confirm_caller_by([this, ticket, weak = weak_from_this()](Exchange::Confirmed done) {
@@ -237,28 +244,28 @@ void ServerConnection::dispatch(Ticket ticket, Request request) {
     });
   }
   // A node that wakes from a pause finds thousands of these, and would pass them on for lack of a lease.
-  if (ticket.granted == Access::kQuery && last_read() + unread_for() > exchange->deadline() &&
-      exchange->check_timeout())
+  if (is_query && last_read() > exchange->deadline() && exchange->check_timeout())
     return exchange->fail({Code::kDeadlineExceeded, "the call lay unread on this node until its deadline"});
-  if (ticket.granted == Access::kQuery && unread_for() > kLongestUnreadOfEnded &&
-      tcp::has_ended(socket().native_handle()))
+  if (is_query && unread_for() > kLongestUnreadOfEnded && tcp::has_ended(socket().native_handle()))
     return exchange->fail({Code::kDeadlineExceeded, "the call lay unread on this node until its caller had hung up"});
   Router::run(*ticket.route, exchange);
 }
 
 // Weak, since an exchange may outlive the server. It keeps this callback, and so the charge, as long as the request.
 Callback<void(Response)> ServerConnection::way_back(const Ticket& ticket, ByteBudget::Share charge) {
-  return [this, ticket, weak = weak_from_this(), mailbox = loop().mailbox(),
+  // It runs only on the loop's thread, which the census outlives.
+  auto deliver = [this, &calls = census_.calls, ticket, weak = weak_from_this()](Response response) {
+    if (const auto self = weak.lock()) return respond(ticket, std::move(response));
+    if (ticket.granted == Access::kQuery)
+      calls.count(ticket.route->number, CallCounts::kAbandoned, BootClock::now() - ticket.arrived);
+  };
+  return [deliver = std::move(deliver), takes_gzip = ticket.takes_gzip, mailbox = loop().mailbox(),
           charge = std::move(charge)](Response response) mutable {
-    if (mailbox->is_this_thread()) {
-      if (const auto self = weak.lock()) respond(ticket, std::move(response));
-      return;
-    }
+    if (mailbox->is_this_thread()) return deliver(std::move(response));
     // Not on the connection's own thread, where it would hold up matching calls.
-    if (ticket.takes_gzip) gzip_if_large(response);
-    mailbox->post([this, ticket, weak = std::move(weak), response = std::move(response)]() mutable {
-      if (const auto self = weak.lock()) respond(ticket, std::move(response));
-    });
+    if (takes_gzip) gzip_if_large(response);
+    mailbox->post(
+        [deliver = std::move(deliver), response = std::move(response)]() mutable { deliver(std::move(response)); });
   };
 }
 
@@ -286,7 +293,9 @@ void ServerConnection::respond(const Ticket& ticket, Response response) {
   if (may_refuse && !is_closed() && !memory_.make_room_for_response(response.body.size(), all_output_bytes(), now)) {
     response = error_response({Code::kResourceExhausted, "too many large answers are waiting to be read", 1s});
   }
-  census_.calls.count(ticket.route != nullptr ? ticket.route->number : 0, response.status, now - ticket.arrived);
+  const Duration took = now - ticket.arrived;
+  census_.calls.count(ticket.route != nullptr ? ticket.route->number : 0,
+                      is_abandoned(ticket, took) ? CallCounts::kAbandoned : response.status, took);
   if (is_closed()) return;
   has_last_answers_ |= service_.is_port_closed.load(std::memory_order_relaxed);
   attempt([&] { protocol_->write(ticket, std::move(response)); });
@@ -296,6 +305,13 @@ void ServerConnection::respond(const Ticket& ticket, Response response) {
   } else if (Allowances::counts_response(ticket.granted)) {
     charge_output();
   }
+}
+
+// No caller gives up on a quick answer, which is therefore spared the system call.
+bool ServerConnection::is_abandoned(const Ticket& ticket, Duration took) {
+  constexpr Duration kLeastPatience = 50ms;
+  return ticket.granted == Access::kQuery && took >= kLeastPatience &&
+         session_->presence_of(ticket.call) != Presence::kWaiting;
 }
 
 void ServerConnection::on_sent() {

@@ -47,6 +47,7 @@ class ServerConnection final : public Wire {
 
   // Whether the caller's TCP has taken all that was written. A socket that was closed answers with a reset instead.
   Presence presence_by_tcp();
+  int descriptor() { return socket().native_handle(); }
   bool has_input_ended() const { return input_ended_; }
 
   // Checks a request's header and fills in its ticket. Returns the response if the body cannot change it.
@@ -68,6 +69,7 @@ class ServerConnection final : public Wire {
   void recognize_caller(const Request& request);
   Callback<void(Response)> way_back(const Ticket& ticket, ByteBudget::Share charge);
   void respond(const Ticket& ticket, Response response);
+  bool is_abandoned(const Ticket& ticket, Duration took);
   void charge_output();
   void charge_stranger(size_t read_buffer_bytes);
   void limit_kernel_buffer(bool is_limited);

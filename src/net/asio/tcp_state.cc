@@ -39,6 +39,12 @@ Duration silence(int socket) { return std::chrono::milliseconds{info_of(socket).
 
 bool has_ended(int socket) { return reports(socket, POLLRDHUP); }
 
+Presence presence(int socket) {
+  pollfd state{.fd = socket, .events = POLLRDHUP};
+  if (poll(&state, 1, 0) <= 0) return Presence::kWaiting;
+  return (state.revents & (POLLERR | POLLHUP)) != 0 ? Presence::kGone : Presence::kUnknown;
+}
+
 void limit_unsent(int socket, size_t bytes) {
   const int limit = static_cast<int>(bytes);
   setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &limit, sizeof limit);

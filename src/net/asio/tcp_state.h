@@ -4,6 +4,7 @@
 #include <cstddef>
 
 #include "net/overload/lobby.h"
+#include "net/session.h"
 
 namespace kestrel::net::tcp {
 
@@ -13,6 +14,8 @@ size_t undelivered_bytes(int socket);
 bool is_open(int socket);
 // Whether the peer has ended its side, or reset the connection.
 bool has_ended(int socket);
+// Gone after a reset, and unknown once the peer has only ended its side.
+Presence presence(int socket);
 // Since the last bytes came, whether or not they have been read.
 Duration silence(int socket);
 // Limits what the kernel takes beyond what it can send. 0 lifts the limit.

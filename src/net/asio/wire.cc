@@ -11,8 +11,6 @@ namespace {
 
 constexpr size_t kMostInputBytes = size_t{256} << 10;
 constexpr size_t kShortWriteBytes = size_t{64} << 10;
-// Busy connections are read more often, and so are spared a system call.
-constexpr Duration kLongUnread = 1s;
 
 void append_field(std::string& out, std::string_view name, uint64_t number) {
   const fmt::format_int digits{number};
@@ -118,10 +116,16 @@ void Wire::read() {
 }
 
 void Wire::note_read(Instant now) {
-  const bool may_be_old = now - last_read_ >= kLongUnread || unread_for_ > 0s;
-  const Duration silence = may_be_old ? tcp::silence(socket_.native_handle()) : 0s;
-  unread_for_ = silence >= kLongUnread ? silence : 0s;
+  unread_for_.reset();
   loop_.rounds().count_read(std::exchange(last_read_, now));
+}
+
+Duration Wire::unread_for() {
+  if (!unread_for_) {
+    unread_for_ = loop_.socket_waits().wait_of_read(
+        last_read_, [this] { return tcp::silence(socket_.native_handle()) - (loop_.now() - last_read_); });
+  }
+  return *unread_for_;
 }
 
 // Asio hands over one TLS record, however many it has taken from the socket. An error here ends the session, so the

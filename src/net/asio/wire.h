@@ -86,8 +86,10 @@ class Wire : public std::enable_shared_from_this<Wire> {
   // Closing then sends a reset, which drops unsent bytes and frees the port at once.
   void reset_when_closed();
   Instant last_read() const { return last_read_; }
-  // What was last read had lain in the socket for at least so long. 0 unless the loop had been held up, as by a pause.
-  Duration unread_for() const { return unread_for_; }
+  // What was last read had lain in the socket for at least so long. It is 0 for a wait of a few milliseconds.
+  Duration unread_for();
+  // Whether the last read took all that it had room for, so that more is likely to be waiting.
+  bool has_filled_buffer() const { return filled_ == input_.size(); }
 
   template <typename Derived>
   std::shared_ptr<Derived> shared_as() {
@@ -118,7 +120,8 @@ class Wire : public std::enable_shared_from_this<Wire> {
   size_t filled_ = 0;
   bool reading_ = false;
   Instant last_read_;
-  Duration unread_for_{};
+  // Empty until it is asked for.
+  std::optional<Duration> unread_for_;
 
   std::string queued_;
   std::string sending_;

@@ -24,6 +24,9 @@ void Channels::note_matching(Restraints& channel, Instant now) {
 
 void Channels::note_trip(Restraints& channel, Instant now) {
   if (!std::exchange(channel.has_brought_trips, true) && channel.has_brought_matching) last_found_mixing_ = now;
+}
+
+void Channels::note_pace(Restraints& channel, Instant now) {
   const Duration gap = now - std::exchange(channel.last_trip, now);
   if (gap >= kReactionTime && std::exchange(channel.was_shut, false)) {
     channel.catches_up_until = now + kCatchingUpTime;
@@ -39,7 +42,7 @@ void Channels::begin_rest(Restraints& channel, Duration longest, Instant now) {
   channel.rests_until = std::min(last_rest_end_, now + longest);
 }
 
-void Channels::note_refusal(Restraints& channel, Instant now) {
+void Channels::note_refusal(Restraints& channel, bool is_matching, Instant now) {
   if (now < channel.catches_up_until) return;
   if (refusals_answered_ > 0) {
     --refusals_answered_;
@@ -50,7 +53,7 @@ void Channels::note_refusal(Restraints& channel, Instant now) {
     return;
   }
   // While channels keep turning out to mix the kinds, any may bring a matching call next.
-  if (channel.has_brought_matching || last_found_mixing_ > now - kMixingRemembered) return;
+  if (!is_matching && (channel.has_brought_matching || last_found_mixing_ > now - kMixingRemembered)) return;
   if (shut_.empty()) {
     reviewed_ = now;
     most_shut_ = 0;

@@ -30,10 +30,13 @@ class Channels {
 
   void note_matching(Restraints& channel, Instant now);
   void note_trip(Restraints& channel, Instant now);
+  // For each call that may be held back: a trip, or a matching call while those alone are too many.
+  void note_pace(Restraints& channel, Instant now);
   // Whether its next trip has waited so long for it to open that an answer would come too late for the usual deadline.
   bool is_next_trip_stale(const Restraints& channel) const { return &channel == last_opened_ && stale_trips_ > 0; }
   void note_answer() { answers_ += answers_ < kMostAnswersSaved ? 1 : 0; }
-  void note_refusal(Restraints& channel, Instant now);
+  // A refused trip shuts no channel that may bring a matching call. A refused matching call may shut any.
+  void note_refusal(Restraints& channel, bool is_matching, Instant now);
   void begin_rest(Restraints& channel, Duration longest, Instant now);
 
   // While this holds, call review() in each period.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "net/loop.h"
+#include "net/overload/restraints.h"
 #include "net/overload/rounds.h"
 
 namespace kestrel::net {
@@ -11,10 +12,11 @@ namespace kestrel::net {
 // Paces a loop's new connections by its rounds. Those for which it has no room wait in the Lobby.
 class Door {
  public:
-  // These two are for the accepting thread, and the others for the loop's.
+  // These three are for the accepting thread, and the others for the loop's.
   bool has_room(Instant now) const {
     return count_ < (is_behind_ ? kMostWhenBehind : kMostInARound) && now >= full_until_.load();
   }
+  bool has_room_for_matching(Instant now) const { return now >= full_for_matching_until_.load(); }
   void expect() { ++count_; }
 
   // A timer's event queues behind those of all sockets that are ready, so its lateness is the length of a round.
@@ -27,8 +29,10 @@ class Door {
     });
   }
 
-  // See Restraints::is_among_too_many.
-  void note_full(Instant now) { full_until_ = now + kFullnessLasts; }
+  void note_full(Crowding crowding, Instant now) {
+    full_until_ = now + kFullnessLasts;
+    if (crowding == Crowding::kOfAllQueries) full_for_matching_until_ = now + kFullnessLasts;
+  }
 
  private:
   static constexpr size_t kMostInARound = 128;
@@ -40,6 +44,7 @@ class Door {
   std::atomic<size_t> count_{0};
   std::atomic<bool> is_behind_{false};
   std::atomic<Instant> full_until_{Instant::min()};
+  std::atomic<Instant> full_for_matching_until_{Instant::min()};
   size_t passed_ = 0;
 };
 

@@ -1,14 +1,15 @@
 #include "net/overload/lobby.h"
 
 #include <algorithm>
-#include <array>
+#include <utility>
 
 #include "net/http.h"
 
 namespace kestrel::net {
 namespace {
 
-bool is_larger_than_a_trip(std::string_view start) {
+// The body may be yet to come, so this goes by the size that the header announces, or by the points in a URL.
+bool may_be_matching_call(std::string_view start) {
   constexpr size_t kLargestTripBytes = 255;
   constexpr std::string_view kLengthField = "\r\ncontent-length: ";
   if (start.starts_with("GET /")) return std::ranges::count(start.substr(0, start.find_first_of("?\r")), ';') > 1;
@@ -22,64 +23,66 @@ bool is_larger_than_a_trip(std::string_view start) {
 
 }  // namespace
 
-Lobby::Lobby(Sockets sockets, std::vector<std::string> urgent_paths, std::function<bool()> has_room,
-             std::function<void(int)> let_in)
-    : sockets_(std::move(sockets)),
-      urgent_paths_(std::move(urgent_paths)),
-      has_room_(std::move(has_room)),
-      let_in_(std::move(let_in)) {}
-
 Lobby::~Lobby() {
   while (close_oldest()) {
   }
 }
 
+size_t Lobby::size() const {
+  size_t count = unseen_.size();
+  for (const std::deque<Waiting>& line : lines_) count += line.size();
+  return count;
+}
+
 void Lobby::review(Instant now) {
   for (; !unseen_.empty() && now - unseen_.front().since >= kFirstLook; unseen_.pop_front())
     take_first_look(unseen_.front());
-  let_in_older(unknown_, now - kLongestWait);
-  let_in_older(plain_, now - kLongestPlainWait);
-  for (; !unseen_.empty() && has_room_(); unseen_.pop_back()) {
+  for (; !unseen_.empty() && host_.has_room(Rank::kUnknown); unseen_.pop_back()) {
     const int socket = unseen_.back().socket;
     // After a pause, thousands have waited in the kernel's queue.
-    sockets_.is_reset(socket) ? sockets_.close(socket) : let_in_(socket);
+    sockets_.is_reset(socket) ? sockets_.close(socket) : host_.let_in(socket);
   }
-  for (std::deque<Waiting>* queue : {&unknown_, &plain_}) {
-    for (; !queue->empty() && has_room_(); queue->pop_back()) let_in_unless_gone(queue->back().socket);
+  for (const Rank rank : {Rank::kMatching, Rank::kUnknown, Rank::kPlain}) {
+    std::deque<Waiting>& line = line_of(rank);
+    const Instant overdue = now - (rank == Rank::kUnknown ? kLongestWait : kLongestPlainWait);
+    for (; !line.empty() && line.front().since <= overdue; line.pop_front()) let_in_unless_gone(line.front().socket);
+    for (; !line.empty() && host_.has_room(rank); line.pop_back()) let_in_unless_gone(line.back().socket);
   }
-}
-
-void Lobby::let_in_older(std::deque<Waiting>& queue, Instant than) {
-  for (; !queue.empty() && queue.front().since <= than; queue.pop_front()) let_in_unless_gone(queue.front().socket);
 }
 
 void Lobby::let_all_in() {
-  for (std::deque<Waiting>* queue : {&plain_, &unknown_, &unseen_}) {
-    for (const Waiting& one : std::exchange(*queue, {})) let_in_(one.socket);
+  for (std::deque<Waiting>& line : lines_) {
+    for (const Waiting& one : std::exchange(line, {})) host_.let_in(one.socket);
   }
+  for (const Waiting& one : std::exchange(unseen_, {})) host_.let_in(one.socket);
 }
 
 bool Lobby::close_oldest() {
-  std::deque<Waiting>& queue = !plain_.empty() ? plain_ : !unknown_.empty() ? unknown_ : unseen_;
-  if (queue.empty()) return false;
-  sockets_.close(queue.front().socket);
-  queue.pop_front();
+  std::deque<Waiting>* lowest = &unseen_;
+  for (std::deque<Waiting>& line : lines_) lowest = line.empty() ? lowest : &line;
+  if (lowest->empty()) return false;
+  sockets_.close(lowest->front().socket);
+  lowest->pop_front();
   return true;
 }
 
+// Connections that carry many calls are few, and are held back by other means.
 void Lobby::take_first_look(const Waiting& one) {
   std::array<char, 1024> buffer;
   const std::string_view start{buffer.data(), sockets_.peek(one.socket, buffer)};
+  const std::string_view verb = start.substr(0, start.find(' '));
   const std::string_view target = start.substr(start.find(' ') + 1);
-  const bool is_urgent = start.starts_with("PRI ") || start.find(kCallHeader) != std::string_view::npos ||
-                         std::ranges::count(urgent_paths_, target.substr(0, target.find_first_of(" ?"))) > 0;
-  if (is_urgent || is_larger_than_a_trip(start)) return let_in_(one.socket);
-  (start.starts_with("POST /") || start.starts_with("GET /") ? plain_ : unknown_).push_back(one);
+  if (verb == "PRI" || start.find(kCallHeader) != std::string_view::npos ||
+      host_.is_exempt(verb, target.substr(0, target.find_first_of(" ?")))) {
+    return host_.let_in(one.socket);
+  }
+  const bool is_plain = verb == "POST" || verb == "GET";
+  line_of(!is_plain ? Rank::kUnknown : may_be_matching_call(start) ? Rank::kMatching : Rank::kPlain).push_back(one);
 }
 
 void Lobby::let_in_unless_gone(int socket) {
   const bool is_gone = size() >= kCrowd ? sockets_.has_ended(socket) : sockets_.is_reset(socket);
-  is_gone ? sockets_.close(socket) : let_in_(socket);
+  is_gone ? sockets_.close(socket) : host_.let_in(socket);
 }
 
 }  // namespace kestrel::net

@@ -1,10 +1,10 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <span>
-#include <string>
-#include <vector>
+#include <string_view>
 
 #include "base/clock.h"
 
@@ -14,10 +14,10 @@ namespace kestrel::net {
 //
 // An HTTP/1.1 caller that times out connects again. In an overload a loop would do nothing but start and close such
 // connections, and every call on it would time out. Here a caller that gives up costs the loops nothing.
+// Only queries are kept waiting, each rank for as long as the loops have no room for it, and the newest goes first.
 class Lobby {
  public:
-  // By then a caller has sent its first bytes. Health checks, HTTP/2, Kestrel's own transport and calls that are too
-  // large for a single trip, as matching calls are, wait no longer.
+  // By then a caller has sent its first bytes, which give its rank.
   static constexpr Duration kFirstLook = 20ms;
   // For one whose first bytes say nothing, as under TLS. That is longer than a query's usual deadline, and shorter than
   // a health check's.
@@ -38,13 +38,23 @@ class Lobby {
     std::function<void(int)> close;
   };
 
-  // `let_in` takes the socket over.
-  Lobby(Sockets sockets, std::vector<std::string> urgent_paths, std::function<bool()> has_room,
-        std::function<void(int)> let_in);
+  // The ranks that wait, with the first to be let in first. All but matching calls need the same room.
+  enum class Rank : uint8_t { kMatching, kUnknown, kPlain };
+
+  // What it needs of the server.
+  struct Host {
+    // Whether a request is for some other route than a query's, such as a push or a health check.
+    std::function<bool(std::string_view verb, std::string_view path)> is_exempt;
+    std::function<bool(Rank)> has_room;
+    // Takes the socket over.
+    std::function<void(int)> let_in;
+  };
+
+  Lobby(Sockets sockets, Host host) : sockets_(std::move(sockets)), host_(std::move(host)) {}
   Lobby(const Lobby&) = delete;
   ~Lobby();
 
-  size_t size() const { return unseen_.size() + unknown_.size() + plain_.size(); }
+  size_t size() const;
   void add(int socket, Instant now) { unseen_.push_back({socket, now}); }
   // Lets in those that may wait no longer, and then the newest while there is room.
   void review(Instant now);
@@ -58,18 +68,15 @@ class Lobby {
     Instant since;
   };
 
+  std::deque<Waiting>& line_of(Rank rank) { return lines_.at(static_cast<size_t>(rank)); }
   void take_first_look(const Waiting& one);
-  void let_in_older(std::deque<Waiting>& queue, Instant than);
   void let_in_unless_gone(int socket);
 
   Sockets sockets_;
-  std::vector<std::string> urgent_paths_;
-  std::function<bool()> has_room_;
-  std::function<void(int)> let_in_;
+  Host host_;
   // Before and after the first look, each with the oldest first.
   std::deque<Waiting> unseen_;
-  std::deque<Waiting> unknown_;
-  std::deque<Waiting> plain_;
+  std::array<std::deque<Waiting>, 3> lines_;
 };
 
 }  // namespace kestrel::net

@@ -7,6 +7,9 @@
 
 namespace kestrel::net {
 
+// Of which kinds of query a loop has all the plain HTTP/1.1 callers that it can use. New ones wait in the Lobby.
+enum class Crowding : uint8_t { kNone, kOfTrips, kOfAllQueries };
+
 // How one connection is held back. The classes in this folder decide, with no I/O, and the connection obeys.
 struct Restraints {
   using Reopen = Callback<void()>;
@@ -21,8 +24,10 @@ struct Restraints {
   Instant rests_until;
   // While reading takes all of the loop's time, it is read after those that do not yield.
   bool yields = false;
-  // Its loop has all the plain HTTP/1.1 callers that it can use, so new ones should stay in the lobby.
-  bool is_among_too_many = false;
+  // The connection passes this on to its loop's Door.
+  Crowding crowding = Crowding::kNone;
+  // Set by the connection if the read that brought its last call has left bytes in the socket.
+  bool has_more_to_read = false;
   // In an overload, its plain calls are answered only when no others wait.
   bool is_benched = false;
 

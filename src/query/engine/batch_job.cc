@@ -3,15 +3,11 @@
 #include "base/priority.h"
 #include "client/batches.h"
 #include "client/methods.h"
+#include "query/engine/attempt.h"
 #include "query/engine/call_tasks.h"
 #include "query/limits.h"
-#include "query/matrix/fleet_job.h"
-#include "query/metrics/metric_call.h"
 #include "query/metrics/metric_keeper.h"
-#include "query/old_nodes.h"
-#include "query/regions/far_points.h"
 #include "query/regions/piece_shapes.h"
-#include "query/route/route_job.h"
 #include "snapshot/format.h"
 
 namespace kestrel::query {
@@ -58,10 +54,11 @@ RouteJob job_for(const Staged& staged, const v1::RouteRequest& call, Snapped&& p
   return {staged, call, std::move(points)};
 }
 
-template <typename Request>
-using MetricCallFor =
-    MetricCall<Request,
-               std::conditional_t<std::is_same_v<Request, v1::RouteRequest>, v1::RouteResponse, v1::MatrixResponse>>;
+// Whether an error of one call is its own answer. Any other could be mended by a retry, and so fails the batch.
+bool is_own_result(const Error& failure) {
+  return !is_transient(failure.code) || client::reason_of(failure) == client::pb::Refusal::WOULD_BE_DEGRADED ||
+         client::reason_of(failure) == client::pb::Refusal::NEVER_FITS;
+}
 
 int points_in(const v1::BatchCall& call) {
   return call.has_route() ? call.route().points_size() : call.matrix().sources_size() + call.matrix().targets_size();
@@ -71,28 +68,21 @@ bool is_open(const v1::BatchResult& result) { return result.result_case() == v1:
 
 }  // namespace
 
-BatchJob::BatchJob(StagedPtr staged, const v1::BatchRequest& request, const JobTools& tools, Instant deadline)
-    : staged_(std::move(staged)), request_(request), tools_(tools), deadline_(deadline) {
+BatchJob::BatchJob(StagedPtr staged, const v1::BatchRequest& request, const JobTools& tools, const Context& context)
+    : staged_(std::move(staged)), request_(request), tools_(tools), deadline_(context.deadline), for_pieces_(context) {
+  for_pieces_.deadline -= (deadline_ - tools.scope.now()) / 10;
   response_.set_snapshot_id(staged_->id());
   response_.mutable_results()->Reserve(request.calls_size());
   for (int call = 0; call < request.calls_size(); ++call) response_.add_results();
 }
 
 void BatchJob::settle(int call, auto answer) {
+  if (!answer && !is_own_result(answer.error())) return stop(answer.error());
   set_result(std::move(answer), result(call));
-  count_result(call);
+  count_bytes(call);
 }
 
-void BatchJob::count_result(int call) {
-  if (result(call).has_error()) {  // In a share from a node of 0.9.0, it may be for a lost region.
-    Error failure = client::error_in(result(call).error());
-    if (failure.code == Code::kResourceExhausted) {
-      if (snapshot::level_of(staged_->snapshot->manifest) >= 2) return;  // Only 0.9.0 makes a result of an overload.
-      failure.retry_after = kRetryAfter;
-    }
-    if (is_transient(failure.code) && !is_refusal_to_be_degraded(failure)) stop(std::move(failure));
-    return;
-  }
+void BatchJob::count_bytes(int call) {
   bytes_of_matrices_ += bytes_of(result(call).matrix());
   bytes_of_routes_ += bytes_of(result(call).route());
   if (bytes_of_routes_ > kMostRouteMiB << 20)
@@ -111,6 +101,7 @@ void BatchJob::give_up(const std::exception& problem) {
 
 bool BatchJob::goes_on() {
   if (!stopped_ && tools_.scope.now() >= deadline_) stopped_ = {Code::kDeadlineExceeded, "the batch took too long"};
+  if (for_pieces_.has_caller_gone()) stop(abandoned().value());
   return !stopped_;
 }
 
@@ -132,7 +123,6 @@ void BatchJob::reserve_room() {
 BatchJob::Indexes BatchJob::check_open_calls() {
   const auto check = [this](const auto& request) {
     Result<> checked = check_request(request);
-    if (checked && snapshot::level_of(staged_->snapshot->manifest) < 1) checked = check_suits_old_nodes(request);
     if (checked && request.min_snapshot() > snapshot())
       checked = tl::unexpected{below_floor(request.min_snapshot(), snapshot())};
     return checked;
@@ -151,7 +141,16 @@ BatchJob::Indexes BatchJob::check_open_calls() {
 
 void BatchJob::start() { solve_here(check_open_calls()); }
 
-void BatchJob::start_with_shares(Instant deadline) {
+bool BatchJob::try_here(const Callback<void(Result<Out>)>& deliver) {
+  static const Error kNotAtOnce{Code::kAborted, "this call needs another node; send it alone"};
+  for_pieces_.is_gathered ? start() : start_with_shares();
+  if (has_open_calls() && !for_pieces_.is_gathered) return false;
+  deliver(take_reply(kNotAtOnce));
+  return true;
+}
+
+void BatchJob::start_with_shares() {
+  const Instant deadline = for_pieces_.deadline;
   const map::RegionGrids& grids = staged_->costs.map().region_grids();
   const auto home_of = [&](const auto& request) {
     return client::home_region(client::grid_for(grids, request), request);
@@ -213,24 +212,22 @@ void BatchJob::accept(const Share& share, Result<v1::BatchResponse> reply, Insta
   if (reply) {
     for (int i = 0; i < reply->results_size(); ++i) {
       result(calls[i]).Swap(reply->mutable_results(i));
-      count_result(calls[i]);
+      count_bytes(calls[i]);
     }
   } else if (reply.error().code == Code::kInvalidArgument) {
     stop(reply.error());
   } else if (share.parts.size() > 1) {
     send_shares_by_region(share.parts, deadline);
-  } else if (is_transient(reply.error().code)) {
+  } else {
     note_failure(reply.error());
-  } else {  // A node of 0.8.0 takes only pieces.
-    crossing_.insert(crossing_.end(), calls.begin(), calls.end());
   }
 }
 
 void BatchJob::solve_here_under_metric(int call) {
   if (!goes_on()) return;
   with_request(request_.calls(call), [&]<typename Request>(const Request& request) {
-    MetricCallFor<Request> under{staged_, request, tools_};
-    under.solve_here() ? settle(call, under.take_answer()) : crossing_.push_back(call);
+    Attempt<Request> attempt{staged_, request, tools_, for_pieces_};
+    if (!attempt.try_here([&](auto answer) { settle(call, std::move(answer)); })) crossing_.push_back(call);
   });
 }
 
@@ -256,7 +253,7 @@ void BatchJob::solve_together(std::span<const int> calls) {
   ShortList<CallPoints, kPointsTogether / 2> points;
   for (const int call : calls)
     with_request(request_.calls(call),
-                 [&](const auto& one) { points.emplace_back(client::is_mixed(one) ? one.default_instance() : one); });
+                 [&](const auto& one) { points.emplace_back(is_mixed(one) ? one.default_instance() : one); });
   ShortList<Snapped, kPointsTogether / 2> snapped(calls.size(), boost::container::default_init);
   placer_of(*staged_).snap_all(span_of(points), {snapped.data(), snapped.size()});
   expect_trips(calls, span_of(snapped));
@@ -285,7 +282,9 @@ void BatchJob::expect_trips(std::span<const int> calls, std::span<const Snapped>
   tools_.search.expect(staged_->costs, span_of(trips));
 }
 
-net::Task<Result<>> BatchJob::finish(Instant deadline) {
+net::Task<Result<Result<v1::BatchResponse>>> BatchJob::solve() {
+  using Solved = Result<Result<Out>>;
+  const Instant deadline = for_pieces_.deadline;
   outcome_ = {};
   // Shares that were turned down add to the crossing calls.
   while (has_open_calls() && tools_.scope.now() < deadline) {
@@ -306,19 +305,19 @@ net::Task<Result<>> BatchJob::finish(Instant deadline) {
     for (const auto& ended : lanes) co_await ended;
     if (!outcome_) crossing_.clear();
   }
-  if (stopped_) co_return tl::unexpected{*stopped_};
-  if (has_open_calls()) co_return error(Code::kDeadlineExceeded, "the batch's calls across regions took too long");
-  co_return outcome_;
+  if (has_open_calls()) stop({Code::kDeadlineExceeded, "the batch's calls across regions took too long"});
+  if (!stopped_ && !outcome_) co_return Solved{tl::unexpect, outcome_.error()};
+  co_return Solved{tl::in_place, take_reply()};
 }
 
 net::Task<> BatchJob::work_off_crossing_calls(Instant deadline, net::Future<std::monostate> ended) {
-  while (!crossing_.empty() && outcome_ && pace_ != Pace::kWindingDown && tools_.scope.now() < deadline && may_wait()) {
+  while (!crossing_.empty() && outcome_ && pace_ != Pace::kWindingDown && tools_.scope.now() < deadline && goes_on() &&
+         may_wait()) {
     const int call = crossing_.back();
     crossing_.pop_back();
     try {
-      net::Task<> solving = with_request(request_.calls(call), [this, call, deadline](const auto& request) {
-        return solve_across_regions(call, request, deadline);
-      });
+      net::Task<> solving =
+          with_request(request_.calls(call), [this, call](const auto& one) { return solve_crossing_call(call, one); });
       co_await std::move(solving);
     } catch (const std::exception& problem) {
       give_up(problem);
@@ -328,34 +327,24 @@ net::Task<> BatchJob::work_off_crossing_calls(Instant deadline, net::Future<std:
 }
 
 template <typename Request>
-net::Task<> BatchJob::solve_across_regions(int call, Request request, Instant deadline) {
-  const Result<> has_roads = co_await make_placeable(request, *staged_, tools_.replicas, deadline);
-  if (!has_roads) co_return stop(has_roads.error());
-  if (!asks_for_live_costs(request)) co_return co_await solve_under_metric(call, request, deadline);
-  auto job = job_for(*staged_, request, placer_of(*staged_).snap_all(request));
-  AcrossRegions regions{*staged_, tools_.search, tools_.replicas, deadline};
-  const Result<> solved = co_await job.solve(regions);
-  if (!solved) co_return note_failure(solved.error());
-  settle(call, tools_.replier.reply(job, *staged_, request, tools_.scope.now()));
-}
-
-template <typename Request>
-net::Task<> BatchJob::solve_under_metric(int call, const Request& request, Instant deadline) {
-  MetricCallFor<Request> under{staged_, request, tools_};
-  Result<> solved = co_await under.solve(deadline);
-  const Instant last_try = std::min(deadline, tools_.scope.now() + kPatienceForRoom);
-  while (pace_ == Pace::kOneByOne && request_.calls_size() > 1 && !stopped_ && !solved) {
+net::Task<> BatchJob::solve_crossing_call(int call, const Request& request) {
+  using Answer = Result<typename Attempt<Request>::Out>;
+  Attempt<Request> attempt{staged_, request, tools_, for_pieces_};
+  Result<Answer> solved = co_await attempt.solve();
+  const auto lacks_room = [&] {
+    return !solved && solved.error().code == Code::kResourceExhausted && !asks_for_live_costs(request);
+  };
+  const Instant last_try = std::min(deadline(), tools_.scope.now() + kPatienceForRoom);
+  while (pace_ == Pace::kOneByOne && request_.calls_size() > 1 && !stopped_ && lacks_room()) {
     const Duration pause = solved.error().retry_after;
-    if (solved.error().code != Code::kResourceExhausted || pause <= 0s || tools_.scope.now() + pause >= last_try) break;
+    if (pause <= 0s || tools_.scope.now() + pause >= last_try) break;
     co_await tools_.scope.sleep(pause);
-    solved = co_await under.solve(deadline);
+    solved = co_await attempt.solve();
   }
-  if (solved) co_return settle(call, under.take_answer());
-  const bool can_never_fit = solved.error().code == Code::kResourceExhausted && solved.error().retry_after <= 0s;
-  if (can_never_fit && snapshot::level_of(staged_->snapshot->manifest) >= 2)
+  if (solved) co_return settle(call, std::move(*solved));
+  if (client::reason_of(solved.error()) == client::pb::Refusal::NEVER_FITS)
     co_return set_result(for_lack_of_region(solved.error()), result(call));
-  if (solved.error().code != Code::kResourceExhausted || pace_ == Pace::kOneByOne)
-    co_return note_failure(solved.error());
+  if (!lacks_room() || pace_ == Pace::kOneByOne) co_return note_failure(solved.error());
   pace_ = Pace::kWindingDown;
   crossing_.push_back(call);
 }

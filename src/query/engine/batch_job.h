@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/byte_budget.h"
+#include "query/engine/context.h"
 #include "query/job_tools.h"
 
 namespace kestrel::query {
@@ -8,31 +9,30 @@ namespace kestrel::query {
 // The calls of a Batch under one snapshot. Each is answered by the job that would answer it alone, but a few dozen at a
 // time are placed together, so that their cache misses overlap. A call is *open* until it has its result.
 //
-// Call start(), and unless that leaves none open, finish(). After `aborted` both may be called again. Borrows the
-// request and the tools.
+// Borrows the request and the tools.
 class BatchJob {
  public:
-  // It stops at `deadline`, at any failure that a retry could mend, or once its results are too large to be sent. Its
-  // reply is then that error.
-  BatchJob(StagedPtr staged, const v1::BatchRequest& request, const JobTools& tools, Instant deadline);
+  using Out = v1::BatchResponse;
 
+  // It stops at the context's deadline, when its caller has gone, at any failure that a retry could mend, or once its
+  // results are too large to be sent. Its reply is then that error.
+  BatchJob(StagedPtr staged, const v1::BatchRequest& request, const JobTools& tools, const Context& context);
+
+  // These four are as in Attempt. The calls that belong to a region which is not held go to its replicas, as a *share*.
+  // A large batch sends one share for each node, since each costs four wake-ups. See journal/bursts.md.
   SnapshotId snapshot() const { return staged_->id(); }
-  bool has_open_calls() const { return !stopped_ && (!shares_.empty() || !crossing_.empty()); }
+  Instant deadline() const { return for_pieces_.deadline; }
+  bool try_here(const Callback<void(Result<Out>)>& deliver);
+  net::Task<Result<Result<Out>>> solve();
 
-  // Answers the open calls that need only held regions.
+  // For a share, which is never shared out again: answers the open calls that need only held regions.
   void start();
-  // The same, but the calls that belong to a region which is not held first go to its replicas, as a *share*. A large
-  // batch sends one share for each node, since each costs four wake-ups. See journal/bursts.md.
-  void start_with_shares(Instant deadline);
-  // Waits for the shares, and works on the other open calls with the replicas that they need. A call whose region
-  // cannot answer gets that error. Fails with `aborted` if replicas lack the snapshot.
-  net::Task<Result<>> finish(Instant deadline);
-
+  bool has_open_calls() const { return !stopped_ && (!shares_.empty() || !crossing_.empty()); }
   // Any call that is still open gets `failure`.
-  Result<v1::BatchResponse> take_reply(const Error& failure = {});
+  Result<Out> take_reply(const Error& failure = {});
 
  private:
-  // Of calls.
+  // The places of some calls in the request.
   using Indexes = std::vector<int>;
   using ByRegion = std::map<RegionId, Indexes>;
   struct Share {
@@ -44,13 +44,14 @@ class BatchJob {
 
   v1::BatchResult& result(int call) { return *response_.mutable_results(call); }
   void settle(int call, auto answer);
-  void count_result(int call);
+  void count_bytes(int call);
   void stop(Error failure);
   void give_up(const std::exception& problem);
   bool goes_on();
   bool may_wait();
   void reserve_room();
   Indexes check_open_calls();
+  void start_with_shares();
   void send_shares_by_node(ByRegion away, Instant deadline);
   void send_shares_by_region(const ByRegion& away, Instant deadline);
   void send_share(ByRegion parts, Instant deadline);
@@ -61,15 +62,15 @@ class BatchJob {
   void expect_trips(std::span<const int> calls, std::span<const Snapped> snapped);
   net::Task<> work_off_crossing_calls(Instant deadline, net::Future<std::monostate> ended);
   template <typename Request>
-  net::Task<> solve_across_regions(int call, Request request, Instant deadline);
-  template <typename Request>
-  net::Task<> solve_under_metric(int call, const Request& request, Instant deadline);
+  net::Task<> solve_crossing_call(int call, const Request& request);
   void note_failure(const Error& piece);
 
   StagedPtr staged_;
   const v1::BatchRequest& request_;
   JobTools tools_;
   Instant deadline_;
+  // The batch's context, with an earlier deadline, as the error that tells of a silent region needs time to travel.
+  Context for_pieces_;
   v1::BatchResponse response_;
   size_t bytes_of_routes_ = 0;
   size_t bytes_of_matrices_ = 0;

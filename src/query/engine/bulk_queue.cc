@@ -1,35 +1,48 @@
 #include "query/engine/bulk_queue.h"
 
+#include <algorithm>
+
 #include "base/priority.h"
-#include "client/batches.h"
-#include "client/methods.h"
 
 namespace kestrel::query {
+namespace {
 
-BulkKind bulk_kind_of(const v1::BatchRequest& request) {
-  BulkKind kind = BulkKind::kMatching;
-  for (const v1::BatchCall& call : request.calls()) {
-    const client::Urgency urgency = client::with_request(call, [](const auto& one) { return client::urgency_of(one); });
-    if (urgency == client::Urgency::kBulk) return BulkKind::kLong;
-    if (urgency == client::Urgency::kOrdinary) kind = BulkKind::kBatch;
-  }
-  return kind;
-}
+// The line is losing for this long after the second of two losses that were no further apart.
+constexpr Duration kLossRemembered = 1s;
+
+}  // namespace
 
 void BulkQueue::add_thread(net::Loop& loop) {
   idle_.push_back(loops_.size());
   loops_.push_back(&loop);
 }
 
-void BulkQueue::add(Duration gives_way_for, Work work) {
-  const Instant now = BootClock::now();
+bool BulkQueue::goes_before(const Waiting& one, const Waiting& other, Instant now) const {
+  const Duration later_by = one.since - other.since;
+  return (now < losing_until_ ? -later_by : later_by) + one.gives_way_for < other.gives_way_for;
+}
+
+BulkQueue::Waiting BulkQueue::take(std::vector<Waiting>::iterator call) {
+  std::swap(*call, line_.back());
+  Waiting taken = std::move(line_.back());
+  line_.pop_back();
+  return taken;
+}
+
+void BulkQueue::add(const Context& context, Duration gives_way_for, Work work) {
   std::unique_lock lock{mutex_};
-  const bool is_slow = !line_.empty() && now - line_.begin()->first > kSlowAfter;
-  if (line_.size() >= loops_.size() * (is_slow ? kMostInSlowLine : kMostInQuickLine)) {
+  const Instant now = BootClock::now();
+  const auto is_overdue = [now](const Waiting& call) { return now - call.since - call.gives_way_for > kSlowAfter; };
+  const bool is_full = line_.size() >= loops_.size() * kMostInQuickLine ||
+                       (line_.size() >= loops_.size() * kMostInSlowLine && std::ranges::any_of(line_, is_overdue));
+  line_.push_back({context, now, gives_way_for, std::move(work)});
+  if (is_full) {
+    const Waiting last =
+        take(std::ranges::max_element(line_, [&](const auto& a, const auto& b) { return goes_before(a, b, now); }));
     lock.unlock();
-    return work(tl::unexpected{Error{Code::kResourceExhausted, "too many large calls are waiting on this node", 1s}});
+    return last.work(
+        tl::unexpected{Error{Code::kResourceExhausted, "too many large calls are waiting on this node", 1s}});
   }
-  line_.emplace(now + gives_way_for, std::move(work));
   if (idle_.empty()) return;
   const size_t thread = idle_.back();
   idle_.pop_back();
@@ -37,12 +50,36 @@ void BulkQueue::add(Duration gives_way_for, Work work) {
   loops_[thread]->post([this, thread] { run_next(thread); });
 }
 
+std::vector<BulkQueue::Waiting> BulkQueue::take_unwanted(Instant now) {
+  std::vector<Waiting> unwanted;
+  for (size_t i = line_.size(); i-- > 0;) {
+    const Context& context = line_[i].context;
+    if (now >= context.deadline || context.has_caller_gone())
+      unwanted.push_back(take(line_.begin() + static_cast<ptrdiff_t>(i)));
+  }
+  if (!unwanted.empty() && std::exchange(last_loss_, now) > now - kLossRemembered)
+    losing_until_ = now + kLossRemembered;
+  return unwanted;
+}
+
 void BulkQueue::run_next(size_t thread) {
   std::unique_lock lock{mutex_};
-  if (line_.empty()) return idle_.push_back(thread);
-  const auto next = line_.extract(line_.begin());
+  const Instant now = BootClock::now();
+  const std::vector<Waiting> unwanted = take_unwanted(now);
+  std::optional<Waiting> next;
+  if (line_.empty()) {
+    idle_.push_back(thread);
+  } else {
+    next = take(std::ranges::min_element(line_, [&](const auto& a, const auto& b) { return goes_before(a, b, now); }));
+  }
   lock.unlock();
-  next.mapped()(thread);
+  for (const Waiting& call : unwanted) {
+    call.work(call.context.has_caller_gone()
+                  ? abandoned()
+                  : error(Code::kDeadlineExceeded, "the call waited behind other large calls until its deadline"));
+  }
+  if (!next) return;
+  next->work(thread);
   let_calls_in();
   loops_[thread]->post([this, thread] { run_next(thread); });
 }

@@ -1,27 +1,18 @@
 #pragma once
 
-#include <map>
 #include <mutex>
 #include <vector>
 
-#include "kestrel/v1/kestrel.pb.h"
-#include "net/loop.h"
+#include "query/engine/context.h"
 
 namespace kestrel::query {
 
-// Kinds of large work, the most urgent first. See journal/bursts.md.
-enum class BulkKind {
-  // A batch of matching calls, or the decoding of what may be one.
-  kMatching,
-  // Any other batch of small calls.
-  kBatch,
-  kLong,
-};
-BulkKind bulk_kind_of(const v1::BatchRequest& request);
-BulkKind bulk_kind_of(const auto& /*request*/) { return BulkKind::kLong; }
-
 // One line of large calls for several threads, so that none waits while a thread is free. A thread turns its loop
 // between two calls. Safe to share between threads. It must outlive the loops' runs.
+//
+// A call gives way to those that come within a time of its own, so cheap calls pass dear ones and yet every call's turn
+// comes. A call whose time is up or whose caller has gone is not run. While that keeps happening the newest goes first,
+// since each call would otherwise start just before it is given up.
 class BulkQueue {
  public:
   // Gets the index of the loop that it runs on, or the reason why it is refused.
@@ -34,15 +25,28 @@ class BulkQueue {
 
   // Not once calls come.
   void add_thread(net::Loop& loop);
-  // Calls `work` once. Calls that come within `gives_way_for` go before it.
-  void add(Duration gives_way_for, Work work);
+  // Calls `work` once. If the line is full, the call that would run last is refused, which need not be this one.
+  void add(const Context& context, Duration gives_way_for, Work work);
 
  private:
+  struct Waiting {
+    Context context;
+    Instant since;
+    Duration gives_way_for;
+    Work work;
+  };
+
+  bool goes_before(const Waiting& one, const Waiting& other, Instant now) const;
+  Waiting take(std::vector<Waiting>::iterator call);
+  std::vector<Waiting> take_unwanted(Instant now);
   void run_next(size_t thread);
 
   std::vector<net::Loop*> loops_;
   std::mutex mutex_;
-  std::multimap<Instant, Work> line_;
+  // In no order.
+  std::vector<Waiting> line_;
+  Instant last_loss_ = Instant::min();
+  Instant losing_until_ = Instant::min();
   // The last has the warmest cache.
   std::vector<size_t> idle_;
 };

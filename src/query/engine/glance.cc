@@ -1,36 +1,87 @@
 #include "query/engine/glance.h"
 
-#include <google/protobuf/wire_format_lite.h>
-
 #include <algorithm>
+#include <cstring>
+#include <protozero/pbf_reader.hpp>
 
 #include "client/methods.h"
 
 namespace kestrel::query {
 namespace {
 
-bool has_one_source(std::string_view body) {
-  using Wire = google::protobuf::internal::WireFormatLite;
-  google::protobuf::io::CodedInputStream input{reinterpret_cast<const uint8_t*>(body.data()),
-                                               static_cast<int>(body.size())};
-  int sources = 0;
-  while (const uint32_t tag = input.ReadTag()) {
-    sources += Wire::GetTagFieldNumber(tag) == v1::MatrixRequest::kSourcesFieldNumber ? 1 : 0;
-    if (sources > 1 || !Wire::SkipField(&input, tag)) return false;
+constexpr auto kNested = protozero::pbf_wire_type::length_delimited;
+
+bool is_matching_in_proto(std::string_view body, bool is_batch) try {
+  protozero::pbf_reader message{body.data(), body.size()};
+  if (is_batch) {
+    if (!message.next(v1::BatchRequest::kCallsFieldNumber, kNested)) return false;
+    message = message.get_message();
+    if (!message.next(v1::BatchCall::kMatrixFieldNumber, kNested)) return false;
+    message = message.get_message();
   }
-  return sources == 1;
+  int sources = 0, targets = 0;
+  for (; targets < 2 && message.next(); message.skip()) {
+    sources += message.tag() == v1::MatrixRequest::kSourcesFieldNumber ? 1 : 0;
+    targets += message.tag() == v1::MatrixRequest::kTargetsFieldNumber ? 1 : 0;
+  }
+  return sources > 1 && targets == 1;
+} catch (const protozero::exception&) {
+  return false;
+}
+
+// What follows the first `key`, or nothing.
+std::string_view text_after(std::string_view text, std::string_view key) {
+  const auto* found = static_cast<const char*>(memmem(text.data(), text.size(), key.data(), key.size()));
+  return found != nullptr ? text.substr(found - text.data() + key.size()) : std::string_view{};
+}
+
+// Counts the objects in the list that `json` begins with, up to two.
+int objects_in_list(std::string_view json) {
+  int objects = 0, depth = 0;
+  for (const char next : json) {
+    if (next == '{' && depth++ == 0 && ++objects == 2) break;
+    if (next == '}') --depth;
+    if (next == ']' && depth == 0) break;
+  }
+  return objects;
+}
+
+bool is_matching_in_json(std::string_view body) {
+  constexpr std::string_view kSources = "\"sources\"", kTargets = "\"targets\"";
+  // The target nearly always comes last, and finding it there saves reading through the sources.
+  constexpr size_t kEndBytes = 192;
+  if (objects_in_list(text_after(body, kSources)) < 2) return false;
+  const std::string_view at_end = text_after(body.substr(body.size() - std::min(body.size(), kEndBytes)), kTargets);
+  return objects_in_list(at_end.empty() ? text_after(body, kTargets) : at_end) == 1;
+}
+
+// A table of two coordinates is a trip.
+bool is_matching_in_osrm(std::string_view target) {
+  const std::string_view rest = text_after(target, "destinations=");
+  if (!net::parse_unsigned(rest.substr(0, rest.find('&')))) return false;
+  return std::ranges::count(target, ';') > 1 || !text_after(target, "%3B").empty() ||
+         !text_after(target, "polyline").empty();
+}
+
+bool is_matching_call(const net::Request& request) {
+  if (request.target.starts_with("/table/")) return is_matching_in_osrm(request.target);
+  const bool is_batch = request.target == client::kBatch.path;
+  if (!is_batch && request.target != client::kMatrix.path) return false;
+  return request.has_type(net::kProtoType) ? is_matching_in_proto(request.body, is_batch)
+                                           : is_matching_in_json(request.body);
 }
 
 }  // namespace
 
-bool is_surely_no_matching_call(const net::Request& request) {
-  constexpr size_t kLargestBytes = 1024;
-  // The request, a source and a target.
-  constexpr int kObjectsOfATrip = 3;
-  if (request.target == client::kRoute.path) return true;
-  if (request.target != client::kMatrix.path || request.body.size() > kLargestBytes) return false;
-  if (request.has_type(net::kProtoType)) return has_one_source(request.body);
-  return std::ranges::count(request.body, '{') == kObjectsOfATrip;
+Urgency urgency_at_a_glance(const net::Request& request) {
+  if (has_large_body(request)) return is_matching_call(request) ? Urgency::kExempt : Urgency::kBulk;
+  return is_matching_call(request) ? Urgency::kMatching : Urgency::kOrdinary;
+}
+
+bool has_large_body(const net::Request& request) {
+  constexpr size_t kLargestBatchBytes = 48 << 10, kLargestCallBytes = 1 << 20;
+  const size_t bytes = request.body.size();
+  return bytes > kLargestBatchBytes && (bytes > kLargestCallBytes || request.target == client::kBatch.path);
 }
 
 }  // namespace kestrel::query

@@ -1,11 +1,15 @@
 #pragma once
 
-#include "net/http.h"
+#include "query/engine/context.h"
 
 namespace kestrel::query {
 
-// Whether a request is for a route, or for a small matrix with a single source. It does not decode the body, and gives
-// false if in doubt.
-bool is_surely_no_matching_call(const net::Request& request);
+// Ranks a query without decoding it, since decoding may cost ten times as much as refusing. A batch goes by a sample
+// of its calls. A request that is malformed or oddly written may get the wrong rank, which changes only when it runs.
+Urgency urgency_at_a_glance(const net::Request& request);
+
+// Whether decoding the request would hold up other calls for too long. JSON takes about 4 ms a megabyte, and a single
+// matching call with trails may have 800 kB.
+bool has_large_body(const net::Request& request);
 
 }  // namespace kestrel::query

@@ -5,6 +5,7 @@
 #include "client/methods.h"
 #include "map/placing/hints.h"
 #include "query/reply/joint_age.h"
+#include "query/request_traits.h"
 #include "snapshot/format.h"
 
 namespace kestrel::query {
@@ -116,11 +117,11 @@ void list_points_without_answers(std::span<const Rows> all, size_t columns, Resp
 }  // namespace
 
 FleetJob::FleetJob(const Staged& staged, const Request& request) : request_(request) {
-  client::is_mixed(request) ? share_out(staged) : start(whole_, staged, request);
+  is_mixed(request) ? share_out(staged) : start(whole_, staged, request);
 }
 
 FleetJob::FleetJob(const Staged& staged, const Request& request, Snapped&& snapped) : request_(request) {
-  if (client::is_mixed(request)) {
+  if (is_mixed(request)) {
     share_out(staged);
   } else {
     whole_.emplace(staged.costs, request, std::move(snapped), &staged.snapshot->places_for(profile_in(request)));

@@ -39,11 +39,7 @@ template <typename In, typename Out>
 MetricCall<In, Out>::MetricCall(StagedPtr live, const In& request, const JobTools& tools)
     : live_(std::move(live)), request_(request), tools_(tools) {
   MetricId metric = metric_of(request).value().of_costs();
-  if (snapshot::level_of(live_->snapshot->manifest) >= 2) {
-    if (metric.slot) metric.slot = slot_after(request, 0);
-  } else if constexpr (std::is_same_v<In, v1::IsochroneRequest>) {
-    slots_.share_largest_areas_slot();
-  }
+  if (metric.slot) metric.slot = slot_after(request, 0);
   if (tools.metrics == nullptr) {
     answer_ = error(Code::kUnimplemented, "this node has only the live metric");
   } else if (const Result<> near =

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "client/error_details.h"
 #include "closures/survey.h"
 #include "net/shared_fetches.h"
 #include "query/metrics/metric_blobs.h"
@@ -40,8 +41,9 @@ tl::unexpected<Error> too_full() {
 }
 
 tl::unexpected<Error> too_wide() {
-  return error(Code::kResourceExhausted,
-               "the call needs more regions than this node's --metric-memory holds; split it");
+  return tl::unexpected{client::with_reason(
+      client::pb::Refusal::NEVER_FITS,
+      {Code::kResourceExhausted, "the call needs more regions than this node's --metric-memory holds; split it"})};
 }
 
 uint64_t likely_bytes(const PartOrder& order) {

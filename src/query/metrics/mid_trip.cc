@@ -114,12 +114,7 @@ std::optional<TimeSlot> AreaMidTrip::accept(const v1::IsochroneRequest& request,
     return std::nullopt;
   }
   std::vector<TimeSlot> slots;
-  const auto middle_of = [&](int64_t seconds) { return slot_after(request, seconds * 1000 / 2); };
-  const TimeSlot of_largest = middle_of(std::ranges::max(request.seconds()));
-  for (const int64_t seconds : request.seconds()) {
-    const bool shares = shares_slot_ && is_under_way_in(of_largest, request, seconds * 1000);
-    slots.push_back(shares ? of_largest : middle_of(seconds));
-  }
+  for (const int64_t seconds : request.seconds()) slots.push_back(slot_after(request, seconds * 1000 / 2));
   if (std::ranges::count(slots, slot) == 0) return next_of(slots, slot);
   std::vector<std::string> drawn = features_with_metric(reply->geojson(), reply->snapshot().metric());
   features_.resize(slots.size());

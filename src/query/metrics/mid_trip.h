@@ -33,10 +33,6 @@ class MidTrip {
  public:
   std::optional<TimeSlot> accept(const In& request, TimeSlot slot, Result<Out> reply) {
     const TimeSlot first = slot_after(request, 0);
-    if (request.depart_unix_ms() == 0 && slot > first) {  // 0.9.0 times a trip under the slot that begins as it ends.
-      knows_middle_ = reply.has_value();
-      return reply ? slot_after(request, trip_ms(*reply) / 2) : first;
-    }
     if (slot != first && reply && !is_under_way_in(slot, request, trip_ms(*reply)))
       return answer_ ? std::nullopt : std::optional{first};
     answer_ = std::move(reply);
@@ -73,8 +69,6 @@ class MidTrip<v1::MatrixRequest, v1::MatrixResponse> {
 template <>
 class MidTrip<v1::IsochroneRequest, v1::IsochroneResponse> {
  public:
-  // As in 0.9.0, but only for the areas that reach it.
-  void share_largest_areas_slot() { shares_slot_ = true; }
   std::optional<TimeSlot> accept(const v1::IsochroneRequest& request, TimeSlot slot,
                                  Result<v1::IsochroneResponse> reply);
   Result<v1::IsochroneResponse> take_answer() { return std::move(answer_.value()); }
@@ -83,7 +77,6 @@ class MidTrip<v1::IsochroneRequest, v1::IsochroneResponse> {
   std::optional<Result<v1::IsochroneResponse>> answer_;
   // For each area, once its slot has answered. It names its metric.
   std::vector<std::string> features_;
-  bool shares_slot_ = false;
 };
 
 }  // namespace kestrel::query

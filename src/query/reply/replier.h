@@ -1,9 +1,11 @@
 #pragma once
 
+#include "client/error_details.h"
 #include "client/methods.h"
 #include "query/matrix/fleet_job.h"
 #include "query/reply/citation.h"
 #include "query/reply/ranges.h"
+#include "query/request_traits.h"
 
 namespace kestrel::query {
 
@@ -21,11 +23,8 @@ class Replier {
   template <PlainJob J>
   Result<typename J::Response> reply(J& job, const Staged& staged, const typename J::Request& request, Instant now) {
     const bool refuse_degraded = request.refuse_degraded();
-    const bool has_trails = client::has_trails(request);
-    if (has_trails && !heeds_trails(staged))
-      return error(Code::kFailedPrecondition, "a trail or an accuracy needs 0.9.0 on every node; finish the upgrade");
     const Profile profile = profile_in(request);
-    if (!staged.costs.map().has(profile)) return error_of(staged.costs.map().profile_named(request.profile()));
+    if (!staged.costs.map().has(profile)) return tl::unexpected{lack_of_profile(staged, request.profile())};
     Result<typename J::Response> response = job.reply();
     places_.clear();
     job.append_places(places_);
@@ -41,11 +40,12 @@ class Replier {
       staged.demand->add_sample(grounds.regions.front(), places_.size(), distances_in(*response));
     }
     cite(*staged.snapshot, grounds, now, degraded_after_, *response->mutable_snapshot());
-    response->mutable_snapshot()->set_with_trails(has_trails);
+    response->mutable_snapshot()->set_with_trails(has_trails(request));
     if constexpr (requires { request.with_range(); }) {
       if (request.with_range()) add_range(staged, *response);
     }
-    if (refuse_degraded && response->snapshot().degraded()) response = tl::unexpected{refusal_of(response->snapshot())};
+    if (refuse_degraded && response->snapshot().degraded())
+      response = tl::unexpected{client::refusal_of_degraded(response->snapshot())};
     return response;
   }
 
@@ -65,8 +65,7 @@ class Replier {
 
   static size_t distances_in(const v1::MatrixResponse& response) { return response.distances_m_size(); }
   static size_t distances_in(const auto& /*response*/) { return 0; }
-  static bool heeds_trails(const Staged& staged);
-  static Error refusal_of(const v1::Snapshot& degraded);
+  static Error lack_of_profile(const Staged& staged, const std::string& name);
   void cite_in(Error& answer, const Staged& staged, const Grounds& grounds, bool refuse_degraded, Instant now) const;
 
   const Duration degraded_after_;
@@ -79,6 +78,5 @@ class Replier {
 Error below_floor(SnapshotId floor, SnapshotId newest);
 // What a call fails with, if a piece of it has failed so for good.
 Error for_lack_of_region(Error piece);
-bool is_refusal_to_be_degraded(const Error& failure);
 
 }  // namespace kestrel::query

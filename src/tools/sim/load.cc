@@ -219,6 +219,7 @@ Load::Load(const Demand& demand, std::unique_ptr<Service> service, const LoadOpt
       service_(std::move(service)) {
   service_->count_in(meter_);
   matching_.fetch_hints(*service_, options.hinted_calls, options.seed);
+  matching_.fetch_trails(*service_, options.calls_with_trails, options.seed);
   meter_.start();
   const unsigned for_bulk = std::min(options.bulk_threads, service_->threads() - 1);
   const unsigned for_matching = std::min(options.matching_threads, service_->threads() - 1 - for_bulk);

@@ -41,6 +41,8 @@ struct LoadOptions {
   bool with_distances = false;
   // If not 0, matching calls are drawn from so many, whose drivers have hints.
   size_t hinted_calls = 0;
+  // Likewise, with trails.
+  size_t calls_with_trails = 0;
   // How many calls go in one Batch: of the single streams, and of the bulk ones. With 1 they go alone.
   unsigned batch = 1;
   unsigned bulk_batch = 100;

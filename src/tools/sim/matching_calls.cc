@@ -1,5 +1,6 @@
 #include "tools/sim/matching_calls.h"
 
+#include <cmath>
 #include <future>
 
 #include "net/loop.h"
@@ -9,14 +10,41 @@ namespace {
 
 using Reply = Result<v1::MatrixResponse>;
 
-std::future<Reply> ask_for_positions(Service& service, unsigned thread, v1::MatrixRequest request) {
-  request.set_with_positions(true);
-  const auto promise = std::make_shared<std::promise<Reply>>();
-  std::future<Reply> reply = promise->get_future();
+template <typename Out>
+std::future<Result<Out>> ask(Service& service, unsigned thread, auto request) {
+  const auto promise = std::make_shared<std::promise<Result<Out>>>();
+  std::future<Result<Out>> reply = promise->get_future();
   service.loop(thread).post([&service, thread, promise, request = std::move(request)]() mutable {
-    service.call(thread, std::move(request), [promise](Reply got) { promise->set_value(std::move(got)); });
+    service.call(thread, std::move(request), [promise](Result<Out> got) { promise->set_value(std::move(got)); });
   });
   return reply;
+}
+
+std::future<Reply> ask_for_positions(Service& service, unsigned thread, v1::MatrixRequest request) {
+  request.set_with_positions(true);
+  return ask<v1::MatrixResponse>(service, thread, std::move(request));
+}
+
+// The driver has come along the line at 9 m/s, with a fix every 4 s.
+void add_trail(std::span<const Coordinate> line, v1::Point& driver, Random& random) {
+  constexpr double kSpeed = 9, kErrorDegrees = 7e-5;
+  constexpr int kFixes = 15, kPeriodS = 4;
+  driver.set_unix_ms(unix_now_ms());
+  double back_m = kSpeed * kPeriodS;
+  for (size_t end = line.size(); end-- > 1;) {
+    const Coordinate from = line[end - 1], to = line[end];
+    const double length_m = distance_m(from, to);
+    for (; back_m < length_m && driver.trail_size() < kFixes; back_m += kSpeed * kPeriodS) {
+      v1::Fix& fix = *driver.add_trail();
+      fix.set_unix_ms(driver.unix_ms() - int64_t{1000} * kPeriodS * driver.trail_size());
+      fix.set_lon(std::lerp(to.lon(), from.lon(), back_m / length_m) + kErrorDegrees * random.normal());
+      fix.set_lat(std::lerp(to.lat(), from.lat(), back_m / length_m) + kErrorDegrees * random.normal());
+      fix.set_heading(heading_between(from, to));
+      fix.set_speed(kSpeed);
+    }
+    back_m -= length_m;
+  }
+  std::reverse(driver.mutable_trail()->pointer_begin(), driver.mutable_trail()->pointer_end());
 }
 
 }  // namespace
@@ -33,11 +61,33 @@ void MatchingCalls::fetch_hints(Service& service, size_t calls, uint64_t seed) {
     for (int driver = 0; driver < std::min(reply.source_positions_size(), hinted[call].sources_size()); ++driver)
       hinted[call].mutable_sources(driver)->set_hint(reply.source_positions(driver).hint());
   }
-  hinted_ = std::move(hinted);
+  prepared_ = std::move(hinted);
+}
+
+void MatchingCalls::fetch_trails(Service& service, size_t calls, uint64_t seed) {
+  Random random{seed};
+  std::vector<v1::MatrixRequest> prepared(calls);
+  for (v1::MatrixRequest& call : prepared) {
+    call = draw(random);
+    std::vector<std::future<Result<v1::RouteResponse>>> routes;
+    for (const v1::Point& driver : call.sources()) {
+      v1::RouteRequest way_here;
+      *way_here.add_points() = call.targets(0);
+      *way_here.add_points() = driver;
+      routes.push_back(ask<v1::RouteResponse>(service, 0, std::move(way_here)));
+    }
+    for (int driver = 0; driver < call.sources_size(); ++driver) {
+      const Result<v1::RouteResponse> route = routes[driver].get();
+      if (!route && route.error().code == Code::kNotFound) continue;
+      add_trail(value_or_fail(map::decode_polyline(value_or_fail(route).polyline())), *call.mutable_sources(driver),
+                random);
+    }
+  }
+  if (calls > 0) prepared_ = std::move(prepared);
 }
 
 v1::MatrixRequest MatchingCalls::draw(Random& random) const {
-  if (!hinted_.empty()) return hinted_[random.below(hinted_.size())];
+  if (!prepared_.empty()) return prepared_[random.below(prepared_.size())];
   v1::MatrixRequest request = demand_.matching(random);
   request.set_with_distances(with_distances_);
   return request;

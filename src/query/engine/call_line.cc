@@ -1,0 +1,170 @@
+#include "query/engine/call_line.h"
+
+#include <algorithm>
+
+namespace kestrel::query {
+namespace {
+
+// After a stall of 300 ms at 70% load, calls wait over 50 ms for 530 ms.
+constexpr Duration kOverloadAfter = 700ms;
+// A stall loses its first calls all at once. Losses that go on for this long, with no such gap, will not end alone.
+constexpr Duration kLastingLoss = 50ms;
+// No caller gives up sooner for the line's sake, so it is not looked for.
+constexpr Duration kLeastPatience = 20ms;
+// A line that has had no new call for this long is the rest of a burst.
+constexpr Duration kEndOfBurst = 50ms;
+// A batch job may keep this many in flight for good, and get every answer.
+constexpr size_t kFewPlainCalls = 512;
+// A line of so few calls and so little work is no burden, however few calls have been answered lately.
+constexpr size_t kShortLine = 256;
+constexpr Duration kLittleWork = 20ms;
+// A prompt line that never empties means that its pools are queueing. So it slowly loses connections until it does.
+constexpr size_t kMostPromptCalls = 128;
+constexpr Duration kLongestPromptSpell = 20ms;
+constexpr int kPromptCallsForABenching = 64;
+// While refusals are this few they leave early, and free their connections for their pools' other calls.
+constexpr int kAnswersForAnEarlyRefusal = 8;
+constexpr Duration kEarlyRefusalAfter = 25ms;
+constexpr Duration kCountingPeriod = 100ms;
+
+template <typename T>
+T take_first(std::deque<T>& calls) {
+  T first = std::move(calls.front());
+  calls.pop_front();
+  return first;
+}
+
+template <typename T>
+T take_last(std::deque<T>& calls) {
+  T last = std::move(calls.back());
+  calls.pop_back();
+  return last;
+}
+
+}  // namespace
+
+tl::unexpected<Error> CallLine::expired() {
+  return error(Code::kDeadlineExceeded, "the call waited on this node until its deadline");
+}
+
+tl::unexpected<Error> CallLine::overloaded() {
+  return tl::unexpected{Error{Code::kResourceExhausted, "this node is overloaded; slow down or add query nodes", 1s}};
+}
+
+bool CallLine::is_short(const Calls& calls, size_t most) const {
+  return calls.size() < most && cost_of(calls.size()) <= kLittleWork;
+}
+
+// It goes by the line's length. The oldest call's wait would stay long until the whole line had drained.
+bool CallLine::has_room_to_share() const {
+  return !is_overloaded_ || is_short(sharing_, kShortLine) ||
+         static_cast<double>(sharing_.size()) <= served_per_second_ * to_seconds(rules_.wait_in_overload);
+}
+
+void CallLine::push(const Context& context, Work work, Instant now) {
+  last_pushed_ = now;
+  is_losing_ |= backlog() > std::max(context.deadline - context.arrived, kLeastPatience);
+  place_for(*context.session, now)
+      .push_back({is_calm() ? now : context.arrived, context.arrived, context.deadline, context.session, context.call,
+                  std::move(work)});
+}
+
+CallLine::Calls& CallLine::place_for(net::Session& caller, Instant now) {
+  if (!caller.carries_one_call_at_a_time()) return sharing_;
+  bool& is_benched = caller.restraints.is_benched;
+  is_benched &= is_overloaded_;
+  if (!is_overloaded_ || is_benched) return plain_;
+  if (prompt_.empty()) prompt_since_ = now;
+  const bool is_lasting = now - prompt_since_ > kLongestPromptSpell;
+  is_benched =
+      !is_short(prompt_, kMostPromptCalls) || (is_lasting && ++lasting_prompt_calls_ % kPromptCallsForABenching == 0);
+  return is_benched ? plain_ : prompt_;
+}
+
+void CallLine::review(Duration unseen_wait, bool holds, Instant now) {
+  // Behind a long line of plain calls, more wait in their pools.
+  const bool are_pools_waiting = plain_.size() > kFewPlainCalls;
+  const Duration wait = std::max(oldest_wait(now), unseen_wait);
+  const bool has_caught_up = wait < kShortWait && !are_pools_waiting;
+  is_losing_ &= !has_caught_up;
+  const bool is_fed = !rules_.is_patient || now - last_pushed_ < kEndOfBurst;
+  const bool is_behind = is_losing_ || (is_fed && (are_pools_waiting || wait > rules_.long_wait));
+  behind_since_ = is_behind ? std::min(behind_since_, now) : Instant::max();
+  is_overloaded_ = is_overloaded_ ? holds || !has_caught_up : now - kOverloadAfter >= behind_since_;
+}
+
+bool CallLine::is_plain_refusal_due(Instant now) const {
+  const bool may_be_early = is_overloaded_ && answers_since_refusal_ >= kAnswersForAnEarlyRefusal;
+  return plain_.size() > kMostPlainCalls || wait_in(plain_, now) > (may_be_early ? kEarlyRefusalAfter : kLongestWait);
+}
+
+bool CallLine::refuse_one_if_due(Instant now) {
+  if (!limits_waits()) return false;
+  if (is_plain_refusal_due(now)) {
+    answers_since_refusal_ = 0;
+    plain_.front().session->restraints.is_benched = true;
+    take_first(plain_).work(overloaded());
+    return true;
+  }
+  // These hold no connection up, so while the line is calm they also wait out the matching calls that a stall has left.
+  const Duration longest = is_calm() ? kLongestWait + kLittleWork : kLongestWait;
+  for (Calls* calls : {&sharing_, &prompt_}) {
+    if (wait_in(*calls, now) <= longest) continue;
+    const Waiting call = take_first(*calls);
+    call.work(now >= call.deadline ? expired() : overloaded());
+    return true;
+  }
+  return false;
+}
+
+// Unless the line is calm, the two kinds of connection take turns. A benched call has spent most of its time in its
+// caller's pool, so only the newest is of use.
+CallLine::Waiting CallLine::take_next(Instant now) {
+  const bool prefers_plain =
+      is_calm() ? std::max(wait_in(plain_, now), wait_in(prompt_, now)) > wait_in(sharing_, now) : !took_plain_last_;
+  took_plain_last_ = sharing_.empty() || (prefers_plain && has_plain_calls());
+  if (!took_plain_last_) return is_losing_ && !is_overloaded_ ? take_last(sharing_) : take_first(sharing_);
+  if (!prompt_.empty()) return take_first(prompt_);
+  if (is_calm()) return take_first(plain_);
+  plain_.back().session->restraints.is_benched = false;
+  return take_last(plain_);
+}
+
+// A caller that may have gone gets the benefit of the doubt only while that costs the others little.
+Result<> CallLine::check_is_wanted(const Waiting& call, Instant now) const {
+  if (now >= call.deadline) return expired();
+  if (now - call.arrived < kLeastPatience) return {};
+  const net::Presence presence = call.session->presence_of(call.call);
+  if (presence == net::Presence::kGone) return abandoned();
+  if (presence == net::Presence::kUnknown && (!is_calm() || backlog() > kLittleWork)) return overloaded();
+  return {};
+}
+
+void CallLine::note_loss(Instant now) {
+  if (now - std::exchange(last_loss_, now) > kLastingLoss) first_loss_ = now;
+  is_losing_ |= now - first_loss_ >= kLastingLoss;
+}
+
+bool CallLine::run_next(Instant now) {
+  const Waiting call = take_next(now);
+  if (const Result<> wanted = check_is_wanted(call, now); !wanted) {
+    if (now - call.arrived >= kLeastPatience) note_loss(now);
+    call.work(error_of(wanted));
+    return false;
+  }
+  ++answers_since_refusal_;
+  call.work(now);
+  return true;
+}
+
+void CallLine::note_cost(Duration cost, Instant now) {
+  // A stall in the middle of a call says nothing of the next one's cost.
+  constexpr Duration kLeastJump = 100us;
+  usual_cost_ += (std::min(cost, 4 * usual_cost_ + kLeastJump) - usual_cost_) / 32;
+  ++served_;
+  if (now - counted_since_ < kCountingPeriod) return;
+  served_per_second_ = static_cast<double>(std::exchange(served_, 0)) / to_seconds(now - counted_since_);
+  counted_since_ = now;
+}
+
+}  // namespace kestrel::query

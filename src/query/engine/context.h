@@ -1,0 +1,60 @@
+// All that is known of a call besides its request. It is made as the call arrives and goes with it to the end, through
+// any node that passes the call on.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "net/exchange.h"
+#include "query/staging/shelf.h"
+
+namespace kestrel::query {
+
+// In an overload, the less urgent calls are refused first.
+enum class Urgency : uint8_t {
+  // A body that is too large to be decoded between other calls.
+  kBulk,
+  kOrdinary,
+  // A call from several sources to one target, or a batch of them.
+  kMatching,
+  // It never waits on the thread that read it: a piece of a call that another node has admitted, or a large body of
+  // matching calls, which is only handed to another thread.
+  kExempt,
+};
+
+// Whose call it is. So far every call is the unnamed caller's.
+struct Caller {
+  // While large calls wait, those of a caller with twice the share give way for half as long.
+  double share = 1;
+};
+inline constexpr Caller kUnnamedCaller;
+
+// The floor and the home region are known only once the request has been decoded.
+struct Context : Terms {
+  static Context of(const net::Exchange& exchange, Urgency urgency);
+
+  // Adds what another node needs to make the same context, besides the floor and the deadline, which have their own
+  // ways to travel.
+  void pass_on_in(net::Headers& headers) const;
+  bool has_caller_gone() const { return caller_gone && caller_gone->load(std::memory_order_relaxed); }
+
+  // A batch of calls that were made apart. One that needs another node gets `aborted`, and so holds up no other.
+  bool is_gathered = false;
+  // A part of a large batch. However small, it waits with the large calls, so that a burst holds up no single call.
+  bool is_part = false;
+  Urgency urgency = Urgency::kOrdinary;
+  const Caller* caller = &kUnnamedCaller;
+  // When its last byte reached this machine, and when it was last admitted.
+  Instant arrived;
+  Instant admitted;
+  // Its connection and its number there. They are only for the thread that read it.
+  net::Session* session = nullptr;
+  uint64_t call = 0;
+  // Null unless it has moved to a thread for large calls. See Exchange::watch_caller.
+  std::shared_ptr<const std::atomic<bool>> caller_gone;
+};
+
+// What a call is answered, for form's sake, once its caller has gone.
+tl::unexpected<Error> abandoned();
+
+}  // namespace kestrel::query
