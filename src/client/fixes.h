@@ -70,10 +70,7 @@ inline std::vector<match::Fix> fixes_of(const v1::Point& point, const map::SnapR
 
 // Gives a point's pin the road and the heading that its trail shows.
 inline void follow_trail(const map::Map& map, const v1::Point& point, map::Pin& pin) {
-  const std::vector<match::Fix> fixes = fixes_of(point, *pin.rule);
-  pin = match::pin_at(map, match::follow_trail(map, fixes), pin);
-  if (pin.rule->version >= 5 && pin.heading && pin.road.segment.valid())
-    pin.road.segment = match::as_entered(map, fixes, pin.road.segment);
+  pin = match::pin_after(map, fixes_of(point, *pin.rule), pin);
 }
 
 }  // namespace kestrel::client

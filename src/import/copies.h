@@ -1,6 +1,8 @@
 // Copies of segments remember how a car came, where its choices depend on that. See map::Segment.
 #pragma once
 
+#include <map>
+
 #include "map/road_network.h"
 
 namespace kestrel::import {
@@ -20,6 +22,13 @@ class Copies {
   SegmentId model_of(SegmentId id) const { return id.value < first_ ? id : models_[id.value - first_]; }
   SegmentId original_of(SegmentId id) const { return id.value < first_ ? id : originals_[id.value - first_]; }
 
+  // Records that cars get onto an original only by these copies of it. Most originals have none.
+  void set_only_ways_in(SegmentId original, std::vector<SegmentId> ways) { only_ways_in_[original] = std::move(ways); }
+  std::span<const SegmentId> only_ways_in(SegmentId original) const {
+    const auto found = only_ways_in_.find(original);
+    return found == only_ways_in_.end() ? std::span<const SegmentId>{} : found->second;
+  }
+
   // Renumbers the segments, so that each original is followed by its copies and each model by its zones' copies.
   void move_to_originals() &&;
 
@@ -30,6 +39,7 @@ class Copies {
   size_t first_;
   std::vector<SegmentId> models_;
   std::vector<SegmentId> originals_;
+  std::map<SegmentId, std::vector<SegmentId>> only_ways_in_;
 };
 
 }  // namespace kestrel::import

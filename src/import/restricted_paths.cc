@@ -79,6 +79,7 @@ void bind_starts(RoadNetwork& network, Copies& copies) {
     for (const auto& [original, models] : ways_in) {
       std::ranges::copy(network.turns_of(original), std::back_inserter(bound[original]));
       keep_turns_of(network, copies, models, original);
+      copies.set_only_ways_in(original, models);
     }
   }
   remove_turns_to_nowhere(network);
@@ -125,12 +126,23 @@ void copy_restricted_paths(RoadNetwork& network, const Restrictions& restriction
 
 TimedBans timed_bans_of(const Restrictions& restrictions, const Copies& copies) {
   return [&, approaches = restrictions.approaches()](SegmentId from, SegmentId to) {
-    const SegmentId model = copies.model_of(from), original = copies.original_of(from);
-    std::span<const SegmentId> driven{&original, 1};
-    // The approaches' copies were the first to be made.
-    if (model >= copies.first() && model.value - copies.first().value < approaches.size())
-      driven = approaches[model.value - copies.first().value];
-    return restrictions.bans(driven, copies.original_of(to));
+    const auto bans_on = [&](SegmentId model) {
+      const SegmentId original = copies.original_of(model);
+      std::span<const SegmentId> driven{&original, 1};
+      // The approaches' copies were the first to be made.
+      if (model >= copies.first() && model.value - copies.first().value < approaches.size())
+        driven = approaches[model.value - copies.first().value];
+      return restrictions.bans(driven, copies.original_of(to));
+    };
+    const std::span<const SegmentId> ways_in = copies.only_ways_in(copies.model_of(from));
+    if (ways_in.empty()) return bans_on(copies.model_of(from));
+    // A trip that starts on this original came by one of those copies, so it has the bans that they all have.
+    auto common = bans_on(ways_in.front());
+    for (const SegmentId other : ways_in.subspan(1)) {
+      const auto own = bans_on(other);
+      std::erase_if(common, [&](const auto& when) { return std::ranges::count(own, when) == 0; });
+    }
+    return common;
   };
 }
 

@@ -119,7 +119,7 @@ void BeamSearch::drive_from(std::span<const Hypothesis> parents, const Forecast&
     if (chord_m > farthest_m) continue;
     origins_.push_back({parent.spot, belief, place, chord_m, fit_cost(piece)});
     const auto origin = static_cast<uint32_t>(origins_.size() - 1);
-    const Lineage::Way way = kGrows && lineage_ != nullptr ? lineage_->set_out(&parent - parents.data(), account) : 0;
+    const Lineage::Way way = kGrows ? set_out(&parent - parents.data(), account) : 0;
     visit<kGrows>({cost, cost, -parent.spot.along_m, parent.spot.piece, Turns{}, origin, way});
   }
   while (const std::optional<Reach> reach = next_reach()) {
@@ -137,6 +137,17 @@ void BeamSearch::turn_round(std::span<const Hypothesis> parents, const Forecast&
     turned_.push_back(parent);
   }
   follow_roads(turned_, forecast, extra_cost, Account::kTurnsRound);
+}
+
+Lineage::Way BeamSearch::set_out(size_t rank, Account account) {
+  if (lineage_ != nullptr) return lineage_->set_out(rank, account);
+  return (copies_ == nullptr || account == Account::kFound ? SegmentId{} : (*copies_)[rank]).value;
+}
+
+Lineage::Way BeamSearch::way_onto(Lineage::Way way, const Piece& last, SegmentId onto) {
+  if (lineage_ != nullptr) return lineage_->enter(way, onto);
+  const SegmentId copy{way};
+  return copy.valid() || last.enters_restriction ? graph_.copy_after(copy, last, onto).value : way;
 }
 
 Spot BeamSearch::spot_at(map::Position position) {
@@ -268,8 +279,8 @@ void BeamSearch::queue_next(const Reach& reach, const Piece& piece, float driven
     if (cost + ahead > limit_) continue;
     // Above 0, which marks the origin's own piece.
     const float onward_m = std::max(driven_m, 1e-3F);
-    const bool is_noted = kGrows && lineage_ != nullptr && piece.ends_segment;
-    const Lineage::Way way = is_noted ? lineage_->enter(reach.way, graph_.at<kGrows>(next).segment) : reach.way;
+    const bool turns = kGrows && piece.ends_segment;
+    const Lineage::Way way = turns ? way_onto(reach.way, piece, graph_.at<kGrows>(next).segment) : reach.way;
     frontier_.push_back({cost + ahead, cost, onward_m, next, reach.turns.then(piece, choice), reach.origin, way});
     if (is_heap_) std::ranges::push_heap(frontier_, kCheapestFirst);
   }
@@ -289,7 +300,7 @@ void BeamSearch::seed(float noise_variance, float extra_cost) {
   std::array<map::NearRoad, kMostRoads> nearest;
   const std::span<const map::NearRoad> roads =
       map::roads_near(graph_.map(), sighting_.frame.origin(), radius_m, std::span{nearest}.first(breadth_.roads));
-  const Lineage::Way way = lineage_ != nullptr ? lineage_->set_out(0, Account::kFound) : 0;
+  const Lineage::Way way = kGrows ? set_out(0, Account::kFound) : 0;
   for (const map::NearRoad& road : roads) graph_.load_ahead(road.forward.valid() ? road.forward : road.backward);
   for (const map::NearRoad& road : roads) {
     if (extra_cost + square(road.distance_m / sighting_.error_m) / 2 > limit_) return;
@@ -354,6 +365,10 @@ KESTREL_HOT_PATH void BeamSearch::finish(Hypotheses& survivors) {
   if (count > survivors.capacity()) survivors.reserve((count + kRoomStep - 1) / kRoomStep * kRoomStep);
   survivors.resize(count);
   for (size_t i = 0; i < survivors.size(); ++i) survivors[i] = candidates_[order[i]];
+  if (copies_ != nullptr) {
+    copies_->resize(count);
+    for (size_t i = 0; i < count; ++i) (*copies_)[i] = SegmentId{candidate_ways_[order[i]]};
+  }
   if (lineage_ == nullptr) return;
   lineage_->start_generation();
   for (size_t i = 0; i < survivors.size(); ++i) lineage_->keep(candidate_ways_[order[i]], survivors[i].spot);

@@ -65,6 +65,9 @@ class BeamSearch {
   BeamSearch(PieceGraph& graph, const Breadth& breadth, Lineage* lineage)
       : graph_(graph), growing_(&graph), lineage_(lineage), breadth_(breadth) {}
 
+  // For a growing graph with no lineage. The search reads the parents' copies there, and leaves the survivors'.
+  void keep_copies_in(EnteredCopies* copies) { copies_ = copies; }
+
   void start(const Sighting& sighting, const Terms& terms);
 
   // Adds the places that the parents, which are best first, can drive to. Every one costs `extra_cost` more.
@@ -114,6 +117,7 @@ class BeamSearch {
     PieceId piece;
     Turns turns;
     uint32_t origin = 0;
+    // With no lineage, the number of the copy that this way has entered.
     Lineage::Way way = 0;
   };
   struct Visit {
@@ -140,6 +144,8 @@ class BeamSearch {
   void branch(const Reach& reach, const Piece& piece, Vec end);
   template <bool kGrows>
   void queue_next(const Reach& reach, const Piece& piece, float driven_m, float ahead);
+  Lineage::Way set_out(size_t rank, Account account);
+  Lineage::Way way_onto(Lineage::Way way, const Piece& last, SegmentId onto);
   Spot spot_at(map::Position position);
   template <bool kGrows>
   bool first_visit(PieceId piece);
@@ -153,6 +159,7 @@ class BeamSearch {
   const PieceGraph& graph_;
   PieceGraph* growing_ = nullptr;
   Lineage* lineage_ = nullptr;
+  EnteredCopies* copies_ = nullptr;
   Breadth breadth_;
   Sighting sighting_;
   float hopeless_ = 0;

@@ -105,6 +105,8 @@ class Follower {
   void face(Vec direction, Trace& trace, Move& move) const;
   // While it does not, a fix can be only on roads that the car's earlier places lead to.
   void set_looks_around(bool looks) { looks_around_ = looks; }
+  // See BeamSearch. They must be those of the trace that is followed.
+  void keep_copies_in(EnteredCopies* copies) { search_.keep_copies_in(copies); }
   // With a lineage, the next fix may follow any earlier one. This takes that one's heading.
   void resume(float heading, const Terms& terms) {
     last_heading_ = heading;

@@ -20,6 +20,9 @@ struct Hypothesis {
 // Six in seven drivers have no more than fit in place.
 using Hypotheses = boost::container::small_vector<Hypothesis, 3>;
 
+// For each of a driver's hypotheses, the copy for the restriction via ways that its path has entered, if any.
+using EnteredCopies = boost::container::small_vector<SegmentId, 12>;
+
 // The choice made at the end of each piece of a path, behind a leading 1 bit. A bend in a road takes no bits.
 class Turns {
  public:

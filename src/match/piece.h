@@ -39,6 +39,8 @@ struct alignas(32) Piece {
   map::RoadClass road_class = map::RoadClass::kResidential;
   bool ends_segment : 1 = false;
   bool signal : 1 = false;
+  // A turn at its end enters a restriction via ways. A packed piece does not tell.
+  bool enters_restriction : 1 = false;
 };
 static_assert(sizeof(Piece) == 32);
 

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "map/geometry.h"
+#include "map/spare_turns.h"
 
 namespace kestrel::match {
 namespace {
@@ -181,10 +182,20 @@ void PieceGraph::link_turns(Piece& last) const {
     if (!is_original(map_, id) || last.next_count == Piece::kMaxNext) continue;
     uint32_t code = Piece::kBanned;
     for (const map::Turn& turn : map_.turns(last.segment)) {
-      if (map_.original_of(turn.to) == id) code = turn_code(turn.cost_ms);
+      if (map_.original_of(turn.to) != id) continue;
+      code = turn_code(turn.cost_ms);
+      if (map::model_of(map_, turn.to) != id) last.enters_restriction = true;
     }
     last.turn_codes |= code << (4 * last.next_count++);
   }
+}
+
+SegmentId PieceGraph::copy_after(SegmentId copy, const Piece& last, SegmentId onto) const {
+  for (const map::Turn& turn : map_.turns(copy.valid() ? copy : last.segment)) {
+    const SegmentId model = map::model_of(map_, turn.to);
+    if (model != onto && map_.original_of(model) == onto) return model;
+  }
+  return {};
 }
 
 PieceId PieceGraph::first_leaving(JunctionId junction) const {

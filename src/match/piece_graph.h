@@ -54,6 +54,9 @@ class PieceGraph {
   Spot spot_at(map::Position position) const;
   map::Position position_of(Spot spot) const;
   float to_head_m(Spot spot) const { return length_m(spot.piece) - spot.along_m; }
+  // The copy for a restriction via ways that a car is on after it has turned from a segment's last piece onto an
+  // original, given the copy that it was on. Neither is valid for a car that is in no restriction.
+  SegmentId copy_after(SegmentId copy, const Piece& last, SegmentId onto) const;
 
  private:
   // Not valid beyond the rim.

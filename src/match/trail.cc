@@ -27,11 +27,12 @@ constexpr int64_t kArrivalMs = 30'000;
 constexpr float kFacingCost = 0.1F;
 
 struct TrailWorkspace {
-  explicit TrailWorkspace(const map::Map& map) : graph(map) {}
+  explicit TrailWorkspace(const map::Map& map) : graph(map) { follower.keep_copies_in(&copies); }
   size_t pieces() const { return graph.size(); }
 
   PieceGraph graph;
   Follower follower{graph, kBreadth};
+  EnteredCopies copies;
 };
 
 // A car that waits faces as it came. So the last fix is moved up to the start of a long wait, if there is one.
@@ -73,33 +74,59 @@ bool has_restricted_copy(const map::Map& map, SegmentId original) {
   return map.version() > 1 && map.segments().contains(next) && map.segment(next).has(map::Segment::kCopy);
 }
 
-}  // namespace
-
-SegmentId as_entered(const map::Map& map, std::span<const Fix> fixes, SegmentId road) {
-  if (!has_restricted_copy(map, road)) return road;
-  const std::optional<std::vector<Fix>> shortened = without_wait(fixes);
-  // The old fixes tell the most about how the car came.
-  std::vector<Fix> telling = thinned(shortened ? *shortened : fixes, fixes.size(), 0);
-  std::erase_if(telling, [&](const Fix& fix) { return !is_in_trail(fix.place, fixes.back().place); });
-  return entered_by_fifth_rule(map, telling, road);
-}
-
-std::vector<Whereabouts> follow_trail(const map::Map& map, std::span<const Fix> fixes) {
-  const std::optional<std::vector<Fix>> shortened = without_wait(fixes);
-  const std::vector<Fix> telling = telling_fixes(shortened ? *shortened : fixes);
-  if (telling.size() < 2) return {};
-  auto& workspace = workspace_for<TrailWorkspace>(map);
+// The filter's whole state is the trace and its copies, and it takes one fix at a time. Unless it may start
+// anew, it passes over any run of fixes that no road leads to.
+std::vector<Whereabouts> filtered(const map::Map& map, std::span<const Fix> fixes, bool may_start_anew = true) {
+  if (fixes.size() < 2) return {};
+  auto& [graph, follower, copies] = workspace_for<TrailWorkspace>(map);
   Trace trace;
   bool is_placed = false;
-  for (const Fix& fix : telling) {
-    workspace.follower.set_looks_around(is_in_trail(fix.place, fixes.back().place));
-    if (trace.is_news(fix)) is_placed = workspace.follower.follow(trace, fix).has_value();
+  for (const Fix& fix : fixes) {
+    follower.set_looks_around(is_in_trail(fix.place, fixes.back().place) &&
+                              (may_start_anew || trace.hypotheses().empty()));
+    if (trace.is_news(fix)) is_placed = follower.follow(trace, fix).has_value();
   }
   if (!is_placed) return {};
   std::vector<Whereabouts> places;
   places.reserve(trace.hypotheses().size());
-  for (const Hypothesis& one : trace.hypotheses()) places.push_back({workspace.graph.position_of(one.spot), one.cost});
+  for (const Hypothesis& one : trace.hypotheses())
+    places.push_back({graph.position_of(one.spot), one.cost, copies[places.size()]});
   return places;
+}
+
+// Nothing if no place is on that original. It is not valid if the likeliest there has entered no restriction.
+std::optional<SegmentId> copy_on(SegmentId original, std::span<const Whereabouts> places) {
+  const auto own = std::ranges::find(places, original, [](const Whereabouts& one) { return one.position.segment; });
+  return own == places.end() ? std::nullopt : std::optional{own->copy};
+}
+
+}  // namespace
+
+std::vector<Whereabouts> follow_trail(const map::Map& map, std::span<const Fix> fixes) {
+  const std::optional<std::vector<Fix>> shortened = without_wait(fixes);
+  return filtered(map, telling_fixes(shortened ? *shortened : fixes));
+}
+
+map::Pin pin_after(const map::Map& map, std::span<const Fix> fixes, map::Pin pin) {
+  const std::vector<Whereabouts> places = follow_trail(map, fixes);
+  pin = pin_at(map, places, pin);
+  SegmentId& road = pin.road.segment;
+  if (pin.rule->version < 5 || !pin.heading || !road.valid() || !has_restricted_copy(map, road)) return pin;
+
+  // A few fixes show best where a car is, but it takes all of them to show just how it came through a junction.
+  const std::optional<std::vector<Fix>> shortened = without_wait(fixes);
+  std::vector<Fix> all = thinned(shortened ? *shortened : fixes, fixes.size(), 0);
+  std::erase_if(all, [&](const Fix& fix) { return !is_in_trail(fix.place, fixes.back().place); });
+  if (pin.rule->version == 5) {
+    road = entered_by_fifth_rule(map, all, road);
+    return pin;
+  }
+  std::optional<SegmentId> copy = copy_on(road, filtered(map, all));
+  if (!copy) copy = copy_on(road, places);
+  // A run of strays makes the filter start anew, and so lose what the car had entered.
+  if (!copy || !copy->valid()) copy = copy_on(road, filtered(map, all, false));
+  if (copy && copy->valid()) road = *copy;
+  return pin;
 }
 
 map::Pin pin_at(const map::Map& map, std::span<const Whereabouts> places, map::Pin pin) {

@@ -14,6 +14,8 @@ struct Whereabouts {
   map::Position position;
   // Negative log likelihood, relative to the likeliest.
   float cost = 0;
+  // The segment's copy for the restriction via ways that the driver has entered, if any.
+  SegmentId copy;
 };
 
 // No car gets further in the time that a trail counts for. Such a fix is wild, and the roads there are not read.
@@ -29,8 +31,7 @@ std::vector<Whereabouts> follow_trail(const map::Map& map, std::span<const Fix> 
 // The pin of a driver who is at the first of some places. Snapping puts it exactly there, facing as the car does.
 map::Pin pin_at(const map::Map& map, std::span<const Whereabouts> places, map::Pin pin);
 
-// For a driver whom the fixes have led onto an original: its copy for the restriction via ways that they have entered,
-// or else itself.
-SegmentId as_entered(const map::Map& map, std::span<const Fix> fixes, SegmentId road);
+// The same from the fixes themselves, by the pin's rule. A driver who has entered a restriction via ways gets its copy.
+map::Pin pin_after(const map::Map& map, std::span<const Fix> fixes, map::Pin pin);
 
 }  // namespace kestrel::match

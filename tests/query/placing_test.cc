@@ -167,6 +167,14 @@ class Placing : public testing::Test {
                         (hours.empty() ? tag("restriction", "no_straight_on")
                                        : tag("restriction:conditional", fmt::format("no_straight_on @ {}", hours))));
   }
+  void ban_path(const std::vector<int>& ways) {
+    objects_ += fmt::format(R"(<relation id="{}">)", ++ways_);
+    for (const int& id : ways) {
+      const char* role = &id == &ways.front() ? "from" : &id == &ways.back() ? "to" : "via";
+      objects_ += fmt::format(R"(<member type="way" ref="{}" role="{}"/>)", id, role);
+    }
+    objects_ += tag("type", "restriction") + tag("restriction", "no_straight_on") + "</relation>";
+  }
   // They end at (0, 0) and (1000, 0). With no bridge there, the way from one to the other is over 5 km.
   void two_banks() {
     grid({-400, 0}, 5, 5);
@@ -1243,7 +1251,9 @@ TEST_F(PlacingOnAViaWay, ATrailThatHasEnteredTheRestrictionBindsTheDriver) {
 TEST_F(PlacingOnAViaWay, AStopDoesNotLiftTheBan) {
   Traffic traffic = closing({});
   const std::vector points{at(100, 0, kEast), at(300, 0), past_the_ban};
-  test::expect_known_bug("exact-start-within-restriction-is-unbound", traffic.metres(points) > 500);
+  EXPECT_GT(traffic.metres(points), 500);
+  EXPECT_NEAR(traffic.record(points, map::kFifthSnapRule).route().answer().distance_m(), 402, 10);
+  EXPECT_NEAR(closing({ahead}).metres(points), 402, 10);
   traffic.goes_straight = true;
   EXPECT_GT(traffic.metres(points), 500);
 }
@@ -1283,6 +1293,168 @@ TEST_F(PlacingOnAViaWay, TheBanHoldsAtTheJunctionsAtBothItsEnds) {
   const v1::RouteResponse on = traffic.route({at(100, 0, kEast), beyond});
   const v1::NavigateResponse reply = traffic.navigate(on, at(397, 0, kEast), beyond);
   EXPECT_EQ(reply.best().segments(0), on.segments(1));
+}
+
+TEST_F(Placing, ACarThatStartsOnAViaWayWithNoOtherWayInKeepsABanThatHasHours) {
+  grid({0, -400}, 9, 4);
+  for (const int x : {0, 600}) way({{x, -100}, {x, 0}});
+  const int first = way({{0, 0}, {200, 0}}, one_way), via = way({{200, 0}, {400, 0}}, one_way);
+  way({{400, 0}, {600, 0}});
+  ban(first, "way", via, way({{400, 0}, {450, -10}, {400, -100}}), "Jul");
+  const std::vector points{at(300, 0, kEast), at(425, -55)};
+  EXPECT_GT(closing({}).metres(points), 500);
+  EXPECT_NEAR(Traffic{build()}.metres(points), 202, 10);
+}
+
+// Each block of a town's streets is a way, and some paths over three or four of them are banned. What is
+// lawful is judged by those lists of ways alone. KESTREL_TOWNS sets how many towns there are.
+class PlacingAmongBans : public Placing, public testing::WithParamInterface<int> {
+ protected:
+  using Spots = std::vector<Spot>;
+  static constexpr int kBlockM = 120;
+  static constexpr int kSideM = 600;
+
+  PlacingAmongBans() {
+    for (int x = 0; x <= kSideM; x += kBlockM) {
+      for (int y = 0; y <= kSideM; y += kBlockM) {
+        if (x < kSideM) add_street({x, y}, {x + kBlockM, y});
+        if (y < kSideM) add_street({x, y}, {x, y + kBlockM});
+      }
+    }
+    while (banned_.size() < 60) {
+      const Spots path = walk(3 + static_cast<int>(random.below(2)));
+      if (std::set(path.begin(), path.end()).size() < path.size()) continue;
+      // A car that has no lawful way on is freed. So each via ends at a junction where it can turn back.
+      const Spots& onward = onward_.at(path[path.size() - 2]);
+      if (onward.size() < 3 || std::ranges::count(onward, path[path.size() - 3]) == 0) continue;
+      const std::vector<int> ways = ways_along(path);
+      ban_path(ways);
+      banned_.push_back(ways);
+    }
+  }
+
+  // A lawful one, with no U-turn.
+  Spots walk(int blocks) {
+    while (true) {
+      Spots path{std::next(onward_.begin(), static_cast<int>(random.below(onward_.size())))->first};
+      while (std::ssize(path) <= blocks && onward_.contains(path.back())) {
+        const Spots& next = onward_.at(path.back());
+        path.push_back(next[random.below(next.size())]);
+      }
+      const std::vector<int> ways = ways_along(path);
+      if (std::ssize(ways) == blocks && std::ranges::adjacent_find(ways) == ways.end() && is_lawful(ways)) return path;
+    }
+  }
+  std::vector<int> ways_along(const Spots& path) const {
+    std::vector<int> ways;
+    for (size_t at = 1; at < path.size(); ++at) ways.push_back(streets_.at(std::minmax(path[at - 1], path[at])));
+    return ways;
+  }
+  bool is_lawful(const std::vector<int>& ways) const {
+    return std::ranges::all_of(banned_, [&](const auto& ban) { return std::ranges::search(ways, ban).empty(); });
+  }
+  // Whether some ways end with the first two or more of a ban.
+  bool are_within_a_ban(const std::vector<int>& ways) const {
+    return std::ranges::any_of(banned_, [&](const std::vector<int>& ban) {
+      const auto ends_with = [&](size_t count) {
+        return count < ban.size() && std::ranges::equal(std::span{ways}.last(count), std::span{ban}.first(count));
+      };
+      return ends_with(2) || ends_with(3);
+    });
+  }
+  // A leg that starts on the segment on which the last has ended does not name its way again.
+  static std::vector<int> ways_of(const map::Map& map, const v1::RouteResponse& route) {
+    std::vector<SegmentId> originals;
+    for (const uint32_t id : route.segments()) originals.push_back(map.original_of(SegmentId{id}));
+    originals.erase(std::ranges::unique(originals).begin(), originals.end());
+    std::vector<int> ways(originals.size());
+    std::ranges::transform(originals, ways.begin(),
+                           [&](SegmentId id) { return map.road(map.segment(id).road).osm_way; });
+    return ways;
+  }
+  static v1::Point along(const Spots& path, double metres) {
+    const auto block = std::min(static_cast<size_t>(metres / kBlockM), path.size() - 2);
+    const double share = metres / kBlockM - static_cast<double>(block);
+    return at(std::lerp(path[block].first, path[block + 1].first, share),
+              std::lerp(path[block].second, path[block + 1].second, share));
+  }
+
+  Random random{static_cast<uint64_t>(GetParam())};
+
+ private:
+  void add_street(Spot from, Spot to) {
+    const bool is_inner = std::min({from.first, from.second, kSideM - to.first, kSideM - to.second}) > 0;
+    const bool is_one_way = is_inner && random.chance(0.3);
+    if (random.chance(0.5)) std::swap(from, to);
+    streets_[std::minmax(from, to)] = way({from, to}, is_one_way ? one_way : "");
+    onward_[from].push_back(to);
+    if (!is_one_way) onward_[to].push_back(from);
+  }
+
+  std::map<std::pair<Spot, Spot>, int> streets_;
+  std::map<Spot, Spots> onward_;
+  std::vector<std::vector<int>> banned_;
+};
+// NOLINTNEXTLINE(concurrency-mt-unsafe)
+const char* const kTowns = std::getenv("KESTREL_TOWNS");
+INSTANTIATE_TEST_SUITE_P(Towns, PlacingAmongBans, testing::Range(0, kTowns == nullptr ? 4 : std::stoi(kTowns)));
+
+TEST_P(PlacingAmongBans, ATrailAndItsRouteAreLawfulTogetherAndNoOtherDriverIsBound) {
+  const map::Map map = build();
+  Traffic traffic{map};
+  int bound = 0;
+  for (int trip = 0; trip < 400; ++trip) {
+    const Spots path = walk(3 + static_cast<int>(random.below(4)));
+    const double end_m = kBlockM * static_cast<double>(path.size() - 2) + random.uniform(20, 100);
+    const double step_m = 10 * random.uniform(1, 5);
+    v1::Point driver = along(path, end_m);
+    driver.set_unix_ms(kJuly2019Ms);
+    for (int age = static_cast<int>((end_m - 20) / step_m); age > 0; --age) {
+      const int64_t unix_ms = kJuly2019Ms - std::llround(100 * step_m * age);
+      client::write_fix({unix_ms, client::place_of(along(path, end_m - step_m * age))}, *driver.add_trail());
+    }
+    const v1::Point goal =
+        at(random.uniform(-150, 150) + path.back().first, random.uniform(-150, 150) + path.back().second);
+    const v1::RouteResponse route = traffic.route({driver, goal});
+    if (route.segments().empty()) continue;
+    std::vector<int> ways = ways_along(path);
+    const SegmentId start{route.segments(0)};
+    const bool is_within = are_within_a_ban(ways);
+    EXPECT_TRUE(is_within || start == map.original_of(start)) << trip;
+    bound += is_within ? 1 : 0;
+    ASSERT_EQ(ways_of(map, route).front(), ways.back()) << trip;
+    ways.pop_back();
+    std::ranges::copy(ways_of(map, route), std::back_inserter(ways));
+    EXPECT_TRUE(is_lawful(ways)) << trip;
+  }
+  EXPECT_GT(bound, 20);
+}
+
+TEST_P(PlacingAmongBans, ARouteByWayOfStopsIsLawfulAndNoLongerThanOneThatGoesStraight) {
+  const map::Map map = build();
+  Traffic traffic{map};
+  int unlawful_by_old_rule = 0;
+  for (int trip = 0; trip < 400; ++trip) {
+    Spots path = walk(3);
+    path.push_back(walk(1).front());
+    // Some stops are at junctions.
+    const auto stop_m = [&](int block) {
+      return kBlockM * (block + (random.chance(0.3) ? 1 : random.uniform(0.2, 0.8)));
+    };
+    const std::vector points{along(path, 50), along(path, stop_m(1)), along(path, stop_m(2)),
+                             at(path.back().first + 30, path.back().second)};
+    traffic.goes_straight = false;
+    const v1::RouteResponse route = traffic.route(points);
+    EXPECT_TRUE(is_lawful(ways_of(map, route))) << trip;
+    unlawful_by_old_rule +=
+        is_lawful(ways_of(map, traffic.record(points, map::kFifthSnapRule).route().answer())) ? 0 : 1;
+    traffic.goes_straight = true;
+    const v1::RouteResponse straight = traffic.route(points);
+    if (straight.legs().empty()) continue;
+    EXPECT_EQ(route.legs_size(), 3) << trip;
+    EXPECT_LE(route.duration_ms(), straight.duration_ms()) << trip;
+  }
+  EXPECT_GT(unlawful_by_old_rule, 0);
 }
 
 TEST_F(Placing, AnAnswerIsCheckedByTheRuleOfItsSnapshotOrOfAnOldRecord) {

@@ -48,6 +48,13 @@ SegmentId model_by_turns(const Map& map, SegmentId arrived) {
   return arrived;
 }
 
+// Whether a segment lies within the junction at a place.
+bool is_link_at(const Map& map, SegmentId id, Coordinate place) {
+  const Segment& segment = map.segment(id);
+  return segment.length_cm < 100 * kSnapRule.junction_m &&
+         distance_m(map.junction(segment.head), place) * 100 <= kOneJunctionCm;
+}
+
 // The snap's positions that a car can get to from one of them without leaving the place.
 Snap departures_after(const Map& map, const MapBarriers& barriers, const Snap& snap, Position arrival) {
   std::vector<Position> reached{arrival};
@@ -55,14 +62,10 @@ Snap departures_after(const Map& map, const MapBarriers& barriers, const Snap& s
     if (at.segment.valid() && std::ranges::find(reached, at) == reached.end()) reached.push_back(at);
   };
   Snap departures{.place = snap.place, .distance_m = snap.distance_m};
-  const auto is_here = [&](JunctionId junction) {
-    return distance_m(map.junction(junction), snap.place) * 100 <= kOneJunctionCm;
-  };
   // NOLINTNEXTLINE(modernize-loop-convert): the list grows.
   for (size_t next = 0; next < reached.size(); ++next) {
     const Position at = reached[next];
-    const Segment& segment = map.segment(at.segment);
-    const bool is_link = segment.length_cm < 100 * kSnapRule.junction_m && is_here(segment.head);
+    const bool is_link = is_link_at(map, at.segment, snap.place);
     for (const Position own : snap.positions()) {
       if (own == at || (is_link && own.segment == at.segment)) departures.add(own);
     }
@@ -71,6 +74,37 @@ Snap departures_after(const Map& map, const MapBarriers& barriers, const Snap& s
     if (is_link) reach({at.segment, Position::kEnd});
     if (at.offset != Position::kEnd) continue;
     for (const SegmentId to : open_turns(map, barriers, at.segment)) reach({map.original_of(to), 0});
+  }
+  return departures;
+}
+
+bool is_restricted_copy(const Map& map, SegmentId id) { return segment_after_stop(map, id) != map.original_of(id); }
+
+// Those of its `free` departures that a car gets to from a position by lawful turns alone, on the copies that it is
+// then on. It may first turn round, but only once, as doing so twice would shake off a restriction.
+Snap bound_departures(const Map& map, const MapBarriers& barriers, const Snap& free, Position arrival) {
+  std::vector<Position> reached{arrival};
+  const auto reach = [&](Position at) {
+    const auto is_same_place = [&](Position known) {
+      return known.offset == at.offset && map.original_of(known.segment) == map.original_of(at.segment);
+    };
+    if (std::ranges::none_of(reached, is_same_place)) reached.push_back(at);
+  };
+  Snap departures{.place = free.place, .distance_m = free.distance_m};
+  for (size_t next = 0; next < reached.size(); ++next) {
+    const Position at = reached[next];
+    const SegmentId original = map.original_of(at.segment);
+    const bool is_link = is_link_at(map, original, free.place);
+    for (const Position own : free.positions()) {
+      if (own.segment == original && (is_link || own.offset == at.offset)) departures.add({at.segment, own.offset});
+    }
+    if (is_link) reach({at.segment, Position::kEnd});
+    if (at.offset == Position::kEnd) {
+      for (const SegmentId to : open_turns(map, barriers, at.segment)) reach({segment_after_stop(map, to), 0});
+    }
+    if (next + 1 < reached.size()) continue;
+    const Position turned = turned_round(map, {map.original_of(arrival.segment), arrival.offset});
+    if (turned.segment.valid() && !is_closed(map, barriers, turned.segment)) reach(turned);
   }
   return departures;
 }
@@ -177,6 +211,29 @@ std::vector<Halt> halts_at(const Map& map, const MapBarriers& barriers, const Sn
         halts, [&](const Halt& one) { return std::ranges::equal(one.departures.positions(), departures.positions()); });
     if (halt == halts.end()) halt = halts.insert(halt, {{snap.place, snap.distance_m}, departures});
     halt->arrivals.add(arrival);
+  }
+  return halts;
+}
+
+std::vector<Halt> halts_at(const Map& map, const MapBarriers& barriers, const Snap& snap, const SnapRule& rule) {
+  std::vector<Halt> free = halts_at(map, barriers, snap);
+  const auto is_copy = [&](Position at) { return is_restricted_copy(map, at.segment); };
+  const auto goes_on = [&](Position at) { return has_way_on(map, barriers, at.segment); };
+  if (rule.version < 6 || map.version() == 1) return free;
+  std::vector<Position> arrivals;
+  append_arrivals(map, snap, arrivals);
+  if (std::ranges::none_of(arrivals, is_copy)) return free;
+
+  std::vector<Halt> halts;
+  for (const Halt& halt : free) {
+    for (Pass& pass : passes_at(map, halt.arrivals)) {
+      const Snap bound = bound_departures(map, barriers, halt.departures, pass.departure);
+      const bool is_bound = (is_copy(pass.departure) || std::ranges::any_of(bound.positions(), is_copy)) &&
+                            std::ranges::any_of(bound.positions(), goes_on);
+      Halt& own = halts.emplace_back(
+          Halt{{snap.place, snap.distance_m}, is_bound ? bound : halt.departures, std::move(pass.arrivals)});
+      own.arrivals.add({map.original_of(pass.departure.segment), pass.departure.offset});
+    }
   }
   return halts;
 }

@@ -40,10 +40,16 @@ std::vector<Pass> passes_at(const Map& map, const Snap& snap);
 struct Halt {
   Snap arrivals;
   Snap departures;
+  // If there are any, the car arrives only at these. They are one place on one original or its copies, ascending.
+  std::vector<Position> only_arrivals;
 };
 
 // Takes the snap where a trip to the place ends. Each of its positions is among the arrivals of exactly one, and on a
 // plain street or at a crossing of two-way streets there is only one.
 std::vector<Halt> halts_at(const Map& map, const MapBarriers& barriers, const Snap& snap);
+
+// The same as a rule has them. From version 6 on, a car that stops within a restriction via ways, or just before one,
+// is still bound by it, unless that leaves it no way on. Each position of append_arrivals then has exactly one.
+std::vector<Halt> halts_at(const Map& map, const MapBarriers& barriers, const Snap& snap, const SnapRule& rule);
 
 }  // namespace kestrel::map

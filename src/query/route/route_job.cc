@@ -81,13 +81,13 @@ RouteJob::RouteJob(const overlay::Costs& costs, const Request& request, Snapped&
     const Role role = point == 0 ? Role::kStart : point + 1 == request.points_size() ? Role::kEnd : Role::kWaypoint;
     if (role == Role::kWaypoint) {
       const auto shut_in = closures::shut_in_waypoint(map_, costs.barriers, snapped.pins[point], snaps[point]);
-      if (shut_in) add_stops(costs.barriers, point, *shut_in, true);
+      if (shut_in) add_stops(*snapped.pins[point].rule, point, *shut_in, true);
     }
     const auto is_cut_off = [&](map::Position at) { return costs.barriers.is_cut_off(map_, at.segment); };
     if (role == Role::kEnd && std::ranges::all_of(snaps[point].positions(), is_cut_off)) cut_off_end_ = snaps[point];
     snapped.clear_barriers(costs, point, role, "point", point, moved_);
     if (point == 0 && edit_start.cleared) edit_start.cleared(snaps.front());
-    add_stops(costs.barriers, point, snaps[point]);
+    add_stops(*snapped.pins[point].rule, point, snaps[point]);
   }
   if (std::ranges::all_of(span_of(snaps), &map::Snap::placed)) add_legs();
 }
@@ -114,20 +114,22 @@ void RouteJob::add_legs() {
   }
 }
 
-void RouteJob::add_stops(const map::MapBarriers& barriers, int point, const map::Snap& snap, bool is_shut_in) {
+void RouteJob::add_stops(const map::SnapRule& rule, int point, const map::Snap& snap, bool is_shut_in) {
+  const map::MapBarriers& barriers = costs_.barriers;
   if (point == 0 || point + 1 == request_.points_size() || !snap.placed()) {
     stops_.push_back({point, snap, snap});
   } else if (request_.continue_straight()) {
     for (map::Pass& pass : map::passes_at(map_, map::outside_gates(map_, barriers, snap)))
       stops_.push_back({point, snap, snap, std::move(pass), is_shut_in});
   } else {
-    for (const map::Halt& halt : map::halts_at(map_, barriers, map::outside_gates(map_, barriers, snap)))
-      stops_.push_back({point, halt.arrivals, halt.departures, {}, is_shut_in});
+    for (map::Halt& halt : map::halts_at(map_, barriers, map::outside_gates(map_, barriers, snap), rule))
+      stops_.push_back({point, halt.arrivals, halt.departures, {}, is_shut_in, std::move(halt.only_arrivals)});
   }
 }
 
 Side RouteJob::side_of(const Stop& stop, overlay::Direction direction) const {
   const bool leaves = direction == overlay::Direction::kFromSource;
+  if (!leaves && !stop.only_arrivals.empty()) return {map_, stop.only_arrivals, stop.snap.place, direction};
   if (!stop.pass) return {map_, {leaves ? &stop.departure : &stop.snap, 1}, direction};
   return {map_, leaves ? std::span{&stop.pass->departure, 1} : std::span{stop.pass->arrivals}, stop.snap.place,
           direction};

@@ -65,6 +65,8 @@ class RouteJob {
     std::optional<map::Pass> pass;
     // See closures::shut_in_waypoint.
     bool is_shut_in = false;
+    // See map::Halt.
+    std::vector<map::Position> only_arrivals;
   };
   struct Leg {
     // Indexes of stops.
@@ -81,7 +83,7 @@ class RouteJob {
     uint32_t to_gate_ms = 0;
   };
 
-  void add_stops(const map::MapBarriers& barriers, int point, const map::Snap& snap, bool is_shut_in = false);
+  void add_stops(const map::SnapRule& rule, int point, const map::Snap& snap, bool is_shut_in = false);
   void add_legs();
   Side side_of(const Stop& stop, overlay::Direction direction) const;
   // Both find the leg's route, as solve_here() and solve() do all.

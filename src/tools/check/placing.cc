@@ -31,11 +31,15 @@ map::Snap place(const map::Map& map, const v1::Point& point, const map::SnapRule
 
 Positions departures_of(const map::Snap& snap) { return {snap.positions().begin(), snap.positions().end()}; }
 
+Positions with_arrival_copies(const map::Map& map, const map::MapBarriers& barriers, Positions arrivals) {
+  std::ranges::copy(closures::on_arrival_copies(map, barriers, arrivals), std::back_inserter(arrivals));
+  return arrivals;
+}
+
 Positions arrivals_of(const map::Map& map, const map::MapBarriers& barriers, const map::Snap& snap) {
   Positions arrivals;
   map::append_arrivals(map, snap, arrivals);
-  std::ranges::copy(closures::on_arrival_copies(map, barriers, arrivals), std::back_inserter(arrivals));
-  return arrivals;
+  return with_arrival_copies(map, barriers, std::move(arrivals));
 }
 
 }  // namespace
@@ -59,8 +63,10 @@ std::vector<Stop> stops_at(const map::Map& map, const v1::Point& point, const ma
       std::ranges::copy(straight_through(map, arrivals_of(map, barriers, snap)), std::back_inserter(stops));
       return;
     }
-    for (const map::Halt& halt : map::halts_at(map, barriers, snap)) {
-      stops.push_back({arrivals_of(map, barriers, halt.arrivals), departures_of(halt.departures)});
+    for (const map::Halt& halt : map::halts_at(map, barriers, snap, rule)) {
+      const Positions arrivals = halt.only_arrivals.empty() ? arrivals_of(map, barriers, halt.arrivals)
+                                                            : with_arrival_copies(map, barriers, halt.only_arrivals);
+      stops.push_back({arrivals, departures_of(halt.departures)});
     }
   };
   const map::Pin pin = pin_of(map, point, rule);
