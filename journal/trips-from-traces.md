@@ -52,6 +52,8 @@ no timestamps it gives 97.8% in one piece. The limits of the search were set on 
 
 ## Leaps
 
+Since 0.11.0 [the search weighs these faults itself](explaining-traces.md), and the rules of this section are gone.
+
 Runs of [strays](bugs/fare-two-stray-fixes-are-billed.md) and of [frozen places](bugs/fare-frozen-position-is-no-gap.md) are taken out before the search, as spikes are.
 These rules and those for [sparse ends](bugs/fare-fixes-near-roads-are-not-found.md) and [slow rides](bugs/fare-slow-ride-comes-out-short.md) were compared with the code before them.
 Real traces have no true length, so the yardstick for San Francisco is 1.12 times the line through the fixes. The limits were set on Porto and on one in 25 of those fares.

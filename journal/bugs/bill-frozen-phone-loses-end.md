@@ -1,6 +1,6 @@
 # A last fix after a frozen place is not billed
 
-Status: partly fixed. Found by a tester (a model).
+Status: fixed. Found by a tester (a model).
 
 **Seen.** A phone renewed its place every 75 to 120 s, and its trace ended with one fresh fix. Of 753 traces of Porto, 530 lost their end as `left_out`, 1.2 km on average.
 
@@ -14,3 +14,5 @@ Only trusting a last step that is out of reach was tried first, and left 356.
 **Tests.** `Fare.IsTheSameWhetherOrNotAPhoneRepeatsItsStalePlaces`. `ReachesALastFixAfterItsOnlyFrozenPlace` is an expected failure.
 
 **Cost.** If a phone has frozen earlier, a stray after its last stand may be billed.
+
+**Settled.** [The search](../explaining-traces.md) now weighs a freeze against a stray end. `ReachesALastFixAfterItsOnlyFrozenPlace` passes, and `PhoneFaults` covers the kind.

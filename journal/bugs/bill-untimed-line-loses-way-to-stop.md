@@ -1,6 +1,6 @@
 # With no times, a route's own line loses its way to a stop
 
-Status: partly fixed. Found by a tester (a model). [The fix for runs of strays](fare-two-stray-fixes-are-billed.md) made it worse.
+Status: fixed. Found by a tester (a model). [The fix for runs of strays](fare-two-stray-fixes-are-billed.md) made it worse.
 
 **Seen.** Simplified lines of 400 routes of San Francisco, each by way of a stop, were matched with no times. 40 lost over 1 km, most with a confidence over 0.9.
 
@@ -13,3 +13,5 @@ Status: partly fixed. Found by a tester (a model). [The fix for runs of strays](
 **Tests.** `Fare.KeepsTheWayToAStopInARoutesOwnLine`. `KeepsTheWayToAStopThatIsOnePointOfARoutesOwnLine` is an expected failure.
 
 **Cost.** Untimed strays at the end of a straight road are billed, with a gap. Two that are 2 km off grow 6 of 97 trips of Porto, up from 1.
+
+**Settled.** `is_untimed_spike` is gone. [The search](../explaining-traces.md) charges nothing for a long step that roads run along, and the expected failure passes.

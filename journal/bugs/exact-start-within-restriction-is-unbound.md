@@ -1,6 +1,6 @@
 # A trip that starts within a restriction via ways could make its banned turn
 
-Status: fixed with a trail, and where the road has no other way in. Found by reading the design (a model), and then shown by a test.
+Status: fixed, but for a start with no trail that another road leads to. Found by reading the design (a model), and then shown by a test.
 
 **Seen.** A car that started on the via way made the turn, even where it could only have come from the way that the restriction starts on.
 
@@ -20,3 +20,5 @@ Status: fixed with a trail, and where the road has no other way in. Found by rea
 `PlacingOnAViaWay.AStopDoesNotLiftTheBan` is an expected failure.
 
 **Cost.** Maps must be built again. A trail on such a road is matched twice, which was not timed. At first it [stranded drivers](drive-closure-strands-driver-on-via-way.md) whose only lawful way closed.
+
+**Settled.** [Waypoints and timed bans keep the restriction](../trails-and-restrictions.md) now. `AStopDoesNotLiftTheBan` passes, and `PlacingAmongBans` covers the kind.

@@ -16,3 +16,5 @@ Dropping repeats of under 45 s too was tried first. It made a quarter of Monaco'
 **Later.** A tester (a model) saw a phone that froze for three minutes lose 710 m with no gap. With such a freeze, 3 of 890 trips of Porto lost over 200 m so.
 In one, the step was too long for a standing start only by road, which now counts: `Fare.ListsTheWayFromAFrozenPlaceThatIsLongOnlyByRoad`. That adds a gap to 6 of 8,989 real trips.
 The other two came back to within 270 m of the frozen place, and a car that stood there sends the same fixes.
+
+**Settled.** A car that comes back [cannot be told from one that waits](../explaining-traces.md#what-cannot-be-told-apart), so two minutes of one place are listed as `same_place`. `Fare.ListsOnlyMinutesOfOnePlaceInWhichTheCarMayHaveBeenAway` replaces the test that expected no gap.

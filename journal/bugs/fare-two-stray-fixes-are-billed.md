@@ -1,6 +1,6 @@
 # Two stray fixes in a row were billed
 
-Status: fixed for far strays. Found by a tester (a model). 0.9.0 has it too.
+Status: fixed. Found by a tester (a model). 0.9.0 has it too.
 
 **Seen.** Two fixes that were 2 km off, at 480 km/h, added 3.6 km to 49 of 131 real trips.
 
@@ -19,3 +19,5 @@ Status: fixed for far strays. Found by a tester (a model). 0.9.0 has it too.
 **Tests.** `Fare.LeavesOutSeveralStraysWithTimesOrWithout` and `LeavesOutTwoStraysAtEitherEnd`. `LeavesOutTwoNearStrays` is an expected failure.
 
 **Cost.** A true end of two fixes is `left_out` if the clock skips before it.
+
+**Settled.** [The search](../explaining-traces.md) now weighs strays itself, and `leaps.cc` is gone. `LeavesOutTwoNearStrays` passes, and `PhoneFaults` covers the kind.

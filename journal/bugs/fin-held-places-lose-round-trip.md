@@ -11,3 +11,5 @@ Status: fixed. Found by a tester (a model), in a fix that was never released.
 **Test.** `Fare.AndOneWhosePhoneHoldsEachPlaceForMinutes`.
 
 **Cost.** A parked car is billed for a stray place that is repeated for over a minute.
+
+**Settled.** A far place that is repeated for long enough to drive there and back [cannot be told from a round trip](../explaining-traces.md#what-cannot-be-told-apart). It is billed with gaps. A shorter one is left out.

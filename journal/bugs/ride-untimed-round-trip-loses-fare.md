@@ -11,3 +11,5 @@ Status: fixed. Found by a tester (a model), in a fix that was never released.
 **Test.** `Fare.ButKeepsASparseRoundTripWithNoTimes`.
 
 **Cost.** With no times, scattered strays are billed again. A round trip with fixes only at its two ends still looks like strays.
+
+**Settled.** With fixes only at its two ends, it [cannot be told from strays](../explaining-traces.md#what-cannot-be-told-apart). Nothing is billed, and a gap is listed.

@@ -1,6 +1,6 @@
 # A phone that always sends a speed of 0 got a banned turn
 
-Status: partly fixed. Found by a tester (a model), in a fix that was never released.
+Status: fixed. Found by a tester (a model), in a fix that was never released.
 
 **Seen.** 11 of 3,005 such trails newly got a banned U-turn.
 
@@ -11,3 +11,5 @@ Status: partly fixed. Found by a tester (a model), in a fix that was never relea
 **Left.** The new test showed that a trail of four such fixes is still not bound within 70 m of the corner. That was not traced.
 
 **Test.** `PlacingAfterATrail.ACornerAtEitherEndOfItBindsTheDriver`, which has the expected failure too.
+
+**Settled.** Placing itself still believed the zeros. From version 6 on, [a trail is tidied once](../trails-and-restrictions.md). `RandomTrails.SpeedsOfZeroPlaceLikeNoneFromVersionSixOn` covers the kind.

@@ -158,6 +158,16 @@ TEST_F(Fare, AndOneWhosePhoneHoldsEachPlaceForMinutes) {
   EXPECT_GT(metres_via({{1100, 600}, {1900, 1200}, {1100, 600}}, 0), 3900);
 }
 
+TEST_F(Fare, ListsARoundTripThatCouldAsWellBeAParkedCarsStrays) {
+  places_.assign(30, {300, 0});
+  std::fill_n(places_.begin() + 12, 6, Metres{1500, 1000});
+  match(30'000);
+  EXPECT_EQ(std::ranges::count(gaps_of(trip_), Way::kNoFixes), 2);
+  match(0);
+  EXPECT_LT(metres(), 20);
+  EXPECT_THAT(gaps_of(trip_), ElementsAre(Way::kOffRoad));
+}
+
 TEST_F(Fare, KeepsAStartBeforeAClockSkipsInASparseTrace) {
   std::vector<Fix> fixes{{0, plane_.to_coordinate({100, 0})}, {200'000, plane_.to_coordinate({2100, 0})}};
   for (const double east : {4100, 4900, 5700, 5900, 6000, 6100, 6200, 6300, 6400, 6500})

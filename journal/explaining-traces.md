@@ -1,0 +1,75 @@
+# Explaining a trace's faults in the search
+
+## The problem
+
+`Match` deleted fixes by thresholds before its search saw them: spikes, runs of strays, stray ends, frozen places and stands. The search could not undo that, and
+the confidence knew nothing of it. Two strays at the start put half of Porto's real fares over 500 m off, and a quarter had neither a gap nor a low confidence. Each new
+rule broke another case, as the files on [strays](bugs/fare-two-stray-fixes-are-billed.md) and [frozen phones](bugs/bill-frozen-phone-loses-end.md) tell.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More thresholds | Four rounds of them had not converged |
+| A chain of true fixes that is blind to roads, in front of the search | It mended the middle, and made the start worse: 334 of 527 fares off, against 261 |
+| Strays as hypotheses within the beam | Already there for single fixes. All hypotheses share one estimate of speed, which a stray spoils, so it cannot do runs |
+| **Chains of true fixes, each with a beam of its own** | Chosen |
+
+## The design
+
+An explanation is a chain of true fixes. For each reading, `match/explanation.cc` keeps the cheapest chain that ends in it, with that chain's own hypotheses, speed and
+receiver. The lineage forks, so any chain can be followed on. What a chain passes over is charged by `match/odds.cc`:
+
+- **Strays** cost an entry, a little for each second, and the logarithm of each step, as a fix that lands anywhere is less likely than one that a drive explains.
+- **A freeze** passes over the repeats of a place for a small fixed cost. Its rival is a stand at that place, which has to pay for a start that is too fast.
+- **A stand** is a running model of GPS error around a middle, in `match/stand.h`. It gains on driving at each fix, as it allows for fewer places.
+- **A skip of the clock** and **a missing road** are links with their own costs. A drive pays for a speed that its roads do not allow.
+
+The invariant: a rival chain that costs under 3 more, and changes the length by over 2% and 50 m, lowers the confidence and is listed as `disputed`.
+Rivals between roads within one chain are not weighed. They are covered only by the older sum of doubts.
+
+`leaps.cc`, both spike rules and `fold_stands` are gone from `Match`. Version 5 of placing used two of them, so `fifth_rule.cc` keeps those for old snapshots.
+
+## Results
+
+The costs were set on the even rows of Porto's trips, and on simulated trips of seed 1. These are the odd rows. Each version is scored against its own match with no
+fault, on the trips for which that has no gap: 263 for 0.10.0, and 244 now. At this size, 1.6% means 0.6% to 4.1% with 95% confidence.
+
+| Fault | Over 500 m off, 0.10.0 | Now | Simulated in Malta, 0.10.0 | Now |
+|---|---|---|---|---|
+| One stray, 0.2 to 2 km off | 0.4% | 0.0% | 0.0% | 0.8% |
+| Two strays, 0.5 to 1 km off | 38.0% | 0.4% | 31.7% | 0.8% |
+| Eight strays, 2 to 3 km off | 77.6% | 1.6% | 70.9% | 5.1% |
+| Two strays at the start | 53.6% | 1.6% | 38.0% | 0.3% |
+| Two strays at the end | 31.2% | 0.4% | 33.0% | 0.6% |
+| Frozen before the last fix | 35.0% | 1.6% | 50.8% | 2.0% |
+| Frozen on the way, for 1 to 3 minutes | 1.2% | 0.8% | 8.7% | 7.6% |
+| A new place only every 90 s | 4.6% | 3.2% | 10.7% | 11.0% |
+| A clock that skips a minute | 1.5% | 2.5% | 1.5% | 4.8% |
+| Times in whole minutes | 0.8% | 0.0% | 0.0% | 0.3% |
+| The same, with two far strays | 98.9% | 0.0% | 94.6% | 0.8% |
+| No times | 0.4% | 0.4% | 0.0% | 0.3% |
+| The same, with two far strays | 2.3% | 0.0% | 0.3% | 0.3% |
+
+In Malta the yardstick is the true length. There most of what is left after a freeze or a long run of strays is a way that no fix shows. Every such fare has a gap.
+
+On 15,000 simulated trips with no such fault, on three maps at five intervals, the fair share fell by 0.35 points.
+
+## What failed, and wrong guesses
+
+- **A stand that set its own error** swallowed slow driving, and fair trips at 4 s fell from 97% to 77%. It now pays for any error beyond what the receiver has learned.
+- **Strays that buy time.** A chain could take one stray for true, and pass over true fixes until there was time to drive there. That left 8% of starts wrong.
+  A run now pays for the longer of its two steps, out and back, which brought it under 1%.
+- **A flat cost of 24 for a jump** made it cheaper to drop the first ten fixes than to cross a missing road. It is now 9 and the step's scatter.
+- **Driving round a missing road** while passing over the fixes on it made 2.4% of real trips far too long. A way that is 300 m longer than the line through those fixes is now a jump.
+- **Trying every open chain** took 490 µs a fix on real trips, against 17, as each tried the same long search after a drive off the map. Chains now remember what their roads cost,
+  only two may search over strays for one reading, and a backward pass with no roads spares the readings that have no future. That came to 20 µs. Keeping the thread's pieces of road between calls brought it to 14.
+- **Undeclared errors of 25 m** made the first fixes seem strays, as the receiver learns slowly. It now starts from the distance of nine fixes to their nearest roads. Trusting that fully cost a point at 30 s.
+- **Cheaper strays at an end** for any length of run cut true ends beyond a skip of the clock, in 5% of such trips. Only a brief run is cheaper now.
+- **The limit on work** counted only the pieces that a search left in its queue, so 20,000 random places in a square kilometre took 16 s. It counts all of them now, and refuses those in 5 s.
+
+## What cannot be told apart
+
+- A phone that freezes while its car drives off and comes back sends the same fixes as one that holds the place of a car that waits. The wait is billed, and from two minutes on it is listed as `same_place`.
+- A parked car whose phone repeats a far place for long enough to drive there and back sends the same fixes as a round trip with a phone that holds each place. The trip is billed, with a `no_fixes` gap each way.
+- With no times, a round trip that has fixes only at its two ends sends the same fixes as a parked car with strays. Nothing is billed, with an `off_road` gap.
