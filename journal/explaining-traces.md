@@ -51,7 +51,7 @@ fault, on the trips for which that has no gap: 263 for 0.10.0, and 244 now. At t
 | No times | 0.4% | 0.4% | 0.0% | 0.3% |
 | The same, with two far strays | 2.3% | 0.0% | 0.3% | 0.3% |
 
-In Malta the yardstick is the true length. There most of what is left after a freeze or a long run of strays is a way that no fix shows. Every such fare has a gap.
+In Malta the yardstick is the true length. There most of what is left after a freeze or a long run of strays is a way that no fix shows. Nearly every such fare has a gap.
 
 On 15,000 simulated trips with no such fault, on three maps at five intervals, the fair share fell by 0.35 points.
 

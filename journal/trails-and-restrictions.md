@@ -34,7 +34,7 @@ Version 5 gave the same checksum over all these trails before and after its code
 
 ## What failed
 
-- **Only the seven to ten fixes that place a driver.** Wrong bindings rose from 30 to 82, as so few fixes do not show the way through a junction. On a via way the same filter therefore runs again over all fixes.
-- **Taking the place from that second run too.** Up to 5% more drivers were put on another road, as close fixes share their error.
+- **Only the seven to ten fixes that place a driver.** Wrong bindings rose from 20 to 81, as so few fixes do not show the way through a junction. On a via way the same filter therefore runs again over all fixes.
+- **Taking the place from that second run too.** Up to 6% more drivers were put on another road, as close fixes share their error.
 - **Freeing a car at a waypoint whose copy had no way on.** It could still turn round, so that lifted bans for no reason.
 - **Two strays in a row** make the filter start anew, which loses the copy. A last run that may not start anew finds it.
