@@ -21,6 +21,8 @@ Barred relevant_to(const Plan& plan, Barred barred) {
 
 bool PlanKeeper::update(const Barred& barred, Readers readers, Surveys* shared) {
   const bool has_new_readers = std::exchange(readers_, readers) != readers && plan_;
+  // While nothing has been barred there is nothing to plan, at any level.
+  if (!plan_) barred_.level = barred.level;
   if (!has_new_readers && (plan_ ? relevant_to(*plan_, barred) : barred) == barred_) return false;
 
   plan_ = shared != nullptr ? plan_barriers(*shared, region_, barred, readers)
