@@ -75,9 +75,13 @@ class Guarantee {
           const double took_s = reached_s(other, to_m).value_or(1e9) - reached_s(other, from_m).value_or(0);
           return took_s < 4 * (to_m - from_m) / free_m_s_;
         };
-        const double passed_s = reached_s(other, to.at_m + 5).value_or(1e9);
-        if (other.data() == drive.data() || passed_s < from.second - 3 || passed_s > to.second + 3) continue;
-        if (is_free(to.at_m - 10, to.at_m + 10) || is_free(junction_m, junction_m + block_m_)) return passed_s;
+        const auto gets_to = [&](double beyond_m) {
+          const double second = reached_s(other, to.at_m + beyond_m).value_or(1e9);
+          return other.data() != drive.data() && second >= from.second - 3 && second <= to.second + 3;
+        };
+        if (gets_to(5) && (is_free(to.at_m - 10, to.at_m + 10) || is_free(junction_m, junction_m + block_m_)))
+          return from.second;
+        if (gets_to(20) && is_free(junction_m, to.at_m)) return from.second;
       }
     }
     return 1e9;
@@ -127,7 +131,7 @@ double delay_near_s(const Street& street, const Road& road, double block_m, doub
 
 TEST(JamFloor, ThreeDriversWhoHaveEachLostNinetySecondsMakeSixtyOfDelay) {
   int judged = 0;
-  for (uint64_t seed = 0; seed < seed_count(60); ++seed) {
+  for (uint64_t seed = 0; seed < seed_count(100); ++seed) {
     Random random{seed};
     const Road& road = kRoads[random.below(kRoads.size())];
     const double block_m = random.uniform(80, 300);
@@ -156,7 +160,7 @@ TEST(JamFloor, ThreeDriversWhoHaveEachLostNinetySecondsMakeSixtyOfDelay) {
       break;
     }
   }
-  EXPECT_GT(judged, 10 * seed_count(60));
+  EXPECT_GT(judged, 8 * seed_count(100));
 }
 
 }  // namespace

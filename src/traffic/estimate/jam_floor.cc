@@ -35,6 +35,7 @@ constexpr float kWanderM = 30;
 constexpr float kPassingSlackS = 5;
 // The promise is for fixes that are at most 15 s apart and 45 s late, and a slow car reports with every second one.
 constexpr int32_t kSilentS = 80;
+constexpr float kLongestUnheardS = 4;
 
 }  // namespace
 
@@ -46,6 +47,7 @@ void JamFloor::restore(std::span<const Spell> spells, int32_t now) {
     if (spell.got_away || !spell.drove_in || spell.is_off_road) continue;
     Car& car =
         cars_.emplace_back(Car{.driver = spell.driver, .heard = now + spell.heard, .last_slow = now + spell.heard});
+    car.is_restored = true;
     if (spell.overtakers != 0) car.passed = now + spell.overtaken;
     if (spell.marks.empty()) continue;
     const Spell::Mark& last = spell.marks.back();
@@ -53,12 +55,12 @@ void JamFloor::restore(std::span<const Spell> spells, int32_t now) {
     car.at_m = corridors_.metres_at(last.index, last.to);
     car.since = now + spell.began(last);
     car.since_m = corridors_.metres_at(last.index, last.from);
-    // A spell does not tell where its time went, so that is spread evenly over its way.
+    // A spell begins a fix after its car has slowed. It does not tell where its time went, so that is spread evenly.
     float way_m = 0;
     for (const Spell::Mark& mark : spell.marks) way_m += corridors_.metres_of(mark);
     const float way_s = way_m / metres_per_second(map_.segment(segments_[last.index]).free_flow);
-    car.lost_s =
-        (static_cast<float>(spell.heard - spell.since) - way_s) * kFloorStretchM / std::max(way_m, kFloorStretchM);
+    car.lost_s = (static_cast<float>(spell.heard - spell.since + Spell::kUnreportedS / 2) - way_s) * kFloorStretchM /
+                 std::max(way_m, kFloorStretchM);
   }
   watch_segments();
 }
@@ -147,9 +149,12 @@ void JamFloor::update(Car& car, const Car& report) const {
   // One track's loss cannot fall until it has gone 200 m, so a fall before then means that a new track has begun.
   if (!report.is_partial) {
     car.carried_s = 0;
-  } else if (car.carried_s + report.lost_s < car.lost_s - Loss::kListedS) {
-    car.carried_s = car.lost_s + static_cast<float>(report.heard - car.heard) - report.lost_s;
+  } else if (car.is_restored || car.carried_s + report.lost_s < car.lost_s - Loss::kListedS) {
+    // While it was unheard, nobody could be heard to pass it either, so little of that time counts.
+    const float unheard_s = std::min(static_cast<float>(report.heard - car.heard) - report.lost_s, kLongestUnheardS);
+    car.carried_s = std::max(car.lost_s + unheard_s, 0.F);
   }
+  car.is_restored = false;
   car.lost_s = report.lost_s < Loss::kListedS ? 0 : car.carried_s + report.lost_s;
   car.heard = report.heard;
   // A driver who has got going again leaves the kerb behind.

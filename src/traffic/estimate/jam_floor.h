@@ -54,6 +54,8 @@ class JamFloor {
     bool is_slow = false;
     bool is_partial = false;
     bool began_held = false;
+    // Whether only an earlier owner has heard it.
+    bool is_restored = false;
   };
   struct FreePass {
     auto operator<=>(const FreePass&) const = default;

@@ -14,6 +14,8 @@ constexpr float kMostLossErrorM = 16;
 // A car that loses less on a stretch is still driving up to whatever will hold it.
 constexpr float kDrivingUpS = 8;
 constexpr uint8_t kReportLossEveryS = 16;
+constexpr float kDecidingS = 76;
+constexpr float kDecidedS = 100;
 
 }  // namespace
 
@@ -31,7 +33,9 @@ KESTREL_HOT_PATH void LossMeter::add(const PieceGraph& graph, const Leg& leg, ui
   // A gateway that has lost its phones may go on sending their last places, so only a new place bears out a wait.
   const bool is_slow = leg.path.is_known() && !leg.is_repeat() && leg.elapsed_s > Loss::kSlowPace * free_s;
   const bool is_placed = has_driven && !leg.is_off_road && leg.error_m < kMostLossErrorM;
-  const bool is_due = is_slow ? is_placed && (unreported_s_ == kReportLossEveryS || !may_be_listed_)
+  // Each fix counts while the loss nears the floor's, so that the time of reaching it depends on no owner's rhythm.
+  const bool is_deciding = counted_s < kDecidedS && (counted_s > kDecidingS || is_partial());
+  const bool is_due = is_slow ? is_placed && (unreported_s_ == kReportLossEveryS || is_deciding || !may_be_listed_)
                               : has_moved_on && may_be_listed_ && (!is_listed || counted_s < before_s - Loss::kListedS);
   if (!is_due) return;
   unreported_s_ = 0;
