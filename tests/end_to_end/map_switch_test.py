@@ -99,8 +99,11 @@ class UnderLoad(TwoMaps):
         record = self.folder / "calls.jsonl"
         load = self.start_tool("load", "--scale", 0.002, "--deadline-ms", 60000, "--record", record)
         verify = self.start_tool("verify", "--record", record, "--follow")
-        ends = {"position": self.middles[0], "destination": self.middles[1]}
-        route = self.call("Route", {"points": list(ends.values()), "withPositions": True})
+        trips = []
+        for start, end in zip(self.middles, self.middles[1:]):
+            route = self.call("Route", {"points": [start, end], "withPositions": True})
+            sent = {"segments": route["segments"], "map": self.old, "progress": route["progress"]}
+            trips.append({"position": start, "destination": end, **sent})
 
         done = threading.Event()
         with ThreadPoolExecutor(1) as pool:
@@ -111,7 +114,7 @@ class UnderLoad(TwoMaps):
                 receipt = self.push()
                 self.tool("map", "switch")
                 self.wait_until_covered(receipt)
-                advice = self.call("Navigate", {**ends, "segments": route["segments"], "map": self.old})
+                advice = [self.call("Navigate", trip) for trip in trips]
                 receipt = self.push()
                 self.tool("map", "rollback")
                 self.wait_until_covered(receipt)
@@ -119,7 +122,10 @@ class UnderLoad(TwoMaps):
             finally:
                 done.set()
         self.assertEqual(client.result(), [self.old, self.new, self.old])
-        self.assertEqual((advice["current"]["problem"], advice["changeRoute"]), ("other_map", True))
+        outcomes = [(one["current"].get("problem"), "segments" in one["current"]) for one in advice]
+        self.assertIn((None, True), outcomes)
+        self.assertLessEqual(set(outcomes), {(None, True), ("other_map", False)})
+        self.assertTrue(all(one["changeRoute"] for one in advice if "problem" in one["current"]))
 
         for tool in (load, simulate):
             tool[0].send_signal(signal.SIGINT)

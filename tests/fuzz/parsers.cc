@@ -5,6 +5,8 @@
 #include "api/osrm/nearest.h"
 #include "api/osrm/route.h"
 #include "api/osrm/table.h"
+#include "client/fixes.h"
+#include "closures/arrival_copies.h"
 #include "fuzz/wire.h"
 #include "ingest/intake/probes.h"
 #include "ingest/intake/receipt.h"
@@ -15,6 +17,7 @@
 #include "overlay/search.h"
 #include "probes/probe_reader.h"
 #include "query/limits.h"
+#include "query/navigate/navigate_job.h"
 #include "snapshot/format.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
@@ -105,6 +108,55 @@ bool parse_tile_path(std::string_view rest) {
   web::draw_cells(world().map, atlas, request->tile);
   web::draw_speeds(world().map, atlas, request->tile, [](SegmentId) { return map::Speed::from_kmh(30); });
   return true;
+}
+
+// A driver who has set off on a route with a stop, and that route's token.
+v1::NavigateRequest drive_with_a_stop() {
+  const auto point_on = [](uint32_t segment) {
+    v1::Point point;
+    client::write_fix({kNowUnixMs + segment, map::pose_at(world().map, {SegmentId{segment}, 30'000}).place}, point);
+    return point;
+  };
+  v1::RouteRequest asked;
+  v1::NavigateRequest call;
+  *asked.add_points() = point_on(0);
+  *asked.add_points() = *call.add_stops() = point_on(50);
+  *asked.add_points() = *call.mutable_destination() = point_on(100);
+  asked.set_with_positions(true);
+  overlay::Search search;
+  query::RouteJob job{world().costs, asked};
+  KESTREL_CHECK(job.solve_here(world().costs, search));
+  const v1::RouteResponse route = value_or_fail(job.reply());
+  *call.mutable_position() = point_on(route.segments(1));
+  *call.mutable_segments() = route.segments();
+  call.set_map(world().map.id());
+  call.set_progress(route.progress());
+  return call;
+}
+
+// Whatever the token says, the call is answered. Returns whether it belongs to the route.
+bool parse_progress(std::string_view text) {
+  static const v1::NavigateRequest usual = drive_with_a_stop();
+  v1::NavigateRequest call = usual;
+  call.set_progress(std::string{text});
+  overlay::Search search;
+  query::NavigateJob job{world().costs, call};
+  KESTREL_CHECK(job.solve_here(world().costs, search) && job.reply());
+  return query::read_token(world().map, call.progress(), closures::all_on_map(world().map, call.segments()))
+      .has_value();
+}
+
+// Anyone can give a token's fields the right checksum.
+bool parse_progress_fields(std::string_view bytes) {
+  query::pb::Token token;
+  return token.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
+         parse_progress(query::text_of(world().map, token));
+}
+
+std::string progress_fields() {
+  const v1::NavigateRequest call = drive_with_a_stop();
+  return query::read_token(world().map, call.progress(), closures::all_on_map(world().map, call.segments()))
+      ->token.SerializeAsString();
 }
 
 bool parse_polyline(std::string_view text) {
@@ -215,6 +267,7 @@ std::vector<Parser> text_parsers() {
        {"driver;time;lon;lat\r\n\"a\"\"b\";2027-01-04T12:00:00.5+01:00;10,5;45\r\n", "a,1800000000,10,45,90,NA\n",
         R"({"driver":"d","unixMs":1800000000000,"lon":10,"lat":45})"}},
       {"speed_file", parse_speed_file, {fmt::format("from,to,kmh\n{},{},12.5\n", nodes[0], nodes[1])}},
+      {"progress", parse_progress, {drive_with_a_stop().progress()}},
       {"receipt", parse_receipt, {"00000001-2a-7~24"}},
   };
 }
@@ -225,6 +278,7 @@ std::vector<Parser> binary_parsers() {
   const std::array parts{store::Part{kRegion, fixes}, store::Part{kRegion.next(), fixes}};
   const std::vector<map::Speed> speeds(map.region(kRegion).segments.size(), map::Speed::from_kmh(30));
   return {
+      {"progress_fields", parse_progress_fields, {progress_fields()}},
       {"fixes", parse_fixes, {fixes}},
       {"entry", parse_entry, {store::Entry{parts}.bytes()}},
       {"label",

@@ -1,1 +1,1 @@
-kestrel_test(query kestrel_query kestrel_check kestrel_import kestrel_ingest kestrel_test_support)
+kestrel_test(query kestrel_query kestrel_check kestrel_generate kestrel_import kestrel_ingest kestrel_test_support)

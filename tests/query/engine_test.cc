@@ -1288,7 +1288,9 @@ TEST_F(Navigation, ADriverJustPastTheDestinationHasArrived) {
   };
   for (const double metres : {0.1, 3.0, 30.0}) {
     const v1::NavigateResponse reply = past(metres);
-    EXPECT_EQ(reply.current().ShortDebugString(), "segments_passed: 4") << metres;
+    EXPECT_THAT(reply.current().ShortDebugString(),
+                testing::MatchesRegex(R"(segments_passed: 4 progress: "[^"]+" legs \{ })"))
+        << metres;
     EXPECT_FALSE(reply.change_route()) << metres;
   }
   EXPECT_EQ(past(40).current().problem(), "off_route");

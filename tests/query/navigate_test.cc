@@ -3,7 +3,6 @@
 #include "client/fixes.h"
 #include "import/read_osm.h"
 #include "query/closures.h"
-#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 #include "support/town.h"
@@ -270,10 +269,13 @@ class NavigateAfterTurningRound : public testing::Test {
     *trip.mutable_position() = driver;
     const v1::Remainder left = value_or_fail(open.navigate(trip)).current();
     trip.mutable_segments()->erase(trip.segments().begin(), trip.segments().begin() + left.segments_passed());
+    if (has_token) trip.set_progress(left.progress());
     return left;
   }
   void plan(const std::vector<v1::Point>& points) {
-    trip = trip_along(town.map(), points, value_or_fail(open.route(points)));
+    const v1::RouteResponse route = value_or_fail(open.route(points));
+    trip = trip_along(town.map(), points, route);
+    if (has_token) trip.set_progress(route.progress());
   }
 
   const test::Town town{R"(
@@ -284,6 +286,7 @@ class NavigateAfterTurningRound : public testing::Test {
     E)"};
   Closures open{town.map(), {}};
   v1::NavigateRequest trip;
+  bool has_token = false;
 };
 
 TEST_F(NavigateAfterTurningRound, SendsNobodyOnToTheEndOfTheStreet) {
@@ -295,12 +298,30 @@ TEST_F(NavigateAfterTurningRound, SendsNobodyOnToTheEndOfTheStreet) {
 }
 
 TEST_F(NavigateAfterTurningRound, NorIfTheTripBeganInThatStreet) {
+  has_token = true;
   plan({at("CD", 0.1, true), at("CD", 0.5), at("BE", 0.5)});
   EXPECT_NEAR(left_at(at("CD", 0.4)).distance_m(), 30 + 150 + 200 + 50, 5);
   trip.clear_stops();
   const v1::Remainder left = left_at(at("CD", 0.4));
   EXPECT_EQ(left.problem(), "");
-  test::expect_known_bug("drives-navigate-times-way-to-made-stop", left.distance_m() < 400);
+  EXPECT_NEAR(left.distance_m(), 120 + 200 + 50, 5);
+}
+
+TEST_F(NavigateAfterTurningRound, OnlyTheTokenTellsThatDriverFromOneWhoIsOnTheWayToTheEndOfTheStreet) {
+  const auto sent = [&](const std::vector<v1::Point>& points) {
+    plan(points);
+    trip.clear_stops();
+    *trip.mutable_position() = at("CD", 0.4);
+    return trip.SerializeAsString();
+  };
+  const std::vector with_stop{at("CD", 0.1, true), at("CD", 0.5), at("BE", 0.5)};
+  const std::vector without{with_stop.front(), with_stop.back()};
+  const std::string after_stop = sent(with_stop);
+  EXPECT_EQ(sent(without), after_stop);
+  EXPECT_NEAR(left_at(at("CD", 0.4)).distance_m(), 180 + 300 + 200 + 50, 5);
+  has_token = true;
+  EXPECT_NE(sent(without), after_stop);
+  EXPECT_NEAR(left_at(at("CD", 0.4)).distance_m(), 180 + 300 + 200 + 50, 5);
 }
 
 TEST_F(NavigateAfterTurningRound, KeepsADriverBetweenTwoStopsInOneStreetOnTheRoute) {

@@ -1209,7 +1209,7 @@ TEST_F(PlacingAfterATrail, NavigateTimesAFreshRouteWholeThoughTheLastHeadingIsWr
     return traffic.navigate(route, driver, goal).current().distance_m();
   };
   EXPECT_NEAR(metres_left(kEast), 900, 5);
-  test::expect_known_bug("drives-navigate-times-way-to-made-stop", metres_left(kEast + 180) > 820);
+  EXPECT_NEAR(metres_left(kEast + 180), 900, 5);
 }
 
 class PlacingOnAViaWay : public PlacingAfterATrail {

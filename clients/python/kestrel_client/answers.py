@@ -176,6 +176,16 @@ class Isochrone:
         return Isochrone(Snapshot.read(reply), json.loads(reply.geojson), read_moves(reply), read_walks(reply))
 
 
+@dataclass
+class Progress:
+    """What the next call to `navigate` needs of the last one."""
+
+    token: str = ""
+    # Once the cluster has another map: that map, and the rest of the route on it.
+    map: str = ""
+    segments: list[int] = field(default_factory=list)
+
+
 @dataclass(frozen=True)
 class Route:
     snapshot: Snapshot
@@ -200,6 +210,8 @@ class Route:
     alternatives: list["Route"] = field(default_factory=list)
     # How many segments each leg has.
     leg_segments: list[int] = field(default_factory=list, repr=False)
+    # `navigate` keeps this up to date, so a route follows one driver. Copies made by `without_first` share it.
+    progress: Progress = field(default_factory=Progress, repr=False, compare=False)
     # The OSM ways that it enters through a shut gate, or while they are shut to through traffic. Known with `segments`.
     shut_ways: list[int] = field(default_factory=list)
 
@@ -223,6 +235,7 @@ class Route:
             steps=[Step.read(step) for leg in reply.legs for step in leg.steps],
             alternatives=[Route.read(other, snapshot) for other in reply.alternatives],
             leg_segments=[leg.segment_count for leg in reply.legs],
+            progress=Progress(reply.progress),
             shut_ways=list(reply.shut_ways),
         )
 
@@ -237,13 +250,21 @@ class Navigation:
     change_route: bool
     # How many of the route's segments are behind the driver. See Route.without_first.
     segments_passed: int = 0
+    # The time left to each stop ahead from the one before, and then to the destination.
+    legs: list[float] = field(default_factory=list)
+    # With `with_range`: four real trips in five have between these left.
+    low: float | None = None
+    high: float | None = None
 
     @staticmethod
     def read(reply: Message) -> "Navigation":
         snapshot = Snapshot.read(reply)
         current, best = reply.current, Route.read(reply.best, snapshot)
         remaining = None if current.problem else current.duration_ms / 1000
-        return Navigation(snapshot, remaining, current.problem, best, reply.change_route, current.segments_passed)
+        legs = [leg.duration_ms / 1000 for leg in current.legs]
+        low, high = (current.low_ms / 1000, current.high_ms / 1000) if current.high_ms else (None, None)
+        passed = current.segments_passed
+        return Navigation(snapshot, remaining, current.problem, best, reply.change_route, passed, legs, low, high)
 
 
 @dataclass(frozen=True)

@@ -194,14 +194,15 @@ class RouteCall:
     with_range: bool = False
     alternatives: int = 0
     steps: bool = False
+    continue_straight: bool = False
 
     def query(self) -> Query:
         stops = fields_of_points("points", self.points)
         request = pb.RouteRequest(points=stops, with_positions=True, profile=on_wire(self.profile))
         choose_metric(request, self.avoid, self.depart, self.arrive)
-        request.with_range = bool(self.with_range)
+        request.with_range, request.continue_straight = bool(self.with_range), bool(self.continue_straight)
         with checked():
             request.alternatives, request.with_steps = int(self.alternatives), bool(self.steps)
-        is_bulk = len(stops) > 8 or request.alternatives > 0 or request.with_steps
+        is_bulk = len(stops) > (3 if request.continue_straight else 8) or request.alternatives > 0 or request.with_steps
         of_trails = _work_of_trails(stops)
         return Query("Route", request, is_bulk, 3 * max(len(stops) - 1, 1) + of_trails, has_trails=of_trails > 0)

@@ -139,8 +139,10 @@ class Client:
         with_range: bool = False,
         alternatives: int = 0,
         steps: bool = False,
+        continue_straight: bool = False,
     ) -> Route:
-        reply = self._ask(RouteCall(points, profile, avoid, depart, arrive, with_range, alternatives, steps).query())
+        call = RouteCall(points, profile, avoid, depart, arrive, with_range, alternatives, steps, continue_straight)
+        reply = self._ask(call.query())
         return Route.read(reply, Snapshot.read(reply))
 
     def batch(self, calls: Iterable[MatrixCall | RouteCall]) -> list[Matrix | Route | KestrelError]:
@@ -166,19 +168,21 @@ class Client:
         min_saving: float | None = None,
         profile: str | None = None,
         avoid: Avoid | None = None,
+        with_range: bool = False,
     ) -> Navigation:
         """`min_saving` is how many seconds the best route must save for `change_route` to be set. By default, `profile`
-        and `avoid` are the route's."""
+        and `avoid` are the route's. The route remembers the driver's progress from call to call."""
         profile = route.snapshot.profile if profile is None else profile
         avoid = route.snapshot.avoid if avoid is None else avoid
         (start,), (end,) = fields_of_points("position", position), fields_of_points("destination", destination)
         has_stops = not isinstance(stops, Sized) or len(stops) > 0
         ahead = fields_of_points("stops", stops) if stops is not None and has_stops else []
-        legs_left = route.segments[-sum(route.leg_segments[-1 - len(ahead) :]) :]
+        progress = route.progress
+        legs_left = progress.segments or route.segments[-sum(route.leg_segments[-1 - len(ahead) :]) :]
         with checked():
             request = pb.NavigateRequest(position=start, destination=end, segments=legs_left, stops=ahead)
-            request.with_steps = bool(steps)
-            request.map, request.profile = route.snapshot.map, on_wire(profile)
+            request.with_steps, request.with_range, request.progress = bool(steps), bool(with_range), progress.token
+            request.map, request.profile = progress.map or route.snapshot.map, on_wire(profile)
             if min_saving is not None:
                 request.min_saving_ms = round(min_saving * 1000)
         choose_metric(request, avoid)
@@ -187,7 +191,13 @@ class Client:
         reply = self._ask(Query("Navigate", request, is_bulk, has_trails=has_trails))
         if ahead and len(reply.best.legs) <= len(ahead):
             raise KestrelError("failed_precondition", "a node ignored the stops; upgrade the cluster")
-        if not reply.current.problem:
+        progress.token = reply.current.progress or progress.token
+        if reply.current.segments:
+            progress.map, progress.segments = reply.snapshot.map, list(reply.current.segments)
+        if progress.segments:
+            # The caller's own segments are of the old map, and are no longer sent.
+            reply.current.segments_passed = 0
+        elif not reply.current.problem:
             reply.current.segments_passed += len(route.segments) - len(legs_left)
         return Navigation.read(reply)
 

@@ -14,9 +14,7 @@ inline const map::SnapRule& rule_of(const Staged& staged) { return snapshot::sna
 
 inline FleetJob job_for(const Staged& staged, const v1::MatrixRequest& call) { return {staged, call}; }
 inline RouteJob job_for(const Staged& staged, const v1::RouteRequest& call) { return {staged, call}; }
-inline NavigateJob job_for(const Staged& staged, const v1::NavigateRequest& call) {
-  return {staged.costs, call, rule_of(staged)};
-}
+inline NavigateJob job_for(const Staged& staged, const v1::NavigateRequest& call) { return {staged, call}; }
 inline IsochroneJob job_for(const Staged& staged, const v1::IsochroneRequest& call) {
   return {staged.costs, call, rule_of(staged)};
 }

@@ -112,7 +112,7 @@ StagedPtr MetricCache::view_with(const Staged& live, const MetricId& metric, IdV
   }
 
   auto view = std::make_unique<Staged>(
-      Staged{.snapshot = live.snapshot, .map_key = live.map_key, .metric = metric, .parts = parts});
+      Staged{.snapshot = live.snapshot, .map_key = live.map_key, .metric = metric, .parts = parts, .maps = live.maps});
   view->costs.barriers.set_avoided(metric.avoid);
   overlay::Borders borders = floors_for(live);
   for (const RegionId region : parts.ids()) {

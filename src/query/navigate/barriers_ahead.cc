@@ -5,11 +5,21 @@
 #include "query/points.h"
 
 namespace kestrel::query {
+namespace {
+
+// Whether a trip from there would set off forwards, and not turn round or start at a junction behind.
+bool is_sent_on_from(const overlay::Costs& costs, const map::SnapRule& rule, map::Position at) {
+  map::Snap start{.count = 1, .slots = {at}};
+  closures::start_clear_of(costs.map().of(at.segment), costs.barriers, {.rule = &rule}, start);
+  return std::ranges::count(start.positions(), at) > 0;
+}
+
+}  // namespace
 
 std::optional<size_t> BarriersAhead::start_of_way_out() const {
   if (!map::is_closed(map_, costs_.barriers, map_.original_of(progress_.remainder.segments.front())))
     return std::nullopt;
-  for (size_t at = progress_.segments.size() - progress_.remainder.segments.size(); at-- > 0;) {
+  for (size_t at = progress_.segments_driven(); at-- > 0;) {
     if (std::ranges::count(map::open_turns(map_, costs_.barriers, progress_.segments[at]),
                            progress_.segments[at + 1]) == 0)
       break;
@@ -23,7 +33,7 @@ bool BarriersAhead::is_led_here() const {
   const map::Pin pin = Placer{costs_, rule_}.pin_of(request_.position(), Role::kStart, map_.profile());
   map::Snap start = map::snap(map_, pin);
   closures::start_clear_of(map_, costs_.barriers, pin, start);
-  for (size_t at = progress_.segments.size() - progress_.remainder.segments.size();; --at) {
+  for (size_t at = progress_.segments_driven();; --at) {
     if (std::ranges::count(start.positions(), map_.original_of(progress_.segments[at]), &map::Position::segment) > 0)
       return true;
     if (at == 0 || std::ranges::count(map::open_turns(map_, costs_.barriers, progress_.segments[at - 1]),

@@ -21,17 +21,6 @@ std::vector<map::Halt> halts_for(const map::Map& map, const map::MapBarriers& ba
   return halts;
 }
 
-// The offset on each original where a route may arrive at a stop, or leave it.
-std::map<SegmentId, uint16_t> places_of(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& stop) {
-  std::map<SegmentId, uint16_t> places;
-  for (const map::Halt& halt : halts_for(map, barriers, stop)) {
-    for (const map::Snap* side : {&halt.arrivals, &halt.departures}) {
-      for (const map::Position at : side->positions()) places.emplace(map.original_of(at.segment), at.offset);
-    }
-  }
-  return places;
-}
-
 // Where one leg may end and the next start.
 struct Split {
   // Of the next one's first segment.
@@ -54,7 +43,9 @@ class Splitter {
     }
   }
 
-  void add_stop(const std::map<SegmentId, uint16_t>& places) {
+  void add_stop(std::span<const map::Position> positions) {
+    std::map<SegmentId, uint16_t> places;
+    for (const map::Position at : positions) places.emplace(at.segment, at.offset);
     std::vector<Split> splits;
     for (const auto& [segment, offset] : places) {
       for (auto [at, end] = indexes_.equal_range(segment); at != end && splits.size() < kMostSplits; ++at) {
@@ -108,11 +99,21 @@ class Splitter {
 
 }  // namespace
 
+std::vector<map::Position> places_of_stop(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& stop) {
+  std::vector<map::Position> places;
+  for (const map::Halt& halt : halts_for(map, barriers, stop)) {
+    for (const map::Snap* side : {&halt.arrivals, &halt.departures}) {
+      for (const map::Position at : side->positions()) places.push_back({map.original_of(at.segment), at.offset});
+    }
+  }
+  return places;
+}
+
 std::vector<map::Path> split_at_stops(const map::Map& map, const map::MapBarriers& barriers,
                                       std::span<const map::Pin> stops, map::Path route) {
   if (stops.empty()) return {route};
   Splitter splitter{map, route};
-  for (const map::Pin& stop : stops) splitter.add_stop(places_of(map, barriers, stop));
+  for (const map::Pin& stop : stops) splitter.add_stop(places_of_stop(map, barriers, stop));
   return splitter.legs();
 }
 

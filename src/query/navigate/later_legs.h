@@ -7,6 +7,9 @@
 
 namespace kestrel::query {
 
+// The places on originals where a route may arrive at a stop, or leave it.
+std::vector<map::Position> places_of_stop(const map::Map& map, const map::MapBarriers& barriers, const map::Pin& stop);
+
 // A leg to each stop and one on to the route's end, or none if the route does not make those stops in that order. The
 // first leg has all the segments before, which may not join up.
 std::vector<map::Path> split_at_stops(const map::Map& map, const map::MapBarriers& barriers,

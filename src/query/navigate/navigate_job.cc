@@ -1,10 +1,12 @@
 #include "query/navigate/navigate_job.h"
 
 #include "base/square.h"
-#include "closures/arrival_copies.h"
+#include "client/fixes.h"
 #include "map/geometry.h"
 #include "map/open_turns.h"
 #include "query/navigate/barriers_ahead.h"
+#include "query/navigate/route_filter.h"
+#include "snapshot/format.h"
 
 namespace kestrel::query {
 namespace {
@@ -12,21 +14,54 @@ namespace {
 constexpr uint32_t kMinSavingMs = 30'000;
 constexpr uint32_t kMinSavingShare = 20;
 
-// A point with no heading avoids motorways and tunnels, so a driver who would be put beside the route gets its heading.
-v1::Point start_of_best(const map::Map& map, const Placer& placer, v1::Point driver, const map::Path& remainder) {
-  if (client::has_heading(driver) || !driver.trail().empty() || remainder.segments.empty()) return driver;
-  const map::Position on_route{map.original_of(remainder.segments.front()), remainder.start_offset};
-  const map::Snap snap = map::snap(map, placer.pin_of(driver, Role::kStart, map.profile()));
-  if (std::ranges::count(snap.positions(), on_route.segment, &map::Position::segment) == 0) {
-    driver.set_heading(map::pose_at(map, on_route).heading);
+map::Position driver_on_route(const map::Map& map, const Progress& progress) {
+  return {map.original_of(progress.remainder.segments.front()), progress.remainder.start_offset};
+}
+
+// How badly a place fits a driver, whatever the kind of its road.
+double misfit_m(const map::Map& map, const match::Fix& driver, map::Position position) {
+  const map::Pose pose = map::pose_at(map, position);
+  const double degrees = driver.heading < 0 || is_too_slow_for_heading(driver) ? 0 : driver.heading - pose.heading;
+  return distance_m(driver.place, pose.place) + map::kCrosswiseM * (1 - std::cos(degrees * kRadiansPerDegree));
+}
+
+// A point with no heading may set off either way, and avoids motorways and tunnels. So it gets the route's heading if
+// earlier fixes show that, or if it would be put beside the route.
+v1::Point start_of_best(const map::Map& map, const Placer& placer, v1::Point driver, const Progress& progress) {
+  if (progress.remainder.segments.empty()) return driver;
+  const map::Position on_route = driver_on_route(map, progress);
+  const map::Pose pose = map::pose_at(map, on_route);
+  if (progress.is_fix_a_stray) {
+    driver.Clear();
+    client::write_fix({0, pose.place, static_cast<float>(pose.heading)}, driver);
   }
+  if (client::has_heading(driver) || !driver.trail().empty()) return driver;
+  const auto is_put_on_route = [&] {
+    const map::Snap snap = placer.snap(driver, Role::kStart, map.profile());
+    return std::ranges::count(snap.positions(), on_route.segment, &map::Position::segment) > 0;
+  };
+  if (progress.is_followed || !is_put_on_route()) driver.set_heading(pose.heading);
   return driver;
 }
 
+// Several steps place the driver. With the hint, they need not each follow the trail again.
+std::unique_ptr<v1::NavigateRequest> with_hint_for_trail(const Placer& placer, const v1::NavigateRequest& request) {
+  if (request.position().trail().empty()) return nullptr;
+  auto hinted = std::make_unique<v1::NavigateRequest>(request);
+  v1::RouteRequest alone;
+  alone.mutable_points()->AddAllocated(hinted->release_position());
+  alone.set_with_positions(true);
+  alone.set_profile(request.profile());
+  alone.mutable_points(0)->set_hint(placer.snap_all(alone).hints.front());
+  hinted->set_allocated_position(alone.mutable_points()->ReleaseLast());
+  return hinted;
+}
+
 std::unique_ptr<v1::RouteRequest> best_route_request(const map::Map& map, const Placer& placer,
-                                                     const v1::NavigateRequest& request, const map::Path& remainder) {
+                                                     const v1::NavigateRequest& request, const Trip& trip) {
   auto route = std::make_unique<v1::RouteRequest>();
-  *route->add_points() = start_of_best(map, placer, request.position(), remainder);
+  *route->add_points() = start_of_best(map, placer, request.position(), trip.progress);
+  route->set_continue_straight(trip.continue_straight);
   route->mutable_points()->MergeFrom(request.stops());
   *route->add_points() = request.destination();
   route->set_with_steps(request.with_steps());
@@ -37,28 +72,33 @@ std::unique_ptr<v1::RouteRequest> best_route_request(const map::Map& map, const 
 
 }  // namespace
 
-NavigateJob::NavigateJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule)
+NavigateJob::NavigateJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule,
+                         const map::Library* maps)
     : map_(costs.map().of(profile_in(request))),
       costs_(costs),
-      request_(request),
+      hinted_(with_hint_for_trail({costs, rule}, request)),
+      request_(hinted_ ? *hinted_ : request),
       rule_(rule),
-      all_segments_(closures::all_on_map(map_, request.segments())),
-      progress_(find_progress(costs, request, rule, all_segments_)),
-      best_request_(best_route_request(map_, {costs, rule}, request, progress_.remainder)) {
+      trip_(find_trip(costs, request_, rule, has_level_3() ? maps : nullptr)),
+      best_request_(best_route_request(map_, {costs, rule}, request_, trip_)) {
   best_.emplace(costs, *best_request_, rule,
                 RouteJob::EditStart{.snapped = std::bind_front(&NavigateJob::keep_to_route, this),
                                     .cleared = std::bind_front(&NavigateJob::bind, this)});
 }
 
+NavigateJob::NavigateJob(const Staged& staged, const Request& request)
+    : NavigateJob(staged.costs, request, snapshot::snap_rule_of(staged.snapshot->manifest), staged.maps) {
+  staged_ = &staged;
+}
+
 // Snapping favours a street over a tunnel, and a ferry over an island, but the route tells where the driver is.
 void NavigateJob::keep_to_route(map::Snap& start) const {
-  if (progress_.remainder.segments.empty() || !start.placed()) return;
-  const map::Pin& driver = progress_.driver.pin;
-  const map::Position on_route{map_.original_of(progress_.remainder.segments.front()),
-                               progress_.remainder.start_offset};
+  if (progress().remainder.segments.empty() || !start.placed()) return;
+  const map::Position on_route = driver_on_route(map_, progress());
+  const match::Fix driver = client::fix_of(request_.position());
   // The way off an avoided road may begin by turning round. To start from there would lose the trail's restriction.
-  if (rule_.version >= 5 && map::is_avoided(map_.segment(on_route.segment), costs_.barriers.avoided()) &&
-      start.count == 1 && turns_round(map_, start.slots[0].segment, on_route.segment) &&
+  if (map::is_avoided(map_.segment(on_route.segment), costs_.barriers.avoided()) && start.count == 1 &&
+      turns_round(map_, start.slots[0].segment, on_route.segment) &&
       map::is_closed(map_, costs_.barriers, start.slots[0].segment))
     return;
   // A heading that start_of_best has lent may fit a third road, which is neither the driver's nor Route's.
@@ -69,14 +109,16 @@ void NavigateJob::keep_to_route(map::Snap& start) const {
     if (at.segment != on_route.segment &&
         std::ranges::count(as_route.positions(), at.segment, &map::Position::segment) == 0)
       return false;
-    return std::ranges::count(progress_.segments, at.segment, [&](SegmentId id) { return map_.original_of(id); }) > 0 ||
-           misfit_m(map_, driver, at) < misfit_m(map_, driver, on_route);
+    return std::ranges::count(progress().segments, at.segment, [&](SegmentId id) { return map_.original_of(id); }) >
+               0 ||
+           (!progress().is_followed && misfit_m(map_, driver, at) < misfit_m(map_, driver, on_route));
   };
   if (std::ranges::any_of(start.positions(), is_likelier)) return;
   const auto is_just_behind = [&](map::Position at) {
-    const size_t driven = progress_.segments.size() - progress_.remainder.segments.size() + 1;
-    return at.segment == map_.original_of(progress_.segments.front()) && (driven > 1 || at.offset <= on_route.offset) &&
-           static_cast<float>(map::Path{progress_.segments.first(driven), at.offset, on_route.offset}.length_cm(
+    const size_t driven = progress().segments_driven() + 1;
+    return at.segment == map_.original_of(progress().segments.front()) &&
+           (driven > 1 || at.offset <= on_route.offset) &&
+           static_cast<float>(map::Path{progress().segments.first(driven), at.offset, on_route.offset}.length_cm(
                map_)) <= 100 * kOnRouteWithinM;
   };
   if (is_lent && std::ranges::any_of(as_route.positions(), is_just_behind)) {
@@ -89,13 +131,13 @@ void NavigateJob::keep_to_route(map::Snap& start) const {
 
 // An avoided road is no reason to break a restriction.
 bool NavigateJob::stays_bound() const {
-  return rule_.version >= 5 && costs_.barriers.avoided().any() &&
-         map::has_way_on(map_, costs_.barriers, map::segment_after_stop(map_, progress_.remainder.segments.front()));
+  return costs_.barriers.avoided().any() &&
+         map::has_way_on(map_, costs_.barriers, map::segment_after_stop(map_, progress().remainder.segments.front()));
 }
 
 void NavigateJob::bind(map::Snap& start) {
-  if (progress_.remainder.segments.empty()) return;
-  const SegmentId copy = map::segment_after_stop(map_, progress_.remainder.segments.front());
+  if (progress().remainder.segments.empty()) return;
+  const SegmentId copy = map::segment_after_stop(map_, progress().remainder.segments.front());
   const SegmentId original = map_.original_of(copy);
   if (copy == original || (map::is_stuck(map_, costs_.barriers, copy) && !stays_bound())) return;
   const auto original_of = [&](map::Position at) { return map_.original_of(at.segment); };
@@ -111,7 +153,7 @@ void NavigateJob::bind(map::Snap& start) {
 }
 
 bool NavigateJob::solve_here(const overlay::Costs& costs, overlay::Search& search) {
-  std::optional<std::vector<map::Weight>> weights = held_weights(costs, progress_.segments_left());
+  std::optional<std::vector<map::Weight>> weights = held_weights(costs, progress().segments_left());
   if (!weights) return false;
   weights_ = std::move(*weights);
   do {
@@ -121,8 +163,7 @@ bool NavigateJob::solve_here(const overlay::Costs& costs, overlay::Search& searc
 }
 
 net::Task<Result<>> NavigateJob::solve(AcrossRegions& regions) {
-  const std::vector<SegmentId> left = progress_.segments_left();
-  Result<std::vector<map::Weight>> weights = co_await regions.weights(left);
+  Result<std::vector<map::Weight>> weights = co_await regions.weights(progress().segments_left());
   if (!weights) co_return error_of(weights);
   weights_ = std::move(*weights);
   Result<> solved = co_await best_->solve(regions);
@@ -132,6 +173,7 @@ net::Task<Result<>> NavigateJob::solve(AcrossRegions& regions) {
 }
 
 bool NavigateJob::needs_freer_start() {
+  if (staged_ != nullptr) best_->tell_shut_ways_of(*staged_);
   best_route_ = best_->reply();
   if (best_route_ || (is_bound_ && stays_bound())) return false;
   if (std::exchange(is_bound_, false) && costs_.barriers.any()) {
@@ -139,7 +181,7 @@ bool NavigateJob::needs_freer_start() {
                   RouteJob::EditStart{.snapped = std::bind_front(&NavigateJob::keep_to_route, this)});
     return true;
   }
-  if (rule_.version < 4 || progress_.remainder.segments.empty() || std::exchange(starts_as_route_, true)) return false;
+  if (progress().remainder.segments.empty() || std::exchange(starts_as_route_, true)) return false;
   *best_request_->mutable_points(0) = request_.position();
   best_.emplace(costs_, *best_request_, rule_);
   return true;
@@ -147,9 +189,9 @@ bool NavigateJob::needs_freer_start() {
 
 bool NavigateJob::needs_confirming() {
   from_route_.reset();
-  if (!best_route_ || progress_.remainder.segments.empty() || !saves_enough(*best_route_)) return false;
+  if (!best_route_ || progress().remainder.segments.empty() || !saves_enough(*best_route_)) return false;
   map::Snap start{.place = client::place_of(request_.position())};
-  for (const map::Path& tail : {progress_.remainder, progress_.least_remainder})
+  for (const map::Path& tail : {progress().remainder, progress().least_remainder})
     start.add({tail.segments.front(), tail.start_offset});
   from_route_.emplace(costs_, *best_request_, rule_,
                       RouteJob::EditStart{.cleared = [&](map::Snap& placed) { placed = start; }});
@@ -159,56 +201,80 @@ bool NavigateJob::needs_confirming() {
 bool NavigateJob::saves_enough(const v1::RouteResponse& route) const {
   const uint32_t min_saving_ms = request_.has_min_saving_ms()
                                      ? request_.min_saving_ms()
-                                     : std::max(kMinSavingMs, time_ms(progress_.remainder) / kMinSavingShare);
+                                     : std::max(kMinSavingMs, time_ms(progress().remainder) / kMinSavingShare);
   // The best route may set off either way, so it would always beat the way out of a driver who may be on the way back.
-  return int64_t{time_ms(progress_.least_remainder)} - route.duration_ms() >= std::max(1U, min_saving_ms);
+  return int64_t{time_ms(progress().least_remainder)} - route.duration_ms() >= std::max(1U, min_saving_ms);
+}
+
+uint64_t NavigateJob::leg_ms(const map::Path& leg) const {
+  const map::Weight* const weights = &weights_[leg.segments.data() - progress().remainder.segments.data()];
+  uint64_t sum = 0;
+  for (size_t at = 0; at < leg.segments.size(); ++at) sum += leg.driving_ms(at, weights[at]) + *leg.turn_ms(map_, at);
+  return sum;
 }
 
 uint32_t NavigateJob::time_ms(const map::Path& tail) const {
-  const map::Weight* weight = &weights_[progress_.remainder.segments.size() - tail.segments.size()];
-  uint64_t sum = 0;
-  const auto add = [&](const map::Path& leg) {
-    for (size_t at = 0; at < leg.segments.size(); ++at) sum += leg.driving_ms(at, *weight++) + *leg.turn_ms(map_, at);
-  };
-  add(tail);
-  std::ranges::for_each(progress_.later_legs, add);
+  uint64_t sum = leg_ms(tail);
+  for (const map::Path& leg : progress().later_legs) sum += leg_ms(leg);
   return std::min<uint64_t>(sum, overlay::kNoPath);
 }
 
-void NavigateJob::measure(v1::Remainder& remainder) {
-  const BarriersAhead barriers{costs_, request_, rule_, progress_};
+const SegmentId* NavigateJob::measure(v1::Remainder& remainder) {
+  const BarriersAhead barriers{costs_, request_, rule_, progress()};
   const std::optional<size_t> way_out = barriers.start_of_way_out();
-  if ((!way_out && barriers.must_go_back(*best_route_)) || !barriers.allow_turns(weights_))
-    return remainder.set_problem("closed");
+  if ((!way_out && !progress().is_on_way_out && barriers.must_go_back(*best_route_)) ||
+      !barriers.allow_turns(weights_)) {
+    remainder.set_problem("closed");
+    return trip_.segments.data();
+  }
   std::vector<Coordinate> line;
   uint64_t length_cm = 0;
-  const auto add = [&](const map::Path& leg) {
-    for (const SegmentId id : leg.segments) {
+  const auto add = [&](const map::Path& path, v1::Leg& leg) {
+    for (const SegmentId id : path.segments) {
       if (const RegionId region = map_.region_of(id); regions_.back() != region) regions_.push_back(region);
     }
-    map::append_path_points(map_, leg.segments, leg.start_offset, leg.end_offset, line);
-    length_cm += leg.length_cm(map_);
+    map::append_path_points(map_, path.segments, path.start_offset, path.end_offset, line);
+    const uint64_t own_cm = path.length_cm(map_);
+    length_cm += own_cm;
+    leg.set_distance_m((std::round(100 * leg.distance_m()) + static_cast<double>(own_cm)) / 100);
+    leg.set_duration_ms(std::min<uint64_t>(leg.duration_ms() + leg_ms(path), overlay::kNoPath));
   };
-  add(progress_.remainder);
-  std::ranges::for_each(progress_.later_legs, add);
+  add(progress().remainder, *remainder.add_legs());
+  for (size_t at = 0; at < progress().later_legs.size(); ++at)
+    add(progress().later_legs[at], at < progress().dropped_stops ? *remainder.mutable_legs(0) : *remainder.add_legs());
   std::ranges::unique_copy(line, std::back_inserter(places_passed_), {}, &Square::at);
-  remainder.set_duration_ms(time_ms(progress_.remainder));
+  remainder.set_duration_ms(time_ms(progress().remainder));
   remainder.set_distance_m(static_cast<double>(length_cm) / 100);
-  // The next call needs that start too.
-  remainder.set_segments_passed(progress_.segments.data() - all_segments_.data() +
-                                std::min(progress_.passed, way_out.value_or(progress_.passed)));
+  // The next call needs the start of a way out too.
+  return way_out ? std::min(progress().first_needed, &progress().segments[*way_out]) : progress().first_needed;
+}
+
+void NavigateJob::hand_on(const SegmentId* first_needed, v1::Remainder& remainder) const {
+  if (progress().token.legs().empty()) return;
+  const std::span<const SegmentId> segments = trip_.segments;
+  // A caller who knows nothing of `segments` would take the count for one of those that it sent.
+  const size_t passed = trip_.is_carried_over ? 0 : first_needed - segments.data();
+  remainder.set_segments_passed(passed);
+  if (trip_.is_carried_over) {
+    for (const SegmentId id : segments) remainder.add_segments(id.value);
+  }
+  if (!has_level_3()) return remainder.clear_legs();
+  pb::Token token = progress().token;
+  token.set_continue_straight(trip_.continue_straight);
+  set_sent(segments, passed, token);
+  remainder.set_progress(text_of(map_, token));
 }
 
 Result<v1::NavigateResponse> NavigateJob::reply() {
-  if (!progress_.problem) return error_of(progress_.problem);
+  if (!progress().problem) return error_of(progress().problem);
   if (!best_route_) return error_of(best_route_);
   regions_.assign(best_->regions_used().begin(), best_->regions_used().end());
   places_passed_.assign(best_->places_passed().begin(), best_->places_passed().end());
 
   Response response;
   v1::Remainder& current = *response.mutable_current();
-  current.set_problem(std::string{*progress_.problem});
-  if (progress_.problem->empty()) measure(current);
+  current.set_problem(std::string{*progress().problem});
+  hand_on(progress().problem->empty() ? measure(current) : trip_.segments.data(), current);
   const auto is_confirmed = [&] {
     const Result<v1::RouteResponse> route = from_route_->reply();
     return route && saves_enough(*route);

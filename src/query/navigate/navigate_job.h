@@ -1,6 +1,6 @@
 #pragma once
 
-#include "query/navigate/progress.h"
+#include "query/navigate/trip.h"
 #include "query/route/route_job.h"
 
 namespace kestrel::query {
@@ -11,7 +11,11 @@ class NavigateJob {
   using Request = v1::NavigateRequest;
   using Response = v1::NavigateResponse;
 
-  NavigateJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule = map::kSnapRule);
+  // A route of one of the other `maps` is carried over to that of the costs.
+  NavigateJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule = map::kSnapRule,
+              const map::Library* maps = nullptr);
+  // Borrows the snapshot.
+  NavigateJob(const Staged& staged, const Request& request);
 
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
@@ -36,17 +40,26 @@ class NavigateJob {
   bool needs_freer_start();
   // Makes `from_route_` if that has to confirm a saving.
   bool needs_confirming();
-  void measure(v1::Remainder& remainder);
+  // Returns the first segment that the next call may need.
+  const SegmentId* measure(v1::Remainder& remainder);
+  // Adds what the next call sends.
+  void hand_on(const SegmentId* first_needed, v1::Remainder& remainder) const;
+  // A node of 0.10.0 refuses the fields that it does not know, also in a reply that it passes on.
+  bool has_level_3() const { return rule_.version >= 6; }
+  const Progress& progress() const { return trip_.progress; }
+  uint64_t leg_ms(const map::Path& leg) const;
   // Takes a tail of the remainder, and adds the later legs.
   uint32_t time_ms(const map::Path& tail) const;
 
   const map::Map& map_;
   const overlay::Costs& costs_;
+  // A copy of the request with a hint for its trail, if it has one.
+  std::unique_ptr<Request> hinted_;
   const Request& request_;
   const map::SnapRule& rule_;
-  // The map's own, in place of arrival copies, which another snapshot may lack.
-  std::vector<SegmentId> all_segments_;
-  Progress progress_;
+  // May be null.
+  const Staged* staged_ = nullptr;
+  Trip trip_;
   std::unique_ptr<v1::RouteRequest> best_request_;
   std::optional<RouteJob> best_;
   // It starts on the copy that the driver is on.

@@ -1,363 +1,308 @@
 #include "query/navigate/progress.h"
 
-#include <limits>
-
+#include "client/fixes.h"
 #include "closures/open_places.h"
 #include "map/geometry.h"
-#include "map/open_turns.h"
 #include "query/navigate/later_legs.h"
-#include "query/navigate/stops_made.h"
-#include "query/points.h"
+#include "query/navigate/route_filter.h"
 
 namespace kestrel::query {
 namespace {
 
-// Two places on a route are different passes if the way between them is longer than this.
-constexpr float kOtherPassM = 2 * kOnRouteWithinM;
-// A fix that fits one pass so much better than another may still be a GPS error.
-constexpr float kAlikeM = 3;
-// With no heading, a GPS error more often passes kClearlyBetterM.
-constexpr float kClearlyNearerM = 18;
-// So many times the fix's accuracy are enough too. A fix errs that far in one direction once in 800.
-constexpr float kClearAccuracies = 2;
-// Cars do not keep to the line that the map draws.
-constexpr float kBestAccuracyM = 3;
+// A driver who has come so far along the route has left the place where it was asked for.
+constexpr double kUnderWayM = 100;
 
-// Where a pin may be, likeliest first: where it snaps, and then anywhere close by.
-std::vector<map::NearPosition> candidates(const map::Map& map, const map::Pin& pin, float within_m) {
-  const map::Snap snap = map::snap(map, pin);
-  std::vector<map::NearPosition> found;
-  constexpr float kBeforeAllM = -1;
-  for (const map::Position position : snap.positions()) found.push_back({position, kBeforeAllM});
-  std::ranges::copy(map::positions_near(map, pin, within_m), std::back_inserter(found));
-  return found;
+Coordinate coordinate_of(const pb::Token::Spot& spot) { return {spot.x(), spot.y()}; }
+
+bool is_on_earth(const pb::Token::Spot& spot) {
+  return Coordinate::in_range(coordinate_of(spot).lon(), coordinate_of(spot).lat());
 }
 
-// The part of a route that lies ahead of a driver on its segment `at`. One who has just passed its end has arrived.
-std::optional<map::Path> ahead_of(const map::Map& map, const map::Path& route, size_t at, map::Position driver) {
-  const std::span<const SegmentId> segments = route.segments.subspan(at);
-  if (segments.size() > 1 || driver.offset <= route.end_offset) return {{segments, driver.offset, route.end_offset}};
-  const uint32_t beyond_cm = map::Path{segments, route.end_offset, driver.offset}.length_cm(map, 0);
-  if (static_cast<float>(beyond_cm) > 100 * kOnRouteWithinM) return std::nullopt;
-  return {{segments, route.end_offset, route.end_offset}};
+Result<> check_route(const map::Map& map, const v1::NavigateRequest& request, std::span<const SegmentId> route) {
+  const auto goes_on = [&](SegmentId from, SegmentId to) {
+    return map::turn_cost_ms(map, from, to) || may_halt_between(map, from, to);
+  };
+  for (size_t at = 0; at < route.size(); ++at) {
+    if (!map.segments().contains(route[at]) || (at > 0 && !goes_on(route[at - 1], route[at]))) {
+      return error(Code::kInvalidArgument, "segments[{}]: {} does not continue the route", at,
+                   request.segments(static_cast<int>(std::min<size_t>(at, request.segments_size() - 1))));
+    }
+  }
+  if (const Profile of_route = map.profile_of(route.front()); of_route != map.profile())
+    return error(Code::kInvalidArgument, "profile: must be that of the route, which is {}", name_of(of_route));
+  return {};
 }
 
-// Whether a driver is on a road just beyond the route's end, and clearly not at any place that has more of it ahead.
-bool has_passed_end(const map::Map& map, const map::Path& route, const map::Pin& driver,
-                    std::optional<float> accuracy_m, std::span<const map::NearPosition> places,
-                    std::span<const map::Path> possible) {
-  if (!driver.heading && driver.rule->version < 4) return false;
-  if (driver.road.segment.valid()) {
-    const auto has_more = [&](const map::Path& ahead) {
-      return map.original_of(ahead.segments.front()) == driver.road.segment && ahead.length_cm(map) > 0;
+// A point's trail and then the point. The filter copes with times that fall, so no fix is left out for its time.
+std::vector<match::Fix> fixes_as_sent(const v1::Point& point) {
+  constexpr int64_t kUsualStepMs = 4000;
+  constexpr int64_t kLastMs = int64_t{1} << 60;
+  std::vector<match::Fix> fixes;
+  for (const v1::Fix& fix : client::last_fixes_of(point)) {
+    if (Coordinate::in_range(fix.lon(), fix.lat())) fixes.push_back(client::fix_of(fix));
+  }
+  fixes.push_back(client::fix_of(point));
+  for (match::Fix& fix : fixes) fix.unix_ms = fix.unix_ms > 0 && fix.unix_ms < kLastMs ? match::in_ms(fix.unix_ms) : 0;
+  match::mend_times(fixes);
+  if (fixes.size() > 1) {
+    if (const int64_t before_ms = fixes.end()[-2].unix_ms; fixes.back().unix_ms == 0 && before_ms > 0)
+      fixes.back().unix_ms = before_ms + kUsualStepMs;
+    match::drop_nil_speeds(fixes);
+    match::drop_wild_headings(fixes);
+    const auto is_frozen = [](const auto& one, const auto& next) {
+      return one.place == next.place && one.heading == next.heading;
     };
-    return std::ranges::none_of(possible, has_more) && is_just_beyond(map, route, driver.road);
+    fixes.erase(std::ranges::unique(fixes, is_frozen).begin(), fixes.end());
   }
-  float margin_m = driver.heading ? kClearlyBetterM : kClearlyNearerM;
-  if (accuracy_m) margin_m = std::min(margin_m, kClearAccuracies * std::max(*accuracy_m, kBestAccuracyM));
-  double most_m = kOnRouteWithinM;
-  for (const map::Path& ahead : possible) {
-    const double on_route_m = misfit_m(map, driver, {ahead.segments.front(), ahead.start_offset});
-    if (ahead.length_cm(map) > 0) most_m = std::min(most_m, on_route_m - margin_m);
-  }
-  return std::ranges::any_of(places, [&](const map::NearPosition& one) {
-    return misfit_m(map, driver, one.position) < most_m && is_just_beyond(map, route, one.position);
-  });
+  return fixes;
 }
 
-bool shuns_nearer_road(const map::Map& map, const map::Pin& pin, const map::Snap& placed) {
-  std::array<map::NearRoad, 1> nearest;
-  return !map::roads_near(map, pin.place, placed.distance_m - kAlikeM, nearest).empty();
-}
-
-class Finder {
+// Runs the filter for one call. Borrows its arguments.
+class Follower {
  public:
-  Finder(const overlay::Costs& costs, const v1::NavigateRequest& request, const map::SnapRule& rule,
-         std::span<const SegmentId> route)
-      : map_(costs.map().of(profile_in(request))),
-        costs_(costs),
-        request_(request),
-        rule_(rule),
-        all_segments_(route) {}
+  Follower(const Ground& ground, const v1::Point& position, const Course& course, const Remembered* remembered)
+      : ground_(ground),
+        position_(position),
+        course_(course),
+        remembered_(remembered),
+        fixes_(fixes_as_sent(position)) {}
 
-  Progress find() && {
-    progress_.problem = find_remainder();
+  Progress follow() && {
+    choose_fixes();
+    const double accuracy_m = std::max<double>(std::ranges::max(fixes_, {}, &match::Fix::accuracy_m).accuracy_m,
+                                               last_fix_ ? remembered_->token.accuracy_dm() / 10.0 : 0);
+    const RouteLine line{ground_.map, course_.legs_under_way(), fixes_, furthest_from_route_m(accuracy_m)};
+    RouteFilter::State state = restored(line);
+    state.is_followed |= fixes_.size() > 1;
+    const bool knows_place = !state.on_route.empty() || state.off_route;
+    const bool has_news = !knows_place || !repeats_last_fix_ || !course_.signs.empty() || has_lost_places_;
+    const bool may_be_early = !knows_place || (fixes_.size() > 1 && state.last_fix->unix_ms == 0);
+    RouteFilter filter{line, course_.signs, std::move(state), may_be_early};
+    if (has_news) {
+      for (const match::Fix& fix : std::span{fixes_}.first(fixes_.size() - 1)) filter.step(fix);
+      filter.step(fixes_.back(), starts(line, knows_place));
+      filter.weigh_signs();
+    }
+    progress_.is_remembered = knows_place;
+    report(filter);
+    remember(line, filter, has_news);
     return std::move(progress_);
   }
 
  private:
-  Result<std::string_view> find_remainder();
-  // Returns false unless the route makes the stops and ends at the destination.
-  bool find_legs();
-  // Where a trip starts for a driver who is shut in, which may be the other way round or at a junction behind.
-  std::vector<map::NearPosition> starts_in_closure() const;
-  void find_driver(const map::Path& route, const map::Pin& driver, std::span<const map::NearPosition> places);
-  void prefer_start(const map::Path& route);
-  void prefer_way_out(const map::Path& route);
-  // Both count fewer segments as passed.
-  void keep_roads_near_fix();
-  void keep_spurs();
-  // `possible` has what would be left of the route at each place where the driver may be.
-  void prefer_earlier_pass(const map::Pin& driver, std::span<const map::Path> possible);
-  void skip_way_round_block();
-  void skip_mouth_of_way_out(const map::Pin& driver, std::span<const map::Path> possible);
+  // Leaves those that the token has not seen.
+  void choose_fixes() {
+    const Coordinate now = fixes_.back().place;
+    if (remembered_ == nullptr || !is_on_earth(remembered_->token.fix())) return use_hint();
+    const pb::Token& token = remembered_->token;
+    // Another caller's segments may end as this one's do, so only the whole route vouches for the time.
+    const bool is_whole = remembered_->known_segments >= course_.segments.size();
+    last_fix_ = {is_whole ? token.unix_ms() : 0, coordinate_of(token.fix()),
+                 token.has_heading() ? token.heading() : match::Fix::kUnknown};
+    // A phone that is frozen repeats its place with new times, and so does a caller who asks again.
+    repeats_last_fix_ = is_whole && now == last_fix_->place && fixes_.back().heading == last_fix_->heading;
+    const auto trail_end = fixes_.end() - 1;
+    auto first_new = std::find_if(std::reverse_iterator{trail_end}, fixes_.rend(), [&](const match::Fix& fix) {
+                       return fix.place == last_fix_->place;
+                     }).base();
+    if (first_new != fixes_.begin()) {
+      // A trail without times is given some that hold only within one call.
+      if (position_.unix_ms() == 0) last_fix_->unix_ms = (first_new - 1)->unix_ms;
+    } else if (position_.unix_ms() == 0) {
+      last_fix_->unix_ms = 0;
+    } else {
+      first_new =
+          std::find_if(fixes_.begin(), trail_end, [&](const auto& fix) { return fix.unix_ms > last_fix_->unix_ms; });
+    }
+    fixes_.erase(fixes_.begin(), first_new);
+  }
 
-  const map::Map& map_;
-  const overlay::Costs& costs_;
-  const v1::NavigateRequest& request_;
-  const map::SnapRule& rule_;
-  const std::span<const SegmentId> all_segments_;
-  // Of the leg that is being driven.
-  uint16_t end_offset_ = 0;
-  bool begins_at_start_ = true;
-  // Of the whole route.
-  bool may_end_either_way_ = false;
+  // A hint stands for a trail, of which it has kept the road and the direction.
+  void use_hint() {
+    if (position_.hint().empty() || !position_.trail().empty()) return;
+    const map::Position road = ground_.pin_of(position_, Role::kStart).road;
+    const auto original_of = [&](SegmentId id) { return ground_.map.original_of(id); };
+    if (!road.segment.valid() || std::ranges::count(course_.segments, original_of(road.segment), original_of) == 0)
+      return;
+    const map::Pose pose = map::pose_at(ground_.map, road);
+    if (distance_m(pose.place, fixes_.back().place) <= kFurthestFromRouteM)
+      fixes_.back() = {fixes_.back().unix_ms, pose.place, static_cast<float>(pose.heading)};
+  }
+
+  RouteFilter::State restored(const RouteLine& line) {
+    RouteFilter::State state;
+    if (!last_fix_) return state;
+    const pb::Token& token = remembered_->token;
+    const size_t size = course_.segments.size();
+    for (const pb::Token::Place& place : token.places() | std::views::take(RouteFilter::kMostHypotheses + 1)) {
+      // A caller who leaves out the leg to a stop has come to the end of it.
+      const bool is_left_out = place.segments() > size;
+      const size_t index = is_left_out ? 0 : size - place.segments();
+      const bool is_known = std::min<size_t>(place.segments(), size) <= remembered_->known_segments;
+      has_lost_places_ |= is_left_out || !is_known || index >= line.size();
+      if (!is_known || index >= line.size()) continue;
+      const Spot spot = line.spot_at(index, is_left_out ? 0 : static_cast<uint16_t>(place.offset()));
+      const double ahead_m =
+          is_left_out ? 0 : std::clamp<double>(place.reached_dm() / 10.0, -kFurthestFromRouteM, kFurthestFromRouteM);
+      const Hypothesis one{spot, spot.along_m + ahead_m, place.cost() / 100.0, place.held_ms() / 1000.0};
+      place.is_off_route() ? void(state.off_route = one) : state.on_route.push_back(one);
+    }
+    if (state.on_route.empty() && !state.off_route) return state;
+    std::ranges::stable_sort(state.on_route, {}, &Hypothesis::cost);
+    state.last_fix = last_fix_;
+    if (token.accuracy_dm() > 0) state.accuracy_m = token.accuracy_dm() / 10.0;
+    state.is_followed = token.is_followed();
+    return state;
+  }
+
+  bool has_origin() const {
+    return last_fix_ && remembered_->token.has_origin() && is_on_earth(remembered_->token.origin()) &&
+           remembered_->token.legs(0).tail().segments() == course_.segments.size();
+  }
+
+  // Whether the route leads from the end of its first segment straight on to the driver, who is put back there.
+  bool has_gone_on(const RouteLine& line, map::Position start, const map::Snap& placed) const {
+    if (start.offset != map::Position::kEnd) return false;
+    std::vector<Sighting> near;
+    line.find_near(fixes_.back(), std::min(kOnRouteWithinM, placed.distance_m), near);
+    const double most_m = line.along_m(0, course_.legs.front().to(0)) + 2 * (placed.distance_m + kOnRouteWithinM);
+    return !near.empty() && std::ranges::min(near, {}, &Sighting::distance_m).spot.along_m <= most_m;
+  }
+
+  // The route's start, if the driver is where it was asked for, or would be given that start now.
+  std::vector<RouteFilter::Start> starts(const RouteLine& line, bool knows_place) const {
+    std::vector<RouteFilter::Start> found;
+    if (knows_place && !has_origin()) return found;
+    if (knows_place) {
+      const double away_m = distance_m(coordinate_of(remembered_->token.origin()), fixes_.back().place);
+      if (away_m <= kOnRouteWithinM) found.push_back({line.spot_at(0, 0), away_m});
+    }
+    const map::Map& map = ground_.map;
+    const map::Pin pin = ground_.pin_of(position_, Role::kStart);
+    const map::Snap own = map::snap(map, pin);
+    map::Snap start = own;
+    if (ground_.barriers.any()) closures::start_clear_of(map, ground_.barriers, pin, start);
+    const auto first =
+        std::ranges::find(start.positions(), map.original_of(course_.segments.front()), &map::Position::segment);
+    const map::Path& leg = course_.legs.front();
+    if (first == start.positions().end() || (leg.segments.size() == 1 && first->offset > leg.end_offset)) return found;
+    // With no heading, placing shuns tunnels, motorways and bridges, so a trip from one starts on a street further off.
+    // The start then fits as well as the nearest road does.
+    const bool is_near = 100 * own.distance_m <= map::kOneJunctionCm;
+    const bool is_shunning = is_near || pin.road.segment.valid() || (!pin.heading && !has_gone_on(line, *first, own));
+    std::array<map::NearRoad, 1> nearest;
+    const bool has_nearer = is_shunning && !map::roads_near(map, pin.place, own.distance_m, nearest).empty();
+    found.push_back({line.spot_at(0, first->offset), has_nearer ? nearest[0].distance_m : own.distance_m});
+    if (std::ranges::count(own.positions(), *first) > 0) found.back().heading = map::pose_at(map, *first).heading;
+    return found;
+  }
+
+  void report(const RouteFilter& filter) {
+    const Hypothesis* const driver = filter.driver();
+    progress_.problem = driver == nullptr ? "off_route" : "";
+    if (driver == nullptr) return;
+    const SegmentId* const own = &course_.segments[driver->spot.index];
+    const auto ends_before = [](const map::Path& leg, const SegmentId* at) {
+      return leg.segments.data() + leg.segments.size() <= at;
+    };
+    const auto leg = std::lower_bound(course_.legs.begin(), course_.legs.end(), own, ends_before);
+    const auto left_at = [&](const Spot& spot) {
+      return map::Path{leg->segments.subspan(&course_.segments[spot.index] - leg->segments.data()), spot.offset,
+                       leg->end_offset};
+    };
+    progress_.segments = leg->segments;
+    progress_.remainder = left_at(driver->spot);
+    const Spot& rival = filter.furthest_rival().spot;
+    progress_.least_remainder =
+        ends_before(*leg, &course_.segments[rival.index]) ? progress_.remainder : left_at(rival);
+    progress_.later_legs.assign(leg + 1, course_.legs.end());
+    progress_.dropped_stops = course_.next - (leg - course_.legs.begin());
+    progress_.may_leave_stops = course_.may_leave_stops;
+    progress_.is_fix_a_stray = driver->held_s > 0;
+    progress_.is_followed = (progress_.is_remembered || fixes_.size() > 1) &&
+                            (driver->spot.index > 0 || driver->reached_m > kOnRouteWithinM);
+    progress_.is_on_way_out = course_.is_as_planned && remembered_->token.has_after_way_out() &&
+                              course_.segments.size() - driver->spot.index > remembered_->token.after_way_out();
+    const size_t passed = filter.first_needed(!progress_.is_remembered);
+    progress_.first_needed =
+        &course_.segments[course_.is_as_planned ? passed : without_hiding_stops(ground_, course_, passed)];
+  }
+
+  void remember(const RouteLine& line, const RouteFilter& filter, bool has_news) {
+    pb::Token& token = progress_.token;
+    set_legs(course_.legs, token);
+    token.set_stops(course_.legs.size() - 1 - course_.next);
+    if (course_.is_as_planned && remembered_->token.has_after_way_out())
+      token.set_after_way_out(remembered_->token.after_way_out());
+    const RouteFilter::State& state = filter.state();
+    match::Fix last = *state.last_fix;
+    if (position_.unix_ms() == 0) last.unix_ms = 0;
+    set_last_fix(last, token);
+    token.set_accuracy_dm(std::lround(10 * state.accuracy_m.value_or(0)));
+    token.set_is_followed(state.is_followed);
+    const auto add = [&](const Hypothesis& one, bool is_off_route) {
+      pb::Token::Place& place = *token.add_places();
+      place.set_segments(course_.segments.size() - one.spot.index);
+      place.set_offset(one.spot.offset);
+      place.set_reached_dm(static_cast<int32_t>(10 * (one.reached_m - line.along_m(one.spot.index, one.spot.offset))));
+      place.set_cost(static_cast<uint32_t>(std::clamp(100 * one.cost + 0.5, 0.0, 1e4)));
+      place.set_held_ms(static_cast<uint32_t>(std::min(1000 * one.held_s + 0.5, 1e9)));
+      place.set_is_off_route(is_off_route);
+    };
+    for (const Hypothesis& one : state.on_route) add(one, false);
+    if (state.off_route) add(*state.off_route, true);
+    const Hypothesis* const driver = filter.driver();
+    if (has_origin() && (driver == nullptr || driver->spot.along_m < kUnderWayM)) {
+      *token.mutable_origin() = remembered_->token.origin();
+    } else if (!progress_.is_remembered && has_news && driver != nullptr && driver->spot.index == 0) {
+      *token.mutable_origin() = token.fix();
+    }
+    // Without a new fix there are no sightings to say which segments are still near.
+    if (!has_news && driver != nullptr) {
+      const size_t kept = std::min<size_t>(remembered_->token.kept().segments(), course_.segments.size());
+      progress_.first_needed =
+          std::min(progress_.first_needed, course_.segments.last(kept == 0 ? course_.segments.size() : kept).data());
+    }
+  }
+
+  const Ground& ground_;
+  const v1::Point& position_;
+  const Course& course_;
+  const Remembered* const remembered_;
+  // Oldest first. The last is the position itself.
+  std::vector<match::Fix> fixes_;
+  // The token's.
+  std::optional<match::Fix> last_fix_;
+  bool repeats_last_fix_ = false;
+  bool has_lost_places_ = false;
   Progress progress_;
 };
 
-bool Finder::find_legs() {
-  const map::Pin destination = Placer{costs_, rule_}.pin_of(request_.destination(), Role::kEnd, map_.profile());
-  std::vector<map::NearPosition> ends = candidates(map_, destination, kOnRouteWithinM);
-  map::Snap moved = map::snap(map_, destination);
-  if (costs_.barriers.any()) {
-    closures::end_clear_of(map_, costs_.barriers, destination, moved);
-    for (const map::Position position : moved.positions()) ends.push_back({position});
-  }
-  const auto end = std::ranges::find(ends, map_.original_of(all_segments_.back()),
-                                     [](const map::NearPosition& one) { return one.position.segment; });
-  if (end == ends.end()) return false;
-  may_end_either_way_ = std::ranges::count(moved.positions(), map::turned_round(map_, end->position)) > 0;
-  std::vector<map::Pin> stops;
-  for (const v1::Point& stop : request_.stops())
-    stops.push_back(Placer{costs_, rule_}.pin_of(stop, Role::kWaypoint, map_.profile()));
-  const std::vector<map::Path> legs =
-      split_at_stops(map_, costs_.barriers, stops, {all_segments_, 0, end->position.offset});
-  if (legs.empty()) return false;
-  const AfterStops after = first_after_stops(map_, costs_.barriers, {costs_, rule_}, request_.position(), legs.front(),
-                                             may_end_either_way_ && stops.empty());
-  progress_.segments = legs.front().segments.subspan(after.first);
-  begins_at_start_ = after.is_start;
-  end_offset_ = legs.front().end_offset;
-  progress_.later_legs.assign(legs.begin() + 1, legs.end());
-  for (size_t at = 0; at < stops.size() && progress_.may_leave_stops; ++at)
-    progress_.may_leave_stops = may_go_on(map_, costs_.barriers, stops[at], legs[at], legs[at + 1]);
-  return true;
-}
-
-Result<std::string_view> Finder::find_remainder() {
-  if (!request_.stops().empty() && rule_.version < 4)
-    return error(Code::kFailedPrecondition, "stops: need 0.9.0 on every node; finish the upgrade");
-  if (request_.map() != map_.id()) return "other_map";
-  const auto goes_on = [&](SegmentId from, SegmentId to) {
-    return map::turn_cost_ms(map_, from, to) || may_halt_between(map_, from, to);
-  };
-  for (size_t at = 0; at < all_segments_.size(); ++at) {
-    if (!map_.segments().contains(all_segments_[at]) ||
-        (at > 0 && !goes_on(all_segments_[at - 1], all_segments_[at]))) {
-      return error(Code::kInvalidArgument, "segments[{}]: {} does not continue the route", at,
-                   request_.segments(static_cast<int>(at)));
-    }
-  }
-  if (const Profile of_route = map_.profile_of(all_segments_.front()); of_route != map_.profile())
-    return error(Code::kInvalidArgument, "profile: must be that of the route, which is {}", name_of(of_route));
-  if (!find_legs()) return "other_destination";
-  const map::Path route{progress_.segments, 0, end_offset_};
-  const v1::Point& fix = request_.position();
-  const map::Position hinted =
-      fix.trail().empty() ? Placer{costs_, rule_}.pin_of(fix, Role::kStart, map_.profile()).road : map::Position{};
-  progress_.driver = fit_driver(map_, fix, hinted, route);
-  map::Pin driver = progress_.driver.pin;
-  // A driver is under way, with a heading or without, and at a place along the route rather than at a junction.
-  const map::SnapRule under_way{.moving = map::kSnapRule.moving, .version = std::max(rule_.version, 3U)};
-  driver.rule = &under_way;
-  driver.starts_under = &costs_.barriers;
-  find_driver(route, driver, candidates(map_, driver, progress_.driver.within_m));
-  if (progress_.remainder.segments.empty()) find_driver(route, driver, starts_in_closure());
-  if (rule_.version >= 4 && ((begins_at_start_ && fix.trail().empty()) || progress_.remainder.segments.empty()))
-    prefer_start(route);
-  if (progress_.remainder.segments.empty()) return "off_route";
-  if (rule_.version >= 4 && begins_at_start_ && costs_.barriers.any()) prefer_way_out(route);
-  skip_way_round_block();
-  if (progress_.driver.is_followed()) keep_roads_near_fix();
-  keep_spurs();
-  return "";
-}
-
-// At a junction or a closure a trip may start on another road than the driver's nearest, and come by that one later.
-// With no heading it may start far off, as placing then shuns tunnels, motorways and bridges. A driver whose new route
-// would start on this one's first segment has not left it, however far away that is.
-void Finder::prefer_start(const map::Path& route) {
-  if (progress_.remainder.segments.size() + 1 >= progress_.segments.size() && !progress_.remainder.segments.empty())
-    return;
-  const map::Pin pin = Placer{costs_, rule_}.pin_of(request_.position(), Role::kStart, map_.profile());
-  map::Snap start = map::snap(map_, pin);
-  if (costs_.barriers.any()) closures::start_clear_of(map_, costs_.barriers, pin, start);
-  const auto first =
-      std::ranges::find(start.positions(), map_.original_of(progress_.segments.front()), &map::Position::segment);
-  if (first == start.positions().end()) return;
-  const std::optional<map::Path> whole = ahead_of(map_, route, 0, *first);
-  if (!whole) return;
-  if (!progress_.remainder.segments.empty()) {
-    const float skipped_m =
-        (static_cast<float>(whole->length_cm(map_)) - static_cast<float>(progress_.remainder.length_cm(map_))) / 100;
-    if (skipped_m <= kOtherPassM) return;
-    // A driver who has gone straight on into such a road is put back at its mouth.
-    const bool has_gone_on = first->offset == map::Position::kEnd && skipped_m <= 2 * start.distance_m + kOtherPassM;
-    if (100 * start.distance_m > map::kOneJunctionCm &&
-        (pin.heading || has_gone_on || !shuns_nearer_road(map_, pin, start)))
-      return;
-  }
-  progress_.remainder = progress_.least_remainder = *whole;
-  progress_.passed = 0;
-}
-
-// A closure may start a trip the other way round, or at a junction behind. Any later part nearby then fits the driver
-// better than that start does, so it is weighed against the road that they are on.
-void Finder::prefer_way_out(const map::Path& route) {
-  const map::Path& found = progress_.remainder;
-  if (progress_.driver.is_followed()) return;
-  const map::Pin pin = Placer{costs_, rule_}.pin_of(request_.position(), Role::kStart, map_.profile());
-  const map::Snap own = map::snap(map_, pin);
-  map::Snap start = own;
-  closures::start_clear_of(map_, costs_.barriers, pin, start);
-  const SegmentId front = map_.original_of(route.segments.front());
-  const auto first = std::ranges::find(start.positions(), front, &map::Position::segment);
-  if (first == start.positions().end() || std::ranges::count(own.positions(), *first) > 0) return;
-  const double most_m = misfit_m(map_, progress_.driver.pin, {found.segments.front(), found.start_offset}) +
-                        (pin.road.segment.valid() ? kClearlyBetterM : 0);
-  const auto fits_better = [&](map::Position at) { return misfit_m(map_, progress_.driver.pin, at) < most_m; };
-  if (std::ranges::none_of(own.positions(), fits_better)) return;
-  if (const std::optional<map::Path> whole = ahead_of(map_, route, 0, *first)) {
-    progress_.remainder = progress_.least_remainder = *whole;
-    progress_.passed = 0;
-  }
-}
-
-// A trail can run ahead of the driver, or lead to a later part beside them.
-void Finder::keep_roads_near_fix() {
-  for (const map::NearPosition& near : map::positions_near(map_, bare_pin(request_.position()), kOnRouteWithinM)) {
-    const std::span<const SegmentId> passed = progress_.segments.first(progress_.passed);
-    progress_.passed =
-        std::ranges::find(passed, near.position.segment, [&](SegmentId id) { return map_.original_of(id); }) -
-        passed.begin();
-  }
-}
-
-// Once its stop has been made, only the whole of a spur shows that the driver need not go on to turn round.
-void Finder::keep_spurs() {
-  const std::span<const SegmentId> rest = all_segments_.subspan(progress_.segments.data() - all_segments_.data());
-  for (size_t at = progress_.passed + 1; at <= progress_.segments.size(); ++at) {
-    if (const auto foot = foot_of_spur(map_, costs_.barriers, rest, at, may_end_either_way_))
-      progress_.passed = std::min(progress_.passed, *foot);
-  }
-}
-
-std::vector<map::NearPosition> Finder::starts_in_closure() const {
-  std::vector<map::NearPosition> starts;
-  if (!costs_.barriers.any() || rule_.version < 3) return starts;
-  const map::Pin pin = Placer{costs_, rule_}.pin_of(request_.position(), Role::kStart, map_.profile());
-  map::Snap start = map::snap(map_, pin);
-  const auto is_stuck = [&](map::Position at) { return map::is_stuck(map_, costs_.barriers, at.segment); };
-  if (std::ranges::none_of(start.positions(), is_stuck)) return starts;
-  closures::start_clear_of(map_, costs_.barriers, pin, start);
-  for (const map::Position position : start.positions()) starts.push_back({position});
-  return starts;
-}
-
-void Finder::find_driver(const map::Path& route, const map::Pin& driver, std::span<const map::NearPosition> places) {
-  std::vector<SegmentId> originals(progress_.segments.size());
-  std::ranges::transform(progress_.segments, originals.begin(), [&](SegmentId id) { return map_.original_of(id); });
-  float nearest_m = std::numeric_limits<float>::max();
-  progress_.passed = progress_.segments.size();
-  std::vector<map::Path> possible;
-  for (const auto& [position, distance_m] : places) {
-    bool is_first = true;
-    for (size_t at = 0; at < originals.size(); ++at) {
-      if (originals[at] != position.segment) continue;
-      const std::optional<map::Path> ahead = ahead_of(map_, route, at, position);
-      if (!ahead) continue;
-      if (std::exchange(is_first, false)) possible.push_back(*ahead);
-      progress_.passed = std::min(progress_.passed, at);
-      if (distance_m > nearest_m) continue;
-      if (progress_.remainder.segments.empty() || ahead->segments.size() < progress_.least_remainder.segments.size())
-        progress_.least_remainder = *ahead;
-      if (ahead->segments.size() > progress_.remainder.segments.size()) progress_.remainder = *ahead;
-      nearest_m = distance_m;
-    }
-  }
-  if (rule_.version >= 3 && has_passed_end(map_, route, driver, progress_.driver.accuracy_m, places, possible)) {
-    progress_.remainder = progress_.least_remainder = {route.segments.last(1), route.end_offset, route.end_offset};
-    progress_.passed = std::min(progress_.passed, progress_.segments.size() - 1);
-  } else if (!possible.empty()) {
-    if (!progress_.driver.is_followed()) prefer_earlier_pass(driver, possible);
-    if (rule_.version >= 4) skip_mouth_of_way_out(driver, possible);
-  }
-}
-
-// Snapping favours a street over a tunnel or a ferry, and would let the driver skip all that lies between the two.
-void Finder::prefer_earlier_pass(const map::Pin& driver, std::span<const map::Path> possible) {
-  const auto misfit_of = [&](const map::Path& ahead) {
-    return misfit_m(map_, driver, {ahead.segments.front(), ahead.start_offset});
-  };
-  const double most_m = misfit_of(progress_.remainder) + kAlikeM;
-  std::optional<map::Path> earliest;
-  for (const map::Path& ahead : possible) {
-    if (ahead.segments.size() > earliest.value_or(progress_.remainder).segments.size() && misfit_of(ahead) <= most_m)
-      earliest = ahead;
-  }
-  if (earliest && earliest->length_cm(map_) > progress_.remainder.length_cm(map_) + 100 * kOtherPassM)
-    progress_.remainder = *earliest;
-}
-
-// A route that comes back to its first segment starts beyond its end. So a driver who is short of that has come round.
-void Finder::skip_way_round_block() {
-  const map::Path& left = progress_.remainder;
-  const map::Path last{left.segments.last(1), left.start_offset, left.end_offset};
-  if (map_.original_of(left.segments.front()) == map_.original_of(left.segments.back()) &&
-      last.start_offset < last.end_offset && static_cast<float>(last.length_cm(map_)) > 100 * kAlikeM)
-    progress_.remainder = progress_.least_remainder = last;
-}
-
-// A route that starts on a closed road starts beyond its mouth. One that leads onto it keeps the segment before, until
-// the driver is past the mouth. So a driver who seems to be there has come round to a later part, if one fits as well.
-void Finder::skip_mouth_of_way_out(const map::Pin& driver, std::span<const map::Path> possible) {
-  const map::Position first{map_.original_of(progress_.segments.front()), progress_.remainder.start_offset};
-  if (progress_.remainder.segments.size() < progress_.segments.size() ||
-      !map::is_closed(map_, costs_.barriers, first.segment) ||
-      map::part_cm(map_.segment(first.segment), first.offset) > closures::kMouthCm ||
-      is_sent_on_from(costs_, rule_, first)) {
-    return;
-  }
-  const double most_m = misfit_m(map_, driver, first) + kAlikeM;
-  const auto later = std::ranges::find_if(possible, [&](const map::Path& ahead) {
-    return ahead.segments.size() < progress_.segments.size() &&
-           misfit_m(map_, driver, {ahead.segments.front(), ahead.start_offset}) <= most_m;
-  });
-  if (later != possible.end()) progress_.remainder = progress_.least_remainder = *later;
+Progress progress_along(const Ground& ground, const v1::NavigateRequest& request, std::span<const SegmentId> route,
+                        const Remembered* remembered, bool may_skip_leg) {
+  const std::optional<Course> course = read_course(ground, request, route, remembered);
+  if (!course) return {.problem = "other_destination"};
+  Progress progress = Follower{ground, request.position(), *course, remembered}.follow();
+  if (progress.problem != "off_route" || course->is_as_planned || course->legs.size() == 1 || !may_skip_leg)
+    return progress;
+  // What was taken for the next stop may be one on the same road that has been made.
+  Progress later =
+      progress_along(ground, request, route.subspan(course->legs[1].segments.data() - route.data()), nullptr, false);
+  return later.problem == "" ? later : progress;
 }
 
 }  // namespace
 
-std::vector<SegmentId> Progress::segments_left() const {
-  std::vector<SegmentId> left{remainder.segments.begin(), remainder.segments.end()};
-  for (const map::Path& leg : later_legs) left.insert(left.end(), leg.segments.begin(), leg.segments.end());
-  return left;
+std::span<const SegmentId> Progress::segments_left() const {
+  if (remainder.segments.empty()) return {};
+  const std::span<const SegmentId> last = (later_legs.empty() ? remainder : later_legs.back()).segments;
+  return {remainder.segments.data(), last.data() + last.size()};
 }
 
-Progress find_progress(const overlay::Costs& costs, const v1::NavigateRequest& request, const map::SnapRule& rule,
-                       std::span<const SegmentId> route) {
-  Progress progress = Finder{costs, request, rule, route}.find();
-  if (progress.problem != "off_route" || progress.later_legs.empty()) return progress;
-  // What was taken for the next stop may be one on the same road that has been made.
-  Progress later =
-      Finder{costs, request, rule, route.subspan(progress.later_legs.front().segments.data() - route.data())}.find();
-  return later.problem == "" ? later : progress;
-}
-
-bool is_sent_on_from(const overlay::Costs& costs, const map::SnapRule& rule, map::Position at) {
-  map::Snap start{.count = 1, .slots = {at}};
-  closures::start_clear_of(costs.map().of(at.segment), costs.barriers, {.rule = &rule}, start);
-  return std::ranges::count(start.positions(), at) > 0;
+Progress find_progress(const Ground& ground, const v1::NavigateRequest& request, std::span<const SegmentId> route,
+                       const Remembered* remembered) {
+  if (const Result<> sound = check_route(ground.map, request, route); !sound) return {.problem = error_of(sound)};
+  return progress_along(ground, request, route, remembered, true);
 }
 
 }  // namespace kestrel::query

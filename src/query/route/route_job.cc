@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "base/square.h"
+#include "client/fixes.h"
 #include "closures/arrival_copies.h"
 #include "closures/open_places.h"
 #include "directions/steps.h"
 #include "directions/tolls.h"
 #include "map/geometry.h"
 #include "map/path.h"
+#include "query/navigate/token.h"
 #include "query/route/alternatives.h"
 #include "query/staging/shelf.h"
 #include "snapshot/format.h"
@@ -98,6 +100,10 @@ RouteJob::RouteJob(const Staged& staged, const Request& request)
 
 RouteJob::RouteJob(const Staged& staged, const Request& request, Snapped&& snapped)
     : RouteJob(staged.costs, request, std::move(snapped)) {
+  tell_shut_ways_of(staged);
+}
+
+void RouteJob::tell_shut_ways_of(const Staged& staged) {
   rules_clock_ = [&staged](RegionId region) {
     return snapshot::rules_time_of(staged.snapshot->manifest, staged.metric, region);
   };
@@ -304,6 +310,18 @@ v1::RouteResponse RouteJob::reply_from_line() {
   return response;
 }
 
+std::string RouteJob::progress_at_start(const Response& route) const {
+  const std::vector<SegmentId> segments = closures::all_on_map(map_, route.segments());
+  ShortList<map::Path, 1> legs;
+  for (size_t first = 0; const v1::Leg& leg : route.legs()) {
+    legs.push_back({std::span{segments}.subspan(first, leg.segment_count()), client::position_of(leg.start()).offset,
+                    client::position_of(leg.end()).offset});
+    first += leg.segment_count();
+  }
+  return text_of(map_, token_at_start(map_, costs_.barriers, span_of(legs), client::fix_of(request_.points(0)),
+                                      request_.continue_straight()));
+}
+
 void RouteJob::describe(std::span<const Leg* const> legs, Response& response) {
   uint64_t length_cm = 0;
   std::vector<Coordinate> line;
@@ -331,6 +349,8 @@ void RouteJob::describe(std::span<const Leg* const> legs, Response& response) {
   directions::add_tolls(map_, tolls, needs_segments(), *response.mutable_tolls());
   if (has_level_3_) directions::drop_repeated_booths(*response.mutable_tolls());
   response.set_tolls_unknown(!directions::knows_tolls(map_));
+  // A node of 0.10.0 refuses a request that has one, so no caller gets one while there may be such a node.
+  if (has_level_3_ && needs_segments()) response.set_progress(progress_at_start(response));
   if (!request_.with_steps()) return;
   directions::add_steps(map_, response);
   if (!request_.with_segment_times()) response.clear_segment_times_ms();

@@ -32,6 +32,8 @@ class RouteJob {
   // Both borrow the snapshot. Only with it can a reply tell which gates and roads were shut.
   RouteJob(const Staged& staged, const Request& request);
   RouteJob(const Staged& staged, const Request& request, Snapped&& snapped);
+  // For a job that was made without it.
+  void tell_shut_ways_of(const Staged& staged);
 
   bool solve_here(const overlay::Costs& costs, overlay::Search& search);
   net::Task<Result<>> solve(AcrossRegions& regions);
@@ -99,6 +101,8 @@ class RouteJob {
   bool needs_only_a_line() const;
   // All that a route and its alternatives have in common.
   void describe(std::span<const Leg* const> legs, Response& response);
+  // The token for Navigate, of a route that has its segments.
+  std::string progress_at_start(const Response& route) const;
   v1::RouteResponse reply_from_line();
   // The legs, in driving order, of the fastest way past every point that has the most shut-in stops.
   Result<std::vector<const Leg*>> fastest_legs() const;

@@ -10,6 +10,7 @@
 
 #include "base/metric.h"
 #include "client/node_chooser.h"
+#include "map/library.h"
 #include "overlay/costs.h"
 #include "query/staging/label_keeper.h"
 #include "snapshot/conditions.h"
@@ -58,6 +59,8 @@ struct Staged {
   // Under any other: its name, and a part for each region that is exact.
   MetricId metric;
   IdVector<RegionId, std::shared_ptr<const MetricPart>> parts;
+  // The node's other maps, whose routes Navigate carries over. May be null.
+  const map::Library* maps = nullptr;
 };
 
 using StagedPtr = std::shared_ptr<const Staged>;

@@ -180,7 +180,7 @@ Result<> Stager::stage(SnapshotId id, const Holdings& holdings) {
   const uint64_t held_segments = segments_in(maps_, holdings) + shelf_.segments_laid_out_twice(*snapshot) / 2;
   if (labels_.make_way_for(held_segments)) shelf_.drop_labels();
 
-  Staged next{.snapshot = snapshot, .map_key = key_of_map(map->id())};
+  Staged next{.snapshot = snapshot, .map_key = key_of_map(map->id()), .maps = &maps_};
   const StagedPtr nearest = same ? same : shelf_.newest();
   const Staged* last = nearest && nearest->map_key == next.map_key ? nearest.get() : nullptr;
   std::vector<RegionId> regions = held == holdings.end() ? std::vector<RegionId>{} : held->second;

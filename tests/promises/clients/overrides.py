@@ -128,6 +128,7 @@ def closures():
                 times=r.ms,
                 problem=problem,
                 route_map=body.get("map"),
+                is_carried_over="segments" in r.body.get("current", {}),
                 **seen,
             )
             return r

@@ -128,9 +128,11 @@ def judge_site(judge, x, closed):
             judge.holds("O10", is_told, x, "the second pickup is behind a closed bridge")
         elif not is_shut_in:
             judge.holds("O4", x.times[1] >= 0 and ("target", 1) not in moved, x, "the village can be reached")
-    elif x.route_map != x.map:
+    elif x.route_map != x.map and not x.is_carried_over:
         judge.holds("M5", x.problem == "other_map" and x.changeRoute, x)
     else:
+        if x.is_carried_over:
+            judge.holds("M5", x.route_map != x.map, x)
         judge.holds(
             "O4",
             x.problem == "closed" and x.changeRoute if closed else not x.problem,

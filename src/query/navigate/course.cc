@@ -1,0 +1,187 @@
+#include "query/navigate/course.h"
+
+#include <map>
+
+#include "closures/open_places.h"
+#include "map/geometry.h"
+#include "map/open_turns.h"
+#include "query/navigate/later_legs.h"
+#include "query/navigate/route_filter.h"
+
+namespace kestrel::query {
+namespace {
+
+// The costs of signs, on the scale of route_filter.cc, where a fix 10 m off costs about 1. The caller's word that a
+// stop has been made gives way only if no place beyond it fits at all.
+constexpr float kCallersWord = 6;
+// What no fastest route does outweighs any distance within which a lone fix is on the route.
+constexpr float kUnusedTurn = 8;
+constexpr float kNeedlessWay = 4;
+// This only breaks a tie.
+constexpr float kBeforeStart = 0.15;
+
+// Where a route to the destination may end, likeliest first.
+std::vector<map::Position> ends_at(const Ground& ground, const map::Pin& destination, const map::Snap& asked,
+                                   const map::Snap& moved) {
+  std::vector<map::Position> ends{asked.positions().begin(), asked.positions().end()};
+  ends.insert(ends.end(), moved.positions().begin(), moved.positions().end());
+  for (const map::NearPosition& near : map::positions_near(ground.map, destination, kOnRouteWithinM))
+    ends.push_back(near.position);
+  return ends;
+}
+
+bool is_among(const map::Map& map, std::span<const map::Position> places, SegmentId segment, uint16_t offset) {
+  return std::ranges::count(places, map::Position{map.original_of(segment), offset}) > 0;
+}
+
+bool is_drivable(const map::Map& map, const map::Path& leg) {
+  for (size_t at = 0; at < leg.segments.size(); ++at) {
+    if (!leg.turn_ms(map, at)) return false;
+  }
+  return leg.segments.size() > 1 || leg.start_offset <= leg.end_offset;
+}
+
+// The token's legs, or none unless they can be driven and their last ones lead to these stops and ends.
+std::vector<map::Path> planned_legs(const Ground& ground, const pb::Token& token, std::span<const SegmentId> route,
+                                    std::span<const map::Pin> stops, std::span<const map::Position> ends) {
+  std::vector<map::Path> legs;
+  size_t after = 0;
+  for (auto leg = token.legs().rbegin(); leg != token.legs().rend() && after < route.size(); ++leg) {
+    const bool is_whole = leg->tail().segments() <= route.size();
+    const size_t tail = is_whole ? leg->tail().segments() : route.size();
+    if (tail <= after) return {};
+    legs.push_back({route.last(tail).first(tail - after), static_cast<uint16_t>(is_whole ? leg->start_offset() : 0),
+                    static_cast<uint16_t>(leg->end_offset())});
+    if (!is_drivable(ground.map, legs.back())) return {};
+    after = tail;
+  }
+  std::ranges::reverse(legs);
+  if (legs.size() <= stops.size()) return {};
+  if (ground.is_bygone) return legs;
+  if (!is_among(ground.map, ends, route.back(), legs.back().end_offset)) return {};
+  for (size_t stop = 0, leg = legs.size() - 1 - stops.size(); stop < stops.size(); ++stop, ++leg) {
+    const std::vector<map::Position> places = places_of_stop(ground.map, ground.barriers, stops[stop]);
+    if (!is_among(ground.map, places, legs[leg].segments.back(), legs[leg].end_offset) ||
+        !is_among(ground.map, places, legs[leg + 1].segments.front(), legs[leg + 1].start_offset)) {
+      return {};
+    }
+  }
+  return legs;
+}
+
+// From the first of some segments straight onto the last. It must be quicker even if they are driven at top speed.
+bool has_quicker_turn(const Ground& ground, std::span<const SegmentId> way) {
+  const map::Map& map = ground.map;
+  const SegmentId from = map::model_of(map, way.front());
+  if (std::ranges::count(map::open_turns(map, ground.barriers, from), way.back()) == 0) return false;
+  constexpr double kTopCmPerMs = map::Speed{UINT8_MAX}.kmh() / 36;
+  double least_ms = 0;
+  for (size_t at = 1; at < way.size(); ++at) {
+    least_ms += map::turn_cost_ms(map, way[at - 1], way[at]).value_or(UINT32_MAX);
+    if (at > 1) least_ms += map.segment(way[at - 1]).length_cm / kTopCmPerMs;
+  }
+  return *map::turn_cost_ms(map, from, way.back()) < least_ms;
+}
+
+// If a route turns round just before a segment, and goes back to where it could have turned off or ended at once: the
+// index of the last segment before that needless spur.
+std::optional<size_t> foot_of_spur(const Ground& ground, std::span<const SegmentId> route, size_t at,
+                                   bool may_end_either_way) {
+  size_t depth = 0;
+  while (depth < at && at + depth < route.size() && turns_round(ground.map, route[at - 1 - depth], route[at + depth]))
+    ++depth;
+  if (depth == 0 || depth == at) return std::nullopt;
+  const size_t foot = at - 1 - depth;
+  const bool is_needless = at + depth == route.size()
+                               ? may_end_either_way && map::turn_cost_ms(ground.map, route[at - 1], route[at]) != 0U
+                               : has_quicker_turn(ground, route.subspan(foot, 2 * depth + 2));
+  return is_needless ? std::optional{foot} : std::nullopt;
+}
+
+// Without a token, nothing names the start or the stops that have been made. They show where the first leg does what no
+// fastest route does.
+void add_signs_in_first_leg(const Ground& ground, Course& course) {
+  const map::Map& map = ground.map;
+  const map::Path& leg = course.legs.front();
+  const std::span<const SegmentId> segments = leg.segments;
+  std::map<SegmentId, size_t> seen{{segments.front(), 0}};
+  std::optional<size_t> last_repeated;
+  for (size_t at = 1; at < segments.size(); ++at) {
+    if (!ground.barriers.has_turn(map, {segments[at], segments[at - 1]})) {
+      course.signs.push_back({at, 0, kUnusedTurn, true});
+    } else if (foot_of_spur(ground, segments, at, course.may_end_either_way && course.legs.size() == 1)) {
+      course.signs.push_back({at, 0, kNeedlessWay, true});
+    }
+    const size_t before = std::exchange(seen.try_emplace(segments[at], at).first->second, at);
+    const bool is_round_block =
+        at + 1 == segments.size() && (before == 0 || turns_round(map, segments[before - 1], segments[before]));
+    if (before != at && !is_round_block) last_repeated = std::max(before, last_repeated.value_or(0));
+  }
+  if (last_repeated) course.signs.push_back({*last_repeated + 1, 0, kNeedlessWay});
+  // A route that comes back to its first segment starts beyond its end, and one on a closed road beyond its mouth.
+  const SegmentId first = map.original_of(segments.front());
+  if (segments.size() > 1 && first == map.original_of(segments.back()))
+    course.signs.push_back({0, leg.end_offset, kBeforeStart});
+  if (map::is_closed(map, ground.barriers, first)) {
+    const uint64_t mouth = uint64_t{closures::kMouthCm} * map::Position::kEnd / (map.segment(first).length_cm + 1);
+    course.signs.push_back({0, static_cast<uint16_t>(std::min<uint64_t>(mouth, map::Position::kEnd)), kBeforeStart});
+  }
+}
+
+// Where no turn joins two segments, a stop has been made.
+void start_after_last_break(const map::Map& map, map::Path& leg) {
+  size_t first = leg.segments.size() - 1;
+  while (first > 0 && leg.turn_ms(map, first - 1)) --first;
+  leg.segments = leg.segments.subspan(first);
+}
+
+}  // namespace
+
+std::optional<Course> read_course(const Ground& ground, const v1::NavigateRequest& request,
+                                  std::span<const SegmentId> route, const Remembered* remembered) {
+  const map::Map& map = ground.map;
+  const map::Pin destination = ground.pin_of(request.destination(), Role::kEnd);
+  const map::Snap asked = map::snap(map, destination);
+  map::Snap moved = asked;
+  if (ground.barriers.any()) closures::end_clear_of(map, ground.barriers, destination, moved);
+  const std::vector<map::Position> ends = ends_at(ground, destination, asked, moved);
+  std::vector<map::Pin> stops;
+  for (const v1::Point& stop : request.stops()) stops.push_back(ground.pin_of(stop, Role::kWaypoint));
+
+  Course course;
+  if (remembered != nullptr) course.legs = planned_legs(ground, remembered->token, route, stops, ends);
+  course.is_as_planned = !course.legs.empty();
+  if (!course.is_as_planned) {
+    const auto end = std::ranges::find(ends, map.original_of(route.back()), &map::Position::segment);
+    if (end == ends.end()) return std::nullopt;
+    course.may_end_either_way = std::ranges::count(moved.positions(), map::turned_round(map, *end)) > 0;
+    course.legs = split_at_stops(map, ground.barriers, stops, {route, 0, end->offset});
+    if (course.legs.empty()) return std::nullopt;
+    start_after_last_break(map, course.legs.front());
+    add_signs_in_first_leg(ground, course);
+  }
+  course.segments = route.subspan(course.legs.front().segments.data() - route.data());
+  course.next = course.legs.size() - 1 - stops.size();
+  if (course.is_as_planned && course.next > 0 && stops.size() < remembered->token.stops()) {
+    const size_t first = course.legs[course.next].segments.data() - course.segments.data();
+    course.signs.push_back({first, 0, kCallersWord});
+  }
+  for (size_t stop = 0, leg = course.next; stop < stops.size() && course.may_leave_stops; ++stop, ++leg)
+    course.may_leave_stops = may_go_on(map, ground.barriers, stops[stop], course.legs[leg], course.legs[leg + 1]);
+  return course;
+}
+
+size_t without_hiding_stops(const Ground& ground, const Course& course, size_t passed) {
+  for (size_t at = passed + 1; at <= course.legs.front().segments.size(); ++at) {
+    if (const auto foot = foot_of_spur(ground, course.segments, at, course.may_end_either_way))
+      passed = std::min(passed, *foot);
+  }
+  return passed;
+}
+
+bool turns_round(const map::Map& map, SegmentId from, SegmentId to) {
+  return map.segment(from).road == map.segment(to).road &&
+         map::opposite_of(map, map.original_of(from)) == map.original_of(to);
+}
+
+}  // namespace kestrel::query

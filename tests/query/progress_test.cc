@@ -1,0 +1,268 @@
+// What Navigate's token keeps, what a bad one does, and how a route outlasts its map.
+#include "base/random.h"
+#include "client/fixes.h"
+#include "client/journey.h"
+#include "closures/arrival_copies.h"
+#include "import/read_osm.h"
+#include "query/closures.h"
+#include "support/maps.h"
+#include "support/temp_dir.h"
+#include "support/town.h"
+#include "tools/generate/revise.h"
+
+namespace kestrel::query {
+namespace {
+
+constexpr int64_t kSetsOffMs = 1'700'000'000'000;
+
+v1::RouteRequest asking_for(const std::vector<v1::Point>& points, bool continue_straight = false) {
+  v1::RouteRequest asked;
+  asked.mutable_points()->Add(points.begin(), points.end());
+  asked.set_with_positions(true);
+  asked.set_continue_straight(continue_straight);
+  return asked;
+}
+
+v1::RouteRequest random_request(const map::Map& map, Random& random, uint64_t most_stops) {
+  std::vector<v1::Point> points;
+  for (uint64_t left = 2 + random.below(most_stops + 1); left > 0; --left) {
+    const map::Position at{SegmentId{random.below(map.segments().size())}, static_cast<uint16_t>(random())};
+    points.push_back(point_on(map, at, points.empty() && random.chance(0.5)));
+  }
+  return asking_for(points, random.chance(0.5));
+}
+
+client::Journey journey_on(const map::Map& map, const v1::RouteRequest& asked, const v1::RouteResponse& route) {
+  v1::Snapshot snapshot;
+  snapshot.set_map(map.id());
+  return {asked, route, snapshot};
+}
+
+TEST(Progress, ANewRouteIsTimedExactlyLegByLegAndKeptHoweverItWasPlanned) {
+  int straight = 0;
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    const map::Map map = seed % 2 == 0 ? test::random_map(seed) : test::make_map(test::grid_network(6, 6, 15 + seed));
+    if (map.segments().empty()) continue;
+    Random random{seed};
+    std::vector<SegmentId> closed;
+    for (const SegmentId id : map.segments()) {
+      if (seed % 4 < 2 && Random{seed, map.segment(id).road.value}.chance(0.15)) closed.push_back(id);
+    }
+    Closures town{map, closed};
+    for (int call = 0; call < 200; ++call) {
+      const v1::RouteRequest asked = random_request(map, random, 3);
+      const Result<v1::RouteResponse> route = town.solve<RouteJob>(asked);
+      if (!route) continue;
+      SCOPED_TRACE(fmt::format("seed {}, call {}", seed, call));
+      v1::NavigateRequest request = journey_on(map, asked, *route).request_at(asked.points(0));
+      request.set_continue_straight(false);
+      straight += asked.continue_straight() && asked.points_size() > 2 ? 1 : 0;
+      const v1::NavigateResponse reply = value_or_fail(town.navigate(request));
+      ASSERT_EQ(reply.current().problem(), "");
+      ASSERT_FALSE(reply.change_route());
+      ASSERT_EQ(reply.current().duration_ms(), route->duration_ms());
+      ASSERT_EQ(reply.current().legs_size(), route->legs_size());
+      for (int leg = 0; leg < route->legs_size(); ++leg) {
+        ASSERT_EQ(reply.current().legs(leg).duration_ms(), route->legs(leg).duration_ms());
+        ASSERT_EQ(reply.current().legs(leg).distance_m(), route->legs(leg).distance_m());
+      }
+    }
+  }
+  EXPECT_GT(straight, 1000);
+}
+
+// The only way back from the stop, for a car that cannot turn there, is round the block.
+class ProgressRoundABlock : public testing::Test {
+ protected:
+  v1::Point at(std::string_view name, double share, std::optional<int> second = {}) const {
+    v1::Point point = point_on(map, town.position(name, share), false);
+    if (second) point.set_unix_ms(kSetsOffMs + int64_t{1000} * *second);
+    return point;
+  }
+  v1::NavigateResponse drive_to(const v1::Point& position) {
+    const v1::NavigateResponse reply = value_or_fail(open.navigate(journey.request_at(position)));
+    journey.take(reply);
+    return reply;
+  }
+
+  const test::Town town{R"(
+    A---B---C
+        |   |
+        |   |
+        D---E)"};
+  const map::Map& map = town.map();
+  Closures open{map, {}};
+  const v1::RouteRequest asked =
+      asking_for({point_on(map, town.position("AB", 0.5), true), at("BC", 0.5), at("AB", 0.2)}, true);
+  const v1::RouteResponse route = value_or_fail(open.solve<RouteJob>(asked));
+  client::Journey journey = journey_on(map, asked, route);
+};
+
+TEST_F(ProgressRoundABlock, TheTokenOrTheFieldKeepsTheBestRouteGoingStraightOn) {
+  for (const auto& [has_token, has_field] : {std::pair{true, false}, {false, true}, {false, false}}) {
+    v1::NavigateRequest request = journey.request_at(asked.points(0));
+    request.set_continue_straight(has_field);
+    request.set_min_saving_ms(1);
+    if (!has_token) request.clear_progress();
+    EXPECT_EQ(value_or_fail(open.navigate(request)).change_route(), !has_token && !has_field);
+  }
+}
+
+TEST_F(ProgressRoundABlock, AnOldTokenStillSaysHowTheRouteWasPlanned) {
+  v1::NavigateRequest request = journey.request_at(at("BC", 0.2));
+  request.set_continue_straight(false);
+  request.set_min_saving_ms(1);
+  request.mutable_segments()->erase(request.segments().begin());
+  const v1::NavigateResponse reply = value_or_fail(open.navigate(request));
+  EXPECT_FALSE(reply.change_route());
+  EXPECT_NEAR(reply.current().distance_m(), route.distance_m() - 140, 1);
+}
+
+TEST_F(ProgressRoundABlock, AStrayFixMovesNobodyAndAWrongTurnShows) {
+  drive_to(at("AB", 0.6, 0));
+  const double left_m = drive_to(at("AB", 0.8, 4)).current().distance_m();
+  const v1::NavigateResponse stray = drive_to(at("DE", 0.5, 8));
+  EXPECT_EQ(stray.current().problem(), "");
+  EXPECT_EQ(stray.current().distance_m(), left_m);
+  EXPECT_FALSE(stray.change_route());
+  EXPECT_NEAR(drive_to(at("AB", 0.95, 12)).current().distance_m(), left_m - 30, 1);
+  drive_to(at("BD", 0.1, 16));
+  drive_to(at("BD", 0.25, 20));
+  EXPECT_EQ(drive_to(at("BD", 0.4, 24)).current().problem(), "off_route");
+}
+
+TEST(Progress, ADamagedOrForeignTokenIsAsGoodAsNone) {
+  const map::Map map = test::make_map(test::grid_network(8, 8)), other_map = test::make_map(test::grid_network(8, 9));
+  Closures town{map, {}};
+  Random random{1};
+  std::string foreign;
+  for (int call = 0; call < 1000; ++call) {
+    const v1::RouteRequest asked = random_request(map, random, 2);
+    const v1::RouteResponse route = value_or_fail(town.solve<RouteJob>(asked));
+    const SegmentId somewhere{route.segments(static_cast<int>(random.below(route.legs(0).segment_count())))};
+    v1::NavigateRequest request = journey_on(map, asked, route).request_at(point_on(map, {somewhere, 30'000}, false));
+    request.clear_progress();
+    const std::string answer = value_or_fail(town.navigate(request)).SerializeAsString();
+    std::string changed = route.progress();
+    char& letter = changed[random.below(changed.size() - 4)];
+    letter = letter == 'A' ? 'B' : 'A';
+    const pb::Token fields = read_token(map, route.progress(), closures::all_on_map(map, route.segments()))->token;
+    for (const std::string& token : {changed, route.progress().substr(0, random.below(changed.size() - 4)), foreign,
+                                     text_of(other_map, fields), std::string(100'000, 'A'), std::string{"%ü"}}) {
+      request.set_progress(token);
+      ASSERT_EQ(value_or_fail(town.navigate(request)).SerializeAsString(), answer) << call << ": " << token;
+    }
+    foreign = route.progress();
+  }
+}
+
+// A caller can give any fields the right checksum. That may misplace their own driver, but only on their own route.
+TEST(Progress, AForgedTokenGetsAnAnswerNoLongerThanTheRoute) {
+  const map::Map map = test::make_map(test::grid_network(6, 6));
+  Closures town{map, {}};
+  Random random{1};
+  const auto any = [&] { return static_cast<uint32_t>(random.chance(0.5) ? random.below(20) : random()); };
+  for (int call = 0; call < 5000; ++call) {
+    const v1::RouteRequest asked = random_request(map, random, 2);
+    const v1::RouteResponse route = value_or_fail(town.solve<RouteJob>(asked));
+    v1::NavigateRequest request =
+        journey_on(map, asked, route).request_at(asked.points(static_cast<int>(random.below(2))));
+    request.mutable_position()->set_unix_ms(random.chance(0.5) ? kSetsOffMs : 0);
+    pb::Token token = read_token(map, route.progress(), closures::all_on_map(map, route.segments()))->token;
+    pb::Token::Leg& leg = *token.mutable_legs(static_cast<int>(random.below(token.legs_size())));
+    if (random.chance(0.2)) leg.mutable_tail()->set_segments(any());
+    if (random.chance(0.2)) leg.set_start_offset(any());
+    if (random.chance(0.2)) leg.set_end_offset(any());
+    if (random.chance(0.2)) token.mutable_fix()->set_y(static_cast<int32_t>(any()));
+    if (random.chance(0.2)) token.set_heading(std::bit_cast<float>(any()));
+    token.set_unix_ms(random.chance(0.5) ? kSetsOffMs - any() : static_cast<int64_t>(random()));
+    token.set_stops(any());
+    token.set_accuracy_dm(any());
+    if (random.chance(0.5)) token.clear_places();
+    for (uint64_t left = random.below(12); left > 0; --left) {
+      pb::Token::Place& place = *token.add_places();
+      place.set_segments(any());
+      place.set_offset(any());
+      place.set_reached_dm(static_cast<int32_t>(any()));
+      place.set_cost(any());
+      place.set_held_ms(any());
+      place.set_is_off_route(random.chance(0.2));
+    }
+    request.set_progress(text_of(map, token));
+    const v1::Remainder left = value_or_fail(town.navigate(request)).current();
+    // It may claim all of the first segment.
+    ASSERT_LE(left.distance_m(), route.distance_m() + 101) << call;
+    ASSERT_LT(left.segments_passed(), route.segments_size()) << call;
+  }
+}
+
+// The OSM nodes that a route passes.
+std::vector<int64_t> nodes_along(const map::Map& map, const auto& route) {
+  std::vector<int64_t> nodes;
+  for (const SegmentId id : closures::all_on_map(map, route)) {
+    const std::span<const int64_t> own = map.point_nodes(map.segment(id).road);
+    map.segment(id).has(map::Segment::kReversed) ? nodes.insert(nodes.end(), own.rbegin(), own.rend())
+                                                 : nodes.insert(nodes.end(), own.begin(), own.end());
+  }
+  nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
+  return nodes;
+}
+
+TEST(Progress, ARouteOutlastsAMapUpdateIfItsRoadsDo) {
+  const auto file = test::real_data("maps/porto.osm.pbf");
+  if (!file) GTEST_SKIP() << "KESTREL_REAL_DATA is not set";
+  const test::TempDir folder;
+  const map::Map old_map = test::make_map(import::read_osm(*file).network);
+  const map::Library maps{old_map};
+  Closures before{old_map, {}};
+  for (const double share : {0.001, 0.05}) {
+    generate::revise_map(*file, {.share = share}, folder / "next.osm.pbf");
+    const map::Map new_map = test::make_map(import::read_osm(folder / "next.osm.pbf").network);
+    Closures after{new_map, {}};
+    overlay::Search search;
+    Random random{1};
+    int trips = 0, carried = 0, same_line = 0;
+    for (int call = 0; call < 500; ++call) {
+      const v1::RouteRequest asked = random_request(old_map, random, 1);
+      const Result<v1::RouteResponse> route = before.solve<RouteJob>(asked), anew = after.solve<RouteJob>(asked);
+      if (!route || !anew) continue;
+      SCOPED_TRACE(fmt::format("share {}, call {}", share, call));
+      client::Journey journey = journey_on(old_map, asked, *route);
+      v1::NavigateRequest request = journey.request_at(asked.points(0));
+      if (call % 2 == 0) request.clear_progress();
+      NavigateJob job{after.costs(), request, map::kSnapRule, &maps};
+      ASSERT_TRUE(job.solve_here(after.costs(), search));
+      v1::NavigateResponse reply = value_or_fail(job.reply());
+      const bool is_same = nodes_along(old_map, route->segments()) == nodes_along(new_map, anew->segments());
+      ++trips;
+      same_line += is_same ? 1 : 0;
+      if (reply.current().segments().empty()) {
+        ASSERT_EQ(reply.current().problem(), "other_map");
+        ASSERT_TRUE(reply.change_route());
+        EXPECT_FALSE(is_same);
+        continue;
+      }
+      ++carried;
+      EXPECT_EQ(reply.current().segments_passed(), 0);
+      EXPECT_NEAR(reply.current().distance_m(), route->distance_m(), 40 + route->distance_m() / 100);
+      if (is_same) {
+        EXPECT_EQ(reply.current().problem(), "");
+        EXPECT_FALSE(reply.change_route());
+      }
+      // From then on the old map is not needed.
+      reply.mutable_snapshot()->set_map(new_map.id());
+      journey.take(reply);
+      const v1::Remainder next = value_or_fail(after.navigate(journey.request_at(asked.points(0)))).current();
+      EXPECT_EQ(next.problem(), reply.current().problem());
+      EXPECT_EQ(next.duration_ms(), reply.current().duration_ms());
+      EXPECT_TRUE(next.segments().empty());
+    }
+    fmt::print(
+        "With {} of the ways changed, {} of {} routes are carried over, and {} are planned anew along the same nodes\n",
+        share, carried, trips, same_line);
+    EXPECT_GT(carried, share < 0.01 ? trips * 9 / 10 : same_line);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::query
