@@ -4,6 +4,7 @@
 
 #include "closures/arrival_copies.h"
 #include "map/geometry.h"
+#include "map/open_turns.h"
 
 namespace kestrel::isochrone {
 namespace {
@@ -25,11 +26,12 @@ struct Stroke {
 
 class Drawing {
  public:
-  Drawing(const overlay::Costs& costs, const overlay::Spread& spread, Coordinate point)
+  Drawing(const overlay::Costs& costs, const overlay::Spread& spread, Coordinate point, const ClearBarriers& clear)
       : map_(costs.map()),
         barriers_(costs.barriers),
         costs_(*costs.regions[spread.region]),
         spread_(spread),
+        clear_(clear),
         is_outbound_(spread.direction == overlay::Direction::kFromSource),
         segments_(map_.region(spread.region).segments),
         plane_(point),
@@ -41,6 +43,7 @@ class Drawing {
       if (time_of(id) < spread_.limit_ms) reach(id, time_of(id));
     }
     if (is_outbound_ && barriers_.has_approaches()) pass_gates(starts, known, onward);
+    starts_ = starts;
     for (const map::Position at : starts) add_start(at);
     for (const SegmentId id : segments_) {
       if (reached(id) > 0) add_reached(id);
@@ -53,7 +56,7 @@ class Drawing {
     // A square is about what a car drives in a five-hundredth of the time.
     const int level = std::max<int>(2, std::bit_width(spread_.limit_ms / 64'000));
     Raster raster = Raster::covering(box.widened(2 * kBesideRoadM), level, 0);
-    add_unreached(raster.box().widened(kRunM));
+    add_unreached(raster.box(), box);
     for (const Stroke& stroke : strokes_) paint(line_of(stroke), stroke.vote, raster);
     return raster;
   }
@@ -132,6 +135,7 @@ class Drawing {
   // A road is reached from each end by one of its directions.
   void add_reached(SegmentId id) {
     if (!is_new(id)) return;
+    if (is_moved_off(id)) return add_where_moved(id);
     const SegmentId opposite = reached(id) == kEnd ? SegmentId{} : map::opposite_of(map_, id);
     const uint16_t own = reached(id), other = reached(opposite);
     const auto add = [&](uint16_t from, uint16_t to, int sign) {
@@ -144,8 +148,58 @@ class Drawing {
     add(kEnd - other, kEnd, 1);
   }
 
+  // Whether barriers change where a trip from the road starts, or where one to it ends. No pickup is put on a motorway.
+  bool is_moved_off(SegmentId id) const {
+    if (!clear_ || !barriers_.any()) return false;
+    const auto is_barred = [&](SegmentId way) { return is_outbound_ ? barriers_.is_cut_off(map_, way) : map::is_stuck(map_, barriers_, way); };
+    if (is_outbound_ && (!is_barred(id) || vote_of(id) < kStreetVote)) return false;
+    const SegmentId opposite = map::opposite_of(map_, id);
+    if (!opposite.valid()) return is_barred(id);
+    return is_outbound_ ? is_barred(opposite) : is_barred(id) || is_barred(opposite);
+  }
+
+  bool is_in_time(map::Position at) const {
+    const int share = reached(map_.original_of(at.segment));
+    const auto is_along = [&](map::Position start) {
+      const int ahead = is_outbound_ ? at.offset - start.offset : start.offset - at.offset;
+      return start.segment == at.segment && ahead >= 0 && ahead <= share_in(at.segment, spread_.limit_ms);
+    };
+    return (share > 0 && (is_outbound_ ? at.offset : kEnd - at.offset) <= share) || std::ranges::any_of(starts_, is_along);
+  }
+
+  // 1 if a trip from or to the place is in time, -1 if not, and 0 if that rests on another region's segments.
+  int sign_at(map::Position place) const {
+    map::Snap snap{.place = map::pose_at(map_, place).place};
+    snap.add(place);
+    if (const map::Position turned = map::turned_round(map_, place); turned.segment.valid()) snap.add(turned);
+    clear_(snap);
+    if (std::ranges::any_of(snap.positions(), [&](map::Position at) { return is_in_time(at); })) return 1;
+    return std::ranges::all_of(snap.positions(), [&](map::Position at) { return segments_.contains(at.segment); }) ? -1 : 0;
+  }
+
+  // A driver on a closed road takes the nearer way out, not the faster, and a pickup there moves to the nearest open
+  // road. The time can then jump anywhere along the road, so it is cut into slices, which count as their worse end does.
+  void add_where_moved(SegmentId id) {
+    // Moving a pickup takes a search, and moving a driver only a look at the road.
+    const uint32_t slice_cm = is_outbound_ ? 6000 : 500, most_slices = is_outbound_ ? 8 : 256;
+    const uint32_t slices = std::min(map_.segment(id).length_cm / slice_cm + 1, most_slices);
+    // The ends are kept off the junctions, where other rules hold.
+    const auto offset_at = [&](uint32_t cut) { return static_cast<uint16_t>(1 + (kEnd - 2) * cut / slices); };
+    int before = sign_at({id, offset_at(0)});
+    for (uint32_t slice = 0; slice < slices; ++slice) {
+      const int after = sign_at({id, offset_at(slice + 1)});
+      const auto vote = static_cast<int8_t>(std::min(std::exchange(before, after), after) * vote_of(id));
+      if (slice > 0 && strokes_.back().vote == vote) {
+        strokes_.back().to = offset_at(slice + 1);
+      } else {
+        strokes_.push_back({id, offset_at(slice), offset_at(slice + 1), vote});
+      }
+    }
+  }
+
   // Leaves out the roads that no point is placed on, and those that another region may reach.
-  void add_unreached(const Box& box) {
+  void add_unreached(const Box& drawn, const Box& of_reached) {
+    const Box box = drawn.widened(kRunM);
     const IdRange<JunctionId> junctions = map_.region(spread_.region).junctions;
     const auto is_near = [&](SegmentId id) { return box.has(plane_.to_metres(map_.junction(map_.segment(id).tail))); };
     for (uint32_t first = segments_.first.value; first < segments_.last.value; first += kRunSegments) {
@@ -154,7 +208,12 @@ class Drawing {
       for (const SegmentId id : run) {
         if (!is_new(id) || map_.segment(id).has(Segment::kIsland) || !junctions.contains(map_.segment(id).head))
           continue;
-        if (is_outbound_ && barriers_.is_cut_off(map_, id)) continue;
+        if (is_outbound_ && barriers_.is_cut_off(map_, id)) {
+          const Segment& segment = map_.segment(id);
+          const bool may_show = of_reached.widened(kBesideRoadM + segment.length_cm / 100.0).has(plane_.to_metres(map_.junction(segment.tail)));
+          if (may_show && is_moved_off(id)) add_where_moved(id);
+          continue;
+        }
         strokes_.push_back({.segment = id, .vote = static_cast<int8_t>(-vote_of(id))});
       }
     }
@@ -196,11 +255,13 @@ class Drawing {
   const map::MapBarriers& barriers_;
   const overlay::RegionCosts& costs_;
   const overlay::Spread& spread_;
+  const ClearBarriers& clear_;
   const bool is_outbound_;
   const IdRange<SegmentId> segments_;
   const Plane plane_;
   // For each original, how much of it is reached: from its tail if outbound, and else from its head.
   std::vector<uint16_t> reached_;
+  std::span<const map::Position> starts_;
   std::vector<bool> is_drawn_;
   std::vector<Stroke> strokes_;
   std::vector<Coordinate> line_;
@@ -210,8 +271,8 @@ class Drawing {
 }  // namespace
 
 Raster draw_roads(const overlay::Costs& costs, const overlay::Spread& spread, Coordinate point,
-                  std::span<const map::Position> starts, const Crossings& known, Crossings& onward) {
-  return Drawing{costs, spread, point}.draw(starts, known, onward);
+                  std::span<const map::Position> starts, const ClearBarriers& clear, const Crossings& known, Crossings& onward) {
+  return Drawing{costs, spread, point, clear}.draw(starts, known, onward);
 }
 
 }  // namespace kestrel::isochrone

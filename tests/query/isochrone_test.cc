@@ -1,9 +1,12 @@
 #include "base/random.h"
+#include "client/fixes.h"
+#include "import/read_osm.h"
+#include "map/open_turns.h"
 #include "query/closures.h"
 #include "query/isochrone/isochrone_job.h"
 #include "query/polygons.h"
-#include "support/known_bug.h"
 #include "support/maps.h"
+#include "support/temp_dir.h"
 #include "support/town.h"
 
 namespace kestrel::query {
@@ -107,7 +110,84 @@ TEST(Isochrone, AnInboundOneHoldsNoRoadFromWhichAMatrixTakesMuchLonger) {
     return town.matrix(request).durations_ms(0) > 240'000 && area.contain(client::place_of(request.sources(0)));
   };
   EXPECT_TRUE(std::ranges::none_of(open, is_wrongly_held));
-  test::expect_known_bug("isochrone-holds-slow-closed-roads", std::ranges::none_of(closed, is_wrongly_held));
+  EXPECT_TRUE(std::ranges::none_of(closed, is_wrongly_held));
+}
+
+// Holds areas of 180 s against Matrix, at random places on the roads round their points.
+class AreaJudge {
+ public:
+  AreaJudge(const map::Map& map, double closed_share, uint64_t seed) : map_(map), random_(seed), town_(map, ways(closed_share)) {}
+
+  void judge(bool inbound) {
+    const v1::Point centre = point_on(map_, {SegmentId{random_.below(map_.segments().size())}, 30'000}, false);
+    auto t0=std::clock(); const test::Polygons area = area_of(town_, centre, 180, inbound); counts["us"]+=(std::clock()-t0)/60;
+    const auto time_ms = [&](Coordinate place) {
+      v1::MatrixRequest request;
+      *(inbound ? request.add_targets() : request.add_sources()) = centre;
+      client::write_fix({0, place}, *(inbound ? request.add_sources() : request.add_targets()));
+      return static_cast<uint32_t>(value_or_fail(town_.solve<MatrixJob>(request)).durations_ms(0));
+    };
+    const Plane plane{client::place_of(centre)};
+    for (const SegmentId id : map::segments_in_box(map_, plane.to_coordinate({-3000, -3000}), plane.to_coordinate({3000, 3000}))) {
+      const Coordinate place = map::pose_at(map_, {id, static_cast<uint16_t>(random_())}).place;
+      if (!area.contain(place)) continue;
+      ++counts["held"];
+      if (time_ms(place) <= 240'000) continue;
+      // An area is drawn in squares of 4 m, so it cannot part two roads that cross or lie side by side.
+      bool is_beside_reached_road = false;
+      for (const map::NearPosition& near : map::positions_near(map_, {.place = place}, 10))
+        is_beside_reached_road |= time_ms(map::pose_at(map_, near.position).place) <= 180'000;
+      for (const Metres step : {Metres{8, 0}, {-8, 0}, {0, 8}, {0, -8}, {6, 6}, {-6, 6}, {6, -6}, {-6, -6}})
+        is_beside_reached_road |= time_ms(Plane{place}.to_coordinate(step)) <= 190'000;
+      ++counts[is_beside_reached_road ? "within 10 m of a place in time" : kind_of(id, place)];
+    }
+  }
+
+  // How many places were held, and how many of those take over 240 s, by kind.
+  std::map<std::string, int> counts;
+
+ private:
+  std::vector<SegmentId> ways(double share) {
+    const uint64_t seed = random_();
+    std::vector<SegmentId> chosen;
+    for (const SegmentId id : map_.segments()) {
+      if (Random{seed, static_cast<uint64_t>(map_.road(map_.segment(id).road).osm_way)}.chance(share)) chosen.push_back(id);
+    }
+    return chosen;
+  }
+
+  std::string kind_of(SegmentId id, Coordinate place) const {
+    const map::MapBarriers& barriers = town_.costs().barriers;
+    const map::Snap snap = map::snap(map_, {.place = place});
+    const auto is_on_own_road = [&](map::Position at) { return map_.segment(at.segment).road == map_.segment(id).road; };
+    if (std::ranges::none_of(snap.positions(), is_on_own_road)) return "placed on another road";
+    if (town_.conditions().speeds[id].is_closed()) return "closed";
+    if (barriers.is_cut_off(map_, id)) return "cut off";
+    return map::is_stuck(map_, barriers, id) ? "shut in" : "open";
+  }
+
+  const map::Map& map_;
+  Random random_;
+  Closures town_;
+};
+
+TEST(Isochrone, UnderRandomClosuresHoldsAlmostNoRoadForWhichAMatrixTakesMuchLonger) {
+  const auto file = test::real_data("maps/porto.osm.pbf");
+  if (!file) GTEST_SKIP() << "KESTREL_REAL_DATA is not set";
+  const map::Map map = test::make_map(import::read_osm(*file).network);
+  for (const double share : {0.0, 0.05, 0.2}) {
+    for (const bool inbound : {true, false}) {
+      AreaJudge judge{map, share, 1};
+      for (int area = 0; area < 25; ++area) judge.judge(inbound);
+      fmt::print("{} closed, {}:", share, inbound ? "inbound" : "outbound");
+      for (const auto& [kind, count] : judge.counts) fmt::print(" {} {};", count, kind);
+      fmt::print("\n");
+      SCOPED_TRACE(fmt::format("{} closed, inbound {}", share, inbound));
+      std::map<std::string, int>& counts = judge.counts;
+      EXPECT_GT(counts["held"], 5000);
+      EXPECT_LE(counts["closed"] + counts["cut off"] + counts["shut in"] + counts["open"], counts["held"] / 300);
+    }
+  }
 }
 
 TEST(Isochrone, ManyEndsAtOnceGiveTheLeastOfTheirOwnTimes) {

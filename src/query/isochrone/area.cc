@@ -1,5 +1,6 @@
 #include "query/isochrone/area.h"
 
+#include "closures/open_places.h"
 #include "overlay/search/region_set.h"
 
 namespace kestrel::query {
@@ -14,8 +15,16 @@ AreaPart draw_area(const overlay::Costs& costs, overlay::Search& search, const A
       if (head_start_ms == 0 && costs.map().region(region).segments.contains(at.segment)) starts.push_back(at);
     }
   }
+  isochrone::ClearBarriers clear;
+  // Nodes of 0.10.0 draw without it, and all must agree under one snapshot.
+  if (task.rule->version >= 6) {
+    const bool is_inbound = task.direction == overlay::Direction::kToTarget;
+    clear = [&, move = is_inbound ? closures::start_clear_of : closures::end_clear_of](map::Snap& snap) {
+      move(costs.map().of(region), costs.barriers, {.place = snap.place, .rule = task.rule}, snap);
+    };
+  }
   AreaPart part{.regions = spread.regions};
-  part.raster = isochrone::draw_roads(costs, spread, task.point, starts, crossings, part.onward);
+  part.raster = isochrone::draw_roads(costs, spread, task.point, starts, clear, crossings, part.onward);
   return part;
 }
 

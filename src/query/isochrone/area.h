@@ -10,6 +10,7 @@ struct AreaTask {
   Coordinate point;
   overlay::Direction direction = overlay::Direction::kFromSource;
   uint32_t limit_ms = 0;
+  const map::SnapRule* rule = &map::kSnapRule;
 };
 
 // The point, or the gates that lead to it.

@@ -15,6 +15,7 @@ constexpr int kPlaceStepM = 1000;
 IsochroneJob::IsochroneJob(const overlay::Costs& costs, const Request& request, const map::SnapRule& rule)
     : map_(costs.map()),
       request_(request),
+      rule_(rule),
       direction_(request.inbound() ? overlay::Direction::kToTarget : overlay::Direction::kFromSource) {
   v1::MatrixRequest as_matrix;
   as_matrix.set_profile(request.profile());

@@ -26,11 +26,12 @@ class IsochroneJob {
   // The point, and then the gates that lead to it in time. Takes the weights of the approaches.
   std::vector<AreaEnd> ends(std::span<const map::Weight> weights);
   std::span<const SegmentId> approach_segments() const;
-  AreaTask task_for(uint32_t seconds) const { return {snap_.place, direction_, 1000 * seconds}; }
+  AreaTask task_for(uint32_t seconds) const { return {snap_.place, direction_, 1000 * seconds, &rule_}; }
   void add_feature(uint32_t seconds, Area area);
 
   const map::Map& map_;
   const Request& request_;
+  const map::SnapRule& rule_;
   const overlay::Direction direction_;
   map::Snap snap_;
   MovedPoints moved_;

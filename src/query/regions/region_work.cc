@@ -5,6 +5,7 @@
 #include "client/points.h"
 #include "overlay/search/region_set.h"
 #include "query/regions/route_lines.h"
+#include "snapshot/format.h"
 
 namespace kestrel::query {
 namespace {
@@ -201,7 +202,7 @@ Result<pb::DrawResponse> work_on(const pb::DrawRequest& request, const Staged& s
   EndReader reader{staged, false};
   const AreaTask task{{request.x(), request.y()},
                       request.to_target() ? Direction::kToTarget : Direction::kFromSource,
-                      std::min(request.limit_ms(), overlay::kNoPath / 2)};
+                      std::min(request.limit_ms(), overlay::kNoPath / 2), &snapshot::snap_rule_of(staged.snapshot->manifest)};
   std::vector<overlay::TimedEnd> ends;
   for (const auto& wire : request.ends())
     ends.push_back({reader.read(wire.end(), task.direction), wire.head_start_ms()});
