@@ -151,7 +151,9 @@ class Drawing {
   // Whether barriers change where a trip from the road starts, or where one to it ends. No pickup is put on a motorway.
   bool is_moved_off(SegmentId id) const {
     if (!clear_ || !barriers_.any()) return false;
-    const auto is_barred = [&](SegmentId way) { return is_outbound_ ? barriers_.is_cut_off(map_, way) : map::is_stuck(map_, barriers_, way); };
+    const auto is_barred = [&](SegmentId way) {
+      return is_outbound_ ? barriers_.is_cut_off(map_, way) : map::is_stuck(map_, barriers_, way);
+    };
     if (is_outbound_ && (!is_barred(id) || vote_of(id) < kStreetVote)) return false;
     const SegmentId opposite = map::opposite_of(map_, id);
     if (!opposite.valid()) return is_barred(id);
@@ -164,7 +166,8 @@ class Drawing {
       const int ahead = is_outbound_ ? at.offset - start.offset : start.offset - at.offset;
       return start.segment == at.segment && ahead >= 0 && ahead <= share_in(at.segment, spread_.limit_ms);
     };
-    return (share > 0 && (is_outbound_ ? at.offset : kEnd - at.offset) <= share) || std::ranges::any_of(starts_, is_along);
+    return (share > 0 && (is_outbound_ ? at.offset : kEnd - at.offset) <= share) ||
+           std::ranges::any_of(starts_, is_along);
   }
 
   // 1 if a trip from or to the place is in time, -1 if not, and 0 if that rests on another region's segments.
@@ -174,11 +177,13 @@ class Drawing {
     if (const map::Position turned = map::turned_round(map_, place); turned.segment.valid()) snap.add(turned);
     clear_(snap);
     if (std::ranges::any_of(snap.positions(), [&](map::Position at) { return is_in_time(at); })) return 1;
-    return std::ranges::all_of(snap.positions(), [&](map::Position at) { return segments_.contains(at.segment); }) ? -1 : 0;
+    return std::ranges::all_of(snap.positions(), [&](map::Position at) { return segments_.contains(at.segment); }) ? -1
+                                                                                                                   : 0;
   }
 
   // A driver on a closed road takes the nearer way out, not the faster, and a pickup there moves to the nearest open
-  // road. The time can then jump anywhere along the road, so it is cut into slices, which count as their worse end does.
+  // road. The time can then jump anywhere along the road, so it is cut into slices, which count as their worse end
+  // does.
   void add_where_moved(SegmentId id) {
     // Moving a pickup takes a search, and moving a driver only a look at the road.
     const uint32_t slice_cm = is_outbound_ ? 6000 : 500, most_slices = is_outbound_ ? 8 : 256;
@@ -210,7 +215,8 @@ class Drawing {
           continue;
         if (is_outbound_ && barriers_.is_cut_off(map_, id)) {
           const Segment& segment = map_.segment(id);
-          const bool may_show = of_reached.widened(kBesideRoadM + segment.length_cm / 100.0).has(plane_.to_metres(map_.junction(segment.tail)));
+          const bool may_show = of_reached.widened(kBesideRoadM + segment.length_cm / 100.0)
+                                    .has(plane_.to_metres(map_.junction(segment.tail)));
           if (may_show && is_moved_off(id)) add_where_moved(id);
           continue;
         }
@@ -271,7 +277,8 @@ class Drawing {
 }  // namespace
 
 Raster draw_roads(const overlay::Costs& costs, const overlay::Spread& spread, Coordinate point,
-                  std::span<const map::Position> starts, const ClearBarriers& clear, const Crossings& known, Crossings& onward) {
+                  std::span<const map::Position> starts, const ClearBarriers& clear, const Crossings& known,
+                  Crossings& onward) {
   return Drawing{costs, spread, point, clear}.draw(starts, known, onward);
 }
 

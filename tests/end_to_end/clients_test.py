@@ -69,6 +69,19 @@ class Clients(ClusterTest):
         second = client.navigate(position, self.places[1], rest)
         self.assertEqual((second.problem, second.remaining, second.segments_passed), ("", first.remaining, 0))
 
+    def test_python_carries_the_progress_from_call_to_call(self):
+        client, (here, there) = self.python_client(), self.places[:2]
+        route = client.route([here, there, here], continue_straight=True)
+        planned = route.progress.token
+        advice = client.navigate(here, here, route, stops=[there], with_range=True)
+        self.assertEqual((advice.problem, advice.change_route, len(advice.legs)), ("", False, 2))
+        self.assertAlmostEqual(sum(advice.legs), route.duration)
+        self.assertLess(advice.low, advice.high)
+        rest = route.without_first(advice.segments_passed)
+        client.navigate(route.coordinates[5], here, rest, stops=[there])
+        self.assertNotIn(route.progress.token, ("", planned))
+        self.assertEqual(rest.progress, route.progress)
+
     def test_python_leaves_out_the_legs_to_stops_that_were_made(self):
         client, (here, there) = self.python_client(), self.places[:2]
         route = client.route([here, there, here])

@@ -100,7 +100,8 @@ class UnderLoad(TwoMaps):
         load = self.start_tool("load", "--scale", 0.002, "--deadline-ms", 60000, "--record", record)
         verify = self.start_tool("verify", "--record", record, "--follow")
         trips = []
-        for start, end in zip(self.middles, self.middles[1:]):
+        for start in self.middles:
+            end = {**start, "lon": start["lon"] + 0.002}
             route = self.call("Route", {"points": [start, end], "withPositions": True})
             sent = {"segments": route["segments"], "map": self.old, "progress": route["progress"]}
             trips.append({"position": start, "destination": end, **sent})
@@ -114,7 +115,7 @@ class UnderLoad(TwoMaps):
                 receipt = self.push()
                 self.tool("map", "switch")
                 self.wait_until_covered(receipt)
-                advice = [self.call("Navigate", trip) for trip in trips]
+                replies = [post(self.url, "Navigate", trip) for trip in trips]
                 receipt = self.push()
                 self.tool("map", "rollback")
                 self.wait_until_covered(receipt)
@@ -122,6 +123,9 @@ class UnderLoad(TwoMaps):
             finally:
                 done.set()
         self.assertEqual(client.result(), [self.old, self.new, self.old])
+        # The new map may have cut a trip's ends apart.
+        self.assertLessEqual({status for status, _ in replies}, {200, 404})
+        advice = [reply for status, reply in replies if status == 200]
         outcomes = [(one["current"].get("problem"), "segments" in one["current"]) for one in advice]
         self.assertIn((None, True), outcomes)
         self.assertLessEqual(set(outcomes), {(None, True), ("other_map", False)})

@@ -116,11 +116,12 @@ TEST(Isochrone, AnInboundOneHoldsNoRoadFromWhichAMatrixTakesMuchLonger) {
 // Holds areas of 180 s against Matrix, at random places on the roads round their points.
 class AreaJudge {
  public:
-  AreaJudge(const map::Map& map, double closed_share, uint64_t seed) : map_(map), random_(seed), town_(map, ways(closed_share)) {}
+  AreaJudge(const map::Map& map, double closed_share, uint64_t seed)
+      : map_(map), random_(seed), town_(map, ways(closed_share)) {}
 
   void judge(bool inbound) {
     const v1::Point centre = point_on(map_, {SegmentId{random_.below(map_.segments().size())}, 30'000}, false);
-    auto t0=std::clock(); const test::Polygons area = area_of(town_, centre, 180, inbound); counts["us"]+=(std::clock()-t0)/60;
+    const test::Polygons area = area_of(town_, centre, 180, inbound);
     const auto time_ms = [&](Coordinate place) {
       v1::MatrixRequest request;
       *(inbound ? request.add_targets() : request.add_sources()) = centre;
@@ -128,7 +129,8 @@ class AreaJudge {
       return static_cast<uint32_t>(value_or_fail(town_.solve<MatrixJob>(request)).durations_ms(0));
     };
     const Plane plane{client::place_of(centre)};
-    for (const SegmentId id : map::segments_in_box(map_, plane.to_coordinate({-3000, -3000}), plane.to_coordinate({3000, 3000}))) {
+    for (const SegmentId id :
+         map::segments_in_box(map_, plane.to_coordinate({-3000, -3000}), plane.to_coordinate({3000, 3000}))) {
       const Coordinate place = map::pose_at(map_, {id, static_cast<uint16_t>(random_())}).place;
       if (!area.contain(place)) continue;
       ++counts["held"];
@@ -151,7 +153,8 @@ class AreaJudge {
     const uint64_t seed = random_();
     std::vector<SegmentId> chosen;
     for (const SegmentId id : map_.segments()) {
-      if (Random{seed, static_cast<uint64_t>(map_.road(map_.segment(id).road).osm_way)}.chance(share)) chosen.push_back(id);
+      if (Random{seed, static_cast<uint64_t>(map_.road(map_.segment(id).road).osm_way)}.chance(share))
+        chosen.push_back(id);
     }
     return chosen;
   }
@@ -159,7 +162,9 @@ class AreaJudge {
   std::string kind_of(SegmentId id, Coordinate place) const {
     const map::MapBarriers& barriers = town_.costs().barriers;
     const map::Snap snap = map::snap(map_, {.place = place});
-    const auto is_on_own_road = [&](map::Position at) { return map_.segment(at.segment).road == map_.segment(id).road; };
+    const auto is_on_own_road = [&](map::Position at) {
+      return map_.segment(at.segment).road == map_.segment(id).road;
+    };
     if (std::ranges::none_of(snap.positions(), is_on_own_road)) return "placed on another road";
     if (town_.conditions().speeds[id].is_closed()) return "closed";
     if (barriers.is_cut_off(map_, id)) return "cut off";

@@ -202,7 +202,8 @@ Result<pb::DrawResponse> work_on(const pb::DrawRequest& request, const Staged& s
   EndReader reader{staged, false};
   const AreaTask task{{request.x(), request.y()},
                       request.to_target() ? Direction::kToTarget : Direction::kFromSource,
-                      std::min(request.limit_ms(), overlay::kNoPath / 2), &snapshot::snap_rule_of(staged.snapshot->manifest)};
+                      std::min(request.limit_ms(), overlay::kNoPath / 2),
+                      &snapshot::snap_rule_of(staged.snapshot->manifest)};
   std::vector<overlay::TimedEnd> ends;
   for (const auto& wire : request.ends())
     ends.push_back({reader.read(wire.end(), task.direction), wire.head_start_ms()});
