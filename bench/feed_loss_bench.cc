@@ -52,7 +52,7 @@ std::span<const traffic::Fix> take_until(std::span<const traffic::Fix>& rest, in
 }
 
 void play_round(std::span<const Matched> fixes, int64_t now_ms, Regions& regions) {
-  for (Places& places : regions) places.pass_time(now_ms);
+  for (Places& places : regions) places.pass_time(stamp_from_ms(now_ms));
   for (const Matched& one : fixes) regions[one.region].add(one.fix, now_ms, one.worth, one.under_way);
   for (Places& places : regions) places.close_round();
   for (const Places& places : regions) {
@@ -69,9 +69,9 @@ struct Tally {
       const Places::Times times = places.times();
       snapshot::pb::Seal& seal = *manifest.add_seals();
       seal.set_made_unix_ms(now_ms);
-      seal.set_fixes_unix_ms(times.newest_unix_ms);
+      seal.set_fixes_stamp_ms(to_ms(times.newest));
       snapshot::set_places(times.entries, seal);
-      newest.emplace_back(Instant{} - 1ms * (now_ms - times.newest_unix_ms));
+      newest.emplace_back(Instant{} - 1ms * (now_ms - to_ms(times.newest)));
     }
     const snapshot::PlaceIndex index{manifest, newest};
     ++rounds;
@@ -130,7 +130,7 @@ class Matchers {
         shard.add(fix, fix.unix_ms, traffic::Use::kEvidence);
         ++queued;
       }
-      shard.advance(now_ms);
+      shard.advance(stamp_from_ms(now_ms));
       for (size_t i = 0; i < queued; ++i) matched.push_back({shard.queue()[i], region});
       shard.clear_queue();
       shard.output().observations.clear();

@@ -73,7 +73,10 @@ Pipeline::Pipeline(net::Loop& loop, net::Router& router, const map::Library& map
     const snapshot::Switcher::Status service = switcher_.status();
     replica_.keep({service.last_in_service, service.switching_to, service.target});
     const store::ManifestPtr committed = replica_.newest_committed();
-    if (committed && std::exchange(noted, committed) != committed) publisher_.note_committed(committed);
+    if (!committed && replica_.status()->counts) calendar_.note_committed({});
+    if (!committed || std::exchange(noted, committed) == committed) return;
+    if (const auto manifest = snapshot::from_stored(*committed)) calendar_.note_committed(*manifest);
+    publisher_.note_committed(committed);
   });
 }
 
@@ -110,7 +113,7 @@ net::Task<Result<>> Pipeline::complete(snapshot::pb::Manifest& manifest) {
   history_.drop_lapsed_offers(manifest);
   switcher_.enrol(manifest);
   if (wrap_driver_key(manifest, secrets_, replica_.status()->cluster))
-    manifest.set_renamed_unix_ms(calendar_.unix_ms());
+    manifest.set_renamed_stamp_ms(manifest.has_timeline() ? manifest.timeline().noted_stamp_ms() : calendar_.unix_ms());
   co_return co_await fitter_.fit(manifest);
 }
 

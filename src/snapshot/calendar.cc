@@ -14,6 +14,8 @@ constexpr Duration kAskEvery = 500ms;
 constexpr Duration kAwaitVotersEvery = 10ms;
 constexpr Duration kAskUnreadEvery = 100ms;
 constexpr Duration kTimeout = 2s;
+// Once a majority knows of no run, the other nodes have this long to say that they do.
+constexpr Duration kAwaitMinority = 300ms;
 constexpr Duration kAwayAfter = 5s;
 constexpr int64_t kAgreeWithinMs = to_ms(1min);
 constexpr int64_t kKeepAwayWithinMs = to_ms(10s);
@@ -24,9 +26,13 @@ Calendar::Calendar(net::Loop& loop, net::Router& router, std::string self_url,
                    std::function<std::vector<std::string>()> voters)
     : self_url_(std::move(self_url)), voters_(std::move(voters)), scope_(loop) {
   offset_ms_ = loop.unix_ms() - boot_ms();
+  timeless_since_ = loop.now();
   scope_.serve(router, kGetTime, [this](const auto& call) {
     pb::GetTimeReply reply;
     reply.set_unix_ms(scope_.loop().unix_ms());
+    const std::optional<Timekeeper::Run> run = timekeeper_.run();
+    reply.set_resumed_stamp_ms(run ? to_ms(run->resumed) : -1);
+    if (run && !timekeeper_.follows_calendar()) reply.set_stamp_ms(to_ms(run->at(scope_.now())));
     call.reply(reply);
   });
   scope_.spawn(keep_asking());
@@ -52,10 +58,45 @@ Result<> Calendar::check_agreed() const {
                               1s}};
 }
 
-void Calendar::note_passed(int64_t unix_ms) {
-  if (has_agreed_) return;
-  passed_offset_ms_ = std::max(passed_offset_ms_, unix_ms - boot_ms());
+Result<Calendar::Now> Calendar::now() const {
+  const std::lock_guard lock{mutex_};
+  const std::optional<Timekeeper::Run> run = timekeeper_.run();
+  if (!run) return tl::unexpected{Error{Code::kUnavailable, "this node has yet to learn the cluster's time", 200ms}};
+  if (timekeeper_.follows_calendar()) return Now{unix_ms(), run->resumed};
+  const Instant instant = scope_.now();
+  return Now{{run->at(instant), to_ms(instant.time_since_epoch()) + offset_ms_, tag_of_run(run->resumed)},
+             run->resumed};
+}
+
+void Calendar::note_committed(const pb::Manifest& manifest) {
+  // A clock that is behind a stored seal is not followed until a majority bears it out.
+  for (const pb::Seal& seal : manifest.seals())
+    passed_offset_ms_ = std::max(passed_offset_ms_, seal.made_unix_ms() - boot_ms());
+  {
+    const std::lock_guard lock{mutex_};
+    // What peers said before the store was known may have been passed over.
+    if (!timekeeper_.knows_store()) timeless_since_ = scope_.now();
+    timekeeper_.note(manifest);
+    timekeeper_.follow_calendar(unix_ms(), scope_.now());
+  }
   count_votes();
+}
+
+void Calendar::keep_time() {
+  const std::lock_guard lock{mutex_};
+  timekeeper_.follow_calendar(unix_ms(), scope_.now());
+  if (!timekeeper_.run() && !timeless_since_) timeless_since_ = scope_.now();
+  if (!timekeeper_.run() && may_resume()) timekeeper_.resume(unix_ms(), scope_.now());
+  if (timekeeper_.run()) timeless_since_.reset();
+}
+
+bool Calendar::may_resume() const {
+  const std::vector<std::string> urls = peers();
+  const size_t asked = std::ranges::count_if(urls, [this](const std::string& url) {
+    return readings_.contains(url) && readings_.at(url).taken >= timeless_since_;
+  });
+  const bool has_waited = 2 * (asked + 1) > urls.size() + 1 && scope_.now() >= *timeless_since_ + kAwaitMinority;
+  return timekeeper_.knows_store() && (asked == urls.size() || has_waited);
 }
 
 std::vector<std::string> Calendar::peers() const {
@@ -84,7 +125,7 @@ net::Task<> Calendar::keep_asking() {
     for (const std::string& url : urls) ask(url);
     forget_outvoted();
     count_votes();
-    const Duration pause = dispute_ms_ == kUnread ? kAskUnreadEvery : kAskEvery;
+    const Duration pause = dispute_ms_ == kUnread || timeless_since_ ? kAskUnreadEvery : kAskEvery;
     co_await scope_.sleep(pause);
   }
 }
@@ -95,6 +136,13 @@ void Calendar::ask(const std::string& url) {
     const Duration round_trip = scope_.now() - sent;
     if (!reply || round_trip >= kTimeout) return;
     readings_[url] = {reply->unix_ms() - to_ms(sent.time_since_epoch() + round_trip / 2), sent};
+    // A peer that gives no stamp follows the calendar, as this node then does too.
+    const bool shares_calendar = timekeeper_.knows_store() && timekeeper_.follows_calendar();
+    if (reply->resumed_stamp_ms() >= 0 && (reply->stamp_ms() != 0 || shares_calendar)) {
+      const std::lock_guard lock{mutex_};
+      timekeeper_.hear(stamp_from_ms(reply->resumed_stamp_ms()), stamp_from_ms(reply->stamp_ms()), scope_.now());
+      timekeeper_.follow_calendar(unix_ms(), scope_.now());
+    }
     count_votes();
   };
   scope_.call(url, kGetTime, pb::Empty{}, kTimeout, note);
@@ -113,6 +161,7 @@ void Calendar::count_votes() {
   const bool was_disputed = dispute_ms_.exchange(is_agreed ? 0 : offsets.back() - offsets.front()) > 0;
   if (is_agreed && was_disputed) spdlog::info("a majority of the ingest nodes' clocks agrees again");
   if (!is_agreed && !was_disputed) spdlog::warn("{}", check_agreed().error().message);
+  keep_time();
 }
 
 // The wrong clock of a node that has gone must not later make a majority with another that goes wrong.

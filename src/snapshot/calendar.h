@@ -3,18 +3,21 @@
 #include <atomic>
 #include <functional>
 #include <map>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "net/scope.h"
+#include "snapshot/timekeeper.h"
 
 namespace kestrel::snapshot {
 
 // The cluster's time of day: that on which a majority of the ingest nodes' clocks agrees to within a minute. So a
-// minority's may step or be wrong. With no such majority the time is not known, and nothing guesses it.
+// minority's may step or be wrong. With no such majority the time is not known, and nothing guesses it. The same
+// calls between the nodes carry the cluster's time, for the Timekeeper.
 //
-// Belongs to its loop, apart from the constructor, check_agreed() and unix_ms().
+// Belongs to its loop, apart from the constructor, check_agreed(), unix_ms() and now().
 class Calendar {
  public:
   // `voters` gives the ingest nodes' URLs, or none while the store has not named them.
@@ -32,12 +35,18 @@ class Calendar {
   // Fails with `unavailable`, and what an operator can do, unless a majority agrees.
   Result<> check_agreed() const;
   // The later bound, so that it makes no age too low. Without a majority it runs on from the last agreement, and before
-  // the first it is the earliest time within the bounds that note_passed() allows.
+  // the first it is the earliest time within the bounds that is not before the newest seal.
   int64_t unix_ms() const { return boot_ms() + offset_ms_; }
-  // A stored seal was made at this time, so a clock that is behind it is not followed until a majority bears it out.
-  void note_passed(int64_t unix_ms);
-  // Until then, unix_ms() may be behind by any time.
-  bool has_agreed() const { return has_agreed_; }
+
+  struct Now {
+    Moment moment;
+    // When this run of the cluster's time began.
+    Stamp resumed;
+  };
+  // Fails with `unavailable` in a node's first moments.
+  Result<Now> now() const;
+  // Takes the committed manifests that this node learns of. A blank one says that there is none.
+  void note_committed(const pb::Manifest& manifest);
   // Whether this is the only ingest node.
   bool is_alone() const { return peers().empty(); }
 
@@ -69,6 +78,8 @@ class Calendar {
   void ask(const std::string& url);
   void count_votes();
   void forget_outvoted();
+  void keep_time();
+  bool may_resume() const;
 
   const std::string self_url_;
   const std::function<std::vector<std::string>()> voters_;
@@ -78,6 +89,11 @@ class Calendar {
   std::atomic<int64_t> offset_ms_{0};
   // How far apart the clocks are, or 0 if a majority agrees.
   std::atomic<int64_t> dispute_ms_{kUnread};
+  // Other threads read the timekeeper.
+  mutable std::mutex mutex_;
+  Timekeeper timekeeper_;
+  // Since then, this node has known of no run of the cluster's time.
+  std::optional<Instant> timeless_since_;
   net::Scope scope_;
 };
 

@@ -36,7 +36,7 @@ pb::Checkpoint checkpoint_of(const pb::Seal& seal) {
   own.set_speeds(seal.speeds());
   *own.mutable_speed_changes() = seal.speed_changes();
   *own.mutable_coverage() = seal.coverage();
-  own.set_made_unix_ms(seal.made_unix_ms());
+  own.set_made_stamp_ms(to_ms(made_at(seal)));
   return own;
 }
 
@@ -48,7 +48,7 @@ pb::Inheritance::Source source_of(const pb::Seal& seal, RegionId region) {
   *source.mutable_speed_changes() = checkpoint.speed_changes();
   source.set_evidence(seal.evidence());
   source.set_private_evidence(checkpoint.private_evidence());
-  source.set_made_unix_ms(checkpoint.made_unix_ms());
+  source.set_made_stamp_ms(checkpoint.made_stamp_ms());
   if (seal.has_week()) *source.mutable_week() = seal.week();
   return source;
 }

@@ -9,6 +9,7 @@
 #include "base/features.h"
 #include "map/placing/snap_rule.h"
 #include "snapshot/conditions.h"
+#include "snapshot/dates.h"
 #include "snapshot/snapshot.h"
 #include "store/manifest.h"
 
@@ -46,8 +47,6 @@ Result<Snapshot> from_reply(pb::SnapshotReply reply, Instant request_sent);
 
 // Has never been sealed, as in the request for a region's first seal.
 inline bool is_blank(const pb::Seal& seal) { return seal.speeds() == 0; }
-// The calendar may have been set back by any time since the last seal.
-inline bool is_undated(const pb::SealRequest& request) { return request.undated() && request.set_back_ms() == 0; }
 // The seal's own moment, if it names no earlier one.
 pb::Checkpoint checkpoint_of(const pb::Seal& seal);
 // The speeds and evidence of that moment.

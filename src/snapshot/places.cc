@@ -21,15 +21,18 @@ constexpr int64_t kStaleLagMs = to_ms(2 * timers::kMaxSnapshotPeriod);
 
 struct Candidate {
   SquareFeed place;
-  // By the calendar, when its seal was made.
+  // When its seal was made.
   int64_t silent_ms = 0;
   std::optional<Instant> as_of;
 };
 
-void append_candidates(const pb::Seal& seal, std::optional<Instant> newest, std::vector<Candidate>& all) {
+void append_candidates(const pb::Seal& seal, std::optional<Instant> newest, const Timeline& timeline,
+                       std::vector<Candidate>& all) {
+  const Stamp fixes = stamp_from_ms(seal.fixes_stamp_ms());
   for (const SquareFeed& place : places_of(seal)) {
-    all.push_back({place, std::max<int64_t>(seal.made_unix_ms() - seal.fixes_unix_ms(), 0) + place.lag_ms});
-    if (newest && !place.undated) all.back().as_of = *newest - std::chrono::milliseconds{place.lag_ms};
+    all.push_back({place, std::max<int64_t>(to_ms(made_at(seal) - fixes), 0) + place.lag_ms});
+    if (!newest || place.undated) continue;
+    all.back().as_of = *newest - (timeline.earliest(fixes) - timeline.earliest(fixes - 1ms * place.lag_ms));
   }
 }
 
@@ -139,15 +142,6 @@ void set_places(std::span<const SquareFeed> places, pb::Seal& seal) {
   }
 }
 
-std::map<Square, int64_t> usual_fixes_of(const pb::Seal& seal) {
-  std::map<Square, int64_t> fixes;
-  if (seal.places().counts_drivers()) return fixes;
-  for (const SquareFeed& place : places_of(seal)) {
-    if (place.usual_drivers != 0) fixes[place.square] = std::lround(kFixesPerDriver * place.usual_drivers);
-  }
-  return fixes;
-}
-
 void set_squares(const std::set<Square>& squares, google::protobuf::RepeatedField<uint32_t>& steps) {
   steps.Clear();
   for (uint32_t last = 0; const Square square : squares) steps.Add(square.key - std::exchange(last, square.key));
@@ -159,17 +153,19 @@ std::set<Square> squares_in(const google::protobuf::RepeatedField<uint32_t>& ste
   return squares;
 }
 
-void inherit_places(std::span<const pb::Seal* const> sources, pb::Seal& start) {
+void inherit_places(std::span<const pb::Seal* const> sources, pb::Seal& start, Stamp resumed) {
   std::vector<Candidate> all;
   for (const pb::Seal* source : sources) {
-    const auto behind_start = std::chrono::milliseconds{start.fixes_unix_ms() - source->fixes_unix_ms()};
-    append_candidates(*source, Instant{} - behind_start, all);
+    const auto behind_start = std::chrono::milliseconds{start.fixes_stamp_ms() - source->fixes_stamp_ms()};
+    append_candidates(*source, made_at(*source) < resumed ? std::nullopt : std::optional{Instant{} - behind_start}, {},
+                      all);
   }
   choose(all);
   std::ranges::sort(all, {}, [](const Candidate& one) { return one.place.square; });
   std::vector<SquareFeed> places;
   for (const Candidate& one : all) {
     SquareFeed& place = places.emplace_back(one.place);
+    place.undated = !one.as_of;
     if (one.as_of) place.lag_ms = std::max<int64_t>(to_ms(Instant{} - *one.as_of), 0);
   }
   set_places(places, start);
@@ -184,7 +180,8 @@ std::string Famine::describe() const {
 }
 
 PlaceIndex::PlaceIndex(const pb::Manifest& manifest, std::span<const std::optional<Instant>> fixes_as_of,
-                       Profile profile) {
+                       Profile profile)
+    : timeline_(timeline_of(manifest.timeline())) {
   size_t count = 0;
   for (const pb::Seal& seal : manifest.seals())
     count += profile_of(seal) == profile ? seal.places().square_steps_size() : 0;
@@ -192,7 +189,7 @@ PlaceIndex::PlaceIndex(const pb::Manifest& manifest, std::span<const std::option
   all.reserve(count);
   for (int region = 0; region < manifest.seals_size(); ++region) {
     if (profile_of(manifest.seals(region)) == profile)
-      append_candidates(manifest.seals(region), fixes_as_of[region], all);
+      append_candidates(manifest.seals(region), fixes_as_of[region], timeline_, all);
   }
   choose(all);
   const uint32_t busiest = busiest_of(all);
@@ -267,9 +264,8 @@ void PlaceIndex::list_stale() {
 
 void PlaceIndex::add_vendors(const pb::Seal& seal, Instant made) {
   for (const pb::VendorPlaces& vendor : seal.vendors()) {
-    // After a step back of the calendar, its age is unknown.
-    if (vendor.unix_ms() > seal.made_unix_ms()) continue;
-    const Instant as_of = made - std::chrono::milliseconds{seal.made_unix_ms() - vendor.unix_ms()};
+    const auto age = made_at(seal) - timeline_.earliest(stamp_from_ms(vendor.stamp_ms()));
+    const Instant as_of = made - std::max(age, 0ms);
     for (Square square; const uint32_t step : vendor.square_steps()) {
       square.key += step;
       const uint32_t lag_ms = slot_of(slots_, square).lag_ms;

@@ -13,7 +13,7 @@
 #include "base/prefetch.h"
 #include "base/profile.h"
 #include "base/square.h"
-#include "snapshot/snapshot.pb.h"
+#include "snapshot/dates.h"
 
 namespace kestrel::snapshot {
 
@@ -23,13 +23,12 @@ inline Profile profile_of(const pb::Seal& seal) { return static_cast<Profile>(se
 // as their times may be those of a feed's last few cars.
 std::vector<SquareFeed> places_of(const pb::Seal& seal);
 void set_places(std::span<const SquareFeed> places, pb::Seal& seal);
-// In a minute. Only seals of 0.8.0 and earlier have any.
-std::map<Square, int64_t> usual_fixes_of(const pb::Seal& seal);
 void set_squares(const std::set<Square>& squares, google::protobuf::RepeatedField<uint32_t>& steps);
 std::set<Square> squares_in(const google::protobuf::RepeatedField<uint32_t>& steps);
 
-// Gives the seal that a region of another map starts from the places of the seals that it overlaps.
-void inherit_places(std::span<const pb::Seal* const> sources, pb::Seal& start);
+// Gives the seal that a region of another map starts from the places of the seals that it overlaps. Those
+// of a seal from before the cluster's time `resumed` are undated.
+void inherit_places(std::span<const pb::Seal* const> sources, pb::Seal& start, Stamp resumed = {});
 
 // The places that usually have a feed worth an operator's attention, and whose feed has stopped, collapsed or is late.
 struct Famine {
@@ -56,7 +55,7 @@ class PlaceIndex {
   };
 
   PlaceIndex() = default;
-  // `fixes_as_of` is the instant of each seal's `fixes_unix_ms`.
+  // `fixes_as_of` is the earliest instant of each seal's `fixes_stamp_ms`, by the manifest's timeline.
   PlaceIndex(const pb::Manifest& manifest, std::span<const std::optional<Instant>> fixes_as_of,
              Profile profile = Profile::kCar);
 
@@ -123,6 +122,7 @@ class PlaceIndex {
   uint32_t lag_ms_of(Square square) const;
   void list_history(const pb::Manifest& manifest, Profile profile);
 
+  Timeline timeline_;
   // A hash table, at most half full.
   std::vector<Slot> slots_ = std::vector<Slot>(1);
   StaleRows stale_;

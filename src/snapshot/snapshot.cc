@@ -38,7 +38,6 @@ pb::Ages to_ages(const Freshness& freshness, Instant request_arrived) {
   pb::Ages ages;
   if (freshness.complete_as_of) ages.set_complete_ms(age_ms(*freshness.complete_as_of));
   if (freshness.fixes_as_of) ages.set_fixes_ms(age_ms(*freshness.fixes_as_of));
-  if (freshness.fixes_by_owner) ages.set_fixes_by_owner_ms(age_ms(*freshness.fixes_by_owner));
   ages.set_clocks_disagree(freshness.clocks_disagree);
   return ages;
 }
@@ -47,7 +46,6 @@ Freshness from_ages(const pb::Ages& ages, Instant request_sent) {
   Freshness freshness{.clocks_disagree = ages.clocks_disagree()};
   if (ages.has_complete_ms()) freshness.complete_as_of = request_sent - milliseconds{ages.complete_ms()};
   if (ages.has_fixes_ms()) freshness.fixes_as_of = request_sent - milliseconds{ages.fixes_ms()};
-  if (ages.has_fixes_by_owner_ms()) freshness.fixes_by_owner = request_sent - milliseconds{ages.fixes_by_owner_ms()};
   return freshness;
 }
 
@@ -62,15 +60,6 @@ std::optional<Instant> Snapshot::as_of() const {
   // An empty optional is less than any instant.
   for (const RegionId region : freshness.ids()) oldest = std::min(oldest, freshness_of(region).as_of());
   return oldest;
-}
-
-int64_t Snapshot::set_back_ms(RegionId region, int64_t unix_ms, Instant now) const {
-  // A seal is made no sooner than it is complete, so with no fixes that gives the step or more.
-  const bool has_fixes = seal(region).fixes_unix_ms() != 0;
-  const std::optional<Instant> dated = has_fixes ? freshness[region].fixes_as_of : freshness[region].complete_as_of;
-  const int64_t then_unix_ms = has_fixes ? seal(region).fixes_unix_ms() : seal(region).made_unix_ms();
-  const int64_t step_ms = dated ? to_ms(now - *dated) - (unix_ms - then_unix_ms) : 0;
-  return step_ms > kLeastStepMs ? step_ms : 0;
 }
 
 void Snapshot::index_places() {

@@ -17,9 +17,6 @@ namespace kestrel::snapshot {
 // Traffic older than this makes an answer degraded, unless a node is told to be stricter.
 constexpr Duration kDegradedAfter = timers::kOldestUnmarked;
 
-// A smaller step of the calendar cannot be told from the time that an age takes to pass between nodes.
-constexpr int64_t kLeastStepMs = 1'000;
-
 // How recent one region's traffic is, on this machine's BootClock. Either instant may be unknown.
 struct Freshness {
   // The older of the two. Empty if either is unknown.
@@ -32,8 +29,6 @@ struct Freshness {
   std::optional<Instant> complete_as_of;
   // The newest time of any of its places. Unknown if it has never had a fix.
   std::optional<Instant> fixes_as_of;
-  // Until the snapshot is announced: that time by the owner's calendar, which follows a step back only later.
-  std::optional<Instant> fixes_by_owner;
   // The region was sealed with no time of day that a majority agreed on, so its age is unknown whatever those say.
   bool clocks_disagree = false;
 };
@@ -55,8 +50,6 @@ struct Snapshot {
   Freshness freshness_of(RegionId region) const;
   // The oldest region's instant. Empty if any is unknown.
   std::optional<Instant> as_of() const;
-  // How far a calendar that says `unix_ms` has been set back since the region's seal was dated, or 0.
-  int64_t set_back_ms(RegionId region, int64_t unix_ms, Instant now) const;
   size_t regions_sealed_by(std::string_view url) const;
   // Fills `places` and `overdue`. The Bulletin calls it once `freshness` is final.
   void index_places();

@@ -22,7 +22,7 @@ std::set<Square> probes_squares(const pb::Seal& seal) {
   covered.merge(squares_in(seal.yielded_square_steps()));
   std::set<Square> squares;
   for (const SquareFeed& place : places_of(seal)) {
-    const int64_t age_ms = seal.made_unix_ms() - seal.fixes_unix_ms() + place.lag_ms;
+    const int64_t age_ms = to_ms(made_at(seal)) - seal.fixes_stamp_ms() + place.lag_ms;
     const bool gave_way = covered.contains(place.square) && (place.undated || age_ms > to_ms(timers::kOldestSealed));
     if (place.lag_ms != SquareFeed::kNeverMs && !gave_way) squares.insert(place.square);
   }
@@ -50,7 +50,7 @@ VendorCover::VendorCover(const pb::Manifest& manifest, Profile profile) {
 
 pb::Seal VendorCover::trim(const pb::Seal& seal) const {
   pb::Seal trimmed;
-  trimmed.set_made_unix_ms(seal.made_unix_ms());
+  set_made(moment_of(seal), trimmed);
   *trimmed.mutable_vendors() = seal.vendors();
   drop_vendors_squares(trimmed, [this](Square square) { return kept_by_probes_.contains(square); });
   return trimmed;

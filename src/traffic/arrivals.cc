@@ -8,12 +8,10 @@
 namespace kestrel::traffic {
 
 void Arrivals::note_quorum(int64_t now) {
-  if (first_quorum == 0 || first_quorum > now) first_quorum = now;
+  if (first_quorum == 0) first_quorum = now;
 }
 
 void Arrivals::note_history(int64_t first_minute, std::span<const MinuteDrivers> minutes, int64_t now) {
-  // The calendar may have been set back while the place had no owner.
-  if (history_grew > now + 60) skip_time(now - history_grew);
   int64_t added_s = 0;
   for (int64_t minute = first_minute; const MinuteDrivers drivers : minutes) {
     if (drivers.is_history() && minute > newest_minute) {
@@ -30,13 +28,6 @@ void Arrivals::note_history(int64_t first_minute, std::span<const MinuteDrivers>
   } else {
     history_came_s += std::clamp<int64_t>(pause_s, 0, added_s);
   }
-}
-
-void Arrivals::skip_time(int64_t step_s) {
-  for (int64_t* const time : {&first_quorum, &history_began, &history_grew}) {
-    if (*time != 0) *time += step_s;
-  }
-  if (newest_minute != 0) newest_minute += step_s / 60;
 }
 
 // History grows by whole minutes, and a seal takes a while to come into service.

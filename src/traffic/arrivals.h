@@ -9,14 +9,13 @@
 
 namespace kestrel::traffic {
 
-// Times are the owner's, in Unix seconds. Of two regions' records of one place, the greater doubts more.
+// Times are seconds of the cluster's time. Of two regions' records of one place, the greater doubts more.
 struct Arrivals {
   auto operator<=>(const Arrivals&) const = default;
 
   void note_quorum(int64_t now);
   // Call it in each round, with the minutes to which fixes can still add.
   void note_history(int64_t first_minute, std::span<const MinuteDrivers> minutes, int64_t now);
-  void skip_time(int64_t step_s);
 
   bool had_feed_before(int64_t second) const { return first_quorum != 0 && first_quorum < second; }
   // Whether the latest history began to come over a minute after the place's first quorum.

@@ -10,10 +10,15 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
-// A header has the version, the profile and the time received, from the lowest bit up.
-constexpr uint64_t kVersion = 1;
+// A header has the version, the profile and the calendar's time of receipt, from the lowest bit up. Version 2, from
+// feature level 3 on, then has the run of the cluster's time, and a bit that says whether the calendar's lead follows.
+constexpr uint64_t kLatestVersion = 2;
 constexpr int kVersionBits = 4;
-constexpr int kKindBits = 8;
+constexpr int kProfileBits = 4;
+constexpr int kReceivedBits = 44;
+static_assert(kVersionBits + kProfileBits + kReceivedBits + kRunTagBits + 1 == 8 * kPartHeaderBytes);
+// A smaller lead is not worth its bytes, as fixes' times are rounded by more.
+constexpr int64_t kLeastLeadMs = 50;
 
 // The fields of a packed fix, from the lowest bit up.
 constexpr int kTimeBits = 19;
@@ -42,7 +47,7 @@ constexpr std::array<float, 1 << kAccuracyBits> kAccuracies{Fix::kUnknown, 2,   
 class Bits {
  public:
   Bits() = default;
-  explicit Bits(const char* bytes) { std::memcpy(&bits_, bytes, sizeof bits_); }
+  explicit Bits(const char* bytes, size_t size = kPackedFixBytes) { std::memcpy(&bits_, bytes, size); }
 
   void put(uint64_t value, int count) {
     bits_ |= static_cast<__uint128_t>(value & mask(count)) << used_;
@@ -52,7 +57,9 @@ class Bits {
     used_ += count;
     return static_cast<int64_t>(static_cast<uint64_t>(bits_ >> (used_ - count)) & mask(count));
   }
-  void append_to(std::string& bytes) const { bytes.append(reinterpret_cast<const char*>(&bits_), sizeof bits_); }
+  void append_to(std::string& bytes, size_t size = kPackedFixBytes) const {
+    bytes.append(reinterpret_cast<const char*>(&bits_), size);
+  }
 
  private:
   static constexpr uint64_t mask(int count) { return (uint64_t{1} << count) - 1; }
@@ -89,18 +96,56 @@ Fix unpack_fix(Bits bits, int64_t received_unix_ms) {
   return fix;
 }
 
+struct Header {
+  Moment received;
+  Profile profile = Profile::kCar;
+  size_t bytes = kPartHeaderBytes;
+};
+
+void pack_header(Moment received, Profile profile, std::string& part) {
+  const int64_t lead_ms = received.lead_ms();
+  const bool has_lead = std::abs(lead_ms) >= kLeastLeadMs;
+  Bits bits;
+  bits.put(received.run != 0 || has_lead ? 2 : 1, kVersionBits);
+  bits.put(static_cast<uint64_t>(profile), kProfileBits);
+  bits.put(received.unix_ms, kReceivedBits);
+  bits.put(received.run, kRunTagBits);
+  bits.put(has_lead ? 1 : 0, 1);
+  bits.append_to(part, kPartHeaderBytes);
+  if (has_lead)
+    part.append(reinterpret_cast<const char*>(&lead_ms), sizeof lead_ms).append(kPackedFixBytes - sizeof lead_ms, '\0');
+}
+
+Result<Header> unpack_header(std::string_view part) {
+  if (part.size() % kPackedFixBytes != kPartHeaderBytes) {
+    return error(Code::kDataLoss, "{} bytes are not a whole number of packed fixes", part.size());
+  }
+  Bits bits{part.data(), kPartHeaderBytes};
+  if (const uint64_t version = bits.take(kVersionBits); version == 0 || version > kLatestVersion) {
+    return error(Code::kDataLoss, "fixes are packed in format {}, and this program reads 1 to {}", version,
+                 kLatestVersion);
+  }
+  Header header{.profile = static_cast<Profile>(bits.take(kProfileBits))};
+  header.received = bits.take(kReceivedBits);
+  header.received.run = static_cast<RunTag>(bits.take(kRunTagBits));
+  if (bits.take(1) == 0) return header;
+  header.bytes += kPackedFixBytes;
+  int64_t lead_ms = INT64_MAX;
+  if (part.size() >= header.bytes) std::memcpy(&lead_ms, part.data() + kPartHeaderBytes, sizeof lead_ms);
+  constexpr int64_t kMostMs = int64_t{1} << kReceivedBits;
+  if (lead_ms < -kMostMs || lead_ms > kMostMs) return error(Code::kDataLoss, "the time of packed fixes is damaged");
+  header.received.stamp -= std::chrono::milliseconds{lead_ms};
+  return header;
+}
+
 }  // namespace
 
-void pack_fix(const Fix& fix, int64_t received_unix_ms, std::string& part, Profile profile) {
-  KESTREL_CHECK(std::abs(fix.unix_ms - received_unix_ms) <= kPackedTimeRangeMs);
-  if (part.empty()) {
-    const uint64_t header = kVersion | static_cast<uint64_t>(profile) << kVersionBits |
-                            static_cast<uint64_t>(received_unix_ms) << kKindBits;
-    part.append(reinterpret_cast<const char*>(&header), sizeof header);
-  }
+void pack_fix(const Fix& fix, Moment received, std::string& part, Profile profile) {
+  KESTREL_CHECK(std::abs(fix.unix_ms - received.unix_ms) <= kPackedTimeRangeMs);
+  if (part.empty()) pack_header(received, profile, part);
   Bits bits;
   bits.put(fix.driver, kDriverBits);
-  bits.put(ticks(fix.unix_ms) - ticks(received_unix_ms) + kTicksBefore, kTimeBits);
+  bits.put(ticks(fix.unix_ms) - ticks(received.unix_ms) + kTicksBefore, kTimeBits);
   bits.put(steps(fix.place.x - kWest), kLonBits);
   bits.put(steps(fix.place.y - kSouth), kLatBits);
   bits.put(linear_code(fix.heading, kHeadingStep), kHeadingBits);
@@ -109,22 +154,19 @@ void pack_fix(const Fix& fix, int64_t received_unix_ms, std::string& part, Profi
   bits.append_to(part);
 }
 
-Result<int64_t> unpack_fixes(std::string_view part, std::vector<Fix>& fixes, Profile profile) {
+Result<Moment> unpack_fixes(std::string_view part, std::vector<Fix>& fixes, Profile profile) {
   fixes.clear();
-  if (part.size() % kPackedFixBytes != kPartHeaderBytes) {
-    return error(Code::kDataLoss, "{} bytes are not a whole number of packed fixes", part.size());
+  const Result<Header> header = unpack_header(part);
+  if (!header) return error_of(header);
+  if (header->profile != profile) return header->received;
+  for (size_t at = header->bytes; at < part.size(); at += kPackedFixBytes) {
+    fixes.push_back(unpack_fix(Bits{part.data() + at}, header->received.unix_ms));
   }
-  uint64_t header = 0;
-  std::memcpy(&header, part.data(), sizeof header);
-  if (const uint64_t version = header % (1 << kVersionBits); version != kVersion) {
-    return error(Code::kDataLoss, "fixes are packed in format {}, and this program reads {}", version, kVersion);
-  }
-  const auto received_unix_ms = static_cast<int64_t>(header >> kKindBits);
-  if (header % (1 << kKindBits) >> kVersionBits != static_cast<uint64_t>(profile)) return received_unix_ms;
-  for (size_t at = kPartHeaderBytes; at < part.size(); at += kPackedFixBytes) {
-    fixes.push_back(unpack_fix(Bits{part.data() + at}, received_unix_ms));
-  }
-  return received_unix_ms;
+  return header->received;
+}
+
+Result<Moment> received_at(std::string_view part) {
+  return unpack_header(part).map([](const Header& header) { return header.received; });
 }
 
 }  // namespace kestrel::traffic

@@ -11,6 +11,7 @@
 #include "base/geo.h"
 #include "base/hash.h"
 #include "base/profile.h"
+#include "base/stamp.h"
 
 namespace kestrel::traffic {
 
@@ -38,17 +39,19 @@ struct Fix {
 // How far a packed fix's time may lie from the time at which it was received, either way.
 constexpr int64_t kPackedTimeRangeMs = 7 * 3'600'000;
 
-// A part is a header and then its fixes.
+// A part is a header and then its fixes. If the calendar and the cluster's time have parted, their difference takes the
+// place of one fix more.
 constexpr size_t kPartHeaderBytes = 8;
 constexpr size_t kPackedFixBytes = 16;
 
-// Adds a fix to `part`, which starts empty. All of a part's fixes have one `received_unix_ms`, and the caller has
+// Adds a fix to `part`, which starts empty. All of a part's fixes have one `received`, and the caller has
 // rejected those beyond kPackedTimeRangeMs of it. Rounds to 0.1 s, 1e-5 degrees, 3 degrees of heading and 0.5 m/s, in a
 // way that does not depend on the time received, so a repeated fix is still equal to the first.
-void pack_fix(const Fix& fix, int64_t received_unix_ms, std::string& part, Profile profile = Profile::kCar);
+void pack_fix(const Fix& fix, Moment received, std::string& part, Profile profile = Profile::kCar);
 
 // Replaces `fixes` with a part's, and returns when they were received. A part that was packed for another
 // profile has none. Fails on a foreign version or a wrong size.
-Result<int64_t> unpack_fixes(std::string_view part, std::vector<Fix>& fixes, Profile profile = Profile::kCar);
+Result<Moment> unpack_fixes(std::string_view part, std::vector<Fix>& fixes, Profile profile = Profile::kCar);
+Result<Moment> received_at(std::string_view part);
 
 }  // namespace kestrel::traffic

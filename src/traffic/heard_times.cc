@@ -62,7 +62,8 @@ void HeardTimes::keep(Keeper& keeper, int64_t now_unix_ms) {
   keeper(squares_, anywhere_, latest_);
   keeper.redacted(recent_, [=](BySquare<Recent>& stored) {
     for (auto& [square, recent] : stored) {
-      if (!is_within(kWayKeptS, recent.unix_ms, now_unix_ms)) recent = {.slots = recent.slots, .spread = recent.spread};
+      if (std::abs(now_unix_ms - recent.unix_ms) > int64_t{1000} * kWayKeptS)
+        recent = {.slots = recent.slots, .spread = recent.spread};
     }
   });
 }

@@ -41,7 +41,8 @@ struct FixTimes {
   // The latest long time without a fix, which may be all time before the first.
   int64_t gap_from_unix_ms = 0;
   int64_t gap_until_unix_ms : 48 = 0;
-  // The clock is at least this far ahead, so each fix is that much older than it says.
+  // The clock is this far ahead, so each fix is that much older than it says. It is negative only for a clock that was
+  // seen to be put back, as a slow one cannot otherwise be told from a late feed.
   int64_t lead_s : 16 = 0;
 };
 

@@ -38,7 +38,7 @@ void MapTraffic::restart_from_seals(int64_t now_unix_ms) {
     const Places::Times places = regions_[region].places().times();
     regions_[region] = new_region(region);
     steady_[region] = {map_, region};
-    regions_[region].restore(places, now_unix_ms, false);
+    regions_[region].restore(places, now_unix_ms);
     value_or_fail(regions_[region].restore(sealed, now_unix_ms));
   }
 }

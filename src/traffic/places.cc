@@ -21,6 +21,9 @@ constexpr int64_t kOldJamS = to_ms(Places::kOldAfter) / 1000;
 constexpr int64_t kOpenMinutes = SquareCensus::kLatestS / 60 + 4;
 constexpr int64_t kFedForS = 20;
 constexpr int64_t kStillAfterS = 15;
+// The jams' own clock is rounded apart from this one.
+constexpr auto kJamRounding = 2s;
+constexpr size_t kMostLeads = 1024;
 constexpr size_t kFirstRoom = 32;
 constexpr size_t kMostUncounted = 8192;
 constexpr size_t kMostUnfiled = size_t{1} << 17;
@@ -49,42 +52,6 @@ DriversByTick total_in(std::span<const Square> squares, const BySquare<DriversBy
   return total;
 }
 
-// As UsualFixes were counted.
-int64_t fixes_near(Square square, const BySquare<uint32_t>& counts) {
-  const auto within = [&](int rows) {
-    int64_t fixes = 0;
-    for (const Square near : squares_near(square, 0, rows)) {
-      if (const uint32_t* const found = counts.find(near)) fixes += *found;
-    }
-    return fixes;
-  };
-  return within(1) + (within(kNearbyRows) - within(1)) / UsualFixes::kFainter;
-}
-
-// The jams' clock makes no steps, so its times move with the calendar.
-void shift_jams(int64_t step_s, std::map<Square, int64_t>& jam_heard, Places::Rises& rises) {
-  for (auto& [square, heard] : jam_heard) heard += step_s;
-  for (const auto& [at, rise_s] : std::exchange(rises, {})) rises[at + step_s] = rise_s;
-}
-
-// From any time on, these add up to the greater of the two sums. Owners notice one step at different times, so a union
-// would count it twice.
-Places::Rises greater_of(const Places::Rises& one, const Places::Rises& other) {
-  std::map<int64_t, std::pair<int64_t, int64_t>, std::greater<>> latest_first;
-  for (const auto& [at, rise_s] : one) latest_first[at].first = rise_s;
-  for (const auto& [at, rise_s] : other) latest_first[at].second = rise_s;
-  Places::Rises greater;
-  int64_t ones_s = 0;
-  int64_t others_s = 0;
-  for (const auto& [at, rises_s] : latest_first) {
-    const int64_t later_s = std::max(ones_s, others_s);
-    ones_s += rises_s.first;
-    others_s += rises_s.second;
-    if (const int64_t rise_s = std::max(ones_s, others_s) - later_s; rise_s > 0) greater[at] = rise_s;
-  }
-  return greater;
-}
-
 std::optional<uint32_t> drivers_set_at(Square square, const UsualSettings& settings) {
   const UsualSetting* best = nullptr;
   for (const UsualSetting& one : settings) {
@@ -100,12 +67,11 @@ void Places::Memory::merge(const Memory& other) {
   traffic::merge(other.census, census);
   for (const auto& [square, theirs] : other.usual) usual[square] = std::max(usual[square], theirs);
   for (const auto& [square, theirs] : other.arrivals) arrivals[square] = std::max(arrivals[square], theirs);
-  for (const auto& [square, theirs] : other.usual_fixes) usual_fixes[square] = std::max(usual_fixes[square], theirs);
   for (const auto& [square, theirs] : other.jam_heard) {
     int64_t& heard = jam_heard.try_emplace(square, theirs).first->second;
     heard = std::min(heard, theirs);
   }
-  rises = greater_of(rises, other.rises);
+  senders_lead_ms = std::max(senders_lead_ms, other.senders_lead_ms);
 }
 
 Places::Places(map::Map map, RegionId region, const UsualSettings& settings)
@@ -126,30 +92,23 @@ Places::Places(map::Map map, RegionId region, const UsualSettings& settings)
   }
 }
 
-void Places::restore(const Times& times, int64_t made_unix_ms, bool undated, int64_t set_back_ms) {
-  now_unix_ms_ = made_unix_ms;
+void Places::restore(const Times& times, Stamp made) {
+  now_ = made;
   forgotten_until_ = now();
-  doubts_sightings_ = undated || set_back_ms > 0;
-  newest_unix_ms_ = times.newest_unix_ms;
-  const int64_t newest_ms = std::min(newest_unix_ms_ - set_back_ms, made_unix_ms);
-  if (!undated && newest_unix_ms_ != 0) newest_ = newest_ms / 1000;
+  newest_ = times.newest;
+  const int64_t newest_ms = to_ms(std::min(newest_, made));
   for (const SquareFeed& entry : times.entries) {
     if (!places_.contains(entry.square)) continue;
     Place& place = places_[entry.square];
-    if (newest_unix_ms_ != 0 && entry.lag_ms != SquareFeed::kNeverMs) {
+    if (newest_ms != 0 && entry.lag_ms != SquareFeed::kNeverMs) {
       place.time = (newest_ms - entry.lag_ms) / 1000;
-      place.undated = undated || entry.undated;
+      place.undated = entry.undated;
       place.fed = place.undated ? 0 : *place.time;
     }
     place.usual = entry.usual_drivers;
     place.can_starve = place.usual >= SquareFeed::kSeveralDrivers;
     // It stands for one minute if no memory follows.
     if (place.usual != 0) place.settled.hour = {place.usual};
-    if (const auto fixes = times.usual_fixes.find(entry.square); fixes != times.usual_fixes.end()) {
-      const bool was_starved = place.time < now() - kStarvedAfterS;
-      place.usual_fixes = {fixes->second, now(), was_starved ? 0 : now() + UsualFixes::kTrustedForS};
-      awaits_fixes_ = true;
-    }
   }
 }
 
@@ -157,97 +116,79 @@ void Places::restore(const Memory& memory) {
   if (memory == Memory{}) return;
   for (const auto& [key, square] : memory.census) census_[Square{key}] = square;
   jam_heard_ = memory.jam_heard;
-  rises_ = memory.rises;
+  senders_lead_ms_ = memory.senders_lead_ms;
   for (auto& [square, place] : places_) {
     const auto found = memory.usual.find(square);
     place.settled = found == memory.usual.end() ? UsualDrivers{} : found->second;
     if (memory.arrivals.contains(square)) place.arrivals = memory.arrivals.at(square);
-    if (memory.usual_fixes.contains(square)) place.usual_fixes = memory.usual_fixes.at(square);
-    if (doubts_sightings_) place.usual_fixes.last_met = 0;
-    awaits_fixes_ |= place.usual_fixes.are_awaited();
   }
-  if (doubts_sightings_) {
-    for (auto& [key, square] : census_) square.sightings.clear();
-  } else {
-    forgotten_until_ = 0;
+  forgotten_until_ = 0;
+}
+
+void Places::undate() {
+  count_sightings();
+  for (auto& [key, square] : census_) square.sightings.clear();
+  for (auto& [square, place] : places_) {
+    place.undated = place.time.has_value();
+    place.fed = 0;
   }
+  forgotten_until_ = now();
+  senders_lead_ms_.reset();
 }
 
 int64_t Places::first_open_minute() const { return now() / 60 - kOpenMinutes; }
 
-void Places::pass_time(int64_t now_unix_ms) {
-  // Less is the difference between two nodes' readings of the calendar.
-  if (now_unix_ms <= now_unix_ms_ - 1000) skip_time(now_unix_ms - now_unix_ms_);
-  if (const int64_t minutes = std::min(now_unix_ms / 60'000 - now() / 60, kOpenMinutes); minutes > 0) {
+void Places::pass_time(Stamp now) {
+  if (const int64_t minutes = std::min(to_ms(now) / 60'000 - to_ms(now_) / 60'000, kOpenMinutes); minutes > 0) {
     file_reports();
     const BySquare<DriversByTick> ticks = open_ticks();
-    fixes_by_minute_.erase(fixes_by_minute_.begin(),
-                           fixes_by_minute_.lower_bound((now_unix_ms - UsualFixes::kTimelyMs) / 60'000));
     for (auto& [square, place] : places_) {
-      if (place.usual_fixes.are_missed(now())) continue;
       int64_t minute = first_open_minute();
       for (const MinuteDrivers drivers : total_in(squares_near(square), ticks).by_minute() | std::views::take(minutes))
         place.settled.learn(minute++, drivers, place.set_drivers);
     }
   }
-  now_unix_ms_ = std::max(now_unix_ms_, now_unix_ms);
+  now_ = std::max(now_, now);
 }
 
-void Places::skip_time(int64_t step_ms) {
-  count_sightings();
-  const int64_t step_s = std::chrono::floor<std::chrono::seconds>(step_ms * 1ms).count();
-  now_unix_ms_ += step_ms;
-  doubts_sightings_ |= step_ms < 0;
-  forgotten_until_ += step_s;
-  if (newest_) *newest_ += step_s;
-  shift_jams(step_s, jam_heard_, rises_);
-  fixes_by_minute_.clear();
-  for (auto& [square, place] : places_) {
-    if (place.time) *place.time += step_s;
-    place.fed += step_s;
-    place.arrivals.skip_time(step_s);
-    place.usual_fixes.skip_time(step_s);
-    place.settled.last_minute = std::min(place.settled.last_minute, first_open_minute() - 1);
-  }
-  for (auto& [key, square] : census_) {
-    for (int64_t& sighting : square.sightings) sighting += step_s << SquareCensus::kTagBits;
-    // These ticks will come again.
-    square.under_way.erase(square.under_way.lower_bound({now() / kTickS + 1, 0}), square.under_way.end());
-  }
+int64_t Places::doubted_s(int64_t jam_age_s) const {
+  const Stamp heard = now_ - std::chrono::seconds{jam_age_s} - kJamRounding;
+  const bool has_witness = heard < timeline_.resumed && senders_lead_ms_;
+  const Stamp earliest = has_witness ? timeline_.earliest(heard, *senders_lead_ms_) : timeline_.earliest(heard);
+  return jam_age_s + std::chrono::floor<std::chrono::seconds>(heard - earliest).count();
 }
 
-void Places::note_rise(int64_t rise_ms) {
-  pass_time(now_unix_ms_ + rise_ms);
-  shift_jams(rise_ms / 1000, jam_heard_, rises_);
-  rises_[now()] += (rise_ms + 999) / 1000;
+void Places::note_senders_lead() {
+  if (senders_leads_ms_.size() < kLeastQuorum) return;
+  const auto middle = senders_leads_ms_.begin() + std::ssize(senders_leads_ms_) / 2;
+  std::ranges::nth_element(senders_leads_ms_, middle);
+  senders_lead_ms_ = std::max(senders_lead_ms_, std::optional{*middle});
+  senders_leads_ms_ = {};
 }
 
-int64_t Places::with_rises_s(int64_t jam_age_s) const {
-  constexpr int64_t kRoundingS = 2;
-  const int64_t heard = now() - jam_age_s;
-  for (const auto& [at, rise_s] : rises_) jam_age_s += heard <= at + kRoundingS ? rise_s : 0;
-  return jam_age_s;
-}
-
-void Places::add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay under_way) {
+void Places::add(const Fix& fix, Moment received, Worth worth, UnderWay under_way) {
   if (std::max(sighted_.size(), ticked_.size()) >= kMostUnfiled) file_reports();
   const Square square = Square::at(fix.place);
-  const int64_t latest_ms = std::min(received_unix_ms, now_unix_ms_);
+  const int64_t date_ms = to_ms(received.date_of(fix.unix_ms));
+  const int64_t latest_ms = to_ms(std::min(received.stamp, now_));
   if (worth != Worth::kNone) {
-    const int64_t sighting = SquareCensus::sighting_of(fix.driver, std::min(fix.unix_ms, latest_ms) / 1000);
+    const int64_t sighting = SquareCensus::sighting_of(fix.driver, std::min(date_ms, latest_ms) / 1000);
     sighted_.push_back({square, worth == Worth::kFollowed ? sighting : Sighted::kOnlyHeard});
-    if (awaits_fixes_ && now_unix_ms_ - fix.unix_ms <= UsualFixes::kTimelyMs)
-      ++fixes_by_minute_[std::min(fix.unix_ms, latest_ms) / 60'000][square];
   }
   // A fix that comes a little early keeps its ticks. Moved back, it would count its driver twice in the tick before.
-  const int64_t end_ms =
-      std::min(fix.unix_ms + under_way.ended_after_fix_ms, latest_ms + to_ms(1s * FixTimes::kOnTimeS));
+  const int64_t end_ms = std::min(date_ms + under_way.ended_after_fix_ms, latest_ms + to_ms(1s * FixTimes::kOnTimeS));
   for (int64_t tick = end_ms / 1000 / kTickS; tick * kTickS * 1000 > end_ms - under_way.lasted_ms; --tick) {
     if (map_.region_grid().at(fix.place) != region_) return;
     const uint32_t name =
-        under_way.is_new ? name_of_new(square, tick, received_unix_ms / 1000, under_way.new_for_s) : counter_;
+        under_way.is_new ? name_of_new(square, tick, to_ms(received.stamp) / 1000, under_way.new_for_s) : counter_;
     ticked_.push_back({square, name, static_cast<int32_t>(tick)});
   }
+}
+
+void Places::note_lead(int64_t senders_lead_ms) {
+  // By then, all that is from before the restart is old by any clock.
+  if (now_ < timeline_.resumed + timers::kOldestUnmarked && senders_leads_ms_.size() < kMostLeads)
+    senders_leads_ms_.push_back(senders_lead_ms);
 }
 
 uint32_t Places::name_of_new(Square square, int64_t tick, int64_t received_s, int64_t new_for_s) const {
@@ -270,9 +211,9 @@ void Places::file_reports() {
   ticked_.clear();
 }
 
-// News from before a step of the calendar could make a place younger.
+// News from an earlier run, or from a neighbour that is further through a backlog, could make a place too young.
 void Places::add(const News& news) {
-  if (doubts_sightings_ || news.unix_ms >= now_unix_ms_ + 1000) return;
+  if (news.made < timeline_.resumed || news.made >= now_ + 1s) return;
   file_reports();
   for (const auto& [key, square] : news.census) census_[Square{key}].merge(square);
 }
@@ -290,13 +231,6 @@ BySquare<DriversByTick> Places::open_ticks() const {
   BySquare<DriversByTick> ticks;
   for (const auto& [square, census] : census_) ticks[square] = {census, first_open_minute(), kOpenMinutes};
   return ticks;
-}
-
-void Places::note_fixes(Square square, UsualFixes& usual) const {
-  for (const auto& [minute, fixes] : fixes_by_minute_) {
-    if (usual.awaits(minute, now())) usual.note(minute, fixes_near(square, fixes), now());
-  }
-  if (now() > usual.sealed + UsualFixes::kKeptForS) usual = {};
 }
 
 // What may be a place's feed is taken for it, for as long as some of it is in the open minutes: the crowd or the
@@ -341,20 +275,14 @@ void Places::close_round() {
   count_sightings();
   const BySquare<DriversByTick> ticks = open_ticks();
   std::optional<int64_t> newest;
-  awaits_fixes_ = false;
   for (auto& [square, place] : places_) {
     date(square, ticks, place);
-    awaits_fixes_ |= place.usual_fixes.are_awaited();
     if (!place.undated) newest = std::max(newest, place.time);
   }
-  if (newest && std::exchange(newest_, newest) != newest) newest_unix_ms_ = *newest * 1000;
+  if (newest) newest_ = stamp_from_ms(*newest * 1000);
+  note_senders_lead();
 
   heard_.clear();
-  // Cars that are held up may yet make a jam.
-  int64_t oldest_heard = now() - kFreshS;
-  for (const auto& [square, heard] : jam_heard_) oldest_heard = std::min(oldest_heard, heard - kFreshS);
-  rises_.erase(rises_.begin(), rises_.lower_bound(oldest_heard));
-  doubts_sightings_ = false;
   forgotten_until_ = std::max(forgotten_until_, now() - kFreshS - 1);
   // A region that inherits this census may not have settled the last minute yet.
   for (auto& [key, square] : census_) square.forget_before(now() - kFreshS, (first_open_minute() - 1) * 60 / kTickS);
@@ -389,18 +317,9 @@ void Places::date(Square square, const BySquare<DriversByTick>& ticks, Place& pl
   const DriversByTick under_way = total_in(near, ticks);
   const uint32_t quorum_before = quorum_of(place.usual);
   find_usual(under_way, place);
-  if (place.set_drivers) place.usual_fixes = {};
-  if (place.usual_fixes.are_awaited()) note_fixes(square, place.usual_fixes);
 
   const std::optional<int64_t> before = place.time;
-  const bool lacks_fixes = place.usual_fixes.are_missed(now());
-  if (lacks_fixes && place.usual_fixes.last_met != 0) {
-    place.time = std::min(place.time, std::optional{place.usual_fixes.last_met});
-    return;
-  }
-  place.undated |= lacks_fixes;
-  const std::optional<int64_t> counted =
-      lacks_fixes ? std::nullopt : last_quorum(census_of(near), under_way, place.usual);
+  const std::optional<int64_t> counted = last_quorum(census_of(near), under_way, place.usual);
   if (counted) place.arrivals.note_quorum(now());
   if (counted && std::exchange(place.undated, false)) place.time.reset();
   // Its last time stands only as far as the sightings that gave it are forgotten, and the quorum is still much the
@@ -449,7 +368,7 @@ bool Places::goes_on_after(Square square, int64_t fix_age_s) const {
 }
 
 bool Places::has_outlived(Square square, int64_t jam_age_s) const {
-  if (with_rises_s(jam_age_s) <= kOldJamS) return false;
+  if (doubted_s(jam_age_s) <= kOldJamS) return false;
   if (std::ranges::binary_search(vendor_squares_, square)) return true;
   const Place& place = place_at(square);
   return jam_age_s > kOldJamS && !place.undated && place.time > now() - jam_age_s + Spell::kStandsS;
@@ -465,16 +384,23 @@ int64_t Places::jam_age_s(Square square) const {
   return now() - (noted != jam_heard_.end() ? noted->second : place_at(square).time.value_or(now()) - Spell::kStandsS);
 }
 
+// Those who read a seal add the timeline's doubt themselves, but know nothing of the senders' clocks.
+int64_t Places::date_of_old_jam(Square square) const {
+  const int64_t age_s = jam_age_s(square);
+  const Stamp heard = now_ - std::chrono::seconds{age_s} - kJamRounding;
+  return now() - doubted_s(age_s) + std::chrono::floor<std::chrono::seconds>(heard - timeline_.earliest(heard)).count();
+}
+
 Places::Times Places::times() const {
-  Times times{newest_unix_ms_};
+  Times times{newest_};
   for (const auto& [square, place] : places_) {
-    const int64_t jam_s = jam_heard_.contains(square) ? with_rises_s(jam_age_s(square)) : 0;
+    const int64_t jam_s = jam_heard_.contains(square) ? doubted_s(jam_age_s(square)) : 0;
     const bool has_old_jam = jam_s > kOldJamS;
     if (!has_old_jam) times.jam_age_ms = std::max(times.jam_age_ms, jam_s * 1000);
     const bool has_time = place.time || has_old_jam;
     if (!has_time && place.usual < SquareFeed::kSeveralDrivers) continue;
-    const int64_t time = std::min(place.time.value_or(now()), has_old_jam ? now() - jam_s : now());
-    const int64_t lag_s = std::max<int64_t>(newest_.value_or(newest_unix_ms_ / 1000) - time, 0);
+    const int64_t time = std::min(place.time.value_or(now()), has_old_jam ? date_of_old_jam(square) : now());
+    const int64_t lag_s = std::max<int64_t>(to_ms(newest_) / 1000 - time, 0);
     times.entries.push_back({.square = square,
                              .lag_ms = has_time ? lag_s * 1000 : SquareFeed::kNeverMs,
                              .undated = place.undated || !place.time,
@@ -486,13 +412,12 @@ Places::Times Places::times() const {
 }
 
 Places::Memory Places::memory() const {
-  Memory memory{.jam_heard = jam_heard_, .rises = rises_};
+  Memory memory{.jam_heard = jam_heard_, .senders_lead_ms = senders_lead_ms_};
   for (const auto& [square, census] : census_) memory.census[square.key] = census;
   for (const auto& [square, name, tick] : ticked_) memory.census[square.key].count_under_way(tick, name);
   for (const auto& [square, place] : places_) {
     if (place.settled != UsualDrivers{}) memory.usual[square] = place.settled;
     if (place.arrivals != Arrivals{}) memory.arrivals[square] = place.arrivals;
-    if (place.usual_fixes.are_awaited()) memory.usual_fixes[square] = place.usual_fixes;
   }
   return memory;
 }
@@ -502,9 +427,9 @@ std::map<RegionId, Places::News> Places::news() const {
   for (const auto& [square, census] : census_) {
     const std::vector<RegionId>& neighbours = place_at(square).neighbours;
     for (const RegionId neighbour : neighbours) {
-      const uint64_t lot = mix64(mix64(now_unix_ms_ + counter_) + neighbour.value);
+      const uint64_t lot = mix64(mix64(to_ms(now_) + counter_) + neighbour.value);
       if (lot / kMostTold <= UINT64_MAX / neighbours.size())
-        all.try_emplace(neighbour, News{now_unix_ms_}).first->second.census[square.key] = census;
+        all.try_emplace(neighbour, News{now_}).first->second.census[square.key] = census;
     }
   }
   return all;

@@ -6,13 +6,13 @@
 #include <vector>
 
 #include "base/square.h"
+#include "base/timeline.h"
 #include "base/timers.h"
 #include "map/map.h"
 #include "traffic/arrivals.h"
 #include "traffic/by_square.h"
 #include "traffic/census.h"
 #include "traffic/usual_drivers.h"
-#include "traffic/usual_fixes.h"
 #include "traffic/usual_setting.h"
 
 namespace kestrel::traffic {
@@ -47,18 +47,13 @@ class Places {
 
   // What query nodes need. A later owner goes on from it too, on any map.
   struct Times {
-    // The newest time of any place, by the calendar as it was then. It is 0 before any has one.
-    int64_t newest_unix_ms = 0;
+    // The newest time of any place, which is 0 before any has one.
+    Stamp newest;
     // By square.
     std::vector<SquareFeed> entries;
     // The longest that any jam has gone without a fix, but for those by which an entry is dated.
     int64_t jam_age_ms = 0;
-    // Only from a seal of 0.8.0 or earlier: the fixes that each square usually has in a minute.
-    std::map<Square, int64_t> usual_fixes;
   };
-
-  // The seconds by which the calendar has stepped forward, by the Unix second that it then showed.
-  using Rises = std::map<int64_t, int64_t>;
 
   // What else a later owner needs, to go on exactly as this one would.
   struct Memory {
@@ -68,35 +63,35 @@ class Places {
 
     Census census;
     std::map<Square, UsualDrivers> usual;
-    // In Unix seconds: the newest fix of the place's jam that has been unheard for longest.
+    // In seconds of the cluster's time: the newest fix of the place's jam that has been unheard for longest.
     std::map<Square, int64_t> jam_heard;
     std::map<Square, Arrivals> arrivals;
-    std::map<Square, UsualFixes> usual_fixes;
-    Rises rises;
+    // How far most senders' clocks led the cluster's time after it last resumed.
+    std::optional<int64_t> senders_lead_ms;
   };
 
   // What one region has heard near the places of another.
   struct News {
-    int64_t unix_ms = 0;
+    Stamp made;
     Census census;
   };
 
   Places(map::Map map, RegionId region, const UsualSettings& settings = {});
 
-  // Call these first, in this order. `made_unix_ms` is the time from which `pass_time` goes on. With `undated`, the
-  // calendar may have been set back since by any time, and otherwise by at most `set_back_ms`.
-  void restore(const Times& times, int64_t made_unix_ms, bool undated = false, int64_t set_back_ms = 0);
+  // Call these first, in this order. `made` is the time from which `pass_time` goes on.
+  void restore(const Times& times, Stamp made);
   void restore(const Memory& memory);
+  // All that it knows is from before every ingest node restarted. Each place's age is unknown until it has a quorum.
+  void undate();
+  // This is no part of the state.
+  void set_timeline(Timeline timeline) { timeline_ = std::move(timeline); }
+  const Timeline& timeline() const { return timeline_; }
 
-  // A step back of the calendar makes nothing younger.
-  void pass_time(int64_t now_unix_ms);
-  // The calendar has stepped by this much, which is no time that has passed.
-  void skip_time(int64_t step_ms);
-  // It has stepped forward by this much, and may have been that slow before. So all that was heard until now counts as
-  // that much older, though the jams' own clock has stood still.
-  void note_rise(int64_t rise_ms);
+  void pass_time(Stamp now);
   // Takes each fix once, in any order.
-  void add(const Fix& fix, int64_t received_unix_ms, Worth worth, UnderWay under_way);
+  void add(const Fix& fix, Moment received, Worth worth, UnderWay under_way);
+  // Takes by how much a new fix's own time was ahead of the cluster's time when it came.
+  void note_lead(int64_t senders_lead_ms);
   void add(const News& news);
   // Dates every place. The rest is as of the last call.
   void close_round();
@@ -134,15 +129,13 @@ class Places {
     file_reports();
     for (auto& [square, place] : places_) {
       keeper(place.settled, place.usual, place.can_starve, place.minutes, place.time, place.undated, place.fed);
-      keeper(place.arrivals, place.usual_fixes);
+      keeper(place.arrivals);
     }
-    keeper(awaits_fixes_, fixes_by_minute_);
-    keeper(rises_);
-    keeper(census_, jam_heard_, heard_, now_unix_ms_, forgotten_until_, doubts_sightings_, newest_, newest_unix_ms_);
+    keeper(census_, jam_heard_, heard_, now_, forgotten_until_, newest_, senders_lead_ms_, senders_leads_ms_);
   }
 
  private:
-  // Times are Unix seconds.
+  // Times are seconds of the cluster's time.
   struct Place {
     bool is_young() const { return settled.minutes_learned == 0; }
 
@@ -160,7 +153,6 @@ class Places {
     bool can_starve = false;
     int64_t fed = 0;
     Arrivals arrivals;
-    UsualFixes usual_fixes;
   };
 
   // Fixes come from all over the region. They wait in these lists, and are filed by square many at a time.
@@ -176,14 +168,16 @@ class Places {
     int32_t tick = 0;
   };
 
-  int64_t now() const { return now_unix_ms_ / 1000; }
+  int64_t now() const { return to_ms(now_) / 1000; }
   int64_t first_open_minute() const;
   const Place& place_at(Square square) const;
   std::vector<const SquareCensus*> census_of(std::span<const Square> squares) const;
   BySquare<DriversByTick> open_ticks() const;
   uint32_t name_of_new(Square square, int64_t tick, int64_t received_s, int64_t new_for_s) const;
-  int64_t with_rises_s(int64_t jam_age_s) const;
-  void note_fixes(Square square, UsualFixes& usual) const;
+  // The most that a jam of that age may have, if the calendar was slow.
+  int64_t doubted_s(int64_t jam_age_s) const;
+  int64_t date_of_old_jam(Square square) const;
+  void note_senders_lead();
   void find_usual(const DriversByTick& under_way, Place& place) const;
   void file_reports();
   void count_sightings();
@@ -199,23 +193,22 @@ class Places {
   BySquare<Place> places_;
   BySquare<SquareCensus> census_;
   std::map<Square, int64_t> jam_heard_;
-  Rises rises_;
   std::vector<Square> vendor_squares_;
   // The squares that have had a fix in this round, with the sightings that the census has yet to take.
   BySquare<std::vector<int64_t>> heard_;
   std::vector<Sighted> sighted_;
   std::vector<Ticked> ticked_;
-  // Fixes are counted only while some place has UsualFixes, by the minute in which they were taken.
-  bool awaits_fixes_ = false;
-  std::map<int64_t, BySquare<uint32_t>> fixes_by_minute_;
 
-  int64_t now_unix_ms_ = 0;
+  Timeline timeline_;
+  // After a restart, the calendar alone tells for how long the cluster was down, and senders' clocks are a second
+  // witness. This is the greatest median of their leads in any round since, and those are the leads in this round.
+  std::optional<int64_t> senders_lead_ms_;
+  std::vector<int64_t> senders_leads_ms_;
+
+  Stamp now_;
   // The census lacks sightings up to this second that an earlier owner had.
   int64_t forgotten_until_ = 0;
-  // In this round, other owners' sightings may be by a calendar that has been set back since.
-  bool doubts_sightings_ = false;
-  std::optional<int64_t> newest_;
-  int64_t newest_unix_ms_ = 0;
+  Stamp newest_;
 };
 
 }  // namespace kestrel::traffic

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/stamp.h"
 
 namespace kestrel::traffic {
 
@@ -14,9 +15,8 @@ constexpr int32_t kWayKeptS = 15;
 // and its last fix for this long.
 constexpr int32_t kLastFixKeptS = 8 * 60;
 
-// The calendar may have stepped either way.
-constexpr bool is_within(int64_t seconds, int64_t unix_ms, int64_t now_unix_ms) {
-  return unix_ms >= now_unix_ms - 1000 * seconds && unix_ms <= now_unix_ms + 1000 * seconds;
+constexpr bool is_within(int64_t seconds, Stamp then, Stamp now) {
+  return std::chrono::abs(now - then) <= std::chrono::seconds{seconds};
 }
 
 // Stands for a driver's tag on a road that it has left.

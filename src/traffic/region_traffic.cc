@@ -49,17 +49,17 @@ class RegionTraffic::Parts {
   }
   std::vector<history::Lesson> take_lessons() { return lessons_.take_ended(); }
 
-  Result<> restore(const Estimate& estimate, int64_t made_unix_ms) {
+  Result<> restore(const Estimate& estimate, Moment made) {
     if (estimate.speeds.size() != segments_.size() || estimate.evidence.size() != segments_.size()) {
       return error(Code::kInvalidArgument, "{} speeds and {} evidence bytes do not fit a region of {} segments",
                    estimate.speeds.size(), estimate.evidence.size(), segments_.size());
     }
-    now_unix_ms_ = made_unix_ms;
+    now_ = made;
     flow_.restore(estimate);
-    places_.pass_time(made_unix_ms);
+    places_.pass_time(made.stamp);
     places_.restore(estimate.places);
     heard_.restore(estimate.heard);
-    lessons_.restore(estimate.lessons, made_unix_ms);
+    lessons_.restore(estimate.lessons, made.unix_ms);
     if (!knows_of_cars(estimate)) return {};
     wake();
     jams_->restore(estimate);
@@ -69,84 +69,62 @@ class RegionTraffic::Parts {
     return {};
   }
 
-  void restore(const Places::Times& places, int64_t made_unix_ms, bool undated, int64_t set_back_ms) {
-    now_unix_ms_ = made_unix_ms;
-    set_back_ms_ = set_back_ms;
-    places_.restore(places, made_unix_ms, undated, set_back_ms);
+  void restore(const Places::Times& places, Moment made) {
+    now_ = made;
+    places_.restore(places, made.stamp);
     // The caller may decode the estimate meanwhile.
-    if (places.newest_unix_ms != 0) wake();
+    if (places.newest != Stamp{}) wake();
   }
 
-  void hold_jams(const Places::Times& sealed, int64_t sealed_unix_ms) {
+  void hold_jams(const Places::Times& sealed, Stamp sealed_at) {
     if (!jams_) return;
-    const int64_t later_ms = std::clamp<int64_t>(sealed_unix_ms - now_unix_ms_.value_or(0), 0, kLongestRoundMs);
+    const int64_t later_ms = std::clamp<int64_t>(to_ms(sealed_at - now().stamp), 0, kLongestRoundMs);
     held_jams_.bridge_gap(sealed, jams_->now() + static_cast<int32_t>(later_ms / 1000));
   }
 
-  void note_renaming(int64_t unix_ms) { renamed_unix_ms_ = unix_ms; }
+  void note_renaming(Stamp renamed) { renamed_ = renamed; }
 
   void keep(Keeper& keeper) {
     wake();
-    drivers_->keep(keeper, now_unix_ms_.value_or(0));
-    const Whereabouts present = keeper.redacts() ? drivers_->whereabouts(now_unix_ms_.value_or(0)) : Whereabouts{};
+    drivers_->keep(keeper, now().stamp);
+    const Whereabouts present = keeper.redacts() ? drivers_->whereabouts(now().stamp) : Whereabouts{};
     flow_.keep(keeper, present);
     lessons_.keep(keeper, present);
-    heard_.keep(keeper, now_unix_ms_.value_or(0));
-    keeper(*jams_, *floor_, places_, held_jams_, now_unix_ms_, set_back_ms_, since_drop_ms_);
+    heard_.keep(keeper, now().unix_ms);
+    keeper(*jams_, *floor_, places_, held_jams_, now_, since_drop_ms_);
   }
 
-  void doubt_times(bool undated, int64_t set_back_ms) {
-    const Places trusted = std::exchange(places_, Places{map_, region_, options_.usual});
-    restore(trusted.times(), now_unix_ms_.value_or(0), undated, set_back_ms);
-    places_.restore(trusted.memory());
-    places_.note_vendors(flow_.expected().vendor_squares);
+  void undate() { places_.undate(); }
+
+  // A step forward shows that the evidence may be older than it seemed. Ordinary speeds fade by as much, but no jam
+  // ends, as it may just as well be new.
+  void set_timeline(const Timeline& timeline) {
+    const Stamp newest = places_.times().newest;
+    const Duration older_by = places_.timeline().earliest(newest) - timeline.earliest(newest);
+    if (newest != Stamp{} && older_by > 0s) fade_flow(std::min(to_ms(older_by), kLongestRoundMs));
+    places_.set_timeline(timeline);
   }
 
-  void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
+  void add(std::span<const Fix> fixes, Moment received, Use use) {
     if (fixes.empty()) return;
     wake();
-    drivers_->add(fixes, received_unix_ms, use);
+    drivers_->add(fixes, received, use);
   }
 
   void add(const Places::News& news) { places_.add(news); }
 
-  void advance(int64_t now_unix_ms) {
-    const int64_t elapsed_ms = pass_time(now_unix_ms);
+  void advance(Moment now) {
+    const int64_t elapsed_ms = pass_time(now);
     const bool drops_tracks = (since_drop_ms_ += elapsed_ms) >= KnownDriver::kSweepMs;
     if (drops_tracks) since_drop_ms_ = 0;
     if (!drivers_) return;
-    drivers_->advance(now_unix_ms, drops_tracks, threads_);
+    drivers_->advance(now, drops_tracks, threads_);
     collect();
   }
 
-  void skip_time(int64_t step_ms) {
-    if (!now_unix_ms_ || step_ms == 0) return;
-    *now_unix_ms_ += step_ms;
-    places_.skip_time(step_ms);
-    if (jams_ && step_ms < 0) jams_->note_set_back(-step_ms / 1000);
-  }
-
-  void step_forward(int64_t step_ms) {
-    if (!now_unix_ms_) return;
-    const Places::Times times = places_.times();
-    const int64_t until_last_fix_ms = std::clamp<int64_t>(times.newest_unix_ms - *now_unix_ms_, 0, step_ms);
-    skip_time(until_last_fix_ms);
-    const int64_t rise_ms = step_ms - until_last_fix_ms;
-    // A calendar that starts far behind takes no probes. Nothing is then new, and the next `advance` lets the time
-    // pass.
-    const bool was_outage =
-        step_ms > kMostLeadMs && !times.entries.empty() && std::ranges::all_of(times.entries, &SquareFeed::undated);
-    if (rise_ms == 0 || was_outage) return;
-    *now_unix_ms_ += rise_ms;
-    places_.note_rise(rise_ms);
-    fade_flow(std::min(rise_ms, kLongestRoundMs));
-  }
-
-  void backdate_by(int64_t set_back_ms) { set_back_ms_ = set_back_ms; }
-
   Estimate estimate_speeds() {
     places_.close_round();
-    heard_.trim(now_unix_ms_.value_or(0));
+    heard_.trim(now().unix_ms);
     Estimate estimate = jams_ && is_live() ? estimate_with_jams() : flow_.estimate(places_);
     places_.note_jams(held_jams_.ages_s(jams_ ? jams_->now() : 0));
     for (const uint32_t copy : copies_) {
@@ -163,7 +141,7 @@ class RegionTraffic::Parts {
     estimate.places = places_.memory();
     estimate.lessons = lessons_.memory();
     if (!drivers_) return;
-    for (const Shard& shard : drivers_->shards()) shard.list_drivers(now_unix_ms_.value_or(0), estimate.drivers);
+    for (const Shard& shard : drivers_->shards()) shard.list_drivers(now().unix_ms, estimate.drivers);
     jams_->summarize(silent_cars(), estimate);
   }
 
@@ -177,6 +155,7 @@ class RegionTraffic::Parts {
   }
 
  private:
+  Moment now() const { return now_.value_or(Moment{}); }
   bool is_live() const { return has_live_traffic(map_.profile()); }
 
   void wake() {
@@ -192,12 +171,12 @@ class RegionTraffic::Parts {
 
   std::vector<Vanished> silent_cars() const {
     std::vector<Vanished> silent;
-    for (const Shard& shard : drivers_->shards()) shard.list_silent(now_unix_ms_.value_or(0), silent);
+    for (const Shard& shard : drivers_->shards()) shard.list_silent(now().unix_ms, silent);
     return silent;
   }
 
   Estimate estimate_with_jams() {
-    jams_->add(drivers_->review_silence(now_unix_ms_.value_or(0)));
+    jams_->add(drivers_->review_silence(now().stamp));
     std::vector<Jams::Jammed> jammed = jams_->find(places_, silent_cars(), threads_);
     std::erase_if(jammed, [this](const Jams::Jammed& jam) {
       return places_.has_outlived(held_jams_.square_of(jam.index), jams_->now() - jam.heard);
@@ -211,7 +190,7 @@ class RegionTraffic::Parts {
       jam.flow_evidence = estimate.evidence[jam.index];
       slow_down(jam, estimate);
     }
-    held_jams_.note_renaming((now_unix_ms_.value_or(0) - renamed_unix_ms_) / 1000);
+    held_jams_.note_renaming(to_ms(now().stamp - renamed_) / 1000);
     held_jams_.apply(jammed, jams_->now(), estimate);
     floor_->apply(jams_->now(), estimate);
     return estimate;
@@ -246,18 +225,13 @@ class RegionTraffic::Parts {
 
   void date_places(std::span<const Shard::Queued> fixes) {
     for (const Shard::Queued& one : fixes) {
-      if (one.use != Use::kTracksOnly) date_place(one, one.use == Use::kBackdated ? set_back_ms_ : 0);
+      if (one.use == Use::kTracksOnly) continue;
+      if (one.received.date_of(one.fix.unix_ms) > now().stamp && one.received.stamp > now().stamp + kMostLead) continue;
+      // An undated fix dates nothing, but its driver is one of the usual.
+      const Worth worth = one.use == Use::kUndated ? Worth::kNone : one.worth;
+      places_.add(one.fix, one.dated_by(), worth, one.under_way);
+      if (worth == Worth::kFollowed) places_.note_lead(one.fix.unix_ms - to_ms(one.received.stamp));
     }
-  }
-
-  void date_place(Shard::Queued one, int64_t older_by_ms) {
-    one.fix.unix_ms -= older_by_ms;
-    one.received_unix_ms -= older_by_ms;
-    // Such a fix came by a fast clock, or has waited while the clocks were set back. Its age cannot be known.
-    const bool is_in_future = std::min(one.fix.unix_ms, one.received_unix_ms - kMostLeadMs) > *now_unix_ms_;
-    // It dates nothing, but its driver is one of the usual.
-    if (one.use == Use::kUndated) one.worth = Worth::kNone;
-    if (!is_in_future) places_.add(one.fix, one.received_unix_ms, one.worth, one.under_way);
   }
 
   // A jam's delay includes the standing at the lights, which stays a wait.
@@ -277,13 +251,12 @@ class RegionTraffic::Parts {
     flow_.pass_time(static_cast<float>(elapsed_ms) / 1000 / (is_live() ? 1 : kSlowAverageFactor));
   }
 
-  // The calendar may step, but evidence only ever gets older.
-  int64_t pass_time(int64_t now_unix_ms) {
-    places_.pass_time(now_unix_ms);
-    const int64_t elapsed_ms =
-        std::clamp<int64_t>(now_unix_ms - now_unix_ms_.value_or(now_unix_ms), 0, kLongestRoundMs);
-    now_unix_ms_ = now_unix_ms;
-    lessons_.pass_time(now_unix_ms);
+  // Evidence only ever gets older, though a backlog's present may lie a little before the last.
+  int64_t pass_time(Moment now) {
+    const Moment last = std::exchange(now_, now).value_or(now);
+    const int64_t elapsed_ms = std::clamp<int64_t>(to_ms(now.stamp - last.stamp), 0, kLongestRoundMs);
+    places_.pass_time(now.stamp);
+    lessons_.pass_time(now.unix_ms);
     fade_flow(elapsed_ms);
     if (jams_) jams_->pass_time(static_cast<float>(elapsed_ms) / 1000);
     return elapsed_ms;
@@ -347,12 +320,11 @@ class RegionTraffic::Parts {
   Flow flow_;
   LessonBook lessons_{map_, region_};
   HeldJams held_jams_;
-  int64_t renamed_unix_ms_ = 0;
+  Stamp renamed_;
   std::vector<uint32_t> copies_;
   Counts counts_;
 
-  std::optional<int64_t> now_unix_ms_;
-  int64_t set_back_ms_ = 0;
+  std::optional<Moment> now_;
   int64_t since_drop_ms_ = 0;
 };
 
@@ -364,26 +336,16 @@ RegionTraffic::~RegionTraffic() = default;
 
 void RegionTraffic::expect(Expected expected) { parts_->expect(std::move(expected)); }
 std::vector<history::Lesson> RegionTraffic::take_lessons() { return parts_->take_lessons(); }
-Result<> RegionTraffic::restore(const Estimate& estimate, int64_t made_unix_ms) {
-  return parts_->restore(estimate, made_unix_ms);
-}
-void RegionTraffic::restore(const Places::Times& places, int64_t made_unix_ms, bool undated, int64_t set_back_ms) {
-  parts_->restore(places, made_unix_ms, undated, set_back_ms);
-}
-void RegionTraffic::hold_jams(const Places::Times& sealed, int64_t sealed_unix_ms) {
-  parts_->hold_jams(sealed, sealed_unix_ms);
-}
-void RegionTraffic::note_renaming(int64_t unix_ms) { parts_->note_renaming(unix_ms); }
+Result<> RegionTraffic::restore(const Estimate& estimate, Moment made) { return parts_->restore(estimate, made); }
+void RegionTraffic::restore(const Places::Times& places, Moment made) { parts_->restore(places, made); }
+void RegionTraffic::hold_jams(const Places::Times& sealed, Stamp sealed_at) { parts_->hold_jams(sealed, sealed_at); }
+void RegionTraffic::note_renaming(Stamp renamed) { parts_->note_renaming(renamed); }
 void RegionTraffic::keep(Keeper& keeper) { parts_->keep(keeper); }
-void RegionTraffic::doubt_times(bool undated, int64_t set_back_ms) { parts_->doubt_times(undated, set_back_ms); }
-void RegionTraffic::add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
-  parts_->add(fixes, received_unix_ms, use);
-}
+void RegionTraffic::undate() { parts_->undate(); }
+void RegionTraffic::set_timeline(const Timeline& timeline) { parts_->set_timeline(timeline); }
+void RegionTraffic::add(std::span<const Fix> fixes, Moment received, Use use) { parts_->add(fixes, received, use); }
 void RegionTraffic::add(const Places::News& news) { parts_->add(news); }
-void RegionTraffic::advance(int64_t now_unix_ms) { parts_->advance(now_unix_ms); }
-void RegionTraffic::skip_time(int64_t step_ms) { parts_->skip_time(step_ms); }
-void RegionTraffic::step_forward(int64_t step_ms) { parts_->step_forward(step_ms); }
-void RegionTraffic::backdate_by(int64_t set_back_ms) { parts_->backdate_by(set_back_ms); }
+void RegionTraffic::advance(Moment now) { parts_->advance(now); }
 Estimate RegionTraffic::estimate_speeds() { return parts_->estimate_speeds(); }
 void RegionTraffic::summarize(Estimate& estimate) const { parts_->summarize(estimate); }
 Estimate RegionTraffic::estimate() {

@@ -2,8 +2,8 @@
 // real time. The same calls give the same speeds on any number of threads.
 //
 //   RegionTraffic traffic{map, region, {.threads = 4}};
-//   traffic.add(fixes, received_unix_ms);   // Any number of times.
-//   traffic.advance(now_unix_ms);           // Once or twice a second, with or without new fixes.
+//   traffic.add(fixes, received);  // Any number of times.
+//   traffic.advance(now);          // Once or twice a second, with or without new fixes.
 //   const Estimate estimate = traffic.estimate();  // Every 5 s.
 #pragma once
 
@@ -27,14 +27,14 @@
 
 namespace kestrel::traffic {
 
-// A batch that was received later than that after the present has been stamped by another clock.
-constexpr int64_t kMostLeadMs = 60'000;
-// A bigger step of the clock is taken for a step, not for time that has passed.
+// A batch that was received later than that after the present has been stamped by a wrong clock, below feature level 3.
+constexpr Duration kMostLead = 1min;
+// Evidence that has aged by this much has nothing left to lose.
 constexpr int64_t kLongestRoundMs = 600'000;
 
 // What a fix is used for. Those that a restored estimate already covers only rebuild tracks and duplicate detection.
-// Undated ones are evidence that makes no place fresh. Backdated ones may be from before the calendar was set back.
-enum class Use : uint8_t { kEvidence, kTracksOnly, kUndated, kBackdated };
+// Undated ones came in an earlier run of the cluster's time. They are evidence, but make no place fresh.
+enum class Use : uint8_t { kEvidence, kTracksOnly, kUndated };
 
 // The matcher's decision on one fix.
 struct Match {
@@ -106,39 +106,33 @@ class RegionTraffic {
   // Those of the half hours that have ended since the last call.
   std::vector<history::Lesson> take_lessons();
 
-  // Continues from an estimate made at `made_unix_ms`. Call it first. Fails if the sizes are not the region's.
-  Result<> restore(const Estimate& estimate, int64_t made_unix_ms);
-  // Call it before that. With `undated`, the calendar may have been set back since by any time. Otherwise that is at
-  // most `set_back_ms`, by which these places and backdated fixes count as older.
-  void restore(const Places::Times& places, int64_t made_unix_ms, bool undated, int64_t set_back_ms = 0);
+  // The cluster's, which is no part of the state. Give it before a `restore` or a load, and whenever it changes.
+  void set_timeline(const Timeline& timeline);
+
+  // Continues from an estimate that was made then. Call it first. Fails if the sizes are not the region's.
+  Result<> restore(const Estimate& estimate, Moment made);
+  // Call it before that.
+  void restore(const Places::Times& places, Moment made);
   // Call it after restoring an estimate that has a later seal's jams, without their drivers.
-  void hold_jams(const Places::Times& sealed, int64_t sealed_unix_ms);
+  void hold_jams(const Places::Times& sealed, Stamp sealed_at);
   // All drivers got new hashes at that time, unless it is 0. This is no part of the state.
-  void note_renaming(int64_t unix_ms);
+  void note_renaming(Stamp renamed);
   // Saves all of its state, or loads it in place of any `restore`. The same calls then give the same speeds as from
   // the one that saved, but for what traffic/privacy.h keeps out. No fixes may be queued.
   void keep(Keeper& keeper);
-  // For loaded state, what those two arguments of `restore` do.
-  void doubt_times(bool undated, int64_t set_back_ms);
+  // As in Places. Call it after restoring or loading.
+  void undate();
 
-  // Queues fixes for the next `advance`: in any order, with repeats, from any place. `received_unix_ms` is when the
+  // Queues fixes for the next `advance`: in any order, with repeats, from any place. `received` is when the
   // cluster got them. The caller bounds the queue: a few hundred thousand fixes for one `advance` work best.
-  void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use = Use::kEvidence);
+  void add(std::span<const Fix> fixes, Moment received, Use use = Use::kEvidence);
   // Takes what another region has heard near this one's places.
   void add(const Places::News& news);
 
   // Matches and decides every queued fix, so that the next `estimate` covers all that was added.
-  // `now_unix_ms` is the time up to which the input is complete: the present, or when working off a backlog the time at
-  // which its latest part was received. The clock may step either way.
-  void advance(int64_t now_unix_ms);
-
-  // The clock has stepped by this much, which is no time that has passed.
-  void skip_time(int64_t step_ms);
-  // It has stepped forward, perhaps because it was slow. So the step counts in all ages, but ends no jam that may be
-  // new.
-  void step_forward(int64_t step_ms);
-  // From now on, backdated fixes count as this much older.
-  void backdate_by(int64_t set_back_ms);
+  // `now` is the time up to which the input is complete: the present, or when working off a backlog the time at
+  // which its latest part was received.
+  void advance(Moment now);
 
   // As of the last `advance`, with only the speeds, the waits and the evidence.
   Estimate estimate_speeds();

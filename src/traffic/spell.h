@@ -39,6 +39,7 @@ struct Spell {
   void shift(int32_t seconds) {
     for (int32_t* time : {&since, &heard, &moved, &first_received, &received, &passable}) *time += seconds;
     if (overtakers != 0) overtaken += seconds;
+    if (device_zero_s != 0) device_zero_s -= seconds;
     for (Mark& mark : marks) {
       mark.since += seconds;
       mark.until += seconds;
@@ -47,7 +48,7 @@ struct Spell {
   void keep(auto& keeper) {
     keeper(driver, since, heard, moved, first_received, received, passable, silent_s, spent_s, gained_m, creeping,
            moved_up, overtakers, overtaker, overtaken, overtaking_s, lead, error_m, drove_in, is_pulling_away, got_away,
-           is_off_road, crossed_gap, marks);
+           is_off_road, crossed_gap, marks, device_zero_s);
   }
 
   // How long evidence stands if nothing contradicts it.
@@ -96,6 +97,8 @@ struct Spell {
   bool crossed_gap = false;
   // The last is where the driver was last slow.
   boost::container::small_vector<Mark, 3> marks;
+  // What its device's own clock said at time 0, in Unix seconds: the least that any report implies. 0 if unknown.
+  int64_t device_zero_s = 0;
 };
 
 // Marks stay in order of time, with one for each segment.

@@ -26,7 +26,7 @@ struct MinuteDrivers {
 // History that outnumbers the feed counts only once it has gone on for an hour, so no upload and no short backfill puts
 // a quorum beyond half of the feed.
 //
-// Minutes are counted from the Unix epoch. Of two regions' records of one place, the greater knows more.
+// Minutes are those of the cluster's time. Of two regions' records of one place, the greater knows more.
 struct UsualDrivers {
   static constexpr size_t kHalfHoursInWeek = 7 * 48;
   static constexpr int64_t kLongestPauseInHistory = 15;

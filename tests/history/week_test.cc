@@ -548,7 +548,7 @@ TEST_P(WeekTest, ProbesOutweighTheWeekWhichStandsBeforeThemAndLongAfterAndDatesN
   live(kMondayMs, kNextMondayMs);
   traffic_.expect(seal(kStartMs).expected.value_or(traffic::Expected{}));
   EXPECT_NEAR(seconds_in(run({}, kStartMs - kMinuteMs, kStartMs), "AB"), 300, 30);
-  EXPECT_EQ(traffic_.places().times().newest_unix_ms, 0);
+  EXPECT_EQ(to_ms(traffic_.places().times().newest), 0);
 
   const std::vector<traffic::Fix> fixes = cars(kStartMs, 20, 10);
   EXPECT_LT(seconds_in(run(fixes, kStartMs, kStartMs + 20 * kMinuteMs), "AB"), 190);

@@ -82,7 +82,7 @@ class CutJams : public testing::Test {
       carry.add(kRegion, estimate);
       const Places::Times places = traffic.places().times();
       traffic = {after, kRegion, {}};
-      traffic.restore(places, unix_ms(second), false);
+      traffic.restore(places, unix_ms(second));
       value_or_fail(traffic.restore(carry.estimate(), unix_ms(second)));
     }
     return delays;

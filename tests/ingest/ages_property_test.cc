@@ -47,10 +47,11 @@ class Owners {
         if (map.id() == map_->id() && RegionId(old) != region) continue;
         memory.merge(decode_places(encode_places(regions_[old].memory())).value());
         sources.push_back(&manifest.seals(old));
-        start.set_fixes_unix_ms(std::max(start.fixes_unix_ms(), sources.back()->fixes_unix_ms()));
+        start.set_fixes_stamp_ms(std::max(start.fixes_stamp_ms(), sources.back()->fixes_stamp_ms()));
       }
       snapshot::inherit_places(sources, start);
-      next.emplace_back(map, region).restore({start.fixes_unix_ms(), snapshot::places_of(start)}, now_ms_);
+      next.emplace_back(map, region)
+          .restore({stamp_from_ms(start.fixes_stamp_ms()), snapshot::places_of(start)}, stamp_from_ms(now_ms_));
       next.back().restore(memory);
     }
     regions_ = std::move(next);
@@ -59,7 +60,7 @@ class Owners {
 
   void play_round(int64_t second, std::span<const Fix> fixes) {
     now_ms_ = (kStartS + second) * 1000;
-    for (Places& places : regions_) places.pass_time(now_ms_);
+    for (Places& places : regions_) places.pass_time(stamp_from_ms(now_ms_));
     for (const Fix& fix : fixes) {
       for (const RegionId region : map_->region_grid().near(fix.place))
         regions_[region.value].add(fix, now_ms_, traffic::Worth::kFollowed, {kEveryS * 1000});
@@ -74,7 +75,7 @@ class Owners {
   std::vector<int64_t> ages_s() const {
     const snapshot::pb::Manifest manifest = sealed();
     std::vector<std::optional<Instant>> newest;
-    for (const auto& seal : manifest.seals()) newest.emplace_back(Instant{} - 1ms * (now_ms_ - seal.fixes_unix_ms()));
+    for (const auto& seal : manifest.seals()) newest.emplace_back(Instant{} - 1ms * (now_ms_ - seal.fixes_stamp_ms()));
     const snapshot::PlaceIndex index{manifest, newest};
     std::vector<int64_t> ages(kRoadKm, kDegradedS);
     for (int km = 0; km < kRoadKm; ++km) {
@@ -96,7 +97,7 @@ class Owners {
     snapshot::pb::Manifest manifest;
     for (const Places& places : regions_) {
       snapshot::pb::Seal& seal = *manifest.add_seals();
-      seal.set_fixes_unix_ms(places.times().newest_unix_ms);
+      seal.set_fixes_stamp_ms(to_ms(places.times().newest));
       snapshot::set_places(places.times().entries, seal);
     }
     return manifest;

@@ -56,7 +56,7 @@ class Borrowing : public testing::Test {
                       .evidence = std::vector(size, side.evidence),
                       .waits = std::vector<map::Wait>(size)};
     draft.seal.set_made_unix_ms(kNowMs - to_ms(side.seals_age));
-    draft.seal.set_fixes_unix_ms(kNowMs - to_ms(side.age));
+    draft.seal.set_fixes_stamp_ms(kNowMs - to_ms(side.age));
     const SquareFeed place{.square = square(),
                            .undated = side.is_undated,
                            .usual_drivers = side.usual_drivers,
@@ -66,7 +66,7 @@ class Borrowing : public testing::Test {
     if (side.needs_no_loan) draft.needs_no_loan = {square()};
     if (side.vendors_age) {
       snapshot::pb::VendorPlaces& vendor = *draft.seal.add_vendors();
-      vendor.set_unix_ms(kNowMs - to_ms(*side.vendors_age));
+      vendor.set_stamp_ms(kNowMs - to_ms(*side.vendors_age));
       vendor.add_square_steps(square().key);
     }
     return draft;
@@ -116,7 +116,7 @@ class Borrowing : public testing::Test {
   Duration age(Profile profile, Side own, Side cars) const {
     snapshot::Snapshot one;
     const snapshot::pb::Seal& seal = *one.manifest.add_seals() = borrow(profile, own, cars).seal;
-    one.freshness.add({Instant{}, Instant{} - 1ms * (kNowMs - seal.fixes_unix_ms())});
+    one.freshness.add({Instant{}, Instant{} - 1ms * (kNowMs - seal.fixes_stamp_ms())});
     one.index_places();
     return Instant{} - one.places.oldest_of(std::array{square().centre()}).as_of;
   }
@@ -168,7 +168,7 @@ TEST_F(Borrowing, AFreshPlaceHasNothingThatIsOverTenMinutesOld) {
   for (const Side dead : {Side{4, kJam, 11min, 50, true}, Side{20, kThreeCars, 11min}}) {
     for (const Draft& draft : {borrow(kMotorbike, {}, dead), borrow(kMotorbike, dead, {})}) {
       EXPECT_EQ(draft.estimate.speeds[0].kmh(), kFreeKmh);
-      EXPECT_EQ(draft.seal.fixes_unix_ms(), kNowMs);
+      EXPECT_EQ(draft.seal.fixes_stamp_ms(), kNowMs);
     }
   }
 }
@@ -195,7 +195,7 @@ TEST_F(Borrowing, SpeedsOfUnknownAgeThatAreNotNeededLeaveThePlaceFresh) {
         borrow(kMotorbike, {.kmh = 32, .evidence = kThreeCars, .age = 10s, .is_undated = true}, {})}) {
     EXPECT_EQ(draft.estimate.speeds[0].kmh(), kFreeKmh);
     EXPECT_FALSE(snapshot::places_of(draft.seal).at(0).undated);
-    EXPECT_EQ(draft.seal.fixes_unix_ms(), kNowMs);
+    EXPECT_EQ(draft.seal.fixes_stamp_ms(), kNowMs);
   }
 }
 

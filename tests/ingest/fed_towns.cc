@@ -7,7 +7,15 @@
 
 namespace kestrel::ingest {
 
-int64_t FedTowns::now_ms() const { return 1'800'000'000'000 + second_ * 1000 + calendar_step_ms_; }
+Moment FedTowns::now() const {
+  const int64_t stamp_ms = 1'800'000'000'000 + second_ * 1000;
+  return {stamp_from_ms(stamp_ms), stamp_ms + calendar_step_ms_, tag_of_run(snapshot::timeline_of(timeline_).resumed)};
+}
+
+void FedTowns::note_time() {
+  snapshot::extend_timeline(now(), snapshot::timeline_of(timeline_).resumed, timeline_);
+  tracker_->set_timeline(snapshot::timeline_of(timeline_));
+}
 
 void FedTowns::run_for(Duration duration) {
   for (const int64_t end = second_ + to_ms(duration) / 1000; second_ < end;) {
@@ -27,18 +35,23 @@ void FedTowns::run_for(Duration duration) {
 }
 
 void FedTowns::make_seal() {
+  note_time();
   snapshot::pb::SealRequest request;
+  request.set_unix_ms(now_ms());
+  request.set_stamp_ms(to_ms(now().stamp));
+  *request.mutable_timeline() = timeline_;
   for (const Vendor& vendor : vendors_) {
     const snapshot::SetSpeed row{town_.segment(vendor.road), map::Speed::from_kmh(vendor.kmh), false, true};
     const std::string blob = snapshot::encode_override({&row, 1});
     snapshot::pb::Override& file = *request.add_vendors();
     file.set_blob(hash64(blob));
     file.mutable_about()->set_measured_unix_ms(now_ms() - to_ms(vendor.age));
+    snapshot::set_received(now(), file);
     week_.supply(file.blob(), blob);
   }
   WeekKeeper::Update update = week_.update(request, {}, now_ms());
   if (update.expected) tracker_->expect(std::move(*update.expected));
-  Draft draft = tracker_->draft(now_ms());
+  Draft draft = tracker_->draft(now());
   seal_ = std::move(draft.seal);
   seal_.mutable_vendors()->Assign(update.vendors.begin(), update.vendors.end());
   estimate_ = std::move(draft.estimate);
@@ -74,7 +87,7 @@ void FedTowns::pack(char mark, const Fleet& fleet, int ago_s, std::string& part)
       fix.speed_m_s = east_m < halt_m ? 10 : 0;
     }
     fix.place = Plane{town_.place(mark)}.to_coordinate({static_cast<double>(east_m), 0});
-    if (east_m >= 0) traffic::pack_fix(fix, now_ms(), part);
+    if (east_m >= 0) traffic::pack_fix(fix, now(), part);
   }
 }
 
@@ -85,24 +98,26 @@ void FedTowns::take(const std::string& part) {
   if (!kept.empty()) read.items = {{receipt, kept}};
   read.coverage.extend(receipt);
   read.horizon = {read.coverage, Instant{}};
-  tracker_->take({&read, 1}, now_ms());
+  tracker_->take({&read, 1}, now());
   if (latest_.size() <= 30) return;
   latest_.pop_front();
   latest_parts_.pop_front();
 }
 
-void FedTowns::take_over(bool undated) {
-  tracker_.emplace(town_.map(), RegionId{0}, 1, seal_, undated, 0, usual_);
+void FedTowns::take_over(bool resumed) {
+  if (resumed) timeline_.set_resumed_stamp_ms(to_ms(now().stamp) + 1);
+  note_time();
+  tracker_.emplace(town_.map(), RegionId{0}, 1, seal_, snapshot::timeline_of(timeline_), usual_);
   week_ = {town_.map(), RegionId{0}};
   if (seal_.made_unix_ms() == 0) return;
   estimate_.places = decode_places(encode_places(estimate_.places)).value();
   ASSERT_TRUE(tracker_->restore(estimate_));
-  if (!undated) tracker_->take(std::vector(latest_.begin(), latest_.end()), now_ms());
+  if (!resumed) tracker_->take(std::vector(latest_.begin(), latest_.end()), now());
 }
 
-void FedTowns::step_forward(Duration step) {
+void FedTowns::step_calendar(Duration step) {
   calendar_step_ms_ += to_ms(step);
-  tracker_->skip_time(to_ms(step));
+  note_time();
 }
 
 void FedTowns::switch_maps() {
@@ -116,15 +131,17 @@ void FedTowns::switch_maps() {
 
 snapshot::PlaceIndex FedTowns::index(const std::vector<snapshot::pb::Seal>& seals) const {
   snapshot::pb::Manifest manifest;
+  *manifest.mutable_timeline() = timeline_;
+  const Timeline timeline = snapshot::timeline_of(timeline_);
   std::vector<std::optional<Instant>> fixes_as_of;
   for (const snapshot::pb::Seal& seal : seals) {
     *manifest.add_seals() = seal;
-    fixes_as_of.emplace_back(Instant{} - 1ms * (now_ms() - seal.fixes_unix_ms()));
+    fixes_as_of.emplace_back(Instant{} - (now().stamp - timeline.earliest(stamp_from_ms(seal.fixes_stamp_ms()))));
   }
   snapshot::PlaceIndex places{manifest, fixes_as_of};
   const snapshot::VendorCover cover{manifest, Profile::kCar};
   for (const snapshot::pb::Seal& seal : seals)
-    places.add_vendors(cover.trim(seal), Instant{} - 1ms * (now_ms() - seal.made_unix_ms()));
+    places.add_vendors(cover.trim(seal), Instant{} - (now().stamp - snapshot::made_at(seal)));
   if (places.has_vendors()) places.list_stale();
   return places;
 }

@@ -48,9 +48,10 @@ class FedTowns : public testing::Test {
   std::pair<double, double> ages_during(Duration duration, char mark);
   // Sends that much of a fleet's past in one batch.
   void upload(char mark, const Fleet& fleet, int history_s);
-  void take_over(bool undated = false);
+  // With `resumed`, every ingest node has restarted, and the calendar shows no time that this took.
+  void take_over(bool resumed = false);
   void switch_maps();
-  void step_forward(Duration step);
+  void step_calendar(Duration step);
 
   double age_s(char mark, std::vector<snapshot::pb::Seal> others = {}) const {
     return age_at_s(town_.place(mark), std::move(others));
@@ -75,12 +76,15 @@ class FedTowns : public testing::Test {
   int64_t calendar_step_ms_ = 0;
 
  private:
-  int64_t now_ms() const;
+  Moment now() const;
+  int64_t now_ms() const { return now().unix_ms; }
+  void note_time();
   void pack(char mark, const Fleet& fleet, int ago_s, std::string& part) const;
   void take(const std::string& part);
   void make_seal();
   snapshot::PlaceIndex index(const std::vector<snapshot::pb::Seal>& seals) const;
 
+  snapshot::pb::Timeline timeline_;
   std::optional<Tracker> tracker_{std::in_place, town_.map(), RegionId{0}, 1, snapshot::pb::Seal{}};
   WeekKeeper week_{town_.map(), RegionId{0}};
   // What a new owner replays, and the bytes that each of those reads points to.

@@ -3,7 +3,6 @@
 
 #include "client/methods.h"
 #include "cluster/methods.h"
-#include "ingest/owner/owner_clock.h"
 #include "ingest/simulated_cluster.h"
 #include "snapshot/methods.h"
 #include "snapshot/overrides/overrides.h"
@@ -102,50 +101,6 @@ TEST_P(StarvedOwners, ShowEachChangeOnTimeAndForGoodWhileTrafficGoesOn) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, StarvedOwners, testing::ValuesIn(simulation::seeds(4)), testing::PrintToStringParamName());
-
-// The parameter is how late each request is, in seconds. They are sent 20 s apart, and the calendar never steps.
-class HeldUpRequests : public testing::TestWithParam<std::vector<int>> {};
-
-TEST_P(HeldUpRequests, AreNoStepOfTheCalendar) {
-  OwnerClock clock;
-  Instant sent;
-  for (const int late_s : GetParam()) {
-    sent += 20s;
-    clock.hear(to_ms(sent.time_since_epoch()), sent + std::chrono::seconds{late_s});
-    EXPECT_EQ(clock.take_step_ms(), 0);
-  }
-  EXPECT_EQ(clock.unix_ms(sent), to_ms(sent.time_since_epoch()));
-}
-
-INSTANTIATE_TEST_SUITE_P(, HeldUpRequests,
-                         testing::Values(std::vector{0, 0, 15, 0, 15, 0}, std::vector{0, 0, 15, 9}, std::vector{15, 0},
-                                         std::vector{15, 9, 0}, std::vector{0, 1, 0, 1, 0}));
-
-TEST(OwnerClock, TakesTheRiseOfACalendarThatWasOnlyALowerBoundForTimeThatHasPassed) {
-  OwnerClock clock;
-  Instant now;
-  for (const Duration offset : {0min, 0min, 0min, 11min}) {
-    now += 5s;
-    clock.hear(to_ms(now.time_since_epoch() + offset), now, offset == 0min);
-  }
-  EXPECT_EQ(clock.unix_ms(now), to_ms(now.time_since_epoch() + 11min));
-  EXPECT_EQ(clock.take_step_ms(), 0);
-}
-
-TEST(OwnerClock, FollowsAStepForwardAtOnceAndOneBackAtTheSecondRequest) {
-  OwnerClock clock;
-  Instant now;
-  const auto offset_after = [&](Duration offset) {
-    now += 5s;
-    clock.hear(to_ms(now.time_since_epoch() + offset), now);
-    return std::chrono::milliseconds{clock.unix_ms(now)} - now.time_since_epoch();
-  };
-  for (const Duration offset : {0h, 0h, 2h}) EXPECT_EQ(offset_after(offset), offset);
-  EXPECT_EQ(clock.take_step_ms(), to_ms(2h));
-  EXPECT_EQ(offset_after(1h), 2h);
-  EXPECT_EQ(offset_after(1h), 1h);
-  EXPECT_EQ(clock.take_step_ms(), 0);
-}
 
 TEST(NewOwner, ThatHasNeverCaughtUpIsOverdueToo) {
   SimulatedCluster cluster{1};

@@ -338,7 +338,7 @@ TEST_P(MapSwitch, TheNextMapMakesNoMoreCheckpointsThanUsual) {
   world_.run_for(40s);
   ASSERT_TRUE(comes_to(new_));
   EXPECT_TRUE(std::ranges::any_of(cluster_.newest()->manifest.seals(), [](const snapshot::pb::Seal& seal) {
-    return seal.checkpoint().made_unix_ms() < seal.made_unix_ms();
+    return seal.checkpoint().made_stamp_ms() < seal.made_unix_ms();
   }));
 }
 

@@ -230,7 +230,7 @@ TEST_F(PlacesTest, ADeadTownCountsForTheRoutesThatCrossItAfterRestartsAndSwitche
   EXPECT_EQ(age_by_way_of_s('A', town_.place('C')), kUnknown);
   EXPECT_LT(age_by_way_of_s('A', town_.place('D')), 2);
   // So a region starts whose times were not its own, or whose main source had none.
-  seal_.clear_fixes_unix_ms();
+  seal_.clear_fixes_stamp_ms();
   switch_maps();
   run_for(30s);
   EXPECT_LT(age_s('A'), 2);
@@ -446,7 +446,7 @@ TEST_F(OldJam, DatesItsPlaceThoughANeighbourCallsThatFresh) {
   snapshot::pb::Seal neighbour = seal_;
   fleets_.erase('D');
   run_for(11min);
-  neighbour.set_fixes_unix_ms(seal_.made_unix_ms());
+  neighbour.set_fixes_stamp_ms(seal_.made_unix_ms());
   EXPECT_GT(age_s('E', {neighbour}), 600);
 }
 

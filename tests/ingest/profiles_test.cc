@@ -195,7 +195,7 @@ TEST_F(Profiles, EachKeepsItsOwnSpeedThroughAChangeOfOwnerAndOfMap) {
 class ProfilesAfterAnOutage : public Profiles {
  protected:
   const snapshot::pb::Seal& seal() const { return cluster_.newest()->seal(map().region_of(street(kMotorbike))); }
-  int64_t checked_at() const { return snapshot::checkpoint_of(seal()).made_unix_ms(); }
+  int64_t checked_at() const { return snapshot::checkpoint_of(seal()).made_stamp_ms(); }
 
   // So the last seal has that speed, and its checkpoint lacks it.
   void drive_just_before_outage(double speed_kmh) {

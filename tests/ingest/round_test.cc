@@ -19,8 +19,7 @@ TEST(Round, TheNextMapGetsNoRoomForWholeStatesIfTheServedOneHasNone) {
   for (int region = 0; region < 3; ++region) served.add_seals()->mutable_checkpoint()->set_state_bytes(100 << 20);
   const store::Accepted accepted{.newest_committed = std::make_shared<const store::Manifest>(to_stored(served))};
   const Round round{value_or_fail(Basis::from(accepted, town.map())), 5s};
-  EXPECT_EQ(round.seal_requests(switched_to(served, town.map().id(), 1), served.map(), bridge, 0, {})[0].state_room(),
-            0);
+  EXPECT_EQ(round.seal_requests(switched_to(served, town.map().id(), 1), served.map(), bridge)[0].state_room(), 0);
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ class SlowBoot : public FedTowns {
   }
 
   void put_right(Duration step) {
-    step_forward(step);
+    step_calendar(step);
     fleets_ = {{'D', {200}}};
     run_for(15s);
   }
@@ -108,20 +108,17 @@ TEST_F(SlowBoot, AgesATownThatSentOnlyKeptFixes) {
   EXPECT_GT(age_s('A'), 660);
 }
 
-TEST(MergedRises, AgeEveryJamAsMuchAsEitherRegionDidAndCountNoStepTwice) {
-  using Rises = traffic::Places::Rises;
-  const auto expect_merged = [](const Rises& one, const Rises& other, const Rises& both) {
-    for (const auto& [first, second] : {std::pair{one, other}, std::pair{other, one}}) {
-      traffic::Places::Memory memory{.rises = first};
-      memory.merge({.rises = second});
-      EXPECT_EQ(memory.rises, both);
-    }
-  };
-  expect_merged({{100, 60}, {400, 30}}, {{400, 30}}, {{100, 60}, {400, 30}});
-  // Two owners noticed one step at different times.
-  expect_merged({{100, 60}}, {{104, 60}}, {{104, 60}});
-  // One owner started after the first step, and took the second for two.
-  expect_merged({{100, 600}, {400, 30}}, {{398, 10}, {400, 20}}, {{100, 600}, {400, 30}});
+// The senders' clocks are right, and the cluster's are never corrected.
+TEST_F(SlowBoot, AgesAJamByAsMuchAsTheSendersClocksAreAhead) {
+  restart();
+  fleets_ = {{'D', {.cars = 200, .late_s = -240}}};
+  run_for(20s);
+  for (int round = 0; round < 4; ++round, run_for(5s)) {
+    ASSERT_TRUE(has_jam());
+    EXPECT_GE(seal_.places().jam_age_ms(), to_ms(4min + 30s)) << round;
+    fleets_.clear();
+    round % 2 == 0 ? take_over() : switch_maps();
+  }
 }
 
 }  // namespace

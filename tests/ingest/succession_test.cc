@@ -179,7 +179,7 @@ TEST(Succession, ANewOwnerSealsTheSameBytesAsTheOldOneWouldHave) {
     changing.run_until(second);
     ASSERT_EQ(snapshot::blobs_for_answers(changing.seal()), snapshot::blobs_for_answers(steady.seal()));
     ASSERT_EQ(changing.seal().places().SerializeAsString(), steady.seal().places().SerializeAsString());
-    ASSERT_EQ(changing.seal().fixes_unix_ms(), steady.seal().fixes_unix_ms());
+    ASSERT_EQ(changing.seal().fixes_stamp_ms(), steady.seal().fixes_stamp_ms());
     ASSERT_TRUE(second % 30 != 0 || changing.seal().evidence() == steady.seal().evidence());
     if (std::ranges::count(std::array{25, 60, 75, 80, 85, 145, 160, 175}, second) != 0) changing.change_owner();
   }
@@ -290,7 +290,7 @@ TEST_F(LastSealsJams, AreHeldFor100SecondsAfterAnOutage) {
 TEST(Succession, ANewOwnerAsksForNoProbesThatTheStoreHasDropped) {
   Region region{0};
   for (int second = 60; second <= 120; second += 5) {
-    const Seal start = start_at(region.run_until(second), unix_ms(second + 1));
+    const Seal start = start_at(region.run_until(second), stamp_from_ms(unix_ms(second + 1)));
     EXPECT_GE(store::Coverage{start.replay_from()}.of(store::MemberId{0}).index, second - 45U);
   }
 }

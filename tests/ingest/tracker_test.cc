@@ -49,14 +49,14 @@ TEST_F(TrackerTest, ANewOwnerReplaysHalfAMinuteAndItsCoverageNeverFalls) {
     if (second % 5 == 0) seal = tracker_.draft(kStartMs + static_cast<int64_t>(second) * 1000).seal;
   }
   EXPECT_EQ(store::Coverage{seal.replay_from()}, up_to(70));
-  EXPECT_EQ(store::Coverage{start_at(seal, seal.made_unix_ms() + 12'000).replay_from()}, up_to(70));
-  EXPECT_EQ(store::Coverage{start_at(seal, seal.made_unix_ms() + 25'000).replay_from()},
+  EXPECT_EQ(store::Coverage{start_at(seal, snapshot::made_at(seal) + 12s).replay_from()}, up_to(70));
+  EXPECT_EQ(store::Coverage{start_at(seal, snapshot::made_at(seal) + 25s).replay_from()},
             store::Coverage{seal.coverage()});
 
   Tracker next{town_.map(), RegionId{0}, 1, seal};
   take(next, 71);
   EXPECT_EQ(next.covered(), up_to(100));
-  EXPECT_EQ(next.draft(kStartMs + 200'000).seal.fixes_unix_ms(), seal.fixes_unix_ms());
+  EXPECT_EQ(next.draft(kStartMs + 200'000).seal.fixes_stamp_ms(), seal.fixes_stamp_ms());
 }
 
 TEST_F(TrackerTest, ANewOwnerOfAVeryBusyRegionReplaysNothing) {
@@ -81,7 +81,7 @@ TEST_F(TrackerTest, AFixThatAFastClockHasStampedDatesItsPlaceOnlyIfItIsNotInTheF
     }
     const store::RegionRead read{.items = {{up_to(1).ends().front(), part}}, .coverage = up_to(1)};
     tracker.take({&read, 1}, kStartMs);
-    return tracker.draft(kStartMs).seal.fixes_unix_ms();
+    return tracker.draft(kStartMs).seal.fixes_stamp_ms();
   };
   EXPECT_EQ(date_from(20min, -15min), kStartMs - to_ms(15min));
   EXPECT_EQ(date_from(20min, 5min), 0);

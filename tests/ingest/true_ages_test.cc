@@ -83,7 +83,7 @@ class TripsOnSeeds : public FedTowns, public OnSeeds {
     auto sealed = std::make_shared<snapshot::Snapshot>();
     sealed->manifest.set_id(1);
     *sealed->manifest.add_seals() = seal_;
-    sealed->freshness.add({node_.now(), node_.now() - 1ms * (seal_.made_unix_ms() - seal_.fixes_unix_ms())});
+    sealed->freshness.add({node_.now(), node_.now() - 1ms * (seal_.made_unix_ms() - seal_.fixes_stamp_ms())});
     sealed->index_places();
     return cite_every_call(node_, town_.map(), sealed, Profile::kCar, town_.place('A'), town_.place('E'));
   }

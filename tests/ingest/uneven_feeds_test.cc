@@ -130,48 +130,15 @@ class UpgradedFeed : public FedTowns {
   }
 };
 
-TEST_F(UpgradedFeed, ThatWasMostlyLostBeforeStaysOld) {
-  fleets_['A'] = {600};
+TEST_F(UpgradedFeed, IsOfUnknownAgeUntilItHasAQuorumOfTheDriversThatItsFixesSuggest) {
   run_for(5min);
   fleets_['A'] = {30};
-  run_for(11min);
-  take_over();
-  run_for(2min);
-  ASSERT_GT(age_s('A'), 600);
-  // As from 600 cars with a fix every 15 s.
-  take_over_from_0_8_0(2400);
-  for (int owner = 0; owner < 3; ++owner, take_over()) EXPECT_GT(ages_during(20min, 'A').first, 600) << owner;
-  // These send as many fixes as the 600 did.
+  // As from 400 cars with a fix every 2 s.
+  take_over_from_0_8_0(12'000);
+  for (int owner = 0; owner < 3; ++owner, take_over()) EXPECT_EQ(ages_during(20min, 'A').first, kUnknown) << owner;
   fleets_['A'] = {160};
-  run_for(30s);
+  run_for(90s);
   EXPECT_LT(ages_during(15min, 'A').second, 6);
-}
-
-TEST_F(UpgradedFeed, ThatIsMostlyLostMeanwhileGrowsOld) {
-  run_for(5min);
-  fleets_['A'] = {30};
-  run_for(30s);
-  take_over_from_0_8_0(2400);
-  run_for(9min + 30s);
-  EXPECT_GT(ages_during(30min, 'A').first, 600);
-  usual_ = {{.drivers = 30}};
-  take_over();
-  run_for(10s);
-  EXPECT_LT(age_s('A'), 6);
-}
-
-TEST_F(UpgradedFeed, ThatIsBackForAMomentGrowsOldAgain) {
-  run_for(5min);
-  fleets_['A'] = {30};
-  run_for(2min);
-  take_over_from_0_8_0(2400);
-  run_for(2min);
-  fleets_['A'] = {400};
-  run_for(15s);
-  fleets_['A'] = {30};
-  take_over();
-  run_for(12min);
-  EXPECT_GT(ages_during(30min, 'A').first, 600);
 }
 
 TEST_F(UpgradedFeed, ThatIsWholeAndSomeMinutesLateKeepsItsAge) {
@@ -238,13 +205,6 @@ TEST_P(UpgradedBatches, MayThinOutSlowly) {
   }
 }
 
-TEST_P(UpgradedBatches, ThatLackMostDriversGrowOld) {
-  fleets_['A'].cars = 20;
-  run_for(10min);
-  EXPECT_GT(ages_during(30min, 'A').first, 600);
-}
-
-TEST_P(UpgradedBatches, ThatEndAfterOneGrowOld) { expect_loss_to_show_after(1); }
 TEST_P(UpgradedBatches, ThatEndAfterTwoGrowOld) { expect_loss_to_show_after(2); }
 TEST_P(UpgradedBatches, ThatEndAfterThreeGrowOld) { expect_loss_to_show_after(3); }
 
@@ -254,7 +214,7 @@ TEST_F(UpgradedFeed, WhoseParkedPhonesHaveGoneStaysFresh) {
   run_for(5min);
   // Its 400 cars sent 6,000 of these, and parked phones the rest.
   take_over_from_0_8_0(36'000);
-  test::expect_known_bug("ages-upgrade-counts-parked-phones", ages_during(20min, 'A').second < 600);
+  EXPECT_LT(ages_during(20min, 'A').second, 600);
   usual_ = {{.drivers = 400}};
   take_over();
   run_for(10s);

@@ -44,7 +44,7 @@ class VendorAgesAtABorder : public testing::Test {
 
   void cover(snapshot::pb::Seal& seal) const {
     snapshot::pb::VendorPlaces& vendor = *seal.add_vendors();
-    vendor.set_unix_ms(seal.made_unix_ms());
+    vendor.set_stamp_ms(seal.made_unix_ms());
     vendor.add_square_steps(dead_.square.key);
   }
 

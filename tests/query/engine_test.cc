@@ -946,12 +946,12 @@ TEST(Engine, AMatrixBetweenAVendorsPlacesIsAsOldAsTheOldestThatItPasses) {
     snapshot::pb::Seal& seal = *snapshot->manifest.mutable_seals(0);
     const auto cover = [&](char mark, Duration age) {
       auto& vendor = *seal.add_vendors();
-      vendor.set_unix_ms(seal.made_unix_ms() - to_ms(age));
+      vendor.set_stamp_ms(seal.made_unix_ms() - to_ms(age));
       vendor.add_square_steps(Square::at(town.place(mark)).key);
     };
     // The only probes were in the town at B.
     snapshot::set_places(std::array{SquareFeed{Square::at(town.place('B')), 0, false, 6000, 30}}, seal);
-    seal.set_fixes_unix_ms(seal.made_unix_ms() - to_ms(20min));
+    seal.set_fixes_stamp_ms(seal.made_unix_ms() - to_ms(20min));
     *snapshot->freshness[RegionId{0}].fixes_as_of -= 20min;
     for (const char end : {'1', '2'}) cover(end, 0s);
     if (has_stuck_vendor) cover('B', 15min);
@@ -979,7 +979,7 @@ TEST(Engine, AVendorInTheStalestPlaceHidesNoOtherThatAMatrixPasses) {
     snapshot::set_places(places, seal);
     auto& vendor = *seal.add_vendors();
     vendor.set_vendor("acme");
-    vendor.set_unix_ms(seal.made_unix_ms());
+    vendor.set_stamp_ms(seal.made_unix_ms());
     vendor.add_square_steps(with_vendor.key);
   }
   snapshot->index_places();

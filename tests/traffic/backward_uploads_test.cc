@@ -18,7 +18,7 @@ class BackwardUploads : public testing::TestWithParam<double> {
       street_.upload(fix, upload_s + (upload_s - at_s) / GetParam());
     }
   }
-  int64_t newest_s() { return (street_.traffic().places().times().newest_unix_ms - Scene::kStartUnixMs) / 1000; }
+  int64_t newest_s() { return (to_ms(street_.traffic().places().times().newest) - Scene::kStartUnixMs) / 1000; }
 
   Street street_{kMain};
 };

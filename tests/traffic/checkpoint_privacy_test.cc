@@ -52,22 +52,22 @@ TEST(Privacy, NorItsLastFixAfterEightMinutesThoughTheFeedIsDown) {
 TEST(Privacy, NorTheLastLegOfADriverWhoHasFallenSilent) {
   const test::Town town{kStreets, main_roads()};
   const PieceGraph graph{town.map(), RegionId{0}};
-  const int64_t last_unix_ms = Scene::kStartUnixMs + int64_t{1000} * kDrivenS;
+  const Stamp last = stamp_from_ms(Scene::kStartUnixMs) + 1s * kDrivenS;
   Shard shard{graph, false};
   // It ends just past D, so that its passage of CD is still held back.
   for (int at = 0; at <= kDrivenS; at += 4) {
     const Fix fix = fix_on(town, 1, "ABCDE", 4 + 10 * at, at);
     shard.add(fix, fix.unix_ms, Use::kEvidence);
   }
-  shard.advance(last_unix_ms);
+  shard.advance(last);
   for (const int64_t silent_ms : {10'000, 16'000}) {
     Keeper saved = Keeper::saving();
-    shard.keep(saved, last_unix_ms + silent_ms);
+    shard.keep(saved, last + 1ms * silent_ms);
     Keeper loading = Keeper::loading(saved.bytes());
     Shard loaded{graph, false};
-    loaded.keep(loading, 0);
+    loaded.keep(loading, {});
     Whereabouts way;
-    loaded.list_whereabouts(last_unix_ms, way);
+    loaded.list_whereabouts(last, way);
     EXPECT_EQ(std::ranges::count(way, std::pair{town.segment("CD"), DriverTag{1}}), silent_ms == 10'000 ? 1 : 0);
   }
 }

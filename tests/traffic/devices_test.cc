@@ -306,7 +306,7 @@ TEST(Devices, OldFixesUnderAFastClockMakeNoPlaceFreshWhoeverOwnsIt) {
         if (at_s < 200) street.upload(fix, at_s);
         if (is_repeat == (at_s < 200)) street.upload(fix, late_s + std::max(at_s, 200.0));
       }
-      const auto time_ms = [&] { return street.traffic().places().times().newest_unix_ms - Scene::kStartUnixMs; };
+      const auto time_ms = [&] { return to_ms(street.traffic().places().times().newest) - Scene::kStartUnixMs; };
       street.run_until(300);
       EXPECT_GT(time_ms(), 190'000);
       street.take_over();
@@ -338,7 +338,7 @@ TEST(Devices, AFastClockMakesNoFeedYoungerThatIsLateFromItsStart) {
     Street street{kMain};
     street.drive_every(6, street.queue(0, 2000, 7), 0, 400, {.upload_delay_s = 700, .clock_ahead_s = clock_ahead_s});
     street.run_until(1000);
-    return 1000 - (street.traffic().places().times().newest_unix_ms - Scene::kStartUnixMs) / 1000;
+    return 1000 - (to_ms(street.traffic().places().times().newest) - Scene::kStartUnixMs) / 1000;
   };
   EXPECT_GE(age_s(0), 700);
   test::expect_known_bug("traffic-fast-clock-hides-late-feed", age_s(280) > 600);
@@ -356,7 +356,7 @@ TEST(Devices, AStandstillShowsJustAfterItsCarsClocksWerePutBack) {
   EXPECT_GT(added_delay_s(0), 200);
   for (const int ahead_s : {30, 100, 200, 280})
     EXPECT_NEAR(added_delay_s(ahead_s * int64_t{1000}), added_delay_s(0), 100) << ahead_s;
-  test::expect_known_bug("traffic-clock-put-back-mutes-driver", added_delay_s(0, -280'000) > 200);
+  EXPECT_GT(added_delay_s(0, -280'000), 200);
 }
 
 // Eight cars halt after 1,800 m, on their route's last road. Each one's clock is put right after 45 s.
@@ -390,7 +390,7 @@ TEST(Devices, AStandstillShowsAfterFastClocksWerePutRightInALateFeed) {
 
 TEST(Devices, AStandstillShowsAfterFastClocksWerePutRightWhileTheCarsTurnedRound) {
   EXPECT_LT(kmh_where_cars_halt({.route = "BCBA"}, 0, 25), 30);
-  test::expect_known_bug("tick-clock-put-right-still-mutes", kmh_where_cars_halt({.route = "BCBA"}, 280'000, 25) < 30);
+  EXPECT_LT(kmh_where_cars_halt({.route = "BCBA"}, 280'000, 25), 30);
 }
 
 // The cars stand from second 40 to 160, and then turn round and come back past that place.

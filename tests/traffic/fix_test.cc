@@ -57,8 +57,29 @@ TEST(Fix, TakesSixteenBytesAndRefusesDamagedParts) {
   std::vector<Fix> fixes;
   EXPECT_FALSE(unpack_fixes("", fixes));
   EXPECT_FALSE(unpack_fixes(part.substr(0, part.size() - 1), fixes));
-  part[0] = 2;
-  EXPECT_EQ(unpack_fixes(part, fixes).error().message, "fixes are packed in format 2, and this program reads 1");
+  part[0] = 3;
+  EXPECT_EQ(unpack_fixes(part, fixes).error().message, "fixes are packed in format 3, and this program reads 1 to 2");
+}
+
+TEST(PackedFix, KeepsBothTimesOfReceiptAndItsRun) {
+  const Fix fix{.driver = 7, .unix_ms = kNow / 100 * 100 - 4'000, .place = Coordinate::from_degrees(10, 45)};
+  for (const int64_t lead_ms : {0, 200'000, -86'400'000}) {
+    const Moment received{stamp_from_ms(kNow - lead_ms), kNow, 2047};
+    std::string part;
+    pack_fix(fix, received, part, Profile::kTaxi);
+    EXPECT_EQ(part.size(), lead_ms == 0 ? 24 : 40);
+    std::vector<Fix> fixes;
+    EXPECT_EQ(unpack_fixes(part, fixes, Profile::kTaxi).value(), received);
+    EXPECT_EQ(fixes, std::vector{fix});
+    EXPECT_EQ(received_at(part.substr(0, kPartHeaderBytes)).has_value(), lead_ms == 0);
+  }
+}
+
+TEST(PackedFix, HasTheHeaderOfEarlierReleasesBelowFeatureLevel3) {
+  std::string part;
+  pack_fix({.unix_ms = kNow}, kNow, part, Profile::kTaxi);
+  const uint64_t header = 1 | static_cast<uint64_t>(Profile::kTaxi) << 4 | static_cast<uint64_t>(kNow) << 8;
+  EXPECT_EQ(part.substr(0, 8), std::string(reinterpret_cast<const char*>(&header), 8));
 }
 
 }  // namespace

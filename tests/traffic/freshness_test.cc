@@ -11,7 +11,7 @@ namespace {
 
 int64_t age_ms_at(Street& street, int second) {
   street.run_until(second);
-  return Scene::kStartUnixMs + int64_t{1000} * second - street.traffic().places().times().newest_unix_ms;
+  return Scene::kStartUnixMs + int64_t{1000} * second - to_ms(street.traffic().places().times().newest);
 }
 
 int64_t worst_age_ms(Street& street, int from_s, int until_s) {
@@ -194,7 +194,7 @@ TEST(BrokenFeed, FixesThatAreFarApartDoNotKeepAPlaceFresh) {
     street.drive_every(5, street.queue(0, 2000, 2.5), 0, 1500, {.every_s = 90});
     if (are_others_heard) street.drive_every(20, street.free_flow(), 0, 1500);
     street.run_until(1500);
-    const int64_t age_ms = Scene::kStartUnixMs + 1'500'000 - street.traffic().places().times().newest_unix_ms;
+    const int64_t age_ms = Scene::kStartUnixMs + 1'500'000 - to_ms(street.traffic().places().times().newest);
     EXPECT_TRUE(are_others_heard ? age_ms < 20'000 : age_ms > 600'000) << age_ms;
   }
 }

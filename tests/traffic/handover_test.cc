@@ -169,7 +169,7 @@ class Replica {
 
   void take_over(const ingest::Draft& last, int second) {
     const std::string speeds = snapshot::encode_speeds(map_, RegionId{0}, last.estimate.speeds, last.estimate.waits);
-    const snapshot::pb::Seal start = ingest::start_at(last.seal, unix_ms(second));
+    const snapshot::pb::Seal start = ingest::start_at(last.seal, stamp_from_ms(unix_ms(second)));
     tracker_.emplace(map_, RegionId{0}, 1, start);
     value_or_fail(tracker_->restore(value_or_fail(
         ingest::decode_estimate(map_, {RegionId{0}, speeds, ingest::encode_evidence(last.estimate).whole()}))));
@@ -313,7 +313,7 @@ TEST(Handover, AStandstillOutlastsNewNamesForItsCarsUntilTheyLeave) {
   const double before_s = street.delays(450, 500).least_s;
   for (const auto& [from_s, until_s] : {std::pair{505, 1100}, {1105, 1800}}) {
     street.take_over();
-    street.traffic().note_renaming(Scene::kStartUnixMs + 500'000);
+    street.traffic().note_renaming(stamp_from_ms(Scene::kStartUnixMs + 500'000));
     EXPECT_GT(street.delays(from_s, until_s).least_s, before_s / 2);
   }
   EXPECT_LT(street.delays(2100, 2200).most_s, 30);

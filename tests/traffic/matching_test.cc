@@ -125,11 +125,11 @@ TEST(Matching, GivesTheSameSpeedsOnAnyNumberOfThreads) {
 
 TEST(Matching, ReportsALateFeedAndIgnoresClocksThatRunAhead) {
   Scene scene{kBlocks};
-  EXPECT_EQ(scene.traffic().places().times().newest_unix_ms, 0);
+  EXPECT_EQ(to_ms(scene.traffic().places().times().newest), 0);
   scene.add_stream({.route = "ABCDHGFE", .upload_delay_s = 60}, 10, 1);
   scene.add_stream({.route = "ABCDHGFE", .start_s = 60, .clock_ahead_s = 3600}, 2, 1);
   scene.run_until(120);
-  const int64_t newest_unix_ms = scene.traffic().places().times().newest_unix_ms;
+  const int64_t newest_unix_ms = to_ms(scene.traffic().places().times().newest);
   EXPECT_NEAR(static_cast<double>(newest_unix_ms - Scene::kStartUnixMs), 55'000, 6'000);
 }
 

@@ -82,14 +82,19 @@ void Scene::receive_next_second() {
   for (; !uploads_.empty() && uploads_.begin()->first <= second_; uploads_.erase(uploads_.begin())) {
     fixes.push_back(uploads_.begin()->second);
   }
-  traffic_.add(fixes, kStartUnixMs + (second_ + receiver_ahead_s_) * 1000);
+  traffic_.add(fixes, moment(receiver_ahead_s_));
+}
+
+Moment Scene::moment(int calendar_ahead_s) const {
+  return {stamp_from_ms(kStartUnixMs + second_ * 1000), kStartUnixMs + (second_ + calendar_ahead_s) * 1000};
 }
 
 void Scene::set_calendar(int receiver_ahead_s, int owner_ahead_s) {
   receiver_ahead_s_ = receiver_ahead_s;
-  const int64_t step_ms = int64_t{1000} * (owner_ahead_s - std::exchange(owner_ahead_s_, owner_ahead_s));
-  if (step_ms > 0) traffic_.step_forward(step_ms);
-  if (step_ms < 0) traffic_.skip_time(step_ms);
+  owner_ahead_s_ = owner_ahead_s;
+  Timeline timeline = traffic_.places().timeline();
+  timeline.note(moment(owner_ahead_s), moment(0).stamp);
+  traffic_.set_timeline(timeline);
 }
 
 void Scene::stall_until(int second) {
@@ -99,7 +104,7 @@ void Scene::stall_until(int second) {
 void Scene::run_until(int second) {
   while (second_ < second) {
     receive_next_second();
-    traffic_.advance(kStartUnixMs + (second_ + owner_ahead_s_) * 1000);
+    traffic_.advance(moment(owner_ahead_s_));
     if (second_ % 5 != 0) continue;
     estimate_ = traffic_.estimate();
     for (size_t i = 0; i < lowest_kmh_.size(); ++i)
@@ -116,7 +121,7 @@ double Scene::kmh(SegmentId id, const Estimate& estimate) const {
 void Scene::take_over() {
   const Places::Times places = traffic_.places().times();
   traffic_ = make_traffic();
-  traffic_.restore(places, kStartUnixMs + second_ * 1000, false);
+  traffic_.restore(places, kStartUnixMs + second_ * 1000);
   value_or_fail(traffic_.restore(estimate_, kStartUnixMs + second_ * 1000));
 }
 

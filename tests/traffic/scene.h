@@ -81,6 +81,7 @@ class Scene {
 
  private:
   RegionTraffic make_traffic();
+  Moment moment(int calendar_ahead_s) const;
   void receive_next_second();
   double kmh(SegmentId id, const Estimate& estimate) const;
   void judge(const Match& match);

@@ -334,7 +334,7 @@ TEST(Takeover, AReplayAddsNoEvidence) {
 
 TEST(Takeover, RefusesAnotherRegionsEstimate) {
   Scene scene{kAvenue, main_roads()};
-  EXPECT_EQ(scene.traffic().restore({}, 0).error().message,
+  EXPECT_EQ(scene.traffic().restore(Estimate{}, 0).error().message,
             "0 speeds and 0 evidence bytes do not fit a region of 12 segments");
 }
 

@@ -8,29 +8,28 @@
 #include "traffic/places.h"
 
 namespace kestrel::ingest {
-namespace {
-
-int64_t measured_unix_ms(const snapshot::pb::Override* file) { return file->about().measured_unix_ms(); }
-
-}  // namespace
 
 VendorLayer::Files VendorLayer::usable(const snapshot::pb::SealRequest& request, const snapshot::Blobs& blobs,
-                                       int64_t unix_ms) {
+                                       Stamp now) {
+  const Timeline timeline = snapshot::timeline_of(request.timeline());
   Files files;
-  for (const snapshot::pb::Override& file : request.vendors()) {
-    const int64_t measured_ms = measured_unix_ms(&file);
-    const bool is_old = measured_ms != 0 && measured_ms < unix_ms - to_ms(traffic::Places::kOldAfter);
-    if (!is_old && blobs.contains(file.blob())) files.push_back(&file);
+  for (const snapshot::pb::Override& entry : request.vendors()) {
+    File file{&entry};
+    if (const int64_t unix_ms = entry.about().measured_unix_ms(); unix_ms != 0) {
+      const Moment received = snapshot::received_at(entry);
+      file = {&entry, received.date_of(unix_ms), timeline.can_date(received)};
+    }
+    const bool is_old = file.measured && timeline.earliest(*file.measured) < now - traffic::Places::kOldAfter;
+    if (!is_old && blobs.contains(entry.blob())) files.push_back(file);
   }
-  std::ranges::stable_sort(files, {}, measured_unix_ms);
+  std::ranges::stable_sort(files, {}, &File::measured);
   std::ranges::reverse(files);
   return files;
 }
 
 void VendorLayer::append_key(const Files& files, const snapshot::pb::SealRequest& request, std::vector<uint64_t>& key) {
   key.insert(key.end(), request.vendor_square_steps().begin(), request.vendor_square_steps().end());
-  for (const snapshot::pb::Override* file : files)
-    key.insert(key.end(), {file->blob(), measured_unix_ms(file) != 0 ? 1U : 0U});
+  for (const File& file : files) key.insert(key.end(), {file.entry->blob(), file.dates_places ? 1U : 0U});
 }
 
 void VendorLayer::lay(const Files& files, const snapshot::Blobs& blobs, const map::Map& map, RegionId region,
@@ -43,15 +42,15 @@ void VendorLayer::lay(const Files& files, const snapshot::Blobs& blobs, const ma
   expected.replaced_paces.resize(segments.size());
   std::set<Square> dated;
   std::set<Square> borrowed;
-  for (const snapshot::pb::Override* file : files) {
+  for (const File& file : files) {
     std::set<Square> squares;
     for (const snapshot::SetSpeed& set :
-         snapshot::decode_override(*blobs.at(file->blob())).value_or(std::vector<snapshot::SetSpeed>{})) {
+         snapshot::decode_override(*blobs.at(file.entry->blob())).value_or(std::vector<snapshot::SetSpeed>{})) {
       const uint32_t index = segments.index_of(set.segment);
       if (!segments.contains(set.segment) || expected.is_vendors(index)) continue;
       expected.replaced_paces[index] = expected.roads[index].pace;
       expected.roads[index] = {static_cast<float>(map.segment(set.segment).free_flow.kmh() / set.speed.kmh())};
-      if (measured_unix_ms(file) == 0) continue;
+      if (!file.dates_places) continue;
       map::add_squares_of(map, set.segment, squares);
       if (std::ranges::binary_search(twins, index, {}, &traffic::BorrowedSpeeds::Twin::index))
         map::add_squares_of(map, set.segment, borrowed);
@@ -72,8 +71,8 @@ void VendorLayer::yield(const snapshot::pb::SealRequest& request, traffic::Expec
 
 void VendorLayer::redate(const Files& files) {
   for (size_t at = 0; at < laid_.size(); ++at) {
-    laid_[at].set_vendor(files[at]->about().name());
-    laid_[at].set_unix_ms(measured_unix_ms(files[at]));
+    laid_[at].set_vendor(files[at].entry->about().name());
+    laid_[at].set_stamp_ms(to_ms(files[at].measured.value_or(Stamp{})));
   }
 }
 

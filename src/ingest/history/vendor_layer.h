@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/stamp.h"
 #include "snapshot/week/week_format.h"
 #include "traffic/borrowed_speeds.h"
 #include "traffic/expected.h"
@@ -12,10 +13,17 @@ namespace kestrel::ingest {
 // left out. On each road the one that was measured last prevails, and one with no time gives way to all that have one.
 class VendorLayer {
  public:
-  using Files = std::vector<const snapshot::pb::Override*>;
+  struct File {
+    const snapshot::pb::Override* entry = nullptr;
+    // When the vendor measured it, if the vendor said so.
+    std::optional<Stamp> measured;
+    // A file from before every ingest node restarted may be older than that by any time, and so dates no place.
+    bool dates_places = false;
+  };
+  using Files = std::vector<File>;
 
   // Those of a request that are at hand and young enough, with the one that prevails first. They point into it.
-  static Files usable(const snapshot::pb::SealRequest& request, const snapshot::Blobs& blobs, int64_t unix_ms);
+  static Files usable(const snapshot::pb::SealRequest& request, const snapshot::Blobs& blobs, Stamp now);
   // Files and requests that append the same give the same expectation.
   static void append_key(const Files& files, const snapshot::pb::SealRequest& request, std::vector<uint64_t>& key);
 

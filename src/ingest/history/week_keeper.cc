@@ -5,6 +5,7 @@
 #include "history/carry_week.h"
 #include "history/usual.h"
 #include "map/road_squares.h"
+#include "snapshot/dates.h"
 #include "snapshot/format.h"
 #include "snapshot/overrides/overrides.h"
 #include "snapshot/places.h"
@@ -448,7 +449,8 @@ std::optional<traffic::Expected> WeekKeeper::expect(const Request& request, cons
   traffic::Expected expected{.is_learned = snapshot::is_in_use(stored, unix_ms)};
   std::vector<uint64_t> from;
   if (expected.is_learned) append(stored, from = {static_cast<uint64_t>(slot)});
-  const VendorLayer::Files vendors = VendorLayer::usable(request, blobs_, unix_ms);
+  const VendorLayer::Files vendors =
+      VendorLayer::usable(request, blobs_, snapshot::moment_of(request).date_of(unix_ms));
   VendorLayer::append_key(vendors, request, from);
   if (from == expected_from_) {
     vendors_.redate(vendors);

@@ -59,7 +59,8 @@ Result<Intake::Packing> Intake::packing() const {
     const Result<map::Map> map = manifest.and_then([this](const auto& newest) { return maps_.find(newest.map()); });
     // The fault is this node's, so the sender should try another.
     if (!map) return tl::unexpected{Error{Code::kUnavailable, map.error().message, 500ms}};
-    packing_ = {*map, committed->map, DriverHasher{driver_key(*manifest, secrets_, status->cluster)}};
+    packing_ = {*map, committed->map, DriverHasher{driver_key(*manifest, secrets_, status->cluster)},
+                snapshot::level_of(*manifest)};
     packing_for_ = committed;
   }
   return packing_;
@@ -91,11 +92,13 @@ Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) {
   if (!by) return error_of(by);
   // A sender repeats a batch that was refused, but no probe that a wrong clock has rejected or misdated.
   if (const Result<> agreed = calendar_.check_agreed(); !agreed) return error_of(agreed);
-  const int64_t unix_ms = calendar_.unix_ms();
+  const Result<Moment> now = by->level < snapshot::kClusterTimeLevel
+                                 ? Moment{calendar_.unix_ms()}
+                                 : calendar_.now().map([](const auto& time) { return time.moment; });
+  if (!now) return error_of(now);
   const DriverHasher& hasher = by->hasher;
   if (!exchange.request().has_type(net::kJsonType)) {
-    return pack_encoded_batch(by->map, exchange.request().body, unix_ms, by->stored_key, hasher, &sparse_drivers_,
-                              cars_);
+    return pack_encoded_batch(by->map, exchange.request().body, *now, by->stored_key, hasher, &sparse_drivers_, cars_);
   }
   // A message that is used again keeps its probes and their strings, so decoding an ordinary batch allocates nothing.
   constexpr size_t kMaxReusedBytes = 1 << 20;
@@ -104,7 +107,7 @@ Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) {
   v1::PushProbesRequest& request = exchange.request().body.size() <= kMaxReusedBytes ? reused : large;
   request.Clear();
   return exchange.decode(request).and_then(
-      [&] { return pack_batch(by->map, request, unix_ms, by->stored_key, hasher, &sparse_drivers_, cars_); });
+      [&] { return pack_batch(by->map, request, *now, by->stored_key, hasher, &sparse_drivers_, cars_); });
 }
 
 net::Task<> Intake::answer(net::Call<v1::CheckReceiptRequest, v1::CheckReceiptResponse> call) {

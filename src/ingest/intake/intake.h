@@ -3,6 +3,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/features.h"
 #include "ingest/intake/admission.h"
 #include "ingest/intake/driver_key.h"
 #include "ingest/intake/probe_counts.h"
@@ -35,6 +36,7 @@ class Intake {
     map::Map map;
     MapKey stored_key;
     DriverHasher hasher;
+    FeatureLevel level = 0;
   };
 
   Result<Packing> packing() const;

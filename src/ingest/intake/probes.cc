@@ -134,21 +134,15 @@ traffic::Fix fix_of(const ProbeView& probe, const DriverHasher& hash_driver) {
       .place = Coordinate::from_degrees(probe.lon, probe.lat),
       .heading = client::has_heading(probe) ? client::heading_of(probe) : traffic::Fix::kUnknown,
       .speed_m_s = if_given(probe.speed),
-      .accuracy_m = if_given(probe.accuracy),
+      .accuracy_m = probe.accuracy > 0 ? if_given(probe.accuracy) : traffic::Fix::kUnknown,
   };
 }
 
 // Sorts one batch's probes into its regions' parts. A thread may have only one at a time.
 class Packer {
  public:
-  Packer(const map::Map& map, int64_t now_unix_ms, const DriverHasher& hash_driver, SparseDrivers* sparse,
-         const CarLabels& cars)
-      : map_(map),
-        now_unix_ms_(now_unix_ms),
-        hash_driver_(hash_driver),
-        sparse_(sparse),
-        cars_(cars),
-        packed_(thread_parts()) {
+  Packer(const map::Map& map, Moment now, const DriverHasher& hash_driver, SparseDrivers* sparse, const CarLabels& cars)
+      : map_(map), now_(now), hash_driver_(hash_driver), sparse_(sparse), cars_(cars), packed_(thread_parts()) {
     packed_.resize(map.regions().size());
     for (std::string& part : packed_) part.clear();
   }
@@ -206,7 +200,7 @@ class Packer {
   }
 
   Result<> pack(const ProbeView& probe, std::span<const RegionId> cars_regions) {
-    if (Result<> sound = check(probe, now_unix_ms_); !sound) return sound;
+    if (Result<> sound = check(probe, now_.unix_ms); !sound) return sound;
     const std::optional<Profile> profile = cars_.profile_of(probe.vehicle);
     const bool is_car = profile == Profile::kCar || profile == Profile::kTaxi;
     if (!is_car) cars_regions = {};
@@ -222,9 +216,9 @@ class Packer {
       return {};
     }
     const traffic::Fix fix = fix_of(probe, hash_driver_);
-    for (const RegionId region : cars_regions) traffic::pack_fix(fix, now_unix_ms_, packed_[region]);
-    for (const RegionId region : own_regions) traffic::pack_fix(fix, now_unix_ms_, packed_[region], *profile);
-    if (const float seconds = sparse_ != nullptr ? sparse_->extra_work_s(fix, now_unix_ms_) : 0; seconds > 0) {
+    for (const RegionId region : cars_regions) traffic::pack_fix(fix, now_, packed_[region]);
+    for (const RegionId region : own_regions) traffic::pack_fix(fix, now_, packed_[region], *profile);
+    if (const float seconds = sparse_ != nullptr ? sparse_->extra_work_s(fix, now_.unix_ms) : 0; seconds > 0) {
       for (const RegionId region : cars_regions) extra_work_s_[region] += seconds;
       for (const RegionId region : own_regions) extra_work_s_[region] += seconds;
     }
@@ -244,7 +238,7 @@ class Packer {
   }
 
   const map::Map& map_;
-  const int64_t now_unix_ms_;
+  const Moment now_;
   const DriverHasher& hash_driver_;
   SparseDrivers* sparse_;
   const CarLabels& cars_;
@@ -262,19 +256,17 @@ Result<traffic::Fix> to_fix(const v1::Probe& probe, int64_t now_unix_ms, const D
   return check(view, now_unix_ms).map([&] { return fix_of(view, hash_driver); });
 }
 
-Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, int64_t now_unix_ms,
-                               MapKey stored_key, const DriverHasher& hash_driver, SparseDrivers* sparse,
-                               const CarLabels& cars) {
+Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, Moment now, MapKey stored_key,
+                               const DriverHasher& hash_driver, SparseDrivers* sparse, const CarLabels& cars) {
   if (request.probes_size() > kMaxProbesInBatch) return too_many(request.probes_size());
-  Packer packer{map, now_unix_ms, hash_driver, sparse, cars};
+  Packer packer{map, now, hash_driver, sparse, cars};
   for (const v1::Probe& probe : request.probes()) packer.add(view_of(probe));
   return packer.finish(stored_key);
 }
 
-Result<PackedBatch> pack_encoded_batch(const map::Map& map, std::string_view request, int64_t now_unix_ms,
-                                       MapKey stored_key, const DriverHasher& hash_driver, SparseDrivers* sparse,
-                                       const CarLabels& cars) {
-  Packer packer{map, now_unix_ms, hash_driver, sparse, cars};
+Result<PackedBatch> pack_encoded_batch(const map::Map& map, std::string_view request, Moment now, MapKey stored_key,
+                                       const DriverHasher& hash_driver, SparseDrivers* sparse, const CarLabels& cars) {
+  Packer packer{map, now, hash_driver, sparse, cars};
   int count = 0;
   try {
     protozero::pbf_reader fields{request.data(), request.size()};

@@ -101,6 +101,8 @@ net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverri
     co_return error(Code::kFailedPrecondition, "vendor needs 0.9.0 on every node; finish the upgrade");
   const Result<int64_t> now = co_await sure_time();
   if (!now) co_return error_of(now);
+  const Result<snapshot::Calendar::Now> received = calendar_.now();
+  if (!received) co_return error_of(received);
   if (planning_ >= kMaxPlanning) co_return error(Code::kResourceExhausted, "{} overrides are being set", planning_);
   auto plan = [map = *map, request, now = *now] { return plan_override(map, request, now); };
   const auto planning = workers_.run(scope_.loop(), std::move(plan));
@@ -110,6 +112,7 @@ net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverri
   if (!planned) co_return error_of(planned);
 
   pb::Order& change = planned->change;
+  if (request.has_vendor()) snapshot::set_received(received->moment, *change.mutable_override());
   const Result<> numbered = co_await number(*change.mutable_override(), request, exchange);
   if (!numbered) co_return error_of(numbered);
   const OrderBook::Orders before = book_.last_read();
@@ -186,7 +189,8 @@ Result<map::Map> OverrideDesk::served_map() const {
 
 // Never before the true time, so that no override ends early.
 net::Task<Result<int64_t>> OverrideDesk::sure_time() {
-  for (const Instant until = scope_.now() + kPeersPatience; !calendar_.bounds() && scope_.now() < until;) {
+  for (const Instant until = scope_.now() + kPeersPatience;
+       !(calendar_.bounds() && calendar_.now()) && scope_.now() < until;) {
     co_await scope_.sleep(kPeersPause);
   }
   const Result<> agreed = calendar_.check_agreed();

@@ -19,10 +19,12 @@ constexpr double kSameSpeedRatio = 1.25;
 struct DatedPlace {
   SquareFeed place;
   // 0 if it is not known.
-  int64_t unix_ms = 0;
-  // By a calendar that may have been wrong meanwhile.
-  int64_t claimed_unix_ms = 0;
+  int64_t stamp_ms = 0;
+  // Even if it is from an earlier run, and so may be older by any time.
+  int64_t claimed_ms = 0;
 };
+
+int64_t made_ms(const snapshot::pb::Seal& seal) { return to_ms(snapshot::made_at(seal)); }
 
 using DatedPlaces = std::map<Square, DatedPlace>;
 
@@ -30,7 +32,7 @@ using DatedPlaces = std::map<Square, DatedPlace>;
 void add(const DatedPlace& one, DatedPlaces& all) {
   DatedPlace& kept = all.try_emplace(one.place.square, one).first->second;
   const auto rank = [](const DatedPlace& of) {
-    return std::pair{of.place.has_old_jam, of.place.has_old_jam ? -of.unix_ms : of.unix_ms};
+    return std::pair{of.place.has_old_jam, of.place.has_old_jam ? -of.stamp_ms : of.stamp_ms};
   };
   const SquareFeed busier = std::ranges::max(kept.place, one.place, {}, &SquareFeed::usual_drivers);
   if (rank(one) > rank(kept)) kept = one;
@@ -40,21 +42,21 @@ void add(const DatedPlace& one, DatedPlaces& all) {
 
 void add_places_of(const snapshot::pb::Seal& seal, bool is_undated, DatedPlaces& all) {
   for (const SquareFeed& place : snapshot::places_of(seal)) {
-    const int64_t claimed_ms = seal.fixes_unix_ms() - place.lag_ms;
+    const int64_t claimed_ms = seal.fixes_stamp_ms() - place.lag_ms;
     add({place, is_undated || place.undated ? 0 : claimed_ms, claimed_ms}, all);
   }
 }
 
 void set_places(const DatedPlaces& all, int64_t jam_age_ms, snapshot::pb::Seal& seal) {
   int64_t newest_ms = 0;
-  for (const auto& [square, one] : all) newest_ms = std::max(newest_ms, std::min(one.unix_ms, seal.made_unix_ms()));
+  for (const auto& [square, one] : all) newest_ms = std::max(newest_ms, std::min(one.stamp_ms, made_ms(seal)));
   std::vector<SquareFeed> places;
   for (const auto& [square, one] : all) {
     SquareFeed& place = places.emplace_back(one.place);
-    place.undated = one.unix_ms == 0;
-    place.lag_ms = place.undated ? 0 : std::max<int64_t>(newest_ms - one.unix_ms, 0);
+    place.undated = one.stamp_ms == 0;
+    place.lag_ms = place.undated ? 0 : std::max<int64_t>(newest_ms - one.stamp_ms, 0);
   }
-  seal.set_fixes_unix_ms(newest_ms);
+  seal.set_fixes_stamp_ms(newest_ms);
   snapshot::set_places(places, seal);
   seal.mutable_places()->set_jam_age_ms(std::min<int64_t>(jam_age_ms, UINT32_MAX));
 }
@@ -149,18 +151,18 @@ Borrower::Lags Borrower::merge_places(snapshot::pb::Seal& seal) const {
     const snapshot::pb::Seal& lent = loan.lender.seal();
     add_places_of(lent, loan.lender.undated(), of_cars);
     if (lent.places().jam_age_ms() > 0)
-      jam_age_ms = std::max(jam_age_ms, lent.places().jam_age_ms() + seal.made_unix_ms() - lent.made_unix_ms());
+      jam_age_ms = std::max(jam_age_ms, lent.places().jam_age_ms() + made_ms(seal) - made_ms(lent));
   }
   for (const auto& [square, own] : all) of_cars.try_emplace(square, DatedPlace{{square}});
   Lags lags;
   for (auto& [square, cars] : of_cars) {
     if (!own_squares_.contains(square)) continue;
     DatedPlace& own = all.try_emplace(square, DatedPlace{{square}}).first->second;
-    if (std::abs(own.unix_ms - cars.unix_ms) > kMostLagMs) {
-      DatedPlace& older = own.unix_ms < cars.unix_ms ? own : cars;
+    if (std::abs(own.stamp_ms - cars.stamp_ms) > kMostLagMs) {
+      DatedPlace& older = own.stamp_ms < cars.stamp_ms ? own : cars;
       Lag& lag = lags[square] = {&older == &own ? traffic::Lagging::kOwn : traffic::Lagging::kCars};
-      lag.has_old_speeds = seal.made_unix_ms() - older.claimed_unix_ms > to_ms(timers::kOldestUnmarked);
-      lag.has_undated_speeds = older.unix_ms == 0 && !lag.has_old_speeds;
+      lag.has_old_speeds = made_ms(seal) - older.claimed_ms > to_ms(timers::kOldestUnmarked);
+      lag.has_undated_speeds = older.stamp_ms == 0 && !lag.has_old_speeds;
       // Vehicles that stand date no place, so their jam may be much newer than that.
       if (lag.has_old_speeds) lag.has_old_jams = std::exchange(older.place.has_old_jam, false);
     }
@@ -175,7 +177,7 @@ void Borrower::undate_places(const Lags& lags, snapshot::pb::Seal& seal) {
   DatedPlaces all;
   add_places_of(seal, false, all);
   for (const auto& [square, lag] : lags) {
-    if (lag.has_undated_speeds) all.at(square).unix_ms = 0;
+    if (lag.has_undated_speeds) all.at(square).stamp_ms = 0;
   }
   set_places(all, seal.places().jam_age_ms(), seal);
 }
@@ -206,12 +208,12 @@ Borrower::Lags Borrower::without_needless_speeds(const Lags& lags, const traffic
 }
 
 uint32_t Borrower::loan_lag_ms(const snapshot::pb::Seal& seal) const {
-  const auto complete_unix_ms = [](const snapshot::pb::Seal& of) {
-    return of.complete_unix_ms() != 0 ? of.complete_unix_ms() : of.made_unix_ms();
+  const auto complete_stamp_ms = [](const snapshot::pb::Seal& of) {
+    return of.complete_stamp_ms() != 0 ? of.complete_stamp_ms() : made_ms(of);
   };
   int64_t lag_ms = 0;
   for (const auto& [region, loan] : loans_)
-    lag_ms = std::max(lag_ms, complete_unix_ms(seal) - complete_unix_ms(loan.lender.seal()));
+    lag_ms = std::max(lag_ms, complete_stamp_ms(seal) - complete_stamp_ms(loan.lender.seal()));
   return std::min<int64_t>(lag_ms, UINT32_MAX);
 }
 

@@ -48,7 +48,7 @@ class Borrower {
     // Whether that side's ordinary speeds, and its jams, are too old for an unmarked answer.
     bool has_old_speeds = false;
     bool has_old_jams = false;
-    // Whether they are kept, though only the calendar tells their age.
+    // Whether they are kept, though they are from an earlier run.
     bool has_undated_speeds = false;
 
     bool operator==(const Lag&) const = default;

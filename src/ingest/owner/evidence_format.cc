@@ -72,6 +72,7 @@ bool is_whole(const pb::Spells& in, size_t segments) {
 
 std::vector<Spell> decode(const pb::Spells& in) {
   std::vector<Spell> spells;
+  uint64_t device_zero_s = 0;
   for (int i = 0, mark = 0; i < in.driver_size(); ++i) {
     spells.push_back({.driver = in.driver(i),
                       .since = -in.since(i),
@@ -96,6 +97,8 @@ std::vector<Spell> decode(const pb::Spells& in) {
                       .got_away = (in.flags(i) & kGotAway) != 0,
                       .is_off_road = (in.flags(i) & kIsOffRoad) != 0,
                       .crossed_gap = (in.flags(i) & kCrossedGap) != 0});
+    if (i < in.device_zero_steps_size())
+      spells.back().device_zero_s = static_cast<int64_t>(device_zero_s += in.device_zero_steps(i));
     for (; spells.back().marks.size() < in.mark_count(i); ++mark) {
       spells.back().marks.push_back({in.mark_index(mark), static_cast<uint16_t>(in.mark_from(mark)),
                                      static_cast<uint16_t>(in.mark_to(mark)), -in.mark_since(mark),
@@ -244,7 +247,7 @@ void encode(std::vector<traffic::KnownDriver> all, pb::KnownDrivers& out) {
     const bool has_gap = times.gap_until_unix_ms > times.seen_unix_ms - kOldestGapMs;
     out.add_driver_steps(driver - std::exchange(last, driver));
     out.add_flags(has_driven * kHasDriven | stood * kStood | has_gap * kHasGap | age * kAgeUnit |
-                  times.lead_s * kLeadUnit);
+                  std::max<int64_t>(times.lead_s, 0) * kLeadUnit);
     out.add_seen(out.seen_unix_ds() - times.seen_unix_ms / kMsPerTenth);
     out.mutable_facing()->push_back(static_cast<char>(facing));
     if (!has_gap) continue;
@@ -359,7 +362,10 @@ EvidenceParts encode_evidence(const traffic::Estimate& estimate, std::vector<uin
   }
   of_roads.set_segments(snapshot::encode_evidence(estimate.evidence));
   pb::Evidence evidence;
-  for (const Spell& spell : estimate.spells) encode(spell, *evidence.mutable_spells());
+  for (int64_t last_s = 0; const Spell& spell : estimate.spells) {
+    encode(spell, *evidence.mutable_spells());
+    evidence.mutable_spells()->add_device_zero_steps(spell.device_zero_s - std::exchange(last_s, spell.device_zero_s));
+  }
   encode(estimate.lasting, *evidence.mutable_lasting());
   encode(estimate.gates, *evidence.mutable_gates());
   encode(estimate.ended, *evidence.mutable_ended());

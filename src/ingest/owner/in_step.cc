@@ -12,7 +12,7 @@ namespace {
 
 // Less than the time between two fixes of one driver.
 constexpr int64_t kHarmlessLeadMs = 500;
-// A log leads by as long as its writer was down. A lead longer than any backlog comes from a step of the calendar.
+// A log leads by as long as its writer was down. A lead longer than any backlog comes from another run.
 constexpr int64_t kImpossibleLeadMs = 600'000;
 
 // How far in time the read gets in each log that has more to read.
@@ -29,8 +29,7 @@ std::map<store::MemberId, int64_t> times_reached_ms(const store::RegionRead& rea
 }  // namespace
 
 int64_t received_ms(const store::RegionRead::Item& item) {
-  std::vector<traffic::Fix> none;
-  return traffic::unpack_fixes(item.bytes.substr(0, traffic::kPartHeaderBytes), none).value_or(0);
+  return to_ms(traffic::received_at(item.bytes).value_or(Moment{}).stamp);
 }
 
 void keep_logs_in_step(store::RegionRead& read, const store::Coverage& from) {

@@ -4,7 +4,7 @@
 
 namespace kestrel::ingest {
 
-// By the calendar of the ingest node that took the batch.
+// In milliseconds of the cluster's time.
 int64_t received_ms(const store::RegionRead::Item& item);
 
 // A driver's batches are spread over all logs, and the matcher drops a fix that a later one has overtaken. A read that

@@ -56,7 +56,7 @@ Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
       map_(std::move(map)),
       region_(first.request().region()),
       sealer_(std::make_shared<Sealer>(map_, region_)),
-      undated_fixes_unix_ms_(first.request().previous().fixes_unix_ms()),
+      clock_(first.request(), first.exchange().arrived()),
       last_report_(shop.loop.now()),
       scope_(shop.loop, [this](const std::exception& problem) { break_off({Code::kUnavailable, problem.what()}); }) {
   read_from(first.request());
@@ -65,20 +65,22 @@ Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
 }
 
 void Owner::read_from(const snapshot::pb::SealRequest& first) {
-  reader_.emplace(shop_.loop, shop_.lanes, region_, start_at(first.previous(), first.unix_ms()));
+  reader_.emplace(shop_.loop, shop_.lanes, region_, start_at(first.previous(), snapshot::moment_of(first).stamp));
   reader_->select(first.selection());
+}
+
+bool Owner::can_go_on(const SealCall& call) {
+  return !is_finished() && clock_.hear(call.request(), call.exchange().arrived());
 }
 
 void Owner::ask(const SealCall& call) {
   if (waiting_) waiting_->reply(error(Code::kAborted, "a later request has taken its place"));
   waiting_ = call;
-  if (!snapshot::is_undated(call.request())) undated_fixes_unix_ms_.reset();
   reader_->select(call.request().selection());
   hold_ = std::chrono::milliseconds{call.request().hold_ms()};
   asked_ = scope_.now();
   // The leader waits nearly a whole hold for an answer before it asks again, and inheriting can take longer.
   wanted_until_ = asked_ + hold_ * (call.request().has_inheritance() ? 2 : 1);
-  clock_.hear(call.request().unix_ms(), call.exchange().arrived(), call.request().may_be_behind());
   shop_.lanes.live.hurry();
 }
 
@@ -135,9 +137,6 @@ net::Task<> Owner::run(snapshot::pb::SealRequest first) {
     expected = co_await inherit_week(first);
     first = waiting_->request();
     read_from(first);
-    // What it inherits has been through these.
-    clock_.take_step_ms();
-    clock_.take_set_back_ms();
   }
   Result<> going = co_await start_from(first, std::move(expected));
   while (going) {
@@ -168,6 +167,7 @@ net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first, tr
   if (!from) co_return error_of(from);
   // The largest region is the last to be ready, so it takes more than its share of the threads.
   Succession succession{first, map_, *from, shop_.workers.threads(), shop_.usual};
+  succession.timeline = clock_.timeline();
   std::map<store::BlobHash, net::Future<Result<std::string>>> gets;
   for (const store::BlobHash hash : succession.wanted()) {
     if (!gets.contains(hash)) gets[hash] = start(scope_, shop_.store.get_blob(hash));
@@ -195,7 +195,7 @@ net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first, tr
   co_await week_fetcher_.supply(*week_, first);
   succession.expected = std::move(expected);
   auto job = [succession = std::move(succession), sealer = sealer_, week = week_]() mutable {
-    const int64_t checked_unix_ms = snapshot::checkpoint_of(succession.request.previous()).made_unix_ms();
+    const int64_t checked_unix_ms = checked_at(succession.request.previous()).unix_ms;
     WeekKeeper::Update update = week->update(succession.request, {}, checked_unix_ms);
     if (update.expected) succession.expected = std::move(*update.expected);
     return succession.start(*sealer);
@@ -228,20 +228,17 @@ net::Task<Result<>> Owner::match_next() {
   while (going && !reader_->has_reads()) going = co_await reader_->read(can_seal());
   if (!going) co_return going;
 
-  const int64_t step_ms = clock_.take_step_ms();
-  trackers_clock_ = clock_;
   const uint64_t backlog = reader_->backlog();
   std::vector<store::RegionRead> reads = reader_->take_reads(slice_.fixes());
   const uint64_t taken = backlog - reader_->backlog();
   has_backlog_ = reader_->behind_since() && backlog > kFewFixes;
-  const auto matching = work([&loop = shop_.loop, tracker = tracker_, reads = std::move(reads), now = unix_ms(),
-                              step_ms, set_back_ms = clock_.take_set_back_ms()] {
-    const Instant started = loop.now();
-    tracker->skip_time(step_ms);
-    if (set_back_ms > 0) tracker->set_back(set_back_ms, started);
-    const size_t fixes = tracker->take(reads, now);
-    return std::pair<size_t, Duration>{fixes, loop.now() - started};
-  });
+  const auto matching = work(
+      [&loop = shop_.loop, tracker = tracker_, reads = std::move(reads), now = now(), timeline = clock_.timeline()] {
+        const Instant started = loop.now();
+        tracker->set_timeline(timeline);
+        const size_t fixes = tracker->take(reads, now);
+        return std::pair<size_t, Duration>{fixes, loop.now() - started};
+      });
   while (going && !matching.ready() && reader_->can_read_ahead()) going = co_await reader_->read(true);
   const auto [fixes, took] = co_await matching;
   slice_.learn(taken, took);
@@ -268,7 +265,7 @@ bool Owner::can_seal() const {
   // A seal that only repeats the last owner's would take time from one that makes answers younger. After
   // a restart, only the newest batches do that.
   const snapshot::pb::SealRequest& request = waiting_->request();
-  const bool has_news = (complete_as_of_ && (has_sealed_ || !undated_fixes_unix_ms_)) ||
+  const bool has_news = (complete_as_of_ && (has_sealed_ || !request.undated())) ||
                         !std::ranges::equal(request.overrides(), request.previous().overrides());
   if (!has_news && reader_->behind_since() && scope_.now() - replayed_ < kFirstNewsWithin) return false;
   // After a restart, one batch more lets the first seal be dated.
@@ -283,27 +280,16 @@ net::Task<> Owner::start_seal() {
   SealCall call = *std::exchange(waiting_, std::nullopt);
   sealing_ = true;
   co_await week_fetcher_.supply(*week_, call.request());
-  drafts_clock_ = trackers_clock_;
-  auto job = [tracker = tracker_, sealer = sealer_, week = week_, now = unix_ms(), request = call.request()] {
-    WeekKeeper::Update update = week->update(request, tracker->take_lessons(), now);
+  auto job = [tracker = tracker_, sealer = sealer_, week = week_, now = now(), timeline = clock_.timeline(),
+              request = call.request()] {
+    tracker->set_timeline(timeline);
+    WeekKeeper::Update update = week->update(request, tracker->take_lessons(), now.unix_ms);
     if (update.expected) tracker->expect(std::move(*update.expected));
     const std::vector<std::string> news{request.news().begin(), request.news().end()};
     return std::pair{tracker->draft(now, news, sealer->keeping_for(request)), std::move(update)};
   };
   std::pair<Draft, WeekKeeper::Update> made = co_await work(std::move(job));
   scope_.spawn(finish_seal(std::move(call), std::move(made.first), std::move(made.second)));
-}
-
-snapshot::Freshness Owner::freshness_of(const snapshot::pb::Seal& seal, std::optional<Instant> complete_as_of) const {
-  const int64_t fixes_unix_ms = seal.fixes_unix_ms();
-  // A step back that the draft knew nothing of makes its fixes no younger.
-  const int64_t now_ms = std::max(unix_ms(), drafts_clock_.unix_ms(scope_.now()));
-  const Instant dated = scope_.now() - std::chrono::milliseconds{std::max<int64_t>(now_ms - fixes_unix_ms, 0)};
-  snapshot::Freshness freshness{.complete_as_of = complete_as_of};
-  if (undated_fixes_unix_ms_ && undated_fixes_unix_ms_ != fixes_unix_ms && fixes_unix_ms != 0)
-    freshness.fixes_as_of = dated;
-  if (fixes_unix_ms != 0) freshness.fixes_by_owner = dated;
-  return freshness;
 }
 
 net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update week) {
@@ -313,12 +299,10 @@ net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update we
   snapshot::set_squares(week.yielded, *draft.seal.mutable_yielded_square_steps());
   draft.needs_no_loan = std::move(week.needs_no_loan);
   std::map<RegionId, std::string> news = std::move(draft.news);
-  // Its neighbours may have followed a step back that it has yet to, and would take its times for later ones.
-  if (drafts_clock_.unix_ms(call.exchange().arrived()) > call.request().unix_ms() + snapshot::kLeastStepMs)
-    news.clear();
   if (!call.request().lenders().empty() || traffic::is_lender(map_, region_)) {
-    draft.seal.set_complete_unix_ms(draft.complete_as_of ? unix_ms() - to_ms(scope_.now() - *draft.complete_as_of)
-                                                         : call.request().previous().complete_unix_ms());
+    draft.seal.set_complete_stamp_ms(draft.complete_as_of
+                                         ? to_ms(now().stamp) - to_ms(scope_.now() - *draft.complete_as_of)
+                                         : call.request().previous().complete_stamp_ms());
   }
   if (!call.request().lenders().empty()) draft = co_await borrow(call.request(), std::move(draft));
   Result<snapshot::pb::SealReply> reply = co_await store_seal(call, std::move(draft));
@@ -416,8 +400,7 @@ net::Task<Result<snapshot::pb::SealReply>> Owner::store_seal(const SealCall& cal
   if (broken_by_) co_return error(Code::kAborted, "the region's owner is starting again");
 
   snapshot::pb::SealReply reply;
-  *reply.mutable_ages() =
-      snapshot::to_ages(freshness_of(sealed.seal, sealed.complete_as_of), call.exchange().arrived());
+  *reply.mutable_ages() = snapshot::to_ages({.complete_as_of = sealed.complete_as_of}, call.exchange().arrived());
   snapshot::pb::Seal& seal = *reply.mutable_seal() = std::move(sealed.seal);
   *seal.mutable_overrides() = request.overrides();
   if (request.previous().has_week()) *seal.mutable_week() = request.previous().week();

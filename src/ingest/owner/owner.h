@@ -47,6 +47,8 @@ class Owner {
  public:
   Owner(Workshop& shop, map::Map map, const SealCall& first);
 
+  // Takes the request's time, and returns whether this owner can meet the request. If not, a new one must.
+  bool can_go_on(const SealCall& call);
   // Answers once the seal's blobs are stored. A request that is still waiting is aborted.
   void ask(const SealCall& call);
   // Likewise, but with the last seal's traffic, so that it waits for no matching.
@@ -83,7 +85,6 @@ class Owner {
   net::Task<Result<>> match_next();
   void break_off(const Error& why);
   bool can_seal() const;
-  snapshot::Freshness freshness_of(const snapshot::pb::Seal& seal, std::optional<Instant> complete_as_of) const;
   net::Task<> start_seal();
   net::Task<> finish_seal(SealCall call, Draft draft, WeekKeeper::Update week);
   net::Task<Draft> borrow(const snapshot::pb::SealRequest& request, Draft draft);
@@ -93,7 +94,7 @@ class Owner {
   net::Task<Result<snapshot::pb::SealReply>> store_seal(const SealCall& call, std::optional<Draft> draft);
   net::Task<Result<std::vector<OverrideSpeeds>>> load_overrides(std::vector<store::BlobHash> hashes);
   net::Task<Result<>> store_blobs(const snapshot::pb::SealRequest& request, std::vector<std::string> blobs);
-  int64_t unix_ms() const { return clock_.unix_ms(scope_.now()); }
+  Moment now() const { return clock_.at(scope_.now()); }
   template <typename Job>
   net::Future<std::invoke_result_t<Job&>> work(Job job, bool is_urgent = false);
 
@@ -120,9 +121,6 @@ class Owner {
   Instant answered_;
   Instant wanted_until_;
   OwnerClock clock_;
-  // As it was when the tracker last took its steps, and when it had last done so before the latest draft.
-  OwnerClock trackers_clock_;
-  OwnerClock drafts_clock_;
   bool gave_up_ = false;
   std::optional<Error> broken_by_;
 
@@ -137,9 +135,6 @@ class Owner {
   // Those beneath the last draft that was sealed.
   std::vector<OverrideSpeeds> sealed_vendors_;
 
-  // While every request has been undated: the fixes' time that it started from. Any other is from batches seen to
-  // arrive.
-  std::optional<int64_t> undated_fixes_unix_ms_;
   traffic::Counts counts_;
   LossWatch unmatched_;
 

@@ -45,7 +45,7 @@ void Owners::on_request(const SealCall& call) {
     return map_id != request.map() && map_id != request.other_map();
   });
 
-  if (const auto owner = owners_.find(key); owner != owners_.end() && !owner->second.is_finished()) {
+  if (const auto owner = owners_.find(key); owner != owners_.end() && owner->second.can_go_on(call)) {
     return owner->second.ask(call);
   }
   note_breakdowns();

@@ -78,7 +78,7 @@ traffic::Places::Memory memory_of(const pb::PlacesMemory& stored) {
                                          .history_minutes = in.history_minutes(),
                                          .history_until = in.history_until()};
   }
-  for (const pb::PlacesMemory::Jam& jam : stored.jams()) memory.jam_heard[Square{jam.square()}] = jam.heard_unix_s();
+  for (const pb::PlacesMemory::Jam& jam : stored.jams()) memory.jam_heard[Square{jam.square()}] = jam.heard_stamp_s();
   for (const pb::PlacesMemory::Arrivals& in : stored.arrivals()) {
     memory.arrivals[Square{in.square()}] = {.history_came_s = in.history_came_s(),
                                             .first_quorum = in.first_quorum(),
@@ -86,10 +86,7 @@ traffic::Places::Memory memory_of(const pb::PlacesMemory& stored) {
                                             .newest_minute = in.newest_minute(),
                                             .history_grew = in.history_grew()};
   }
-  for (const pb::PlacesMemory::UsualFixes& in : stored.usual_fixes())
-    memory.usual_fixes[Square{in.square()}] = {in.per_minute(), in.sealed(), in.trusted_until(), in.met_since(),
-                                               in.last_met()};
-  for (const pb::PlacesMemory::Rise& rise : stored.rises()) memory.rises[rise.unix_s()] = rise.seconds();
+  if (stored.has_senders_lead_ms()) memory.senders_lead_ms = stored.senders_lead_ms();
   return memory;
 }
 
@@ -112,7 +109,7 @@ std::string encode_places(const traffic::Places::Memory& memory) {
   for (const auto& [square, heard] : memory.jam_heard) {
     pb::PlacesMemory::Jam& jam = *stored.add_jams();
     jam.set_square(square.key);
-    jam.set_heard_unix_s(heard);
+    jam.set_heard_stamp_s(heard);
   }
   for (const auto& [square, arrivals] : memory.arrivals) {
     pb::PlacesMemory::Arrivals& out = *stored.add_arrivals();
@@ -123,20 +120,7 @@ std::string encode_places(const traffic::Places::Memory& memory) {
     out.set_newest_minute(arrivals.newest_minute);
     out.set_history_grew(arrivals.history_grew);
   }
-  for (const auto& [square, fixes] : memory.usual_fixes) {
-    pb::PlacesMemory::UsualFixes& out = *stored.add_usual_fixes();
-    out.set_square(square.key);
-    out.set_per_minute(fixes.per_minute);
-    out.set_sealed(fixes.sealed);
-    out.set_trusted_until(fixes.trusted_until);
-    out.set_met_since(fixes.met_since);
-    out.set_last_met(fixes.last_met);
-  }
-  for (const auto& [unix_s, seconds] : memory.rises) {
-    pb::PlacesMemory::Rise& rise = *stored.add_rises();
-    rise.set_unix_s(unix_s);
-    rise.set_seconds(seconds);
-  }
+  if (memory.senders_lead_ms) stored.set_senders_lead_ms(*memory.senders_lead_ms);
   return pack(memory.census, stored);
 }
 
@@ -147,13 +131,14 @@ Result<traffic::Places::Memory> decode_places(std::string_view bytes) {
 
 std::string encode_news(const traffic::Places::News& news) {
   pb::PlacesMemory stored;
-  stored.set_unix_ms(news.unix_ms);
+  stored.set_made_stamp_ms(to_ms(news.made));
   return pack(news.census, stored);
 }
 
 Result<traffic::Places::News> decode_news(std::string_view bytes) {
-  return unpack(bytes).map(
-      [](const pb::PlacesMemory& stored) { return traffic::Places::News{stored.unix_ms(), census_of(stored)}; });
+  return unpack(bytes).map([](const pb::PlacesMemory& stored) {
+    return traffic::Places::News{stamp_from_ms(stored.made_stamp_ms()), census_of(stored)};
+  });
 }
 
 }  // namespace kestrel::ingest

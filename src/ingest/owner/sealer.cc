@@ -53,7 +53,7 @@ void hold_steady(traffic::SteadySpeeds& steady, Draft& draft) {
   if (draft.is_checkpoint && draft.unborrowed.empty()) draft.unborrowed = replaceable_part(estimate);
   snapshot::RegionSpeeds latest;
   if (!draft.lent.empty()) latest = {estimate.speeds, estimate.waits};
-  steady.apply(estimate, draft.seal.made_unix_ms());
+  steady.apply(estimate, to_ms(snapshot::made_at(draft.seal)));
   for (size_t index = 0; index < draft.lent.size(); ++index) {
     if (draft.lent[index] != traffic::Lent::kAll) continue;
     estimate.speeds[index] = latest.speeds[index];
@@ -74,7 +74,7 @@ void Sealer::prepare() {
 
 void Sealer::resume(const snapshot::pb::Seal& previous, snapshot::SealedSpeeds speeds) {
   if (previous.overrides().empty())
-    steady_.resume(speeds.values().speeds, speeds.values().waits, previous.made_unix_ms());
+    steady_.resume(speeds.values().speeds, speeds.values().waits, to_ms(snapshot::made_at(previous)));
   speeds_.push_back(std::move(speeds));
 }
 
@@ -173,7 +173,7 @@ Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const sna
   if (checking.valid()) checking.get();
   name_checkpoint(seal, blobs);
   // The overlay would be most of the memory of a region in which nothing happens.
-  if (border_ && is_same && overrides.empty() && seal.fixes_unix_ms() == 0 &&
+  if (border_ && is_same && overrides.empty() && seal.fixes_stamp_ms() == 0 &&
       std::ranges::none_of(evidence, std::identity{})) {
     border_.reset();
     release_free_memory();

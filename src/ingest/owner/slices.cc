@@ -12,7 +12,7 @@ using Item = store::RegionRead::Item;
 
 size_t fixes_in(const Item& item) { return item.bytes.size() / traffic::kPackedFixBytes; }
 
-// Each log keeps its own order, whatever its writer's calendar did.
+// Each log keeps its own order, whatever run its stamps are of.
 void merge_logs_by_time(std::vector<Item>& items) {
   std::map<store::MemberId, int64_t> reached_ms;
   std::map<store::Receipt, int64_t> time_ms;

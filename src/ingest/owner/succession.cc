@@ -82,7 +82,7 @@ Draft borrowed_alone(const Succession& start) {
     draft.estimate.speeds.push_back(start.map.segment(id).free_flow);
   draft.estimate.evidence.resize(draft.estimate.speeds.size());
   draft.estimate.waits.resize(draft.estimate.speeds.size());
-  draft.seal.set_made_unix_ms(start.request.previous().made_unix_ms());
+  snapshot::set_made(snapshot::moment_of(start.request.previous()), draft.seal);
   Borrower{start.map, region}.apply(start.gap->loans, draft);
   return draft;
 }
@@ -141,11 +141,11 @@ Result<traffic::Estimate> estimate_of(const Succession& start) {
   if (start.from.id() == start.map.id())
     return estimate_of(start, sources.front()).map(std::bind_front(with_last_seal, std::cref(start)));
   traffic::CarryOver carry{start.from, start.map, RegionId{start.request.region()}};
-  const int64_t start_unix_ms = snapshot::checkpoint_of(start.request.previous()).made_unix_ms();
+  const int64_t start_stamp_ms = snapshot::checkpoint_of(start.request.previous()).made_stamp_ms();
   for (const Source& source : sources) {
     const Result<traffic::Estimate> estimate = estimate_of(start, source);
     if (!estimate) return estimate;
-    const int64_t age_ms = source.made_unix_ms() == 0 ? 0 : start_unix_ms - source.made_unix_ms();
+    const int64_t age_ms = source.made_stamp_ms() == 0 ? 0 : start_stamp_ms - source.made_stamp_ms();
     carry.add(RegionId{source.region()}, *estimate, age_ms);
   }
   return carry.estimate();
@@ -165,11 +165,11 @@ std::shared_ptr<Tracker> start_tracker(const Succession& start) {
   const snapshot::pb::SealRequest& request = start.request;
   const RegionId region{request.region()};
   const auto make = [&] {
-    auto tracker =
-        std::make_shared<Tracker>(start.map, region, start.threads, start_at(request.previous(), request.unix_ms()),
-                                  snapshot::is_undated(request), request.set_back_ms(), start.usual);
+    auto tracker = std::make_shared<Tracker>(start.map, region, start.threads,
+                                             start_at(request.previous(), snapshot::moment_of(request).stamp),
+                                             start.timeline, start.usual);
     tracker->expect(start.expected);
-    tracker->note_renaming(request.renamed_unix_ms());
+    tracker->note_renaming(stamp_from_ms(request.renamed_stamp_ms()));
     return tracker;
   };
   if (sources_for(request).empty()) return make();

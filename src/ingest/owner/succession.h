@@ -38,6 +38,7 @@ struct Succession {
   traffic::Expected expected;
   // Set if probes between the checkpoint and the last seal are gone. What they did to that seal's speeds is kept.
   std::optional<Gap> gap;
+  Timeline timeline;
 };
 
 }  // namespace kestrel::ingest

@@ -17,7 +17,7 @@ namespace {
 // so busy does not miss the stretch that each driver drove across the change of owner.
 constexpr int64_t kReplayMs = 30'000;
 constexpr int64_t kShortReplayMs = 8'000;
-constexpr int64_t kReplayWithinMs = 20'000;
+constexpr Duration kReplayWithin = 20s;
 constexpr uint64_t kManyFixes = 500'000;
 constexpr uint64_t kManyBatches = 10'000;
 // A replay is cheapest in one piece, since only each driver's last fixes are matched.
@@ -38,36 +38,44 @@ uint64_t batches_between(const store::Coverage& earlier, const store::Coverage& 
 
 }  // namespace
 
-snapshot::pb::Seal start_at(snapshot::pb::Seal seal, int64_t unix_ms) {
-  const snapshot::pb::Checkpoint checkpoint = snapshot::checkpoint_of(seal);
-  if (checkpoint.made_unix_ms() != 0 && unix_ms - checkpoint.made_unix_ms() > kReplayWithinMs) {
-    *seal.mutable_replay_from() = checkpoint.coverage();
-  }
+Moment checked_at(const snapshot::pb::Seal& seal) {
+  return snapshot::moment_of(seal).at(stamp_from_ms(snapshot::checkpoint_of(seal).made_stamp_ms()));
+}
+
+snapshot::pb::Seal start_at(snapshot::pb::Seal seal, Stamp now) {
+  if (const Stamp checked = checked_at(seal).stamp; checked != Stamp{} && now - checked > kReplayWithin)
+    *seal.mutable_replay_from() = snapshot::checkpoint_of(seal).coverage();
   return seal;
 }
 
-Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start, bool undated,
-                 int64_t set_back_ms, const traffic::UsualSettings& usual)
+Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start,
+                 const Timeline& timeline, const traffic::UsualSettings& usual)
     : map_(map.of(region)),
       region_(region),
-      start_(snapshot::checkpoint_of(start)),
-      sealed_(start_.coverage()),
+      started_from_(checked_at(start)),
+      sealed_(snapshot::checkpoint_of(start).coverage()),
       traffic_(map_, region, {.threads = threads, .usual = usual}),
       covered_(sealed_),
-      input_unix_ms_(start_.made_unix_ms()),
-      matched_unix_ms_(input_unix_ms_),
-      use_of_waiting_(undated           ? traffic::Use::kUndated
-                      : set_back_ms > 0 ? traffic::Use::kBackdated
-                                        : traffic::Use::kEvidence),
-      set_back_ms_(set_back_ms) {
+      input_(started_from_),
+      matched_(input_.stamp),
+      timeline_(timeline),
+      started_undated_(start.made_unix_ms() != 0 && started_from_.stamp < timeline.resumed) {
+  traffic_.set_timeline(timeline);
   // The other profiles' seals have places that are not their own. The census dates those that are.
-  if (start.made_unix_ms() != 0 && map_.profile() == Profile::kCar) {
-    const traffic::Places::Times times{.newest_unix_ms = start.fixes_unix_ms(),
-                                       .entries = snapshot::places_of(start),
-                                       .usual_fixes = snapshot::usual_fixes_of(start)};
-    traffic_.restore(times, start_.made_unix_ms(), undated, set_back_ms);
-  }
+  if (start.made_unix_ms() != 0 && map_.profile() == Profile::kCar)
+    traffic_.restore({stamp_from_ms(start.fixes_stamp_ms()), snapshot::places_of(start)}, started_from_);
+  undate_if_resumed();
   milestones_.push_back({store::Coverage{start.replay_from()}});
+}
+
+void Tracker::undate_if_resumed() {
+  if (started_undated_) traffic_.undate();
+}
+
+void Tracker::set_timeline(const Timeline& timeline) {
+  if (std::exchange(timeline_, timeline) == timeline) return;
+  checked_period_.reset();
+  traffic_.set_timeline(timeline);
 }
 
 void Tracker::expect(traffic::Expected expected) {
@@ -77,12 +85,14 @@ void Tracker::expect(traffic::Expected expected) {
 
 Result<> Tracker::restore(const traffic::Estimate& estimate) {
   jammed_ = traffic::jammed_in(estimate);
-  return traffic_.restore(estimate, start_.made_unix_ms());
+  Result<> restored = traffic_.restore(estimate, started_from_);
+  undate_if_resumed();
+  return restored;
 }
 
 void Tracker::hold_jams(const snapshot::pb::Seal& last) {
-  traffic_.hold_jams({last.fixes_unix_ms(), snapshot::places_of(last), last.places().jam_age_ms()},
-                     last.made_unix_ms());
+  traffic_.hold_jams({stamp_from_ms(last.fixes_stamp_ms()), snapshot::places_of(last), last.places().jam_age_ms()},
+                     snapshot::made_at(last));
 }
 
 Result<> Tracker::load(Keeper state, const pb::Steps& steps) {
@@ -93,38 +103,35 @@ Result<> Tracker::load(Keeper state, const pb::Steps& steps) {
   return {};
 }
 
-size_t Tracker::take(std::span<const store::RegionRead> reads, int64_t unix_ms) {
-  if (!replay_) return match(reads, unix_ms);
+size_t Tracker::take(std::span<const store::RegionRead> reads, Moment now) {
+  if (!replay_) return match(reads, now);
   replay_->add(reads);
   while (const std::optional<Replay::Turn> turn = replay_->next()) repeat(*turn);
   if (!replay_->is_over()) return 0;
-  if (use_of_waiting_ != traffic::Use::kEvidence)
-    traffic_.doubt_times(use_of_waiting_ == traffic::Use::kUndated, set_back_ms_);
-  return match(std::exchange(replay_, std::nullopt)->rest(), unix_ms);
+  undate_if_resumed();
+  return match(std::exchange(replay_, std::nullopt)->rest(), now);
 }
 
 void Tracker::repeat(const Replay::Turn& turn) {
   for (const store::RegionRead::Item& item : turn.items) {
-    if (const std::optional<int64_t> received_ms = unpack(item)) traffic_.add(unpacked_, *received_ms);
+    if (const std::optional<Moment> received = unpack(item)) traffic_.add(unpacked_, *received);
   }
   covered_.extend(store::Coverage{turn.step.coverage()});
-  input_unix_ms_ = turn.step.unix_ms();
+  input_ = {stamp_from_ms(turn.step.stamp_ms()), turn.step.stamp_ms() + turn.step.lead_ms()};
   advance();
   if (turn.step.ends_round()) end_round(turn.step.news());
 }
 
-size_t Tracker::match(std::span<const store::RegionRead> reads, int64_t unix_ms) {
-  for (const store::RegionRead& read : reads) {
-    if (!first_ends_ && read.horizon && read.horizon->as_of >= set_back_by_) first_ends_ = read.horizon->ends;
-  }
+size_t Tracker::match(std::span<const store::RegionRead> reads, Moment now) {
+  now = now.at(std::max(now.stamp, latest_));
   size_t new_fixes = 0;
-  for (const store::RegionRead::Item& item : items_by_receipt(reads)) new_fixes += add(item, unix_ms);
+  for (const store::RegionRead::Item& item : items_by_receipt(reads)) new_fixes += add(item, now);
   has_new_fixes_ = has_new_fixes_ || new_fixes > 0;
 
   const store::RegionRead& last = reads.back();
   // Under a backlog, the matcher's present is the time that its input has reached.
   // But a late batch does not take it back, or the same seconds would age the evidence twice.
-  input_unix_ms_ = last.more ? std::max(input_unix_ms_, std::min(matched_unix_ms_, unix_ms)) : unix_ms;
+  input_ = last.more ? input_.at(std::max(input_.stamp, std::min(matched_, now.stamp))) : now;
   const bool replay_goes_on = last.more && !has_new_fixes_ && fixes_queued_ < kMaxQueuedFixes;
   if (!replay_goes_on) {
     covered_.extend(last.coverage);
@@ -139,30 +146,11 @@ void Tracker::call_for_checkpoint() {
   if (replay_) replay_->give_up();
 }
 
-void Tracker::skip_time(int64_t step_ms) {
-  if (step_ms == 0) return;
-  call_for_checkpoint();
-  traffic_.step_forward(step_ms);
-}
-
-void Tracker::set_back(int64_t step_ms, Instant by) {
-  call_for_checkpoint();
-  const bool some_still_wait = !first_ends_ || !covered_.covers(*first_ends_);
-  if (!some_still_wait || use_of_waiting_ != traffic::Use::kUndated) use_of_waiting_ = traffic::Use::kBackdated;
-  set_back_ms_ = step_ms + (some_still_wait ? set_back_ms_ : 0);
-  traffic_.backdate_by(set_back_ms_);
-  traffic_.skip_time(-step_ms);
-  input_unix_ms_ -= step_ms;
-  matched_unix_ms_ -= step_ms;
-  set_back_by_ = by;
-  first_ends_.reset();
-}
-
-std::optional<int64_t> Tracker::unpack(const store::RegionRead::Item& item) {
+std::optional<Moment> Tracker::unpack(const store::RegionRead::Item& item) {
   if (has_loaded_ && sealed_.covers(item.receipt)) return std::nullopt;
-  const Result<int64_t> received_ms = traffic::unpack_fixes(item.bytes, unpacked_, map_.profile());
-  if (!received_ms) {
-    spdlog::error("region {} passes over batch {}: {}", region_, item.receipt.text(), received_ms.error().message);
+  const Result<Moment> received = traffic::unpack_fixes(item.bytes, unpacked_, map_.profile());
+  if (!received) {
+    spdlog::error("region {} passes over batch {}: {}", region_, item.receipt.text(), received.error().message);
     return std::nullopt;
   }
   if (item.foreign) {
@@ -171,33 +159,38 @@ std::optional<int64_t> Tracker::unpack(const store::RegionRead::Item& item) {
     });
     if (unpacked_.empty()) return std::nullopt;
   }
-  return *received_ms;
+  return *received;
 }
 
-size_t Tracker::add(const store::RegionRead::Item& item, int64_t unix_ms) {
-  const std::optional<int64_t> received_ms = unpack(item);
-  if (!received_ms) return 0;
+size_t Tracker::add(const store::RegionRead::Item& item, Moment& now) {
+  std::optional<Moment> received = unpack(item);
+  if (!received) return 0;
   const bool replayed = sealed_.covers(item.receipt);
-  const bool is_new = first_ends_ && !first_ends_->covers(item.receipt);
-  has_new_batch_ |= is_new;
-  const traffic::Use use = is_new ? traffic::Use::kEvidence : use_of_waiting_;
-  if (replayed || use != traffic::Use::kEvidence) call_for_checkpoint();
-  traffic_.add(unpacked_, *received_ms, replayed ? traffic::Use::kTracksOnly : use);
+  const bool is_dated = timeline_.can_date(*received);
+  // An owner's own clock is behind by as long as its requests were held up.
+  if (is_dated && received->run != 0) latest_ = std::max(latest_, received->stamp);
+  now = now.at(std::max(now.stamp, latest_));
+  if (!is_dated) received->stamp = std::min(received->stamp, now.stamp);
+  has_new_batch_ |= is_dated && !replayed;
+  if (replayed || !is_dated) call_for_checkpoint();
+  using enum traffic::Use;
+  traffic_.add(unpacked_, *received, replayed ? kTracksOnly : is_dated ? kEvidence : kUndated);
   fixes_taken_ += unpacked_.size();
   fixes_queued_ += unpacked_.size();
-  if (*received_ms <= unix_ms + traffic::kMostLeadMs)
-    input_unix_ms_ = fixes_queued_ == unpacked_.size() ? *received_ms : std::max(input_unix_ms_, *received_ms);
+  const bool is_latest = fixes_queued_ == unpacked_.size() || received->stamp > input_.stamp;
+  if (is_latest && received->stamp <= now.stamp + traffic::kMostLead) input_ = *received;
   return replayed ? 0 : unpacked_.size();
 }
 
 void Tracker::advance() {
-  traffic_.advance(input_unix_ms_);
-  matched_unix_ms_ = input_unix_ms_;
+  traffic_.advance({input_.stamp, input_.unix_ms});
+  matched_ = input_.stamp;
   fixes_queued_ = 0;
   if (!steps_) return;
   pb::Step& step = *steps_->add_steps();
   covered_.save(*step.mutable_coverage());
-  step.set_unix_ms(input_unix_ms_);
+  step.set_stamp_ms(to_ms(input_.stamp));
+  step.set_lead_ms(input_.lead_ms());
 }
 
 // So a region that stays a few seconds behind is only that old, though it never catches up.
@@ -226,16 +219,17 @@ traffic::Estimate Tracker::end_round(const auto& news) {
   return estimate;
 }
 
-Draft Tracker::draft(int64_t unix_ms, std::span<const std::string> news, Keeping keeping) {
+Draft Tracker::draft(Moment now, std::span<const std::string> news, Keeping keeping) {
+  now = now.at(std::max(now.stamp, latest_));
   advance();
   Draft draft{.jammed_before = jammed_, .estimate = end_round(news), .complete_as_of = complete_as_of_};
   covered_.save(*draft.seal.mutable_coverage());
-  replay_from(unix_ms).save(*draft.seal.mutable_replay_from());
-  draft.seal.set_made_unix_ms(unix_ms);
+  replay_from(now.stamp).save(*draft.seal.mutable_replay_from());
+  snapshot::set_made(now, draft.seal);
   draft.seal.set_profile(static_cast<uint32_t>(map_.profile()));
   const traffic::Places::Times places =
       has_live_traffic(map_.profile()) ? traffic_.places().times() : traffic::Places::Times{};
-  draft.seal.set_fixes_unix_ms(places.newest_unix_ms);
+  draft.seal.set_fixes_stamp_ms(to_ms(places.newest));
   snapshot::set_places(places.entries, draft.seal);
   draft.seal.mutable_places()->set_jam_age_ms(places.jam_age_ms);
   for (const auto& [neighbour, one] : traffic_.places().news()) draft.news[neighbour] = encode_news(one);
@@ -246,7 +240,7 @@ Draft Tracker::draft(int64_t unix_ms, std::span<const std::string> news, Keeping
 void Tracker::keep_for_next_owner(Draft& draft, Keeping keeping) {
   // Regions take turns.
   const int64_t period =
-      (draft.seal.made_unix_ms() + region_.value * to_ms(timers::kSnapshotPeriod)) / kCheckpointPeriodMs;
+      (to_ms(snapshot::made_at(draft.seal)) + region_.value * to_ms(timers::kSnapshotPeriod)) / kCheckpointPeriodMs;
   draft.is_checkpoint = std::exchange(checked_period_, period) != period || !keeping.may_put_off;
   if (draft.is_checkpoint) {
     traffic_.summarize(draft.estimate);
@@ -273,10 +267,10 @@ void Tracker::save_state(Draft& draft, uint64_t room) {
   if (draft.state_bytes <= room) draft.state = std::make_shared<const Keeper>(kept_by(Keeper::saving()));
 }
 
-const store::Coverage& Tracker::replay_from(int64_t unix_ms) {
-  milestones_.push_back({covered_, unix_ms, fixes_taken_});
+const store::Coverage& Tracker::replay_from(Stamp now) {
+  milestones_.push_back({covered_, now, fixes_taken_});
   const auto is_early_enough = [&](const Milestone& point) {
-    const int64_t age_ms = std::abs(unix_ms - point.unix_ms);
+    const int64_t age_ms = (now - point.made).count();
     const bool is_much = batches_between(point.coverage, covered_) > kManyBatches;
     return age_ms >= (is_much ? kShortReplayMs : kReplayMs);
   };

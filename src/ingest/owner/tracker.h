@@ -51,17 +51,21 @@ struct Keeping {
 
 // Where a new owner starts from `seal`. If its checkpoint is old, it replays nothing from before that: the store has
 // dropped some of those probes, and the rest would delay an owner that has much to catch up on.
-snapshot::pb::Seal start_at(snapshot::pb::Seal seal, int64_t unix_ms);
+snapshot::pb::Seal start_at(snapshot::pb::Seal seal, Stamp now);
+// When its checkpoint was made.
+Moment checked_at(const snapshot::pb::Seal& seal);
 
 // Feeds one region's reads to the matcher, and keeps track of what its speeds cover. It does no I/O and reads no
 // clock. Use it from one thread at a time.
 class Tracker {
  public:
-  // Goes on from the checkpoint of `start`, which may be blank. Reading begins at its `replay_from`. With `undated`,
-  // only batches that are stored after the first read make a place fresh. Otherwise the earlier ones, and `start`,
-  // count as `set_back_ms` older than they say.
-  Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start, bool undated = false,
-          int64_t set_back_ms = 0, const traffic::UsualSettings& usual = {});
+  // Goes on from the checkpoint of `start`, which may be blank. Reading begins at its `replay_from`. Only
+  // what is of the timeline's present run dates a place.
+  Tracker(const map::Map& map, RegionId region, int threads, const snapshot::pb::Seal& start,
+          const Timeline& timeline = {}, const traffic::UsualSettings& usual = {});
+
+  // Its dates stand even if a new run has begun, so the caller must have found that the time goes on as before.
+  void set_timeline(const Timeline& timeline);
 
   // As in RegionTraffic.
   void expect(traffic::Expected expected);
@@ -74,15 +78,10 @@ class Tracker {
   Result<> load(Keeper state, const pb::Steps& steps);
   // As in RegionTraffic.
   void hold_jams(const snapshot::pb::Seal& last);
-  void note_renaming(int64_t unix_ms) { traffic_.note_renaming(unix_ms); }
+  void note_renaming(Stamp renamed) { traffic_.note_renaming(renamed); }
 
   // Matches one or more successive reads, and returns how many of their fixes were not replayed.
-  size_t take(std::span<const store::RegionRead> reads, int64_t unix_ms);
-
-  // The calendar has stepped forward, as in RegionTraffic::step_forward.
-  void skip_time(int64_t step_ms);
-  // It has stepped back, at the latest at `by`. Batches that were stored until then count as that much older.
-  void set_back(int64_t step_ms, Instant by);
+  size_t take(std::span<const store::RegionRead> reads, Moment now);
 
   // What a seal made now would cover.
   const store::Coverage& covered() const { return covered_; }
@@ -90,25 +89,26 @@ class Tracker {
   std::optional<Instant> complete_as_of() const { return complete_as_of_; }
 
   // Whether it was started undated, and has seen no batch arrive yet.
-  bool awaits_new_batch() const { return use_of_waiting_ == traffic::Use::kUndated && !has_new_batch_; }
+  bool awaits_new_batch() const { return started_undated_ && !has_new_batch_; }
   traffic::Counts counts() const { return traffic_.counts(); }
 
   // `news` is as in a SealRequest.
-  Draft draft(int64_t unix_ms, std::span<const std::string> news = {}, Keeping keeping = {});
+  Draft draft(Moment now, std::span<const std::string> news = {}, Keeping keeping = {});
 
  private:
   // A place that a later owner could replay from, to rebuild tracks.
   struct Milestone {
     store::Coverage coverage;
-    int64_t unix_ms = 0;
+    Stamp made;
     uint64_t fixes_taken = 0;
   };
 
-  size_t match(std::span<const store::RegionRead> reads, int64_t unix_ms);
+  size_t match(std::span<const store::RegionRead> reads, Moment now);
   void repeat(const Replay::Turn& turn);
   // Leaves the region's fixes in `unpacked_`, and returns when they were received if there are any.
-  std::optional<int64_t> unpack(const store::RegionRead::Item& item);
-  size_t add(const store::RegionRead::Item& item, int64_t unix_ms);
+  std::optional<Moment> unpack(const store::RegionRead::Item& item);
+  size_t add(const store::RegionRead::Item& item, Moment& now);
+  void undate_if_resumed();
   void advance();
   traffic::Estimate end_round(const auto& news);
   void keep_for_next_owner(Draft& draft, Keeping keeping);
@@ -116,18 +116,20 @@ class Tracker {
   // For what no step can tell the next owner.
   void call_for_checkpoint();
   void note_horizon(const std::optional<store::Horizon>& horizon);
-  const store::Coverage& replay_from(int64_t unix_ms);
+  const store::Coverage& replay_from(Stamp now);
 
   const map::Map map_;
   const RegionId region_;
-  const snapshot::pb::Checkpoint start_;
+  const Moment started_from_;
   const store::Coverage sealed_;
   traffic::RegionTraffic traffic_;
 
   store::Coverage covered_;
-  int64_t input_unix_ms_;
-  // The matcher's present when it last ran.
-  int64_t matched_unix_ms_;
+  // The matcher's present for its next run, and when it last ran.
+  Moment input_;
+  Stamp matched_;
+  // The cluster's time has reached this, as a batch shows that was stamped so.
+  Stamp latest_;
   std::optional<Instant> complete_as_of_;
   // Where the logs ended at earlier reads, oldest first, as far as that is not yet covered.
   std::deque<store::Horizon> horizons_;
@@ -149,12 +151,8 @@ class Tracker {
   std::vector<traffic::Fix> unpacked_;
   bool has_new_fixes_ = false;
 
-  // Of the batches that were stored before it began, or before the last step back.
-  traffic::Use use_of_waiting_;
-  int64_t set_back_ms_;
-  Instant set_back_by_ = Instant::min();
-  // Where the logs ended then.
-  std::optional<store::Coverage> first_ends_;
+  Timeline timeline_;
+  const bool started_undated_;
   bool has_new_batch_ = false;
 };
 

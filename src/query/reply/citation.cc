@@ -22,7 +22,7 @@ std::string reason_in_jams(const snapshot::Snapshot& snapshot, RegionId region, 
   const int64_t jam_ms = seal.places().jam_age_ms();
   int64_t oldest_ms = jam_ms;
   for (const snapshot::pb::VendorPlaces& vendor : seal.vendors())
-    oldest_ms = std::max(oldest_ms, seal.made_unix_ms() - vendor.unix_ms());
+    oldest_ms = std::max(oldest_ms, to_ms(snapshot::made_at(seal)) - vendor.stamp_ms());
   const Duration age = now - snapshot.freshness[region].complete_as_of.value_or(now) + oldest_ms * 1ms;
   if (age <= snapshot::kDegradedAfter) return {};
   return fmt::format("region {} has {} {} s ago: it has a backlog, or this node is cut off", region,

@@ -22,6 +22,7 @@ bool lacks(const pb::Seal& seal, const pb::Override& entry) {
 
 // The instant at which the ingest nodes' calendar says that. Ages err only towards the old, so the latest is nearest.
 std::optional<Instant> instant_of(int64_t unix_ms, const Snapshot& snapshot) {
+  const Timeline timeline = timeline_of(snapshot.manifest.timeline());
   std::optional<Instant> latest;
   const auto count = [&](std::optional<Instant> then, int64_t then_unix_ms) {
     if (then && then_unix_ms != 0)
@@ -29,7 +30,8 @@ std::optional<Instant> instant_of(int64_t unix_ms, const Snapshot& snapshot) {
   };
   for (const RegionId region : snapshot.freshness.ids()) {
     count(snapshot.freshness[region].complete_as_of, snapshot.seal(region).made_unix_ms());
-    count(snapshot.freshness[region].fixes_as_of, snapshot.seal(region).fixes_unix_ms());
+    const Stamp fixes = timeline.earliest(stamp_from_ms(snapshot.seal(region).fixes_stamp_ms()));
+    count(snapshot.freshness[region].fixes_as_of, to_ms(fixes) + timeline.lead_ms);
   }
   return latest;
 }

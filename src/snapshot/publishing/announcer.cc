@@ -9,21 +9,17 @@ namespace {
 
 // Time for the leader's own announcement, which alone has the new ages.
 constexpr Duration kAnnounceWithin = 1s;
-// The ingest nodes' calendars differ by less, unless most of them have stepped.
-constexpr int64_t kCalendarSlackMs = 5'000;
+// Below feature level 3, a date further ahead than this is by a calendar that has been set back since.
+constexpr Duration kMostAhead = 5s;
 
-std::optional<Instant> instant_of(int64_t then_unix_ms, int64_t unix_ms, Instant now) {
-  if (then_unix_ms == 0 || then_unix_ms > unix_ms + kCalendarSlackMs) return std::nullopt;
-  return now - std::chrono::milliseconds{std::max<int64_t>(0, unix_ms - then_unix_ms)};
-}
-
-bool was_complete(const Freshness& freshness) { return freshness.complete_as_of.has_value(); }
-
-// Until a region has been complete once since every node restarted, its fixes may be from before, and the calendar
-// cannot date them: nothing shows how far it was set back meanwhile.
-bool can_date_fixes(const Snapshot& earlier, const Snapshot& later, RegionId region) {
-  return earlier.manifest.map() == later.manifest.map() ? was_complete(earlier.freshness[region])
-                                                        : std::ranges::all_of(earlier.freshness, was_complete);
+// Nothing shows how long ago a seal of an earlier run was made, and its successors keep its places undated.
+std::optional<Duration> age_of_fixes(const pb::Seal& seal, const Timeline& timeline, const Calendar::Now& now) {
+  const Stamp fixes = stamp_from_ms(seal.fixes_stamp_ms());
+  if (fixes == Stamp{} || made_at(seal) < now.resumed || fixes > now.moment.stamp + kMostAhead ||
+      std::ranges::all_of(places_of(seal), &SquareFeed::undated)) {
+    return std::nullopt;
+  }
+  return std::max(now.moment.stamp - timeline.earliest(fixes), 0ms);
 }
 
 // An owner follows the agreed time only after a seal or two, and a late region keeps its last.
@@ -34,33 +30,22 @@ bool is_still_misdated(const Snapshot& earlier, const Snapshot& later, RegionId 
 
 }  // namespace
 
-bool Announcer::announce(Snapshot snapshot) {
+void Announcer::announce(Snapshot snapshot) {
+  calendar_.note_committed(snapshot.manifest);
   snapshot.freshness.resize(snapshot.manifest.seals_size());
   const SnapshotPtr earlier = bulletin_.newest();
   const bool is_agreed = calendar_.check_agreed().has_value();
-  bool awaits_dating = false;
+  const Timeline timeline = timeline_of(snapshot.manifest.timeline());
+  const Instant instant = scope_.now();
+  const Result<Calendar::Now> now = calendar_.now();
   for (const RegionId region : snapshot.freshness.ids()) {
-    Freshness& freshness = snapshot.freshness[region];
-    const int64_t fixes_unix_ms = snapshot.seal(region).fixes_unix_ms();
-    const std::optional<Instant> by_owner = std::exchange(freshness.fixes_by_owner, std::nullopt);
-    if (!is_agreed || (earlier && is_still_misdated(*earlier, snapshot, region, calendar_.unix_ms()))) {
-      freshness = {.complete_as_of = freshness.complete_as_of, .clocks_disagree = true};
-      continue;
-    }
-    if (freshness.fixes_as_of) continue;  // Its owner has dated them.
-    if (earlier && can_date_fixes(*earlier, snapshot, region)) {
-      freshness.fixes_as_of = instant_of(fixes_unix_ms, calendar_.unix_ms(), scope_.now());
-      // They may have waited while the calendar was set back.
-      if (by_owner && freshness.fixes_as_of > *by_owner + std::chrono::milliseconds{kLeastStepMs})
-        freshness.fixes_as_of = by_owner;
-    } else {
-      awaits_dating |= fixes_unix_ms != 0;
-    }
+    Freshness& freshness = snapshot.freshness[region] = {.complete_as_of = snapshot.freshness[region].complete_as_of};
+    freshness.clocks_disagree =
+        !is_agreed || (earlier && is_still_misdated(*earlier, snapshot, region, calendar_.unix_ms()));
+    if (freshness.clocks_disagree || !now) continue;
+    if (const auto age = age_of_fixes(snapshot.seal(region), timeline, *now)) freshness.fixes_as_of = instant - *age;
   }
-  // Only once all regions are complete: query nodes cannot keep in step through a quick succession of snapshots.
-  awaits_dating &= std::ranges::all_of(snapshot.freshness, was_complete);
   bulletin_.post(std::move(snapshot));
-  return awaits_dating;
 }
 
 void Announcer::note_committed(const store::ManifestPtr& stored) {

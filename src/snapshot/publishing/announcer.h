@@ -6,23 +6,22 @@
 
 namespace kestrel::snapshot {
 
-// Posts committed snapshots on an ingest node's bulletin, and turns the calendar times of their fixes into instants.
+// Posts committed snapshots on an ingest node's bulletin, and turns the dates of their fixes into instants.
 //
 // Belongs to its loop, apart from the constructor. Borrows its arguments.
 class Announcer {
  public:
-  Announcer(net::Loop& loop, Bulletin& bulletin, const Calendar& calendar)
+  Announcer(net::Loop& loop, Bulletin& bulletin, Calendar& calendar)
       : bulletin_(bulletin), calendar_(calendar), scope_(loop) {}
 
-  // For a snapshot that this node has committed. Returns whether the next one should come early, because all that keeps
-  // answers degraded after a restart is that some region's fixes could not be dated yet.
-  bool announce(Snapshot snapshot);
+  // For a snapshot that this node has committed.
+  void announce(Snapshot snapshot);
   // For one that the store says is committed. Should the leader have died before announcing it, this node does.
   void note_committed(const store::ManifestPtr& stored);
 
  private:
   Bulletin& bulletin_;
-  const Calendar& calendar_;
+  Calendar& calendar_;
   net::Scope scope_;
 };
 

@@ -20,19 +20,19 @@ pb::Seal earliest_of(const std::vector<const pb::Seal*>& seals) {
   store::Coverage coverage{seals.front()->coverage()};
   store::Coverage replay_from{seals.front()->replay_from()};
   store::Coverage checked = coverage;
-  int64_t checked_unix_ms = 0;
+  int64_t checked_stamp_ms = 0;
   pb::Seal earliest;
   for (const pb::Seal* seal : seals) {
     const pb::Checkpoint checkpoint = checkpoint_of(*seal);
     checked.intersect(store::Coverage{checkpoint.coverage()});
-    checked_unix_ms = std::max(checked_unix_ms, checkpoint.made_unix_ms());
+    checked_stamp_ms = std::max(checked_stamp_ms, checkpoint.made_stamp_ms());
     coverage.intersect(store::Coverage{seal->coverage()});
     replay_from.intersect(store::Coverage{seal->replay_from()});
-    earliest.set_made_unix_ms(std::max(earliest.made_unix_ms(), seal->made_unix_ms()));
+    if (made_at(*seal) > made_at(earliest)) set_made(moment_of(*seal), earliest);
   }
   if (std::ranges::any_of(seals, &pb::Seal::has_checkpoint)) {
     checked.save(*earliest.mutable_checkpoint()->mutable_coverage());
-    earliest.mutable_checkpoint()->set_made_unix_ms(checked_unix_ms);
+    earliest.mutable_checkpoint()->set_made_stamp_ms(checked_stamp_ms);
   }
   coverage.save(*earliest.mutable_coverage());
   replay_from.save(*earliest.mutable_replay_from());
@@ -99,8 +99,8 @@ Result<> MapBridge::inherit(const pb::Manifest& served, pb::SealRequest& request
     if (!is_blank(seal)) *inheritance.add_sources() = source_of(seal, region);
   }
   *request.mutable_previous() = earliest_of(seals);
-  if ((*found)->main.valid()) request.mutable_previous()->set_fixes_unix_ms(seal_of((*found)->main).fixes_unix_ms());
-  inherit_places(seals, *request.mutable_previous());
+  if ((*found)->main.valid()) request.mutable_previous()->set_fixes_stamp_ms(seal_of((*found)->main).fixes_stamp_ms());
+  inherit_places(seals, *request.mutable_previous(), timeline_of(served.timeline()).resumed);
   inherit_vendors_squares(seals, request);
   return {};
 }

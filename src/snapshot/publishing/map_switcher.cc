@@ -5,20 +5,6 @@
 #include "snapshot/overrides/overrides.h"
 
 namespace kestrel::snapshot {
-namespace {
-
-// The least that the sources show, as one that has long been quiet also shows steps that the others are past.
-int64_t inherited_step_back_ms(const SnapshotPtr& heard, const pb::SealRequest& request, Instant now) {
-  if (!heard || heard->manifest.map() != request.inheritance().map()) return 0;
-  std::vector<int64_t> steps_ms;
-  for (const pb::Inheritance::Source& source : request.inheritance().sources()) {
-    if (const RegionId region{source.region()}; heard->seal(region).fixes_unix_ms() != 0)
-      steps_ms.push_back(heard->set_back_ms(region, request.unix_ms(), now));
-  }
-  return steps_ms.empty() ? 0 : std::ranges::min(steps_ms);
-}
-
-}  // namespace
 
 net::Task<Result<Snapshot>> MapSwitcher::try_switch(const Round& round, const pb::Manifest& served) {
   note_lag(round);
@@ -32,11 +18,9 @@ net::Task<Result<Snapshot>> MapSwitcher::try_switch(const Round& round, const pb
   if (!is_accepted && is_recovering(round)) co_return error(Code::kUnavailable, "the served map comes first");
   Result<pb::Manifest> next = co_await next_manifest(served, is_accepted);
   if (!next) co_return error_of(next);
-  std::vector<pb::SealRequest> requests =
-      round.seal_requests(*next, served.map(), bridge_, calendar_.unix_ms(), loop_.now());
+  std::vector<pb::SealRequest> requests = round.seal_requests(*next, served.map(), bridge_);
   for (pb::SealRequest& request : requests) {
     if (const Result<> inherited = bridge_.inherit(served, request); !inherited) co_return error_of(inherited);
-    add_step_back(inherited_step_back_ms(round.heard, request, loop_.now()), request);
     // Its seal must cover what any old region has read, though its own sources may not have.
     pb::Seal& start = *request.mutable_previous();
     round.basis.skip_lost(*start.mutable_coverage());
@@ -72,7 +56,7 @@ bool MapSwitcher::is_recovering(const Round& round) const {
   if (!round.heard) return true;
   for (const RegionId region : round.heard->freshness.ids()) {
     const Freshness& known = round.heard->freshness[region];
-    if (!known.complete_as_of || (!known.fixes_as_of && round.heard->seal(region).fixes_unix_ms() != 0)) return true;
+    if (!known.complete_as_of || (!known.fixes_as_of && round.heard->seal(region).fixes_stamp_ms() != 0)) return true;
   }
   return false;
 }

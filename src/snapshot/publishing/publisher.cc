@@ -124,7 +124,6 @@ net::Task<> Publisher::run() {
       --extras_left_;
       co_await publish(*mandate, Kind::kExtra);  // If it fails, the seals go into the next round's.
     }
-    if (std::exchange(awaits_dating_, false)) next_round_ = std::min(next_round_, scope_.now() + kLeastGap);
   }
 }
 
@@ -168,13 +167,17 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
   // The id is drawn first, so that a round that is paused from here on loses to any that began later.
   const std::optional<Calendar::Bounds> now = calendar_.bounds();
   if (!now) co_return error(Code::kUnavailable, "the other ingest nodes' clocks have yet to be read");
-  for (const pb::Seal& seal : basis->committed().seals()) calendar_.note_passed(seal.made_unix_ms());
+  calendar_.note_committed(basis->committed());
+  const Result<Calendar::Now> time = calendar_.now();
+  if (!time) co_return error_of(time);
   // Ids never come back from the future, so they follow no clock that a majority does not bear out.
   const int64_t unix_ms = calendar_.check_agreed() ? calendar_.unix_ms() : now->earliest_ms;
   const SnapshotId id = draw_id(*basis, *accepted, named.foreign, unix_ms, *own_place);
   const Round round{std::move(*basis), period_, bulletin_.newest(), blobs_lost_};
   pb::Manifest manifest = begin_manifest(round.basis, mandate, id);
   note_provenance(accepted->era, unix_ms, manifest);
+  if (level_of(manifest) >= kClusterTimeLevel)
+    extend_timeline(time->moment, time->resumed, *manifest.mutable_timeline());
   const Result<> entered = co_await enter_orders(round.basis, manifest);
   if (!entered) co_return entered;
   if (kind == Kind::kRegular) co_return co_await seal_and_commit(round, manifest);
@@ -251,9 +254,8 @@ net::Task<Result<>> Publisher::seal_and_commit(const Round& round, const pb::Man
   // seals.
   const SnapshotPtr last = bulletin_.newest();
   const bool takes_over = round.basis.last_term() < manifest.term() && last && last->as_of();
-  const auto sealing =
-      orders_->order(round.seal_requests(manifest, next_map(manifest), bridge_, calendar_.unix_ms(), scope_.now()),
-                     takes_over ? kFirstPatience : timers::seal_patience(period_), Haste::kPromised);
+  const auto sealing = orders_->order(round.seal_requests(manifest, next_map(manifest), bridge_),
+                                      takes_over ? kFirstPatience : timers::seal_patience(period_), Haste::kPromised);
   // The first snapshot of another map must cover every order that the last one's seals have passed.
   Result<Snapshot> switched = error(Code::kUnavailable, "orders are still being entered");
   if (orders_covered(manifest).covers(round.basis.covered_anywhere()) ||
@@ -275,6 +277,7 @@ net::Task<Result<>> Publisher::commit_seals(const Round& round, const pb::Manife
   if (pause_.repeats(round, manifest, !is_behind_ && switcher_.is_nearly_done(manifest), scope_.now())) {
     Snapshot repeat{.manifest = round.basis.committed()};
     repeat.manifest.set_id(manifest.id());
+    if (manifest.has_timeline()) *repeat.manifest.mutable_timeline() = manifest.timeline();
     if (repeat.manifest.has_provenance()) *repeat.manifest.mutable_provenance() = manifest.provenance();
     note_looming(round.basis.committed().overrides(), orders_->seals_to_come(), repeat.manifest);
     spdlog::info("snapshot {} repeats the last, so that the next map's seals can catch up", manifest.id());
@@ -298,7 +301,7 @@ net::Task<Result<>> Publisher::commit(const Round& round, Snapshot snapshot) {
   if (committed) {
     blobs_lost_.reset();
     last_commit_ = scope_.now();
-    awaits_dating_ = announcer_.announce(std::move(snapshot));
+    announcer_.announce(std::move(snapshot));
   } else if (committed.error().code == Code::kNotFound) {
     blobs_lost_ = scope_.now();
   }

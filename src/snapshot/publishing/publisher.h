@@ -93,7 +93,6 @@ class Publisher {
   Instant next_round_;
   Instant last_commit_;
   int extras_left_ = 0;
-  bool awaits_dating_ = false;
   std::optional<Instant> blobs_lost_;
   std::string last_complaint_;
   // The last round left orders for the next.

@@ -22,6 +22,7 @@ void add_vendors(const pb::OverrideTable& table, pb::SealRequest& request) {
     pb::Override& vendor = *request.add_vendors();
     *vendor.mutable_about() = entry.about();
     vendor.set_blob(entry.blob());
+    if (entry.has_received()) *vendor.mutable_received() = entry.received();
   }
 }
 
@@ -34,7 +35,7 @@ void replace(pb::Seal& seal, pb::Seal next) {
 }  // namespace
 
 std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, std::string_view other_map,
-                                                  MapBridge& bridge, int64_t unix_ms, Instant now) const {
+                                                  MapBridge& bridge) const {
   uint64_t state_bytes = 0;
   // The next map's seals are blank, and its states about as large as the served map's.
   for (const pb::Seal& seal : basis.committed().seals()) state_bytes += seal.checkpoint().state_bytes();
@@ -58,18 +59,14 @@ std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, 
     request.set_level(level_of(manifest));
     request.set_state_room(kMostStateBytes -
                            std::min(kMostStateBytes, state_bytes - previous.checkpoint().state_bytes()));
-    request.set_unix_ms(unix_ms);
-    request.set_renamed_unix_ms(manifest.renamed_unix_ms());
+    if (manifest.has_timeline()) *request.mutable_timeline() = manifest.timeline();
+    request.set_renamed_stamp_ms(manifest.renamed_stamp_ms());
     request.set_rewrite(blobs_lost.has_value());
     request.set_hold_ms(to_ms(period + timers::kOwnersHold));
     *request.mutable_selection() = bridge.selection(manifest, region);
     bridge.name_lenders(request);
     request.set_other_map(std::string{other_map});
-    if (is_blank(previous)) continue;
-    const bool undated = is_undated(heard, manifest, region);
-    request.set_undated(undated);
-    if (!undated && heard->manifest.map() == manifest.map())
-      add_step_back(heard->set_back_ms(region, unix_ms, now), request);
+    request.set_undated(!is_blank(previous) && is_undated(heard, manifest, region));
   }
   share_vendors_squares(requests);
   return requests;

@@ -14,7 +14,7 @@ namespace kestrel::snapshot {
 struct Round {
   // One for each region of the manifest's map. During a switch, `other_map` is the other one that is being sealed.
   std::vector<pb::SealRequest> seal_requests(const pb::Manifest& manifest, std::string_view other_map,
-                                             MapBridge& bridge, int64_t unix_ms, Instant now) const;
+                                             MapBridge& bridge) const;
   // A region with no new seal keeps the furthest that it has, and holds nobody up. Fails if one has none at all.
   Result<Snapshot> with_seals(pb::Manifest manifest, const SealOrders& orders) const;
 

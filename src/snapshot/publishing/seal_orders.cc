@@ -20,20 +20,12 @@ constexpr Duration kOfferLasts = 40s;
 constexpr Duration kAskAgainAfter = 1s;
 // How long a change of overrides waits for a region's next seal, before it goes into the last one.
 constexpr Duration kResealAfter = 500ms;
-// An owner that ignores `set_back_ms` can only doubt every time, which a small step is not worth.
-constexpr int64_t kUndatedFromMs = 10'000;
 
 Offer offer_in(const pb::SealReply& reply, Instant sent, uint64_t round) {
   return {reply.seal(), from_ages(reply.ages(), sent), sent, round, reply.weeks_inherited(), reply.week_problem()};
 }
 
 }  // namespace
-
-void add_step_back(int64_t step_ms, pb::SealRequest& request) {
-  if (is_undated(request)) return;
-  request.set_set_back_ms(request.set_back_ms() + step_ms);
-  request.set_undated(request.set_back_ms() > kUndatedFromMs);
-}
 
 bool SealOrders::Region::lacks_overrides() const {
   return !std::ranges::equal(latest().overrides(), request.overrides());
@@ -58,12 +50,8 @@ net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> reque
   for (const RegionId id : regions_.ids()) {
     Region& region = regions_[id];
     region.request = std::move(requests[id.value]);
-    region.request.set_may_be_behind(!calendar_.has_agreed());
     if (!region.began_at) region.began_at.emplace(checkpoint_of(region.request.previous()).coverage());
-    region.offset_ms = offset_ms();
-    for (auto& [from, news] : std::exchange(region.news, {})) {
-      if (news.offset_ms - region.offset_ms <= kLeastStepMs) region.request.add_news(std::move(news.bytes));
-    }
+    for (auto& [from, news] : std::exchange(region.news, {})) region.request.add_news(std::move(news));
     region.awaited = 0;
     region.delivered = view->lacks_room(id, map_);
     if (region.reseal_from) region.reseal_from = scope_.now() + kResealAfter;
@@ -167,8 +155,19 @@ void SealOrders::reset() {
   has_latecomer_ = lacked_overrides_ = false;
 }
 
+void SealOrders::date(pb::SealRequest& request) const {
+  const pb::Timeline& timeline = request.timeline();
+  const Result<Calendar::Now> now = calendar_.now();
+  // Should this node have left the manifest's run, the start of the round is the latest that it knows of that run.
+  const bool is_same_run = now && to_ms(now->resumed) == timeline.resumed_stamp_ms();
+  request.set_stamp_ms(is_same_run ? to_ms(now->moment.stamp) : timeline.noted_stamp_ms());
+  request.set_unix_ms(is_same_run || !request.has_timeline() ? calendar_.unix_ms()
+                                                             : request.stamp_ms() + timeline.lead_ms());
+}
+
 void SealOrders::send(const auto& method, RegionId id, const std::string& url, auto on_reply) {
-  const pb::SealRequest& request = regions_[id].request;
+  pb::SealRequest& request = regions_[id].request;
+  date(request);
   Unanswered& asked = unanswered_[++calls_] = {id, round_};
   *asked.seal.mutable_overrides() = request.overrides();
   scope_.call(url, method, request, kSealTimeout,
@@ -196,13 +195,6 @@ void SealOrders::start_new_workers() {
 void SealOrders::ask_between_rounds(RegionId id, Worker& worker) {
   if (worker.url.empty() || worker.asking) return;
   pb::SealRequest& request = regions_[id].request;
-  request.set_unix_ms(calendar_.unix_ms());
-  if (const int64_t step_ms = regions_[id].offset_ms - offset_ms(); step_ms > kLeastStepMs) {
-    regions_[id].offset_ms -= step_ms;
-    add_step_back(step_ms, request);
-    request.clear_news();
-  }
-  request.set_may_be_behind(!calendar_.has_agreed());
   if (const std::optional<Offer> later = best(id, store::Coverage{request.at_least()})) {
     *request.mutable_previous() = later->seal;
     *request.mutable_at_least() = later->seal.coverage();
@@ -216,7 +208,8 @@ bool SealOrders::fill_in_lenders(pb::SealRequest& request) const {
     const Region& region = regions_[RegionId{lender.region()}];
     if (is_blank(region.latest()) && region.request.has_inheritance()) return false;
     *lender.mutable_seal() = region.latest();
-    lender.set_undated(region.request.undated() || region.request.set_back_ms() > 0);
+    lender.set_undated(request.has_timeline() ? to_ms(made_at(lender.seal())) < request.timeline().resumed_stamp_ms()
+                                              : region.request.undated());
   }
   return true;
 }
@@ -227,7 +220,7 @@ void SealOrders::ask(RegionId id, Worker& asked) {
   asked.asking = asked.has_been_asked = true;
   ++regions_[id].awaited;
 
-  auto on_reply = [this, id, number = asked.number, round = round_, sent = scope_.now(), offset = offset_ms(),
+  auto on_reply = [this, id, number = asked.number, round = round_, sent = scope_.now(),
                    at_least = store::Coverage{request.at_least()}](const Result<pb::SealReply>& reply) {
     Worker* const found = crews_.find(id, number);
     if (found == nullptr) return;
@@ -238,7 +231,7 @@ void SealOrders::ask(RegionId id, Worker& asked) {
     if (!reply && !worker.failure && reply.error().code != Code::kAborted)
       spdlog::warn("no seal of region {} from {}: {}", id, worker.url, reply.error().message);
     worker.failure = reply ? std::nullopt : std::optional{reply.error().code};
-    if (reply) keep_news(id, *reply, offset);
+    if (reply) keep_news(id, *reply);
     const bool advanced = reply && take_offer(id, worker, offer_in(*reply, sent, round), at_least);
     // It was still at work on an earlier request when the overrides changed.
     if (reply && round != round_ && region.lacks_overrides()) ask_between_rounds(id, worker);
@@ -251,9 +244,9 @@ void SealOrders::ask(RegionId id, Worker& asked) {
   send(kSeal, id, asked.url, std::move(on_reply));
 }
 
-void SealOrders::keep_news(RegionId from, const pb::SealReply& reply, int64_t ordered_offset_ms) {
+void SealOrders::keep_news(RegionId from, const pb::SealReply& reply) {
   for (const auto& [to, news] : reply.news()) {
-    if (to < regions_.size()) regions_[RegionId{to}].news[from] = {news, ordered_offset_ms};
+    if (to < regions_.size()) regions_[RegionId{to}].news[from] = news;
   }
 }
 
@@ -279,7 +272,7 @@ void SealOrders::ask_for_reseals() {
 void SealOrders::take_reseal(RegionId id, Offer offer) {
   Region& region = regions_[id];
   const store::Coverage coverage{offer.seal.coverage()};
-  const bool goes_back = offer.seal.made_unix_ms() < region.latest().made_unix_ms() ||
+  const bool goes_back = made_at(offer.seal) < made_at(region.latest()) ||
                          !coverage.covers(store::Coverage{region.latest().coverage()}) ||
                          !coverage.covers(store::Coverage{region.request.at_least()});
   if (goes_back || (region.offer && offer.round <= region.offer->round)) return;

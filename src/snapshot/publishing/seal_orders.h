@@ -24,9 +24,6 @@ struct Offer {
   std::string week_problem;
 };
 
-// Tells a new owner that the calendar has been set back by so much more since the batches that wait for it.
-void add_step_back(int64_t step_ms, pb::SealRequest& request);
-
 // Orders the seals of one map from the regions' crews, round by round, and keeps the best that come back.
 //
 // Belongs to its loop, apart from the constructor. Borrows its arguments.
@@ -64,26 +61,18 @@ class SealOrders {
   void reset();
 
  private:
-  struct News {
-    std::string bytes;
-    // The calendar's, when the seal that brought it was ordered.
-    int64_t offset_ms = 0;
-  };
-
   struct Region {
     bool is_catching_up() const { return offer && !offer->freshness.complete_as_of; }
     const pb::Seal& latest() const { return offer ? offer->seal : request.previous(); }
     bool lacks_overrides() const;
 
     pb::SealRequest request;
-    // The calendar's, by which the request has its news and its step back.
-    int64_t offset_ms = 0;
     std::optional<Offer> offer;
     Instant offered;
     // Of the checkpoint in its first request.
     std::optional<store::Coverage> began_at;
     // For its next request: the latest news from each of its neighbours.
-    std::map<RegionId, News> news;
+    std::map<RegionId, std::string> news;
     // The round waits for this many of its calls, or for one that advances.
     int awaited = 0;
     // Since the round began, a seal has come that advances the region, and after a restart also tells its age. Or
@@ -100,15 +89,15 @@ class SealOrders {
     pb::Seal seal;
   };
 
-  // The calendar less a clock that makes no steps.
-  int64_t offset_ms() const { return calendar_.unix_ms() - to_ms(scope_.now().time_since_epoch()); }
+  // Gives a request the present time.
+  void date(pb::SealRequest& request) const;
   // Sends the region's request.
   void send(const auto& method, RegionId id, const std::string& url, auto on_reply);
   void start_new_workers();
   void ask_between_rounds(RegionId id, Worker& worker);
   bool fill_in_lenders(pb::SealRequest& request) const;
   void ask(RegionId id, Worker& asked);
-  void keep_news(RegionId from, const pb::SealReply& reply, int64_t ordered_offset_ms);
+  void keep_news(RegionId from, const pb::SealReply& reply);
   void ask_for_reseals();
   void take_reseal(RegionId id, Offer offer);
   bool take_offer(RegionId id, Worker& worker, Offer offer, const store::Coverage& at_least);

@@ -19,13 +19,23 @@ constexpr Duration kRetryPause = 200ms;
 // How long other sources wait for the one that is asked for a manifest.
 constexpr Duration kFetchPatience = 300ms;
 
+// The instant of the same fixes is kept, so that their age does not waver with each snapshot's time on the wire. But
+// a step of the calendar may have cast doubt on it since.
+void keep_instant(std::optional<Instant> was, const Snapshot& earlier, Snapshot& later, RegionId region) {
+  const Stamp fixes = stamp_from_ms(later.seal(region).fixes_stamp_ms());
+  const auto earliest_in = [fixes](const Snapshot& one) {
+    return timeline_of(one.manifest.timeline()).earliest(fixes);
+  };
+  if (was) later.freshness[region].fixes_as_of = *was - std::max(earliest_in(earlier) - earliest_in(later), 0ms);
+}
+
 void inherit_ages_on_one_map(const Snapshot& earlier, Snapshot& later) {
   for (const RegionId region : later.freshness.ids()) {
     const Freshness& was = earlier.freshness[region];
     Freshness& is = later.freshness[region];
     is.complete_as_of = std::max(is.complete_as_of, was.complete_as_of);
-    const int64_t newer_by_ms = later.seal(region).fixes_unix_ms() - earlier.seal(region).fixes_unix_ms();
-    if (newer_by_ms == 0 || (newer_by_ms > 0 && !is.fixes_as_of)) is.fixes_as_of = was.fixes_as_of;
+    const int64_t newer_by_ms = later.seal(region).fixes_stamp_ms() - earlier.seal(region).fixes_stamp_ms();
+    if (newer_by_ms == 0 || (newer_by_ms > 0 && !is.fixes_as_of)) keep_instant(was.fixes_as_of, earlier, later, region);
   }
 }
 
@@ -35,13 +45,13 @@ void inherit_ages_across_maps(const Snapshot& earlier, Snapshot& later) {
   std::map<int64_t, std::optional<Instant>> fixes_as_of;
   for (const RegionId region : earlier.freshness.ids()) {
     complete_as_of = std::max(complete_as_of, earlier.freshness[region].complete_as_of);
-    fixes_as_of.emplace(earlier.seal(region).fixes_unix_ms(), earlier.freshness[region].fixes_as_of);
+    fixes_as_of.emplace(earlier.seal(region).fixes_stamp_ms(), earlier.freshness[region].fixes_as_of);
   }
   for (const RegionId region : later.freshness.ids()) {
     Freshness& is = later.freshness[region];
     is.complete_as_of = std::max(is.complete_as_of, complete_as_of);
-    const auto same_fixes = fixes_as_of.find(later.seal(region).fixes_unix_ms());
-    if (same_fixes != fixes_as_of.end()) is.fixes_as_of = same_fixes->second;
+    const auto same_fixes = fixes_as_of.find(later.seal(region).fixes_stamp_ms());
+    if (same_fixes != fixes_as_of.end()) keep_instant(same_fixes->second, earlier, later, region);
   }
 }
 

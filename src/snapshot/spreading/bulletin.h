@@ -38,7 +38,7 @@ class Bulletin {
   // For a snapshot that came with no ages. It is no older than the last one up to it that is held here, if any.
   void lend_ages(Snapshot& undated) const;
   // Takes a committed snapshot if it is the newest. What is known of the one before still holds for it, so its
-  // `complete_as_of` may be left unknown, and a region with no new fixes keeps their instant whatever the calendar did.
+  // ages may be left unknown.
   void post(Snapshot snapshot);
 
  private:

@@ -46,7 +46,6 @@ class Jams {
   // Whether its driver is taken to queue on a ramp beside that road.
   bool is_on_ramp(const Passage& passage) const { return spells_.is_on_ramp(passage); }
   void pass_time(float elapsed_s) { spells_.pass_time(elapsed_s); }
-  void note_set_back(int64_t step_s) { spells_.note_set_back(step_s); }
   int32_t now() const { return spells_.now(); }
   const Corridors& corridors() const { return corridors_; }
 

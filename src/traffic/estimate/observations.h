@@ -78,6 +78,8 @@ struct Hold {
   bool is_repeat = false;
   // As in a Leg.
   float left_m = 0;
+  // What its device's own clock says now, in Unix seconds. 0 if unknown.
+  int64_t device_now_s = 0;
 };
 
 // A driver is heard again after too long a time to follow its way, as after a tunnel.

@@ -208,7 +208,7 @@ void Spells::add(const Hold& hold) {
   if (entry == nullptr ? hold.late_s > kRepeatSlackS && is_repeat(hold.driver, time)
                        : entry->spell.drove_in && time >= entry->spell.since && time < entry->spell.heard)
     return;
-  if (entry != nullptr && !hold.is_first) redate(entry->spell, since, time);
+  if (entry != nullptr) keep_to_device(entry->spell, hold);
   const bool may_be_another = entry != nullptr && since > entry->spell.heard + kSameSpellS &&
                               ((hold.is_first && hold.drove_in) || entry->spell.has_lapsed());
   if (may_be_another && (entry->spell.is_pulling_away || !is_near(entry->spell, position_of(hold))))
@@ -226,21 +226,25 @@ void Spells::add(const Hold& hold) {
                         .first_received = seconds_ago(hold.age_s - hold.late_s),
                         .passable = since,
                         .drove_in = cannot_park || came_unseen});
+    keep_to_device(entry->spell, hold);
   }
   extend(*entry, hold);
 }
 
-// A spell that began under a fast calendar is dated too early. Its track shows that, by a start that is one step later.
-void Spells::redate(Spell& spell, int32_t since, int32_t time) const {
-  constexpr int32_t kRoundingS = 4;
-  const int32_t early_s = since - spell.since;
-  if (early_s <= kRoundingS || std::abs(early_s - set_back_.step_s) > kRoundingS ||
-      spell.heard + early_s > std::min(time, set_back_.at + kRoundingS)) {
-    return;
-  }
-  spell.shift(early_s);
-  // These may have been right.
-  for (int32_t* at : {&spell.first_received, &spell.passable}) *at = std::min(*at, time);
+// No wait is longer than its device's own times say. Fixes look late while the cluster's calendar is ahead, so the
+// dates alone would add the calendar's error to the wait of a car that is heard again after its correction.
+void Spells::keep_to_device(Spell& spell, const Hold& hold) const {
+  // The dates of a clock that is a little ahead vary by as much.
+  constexpr int64_t kSlackS = 17;
+  if (hold.device_now_s == 0) return;
+  const int64_t zero_s = hold.device_now_s - now();
+  if (spell.device_zero_s == 0) spell.device_zero_s = zero_s;
+  if (spell.device_zero_s - zero_s <= kSlackS) return;
+  const int32_t time = seconds_ago(hold.age_s);
+  spell.shift(static_cast<int32_t>(std::min<int64_t>(spell.device_zero_s - zero_s, std::max(time - spell.heard, 0))));
+  spell.device_zero_s = zero_s;
+  // These go by the times of receipt, which were right.
+  for (int32_t* at : {&spell.first_received, &spell.received, &spell.passable}) *at = std::min(*at, time);
 }
 
 // Given time, GPS error passes for any small move. So a car that has long been still must get beyond where it has been.

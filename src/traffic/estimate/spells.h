@@ -27,8 +27,6 @@ class Spells {
   // Takes observations on any segments, and keeps the region's. Returns the passages that cars made unheard in tunnels.
   std::vector<Passage> add(const Observations& observations);
   void pass_time(float elapsed_s);
-  // The calendar has been set back, so fixes may have looked that much too old until now. This is no part of the state.
-  void note_set_back(int64_t step_s) { set_back_ = {step_s, now()}; }
   int32_t now() const { return seconds_ago(0); }
 
   // Whether a segment was in a jam at the last review.
@@ -115,10 +113,6 @@ class Spells {
     int32_t faster_entered = 0;
     int32_t overtaken_left = 0;
   };
-  struct SetBack {
-    int64_t step_s = 0;
-    int32_t at = 0;
-  };
   struct Entry {
     void keep(auto& keeper) { keeper(spell, key, run, side, is_on_ramp); }
 
@@ -157,7 +151,7 @@ class Spells {
   map::Position position_of(const Hold& hold) const;
   bool has_gained_ground(const Spell& spell, const Hold& hold) const;
   bool is_off_road(const Hold& hold, int32_t time) const;
-  void redate(Spell& spell, int32_t since, int32_t time) const;
+  void keep_to_device(Spell& spell, const Hold& hold) const;
   void extend(Entry& entry, const Hold& hold);
   void place(Entry& entry, const Hold& hold, int32_t time);
   void note_side(Entry& entry, const Hold& hold) const;
@@ -201,7 +195,6 @@ class Spells {
   std::vector<uint32_t> blind_;
   // The marks of the restored spells that crossed a gap.
   std::vector<decltype(Spell::marks)> inherited_gaps_;
-  SetBack set_back_;
   double now_s_;
   int32_t reviewed_s_;
 };

@@ -15,17 +15,17 @@ Drivers::Drivers(const map::Map& map, RegionId region, bool lists_matches) : gra
   if (shards == kMaxShards) release_free_memory();
 }
 
-void Drivers::add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use) {
-  for (const Fix& fix : fixes) shards_[arrivals_.emplace_back(shard_of(fix.driver))].add(fix, received_unix_ms, use);
+void Drivers::add(std::span<const Fix> fixes, Moment received, Use use) {
+  for (const Fix& fix : fixes) shards_[arrivals_.emplace_back(shard_of(fix.driver))].add(fix, received, use);
 }
 
-void Drivers::advance(int64_t now_unix_ms, bool drops_silent_tracks, Threads& threads) {
+void Drivers::advance(Moment now, bool drops_silent_tracks, Threads& threads) {
   constexpr size_t kNsPerFix = 800;
   threads.share(shards_.size(), queued() * kNsPerFix, [&](size_t first, size_t end) {
     for (Shard& shard : shards().subspan(first, end - first)) {
-      shard.advance(now_unix_ms);
+      shard.advance(now.stamp);
       if (!drops_silent_tracks) continue;
-      shard.drop_silent_tracks(now_unix_ms);
+      shard.drop_silent_tracks(now.unix_ms);
       shard.drop_spare_room();
     }
   });
@@ -36,20 +36,20 @@ void Drivers::clear_queue() {
   std::ranges::for_each(shards_, &Shard::clear_queue);
 }
 
-Observations Drivers::review_silence(int64_t now_unix_ms) {
+Observations Drivers::review_silence(Stamp now) {
   std::vector<SilentCar> halted;
-  for (const Shard& shard : shards_) shard.list_halted(now_unix_ms, halted);
+  for (const Shard& shard : shards_) shard.list_halted(now, halted);
   return silent_lines_.review(halted);
 }
 
-void Drivers::keep(Keeper& keeper, int64_t now_unix_ms) {
-  for (Shard& shard : shards_) shard.keep(keeper, now_unix_ms);
+void Drivers::keep(Keeper& keeper, Stamp now) {
+  for (Shard& shard : shards_) shard.keep(keeper, now);
   keeper(silent_lines_);
 }
 
-Whereabouts Drivers::whereabouts(int64_t now_unix_ms) const {
+Whereabouts Drivers::whereabouts(Stamp now) const {
   Whereabouts all;
-  for (const Shard& shard : shards_) shard.list_whereabouts(now_unix_ms, all);
+  for (const Shard& shard : shards_) shard.list_whereabouts(now, all);
   std::ranges::sort(all);
   return all;
 }

@@ -15,10 +15,10 @@ class Drivers {
  public:
   Drivers(const map::Map& map, RegionId region, bool lists_matches);
 
-  void add(std::span<const Fix> fixes, int64_t received_unix_ms, Use use);
+  void add(std::span<const Fix> fixes, Moment received, Use use);
   size_t queued() const { return arrivals_.size(); }
   // Matches the queued fixes. They stay until the queue is cleared.
-  void advance(int64_t now_unix_ms, bool drops_silent_tracks, Threads& threads);
+  void advance(Moment now, bool drops_silent_tracks, Threads& threads);
   // Calls `take` with each Shard::Queued, in the order in which they were added.
   void for_each_arrival(auto take) const;
   void clear_queue();
@@ -26,12 +26,12 @@ class Drivers {
   std::span<const Shard> shards() const { return shards_; }
 
   // The standing that silent cars have borne out since the last call.
-  Observations review_silence(int64_t now_unix_ms);
+  Observations review_silence(Stamp now);
 
   void restore(const KnownDriver& known) { shards_[shard_of(known.driver)].restore(known); }
-  void keep(Keeper& keeper, int64_t now_unix_ms);
+  void keep(Keeper& keeper, Stamp now);
   // In order.
-  Whereabouts whereabouts(int64_t now_unix_ms) const;
+  Whereabouts whereabouts(Stamp now) const;
 
  private:
   static constexpr size_t kMaxShards = 16;

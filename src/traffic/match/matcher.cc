@@ -78,7 +78,7 @@ void note_halting(Track& track, const Leg& leg, float before_m_s) {
                      (m_s < kHaltingShare * before_m_s || track.holds.is_in_spell());
 }
 
-int64_t halted_unix_ms(const Track& track) { return track.is_halting ? track.heard_unix_ms() : 0; }
+Stamp halted_at(const Track& track) { return track.is_halting ? track.heard_at() : Stamp{}; }
 
 match::Vec direction_of(uint8_t facing) {
   return match::heading_vector(360.F / KnownDriver::kCompassPoints * static_cast<float>(facing));
@@ -159,7 +159,7 @@ KnownDriver Matcher::known_of(const Track& track) const {
 
 std::optional<Matcher::Parting> Matcher::parting_of(const Track& track) const {
   if (!track.is_on_road()) return std::nullopt;
-  return Parting{known_of(track), track.spot(), track.unix_ms(), false, halted_unix_ms(track), track.placed_unix_ms()};
+  return Parting{known_of(track), track.spot(), track.unix_ms(), false, halted_at(track), track.placed_at()};
 }
 
 const FixTimes& Matcher::times_of(const Track& track, Use use) const {
@@ -202,12 +202,12 @@ bool Matcher::was_put_right(const Track& track, const Fix& fix, int64_t upload_l
          step.length() < slack_m + kTopSpeed * static_cast<float>(elapsed_ms) * 1e-3F;
 }
 
-void Matcher::turn_back(Track& track, const Fix& fix) {
+void Matcher::turn_back(Track& track, const Fix& fix, int64_t lead_s) {
   KnownDriver known = known_of(track);
-  known.times = {std::min(track.times.seen_unix_ms - int64_t{1000} * track.times.lead_s, fix.unix_ms - 1)};
+  known.times = {std::min(track.times.seen_unix_ms - 1000 * (track.times.lead_s - lead_s), fix.unix_ms - 1)};
+  known.times.lead_s = lead_s;
   track = {.driver = track.driver};
-  partings_.erase(track.driver);
-  restore(known);
+  partings_[track.driver] = {.known = known, .unix_ms = known.times.seen_unix_ms, .has_jumped = true};
 }
 
 void Matcher::part_from(Track& track) {
@@ -228,26 +228,26 @@ void Matcher::report_vanished(const Track& track, int64_t now_unix_ms) {
   if (const auto car = vanished(track, now_unix_ms)) output_.observations.vanished.push_back(*car);
 }
 
-void Matcher::list_halted(std::span<const Track* const> tracks, int64_t now_unix_ms,
-                          std::vector<SilentCar>& out) const {
-  const auto add = [&](DriverHash driver, int64_t unix_ms, auto spot) {
-    const float silent_s = static_cast<float>(now_unix_ms - unix_ms) * 1e-3F;
+void Matcher::list_halted(std::span<const Track* const> tracks, Stamp now, std::vector<SilentCar>& out) const {
+  const auto add = [&](DriverHash driver, Stamp halted, auto spot) {
+    const float silent_s = static_cast<float>((now - halted).count()) * 1e-3F;
     if (silent_s >= SilentCar::kLeastS && silent_s < SilentCar::kMostS)
       out.push_back({static_cast<uint32_t>(driver), spot(), silent_s});
   };
   for (size_t at = 0; at < tracks.size(); ++at) {
     constexpr size_t kAhead = 16;
     prefetch(&tracks[std::min(at + kAhead, tracks.size() - 1)]->times);
-    add(tracks[at]->driver, halted_unix_ms(*tracks[at]), [&] { return tracks[at]->spot(); });
+    add(tracks[at]->driver, halted_at(*tracks[at]), [&] { return tracks[at]->spot(); });
   }
-  for (const auto& [driver, parting] : partings_) add(driver, parting.halted_unix_ms, [&] { return parting.spot; });
+  for (const auto& [driver, parting] : partings_) add(driver, parting.halted_at, [&] { return parting.spot; });
 }
 
 void Matcher::age_partings() {
   for (auto& [driver, parting] : partings_) ++parting.known.age;
   std::erase_if(partings_, [](const auto& entry) {
     const KnownDriver& known = entry.second.known;
-    return known.age * KnownDriver::kSweepMs >= KnownDriver::kRememberedMs + int64_t{1000} * known.times.lead_s;
+    return known.age * KnownDriver::kSweepMs >=
+           KnownDriver::kRememberedMs + 1000 * std::max<int64_t>(known.times.lead_s, 0);
   });
 }
 
@@ -275,10 +275,10 @@ void Matcher::restore(const KnownDriver& known) {
   if (known.times.seen_unix_ms > parting.unix_ms) parting = {.known = known, .unix_ms = known.times.seen_unix_ms};
 }
 
-void Matcher::keep(Keeper& keeper, int64_t now_unix_ms) {
+void Matcher::keep(Keeper& keeper, Stamp now) {
   keeper.redacted(partings_, [=](auto& partings) {
     for (auto& [driver, parting] : partings) {
-      if (!is_within(kLastFixKeptS, parting.placed_unix_ms, now_unix_ms))
+      if (!is_within(kLastFixKeptS, parting.placed_at, now))
         parting = {.known = parting.known, .unix_ms = parting.unix_ms};
     }
   });
@@ -293,7 +293,7 @@ std::optional<Matcher::Parting> Matcher::parting_before(const Track& track, cons
   return parting;
 }
 
-KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_s, Use use, int64_t now_unix_ms) {
+KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, Moment received, Use use, Stamp now) {
   ++output_.counts.fixes;
   const match::Fix reading{fix.unix_ms, fix.place, fix.heading, fix.speed_m_s, fix.accuracy_m};
   // A fix that a later one has overtaken adds nothing, as the path past it is known.
@@ -304,14 +304,15 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_
   if (!track.has_recalled && use != Use::kTracksOnly) recall(track);
   const int64_t elapsed_ms =
       track.trace.receiver().claimed_m() == 0 ? 0 : std::max<int64_t>(fix.unix_ms - track.times.seen_unix_ms, 0);
-  const int64_t last_placed_unix_ms = track.placed_unix_ms();
-  const bool has_jumped = track.clock.has_jumped(static_cast<float>(elapsed_ms) * 1e-3F, late_s);
+  const Stamp last_placed = track.placed_at();
+  const bool has_jumped = track.clock.has_jumped(static_cast<float>(elapsed_ms) * 1e-3F,
+                                                 static_cast<float>(to_ms(received.stamp) - fix.unix_ms) * 1e-3F);
   const bool goes_on = !has_jumped && track.trace.reaches(fix.unix_ms);
   std::optional<Parting> parting;
   if (!goes_on) parting = parting_before(track, fix);
-  if (parting) parting->has_jumped = has_jumped;
+  if (parting) parting->has_jumped |= has_jumped;
   // The clock has just taken in this fix's lateness, which says nothing of when the one before it came.
-  if (parting && parting->unix_ms == track.unix_ms()) parting->placed_unix_ms = last_placed_unix_ms;
+  if (parting && parting->unix_ms == track.unix_ms()) parting->placed_at = last_placed;
   const bool is_stranger = track.times.seen_unix_ms == 0;
   const bool is_first =
       is_stranger || (parting && (!parting->spot.piece.valid() || fix.unix_ms > parting->unix_ms + kLongestGapMs));
@@ -333,10 +334,11 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_
     follower_.face(direction_of(parting->known.facing), track.trace, *move);
   Leg leg = leg_of(graph_, track, *move);
   leg.last_end = last_end;
-  leg.age_s = track.times.age_s(fix.unix_ms, now_unix_ms);
+  leg.age_s = track.times.age_s(fix.unix_ms, received.at(now).unix_ms);
+  const float late_s = static_cast<float>(received.unix_ms - fix.unix_ms) * 1e-3F;
   leg.late_s = std::max(late_s + static_cast<float>(track.times.lead_s), 0.F);
   report(track, leg, use);
-  if (parting) bridge(track, *parting, fix, leg, use);
+  if (parting) bridge(track, *parting, fix, leg, received, use);
   if (is_first && use != Use::kTracksOnly && !leg.is_off_road)
     output_.observations.first_fixes.push_back({gap_until(track, fix, leg)});
   note_halting(track, leg, before_m_s);
@@ -347,7 +349,7 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, float late_
   return is_under_way(track) && !leg.is_repeat() ? Worth::kFollowed : Worth::kStill;
 }
 
-void Matcher::bridge(Track& track, const Parting& parting, const Fix& fix, const Leg& leg, Use use) {
+void Matcher::bridge(Track& track, const Parting& parting, const Fix& fix, const Leg& leg, Moment received, Use use) {
   const bool knows_spot = parting.spot.piece.valid();
   const bool has_moved =
       knows_spot && lies_beyond(graph_, parting.spot, leg.frame, kHasDrivenM + kHasDrivenErrors * leg.error_m);
@@ -365,7 +367,7 @@ void Matcher::bridge(Track& track, const Parting& parting, const Fix& fix, const
   gap.stood |= parting.known.stood;
   gap.is_short = !is_gap;
   // Under a lag, the two ends of a gap arrive about as far apart as they were made. In a backlog they arrive together.
-  const float was_late_s = static_cast<float>(parting.placed_unix_ms - parting.unix_ms) * 1e-3F;
+  const float was_late_s = static_cast<float>((parting.placed_at - received.date_of(parting.unix_ms)).count()) * 1e-3F;
   gap.was_as_late = knows_spot && was_late_s > leg.late_s / 2 && was_late_s < leg.late_s + gap.seconds / 2;
   output_.observations.held.emplace_back(gap);
 }
@@ -383,7 +385,12 @@ Gap Matcher::gap_until(const Track& track, const Fix& fix, const Leg& leg) const
 
 void Matcher::report(Track& track, const Leg& leg, Use use) {
   Observations& out = use == Use::kTracksOnly ? unused_ : output_.observations;
+  const size_t reported = out.held.size();
   track.holds.add(graph_, leg, static_cast<uint32_t>(track.driver), out);
+  for (auto& report : out.held | std::views::drop(reported)) {
+    if (Hold* const hold = std::get_if<Hold>(&report))
+      hold->device_now_s = (track.unix_ms() + std::llround(1000 * leg.age_s)) / 1000;
+  }
   track.losses.add(graph_, leg, static_cast<uint32_t>(track.driver), track.holds.has_driven(), out);
   track.headway.add(leg);
   if (leg.is_first && track.holds.has_driven()) track.headway.note_progress();

@@ -25,12 +25,14 @@ struct Track {
   int64_t unix_ms() const { return trace.motion().unix_ms(); }
   // Whether its car, which was at that place before its latest fix, has come along the roads and is not just parked.
   bool has_driven_from(Coordinate place) const;
-  // Its latest fix's time, by the cluster's clock.
-  int64_t heard_unix_ms() const { return times.seen_unix_ms + static_cast<int64_t>(1000 * clock.least_late_s()); }
+  // When its latest fix would have come, had it been as prompt as any.
+  Stamp heard_at() const {
+    return stamp_from_ms(times.seen_unix_ms + static_cast<int64_t>(1000 * clock.least_late_s()));
+  }
   // Likewise of the latest that was matched.
-  int64_t placed_unix_ms() const { return heard_unix_ms() - (times.seen_unix_ms - unix_ms()); }
-  bool may_store_way(int64_t now_unix_ms) const { return is_within(kWayKeptS, placed_unix_ms(), now_unix_ms); }
-  bool may_store_fix(int64_t now_unix_ms) const { return is_within(kLastFixKeptS, placed_unix_ms(), now_unix_ms); }
+  Stamp placed_at() const { return heard_at() - 1ms * (times.seen_unix_ms - unix_ms()); }
+  bool may_store_way(Stamp now) const { return is_within(kWayKeptS, placed_at(), now); }
+  bool may_store_fix(Stamp now) const { return is_within(kLastFixKeptS, placed_at(), now); }
   // Leaves no place at all.
   void restart();
   // Leaves no place but its latest matched fix, and the segment that it was then on.
@@ -69,16 +71,17 @@ class Matcher {
   Matcher(const PieceGraph& graph, bool lists_matches)
       : graph_(graph), follower_(graph), lists_matches_(lists_matches) {}
 
-  // `late_s` is how old the fix was when the cluster got it, which is negative under a clock that is ahead.
-  Worth follow(Track& track, const Fix& fix, float late_s, Use use, int64_t now_unix_ms);
+  // A track goes by its device's own times, which no step of the cluster's calendar disturbs. A fix's age is its
+  // lateness when it came, plus the cluster's time since then.
+  Worth follow(Track& track, const Fix& fix, Moment received, Use use, Stamp now);
 
   // What a fix is compared with: a new track has yet to take up its driver's past, and a replay goes over that again.
   const FixTimes& times_of(const Track& track, Use use) const;
   // Whether a fix that is not early, but no later than the track's last by a fast clock, is new. A repeat would lie
   // behind the car, or where it stands. So a fix whose upload is late must show that the car has driven on.
   bool was_put_right(const Track& track, const Fix& fix, int64_t upload_late_ms) const;
-  // Starts the track again, with the driver's past as of just before that fix.
-  void turn_back(Track& track, const Fix& fix);
+  // Starts the track again, with the driver's past as of just before that fix, and its clock so far ahead.
+  void turn_back(Track& track, const Fix& fix, int64_t lead_s);
   // Notes where a track that is to be dropped has ended, until the fourth call of `age_partings` from now.
   void part_from(Track& track);
   void age_partings();
@@ -87,7 +90,7 @@ class Matcher {
   // Where a silent car was last heard, if it was under way.
   std::optional<Vanished> vanished(const Track& track, int64_t now_unix_ms) const;
   // Adds the cars, of these tracks or of dropped ones, whose silence may mean that they stand.
-  void list_halted(std::span<const Track* const> tracks, int64_t now_unix_ms, std::vector<SilentCar>& out) const;
+  void list_halted(std::span<const Track* const> tracks, Stamp now, std::vector<SilentCar>& out) const;
 
   // Adds the drivers of these tracks, and those who have none and could still come back.
   void list_drivers(std::span<const Track> tracks, int64_t now_unix_ms, std::vector<KnownDriver>& out) const;
@@ -97,7 +100,7 @@ class Matcher {
   // The caller takes from it what it has used.
   Output& output() { return output_; }
 
-  void keep(Keeper& keeper, int64_t now_unix_ms);
+  void keep(Keeper& keeper, Stamp now);
 
  private:
   // Where a car was last heard.
@@ -111,10 +114,10 @@ class Matcher {
     int64_t unix_ms = 0;
     // Whether its sender's clock has jumped since.
     bool has_jumped = false;
-    // By the cluster's clock, if its silence may mean that it stands. Else 0.
-    int64_t halted_unix_ms = 0;
+    // When it was last heard, if its silence may mean that it stands. Else 0.
+    Stamp halted_at;
     // As in its track.
-    int64_t placed_unix_ms = 0;
+    Stamp placed_at;
   };
 
   // Gives a track what is known of its driver from before, at the first fix that is news.
@@ -124,7 +127,7 @@ class Matcher {
   // Where the car was before a fix that its track cannot reach, if that is known and not long ago.
   std::optional<Parting> parting_before(const Track& track, const Fix& fix);
   // Takes the first leg of a track that has a parting before it.
-  void bridge(Track& track, const Parting& parting, const Fix& fix, const Leg& leg, Use use);
+  void bridge(Track& track, const Parting& parting, const Fix& fix, const Leg& leg, Moment received, Use use);
   // With no start and no length.
   Gap gap_until(const Track& track, const Fix& fix, const Leg& leg) const;
   void report(Track& track, const Leg& leg, Use use);

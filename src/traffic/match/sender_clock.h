@@ -10,8 +10,8 @@ namespace kestrel::traffic {
 // late too, so the one before must have been no less late than usual.
 class SenderClock {
  public:
-  // Call it for each fix in order, with the time since the last, or 0 for the first. `late_s` is negative under a clock
-  // that is ahead.
+  // Call it for each fix in order, with the time since the last, or 0 for the first. `late_s` is the cluster's time
+  // of receipt less the fix's own time.
   bool has_jumped(float elapsed_s, float late_s) {
     const float gained_s = least_late_s_ - late_s;
     const float extra_s = elapsed_s - static_cast<float>(every_s_);
@@ -21,7 +21,7 @@ class SenderClock {
     every_s_ = static_cast<uint8_t>(std::min<float>(elapsed_s, UINT8_MAX));
     return jumped;
   }
-  // How far the cluster's clock is ahead when a prompt fix arrives.
+  // How far the cluster's time is ahead when a prompt fix arrives.
   float least_late_s() const { return least_late_s_; }
 
  private:

@@ -33,7 +33,7 @@ constexpr int64_t kTellingMs = 50'000;
 Shard::Shard(const PieceGraph& graph, bool lists_matches)
     : graph_(graph), matcher_(graph, lists_matches), index_(kSmallestIndex) {}
 
-void Shard::advance(int64_t now_unix_ms) {
+void Shard::advance(Stamp now) {
   if (queue_.empty()) return;
   plan_jobs();
   for (size_t i = 0, last = 0; i < jobs_.size(); ++i) {
@@ -45,13 +45,13 @@ void Shard::advance(int64_t now_unix_ms) {
     if (one.use == Use::kTracksOnly && jobs_.size() > kFewFixes && is_superseded(i)) {
       tracks_[track].times.note(one.fix.unix_ms);
     } else {
-      follow(one, track, queue_[jobs_[last].queued].fix.unix_ms, now_unix_ms);
+      follow(one, track, queue_[jobs_[last].queued].fix.unix_ms, now);
     }
   }
 }
 
 size_t Shard::end_of_upload(size_t job) const {
-  const auto received = [this](size_t at) { return queue_[jobs_[at].queued].received_unix_ms; };
+  const auto received = [this](size_t at) { return queue_[jobs_[at].queued].received.unix_ms; };
   while (job + 1 < jobs_.size() && jobs_[job + 1].track == jobs_[job].track && received(job + 1) == received(job))
     ++job;
   return job;
@@ -60,33 +60,50 @@ size_t Shard::end_of_upload(size_t job) const {
 bool Shard::note_clock_put_right(const Queued& one, uint32_t track, int64_t upload_unix_ms) {
   constexpr int64_t kOnTimeMs = int64_t{1000} * FixTimes::kOnTimeS;
   const FixTimes& times = tracks_[track].times;
-  if (upload_unix_ms - one.received_unix_ms >= kOnTimeMs) {
-    const auto before = put_right_.find(one.fix.driver);
-    return before != put_right_.end() && one.fix.unix_ms <= before->second;
+  const int64_t early_ms = upload_unix_ms - one.received.unix_ms;
+  if (const auto before = put_back_.find(one.fix.driver); before != put_back_.end()) {
+    const auto [last_unix_ms, lead_s] = before->second;
+    if (early_ms - 1000 * lead_s >= kOnTimeMs && one.fix.unix_ms <= last_unix_ms) return true;
   }
-  const bool was_ahead = times.seen_unix_ms - one.received_unix_ms >= kOnTimeMs;
+  if (early_ms >= kOnTimeMs) return false;
+  const bool was_ahead = times.seen_unix_ms - one.received.unix_ms >= kOnTimeMs;
   if (!was_ahead || one.fix.unix_ms > times.seen_unix_ms || times.lacks(one.fix.unix_ms)) return false;
-  if (!matcher_.was_put_right(tracks_[track], one.fix, one.received_unix_ms - upload_unix_ms)) return true;
-  put_right_[one.fix.driver] = times.seen_unix_ms;
-  matcher_.turn_back(tracks_[track], one.fix);
-  presences_[track].reset();
+  if (!matcher_.was_put_right(tracks_[track], one.fix, one.received.unix_ms - upload_unix_ms)) return true;
+  turn_back(track, one.fix, 0);
   return false;
 }
 
-void Shard::follow(Queued& one, uint32_t track, int64_t upload_unix_ms, int64_t now_unix_ms) {
-  auto& [fix, received_unix_ms, use, worth, under_way] = one;
+void Shard::note_clock_put_back(const Queued& one, uint32_t track) {
+  const FixTimes times = matcher_.times_of(tracks_[track], one.use);
+  if (one.fix.unix_ms > times.seen_unix_ms) return marks_[track].note_new(one.fix, times.seen_unix_ms);
+  const std::optional<int64_t> step_ms = marks_[track].put_back_ms(one.fix, one.received.stamp, times.seen_unix_ms);
+  if (!step_ms || times.lacks(one.fix.unix_ms)) return;
+  const int64_t early_s = (one.fix.unix_ms - one.received.unix_ms) / 1000;
+  marks_[track] = {};
+  turn_back(track, one.fix, std::max(times.lead_s - *step_ms / 1000, early_s));
+}
+
+void Shard::turn_back(uint32_t track, const Fix& fix, int64_t lead_s) {
+  put_back_[fix.driver] = {tracks_[track].times.seen_unix_ms, lead_s};
+  matcher_.turn_back(tracks_[track], fix, lead_s);
+  presences_[track].reset();
+}
+
+void Shard::follow(Queued& one, uint32_t track, int64_t upload_unix_ms, Stamp now) {
+  auto& [fix, received, use, worth, lead_s, under_way] = one;
+  const int64_t received_unix_ms = received.unix_ms;
+  note_clock_put_back(one, track);
   if (note_clock_put_right(one, track, upload_unix_ms)) {
     ++output().counts.fixes;
     ++output().counts.stale;
     return;
   }
   FixTimes times = matcher_.times_of(tracks_[track], use);
-  const float late_s = static_cast<float>(received_unix_ms - fix.unix_ms) * 1e-3F;
   times.note_lateness(static_cast<float>(received_unix_ms - upload_unix_ms) * 1e-3F);
   Track& followed = tracks_[track_for(fix, track, use)];
   const int64_t leg_ms = fix.unix_ms - followed.unix_ms();
   followed.times.lead_s = times.lead_s;
-  worth = matcher_.follow(followed, fix, late_s, use, now_unix_ms);
+  worth = matcher_.follow(followed, fix, received, use, now);
   is_halting_[&followed - tracks_.data()] = followed.is_halting;
   if (use == Use::kTracksOnly) return;
 
@@ -95,15 +112,14 @@ void Shard::follow(Queued& one, uint32_t track, int64_t upload_unix_ms, int64_t 
   if (!presence) presence.emplace(times.seen_unix_ms, received_unix_ms + lead_ms);
   under_way = presence->add(fix.unix_ms, received_unix_ms + lead_ms, worth == Worth::kFollowed ? leg_ms : 0,
                             fix.unix_ms < times.seen_unix_ms && tracks_[track].has_driven_from(fix.place));
-  if (&followed != &tracks_[track] && follow_later_fixes(followed, one, now_unix_ms)) worth = Worth::kFollowed;
+  if (&followed != &tracks_[track] && follow_later_fixes(followed, one, now)) worth = Worth::kFollowed;
   under_way.ended_after_fix_ms -= lead_ms;
-  // It dates its place as if it had come at once.
-  if (lead_ms != 0) received_unix_ms = std::min(received_unix_ms, fix.unix_ms - lead_ms);
+  lead_s = static_cast<int16_t>(times.lead_s);
 }
 
 // Fixes that come one by one, newest first, each start a track. The oldest of those takes the others in order of time.
 // Returns whether its car was under way.
-bool Shard::follow_later_fixes(Track& oldest, const Queued& one, int64_t now_unix_ms) {
+bool Shard::follow_later_fixes(Track& oldest, const Queued& one, Stamp now) {
   const DriverHash spare = (oldest.driver ^ one.fix.driver) >> 32;
   std::array<Fix, kSpareTracks + 1> fixes;
   for (DriverHash number = 0; number <= spare; ++number) {
@@ -121,8 +137,7 @@ bool Shard::follow_later_fixes(Track& oldest, const Queued& one, int64_t now_uni
   const auto [counts, listed] = std::pair{output().counts, output().matches.size()};
   bool was_under_way = false;
   for (const Fix& fix : std::span{fixes}.first(spare) | std::views::reverse) {
-    const float late_s = static_cast<float>(one.received_unix_ms - fix.unix_ms) * 1e-3F;
-    was_under_way = matcher_.follow(oldest, fix, late_s, one.use, now_unix_ms) == Worth::kFollowed;
+    was_under_way = matcher_.follow(oldest, fix, one.received, one.use, now) == Worth::kFollowed;
   }
   // Each was counted and listed when it came.
   output().counts = counts;
@@ -163,6 +178,8 @@ uint32_t Shard::find_or_add(DriverHash driver) {
   tracks_.emplace_back().driver = driver;
   presences_.reserve(tracks_.capacity());
   presences_.emplace_back();
+  marks_.reserve(tracks_.capacity());
+  marks_.emplace_back();
   was_heard_.push_back(true);
   is_halting_.push_back(false);
   KESTREL_CHECK(tracks_.size() <= kTrackMask);
@@ -254,43 +271,46 @@ void Shard::list_silent(int64_t now_unix_ms, std::vector<Vanished>& out) const {
   }
 }
 
-void Shard::list_halted(int64_t now_unix_ms, std::vector<SilentCar>& out) const {
+void Shard::list_halted(Stamp now, std::vector<SilentCar>& out) const {
   std::vector<const Track*> halting;
   for (size_t track = 0; track < tracks_.size(); ++track) {
     if (is_halting_[track]) halting.push_back(&tracks_[track]);
   }
-  matcher_.list_halted(halting, now_unix_ms, out);
+  matcher_.list_halted(halting, now, out);
 }
 
-void Shard::list_whereabouts(int64_t now_unix_ms, Whereabouts& out) const {
+void Shard::list_whereabouts(Stamp now, Whereabouts& out) const {
   for (const Track& track : tracks_) {
     const auto [previous, current] = track.meter.segments();
-    if (track.may_store_way(now_unix_ms)) out.emplace_back(previous, static_cast<DriverTag>(track.driver));
-    if (track.may_store_fix(now_unix_ms)) out.emplace_back(current, static_cast<DriverTag>(track.driver));
+    if (track.may_store_way(now)) out.emplace_back(previous, static_cast<DriverTag>(track.driver));
+    if (track.may_store_fix(now)) out.emplace_back(current, static_cast<DriverTag>(track.driver));
   }
 }
 
-void Shard::keep(Keeper& keeper, int64_t now_unix_ms) {
-  matcher_.keep(keeper, now_unix_ms);
+void Shard::keep(Keeper& keeper, Stamp now) {
+  matcher_.keep(keeper, now);
   keeper.redacted(tracks_, [=](HugeVector<Track>& tracks) {
     for (Track& track : tracks) {
-      if (!track.may_store_way(now_unix_ms)) track.forget_way();
+      if (!track.may_store_way(now)) track.forget_way();
       // Sweeps leave such a track after an outage, or while its fixes fit no road.
-      if (track.unix_ms() != 0 && !track.may_store_fix(now_unix_ms)) track.restart();
+      if (track.unix_ms() != 0 && !track.may_store_fix(now)) track.restart();
     }
   });
-  keeper(presences_, was_heard_, is_halting_, put_right_);
+  keeper.redacted(marks_, [](HugeVector<FixMarks>& marks) { std::ranges::for_each(marks, &FixMarks::forget_places); });
+  keeper(presences_, was_heard_, is_halting_, put_back_);
   if (keeper.is_loading()) rebuild_index(std::bit_ceil(2 * tracks_.size() + index_.size()));
 }
 
 void Shard::drop_silent_tracks(int64_t now_unix_ms) {
   // Cars that stop while the whole feed is away must not pass for parked ones when it is back.
   if (std::ranges::count(was_heard_, true) != 0) matcher_.age_partings();
-  std::erase_if(put_right_, [=](const auto& one) { return one.second < now_unix_ms; });
+  std::erase_if(put_back_,
+                [=](const auto& one) { return one.second.last_unix_ms < now_unix_ms + 1000 * one.second.lead_s; });
   size_t kept = 0;
   for (size_t track = 0; track < tracks_.size(); ++track) {
     if (was_heard_[track]) {
       presences_[kept] = presences_[track];
+      marks_[kept] = marks_[track];
       is_halting_[kept] = is_halting_[track];
       if (kept != track) tracks_[kept] = std::move(tracks_[track]);
       ++kept;
@@ -301,6 +321,7 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
   }
   tracks_.resize(kept);
   presences_.resize(kept);
+  marks_.resize(kept);
   was_heard_.assign(kept, false);
   rebuild_index(std::max(kSmallestIndex, std::bit_ceil(2 * kept + 1)));
 }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "traffic/match/fix_marks.h"
 #include "traffic/match/matcher.h"
 #include "traffic/match/presence.h"
 
@@ -16,19 +17,26 @@ namespace kestrel::traffic {
 class Shard {
  public:
   struct Queued {
+    // A fix by a clock that is known to be fast dates its place as if it had come at once.
+    Moment dated_by() const {
+      return lead_s == 0 ? received
+                         : received.at(std::min(received.stamp, received.date_of(fix.unix_ms) - 1s * lead_s));
+    }
+
     Fix fix;
-    int64_t received_unix_ms = 0;
+    Moment received;
     Use use = Use::kEvidence;
-    // Known once it is matched.
+    // These are known once it is matched. The lead is that of FixTimes.
     Worth worth = Worth::kNone;
+    int16_t lead_s = 0;
     UnderWay under_way;
   };
 
   Shard(const PieceGraph& graph, bool lists_matches);
 
-  void add(const Fix& fix, int64_t received_unix_ms, Use use) { queue_.push_back({fix, received_unix_ms, use}); }
+  void add(const Fix& fix, Moment received, Use use) { queue_.push_back({fix, received, use}); }
   // Matches the queued fixes. They stay until the queue is cleared.
-  void advance(int64_t now_unix_ms);
+  void advance(Stamp now);
   // In the order in which they were added.
   std::span<const Queued> queue() const { return queue_; }
   void clear_queue() { queue_.clear(); }
@@ -42,14 +50,14 @@ class Shard {
   }
   // Adds the cars under way of which nothing has come for too long to follow them, though their tracks are still here.
   void list_silent(int64_t now_unix_ms, std::vector<Vanished>& out) const;
-  void list_halted(int64_t now_unix_ms, std::vector<SilentCar>& out) const;
-  void list_whereabouts(int64_t now_unix_ms, Whereabouts& out) const;
+  void list_halted(Stamp now, std::vector<SilentCar>& out) const;
+  void list_whereabouts(Stamp now, Whereabouts& out) const;
   void restore(const KnownDriver& known) { matcher_.restore(known); }
 
   size_t track_count() const { return tracks_.size(); }
   Matcher::Output& output() { return matcher_.output(); }
 
-  void keep(Keeper& keeper, int64_t now_unix_ms);
+  void keep(Keeper& keeper, Stamp now);
 
  private:
   // A queued fix and its track, ordered by track and then by arrival.
@@ -58,14 +66,22 @@ class Shard {
     uint32_t queued = 0;
   };
 
+  // The last time that a driver's clock showed before it was put back, and how far it has been ahead since.
+  struct PutBack {
+    int64_t last_unix_ms = 0;
+    int64_t lead_s = 0;
+  };
+
   size_t home_of(DriverHash driver) const;
   uint32_t find_or_add(DriverHash driver);
   // The last job of the same driver that was received with that one.
   size_t end_of_upload(size_t job) const;
-  void follow(Queued& one, uint32_t track, int64_t upload_unix_ms, int64_t now_unix_ms);
+  void follow(Queued& one, uint32_t track, int64_t upload_unix_ms, Stamp now);
+  void note_clock_put_back(const Queued& one, uint32_t track);
+  void turn_back(uint32_t track, const Fix& fix, int64_t lead_s);
   // Returns whether the fix is a repeat from before that.
   bool note_clock_put_right(const Queued& one, uint32_t track, int64_t upload_unix_ms);
-  bool follow_later_fixes(Track& oldest, const Queued& one, int64_t now_unix_ms);
+  bool follow_later_fixes(Track& oldest, const Queued& one, Stamp now);
   bool is_superseded(size_t job) const;
   uint32_t track_for(const Fix& fix, uint32_t track, Use use);
   void rebuild_index(size_t capacity);
@@ -83,11 +99,12 @@ class Shard {
   HugeVector<Track> tracks_;
   // These are by track.
   HugeVector<std::optional<Presence>> presences_;
+  HugeVector<FixMarks> marks_;
   std::vector<bool> was_heard_;
   // As in the track, so that a review reads only those few.
   std::vector<bool> is_halting_;
-  // The latest time that each driver's clock showed before it was put right, until that time has come.
-  std::map<DriverHash, int64_t> put_right_;
+  // Each is kept until the driver's new clock has reached the old one's last time.
+  std::map<DriverHash, PutBack> put_back_;
 };
 
 }  // namespace kestrel::traffic

@@ -1,0 +1,28 @@
+// The dates in manifests, seals and requests, as the types of base/stamp.h.
+#pragma once
+
+#include "base/timeline.h"
+#include "snapshot/snapshot.pb.h"
+
+namespace kestrel::snapshot {
+
+// Below this feature level the cluster's time is the calendar, as nodes of 0.10.0 know no other.
+constexpr uint32_t kClusterTimeLevel = 3;
+
+inline Moment moment_of(const pb::Seal& seal) {
+  return {stamp_from_ms(seal.made_unix_ms() - seal.calendar_lead_ms()), seal.made_unix_ms()};
+}
+inline Stamp made_at(const pb::Seal& seal) { return moment_of(seal).stamp; }
+void set_made(Moment made, pb::Seal& seal);
+
+Moment moment_of(const pb::SealRequest& request);
+
+// When an override came to the cluster.
+Moment received_at(const pb::Override& entry);
+void set_received(Moment received, pb::Override& entry);
+
+Timeline timeline_of(const pb::Timeline& stored);
+// Brings a manifest's timeline up to the present, in the run that began at `resumed`.
+void extend_timeline(Moment now, Stamp resumed, pb::Timeline& stored);
+
+}  // namespace kestrel::snapshot

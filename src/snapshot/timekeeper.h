@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/clock.h"
+#include "snapshot/dates.h"
+
+namespace kestrel::snapshot {
+
+// One ingest node's knowledge of the cluster's time, which is its BootClock plus an offset. Nodes pass that time to
+// each other, so it outlasts any restart that leaves one of them running. Otherwise a node resumes it, which begins a
+// new run.
+//
+// The invariant is that a run's time never falls, and that a new run begins after every stamp in the newest manifest.
+// Nodes that resume at once begin different runs. All then follow the one that the manifest names, or else the oldest.
+// It does no I/O and reads no clock.
+class Timekeeper {
+ public:
+  struct Run {
+    Stamp at(Instant now) const { return stamp_from_ms(to_ms(now.time_since_epoch()) + offset_ms); }
+
+    Stamp resumed;
+    int64_t offset_ms = 0;
+  };
+
+  // Empty until this node has heard of a run that can follow the newest manifest, or has begun one.
+  std::optional<Run> run() const;
+  bool knows_store() const { return id_.has_value(); }
+  // Whether the cluster's time is still just the calendar. See kClusterTimeLevel.
+  bool follows_calendar() const { return follows_calendar_; }
+
+  // Takes committed manifests in any order. A blank one says that there is none.
+  void note(const pb::Manifest& manifest);
+  // A peer's time had reached that stamp by `now`.
+  void hear(Stamp resumed, Stamp reached, Instant now);
+  // Call it often, as the calendar may step.
+  void follow_calendar(int64_t unix_ms, Instant now);
+  // Begins a run, for which the calendar tells how long all nodes were down.
+  void resume(int64_t unix_ms, Instant now);
+
+ private:
+  // Of the newest manifest.
+  std::optional<uint64_t> id_;
+  bool follows_calendar_ = true;
+  Stamp resumed_;
+  Stamp latest_;
+  int64_t lead_ms_ = 0;
+  // By the start of each run that has been heard of.
+  std::map<Stamp, int64_t> offsets_ms_;
+};
+
+}  // namespace kestrel::snapshot

@@ -1,0 +1,64 @@
+#include "traffic/match/fix_marks.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "match/follower.h"
+
+namespace kestrel::traffic {
+namespace {
+
+constexpr int64_t kTenthMs = 100;
+constexpr int64_t kLeastRunMs = 15'000;
+
+int64_t ms_since(uint32_t earlier_ms, int64_t later_ms) {
+  return static_cast<int32_t>(static_cast<uint32_t>(later_ms) - earlier_ms);
+}
+
+}  // namespace
+
+FixMarks::Mark FixMarks::mark_of(const Fix& fix, int64_t seen_unix_ms) {
+  // A longer silence is a gap, whose fixes may yet come.
+  const int64_t silence_ms =
+      fix.unix_ms - seen_unix_ms <= match::kLongestMoveMs ? fix.unix_ms - seen_unix_ms : kTenthMs;
+  return {static_cast<uint16_t>(fix.unix_ms / kTenthMs),
+          static_cast<uint8_t>(std::min<int64_t>(silence_ms / kTenthMs, UINT8_MAX)),
+          static_cast<uint8_t>(1 + mix64(fix.driver + std::bit_cast<uint64_t>(fix.place)) % UINT8_MAX)};
+}
+
+void FixMarks::mark(const Fix& fix, int64_t seen_unix_ms) {
+  const int64_t skipped = std::min<int64_t>(fix.unix_ms / kPeriodMs - seen_unix_ms / kPeriodMs, kMarks);
+  for (int64_t back = 1; back < skipped; ++back) marks_[slot_of(fix.unix_ms - back * kPeriodMs)] = {};
+  marks_[slot_of(fix.unix_ms)] = mark_of(fix, seen_unix_ms);
+}
+
+void FixMarks::forget_places() {
+  for (Mark& mark : marks_) mark.hash = 0;
+}
+
+bool FixMarks::contradicts(const Fix& fix) const {
+  const Mark own = mark_of(fix, 0);
+  return std::ranges::any_of(marks_, [own](Mark mark) {
+    const auto before = static_cast<uint16_t>(mark.time - own.time);
+    return before < mark.silence && (before != 0 || (mark.hash != 0 && mark.hash != own.hash));
+  });
+}
+
+std::optional<int64_t> FixMarks::put_back_ms(const Fix& fix, Stamp received, int64_t seen_unix_ms) {
+  const int64_t step_ms = ms_since(std::exchange(last_ms_, static_cast<uint32_t>(fix.unix_ms)), fix.unix_ms);
+  const bool has_news = ms_since(std::exchange(seen_ms_, static_cast<uint32_t>(seen_unix_ms)), seen_unix_ms) != 0;
+  if (has_news || step_ms < 0 || step_ms > match::kLongestMoveMs) {
+    first_ms_ = last_ms_;
+    first_received_ms_ = static_cast<uint32_t>(to_ms(received));
+    return std::nullopt;
+  }
+  const int64_t claimed_ms = ms_since(first_ms_, fix.unix_ms);
+  const int64_t real_ms = ms_since(first_received_ms_, to_ms(received));
+  const auto [less_ms, more_ms] = std::minmax(claimed_ms, real_ms);
+  if (less_ms < kLeastRunMs || more_ms > 2 * less_ms || !contradicts(fix)) return std::nullopt;
+  // The first fix by the new clock was taken after the last by the old one.
+  return ms_since(first_ms_, seen_unix_ms);
+}
+
+}  // namespace kestrel::traffic

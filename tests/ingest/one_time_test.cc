@@ -1,0 +1,150 @@
+// Clocks step, nodes pause and lose power, and regions change owner and map, all at random. The oracle is the
+// simulator's true time, which no node sees.
+#include <gtest/gtest.h>
+
+#include "client/methods.h"
+#include "ingest/simulated_cluster.h"
+#include "snapshot/methods.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using simulation::Machine;
+
+class OneTime : public testing::TestWithParam<uint64_t> {
+ protected:
+  // Batches go out each second, and nodes compare calendars over the network.
+  static constexpr Duration kTolerance = 2s;
+
+  size_t below(size_t count) { return world_.random().below(count); }
+  Duration any_step() {
+    return std::array<Duration, 6>{3s, 20s, 200s, 280s, 700s, 24h}[below(6)] * (below(2) == 0 ? 1 : -1);
+  }
+
+  void step_all(Duration step) {
+    for (Machine* machine : cluster_.ingest) machine->step_calendar(step);
+    error_ += step;
+  }
+
+  void cut_power() {
+    std::vector<Machine*> machines = cluster_.ingest;
+    for (Machine* machine : {cluster_.traffic[0], cluster_.traffic[1], cluster_.query}) {
+      if (below(3) != 0) machines.push_back(machine);
+    }
+    for (Machine* machine : machines) machine->cut_power();
+    const Duration down = world_.between(1s, 250s);
+    watch(down);
+    // The clocks are right, or have stood still, or are anywhere.
+    step_all(std::array{-error_, -down, any_step()}[below(3)]);
+    for (Machine* machine : machines) machine->start();
+  }
+
+  void interrupt(Machine& machine) {
+    const bool pauses = below(2) == 0;
+    pauses ? machine.pause() : machine.kill();
+    if (below(2) == 0) step_all(any_step());
+    watch(world_.between(1s, 30s));
+    pauses ? machine.resume() : machine.start();
+  }
+
+  // Its speeds are as of now, by the vendor's right clock. Any of these calls may fail.
+  void send_vendors_file() {
+    const map::Map& map = SimulatedCluster::map();
+    v1::SetOverrideRequest request;
+    request.set_name("acme");
+    request.set_duration_s(3600);
+    for (const SegmentId segment : map.of(Profile::kCar).segments()) {
+      const std::span<const int64_t> nodes = map.point_nodes(map.segment(segment).road);
+      *request.mutable_vendor()->mutable_speed_file() += fmt::format("{},{},12\n", nodes.front(), nodes.back());
+    }
+    request.mutable_vendor()->set_measured_unix_ms(cluster_.query->unix_ms());
+    cluster_.call(*cluster_.ingest[below(3)], client::kSetOverride, request);
+    last_news_ = world_.now();
+  }
+
+  void order_switch() {
+    const bool is_on_first = !cluster_.newest() || &cluster_.newest_map() == &SimulatedCluster::map();
+    const std::string to = (is_on_first ? SimulatedCluster::next_map() : SimulatedCluster::map()).id();
+    snapshot::pb::OrderMapRequest order;
+    order.set_stage(to);
+    cluster_.call(*cluster_.ingest[0], snapshot::kOrderMap, order);
+    order.set_switch_to(to);
+    cluster_.call(*cluster_.ingest[0], snapshot::kOrderMap, order);
+  }
+
+  void do_anything() {
+    switch (below(9)) {
+      case 0:
+        return step_all(any_step());
+      case 1:
+        return step_all(-error_);
+      case 2:
+        return cut_power();
+      case 3:
+        return interrupt(*cluster_.ingest[below(3)]);
+      case 4:
+        return interrupt(*cluster_.traffic[below(2)]);
+      case 5:
+        return order_switch();
+      case 6:
+        return send_vendors_file();
+      default:
+        note_feed();
+        cluster_.drivers.sending = !cluster_.drivers.sending;
+    }
+  }
+
+  void note_feed() {
+    if (cluster_.drivers.sending) last_news_ = world_.now();
+  }
+
+  // When the traffic of the street's first place is said to be from, if that is said.
+  std::optional<Instant> claimed(Profile profile) const {
+    const snapshot::SnapshotPtr newest = cluster_.query->is_up() ? cluster_.newest() : nullptr;
+    if (!newest) return std::nullopt;
+    const map::Map& map = SimulatedCluster::map();
+    const auto oldest =
+        newest->places_for(profile).oldest_of(std::array{map.junction(map.segment(SimulatedCluster::street(3)).tail)});
+    return oldest.unknown ? std::nullopt : std::optional{cluster_.query->true_time_of(oldest.as_of)};
+  }
+
+  void watch(Duration duration) {
+    for (const Instant end = world_.now() + duration; world_.now() < end && !HasFailure();) {
+      world_.run_for(500ms);
+      note_feed();
+      for (const Profile profile : {Profile::kCar, Profile::kTaxi, Profile::kMotorbike}) {
+        if (const std::optional<Instant> as_of = claimed(profile))
+          EXPECT_LE(to_ms(*as_of - last_news_), to_ms(kTolerance)) << name_of(profile) << "'s age is too low";
+      }
+    }
+  }
+
+  const SimulatedCluster::AllProfiles all_profiles_;
+  SimulatedCluster cluster_{GetParam()};
+  simulation::World& world_ = cluster_.world;
+  // How far the ingest nodes' calendars are ahead.
+  Duration error_{0};
+  Instant last_news_;
+};
+
+TEST_P(OneTime, NoAgeIsTooLowAndAllAreFreshOnceTheClocksAreRight) {
+  cluster_.assign(cluster_.traffic);
+  cluster_.place_both_maps(true);
+  watch(30s);
+  for (int event = 0; event < 14 && !HasFailure(); ++event) {
+    do_anything();
+    watch(below(2) == 0 ? world_.between(0s, 6s) : world_.between(6s, 40s));
+  }
+  step_all(-error_);
+  cluster_.drivers.sending = true;
+  watch(90s);
+  for (const Profile profile : {Profile::kCar, Profile::kTaxi, Profile::kMotorbike}) {
+    ASSERT_TRUE(claimed(profile)) << name_of(profile);
+    EXPECT_LT(to_seconds(world_.now() - *claimed(profile)), 20) << name_of(profile);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, OneTime, testing::ValuesIn(simulation::seeds(12)), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace kestrel::ingest
