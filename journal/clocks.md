@@ -37,6 +37,8 @@ In return no batch is decoded twice, no node calls other machines for their time
 
 ## A step forward
 
+[One time](one-time.md) keeps the choice below, but records the steps in the manifest and not in each owner.
+
 When the agreed time steps forward, a jam that was heard just before may be new, or older by the step: clocks that start slow hide an outage, and make fixes that were kept in it look prompt.
 The cluster gets the same input from senders who share the clocks' error, so no rule can tell which.
 

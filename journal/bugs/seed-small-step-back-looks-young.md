@@ -19,3 +19,5 @@ A region of the next map gets the least step that its sources show.
 A leader or an owner of 0.9.0 keeps its part of the bug.
 
 **Cost.** A request that is held up for over a second also yields no news, so places at its region's border can look a round older. No format changes.
+
+**Since then.** All of this is replaced by [one time](../one-time.md), in which no owner is told of a step. `OneTime` covers steps during switches.

@@ -15,3 +15,5 @@ Only a car that is heard again is moved, so no old jam gets younger.
 **Cost.** None seen.
 
 **Left.** By reading, a spell keeps its early start if its track is lost meanwhile, or its region changes owner before its next fix. The step is in no checkpoint.
+
+**Since then.** With [one time](../one-time.md), a spell keeps its device's own time, also in a summary. `Calendar.NoWaitIsTooLongWhateverItDoesAndWhoeverOwnsTheRegion` tests that.

@@ -1,6 +1,6 @@
 # A fast phone that was put right stayed unheard, in a late feed or after a U-turn
 
-Status: fixed for a car that drives on and sends headings, in a feed up to 75 s late. Open otherwise. Found by a tester (a model). 0.9.0 has it too.
+Status: fixed. Found by a tester (a model). 0.9.0 has it too.
 
 **Seen.** Eight cars' clocks were corrected by 280 s, and they halted. The standstill was missing 120 s after it had shown with true clocks, unmarked.
 In one scene the feed was 20 s late. In the other, the cars turned round in a gap of 25 s.
@@ -15,3 +15,5 @@ In one scene the feed was 20 s late. In the other, the cars turned round in a ga
 
 **Tests.** `Devices.AStandstillShowsAfterFastClocksWerePutRightInALateFeed` and `LateRepeatsUnderAFastClockAreNoNewsThoughTheirCarsDriveBackToThem`.
 `AStandstillShowsAfterFastClocksWerePutRightWhileTheCarsTurnedRound` is expected to fail.
+
+**Since then.** [Marks of earlier fixes](../one-time.md#a-phone-whose-clock-is-put-back) need no heading and no prompt feed. The expected failure passes.

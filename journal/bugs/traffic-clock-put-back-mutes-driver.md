@@ -1,6 +1,6 @@
 # A driver goes unheard after its clock is put back
 
-Status: fixed for a fast clock that is put right, and open for one that becomes slow. Found by reading the design (a model), and then shown by a test.
+Status: fixed. Found by reading the design (a model), and then shown by a test.
 
 **Seen.** Cars halt 20 s after their clocks were put back by 280 s. The standstill shows after about five minutes, and with true clocks within one.
 
@@ -16,3 +16,5 @@ A summary also lacks which clocks were just put right, so by reading, a new owne
 
 **Tests.** `Devices.FixesThatAreSentAgainUnderAFastClockReviveNoJamWhetherOrNotItIsPutRight`, and `AStandstillShowsJustAfterItsCarsClocksWerePutBack`, which has the expected failure too.
 A first attempt had the clocks fast for only five fixes. No time then came twice, and the standstill showed.
+
+**Since then.** [Marks of earlier fixes](../one-time.md#a-phone-whose-clock-is-put-back) tell any step back from a repeat, within 35 s. The expected failure passes, and `PhonesClocks` draws steps at random.

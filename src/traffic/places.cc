@@ -367,8 +367,10 @@ bool Places::goes_on_after(Square square, int64_t fix_age_s) const {
   return is_fed(square) && place_at(square).time > now() - fix_age_s + kStillAfterS;
 }
 
+bool Places::may_be_old(int64_t age_s) const { return doubted_s(age_s) > kOldJamS; }
+
 bool Places::has_outlived(Square square, int64_t jam_age_s) const {
-  if (doubted_s(jam_age_s) <= kOldJamS) return false;
+  if (!may_be_old(jam_age_s)) return false;
   if (std::ranges::binary_search(vendor_squares_, square)) return true;
   const Place& place = place_at(square);
   return jam_age_s > kOldJamS && !place.undated && place.time > now() - jam_age_s + Spell::kStandsS;

@@ -113,6 +113,8 @@ class Places {
   bool keeps_pace(Square square, int64_t lag_s) const;
   // Whether its feed keeps coming, however late, and has got well beyond a fix of that age.
   bool goes_on_after(Square square, int64_t fix_age_s) const;
+  // Whether a fix of that age may be too old for an unmarked answer, if the calendar was slow.
+  bool may_be_old(int64_t age_s) const;
   // Whether a jam there must go, if its newest fix is that old. One that may stay is never in an unmarked answer for
   // over ten minutes, provided that `note_jams` hears of it.
   bool has_outlived(Square square, int64_t jam_age_s) const;

@@ -192,7 +192,7 @@ class RegionTraffic::Parts {
     }
     held_jams_.note_renaming(to_ms(now().stamp - renamed_) / 1000);
     held_jams_.apply(jammed, jams_->now(), estimate);
-    floor_->apply(jams_->now(), estimate);
+    floor_->apply(jams_->now(), std::bind_front(&Places::may_be_old, &places_), estimate);
     return estimate;
   }
 

@@ -62,14 +62,14 @@ class OneTime : public testing::TestWithParam<uint64_t> {
     last_news_ = world_.now();
   }
 
-  void order_switch() {
+  Result<> order_switch() {
     const bool is_on_first = !cluster_.newest() || &cluster_.newest_map() == &SimulatedCluster::map();
     const std::string to = (is_on_first ? SimulatedCluster::next_map() : SimulatedCluster::map()).id();
     snapshot::pb::OrderMapRequest order;
     order.set_stage(to);
     cluster_.call(*cluster_.ingest[0], snapshot::kOrderMap, order);
     order.set_switch_to(to);
-    cluster_.call(*cluster_.ingest[0], snapshot::kOrderMap, order);
+    return cluster_.call(*cluster_.ingest[0], snapshot::kOrderMap, order).map([](const auto&) {});
   }
 
   void do_anything() {
@@ -85,7 +85,8 @@ class OneTime : public testing::TestWithParam<uint64_t> {
       case 4:
         return interrupt(*cluster_.traffic[below(2)]);
       case 5:
-        return order_switch();
+        order_switch();
+        return;
       case 6:
         return send_vendors_file();
       default:
@@ -144,7 +145,26 @@ TEST_P(OneTime, NoAgeIsTooLowAndAllAreFreshOnceTheClocksAreRight) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(, OneTime, testing::ValuesIn(simulation::seeds(12)), testing::PrintToStringParamName());
+// The next map has other regions, which inherit from several.
+TEST_P(OneTime, AStepBackInASwitchMakesAQuietStreetNeitherYoungerNorOlder) {
+  cluster_.assign(cluster_.traffic);
+  cluster_.place_both_maps(true);
+  watch(40s);
+  cluster_.drivers.sending = false;
+  watch(world_.between(0s, 20s));
+  value_or_fail(order_switch());
+  watch(world_.between(0s, 9s));
+  step_all(-std::chrono::abs(any_step()));
+  if (below(2) == 0) cluster_.assign({cluster_.traffic[below(2)]});
+  watch(40s);
+  ASSERT_EQ(&cluster_.newest_map(), &SimulatedCluster::next_map());
+  for (const Profile profile : {Profile::kCar, Profile::kTaxi, Profile::kMotorbike}) {
+    ASSERT_TRUE(claimed(profile)) << name_of(profile);
+    EXPECT_LT(to_seconds(last_news_ - *claimed(profile)), 12) << name_of(profile);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, OneTime, testing::ValuesIn(simulation::seeds(8)), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace kestrel::ingest

@@ -93,11 +93,12 @@ void JamFloor::add(std::span<const Pass> passes, int32_t now) {
   }
 }
 
-void JamFloor::apply(int32_t now, Estimate& estimate) {
+void JamFloor::apply(int32_t now, const std::function<bool(int64_t age_s)>& may_be_old, Estimate& estimate) {
   merge_reports(now);
   note_passers(now);
   note_later_arrivals();
-  const std::vector<Car> held = held_cars(now);
+  std::vector<Car> held = held_cars(now);
+  std::erase_if(held, [&](const Car& car) { return may_be_old(now - car.heard); });
   Ramps ramps{map_};
   // Any three drivers on a stretch include three that follow one another.
   for (size_t at = 0; at + kFloorDrivers <= held.size(); ++at) {

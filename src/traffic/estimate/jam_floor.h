@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <functional>
 #include <vector>
 
 #include "base/keeper.h"
@@ -26,8 +27,9 @@ class JamFloor {
   void add(std::span<const Loss> losses, int32_t now);
   void add(std::span<const Pass> passes, int32_t now);
 
-  // Slows the estimate's segments as far as the guarantee needs, and marks them as jammed.
-  void apply(int32_t now, Estimate& estimate);
+  // Slows the estimate's segments as far as the guarantee needs, and marks them as jammed. A car whose last fix of that
+  // age `may_be_old` does not count, as no answer would be marked for it.
+  void apply(int32_t now, const std::function<bool(int64_t age_s)>& may_be_old, Estimate& estimate);
 
   void keep(Keeper& keeper);
 

@@ -208,7 +208,7 @@ void Spells::add(const Hold& hold) {
   if (entry == nullptr ? hold.late_s > kRepeatSlackS && is_repeat(hold.driver, time)
                        : entry->spell.drove_in && time >= entry->spell.since && time < entry->spell.heard)
     return;
-  if (entry != nullptr) keep_to_device(entry->spell, hold);
+  if (entry != nullptr && !keep_to_device(entry->spell, hold)) return;
   const bool may_be_another = entry != nullptr && since > entry->spell.heard + kSameSpellS &&
                               ((hold.is_first && hold.drove_in) || entry->spell.has_lapsed());
   if (may_be_another && (entry->spell.is_pulling_away || !is_near(entry->spell, position_of(hold))))
@@ -232,19 +232,21 @@ void Spells::add(const Hold& hold) {
 }
 
 // No wait is longer than its device's own times say. Fixes look late while the cluster's calendar is ahead, so the
-// dates alone would add the calendar's error to the wait of a car that is heard again after its correction.
-void Spells::keep_to_device(Spell& spell, const Hold& hold) const {
+// dates alone would add the calendar's error to the wait of a car that is heard again after its correction. Returns
+// false for a hold that only such an error dates before the last.
+bool Spells::keep_to_device(Spell& spell, const Hold& hold) const {
   // The dates of a clock that is a little ahead vary by as much.
   constexpr int64_t kSlackS = 17;
-  if (hold.device_now_s == 0) return;
+  if (hold.device_now_s == 0) return true;
+  const int32_t time = seconds_ago(hold.age_s);
   const int64_t zero_s = hold.device_now_s - now();
   if (spell.device_zero_s == 0) spell.device_zero_s = zero_s;
-  if (spell.device_zero_s - zero_s <= kSlackS) return;
-  const int32_t time = seconds_ago(hold.age_s);
+  if (spell.device_zero_s - zero_s <= kSlackS) return zero_s - spell.device_zero_s <= kSlackS || time >= spell.heard;
   spell.shift(static_cast<int32_t>(std::min<int64_t>(spell.device_zero_s - zero_s, std::max(time - spell.heard, 0))));
   spell.device_zero_s = zero_s;
   // These go by the times of receipt, which were right.
   for (int32_t* at : {&spell.first_received, &spell.received, &spell.passable}) *at = std::min(*at, time);
+  return true;
 }
 
 // Given time, GPS error passes for any small move. So a car that has long been still must get beyond where it has been.

@@ -151,7 +151,7 @@ class Spells {
   map::Position position_of(const Hold& hold) const;
   bool has_gained_ground(const Spell& spell, const Hold& hold) const;
   bool is_off_road(const Hold& hold, int32_t time) const;
-  void keep_to_device(Spell& spell, const Hold& hold) const;
+  bool keep_to_device(Spell& spell, const Hold& hold) const;
   void extend(Entry& entry, const Hold& hold);
   void place(Entry& entry, const Hold& hold, int32_t time);
   void note_side(Entry& entry, const Hold& hold) const;
