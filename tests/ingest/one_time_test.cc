@@ -68,6 +68,7 @@ class OneTime : public testing::TestWithParam<uint64_t> {
     snapshot::pb::OrderMapRequest order;
     order.set_stage(to);
     cluster_.call(*cluster_.ingest[0], snapshot::kOrderMap, order);
+    watch(7s);
     order.set_switch_to(to);
     return cluster_.call(*cluster_.ingest[0], snapshot::kOrderMap, order).map([](const auto&) {});
   }

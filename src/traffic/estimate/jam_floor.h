@@ -1,7 +1,7 @@
 #pragma once
 
-#include <span>
 #include <functional>
+#include <span>
 #include <vector>
 
 #include "base/keeper.h"
