@@ -46,11 +46,12 @@ void DraftFile::remove_abandoned(const std::filesystem::path& folder, std::strin
 DraftFile::DraftFile(const std::filesystem::path& file)
     : file_(std::filesystem::absolute(file)), draft_(draft_name(file_)) {
   remove_abandoned(file_.parent_path(), file_.filename().string() + ".");
-  // Another program may take it for abandoned before it is locked.
+  // Another program may take it for abandoned before it is locked. The lock needs no descriptor for writing, which
+  // would keep whoever checks the draft from getting a lease on it.
   do {
     if (lock_ >= 0) ::close(lock_);
-    lock_ = ::open(draft_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666);
-  } while (lock_ >= 0 && ::flock(lock_, LOCK_EX) == 0 && ::access(draft_.c_str(), F_OK) != 0);
+    lock_ = ::open(draft_.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0666);
+  } while (lock_ >= 0 && ::flock(lock_, LOCK_SH) == 0 && ::access(draft_.c_str(), F_OK) != 0);
 }
 
 DraftFile::~DraftFile() {

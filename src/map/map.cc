@@ -2,11 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <cstdio>
-#include <cstdlib>
-#include <mutex>
-#include <set>
-
 #include "map/connectivity/inbound.h"
 #include "map/map_file.h"
 
@@ -41,66 +36,17 @@ std::vector<Crossing> crossings_of(const Map& map) {
 
 }  // namespace
 
-// Keeps a file mapped, and known to checks that fail.
-class Map::OpenFile {
- public:
-  OpenFile(MapFile read, std::filesystem::path path) : read_(std::move(read)), path_(std::move(path)) {
-    before_blaming_a_bug(check_all);
-    const std::scoped_lock lock{all().mutex};
-    all().files.insert(this);
-  }
-  OpenFile(const OpenFile&) = delete;
-  ~OpenFile() {
-    const std::scoped_lock lock{all().mutex};
-    all().files.erase(this);
-  }
-
-  std::string_view bytes() const { return read_.bytes; }
-
-  [[noreturn]] void exit_as_overwritten() const {
-    fmt::print(stderr,
-               "kestrel: {}, the file of map {:016x}, was overwritten while in use; replace a map with mv, not cp\n",
-               path_.string(), read_.checksum);
-    std::_Exit(EXIT_FAILURE);
-  }
-
- private:
-  struct All {
-    std::mutex mutex;
-    std::set<const OpenFile*> files;
-  };
-
-  // Never destroyed, as a static map may outlive it.
-  static All& all() {
-    static All& all = *new All;
-    return all;
-  }
-
-  static void check_all() {
-    const std::scoped_lock lock{all().mutex};
-    for (const OpenFile* file : all().files) {
-      if (*file->read_.checksum_in_file != file->read_.checksum) file->exit_as_overwritten();
-    }
-  }
-
-  MapFile read_;
-  std::filesystem::path path_;
-};
-
 Map Map::open(const std::filesystem::path& file) {
   const MapFile read = read_map_file(file);
   const auto findings = std::make_shared<Findings>();
-  Map map = open(read, file, findings, nullptr);
+  Map map = open(read, findings, nullptr);
   *findings = {inbound_segments(map), crossings_of(map)};
   return map;
 }
 
-Map Map::open(const MapFile& read, const std::filesystem::path& file, std::shared_ptr<const Findings> findings,
-              Pager* pager) {
+Map Map::open(const MapFile& read, std::shared_ptr<const Findings> findings, Pager* pager) {
   Map map;
-  map.file_ = std::make_shared<const OpenFile>(read, file);
-  map.checksum_in_file_ = read.checksum_in_file;
-  map.checksum_ = read.checksum;
+  map.file_ = std::make_shared<const MapFile>(read);
   map.id_ = map_id_of(read.checksum);
   map.arrays_ = read.arrays;
   map.version_ = read.version;
@@ -156,8 +102,6 @@ Profile Map::profile_of(SegmentId id) const {
                        [&](Profile one) { return segments_of(one).contains(id); });
 }
 
-std::string_view Map::file_bytes() const { return file_->bytes(); }
-
-void Map::exit_as_overwritten() const { file_->exit_as_overwritten(); }
+std::string_view Map::file_bytes() const { return file_->bytes; }
 
 }  // namespace kestrel::map

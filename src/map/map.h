@@ -114,18 +114,11 @@ class Map {
     std::vector<Crossing> crossings;
   };
   // For a file that is there only in part, whose storage keeps `pager`.
-  static Map open(const MapFile& read, const std::filesystem::path& file, std::shared_ptr<const Findings> findings,
-                  Pager* pager);
+  static Map open(const MapFile& read, std::shared_ptr<const Findings> findings, Pager* pager);
   // Null unless it was opened so. Any read may then wait for a fetch: see paging/pager.h.
   Pager* pager() const { return pager_; }
   const Findings& findings() const { return *findings_; }
   std::string_view file_bytes() const;
-
-  // Ends the process if another map has been copied over the file, whose bytes would be misread as this one's. It costs
-  // one load. Call it before work whose result leaves the node. A KESTREL_CHECK that fails calls it for all open maps.
-  void check_not_overwritten() const {
-    if (*checksum_in_file_ != checksum_) exit_as_overwritten();
-  }
 
   // A hash of the whole content, as 16 hex digits.
   const std::string& id() const { return id_; }
@@ -225,7 +218,6 @@ class Map {
   std::span<const T> of_road(std::span<const T> all, RoadId id) const {
     return all.subspan(road(id).first_point, road(id.next()).first_point - road(id).first_point);
   }
-  class OpenFile;
   struct Views;
   // Shares in owning the views, except within them, where that would be a cycle. A copy always does.
   struct ViewsRef {
@@ -241,11 +233,8 @@ class Map {
 
   // Of a map with the file's whole arrays. Returns the car's.
   Map make_views() const;
-  [[noreturn]] void exit_as_overwritten() const;
 
-  std::shared_ptr<const OpenFile> file_;
-  const volatile uint64_t* checksum_in_file_ = nullptr;
-  uint64_t checksum_ = 0;
+  std::shared_ptr<const MapFile> file_;
   std::string id_;
   Arrays arrays_;
   ViewsRef views_;

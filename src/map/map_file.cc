@@ -10,10 +10,12 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <optional>
 
 #include "base/draft_file.h"
 #include "base/error.h"
 #include "base/hash.h"
+#include "map/file_lease.h"
 
 namespace kestrel::map {
 namespace {
@@ -149,26 +151,40 @@ template <typename... Args>
   throw UnsoundFile{{Code::kInvalidArgument, fmt::format(format, std::forward<Args>(args)...)}};
 }
 
-struct MappedBytes {
-  std::shared_ptr<const void> storage;
-  std::string_view bytes;
-};
-
-MappedBytes map_into_memory(const std::filesystem::path& file) {
-  const OpenFile in{file, O_RDONLY | O_NONBLOCK};
-  struct stat status = {};
-  if (in.descriptor < 0 || ::fstat(in.descriptor, &status) != 0) {
-    fail(Code::kInvalidArgument, "cannot open the map {}: {}", file.string(), std::strerror(errno));
+class MappedBytes {
+ public:
+  explicit MappedBytes(const std::filesystem::path& file) : in_(file, O_RDONLY | O_NONBLOCK) {
+    struct stat status = {};
+    if (in_.descriptor < 0 || ::fstat(in_.descriptor, &status) != 0) {
+      fail(Code::kInvalidArgument, "cannot open the map {}: {}", file.string(), std::strerror(errno));
+    }
+    if (!S_ISREG(status.st_mode)) fail(Code::kInvalidArgument, "the map {} is not a file", file.string());
+    const size_t size = status.st_size;
+    if (size == 0) refuse("the map {} is empty", file.string());
+    void* start = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, in_.descriptor, 0);
+    if (start == MAP_FAILED) fail(Code::kResourceExhausted, "cannot map {}: {}", file.string(), std::strerror(errno));
+    // Look-ups land all over the file, and huge pages spare them a page walk each. Only a hint.
+    ::madvise(start, size, MADV_HUGEPAGE);
+    bytes_ = {static_cast<const char*>(start), size};
   }
-  if (!S_ISREG(status.st_mode)) fail(Code::kInvalidArgument, "the map {} is not a file", file.string());
-  const size_t size = status.st_size;
-  if (size == 0) refuse("the map {} is empty", file.string());
-  void* start = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, in.descriptor, 0);
-  if (start == MAP_FAILED) fail(Code::kResourceExhausted, "cannot map {}: {}", file.string(), std::strerror(errno));
-  // Look-ups land all over the file, and huge pages spare them a page walk each. Only a hint.
-  ::madvise(start, size, MADV_HUGEPAGE);
-  return {{start, [size](void* mapped) { ::munmap(mapped, size); }}, {static_cast<const char*>(start), size}};
-}
+  ~MappedBytes() {
+    lease_.reset();
+    ::munmap(const_cast<char*>(bytes_.data()), bytes_.size());
+  }
+
+  std::string_view bytes() const { return bytes_; }
+
+  // From now on the bytes stay as they are, whatever is done to the file.
+  void keep_steady(const std::filesystem::path& file) {
+    const auto copy = [bytes = bytes_] { map_copy_at(bytes.data(), bytes); };
+    if (!lease_.emplace(in_.descriptor, "the map " + file.string(), copy).was_granted()) copy();
+  }
+
+ private:
+  const OpenFile in_;
+  std::string_view bytes_;
+  std::optional<FileLease> lease_;
+};
 
 Header checked_header(std::string_view bytes, const std::string& name) {
   if (!bytes.starts_with(std::string_view{kMagic.data(), kMagic.size()})) {
@@ -202,28 +218,6 @@ bool is_sound(std::string_view bytes, uint64_t start, const Section& section) {
          checksum_of(bytes.substr(section.offset, section.size)) == section.checksum;
 }
 
-}  // namespace
-
-void write_map_file(const Map::Arrays& arrays, const std::filesystem::path& file,
-                    const std::function<void(const std::filesystem::path&)>& check) {
-  const Header header = header_of(arrays);
-  const DraftFile draft{file};
-  const OpenFile out{draft.path(), O_WRONLY | O_CREAT | O_TRUNC};
-  const std::string start = bytes_before_checksum(header).append(bytes_of(std::span{&header.checksum, 1}));
-  if (out.descriptor < 0 || !write_at(out, 0, start)) draft.fail_to_write();
-  for_each_section(arrays, [&](size_t index, const char*, const auto& array) {
-    if (!array.empty() && !write_at(out, header.sections[index].offset, bytes_of(array))) draft.fail_to_write();
-  });
-  check(draft.path());
-  draft.put_in_place(DraftFile::kSynced);
-}
-
-std::string map_id_of(uint64_t checksum) { return fmt::format("{:016x}", checksum); }
-
-std::string read_map_id(const std::filesystem::path& file) {
-  return map_id_of(checked_header(map_into_memory(file).bytes, file.string()).checksum);
-}
-
 void check_map_bytes(std::string_view bytes, const std::filesystem::path& file) {
   const Header header = checked_header(bytes, file.string());
   uint64_t end = header.size();
@@ -239,10 +233,36 @@ void check_map_bytes(std::string_view bytes, const std::filesystem::path& file) 
   });
 }
 
+}  // namespace
+
+void write_map_file(const Map::Arrays& arrays, const std::filesystem::path& file,
+                    const std::function<void(const std::filesystem::path&)>& check) {
+  const Header header = header_of(arrays);
+  const DraftFile draft{file};
+  std::optional<OpenFile> out{std::in_place, draft.path(), O_WRONLY | O_CREAT | O_TRUNC};
+  const std::string start = bytes_before_checksum(header).append(bytes_of(std::span{&header.checksum, 1}));
+  if (out->descriptor < 0 || !write_at(*out, 0, start)) draft.fail_to_write();
+  for_each_section(arrays, [&](size_t index, const char*, const auto& array) {
+    if (!array.empty() && !write_at(*out, header.sections[index].offset, bytes_of(array))) draft.fail_to_write();
+  });
+  out.reset();  // A map that is open for writing can be read only from a copy.
+  check(draft.path());
+  draft.put_in_place(DraftFile::kSynced);
+}
+
+std::string map_id_of(uint64_t checksum) { return fmt::format("{:016x}", checksum); }
+
+std::string read_map_id(const std::filesystem::path& file) {
+  return map_id_of(checked_header(MappedBytes{file}.bytes(), file.string()).checksum);
+}
+
 MapFile read_map_file(const std::filesystem::path& file) {
-  const MappedBytes mapped = map_into_memory(file);
-  check_map_bytes(mapped.bytes, file);
-  return view_map_file(mapped.storage, mapped.bytes, file);
+  const auto mapped = std::make_shared<MappedBytes>(file);
+  // A file that is no map is refused before it can be copied.
+  checked_header(mapped->bytes(), file.string());
+  mapped->keep_steady(file);
+  check_map_bytes(mapped->bytes(), file);
+  return view_map_file(mapped, mapped->bytes(), file);
 }
 
 std::vector<Records> sections_in(std::string_view bytes) {
@@ -258,11 +278,7 @@ std::vector<Records> sections_in(std::string_view bytes) {
 
 MapFile view_map_file(std::shared_ptr<const void> storage, std::string_view bytes, const std::filesystem::path& file) {
   const Header header = checked_header(bytes, file.string());
-  MapFile read{.storage = std::move(storage),
-               .bytes = bytes,
-               .version = header.version,
-               .checksum = header.checksum,
-               .checksum_in_file = reinterpret_cast<const uint64_t*>(bytes.data() + header.checksum_offset())};
+  MapFile read{.storage = std::move(storage), .bytes = bytes, .version = header.version, .checksum = header.checksum};
   const size_t known = for_each_section(read.arrays, [&]<typename Array>(size_t index, const char*, Array& array) {
     if (index >= header.section_count()) return;
     const Section& section = header.sections[index];

@@ -23,14 +23,11 @@ struct MapFile {
   Map::Arrays arrays;
   uint32_t version = 0;
   uint64_t checksum = 0;
-  // Where it was read, in the mapped header.
-  const volatile uint64_t* checksum_in_file = nullptr;
 };
 
-// Maps a file into memory and checks its version and checksums. Throws as Map::open does.
+// Maps a file into memory and checks its version and checksums. Its bytes then stay as they are, even if the file is
+// written to. Throws as Map::open does.
 MapFile read_map_file(const std::filesystem::path& file);
-// Checks them again, and throws likewise.
-void check_map_bytes(std::string_view bytes, const std::filesystem::path& file);
 // For bytes that are checked in another way. Reads and checks only the header.
 MapFile view_map_file(std::shared_ptr<const void> storage, std::string_view bytes, const std::filesystem::path& file);
 

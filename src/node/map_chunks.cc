@@ -1,7 +1,6 @@
 #include "node/map_chunks.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/hash.h"
@@ -22,13 +21,6 @@ constexpr uint64_t kSpareBytes = uint64_t{1} << 30;
 
 ChunkReader::ChunkReader(const std::filesystem::path& file)
     : file_(std::fopen(file.c_str(), "re"), std::fclose), file_bytes_(std::filesystem::file_size(file)) {}
-
-std::filesystem::file_time_type ChunkReader::last_write() const {
-  struct stat status{};
-  if (fstat(fileno(file_.get()), &status) != 0) return {};
-  const Duration since_epoch = std::chrono::seconds{status.st_mtim.tv_sec} + status.st_mtim.tv_nsec * 1ns;
-  return std::chrono::file_clock::from_sys(std::chrono::sys_time<Duration>{since_epoch});
-}
 
 uint64_t ChunkReader::chunk_count() const { return (file_bytes_ + kChunkBytes - 1) / kChunkBytes; }
 
@@ -87,7 +79,8 @@ Result<> ChunkWriter::append(const pb::MapChunk& chunk) {
   return {};
 }
 
-map::Map ChunkWriter::finish() const {
+map::Map ChunkWriter::finish() {
+  out_.reset();  // A map that is open for writing can be read only from a copy.
   map::Map map = map::Map::open(draft_.path());
   if (map.id() != map_id_) fail(Code::kDataLoss, "the map that has arrived is {}, not {}", map.id(), map_id_);
   draft_.put_in_place(DraftFile::kSynced);

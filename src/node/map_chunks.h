@@ -28,8 +28,6 @@ class ChunkReader {
   explicit ChunkReader(const std::filesystem::path& file);
 
   uint64_t chunk_count() const;
-  // Of the file that was opened, whatever its name is by now.
-  std::filesystem::file_time_type last_write() const;
   Result<pb::MapChunk> read(uint64_t index) const;
   Result<std::string> read(map::Extent extent) const;
 
@@ -59,7 +57,7 @@ class ChunkWriter {
 
   // Fails, and can go on, if the chunk is damaged.
   Result<> append(const pb::MapChunk& chunk);
-  map::Map finish() const;
+  map::Map finish();
 
  private:
   DraftFile draft_;

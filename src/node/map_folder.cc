@@ -112,13 +112,11 @@ MapFolder::MapFolder(const fs::path& initial, fs::path folder, uint64_t reserve_
       library_(open_first(initial, large)) {
   const map::Map& first = library_.initial();
   large_.note(first);
-  std::shared_ptr<ChunkReader> borrowed;
   if (inode_of(file_of(first.id())) != 0) {
     open_reader(first.id());
   } else if (first.pager() == nullptr) {
-    readers_[first.id()] = borrowed = std::make_shared<ChunkReader>(initial);
+    readers_[first.id()] = std::make_shared<ChunkReader>(initial);
   }
-  watch_ = watch_maps(library_, folder_, std::move(borrowed));
 }
 
 map::Map MapFolder::open_first(const fs::path& initial, const LargeMapOptions& cluster) {

@@ -11,7 +11,6 @@
 #include "map/library.h"
 #include "node/large_maps.h"
 #include "node/map_copies.h"
-#include "node/map_watch.h"
 
 namespace kestrel::node {
 
@@ -67,7 +66,6 @@ class MapFolder {
   std::map<std::string, std::shared_ptr<ChunkReader>> readers_;
   uint64_t room_wanted_ = 0;
   Instant wanted_until_;
-  std::jthread watch_;
 };
 
 }  // namespace kestrel::node

@@ -23,7 +23,6 @@ class BorderKeeper::Units final : public CustomizedUnits {
     speeds_ = speeds;
     waits_ = waits;
     update(units_.front());
-    map_.check_not_overwritten();
     return meter_.measure(*this);
   }
 

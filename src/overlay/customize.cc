@@ -138,7 +138,6 @@ std::shared_ptr<const RegionCosts> customize_region(std::shared_ptr<const Region
     parts->units.resize(tree.units.size());
     const Customizer bottom{words_of(*parts), layout->segments().first, layout->barriers().get(), source};
     Updater{tree, *parts, bottom}.update(tree.units.front());
-    layout->map().check_not_overwritten();
     return std::make_shared<const RegionCosts>(layout, parts);
   });
 }

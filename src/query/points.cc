@@ -92,7 +92,6 @@ Snapped Placer::snap_all(const CallPoints& call) const {
 }
 
 [[gnu::flatten]] void Placer::snap_all(std::span<const CallPoints> calls, std::span<Snapped> snapped) const {
-  costs_.map().check_not_overwritten();
   ShortList<map::Snapping, 128> searches;
   for (size_t call = 0; call < calls.size(); ++call) {
     const std::array<const Points*, 2>& lists = calls[call].lists;

@@ -144,7 +144,6 @@ Result<Snapshot> from_reply(pb::SnapshotReply reply, Instant request_sent) {
 
 std::string encode_speeds(const map::Map& map, RegionId region, std::span<const map::Speed> speeds,
                           std::span<const map::Wait> waits) {
-  map.check_not_overwritten();
   const IdRange<SegmentId> segments = map.region(region).segments;
   KESTREL_CHECK(speeds.size() == segments.size() && (waits.empty() || waits.size() == speeds.size()));
   std::vector<uint8_t> bytes(speeds.size() + waits.size());
@@ -154,7 +153,6 @@ std::string encode_speeds(const map::Map& map, RegionId region, std::span<const 
 }
 
 Result<RegionSpeeds> decode_speeds(const map::Map& map, RegionId region, std::string_view blob) {
-  map.check_not_overwritten();
   const IdRange<SegmentId> segments = map.region(region).segments;
   const size_t waits = blob.starts_with(kSpeedsAndWaitsMagic) ? segments.size() : 0;
   const auto bytes = unpack_bytes(waits == 0 ? kSpeedsMagic : kSpeedsAndWaitsMagic, blob, segments.size() + waits);
@@ -170,7 +168,6 @@ Result<RegionSpeeds> decode_speeds(const map::Map& map, RegionId region, std::st
 std::string encode_evidence(std::span<const uint8_t> evidence) { return pack_bytes(kEvidenceMagic, evidence); }
 
 Result<std::vector<uint8_t>> decode_evidence(const map::Map& map, RegionId region, std::string_view blob) {
-  map.check_not_overwritten();
   return unpack_bytes(kEvidenceMagic, blob, map.region(region).segments.size());
 }
 

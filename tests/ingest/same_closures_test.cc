@@ -5,6 +5,7 @@
 #include "ingest/simulated_cluster.h"
 #include "query/reply/citation.h"
 #include "snapshot/methods.h"
+#include "snapshot/overrides/overdue.h"
 #include "snapshot/weights/metric_recipe.h"
 
 namespace kestrel::ingest {
@@ -160,14 +161,30 @@ TEST(SameClosures, ASnapshotThatStaysInServiceIsMarkedWhereALaterOneHasAClosure)
   EXPECT_FALSE(is_marked_for_override(*served, 3, cluster.query->now()));
   cluster.world.run_for(3s);
   EXPECT_TRUE(is_marked_for_override(*served, 3, cluster.query->now()));
-  int untouched = 0;
-  for (const RegionId region : SimulatedCluster::map().regions()) {
-    if (!cluster.newest()->seal(region).overrides().empty()) continue;
-    ++untouched;
-    EXPECT_FALSE(served->is_overdue(region, cluster.query->now())) << region.value;
-  }
-  EXPECT_GT(untouched, 0);
   EXPECT_FALSE(is_marked_for_override(*cluster.newest(), 3, cluster.query->now()));
+}
+
+TEST(SameClosures, OneThatIsMissedMarksOnlyItsOwnRegions) {
+  const auto snapshot_at = [](int64_t unix_ms, Instant then) {
+    snapshot::Snapshot snapshot;
+    for (int region = 0; region < 2; ++region) {
+      snapshot.manifest.add_seals()->set_made_unix_ms(unix_ms);
+      snapshot.freshness.add({.complete_as_of = then});
+    }
+    snapshot.index_places();
+    return snapshot;
+  };
+  const auto served = std::make_shared<const snapshot::Snapshot>(snapshot_at(1'000, Instant{1s}));
+  snapshot::Snapshot newest = snapshot_at(6'000, Instant{6s});
+  snapshot::pb::Override& closure = *newest.manifest.mutable_overrides()->add_overrides();
+  closure.mutable_about()->set_action("close");
+  closure.mutable_about()->set_set_unix_ms(3'000);
+  closure.set_blob(1);
+  closure.add_regions(1);
+  snapshot::note_missed_closures(newest, {served});
+  EXPECT_FALSE(served->is_overdue(RegionId{1}, Instant{12s}));
+  EXPECT_TRUE(served->is_overdue(RegionId{1}, Instant{14s}));
+  EXPECT_FALSE(served->is_overdue(RegionId{0}, Instant{14s}));
 }
 
 TEST(SameClosures, OneThatWasSetAheadStartsOnTimeAtTheLongestPeriod) {

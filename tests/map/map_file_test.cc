@@ -7,7 +7,6 @@
 #include "map/hours/timed_rules.h"
 #include "map/placing/waypoints.h"
 #include "prepare/build_map.h"
-#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/temp_dir.h"
 
@@ -75,14 +74,12 @@ TEST_F(MapFile, ARebuildLeavesAnOpenMapAlone) {
   const Map old_map = Map::open(folder_ / "good.map");
   prepare::build_map(test::grid_network(2, 2), {}, folder_ / "good.map");
   EXPECT_NE(Map::open(folder_ / "good.map").id(), old_map.id());
-  old_map.check_not_overwritten();
   EXPECT_EQ(old_map.point_nodes(RoadId{11}).size(), 2);
 }
 
 // Written by release 0.3.0: a street, with a bend that a destination-only road cuts off.
 TEST(MapFileOfVersion1, OpensWithItsIdAndItsZone) {
   const Map map = Map::open(KESTREL_MAP_TEST_DATA "/version1.map");
-  map.check_not_overwritten();
   EXPECT_EQ(map.id(), "7d76af1717984555");
   EXPECT_EQ(map.version(), 1);
   EXPECT_EQ(map.segments().size(), 10);
@@ -125,24 +122,38 @@ TEST_F(MapFile, IsRefusedIfItHasSectionsThatAreNotKnown) {
   EXPECT_THAT(complaint_about_bytes(bytes), HasSubstr("is from a newer release"));
 }
 
-TEST_F(MapFile, ThatIsOverwrittenChangesNoRoadOfAnOpenMap) {
-  const Map map = Map::open(folder_ / "good.map");
-  const Segment& segment = map.segment(SegmentId{0});
-  const auto length_cm = segment.length_cm;
-  ASSERT_GT(length_cm, 0);
-  const std::ptrdiff_t offset = reinterpret_cast<const char*>(&segment) - map.file_bytes().data();
-  ASSERT_TRUE(std::fstream{folder_ / "good.map"}.seekp(offset) << std::string(sizeof segment, '\0') << std::flush);
-  test::expect_known_bug("parts-damage-while-running", map.segment(SegmentId{0}).length_cm == length_cm);
+TEST_F(MapFile, ThatIsOverwrittenOrCutChangesNoByteOfAnOpenMap) {
+  const std::string truth{Map::open(folder_ / "good.map").file_bytes()};
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    const std::filesystem::path file = folder_ / "used.map";
+    std::ofstream{file} << truth;
+    // A file that is open for writing gets no lease.
+    std::fstream early_writer;
+    if (seed % 4 == 0) early_writer.open(file);
+    const std::array maps{Map::open(file), Map::open(file)};
+    const std::jthread reader{[&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) EXPECT_TRUE(maps[0].file_bytes() == truth) << "seed " << seed;
+    }};
+    const size_t offset = mix64(seed) % truth.size();
+    if (seed % 3 == 0) {
+      std::filesystem::resize_file(file, offset);
+    } else {
+      ASSERT_TRUE(std::fstream{file}.seekp(offset) << "overlaid" << std::flush);
+    }
+    for (const Map& map : maps) EXPECT_TRUE(map.file_bytes() == truth) << "seed " << seed;
+  }
 }
 
-TEST(OverwrittenMap, TakesTheBlameForAnyCheckThatFailsWhileItIsOpen) {
-  GTEST_FLAG_SET(death_test_style, "threadsafe");
-  {
-    const Map map = test::overwritten_map();
-    EXPECT_EXIT(KESTREL_CHECK(map.id().empty()), testing::ExitedWithCode{1}, "served.map.* overwritten while in use");
-  }
-  const Map sound = test::make_map(test::grid_network(2, 2));
-  EXPECT_DEATH(KESTREL_CHECK(sound.id().empty()), "bug at");
+// The kernel lists what each address is mapped from.
+TEST_F(MapFile, IsSharedWithOtherProcessesUntilItIsWrittenTo) {
+  const auto is_mapped = [&] {
+    std::ifstream mappings{"/proc/self/maps"};
+    return std::string{std::istreambuf_iterator{mappings}, {}}.find(folder_ / "good.map") != std::string::npos;
+  };
+  const Map map = Map::open(folder_ / "good.map");
+  EXPECT_TRUE(is_mapped());
+  std::fstream{folder_ / "good.map"} << "overlaid";
+  EXPECT_FALSE(is_mapped());
 }
 
 TEST_F(MapFile, AFailedWriteLeavesNothingBehind) {

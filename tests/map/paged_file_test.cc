@@ -153,10 +153,12 @@ TEST_F(PagedFileTest, AHeldPageThatTheKernelHasDroppedComesBackAlone) {
   ASSERT_EQ(file.bytes(), truth_);
   char* const start = const_cast<char*>(file.bytes().data());
   madvise(start, truth_.size(), MADV_DONTNEED);
-  const int descriptor = ::open((folder_ / "parts").c_str(), O_RDONLY);
-  fdatasync(descriptor);
-  posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
-  close(descriptor);
+  // The pages are mapped from a file that has no name, and is open in this process.
+  for (const auto& open_file : std::filesystem::directory_iterator{"/proc/self/fd"}) {
+    const int descriptor = std::stoi(open_file.path().filename());
+    fdatasync(descriptor);
+    posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+  }
   const auto cached_bytes = [&] {
     std::vector<unsigned char> is_cached(truth_.size() / getpagesize() + 1);
     mincore(start, truth_.size(), is_cached.data());
@@ -196,13 +198,36 @@ TEST_F(PagedFileTest, LetsOtherFaultsEndTheProcess) {
   EXPECT_DEATH(write_at(true), "");
 }
 
-TEST_F(PagedFileTest, FindsThatAPageInUseWasOverwritten) {
-  PagedFile file = open(store());
-  ask_and_wait(file, 3);
-  std::fstream{folder_ / "parts"}.seekp(5 * kPageBytes) << "unused";
-  EXPECT_TRUE(file.is_intact());
-  std::fstream{folder_ / "parts"}.seekp(3 * kPageBytes + 4096) << std::string(8, '\0');
-  EXPECT_FALSE(file.is_intact());
+TEST_F(PagedFileTest, ReadsRightWhileItsStoreIsOverwrittenOrCut) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    const std::filesystem::path stored = folder_ / "stored";
+    std::ofstream{stored} << truth_;
+    PagedFile file = open(std::make_shared<PageStore>(stored, seed % 2 == 0 ? PageStore::kWhole : PageStore::kPartial));
+    for (uint32_t page = 0; page < kPages; page += 1 + seed % 3) ask_and_wait(file, page);
+    const std::jthread reader{[&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) EXPECT_TRUE(file.bytes() == truth_) << "seed " << seed;
+    }};
+    for (uint64_t harm = 0; harm < 5; ++harm) {
+      const size_t offset = mix64(5 * seed + harm) % truth_.size();
+      if (offset % 3 == 0) std::filesystem::resize_file(stored, offset);
+      std::fstream{stored}.seekp(offset) << "overlaid";
+      EXPECT_TRUE(file.bytes() == truth_) << "seed " << seed;
+    }
+  }
+}
+
+TEST_F(PagedFileTest, SharesAWholeStoreAndCopiesNothingOfIt) {
+  std::ofstream{folder_ / "whole"} << truth_;
+  const PagedFile file = open(std::make_shared<PageStore>(folder_ / "whole", PageStore::kWhole));
+  EXPECT_TRUE(file.bytes() == truth_);
+  std::ifstream mappings{"/proc/self/maps"};
+  int shared = 0;
+  for (std::string line; std::getline(mappings, line);) {
+    if (line.find(folder_.path()) == std::string::npos) continue;
+    EXPECT_TRUE(line.ends_with("/whole")) << line;
+    ++shared;
+  }
+  EXPECT_GT(shared, 0);
 }
 
 }  // namespace

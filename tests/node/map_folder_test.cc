@@ -35,7 +35,6 @@ TEST_F(MapFolderTest, ServesTheFirstMapFromACopyThatOutlastsItsFile) {
   const map::Map first = folder_.library().initial();
   fs::resize_file(data_ / "first.map", 0);
   ASSERT_TRUE(folder_.reader_of(first.id())->read(0));
-  first.check_not_overwritten();
 
   MapFolder restarted{build("first.map", 5), data_ / "maps"};
   EXPECT_TRUE(restarted.reopen(first.id()));
@@ -121,32 +120,14 @@ TEST_F(MapFolderTest, KeepsAMapThatItMayNotRead) {
   EXPECT_TRUE(folder_.reopen(later_));
 }
 
-TEST_F(MapFolderTest, EndsTheProcessIfAMapIsOverwrittenBeyondItsHeader) {
-  GTEST_FLAG_SET(death_test_style, "threadsafe");
-  const auto overwrite = [this] {
-    const fs::path file = folder_.place_for(folder_.library().initial().id());
-    const auto written = fs::last_write_time(file);
-    std::fstream{file}.seekp(-8, std::ios::end) << "overlaid";
-    fs::last_write_time(file, written + 1s);
-    fs::remove_all(data_ / "");  // This process will run no destructor.
-    std::this_thread::sleep_for(30s);
-  };
-  EXPECT_EXIT(overwrite(), testing::ExitedWithCode{1}, "overwritten while in use");
-}
-
-TEST_F(MapFolderTest, EndsTheProcessIfAMapThatItHadNoRoomToCopyIsOverwritten) {
-  GTEST_FLAG_SET(death_test_style, "threadsafe");
-  const auto overwrite = [this] {
-    const MapFolder full{build("given.map", 4), data_ / "full", uint64_t{1} << 60};
-    const fs::path file = data_ / "renamed.map";
-    fs::rename(data_ / "given.map", file);
-    const auto written = fs::last_write_time(file);
-    std::fstream{file}.seekp(-8, std::ios::end) << "overlaid";
-    fs::last_write_time(file, written + 1s);
-    fs::remove_all(data_ / "");  // This process will run no destructor.
-    std::this_thread::sleep_for(30s);
-  };
-  EXPECT_EXIT(overwrite(), testing::ExitedWithCode{1}, "that --map names was overwritten while in use");
+TEST_F(MapFolderTest, KeepsItsMapAsItWasWhenTheFileIsOverwritten) {
+  const MapFolder with_no_copy{build("given.map", 4), data_ / "full", uint64_t{1} << 60};
+  for (const auto& [folder, file] : {std::pair<const MapFolder*, fs::path>{&with_no_copy, data_ / "given.map"},
+                                     {&folder_, folder_.place_for(folder_.library().initial().id())}}) {
+    const std::string before{folder->library().initial().file_bytes()};
+    ASSERT_TRUE(std::fstream{file}.seekp(-8, std::ios::end) << "overlaid" << std::flush);
+    EXPECT_TRUE(folder->library().initial().file_bytes() == before) << file;
+  }
 }
 
 }  // namespace

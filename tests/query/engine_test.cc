@@ -482,29 +482,6 @@ TEST(Engine, APairHasOneAnswerWhateverElseIsAsked) {
   }
 }
 
-TEST(Engine, NothingIsWorkedOutFromAMapThatWasCopiedOver) {
-  GTEST_FLAG_SET(death_test_style, "threadsafe");
-  // Its files are gone before it returns, as a process that ends removes none.
-  const auto copied_over = [] {
-    const test::TempDir folder;
-    prepare::build_map(test::grid_network(3, 3), {}, folder / "served.map");
-    prepare::build_map(test::grid_network(3, 3, 200), {}, folder / "next.map");
-    const map::Map map = map::Map::open(folder / "served.map");
-    Staged staged = stage(map, 1, [](SegmentId) { return map::Speed::from_kmh(36); });
-    std::filesystem::copy(folder / "next.map", folder / "served.map",
-                          std::filesystem::copy_options::overwrite_existing);
-    return staged;
-  };
-  const Staged staged = copied_over();
-  const map::Map& map = staged.costs.map();
-  overlay::Search search;
-  const testing::ExitedWithCode failed{1};
-  EXPECT_EXIT(Placer(staged.costs, map::kSnapRule).snap_all({}, {}), failed, "overwritten while in use");
-  EXPECT_EXIT(std::ignore = work_on(pb::BlockRequest{}, staged, search), failed, "overwritten while in use");
-  EXPECT_EXIT(std::ignore = work_on(pb::WeighRequest{}, staged, search), failed, "overwritten while in use");
-  EXPECT_EXIT(stage(map, 2, [](SegmentId) { return map::Speed::from_kmh(18); }), failed, "overwritten while in use");
-}
-
 class Street : public testing::Test {
  protected:
   Street() {

@@ -44,16 +44,6 @@ TEST(Format, RefusesBlobsOfAnotherKindOrSize) {
   EXPECT_FALSE(decode_evidence(town.map(), kFirst, encode_evidence(std::vector<uint8_t>(5))));
 }
 
-TEST(Format, BlamesAMapFileThatWasCopiedOver) {
-  GTEST_FLAG_SET(death_test_style, "threadsafe");
-  const map::Map map = test::overwritten_map();
-  const std::vector<map::Speed> speeds(24);
-  const testing::ExitedWithCode failed{1};
-  EXPECT_EXIT(encode_speeds(map, kFirst, speeds), failed, "served.map.* overwritten while in use");
-  EXPECT_EXIT(std::ignore = decode_speeds(map, kFirst, ""), failed, "served.map.* overwritten while in use");
-  EXPECT_EXIT(std::ignore = decode_evidence(map, kFirst, ""), failed, "served.map.* overwritten while in use");
-}
-
 TEST(Format, IdsRiseWhateverTheCalendarSays) {
   SnapshotId id = 0;
   for (const int64_t unix_ms : {int64_t{1'800'000'000'000}, int64_t{5}, int64_t{-1}, INT64_MAX, int64_t{0}}) {

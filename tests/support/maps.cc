@@ -82,15 +82,6 @@ map::Map make_map(map::RoadNetwork network, const prepare::BuildOptions& options
   return map::Map::open(folder / "test.map");
 }
 
-map::Map overwritten_map() {
-  const TempDir folder;
-  prepare::build_map(grid_network(3, 3), {}, folder / "served.map");
-  prepare::build_map(grid_network(4, 4), {}, folder / "next.map");
-  map::Map map = map::Map::open(folder / "served.map");
-  std::filesystem::copy(folder / "next.map", folder / "served.map", std::filesystem::copy_options::overwrite_existing);
-  return map;
-}
-
 map::RoadNetwork grid_network(uint32_t columns, uint32_t rows, double spacing_m, Coordinate south_west) {
   const Plane plane{south_west};
   NetworkBuilder builder;

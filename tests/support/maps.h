@@ -11,10 +11,6 @@ namespace kestrel::test {
 // Builds and opens a map. Its file is gone by the time this returns; call prepare::build_map to keep one.
 map::Map make_map(map::RoadNetwork network, const prepare::BuildOptions& options = {});
 
-// A grid of 24 segments, whose file "served.map" has had a larger map copied over it. The file is gone already, as a
-// process that ends removes none.
-map::Map overwritten_map();
-
 // Two-way streets at 36 km/h between columns x rows junctions, with free turns and U-turns of 20 s.
 map::RoadNetwork grid_network(uint32_t columns, uint32_t rows, double spacing_m = 100,
                               Coordinate south_west = Coordinate::from_degrees(10, 45));

@@ -21,17 +21,28 @@ void cache_as_huge_page(int descriptor, Extent extent) {
   munmap(aside, extent.size);
 }
 
+int open_store(const std::filesystem::path& file, PageStore::Kind kind) {
+  if (kind == PageStore::kNameless) return ::open(file.parent_path().c_str(), O_RDWR | O_CLOEXEC | O_TMPFILE, 0600);
+  const int descriptor = kind == PageStore::kPartial ? ::open(file.c_str(), O_RDWR | O_CLOEXEC | O_CREAT, 0644) : -1;
+  return descriptor >= 0 ? descriptor : ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
+}
+
 }  // namespace
 
 PageStore::PageStore(const std::filesystem::path& file, Kind kind)
-    : descriptor_(::open(file.c_str(), O_RDWR | O_CLOEXEC | (kind == kPartial ? O_CREAT : 0), 0644)), kind_(kind) {
-  if (descriptor_ < 0) descriptor_ = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
+    : path_(file), descriptor_(open_store(file, kind)), kind_(kind) {
   // Reading ahead would fill memory with the zeros of holes, and with pages that are not wanted.
   posix_fadvise(descriptor_, 0, 0, POSIX_FADV_RANDOM);
 }
 
 PageStore::~PageStore() {
   if (descriptor_ >= 0) ::close(descriptor_);
+}
+
+std::unique_ptr<FileLease> PageStore::lease(std::function<void()> let_go) const {
+  if (!is_whole()) return nullptr;
+  auto lease = std::make_unique<FileLease>(descriptor_, "the map " + path_.string(), std::move(let_go));
+  return lease->was_granted() ? std::move(lease) : nullptr;
 }
 
 bool PageStore::lock(short type, Extent extent) const {
@@ -73,7 +84,7 @@ bool PageStore::map_at(char* address, Extent extent) const {
 }
 
 void PageStore::release(Extent extent) const {
-  if (kind_ == kPartial && has_data_at(extent.offset) && lock(F_WRLCK, extent)) {
+  if (kind_ != kWhole && has_data_at(extent.offset) && lock(F_WRLCK, extent)) {
     fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(extent.offset),
               static_cast<off_t>(extent.size));
   }

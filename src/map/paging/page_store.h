@@ -1,8 +1,11 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <string_view>
+
+#include "map/file_lease.h"
 
 namespace kestrel::map {
 
@@ -17,8 +20,8 @@ struct Extent {
 // write the same bytes, so writers need not exclude each other. Threads must work on different extents.
 class PageStore {
  public:
-  // No hole is ever made in a whole file, since those who use all of it take no locks.
-  enum Kind { kPartial, kWhole };
+  // A whole file is only read. A nameless one is made beside the given file, and no other process can write to it.
+  enum Kind { kPartial, kWhole, kNameless };
   // An aligned extent of this size is read or written as one huge page, where the file system can.
   static constexpr uint64_t kHugePageBytes = 2 << 20;
 
@@ -29,6 +32,9 @@ class PageStore {
   ~PageStore();
 
   bool is_whole() const { return descriptor_ >= 0 && kind_ == kWhole; }
+  const std::filesystem::path& path() const { return path_; }
+  // Null unless the store is whole and the kernel gives a lease on it. The store must outlive that.
+  std::unique_ptr<FileLease> lease(std::function<void()> let_go) const;
 
   // These two take the lock. What is read is empty if it starts with a hole. Writing leaves room on the disk for
   // others.
@@ -44,6 +50,7 @@ class PageStore {
   bool lock(short type, Extent extent) const;
   bool has_data_at(uint64_t offset) const;
 
+  std::filesystem::path path_;
   int descriptor_ = -1;
   Kind kind_ = kWhole;
 };

@@ -3,7 +3,6 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <cstring>
 #include <random>
 
 #include "base/hash.h"
@@ -34,15 +33,6 @@ std::shared_ptr<char> reserve(size_t size) {
   return {all, static_cast<char*>(std::align(kRunBytes, size, start, room))};
 }
 
-// The copy is made aside, so no reader sees half of it.
-void map_copy_at(char* address, std::string_view content) {
-  void* copy = mmap(nullptr, content.size(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  KESTREL_CHECK(copy != MAP_FAILED);
-  std::memcpy(copy, content.data(), content.size());
-  KESTREL_CHECK(mprotect(copy, content.size(), PROT_READ) == 0);
-  KESTREL_CHECK(mremap(copy, content.size(), content.size(), MREMAP_MAYMOVE | MREMAP_FIXED, address) == address);
-}
-
 }  // namespace
 
 PagedFile::PagedFile(uint64_t size, uint32_t page_bytes, std::vector<uint64_t> hashes,
@@ -53,13 +43,14 @@ PagedFile::PagedFile(uint64_t size, uint32_t page_bytes, std::vector<uint64_t> h
       source_(std::move(source)),
       start_(reserve(size)),
       pages_(hashes_.size()),
-      store_(std::move(store)),
+      stores_{.nameless = std::make_shared<PageStore>(store->path(), PageStore::kNameless)},
       watch_(bytes(), on_touch, this) {
   // Nodes that load a region at the same time then get most of it from each other.
   background_.next_page =
       std::random_device{}() % (pages_.size() + 1) * page_bytes_ / kRunBytes * kRunBytes / page_bytes_;
+  for (Lane* lane : {&urgent_, &background_}) sem_init(&lane->news, 0, 0);
+  move_to(std::move(store));
   for (Lane* lane : {&urgent_, &background_}) {
-    sem_init(&lane->news, 0, 0);
     for (int i = 0; i < kWorkersInLane; ++i) {
       workers_.emplace_back([this, lane](const std::stop_token& stop) { work(stop, *lane); });
     }
@@ -67,6 +58,7 @@ PagedFile::PagedFile(uint64_t size, uint32_t page_bytes, std::vector<uint64_t> h
 }
 
 PagedFile::~PagedFile() {
+  lease_.reset();
   for (std::jthread& worker : workers_) worker.request_stop();
   for (int i = 0; i < kWorkersInLane; ++i) {
     sem_post(&urgent_.news);
@@ -128,7 +120,7 @@ void PagedFile::hold(const std::vector<bool>& pages) {
 
 // Once one call has waited for a far page, others will. Where all are on the disk already, they need not.
 void PagedFile::offer_stored_pages() {
-  if (!store()->is_whole() || has_offered_.exchange(true)) return;
+  if (!stores().is_leased || has_offered_.exchange(true)) return;
   for (Page& page : pages_) page.is_offered = true;
   sem_post(&background_.news);
 }
@@ -178,12 +170,12 @@ PagedFile::Run PagedFile::take_run(Lane& lane, std::atomic<bool> Page::* wants) 
 }
 
 Result<> PagedFile::load(Run run, bool is_urgent, const std::stop_token& stop) {
-  const std::shared_ptr<const PageStore> store = this->store();
-  if (open_stored(run, *store)) return {};
+  const Stores stores = this->stores();
+  if (open_stored(run, stores)) return {};
   // The store may have some of them, and those must open even if no source answers.
   Run missing{run.end, run.first};
   for (uint32_t page = run.first; page < run.end; ++page) {
-    if (!open_stored({page, page + 1}, *store)) missing = {std::min(missing.first, page), page + 1};
+    if (!open_stored({page, page + 1}, stores)) missing = {std::min(missing.first, page), page + 1};
   }
   if (missing.first >= missing.end) return {};
   const auto is_extra = [](const Page& page) { return !page.is_held && !page.was_touched; };
@@ -195,25 +187,38 @@ Result<> PagedFile::load(Run run, bool is_urgent, const std::stop_token& stop) {
   const Result<std::string> content =
       source_({extent_of(missing), is_urgent, [&](std::string_view got) { return is_sound(missing, got); }, stop});
   if (!content) return error_of(content);
-  if (!open_with(missing, *content, *store)) return error(Code::kDataLoss, "a part of the map arrived damaged");
+  if (!open_with(missing, *content, stores)) return error(Code::kDataLoss, "a part of the map arrived damaged");
   return {};
 }
 
-bool PagedFile::open_stored(Run run, const PageStore& store) {
+bool PagedFile::open_stored(Run run, const Stores& stores) {
   const Extent extent = extent_of(run);
-  if (!is_sound(run, store.read(extent)) || !store.map_at(start_.get() + extent.offset, extent)) return false;
-  mark_open(run, true);
+  const std::string content = stores.named->read(extent);
+  if (!is_sound(run, content)) return false;
+  if (stores.is_leased && stores.named->map_at(start_.get() + extent.offset, extent)) {
+    mark_open(run, true);
+    stores.nameless->release(extent);
+  } else {
+    open_copy(run, content, stores);
+  }
   return true;
 }
 
-bool PagedFile::open_with(Run run, std::string_view content, const PageStore& store) {
+bool PagedFile::open_with(Run run, std::string_view content, const Stores& stores) {
   if (!is_sound(run, content)) return false;
+  // This serves the neighbours and the next start, which fetch the pages again if it fails.
+  std::ignore = stores.named->write(extent_of(run).offset, content);
+  open_copy(run, content, stores);
+  return true;
+}
+
+void PagedFile::open_copy(Run run, std::string_view checked, const Stores& stores) {
   const Extent extent = extent_of(run);
-  const bool is_stored = store.write(extent.offset, content) && store.map_at(start_.get() + extent.offset, extent);
-  if (!is_stored) map_copy_at(start_.get() + extent.offset, content);
+  char* const address = start_.get() + extent.offset;
+  const bool is_stored = stores.nameless->write(extent.offset, checked) && stores.nameless->map_at(address, extent);
+  if (!is_stored) map_copy_at(address, checked);
   has_written_ = true;
   mark_open(run, is_stored);
-  return true;
 }
 
 void PagedFile::advise(Run run, int advice) const {
@@ -239,60 +244,65 @@ void PagedFile::close(uint32_t page) {
 
 // What a disk has failed to write is right only until the kernel drops it from its cache.
 void PagedFile::check_writes() {
-  if (has_written_.exchange(false) && !store()->sync()) move_to(std::make_shared<PageStore>());
+  if (has_written_.exchange(false) && !stores().nameless->sync())
+    change_stores([](Stores& stores) { stores.nameless = std::make_shared<PageStore>(); });
 }
 
 void PagedFile::sweep() {
-  if (store()->is_whole()) return;
+  const Stores stores = this->stores();
+  if (stores.is_leased) return;
   for (uint32_t index = 0; index < pages_.size(); ++index) {
     Page& page = pages_[index];
     if (page.is_held || page.is_used.exchange(false) || page.was_touched || page.is_busy.exchange(true)) continue;
     close(index);
-    store()->release(extent_of({index, index + 1}));
+    for (const auto& store : {stores.named, stores.nameless}) store->release(extent_of({index, index + 1}));
     page.is_busy = false;
   }
   sem_post(&urgent_.news);  // Workers have passed over the pages that were busy.
 }
 
-bool PagedFile::is_intact() {
-  bool is_intact = true;
-  for (uint32_t index = 0; is_intact && index < pages_.size(); ++index) {
-    if (!has(index)) continue;
-    while (pages_[index].is_busy.exchange(true)) std::this_thread::sleep_for(1ms);
-    const auto [offset, size] = extent_of({index, index + 1});
-    is_intact = !has(index) || is_sound({index, index + 1}, bytes().substr(offset, size));
-    pages_[index].is_busy = false;
-  }
-  // Workers have passed over the pages that were busy.
-  for (Lane* lane : {&urgent_, &background_}) sem_post(&lane->news);
-  return is_intact;
-}
-
-std::shared_ptr<const PageStore> PagedFile::store() const {
+PagedFile::Stores PagedFile::stores() const {
   const std::scoped_lock lock{mutex_};
-  return store_;
+  return stores_;
 }
 
 void PagedFile::move_to(std::shared_ptr<const PageStore> store) {
+  // The earlier store and its lease last until no page is mapped from it.
+  const Stores earlier = stores();
+  std::unique_ptr<FileLease> earlier_lease;
+  change_stores([&](Stores& stores) {
+    earlier_lease = std::exchange(lease_, store->lease([this, leased = store.get()] {
+      change_stores([leased](Stores& now) { now.is_leased &= now.named.get() != leased; });
+    }));
+    stores.named = std::move(store);
+    stores.is_leased = lease_ != nullptr;
+  });
+}
+
+void PagedFile::change_stores(const std::function<void(Stores&)>& change) {
   const std::scoped_lock one_at_a_time{moving_};
-  std::unique_lock lock{mutex_};
-  const std::shared_ptr<const PageStore> keeps_its_locks = std::exchange(store_, store);
-  lock.unlock();
+  const Stores keeps_its_locks = stores();
+  Stores next = keeps_its_locks;
+  change(next);
+  {
+    const std::scoped_lock lock{mutex_};
+    stores_ = next;
+  }
   // Page by page, all the huge pages would be lost.
   const uint32_t step = std::max<uint32_t>(1, kRunBytes / page_bytes_);
   for (uint32_t first = 0; first < pages_.size(); first += step)
-    move({first, std::min<uint32_t>(first + step, pages_.size())}, *store);
+    move({first, std::min<uint32_t>(first + step, pages_.size())}, next);
   sem_post(&background_.news);
 }
 
-void PagedFile::move(Run pages, const PageStore& store) {
+void PagedFile::move(Run pages, const Stores& stores) {
   for (uint32_t page = pages.first; page < pages.end; ++page) {
     while (pages_[page].is_busy.exchange(true)) std::this_thread::sleep_for(1ms);
   }
   for (Run run{pages.first, pages.first}; run.first < pages.end; run.first = ++run.end) {
     while (run.end < pages.end && has(run.end)) ++run.end;
     const auto [offset, size] = extent_of(run);
-    if (size == 0 || open_stored(run, store) || open_with(run, std::string{bytes().substr(offset, size)}, store))
+    if (size == 0 || open_stored(run, stores) || open_with(run, std::string{bytes().substr(offset, size)}, stores))
       continue;
     for (uint32_t page = run.first; page < run.end; ++page) close(page);
   }

@@ -23,7 +23,10 @@ namespace kestrel::map {
 //
 // A page is unreadable to the processor until its bytes have matched its hash, so no code can take an absent or
 // unchecked one for data. A thread that touches one waits until it has been fetched, for as long as that takes. Those
-// that must not wait call ask() first. A page that the disk has no room for is kept in memory.
+// that must not wait call ask() first.
+//
+// A checked page cannot change. It is mapped from the store only while a lease keeps writers off that. Otherwise it is
+// copied into a file that has no name, or into memory if the disk has no room.
 //
 // Every method may be called from any thread.
 class PagedFile {
@@ -66,18 +69,15 @@ class PagedFile {
   void hold(const std::vector<bool>& pages);
   bool has(uint32_t page) const { return pages_[page].is_present; }
   bool holds(uint32_t page) const { return pages_[page].is_held && has(page); }
-  // Unless the store is whole, drops each page that is not held, was never waited for by a touch, and was not asked for
-  // since the last sweep.
+  // Unless pages are mapped from a whole store, drops each page that is not held, was never waited for by a touch, and
+  // was not asked for since the last sweep.
   void sweep();
   // For a thread that nothing else waits for. From now on its touches only ask for pages, so those are swept too.
   static void let_this_thread_wait_again();
-  // Checks the pages that are there again, as another program may have written into the store.
-  bool is_intact();
   // Changes whenever other pages are held.
   uint32_t era() const { return era_; }
 
-  std::shared_ptr<const PageStore> store() const;
-  // Goes on with another store, and gives that the pages which it lacks. Readers notice nothing.
+  // Goes on with another store, and gives that the pages which it lacks. Readers notice nothing. For one thread.
   void move_to(std::shared_ptr<const PageStore> store);
 
  private:
@@ -107,17 +107,29 @@ class PagedFile {
     uint32_t next_page = 0;
   };
 
+  // Where pages are looked for, and where they are mapped from.
+  struct Stores {
+    std::shared_ptr<const PageStore> named;
+    // Whether pages may be mapped from that.
+    bool is_leased = false;
+    std::shared_ptr<const PageStore> nameless;
+  };
+
+  Stores stores() const;
+  // Changes the stores, and returns once no page is mapped from one that is no longer to be used.
+  void change_stores(const std::function<void(Stores&)>& change);
   static bool on_touch(void* self, size_t offset);
   void work(const std::stop_token& stop, Lane& lane);
   Run take_run(Lane& lane, std::atomic<bool> Page::* wants);
   void offer_stored_pages();
   Result<> load(Run run, bool is_urgent, const std::stop_token& stop);
-  // These two are the only ways for a page to become readable.
-  bool open_stored(Run run, const PageStore& store);
-  bool open_with(Run run, std::string_view content, const PageStore& store);
+  // These are the only ways for a page to become readable.
+  bool open_stored(Run run, const Stores& stores);
+  bool open_with(Run run, std::string_view content, const Stores& stores);
+  void open_copy(Run run, std::string_view checked, const Stores& stores);
   void advise(Run run, int advice) const;
   void mark_open(Run run, bool is_stored);
-  void move(Run pages, const PageStore& store);
+  void move(Run pages, const Stores& stores);
   void close(uint32_t page);
   void check_writes();
   Extent extent_of(Run run) const;
@@ -138,11 +150,13 @@ class PagedFile {
 
   std::mutex moving_;
   mutable std::mutex mutex_;
-  std::shared_ptr<const PageStore> store_;
+  Stores stores_;
   std::string problem_;
 
   PageFaults watch_;
   std::vector<std::jthread> workers_;
+  // Its thread moves pages, so it ends first.
+  std::unique_ptr<FileLease> lease_;
 };
 
 }  // namespace kestrel::map

@@ -62,7 +62,7 @@ Map Pager::open(pb::Index index, std::shared_ptr<const PageStore> store, PagedFi
   pager->wait_for(pager->common_pages(), kPatienceToOpen, [] { return true; });
   const MapFile file = view_map_file(pager, pager->file_.bytes(), name);
   if (map_id_of(file.checksum) != pager->index_->map()) fail(Code::kDataLoss, "{} has another's index", name.string());
-  Map map = Map::open(file, name, std::make_shared<Map::Findings>(findings_in(*pager->index_)), pager.get());
+  Map map = Map::open(file, std::make_shared<Map::Findings>(findings_in(*pager->index_)), pager.get());
   pager->is_loaded_ = std::vector<std::atomic<bool>>(map.regions().size());
   pager->note_regions_of_pages(map);
   return map;

@@ -46,9 +46,7 @@ RegionId region_of(const map::Map& map, const WireEnds& ends) {
 // Checks ends from the wire and keeps what they point to. Once one is wrong, the rest come out empty.
 class EndReader {
  public:
-  EndReader(const Staged& staged, bool needs_lengths) : staged_(staged), needs_lengths_(needs_lengths) {
-    map().check_not_overwritten();
-  }
+  EndReader(const Staged& staged, bool needs_lengths) : staged_(staged), needs_lengths_(needs_lengths) {}
 
   const Result<>& status() const { return status_; }
 
@@ -222,7 +220,6 @@ Result<pb::DrawResponse> work_on(const pb::DrawRequest& request, const Staged& s
 }
 
 std::optional<std::vector<map::Weight>> held_weights(const overlay::Costs& costs, std::span<const SegmentId> segments) {
-  costs.map().check_not_overwritten();
   std::vector<map::Weight> weights;
   weights.reserve(segments.size());
   for (const SegmentId segment : segments) {

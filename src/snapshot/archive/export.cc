@@ -85,7 +85,6 @@ ExportedRows export_graph(const Conditions& conditions, const std::filesystem::p
                   segment_row),
       write_table(turns, "from_segment,to_segment,cost_ms", all_segments(conditions), turn_rows),
   };
-  map.check_not_overwritten();
   turns.remove_earlier();
   segments.put_in_place(DraftFile::kUnsynced);
   turns.put_in_place(DraftFile::kUnsynced);

@@ -49,7 +49,6 @@ void write_originals(const map::Map& map, const std::filesystem::path& file, std
   snapshot::write_table(draft, header, map.segments(), [&](SegmentId id, fmt::appender out) {
     if (map.original_of(id) == id) append_row(id, out);
   });
-  map.check_not_overwritten();
   draft.put_in_place(DraftFile::kUnsynced);
 }
 
