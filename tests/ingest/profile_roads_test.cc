@@ -1,12 +1,13 @@
 // Which profiles' roads an override or a probe comes to.
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "ingest/intake/probes.h"
 #include "ingest/overrides/named_roads.h"
 #include "ingest/overrides/override_change.h"
 #include "ingest/overrides/speed_file.h"
 #include "net/json.h"
-#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
 
@@ -114,9 +115,34 @@ TEST(ProfileRoads, ARowForAShortcutDoesNotReopenTheStreetBesideIt) {
 }
 
 TEST(ProfileRoads, ARowReachesAShortcutBesideAStreetThatHasItsOwnRows) {
-  const std::vector<std::string> right{"way 1 at 5", "way 2 at 40"};
-  test::expect_known_bug("sender-cars-file-slows-taxi-road",
-                         speeds_beside_shortcut(kTaxi, "1,1000000001,5\n1000000001,2,5\n1,2,40") == right);
+  EXPECT_THAT(speeds_beside_shortcut(kTaxi, "1,1000000001,5\n1000000001,2,5\n1,2,40"),
+              ElementsAre("way 1 at 5", "way 2 at 40"));
+}
+
+// The street's rows are those of a vendor that has every piece. The straight row is for a path, which the map may lack.
+TEST(ProfileRoads, AStreetWithItsOwnRowsGetsTheirSpeedWhateverElseTheFileHasAndInAnyOrder) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    std::mt19937_64 dice{seed};
+    const auto any_kmh = [&] { return std::array{0, 5, 20, 40}[dice() % 4]; };
+    const int street_kmh = any_kmh();
+    const int path_kmh = any_kmh();
+    const Profile other = std::array{kTaxi, kBicycle}[dice() % 2];
+    const bool has_path = dice() % 3 != 0;
+    std::vector rows{fmt::format("1,1000000001,{}\n", street_kmh), fmt::format("1000000001,2,{}\n", street_kmh),
+                     fmt::format("1,2,{}\n", path_kmh)};
+    std::ranges::shuffle(rows, dice);
+    const map::Map map = bend_with_shortcut_for(other);
+    const std::vector<Profile> profiles = has_path ? profiles_under(map, {}) : std::vector{Profile::kCar};
+    const SpeedFile file = value_or_fail(
+        read_speed_file(map, rows[0] + rows[1] + rows[2], profiles, has_path ? map.profiles() : profiles));
+    std::map<int64_t, int> got;
+    for (const auto& [along, speed] : file.speeds) got[map.road(along.road).osm_way] = std::lround(speed.kmh());
+
+    // A 0 that can only mean the street closes it. Bicycles take no speed from a file but a 0.
+    std::map<int64_t, int> right{{1, !has_path && path_kmh == 0 ? 0 : street_kmh}};
+    if (has_path && (other == kTaxi || path_kmh == 0)) right[2] = path_kmh;
+    EXPECT_EQ(got, right) << "seed " << seed;
+  }
 }
 
 TEST(ProfileRoads, ALaterRowForTheSameNodesUndoesAllOfAClosure) {

@@ -32,8 +32,13 @@ struct Rows {
   std::vector<Row> supposed;
 };
 
-// A speed for each piece between two points of a road, where a row gives one.
-using Pieces = std::vector<std::optional<double>>;
+// What the rows say of one piece between two points of a road.
+struct PieceSpeed {
+  std::optional<double> kmh;
+  // How many pieces the row that gave it has.
+  uint32_t row_pieces = UINT32_MAX;
+};
+using Pieces = std::vector<PieceSpeed>;
 
 std::optional<int64_t> node_in(std::string_view digits) {
   int64_t node = 0;
@@ -125,11 +130,47 @@ std::set<std::pair<int64_t, int64_t>> lasting_closures(std::span<const Row> rows
   return closed;
 }
 
-// Whether another way leads straight between the row's nodes, while the stretch goes round by further ones.
-bool may_mean_shortcut(const Row& row, const Stretch& stretch, const NodeFinder& finder) {
-  if (!skips_points(stretch)) return false;
-  const Result<std::vector<Stretch>> all = finder.between(row.from, row.to, true);
-  return all && !std::ranges::all_of(*all, skips_points);
+// The directed roads that have a row for only a part of them, each with the fewest pieces that such a row has.
+using FinestRows = std::unordered_map<size_t, uint32_t>;
+
+uint32_t pieces_in(const Stretch& stretch) { return stretch.last - stretch.first; }
+
+FinestRows finest_rows(const map::Map& map, std::span<const Row> rows, const NodeFinder& finder) {
+  FinestRows finest;
+  for (const Row& row : rows) {
+    for (const Stretch& stretch : finder.between(row.from, row.to).value_or(std::vector<Stretch>{})) {
+      if (!row.kmh || pieces_in(stretch) + 1 == map.points(stretch.along.road).size()) continue;
+      uint32_t& fewest = finest.try_emplace(stretch.along.index(), UINT32_MAX).first->second;
+      fewest = std::min(fewest, pieces_in(stretch));
+    }
+  }
+  return finest;
+}
+
+// A row names no way. Its nodes can mean a street that goes round by further nodes, or another profile's path straight
+// between them. It means the street, unless the file has finer rows for that and the map has the path.
+Result<std::vector<Stretch>> stretches_of(const Row& row, const FinestRows& finest, const NodeFinder& finder,
+                                          const NodeFinder& widest) {
+  Result<std::vector<Stretch>> found = (closes(row) ? widest : finder).between(row.from, row.to, closes(row));
+  const auto has_finer_rows = [&](const Stretch& stretch) {
+    const auto fewest = finest.find(stretch.along.index());
+    return fewest != finest.end() && fewest->second < pieces_in(stretch);
+  };
+  if (!found || std::ranges::none_of(*found, has_finer_rows)) return found;
+  const Result<std::vector<Stretch>> of_any_profile = widest.between(row.from, row.to, true);
+  if (!of_any_profile || std::ranges::all_of(*of_any_profile, skips_points)) return found;
+  if (!closes(row)) found = finder.between(row.from, row.to, true);
+  std::erase_if(*found, has_finer_rows);
+  if (found->empty()) return error(Code::kInvalidArgument, "the row is for a way of another profile");
+  return found;
+}
+
+// Of two rows for the same nodes the later wins. Among other rows a 0 wins, and then the row with the fewest pieces,
+// so their order does not matter.
+void enter_row(double kmh, const Stretch& stretch, Pieces& pieces) {
+  for (PieceSpeed& piece : std::span{pieces}.subspan(stretch.first, pieces_in(stretch))) {
+    if (piece.kmh != 0 && (kmh == 0 || pieces_in(stretch) <= piece.row_pieces)) piece = {kmh, pieces_in(stretch)};
+  }
 }
 
 void count_skipped(SpeedFile& file, const std::string& reason, size_t line) {
@@ -143,14 +184,14 @@ void count_skipped(SpeedFile& file, const std::string& reason, size_t line) {
 }
 
 map::Speed speed_over(const map::Map& map, const map::Segment& segment, const Pieces& pieces) {
-  if (std::ranges::count(pieces, 0.0) != 0) return map::Speed::closed();
+  if (std::ranges::count(pieces, 0.0, &PieceSpeed::kmh) != 0) return map::Speed::closed();
   const std::span<const Coordinate> points = map.points(segment.road);
   double length = 0;
   double time = 0;
   for (size_t piece = 0; piece < pieces.size(); ++piece) {
     const double piece_length = std::max(distance_m(points[piece], points[piece + 1]), 0.01);
     length += piece_length;
-    time += piece_length / pieces[piece].value_or(segment.free_flow.kmh());
+    time += piece_length / pieces[piece].kmh.value_or(segment.free_flow.kmh());
   }
   return map::Speed::from_kmh(length / time);
 }
@@ -177,13 +218,13 @@ Result<SpeedFile> read_speed_file(const map::Map& map, std::string text, std::ve
   }
 
   const std::set<std::pair<int64_t, int64_t>> closed = lasting_closures(rows->plain, finder);
+  const FinestRows finest = finest_rows(map, rows->plain, finder);
   SpeedFile file;
   std::unordered_map<size_t, Pieces> roads;
   // Spares most of the map's segments a look-up in `roads`.
   std::vector<bool> named(map.roads().size() * 2);
   for (const Row& row : rows->plain) {
-    const Result<std::vector<Stretch>> stretches =
-        (closes(row) ? widest : finder).between(row.from, row.to, closes(row));
+    const Result<std::vector<Stretch>> stretches = stretches_of(row, finest, finder, widest);
     if (!stretches || !row.kmh) {
       count_skipped(file, stretches ? "the row has no speed" : stretches.error().message, row.line);
       continue;
@@ -194,10 +235,7 @@ Result<SpeedFile> read_speed_file(const map::Map& map, std::string text, std::ve
       named[stretch.along.index()] = true;
       Pieces& pieces = roads[stretch.along.index()];
       pieces.resize(map.points(stretch.along.road).size() - 1);
-      const bool reopens = closed.empty() || !may_mean_shortcut(row, stretch, widest);
-      for (uint32_t piece = stretch.first; piece < stretch.last; ++piece) {
-        if (reopens || pieces[piece] != 0) pieces[piece] = row.kmh;
-      }
+      enter_row(*row.kmh, stretch, pieces);
     }
   }
   for (const SegmentId id : map.segments()) {
