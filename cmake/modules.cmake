@@ -56,6 +56,10 @@ function(kestrel_module name)
   endif()
 endfunction()
 
+# These programs simulate whole clusters or cities, which takes minutes. The others make up `scripts/test quick`.
+set(kestrel_slow_tests evaluate experiments fuzz ingest sim simulation traffic)
+add_custom_target(quick_tests)
+
 # kestrel_test(NAME libraries...) makes the GoogleTest program NAME_test from every .cc in this folder.
 function(kestrel_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
@@ -63,6 +67,12 @@ function(kestrel_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   kestrel_precompile(${name}_test test)
-  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  set(tier simulated)
+  if(NOT name IN_LIST kestrel_slow_tests)
+    set(tier quick)
+    add_dependencies(quick_tests ${name}_test)
+  endif()
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES LABELS ${tier})
 endfunction()
 include(GoogleTest)

@@ -88,12 +88,12 @@ int init(const Options& options) {
   std::optional<Restore> restore;
   if (options.backup) restore.emplace(*options.backup, options.ingest, timeout);
   Caller caller{options};
-  const bool made =
+  bool made =
       restore ? restore->await_nodes(caller.thread) : caller.run(store::init(caller.scope, options.ingest, timeout));
   if (restore) {
     // Of a cluster that has begun, this only checks that it was made for this backup.
     caller.run(store::init(caller.scope, options.ingest, timeout, restore->hash()));
-    if (made) restore->finish(caller.thread);
+    made = made && restore->finish(caller.thread);
   }
   const char* success = restore ? "Restored the backup." : "Made a new cluster.";
   const char* outcome = made ? success : "These nodes already have a cluster; nothing was changed.";

@@ -164,7 +164,7 @@ void push_topic(const Options& options, const probes::FieldMap& fields) {
       const std::optional<probes::KafkaConsumer::Message> message = topic.next(100ms);
       if (!message || message->text.empty()) continue;
       const size_t told = ignored.size();
-      Result<v1::Probe> probe = probes::probe_in_json(message->text, fields, &ignored);
+      Result<v1::Probe> probe = probes::probe_in_json(probes::without_schema_id(message->text), fields, &ignored);
       if (ignored.size() > told) tell(fmt::format("Ignoring the keys {}", std::span{ignored}.subspan(told)));
       if (!probe) {
         refuse(message->place, probe.error().message);

@@ -35,13 +35,26 @@ bool Restore::await_nodes(const net::LoopThread& caller) const {
   return true;
 }
 
-void Restore::finish(const net::LoopThread& caller) const {
+bool Restore::has_begun(const net::LoopThread& caller) const {
+  pb::RestoreRequest request;
+  request.set_is_after_init(true);
+  for (const Instant began = BootClock::now();;) {
+    for (const std::string& url : urls_) {
+      const Result<pb::RestoreReply> reply = call(caller, url, request);
+      if (reply) return reply->has_begun();
+      pause_after(url, reply.error(), began);
+    }
+  }
+}
+
+bool Restore::finish(const net::LoopThread& caller) const {
+  if (has_begun(caller)) return false;
   std::map<std::string, uint64_t> last_progress;
   for (Instant progressed = BootClock::now();;) {
     for (const std::string& url : urls_) {
       Result<pb::RestoreReply> reply = call(caller, url);
       for (uint64_t offset = reply ? reply->bytes_received() : 0; reply; offset += kPartBytes) {
-        if (reply->has_begun()) return;
+        if (reply->has_begun()) return true;
         const uint64_t progress = reply->bytes_received() + reply->blobs_stored();
         if (std::exchange(last_progress[url], progress) < progress) progressed = BootClock::now();
         if (reply->has_backup()) break;

@@ -21,9 +21,11 @@ class Restore {
   // Waits until every node is up and has the backup's map. False if they have a cluster that has made a snapshot.
   bool await_nodes(const net::LoopThread& caller) const;
   // Gives the nodes the backup, and waits for the first snapshot. The timeout starts again whenever one gets further.
-  void finish(const net::LoopThread& caller) const;
+  // False if the cluster turns out to have begun before, so that nothing was restored.
+  bool finish(const net::LoopThread& caller) const;
 
  private:
+  bool has_begun(const net::LoopThread& caller) const;
   Result<snapshot::pb::RestoreReply> call(const net::LoopThread& caller, const std::string& url,
                                           snapshot::pb::RestoreRequest request = {}) const;
   snapshot::pb::RestoreRequest part_at(uint64_t offset) const;

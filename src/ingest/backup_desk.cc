@@ -33,7 +33,7 @@ BackupDesk::BackupDesk(net::Loop& loop, net::Router& router, const map::Library&
       book_(book),
       scope_(loop) {
   scope_.serve(router, snapshot::kTakeBackup, [this](const auto& call) { scope_.spawn(answer(call)); });
-  scope_.serve(router, snapshot::kRestore, [this](const auto& call) { call.reply(receive(call.request())); });
+  scope_.serve(router, snapshot::kRestore, [this](const auto& call) { scope_.spawn(answer_restore(call)); });
 }
 
 net::Task<> BackupDesk::answer(net::Call<snapshot::pb::Empty, snapshot::pb::Backup> call) {
@@ -57,9 +57,20 @@ net::Task<Result<snapshot::pb::Backup>> BackupDesk::take() {
   co_return error(Code::kUnavailable, "no snapshot has the newest overrides yet; see `kestrel status`");
 }
 
-Result<snapshot::pb::RestoreReply> BackupDesk::receive(const snapshot::pb::RestoreRequest& request) {
+// A node that has just restarted has heard of no snapshot, so only the store can say that a cluster has yet to begin.
+net::Task<> BackupDesk::answer_restore(net::Call<snapshot::pb::RestoreRequest, snapshot::pb::RestoreReply> call) {
+  bool has_begun = bulletin_.newest() != nullptr;
+  if (!has_begun && call.request().is_after_init()) {
+    const Result<store::Accepted> accepted = co_await store_.accepted();
+    if (!accepted) co_return call.reply(error_of(accepted));
+    has_begun = accepted->newest_committed != nullptr;
+  }
+  call.reply(receive(call.request(), has_begun));
+}
+
+Result<snapshot::pb::RestoreReply> BackupDesk::receive(const snapshot::pb::RestoreRequest& request, bool has_begun) {
   snapshot::pb::RestoreReply reply;
-  if (bulletin_.newest()) {
+  if (has_begun) {
     arrival_.reset();
     reply.set_has_begun(true);
     return reply;

@@ -39,7 +39,8 @@ class BackupDesk {
 
   net::Task<> answer(net::Call<snapshot::pb::Empty, snapshot::pb::Backup> call);
   net::Task<Result<snapshot::pb::Backup>> take();
-  Result<snapshot::pb::RestoreReply> receive(const snapshot::pb::RestoreRequest& request);
+  net::Task<> answer_restore(net::Call<snapshot::pb::RestoreRequest, snapshot::pb::RestoreReply> call);
+  Result<snapshot::pb::RestoreReply> receive(const snapshot::pb::RestoreRequest& request, bool has_begun);
   Result<> take_part(const snapshot::pb::RestoreRequest& request);
   net::Task<> store_blobs(std::shared_ptr<Arrival> arrival);
 

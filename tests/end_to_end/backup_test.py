@@ -11,6 +11,7 @@ import tempfile
 import threading
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import KESTREL, free_ports, post, succeed, wait_for
@@ -114,6 +115,23 @@ class FarBackup(Clusters):
         # Or another cluster that took the address halfway would answer them.
         later_calls = proxy.requests[proxy.requests.index(b"Backups/Take") :].split(b"POST /")
         self.assertTrue(all(b"Kestrel-Cluster:" in request for request in later_calls[:3]))
+
+
+class RepeatedRestore(Clusters):
+    def test_nodes_that_start_with_their_folders_while_it_waits_are_not_said_to_be_restored(self):
+        cluster = self.new_cluster("old", self.build_map("first.map", "residential"))
+        cluster.bring_up({"ingest": 3, "query": 1})
+        self.do(cluster, "backup", "--out", self.folder / "backup")
+        cluster.stop(cluster.everyone())
+        new = self.start_blank("new", self.folder / "first.map")
+        self.assertIn("Restored", self.restore(new, self.folder / "backup").stdout)
+        for _ in range(3):
+            new.stop(new.everyone())
+            with ThreadPoolExecutor() as pool:
+                restoring = pool.submit(self.restore, new, self.folder / "backup")
+                time.sleep(0.5)
+                new.start(new.everyone())
+                self.assertIn("nothing was changed", restoring.result().stdout)
 
 
 class Backup(Clusters):

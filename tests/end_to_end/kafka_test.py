@@ -112,6 +112,16 @@ class Kafka(ClusterTest):
     def log(self):
         return self.reports.with_suffix(".log").read_text()
 
+    def test_json_from_a_schema_registrys_serializer_is_read(self):
+        before = self.acknowledged()
+        fix = {"car": {"id": 1}, "time": int(time.time()), "at": [self.middles[0]["lon"], self.middles[0]["lat"]]}
+        for schema in (1, ord("{"), 0x7FFFFFFF):
+            self.producer.produce("fixes", b"\0" + schema.to_bytes(4, "big") + json.dumps(fix).encode(), partition=0)
+        self.produce(1)
+        self.consume()
+        wait_for("all to be committed", lambda: self.committed() == 4)
+        self.assertEqual(self.acknowledged() - before, 4)
+
     def test_swapped_fields_commit_nothing_and_a_path_to_nowhere_is_named(self):
         self.produce(8)
         consumer = self.consume("--field", "lon=at.1", "--field", "lat=at.0", "--field", "vehicle=car.type")
