@@ -6,7 +6,8 @@ foreach(file IN LISTS tests)
   set_tests_properties(end_to_end.${name} PROPERTIES ENVIRONMENT KESTREL=$<TARGET_FILE:kestrel> TIMEOUT 900 PROCESSORS 2)
 endforeach()
 # These take minutes. A new build has no times to go by, and would start some of them last.
-foreach(name ingest_disks map_switch one_snapshot voters balancers ages up timed_rules upgrade cases live_map)
+foreach(name ingest_disks map_switch one_snapshot voters balancers ages up timed_rules upgrade cases
+             frozen_releases last_release live_map)
   set_tests_properties(end_to_end.${name}_test PROPERTIES COST 300)
 endforeach()
 

@@ -10,7 +10,7 @@ import subprocess
 import unittest
 
 from harness import LOCAL_SECRET, command, free_ports, get, post, run, succeed, wait_for
-from layered_town import hash_exports
+from layered_town import PROFILES, hash_exports
 from upgrade_test import OldCluster
 
 LEVEL = 3
@@ -18,6 +18,7 @@ LEVEL = 3
 
 class Of0_10_0(OldCluster):
     fixture = "data_of_0.10.0.tar.xz"
+    profiles_that_keep_their_times = PROFILES
 
     def unpack(self, name):
         super().unpack(name)
@@ -38,7 +39,7 @@ class Of0_10_0(OldCluster):
 
     def check_weeks(self):
         pairs = {"sources": self.facts["points"], "targets": self.facts["points"]}
-        for old in self.facts["weeks"]:
+        for old in (one for one in self.facts["weeks"] if one["ask"]["profile"] in self.profiles_that_keep_their_times):
             reply = wait_for("a time", lambda: (got := post(self.url, "Matrix", pairs | old["ask"]))[0] == 200 and got)
             both = [pair for pair in zip(reply[1]["durationsMs"], old["ms"], strict=True) if min(pair) > 0]
             self.assertGreater(len(both), 200)
@@ -67,7 +68,7 @@ class Of0_10_0(OldCluster):
             "build",
             self.folder / "town.osm",
             "--profiles",
-            "car,taxi,motorbike,bicycle",
+            ",".join(PROFILES),
             "--out",
             self.folder / "next.map",
         )
@@ -104,6 +105,8 @@ class Of0_10_0(OldCluster):
 
 class Of0_9_0(Of0_10_0):
     fixture = "data_of_0.9.0.tar.xz"
+    # That release foresaw the traffic of taxis and motorbikes wrongly, so an upgrade changes their departures.
+    profiles_that_keep_their_times = ["car", "bicycle"]
 
 
 if __name__ == "__main__":

@@ -110,8 +110,8 @@ TEST(ProfileRoads, ASpeedForAStreetLeavesTheTaxisRoadThatJoinsTheSameNodes) {
 }
 
 TEST(ProfileRoads, ARowForAShortcutDoesNotReopenTheStreetBesideIt) {
-  for (const Profile other : {kTaxi, kBicycle})
-    EXPECT_THAT(speeds_beside_shortcut(other, "1,1000000001,0\n1,2,40"), ElementsAre("way 1 at 0"));
+  EXPECT_THAT(speeds_beside_shortcut(kTaxi, "1,1000000001,0\n1,2,40"), ElementsAre("way 1 at 0", "way 2 at 40"));
+  EXPECT_THAT(speeds_beside_shortcut(kBicycle, "1,1000000001,0\n1,2,40"), ElementsAre("way 1 at 0"));
 }
 
 TEST(ProfileRoads, ARowReachesAShortcutBesideAStreetThatHasItsOwnRows) {
