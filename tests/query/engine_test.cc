@@ -260,7 +260,7 @@ TEST(Engine, AMetricWhoseRoadsDoNotComeHoldsUpNoOther) {
       test::in_parts(test::make_map(test::grid_network(10, 3000, 300), {.region_segments = 30'000}), is_cut_off);
   const RegionId near{0};
   map.pager()->load(map, near);
-  MetricNode node{map, 2, 1 << 30, [&](RegionId region) { return region == near; }};
+  MetricNode node{map, kOwnFeatureLevel, 1 << 30, [&](RegionId region) { return region == near; }};
   const auto provide = [&](const MetricId& metric) {
     const auto view = std::make_shared<std::promise<Result<StagedPtr>>>();
     node.keeper.provide(node.shelf.newest(), metric, {near}, BootClock::now() + 3 * net::kPatience,
