@@ -1,6 +1,6 @@
 # A departure has a new closure before a call for now does
 
-Status: open, though such answers are marked after 30 s. Found by the [audit](../audit.md), which a model ran.
+Status: fixed, by [one set of closures for each snapshot](../same-closures.md). What follows is from before that. Found by the [audit](../audit.md), which a model ran.
 
 **Seen.** Under one snapshot, a departure had a new closure and calls for now did not. Their region was 20 to 37 s old.
 

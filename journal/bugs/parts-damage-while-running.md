@@ -1,6 +1,6 @@
 # A node answered from a map that was overwritten
 
-Status: fixed. Found by a tester, a model. With 64 KiB in the middle of a running node's `ID.parts` zeroed, 85 of 200 routes were wrong.
+Status: fixed, and the gap below is closed by [leases and nameless copies](../steady-maps.md), which replace the watcher. Found by a tester, a model. With 64 KiB in the middle of a running node's `ID.parts` zeroed, 85 of 200 routes were wrong.
 
 - **Cause:** Bytes were checked once, and later only the header was. Whole maps had the same flaw.
 - **Fix:** A thread looks at the files' times four times a second, checks the map again after a write, and ends the process if it is damaged.

@@ -13,3 +13,8 @@ Status: fixed, but the opposite mistake stays. Found by a tester (a model). It w
 **Cost.** A file's closed pairs of nodes are held while it is read.
 
 **What stays.** A speed that is meant for such a busway goes to the street instead. Name the busway by its way, with `override speed`.
+
+**Settled.** A row now goes to the straight way alone if the file has shorter rows for the street, and shorter rows win over longer ones in any order.
+`ProfileRoads.AStreetWithItsOwnRowsGetsTheirSpeedWhateverElseTheFileHasAndInAnyOrder` draws such files. A lone row for the two nodes is the same text whether it means the street or the busway,
+so that case cannot be mended: it goes to the street, and `override speed --way` names the busway. Skipping every long row of a street that has a short one was the first plan, but a file with one row for
+a street and one for a slow part of it would have lost the first.

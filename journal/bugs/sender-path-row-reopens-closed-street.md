@@ -13,3 +13,5 @@ Status: fixed where the map has the busway. Found by a tester (a model). 0.9.0 h
 **Cost.** Within one file, such a street is reopened only by the nodes that closed it, or piece by piece. In a file with a 0, a row that skips nodes is looked up again.
 
 **What stays.** If no profile of the map or the override has the straight way, the row can only mean the street, and reopens it. An open street [takes the row's speed](sender-cars-file-slows-taxi-road.md).
+
+**Settled.** A 0 now wins over every row for other nodes, in any order, so a path's row reopens nothing, also where the map lacks the path. The seeded test is in [the other bug's file](sender-cars-file-slows-taxi-road.md).

@@ -153,19 +153,6 @@ class Session {
   mutable bool has_tried_again_ = false;
 };
 
-// The feature level rises some seconds after the last node's upgrade, and this waits for that.
-Status status_once_readable(const Session& session, const map::Map& map) {
-  const auto is_old = [](const NodeStatus& one) { return one.alive() && one.node().level() < 1; };
-  for (const Instant deadline = BootClock::now() + 1min;; std::this_thread::sleep_for(kPollPeriod)) {
-    Status status = session.status();
-    if (status.level() >= 1 || map.version() <= 3) return status;
-    if (std::ranges::any_of(status.nodes(), is_old) || BootClock::now() > deadline) {
-      fail(Code::kFailedPrecondition,
-           "release 0.8.0 cannot read map {}; first upgrade every node, as `kestrel status` shows", map.id());
-    }
-  }
-}
-
 int stage(const Options& options) {
   const map::Map map = map::Map::open(options.file);
   overlay::check_limits(map);
@@ -177,7 +164,7 @@ int stage(const Options& options) {
     session.upload(id);
     next = BootClock::now() + kUploadShowsWithin;
   };
-  const Status before = status_once_readable(session, map);
+  const Status before = session.status();
   keep_supplied(before);
   OrderMapRequest request;
   request.set_stage(id);

@@ -135,8 +135,7 @@ void await_old_maps(const net::LoopThread& caller, const std::vector<std::string
     std::string hindrance;
     for (const std::string& url : members) {
       const auto reply = caller.call(url, node::kOldMaps, {}, 5s);
-      // A node of 0.6.0 or earlier cannot say.
-      if (reply ? reply->awaited().empty() : reply.error().code == Code::kUnimplemented) {
+      if (reply && reply->awaited().empty()) {
         if (2 * ++ready > members.size()) return;
       } else if (!reply) {
         hindrance = fmt::format("{}: {}", url, reply.error().message);

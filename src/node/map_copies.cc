@@ -95,15 +95,10 @@ class Downloader {
     return {};
   }
 
-  // A node of 0.9.0 refuses `pass_on`, so that goes only to one that lacks the file.
   Result<pb::MapChunk> chunk_from(const std::string& url) const {
-    Result<pb::MapChunk> own = caller_.call(url, kMapChunk, request_, kChunkTimeout);
-    if (own || own.error().code != Code::kNotFound || !download_.pass_on) return own;
     pb::MapChunkRequest request = request_;
-    request.set_pass_on(true);
-    Result<pb::MapChunk> passed_on = caller_.call(url, kMapChunk, request, kChunkTimeout);
-    if (!passed_on && passed_on.error().code == Code::kInvalidArgument) return own;
-    return passed_on;
+    request.set_pass_on(download_.pass_on);
+    return caller_.call(url, kMapChunk, request, kChunkTimeout);
   }
 
   const net::LoopThread& caller_;

@@ -28,7 +28,7 @@ struct Download {
 // The file appears only once it is whole and checked. Fails with `not_found` if no source has the map.
 map::Map download_map(const net::LoopThread& caller, const Download& download);
 
-// Does not throw. Fails if the node does not take the map to be large, or is of 0.8.0.
+// Does not throw. Fails if the node does not take the map to be large.
 Result<map::pb::Index> index_from(const net::LoopThread& caller, const std::string& url, const std::string& map_id,
                                   Duration timeout);
 

@@ -90,10 +90,7 @@ pb::Manifest switched_to(pb::Manifest manifest, const std::string& map_id, size_
   maps.set_previous(manifest.map());
   maps.set_switched_at(manifest.id());
   maps.clear_previous_weeks();
-  // A leader of 0.9.0 would not keep their blobs.
-  if (level_of(manifest) >= 2) {
-    for (const pb::Seal& seal : manifest.seals()) *maps.add_previous_weeks() = seal.week();
-  }
+  for (const pb::Seal& seal : manifest.seals()) *maps.add_previous_weeks() = seal.week();
   manifest.set_map(map_id);
   manifest.clear_seals();
   for (size_t region = 0; region < region_count; ++region) manifest.add_seals();

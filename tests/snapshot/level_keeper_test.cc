@@ -35,81 +35,90 @@ cluster::ClusterView view_of(std::initializer_list<FeatureLevel> levels, bool fr
 }
 
 const Instant kStart{1h};
+constexpr FeatureLevel kNew = kOwnFeatureLevel;
+constexpr FeatureLevel kOld = kNew - 1;
 
 TEST(LevelKeeper, StartsANewClusterAtTheLowestLevelOfItsNodes) {
   LevelKeeper keeper;
-  keeper.observe(view_of({1, 0}), kStart);
-  EXPECT_EQ(keeper.next({}, kStart), 0);
-  keeper.observe(view_of({1, 1}), kStart);
-  EXPECT_EQ(keeper.next({}, kStart), 1);
+  keeper.observe(view_of({kNew, kOld}), kStart);
+  EXPECT_EQ(keeper.next({}, kStart), kOld);
+  keeper.observe(view_of({kNew, kNew}), kStart);
+  EXPECT_EQ(keeper.next({}, kStart), kNew);
 }
 
 TEST(LevelKeeper, RisesOnlyOnceTheLastOldNodeHasStayedAway) {
   LevelKeeper keeper;
-  keeper.observe(view_of({1, 1}), kStart);
-  EXPECT_EQ(keeper.next(0, kStart + 9s), 0);
-  keeper.observe(view_of({1, 1, 0}), kStart + 9s);
-  EXPECT_EQ(keeper.next(0, kStart + 1min), 0);
-  keeper.observe(view_of({1, 1, 1}), kStart + 1min);
-  EXPECT_EQ(keeper.next(0, kStart + 69s), 0);
-  EXPECT_EQ(keeper.next(0, kStart + 70s), 1);
+  keeper.observe(view_of({kNew, kNew}), kStart);
+  EXPECT_EQ(keeper.next(kOld, kStart + 9s), kOld);
+  keeper.observe(view_of({kNew, kNew, kOld}), kStart + 9s);
+  EXPECT_EQ(keeper.next(kOld, kStart + 1min), kOld);
+  keeper.observe(view_of({kNew, kNew, kNew}), kStart + 1min);
+  EXPECT_EQ(keeper.next(kOld, kStart + 69s), kOld);
+  EXPECT_EQ(keeper.next(kOld, kStart + 70s), kNew);
 }
 
 TEST(LevelKeeper, DoesNotCountTheTimeOnTheSmallSideOfASplit) {
   LevelKeeper keeper;
-  keeper.observe(view_of({1}, true), kStart);
-  keeper.observe(view_of({1}, true), kStart + 1min);
-  keeper.observe(view_of({1, 1}), kStart + 61s);
-  EXPECT_EQ(keeper.next(0, kStart + 61s), 0);
+  keeper.observe(view_of({kNew}, true), kStart);
+  keeper.observe(view_of({kNew}, true), kStart + 1min);
+  keeper.observe(view_of({kNew, kNew}), kStart + 61s);
+  EXPECT_EQ(keeper.next(kOld, kStart + 61s), kOld);
 }
 
 TEST(LevelKeeper, WaitsTenMinutesForAnOldNodeThatHasOnlyGoneSilent) {
   LevelKeeper keeper;
-  keeper.observe(view_of({2, 1}), kStart);
-  for (const Duration later : {Duration{2s}, Duration{9min}}) keeper.observe(view_of({2}), kStart + later);
-  EXPECT_EQ(keeper.next(1, kStart + 9min), 1);
-  keeper.observe(view_of({2}), kStart + 11min);
-  EXPECT_EQ(keeper.next(1, kStart + 12min), 2);
+  keeper.observe(view_of({kNew, kOld}), kStart);
+  for (const Duration later : {Duration{2s}, Duration{9min}}) keeper.observe(view_of({kNew}), kStart + later);
+  EXPECT_EQ(keeper.next(kOld, kStart + 9min), kOld);
+  keeper.observe(view_of({kNew}), kStart + 11min);
+  EXPECT_EQ(keeper.next(kOld, kStart + 12min), kNew);
 }
 
 TEST(LevelKeeper, LeavesAnOldNodeAWayBackAfterALongCut) {
   LevelKeeper keeper;
-  FeatureLevel level = 1;
+  FeatureLevel level = kOld;
   for (Duration time = 0s; time <= 15min; time += 5s) {
     const bool is_cut_off = time > 0s && time < 15min;
-    keeper.observe(is_cut_off ? view_of({2}) : view_of({2, 1}), kStart + time);
+    keeper.observe(is_cut_off ? view_of({kNew}) : view_of({kNew, kOld}), kStart + time);
     level = keeper.next(level, kStart + time);
   }
-  test::expect_known_bug("ops-cut-in-upgrade-freezes-answers", level == 1);
+  test::expect_known_bug("ops-cut-in-upgrade-freezes-answers", level == kOld);
 }
 
 TEST(LevelKeeper, DoesNotWaitForAnOldNodeThatStoppedOrWasDrained) {
-  cluster::pb::Layout stopping = layout_of({2, 1});
+  cluster::pb::Layout stopping = layout_of({kNew, kOld});
   stopping.mutable_nodes(1)->set_draining(true);
-  cluster::pb::Layout drained = layout_of({2});
+  cluster::pb::Layout drained = layout_of({kNew});
   drained.add_drained("1");
   for (const cluster::pb::Layout& layout : {stopping, drained}) {
     LevelKeeper keeper;
-    keeper.observe(view_of({2, 1}), kStart);
+    keeper.observe(view_of({kNew, kOld}), kStart);
     keeper.observe(view_from(layout), kStart + 1s);
-    keeper.observe(view_of({2}), kStart + 2s);
-    EXPECT_EQ(keeper.next(1, kStart + 12s), 2);
+    keeper.observe(view_of({kNew}), kStart + 2s);
+    EXPECT_EQ(keeper.next(kOld, kStart + 12s), kNew);
   }
 }
 
 TEST(LevelKeeper, DoesNotRiseWhileNoQueryNodeIsHeard) {
-  cluster::pb::Layout layout = layout_of({2});
+  cluster::pb::Layout layout = layout_of({kNew});
   layout.mutable_nodes(0)->set_role(cluster::pb::INGEST);
   LevelKeeper keeper;
   keeper.observe(view_from(layout), kStart);
   keeper.observe(view_from(layout), kStart + 1h);
-  EXPECT_EQ(keeper.next(1, kStart + 1h), 1);
+  EXPECT_EQ(keeper.next(kOld, kStart + 1h), kOld);
+}
+
+TEST(LevelKeeper, LiftsAnOlderStoreToTheLastReleasesLevelAtOnce) {
+  LevelKeeper keeper;
+  keeper.observe(view_of({kNew, 0}), kStart);
+  EXPECT_EQ(keeper.next(0, kStart), kOld);
+  EXPECT_EQ(keeper.next({}, kStart), kOld);
 }
 
 TEST(LevelKeeper, NeverFalls) {
   LevelKeeper keeper;
-  keeper.observe(view_of({1, 0}), kStart);
-  EXPECT_EQ(keeper.next(1, kStart + 1h), 1);
+  keeper.observe(view_of({kNew, kOld}), kStart);
+  EXPECT_EQ(keeper.next(kNew, kStart + 1h), kNew);
 }
 
 }  // namespace

@@ -25,8 +25,8 @@ void LevelKeeper::observe(const cluster::ClusterView& view, Instant now) {
 }
 
 FeatureLevel LevelKeeper::next(std::optional<FeatureLevel> last, Instant now) const {
-  if (!last) return lowest_;
-  return now - lowest_since_ >= kSettling ? std::max(*last, lowest_) : *last;
+  const bool may_rise = !last || now - lowest_since_ >= kSettling;
+  return std::max({kLeastLevel, last.value_or(0), may_rise ? lowest_ : 0});
 }
 
 }  // namespace kestrel::snapshot
