@@ -33,11 +33,11 @@ Rivals between roads within one chain are not weighed. They are covered only by 
 ## Results
 
 The costs were set on the even rows of Porto's trips, and on simulated trips of seed 1. These are the odd rows. Each version is scored against its own match with no
-fault, on the trips for which that has no gap: 263 for 0.10.0, and 244 now. At this size, 1.6% means 0.6% to 4.1% with 95% confidence.
+fault, on the trips for which that has no gap: 263 for 0.10.0, and 245 now. At this size, 1.6% means 0.6% to 4.1% with 95% confidence.
 
 | Fault | Over 500 m off, 0.10.0 | Now | Simulated in Malta, 0.10.0 | Now |
 |---|---|---|---|---|
-| One stray, 0.2 to 2 km off | 0.4% | 0.0% | 0.0% | 0.8% |
+| One stray, 0.2 to 2 km off | 0.4% | 0.0% | 0.0% | 0.5% |
 | Two strays, 0.5 to 1 km off | 38.0% | 0.4% | 31.7% | 0.8% |
 | Eight strays, 2 to 3 km off | 77.6% | 1.6% | 70.9% | 5.1% |
 | Two strays at the start | 53.6% | 1.6% | 38.0% | 0.3% |
@@ -45,7 +45,7 @@ fault, on the trips for which that has no gap: 263 for 0.10.0, and 244 now. At t
 | Frozen before the last fix | 35.0% | 1.6% | 50.8% | 2.0% |
 | Frozen on the way, for 1 to 3 minutes | 1.2% | 0.8% | 8.7% | 7.6% |
 | A new place only every 90 s | 4.6% | 3.2% | 10.7% | 11.0% |
-| A clock that skips a minute | 1.5% | 2.5% | 1.5% | 4.8% |
+| A clock that skips a minute | 1.5% | 1.2% | 1.5% | 4.1% |
 | Times in whole minutes | 0.8% | 0.0% | 0.0% | 0.3% |
 | The same, with two far strays | 98.9% | 0.0% | 94.6% | 0.8% |
 | No times | 0.4% | 0.4% | 0.0% | 0.3% |
@@ -53,7 +53,16 @@ fault, on the trips for which that has no gap: 263 for 0.10.0, and 244 now. At t
 
 In Malta the yardstick is the true length. There most of what is left after a freeze or a long run of strays is a way that no fix shows. Nearly every such fare has a gap.
 
-On 15,000 simulated trips with no such fault, on three maps at five intervals, the fair share fell by 0.35 points.
+On 15,000 simulated trips with no such fault, on three maps at five intervals, the fair share fell by 0.3 points. Of the 496 real trips, 30 changed by over 200 m and 2%: 14 towards 1.04 times the line through their fixes,
+and 16 away. 87.1% are in one piece, down from 89.5%, and 5.8% are far shorter than that line, up from 5.4%. Those that were read lose an end near a road that the map lacks.
+
+With a confidence of 0.8, 83% or more of simulated trips are fair at up to 30 s between fixes. At 60 s that was 62% to 75%, so a step's time now adds to the doubt. Only 50 of 3,000 such
+trips still get 0.8, and 42 of those are fair.
+
+| µs a fix, in three runs by turns | 4 s | 15 s | 60 s | Real trips | The same, kept to roads |
+|---|---|---|---|---|---|
+| 0.10.0 | 4.0 to 4.7 | 9.8 to 10.9 | 69 to 75 | 17.4 to 20.0 | 13.2 to 14.8 |
+| Now | 4.3 to 5.2 | 9.7 to 11.4 | 47 to 59 | 14.2 to 17.7 | 12.9 to 15.8 |
 
 ## What failed, and wrong guesses
 
@@ -65,7 +74,7 @@ On 15,000 simulated trips with no such fault, on three maps at five intervals, t
 - **Trying every open chain** took 490 µs a fix on real trips, against 17, as each tried the same long search after a drive off the map. Chains now remember what their roads cost,
   only two may search over strays for one reading, and a backward pass with no roads spares the readings that have no future. That came to 20 µs. Keeping the thread's pieces of road between calls brought it to 14.
 - **Undeclared errors of 25 m** made the first fixes seem strays, as the receiver learns slowly. It now starts from the distance of nine fixes to their nearest roads. Trusting that fully cost a point at 30 s.
-- **Cheaper strays at an end** for any length of run cut true ends beyond a skip of the clock, in 5% of such trips. Only a brief run is cheaper now.
+- **Cheaper strays at an end** for any length of run cut true ends beyond a skip of the clock, in 5% of such trips. Only a brief run is cheaper now, and a long one is dearer.
 - **The limit on work** counted only the pieces that a search left in its queue, so 20,000 random places in a square kilometre took 16 s. It counts all of them now, and refuses those in 5 s.
 
 ## What cannot be told apart

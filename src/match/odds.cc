@@ -82,8 +82,8 @@ float Odds::starting(size_t first) const {
 
 // Only a brief run is likelier at an end than elsewhere. A longer one may well be true, beyond a skip of the clock.
 float Odds::long_end_cost(size_t first, size_t end) const {
-  constexpr float kCostPerS = 0.25F;
-  constexpr float kMostCost = 6;
+  constexpr float kCostPerS = 0.4F;
+  constexpr float kMostCost = 30;
   const float run_s = trace_.is_timed ? seconds(first, end - 1) : kStrayS * static_cast<float>(end - 1 - first);
   return std::clamp(kCostPerS * (run_s - kStrayS), 0.F, kMostCost);
 }

@@ -1,6 +1,7 @@
 #include "match/trail.h"
 
 #include "map/geometry.h"
+#include "map/spare_turns.h"
 #include "match/fifth_rule.h"
 #include "match/follower.h"
 #include "match/workspace.h"

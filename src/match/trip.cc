@@ -36,7 +36,7 @@ constexpr float kDoubtPerM = 0.01F;
 constexpr float kDoubtPerBentM = 0.25F;
 constexpr float kUnseenSpeed = 3;
 // It also grows with the seconds of a step between these two, in which a car can take a way that no fix shows.
-constexpr float kDoubtPerS = 0.4F;
+constexpr float kDoubtPerS = 0.6F;
 constexpr int64_t kShortStepMs = 15'000;
 constexpr int64_t kLongStepMs = 90'000;
 
