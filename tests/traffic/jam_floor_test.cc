@@ -33,6 +33,7 @@ class Guarantee {
       const auto end = std::ranges::upper_bound(drive, second, {}, &Point::second);
       const std::span<const Point> past{drive.begin(), end};
       if (past.empty() || past.back().second < second - 15 || passed_s_.at(driver) <= second) continue;
+      if (!has_driven_up(past)) continue;
       const int last_m = static_cast<int>(past.back().at_m);
       std::vector<int> starts;
       for (int from_m = std::max(last_m - 200, 0) / 20 * 20 + 20; from_m <= last_m; from_m += 20) {
@@ -54,6 +55,12 @@ class Guarantee {
     double second = 0;
     double at_m = 0;
   };
+
+  // Whether it was heard to drive 100 m at over half of the free-flow speed.
+  bool has_driven_up(std::span<const Point> past) const {
+    const auto far = std::ranges::find_if(past, [&](const Point& one) { return one.at_m > past[0].at_m + 100; });
+    return far != past.end() && 2 * (far->at_m - past[0].at_m) > free_m_s_ * (far->second - past[0].second);
+  }
 
   // When a drive first got to a place.
   static std::optional<double> reached_s(std::span<const Point> drive, double at_m) {
@@ -108,8 +115,13 @@ void add_random_traffic(Street& street, const Road& road, double block_m, Random
   const bool has_own_stops = random.chance(0.5);
   const double passers = random.chance(0.3) ? random.uniform(0, 0.3) : 0;
   const double gap_s = random.uniform(10, 90);
+  // Cars that stop in line, but far apart, are what the estimator most often leaves to the floor.
+  const bool stop_in_line = random.chance(0.7);
+  double stop_m = from_m + 180;
   for (double start_s = 0; start_s < kWorldS; start_s += gap_s * random.uniform(0.2, 1.8)) {
-    const Speeds stop = street.queue(from_m + random.uniform(0, 180), 50, 0.0, 0, start_s + random.uniform(200, 900));
+    stop_m = stop_in_line ? stop_m - random.uniform(20, 100) : from_m + random.uniform(0, 180);
+    if (has_own_stops && stop_m < 450) break;
+    const Speeds stop = street.queue(stop_m, 50, 0.0, 0, start_s + random.uniform(200, 900));
     const Car phone{.every_s = random.uniform(1, 15),
                     .error_m = random.uniform(1, 6),
                     .has_sensors = random.chance(0.7),
