@@ -19,7 +19,7 @@ All but the last wait for version 6 of placing.
 ## Numbers
 
 `PlacingAmongBans` checks routes against the lists of OSM ways, in random towns with 60 bans each. No route by way of stops was unlawful in 60 towns, and version 5 has some in each.
-With exact trails, 1 route of 60,000 was unlawful, as the filter had not bound its driver. That one was not traced.
+With exact trails, none was in 150 towns. One was at first, but that test's driver had broken a ban already, as its first street had only one way in. Each now has a lawful past.
 
 On San Francisco's map, 39,000 simulated trails ended on a via way, after a random lawful walk. They had a fix every 4 s and 0, 5 or 10 m of error, and half had headings and speeds.
 9,000 of them had just made a U-turn.

@@ -1404,7 +1404,9 @@ TEST_P(PlacingAmongBans, ATrailAndItsRouteAreLawfulTogetherAndNoOtherDriverIsBou
   Traffic traffic{map};
   int bound = 0;
   for (int trip = 0; trip < 400; ++trip) {
-    const Spots path = walk(3 + static_cast<int>(random.below(4)));
+    // The car has come lawfully to where its trail begins, as the map may know that there is only one way there.
+    const Spots whole = walk(5 + static_cast<int>(random.below(4)));
+    const Spots path{whole.begin() + 2, whole.end()};
     const double end_m = kBlockM * static_cast<double>(path.size() - 2) + random.uniform(20, 100);
     const double step_m = 10 * random.uniform(1, 5);
     v1::Point driver = along(path, end_m);
@@ -1420,7 +1422,7 @@ TEST_P(PlacingAmongBans, ATrailAndItsRouteAreLawfulTogetherAndNoOtherDriverIsBou
     std::vector<int> ways = ways_along(path);
     const SegmentId start{route.segments(0)};
     const bool is_within = are_within_a_ban(ways);
-    EXPECT_TRUE(is_within || start == map.original_of(start)) << trip;
+    EXPECT_TRUE(are_within_a_ban(ways_along(whole)) || start == map.original_of(start)) << trip;
     bound += is_within ? 1 : 0;
     ASSERT_EQ(ways_of(map, route).front(), ways.back()) << trip;
     ways.pop_back();
