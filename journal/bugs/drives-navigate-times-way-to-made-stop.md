@@ -1,6 +1,6 @@
 # After a stop, `Navigate` timed the driver from the way to it
 
-Status: mostly fixed. Found by a developer (a model) with random drives.
+Status: fixed with a token. Without one, a trip that began in the stop's street cannot be told from one that must go on to its end, and the rest is an estimate's error. Found by a developer (a model) with random drives.
 
 **Seen.** A driver who had turned round at a stop was timed to the street's end and back, at times over 1 km too far. One between two stops in one street got `off_route`.
 
@@ -34,3 +34,5 @@ Of 520,000 calls under way, about 50 with a trail became over 80 m too long, and
 **Tests.** `NavigateAfterTurningRound.*`, `Drives.*` and `test_python_leaves_out_the_legs_to_stops_that_were_made`.
 
 **Cost.** A caller sends a few more segments near a stop, and each call indexes its leg's segments. That was not timed.
+
+**Since 0.11.0.** [One filter with a memory](../navigate.md) has replaced the rules above, and that page has the rates. `Drives.*` and `Progress.*` test it.

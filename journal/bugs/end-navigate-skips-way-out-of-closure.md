@@ -27,3 +27,5 @@ None of 439,000 calls changed for drivers who kept a route from before the closu
 **Test.** `PlacingAfterATrail.NavigateCountsTheWayOutOfAClosureBesideALaterStreet`.
 
 **Cost.** The 16 calls above. Under barriers, a driver whose trail is not on the route is placed once more, which was not timed.
+
+**Since 0.11.0.** [One filter with a memory](../navigate.md) has replaced the rules above, and that page has the rates. `Drives.*` and `Progress.*` test it.

@@ -181,9 +181,20 @@ bool NavigateJob::needs_freer_start() {
                   RouteJob::EditStart{.snapped = std::bind_front(&NavigateJob::keep_to_route, this)});
     return true;
   }
-  if (progress().remainder.segments.empty() || std::exchange(starts_as_route_, true)) return false;
-  *best_request_->mutable_points(0) = request_.position();
-  best_.emplace(costs_, *best_request_, rule_);
+  const map::Path& left = progress().remainder;
+  if (left.segments.empty()) return false;
+  if (!std::exchange(starts_as_route_, true)) {
+    *best_request_->mutable_points(0) = request_.position();
+    best_.emplace(costs_, *best_request_, rule_);
+    return true;
+  }
+  // A GPS error, or a few metres past the destination, may put the fix on a road from which nothing leads there.
+  const bool is_shut = map::is_closed(map_, costs_.barriers, driver_on_route(map_, progress()).segment);
+  if (std::exchange(starts_on_route_, true) || (is_shut && left.length_cm(map_) > 0)) return false;
+  map::Snap start{.place = client::place_of(request_.position())};
+  start.add({left.segments.front(), left.start_offset});
+  best_.emplace(costs_, *best_request_, rule_,
+                RouteJob::EditStart{.cleared = [&](map::Snap& placed) { placed = start; }});
   return true;
 }
 

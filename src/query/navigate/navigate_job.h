@@ -36,7 +36,8 @@ class NavigateJob {
   // Keeps a driver who is partway through a restriction via ways to it, unless barriers have shut them in there.
   void bind(map::Snap& start);
   bool stays_bound() const;
-  // Takes the best route's answer. If there is none, it makes `best_` anew: unbound, and at last just as Route would.
+  // Takes the best route's answer. If there is none, it makes `best_` anew: unbound, then just as Route would, and at
+  // last from the driver's place on their own route.
   bool needs_freer_start();
   // Makes `from_route_` if that has to confirm a saving.
   bool needs_confirming();
@@ -65,6 +66,7 @@ class NavigateJob {
   // It starts on the copy that the driver is on.
   bool is_bound_ = false;
   bool starts_as_route_ = false;
+  bool starts_on_route_ = false;
   Result<v1::RouteResponse> best_route_;
   // The best route from the driver's place on their own. A GPS error may put `best_` on another road, or the other way
   // round, with a saving that the driver cannot have.

@@ -11,6 +11,8 @@ namespace {
 
 // A driver who has come so far along the route has left the place where it was asked for.
 constexpr double kUnderWayM = 100;
+// Earlier fixes of a trail cost time, and hardly change where the last one is put.
+constexpr ptrdiff_t kMostFixes = 8;
 
 Coordinate coordinate_of(const pb::Token::Spot& spot) { return {spot.x(), spot.y()}; }
 
@@ -69,6 +71,7 @@ class Follower {
 
   Progress follow() && {
     choose_fixes();
+    if (fixes_.size() > kMostFixes) fixes_.erase(fixes_.begin(), fixes_.end() - kMostFixes);
     const double accuracy_m = std::max<double>(std::ranges::max(fixes_, {}, &match::Fix::accuracy_m).accuracy_m,
                                                last_fix_ ? remembered_->token.accuracy_dm() / 10.0 : 0);
     const RouteLine line{ground_.map, course_.legs_under_way(), fixes_, furthest_from_route_m(accuracy_m)};

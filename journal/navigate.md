@@ -1,0 +1,49 @@
+# Navigate remembers
+
+**The problem.** Each call guessed again where on its route the driver was, and seven passes then overruled the guess. Each fix to one of them broke other calls. A call also forgot how its route was planned, so a `continueStraight` route was told to turn round, and every route was lost at a map update.
+
+## The design
+
+- **The token** (`token.proto`) holds the legs, `continueStraight`, the way out of a closure, the last fix and up to eight hypotheses. Segments are counted from the route's end, and hashes of its tails tie the token to it, so a caller may leave out what is passed. It is about 100 characters. Its checksum is no secret, so its legs are held against the stops and the map at each call.
+- **The filter** (`route_filter.h`) takes one Viterbi step for each fix, over the nearest places on the route's straight pieces. No hypothesis moves back by more than a fix's error, or further than a car drives at the roads' free flow. Being off the route, a stray fix and a fix from before the route are states of the same search.
+- **A caller without a token** gets the same filter over the last eight fixes of its trail. Nothing names its start or its made stops, so `course.cc` still reads signs of those from the route's shape: a needless spur, a turn that is not in use, a segment driven twice. That is what remains of `stops_made.cc`. The signs are costs that the filter weighs once, and no longer rules that overrule it.
+- **A map update.** The driver is found on the old map. What is left of the route is found road by road with `find_road`, joined by the new map's own turns, and starts afresh with a new token. `segmentsPassed` is then 0, so a caller of 0.10.0, which goes on sending the old segments, is still answered rightly.
+- Tokens, `legs` and carrying over wait for feature level 3, as a node of 0.10.0 refuses fields that it does not know. The filter does not wait.
+
+## Measured
+
+`tests/query/drives_test.cc` drives random routes with all profiles and up to two stops. The constants were chosen on 600 seeds on Porto and Malta. These figures are of 2,000 other seeds, on those and on Monaco, which was kept out. Each is the calls over 120 m wrong in 10,000, before and after, on the same drives. A column has about 610,000, 300,000 and 310,000 calls a row, and an eighth of that at 32 s.
+
+| Scene | With a token | With a trail | A lone fix |
+|---|---|---|---|
+| Clean | 50, 0.6 | 20, 16 | 78, 77 |
+| 5% of the ways closed before planning | 50, 0.4 | 17, 13 | 87, 87 |
+| Closed after planning | 33, 0.3 | 13, 9 | 53, 54 |
+| A fifth of the replies lost | 43, 0.1 | 19, 14 | 67, 68 |
+| A call every 32 s | 48, 7 | 21, 13 | 73, 71 |
+| Fixes with no times | 43, 0.6 | 12, 11 | 73, 72 |
+| One fix in 23 a stray | 62, 7 | 40, 22 | 84, 73 |
+
+The trail column's first two rows use eight fixes, as the code does. Its other rows were run with 16, which in those two rows gave 15 and 13.
+
+- With a token, false `off_route` went from 62 to 0 in the clean scene and from 34,029 to 189 among strays, and false `closed` from 5 to 0 under closures.
+- Closures ahead that were missed went from 16 to 0 with a token, from 14 to 13 with a lone fix, and from 2 to 6 with a trail. Those six are two drives of bicycles that were taken for a later pass.
+- A wrong turn shows after 8 s in the median on Porto and Malta, and 16 s on Monaco, as before.
+- What is left with a token is mostly a driver who waits at the start, with 10 m of error, beside a later part of the route.
+- CPU for a call, in µs before and after, on a busy machine: 60 and 52 with a token, 47 and 41 with a lone fix, and 71 and 74 with a trail.
+- With 0.1% of Porto's ways changed, 498 of 500 routes across the city are carried over, and with 5%, 104. No route was lost that is planned anew along the same nodes.
+
+## Tried, and wrong guesses
+
+| Idea | Result |
+|---|---|
+| Without a token, favour places near the first segment, as most callers leave out what is passed | 255 too long for 199 before, and 205 without it. A caller's segments stay stuck at a U-turn, so the way back is as likely there |
+| Use `fixes_of`, which drops fixes whose times fall | After a step of the clock it kept the old fixes and dropped the new: 1,949 false `off_route` in 114,000 calls. The filter now takes such a step as one with no time |
+| Let the off-route state compete freely | A run of poor fixes made it win: 113 false reports for 4. A fix that lies on the route and faces along it now rules it out |
+| Judge a wrong turn by distance and the reported heading alone | It showed after 12 to 16 s. Taking the movement for a heading brought 8 to 12 s |
+| Let a trail outweigh the start that `Route` would give | 10 fewer calls too long, and 15 more new routes too short, which is the worse error |
+| All 16 fixes of a trail | 88 µs for 71 before. Eight take 74, and 5% more of their calls are wrong |
+
+## What cannot be mended without a token
+
+A driver who has made a stop in the street where the trip began sends the very call of one who must go on to that street's end to turn round. `NavigateAfterTurningRound.OnlyTheTokenTellsThatDriverFromOneWhoIsOnTheWayToTheEndOfTheStreet` shows it. The first pass is taken, which hides no closure.
