@@ -28,6 +28,7 @@ The trail column's first two rows use eight fixes, as the code does. Its other r
 
 - With a token, false `off_route` went from 62 to 0 in the clean scene and from 34,029 to 189 among strays, and false `closed` from 5 to 0 under closures.
 - Closures ahead that were missed went from 16 to 0 with a token, from 14 to 13 with a lone fix, and from 2 to 6 with a trail. Those six are two drives of bicycles that were taken for a later pass.
+- An app that drops a stop 50 m early and sends a trail but no token is told too much more often, 852 times for 410 on Porto and Malta, and `off_route` less often, 151 for 861. False `closed` rose there from 2 to 18. New routes with a trail got 8 false `off_route` for none.
 - A wrong turn shows after 8 s in the median on Porto and Malta, and 16 s on Monaco, as before.
 - What is left with a token is mostly a driver who waits at the start, with 10 m of error, beside a later part of the route.
 - CPU for a call, in µs before and after, on a busy machine: 60 and 52 with a token, 47 and 41 with a lone fix, and 71 and 74 with a trail.
