@@ -27,4 +27,13 @@ A snapshot that stays in service is marked when the node hears of a later one wi
 **What cannot be marked.** A query node that hears of no new snapshot sees the same whether or not a closure was confirmed meanwhile. It could only mark every answer whose snapshot is 10 s
 old, where the brief sets 10 minutes. Its answers' `ageMs` lets a caller be stricter.
 
-**Tests.** `SameClosures.*` set, replace, put off and remove closures at random while owners are up to 25 s late, and compare each snapshot's slots with its live speeds.
+## A calendar that was ahead
+
+A start was a flag that nothing cleared, and an end dropped the override's blobs. So clocks that were two hours ahead for 12 s closed a road an hour early and for good, and lost every closure
+that ended within the step. Now each manifest judges by its own calendar. A start is taken back only while a majority of clocks is before it, so a change of leader cannot make it flicker.
+An override that the calendar ends before it has lasted its time, by [the cluster's time](one-time.md), is kept aside until then, and comes back if the calendar does. Keeping it in the table with a third
+state was the first plan, but the list, the count of places, the backup and the slots would each have had to skip it. Keeping every ended override for a fixed hour would miss a wrong time zone that is noticed the next day.
+
+After every ingest node has restarted, the cluster's time advances by the calendar's difference. A calendar that is ahead then looks just like a longer outage, so it still ends overrides.
+
+**Tests.** `CalendarSteps.*` step all clocks back and forth at random. `SameClosures.*` set, replace, put off and remove closures at random while owners are up to 25 s late, and compare each snapshot's slots with its live speeds.

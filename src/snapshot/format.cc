@@ -97,11 +97,13 @@ store::Manifest to_stored(const pb::Manifest& manifest) {
     std::ranges::copy(blobs_of(week), std::back_inserter(stored.recent_blobs));
   stored.coverage.emplace_back(manifest.overrides().coverage());
   std::ranges::copy(manifest.overrides().void_names().blobs(), std::back_inserter(stored.recent_blobs));
-  for (const pb::Override& entry : manifest.overrides().overrides()) {
-    if (entry.blob() != 0) stored.blobs.push_back(entry.blob());
-    stored.recent_blobs.insert(stored.recent_blobs.end(), entry.roads().begin(), entry.roads().end());
-    for (const pb::OverrideFit& fit : entry.fits()) {
-      if (fit.blob() != entry.blob()) stored.recent_blobs.push_back(fit.blob());
+  for (const auto* entries : {&manifest.overrides().overrides(), &manifest.overrides().lapsed()}) {
+    for (const pb::Override& entry : *entries) {
+      if (entry.blob() != 0) stored.blobs.push_back(entry.blob());
+      stored.recent_blobs.insert(stored.recent_blobs.end(), entry.roads().begin(), entry.roads().end());
+      for (const pb::OverrideFit& fit : entry.fits()) {
+        if (fit.blob() != entry.blob()) stored.recent_blobs.push_back(fit.blob());
+      }
     }
   }
   for (const auto* ended : {&manifest.overrides().lingering(), &manifest.overrides().looming()}) {

@@ -95,10 +95,6 @@ net::Task<Result<v1::SetOverrideResponse>> OverrideDesk::set(const v1::SetOverri
                                                              net::Exchange& exchange) {
   const Result<map::Map> map = served_map();
   if (!map) co_return error_of(map);
-  if (request.start_unix_ms() != 0 && snapshot::level_of(book_.newest_snapshot().value()->manifest) < 1)
-    co_return error(Code::kFailedPrecondition, "startUnixMs needs 0.9.0 on every node; finish the upgrade");
-  if (request.has_vendor() && snapshot::level_of(book_.newest_snapshot().value()->manifest) < 1)
-    co_return error(Code::kFailedPrecondition, "vendor needs 0.9.0 on every node; finish the upgrade");
   const Result<int64_t> now = co_await sure_time();
   if (!now) co_return error_of(now);
   const Result<snapshot::Calendar::Now> received = calendar_.now();

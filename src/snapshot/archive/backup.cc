@@ -34,6 +34,7 @@ pb::Backup backup_of(const pb::Manifest& manifest) {
   *table.mutable_overrides() = manifest.overrides().overrides();
   for (pb::Override& entry : *table.mutable_overrides()) {
     if (is_active(entry)) use_fit(entry, manifest.map());
+    entry.clear_end_stamp_ms();  // Another cluster has another time.
   }
   for (const pb::Seal& seal : manifest.seals()) *backup.add_weeks() = seal.week();
   return backup;

@@ -198,6 +198,7 @@ net::Task<Result<std::string>> get_override_roads(store::StoreClient& store, con
 }
 
 net::Task<> drop_lost_overrides(store::StoreClient& store, pb::OverrideTable& table) {
+  table.clear_lapsed();
   for (pb::Override& entry : *table.mutable_overrides()) {
     if (!is_active(entry)) continue;
     const bool speeds_lost = co_await store.is_blob_lost(entry.blob());

@@ -191,6 +191,7 @@ void enter_override(pb::OverrideTable& table, const pb::Override& change, uint64
   const bool is_foreseen = replaced != nullptr && replaced->foreseen();
   auto& entries = *table.mutable_overrides();
   erase_if(entries, [&](const pb::Override& entry) { return entry.about().name() == name; });
+  erase_if(*table.mutable_lapsed(), [&](const pb::Override& entry) { return entry.about().name() == name; });
   erase_if(*table.mutable_claims(),
            [&](const pb::OverrideClaim& claim) { return claim.name() == name && turn_of(claim) <= turn_of(change); });
   const auto place = std::ranges::upper_bound(entries, change.version(), {}, &pb::Override::version) - entries.begin();

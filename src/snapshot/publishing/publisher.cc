@@ -7,6 +7,7 @@
 #include "base/timers.h"
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
+#include "snapshot/overrides/calendar_steps.h"
 #include "snapshot/overrides/overrides.h"
 #include "snapshot/overrides/slot_overrides.h"
 #include "snapshot/overrides/void_names.h"
@@ -214,7 +215,11 @@ net::Task<Result<>> Publisher::enter_orders(const Basis& basis, pb::Manifest& ma
   if (blobs_lost_) co_await drop_lost_void_names(store_, overrides);
   if (blobs_lost_) co_await cut_lost_blobs_from_weeks(store_, *manifest.mutable_maps());
   is_behind_ = read->more;
-  if (const auto now = calendar_.bounds()) expire_overrides(overrides, now->earliest_ms);
+  if (const auto now = calendar_.bounds()) {
+    if (level_of(manifest) >= kClusterTimeLevel)
+      undo_calendar_steps(overrides, *now, stamp_from_ms(manifest.timeline().noted_stamp_ms()));
+    expire_overrides(overrides, now->earliest_ms);
+  }
   const uint64_t settled = refused_versions_.settled(overrides.refused_through(), *read, scope_.now());
   if (may_have_forked_()) {
     const Result<> kept = co_await keep_void_names(store_, overrides, settled);
