@@ -51,6 +51,9 @@ Probes got no `sequence`, as a stored fix has no bit to spare, and the marks nee
 
 ## What it costs, and what is left
 
+- In `src`, 1,090 lines went and 1,436 came. The handling of steps is gone, but the timekeeper, the timeline and the phones' marks are new.
+- A probe takes 1.8% more instructions than its budget in `bench/counts`, and 1.5% more cache misses. Other changes since that budget are in those figures too.
+- A vendor's file in a backup keeps its stamp, so a new cluster takes it for younger by as much as the old one's calendar had been set back.
 - A batch takes 16 bytes more for each region once the calendar has stepped or drifted by 50 ms. An owner keeps 112 bytes more for each driver.
 - After every ingest node has restarted, a vendor dates no place until its next file.
 - A phone that is put back is unheard for 15 to 35 s. A summary has no marks, so after a takeover from one it is unheard until its clock reaches the time of the takeover.
@@ -61,3 +64,7 @@ Probes got no `sequence`, as a stored fix has no bit to spare, and the marks nee
 
 `OneTime` draws steps, pauses, power cuts, takeovers, switches and vendors' files in the simulated cluster, and compares the ages of three profiles with the true time.
 `Calendar.NoWaitIsTooLongWhateverItDoesAndWhoeverOwnsTheRegion` and `PhonesClocks` do so for waits.
+
+`OneTime` passed on 44 seeds. With the calendar put in the place of the stamp, it failed on one seed of three. Its test of a step in a switch still passed then, as an owner's clock never falls,
+so that test has not been seen to fail. Its first version ordered switches that were all refused, which only an assertion on the map showed.
+The test of waits fails without the device's time, and found that a step forward within a wait moved the wait's start back.

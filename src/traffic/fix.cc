@@ -47,7 +47,7 @@ constexpr std::array<float, 1 << kAccuracyBits> kAccuracies{Fix::kUnknown, 2,   
 class Bits {
  public:
   Bits() = default;
-  explicit Bits(const char* bytes, size_t size = kPackedFixBytes) { std::memcpy(&bits_, bytes, size); }
+  explicit Bits(std::string_view bytes) { std::memcpy(&bits_, bytes.data(), bytes.size()); }
 
   void put(uint64_t value, int count) {
     bits_ |= static_cast<__uint128_t>(value & mask(count)) << used_;
@@ -120,7 +120,7 @@ Result<Header> unpack_header(std::string_view part) {
   if (part.size() % kPackedFixBytes != kPartHeaderBytes) {
     return error(Code::kDataLoss, "{} bytes are not a whole number of packed fixes", part.size());
   }
-  Bits bits{part.data(), kPartHeaderBytes};
+  Bits bits{part.substr(0, kPartHeaderBytes)};
   if (const uint64_t version = bits.take(kVersionBits); version == 0 || version > kLatestVersion) {
     return error(Code::kDataLoss, "fixes are packed in format {}, and this program reads 1 to {}", version,
                  kLatestVersion);
@@ -160,7 +160,7 @@ Result<Moment> unpack_fixes(std::string_view part, std::vector<Fix>& fixes, Prof
   if (!header) return error_of(header);
   if (header->profile != profile) return header->received;
   for (size_t at = header->bytes; at < part.size(); at += kPackedFixBytes) {
-    fixes.push_back(unpack_fix(Bits{part.data() + at}, header->received.unix_ms));
+    fixes.push_back(unpack_fix(Bits{{part.data() + at, kPackedFixBytes}}, header->received.unix_ms));
   }
   return header->received;
 }
