@@ -53,7 +53,7 @@ Probes got no `sequence`, as a stored fix has no bit to spare, and the marks nee
 
 - In `src`, 1,090 lines went and 1,436 came. The handling of steps is gone, but the timekeeper, the timeline and the phones' marks are new.
 - A probe takes 1.8% more instructions than its budget in `bench/counts`, and 1.5% more cache misses. Other changes since that budget are in those figures too.
-- A vendor's file in a backup keeps its stamp, so a new cluster takes it for younger by as much as the old one's calendar had been set back.
+- A vendor's file that is restored from a backup is dated by the calendar alone.
 - A batch takes 16 bytes more for each region once the calendar has stepped or drifted by 50 ms. An owner keeps 112 bytes more for each driver.
 - After every ingest node has restarted, a vendor dates no place until its next file.
 - A phone that is put back is unheard for 15 to 35 s. A summary has no marks, so after a takeover from one it is unheard until its clock reaches the time of the takeover.
