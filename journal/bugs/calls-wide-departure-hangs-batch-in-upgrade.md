@@ -10,4 +10,4 @@ Status: fixed. Found by a tester (a model) in the fix of [rec-too-wide-departure
 
 **Test.** `Engine.ADepartureThatCanNeverFitAsksForNoRetryOfItsBatch`.
 
-**Cost.** Until the upgrade ends, one such call still fails its batch.
+**Cost.** Until the upgrade ended, one such call still failed its batch. That rule went with the support for live nodes of 0.9.0 ([one door](../one-door.md)).

@@ -181,6 +181,15 @@ TEST(Overload, MatchingCallsAloneNeverBringTheNodeToAStandstill) {
   }
 }
 
+// The node sees no caller give up, and no wait as long as a deadline. The calls grow stale in their pools.
+TEST(Overload, AFewSmallPoolsOfDearMatchingCallsAreServedMostOfTheCapacity) {
+  CrowdedNode node{1ms};
+  node.offer(node.add(CrowdedNode::pools(10, 16)), Urgency::kMatching, 2, 0s, 6s);
+  node.run();
+  const auto served = std::ranges::count_if(node.made(Urgency::kMatching, 2s, 5s), &Call::is_served);
+  EXPECT_GT(served * node.answer_cost(), 0.9 * 3s);
+}
+
 TEST(Overload, AllIsNormalTwoSecondsAfterAStallThoughCallersRetry) {
   for (uint64_t seed = 0; seed < seeds(); ++seed) {
     RandomCallers run{seed};

@@ -22,8 +22,9 @@ constexpr Duration kLittleWork = 20ms;
 constexpr size_t kMostPromptCalls = 128;
 constexpr Duration kLongestPromptSpell = 20ms;
 constexpr int kPromptCallsForABenching = 64;
-// While refusals are this few they leave early, and free their connections for their pools' other calls.
-constexpr int kAnswersForAnEarlyRefusal = 8;
+// While there is no more than one refusal for so much work on answers, refusals cost little. They then leave early, and
+// free their connections for their pools' other calls.
+constexpr Duration kWorkForAnEarlyRefusal = 200us;
 constexpr Duration kEarlyRefusalAfter = 25ms;
 constexpr Duration kCountingPeriod = 100ms;
 
@@ -94,14 +95,14 @@ void CallLine::review(Duration unseen_wait, bool holds, Instant now) {
 }
 
 bool CallLine::is_plain_refusal_due(Instant now) const {
-  const bool may_be_early = is_overloaded_ && answers_since_refusal_ >= kAnswersForAnEarlyRefusal;
+  const bool may_be_early = is_overloaded_ && work_since_refusal_ >= kWorkForAnEarlyRefusal;
   return plain_.size() > kMostPlainCalls || wait_in(plain_, now) > (may_be_early ? kEarlyRefusalAfter : kLongestWait);
 }
 
 bool CallLine::refuse_one_if_due(Instant now) {
   if (!limits_waits()) return false;
   if (is_plain_refusal_due(now)) {
-    answers_since_refusal_ = 0;
+    work_since_refusal_ = std::max<Duration>(work_since_refusal_ - kWorkForAnEarlyRefusal, 0s);
     plain_.front().session->restraints.is_benched = true;
     take_first(plain_).work(overloaded());
     return true;
@@ -152,7 +153,6 @@ bool CallLine::run_next(Instant now) {
     call.work(error_of(wanted));
     return false;
   }
-  ++answers_since_refusal_;
   call.work(now);
   return true;
 }
@@ -161,6 +161,7 @@ void CallLine::note_cost(Duration cost, Instant now) {
   // A stall in the middle of a call says nothing of the next one's cost.
   constexpr Duration kLeastJump = 100us;
   usual_cost_ += (std::min(cost, 4 * usual_cost_ + kLeastJump) - usual_cost_) / 32;
+  work_since_refusal_ = std::min(work_since_refusal_ + usual_cost_, kWorkForAnEarlyRefusal + 8 * usual_cost_);
   ++served_;
   if (now - counted_since_ < kCountingPeriod) return;
   served_per_second_ = static_cast<double>(std::exchange(served_, 0)) / to_seconds(now - counted_since_);

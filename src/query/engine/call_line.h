@@ -101,7 +101,8 @@ class CallLine {
   Instant prompt_since_;
   int64_t lasting_prompt_calls_ = 0;
   bool took_plain_last_ = false;
-  int64_t answers_since_refusal_ = 0;
+  // The work on answers that no early refusal has used up yet.
+  Duration work_since_refusal_{};
   Instant last_pushed_;
 
   // Of a call, as measured lately.

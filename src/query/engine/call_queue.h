@@ -64,7 +64,7 @@ class CallQueue {
 
   net::Loop& loop_;
   // HAProxy gives a matching call 80 ms, and stock HTTP/1.1 pools have connections for about 100 ms of trips.
-  CallLine matching_{{.long_wait = CallLine::kLongestWait, .wait_in_overload = 25ms, .is_patient = true}};
+  CallLine matching_{{.long_wait = 50ms, .wait_in_overload = 25ms, .is_patient = true}};
   CallLine ordinary_{{.long_wait = 50ms, .wait_in_overload = 50ms, .is_patient = false}};
   net::Channels channels_;
   // How long a call that may be held back waits at present, in its socket and here.

@@ -11,7 +11,6 @@ std::map<store::BlobHash, RegionId> wanted_by(const Shelf& shelf) {
   std::map<store::BlobHash, RegionId> wanted;
   for (const StagedPtr& staged : shelf.all()) {
     const snapshot::pb::Manifest& manifest = staged->snapshot->manifest;
-    if (snapshot::level_of(manifest) < 1) continue;
     for (const RegionId region : staged->regions()) {
       for (const store::BlobHash hash : snapshot::forecast_blobs(manifest, region)) wanted[hash] = region;
       for (const store::BlobHash hash : snapshot::override_blobs(manifest, region)) wanted[hash] = {};

@@ -6,7 +6,6 @@
 #include "query/regions/piece_shapes.h"
 #include "query/regions/roads_needed.h"
 #include "query/regions/route_lines.h"
-#include "snapshot/format.h"
 
 namespace kestrel::query {
 namespace {
@@ -185,8 +184,6 @@ net::Task<Result<AcrossRegions::LegPieces>> AcrossRegions::leg_pieces(const Side
   }
   co_return best;
 }
-
-bool AcrossRegions::draws_lines() const { return snapshot::level_of(staged_.snapshot->manifest) >= 1; }
 
 net::Task<Result<std::optional<overlay::RouteLine>>> AcrossRegions::line(const Side& source, const Side& target) {
   const Result<LegPieces> pieces = co_await leg_pieces(source, target, true);

@@ -19,8 +19,7 @@ class AcrossRegions {
   net::Task<Result<overlay::Matrix>> matrix(const Side& sources, const Side& targets, bool with_lengths);
   // The fastest route from any part of `source` to any of `target`, with no gaps.
   net::Task<Result<std::optional<overlay::Route>>> leg(const Side& source, const Side& target);
-  // The same route's line, for which no far roads are read. Replicas of 0.8.0 draw none.
-  bool draws_lines() const;
+  // The same route's line, for which no far roads are read.
   net::Task<Result<std::optional<overlay::RouteLine>>> line(const Side& source, const Side& target);
   // One for each segment.
   net::Task<Result<std::vector<map::Weight>>> weights(std::span<const SegmentId> segments);

@@ -230,7 +230,7 @@ bool RouteJob::solve_here(const overlay::Costs& costs, overlay::Search& search) 
 }
 
 net::Task<Result<>> RouteJob::solve(AcrossRegions& regions) {
-  if (needs_only_a_line() && regions.draws_lines()) {
+  if (needs_only_a_line()) {
     Result<std::optional<overlay::RouteLine>> line = co_await regions.line(legs_.front().source, legs_.front().target);
     if (!line) co_return error_of(line);
     line_ = std::move(*line);
