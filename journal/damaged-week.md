@@ -1,5 +1,7 @@
 # A damaged week
 
+Since 0.11.0 the week is [a table of plain sums](week-table.md), and a loss touches only its own table. What follows is the rule of 0.10.0.
+
 ## The rule that went
 
 A week that had lost a blob took its files again, and each filled only the lost parts. But the remains were already a scaled mix of all files, sides and loans.

@@ -1,5 +1,7 @@
 # The learned week
 
+This is the first design. [A table of plain sums](week-table.md) replaced its means in 0.11.0.
+
 ## The problem
 
 0.8.0 knew only the last half hour. It could not quote tomorrow, and with a tenth of San Francisco's cabs sending, its median error rose from 14.3% to 15.8%.

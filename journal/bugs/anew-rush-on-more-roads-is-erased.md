@@ -1,6 +1,6 @@
 # A fleet that uses more roads in the rush makes a road's times too short
 
-Status: open, as in 0.9.0. A worse form was never released, and is gone. Found by a tester (a model).
+Status: fixed in 0.11.0, by [a table of plain sums](../week-table.md). The tests below now pass, and `WeekScenes` covers the kind. A worse form was never released, and is gone. Found by a tester (a model).
 
 **Seen.** Four roads of a flow take 3 times free flow in the rush, and else 1. Three are heard only in the rush. The fourth is forecast at 1.93 and 0.65 times, unmarked.
 

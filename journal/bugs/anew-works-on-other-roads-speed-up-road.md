@@ -1,6 +1,6 @@
 # Road works on its neighbours make a free road too quick
 
-Status: open, as in 0.9.0. Found by a tester (a model).
+Status: fixed in 0.11.0, by [a table of plain sums](../week-table.md). The tests below now pass, and `WeekScenes` covers the kind. Imports in which every car is alone on its road keep part of the error. Found by a tester (a model).
 
 **Seen.** Ten roads of a flow are heard for two weeks. For the last four days nine take 3 times free flow. The tenth is always free, and is forecast at 0.67 times on the other days, unmarked.
 

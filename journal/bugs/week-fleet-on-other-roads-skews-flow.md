@@ -1,6 +1,6 @@
 # A fleet that moves to other roads of a square skews them all
 
-Status: open, as in 0.9.0. Found by a developer (a model) in a unit test.
+Status: fixed in 0.11.0, by [a table of plain sums](../week-table.md). The tests below now pass, and `WeekScenes` covers the kind. Found by a developer (a model) in a unit test.
 
 **Seen.** A week of probes has one road at 5 times free flow. For four weeks only another road of that flow is driven, at free flow outside its rush. It is then forecast at 0.6 times.
 On a cluster, a tester (a model) saw a road at 4 times become 3.24 in the hours at which five free ones were first heard.

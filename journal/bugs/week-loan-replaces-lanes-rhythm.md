@@ -1,6 +1,6 @@
 # The cars' week replaces the rush hour of a taxi lane nearby
 
-Status: open. Seen once by a tester (a model), and then shown by a unit test.
+Status: fixed in 0.11.0, by [a table of plain sums](../week-table.md). The tests below now pass, and `WeekScenes` covers the kind. Seen once by a tester (a model), and then shown by a unit test.
 
 **Seen.** Importing cars on a neighbouring road changed a taxi lane's times from 128 and 360 s to 295 and 182 s. In the test, a lane that takes three times free flow in its rush gets 1.24 times all day.
 

@@ -1,6 +1,5 @@
 // `history import`: teaches a cluster its roads' week from old probes, or `import-speeds` from a vendor's.
-// `reset-damaged` empties the weeks that imports cannot mend.
-#include <ranges>
+// `reset-damaged` ends the damage that imports cannot mend.
 #include <set>
 
 #include "cli/probe_files.h"
@@ -34,13 +33,14 @@ void drop_future(std::vector<Fix>& fixes) {
 
 void import_region(const WeekImporter& importer, RegionId region, std::span<const Fix> fixes,
                    std::span<const Source> sources, HalfHours& half_hours) {
-  const auto learn = [&](std::span<const Source> wanted, const history::RoadFilter& roads) {
-    history::Week week;
-    traffic::for_each_lesson(importer.map().of(region), region, fixes, wanted, [&](history::Lesson lesson) {
-      std::erase_if(lesson.roads, [&](const history::Lesson::Road& road) { return !roads(road.index); });
-      if (!lesson.roads.empty()) week.learn(importer.map(), region, lesson);
+  const auto learn = [&](std::span<const Source> wanted) {
+    std::set<Source> taught;
+    history::TableBuilder sums;
+    traffic::for_each_lesson(importer.map().of(region), region, fixes, wanted, [&](const history::Lesson& lesson) {
+      taught.insert(lesson.source);
+      sums.add(history::Table::of(importer.map(), region, lesson));
     });
-    return week;
+    return ingest::WeekTable::of_files(std::move(taught), std::move(sums).finish());
   };
   std::set<history::Slot> driven;
   for (const Fix& fix : fixes) driven.insert(driven.end(), history::slot_at(fix.unix_ms));
@@ -76,8 +76,7 @@ int import_history(const Options& options) {
   ByProfile<std::vector<Fix>> fixes =
       options.probes.read(importer.map(), importer.map().profiles(), bad_rows, importer.vehicle_labels());
   HalfHours half_hours;
-  // Cars come last, so that their week only fills in what the motorbikes' own lacks.
-  for (const Profile profile : std::views::reverse(kProfiles)) {
+  for (const Profile profile : kProfiles) {
     drop_future(fixes[profile]);
     import_profile(importer, profile, fixes[profile], half_hours);
   }
@@ -109,8 +108,9 @@ int import_speeds(const Options& options) {
   if (speeds.rows_used() == 0)
     fail(Code::kInvalidArgument, "no row of {} matches a road of map {}", options.speed_file, importer.map().id());
   for (const RegionId region : importer.map().regions()) {
-    const auto learn = [&](std::span<const Source>, const history::RoadFilter& roads) {
-      return speeds.week_of(region, roads);
+    const auto learn = [&](std::span<const Source>) {
+      history::Table sums = speeds.table_of(region);
+      return sums.empty() ? ingest::WeekTable{} : ingest::WeekTable::of_files({speeds.source()}, std::move(sums));
     };
     importer.add(region, std::array{speeds.source()}, {history::kVendorsSlot}, learn);
   }
@@ -160,8 +160,8 @@ void add_options(CLI::App& app, Options& options) {
 const Command kImport{"history import", "Teach a cluster its roads' week from old probes", add_options, import_history};
 const Command kImportSpeeds{"history import-speeds", "Start a cluster's week from a vendor's typical speeds",
                             add_speed_options, import_speeds};
-const Command kReset{"history reset-damaged", "Empty each damaged week, so that it is learned as in a new cluster",
-                     add_common, reset_damaged};
+const Command kReset{"history reset-damaged", "Go on without what each damaged week has lost", add_common,
+                     reset_damaged};
 
 }  // namespace
 }  // namespace kestrel::cli::history_import_command

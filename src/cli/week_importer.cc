@@ -4,19 +4,20 @@
 #include <ranges>
 #include <thread>
 
-#include "base/hash.h"
 #include "cli/any_node.h"
 #include "cluster/methods.h"
+#include "history/fit.h"
 #include "ingest/history/history_desk.h"
 #include "ingest/history/week_loan.h"
+#include "ingest/history/week_offer.h"
 #include "snapshot/format.h"
 #include "snapshot/methods.h"
-#include "snapshot/week/week_damage.h"
 
 namespace kestrel::cli {
 namespace {
 
 namespace pb = snapshot::pb;
+using Depth = ingest::WeekTables::Depth;
 
 constexpr Duration kImportCallTimeout = 20s;
 constexpr Duration kOfferAgainAfter = 30s;
@@ -37,22 +38,18 @@ Result<std::vector<std::string>> labels_in(const cluster::pb::Status& status) {
   return labels;
 }
 
-// Stands for those sources after one switch of maps.
-history::Source stand_in_for(std::span<const history::Source> sources, history::Slot kind, uint64_t map_term) {
-  uint64_t hash = map_term;
-  for (const history::Source& source : sources) {
-    for (const uint32_t mark : source.marks) hash = mix64(hash + mark);
-  }
-  return {kind, {static_cast<uint32_t>(hash)}};
+// The owner folds a table with all that it knows, which is better. This only bounds what it is sent.
+void shrink_for_offer(const map::Map& map, RegionId region, ingest::WeekTable& files) {
+  const size_t most = 2 * history::most_timed_sums(map.region(region).segments.size());
+  if (files.sums.roads.size() <= 2 * most) return;
+  history::fold(map, region, history::fit_week(map, region, files.sums, files.about.weeks()), most, files.sums);
 }
 
 std::string_view cure_for(const pb::Week& week) {
   if (week.unreadable()) return "cannot be read; import its files again";
   if (!week.has_damage()) return "waits for the cars'";
   if (!week.damage().lacks_files()) return "waits for a day of live probes";
-  if (week.damage().has_gaps() && !snapshot::import_begins_anew(week))
-    return "has a day or more of live probes, which no import drops";
-  return "does not yet have just the files that it had";
+  return "does not yet have the files that it had";
 }
 
 }  // namespace
@@ -73,7 +70,6 @@ WeekImporter::WeekImporter(const ClusterOptions& cluster, const std::vector<std:
   const pb::Manifest manifest = insist([this](const std::string& url) { return newest(url); });
   patience_ = patience;
   map_ = value_or_fail(ClusterMaps{map_files, cluster}.open(manifest.map()));
-  map_term_ = hash64(manifest.map()) + manifest.maps().switched_at();
 }
 
 std::vector<std::string> WeekImporter::vehicle_labels() const {
@@ -86,52 +82,34 @@ WeekImporter::HalfHours WeekImporter::add(RegionId region, std::span<const histo
                                           const std::set<history::Slot>& driven, const Learner& learn) const {
   const pb::Week stored = insist([&](const std::string& url) { return stored_week(url, region); });
   if (driven.empty() && !stored.has_damage()) return {};
-  if (stored.has_damage()) check_can_mend(region);
-  const history::Week index = insist([&](const std::string& url) {
-    return stored_week(url, region).and_then([&](const pb::Week& week) {
-      return snapshot::index_for_imports(map_, week, blobs_at(url));
-    });
-  });
+  const ingest::WeekTables week = tables_of(region, Depth::kSources);
   HalfHours half_hours;
   std::vector<history::Source> repeated;
   std::vector<history::Source> fresh;
   for (const history::Source& source : sources) {
     if (!driven.contains(source.slot)) continue;
-    if (index.has_learned(source)) repeated.push_back(source);
-    if (index.knows(source)) {
+    if (week.has_learned(source)) repeated.push_back(source);
+    if (week.knows(source)) {
       half_hours.known.insert(source.slot);
     } else {
       fresh.push_back(source);
     }
   }
   if (!repeated.empty()) {
-    const bool is_vendors = repeated.front().slot == history::kVendorsSlot;
-    const history::Source repeat =
-        stand_in_for(repeated, is_vendors ? history::kVendorsRepeatsSlot : history::kRepeatsSlot, map_term_);
-    history::Week week = index.knows(repeat) ? history::Week{} : for_new_roads(region, repeated, learn);
-    for (const history::Source& source : week.sources()) half_hours.learned.insert(source.slot);
-    for (const history::Slot slot : half_hours.learned) week.forget(slot);
-    week.note({&repeat, 1});
-    if (!week.roads.empty()) hand_over(region, stored.losses(), week);
+    ingest::WeekTable files = learn(repeated);
+    if (!files.sums.empty() && !tables_of(region, Depth::kSums).lacking(files).empty()) {
+      for (const history::Source& source : files.sources) half_hours.learned.insert(source.slot);
+      hand_over(region, stored, std::move(files), true);
+    }
   }
-  history::Week week = fresh.empty() ? history::Week{} : learn(fresh, history::every_road);
-  for (const history::Source& source : week.sources()) half_hours.learned.insert(source.slot);
+  ingest::WeekTable files = fresh.empty() ? ingest::WeekTable{} : learn(fresh);
+  for (const history::Source& source : files.sources) half_hours.learned.insert(source.slot);
   // A region that was cut from a larger one also awaits sources that have none of its roads.
   for (const history::Source& source : sources) {
-    if (index.awaited.contains(source) && !index.knows(source)) week.note({&source, 1});
+    if (week.awaits(source)) files.sources.insert(source);
   }
-  if (!week.sources().empty()) hand_over(region, stored.losses(), week);
+  if (!files.sources.empty()) hand_over(region, stored, std::move(files), false);
   return half_hours;
-}
-
-bool WeekImporter::is_upgraded() const {
-  return snapshot::level_of(insist([this](const std::string& url) { return newest(url); })) >= 2;
-}
-
-// An owner of 0.9.0 would add to the remains.
-void WeekImporter::check_can_mend(RegionId region) const {
-  if (!is_upgraded())
-    fail(Code::kFailedPrecondition, "region {}'s week is damaged; finish the upgrade, and then try again", region);
 }
 
 std::map<RegionId, pb::Week> WeekImporter::damaged_weeks() const {
@@ -152,58 +130,35 @@ std::vector<std::string> WeekImporter::damage() const {
 }
 
 size_t WeekImporter::reset_damaged() const {
-  size_t count = 0;
-  // The cars' regions come first, so no other borrows their damage again.
-  for (const auto& [region, week] : damaged_weeks()) {
-    check_can_mend(region);
+  const std::map<RegionId, pb::Week> damaged = damaged_weeks();
+  for (const auto& [region, week] : damaged) {
+    // One that has only borrowed its damage takes a sound loan by itself.
+    if (!week.has_damage() && !week.unreadable()) continue;
     const auto is_taken = [&](const pb::Week& now) -> Result<bool> {
-      if (now.losses() < week.losses()) return false;
-      // An owner passes over a week that has been mended meanwhile, unless it has a loan to drop.
-      if (now.losses() == week.losses())
-        return !snapshot::is_damaged(now) && !traffic::borrows_from_cars(map_.profile_of(region));
-      if (now.has_damage())
-        return error(Code::kFailedPrecondition, "region {} has had another loss; try again", region);
-      ++count;
-      return true;
+      if (!now.has_damage() && !now.unreadable()) return now.losses() >= week.losses();
+      if (now.losses() <= week.losses()) return false;
+      return error(Code::kFailedPrecondition, "region {} has had another loss; try again", region);
     };
-    insist([&](const std::string& url) { return offer(url, region, snapshot::reset_of(week), {}, is_taken); });
+    insist([&](const std::string& url) { return offer(url, region, ingest::offer_to_reset(week), {}, is_taken); });
   }
-  return count;
+  return damaged.size();
 }
 
-history::Week WeekImporter::for_new_roads(RegionId region, std::span<const history::Source> known,
-                                          const Learner& learn) const {
-  const history::Week taught = learn(known, history::every_road);
-  const history::Week own = insist([&](const std::string& url) {
-    return stored_week(url, region).and_then([&](const pb::Week& stored) {
-      const auto roads_of = [&](const pb::Week& side) {
-        return snapshot::load_week(map_, region, side, blobs_at(url), history::DayParts{});
-      };
-      // The whole has others' passages too.
-      Result<history::Week> side = roads_of(known.front().slot < 0 ? stored.vendors() : stored.probes());
-      return !side || side->has_learned(known.front()) ? std::move(side) : roads_of(stored);
-    });
-  });
-  const auto is_new = [&](size_t index) { return own.lacks_road_of(taught, index); };
-  return std::ranges::any_of(std::views::iota(size_t{0}, taught.roads.size()), is_new) ? learn(known, is_new)
-                                                                                       : history::Week{};
-}
-
-void WeekImporter::hand_over(RegionId region, uint32_t losses, const history::Week& week) const {
-  pb::Week offered;
-  // Release 0.9.0 refuses fields that it does not know.
-  if (is_upgraded()) offered.set_losses(losses);
+void WeekImporter::hand_over(RegionId region, const pb::Week& known, ingest::WeekTable files, bool is_repeat) const {
+  shrink_for_offer(map_, region, files);
+  const ingest::WeekTable listed{.sources = files.sources};
   snapshot::Blobs blobs;
-  snapshot::save_week(week, offered, blobs);
+  const pb::Week offered = ingest::offer_of(std::move(files), is_repeat, known, blobs);
   insist([&](const std::string& url) {
     return offer(url, region, offered, blobs, [&](const pb::Week& now) -> Result<bool> {
-      if (now.losses() != losses)
+      if (now.losses() != known.losses())
         return error(Code::kFailedPrecondition, "region {}'s week was meanwhile damaged or reset; import again",
                      region);
-      const Result<history::Week> known = snapshot::index_for_imports(map_, now, blobs_at(url));
-      if (!known) return error_of(known);
-      if (!known->knows_any_of(week)) return false;
-      if (std::ranges::all_of(week.sources(), [&](const history::Source& one) { return known->has_learned(one); }))
+      if (is_repeat) return ingest::has_taken(now, offered);
+      const Result<ingest::WeekTables> week = load(url, region, now, Depth::kSources);
+      if (!week) return error_of(week);
+      if (!week->knows_any_of(listed)) return false;
+      if (std::ranges::all_of(listed.sources, [&](const history::Source& one) { return week->has_learned(one); }))
         return true;
       return error(Code::kFailedPrecondition, "region {} has meanwhile learned some of these half hours; import again",
                    region);
@@ -217,6 +172,7 @@ void WeekImporter::await_service() const {
       insist([&](const std::string& url) { return check_has_borrowed(url, region).map_error(not_yet_used); });
   }
   v1::MatrixRequest request;
+  request.set_profile(std::string{name_of(map_.profiles().front())});
   request.add_sources();
   request.add_targets();
   request.set_min_snapshot(insist([this](const std::string& url) { return newest(url).map_error(not_yet_used); }).id());
@@ -229,15 +185,12 @@ void WeekImporter::await_service() const {
 Result<> WeekImporter::check_has_borrowed(const std::string& url, RegionId region) const {
   const Result<pb::Manifest> manifest = newest(url);
   if (!manifest) return error_of(manifest);
-  // An owner of 0.9.0 never will.
-  if (snapshot::level_of(*manifest) < 2) return {};
-  const Result<history::Week> known = index_of(url, region);
-  if (!known) return error_of(known);
+  if (const Result<> takes = ingest::check_takes_history(*manifest, map_.id()); !takes) return takes;
   ingest::WeekLoan loan;
-  for (const RegionId lender : traffic::lenders_of(map_, region)) {
-    if (manifest->map() == map_.id()) loan.add(lender, manifest->seals(static_cast<int>(lender.value)));
-  }
-  if (loan.is_in(*known)) return {};
+  for (const RegionId lender : traffic::lenders_of(map_, region))
+    loan.add(lender, manifest->seals(static_cast<int>(lender.value)));
+  const pb::Week& week = manifest->seals(static_cast<int>(region.value)).week();
+  if (week.unreadable() || !loan.is_due(week)) return {};
   return error(Code::kUnavailable, "region {} has yet to take on the cars' week", region);
 }
 
@@ -263,9 +216,14 @@ snapshot::BlobSource WeekImporter::blobs_at(const std::string& url) const {
   };
 }
 
-Result<history::Week> WeekImporter::index_of(const std::string& url, RegionId region) const {
-  return stored_week(url, region).and_then([&](const pb::Week& stored) {
-    return snapshot::load_week_index(map_, stored.unreadable() ? pb::Week{} : stored, blobs_at(url));
+Result<ingest::WeekTables> WeekImporter::load(const std::string& url, RegionId region, const pb::Week& stored,
+                                              Depth depth) const {
+  return ingest::WeekTables::load(map_, region, stored.unreadable() ? pb::Week{} : stored, blobs_at(url), depth);
+}
+
+ingest::WeekTables WeekImporter::tables_of(RegionId region, Depth depth) const {
+  return insist([&](const std::string& url) {
+    return stored_week(url, region).and_then([&](const pb::Week& stored) { return load(url, region, stored, depth); });
   });
 }
 

@@ -5,9 +5,8 @@
 #include <span>
 
 #include "cli/cluster_maps.h"
-#include "history/week.h"
+#include "ingest/history/week_tables.h"
 #include "net/loop_thread.h"
-#include "snapshot/week/week_format.h"
 
 namespace kestrel::cli {
 
@@ -15,8 +14,8 @@ namespace kestrel::cli {
 // then throw a Failure. What one has added by then stays, and is passed over the next time.
 class WeekImporter {
  public:
-  // Learns from those sources, of those roads.
-  using Learner = std::function<history::Week(std::span<const history::Source>, const history::RoadFilter&)>;
+  // Learns from those sources. The table lists the ones that taught it anything.
+  using Learner = std::function<ingest::WeekTable(std::span<const history::Source>)>;
   struct HalfHours {
     std::set<history::Slot> learned;
     std::set<history::Slot> known;
@@ -34,7 +33,7 @@ class WeekImporter {
                 const Learner& learn) const;
   // Why departures are still degraded, for each region whose week is damaged.
   std::vector<std::string> damage() const;
-  // Empties every such week. Returns their number.
+  // Ends the damage of every such week. Returns their number.
   size_t reset_damaged() const;
   // Returns once calls are answered with all that was added.
   void await_service() const;
@@ -42,15 +41,14 @@ class WeekImporter {
  private:
   auto insist(const auto& attempt) const;
   Result<snapshot::pb::Manifest> newest(const std::string& url) const;
-  bool is_upgraded() const;
-  void check_can_mend(RegionId region) const;
   std::map<RegionId, snapshot::pb::Week> damaged_weeks() const;
-  history::Week for_new_roads(RegionId region, std::span<const history::Source> known, const Learner& learn) const;
-  // `losses` are those of the week that it was made for.
-  void hand_over(RegionId region, uint32_t losses, const history::Week& week) const;
+  ingest::WeekTables tables_of(RegionId region, ingest::WeekTables::Depth depth) const;
+  // `known` is the week that they were chosen for.
+  void hand_over(RegionId region, const snapshot::pb::Week& known, ingest::WeekTable files, bool is_repeat) const;
   Result<snapshot::pb::Week> stored_week(const std::string& url, RegionId region) const;
   snapshot::BlobSource blobs_at(const std::string& url) const;
-  Result<history::Week> index_of(const std::string& url, RegionId region) const;
+  Result<ingest::WeekTables> load(const std::string& url, RegionId region, const snapshot::pb::Week& stored,
+                                  ingest::WeekTables::Depth depth) const;
   Result<> check_has_borrowed(const std::string& url, RegionId region) const;
   // Returns once `is_taken` holds for the region's week.
   Result<> offer(const std::string& url, RegionId region, const snapshot::pb::Week& week, const snapshot::Blobs& blobs,
@@ -60,8 +58,6 @@ class WeekImporter {
   Duration patience_;
   net::LoopThread caller_;
   map::Map map_;
-  // Changes with each switch of maps. A restored cluster knows of no switch, so the map's id is part of it.
-  uint64_t map_term_ = 0;
 };
 
 }  // namespace kestrel::cli

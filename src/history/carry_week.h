@@ -1,74 +1,58 @@
+// Moves a table's sums to other segments: to the same roads on another map, or in another profile.
 #pragma once
 
-#include <set>
+#include <map>
 
-#include "history/week.h"
+#include "history/table.h"
 
 namespace kestrel::history {
 
-// Adds what another week of the region has learned of other roads, over the same hours. Each road keeps its pace.
-void join_week(const map::Map& map, RegionId region, const Week& more, Week& week);
+// One of a region's segments that is, wholly or in part, the same road as some other segment.
+struct SameRoad {
+  uint32_t index = 0;
+  // How much of it a passage of the other covers.
+  float share = 1;
+  // What the other's pace is multiplied by.
+  float pace_factor = 1;
+  // Whether it has the other's end, and so its wait.
+  bool has_end = true;
+};
 
-// As Week::add, for a week of any roads and hours: neither's roads pass their pace on to the other's.
-void add_week(const map::Map& map, RegionId region, const Week& more, Week& week);
-
-// Makes anew the paces of the hours of each flow that both sides have taught. `week` is their sum.
-void mix_hours(const map::Map& map, RegionId region, const Week& one, const Week& other, Week& week);
-
-// As Week::take, with each road's pace kept though its flow gains roads.
-void take_week(const map::Map& map, RegionId region, Week other, Week::Taking taking, Week& week);
-
-// Gives a week that has only roads the rhythms of their flows in another region of the map.
-void copy_hours(const map::Map& map, RegionId source, const Week& known, RegionId region, Week& week);
+// Finds a segment of `from` in a region of another map, by OSM identity. It keeps its speed under new tags.
+std::vector<SameRoad> find_same_roads(const map::Map& from, SegmentId segment, const map::Map& to, RegionId region);
 
 // The driving on a segment of `from`, on those of the region's that are the same road.
-std::vector<Lesson::Road> carry_road(const map::Map& from, SegmentId segment, Going going, float passages,
+std::vector<Lesson::Road> carry_road(const map::Map& from, SegmentId segment, const Lesson::Road& driven,
                                      const map::Map& to, RegionId region);
 
 bool shares_a_road(const map::Map& from, RegionId source, const map::Map& to, RegionId region);
 
-struct Carried {
-  Week week;
-  // The keys of those whose hours were all moved to another clock.
-  std::set<uint32_t> shifted_patches;
-  // In a roll-back: what `week` would be, had nothing been learned on the other map.
-  Week echo;
-};
-
-// Adds to the week of a region of `to` what a region of another map knows of the same roads and patches. Roads
-// are found by OSM identity. One that is not found starts again from its flow. Where the maps' clocks differ `now`,
-// what probes have taught keeps to the moments at which they drove, and the rest to its local time. `probes` is their
-// part of `known`, and may be that very week. Hours that have both need `mix_hours` afterwards.
-void carry_week(const map::Map& from, RegionId source, const Week& known, const Week& probes, const map::Map& to,
-                RegionId region, Slot now, Carried& carried);
-
-// The way of a region's former week to some regions of another map, and back.
-class Echo {
+// Makes one table of a region from tables of other regions. A road that is not found there is left behind.
+class Carrier {
  public:
-  Echo(map::Map map, RegionId region) : map_(std::move(map)), region_(region) {}
+  using Finder = std::function<std::vector<SameRoad>(SegmentId)>;
 
-  void pass_through(const map::Map& other, RegionId through);
-  // After all of those. Takes the former weeks of the region and its neighbours, which the other map may blend.
-  void send(RegionId source, Week former);
-  // What is left of them in the region.
-  Week receive() const;
+  Carrier(map::Map to, RegionId region) : to_(std::move(to)), region_(region) {}
+
+  // Where the two maps' clocks differ in the slot `clocks_at`, the driving keeps to the moments at which it took place.
+  // Without that it keeps to its local hours. Returns whether any road was found.
+  bool add(const map::Map& from, RegionId source, const Table& table, const Finder& find,
+           std::optional<Slot> clocks_at);
+  Table finish() &&;
 
  private:
-  struct Stop {
-    map::Map map;
-    RegionId region;
-    Carried carried;
+  // A flow that some of a new flow's roads were in.
+  struct Origin {
+    // How long those roads were driven.
+    float seconds = 0;
+    std::vector<FlowSum> folded;
+    std::vector<FlowSum> prior;
   };
 
-  map::Map map_;
+  map::Map to_;
   RegionId region_;
-  std::vector<Stop> stops_;
-  // The keys of the patches from which anything can come back to the region.
-  std::set<uint32_t> reach_;
+  Table carried_;
+  std::map<Flow, std::vector<Origin>> origins_;
 };
-
-// Undoes what the way to another map and back has dropped or blended: the week becomes `former`, with
-// what was learned there.
-void restore_week(const map::Map& map, RegionId region, Week former, Carried& carried);
 
 }  // namespace kestrel::history

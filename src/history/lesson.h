@@ -11,19 +11,14 @@ namespace kestrel::history {
 using Slot = int64_t;
 constexpr int64_t kSlotMs = 1'800'000;
 constexpr Slot slot_at(int64_t unix_ms) { return (unix_ms - (unix_ms < 0 ? kSlotMs - 1 : 0)) / kSlotMs; }
-// No probe is as old as these, which stand for a vendor's file and the cars' week,
+// A vendor's typical week is of no particular time, so its source has a slot that no probe can have.
 constexpr Slot kVendorsSlot = -1;
-constexpr Slot kLoansSlot = -2;
-// and for probes and a vendor's file that have been imported again for a new map's roads.
-constexpr Slot kRepeatsSlot = -3;
-constexpr Slot kVendorsRepeatsSlot = -4;
 
 // Tells whether two lessons came from the same probes, and nothing of those.
 struct Source {
   static constexpr size_t kMostMarks = 4;
   auto operator<=>(const Source&) const = default;
   bool is_live() const { return marks.empty(); }
-  bool is_of_file() const { return slot >= kVendorsSlot && !is_live(); }
   // The live feed may have had any probe of its time.
   bool overlaps(const Source& other) const {
     return slot == other.slot &&
@@ -48,6 +43,8 @@ struct Lesson {
     uint32_t index = 0;
     Going going;
     float passages = 0;
+    // A single driver made all of those. As wide as the rest, so that a checkpoint has no bytes of padding.
+    uint32_t is_lone = 0;
   };
 
   void keep(auto& keeper) { keeper(source.slot, source.marks, roads); }

@@ -228,8 +228,7 @@ void CarryOver::carry(const history::Lesson& lesson, IdRange<SegmentId> source) 
   for (const history::Lesson::Road& road : lesson.roads) {
     const SegmentId id = source[road.index];
     if (!from_.segment(id).has(map::Segment::kCopy))
-      std::ranges::copy(history::carry_road(from_, id, road.going, road.passages, to_, region_),
-                        std::back_inserter(carried.roads));
+      std::ranges::copy(history::carry_road(from_, id, road, to_, region_), std::back_inserter(carried.roads));
   }
   if (!carried.roads.empty()) lessons_.push_back(std::move(carried));
 }

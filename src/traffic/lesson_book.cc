@@ -45,6 +45,8 @@ KESTREL_HOT_PATH void LessonBook::add(const std::vector<Passage>& passages) {
   sums_.for_each_on(segments_, passages, [this](const Passage& passage, uint32_t index) {
     if (passage.age_s > kOldestS) return;
     Sums& sums = sums_.edit(index);
+    sums.has_several_drivers |= sums.driver != kNameless && sums.driver != passage.driver;
+    sums.driver = sums.has_several_drivers ? kNameless : passage.driver;
     sums.driven_m += passage.trust * passage.driven_m;
     sums.moving_s += passage.trust * passage.moving_s;
     const float stop_s = usual_stop_s(passage);
@@ -70,8 +72,8 @@ std::vector<history::Lesson::Road> LessonBook::roads() const {
     const float slowed_s =
         segment.has(map::Segment::kSignal) ? std::clamp(sums.moving_s - free_flow_s, 0.F, sums.turning_s) : 0;
     const float pace = (sums.moving_s - slowed_s) / free_flow_s;
-    roads.push_back(
-        {index, {std::clamp(pace, kFastestPace, kSlowestPace), (sums.waiting_s + slowed_s) / passages}, passages});
+    const history::Going going{std::clamp(pace, kFastestPace, kSlowestPace), (sums.waiting_s + slowed_s) / passages};
+    roads.push_back({index, going, passages, sums.has_several_drivers ? 0U : 1U});
   });
   return roads;
 }
@@ -107,6 +109,7 @@ void LessonBook::add(const history::Lesson::Road& road) {
   sums.driven_m += road.passages * static_cast<float>(std::max(segment.length_cm, 10U)) / 100;
   sums.moving_s += road.passages * road.going.pace * history::free_flow_s(segment);
   sums.waiting_s += road.passages * road.going.wait_s;
+  sums.has_several_drivers |= road.is_lone == 0;
 }
 
 void LessonBook::restore(std::span<const history::Lesson> lessons, int64_t now_unix_ms) {
@@ -126,14 +129,17 @@ void LessonBook::restore(std::span<const history::Lesson> lessons, int64_t now_u
 
 void LessonBook::Sums::keep(Keeper& keeper) {
   bool has_crawl = crawl != Crawl{};
-  keeper(driven_m, moving_s, waiting_s, turning_s, has_crawl);
+  keeper(driven_m, moving_s, waiting_s, turning_s, driver, has_several_drivers, has_crawl);
   if (has_crawl) keeper(crawl);
 }
 
 void LessonBook::keep(Keeper& keeper, const Whereabouts& present) {
   sums_.keep(keeper, [&](uint32_t index, Sums& sums) {
-    if (sums.crawl != Crawl{} && !std::ranges::binary_search(present, std::pair{segments_[index], sums.crawl.driver}))
-      sums.crawl.driver = kNameless;
+    const auto has_left = [&](DriverTag driver) {
+      return !std::ranges::binary_search(present, std::pair{segments_[index], driver});
+    };
+    if (sums.crawl != Crawl{} && has_left(sums.crawl.driver)) sums.crawl.driver = kNameless;
+    if (sums.driver != kNameless && has_left(sums.driver)) sums.driver = kNameless;
   });
   keeper(slot_, ended_);
 }

@@ -53,6 +53,9 @@ class LessonBook {
     float turning_s = 0;
     // Part of the above.
     Crawl crawl;
+    // The only driver so far, or kNameless if there are several or the name has been dropped.
+    DriverTag driver = kNameless;
+    bool has_several_drivers = false;
   };
 
   history::Slot slot_at(int64_t unix_ms) const;

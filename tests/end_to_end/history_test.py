@@ -278,7 +278,7 @@ class History(unittest.TestCase):
             return learned, "damaged week" in answer["snapshot"].get("degradedReason", "")
 
         self.assertEqual(learned_and_damaged(first, second), (2, False))
-        self.lose_blobs(b"KWH1")
+        self.lose_blobs(b"KWT1")
         self.assertEqual(learned_and_damaged(third), (1, True))
         self.assertEqual(learned_and_damaged(first, third), (1, True))
         self.assertEqual(learned_and_damaged(first, second, third), (1, False))
@@ -289,9 +289,9 @@ class History(unittest.TestCase):
         slow = self.write_half_hour("slow.csv", FILES_HALF_HOUR, SLOW_M_S)
         fast = self.write_half_hour("fast.csv", FILES_HALF_HOUR - WEEK_S, FAST_M_S)
         before = self.forecast_after(slow, fast)
-        self.lose_blobs(b"KWH1")
+        self.lose_blobs(b"KWT1")
         self.forecast_after(slow)
-        self.lose_blobs(b"KWR1")
+        self.lose_blobs(b"KWT1")
         self.assert_mended(self.forecast_after(slow, fast), before)
 
     def test_motorbikes_own_file_teaches_a_new_maps_roads_and_mends_their_week(self):
@@ -303,7 +303,7 @@ class History(unittest.TestCase):
         self.switch_to("--profiles", "car,motorbike")
         before = forecast_after(cars, bikes)
         self.assert_speed(before, FAST_M_S)
-        self.lose_blobs(b"KWH1")
+        self.lose_blobs(b"KWT1")
         self.assertIn("damaged week", forecast_after(cars)["snapshot"].get("degradedReason", ""))
         self.assert_mended(forecast_after(bikes), before)
 
@@ -315,7 +315,7 @@ class History(unittest.TestCase):
         self.switch_to("--region-segments", 16, "--leaf-junctions", 4)
         forecast_after = partial(self.forecast_after, sources=[at(50)], targets=[at(350)])
         before = forecast_after()
-        self.lose_blobs(b"KWH1")
+        self.lose_blobs(b"KWT1")
         self.assert_mended(forecast_after(west, east), before)
 
     def test_a_reset_ends_the_damage_of_a_week_whose_file_is_gone(self):
@@ -338,12 +338,13 @@ class History(unittest.TestCase):
         self.start_small("--profiles", "car")
         self.import_old_probes()
         tomorrow = int(time.time() + 24 * HOUR_S) * 1000
-        for magic in b"KWR1", b"KWH1", b"KWI1":
+        self.lose_blobs(b"KWU1")
+        self.assert_forecasts()
+        for magic in b"KWT1", b"KWI1":
             self.lose_blobs(magic)
             answer = wait_for("a forecast", partial(self.ask, departUnixMs=tomorrow))
             self.assertIn("has a damaged week", answer["snapshot"]["degradedReason"])
-            if magic == b"KWR1":
-                self.assert_speed(answer, SLOW_M_S)
+            self.assert_speed(answer, SLOW_M_S)
             again = "history", "import", self.folder / "probes.csv", "--json"
             self.assertGreater(json.loads(self.do(*again))["halfHours"], 0)
             self.assert_forecasts()
@@ -362,6 +363,11 @@ class History(unittest.TestCase):
         self.import_old_probes()
         self.switch_to("--time-zone", "Asia/Tokyo")
         self.assert_forecasts()
+
+    def test_a_map_without_cars_takes_an_import(self):
+        self.start_small("--profiles", "motorbike,bicycle")
+        file = self.write_half_hour("bikes.csv", FILES_HALF_HOUR, SLOW_M_S, vehicle="motorbike")
+        self.assert_speed(self.forecast_after(file, profile="motorbike"), SLOW_M_S)
 
     def test_a_switch_to_the_map_before_is_checked_like_any_other(self):
         self.start_small("--profiles", "car")

@@ -121,8 +121,8 @@ class SameWeights(unittest.TestCase):
 
     def test_both_releases_agree_while_they_share_a_cluster(self):
         self.began = time.time()
-        self.do(KESTREL, "history", "import", self.folder / "week.csv")
-        self.do(KESTREL, "history", "import-speeds", self.folder / "typical.csv")
+        self.do(OLD, "history", "import", self.folder / "week.csv")
+        self.do(OLD, "history", "import-speeds", self.folder / "typical.csv")
         self.upgrade([self.cluster.add("query")])
         wait_for("the new node", lambda: self.cluster.is_ready("query-1"))
         self.assert_nodes_agree(["query-0", "query-1"])

@@ -1,11 +1,8 @@
 // What a region of the next map makes of the weeks that it inherits.
 #include <gmock/gmock.h>
 
-#include "base/hash.h"
-#include "history/usual.h"
-#include "ingest/history/week_keeper.h"
+#include "history/weeks.h"
 #include "snapshot/week/week_damage.h"
-#include "support/known_bug.h"
 #include "support/maps.h"
 #include "support/town.h"
 
@@ -17,7 +14,6 @@ using ingest::WeekKeeper;
 using test::Town;
 
 constexpr RegionId kRegion{0};
-constexpr Slot kSlotsInWeek = Slot{7} * kSlotsInDay;
 
 class CarriedWeek : public testing::Test {
  protected:
@@ -25,46 +21,34 @@ class CarriedWeek : public testing::Test {
 
   // At every hour AB takes twice as long as at free flow, and BC six times.
   pb::Week learned() {
-    Week week;
+    Files week;
     for (Slot slot = 0; slot < kSlotsInWeek; ++slot) {
       week.learn(whole_.map(), kRegion,
-                 {{slot}, {{whole_.segment("AB").value, {2}, 2}, {whole_.segment("BC").value, {6}, 2}}});
+                 {{slot, {1}}, {{whole_.segment("AB").value, {2}, 2}, {whole_.segment("BC").value, {6}, 2}}});
     }
-    return stored(week);
-  }
-
-  pb::Week stored(const Week& week) {
-    pb::Week saved;
-    snapshot::save_week(week, saved, store_);
-    return saved;
+    return imported(whole_.map(), {week});
   }
 
   // As from a vendor's file: one road, with a rush from 07:00 to 10:00 in which it takes `rush` times as long.
-  static Week typical(const map::Map& map, SegmentId road, float pace, float rush, Slot source = kVendorsSlot) {
+  static Files typical(const map::Map& map, SegmentId road, float pace, float rush, Slot source = kVendorsSlot) {
     const RegionId region = map.region_of(road);
     const auto index = static_cast<uint32_t>(map.region(region).segments.index_of(road));
-    Week week;
-    week.note(std::array{Source{source, {road.value}}});
+    Files week{{{source, {road.value + 1}}}};
     for (int slot = 0; slot < kSlotsInWeek; ++slot) {
-      const Hour hour{static_cast<map::DayKind>(slot / kSlotsInDay), slot % kSlotsInDay};
+      const Hour hour = Hour::numbered(slot);
       const bool is_rush = hour.slot_of_day >= 14 && hour.slot_of_day < 20;
-      week.add_driving(map, region, std::array{Lesson::Road{index, {is_rush ? pace * rush : pace}, 2}},
-                       [hour](map::LocaleId) { return hour; });
+      week.drive(map, region, {index, {is_rush ? pace * rush : pace}, source == kVendorsSlot ? 1.F : 2.F}, hour);
     }
     return week;
   }
 
-  Week loaded(const map::Map& map, const pb::Week& week) const {
-    return value_or_fail(snapshot::load_week(map, kRegion, week, snapshot::source_of(store_)));
-  }
-
   float pace_at(const map::Map& map, const pb::Week& saved, SegmentId road, int utc_hour) const {
-    const Week week = loaded(map, saved);
-    return UsualTraffic{map, kRegion, week}.at(map, week, kSlotsInWeek + Slot{2} * utc_hour + 1)[road.value].pace;
+    return usual_in(map, kRegion, saved, kSlotsInWeek + Slot{2} * utc_hour + 1, store_)[road.value].pace;
   }
 
   static pb::SealRequest inheriting(const map::Map& from, const pb::Week& week, const pb::Week& former = {}) {
     pb::SealRequest request;
+    request.set_level(3);
     request.mutable_inheritance()->set_map(from.id());
     *request.mutable_inheritance()->add_sources()->mutable_week() = week;
     *request.mutable_former_week() = former;
@@ -72,27 +56,24 @@ class CarriedWeek : public testing::Test {
   }
 
   WeekKeeper::Update seal(const map::Map& map, const pb::SealRequest& request, std::vector<Lesson> lessons = {}) {
-    WeekKeeper keeper{map, kRegion, {}, &maps_};
-    for (const store::BlobHash hash : keeper.wanted(request)) {
-      if (store_.contains(hash)) keeper.supply(hash, *store_[hash]);
-    }
-    WeekKeeper::Update update = keeper.update(request, std::move(lessons), 0);
-    for (const std::string& blob : update.new_blobs) store_[hash64(blob)] = std::make_shared<const std::string>(blob);
-    return update;
+    WeekKeeper keeper{map, RegionId{request.region()}, {}, &maps_};
+    return seal_week(keeper, request, std::move(lessons), 0, store_);
   }
 
-  pb::Week imported(const map::Map& map, std::initializer_list<Week> files, const pb::Week& before = {}) {
+  pb::Week imported(const map::Map& map, std::initializer_list<Files> files, const pb::Week& before = {},
+                    bool is_repeat = false, RegionId region = kRegion) {
     pb::SealRequest request;
-    request.set_level(2);
+    request.set_level(3);
+    request.set_region(region.value);
     *request.mutable_previous()->mutable_week() = before;
-    for (const Week& file : files) *request.add_offered_weeks() = stored(file);
+    for (const Files& file : files) *request.add_offered_weeks() = file.offer(store_, before, is_repeat);
     return seal(map, request).week;
   }
 
   // With those half hours of live probes on one road, which takes three times as long in the rush.
   pb::Week lived(const map::Map& map, const pb::Week& week, SegmentId road, Slot first = 0, Slot count = kSlotsInWeek) {
     pb::SealRequest request;
-    request.set_level(2);
+    request.set_level(3);
     pb::Week& last = *request.mutable_previous()->mutable_week() = week;
     for (Slot slot = first; slot < first + count; ++slot) {
       const float pace = slot % kSlotsInDay >= 14 && slot % kSlotsInDay < 20 ? 3 : 1;
@@ -101,11 +82,7 @@ class CarriedWeek : public testing::Test {
     return last;
   }
 
-  static Week always_slow(const map::Map& map, SegmentId road) {
-    Week week = typical(map, road, 5, 1);
-    week.roads[road.value].passages_64ths = RoadMean::kVendors64ths;
-    return week;
-  }
+  static Files always_slow(const map::Map& map, SegmentId road) { return typical(map, road, 5, 1); }
 
   map::Map map_ahead_by(int hours, int minutes = 0) {
     map::RoadNetwork network = test::grid_network(2, 2);
@@ -149,24 +126,36 @@ TEST_F(CarriedWeek, ARollBackPartsRushesThatTheOtherMapBlendedAndKeepsWhatItLear
   const SegmentId east = good.segment("AB");
   const SegmentId west = good.segment("BA");
   const pb::Week before = imported(good.map(), {typical(good.map(), east, 1, 4), typical(good.map(), west, 1, 1)});
-  Week there = loaded(bad.map(), seal(bad.map(), inheriting(good.map(), before)).week);
-  ASSERT_GT(pace_at(bad.map(), stored(there), bad.segment("BA"), 8), 1.5);
-  const auto back = [&] { return seal(good.map(), inheriting(bad.map(), stored(there), before)).week; };
-  EXPECT_EQ(loaded(good.map(), back()).roads, loaded(good.map(), before).roads);
-  EXPECT_EQ(loaded(good.map(), back()).hours, loaded(good.map(), before).hours);
+  pb::Week there = seal(bad.map(), inheriting(good.map(), before)).week;
+  const auto back = [&] { return seal(good.map(), inheriting(bad.map(), there, before)).week; };
+  EXPECT_EQ(snapshot::blobs_of(back()), snapshot::blobs_of(before));
 
+  Files evening;
   for (Slot slot = 38; slot < 45; ++slot)
-    there.learn(bad.map(), kRegion, {{slot}, {{bad.segment("AB").value, {6}, 2}}});
+    evening.learn(bad.map(), kRegion, {{slot, {1}}, {{bad.segment("AB").value, {6}, 2}}});
+  there = imported(bad.map(), {evening}, there);
   for (const SegmentId road : {east, west})
     EXPECT_NEAR(pace_at(good.map(), back(), road, 8) / pace_at(good.map(), before, road, 8), 1, 0.15);
   EXPECT_GT(pace_at(good.map(), back(), east, 20), 2);
+}
+
+TEST_F(CarriedWeek, GoingToAndFroCountsNothingTwice) {
+  const std::array maps{map_ahead_by(0), map_ahead_by(9)};
+  std::array<pb::Week, 2> weeks;
+  for (Slot turn = 0; turn < 6; ++turn) {
+    const size_t here = turn % 2;
+    weeks[here] = lived(maps[here], weeks[here], SegmentId{0}, turn, 1);
+    weeks[1 - here] = seal(maps[1 - here], inheriting(maps[here], weeks[here], weeks[1 - here])).week;
+  }
+  const auto tables = ingest::WeekTables::load(maps[0], kRegion, weeks[0], snapshot::source_of(store_));
+  EXPECT_NEAR(passages_in(tables.value().weigh().sums.roads), 6 * 2, 0.1);
 }
 
 TEST_F(CarriedWeek, ProbesKeepTheirMomentsOnTheWayToAndFromAClockOfThreeQuarters) {
   const map::Map greenwich = map_ahead_by(0);
   const map::Map nepal = map_ahead_by(5, 45);
   const SegmentId road{0};
-  const pb::Week before = stored(typical(greenwich, road, 1, 4, 1));
+  const pb::Week before = imported(greenwich, {typical(greenwich, road, 1, 4, 1)});
   const pb::Week there = seal(nepal, inheriting(greenwich, before)).week;
   const pb::Week back = seal(greenwich, inheriting(nepal, there)).week;
   for (const int utc_hour : {6, 7, 9, 10}) {
@@ -179,10 +168,11 @@ TEST_F(CarriedWeek, ARollBackLeavesAVendorsRushWhereItWasThoughProbesCameUnderAn
   const map::Map good = map_ahead_by(9);
   const map::Map bad = map_ahead_by(0);
   const SegmentId road{0};
-  const pb::Week before = stored(typical(good, road, 1, 4));
-  Week there = loaded(bad, seal(bad, inheriting(good, before)).week);
-  there.learn(bad, kRegion, {{0}, {{road.value, {1}, 1}}});
-  const pb::Week back = seal(good, inheriting(bad, stored(there), before)).week;
+  const pb::Week before = imported(good, {typical(good, road, 1, 4)});
+  Files probes;
+  probes.learn(bad, kRegion, {{0, {1}}, {{road.value, {1}, 1}}});
+  const pb::Week there = imported(bad, {probes}, seal(bad, inheriting(good, before)).week);
+  const pb::Week back = seal(good, inheriting(bad, there, before)).week;
   ASSERT_GT(pace_at(good, before, road, 23), 3);
   for (const int utc_hour : {8, 23})
     EXPECT_NEAR(pace_at(good, back, road, utc_hour), pace_at(good, before, road, utc_hour), 0.1);
@@ -191,19 +181,17 @@ TEST_F(CarriedWeek, ARollBackLeavesAVendorsRushWhereItWasThoughProbesCameUnderAn
 TEST_F(CarriedWeek, AnotherClockMovesTheProbesRushAndLeavesTheVendors) {
   const std::array maps{map_ahead_by(0), map_ahead_by(9), map_ahead_by(4)};
   const SegmentId road{0};
-  const Week vendors = typical(maps[0], road, 1, 5);
-  const Week probes = typical(maps[0], road, 1, 3, 1);
-  const auto expect_rushes = [&](const map::Map& map, const pb::Week& saved, int probes_hour) {
-    const Week week = loaded(map, saved);
-    for (const int hour : {8, 12, 17}) {
-      const float pace = week.mean(Patch::flow_of(map, map.segment(road)), {map::DayKind::kFriday, 2 * hour}).pace();
-      EXPECT_NEAR(pace, 1 + 2 * (hour == 8) + (hour == probes_hour), 0.25) << hour;
-    }
+  const Files vendors = typical(maps[0], road, 1, 4);
+  const Files probes = typical(maps[0], road, 1, 4, 1);
+  // Probes have two passages in each half hour, for the vendor's one.
+  const auto expect_rushes = [&](const map::Map& map, const pb::Week& week, int ahead) {
+    for (const int hour : {8, 12, 17})
+      EXPECT_NEAR(pace_at(map, week, road, 24 + hour - ahead), 1 + (hour == 8) + 2 * (hour == 8 + ahead), 0.25) << hour;
   };
   for (const pb::Week& both : {imported(maps[0], {vendors, probes}), imported(maps[0], {probes, vendors})}) {
     const pb::Week second = seal(maps[1], inheriting(maps[0], both)).week;
-    expect_rushes(maps[1], second, 17);
-    expect_rushes(maps[2], seal(maps[2], inheriting(maps[1], second)).week, 12);
+    expect_rushes(maps[1], second, 9);
+    expect_rushes(maps[2], seal(maps[2], inheriting(maps[1], second)).week, 4);
   }
 }
 
@@ -211,23 +199,17 @@ TEST_F(CarriedWeek, AnotherClockChangesNoMomentBesideAVendorsRoadThatIsAlwaysSlo
   const map::Map greenwich = map_ahead_by(0);
   const map::Map tokyo = map_ahead_by(9);
   const SegmentId driven{0};
-  const SegmentId slow{1};
-  Week vendors = typical(greenwich, slow, 5, 1);
-  Week of_both = typical(greenwich, driven, 1, 1);
-  of_both.roads[driven.value].passages_64ths = vendors.roads[slow.value].passages_64ths = RoadMean::kVendors64ths;
-  of_both.add(vendors);
-  const Week probes = typical(greenwich, driven, 1, 3, 1);
+  const Files vendors = typical(greenwich, SegmentId{1}, 5, 1);
+  Files of_both = typical(greenwich, driven, 1, 1);
+  of_both.sums.add(vendors.sums);
+  const Files probes = typical(greenwich, driven, 1, 3, 1);
   const pb::Week live = lived(greenwich, imported(greenwich, {vendors}), driven);
-  EXPECT_NEAR(pace_at(greenwich, live, driven, 14), 1, 0.3);
-  const auto flows_pace = [&](const map::Map& map, const pb::Week& week, int hour) {
-    return loaded(map, week).mean(Patch::flow_of(map, map.segment(driven)), {map::DayKind::kFriday, 2 * hour}).pace();
-  };
+  EXPECT_NEAR(pace_at(greenwich, live, driven, 14), 1, 0.1);
   for (const pb::Week& before : {imported(greenwich, {probes, vendors}), imported(greenwich, {vendors, probes}),
                                  imported(greenwich, {probes, of_both}), live}) {
-    ASSERT_EQ(loaded(greenwich, before).patches().size(), 1);
     const pb::Week after = seal(tokyo, inheriting(greenwich, before)).week;
     for (const int hour : {8, 14, 23})
-      EXPECT_NEAR(flows_pace(tokyo, after, (hour + 9) % 24) / flows_pace(greenwich, before, hour), 1, 0.07) << hour;
+      EXPECT_NEAR(pace_at(tokyo, after, driven, hour) / pace_at(greenwich, before, driven, hour), 1, 0.07) << hour;
   }
 }
 
@@ -236,29 +218,23 @@ class MixedWeek : public CarriedWeek {
   static constexpr SegmentId kDriven{0};
   static constexpr SegmentId kSlow{1};
 
-  // The two roads share a rhythm, so the slow one gets up to a fifth faster outside the other's rush.
   void expect_own_paces(const map::Map& map, const pb::Week& week) const {
     EXPECT_NEAR(pace_at(map, week, kDriven, 14), 1.1, 0.2);
-    EXPECT_NEAR(pace_at(map, week, kSlow, 14), 4.4, 0.7);
+    EXPECT_NEAR(pace_at(map, week, kSlow, 14), 5, 0.3);
   }
 
   // Of those two roads in one half hour, with 0 for one that is not heard.
   using Paces = std::array<float, 2>;
   pb::Week fortnight(Paces (*paces_in)(Slot)) {
-    Week week;
+    Files week;
     for (Slot slot = 0; slot < 2 * kSlotsInWeek; ++slot) {
-      Lesson lesson{{slot}, {}};
+      Lesson lesson{{slot, {1}}, {}};
       for (const SegmentId road : {kDriven, kSlow}) {
         if (const float pace = paces_in(slot)[road.value]; pace != 0) lesson.roads.push_back({road.value, {pace}, 2});
       }
       week.learn(map_, kRegion, lesson);
     }
-    return stored(week);
-  }
-
-  static void expect_same_means(pb::Week one, pb::Week other) {
-    for (pb::Week* week : {&one, &other}) week->mutable_probes()->clear_index();
-    EXPECT_EQ(snapshot::blobs_of(one), snapshot::blobs_of(other));
+    return imported(map_, {week});
   }
 
   map::Map map_ = map_ahead_by(0);
@@ -269,115 +245,72 @@ class MixedWeek : public CarriedWeek {
 TEST_F(MixedWeek, LiveProbesAndAVendorsOtherRoadKeepTheirPacesWhileTheVendorFades) {
   const pb::Week first_day = lived(map_, vendors_, kDriven, 0, kSlotsInDay);
   expect_own_paces(map_, first_day);
-  EXPECT_LT(pace_at(map_, first_day, kDriven, 8), 1.7);
   const pb::Week later = lived(map_, first_day, kDriven, kSlotsInDay, 3 * kSlotsInWeek);
   expect_own_paces(map_, later);
-  EXPECT_GT(pace_at(map_, later, kDriven, 8), 2.2);
-}
-
-TEST_F(MixedWeek, AVendorsWeekOfTheLastReleaseSkewsNoLiveProbes) {
-  expect_own_paces(map_, lived(map_, stored(always_slow(map_, kSlow)), kDriven));
+  EXPECT_GT(pace_at(map_, later, kDriven, 8), 2.7);
 }
 
 TEST_F(MixedWeek, AVendorThatComesAfterLiveProbesSkewsNoLaterOnes) {
-  pb::SealRequest request;
-  request.set_level(2);
-  *request.mutable_previous()->mutable_week() = lived(map_, {}, kDriven, 0, 1);
-  *request.add_offered_weeks() = stored(always_slow(map_, kSlow));
-  expect_own_paces(map_, lived(map_, seal(map_, request).week, kDriven, 1));
+  const pb::Week week = imported(map_, {always_slow(map_, kSlow)}, lived(map_, {}, kDriven, 0, 1));
+  expect_own_paces(map_, lived(map_, week, kDriven, 1));
 }
 
-TEST_F(MixedWeek, ItsSidesStayApartThroughASwitchAndARollBack) {
+TEST_F(MixedWeek, ItsTablesStayApartThroughASwitchAndARollBack) {
   const pb::Week there = lived(tokyo_, seal(tokyo_, inheriting(map_, vendors_)).week, kDriven);
   expect_own_paces(tokyo_, there);
   const pb::Week back = seal(map_, inheriting(tokyo_, there, vendors_)).week;
   expect_own_paces(map_, back);
-  EXPECT_EQ(loaded(map_, back.probes()).roads, loaded(tokyo_, there.probes()).roads);
   expect_own_paces(map_, lived(map_, back, kDriven, kSlotsInWeek));
 }
 
-TEST_F(MixedWeek, TheLossOfASidesBlobChangesNoForecast) {
-  const pb::Week whole = lived(map_, vendors_, kDriven);
-  const pb::Week expected = lived(map_, whole, kDriven, kSlotsInWeek, 1);
-  for (const store::BlobHash lost : snapshot::blobs_of(whole)) {
-    pb::Week week = whole;
-    snapshot::cut_out({&lost, 1}, week);
-    EXPECT_THAT(snapshot::blobs_of(week), testing::Not(testing::Contains(lost)));
-    if (week.index() == 0 || week.roads(0) == 0 || !std::ranges::equal(week.hours(), whole.hours())) continue;
-    week = lived(map_, week, kDriven, kSlotsInWeek, 1);
-    EXPECT_NEAR(pace_at(map_, week, kDriven, 8), pace_at(map_, expected, kDriven, 8), 0.03);
-  }
-}
-
-TEST_F(MixedWeek, ItsFilesMendItAndItsProbesSideAsTheyWere) {
-  const std::array files{typical(map_, kDriven, 1, 3, 1), always_slow(map_, kSlow)};
-  const pb::Week whole = imported(map_, {files[0], files[1]});
-  for (const bool loses_roads : {false, true}) {
-    pb::SealRequest request;
-    request.set_level(2);
-    pb::Week& week = *request.mutable_previous()->mutable_week() = whole;
-    for (const pb::Week& side : {whole, whole.probes()}) {
-      snapshot::cut_out(std::vector(side.hours().begin(), side.hours().end()), week);
-      if (loses_roads) snapshot::cut_out(std::array{side.roads(0)}, week);
-    }
-    for (const Week& file : files) *request.add_offered_weeks() = stored(file);
-    week = seal(map_, request).week;
-    EXPECT_FALSE(snapshot::is_damaged(week));
-    expect_same_means(week, whole);
-  }
-}
-
-TEST_F(MixedWeek, ItsLastFileMakesItWhatItWasAfterEachLossInTurn) {
-  const std::array files{typical(map_, kDriven, 1, 3, 1), always_slow(map_, kSlow)};
-  const pb::Week whole = imported(map_, {files[0], files[1]});
+TEST_F(MixedWeek, EachLostTableIsMendedByItsOwnFileAlone) {
+  const std::array files{typical(map_, kDriven, 1, 3, 1), always_slow(map_, kSlow), typical(map_, SegmentId{2}, 2, 2)};
+  const pb::Week whole = imported(map_, {files[0], files[1], files[2]});
+  ASSERT_EQ(whole.tables_size(), 3);
   pb::Week week = whole;
-  for (const store::BlobHash lost : {whole.hours(2), whole.index(), whole.probes().index(), whole.vendors().index()}) {
-    ASSERT_TRUE(snapshot::cut_out({&lost, 1}, week));
-    week = imported(map_, {files[0]}, week);
-    EXPECT_TRUE(snapshot::is_damaged(week));
-    week = imported(map_, {files[1]}, week);
-    EXPECT_FALSE(snapshot::is_damaged(week));
-    expect_same_means(week, whole);
+  for (int file = 0; file < 3; ++file) {
+    for (const store::BlobHash lost : snapshot::blobs_of(whole.tables(file))) {
+      ASSERT_TRUE(snapshot::cut_out({&lost, 1}, week));
+      EXPECT_TRUE(snapshot::is_damaged(imported(map_, {files[(file + 1) % 3]}, week, true)));
+      week = imported(map_, {files[file]}, week);
+      EXPECT_FALSE(snapshot::is_damaged(week));
+      EXPECT_THAT(snapshot::blobs_of(week), testing::UnorderedElementsAreArray(snapshot::blobs_of(whole)));
+    }
   }
-}
-
-TEST_F(MixedWeek, AForcedSwitchTakesOneWhoseSidesAloneHaveRoads) {
-  pb::Week week = imported(map_, {typical(map_, kDriven, 1, 3, 1)}, vendors_);
-  snapshot::cut_out(std::array{week.roads(0)}, week);
-  pb::SealRequest request = inheriting(map_, week);
-  request.set_may_leave_weeks(true);
-  EXPECT_TRUE(snapshot::is_damaged(seal(tokyo_, request).week));
 }
 
 TEST_F(MixedWeek, ASecondLostIndexForgetsNoFile) {
   pb::Week week = imported(map_, {typical(map_, kDriven, 1, 3, 1)}, vendors_);
   for (int loss = 0; loss < 2; ++loss) {
-    snapshot::cut_out(std::array{week.index()}, week);
+    for (const pb::Week before = week; const pb::WeekTable& table : before.tables())
+      snapshot::cut_out(std::array{table.sources()}, week);
     week = imported(map_, {always_slow(map_, kSlow)}, week);
     EXPECT_TRUE(snapshot::is_damaged(week));
   }
 }
 
-TEST_F(MixedWeek, ItsFileMendsAWeekOfTheLastReleaseThatHasLostItsIndex) {
-  const pb::Week old = stored(always_slow(map_, kSlow));
-  pb::Week week = imported(map_, {}, old);
-  snapshot::cut_out(std::array{week.index()}, week);
-  week = imported(map_, {always_slow(map_, kSlow)}, week);
-  EXPECT_FALSE(snapshot::is_damaged(week));
-  EXPECT_EQ(loaded(map_, week).roads, loaded(map_, old).roads);
+TEST_F(MixedWeek, VendorsFilesBeyondTheEighthShareATableAndCountOnce) {
+  pb::Week week;
+  std::vector<Files> files(12, always_slow(map_, kSlow));
+  for (uint32_t mark = 1; Files & file : files) file.sources = {{kVendorsSlot, {mark++}}};
+  for (const bool is_repeat : {false, true}) {
+    for (const Files& file : files) week = imported(map_, {file}, week, is_repeat);
+  }
+  EXPECT_EQ(week.tables_size(), 9);
+  const auto tables = ingest::WeekTables::load(map_, kRegion, week, snapshot::source_of(store_));
+  EXPECT_EQ(passages_in(tables.value().weigh().sums.roads), 12 * kSlotsInWeek);
 }
 
 TEST_F(MixedWeek, ARoadThatIsNoLongerDrivenSkewsNoOther) {
   const pb::Week before = imported(map_, {typical(map_, kSlow, 5, 1, 0)});
   const float pace = pace_at(map_, lived(map_, before, kDriven, 1, 4 * kSlotsInWeek), kDriven, 14);
-  test::expect_known_bug("week-fleet-on-other-roads-skews-flow", std::abs(pace - 1) < 0.2);
+  EXPECT_TRUE(std::abs(pace - 1) < 0.2);
 }
 
 TEST_F(MixedWeek, AFileWhoseFleetDrivesASlowRoadByNightAndAFastOneByDaySkewsNeither) {
   const pb::Week week = fortnight([](Slot slot) { return slot % kSlotsInDay < 12 ? Paces{0, 5} : Paces{1, 0}; });
-  test::expect_known_bug(
-      "week-fleet-on-other-roads-skews-flow",
-      std::abs(pace_at(map_, week, kSlow, 2) - 5) <= 0.5 && std::abs(pace_at(map_, week, kDriven, 14) - 1) <= 0.1);
+  EXPECT_TRUE(std::abs(pace_at(map_, week, kSlow, 2) - 5) <= 0.5 &&
+              std::abs(pace_at(map_, week, kDriven, 14) - 1) <= 0.1);
 }
 
 TEST_F(MixedWeek, ARoadThatIsDrivenOnlyInTheRushLeavesAnothersRush) {
@@ -385,19 +318,18 @@ TEST_F(MixedWeek, ARoadThatIsDrivenOnlyInTheRushLeavesAnothersRush) {
       [](Slot slot) { return slot % kSlotsInDay >= 14 && slot % kSlotsInDay < 20 ? Paces{3, 3} : Paces{1, 0}; });
   const float rush = pace_at(map_, week, kDriven, 8);
   EXPECT_NEAR(rush / pace_at(map_, week, kDriven, 14), 3, 0.4);
-  test::expect_known_bug("anew-rush-on-more-roads-is-erased", std::abs(rush - 3) < 0.3);
+  EXPECT_TRUE(std::abs(rush - 3) < 0.3);
 }
 
 TEST_F(MixedWeek, TheFirstLessonsOnAFreeRoadSpeedUpNoOther) {
   const pb::Week week =
       fortnight([](Slot slot) { return std::abs(slot - (kSlotsInWeek + 29)) <= 2 ? Paces{1, 4} : Paces{0, 4}; });
-  test::expect_known_bug("week-fleet-on-other-roads-skews-flow", std::abs(pace_at(map_, week, kSlow, 14) - 4) < 0.2);
+  EXPECT_TRUE(std::abs(pace_at(map_, week, kSlow, 14) - 4) < 0.2);
 }
 
 TEST_F(MixedWeek, WorksOnOneRoadSpeedUpNoOther) {
   const pb::Week week = fortnight([](Slot slot) { return slot / kSlotsInDay < 10 ? Paces{1, 1} : Paces{1, 3}; });
-  test::expect_known_bug("anew-works-on-other-roads-speed-up-road",
-                         std::abs(pace_at(map_, week, kDriven, 14) - 1) < 0.05);
+  EXPECT_TRUE(std::abs(pace_at(map_, week, kDriven, 14) - 1) < 0.05);
 }
 
 TEST_F(CarriedWeek, ARoadWithANewLimitOrClassKeepsItsTimes) {
@@ -407,7 +339,7 @@ TEST_F(CarriedWeek, ARoadWithANewLimitOrClassKeepsItsTimes) {
   };
   const Town retagged{"A-B-C", {.column_m = 100, .edit = retag}};
   for (const std::string_view name : {"AB", "BC"}) {
-    const pb::Week before = stored(typical(whole_.map(), whole_.segment(name), 2, 3));
+    const pb::Week before = imported(whole_.map(), {typical(whole_.map(), whole_.segment(name), 2, 3)});
     const pb::Week after = seal(retagged.map(), inheriting(whole_.map(), before)).week;
     EXPECT_NEAR(pace_at(retagged.map(), after, retagged.segment(name), 8), 3, 0.25) << name;
     EXPECT_NEAR(pace_at(retagged.map(), after, retagged.segment(name), 14), 1, 0.1) << name;
@@ -426,10 +358,29 @@ class JoinedWeek : public CarriedWeek {
   }
 
   void expect_own_paces(const pb::Week& week) const {
-    ASSERT_EQ(loaded(town_.map(), week).patches().size(), 1);
+    const map::Map& map = town_.map();
+    ASSERT_EQ(Flow::of(map, map.segment(town_.segment("AB"))), Flow::of(map, map.segment(town_.segment("BC"))));
     EXPECT_NEAR(pace_at(town_.map(), week, town_.segment("AB"), 14), 10, 1.5);
     EXPECT_NEAR(pace_at(town_.map(), week, town_.segment("BC"), 14), 1, 0.15);
     EXPECT_NEAR(pace_at(town_.map(), week, town_.segment("BC"), 8), 2, 0.35);
+  }
+
+  // The week of a region whose only road that cars may use is AB.
+  pb::Week borrowed(const pb::Week& own, const pb::Week& cars) {
+    const map::Map& map = town_.map();
+    const SegmentId shared = town_.segment("AB");
+    pb::Seal seal;
+    *seal.mutable_week() = cars;
+    ingest::WeekLoan loan;
+    loan.add(kRegion, seal);
+    const traffic::BorrowedSpeeds::Twin twin{.index = shared.value, .car = shared};
+    ingest::WeekTables tables = ingest::WeekTables::load(map, kRegion, own, snapshot::source_of(store_)).value();
+    tables.set_loan(loan.sums(map, kRegion, {&twin, 1}, snapshot::source_of(store_)).value());
+    std::vector<bool> is_apart(map.segments().size(), true);
+    is_apart[shared.value] = false;
+    pb::Week week;
+    tables.save(is_apart, week, store_);
+    return week;
   }
 
   Town town_ = town(100);
@@ -440,11 +391,13 @@ TEST_F(JoinedWeek, RoadsKeepTheirPacesWhenTheirRegionsBecomeOne) {
   maps_.add(cut.map());
   ASSERT_NE(cut.map().region_of(cut.segment("AB")), cut.map().region_of(cut.segment("BC")));
   pb::SealRequest request;
+  request.set_level(3);
   request.mutable_inheritance()->set_map(cut.map().id());
   const auto add = [&](SegmentId road, float pace, float rush) {
     pb::Inheritance::Source& source = *request.mutable_inheritance()->add_sources();
     source.set_region(cut.map().region_of(road).value);
-    *source.mutable_week() = stored(typical(cut.map(), road, pace, rush));
+    *source.mutable_week() =
+        imported(cut.map(), {typical(cut.map(), road, pace, rush)}, {}, false, cut.map().region_of(road));
   };
   add(cut.segment("AB"), 10, 1);
   add(cut.segment("BC"), 1, 2);
@@ -452,11 +405,10 @@ TEST_F(JoinedWeek, RoadsKeepTheirPacesWhenTheirRegionsBecomeOne) {
 }
 
 TEST_F(JoinedWeek, OldRoadsKeepTheirPacesWhenAFileIsImportedAgainForNewOnes) {
-  pb::SealRequest request;
-  request.set_level(2);
-  *request.mutable_previous()->mutable_week() = stored(typical(town_.map(), town_.segment("BC"), 1, 2));
-  *request.add_offered_weeks() = stored(typical(town_.map(), town_.segment("AB"), 10, 1, kRepeatsSlot));
-  expect_own_paces(seal(town_.map(), request).week);
+  Files file = typical(town_.map(), town_.segment("BC"), 1, 2);
+  const pb::Week before = imported(town_.map(), {file});
+  file.sums.add(typical(town_.map(), town_.segment("AB"), 10, 1).sums);
+  expect_own_paces(imported(town_.map(), {file}, before, true));
 }
 
 TEST_F(JoinedWeek, TwoFilesOfDifferentRoadsLeaveEachItsPace) {
@@ -469,10 +421,10 @@ TEST_F(JoinedWeek, TwoFilesOfDifferentRoadsLeaveEachItsPace) {
 
 TEST_F(JoinedWeek, TwoFilesOfDifferentHoursLeaveEachItsPace) {
   const SegmentId road = town_.segment("BC");
-  std::array<Week, 2> halves;
+  std::array<Files, 2> halves;
   for (Slot slot = 0; slot < kSlotsInWeek; ++slot) {
     const bool is_morning = slot % kSlotsInDay < kSlotsInDay / 2;
-    halves[is_morning ? 0 : 1].learn(town_.map(), kRegion, {{slot}, {{road.value, {is_morning ? 3.F : 1.F}, 2}}});
+    halves[is_morning ? 0 : 1].learn(town_.map(), kRegion, {{slot, {1}}, {{road.value, {is_morning ? 3.F : 1.F}, 2}}});
   }
   const pb::Week week = imported(town_.map(), {halves[0], halves[1]});
   EXPECT_NEAR(pace_at(town_.map(), week, road, 6), 3, 0.15);
@@ -481,46 +433,30 @@ TEST_F(JoinedWeek, TwoFilesOfDifferentHoursLeaveEachItsPace) {
 
 TEST_F(JoinedWeek, ABorrowerOfOneRoadGetsNothingOfTheOthersPace) {
   const map::Map& map = town_.map();
-  const SegmentId slow = town_.segment("AB");
-  pb::Seal cars;
-  *cars.mutable_week() = imported(map, {typical(map, town_.segment("BC"), 1, 1), typical(map, slow, 10, 1)});
-  ingest::WeekLoan loan;
-  loan.add(kRegion, cars);
-  traffic::BorrowedSpeeds::Twin twin;
-  twin.car = slow;
-  twin.index = slow.value;
-  twin.share = 1;
-  Week week;
-  ASSERT_TRUE(loan.pay_into(week, {}, map, kRegion, {&twin, 1}, snapshot::source_of(store_)));
-  EXPECT_NEAR(usual_pace(town_, stored(week), "AB"), 10, 0.5);
+  const pb::Week cars =
+      imported(map, {typical(map, town_.segment("BC"), 1, 1), typical(map, town_.segment("AB"), 10, 1)});
+  EXPECT_NEAR(usual_pace(town_, borrowed({}, cars), "AB"), 10, 0.5);
 }
 
 TEST_F(JoinedWeek, ALaneKeepsItsOwnRushBesideABorrowedRoad) {
   const map::Map& map = town_.map();
   const SegmentId shared = town_.segment("AB");
   const SegmentId lane = town_.segment("BC");
-  Week week = loaded(map, imported(map, {typical(map, lane, 1, 3)}));
-  const auto rush = [&] { return pace_at(map, stored(week), lane, 8) / pace_at(map, stored(week), lane, 14); };
-  ASSERT_GT(rush(), 2.5);
-  pb::Seal cars;
-  *cars.mutable_week() = imported(map, {typical(map, shared, 1, 1)});
-  ingest::WeekLoan loan;
-  loan.add(kRegion, cars);
-  const traffic::BorrowedSpeeds::Twin twin{.index = shared.value, .car = shared};
-  ASSERT_TRUE(loan.pay_into(week, {}, map, kRegion, {&twin, 1}, snapshot::source_of(store_)));
-  EXPECT_NEAR(pace_at(map, stored(week), shared, 8), 1, 0.05);
-  test::expect_known_bug("week-loan-replaces-lanes-rhythm", rush() > 2.5);
+  const pb::Week week =
+      borrowed(imported(map, {typical(map, lane, 1, 3)}), imported(map, {typical(map, shared, 1, 1)}));
+  EXPECT_NEAR(pace_at(map, week, shared, 8), 1, 0.05);
+  EXPECT_GT(pace_at(map, week, lane, 8) / pace_at(map, week, lane, 14), 2.5);
 }
 
 TEST_F(CarriedWeek, ItIsReadAgainstNoOtherMapOrRegion) {
   const pb::Week week = seal(shorter_.map(), inheriting(whole_.map(), learned())).week;
-  EXPECT_FALSE(snapshot::load_week_index(whole_.map(), week, snapshot::source_of(store_)));
-  EXPECT_FALSE(snapshot::load_week(shorter_.map(), RegionId{5}, week, snapshot::source_of(store_)));
+  EXPECT_FALSE(ingest::WeekTables::load(whole_.map(), kRegion, week, snapshot::source_of(store_)));
+  EXPECT_FALSE(ingest::WeekTables::load(shorter_.map(), RegionId{5}, week, snapshot::source_of(store_)));
 }
 
 TEST_F(CarriedWeek, OnlyAForcedSwitchLeavesAnUnreadableOneBehind) {
   pb::Week week = learned();
-  week.set_roads(0, week.index());
+  week.mutable_tables(0)->set_roads(0, week.tables(0).sources());
   pb::SealRequest request = inheriting(whole_.map(), week);
   EXPECT_NE(seal(shorter_.map(), request).weeks_inherited, snapshot::mark_of_weeks_to_inherit(request));
   EXPECT_THAT(seal(shorter_.map(), request).problem, testing::HasSubstr("--force"));
@@ -528,20 +464,17 @@ TEST_F(CarriedWeek, OnlyAForcedSwitchLeavesAnUnreadableOneBehind) {
   EXPECT_EQ(seal(shorter_.map(), request).weeks_inherited, snapshot::mark_of_weeks_to_inherit(request));
 }
 
-TEST_F(CarriedWeek, OnlyAForcedSwitchTakesOneThatHasLostRoadsAndItStaysDamaged) {
-  pb::Week week = learned();
-  snapshot::cut_out(std::array{week.hours(0)}, week);
-  EXPECT_TRUE(snapshot::is_damaged(seal(shorter_.map(), inheriting(whole_.map(), week)).week));
-  snapshot::cut_out(std::array{week.roads(0)}, week);
-  pb::SealRequest request = inheriting(whole_.map(), week);
-  EXPECT_THAT(seal(shorter_.map(), request).problem, testing::HasSubstr("--force"));
-  request.set_may_leave_weeks(true);
-  EXPECT_EQ(seal(shorter_.map(), request).weeks_inherited, snapshot::mark_of_weeks_to_inherit(request));
+TEST_F(CarriedWeek, OneThatIsDamagedStaysSoOnTheNextMap) {
+  for (const store::BlobHash lost : snapshot::blobs_of(learned().tables(0))) {
+    pb::Week week = learned();
+    snapshot::cut_out({&lost, 1}, week);
+    EXPECT_TRUE(snapshot::is_damaged(seal(shorter_.map(), inheriting(whole_.map(), week)).week));
+  }
 }
 
 TEST_F(CarriedWeek, EvenAForcedSwitchWaitsForOneThatIsLate) {
   const pb::Week week = learned();
-  store_.erase(week.roads(0));
+  store_.erase(week.tables(0).roads(0));
   pb::SealRequest request = inheriting(whole_.map(), week);
   request.set_may_leave_weeks(true);
   EXPECT_NE(seal(shorter_.map(), request).weeks_inherited, snapshot::mark_of_weeks_to_inherit(request));

@@ -80,7 +80,7 @@ TEST_F(LaterFile, GivesWayToNoRoadThatIsSlowWithoutProbes) {
   EXPECT_NEAR(kmh_under_file(36, 0), 90, 1);
   set(kVendorAction, 9, 0);
   EXPECT_NEAR(kmh_under_file(9, 0), 90, 1);
-  EXPECT_LT(kmh_under_file(3, traffic::kEvidenceOfTwo), 9);
+  EXPECT_LT(kmh_under_file(2, traffic::kEvidenceOfTwo), 9);
 }
 
 TEST_F(LaterFile, GivesWayToAMildJamAsOneThatHasStartedDoes) {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "history/usual.h"
+#include "history/fit.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
 
@@ -25,17 +25,18 @@ map::Map street_with_calendar() {
 
 TEST(LocalWeek, ARushHourKeepsItsTimeOnTheClockAndIsGoneOnAHoliday) {
   const map::Map map = street_with_calendar();
-  Week week;
+  Table table;
   for (int slot = 0; slot < 7 * kSlotsInDay; ++slot) {
     const int hour = slot % kSlotsInDay / 2;
     const Going going{slot < 5 * kSlotsInDay && hour >= 7 && hour < 10 ? 3.F : 1.F};
-    week.learn(map, RegionId{0}, {{kMonday * kSlotsInDay + slot}, {{0, going, 5}, {1, going, 5}}});
+    table.add(Table::of(map, RegionId{0}, {{kMonday * kSlotsInDay + slot}, {{0, going, 5}, {1, going, 5}}}));
   }
-  const UsualTraffic usual{map, RegionId{0}, week};
+  const UsualWeek usual = fit_week(map, RegionId{0}, table, 1);
+  const UsualRoads means = usual.means(map, RegionId{0});
   const auto slow_hours_of_utc = [&](int32_t day) {
     std::vector<int> hours;
     for (int hour = 0; hour < 24; ++hour) {
-      if (usual.at(map, week, day * kSlotsInDay + 2 * hour)[0].pace > 2) hours.push_back(hour);
+      if (means.at(map, RegionId{0}, usual.beats(map, day * kSlotsInDay + 2 * hour))[0].pace > 2) hours.push_back(hour);
     }
     return hours;
   };

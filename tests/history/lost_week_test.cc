@@ -3,9 +3,7 @@
 
 #include <random>
 
-#include "base/hash.h"
-#include "history/usual.h"
-#include "ingest/history/week_keeper.h"
+#include "history/weeks.h"
 #include "map/identity/same_road.h"
 #include "snapshot/week/week_damage.h"
 #include "support/maps.h"
@@ -44,19 +42,18 @@ struct File {
   Source source(int half_hour) const {
     return {is_vendors() ? kVendorsSlot : kMonday + half_hour, {static_cast<uint32_t>(rush_hour)}};
   }
-  Week week_of(const map::Map& map, RegionId region) const {
-    Week week;
+  Files week_of(const map::Map& map, RegionId region) const {
+    Files week;
     const IdRange<SegmentId> segments = map.region(region).segments;
     for (uint32_t index = 0; index < segments.size(); ++index) {
       const map::Segment& segment = map.segment(segments[index]);
       if (map.junction(segment.tail) != corner(street) || map.junction(segment.head) != corner(street + 1)) continue;
       for (int at = 0; at < kSlotsInDay; ++at) {
         const bool is_rush = at / 2 >= rush_hour && at / 2 < rush_hour + 3;
-        week.note(std::array{source(at)});
-        week.add_driving(map, region, std::array{Lesson::Road{index, {is_rush ? 3 * pace : pace}, 2}},
-                         [&](map::LocaleId locale) {
-                           return is_vendors() ? Hour{map::DayKind::kMonday, at} : Hour::of(map, locale, kMonday + at);
-                         });
+        week.sources.insert(source(at));
+        week.drive(
+            map, region, {index, {is_rush ? 3 * pace : pace}, 2},
+            is_vendors() ? Hour{map::DayKind::kMonday, at} : Hour::of(map, map.locale_of(segment.tail), kMonday + at));
       }
     }
     return week;
@@ -76,16 +73,16 @@ class Cluster {
   void import(const File& file) {
     for (const RegionId region : map_.regions()) {
       if (std::ranges::count(file.profiles, map_.profile_of(region)) == 0) continue;
-      Week week = file.week_of(map_, region);
-      pb::SealRequest request = next_request(region);
-      pb::Week& offer = *request.add_offered_weeks();
-      const Week index = snapshot::index_for_imports(map_, weeks_[region.value], snapshot::source_of(store_)).value();
+      Files week = file.week_of(map_, region);
+      const pb::Week& stored = weeks_[region.value];
+      const ingest::WeekTables known =
+          ingest::WeekTables::load(map_, region, stored, snapshot::source_of(store_)).value();
       for (int at = 0; at < kSlotsInDay; ++at) {
-        if (index.awaited.contains(file.source(at))) week.note(std::array{file.source(at)});
+        if (known.awaits(file.source(at))) week.sources.insert(file.source(at));
       }
-      offer.set_losses(weeks_[region.value].losses());
-      if (week.sources().empty()) continue;
-      snapshot::save_week(week, offer, store_);
+      if (week.sources.empty()) continue;
+      pb::SealRequest request = next_request(region);
+      *request.add_offered_weeks() = week.offer(store_, stored, known.knows(file.source(0)));
       seal(region, request);
     }
     seal_all();
@@ -97,7 +94,7 @@ class Cluster {
     for (const RegionId region : map_.regions()) {
       pb::SealRequest request = next_request(region);
       if (snapshot::is_damaged(seen[region.value]))
-        *request.add_offered_weeks() = snapshot::reset_of(seen[region.value]);
+        *request.add_offered_weeks() = ingest::offer_to_reset(seen[region.value]);
       seal(region, request);
     }
   }
@@ -107,8 +104,11 @@ class Cluster {
     for (const auto* weeks : {&weeks_, &former_weeks_}) {
       for (const pb::Week& week : *weeks) {
         std::ranges::copy(snapshot::blobs_of(week), std::back_inserter(all));
-        // Few blobs are indexes, and their loss is the hardest.
-        if (week.index() != 0) all.insert(all.end(), 8, week.index());
+        // Most blobs are of the usual speeds, whose loss is the easiest.
+        for (const pb::WeekTable& table : week.tables()) {
+          if (table.sources() != 0) all.insert(all.end(), 8, table.sources());
+          for (const store::BlobHash sums : table.roads()) all.insert(all.end(), 8, sums);
+        }
       }
     }
     if (!all.empty()) lose(all[choice % all.size()]);
@@ -132,20 +132,16 @@ class Cluster {
     const std::vector<pb::Week> former = std::exchange(former_weeks_, weeks_);
     weeks_.assign(map_.regions().size(), {});
     keepers_.clear();
-    const auto add = [](RegionId region, const std::vector<pb::Week>& weeks, pb::Inheritance::Source& source) {
+    const auto add = [this](RegionId region, pb::Inheritance::Source& source) {
       source.set_region(region.value);
-      *source.mutable_week() = weeks[region.value];
+      *source.mutable_week() = former_weeks_[region.value];
     };
     for (const RegionId region : map_.regions()) {
       pb::SealRequest request = next_request(region);
       request.mutable_inheritance()->set_map(from.id());
       for (const RegionId source : map::regions_overlapping(from, map_, region))
-        add(source, former_weeks_, *request.mutable_inheritance()->add_sources());
+        add(source, *request.mutable_inheritance()->add_sources());
       if (is_roll_back) *request.mutable_former_week() = former[region.value];
-      for (const RegionId other : map::regions_overlapping(map_, map_, region)) {
-        if (other != region && !request.former_week().roads().empty())
-          add(other, former, *request.add_former_neighbours());
-      }
       seal(region, request);
     }
     seal_all();
@@ -157,18 +153,17 @@ class Cluster {
 
   // Of each segment, in every other hour of the files' day.
   std::vector<float> paces(RegionId region) const {
-    const Week week = snapshot::load_week(map_, region, weeks_[region.value], snapshot::source_of(store_)).value();
-    const UsualTraffic usual{map_, region, week};
     std::vector<float> all;
     for (Slot slot = kMonday; slot < kMonday + kSlotsInDay; slot += 4)
-      std::ranges::transform(usual.at(map_, week, slot), std::back_inserter(all), &Going::pace);
+      std::ranges::transform(usual_in(map_, region, weeks_[region.value], slot, store_), std::back_inserter(all),
+                             &Going::pace);
     return all;
   }
 
  private:
   pb::SealRequest next_request(RegionId region) const {
     pb::SealRequest request;
-    request.set_level(2);
+    request.set_level(3);
     request.set_rewrite(true);
     *request.mutable_previous()->mutable_week() = weeks_[region.value];
     for (const RegionId cars : traffic::lenders_of(map_, region)) {
@@ -182,13 +177,10 @@ class Cluster {
   void seal(RegionId region, const pb::SealRequest& request) {
     const auto twins = [speeds = std::make_shared<traffic::BorrowedSpeeds>(map_, region)] { return speeds->twins(); };
     ingest::WeekKeeper& keeper = keepers_.try_emplace(region, map_, region, twins, &maps_).first->second;
-    for (const store::BlobHash hash : keeper.wanted(request))
-      store_.contains(hash) ? keeper.supply(hash, *store_[hash]) : keeper.note_lost(hash);
     pb::SealRequest forced = request;
     forced.set_may_leave_weeks(true);
-    const ingest::WeekKeeper::Update update = keeper.update(forced, {}, 0);
+    const ingest::WeekKeeper::Update update = seal_week(keeper, forced, {}, 0, store_);
     EXPECT_EQ(update.problem, "");
-    for (const std::string& blob : update.new_blobs) store_[hash64(blob)] = std::make_shared<const std::string>(blob);
     weeks_[region.value] = update.week;
   }
 
@@ -218,7 +210,7 @@ class WeekReset : public testing::Test {
     cluster_.import({{kMotorbike}, 0, 2, 19});
     ridden_ = cluster_.paces(kMotorbikes);
     cluster_.import(cars_);
-    cluster_.lose(cluster_.weeks()[kCars.value].index());
+    cluster_.lose(cluster_.weeks()[kCars.value].tables(0).sources());
   }
 
   map::Map town_ = town(0, 100);
@@ -249,13 +241,6 @@ TEST_F(WeekReset, ForTheCarsLossTakesOnlyTheLoanFromMotorbikes) {
   // Taxis have nothing to go by until the cars do.
   EXPECT_FALSE(cluster_.is_damaged(kTaxis));
   EXPECT_TRUE(cluster_.is_marked(kTaxis));
-}
-
-TEST_F(WeekReset, KeepsARoadThatCarsDoNotShare) {
-  const Week week = cars_.week_of(town_, kTaxis);
-  const Week own = ingest::WeekLoan::taken_out_of(week, {}, town_, kTaxis, {});
-  EXPECT_EQ(own.roads, week.roads);
-  EXPECT_EQ(own.hours, week.hours);
 }
 
 class LostWeek : public testing::TestWithParam<int> {

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "base/hash.h"
-#include "ingest/history/week_keeper.h"
+#include "history/weeks.h"
 #include "snapshot/week/week_damage.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
@@ -45,10 +44,7 @@ class BorrowedWeek : public testing::Test {
       request.set_level(level_);
       *request.mutable_previous() = seal;
       if (profile != kCar) *request.add_lenders()->mutable_seal() = manifest_.seals(0);
-      for (const store::BlobHash hash : keeper.wanted(request)) keeper.supply(hash, *store_.at(hash));
-      const auto update = keeper.update(request, std::exchange(lessons, {}), seal.made_unix_ms());
-      for (const std::string& blob : update.new_blobs) store_[hash64(blob)] = std::make_shared<const std::string>(blob);
-      *seal.mutable_week() = update.week;
+      *seal.mutable_week() = seal_week(keeper, request, std::exchange(lessons, {}), seal.made_unix_ms(), store_).week;
     }
   }
 
@@ -61,19 +57,19 @@ class BorrowedWeek : public testing::Test {
   }
 
   void import_week(Profile profile, float pace) {
-    Week week;
+    Files week;
     for (Slot slot = 0; slot < Slot{7} * kSlotsInDay; ++slot)
-      week.learn(map_, RegionId(static_cast<int>(profile)), {{slot}, {{0, {pace}, 5}, {1, {pace}, 5}}});
+      week.learn(map_, RegionId(static_cast<int>(profile)), {{slot, {1}}, {{0, {pace}, 5}, {1, {pace}, 5}}});
     pb::SealRequest request;
-    snapshot::save_week(week, *request.add_offered_weeks(), store_);
+    *request.add_offered_weeks() = week.offer(store_);
     seal(profile, 0, request);
   }
 
   double pace_tomorrow(Profile profile) const {
     const RegionId region(static_cast<int>(profile));
-    const snapshot::RegionSpeeds speeds = value_or_fail(
-        snapshot::forecast(map_, manifest_, region, (now_ + kSlotsInDay) * kSlotMs, {}, snapshot::source_of(store_)));
-    return map_.segment(map_.region(region).segments.first).free_flow.kmh() / speeds.speeds[0].kmh();
+    const pb::Seal& seal = manifest_.seals(static_cast<int>(profile));
+    if (!snapshot::is_in_use(seal.week(), seal.made_unix_ms())) return 1;
+    return usual_in(map_, region, seal.week(), now_ + kSlotsInDay, store_)[0].pace;
   }
 
   map::Map map_ = one_street();
@@ -81,7 +77,7 @@ class BorrowedWeek : public testing::Test {
   pb::Manifest manifest_;
   snapshot::Blobs store_;
   Slot now_ = kMonday;
-  FeatureLevel level_ = 2;
+  FeatureLevel level_ = 3;
 };
 
 TEST_F(BorrowedWeek, TaxisAndMotorbikesWithoutProbesFollowTheCarsWeekOnceThatIsInUse) {
@@ -147,20 +143,13 @@ TEST_F(BorrowedWeek, MotorbikesThatRodeOnceStillFollowTheCarsWeeksLater) {
 }
 
 TEST_F(BorrowedWeek, AVendorsRowsAreNoProbesOfMotorbikes) {
-  Week vendors;
-  vendors.note(std::array{Source{kVendorsSlot, {1}}});
-  snapshot::save_week(vendors, *manifest_.mutable_seals(2)->mutable_week(), store_);
-  manifest_.mutable_seals(2)->mutable_week()->set_generation(1);
+  Files vendors{{{kVendorsSlot, {1}}}};
+  for (int hour = 0; hour < kSlotsInWeek; ++hour) vendors.drive(map_, RegionId{2}, {0, {1}, 1}, Hour::numbered(hour));
+  pb::SealRequest request;
+  *request.add_offered_weeks() = vendors.offer(store_);
+  seal(kMotorbike, 0, request);
   live(3 * kSlotsInDay, 2);
   live(3 * kSlotsInDay, 4);
-  const auto mean_pace = [&](uint32_t region) {
-    const pb::Week& stored = manifest_.seals(static_cast<int>(region)).week();
-    return value_or_fail(snapshot::load_week(map_, RegionId{region}, stored, snapshot::source_of(store_)))
-        .roads.at(0)
-        .going()
-        .pace;
-  };
-  EXPECT_NEAR(mean_pace(2), mean_pace(0), 0.01);
   EXPECT_EQ(pace_tomorrow(kMotorbike), pace_tomorrow(kCar));
 }
 
@@ -168,7 +157,7 @@ TEST_F(BorrowedWeek, ItIsDamagedOnlyWhileTheCarsIs) {
   live(2 * kSlotsInDay, 2);
   const auto taxis_are_damaged_after_loss_in = [&](int region) {
     pb::Week& week = *manifest_.mutable_seals(region)->mutable_week();
-    snapshot::cut_out(std::array{week.hours(0)}, week);
+    snapshot::cut_out(std::array{week.tables(0).roads(0)}, week);
     seal(kTaxi);
     return snapshot::is_damaged(manifest_.seals(1).week());
   };
@@ -180,14 +169,14 @@ TEST_F(BorrowedWeek, ItIsDamagedOnlyWhileTheCarsIs) {
 TEST_F(BorrowedWeek, TheCarsRemainsGoWithTheMarkThoughOnlyTheCarsWereReset) {
   live(2 * kSlotsInDay, 3);
   pb::Week& cars = *manifest_.mutable_seals(0)->mutable_week();
-  snapshot::cut_out(std::array{cars.hours(4)}, cars);
+  snapshot::cut_out(std::array{cars.tables(0).sources()}, cars);
   live(1, 0);
-  cars = snapshot::reset_of(cars);
-  Week of_other_road;
+  cars.Clear();
+  Files of_other_road;
   for (Slot slot = 0; slot < Slot{7} * kSlotsInDay; ++slot)
-    of_other_road.learn(map_, RegionId{0}, {{slot}, {{1, {1}, 5}}});
+    of_other_road.learn(map_, RegionId{0}, {{slot, {1}}, {{1, {1}, 5}}});
   pb::SealRequest request;
-  snapshot::save_week(of_other_road, *request.add_offered_weeks(), store_);
+  *request.add_offered_weeks() = of_other_road.offer(store_);
   seal(kCar, 0, request);
   for (const Profile profile : {kTaxi, kMotorbike}) {
     const pb::Seal& own = manifest_.seals(static_cast<int>(profile));
@@ -198,13 +187,10 @@ TEST_F(BorrowedWeek, TheCarsRemainsGoWithTheMarkThoughOnlyTheCarsWereReset) {
   }
 }
 
-TEST_F(BorrowedWeek, NoneIsLentWhileANodeOfTheLastReleaseMayReadIt) {
-  level_ = 1;
-  live(2 * kSlotsInDay, 2);
-  for (const Profile profile : {kTaxi, kMotorbike}) EXPECT_EQ(pace_tomorrow(profile), 1);
+TEST_F(BorrowedWeek, NoTableIsWrittenWhileANodeOfTheLastReleaseMayReadIt) {
   level_ = 2;
-  seal(kTaxi);
-  EXPECT_GT(pace_tomorrow(kTaxi), 1.9);
+  live(2 * kSlotsInDay, 2, 2);
+  for (const pb::Seal& seal : manifest_.seals()) EXPECT_THAT(snapshot::blobs_of(seal.week()), testing::IsEmpty());
 }
 
 TEST_F(BorrowedWeek, ANewOwnerDoesNotBorrowTheSameWeekAgain) {

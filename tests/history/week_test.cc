@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "history/weeks.h"
 #include "ingest/history/typical_speeds.h"
-#include "ingest/history/week_keeper.h"
 #include "ingest/owner/lesson_format.h"
 #include "snapshot/format.h"
 #include "snapshot/overrides/overrides.h"
@@ -71,12 +71,16 @@ class WeekTest : public testing::TestWithParam<FeatureLevel> {
     pb::SealRequest request;
     request.set_level(GetParam());
     *request.mutable_previous() = manifest_.seals(0);
-    if (offered != nullptr) *request.add_offered_weeks() = *offered;
+    if (offered != nullptr) {
+      *request.add_offered_weeks() = *offered;
+      if (!is_late_offer_) request.mutable_offered_weeks(0)->set_losses(manifest_.seals(0).week().losses());
+    }
+    // As the publisher orders once the store has lost a blob.
+    for (const store::BlobHash blob : snapshot::blobs_of(request.previous().week())) {
+      if (!store_.contains(blob)) request.set_rewrite(true);
+    }
     WeekKeeper keeper{town_.map(), kRegion};
-    for (const store::BlobHash hash : keeper.wanted(request))
-      store_.contains(hash) ? keeper.supply(hash, *store_[hash]) : keeper.note_lost(hash);
-    WeekKeeper::Update update = keeper.update(request, std::move(lessons), unix_ms);
-    for (const std::string& blob : update.new_blobs) store_[hash64(blob)] = std::make_shared<const std::string>(blob);
+    WeekKeeper::Update update = seal_week(keeper, request, std::move(lessons), unix_ms, store_);
     *manifest_.mutable_seals(0)->mutable_week() = update.week;
     manifest_.mutable_seals(0)->set_made_unix_ms(unix_ms);
     return update;
@@ -111,13 +115,21 @@ class WeekTest : public testing::TestWithParam<FeatureLevel> {
   }
 
   pb::Week week_of(const std::vector<traffic::Fix>& fixes) {
-    Week week;
+    Files files;
     traffic::for_each_lesson(town_.map(), kRegion, fixes, traffic::sources_of(fixes),
-                             [&](const Lesson& lesson) { week.learn(town_.map(), kRegion, lesson); });
-    pb::Week stored;
-    snapshot::save_week(week, stored, store_);
-    return stored;
+                             [&](const Lesson& lesson) { files.learn(town_.map(), kRegion, lesson); });
+    return files.offer(store_);
   }
+
+  // Of today's deviation, in the middle of the next slot.
+  static double share_kept() { return GetParam() < 3 ? 0.46 : 0.3; }
+
+  pb::Week& week() { return *manifest_.mutable_seals(0)->mutable_week(); }
+  const pb::WeekTable& table(pb::WeekTable::Origin origin) {
+    return *std::ranges::find_if(week().tables(),
+                                 [=](const auto& one) { return one.origin() == origin && !one.is_broken(); });
+  }
+  void lose(store::BlobHash blob) { ASSERT_TRUE(snapshot::cut_out({&blob, 1}, week())); }
 
   traffic::Estimate run(std::span<const traffic::Fix> fixes, int64_t from_ms, int64_t until_ms) {
     traffic::Estimate estimate;
@@ -137,12 +149,16 @@ class WeekTest : public testing::TestWithParam<FeatureLevel> {
   snapshot::RegionSpeeds today_{std::vector<map::Speed>(4, map::Speed::from_kmh(36))};
   pb::Manifest manifest_;
   snapshot::Blobs store_;
+  // Else an offer is taken to have been made for the week as it is.
+  bool is_late_offer_ = false;
 };
 
-INSTANTIATE_TEST_SUITE_P(, WeekTest, testing::Values(1, 2), testing::PrintToStringParamName());
-// Of the rules that level 1 lacks.
+INSTANTIATE_TEST_SUITE_P(, WeekTest, testing::Values(3), testing::PrintToStringParamName());
+// Of the rules that need no learning, which older snapshots share.
+class WeekAtAnyLevel : public WeekTest {};
+INSTANTIATE_TEST_SUITE_P(, WeekAtAnyLevel, testing::Values(1, 2, 3), testing::PrintToStringParamName());
 class WeekAtLevelTwo : public WeekTest {};
-INSTANTIATE_TEST_SUITE_P(, WeekAtLevelTwo, testing::Values(2), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, WeekAtLevelTwo, testing::Values(2, 3), testing::PrintToStringParamName());
 
 TEST_P(WeekTest, ARushHourIsForeseenOnlyInItsDirectionAndOnItsDays) {
   live(kMondayMs, kNextMondayMs);
@@ -164,12 +180,12 @@ TEST_P(WeekTest, TheFirstDaysJamsAreNotYetUsual) {
   EXPECT_NEAR(foreseen_s("AB", kMondayMs + kDayMs + 8 * kHourMs), 100, 0.5);
 }
 
-TEST_P(WeekTest, AJamFadesWithTheHorizonAndAClosedRoadCountsAsUsual) {
+TEST_P(WeekAtAnyLevel, AJamFadesWithTheHorizonAndAClosedRoadCountsAsUsual) {
   seal(kMondayMs);
   today_.speeds[town_.segment("AB").value] = map::Speed::from_kmh(6);
   today_.speeds[town_.segment("BC").value] = map::Speed::closed();
   EXPECT_NEAR(foreseen_s("AB", kMondayMs), 600, 3);
-  EXPECT_NEAR(foreseen_s("AB", kMondayMs + kSlotMs), 100 + 0.46 * 500, 15);
+  EXPECT_NEAR(foreseen_s("AB", kMondayMs + kSlotMs), 100 + share_kept() * 500, 15);
   EXPECT_NEAR(foreseen_s("AB", kMondayMs + 3 * kHourMs), 100, 0.5);
   EXPECT_NEAR(foreseen_s("BC", kMondayMs), 100, 0.5);
 }
@@ -198,7 +214,7 @@ TEST_P(WeekAtLevelTwo, ASpeedFileHoldsWhileItLastsAndAJamFadesIntoIt) {
                       name);
   };
   EXPECT_NEAR(seconds("AB", 0), 600, 3);
-  EXPECT_NEAR(seconds("AB", kSlotMs), 200 + 0.46 * 400, 15);
+  EXPECT_NEAR(seconds("AB", kSlotMs), 200 + share_kept() * 400, 15);
   EXPECT_NEAR(seconds("BC", kSlotMs), 200, 1);
   EXPECT_NEAR(seconds("AB", 9 * kHourMs), 200, 1);
   EXPECT_NEAR(seconds("AB", kDayMs), 100, 1);
@@ -229,7 +245,7 @@ TEST_P(WeekAtLevelTwo, OfThePresentSlotOnlyTheRestCountsAndAFileLeavesNothingBeh
   EXPECT_NEAR(seconds_in(in_slot(kMondayMs + kSlotMs), "AB"), 100, 1);
 }
 
-TEST_P(WeekTest, ASnapshotOfLevelOneKeepsItsWeights) {
+TEST_P(WeekAtAnyLevel, ASnapshotOfLevelOneKeepsItsWeights) {
   manifest_.set_version(snapshot::manifest_version(1));
   seal(kMondayMs);
   set_override(snapshot::kSpeedFileAction, 6, 0, kMondayMs + kDayMs);
@@ -239,15 +255,19 @@ TEST_P(WeekTest, ASnapshotOfLevelOneKeepsItsWeights) {
   EXPECT_NEAR(seconds_in(in_slot(kNextMondayMs), "AB"), 400, 1);
 }
 
-TEST_P(WeekAtLevelTwo, ARushThatStaysAwayMakesNoLaterSlotFasterThanFreeFlow) {
+TEST_P(WeekTest, ARushThatStaysAwayMakesNoLaterSlotFasterThanFreeFlow) {
   constexpr int64_t kNowMs = kMondayMs + 3 * kDayMs + 9 * kHourMs;
   live(kMondayMs, kNowMs);
   const auto fastest_s = [&] {
     return std::min(foreseen_s("AB", kNowMs + 3 * kSlotMs), foreseen_s("AB", kNowMs + 4 * kSlotMs));
   };
-  EXPECT_GE(fastest_s(), 99.5);
+  // The week's own estimate of free flow, a week later, when nothing of today is left.
+  const double free_s = std::min(
+      {100., foreseen_s("AB", kNowMs + 7 * kDayMs + 3 * kSlotMs), foreseen_s("AB", kNowMs + 7 * kDayMs + 4 * kSlotMs)});
+  ASSERT_GT(free_s, 98);
+  EXPECT_GE(fastest_s(), free_s - 0.5);
   manifest_.set_version(snapshot::manifest_version(1));
-  EXPECT_LT(fastest_s(), 99.5);
+  EXPECT_LT(fastest_s(), free_s - 0.5);
 }
 
 TEST_P(WeekTest, AnExpectedJamThatHasClearedSpeedsUpNoOtherRoad) {
@@ -302,32 +322,40 @@ TEST_P(WeekTest, NoProbeCountsTwiceButOtherProbesOfTheSameTimeCount) {
 
 TEST_P(WeekTest, NoFileCountsAgainAfterYearsOfOthers) {
   const auto offer_of = [this](Slot first, Slot count) {
-    Week week;
+    Files files;
     for (Slot slot = first; slot < first + count; ++slot)
-      week.learn(town_.map(), kRegion, {{slot, {7}}, {{0, {2}, 1}}});
-    pb::Week stored;
-    snapshot::save_week(week, stored, store_);
-    return stored;
+      files.learn(town_.map(), kRegion, {{slot, {7}}, {{0, {2}, 1}}});
+    return files.offer(store_);
   };
   constexpr Slot kYear = Slot{365} * kSlotsInDay;
   const std::array files{offer_of(kVendorsSlot, 1), offer_of(0, 1), offer_of(1 + kYear, kYear), offer_of(1, kYear)};
   for (const pb::Week& file : files) seal(kMondayMs, {}, &file);
+  week().clear_offers();
   for (const pb::Week& file : files) EXPECT_EQ(seal(kMondayMs, {}, &file).week.generation(), files.size());
 }
 
 TEST_P(WeekTest, AVendorsTypicalWeekStartsOnSundayAndGivesWayToProbes) {
   std::string row = "from,to,speeds\r\n65,66";
   for (int hour = 0; hour < 168; ++hour) row += hour >= 24 + 12 && hour < 24 + 16 ? ",18" : ",36";
-  pb::Week typical;
-  snapshot::save_week(ingest::TypicalSpeeds{town_.map(), LineReader::of_text(row, "file")}.week_of(kRegion), typical,
-                      store_);
+  const ingest::TypicalSpeeds speeds{town_.map(), LineReader::of_text(row, "file")};
+  const pb::Week typical = Files{{speeds.source()}, speeds.table_of(kRegion)}.offer(store_);
   seal(kMondayMs, {}, &typical);
   const double by_vendor_s = foreseen_s("AB", kNextMondayMs + 14 * kHourMs);
-  EXPECT_GT(by_vendor_s, 130);
+  EXPECT_GT(by_vendor_s, 170);
   EXPECT_LT(foreseen_s("AB", kNextMondayMs - kDayMs + 14 * kHourMs), 110);
   live(kMondayMs, kMondayMs + 21 * kDayMs);
   EXPECT_LT(foreseen_s("AB", kMondayMs + 28 * kDayMs + 14 * kHourMs), 110);
   EXPECT_THROW((ingest::TypicalSpeeds{town_.map(), LineReader::of_text(row + ",1", "file")}), Failure);
+}
+
+TEST_P(WeekTest, AVendorsSharpRushKeepsItsEdges) {
+  std::string row = "65,66";
+  for (int hour = 0; hour < 168; ++hour) row += hour % 24 / 2 == 4 ? ",7.2" : ",36";
+  const ingest::TypicalSpeeds speeds{town_.map(), LineReader::of_text(row, "file")};
+  const pb::Week typical = Files{{speeds.source()}, speeds.table_of(kRegion)}.offer(store_);
+  seal(kMondayMs, {}, &typical);
+  for (int64_t ms = kNextMondayMs; ms < kNextMondayMs + 7 * kDayMs; ms += kSlotMs)
+    EXPECT_NEAR(foreseen_s("AB", ms) / (ms % kDayMs / kHourMs / 2 == 4 ? 500 : 100), 1, 0.03);
 }
 
 TEST_P(WeekTest, OneDeviceMakesNoJamUsualButTwoDo) {
@@ -365,14 +393,14 @@ TEST_P(WeekTest, APlaceFarFromEveryRoadThatItKnowsHasNoHistory) {
 }
 
 TEST_P(WeekTest, ItsBytesDoNotDependOnWhoDrove) {
-  ASSERT_GT(week_of(cars(kMondayMs, 1, 5, 1)).roads_size(), 0);
+  ASSERT_GT(week_of(cars(kMondayMs, 1, 5, 1)).tables(0).roads_size(), 0);
   EXPECT_EQ(snapshot::blobs_of(week_of(cars(kMondayMs, 1, 5, 1))),
             snapshot::blobs_of(week_of(cars(kMondayMs, 1, 5, 777))));
 }
 
 TEST_P(WeekTest, AnOfferThatDoesNotFitChangesNothing) {
   pb::Week offered = week_of(cars(kMondayMs, 5, 5));
-  offered.set_roads(0, offered.index());
+  offered.mutable_tables(0)->set_roads(0, offered.tables(0).sources());
   EXPECT_EQ(seal(kNextMondayMs, {}, &offered).week.generation(), 0);
 }
 
@@ -385,109 +413,130 @@ TEST_P(WeekTest, ALessonWhoseSealWasNotCommittedGoesIntoTheNext) {
   EXPECT_EQ(keeper.update(request, {}, kMondayMs + kSlotMs + 5000).new_blobs, lost.new_blobs);
 }
 
-TEST_P(WeekTest, ALostBlobCostsOnlyItsOwnPartAndDegradesDeparturesForADay) {
-  live(kMondayMs, kNextMondayMs);
-  const double rush_s = foreseen_s("AB", kNextMondayMs + 7 * kHourMs);
-  const uint64_t key = basis(kNextMondayMs + 10 * kHourMs).key;
-  store_.erase(manifest_.seals(0).week().hours(3));
-  seal(kNextMondayMs);
-  EXPECT_EQ(foreseen_s("AB", kNextMondayMs + 7 * kHourMs), rush_s);
-  EXPECT_NE(basis(kNextMondayMs + 10 * kHourMs).key, key);
-  live(kNextMondayMs, kNextMondayMs + kDayMs - kSlotMs);
-  EXPECT_FALSE(basis(kNextMondayMs + 2 * kDayMs).has_history);
-  live(kNextMondayMs + kDayMs - kSlotMs, kNextMondayMs + kDayMs);
-  EXPECT_TRUE(basis(kNextMondayMs + 2 * kDayMs).has_history);
+TEST_P(WeekTest, NoStoredSumSaysWhenALoneCarDroveOnARoad) {
+  const auto timed_sums_after = [&](const std::vector<traffic::Fix>& fixes, bool is_live) {
+    week().Clear();
+    if (is_live) {
+      const int64_t from_ms = fixes.front().unix_ms;
+      run(fixes, from_ms, from_ms + kSlotMs + 5000);
+      seal(from_ms + kSlotMs, traffic_.take_lessons());
+    } else {
+      const pb::Week file = week_of(fixes);
+      seal(kNextMondayMs, {}, &file);
+    }
+    const Table sums =
+        value_or_fail(snapshot::load_sums(town_.map(), kRegion, week().tables(0), snapshot::source_of(store_)));
+    EXPECT_FALSE(sums.empty());
+    return std::ranges::count_if(sums.roads, [](const RoadSum& sum) { return sum.hour != RoadSum::kAnyHour; });
+  };
+  for (const bool is_live : {false, true}) {
+    EXPECT_EQ(timed_sums_after(cars(kMondayMs, 1, 5), is_live), 0);
+    EXPECT_EQ(timed_sums_after(cars(kMondayMs + kHourMs, 2, 5, 10), is_live), 2);
+  }
+  // One driver who passes twice is still alone.
+  std::vector<traffic::Fix> twice = cars(kMondayMs, 1, 10);
+  std::ranges::copy(cars(kMondayMs + 15 * kMinuteMs, 1, 10), std::back_inserter(twice));
+  EXPECT_EQ(timed_sums_after(twice, false), 0);
 }
 
-TEST_P(WeekTest, AWeekGoesOnWithoutAnyOfItsBlobs) {
+TEST_P(WeekTest, LostUsualSpeedsAreFittedAgainWithNoMark) {
+  live(kMondayMs, kMondayMs + 2 * kDayMs);
+  const double rush_s = foreseen_s("AB", kNextMondayMs + 8 * kHourMs);
+  for (size_t lost = 0; lost < snapshot::forecast_blobs(manifest_, kRegion).size(); ++lost) {
+    store_.erase(snapshot::forecast_blobs(manifest_, kRegion)[lost]);
+    seal(kMondayMs + 2 * kDayMs);
+    EXPECT_TRUE(basis(kNextMondayMs).has_history);
+    EXPECT_NEAR(foreseen_s("AB", kNextMondayMs + 8 * kHourMs), rush_s, 1);
+  }
+}
+
+TEST_P(WeekTest, ALostBlobOfTheLiveFeedCostsNoOtherAndDegradesDeparturesForADay) {
   live(kMondayMs, kMondayMs + kDayMs);
-  const pb::Week whole = manifest_.seals(0).week();
+  const pb::Week whole = week();
   const snapshot::Blobs all = store_;
-  for (const store::BlobHash lost : snapshot::blobs_of(whole)) {
-    *manifest_.mutable_seals(0)->mutable_week() = whole;
+  for (const store::BlobHash lost : snapshot::blobs_of(whole.tables(0))) {
+    week() = whole;
     (store_ = all).erase(lost);
-    const pb::Week left = seal(kNextMondayMs).week;
-    EXPECT_GT(left.generation(), whole.generation());
-    std::vector<store::BlobHash> rest = lost == whole.index() ? std::vector{whole.roads(0)} : snapshot::blobs_of(whole);
+    EXPECT_GT(seal(kNextMondayMs).week.generation(), whole.generation());
+    std::vector<store::BlobHash> rest = snapshot::blobs_of(whole);
     std::erase(rest, lost);
-    EXPECT_EQ(snapshot::blobs_of(left), rest);
-    live(kNextMondayMs, kNextMondayMs + kDayMs);
+    EXPECT_EQ(snapshot::blobs_of(week()), rest);
+    live(kNextMondayMs, kNextMondayMs + kDayMs - kSlotMs);
+    EXPECT_FALSE(basis(kNextMondayMs + 2 * kDayMs).has_history);
+    live(kNextMondayMs + kDayMs - kSlotMs, kNextMondayMs + kDayMs);
+    EXPECT_TRUE(basis(kNextMondayMs + 2 * kDayMs).has_history);
     EXPECT_GT(foreseen_s("AB", kNextMondayMs + kDayMs + 8 * kHourMs), 220);
   }
 }
 
 TEST_P(WeekTest, AnImportOfOtherProbesLeavesAWeekDamaged) {
+  const pb::Week file = week_of(cars(kMondayMs - 2 * kDayMs, 20, 5));
+  seal(kMondayMs, {}, &file);
   live(kMondayMs, kMondayMs + kDayMs);
   const pb::Week other = week_of(cars(kMondayMs - kDayMs, 20, 5));
-  const pb::Week whole = manifest_.seals(0).week();
-  const snapshot::Blobs all = store_;
-  for (const store::BlobHash lost : snapshot::blobs_of(whole)) {
-    *manifest_.mutable_seals(0)->mutable_week() = whole;
-    (store_ = all).erase(lost);
-    const uint64_t before = seal(kNextMondayMs).week.generation();
-    const pb::Week after = seal(kNextMondayMs, {}, &other).week;
-    EXPECT_GT(after.generation(), before);
-    EXPECT_TRUE(snapshot::is_damaged(after));
+  const pb::Week whole = week();
+  for (const pb::WeekTable& table : whole.tables()) {
+    for (const store::BlobHash lost : snapshot::blobs_of(table)) {
+      week() = whole;
+      lose(lost);
+      const uint64_t before = week().generation();
+      EXPECT_GT(seal(kNextMondayMs, {}, &other).week.generation(), before);
+      EXPECT_TRUE(snapshot::is_damaged(week()));
+    }
   }
 }
 
 TEST_P(WeekTest, AMendThatASecondLossOvertakesLeavesAWeekDamaged) {
-  const std::vector<traffic::Fix> fixes = cars(kMondayMs, 5, 5);
-  const pb::Week file = week_of(fixes);
+  pb::Week file = week_of(cars(kMondayMs, 5, 5));
   seal(kNextMondayMs, {}, &file);
-  const auto mend_of = [&](const pb::Week& damaged) {
-    pb::Week offer = file;
-    offer.set_losses(damaged.losses());
-    return offer;
-  };
-  pb::Week& week = *manifest_.mutable_seals(0)->mutable_week();
-  snapshot::cut_out(std::array{week.hours(0)}, week);
-  const pb::Week late = mend_of(week);
-  snapshot::cut_out(std::array{week.roads(0)}, week);
-  EXPECT_TRUE(snapshot::is_damaged(seal(kNextMondayMs, {}, &late).week));
-  const pb::Week rest = mend_of(week);
-  EXPECT_FALSE(snapshot::is_damaged(seal(kNextMondayMs, {}, &rest).week));
-  EXPECT_EQ(week.hours(0), file.hours(0));
-  EXPECT_EQ(week.roads(0), file.roads(0));
+  const pb::Week whole = week();
+  is_late_offer_ = true;
+  lose(whole.tables(0).roads(0));
+  file.set_losses(week().losses());
+  lose(whole.tables(0).sources());
+  EXPECT_TRUE(snapshot::is_damaged(seal(kNextMondayMs, {}, &file).week));
+  file.set_losses(week().losses());
+  EXPECT_FALSE(snapshot::is_damaged(seal(kNextMondayMs, {}, &file).week));
+  EXPECT_EQ(snapshot::blobs_of(week()), snapshot::blobs_of(whole));
 }
 
-TEST_P(WeekTest, LiveProbesStandInForNoFileAndOnlyAResetDropsADayOfThem) {
+TEST_P(WeekTest, LiveProbesStandInForNoFileAndNeitherAMendNorAResetDropsThem) {
   const pb::Week file = week_of(cars(kMondayMs - kDayMs, 5, 5));
   seal(kMondayMs, {}, &file);
-  pb::Week& week = *manifest_.mutable_seals(0)->mutable_week();
-  snapshot::cut_out(std::array{week.hours(0)}, week);
+  lose(table(pb::WeekTable::PROBE_FILES).roads(0));
   live(kMondayMs, kMondayMs + 2 * kDayMs);
-  const pb::Week remains = week;
-  EXPECT_TRUE(snapshot::is_damaged(seal(kNextMondayMs, {}, &file).week));
-  EXPECT_EQ(snapshot::blobs_of(week), snapshot::blobs_of(remains));
-
+  const pb::Week remains = week();
+  ASSERT_TRUE(snapshot::is_damaged(remains));
+  const std::vector<store::BlobHash> live_feed = snapshot::blobs_of(table(pb::WeekTable::LIVE_FEED));
+  const pb::Week reset = ingest::offer_to_reset(remains);
+  for (const pb::Week* offer : {&file, &reset}) {
+    week() = remains;
+    EXPECT_FALSE(snapshot::is_damaged(seal(kNextMondayMs, {}, offer).week));
+    EXPECT_EQ(snapshot::blobs_of(table(pb::WeekTable::LIVE_FEED)), live_feed);
+  }
   // An offer comes with every request until it lapses.
-  const pb::Week reset = snapshot::reset_of(week);
-  for (const pb::Week* offer : {&reset, &file, &reset}) seal(kNextMondayMs, {}, offer);
-  EXPECT_FALSE(snapshot::is_damaged(week));
-  EXPECT_EQ(snapshot::blobs_of(week), snapshot::blobs_of(file));
+  for (const pb::Week* offer : {&file, &reset}) seal(kNextMondayMs, {}, offer);
+  EXPECT_EQ(week().tables_size(), 2);
 }
 
 TEST_P(WeekTest, FilesStandInForNoLiveProbes) {
   const pb::Week file = week_of(cars(kMondayMs - kDayMs, 5, 5));
-  seal(kMondayMs, {}, &file);
-  pb::Week& week = *manifest_.mutable_seals(0)->mutable_week();
-  snapshot::cut_out(std::array{week.hours(0)}, week);
   live(kMondayMs, kMondayMs + kHourMs);
+  lose(table(pb::WeekTable::LIVE_FEED).roads(0));
   EXPECT_TRUE(snapshot::is_damaged(seal(kNextMondayMs, {}, &file).week));
   live(kNextMondayMs, kNextMondayMs + kDayMs);
-  EXPECT_FALSE(snapshot::is_damaged(week));
+  EXPECT_FALSE(snapshot::is_damaged(week()));
 }
 
 TEST_P(WeekTest, AfterALostIndexOnlyAllItsOwnFilesEndTheDamage) {
   const std::array files{week_of(cars(kMondayMs, 5, 5)), week_of(cars(kMondayMs + kDayMs, 5, 5))};
   for (const pb::Week& file : files) seal(kNextMondayMs, {}, &file);
-  store_.erase(manifest_.seals(0).week().index());
-  const pb::Week damaged = seal(kNextMondayMs).week;
+  lose(week().tables(0).sources());
+  const pb::Week damaged = week();
   EXPECT_TRUE(snapshot::is_damaged(seal(kNextMondayMs, {}, &files.back()).week));
   EXPECT_FALSE(snapshot::is_damaged(seal(kNextMondayMs, {}, &files.front()).week));
 
-  *manifest_.mutable_seals(0)->mutable_week() = damaged;
+  week() = damaged;
   const pb::Week other = week_of(cars(kMondayMs - kDayMs, 80, 10));
   EXPECT_TRUE(snapshot::is_damaged(seal(kNextMondayMs, {}, &other).week));
 }
@@ -495,19 +544,16 @@ TEST_P(WeekTest, AfterALostIndexOnlyAllItsOwnFilesEndTheDamage) {
 TEST_P(WeekTest, ASecondLossAfterALostIndexKeepsTheDamage) {
   const std::array files{week_of(cars(kMondayMs, 5, 5)), week_of(cars(kMondayMs + kDayMs, 5, 5))};
   for (const pb::Week& file : files) seal(kNextMondayMs, {}, &file);
-  store_.erase(manifest_.seals(0).week().index());
-  seal(kNextMondayMs);
+  lose(week().tables(0).sources());
   seal(kNextMondayMs, {}, &files.front());
-  pb::Week& week = *manifest_.mutable_seals(0)->mutable_week();
-  ASSERT_TRUE(snapshot::cut_out(std::array{week.hours(0)}, week));
+  lose(table(pb::WeekTable::PROBE_FILES).roads(0));
   EXPECT_TRUE(snapshot::is_damaged(seal(kNextMondayMs, {}, &files.back()).week));
 }
 
-TEST_P(WeekAtLevelTwo, AnUnreadableWeekDegradesDeparturesAndIsKeptUntilAnImport) {
+TEST_P(WeekTest, AnUnreadableWeekDegradesDeparturesAndIsKeptUntilAnImport) {
   live(kMondayMs, kMondayMs + 2 * kDayMs);
-  pb::Week& week = *manifest_.mutable_seals(0)->mutable_week();
-  week.set_hours(2, week.index());
-  const std::vector<store::BlobHash> blobs = snapshot::blobs_of(week);
+  week().mutable_tables(0)->set_roads(0, week().tables(0).sources());
+  const std::vector<store::BlobHash> blobs = snapshot::blobs_of(week());
   EXPECT_EQ(snapshot::blobs_of(seal(kNextMondayMs + kSlotMs, {lesson_at(kNextMondayMs)}).week), blobs);
   EXPECT_NEAR(foreseen_s("AB", kNextMondayMs + 8 * kHourMs), 100, 0.5);
   EXPECT_FALSE(basis(kNextMondayMs + 8 * kHourMs).has_history);
@@ -519,12 +565,13 @@ TEST_P(WeekAtLevelTwo, AnUnreadableWeekDegradesDeparturesAndIsKeptUntilAnImport)
 }
 
 TEST(StoredLesson, ComesBackNearlyAsItWasAndOnlyIntoItsRegion) {
-  const Lesson lesson{{7}, {{3, {0.4F, -4}, 0.25F}, {90, {10, 120}, 400}}};
+  const Lesson lesson{{7}, {{3, {0.4F, -4}, 0.25F}, {90, {10, 120}, 400, 1}}};
   const Lesson back = value_or_fail(ingest::decode_lesson(ingest::encode_lesson(lesson), 91));
   EXPECT_EQ(back.source, lesson.source);
   for (size_t at = 0; const Lesson::Road& road : lesson.roads) {
     const Lesson::Road& read = back.roads.at(at++);
     EXPECT_EQ(read.index, road.index);
+    EXPECT_EQ(read.is_lone, road.is_lone);
     EXPECT_NEAR(read.going.pace / road.going.pace, 1, 0.02);
     EXPECT_NEAR(read.going.wait_s / road.going.wait_s, 1, 0.02);
     EXPECT_NEAR(read.passages / road.passages, 1, 0.02);

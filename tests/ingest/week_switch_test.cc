@@ -3,9 +3,9 @@
 
 #include "base/hash.h"
 #include "cluster/methods.h"
+#include "ingest/history/week_offer.h"
 #include "ingest/simulated_cluster.h"
 #include "snapshot/methods.h"
-#include "snapshot/week/week_format.h"
 #include "snapshot/week/week_methods.h"
 
 namespace kestrel::ingest {
@@ -36,14 +36,13 @@ class WeekInSwitch : public testing::TestWithParam<uint64_t> {
       for (uint32_t mark = 0; mark < marks; ++mark) lesson.source.marks.push_back(mix64(mark));
       for (uint32_t index = 0; index < old_.region(region).segments.size(); ++index)
         lesson.roads.push_back({index, {kPace}, 2});
-      history::Week week;
-      week.learn(old_, region, lesson);
-      for (history::RoadMean& road : week.roads) road.add({kPace}, 500);
+      history::Table sums = history::Table::of(old_, region, lesson);
+      sums.scale_roads([](uint32_t, float) { return 250.F; });
       pb::WeekOffer offer;
       offer.set_map(old_.id());
       offer.set_region(region.value);
       snapshot::Blobs blobs;
-      snapshot::save_week(week, *offer.mutable_week(), blobs);
+      *offer.mutable_week() = offer_of(WeekTable::of_files({lesson.source}, std::move(sums)), false, {}, blobs);
       for (const auto& [hash, blob] : blobs) {
         pb::PutWeekBlobRequest put;
         put.set_blob(*blob);
@@ -79,8 +78,9 @@ class WeekInSwitch : public testing::TestWithParam<uint64_t> {
     const map::Map& map = cluster_.newest_map();
     size_t learned = 0;
     for (const RegionId region : map.regions()) {
-      const history::Week week = value_or_fail(snapshot::load_week(map, region, newest->seal(region).week(), fetch));
-      learned += std::ranges::count_if(week.roads, [](auto road) { return std::abs(road.going().pace - kPace) < 0.1; });
+      const history::UsualRoads usual =
+          value_or_fail(snapshot::load_usual(map, region, newest->seal(region).week().fit(), fetch)).means(map, region);
+      learned += std::ranges::count_if(usual.roads, [](auto road) { return std::abs(road.pace - kPace) < 0.1; });
     }
     EXPECT_EQ(learned, map.segments().size());
   }

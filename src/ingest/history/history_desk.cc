@@ -2,6 +2,7 @@
 
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
+#include "snapshot/week/week_format.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -14,8 +15,9 @@ constexpr int64_t kOfferLastsMs = 45'000;
 }  // namespace
 
 Result<> check_takes_history(const pb::Manifest& manifest, const std::string& map_id) {
-  if (snapshot::level_of(manifest) < 1)
-    return error(Code::kFailedPrecondition, "history needs every node to run release 0.9.0 or later");
+  if (snapshot::level_of(manifest) < snapshot::kWeekTablesLevel)
+    return error(Code::kFailedPrecondition,
+                 "history needs every node to run release 0.11.0 or later; finish the upgrade");
   if (manifest.map() != map_id)
     return error(Code::kFailedPrecondition, "the cluster now serves map {}; import again", manifest.map());
   if (!snapshot::next_map(manifest).empty()) return error(Code::kUnavailable, "the map is being switched");

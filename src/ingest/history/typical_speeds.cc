@@ -93,33 +93,23 @@ TypicalSpeeds::TypicalSpeeds(const map::Map& map, LineReader lines) : map_(map),
   rows_skipped_ = rows.size() - rows_used_;
 }
 
-history::Week TypicalSpeeds::week_of(RegionId region, const history::RoadFilter& roads) const {
+history::Table TypicalSpeeds::table_of(RegionId region) const {
   const IdRange<SegmentId> segments = map_.region(region).segments;
-  std::vector<history::Lesson::Road> driven;
-  std::vector<const Road*> series;
+  history::Table table;
   for (const SegmentId id : segments) {
-    const auto found = roads_.find(DirectedRoad::of(map_.segment(id)).index());
-    if (found == roads_.end() || map_.segment(id).has(map::Segment::kCopy) || !roads(segments.index_of(id))) continue;
+    const map::Segment& segment = map_.segment(id);
+    const auto found = roads_.find(DirectedRoad::of(segment).index());
     // A vendor's speeds are the cars', and say nothing of the lanes beside them.
-    if (map_.segment(id).has_own_lane) continue;
-    driven.push_back({static_cast<uint32_t>(segments.index_of(id)), {}, 1});
-    series.push_back(&found->second);
-  }
-  history::Week week;
-  if (driven.empty()) return week;
-  week.note({&source_, 1});
-  for (size_t slot = 0; slot < kSlotsInWeek; ++slot) {
-    for (size_t at = 0; at < driven.size(); ++at) {
-      const auto free_flow_kmh = static_cast<float>(map_.segment(segments[driven[at].index]).free_flow.kmh());
-      driven[at].going.pace = free_flow_kmh * series[at]->hours[slot] / series[at]->km;
+    if (found == roads_.end() || segment.has(map::Segment::kCopy) || segment.has_own_lane) continue;
+    const Road& road = found->second;
+    for (uint16_t hour = 0; hour < kSlotsInWeek; ++hour) {
+      // The file begins on Sunday, and a table on Monday.
+      const float hours = road.hours[(hour + history::kSlotsInDay) % kSlotsInWeek];
+      const history::Going going{static_cast<float>(segment.free_flow.kmh()) * hours / road.km};
+      table.roads.push_back(history::RoadSum::of(segment, {segments.index_of(id), going, 1}, hour));
     }
-    const history::Hour hour{static_cast<map::DayKind>((slot / history::kSlotsInDay + 6) % 7),
-                             static_cast<int>(slot % history::kSlotsInDay)};
-    week.add_driving(map_, region, driven, [hour](map::LocaleId) { return hour; });
   }
-  for (history::RoadMean& road : week.roads)
-    road.passages_64ths = std::min(road.passages_64ths, history::RoadMean::kVendors64ths);
-  return week;
+  return table;
 }
 
 }  // namespace kestrel::ingest

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/line_reader.h"
-#include "history/week.h"
+#include "history/table.h"
 
 namespace kestrel::ingest {
 
@@ -20,7 +20,7 @@ class TypicalSpeeds {
   // The same for any file with these rows.
   const history::Source& source() const { return source_; }
   // It counts as one week with a car on each road in each half hour, so a fleet's own probes come to outweigh it.
-  history::Week week_of(RegionId region, const history::RoadFilter& roads = history::every_road) const;
+  history::Table table_of(RegionId region) const;
 
  private:
   static constexpr size_t kSlotsInWeek = size_t{7} * history::kSlotsInDay;

@@ -3,7 +3,6 @@
 #include <deque>
 #include <optional>
 
-#include "base/features.h"
 #include "ingest/history/vendor_layer.h"
 #include "ingest/history/week_loan.h"
 #include "map/library.h"
@@ -51,31 +50,21 @@ class WeekKeeper {
   // Fails while any of the weeks that it is to inherit is late or unreadable.
   Result<snapshot::pb::Week> base_for(const snapshot::pb::SealRequest& request);
   Result<snapshot::pb::Week> inherit(const snapshot::pb::SealRequest& request);
-  // Gives the heir the damage of the weeks that it is made from. Returns the files that those knew.
-  std::set<history::Source> inherit_damage(const snapshot::pb::SealRequest& request, snapshot::pb::Week& heir) const;
-  void strike_off(const snapshot::pb::SealRequest& request, snapshot::pb::Week& stored) const;
   void check_readable(snapshot::pb::Week& stored);
-  // Applies `add` to those parts of the week, and to the side that its `kind` of source belongs to, if that is kept
-  // apart. `fade` ages the vendors' side as `add` does the whole.
-  using Edit = std::function<void(history::Week&)>;
-  Result<> change(snapshot::pb::Week& stored, history::DayParts parts, history::Slot kind, const Edit& add,
-                  const Edit& fade = {});
-  // Before probes and anything else are mixed in that week.
-  void set_apart(const history::Week& week, snapshot::pb::Week& stored) const;
-  Result<> learn(snapshot::pb::Week& stored);
-  // A sound loan comes again.
-  Result<> drop_loan(snapshot::pb::Week& stored);
-  Result<> reset(snapshot::pb::Week& stored);
-  Result<> add_offered(const snapshot::pb::Week& offered, snapshot::pb::Week& stored);
-  // Empty unless that week is known to lack it.
-  WeekLoan loan_due(const snapshot::pb::SealRequest& request, const snapshot::pb::Week& stored) const;
-  Result<> borrow(const WeekLoan& loan, snapshot::pb::Week& stored);
-  Result<history::Week> load(const snapshot::pb::Week& stored) const;
-  Result<history::Week> load_index(const snapshot::pb::Week& stored) const;
-  // Taxis' probes are among the cars'.
-  bool has_own_say() const { return map_.profile_of(region_) == Profile::kMotorbike; }
+  // Does all that is due, or nothing.
+  Result<> change(const snapshot::pb::SealRequest& request, snapshot::pb::Week& stored);
+  // Those of the request's that the week has yet to take, and may be able to.
+  std::vector<const snapshot::pb::Week*> offers_due(const snapshot::pb::SealRequest& request,
+                                                    const snapshot::pb::Week& stored);
+  // Returns whether it did.
+  bool take_offer(const snapshot::pb::Week& offer, WeekTables& week, snapshot::pb::Week& stored);
+  // Empty unless that week lacks it.
+  std::optional<WeekLoan> loan_due(const snapshot::pb::SealRequest& request, const snapshot::pb::Week& stored) const;
+  Result<WeekTables> load(const snapshot::pb::Week& stored, WeekTables::Depth depth) const;
+  // For each segment of a region that borrows: whether cars may not use it.
+  std::vector<bool> roads_apart() const;
   bool has_all(std::span<const store::BlobHash> hashes) const;
-  void save(const history::Week& week, snapshot::pb::Week& stored, history::DayParts parts);
+  void save(WeekTables& week, snapshot::pb::Week& stored);
   std::optional<traffic::Expected> expect(const snapshot::pb::SealRequest& request, const snapshot::pb::Week& stored,
                                           int64_t unix_ms);
   std::vector<store::BlobHash> named_by(const snapshot::pb::SealRequest& request) const;
@@ -86,11 +75,12 @@ class WeekKeeper {
   const map::Library* maps_;
   snapshot::Blobs blobs_;
   std::vector<store::BlobHash> lost_;
-  // The last request's.
-  FeatureLevel level_ = 0;
-  // The blobs of the last week that it has read whole, or made.
+  // The blobs of the last week whose usual speeds it has read whole, or made.
   std::vector<store::BlobHash> checked_;
   bool is_unreadable_ = false;
+  // The marks of the request's offers that it has found to be of no use.
+  std::set<uint64_t> refused_;
+  history::ChangeWatch watch_;
   // Until a request's week knows them.
   std::deque<history::Lesson> lessons_;
   Result<snapshot::pb::Week> inherited_;

@@ -37,6 +37,7 @@ pb::Lesson encode_lesson(const history::Lesson& lesson) {
     stored.mutable_paces()->push_back(kPaces.code_of(road.going.pace));
     stored.mutable_waits()->push_back(kWaits.code_of(road.going.wait_s));
     stored.mutable_passages()->push_back(kPassages.code_of(road.passages));
+    stored.mutable_are_several()->push_back(road.is_lone == 0 ? 1 : 0);
   }
   return stored;
 }
@@ -53,7 +54,8 @@ Result<history::Lesson> decode_lesson(const pb::Lesson& stored, size_t segments)
     const size_t at = lesson.roads.size();
     lesson.roads.push_back({index,
                             {kPaces.value_of(stored.paces()[at]), kWaits.value_of(stored.waits()[at])},
-                            kPassages.value_of(stored.passages()[at])});
+                            kPassages.value_of(stored.passages()[at]),
+                            at < stored.are_several().size() && stored.are_several()[at] != 0 ? 0U : 1U});
   }
   return lesson;
 }

@@ -5,9 +5,8 @@
 #include <cmath>
 
 #include "base/hash.h"
-#include "history/usual.h"
 #include "snapshot/format.h"
-#include "snapshot/week/week_format.h"
+#include "snapshot/week/usual_reader.h"
 
 namespace kestrel::snapshot {
 namespace {
@@ -17,8 +16,8 @@ using history::Slot;
 
 // The seal's time is rounded to this, so that a road's forecast changes only with its speed in most snapshots.
 constexpr int64_t kHorizonStepMs = 300'000;
-// Half of a deviation is left after the first. It is tapered off between the other two.
-constexpr float kHalfGoneMin = 37;
+// Half of a deviation is left after so many minutes: see journal/week-table.md. It is tapered off between the next two.
+constexpr float half_gone_min(FeatureLevel level) { return level < 3 ? 37 : 18; }
 constexpr float kTaperFromMin = 60;
 constexpr float kAllGoneMin = 180;
 
@@ -29,11 +28,12 @@ struct Horizon {
         step(then <= now ? 0 : seal.made_unix_ms() / kHorizonStepMs) {}
 
   // The share of today's deviation that is left in the middle of the slot.
-  float kept() const {
+  float kept(FeatureLevel level) const {
     if (then <= now) return 1;
     const float minutes =
         static_cast<float>((2 * then + 1) * history::kSlotMs - (2 * step + 1) * kHorizonStepMs) / 120'000;
-    return std::clamp((kAllGoneMin - minutes) / (kAllGoneMin - kTaperFromMin), 0.F, 1.F) / (1 + minutes / kHalfGoneMin);
+    return std::clamp((kAllGoneMin - minutes) / (kAllGoneMin - kTaperFromMin), 0.F, 1.F) /
+           (1 + minutes / half_gone_min(level));
   }
 
   Slot now;
@@ -79,9 +79,9 @@ Going going_of(const map::Segment& segment, const RegionSpeeds& today, size_t in
 }
 
 std::vector<store::BlobHash> blobs_in_use(const pb::Week& week) {
-  std::vector<store::BlobHash> blobs{week.index()};
-  blobs.insert(blobs.end(), week.roads().begin(), week.roads().end());
-  blobs.insert(blobs.end(), week.hours().begin(), week.hours().end());
+  std::vector<store::BlobHash> blobs{week.index(), week.fit().rhythms()};
+  for (const auto* list : {&week.roads(), &week.hours(), &week.fit().roads(), &week.fit().ratios()})
+    blobs.insert(blobs.end(), list->begin(), list->end());
   std::erase(blobs, 0);
   return blobs;
 }
@@ -92,6 +92,7 @@ std::vector<store::BlobHash> blobs_of(const pb::Week& week) {
   std::vector<store::BlobHash> blobs = blobs_in_use(week);
   for (const pb::Week* side : {&week.probes(), &week.vendors()})
     std::ranges::copy(blobs_in_use(*side), std::back_inserter(blobs));
+  for (const pb::WeekTable& table : week.tables()) std::ranges::copy(blobs_of(table), std::back_inserter(blobs));
   return blobs;
 }
 
@@ -99,25 +100,27 @@ std::vector<store::BlobHash> forecast_blobs(const pb::Manifest& manifest, Region
   return blobs_in_use(week_in_use(seal_of(manifest, region)));
 }
 
-size_t Groundwork::bytes() const { return usual ? usual->bytes() : 0; }
+size_t Groundwork::bytes() const { return usual ? std::span{usual->roads}.size_bytes() : 0; }
 
 uint64_t groundwork_key(const pb::Manifest& manifest, RegionId region) {
   const pb::Week& week = week_in_use(seal_of(manifest, region));
   uint64_t key = mix64(mix64(hash64(manifest.map()) + region.value) + week.index());
   for (const store::BlobHash roads : week.roads()) key = mix64(key + roads);
+  for (const store::BlobHash roads : week.fit().roads()) key = mix64(key + roads + week.fit().rhythms());
   return mix64(key + level_of(manifest));
 }
 
 ForecastBasis forecast_basis(const pb::Manifest& manifest, RegionId region, int64_t slot_start_unix_ms) {
   const pb::Seal& seal = seal_of(manifest, region);
   const Horizon horizon{seal, slot_start_unix_ms};
-  ForecastBasis basis{.kept = horizon.kept(),
-                      .uses_today = horizon.kept() > 0,
+  ForecastBasis basis{.kept = horizon.kept(level_of(manifest)),
+                      .uses_today = horizon.kept(level_of(manifest)) > 0,
                       .has_history = is_in_use(seal.week(), seal.made_unix_ms()) && !is_damaged(seal.week())};
   const auto mix = [&](uint64_t value) { basis.key = mix64(basis.key + 1) ^ value; };
   mix(horizon.then);
   mix(groundwork_key(manifest, region));
   std::ranges::for_each(week_in_use(seal).hours(), mix);
+  std::ranges::for_each(week_in_use(seal).fit().ratios(), mix);
   if (basis.uses_today) {
     mix(horizon.step);
     mix(seal.speeds());
@@ -131,19 +134,17 @@ Result<RegionSpeeds> forecast(const map::Map& map, const pb::Manifest& manifest,
                               Groundwork* known) {
   const pb::Seal& seal = seal_of(manifest, region);
   const Horizon horizon{seal, slot_start_unix_ms};
-  const float kept = horizon.kept();
-  const Slot now = std::min(horizon.now, horizon.then);
-  history::DayParts parts = history::Week::parts_for(map, horizon.then);
-  if (kept > 0) parts |= history::Week::parts_for(map, now);
+  const float kept = horizon.kept(level_of(manifest));
+  std::vector<Slot> slots{horizon.then};
+  if (kept > 0) slots.push_back(std::min(horizon.now, horizon.then));
   const uint64_t key = groundwork_key(manifest, region);
-  std::shared_ptr<const history::UsualTraffic> usual = known != nullptr && known->key == key ? known->usual : nullptr;
-  const Result<history::Week> week =
-      load_week(map, region, week_in_use(seal), blobs, parts, usual ? WeekRoads::kLeftOut : WeekRoads::kLoaded);
-  if (!week) return error_of(week);
-  if (!usual) usual = std::make_shared<const history::UsualTraffic>(map, region, *week, level_of(manifest));
+  const Result<Usual> read = read_usual(map, region, week_in_use(seal), level_of(manifest), slots, blobs,
+                                        known != nullptr && known->key == key ? known->usual : nullptr);
+  if (!read) return error_of(read);
+  const std::shared_ptr<const history::UsualRoads>& usual = read->roads;
   if (known != nullptr) *known = {key, usual};
-  const std::vector<history::Beat> beats_then = usual->beats(map, *week, horizon.then);
-  const std::vector<history::Beat> beats_now = kept > 0 ? usual->beats(map, *week, now) : std::vector<history::Beat>{};
+  const std::span<const history::Beat> beats_then = read->beats.front();
+  const std::span<const history::Beat> beats_now = read->beats.back();
 
   const IdRange<SegmentId> segments = map.region(region).segments;
   KESTREL_CHECK(kept == 0 || today.speeds.size() == segments.size());

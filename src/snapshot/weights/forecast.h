@@ -13,7 +13,7 @@
 #include "store/manifest.h"
 
 namespace kestrel::history {
-class UsualTraffic;
+struct UsualRoads;
 }
 
 namespace kestrel::snapshot {
@@ -22,7 +22,7 @@ using BlobSource = std::function<Result<store::Bytes>(store::BlobHash)>;
 
 // Until then the week stands for free flow.
 inline bool is_in_use(const pb::Week& week, int64_t unix_ms) {
-  return !week.roads().empty() && !week.unreadable() && unix_ms >= week.used_from_unix_ms();
+  return (week.has_fit() || !week.roads().empty()) && !week.unreadable() && unix_ms >= week.used_from_unix_ms();
 }
 inline bool is_damaged(const pb::Week& week) { return week.unreadable() || week.has_damage() || week.borrows_damage(); }
 std::vector<store::BlobHash> blobs_of(const pb::Week& week);
@@ -45,7 +45,7 @@ struct Groundwork {
   size_t bytes() const;
 
   uint64_t key = 0;
-  std::shared_ptr<const history::UsualTraffic> usual;
+  std::shared_ptr<const history::UsualRoads> usual;
 };
 uint64_t groundwork_key(const pb::Manifest& manifest, RegionId region);
 
