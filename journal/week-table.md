@@ -63,7 +63,16 @@ The number was fitted by eye. This measures squares, and not single jams.
 
 ## Real cabs
 
-These have not yet been scored with the final weights.
+The fares are those of [the first design](week.md#real-cabs). To save time, every question was asked at the start of a window of two hours, so these figures differ a little from the docs' table.
+The run lacked only the last rule, by which a road's own days undo its flow's. Each cell has the median error and the bias, in per cent, from one run.
+
+| | Fares | 0.10.0 | Now | With a tenth of the cabs: 0.10.0 | Now |
+|---|---|---|---|---|---|
+| Leaving within 20 minutes, answered as leaving now | 3,636 | 13.66, −1.5 | 13.55, −1.6 | 13.85, −2.2 | 13.83, −1.7 |
+| Asked 30 to 60 minutes before | 5,758 | 13.34, −1.8 | 13.19, −2.2 | 13.62, −2.9 | 13.50, −3.3 |
+| Asked the day before | 22,391 | 13.44, −3.3 | 13.35, −3.6 | 13.77, −4.2 | **13.81, −4.8** |
+
+Five of six are better, and all the differences are small. Departures are up to 0.6 points shorter than before, where they were already too short. One sweep in place of six gave back 0.4 of that.
 
 ## Cost
 
