@@ -65,8 +65,10 @@ or when an operator accepts the loss. [Removing the writer](bugs/wave-early-memb
 
 ## What stays
 
+[Anchors and eras](anchor-and-eras.md) have since narrowed the first two cases to a machine that is rolled back whole.
+
 - With no query node that was given a lost snapshot, or has the folder of one, the two nodes get the same messages as if the third had died when the volume was
-  snapshotted. In that case they must go on, so they do in both. `LostData.GoesUnseenIfEveryWitnessIsLostToo` is the expected failure.
+  snapshotted. In that case they must go on, so they do in both. `LostData.GoesUnseenIfTheAnchorAndEveryWitnessAreLostToo` is the expected failure.
 - The same holds while such nodes are cut off and new ones serve. The store stops once it hears one, but cannot take back a snapshot that it has given out.
 - A leader of 0.8.0 publishes regardless. The newer nodes then treat the id as passed over.
 

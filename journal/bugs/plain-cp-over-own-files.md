@@ -19,3 +19,5 @@ With no such query node, it is still [a restored volume](store-old-disk-loses-ov
 **Tests.** `LostOrder.*`, and `YoungCopy` in `ingest_disks_test.py`.
 
 **Cost.** Each change takes two more round trips with a sync, each of at most 0.5 s, and a call to every query node. A query node's notes grow by about 60 bytes. Nodes of 0.9.0 take no part.
+
+**Since 0.11.0.** An [anchor](../anchor-and-eras.md) now shows such a copy with no query node. Tests: `AnchorStory.OneWriteIsEnoughIfOnlyTheProcessDied`, `StoreUnderFaults.KeepsItsPromisesWhenVolumesAreRestored`.

@@ -34,3 +34,5 @@ the copies of both voters of an earlier time started as that cluster; they now w
 
 Cost: a copied folder needs both its peers. On a file system whose inode numbers change at each mount, a restart of all
 nodes needs every voter. A header between members grows by up to about 250 bytes for each member.
+
+**Since 0.11.0.** An [anchor](../anchor-and-eras.md) now shows a restored volume with no query node, and the node waits. Only a machine that is rolled back with its anchor still goes unseen, unless it restarts cautiously. Tests: `AnchorStory.*`, `AnchoredVolume.*`, `Ledger.*`.

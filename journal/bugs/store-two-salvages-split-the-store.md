@@ -22,3 +22,5 @@ Both are worse than this bug, which needs an operator's mistake, so it was undon
 **Tests.** `DiskStory.OfTwoSalvagesAtOnceAtMostOneSucceeds`. `OfTwoSalvagesAcrossACutAtMostOneSucceeds` and `OfTwoSalvagedStoresOneStopsWhenTheyMeet` are expected failures.
 
 **Cost.** Two salvages at once may both be refused, and a node that has promised must wait out the two minutes. Members serve a new call, `GiveWay`.
+
+**Since 0.11.0.** With [eras](../anchor-and-eras.md#eras), at most one store confirms once they or their query nodes meet. Tests: `DiskStory.OfTwoSalvagedStoresOneStopsWhenTheyMeet`, `Ledger.*`.

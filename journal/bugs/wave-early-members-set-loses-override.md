@@ -14,3 +14,5 @@ that drops no voter, so the node with the data can be added again.
 **Cost.** After an accepted loss, an order is still passed over if its writer is no member and the store has never heard of the start that wrote it. A salvage loses just such starts.
 That is open, and `SecondLoss.*` is its expected failure. Without the holder's restart, the store stops.
 With another node as the holder, the store stops on some seeds, and others (27, 33 and 39) give one snapshot id two manifests. Neither was traced.
+
+**Since 0.11.0.** The rest is fixed by [eras](../anchor-and-eras.md#eras), and the two manifests by [pacing ids](../anchor-and-eras.md#ids). Tests: `SecondLoss.*`, `Ledger.*`.

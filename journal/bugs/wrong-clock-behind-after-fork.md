@@ -17,3 +17,5 @@ a clock that is X behind, and must then draw ids above T + X. Or they may be the
 then stay at T, where the other side will go on. Both begin with two nodes starting from disks that look idle.
 
 **Tests.** `Forks.AClockThatIsBehindLetsNoEarlierChangeWin`, and `AClockThatIsBehindTurnsNoIdBack`, with an expected failure for what stays. Answers are degraded in that case.
+
+**Since 0.11.0.** With an [anchor](../anchor-and-eras.md) there is no fork, and so no id goes back. What stays needs a machine that is rolled back whole. Test: `AnchoredVolume.LosesNoOverrideAndTurnsNoIdBackBesideASlowClock`.

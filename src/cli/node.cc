@@ -56,6 +56,14 @@ void add_identity(CLI::App& app, node::NodeOptions& node) {
   app.add_option("--map", node.map, "The map to start from; a node fetches what it lacks from the cluster")->required();
   app.add_option("--data", node.ingest.data, "The node's own folder, for staged maps and an ingest node's store")
       ->required();
+  app.add_option("--anchor", node.ingest.anchor,
+                 "Ingest: a file of the node's own on another volume, which shows if the data folder is restored")
+      ->type_name("FILE");
+  // Loses nothing when a whole machine is rolled back with its anchor. It is off, as one node of three then cannot
+  // restart while another is down. Turn it on where machines may be restored from images. See
+  // journal/anchor-and-eras.md.
+  app.add_flag("--cautious-restart", node.ingest.restarts_cautiously,
+               "Ingest: after a start, vote only once a node of every majority has been heard");
   app.add_option("--listen", node.server.listen, "HOST:PORT to listen on")->default_val("127.0.0.1:8470");
   app.add_option("--advertise", node.advertise, "The URL that others reach it at, if not the one that it listens on");
   app.add_option("--ingest", node.ingest_urls, "The ingest nodes' URLs")->required()->delimiter(',');

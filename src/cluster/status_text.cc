@@ -106,15 +106,20 @@ std::string level_text(const pb::Status& status) {
   return fmt::format("level {}, until these are upgraded: {}", status.level(), fmt::join(behind, " "));
 }
 
-// The cluster works, so this is not among its problems.
-std::vector<Row> journal_rows(const pb::Status& status) {
-  std::vector<std::string_view> names;
+// The cluster works, so these are not among its problems.
+std::vector<Row> disk_rows(const pb::Status& status) {
+  std::map<std::string_view, std::vector<std::string_view>> names_by_warning;
   for (const pb::NodeStatus& one : status.nodes()) {
-    if (one.report().lacks_journal()) names.push_back(one.node().name());
+    if (one.report().lacks_journal())
+      names_by_warning["the data is on a file system with no journal, so a power cut can damage it"].push_back(
+          one.node().name());
+    if (!one.report().anchor_warning().empty())
+      names_by_warning[one.report().anchor_warning()].push_back(one.node().name());
   }
-  if (names.empty()) return {};
-  return {Row{"WARNING", fmt::format("{}: the data is on a file system with no journal, so a power cut can damage it",
-                                     fmt::join(names, ", "))}};
+  std::vector<Row> rows;
+  for (const auto& [warning, names] : names_by_warning)
+    rows.push_back({"WARNING", fmt::format("{}: {}", fmt::join(names, ", "), warning)});
+  return rows;
 }
 
 std::set<std::string> ignored_vehicles(const pb::Status& status) {
@@ -137,7 +142,7 @@ std::string status_text(const pb::Status& status, size_t most_regions) {
       {"Leader", status.controller()},
       {"Features", level_text(status)}};
   std::ranges::copy(map_rows(status), std::inserter(summary, summary.begin() + 1));
-  std::ranges::copy(journal_rows(status), std::back_inserter(summary));
+  std::ranges::copy(disk_rows(status), std::back_inserter(summary));
   for (const std::string& warning : status.warnings()) summary.push_back({"WARNING", warning});
   if (const std::set<std::string> labels = ignored_vehicles(status); !labels.empty())
     summary.push_back({"Ignored", fmt::format(R"(probes of "{}", of no profile in the map; see --vehicle-labels)",

@@ -20,7 +20,12 @@ store::ReplicaOptions replica_options(const cluster::Directory& directory, const
   store::ReplicaOptions replica{
       .url = directory.self().url(), .seeds = directory.ingest_urls(), .budgets = options.budgets};
   replica.room_wanted = [&directory] { return room_wanted_on(directory.self().machine(), *directory.view()); };
+  replica.restarts_cautiously = options.restarts_cautiously;
   return replica;
+}
+
+std::unique_ptr<AnchorFile> open_anchor(const IngestOptions& options) {
+  return options.anchor.empty() ? nullptr : std::make_unique<AnchorFile>(options.anchor, options.data);
 }
 
 }  // namespace
@@ -28,9 +33,10 @@ store::ReplicaOptions replica_options(const cluster::Directory& directory, const
 struct IngestRole::Parts {
   Parts(const map::Library& maps, net::Router& router, cluster::Directory& directory, const IngestOptions& options)
       : reserve_bytes(options.budgets.reserve_bytes),
+        anchor(open_anchor(options)),
         replica_thread("replica", options.credentials),
         pipeline_thread("pipeline", options.credentials),
-        disk(store::make_rocks_disk(replica_thread.loop(), options.data / "store")),
+        disk(store::make_rocks_disk(replica_thread.loop(), options.data / "store", anchor.get())),
         replica(replica_thread.loop(), router, *disk, replica_options(directory, options)),
         workers(make_worker_threads(options.threads)),
         pipeline(pipeline_thread.loop(), router, maps, replica, *workers, directory, directory.leadership(),
@@ -46,6 +52,7 @@ struct IngestRole::Parts {
   }
 
   const uint64_t reserve_bytes;
+  const std::unique_ptr<AnchorFile> anchor;
   net::LoopThread replica_thread;
   net::LoopThread pipeline_thread;
   std::unique_ptr<store::Disk> disk;

@@ -16,6 +16,10 @@ namespace kestrel::ingest {
 struct IngestOptions {
   // The node's data folder.
   std::filesystem::path data;
+  // The file of base/anchor.h, or empty for none.
+  std::filesystem::path anchor;
+  // As in store::ReplicaOptions.
+  bool restarts_cautiously = false;
   // For calls to other nodes.
   net::Credentials credentials;
   // The cluster's secret before the one in `credentials`, if that has just been changed.
@@ -39,7 +43,7 @@ struct IngestOptions {
 // loop have stopped.
 class IngestRole {
  public:
-  // Throws a Failure if the data folder cannot be used.
+  // Throws a Failure if the data folder or the anchor cannot be used.
   IngestRole(const map::Library& maps, net::Router& router, cluster::Directory& directory,
              const IngestOptions& options);
   ~IngestRole();

@@ -150,7 +150,12 @@ net::Future<std::monostate> OrderBook::spread_progress() {
 net::Future<std::monostate> OrderBook::tell_witnesses(const store::Receipt& order) {
   snapshot::pb::StoredOrder stored;
   stored.set_cluster(replica_.status()->cluster);
-  stored.set_snapshot(bulletin_.newest()->id());
+  const snapshot::SnapshotPtr newest = bulletin_.newest();
+  stored.set_snapshot(newest->id());
+  if (newest->manifest.has_provenance()) {
+    *stored.mutable_snapshot_era() = newest->manifest.provenance().era();
+    replica_.status()->era.save(*stored.mutable_era());
+  }
   stored.set_receipt(order.text());
   const std::vector<std::string> urls = views_.view()->urls_of(cluster::pb::QUERY);
   const net::Future<std::monostate> told;

@@ -92,19 +92,23 @@ snapshot::Switcher::Hooks Pipeline::switcher_hooks() {
     return !stored || (posted && posted->id() >= stored->id);
   };
   const auto hear_of_order = [this](const snapshot::pb::StoredOrder& order) {
-    if (const auto receipt = store::Receipt::parse(order.receipt())) replica_.hear_of({order.snapshot(), *receipt});
+    replica_.hear_of({order.snapshot(), store::Era::from(order.snapshot_era())});
+    if (const auto receipt = store::Receipt::parse(order.receipt()))
+      replica_.hear_of({order.snapshot(), store::Era::from(order.era()), *receipt});
   };
-  return {.members = [this] { return replica_.status()->voters; },
-          .is_member = is_member,
-          .epochs = [this] { return replica_.status()->epochs; },
-          .is_up_to_date = is_up_to_date,
-          .committed = [this](SnapshotId id) { return id == 0 ? bulletin_.newest() : bulletin_.recent(id); },
-          .hurry = [this] { publisher_.hurry(); },
-          .hear_of = [this](SnapshotId id) { replica_.hear_of({id}); },
-          .hear_of_order = hear_of_order,
-          .cluster = [this] { return replica_.status()->cluster; },
-          .is_whole = [this](SnapshotId through) { return replica_.is_whole(through); },
-          .missing = [this] { return replica_.status()->missing; }};
+  return {
+      .members = [this] { return replica_.status()->voters; },
+      .is_member = is_member,
+      .epochs = [this] { return replica_.status()->epochs; },
+      .is_up_to_date = is_up_to_date,
+      .committed = [this](SnapshotId id) { return id == 0 ? bulletin_.newest() : bulletin_.recent(id); },
+      .hurry = [this] { publisher_.hurry(); },
+      .hear_of = [this](SnapshotId id, const store::pb::Era& era) { replica_.hear_of({id, store::Era::from(era)}); },
+      .hear_of_order = hear_of_order,
+      .cluster = [this] { return replica_.status()->cluster; },
+      .is_whole = [this](SnapshotId through) { return replica_.is_whole(through); },
+      .missing = [this] { return replica_.status()->missing; },
+      .least_target = [this] { return replica_.status()->least_target; }};
 }
 
 net::Task<Result<>> Pipeline::complete(snapshot::pb::Manifest& manifest) {
@@ -144,6 +148,7 @@ void Pipeline::add_to(cluster::pb::Report& report) const {
   for (const store::Backlog& backlog : status->backlog)
     report.set_backlog_bytes(report.backlog_bytes() + backlog.bytes);
   report.set_lacks_journal(status->lacks_journal);
+  report.set_anchor_warning(status->anchor_warning);
   const Result<> whole = status->check_whole();
   std::vector<std::string> warnings{whole ? switcher_.status().problem : whole.error().message, status->fork_warning,
                                     status->disk_warning};

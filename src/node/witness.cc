@@ -7,6 +7,7 @@
 
 #include "base/draft_file.h"
 #include "base/hash.h"
+#include "store/era.h"
 
 namespace kestrel::node {
 namespace {
@@ -15,7 +16,8 @@ namespace fs = std::filesystem;
 using snapshot::pb::StoredOrder;
 using snapshot::pb::Witnessed;
 
-// Each has one line: the cluster's id, a snapshot's, the order's receipt in the second, and a checksum.
+// Each has one line: the cluster's id, a snapshot's, the order's receipt or a dash, the snapshot's era, the order's
+// era, and a checksum. An era is two numbers. Release 0.10.0 wrote no eras and no dash.
 constexpr std::string_view kSnapshotFile = "last-snapshot";
 constexpr std::string_view kOrderFile = "last-order";
 constexpr Duration kWitnessEvery = 50ms;
@@ -29,7 +31,11 @@ StoredOrder read(const fs::path& file) {
   StoredOrder found;
   if (line != with_checksum(words)) return found;
   uint64_t cluster = 0, snapshot = 0;
-  std::istringstream{words} >> cluster >> snapshot >> *found.mutable_receipt();
+  store::Era of_snapshot, of_order;
+  std::istringstream{words} >> cluster >> snapshot >> *found.mutable_receipt() >> of_snapshot.cluster >>
+      of_snapshot.id >> of_order.cluster >> of_order.id;
+  of_snapshot.save(*found.mutable_snapshot_era());
+  of_order.save(*found.mutable_era());
   found.set_cluster(cluster);
   found.set_snapshot(snapshot);
   return found;
@@ -42,13 +48,15 @@ Witnessed read_witnessed(const fs::path& folder) {
   Witnessed witnessed;
   witnessed.set_cluster(found.cluster());
   witnessed.set_snapshot(found.snapshot());
+  *witnessed.mutable_era() = found.snapshot_era();
   return witnessed;
 }
+
+StoredOrder read_last_order(const fs::path& folder) { return read(folder / kOrderFile); }
 
 Witness::Witness(fs::path folder, net::Router& router, snapshot::LeaseHolder& lease, const net::ClusterId& cluster)
     : folder_(std::move(folder)), lease_(lease), cluster_(cluster), stored_(read_witnessed(folder_)) {
   for (const std::string_view file : {kSnapshotFile, kOrderFile}) DraftFile::remove_abandoned(folder_, file);
-  lease_.set_last_order(read(folder_ / kOrderFile));
   scope_.every(kWitnessEvery, [this] { keep_snapshot(); });
   scope_.serve(router, snapshot::kWitnessOrder, [this](const OrderCall& call) {
     if (waiting_.empty()) scope_.post([this] { keep_order(); });
@@ -57,23 +65,31 @@ Witness::Witness(fs::path folder, net::Router& router, snapshot::LeaseHolder& le
 }
 
 void Witness::keep_snapshot() {
-  const snapshot::Timetable table = lease_.timetable();
-  const SnapshotId named = std::max(table.target, table.switching_to);
-  const uint64_t id = cluster_;
+  const Witnessed target = lease_.target();
+  const SnapshotId named = target.snapshot();
+  const uint64_t id = target.cluster() != 0 ? target.cluster() : cluster_.load();
   if (id == 0 || named <= last_ || (id == stored_.cluster() && named <= stored_.snapshot())) return;
   last_ = named;
-  std::ignore = write(kSnapshotFile, fmt::format("{} {}", id, named));
+  StoredOrder claim;
+  claim.set_cluster(id);
+  claim.set_snapshot(named);
+  claim.set_receipt("-");
+  *claim.mutable_snapshot_era() = target.era();
+  std::ignore = write(kSnapshotFile, claim);
 }
 
 void Witness::keep_order() {
   const std::vector<OrderCall> calls = std::exchange(waiting_, {});
   const StoredOrder& order = calls.back().request();
   lease_.set_last_order(order);
-  const Result<> kept = write(kOrderFile, fmt::format("{} {} {}", order.cluster(), order.snapshot(), order.receipt()));
+  const Result<> kept = write(kOrderFile, order);
   for (const OrderCall& call : calls) call.reply(kept.map([] { return snapshot::pb::WitnessOrderResponse{}; }));
 }
 
-Result<> Witness::write(std::string_view file, const std::string& words) {
+Result<> Witness::write(std::string_view file, const StoredOrder& claim) {
+  const std::string words =
+      fmt::format("{} {} {} {} {} {} {}", claim.cluster(), claim.snapshot(), claim.receipt(),
+                  claim.snapshot_era().cluster(), claim.snapshot_era().id(), claim.era().cluster(), claim.era().id());
   try {
     const DraftFile draft{folder_ / file};
     std::ofstream out{draft.path()};

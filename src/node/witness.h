@@ -10,8 +10,9 @@
 
 namespace kestrel::node {
 
-// Empty if the file is missing or damaged.
+// Each is empty if its file is missing or damaged.
 snapshot::pb::Witnessed read_witnessed(const std::filesystem::path& folder);
+snapshot::pb::StoredOrder read_last_order(const std::filesystem::path& folder);
 
 // Keeps the files up to date on a thread of its own, for which no answer waits. Serves WitnessOrder. Borrows the lease
 // and the cluster.
@@ -26,7 +27,7 @@ class Witness {
 
   void keep_snapshot();
   void keep_order();
-  Result<> write(std::string_view file, const std::string& words);
+  Result<> write(std::string_view file, const snapshot::pb::StoredOrder& claim);
 
   const std::filesystem::path folder_;
   snapshot::LeaseHolder& lease_;

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/anchor.h"
 #include "base/callback.h"
 #include "base/error.h"
 
@@ -53,6 +54,10 @@ class Disk {
     int64_t placed_unix_ms = 0;
     std::vector<File> files;
     bool lacks_journal = false;
+    // As in base/file_system.h.
+    uint64_t device = 0;
+    // Empty if the node has no anchor.
+    std::optional<AnchorFacts> anchor;
   };
 
   virtual ~Disk() = default;
@@ -71,7 +76,10 @@ class Disk {
   virtual void sift_by_notes(std::function<IsNeeded(const std::string&)> /*read_note*/) {}
 
   // Applies all of the changes or none, and syncs them. Writes take effect and finish in the order of the calls.
-  virtual void write(std::vector<Change> changes, Done<> done) = 0;
+  // After a write that succeeded, and before `done`, the anchor gets the mark.
+  virtual void write(std::vector<Change> changes, std::optional<AnchorMark> mark, Done<> done) = 0;
+  // Syncs the marks of all finished writes. Neither a delay nor a failure here concerns the table.
+  virtual void sync_anchor(Done<> done) = 0;
   // The rows in [from, until), up to and including the one that passes `max_bytes`. Sees every finished write.
   // Here and in a Change, both ends of a range have the bulk prefix or neither has.
   virtual void scan(std::string from, std::string until, size_t max_bytes, Done<std::vector<Row>> done) = 0;

@@ -43,6 +43,10 @@ struct ReplicaOptions {
   // The free space that something else on this disk is waiting for. Old snapshots give way to it, if that is enough.
   // It is asked on the replica's loop.
   std::function<uint64_t()> room_wanted = [] { return uint64_t{0}; };
+  // A node that starts counts only once it has heard a peer from every majority, as if its disk were a copy. Nothing is
+  // then lost if a whole machine is rolled back with its anchor. It is off, as a node of three could not restart while
+  // another is down. Turn it on where machines may be restored from images. See journal/anchor-and-eras.md.
+  bool restarts_cautiously = false;
 };
 
 }  // namespace kestrel::store

@@ -76,8 +76,8 @@ class Replica::Host final : public Node::Listener {
     scope_.post([this, listener = std::move(listener)] { listeners_.push_back(listener); });
   }
 
-  void forget_left_behind(SnapshotId id) {
-    scope_.post([this, id] { node_->forget_left_behind(id); });
+  void forget_left_behind(SnapshotId id, SnapshotId back_in) {
+    scope_.post([=, this] { node_->forget_left_behind(id, back_in); });
   }
 
   void keep(std::set<SnapshotId> in_use) {
@@ -87,9 +87,7 @@ class Replica::Host final : public Node::Listener {
 
   void hear_of(const Named& named) {
     const std::lock_guard lock{mutex_};
-    for (const Named& part : {Named{named.snapshot}, named}) {
-      if (part.snapshot != 0 && !looked_for_.contains(part)) named_.insert(part);
-    }
+    if (named.snapshot != 0 && !looked_for_.contains(named)) named_.insert(named);
   }
 
   bool is_whole(SnapshotId through) const {
@@ -171,7 +169,8 @@ class Replica::Host final : public Node::Listener {
   }
 
   void on_published(const ManifestPtr& manifest) override {
-    on_looked_for({manifest->id});
+    // The store has it, so its next switch need not wait for a look.
+    for (const Era era : {Era{}, status()->era}) on_looked_for({manifest->id, era});
     {
       const std::lock_guard lock{mutex_};
       if (newest_ && newest_->id >= manifest->id) return;
@@ -228,6 +227,14 @@ Result<Receipt> ReplicaStatus::follow(Receipt receipt, Instant now) const {
 
 Result<> ReplicaStatus::check_whole() const {
   if (missing == 0) return {};
+  if (has_rival) {
+    return tl::unexpected{
+        Error{Code::kUnavailable,
+              "the store is stopped, as it has lost confirmed data: it has not heard of a salvage or an accepted loss "
+              "that other nodes have. Start the ingest nodes that are down. If two nodes were salvaged, stop one store "
+              "for good, and run `kestrel members salvage --accept-data-loss` on the other",
+              2s}};
+  }
   return tl::unexpected{
       Error{Code::kUnavailable,
             fmt::format(
@@ -250,7 +257,7 @@ ManifestPtr Replica::newest_committed() const { return host_->newest_committed()
 void Replica::on_committed(std::function<void(const ManifestPtr&)> listener) {
   host_->on_committed(std::move(listener));
 }
-void Replica::forget_left_behind(SnapshotId id) { host_->forget_left_behind(id); }
+void Replica::forget_left_behind(SnapshotId id, SnapshotId back_in) { host_->forget_left_behind(id, back_in); }
 void Replica::keep(std::set<SnapshotId> in_use) { host_->keep(std::move(in_use)); }
 void Replica::spread_progress(Callback<void()> done) { host_->spread_progress(std::move(done)); }
 void Replica::hear_of(const Named& named) { host_->hear_of(named); }

@@ -10,6 +10,7 @@
 #include "net/router.h"
 #include "store/disk.h"
 #include "store/entry.h"
+#include "store/era.h"
 #include "store/manifest.h"
 #include "store/options.h"
 
@@ -37,6 +38,8 @@ struct ReplicaStatus {
   std::string state;
   // Tells this store from any other. 0 until the node knows its cluster.
   uint64_t cluster = 0;
+  // What the store confirms now belongs to this one.
+  Era era;
   bool hears_majority = false;
   // Every voter answers, and counts.
   bool hears_all = false;
@@ -56,6 +59,8 @@ struct ReplicaStatus {
   // How long a batch that a majority had received has last waited for their disks.
   Duration sync_wait{0};
   bool lacks_journal = false;
+  // For the operator. Empty if the anchor would show that the data folder or its volume was restored.
+  std::string anchor_warning;
   SnapshotId oldest_snapshot = 0;
   // Of the snapshots that are kept, with one manifest of each.
   std::map<MapKey, ManifestPtr> maps;
@@ -81,6 +86,10 @@ struct ReplicaStatus {
   std::string fork_warning;
   // The committed snapshot for whose loss the store is stopped (replica/missing_snapshots.h), or 0.
   SnapshotId missing = 0;
+  // It is stopped, as data was confirmed in an era that it does not know (replica/eras.h).
+  bool has_rival = false;
+  // Earlier snapshots may lack data that has since been brought back, and must not come into service.
+  SnapshotId least_target = 0;
 };
 
 // What another node knows the store to have had.
@@ -89,7 +98,9 @@ struct Named {
 
   // It was committed.
   SnapshotId snapshot = 0;
-  // It was acknowledged after that.
+  // That of the order if there is one, and else of the snapshot.
+  Era era;
+  // It was acknowledged after that snapshot.
   std::optional<Receipt> order;
 };
 
@@ -108,8 +119,9 @@ class Replica {
   // another) and `resource_exhausted` (disk or backlog) say when to retry.
   void append(Entry batch, Callback<void(Result<Receipt>)> done);
 
-  // Has a majority sync how far this node has got, which peers otherwise do only now and then. A disk of this node that
-  // lacks what it has acknowledged is then noticed, however soon the power fails. `done` may never be called.
+  // Has a majority that holds all of this node's acknowledged batches sync their anchors and how far this node has got,
+  // which they otherwise do only now and then. A disk that lacks those batches is then noticed, however soon the power
+  // fails. `done` may never be called.
   void spread_progress(Callback<void()> done);
 
   // The newest manifest that this node knows to be committed, or null. Once a majority has confirmed the disk
@@ -118,8 +130,8 @@ class Replica {
   // Calls `listener` whenever that changes.
   void on_committed(std::function<void(const ManifestPtr&)> listener);
 
-  // Call it once a snapshot has all of that manifest's orders.
-  void forget_left_behind(SnapshotId id);
+  // Call it once the snapshot `back_in` has all of that manifest's orders.
+  void forget_left_behind(SnapshotId id, SnapshotId back_in);
 
   // From now on these snapshots are kept, however old, in place of those of the last call.
   void keep(std::set<SnapshotId> in_use);

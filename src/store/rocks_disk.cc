@@ -90,7 +90,8 @@ struct Table {
 
 class RocksDisk final : public Disk {
  public:
-  RocksDisk(net::Loop& loop, const fs::path& folder) : loop_(loop), folder_(fs::absolute(folder)) {
+  RocksDisk(net::Loop& loop, const fs::path& folder, AnchorFile* anchor)
+      : loop_(loop), folder_(fs::absolute(folder)), anchor_(anchor) {
     while (lanes_.size() < kLanes) lanes_.emplace_back(file_writers_.get_executor());
   }
 
@@ -137,10 +138,16 @@ class RocksDisk final : public Disk {
     });
   }
 
-  void write(std::vector<Change> changes, Done<> done) override {
-    run(table_writer_, std::move(done), [this, changes = std::move(changes)] {
-      return with_table([&](Table& table) { return table.log->write(changes); });
+  void write(std::vector<Change> changes, std::optional<AnchorMark> mark, Done<> done) override {
+    run(table_writer_, std::move(done), [this, changes = std::move(changes), mark] {
+      Result<> written = with_table([&](Table& table) { return table.log->write(changes); });
+      if (written && mark && anchor_ != nullptr) anchor_->write(*mark);
+      return written;
     });
+  }
+
+  void sync_anchor(Done<> done) override {
+    run(anchor_syncer_, std::move(done), [this] { return anchor_ != nullptr ? anchor_->sync() : Result<>{}; });
   }
 
   void scan(std::string from, std::string until, size_t max_bytes, Done<std::vector<Row>> done) override {
@@ -255,6 +262,8 @@ class RocksDisk final : public Disk {
                   .placed_unix_ms = table->medium.placed_unix_ms()};
     for (const auto& file : listed) opened.files.push_back({file.name, file.size_bytes});
     opened.lacks_journal = lacks_journal(folder_);
+    opened.device = device_serial(folder_);
+    if (anchor_ != nullptr) opened.anchor = anchor_->read();
     table_ = std::move(table);
     return opened;
   }
@@ -274,10 +283,12 @@ class RocksDisk final : public Disk {
 
   net::Loop& loop_;
   const fs::path folder_;
+  AnchorFile* const anchor_;
   std::shared_mutex table_mutex_;
   std::unique_ptr<Table> table_;
   std::atomic<bool> is_purging_{false};
   // Each may hand work to those before it, and they stop in reverse.
+  Threads anchor_syncer_{1};
   Threads cleaner_{1};
   Threads readers_{2};
   Threads table_writer_{1};
@@ -289,8 +300,8 @@ class RocksDisk final : public Disk {
 
 }  // namespace
 
-std::unique_ptr<Disk> make_rocks_disk(net::Loop& loop, const fs::path& folder) {
-  return std::make_unique<RocksDisk>(loop, folder);
+std::unique_ptr<Disk> make_rocks_disk(net::Loop& loop, const fs::path& folder, AnchorFile* anchor) {
+  return std::make_unique<RocksDisk>(loop, folder, anchor);
 }
 
 }  // namespace kestrel::store

@@ -33,5 +33,26 @@ TEST(FileSystem, LacksAJournalOnlyIfTheKernelSaysSo) {
   EXPECT_TRUE(lacks_journal(folder, sysfs.path()));
 }
 
+TEST(FileSystem, ADevicesSerialIsThatOfTheWholeDisk) {
+  const test::TempDir sysfs;
+  const fs::path& folder = sysfs.path();
+  EXPECT_EQ(device_serial(folder, sysfs.path()), 0) << "it is on no block device";
+
+  struct stat facts{};
+  ASSERT_EQ(::stat(folder.c_str(), &facts), 0);
+  for (const char* made : {"dev/block", "devices/nvme1n1/nvme1n1p2"}) fs::create_directories(sysfs / made);
+  fs::create_symlink("../../devices/nvme1n1/nvme1n1p2",
+                     sysfs / fmt::format("dev/block/{}:{}", major(facts.st_dev), minor(facts.st_dev)));
+  std::ofstream{sysfs / "devices/nvme1n1/nvme1n1p2/partition"} << "2\n";
+  EXPECT_EQ(device_serial(folder, sysfs.path()), 0) << "it has none";
+
+  std::ofstream{sysfs / "devices/nvme1n1/wwid"} << "nvme.first\n";
+  const uint64_t first = device_serial(folder, sysfs.path());
+  EXPECT_FALSE(are_different_devices(first, device_serial(folder, sysfs.path())));
+  std::ofstream{sysfs / "devices/nvme1n1/wwid"} << "nvme.second\n";
+  EXPECT_TRUE(are_different_devices(first, device_serial(folder, sysfs.path())));
+  EXPECT_FALSE(are_different_devices(first, 0));
+}
+
 }  // namespace
 }  // namespace kestrel

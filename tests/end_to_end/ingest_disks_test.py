@@ -7,79 +7,17 @@ import re
 import shutil
 import signal
 import subprocess
-import tempfile
 import time
 import unittest
-from pathlib import Path
 
-from harness import as_admin, command, free_ports, get, post, run, succeed, wait_for
+from harness import as_admin, command, get, post, run, succeed, wait_for
+from ingest_nodes import Nodes
 from known_bug import expect_known_bug
 
 PACKED_FIX_BYTES = 16
 
 
-class Nodes(unittest.TestCase):
-    """Nodes whose names start with i are ingest nodes, and the others are query nodes."""
-
-    snapshot_period = 0.5
-
-    def setUp(self):
-        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="kestrel-")))
-        self.map = self.folder / "small.map"
-        succeed("map", "generate", "--segments", 4000, "--metros", 1, "--seed", 5, "--out", self.folder / "a.osm.pbf")
-        succeed("map", "build", self.folder / "a.osm.pbf", "--out", self.map, "--region-segments", 2000)
-        regions = json.loads(succeed("map", "info", self.map, "--json"))["regions"]
-        self.points = [{"lon": region["lon"], "lat": region["lat"]} for region in regions[:2]]
-        self.first_port = free_ports()
-        self.running = {}
-        self.addCleanup(lambda: self.kill(*self.running))
-
-    def url(self, name):
-        return f"http://127.0.0.1:{self.first_port + int(name[1]) + 10 * (name[0] == 'q')}"
-
-    def urls(self, *names):
-        return ",".join(map(self.url, names))
-
-    def start(self, *names, ingest=("i0", "i1", "i2")):
-        for name in names:
-            role = ["--role", "ingest" if name[0] == "i" else "query", "--name", name, "--threads", 1]
-            place = ["--data", self.folder / name, "--listen", self.url(name).removeprefix("http://")]
-            cluster = ["--map", self.map, "--ingest", self.urls(*ingest), "--snapshot-period", self.snapshot_period]
-            self.running[name] = subprocess.Popen(command("node", *role, *place, *cluster))
-
-    def found(self, ingest, query):
-        self.start(*ingest, query, ingest=ingest)
-        succeed("init", "--ingest", self.urls(*ingest))
-        wait_for("answers", lambda: self.trip_ms(query))
-
-    def kill(self, *names):
-        for name in names:
-            process = self.running.pop(name)
-            process.kill()
-            process.wait()
-
-    def await_start(self, name):
-        wait_for(f"{name} to start", lambda: get(self.url(name) + "/live")[0] == 200)
-
-    def ask(self, name, method, body):
-        self.await_start(name)
-        return post(self.url(name), method, body, headers=as_admin())[1]
-
-    def trip_ms(self, name):
-        return self.ask(name, "Route", {"points": self.points}).get("durationMs")
-
-    def slow_all_roads(self, name):
-        words = ["override", "speed", "all", "--box=-180,-80,180,80", "--kmh", 3, "--for", "1h"]
-        wait_for("the override", lambda: run(*words, "--url", self.url(name)).returncode == 0)
-
-    def push(self, name):
-        probe = {"driver": "d-17", "unixMs": int(time.time() * 1000), **self.points[0]}
-        return wait_for("a receipt", lambda: self.ask(name, "PushProbes", {"probes": [probe] * 50}).get("receipt"))
-
-    def await_snapshot_of_a_new_batch(self, name):
-        receipt = {"receipt": self.push(name)}
-        wait_for("a snapshot", lambda: self.ask(name, "CheckReceipt", receipt).get("snapshotId"))
-
+class Disks(Nodes):
     def stored(self, name):
         found = b""
         for file in (self.folder / name / "store").rglob("*"):
@@ -93,19 +31,6 @@ class Nodes(unittest.TestCase):
         self.await_snapshot_of_a_new_batch(name)
         runs = (match[1] for match in re.finditer(rb"(?s)(.{%d})\1{45}" % PACKED_FIX_BYTES, self.stored(name)))
         return 2 * next(run for run in runs if len(set(run)) > 4)
-
-
-class Disks(Nodes):
-    def snapshot_volume(self, name):
-        """Returns what restores it. A volume's snapshot keeps inode numbers and times of birth."""
-        contents = shutil.copytree(self.folder / name, self.folder / "contents")
-        inodes = shutil.copytree(self.folder / name, self.folder / "inodes", copy_function=os.link)
-
-        def restore():
-            shutil.rmtree(self.folder / name)
-            shutil.copytree(contents, inodes.rename(self.folder / name), dirs_exist_ok=True)
-
-        return restore
 
     def lose_an_override(self, query_node_too=False):
         """Leaves i1 and i2 running, and stopped. Returns a trip's time without the override, and with it."""
@@ -174,7 +99,6 @@ class Disks(Nodes):
                 shutil.rmtree(self.folder / name)
             self.start("i0", "i1", "i2")
             succeed("init", "--ingest", self.urls("i0", "i1", "i2"), *origin)
-            # Until a member has started twice, no id stops the store.
             self.kill("i2")
             self.start("i2")
             self.return_with(self.folder / "q0")

@@ -8,7 +8,7 @@ import unittest
 from pathlib import Path
 
 from harness import ClusterTest, command, run, stop, succeed, wait_for
-from ingest_disks_test import Nodes
+from ingest_nodes import Nodes
 
 DUCKDB = Path(__file__).resolve().parents[2] / "build/conda/bin/duckdb"
 JOINED = "'speeds/*.csv' JOIN 'roads/*.csv' USING (map, road)"

@@ -25,6 +25,16 @@ class Fork {
     world.run_for(20s);
   }
 
+  // Without them, a restored volume stands for a whole machine that is rolled back.
+  void give_anchors() {
+    for (size_t node = 0; node < cluster.ingest.size(); ++node) {
+      cluster.ingest[node]->cut_power();
+      cluster.disks[node].anchor().emplace();
+      cluster.ingest[node]->start();
+    }
+    world.run_for(10s);
+  }
+
   void begin_lost_side() {
     lagging.cut_power();
     volume_ = disk.contents();

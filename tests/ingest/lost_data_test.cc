@@ -245,7 +245,7 @@ TEST_P(LostData, StopsItAgainAfterAnEarlierLossWasAccepted) {
   expect_stopped();
 }
 
-TEST_P(LostData, GoesUnseenIfEveryWitnessIsLostToo) {
+TEST_P(LostData, GoesUnseenIfTheAnchorAndEveryWitnessAreLostToo) {
   witness_.cut_power();
   lose_data();
   test::expect_known_bug("store-old-disk-loses-override", closures().contains("bridge"));
@@ -475,12 +475,62 @@ TEST_P(SecondLoss, StopsTheStoreThoughItsHolderHadRestartedAndWasRemoved) {
   go_back_to(volume, true);
   remove_holder();
   EXPECT_THAT(closures(), ElementsAre("old"));
-  test::expect_known_bug("wave-early-members-set-loses-override",
-                         tells_of_loss(cluster.call(lagging, client::kListOverrides, {})));
+  EXPECT_TRUE(tells_of_loss(cluster.call(lagging, client::kListOverrides, {})));
 }
 
-// The seed also chooses the holder. These take the last node.
-INSTANTIATE_TEST_SUITE_P(Seeds, SecondLoss, testing::Values(2, 5));
+// The same volume goes back, but its anchor does not. No query node is left that has seen the lost data.
+class AnchoredVolume : public LostData {
+ protected:
+  void SetUp() override {
+    give_anchors();
+    LostData::SetUp();
+    witness_.cut_power();
+  }
+};
+
+TEST_P(AnchoredVolume, LosesNoOverrideAndTurnsNoIdBackBesideASlowClock) {
+  world.run_for(200s);
+  lagging.step_calendar(-2min);
+  lose_data();
+  EXPECT_FALSE(close(lagging, "unsafe", 9));
+  EXPECT_EQ(cluster.newest()->id(), lost_);
+  expect_peer_to_bring_it_back();
+}
+
+TEST_P(AnchoredVolume, LosesNoBatchAndLeavesAgesHonest) {
+  const v1::CheckReceiptRequest receipt = push(restored);
+  const Instant acknowledged = cluster.query->now();
+  begin_other_side();
+  EXPECT_LE(cluster.newest()->as_of(), acknowledged);
+  returning.start();
+  world.run_for(30s);
+  for (Machine* node : cluster.ingest)
+    EXPECT_NE(value_or_fail(cluster.call(*node, client::kCheckReceipt, receipt)).snapshot_id(), 0);
+}
+
+// A query node that knows of no loss is heard first, so the store has chosen a target by the time that it stops.
+class StaleTarget : public UnseenLostOrder {};
+
+TEST_P(StaleTarget, IsNotServedAfterTheStop) {
+  cluster.holds_up_staging = true;
+  Machine& fresh = cluster.add_voting_query_node();
+  world.run_for(world.between(4s, 8s));
+  witness_.resume();
+  world.run_for(world.between(1s, 10s));
+  expect_stopped();
+  ASSERT_LE(SimulatedCluster::switched_to(fresh), lost_);
+  cluster.holds_up_staging = false;
+  returning.start();
+  if (world.random().chance(0.5)) {
+    world.run_for(world.between(0s, 2s));
+    restart(*cluster.ingest[world.random().below(3)], 0s);
+  }
+  expect_only_closed_snapshots();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StaleTarget, testing::ValuesIn(simulation::seeds(4)));
+INSTANTIATE_TEST_SUITE_P(Seeds, AnchoredVolume, testing::ValuesIn(simulation::seeds(3)));
+INSTANTIATE_TEST_SUITE_P(Seeds, SecondLoss, testing::ValuesIn(simulation::seeds(6)));
 INSTANTIATE_TEST_SUITE_P(Seeds, FormerWriter, testing::ValuesIn(simulation::seeds(4)));
 INSTANTIATE_TEST_SUITE_P(Seeds, UnseenLostOrder, testing::ValuesIn(simulation::seeds(4)));
 INSTANTIATE_TEST_SUITE_P(Seeds, LostOrder, testing::ValuesIn(simulation::seeds(4)));

@@ -82,7 +82,10 @@ struct SimulatedCluster::IngestNode {
   IngestNode(Machine& machine, SimulatedCluster& cluster, simulation::FaultyDisk& disk)
       : maps(cluster.wrong_maps.contains(machine.url()) ? cluster.wrong_maps.at(machine.url()) : map()),
         replica(machine, machine.router(), (disk.attach(machine), disk),
-                {.url = machine.url(), .seeds = cluster.ingest_urls_, .random_seed = cluster.world.random()()}),
+                {.url = machine.url(),
+                 .seeds = cluster.ingest_urls_,
+                 .random_seed = cluster.world.random()(),
+                 .restarts_cautiously = cluster.restarts_cautiously}),
         workers(machine, cluster),
         directory(machine, machine.router(), cluster.directory_options(machine, cluster::pb::INGEST)),
         pipeline(machine, machine.router(), maps, replica, workers, views, directory.leadership(),
@@ -136,14 +139,18 @@ struct SimulatedCluster::QueryNode {
 };
 
 struct SimulatedCluster::VotingNode {
-  VotingNode(Machine& machine, SimulatedCluster& cluster)
+  VotingNode(Machine& machine, SimulatedCluster& cluster, QueryFolder& folder)
       : directory(machine, machine.router(), cluster.directory_options(machine, cluster::pb::QUERY)),
-        lease(machine, machine.router(), voter_on(machine), [&] { return cluster.ingest_urls_; }) {
-    machine.router().handle(snapshot::kWitnessOrder, [this](const auto& call) {
+        lease(
+            machine, machine.router(), voter_on(machine, folder), [&] { return cluster.ingest_urls_; },
+            folder.witnessed, folder.last_order) {
+    machine.router().handle(snapshot::kWitnessOrder, [this, &folder](const auto& call) {
+      if (folder.is_kept) folder.last_order = call.request();
       lease.set_last_order(call.request());
       call.reply(snapshot::pb::WitnessOrderResponse{});
     });
-    lease.on_change([this, &cluster, target = SnapshotId{0}](const snapshot::Timetable& table) mutable {
+    lease.on_change([this, &cluster, &folder, target = SnapshotId{0}](const snapshot::Timetable& table) mutable {
+      if (folder.is_kept && table.target > folder.witnessed.snapshot()) folder.witnessed = lease.target();
       if (cluster.holds_up_staging || std::exchange(target, table.target) == table.target) return;
       snapshot::pb::Staging staging;
       staging.set_snapshot(target);
@@ -152,10 +159,12 @@ struct SimulatedCluster::VotingNode {
     });
   }
 
-  static snapshot::pb::Voter voter_on(const Machine& machine) {
+  static snapshot::pb::Voter voter_on(const Machine& machine, const QueryFolder& folder) {
     snapshot::pb::Voter voter;
     voter.set_name(machine.url());
     voter.set_url(machine.url());
+    // The lock on its folder proves that its last life has ended.
+    if (folder.is_kept) voter.mutable_process()->add_claims(hash64(machine.url()));
     return voter;
   }
 
@@ -302,7 +311,14 @@ bool SimulatedCluster::has_read_a_fix(Machine* traffic_node) {
   return traffic_node->program<TrafficNode>()->owners.fixes_read() > 0;
 }
 
-Machine& SimulatedCluster::add_voting_query_node() { return add<VotingNode>(world, "http://voter:1", *this); }
+Machine& SimulatedCluster::add_voting_query_node(bool keeps_folder) {
+  const std::string url = fmt::format("http://voter:{}", query_folders.size() + 1);
+  return add<VotingNode>(world, url, *this, query_folders.emplace_back(QueryFolder{.is_kept = keeps_folder}));
+}
+
+std::shared_ptr<const store::ReplicaStatus> SimulatedCluster::store_status(Machine& ingest_node) {
+  return ingest_node.program<IngestNode>()->replica.status();
+}
 
 SnapshotId SimulatedCluster::switched_to(Machine& voting_node) {
   return voting_node.program<VotingNode>()->lease.timetable().switching_to;

@@ -9,6 +9,8 @@
 #include "ingest/workers.h"
 #include "map/map.h"
 #include "simulation/world/faulty_disk.h"
+#include "snapshot/service/service.pb.h"
+#include "store/replica.h"
 
 namespace kestrel::ingest {
 
@@ -66,7 +68,9 @@ class SimulatedCluster {
   void place_both_maps(bool ready);
 
   // One that holds a lease and stages every snapshot at once, so that snapshots come into service.
-  simulation::Machine& add_voting_query_node();
+  // Its folder is empty at each start, unless it keeps that.
+  simulation::Machine& add_voting_query_node(bool keeps_folder = false);
+  static std::shared_ptr<const store::ReplicaStatus> store_status(simulation::Machine& ingest_node);
   // The newest snapshot to which that node has heard of a switch.
   static SnapshotId switched_to(simulation::Machine& voting_node);
   static bool has_read_a_fix(simulation::Machine* traffic_node);
@@ -110,6 +114,15 @@ class SimulatedCluster {
   RegionId unplaced;
   // While set, the voting query nodes stage nothing.
   bool holds_up_staging = false;
+  // For the ingest nodes' next starts.
+  bool restarts_cautiously = false;
+  // What a voting query node has in its data folder.
+  struct QueryFolder {
+    bool is_kept = false;
+    snapshot::pb::Witnessed witnessed;
+    snapshot::pb::StoredOrder last_order;
+  };
+  std::deque<QueryFolder> query_folders;
   Traffic drivers;
   // As many more.
   Traffic riders{.sending = false};

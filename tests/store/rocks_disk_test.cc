@@ -109,7 +109,7 @@ class RocksDiskTest : public testing::Test {
 
   void put(const std::string& key, size_t bytes = 1) {
     const Bytes value = std::make_shared<const std::string>(bytes, 'x');
-    wait_for<void>([&](auto done) { disk_->write({{key, value}}, std::move(done)); });
+    wait_for<void>([&](auto done) { disk_->write({{key, value}}, {}, std::move(done)); });
   }
 
   std::set<fs::path> files_named(std::string_view part) const {
@@ -560,7 +560,7 @@ TEST_F(RocksTableTest, OpensWholeUnderALogAndItsErasedRowsLeaveTheFiles) {
   EXPECT_FALSE(RocksDiskTest::open());
   EXPECT_EQ(RocksDiskTest::size_of("L1"), 5000);
   ASSERT_FALSE(files_named(".blob").empty());
-  wait_for<void>([&](auto done) { disk_->write({{.key = "L", .until = "L9"}}, std::move(done)); });
+  wait_for<void>([&](auto done) { disk_->write({{.key = "L", .until = "L9"}}, {}, std::move(done)); });
   disk_->purge();
   while (!files_named(".blob").empty()) std::this_thread::sleep_for(10ms);
   disk_.reset();

@@ -25,6 +25,9 @@ ingest:
   cores: 2
   memory: 16Gi
   disk: 50Gi
+# Each ingest node's second volume. It holds 512 bytes, so take the least that the storage class allows.
+anchor:
+  disk: 1Gi
 traffic:
   perZone: 1
   cores: 4

@@ -51,6 +51,8 @@ std::vector<std::string> command_line(const Process& process, const pb::LocalClu
   add(options.node_flags);
   if (process.role() == "query") add(share_of_cores(options));
   if (process.role() == "query") add(share_of_memory(options));
+  if (process.role() == "ingest")
+    add({"--anchor", std::filesystem::path{process.data()}.parent_path() / "anchors" / process.name()});
   add({"--data", process.data(), "--listen", value_or_fail(net::Address::parse(process.url())).authority()});
   add(options.security_flags);
   return argv;

@@ -41,7 +41,7 @@ net::Task<> OverrideRescue::run() {
       rescued = co_await rescue(*left_behind);
       if (rescued) rescued = co_await await_snapshot_of_all_orders();
     }
-    if (rescued) replica_.forget_left_behind(left_behind->id);
+    if (rescued) replica_.forget_left_behind(left_behind->id, bulletin_.newest()->id());
   }
 }
 

@@ -18,10 +18,12 @@ pb::Voter new_life(pb::Voter node, const net::Loop& loop) {
 }
 
 LeaseHolder::LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& self,
-                         std::function<std::vector<std::string>()> ingest_urls, pb::Witnessed witnessed)
+                         std::function<std::vector<std::string>()> ingest_urls, pb::Witnessed witnessed,
+                         pb::StoredOrder last_order)
     : ingest_urls_(std::move(ingest_urls)),
       witnessed_(std::move(witnessed)),
       leases_(new_life(self, loop), true, loop.now()),
+      last_order_(std::move(last_order)),
       voters_seen_(loop.now()),
       counted_on_(loop.now()),
       scope_(loop) {
@@ -36,6 +38,15 @@ LeaseHolder::LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& 
 Timetable LeaseHolder::timetable() const {
   const std::lock_guard lock{mutex_};
   return timetable_;
+}
+
+pb::Witnessed LeaseHolder::target() const {
+  const std::lock_guard lock{mutex_};
+  pb::Witnessed target;
+  target.set_cluster(target_era_.cluster());
+  target.set_snapshot(timetable_.target);
+  *target.mutable_era() = target_era_;
+  return target;
 }
 
 std::vector<std::string> LeaseHolder::calling_members() const {
@@ -56,7 +67,11 @@ void LeaseHolder::set_failed(SnapshotId id) {
 }
 
 void LeaseHolder::set_last_order(pb::StoredOrder order) {
-  scope_.post([this, order = std::move(order)] { last_order_ = order; });
+  scope_.post([this, order = std::move(order)] {
+    // A later order vouches only for earlier ones of its own store, so any other must hear of the last one first.
+    if (last_order_.cluster() != 0 && last_order_.era().id() != order.era().id()) renew();
+    last_order_ = order;
+  });
 }
 
 void LeaseHolder::resign() {
@@ -128,6 +143,7 @@ void LeaseHolder::publish() {
   {
     const std::lock_guard lock{mutex_};
     timetable_ = table;
+    target_era_ = leases_.target_era();
   }
   generation_.fetch_add(1, std::memory_order_release);
   if (!has_joined_) try_to_join();

@@ -42,15 +42,19 @@ class LeaseHolder {
     Timetable copy_;
   };
 
-  // `ingest_urls` is called on the loop.
+  // `ingest_urls` is called on the loop. The last two are from the data folder, and are in its very first note.
   LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& self,
-              std::function<std::vector<std::string>()> ingest_urls, pb::Witnessed witnessed = {});
+              std::function<std::vector<std::string>()> ingest_urls, pb::Witnessed witnessed = {},
+              pb::StoredOrder last_order = {});
 
   // `listener` runs on the loop when the timetable may have changed, as when its next snapshot has become current.
   void on_change(std::function<void(const Timetable&)> listener) {
     scope_.post([this, listener = std::move(listener)] { on_change_ = listener; });
   }
   Timetable timetable() const;
+  // The newest snapshot that it has been told to stage, for its data folder. It names no cluster if the era is not
+  // known.
+  pb::Witnessed target() const;
   // Whether it votes on the snapshot in service, or that has voters enough, or they are lost and it must wait
   // for their seats to expire.
   bool has_joined() const { return has_joined_; }
@@ -100,6 +104,7 @@ class LeaseHolder {
 
   mutable std::mutex mutex_;
   Timetable timetable_;
+  store::pb::Era target_era_;
   std::vector<std::string> calling_members_;
   alignas(64) std::atomic<uint64_t> generation_{0};
   net::Scope scope_;

@@ -33,11 +33,14 @@ pb::Note Leases::request(Instant now) const {
   if (!switches_.empty()) {
     note.mutable_newest()->set_snapshot(newest());
     *note.mutable_newest()->mutable_electorate() = switches_.rbegin()->second;
+    if (newest_era_.cluster() != 0) *note.mutable_newest()->mutable_era() = newest_era_;
   }
   write_clearance(*note.mutable_own(), granting_, older_until_, now);
   of_ingest_nodes_.write_newest(*note.mutable_ingest(), now);
   of_all_.write_newest(*note.mutable_all(), now);
   note.set_target(target_);
+  if (target_era_.cluster() != 0) *note.mutable_target_era() = target_era_;
+  note.set_least_target(least_target_);
   note.set_wants_grant(is_query_node_);
   note.set_is_member(is_member_);
   if (lends_grants(now)) note.set_store_stopped_for(missing_);
@@ -144,13 +147,22 @@ void Leases::hear(const pb::Note& note, Instant now) {
   if (!is_query_node_) retirements_.hear(note, now);
   of_ingest_nodes_.add(note.ingest(), now);
   of_all_.add(note.all(), now);
-  raise_target(note.target());
+  raise_target(note.target(), note.target_era());
   begin(note.newest(), now);
 }
 
+void Leases::raise_target(SnapshotId id, const store::pb::Era& era) {
+  if (id <= target_) return;
+  target_ = id;
+  target_era_ = era;
+}
+
 void Leases::begin(const pb::Switch& to, Instant now) {
-  if (to.snapshot() > newest()) switches_.emplace(to.snapshot(), to.electorate());
-  raise_target(to.snapshot());
+  if (to.snapshot() > newest()) {
+    switches_.emplace(to.snapshot(), to.electorate());
+    newest_era_ = to.era();
+  }
+  raise_target(to.snapshot(), to.era());
   note_committed(to.electorate(), now);
 }
 

@@ -37,7 +37,11 @@ class Leases {
 
   // The snapshot must be committed.
   void begin(const pb::Switch& to, Instant now);
-  void raise_target(SnapshotId id) { target_ = std::max(target_, id); }
+  // The era is that of its manifest.
+  void raise_target(SnapshotId id, const store::pb::Era& era);
+  const store::pb::Era& target_era() const { return target_era_; }
+  // As in the note. It only passes this on.
+  void set_least_target(SnapshotId id) { least_target_ = id; }
   // Takes in its sitting, and the voters that it records as gone.
   void note_committed(const pb::Electorate& electorate, Instant now);
   // For a life whose end an operator vouches for, or for this node's own, which then grants no more.
@@ -92,6 +96,10 @@ class Leases {
   const pb::Voter self_;
   const bool is_query_node_;
   SnapshotId target_ = 0;
+  store::pb::Era target_era_;
+  SnapshotId least_target_ = 0;
+  // Of the newest switch.
+  store::pb::Era newest_era_;
   std::map<SnapshotId, pb::Electorate> switches_;
   Clearances of_ingest_nodes_;
   Clearances of_all_;

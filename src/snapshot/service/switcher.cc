@@ -97,6 +97,7 @@ void Switcher::ask_store() {
   Epochs epochs = hooks_.epochs();
   leases_.set_member(hooks_.is_member(), std::move(epochs), scope_.now());
   const SnapshotId missing = hooks_.missing();
+  leases_.set_least_target(missing == 0 && hooks_.is_member() ? hooks_.least_target() : UINT64_MAX);
   if (missing != 0) last_stopped_ = scope_.now();
   if (missing == 0 && may_keep_lending()) return leases_.keep_lending(scope_.now());
   leases_.set_store_stopped(missing, scope_.now());
@@ -139,13 +140,15 @@ void Switcher::choose_target(const Timetable& table) {
   const bool awaits_lenders = newest && aimed_at && target > leases_.newest() && leases_.has_borrowed_grants(now) &&
                               !waits_for_lenders(*aimed_at, now - kUnansweredAfter) &&
                               waits_for_lenders(*newest, now - kUnansweredAfter);
-  const bool gives_up = awaits_expired_voters || awaits_lenders || (target == wait_.target() && wait_.is_in_vain(now));
+  const bool is_void = target > leases_.newest() && target < hooks_.least_target();
+  const bool gives_up =
+      is_void || awaits_expired_voters || awaits_lenders || (target == wait_.target() && wait_.is_in_vain(now));
   // After a full stop, the newest on one node's disk may be older than the last that was in service.
   if (newest && newest->id() > foreign_ && !query_nodes_.empty() && (is_served || gives_up) &&
       hooks_.is_whole(newest->id()) && hooks_.is_up_to_date()) {
     target = std::max(target, newest->id());
+    leases_.raise_target(newest->id(), newest->manifest.provenance().era());
   }
-  leases_.raise_target(target);
   if (target != wait_.target()) roll_call_.reset();
   wait_.aim_at(target, now);
   if (const SnapshotPtr known = committed(target)) targets_.emplace(target, known);
@@ -169,11 +172,12 @@ void Switcher::await_staging() {
 void Switcher::begin_if_enough_answer() {
   if (!roll_call_ || !hooks_.is_whole(wait_.target())) return;
   const Snapshot& target = *targets_.at(wait_.target());
-  if (!can_switch_to(target, *roll_call_)) return;
+  if (!can_switch_to(target, *roll_call_) || !do_members_allow(target.id(), *roll_call_)) return;
   if (leases_.has_borrowed_grants(scope_.now()) && !waits_for_lenders(target, *roll_call_)) return;
   pb::Switch to;
   to.set_snapshot(wait_.target());
   *to.mutable_electorate() = target.manifest.electorate();
+  *to.mutable_era() = target.manifest.provenance().era();
   leases_.begin(to, scope_.now());
   roll_call_.reset();
 }
@@ -184,29 +188,35 @@ void Switcher::send_notes(const std::set<std::string>& urls) {
   wait_.write(note, sent);
   for (const std::string& url : urls) {
     if (url == leases_.self().url()) continue;
-    scope_.call(url, kExchangeNotes, note, kLease, [this, sent](const Result<pb::Note>& reply) {
-      if (!reply) return;
-      tell_store_of(*reply);
-      contacts_.hear_reply(*reply, sent, scope_.now());
-      if (reply->has_query_node_heard_ms()) {
-        query_node_heard_ = std::max(query_node_heard_, sent - std::chrono::milliseconds{reply->query_node_heard_ms()});
-      }
-      wait_.hear(*reply, scope_.now());
-      leases_.hear_reply(*reply, sent, scope_.now());
-      after_hearing();
-    });
+    scope_.call(url, kExchangeNotes, note, kLease,
+                [this, sent, url, target = note.target()](const Result<pb::Note>& reply) {
+                  if (!reply) return;
+                  if (target >= reply->least_target()) {
+                    auto& latest = allowed_.try_emplace(url, sent, target).first->second;
+                    latest = std::max(latest, {sent, target});
+                  }
+                  tell_store_of(*reply);
+                  contacts_.hear_reply(*reply, sent, scope_.now());
+                  if (reply->has_query_node_heard_ms()) {
+                    query_node_heard_ =
+                        std::max(query_node_heard_, sent - std::chrono::milliseconds{reply->query_node_heard_ms()});
+                  }
+                  wait_.hear(*reply, scope_.now());
+                  leases_.hear_reply(*reply, sent, scope_.now());
+                  after_hearing();
+                });
   }
 }
 
 void Switcher::tell_store_of(const pb::Note& note) {
-  hooks_.hear_of(note.target());
-  hooks_.hear_of(note.newest().snapshot());
+  hooks_.hear_of(note.target(), note.target_era());
+  hooks_.hear_of(note.newest().snapshot(), note.newest().era());
   if (note.has_last_order() && note.last_order().cluster() == hooks_.cluster()) hooks_.hear_of_order(note.last_order());
   if (note.witnessed().cluster() != hooks_.cluster()) {
     foreign_ = std::max(foreign_, note.witnessed().snapshot());
     return;
   }
-  hooks_.hear_of(note.witnessed().snapshot());
+  hooks_.hear_of(note.witnessed().snapshot(), note.witnessed().era());
   leases_.note_witnessed(note.sender().url(), note.witnessed().snapshot());
 }
 
@@ -223,6 +233,7 @@ void Switcher::look_around() {
   const Instant now = scope_.now();
   query_nodes_.forget_silent(now - kSilentAfter);
   contacts_.forget_old(now);
+  std::erase_if(allowed_, [&](const auto& entry) { return entry.second.first < now - kSilentAfter; });
   if (const SnapshotPtr newest = hooks_.committed(0)) leases_.note_committed(newest->manifest.electorate(), now);
   leases_.miss(silent_voters(), now);
   without_candidates_ = wanted_query_nodes({}).voters().empty() ? without_candidates_ + kRenewalPeriod : 0s;
@@ -289,6 +300,16 @@ bool Switcher::can_stop(const pb::VoterGroup& group, Instant since) const {
     return will_stop(voter, group, since) ? Instant::min() : Instant::max();
   };
   return deciding_instant(group, stops) == Instant::min();
+}
+
+bool Switcher::do_members_allow(SnapshotId target, Instant since) const {
+  const std::vector<std::string> members = hooks_.members();
+  const size_t allowing = std::ranges::count_if(members, [&](const std::string& url) {
+    const auto said = allowed_.find(url);
+    return url == leases_.self().url() ||
+           (said != allowed_.end() && said->second.first >= since && said->second.second == target);
+  });
+  return target >= hooks_.least_target() && 2 * allowing > members.size();
 }
 
 bool Switcher::can_switch_to(const Snapshot& snapshot, Instant since) const {

@@ -36,7 +36,7 @@ class Switcher {
     // Asks for the next snapshot early, because the electorate of the newest is out of date.
     std::function<void()> hurry;
     // Another node names this snapshot, so it was committed. That is how the store learns of one that it has lost.
-    std::function<void(SnapshotId)> hear_of = [](SnapshotId) {};
+    std::function<void(SnapshotId, const store::pb::Era&)> hear_of = [](SnapshotId, const store::pb::Era&) {};
     // Likewise for an order that it has confirmed.
     std::function<void(const pb::StoredOrder&)> hear_of_order = [](const pb::StoredOrder&) {};
     // The store's id, or 0.
@@ -46,6 +46,8 @@ class Switcher {
     std::function<bool(SnapshotId)> is_whole = [](SnapshotId) { return true; };
     // The newest that it is known to lack, or 0.
     std::function<SnapshotId()> missing = [] { return 0; };
+    // Earlier snapshots may lack what has been brought back after a stop. No switch to one begins.
+    std::function<SnapshotId()> least_target = [] { return 0; };
   };
 
   struct Status {
@@ -110,6 +112,9 @@ class Switcher {
   bool is_silent(const pb::Voter& voter) const { return contacts_.is_silent(voter, scope_.now()); }
   // Whether enough of the group have answered since then, or are gone, for it to stop giving leases.
   bool can_stop(const pb::VoterGroup& group, Instant since) const;
+  // Whether most members have said since then that their stores allow a switch to it. One of them knows of any stop
+  // that a majority has recorded, even if this node was paused throughout.
+  bool do_members_allow(SnapshotId target, Instant since) const;
   bool can_switch_to(const Snapshot& snapshot, Instant since) const;
   // Whether a switch to it would wait for all grants that are lent, by the answers since then.
   bool waits_for_lenders(const Snapshot& snapshot, Instant since) const;
@@ -147,6 +152,8 @@ class Switcher {
   StagingWait wait_;
   std::map<SnapshotId, SnapshotPtr> targets_;
   SnapshotPtr last_served_;
+  // By URL: when the latest note was sent whose reply allowed its target, and that target.
+  std::map<std::string, std::pair<Instant, SnapshotId>> allowed_;
   // When the voters were last asked whether they are there for a switch to the target.
   std::optional<Instant> roll_call_;
   // What the other voters were last told at once.

@@ -20,6 +20,8 @@ Result<> MemberLinks::take_in(const pb::Header& header) {
   if (theirs.cluster() != roster_.cluster()) {
     return error(Code::kUnavailable, "{} and {} hold different clusters' data", theirs.url(), roster_.self().url);
   }
+  if (roster_.is_of_rival(theirs))
+    return error(Code::kUnavailable, "{} and {} have been salvaged apart", theirs.url(), roster_.self().url);
   const bool is_superseded = progress_in(theirs, roster_.self().id).epoch > roster_.epoch();
   if (!is_superseded) roster_.merge(theirs);
   if (is_superseded || roster_.least_epoch() > roster_.epoch()) {

@@ -11,29 +11,41 @@ constexpr Duration kPollTimeout = 2s;
 
 SnapshotId MissingSnapshots::id() const {
   const pb::Missing& missing = roster_.missing();
-  if (is_ahead()) return missing.ahead();
+  if (is_ahead() || is_being_passed_over()) return missing.ahead();
   if (missing.passed_over() > missing.settled()) return missing.passed_over();
-  SnapshotId before_order = orders_.empty() ? 0 : orders_.rbegin()->snapshot;
+  SnapshotId id = orders_.empty() ? 0 : orders_.rbegin()->snapshot;
   if (const pb::MissingOrder& order = missing.order(); order.back_in() == 0 || order.back_in() > newest_published())
-    before_order = std::max(before_order, order.snapshot());
+    id = std::max(id, order.snapshot());
+  if (id == 0 && roster_.eras().has_rival()) id = std::max<SnapshotId>(catalog_.newest_id(), 1);
   // No grant may be older than the id, so it must not fall when the snapshots are back before the order.
-  return before_order > missing.settled() ? std::max(before_order, missing.ahead()) : 0;
+  return id == 0 ? 0 : std::max(id, missing.ahead());
 }
 
 bool MissingSnapshots::is_ahead() const {
   return roster_.missing().ahead() > std::max(roster_.missing().settled(), catalog_.newest_id());
 }
 
+bool MissingSnapshots::is_being_passed_over() const {
+  const SnapshotId id = roster_.missing().ahead();
+  const auto passes_over = [id](const ManifestPtr& next) {
+    return next->seen_below != 0 && next->seen_below <= id && id < next->id;
+  };
+  return id > roster_.missing().settled() &&
+         (catalog_.passing_over(id) || std::ranges::any_of(catalog_.furthest(), passes_over));
+}
+
 net::Task<Result<>> MissingSnapshots::look_for(std::set<Named> all) {
-  bool has_learnt = false;
+  const auto may_be_news = [this](const Named& named) {
+    return !roster_.excuses(named.era) &&
+           (named.snapshot > catalog_.newest_id() || !roster_.eras().knows(named.era.id));
+  };
+  if (std::ranges::any_of(all, may_be_news)) {
+    const Result<> learnt = co_await snapshots_.learn_newest();
+    if (!learnt) co_return learnt;
+  }
   for (const Named& named : all) {
-    const SnapshotId id = named.snapshot;
-    if (id > catalog_.newest_id() && !std::exchange(has_learnt, true)) {
-      const Result<> learnt = co_await snapshots_.learn_newest();
-      if (!learnt) co_return learnt;
-    }
-    if (id > catalog_.newest_id()) note(id, catalog_.newest_id(), false);
-    if (const ManifestPtr later = catalog_.passing_over(id)) note(id, later->seen_below - 1, true);
+    if (!roster_.excuses(named.era)) roster_.note_rival(named.era.id);
+    if (!named.order) look_for_snapshot(named);
   }
   if (std::ranges::none_of(all, [](const Named& named) { return named.order.has_value(); })) co_return Result<>{};
 
@@ -50,9 +62,24 @@ net::Task<Result<>> MissingSnapshots::look_for(std::set<Named> all) {
   co_return Result<>{};
 }
 
+void MissingSnapshots::look_for_snapshot(const Named& named) {
+  const SnapshotId id = named.snapshot;
+  pb::Missing news;
+  if (roster_.excuses(named.era)) {
+    if (id > catalog_.newest_id()) news.set_skipped(id);
+  } else if (id > catalog_.newest_id()) {
+    news.set_ahead(id);
+  } else if (catalog_.passing_over(id)) {
+    news.set_passed_over(id);
+  }
+  roster_.note_missing(news);
+}
+
 bool MissingSnapshots::lacks_order(const Named& named, const Coverage& held) const {
   const Receipt order = named.order.value_or(Receipt{});
-  if (named.snapshot <= roster_.missing().settled() || roster_.has_given_up_log_of(order)) return false;
+  // Within an era, only a rescue settles snapshots, and then their orders are back.
+  const bool is_back = roster_.eras().began_after() < named.snapshot && named.snapshot <= roster_.missing().settled();
+  if (is_back || roster_.excuses(named.era)) return false;
 
   std::vector<Rescue> rescues = roster_.rescues();
   std::erase_if(rescues,
@@ -71,6 +98,8 @@ void MissingSnapshots::note_order(const Named& named, SnapshotId back_in) {
   order.set_snapshot(named.snapshot);
   wire::save(named.order.value_or(Receipt{}), *order.mutable_receipt());
   order.set_back_in(back_in);
+  order.set_era(named.era.id);
+  news.set_least_target(back_in);
   roster_.note_missing(news);
 }
 
@@ -82,31 +111,27 @@ SnapshotId MissingSnapshots::newest_published() const {
 void MissingSnapshots::look_again() {
   std::erase_if(orders_, [this](const Named& named) { return !lacks_order(named, {}); });
   if (const pb::MissingOrder& order = roster_.missing().order(); order.snapshot() != 0 && order.back_in() == 0) {
-    const Named named{order.snapshot(), wire::receipt_in(order.receipt())};
+    const Named named{order.snapshot(), {roster_.cluster(), order.era()}, wire::receipt_in(order.receipt())};
     if (!lacks_order(named, {})) note_order(named, newest_published());
   }
   const SnapshotId id = roster_.missing().ahead();
-  if (id <= roster_.missing().settled()) return;
-  if (const ManifestPtr later = catalog_.passing_over(id)) note(id, later->seen_below - 1, true);
+  if (id <= roster_.missing().settled() || !catalog_.passing_over(id)) return;
+  pb::Missing news;
+  news.set_passed_over(id);
+  roster_.note_missing(news);
 }
 
-void MissingSnapshots::settle(SnapshotId through) {
+void MissingSnapshots::settle(SnapshotId through, SnapshotId back_in) {
   pb::Missing news;
   news.set_settled(through);
+  news.set_least_target(back_in);
   roster_.note_missing(news);
 }
 
-void MissingSnapshots::give_up() {
-  settle(std::max({roster_.missing().ahead(), roster_.missing().passed_over(), catalog_.newest_id()}));
-}
-
-void MissingSnapshots::note(SnapshotId id, SnapshotId last_kept, bool is_passed_over) {
-  const SnapshotId settled = roster_.missing().settled();
-  const bool is_from_before_init = !roster_.has_seen_restart();
-  if (is_from_before_init || (settled != 0 && last_kept <= settled)) return settle(id);
-  pb::Missing news;
-  is_passed_over ? news.set_passed_over(id) : news.set_ahead(id);
-  roster_.note_missing(news);
+void MissingSnapshots::give_up(uint64_t era) {
+  const pb::Missing& missing = roster_.missing();
+  roster_.begin_era(era, std::max({missing.ahead(), missing.passed_over(), missing.settled(), catalog_.newest_id()}));
+  orders_.clear();
 }
 
 }  // namespace kestrel::store

@@ -9,6 +9,8 @@
 // They also name the last order that was acknowledged, which no snapshot may have had. It is missing if it lies in a
 // gap of its log, or beyond what a majority has. That stops the store too, until a snapshot has it or an operator gives
 // it up. Snapshots are committed meanwhile, so the roster also keeps the peer that brings it back from serving those.
+//
+// Each claim names its era, and nothing else decides whether an operator has given it up (eras.h).
 #pragma once
 
 #include "store/replica/snapshots.h"
@@ -20,7 +22,8 @@ class MissingSnapshots {
   MissingSnapshots(Roster& roster, MemberLinks& peers, const Logs& logs, const Catalog& catalog, Snapshots& snapshots)
       : roster_(roster), peers_(peers), logs_(logs), catalog_(catalog), snapshots_(snapshots) {}
 
-  // The one for which the store is stopped, or that a missing order followed, or 0.
+  // The one for which the store is stopped, or that a missing order followed, or 0. A store that is stopped for a rival
+  // era alone gives its newest.
   SnapshotId id() const;
   // Whether it is beyond the newest manifest, so that the next will build on it if a peer brings it.
   bool is_ahead() const;
@@ -28,16 +31,20 @@ class MissingSnapshots {
   // Finds out which of these are missing, with one poll for all orders. Fails if that takes a majority, and none
   // answers.
   net::Task<Result<>> look_for(std::set<Named> all);
-  // A round that was under way, or a leader of 0.8.0, may have published in spite of the stop.
+  // A round that was under way may have published in spite of the stop.
   void look_again();
 
-  void settle(SnapshotId through);
-  // Settles all that is missing, and whatever else came after the newest manifest.
-  void give_up();
+  // The snapshot `back_in` has all orders of the lost ones up to `through`.
+  void settle(SnapshotId through, SnapshotId back_in);
+  // Begins an era, which gives up all that is missing and whatever else is not in the store.
+  void give_up(uint64_t era);
 
  private:
-  // `last_kept` is the manifest before those that were lost.
-  void note(SnapshotId id, SnapshotId last_kept, bool is_passed_over);
+  // A round that was under way as the store stopped takes the newest id beyond the missing one. The stop must last
+  // until look_again() has recorded that.
+  bool is_being_passed_over() const;
+  // Needs to have learnt all that a majority knows, unless the claim's snapshot and era are both here.
+  void look_for_snapshot(const Named& named);
   // An order counts as there if it is within `held`, or a published snapshot has it.
   bool lacks_order(const Named& named, const Coverage& held) const;
   void note_order(const Named& named, SnapshotId back_in);

@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kTickPeriod = 50ms;
 constexpr Duration kNodeRetryPause = 100ms;
 constexpr Duration kDiskRetryPause = 1s;
+// A power cut can leave the anchor behind by this much, so a volume's snapshot from that time is not noticed.
+constexpr Duration kAnchorSyncPeriod = 200ms;
+constexpr Duration kRivalSearchPeriod = 1s;
 
 Node::Start start_after(const Error& failure) {
   if (failure.code != Code::kDataLoss)
@@ -33,7 +36,7 @@ Node::Node(net::Loop& loop, Disk& disk, const ReplicaOptions& options, Random& r
       scope_(loop) {
   peers_.on_news = [this] { writer_.acknowledge(); };
   roster_.on_news = [this] {
-    if (!ended_) report_epochs();
+    if (!ended_) report_news();
   };
   peers_.on_superseded = [this] {
     restart({.cause = "a peer remembers a later start of this node, or has given up its log"});
@@ -70,6 +73,7 @@ net::Task<Result<pb::HelloReply>> Node::on_hello(pb::Nothing&) {
   reply.set_nonce(nonce_);
   reply.set_counts(check_reached(Phase::kCounting) && peers_.hears_quorum());
   reply.set_state(state());
+  reply.set_is_stopped(missing_.id() != 0);
   logs_.synced_ends().save(*reply.mutable_ends());
   reply.set_blobs_to_copy(snapshots_.blobs_to_copy());
   if (const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED))
@@ -101,6 +105,7 @@ net::Task<> Node::open(const Start& start) {
   co_await scope_.sleep(start.delay);
   const Disk::Opened opened = co_await storage_.open(start.afresh);
   lacks_journal_ = opened.lacks_journal;
+  anchor_ = opened.anchor;
   co_await roster_.load(opened);
   if (start.roster) roster_.create(*start.roster);
   blobs_.load(opened.files);
@@ -121,7 +126,10 @@ net::Task<> Node::open(const Start& start) {
 }
 
 net::Task<std::optional<uint64_t>> Node::survey() {
-  set_state(roster_.cluster() != 0 ? "waiting for a majority of ingest nodes"
+  set_state(roster_.outdated() ? "waiting for ingest nodes with sound disks, as its own is an old copy"
+            : roster_.cluster() != 0 && options_.restarts_cautiously
+                ? "waiting for enough other ingest nodes, as --cautious-restart asks"
+            : roster_.cluster() != 0 ? "waiting for a majority of ingest nodes"
             : roster_.other_owner().empty()
                 ? "blank, and waiting for `kestrel init` or for its cluster's other nodes"
                 : fmt::format("holding the data of {}, and waiting for its own cluster", roster_.other_owner()));
@@ -135,11 +143,18 @@ net::Task<std::optional<uint64_t>> Node::survey() {
   Verdict verdict;
   while (true) {
     const std::vector<Result<pb::HelloReply>> replies = co_await ask_peers();
-    verdict = judge(roster_, replies);
+    verdict = judge(roster_, replies, options_.restarts_cautiously);
     if (verdict.kind == Verdict::Kind::kOtherCluster) break;
     remembered = std::max(remembered, verdict.remembered);
     if (roster_.trusted()) distrust_if_old();
-    if (verdict.kind == Verdict::Kind::kOwnCluster) {
+    for (const uint64_t era : find_working_rivals(roster_, replies)) roster_.note_rival(era);
+    const bool has_grown = Membership::version_of(verdict.roster.membership()) > roster_.membership().version;
+    const Membership members = has_grown ? Membership::from(verdict.roster.membership()) : roster_.membership();
+    if (roster_.outdated() && members.all_voters() == Members{roster_.self()}) {
+      set_state(
+          "the only ingest node, and its disk is an old copy; put the newer disk back, or run `kestrel members salvage "
+          "--accept-data-loss`");
+    } else if (verdict.kind == Verdict::Kind::kOwnCluster) {
       // No peer has answered, or none that a copy could lean on.
       const bool is_alone = verdict.roster.cluster() == 0 || (roster_.copied() && !verdict.roster.trusted());
       if (!is_alone || confirmed_ == roster_.cluster() || are_seeds_accounted_for(roster_, options_.seeds, answers_))
@@ -163,7 +178,8 @@ net::Task<std::optional<uint64_t>> Node::survey() {
   roster_.merge(verdict.roster);
   // The calendar and the random part keep apart two starts that know nothing of each other. Neither has to be right.
   const uint64_t calendar = epoch_at(scope_.loop().unix_ms());
-  co_return std::max({roster_.epoch(), remembered.epoch, roster_.least_epoch(), calendar}) + 1 + random_.below(1 << 16);
+  const uint64_t used = std::max({roster_.epoch(), remembered.epoch, roster_.anchored().epoch, roster_.least_epoch()});
+  co_return std::max(used, calendar) + 1 + random_.below(1 << 16);
 }
 
 net::Task<std::vector<Result<pb::HelloReply>>> Node::ask_peers() {
@@ -195,8 +211,38 @@ net::Task<> Node::stop_if_outvoted() {
       "drop its data and join them");
 }
 
+// It asks only the nodes of --ingest, which this node calls anyway. A rival must be seen to work more than once, so
+// that one which query nodes are about to stop does not take this store with it. Of two stores that see each other, the
+// one with the higher era waits longer, and so goes on.
+net::Task<> Node::stop_for_rivals() {
+  std::map<uint64_t, int> sightings;
+  while (true) {
+    co_await scope_.sleep(kRivalSearchPeriod);
+    std::vector<std::string> strangers = options_.seeds;
+    std::erase_if(strangers, [this](const std::string& url) {
+      return roster_.eras().is_first() || url == options_.url || roster_.membership().lists(member_at(url));
+    });
+    const std::vector<Result<pb::HelloReply>> replies = co_await say_hello(scope_, strangers);
+    const std::set<uint64_t> working = find_working_rivals(roster_, replies);
+    std::erase_if(sightings, [&](const auto& seen) { return !working.contains(seen.first); });
+    for (const uint64_t era : working) {
+      if (++sightings[era] >= (roster_.era().id < era ? 2 : 4)) roster_.note_rival(era);
+    }
+  }
+}
+
+net::Task<> Node::keep_anchor_synced() {
+  while (true) {
+    const Result<> synced = co_await storage_.sync_anchor();
+    if (synced) roster_.note_anchor_synced();
+    if (!synced && anchor_failure_.empty()) spdlog::warn("store: {}", synced.error().message);
+    anchor_failure_ = synced ? "" : synced.error().message;
+    co_await scope_.sleep(kAnchorSyncPeriod);
+  }
+}
+
 net::Task<> Node::join(uint64_t epoch) {
-  storage_.resume_sequence();
+  storage_.resume_sequence({.cluster = roster_.cluster(), .node = roster_.self().id.value, .epoch = epoch});
   // A lone node has nobody to catch up from.
   const bool is_lone = roster_.membership().all_voters() == Members{roster_.self()};
   const bool is_lone_copy = is_lone && roster_.copied();
@@ -205,13 +251,15 @@ net::Task<> Node::join(uint64_t epoch) {
   if (is_lone_copy) roster_.note_restore(catalog_.newest_id());
   co_await storage_.synced();
   phase_ = Phase::kJoining;
+  if (anchor_) scope_.spawn(keep_anchor_synced());
   // Not before now, because the disk might have been another cluster's.
   if (const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED)) catalog_.on_published(newest);
   scope_.every(kTickPeriod, [this] { tick(); });
   scope_.every(kTrimPeriod, [this] { trim(); });
 
-  co_await catch_up(roster_.trusted() ? "catching up" : "rebuilding its data from the other ingest nodes",
-                    Recovery::kPatience);
+  std::string doing = roster_.trusted() ? "catching up" : "rebuilding its data from the other ingest nodes";
+  if (roster_.outdated()) doing += ", as its own is an old copy";
+  co_await catch_up(std::move(doing), Recovery::kPatience, options_.restarts_cautiously);
   if (roster_.copied() && !recovery_.has_met_sound_disk()) roster_.note_restore(catalog_.newest_id());
   roster_.trust();
   co_await storage_.synced();
@@ -226,6 +274,7 @@ net::Task<> Node::join(uint64_t epoch) {
   snapshots_.start();
   forks_.start(std::bind_front(&Node::append, this));
   scope_.spawn(stop_if_outvoted());
+  scope_.spawn(stop_for_rivals());
   scope_.spawn(look_for_named_snapshots());
   joined_with_snapshot_ = catalog_.newest(pb::STAGE_PUBLISHED) != nullptr;
   phase_ = Phase::kCounting;
@@ -233,10 +282,10 @@ net::Task<> Node::join(uint64_t epoch) {
   report_status();
 }
 
-net::Task<> Node::catch_up(std::string doing, Duration patience) {
+net::Task<> Node::catch_up(std::string doing, Duration patience, bool is_cautious) {
   set_state(doing);
   for (Instant quiet_until = scope_.now() + 2s;;) {
-    const Result<> caught_up = co_await recovery_.catch_up(patience);
+    const Result<> caught_up = co_await recovery_.catch_up(patience, is_cautious);
     if (caught_up) break;
     if (scope_.now() > quiet_until) set_state(fmt::format("{}, but {}", doing, caught_up.error().message));
     co_await scope_.sleep(kNodeRetryPause);
@@ -256,8 +305,20 @@ net::Task<> Node::close_earlier_epochs() {
 
 net::Task<> Node::spread_progress(Callback<void()> done) {
   if (phase_ == Phase::kCounting) {
-    pb::ShareRequest only_header;
-    co_await peers_.poll(wire::kShare, only_header, 1s, peers_.quorum());
+    // The anchor of a member that gets the batches only later would not show their loss.
+    const MemberId self = roster_.self().id;
+    const Position acknowledged = peers_.held_by_quorum(self, roster_.epoch());
+    MemberSet holders;
+    for (const Member& member : roster_.membership().everyone()) {
+      if (peers_.view_of(member.id).ends.of(self) >= acknowledged) holders.insert(member.id);
+    }
+    const MemberLinks::Goal goal = [holders, is_quorum = peers_.quorum()](std::vector<const pb::Header*> headers) {
+      std::erase_if(headers, [&](const pb::Header* header) { return !holders.contains(sender_of(*header)); });
+      return is_quorum(headers);
+    };
+    pb::ShareRequest request;
+    request.set_sync_anchor(true);
+    co_await peers_.poll(wire::kShare, request, 1s, goal);
   }
   done();
 }

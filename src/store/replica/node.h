@@ -1,7 +1,8 @@
 // An ingest node's part of the store. It starts in these steps:
 //
 //   Open      It reads every entry, and checks that each names the one before it. Probes that are in a snapshot are
-//             dropped unread. If the disk has lost writes or is a copy, the first write says so.
+//             dropped unread. If the disk is behind its anchor, has lost writes or is a copy, the first write says
+//             so (disk_check.h).
 //   Survey    Before it vouches for anything, it asks its peers which cluster lists it and how far they saw its disk
 //             get.
 //   Join      It takes a new epoch, and has peers sync that epoch before they say what they hold. These are its
@@ -84,7 +85,7 @@ class Node {
   net::Task<Result<pb::Nothing>> on_salvage(pb::Nothing&);
   net::Task<Result<pb::ManifestNames>> on_committed_ids(pb::Nothing&);
 
-  void forget_left_behind(SnapshotId id);
+  void forget_left_behind(SnapshotId id, SnapshotId back_in);
 
   // The part that has a given handler.
   template <typename Part>
@@ -107,12 +108,18 @@ class Node {
   net::Task<Result<std::vector<Result<pb::HelloReply>>>> ask_for_salvage();
   // Makes the receipts of all that a stopped store lacks fail for good.
   void write_off_lost_batches();
+  // Gives up every era that the roster has. One that only query nodes know may be of a store that still runs, so it
+  // stops the new era, and the operator is told.
+  void begin_era(uint64_t lane);
   net::Task<> stop_if_outvoted();
+  // Of two salvaged stores that can reach each other, one stops even if no query node tells it of the other.
+  net::Task<> stop_for_rivals();
+  net::Task<> keep_anchor_synced();
   void start_sifting();
   // For as long as the node waits, drops what it has set aside as far as a peer's snapshot covers it.
   net::Task<> sift_old_tables();
   net::Task<> join(uint64_t epoch);
-  net::Task<> catch_up(std::string doing, Duration patience);
+  net::Task<> catch_up(std::string doing, Duration patience, bool is_cautious = false);
   net::Task<> close_earlier_epochs();
   net::Task<> look_for_named_snapshots();
   void restart(Start start);
@@ -122,10 +129,11 @@ class Node {
   // So that the probes in snapshots can leave the table even if it is damaged, and no peer runs.
   void leave_note();
   void report_status();
-  void report_epochs();
+  void report_news();
   std::map<std::string, uint64_t> epochs() const;
   void set_state(std::string state);
   std::string state() const;
+  std::string anchor_warning() const;
   Result<> check_is_fit() const;
   bool is_empty() const;
   Result<> check_may_append(const Entry& batch) const;
@@ -139,6 +147,9 @@ class Node {
   Phase phase_ = Phase::kOpening;
   bool ended_ = false;
   bool lacks_journal_ = false;
+  std::optional<AnchorFacts> anchor_;
+  // Of its last sync.
+  std::string anchor_failure_;
   bool joined_with_snapshot_ = false;
   uint64_t confirmed_ = 0;
   // A seed has called as a member of another cluster.

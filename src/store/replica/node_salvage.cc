@@ -11,7 +11,7 @@ net::Task<Result<pb::Nothing>> Node::on_salvage(pb::Nothing&) {
   if (phase_ == Phase::kCounting && peers_.hears_quorum() && missing_.id() != 0) {
     spdlog::warn("store: an operator has given up snapshot {}", missing_.id());
     write_off_lost_batches();
-    missing_.give_up();
+    begin_era(roster_.era().lane());
     const Result<> told = co_await snapshots_.learn_newest();
     report_status();
     co_return told.map([] { return pb::Nothing{}; });
@@ -28,16 +28,27 @@ net::Task<Result<pb::Nothing>> Node::on_salvage(pb::Nothing&) {
   for (const Result<pb::HelloReply>& reply : *replies) {
     if (reply && reply->roster().cluster() == roster_.cluster()) roster_.raise_ballot(reply->roster().highest_ballot());
   }
+  // The operator gives up what the other survivors know of too.
+  for (const Result<pb::HelloReply>& reply : *replies) {
+    if (!reply || reply->roster().cluster() != roster_.cluster()) continue;
+    for (const uint64_t era : reply->roster().eras().begun()) roster_.note_rival(era);
+  }
   const uint64_t ballot = member_change_.draw_ballot();
   roster_.raise_ballot(ballot);
   roster_.note_salvage(catalog_.newest_id());
-  missing_.give_up();
+  const Members members = roster_.membership().everyone();
+  const size_t place = std::ranges::find(members, roster_.self()) - members.begin();
+  begin_era(1 + place % (Era::kLanes - 1));
   confirmed_ = roster_.cluster();
   for (const std::string& seed : options_.seeds) roster_.note_known(seed);
   roster_.set_membership({.version = {ballot, 1}, .voters = {roster_.self()}});
   co_await storage_.synced();
   restart({.cause = "an operator made this the only ingest node"});
   co_return pb::Nothing{};
+}
+
+void Node::begin_era(uint64_t lane) {
+  missing_.give_up((1 + random_.below(UINT64_MAX / Era::kLanes - 1)) * Era::kLanes + lane);
 }
 
 // Which start went on from an old disk is not known, and the gap before any other holds nothing that was acknowledged.
@@ -55,18 +66,21 @@ void Node::write_off_lost_batches() {
   roster_.note_missing(news);
 }
 
-void Node::forget_left_behind(SnapshotId id) {
+void Node::forget_left_behind(SnapshotId id, SnapshotId back_in) {
   if (!forks_.left_behind() || forks_.left_behind()->id != id) return;
   forks_.forget_left_behind();
-  missing_.settle(id);
+  missing_.settle(id, back_in);
 }
 
 net::Task<Result<std::vector<Result<pb::HelloReply>>>> Node::ask_for_salvage() {
-  const std::vector<Result<pb::HelloReply>> replies = co_await ask_peers();
+  std::vector<Result<pb::HelloReply>> replies = co_await ask_peers();
   if (const Result<> running = check_reached(Phase::kSurveying); !running) co_return error_of(running);
-  if ((phase_ == Phase::kCounting && peers_.hears_quorum()) || is_majority_up(roster_, replies)) {
+  if ((phase_ == Phase::kCounting && peers_.hears_quorum()) || is_majority_up(roster_, replies) ||
+      !find_working_rivals(roster_, replies).empty()) {
     co_return error(Code::kFailedPrecondition, "a majority of ingest nodes is up, so there is nothing to salvage");
   }
+  // The logs of another store do not go on from this one's.
+  std::erase_if(replies, [this](const auto& reply) { return reply && roster_.is_of_rival(reply->roster()); });
   const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED);
   if (const auto ahead = find_node_ahead(roster_, newest ? newest->covered_everywhere() : Coverage{}, replies)) {
     co_return error(Code::kFailedPrecondition,

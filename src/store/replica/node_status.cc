@@ -84,6 +84,7 @@ void Node::report_status() {
       .counts = check_is_fit().has_value(),
       .state = state(),
       .cluster = roster_.cluster(),
+      .era = roster_.era(),
       .hears_majority = phase_ >= Phase::kJoining && peers_.hears_quorum(),
       .hears_all = phase_ == Phase::kCounting && peers_.hears_all_voters(),
       .members = urls_of(roster_.membership().everyone()),
@@ -96,6 +97,7 @@ void Node::report_status() {
       .disk_warning = disk_warning(free_bytes_, options_.budgets, storage_.usual_sync_time()),
       .sync_wait = writer_.sync_wait(),
       .lacks_journal = lacks_journal_,
+      .anchor_warning = anchor_warning(),
       .oldest_snapshot = catalog_.oldest_id(),
       .maps = catalog_.maps(),
       .newest_on_disk = catalog_.newest(pb::STAGE_ACCEPTED),
@@ -109,6 +111,8 @@ void Node::report_status() {
       .left_behind = forks_.left_behind(),
       .fork_warning = forks_.warning(),
       .missing = phase_ == Phase::kCounting ? missing_.id() : 0,
+      .has_rival = roster_.eras().has_rival(),
+      .least_target = roster_.missing().least_target(),
   });
   if (const Result<> whole = status_->check_whole(); whole.has_value() != was_whole && !ended_) {
     whole ? spdlog::info("the store goes on") : spdlog::error("{}", whole.error().message);
@@ -116,10 +120,12 @@ void Node::report_status() {
   listener_.on_status(status_);
 }
 
-// A peer that catches up from this node relies on its grants naming the peer's epoch from then on.
-void Node::report_epochs() {
+// A peer that catches up from this node relies on its grants naming the peer's epoch from then on. An order that
+// a majority has just confirmed must name the era that they told of.
+void Node::report_news() {
   ReplicaStatus status = status_ ? *status_ : ReplicaStatus{.state = state()};
   status.epochs = epochs();
+  status.era = roster_.era();
   listener_.on_status(std::make_shared<const ReplicaStatus>(std::move(status)));
 }
 
@@ -133,6 +139,14 @@ net::Task<Result<pb::ManifestNames>> Node::on_committed_ids(pb::Nothing&) {
   pb::ManifestNames names = co_await snapshots_.committed_ids();
   if (missing_.id() != 0) names.set_may_lack_some(true);
   co_return names;
+}
+
+std::string Node::anchor_warning() const {
+  if (phase_ == Phase::kOpening) return "";
+  if (!anchor_) return "there is no --anchor, so a restored data folder can lose data unnoticed";
+  if (!anchor_failure_.empty()) return anchor_failure_;
+  return anchor_->shares_volume ? "the anchor is on the data's volume, so a restored volume can lose data unnoticed"
+                                : "";
 }
 
 void Node::set_state(std::string state) {

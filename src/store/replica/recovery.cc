@@ -13,11 +13,11 @@ Recovery::Recovery(net::Scope& scope, Storage& storage, const Roster& roster, Me
                    Catalog& catalog, Blobs& blobs)
     : scope_(scope), storage_(storage), roster_(roster), peers_(peers), logs_(logs), catalog_(catalog), blobs_(blobs) {}
 
-net::Task<Result<>> Recovery::catch_up(Duration patience) {
+net::Task<Result<>> Recovery::catch_up(Duration patience, bool is_cautious) {
   pb::ShareRequest request;
   *request.mutable_summary() = catalog_.summary();
   request.set_list_blobs(true);
-  const MemberLinks::Goal goal = [this](const auto& headers) { return are_enough_witnesses(headers); };
+  const MemberLinks::Goal goal = [=, this](const auto& headers) { return are_enough_witnesses(headers, is_cautious); };
   const auto witnesses = co_await peers_.poll(wire::kShare, request, kWitnessTimeout, goal, patience);
   if (!witnesses) co_return error(Code::kUnavailable, "too few ingest nodes with sound disks are up");
 
@@ -48,7 +48,7 @@ net::Task<Result<pb::PeerReply>> Recovery::on_catch_up(pb::CatchUpRequest&) {
 
 // A node with a sound disk is its own witness, and needs a quorum. One without needs a witness from every quorum that
 // it may have been part of. Copied folders are taken at their word only if no voter is left that could know better.
-bool Recovery::are_enough_witnesses(const std::vector<const pb::Header*>& headers) const {
+bool Recovery::are_enough_witnesses(const std::vector<const pb::Header*>& headers, bool is_cautious) const {
   MemberSet all;
   MemberSet trusted;
   MemberSet trusted_or_copied;
@@ -60,7 +60,9 @@ bool Recovery::are_enough_witnesses(const std::vector<const pb::Header*>& header
       trusted_or_copied.insert(sender_of(*header));
   }
   const Membership& membership = roster_.membership();
-  if (roster_.trusted() ? membership.is_quorum(trusted) : membership.meets_every_quorum(trusted)) return true;
+  const bool has_quorum = !roster_.trusted() || membership.is_quorum(trusted);
+  trusted.erase(roster_.self().id);
+  if (has_quorum && ((roster_.trusted() && !is_cautious) || membership.meets_every_quorum(trusted))) return true;
   return std::ranges::all_of(membership.all_voters(), [&](const Member& voter) { return all.contains(voter.id); }) &&
          membership.meets_every_quorum(trusted_or_copied);
 }

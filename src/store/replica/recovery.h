@@ -18,7 +18,9 @@ class Recovery {
   // Makes one attempt to catch up. Each witness syncs this node's new epoch and membership before it says what it
   // holds. Its later replies to anyone carry that epoch, which cancels this node's earlier votes and stops its earlier
   // processes from acknowledging.
-  net::Task<Result<>> catch_up(Duration patience);
+  //
+  // A cautious node does not take itself for a witness.
+  net::Task<Result<>> catch_up(Duration patience, bool is_cautious = false);
   // Whether any witness so far had one.
   bool has_met_sound_disk() const { return has_met_sound_disk_; }
 
@@ -27,7 +29,7 @@ class Recovery {
   net::Task<Result<pb::PeerReply>> on_catch_up(pb::CatchUpRequest&);
 
  private:
-  bool are_enough_witnesses(const std::vector<const pb::Header*>& headers) const;
+  bool are_enough_witnesses(const std::vector<const pb::Header*>& headers, bool is_cautious) const;
   net::Task<Result<>> fetch_catalog(const pb::Header& witness);
   // Both fail if the only holder of something is gone.
   net::Task<Result<>> fetch_live_blobs(const std::set<BlobHash>& on_offer);

@@ -10,12 +10,6 @@ namespace {
 // Every message between members carries them.
 constexpr size_t kMostLosses = 64;
 
-bool is_copied(const pb::Roster& stored, const Disk::Opened& opened) {
-  if (stored.place() != 0) return stored.place() != opened.place;
-  // Releases up to 0.5.0 stored no place. Files that are younger than their last start have been copied since.
-  return epoch_at(opened.placed_unix_ms) > progress_in(stored, member_at(stored.url())).epoch;
-}
-
 Progress progress_of(const pb::Progress& entry) { return {entry.epoch(), entry.sequence()}; }
 
 void save_progress(Progress progress, pb::Progress& entry) {
@@ -37,28 +31,23 @@ Progress progress_in(const pb::Roster& roster, MemberId member) {
 }
 
 net::Task<> Roster::load(const Disk::Opened& opened) {
-  place_ = opened.place;
+  opened_ = opened;
+  opened_.files.clear();
+  footing_.set_device(opened.device);
   const Storage::Rows rows = co_await storage_.scan_all(keys::kRoster);
   if (rows.empty()) co_return;
   pb::Roster stored;
   if (!stored.ParseFromString(rows[0].value))
     co_return storage_.fail({Code::kDataLoss, "the list of members is malformed"});
 
-  const bool is_copy = is_copied(stored, opened);
-  if (opened.lost_writes) spdlog::warn("store: the disk has lost writes that were synced");
-  if (is_copy) spdlog::warn("store: the data folder is a copy, and may be an old one");
-  if (opened.lost_writes || is_copy) {
-    if (stored.trusted())
-      save_progress({progress_in(stored, self_.id).epoch, storage_.sequence()}, *stored.mutable_copied_at());
-    stored.set_copied(!opened.lost_writes && (stored.trusted() || stored.copied()));
-    stored.set_trusted(false);
-  }
-  if (opened.lost_writes || stored.place() != place_) {
-    stored.set_place(place_);
+  const bool is_own = stored.url() == self_.url;
+  const Progress progress{progress_in(stored, member_at(stored.url())).epoch, storage_.sequence()};
+  if (check_disk(opened, progress, is_own, stored))
     storage_.put_hint(keys::make(keys::kRoster), stored.SerializeAsString());
-  }
-  if (stored.url() == self_.url) {
+  if (is_own) {
     adopt(stored);
+    outdated_ = stored.outdated();
+    footing_ = stored.footing();
     for (const pb::Progress& fork : stored.forks()) forks_[MemberId{fork.member()}] = fork.epoch();
   } else {
     other_owner_ = stored.url();
@@ -76,6 +65,7 @@ void Roster::describe(pb::Roster& roster) const {
   roster.set_url(self_.url);
   roster.set_trusted(trusted_);
   roster.set_copied(copied_);
+  roster.set_outdated(outdated_);
   if (copied_ && copied_at_) save_progress(*copied_at_, *roster.mutable_copied_at());
   membership_.save(*roster.mutable_membership());
   roster.set_highest_ballot(highest_ballot_);
@@ -92,6 +82,7 @@ void Roster::describe(pb::Roster& roster) const {
   roster.set_salvaged_after(salvaged_after_);
   if (missing_.ByteSizeLong() != 0) *roster.mutable_missing() = missing_;
   rescues_.describe(roster);
+  eras_.describe(roster);
   for (const Gap& loss : losses_) wire::save(loss, *roster.add_losses());
   for (const auto& [writer, cutoff] : cutoffs_) {
     pb::Cutoff& described = *roster.add_cutoffs();
@@ -144,7 +135,13 @@ void Roster::distrust() {
 
 void Roster::trust() {
   trusted_ = true;
-  copied_ = false;
+  copied_ = outdated_ = false;
+  save();
+}
+
+void Roster::note_anchor_synced() {
+  if (footing_.has_anchor()) return;
+  footing_.set_has_anchor(true);
   save();
 }
 
@@ -165,8 +162,30 @@ void Roster::note_missing(const pb::Missing& missing) {
   if (merge_missing(missing)) save();
 }
 
-bool Roster::has_seen_restart() const {
-  return std::ranges::any_of(starts_, [](const auto& member) { return member.second.size() > 1; });
+bool Roster::excuses(Era era) const {
+  if (era.cluster != 0) return era.cluster != cluster_ || eras_.is_given_up(era.id);
+  // Release 0.10.0 began no era when it gave data up. A start from copies sets `salvaged_after_`, but settles nothing.
+  return !eras_.is_first() || (missing_.settled() != 0 && may_have_forgotten_writers());
+}
+
+void Roster::begin_era(uint64_t era, SnapshotId after) {
+  eras_.merge(eras_.begin(era, after));
+  missing_.set_settled(std::max(missing_.settled(), after));
+  missing_.clear_order();
+  save();
+  on_news();
+}
+
+void Roster::note_rival(uint64_t era) {
+  pb::Eras news;
+  news.add_rivals(era);
+  if (!eras_.knows(era) && eras_.merge(news)) save();
+}
+
+// Members part too if a loss is accepted on two of them at once, but they still list each other.
+bool Roster::is_of_rival(const pb::Roster& theirs) const {
+  return theirs.cluster() == cluster_ && eras_.has_parted_from(theirs.eras()) &&
+         !(membership_.lists(member_at(theirs.url())) && Membership::from(theirs.membership()).lists(self_.id));
 }
 
 void Roster::begin_epoch(uint64_t epoch) {
@@ -186,6 +205,8 @@ void Roster::set_cutoff(Position last) {
 
 void Roster::note_salvage(SnapshotId newest) {
   salvaged_after_ = std::max(salvaged_after_, newest);
+  outdated_ = false;
+  save_progress(anchored(), *footing_.mutable_excused());
   cutoffs_.clear();
   for (const auto& [member, progress] : seen_) salvaged_in_[member] = progress.epoch;
   save();
@@ -213,13 +234,6 @@ std::optional<MemberSet> Roster::open_logs() const {
     if (is_since_salvage(loss)) writers.insert(loss.writer);
   }
   return writers;
-}
-
-// A start from copies sets `salvaged_after_` too, but settles nothing.
-bool Roster::has_given_up_log_of(const Receipt& entry) const {
-  if (membership_.lists(entry.writer) || missing_.settled() == 0 || !may_have_forgotten_writers()) return false;
-  const uint64_t epoch = entry.position.epoch;
-  return epoch > seen(entry.writer).epoch || !is_since_salvage({.before = entry.position, .writer = entry.writer});
 }
 
 uint64_t Roster::least_epoch() const {
@@ -326,6 +340,7 @@ bool Roster::merge_member(const pb::Progress& entry) {
 bool Roster::merge_losses(const pb::Roster& other) {
   bool has_news = other.salvaged_after() > salvaged_after_;
   salvaged_after_ = std::max(salvaged_after_, other.salvaged_after());
+  has_news |= eras_.merge(other.eras());
   has_news |= merge_missing(other.missing());
   has_news |= rescues_.merge(other);
   for (const pb::Loss& loss : other.losses()) has_news |= add_loss(wire::gap_in(loss));
@@ -336,11 +351,15 @@ bool Roster::merge_missing(const pb::Missing& other) {
   const auto rank = [](const pb::MissingOrder& order) {
     return std::tuple{order.snapshot(), wire::receipt_in(order.receipt()), order.back_in()};
   };
-  const bool has_later_order = rank(other.order()) > rank(missing_.order());
+  if (missing_.has_order() && eras_.is_given_up(missing_.order().era())) missing_.clear_order();
+  const bool has_later_order = !eras_.is_given_up(other.order().era()) && rank(other.order()) > rank(missing_.order());
   if (has_later_order) *missing_.mutable_order() = other.order();
   const bool has_news = has_later_order || other.ahead() > missing_.ahead() ||
                         other.passed_over() > missing_.passed_over() || other.settled() > missing_.settled() ||
-                        (other.accepted() && !missing_.accepted());
+                        (other.accepted() && !missing_.accepted()) || other.skipped() > missing_.skipped() ||
+                        other.least_target() > missing_.least_target();
+  missing_.set_skipped(std::max(missing_.skipped(), other.skipped()));
+  missing_.set_least_target(std::max(missing_.least_target(), other.least_target()));
   missing_.set_accepted(missing_.accepted() || other.accepted());
   missing_.set_ahead(std::max(missing_.ahead(), other.ahead()));
   missing_.set_passed_over(std::max(missing_.passed_over(), other.passed_over()));
@@ -368,7 +387,8 @@ bool Roster::merge_cutoffs(const pb::Roster& other) {
 std::string Roster::serialize() const {
   pb::Roster roster;
   describe(roster);
-  roster.set_place(place_);
+  roster.set_place(opened_.place);
+  *roster.mutable_footing() = footing_;
   for (const auto& [member, epoch] : forks_) {
     pb::Progress& fork = *roster.add_forks();
     fork.set_member(member.value);

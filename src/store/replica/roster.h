@@ -4,7 +4,10 @@
 #include <map>
 #include <set>
 
+#include "store/era.h"
 #include "store/membership.h"
+#include "store/replica/disk_check.h"
+#include "store/replica/eras.h"
 #include "store/replica/rescues.h"
 #include "store/replica/starts.h"
 #include "store/replica/storage.h"
@@ -58,8 +61,14 @@ class Roster {
   bool copied() const { return copied_; }
   // Whether that node's disk is a copy which no roster so far has shown to be old.
   bool is_unrefuted_copy(const pb::Roster& theirs) const;
+  // Not trusted, because it is behind its anchor. Even a node with no peers then waits for an operator.
+  bool outdated() const { return outdated_; }
   void distrust();
   void trust();
+  // How far the anchor had seen this node get when the disk was opened.
+  Progress anchored() const { return anchored_progress(opened_, cluster_, self_.id).value_or(Progress{}); }
+  // The anchor has synced a mark, so it will be missed if it is gone.
+  void note_anchor_synced();
 
   // The members for which on_fork has run, and the epochs that they began with their old disks.
   const std::map<MemberId, uint64_t>& forks() const { return forks_; }
@@ -75,14 +84,24 @@ class Roster {
 
   const pb::Missing& missing() const { return missing_; }
   void note_missing(const pb::Missing& missing);
-  // Whether any member has started twice. Until then, none can have gone on from an old disk.
-  bool has_seen_restart() const;
+
+  const Eras& eras() const { return eras_; }
+  Era era() const { return {cluster_, eras_.current()}; }
+  // Whether nothing of that era need be in the store: it is another cluster's, or an operator has given it up. What
+  // names no era is from before the first loss that an operator accepted.
+  bool excuses(Era era) const;
+  // Gives up all eras that this node has heard of, and the snapshots up to `after`.
+  void begin_era(uint64_t era, SnapshotId after);
+  void note_rival(uint64_t era);
+  // Whether that node is in another store of this cluster, as after two salvages. Such rosters must never merge.
+  bool is_of_rival(const pb::Roster& theirs) const;
 
   void begin_epoch(uint64_t epoch);
   void note_heard_by_all() { starts_[self_.id].note_heard_by_all(epoch()); }
   // Of this node's own log, for this start.
   void set_cutoff(Position last);
   // Forgets the cutoffs, as the entries that they name may be lost. Each writer's next cutoff then counts as a loss.
+  // The disk is no longer outdated.
   void note_salvage(SnapshotId newest);
   // The voters have just started from copies alone, which may be backups. That loses as a salvage does.
   void note_restore(SnapshotId newest);
@@ -91,8 +110,6 @@ class Roster {
   // After either: the writers that are members, or have noted their loss. After `init --from` or an accepted loss: all
   // that are known. Any other's log will get no longer.
   std::optional<MemberSet> open_logs() const;
-  // Whether it is by a former member, in a start that is not known to have followed an operator's giving up data.
-  bool has_given_up_log_of(const Receipt& entry) const;
   // From now on the node at `url` counts as a former member.
   void note_known(const std::string& url);
   void raise_ballot(uint64_t ballot);
@@ -126,7 +143,9 @@ class Roster {
   bool copied_ = false;
   // Empty for a copy that a release up to 0.6.0 has found to be one.
   std::optional<Progress> copied_at_;
-  uint64_t place_ = 0;
+  bool outdated_ = false;
+  Disk::Opened opened_;
+  pb::Footing footing_;
   Membership membership_;
   uint64_t highest_ballot_ = 0;
   std::map<MemberId, Progress> seen_;
@@ -138,6 +157,7 @@ class Roster {
   std::set<Gap> losses_;
   Rescues rescues_;
   pb::Missing missing_;
+  Eras eras_;
   std::map<MemberId, uint64_t> forks_;
   std::map<MemberId, Cutoff> cutoffs_;
   bool has_unsaved_sequences_ = false;

@@ -2,8 +2,6 @@
 
 #include <unordered_set>
 
-#include "store/era.h"
-
 namespace kestrel::store {
 namespace {
 
@@ -67,6 +65,7 @@ net::Task<Result<pb::ShareReply>> Snapshots::on_share(pb::ShareRequest& request)
   // One with only a header is from Replica::spread_progress().
   if (!request.has_offered() && !request.has_summary()) roster_.save_sequences();
   co_await storage_.synced();
+  if (request.sync_anchor()) co_await storage_.sync_anchor();
   pb::ShareReply reply;
   if (request.has_summary()) *reply.mutable_catalog() = catalog_.missing_from(request.summary());
   if (request.list_blobs()) {
@@ -112,9 +111,11 @@ net::Task<Result<pb::AcceptedReply>> Snapshots::on_accepted(pb::Nothing&) {
   }
 
   pb::AcceptedReply reply;
-  Era{roster_.cluster()}.save(*reply.mutable_era());
+  roster_.era().save(*reply.mutable_era());
   reply.set_salvaged_after(roster_.salvaged_after());
   *reply.mutable_missing() = roster_.missing();
+  // A publisher only needs to know which ids to stay above.
+  reply.mutable_missing()->set_settled(std::max(roster_.missing().settled(), roster_.missing().skipped()));
   for (const Gap& loss : roster_.losses()) wire::save(loss, *reply.add_losses());
   for (const ManifestPtr& manifest : catalog_.furthest()) manifest->save(*reply.add_furthest());
   if (const ManifestPtr newest = catalog_.newest(pb::STAGE_PUBLISHED)) newest->save(*reply.mutable_newest_committed());

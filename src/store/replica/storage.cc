@@ -66,7 +66,7 @@ void Storage::fail(const Error& cause) {
 
 void Storage::put(std::string key, Bytes value) {
   next_.bytes += value->size();
-  next_.advances_sequence = is_sequence_resumed_;
+  next_.advances_sequence = mark_.has_value();
   add({.key = std::move(key), .value = std::move(value)});
 }
 
@@ -87,6 +87,12 @@ net::Future<std::monostate> Storage::synced() {
   net::Future<std::monostate> done;
   after_sync([done] { done.set({}); });
   return done;
+}
+
+net::Future<Result<>> Storage::sync_anchor() {
+  net::Future<Result<>> synced;
+  disk_.sync_anchor(scope_.guard([synced](Result<> result) { synced.set(std::move(result)); }));
+  return synced;
 }
 
 bool Storage::is_congested() const { return next_.bytes + (writing_ ? writing_->bytes : 0) > kMaxUnsyncedStorageBytes; }
@@ -121,8 +127,10 @@ void Storage::write_next() {
   sync_interval_ += (wanted - sync_interval_) / 4;
   if (writing_->advances_sequence) {
     changes.push_back({keys::make(keys::kSequence), share(keys::make(keys::kSequence, {sequence_ + 1}))});
+    mark_->sequence = sequence_ + 1;
   }
-  disk_.write(std::move(changes), scope_.guard([this](const Result<>& result) { on_written(result); }));
+  disk_.write(std::move(changes), writing_->advances_sequence ? mark_ : std::nullopt,
+              scope_.guard([this](const Result<>& result) { on_written(result); }));
 }
 
 void Storage::on_written(const Result<>& result) {

@@ -56,7 +56,11 @@ class Storage {
   // Counts the synced writes over the life of the disk. An old copy of the disk has a lower one.
   uint64_t sequence() const { return sequence_; }
   // Until then no write counts, or those that a start makes as it loads would pass for the last that an old disk lacks.
-  void resume_sequence() { is_sequence_resumed_ = true; }
+  // From then on, each write that counts leaves this mark in the anchor, with its sequence. The mark's epoch must be
+  // stored in the same turn of the loop.
+  void resume_sequence(const AnchorMark& start) { mark_ = start; }
+  // Ends once the anchor has synced the marks of all finished writes, or has failed to.
+  net::Future<Result<>> sync_anchor();
   // So much is waiting for the disk that no more probes should be taken.
   bool is_congested() const;
   // For how long a write has been under way.
@@ -93,7 +97,7 @@ class Storage {
   std::function<void(const Error&)> on_failure_;
   bool failed_ = false;
   uint64_t sequence_ = 0;
-  bool is_sequence_resumed_ = false;
+  std::optional<AnchorMark> mark_;
   std::optional<Group> writing_;
   Group next_;
   Instant last_write_;

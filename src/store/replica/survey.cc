@@ -14,12 +14,13 @@ struct Camp {
   Progress remembered;
 };
 
-std::map<uint64_t, Camp> camps_in(const std::vector<Result<pb::HelloReply>>& replies, MemberId self) {
+std::map<uint64_t, Camp> camps_in(const std::vector<Result<pb::HelloReply>>& replies, const Roster& own) {
+  const MemberId self = own.self().id;
   std::map<uint64_t, Camp> camps;
   for (const Result<pb::HelloReply>& reply : replies) {
     if (!reply) continue;
     const pb::Roster& roster = reply->roster();
-    if (roster.cluster() == 0 || member_at(roster.url()) == self) continue;
+    if (roster.cluster() == 0 || member_at(roster.url()) == self || own.is_of_rival(roster)) continue;
     Camp& camp = camps[roster.cluster()];
     camp.members.insert(member_at(roster.url()));
     if (roster.trusted()) camp.trusted.insert(member_at(roster.url()));
@@ -35,9 +36,9 @@ std::map<uint64_t, Camp> camps_in(const std::vector<Result<pb::HelloReply>>& rep
 
 }  // namespace
 
-Verdict judge(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies) {
+Verdict judge(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies, bool is_cautious) {
   const MemberId self = own.self().id;
-  std::map<uint64_t, Camp> camps = camps_in(replies, self);
+  std::map<uint64_t, Camp> camps = camps_in(replies, own);
   for (const auto& [cluster, camp] : camps) {
     const Membership membership = Membership::from(camp.newest->membership());
     // It takes a whole quorum to outvote a disk that holds a cluster.
@@ -50,6 +51,7 @@ Verdict judge(const Roster& own, const std::vector<Result<pb::HelloReply>>& repl
   if (own.cluster() == 0) return {};
 
   Camp& camp = camps[own.cluster()];
+  const MemberSet peers = camp.members;
   camp.members.insert(self);
   Verdict verdict{.remembered = camp.remembered};
   if (camp.newest) verdict.roster = *camp.newest;
@@ -58,10 +60,11 @@ Verdict judge(const Roster& own, const std::vector<Result<pb::HelloReply>>& repl
   // An unsound disk may have forgotten how far this node got, and who the members are. No node could count with fewer
   // witnesses than these anyway: see Recovery.
   camp.trusted.insert(self);
-  const bool has_witnesses =
-      !own.trusted() || newest.meets_every_quorum(camp.trusted) ||
+  const bool has_all_voters =
       std::ranges::all_of(newest.all_voters(), [&](const Member& voter) { return camp.members.contains(voter.id); });
-  if (newest.is_quorum(camp.members) && has_witnesses) verdict.kind = Verdict::Kind::kOwnCluster;
+  const bool has_witnesses = !own.trusted() || newest.meets_every_quorum(camp.trusted) || has_all_voters;
+  const bool has_heard_enough = !is_cautious || newest.meets_every_quorum(peers) || has_all_voters;
+  if (newest.is_quorum(camp.members) && has_witnesses && has_heard_enough) verdict.kind = Verdict::Kind::kOwnCluster;
   return verdict;
 }
 
@@ -85,7 +88,7 @@ bool are_seeds_accounted_for(const Roster& own, const std::vector<std::string>& 
 }
 
 bool is_majority_up(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies) {
-  for (auto& [cluster, camp] : camps_in(replies, own.self().id)) {
+  for (auto& [cluster, camp] : camps_in(replies, own)) {
     Membership membership = Membership::from(camp.newest->membership());
     if (cluster == own.cluster()) {
       if (own.membership().version > membership.version) membership = own.membership();
@@ -98,13 +101,24 @@ bool is_majority_up(const Roster& own, const std::vector<Result<pb::HelloReply>>
   return false;
 }
 
+std::set<uint64_t> find_working_rivals(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies) {
+  std::set<uint64_t> eras;
+  for (const Result<pb::HelloReply>& reply : replies) {
+    if (!reply || !reply->counts() || reply->is_stopped() || !own.is_of_rival(reply->roster())) continue;
+    Eras theirs;
+    theirs.merge(reply->roster().eras());
+    eras.insert(theirs.current());
+  }
+  return eras;
+}
+
 std::optional<std::string> find_node_ahead(const Roster& own, Coverage covered,
                                            const std::vector<Result<pb::HelloReply>>& replies) {
   std::optional<std::string> url;
   for (const Result<pb::HelloReply>& reply : replies) {
     if (!reply) continue;
     const pb::Roster& roster = reply->roster();
-    if (roster.cluster() != own.cluster() || !(roster.trusted() || roster.copied())) continue;
+    if (roster.cluster() != own.cluster() || !(roster.trusted() || roster.copied() || roster.outdated())) continue;
     Coverage theirs{reply->covered()};
     if (!theirs.covers(covered) || covered.covers(theirs)) continue;
     covered = std::move(theirs);

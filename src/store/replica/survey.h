@@ -19,7 +19,8 @@ struct Verdict {
   pb::Roster roster;
 };
 
-Verdict judge(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies);
+// `is_cautious` is ReplicaOptions::restarts_cautiously.
+Verdict judge(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies, bool is_cautious = false);
 
 // A disk is a majority by itself if it is from a cluster of one, and so it must not be believed merely because the
 // node's real peers are slow to start. True if most of `seeds` have belonged to the disk's cluster, or have answered
@@ -30,7 +31,10 @@ bool are_seeds_accounted_for(const Roster& own, const std::vector<std::string>& 
 // Whether a cluster that this node is in, or that lists it, can work without an operator.
 bool is_majority_up(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies);
 
-// The URL of the node whose snapshots cover most, if that is more than `covered` and its disk is sound or a mere copy.
+// The present eras of the other stores of this cluster that still confirm data.
+std::set<uint64_t> find_working_rivals(const Roster& own, const std::vector<Result<pb::HelloReply>>& replies);
+
+// The URL of the node whose snapshots cover most, if that is more than `covered` and its disk is whole, however old.
 std::optional<std::string> find_node_ahead(const Roster& own, Coverage covered,
                                            const std::vector<Result<pb::HelloReply>>& replies);
 

@@ -93,6 +93,15 @@ Result<store::Receipt> StoreCluster::append(size_t node, const std::set<RegionId
   return answers_.at(batch);
 }
 
+void StoreCluster::give_anchors() {
+  for (Node& node : nodes_) {
+    node.machine->kill();
+    node.disk.anchor().emplace();
+    node.machine->start();
+  }
+  world_.run_for(2s);
+}
+
 void StoreCluster::replace_disk(size_t node, FaultyDisk::Contents contents) {
   machine(node).cut_power();
   nodes_[node].disk.contents() = std::move(contents);
@@ -122,8 +131,9 @@ void StoreCluster::add_node(size_t seed_count) {
   Node& node = nodes_.emplace_back(Node{.disk = FaultyDisk{world_}, .seeds = urls(first_nodes(seed_count))});
   node.machine = &world_.add_machine(url_of(nodes_.size() - 1), [this, &node](Machine& machine) {
     node.disk.attach(machine);
-    const store::ReplicaOptions options{machine.url(), node.seeds, budgets_, world_.random()() | 1,
-                                        [&node] { return node.room_wanted; }};
+    const store::ReplicaOptions options{
+        machine.url(),           node.seeds, budgets_, world_.random()() | 1, [&node] { return node.room_wanted; },
+        node.restarts_cautiously};
     auto replica = std::make_shared<store::Replica>(machine, machine.router(), node.disk, options);
     replica->on_committed([this](const store::ManifestPtr& manifest) { history_.saw_committed(*manifest); });
     return replica;

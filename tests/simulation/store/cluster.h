@@ -27,6 +27,7 @@ class StoreCluster {
     uint64_t room_wanted = 0;
     // For its next start.
     std::vector<std::string> seeds;
+    bool restarts_cautiously = false;
   };
 
   // Makes a cluster of the first `members` nodes. The spares stay blank.
@@ -67,6 +68,8 @@ class StoreCluster {
   Machine& operator_machine() { return operator_; }
   net::Scope& scope() { return *operator_.program<net::Scope>(); }
 
+  // Restarts every node with one.
+  void give_anchors();
   // Kills the node and swaps its disk's contents.
   void replace_disk(size_t node, FaultyDisk::Contents contents);
   // For stories that break the store's conditions, and check for themselves what is left.

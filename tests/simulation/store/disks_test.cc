@@ -807,14 +807,45 @@ TEST_F(DiskStory, OfTwoSalvagedStoresOneStopsWhenTheyMeet) {
     wait(5s);
     ASSERT_TRUE(salvage(node));
   }
-  const auto confirms = [&](size_t node) { return cluster_->append(node).has_value(); };
+  const auto confirms = [&](size_t node) { return status(node)->check_whole() && cluster_->append(node); };
   ASSERT_TRUE(confirms(kA) && confirms(kB));
 
   cluster_->world().network().mend_all();
   wait(10s);
-  const auto confirming = std::ranges::count_if(std::array{kA, kB}, confirms);
-  ASSERT_GT(confirming, 0);
-  test::expect_known_bug("store-two-salvages-split-the-store", confirming == 1);
+  EXPECT_EQ(std::ranges::count_if(std::array{kA, kB}, confirms), 1);
+  EXPECT_NE(status(kA)->era.lane(), status(kB)->era.lane());
+
+  // The store that goes on may restart, and the one that has stopped stays so.
+  const size_t working = confirms(kA) ? kA : kB;
+  for (const size_t node : {working, kA + kB - working}) {
+    machine(node).kill();
+    machine(node).start();
+    wait(10s);
+    EXPECT_TRUE(confirms(working));
+    EXPECT_FALSE(confirms(kA + kB - working));
+  }
+}
+
+TEST_F(DiskStory, ALiveStoreDoesNotYieldToAStaleSalvageThatStartsAgain) {
+  for (const size_t stale : {kA, kB}) {
+    const size_t live = kA + kB - stale;
+    begin(3);
+    cluster_->stop_watching_disks();
+    append(kA);
+    for (const size_t node : {stale, live}) {
+      cut_all_power();
+      machine(node).start();
+      wait(5s);
+      ASSERT_TRUE(salvage(node));
+    }
+    machine(stale).start();
+    for (int look = 0; look < 200; ++look) {
+      wait(50ms);
+      ASSERT_FALSE(counts(stale) && status(stale)->check_whole());
+      ASSERT_TRUE(counts(live) && status(live)->check_whole());
+    }
+    EXPECT_TRUE(status(stale)->has_rival);
+  }
 }
 
 TEST_F(DiskStory, ABackupsBlobsStayUntilTheFirstSnapshotHoweverLateThatIs) {

@@ -75,6 +75,10 @@ Faults::Faults(StoreCluster& cluster, std::vector<Machine*> others, Neighbour* n
   }
 }
 
+void Faults::add_restored_volumes() {
+  kinds_.insert(kinds_.end(), 1 + kinds_.size() / 3, {"volume's snapshot", &Faults::restore_volume});
+}
+
 void Faults::inject_one() {
   const Kind& kind = kinds_[random_.below(kinds_.size())];
   if (!(this->*kind.inject)()) return;
@@ -296,6 +300,38 @@ bool Faults::restore_copied_folder() {
   later(any_duration(),
         [this, node, copy] { is_of_a_lone_node(copy) ? harm_with_lone_disk(node, copy) : harm_disk(node, copy); });
   return true;
+}
+
+// An anchor is only sure to show the last writes before a power cut if it has had time to sync them. So that time is
+// given here, and the volume may lack any number of writes, down to one.
+bool Faults::restore_volume() {
+  const size_t node = any_node();
+  if (!cluster_.node(node).counts()) return false;
+  std::set<size_t> away;
+  for (size_t draws = cluster_.members().size() / 2; draws > 0; --draws) away.insert(any_node());
+  away.erase(node);
+  for (const size_t other : away) cluster_.machine(other).cut_power();
+  const Duration age = world_.between(0ms, random_.chance(0.5) ? 50ms : 3s);
+  later(age,
+        [this, node, away, volume = cluster_.node(node).disk.contents(), cuts = cluster_.machine(node).power_cuts()] {
+          if (cluster_.machine(node).power_cuts() == cuts) go_back_to(node, volume, away);
+          for (const size_t other : away) cluster_.machine(other).start();
+        });
+  return true;
+}
+
+void Faults::go_back_to(size_t node, const FaultyDisk::Contents& volume, const std::set<size_t>& away) {
+  FaultyDisk::Anchor& anchor = *cluster_.node(node).disk.anchor();
+  anchor.synced = anchor.written;
+  if (!harm_disk(node, volume)) return;
+  ++fired_["restored volume"];
+  cluster_.machine(node).start();
+  for (const size_t other : cluster_.members()) {
+    if (other == node || away.contains(other)) continue;
+    Machine& holder = cluster_.machine(other);
+    holder.cut_power();
+    later(world_.between(1s, 8s), [&holder] { holder.start(); });
+  }
 }
 
 bool Faults::swap_in_lone_disk() { return harm_with_lone_disk(0, disk_of_a_trial(random_())); }

@@ -11,6 +11,8 @@ class Faults {
   // cut off like the ingest nodes. With a neighbour come an operator's mistakes, and changes to any number of nodes.
   Faults(StoreCluster& cluster, std::vector<Machine*> others, Neighbour* neighbour = nullptr);
 
+  // For nodes with anchors.
+  void add_restored_volumes();
   void inject_one();
   // Restarts one node, and moves the partitions at the steps of its start, so that its log's copies come to differ.
   // It runs the world meanwhile.
@@ -52,6 +54,7 @@ class Faults {
   bool swap_in_lone_disk();
   bool garble_all_blobs();
   bool restart_while_recovering();
+  bool restore_volume();
 
   // Mends all links between the voters, and then cuts off all but `node` and `others` more.
   void leave_with(size_t node, size_t others);
@@ -62,6 +65,8 @@ class Faults {
   void later(Duration delay, std::function<void()> undo);
   void cut_for(Machine& from, Machine& to, Duration duration);
   bool harm_disk(size_t node, FaultyDisk::Contents contents);
+  // Also keeps the members that never saw the node get further from hearing those that did.
+  void go_back_to(size_t node, const FaultyDisk::Contents& volume, const std::set<size_t>& away);
   // For a disk that is a majority by itself. Only the seeds can tell the node that it has peers.
   bool harm_with_lone_disk(size_t node, FaultyDisk::Contents contents);
 

@@ -41,6 +41,10 @@ class Run {
       node.disk.use_log(hash64(node.machine->url(), seed));
       if (trouble == Trouble::kLyingDisks) node.disk.lie_about_syncs();
     }
+    if (trouble == Trouble::kRestoredVolumes) {
+      cluster_.give_anchors();
+      faults_.add_restored_volumes();
+    }
     send_batches();
   }
   ~Run() { world_.shut_down(); }

@@ -22,6 +22,8 @@ enum class Trouble {
   kInterruptedStarts,
   // All kinds and more, for 1 to 5 nodes beside a second cluster: copied folders, lone disks, restarts in recovery.
   kAnySize,
+  // All kinds, for nodes with anchors, whose volumes go back to any write whether or not a peer can tell.
+  kRestoredVolumes,
 };
 
 // Runs ingest nodes under load and random faults. Then it heals just a majority and demands progress, heals the

@@ -48,6 +48,18 @@ TEST(StoreUnderFaults, KeepsItsPromisesAtAnySizeBesideAnotherCluster) {
   EXPECT_EQ(std::ranges::count_if(totals, [](const auto& total) { return total.second > 0; }), kKindsOfFaultAndOutcome);
 }
 
+TEST(StoreUnderFaults, KeepsItsPromisesWhenVolumesAreRestored) {
+  size_t restored = 0;
+  const std::vector<uint64_t> chosen = seeds(20);
+  for (const uint64_t seed : chosen) {
+    RunReport report = run_store_under_faults(seed, Trouble::kRestoredVolumes);
+    EXPECT_THAT(report.violations, testing::IsEmpty()) << "seed " << seed;
+    restored += report.counts["restored volume"];
+  }
+  fmt::print("{} volumes were restored\n", restored);
+  EXPECT_GE(restored, chosen.size() / 2);
+}
+
 TEST(StoreUnderFaults, ReplaysFromItsSeed) {
   const uint64_t trace = run_store_under_faults(1).trace;
   EXPECT_EQ(run_store_under_faults(1).trace, trace);

@@ -4,6 +4,7 @@ namespace kestrel::simulation {
 
 void FaultyDisk::attach(Machine& machine) {
   machine_ = &machine;
+  if (std::exchange(power_cuts_, machine.power_cuts()) != power_cuts_ && anchor_) anchor_->written = anchor_->synced;
   if (!before_recent_writes_.empty()) contents_ = before_recent_writes_.front().second;
   before_recent_writes_.clear();
   if (const auto changes = std::exchange(unfinished_, {})) log_->break_off(*changes);
@@ -34,14 +35,16 @@ void FaultyDisk::open(bool afresh, Done<Opened> done) {
     if (log_seeds_) open_log();
     Opened opened{
         .lost_writes = contents_.lost_writes, .place = contents_.place, .placed_unix_ms = contents_.placed_unix_ms};
+    opened.device = contents_.device;
+    if (anchor_) opened.anchor = {.mark = anchor_->written, .has_moved = anchor_->has_moved};
     for (const auto& [name, bytes] : contents_.files) opened.files.push_back({name, bytes->size()});
     return opened;
   });
 }
 
-void FaultyDisk::write(std::vector<Change> changes, Done<> done) {
+void FaultyDisk::write(std::vector<Change> changes, std::optional<AnchorMark> mark, Done<> done) {
   if (log_) unfinished_ = changes;
-  enqueue(table_queue_end_, std::move(done), [this, changes = std::move(changes)]() -> Result<> {
+  enqueue(table_queue_end_, std::move(done), [this, changes = std::move(changes), mark]() -> Result<> {
     unfinished_.reset();
     const bool fails = full_ || std::exchange(fails_next_write_, false);
     if (!fails || (!full_ && world_.random().chance(0.5))) {
@@ -50,6 +53,15 @@ void FaultyDisk::write(std::vector<Change> changes, Done<> done) {
       log_->break_off(changes);
     }
     if (fails) return error(Code::kUnavailable, "{}", full_ ? "no space left" : "the sync failed");
+    if (anchor_ && mark) *anchor_ = {.written = mark, .synced = anchor_->synced};
+    return {};
+  });
+}
+
+void FaultyDisk::sync_anchor(Done<> done) {
+  if (!anchor_) return machine_->post([done = std::move(done)]() mutable { done({}); });
+  enqueue(anchor_queue_end_, std::move(done), [this, mark = anchor_->written]() -> Result<> {
+    anchor_->synced = mark;
     return {};
   });
 }

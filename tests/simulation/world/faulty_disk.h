@@ -24,6 +24,16 @@ class FaultyDisk final : public store::Disk {
     // Copying the files changes it, and a snapshot of the volume does not.
     uint64_t place = 1;
     int64_t placed_unix_ms = 0;
+    // A volume that is made from a snapshot has another.
+    uint64_t device = 1;
+  };
+
+  // It lies on another volume, so replacing the contents leaves it alone.
+  struct Anchor {
+    std::optional<AnchorMark> written;
+    // All that a power cut is sure to leave.
+    std::optional<AnchorMark> synced;
+    bool has_moved = false;
   };
 
   explicit FaultyDisk(World& world) : world_(world) {}
@@ -31,6 +41,8 @@ class FaultyDisk final : public store::Disk {
   // Call it whenever a program starts to use the disk.
   void attach(Machine& machine);
   Contents& contents() { return contents_; }
+  // Empty, as at first, for a node with no anchor. Change it only while the program is down.
+  std::optional<Anchor>& anchor() { return anchor_; }
 
   void fail_next_write() { fails_next_write_ = true; }
   void set_full(bool full) { full_ = full; }
@@ -50,7 +62,8 @@ class FaultyDisk final : public store::Disk {
 
   void open(bool afresh, Done<Opened> done) override;
   void discard_old_tables() override {}
-  void write(std::vector<Change> changes, Done<> done) override;
+  void write(std::vector<Change> changes, std::optional<AnchorMark> mark, Done<> done) override;
+  void sync_anchor(Done<> done) override;
   void scan(std::string from, std::string until, size_t max_bytes, Done<std::vector<Row>> done) override;
   void purge() override;
   void write_file(std::string name, store::Bytes bytes, Done<> done) override;
@@ -68,6 +81,9 @@ class FaultyDisk final : public store::Disk {
   World& world_;
   Machine* machine_ = nullptr;
   Contents contents_;
+  std::optional<Anchor> anchor_;
+  uint64_t power_cuts_ = 0;
+  Instant anchor_queue_end_;
   Instant table_queue_end_;
   Instant file_queue_end_;
   Duration least_sync_time_ = 50us;

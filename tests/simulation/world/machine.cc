@@ -31,6 +31,7 @@ void Machine::kill() {
 
 void Machine::cut_power() {
   has_power_ = false;
+  ++power_cuts_;
   kill();
 }
 

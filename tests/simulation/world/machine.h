@@ -34,6 +34,7 @@ class Machine final : public net::Loop {
   bool has_power() const { return has_power_; }
   // Rises whenever the program ends.
   uint64_t life() const { return life_; }
+  uint64_t power_cuts() const { return power_cuts_; }
   Instant true_time_of(Instant local) const;
 
   // Each does nothing if the machine is already in that state.
@@ -71,6 +72,7 @@ class Machine final : public net::Loop {
   bool paused_ = false;
   bool has_power_ = true;
   uint64_t life_ = 0;
+  uint64_t power_cuts_ = 0;
   // What the boot clock showed when it was last set, and the true time then.
   Instant set_to_;
   Instant set_at_;

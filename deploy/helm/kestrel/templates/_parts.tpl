@@ -92,6 +92,9 @@ spec:
         - --threads={{ $size.cores }}
         - --map=/data/first.map
         - --data=/data/node
+        {{- if not $zone }}
+        - --anchor=/anchor/node
+        {{- end }}
         - --listen=$(ADDRESS):8470
         - --advertise=http://{{ if $zone }}$(ADDRESS){{ else }}$(POD).{{ $root.Release.Name }}-ingest.{{ $root.Release.Namespace }}.svc{{ end }}:8470
         - --ingest={{ include "ingestUrls" $root }}
@@ -108,7 +111,12 @@ spec:
         - {name: ADDRESS, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
         - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
       ports: [{name: http, containerPort: 8470}]
-      volumeMounts: [{name: data, mountPath: /data}, {name: secrets, mountPath: /run/secrets, readOnly: true}]
+      volumeMounts:
+        - {name: data, mountPath: /data}
+        - {name: secrets, mountPath: /run/secrets, readOnly: true}
+        {{- if not $zone }}
+        - {name: anchor, mountPath: /anchor}
+        {{- end }}
       startupProbe: {httpGet: {path: /live, port: http}, periodSeconds: 2, failureThreshold: 900}
       livenessProbe: {httpGet: {path: /live, port: http}, timeoutSeconds: 5, failureThreshold: 6}
       readinessProbe: {httpGet: {path: /ready, port: http}, periodSeconds: 2, timeoutSeconds: 2}

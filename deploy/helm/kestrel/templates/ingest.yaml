@@ -14,6 +14,9 @@ spec:
   volumeClaimTemplates:
     - metadata: {name: data}
       spec: {{- include "claim" (list . "ingest") | nindent 8 }}
+    # It shows if the other volume has been restored, so never restore this one.
+    - metadata: {name: anchor}
+      spec: {{- include "claim" (list . "anchor") | nindent 8 }}
 {{- if and .Values.init .Release.IsInstall }}
 ---
 # As a hook it would wait for ready pods, which wait for it. An upgrade leaves it out, so that lost disks never become

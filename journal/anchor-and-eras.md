@@ -1,0 +1,76 @@
+# Anchors and eras
+
+## The problem
+
+Three known ways to lose confirmed data, and two to give stale answers in silence, had two causes.
+
+- **A node kept all evidence of its progress on the volume that is rolled back.** [The proof](lost-data.md#what-stays) that two nodes cannot tell a restored volume from a dead third node
+  holds only under that assumption. Query nodes were the only outside witnesses, and they know snapshots and orders, not batches.
+- **Whether an operator had given data up was inferred** from epochs, members and the distance between ids. Each fix to that inference had left a narrower hole.
+
+So there are now two invariants. A disk that is behind what its node once confirmed never votes. And only an operator's later era excuses missing data.
+
+## The anchor
+
+| Option | Outcome |
+|---|---|
+| Hear a peer of every majority after each start | Safe with no outside state. But with one of three down, any crash needs an operator. Offered as `--cautious-restart` |
+| Sync an anchor before every vote | Exact, but adds a second sync in series to every push, and a second volume that can hang the store |
+| Sync it beside the store's write | After a power cut the anchor may then be one write ahead of a sound disk, which looks just like a roll-back |
+| Write it after the store's sync and before the vote, and sync it five times a second and before an order is confirmed | Chosen |
+| Map the file into memory | A page fault can wait for the file system's journal on the replica's loop, and a full disk gives SIGBUS. One `pwrite` on the thread that has just synced the table has neither fault |
+| A default path for every `kestrel node` | In a container it would vanish at each start, and every restart would then count as a move. `up`, the units and the chart each know a lasting place |
+
+The first design gave a missing anchor no verdict. But the most usual restore puts the volume on a new machine, where there is no anchor. So the roster notes once an anchor has been synced, and a disk whose anchor is gone
+counts as a copy. A changed serial number of the device does the same, unless an anchor that is still on its own device shows the disk to be current. So attaching disks anew costs nothing if the anchors
+stay, and otherwise the store starts once all voters answer.
+
+A node with no peers used to trust any disk. It now waits for a salvage if its anchor is ahead.
+
+The mark is a cluster, a node and two rising numbers, in `base/anchor.h`, so that query nodes can anchor their votes with the same file.
+
+### What stays
+
+- A machine that is rolled back in place, with its anchor and on the same devices, has the same state and gets the same messages as one that lost power at that moment. The brief asks that one to
+  restart with one peer of two. So both do, unless `--cautious-restart` is set. Query nodes still stop the store if they can. `LostData.GoesUnseenIfTheAnchorAndEveryWitnessAreLostToo` is the expected failure.
+- A power cut can take the last 0.2 s of marks with it. A volume's snapshot that lacks only the batches of that time is then the same case. Orders are not affected, unless a holder's anchor takes over 0.5 s to sync.
+
+## Eras
+
+Manifests and confirmed orders name their era, and query nodes repeat it in their notes and their folders. The store then needs no inference: the era is given up, live or unknown (`store/replica/eras.h`).
+`has_given_up_log_of`, `is_from_before_init` and the rule that excused any id "in one stretch" with a settled one are deleted.
+
+| Question | Tried or considered | Chosen |
+|---|---|---|
+| Who labels a snapshot | The node that makes it the target. But its bulletin can hold a snapshot that a salvage has just given up, which would stop the new era | The publisher, in the manifest |
+| The shape | A number, or a chain. Two accepted losses at once then make two eras with one number, and a higher number gives up a rival that the operator never saw | Sets of begun and given-up ids, which only grow |
+| An excused id above the store's | It used to be *settled*, which also excused later losses below it | It only lifts new ids |
+| Two salvaged stores with no query node | Left alone, both confirm for ever | A salvaged store greets the non-members of its own `--ingest`, which its heartbeats call anyway |
+| Who yields | Stopping on sight stopped both, as their calls timed out in step | A node that starts yields at once. Otherwise the lower era yields after two sightings and the higher after four |
+
+Rival stores never merge their rosters. Before, the higher ballot won, which is how [a live store yielded to a stale one](bugs/live-store-yields-to-stale-salvage.md). A stopped store keeps its disk.
+If query nodes have served both, both stop, as each lacks confirmed data, and the operator chooses. While the loser's nodes still run, the winner's snapshots may not come into service, and its answers age.
+
+What 0.10.0 confirmed names no era. It counts as given up once any loss has been accepted, and as live until then. Manifests and orders name eras from feature level 3 on. The roster's and the notes' new fields need no level,
+as 0.10.0 drops them and still gets `settled`.
+
+One cost is new. A salvage gives up only the eras that the survivors know. If a query node names another, the store stops, and needs the command once more.
+
+## Ids
+
+After a salvage, ids are 17 minutes ahead of the calendar and used to count by one. Both sides of a fork in that time drew the very same ids. They now rise by one tick in 256 ms, counted from the last manifest's draw.
+
+The design asked for half the calendar's rate. That would use up the margins after a salvage and a restore in 34 minutes, where they had lasted 12 days. At this rate they last three, and a restart still takes longer than one step.
+Two salvaged stores draw at the same time, so no rate keeps them apart. Their ids differ in a *lane*, which comes from the salvaged node's place among the old members.
+
+## Targets from before a stop
+
+The roster has a `least_target`: the first snapshot with all that was brought back. A lower target is dropped. A switch begins only once most members have answered since the roll call that they allow its target,
+so a holder that was paused through the stop cannot begin one. A query node's first note now has the order from its folder.
+
+## What the tests found
+
+- A round that was under way as the store stopped took the newest id beyond the missing one, and the stop lapsed until that manifest was decided and looked at. On crowded cores a salvage fell into that gap, and was refused. The gap is in 0.10.0 too.
+- A query node that two stores told of orders within 250 ms passed on only the second. It now sends its notes before it takes an order of another era.
+- At first a salvage also gave up the eras that query nodes were naming to it, to spare the operator that second command. So a second salvage gave up a store that still ran, with all that it confirmed afterwards.
+- A query node that starts in a stopped store does answer if the store still has the snapshot in service, under the grants that members lend. Those are the running nodes' answers, so the runbook was wrong, not the product.

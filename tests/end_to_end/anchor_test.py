@@ -1,0 +1,113 @@
+"""Ingest nodes with anchors, whose volumes are restored or who are salvaged apart."""
+
+import json
+import shutil
+import signal
+import time
+import unittest
+
+from harness import run, succeed, wait_for
+from ingest_nodes import Nodes
+
+ALL = ("i0", "i1", "i2")
+
+
+class Anchors(Nodes):
+    def flags_of(self, name):
+        return ["--anchor", self.folder / "anchors" / name] if name[0] == "i" else []
+
+    def await_status(self, name, words):
+        wait_for(f"status to say '{words}'", lambda: words in run("status", "--url", self.url(name)).stdout)
+
+    def salvage(self, name):
+        self.await_start(name)
+        words = ["members", "salvage", "--url", self.url(name), "--accept-data-loss"]
+        wait_for("the salvage", lambda: run(*words).returncode == 0)
+
+    def test_a_restored_volume_waits_for_the_peer_though_no_query_node_knows_better(self):
+        self.found(ALL, "q0")
+        self.await_status("i0", "i0, i1, i2: the anchor is on the data's volume")
+        usual = self.trip_ms("q0")
+        self.kill("i2", "i1", "q0")
+        restore = self.snapshot_volume("i1")
+        self.start("i1")
+        self.slow_all_roads("i1")
+        receipt = {"receipt": self.push("i1")}
+        self.kill("i0", "i1")
+        restore()
+        shutil.rmtree(self.folder / "q0")
+
+        self.start("i1", "i2", "q0")
+        self.await_status("i1", "its own is an old copy")
+        time.sleep(2)
+        for name in ("i1", "i2"):
+            self.assertEqual(self.ask(name, "ListOverrides", {}).get("code"), "unavailable")
+        self.assertIsNone(self.trip_ms("q0"))
+        self.start("i0")
+        wait_for("the batch", lambda: self.ask("i1", "CheckReceipt", receipt).get("snapshotId"))
+        wait_for("slow roads", lambda: self.trip_ms("q0") not in (usual, None))
+
+        self.kill(*ALL)
+        self.start("i1", "i2")
+        self.await_snapshot_of_a_new_batch("i1")
+
+    def test_the_only_ingest_node_waits_for_a_salvage_after_a_restore(self):
+        self.found(("i0",), "q0")
+        usual = self.trip_ms("q0")
+        self.kill("i0")
+        restore = self.snapshot_volume("i0")
+        self.start("i0", ingest=("i0",))
+        self.slow_all_roads("i0")
+        wait_for("slow roads", lambda: self.trip_ms("q0") not in (usual, None))
+        self.kill("i0")
+        restore()
+        self.start("i0", ingest=("i0",))
+        self.await_status("i0", "members salvage")
+        self.salvage("i0")
+        wait_for("answers without the override", lambda: self.trip_ms("q0") == usual)
+
+    def test_of_two_salvaged_stores_the_one_that_returns_stops(self):
+        self.found(ALL, "q0")
+        usual = self.trip_ms("q0")
+        self.kill("i1", "i2")
+        self.salvage("i0")
+        self.await_snapshot_of_a_new_batch("i0")
+        self.kill("q0")
+        self.running["i0"].send_signal(signal.SIGSTOP)
+        self.start("i1")
+        self.salvage("i1")
+        self.slow_all_roads("i1")
+        self.running["i0"].send_signal(signal.SIGCONT)
+
+        def confirming():
+            return [name for name in ("i0", "i1") if "version" in self.ask(name, "DrawVersion", {})]
+
+        wait_for("a store to stop", lambda: len(confirming()) < 2)
+        self.kill("i0")
+        self.start("q0")
+        # The query node has served the other store, so this one waits for the operator's choice.
+        self.await_status("i1", "If two nodes were salvaged")
+        self.salvage("i1")
+        wait_for("slow roads", lambda: self.trip_ms("q0") not in (usual, None))
+        self.start("i0")
+        wait_for("i0 to stop", lambda: "is stopped" in self.ask("i0", "DrawVersion", {}).get("message", ""))
+        self.await_snapshot_of_a_new_batch("i1")
+        self.assertEqual(confirming(), ["i1"])
+
+    def test_an_anchor_in_the_data_folder_is_refused(self):
+        place = ["--data", self.folder / "i0", "--anchor", self.folder / "i0/anchor", "--listen", "127.0.0.1:0"]
+        refused = run("node", "--role", "ingest", "--name", "i0", "--map", self.map, "--ingest", self.url("i0"), *place)
+        self.assertNotEqual(refused.returncode, 0)
+        self.assertIn("lies in the data folder", refused.stderr)
+
+
+class NoAnchors(Nodes):
+    def test_status_warns(self):
+        self.found(("i0",), "q0")
+        wait_for("the warning", lambda: "i0: there is no --anchor" in succeed("status", "--url", self.url("q0")))
+        nodes = json.loads(succeed("status", "--url", self.url("q0"), "--json"))["nodes"]
+        self.assertEqual([one["node"]["name"] for one in nodes if "anchorWarning" in one["report"]], ["i0"])
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,347 @@
+// Random restores, salvages, changes of members and cuts, against a ledger of the overrides that were confirmed. The
+// ledger knows only what a caller and an operator would. KESTREL_SEEDS=1-2000 runs more seeds.
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "client/methods.h"
+#include "ingest/simulated_cluster.h"
+#include "snapshot/overrides/overrides.h"
+#include "snapshot/service/switcher.h"
+#include "store/replica/storage.h"
+#include "store/wire.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using simulation::FaultyDisk;
+using simulation::Machine;
+
+// What protects the store when a volume goes back.
+enum class Guard {
+  kAnchor,
+  // The whole machine goes back, and only the query node can tell.
+  kWitness,
+  // The whole machine goes back, but never two of them.
+  kCautiousRestart,
+};
+
+class LedgerRun {
+ public:
+  LedgerRun(uint64_t seed, Guard guard) : guard_(guard), cluster_(seed, seed % 4 == 0 ? 5 : 3) {
+    cluster_.history.allow_fork();
+    cluster_.drivers.sending = false;
+    cluster_.query->kill();
+    cluster_.restarts_cautiously = guard == Guard::kCautiousRestart;
+    for (size_t node = 0; node < size(); ++node) {
+      machine(node).kill();
+      if (guard == Guard::kAnchor) cluster_.disks[node].anchor().emplace();
+      machine(node).start();
+    }
+    // The feature level rises only once a query node has been seen for a while.
+    KESTREL_CHECK(world_.run_until([&] { return SimulatedCluster::switched_to(witness_) != 0; }, 1min));
+  }
+
+  // Gives how often each thing happened.
+  std::map<std::string, size_t> run() {
+    for (size_t episodes = 2 + random_.below(3); episodes > 0; --episodes) {
+      random_.chance(0.7) ? restore_amid_faults() : lose_most_disks();
+      for (size_t steps = random_.below(5); steps > 0; --steps) take_any_step();
+      if (episodes > 1 && random_.chance(0.4)) continue;
+      heal();
+      check_ledger();
+      follow_runbook();
+      check_ledger();
+    }
+    return counts_;
+  }
+
+ private:
+  struct Entry {
+    std::string name;
+    // The query node had it in its folder when it was confirmed.
+    bool is_witnessed = false;
+    // An operator has accepted a loss since.
+    bool may_be_lost = false;
+  };
+
+  size_t size() const { return cluster_.ingest.size(); }
+  Machine& machine(size_t node) { return *cluster_.ingest[node]; }
+  size_t any_node() { return random_.below(size()); }
+  void note(const std::string& what) {
+    spdlog::info("ledger: {}", what);
+    ++counts_[what];
+  }
+
+  // The disks are read as well as the nodes, as a manifest may be lost before any other node hears of it.
+  void wait(Duration time) {
+    world_.run_for(time);
+    for (FaultyDisk& disk : cluster_.disks) {
+      for (const auto& [key, row] : disk.contents().table) {
+        store::pb::StagedManifest stored;
+        if (key[0] != store::keys::kManifest || manifests_.contains(key) || !stored.ParseFromString(*row)) continue;
+        if (stored.stage() < store::pb::STAGE_DECIDED) continue;
+        manifests_.insert(key);
+        EXPECT_TRUE(payloads_.emplace(stored.manifest().id(), stored.manifest().payload()).second)
+            << "snapshot " << stored.manifest().id() << " has two manifests";
+      }
+    }
+  }
+
+  bool close_through(size_t node) {
+    const map::Map& map = SimulatedCluster::map();
+    v1::SetOverrideRequest request;
+    request.set_name(fmt::format("works-{}", ++orders_));
+    request.set_duration_s(6 * 3600);
+    request.set_speed_kmh(10);
+    request.mutable_roads()->add_ways(map.road(map.segment(SimulatedCluster::street(3)).road).osm_way);
+    const std::string noted = cluster_.query_folders[0].last_order.receipt();
+    if (!cluster_.call(machine(node), client::kSetOverride, request)) return false;
+    spdlog::info("ledger: {} confirmed {}", machine(node).url(), request.name());
+    ledger_.push_back({request.name(), cluster_.query_folders[0].last_order.receipt() != noted});
+    ++counts_["confirmed"];
+    return true;
+  }
+
+  // A call that timed out may have taken effect.
+  bool salvage(size_t node) {
+    const auto done = cluster_.call(machine(node), store::wire::kSalvage, {});
+    if (!done && done.error().code == Code::kFailedPrecondition) return false;
+    for (Entry& entry : ledger_) entry.may_be_lost = true;
+    has_salvaged_ = true;
+    spdlog::info("ledger: salvaged {}: {}", machine(node).url(), done.has_value());
+    wait(3s);
+    return done.has_value();
+  }
+
+  bool set_members(size_t through, const std::set<size_t>& nodes) {
+    store::pb::Members wanted;
+    for (const size_t node : nodes) wanted.add_urls(machine(node).url());
+    const bool is_done = cluster_.call(machine(through), store::wire::kChangeMembers, wanted).has_value();
+    spdlog::info("ledger: members {}: {}", nodes, is_done);
+    return is_done;
+  }
+
+  void cut_off(size_t node) {
+    for (const Machine* other : cluster_.ingest) {
+      world_.network().cut(machine(node), *other);
+      world_.network().cut(*other, machine(node));
+    }
+  }
+
+  void wipe(size_t node) {
+    machine(node).cut_power();
+    cluster_.disks[node].contents() = {};
+  }
+
+  void take_any_step() {
+    const size_t node = any_node();
+    switch (random_.below(8)) {
+      case 0:
+        machine(node).cut_power();
+        if (random_.chance(0.7)) machine(node).start();
+        break;
+      case 1:
+        machine(node).start();
+        break;
+      case 2:
+        if (!has_rivals_) random_.chance(0.5) ? cut_off(node) : world_.network().mend_all();
+        break;
+      case 3:
+        witness_.is_up() ? witness_.cut_power() : witness_.start();
+        break;
+      case 4: {
+        std::set<size_t> members{node};
+        for (size_t more = 0; more < size(); ++more) members.insert(any_node());
+        if (!has_rivals_ && set_members(node, members)) note("change of members");
+        break;
+      }
+      case 5:
+        if (!has_rivals_ && is_stopped(node) && salvage(node)) note("accepted loss");
+        break;
+      default:
+        close_through(node);
+    }
+    wait(world_.between(0s, random_.chance(0.5) ? 1s : 8s));
+  }
+
+  // A minority is away while the others confirm. Then these die, and one comes back on an old volume.
+  void restore_amid_faults() {
+    if (has_rivals_ || (guard_ == Guard::kCautiousRestart && !are_all_serving())) return;
+    const size_t restored = any_node();
+    const auto other = [&](size_t step) { return (restored + step) % size(); };
+    for (size_t step = 1; step <= size() / 2; ++step) machine(other(step)).cut_power();
+    wait(world_.between(0s, 8s));
+    const FaultyDisk::Contents volume = cluster_.disks[restored].contents();
+    const size_t salvages = counts_["accepted loss"];
+    if (random_.chance(0.3)) machine(other(size() - 1)).cut_power();
+    machine(other(size() - 1)).start();
+    wait(world_.between(0s, 3s));
+    close_through(random_.chance(0.5) ? restored : other(size() - 1));
+    for (size_t steps = random_.chance(0.6) ? 0 : random_.below(4); steps > 0; --steps) take_any_step();
+    if (random_.chance(0.5)) close_through(restored);
+    // A cluster of one has nobody to ask.
+    if (guard_ == Guard::kCautiousRestart && voters_of(restored).size() <= 1) return;
+    if (salvages != counts_["accepted loss"]) note("restore to an earlier era");
+
+    if (random_.chance(0.5)) witness_.cut_power();
+    for (size_t step = size() / 2 + 1; step <= size(); ++step) machine(other(step)).cut_power();
+    cluster_.disks[restored].contents() = volume;
+    for (size_t step = 0; step <= size() / 2; ++step) machine(other(step)).start();
+    note("restore");
+    wait(world_.between(2s, 20s));
+  }
+
+  // The operator salvages one node and empties the others. But one that is cut off may be salvaged by mistake too.
+  void lose_most_disks() {
+    if (has_rivals_) return;
+    const size_t first = any_node();
+    const size_t second = (first + 1) % size();
+    for (Machine* node : cluster_.ingest) node->cut_power();
+    if (random_.chance(0.5)) witness_.cut_power();
+    cut_off(first);
+    machine(first).start();
+    wait(3s);
+    if (!salvage(first)) return;
+    note("salvage");
+    for (size_t node = 0; node < size(); ++node) {
+      if (node != first && node != second) wipe(node);
+    }
+    if (random_.chance(0.5)) return wipe(second);
+    if (random_.chance(0.5)) witness_.cut_power();
+    machine(second).start();
+    wait(3s);
+    if (!salvage(second)) return wipe(second);
+    has_rivals_ = true;
+    note("second salvage");
+    if (random_.chance(0.5)) witness_.start();
+    wait(world_.between(0s, 10s));
+    for (const size_t node : {first, second}) close_through(node);
+  }
+
+  void heal() {
+    spdlog::info("ledger: healing");
+    world_.network().mend_all();
+    for (Machine* node : cluster_.ingest) node->start();
+    witness_.start();
+    wait(30s);
+  }
+
+  bool is_stopped(size_t node) {
+    return machine(node).is_up() && SimulatedCluster::store_status(machine(node))->missing != 0;
+  }
+  std::vector<std::string> voters_of(size_t node) {
+    return machine(node).is_up() ? SimulatedCluster::store_status(machine(node))->voters : std::vector<std::string>{};
+  }
+  bool are_all_serving() {
+    return std::ranges::all_of(cluster_.ingest, [](Machine* node) {
+      return node->is_up() && SimulatedCluster::store_status(*node)->hears_all;
+    });
+  }
+
+  // By their voters, the stores that confirm data, each with one of its nodes.
+  std::map<std::vector<std::string>, size_t> working_stores() {
+    std::map<std::vector<std::string>, size_t> stores;
+    for (size_t node = 0; node < size(); ++node) {
+      if (cluster_.call(machine(node), client::kDrawVersion, {})) stores.emplace(voters_of(node), node);
+    }
+    return stores;
+  }
+
+  // As `members salvage` and `members forget` do, until a snapshot from after that has come into service.
+  void forget_lost_voters(size_t node) {
+    const SnapshotId before = SimulatedCluster::store_status(machine(node))->newest_on_disk->id;
+    for (int tries = 0; SimulatedCluster::switched_to(witness_) <= before && tries < 20; ++tries, wait(3s)) {
+      snapshot::pb::ForgetVotersRequest request;
+      request.set_after_salvage(tries % 2 == 0);
+      if (tries >= 2) std::ignore = cluster_.call(machine(node), snapshot::kForgetVoters, request);
+    }
+    EXPECT_GT(SimulatedCluster::switched_to(witness_), before) << "no new snapshot comes into service";
+  }
+
+  void check_ledger() {
+    const auto stores = working_stores();
+    ASSERT_LE(stores.size(), 1) << "two stores confirm data";
+    if (stores.empty()) return note("store waits");
+    // No switch begins until the operator has stopped the other store's nodes.
+    const size_t node = stores.begin()->second;
+    if (!has_rivals_) forget_lost_voters(node);
+    wait(0s);
+    snapshot::pb::Manifest served;
+    ASSERT_TRUE(served.ParseFromString(has_rivals_
+                                           ? SimulatedCluster::store_status(machine(node))->newest_on_disk->payload
+                                           : payloads_.at(SimulatedCluster::switched_to(witness_))));
+    const bool is_sure_of_all = guard_ != Guard::kWitness && !has_rivals_;
+    for (Entry& entry : ledger_) {
+      const bool is_served = snapshot::find_override(served.overrides(), entry.name) != nullptr;
+      EXPECT_TRUE(is_served || entry.may_be_lost || !(is_sure_of_all || entry.is_witnessed))
+          << entry.name << " was confirmed, and is lost unnoticed";
+      // What a query node has been served is no longer excused, and what is gone is judged only once.
+      entry = {entry.name, is_served, !is_served};
+      ++counts_[is_served ? "served" : "given up"];
+    }
+  }
+
+  // Leaves one store of all nodes.
+  void follow_runbook() {
+    const auto stores = working_stores();
+    size_t kept = stores.empty() ? any_node() : stores.begin()->second;
+    if (std::exchange(has_rivals_, false)) {
+      while (voters_of(kept).empty() || !SimulatedCluster::store_status(machine(kept))->counts) kept = any_node();
+      for (size_t node = 0; node < size(); ++node) {
+        if (node == kept) continue;
+        wipe(node);
+        machine(node).start();
+      }
+    }
+    for (int tries = 0; working_stores().empty(); ++tries, kept = (kept + 1) % size()) {
+      ASSERT_LT(tries, 3 * size()) << "no salvage gets the store going";
+      if (guard_ == Guard::kCautiousRestart) EXPECT_TRUE(has_salvaged_) << "a sound store needed an operator";
+      if (salvage(kept)) note("operator needed");
+      wait(10s);
+    }
+    kept = working_stores().begin()->second;
+    std::set<size_t> all;
+    for (size_t node = 0; node < size(); ++node) {
+      all.insert(node);
+      if (std::ranges::count(voters_of(kept), machine(node).url()) > 0) continue;
+      wipe(node);
+      machine(node).start();
+    }
+    wait(3s);
+    for (int tries = 0; !set_members(kept, all); ++tries, wait(2s)) ASSERT_LT(tries, 5) << "no node can be added";
+    wait(10s);
+    ASSERT_TRUE(close_through(kept));
+    wait(5s);
+  }
+
+  const Guard guard_;
+  SimulatedCluster cluster_;
+  simulation::World& world_ = cluster_.world;
+  Random& random_ = world_.random();
+  Machine& witness_ = cluster_.add_voting_query_node(/*keeps_folder=*/true);
+  std::vector<Entry> ledger_;
+  int orders_ = 0;
+  bool has_rivals_ = false;
+  bool has_salvaged_ = false;
+  std::set<std::string> manifests_;
+  std::map<SnapshotId, std::string> payloads_;
+  std::map<std::string, size_t> counts_;
+};
+
+void run_ledger(Guard guard) {
+  std::map<std::string, size_t> totals;
+  for (const uint64_t seed : simulation::seeds(4)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    for (const auto& [what, count] : LedgerRun{seed, guard}.run()) totals[what] += count;
+  }
+  fmt::print("{}\n", totals);
+  EXPECT_GT(totals["served"], 0);
+}
+
+TEST(Ledger, AgreesWhenVolumesAreRestored) { run_ledger(Guard::kAnchor); }
+TEST(Ledger, AgreesInAllThatWasWitnessedWhenMachinesAreRestored) { run_ledger(Guard::kWitness); }
+TEST(Ledger, AgreesWhenMachinesAreRestoredAndRestartCautiously) { run_ledger(Guard::kCautiousRestart); }
+
+}  // namespace
+}  // namespace kestrel::ingest
