@@ -45,8 +45,8 @@ KESTREL_HOT_PATH void LessonBook::add(const std::vector<Passage>& passages) {
   sums_.for_each_on(segments_, passages, [this](const Passage& passage, uint32_t index) {
     if (passage.age_s > kOldestS) return;
     Sums& sums = sums_.edit(index);
-    sums.has_several_drivers |= sums.driver != kNameless && sums.driver != passage.driver;
-    sums.driver = sums.has_several_drivers ? kNameless : passage.driver;
+    if (sums.drivers == 0 || (sums.drivers == 1 && sums.driver != passage.driver)) ++sums.drivers;
+    sums.driver = sums.drivers == 1 ? passage.driver : kNameless;
     sums.driven_m += passage.trust * passage.driven_m;
     sums.moving_s += passage.trust * passage.moving_s;
     const float stop_s = usual_stop_s(passage);
@@ -73,7 +73,7 @@ std::vector<history::Lesson::Road> LessonBook::roads() const {
         segment.has(map::Segment::kSignal) ? std::clamp(sums.moving_s - free_flow_s, 0.F, sums.turning_s) : 0;
     const float pace = (sums.moving_s - slowed_s) / free_flow_s;
     const history::Going going{std::clamp(pace, kFastestPace, kSlowestPace), (sums.waiting_s + slowed_s) / passages};
-    roads.push_back({index, going, passages, sums.has_several_drivers ? 0U : 1U});
+    roads.push_back({index, going, passages, sums.drivers < 2 ? 1U : 0U});
   });
   return roads;
 }
@@ -109,7 +109,7 @@ void LessonBook::add(const history::Lesson::Road& road) {
   sums.driven_m += road.passages * static_cast<float>(std::max(segment.length_cm, 10U)) / 100;
   sums.moving_s += road.passages * road.going.pace * history::free_flow_s(segment);
   sums.waiting_s += road.passages * road.going.wait_s;
-  sums.has_several_drivers |= road.is_lone == 0;
+  if (road.is_lone == 0) sums.drivers = 2;
 }
 
 void LessonBook::restore(std::span<const history::Lesson> lessons, int64_t now_unix_ms) {
@@ -129,7 +129,7 @@ void LessonBook::restore(std::span<const history::Lesson> lessons, int64_t now_u
 
 void LessonBook::Sums::keep(Keeper& keeper) {
   bool has_crawl = crawl != Crawl{};
-  keeper(driven_m, moving_s, waiting_s, turning_s, driver, has_several_drivers, has_crawl);
+  keeper(driven_m, moving_s, waiting_s, turning_s, drivers, driver, has_crawl);
   if (has_crawl) keeper(crawl);
 }
 

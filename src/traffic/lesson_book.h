@@ -53,9 +53,10 @@ class LessonBook {
     float turning_s = 0;
     // Part of the above.
     Crawl crawl;
-    // The only driver so far, or kNameless if there are several or the name has been dropped.
+    // Up to two. A checkpoint drops the name of one who has left, so any who comes after a takeover counts as another.
+    uint8_t drivers = 0;
+    // The only one, or else kNameless.
     DriverTag driver = kNameless;
-    bool has_several_drivers = false;
   };
 
   history::Slot slot_at(int64_t unix_ms) const;
