@@ -20,7 +20,8 @@ That file is now only a cache: its pages are checked, and then copied to a file 
 
 **What stays.**
 
-- The kernel takes a lease away after 45 s. A process that was paused for that long compares the file's size and time as soon as it wakes, and ends if they have changed.
+- The kernel takes a lease away after 45 s. A process that was paused for that long finds that as soon as it wakes, and ends.
+  At first it compared the file's size and time. But `touch` sets the time without waiting for the lease, so it ended every node that shared the file.
 - A disk that returns other bytes for a page that the kernel had evicted is not noticed until the next start. Only private memory would cover that.
 - A node goes on with its copy, and does not mend the file until it restarts. Nodes that fetch from it check what they get.
 

@@ -3,11 +3,12 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <cstring>
+#include <filesystem>
+#include <fstream>
 #include <future>
 
 #include "base/error.h"
@@ -18,11 +19,24 @@ namespace {
 // The kernel sends it to the lease's own thread when a writer is waiting.
 constexpr int kLeaseSignal = SIGIO;
 
-// Every write changes one of these.
-std::tuple<off_t, time_t, long> size_and_time_of(int descriptor) {
-  struct stat status = {};
-  ::fstat(descriptor, &status);
-  return {status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
+// F_GETLEASE says the same of a lease that a writer is waiting for and of one that is gone, but this list does not.
+// The file's time would be no guide, as `touch` sets it without waiting.
+bool still_has_lease(int descriptor) {
+  std::ifstream about{fmt::format("/proc/self/fdinfo/{}", descriptor)};
+  return std::string{std::istreambuf_iterator{about}, {}}.find("LEASE") != std::string::npos;
+}
+
+// A map is opened as a draft and renamed afterwards, so only the kernel knows what it is called now.
+std::string present_name_of(int descriptor) {
+  std::error_code ignored;
+  return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor), ignored);
+}
+
+void exit_if_lease_is_lost(int descriptor) {
+  if (still_has_lease(descriptor)) return;
+  fmt::print(stderr, "kestrel: the map {} was opened for writing before this process could copy it\n",
+             present_name_of(descriptor));
+  std::_Exit(EXIT_FAILURE);
 }
 
 bool take_lease_for_this_thread(int descriptor) {
@@ -43,29 +57,24 @@ void await_lease_signal() {
 
 }  // namespace
 
-FileLease::FileLease(int descriptor, std::string name, std::function<void()> let_go) {
+FileLease::FileLease(int descriptor, std::function<void()> let_go) {
   std::promise<bool> granted;
   std::future<bool> answer = granted.get_future();
-  thread_ = std::jthread{[descriptor, name = std::move(name), let_go = std::move(let_go),
-                          granted = std::move(granted)](const std::stop_token& stop) mutable {
-    const bool is_held = take_lease_for_this_thread(descriptor);
-    const auto as_leased = size_and_time_of(descriptor);
-    granted.set_value(is_held);
-    if (!is_held) return;
-    const auto exit_if_written = [&] {
-      if (size_and_time_of(descriptor) == as_leased) return;
-      fmt::print(stderr, "kestrel: {} was overwritten while this process could not copy it\n", name);
-      std::_Exit(EXIT_FAILURE);
-    };
-    await_lease_signal();
-    if (!stop.stop_requested()) {
-      exit_if_written();
-      let_go();
-      exit_if_written();
-      spdlog::warn("{} is being written to, so this process goes on with a copy; replace a map with mv, not cp", name);
-    }
-    ::fcntl(descriptor, F_SETLEASE, F_UNLCK);
-  }};
+  thread_ = std::jthread{
+      [descriptor, let_go = std::move(let_go), granted = std::move(granted)](const std::stop_token& stop) mutable {
+        const bool is_held = take_lease_for_this_thread(descriptor);
+        granted.set_value(is_held);
+        if (!is_held) return;
+        await_lease_signal();
+        if (!stop.stop_requested()) {
+          exit_if_lease_is_lost(descriptor);
+          let_go();
+          exit_if_lease_is_lost(descriptor);
+          spdlog::warn("{} is being written to, so this process goes on with a copy; replace a map with mv, not cp",
+                       present_name_of(descriptor));
+        }
+        ::fcntl(descriptor, F_SETLEASE, F_UNLCK);
+      }};
   was_granted_ = answer.get();
 }
 

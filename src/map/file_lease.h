@@ -1,7 +1,7 @@
 #pragma once
 
 #include <functional>
-#include <string>
+#include <string_view>
 #include <thread>
 
 namespace kestrel::map {
@@ -10,12 +10,11 @@ namespace kestrel::map {
 // file for writing until `let_go` has returned, which must leave nothing of the file mapped. So processes share one
 // copy of a map, and yet none sees it change. journal/steady-maps.md has the other ways that were weighed.
 //
-// The kernel waits 45 s at most. If the file has been written to meanwhile, as while this process was paused, the
-// process ends.
+// The kernel waits 45 s at most. If it has taken the lease away, as while this process was paused, the process ends.
 class FileLease {
  public:
   // Borrows `descriptor`, which is open only for reading and has no other lease. `let_go` runs on a thread of its own.
-  FileLease(int descriptor, std::string name, std::function<void()> let_go);
+  FileLease(int descriptor, std::function<void()> let_go);
   FileLease(const FileLease&) = delete;
   ~FileLease();
 

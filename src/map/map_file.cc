@@ -175,9 +175,9 @@ class MappedBytes {
   std::string_view bytes() const { return bytes_; }
 
   // From now on the bytes stay as they are, whatever is done to the file.
-  void keep_steady(const std::filesystem::path& file) {
+  void keep_steady() {
     const auto copy = [bytes = bytes_] { map_copy_at(bytes.data(), bytes); };
-    if (!lease_.emplace(in_.descriptor, "the map " + file.string(), copy).was_granted()) copy();
+    if (!lease_.emplace(in_.descriptor, copy).was_granted()) copy();
   }
 
  private:
@@ -260,7 +260,7 @@ MapFile read_map_file(const std::filesystem::path& file) {
   const auto mapped = std::make_shared<MappedBytes>(file);
   // A file that is no map is refused before it can be copied.
   checked_header(mapped->bytes(), file.string());
-  mapped->keep_steady(file);
+  mapped->keep_steady();
   check_map_bytes(mapped->bytes(), file);
   return view_map_file(mapped, mapped->bytes(), file);
 }

@@ -1,8 +1,11 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <fstream>
 
 #include "base/hash.h"
+#include "map/file_lease.h"
 #include "map/hours/local_time.h"
 #include "map/hours/timed_rules.h"
 #include "map/placing/waypoints.h"
@@ -144,6 +147,16 @@ TEST_F(MapFile, ThatIsOverwrittenOrCutChangesNoByteOfAnOpenMap) {
   }
 }
 
+// A lease does not keep a file's time from being set, as `touch` and tools that copy attributes do.
+TEST_F(MapFile, WhoseTimeWasSetEndsNoProcess) {
+  const std::filesystem::path file = folder_ / "good.map";
+  const Map map = Map::open(file);
+  const std::string truth{map.file_bytes()};
+  std::filesystem::last_write_time(file, std::filesystem::last_write_time(file) + std::chrono::seconds{1});
+  ASSERT_TRUE(std::fstream{file} << "overlaid" << std::flush);
+  EXPECT_TRUE(map.file_bytes() == truth);
+}
+
 // The kernel lists what each address is mapped from.
 TEST_F(MapFile, IsSharedWithOtherProcessesUntilItIsWrittenTo) {
   const auto is_mapped = [&] {
@@ -154,6 +167,26 @@ TEST_F(MapFile, IsSharedWithOtherProcessesUntilItIsWrittenTo) {
   EXPECT_TRUE(is_mapped());
   std::fstream{folder_ / "good.map"} << "overlaid";
   EXPECT_FALSE(is_mapped());
+}
+
+// Giving the lease up behind its holder's back leaves it as the kernel does after waiting in vain.
+TEST_F(MapFile, EndsTheProcessIfItsLeaseWasTakenAway) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  for (const bool is_during_copy : {false, true}) {
+    const auto lose_lease = [&] {
+      const int descriptor = ::open((folder_ / "good.map").c_str(), O_RDONLY);
+      const auto take_away = [descriptor] { ::fcntl(descriptor, F_SETLEASE, F_UNLCK); };
+      // Before the copy, the process must end without making one.
+      const FileLease lease{descriptor, [&] { is_during_copy ? take_away() : std::abort(); }};
+      f_owner_ex holder{};
+      ::fcntl(descriptor, F_GETOWN_EX, &holder);
+      std::filesystem::remove_all(folder_.path());  // This process will run no destructor.
+      if (!is_during_copy) take_away();
+      ::tgkill(::getpid(), holder.pid, SIGIO);
+      std::this_thread::sleep_for(std::chrono::seconds{30});
+    };
+    EXPECT_EXIT(lose_lease(), testing::ExitedWithCode{1}, "good.map.* before this process could copy it");
+  }
 }
 
 TEST_F(MapFile, AFailedWriteLeavesNothingBehind) {

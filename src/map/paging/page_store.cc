@@ -41,7 +41,7 @@ PageStore::~PageStore() {
 
 std::unique_ptr<FileLease> PageStore::lease(std::function<void()> let_go) const {
   if (!is_whole()) return nullptr;
-  auto lease = std::make_unique<FileLease>(descriptor_, "the map " + path_.string(), std::move(let_go));
+  auto lease = std::make_unique<FileLease>(descriptor_, std::move(let_go));
   return lease->was_granted() ? std::move(lease) : nullptr;
 }
 
