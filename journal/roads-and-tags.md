@@ -58,6 +58,18 @@ The earlier attempt had been undone for `GpsNoise`, and this one failed it too, 
 million junctions, 0.10.0 itself has 0.125% there, and the new maps 0.119%. The test had passed by its sample of 10,000.
 It now searches only where a point's positions have changed, and so takes 300,000 in about the same time.
 
+A tester (a model) then compared 0.10.0 and the new maps on drawn roads, and found that the added points still showed.
+
+| Where | Seen | Now |
+|---|---|---|
+| OSRM's `nodes`, in annotations and `nearest` | A booth's id three times in a row | Each piece has the real nodes beyond its ends, and a piece that two drives share is written once |
+| `override --at` and `--nodes` | Only the road up to the cut was selected: 374 s for 677 s at 5 km/h | The choice is extended across the cuts |
+| Speed files and typical weeks | No row reached the booth's own road: 669 s for 677 s | An added point is no place of a node, so a row runs to the real one |
+| Rows that overlap | Their order decided (677 s or 169 s), as a row's length was counted for each road apart. Rows of equal length did so on any road | A row's steps are counted over all its roads, and its nodes break a tie |
+| `speeds export` | Both directions of a booth's road had one key, so a join doubled its rows | The key has the nodes beyond |
+
+`PlacingAtBooths.*` and `toll_booths_test.py` cover these. The same tester found that `seasonal` was read on ways but not on gates.
+
 ## One toll for one crossing
 
 Dropping the booth at import would lose the toll of a trip that passes only the booth. Joining all stretches that are

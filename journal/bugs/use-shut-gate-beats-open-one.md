@@ -47,6 +47,16 @@ it was not kept. In what remained of those that were read, the open way parts fr
 in, each by the nearer gate. The graph then has a way out by one gate and in by the other, and a trip within the streets takes it if it is
 quicker. Barring that needs a copy of the main network for each such place, or else all trips must use one gate, however far off.
 
+**What that argument proves.** A tester (a model) checked it. It holds for one search on one graph whose turns are either banned or at their true cost, and so it rules out
+further bans and copies. It does not show that the answers cannot be right, as two other designs would give them. Neither has been built.
+
+- Each shut turn could cost more than any trip, with that cost taken off the answer. The shortest path then passes the fewest shut entrances. Weights, exports and `verify` would all have to allow for it.
+- A pair could first be searched on open roads alone. If the start has no open way to the main network, all that it can reach on open roads is a small place, and likewise all that can reach
+  such an end. So a local search from the one or the other finds the open way if there is one, and other pairs pay one test of a flag. This mends every trip that the test counts,
+  provided that each has such a start or end, as those that were read do. Cut-off pickups are already timed apart in a similar way.
+
+So the remaining trips, the 391 among them, are an open bug and not an impossibility.
+
 **Tests.** `PlacingBehindTwoGates.*`, `ShutEntrances.AreUsedOnlyWhileNoOtherIsOpen`, `AreUsedWhileTheOtherIsClosed` and
 `AreAvoidedBehindAnotherThatIsShut`. `TheWayOutAndTheWayInTogetherMakeAShortCut` and `CutNoPlaceOffAndAreAvoidedWhereOpenRoadsLeadThereAndBack` have expected failures.
 

@@ -1,8 +1,10 @@
 #include "directions/leg.h"
 
+#include <cmath>
 #include <set>
 
 #include "closures/arrival_copies.h"
+#include "map/added_points.h"
 #include "map/geometry.h"
 #include "map/path.h"
 #include "map/placing/snap_rule.h"
@@ -29,10 +31,14 @@ std::vector<Piece> links_between(const map::Map& map, JunctionId from, JunctionI
   return {};
 }
 
+bool is_rest_of(const Piece& piece, const Piece& next) {
+  return piece.from_node == next.from_node && piece.to_node == next.to_node;
+}
+
 // Goes on along the same segment. The piece that is cut in two becomes one again.
 void join(Drive& drive, const Drive& next) {
   auto rest = next.pieces.begin();
-  if (Piece& last = drive.pieces.back(); last.from_node == rest->from_node && last.to_node == rest->to_node) {
+  if (Piece& last = drive.pieces.back(); is_rest_of(last, *rest)) {
     last.to = rest->to;
     last.length_m += rest->length_m;
     ++rest;
@@ -50,7 +56,11 @@ std::vector<Piece> pieces_of(const map::Map& map, SegmentId segment, uint16_t fr
   const map::SegmentPoints points{map, segment};
   const std::span<const int64_t> nodes = map.point_nodes(map.segment(segment).road);
   const bool reversed = map.segment(segment).has(map::Segment::kReversed);
-  const auto node = [&](size_t index) { return nodes[reversed ? nodes.size() - 1 - index : index]; };
+  const auto node = [&](size_t index) {
+    if (index == 0) return node_at_or_beyond(map, segment, map::SegmentEnd::kTail);
+    if (index + 1 == nodes.size()) return node_at_or_beyond(map, segment, map::SegmentEnd::kHead);
+    return nodes[reversed ? nodes.size() - 1 - index : index];
+  };
 
   std::vector<double> along_m{0};
   for (size_t i = 1; i < points.size(); ++i) along_m.push_back(along_m.back() + distance_m(points[i - 1], points[i]));
@@ -113,6 +123,23 @@ void extend(const map::Map& map, Leg& leg, const Leg& next) {
                       std::back_inserter(last.pieces));
   }
   leg.insert(leg.end(), rest, next.end());
+}
+
+Leg with_whole_pieces(Leg leg) {
+  Leg whole;
+  for (Drive& drive : leg) {
+    if (!whole.empty() && is_rest_of(whole.back().pieces.back(), drive.pieces.front())) {
+      const Piece rest = drive.pieces.front();
+      const double share = drive.length_m > 0 ? std::min(1.0, rest.length_m / drive.length_m) : 1;
+      const auto rest_ms = static_cast<uint32_t>(std::lround(drive.driving_ms * share));
+      join(whole.back(), {whole.back().segment, {rest}, share * drive.length_m, rest_ms});
+      drive.pieces.erase(drive.pieces.begin());
+      drive.length_m *= 1 - share;
+      drive.driving_ms -= rest_ms;
+    }
+    if (!drive.pieces.empty()) whole.push_back(std::move(drive));
+  }
+  return whole;
 }
 
 std::vector<Coordinate> line_of(std::span<const Drive> drives) {

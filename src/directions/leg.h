@@ -39,6 +39,10 @@ std::vector<Leg> legs_of(const map::Map& map, const v1::RouteResponse& route);
 // starts at the node where the last has ended.
 void extend(const map::Map& map, Leg& leg, const Leg& next);
 
+// A toll booth's road can begin or end between two OSM nodes, so that two drives share a piece. This gives all of such
+// a piece, with its time, to the first. The drives then no longer follow their segments, so make steps before.
+Leg with_whole_pieces(Leg leg);
+
 // The points of consecutive drives: the start of their first piece, and then each piece's end.
 std::vector<Coordinate> line_of(std::span<const Drive> drives);
 

@@ -433,6 +433,7 @@ Timeline<Access> node_access(const Tags& tags, Doubts& doubts) {
     if (clause.value != "no") timeline.set(locked, clause.hours);
     if (clause.value == "no" && clause.sure_hours) timeline.set(usual, *clause.sure_hours);
   }
+  if (!shutters.empty()) keep_to_season(tags, timeline, doubts);
   timeline.cap(access_by_size(tags, "", doubts));
   return timeline;
 }

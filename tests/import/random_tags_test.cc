@@ -190,6 +190,13 @@ TEST(RandomTags, ASeasonalRoadCarriesNoThroughTrafficUnlessItsDatesAreGiven) {
     ASSERT_EQ(access_at(tagged.as_way(), kForward, 12), is_in_doubt ? Access::kDestination : Access::kYes)
         << fmt::format("seed {}: {}", seed, tags);
     ASSERT_EQ(tagged.keys_not_understood().contains(key), is_in_doubt) << seed;
+
+    tags.erase("highway");
+    tags["barrier"] = "gate";
+    Tagged gate{tags, vehicle};
+    ASSERT_EQ(gate.as_node().rules.kind == NodeRules::Kind::kGate, is_in_doubt)
+        << fmt::format("seed {}: {}", seed, tags);
+    ASSERT_EQ(gate.keys_not_understood().contains(key), is_in_doubt) << seed;
   }
 }
 

@@ -1,4 +1,5 @@
 // Where points go at barriers, bans and closures, from an OSM file to a call's reply.
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
@@ -8,8 +9,10 @@
 #include "client/fixes.h"
 #include "closures/nearest_open.h"
 #include "closures/planner.h"
+#include "directions/leg.h"
 #include "import/read_osm.h"
 #include "ingest/overrides/road_choice.h"
+#include "ingest/overrides/speed_file.h"
 #include "ingest/owner/barrier_keeper.h"
 #include "map/geometry.h"
 #include "overlay/all_costs.h"
@@ -949,19 +952,31 @@ TEST_F(Placing, AvoidingTollsMovesNoPickupThatAFreeRoadReaches) {
   }
 }
 
+// Straight ways with booths at random nodes. Every other one is one-way.
+class PlacingAtBooths : public Placing {
+ protected:
+  PlacingAtBooths() {
+    for (int y = 0; std::vector<Spot> & line : lines) {
+      for (int x = 0; line.size() < 8; x += 1 + static_cast<int>(random.below(random.chance(0.3) ? 8 : 300))) {
+        line.emplace_back(x, y);
+        if (random.chance(0.25)) booths.insert(line.back());
+      }
+      way(line, y % 200 == 0 ? one_way : "");
+      y += 100;
+    }
+  }
+
+  static double apart_m(Spot from, Spot to) {
+    return distance_m(client::place_of(at(from.first, from.second)), client::place_of(at(to.first, to.second)));
+  }
+
+  Random random{4};
+  std::vector<std::vector<Spot>> lines{200};
+};
+
 // OSM has no junction where the map cuts a road for a booth, so overrides and speed files may name any two of its
 // nodes.
-TEST_F(Placing, TwoNodesNameTheRoadBetweenThemAcrossBooths) {
-  Random random{4};
-  std::vector<std::vector<Spot>> lines(20);
-  for (int y = 0; std::vector<Spot> & line : lines) {
-    for (int x = 0; line.size() < 8; x += 1 + static_cast<int>(random.below(random.chance(0.3) ? 8 : 300))) {
-      line.emplace_back(x, y);
-      if (random.chance(0.25)) booths.insert(line.back());
-    }
-    way(line, y % 200 == 0 ? one_way : "");
-    y += 100;
-  }
+TEST_F(PlacingAtBooths, TwoNodesNameTheRoadBetweenThem) {
   const map::Map map = build();
   const ingest::NodeFinder finder{map, map.arrays().point_nodes};
   for (const std::vector<Spot>& line : lines) {
@@ -971,18 +986,86 @@ TEST_F(Placing, TwoNodesNameTheRoadBetweenThemAcrossBooths) {
         const auto found = finder.between(node(from), node(to));
         ASSERT_EQ(found.has_value(), from < to || (to < from && from.second % 200 != 0));
         if (!found) continue;
-        std::set<std::pair<RoadId, uint32_t>> pieces;
+        double metres = 0;
         for (const ingest::Stretch& stretch : *found) {
           EXPECT_EQ(stretch.along.reversed, to < from);
-          for (uint32_t point = stretch.first; point < stretch.last; ++point) pieces.emplace(stretch.along.road, point);
+          EXPECT_EQ(stretch.node_steps, std::abs(&to - &from));
+          const std::span<const Coordinate> points = map.points(stretch.along.road);
+          metres += distance_m(points[stretch.first], points[stretch.last]);
         }
-        double metres = 0;
-        for (const auto& [road, point] : pieces)
-          metres += distance_m(map.points(road)[point], map.points(road)[point + 1]);
-        // Either end may lack a booth's own road, or have it besides.
-        EXPECT_NEAR(metres, std::abs(to.first - from.first), 14);
+        EXPECT_NEAR(metres, apart_m(from, to), 0.1);
       }
     }
+  }
+}
+
+TEST_F(PlacingAtBooths, NamingAPartOfAStretchSelectsAllOfIt) {
+  const map::Map map = build();
+  const auto count_of = [&](const v1::Roads& roads) { return value_or_fail(ingest::choose_roads(map, roads)).size(); };
+  for (const std::vector<Spot>& line : lines) {
+    v1::Roads by_nodes, by_point, by_way;
+    by_nodes.add_paths()->add_nodes(node(line[3]));
+    by_nodes.mutable_paths(0)->add_nodes(node(line[4]));
+    *by_point.add_points() = at(0.5, line[0].second);
+    by_way.add_ways(map.road(value_or_fail(ingest::choose_roads(map, by_nodes)).front().road).osm_way);
+    EXPECT_EQ(2 * count_of(by_nodes), count_of(by_way));
+    EXPECT_EQ(count_of(by_point), count_of(by_way));
+  }
+}
+
+TEST_F(PlacingAtBooths, ASpeedFileReachesEveryMetreWhateverTheOrderOfItsRows) {
+  const map::Map map = build();
+  const auto speeds_by = [&](const std::vector<std::string>& rows) {
+    std::map<size_t, double> speeds;
+    const std::vector cars{Profile::kCar};
+    const auto file = value_or_fail(ingest::read_speed_file(map, fmt::to_string(fmt::join(rows, "")), cars, cars));
+    for (const ingest::RoadSpeed& road : file.speeds) speeds[road.along.index()] = road.speed.kmh();
+    return speeds;
+  };
+  std::vector<std::string> neighbours, overlapping;
+  for (const std::vector<Spot>& line : lines) {
+    for (size_t from = 0; from < line.size(); ++from) {
+      for (size_t to = from + 1; to < line.size(); ++to) {
+        const std::string nodes = fmt::format("{},{}", node(line[from]), node(line[to]));
+        if (to == from + 1) neighbours.push_back(nodes + ",5\n");
+        if (random.chance(0.3)) overlapping.push_back(fmt::format("{},{}\n", nodes, 5 + random.below(50)));
+      }
+    }
+  }
+  EXPECT_THAT(speeds_by(neighbours),
+              testing::AllOf(testing::SizeIs(map.roads().size()), testing::Each(testing::Pair(testing::_, 5))));
+  EXPECT_EQ(speeds_by(overlapping), speeds_by({overlapping.rbegin(), overlapping.rend()}));
+}
+
+// OSRM's annotations are made of these pieces, and callers join them to their own tables by the nodes.
+TEST_F(PlacingAtBooths, ALegHasOnePieceForEachTwoNeighbouringNodes) {
+  const map::Map map = build();
+  const ingest::NodeFinder finder{map, map.arrays().point_nodes};
+  for (std::vector<Spot> line : lines) {
+    const bool is_reversed = line[0].second % 200 != 0;
+    if (is_reversed) std::ranges::reverse(line);
+    auto stretches = value_or_fail(finder.between(node(line.front()), node(line.back())));
+    if (is_reversed) std::ranges::reverse(stretches);
+    directions::Leg leg;
+    for (const ingest::Stretch& stretch : stretches) {
+      for (const SegmentId id : map.segments()) {
+        if (ingest::DirectedRoad::of(map.segment(id)).index() != stretch.along.index()) continue;
+        const uint32_t length_cm = map.segment(id).length_cm;
+        leg.push_back({id, directions::pieces_of(map, id, 0, map::Position::kEnd), length_cm / 100.0, length_cm});
+      }
+    }
+    size_t from = 0;
+    for (const directions::Drive& drive : directions::with_whole_pieces(leg)) {
+      EXPECT_NEAR(drive.driving_ms, 100 * drive.length_m, 2);
+      for (const directions::Piece& piece : drive.pieces) {
+        ASSERT_LT(from + 1, line.size());
+        EXPECT_EQ(piece.from_node, node(line[from]));
+        EXPECT_EQ(piece.to_node, node(line[from + 1]));
+        EXPECT_NEAR(piece.length_m, apart_m(line[from], line[from + 1]), 0.1);
+        ++from;
+      }
+    }
+    EXPECT_EQ(from + 1, line.size());
   }
 }
 

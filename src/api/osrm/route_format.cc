@@ -98,6 +98,7 @@ void RouteFormat::write(Writer& json, const map::Map& map, const v1::RouteRespon
     write_totals(json, time_ms, length_m);
     json.key("summary").text(steps_ ? summary_of(map, leg) : "");
     steps_ ? write_steps(json.key("steps"), steps_of(map, leg), geometry_format_) : json.key("steps").plain("[]");
+    leg = directions::with_whole_pieces(std::move(leg));
     if (overview_ == "by_legs") write_geometry(json.key("geometry"), line_of(leg), geometry_format_);
     if (annotations_.empty()) return;
     json.key("annotation").object([&] { write_annotation(json, leg); });

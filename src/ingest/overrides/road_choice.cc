@@ -4,7 +4,9 @@
 #include <array>
 #include <bit>
 #include <cmath>
+#include <map>
 #include <set>
+#include <utility>
 
 #include "client/points.h"
 #include "map/geometry.h"
@@ -136,6 +138,14 @@ Result<> choose_point(const map::Map& whole, const v1::Point& point, const Profi
   return check_no_nearer_road(map, pin, snap, where);
 }
 
+// Naming a part of a stretch between two of OSM's junctions selects all of it.
+void extend_across_booths(const map::Map& map, Chosen& chosen) {
+  const BoothCuts cuts{map};
+  for (const DirectedRoad along : std::exchange(chosen, {})) {
+    for (const RoadId road : cuts.whole_stretch(along.road)) chosen.push_back({road, along.reversed});
+  }
+}
+
 Result<> check_box(const map::Map& map, const v1::Box& box, const Profiles& profiles) {
   const std::string name = fmt::format("the box {},{},{},{}", box.west(), box.south(), box.east(), box.north());
   if (!Coordinate::in_range(box.west(), box.south()) || !Coordinate::in_range(box.east(), box.north()) ||
@@ -166,7 +176,11 @@ std::vector<Profile> profiles_stopped_by(const map::Map& map, const v1::Override
 }
 
 NodeFinder::NodeFinder(const map::Map& map, std::span<const int64_t> nodes, std::vector<Profile> profiles)
-    : map_(map), profiles_(std::move(profiles)), drivable_(map.roads().size() * 2), on_roundabout_(map.roads().size()) {
+    : map_(map),
+      profiles_(std::move(profiles)),
+      drivable_(map.roads().size() * 2),
+      on_roundabout_(map.roads().size()),
+      cuts_(map) {
   // Every point of the map is tested, and a hash table would cost each a cache miss. An id's low bits will do.
   constexpr size_t kBitsPerNode = 32;
   std::vector<bool> wanted(std::bit_ceil(kBitsPerNode * (nodes.size() + 1024)));
@@ -176,7 +190,8 @@ NodeFinder::NodeFinder(const map::Map& map, std::span<const int64_t> nodes, std:
     for (const RoadId road : roads_of(map, profile)) {
       const std::span<const int64_t> road_nodes = map.point_nodes(road);
       for (uint32_t point = 0; point < road_nodes.size(); ++point) {
-        if (wanted[road_nodes[point] & mask]) places_.push_back({road_nodes[point], profile, road, point});
+        if (wanted[road_nodes[point] & mask] && !cuts_.is_added(road, point))
+          places_.push_back({road_nodes[point], profile, road, point});
       }
     }
   }
@@ -186,53 +201,37 @@ NodeFinder::NodeFinder(const map::Map& map, std::span<const int64_t> nodes, std:
     drivable_[DirectedRoad::of(segment).index()] = true;
     if (segment.has(map::Segment::kRoundabout)) on_roundabout_[segment.road.value] = true;
   }
-  find_cuts_at_booths();
 }
 
-void NodeFinder::find_cuts_at_booths() {
-  if (map_.arrays().booths.empty()) return;
-  std::vector<bool> ends_booth(map_.junctions().size());
-  for (const map::Booth& booth : map_.arrays().booths) {
-    const map::Segment& segment = map_.segment(booth.segment);
-    ends_booth[segment.tail.value] = ends_booth[segment.head.value] = true;
+std::vector<Stretch> NodeFinder::follow_way(const Place& first, const Place& last, bool is_reversed) const {
+  std::vector<Stretch> chain;
+  std::set<RoadId> passed;
+  RoadId road = first.road;
+  uint32_t point = first.point;
+  uint32_t node_steps = 0;
+  while (road != last.road) {
+    const std::optional<RoadId> next = cuts_.after(road);
+    if (!next || !passed.insert(road).second) return {};
+    const auto end = static_cast<uint32_t>(map_.points(road).size() - 1);
+    if (point < end) chain.push_back({{road, is_reversed}, point, end});
+    node_steps += end - point - (cuts_.is_added(road, end) ? 1 : 0);
+    road = *next;
+    point = 0;
   }
-  struct Meeting {
-    std::set<RoadId> ending;
-    std::set<RoadId> starting;
-  };
-  std::map<JunctionId, Meeting> meetings;
-  for (const SegmentId id : map_.segments()) {
-    const map::Segment& segment = map_.segment(id);
-    const JunctionId end = segment.has(map::Segment::kReversed) ? segment.tail : segment.head;
-    if (ends_booth[end.value]) meetings[end].ending.insert(segment.road);
-    if (ends_booth[segment.start_of_road().value]) meetings[segment.start_of_road()].starting.insert(segment.road);
-  }
-  for (const auto& [junction, roads] : meetings) {
-    if (roads.ending.size() != 1 || roads.starting.size() != 1) continue;
-    const RoadId before = *roads.ending.begin(), after = *roads.starting.begin();
-    if (map_.road(before).osm_way == map_.road(after).osm_way) after_cut_.emplace(before, after);
-  }
+  if (point < last.point) chain.push_back({{road, is_reversed}, point, last.point});
+  for (Stretch& stretch : chain) stretch.node_steps = node_steps + last.point - point;
+  return chain;
 }
 
 std::vector<Stretch> NodeFinder::across_booths(std::span<const Place> starts, std::span<const Place> ends) const {
   // The lanes of a toll plaza are ways of their own between the same two nodes.
-  std::map<int64_t, std::vector<Stretch>> by_way;
+  std::map<std::pair<int64_t, bool>, std::vector<Stretch>> by_way;
   const auto follow = [&](const Place& first, const Place& last, bool is_reversed) {
-    std::vector<Stretch> chain;
-    RoadId road = first.road;
-    uint32_t point = first.point;
-    for (size_t cuts = 0; road != last.road; ++cuts) {
-      const auto next = after_cut_.find(road);
-      if (next == after_cut_.end() || cuts == after_cut_.size()) return;
-      const auto end = static_cast<uint32_t>(map_.points(road).size() - 1);
-      if (point < end) chain.push_back({{road, is_reversed}, point, end});
-      road = next->second;
-      point = 0;
-    }
-    if (point < last.point) chain.push_back({{road, is_reversed}, point, last.point});
-    if (chain.empty() || !drivable_[chain.front().along.index()]) return;
-    std::vector<Stretch>& fewest = by_way[map_.road(road).osm_way];
-    if (fewest.empty() || chain.size() < fewest.size()) fewest = std::move(chain);
+    if (!cuts_.after(first.road)) return;
+    std::vector<Stretch> chain = follow_way(first, last, is_reversed);
+    if (chain.empty()) return;
+    std::vector<Stretch>& shortest = by_way[{map_.road(first.road).osm_way, is_reversed}];
+    if (shortest.empty() || chain.front().node_steps < shortest.front().node_steps) shortest = std::move(chain);
   };
   for (const Place& start : starts) {
     for (const Place& end : ends) {
@@ -242,7 +241,7 @@ std::vector<Stretch> NodeFinder::across_booths(std::span<const Place> starts, st
   }
   std::vector<Stretch> all;
   for (const auto& [way, chain] : by_way) {
-    // Only a repeated node can be on one road with the other, and on a further road too.
+    // A single stretch is found without crossing a cut.
     if (chain.size() > 1) all.insert(all.end(), chain.begin(), chain.end());
   }
   return all;
@@ -268,9 +267,10 @@ Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to, bool 
       continue;
     }
     const auto way_of = [this](const Stretch& stretch) { return map_.road(stretch.along.road).osm_way; };
-    for (const Stretch& stretch : *more) {
-      if (!skips_points(stretch) && std::ranges::count(*found, way_of(stretch), way_of) == 0) found->push_back(stretch);
-    }
+    std::erase_if(*more, [&](const Stretch& stretch) {
+      return skips_points(stretch) || std::ranges::count(*found, way_of(stretch), way_of) > 0;
+    });
+    found->insert(found->end(), more->begin(), more->end());
   }
   return found;
 }
@@ -284,11 +284,11 @@ Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to, Profi
     for (const Place& end : ends) {
       if (start.road != end.road || from == to) continue;
       const auto [first, last] = std::minmax(start.point, end.point);
-      stretches.push_back({{start.road, end.point < start.point}, first, last});
+      stretches.push_back({{start.road, end.point < start.point}, first, last, last - first});
     }
   }
-  const std::vector<Stretch> chains = from == to ? std::vector<Stretch>{} : across_booths(starts, ends);
-  if (stretches.empty() && chains.empty()) return no_match("no road joins the nodes without a junction between");
+  if (from != to) std::ranges::copy(across_booths(starts, ends), std::back_inserter(stretches));
+  if (stretches.empty()) return no_match("no road joins the nodes without a junction between");
 
   // Neighbours on a loop never mean the long way round it.
   std::vector<RoadId> side_by_side;
@@ -300,12 +300,8 @@ Result<std::vector<Stretch>> NodeFinder::between(int64_t from, int64_t to, Profi
     return !drivable_[stretch.along.index()] ||
            (skips_points(stretch) && std::ranges::any_of(side_by_side, closes_ring));
   });
-  if (stretches.empty() && chains.empty()) return no_match("the road is one-way, the other way");
-  if (std::ranges::all_of(stretches, skips_points)) {
-    stretches.insert(stretches.end(), chains.begin(), chains.end());
-  } else {
-    std::erase_if(stretches, skips_points);
-  }
+  if (stretches.empty()) return no_match("the road is one-way, the other way");
+  if (!std::ranges::all_of(stretches, skips_points)) std::erase_if(stretches, skips_points);
   return stretches;
 }
 
@@ -321,6 +317,7 @@ Result<std::vector<DirectedRoad>> choose_roads(const map::Map& map, const v1::Ro
     matched = matched.and_then([&] { return choose_point(map, point, profiles, chosen); });
   for (const v1::Box& box : roads.boxes()) matched = matched.and_then([&] { return check_box(map, box, profiles); });
   if (!matched) return error_of(matched);
+  if (!roads.paths().empty() || !roads.points().empty()) extend_across_booths(map, chosen);
   std::ranges::sort(chosen, {}, &DirectedRoad::index);
   chosen.erase(std::ranges::unique(chosen, {}, &DirectedRoad::index).begin(), chosen.end());
   return chosen;

@@ -2,11 +2,11 @@
 // of milliseconds on a large one.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "ingest/overrides/booth_cuts.h"
 #include "kestrel/v1/kestrel.pb.h"
 #include "map/map.h"
 #include "snapshot/overrides/overrides.h"
@@ -32,9 +32,12 @@ struct Stretch {
   DirectedRoad along;
   uint32_t first = 0;
   uint32_t last = 0;
+  // How many steps from one OSM node to the next lie between the two nodes that name it. Where a toll booth cuts the
+  // way between those, each of their stretches has the count for all.
+  uint32_t node_steps = 0;
 };
 
-inline bool skips_points(const Stretch& stretch) { return stretch.last - stretch.first > 1; }
+inline bool skips_points(const Stretch& stretch) { return stretch.node_steps > 1; }
 
 // Those of the map that an override applies to. Unless it names them, a closure stops all, and nothing else concerns
 // bicycles.
@@ -62,8 +65,9 @@ class NodeFinder {
 
   std::span<const Place> places_of(int64_t node, Profile profile) const;
   Result<std::vector<Stretch>> between(int64_t from, int64_t to, Profile profile) const;
-  void find_cuts_at_booths();
-  // For each way that leads from one node to the other only over such cuts, the fewest stretches that do.
+  // The stretches from one place to a later one of its way, if no junction but a booth's cuts lies between.
+  std::vector<Stretch> follow_way(const Place& first, const Place& last, bool is_reversed) const;
+  // For each way and direction that leads from one node to the other over such cuts, the shortest row of stretches.
   std::vector<Stretch> across_booths(std::span<const Place> starts, std::span<const Place> ends) const;
   // Whether two roads that join the same nodes are the two ways round one loop.
   bool form_ring(RoadId a, RoadId b) const;
@@ -76,9 +80,7 @@ class NodeFinder {
   std::vector<bool> drivable_;
   // By road.
   std::vector<bool> on_roundabout_;
-  // The road that follows in the same way, where only a toll booth has parted the two. OSM has no junction there, so
-  // callers cannot name one.
-  std::map<RoadId, RoadId> after_cut_;
+  BoothCuts cuts_;
 };
 
 // The speed that a closure or a set speed gives its roads. For the other actions it means nothing.
@@ -86,9 +88,9 @@ inline map::Speed speed_set_by(const v1::Override& about) {
   return about.action() == snapshot::kCloseAction ? map::Speed::closed() : map::Speed::from_kmh(about.speed_kmh());
 }
 
-// The roads that the ways, paths and points name, each once. They include the barred direction of a one-way road that
-// is named for both. Fails, naming it, on any item that matches no road, boxes included. Each item gives the roads of
-// only one of the profiles, by which fit_override finds those of the others.
+// The roads that the ways, paths and points name, each once and across the cuts at booths. They include the barred
+// direction of a one-way road that is named for both. Fails, naming it, on any item that matches no road, boxes
+// included. Each item gives the roads of only one of the profiles, by which fit_override finds those of the others.
 Result<std::vector<DirectedRoad>> choose_roads(const map::Map& map, const v1::Roads& roads,
                                                const std::vector<Profile>& profiles = {Profile::kCar},
                                                bool closes = false);

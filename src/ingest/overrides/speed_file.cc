@@ -32,11 +32,13 @@ struct Rows {
   std::vector<Row> supposed;
 };
 
+// Of rows that overlap the lowest counts: the one with the fewest steps between its nodes, and then by those nodes.
+using RowRank = std::tuple<uint32_t, int64_t, int64_t>;
+
 // What the rows say of one piece between two points of a road.
 struct PieceSpeed {
   std::optional<double> kmh;
-  // How many pieces the row that gave it has.
-  uint32_t row_pieces = UINT32_MAX;
+  RowRank rank{UINT32_MAX, 0, 0};
 };
 using Pieces = std::vector<PieceSpeed>;
 
@@ -130,18 +132,16 @@ std::set<std::pair<int64_t, int64_t>> lasting_closures(std::span<const Row> rows
   return closed;
 }
 
-// The directed roads that have a row for only a part of them, each with the fewest pieces that such a row has.
+// The directed roads that have a row for only a part of them, each with the fewest steps that such a row has.
 using FinestRows = std::unordered_map<size_t, uint32_t>;
-
-uint32_t pieces_in(const Stretch& stretch) { return stretch.last - stretch.first; }
 
 FinestRows finest_rows(const map::Map& map, std::span<const Row> rows, const NodeFinder& finder) {
   FinestRows finest;
   for (const Row& row : rows) {
     for (const Stretch& stretch : finder.between(row.from, row.to).value_or(std::vector<Stretch>{})) {
-      if (!row.kmh || pieces_in(stretch) + 1 == map.points(stretch.along.road).size()) continue;
+      if (!row.kmh || stretch.last - stretch.first + 1 == map.points(stretch.along.road).size()) continue;
       uint32_t& fewest = finest.try_emplace(stretch.along.index(), UINT32_MAX).first->second;
-      fewest = std::min(fewest, pieces_in(stretch));
+      fewest = std::min(fewest, stretch.node_steps);
     }
   }
   return finest;
@@ -154,7 +154,7 @@ Result<std::vector<Stretch>> stretches_of(const Row& row, const FinestRows& fine
   Result<std::vector<Stretch>> found = (closes(row) ? widest : finder).between(row.from, row.to, closes(row));
   const auto has_finer_rows = [&](const Stretch& stretch) {
     const auto fewest = finest.find(stretch.along.index());
-    return fewest != finest.end() && fewest->second < pieces_in(stretch);
+    return fewest != finest.end() && fewest->second < stretch.node_steps;
   };
   if (!found || std::ranges::none_of(*found, has_finer_rows)) return found;
   const Result<std::vector<Stretch>> of_any_profile = widest.between(row.from, row.to, true);
@@ -165,11 +165,12 @@ Result<std::vector<Stretch>> stretches_of(const Row& row, const FinestRows& fine
   return found;
 }
 
-// Of two rows for the same nodes the later wins. Among other rows a 0 wins, and then the row with the fewest pieces,
-// so their order does not matter.
-void enter_row(double kmh, const Stretch& stretch, Pieces& pieces) {
-  for (PieceSpeed& piece : std::span{pieces}.subspan(stretch.first, pieces_in(stretch))) {
-    if (piece.kmh != 0 && (kmh == 0 || pieces_in(stretch) <= piece.row_pieces)) piece = {kmh, pieces_in(stretch)};
+// Of two rows for the same nodes the later wins. Among other rows a 0 wins, and then the lowest rank, so their order
+// does not matter.
+void enter_row(const Row& row, const Stretch& stretch, Pieces& pieces) {
+  const RowRank rank{stretch.node_steps, row.from, row.to};
+  for (PieceSpeed& piece : std::span{pieces}.subspan(stretch.first, stretch.last - stretch.first)) {
+    if (piece.kmh != 0 && (closes(row) || rank <= piece.rank)) piece = {row.kmh, rank};
   }
 }
 
@@ -235,7 +236,7 @@ Result<SpeedFile> read_speed_file(const map::Map& map, std::string text, std::ve
       named[stretch.along.index()] = true;
       Pieces& pieces = roads[stretch.along.index()];
       pieces.resize(map.points(stretch.along.road).size() - 1);
-      enter_row(*row.kmh, stretch, pieces);
+      enter_row(row, stretch, pieces);
     }
   }
   for (const SegmentId id : map.segments()) {

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/hash.h"
+#include "map/added_points.h"
 #include "snapshot/archive/export.h"
 #include "snapshot/format.h"
 
@@ -21,6 +22,12 @@ std::vector<T> in_driving_order(const map::Segment& segment, std::span<const T> 
 std::vector<int64_t> osm_ids_of(const map::Map& map, SegmentId id) {
   const map::Segment& segment = map.segment(id);
   std::vector<int64_t> parts = in_driving_order(segment, map.point_nodes(segment.road));
+  // A toll booth's road can have the same ids in both directions, and on both sides of the booth. The nodes beyond it
+  // tell those apart, and their sign tells it from the road that reaches those nodes.
+  if (has_added_point(map, id, map::SegmentEnd::kTail))
+    parts.front() = -node_at_or_beyond(map, id, map::SegmentEnd::kTail);
+  if (has_added_point(map, id, map::SegmentEnd::kHead))
+    parts.back() = -node_at_or_beyond(map, id, map::SegmentEnd::kHead);
   parts.insert(parts.end(), {map.road(segment.road).osm_way, static_cast<int64_t>(map.profile_of(id))});
   return parts;
 }
