@@ -66,6 +66,7 @@ A tester (a model) then compared 0.10.0 and the new maps on drawn roads, and fou
 | `override --at` and `--nodes` | Only the road up to the cut was selected: 374 s for 677 s at 5 km/h | The choice is extended across the cuts |
 | Speed files and typical weeks | No row reached the booth's own road: 669 s for 677 s | An added point is no place of a node, so a row runs to the real one |
 | Rows that overlap | Their order decided (677 s or 169 s), as a row's length was counted for each road apart. Rows of equal length did so on any road | A row's steps are counted over all its roads, and its nodes break a tie |
+| A switch from a map without the cuts | The roads beside a booth claimed its metres, so its own road lost its override, traffic and week | An added point is no anchor for the adjoining road either |
 | `speeds export` | Both directions of a booth's road had one key, so a join doubled its rows | The key has the nodes beyond |
 
 `PlacingAtBooths.*` and `toll_booths_test.py` cover these. The same tester found that `seasonal` was read on ways but not on gates.

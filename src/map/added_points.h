@@ -11,6 +11,9 @@ enum class SegmentEnd : uint8_t { kTail, kHead };
 // Whether that end of a segment is such a point. It is false for the roads that adjoin the booth's.
 bool has_added_point(const Map& map, SegmentId id, SegmentEnd end);
 
+// Whether there is such a point at that very place. It takes a search.
+bool is_added_point(const Map& map, Coordinate place);
+
 // The id of the OSM node at that end, or of the first one beyond it if it is an added point.
 int64_t node_at_or_beyond(const Map& map, SegmentId id, SegmentEnd end);
 

@@ -15,6 +15,7 @@
 #include "ingest/overrides/speed_file.h"
 #include "ingest/owner/barrier_keeper.h"
 #include "map/geometry.h"
+#include "map/identity/same_road.h"
 #include "overlay/all_costs.h"
 #include "query/isochrone/isochrone_job.h"
 #include "query/match/match_job.h"
@@ -1035,6 +1036,28 @@ TEST_F(PlacingAtBooths, ASpeedFileReachesEveryMetreWhateverTheOrderOfItsRows) {
   EXPECT_THAT(speeds_by(neighbours),
               testing::AllOf(testing::SizeIs(map.roads().size()), testing::Each(testing::Pair(testing::_, 5))));
   EXPECT_EQ(speeds_by(overlapping), speeds_by({overlapping.rbegin(), overlapping.rend()}));
+}
+
+// Overrides, traffic and the week follow a road to the next map by this, as when that is the first to know a booth.
+TEST_F(PlacingAtBooths, ARoadIsFoundWholeInAMapThatCutsItForBooths) {
+  const map::Map cut = build();
+  for (const std::vector<Spot>& line : lines) {
+    std::vector<int64_t> nodes;
+    std::vector<Coordinate> points;
+    for (const Spot& spot : line) {
+      nodes.push_back(node(spot));
+      points.push_back(client::place_of(at(spot.first, spot.second)));
+    }
+    const int64_t way_id = &line - lines.data() + 1;
+    // The other map's road may end at any node, and so at a booth.
+    for (size_t count = 2; count <= line.size(); ++count) {
+      const map::OsmRoad sought{way_id, std::span{nodes}.first(count), std::span{points}.first(count)};
+      double metres = 0;
+      for (const map::Overlap& part : map::find_road(cut, sought))
+        metres += part.share_of_found * cut.segment(part.forward).length_cm / 100;
+      EXPECT_NEAR(metres, apart_m(line[0], line[count - 1]), 0.6) << count << " nodes at " << line[0].second;
+    }
+  }
 }
 
 // OSRM's annotations are made of these pieces, and callers join them to their own tables by the nodes.

@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 
+#include "map/added_points.h"
 #include "map/identity/common_stretch.h"
 #include "map/lines.h"
 #include "map/placing/snap.h"
@@ -16,9 +17,16 @@ constexpr float kUnmovedM = 1;
 constexpr size_t kMaxRoadsAtOnePlace = 32;
 // A stretch loses to better ones that have taken more than this share of it.
 constexpr double kMaxContested = 0.5;
+constexpr int64_t kNoNode = INT64_MIN;
 
 RoadId road_of(const Map& map, const NearRoad& near) {
   return map.segment(near.forward.valid() ? near.forward : near.backward).road;
+}
+
+// Whether that end of a road has the id of a node of the sought road, but stops short of it for a booth's road.
+bool stops_short(const Map& map, const OsmRoad& road, size_t end, const OsmRoad& sought) {
+  return std::ranges::count(sought.points, road.points[end]) == 0 &&
+         std::ranges::count(sought.nodes, road.nodes[end]) > 0 && is_added_point(map, road.points[end]);
 }
 
 // Nearly every road is the same from one extract to the next.
@@ -27,7 +35,8 @@ std::vector<Overlap> find_unchanged(const Map& map, const OsmRoad& sought) {
   std::array<NearRoad, kMaxRoadsAtOnePlace> slots;
   for (const NearRoad& near : roads_near(map, between(sought.points[0], sought.points[1], 0.5), kUnmovedM, slots)) {
     const OsmRoad road = OsmRoad::of(map, road_of(map, near));
-    if (road.way == sought.way && std::ranges::equal(road.nodes, sought.nodes)) {
+    if (road.way == sought.way && std::ranges::equal(road.nodes, sought.nodes) && !stops_short(map, road, 0, sought) &&
+        !stops_short(map, road, road.nodes.size() - 1, sought)) {
       overlaps.push_back({near.forward, near.backward});
     }
   }
@@ -63,9 +72,14 @@ struct Claim {
 std::vector<Claim> claims_on(const Map& map, const OsmRoad& sought) {
   std::vector<Claim> claims;
   for (const NearRoad& near : roads_along(map, sought.points)) {
-    for (const CommonStretch& stretch : common_stretches(sought, OsmRoad::of(map, road_of(map, near)))) {
-      claims.push_back({near, stretch});
+    OsmRoad road = OsmRoad::of(map, road_of(map, near));
+    // An added point is no node. If it counted as one, its road would claim the metres up to the real one.
+    std::vector<int64_t> nodes{road.nodes.begin(), road.nodes.end()};
+    for (const size_t end : {size_t{0}, nodes.size() - 1}) {
+      if (stops_short(map, road, end, sought)) nodes[end] = kNoNode;
     }
+    road.nodes = nodes;
+    for (const CommonStretch& stretch : common_stretches(sought, road)) claims.push_back({near, stretch});
   }
   if (std::ranges::none_of(claims, &CommonStretch::has_identity, &Claim::stretch)) return {};
   std::ranges::stable_sort(claims, {}, [](const Claim& claim) { return claim.stretch.doubt; });
