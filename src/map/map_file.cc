@@ -176,7 +176,7 @@ class MappedBytes {
 
   // From now on the bytes stay as they are, whatever is done to the file.
   void keep_steady() {
-    const auto copy = [bytes = bytes_] { map_copy_at(bytes.data(), bytes); };
+    const auto copy = [start = bytes_.data(), bytes = bytes_] { map_copy_at(start, bytes); };
     if (!lease_.emplace(in_.descriptor, copy).was_granted()) copy();
   }
 
