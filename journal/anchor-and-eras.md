@@ -74,3 +74,11 @@ so a holder that was paused through the stop cannot begin one. A query node's fi
 - A query node that two stores told of orders within 250 ms passed on only the second. It now sends its notes before it takes an order of another era.
 - At first a salvage also gave up the eras that query nodes were naming to it, to spare the operator that second command. So a second salvage gave up a store that still ran, with all that it confirmed afterwards.
 - A query node that starts in a stopped store does answer if the store still has the snapshot in service, under the grants that members lend. Those are the running nodes' answers, so the runbook was wrong, not the product.
+- The first test of a stale target passed without the fix. Its holder restarted, and a target that names a member's last life is replaced anyway. With a holder that is only paused, 10 seeds of 10 fail without the fix, and 16 of 16 pass with it.
+
+## How far it is tested
+
+`Ledger.*` passed 57 seeds under each of its three guards, and the store's random run with restored volumes passed 20. That is far short of the thousands that were wanted.
+Four planted bugs were caught: an ignored anchor, every era excused, ignored rivals and no least target. The cost of the anchor's write and syncs has not been measured.
+
+Seed 93000 of the check of the promises was run for its first 245 s, which hold the restored volume, on crowded cores and with anchors. A2 and B4 held, and no receipt broke S6. L3 and L7 still broke.

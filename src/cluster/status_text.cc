@@ -117,6 +117,7 @@ std::vector<Row> disk_rows(const pb::Status& status) {
       names_by_warning[one.report().anchor_warning()].push_back(one.node().name());
   }
   std::vector<Row> rows;
+  rows.reserve(names_by_warning.size());
   for (const auto& [warning, names] : names_by_warning)
     rows.push_back({"WARNING", fmt::format("{}: {}", fmt::join(names, ", "), warning)});
   return rows;

@@ -285,7 +285,8 @@ class UnseenLostOrder : public LostData {
   }
 
   void go_back_to(const simulation::FaultyDisk::Contents& volume, bool is_witness_away) {
-    for (Machine* node : {&returning, &restored}) node->cut_power();
+    is_holder_only_paused_ ? returning.pause() : returning.cut_power();
+    restored.cut_power();
     disk.contents() = volume;
     for (Machine* node : {&restored, &lagging}) node->start();
     if (is_witness_away) witness_.pause();
@@ -306,6 +307,8 @@ class UnseenLostOrder : public LostData {
     expect_to_go_on();
     EXPECT_THAT(closures(), ElementsAre("bridge", "new", "old"));
   }
+
+  bool is_holder_only_paused_ = false;
 };
 
 TEST_P(UnseenLostOrder, StopsTheStoreThoughItsHolderWasRemoved) {
@@ -492,6 +495,7 @@ TEST_P(AnchoredVolume, LosesNoOverrideAndTurnsNoIdBackBesideASlowClock) {
   world.run_for(200s);
   lagging.step_calendar(-2min);
   lose_data();
+  EXPECT_FALSE(SimulatedCluster::store_status(restored)->counts);
   EXPECT_FALSE(close(lagging, "unsafe", 9));
   EXPECT_EQ(cluster.newest()->id(), lost_);
   expect_peer_to_bring_it_back();
@@ -509,22 +513,26 @@ TEST_P(AnchoredVolume, LosesNoBatchAndLeavesAgesHonest) {
 }
 
 // A query node that knows of no loss is heard first, so the store has chosen a target by the time that it stops.
-class StaleTarget : public UnseenLostOrder {};
+// A holder that restarted would have the target replaced anyway, as that names its last life.
+class StaleTarget : public UnseenLostOrder {
+ protected:
+  void SetUp() override {
+    is_holder_only_paused_ = true;
+    lose_order(true);
+  }
+};
 
 TEST_P(StaleTarget, IsNotServedAfterTheStop) {
   cluster.holds_up_staging = true;
   Machine& fresh = cluster.add_voting_query_node();
-  world.run_for(world.between(4s, 8s));
+  world.run_for(world.between(1s, 3s));
   witness_.resume();
-  world.run_for(world.between(1s, 10s));
+  world.run_for(1s);
   expect_stopped();
-  ASSERT_LE(SimulatedCluster::switched_to(fresh), lost_);
   cluster.holds_up_staging = false;
-  returning.start();
-  if (world.random().chance(0.5)) {
-    world.run_for(world.between(0s, 2s));
-    restart(*cluster.ingest[world.random().below(3)], 0s);
-  }
+  world.run_for(world.between(1s, 10s));
+  ASSERT_LE(SimulatedCluster::switched_to(fresh), lost_);
+  returning.resume();
   expect_only_closed_snapshots();
 }
 
