@@ -1178,8 +1178,16 @@ TEST_F(Remembering, AWaypointOnAViaWayLiftsNoRestriction) {
 TEST_F(Remembering, VerifyCatchesARestrictionThatWasForgottenAtAWaypoint) {
   v1::RouteRequest legs_alone = through({100, 300, 700});
   legs_alone.set_continue_straight(false);
+  EXPECT_TRUE(verified(map, speed, legs_alone, cluster.whole().route(legs_alone)));
+
+  // Under a snapshot of 0.10.0, a leg from such a waypoint forgets the restriction.
+  Staged staged = stage(map, 2, [&](SegmentId) { return speed; });
+  const auto old = std::make_shared<snapshot::Snapshot>(*staged.snapshot);
+  old->manifest.set_version(6);
+  staged.snapshot = old;
+  cluster.put(staged);
   const Result<v1::RouteResponse> answer = cluster.whole().route(legs_alone);
-  EXPECT_TRUE(verified(map, speed, legs_alone, answer));
+  ASSERT_NEAR(answer.value().distance_m(), 600, 1);
   EXPECT_THAT(verified(map, speed, through({100, 300, 700}), answer), FailsWith(Code::kDataLoss, "leg 1"));
 }
 
