@@ -9,8 +9,11 @@ Journey::Journey(const v1::RouteRequest& asked, const v1::RouteResponse& route, 
   }
   next_.set_profile(asked.profile());
   *next_.mutable_avoid() = asked.avoid();
-  next_.set_continue_straight(asked.continue_straight());
-  next_.set_with_range(asked.with_range());
+  // A route without a token is from a cluster that may still have nodes of 0.10.0, which refuse these two fields.
+  if (!route.progress().empty()) {
+    next_.set_continue_straight(asked.continue_straight());
+    next_.set_with_range(asked.with_range());
+  }
   next_.set_refuse_degraded(asked.refuse_degraded());
   follow(route, snapshot);
 }

@@ -108,6 +108,19 @@ TEST_F(ProgressRoundABlock, TheTokenOrTheFieldKeepsTheBestRouteGoingStraightOn) 
   }
 }
 
+TEST_F(ProgressRoundABlock, AJourneyThatBeganBeforeTheUpgradeSendsNoFieldThatAnOldNodeRefuses) {
+  v1::RouteRequest with_range = asked;
+  with_range.set_with_range(true);
+  v1::RouteResponse given = route;
+  for (const bool has_token : {true, false}) {
+    if (!has_token) given.clear_progress();
+    const v1::NavigateRequest request = journey_on(map, with_range, given).request_at(asked.points(0));
+    EXPECT_EQ(request.continue_straight(), has_token);
+    EXPECT_EQ(request.with_range(), has_token);
+    EXPECT_EQ(request.progress().empty(), !has_token);
+  }
+}
+
 TEST_F(ProgressRoundABlock, AnOldTokenStillSaysHowTheRouteWasPlanned) {
   v1::NavigateRequest request = journey.request_at(at("BC", 0.2));
   request.set_continue_straight(false);
