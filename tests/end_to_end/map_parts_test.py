@@ -199,6 +199,10 @@ class MapParts(PartsCluster):
         self.assertEqual(done.returncode, 0, done.stderr)
 
     def test_5_the_cluster_switches_maps(self):
+        start, end = self.places[0], self.places[-1]
+        route = self.answer("Route", {"points": [start, end], "withPositions": True})
+        trip = {"position": start, "destination": end, "map": route["snapshot"]["map"]}
+        trip.update(segments=route["segments"], progress=route["progress"])
         for words in (["stage", self.next_map], ["switch"]):
             done = self.cluster.command("map", *words, "--url", self.cluster.urls(["ingest-0"]))
             self.assertEqual(done.returncode, 0, done.stderr)
@@ -206,6 +210,15 @@ class MapParts(PartsCluster):
         self.assertEqual(reply["snapshot"]["map"], json.loads(succeed("map", "info", self.next_map, "--json"))["id"])
         self.assertEqual(reply["durationsMs"], self.times_to_first)
         self.assertEqual([file for name in self.queries for file in self.maps_of(name).glob("*.map")], [])
+
+        # A node answers other_map until it has fetched the new map's roads along the route.
+        def carried():
+            current = self.answer("Navigate", trip)["current"]
+            return current.get("problem") != "other_map" and current
+
+        current = wait_for("the route to be carried over", carried)
+        self.assertEqual((current["distanceM"], current["durationMs"]), (route["distanceM"], route["durationMs"]))
+        self.assertIn("segments", current)
 
     def test_6_a_node_beside_another_shares_its_file(self):
         for neighbour, suffix in (("ingest-0", ".map"), ("query-0", ".parts")):
