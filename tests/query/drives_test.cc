@@ -383,13 +383,13 @@ class Drive {
 // By scene and kind of caller.
 using Scores = std::map<Scene, std::map<std::string, Score>>;
 
-Scores drive_in_every_scene(const map::Map& map, uint64_t usual_drives) {
-  World world{map};
-  const uint64_t first = number_in("KESTREL_FIRST_DRIVE", 1), drives = number_in("KESTREL_DRIVES", usual_drives);
+Scores drive_in_every_scene(World& world) {
+  const uint64_t first = number_in("KESTREL_FIRST_DRIVE", 1);
   Scores scores;
   for (size_t index = 0; index < kSceneNames.size(); ++index) {
     if ((number_in("KESTREL_SCENES", UINT64_MAX) >> index & 1) == 0) continue;
     const auto scene = static_cast<Scene>(index);
+    const uint64_t drives = number_in("KESTREL_DRIVES", scene == Scene::kClean ? 500 : 150);
     for (uint64_t seed = first; seed < first + drives; ++seed) {
       for (const bool has_token : {true, false}) Drive{world, scene, seed, has_token}.run(scores[scene]);
     }
@@ -412,11 +412,21 @@ Scores drive_in_every_scene(const map::Map& map, uint64_t usual_drives) {
 int most_wrong(Scene scene, const std::string& caller) {
   if (caller == "token") return scene == Scene::kStrays || scene == Scene::kRareCalls ? 40 : 10;
   if (scene == Scene::kStrays) return 900;
-  return caller == "trail" && scene != Scene::kEarlyStops ? 80 : 400;
+  if (caller == "trail") return 80;
+  return scene == Scene::kClean ? 125 : 400;
+}
+
+// Of the calls without a token, taken together, each kind of wrong answer is under 0.8% of the right ones.
+void expect_each_kind_is_rare(std::map<std::string, Score>& by_caller) {
+  std::map<std::string, int> answers = by_caller["bare"].answers;
+  for (const auto& [kind, count] : by_caller["trail"].answers) answers[kind] += count;
+  for (const char* kind : {"too long", "too short", "off_route", "changed"})
+    EXPECT_LT(answers[kind], answers["right"] / 125) << kind;
 }
 
 void expect_few_wrong(Scores scores) {
   for (auto& [scene, by_caller] : scores) {
+    if (scene == Scene::kClean) expect_each_kind_is_rare(by_caller);
     for (auto& [caller, score] : by_caller) {
       SCOPED_TRACE(fmt::format("{}, {}", kSceneNames[static_cast<size_t>(scene)], caller));
       EXPECT_GT(score.calls, 100);
@@ -429,6 +439,39 @@ void expect_few_wrong(Scores scores) {
   }
 }
 
+// A drive that shows a fault which is too rare for the few that each scene has.
+struct HardDrive {
+  std::string_view map;
+  Scene scene;
+  uint64_t seed;
+  bool has_token;
+  const char* never;
+};
+constexpr std::array kHardDrives{
+    // The driver starts on a closed road, whose nearest way out does not lead to the next point.
+    HardDrive{"porto", Scene::kClosedBefore, 100664, true, "failed"},
+    HardDrive{"porto", Scene::kClosedBefore, 101977, false, "failed"},
+    HardDrive{"malta", Scene::kClosedBefore, 100965, true, "failed"},
+    // The first fixes are a little nearer to a later pass, which lies beyond a closure.
+    HardDrive{"porto", Scene::kClosedAfter, 100072, false, "missed a closure"},
+    // The route sets off against the car's heading.
+    HardDrive{"porto", Scene::kNewRoutes, 101613, false, "off_route"},
+    HardDrive{"malta", Scene::kNewRoutes, 100813, false, "off_route"},
+    // The route turns round at the stop that is dropped.
+    HardDrive{"porto", Scene::kEarlyStops, 100008, false, "too long"},
+    HardDrive{"porto", Scene::kEarlyStops, 100254, false, "closed"},
+};
+
+void expect_hard_drives_right(World& world, std::string_view map) {
+  for (const HardDrive& hard : kHardDrives) {
+    if (hard.map != map) continue;
+    std::map<std::string, Score> scores;
+    Drive{world, hard.scene, hard.seed, hard.has_token}.run(scores);
+    ASSERT_EQ(scores.size(), 1) << hard.seed;
+    EXPECT_EQ(scores.begin()->second.answers[hard.never], 0) << hard.never << " in drive " << hard.seed;
+  }
+}
+
 class Drives : public testing::TestWithParam<const char*> {};
 
 TEST_P(Drives, NavigateFollowsTheDriver) {
@@ -436,7 +479,9 @@ TEST_P(Drives, NavigateFollowsTheDriver) {
   const auto file = test::real_data(fmt::format("maps/{}.osm.pbf", other != nullptr ? other : GetParam()));
   if (!file) GTEST_SKIP() << "KESTREL_REAL_DATA is not set";
   const map::Map map = test::make_map(import::read_osm(*file, {}, {}, {kProfiles.begin(), kProfiles.end()}).network);
-  expect_few_wrong(drive_in_every_scene(map, 150));
+  World world{map};
+  expect_few_wrong(drive_in_every_scene(world));
+  if (other == nullptr) expect_hard_drives_right(world, GetParam());
 }
 
 INSTANTIATE_TEST_SUITE_P(RealMaps, Drives, testing::Values("porto", "malta"),

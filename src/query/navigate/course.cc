@@ -108,9 +108,9 @@ void add_signs_in_first_leg(const Ground& ground, Course& course) {
   std::optional<size_t> last_repeated;
   for (size_t at = 1; at < segments.size(); ++at) {
     if (!ground.barriers.has_turn(map, {segments[at], segments[at - 1]})) {
-      course.signs.push_back({at, 0, kUnusedTurn, true});
+      course.signs.push_back({at, 0, kUnusedTurn, true, turns_round(map, segments[at - 1], segments[at])});
     } else if (foot_of_spur(ground, segments, at, course.may_end_either_way && course.legs.size() == 1)) {
-      course.signs.push_back({at, 0, kNeedlessWay, true});
+      course.signs.push_back({at, 0, kNeedlessWay, true, true});
     }
     const size_t before = std::exchange(seen.try_emplace(segments[at], at).first->second, at);
     const bool is_round_block =
@@ -126,6 +126,19 @@ void add_signs_in_first_leg(const Ground& ground, Course& course) {
     const uint64_t mouth = uint64_t{closures::kMouthCm} * map::Position::kEnd / (map.segment(first).length_cm + 1);
     course.signs.push_back({0, static_cast<uint16_t>(std::min<uint64_t>(mouth, map::Position::kEnd)), kBeforeStart});
   }
+}
+
+std::vector<size_t> closures_in(const Ground& ground, std::span<const SegmentId> leg) {
+  std::vector<size_t> found;
+  if (!ground.barriers.any()) return found;
+  const auto is_closed = [&](size_t at) {
+    return map::is_closed(ground.map, ground.barriers, ground.map.original_of(leg[at]));
+  };
+  for (size_t at = 1; at < leg.size(); ++at) {
+    if (is_closed(at) && !is_closed(at - 1) && !ground.barriers.is_approach(ground.map, {leg[at], leg[at - 1]}))
+      found.push_back(at);
+  }
+  return found;
 }
 
 // Where no turn joins two segments, a stop has been made.
@@ -159,6 +172,7 @@ std::optional<Course> read_course(const Ground& ground, const v1::NavigateReques
     if (course.legs.empty()) return std::nullopt;
     start_after_last_break(map, course.legs.front());
     add_signs_in_first_leg(ground, course);
+    course.closures = closures_in(ground, course.legs.front().segments);
   }
   course.segments = route.subspan(course.legs.front().segments.data() - route.data());
   course.next = course.legs.size() - 1 - stops.size();

@@ -29,6 +29,8 @@ struct Course {
     float cost = 0;
     // Whether a stop that has been made may lie somewhere on the segment.
     bool may_be_stop = false;
+    // Whether the route turns round to enter the segment.
+    bool turns_round = false;
   };
 
   // Up to the next stop, or the destination.
@@ -40,6 +42,8 @@ struct Course {
   // The leg to the next stop. Any before lead to stops that the call no longer lists.
   size_t next = 0;
   std::vector<Sign> signs;
+  // Without a token: the index of each segment of the first leg that leads into a closure and on through it, in order.
+  std::vector<size_t> closures;
   // Whether the legs come from a token. If not, a stop that has been made may hide in the first.
   bool is_as_planned = false;
   bool may_end_either_way = false;

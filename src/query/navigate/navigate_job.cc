@@ -190,7 +190,10 @@ bool NavigateJob::needs_freer_start() {
   }
   // A GPS error, or a few metres past the destination, may put the fix on a road from which nothing leads there.
   const bool is_shut = map::is_closed(map_, costs_.barriers, driver_on_route(map_, progress()).segment);
-  if (std::exchange(starts_on_route_, true) || (is_shut && left.length_cm(map_) > 0)) return false;
+  if (std::exchange(starts_on_route_, true)) return false;
+  // From a closed road, Route knows only the nearest way out. The driver's own may be the one that leads there.
+  if (is_shut && left.length_cm(map_) > 0 && !BarriersAhead{costs_, request_, rule_, progress()}.allow_turns(weights_))
+    return false;
   map::Snap start{.place = client::place_of(request_.position())};
   start.add({left.segments.front(), left.start_offset});
   best_.emplace(costs_, *best_request_, rule_,

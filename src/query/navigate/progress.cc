@@ -80,7 +80,7 @@ class Follower {
     const bool knows_place = !state.on_route.empty() || state.off_route;
     const bool has_news = !knows_place || !repeats_last_fix_ || !course_.signs.empty() || has_lost_places_;
     const bool may_be_early = !knows_place || (fixes_.size() > 1 && state.last_fix->unix_ms == 0);
-    RouteFilter filter{line, course_.signs, std::move(state), may_be_early};
+    RouteFilter filter{line, course_, std::move(state), may_be_early};
     if (has_news) {
       for (const match::Fix& fix : std::span{fixes_}.first(fixes_.size() - 1)) filter.step(fix);
       filter.step(fixes_.back(), starts(line, knows_place));

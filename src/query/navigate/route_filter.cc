@@ -46,9 +46,13 @@ constexpr double kUntimedBack = 8;
 // Two places are equally likely within the first of these, and rivals within the second.
 constexpr double kAlike = 0.07;
 constexpr double kSlight = 1;
+// A pass must fit so much better than an earlier one if it would hide a closure that lies between them.
+constexpr double kHidingClosure = 2;
 // A hypothesis is dropped if it costs so much more than the best, or lies this near to a better one.
 constexpr double kHopeless = 14;
 constexpr double kSamePlaceM = 10;
+// An app may take a stop for made when the driver is still this far from it.
+constexpr double kEarlyStopM = 50;
 
 // Whether the way between two places is clearly longer than the straight line.
 bool is_other_pass(const Spot& one, const Spot& other) {
@@ -90,9 +94,10 @@ struct RouteFilter::Step {
   double weight = 1;
 };
 
-RouteFilter::RouteFilter(const RouteLine& line, std::span<const Course::Sign> signs, State state, bool may_be_early)
+RouteFilter::RouteFilter(const RouteLine& line, const Course& course, State state, bool may_be_early)
     : line_(line),
-      signs_(signs),
+      signs_(course.signs),
+      closures_(course.closures),
       state_(std::move(state)),
       knew_nothing_(state_.on_route.empty() && !state_.off_route) {
   if (may_be_early) early_cost_ = 0;
@@ -106,7 +111,7 @@ RouteFilter::RouteFilter(const RouteLine& line, std::span<const Course::Sign> si
     return;
   }
   add_entry(0);
-  for (const Course::Sign& sign : signs) {
+  for (const Course::Sign& sign : signs_) {
     if (sign.may_be_stop) add_entry(sign.index);
   }
 }
@@ -249,6 +254,8 @@ void RouteFilter::step(const match::Fix& given, std::span<const Start> starts) {
       at_start.cost =
           std::min(at_start.cost, step.weight * (step.cost_of_misfit(seen.distance_m) + heading_cost(seen)));
     at_start.cost -= kAlike / 2;
+    // A driver who would be given this very route now has not left it.
+    if (knew_nothing_) if_it_fits = std::min(if_it_fits, at_start.cost);
     found.push_back(at_start);
   }
   std::erase_if(found, [](const Hypothesis& one) { return std::isinf(one.cost); });
@@ -275,6 +282,7 @@ void RouteFilter::step(const match::Fix& given, std::span<const Start> starts) {
   state_.off_route = step.elapsed_s || found.empty() ? off : std::nullopt;
   if (early_cost_) *early_cost_ += step.weight * kEarly;
   keep_likeliest(found);
+  has_several_fixes_ = state_.last_fix.has_value();
   state_.last_fix = given;
   state_.is_followed = true;
 }
@@ -309,13 +317,32 @@ double RouteFilter::cost_of_signs(const Spot& spot) const {
   return cost;
 }
 
+std::optional<Spot> RouteFilter::past_stop(const Course::Sign& sign, const Spot& before) const {
+  if (!sign.may_be_stop || before.index >= sign.index) return std::nullopt;
+  // A stop where the route turns round may lie anywhere on that road, so the nearest place on it is taken. Otherwise it
+  // lies at the junction.
+  const bool turns_round = sign.turns_round && has_several_fixes_;
+  if (turns_round && before.index + 1 == sign.index)
+    return line_.spot_at(sign.index, map::Position::kEnd - before.offset);
+  if (line_.along_m(turns_round ? sign.index - 1 : sign.index, 0) - before.along_m > kEarlyStopM) return std::nullopt;
+  return line_.spot_at(sign.index, turns_round ? map::Position::kEnd : 0);
+}
+
 // Signs choose among places on the route, and say nothing of whether the driver is on it.
 void RouteFilter::weigh_signs() {
   std::vector<Hypothesis>& all = state_.on_route;
   if (all.empty() || signs_.empty()) return;
   const double before = all.front().cost;
+  // An app may take a stop for made just before it is, when no fix can show that yet.
+  for (const Course::Sign& sign : signs_) {
+    for (size_t at = 0, count = all.size(); at < count && all.size() < 4 * kMostHypotheses; ++at) {
+      if (const std::optional<Spot> past = past_stop(sign, all[at].spot))
+        all.push_back({*past, past->along_m, all[at].cost + kSlight, all[at].held_s});
+    }
+  }
   for (Hypothesis& one : all) one.cost += cost_of_signs(one.spot);
   std::ranges::stable_sort(all, {}, &Hypothesis::cost);
+  all.resize(std::min(all.size(), kMostHypotheses));
   const double added = all.front().cost - before;
   for (Hypothesis& one : all) one.cost -= added;
 }
@@ -325,8 +352,10 @@ const Hypothesis* RouteFilter::driver() const {
   if (all.empty() || (state_.off_route && state_.off_route->cost < all.front().cost)) return nullptr;
   const Hypothesis* first = &all.front();
   for (const Hypothesis& one : all) {
-    if (one.cost <= all.front().cost + kAlike && one.spot.along_m < first->spot.along_m &&
-        is_other_pass(one.spot, first->spot))
+    const bool is_before_closure = std::ranges::upper_bound(closures_, one.spot.index) <
+                                   std::ranges::upper_bound(closures_, all.front().spot.index);
+    if (one.cost <= all.front().cost + (is_before_closure ? kHidingClosure : kAlike) &&
+        one.spot.along_m < first->spot.along_m && is_other_pass(one.spot, first->spot))
       first = &one;
   }
   return first;

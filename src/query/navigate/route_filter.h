@@ -31,7 +31,7 @@ struct Hypothesis {
   double held_s = 0;
 };
 
-// Borrows the line and the signs.
+// Borrows the line and the course.
 class RouteFilter {
  public:
   static constexpr size_t kMostHypotheses = 8;
@@ -61,14 +61,15 @@ class RouteFilter {
 
   // With an empty state, the driver may be anywhere. `may_be_early` says that the first fixes may be from before the
   // route, or before the part of it that was sent.
-  RouteFilter(const RouteLine& line, std::span<const Course::Sign> signs, State state, bool may_be_early);
+  RouteFilter(const RouteLine& line, const Course& course, State state, bool may_be_early);
 
   void step(const match::Fix& fix, std::span<const Start> starts = {});
   // Call it once, after the last step.
   void weigh_signs();
 
   const State& state() const { return state_; }
-  // Null if the driver is off the route. Of passes that are equally likely it takes the first, which hides no closure.
+  // Null if the driver is off the route. Of passes that are equally likely it takes the first, and it asks for more
+  // evidence before it takes one that has a closure behind it.
   const Hypothesis* driver() const;
   // The last pass that is nearly as likely as the driver's, or else that one.
   const Hypothesis& furthest_rival() const;
@@ -83,11 +84,14 @@ class RouteFilter {
   double cost_of_setting_off(const Step& step, const Spot& to) const;
   // Whether no car gets from there to the fix in the time, even in a straight line.
   bool is_out_of_reach(const Step& step, const Hypothesis& from) const;
+  // Where a driver who is about to make the sign's stop is once it has been made.
+  std::optional<Spot> past_stop(const Course::Sign& sign, const Spot& before) const;
   double cost_of_signs(const Spot& spot) const;
   void keep_likeliest(std::vector<Hypothesis>& found);
 
   const RouteLine& line_;
   const std::span<const Course::Sign> signs_;
+  const std::span<const size_t> closures_;
   State state_;
   const bool knew_nothing_;
   // The cost of all fixes so far being from before the route, and the first and last spots where it may then begin.
@@ -97,6 +101,7 @@ class RouteFilter {
   std::vector<Sighting> sightings_;
   std::vector<Hypothesis> found_;
   double within_m_ = kOnRouteWithinM;
+  bool has_several_fixes_ = false;
 };
 
 // The heading of a slower car may be anything.
