@@ -22,17 +22,32 @@
 | A fifth of the replies lost | 43, 0.1 | 19, 14 | 67, 68 |
 | A call every 32 s | 48, 7 | 21, 13 | 73, 71 |
 | Fixes with no times | 43, 0.6 | 12, 11 | 73, 72 |
-| One fix in 23 a stray | 62, 7 | 40, 22 | 84, 73 |
+| One fix in 23 a stray | 62, 7 | 40, 24 | 84, 73 |
 
-The trail column's first two rows use eight fixes, as the code does. Its other rows were run with 16, which in those two rows gave 15 and 13.
+The trail column uses eight fixes, as the code does. With 16, its first two rows were 15 and 13.
 
 - With a token, false `off_route` went from 62 to 0 in the clean scene and from 34,029 to 189 among strays, and false `closed` from 5 to 0 under closures.
-- Closures ahead that were missed went from 16 to 0 with a token, from 14 to 13 with a lone fix, and from 2 to 6 with a trail. Those six are two drives of bicycles that were taken for a later pass.
-- An app that drops a stop 50 m early and sends a trail but no token is told too much more often, 852 times for 410 on Porto and Malta, and `off_route` less often, 151 for 861. False `closed` rose there from 2 to 18. New routes with a trail got 8 false `off_route` for none.
+- Closures ahead that were missed went from 16 to 0 with a token and from 14 to 0 with a lone fix. With a trail there are 2, as before.
+- Under closures, calls that failed with `not_found` went from 172 to 0 with a token, from 43 to 0 with a trail and from 129 to 3 with a lone fix. Those three are not traced.
+- With a lone fix, all wrong answers together are 1% more than before in two scenes: roads closed after planning, and lost replies.
 - A wrong turn shows after 8 s in the median on Porto and Malta, and 16 s on Monaco, as before.
 - What is left with a token is mostly a driver who waits at the start, with 10 m of error, beside a later part of the route.
 - CPU for a call, in µs before and after, on a busy machine: 60 and 52 with a token, 47 and 41 with a lone fix, and 71 and 74 with a trail.
 - With 0.1% of Porto's ways changed, 498 of 500 routes across the city are carried over, and with 5%, 104. No route was lost that is planned anew along the same nodes.
+
+## Four faults of the first filter
+
+The first version was worse than 0.10.0 for a caller with a trail and no token in three scenes, and it kept some of that release's failures. The causes were found on the 2,000 seeds above, so these figures are not of held-out drives. `kHardDrives` keeps a drive or more of each kind.
+
+| Fault | 0.10.0 | First | Now | Cause and cure |
+|---|---|---|---|---|
+| A stop is dropped 50 m early: too long (Porto and Malta) | 410 | 852 | 359 | The sign of a made stop could only choose among hypotheses, and the trail had ruled out the way back. The sign now carries a hypothesis across its stop. Doing so only on the stop's own road left 471, and from 50 m before that road 359 |
+| The same: false `closed` | 2 | 18 | 0 | The driver was left before a turn that only a stop allows |
+| A fresh route is called `off_route` (Porto and Malta) | 0 | 8 | 0 | `Route` may set off against the car's heading, which then counted against the start. A driver who would be given this very start now has not left the route |
+| A closure is missed | 2 | 6 | 2 | A later pass beyond the closure fitted slightly better. It must now win by a cost of 2. In the two calls that are left it wins by 5 and 7 |
+| `not_found` with a token | 172 | 11 | 0 | All 11 drivers stood on a closed road, where the last attempt, from the driver's place on the route, was not made. It now is, if the route's own turns are open |
+
+The margin for closures has a price that the drives do not score: a driver who is past a road that has since closed, and beside an earlier pass, can be told `closed`. That is the safe side, as the reply has the best route.
 
 ## Tried, and wrong guesses
 
