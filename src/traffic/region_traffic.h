@@ -82,6 +82,11 @@ struct Counts {
   uint64_t tracks = 0;
 };
 
+class Corridors;
+class JamEstimator;
+// The result may borrow both arguments.
+using MakeJamEstimator = std::function<std::unique_ptr<JamEstimator>(const map::Map&, const Corridors&)>;
+
 // Use from one thread at a time.
 class RegionTraffic {
  public:
@@ -93,6 +98,9 @@ class RegionTraffic {
     UsualSettings usual;
     // As in Threads.
     bool plain_threads = false;
+    // Tries another estimator of jams. It is unset in nodes, as none has beaten the served one. Set it to score one.
+    // See journal/jam-sums.md.
+    MakeJamEstimator jam_estimator;
   };
 
   // Starts at free flow. Keeps a copy of `map`. It takes little memory until it hears of a driver.

@@ -22,6 +22,7 @@ class Drivers {
   // Calls `take` with each Shard::Queued, in the order in which they were added.
   void for_each_arrival(auto take) const;
   void clear_queue();
+  const PieceGraph& graph() const { return graph_; }
   std::span<Shard> shards() { return shards_; }
   std::span<const Shard> shards() const { return shards_; }
 

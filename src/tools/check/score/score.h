@@ -8,6 +8,7 @@
 #include "map/map.h"
 #include "tools/check/results.pb.h"
 #include "tools/sim/simulation.h"
+#include "traffic/region_traffic.h"
 
 namespace kestrel::check {
 
@@ -25,6 +26,8 @@ struct ScoreOptions {
   std::filesystem::path recording;
   // Of a recording's cars.
   double probe_share = 0.1;
+  // For a recording only: as in RegionTraffic::Options.
+  traffic::MakeJamEstimator jam_estimator;
 };
 
 pb::Score score(const map::Map& map, const ScoreOptions& options);
