@@ -45,7 +45,7 @@ class Guarantee {
     }
     std::vector<double> stretches;
     for (const auto& [from_m, count] : drivers) {
-      if (count >= 3) stretches.push_back(from_m);
+      if (count >= 3 && !is_near_passed_driver(from_m, second)) stretches.push_back(from_m);
     }
     return stretches;
   }
@@ -60,6 +60,18 @@ class Guarantee {
   bool has_driven_up(std::span<const Point> past) const {
     const auto far = std::ranges::find_if(past, [&](const Point& one) { return one.at_m > past[0].at_m + 100; });
     return far != past.end() && 2 * (far->at_m - past[0].at_m) > free_m_s_ * (far->second - past[0].second);
+  }
+
+  // Whether a driver who has been passed was slow within 100 m of that stretch in the last two minutes.
+  bool is_near_passed_driver(double from_m, double second) const {
+    return std::ranges::any_of(drives_, [&](const auto& entry) {
+      const auto is_slow_there = [&](const Point& from, const Point& to) {
+        return to.second > second - 120 && to.second <= second && to.at_m > from_m - 100 && to.at_m < from_m + 300 &&
+               2 * (to.at_m - from.at_m) <= free_m_s_ * (to.second - from.second);
+      };
+      const auto& [driver, drive] = entry;
+      return passed_s_.at(driver) <= second && std::ranges::adjacent_find(drive, is_slow_there) != drive.end();
+    });
   }
 
   // When a drive first got to a place.
@@ -143,7 +155,7 @@ double delay_near_s(const Street& street, const Road& road, double block_m, doub
 
 TEST(JamFloor, ThreeDriversWhoHaveEachLostNinetySecondsMakeSixtyOfDelay) {
   int judged = 0;
-  for (uint64_t seed = 0; seed < seed_count(100); ++seed) {
+  for (uint64_t seed = 0; seed < seed_count(150); ++seed) {
     Random random{seed};
     const Road& road = kRoads[random.below(kRoads.size())];
     const double block_m = random.uniform(80, 300);
@@ -172,7 +184,7 @@ TEST(JamFloor, ThreeDriversWhoHaveEachLostNinetySecondsMakeSixtyOfDelay) {
       break;
     }
   }
-  EXPECT_GT(judged, 8 * seed_count(100));
+  EXPECT_GT(judged, 3 * seed_count(150));
 }
 
 }  // namespace

@@ -15,12 +15,14 @@ namespace {
 constexpr size_t kFloorDrivers = 3;
 constexpr float kFloorStretchM = 240;
 constexpr float kFloorLostS = 82;
-constexpr float kFloorDelayS = 63;
+constexpr float kFloorDelayS = 65;
 // A car that has lost more on so short a way may be parked, and is left to the estimator. The promise has 15 minutes.
 constexpr float kFloorMostLostS = 1000;
 // A car that a probe has driven freely past is at a kerb or a rank for this long. The promise has half an hour.
 constexpr int32_t kFloorPassedS = 1700;
 constexpr float kFloorFreePace = 2;
+// So are the cars this near to it. The promise has 100 m.
+constexpr float kInLineM = 60;
 // The promised delay lies on the segments within 200 m of the drivers. Those within the first distance surely count,
 // and those within the second may.
 constexpr float kSurelyNearM = 150;
@@ -99,6 +101,13 @@ void JamFloor::apply(int32_t now, const std::function<bool(int64_t age_s)>& may_
   note_later_arrivals();
   std::vector<Car> held = held_cars(now);
   std::erase_if(held, [&](const Car& car) { return may_be_old(now - car.heard); });
+  std::vector<std::pair<uint32_t, float>> passed;
+  for (const Car& car : cars_) {
+    if (car.index != Corridors::kEnd && car.lost_s > 0 && car.last_slow >= now - kSilentS &&
+        car.passed >= now - kFloorPassedS)
+      passed.emplace_back(corridors_[car.index].corridor, car.at_m);
+  }
+  std::ranges::sort(passed);
   Ramps ramps{map_};
   // Any three drivers on a stretch include three that follow one another.
   for (size_t at = 0; at + kFloorDrivers <= held.size(); ++at) {
@@ -106,6 +115,10 @@ void JamFloor::apply(int32_t now, const std::function<bool(int64_t age_s)>& may_
     const Car& first = held[at + kFloorDrivers - 1];
     const bool is_one_road = corridors_[last.index].corridor == corridors_[first.index].corridor;
     if (!is_one_road || first.at_m - last.at_m > kFloorStretchM) continue;
+    // The newest taxis of a rank have yet to be passed, but stand in line with those that have been.
+    const uint32_t corridor = corridors_[last.index].corridor;
+    const auto beside = std::ranges::lower_bound(passed, std::pair{corridor, last.at_m - kInLineM});
+    if (beside != passed.end() && *beside <= std::pair{corridor, first.at_m + kInLineM}) continue;
     // The matcher puts many of a ramp's cars on the motorway beside it, and only the estimator can tell them apart.
     const map::Segment& segment = map_.segment(segments_[last.index]);
     const bool is_highway = segment.road_class <= map::RoadClass::kTrunk && !segment.has(map::Segment::kLink);
@@ -171,7 +184,11 @@ void JamFloor::update(Car& car, const Car& report) const {
     };
     if (distance_m(place_of(car), place_of(report)) < kWanderM) return;
   }
-  if (car.index != report.index) std::tie(car.since, car.since_m) = std::pair{report.since, report.since_m};
+  if (car.index != report.index) {
+    car.drove_on = car.index == Corridors::kEnd || std::abs(report.at_m - car.at_m) > kWanderM;
+    car.since = report.since;
+    car.since_m = report.since_m;
+  }
   car.index = report.index;
   car.at_m = report.at_m;
 }
@@ -207,13 +224,13 @@ void JamFloor::note_later_arrivals() {
   for (size_t at = 0, first = 0; at < placed.size(); ++at) {
     Car& car = *placed[at];
     if (car.index != placed[first]->index) first = at;
-    latest[at] = at == first ? car.since : std::max(latest[at - 1], car.since);
+    latest[at] = std::max(at == first ? kNeverPassed : latest[at - 1], car.drove_on ? car.since : kNeverPassed);
     const auto is_ahead = [&](const Car* other) { return other->since_m > car.at_m + kWanderM; };
     const auto others = std::span{placed}.subspan(first, at - first);
     const auto ahead = static_cast<size_t>(std::ranges::partition_point(others, is_ahead) - others.begin());
     if (ahead == 0) continue;
     const int32_t arrived = latest[first + ahead - 1];
-    if (car.last_slow >= arrived &&
+    if (arrived > car.since && car.last_slow >= arrived &&
         static_cast<float>(arrived - car.since) > kFloorFreePace * free_s(car.index) + 2 * Loss::kListedS)
       car.passed = std::max(car.passed, arrived);
   }

@@ -50,6 +50,8 @@ class JamFloor {
     // When it was first slow on that segment, and where.
     int32_t since = 0;
     float since_m = 0;
+    // Whether it drove onto that segment, and did not creep there or seem to by GPS error.
+    bool drove_on = true;
     // When a probe last drove freely past it.
     int32_t passed = kNeverPassed;
     // These three are as in a Loss.
