@@ -45,10 +45,23 @@ So a car reports each fix while its loss is between 76 and 100 s.
 Its first worlds were too easy: without the floor, only 1 of 100 failed. With cars that stop in line and far apart, 7 did.
 Rule B17 of the promises' check keeps three such cars standing through a cluster's faults.
 
+Of 3,000 seeds, two fail: 2719 and 2869. In both, a car that should count is missing after a start from a summary, which the test makes with no replay of probes. By reading, it slowed in those very seconds, and so was in no spell. The promise leaves that out, and the oracle does not.
+
 Most of the oracle's failures along the way were its own. It must be as ready as the matcher to see an overtaking between two fixes that are 15 s apart.
 
 ## What it costs and gains
 
-@FLOOR@
+These compare 0.10.0 with the same estimator and the floor. [The families](jam-families.md) have the whole table.
 
-A probe takes about 4% more instructions and 6% more simulated cache misses than its last budget in `bench/counts`, and a track has 16 more bytes. The floor's own functions are 2.4% of the instructions.
+| | 0.10.0 | With the floor |
+|---|---|---|
+| SUMO's San Francisco: shown within 120 s, of 2,391 jams | 90.1% | 90.4% |
+| False jams there | 0.135% | 0.137% |
+| Of answers at its ranks | 3.6% | 4.0% |
+| Long waves shown in time | 71.8% | 85.6% |
+| Jams with a fix every 20 to 60 s shown in time | 81.6% | 94.0% |
+| Overstated answers at drawn ranks | 8.6% | 8.8% |
+
+
+With the floor, a probe took 4.1% more instructions and 5.8% more simulated cache misses than its budget in `bench/counts`, and a track has 16 more bytes. The floor's own functions were 2.4% of the instructions.
+The budget was raised to those counts. Later fixes, and other changes at the same time, added 1.9% and 1.7%.

@@ -16,4 +16,5 @@ A queue also stands while its place has no feed and a car that went into its tun
 
 **On the way.** Holding only the tunnel's own segments, and only for three cars, left 14 of 400. Awaiting a car for as long as it is remembered kept a blockage for half an hour under rare probes.
 Six of 400 queues still lose half. They had shown 27 to 74 s, and are about as fast as the slowest traffic that is no jam, so parts of them come and go with a live feed too.
-The test therefore takes queues that had shown 60 s, and asks for a third.
+The test therefore takes queues that had shown 60 s, and asks for a third. Of 1,900 seeds, four fail that. They had shown 61 to 69 s.
+The two that were read lost it about two minutes after the feed had stopped, at a pace of 3.5 where a jam begins at 3.

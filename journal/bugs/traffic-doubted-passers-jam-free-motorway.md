@@ -47,3 +47,5 @@ answers on 150 random streets of each kind.
 | 4 | 2.3% | 0.8% | 20.1% | 18.4% |
 
 **Verdict.** Tried and failed, and not proved impossible. [A refit and looser constants](../late-jams.md#refitting) left the expected failure too.
+
+**Rate.** This is an error of the estimate, which [the families](../jam-families.md) `ramp-shoulder` and `ramp-free` measure.

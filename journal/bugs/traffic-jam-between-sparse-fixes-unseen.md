@@ -72,3 +72,5 @@ stretch that the car's speed in the queue explains, and half as much again. On 3
 
 **Verdict.** An unmapped tunnel is proved impossible, and the attempt at sparse fixes failed. The wait in a mapped tunnel is partly fixed: [a busy one shows sooner](../late-jams.md#blocked-tunnels), though not in two minutes.
 The tests are `Tunnels.ABusyOneShowsItsBlockageInFourMinutesWheneverThatBegins` and `ButCarsWhoseFixesComeLateAreNotOverdue`. That costs 8 bytes a driver, and 2.4% more cache misses a probe.
+
+**Rate.** This is an error of the estimate, which [the families](../jam-families.md) `blocked-tunnel`, `slow-tunnel` and `very-sparse-fixes` measure.

@@ -9,3 +9,5 @@ Status: open, after attempts that failed. Found by `kestrel score` in SUMO's wor
 **Failed attempts.** That entry has about thirty changes and three fits. Each either gained next to nothing or made more false jams.
 
 **Test.** `PlainJams.AQueueShowsInTwoMinutesOfItsThirdProbeHoweverRareTheyAre` is an expected failure, for one of the causes.
+
+**Rate.** This is an error of the estimate, which [the families](../jam-families.md) `crawl`, `standstill` and `stop-and-go` measure.

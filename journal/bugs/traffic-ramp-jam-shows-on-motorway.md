@@ -58,3 +58,5 @@ jammed free motorways, so it was undone. These are wrong answers on 300 random s
 | Only the ramp stops and goes | 2.3% | 2.9% | 2.3% |
 
 **Verdict.** Tried and failed, and not proved impossible. [A refit and looser constants](../late-jams.md#refitting) left the expected failure too.
+
+**Rate.** This is an error of the estimate, which [the families](../jam-families.md) `ramp-queue` and `ramp-both` measure.

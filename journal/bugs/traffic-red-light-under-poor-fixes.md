@@ -33,3 +33,5 @@ still expected to fail.
 **Cost.** A standstill whose first car is just past a light counts for no more than its wait in the first 100 s, as one at the light does.
 
 **Verdict.** Tried and failed, and not proved impossible. [A refit and looser constants](../late-jams.md#refitting) left the expected failure too.
+
+**Rate.** This is an error of the estimate, which [the families](../jam-families.md) `poor-gps-jam` and `poor-gps-light` measure.

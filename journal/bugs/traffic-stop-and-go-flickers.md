@@ -53,3 +53,5 @@ SUMO's rows pool eight runs: Porto and Malta on seeds 7302 and 7303, with 5% and
 | SUMO: jams shown in time, of 702 | 630 | 630 | 348 for 350 on 7303 |
 | False answers where cars stand, of 752,059 | 2,340 | 2,341 | 1,504 for 1,501 on 7303 |
 | Elsewhere, of 5.2 million | 3,157 | 3,157 | 1,168 for 1,133 on 7303 |
+
+**Rate.** This is an error of the estimate, which [the families](../jam-families.md) `stop-and-go` and `long-waves` measure. With [the floor](../jam-floor.md), `PlainJams.StopAndGoWithLongerRollsStillShows` passes, and is no longer an expected failure.

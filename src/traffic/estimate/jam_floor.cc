@@ -61,7 +61,7 @@ void JamFloor::restore(std::span<const Spell> spells, int32_t now) {
     float way_m = 0;
     for (const Spell::Mark& mark : spell.marks) way_m += corridors_.metres_of(mark);
     const float way_s = way_m / metres_per_second(map_.segment(segments_[last.index]).free_flow);
-    car.lost_s = (static_cast<float>(spell.heard - spell.since + Spell::kUnreportedS / 2) - way_s) * kFloorStretchM /
+    car.lost_s = (static_cast<float>(spell.heard - spell.since) + kLongestUnheardS - way_s) * kFloorStretchM /
                  std::max(way_m, kFloorStretchM);
   }
   watch_segments();

@@ -113,7 +113,7 @@ def marks():
 
 
 def standstills():
-    """In one park after another, three cars that have stood for 96 s stand for some minutes more. Nobody passes them."""
+    """In each park in turn, three cars that have stood for 96 s stand for some minutes more. Nobody passes them."""
 
     def stand():
         roamer = Roamer()
