@@ -52,7 +52,7 @@ The sparse fixes looked like too few examples, and were a bug: one fix does not 
 | Answers over twice the truth there, and in the worst run | 4.3%, 7.3% | 4.3%, 7.3% | 2.7%, 4.6% | 8% |
 | Excess before a light, as the mean of the runs' medians | 0.8% | 0.8% | 4.2% | 10% |
 
-@BIAS@
+Lowering the last bias by 0.35 afterwards gave 92.7% shown, and still 0.172% false jams. So at equal false jams it may be no better than the served one in this city.
 
 [In the families](jam-families.md#the-rates) it is far better at tunnels, frozen gateways, shoulders, long waves, sparse fixes and phones that report only when they move. It was fitted on other seeds of those same families, and the served one was not, which flatters it.
 It is worse beyond chance in overstated answers at kerb stops, a ramp's queue, a slow tunnel, a tunnel's garage and a rank under new owners. It misses more of a standstill beside a ramp, and of a jam under new owners. Its error at each kind of red light is 0.2 to 1.1 points higher.
