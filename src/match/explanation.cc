@@ -17,9 +17,15 @@ constexpr float kUsualDriveS = 20;
 constexpr float kVagueAfterS = 20;
 // A longer line whose time is not known is not worth a search of the roads.
 constexpr float kFarthestSkipM = 2000;
+// The car is given at least this long for such a line, as its way may have been a loop.
+constexpr double kLeastSkipS = 60;
+// Two skips within this time may be the way to a run of strays and back.
+constexpr float kPairedSkipsS = 300;
 
 // An explanation that may cost at most this much more than the best is tried, as its rival.
 constexpr float kRivalCost = 3;
+// One that has been found, and costs at most this much more, may still win by how it fits the next reading.
+constexpr float kRunnerUpCost = 10;
 // Costs overstate the evidence by about this factor.
 constexpr float kOverstatement = 1.5F;
 
@@ -29,6 +35,7 @@ constexpr float kGivenUpCost = 25;
 constexpr float kFutureCost = 12;
 constexpr size_t kMostSearchesOverStrays = 2;
 constexpr size_t kMostOpenChains = 12;
+constexpr size_t kMostChainsOfReading = 3;
 constexpr size_t kMostOpenStands = 4;
 
 // Of a longer time between two fixes than the straight line takes at a crawl, the car stood the rest.
@@ -38,7 +45,7 @@ double driving_s(double elapsed_s, double line_m) {
   return std::min(elapsed_s, kLongestIdleS + line_m / kSlowSpeed);
 }
 
-// One pass over the readings. For each it finds the cheapest chain in which that one is true.
+// One pass over the readings. For each it finds the cheapest chains in which that one is true.
 class Explainer {
  public:
   Explainer(Tracer& tracer, const Readings& trace, std::span<const Reading> readings)
@@ -74,6 +81,8 @@ class Explainer {
     float length_m = 0;
     // The mean over the last link. Negative if that tells nothing of the next.
     float speed_m_s = -1;
+    // The reading after its last skip of the clock, if that had a discount.
+    std::optional<size_t> discounted_at;
     Tracer::Sighted sighted;
     Trace trace;
     // Those that lost at this reading.
@@ -101,21 +110,16 @@ class Explainer {
     float cost = 0;
     float least_cost = 0;
     Coordinate place;
-  };
-  // A chain that has competed with others.
-  struct Contender {
-    uint32_t parts_at_fix = 0;
-    float cost = 0;
-    float length_m = 0;
+    bool is_discounted = false;
   };
 
   const Reading& now() const { return readings_[at_]; }
 
-  // Finds the cheapest chain that ends in the current reading, and its rivals.
+  // Finds the cheapest chains that end in the current reading, and their rivals.
   void weigh_reading() {
     previous_ = std::exchange(newest_, nullptr);
-    contenders_.clear();
-    limit_ = kGivenUpCost + cost_so_far(*open_.front().chain, at_ + 1);
+    found_.clear();
+    limit_ = first_limit();
     if (at_ > 0 && odds_.line_cost(at_ - 1, at_) > 0) {
       for (Open& open : open_) open.roads_cost = 0;
     }
@@ -128,7 +132,42 @@ class Explainer {
       }
       try_options();
     }
-    if (newest_ != nullptr) newest_->rivals = rivals_of(*newest_, now().index);
+    if (found_.size() > 1) merge_found();
+  }
+
+  // A chain that passes over strays has not yet paid for the way back, and so seems cheaper than it is. The limit
+  // always allows that way, and a next step after it. Otherwise a run of strays could never end.
+  float first_limit() const {
+    constexpr float kUsualStepCost = 6;
+    const Chain& best = *open_.front().chain;
+    float limit = kGivenUpCost + cost_so_far(best, at_ + 1);
+    if (!best.is_empty() && odds_.has_strays(best.reading, at_)) {
+      const float jump_cost = Odds::jump_cost(distance_m(best.sighted.place, now().place));
+      limit = std::max(limit, best.cost + odds_.passing(best.reading, at_) + jump_cost + kRivalCost);
+    }
+    return previous_ == nullptr ? limit : std::max(limit, previous_->cost + kUsualStepCost);
+  }
+
+  // Chains that came to this reading in different ways may face different ways, so the next reading has to decide
+  // between them. The others become rivals.
+  void merge_found() {
+    std::ranges::stable_sort(found_, {}, &Chain::cost);
+    size_t kept = 1;
+    for (Chain* loser : std::span{found_}.subspan(1)) {
+      const auto came_alike = [&](const Chain* other) {
+        return other->link == loser->link && other->before->reading == loser->before->reading;
+      };
+      const auto end = found_.begin() + static_cast<ptrdiff_t>(kept);
+      const auto alike = std::find_if(found_.begin(), end, came_alike);
+      const bool may_win =
+          loser->link != Link::kStands && newest_->link != Link::kStands && loser->cost < newest_->cost + kRunnerUpCost;
+      if (alike == end && may_win && kept < kMostChainsOfReading) {
+        found_[kept++] = loser;
+      } else {
+        add_rival(alike == end ? *newest_ : **alike, *loser, loser->cost, now().index);
+      }
+    }
+    found_.resize(kept);
   }
 
   void list_options(const Open& open) {
@@ -141,7 +180,8 @@ class Explainer {
       list_drives(open);
     } else if (at_ + 1 < readings_.size()) {
       const float cost = odds_.starting(at_);
-      options_.push_back({&chain, Link::kStarts, false, cost, cost, now().place});
+      // A later start is a rival if it is close after its first step, which may cost the other chains more.
+      options_.push_back({&chain, Link::kStarts, false, cost, cost - kRivalCost, now().place});
     }
   }
 
@@ -177,6 +217,11 @@ class Explainer {
     if (line_m < kLeastSkipM || guessed_s(line_m) < elapsed_s) return;
     option.link = Link::kClockSkips;
     option.cost += Odds::clock_skip_cost(line_m);
+    if (option.cost - Odds::kLoneSkipDiscount > limit_) return;
+    const bool is_paired = chain.discounted_at && odds_.seconds(*chain.discounted_at, at_) < kPairedSkipsS;
+    const float discount = is_paired ? -Odds::kLoneSkipDiscount : odds_.skip_discount(from, at_, line_m);
+    option.is_discounted = discount > 0;
+    option.cost -= discount;
     option.least_cost = option.cost + open.roads_cost + kRivalCost / 2;
     options_.push_back(option);
   }
@@ -196,10 +241,8 @@ class Explainer {
       for (Open& open : open_) {
         if (option.passes_strays && open.chain->reading <= option.chain->reading) open.roads_cost = chain->roads_cost;
       }
-      contenders_.push_back({option.chain->sighted.index, chain->cost, chain->length_m});
-      if (newest_ != nullptr && newest_->cost <= chain->cost) continue;
-      if (newest_ == nullptr) newest_ = &chains_.emplace_back();
-      *newest_ = std::move(*chain);
+      Chain* const found = found_.emplace_back(&chains_.emplace_back(std::move(*chain)));
+      if (newest_ == nullptr || found->cost < newest_->cost) newest_ = found;
       limit_ = std::min(limit_, newest_->cost + kRivalCost);
     }
     options_.clear();
@@ -218,16 +261,21 @@ class Explainer {
     if (std::optional<Chain> longer = prolonged_stand(option)) return longer;
     const float line_m = before.is_empty() ? 0 : distance_m(before.sighted.place, option.place);
     const bool is_clocked = is_timed_ && option.link == Link::kDrives;
-    const double elapsed_s = is_clocked ? driving_s(odds_.seconds(before.reading, at_), line_m) : guessed_s(line_m);
+    const bool skips = option.link == Link::kClockSkips;
+    const double elapsed_s = is_clocked ? driving_s(odds_.seconds(before.reading, at_), line_m)
+                                        : std::max(guessed_s(line_m), skips ? kLeastSkipS : 0);
     const float weight = std::min(1.F, kUsualDriveS / static_cast<float>(elapsed_s));
-    const bool skips_far = option.link == Link::kClockSkips && line_m > kFarthestSkipM;
+    const bool skips_far = skips && line_m > kFarthestSkipM;
     // No roads cost more than a jump. A skip of the clock has paid for its distance.
-    const float jump_cost = skips_far ? 0 : Odds::jump_cost(option.link == Link::kClockSkips ? 0 : line_m);
+    const float jump_cost = skips_far ? 0 : Odds::jump_cost(skips ? 0 : line_m);
     Terms terms{.may_be_vague = !option.passes_strays && elapsed_s > kVagueAfterS,
                 .is_straight = option.link == Link::kDrives && odds_.is_drawn(before.reading, at_)};
-    if (option.cost + jump_cost > limit_) terms.ceiling = (limit_ - option.cost) / weight;
+    if (option.link != Link::kStarts && option.cost + jump_cost > limit_)
+      terms.ceiling = (limit_ - option.cost) / weight;
 
     Chain chain{.before = &before, .reading = at_, .link = option.link, .trace = before.trace};
+    if (!skips) chain.discounted_at = before.discounted_at;
+    if (option.is_discounted) chain.discounted_at = at_;
     Tracer::let_go_if_adrift(chain.trace, now());
     if (skips_far) chain.trace.restart();
     if (chain.trace.hypotheses().empty()) chain.trace.expect_error_scale(error_scale_);
@@ -263,6 +311,7 @@ class Explainer {
         previous_->before != option.chain || distance_m(previous_->sighted.place, option.place) > kSameMiddleM)
       return std::nullopt;
     Chain chain = *previous_;
+    chain.rivals.clear();
     chain.reading = at_;
     chain.sighted.index = now().index;
     chain.cost = option.cost + chain.roads_cost;
@@ -273,28 +322,32 @@ class Explainer {
     return chain.is_empty() ? odds_.starting_so_far(next) : chain.cost + odds_.passing_so_far(chain.reading, next);
   }
 
-  // Opens the chain that ends in the current reading, and gives up those that have become too dear.
+  // Opens the chains that end in the current reading, and gives up those that have become too dear, but not the newest.
   void move_on() {
-    if (newest_ != nullptr) open_.push_back({newest_});
+    for (const Chain* chain : found_) open_.push_back({chain});
     for (Open& open : open_) open.cost = cost_so_far(*open.chain, at_ + 1);
     std::ranges::sort(open_, {}, &Open::cost);
     const float limit = open_.front().cost + kGivenUpCost;
     while (open_.size() > kMostOpenChains || open_.back().cost > limit) open_.pop_back();
+    if (newest_ != nullptr && std::ranges::find(open_, newest_, &Open::chain) == open_.end())
+      open_.push_back({newest_, newest_->cost});
     while (!stands_.empty() && (stands_.size() >= kMostOpenStands || stands_.back().cost > limit)) stands_.pop_back();
     if (newest_ != nullptr && newest_->link != Link::kStands)
       stands_.push_back({newest_, newest_->cost + kStandCost, Stand{now().place}});
   }
 
-  std::vector<Rival> rivals_of(const Chain& winner, uint32_t to_fix) const {
-    std::vector<Rival> rivals;
-    for (const Contender& loser : contenders_) {
-      if (loser.cost > winner.cost + kRivalCost || loser.length_m == winner.length_m) continue;
-      rivals.push_back({.from_fix = std::min(loser.parts_at_fix, winner.before->sighted.index),
-                        .to_fix = to_fix,
-                        .chance = 1 / (1 + std::exp((loser.cost - winner.cost) / kOverstatement)),
-                        .change_m = std::abs(loser.length_m - winner.length_m)});
+  // Notes on the winner that a chain of some cost has lost to it, if that was close. It differs from where they fork.
+  static void add_rival(Chain& winner, const Chain& loser, float cost, uint32_t to_fix) {
+    if (cost > winner.cost + kRivalCost || loser.length_m == winner.length_m) return;
+    const Chain *shared = winner.before, *other = &loser;
+    while (shared != other && !shared->is_empty()) {
+      const Chain*& later = other->is_empty() || shared->reading > other->reading ? shared : other;
+      later = later->before;
     }
-    return rivals;
+    winner.rivals.push_back({.from_fix = shared->sighted.index,
+                             .to_fix = to_fix,
+                             .chance = 1 / (1 + std::exp((cost - winner.cost) / kOverstatement)),
+                             .change_m = std::abs(loser.length_m - winner.length_m)});
   }
 
   Explanation conclude() {
@@ -303,12 +356,11 @@ class Explainer {
     if (open_.empty()) return {};
     for (Open& open : open_) open.cost = open.chain->cost + odds_.passing(open.chain->reading, readings_.size());
     std::ranges::sort(open_, {}, &Open::cost);
-    contenders_.clear();
-    for (const Open& open : open_) contenders_.push_back({open.chain->sighted.index, open.cost, open.chain->length_m});
     Chain last = *open_.front().chain;
     last.cost = open_.front().cost;
+    for (const Open& open : open_) add_rival(last, *open.chain, open.cost, readings_.back().index);
 
-    Explanation best{.rivals = rivals_of(last, readings_.back().index)};
+    Explanation best;
     std::vector<Tracer::Sighted> fixes;
     std::vector<uint32_t> after_skips;
     for (const Chain* chain = &last; !chain->is_empty(); chain = chain->before) {
@@ -339,13 +391,14 @@ class Explainer {
   // Both are cheapest first.
   std::vector<Open> open_;
   std::vector<OpenStand> stands_;
-  // The chains that end in the current reading and in the one before, if any do.
+  // The cheapest chains that end in the current reading and in the one before, if any do.
   Chain* newest_ = nullptr;
   const Chain* previous_ = nullptr;
   // A chain for the current reading that costs more is of no interest.
   float limit_ = 0;
   std::vector<Option> options_;
-  std::vector<Contender> contenders_;
+  // All chains that end in the current reading.
+  std::vector<Chain*> found_;
 };
 
 }  // namespace

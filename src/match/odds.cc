@@ -96,11 +96,25 @@ float Odds::speed_cost(float m_s, float free_flow_m_s, float before_m_s, float e
   constexpr float kChangePerS = 0.15F;
   constexpr float kCostPerSpeed = 0.8F;
   const float speeding = m_s - kFreeFlows * free_flow_m_s - kSpareSpeed;
-  const float lurching = before_m_s < 0 ? 0 : std::abs(m_s - before_m_s) - kUsualChange - kChangePerS * elapsed_s;
+  // Slowing down is free, or one step that is too fast would be paid for twice.
+  const float lurching = before_m_s < 0 ? 0 : m_s - before_m_s - kUsualChange - kChangePerS * elapsed_s;
   return kCostPerSpeed * (std::max(speeding, 0.F) + std::max(lurching, 0.F));
 }
 
 float Odds::clock_skip_cost(float line_m) { return kClockSkipCost + scatter_cost(line_m); }
+
+float Odds::skip_discount(size_t from, size_t to, float line_m) const {
+  constexpr float kFarthestM = 1000;
+  constexpr int64_t kAroundMs = 40'000;
+  constexpr double kLeastDriveM = 50;
+  if (line_m > kFarthestM) return 0;
+  const Reading &last = readings_[from], &next = readings_[to];
+  const auto before = std::ranges::upper_bound(readings_, last.unix_ms - kAroundMs, {}, &Fix::unix_ms);
+  const auto after = std::ranges::lower_bound(readings_, next.unix_ms + kAroundMs, {}, &Fix::unix_ms);
+  const bool drives = before != readings_.begin() && distance_m((before - 1)->place, last.place) > kLeastDriveM &&
+                      after != readings_.end() && distance_m(next.place, after->place) > kLeastDriveM;
+  return drives ? kLoneSkipDiscount : 0;
+}
 
 float Odds::jump_cost(float line_m) { return kMissingRoadCost + scatter_cost(line_m); }
 

@@ -13,6 +13,8 @@ namespace kestrel::match {
 // Readings are named by their places in the span. Borrows it, and the trace.
 class Odds {
  public:
+  static constexpr float kLoneSkipDiscount = 9;
+
   // Tells whether roads run all along the straight line between two places.
   using AlongRoads = std::function<bool(Coordinate, Coordinate)>;
 
@@ -43,6 +45,9 @@ class Odds {
   // For a line of this length that takes more time than the clock shows, or that no road leads along.
   static float clock_skip_cost(float line_m);
   static float jump_cost(float line_m);
+  // Skips are dear only because strays can pose as them: as one at an end of the trace, and elsewhere as two. So a
+  // short one costs this much less if the car is seen to drive for a while on both sides, unless another soon follows.
+  float skip_discount(size_t from, size_t to, float line_m) const;
   // What the length of the line between two true readings costs by itself. With no times, nothing else judges it.
   float line_cost(size_t from, size_t to) const;
   // Whether it is long only because its road is straight, as in a route's own line, which has no times.

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "match/tidy.h"
+#include "match/vec.h"
 
 namespace kestrel::match {
 namespace {
@@ -63,6 +64,31 @@ std::vector<Reading> telling_readings(std::span<const Fix> fixes, bool is_timed)
   return kept;
 }
 
+// Drops the speeds if most steps are far shorter than they say, as when they are in km/h, and the headings if most
+// steps lead elsewhere. The filter finds that out too, but only step by step, so chains would rather pass over fixes.
+void drop_false_motion(std::span<Reading> readings) {
+  constexpr float kMostSpeedRatio = 1.6F;
+  constexpr float kLeastCosine = 0.6F;
+  constexpr int kLeastWitnesses = 2;
+  int against_speeds = 0;
+  int against_headings = 0;
+  for (size_t at = 1; at < readings.size(); ++at) {
+    const Fix &from = readings[at - 1], &to = readings[at];
+    if ((to.speed_m_s < 0 && to.heading < 0) || from.place == to.place) continue;
+    const Vec step = Frame{from.place, Frame::metres_per_x_at(from.place)}.to_metres(to.place);
+    const float claimed_m = (from.speed_m_s + to.speed_m_s) / 2 * static_cast<float>(to.unix_ms - from.unix_ms) / 1000;
+    if (std::min(from.speed_m_s, to.speed_m_s) >= 0 && claimed_m > kLeastMoveM)
+      against_speeds += claimed_m > kMostSpeedRatio * step.length() ? 1 : -1;
+    if (std::min(from.heading, to.heading) < 0 || step.length() < 2 * kLeastMoveM) continue;
+    const float along_m = std::max(step.dot(heading_vector(from.heading)), step.dot(heading_vector(to.heading)));
+    against_headings += along_m < kLeastCosine * step.length() ? 1 : -1;
+  }
+  for (Fix& fix : readings) {
+    if (against_speeds >= kLeastWitnesses) fix.speed_m_s = Fix::kUnknown;
+    if (against_headings >= kLeastWitnesses) fix.heading = Fix::kUnknown;
+  }
+}
+
 // A move that the next one undoes may lead to strays and back, so neither of the two counts.
 double long_step_of(std::span<const Reading> readings) {
   constexpr double kLeastM = 40;
@@ -95,6 +121,7 @@ Readings::Readings(std::span<const Fix> given) : fixes(as_meant(given)) {
   is_timed = is_timed && has_useful_clock(fixes);
   if (!is_timed) guess_all_times(fixes);
   telling = telling_readings(fixes, is_timed);
+  drop_false_motion(telling);
   if (!is_timed) long_step_m = long_step_of(telling);
 }
 

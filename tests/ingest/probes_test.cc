@@ -60,6 +60,22 @@ TEST(PackBatch, RejectsEachBadProbeWithItsReasonAndKeepsTheGood) {
   }
 }
 
+TEST(PackBatch, TakesAnAccuracyOfZeroForUnknown) {
+  const test::Town town{"A-B"};
+  v1::PushProbesRequest request;
+  for (const double accuracy : {0.0, -1.0, 5.0}) add_probe(request, town.place('A')).set_accuracy(accuracy);
+  const std::array batches{pack_batch(town.map(), request, kNow),
+                           pack_encoded_batch(town.map(), request.SerializeAsString(), kNow)};
+  for (const Result<PackedBatch>& batch : batches) {
+    std::vector<traffic::Fix> fixes;
+    ASSERT_TRUE(traffic::unpack_fixes(batch->entry.part(0).bytes, fixes));
+    ASSERT_EQ(fixes.size(), 3);
+    EXPECT_LT(fixes[0].accuracy_m, 0);
+    EXPECT_LT(fixes[1].accuracy_m, 0);
+    EXPECT_NEAR(fixes[2].accuracy_m, 5, 1);
+  }
+}
+
 TEST(PackBatch, HashesDriversUnderTheClustersKey) {
   const test::Town town{"A-B"};
   v1::PushProbesRequest request;

@@ -76,6 +76,30 @@ TEST(StrayFix, AddsNoLengthWithoutTimes) {
   }
 }
 
+// The wait leaves many explanations that all take the rest of the trace for strays, and they must not crowd out the
+// true.
+TEST(Crossing, ThatTheMapLacksDoesNotCostTheDriveBeyondIt) {
+  const test::Town town{"A---------B         C-------------------D", {.column_m = 200}};
+  const Plane plane{town.place('A')};
+  for (const int waits : {0, 5, 20, 60}) {
+    for (const double step_m : {20, 40, 100}) {
+      Random random{1};
+      std::vector<Fix> fixes;
+      const auto add = [&](double east_m) {
+        const Metres place{east_m + random.uniform(-4, 4), random.uniform(-4, 4)};
+        fixes.push_back(
+            {1'700'000'000'000 + std::ssize(fixes) * std::lround(125 * step_m), plane.to_coordinate(place)});
+      };
+      for (int step = 0; step * step_m <= 8000; ++step) {
+        for (int count = 0; count <= (step * step_m == 2000 ? waits : 0); ++count) add(step * step_m);
+      }
+      const Trip trip = value_or_fail(match_trip(town.map(), fixes));
+      EXPECT_NEAR(trip.length_cm() / 100.0, 8000, 160) << waits << " waits, and steps of " << step_m;
+      EXPECT_THAT(gaps_of(trip), testing::Contains(Way::kNoRoad));
+    }
+  }
+}
+
 // A cab drives 6 km east along a town's south edge, with a fix every 150 m and 15 s.
 class Fare : public testing::Test {
  protected:
@@ -271,6 +295,31 @@ TEST_F(Fare, ListsOnlyMinutesOfOnePlaceInWhichTheCarMayHaveBeenAway) {
   match();
   EXPECT_NEAR(metres(), 6000, 20);
   EXPECT_EQ(gaps_of(trip_), std::vector(9, Way::kSamePlace));
+}
+
+TEST_F(Fare, KeepsTheWayBackOfACarThatTurnedRoundWhileItsClockSkipped) {
+  for (const double skipped_m : {290, 400, 550}) {
+    places_.clear();
+    for (int at = 0; at <= 20; ++at) places_.push_back({500 + 60.0 * at, 0});
+    for (int at = 0; at <= 20; ++at) places_.push_back({1700 + skipped_m - 60.0 * at, 0});
+    match();
+    EXPECT_GT(metres(), 2400 + skipped_m - 130) << skipped_m;
+    EXPECT_LT(metres(), 2400 + skipped_m + 250) << skipped_m;
+  }
+}
+
+TEST_F(Fare, IgnoresSpeedsInAnotherUnitAndAHeadingThatIsStuck) {
+  places_.clear();
+  for (int block = 0; block <= 40; ++block) places_.push_back({100.0 * (block + 1), 100.0 * block});
+  for (const auto& [speed, heading] : {std::pair{3.6F * 13, -1.F}, {149, -1}, {-1, 235}}) {
+    std::vector<Fix> fixes;
+    for (const Metres place : places_)
+      fixes.push_back({15'000 * std::ssize(fixes), plane_.to_coordinate(place), heading, speed});
+    trip_ = value_or_fail(match_trip(map_, fixes));
+    EXPECT_NEAR(metres(), 8000, 50) << speed << ' ' << heading;
+    EXPECT_EQ(trip_.marks.size(), fixes.size());
+    EXPECT_THAT(gaps_of(trip_), IsEmpty());
+  }
 }
 
 TEST_F(Fare, ListsARivalThatWouldChangeItsLength) {
