@@ -17,7 +17,7 @@ rule broke another case, as the files on [strays](bugs/fare-two-stray-fixes-are-
 
 ## The design
 
-An explanation is a chain of true fixes. For each reading, `match/explanation.cc` keeps the cheapest chain that ends in it, with that chain's own hypotheses, speed and
+An explanation is a chain of true fixes. For each reading, `match/explanation.cc` keeps the cheapest chains that end in it, each with its own hypotheses, speed and
 receiver. The lineage forks, so any chain can be followed on. What a chain passes over is charged by `match/odds.cc`:
 
 - **Strays** cost an entry, a little for each second, and the logarithm of each step, as a fix that lands anywhere is less likely than one that a drive explains.
@@ -76,6 +76,40 @@ trips still get 0.8, and 42 of those are fair.
 - **Undeclared errors of 25 m** made the first fixes seem strays, as the receiver learns slowly. It now starts from the distance of nine fixes to their nearest roads. Trusting that fully cost a point at 30 s.
 - **Cheaper strays at an end** for any length of run cut true ends beyond a skip of the clock, in 5% of such trips. Only a brief run is cheaper now, and a long one is dearer.
 - **The limit on work** counted only the pieces that a search left in its queue, so 20,000 random places in a square kilometre took 16 s. It counts all of them now, and refuses those in 5 s.
+
+## What other traces showed
+
+The results above are of the first form. Traces of other kinds then showed three faults in it.
+
+- **A run of strays could never end.** A chain that passes over strays has not yet paid for the way back, so after a wait twelve such chains filled the open list, and the one that had come
+  back was dropped at once. A car that waited and then crossed something that the map lacks lost all the rest of its trip. Of 288 such drives, with crossings of 0.5 to 150 km, 156 were over 1 km short.
+  Now the way back and the step after it are always tried, and none is.
+- **One chain for each reading was short-sighted.** After a turn in the road, passing over one more fix was always cheaper than paying for the turn, though passing over all of them was not.
+  Up to three chains that came in different ways now stay open until the next reading. Alone, that took skips that are over 500 m off from 61 of 1,760 to 36. A discount for a short, lone skip did most of the rest.
+- **False speeds and headings.** The filter learns to disbelieve them only along true fixes. With speeds in km/h, 38% of 150 fares were over 500 m off (19% in 0.10.0), at 1.8 ms a fix.
+  A whole trace can be judged at once, so `readings.cc` drops what most steps contradict. None is that far off now, at 11 µs.
+
+These simulated trips are of seed 902 on three maps, and the changes were tuned on seed 501. A fault is added to 1,779 trips with a fix every 15 s, of which half turn round.
+
+| Trips | 0.10.0 | First form | Now |
+|---|---|---|---|
+| Not within 2% or 50 m, of 4,500 with no fault added, at 4 s | 113 | 130 | 124 |
+| The same at 15 s, and at 30 s | 389, 837 | 388, 842 | 382, 839 |
+| With a gap, of 2,700 with no outlier or tunnel, at 4 s and at 15 s | 10, 9 | 54, 90 | 47, 84 |
+| Over 500 m off: a clock that skips a minute | 26 | 64 | 21 |
+| Eight strays, 2 to 3 km off | 1,253 | 65 | 68 |
+| The same eight fixes simply missing | 66 | 63 | 64 |
+| Eight strays, 0.3 to 1 km off | 1,144 | 117 | 118 |
+| Three strays at the start, 0.3 to 1 km off | 1,779 | 241 | 188 |
+
+So far strays cost no more than a silence as long: what is left is a way that no fix shows. Real trips have skips too, so 32 of the 496 now list `no_fixes`, up from 14, and 86.7% are in one piece.
+In three runs by turns on a busy machine, a fix took 4.7 to 5.6 µs at 4 s (0.10.0: 3.4 to 4.7), 8.6 to 10.6 at 15 s (7.9 to 10.2), and 16.1 to 16.4 on real trips (17.5 to 19.4). The profile at 4 s has no single cause.
+
+What failed:
+
+- **More time for a skip, or no vague fixes after one,** seemed the likely cure, and took only 3 of the 61 away. The first is kept.
+- **A discount for any lone skip** let eight near strays pose as a skip and a drive back: 207 fares were off, against 148. The car must now be seen to drive on both sides.
+- **Judging a stand by its own chain's GPS error** let that error grow, so parked cars wandered.
 
 ## What cannot be told apart
 

@@ -313,6 +313,7 @@ TEST_F(Fare, IgnoresSpeedsInAnotherUnitAndAHeadingThatIsStuck) {
   for (int block = 0; block <= 40; ++block) places_.push_back({100.0 * (block + 1), 100.0 * block});
   for (const auto& [speed, heading] : {std::pair{3.6F * 13, -1.F}, {149, -1}, {-1, 235}}) {
     std::vector<Fix> fixes;
+    fixes.reserve(places_.size());
     for (const Metres place : places_)
       fixes.push_back({15'000 * std::ssize(fixes), plane_.to_coordinate(place), heading, speed});
     trip_ = value_or_fail(match_trip(map_, fixes));
