@@ -47,6 +47,8 @@ The first version was worse than 0.10.0 for a caller with a trail and no token i
 | A closure is missed | 2 | 6 | 2 | A later pass beyond the closure fitted slightly better. It must now win by a cost of 2. In the two calls that are left it wins by 5 and 7 |
 | `not_found` with a token | 172 | 11 | 0 | All 11 drivers stood on a closed road, where the last attempt, from the driver's place on the route, was not made. It now is, if the route's own turns are open |
 
+On 1,000 fresh seeds on all three maps, with a trail, the first filter and the present one give 780 and 436 calls too long at early stops, 21 and 0 false `closed` there, and 6 and 0 fresh routes `off_route`. Both miss a closure in 3 of 148,177 calls, so the margin gained nothing on those seeds.
+
 The margin for closures has a price that the drives do not score: a driver who is past a road that has since closed, and beside an earlier pass, can be told `closed`. That is the safe side, as the reply has the best route.
 
 ## Tried, and wrong guesses
