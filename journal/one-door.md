@@ -57,7 +57,9 @@ and 7,100 to 15,200 without (0.10.0: 11,200 to 15,000). Misses are bold.
 
 - *Normal* means no failure and a p99 under 30 ms in every later 100 ms, and 5 means that the run ended first. In the slow recoveries now, 16 to 27% of the run's calls failed, where the stall itself holds 17%. Through HAProxy 0.10.0 failed 93 to 96%.
 - The tool retries only refusals. With callers that retry a time-out twice, the node was back at its full rate in the second after the stall, and 0.10.0 is reported never to recover.
-- **Plain calls through HAProxy still collapse.** They were offered at 25,000 a second and more, to one HAProxy that shared four cores with the tool and needs a core for each 9,000. We did not trace whether that is all.
+- **Plain calls through HAProxy still collapse.** They were offered at 25,000 a second and more, to one HAProxy that shared four cores with the tool and needs a core for each 9,000.
+  A later run showed that HAProxy is the limit. At twice the capacity, with three cores that the tool did not use, it took 2.1 of them, and 7,700 to 10,600 calls a second were served from the third second on, where
+  the capacity had measured 6,500. With one core, that core was full, the node's was 45% busy and refused nothing, and the rate fell to 600. HAProxy then made 13,000 connections to its own second pass in 6 s.
 - Before the last two changes, 100 pools of 16 connections got 76% and **11%** with plain calls. Ten such pools with trails now get 96% and **74%**.
 - Beside eight hour-long isochrones in flight over HTTP/1.1, routes with steps, fares and calls of 101 drivers all succeeded, with a p99 of 6 to 7 ms against 3 to 10 ms alone. That meets the target, in one run. Other interfaces were not timed.
 - `bench/counts` gives 0.4% more instructions for a matching call and 0.5% for a trip than their budgets, with other changes of the same day included. It does not count admission.
@@ -66,11 +68,17 @@ and 7,100 to 15,200 without (0.10.0: 11,200 to 15,000). Misses are bold.
 
 - We first let a line of matching calls wait 220 ms for good, to spare callers that keep many in flight. Ten pools of 16 connections with trails then got **nothing** in time at twice
   the capacity: the node saw a steady wait of 160 ms and no caller give up, while the calls grew stale in the pools. The limit is now 50 ms, as for trips. Refusals also leave
-  early by the work done and not by the number of answers. Together these gave 96%; they were not measured apart. Pools with under 50 ms of work in flight in all still cannot be told from a batch job.
+  early by the work done and not by the number of answers. Together these gave 96%; they were not measured apart. Pools with under 50 ms of work in flight in all still cannot be told from a batch job:
+  two such pools at twice the capacity get nothing in time after the first second.
 - We first left trips a sixteenth of the time beside too many matching calls. A test that wants 95% of the capacity for those got 94.9%, so it is 3%.
 - Reading everything first made a stall's last trips wait 225 ms, where they used to be read later and so seemed younger. A calm line now keeps them for 240 ms.
 - A line that gave way to reading was owed a third of the reading time. In simulation that was nothing, and it never ran again. It now earns a least amount in each turn.
 - A call whose connection had been destroyed was not counted at all.
+- Every half-closed caller was in doubt, so a burst of scripts was refused by an otherwise idle node: 84 of 100 matching calls with trails, where 0.10.0 answered all. Those that were
+  answered after 50 ms counted as abandoned. A script ends its side as it sends, and a caller that gives up has waited first. `TCP_INFO` shows that gap, as the time since the last bytes
+  less the time since the last acknowledgement. A limit of 10 ms still refused a third of 400, since after a request of over 64 kB the gap reads 8 to 12 ms, probably as the end is sent again.
+  With 20 ms all 400 are answered. Ten pools of 16 connections at twice and five times the capacity got 92% and 95%, against 106% and 92% before, in one run each.
+  Under TLS a caller's farewell is bytes too, so there the doubt remains.
 
 ## Not done
 

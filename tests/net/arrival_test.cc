@@ -1,5 +1,7 @@
 // What a server knows of how long a query has waited, and of whether its caller still does.
 #include <fmt/format.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <thread>
 
@@ -68,6 +70,14 @@ class HeldCall : public testing::Test {
     watched.get_future().wait();
   }
 
+  // Once the request has been sent, and the caller has ended its side.
+  Presence presence() {
+    if (!call) call.emplace(echo.held.get_future().get());
+    std::promise<Presence> seen;
+    echo.server.loop(0).post([&] { seen.set_value(call->exchange().session().presence_of(call->exchange().call())); });
+    return seen.get_future().get();
+  }
+
   void expect_abandoned() {
     EXPECT_TRUE(comes_true([&] { return has_gone->load(); }));
     call->reply(text("late"));
@@ -106,6 +116,25 @@ TEST_F(HeldCall, IsAbandonedOnceTheLibrarysConnectionIsReset) {
   expect_abandoned();
 }
 
+TEST_F(HeldCall, IsStillWantedByACallerThatEndedItsSideAsItSent) {
+  // The end then leaves in the same packet as the request, however slow this thread is.
+  const int on = 1;
+  setsockopt(client->descriptor(), IPPROTO_TCP, TCP_CORK, &on, sizeof on);
+  client->send(post_to(kHold.path)).finish();
+  std::this_thread::sleep_for(100ms);
+  EXPECT_EQ(presence(), Presence::kWaiting);
+  call->reply(text("at last"));
+  EXPECT_THAT(client->read(), testing::HasSubstr("at last"));
+  EXPECT_EQ(echo.server.calls()[std::string{kHold.path}].by_status[200], 1);
+}
+
+TEST_F(HeldCall, IsInDoubtIfItsCallerEndsItsSideAfterWaiting) {
+  client->send(post_to(kHold.path));
+  std::this_thread::sleep_for(100ms);
+  client->finish();
+  EXPECT_TRUE(comes_true([&] { return presence() == Presence::kUnknown; }));
+}
+
 TEST_F(HeldCall, IsAnsweredWholeToAScriptThatHasOnlyEndedItsSide) {
   client->send(post_to(kHold.path)).finish();
   watch();
@@ -115,6 +144,7 @@ TEST_F(HeldCall, IsAnsweredWholeToAScriptThatHasOnlyEndedItsSide) {
   call->reply(text("at last"));
   response += client->read();
   EXPECT_THAT(response, testing::AllOf(testing::StartsWith("HTTP/1.1 200 OK"), testing::HasSubstr("at last")));
+  EXPECT_EQ(echo.server.calls()[std::string{kHold.path}].by_status[200], 1);
 }
 
 }  // namespace

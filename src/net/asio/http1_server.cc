@@ -140,12 +140,17 @@ Presence Http1Server::presence(const Ticket& ticket) {
   return connection_.has_input_ended() ? Presence::kGone : Presence::kWaiting;
 }
 
-// Nothing is read while a plain call is unanswered, so only the kernel knows whether its caller has closed.
+// Nothing is read while a plain call is unanswered, so only the kernel knows whether its caller has closed. A caller
+// that ends its side as soon as it has sent is a script that waits to read, as one that gives up has waited first.
+// Under TLS the two look alike, since the farewell of one that gives up is bytes too.
 Presence Http1Server::look_for_caller(uint64_t call, bool prods) {
   if (call != 0) return connection_.has_input_ended() ? Presence::kGone : Presence::kWaiting;
   const Presence presence = tcp::presence(connection_.descriptor());
-  if (prods && presence == Presence::kUnknown && connection_.unanswered() > 0) prod({});
-  return presence;
+  if (presence != Presence::kUnknown) return presence;
+  if (has_prodded_) return connection_.presence_by_tcp();
+  if (prods && connection_.unanswered() > 0) prod({});
+  const bool is_script = !connection_.service().tls && tcp::has_ended_at_once(connection_.descriptor());
+  return is_script ? Presence::kWaiting : Presence::kUnknown;
 }
 
 void Http1Server::write(const Ticket& ticket, Response response) {

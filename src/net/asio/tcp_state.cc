@@ -45,6 +45,14 @@ Presence presence(int socket) {
   return (state.revents & (POLLERR | POLLHUP)) != 0 ? Presence::kGone : Presence::kUnknown;
 }
 
+// The packet that ends a side carries an acknowledgement but no bytes. After a large request another often follows,
+// two or three of the kernel's ticks later.
+bool has_ended_at_once(int socket) {
+  constexpr uint32_t kLongestGapMs = 20;
+  const tcp_info info = info_of(socket);
+  return info.tcpi_last_data_recv <= info.tcpi_last_ack_recv + kLongestGapMs;
+}
+
 void limit_unsent(int socket, size_t bytes) {
   const int limit = static_cast<int>(bytes);
   setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &limit, sizeof limit);

@@ -16,6 +16,8 @@ bool is_open(int socket);
 bool has_ended(int socket);
 // Gone after a reset, and unknown once the peer has only ended its side.
 Presence presence(int socket);
+// For a peer that has ended its side: whether it did so right after its last bytes, and has sent nothing since.
+bool has_ended_at_once(int socket);
 // Since the last bytes came, whether or not they have been read.
 Duration silence(int socket);
 // Limits what the kernel takes beyond what it can send. 0 lifts the limit.
