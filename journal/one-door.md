@@ -79,6 +79,9 @@ and 7,100 to 15,200 without (0.10.0: 11,200 to 15,000). Misses are bold.
   less the time since the last acknowledgement. A limit of 10 ms still refused a third of 400, since after a request of over 64 kB the gap reads 8 to 12 ms, probably as the end is sent again.
   With 20 ms all 400 are answered. Ten pools of 16 connections at twice and five times the capacity got 92% and 95%, against 106% and 92% before, in one run each.
   Under TLS a caller's farewell is bytes too, so there the doubt remains.
+- The design was not tried under TLS, where the library's calls with trails still collapsed: at twice the capacity, 0 to 34 a second were in time after the first second. Asio takes 17 kB from a TLS socket
+  in a turn, which is about one such call. Each ran at once, so no line formed, and a socket that never falls silent shows no wait. A long read now fills the buffer, as it does without TLS. Twice and three times
+  the capacity then got 750 to 970 a second, where the capacity was 830, in one run. Pools of HTTP/1.1 connections under TLS get only 40 to 55% of it, before and after. We did not trace that.
 
 ## Not done
 

@@ -117,6 +117,26 @@ TEST(Grpc, CallsThatGatherWhileAConnectionRestsAreReadTogetherEvenUnderTls) {
   EXPECT_LE(reads.size(), 3);
 }
 
+// Admission can only rank and refuse the calls that have been read.
+TEST(Grpc, ABacklogOfLargeCallsIsReadInFewTurnsEvenUnderTls) {
+  const test::TempDir folder;
+  const auto own = test::write_certificate(folder / "own");
+  int in_turn = 0, most_in_a_turn = 0;
+  EchoServer echo{{.security = {.certificate_file = own.certificate, .key_file = own.key}}};
+  echo.router.handle(Method<Text, Text>{"/test/Slow", Access::kQuery}, [&](const TextCall& call) {
+    if (in_turn == 0) call.loop().post([&] { in_turn = 0; });
+    most_in_a_turn = std::max(most_in_a_turn, ++in_turn);
+    std::this_thread::sleep_for(3ms);
+    call.reply(text(""));
+  });
+  Caller caller{echo.start(), {"", own.certificate}};
+  std::array<std::future<Result<Text>>, 100> calls;
+  for (auto& call : calls) call = caller.start("/test/Slow", std::string(8'000, 'a'));
+  for (auto& call : calls) EXPECT_TRUE(call.get());
+  echo.server.stop();
+  EXPECT_GT(most_in_a_turn, 6);
+}
+
 TEST(Grpc, AShutChannelKeepsItsCallsUntilItIsOpenedAgain) {
   constexpr Duration kShut = 1s;
   EchoServer echo;

@@ -10,6 +10,8 @@ namespace kestrel::net {
 namespace {
 
 constexpr size_t kMostInputBytes = size_t{256} << 10;
+// A read that brings less has most likely emptied its socket.
+constexpr size_t kLongTlsReadBytes = size_t{2} << 10;
 constexpr size_t kShortWriteBytes = size_t{64} << 10;
 
 void append_field(std::string& out, std::string_view name, uint64_t number) {
@@ -105,6 +107,7 @@ void Wire::read() {
     if (problem == asio::error::eof || problem == asio::ssl::error::stream_truncated) return on_end_of_input();
     if (problem) return close(problem.message());
     if (tls_) count += take_further_records(filled_ + count);
+    if (tls_ && count >= kLongTlsReadBytes) count += read_backlog(filled_ + count);
     filled_ += count;
     moved_ += count;
     note_read(loop_.now());
@@ -138,6 +141,19 @@ size_t Wire::take_further_records(size_t from) {
          SSL_read_ex(tls, &input_[end], input_.size() - end, &count) == 1) {
     end += count;
   }
+  return end - from;
+}
+
+// Asio takes only 17 kB from a TLS socket at a time, which may be a single call. In an overload the others would grow
+// stale in the socket, where admission cannot see them. So the buffer is filled, as it is without TLS. That is done
+// only for a peer that may have a large buffer, since records with no data could keep one such read going.
+size_t Wire::read_backlog(size_t from) {
+  if (from == input_.size() || !may_grow_read_buffer(input_.size(), false)) return 0;
+  ErrorCode problem;
+  if (!socket_.non_blocking()) problem = socket_.non_blocking(true, problem);
+  size_t end = from;
+  while (end < input_.size() && !problem)
+    end += tls_->read_some(asio::buffer(&input_[end], input_.size() - end), problem);
   return end - from;
 }
 

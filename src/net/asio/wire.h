@@ -103,6 +103,7 @@ class Wire : public std::enable_shared_from_this<Wire> {
   void read();
   void note_read(Instant now);
   size_t take_further_records(size_t from);
+  size_t read_backlog(size_t from);
   void make_room();
   void write();
   bool send_at_once();
