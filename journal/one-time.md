@@ -53,18 +53,20 @@ Probes got no `sequence`, as a stored fix has no bit to spare, and the marks nee
 
 - In `src`, 1,090 lines went and 1,436 came. The handling of steps is gone, but the timekeeper, the timeline and the phones' marks are new.
 - A probe takes 1.8% more instructions than its budget in `bench/counts`, and 1.5% more cache misses. Other changes since that budget are in those figures too.
-- A vendor's file that is restored from a backup is dated by the calendar alone.
+- A vendor's file that is restored from a backup is dated by the calendar alone. One from that calendar's future dates no place. Without that rule it stayed 0 s old, unmarked, until the calendar reached it.
 - A batch takes 16 bytes more for each region once the calendar has stepped or drifted by 50 ms. An owner keeps 112 bytes more for each driver.
-- After every ingest node has restarted, a vendor dates no place until its next file.
+- After every ingest node has restarted, a vendor dates no place until its next file, unless the place's owner kept running and its clock bears out the new run.
+  0.10.0 went on dating by the calendar, which is too young after a slow boot.
 - A phone that is put back is unheard for 15 to 35 s. A summary has no marks, so after a takeover from one it is unheard until its clock reaches the time of the takeover.
 - If the cluster's clocks and the senders' are equally slow after a power cut, nothing shows it until they are corrected. A feed that is as late as the cluster's clocks are slow looks the same.
 - Below feature level 3 the cluster's time is the calendar, and the old handling of steps is gone. A step of most clocks during an upgrade can make ages too low by that step.
+  That is by reading. In four runs on real processes with steps back of 30 or 45 s, each age stayed right or became unknown and was marked.
 
 ## Tests
 
 `OneTime` draws steps, pauses, power cuts, takeovers, switches and vendors' files in the simulated cluster, and compares the ages of three profiles with the true time.
 `Calendar.NoWaitIsTooLongWhateverItDoesAndWhoeverOwnsTheRegion` and `PhonesClocks` do so for waits.
 
-`OneTime` passed on 44 seeds. With the calendar put in the place of the stamp, it failed on one seed of three. Its test of a step in a switch still passed then, as an owner's clock never falls,
-so that test has not been seen to fail. Its first version ordered switches that were all refused, which only an assertion on the map showed.
+`OneTime` passed on 44 seeds. With the calendar put in the place of the stamp, it failed on one seed of three. Its test of a step in a switch still passed then, as an owner's clock never falls.
+On the code from before this design, that test fails on 17 seeds of 24, in those looked at because the street's age became unknown. Its first version ordered switches that were all refused, which only an assertion on the map showed.
 The test of waits fails without the device's time, and found that a step forward within a wait moved the wait's start back.

@@ -1,6 +1,6 @@
 # An upgrade from 0.8.0 makes a mostly lost feed fresh
 
-Status: fixed. Found by a tester (a model) while testing 0.9.0.
+Status: open again for a store of 0.8.0 that skips 0.9.0 and 0.10.0. Found by a tester (a model) while testing 0.9.0.
 
 **Seen.** 600 drivers sent a fix every 15 s to a cluster of 0.8.0, and all but 30 were lost. Answers were degraded. After the upgrade they were unmarked and 13 s old, with 95% of the feed still away. The same loss after the upgrade stays degraded.
 
@@ -14,3 +14,6 @@ and its drivers do not become usual. One that was not starved is trusted for thr
 **Tests.** `UpgradedFeed.*`, which rewrite a seal as 0.8.0 wrote it.
 
 **Cost.** A new list in the places' memory, which 0.9.0 ignores. A lost feed that comes back takes up to 30 s longer to be fresh. A cluster that went through 0.9.0 has no such figure left.
+
+**Since then.** [One time](../one-time.md) deleted `UsualFixes`, as a rolling upgrade is from 0.10.0 alone. A store of 0.8.0 or earlier that is opened directly has this bug again, if its phones sent much less often than every 2 s.
+`UpgradedFeed.ThatWasMostlyLostBeforeStaysOldThoughItsPhonesSentSeldom` is an expected failure, and shows that `--usual-drivers` mends it. The other `UpgradedFeed` and `UpgradedBatches` tests of a loss assume a fix every 2 s.

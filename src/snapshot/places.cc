@@ -18,6 +18,8 @@ constexpr uint32_t kTooManyToPass = 2 * SquareFeed::kSeveralDrivers;
 constexpr double kFixesPerDriver = 30;
 // Places with a living feed lie within a round or two of each other.
 constexpr int64_t kStaleLagMs = to_ms(2 * timers::kMaxSnapshotPeriod);
+// An owner's clock may be this far behind that of the node that took a vendor's file.
+constexpr Duration kMostVendorLead = 1s;
 
 struct Candidate {
   SquareFeed place;
@@ -264,6 +266,8 @@ void PlaceIndex::list_stale() {
 
 void PlaceIndex::add_vendors(const pb::Seal& seal, Instant made) {
   for (const pb::VendorPlaces& vendor : seal.vendors()) {
+    // Such a date is by another calendar, as after a restore from a backup, so the file's age is unknown.
+    if (stamp_from_ms(vendor.stamp_ms()) > made_at(seal) + kMostVendorLead) continue;
     const auto age = made_at(seal) - timeline_.earliest(stamp_from_ms(vendor.stamp_ms()));
     const Instant as_of = made - std::max(age, 0ms);
     for (Square square; const uint32_t step : vendor.square_steps()) {

@@ -146,22 +146,41 @@ TEST_P(OneTime, NoAgeIsTooLowAndAllAreFreshOnceTheClocksAreRight) {
   }
 }
 
-// The next map has other regions, which inherit from several.
+// The next map has other regions, which inherit from several. A step of 4 s is too small to be taken for a restart.
 TEST_P(OneTime, AStepBackInASwitchMakesAQuietStreetNeitherYoungerNorOlder) {
   cluster_.assign(cluster_.traffic);
   cluster_.place_both_maps(true);
   watch(40s);
   cluster_.drivers.sending = false;
-  watch(world_.between(0s, 20s));
+  watch(world_.between(15s, 30s));
+  const Instant before = claimed(Profile::kCar).value();
   value_or_fail(order_switch());
   watch(world_.between(0s, 9s));
-  step_all(-std::chrono::abs(any_step()));
+  step_all(GetParam() % 2 == 0 ? -4s : -std::chrono::abs(any_step()));
   if (below(2) == 0) cluster_.assign({cluster_.traffic[below(2)]});
   watch(40s);
   ASSERT_EQ(&cluster_.newest_map(), &SimulatedCluster::next_map());
   for (const Profile profile : {Profile::kCar, Profile::kTaxi, Profile::kMotorbike}) {
     ASSERT_TRUE(claimed(profile)) << name_of(profile);
     EXPECT_LT(to_seconds(last_news_ - *claimed(profile)), 12) << name_of(profile);
+  }
+  EXPECT_NEAR(to_seconds(*claimed(Profile::kCar) - before), 0, 1.5);
+}
+
+// The owners' own clocks bear out the time with which the ingest nodes come back.
+TEST_P(OneTime, AVendorGoesOnDatingItsPlacesIfTheirOwnersOutliveEveryIngestNode) {
+  cluster_.assign(cluster_.traffic);
+  cluster_.drivers.sending = false;
+  watch(20s);
+  send_vendors_file();
+  watch(20s);
+  for (int restart = 0; restart < 2; ++restart) {
+    for (Machine* machine : cluster_.ingest) machine->kill();
+    watch(world_.between(1s, 4s));
+    for (Machine* machine : cluster_.ingest) machine->start();
+    watch(30s);
+    ASSERT_TRUE(claimed(Profile::kCar)) << restart;
+    EXPECT_LT(to_seconds(last_news_ - *claimed(Profile::kCar)), 3) << restart;
   }
 }
 

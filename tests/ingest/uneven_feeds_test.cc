@@ -141,6 +141,49 @@ TEST_F(UpgradedFeed, IsOfUnknownAgeUntilItHasAQuorumOfTheDriversThatItsFixesSugg
   EXPECT_LT(ages_during(15min, 'A').second, 6);
 }
 
+TEST_F(UpgradedFeed, ThatWasMostlyLostBeforeStaysOldThoughItsPhonesSentSeldom) {
+  fleets_['A'] = {600};
+  run_for(5min);
+  fleets_['A'] = {30};
+  run_for(13min);
+  ASSERT_GT(age_s('A'), 600);
+  // As from 600 cars with a fix every 15 s.
+  take_over_from_0_8_0(2400);
+  run_for(2min);
+  test::expect_known_bug("ops-upgrade-hides-lost-feed", ages_during(20min, 'A').first > 600);
+  usual_ = {{.drivers = 600}};
+  take_over();
+  run_for(11min);
+  EXPECT_GT(ages_during(20min, 'A').first, 600);
+}
+
+TEST_F(UpgradedFeed, ThatIsMostlyLostMeanwhileGrowsOld) {
+  run_for(5min);
+  fleets_['A'] = {30};
+  run_for(30s);
+  take_over_from_0_8_0(12'000);
+  run_for(9min + 30s);
+  EXPECT_GT(ages_during(30min, 'A').first, 600);
+  usual_ = {{.drivers = 30}};
+  take_over();
+  run_for(10s);
+  EXPECT_LT(age_s('A'), 6);
+}
+
+TEST_F(UpgradedFeed, ThatIsBackForAMomentGrowsOldAgain) {
+  run_for(5min);
+  fleets_['A'] = {30};
+  run_for(2min);
+  take_over_from_0_8_0(12'000);
+  run_for(2min);
+  fleets_['A'] = {400};
+  run_for(15s);
+  fleets_['A'] = {30};
+  take_over();
+  run_for(12min);
+  EXPECT_GT(ages_during(30min, 'A').first, 600);
+}
+
 TEST_F(UpgradedFeed, ThatIsWholeAndSomeMinutesLateKeepsItsAge) {
   fleets_['A'] = {.cars = 40, .late_s = 300};
   run_for(5min);
@@ -205,6 +248,18 @@ TEST_P(UpgradedBatches, MayThinOutSlowly) {
   }
 }
 
+TEST_P(UpgradedBatches, ThatLackMostDriversGrowOld) {
+  // As from its 100 cars with a fix every 2 s.
+  take_over_from_0_8_0(3000);
+  fleets_['A'].cars = 20;
+  run_for(10min);
+  EXPECT_GT(ages_during(30min, 'A').first, 600);
+}
+
+TEST_P(UpgradedBatches, ThatEndAfterOneGrowOld) {
+  take_over_from_0_8_0(3000);
+  expect_loss_to_show_after(1);
+}
 TEST_P(UpgradedBatches, ThatEndAfterTwoGrowOld) { expect_loss_to_show_after(2); }
 TEST_P(UpgradedBatches, ThatEndAfterThreeGrowOld) { expect_loss_to_show_after(3); }
 

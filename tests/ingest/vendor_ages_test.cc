@@ -68,6 +68,14 @@ class VendorAgesAtABorder : public testing::Test {
   snapshot::Snapshot snapshot_ = of_two_regions();
 };
 
+// As after a restore from the backup of a cluster whose clocks were ahead.
+TEST_F(VendorAgesAtABorder, AFileFromTheFutureDatesNoPlace) {
+  cover(seals()[1]);
+  ASSERT_EQ(age(), 0s);
+  for (snapshot::pb::Seal& seal : seals()) seal.mutable_vendors(0)->set_stamp_ms(seal.made_unix_ms() + 100'000);
+  EXPECT_EQ(age(), 20min);
+}
+
 TEST_F(VendorAgesAtABorder, APlaceIsAsOldAsTheProbesThatAnyRegionKeeps) {
   EXPECT_EQ(age(), 20min);
   cover(seals()[1]);

@@ -17,7 +17,7 @@ VendorLayer::Files VendorLayer::usable(const snapshot::pb::SealRequest& request,
     File file{&entry};
     if (const int64_t unix_ms = entry.about().measured_unix_ms(); unix_ms != 0) {
       const Moment received = snapshot::received_at(entry);
-      file = {&entry, received.date_of(unix_ms), timeline.can_date(received)};
+      file = {&entry, received.date_of(unix_ms), timeline.can_date(received), received.run};
     }
     const bool is_old = file.measured && timeline.earliest(*file.measured) < now - traffic::Places::kOldAfter;
     if (!is_old && blobs.contains(entry.blob())) files.push_back(file);
@@ -29,7 +29,8 @@ VendorLayer::Files VendorLayer::usable(const snapshot::pb::SealRequest& request,
 
 void VendorLayer::append_key(const Files& files, const snapshot::pb::SealRequest& request, std::vector<uint64_t>& key) {
   key.insert(key.end(), request.vendor_square_steps().begin(), request.vendor_square_steps().end());
-  for (const File& file : files) key.insert(key.end(), {file.entry->blob(), file.dates_places ? 1U : 0U});
+  for (const File& file : files)
+    key.insert(key.end(), {file.entry->blob(), file.measured ? 1U : 0U, file.is_of_this_run ? 1U : 0U, file.run});
 }
 
 void VendorLayer::lay(const Files& files, const snapshot::Blobs& blobs, const map::Map& map, RegionId region,
@@ -43,6 +44,8 @@ void VendorLayer::lay(const Files& files, const snapshot::Blobs& blobs, const ma
   std::set<Square> dated;
   std::set<Square> borrowed;
   for (const File& file : files) {
+    if (file.is_of_this_run) dated_runs_.insert(file.run);
+    const bool dates_places = file.measured && dated_runs_.contains(file.run);
     std::set<Square> squares;
     for (const snapshot::SetSpeed& set :
          snapshot::decode_override(*blobs.at(file.entry->blob())).value_or(std::vector<snapshot::SetSpeed>{})) {
@@ -50,7 +53,7 @@ void VendorLayer::lay(const Files& files, const snapshot::Blobs& blobs, const ma
       if (!segments.contains(set.segment) || expected.is_vendors(index)) continue;
       expected.replaced_paces[index] = expected.roads[index].pace;
       expected.roads[index] = {static_cast<float>(map.segment(set.segment).free_flow.kmh() / set.speed.kmh())};
-      if (!file.dates_places) continue;
+      if (!dates_places) continue;
       map::add_squares_of(map, set.segment, squares);
       if (std::ranges::binary_search(twins, index, {}, &traffic::BorrowedSpeeds::Twin::index))
         map::add_squares_of(map, set.segment, borrowed);

@@ -17,8 +17,10 @@ class VendorLayer {
     const snapshot::pb::Override* entry = nullptr;
     // When the vendor measured it, if the vendor said so.
     std::optional<Stamp> measured;
-    // A file from before every ingest node restarted may be older than that by any time, and so dates no place.
-    bool dates_places = false;
+    // Whether it has that time and came in the present run. One from before every ingest node restarted may be older
+    // than it seems by any time.
+    bool is_of_this_run = false;
+    RunTag run = 0;
   };
   using Files = std::vector<File>;
 
@@ -41,6 +43,9 @@ class VendorLayer {
   const std::set<Square>& needs_no_loan() const { return needs_no_loan_; }
 
  private:
+  // The runs whose files date places. A layer ends with its owner, which goes on into a new run only if its own clock
+  // bears out that run's time. So the dates of all these runs are by one clock.
+  std::set<RunTag> dated_runs_;
   std::vector<snapshot::pb::VendorPlaces> laid_;
   std::set<Square> yielded_;
   std::set<Square> needs_no_loan_;
