@@ -73,6 +73,15 @@ bool HeldJams::is_from_before_renaming(int32_t heard, int32_t now) const {
   return renamed_ago_s_ < kLongestRenamedS && heard != INT32_MIN && heard < now - renamed_ago_s_ + kRenamingTakesS;
 }
 
+// An old jam dates every place that its segment touches, so it must give way to a vendor in any of them.
+bool HeldJams::has_outlived(uint32_t index, int64_t age_s) const {
+  if (!places_.may_be_old(age_s)) return false;
+  if (places_.has_outlived(square_of(index), age_s)) return true;
+  std::set<Square> squares;
+  map::add_squares_of(map_, segments_[index], squares);
+  return std::ranges::any_of(squares, [this](Square square) { return places_.is_left_to_vendor(square); });
+}
+
 bool HeldJams::stands(const Jam& jam, int32_t heard, int32_t now, const Estimate& estimate) const {
   // A quarter of a passage.
   constexpr uint8_t kDrivenEvidence = 4;
@@ -81,7 +90,7 @@ bool HeldJams::stands(const Jam& jam, int32_t heard, int32_t now, const Estimate
   constexpr double kSameRatio = 0.04;
   const Square square = square_of(jam.index);
   const bool is_renamed = is_from_before_renaming(heard, now);
-  if (!is_renamed && places_.has_outlived(square, now - heard)) return false;
+  if (!is_renamed && has_outlived(jam.index, now - heard)) return false;
   const bool is_starved = places_.is_starved(square) && !places_.goes_on_after(square, int64_t{now} - heard);
   const bool is_unheard =
       is_renamed || now < std::max(bridged_until_, grace_until_) || (heard == jam.heard && is_starved);

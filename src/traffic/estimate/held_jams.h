@@ -61,6 +61,7 @@ class HeldJams {
   };
 
   bool is_from_before_renaming(int32_t heard, int32_t now) const;
+  bool has_outlived(uint32_t index, int64_t age_s) const;
   bool stands(const Jam& jam, int32_t heard, int32_t now, const Estimate& estimate) const;
   void remember(const Estimate& estimate, int32_t now, const auto& news_at);
 
