@@ -19,14 +19,12 @@ Barred relevant_to(const Plan& plan, Barred barred) {
 
 }  // namespace
 
-bool PlanKeeper::update(const Barred& barred, Readers readers, Surveys* shared) {
-  const bool has_new_readers = std::exchange(readers_, readers) != readers && plan_;
+bool PlanKeeper::update(const Barred& barred, Surveys* shared) {
   // While nothing has been barred there is nothing to plan, at any level.
   if (!plan_) barred_.level = barred.level;
-  if (!has_new_readers && (plan_ ? relevant_to(*plan_, barred) : barred) == barred_) return false;
+  if ((plan_ ? relevant_to(*plan_, barred) : barred) == barred_) return false;
 
-  plan_ = shared != nullptr ? plan_barriers(*shared, region_, barred, readers)
-                            : plan_barriers(map_, region_, barred, readers);
+  plan_ = shared != nullptr ? plan_barriers(*shared, region_, barred) : plan_barriers(map_, region_, barred);
   barred_ = relevant_to(*plan_, barred);
   map::Barriers planned = std::exchange(plan_->barriers, {});
   // A new object would have the region's layout built again.

@@ -13,14 +13,13 @@ class PlanKeeper {
   PlanKeeper(map::Map map, RegionId region) : map_(std::move(map)), region_(region) {}
 
   // Returns whether the barriers have changed. If not, they are still the same object.
-  bool update(const Barred& barred, Readers readers = Readers::kCurrent, Surveys* shared = nullptr);
+  bool update(const Barred& barred, Surveys* shared = nullptr);
   // Null if there are none.
   const std::shared_ptr<const map::Barriers>& barriers() const { return barriers_; }
 
  private:
   map::Map map_;
   RegionId region_;
-  Readers readers_ = Readers::kCurrent;
   // Without its barriers.
   std::optional<Plan> plan_;
   // What was barred, of all that the plan depends on.

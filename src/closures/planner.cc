@@ -13,11 +13,10 @@ using Stuck = map::Barriers::Stuck;
 
 class Planner {
  public:
-  Planner(const map::Map& map, RegionId region, Survey& survey, Readers readers)
+  Planner(const map::Map& map, RegionId region, Survey& survey)
       : map_(map),
         region_(region),
         own_(map.region(region).segments),
-        has_detours_(readers == Readers::kCurrent),
         roads_(survey.roads),
         usual_(survey.usual),
         now_(survey.now),
@@ -39,8 +38,8 @@ class Planner {
   }
 
  private:
-  bool is_let_out(SegmentId id) { return has_detours_ && out_.serves(id); }
-  bool is_let_in(SegmentId id) { return has_detours_ && in_.serves(id); }
+  bool is_let_out(SegmentId id) { return out_.serves(id); }
+  bool is_let_in(SegmentId id) { return in_.serves(id); }
   // It is let out, or streets that are lead to it. So some of its ways in are banned.
   bool is_fenced(SegmentId id) { return !now_.is_joined(id, Way::kOut) && from_let_out_.is_joined(id); }
   bool is_approached(SegmentId id) { return !roads_.is_closed(id) && (is_let_in(id) || is_fenced(id)); }
@@ -83,8 +82,7 @@ class Planner {
   }
 
   void list_turns_from_open(SegmentId from) {
-    list_turns(from, has_detours_ ? out_.taken_at(from) : Turns{},
-               [&](TurnKey turn) { return roads_.is_open(turn) && !is_fence(turn); });
+    list_turns(from, out_.taken_at(from), [&](TurnKey turn) { return roads_.is_open(turn) && !is_fence(turn); });
   }
   void list_turns_from_closed(SegmentId from) {
     const SegmentId next = ways_off_.next(from);
@@ -126,7 +124,7 @@ class Planner {
     if (roads_.is_closed(id)) return barriers_.stuck.push_back({id, Stuck::units_of(way_off_cm(id))});
     if (map_.original_of(id) != id || prospect_of(id) != WaysOff::Prospect::kShutIn) return;
     if (!now_.is_joined_to_town(id, Way::kOut)) return barriers_.stuck.push_back({id, Stuck::kShutIn});
-    if (has_detours_) barriers_.stuck.push_back({id, Stuck::kShutInTown});
+    barriers_.stuck.push_back({id, Stuck::kShutInTown});
   }
 
   bool is_cut_off(SegmentId original) {
@@ -150,7 +148,6 @@ class Planner {
   const map::Map& map_;
   const RegionId region_;
   const IdRange<SegmentId> own_;
-  const bool has_detours_;
   // Each of these asks only those above it.
   OpenRoads& roads_;
   Networks& usual_;
@@ -161,8 +158,7 @@ class Planner {
                            {.steps = std::bind_front(&Planner::append_ways_in_with_no_way_out, this),
                             .is_goal = std::bind_front(&Planner::is_let_out, this)}};
   // A detour out may lead over shut roads, and one in must not lead on over them.
-  ShortCuts short_cuts_{
-      roads_, [this](SegmentId id) { return !has_detours_ || roads_.level() < 2 || is_let_out(id) || is_let_in(id); }};
+  ShortCuts short_cuts_{roads_, [this](SegmentId id) { return roads_.level() < 2 || is_let_out(id) || is_let_in(id); }};
   WaysOff ways_off_{roads_, std::bind_front(&Planner::prospect_of, this),
                     std::bind_front(&Planner::bars_through_traffic, this)};
   map::Barriers barriers_;
@@ -172,13 +168,13 @@ class Planner {
 
 bool Plan::depends_on(SegmentId id) const { return runs_read[id.value / OpenRoads::kRunSegments]; }
 
-Plan plan_barriers(const map::Map& map, RegionId region, const Barred& barred, Readers readers) {
+Plan plan_barriers(const map::Map& map, RegionId region, const Barred& barred) {
   Surveys surveys{map};
-  return plan_barriers(surveys, region, barred, readers);
+  return plan_barriers(surveys, region, barred);
 }
 
-Plan plan_barriers(Surveys& surveys, RegionId region, const Barred& barred, Readers readers) {
-  return Planner{surveys.map(), region, surveys.under(barred, region), readers}.make();
+Plan plan_barriers(Surveys& surveys, RegionId region, const Barred& barred) {
+  return Planner{surveys.map(), region, surveys.under(barred, region)}.make();
 }
 
 }  // namespace kestrel::closures

@@ -19,15 +19,12 @@ struct Plan {
   std::vector<bool> runs_read;
 };
 
-// Nodes of 0.8.0 would misread a plan with approaches, or with a town that is shut in. A plan for them has no detours.
-enum class Readers : uint8_t { kCurrent, kOfAnyRelease };
-
 // The searches follow roads over the region's borders. The work goes with what is barred or lost, but for one index of
 // the turns of each region that they come to.
-Plan plan_barriers(const map::Map& map, RegionId region, const Barred& barred, Readers readers = Readers::kCurrent);
+Plan plan_barriers(const map::Map& map, RegionId region, const Barred& barred);
 
 class Surveys;
 // The same, sooner. The plan depends on all that its survey has read.
-Plan plan_barriers(Surveys& surveys, RegionId region, const Barred& barred, Readers readers = Readers::kCurrent);
+Plan plan_barriers(Surveys& surveys, RegionId region, const Barred& barred);
 
 }  // namespace kestrel::closures

@@ -95,11 +95,10 @@ Result<> SealedSpeeds::add(const map::Map& map, RegionId region, std::string_vie
   });
 }
 
-std::string SealedSpeeds::move_to(const map::Map& map, RegionId region, RegionSpeeds next, bool may_change) {
+std::string SealedSpeeds::move_to(const map::Map& map, RegionId region, RegionSpeeds next) {
   RegionSpeeds before = std::exchange(values_, std::move(next));
   std::string blob;
-  if (may_change && !blobs_.empty() && blobs_.size() < most_blobs(region) &&
-      before.waits.size() == values_.waits.size()) {
+  if (!blobs_.empty() && blobs_.size() < most_blobs(region) && before.waits.size() == values_.waits.size()) {
     pb::SpeedChanges changes;
     *changes.mutable_speeds() = changes_between(bytes_of(before.speeds), bytes_of(values_.speeds));
     *changes.mutable_waits() = changes_between(bytes_of(before.waits), bytes_of(values_.waits));

@@ -33,8 +33,8 @@ class SealedSpeeds {
   // Changes nothing if it fails.
   Result<> add(const map::Map& map, RegionId region, std::string_view blob);
 
-  // Takes on other speeds, and returns the one blob that this adds. With `may_change` that is mostly of the changes.
-  std::string move_to(const map::Map& map, RegionId region, RegionSpeeds next, bool may_change);
+  // Takes on other speeds, and returns the one blob that this adds. That is mostly of the changes.
+  std::string move_to(const map::Map& map, RegionId region, RegionSpeeds next);
 
  private:
   RegionSpeeds values_;

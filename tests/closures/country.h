@@ -92,11 +92,10 @@ inline std::vector<SegmentId> along(const map::Map& map, const std::vector<Spot>
 }
 
 // The plans of all regions go through their bytes, as they do in a cluster.
-inline map::MapBarriers all_barriers(const map::Map& map, const closures::Barred& barred,
-                                     closures::Readers readers = closures::Readers::kCurrent) {
+inline map::MapBarriers all_barriers(const map::Map& map, const closures::Barred& barred) {
   map::MapBarriers barriers;
   for (const RegionId region : map.regions()) {
-    const map::Barriers own = closures::plan_barriers(map, region, barred, readers).barriers;
+    const map::Barriers own = closures::plan_barriers(map, region, barred).barriers;
     if (own == map::Barriers{}) continue;
     barriers.set(region, value_or_fail(snapshot::decode_barriers(map, snapshot::encode_barriers(own))));
     KESTREL_CHECK(*barriers.of(region) == own);
@@ -108,13 +107,11 @@ inline map::MapBarriers all_barriers(const map::Map& map, const closures::Barred
 struct Planned {
   using Speeds = std::map<SegmentId, map::Speed>;
 
-  Planned(const map::Map& map, const std::vector<SegmentId>& closed, const Speeds& speeds = {},
-          closures::Readers readers = closures::Readers::kCurrent)
-      : map(map) {
+  Planned(const map::Map& map, const std::vector<SegmentId>& closed, const Speeds& speeds = {}) : map(map) {
     for (const SegmentId id : map.segments()) weights.add(map.weight(id, map.segment(id).free_flow));
     for (const auto& [id, speed] : speeds) weights[id] = map.weight(id, speed);
     for (const SegmentId id : closed) weights[id] = map.weight(id, map::Speed::closed());
-    barriers = all_barriers(map, {closed}, readers);
+    barriers = all_barriers(map, {closed});
   }
 
   bool allows(SegmentId from, SegmentId to) const { return barriers.allows(map, {to, from}, weights[to]); }

@@ -442,11 +442,6 @@ TEST_F(ShutInTown, IsLeftByAZoneThatNobodyElseCanTake) {
   EXPECT_TRUE(is_let_out(planned));
   EXPECT_THAT(planned.seconds({{-600, 1100}, {-500, 1100}}, {{100, 1100}, {200, 1100}}), Optional(60));
   EXPECT_THAT(planned.seconds({{-600, 1100}, {-500, 1100}}, {{-500, 900}, {-600, 900}}), Optional(testing::Ge(359)));
-
-  const Planned for_old_nodes{map, along(map, bridge_out), {}, closures::Readers::kOfAnyRelease};
-  EXPECT_FALSE(for_old_nodes.barriers.has_approaches());
-  EXPECT_FALSE(is_let_out(for_old_nodes));
-  EXPECT_THAT(for_old_nodes.seconds({{-600, 1100}, {-500, 1100}}, {{100, 1100}, {200, 1100}}), Optional(60));
 }
 
 TEST_F(ShutInTown, ThatIsAZoneIsNotLetOutEither) {

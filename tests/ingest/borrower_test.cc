@@ -153,7 +153,7 @@ TEST_F(Borrowing, AJamThatEndsJustBeforeAnOutageDoesNotBecomeTheMotorbikesOwn) {
 }
 
 TEST_F(Borrowing, OnlyTheMotorbikesOwnJamIsTheirsAfterAnOutageAtAnyLevel) {
-  for (level_ = 1; level_ <= kOwnFeatureLevel; ++level_) {
+  for (level_ = 2; level_ <= kOwnFeatureLevel; ++level_) {
     EXPECT_NEAR(own_kmh_after_outage({}, {}, {4, kJam}), 4, 1) << level_;
     EXPECT_NEAR(own_kmh_after_outage({4, kJam}, {4, kJam}), kFreeKmh, 1) << level_;
   }
@@ -246,7 +246,7 @@ TEST_F(Borrowing, AVendorDoesNotDateAPlaceWhereAnyLenderKeepsDeadProbes) {
 }
 
 TEST_F(Borrowing, NoOverrideIsLentButASpeedFileOfTheLastFormat) {
-  for (const FeatureLevel level : {1, 2}) {
+  for (const FeatureLevel level : {2, 3}) {
     level_ = level;
     set_for_cars({.speed = map::Speed::from_kmh(30), .yields_to_jams = true});
     EXPECT_EQ(kmh(kTaxi, {}, {}), kFreeKmh);

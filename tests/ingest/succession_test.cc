@@ -54,8 +54,8 @@ const std::vector<std::array<std::string, kLogs>>& batches() {
 
 class Region {
  public:
-  explicit Region(uint64_t state_room, FeatureLevel level = 1) {
-    request.set_level(level);
+  explicit Region(uint64_t state_room) {
+    request.set_level(kOwnFeatureLevel);
     request.set_state_room(state_room);
     change_owner();
   }
@@ -68,6 +68,17 @@ class Region {
     const int from = static_cast<int>(store::Coverage{seal().replay_from()}.of(store::MemberId{0}).index);
     for (int read = from; read < second_; read += 7) take(read, std::min(read + 7, second_));
     if (from == second_ && from > 0) take(from, from);
+  }
+
+  // Rewrites the last seal as 0.9.0 stored it, with its evidence in one blob.
+  void join_evidence() {
+    Seal& last = *request.mutable_previous();
+    const std::string blob =
+        pack_evidence(value_or_fail(unpack_evidence(blobs.at(last.evidence()))) +
+                      value_or_fail(unpack_private_evidence(blobs.at(last.checkpoint().private_evidence()))));
+    blobs[hash64(blob)] = blob;
+    last.set_evidence(hash64(blob));
+    last.mutable_checkpoint()->clear_private_evidence();
   }
 
   const Seal& run_until(int second) {
@@ -208,7 +219,7 @@ TEST(Succession, WithoutTheWholeStateANewOwnerFindsTheJamsThatFormedSinceTheChec
 }
 
 TEST(Succession, TheEvidenceThatTheAdminReadsTellsOnlyOfRoads) {
-  Region region{0, 2};
+  Region region{0};
   const Seal& seal = region.run_until(150);
   ASSERT_GT(region.jammed(), 0);
   pb::Evidence evidence;
@@ -221,14 +232,14 @@ TEST(Succession, TheEvidenceThatTheAdminReadsTellsOnlyOfRoads) {
 }
 
 TEST(Succession, EvidenceInTwoPartsTellsANewOwnerAsMuchAsInOne) {
-  Region whole{0, 1};
-  Region parted{0, 1};
+  Region whole{0};
+  Region parted{0};
   for (int second = 5; second <= kSeconds; second += 5) {
-    if (second == 70) parted.request.set_level(2);
     whole.run_until(second);
     parted.run_until(second);
     ASSERT_TRUE(parted.speeds() == whole.speeds()) << second;
     if (std::ranges::count(std::array{75, 125, 160}, second) == 0) continue;
+    whole.join_evidence();
     whole.change_owner();
     parted.change_owner();
   }
@@ -296,10 +307,11 @@ TEST(Succession, ANewOwnerAsksForNoProbesThatTheStoreHasDropped) {
 }
 
 TEST(Succession, ChangesGiveTheSameSpeedsAsWholeSealsInAThirdOfTheBytes) {
-  Region whole{0, 0};
+  Region whole{0};
+  whole.request.set_rewrite(true);
   Region changes{0};
   for (int second = 5; second <= kSeconds; second += 5) {
-    ASSERT_FALSE(whole.run_until(second).has_checkpoint() || whole.seal().speed_changes_size() > 0);
+    ASSERT_EQ(whole.run_until(second).speed_changes_size(), 0);
     ASSERT_LT(changes.run_until(second).speed_changes_size(), 36);
     ASSERT_TRUE(changes.speeds() == whole.speeds()) << second;
   }

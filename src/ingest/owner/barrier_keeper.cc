@@ -19,12 +19,10 @@ std::vector<SegmentId> closed_by(const std::vector<OverrideSpeeds>& overrides) {
 
 void BarrierKeeper::update(const std::vector<OverrideSpeeds>& overrides, int64_t unix_ms, FeatureLevel level) {
   map::InForce in_force = map::rules_in_force(map_, unix_ms);
-  if (level < 2) in_force.walked.clear();
   if (std::exchange(level_, level) == level && in_force == in_force_ && overrides == overrides_) return;
   overrides_ = overrides;
   in_force_ = std::move(in_force);
-  const auto readers = level >= 1 ? closures::Readers::kCurrent : closures::Readers::kOfAnyRelease;
-  if (plan_.update(closures::barred_by(map_, closed_by(overrides), in_force_, level), readers))
+  if (plan_.update(closures::barred_by(map_, closed_by(overrides), in_force_, level)))
     blob_ = barriers() ? snapshot::encode_barriers(*barriers()) : "";
 }
 

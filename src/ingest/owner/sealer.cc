@@ -84,7 +84,6 @@ void Sealer::set_speed_files(std::vector<OverrideSpeeds> files) {
 }
 
 Keeping Sealer::keeping_for(const snapshot::pb::SealRequest& request) {
-  if (request.level() < 1) return {};
   const std::lock_guard lock{mutex_};
   std::vector<store::BlobHash> stored = snapshot::blobs_for_answers(request.previous());
   std::ranges::copy(snapshot::blobs_for_owners(request.previous()), std::back_inserter(stored));
@@ -126,9 +125,8 @@ void Sealer::pass_changes_of(std::vector<OverrideSpeeds> vendors) {
   vendors_ = std::move(vendors);
 }
 
-// From level 1 on a checkpoint is made only once, so it takes the large summary with it.
-Draft Sealer::copy_of_last(FeatureLevel level) {
-  if (level < 1) return last_;
+// A checkpoint is made only once, so it takes the large summary with it.
+Draft Sealer::copy_of_last() {
   traffic::Estimate whole = std::exchange(last_.estimate, {});
   Draft draft = last_;
   last_.estimate = {.speeds = whole.speeds, .evidence = whole.evidence, .waits = whole.waits};
@@ -137,13 +135,12 @@ Draft Sealer::copy_of_last(FeatureLevel level) {
 }
 
 Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous) {
-  const FeatureLevel level = level_;
-  Draft draft = copy_of_last(level);
+  Draft draft = copy_of_last();
   std::vector<map::Speed>& speeds = draft.estimate.speeds;
   std::vector<uint8_t>& evidence = draft.estimate.evidence;
   std::vector<map::Wait>& waits = draft.estimate.waits;
   const IdRange<SegmentId> segments = map_.region(region_).segments;
-  keeper_.update(overrides, draft.seal.made_unix_ms(), level);
+  keeper_.update(overrides, draft.seal.made_unix_ms(), level_);
   std::vector<uint8_t> beneath = std::move(draft.unborrowed);
   if (beneath.empty() && last_.is_checkpoint && (!overrides.empty() || keeper_.rules_set_speeds()))
     beneath = replaceable_part(draft.estimate);
@@ -158,12 +155,12 @@ Sealed Sealer::seal_last(const std::vector<OverrideSpeeds>& overrides, const sna
   std::future<void> checking;
   if (last_.is_checkpoint) {
     checking = std::async(std::launch::async, [&, seal, blobs] {
-      make_checkpoint(encode_evidence(draft.estimate, std::move(beneath)), seal, blobs, level);
+      make_checkpoint(encode_evidence(draft.estimate, std::move(beneath)), seal, blobs);
     });
   }
-  const bool is_lender = level >= 2 && traffic::is_lender(map_, region_);
+  const bool is_lender = traffic::is_lender(map_, region_);
   seal.set_measured(is_lender ? add_blob(snapshot::encode_measured(measured, {speeds, waits}), blobs) : 0);
-  seal.set_lent(level >= 2 && !draft.lent.empty() ? add_blob(encode_lent(draft.lent), blobs) : 0);
+  seal.set_lent(draft.lent.empty() ? 0 : add_blob(encode_lent(draft.lent), blobs));
   std::string jams = jams_over(speed_files_, segments, measured);
   seal.set_jams(jams.empty() ? 0 : add_blob(std::move(jams), blobs));
   seal.set_barriers(keeper_.barriers() ? add_blob(keeper_.blob(), blobs) : 0);
@@ -194,21 +191,18 @@ void Sealer::seal_speeds(snapshot::RegionSpeeds speeds, const snapshot::pb::Seal
     if (speeds_.front().values() == speeds) return speeds_.front().name_in(seal);
     next = speeds_.front();
   }
-  add_blob(next.move_to(map_, region_, std::move(speeds), level_ >= 1), blobs);
+  add_blob(next.move_to(map_, region_, std::move(speeds)), blobs);
   next.name_in(seal);
   if (speeds_.size() == kMostKeptSpeeds) speeds_.pop_front();
   speeds_.push_back(std::move(next));
 }
 
-void Sealer::make_checkpoint(const EvidenceParts& evidence, const snapshot::pb::Seal& seal, const Blobs& speeds,
-                             FeatureLevel level) {
+void Sealer::make_checkpoint(const EvidenceParts& evidence, const snapshot::pb::Seal& seal, const Blobs& speeds) {
   checked_ = seal;
   checked_blobs_ = speeds;
-  if (level < 1) return checked_.set_evidence(add_blob(evidence.whole(), checked_blobs_));
-  const bool is_split = level >= 2;
-  checked_.set_evidence(add_blob(pack_evidence(is_split ? evidence.public_part : evidence.whole()), checked_blobs_));
+  checked_.set_evidence(add_blob(pack_evidence(evidence.public_part), checked_blobs_));
   snapshot::pb::Checkpoint& checkpoint = *checked_.mutable_checkpoint() = snapshot::checkpoint_of(seal);
-  if (is_split) checkpoint.set_private_evidence(add_blob(pack_private_evidence(evidence.private_part), checked_blobs_));
+  checkpoint.set_private_evidence(add_blob(pack_private_evidence(evidence.private_part), checked_blobs_));
   checkpoint.set_state_bytes(last_.state_bytes);
   if (const auto state = std::exchange(last_.state, nullptr)) {
     checkpoint.set_release(own_release());

@@ -52,12 +52,11 @@ class Sealer {
   using Blobs = std::map<store::BlobHash, store::Bytes>;
 
   void pass_changes_of(std::vector<OverrideSpeeds> vendors);
-  Draft copy_of_last(FeatureLevel level);
+  Draft copy_of_last();
   Sealed seal_last(const std::vector<OverrideSpeeds>& overrides, const snapshot::pb::Seal& previous);
   void seal_speeds(snapshot::RegionSpeeds speeds, const snapshot::pb::Seal& previous, snapshot::pb::Seal& seal,
                    Blobs& blobs);
-  void make_checkpoint(const EvidenceParts& evidence, const snapshot::pb::Seal& seal, const Blobs& speeds,
-                       FeatureLevel level);
+  void make_checkpoint(const EvidenceParts& evidence, const snapshot::pb::Seal& seal, const Blobs& speeds);
   void name_checkpoint(snapshot::pb::Seal& seal, Blobs& blobs) const;
   bool has_border() const { return !map_.entries(region_).empty() && !map_.exits(region_).empty(); }
   std::string border_of(const std::vector<map::Speed>& speeds, const std::vector<map::Wait>& waits);

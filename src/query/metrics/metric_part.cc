@@ -63,7 +63,7 @@ Result<std::unique_ptr<MetricPart>> customize_part(PartOrder order, const snapsh
   // This awaits the roads of the timed rules, which bicycles' speeds read too.
   if (!try_with_far_roads([&] { barred = recipe.barred(region); })) return nullptr;
   if (!barred) return error_of(barred);
-  const auto update_plan = [&] { plan->update(*barred, closures::Readers::kCurrent, order.surveys.get()); };
+  const auto update_plan = [&] { plan->update(*barred, order.surveys.get()); };
   bool is_planned = false;
   tbb::parallel_invoke([&] { speeds = recipe.speeds(region, *staged.speeds[region], &groundwork); },
                        [&] { is_planned = try_with_far_roads(update_plan); });

@@ -49,9 +49,7 @@ std::vector<pb::SealRequest> Round::seal_requests(const pb::Manifest& manifest, 
     basis.at_least(manifest.map(), region).save(*request.mutable_at_least());
     for (const uint64_t blob : overrides_for(manifest.overrides(), region)) request.add_overrides(blob);
     for (const uint64_t blob : far_closures_for(manifest.overrides(), region)) request.add_far_closures(blob);
-    if (level_of(manifest) >= 2) {
-      for (const uint64_t blob : speed_files_for(manifest.overrides(), region)) request.add_speed_files(blob);
-    }
+    for (const uint64_t blob : speed_files_for(manifest.overrides(), region)) request.add_speed_files(blob);
     add_vendors(manifest.overrides(), request);
     for (const pb::WeekOffer& offer : manifest.week_offers()) {
       if (offer.map() == manifest.map() && offer.region() == region.value) *request.add_offered_weeks() = offer.week();
