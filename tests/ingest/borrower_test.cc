@@ -245,6 +245,14 @@ TEST_F(Borrowing, AVendorDoesNotDateAPlaceWhereAnyLenderKeepsDeadProbes) {
   EXPECT_TRUE(is_dated_beside({.age = 20min, .vendors_age = 0s}));
 }
 
+TEST_F(Borrowing, AVendorsDateIsNotTakenFromASealOfAnEarlierRun) {
+  Side cars{.age = 20min, .vendors_age = 0s};
+  ASSERT_EQ(age_beside(cars), 0s);
+  cars.is_undated = true;
+  const Draft own = borrow(kMotorbike, {.age = 20min, .vendors_age = 0s}, cars);
+  EXPECT_FALSE(std::ranges::any_of(own.seal.vendors(), &snapshot::pb::VendorPlaces::square_steps_size));
+}
+
 TEST_F(Borrowing, NoOverrideIsLentButASpeedFileOfTheLastFormat) {
   for (const FeatureLevel level : {2, 3}) {
     level_ = level;

@@ -123,6 +123,8 @@ Result<> Borrower::take(const Delivery& delivery) {
   }
   return measured_in(delivery, loan.speeds.values()).map([&](snapshot::Measured measured) {
     loan.lender = delivery.lender;
+    // Nothing shows how long ago a seal of an earlier run was made, so its vendors' dates say no more than its places'.
+    if (loan.lender.undated()) loan.lender.mutable_seal()->clear_vendors();
     loan.measured = std::move(measured);
     loan.vendors = vendors_among(delivery.overrides);
     loan.lent_files = delivery.overrides;
