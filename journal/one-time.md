@@ -68,7 +68,7 @@ Probes got no `sequence`, as a stored fix has no bit to spare, and the marks nee
 `Calendar.NoWaitIsTooLongWhateverItDoesAndWhoeverOwnsTheRegion` and `PhonesClocks` do so for waits.
 
 `OneTime` passed on 44 seeds. With the calendar put in the place of the stamp, it failed on one seed of three. Its test of a step in a switch still passed then, as an owner's clock never falls.
-On the code from before this design, that test fails on 17 seeds of 24, in those looked at because the street's age became unknown. Its first version ordered switches that were all refused, which only an assertion on the map showed.
+On the code from before this design, that test fails on 7 seeds of 8, because the street's age became unknown. Its first version ordered switches that were all refused, which only an assertion on the map showed.
 `AgesOnSeeds` failed on 4 seeds of 80, and this design was blamed, but the same seeds failed just before it. A new owner held a jam that reached from outside into a vendor's place.
 That jam dated both places, but gave way only to a vendor where its segment began, so it kept the vendor out for good. It now gives way in any place that it touches.
 Once other changes had shifted its draws, `OneTime` showed that taxis and motorbikes took a vendor's date from the cars' seal of an earlier run, and were 104 s too young after a slow boot. Such a seal now lends no date.
