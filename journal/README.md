@@ -16,6 +16,8 @@ untuned study that came before this code.
 | [Snapping](snapping.md) | The spatial index, and which road a point gets |
 | [Placing's speed](placing-speed.md), [trails](trails.md), [trips from traces](trips-from-traces.md) | Hints, and no table of junctions; placing by the last fixes; `Match` beside Valhalla |
 | [Map switch](map-switch.md), [OSM identity](osm-identity.md) | Changing maps under load; carrying speeds and overrides over |
+| [Roads and tags](roads-and-tags.md), [steady maps](steady-maps.md) | Access tags, islands, booths and shut gates; a checked map that no writer can change |
+| [Explaining traces](explaining-traces.md), [trails and restrictions](trails-and-restrictions.md), [Navigate](navigate.md) | Strays as states of the search; a place within a restriction; one filter, and a token that remembers |
 | **Searches** | |
 | [Overlay](overlay.md), [its rivals](overlay-rivals.md) | Dense matrices for every bisection, against a sparse hierarchy and a multilevel Dijkstra |
 | [Block labels](block-labels.md), [the rest of a call](rest-of-a-call.md), [cheap snapshots](cheap-snapshots.md) | Hub labels on mid-level cells; snapping, distances and tables; customizing only what changed |
@@ -37,13 +39,17 @@ untuned study that came before this code.
 | [Late jams](late-jams.md) | Why some jams miss the two minutes, and what was tried |
 | [Real trips](real-trips.md), [the drivers' key](driver-key.md) | The judge, the bound on jams, and which rules stay; hashes that outlast a secret |
 | [Encrypting positions](encrypted-checkpoints.md) | Why checkpoints stay in clear |
-| [The learned week](week.md) | Where it lives, and how it was fitted |
+| [The learned week](week.md), [its tables](week-table.md) | Where it lives; plain sums for each source, and the fit that is made from them |
+| [A damaged week](damaged-week.md), [the week in a switch](week-in-switch.md) | Going on without lost blobs; carrying a week to another map |
+| [Layers](layers.md), [the same closures](same-closures.md), [joined speed files](joined-speed-files.md) | The ranking of overrides; one set of them for all metrics of a snapshot; files that have run together |
 | [Probe backlog](probe-backlog.md), [takeovers under load](takeover-under-load.md), [recovery that never ended](push-collapse.md) | Bursts; taking over a region without overloading the store; retried batches that starved replication |
 | [What a probe costs](probe-costs.md), [checkpoints](checkpoints.md), [the probe log](probe-log.md) | Work that follows the probes; small seals and takeovers; a plain log against RocksDB |
 | **Cluster** | |
 | [Majority store](majority-store.md), [publishing](publishing.md) | Durable probes with no leader; who makes a snapshot, and how old it is |
 | [One switch](one-switch.md), [one leader](one-leader.md), [etcd](etcd.md) | Snapshots that never go back for any client; who decides, and why etcd went |
 | [Lost data](lost-data.md), [clocks](clocks.md), [expiring seats](expiring-seats.md) | When the store stops; no guesses at the time of day; voters that can vanish |
+| [Anchors and eras](anchor-and-eras.md), [one time](one-time.md) | Restored volumes and salvages; dates that no step of a clock shifts |
+| [One door](one-door.md) | One path for every call, and admission by cost and by waiting |
 | [Feature levels](feature-levels.md) | Two releases in one cluster, and what a node does not understand |
 | [Teams](teams.md), [placement](placement.md), [zones](zones.md) | Whole copies and a home for each caller, against regions spread thin; what stays in a zone, and when it leaves |
 | [Copies by demand](copies-by-demand.md), [many regions](many-regions.md), [the second hop](second-hop.md) | How many teams; wide borders and a thousand regions; calls that a node passes on |
@@ -66,5 +72,7 @@ untuned study that came before this code.
 | [Store simulation](store-simulation.md), [fault testing](fault-testing.md), [audit](audit.md) | Seeded faults in one process; faults on real ones; the promises checked from outside, under the mission load |
 | [Independent tests](independent-tests.md) | Other feeds, devices, closures and calendars on 0.9.0: what held, and what broke |
 | [The fixes of 0.10.0](fixes-of-0.10.md) | What was tested, what the fixes broke, and what is left |
+| [The gate](gate.md), [many seeds](many-seeds.md) | How each known loss and wrong answer is settled; tests on seeds that they were not written for |
+| [The build's time](build-time.md) | Grouped units, precompiled headers, and a miscompiled coroutine |
 | [Bugs](bugs) | One file for each bug since 0.5.0: how it showed, its cause, its fix, its test and its cost |
 | [Assumptions](assumptions.md), [structure](structure.md) | The code against what it relies on, and as a newcomer reads it |
