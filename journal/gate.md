@@ -54,7 +54,7 @@ JAMS
 | A driver on an unjoined street | Fixed | `SnapTwinOnIslands.*` |
 | A toll listed twice, and a pickup moved before a booth | Fixed | `Placing.ARouteAndAMatchListEachTollOnce`, `AvoidingTollsMovesNoPickup…` |
 | A driver at a barrier with no heading | Impossible. A trail tells the sides apart | `Placing.OnlyATrailTells…` |
-SHUT
+| A trip uses a shut road where that beats the open way | **Open.** A route lists `shutWays`, but no trip is mended, and there is no proof that none can be | [Roads and tags](roads-and-tags.md) has two designs |
 | A trail of zero speeds, and an `accuracy` of 0 | Fixed | `RandomTrails.SpeedsOfZero…`; [trails and restrictions](trails-and-restrictions.md) |
 | A waypoint or a start within a restriction | Fixed, and impossible for a start with no trail | `PlacingAmongBans.*` |
 | A U-turn in a divided junction | Estimate | The same journal |

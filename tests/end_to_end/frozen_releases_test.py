@@ -19,6 +19,7 @@ LEVEL = 3
 class Of0_10_0(OldCluster):
     fixture = "data_of_0.10.0.tar.xz"
     profiles_that_keep_their_times = PROFILES
+    segments_on_a_new_map = {}
 
     def unpack(self, name):
         super().unpack(name)
@@ -28,14 +29,16 @@ class Of0_10_0(OldCluster):
     def overrides(self):
         return {one["name"]: one for one in json.loads(self.tool("override", "list", "--json")).get("overrides", [])}
 
-    def check_overrides(self):
+    def check_overrides(self, least_segments=None):
         listed = wait_for("the closure", lambda: (now := self.overrides()).get("close-now", {}).get("inEffect") and now)
         for old in self.facts["overrides"]:
             new = listed[old["name"]]
             for field in ("action", "startUnixMs", "expiresUnixMs"):
                 self.assertEqual(new.get(field), old.get(field), old["name"])
             # 0.9.0 did not fit a speed file to the other profiles' segments.
-            self.assertGreaterEqual(new["segments"], old["segments"], old["name"])
+            self.assertGreaterEqual(
+                new["segments"], (least_segments or {}).get(old["name"], old["segments"]), old["name"]
+            )
 
     def check_weeks(self):
         pairs = {"sources": self.facts["points"], "targets": self.facts["points"]}
@@ -75,7 +78,7 @@ class Of0_10_0(OldCluster):
         self.tool("map", "stage", self.folder / "next.map")
         self.tool("map", "switch")
         self.tool("map", "rollback")
-        self.check_overrides()
+        self.check_overrides(self.segments_on_a_new_map)
         self.check_weeks()
 
     def test_the_backup_is_restored_with_its_overrides_and_weeks(self):
@@ -107,6 +110,8 @@ class Of0_9_0(Of0_10_0):
     fixture = "data_of_0.9.0.tar.xz"
     # That release foresaw the traffic of taxis and motorbikes wrongly, so an upgrade changes their departures.
     profiles_that_keep_their_times = ["car", "bicycle"]
+    # It also gave a vendor's speeds to seven taxi lanes, which 0.10.0 leaves out too when it fits them anew.
+    segments_on_a_new_map = {"vendor-now": 56}
 
 
 if __name__ == "__main__":
