@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <cstdio>
 #include <cstdlib>
 
@@ -15,8 +14,6 @@ constexpr std::array<std::string_view, 16> kCodeNames = {
     "out_of_range",   "unimplemented",     "internal",           "unavailable",         "data_loss",
     "unauthenticated"};
 
-std::atomic<void (*)()> other_suspect{nullptr};
-
 }  // namespace
 
 std::string_view code_name(Code code) { return kCodeNames.at(static_cast<size_t>(code)); }
@@ -26,10 +23,7 @@ Code code_named(std::string_view name) {
   return found == kCodeNames.end() ? Code::kUnknown : static_cast<Code>(found - kCodeNames.begin());
 }
 
-void before_blaming_a_bug(void (*suspect)()) { other_suspect = suspect; }
-
 void check_failed(const char* condition, const char* file, int line) {
-  if (const auto suspect = other_suspect.load()) suspect();
   fmt::print(stderr, "kestrel: bug at {}:{}: {} does not hold\n", file, line, condition);
   std::abort();
 }

@@ -94,8 +94,6 @@ T value_or_fail(Result<T> result) {
   if constexpr (!std::is_void_v<T>) return std::move(*result);
 }
 
-// A check that fails first calls `suspect`, which ends the process if it finds that the cause is no bug.
-void before_blaming_a_bug(void (*suspect)());
 [[noreturn]] void check_failed(const char* condition, const char* file, int line);
 
 }  // namespace kestrel
