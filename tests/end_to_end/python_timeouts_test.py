@@ -8,7 +8,7 @@ from unittest import mock
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "clients/python"))
 from kestrel_client import Client  # noqa: E402
-from kestrel_client.answers import Snapshot  # noqa: E402
+from kestrel_client.answers import Progress, Snapshot  # noqa: E402
 from kestrel_client.gatherer import _Group  # noqa: E402
 from kestrel_client.messages import pb  # noqa: E402
 from kestrel_client.transport import Transport  # noqa: E402
@@ -56,6 +56,7 @@ class Metrics(unittest.TestCase):
             ("no-toll", {"avoid": ()}, ("", [])),
         ]:
             route = mock.Mock(segments=[0], leg_segments=[1], snapshot=Snapshot(1, 0, False, "", "map", metric))
+            route.progress = Progress()
             self.assertRaises(Sent, client.navigate, POINT, POINT, route, **given)
             request = pb.NavigateRequest.FromString(send.call_args.args[1])
             self.assertEqual((request.profile, list(request.avoid)), asked)

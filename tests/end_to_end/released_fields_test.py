@@ -12,6 +12,21 @@ from google.protobuf.descriptor_pb2 import FileDescriptorSet
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
+# Internal fields that have a new name, and read what a release stored as it was meant. The cluster's time equals the
+# calendar below feature level 3, so each of those dates is a stamp.
+RENAMED = {
+    ("kestrel.ingest.pb.PlacesMemory", "unix_ms"): "made_stamp_ms",
+    ("kestrel.ingest.pb.PlacesMemory.Jam", "heard_unix_s"): "heard_stamp_s",
+    ("kestrel.ingest.pb.Step", "unix_ms"): "stamp_ms",
+    ("kestrel.snapshot.pb.Checkpoint", "made_unix_ms"): "made_stamp_ms",
+    ("kestrel.snapshot.pb.Inheritance.Source", "made_unix_ms"): "made_stamp_ms",
+    ("kestrel.snapshot.pb.Manifest", "renamed_unix_ms"): "renamed_stamp_ms",
+    ("kestrel.snapshot.pb.Seal", "complete_unix_ms"): "complete_stamp_ms",
+    ("kestrel.snapshot.pb.Seal", "fixes_unix_ms"): "fixes_stamp_ms",
+    ("kestrel.snapshot.pb.SealRequest", "renamed_unix_ms"): "renamed_stamp_ms",
+    ("kestrel.snapshot.pb.VendorPlaces", "unix_ms"): "stamp_ms",
+    ("kestrel.snapshot.pb.Week", "began_anew"): "is_reset",
+}
 
 
 def described_now():
@@ -50,6 +65,8 @@ def changes(released, now):
             continue
         meanings_now, reserved_now = now.get(name, ({}, []))
         for key, meaning in meanings.items():
+            if new_name := RENAMED.get((name, meaning[0])):
+                meaning = (new_name, *meaning[1:])
             is_retired = not is_public and any(key in numbers for numbers in reserved_now)
             if meanings_now.get(key) != meaning and not is_retired:
                 yield f"{name} {key} was {meaning}, and is {meanings_now.get(key)}"

@@ -2,6 +2,7 @@
 The shipped settings, with the query pods in place of their lists of nodes. DNS may give a pod another place in each
 backend, so each has its own checks, and none tracks another's. The balancer is ready once every backend has a pod.
 A pod has no maxconn, so be_conn_free is then -1, where nbsrv would count a backup server too.
+The backend `tries` holds only a table.
 */}}
 {{- define "haproxy" -}}
 {{- $name := printf "%s-query.%s.svc.%s" .Release.Name .Release.Namespace .Values.clusterDomain -}}
@@ -10,7 +11,7 @@ A pod has no maxconn, so be_conn_free is then -1, where nbsrv would count a back
 {{- $shipped := .Files.Get "haproxy.cfg" -}}
 {{- $checks := regexFindAll `    option httpchk\n(    .*\n)*    .*/ready\n(    .*\n)*    default-server check.*\n` $shipped -1 | last -}}
 {{- $text := regexReplaceAllLiteral `(    server query-.* track .*\n)+` $shipped (print (required "no checks in haproxy.cfg" $checks) $pods) -}}
-{{- range regexFindAll `(?m)^backend \w+` $shipped -1 -}}
+{{- range without (regexFindAll `(?m)^backend \w+` $shipped -1) "backend tries" -}}
 {{- $rule := printf "    http-request return status 503 if { path /ready } { be_conn_free(%s) ge 0 }\n" (trimPrefix "backend " .) -}}
 {{- $text = replace "bind :8480\n" (print "bind :8480\n" $rule) $text -}}
 {{- end -}}
