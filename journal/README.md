@@ -37,6 +37,7 @@ untuned study that came before this code.
 | [Bounds on the model](measured-bounds.md) | Holding a jam to what its cars measured, and what that cost |
 | [A quorum of drivers](quorum-of-drivers.md), [like with like](like-with-like.md), [devices](devices.md) | Ages by five sentences; believing a phone as far as its positions bear it out |
 | [Late jams](late-jams.md) | Why some jams miss the two minutes, and what was tried |
+| [The floor](jam-floor.md), [families](jam-families.md), [sums](jam-sums.md) | A guarantee for plain jams; random worlds for each hard kind; an estimator with no rules, which is not served |
 | [Real trips](real-trips.md), [the drivers' key](driver-key.md) | The judge, the bound on jams, and which rules stay; hashes that outlast a secret |
 | [Encrypting positions](encrypted-checkpoints.md) | Why checkpoints stay in clear |
 | [The learned week](week.md), [its tables](week-table.md) | Where it lives; plain sums for each source, and the fit that is made from them |

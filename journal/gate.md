@@ -37,8 +37,8 @@ Speed work starts once every way in which 0.10.0 was known to lose data or answe
 
 | 0.10.0's fault | Settled | Test, and where the reasons are |
 |---|---|---|
-| A tunnel's queue is lost with its feed, or revived by a backlog | Fixed | `Tunnels.*` |
-JAMS
+| A tunnel's queue is lost with its feed, or revived by a backlog | Fixed. A queue at the very margin of showing still fades in 4 of 1,900 seeds | `Tunnels.*` |
+| Jams show late or flicker; phones that report only when they move; blocked tunnels; poor GPS; frozen gateways; vague places; ramps | Estimate, but for one figure that is **open**: with the floor, ranks are overstated in 8.8% of answers, where 0.10.0 had 8.6%. The new estimator did not meet its conditions | `kestrel_bench jam-families`; [the families](jam-families.md), [the floor](jam-floor.md), [the sums](jam-sums.md) |
 | A fleet on other roads, more roads in the rush, and a taxi lane's rush | Fixed | `WeekScenes.*`; [the week's tables](week-table.md) |
 | Road works | Fixed, and an estimate for imports of lone cars | `WeekScenes.*` |
 
@@ -66,8 +66,8 @@ JAMS
 
 | 0.10.0's fault | Settled | Test, and where the reasons are |
 |---|---|---|
-| A driver is put back at a start, or timed from the way to a stop or from a U-turn, or told of a false closure | Fixed with `progress`. NAV | `Drives.*`; [Navigate](navigate.md) |
+| A driver is put back at a start, or timed from the way to a stop or from a U-turn, or told of a false closure | Fixed with `progress`. Without it, an estimate that is better with a trail, and **open** for lone fixes, which are 1% worse than in 0.10.0 in two scenes | `Drives.*`; [Navigate](navigate.md) |
 | A straight route is changed before the car moves | Fixed | `Progress.*` |
-| Strays are billed, and a last fix or a stop is lost | Estimate. MATCH | `PhoneFaults.*`; [explaining traces](explaining-traces.md) |
+| Strays are billed, and a last fix or a stop is lost | Estimate. It is far better under strays, but **open** in that more faultless trips list a gap, and parked cars with scattered fixes get some length | `PhoneFaults.*`; [explaining traces](explaining-traces.md) |
 | A frozen phone lists no gap | Fixed. The way that it drove is impossible to know | `Fare.ListsOnlyMinutesOfOnePlace…` |
 | A parked car's far place, and an untimed round trip | Impossible. Both list a gap | `Fare.ListsARoundTrip…` |
