@@ -32,7 +32,9 @@ class Timeouts(unittest.TestCase):
             (
                 10_000,
                 lambda size: client.navigate(
-                    POINT, POINT, mock.Mock(segments=[0] * size, leg_segments=[size], snapshot=SNAPSHOT)
+                    POINT,
+                    POINT,
+                    mock.Mock(segments=[0] * size, leg_segments=[size], snapshot=SNAPSHOT, progress=Progress()),
                 ),
             ),
         ]:
