@@ -7,7 +7,7 @@ foreach(file IN LISTS tests)
 endforeach()
 # These take minutes. A new build has no times to go by, and would start some of them last.
 foreach(name ingest_disks map_switch one_snapshot voters balancers ages up timed_rules upgrade cases
-             frozen_releases last_release live_map)
+             frozen_releases last_release history chart live_map)
   set_tests_properties(end_to_end.${name}_test PROPERTIES COST 300)
 endforeach()
 
