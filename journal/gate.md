@@ -29,6 +29,7 @@ Speed work starts once every way in which 0.10.0 was known to lose data or answe
 | A blip inflates waits | Fixed to within 17 s | `Calendar.NoWaitIsTooLong…` |
 | Fast clocks start a closure for good | Fixed, and so are ends | `CalendarSteps.*`; [the same closures](same-closures.md) |
 | A phone's clock is put back | Fixed, but **open** just after a takeover from a summary | `PhonesClocks.*` |
+| New: a collapsed feed in a store of 0.8.0 that is opened directly; a step of the clocks during an upgrade; a vendor's file restored under a slower calendar | **Open.** The first two came with the deletion of the old rules | [One time](one-time.md) |
 | Ids that last less than a sender's batches, and senders over 18 minutes late | **Open.** It needs declared backfills | |
 | A takeover with a summary, or with a whole checkpoint, changes verdicts | **Open.** It needs followers | |
 | Nodes of two releases differ under one snapshot | Gone with 0.9.0. `Navigate` and `Match` differ during the next upgrade too, as no snapshot pins their rules | `last_release_test.py` |
