@@ -84,7 +84,7 @@ TEST_F(AnchorStory, AndAfterAPowerCutIfProgressWasSpreadAsForAnOrder) {
 
 TEST_F(AnchorStory, AVolumeThatIsRestoredOnANewMachineMissesItsAnchor) {
   const Receipt receipt = roll_b_back();
-  anchor(kB).emplace();
+  anchor(kB) = simulation::FaultyDisk::Anchor{};
   expect_b_to_wait_for_a(receipt);
 }
 
@@ -136,7 +136,7 @@ TEST_F(AnchorStory, DisksThatAreAllAttachedToNewMachinesStartOnceAllAnswer) {
   for (const size_t node : kAllThree) {
     cluster_->replace_disk(node, volume(node));
     ++volume(node).device;
-    anchor(node).emplace();
+    anchor(node) = simulation::FaultyDisk::Anchor{};
   }
   start({kA, kB, kC});
   append(kB);

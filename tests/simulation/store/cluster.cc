@@ -96,7 +96,7 @@ Result<store::Receipt> StoreCluster::append(size_t node, const std::set<RegionId
 void StoreCluster::give_anchors() {
   for (Node& node : nodes_) {
     node.machine->kill();
-    node.disk.anchor().emplace();
+    node.disk.anchor() = simulation::FaultyDisk::Anchor{};
     node.machine->start();
   }
   world_.run_for(2s);
