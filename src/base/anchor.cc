@@ -52,6 +52,9 @@ AnchorFile::AnchorFile(const std::filesystem::path& file, const std::filesystem:
   std::error_code reported_by_open;
   std::filesystem::create_directories(file_.parent_path(), reported_by_open);
   descriptor_ = ::open(file_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644);
+  // A volume that has turned read-only must not keep a sound node down. Its mark still counts, and sync() reports it.
+  if (descriptor_ < 0 && errno == EROFS && std::filesystem::exists(file_))
+    descriptor_ = ::open(file_.c_str(), O_RDONLY | O_CLOEXEC);
   if (const Result<> claimed = claim(); !claimed) {
     ::close(descriptor_);
     throw Failure{claimed.error()};
@@ -98,7 +101,9 @@ void AnchorFile::write(const AnchorMark& mark) {
   AnchorSector sector{.magic = AnchorSector::kMagic, .mark = mark, .device = device_};
   sector.checksum = sector.hash();
   const ssize_t written = ::pwrite(descriptor_, &sector, sizeof sector, 0);
-  write_failure_ = written == sizeof sector ? 0 : written < 0 ? errno : ENOSPC;
+  const int cause = written < 0 ? errno : ENOSPC;
+  // The descriptor is bad for writing only if the volume was read-only at the start.
+  write_failure_ = written == sizeof sector ? 0 : cause == EBADF ? EROFS : cause;
   is_unsynced_ = true;
 }
 

@@ -5,8 +5,9 @@ import shutil
 import signal
 import time
 import unittest
+from unittest import mock
 
-from harness import run, succeed, wait_for
+from harness import command, get, run, succeed, wait_for
 from ingest_nodes import Nodes
 
 ALL = ("i0", "i1", "i2")
@@ -93,6 +94,26 @@ class Anchors(Nodes):
         wait_for("i0 to stop", lambda: "is stopped" in self.ask("i0", "DrawVersion", {}).get("message", ""))
         self.await_snapshot_of_a_new_batch("i1")
         self.assertEqual(confirming(), ["i1"])
+
+    def test_a_node_starts_with_a_read_only_anchor_and_still_heeds_it(self):
+        self.found(("i0",), "q0")
+        self.kill("i0")
+        restore = self.snapshot_volume("i0")
+        self.start("i0", ingest=("i0",))
+        self.slow_all_roads("i0")
+        self.kill("i0")
+
+        anchors = self.folder / "anchors"
+        sandbox = ["bwrap", "--die-with-parent", "--dev-bind", "/", "/", "--ro-bind", anchors, anchors]
+        with mock.patch("ingest_nodes.command", lambda *words: sandbox + command(*words)):
+            self.start("i0", ingest=("i0",))
+            self.await_status("i0", f"cannot write the anchor {anchors / 'i0'}: Read-only file system")
+            self.await_snapshot_of_a_new_batch("i0")
+            self.kill("i0")
+            wait_for("the node to end", lambda: get(self.url("i0") + "/live")[0] != 200)
+            restore()
+            self.start("i0", ingest=("i0",))
+            self.await_status("i0", "its disk is an old copy")
 
     def test_an_anchor_in_the_data_folder_is_refused(self):
         place = ["--data", self.folder / "i0", "--anchor", self.folder / "i0/anchor", "--listen", "127.0.0.1:0"]

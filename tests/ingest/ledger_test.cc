@@ -259,13 +259,22 @@ class LedgerRun {
     EXPECT_GT(SimulatedCluster::switched_to(witness_), before) << "no new snapshot comes into service";
   }
 
+  // While the other store's nodes run, this one may commit no snapshot, and so have a confirmed order only in its log.
+  void stop_rivals_of(size_t node) {
+    for (size_t other = 0; other < size(); ++other) {
+      if (other != node) machine(other).cut_power();
+    }
+    const auto newest = [&] { return SimulatedCluster::store_status(machine(node))->newest_on_disk->id; };
+    const SnapshotId before = newest();
+    EXPECT_TRUE(world_.run_until([&] { return newest() > before; }, 1min)) << "the store commits no snapshot";
+  }
+
   void check_ledger() {
     const auto stores = working_stores();
     ASSERT_LE(stores.size(), 1) << "two stores confirm data";
     if (stores.empty()) return note("store waits");
-    // No switch begins until the operator has stopped the other store's nodes.
     const size_t node = stores.begin()->second;
-    if (!has_rivals_) forget_lost_voters(node);
+    has_rivals_ ? stop_rivals_of(node) : forget_lost_voters(node);
     wait(0s);
     snapshot::pb::Manifest served;
     ASSERT_TRUE(served.ParseFromString(has_rivals_
