@@ -74,6 +74,7 @@ untuned study that came before this code.
 | [Independent tests](independent-tests.md) | Other feeds, devices, closures and calendars on 0.9.0: what held, and what broke |
 | [The fixes of 0.10.0](fixes-of-0.10.md) | What was tested, what the fixes broke, and what is left |
 | [The gate](gate.md), [many seeds](many-seeds.md) | How each known loss and wrong answer is settled; tests on seeds that they were not written for |
+| [The first stage of 0.11.0](first-stage.md) | Its targets, what the tests of the whole found, and what comes next |
 | [The build's time](build-time.md) | Grouped units, precompiled headers, and a miscompiled coroutine |
 | [Bugs](bugs) | One file for each bug since 0.5.0: how it showed, its cause, its fix, its test and its cost |
 | [Assumptions](assumptions.md), [structure](structure.md) | The code against what it relies on, and as a newcomer reads it |

@@ -78,7 +78,7 @@ so a holder that was paused through the stop cannot begin one. A query node's fi
 
 ## How far it is tested
 
-`Ledger.*` passed 57 seeds under each of its three guards, and the store's random run with restored volumes passed 20. That is far short of the thousands that were wanted.
+`Ledger.*` passed 57 seeds under each of its three guards, and the store's random run with restored volumes passed 20. A tester then ran 344 further seeds of the ledger, of which [two fail](bugs/ledger-seeds-205-and-339.md), and 918 of the random run, which all pass.
 Four planted bugs were caught: an ignored anchor, every era excused, ignored rivals and no least target. The cost of the anchor's write and syncs has not been measured.
 
 Seed 93000 of the check of the promises was run for its first 245 s, which hold the restored volume, on crowded cores and with anchors. A2 and B4 held, and no receipt broke S6. L3 and L7 still broke.

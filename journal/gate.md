@@ -17,6 +17,7 @@ Speed work starts once every way in which 0.10.0 was known to lose data or answe
 | A restored volume loses an override, hides lost batches, or turns ids back | Fixed with an anchor. Impossible for a machine that is rolled back with it, where `--cautious-restart` is the safe side | `Ledger.*`, `AnchoredVolume.*`, `anchor_test.py`; [anchors and eras](anchor-and-eras.md) |
 | A restored volume after an accepted loss, and one id with two manifests | Fixed | `SecondLoss.*`, `Ledger.*` |
 | Two salvages | Fixed once they meet, and impossible during the cut | `DiskStory.OfTwoSalvagedStoresOneStopsWhenTheyMeet` |
+| New: two of about 400 seeds of the ledger fail, one by losing a witnessed override when whole machines are rolled back | **Open** | [The bug](bugs/ledger-seeds-205-and-339.md) |
 | A target from before a stop is served | Fixed | `StaleTarget.*` |
 | A repeated restore reports success | Fixed. The test is not seeded | `backup_test.py` |
 
