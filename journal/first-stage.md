@@ -31,13 +31,39 @@ Each part had passed its own tests. The first run of all tests together failed n
 | The fixture of 0.9.0 | The test expected seven taxi lanes to keep a vendor's speeds on a new map. 0.10.0 drops them too |
 | Two mocks in Python, and a planted bug's patch | They followed the old code |
 
-Testers who had not written the code found about 20 further bugs, most of them new. They tried the store and the week only in part. The week's tester left a fit beside the seals,
-in `experiments/week_beside_seals.patch`. It was not tried with the other changes, so it is not merged. It also refuses imports by the command of 0.10.0, which are now passed over in silence.
+Testers who had not written the code found about 20 further bugs, most of them new. The store kept every override and receipt through 37 rounds of killing all nodes. The week's tester left a fit beside the seals,
+in `experiments/week_beside_seals.patch`. It was not tried with the other changes, so it is not merged. It also refuses imports by the command of 0.10.0, which now hang.
+
+The second run failed two. One test pinned the seals of level 0, which are no longer made. In `balancers_test`, one of the load tools fell 1.3 s behind and left 3 of 5,447 calls unsent,
+with the machine at its busiest. No call that was sent failed, and no node was missed in that second. What held the tool up was not found, and the test is unchanged.
+
+## The week on fresh seeds
+
+Seeds 1000 to 1019 of `WeekScenes` give these mean errors, with the worst scene in brackets. Two scenes of a moving fleet exceed the test's limit of 5%.
+
+| | In company | Lone cars, live | Lone cars, imported |
+|---|---|---|---|
+| A fleet on other roads | 2.8% (3.2%) | 2.5% (6.3%) | 1.5% (2.0%) |
+| More roads in the rush | 2.4% (2.5%) | 1.6% (3.4%) | 1.5% (3.5%) |
+| Road works | 2.7% (3.3%) | 3.4% (5.6%) | 8.1% (19%) |
+| Lanes | 2.5% (2.6%) | 1.3% (1.5%) | 1.3% (1.5%) |
+
+With one week of probes, a single jam of three times the usual is foreseen as 2.92 on that weekday, where 0.10.0 gave 2.45. With three weeks it is 1.66, against 1.71.
+
+## Tests that check less than before
+
+A second reader compared each replaced test with the old one. These are weaker, and are yet to be tightened.
+
+- The week: `ARushThatStaysAway` has a floor of 97.5 s for 99.5, and `LaterFile` jams at 2 km/h for 3. `KeepsARoadThatCarsDoNotShare` and the check of a first day's rush have no successor. `OldWeek` never loses the index.
+  `pace_tomorrow` goes round `snapshot::forecast`. `ARollBackParts…`, `ItsTablesStayApart…` and `ALostBlobOfTheLiveFeed…` each lost a check.
+- The fixture of 0.9.0 compares no week of taxis or motorbikes, and does not check which seven segments the vendor loses.
+- No test has a note from before `init` that names no era. The promises' runs all have anchors now. `EvidenceInTwoParts…` no longer changes its level midway.
+- `GpsNoise` allows 0.15% on Malta for 0.1%, as 0.10.0 has 0.125% on a large sample. `bench/counts` allows a probe 4.1% more instructions.
 
 ## Next
 
-1. Trace the ledger's two seeds, and run seed 93000 whole on idle cores.
-2. Move the week's fit off the seal's path, and score the week on fresh seeds. Find out whether the manual's rule for a damaged week across the upgrade can go.
+1. Trace the ledger's two seeds, and run seed 93000 whole on idle cores. Let a new store pass over what a running query node of 0.10.0 has seen.
+2. Move the week's fit off the seal's path, by that patch. Keep a damaged week's hours across the upgrade. Tighten the tests above.
 3. Sources and ages, declared backfills, and followers.
 4. Shut gates, by one of the two designs in [roads and tags](roads-and-tags.md). The floor's gaps.
 5. Decide on the estimator from sums. Then the gate.

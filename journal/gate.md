@@ -43,6 +43,7 @@ Speed work starts once every way in which 0.10.0 was known to lose data or answe
 | Jams show late or flicker; phones that report only when they move; blocked tunnels; poor GPS; frozen gateways; vague places; ramps | Estimate, but for one figure that is **open**: with the floor, ranks are overstated in 8.8% of answers, where 0.10.0 had 8.6%. The new estimator did not meet its conditions | `kestrel_bench jam-families`; [the families](jam-families.md), [the floor](jam-floor.md), [the sums](jam-sums.md) |
 | New: the guarantee for plain jams fails at roundabouts, sharp bends and frontage roads, and after a map switch | **Open** | [The bug](bugs/floor-misses-plain-jams.md) |
 | A fleet on other roads, more roads in the rush, and a taxi lane's rush | Fixed | `WeekScenes.*`; [the week's tables](week-table.md) |
+| New: a damaged week of 0.10.0 loses its hours at the upgrade, and a first week believes a single jam more than 0.10.0 did | **Open** | [The first stage](first-stage.md#the-week-on-fresh-seeds) |
 | Road works | Fixed, and an estimate for imports of lone cars | `WeekScenes.*` |
 
 ## Maps, placing and overrides

@@ -478,16 +478,16 @@ TEST_F(PlacingBehindTwoGates, ADriverTakesASecondWayRoundWhileTheFirstIsClosed) 
   EXPECT_NEAR(closing({way_round}).metres(trip), 1250, 1);
 }
 
-TEST_F(Placing, AnOwnerPlansDetoursOnceNoOldNodeReadsItsSeals) {
+TEST_F(Placing, AnOwnerPlansDetoursAtEveryLevelThatItSealsFor) {
   grid({-400, 0}, 5, 5);
   way({{0, 0}, {500, 0}}, tag("access:conditional", "no @ 2019"));
   way({{0, 400}, {500, 400}, {500, 0}}, tag("access", "destination"));
   way({{500, 0}, {1000, 0}});
   ingest::BarrierKeeper keeper{build(), RegionId{0}};
-  keeper.update({}, kJuly2019Ms, 0);
-  EXPECT_TRUE(keeper.barriers()->approaches.empty());
-  keeper.update({}, kJuly2019Ms, 1);
-  EXPECT_FALSE(keeper.barriers()->approaches.empty());
+  for (const FeatureLevel level : {kOwnFeatureLevel - 1, kOwnFeatureLevel}) {
+    keeper.update({}, kJuly2019Ms, level);
+    EXPECT_FALSE(keeper.barriers()->approaches.empty()) << "level " << level;
+  }
 }
 
 // A street from the town ends at an estate of 1,520 segments, which has an entrance of its own. Hours give it copies.
