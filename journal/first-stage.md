@@ -32,7 +32,7 @@ Each part had passed its own tests. The first run of all tests together failed n
 | Two mocks in Python, and a planted bug's patch | They followed the old code |
 
 Testers who had not written the code found about 20 further bugs, most of them new. The store kept every override and receipt through 37 rounds of killing all nodes. The week's tester left a fit beside the seals,
-in `experiments/week_beside_seals.patch`. It was not tried with the other changes, so it is not merged. It also refuses imports by the command of 0.10.0, which now hang.
+which was [merged in the next stage](week-table.md#learning-beside-the-seals).
 
 The second run failed two. One test pinned the seals of level 0, which are no longer made. In `balancers_test`, one of the load tools fell 1.3 s behind and left 3 of 5,447 calls unsent,
 with the machine at its busiest. No call that was sent failed, and no node was missed in that second. What held the tool up was not found, and the test is unchanged.

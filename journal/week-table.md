@@ -86,6 +86,29 @@ It keeps just the blobs in between.
 | Reading one half hour's speeds | 0.44 CPU seconds, measured here | 0.32 |
 
 So the largest regions' seals are some seconds late twice an hour. A fifth of that time was the order of the loops that turn rows into columns, which has been changed but not timed again.
-The fit should move off the seal's path, and large tables should take their lessons in batches. Neither is built.
+The fit has since moved [off the seal's path](#learning-beside-the-seals). Large tables should also take their lessons in batches, which is not built.
 
 The week's sources had 3,330 lines, and now have 4,606, of which 581 only read earlier releases' weeks. The sides, the tags, the echo and the ledger are gone, but the fit, the fold and the prior are new, so **the code did not shrink.**
+
+## Learning beside the seals
+
+The fit stopped both matching and sealing. We ran real nodes on one region of 1 M segments, with two days of probes, a vendor's week, 2,000 drivers and a period of 1 s, across the end of a half hour.
+
+| Three alternating runs | Greatest age in the next 8 s | In the 20 s before |
+|---|---|---|
+| The fit within the seal | 7.2, 6.7 and 7.7 s | 5.5, 5.2 and 4.9 s |
+| The fit beside it | 4.4, 4.3 and 4.3 s | 4.9 s each time |
+
+In a region of 200,000 segments or more, a copy of the keeper now fits lessons and loans. Its result is taken only if the week is still the one that it began from.
+Checkpoints keep a lesson until three minutes after its half hour, so a takeover in that time does not lose it. A first version dropped it once the keeper had taken it.
+That made the lesson book depend on who had read it, so a replay of the owner's steps gave another state. Now only time and rounds drop a lesson, and the keeper passes over those that it has had. The CPU time and the stored bytes are as before, and a seal still stores the new blobs.
+Imports, a lost fit and the upgrade are still fitted within a seal. We did not measure closures, or a region of 5 M segments.
+
+## The import command of 0.10.0
+
+It sends a road's mean and a flow's hours, which are the blend that had the four bugs, and then waits until it can read its sources in a week of its own format.
+Keeping it would need a writer of that format at every seal, and its imports would be worse than the new command's. So the cluster refuses its offer at once, and says which command to use.
+
+## Scenes that the fit had not seen
+
+The docs now give seeds 1000 to 1019. Most means are within 0.5 points of the first seeds'. A moving fleet of lone cars, heard live, went from 1.7% to 2.5%, and two of its scenes, at 5.4% and 6.3%, exceed the test's limit of 5%. That limit stays.

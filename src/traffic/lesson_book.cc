@@ -93,8 +93,14 @@ void LessonBook::pass_time(int64_t now_unix_ms) {
   constexpr size_t kMostEnded = 4;
   const history::Slot last = std::exchange(slot_, slot_at(now_unix_ms));
   if (last == slot_) return;
+  has_had_round_ = false;
   if (history::Lesson lesson{{last}, take()}; !lesson.roads.empty()) ended_.push_back(std::move(lesson));
   if (ended_.size() > kMostEnded) ended_.erase(ended_.begin());
+}
+
+void LessonBook::end_round(int64_t now_unix_ms) {
+  constexpr int64_t kEndedKeptMs = 180'000;
+  if (std::exchange(has_had_round_, true) && slot_at(now_unix_ms - kEndedKeptMs) == slot_) ended_.clear();
 }
 
 std::vector<history::Lesson> LessonBook::memory() const {
@@ -141,7 +147,7 @@ void LessonBook::keep(Keeper& keeper, const Whereabouts& present) {
     if (sums.crawl != Crawl{} && has_left(sums.crawl.driver)) sums.crawl.driver = kNameless;
     if (sums.driver != kNameless && has_left(sums.driver)) sums.driver = kNameless;
   });
-  keeper(slot_, ended_);
+  keeper(slot_, ended_, has_had_round_);
 }
 
 }  // namespace kestrel::traffic

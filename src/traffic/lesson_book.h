@@ -22,9 +22,14 @@ class LessonBook {
   // All since the last call.
   std::vector<history::Lesson::Road> take();
 
-  // For the live feed, in place of that. A lesson ends with its half hour, and only the last few wait to be taken.
+  // For the live feed, in place of that. A lesson ends with its half hour, and only the last few are kept.
   void pass_time(int64_t now_unix_ms);
-  std::vector<history::Lesson> take_ended() { return std::exchange(ended_, {}); }
+  // An owner reads these before each round. Reading changes nothing, so a book that only repeats the owner's steps
+  // stays equal to the owner's.
+  std::span<const history::Lesson> ended() const { return ended_; }
+  // Drops the ended lessons once the owner has read them, and has had some minutes to add them to the week. Until
+  // then they are in checkpoints, so a takeover or a new map in the middle of a long fit loses none.
+  void end_round(int64_t now_unix_ms);
 
   // For a checkpoint's summary: those that wait, and the one under way. They lack any crawl that is not borne out.
   std::vector<history::Lesson> memory() const;
@@ -71,6 +76,8 @@ class LessonBook {
   SparseArray<Sums> sums_;
   history::Slot slot_ = 0;
   std::vector<history::Lesson> ended_;
+  // Whether a round has ended since the last of those did. The owner then reads them all before the next one.
+  bool has_had_round_ = false;
 };
 
 }  // namespace kestrel::traffic

@@ -48,7 +48,7 @@ class RegionTraffic::Parts {
     if (jams_) held_jams_.note_change(flow_.expected(), expected, jams_->now());
     flow_.expect(std::move(expected));
   }
-  std::vector<history::Lesson> take_lessons() { return lessons_.take_ended(); }
+  std::span<const history::Lesson> ended_lessons() const { return lessons_.ended(); }
 
   Result<> restore(const Estimate& estimate, Moment made) {
     if (estimate.speeds.size() != segments_.size() || estimate.evidence.size() != segments_.size()) {
@@ -125,6 +125,7 @@ class RegionTraffic::Parts {
 
   Estimate estimate_speeds() {
     places_.close_round();
+    lessons_.end_round(now().unix_ms);
     heard_.trim(now().unix_ms);
     Estimate estimate = jams_ && is_live() ? estimate_with_jams() : flow_.estimate(places_);
     places_.note_jams(held_jams_.ages_s(jams_ ? jams_->now() : 0));
@@ -343,7 +344,7 @@ RegionTraffic& RegionTraffic::operator=(RegionTraffic&&) noexcept = default;
 RegionTraffic::~RegionTraffic() = default;
 
 void RegionTraffic::expect(Expected expected) { parts_->expect(std::move(expected)); }
-std::vector<history::Lesson> RegionTraffic::take_lessons() { return parts_->take_lessons(); }
+std::span<const history::Lesson> RegionTraffic::ended_lessons() const { return parts_->ended_lessons(); }
 Result<> RegionTraffic::restore(const Estimate& estimate, Moment made) { return parts_->restore(estimate, made); }
 void RegionTraffic::restore(const Places::Times& places, Moment made) { parts_->restore(places, made); }
 void RegionTraffic::hold_jams(const Places::Times& sealed, Stamp sealed_at) { parts_->hold_jams(sealed, sealed_at); }

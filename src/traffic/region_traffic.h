@@ -111,8 +111,8 @@ class RegionTraffic {
 
   // Holds from the next estimate on. Before a `restore` or a load, give it what the last owner had.
   void expect(Expected expected);
-  // Those of the half hours that have ended since the last call.
-  std::vector<history::Lesson> take_lessons();
+  // Those of the half hours that have lately ended. Read them before each estimate, as each is kept for two at least.
+  std::span<const history::Lesson> ended_lessons() const;
 
   // The cluster's, which is no part of the state. Give it before a `restore` or a load, and whenever it changes.
   void set_timeline(const Timeline& timeline);

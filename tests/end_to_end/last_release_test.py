@@ -4,6 +4,7 @@ import functools
 import itertools
 import json
 import signal
+import subprocess
 import tempfile
 import time
 import unittest
@@ -147,6 +148,10 @@ class SameWeights(unittest.TestCase):
         self.assertEqual(self.do(KESTREL, "override", "list").splitlines()[1:], overrides)
         self.assertNotIn("degraded", after["snapshot"])
         self.assertAlmostEqual(sum(after["durationsMs"]) / sum(before["durationsMs"]), 1, delta=0.02)
+        old_import = self.cluster.command_line("history", "import-speeds", self.folder / "typical.csv")[1:]
+        argv = [OLD, *old_import, "--url", self.cluster.nodes["query-0"].url]
+        refused = subprocess.run(argv, capture_output=True, text=True, timeout=60)
+        self.assertIn("a command of release 0.11.0", refused.stderr)
         self.assertEqual(self.cluster.crashes, [])
 
 

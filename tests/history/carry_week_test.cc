@@ -55,9 +55,10 @@ class CarriedWeek : public testing::Test {
     return request;
   }
 
-  WeekKeeper::Update seal(const map::Map& map, const pb::SealRequest& request, std::vector<Lesson> lessons = {}) {
+  WeekKeeper::Update seal(const map::Map& map, const pb::SealRequest& request,
+                          const std::vector<Lesson>& lessons = {}) {
     WeekKeeper keeper{map, RegionId{request.region()}, {}, &maps_};
-    return seal_week(keeper, request, std::move(lessons), 0, store_);
+    return seal_week(keeper, request, lessons, 0, store_);
   }
 
   pb::Week imported(const map::Map& map, std::initializer_list<Files> files, const pb::Week& before = {},
@@ -245,9 +246,20 @@ class MixedWeek : public CarriedWeek {
 TEST_F(MixedWeek, LiveProbesAndAVendorsOtherRoadKeepTheirPacesWhileTheVendorFades) {
   const pb::Week first_day = lived(map_, vendors_, kDriven, 0, kSlotsInDay);
   expect_own_paces(map_, first_day);
+  // The vendor's flat hours are another road's, so they do not flatten this one's rush.
+  EXPECT_NEAR(pace_at(map_, first_day, kDriven, 8), 3, 0.3);
   const pb::Week later = lived(map_, first_day, kDriven, kSlotsInDay, 3 * kSlotsInWeek);
   expect_own_paces(map_, later);
   EXPECT_GT(pace_at(map_, later, kDriven, 8), 2.7);
+}
+
+TEST_F(MixedWeek, OneDaysRushDoesNotOutweighThreeQuietWeeksOfTheSameRoad) {
+  Files quiet;
+  for (Slot slot = 0; slot < 3 * kSlotsInWeek; ++slot)
+    quiet.learn(map_, kRegion, {{slot, {1}}, {{kDriven.value, {1}, 2}}});
+  const pb::Week week = lived(map_, imported(map_, {quiet}), kDriven, 3 * kSlotsInWeek, kSlotsInDay);
+  EXPECT_LT(pace_at(map_, week, kDriven, 8), 1.7);
+  EXPECT_LT(pace_at(map_, week, kDriven, 24 + 8), 1.15);
 }
 
 TEST_F(MixedWeek, AVendorThatComesAfterLiveProbesSkewsNoLaterOnes) {

@@ -1,4 +1,5 @@
-// Random towns whose true week is known, and fleets that drive them unevenly. KESTREL_WEEK_SEEDS asks for more seeds.
+// Random towns whose true week is known, and fleets that drive them unevenly. KESTREL_WEEK_SEEDS asks for more seeds,
+// and KESTREL_WEEK_FIRST_SEED for others.
 #include <gmock/gmock.h>
 
 #include <random>
@@ -22,10 +23,12 @@ constexpr Slot kMonday = 1'799'020'800'000 / kSlotMs;
 constexpr uint32_t kStreets = 10;
 constexpr Slot kLearned = 3 * kSlotsInWeek;
 
-int seed_count() {
-  const char* const asked = std::getenv("KESTREL_WEEK_SEEDS");  // NOLINT(concurrency-mt-unsafe)
-  return asked == nullptr ? 3 : static_cast<int>(std::strtol(asked, nullptr, 10));
+int number_in(const char* variable, int otherwise) {
+  const char* const asked = std::getenv(variable);  // NOLINT(concurrency-mt-unsafe)
+  return asked == nullptr ? otherwise : static_cast<int>(std::strtol(asked, nullptr, 10));
 }
+
+int seed_count() { return number_in("KESTREL_WEEK_SEEDS", 3); }
 
 // Side streets in a row, in one patch. Each has a segment either way, and all are of one flow but for the lanes.
 map::Map row_of_streets(uint32_t lanes) {
@@ -112,12 +115,12 @@ class Owner {
   explicit Owner(map::Map map, pb::Week first = {}, snapshot::Blobs blobs = {})
       : week(std::move(first)), store(std::move(blobs)), map_(std::move(map)) {}
 
-  void seal(std::vector<Lesson> lessons, const Files* files = nullptr, FeatureLevel level = 3) {
+  void seal(const std::vector<Lesson>& lessons, const Files* files = nullptr, FeatureLevel level = 3) {
     pb::SealRequest request;
     request.set_level(level);
     *request.mutable_previous()->mutable_week() = week;
     if (files != nullptr) *request.add_offered_weeks() = files->offer(store, week);
-    week = seal_week(keeper_, request, std::move(lessons), 0, store).week;
+    week = seal_week(keeper_, request, lessons, 0, store).week;
   }
   std::vector<Going> usual(Slot slot) const { return usual_in(map_, kRegion, week, kMonday + slot, store); }
 
@@ -180,7 +183,8 @@ TEST_P(WeekScenes, NoRoadTakesOnAnothersPaceOrHours) {
     for (const bool is_live : {false, true}) {
       Errors all;
       float worst_mean = 0;
-      for (int seed = 0; seed < seed_count(); ++seed) {
+      const int first = number_in("KESTREL_WEEK_FIRST_SEED", 0);
+      for (int seed = first; seed < first + seed_count(); ++seed) {
         const Errors errors = errors_of({GetParam().kind, static_cast<uint64_t>(seed)}, are_alone, is_live);
         EXPECT_LT(errors.mean, are_alone && !is_live ? GetParam().of_lone_files : GetParam().usual) << "seed " << seed;
         all = {all.mean + errors.mean / static_cast<float>(seed_count()), std::max(all.worst, errors.worst)};
@@ -306,7 +310,7 @@ TEST_P(OldWeek, NewProbesOutweighItOnlyWhereTheyDrive) {
   for (Slot slot = 0; slot < kLearned; slot += 4) {
     std::vector<Lesson> lessons;
     for (const Slot one : {slot, slot + 1, slot + 2, slot + 3}) lessons.push_back({{kMonday + one}, {{0, {5}, 2}}});
-    owner.seal(std::move(lessons));
+    owner.seal(lessons);
   }
   const uint32_t far = map_.segments().size() - 1;
   ASSERT_NE(patch_of(map_, map_.segment(SegmentId{0})), patch_of(map_, map_.segment(SegmentId{far})));

@@ -67,7 +67,7 @@ class WeekTest : public testing::TestWithParam<FeatureLevel> {
   }
 
   // As a new owner would each time.
-  WeekKeeper::Update seal(int64_t unix_ms, std::vector<Lesson> lessons = {}, const pb::Week* offered = nullptr) {
+  WeekKeeper::Update seal(int64_t unix_ms, const std::vector<Lesson>& lessons = {}, const pb::Week* offered = nullptr) {
     pb::SealRequest request;
     request.set_level(GetParam());
     *request.mutable_previous() = manifest_.seals(0);
@@ -80,7 +80,7 @@ class WeekTest : public testing::TestWithParam<FeatureLevel> {
       if (!store_.contains(blob)) request.set_rewrite(true);
     }
     WeekKeeper keeper{town_.map(), kRegion};
-    WeekKeeper::Update update = seal_week(keeper, request, std::move(lessons), unix_ms, store_);
+    WeekKeeper::Update update = seal_week(keeper, request, lessons, unix_ms, store_);
     *manifest_.mutable_seals(0)->mutable_week() = update.week;
     manifest_.mutable_seals(0)->set_made_unix_ms(unix_ms);
     return update;
@@ -408,7 +408,7 @@ TEST_P(WeekTest, ALessonWhoseSealWasNotCommittedGoesIntoTheNext) {
   pb::SealRequest request;
   request.set_level(GetParam());
   WeekKeeper keeper{town_.map(), kRegion};
-  const WeekKeeper::Update lost = keeper.update(request, {lesson_at(kMondayMs)}, kMondayMs + kSlotMs);
+  const WeekKeeper::Update lost = keeper.update(request, std::array{lesson_at(kMondayMs)}, kMondayMs + kSlotMs);
   ASSERT_THAT(lost.new_blobs, testing::Not(testing::IsEmpty()));
   EXPECT_EQ(keeper.update(request, {}, kMondayMs + kSlotMs + 5000).new_blobs, lost.new_blobs);
 }
@@ -419,7 +419,7 @@ TEST_P(WeekTest, NoStoredSumSaysWhenALoneCarDroveOnARoad) {
     if (is_live) {
       const int64_t from_ms = fixes.front().unix_ms;
       run(fixes, from_ms, from_ms + kSlotMs + 5000);
-      seal(from_ms + kSlotMs, traffic_.take_lessons());
+      seal(from_ms + kSlotMs, {traffic_.ended_lessons().begin(), traffic_.ended_lessons().end()});
     } else {
       const pb::Week file = week_of(fixes);
       seal(kNextMondayMs, {}, &file);
@@ -581,9 +581,9 @@ TEST(StoredLesson, ComesBackNearlyAsItWasAndOnlyIntoItsRegion) {
 
 TEST_P(WeekTest, TheLiveFeedGivesALessonWhenItsHalfHourEnds) {
   run(cars(kMondayMs, 10, 5), kMondayMs, kMondayMs + kSlotMs);
-  EXPECT_THAT(traffic_.take_lessons(), testing::IsEmpty());
+  EXPECT_THAT(traffic_.ended_lessons(), testing::IsEmpty());
   traffic_.advance(kMondayMs + kSlotMs);
-  const std::vector<Lesson> lessons = traffic_.take_lessons();
+  const std::span<const Lesson> lessons = traffic_.ended_lessons();
   ASSERT_EQ(lessons.size(), 1);
   EXPECT_EQ(lessons[0].source.slot, slot_at(kMondayMs));
   ASSERT_EQ(lessons[0].roads.size(), 2);

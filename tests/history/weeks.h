@@ -29,10 +29,11 @@ struct Files {
 
 // One seal, with a store that has lost whatever it lacks.
 inline ingest::WeekKeeper::Update seal_week(ingest::WeekKeeper& keeper, const snapshot::pb::SealRequest& request,
-                                            std::vector<Lesson> lessons, int64_t unix_ms, snapshot::Blobs& store) {
+                                            const std::vector<Lesson>& lessons, int64_t unix_ms,
+                                            snapshot::Blobs& store) {
   for (const store::BlobHash hash : keeper.wanted(request))
     store.contains(hash) ? keeper.supply(hash, *store[hash]) : keeper.note_lost(hash);
-  ingest::WeekKeeper::Update update = keeper.update(request, std::move(lessons), unix_ms);
+  ingest::WeekKeeper::Update update = keeper.update(request, lessons, unix_ms);
   for (const std::string& blob : update.new_blobs) store[hash64(blob)] = std::make_shared<const std::string>(blob);
   return update;
 }

@@ -471,7 +471,8 @@ TEST(BrokenFeed, ANewOwnerLearnsTheHalfHourUnderWay) {
     street.run_until(900);
     if (change != nullptr) (street.*change)();
     street.run_until(1805);
-    return street.traffic().take_lessons();
+    const std::span<const history::Lesson> ended = street.traffic().ended_lessons();
+    return std::vector(ended.begin(), ended.end());
   };
   const history::Lesson steady = lessons_after(nullptr).at(0);
   for (const auto change : {&Scene::take_over_exactly, &Scene::take_over, &Scene::switch_maps}) {

@@ -2,7 +2,7 @@
 
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
-#include "snapshot/week/week_format.h"
+#include "snapshot/week/old_format.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -41,6 +41,13 @@ net::Task<> HistoryDesk::offer(net::Call<pb::WeekOffer, pb::Empty> call) {
   const Result<> takes = book_.newest_snapshot().and_then(
       [&](const snapshot::SnapshotPtr& newest) { return check_takes_history(newest->manifest, call.request().map()); });
   if (!takes) co_return call.reply(error_of(takes));
+  // The command of 0.10.0 offers means that can no longer be told apart by road and hour. It would wait for minutes to
+  // see them in a week of its own format.
+  if (const pb::Week& week = call.request().week(); snapshot::is_of_old_release(week) && !week.is_reset()) {
+    co_return call.reply(error(
+        Code::kFailedPrecondition,
+        "this cluster takes history only from a command of release 0.11.0 or later; import the same files with that"));
+  }
   pb::Order order;
   (*order.mutable_week() = call.request()).set_until_unix_ms(calendar_.unix_ms() + kOfferLastsMs);
   const Result<> stored = co_await book_.append(order);

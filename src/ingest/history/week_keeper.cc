@@ -48,8 +48,12 @@ void WeekKeeper::supply(store::BlobHash hash, std::string blob) {
   blobs_[hash] = std::make_shared<const std::string>(std::move(blob));
 }
 
-WeekKeeper::Update WeekKeeper::update(const Request& request, std::vector<history::Lesson> lessons, int64_t unix_ms) {
-  std::ranges::move(lessons, std::back_inserter(lessons_));
+WeekKeeper::Update WeekKeeper::update(const Request& request, std::span<const history::Lesson> lessons,
+                                      int64_t unix_ms) {
+  for (const std::set<history::Source> had = std::exchange(given_, {}); const history::Lesson& lesson : lessons) {
+    given_.insert(lesson.source);
+    if (!had.contains(lesson.source)) lessons_.push_back(lesson);
+  }
   while (lessons_.size() > kMostLessons) lessons_.pop_front();
   const Result<Stored> base = base_for(request);
   Update update{.week = base.value_or(Stored{}),
@@ -214,6 +218,7 @@ std::optional<WeekLoan> WeekKeeper::loan_due(const Request& request, const Store
 }
 
 Result<> WeekKeeper::change(const Request& request, Stored& stored) {
+  if (study_ && study_->base != stored.SerializeAsString()) study_.reset();
   if (!lessons_.empty()) {
     if (const Result<WeekTables> known = load(stored, WeekTables::Depth::kSources))
       std::erase_if(lessons_, [&](const history::Lesson& lesson) { return known->knows(lesson.source); });
@@ -227,6 +232,8 @@ Result<> WeekKeeper::change(const Request& request, Stored& stored) {
   // A week that cannot be read is kept until an import or a reset replaces it.
   bool is_changed = !stored.unreadable() && (lacks_fit || loan || !lessons_.empty());
   if (!is_changed && offers.empty()) return {};
+  // No seal may go out without usual speeds, and an offer lapses if it is not taken soon.
+  if (beside_ && !lacks_fit && offers.empty()) return change_beside(request, stored);
 
   Result<WeekTables> week = load(stored, WeekTables::Depth::kSums);
   if (!week) {
@@ -254,6 +261,42 @@ Result<> WeekKeeper::change(const Request& request, Stored& stored) {
   save(*week, next);
   stored = std::move(next);
   return {};
+}
+
+Result<> WeekKeeper::change_beside(const Request& request, Stored& stored) {
+  if (!study_) {
+    if (!has_all(snapshot::blobs_of(stored))) return error(Code::kNotFound, "its blobs have yet to arrive");
+    study_ = start_study(request, stored);
+  }
+  if (study_->week.wait_for(0s) != std::future_status::ready) return {};
+  const Result<Stored> studied = study_->week.get();
+  if (!studied) {
+    study_.reset();
+    return error_of(studied);
+  }
+  const WeekKeeper& copy = *study_->keeper;
+  blobs_.insert(copy.blobs_.begin(), copy.blobs_.end());
+  watch_ = copy.watch_;
+  checked_ = copy.checked_;
+  is_unreadable_ = copy.is_unreadable_;
+  stored = *studied;
+  return {};
+}
+
+WeekKeeper::Study WeekKeeper::start_study(const Request& request, const Stored& stored) const {
+  const auto copy = std::make_shared<WeekKeeper>(*this);
+  copy->beside_ = {};
+  // The twins' source goes on working for the seals, so the job gets a list of its own.
+  if (twins_ && traffic::borrows_from_cars(map_.profile_of(region_)) && map_.has(Profile::kCar)) {
+    const std::span<const traffic::BorrowedSpeeds::Twin> twins = twins_();
+    copy->twins_ = [own = std::vector(twins.begin(), twins.end())] { return std::span{own}; };
+  }
+  const auto job = std::make_shared<std::packaged_task<Result<Stored>()>>([copy, request, week = stored]() mutable {
+    return copy->change(request, week).map([&] { return std::move(week); });
+  });
+  Study study{stored.SerializeAsString(), copy, job->get_future().share()};
+  beside_([job] { (*job)(); });
+  return study;
 }
 
 void WeekKeeper::save(WeekTables& week, Stored& stored) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <future>
 #include <optional>
 
 #include "ingest/history/vendor_layer.h"
@@ -31,10 +32,13 @@ class WeekKeeper {
   };
 
   using Twins = std::function<std::span<const traffic::BorrowedSpeeds::Twin>()>;
+  // Starts a job on another thread. The job owns all that it uses.
+  using Beside = std::function<void(std::function<void()>)>;
 
-  // `twins` is needed if requests have lenders, and `maps`, which it borrows, if they have an inheritance.
-  WeekKeeper(map::Map map, RegionId region, Twins twins = {}, const map::Library* maps = nullptr)
-      : map_(std::move(map)), region_(region), twins_(std::move(twins)), maps_(maps) {}
+  // `twins` is needed if requests have lenders, and `maps`, which it borrows, if they have an inheritance. With
+  // `beside`, no update waits for a lesson or a loan to be fitted, and the first one after that has the result.
+  WeekKeeper(map::Map map, RegionId region, Twins twins = {}, const map::Library* maps = nullptr, Beside beside = {})
+      : map_(std::move(map)), region_(region), twins_(std::move(twins)), maps_(maps), beside_(std::move(beside)) {}
 
   // The blobs that the update for this request needs, and it lacks. Without some, that does what it can.
   std::vector<store::BlobHash> wanted(const snapshot::pb::SealRequest& request) const;
@@ -42,17 +46,29 @@ class WeekKeeper {
   // No node has it. A week that names it goes on without it.
   void note_lost(store::BlobHash hash) { lost_.push_back(hash); }
 
-  Update update(const snapshot::pb::SealRequest& request, std::vector<history::Lesson> lessons, int64_t unix_ms);
+  // It passes over the lessons that the last update had too.
+  Update update(const snapshot::pb::SealRequest& request, std::span<const history::Lesson> lessons, int64_t unix_ms);
   // They include those of the last update's week.
   const snapshot::Blobs& blobs() const { return blobs_; }
 
  private:
+  // A change that a copy of the keeper makes beside the seals. It holds only for the very week that it began from.
+  struct Study {
+    std::string base;
+    // Only the job may touch it until `week` is ready.
+    std::shared_ptr<WeekKeeper> keeper;
+    std::shared_future<Result<snapshot::pb::Week>> week;
+  };
+
   // Fails while any of the weeks that it is to inherit is late or unreadable.
   Result<snapshot::pb::Week> base_for(const snapshot::pb::SealRequest& request);
   Result<snapshot::pb::Week> inherit(const snapshot::pb::SealRequest& request);
   void check_readable(snapshot::pb::Week& stored);
   // Does all that is due, or nothing.
   Result<> change(const snapshot::pb::SealRequest& request, snapshot::pb::Week& stored);
+  // Starts a study unless there is one, and takes its week once that is ready.
+  Result<> change_beside(const snapshot::pb::SealRequest& request, snapshot::pb::Week& stored);
+  Study start_study(const snapshot::pb::SealRequest& request, const snapshot::pb::Week& stored) const;
   // Those of the request's that the week has yet to take, and may be able to.
   std::vector<const snapshot::pb::Week*> offers_due(const snapshot::pb::SealRequest& request,
                                                     const snapshot::pb::Week& stored);
@@ -73,6 +89,9 @@ class WeekKeeper {
   RegionId region_;
   Twins twins_;
   const map::Library* maps_;
+  Beside beside_;
+  // It is kept until a request has another week, as the seal that takes its result may not be committed.
+  std::optional<Study> study_;
   snapshot::Blobs blobs_;
   std::vector<store::BlobHash> lost_;
   // The blobs of the last week whose usual speeds it has read whole, or made.
@@ -83,6 +102,8 @@ class WeekKeeper {
   history::ChangeWatch watch_;
   // Until a request's week knows them.
   std::deque<history::Lesson> lessons_;
+  // Those of the last update's lessons.
+  std::set<history::Source> given_;
   Result<snapshot::pb::Week> inherited_;
   // What that, and the last expectation, were made from.
   std::vector<uint64_t> inherited_from_;

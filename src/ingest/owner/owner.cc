@@ -49,6 +49,13 @@ net::Task<Result<>> check_is_named(store::StoreClient& store, store::BlobHash bl
   co_return error(Code::kAborted, "the seal to go on from has been replaced");
 }
 
+// A fit takes about two CPU seconds for a million segments, so only a small region's seal can wait for it.
+WeekKeeper::Beside beside_seals(Workers& workers, const map::Map& map, RegionId region) {
+  constexpr size_t kMostSegmentsWithinSeal = 200'000;
+  if (map.region(region).segments.size() < kMostSegmentsWithinSeal) return {};
+  return [&workers](std::function<void()> job) { workers.start(std::move(job), Workers::Pace::kCatchingUp); };
+}
+
 }  // namespace
 
 Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
@@ -56,6 +63,8 @@ Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
       map_(std::move(map)),
       region_(first.request().region()),
       sealer_(std::make_shared<Sealer>(map_, region_)),
+      week_(std::make_shared<WeekKeeper>(map_, region_, std::bind_front(&Borrower::twins, borrower_), &shop.maps,
+                                         beside_seals(shop.workers, map_, region_))),
       clock_(first.request(), first.exchange().arrived()),
       last_report_(shop.loop.now()),
       scope_(shop.loop, [this](const std::exception& problem) { break_off({Code::kUnavailable, problem.what()}); }) {
@@ -283,7 +292,7 @@ net::Task<> Owner::start_seal() {
   auto job = [tracker = tracker_, sealer = sealer_, week = week_, now = now(), timeline = clock_.timeline(),
               request = call.request()] {
     tracker->set_timeline(timeline);
-    WeekKeeper::Update update = week->update(request, tracker->take_lessons(), now.unix_ms);
+    WeekKeeper::Update update = week->update(request, tracker->ended_lessons(), now.unix_ms);
     if (update.expected) tracker->expect(std::move(*update.expected));
     const std::vector<std::string> news{request.news().begin(), request.news().end()};
     return std::pair{tracker->draft(now, news, sealer->keeping_for(request)), std::move(update)};

@@ -110,8 +110,7 @@ class Owner {
   std::shared_ptr<Tracker> tracker_;
   std::shared_ptr<Sealer> sealer_;
   std::shared_ptr<Borrower> borrower_ = std::make_shared<Borrower>(map_, region_);
-  std::shared_ptr<WeekKeeper> week_ =
-      std::make_shared<WeekKeeper>(map_, region_, std::bind_front(&Borrower::twins, borrower_), &shop_.maps);
+  std::shared_ptr<WeekKeeper> week_;
   WeekFetcher week_fetcher_{shop_.loop, shop_.store};
   RecentPuts recent_puts_;
 

@@ -69,7 +69,7 @@ class Tracker {
 
   // As in RegionTraffic.
   void expect(traffic::Expected expected);
-  std::vector<history::Lesson> take_lessons() { return traffic_.take_lessons(); }
+  std::span<const history::Lesson> ended_lessons() const { return traffic_.ended_lessons(); }
 
   // Call one of these first, or neither. This takes the checkpoint's speeds and evidence.
   Result<> restore(const traffic::Estimate& estimate);

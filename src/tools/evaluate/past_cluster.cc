@@ -85,7 +85,7 @@ void PastCluster::seal(RegionId region) {
   request.set_level(kOwnFeatureLevel);
   *request.mutable_previous() = seal;
   traffic::RegionTraffic& traffic = traffic_.of(region);
-  ingest::WeekKeeper::Update update = keepers_[region].update(request, traffic.take_lessons(), sealed_unix_ms_);
+  ingest::WeekKeeper::Update update = keepers_[region].update(request, traffic.ended_lessons(), sealed_unix_ms_);
   if (update.expected) traffic.expect(std::move(*update.expected));
   *seal.mutable_week() = std::move(update.week);
   seal.set_made_unix_ms(sealed_unix_ms_);
