@@ -80,6 +80,6 @@ route across regions has. The Golden Gate now has one entry. A booth is known by
 
 ## Shut gates
 
-See [the bug](bugs/use-shut-gate-beats-open-one.md). No further trips were mended. A route now lists the shut ways that
+See [the bug](bugs/use-shut-gate-beats-open-one.md). No further trips were mended, and it shows why no fix can end the kind. A route now lists the shut ways that
 it enters. The first try took every lifted ban for a shut road, but bans also stand before open roads that lead only to
 shut ones. Maps now mark the shut turns that are banned as well, and only marks count.

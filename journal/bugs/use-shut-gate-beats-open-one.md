@@ -1,6 +1,6 @@
 # Cars were sent through a shut gate although another entrance was open
 
-Status: partly fixed. What is left is no longer silent, as a route lists the shut ways that it enters.
+Status: partly fixed. No fix can end the rest and keep the documented formula, as [the last section](#why-no-fix-can-end-it) shows. A route lists the shut ways that it enters.
 
 **Seen.** Where every entrance to some streets had hours, trips took the nearest, shut or not.
 
@@ -55,7 +55,7 @@ further bans and copies. It does not show that the answers cannot be right, as t
   such an end. So a local search from the one or the other finds the open way if there is one, and other pairs pay one test of a flag. This mends every trip that the test counts,
   provided that each has such a start or end, as those that were read do. Cut-off pickups are already timed apart in a similar way.
 
-So the remaining trips, the 391 among them, are an open bug and not an impossibility.
+Both break the formula, as the last section says.
 
 **Tests.** `PlacingBehindTwoGates.*`, `ShutEntrances.AreUsedOnlyWhileNoOtherIsOpen`, `AreUsedWhileTheOtherIsClosed` and
 `AreAvoidedBehindAnotherThatIsShut`. `TheWayOutAndTheWayInTogetherMakeAShortCut` and `CutNoPlaceOffAndAreAvoidedWhereOpenRoadsLeadThereAndBack` have expected failures.
@@ -83,3 +83,39 @@ Maps now mark every shut turn, which gives San Francisco's 309 timed rules for 3
 
 **Telling the caller.** With `withPositions` or `withSteps`, a route has `shutWays`, by the rules of the very time that its barriers were planned for. A `Matrix` has no paths, and so
 does not. The 804 trips are as before. `ShutEntrances.ADriveListsExactlyTheShutWaysThatItEnters` holds the list against the tags of random towns.
+
+## Why no fix can end it
+
+The brief promises that a time is the shortest path under the snapshot's weights, and the interface fixes what that means: each point is placed alone, the export has one graph,
+and a car that leaves now has one metric, whose name is empty. Under those three, times obey the triangle inequality through any road that has only one copy.
+
+Take open streets from S to T, each end with a shut gate to the main road M. The right time from S to M passes the one gate, and the right time from M to T the other. So the time
+from S to T is at most their sum, though the open streets are longer. To escape that, M must have one copy for cars from S and another for cars that may enter at T. With two such
+groups of streets, cars must still get from each to the other, so no copy can serve both. The graph then needs copies of the whole main network, more of them the more groups a map has.
+
+| Way out | What it breaks |
+|---|---|
+| A first search on open roads alone | The time is no longer the shortest path in the export |
+| A charge on each shut turn that is taken off the answer | The same |
+| A charge that stays in the answer | Every lawful trip to a destination-only road is overstated by it, and a long enough jam still beats it |
+| A second metric for such pairs, named in `metricIndexes` | A car that leaves now has the empty metric |
+| One gate for each group of streets | Trips by any other gate are too long |
+
+**A wrong guess.** The second fix says that the remaining trips all start or end in streets with no open way to the main network. That held only among trips that open roads serve in both
+directions. On 200 further towns, 1,234 of 333,139 trips pass a shut road although open roads lead from their start to the main network and from there to their end.
+
+**One more attempt in one graph** is in `experiments/shut_passages.patch`. At the time of planning, it bans each turn by which a car with an open way out can get over a shut road to streets
+with an open way in, and gives what lies behind the turn arrival copies. It bans a turn only after it has seen an open way round, so it cuts no trip off. The last two columns count all
+370,386 trips of those 200 towns that open roads can serve, and compare each one's length with that of the shortest open way.
+
+| Rule | Of the first 120 towns' 195,086 | Of those 333,139 | Too short | Too long |
+|---|---|---|---|---|
+| As served | 804 | 1,234 | 4,879 | 1,995 |
+| The ban, with arrival copies | 755 | 887 | 4,632 | 1,997 |
+| And no turn from a copy that may lie behind a shut road onto such streets | 572 | 530 | 4,229 | 2,278 |
+| And no gate there either | 572 | 517 | 4,191 | 2,590 |
+
+A street has one arrival copy, which cars that came by open roads share with cars that came through a shut gate. So each rule that stops the second kind also stops the first. The best mends
+5% of the wrong trips for about 200 lines, and would put pickups behind such roads on the slower search of arrival copies. It was not kept. In these towns a sixth to a half of all roads have hours.
+
+So some single trips could be mended by further copies, but the kind cannot. The product lets the user tell: a `Route` lists its `shutWays`, and a pair has the same path in a `Matrix`.
