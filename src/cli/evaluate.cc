@@ -4,6 +4,7 @@
 #include "cli/cluster_options.h"
 #include "cli/output.h"
 #include "cli/probe_files.h"
+#include "cli/progress_bar.h"
 #include "tools/evaluate/evaluation.h"
 #include "tools/evaluate/questions.h"
 
@@ -55,7 +56,9 @@ int ask(const Options& options, const map::Map& map) {
   const auto is_off_map = [&](const traffic::Fix& fix) { return map.region_grid().near(fix.place).empty(); };
   if (!fixes.empty() && std::ranges::all_of(fixes, is_off_map)) fail_as_off_map(options);
 
-  evaluate::answer_questions(map, fixes, questions);
+  ProgressBar bar;
+  evaluate::answer_questions(map, fixes, questions, std::bind_front(&ProgressBar::show, &bar));
+  bar.finish();
   if (!(out << evaluate::format_answers(questions, options.with_range) << std::flush)) draft.fail_to_write();
   draft.put_in_place(DraftFile::kUnsynced);
   const auto answered = std::ranges::count_if(questions, [](const auto& one) { return one.answer_ms.has_value(); });
@@ -83,7 +86,11 @@ std::vector<evaluate::Trip> read_trips(const Options& options) {
 int evaluate(const Options& options) {
   const map::Map map = map::Map::open(options.map);
   if (!options.questions.empty()) return ask(options, map);
-  const evaluate::pb::Evaluation result = evaluate::evaluate(map, read_trips(options), options.evaluation);
+  ProgressBar bar;
+  evaluate::EvaluationOptions evaluation = options.evaluation;
+  evaluation.progress = std::bind_front(&ProgressBar::show, &bar);
+  const evaluate::pb::Evaluation result = evaluate::evaluate(map, read_trips(options), evaluation);
+  bar.finish();
   if (result.fixes_replayed() > 0 && result.fixes_matched() == 0) fail_as_off_map(options);
   if (options.json) {
     print_json(result);

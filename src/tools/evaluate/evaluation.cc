@@ -21,8 +21,10 @@ constexpr int64_t kStepMs = 1000;
 constexpr int64_t kSpeedsLastMs = 5000;
 // The longest that the estimator goes without an estimate, which is also when its evidence fades.
 constexpr int64_t kLongestGapMs = 60'000;
-// A longer time with no trip is cut to this, by when no evidence is left.
+// A longer time with no trip is cut to this, by when no evidence is left to fade.
 constexpr int64_t kLongestIdleMs = 6 * 3'600'000;
+// After so long with no fix, every jam has ended, and the last ordinary speeds stand.
+constexpr int64_t kSettlesWithinMs = 12 * 60'000;
 constexpr int64_t kShortestTripMs = 60'000;
 constexpr double kShortestTripM = 300;
 // Near enough to pin the route, and so far apart that GPS error cannot put one behind the one before.
@@ -101,8 +103,10 @@ class Comparison {
 
 class Replay {
  public:
-  Replay(const map::Map& map, std::vector<Fix> fixes)
+  // It reports the share of the fixes that it has sent.
+  Replay(const map::Map& map, std::vector<Fix> fixes, std::function<void(double)> report)
       : map_(map),
+        report_(std::move(report)),
         fixes_(std::move(fixes)),
         matches_(fixes_.size()),
         traffic_(map, [this](RegionId, const traffic::Match& match) { note(match); }) {
@@ -144,11 +148,24 @@ class Replay {
     const size_t first = sent_;
     while (sent_ < fixes_.size() && fixes_[sent_].unix_ms <= now_ms_) ++sent_;
     traffic_.advance(std::span{fixes_}.subspan(first, sent_ - first), now_ms_);
-    if (now_ms_ - estimated_ms_ >= kLongestGapMs) estimate();
+    if (sent_ != first) {
+      is_settled_ = false;
+      report_(static_cast<double>(sent_) / static_cast<double>(fixes_.size()));
+    }
+    if (now_ms_ - estimated_ms_ < kLongestGapMs) return;
+    // An estimate reads the whole map. Once the speeds have settled, none is needed until just before the next event.
+    if (is_settled_ && next_ms - now_ms_ > 2 * kLongestGapMs) {
+      estimated_ms_ = now_ms_;
+    } else {
+      estimate();
+    }
   }
 
   void estimate() {
-    weights_ = traffic_.weights();
+    IdVector<SegmentId, map::Weight> weights = traffic_.weights();
+    const bool is_quiet = sent_ == 0 || now_ms_ - fixes_[sent_ - 1].unix_ms >= kSettlesWithinMs;
+    is_settled_ = is_quiet && std::ranges::equal(weights, weights_, {}, &map::Weight::ms, &map::Weight::ms);
+    weights_ = std::move(weights);
     estimated_ms_ = now_ms_;
   }
 
@@ -159,6 +176,7 @@ class Replay {
   }
 
   const map::Map& map_;
+  std::function<void(double)> report_;
   std::vector<Fix> fixes_;
   std::mutex mutex_;
   // Beside the fixes.
@@ -168,6 +186,7 @@ class Replay {
   size_t sent_ = 0;
   int64_t now_ms_ = kReplayStartMs - kStepMs;
   int64_t estimated_ms_ = 0;
+  bool is_settled_ = false;
 };
 
 v1::Point point_at(const Fix& fix) {
@@ -197,10 +216,11 @@ void compare_route(const map::Map& map, std::span<const Waypoint> route, const c
 }
 
 // The held-out trips are matched in a replay of their own, whose speeds are not used.
-void trace_routes(const map::Map& map, const std::vector<Trip>& trips, std::vector<Question>& questions) {
+void trace_routes(const map::Map& map, const std::vector<Trip>& trips, std::vector<Question>& questions,
+                  const Progress& progress) {
   std::vector<Fix> fixes;
   for (const Question& question : questions) std::ranges::copy(trips[question.start.driver], std::back_inserter(fixes));
-  Replay replay{map, std::move(fixes)};
+  Replay replay{map, std::move(fixes), std::bind_front(progress, "tracing")};
   replay.run_to_end();
   for (Question& question : questions) {
     Coordinate last_waypoint;
@@ -271,8 +291,8 @@ pb::Evaluation evaluate(const map::Map& map, std::vector<Trip> trips, const Eval
   }
   std::ranges::sort(questions, {}, [](const Question& question) { return question.start.unix_ms; });
 
-  trace_routes(map, trips, questions);
-  Replay replay{map, std::move(fixes)};
+  trace_routes(map, trips, questions, options.progress);
+  Replay replay{map, std::move(fixes), std::bind_front(options.progress, "replaying")};
   ask(map, questions, replay, evaluation);
   replay.finish(evaluation);
   return evaluation;

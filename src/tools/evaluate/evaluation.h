@@ -4,6 +4,7 @@
 
 #include "map/map.h"
 #include "tools/evaluate/evaluation.pb.h"
+#include "tools/evaluate/progress.h"
 #include "tools/evaluate/trips.h"
 
 namespace kestrel::evaluate {
@@ -14,6 +15,7 @@ struct EvaluationOptions {
   // dense traffic. 86,400 lays days on top of each other.
   double fold_s = 0;
   uint64_t seed = 1;
+  Progress progress = [](std::string_view, double) {};
 };
 
 // Replays most of the trips through the product's matcher and estimator, faster than real time. As each of the others

@@ -26,8 +26,8 @@ void enter(const snapshot::RegionSpeeds& own, RegionId region, snapshot::Conditi
 
 }  // namespace
 
-PastCluster::PastCluster(const map::Map& map, std::span<const traffic::Fix> fixes)
-    : map_(map), unsent_(fixes), traffic_(map, nullptr), today_(map.regions().size()) {
+PastCluster::PastCluster(const map::Map& map, std::span<const traffic::Fix> fixes, std::function<void(size_t)> report)
+    : map_(map), unsent_(fixes), report_(std::move(report)), traffic_(map, nullptr), today_(map.regions().size()) {
   manifest_.set_version(snapshot::kManifestVersion);
   for (const RegionId region : map.regions()) {
     keepers_.emplace_back(map, region);
@@ -70,6 +70,7 @@ void PastCluster::step_towards(int64_t unix_ms) {
   const size_t count = std::ranges::lower_bound(unsent_, unix_ms, {}, &traffic::Fix::unix_ms) - unsent_.begin();
   traffic_.advance(unsent_.first(count), unix_ms);
   unsent_ = unsent_.subspan(count);
+  sent_ += count;
   now_unix_ms_ = unix_ms;
 }
 
@@ -77,6 +78,7 @@ void PastCluster::seal() {
   sealed_unix_ms_ = now_unix_ms_.value_or(0);
   tbb::parallel_for(size_t{0}, keepers_.size(), [this](size_t region) { seal(RegionId{region}); });
   traffic_.share_news();
+  report_(sent_);
 }
 
 void PastCluster::seal(RegionId region) {

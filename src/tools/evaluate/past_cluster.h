@@ -23,8 +23,8 @@ struct PastSnapshot {
 // snapshots only as often as the answers need. Borrows its arguments.
 class PastCluster {
  public:
-  // The fixes ascend by time.
-  PastCluster(const map::Map& map, std::span<const traffic::Fix> fixes);
+  // The fixes ascend by time. `report` is told after each seal how many have been sent.
+  PastCluster(const map::Map& map, std::span<const traffic::Fix> fixes, std::function<void(size_t)> report);
 
   // Of the fixes before that time, or of those up to half a minute earlier. Times must not fall.
   std::shared_ptr<const PastSnapshot> snapshot_at(int64_t unix_ms);
@@ -37,6 +37,8 @@ class PastCluster {
 
   const map::Map& map_;
   std::span<const traffic::Fix> unsent_;
+  size_t sent_ = 0;
+  std::function<void(size_t)> report_;
   traffic::MapTraffic traffic_;
   IdVector<RegionId, ingest::WeekKeeper> keepers_;
   IdVector<RegionId, ingest::BarrierKeeper> barriers_;

@@ -77,16 +77,25 @@ std::vector<DatedQuestion> read_questions(LineReader lines) {
   return questions;
 }
 
-void answer_questions(const map::Map& map, std::span<const traffic::Fix> fixes, std::span<DatedQuestion> questions) {
+void answer_questions(const map::Map& map, std::span<const traffic::Fix> fixes, std::span<DatedQuestion> questions,
+                      const Progress& progress) {
   std::vector<std::reference_wrapper<DatedQuestion>> in_order{questions.begin(), questions.end()};
   std::ranges::stable_sort(in_order, {}, &DatedQuestion::ask_unix_ms);
-  PastCluster cluster{map, fixes};
+  // Weeks of probes may come before the first question, so the progress counts both.
+  constexpr double kFixesPerQuestion = 1000;
+  auto next = in_order.begin();
+  const auto report = [&](size_t fixes_sent) {
+    const auto work_of = [](auto asked, size_t sent) {
+      return static_cast<double>(asked) * kFixesPerQuestion + static_cast<double>(sent);
+    };
+    progress("answering", work_of(next - in_order.begin(), fixes_sent) / work_of(in_order.size(), fixes.size()));
+  };
+  PastCluster cluster{map, fixes, report};
   const check::Arrivals arrivals{map};
   tbb::enumerable_thread_specific<check::Dijkstra> dijkstras{[&] { return check::Dijkstra{arrivals}; }};
   Forecasts forecasts{map};
 
   using Asked = std::pair<DatedQuestion*, std::shared_ptr<const PastSnapshot>>;
-  auto next = in_order.begin();
   const auto replay = [&](tbb::flow_control& flow) -> Asked {
     if (next == in_order.end()) {
       flow.stop();

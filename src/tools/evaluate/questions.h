@@ -9,6 +9,7 @@
 #include "base/line_reader.h"
 #include "kestrel/v1/kestrel.pb.h"
 #include "map/map.h"
+#include "tools/evaluate/progress.h"
 #include "traffic/fix.h"
 
 namespace kestrel::evaluate {
@@ -28,7 +29,8 @@ struct DatedQuestion {
 std::vector<DatedQuestion> read_questions(LineReader lines);
 
 // The fixes ascend by time. The questions may come in any order.
-void answer_questions(const map::Map& map, std::span<const traffic::Fix> fixes, std::span<DatedQuestion> questions);
+void answer_questions(const map::Map& map, std::span<const traffic::Fix> fixes, std::span<DatedQuestion> questions,
+                      const Progress& progress);
 
 // As CSV, with the likely range if that is wanted.
 std::string format_answers(std::span<const DatedQuestion> questions, bool with_range);
