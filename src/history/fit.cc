@@ -18,14 +18,22 @@ constexpr float kPatchWeightS = 30;
 constexpr float kFlowWeight = 2;
 // So many seconds of driving at about one time of day make that time known.
 constexpr float kKnownS = 120;
-// After so many weeks, each level of the model believes half of what sets a weekday apart from those like it.
-constexpr float kWeeksToTellDays = 3;
 // A vendor's sums are already means of many weeks, and need next to no smoothing. It is halved at so many weeks.
 constexpr float kWeeksToTellSlots = 3;
-constexpr Pooling kPoolingOfKinds{.around_s = 300, .slot_s = 600, .day_s = 600, .spans_days = true};
-constexpr Pooling kPoolingOfFlows{.around_s = 360, .slot_s = 1200, .day_s = 360};
+
+// One level of the model. Each believes a share of what those above it have left of a weekday's difference from the
+// days like it. The fewer roads a level has, the likelier it is that such a difference was a single incident.
+struct Level {
+  Pooling pooling;
+  // After so many weeks that share is a half.
+  float weeks_to_tell_days = 0;
+  // The same holds for its hours: until about so many weeks, they lean far more on the level above.
+  float weeks_to_tell_hours = 0;
+};
+constexpr Level kKinds{{.around_s = 300, .slot_s = 600, .day_s = 600, .spans_days = true}, 3};
+constexpr Level kFlows{{.around_s = 360, .slot_s = 1200, .day_s = 360}, 5};
 // In passages.
-constexpr Pooling kPoolingOfRoads{.around_s = 3, .slot_s = 6, .day_s = 3};
+constexpr Level kRoads{{.around_s = 3, .slot_s = 6, .day_s = 3}, 6, 5};
 // A road needs so many passages with an hour to get a rhythm of its own, and the busiest get one first.
 constexpr float kLeastOwnPassages = 8;
 constexpr size_t most_own_rhythms(size_t segments) { return 16'384 + segments / 256; }
@@ -201,28 +209,32 @@ class Fit {
     });
   }
 
-  Pooling scaled(Pooling pooling, float unit_s) const {
-    for (float* weight : {&pooling.around_s, &pooling.slot_s, &pooling.day_s}) *weight *= unit_s;
-    pooling.slot_s /= 1 + weeks_ * weeks_ / (kWeeksToTellSlots * kWeeksToTellSlots);
-    pooling.day_share = weeks_ / (weeks_ + kWeeksToTellDays);
+  Pooling scaled(const Level& level, float unit_s) const {
+    const auto squared = [](float weeks) { return weeks * weeks; };
+    const float doubt = 1 + squared(level.weeks_to_tell_hours) / (squared(weeks_) + 0.25F);
+    Pooling pooling = level.pooling;
+    pooling.around_s *= unit_s * doubt;
+    pooling.slot_s *= unit_s * doubt / (1 + squared(weeks_ / kWeeksToTellSlots));
+    pooling.day_s *= unit_s;
+    pooling.day_share = squared(weeks_) / (squared(weeks_) + squared(level.weeks_to_tell_days));
     return pooling;
   }
-  Pooled pooled(const Tallies& tallies, uint32_t locale, Pooling pooling, float unit_s = 1) const {
-    return pool(tallies, days_off_[locale], scaled(pooling, unit_s));
+  Pooled pooled(const Tallies& tallies, uint32_t locale, const Level& level, float unit_s = 1) const {
+    return pool(tallies, days_off_[locale], scaled(level, unit_s));
   }
 
   void fit_rhythms() {
     kinds_.clear();
     for (const FittedFlow& flow : flows_) flow.tally(kFlat, kinds_[{flow.key.locale, flow.key.kind_of_road()}]);
     std::map<Kind, ByHour> of_kinds;
-    for (const auto& [kind, tallies] : kinds_) of_kinds[kind] = pooled(tallies, kind.first, kPoolingOfKinds).ratios;
+    for (const auto& [kind, tallies] : kinds_) of_kinds[kind] = pooled(tallies, kind.first, kKinds).ratios;
 
     tbb::parallel_for(size_t{0}, flows_.size(), [&](size_t at) {
       FittedFlow& flow = flows_[at];
       const ByHour& of_kind = of_kinds.at({flow.key.locale, flow.key.kind_of_road()});
       Tallies tallies;
       flow.tally(of_kind, tallies);
-      const Pooled own = pooled(tallies, flow.key.locale, kPoolingOfFlows);
+      const Pooled own = pooled(tallies, flow.key.locale, kFlows);
       for (int hour = 0; hour < kHours; ++hour) flow.ratios[hour] = of_kind[hour] * own.ratios[hour];
       for (const FlowSum& sum : flow.prior) {
         const float heard_s = own.weights[sum.hour];
@@ -262,11 +274,11 @@ class Fit {
     for (const RoadSum& sum : road.sums) {
       if (is_own(sum)) road.tally(sum, flow.ratios[sum.hour], tallies);
     }
-    ByHour ratios = pooled(tallies, flow.key.locale, kPoolingOfRoads, road.weight_s()).ratios;
+    ByHour ratios = pooled(tallies, flow.key.locale, kRoads, road.weight_s()).ratios;
     // The flow's weekdays may differ for reasons that the road does not share, such as works on its neighbours. So the
     // road's own days are believed in full, but only as far as they bring a day nearer to those like it.
     const DaysOff days_off = days_off_[flow.key.locale];
-    Pooling trusting = scaled(kPoolingOfRoads, road.weight_s());
+    Pooling trusting = scaled({kRoads.pooling}, road.weight_s());
     trusting.day_s /= 4;
     trusting.day_share = 1;
     const ByHour in_full = pool(tallies, days_off, trusting).ratios;

@@ -128,6 +128,14 @@ TEST_F(CarriedWeek, ARollBackPartsRushesThatTheOtherMapBlendedAndKeepsWhatItLear
   const SegmentId west = good.segment("BA");
   const pb::Week before = imported(good.map(), {typical(good.map(), east, 1, 4), typical(good.map(), west, 1, 1)});
   pb::Week there = seal(bad.map(), inheriting(good.map(), before)).week;
+  const auto flow_of = [](const Town& town, std::string_view name) {
+    return Flow::of(town.map(), town.map().segment(town.segment(name)));
+  };
+  ASSERT_NE(flow_of(good, "AB"), flow_of(good, "BA"));
+  ASSERT_EQ(flow_of(bad, "AB"), flow_of(bad, "BA"));
+  // The two directions share a flow there, and yet each keeps its hours.
+  EXPECT_NEAR(pace_at(bad.map(), there, bad.segment("AB"), 8), 4, 0.2);
+  EXPECT_NEAR(pace_at(bad.map(), there, bad.segment("BA"), 8), 1, 0.2);
   const auto back = [&] { return seal(good.map(), inheriting(bad.map(), there, before)).week; };
   EXPECT_EQ(snapshot::blobs_of(back()), snapshot::blobs_of(before));
 
@@ -272,6 +280,16 @@ TEST_F(MixedWeek, ItsTablesStayApartThroughASwitchAndARollBack) {
   expect_own_paces(tokyo_, there);
   const pb::Week back = seal(map_, inheriting(tokyo_, there, vendors_)).week;
   expect_own_paces(map_, back);
+  const auto sums_of = [this](const map::Map& map, const pb::Week& week, pb::WeekTable::Origin origin) {
+    const pb::WeekTable& table = *std::ranges::find(week.tables(), origin, &pb::WeekTable::origin);
+    return value_or_fail(snapshot::load_sums(map, kRegion, table, snapshot::source_of(store_)));
+  };
+  ASSERT_EQ(back.tables_size(), 2);
+  EXPECT_EQ(sums_of(map_, back, pb::WeekTable::VENDOR), sums_of(map_, vendors_, pb::WeekTable::VENDOR));
+  Table heard = sums_of(tokyo_, there, pb::WeekTable::LIVE_FEED);
+  for (RoadSum& sum : heard.roads) sum.hour = (sum.hour + kSlotsInWeek - 2 * 9) % kSlotsInWeek;
+  heard.settle();
+  EXPECT_EQ(sums_of(map_, back, pb::WeekTable::LIVE_FEED), heard);
   expect_own_paces(map_, lived(map_, back, kDriven, kSlotsInWeek));
 }
 
@@ -458,6 +476,15 @@ TEST_F(JoinedWeek, ALaneKeepsItsOwnRushBesideABorrowedRoad) {
       borrowed(imported(map, {typical(map, lane, 1, 3)}), imported(map, {typical(map, shared, 1, 1)}));
   EXPECT_NEAR(pace_at(map, week, shared, 8), 1, 0.05);
   EXPECT_GT(pace_at(map, week, lane, 8) / pace_at(map, week, lane, 14), 2.5);
+}
+
+TEST_F(JoinedWeek, ARoadThatCarsDoNotShareKeepsItsWeekWhenTheirsIsReset) {
+  const map::Map& map = town_.map();
+  const SegmentId shared = town_.segment("AB");
+  const pb::Week own = borrowed(imported(map, {typical(map, town_.segment("BC"), 1, 3)}), {});
+  const pb::Week with_loan = borrowed(own, imported(map, {typical(map, shared, 5, 2)}));
+  ASSERT_GT(pace_at(map, with_loan, shared, 14), 4);
+  EXPECT_EQ(snapshot::blobs_of(borrowed(with_loan, {})), snapshot::blobs_of(own));
 }
 
 TEST_F(CarriedWeek, ItIsReadAgainstNoOtherMapOrRegion) {

@@ -80,7 +80,10 @@ TEST_F(LaterFile, GivesWayToNoRoadThatIsSlowWithoutProbes) {
   EXPECT_NEAR(kmh_under_file(36, 0), 90, 1);
   set(kVendorAction, 9, 0);
   EXPECT_NEAR(kmh_under_file(9, 0), 90, 1);
-  EXPECT_LT(kmh_under_file(2, traffic::kEvidenceOfTwo), 9);
+  // By the middle of that slot, 30% of a jam's delay is left, and 46% below level 3.
+  EXPECT_NEAR(kmh_under_file(3, traffic::kEvidenceOfTwo), 1 / std::lerp(1. / 90, 1. / 3, 0.3), 0.5);
+  manifest_.set_version(manifest_version(2));
+  EXPECT_NEAR(kmh_under_file(3, traffic::kEvidenceOfTwo), 1 / std::lerp(1. / 90, 1. / 3, 0.46), 0.5);
 }
 
 TEST_F(LaterFile, GivesWayToAMildJamAsOneThatHasStartedDoes) {

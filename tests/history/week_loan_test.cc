@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "history/weeks.h"
+#include "snapshot/format.h"
 #include "snapshot/week/week_damage.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
@@ -27,6 +28,7 @@ map::Map one_street() {
 class BorrowedWeek : public testing::Test {
  protected:
   BorrowedWeek() {
+    manifest_.set_version(snapshot::kManifestVersion);
     for (size_t region = 0; region < map_.regions().size(); ++region) manifest_.add_seals();
   }
 
@@ -68,8 +70,13 @@ class BorrowedWeek : public testing::Test {
   double pace_tomorrow(Profile profile) const {
     const RegionId region(static_cast<int>(profile));
     const pb::Seal& seal = manifest_.seals(static_cast<int>(profile));
-    if (!snapshot::is_in_use(seal.week(), seal.made_unix_ms())) return 1;
-    return usual_in(map_, region, seal.week(), now_ + kSlotsInDay, store_)[0].pace;
+    const bool is_in_use = snapshot::is_in_use(seal.week(), seal.made_unix_ms());
+    const double pace = is_in_use ? usual_in(map_, region, seal.week(), now_ + kSlotsInDay, store_)[0].pace : 1;
+    // Answers have the same, rounded to half a km/h.
+    const snapshot::RegionSpeeds speeds = value_or_fail(
+        snapshot::forecast(map_, manifest_, region, (now_ + kSlotsInDay) * kSlotMs, {}, snapshot::source_of(store_)));
+    EXPECT_NEAR(speeds.speeds[0].kmh(), map_.segment(map_.region(region).segments.first).free_flow.kmh() / pace, 0.251);
+    return pace;
   }
 
   map::Map map_ = one_street();

@@ -5,21 +5,14 @@
 #include <random>
 
 #include "history/fit.h"
-#include "history/old/usual.h"
-#include "history/weeks.h"
-#include "snapshot/week/columns.h"
-#include "snapshot/week/old_format.h"
-#include "snapshot/week/week_damage.h"
+#include "history/last_release_week.h"
+#include "history/one_owner.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
 
-namespace kestrel::history {
+namespace kestrel::history::one_owner {
 namespace {
 
-namespace pb = snapshot::pb;
-
-constexpr RegionId kRegion{0};
-constexpr Slot kMonday = 1'799'020'800'000 / kSlotMs;
 constexpr uint32_t kStreets = 10;
 constexpr Slot kLearned = 3 * kSlotsInWeek;
 
@@ -43,22 +36,33 @@ map::Map row_of_streets(uint32_t lanes) {
   return test::make_map(std::move(network));
 }
 
-enum class Kind : uint8_t { kFleetMoves, kMoreRoadsInRush, kRoadWorks, kLanesRush };
+// Sums cannot tell a single jam from a smaller one that comes each week, so what is gained on one is lost on the other.
+// The fit leans towards the single one, which is far more common.
+enum class Kind : uint8_t { kFleetMoves, kMoreRoadsInRush, kRoadWorks, kLanesRush, kSingleJam, kWeeklyJam };
 
 // The truth, and who drives when. Slots count from the first Monday.
 class Scene {
  public:
-  Scene(Kind kind, uint64_t seed) : kind_(kind), random_(seed) {
+  // The first `learned` slots are heard.
+  Scene(Kind kind, uint64_t seed, Slot learned = kLearned) : kind_(kind), learned_(learned), random_(seed) {
     for (float& pace : paces_) pace = between(1, 1.5);
+    if (!has_jam()) return;
+    if (random_() % 2 == 0) others_ = kStreets;
+    jam_slots_ = 1 + static_cast<Slot>(random_() % 6);
+    jam_from_ = static_cast<Slot>(random_() % (learned - jam_slots_));
   }
 
   const map::Map& map() const { return map_; }
+  Slot learned() const { return learned_; }
 
   float pace(uint32_t road, Slot slot) const {
     const bool is_other = is_among_others(road);
     float pace = paces_[road];
     if (is_rush(slot, kind_ == Kind::kLanesRush && is_other ? 20 : 0)) pace *= rush_;
     if (is_other && (kind_ == Kind::kFleetMoves || (kind_ == Kind::kRoadWorks && slot >= change_))) pace *= slowness_;
+    if (is_other && is_jams_hour(slot) &&
+        (kind_ == Kind::kWeeklyJam || (slot >= jam_from_ && slot < jam_from_ + jam_slots_)))
+      pace *= slowness_;
     return pace;
   }
 
@@ -72,6 +76,7 @@ class Scene {
   // Roads under works have no one truth, and neither has a time of day at which the fleet never takes a road.
   bool is_judged(uint32_t road, Slot slot) const {
     if (kind_ == Kind::kRoadWorks) return !is_among_others(road);
+    if (has_jam()) return is_among_others(road) && is_jams_hour(slot);
     return is_driven(road, slot) || is_driven(road, slot % kSlotsInWeek);
   }
 
@@ -93,12 +98,17 @@ class Scene {
   bool is_among_others(uint32_t road) const {
     return kind_ == Kind::kLanesRush ? map_.segment(SegmentId{road}).has_own_lane : road < others_;
   }
+  bool has_jam() const { return kind_ == Kind::kSingleJam || kind_ == Kind::kWeeklyJam; }
+  bool is_jams_hour(Slot slot) const { return (slot - jam_from_ + kLearned) % kSlotsInWeek < jam_slots_; }
   bool is_rush(Slot slot, int later) const {
     const Slot into = slot % kSlotsInDay - rush_from_ - later;
     return slot / kSlotsInDay % 7 < 5 && into >= 0 && into < 6;
   }
 
   Kind kind_;
+  Slot learned_;
+  Slot jam_from_ = 0;
+  Slot jam_slots_ = 0;
   std::mt19937_64 random_;
   uint32_t others_ = 1 + random_() % (kStreets - 1);
   float rush_ = between(1.5, 3);
@@ -110,57 +120,47 @@ class Scene {
   map::Map map_ = row_of_streets(kind_ == Kind::kLanesRush ? others_ : 0);
 };
 
-class Owner {
- public:
-  explicit Owner(map::Map map, pb::Week first = {}, snapshot::Blobs blobs = {})
-      : week(std::move(first)), store(std::move(blobs)), map_(std::move(map)) {}
-
-  void seal(const std::vector<Lesson>& lessons, const Files* files = nullptr, FeatureLevel level = 3) {
-    pb::SealRequest request;
-    request.set_level(level);
-    *request.mutable_previous()->mutable_week() = week;
-    if (files != nullptr) *request.add_offered_weeks() = files->offer(store, week);
-    week = seal_week(keeper_, request, lessons, 0, store).week;
-  }
-  std::vector<Going> usual(Slot slot) const { return usual_in(map_, kRegion, week, kMonday + slot, store); }
-
-  pb::Week week;
-  snapshot::Blobs store;
-
- private:
-  map::Map map_;
-  ingest::WeekKeeper keeper_{map_, kRegion};
-};
-
 // Of the next week's forecasts, as shares of the truth.
 struct Errors {
   float mean = 0;
   float worst = 0;
 };
 
-Errors errors_of(Scene scene, bool are_alone, bool is_live) {
-  Owner owner{scene.map()};
-  Files files;
-  std::vector<Lesson> lessons;
-  for (Slot slot = 0; slot < kLearned; ++slot) {
-    Lesson lesson = scene.lesson(slot, are_alone);
-    if (!is_live) lesson.source.marks = {1};
-    is_live ? lessons.push_back(lesson) : files.learn(scene.map(), kRegion, lesson);
-    if (lessons.size() == 4) owner.seal(std::exchange(lessons, {}));
-  }
-  if (!is_live) owner.seal({}, &files);
+Errors errors_of(const Scene& scene, const auto& usual_in_slot) {
   Errors errors;
   int count = 0;
-  for (Slot slot = kLearned; slot < kLearned + kSlotsInWeek; ++slot) {
-    const std::vector<Going> usual = owner.usual(slot);
+  for (Slot slot = scene.learned(); slot < scene.learned() + kSlotsInWeek; ++slot) {
+    std::vector<Going> usual;
     for (uint32_t road = 0; road < kStreets; ++road) {
       if (!scene.is_judged(road, slot)) continue;
+      if (usual.empty()) usual = usual_in_slot(slot);
       const float error = std::abs(usual[road].pace / scene.pace(road, slot) - 1);
       errors = {errors.mean + error, std::max(errors.worst, error)};
       ++count;
     }
   }
   return {errors.mean / static_cast<float>(count), errors.worst};
+}
+
+Errors errors_of(Scene scene, bool are_alone, bool is_live) {
+  Owner owner{scene.map()};
+  Files files;
+  std::vector<Lesson> lessons;
+  for (Slot slot = 0; slot < scene.learned(); ++slot) {
+    Lesson lesson = scene.lesson(slot, are_alone);
+    if (!is_live) lesson.source.marks = {1};
+    is_live ? lessons.push_back(lesson) : files.learn(scene.map(), kRegion, lesson);
+    if (lessons.size() == 4) owner.seal(std::exchange(lessons, {}));
+  }
+  if (!is_live) owner.seal({}, &files);
+  return errors_of(scene, [&](Slot slot) { return owner.usual(slot); });
+}
+
+// That release learned from files just as from the live feed.
+Errors errors_of_last_release(Scene scene, bool are_alone) {
+  LastReleaseWeek week{scene.map()};
+  for (Slot slot = 0; slot < scene.learned(); ++slot) week.learn(scene.lesson(slot, are_alone));
+  return errors_of(scene, [&](Slot slot) { return week.usual(kMonday + slot); });
 }
 
 struct Limits {
@@ -196,6 +196,58 @@ TEST_P(WeekScenes, NoRoadTakesOnAnothersPaceOrHours) {
   }
 }
 
+struct Family {
+  const char* name;
+  Kind kind;
+  int days = 21;
+  // The most that its mean error may be, as a multiple of the last release's.
+  float most = 1;
+};
+
+void PrintTo(const Family& family, std::ostream* out) { *out << family.name; }
+
+// Of the mean errors of some scenes.
+struct Score {
+  void add(Errors scene) {
+    sum += scene.mean;
+    worst = std::max(worst, scene.mean);
+  }
+  std::string text(int scenes) const {
+    return fmt::format("{:.1f}% ({:.1f}%)", 100 * sum / static_cast<float>(scenes), 100 * worst);
+  }
+
+  float sum = 0;
+  float worst = 0;
+};
+
+class WeekScores : public testing::TestWithParam<Family> {};
+INSTANTIATE_TEST_SUITE_P(, WeekScores,
+                         testing::Values(Family{"fleet", Kind::kFleetMoves}, Family{"rush", Kind::kMoreRoadsInRush},
+                                         Family{"works", Kind::kRoadWorks}, Family{"lanes", Kind::kLanesRush},
+                                         Family{"single_jam_in_3_days", Kind::kSingleJam, 3},
+                                         Family{"single_jam_in_7_days", Kind::kSingleJam, 7},
+                                         Family{"single_jam_in_21_days", Kind::kSingleJam, 21, 1.1F},
+                                         Family{"weekly_jam_in_7_days", Kind::kWeeklyJam, 7, 1.25F},
+                                         Family{"weekly_jam_in_21_days", Kind::kWeeklyJam, 21, 1.25F}));
+
+TEST_P(WeekScores, AreComparedWithThoseOfTheLastRelease) {
+  const int first = number_in("KESTREL_WEEK_FIRST_SEED", 0);
+  for (const bool are_alone : {false, true}) {
+    Score last;
+    Score live;
+    Score imported;
+    for (int seed = first; seed < first + seed_count(); ++seed) {
+      const Scene scene{GetParam().kind, static_cast<uint64_t>(seed), Slot{GetParam().days} * kSlotsInDay};
+      last.add(errors_of_last_release(scene, are_alone));
+      live.add(errors_of(scene, are_alone, true));
+      imported.add(errors_of(scene, are_alone, false));
+    }
+    fmt::print("{}, {}: 0.10.0 {}, live {}, imported {}\n", GetParam().name, are_alone ? "alone" : "in company",
+               last.text(seed_count()), live.text(seed_count()), imported.text(seed_count()));
+    EXPECT_LE(std::max(live.sum, imported.sum), GetParam().most * last.sum);
+  }
+}
+
 TEST(WeekTable, ItKeepsToItsBoundAndTheRoadsThatDifferMostKeepTheirHours) {
   const map::Map map = row_of_streets(0);
   const auto pace_of = [](uint32_t road, Slot slot) {
@@ -219,141 +271,5 @@ TEST(WeekTable, ItKeepsToItsBoundAndTheRoadsThatDifferMostKeepTheirHours) {
   EXPECT_NEAR(usual.means(map, kRegion).at(map, kRegion, usual.beats(map, kMonday + 38))[7].pace, 3, 0.3);
 }
 
-// Random numbers in the format of release 0.10.0, which has heard a day live and one file.
-class OldWeek : public testing::TestWithParam<int> {
- protected:
-  OldWeek() {
-    pb::WeekIndex index;
-    std::set<uint32_t> patches;
-    std::vector<old::RoadMean> roads;
-    for (const SegmentId id : map_.segments()) {
-      patches.insert(patch_of(map_, map_.segment(id)));
-      roads.push_back(
-          {below(8000, 4000), static_cast<int16_t>(below(1000) - 200), below(3) == 0 ? uint16_t{0} : below(9000, 1)});
-    }
-    for (const uint32_t patch : patches) {
-      index.add_patches(patch);
-      index.add_locales(0);
-    }
-    for (int source = 0; source <= kSlotsInDay; ++source) {
-      index.add_slot_steps(1);
-      index.add_mark_counts(source == 0 ? 1 : 0);
-    }
-    index.add_marks(7);
-    const std::string bytes = index.SerializeAsString();
-    old_.set_index(put(snapshot::pack_bytes("KWI1", {reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()})));
-    old_.add_roads(put(snapshot::pack_columns<old::RoadMean>("KWR1", roads)));
-    for (int part = 0; part < kDayParts; ++part) {
-      std::vector<old::HourMean> hours(patches.size() * old::Week::kMeansOfPatchInPart);
-      // Nobody has driven in the small hours.
-      for (old::HourMean& mean : hours) {
-        if (part != 0 && below(3) == 0)
-          mean = {static_cast<uint8_t>(below(60, 90)), static_cast<uint8_t>(below(50, 1))};
-      }
-      old_.add_hours(put(snapshot::pack_columns<old::HourMean>("KWH1", hours)));
-    }
-    old_.set_half_hours(kSlotsInDay + 1);
-    old_.set_generation(9);
-  }
-
-  uint16_t below(uint32_t count, uint32_t least = 0) { return least + random_() % count; }
-  store::BlobHash put(const std::string& blob) {
-    store_[hash64(blob)] = std::make_shared<const std::string>(blob);
-    return hash64(blob);
-  }
-
-  void expect_old_departures(const map::Map& map, const pb::Week& week, const snapshot::Blobs& store, Slot step = 1) {
-    for (Slot slot = kMonday; slot < kMonday + kSlotsInWeek; slot += step) {
-      const std::vector<Going> was = usual_in(map_, kRegion, old_, slot, store_);
-      const std::vector<Going> is = usual_in(map, kRegion, week, slot, store);
-      for (size_t road = 0; road < was.size(); ++road) {
-        ASSERT_NEAR(is[road].pace / was[road].pace, 1, 0.005) << slot << ' ' << road;
-        ASSERT_NEAR(is[road].wait_s, was[road].wait_s, 0.05) << slot << ' ' << road;
-      }
-    }
-  }
-
-  static map::Map town(int hours_ahead) {
-    map::RoadNetwork network = test::grid_network(5, 4, 700);
-    for (size_t at = 0; map::Segment & segment : network.segments) {
-      if (at++ / 2 % 3 == 0) segment.road_class = map::RoadClass::kPrimary;
-    }
-    network.clock_changes.front().offset_s = hours_ahead * 3600;
-    return test::make_map(std::move(network));
-  }
-
-  std::mt19937_64 random_{static_cast<uint64_t>(GetParam())};
-  map::Map map_ = town(0);
-  snapshot::Blobs store_;
-  pb::Week old_;
-};
-INSTANTIATE_TEST_SUITE_P(, OldWeek, testing::Range(0, 3));
-
-TEST_P(OldWeek, ItIsLeftAloneUntilTheUpgradeAndThenGivesTheSameDepartures) {
-  Owner owner{map_, old_, store_};
-  owner.seal({}, nullptr, 2);
-  EXPECT_EQ(owner.week.SerializeAsString(), old_.SerializeAsString());
-  owner.seal({});
-  ASSERT_FALSE(snapshot::is_of_old_release(owner.week));
-  EXPECT_TRUE(snapshot::is_in_use(owner.week, 0));
-  expect_old_departures(map_, owner.week, owner.store);
-
-  Files known;
-  known.learn(map_, kRegion, {{1, {7}}, {{0, {9}, 2}}});
-  const uint64_t generation = owner.week.generation();
-  owner.seal({}, &known);
-  EXPECT_EQ(owner.week.generation(), generation);
-}
-
-TEST_P(OldWeek, NewProbesOutweighItOnlyWhereTheyDrive) {
-  Owner owner{map_, old_, store_};
-  for (Slot slot = 0; slot < kLearned; slot += 4) {
-    std::vector<Lesson> lessons;
-    for (const Slot one : {slot, slot + 1, slot + 2, slot + 3}) lessons.push_back({{kMonday + one}, {{0, {5}, 2}}});
-    owner.seal(lessons);
-  }
-  const uint32_t far = map_.segments().size() - 1;
-  ASSERT_NE(patch_of(map_, map_.segment(SegmentId{0})), patch_of(map_, map_.segment(SegmentId{far})));
-  for (const Slot slot : {16, 30, 40}) {
-    EXPECT_NEAR(owner.usual(slot)[0].pace, 5, 0.4);
-    EXPECT_NEAR(owner.usual(slot)[far].pace / usual_in(map_, kRegion, old_, kMonday + slot, store_)[far].pace, 1,
-                0.005);
-  }
-}
-
-TEST_P(OldWeek, ItGoesToANewMapAndComesBackOnceTheUpgradeIsFinished) {
-  const map::Map next = town(1);
-  map::Library maps{map_};
-  maps.add(next);
-  const auto inherit = [&](const map::Map& from, const pb::Week& week, const map::Map& to, const pb::Week& former,
-                           FeatureLevel level) {
-    pb::SealRequest request;
-    request.set_level(level);
-    request.mutable_inheritance()->set_map(from.id());
-    *request.mutable_inheritance()->add_sources()->mutable_week() = week;
-    *request.mutable_former_week() = former;
-    ingest::WeekKeeper keeper{to, kRegion, {}, &maps};
-    return seal_week(keeper, request, {}, 0, store_);
-  };
-  EXPECT_THAT(inherit(map_, old_, next, {}, 2).problem, testing::HasSubstr("upgrade"));
-  EXPECT_EQ(inherit(next, old_, map_, old_, 2).week.SerializeAsString(), old_.SerializeAsString());
-  const pb::Week there = inherit(map_, old_, next, {}, 3).week;
-  expect_old_departures(next, there, store_, 5);
-  expect_old_departures(map_, inherit(next, there, map_, old_, 3).week, store_, 5);
-}
-
-TEST_P(OldWeek, OneThatHasLostABlobIsMendedByItsFileAndADayOfProbes) {
-  Owner owner{map_, old_, store_};
-  owner.store.erase(old_.hours(3));
-  for (Slot slot = 0; slot < kSlotsInDay; ++slot) owner.seal({{{kMonday + slot}, {{0, {2}, 2}}}});
-  EXPECT_TRUE(snapshot::is_damaged(owner.week));
-  Files file;
-  file.learn(map_, kRegion, {{1, {7}}, {{0, {2}, 2}}});
-  owner.seal({}, &file);
-  EXPECT_FALSE(snapshot::is_damaged(owner.week));
-  // Its own day of the live feed is kept.
-  EXPECT_GT(owner.usual(40).back().pace, 1);
-}
-
 }  // namespace
-}  // namespace kestrel::history
+}  // namespace kestrel::history::one_owner

@@ -256,6 +256,17 @@ TEST_P(WeekAtAnyLevel, ASnapshotOfLevelOneKeepsItsWeights) {
 }
 
 TEST_P(WeekTest, ARushThatStaysAwayMakesNoLaterSlotFasterThanFreeFlow) {
+  constexpr int64_t kNowMs = kMondayMs + 24 * kDayMs + 9 * kHourMs;
+  live(kMondayMs, kNowMs);
+  const auto fastest_s = [&] {
+    return std::min(foreseen_s("AB", kNowMs + 3 * kSlotMs), foreseen_s("AB", kNowMs + 4 * kSlotMs));
+  };
+  EXPECT_GE(fastest_s(), 99.5);
+  manifest_.set_version(snapshot::manifest_version(1));
+  EXPECT_LT(fastest_s(), 99.5);
+}
+
+TEST_P(WeekTest, ARushThatStaysAwayMakesNoLaterSlotFasterThanAYoungWeeksFreeFlow) {
   constexpr int64_t kNowMs = kMondayMs + 3 * kDayMs + 9 * kHourMs;
   live(kMondayMs, kNowMs);
   const auto fastest_s = [&] {
@@ -454,6 +465,9 @@ TEST_P(WeekTest, ALostBlobOfTheLiveFeedCostsNoOtherAndDegradesDeparturesForADay)
   live(kMondayMs, kMondayMs + kDayMs);
   const pb::Week whole = week();
   const snapshot::Blobs all = store_;
+  constexpr int64_t kRushMs = kNextMondayMs + 8 * kHourMs;
+  const double rush_s = foreseen_s("AB", kRushMs);
+  const uint64_t key = basis(kRushMs).key;
   for (const store::BlobHash lost : snapshot::blobs_of(whole.tables(0))) {
     week() = whole;
     (store_ = all).erase(lost);
@@ -461,6 +475,10 @@ TEST_P(WeekTest, ALostBlobOfTheLiveFeedCostsNoOtherAndDegradesDeparturesForADay)
     std::vector<store::BlobHash> rest = snapshot::blobs_of(whole);
     std::erase(rest, lost);
     EXPECT_EQ(snapshot::blobs_of(week()), rest);
+    // Its usual speeds stand until the next lesson, and only the mark is new.
+    EXPECT_EQ(foreseen_s("AB", kRushMs), rush_s);
+    EXPECT_FALSE(basis(kRushMs).has_history);
+    EXPECT_EQ(basis(kRushMs).key, key);
     live(kNextMondayMs, kNextMondayMs + kDayMs - kSlotMs);
     EXPECT_FALSE(basis(kNextMondayMs + 2 * kDayMs).has_history);
     live(kNextMondayMs + kDayMs - kSlotMs, kNextMondayMs + kDayMs);

@@ -9,6 +9,20 @@
 namespace kestrel::history::old {
 namespace {
 
+// A table's hours hang on its roads: they are fitted, lent and carried to a new map only with those. So in a patch that
+// has lost its roads' means and kept its hours, each road gets a sum at free flow, too light to count beside any probe.
+constexpr float kTokenPassages = 1.F / 1024;
+
+// For each patch, whether any of its roads has a mean.
+std::vector<bool> driven_patches(const Week& week, const UsualRoads& usual) {
+  std::vector<bool> is_driven(week.patches.size());
+  for (size_t index = 0; index < week.roads.size(); ++index) {
+    const uint32_t flow = usual.roads[index].rhythm;
+    if (flow != UsualRoads::kNoRhythm && week.roads[index].passages_64ths != 0) is_driven[flow / Patch::kFlows] = true;
+  }
+  return is_driven;
+}
+
 // The seconds of driving that the week has for a flow at that time of day, on days like that one.
 float weight_of(const Week& week, uint32_t flow, Hour hour, const map::Locale& locale) {
   std::array<bool, kKindsOfDay> is_off{};
@@ -29,14 +43,17 @@ Table prior_of(const map::Map& map, RegionId region, const Week& week, const std
   const IdRange<SegmentId> segments = map.region(region).segments;
   const UsualTraffic usual{map, region, week, 2};
   std::map<Flow, uint32_t> old_flows;
+  const std::vector<bool> is_driven = driven_patches(week, usual);
   for (uint32_t index = 0; index < week.roads.size(); ++index) {
-    if (usual.roads[index].rhythm == UsualRoads::kNoRhythm) continue;
     const map::Segment& segment = map.segment(segments[index]);
-    const RoadMean road = week.roads[index];
-    const bool is_driven_apart = road.passages_64ths != 0 && !is_apart.empty() && is_apart[index];
-    old_flows.try_emplace(Flow::of(map, segment, is_driven_apart), usual.roads[index].rhythm);
-    if (road.passages_64ths == 0) continue;
-    table.roads.push_back(RoadSum::of(segment, {index, road.going(), road.passages()}));
+    const uint32_t flow = usual.roads[index].rhythm;
+    const bool has_hours = flow != UsualRoads::kNoRhythm;
+    Lesson::Road driven{index, week.roads[index].going(), week.roads[index].passages()};
+    if (has_hours && !is_driven[flow / Patch::kFlows]) driven = {index, {}, kTokenPassages};
+    const bool is_driven_apart = driven.passages != 0 && !is_apart.empty() && is_apart[index];
+    if (has_hours) old_flows.try_emplace(Flow::of(map, segment, is_driven_apart), flow);
+    if (driven.passages == 0) continue;
+    table.roads.push_back(RoadSum::of(segment, driven));
     table.roads.back().is_apart = is_driven_apart ? 1 : 0;
   }
 

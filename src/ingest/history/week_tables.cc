@@ -160,7 +160,7 @@ Result<> WeekTables::load_old(const snapshot::pb::Week& stored, const snapshot::
   }
   prior.about.set_origin(About::PRIOR);
   prior.about.set_is_broken(stored.damage().lacks_files());
-  if (stored.damage().unlisted_files() != 0) prior.about.set_unlisted_files(snapshot::kUnknownFiles);
+  prior.about.set_unlisted_files(stored.damage().unlisted_files());
   prior.sources.insert(whole->sources.begin(), whole->sources.end());
   prior.sources.insert(whole->awaited.begin(), whole->awaited.end());
   std::erase_if(prior.sources, [](const Source& source) { return source.slot < history::kVendorsSlot; });
@@ -265,8 +265,13 @@ void WeekTables::set_loan(Weighed lent) {
 bool WeekTables::is_mended(const WeekTable& broken) const {
   if (const uint64_t unlisted = broken.about.unlisted_files(); unlisted != 0) {
     uint64_t files = 0;
-    for (const WeekTable& table : tables) files += table.about.is_broken() ? 0 : hash_of_files(table.sources);
-    if (files != unlisted) return false;
+    std::set<Source> all;
+    for (const WeekTable& table : tables) {
+      if (table.about.is_broken()) continue;
+      files += hash_of_files(table.sources);
+      all.insert(table.sources.begin(), table.sources.end());
+    }
+    if (unlisted != files && unlisted != snapshot::old_hash_of_files(all)) return false;
   }
   return std::ranges::all_of(broken.sources, [this](const Source& one) { return one.is_live() || has_learned(one); });
 }

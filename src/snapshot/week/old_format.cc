@@ -1,5 +1,6 @@
 #include "snapshot/week/old_format.h"
 
+#include "base/hash.h"
 #include "snapshot/week/columns.h"
 
 namespace kestrel::snapshot {
@@ -28,6 +29,14 @@ Result<> decode_old_hours(std::string_view blob, size_t patches, std::vector<his
 }
 
 }  // namespace
+
+uint64_t old_hash_of_files(const std::set<history::Source>& sources) {
+  uint64_t hash = 0;
+  for (const history::Source& source : sources) {
+    for (const uint32_t mark : source.marks) hash = mix64(hash + mix64(source.slot) + mark);
+  }
+  return hash;
+}
 
 Result<history::old::Week> load_old_week(const map::Map& map, RegionId region, const pb::Week& stored,
                                          const BlobSource& blobs, history::DayParts parts, WeekRoads roads) {

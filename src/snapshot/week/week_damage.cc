@@ -59,7 +59,12 @@ void cut_out_of_old_week(const auto& is_lost, pb::Week& week) {
     pb::WeekDamage& damage = *week.mutable_damage();
     damage.set_has_gaps(true);
     if (std::ranges::any_of(week.roads(), is_lost)) damage.set_lacks_roads(true);
-    if (had_files && is_lost(week.index())) damage.set_unlisted_files(kUnknownFiles);
+    if (had_files && is_lost(week.index())) {
+      // Two hashes do not give that of their files together.
+      const bool is_known =
+          has_summary && (damage.unlisted_files() == 0 || damage.unlisted_files() == week.summary().files());
+      damage.set_unlisted_files(is_known ? week.summary().files() : kUnknownFiles);
+    }
   } else {
     week.set_borrows_damage(true);
   }
