@@ -4,10 +4,14 @@ freeze_release.py made each fixture. Its cluster had every profile, weeks from p
 of override. It was killed just after it had acknowledged one more batch and one more closure.
 """
 
+import csv
 import json
 import shutil
 import subprocess
+import tempfile
 import unittest
+from pathlib import Path
+from xml.etree import ElementTree
 
 from harness import LOCAL_SECRET, command, free_ports, get, post, run, succeed, wait_for
 from layered_town import PROFILES, hash_exports
@@ -18,8 +22,9 @@ LEVEL = 3
 
 class Of0_10_0(OldCluster):
     fixture = "data_of_0.10.0.tar.xz"
-    profiles_that_keep_their_times = PROFILES
-    segments_on_a_new_map = {}
+    # A profile's departures as a share of those that the release itself gave, and by how much that may be off.
+    shares_of_old_times = {}
+    vendors_lanes_lost = 0
 
     def unpack(self, name):
         super().unpack(name)
@@ -29,25 +34,37 @@ class Of0_10_0(OldCluster):
     def overrides(self):
         return {one["name"]: one for one in json.loads(self.tool("override", "list", "--json")).get("overrides", [])}
 
-    def check_overrides(self, least_segments=None):
+    def check_overrides(self, lanes_lost=0):
         listed = wait_for("the closure", lambda: (now := self.overrides()).get("close-now", {}).get("inEffect") and now)
         for old in self.facts["overrides"]:
             new = listed[old["name"]]
             for field in ("action", "startUnixMs", "expiresUnixMs"):
                 self.assertEqual(new.get(field), old.get(field), old["name"])
             # 0.9.0 did not fit a speed file to the other profiles' segments.
-            self.assertGreaterEqual(
-                new["segments"], (least_segments or {}).get(old["name"], old["segments"]), old["name"]
-            )
+            least = old["segments"] - (lanes_lost if old["action"] == "vendor" else 0)
+            self.assertGreaterEqual(new["segments"], least, old["name"])
+
+    def vendors_roads(self):
+        """The profile, way and nodes of each road that has a vendor's live speed."""
+        out = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.tool("speeds", "export", "--out", out)
+        roads, speeds = (
+            [row for file in (out / name).iterdir() for row in csv.DictReader(file.read_text().splitlines())]
+            for name in ("roads", "speeds")
+        )
+        vendors = {row["road"] for row in speeds if row["source"] == "vendor"}
+        columns = ("profile", "osm_way", "from_osm_node", "to_osm_node")
+        return {tuple(row[column] for column in columns) for row in roads if row["road"] in vendors}
 
     def check_weeks(self):
         pairs = {"sources": self.facts["points"], "targets": self.facts["points"]}
-        for old in (one for one in self.facts["weeks"] if one["ask"]["profile"] in self.profiles_that_keep_their_times):
+        for old in self.facts["weeks"]:
             reply = wait_for("a time", lambda: (got := post(self.url, "Matrix", pairs | old["ask"]))[0] == 200 and got)
             both = [pair for pair in zip(reply[1]["durationsMs"], old["ms"], strict=True) if min(pair) > 0]
             self.assertGreater(len(both), 200)
             new_sum, old_sum = map(sum, zip(*both))
-            self.assertAlmostEqual(new_sum / old_sum, 1, delta=0.02, msg=old["ask"])
+            share, delta = self.shares_of_old_times.get(old["ask"]["profile"], (1, 0.02))
+            self.assertAlmostEqual(new_sum / old_sum, share, delta=delta, msg=old["ask"])
 
     def await_own_level(self):
         def level():
@@ -65,6 +82,8 @@ class Of0_10_0(OldCluster):
         self.await_own_level()
         self.check_overrides()
         self.check_weeks()
+        vendors_roads = self.vendors_roads()
+        self.assertGreater(len(vendors_roads), 20)
 
         succeed(
             "map",
@@ -78,8 +97,13 @@ class Of0_10_0(OldCluster):
         self.tool("map", "stage", self.folder / "next.map")
         self.tool("map", "switch")
         self.tool("map", "rollback")
-        self.check_overrides(self.segments_on_a_new_map)
+        self.check_overrides(self.vendors_lanes_lost)
         self.check_weeks()
+        lost = vendors_roads - self.vendors_roads()
+        osm = ElementTree.parse(self.folder / "town.osm")
+        lanes = {("taxi", way.get("id")) for way in osm.iterfind("way/tag[@k='lanes:psv']/..")}
+        self.assertLessEqual({road[:2] for road in lost}, lanes)
+        self.assertEqual(len(lost), self.vendors_lanes_lost)
 
     def test_the_backup_is_restored_with_its_overrides_and_weeks(self):
         self.unpack(self.fixture)
@@ -109,9 +133,10 @@ class Of0_10_0(OldCluster):
 class Of0_9_0(Of0_10_0):
     fixture = "data_of_0.9.0.tar.xz"
     # That release foresaw the traffic of taxis and motorbikes wrongly, so an upgrade changes their departures.
-    profiles_that_keep_their_times = ["car", "bicycle"]
+    # Release 0.10.0 gives 0.707 to 0.740 of its times for taxis on this folder, and 0.842 to 0.853 for motorbikes.
+    shares_of_old_times = {"taxi": (0.72, 0.025), "motorbike": (0.845, 0.02)}
     # It also gave a vendor's speeds to seven taxi lanes, which 0.10.0 leaves out too when it fits them anew.
-    segments_on_a_new_map = {"vendor-now": 56}
+    vendors_lanes_lost = 7
 
 
 if __name__ == "__main__":

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "support/town.h"
 
 namespace kestrel::evaluate {
@@ -86,7 +88,10 @@ TEST(Evaluation, SkipsIdleYears) {
                               .place = plane.to_coordinate({50 + 5.0 * static_cast<double>(second), 2})});
     }
   }
-  const pb::Evaluation result = evaluate(town.map(), trips, {});
+  std::map<std::string_view, double> shown;
+  const auto show = [&](std::string_view step, double done) { EXPECT_GT(done, std::exchange(shown[step], done)); };
+  const pb::Evaluation result = evaluate(town.map(), trips, {.progress = show});
+  EXPECT_EQ(shown, (decltype(shown){{"tracing", 1}, {"replaying", 1}}));
   EXPECT_EQ(result.fixes_matched(), 11 * result.trips_replayed());
   EXPECT_NEAR(result.live().median_signed(), 0, 0.05) << "the last speeds stand while there is no feed";
 }

@@ -40,7 +40,7 @@ class BorrowedWeek : public testing::Test {
     const traffic::BorrowedSpeeds twins{map_, region};
     ingest::WeekKeeper keeper{map_, region, [&] { return twins.twins(); }, &maps_};
     std::vector<Lesson> lessons;
-    if (pace > 0) lessons.push_back({{now_}, {{0, {pace}, 5}, {1, {pace}, 5}}});
+    if (pace > 0) lessons.push_back({{now_}, {{0, {pace}, 5, is_first_lone_}, {1, {pace}, 5}}});
     for (int round = 0; round < 2; ++round) {
       pb::SealRequest request = asked;
       request.set_level(level_);
@@ -85,6 +85,8 @@ class BorrowedWeek : public testing::Test {
   snapshot::Blobs store_;
   Slot now_ = kMonday;
   FeatureLevel level_ = 3;
+  // Whether one driver makes all the passages of the first segment.
+  uint32_t is_first_lone_ = 0;
 };
 
 TEST_F(BorrowedWeek, TaxisAndMotorbikesWithoutProbesFollowTheCarsWeekOnceThatIsInUse) {
@@ -198,6 +200,30 @@ TEST_F(BorrowedWeek, NoTableIsWrittenWhileANodeOfTheLastReleaseMayReadIt) {
   level_ = 2;
   live(2 * kSlotsInDay, 2, 2);
   for (const pb::Seal& seal : manifest_.seals()) EXPECT_THAT(snapshot::blobs_of(seal.week()), testing::IsEmpty());
+}
+
+// The admin token reads every blob of a week.
+TEST_F(BorrowedWeek, NeitherATableNorALoanNorTheFitHasTheHoursOfALoneCar) {
+  is_first_lone_ = 1;
+  for (int day = 0; day < 8; ++day) {
+    live(6, 3, 2);
+    live(kSlotsInDay - 6, 0);
+  }
+  for (const RegionId region : map_.regions()) {
+    const pb::Week& week = manifest_.seals(static_cast<int>(region.value)).week();
+    ASSERT_GT(week.tables_size(), 0);
+    for (const pb::WeekTable& table : week.tables()) {
+      const Table sums = value_or_fail(snapshot::load_sums(map_, region, table, snapshot::source_of(store_)));
+      ASSERT_EQ(sums.roads.front().road, 0);
+      for (const RoadSum& sum : sums.roads) EXPECT_EQ(sum.hour == RoadSum::kAnyHour, sum.road == 0);
+    }
+    const UsualWeek fit = value_or_fail(snapshot::load_usual(map_, region, week.fit(), snapshot::source_of(store_)));
+    const auto has_own_rhythm = [&](size_t road) {
+      return fit.rhythms[fit.roads[road].rhythm].flow != fit.roads[road].rhythm;
+    };
+    EXPECT_FALSE(has_own_rhythm(0));
+    EXPECT_TRUE(has_own_rhythm(1));
+  }
 }
 
 TEST_F(BorrowedWeek, ANewOwnerDoesNotBorrowTheSameWeekAgain) {

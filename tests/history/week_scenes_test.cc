@@ -248,6 +248,29 @@ TEST_P(WeekScores, AreComparedWithThoseOfTheLastRelease) {
   }
 }
 
+TEST(WeekTable, AnOwnerStoresNoMoreThanItsBoundHoweverMuchIsDriven) {
+  // Twelve regions of 5 M segments, each with a mean for every road.
+  static_assert(12 * (most_timed_sums(5'000'000) + 5'000'000) * sizeof(RoadSum) < 2'100'000'000);
+  const map::Map map = test::make_map(test::grid_network(30, 30));
+  const size_t segments = map.segments().size();
+  ASSERT_GT(segments * kSlotsInWeek, most_timed_sums(segments));
+  Files files{{{kMonday, {1}}}};
+  for (uint32_t road = 0; road < segments; ++road) {
+    for (uint16_t hour = 0; hour < kSlotsInWeek; ++hour)
+      files.sums.roads.push_back(RoadSum::of(map.segment(SegmentId{road}), {road, {2}, 2}, hour));
+  }
+  Owner owner{map};
+  owner.seal({}, &files);
+  const Table sums =
+      value_or_fail(snapshot::load_sums(map, kRegion, owner.week.tables(0), snapshot::source_of(owner.store)));
+  const auto has_hour = [](const RoadSum& sum) { return sum.hour != RoadSum::kAnyHour; };
+  EXPECT_LE(std::ranges::count_if(sums.roads, has_hour), most_timed_sums(segments));
+  std::set<Flow> flows;
+  for (const SegmentId id : map.segments()) flows.insert(Flow::of(map, map.segment(id)));
+  EXPECT_LE(sums.flows.size(), flows.size() * kHours);
+  EXPECT_THAT(sums.passages(segments), testing::Each(2.F * kSlotsInWeek));
+}
+
 TEST(WeekTable, ItKeepsToItsBoundAndTheRoadsThatDifferMostKeepTheirHours) {
   const map::Map map = row_of_streets(0);
   const auto pace_of = [](uint32_t road, Slot slot) {
