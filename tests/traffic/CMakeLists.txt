@@ -1,1 +1,1 @@
-kestrel_test(traffic kestrel_ingest kestrel_test_support)
+kestrel_test(traffic kestrel_generate kestrel_import kestrel_ingest kestrel_test_support)

@@ -15,8 +15,12 @@ constexpr float kQueuePace = 3;
 // A queue is given a closer look if it is this slow where one of its cars is.
 constexpr float kSuspectPace = 2.5F;
 // A jam eases off over this share of the time that it has lasted, counting at most so much of that.
-constexpr float kEaseShare = 0.2F;
+constexpr float kEaseShare = 0.18F;
 constexpr float kJamEstablishedS = 120;
+// Less is heard of a tunnel, so its jam takes this share.
+constexpr float kTunnelEaseShare = 0.2F;
+// A car that has just got through is a sign so many times as strong if the estimate has dropped the jam too.
+constexpr float kEndedPassers = 3;
 // It does so this much faster, for this long, if it has already stood for minutes on the word of silent cars.
 constexpr float kLapsedHaste = 2;
 constexpr float kJustLapsedS = 60;
@@ -215,7 +219,9 @@ void Jams::ease_off(std::vector<Jammed>& jammed, std::span<const uint32_t> unhea
         std::ranges::binary_search(unheard, last.index) || (goes_on && spells_.awaits_joiners(last.index));
     const bool has_lapsed = !goes_on && std::ranges::binary_search(lapsed, last.index);
     const float fading_s = stands ? 0 : elapsed_s * (has_lapsed ? kLapsedHaste : 1);
-    const float kept = faded(fading_s / (kEaseShare * last.lasted_s + 1) + spells_.gate(last.index).just_now);
+    const float passers = spells_.gate(last.index).just_now * (goes_on || stands ? 1 : kEndedPassers);
+    const float share = map_.segment(segments_[last.index]).has(map::Segment::kTunnel) ? kTunnelEaseShare : kEaseShare;
+    const float kept = faded(fading_s / (share * last.lasted_s + 1) + passers);
     last.delay_s *= kept;
     last.worst_pace *= kept;
     if (goes_on) {

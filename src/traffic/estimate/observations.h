@@ -143,6 +143,8 @@ struct Pass {
   // How far to the left of the road its fixes were on average, and their error.
   float left_m = 0;
   float error_m = 1;
+  // Whether one of its fixes lies on the segment. If none does, its way there is only the likeliest.
+  bool has_fix = false;
 };
 
 // The time that a car has lost against free flow over its last 200 to 250 m.
@@ -163,6 +165,8 @@ struct Loss {
   bool is_partial = false;
   // Whether its track began so late that the car may already have been held up, and driven past.
   bool began_held = false;
+  // As in a Leg.
+  float left_m = 0;
 };
 
 struct Observations {

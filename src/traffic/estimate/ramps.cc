@@ -1,21 +1,13 @@
 #include "traffic/estimate/ramps.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 
-#include "map/geometry.h"
-#include "map/placing/snap.h"
 #include "traffic/arithmetic.h"
+#include "traffic/estimate/roads_beside.h"
 
 namespace kestrel::traffic {
 namespace {
-
-// A ramp runs beside a road between these distances, and if the cosine between the two is at least this.
-constexpr float kNearestM = 3;
-constexpr float kFarthestM = 30;
-constexpr float kParallel = 0.9F;
-constexpr size_t kRoadsLookedAt = 8;
 
 // Odds are logs of the odds that cars were on the road and not the ramp. One car's count for at most these, which need
 // no others.
@@ -50,14 +42,6 @@ constexpr float kOwnOdds = 3;
 constexpr float kBeyondLanesShare = 0.7F;
 constexpr float kBeyondLanesErrors = 0.4F;
 
-// That a fix was taken on the line from which both distances count, and not on the one beside it.
-float odds_against_beside(float beside_left_m, float left_m, float error_m) {
-  return beside_left_m * (beside_left_m / 2 - left_m) / square(error_m);
-}
-
-// That the road has a share of the cars and not none, given one car's odds of being on it.
-float odds_of_share(float odds, float share) { return std::log(std::lerp(1.F, std::exp(odds), share)); }
-
 }  // namespace
 
 SegmentId Ramps::ramp_beside(SegmentId road) {
@@ -68,20 +52,10 @@ SegmentId Ramps::ramp_beside(SegmentId road) {
 
 Ramps::Beside Ramps::find_beside(map::Position from) const {
   const bool is_from_ramp = map_.segment(from.segment).has(map::Segment::kLink);
-  const map::Pose pose = map::pose_at(map_, from);
-  const double east = std::sin(pose.heading * kRadiansPerDegree);
-  const double north = std::cos(pose.heading * kRadiansPerDegree);
-  std::array<map::NearRoad, kRoadsLookedAt> nearest;
-  for (const map::NearRoad& near : map::roads_near(map_, pose.place, kFarthestM, nearest)) {
-    const double cosine = near.east * east + near.north * north;
-    const map::Position position = cosine > 0 ? near.forward_position() : near.backward_position();
-    if (std::abs(cosine) < kParallel || !position.segment.valid()) continue;
+  for (const auto& [position, left_m] : roads_beside(map_, from)) {
     const map::Segment& segment = map_.segment(position.segment);
     if (segment.has(map::Segment::kLink) == is_from_ramp) continue;
-    if (is_from_ramp && segment.road_class > map::RoadClass::kTrunk) continue;
-    const Metres way = Plane{pose.place}.to_metres(map::pose_at(map_, position).place);
-    const auto left_m = static_cast<float>(way.north * east - way.east * north);
-    if (std::abs(left_m) >= std::max(kNearestM, kParallel * near.distance_m)) return {position, left_m};
+    if (!is_from_ramp || segment.road_class <= map::RoadClass::kTrunk) return {position, left_m};
   }
   return {};
 }

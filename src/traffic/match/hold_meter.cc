@@ -140,6 +140,7 @@ KESTREL_HOT_PATH void HoldMeter::add(const PieceGraph& graph, const Leg& leg, ui
 void HoldMeter::list_passes(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out) {
   const float s_per_m = leg.elapsed_s / std::max(leg.path.length_m, 1.F);
   float left_m = leg.path.length_m + leg.path.from.along_m;
+  const SegmentId first_segment = graph[leg.path.from.piece].segment;
   match::Turns::Reader turns{leg.path.turns};
   for (match::PieceId at = leg.path.from.piece; at != leg.path.to.piece || !turns.done();) {
     const Piece piece = graph[at];
@@ -158,7 +159,8 @@ void HoldMeter::list_passes(const PieceGraph& graph, const Leg& leg, uint32_t dr
                       is_certain,
                       piece.road_class <= map::RoadClass::kTrunk,
                       side_m,
-                      leg.error_m};
+                      leg.error_m,
+                      piece.segment == first_segment};
       if (spell_.is_reported) {
         out.held.emplace_back(pass);
       } else if (s_per_m * piece.free_flow_m_s() < kSlowPace) {

@@ -11,6 +11,8 @@ namespace {
 
 // With more error, a car may be in the next street.
 constexpr float kMostLossErrorM = 16;
+// With sparser fixes, nothing tells for a long time that a car has left. The promise has 15 s.
+constexpr float kLongestLossLegS = 19;
 // A car that loses less on a stretch is still driving up to whatever will hold it.
 constexpr float kDrivingUpS = 8;
 constexpr uint8_t kReportLossEveryS = 16;
@@ -23,7 +25,6 @@ KESTREL_HOT_PATH void LossMeter::add(const PieceGraph& graph, const Leg& leg, ui
                                      Observations& out) {
   const float gained_m = leg.path.is_known() ? leg.path.length_m : leg.step.length();
   const float free_s = gained_m / graph[leg.path.to.piece].free_flow_m_s();
-  const float before_s = may_be_listed_ ? lost_s() : 0;
   const bool has_moved_on = measure(gained_m, leg.elapsed_s - free_s);
   const float counted_s = lost_s();
   const bool is_listed = counted_s >= Loss::kListedS;
@@ -32,16 +33,17 @@ KESTREL_HOT_PATH void LossMeter::add(const PieceGraph& graph, const Leg& leg, ui
   unreported_s_ = static_cast<uint8_t>(std::min<float>(unreported_s_ + std::ceil(leg.elapsed_s), kReportLossEveryS));
   // A gateway that has lost its phones may go on sending their last places, so only a new place bears out a wait.
   const bool is_slow = leg.path.is_known() && !leg.is_repeat() && leg.elapsed_s > Loss::kSlowPace * free_s;
-  const bool is_placed = has_driven && !leg.is_off_road && leg.error_m < kMostLossErrorM;
+  const bool is_placed =
+      has_driven && !leg.is_off_road && leg.error_m < kMostLossErrorM && leg.elapsed_s < kLongestLossLegS;
   // Each fix counts while the loss nears the floor's, so that the time of reaching it depends on no owner's rhythm.
   const bool is_deciding = counted_s < kDecidedS && (counted_s > kDecidingS || is_partial());
   const bool is_due = is_slow ? is_placed && (unreported_s_ == kReportLossEveryS || is_deciding || !may_be_listed_)
-                              : has_moved_on && may_be_listed_ && (!is_listed || counted_s < before_s - Loss::kListedS);
+                              : has_moved_on && may_be_listed_;
   if (!is_due) return;
   unreported_s_ = 0;
   may_be_listed_ = is_listed;
   out.losses.push_back({is_slow ? graph.position_of(leg.path.to) : map::Position{}, driver, counted_s, leg.age_s,
-                        is_slow, is_partial(), !has_driven_up_});
+                        is_slow, is_partial(), !has_driven_up_, leg.left_m});
 }
 
 float LossMeter::lost_s() const {

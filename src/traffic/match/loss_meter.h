@@ -10,7 +10,8 @@ namespace kestrel::traffic {
 // time for each of the last few stretches of 50 m, and holds no place.
 class LossMeter {
  public:
-  // Reports the loss every few fixes while it is large and the car is slow, and whenever much of it falls behind.
+  // Reports the loss every few fixes while it is large and the car is slow, and at each new stretch that it then drives
+  // onto.
   void add(const PieceGraph& graph, const Leg& leg, uint32_t driver, bool has_driven, Observations& out);
 
   // Over at least the last 200 m, and at most the last 250.
