@@ -2,22 +2,17 @@
 
 #include <fmt/ranges.h>
 
-#include <algorithm>
+#include <ranges>
 
 namespace kestrel {
-namespace {
-
-constexpr ByProfile<std::string_view> kNames{{"car", "taxi", "motorbike", "bicycle"}};
-
-}  // namespace
-
-std::string_view name_of(Profile profile) { return kNames[profile]; }
 
 Result<Profile> parse_profile(std::string_view name) {
   if (name.empty()) return Profile::kCar;
-  const auto* const found = std::ranges::find(kNames, name);
-  if (found != kNames.end()) return static_cast<Profile>(found - kNames.begin());
-  return error(Code::kInvalidArgument, "profile: is none of {}", fmt::join(kNames, ", "));
+  for (const Profile profile : kProfiles) {
+    if (name_of(profile) == name) return profile;
+  }
+  return error(Code::kInvalidArgument, "profile: is none of {}",
+               fmt::join(kProfiles | std::views::transform(name_of), ", "));
 }
 
 std::string folded_label(std::string_view label) {

@@ -76,13 +76,19 @@ int import_history(const Options& options) {
   ByProfile<std::vector<Fix>> fixes =
       options.probes.read(importer.map(), importer.map().profiles(), bad_rows, importer.vehicle_labels());
   HalfHours half_hours;
+  // The probes of those that count as cars are among the cars' too.
+  size_t of_cars = 0;
+  size_t of_others = 0;
   for (const Profile profile : kProfiles) {
     drop_future(fixes[profile]);
     import_profile(importer, profile, fixes[profile], half_hours);
+    if (row_of(profile).counts_as_car) {
+      of_cars = std::max(of_cars, fixes[profile].size());
+    } else {
+      of_others += fixes[profile].size();
+    }
   }
-  // A taxi's are among the cars' too.
-  const size_t probes = std::max(fixes[Profile::kCar].size(), fixes[Profile::kTaxi].size()) +
-                        fixes[Profile::kMotorbike].size() + fixes[Profile::kBicycle].size();
+  const size_t probes = of_cars + of_others;
 
   if (half_hours.learned.empty() && half_hours.known.empty()) {
     fail(Code::kInvalidArgument,

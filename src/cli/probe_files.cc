@@ -49,13 +49,12 @@ ByProfile<std::vector<traffic::Fix>> OldProbeOptions::read(const map::Map& map, 
       const Result<traffic::Fix> fix = ingest::to_fix(probe, probe.unix_ms());
       if (!fix) bad_rows.add(fmt::format("{} line {}: {}", file, line, fix.error().message));
       bool is_ignored = fix.has_value();
+      const std::optional<Profile> own = cars.profile_of(probe.vehicle());
       for (const Profile profile : profiles) {
-        const bool counts =
-            profile == Profile::kCar ? cars.has(probe.vehicle()) : cars.profile_of(probe.vehicle()) == profile;
+        const bool counts = own == profile || (profile == Profile::kCar && cars.has(probe.vehicle()));
         is_ignored &= !counts;
         if (!fix || !counts) continue;
-        const bool is_lent = profile == Profile::kCar && cars.profile_of(probe.vehicle()) == Profile::kTaxi;
-        if (!is_lent || !ingest::is_on_road_for_taxis_only(map, fix->place)) all[profile].push_back(*fix);
+        if (own == profile || !ingest::is_off_cars_roads(map, *own, fix->place)) all[profile].push_back(*fix);
       }
       if (is_ignored) {
         ++ignored;

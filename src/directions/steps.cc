@@ -66,8 +66,9 @@ bool is_walked_for_now(const map::Map& map, const Drive& drive) {
 
 std::string_view mode_on(const map::Map& map, const Drive& drive) {
   if (map.segment(drive.segment).road_class == map::RoadClass::kFerry) return "ferry";
-  if (map.profile_of(drive.segment) != Profile::kBicycle) return "driving";
-  return map.is_walked(drive.segment) || is_walked_for_now(map, drive) ? "pushing bike" : "cycling";
+  const ProfileRow& row = row_of(map.profile_of(drive.segment));
+  const bool is_pushed = row.can_be_pushed() && (map.is_walked(drive.segment) || is_walked_for_now(map, drive));
+  return is_pushed ? "pushing bike" : *row.osrm_names.begin();
 }
 
 // Counts the exits of the roundabout that leg[first] enters, up to the one taken. A way that can only be walked, such

@@ -1,5 +1,7 @@
 #include "import/vehicle.h"
 
+#include <algorithm>
+
 #include "base/text.h"
 #include "import/tag_list.h"
 #include "import/values.h"
@@ -18,7 +20,8 @@ Names keys_like(fmt::format_string<const std::string&> form, const Names& modes,
   return keys;
 }
 
-Vehicle::Keys keys_of(const Names& own) {
+Vehicle::Keys keys_of(const ProfileRow& row) {
+  const Names own{row.osm_modes.begin(), row.osm_modes.end()};
   const Names modes = keys_like("{}", own, "vehicle");
   return {.modes = modes,
           .own = own,
@@ -30,21 +33,18 @@ Vehicle::Keys keys_of(const Names& own) {
           .toll = keys_like("toll:{}", modes, "toll")};
 }
 
-Vehicle car() {
-  return {.plural = "cars",
-          .keys = keys_of({"motorcar", "motor_vehicle"}),
-          // It passes the signs which are meant to stop lorries and vans, such as 6'0" wide and 6'6" high.
-          .size = {.height_m = 1.9, .width_m = 1.8, .length_m = 4.8, .weight_t = 2, .wheels = 4},
+Vehicle car(const ProfileRow& row) {
+  return {.plural = fmt::format("{}s", row.name),
+          .keys = keys_of(row),
+          .size = row.size,
           .paths = {{"track"}, {"pedestrian"}, {"path"}, {"cycleway"}, {"busway"}},
           .others_lanes = {"bus", "psv"},
           .speeds = {.bumpy_kmh = 40, .unpaved_kmh = 25, .rough_kmh = 15, .off_road_kmh = 8},
           .turns = {.kerb_side_s = 3, .across_traffic_s = 6, .dead_end_u_turn_s = 15, .junction_u_turn_s = 30}};
 }
 
-Vehicle taxi() {
-  Vehicle taxi = car();
-  taxi.plural = "taxis";
-  taxi.keys = keys_of({"taxi", "psv", "motorcar", "motor_vehicle"});
+Vehicle taxi(const ProfileRow& row) {
+  Vehicle taxi = car(row);
   taxi.own_words_for_yes = {"official", "opposite_lane"};
   taxi.paths = {{"track"}, {"pedestrian"}, {"path"}, {"cycleway"}, {"busway", kIfSigned, 30, 60}};
   taxi.own_lanes = taxi.contraflow_keys = {"taxi", "psv"};
@@ -52,25 +52,20 @@ Vehicle taxi() {
   return taxi;
 }
 
-Vehicle motorbike() {
-  Vehicle motorbike = car();
-  motorbike.plural = "motorbikes";
-  motorbike.keys = keys_of({"motorcycle", "motor_vehicle"});
-  motorbike.size = {.height_m = 1.7, .width_m = 0.8, .length_m = 2.1, .weight_t = 0.3, .wheels = 2};
+Vehicle motorbike(const ProfileRow& row) {
+  Vehicle motorbike = car(row);
   motorbike.paths.push_back({"footway"});
   motorbike.national_ban = {map::RoadClass::kMotorway, {"ID", "KR", "LK", "PH", "PK", "TH", "TW", "VN"}};
   motorbike.turns = {.kerb_side_s = 2, .across_traffic_s = 5, .dead_end_u_turn_s = 6, .junction_u_turn_s = 15};
   return motorbike;
 }
 
-constexpr Vehicle::Size kBicycleSize{.height_m = 1.7, .width_m = 0.5, .length_m = 1.8, .weight_t = 0.1, .wheels = 2};
-
-Vehicle walker_with_bicycle() {
-  return {.plural = "bicycles",
+Vehicle walker_with_bicycle(const ProfileRow& row) {
+  return {.plural = fmt::format("{}s", row.name),
           .keys = {.modes = {"foot"}, .own = {"foot"}, .access = {"foot", "access"}, .oneway = {"oneway"}},
           .own_words_for_yes = {"official", "use_sidepath"},
           .has_motor = false,
-          .size = kBicycleSize,
+          .size = row.size,
           .paths = {{"footway", kUnlessBanned},
                     {"pedestrian", kUnlessBanned},
                     {"path", kUnlessBanned},
@@ -82,15 +77,15 @@ Vehicle walker_with_bicycle() {
           .walks = true};
 }
 
-Vehicle bicycle() {
-  static const Vehicle walker = walker_with_bicycle();
-  Vehicle::Keys keys = keys_of({"bicycle"});
+Vehicle bicycle(const ProfileRow& row) {
+  static const Vehicle walker = walker_with_bicycle(row);
+  Vehicle::Keys keys = keys_of(row);
   keys.toll = {"toll:bicycle"};
-  return {.plural = "bicycles",
+  return {.plural = fmt::format("{}s", row.name),
           .keys = keys,
           .own_words_for_yes = {"official", "optional_sidepath"},
           .has_motor = false,
-          .size = kBicycleSize,
+          .size = row.size,
           .paths = {{"cycleway", kUnlessBanned, 18, 18},
                     {"path", kUnlessBanned, 14, 14},
                     {"track", kUnlessBanned, 12, 12},
@@ -108,6 +103,12 @@ Vehicle bicycle() {
               {.top_kmh = 18, .cobbles_kmh = 14, .bumpy_kmh = 12, .unpaved_kmh = 10, .rough_kmh = 7, .off_road_kmh = 5},
           .turns = {.kerb_side_s = 2, .across_traffic_s = 5, .dead_end_u_turn_s = 5, .junction_u_turn_s = 12},
           .on_foot = &walker};
+}
+
+Vehicle vehicle_in(const ProfileRow& row) {
+  // In the order of RoadRules.
+  constexpr std::array kFamilies{car, taxi, motorbike, bicycle};
+  return kFamilies.at(static_cast<size_t>(row.rules))(row);
 }
 
 }  // namespace
@@ -128,7 +129,11 @@ std::span<const Dimension> dimensions() {
 }
 
 const Vehicle& Vehicle::of(Profile profile) {
-  static const ByProfile<Vehicle> all{{car(), taxi(), motorbike(), bicycle()}};
+  static const ByProfile<Vehicle> all = [] {
+    ByProfile<Vehicle> vehicles;
+    std::ranges::transform(kProfileTable, vehicles.begin(), vehicle_in);
+    return vehicles;
+  }();
   return all[profile];
 }
 

@@ -1,4 +1,4 @@
-// What each profile's rules are judged for. All that differs between profiles is data, in vehicle.cc.
+// What each profile's rules are judged for. It follows from the profile's row in base/profile.h.
 #pragma once
 
 #include <cstdint>
@@ -34,14 +34,7 @@ struct Vehicle {
     Names toll;
   };
 
-  struct Size {
-    double height_m = 0;
-    double width_m = 0;
-    double length_m = 0;
-    double weight_t = 0;
-    int wheels = 0;
-    int axles = 2;
-  };
+  using Size = VehicleSize;
 
   // A kind of `highway` that is no road.
   struct Path {
@@ -84,7 +77,7 @@ struct Vehicle {
   // Nothing for a word that is not known.
   std::optional<Access> access_named(std::string_view word) const;
 
-  std::string_view plural;
+  std::string plural;
   Keys keys;
   // Values that mean yes to it, and not to a car.
   Names own_words_for_yes;

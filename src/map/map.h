@@ -140,7 +140,7 @@ class Map {
   Profile profile_of(SegmentId id) const;
   // Whether it is a bicycle's, which must be pushed there at all hours.
   bool is_walked(SegmentId id) const {
-    return segment(id).free_flow.kmh() <= kPushingSpeed.kmh() && profile_of(id) == Profile::kBicycle;
+    return segment(id).free_flow.kmh() <= kPushingSpeed.kmh() && row_of(profile_of(id)).can_be_pushed();
   }
 
   IdRange<JunctionId> junctions() const { return arrays_.junctions.ids(); }

@@ -69,7 +69,7 @@ double BorrowedSpeeds::own_say(const Sides& sides, uint32_t index, uint8_t evide
   if (evidence == 0) return 0;
   const Lagging lagging = sides.lagging(segments_[index]);
   // Taxis' probes are among the cars'.
-  if (profile_ == Profile::kTaxi && lagging != Lagging::kCars) return 0;
+  if (row_of(profile_).counts_as_car && lagging != Lagging::kCars) return 0;
   const bool is_outdated = lagging == Lagging::kOwn && cars.evidence != 0 && evidence != kJamEvidence;
   return is_outdated ? 0 : trust_in(evidence);
 }
@@ -90,7 +90,7 @@ double BorrowedSpeeds::share_of_queues(const Sides& sides, const Estimate& own) 
 
 std::vector<Lent> BorrowedSpeeds::apply(const Sides& sides, Estimate& estimate) const {
   std::vector<Lent> lent(segments_.size());
-  const bool passes_queues = profile_ == Profile::kMotorbike;
+  const bool passes_queues = row_of(profile_).passes_queues;
   const double share_passed = passes_queues ? 1 - share_of_queues(sides, estimate) : 0;
   for_each_shared(sides, [&](uint32_t index, CarSpeed cars) {
     const map::Segment& segment = map_.segment(segments_[index]);

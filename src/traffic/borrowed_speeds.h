@@ -12,9 +12,7 @@ namespace kestrel::traffic {
 // The evidence byte of a road that two vehicles have just driven.
 constexpr uint8_t kEvidenceOfTwo = 32;
 
-constexpr bool borrows_from_cars(Profile profile) {
-  return profile == Profile::kTaxi || profile == Profile::kMotorbike;
-}
+constexpr bool borrows_from_cars(Profile profile) { return row_of(profile).uses(TrafficSource::kCars); }
 
 // The cars' regions, ascending, whose speeds a region borrows.
 std::vector<RegionId> lenders_of(const map::Map& map, RegionId region);

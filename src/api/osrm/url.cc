@@ -1,5 +1,7 @@
 #include "api/osrm/url.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <charconv>
 #include <numeric>
@@ -70,12 +72,18 @@ std::vector<std::pair<double, double>> read_coordinates(std::string_view text) {
 
 // With the names that OSRM's clients send.
 Profile profile_named(std::string_view name) {
-  if (name == "driving") return Profile::kCar;
-  if (name == "cycling" || name == "bike") return Profile::kBicycle;
-  if (const Result<Profile> profile = parse_profile(name); profile && !name.empty()) return *profile;
-  throw Refusal{"InvalidUrl", fmt::format("Kestrel has times for the profiles driving, car, taxi, motorbike, cycling, "
-                                          "bike and bicycle, not for the profile {}",
-                                          name)};
+  for (const Profile profile : kProfiles) {
+    if (name_of(profile) == name || std::ranges::count(row_of(profile).osrm_names, name) != 0) return profile;
+  }
+  std::vector<std::string_view> known;
+  for (const ProfileRow& row : kProfileTable) {
+    for (const std::string_view other : row.osrm_names) {
+      if (std::ranges::count(known, other) == 0) known.push_back(other);
+    }
+    known.push_back(row.name);
+  }
+  throw Refusal{"InvalidUrl", fmt::format("Kestrel has times for the profiles {} and {}, not for the profile {}",
+                                          fmt::join(known.begin(), known.end() - 1, ", "), known.back(), name)};
 }
 
 }  // namespace

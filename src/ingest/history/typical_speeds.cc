@@ -77,7 +77,7 @@ TypicalSpeeds::TypicalSpeeds(const map::Map& map, LineReader lines) : map_(map),
   }
   std::vector<bool> is_used(rows.size());
   for (const Profile profile : map.profiles()) {
-    if (!has_live_traffic(profile)) continue;
+    if (!row_of(profile).uses(TrafficSource::kVendors)) continue;
     const NodeFinder finder{map, nodes, {profile}};
     for (size_t at = 0; at < rows.size(); ++at) {
       for (const Stretch& stretch : finder.between(rows[at].from, rows[at].to).value_or(std::vector<Stretch>{})) {

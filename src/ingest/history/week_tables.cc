@@ -150,7 +150,7 @@ Result<> WeekTables::load_old(const snapshot::pb::Week& stored, const snapshot::
   // Those releases remembered about four weeks.
   prior.about.set_weeks(std::min(static_cast<float>(whole->half_hours) / kSlotsInWeek, 4.F));
   // Motorbikes' own probes were kept beside their mix with the cars' week. That mix stands in until the next loan.
-  if (map_.profile_of(region_) == Profile::kMotorbike && stored.has_probes() &&
+  if (row_of(map_.profile_of(region_)).has_say_beside_cars() && stored.has_probes() &&
       std::ranges::count(whole->sources, history::old::Week::kLoansSlot, &Source::slot) != 0) {
     const Result<history::old::Week> ridden = load_side(stored.probes());
     if (!ridden) return error_of(ridden);
@@ -305,7 +305,7 @@ WeekTables::Weighed WeekTables::weigh() const {
   }
   const auto loan = std::ranges::find(tables, About::LOAN, &WeekTable::origin);
   // Taxis' probes and the vendors' files are among the cars' too, so they count only where the cars have nothing.
-  const bool has_own_say = map_.profile_of(region_) == Profile::kMotorbike;
+  const bool has_own_say = row_of(map_.profile_of(region_)).has_say_beside_cars();
   Weighed all;
   Table shared_with_cars;
   for (const WeekTable& table : tables) {

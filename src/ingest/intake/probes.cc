@@ -202,12 +202,14 @@ class Packer {
   Result<> pack(const ProbeView& probe, std::span<const RegionId> cars_regions) {
     if (Result<> sound = check(probe, now_.unix_ms); !sound) return sound;
     const std::optional<Profile> profile = cars_.profile_of(probe.vehicle);
-    const bool is_car = profile == Profile::kCar || profile == Profile::kTaxi;
+    const bool is_car = profile && row_of(*profile).counts_as_car;
     if (!is_car) cars_regions = {};
     std::span<const RegionId> own_regions;
-    if (profile > Profile::kCar) own_regions = regions_near(probe, *profile);
-    if (profile == Profile::kTaxi && is_on_road_for_taxis_only(map_, Coordinate::from_degrees(probe.lon, probe.lat)))
-      cars_regions = {};
+    if (profile > Profile::kCar) {
+      own_regions = regions_near(probe, *profile);
+      if (is_car && is_off_cars_roads(map_, *profile, Coordinate::from_degrees(probe.lon, probe.lat)))
+        cars_regions = {};
+    }
     if (cars_regions.empty() && own_regions.empty()) {
       const bool has_profile = (profile && map_.has(*profile)) || (is_car && map_.has(Profile::kCar));
       if (has_profile || std::ranges::all_of(kProfiles, [&](Profile one) { return regions_near(probe, one).empty(); }))

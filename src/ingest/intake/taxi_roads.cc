@@ -4,13 +4,13 @@
 
 namespace kestrel::ingest {
 
-bool is_on_road_for_taxis_only(const map::Map& map, Coordinate place) {
+bool is_off_cars_roads(const map::Map& map, Profile profile, Coordinate place) {
   constexpr float kFurthestFromRoadM = 50;
   // The profiles' roads are cut at other junctions, and so rounded otherwise.
   constexpr float kSameRoadM = 1;
-  if (!map.has(Profile::kTaxi)) return false;
+  if (!map.has(profile)) return false;
   std::array<map::NearRoad, 1> nearest;
-  return !map::roads_near(map.of(Profile::kTaxi), place, kFurthestFromRoadM, nearest).empty() &&
+  return !map::roads_near(map.of(profile), place, kFurthestFromRoadM, nearest).empty() &&
          map::roads_near(map.of(Profile::kCar), place, nearest[0].distance_m + kSameRoadM, nearest).empty();
 }
 

@@ -3,17 +3,11 @@
 #include <simdjson.h>
 
 #include <algorithm>
-#include <array>
 #include <functional>
 
 namespace kestrel::ingest {
 namespace {
 
-// The last of the cars' are what files hold for no label. A "bike" or a "scooter" has a motor in some countries only.
-const ByProfile<std::vector<std::string_view>> kLabels{{{{"car", "van", "", "na", "nan", "null", "none"},
-                                                         {"taxi"},
-                                                         {"motorbike", "motorcycle", "moped"},
-                                                         {"bicycle", "ebike", "cargobike"}}}};
 constexpr Duration kNamedFor = 10min;
 
 bool is_ascii(char byte) { return (byte & 0x80) == 0; }
@@ -41,7 +35,7 @@ std::optional<Profile> CarLabels::profile_of_other(std::string_view label) const
   const std::string name = folded_label(label);
   if (const auto own = own_.find(name); own != own_.end()) return own->second;
   for (const Profile profile : kProfiles) {
-    if (std::ranges::count(kLabels[profile], name) != 0) return profile;
+    if (std::ranges::count(row_of(profile).labels, name) != 0) return profile;
   }
   return std::nullopt;
 }

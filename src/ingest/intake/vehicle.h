@@ -29,7 +29,10 @@ class CarLabels {
     return label.empty() || label == "car" ? Profile::kCar : profile_of_other(label);
   }
   // Whether its probes count towards the cars' speeds.
-  bool has(std::string_view label) const { return profile_of(label).value_or(Profile::kBicycle) <= Profile::kTaxi; }
+  bool has(std::string_view label) const {
+    const std::optional<Profile> profile = profile_of(label);
+    return profile && row_of(*profile).counts_as_car;
+  }
   // The operator's, as the constructor takes them.
   std::vector<std::string> own() const;
 

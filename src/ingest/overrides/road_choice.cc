@@ -164,8 +164,9 @@ Result<> check_box(const map::Map& map, const v1::Box& box, const Profiles& prof
 std::vector<Profile> profiles_under(const map::Map& map, const v1::Override& about) {
   std::vector<Profile> profiles = map.profiles();
   std::erase_if(profiles, [&](Profile one) {
-    return about.profiles().empty() ? about.action() != snapshot::kCloseAction && !has_live_traffic(one)
-                                    : std::ranges::count(about.profiles(), name_of(one)) == 0;
+    return about.profiles().empty()
+               ? about.action() != snapshot::kCloseAction && !row_of(one).uses(TrafficSource::kVendors)
+               : std::ranges::count(about.profiles(), name_of(one)) == 0;
   });
   return profiles;
 }

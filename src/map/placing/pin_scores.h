@@ -93,7 +93,7 @@ class PinScores {
   // Either side will do unless both directions can always be ridden.
   bool is_at_kerb(SegmentId on, SegmentId opposite, float right_m) const {
     const auto may_be_walked = [this](SegmentId id) { return map_.is_walked(id) || has_hours_for_walking(map_, id); };
-    if (map_.profile() == Profile::kBicycle && pin_.rule->version >= 5 &&
+    if (row_of(map_.profile()).can_be_pushed() && pin_.rule->version >= 5 &&
         (may_be_walked(on) || may_be_walked(opposite)))
       return true;
     return (map_.drives_on_left(on) ? -right_m : right_m) > -kCentreLineM;

@@ -113,7 +113,7 @@ Result<closures::Barred> MetricRecipe::barred(RegionId region) const {
 
 Result<RegionSpeeds> MetricRecipe::speeds(RegionId region, const RegionSpeeds& live, Groundwork* known) const {
   if (!metric.slot) return live;
-  if (level_of(manifest) < 2 || map.profile_of(region) != Profile::kBicycle)
+  if (level_of(manifest) < 2 || !row_of(map.profile_of(region)).can_be_pushed())
     return slot_speeds(map, manifest, region, *metric.slot, live, blobs, known);
   const IdRange<SegmentId> own = map.region(region).segments;
   Result<RegionSpeeds> made =

@@ -48,7 +48,7 @@ void Grounds::borrow_from_cars(const map::Map& map, Profile profile) {
     for (const map::Overlap& overlap : map::find_road(map.of(profile), road)) {
       const SegmentId id = driven.has(map::Segment::kReversed) ? overlap.backward : overlap.forward;
       if (!id.valid() || map.segment(id).has_own_lane || map.road(map.segment(id).road).osm_way != road.way) continue;
-      if (profile == Profile::kMotorbike && own[id.value] >= traffic::kEvidenceOfTwo) continue;
+      if (row_of(profile).has_say_beside_cars() && own[id.value] >= traffic::kEvidenceOfTwo) continue;
       bytes_[id.value] = std::max(bytes_[id.value], own[car.value]);
     }
   }
