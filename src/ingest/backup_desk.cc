@@ -1,5 +1,6 @@
 #include "ingest/backup_desk.h"
 
+#include "snapshot/dates.h"
 #include "snapshot/format.h"
 #include "snapshot/overrides/override_log.h"
 #include "snapshot/overrides/overrides.h"
@@ -142,8 +143,7 @@ Result<> BackupDesk::restore_into(snapshot::pb::Manifest& manifest) const {
   snapshot::pb::OverrideTable table = backup->overrides();
   *table.mutable_coverage() = manifest.overrides().coverage();
   if (const auto now = calendar_.bounds()) snapshot::expire_overrides(table, now->earliest_ms);
-  // The old cluster's time means nothing here, so only the calendar can date its vendors' files.
-  for (snapshot::pb::Override& entry : *table.mutable_overrides()) entry.clear_received();
+  for (snapshot::pb::Override& entry : *table.mutable_overrides()) snapshot::note_restored(entry);
   *manifest.mutable_overrides() = std::move(table);
   for (int region = 0; region < std::min(backup->weeks_size(), manifest.seals_size()); ++region) {
     if (backup->weeks(region).generation() != 0)

@@ -26,6 +26,14 @@ void set_received(Moment received, pb::Override& entry) {
   stored.set_run(received.run);
 }
 
+void note_restored(pb::Override& entry) {
+  // No run of this cluster has that tag.
+  constexpr RunTag kOfAnotherCluster = 1 << kRunTagBits;
+  const int64_t unix_ms = entry.about().set_unix_ms();
+  entry.clear_received();
+  if (entry.about().measured_unix_ms() != 0) set_received({stamp_from_ms(unix_ms), unix_ms, kOfAnotherCluster}, entry);
+}
+
 Timeline timeline_of(const pb::Timeline& stored) {
   Timeline timeline{.resumed = stamp_from_ms(stored.resumed_stamp_ms()), .lead_ms = stored.lead_ms()};
   for (const pb::Timeline::Period& period : stored.periods())

@@ -20,6 +20,8 @@ Moment moment_of(const pb::SealRequest& request);
 // When an override came to the cluster.
 Moment received_at(const pb::Override& entry);
 void set_received(Moment received, pb::Override& entry);
+// Marks a vendor's file as from another cluster, whose time means nothing here and whose calendar may have been ahead.
+void note_restored(pb::Override& entry);
 
 Timeline timeline_of(const pb::Timeline& stored);
 // Brings a manifest's timeline up to the present, in the run that began at `resumed`.

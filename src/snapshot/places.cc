@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "base/timers.h"
+#include "snapshot/source_dates.h"
 #include "snapshot/weights/forecast.h"
 
 namespace kestrel::snapshot {
@@ -264,24 +265,35 @@ void PlaceIndex::list_stale() {
   }
 }
 
-void PlaceIndex::add_vendors(const pb::Seal& seal, Instant made) {
-  for (const pb::VendorPlaces& vendor : seal.vendors()) {
-    // Such a date is by another calendar, as after a restore from a backup, so the file's age is unknown.
-    if (stamp_from_ms(vendor.stamp_ms()) > made_at(seal) + kMostVendorLead) continue;
-    const auto age = made_at(seal) - timeline_.earliest(stamp_from_ms(vendor.stamp_ms()));
-    const Instant as_of = made - std::max(age, 0ms);
-    for (Square square; const uint32_t step : vendor.square_steps()) {
-      square.key += step;
-      const uint32_t lag_ms = slot_of(slots_, square).lag_ms;
-      const bool has_probes = lag_ms != kUndated && newest_ - std::chrono::milliseconds{lag_ms} >
-                                                        std::min(as_of, made - timers::kOldestUnmarked);
-      if (has_probes || std::ranges::binary_search(with_old_jam_, square)) continue;
-      Vendor& known = vendors_[square];
-      known.as_of = std::min(known.as_of, as_of);
-      known.names.push_back(vendor.vendor());
-      newest_of_all_ = std::max(newest_of_all_, as_of);
+void PlaceIndex::add_vendors(const pb::Manifest& manifest, std::span<const std::optional<Instant>> made,
+                             Profile profile) {
+  if (std::ranges::all_of(manifest.seals(), [](const pb::Seal& seal) { return seal.vendors().empty(); })) return;
+  std::vector<std::pair<SourceDates, Instant>> sources;
+  std::set<Square> kept{with_old_jam_.begin(), with_old_jam_.end()};
+  for (int region = 0; region < manifest.seals_size(); ++region) {
+    if (profile_of(manifest.seals(region)) != profile) continue;
+    SourceDates dates = SourceDates::of(manifest.seals(region));
+    kept.merge(dates.kept_by_probes());
+    if (made[region]) sources.emplace_back(std::move(dates), *made[region]);
+  }
+  for (const auto& [dates, sealed] : sources) {
+    for (const SourceDates::Vendor& vendor : dates.vendors) {
+      // Such a date is by another calendar, as when 0.10.0 restored the file from a backup.
+      if (vendor.measured > dates.made + kMostVendorLead) continue;
+      const Instant as_of = sealed - std::max(dates.made - timeline_.earliest(vendor.measured), 0ms);
+      for (const Square square : vendor.squares) {
+        const uint32_t lag_ms = slot_of(slots_, square).lag_ms;
+        const bool has_probes = lag_ms != kUndated && newest_ - std::chrono::milliseconds{lag_ms} >
+                                                          std::min(as_of, sealed - timers::kOldestUnmarked);
+        if (has_probes || kept.contains(square)) continue;
+        Vendor& known = vendors_[square];
+        known.as_of = std::min(known.as_of, as_of);
+        known.names.push_back(vendor.name);
+        newest_of_all_ = std::max(newest_of_all_, as_of);
+      }
     }
   }
+  if (has_vendors()) list_stale();
 }
 
 void PlaceIndex::name_vendors(std::span<const Coordinate> points, v1::Snapshot& citation) const {

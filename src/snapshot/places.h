@@ -59,11 +59,9 @@ class PlaceIndex {
   PlaceIndex(const pb::Manifest& manifest, std::span<const std::optional<Instant>> fixes_as_of,
              Profile profile = Profile::kCar);
 
-  // Lets vendors' live speeds date the squares that have no old jam, and that probes have not dated for ten minutes.
-  // The seal was made no sooner than `made`.
-  void add_vendors(const pb::Seal& seal, Instant made);
-  // Call it after the last of those.
-  void list_stale();
+  // Lets vendors' live speeds date the squares that have no old jam, that probes have not dated for ten minutes, and in
+  // which no region keeps its probes' speeds. Each seal was made no sooner than its entry in `made`.
+  void add_vendors(const pb::Manifest& manifest, std::span<const std::optional<Instant>> made, Profile profile);
   // Names those that date any of the points.
   void name_vendors(std::span<const Coordinate> points, v1::Snapshot& citation) const;
   bool has_vendors() const { return !vendors_.empty(); }
@@ -120,6 +118,7 @@ class PlaceIndex {
   static std::optional<Square> oldest_near(const StaleRows& places, Coordinate point, double distance_m,
                                            uint32_t lag_ms, const std::function<bool(Square)>& counts);
   uint32_t lag_ms_of(Square square) const;
+  void list_stale();
   void list_history(const pb::Manifest& manifest, Profile profile);
 
   Timeline timeline_;

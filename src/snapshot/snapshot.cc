@@ -4,7 +4,6 @@
 
 #include "base/hash.h"
 #include "snapshot/overrides/overdue.h"
-#include "snapshot/vendor_cover.h"
 
 namespace kestrel::snapshot {
 
@@ -66,15 +65,13 @@ void Snapshot::index_places() {
   overdue = find_overdue(*this);
   std::vector<std::optional<Instant>> fixes_as_of(freshness.size());
   std::ranges::transform(freshness, fixes_as_of.begin(), &Freshness::fixes_as_of);
+  std::vector<std::optional<Instant>> complete_as_of(freshness.size());
+  std::ranges::transform(freshness, complete_as_of.begin(),
+                         [](const Freshness& one) { return one.clocks_disagree ? std::nullopt : one.complete_as_of; });
   for (const Profile profile : kProfiles) {
     PlaceIndex& index = profile == Profile::kCar ? places : other_places[profile];
     index = PlaceIndex{manifest, fixes_as_of, profile};
-    const VendorCover cover{manifest, profile};
-    for (const RegionId region : freshness.ids()) {
-      const std::optional<Instant> made = freshness[region].complete_as_of;
-      if (made && profile_of(seal(region)) == profile) index.add_vendors(cover.trim(seal(region)), *made);
-    }
-    if (index.has_vendors()) index.list_stale();
+    index.add_vendors(manifest, complete_as_of, profile);
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include "ingest/owner/places_format.h"
 #include "snapshot/overrides/overrides.h"
-#include "snapshot/vendor_cover.h"
 #include "traffic/carry_over.h"
 
 namespace kestrel::ingest {
@@ -134,15 +133,14 @@ snapshot::PlaceIndex FedTowns::index(const std::vector<snapshot::pb::Seal>& seal
   *manifest.mutable_timeline() = timeline_;
   const Timeline timeline = snapshot::timeline_of(timeline_);
   std::vector<std::optional<Instant>> fixes_as_of;
+  std::vector<std::optional<Instant>> made;
   for (const snapshot::pb::Seal& seal : seals) {
     *manifest.add_seals() = seal;
+    made.emplace_back(Instant{} - (now().stamp - snapshot::made_at(seal)));
     fixes_as_of.emplace_back(Instant{} - (now().stamp - timeline.earliest(stamp_from_ms(seal.fixes_stamp_ms()))));
   }
   snapshot::PlaceIndex places{manifest, fixes_as_of};
-  const snapshot::VendorCover cover{manifest, Profile::kCar};
-  for (const snapshot::pb::Seal& seal : seals)
-    places.add_vendors(cover.trim(seal), Instant{} - (now().stamp - snapshot::made_at(seal)));
-  if (places.has_vendors()) places.list_stale();
+  places.add_vendors(manifest, made, Profile::kCar);
   return places;
 }
 

@@ -96,28 +96,54 @@ TEST_F(Profiles, NoneHasFreeFlowBetweenAnOverrideAndTheVendorsFileThatReplacesIt
   EXPECT_THAT(all_kmh(), testing::ElementsAre(11, 11, 11, kFreeKmh));
 }
 
+TEST_F(Profiles, NorDoesAnyIfSealsTakeTooLongToWaitForTheCars) {
+  cluster_.drivers.sending = false;
+  run_for(20s);
+  for (auto& [machine, jobs] : cluster_.jobs) jobs.delay = 600ms;
+  load_file(10, {});
+  EXPECT_FALSE(parts_profiles(vendors_file(11)));
+  EXPECT_THAT(all_kmh(), testing::ElementsAre(11, 11, 11, kFreeKmh));
+}
+
 TEST_F(Profiles, ANewVendorsFileOutweighsTheCarsProbesForNone) {
   run_for(90s);
   value_or_fail(cluster_.call(*cluster_.ingest[0], client::kSetOverride, vendors_file(5)));
   EXPECT_FALSE(cluster_.world.run_until([&] { return std::ranges::min(all_kmh()) < 15; }, 20s));
 }
 
+TEST_F(Profiles, EachSnapshotHasTheSameTrafficForCarsAndTaxis) {
+  run_for(30s);
+  cluster_.drivers.kmh = kJamKmh;
+  std::set<double> seen;
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_TRUE(cluster_.world.run_until([&, last = cluster_.newest()] { return cluster_.newest() != last; }, 20s));
+    seen.insert(kmh(kCar));
+    EXPECT_EQ(kmh(kTaxi), kmh(kCar)) << round;
+    EXPECT_NEAR(age_s(kTaxi), age_s(kCar), 0.5) << round;
+  }
+  EXPECT_GT(seen.size(), 3);
+}
+
 TEST_F(Profiles, AnAnswerIsAsOldAsTheCarsSpeedsThatItBorrows) {
   cluster_.drivers.vehicle = "taxi";
   cluster_.riders = {.vehicle = "motorbike"};
+  cluster_.assign(cluster_.traffic);
   run_for(60s);
-  for (int round = 0; round < 5; ++round) {
-    const snapshot::SnapshotPtr lending = cluster_.newest();
-    ASSERT_TRUE(cluster_.world.run_until([&] { return cluster_.newest() != lending; }, 20s));
+  // This holds up the regions with odd numbers, and among them one of the cars'.
+  cluster_.traffic[1]->pause();
+  const snapshot::SnapshotPtr before = cluster_.newest();
+  const Instant paused = cluster_.query->now();
+  for (const Profile profile : {kTaxi, kMotorbike}) {
+    const std::array region{RegionId{(map().regions_of(profile).first.value + 1) / 2 * 2}};
+    const auto is_sealed = [&] { return cluster_.newest()->freshness[region[0]].complete_as_of > paused; };
+    ASSERT_TRUE(cluster_.world.run_until(is_sealed, 20s));
     const Instant now = cluster_.query->now();
-    const int64_t lent_ms = to_ms(now - lending->freshness[map().region_of(street(kCar))].complete_as_of.value());
-    for (const Profile profile : {kTaxi, kMotorbike}) {
-      const std::array point{map().junction(map().segment(street(profile)).tail)};
-      v1::Snapshot cited;
-      query::cite(*cluster_.newest(), {.points = point, .profile = profile}, now, lent_ms * 1ms - 100ms, cited);
-      EXPECT_NEAR(cited.age_ms(), lent_ms + 450, 500);
-      EXPECT_TRUE(cited.degraded());
-    }
+    const int64_t lent_ms = to_ms(now - before->freshness[RegionId{1}].complete_as_of.value());
+    const std::array point{map().junction(map().segment(street(profile)).tail)};
+    v1::Snapshot cited;
+    query::cite(*cluster_.newest(), {region, point, {}, true, profile}, now, lent_ms * 1ms - 100ms, cited);
+    EXPECT_NEAR(cited.age_ms(), lent_ms + 450, 500);
+    EXPECT_TRUE(cited.degraded());
   }
 }
 

@@ -71,8 +71,9 @@ Machine& add(simulation::World& world, const std::string& url, Args&... args) {
   return world.add_machine(url, [&](Machine& machine) { return std::make_shared<Program>(machine, args...); });
 }
 
-net::Task<> initialize(net::Scope& scope, std::vector<std::string> urls, bool& done) {
-  const Result<bool> made = co_await store::init(scope, std::move(urls), 30s);
+net::Task<> initialize(net::Scope& scope, std::vector<std::string> urls, std::optional<uint64_t> backup_hash,
+                       bool& done) {
+  const Result<bool> made = co_await store::init(scope, std::move(urls), 30s, backup_hash);
   done = made.has_value();
 }
 
@@ -224,7 +225,9 @@ class SimulatedCluster::Sender {
   net::Scope scope_;
 };
 
-SimulatedCluster::SimulatedCluster(uint64_t seed, size_t ingest_count, Duration period) : world(seed), period_(period) {
+SimulatedCluster::SimulatedCluster(uint64_t seed, size_t ingest_count, Duration period,
+                                   std::optional<uint64_t> backup_hash)
+    : world(seed), period_(period) {
   for (size_t i = 0; i < ingest_count; ++i) ingest_urls_.push_back(fmt::format("http://ingest-{}:1", i));
   for (const std::string& url : ingest_urls_) {
     ingest.push_back(&add<IngestNode>(world, url, *this, disks.emplace_back(world)));
@@ -237,7 +240,7 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, size_t ingest_count, Duration 
 
   bool initialized = false;
   net::Scope& scope = sender_->program<Sender>()->scope();
-  scope.spawn(initialize(scope, ingest_urls_, initialized));
+  scope.spawn(initialize(scope, ingest_urls_, backup_hash, initialized));
   KESTREL_CHECK(world.run_until([&] { return initialized; }, 31s));
 }
 

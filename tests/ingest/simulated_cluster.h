@@ -50,8 +50,9 @@ class SimulatedCluster {
     std::set<Workers::Pace> paces;
   };
 
-  // Returns once the cluster is initialized.
-  explicit SimulatedCluster(uint64_t seed, size_t ingest_count = 3, Duration period = timers::kSnapshotPeriod);
+  // Returns once the cluster is initialized. With `backup_hash`, it then waits to be sent that backup.
+  explicit SimulatedCluster(uint64_t seed, size_t ingest_count = 3, Duration period = timers::kSnapshotPeriod,
+                            std::optional<uint64_t> backup_hash = {});
   ~SimulatedCluster() { world.shut_down(); }
 
   static const map::Map& map();

@@ -311,7 +311,7 @@ std::optional<traffic::Expected> WeekKeeper::expect(const Request& request, cons
   std::vector<uint64_t> from;
   if (expected.is_learned) append(stored, from = {static_cast<uint64_t>(slot)});
   const VendorLayer::Files vendors =
-      VendorLayer::usable(request, blobs_, snapshot::moment_of(request).date_of(unix_ms));
+      vendors_.usable(request, blobs_, snapshot::moment_of(request).date_of(unix_ms), has_new_probes_);
   VendorLayer::append_key(vendors, request, from);
   if (from == expected_from_) {
     vendors_.redate(vendors);

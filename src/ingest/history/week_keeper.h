@@ -45,6 +45,8 @@ class WeekKeeper {
   void supply(store::BlobHash hash, std::string blob);
   // No node has it. A week that names it goes on without it.
   void note_lost(store::BlobHash hash) { lost_.push_back(hash); }
+  // As in VendorLayer::usable.
+  void note_new_probes() { has_new_probes_ = true; }
 
   // It passes over the lessons that the last update had too.
   Update update(const snapshot::pb::SealRequest& request, std::span<const history::Lesson> lessons, int64_t unix_ms);
@@ -110,6 +112,7 @@ class WeekKeeper {
   std::vector<uint64_t> expected_from_;
   // Those in that expectation.
   VendorLayer vendors_;
+  bool has_new_probes_ = false;
 };
 
 }  // namespace kestrel::ingest

@@ -63,7 +63,7 @@ Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
       map_(std::move(map)),
       region_(first.request().region()),
       sealer_(std::make_shared<Sealer>(map_, region_)),
-      week_(std::make_shared<WeekKeeper>(map_, region_, std::bind_front(&Borrower::twins, borrower_), &shop.maps,
+      week_(std::make_shared<WeekKeeper>(map_, region_, std::bind_front(&CarsSeals::twins, cars_), &shop.maps,
                                          beside_seals(shop.workers, map_, region_))),
       clock_(first.request(), first.exchange().arrived()),
       last_report_(shop.loop.now()),
@@ -227,8 +227,7 @@ net::Task<Result<>> Owner::bridge_gap(Succession& succession) {
   Result<std::vector<OverrideSpeeds>> overrides = co_await load_overrides(std::move(hashes));
   if (!overrides && is_silence(overrides.error().code)) co_return error_of(overrides);
   spdlog::warn("region {} lacks probes since its checkpoint, and takes the last seal's speeds in their place", region_);
-  std::vector<Borrower::Delivery> loans = co_await fetch_loans(succession.request);
-  succession.gap = {std::move(overrides).value_or(std::vector<OverrideSpeeds>{}), std::move(loans)};
+  succession.gap = {std::move(overrides).value_or(std::vector<OverrideSpeeds>{})};
   co_return Result<>{};
 }
 
@@ -292,6 +291,7 @@ net::Task<> Owner::start_seal() {
   auto job = [tracker = tracker_, sealer = sealer_, week = week_, now = now(), timeline = clock_.timeline(),
               request = call.request()] {
     tracker->set_timeline(timeline);
+    if (tracker->has_new_batch()) week->note_new_probes();
     WeekKeeper::Update update = week->update(request, tracker->ended_lessons(), now.unix_ms);
     if (update.expected) tracker->expect(std::move(*update.expected));
     const std::vector<std::string> news{request.news().begin(), request.news().end()};
@@ -313,7 +313,7 @@ net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update we
                                          ? to_ms(now().stamp) - to_ms(scope_.now() - *draft.complete_as_of)
                                          : call.request().previous().complete_stamp_ms());
   }
-  if (!call.request().lenders().empty()) draft = co_await borrow(call.request(), std::move(draft));
+  if (!call.request().lenders().empty()) draft = co_await compose_with_cars(call.request(), std::move(draft));
   Result<snapshot::pb::SealReply> reply = co_await store_seal(call, std::move(draft));
   const Result<> stored_week = co_await storing_week;
   sealing_overrides_.reset();
@@ -330,38 +330,42 @@ net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update we
 }
 
 // A region goes on sealing without a lender, whose places then grow old in it.
-net::Task<std::vector<Borrower::Delivery>> Owner::fetch_loans(const snapshot::pb::SealRequest& request) {
-  std::vector<Borrower::Delivery> deliveries;
+net::Task<std::vector<CarsSeals::Delivery>> Owner::fetch_cars_seals(const snapshot::pb::SealRequest& request) {
+  std::vector<CarsSeals::Delivery> deliveries;
   for (const snapshot::pb::Lender& lender : request.lenders()) {
     if (snapshot::is_blank(lender.seal()) || !map_.regions().contains(RegionId{lender.region()})) continue;
-    Result<Borrower::Delivery> delivery = co_await fetch_loan(lender);
+    Result<CarsSeals::Delivery> delivery = co_await fetch_cars_seal(lender);
     if (delivery) deliveries.push_back(std::move(*delivery));
     if (!delivery) spdlog::info("region {} lacks the cars' latest speeds: {}", region_, delivery.error().message);
   }
   co_return deliveries;
 }
 
-net::Task<Draft> Owner::borrow(const snapshot::pb::SealRequest& request, Draft draft) {
-  std::vector<Borrower::Delivery> deliveries = co_await fetch_loans(request);
+net::Task<Draft> Owner::compose_with_cars(const snapshot::pb::SealRequest& request, Draft draft) {
+  std::vector<CarsSeals::Delivery> deliveries = co_await fetch_cars_seals(request);
   std::vector<store::BlobHash> hashes;
-  for (const snapshot::pb::Override& vendor : request.vendors()) hashes.push_back(vendor.blob());
+  for (const snapshot::pb::Override& file : request.vendors()) {
+    // A file with a time is listed if it is used.
+    const bool is_listed =
+        std::ranges::count(draft.seal.vendors(), file.about().name(), &snapshot::pb::VendorPlaces::vendor) != 0;
+    if (is_listed || file.about().measured_unix_ms() == 0) hashes.push_back(file.blob());
+  }
   Result<std::vector<OverrideSpeeds>> vendors = co_await load_overrides(std::move(hashes));
-  auto job = [borrower = borrower_, deliveries = std::move(deliveries), draft = std::move(draft),
+  auto job = [cars = cars_, deliveries = std::move(deliveries), draft = std::move(draft),
               vendors = std::move(vendors).value_or(std::vector<OverrideSpeeds>{})]() mutable {
-    borrower->apply(deliveries, draft, vendors);
+    cars->compose_into(draft, deliveries, vendors);
     return std::move(draft);
   };
   co_return co_await work(std::move(job));
 }
 
-net::Task<Result<Borrower::Delivery>> Owner::fetch_loan(const snapshot::pb::Lender& lender) {
+net::Task<Result<CarsSeals::Delivery>> Owner::fetch_cars_seal(const snapshot::pb::Lender& lender) {
   std::vector<net::Future<Result<std::string>>> gets;
-  for (const store::BlobHash hash : borrower_->lacking(lender))
-    gets.push_back(start(scope_, shop_.store.get_blob(hash)));
+  for (const store::BlobHash hash : cars_->lacking(lender)) gets.push_back(start(scope_, shop_.store.get_blob(hash)));
   std::vector<store::BlobHash> hashes{lender.seal().overrides().begin(), lender.seal().overrides().end()};
   Result<std::vector<OverrideSpeeds>> overrides = co_await load_overrides(std::move(hashes));
   if (!overrides) co_return error_of(overrides);
-  Borrower::Delivery delivery{.lender = lender, .overrides = std::move(*overrides)};
+  CarsSeals::Delivery delivery{.lender = lender, .overrides = std::move(*overrides)};
   for (const auto& get : gets) {
     Result<std::string> blob = co_await get;
     if (!blob) co_return error_of(blob);
@@ -424,7 +428,7 @@ net::Task<Result<std::vector<OverrideSpeeds>>> Owner::load_overrides(std::vector
     OverrideSpeeds held = shop_.overrides[hash].lock();
     if (!held) {
       const Result<std::string> blob = co_await shop_.store.get_blob(hash);
-      Result<std::vector<snapshot::SetSpeed>> speeds = blob.and_then(std::bind_front(decode_for_seals, map_));
+      Result<std::vector<snapshot::SetSpeed>> speeds = blob.and_then(snapshot::decode_override);
       if (!speeds) co_return error_of(speeds);
       // Another region may have loaded it meanwhile.
       held = shop_.overrides[hash].lock();

@@ -8,7 +8,6 @@
 #include "cluster/cluster.pb.h"
 #include "ingest/history/week_fetcher.h"
 #include "ingest/loss_watch.h"
-#include "ingest/owner/borrower.h"
 #include "ingest/owner/owner_clock.h"
 #include "ingest/owner/recent_puts.h"
 #include "ingest/owner/region_reader.h"
@@ -17,6 +16,7 @@
 #include "ingest/owner/succession.h"
 #include "ingest/owner/throughput.h"
 #include "ingest/owner/tracker.h"
+#include "ingest/sources/cars_seals.h"
 #include "ingest/workers.h"
 #include "map/library.h"
 
@@ -87,9 +87,9 @@ class Owner {
   bool can_seal() const;
   net::Task<> start_seal();
   net::Task<> finish_seal(SealCall call, Draft draft, WeekKeeper::Update week);
-  net::Task<Draft> borrow(const snapshot::pb::SealRequest& request, Draft draft);
-  net::Task<std::vector<Borrower::Delivery>> fetch_loans(const snapshot::pb::SealRequest& request);
-  net::Task<Result<Borrower::Delivery>> fetch_loan(const snapshot::pb::Lender& lender);
+  net::Task<Draft> compose_with_cars(const snapshot::pb::SealRequest& request, Draft draft);
+  net::Task<std::vector<CarsSeals::Delivery>> fetch_cars_seals(const snapshot::pb::SealRequest& request);
+  net::Task<Result<CarsSeals::Delivery>> fetch_cars_seal(const snapshot::pb::Lender& lender);
   net::Task<> finish_reseal(SealCall call);
   net::Task<Result<snapshot::pb::SealReply>> store_seal(const SealCall& call, std::optional<Draft> draft);
   net::Task<Result<std::vector<OverrideSpeeds>>> load_overrides(std::vector<store::BlobHash> hashes);
@@ -109,7 +109,7 @@ class Owner {
   // Workers use these while a coroutine waits for them.
   std::shared_ptr<Tracker> tracker_;
   std::shared_ptr<Sealer> sealer_;
-  std::shared_ptr<Borrower> borrower_ = std::make_shared<Borrower>(map_, region_);
+  std::shared_ptr<CarsSeals> cars_ = std::make_shared<CarsSeals>(map_, region_);
   std::shared_ptr<WeekKeeper> week_;
   WeekFetcher week_fetcher_{shop_.loop, shop_.store};
   RecentPuts recent_puts_;

@@ -73,34 +73,11 @@ uint8_t evidence_for(map::Speed speed, map::Speed speed_before, uint8_t evidence
   return was_jam ? kSomePassages : std::max(evidence_before, kSomePassages);
 }
 
-// What the region would seal if it had no probes of its own.
-Draft borrowed_alone(const Succession& start) {
-  const RegionId region{start.request.region()};
-  Draft draft;
-  if (start.gap->loans.empty()) return draft;
-  for (const SegmentId id : start.map.region(region).segments)
-    draft.estimate.speeds.push_back(start.map.segment(id).free_flow);
-  draft.estimate.evidence.resize(draft.estimate.speeds.size());
-  draft.estimate.waits.resize(draft.estimate.speeds.size());
-  snapshot::set_made(snapshot::moment_of(start.request.previous()), draft.seal);
-  Borrower{start.map, region}.apply(start.gap->loans, draft);
-  return draft;
-}
-
-// Seals below feature level 2 do not say what they have borrowed, so their speeds are compared with the cars' latest.
-std::vector<traffic::Lent> lent_to_last_seal(const Succession& start, std::span<const map::Speed> sealed,
-                                             std::span<const uint8_t> evidence_before) {
-  const auto recorded = find(start, std::array{start.request.previous().lent()}).and_then([&](const auto& one) {
-    return decode_lent(one[0], sealed.size());
-  });
-  if (recorded) return *recorded;
-  Draft alone = borrowed_alone(start);
-  for (size_t index = 0; index < alone.lent.size(); ++index) {
-    if (evidence_before[index] >= traffic::kEvidenceOfTwo || is_far_slower(sealed[index], alone.estimate.speeds[index]))
-      alone.lent[index] = traffic::Lent::kNone;
-  }
-  alone.lent.resize(sealed.size());
-  return std::move(alone.lent);
+// A seal with no such record has borrowed nothing, or is from before feature level 2 and so long out of date.
+std::vector<traffic::Lent> lent_to_last_seal(const Succession& start, size_t segments) {
+  return find(start, std::array{start.request.previous().lent()})
+      .and_then([&](const auto& one) { return decode_lent(one[0], segments); })
+      .value_or(std::vector<traffic::Lent>(segments));
 }
 
 traffic::Estimate with_last_seal(const Succession& start, traffic::Estimate estimate) {
@@ -119,7 +96,7 @@ traffic::Estimate with_last_seal(const Succession& start, traffic::Estimate esti
     }
   }
   const auto& [speeds, waits] = sealed->values();
-  const std::vector<traffic::Lent> lent = lent_to_last_seal(start, speeds, estimate.evidence);
+  const std::vector<traffic::Lent> lent = lent_to_last_seal(start, speeds.size());
   estimate.waits.resize(waits.empty() ? estimate.waits.size() : segments.size());
   for (uint32_t index = 0; index < segments.size(); ++index) {
     if (is_set[index] || speeds[index].is_closed()) continue;

@@ -5,7 +5,6 @@
 #include <memory>
 #include <vector>
 
-#include "ingest/owner/borrower.h"
 #include "ingest/owner/sealer.h"
 #include "ingest/owner/tracker.h"
 
@@ -17,8 +16,6 @@ struct Succession {
   struct Gap {
     // Those of the last seal.
     std::vector<OverrideSpeeds> overrides;
-    // From the cars, if the region borrows.
-    std::vector<Borrower::Delivery> loans;
   };
 
   // Some may repeat.

@@ -24,7 +24,7 @@ struct Draft {
   std::vector<uint8_t> unborrowed;
   // Empty, or for each segment.
   std::vector<traffic::Lent> lent;
-  // For snapshot::borrow_vendors.
+  // As `apart` in compose().
   std::set<Square> needs_no_loan;
   // Its coverage and times, with no blobs yet.
   snapshot::pb::Seal seal;
@@ -90,6 +90,7 @@ class Tracker {
 
   // Whether it was started undated, and has seen no batch arrive yet.
   bool awaits_new_batch() const { return started_undated_ && !has_new_batch_; }
+  bool has_new_batch() const { return has_new_batch_; }
   traffic::Counts counts() const { return traffic_.counts(); }
 
   // `news` is as in a SealRequest.

@@ -1,5 +1,6 @@
 #include "query/reply/citation.h"
 
+#include "snapshot/source_dates.h"
 #include "snapshot/weights/forecast.h"
 
 namespace kestrel::query {
@@ -21,8 +22,11 @@ std::string reason_in_jams(const snapshot::Snapshot& snapshot, RegionId region, 
   const snapshot::pb::Seal& seal = snapshot.seal(region);
   const int64_t jam_ms = seal.places().jam_age_ms();
   int64_t oldest_ms = jam_ms;
-  for (const snapshot::pb::VendorPlaces& vendor : seal.vendors())
+  for (const snapshot::pb::VendorPlaces& vendor : seal.vendors()) {
+    if (stamp_from_ms(vendor.stamp_ms()) == snapshot::SourceDates::kUnknownAge)
+      return fmt::format("region {} has a vendor's speeds whose age is unknown since a restart or a restore", region);
     oldest_ms = std::max(oldest_ms, to_ms(snapshot::made_at(seal)) - vendor.stamp_ms());
+  }
   const Duration age = now - snapshot.freshness[region].complete_as_of.value_or(now) + oldest_ms * 1ms;
   if (age <= snapshot::kDegradedAfter) return {};
   return fmt::format("region {} has {} {} s ago: it has a backlog, or this node is cut off", region,

@@ -7,7 +7,7 @@
 #include "snapshot/format.h"
 #include "snapshot/map_history.h"
 #include "snapshot/places.h"
-#include "snapshot/vendor_cover.h"
+#include "snapshot/source_dates.h"
 #include "traffic/borrowed_speeds.h"
 
 namespace kestrel::snapshot {

@@ -3,7 +3,7 @@
 #include "base/timers.h"
 #include "snapshot/format.h"
 #include "snapshot/overrides/overrides.h"
-#include "snapshot/vendor_cover.h"
+#include "snapshot/source_dates.h"
 
 namespace kestrel::snapshot {
 namespace {

@@ -35,6 +35,7 @@ SealOrders::SealOrders(net::Loop& loop, const cluster::ViewSource& views, const 
     : views_(views), calendar_(calendar), crews_(period), scope_(loop) {
   scope_.every(timers::kLeaderTick, [this] {
     start_new_workers();
+    ask_those_that_waited();
     if (haste_ == Haste::kPromised) ask_for_reseals();
   });
 }
@@ -56,10 +57,15 @@ net::Future<std::monostate> SealOrders::order(std::vector<pb::SealRequest> reque
     region.delivered = view->lacks_room(id, map_);
     if (region.reseal_from) region.reseal_from = scope_.now() + kResealAfter;
     crews_.review(id, *view, scope_.now());
+    // The wait leaves the region half of the round's patience, beyond the time that it needs.
+    const Duration spare = patience / 2 - region.took;
+    const bool waits = haste == Haste::kPromised && spare > 0s && awaits_cars(region) &&
+                       std::ranges::any_of(crews_[id].workers(), &Worker::keeps_up);
+    region.held_until = waits ? std::optional{scope_.now() + spare} : std::nullopt;
     for (Worker* worker : crews_[id].workers()) {
       // A new worker's first seal is probably about to come.
       if (worker->asking && !worker->has_advanced) ++region.awaited;
-      ask(id, *worker);
+      if (!waits) ask(id, *worker);
     }
   }
   scope_.after(patience, [this, done = round_done_, round = round_, haste] {
@@ -177,6 +183,25 @@ void SealOrders::send(const auto& method, RegionId id, const std::string& url, a
               });
 }
 
+// The cars' regions have the lowest numbers, so they have been asked before any region that is composed from them.
+bool SealOrders::awaits_cars(const Region& region) const {
+  return std::ranges::any_of(region.request.lenders(), [this](const pb::Lender& lender) {
+    return regions_[RegionId{lender.region()}].awaited > 0;
+  });
+}
+
+// So one snapshot has the same traffic for all profiles. If the cars are late, a region goes on with their last seals,
+// and is dated by those.
+void SealOrders::ask_those_that_waited() {
+  for (const RegionId id : regions_.ids()) {
+    Region& region = regions_[id];
+    if (!region.held_until || (scope_.now() < *region.held_until && awaits_cars(region))) continue;
+    region.held_until.reset();
+    for (Worker* worker : crews_[id].workers()) ask(id, *worker);
+    end_round_if_done();
+  }
+}
+
 // A large region takes seconds to restore and replay, so neither its start nor its end waits for the next round.
 void SealOrders::start_new_workers() {
   const cluster::ViewPtr view = views_.view();
@@ -233,12 +258,14 @@ void SealOrders::ask(RegionId id, Worker& asked) {
     worker.failure = reply ? std::nullopt : std::optional{reply.error().code};
     if (reply) keep_news(id, *reply);
     const bool advanced = reply && take_offer(id, worker, offer_in(*reply, sent, round), at_least);
+    if (advanced) region.took = scope_.now() - sent;
     // It was still at work on an earlier request when the overrides changed.
     if (reply && round != round_ && region.lacks_overrides()) ask_between_rounds(id, worker);
     if (round != round_ && !was_awaited) return;
     // A new owner's first seals are older than the one that the former owner is making.
     const bool is_enough = advanced && (worker.keeps_up || !crews_[id].former.asking);
     region.awaited = is_enough ? 0 : std::max(0, region.awaited - 1);
+    ask_those_that_waited();
     end_round_if_done();
   };
   send(kSeal, id, asked.url, std::move(on_reply));
@@ -314,7 +341,7 @@ void SealOrders::log_late_regions() const {
 }
 
 void SealOrders::end_round_if_done() {
-  if (std::ranges::any_of(regions_, &Region::awaited)) return;
+  if (std::ranges::any_of(regions_, [](const Region& one) { return one.awaited > 0 || one.held_until; })) return;
   // Not from inside a reply's handler, as the round may go on to reset().
   scope_.post([done = round_done_] { done.set({}); });
 }

@@ -79,6 +79,10 @@ class SealOrders {
     // none is to come.
     bool delivered = false;
     bool missed = false;
+    // Set while its request waits for the cars' seals of this round.
+    std::optional<Instant> held_until;
+    // How long its last seal took to come.
+    Duration took{};
     // Empty while a reseal is on its way.
     std::optional<Instant> reseal_from = Instant{};
   };
@@ -93,6 +97,8 @@ class SealOrders {
   void date(pb::SealRequest& request) const;
   // Sends the region's request.
   void send(const auto& method, RegionId id, const std::string& url, auto on_reply);
+  bool awaits_cars(const Region& region) const;
+  void ask_those_that_waited();
   void start_new_workers();
   void ask_between_rounds(RegionId id, Worker& worker);
   bool fill_in_lenders(pb::SealRequest& request) const;

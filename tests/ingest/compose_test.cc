@@ -1,12 +1,12 @@
 // What taxis and motorbikes make of the cars' traffic when one side's feed is behind the other's.
-#include "ingest/owner/borrower.h"
+#include "ingest/sources/compose.h"
 
 #include <gmock/gmock.h>
 
 #include "ingest/owner/succession.h"
+#include "ingest/sources/cars_seals.h"
 #include "snapshot/format.h"
 #include "snapshot/snapshot.h"
-#include "snapshot/vendor_cover.h"
 #include "support/maps.h"
 #include "support/network_builder.h"
 
@@ -72,11 +72,11 @@ class Borrowing : public testing::Test {
     return draft;
   }
 
-  Borrower::Delivery loan_to(Borrower& borrower, Side cars) const {
+  CarsSeals::Delivery loan_to(CarsSeals& borrower, Side cars) const {
     Sealer sealer{map_, region_of(kCar)};
     sealer.set_level(level_);
     const Sealed sealed = sealer.seal(draft_of(kCar, cars), overrides_, {});
-    Borrower::Delivery delivery{.overrides = overrides_};
+    CarsSeals::Delivery delivery{.overrides = overrides_};
     delivery.lender.set_region(region_of(kCar).value);
     *delivery.lender.mutable_seal() = sealed.seal;
     delivery.lender.set_undated(cars.is_undated);
@@ -86,16 +86,15 @@ class Borrowing : public testing::Test {
     return delivery;
   }
   Draft borrow(Profile profile, Side own, Side cars) const {
-    Borrower borrower{map_, region_of(profile)};
+    CarsSeals borrower{map_, region_of(profile)};
     Draft draft = draft_of(profile, own);
-    borrower.apply({loan_to(borrower, cars)}, draft);
+    borrower.compose_into(draft, {loan_to(borrower, cars)});
     return draft;
   }
-  // The motorbikes' last seal borrowed from `lent`, after a checkpoint in free flow. The cars' last seal is `latest`.
-  double own_kmh_after_outage(Side lent, Side latest, Side own = {}) const {
+  // The motorbikes' last seal borrowed from `lent`, after a checkpoint in free flow.
+  double own_kmh_after_outage(Side lent, Side own = {}) const {
     const RegionId region = region_of(kMotorbike);
-    Borrower borrower{map_, region};
-    Succession next{.map = map_, .from = map_, .gap = Succession::Gap{.loans = {loan_to(borrower, latest)}}};
+    Succession next{.map = map_, .from = map_, .gap = Succession::Gap{}};
     next.request.set_region(region.value);
     next.request.set_unix_ms(kNowMs + to_ms(125s));
     Draft last = borrow(kMotorbike, own, lent);
@@ -146,16 +145,15 @@ TEST_F(Borrowing, LateMotorbikesKeepTheirJamsAndTheRoadsThatNoCarHasDriven) {
 }
 
 TEST_F(Borrowing, AJamThatEndsJustBeforeAnOutageDoesNotBecomeTheMotorbikesOwn) {
-  EXPECT_NEAR(own_kmh_after_outage({4, kJam}, {4, kJam}), kFreeKmh, 1);
-  EXPECT_NEAR(own_kmh_after_outage({4, kJam}, {kFreeKmh, kThreeCars}), kFreeKmh, 1);
+  EXPECT_NEAR(own_kmh_after_outage({4, kJam}), kFreeKmh, 1);
   const Side one_motorbike{20, kThreeCars / 3};
-  EXPECT_NEAR(own_kmh_after_outage({4, kJam}, {kFreeKmh, kThreeCars}, one_motorbike), kFreeKmh, 1);
+  EXPECT_NEAR(own_kmh_after_outage({4, kJam}, one_motorbike), kFreeKmh, 1);
 }
 
 TEST_F(Borrowing, OnlyTheMotorbikesOwnJamIsTheirsAfterAnOutageAtAnyLevel) {
   for (level_ = 2; level_ <= kOwnFeatureLevel; ++level_) {
-    EXPECT_NEAR(own_kmh_after_outage({}, {}, {4, kJam}), 4, 1) << level_;
-    EXPECT_NEAR(own_kmh_after_outage({4, kJam}, {4, kJam}), kFreeKmh, 1) << level_;
+    EXPECT_NEAR(own_kmh_after_outage({}, {4, kJam}), 4, 1) << level_;
+    EXPECT_NEAR(own_kmh_after_outage({4, kJam}), kFreeKmh, 1) << level_;
   }
 }
 
@@ -234,12 +232,18 @@ TEST_F(Borrowing, AVendorDoesNotDateTheProbesOfALenderThatHasStopped) {
 }
 
 TEST_F(Borrowing, AVendorDoesNotDateAPlaceWhereAnyLenderKeepsDeadProbes) {
-  const snapshot::pb::Seal west = draft_of(kCar, {.age = 20min, .vendors_age = 0s}).seal;
+  const auto traffic_of = [&](Profile profile, Side side) {
+    const Draft draft = draft_of(profile, side);
+    return TrafficOfRegion{region_of(profile),
+                           {draft.estimate.speeds, draft.estimate.waits, draft.estimate.evidence},
+                           snapshot::SourceDates::of(draft.seal)};
+  };
+  const Side covered{.age = 20min, .vendors_age = 0s};
+  const TrafficOfRegion west = traffic_of(kCar, covered);
   const auto is_dated_beside = [&](Side side) {
-    const snapshot::pb::Seal east = draft_of(kCar, side).seal;
-    snapshot::pb::Seal own = west;
-    snapshot::borrow_vendors(std::array{&west, &east}, [](Square) { return true; }, {}, own);
-    return std::ranges::any_of(own.vendors(), &snapshot::pb::VendorPlaces::square_steps_size);
+    const TrafficOfRegion east = traffic_of(kCar, side);
+    const Composed all = compose({map_, region_of(kTaxi)}, traffic_of(kTaxi, covered), {}, std::array{&west, &east});
+    return !all.traffic.dates.vendors_squares().empty();
   };
   EXPECT_FALSE(is_dated_beside({.age = 20min}));
   EXPECT_TRUE(is_dated_beside({.age = 20min, .vendors_age = 0s}));
@@ -270,9 +274,9 @@ TEST_F(Borrowing, ANewVendorsFileDoesNotOutrankASpeedFileOfTheLastFormat) {
   set_for_cars({.speed = map::Speed::from_kmh(12), .lies_beneath = true});
   const std::vector<OverrideSpeeds> vendors = overrides_;
   set_for_cars({.speed = map::Speed::from_kmh(30), .yields_to_jams = true, .is_lent = true});
-  Borrower borrower{map_, region_of(kTaxi)};
+  CarsSeals borrower{map_, region_of(kTaxi)};
   Draft draft = draft_of(kTaxi, {12});
-  borrower.apply({loan_to(borrower, {})}, draft, vendors);
+  borrower.compose_into(draft, {loan_to(borrower, {})}, vendors);
   EXPECT_EQ(draft.estimate.speeds[0].kmh(), 30);
 }
 
