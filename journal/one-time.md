@@ -54,6 +54,7 @@ Probes got no `sequence`, as a stored fix has no bit to spare, and the marks nee
 - In `src`, 1,090 lines went and 1,436 came. The handling of steps is gone, but the timekeeper, the timeline and the phones' marks are new.
 - A probe takes 1.8% more instructions than its budget in `bench/counts`, and 1.5% more cache misses. Other changes since that budget are in those figures too.
 - A vendor's file that is restored from a backup is dated by the calendar alone. One from that calendar's future dates no place. Without that rule it stayed 0 s old, unmarked, until the calendar reached it.
+  Such a file is now [of unknown age](sources.md#a-file-of-unknown-age).
 - A batch takes 16 bytes more for each region once the calendar has stepped or drifted by 50 ms. An owner keeps 112 bytes more for each driver.
 - After every ingest node has restarted, a vendor dates no place until its next file, unless the place's owner kept running and its clock bears out the new run.
   0.10.0 went on dating by the calendar, which is too young after a slow boot.

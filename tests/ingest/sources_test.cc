@@ -274,7 +274,8 @@ TEST_P(SourcesOnSeeds, ARestoredFileIsUsedOnlyInMarkedAnswersAndUntilThereIsBett
   } else {
     send_file("acme", {}, true, 0s);
   }
-  EXPECT_TRUE(watch(20s)) << last_mark_;
+  // A region with no probes of its own hears of its neighbours' a round later, and only then drops the file.
+  EXPECT_TRUE(watch(30s)) << last_mark_;
 }
 
 INSTANTIATE_TEST_SUITE_P(, SourcesOnSeeds, testing::ValuesIn(simulation::seeds(6)), testing::PrintToStringParamName());
