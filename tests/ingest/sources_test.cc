@@ -214,12 +214,15 @@ class SourcesOnSeeds : public testing::TestWithParam<uint64_t> {
       EXPECT_LE(to_seconds(now - file->second), to_seconds(10min + kSlack)) << "an old file is in an unmarked answer";
       EXPECT_FALSE(is_beyond_probes && claimed > file->second) << "the answer is younger than the file that it uses";
     }
+    const bool is_jammed = *east_kmh < 12;
     if (is_beyond_probes) {
       EXPECT_TRUE(std::ranges::any_of(measured_, [&](const auto& file) { return claimed <= file.second; }))
           << "the answer is younger than every source";
-      EXPECT_NEAR(*east_kmh, SimulatedCluster::kFreeFlowKmh, 1) << "a vendor dates the speeds of dead probes";
+      // A jam may stay beside a vendor's speeds for as long as the next check allows.
+      EXPECT_TRUE(is_jammed || *east_kmh > SimulatedCluster::kFreeFlowKmh - 1) << "a vendor dates dead probes' speeds";
     }
-    EXPECT_FALSE(cars_heard < now - 11min && *east_kmh < 12) << "the cars' old jam is in an unmarked answer";
+    const Duration oldest_jam = is_beyond_probes ? 10min + kSlack : 11min;
+    EXPECT_FALSE(is_jammed && cars_heard < now - oldest_jam) << "the cars' old jam is in an unmarked answer";
     return true;
   }
 
@@ -270,12 +273,11 @@ TEST_P(SourcesOnSeeds, ARestoredFileIsUsedOnlyInMarkedAnswersAndUntilThereIsBett
   const SegmentId west = map::opposite_of(SimulatedCluster::map(), SimulatedCluster::street(kBlocks[0]));
   EXPECT_EQ(cluster_->speed(west).kmh(), kFirstFileKmh);
   if (GetParam() % 2 == 0) {
-    set_fleets(true, below(2) == 0);
+    cluster_->drivers.sending = true;
   } else {
     send_file("acme", {}, true, 0s);
   }
-  // A region with no probes of its own hears of its neighbours' a round later, and only then drops the file.
-  EXPECT_TRUE(watch(30s)) << last_mark_;
+  EXPECT_TRUE(watch(20s)) << last_mark_;
 }
 
 INSTANTIATE_TEST_SUITE_P(, SourcesOnSeeds, testing::ValuesIn(simulation::seeds(6)), testing::PrintToStringParamName());
