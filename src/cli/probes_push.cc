@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <filesystem>
 #include <thread>
 
 #include "base/process.h"
@@ -19,6 +20,8 @@ constexpr Duration kFilePatience = 60s;
 constexpr Duration kEndlessPatience = std::chrono::years{10};
 // For the brokers at the start, and for the last batches after a stop signal.
 constexpr Duration kKafkaPatience = 10s;
+// A stream has so long to work off what was waiting for it.
+constexpr Duration kCatchUp = 2min;
 
 struct Options {
   std::string file = "-";
@@ -30,9 +33,19 @@ struct Options {
   std::vector<std::string> unwanted;
   probes::KafkaConsumer::Options kafka;
   double report_s = 10;
+  probes::Declarer declarer;
   bool dry_run = false;
   bool json = false;
 };
+
+probes::Declarer declarer_of(const Options& options) {
+  probes::Declarer declarer = options.declarer;
+  const std::string path = options.file == "-" ? "/dev/stdin" : options.file;
+  std::error_code unknown;
+  if (!options.kafka.topic.empty() || !std::filesystem::is_regular_file(path, unknown))
+    declarer.caught_up = BootClock::now() + kCatchUp;
+  return declarer;
+}
 
 void print_probes(LineReader lines, const probes::FieldMap& fields, BadRows& bad_rows) {
   read_probes(std::move(lines), fields, bad_rows, [](const v1::Probe& probe, size_t) {
@@ -79,7 +92,7 @@ probes::Pusher::Totals push_lines(LineReader lines, const Options& options, cons
              bad_rows.flush();
              give_up(cause);
            },
-       .unwanted = options.unwanted}};
+       .unwanted = options.unwanted, .declarer = declarer_of(options)}};
   size_t last_line = 0;
   try {
     read_probes(std::move(lines), fields, bad_rows,
@@ -152,7 +165,7 @@ void push_topic(const Options& options, const probes::FieldMap& fields) {
                              },
                          .name_line = probes::KafkaConsumer::name_of,
                          .remedy = "the group will read again what is not stored",
-                         .unwanted = options.unwanted}};
+                         .unwanted = options.unwanted, .declarer = declarer_of(options)}};
   {
     const std::jthread reporter = every(from_seconds(options.report_s), [&] {
       bad_rows.flush();
@@ -244,6 +257,10 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--ignore-vehicles", options.unwanted, "Labels of vehicles whose probes are left out: bus,tram")
       ->delimiter(',')
       ->allow_extra_args(false);
+  app.add_option("--sender", options.declarer.sender, "The name of the gateway that all of these probes came through");
+  app.add_flag("--backfill,!--no-backfill", options.declarer.backfill,
+               "Whether the probes are old ones that say nothing of the feed's health. By default those over ten "
+               "minutes old are, in a file or in a stream's first two minutes");
   // Shows how a file is read. Off, as nothing is stored. Turn it on to try a new kind of file. The gain is not
   // measured. No journal entry covers it.
   app.add_flag("--dry-run", options.dry_run, "Send nothing, and print the probes as JSON Lines");

@@ -4,12 +4,13 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/text.h"
 #include "base/text_table.h"
 #include "probes/timestamp.h"
 
 namespace kestrel::probes {
 
-enum Field : uint8_t { kDriver, kTime, kLon, kLat, kHeading, kSpeed, kAccuracy, kVehicle, kFieldCount };
+enum Field : uint8_t { kDriver, kTime, kLon, kLat, kHeading, kSpeed, kAccuracy, kVehicle, kSequence, kFieldCount };
 
 // One for each Field, with the API's name first, and last those that may mean something else.
 inline std::vector<TextTable::Column> probe_columns() {
@@ -21,7 +22,11 @@ inline std::vector<TextTable::Column> probe_columns() {
           {{"heading", "bearing", "course"}, false},
           {{"speed", "speed_m_s", "speed_mps"}, false},
           {{"accuracy", "accuracy_m"}, false},
-          {{"vehicle", "vehicle_type"}, false}};
+          {{"vehicle", "vehicle_type"}, false},
+          {{"sequence"}, false}};
 }
+
+// A column of that name may mean something else, so what is no count is left out, and is no error.
+inline std::optional<uint64_t> sequence_in(std::string_view text) { return parse_number<uint64_t>(text); }
 
 }  // namespace kestrel::probes

@@ -89,6 +89,10 @@ std::string_view set_time(Name name, Json value, v1::Probe& probe) {
 
 std::string_view set_field(Name name, Json value, v1::Probe& probe) {
   if (name.field == kTime) return set_time(name, value, probe);
+  if (name.field == kSequence) {
+    if (const std::optional<uint64_t> sequence = sequence_in(text_in(value))) probe.set_sequence(*sequence);
+    return "";
+  }
   if (name.field == kDriver || name.field == kVehicle) {
     if (!value.is_string() && !value.is_int64() && !value.is_uint64()) return "expected a string";
     *(name.field == kDriver ? probe.mutable_driver() : probe.mutable_vehicle()) = text_in(value);
@@ -151,7 +155,8 @@ Result<FieldMap> parse_field_map(std::span<const std::string> entries) {
     const Field field = name_of(std::string_view{entry}.substr(0, sign)).field;
     if (field == kFieldCount || sign >= entry.size() - 1) {
       return error(Code::kInvalidArgument,
-                   "'{}' is not FIELD=PATH, with one of driver, time, lon, lat, heading, speed, accuracy and vehicle",
+                   "'{}' is not FIELD=PATH, with one of driver, time, lon, lat, heading, speed, accuracy, vehicle "
+ "and sequence",
                    entry);
     }
     std::string& pointer = fields[field] = entry.substr(sign + 1);

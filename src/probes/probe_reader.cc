@@ -53,6 +53,8 @@ v1::Probe probe_in_row(const TextTable& table) {
   if (const auto speed = value_or_fail(table.optional_number(kSpeed))) probe.set_speed(*speed);
   if (const auto accuracy = value_or_fail(table.optional_number(kAccuracy))) probe.set_accuracy(*accuracy);
   probe.set_vehicle(value_or_fail(utf8_cell(table, kVehicle)));
+  if (const auto sequence = table.names(kSequence) ? sequence_in(value_or_fail(table.text(kSequence))) : std::nullopt)
+    probe.set_sequence(*sequence);
   return probe;
 }
 

@@ -14,6 +14,7 @@
 #include "base/clock.h"
 #include "base/error.h"
 #include "kestrel/v1/kestrel.pb.h"
+#include "probes/declarer.h"
 
 namespace kestrel::probes {
 
@@ -21,8 +22,8 @@ namespace kestrel::probes {
 // and beyond those `add` waits, so a slow cluster slows the source down and memory stays flat.
 class Pusher {
  public:
-  // Waits for the reply, and gives nothing if that has not come in the time. Called from several threads.
-  using Send = std::function<std::optional<Result<v1::PushProbesResponse>>(const v1::PushProbesRequest&, Duration)>;
+  // Called from several threads.
+  using Send = probes::Send;
   // Called from any thread, one call at a time.
   using OnRejected = std::function<void(size_t line, std::string_view reason)>;
 
@@ -44,6 +45,7 @@ class Pusher {
     std::string remedy = "push again from {}, under the same header if there is one";
     // Labels of vehicles whose probes are not sent.
     std::vector<std::string> unwanted;
+    Declarer declarer;
   };
   struct Totals {
     uint64_t accepted = 0;

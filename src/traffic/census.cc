@@ -72,6 +72,21 @@ uint32_t least_in_a_minute(std::span<const uint32_t> by_tick, size_t first) {
   return least;
 }
 
+std::vector<uint32_t> minutes_of(std::span<const uint32_t> by_tick) {
+  if (by_tick.empty()) return {};
+  std::vector<uint32_t> minutes(by_tick.size() / kTicksPerMinute - 1);
+  for (size_t tick = 0; tick < minutes.size() * kTicksPerMinute; ++tick) {
+    uint32_t& most = minutes[tick / kTicksPerMinute];
+    if (by_tick[tick] > most) most = std::max(most, least_in_a_minute(by_tick, tick));
+  }
+  return minutes;
+}
+
+std::vector<uint32_t> without(std::span<const uint32_t> some, std::vector<uint32_t> all) {
+  for (size_t tick = 0; tick < some.size(); ++tick) all[tick] -= some[tick];
+  return all;
+}
+
 }  // namespace
 
 // In a busy square, the newest few seconds make nearly all of the rest needless before it is sorted.
@@ -146,9 +161,12 @@ DriversByTick::DriversByTick(const SquareCensus& square, int64_t first_minute, s
       if (counts.empty()) counts.resize(ticks);
       counts[tick] += drivers;
     };
-    const bool is_history = (key.second & SquareCensus::kHistory) != 0;
-    count_in(is_history ? history_ : feed_);
-    if (!is_history && (key.second & SquareCensus::kJoined) != 0) count_in(joined_);
+    count_in(all_);
+    if ((key.second & SquareCensus::kOverdue) != 0) {
+      count_in(overdue_);
+    } else if ((key.second & SquareCensus::kLate) != 0) {
+      count_in(late_);
+    }
   }
 }
 
@@ -157,31 +175,31 @@ KESTREL_HOT_PATH void DriversByTick::add(const DriversByTick& other) {
     if (total.empty()) total.resize(more.size());
     std::transform(more.begin(), more.end(), total.begin(), total.begin(), std::plus{});
   };
-  add(other.feed_, feed_);
-  add(other.history_, history_);
-  add(other.joined_, joined_);
+  add(other.all_, all_);
+  add(other.late_, late_);
+  add(other.overdue_, overdue_);
 }
 
-uint32_t DriversByTick::at_opening(uint32_t least_feed, int64_t quorum_tick) const {
-  // Phones take their first fixes at different times, so the first ticks have only some of them.
-  constexpr size_t kTicksToGather = 3;
-  const auto founders = [this](size_t tick) { return feed_[tick] - (joined_.empty() ? 0 : joined_[tick]); };
-  size_t first = 0;
-  while (first < feed_.size() && founders(first) < least_feed) ++first;
-  // Those who join are told from the founders only for their first minute.
-  if (first == 0 || static_cast<int64_t>(first + kTicksToGather) >= quorum_tick + kTicksPerMinute) return 0;
+uint32_t DriversByTick::most_overdue() const {
   uint32_t most = 0;
-  for (size_t tick = first; tick <= first + kTicksToGather && tick + 2 < feed_.size(); ++tick)
-    most = std::max(most, std::min({founders(tick), founders(tick + 1), founders(tick + 2)}));
+  for (size_t tick = 0; tick < overdue_.size(); ++tick)
+    most = std::max(most, 2 * overdue_[tick] > all_[tick] ? all_[tick] : 0);
   return most;
 }
 
-uint32_t DriversByTick::all_at(int64_t tick) const {
-  const auto in = [=](const std::vector<uint32_t>& counts) {
-    return tick >= 0 && tick < std::ssize(counts) ? counts[tick] : 0;
+uint32_t DriversByTick::at_opening(uint32_t least_feed, size_t since_tick) const {
+  const auto first = std::ranges::find_if(all_, [=](uint32_t drivers) { return drivers >= least_feed; });
+  const auto ticks_before = std::count_if(all_.begin(), first, std::identity{});
+  const int64_t tick = first - all_.begin();
+  if (std::cmp_less(tick, since_tick) || ticks_before > kTicksPerMinute) return 0;
+  const auto for_three_ticks = [this](int64_t from) {
+    return std::min({all_at(from), all_at(from + 1), all_at(from + 2)});
   };
-  return in(feed_) + in(history_);
+  // Phones take their first fixes at different times, so the first tick has only some of them.
+  return std::max(for_three_ticks(tick), for_three_ticks(tick + 1));
 }
+
+uint32_t DriversByTick::all_at(int64_t tick) const { return tick >= 0 && tick < std::ssize(all_) ? all_[tick] : 0; }
 
 std::optional<int64_t> DriversByTick::last_with(uint32_t drivers, int64_t ticks) const {
   for (int64_t tick = ticks - 1; tick >= 0; --tick) {
@@ -200,18 +218,15 @@ bool DriversByTick::had_fewer_before(uint32_t drivers, int64_t tick) const {
   return false;
 }
 
-std::vector<MinuteDrivers> DriversByTick::by_minute() const {
-  if (feed_.empty() && history_.empty()) return {};
-  std::vector<MinuteDrivers> minutes(std::max(feed_.size(), history_.size()) / kTicksPerMinute - 1);
-  std::vector<uint32_t> all = history_;
-  if (!all.empty()) std::transform(feed_.begin(), feed_.end(), all.begin(), all.begin(), std::plus{});
-  for (size_t tick = 0; tick < minutes.size() * kTicksPerMinute; ++tick) {
-    MinuteDrivers& most = minutes[tick / kTicksPerMinute];
-    if (!feed_.empty() && feed_[tick] > most.feed) most.feed = std::max(most.feed, least_in_a_minute(feed_, tick));
-    if (history_.empty()) continue;
-    most.history = std::max(most.history, history_[tick]);
-    if (all[tick] > most.all) most.all = std::max(most.all, least_in_a_minute(all, tick));
-  }
+std::vector<uint32_t> DriversByTick::by_minute() const { return minutes_of(all_); }
+
+std::vector<MinuteDrivers> DriversByTick::by_minute_and_lateness() const {
+  const std::vector<uint32_t> timely_ticks = without(overdue_, all_);
+  const std::vector<uint32_t> all = by_minute();
+  const std::vector<uint32_t> timely = overdue_.empty() ? all : minutes_of(timely_ticks);
+  const std::vector<uint32_t> prompt = late_.empty() ? timely : minutes_of(without(late_, timely_ticks));
+  std::vector<MinuteDrivers> minutes(all.size());
+  for (size_t minute = 0; minute < all.size(); ++minute) minutes[minute] = {all[minute], timely[minute], prompt[minute]};
   return minutes;
 }
 

@@ -21,13 +21,13 @@ struct SquareCensus {
   static constexpr int kTagBits = 20;
   // The drivers under way are counted at each multiple of this, which is a tick.
   static constexpr int64_t kTickS = 10;
-  // A later fix counts towards them as if it were this late.
-  static constexpr int64_t kLatestS = 18 * 60;
-  // Set in the name of a count of what drivers brought with them, as in UnderWay. That may be one upload, or the start
-  // of a late feed.
-  static constexpr uint32_t kHistory = 1;
-  // Set in the name of a count of new drivers who came to a young place after its first quorum.
-  static constexpr uint32_t kJoined = 1U << 31;
+  // A count's name has one of these bits if its fixes came over a minute after they were taken, or far too late to make
+  // a place fresh. Up to 0.10.0 they marked new drivers' counts, which do no harm when they are read in this way.
+  static constexpr uint32_t kLate = 1U << 31;
+  static constexpr uint32_t kOverdue = 1;
+  static constexpr int64_t kLateAfterS = 60;
+  // This leaves a sender a minute beyond the ten after which it should declare a backfill.
+  static constexpr int64_t kOverdueAfterS = 11 * 60;
   bool operator==(const SquareCensus&) const = default;
 
   static int64_t sighting_of(DriverHash driver, int64_t second) {
@@ -54,10 +54,6 @@ struct SquareCensus {
 struct UnderWay {
   int64_t lasted_ms : 24 = 0;
   int64_t ended_after_fix_ms : 31 = 0;
-  // Whether the driver's fixes have been coming in time for under a minute. What is then over a minute old is history.
-  bool is_new : 1 = false;
-  // If so, for how long.
-  uint8_t new_for_s = 0;
 };
 
 // By the squares' keys.
@@ -76,11 +72,16 @@ class DriversByTick {
 
   // Takes other squares in the same minutes.
   void add(const DriversByTick& other);
-  // Empty if there are no drivers.
-  std::vector<MinuteDrivers> by_minute() const;
-  // Of the drivers with whom a feed began, the most that were under way for half a minute. It is 0 if the feed began
-  // before these minutes, or was under `least_feed` until well after the tick of its first quorum.
-  uint32_t at_opening(uint32_t least_feed, int64_t quorum_tick) const;
+  // A minute's drivers are the most that were under way throughout 60 s that began in it. This is empty if there are no
+  // drivers at all.
+  std::vector<uint32_t> by_minute() const;
+  // The same, and also without the fixes that came late.
+  std::vector<MinuteDrivers> by_minute_and_lateness() const;
+  // The most drivers at any tick at which most of them are known only from overdue fixes.
+  uint32_t most_overdue() const;
+  // Of the drivers with whom a feed began, the most that were under way for half a minute. The feed begins once it has
+  // `least_feed` drivers. It is 0 if that was before `since_tick`, or if fewer had been under way for over a minute.
+  uint32_t at_opening(uint32_t least_feed, size_t since_tick) const;
   // The latest of the first `ticks` at which so many were under way. A few drivers reach a brief peak by chance. So up
   // to kSample must have been for a minute, like the usual ones, unless there are twice as many.
   std::optional<int64_t> last_with(uint32_t drivers, int64_t ticks) const;
@@ -90,11 +91,10 @@ class DriversByTick {
  private:
   uint32_t all_at(int64_t tick) const;
 
-  // Each is empty in place of all zeros.
-  std::vector<uint32_t> feed_;
-  std::vector<uint32_t> history_;
-  // These are in `feed_` too.
-  std::vector<uint32_t> joined_;
+  // Each is empty in place of all zeros. The first includes the other two.
+  std::vector<uint32_t> all_;
+  std::vector<uint32_t> late_;
+  std::vector<uint32_t> overdue_;
 };
 
 }  // namespace kestrel::traffic

@@ -12,7 +12,8 @@ static_assert(std::endian::native == std::endian::little);
 
 // A header has the version, the profile and the calendar's time of receipt, from the lowest bit up. Version 2, from
 // feature level 3 on, then has the run of the cluster's time, and a bit that says whether the calendar's lead follows.
-constexpr uint64_t kLatestVersion = 2;
+// Version 3 is version 2 with more after its fixes: the sequences of the first of them, and then a Trailer.
+constexpr uint64_t kLatestVersion = 3;
 constexpr int kVersionBits = 4;
 constexpr int kProfileBits = 4;
 constexpr int kReceivedBits = 44;
@@ -100,6 +101,16 @@ struct Header {
   Moment received;
   Profile profile = Profile::kCar;
   size_t bytes = kPartHeaderBytes;
+  bool has_trailer = false;
+};
+
+struct Trailer {
+  size_t sequence_bytes() const { return sequences * sizeof(uint16_t); }
+
+  uint32_t sequences = 0;
+  SenderTag sender = 0;
+  uint8_t is_backfill = 0;
+  uint16_t unused = 0;
 };
 
 void pack_header(Moment received, Profile profile, std::string& part) {
@@ -116,16 +127,19 @@ void pack_header(Moment received, Profile profile, std::string& part) {
     part.append(reinterpret_cast<const char*>(&lead_ms), sizeof lead_ms).append(kPackedFixBytes - sizeof lead_ms, '\0');
 }
 
+tl::unexpected<Error> not_whole(std::string_view part) {
+  return error(Code::kDataLoss, "{} bytes are not a whole number of packed fixes", part.size());
+}
+
 Result<Header> unpack_header(std::string_view part) {
-  if (part.size() % kPackedFixBytes != kPartHeaderBytes) {
-    return error(Code::kDataLoss, "{} bytes are not a whole number of packed fixes", part.size());
-  }
+  if (part.size() < kPartHeaderBytes) return not_whole(part);
   Bits bits{part.substr(0, kPartHeaderBytes)};
-  if (const uint64_t version = bits.take(kVersionBits); version == 0 || version > kLatestVersion) {
+  const uint64_t version = bits.take(kVersionBits);
+  if (version == 0 || version > kLatestVersion) {
     return error(Code::kDataLoss, "fixes are packed in format {}, and this program reads 1 to {}", version,
                  kLatestVersion);
   }
-  Header header{.profile = static_cast<Profile>(bits.take(kProfileBits))};
+  Header header{.profile = static_cast<Profile>(bits.take(kProfileBits)), .has_trailer = version == 3};
   header.received = bits.take(kReceivedBits);
   header.received.run = static_cast<RunTag>(bits.take(kRunTagBits));
   if (bits.take(1) == 0) return header;
@@ -154,13 +168,38 @@ void pack_fix(const Fix& fix, Moment received, std::string& part, Profile profil
   bits.append_to(part);
 }
 
+size_t count_fixes(std::string_view part) { return (part.size() - unpack_header(part)->bytes) / kPackedFixBytes; }
+
+void declare(const Declared& declared, std::string& part) {
+  if (declared.sender == 0 && !declared.is_backfill && declared.sequences.empty()) return;
+  const Trailer trailer{static_cast<uint32_t>(declared.sequences.size()), declared.sender, declared.is_backfill};
+  part[0] = static_cast<char>(part[0] >> kVersionBits << kVersionBits | 3);
+  if (trailer.sequences != 0)
+    part.append(reinterpret_cast<const char*>(declared.sequences.data()), trailer.sequence_bytes());
+  part.append(reinterpret_cast<const char*>(&trailer), sizeof trailer);
+}
+
 Result<Moment> unpack_fixes(std::string_view part, std::vector<Fix>& fixes, Profile profile) {
   fixes.clear();
   const Result<Header> header = unpack_header(part);
   if (!header) return error_of(header);
+  Trailer trailer;
+  if (header->has_trailer) std::memcpy(&trailer, part.data() + part.size() - sizeof trailer, sizeof trailer);
+  const size_t other_bytes = header->bytes + (header->has_trailer ? trailer.sequence_bytes() + sizeof trailer : 0);
+  if (part.size() < other_bytes + trailer.sequences * kPackedFixBytes ||
+      (part.size() - other_bytes) % kPackedFixBytes != 0) {
+    return not_whole(part);
+  }
   if (header->profile != profile) return header->received;
-  for (size_t at = header->bytes; at < part.size(); at += kPackedFixBytes) {
+  const size_t end = header->bytes + part.size() - other_bytes;
+  for (size_t at = header->bytes; at < end; at += kPackedFixBytes) {
     fixes.push_back(unpack_fix(Bits{{part.data() + at, kPackedFixBytes}}, header->received.unix_ms));
+  }
+  if (!header->has_trailer) return header->received;
+  for (size_t at = 0; Fix& fix : fixes) {
+    fix.sender = trailer.sender;
+    fix.is_backfill = trailer.is_backfill != 0;
+    if (at < trailer.sequences) std::memcpy(&fix.sequence, &part[end + at++ * sizeof fix.sequence], sizeof fix.sequence);
   }
   return header->received;
 }

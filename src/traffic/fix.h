@@ -20,6 +20,10 @@ using DriverHash = uint64_t;
 constexpr int kDriverBits = 40;
 inline DriverHash hash_driver(std::string_view id) { return hash64(id) >> (64 - kDriverBits); }
 
+// A hash of a sender's name, or 0 for none. It is so short that it cannot tell drivers apart, even if each phone is a
+// sender of its own.
+using SenderTag = uint8_t;
+
 // A fix is identified by its driver and time.
 struct Fix {
   // Any negative heading, speed or accuracy means that the device gave none.
@@ -34,7 +38,15 @@ struct Fix {
   float heading = kUnknown;
   float speed_m_s = kUnknown;
   float accuracy_m = kUnknown;
+  // The device's count of its fixes, from `sequence_of`, or 0 if it gave none.
+  uint16_t sequence = 0;
+  // These two are declared for a whole batch.
+  SenderTag sender = 0;
+  bool is_backfill = false;
 };
+
+constexpr int kSequences = UINT16_MAX;
+constexpr uint16_t sequence_of(uint64_t count) { return 1 + count % kSequences; }
 
 // How far a packed fix's time may lie from the time at which it was received, either way.
 constexpr int64_t kPackedTimeRangeMs = 7 * 3'600'000;
@@ -48,6 +60,20 @@ constexpr size_t kPackedFixBytes = 16;
 // rejected those beyond kPackedTimeRangeMs of it. Rounds to 0.1 s, 1e-5 degrees, 3 degrees of heading and 0.5 m/s, in a
 // way that does not depend on the time received, so a repeated fix is still equal to the first.
 void pack_fix(const Fix& fix, Moment received, std::string& part, Profile profile = Profile::kCar);
+
+// How many fixes `pack_fix` has added to a part so far.
+size_t count_fixes(std::string_view part);
+
+// What a sender may say about a part's fixes.
+struct Declared {
+  SenderTag sender = 0;
+  bool is_backfill = false;
+  // These are by fix, as in Fix. Those at the end that have none may be left out.
+  std::span<const uint16_t> sequences;
+};
+
+// Ends a part with that, unless there is nothing to say. Only nodes of feature level 3 can read it then.
+void declare(const Declared& declared, std::string& part);
 
 // Replaces `fixes` with a part's, and returns when they were received. A part that was packed for another
 // profile has none. Fails on a foreign version or a wrong size.

@@ -17,8 +17,14 @@ constexpr int64_t kTickS = SquareCensus::kTickS;
 constexpr int64_t kFreshS = to_ms(timers::kOldestUnmarked) / 1000;
 constexpr int64_t kStarvedAfterS = to_ms(timers::kStarvedAfter) / 1000;
 constexpr int64_t kOldJamS = to_ms(Places::kOldAfter) / 1000;
-// A fix tells of the minute or two before it, and a minute's drivers depend on the next minute's ticks too.
-constexpr int64_t kOpenMinutes = SquareCensus::kLatestS / 60 + 4;
+// Fixes are accepted for an hour. Each tells of the minute or two before it, and a minute's drivers depend on the next
+// minute's ticks too.
+constexpr int64_t kOpenMinutes = 60 + 4;
+// The crowd with which a feed began is taken for that feed for so long.
+constexpr int64_t kOpeningMinutes = 22;
+// Only overdue fixes add to ticks that are half as old as this, so neighbours have long been told the rest.
+constexpr int64_t kNewsS = 2 * SquareCensus::kOverdueAfterS;
+constexpr int64_t kFixesOfOldDriver = 30;
 constexpr int64_t kFedForS = 20;
 constexpr int64_t kStillAfterS = 15;
 // The jams' own clock is rounded apart from this one.
@@ -31,6 +37,20 @@ constexpr size_t kMostUnfiled = size_t{1} << 17;
 constexpr uint64_t kMostTold = 16;
 
 uint32_t quorum_of(uint32_t usual) { return std::max(quarter_of(usual), kLeastQuorum); }
+
+uint32_t lateness_of(int64_t late_ms) {
+  if (late_ms <= SquareCensus::kLateAfterS * 1000) return 0;
+  return late_ms <= SquareCensus::kOverdueAfterS * 1000 ? SquareCensus::kLate : SquareCensus::kOverdue;
+}
+
+SquareCensus news_in(const SquareCensus& census, int64_t since_tick) {
+  SquareCensus news{census.sightings};
+  for (const auto& count : census.under_way) {
+    const auto [tick, name] = count.first;
+    if (tick >= since_tick || (name & SquareCensus::kOverdue) != 0) news.under_way.insert(news.under_way.end(), count);
+  }
+  return news;
+}
 
 // As far to the east and west as to the north and south.
 std::vector<Square> squares_near(Square middle, int more_columns = 0, int rows = kNearbyRows) {
@@ -66,7 +86,6 @@ std::optional<uint32_t> drivers_set_at(Square square, const UsualSettings& setti
 void Places::Memory::merge(const Memory& other) {
   traffic::merge(other.census, census);
   for (const auto& [square, theirs] : other.usual) usual[square] = std::max(usual[square], theirs);
-  for (const auto& [square, theirs] : other.arrivals) arrivals[square] = std::max(arrivals[square], theirs);
   for (const auto& [square, theirs] : other.jam_heard) {
     int64_t& heard = jam_heard.try_emplace(square, theirs).first->second;
     heard = std::min(heard, theirs);
@@ -77,7 +96,7 @@ void Places::Memory::merge(const Memory& other) {
 Places::Places(map::Map map, RegionId region, const UsualSettings& settings)
     : map_(std::move(map)),
       region_(region),
-      counter_((static_cast<uint32_t>(hash64(map_.id()) + region.value) << 1) & ~SquareCensus::kJoined) {
+      counter_((static_cast<uint32_t>(hash64(map_.id()) + region.value) << 1) & ~SquareCensus::kLate) {
   const std::map<Square, std::vector<RegionId>> regions = map_.region_grid().by_square();
   for (const auto& [square, there] : regions) {
     if (std::ranges::count(there, region) == 0) continue;
@@ -109,6 +128,10 @@ void Places::restore(const Times& times, Stamp made) {
     place.can_starve = place.usual >= SquareFeed::kSeveralDrivers;
     // It stands for one minute if no memory follows.
     if (place.usual != 0) place.settled.hour = {place.usual};
+    if (times.counts_fixes && place.time < now() - kStarvedAfterS) {
+      place.settled.old_fixes = place.usual * kFixesOfOldDriver;
+      fix_rate_.is_wanted = true;
+    }
   }
 }
 
@@ -120,7 +143,7 @@ void Places::restore(const Memory& memory) {
   for (auto& [square, place] : places_) {
     const auto found = memory.usual.find(square);
     place.settled = found == memory.usual.end() ? UsualDrivers{} : found->second;
-    if (memory.arrivals.contains(square)) place.arrivals = memory.arrivals.at(square);
+    fix_rate_.is_wanted |= place.settled.old_fixes != 0;
   }
   forgotten_until_ = 0;
 }
@@ -143,9 +166,9 @@ void Places::pass_time(Stamp now) {
     file_reports();
     const BySquare<DriversByTick> ticks = open_ticks();
     for (auto& [square, place] : places_) {
-      int64_t minute = first_open_minute();
-      for (const MinuteDrivers drivers : total_in(squares_near(square), ticks).by_minute() | std::views::take(minutes))
-        place.settled.learn(minute++, drivers, place.set_drivers);
+      const std::vector<MinuteDrivers> open = total_in(squares_near(square), ticks).by_minute_and_lateness();
+      for (int64_t at = 0; at < std::min(minutes, std::ssize(open)); ++at)
+        place.settled.settle(first_open_minute() + at, std::span{open}.subspan(at), place.set_drivers);
     }
   }
   now_ = std::max(now_, now);
@@ -167,6 +190,7 @@ void Places::note_senders_lead() {
 }
 
 void Places::add(const Fix& fix, Moment received, Worth worth, UnderWay under_way) {
+  if (fix.is_backfill) return;
   if (std::max(sighted_.size(), ticked_.size()) >= kMostUnfiled) file_reports();
   const Square square = Square::at(fix.place);
   const int64_t date_ms = to_ms(received.date_of(fix.unix_ms));
@@ -175,13 +199,15 @@ void Places::add(const Fix& fix, Moment received, Worth worth, UnderWay under_wa
     const int64_t sighting = SquareCensus::sighting_of(fix.driver, std::min(date_ms, latest_ms) / 1000);
     sighted_.push_back({square, worth == Worth::kFollowed ? sighting : Sighted::kOnlyHeard});
   }
+  if (fix_rate_.is_wanted && worth != Worth::kNone) [[unlikely]] {
+    ++fix_rate_.fixes;
+    fix_rate_.under_way_ms += under_way.lasted_ms;
+  }
   // A fix that comes a little early keeps its ticks. Moved back, it would count its driver twice in the tick before.
   const int64_t end_ms = std::min(date_ms + under_way.ended_after_fix_ms, latest_ms + to_ms(1s * FixTimes::kOnTimeS));
   for (int64_t tick = end_ms / 1000 / kTickS; tick * kTickS * 1000 > end_ms - under_way.lasted_ms; --tick) {
     if (map_.region_grid().at(fix.place) != region_) return;
-    const uint32_t name =
-        under_way.is_new ? name_of_new(square, tick, to_ms(received.stamp) / 1000, under_way.new_for_s) : counter_;
-    ticked_.push_back({square, name, static_cast<int32_t>(tick)});
+    ticked_.push_back({square, counter_ | lateness_of(to_ms(received.stamp) - date_ms), static_cast<int32_t>(tick)});
   }
 }
 
@@ -189,13 +215,6 @@ void Places::note_lead(int64_t senders_lead_ms) {
   // By then, all that is from before the restart is old by any clock.
   if (now_ < timeline_.resumed + timers::kOldestUnmarked && senders_leads_ms_.size() < kMostLeads)
     senders_leads_ms_.push_back(senders_lead_ms);
-}
-
-uint32_t Places::name_of_new(Square square, int64_t tick, int64_t received_s, int64_t new_for_s) const {
-  if (received_s - tick * kTickS >= 60) return counter_ | SquareCensus::kHistory;
-  const Place& place = place_at(square);
-  const bool joined = place.is_young() && place.arrivals.had_feed_before(received_s - new_for_s);
-  return counter_ | (joined ? SquareCensus::kJoined : 0);
 }
 
 void Places::file_reports() {
@@ -233,35 +252,27 @@ BySquare<DriversByTick> Places::open_ticks() const {
   return ticks;
 }
 
-// What may be a place's feed is taken for it, for as long as some of it is in the open minutes: the crowd or the
-// history with which the place began, and history that keeps coming.
+// The remains of a failed feed show how many fixes one driver sends, and so how many drivers the whole of it had.
+void Places::convert_old_fixes(UsualDrivers& usual) const {
+  constexpr int64_t kEnoughMs = 300'000;
+  if (usual.old_fixes == 0 || fix_rate_.under_way_ms < kEnoughMs) return;
+  const int64_t drivers = std::exchange(usual.old_fixes, 0) * fix_rate_.under_way_ms / 60'000 / fix_rate_.fixes;
+  usual.hour = {std::max(usual.at(now() / 60), static_cast<uint32_t>(drivers))};
+}
+
+// Two kinds of drivers are usual before the median has them. A feed that began under a minute ago has no median yet. And
+// an overdue sender is always missing from the latest minutes, which could outvote its own for good.
 void Places::find_usual(const DriversByTick& under_way, Place& place) const {
-  const std::vector<MinuteDrivers> open_minutes = under_way.by_minute();
-  place.arrivals.note_history(first_open_minute(), open_minutes, now());
+  convert_old_fixes(place.settled);
   UsualDrivers usual = place.settled;
-  uint32_t in_doubt = 0;
-  uint32_t late_drivers = 0;
-  uint32_t late_minutes = 0;
-  int64_t minute = first_open_minute();
-  for (const MinuteDrivers drivers : open_minutes) {
+  for (int64_t minute = first_open_minute(); const uint32_t drivers : under_way.by_minute())
     usual.learn(minute++, drivers, place.set_drivers);
-    if (!drivers.is_history()) continue;
-    if (usual.began_with_history() && !place.arrivals.history_joined_a_feed())
-      in_doubt = std::max(in_doubt, drivers.feed + drivers.history);
-    late_drivers += drivers.feed + drivers.history;
-    ++late_minutes;
-  }
-  // Their mean, as each new owner counts a very late feed's last minutes again.
-  if (late_minutes != 0 && place.arrivals.history_keeps_coming())
-    in_doubt = std::max(in_doubt, late_drivers / late_minutes);
-  const uint32_t learned = usual.at(now() / 60);
-  place.can_starve = place.set_drivers.value_or(std::max(learned, in_doubt)) >= SquareFeed::kSeveralDrivers;
-  if (place.is_young()) {
-    const int64_t began = place.arrivals.first_quorum != 0 ? place.arrivals.first_quorum : now();
-    in_doubt = std::max(in_doubt, under_way.at_opening(kLeastQuorum, (began - first_open_minute() * 60) / kTickS));
-  }
-  place.usual = place.set_drivers.value_or(std::max(learned, in_doubt));
-  place.minutes = place.set_drivers ? SquareFeed::kSettledMinutes : std::max<size_t>(usual.hour.size(), in_doubt != 0);
+  uint32_t drivers = std::max(usual.at(now() / 60), under_way.most_overdue());
+  place.can_starve = place.set_drivers.value_or(drivers) >= SquareFeed::kSeveralDrivers;
+  if (place.is_young())
+    drivers = std::max(drivers, under_way.at_opening(kLeastQuorum, (kOpenMinutes - kOpeningMinutes) * 60 / kTickS));
+  place.usual = place.set_drivers.value_or(drivers);
+  place.minutes = place.set_drivers ? SquareFeed::kSettledMinutes : std::max<size_t>(usual.hour.size(), drivers != 0);
 }
 
 void Places::count_sightings() {
@@ -319,8 +330,8 @@ void Places::date(Square square, const BySquare<DriversByTick>& ticks, Place& pl
   find_usual(under_way, place);
 
   const std::optional<int64_t> before = place.time;
-  const std::optional<int64_t> counted = last_quorum(census_of(near), under_way, place.usual);
-  if (counted) place.arrivals.note_quorum(now());
+  const bool knows_usual = place.set_drivers || place.settled.old_fixes == 0;
+  const auto counted = knows_usual ? last_quorum(census_of(near), under_way, place.usual) : std::nullopt;
   if (counted && std::exchange(place.undated, false)) place.time.reset();
   // Its last time stands only as far as the sightings that gave it are forgotten, and the quorum is still much the
   // same.
@@ -419,7 +430,6 @@ Places::Memory Places::memory() const {
   for (const auto& [square, name, tick] : ticked_) memory.census[square.key].count_under_way(tick, name);
   for (const auto& [square, place] : places_) {
     if (place.settled != UsualDrivers{}) memory.usual[square] = place.settled;
-    if (place.arrivals != Arrivals{}) memory.arrivals[square] = place.arrivals;
   }
   return memory;
 }
@@ -430,8 +440,9 @@ std::map<RegionId, Places::News> Places::news() const {
     const std::vector<RegionId>& neighbours = place_at(square).neighbours;
     for (const RegionId neighbour : neighbours) {
       const uint64_t lot = mix64(mix64(to_ms(now_) + counter_) + neighbour.value);
-      if (lot / kMostTold <= UINT64_MAX / neighbours.size())
-        all.try_emplace(neighbour, News{now_}).first->second.census[square.key] = census;
+      if (lot / kMostTold > UINT64_MAX / neighbours.size()) continue;
+      all.try_emplace(neighbour, News{now_}).first->second.census[square.key] =
+          news_in(census, (now() - kNewsS) / kTickS);
     }
   }
   return all;

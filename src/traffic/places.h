@@ -9,7 +9,6 @@
 #include "base/timeline.h"
 #include "base/timers.h"
 #include "map/map.h"
-#include "traffic/arrivals.h"
 #include "traffic/by_square.h"
 #include "traffic/census.h"
 #include "traffic/usual_drivers.h"
@@ -39,6 +38,10 @@ enum class Worth : uint8_t {
 // 4. The place's age is how far back one must go to count a quorum of different drivers, and to find that quarter
 //    under way at once.
 //
+// Each fix counts at its own time, so neither the lifetimes of ids, nor the cuts of batches, nor lateness change the
+// drivers of any minute. Only a declared backfill counts for nothing. Lateness matters in two ways alone: overdue drivers
+// are usual at once, and what may have been one upload is usual only for an hour (see UsualDrivers::settle).
+//
 // query/reply/citation.h has the fifth sentence. Use from one thread at a time. Keeps a copy of the map.
 class Places {
  public:
@@ -53,6 +56,8 @@ class Places {
     std::vector<SquareFeed> entries;
     // The longest that any jam has gone without a fix, but for those by which an entry is dated.
     int64_t jam_age_ms = 0;
+    // Up to 0.8.0, seals had a place's usual fixes. Its entry then has one driver for every 30 of them a minute.
+    bool counts_fixes = false;
   };
 
   // What else a later owner needs, to go on exactly as this one would.
@@ -65,7 +70,6 @@ class Places {
     std::map<Square, UsualDrivers> usual;
     // In seconds of the cluster's time: the newest fix of the place's jam that has been unheard for longest.
     std::map<Square, int64_t> jam_heard;
-    std::map<Square, Arrivals> arrivals;
     // How far most senders' clocks led the cluster's time after it last resumed.
     std::optional<int64_t> senders_lead_ms;
   };
@@ -131,9 +135,9 @@ class Places {
     file_reports();
     for (auto& [square, place] : places_) {
       keeper(place.settled, place.usual, place.can_starve, place.minutes, place.time, place.undated, place.fed);
-      keeper(place.arrivals);
     }
     keeper(census_, jam_heard_, heard_, now_, forgotten_until_, newest_, senders_lead_ms_, senders_leads_ms_);
+    keeper(fix_rate_);
   }
 
  private:
@@ -154,7 +158,6 @@ class Places {
     // Whether it has several drivers without the crowd with which it began, which only ages it.
     bool can_starve = false;
     int64_t fed = 0;
-    Arrivals arrivals;
   };
 
   // Fixes come from all over the region. They wait in these lists, and are filed by square many at a time.
@@ -170,16 +173,23 @@ class Places {
     int32_t tick = 0;
   };
 
+  // How often this region's drivers send. It is measured only while a place has UsualDrivers::old_fixes.
+  struct FixRate {
+    bool is_wanted = false;
+    int64_t fixes = 0;
+    int64_t under_way_ms = 0;
+  };
+
   int64_t now() const { return to_ms(now_) / 1000; }
   int64_t first_open_minute() const;
   const Place& place_at(Square square) const;
   std::vector<const SquareCensus*> census_of(std::span<const Square> squares) const;
   BySquare<DriversByTick> open_ticks() const;
-  uint32_t name_of_new(Square square, int64_t tick, int64_t received_s, int64_t new_for_s) const;
   // The most that a jam of that age may have, if the calendar was slow.
   int64_t doubted_s(int64_t jam_age_s) const;
   int64_t date_of_old_jam(Square square) const;
   void note_senders_lead();
+  void convert_old_fixes(UsualDrivers& usual) const;
   void find_usual(const DriversByTick& under_way, Place& place) const;
   void file_reports();
   void count_sightings();
@@ -206,6 +216,8 @@ class Places {
   // witness. This is the greatest median of their leads in any round since, and those are the leads in this round.
   std::optional<int64_t> senders_lead_ms_;
   std::vector<int64_t> senders_leads_ms_;
+
+  FixRate fix_rate_;
 
   Stamp now_;
   // The census lacks sightings up to this second that an earlier owner had.

@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <ranges>
 #include <utility>
+
+#include "traffic/census.h"
 
 namespace kestrel::traffic {
 namespace {
@@ -48,16 +51,26 @@ bool are_few(uint32_t drivers, const UsualDrivers& usual, int64_t minute) {
 
 uint32_t UsualDrivers::at(int64_t minute) const { return median_of_days(week, minute, median_of(hour)); }
 
-void UsualDrivers::learn(int64_t minute, MinuteDrivers counted, std::optional<uint32_t> set) {
+void UsualDrivers::settle(int64_t minute, std::span<const MinuteDrivers> minutes, std::optional<uint32_t> set) {
+  // An upload with no overdue fix covers less than this, with the leg before its first fix.
+  constexpr size_t kLongestTimelyUpload = SquareCensus::kOverdueAfterS / 60 + 2;
+  constexpr int64_t kLongestPause = 15;
   if (minute <= last_minute) return;
-  // In a feed of batches, the start of each new id is history. It counts towards a quorum, so it must here too.
-  uint32_t drivers = counted.all <= 2 * counted.feed ? std::max(counted.all, counted.feed) : counted.feed;
-  if (counted.is_history()) {
-    const int64_t step = minute - std::exchange(history_until, minute);
-    history_minutes = step >= 0 && step <= kLongestPauseInHistory ? history_minutes + step : 1;
-    if (history_minutes > kMinutesInHour) drivers = counted.feed + counted.history;
+  const auto [all, timely, prompt] = minutes.front();
+  if (all > 2 * timely) {
+    const int64_t step = minute - std::exchange(overdue_until, minute);
+    overdue_minutes = step >= 0 && step <= kLongestPause ? overdue_minutes + step : 1;
   }
-  if (drivers == 0) return;
+  // No upload covers more than an hour, as older fixes are rejected.
+  if (overdue_minutes > kMinutesInHour && minute - overdue_until <= kLongestPause) return learn(minute, all, set);
+  uint32_t borne_out = std::max(prompt, hour.empty() ? 0 : std::ranges::max(hour));
+  for (const MinuteDrivers later : minutes | std::views::drop(kLongestTimelyUpload))
+    borne_out = std::max(borne_out, later.timely);
+  learn(minute, std::min(timely, borne_out), set);
+}
+
+void UsualDrivers::learn(int64_t minute, uint32_t drivers, std::optional<uint32_t> set) {
+  if (minute <= last_minute || drivers == 0) return;
   if (pending_minutes != 0 && minute / 30 != last_minute / 30) {
     week.resize(kHalfHoursInWeek);
     week[half_hour_of(last_minute)] = rounded(std::exchange(pending_drivers, 0) / std::exchange(pending_minutes, 0));

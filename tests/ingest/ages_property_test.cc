@@ -7,7 +7,6 @@
 #include "ingest/owner/places_format.h"
 #include "simulation/world/world.h"
 #include "snapshot/places.h"
-#include "support/known_bug.h"
 #include "support/town.h"
 
 namespace kestrel::ingest {
@@ -85,11 +84,6 @@ class Owners {
     return ages;
   }
 
-  size_t first_quorums() const {
-    return std::ranges::count_if(regions_.front().memory().arrivals,
-                                 [](const auto& place) { return place.second.first_quorum != 0; });
-  }
-
   std::string stored() const { return encode_places(regions_.front().memory()) + sealed().SerializeAsString(); }
 
  private:
@@ -130,14 +124,13 @@ std::vector<std::vector<Fix>> random_feed(Random& random) {
 class Ages : public testing::TestWithParam<uint64_t> {
  protected:
   // One owner gets each fix at once. Others get them late and shuffled, amid changes of owner and map.
-  testing::AssertionResult are_the_same_if_troubled(bool may_delay_first_quorums) {
+  testing::AssertionResult are_the_same_if_troubled() {
     EXPECT_EQ(maps_[0].regions().size(), 1);
     EXPECT_GT(maps_[2].regions().size(), 3);
     Owners plain{maps_[0]};
     Owners troubled{maps_[2]};
     std::vector<Fix> held;
     std::set<int64_t> seen;
-    size_t first_quorums = 0;
     for (int second = 0; second < std::ssize(feed_); ++second) {
       plain.play_round(second, feed_[second]);
       for (const Fix& fix : feed_[second]) {
@@ -150,8 +143,7 @@ class Ages : public testing::TestWithParam<uint64_t> {
         held.resize(kept);
         if (random_.below(5) == 0) troubled.start_on(maps_[random_.below(maps_.size())]);
       }
-      const size_t before = std::exchange(first_quorums, plain.first_quorums());
-      if (second % 290 != 0 && (may_delay_first_quorums || first_quorums == before)) continue;
+      if (second % 290 != 0) continue;
       troubled.play_round(second, std::exchange(held, {}));
       // News takes a round to cross a border.
       troubled.play_round(second, {});
@@ -172,9 +164,7 @@ class Ages : public testing::TestWithParam<uint64_t> {
   const std::array<map::Map, 3> maps_{road_in_regions_of(1000), road_in_regions_of(16), road_in_regions_of(9)};
 };
 
-TEST_P(Ages, AreTheSameForAnyBatchesOwnersBordersAndMaps) { EXPECT_TRUE(are_the_same_if_troubled(true)); }
-
-TEST_P(Ages, AreTheSameIfFirstQuorumsComeOnTime) { EXPECT_TRUE(are_the_same_if_troubled(false)); }
+TEST_P(Ages, AreTheSameForAnyBatchesOwnersBordersAndMaps) { EXPECT_TRUE(are_the_same_if_troubled()); }
 
 TEST_P(Ages, ANewOwnerGoesOnToStoreTheSameBytes) {
   Owners steady{maps_[0]};
@@ -192,7 +182,7 @@ INSTANTIATE_TEST_SUITE_P(, Ages, testing::ValuesIn(simulation::seeds(12)), testi
 class AgesAfterALateFirstQuorum : public Ages {};
 
 TEST_P(AgesAfterALateFirstQuorum, AreTheSame) {
-  test::expect_known_bug("ages-late-first-quorum-changes-age", static_cast<bool>(are_the_same_if_troubled(true)));
+  EXPECT_TRUE(are_the_same_if_troubled());
 }
 
 INSTANTIATE_TEST_SUITE_P(, AgesAfterALateFirstQuorum, testing::Values(52, 96), testing::PrintToStringParamName());

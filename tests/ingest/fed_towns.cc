@@ -20,15 +20,16 @@ void FedTowns::run_for(Duration duration) {
   for (const int64_t end = second_ + to_ms(duration) / 1000; second_ < end;) {
     ++second_;
     std::string part;
+    std::string backfill;
     for (const auto& [mark, fleet] : fleets_) {
       const auto chunk = static_cast<int>((second_ - 1) % fleet.sends_every_s);
       for (int step = 0; step < fleet.sends_every_s; ++step) {
         const int from_oldest = step * fleet.chunks / fleet.sends_every_s;
         if ((fleet.newest_first ? fleet.chunks - 1 - from_oldest : from_oldest) * fleet.chunks_apart_s == chunk)
-          pack(mark, fleet, chunk + fleet.sends_every_s - 1 - step, part);
+          pack(mark, fleet, chunk + fleet.sends_every_s - 1 - step, fleet.is_backfill ? backfill : part);
       }
     }
-    take(part);
+    take(part, backfill);
     if (second_ % 5 == 0 && !is_behind_) make_seal();
   }
 }
@@ -69,7 +70,7 @@ void FedTowns::upload(char mark, const Fleet& fleet, int history_s) {
   ++second_;
   std::string part;
   for (int ago_s = history_s - 1; ago_s >= 0; --ago_s) pack(mark, fleet, ago_s, part);
-  take(part);
+  fleet.is_backfill ? take({}, part) : take(part);
 }
 
 void FedTowns::pack(char mark, const Fleet& fleet, int ago_s, std::string& part) const {
@@ -90,16 +91,20 @@ void FedTowns::pack(char mark, const Fleet& fleet, int ago_s, std::string& part)
   }
 }
 
-void FedTowns::take(const std::string& part) {
+void FedTowns::take(const std::string& part, std::string backfill) {
   const store::Receipt receipt{store::MemberId{1}, {1, static_cast<uint64_t>(second_)}};
   store::RegionRead& read = latest_.emplace_back();
   const std::string& kept = latest_parts_.emplace_back(part);
   if (!kept.empty()) read.items = {{receipt, kept}};
+  if (!backfill.empty()) traffic::declare({.is_backfill = true}, backfill);
+  const std::string& declared = latest_parts_.emplace_back(std::move(backfill));
+  if (!declared.empty()) read.items.push_back({receipt, declared});
   read.coverage.extend(receipt);
   read.horizon = {read.coverage, Instant{}};
   tracker_->take({&read, 1}, now());
   if (latest_.size() <= 30) return;
   latest_.pop_front();
+  latest_parts_.pop_front();
   latest_parts_.pop_front();
 }
 

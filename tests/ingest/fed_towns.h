@@ -33,6 +33,8 @@ class FedTowns : public testing::Test {
     // For how much of every ten minutes each car waits where it is.
     int waits_s = 0;
     int speed_m_s = 10;
+    // Whether its batches are declared as a backfill.
+    bool is_backfill = false;
   };
 
   // It sends a file for every seal, with one road that was measured so long before.
@@ -80,7 +82,7 @@ class FedTowns : public testing::Test {
   int64_t now_ms() const { return now().unix_ms; }
   void note_time();
   void pack(char mark, const Fleet& fleet, int ago_s, std::string& part) const;
-  void take(const std::string& part);
+  void take(const std::string& part, std::string backfill = {});
   void make_seal();
   snapshot::PlaceIndex index(const std::vector<snapshot::pb::Seal>& seals) const;
 

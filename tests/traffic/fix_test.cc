@@ -57,8 +57,8 @@ TEST(Fix, TakesSixteenBytesAndRefusesDamagedParts) {
   std::vector<Fix> fixes;
   EXPECT_FALSE(unpack_fixes("", fixes));
   EXPECT_FALSE(unpack_fixes(part.substr(0, part.size() - 1), fixes));
-  part[0] = 3;
-  EXPECT_EQ(unpack_fixes(part, fixes).error().message, "fixes are packed in format 3, and this program reads 1 to 2");
+  part[0] = 4;
+  EXPECT_EQ(unpack_fixes(part, fixes).error().message, "fixes are packed in format 4, and this program reads 1 to 3");
 }
 
 TEST(PackedFix, KeepsBothTimesOfReceiptAndItsRun) {

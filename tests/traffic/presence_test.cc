@@ -15,7 +15,7 @@ constexpr int64_t kTickMs = SquareCensus::kTickS * 1000;
 
 // The matcher follows only the fixes that none has overtaken.
 std::multiset<int64_t> ticks_of(const std::vector<int64_t>& times_ms, int64_t seen_ms = 0) {
-  Presence presence{seen_ms, kEndMs};
+  Presence presence{seen_ms};
   std::multiset<int64_t> ticks;
   for (const int64_t unix_ms : times_ms) {
     const bool is_followed = unix_ms > seen_ms && unix_ms <= seen_ms + 75'000;

@@ -16,7 +16,7 @@ constexpr int kDay = 24 * 60;
 class Usual : public testing::Test {
  protected:
   void have(uint32_t drivers, int minutes) {
-    for (; minutes > 0; --minutes) usual_.learn(minute_++, {drivers}, std::nullopt);
+    for (; minutes > 0; --minutes) usual_.learn(minute_++, drivers, std::nullopt);
   }
   uint32_t now() const { return usual_.at(minute_); }
 

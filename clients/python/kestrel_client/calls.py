@@ -17,7 +17,7 @@ from .transport import KestrelError
 # A node takes a batch of more work for a large call.
 MAX_WORK = 64
 # So that ids may be numbers, and times may come from time.time() * 1000. Other fields are floats.
-_FIELD_TYPES: dict[str, type] = {"driver": str, "vehicle": str, "unix_ms": int}
+_FIELD_TYPES: dict[str, type] = {"driver": str, "vehicle": str, "unix_ms": int, "sequence": int}
 
 
 class _Place(TypedDict):
@@ -33,7 +33,11 @@ class Fix(_Place, total=False):
     vehicle: str
 
 
-class Probe(Fix):
+class _Numbered(Fix, total=False):
+    sequence: int
+
+
+class Probe(_Numbered):
     driver: str | int
 
 

@@ -229,11 +229,14 @@ class Client:
             request.keep_to_roads = keep_to_roads
         return Trace.read(self._ask(Query("Match", request, is_bulk=True)))
 
-    def push_probes(self, probes: Iterable[Probe]) -> Receipt:
-        """Returns once a majority of ingest nodes has synced the accepted probes."""
+    def push_probes(self, probes: Iterable[Probe], *, backfill: bool = False, sender: str = "") -> Receipt:
+        """Returns once a majority of ingest nodes has synced the accepted probes.
+
+        `backfill` marks old fixes that say nothing of the feed's health. `sender` names the gateway.
+        """
         listed = list(probes)
         with checked():
-            request = pb.PushProbesRequest(probes=[fields_of(probe) for probe in listed])
+            request = pb.PushProbesRequest(probes=map(fields_of, listed), backfill=backfill, sender=sender)
         return Receipt.read(self._call("PushProbes", request, self._bulk_timeout, writes=True))
 
     def check_receipt(self, receipt: Receipt) -> int | None:

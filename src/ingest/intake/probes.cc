@@ -55,6 +55,7 @@ struct ProbeView {
   double degrees = client::kNoHeading;
   double speed = -1;
   double accuracy = -1;
+  uint16_t sequence = 0;
 
   // For client/points.h.
   static bool has_heading() { return true; }
@@ -66,6 +67,7 @@ ProbeView view_of(const v1::Probe& probe) {
   if (probe.has_heading()) view.degrees = probe.heading();
   if (probe.has_speed()) view.speed = probe.speed();
   if (probe.has_accuracy()) view.accuracy = probe.accuracy();
+  if (probe.has_sequence()) view.sequence = traffic::sequence_of(probe.sequence());
   return view;
 }
 
@@ -104,6 +106,9 @@ Result<> read_probe(protozero::pbf_reader fields, ProbeView& probe) {
       case tag_and_type(Probe::kVehicleFieldNumber, kBytes):
         probe.vehicle = read_text();
         break;
+      case tag_and_type(Probe::kSequenceFieldNumber, protozero::pbf_wire_type::varint):
+        probe.sequence = traffic::sequence_of(fields.get_uint64());
+        break;
       default:
         return net::unknown_field(static_cast<int>(fields.tag()), Probe::default_instance());
     }
@@ -135,7 +140,31 @@ traffic::Fix fix_of(const ProbeView& probe, const DriverHasher& hash_driver) {
       .heading = client::has_heading(probe) ? client::heading_of(probe) : traffic::Fix::kUnknown,
       .speed_m_s = if_given(probe.speed),
       .accuracy_m = probe.accuracy > 0 ? if_given(probe.accuracy) : traffic::Fix::kUnknown,
+      .sequence = probe.sequence,
   };
+}
+
+// What a request says about all of its probes. It borrows its text.
+struct BatchView {
+  std::string_view sender;
+  bool is_backfill = false;
+};
+
+// Reads the request's field that `fields` has reached, which is not a probe.
+Result<> read_declaration(protozero::pbf_reader& fields, BatchView& batch) {
+  using Request = v1::PushProbesRequest;
+  switch (fields.tag_and_type()) {
+    case protozero::tag_and_type(Request::kBackfillFieldNumber, protozero::pbf_wire_type::varint):
+      batch.is_backfill = fields.get_uint64() != 0;
+      return {};
+    case protozero::tag_and_type(Request::kSenderFieldNumber, kBytes): {
+      const protozero::data_view name = fields.get_view();
+      batch.sender = {name.data(), name.size()};
+      return {};
+    }
+    default:
+      return net::unknown_field(static_cast<int>(fields.tag()), Request::default_instance());
+  }
 }
 
 // Sorts one batch's probes into its regions' parts. A thread may have only one at a time.
@@ -153,13 +182,21 @@ class Packer {
     if (waiting_.size() == kGroup) pack_waiting();
   }
 
-  PackedBatch finish(MapKey stored_key) {
+  Result<PackedBatch> finish(MapKey stored_key, BatchView batch, FeatureLevel level) {
+    if (batch.sender.size() > kMaxSenderBytes) return reject("sender is longer than {} bytes", kMaxSenderBytes);
     pack_waiting();
+    const traffic::SenderTag sender = batch.sender.empty() ? 0 : 1 + hash_driver_(batch.sender) % UINT8_MAX;
     reply_.set_accepted(count_ - reply_.rejected_size());
     std::vector<RegionId> regions;
     std::vector<store::Part> parts;
     for (const RegionId region : map_.regions()) {
       if (packed_[region].empty()) continue;
+      if (level >= kDeclaredLevel) {
+        const auto numbered = sequences_.find(region);
+        traffic::Declared declared{sender, batch.is_backfill};
+        if (numbered != sequences_.end()) declared.sequences = numbered->second;
+        traffic::declare(declared, packed_[region]);
+      }
       regions.push_back(region);
       parts.push_back({region, packed_[region]});
     }
@@ -168,7 +205,7 @@ class Packer {
       const size_t fixes = packed_[region].size() / traffic::kPackedFixBytes;
       if (seconds > kUsualWorkS * static_cast<float>(fixes)) extra_work.push_back({region, seconds});
     }
-    return {store::Entry{parts, stored_key}, std::move(regions), std::move(reply_), std::move(extra_work)};
+    return PackedBatch{store::Entry{parts, stored_key}, std::move(regions), std::move(reply_), std::move(extra_work)};
   }
 
  private:
@@ -218,13 +255,21 @@ class Packer {
       return {};
     }
     const traffic::Fix fix = fix_of(probe, hash_driver_);
-    for (const RegionId region : cars_regions) traffic::pack_fix(fix, now_, packed_[region]);
-    for (const RegionId region : own_regions) traffic::pack_fix(fix, now_, packed_[region], *profile);
+    for (const RegionId region : cars_regions) pack_into(region, fix, Profile::kCar);
+    for (const RegionId region : own_regions) pack_into(region, fix, *profile);
     if (const float seconds = sparse_ != nullptr ? sparse_->extra_work_s(fix, now_.unix_ms) : 0; seconds > 0) {
       for (const RegionId region : cars_regions) extra_work_s_[region] += seconds;
       for (const RegionId region : own_regions) extra_work_s_[region] += seconds;
     }
     return {};
+  }
+
+  void pack_into(RegionId region, const traffic::Fix& fix, Profile profile) {
+    traffic::pack_fix(fix, now_, packed_[region], profile);
+    if (fix.sequence == 0) return;
+    std::vector<uint16_t>& sequences = sequences_[region];
+    sequences.resize(traffic::count_fixes(packed_[region]));
+    sequences.back() = fix.sequence;
   }
 
   std::span<const RegionId> regions_near(const ProbeView& probe, Profile profile) const {
@@ -246,6 +291,7 @@ class Packer {
   const CarLabels& cars_;
   IdVector<RegionId, std::string>& packed_;
   boost::container::static_vector<ProbeView, kGroup> waiting_;
+  std::map<RegionId, std::vector<uint16_t>> sequences_;
   std::map<RegionId, float> extra_work_s_;
   v1::PushProbesResponse reply_;
   int count_ = 0;
@@ -259,22 +305,25 @@ Result<traffic::Fix> to_fix(const v1::Probe& probe, int64_t now_unix_ms, const D
 }
 
 Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, Moment now, MapKey stored_key,
-                               const DriverHasher& hash_driver, SparseDrivers* sparse, const CarLabels& cars) {
+                               const DriverHasher& hash_driver, SparseDrivers* sparse, const CarLabels& cars, FeatureLevel level) {
   if (request.probes_size() > kMaxProbesInBatch) return too_many(request.probes_size());
   Packer packer{map, now, hash_driver, sparse, cars};
   for (const v1::Probe& probe : request.probes()) packer.add(view_of(probe));
-  return packer.finish(stored_key);
+  return packer.finish(stored_key, {request.sender(), request.backfill()}, level);
 }
 
 Result<PackedBatch> pack_encoded_batch(const map::Map& map, std::string_view request, Moment now, MapKey stored_key,
-                                       const DriverHasher& hash_driver, SparseDrivers* sparse, const CarLabels& cars) {
+                                       const DriverHasher& hash_driver, SparseDrivers* sparse, const CarLabels& cars, FeatureLevel level) {
   Packer packer{map, now, hash_driver, sparse, cars};
   int count = 0;
+  BatchView batch;
   try {
     protozero::pbf_reader fields{request.data(), request.size()};
     while (fields.next()) {
-      if (fields.tag_and_type() != protozero::tag_and_type(v1::PushProbesRequest::kProbesFieldNumber, kBytes))
-        return net::unknown_field(static_cast<int>(fields.tag()), v1::PushProbesRequest::default_instance());
+      if (fields.tag_and_type() != protozero::tag_and_type(v1::PushProbesRequest::kProbesFieldNumber, kBytes)) {
+        if (const Result<> read = read_declaration(fields, batch); !read) return error_of(read);
+        continue;
+      }
       const protozero::pbf_reader encoded = fields.get_message();
       if (++count > kMaxProbesInBatch) continue;
       ProbeView probe;
@@ -285,7 +334,7 @@ Result<PackedBatch> pack_encoded_batch(const map::Map& map, std::string_view req
     return reject("the body is not a valid {}", v1::PushProbesRequest::default_instance().GetTypeName());
   }
   if (count > kMaxProbesInBatch) return too_many(count);
-  return packer.finish(stored_key);
+  return packer.finish(stored_key, batch, level);
 }
 
 }  // namespace kestrel::ingest

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/features.h"
 #include "ingest/intake/driver_hasher.h"
 #include "ingest/intake/promised_work.h"
 #include "ingest/intake/sparse_drivers.h"
@@ -18,6 +19,9 @@ namespace kestrel::ingest {
 
 constexpr int kMaxProbesInBatch = 100'000;
 constexpr size_t kMaxDriverBytes = 256;
+constexpr size_t kMaxSenderBytes = 256;
+// Below this level, `backfill`, `sender` and `sequence` are accepted and not stored.
+constexpr FeatureLevel kDeclaredLevel = 3;
 // How far a probe's time may be from the cluster's.
 constexpr Duration kMaxProbeAge = 1h;
 constexpr Duration kMaxProbeLead = 5min;
@@ -36,15 +40,16 @@ struct PackedBatch {
   std::vector<ExtraWork> extra_work;
 };
 
-// A bad probe costs the batch nothing but itself. Fails only if there are too many. A probe goes to its profile's
+// A bad probe costs the batch nothing but itself. Fails only if there are too many, or the sender's name is too
+// long. A probe goes to its profile's
 // regions, and a taxi's to the cars' too. If the map has none, it is accepted, counted as ignored, and not stored.
 Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, Moment now,
                                MapKey stored_key = store::kFirstMap, const DriverHasher& hash_driver = {},
-                               SparseDrivers* sparse = nullptr, const CarLabels& cars = {});
+                               SparseDrivers* sparse = nullptr, const CarLabels& cars = {}, FeatureLevel level = kOwnFeatureLevel);
 // The same for a request in protobuf's binary form, which it reads one probe at a time. Fails too if that is malformed,
 // or has an unknown field.
 Result<PackedBatch> pack_encoded_batch(const map::Map& map, std::string_view request, Moment now,
                                        MapKey stored_key = store::kFirstMap, const DriverHasher& hash_driver = {},
-                                       SparseDrivers* sparse = nullptr, const CarLabels& cars = {});
+                                       SparseDrivers* sparse = nullptr, const CarLabels& cars = {}, FeatureLevel level = kOwnFeatureLevel);
 
 }  // namespace kestrel::ingest

@@ -75,17 +75,11 @@ traffic::Places::Memory memory_of(const pb::PlacesMemory& stored) {
                                          .week = {in.week().begin(), in.week().end()},
                                          .pending_drivers = in.pending_drivers(),
                                          .pending_minutes = in.pending_minutes(),
-                                         .history_minutes = in.history_minutes(),
-                                         .history_until = in.history_until()};
+                                         .overdue_minutes = in.history_minutes(),
+                                         .overdue_until = in.history_until(),
+ .old_fixes = in.old_fixes()};
   }
   for (const pb::PlacesMemory::Jam& jam : stored.jams()) memory.jam_heard[Square{jam.square()}] = jam.heard_stamp_s();
-  for (const pb::PlacesMemory::Arrivals& in : stored.arrivals()) {
-    memory.arrivals[Square{in.square()}] = {.history_came_s = in.history_came_s(),
-                                            .first_quorum = in.first_quorum(),
-                                            .history_began = in.history_began(),
-                                            .newest_minute = in.newest_minute(),
-                                            .history_grew = in.history_grew()};
-  }
   if (stored.has_senders_lead_ms()) memory.senders_lead_ms = stored.senders_lead_ms();
   return memory;
 }
@@ -103,22 +97,14 @@ std::string encode_places(const traffic::Places::Memory& memory) {
     out.mutable_week()->Assign(usual.week.begin(), usual.week.end());
     out.set_pending_drivers(usual.pending_drivers);
     out.set_pending_minutes(usual.pending_minutes);
-    out.set_history_minutes(usual.history_minutes);
-    out.set_history_until(usual.history_until);
+    out.set_history_minutes(usual.overdue_minutes);
+    out.set_history_until(usual.overdue_until);
+    out.set_old_fixes(usual.old_fixes);
   }
   for (const auto& [square, heard] : memory.jam_heard) {
     pb::PlacesMemory::Jam& jam = *stored.add_jams();
     jam.set_square(square.key);
     jam.set_heard_stamp_s(heard);
-  }
-  for (const auto& [square, arrivals] : memory.arrivals) {
-    pb::PlacesMemory::Arrivals& out = *stored.add_arrivals();
-    out.set_square(square.key);
-    out.set_history_came_s(arrivals.history_came_s);
-    out.set_first_quorum(arrivals.first_quorum);
-    out.set_history_began(arrivals.history_began);
-    out.set_newest_minute(arrivals.newest_minute);
-    out.set_history_grew(arrivals.history_grew);
   }
   if (memory.senders_lead_ms) stored.set_senders_lead_ms(*memory.senders_lead_ms);
   return pack(memory.census, stored);

@@ -23,12 +23,15 @@ void Drivers::advance(Moment now, bool drops_silent_tracks, Threads& threads) {
   constexpr size_t kNsPerFix = 800;
   threads.share(shards_.size(), queued() * kNsPerFix, [&](size_t first, size_t end) {
     for (Shard& shard : shards().subspan(first, end - first)) {
-      shard.advance(now.stamp);
+      shard.advance(now.stamp, senders_);
       if (!drops_silent_tracks) continue;
       shard.drop_silent_tracks(now.unix_ms);
       shard.drop_spare_room();
     }
   });
+  std::vector<Senders::Report> reports;
+  for (const Shard& shard : shards_) std::ranges::copy(shard.sender_reports(), std::back_inserter(reports));
+  senders_.add(reports);
 }
 
 void Drivers::clear_queue() {
@@ -44,7 +47,7 @@ Observations Drivers::review_silence(Stamp now) {
 
 void Drivers::keep(Keeper& keeper, Stamp now) {
   for (Shard& shard : shards_) shard.keep(keeper, now);
-  keeper(silent_lines_);
+  keeper(silent_lines_, senders_);
 }
 
 Whereabouts Drivers::whereabouts(Stamp now) const {

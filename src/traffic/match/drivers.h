@@ -45,6 +45,7 @@ class Drivers {
   PieceGraph graph_;
   std::vector<Shard> shards_;
   SilentLines silent_lines_{graph_};
+  Senders senders_;
   // The shard of each queued fix.
   std::vector<uint8_t> arrivals_;
 };

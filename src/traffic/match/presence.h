@@ -11,7 +11,7 @@ namespace kestrel::traffic {
 class Presence {
  public:
   // `seen_unix_ms` is of the newest fix that an earlier track or owner had, or 0. All up to that is taken as counted.
-  Presence(int64_t seen_unix_ms, int64_t received_unix_ms);
+  explicit Presence(int64_t seen_unix_ms);
 
   // Returns what a fix adds. `leg_ms` is the time for which the car was followed to it, or 0. One that `drove_on` from
   // there to fixes that came earlier was under way between this fix's neighbours in time too.
@@ -22,10 +22,8 @@ class Presence {
  private:
   using Ticks = std::bitset<128>;
 
-  // A fix that is too late for the census is moved into it. If it ends a pause, those that follow are moved as far, so
-  // that a rare batch covers the time since the last one.
-  int64_t counted_at(int64_t fix_unix_ms, int64_t received_unix_ms);
-  // Returns whether it was not yet set. One that is too old to be kept never is.
+  // Returns whether it was not yet set. One that is too old to be kept never is, so a fix that comes over 21 minutes
+  // behind its driver's newest counts only as far as the matcher follows it.
   bool mark(Ticks& ticks, int64_t tick) const;
   // The nearest tick with a fix in that direction, or `tick` if no car is followed that far.
   int64_t neighbour(int64_t tick, int direction) const;
@@ -34,10 +32,6 @@ class Presence {
   Ticks heard_;
   Ticks counted_;
   int32_t newest_;
-  // By how much the first fix after the last pause was too late for the census.
-  int32_t moved_s_ = 0;
-  // When the driver was first received, or last too late to make a place fresh. It is 0 if before this record.
-  int64_t met_unix_ms_;
   int64_t silent_from_unix_ms_ = 0;
 };
 

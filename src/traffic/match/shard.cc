@@ -28,12 +28,20 @@ constexpr DriverHash kSpareTracks = 7;
 // So much of a drive gives speeds.
 constexpr int64_t kTellingMs = 50'000;
 
+// Whether its car could not have stopped on that very spot.
+bool is_driving(const Fix& fix, const match::Motion& before) {
+  constexpr float kLeastSpeed = 5;
+  const float elapsed_s = static_cast<float>(fix.unix_ms - before.unix_ms()) * 1e-3F;
+  return fix.speed_m_s >= 0 ? fix.speed_m_s > kLeastSpeed : distance_m(fix.place, before.place()) > kLeastSpeed * elapsed_s;
+}
+
 }  // namespace
 
 Shard::Shard(const PieceGraph& graph, bool lists_matches)
     : graph_(graph), matcher_(graph, lists_matches), index_(kSmallestIndex) {}
 
-void Shard::advance(Stamp now) {
+void Shard::advance(Stamp now, const Senders& senders) {
+  sender_reports_.clear();
   if (queue_.empty()) return;
   plan_jobs();
   for (size_t i = 0, last = 0; i < jobs_.size(); ++i) {
@@ -44,10 +52,39 @@ void Shard::advance(Stamp now) {
     was_heard_[track] = true;
     if (one.use == Use::kTracksOnly && jobs_.size() > kFewFixes && is_superseded(i)) {
       tracks_[track].times.note(one.fix.unix_ms);
+    } else if ((one.fix.sequence | one.fix.sender) != 0 && is_echo(one, track, senders)) {
+      ++output().counts.fixes;
+      ++output().counts.stale;
     } else {
       follow(one, track, queue_[jobs_[last].queued].fix.unix_ms, now);
     }
   }
+}
+
+bool Shard::is_echo(const Queued& one, uint32_t track, const Senders& senders) {
+  const Fix& fix = one.fix;
+  const Track& known = tracks_[track];
+  if (fix.unix_ms <= known.times.seen_unix_ms) return false;
+  const match::Motion& motion = known.trace.motion();
+  const bool has_same_place = known.is_on_road() && fix.place == motion.place();
+  if (fix.sequence != 0 && numbers_[track].is_restamped(fix.sequence, has_same_place || !known.is_on_road()))
+    return true;
+  if (fix.sender == 0 || fix.is_backfill || !known.is_on_road()) return false;
+  const bool stops_dead = has_same_place && was_driving_[track];
+  was_driving_[track] = !has_same_place && is_driving(fix, motion);
+  if (stops_dead || !has_same_place)
+    sender_reports_.push_back({fix.sender, !has_same_place, std::min(one.received.date_of(fix.unix_ms), one.received.stamp)});
+  return has_same_place && senders.is_frozen(fix.sender);
+}
+
+std::optional<int64_t> Shard::numbered_step_ms(const Fix& fix, uint32_t track, int64_t seen_unix_ms) const {
+  // A resend from before the counter began again may have the next number, but hardly a place so near as well.
+  constexpr double kNearM = 500;
+  const int64_t step_ms = seen_unix_ms - fix.unix_ms;
+  const bool is_next = fix.sequence != 0 && step_ms >= int64_t{1000} * FixTimes::kOnTimeS &&
+                       numbers_[track].comes_next(fix.sequence) && tracks_[track].is_on_road() &&
+                       distance_m(fix.place, tracks_[track].trace.motion().place()) < kNearM;
+  return is_next ? std::optional{step_ms} : std::nullopt;
 }
 
 size_t Shard::end_of_upload(size_t job) const {
@@ -76,7 +113,8 @@ bool Shard::note_clock_put_right(const Queued& one, uint32_t track, int64_t uplo
 void Shard::note_clock_put_back(const Queued& one, uint32_t track) {
   const FixTimes times = matcher_.times_of(tracks_[track], one.use);
   if (one.fix.unix_ms > times.seen_unix_ms) return marks_[track].note_new(one.fix, times.seen_unix_ms);
-  const std::optional<int64_t> step_ms = marks_[track].put_back_ms(one.fix, one.received.stamp, times.seen_unix_ms);
+  std::optional<int64_t> step_ms = marks_[track].put_back_ms(one.fix, one.received.stamp, times.seen_unix_ms);
+  if (!step_ms) step_ms = numbered_step_ms(one.fix, track, times.seen_unix_ms);
   if (!step_ms || times.lacks(one.fix.unix_ms)) return;
   const int64_t early_s = (one.fix.unix_ms - one.received.unix_ms) / 1000;
   marks_[track] = {};
@@ -87,6 +125,7 @@ void Shard::turn_back(uint32_t track, const Fix& fix, int64_t lead_s) {
   put_back_[fix.driver] = {tracks_[track].times.seen_unix_ms, lead_s};
   matcher_.turn_back(tracks_[track], fix, lead_s);
   presences_[track].reset();
+  numbers_[track] = {};
 }
 
 void Shard::follow(Queued& one, uint32_t track, int64_t upload_unix_ms, Stamp now) {
@@ -109,7 +148,7 @@ void Shard::follow(Queued& one, uint32_t track, int64_t upload_unix_ms, Stamp no
 
   std::optional<Presence>& presence = presences_[track];
   const int64_t lead_ms = int64_t{1000} * times.lead_s;
-  if (!presence) presence.emplace(times.seen_unix_ms, received_unix_ms + lead_ms);
+  if (!presence) presence.emplace(times.seen_unix_ms);
   under_way = presence->add(fix.unix_ms, received_unix_ms + lead_ms, worth == Worth::kFollowed ? leg_ms : 0,
                             fix.unix_ms < times.seen_unix_ms && tracks_[track].has_driven_from(fix.place));
   if (&followed != &tracks_[track] && follow_later_fixes(followed, one, now)) worth = Worth::kFollowed;
@@ -180,8 +219,10 @@ uint32_t Shard::find_or_add(DriverHash driver) {
   presences_.emplace_back();
   marks_.reserve(tracks_.capacity());
   marks_.emplace_back();
+  numbers_.emplace_back();
   was_heard_.push_back(true);
   is_halting_.push_back(false);
+  was_driving_.push_back(false);
   KESTREL_CHECK(tracks_.size() <= kTrackMask);
   index_[slot] = driver << kTrackBits | tracks_.size();
   if (2 * tracks_.size() > index_.size()) rebuild_index(2 * index_.size());
@@ -297,7 +338,7 @@ void Shard::keep(Keeper& keeper, Stamp now) {
     }
   });
   keeper.redacted(marks_, [](HugeVector<FixMarks>& marks) { std::ranges::for_each(marks, &FixMarks::forget_places); });
-  keeper(presences_, was_heard_, is_halting_, put_back_);
+  keeper(presences_, numbers_, was_heard_, is_halting_, was_driving_, put_back_);
   if (keeper.is_loading()) rebuild_index(std::bit_ceil(2 * tracks_.size() + index_.size()));
 }
 
@@ -311,7 +352,9 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
     if (was_heard_[track]) {
       presences_[kept] = presences_[track];
       marks_[kept] = marks_[track];
+      numbers_[kept] = numbers_[track];
       is_halting_[kept] = is_halting_[track];
+      was_driving_[kept] = was_driving_[track];
       if (kept != track) tracks_[kept] = std::move(tracks_[track]);
       ++kept;
     } else {
@@ -322,6 +365,8 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
   tracks_.resize(kept);
   presences_.resize(kept);
   marks_.resize(kept);
+  numbers_.resize(kept);
+  was_driving_.resize(kept);
   was_heard_.assign(kept, false);
   rebuild_index(std::max(kSmallestIndex, std::bit_ceil(2 * kept + 1)));
 }
@@ -329,7 +374,7 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
 void Shard::drop_spare_room() {
   Observations& seen = output().observations;
   const auto shrink = [](auto&... lists) { (lists.shrink_to_fit(), ...); };
-  shrink(queue_, jobs_, sort_space_, seen.passages, seen.passes, seen.held, seen.losses, seen.first_fixes);
+  shrink(queue_, sender_reports_, jobs_, sort_space_, seen.passages, seen.passes, seen.held, seen.losses, seen.first_fixes);
 }
 
 }  // namespace kestrel::traffic

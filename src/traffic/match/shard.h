@@ -7,8 +7,10 @@
 #include <vector>
 
 #include "traffic/match/fix_marks.h"
+#include "traffic/match/fix_numbers.h"
 #include "traffic/match/matcher.h"
 #include "traffic/match/presence.h"
+#include "traffic/match/senders.h"
 
 namespace kestrel::traffic {
 
@@ -36,7 +38,9 @@ class Shard {
 
   void add(const Fix& fix, Moment received, Use use) { queue_.push_back({fix, received, use}); }
   // Matches the queued fixes. They stay until the queue is cleared.
-  void advance(Stamp now);
+  void advance(Stamp now, const Senders& senders = {});
+  // What the last `advance` saw of named senders.
+  std::span<const Senders::Report> sender_reports() const { return sender_reports_; }
   // In the order in which they were added.
   std::span<const Queued> queue() const { return queue_; }
   void clear_queue() { queue_.clear(); }
@@ -77,6 +81,10 @@ class Shard {
   // The last job of the same driver that was received with that one.
   size_t end_of_upload(size_t job) const;
   void follow(Queued& one, uint32_t track, int64_t upload_unix_ms, Stamp now);
+  // Whether the fix is only its driver's last one again, to which a gateway has given a new time.
+  bool is_echo(const Queued& one, uint32_t track, const Senders& senders);
+  // The least by which the phone's clock was put back, if the fix's number shows that.
+  std::optional<int64_t> numbered_step_ms(const Fix& fix, uint32_t track, int64_t seen_unix_ms) const;
   void note_clock_put_back(const Queued& one, uint32_t track);
   void turn_back(uint32_t track, const Fix& fix, int64_t lead_s);
   // Returns whether the fix is a repeat from before that.
@@ -93,6 +101,7 @@ class Shard {
   HugeVector<Queued> queue_;
   std::vector<Job> jobs_;
   std::vector<Job> sort_space_;
+  std::vector<Senders::Report> sender_reports_;
 
   // Open addressing. An entry is a driver's hash above its track's number plus one, and 0 is free.
   HugeVector<uint64_t> index_;
@@ -100,9 +109,12 @@ class Shard {
   // These are by track.
   HugeVector<std::optional<Presence>> presences_;
   HugeVector<FixMarks> marks_;
+  std::vector<FixNumbers> numbers_;
   std::vector<bool> was_heard_;
   // As in the track, so that a review reads only those few.
   std::vector<bool> is_halting_;
+  // Whether the car was driving at its latest fix from a named sender.
+  std::vector<bool> was_driving_;
   // Each is kept until the driver's new clock has reached the old one's last time.
   std::map<DriverHash, PutBack> put_back_;
 };

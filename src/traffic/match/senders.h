@@ -1,0 +1,40 @@
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "traffic/fix.h"
+
+namespace kestrel::traffic {
+
+// Notices a named gateway that has lost its phones, and goes on sending their last places with new times.
+//
+// Real cars stop one after another. When a gateway freezes, every car that was driving stops dead on the spot of its
+// last fix, after the last time that any of that gateway's places changed.
+class Senders {
+ public:
+  // A named sender's fix had a new place, or else repeated the place of a car that was driving.
+  struct Report {
+    SenderTag sender = 0;
+    bool has_moved = false;
+    Stamp at;
+  };
+
+  // Takes a round's reports in any order.
+  void add(std::span<const Report> reports);
+  // Its repeated places are then no fixes. That ends with the first place that changes.
+  bool is_frozen(SenderTag sender) const { return senders_[sender].dead_stops >= kLeastDeadStops; }
+
+ private:
+  static constexpr int64_t kLeastDeadStops = 8;
+
+  struct Sender {
+    Stamp moved;
+    // Those since it last moved.
+    int64_t dead_stops = 0;
+  };
+
+  std::array<Sender, size_t{UINT8_MAX} + 1> senders_{};
+};
+
+}  // namespace kestrel::traffic
