@@ -183,7 +183,7 @@ KESTREL_HOT_PATH void DriversByTick::add(const DriversByTick& other) {
 uint32_t DriversByTick::most_overdue() const {
   uint32_t most = 0;
   for (size_t tick = 0; tick < overdue_.size(); ++tick)
-    most = std::max(most, 2 * overdue_[tick] > all_[tick] ? all_[tick] : 0);
+    most = std::max(most, is_much_overdue(overdue_[tick], all_[tick]) ? all_[tick] : 0);
   return most;
 }
 

@@ -21,11 +21,11 @@ struct SquareCensus {
   static constexpr int kTagBits = 20;
   // The drivers under way are counted at each multiple of this, which is a tick.
   static constexpr int64_t kTickS = 10;
-  // A count's name has one of these bits if its fixes came over a minute after they were taken, or far too late to make
+  // A count's name has one of these bits if its fixes came over 30 s after they were taken, or far too late to make
   // a place fresh. Up to 0.10.0 they marked new drivers' counts, which do no harm when they are read in this way.
   static constexpr uint32_t kLate = 1U << 31;
   static constexpr uint32_t kOverdue = 1;
-  static constexpr int64_t kLateAfterS = 60;
+  static constexpr int64_t kLateAfterS = 30;
   // This leaves a sender a minute beyond the ten after which it should declare a backfill.
   static constexpr int64_t kOverdueAfterS = 11 * 60;
   bool operator==(const SquareCensus&) const = default;
@@ -77,7 +77,7 @@ class DriversByTick {
   std::vector<uint32_t> by_minute() const;
   // The same, and also without the fixes that came late.
   std::vector<MinuteDrivers> by_minute_and_lateness() const;
-  // The most drivers at any tick at which most of them are known only from overdue fixes.
+  // The most drivers at any tick of which `is_much_overdue` holds.
   uint32_t most_overdue() const;
   // Of the drivers with whom a feed began, the most that were under way for half a minute. The feed begins once it has
   // `least_feed` drivers. It is 0 if that was before `since_tick`, or if fewer had been under way for over a minute.

@@ -57,7 +57,7 @@ void UsualDrivers::settle(int64_t minute, std::span<const MinuteDrivers> minutes
   constexpr int64_t kLongestPause = 15;
   if (minute <= last_minute) return;
   const auto [all, timely, prompt] = minutes.front();
-  if (all > 2 * timely) {
+  if (is_much_overdue(int64_t{all} - timely, all)) {
     const int64_t step = minute - std::exchange(overdue_until, minute);
     overdue_minutes = step >= 0 && step <= kLongestPause ? overdue_minutes + step : 1;
   }

@@ -17,6 +17,9 @@ struct MinuteDrivers {
   uint32_t prompt = 0;
 };
 
+// Every feed has some phones that were out of reach for a while. So few hardly change a quorum.
+constexpr bool is_much_overdue(int64_t overdue, int64_t all) { return 10 * overdue > all; }
+
 // The median, over the last seven days, of a place's drivers in the same half hour. A day on which it had none then, or
 // that is before its time, counts as the median of the last 60 minutes in which it had a quarter of the usual. So a
 // burst must outlast half of those minutes to become usual, and a fall below a quarter must come on four days.
@@ -48,7 +51,7 @@ struct UsualDrivers {
   // Those of the last minute's half hour, which is not yet in `week`.
   uint64_t pending_drivers = 0;
   uint32_t pending_minutes = 0;
-  // The length of the latest run of minutes with mostly overdue drivers, with its pauses, and the last of them.
+  // The length of the latest run of minutes with many overdue drivers, with its pauses, and the last of them.
   uint32_t overdue_minutes = 0;
   int64_t overdue_until = 0;
   // The usual fixes a minute of a place whose feed had failed under 0.8.0, until it is known how many one driver sends.

@@ -1,11 +1,12 @@
 """Each answer is as old as the feed where its points lie."""
 
+import json
 import re
 import threading
 import time
 import unittest
 
-from harness import ClusterTest, get, run, wait_for
+from harness import ClusterTest, get, run, succeed, wait_for
 
 
 class Feed(ClusterTest):
@@ -89,6 +90,47 @@ class OperatorsNumber(Feed):
     def test_a_feed_of_a_tenth_of_that_number_is_not_fresh(self):
         self.start_feed()
         self.assertIn("no recent probes", self.reason(OneRegion.quiet_street, target=self.city))
+
+
+class Backfills(Feed):
+    city = OneRegion.city
+    draw_roads = classmethod(OneRegion.draw_roads.__func__)
+
+    def old_trips(self, fleet):
+        """Those of eight times the city's cars, 20 minutes ago."""
+        start = int(time.time()) - 1200
+        return [
+            {
+                "driver": f"{fleet} {car}",
+                "unixMs": (start + 8 * fix) * 1000,
+                "lon": self.city["lon"] + (80 * fix + car % 500) / 100_000,
+                "lat": self.city["lat"],
+                "sequence": fix,
+            }
+            for car in range(3200)
+            for fix in range(4)
+        ]
+
+    def reason_once_covered(self, receipt):
+        wait_for("a snapshot with it", lambda: "snapshotId" in self.call("CheckReceipt", {"receipt": receipt}))
+        return self.reason(self.city, target=self.city)
+
+    def push_file(self, fleet, *more):
+        file = self.folder / f"{fleet}.csv"
+        rows = self.old_trips(fleet)
+        # One new fix among the old ones splits its batch.
+        rows.insert(5, {**rows[0], "unixMs": int(time.time() * 1000)})
+        file.write_text("".join(",".join(map(str, row)) + "\n" for row in [rows[0], *map(dict.values, rows)]))
+        totals = json.loads(succeed("probes", "push", file, "--url", self.url, "--sender", "depot", "--json", *more))
+        self.assertEqual(totals["accepted"], len(rows))
+        return totals["receipt"]
+
+    def test_only_an_undeclared_one_marks_a_whole_feed(self):
+        self.start_feed()
+        reply = self.call("PushProbes", {"probes": self.old_trips("json"), "backfill": True, "sender": "depot"})
+        self.assertEqual(self.reason_once_covered(reply["receipt"]), "")
+        self.assertEqual(self.reason_once_covered(self.push_file("file")), "")
+        self.assertNotEqual(self.reason_once_covered(self.push_file("late", "--no-backfill")), "")
 
 
 class SeveralRegions(Feed):

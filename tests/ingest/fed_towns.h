@@ -17,7 +17,7 @@ class FedTowns : public testing::Test {
  protected:
   static constexpr double kUnknown = 1e9;
 
-  // Its cars go round and round the 900 m east of a mark, and each takes a fix every 4 s.
+  // Its cars go round and round the 900 m east of a mark, and by default each takes a fix every 4 s.
   struct Fleet {
     int cars = 0;
     bool is_parked = false;
@@ -33,6 +33,7 @@ class FedTowns : public testing::Test {
     // For how much of every ten minutes each car waits where it is.
     int waits_s = 0;
     int speed_m_s = 10;
+    int fix_every_s = 4;
     // Whether its batches are declared as a backfill.
     bool is_backfill = false;
   };

@@ -64,7 +64,8 @@ TEST_P(RareLateBatches, MarkALivingPlaceWithNoBreak) {
   run_for(2s * every_s);
   for (int owner = 0; owner < 3; ++owner, take_over()) EXPECT_GT(ages_during(13min, 'D').first, 600) << owner;
   fleets_.erase('E');
-  run_for(12min);
+  // It has not outlasted a backfill, so it is missed only while its fixes are of the last hour.
+  run_for(65min - 1s * late_s);
   EXPECT_LT(age_s('D'), 6);
 }
 
@@ -75,7 +76,7 @@ TEST_F(PlacesTest, RareLateBatchesMarkAPlaceThoughIdsAreMuchShorter) {
   run_for(30min);
   fleets_['E'] = {.cars = 100, .late_s = 1500, .sends_every_s = 600, .trip_s = 120};
   run_for(20min);
-  test::expect_known_bug("ages-rare-late-batches-pass-as-fresh", ages_during(40min, 'D').first > 600);
+  EXPECT_GT(ages_during(40min, 'D').first, 600);
 }
 
 // The parameters are the time between two batches, and the life of an id, in seconds.
@@ -88,9 +89,7 @@ TEST_P(IdsOfFewBatches, HideNoLoss) {
   EXPECT_LT(age_s('A'), every_s + 10);
   fleets_['A'].cars = 40;
   run_for(11min);
-  const bool shows = ages_during(25min, 'A').first > 600;
-  if (trip_s < every_s) return test::expect_known_bug("ages-ids-of-few-batches-hide-loss", shows);
-  EXPECT_TRUE(shows);
+  EXPECT_GT(ages_during(25min, 'A').first, 600);
 }
 
 INSTANTIATE_TEST_SUITE_P(, IdsOfFewBatches,
@@ -286,7 +285,8 @@ TEST_F(PlacesTest, AnOperatorsNumberAcceptsASmallerFleetWhichIsThenLearned) {
   take_over();
   run_for(10s);
   EXPECT_LT(age_s('A'), 10);
-  run_for(1h);
+  // A minute is learned for good once it is an hour old.
+  run_for(100min);
   usual_.clear();
   take_over();
   run_for(10s);

@@ -76,6 +76,45 @@ TEST(PackBatch, TakesAnAccuracyOfZeroForUnknown) {
   }
 }
 
+TEST(PackBatch, StoresWhatIsDeclaredFromFeatureLevel3OnButNoSendersName) {
+  const test::Town town{"A-B"};
+  v1::PushProbesRequest plain;
+  for (int probes = 0; probes < 5; ++probes) add_probe(plain, town.place('A'));
+  plain.mutable_probes(0)->clear_driver();
+  v1::PushProbesRequest request = plain;
+  request.set_backfill(true);
+  request.set_sender("Secret Gateway");
+  request.mutable_probes(2)->set_sequence(0);
+  request.mutable_probes(3)->set_sequence(UINT64_MAX - 1);
+  // The second has a longer header.
+  for (const Moment now : {Moment{kNow}, Moment{stamp_from_ms(kNow - 5000), kNow, 7}}) {
+    const auto packed = [&](const v1::PushProbesRequest& one, FeatureLevel level) {
+      const auto json = pack_batch(town.map(), one, now, store::kFirstMap, {}, nullptr, {}, level);
+      const auto binary =
+          pack_encoded_batch(town.map(), one.SerializeAsString(), now, store::kFirstMap, {}, nullptr, {}, level);
+      EXPECT_EQ(json->entry.part(0).bytes, binary->entry.part(0).bytes);
+      return std::string{json->entry.part(0).bytes};
+    };
+    EXPECT_EQ(packed(request, 2), packed(plain, 2));
+    EXPECT_EQ(packed(plain, 3), packed(plain, 2));
+    const std::string part = packed(request, 3);
+    EXPECT_THAT(part, Not(HasSubstr("Secret")));
+    std::vector<traffic::Fix> fixes;
+    EXPECT_EQ(traffic::unpack_fixes(part, fixes).value(), now);
+    std::vector<int> sequences;
+    for (const traffic::Fix& fix : fixes) {
+      EXPECT_TRUE(fix.is_backfill && fix.sender != 0 && fix.unix_ms == kNow);
+      sequences.push_back(fix.sequence);
+    }
+    EXPECT_THAT(sequences, testing::ElementsAre(0, 1, 65'535, 0));
+    for (size_t size = 0; size < part.size(); ++size) {
+      if (traffic::unpack_fixes(part.substr(0, size), fixes)) EXPECT_LT(fixes.size(), 4) << size;
+    }
+  }
+  request.set_sender(std::string(kMaxSenderBytes + 1, 'x'));
+  EXPECT_THAT(pack_batch(town.map(), request, kNow).error().message, HasSubstr("sender is longer"));
+}
+
 TEST(PackBatch, HashesDriversUnderTheClustersKey) {
   const test::Town town{"A-B"};
   v1::PushProbesRequest request;

@@ -1,6 +1,7 @@
 // The ages of places under bursts, late senders and uploads of history.
+#include "base/random.h"
 #include "ingest/fed_towns.h"
-#include "support/known_bug.h"
+#include "simulation/world/world.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -50,11 +51,11 @@ TEST_F(Bursts, ThatKeepComingNeverAgeAHealthyFeed) {
   }
 }
 
-TEST_F(Bursts, TwoCrowdsThatUploadTheirLastMinuteAreNoSenderWhoeverOwnsThem) {
+TEST_F(Bursts, TwoCrowdsThatBackfillTheirLastMinuteAreNoSenderWhoeverOwnsThem) {
   fleets_ = {{'D', {20}}};
   for (const auto& [mark, wait] : {std::pair{'E', 23s}, {'F', 5s}}) {
     run_for(wait);
-    upload(mark, {4000}, 60);
+    upload(mark, {.cars = 4000, .is_backfill = true}, 60);
     run_for(21s);
     take_over();
     run_for(20s);
@@ -73,7 +74,8 @@ class FirstMinute : public FedTowns, public testing::WithParamInterface<int> {
   }
 };
 
-// At second 0 a burst is a feed that falls. FeedThatBeginsWithACrowd has those two cases.
+// Up to second 10 a burst is a feed that falls, as some phones start later than others. FeedThatBeginsWithACrowd has
+// those cases.
 class BurstInFirstMinute : public FirstMinute {};
 
 TEST_P(BurstInFirstMinute, ABurstOfAMinuteNeverAgesTheFeed) {
@@ -94,7 +96,7 @@ TEST_P(BurstInFirstMinute, TwoShortBurstsNeverAgeTheFeedWhoeverOwnsIt) {
   EXPECT_LT(ages_during(3min, 'D').second, 6);
 }
 
-INSTANTIATE_TEST_SUITE_P(, BurstInFirstMinute, testing::Values(10, 20, 25, 40, 50), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, BurstInFirstMinute, testing::Values(20, 25, 40, 50), testing::PrintToStringParamName());
 
 TEST_P(FirstMinute, ASenderThatJoinsAndFailsAfter90SecondsIsMissedWhoeverOwnsIt) {
   fleets_['E'] = {400};
@@ -150,12 +152,34 @@ TEST_F(UpgradedFeed, ThatWasMostlyLostBeforeStaysOldThoughItsPhonesSentSeldom) {
   // As from 600 cars with a fix every 15 s.
   take_over_from_0_8_0(2400);
   run_for(2min);
-  test::expect_known_bug("ops-upgrade-hides-lost-feed", ages_during(20min, 'A').first > 600);
+  EXPECT_GT(ages_during(20min, 'A').first, 600);
   usual_ = {{.drivers = 600}};
   take_over();
   run_for(11min);
   EXPECT_GT(ages_during(20min, 'A').first, 600);
 }
+
+// The parameter is a seed.
+class UpgradedLoss : public UpgradedFeed, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(UpgradedLoss, StaysOldUntilTheFeedIsBackHoweverOftenPhonesSend) {
+  Random random{GetParam()};
+  const Fleet whole{.cars = std::array{100, 300, 600}[random.below(3)],
+                    .fix_every_s = std::array{1, 2, 4, 15, 30}[random.below(5)]};
+  fleets_['A'] = whole;
+  run_for(5min);
+  fleets_['A'].cars = static_cast<int>(whole.cars * random.uniform(0.04, 0.18));
+  run_for(1min * (2 + random.below(12)));
+  take_over_from_0_8_0(whole.cars * 60 / whole.fix_every_s);
+  for (int owner = 0; owner < 3; ++owner, take_over())
+    EXPECT_GT(ages_during(5s * (1 + random.below(1 + 100 * owner)), 'A').first, 600) << owner;
+  EXPECT_GT(ages_during(70min, 'A').first, 600);
+  fleets_['A'] = whole;
+  run_for(3min);
+  EXPECT_LT(ages_during(5min, 'A').second, 15 + whole.fix_every_s);
+}
+
+INSTANTIATE_TEST_SUITE_P(, UpgradedLoss, testing::ValuesIn(simulation::seeds(8)), testing::PrintToStringParamName());
 
 TEST_F(UpgradedFeed, ThatIsMostlyLostMeanwhileGrowsOld) {
   run_for(5min);
@@ -337,6 +361,14 @@ TEST_F(FeedThatBeginsWithACrowd, ThatIsHeardTwiceInAMinuteAgesForABoundedTime) {
   expect_doubt_until_its_23rd_minute();
 }
 
+TEST_F(FeedThatBeginsWithACrowd, ThatComesTenSecondsLateAgesForABoundedTime) {
+  fleets_ = {{'D', {12}}};
+  run_for(10s);
+  crowd_for(1min);
+  run_for(22min);
+  EXPECT_LT(ages_during(1h, 'D').second, 6);
+}
+
 // The parameter is the second of a minute at which the feed begins.
 class EarlyLoss : public FedTowns, public testing::WithParamInterface<int> {};
 
@@ -464,6 +496,7 @@ TEST_F(LateFeed, WhoseNewestChunksComeFirstIsNotHiddenByPromptCars) {
   EXPECT_GT(ages_during(30min, 'D').first, 195);
 }
 
+// These uploads are declared as backfills, unless they are a feed. RecutFeed bounds the marks of undeclared ones.
 using Uploads = FedTowns;
 
 TEST_F(Uploads, ASmallFeedThatBeganWithItsBacklogIsFresh) {
@@ -473,12 +506,11 @@ TEST_F(Uploads, ASmallFeedThatBeganWithItsBacklogIsFresh) {
   EXPECT_LT(age_s('A'), 10);
 }
 
-// Until its next batch is overdue, it may be the first of a late feed.
-TEST_F(Uploads, OneFromBeforeALivingFeedAgesItOnlyForItsFirstMinutes) {
+TEST_F(Uploads, OneFromBeforeALivingFeedDoesNotAgeIt) {
   fleets_ = {{'D', {8}}};
   run_for(10s);
-  upload('E', {.cars = 200, .late_s = 100}, 1800);
-  test::expect_known_bug("traffic-upload-ages-young-feed", ages_during(23min, 'D').second < 6);
+  upload('E', {.cars = 200, .late_s = 100, .is_backfill = true}, 1800);
+  EXPECT_LT(ages_during(23min, 'D').second, 6);
   EXPECT_LT(ages_during(11min, 'D').second, 6);
   fleets_['D'] = {1};
   run_for(11min);
@@ -489,7 +521,7 @@ TEST_F(Uploads, ABackfillFromBeforeALivingFeedDoesNotAgeItWhileItComes) {
   fleets_ = {{'D', {40}}};
   run_for(75s);
   ASSERT_LT(age_s('D'), 6);
-  fleets_['E'] = {.cars = 320, .late_s = 900};
+  fleets_['E'] = {.cars = 320, .late_s = 900, .is_backfill = true};
   for (int owner = 0; owner < 3; ++owner, take_over()) EXPECT_LT(ages_during(2min, 'D').second, 6) << owner;
   fleets_.erase('E');
   EXPECT_LT(ages_during(30min, 'D').second, 6);
@@ -499,7 +531,7 @@ TEST_F(Uploads, ShortOnesThatComeNowAndThenAreNoLateFeed) {
   fleets_ = {{'D', {8}}};
   run_for(5min);
   for (int uploads = 0; uploads < 4; ++uploads) {
-    upload('E', {.cars = 200, .late_s = 700}, 60);
+    upload('E', {.cars = 200, .late_s = 700, .is_backfill = true}, 60);
     EXPECT_LT(ages_during(10min, 'D').second, 15) << uploads;
   }
 }
@@ -507,10 +539,10 @@ TEST_F(Uploads, ShortOnesThatComeNowAndThenAreNoLateFeed) {
 TEST_F(Uploads, TwoOfTheSameCarsDoNotAgeAWholeFeed) {
   fleets_ = {{'D', {12}}};
   run_for(110s);
-  upload('E', {.cars = 80, .late_s = 2510}, 600);
+  upload('E', {.cars = 80, .late_s = 2510, .is_backfill = true}, 600);
   EXPECT_LT(ages_during(9min, 'D').second, 15);
-  upload('E', {.cars = 80, .late_s = 2450}, 600);
-  test::expect_known_bug("sender-two-uploads-degrade-whole-feed", ages_during(12min, 'D').second < 15);
+  upload('E', {.cars = 80, .late_s = 2450, .is_backfill = true}, 600);
+  EXPECT_LT(ages_during(12min, 'D').second, 15);
   EXPECT_LT(ages_during(20min, 'D').second, 15);
 }
 
@@ -522,13 +554,13 @@ TEST_F(Uploads, OneThatIsSmallerThanAYoungFeedDoesNotRaiseItsQuorum) {
   fleets_ = {{'A', {16}}, {'D', {16}}};
   run_for(1h);
   EXPECT_LT(age_s('A'), 15);
-  test::expect_known_bug("sender-backfill-doubles-quorum", age_s('D') < 600);
+  EXPECT_LT(age_s('D'), 15);
 }
 
 TEST_F(Uploads, ABackfillFromBeforeALivingFeedDoesNotAgeItOnceItHasEnded) {
   fleets_ = {{'D', {8}}};
   run_for(10s);
-  fleets_['E'] = {.cars = 2000, .late_s = 900, .sends_every_s = 10};
+  fleets_['E'] = {.cars = 2000, .late_s = 900, .sends_every_s = 10, .is_backfill = true};
   run_for(11min);
   fleets_.erase('E');
   run_for(10min);
@@ -545,7 +577,7 @@ TEST_F(Uploads, ABackfillThatReachesThePresentNeverAgesAFeedThatBeganBeforeIt) {
   run_for(21min);
   // An hour is pushed in three minutes.
   for (int late_s = 3420; late_s >= 0; late_s -= 95) {
-    upload('E', {.cars = 200, .late_s = late_s}, 100);
+    upload('E', {.cars = 200, .late_s = late_s, .is_backfill = true}, 100);
     run_for(4s);
   }
   EXPECT_LT(ages_during(40min, 'D').second, 6);
@@ -564,7 +596,7 @@ TEST_F(Uploads, HistoryThatHasKeptComingForHoursIsAFeedWhoseLossShows) {
 TEST_F(Uploads, OneLargeUploadDoesNotAgeAFeedThatIsOlderThanIt) {
   fleets_ = {{'D', {5}}};
   run_for(20min);
-  upload('E', {.cars = 100, .late_s = 200}, 500);
+  upload('E', {.cars = 100, .late_s = 200, .is_backfill = true}, 500);
   take_over();
   EXPECT_LT(ages_during(25min, 'D').second, 15);
 }
@@ -572,14 +604,14 @@ TEST_F(Uploads, OneLargeUploadDoesNotAgeAFeedThatIsOlderThanIt) {
 TEST_F(Uploads, OneThatCoversMostOfAYoungFeedsLifeDoesNotAgeIt) {
   fleets_ = {{'D', {5}}};
   run_for(12min);
-  upload('E', {100}, 500);
+  upload('E', {.cars = 100, .is_backfill = true}, 500);
   EXPECT_LT(ages_during(25min, 'D').second, 15);
 }
 
 TEST_F(Uploads, OneLargeUploadDoesNotAgeAFeedThatHadRunForLongerBeforeIt) {
   fleets_ = {{'D', {5}}};
   run_for(25min);
-  upload('E', {.cars = 100, .late_s = 200}, 500);
+  upload('E', {.cars = 100, .late_s = 200, .is_backfill = true}, 500);
   take_over();
   EXPECT_LT(ages_during(25min, 'D').second, 15);
 }
