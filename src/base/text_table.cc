@@ -108,6 +108,7 @@ char TextTable::separator_of(std::string_view line) const {
 }
 
 size_t TextTable::required_columns() const { return std::ranges::count(columns_, true, &Column::required); }
+size_t TextTable::headless_columns() const { return std::ranges::count(columns_, false, &Column::needs_header); }
 
 size_t TextTable::column_named(std::string_view cell) const {
   const std::string wanted = simplified(cell);
@@ -171,11 +172,11 @@ bool TextTable::next() {
 // As where files were joined, and one had no last line end. The first sound row stands in for a header.
 void TextTable::refuse_rows_run_together() {
   const bool is_first = cells_in_first_row_ == 0;
-  if (holds_second_row(columns_.size()) || (is_first && holds_second_row(cells_.size()) && is_next_row_narrower())) {
+  if (holds_second_row(headless_columns()) || (is_first && holds_second_row(cells_.size()) && is_next_row_narrower())) {
     malformed_ = "another row starts within this one; is a line end missing?";
   } else if (is_first) {
     cells_in_first_row_ = cells_.size();
-  } else if (cells_.size() > std::max(columns_.size(), cells_in_first_row_) && !is_free_text(cells_.size() - 1)) {
+  } else if (cells_.size() > std::max(headless_columns(), cells_in_first_row_) && !is_free_text(cells_.size() - 1)) {
     malformed_ = fmt::format("{} cells, but the first row has {}", cells_.size(), cells_in_first_row_);
   }
 }

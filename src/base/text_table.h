@@ -29,6 +29,8 @@ class TextTable {
     bool is_numeric = false;
     // Knows a value that other columns hardly have. Further along a line, it gives away a second row.
     bool (*is_telltale)(std::string_view cell) = nullptr;
+    // Only a header can give it. Such columns come last.
+    bool needs_header = false;
   };
 
   // Without a header, `columns` are taken to come in this order, so the required ones must be first. Reads up to the
@@ -80,6 +82,7 @@ class TextTable {
   bool is_rest_a_comment() const;
   bool is_blank() const;
   size_t required_columns() const;
+  size_t headless_columns() const;
   size_t required_columns_named(bool skips_ignored) const;
   void refuse_header_within_row(size_t fewest_names) const;
   void refuse_rows_run_together();

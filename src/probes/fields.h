@@ -23,7 +23,7 @@ inline std::vector<TextTable::Column> probe_columns() {
           {{"speed", "speed_m_s", "speed_mps"}, false},
           {{"accuracy", "accuracy_m"}, false},
           {{"vehicle", "vehicle_type"}, false},
-          {{"sequence"}, false}};
+          {.names = {"sequence"}, .required = false, .needs_header = true}};
 }
 
 // A column of that name may mean something else, so what is no count is left out, and is no error.

@@ -109,15 +109,18 @@ KESTREL_HOT_PATH void SquareCensus::sight(std::vector<int64_t> more) {
   merge(needed);
 }
 
-void SquareCensus::merge(const SquareCensus& other) {
+int32_t SquareCensus::merge(const SquareCensus& other) {
   std::vector<int64_t> both;
   both.reserve(sightings.size() + other.sightings.size());
   std::ranges::set_union(sightings, other.sightings, std::back_inserter(both));
   sightings = std::move(both);
+  int32_t earliest = INT32_MAX;
   for (const auto& [key, drivers] : other.under_way) {
     uint32_t& known = under_way[key];
+    if (drivers > known) earliest = std::min(earliest, key.first);
     known = std::max(known, drivers);
   }
+  return earliest;
 }
 
 KESTREL_HOT_PATH void SquareCensus::forget_before(int64_t second, int64_t tick) {
@@ -154,9 +157,10 @@ KESTREL_HOT_PATH std::optional<int64_t> time_of_quorum(std::span<const SquareCen
 
 DriversByTick::DriversByTick(const SquareCensus& square, int64_t first_minute, size_t minutes) {
   const size_t ticks = (minutes + 1) * kTicksPerMinute;
-  for (const auto& [key, drivers] : square.under_way) {
+  const auto first = square.under_way.lower_bound({first_minute * kTicksPerMinute, 0});
+  for (const auto& [key, drivers] : std::ranges::subrange{first, square.under_way.end()}) {
     const auto tick = static_cast<size_t>(key.first - first_minute * kTicksPerMinute);
-    if (tick >= ticks) continue;
+    if (tick >= ticks) break;
     const auto count_in = [&](std::vector<uint32_t>& counts) {
       if (counts.empty()) counts.resize(ticks);
       counts[tick] += drivers;
@@ -187,11 +191,11 @@ uint32_t DriversByTick::most_overdue() const {
   return most;
 }
 
-uint32_t DriversByTick::at_opening(uint32_t least_feed, size_t since_tick) const {
+uint32_t DriversByTick::at_opening(uint32_t least_feed) const {
   const auto first = std::ranges::find_if(all_, [=](uint32_t drivers) { return drivers >= least_feed; });
   const auto ticks_before = std::count_if(all_.begin(), first, std::identity{});
   const int64_t tick = first - all_.begin();
-  if (std::cmp_less(tick, since_tick) || ticks_before > kTicksPerMinute) return 0;
+  if (tick == 0 || ticks_before > kTicksPerMinute) return 0;
   const auto for_three_ticks = [this](int64_t from) {
     return std::min({all_at(from), all_at(from + 1), all_at(from + 2)});
   };

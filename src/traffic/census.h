@@ -39,7 +39,8 @@ struct SquareCensus {
     const bool is_latest = !under_way.empty() && under_way.rbegin()->first == std::pair{tick, name};
     ++(is_latest ? under_way.rbegin()->second : under_way[{tick, name}]);
   }
-  void merge(const SquareCensus& other);
+  // Returns the earliest tick whose count rose, or INT32_MAX.
+  int32_t merge(const SquareCensus& other);
   // Also drops the sightings that no count can need.
   void forget_before(int64_t second, int64_t tick);
   void keep(auto& keeper) { keeper(sightings, under_way); }
@@ -80,8 +81,8 @@ class DriversByTick {
   // The most drivers at any tick of which `is_much_overdue` holds.
   uint32_t most_overdue() const;
   // Of the drivers with whom a feed began, the most that were under way for half a minute. The feed begins once it has
-  // `least_feed` drivers. It is 0 if that was before `since_tick`, or if fewer had been under way for over a minute.
-  uint32_t at_opening(uint32_t least_feed, size_t since_tick) const;
+  // `least_feed` drivers. It is 0 if that was before these minutes, or if fewer had been under way for over a minute.
+  uint32_t at_opening(uint32_t least_feed) const;
   // The latest of the first `ticks` at which so many were under way. A few drivers reach a brief peak by chance. So up
   // to kSample must have been for a minute, like the usual ones, unless there are twice as many.
   std::optional<int64_t> last_with(uint32_t drivers, int64_t ticks) const;

@@ -20,10 +20,9 @@ constexpr int64_t kOldJamS = to_ms(Places::kOldAfter) / 1000;
 // Fixes are accepted for an hour. Each tells of the minute or two before it, and a minute's drivers depend on the next
 // minute's ticks too.
 constexpr int64_t kOpenMinutes = 60 + 4;
-// The crowd with which a feed began is taken for that feed for so long.
-constexpr int64_t kOpeningMinutes = 22;
-// Only overdue fixes add to ticks that are half as old as this, so neighbours have long been told the rest.
-constexpr int64_t kNewsS = 2 * SquareCensus::kOverdueAfterS;
+// Only overdue fixes add to minutes that are half as old, so neighbours have long been told the rest. The crowd with which
+// a feed began is taken for that feed for as long.
+constexpr int64_t kRecentMinutes = 2 * SquareCensus::kOverdueAfterS / 60;
 constexpr int64_t kFixesOfOldDriver = 30;
 constexpr int64_t kFedForS = 20;
 constexpr int64_t kStillAfterS = 15;
@@ -160,11 +159,18 @@ void Places::undate() {
 }
 
 int64_t Places::first_open_minute() const { return now() / 60 - kOpenMinutes; }
+int64_t Places::first_recent_minute() const { return now() / 60 - kRecentMinutes; }
+
+void Places::note_change_at(int64_t tick) {
+  // A minute's drivers depend on the next minute's ticks too.
+  if (tick < (first_recent_minute() + 1) * 60 / kTickS) has_learned_earlier_ = false;
+}
 
 void Places::pass_time(Stamp now) {
   if (const int64_t minutes = std::min(to_ms(now) / 60'000 - to_ms(now_) / 60'000, kOpenMinutes); minutes > 0) {
     file_reports();
-    const BySquare<DriversByTick> ticks = open_ticks();
+    has_learned_earlier_ = false;
+    const BySquare<DriversByTick> ticks = ticks_in(first_open_minute(), kOpenMinutes);
     for (auto& [square, place] : places_) {
       const std::vector<MinuteDrivers> open = total_in(squares_near(square), ticks).by_minute_and_lateness();
       for (int64_t at = 0; at < std::min(minutes, std::ssize(open)); ++at)
@@ -225,7 +231,12 @@ void Places::file_reports() {
     sightings.push_back(sighting);
     if (sightings.size() == kMostUncounted) census_[square].sight(std::exchange(sightings, {}));
   }
-  for (const auto& [square, name, tick] : ticked_) census_[square].count_under_way(tick, name);
+  int32_t earliest = INT32_MAX;
+  for (const auto& [square, name, tick] : ticked_) {
+    census_[square].count_under_way(tick, name);
+    earliest = std::min(earliest, tick);
+  }
+  note_change_at(earliest);
   sighted_.clear();
   ticked_.clear();
 }
@@ -234,7 +245,7 @@ void Places::file_reports() {
 void Places::add(const News& news) {
   if (news.made < timeline_.resumed || news.made >= now_ + 1s) return;
   file_reports();
-  for (const auto& [key, square] : news.census) census_[Square{key}].merge(square);
+  for (const auto& [key, square] : news.census) note_change_at(census_[Square{key}].merge(square));
 }
 
 std::vector<const SquareCensus*> Places::census_of(std::span<const Square> squares) const {
@@ -246,31 +257,47 @@ std::vector<const SquareCensus*> Places::census_of(std::span<const Square> squar
   return all;
 }
 
-BySquare<DriversByTick> Places::open_ticks() const {
+BySquare<DriversByTick> Places::ticks_in(int64_t first_minute, int64_t minutes) const {
   BySquare<DriversByTick> ticks;
-  for (const auto& [square, census] : census_) ticks[square] = {census, first_open_minute(), kOpenMinutes};
+  for (const auto& [square, census] : census_) ticks[square] = {census, first_minute, static_cast<size_t>(minutes)};
   return ticks;
 }
 
 // The remains of a failed feed show how many fixes one driver sends, and so how many drivers the whole of it had.
-void Places::convert_old_fixes(UsualDrivers& usual) const {
+void Places::convert_old_fixes() {
   constexpr int64_t kEnoughMs = 300'000;
-  if (usual.old_fixes == 0 || fix_rate_.under_way_ms < kEnoughMs) return;
-  const int64_t drivers = std::exchange(usual.old_fixes, 0) * fix_rate_.under_way_ms / 60'000 / fix_rate_.fixes;
-  usual.hour = {std::max(usual.at(now() / 60), static_cast<uint32_t>(drivers))};
+  if (fix_rate_.under_way_ms < kEnoughMs) return;
+  for (auto& [square, place] : places_) {
+    UsualDrivers& usual = place.settled;
+    if (usual.old_fixes == 0) continue;
+    const int64_t drivers = std::exchange(usual.old_fixes, 0) * fix_rate_.under_way_ms / 60'000 / fix_rate_.fixes;
+    usual.hour = {std::max(usual.at(now() / 60), static_cast<uint32_t>(drivers))};
+  }
+  fix_rate_ = {};
+  has_learned_earlier_ = false;
+}
+
+void Places::learn_earlier_minutes() {
+  if (std::exchange(has_learned_earlier_, true)) return;
+  const BySquare<DriversByTick> ticks = ticks_in(first_open_minute(), kOpenMinutes - kRecentMinutes);
+  for (auto& [square, place] : places_) {
+    const DriversByTick under_way = total_in(squares_near(square), ticks);
+    place.earlier = place.settled;
+    for (int64_t minute = first_open_minute(); const uint32_t drivers : under_way.by_minute())
+      place.earlier.learn(minute++, drivers, place.set_drivers);
+    place.earlier_overdue = under_way.most_overdue();
+  }
 }
 
 // Two kinds of drivers are usual before the median has them. A feed that began under a minute ago has no median yet. And
 // an overdue sender is always missing from the latest minutes, which could outvote its own for good.
 void Places::find_usual(const DriversByTick& under_way, Place& place) const {
-  convert_old_fixes(place.settled);
-  UsualDrivers usual = place.settled;
-  for (int64_t minute = first_open_minute(); const uint32_t drivers : under_way.by_minute())
+  UsualDrivers usual = place.earlier;
+  for (int64_t minute = first_recent_minute(); const uint32_t drivers : under_way.by_minute())
     usual.learn(minute++, drivers, place.set_drivers);
-  uint32_t drivers = std::max(usual.at(now() / 60), under_way.most_overdue());
+  uint32_t drivers = std::max({usual.at(now() / 60), place.earlier_overdue, under_way.most_overdue()});
   place.can_starve = place.set_drivers.value_or(drivers) >= SquareFeed::kSeveralDrivers;
-  if (place.is_young())
-    drivers = std::max(drivers, under_way.at_opening(kLeastQuorum, (kOpenMinutes - kOpeningMinutes) * 60 / kTickS));
+  if (place.earlier.minutes_learned == 0) drivers = std::max(drivers, under_way.at_opening(kLeastQuorum));
   place.usual = place.set_drivers.value_or(drivers);
   place.minutes = place.set_drivers ? SquareFeed::kSettledMinutes : std::max<size_t>(usual.hour.size(), drivers != 0);
 }
@@ -284,7 +311,9 @@ void Places::count_sightings() {
 
 void Places::close_round() {
   count_sightings();
-  const BySquare<DriversByTick> ticks = open_ticks();
+  convert_old_fixes();
+  learn_earlier_minutes();
+  const BySquare<DriversByTick> ticks = ticks_in(first_recent_minute(), kRecentMinutes);
   std::optional<int64_t> newest;
   for (auto& [square, place] : places_) {
     date(square, ticks, place);
@@ -307,7 +336,7 @@ std::optional<int64_t> Places::last_quorum(std::span<const SquareCensus* const> 
   const uint32_t quarter = quarter_of(usual);
   const std::optional<int64_t> sighted = time_of_quorum(census, quorum_of(usual));
   if (!sighted) return std::nullopt;
-  const int64_t first_s = first_open_minute() * 60;
+  const int64_t first_s = first_recent_minute() * 60;
   std::optional<int64_t> until;
   if (const auto tick = under_way.last_with(quarter, (now() - first_s) / kTickS + 1))
     until = first_s + (*tick + 1) * kTickS;
@@ -442,7 +471,7 @@ std::map<RegionId, Places::News> Places::news() const {
       const uint64_t lot = mix64(mix64(to_ms(now_) + counter_) + neighbour.value);
       if (lot / kMostTold > UINT64_MAX / neighbours.size()) continue;
       all.try_emplace(neighbour, News{now_}).first->second.census[square.key] =
-          news_in(census, (now() - kNewsS) / kTickS);
+          news_in(census, first_recent_minute() * 60 / kTickS);
     }
   }
   return all;

@@ -138,19 +138,21 @@ class Places {
     }
     keeper(census_, jam_heard_, heard_, now_, forgotten_until_, newest_, senders_lead_ms_, senders_leads_ms_);
     keeper(fix_rate_);
+    if (keeper.is_loading()) has_learned_earlier_ = false;
   }
 
  private:
   // Times are seconds of the cluster's time.
   struct Place {
-    bool is_young() const { return settled.minutes_learned == 0; }
-
     std::optional<uint32_t> set_drivers;
     // The other regions with a place nearby.
     std::vector<RegionId> neighbours;
     // Of the minutes to which no late fix can add any more.
     UsualDrivers settled;
-    // With the later minutes too.
+    // With the earlier of the open minutes too, and their most overdue drivers. These two follow from the rest.
+    UsualDrivers earlier;
+    uint32_t earlier_overdue = 0;
+    // With all minutes.
     uint32_t usual = 0;
     uint32_t minutes = 0;
     std::optional<int64_t> time;
@@ -181,15 +183,19 @@ class Places {
   };
 
   int64_t now() const { return to_ms(now_) / 1000; }
+  // Fixes can still add to the open minutes. Nearly all add to the recent ones, so only those are read in every round.
   int64_t first_open_minute() const;
+  int64_t first_recent_minute() const;
+  void note_change_at(int64_t tick);
+  void learn_earlier_minutes();
   const Place& place_at(Square square) const;
   std::vector<const SquareCensus*> census_of(std::span<const Square> squares) const;
-  BySquare<DriversByTick> open_ticks() const;
+  BySquare<DriversByTick> ticks_in(int64_t first_minute, int64_t minutes) const;
   // The most that a jam of that age may have, if the calendar was slow.
   int64_t doubted_s(int64_t jam_age_s) const;
   int64_t date_of_old_jam(Square square) const;
   void note_senders_lead();
-  void convert_old_fixes(UsualDrivers& usual) const;
+  void convert_old_fixes();
   void find_usual(const DriversByTick& under_way, Place& place) const;
   void file_reports();
   void count_sightings();
@@ -218,6 +224,7 @@ class Places {
   std::vector<int64_t> senders_leads_ms_;
 
   FixRate fix_rate_;
+  bool has_learned_earlier_ = false;
 
   Stamp now_;
   // The census lacks sightings up to this second that an earlier owner had.

@@ -131,7 +131,7 @@ TEST(PackBatch, HashesDriversUnderTheClustersKey) {
 
 TEST(PackBatch, ReadsTheBinaryFormAsProtobufDoes) {
   const test::Town town{"A-B"};
-  ASSERT_EQ(v1::Probe::descriptor()->field_count(), 8) << "read_probe() must know the new field";
+  ASSERT_EQ(v1::Probe::descriptor()->field_count(), 9) << "read_probe() must know the new field";
   Random random{1};
   v1::PushProbesRequest request;
   for (int i = 0; i < 8; ++i) {
@@ -140,6 +140,7 @@ TEST(PackBatch, ReadsTheBinaryFormAsProtobufDoes) {
     if (i % 2 == 0) probe.set_heading(10 * i);
     if (i % 3 == 0) probe.set_speed(i);
     if (i % 4 == 1) probe.set_accuracy(5 * i);
+    if (i % 4 == 3) probe.set_sequence(30'000 * i);
     if (i == 2) probe.set_vehicle("bicycle");
     if (i == 6) probe.clear_driver();
   }

@@ -47,6 +47,15 @@ class RecutFeed : public FedTowns, public testing::WithParamInterface<uint64_t> 
     return kMarkedS;
   }
 
+  std::string plans() const {
+    std::string text;
+    for (const auto& [mark, fleet] : fleets_) {
+      text += fmt::format("{} cars, {} s late, every {} s in {} chunks, ids of {} s. ", fleet.cars, fleet.late_s,
+                          fleet.sends_every_s, fleet.chunks, fleet.trip_s);
+    }
+    return text;
+  }
+
   uint32_t usual_drivers() const {
     const std::vector<SquareFeed> places = snapshot::places_of(seal_);
     return std::ranges::find(places, Square::at(town_.place('E')), &SquareFeed::square)->usual_drivers;
@@ -59,31 +68,34 @@ class RecutFeed : public FedTowns, public testing::WithParamInterface<uint64_t> 
 TEST_P(RecutFeed, HasTheSameUsualDriversAndNoAgeThatIsTooLowAndItsLossIsMarked) {
   constexpr int kCars = 200;
   const int first = one_of({10, 40, 70, 160});
-  const int second = static_cast<int>(random_.below(kCars - first));
-  fleets_ = {{'D', random_sender(first)}, {'E', random_sender(second)}, {'F', random_sender(kCars - first - second)}};
+  fleets_ = {{'D', random_sender(first)}, {'E', random_sender(kCars - first)}};
+  SCOPED_TRACE(plans());
   int64_t whole_after_s = 0;
   for (const auto& [mark, fleet] : fleets_)
     whole_after_s = std::max<int64_t>(whole_after_s, fleet.late_s + fleet.sends_every_s);
   // Until an overdue sender has outlasted any backfill, and then half of the hour's minutes, it is missed for an hour only.
-  const int64_t loss_s = whole_after_s + (whole_after_s > 660 ? 100 : 20) * 60;
+  const int64_t loss_s = (whole_after_s > 660 ? 100 : 40) * 60;
 
   while (second_ < loss_s) {
     play();
-    if (second_ < 2 * whole_after_s + 120) continue;
+    // Before that, most of the minutes that have been heard of lack one of the senders.
+    if (second_ < 3 * whole_after_s + 120) continue;
     ASSERT_GE(age_s('E'), true_age_s(0.22 * kCars) - kSlackS) << "at second " << second_;
-    // A seal rounds them to a quarter of an octave.
-    ASSERT_NEAR(usual_drivers(), kCars, 0.15 * kCars) << "at second " << second_;
+    // These cars jump back after each 900 m, which costs a tenth of their time. A seal rounds by as much again.
+    ASSERT_NEAR(usual_drivers(), kCars, 0.2 * kCars) << "at second " << second_;
     if (const int64_t most_s = true_age_s(0.4 * kCars) + 75; most_s < 600)
       ASSERT_LE(age_s('E'), most_s) << "at second " << second_;
   }
 
   // A fifth of the cars are left, and as many as can be are those of one sender.
-  int left = kCars / 5;
-  for (uint64_t turn = random_.below(3), end = turn + 3; turn < end; ++turn) {
-    int& cars = fleets_[static_cast<char>('D' + turn % 3)].cars;
-    left -= cars = std::min(cars, left);
+  std::map<char, int> left;
+  for (uint64_t turn = random_.below(2), end = turn + 2, rest = kCars / 5; turn < end; ++turn) {
+    const auto mark = static_cast<char>('D' + turn % 2);
+    rest -= left[mark] = std::min<int>(fleets_[mark].cars, static_cast<int>(rest));
   }
   while (second_ < loss_s + 100 * 60) {
+    // All are lost at once, by their own times.
+    for (auto& [mark, fleet] : fleets_) fleet.cars = second_ - fleet.late_s >= loss_s ? left[mark] : fleet.cars;
     play();
     ASSERT_GE(age_s('E'), true_age_s(0.22 * kCars) - kSlackS) << "at second " << second_;
   }

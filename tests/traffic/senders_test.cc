@@ -33,7 +33,7 @@ double delay_from_frozen_gateway_s(Told told, uint64_t seed, bool changes_owner 
   const Car phone{.every_s = std::array{2.0, 4.0, 10.0}[random.below(3)], .has_sensors = random.below(2) == 0};
   street.drive_every(random.uniform(2, 5), street.free_flow(), 0, 400, phone);
   const auto cars = take_cars(street, told);
-  for (int second = 0; second < 900; second += 3) street.drive(street.free_flow(), second, {}, second + 24);
+  for (int second = 0; second < 900; ++second) street.drive(street.free_flow(), second, {}, second + 24);
   for (auto [driver, fixes] : cars) {
     const bool freezes = std::erase_if(fixes, [](const Fix& fix) { return second_of(fix) > 400; }) != 0;
     while (freezes && !fixes.empty() && second_of(fixes.back()) < 900) {
