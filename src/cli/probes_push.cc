@@ -92,7 +92,8 @@ probes::Pusher::Totals push_lines(LineReader lines, const Options& options, cons
              bad_rows.flush();
              give_up(cause);
            },
-       .unwanted = options.unwanted, .declarer = declarer_of(options)}};
+       .unwanted = options.unwanted,
+       .declarer = declarer_of(options)}};
   size_t last_line = 0;
   try {
     read_probes(std::move(lines), fields, bad_rows,
@@ -165,7 +166,8 @@ void push_topic(const Options& options, const probes::FieldMap& fields) {
                              },
                          .name_line = probes::KafkaConsumer::name_of,
                          .remedy = "the group will read again what is not stored",
-                         .unwanted = options.unwanted, .declarer = declarer_of(options)}};
+                         .unwanted = options.unwanted,
+                         .declarer = declarer_of(options)}};
   {
     const std::jthread reporter = every(from_seconds(options.report_s), [&] {
       bad_rows.flush();

@@ -156,7 +156,7 @@ Result<FieldMap> parse_field_map(std::span<const std::string> entries) {
     if (field == kFieldCount || sign >= entry.size() - 1) {
       return error(Code::kInvalidArgument,
                    "'{}' is not FIELD=PATH, with one of driver, time, lon, lat, heading, speed, accuracy, vehicle "
- "and sequence",
+                   "and sequence",
                    entry);
     }
     std::string& pointer = fields[field] = entry.substr(sign + 1);

@@ -142,7 +142,8 @@ Result<v1::PushProbesResponse> Pusher::send_patiently(const Batch& batch) {
   Result<v1::PushProbesResponse> reply =
       error(Code::kDeadlineExceeded, "no majority of ingest nodes has confirmed a batch in time");
   while (true) {
-    auto outcome = options_.declarer.send(*batch.request, options_.patience > 0s ? give_up - BootClock::now() : kLongestTry, send_);
+    auto outcome = options_.declarer.send(*batch.request,
+                                          options_.patience > 0s ? give_up - BootClock::now() : kLongestTry, send_);
     if (!outcome) return reply;
     reply = std::move(*outcome);
     if (reply || !is_transient(reply.error().code)) return reply;

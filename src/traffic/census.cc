@@ -230,7 +230,8 @@ std::vector<MinuteDrivers> DriversByTick::by_minute_and_lateness() const {
   const std::vector<uint32_t> timely = overdue_.empty() ? all : minutes_of(timely_ticks);
   const std::vector<uint32_t> prompt = late_.empty() ? timely : minutes_of(without(late_, timely_ticks));
   std::vector<MinuteDrivers> minutes(all.size());
-  for (size_t minute = 0; minute < all.size(); ++minute) minutes[minute] = {all[minute], timely[minute], prompt[minute]};
+  for (size_t minute = 0; minute < all.size(); ++minute)
+    minutes[minute] = {all[minute], timely[minute], prompt[minute]};
   return minutes;
 }
 

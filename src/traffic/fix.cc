@@ -196,10 +196,11 @@ Result<Moment> unpack_fixes(std::string_view part, std::vector<Fix>& fixes, Prof
     fixes.push_back(unpack_fix(Bits{{part.data() + at, kPackedFixBytes}}, header->received.unix_ms));
   }
   if (!header->has_trailer) return header->received;
-  for (size_t at = 0; Fix& fix : fixes) {
+  for (size_t at = 0; Fix & fix : fixes) {
     fix.sender = trailer.sender;
     fix.is_backfill = trailer.is_backfill != 0;
-    if (at < trailer.sequences) std::memcpy(&fix.sequence, &part[end + at++ * sizeof fix.sequence], sizeof fix.sequence);
+    if (at < trailer.sequences)
+      std::memcpy(&fix.sequence, &part[end + at++ * sizeof fix.sequence], sizeof fix.sequence);
   }
   return header->received;
 }

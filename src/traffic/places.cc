@@ -20,8 +20,8 @@ constexpr int64_t kOldJamS = to_ms(Places::kOldAfter) / 1000;
 // Fixes are accepted for an hour. Each tells of the minute or two before it, and a minute's drivers depend on the next
 // minute's ticks too.
 constexpr int64_t kOpenMinutes = 60 + 4;
-// Only overdue fixes add to minutes that are half as old, so neighbours have long been told the rest. The crowd with which
-// a feed began is taken for that feed for as long.
+// Only overdue fixes add to minutes that are half as old, so neighbours have long been told the rest. The crowd with
+// which a feed began is taken for that feed for as long.
 constexpr int64_t kRecentMinutes = 2 * SquareCensus::kOverdueAfterS / 60;
 constexpr int64_t kFixesOfOldDriver = 30;
 constexpr int64_t kFedForS = 20;
@@ -289,8 +289,8 @@ void Places::learn_earlier_minutes() {
   }
 }
 
-// Two kinds of drivers are usual before the median has them. A feed that began under a minute ago has no median yet. And
-// an overdue sender is always missing from the latest minutes, which could outvote its own for good.
+// Two kinds of drivers are usual before the median has them. A feed that began under a minute ago has no median yet.
+// And an overdue sender is always missing from the latest minutes, which could outvote its own for good.
 void Places::find_usual(const DriversByTick& under_way, Place& place) const {
   UsualDrivers usual = place.earlier;
   for (int64_t minute = first_recent_minute(); const uint32_t drivers : under_way.by_minute())

@@ -39,8 +39,8 @@ enum class Worth : uint8_t {
 //    under way at once.
 //
 // Each fix counts at its own time, so neither the lifetimes of ids, nor the cuts of batches, nor lateness change the
-// drivers of any minute. Only a declared backfill counts for nothing. Lateness matters in two ways alone: overdue drivers
-// are usual at once, and what may have been one upload is usual only for an hour (see UsualDrivers::settle).
+// drivers of any minute. Only a declared backfill counts for nothing. Lateness matters in two ways alone: overdue
+// drivers are usual at once, and what may have been one upload is usual only for an hour (see UsualDrivers::settle).
 //
 // query/reply/citation.h has the fifth sentence. Use from one thread at a time. Keeps a copy of the map.
 class Places {

@@ -181,9 +181,7 @@ INSTANTIATE_TEST_SUITE_P(, Ages, testing::ValuesIn(simulation::seeds(12)), testi
 
 class AgesAfterALateFirstQuorum : public Ages {};
 
-TEST_P(AgesAfterALateFirstQuorum, AreTheSame) {
-  EXPECT_TRUE(are_the_same_if_troubled());
-}
+TEST_P(AgesAfterALateFirstQuorum, AreTheSame) { EXPECT_TRUE(are_the_same_if_troubled()); }
 
 INSTANTIATE_TEST_SUITE_P(, AgesAfterALateFirstQuorum, testing::Values(52, 96), testing::PrintToStringParamName());
 

@@ -32,7 +32,8 @@ class RecutFeed : public FedTowns, public testing::WithParamInterface<uint64_t> 
     for (int64_t second = second_ + 1; second <= second_ + 5; ++second) {
       for (const auto& [mark, fleet] : fleets_) {
         if ((second - 1) % fleet.sends_every_s != 0) continue;
-        for (int ago_s = 0; ago_s < fleet.sends_every_s; ++ago_s) reported_[second - fleet.late_s - ago_s] += fleet.cars;
+        for (int ago_s = 0; ago_s < fleet.sends_every_s; ++ago_s)
+          reported_[second - fleet.late_s - ago_s] += fleet.cars;
       }
     }
     run_for(5s);
@@ -73,7 +74,8 @@ TEST_P(RecutFeed, HasTheSameUsualDriversAndNoAgeThatIsTooLowAndItsLossIsMarked) 
   int64_t whole_after_s = 0;
   for (const auto& [mark, fleet] : fleets_)
     whole_after_s = std::max<int64_t>(whole_after_s, fleet.late_s + fleet.sends_every_s);
-  // Until an overdue sender has outlasted any backfill, and then half of the hour's minutes, it is missed for an hour only.
+  // Until an overdue sender has outlasted any backfill, and then half of the hour's minutes, it is missed for an hour
+  // only.
   const int64_t loss_s = (whole_after_s > 660 ? 100 : 40) * 60;
 
   while (second_ < loss_s) {

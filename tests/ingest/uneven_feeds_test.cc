@@ -165,7 +165,7 @@ class UpgradedLoss : public UpgradedFeed, public testing::WithParamInterface<uin
 TEST_P(UpgradedLoss, StaysOldUntilTheFeedIsBackHoweverOftenPhonesSend) {
   Random random{GetParam()};
   Fleet whole{.cars = std::array{100, 300, 600}[random.below(3)],
-                    .fix_every_s = std::array{1, 2, 4, 15, 30}[random.below(5)]};
+              .fix_every_s = std::array{1, 2, 4, 15, 30}[random.below(5)]};
   // Their road is only 900 m long.
   whole.speed_m_s = std::clamp(60 / whole.fix_every_s, 4, 10);
   fleets_['A'] = whole;
@@ -178,7 +178,8 @@ TEST_P(UpgradedLoss, StaysOldUntilTheFeedIsBackHoweverOftenPhonesSend) {
   EXPECT_GT(ages_during(70min, 'A').first, 600);
   fleets_['A'] = whole;
   run_for(3min);
-  EXPECT_LT(ages_during(5min, 'A').second, 15 + whole.fix_every_s) << snapshot::places_of(seal_).front().usual_drivers << " usual of " << whole.cars;
+  EXPECT_LT(ages_during(5min, 'A').second, 15 + whole.fix_every_s)
+      << snapshot::places_of(seal_).front().usual_drivers << " usual of " << whole.cars;
 }
 
 INSTANTIATE_TEST_SUITE_P(, UpgradedLoss, testing::ValuesIn(simulation::seeds(8)), testing::PrintToStringParamName());

@@ -98,7 +98,8 @@ Result<PackedBatch> Intake::decode_and_pack(net::Exchange& exchange) {
   if (!now) return error_of(now);
   const DriverHasher& hasher = by->hasher;
   if (!exchange.request().has_type(net::kJsonType)) {
-    return pack_encoded_batch(by->map, exchange.request().body, *now, by->stored_key, hasher, &sparse_drivers_, cars_, by->level);
+    return pack_encoded_batch(by->map, exchange.request().body, *now, by->stored_key, hasher, &sparse_drivers_, cars_,
+                              by->level);
   }
   // A message that is used again keeps its probes and their strings, so decoding an ordinary batch allocates nothing.
   constexpr size_t kMaxReusedBytes = 1 << 20;

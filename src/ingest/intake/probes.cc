@@ -305,7 +305,8 @@ Result<traffic::Fix> to_fix(const v1::Probe& probe, int64_t now_unix_ms, const D
 }
 
 Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, Moment now, MapKey stored_key,
-                               const DriverHasher& hash_driver, SparseDrivers* sparse, const CarLabels& cars, FeatureLevel level) {
+                               const DriverHasher& hash_driver, SparseDrivers* sparse, const CarLabels& cars,
+                               FeatureLevel level) {
   if (request.probes_size() > kMaxProbesInBatch) return too_many(request.probes_size());
   Packer packer{map, now, hash_driver, sparse, cars};
   for (const v1::Probe& probe : request.probes()) packer.add(view_of(probe));
@@ -313,7 +314,8 @@ Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest&
 }
 
 Result<PackedBatch> pack_encoded_batch(const map::Map& map, std::string_view request, Moment now, MapKey stored_key,
-                                       const DriverHasher& hash_driver, SparseDrivers* sparse, const CarLabels& cars, FeatureLevel level) {
+                                       const DriverHasher& hash_driver, SparseDrivers* sparse, const CarLabels& cars,
+                                       FeatureLevel level) {
   Packer packer{map, now, hash_driver, sparse, cars};
   int count = 0;
   BatchView batch;

@@ -45,11 +45,13 @@ struct PackedBatch {
 // regions, and a taxi's to the cars' too. If the map has none, it is accepted, counted as ignored, and not stored.
 Result<PackedBatch> pack_batch(const map::Map& map, const v1::PushProbesRequest& request, Moment now,
                                MapKey stored_key = store::kFirstMap, const DriverHasher& hash_driver = {},
-                               SparseDrivers* sparse = nullptr, const CarLabels& cars = {}, FeatureLevel level = kOwnFeatureLevel);
+                               SparseDrivers* sparse = nullptr, const CarLabels& cars = {},
+                               FeatureLevel level = kOwnFeatureLevel);
 // The same for a request in protobuf's binary form, which it reads one probe at a time. Fails too if that is malformed,
 // or has an unknown field.
 Result<PackedBatch> pack_encoded_batch(const map::Map& map, std::string_view request, Moment now,
                                        MapKey stored_key = store::kFirstMap, const DriverHasher& hash_driver = {},
-                                       SparseDrivers* sparse = nullptr, const CarLabels& cars = {}, FeatureLevel level = kOwnFeatureLevel);
+                                       SparseDrivers* sparse = nullptr, const CarLabels& cars = {},
+                                       FeatureLevel level = kOwnFeatureLevel);
 
 }  // namespace kestrel::ingest

@@ -77,7 +77,7 @@ traffic::Places::Memory memory_of(const pb::PlacesMemory& stored) {
                                          .pending_minutes = in.pending_minutes(),
                                          .overdue_minutes = in.history_minutes(),
                                          .overdue_until = in.history_until(),
- .old_fixes = in.old_fixes()};
+                                         .old_fixes = in.old_fixes()};
   }
   for (const pb::PlacesMemory::Jam& jam : stored.jams()) memory.jam_heard[Square{jam.square()}] = jam.heard_stamp_s();
   if (stored.has_senders_lead_ms()) memory.senders_lead_ms = stored.senders_lead_ms();

@@ -63,7 +63,10 @@ Tracker::Tracker(const map::Map& map, RegionId region, int threads, const snapsh
   traffic_.set_timeline(timeline);
   // The other profiles' seals have places that are not their own. The census dates those that are.
   if (start.made_unix_ms() != 0 && map_.profile() == Profile::kCar)
-    traffic_.restore({.newest = stamp_from_ms(start.fixes_stamp_ms()), .entries = snapshot::places_of(start), .counts_fixes = !start.places().counts_drivers()}, started_from_);
+    traffic_.restore({.newest = stamp_from_ms(start.fixes_stamp_ms()),
+                      .entries = snapshot::places_of(start),
+                      .counts_fixes = !start.places().counts_drivers()},
+                     started_from_);
   undate_if_resumed();
   milestones_.push_back({store::Coverage{start.replay_from()}});
 }

@@ -4,8 +4,8 @@
 
 namespace kestrel::traffic {
 
-// What a driver's sequences say about a fix, where its time says otherwise. A counter may begin again at any time, and a
-// column of that name may mean something else, so only two plain cases are believed.
+// What a driver's sequences say about a fix, where its time says otherwise. A counter may begin again at any time, and
+// a column of that name may mean something else, so only two plain cases are believed.
 class FixNumbers {
  public:
   // Call it for each numbered fix with a new time. Returns whether it is the last fix again, stamped anew.

@@ -32,7 +32,8 @@ constexpr int64_t kTellingMs = 50'000;
 bool is_driving(const Fix& fix, const match::Motion& before) {
   constexpr float kLeastSpeed = 5;
   const float elapsed_s = static_cast<float>(fix.unix_ms - before.unix_ms()) * 1e-3F;
-  return fix.speed_m_s >= 0 ? fix.speed_m_s > kLeastSpeed : distance_m(fix.place, before.place()) > kLeastSpeed * elapsed_s;
+  return fix.speed_m_s >= 0 ? fix.speed_m_s > kLeastSpeed
+                            : distance_m(fix.place, before.place()) > kLeastSpeed * elapsed_s;
 }
 
 }  // namespace
@@ -73,7 +74,8 @@ bool Shard::is_echo(const Queued& one, uint32_t track, const Senders& senders) {
   const bool stops_dead = has_same_place && was_driving_[track];
   was_driving_[track] = !has_same_place && is_driving(fix, motion);
   if (stops_dead || !has_same_place)
-    sender_reports_.push_back({fix.sender, !has_same_place, std::min(one.received.date_of(fix.unix_ms), one.received.stamp)});
+    sender_reports_.push_back(
+        {fix.sender, !has_same_place, std::min(one.received.date_of(fix.unix_ms), one.received.stamp)});
   return has_same_place && senders.is_frozen(fix.sender);
 }
 
@@ -374,7 +376,8 @@ void Shard::drop_silent_tracks(int64_t now_unix_ms) {
 void Shard::drop_spare_room() {
   Observations& seen = output().observations;
   const auto shrink = [](auto&... lists) { (lists.shrink_to_fit(), ...); };
-  shrink(queue_, sender_reports_, jobs_, sort_space_, seen.passages, seen.passes, seen.held, seen.losses, seen.first_fixes);
+  shrink(queue_, sender_reports_, jobs_, sort_space_, seen.passages, seen.passes, seen.held, seen.losses,
+         seen.first_fixes);
 }
 
 }  // namespace kestrel::traffic
