@@ -95,6 +95,8 @@ of 20 minutes for good.
 
 ### History and late feeds
 
+[A later design](feeds.md) replaced these rules.
+
 Fixes over ten minutes late first counted only in minutes that had prompt cars too, and those over 20 not at all. That kept a fleet fresh
 beside another's backfill, but hid a feed that was late from its start. The two are the same fixes, and doubt must degrade, so
 both rules are gone. A fix now counts however late it is, as if at most 18 minutes.

@@ -1,6 +1,6 @@
 # Ids that last for one or two batches hid a loss
 
-Status: fixed, unless ids are shorter than a batch. Found by a developer (a model), from a tester's lead that fixes in pairs, newest first, had hidden a loss of 82%.
+Status: fixed, by [counting each fix at its own time](../feeds.md). The rest tells of the time before that. Found by a developer (a model), from a tester's lead that fixes in pairs, newest first, had hidden a loss of 82%.
 
 **Seen.** 200 cars send a batch every five minutes, and take a new id every ten. A loss of 80% was not always marked. Nor was it with batches and ids of two minutes.
 

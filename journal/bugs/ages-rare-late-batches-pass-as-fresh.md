@@ -1,6 +1,6 @@
 # A sender over 18 minutes late, in rare batches, passed as fresh
 
-Status: fixed, unless ids are much shorter than a batch. Seen once by a tester (a model), and then shown by a test.
+Status: fixed, by [counting each fix at its own time](../feeds.md). The rest tells of the time before that. Seen once by a tester (a model), and then shown by a test.
 
 **Seen.** 100 cars that are 1,500 s late join 8 prompt ones. With a batch every five minutes, the mark came 15 minutes after the sender began, and lapsed before each batch.
 With one every ten, it came after 30, and held for under half of the time.

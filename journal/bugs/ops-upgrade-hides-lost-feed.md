@@ -1,6 +1,6 @@
 # An upgrade from 0.8.0 makes a mostly lost feed fresh
 
-Status: open again for a store of 0.8.0 that skips 0.9.0 and 0.10.0. Found by a tester (a model) while testing 0.9.0.
+Status: fixed for a feed that had collapsed under 0.8.0, by [counting each fix at its own time](../feeds.md). The rest tells of the time before that. Found by a tester (a model) while testing 0.9.0.
 
 **Seen.** 600 drivers sent a fix every 15 s to a cluster of 0.8.0, and all but 30 were lost. Answers were degraded. After the upgrade they were unmarked and 13 s old, with 95% of the feed still away. The same loss after the upgrade stays degraded.
 

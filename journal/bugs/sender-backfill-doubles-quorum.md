@@ -1,6 +1,6 @@
 # One small backfill can nearly double a young place's quorum
 
-Status: open. Found by a tester (a model).
+Status: fixed for a declared backfill, and else bounded to 65 minutes, by [counting each fix at its own time](../feeds.md). The rest tells of the time before that. Found by a tester (a model).
 
 **Seen.** A feed has 40 cars. After five minutes, 36 others upload their last quarter of an hour, and then the feed falls to 16. The place grows old and is degraded, still so an hour later. With no upload it stays fresh.
 

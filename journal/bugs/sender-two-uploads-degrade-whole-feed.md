@@ -1,6 +1,6 @@
 # Two uploads of the same cars' old trips degrade a whole feed
 
-Status: open. Found by a tester (a model).
+Status: fixed for a declared backfill, and else bounded to 65 minutes, by [counting each fix at its own time](../feeds.md). The rest tells of the time before that. Found by a tester (a model).
 
 **Seen.** 12 cars are prompt. 80 others upload fixes that are over 40 minutes old: twice 540 s apart, or three times 270 s apart. After the last upload, the age jumps from 5 s to over 600 s.
 One upload, or other ids each time, leaves the place fresh. In the test, the mark is gone 12 minutes after the second.

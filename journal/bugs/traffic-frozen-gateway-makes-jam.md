@@ -9,3 +9,5 @@ Status: open. Found by reading the design (a model), and then shown by a test.
 **Test.** `Devices.NorDoesItMakeOneForANewOwnerThatHasOnlyASummary` is an expected failure.
 
 **Verdict.** Tried and failed. Doubting the repeats of every track that has not driven left the test failing. Putting the note in the summary was not tried. Telling one frozen sender from another that moves needs batches to name their sender, which is a new capability.
+
+**Since then.** [A sender's name, or its fixes' numbers](../feeds.md#senders-and-sequences), tell a frozen gateway from standing cars.

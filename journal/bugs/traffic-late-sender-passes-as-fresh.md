@@ -17,3 +17,5 @@ so short uploads add little.
 
 **Why.** A sender that is 700 s late and dies after half an hour sends the same batches, at the same times, as a backfill of that half hour. Once it has ended, the first needs a lasting mark and the second none.
 Any length at which history becomes usual errs on one side, and [taking it at once](traffic-upload-ages-young-feed.md) degraded whole feeds for days. No fix of such a sender was ever new enough to make its place fresh.
+
+**Since then.** [Senders can declare a backfill](../feeds.md), which tells the two cases apart.

@@ -1,6 +1,6 @@
 # One large upload of history can degrade a young, healthy feed
 
-Status: fixed for history that begins after a living feed, and goes on for up to eight minutes. Found by a tester (a model). Its test had passed only because the fixture lost the upload.
+Status: fixed for a declared backfill, and else bounded to 65 minutes, by [counting each fix at its own time](../feeds.md). The rest tells of the time before that. Found by a tester (a model). Its test had passed only because the fixture lost the upload.
 
 **Seen.** Five cars had sent for 20 minutes, when 500 s of a hundred other cars' history came in one batch, ending 200 s before. The place's age then grew
 for as long as it was watched, to 1,700 s. 0.8.0 forgot such an upload in 135 s.

@@ -162,8 +162,13 @@ class Clients(ClusterTest):
         self.assertEqual([client.route(self.places).duration for _ in range(3)], [self.seconds] * 3)
 
     def test_python_probes(self):
+        from kestrel_client import KestrelError
+
         client = self.python_client(bulk_timeout=PATIENCE_S)
         fix = {"driver": "a", "unix_ms": int(time.time() * 1000), **self.trip[0], "heading": float("nan")}
+        self.assertEqual(client.push_probes([{**fix, "sequence": 2**60}], backfill=True, sender="gate").accepted, 1)
+        with self.assertRaisesRegex(KestrelError, "sender is longer"):
+            client.push_probes([fix], sender="x" * 257)
         receipt = client.push_probes([fix, {**fix, "lat": float("nan")}])
         self.assertEqual((receipt.accepted, list(receipt.rejected)), (1, [1]))
         wait_for("a snapshot", lambda: client.check_receipt(receipt))

@@ -71,8 +71,9 @@ class Grpc(ClusterTest):
                     times, call = self.method(channel, "Matrix").with_call(request, 60, compression=compression)
                     self.assertEqual(times.durations_ms, [self.duration_ms] * 50)
                     self.assertEqual(dict(call.initial_metadata())["kestrel-snapshot"], str(times.snapshot.id))
-            lost = {"driver": "a", "unix_ms": int(time.time() * 1000), "lon": 0, "lat": 0}
-            pushed = self.method(channel, "PushProbes")(self.pb.PushProbesRequest(probes=[lost]))
+            lost = {"driver": "a", "unix_ms": int(time.time() * 1000), "lon": 0, "lat": 0, "sequence": 7}
+            batch = self.pb.PushProbesRequest(probes=[lost], backfill=True, sender="gate")
+            pushed = self.method(channel, "PushProbes")(batch)
             self.assertEqual(len(pushed.rejected), 1)
             self.assertEqual(channel.unary_unary("/grpc.health.v1.Health/Check")(b""), SERVING)
 

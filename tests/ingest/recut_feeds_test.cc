@@ -85,7 +85,8 @@ TEST_P(RecutFeed, HasTheSameUsualDriversAndNoAgeThatIsTooLowAndItsLossIsMarked) 
     ASSERT_GE(age_s('E'), true_age_s(0.22 * kCars) - kSlackS) << "at second " << second_;
     // These cars jump back after each 900 m, which costs a tenth of their time. A seal rounds by as much again.
     ASSERT_NEAR(usual_drivers(), kCars, 0.2 * kCars) << "at second " << second_;
-    if (const int64_t most_s = true_age_s(0.4 * kCars) + 75; most_s < 600)
+    // A jam that is nearly too old dates its place too.
+    if (const int64_t most_s = true_age_s(0.4 * kCars) + 75; most_s < 600 && seal_.places().with_old_jam().empty())
       ASSERT_LE(age_s('E'), most_s) << "at second " << second_;
   }
 
