@@ -260,9 +260,10 @@ void add_options(CLI::App& app, Options& options) {
       ->delimiter(',')
       ->allow_extra_args(false);
   app.add_option("--sender", options.declarer.sender, "The name of the gateway that all of these probes came through");
-  app.add_flag("--backfill,!--no-backfill", options.declarer.backfill,
-               "Whether the probes are old ones that say nothing of the feed's health. By default those over ten "
-               "minutes old are, in a file or in a stream's first two minutes");
+  app.add_flag_function(
+      "--backfill,!--no-backfill", [&](int64_t count) { options.declarer.backfill = count > 0; },
+      "Whether the probes are old ones that say nothing of the feed's health. By default those over ten "
+      "minutes old are, in a file or in a stream's first two minutes");
   // Shows how a file is read. Off, as nothing is stored. Turn it on to try a new kind of file. The gain is not
   // measured. No journal entry covers it.
   app.add_flag("--dry-run", options.dry_run, "Send nothing, and print the probes as JSON Lines");
