@@ -69,3 +69,13 @@ Three failures were the test's own. A third fleet drove off the end of the road.
 
 ## Measurements
 
+`kestrel_bench feed-loss` ran on San Francisco's cabs just before and after this change, by cab and with an id for each fare. The healthy feed and both losses gave the same figures to the last digit.
+With 95% of the cabs 12 minutes late, the marked pickups rose from 99.3% to 99.5% to over 99.9%. The small moves of the other figures in the manual are there without this change too.
+
+| | Before | After |
+|---|---|---|
+| Instructions for a probe in `bench/counts`, with other changes in between | 11,709 | 11,552 |
+| CPU time of that run of `feed-loss`, which is mostly the closing of rounds, on a busy machine | 598 s and 645 s | 664 s and 673 s |
+| The city's places in a summary | 31.4 kB | 38.2 kB |
+
+`probes push` at first never declared a backfill, as CLI11 sets an optional flag to false. Only the test on real processes showed that.
