@@ -218,10 +218,15 @@ Estimate Flow::estimate_zones(const std::function<float(Zones::Zone&)>& seconds_
   constexpr size_t kNsPerSegment = 20;
   Estimate estimate{free_flow_, std::vector<uint8_t>(segments_.size())};
   estimate.waits.resize(segments_.size());
+  const auto is_at_free_flow = [this](const Zones::Zone& zone) { return is_free(zone, expected_); };
+  if (bare_.empty() && !std::ranges::all_of(zones_.all(), is_at_free_flow)) {
+    bare_.reserve(segments_.size());
+    for (const SegmentId id : segments_) bare_.push_back(BareRoad::of(map_.segment(id)));
+  }
   threads_.share(zones_.all().size(), segments_.size() * kNsPerSegment, [&](size_t first, size_t end) {
     for (Zones::Zone& zone : zones_.all().subspan(first, end - first)) {
       zone.faded_s = seconds_to_fade(zone);
-      estimate_zone(zone, &map_.segment(segments_.first), expected_, roads_, estimate);
+      estimate_zone(zone, bare_.data(), expected_, roads_, estimate);
     }
   });
   zones_.settle(Road::kPaceMemoryS);

@@ -68,6 +68,8 @@ class Flow {
   Threads& threads_;
   IdRange<SegmentId> segments_;
   std::vector<map::Speed> free_flow_;
+  // It follows from the map, and is made once an estimate needs it.
+  HugeVector<BareRoad> bare_;
   Expected expected_;
   SparseArray<Road> roads_;
   Zones zones_;

@@ -29,7 +29,9 @@ constexpr float kFloorMostLostS = 1000;
 constexpr int32_t kFloorPassedS = 1700;
 constexpr float kFloorFreePace = 2;
 // So are the cars this near to it. The promise has 100 m.
-constexpr float kInLineM = 60;
+constexpr float kInLineM = 80;
+// A passed car that has lost this much is in no slow lane of the traffic, so its speed is not the road's.
+constexpr float kAsideLostS = 120;
 // The promised delay lies on the segments within 200 m of the drivers. Those within the first distance surely count,
 // and those within the second may.
 constexpr float kSurelyNearM = 150;
@@ -136,20 +138,22 @@ void JamFloor::apply(int32_t now, const std::function<bool(int64_t age_s)>& may_
   note_later_arrivals();
   std::vector<Stand> held;
   std::vector<Stand> passed;
+  aside_.clear();
   for (std::vector<Car>* const cars : {&cars_, &twins_}) {
     for (Car& car : *cars) {
       note_passers(now, car);
       if (car.index == Corridors::kEnd || car.lost_s <= 0) continue;
       const bool was_passed = std::max(car.passed, car.perhaps_passed) >= now - kFloorPassedS;
-      if (was_passed && car.last_slow >= now - kSilentS) passed.push_back(stand_of(car));
+      if (was_passed && car.last_slow >= now - kSilentS) {
+        passed.push_back(stand_of(car));
+        if (car.lost_s > kAsideLostS)
+          aside_.emplace_back(static_cast<DriverTag>(car.driver), corridors_[car.index].corridor);
+      }
       if (car.passed >= now - kFloorPassedS || !is_held(car, now) || may_be_old(now - car.heard)) continue;
       if (!was_passed) held.push_back(stand_of(car));
       add_guesses(car, held);
     }
   }
-  aside_.clear();
-  for (const Stand& stand : passed)
-    aside_.emplace_back(static_cast<DriverTag>(stand.driver), corridors_[stand.index].corridor);
   std::ranges::sort(aside_);
   if (held.size() < kFloorDrivers) return;
   std::ranges::sort(held);
@@ -355,15 +359,17 @@ bool JamFloor::has_driven_off(const Car& car, int32_t now) {
 
 // Whoever passed the car on the road to which it is matched did not pass it on any of these.
 void JamFloor::add_guesses(const Car& car, std::vector<Stand>& stands) const {
+  const Corridors::Link link = corridors_[car.index];
   const auto add_at = [&](JunctionId junction) {
     for (const SegmentId id : map_.leaving(junction)) {
       if (id != segments_[car.index] && segments_.contains(id))
         stands.push_back({segments_.index_of(id), 0, car.driver, true});
     }
   };
-  const Corridors::Link link = corridors_[car.index];
   if (car.at_m < link.start_m + kAtJunctionM) add_at(map_.segment(segments_[car.index]).tail);
-  if (car.at_m > link.end_m() - kAtJunctionM) add_at(map_.segment(segments_[car.index]).head);
+  // The first car at a red light is where it seems to be, unless others drive past it.
+  const bool waits_at_light = link.halts == Corridors::kForLights && car.perhaps_passed == kNeverPassed;
+  if (car.at_m > link.end_m() - kAtJunctionM && !waits_at_light) add_at(map_.segment(segments_[car.index]).head);
 }
 
 std::vector<JamFloor::Part> JamFloor::road_around(const Way& way) const {

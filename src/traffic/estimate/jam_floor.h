@@ -129,7 +129,7 @@ class JamFloor {
   // A car that has another road close beside it is followed on that one too. These are in order of their drivers.
   std::vector<Car> twins_;
   std::vector<FreePass> passes_;
-  // The drivers who have been passed and are still slow, in order, with their corridors.
+  // The drivers who have been passed and have long been slow, in order, with their corridors.
   std::vector<std::pair<DriverTag, uint32_t>> aside_;
   // Whether a segment has one of those cars. Passes on all others are of no interest.
   std::vector<bool> is_watched_;

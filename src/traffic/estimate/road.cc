@@ -39,18 +39,16 @@ constexpr auto kMetresPerSecond = [] {
   for (size_t at = 0; at < speeds.size(); ++at) speeds[at] = metres_per_second({static_cast<uint8_t>(at)});
   return speeds;
 }();
-constexpr auto kGroups = [] {
-  std::array<RoadGroup, 64> groups{};
-  for (size_t at = 0; at < groups.size(); ++at) groups[at] = group_of(static_cast<map::RoadClass>(at));
-  return groups;
-}();
 constexpr std::array kWaitPriorWeights{kWaitPriorWeight, kSignalPriorWeight};
-constexpr std::array<history::Going, kBlockItems> kFreeFlow{};
-
-RoadGroup group_at(const map::Segment& segment) { return kGroups[static_cast<size_t>(segment.road_class)]; }
 
 Floats in_lanes(auto value_at) { return Floats{value_at(0), value_at(1), value_at(2), value_at(3)}; }
 Floats greater(Floats a, Floats b) { return a > b ? a : b; }
+
+Floats by_group(Wholes groups, const Zones::Paces& values) {
+  static_assert(kRoadGroups == 3);
+  const Floats other = groups == 1 ? Floats{} + values[1] : Floats{} + values[2];
+  return groups == 0 ? Floats{} + values[0] : other;
+}
 
 // Rounds down to between 0 and `most`.
 Wholes whole(Floats values, float most) {
@@ -106,7 +104,7 @@ class RoadPass {
     publish_evidence(roads.items);
   }
 
-  void take_undriven(uint32_t first, uint64_t chosen, const map::Segment* segments) {
+  void take_undriven(uint32_t first, uint64_t chosen, const BareRoad* segments) {
     choose(first, chosen);
     for (size_t at = 0; at < count_; at += kRoadLanes) means_[at / kRoadLanes] = presume(segments + first, at);
     publish_speeds();
@@ -123,7 +121,7 @@ class RoadPass {
   // Spare lanes repeat the last segment.
   void choose(uint32_t first, uint64_t bits) {
     first_ = first;
-    usual_ = expected_.roads.empty() ? kFreeFlow.data() : &expected_.roads[first];
+    usual_ = expected_.roads.empty() ? nullptr : &expected_.roads[first];
     size_t count = 0;
     for_each_bit(bits, [&](uint32_t offset) { offsets_[count++] = offset; });
     std::fill_n(&offsets_[count], kRoadLanes, std::bit_width(bits) - 1);
@@ -131,6 +129,7 @@ class RoadPass {
   }
 
   Floats of_usual(size_t first, float history::Going::* field) const {
+    if (expected_.roads.empty()) return Floats{} + history::Going{}.*field;
     return in_lanes([&](size_t lane) { return usual_[offsets_[first + lane]].*field; });
   }
 
@@ -155,16 +154,16 @@ class RoadPass {
   }
 
   // What `estimate` gives for roads with no evidence.
-  Means presume(const map::Segment* segments, size_t first) const {
-    const auto of = [&](auto get) {
-      return in_lanes([&](size_t lane) { return get(segments[offsets_[first + lane]]); });
-    };
-    const Floats length_cm = of([](const map::Segment& one) { return static_cast<float>(one.length_cm); });
+  Means presume(const BareRoad* segments, size_t first) const {
+    const auto road_at = [&](size_t lane) { return static_cast<int32_t>(segments[offsets_[first + lane]].bits); };
+    const Wholes roads{road_at(0), road_at(1), road_at(2), road_at(3)};
+    const Floats length_cm = __builtin_convertvector(roads >> BareRoad::kLengthShift, Floats);
     const Floats length_m = greater(length_cm / 100, Floats{} + Road::kShortestM);
     const Floats free_flow_s =
-        length_m / of([](const map::Segment& one) { return kMetresPerSecond[one.free_flow.code]; });
-    Floats zone_pace = of([this](const map::Segment& one) { return zone_.pace[group_at(one)]; });
-    Floats zone_share = of([this](const map::Segment& one) { return zone_.wait_share[group_at(one)]; });
+        length_m / in_lanes([&](size_t lane) { return kMetresPerSecond[road_at(lane) & UINT8_MAX]; });
+    const Wholes groups = roads >> BareRoad::kGroupShift & 3;
+    Floats zone_pace = by_group(groups, zone_.pace);
+    Floats zone_share = by_group(groups, zone_.wait_share);
     spare_vendors_roads(first, zone_pace, zone_share);
     const Floats pace = presumed_pace(zone_pace, of_usual(first, &history::Going::pace), expected_);
     return {length_m, pace, pace * free_flow_s,
@@ -291,21 +290,20 @@ float Road::mean_wait_s(const Zones::Zone& zone, history::Going usual, bool usua
                           wait_prior_weight());
 }
 
-KESTREL_HOT_PATH void estimate_zone(Zones::Zone& zone, const map::Segment* segments, const Expected& expected,
+KESTREL_HOT_PATH void estimate_zone(Zones::Zone& zone, const BareRoad* segments, const Expected& expected,
                                     SparseArray<Road>& roads, Estimate& out) {
-  const bool is_free =
-      expected.roads.empty() && zone.pace == Zones::Paces{1, 1, 1} && zone.wait_share == Zones::Paces{};
+  const bool has_presumed = !is_free(zone, expected);
   RoadPass pass{zone, expected, out};
   for (uint32_t first = zone.first_segment, count = 0; first < zone.end_segment; first += count) {
     count = std::min(kBlockItems - first % kBlockItems, zone.end_segment - first);
     if (const uint32_t later = first + 2 * kBlockItems;
         first % kBlockItems == 0 && later + kBlockItems <= out.speeds.size()) {
       roads.load_rest_ahead(later);
-      if (!is_free) prefetch_all(segments[later], kBlockItems);
+      if (has_presumed) prefetch_all(segments[later], kBlockItems);
     }
     const SparseArray<Road>::Run driven = roads.run(first, count);
     if (driven.present != 0) pass.take_driven(first, driven);
-    if (!is_free) pass.take_undriven(first, ~driven.present & UINT64_MAX >> (kBlockItems - count), segments);
+    if (has_presumed) pass.take_undriven(first, ~driven.present & UINT64_MAX >> (kBlockItems - count), segments);
   }
 }
 

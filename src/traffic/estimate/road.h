@@ -64,9 +64,31 @@ struct alignas(32) Road {
 };
 static_assert(sizeof(Road) == 32);
 
+// What an estimate needs of a segment that nobody has driven. Each estimate reads all of these, so they are a fifth of
+// the size of the map's.
+struct BareRoad {
+  // A longer segment's speed hardly depends on its length.
+  static constexpr uint32_t kLongestCm = (1U << 21) - 1;
+  static constexpr int kGroupShift = 8;
+  static constexpr int kLengthShift = 10;
+
+  static BareRoad of(const map::Segment& segment) {
+    const auto group = static_cast<uint32_t>(group_of(segment.road_class));
+    return {segment.free_flow.code | group << kGroupShift | std::min(segment.length_cm, kLongestCm) << kLengthShift};
+  }
+
+  // The free-flow speed's code, the group and the length, from the lowest bit up.
+  uint32_t bits = 0;
+};
+
+// Whether the zone's roads that nobody has driven are at free flow.
+inline bool is_free(const Zones::Zone& zone, const Expected& expected) {
+  return expected.roads.empty() && zone.pace == Zones::Paces{1, 1, 1} && zone.wait_share == Zones::Paces{};
+}
+
 // Fades the evidence of a zone's roads, and adds it to the zone's. Sets their speeds, waits and evidence in `out`,
-// which must be at free flow. `segments` are the region's.
-void estimate_zone(Zones::Zone& zone, const map::Segment* segments, const Expected& expected, SparseArray<Road>& roads,
+// which must be at free flow. `segments` are the region's, and are read only if the zone is not free.
+void estimate_zone(Zones::Zone& zone, const BareRoad* segments, const Expected& expected, SparseArray<Road>& roads,
                    Estimate& out);
 
 }  // namespace kestrel::traffic

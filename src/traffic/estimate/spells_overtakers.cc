@@ -88,8 +88,15 @@ void Spells::forget_few_overtakers() {
   std::ranges::sort(stood_long);
   std::ranges::sort(unpassed);
   for (const auto& [place, spell] : passed) {
-    const auto has_joined = [&](const auto& car) { return car.second->since > spell->overtaken && car.first < place; };
-    if (std::ranges::count_if(in_line(unpassed, place), has_joined) >= kJoiners ||
+    const auto came_later = [&](const auto& car) { return car.second->since > spell->overtaken; };
+    const auto has_joined = [&](const auto& car) { return came_later(car) && car.first < place; };
+    // Cars that park do so in no order, whereas each one in a queue stops behind the last.
+    const auto line = in_line(unpassed, place);
+    const ptrdiff_t joiners = std::ranges::count_if(line, has_joined);
+    auto later = line | std::views::filter(came_later);
+    const bool is_in_order =
+        std::ranges::is_sorted(later, std::greater{}, [](const auto& car) { return car.second->since; });
+    if ((joiners >= kJoiners && (is_in_order || joiners > kJoiners)) ||
         (spell->overtakers <= kFewOvertakers && std::ssize(in_line(stood_long, place)) >= kLongOvertakenLine))
       forget_overtakers(*spell);
   }

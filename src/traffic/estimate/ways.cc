@@ -54,9 +54,10 @@ void Ways::search_from(const Stand& last, std::span<const Stand> stands, float m
     const Stand* first = nullptr;
     for (const Stand& stand : ahead) {
       if (stand.driver == last.driver || (step.second != nullptr && stand.driver == step.second->driver)) continue;
+      if (stand.is_guess && (last.is_guess || (step.second != nullptr && step.second->is_guess))) continue;
       if (step.second == nullptr) {
         step.second = &stand;
-      } else if (!last.is_guess || !step.second->is_guess || !stand.is_guess) {
+      } else {
         first = &stand;
         break;
       }

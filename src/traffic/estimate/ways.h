@@ -17,7 +17,7 @@ struct Stand {
   // From the start of that segment.
   float along_m = 0;
   uint32_t driver = 0;
-  // Whether its fixes were matched to another place, which they cannot tell from this one.
+  // Whether its fixes fit another place better, though they cannot rule out this one.
   bool is_guess = false;
 };
 
@@ -37,7 +37,7 @@ class Ways {
   explicit Ways(const Corridors& corridors) : corridors_(corridors) {}
 
   // The shortest way from each stand past the next two drivers in each direction, if it is at most `most_m` long and
-  // not all three stands are guesses. Any three drivers on such a way include three that follow one another. The stands
+  // at most one stand is a guess. Any three drivers on such a way include three that follow one another. The stands
   // must be sorted.
   std::vector<Way> past_three_drivers(std::span<const Stand> stands, float most_m) const;
 

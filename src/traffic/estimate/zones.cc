@@ -4,6 +4,8 @@
 #include <set>
 #include <utility>
 
+#include "base/hot_path.h"
+
 namespace kestrel::traffic {
 namespace {
 
@@ -152,7 +154,7 @@ std::vector<Zones::Evidence> Zones::pool(Evidence Patch::* kind) const {
   return pooled;
 }
 
-void Zones::settle(float memory_s) {
+KESTREL_HOT_PATH void Zones::settle(float memory_s) {
   Tally lone;
   for (Zone& zone : zones_) {
     Patch& patch = patches_[zone.patch];
