@@ -52,7 +52,7 @@ With one week of probes, a single jam of three times the usual is foreseen as 2.
 
 ## Tests that check less than before
 
-A second reader compared each replaced test with the old one. These are weaker, and are yet to be tightened.
+A second reader compared each replaced test with the old one. These were weaker. Those of the week and of the fixture have since been tightened.
 
 - The week: `ARushThatStaysAway` has a floor of 97.5 s for 99.5, and `LaterFile` jams at 2 km/h for 3. `KeepsARoadThatCarsDoNotShare` and the check of a first day's rush have no successor. `OldWeek` never loses the index.
   `pace_tomorrow` goes round `snapshot::forecast`. `ARollBackParts…`, `ItsTablesStayApart…` and `ALostBlobOfTheLiveFeed…` each lost a check.

@@ -44,7 +44,7 @@ Each level of the model smooths what the level above has left. At the edge of a 
 and now leaves it out. A vendor's sums, which are already means, are also smoothed far less.
 
 We expected the weights to matter on the real cabs. With a tenth of them sending and trips asked the day before, six variants lay between 13.80% and 13.88%: one sweep or six, half the flow's weight, other weights of roads and patches,
-and more trust in single weekdays. The last helped most, so a weekday is half believed after three weeks, and not six. It let road works pass into their flow's weekdays, and so to a free neighbour.
+and more trust in single weekdays. The last helped most, so a weekday was half believed after three weeks, and not six. That has since [changed](#a-single-jam). It let road works pass into their flow's weekdays, and so to a free neighbour.
 A road's own days may now undo that in full. That one choice of weight has seen the cabs' test days.
 
 ## How fast today's deviation fades
@@ -109,6 +109,43 @@ Imports, a lost fit and the upgrade are still fitted within a seal. We did not m
 It sends a road's mean and a flow's hours, which are the blend that had the four bugs, and then waits until it can read its sources in a week of its own format.
 Keeping it would need a writer of that format at every seal, and its imports would be worse than the new command's. So the cluster refuses its offer at once, and says which command to use.
 
-## Scenes that the fit had not seen
+## A damaged week at the upgrade
 
-The docs now give seeds 1000 to 1019. Most means are within 0.5 points of the first seeds'. A moving fleet of lone cars, heard live, went from 1.7% to 2.5%, and two of its scenes, at 5.4% and 6.3%, exceed the test's limit of 5%. That limit stays.
+Where 0.10.0 had lost its roads' means, it read a patch's hours as multiples of free flow, and so kept its rushes. The prior lost them, as a table's hours are fitted, lent and carried only with its roads.
+We could have taught all three about hours that have no road. Instead each road of such a patch gets a sum of a thousandth of a passage, and nothing else changes.
+`OldWeek` now loses each blob in turn, half of the time with a second, and asks for the same departures within 0.5%, also on a new map.
+That found two more faults. A week without its index lost its roads' means too, and no import could end its mark, as the new code did not know the old hash of its files.
+
+## A single jam
+
+A tester saw a first week take a single jam for usual. To compare on the same scenes, the tests now have a copy of 0.10.0's learning. It gives the errors that 0.10.0's own code gave on seeds 0 to 19: 20%, 16%, 12% and 6.7%.
+We added scenes with a single jam, and with one that comes back each week, because after one week the two look the same.
+
+There were two causes. Each of the three levels believed a quarter of what the one above had left of a weekday, which is 58% in all. And one day's passages were enough to give a road hours of its own.
+These are the mean errors in the jam's own hours, on seeds 0 to 19, for cars in company that are heard live.
+
+| | Single, in 7 days | Weekly, in 7 days | Single, in 21 days | Weekly, in 21 days |
+|---|---|---|---|---|
+| 0.10.0 | 66% | 46% | 36% | 36% |
+| Before | 99% | 36% | 42% | 28% |
+| Believe a large difference less, by a harmonic mean | 92% | 38% | 41% | 30% |
+| Flows and roads need more weeks for their weekdays | 79% | 42% | 34% | 35% |
+| Believe nothing for the first 9 days, and then as before | 51% | 51% | 42% | 28% |
+| **Each level needs more weeks than the one above, and a road's hours do too** | 57% | 49% | 30% | 39% |
+
+We had hoped that the harmonic mean would gain on both. It only moved along the same line, and so did everything else. The fit now leans to the single jam, as incidents are far more common than weekly jams.
+[The docs](../docs/measurements.md#accuracy) have 50 other seeds. There a single jam is believed less than by 0.10.0 in 11 of 12 cases. The twelfth is three imported weeks of cars in company, with 42% for 39%.
+**The price is that a weekly jam is up to 8 points further off than with 0.10.0.** The four first scenes are better than with 0.10.0 in every column. One moving fleet of lone cars is still 6% off, and imported road works up to 23%.
+
+The real cabs have learned for only 5 to 12 days when they are asked, which we had overlooked. The change made their departures 0.5% shorter on every day. More trust in the region's weekdays did not bring that back.
+The cause was that a busy road's mean leans on its lone passages, which are quicker, and its own hours were no longer allowed to make up for that. The mean now leans on them only as fast as the hours are believed.
+
+| Median error and bias, asked the day before | 0.10.0 | Before | With the doubt alone | Now |
+|---|---|---|---|---|
+| All cabs | 13.44, −3.3 | 13.35, −3.6 | 13.53, −4.1 | FULL |
+| A tenth | 13.77, −4.2 | 13.83, −4.8 | 13.91, −5.3 | **13.88, −4.9** |
+
+## What could not be deleted
+
+We looked for code that only the old design needs, and found none that may go yet. `history/old` and `old_format` explain old snapshots and open stored weeks.
+`SealRequest.former_neighbours` and `cut_out_of_old_week` serve owners of 0.10.0 during an upgrade, and the first is part of the mark by which publisher and owner agree on a switch.

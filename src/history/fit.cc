@@ -209,9 +209,14 @@ class Fit {
     });
   }
 
+  static float squared(float weeks) { return weeks * weeks; }
+  // How many times harder a level's hours lean on the level above than they will in the long run.
+  float doubt_of(const Level& level) const {
+    return 1 + squared(level.weeks_to_tell_hours) / (squared(weeks_) + 0.25F);
+  }
+
   Pooling scaled(const Level& level, float unit_s) const {
-    const auto squared = [](float weeks) { return weeks * weeks; };
-    const float doubt = 1 + squared(level.weeks_to_tell_hours) / (squared(weeks_) + 0.25F);
+    const float doubt = doubt_of(level);
     Pooling pooling = level.pooling;
     pooling.around_s *= unit_s * doubt;
     pooling.slot_s *= unit_s * doubt / (1 + squared(weeks_ / kWeeksToTellSlots));
@@ -269,7 +274,8 @@ class Fit {
     for (const RoadSum& sum : road.sums) {
       if (!is_own(sum)) rest.add(sum, flow.ratio_at(sum.hour));
     }
-    road.lean_on(road.mean, kOwnMeanWeight, rest);
+    // Lone cars are quicker. While the road's hours are doubted they cannot make up for that, so it keeps its mean.
+    road.lean_on(road.mean, kOwnMeanWeight * doubt_of(kRoads), rest);
     Tallies tallies;
     for (const RoadSum& sum : road.sums) {
       if (is_own(sum)) road.tally(sum, flow.ratios[sum.hour], tallies);
