@@ -142,8 +142,11 @@ The cause was that a busy road's mean leans on its lone passages, which are quic
 
 | Median error and bias, asked the day before | 0.10.0 | Before | With the doubt alone | Now |
 |---|---|---|---|---|
-| All cabs | 13.44, −3.3 | 13.35, −3.6 | 13.53, −4.1 | FULL |
+| All cabs | 13.44, −3.3 | 13.35, −3.6 | 13.53, −4.1 | 13.44, −3.4 |
 | A tenth | 13.77, −4.2 | 13.83, −4.8 | 13.91, −5.3 | **13.88, −4.9** |
+
+With all cabs, trips that leave now are 13.67% off and those an hour ahead 13.34%, for 13.66% and 13.34% with 0.10.0. With a tenth they are 13.85% and 13.52%, for 13.85% and 13.62%.
+So the cabs' small gain over 0.10.0 has been spent on the single jam. The last change was made after seeing these days' scores.
 
 ## What could not be deleted
 
