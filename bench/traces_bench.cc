@@ -114,11 +114,16 @@ bool is_fair(const match::Trip& trip, const Trace& trace) {
   return std::abs(length_m(trip) - trace.length_m) <= std::max(50.0, 0.02 * trace.length_m);
 }
 
+bool has_gap(const match::Trip& trip) {
+  const auto is_gap = [](const match::Mark& mark) { return mark.way != match::Mark::Way::kFollowed; };
+  return trip.lacks_start || trip.lacks_end || std::ranges::any_of(trip.marks, is_gap);
+}
+
 // Returns the trips that have no trouble.
 std::vector<Trace> score(Trips& trips, const Options& options, int interval_s, fmt::ostream& out) {
   std::vector<Trace> plain;
   Random random{options.seed};
-  Share fair, sure, unsure, far_off, far_off_by_stop;
+  Share fair, sure, unsure, far_off, far_off_by_stop, needless_gaps;
   std::array<Share, kTroubles> by_trouble;
   TimedMatcher matcher;
   for (int count = 0; count < options.trips; ++count) {
@@ -129,6 +134,7 @@ std::vector<Trace> score(Trips& trips, const Options& options, int interval_s, f
     if (trouble == kNone) plain.push_back(trace);
     for (Share* share : {&fair, &by_trouble[trouble], trip.confidence >= kSure ? &sure : &unsure})
       share->add(is_fair(trip, trace));
+    if (trouble <= kUTurn) needless_gaps.add(has_gap(trip));
     if (trouble <= kStop)
       (trouble == kStop ? far_off_by_stop : far_off).add(std::abs(length_m(trip) / trace.length_m - 1) > 0.1);
   }
@@ -136,6 +142,7 @@ std::vector<Trace> score(Trips& trips, const Options& options, int interval_s, f
   for (size_t trouble = 0; trouble < kTroubles; ++trouble)
     fmt::print(" {} {:.0f}%,", kTroubleNames[trouble], by_trouble[trouble].percent());
   fmt::print(" over 10% off {:.1f}%, with a stop {:.1f}%;", far_off.percent(), far_off_by_stop.percent());
+  fmt::print(" gaps with no fault {:.1f}%;", needless_gaps.percent());
   fmt::print(" of {} sure {:.0f}%, of the others {:.0f}%; {:.1f} µs a fix\n", sure.all, sure.percent(),
              unsure.percent(), matcher.us_a_fix());
   return plain;
@@ -160,11 +167,6 @@ RealTraces read_porto(const std::filesystem::path& file) {
     if (std::vector<match::Fix> fixes = fixes_in(row); fixes.size() >= 2) traces.push_back(std::move(fixes));
   }
   return traces;
-}
-
-bool has_gap(const match::Trip& trip) {
-  const auto is_gap = [](const match::Mark& mark) { return mark.way != match::Mark::Way::kFollowed; };
-  return trip.lacks_start || trip.lacks_end || std::ranges::any_of(trip.marks, is_gap);
 }
 
 // A real trace has no true length. Those that seem sound get the length that they are matched to with no fault.

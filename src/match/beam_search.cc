@@ -118,25 +118,47 @@ void BeamSearch::drive_from(std::span<const Hypothesis> parents, const Forecast&
     const float chord_m = (place + belief.bias).length();
     if (chord_m > farthest_m) continue;
     origins_.push_back({parent.spot, belief, place, chord_m, fit_cost(piece)});
+    if (kGrows && lineage_ != nullptr) origins_.back().driven_m = lineage_->driven_m(&parent - parents.data());
     const auto origin = static_cast<uint32_t>(origins_.size() - 1);
     const Lineage::Way way = kGrows ? set_out(&parent - parents.data(), account) : 0;
     visit<kGrows>({cost, cost, -parent.spot.along_m, parent.spot.piece, Turns{}, origin, way});
   }
   while (const std::optional<Reach> reach = next_reach()) {
-    if (reach->bound <= limit_ && first_visit<kGrows>(reach->piece)) visit<kGrows>(*reach);
+    if (reach->bound > limit_) continue;
+    const bool is_first = first_visit<kGrows>(reach->piece);
+    if (kGrows && lineage_ != nullptr) arrive(*reach, is_first);
+    if (is_first) visit<kGrows>(*reach);
   }
+}
+
+void BeamSearch::arrive(const Reach& reach, bool is_first) {
+  if (arrivals_.size() < visits_.size()) arrivals_.resize(visits_.size());
+  const Arrival arrival{reach.way, reach.bound, origins_[reach.origin].driven_m + reach.driven_m};
+  is_first ? void(arrivals_[reach.piece.value] = arrival) : meet(arrivals_[reach.piece.value], arrival);
+}
+
+void BeamSearch::meet(const Arrival& one, const Arrival& other) {
+  lineage_->note(one.cost <= other.cost ? one.way : other.way,
+                 {std::abs(one.cost - other.cost), std::abs(one.driven_m - other.driven_m)});
 }
 
 void BeamSearch::turn_round(std::span<const Hypothesis> parents, const Forecast& forecast, float extra_cost) {
   turned_.clear();
   for (Hypothesis parent : parents) {
     if (parent.cost + extra_cost > limit_) break;
-    const map::Position back = map::turned_round(graph_.map(), graph_.position_of(parent.spot));
+    // While driving on fits well, a car whose fix lies ahead of it has not turned round.
+    const Piece& piece = graph_.at<true>(parent.spot.piece);
+    const float ahead_m =
+        -(sighting_.frame.to_metres(piece.start) + parent.belief.bias).dot(piece.direction()) - parent.spot.along_m;
+    const bool drives_on = best_cost_ < kSettledMissCost && ahead_m > 0;
+    const map::Position back =
+        drives_on ? map::Position{} : map::turned_round(graph_.map(), graph_.position_of(parent.spot));
     parent.spot = back.segment.valid() ? spot_at(back) : Spot{};
     parent.belief.along_bias = -parent.belief.along_bias;
     turned_.push_back(parent);
   }
-  follow_roads(turned_, forecast, extra_cost, Account::kTurnsRound);
+  if (std::ranges::any_of(turned_, [](const Hypothesis& one) { return one.spot.piece.valid(); }))
+    follow_roads(turned_, forecast, extra_cost, Account::kTurnsRound);
 }
 
 Lineage::Way BeamSearch::set_out(size_t rank, Account account) {
@@ -222,10 +244,15 @@ void BeamSearch::offer(const Reach& reach, const Piece& piece, const Correction&
     cost += std::max(0.F, travel_m - chord_m) * cost_per_detour_m_;
   }
   if (sighting_.has_halted) cost += halt_cost(piece, along_m, correction.along_variance());
-  Hypothesis* const candidate = cost <= limit_ ? claim(piece.segment, cost) : nullptr;
+  if (cost > limit_ || std::isnan(cost)) return;
+  const Arrival arrival{reach.way, cost, origin.driven_m + travel_m};
+  if (kGrows && lineage_ != nullptr) {
+    if (const size_t slot = slot_of(piece.segment); slot < candidate_count_) meet(candidate_arrivals_[slot], arrival);
+  }
+  Hypothesis* const candidate = claim(piece.segment, cost);
   if (candidate == nullptr) return;
 
-  if (kGrows) candidate_ways_[candidate - candidates_.data()] = reach.way;
+  if (kGrows) candidate_arrivals_[candidate - candidates_.data()] = arrival;
   candidate->spot = {reach.piece, along_m};
   candidate->belief = correction.posterior(origin.belief, clamped_m);
   if (clamped_m != 0) candidate->spot.along_m += candidate->belief.confine(clamped_m, piece.length_m);
@@ -296,6 +323,7 @@ void BeamSearch::seed(float noise_variance, float extra_cost) {
   expect<kGrows>({.noise_variance = noise_variance});
   const float bias_variance = square(sighting_.error_m) - noise_variance;
   origins_.push_back({.belief = {.along_variance = kUnknownAlongVariance, .xx = bias_variance, .yy = bias_variance}});
+  if (kGrows && lineage_ != nullptr) origins_.back().driven_m = lineage_->driven_m(0);
   const float radius_m = std::min(sighting_.error_m * std::sqrt(2 * (limit_ - extra_cost)), kFarthestRoadM);
   std::array<map::NearRoad, kMostRoads> nearest;
   const std::span<const map::NearRoad> roads =
@@ -367,11 +395,14 @@ KESTREL_HOT_PATH void BeamSearch::finish(Hypotheses& survivors) {
   for (size_t i = 0; i < survivors.size(); ++i) survivors[i] = candidates_[order[i]];
   if (copies_ != nullptr) {
     copies_->resize(count);
-    for (size_t i = 0; i < count; ++i) (*copies_)[i] = SegmentId{candidate_ways_[order[i]]};
+    for (size_t i = 0; i < count; ++i) (*copies_)[i] = SegmentId{candidate_arrivals_[order[i]].way};
   }
   if (lineage_ == nullptr) return;
   lineage_->start_generation();
-  for (size_t i = 0; i < survivors.size(); ++i) lineage_->keep(candidate_ways_[order[i]], survivors[i].spot);
+  for (size_t i = 0; i < survivors.size(); ++i) {
+    const Arrival& arrival = candidate_arrivals_[order[i]];
+    lineage_->keep(arrival.way, survivors[i].spot, arrival.driven_m);
+  }
 }
 
 }  // namespace kestrel::match

@@ -106,6 +106,8 @@ class BeamSearch {
     // The straight line to the fix, less the bias.
     float chord_m = 0;
     float fit_cost = 0;
+    // With a lineage, how far it has come from the first fix.
+    float driven_m = 0;
   };
   // A way to the start of a piece.
   struct Reach {
@@ -123,6 +125,14 @@ class BeamSearch {
   struct Visit {
     PieceId piece;
     uint32_t search = 0;
+  };
+
+  // For a search with a lineage: how the best way so far came to a piece or to a candidate.
+  struct Arrival {
+    Lineage::Way way = 0;
+    float cost = 0;
+    // From the first fix.
+    float driven_m = 0;
   };
 
   // These are compiled twice, so that a region's search pays nothing for what only a growing graph's needs.
@@ -149,6 +159,9 @@ class BeamSearch {
   Spot spot_at(map::Position position);
   template <bool kGrows>
   bool first_visit(PieceId piece);
+  // Tells the lineage that two ways have come to one place.
+  void meet(const Arrival& one, const Arrival& other);
+  void arrive(const Reach& reach, bool is_first);
   float fit_cost(const Piece& piece) const;
   float halt_cost(const Piece& piece, float along_m, float variance) const;
   // The count of candidates if it has none.
@@ -182,11 +195,13 @@ class BeamSearch {
   // Forgets a piece when another takes its slot, which only costs time. A growing graph has a slot for each.
   std::vector<Visit> visits_ = std::vector<Visit>(kVisitSlots);
   uint32_t search_ = 0;
+  // By piece, for those that this search has visited.
+  std::vector<Arrival> arrivals_;
 
   // One for each segment.
   std::array<Hypothesis, kMaxCandidates> candidates_;
   std::array<SegmentId, kMaxCandidates> candidate_segments_;
-  std::array<Lineage::Way, kMaxCandidates> candidate_ways_;
+  std::array<Arrival, kMaxCandidates> candidate_arrivals_;
   // By a segment's low bits: the latest candidate that had them, which may be of an earlier fix.
   std::array<uint16_t, 1024> latest_slots_{};
   size_t candidate_count_ = 0;

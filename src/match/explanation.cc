@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <memory_resource>
 
 #include "match/odds.h"
 #include "match/stand.h"
@@ -9,12 +10,17 @@
 namespace kestrel::match {
 namespace {
 
-// What a long stand costs to begin with.
-constexpr float kStandCost = 6;
-// The cost of the roads between two fixes counts for less beyond this time, as a longer drive has more ways to go.
+// What a long stand costs to begin with, on the way and at the first fix.
+constexpr float kStandCost = 9;
+constexpr float kFirstStandCost = 7;
+// A fix that costs a stand less than this bears it out.
+constexpr float kUsualStandCost = 1.5F;
+// The search's costs for turns and detours overstate how rare those are, so they count by this share against a fault.
+constexpr float kRoadsWeight = 0.85F;
+// They count for less again beyond this time, as a longer drive has more ways to go.
 constexpr float kUsualDriveS = 20;
 // A fix may be vague, and not stray, only after this long. Then even a rough place tells which way the car went.
-constexpr float kVagueAfterS = 20;
+constexpr float kVagueAfterS = 8;
 // A longer line whose time is not known is not worth a search of the roads.
 constexpr float kFarthestSkipM = 2000;
 // The car is given at least this long for such a line, as its way may have been a loop.
@@ -31,12 +37,14 @@ constexpr float kOverstatement = 1.5F;
 
 // These bound the work. A chain is given up once it costs the first more than the best. A reading is not tried as true
 // if that will cost the second more by the end of the trace.
-constexpr float kGivenUpCost = 25;
+constexpr float kGivenUpCost = 20;
 constexpr float kFutureCost = 12;
 constexpr size_t kMostSearchesOverStrays = 2;
 constexpr size_t kMostOpenChains = 12;
 constexpr size_t kMostChainsOfReading = 3;
 constexpr size_t kMostOpenStands = 4;
+// Even the widest scatter soon has a step as short as this, with which a stand can begin.
+constexpr float kLongestFirstStepM = 25;
 
 // Of a longer time between two fixes than the straight line takes at a crawl, the car stood the rest.
 double driving_s(double elapsed_s, double line_m) {
@@ -44,6 +52,9 @@ double driving_s(double elapsed_s, double line_m) {
   constexpr double kSlowSpeed = 5;
   return std::min(elapsed_s, kLongestIdleS + line_m / kSlowSpeed);
 }
+
+// That of an explanation which costs so much more than the best.
+float chance_of(float more_cost) { return 1 / (1 + std::exp(more_cost / kOverstatement)); }
 
 // One pass over the readings. For each it finds the cheapest chains in which that one is true.
 class Explainer {
@@ -142,7 +153,7 @@ class Explainer {
     const Chain& best = *open_.front().chain;
     float limit = kGivenUpCost + cost_so_far(best, at_ + 1);
     if (!best.is_empty() && odds_.has_strays(best.reading, at_)) {
-      const float jump_cost = Odds::jump_cost(distance_m(best.sighted.place, now().place));
+      const float jump_cost = Odds::jump_cost(line_between(best.sighted.place, now().place));
       limit = std::max(limit, best.cost + odds_.passing(best.reading, at_) + jump_cost + kRivalCost);
     }
     return previous_ == nullptr ? limit : std::max(limit, previous_->cost + kUsualStepCost);
@@ -192,25 +203,28 @@ class Explainer {
       stands_.clear();
       return false;
     }
-    const float error_m = open_.front().chain->trace.receiver().error_m();
+    const Chain& leader = *open_.front().chain;
+    const float error_m =
+        leader.is_empty() ? error_scale_ * Receiver::claim_of(now()) : leader.trace.receiver().error_m();
     for (OpenStand& open : stands_) open.cost += open.stand.add(now().place, odds_.seconds(at_ - 1, at_), error_m);
     std::ranges::sort(stands_, {}, &OpenStand::cost);
     const OpenStand& best = stands_.front();
     // A stand that loses is no rival, as it is about as long as the drives that beat it.
     options_.push_back({best.chain, Link::kStands, false, best.cost, best.cost + kRivalCost, best.stand.middle()});
-    return open_.front().chain->link == Link::kStands && best.cost < open_.front().cost;
+    return leader.link == Link::kStands && best.cost < open_.front().cost + kUsualStandCost;
   }
 
   void list_drives(const Open& open) {
     constexpr float kTopFreeFlow = 33;
-    constexpr float kLeastSkipM = 200;
+    // A shorter line may be a brisk start, which costs about as much as a skip.
+    constexpr float kLeastSkipM = 350;
     const Chain& chain = *open.chain;
     const size_t from = chain.reading;
     const float cost = chain.cost + odds_.passing(from, at_) + (is_timed_ ? 0 : odds_.line_cost(from, at_));
     Option option{&chain, Link::kDrives, odds_.has_strays(from, at_), cost, cost + open.roads_cost, now().place};
     if (!is_timed_) return options_.push_back(option);
 
-    const float line_m = from + 1 == at_ ? odds_.step_m(at_) : distance_m(readings_[from].place, now().place);
+    const float line_m = line_between(readings_[from].place, now().place);
     const float m_s = odds_.mean_speed(from, at_, line_m), elapsed_s = odds_.seconds(from, at_);
     option.least_cost += Odds::speed_cost(m_s, kTopFreeFlow, std::min(chain.speed_m_s, m_s), elapsed_s);
     options_.push_back(option);
@@ -255,16 +269,21 @@ class Explainer {
     return option.least_cost + odds_.future(at_) > best->cost + odds_.future(best->reading, at_ + 1) + kFutureCost;
   }
 
+  float line_between(Coordinate from, Coordinate to) const {
+    const bool is_last_step = from == readings_[at_ - 1].place && to == now().place;
+    return is_last_step ? odds_.step_m(at_) : static_cast<float>(distance_m(from, to));
+  }
+
   // Nothing if the reading fits no road, or only at a cost above the limit.
   std::optional<Chain> extended(const Option& option) {
     const Chain& before = *option.chain;
     if (std::optional<Chain> longer = prolonged_stand(option)) return longer;
-    const float line_m = before.is_empty() ? 0 : distance_m(before.sighted.place, option.place);
+    const float line_m = before.is_empty() ? 0 : line_between(before.sighted.place, option.place);
     const bool is_clocked = is_timed_ && option.link == Link::kDrives;
     const bool skips = option.link == Link::kClockSkips;
     const double elapsed_s = is_clocked ? driving_s(odds_.seconds(before.reading, at_), line_m)
                                         : std::max(guessed_s(line_m), skips ? kLeastSkipS : 0);
-    const float weight = std::min(1.F, kUsualDriveS / static_cast<float>(elapsed_s));
+    const float weight = std::min(kRoadsWeight, kUsualDriveS / static_cast<float>(elapsed_s));
     const bool skips_far = skips && line_m > kFarthestSkipM;
     // No roads cost more than a jump. A skip of the clock has paid for its distance.
     const float jump_cost = skips_far ? 0 : Odds::jump_cost(skips ? 0 : line_m);
@@ -274,6 +293,11 @@ class Explainer {
       terms.ceiling = (limit_ - option.cost) / weight;
 
     Chain chain{.before = &before, .reading = at_, .link = option.link, .trace = before.trace};
+    // A car that has stood since its first fix has not driven from there to the stand's middle.
+    const bool stands_from_start =
+        option.link == Link::kStands && before.link == Link::kStarts && !odds_.is_repeat(at_);
+    if (stands_from_start) chain.trace.restart();
+    const Tracer::Sighted from = stands_from_start ? Tracer::Sighted{} : before.sighted;
     if (!skips) chain.discounted_at = before.discounted_at;
     if (option.is_discounted) chain.discounted_at = at_;
     Tracer::let_go_if_adrift(chain.trace, now());
@@ -283,11 +307,11 @@ class Explainer {
     Reading fix = now();
     fix.place = option.place;
     fix.unix_ms = chain.trace.motion().unix_ms() + std::max<int64_t>(1, std::llround(1000 * elapsed_s));
-    std::optional<Tracer::Drive> drive = tracer_.follow(chain.trace, before.sighted, fix, terms);
+    std::optional<Tracer::Drive> drive = tracer_.follow(chain.trace, from, fix, terms);
     // A way round that is far longer than the line through the fixes between shows that the map lacks their road.
     if (drive && option.passes_strays && drive->length_m > odds_.along_m(before.reading, at_) + kLikelyDetourM) {
       chain.trace.restart();
-      drive = tracer_.follow(chain.trace, before.sighted, fix, terms);
+      drive = tracer_.follow(chain.trace, from, fix, terms);
     }
     if (!drive) return std::nullopt;
 
@@ -332,8 +356,11 @@ class Explainer {
     if (newest_ != nullptr && std::ranges::find(open_, newest_, &Open::chain) == open_.end())
       open_.push_back({newest_, newest_->cost});
     while (!stands_.empty() && (stands_.size() >= kMostOpenStands || stands_.back().cost > limit)) stands_.pop_back();
-    if (newest_ != nullptr && newest_->link != Link::kStands)
-      stands_.push_back({newest_, newest_->cost + kStandCost, Stand{now().place}});
+    if (newest_ == nullptr || newest_->link == Link::kStands) return;
+    const bool is_start = newest_->link == Link::kStarts;
+    if (!is_start && (at_ + 1 == readings_.size() || odds_.step_m(at_ + 1) > kLongestFirstStepM)) return;
+    stands_.push_back(
+        {newest_, newest_->cost + (is_start ? kFirstStandCost : kStandCost), Stand{now().place, is_start}});
   }
 
   // Notes on the winner that a chain of some cost has lost to it, if that was close. It differs from where they fork.
@@ -346,7 +373,7 @@ class Explainer {
     }
     winner.rivals.push_back({.from_fix = shared->sighted.index,
                              .to_fix = to_fix,
-                             .chance = 1 / (1 + std::exp((cost - winner.cost) / kOverstatement)),
+                             .chance = chance_of(cost - winner.cost),
                              .change_m = std::abs(loser.length_m - winner.length_m)});
   }
 
@@ -370,6 +397,10 @@ class Explainer {
     }
     std::ranges::reverse(fixes);
     best.trip = tracer_.trip_through(fixes);
+    if (!fixes.empty()) {
+      for (const Lineage::Contest& lost : tracer_.contests(last.trace, fixes.back()))
+        best.rivals.push_back({.chance = chance_of(lost.cost), .change_m = lost.change_m});
+    }
     std::vector<Mark>& marks = best.trip.marks;
     for (const uint32_t fix : after_skips) {
       const auto mark = std::ranges::lower_bound(marks, fix, {}, &Mark::fix);
@@ -387,7 +418,8 @@ class Explainer {
   const float error_scale_;
   size_t at_ = 0;
 
-  std::deque<Chain> chains_;
+  std::pmr::monotonic_buffer_resource memory_;
+  std::pmr::deque<Chain> chains_{&memory_};
   // Both are cheapest first.
   std::vector<Open> open_;
   std::vector<OpenStand> stands_;

@@ -14,8 +14,9 @@ namespace kestrel::match {
 // A way round that adds more than this to a jump was probably not driven.
 constexpr float kLikelyDetourM = 300;
 
-// Another explanation of the fixes between two, which lost narrowly.
+// Another explanation, which lost narrowly. It takes other fixes for true, or else other roads between the same.
 struct Rival {
+  // The two differ on which of the fixes between these are true. There are none if only the roads differ.
   uint32_t from_fix = 0;
   uint32_t to_fix = 0;
   // That it is right, and not the winner. At most a half.

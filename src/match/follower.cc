@@ -16,7 +16,7 @@ constexpr float kWildCost = 12;
 constexpr float kSuspectErrors = 2.5F;
 
 // These are for a search with a lineage, in which they all compete. The true way across a long gap costs much too.
-constexpr float kTurnRoundCost = 8;
+constexpr float kTurnRoundCost = 7;
 constexpr float kStrayCost = 9;
 constexpr float kStrayErrorM = 100;
 constexpr float kJumpCost = 24;

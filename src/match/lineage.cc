@@ -14,12 +14,18 @@ void Lineage::start_generation() {
   ++generations_;
 }
 
-void Lineage::keep(Way way, Spot spot) {
+void Lineage::keep(Way way, Spot spot, float driven_m) {
   const auto first = static_cast<uint32_t>(entered_.size());
-  for (; links_[way].segment.valid(); way = links_[way].from) entered_.push_back(links_[way].segment);
+  Contest contest;
+  for (;; way = links_[way].from) {
+    const Link& link = links_[way];
+    if (link.contest.change_m > 0 && link.contest.weight() > contest.weight()) contest = link.contest;
+    if (!link.segment.valid()) break;
+    entered_.push_back(link.segment);
+  }
   std::reverse(entered_.begin() + first, entered_.end());
   const auto count = static_cast<uint32_t>(entered_.size() - first);
-  steps_.push_back({generations_ - 1, links_[way].account, spot, links_[way].from, first, count});
+  steps_.push_back({generations_ - 1, links_[way].account, spot, links_[way].from, first, count, driven_m, contest});
 }
 
 std::vector<Lineage::Step> Lineage::steps_to(uint32_t last) const {

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "match/arithmetic.h"
 #include "match/piece_graph.h"
 
 namespace kestrel::match {
@@ -26,6 +27,15 @@ class Lineage {
 
   static constexpr uint32_t kNoStep = UINT32_MAX;
 
+  // A way that lost to another where the two met, and whose length up to there differs.
+  struct Contest {
+    float weight() const { return change_m * faded(cost); }
+
+    // Both are relative to the winner.
+    float cost = 0;
+    float change_m = 0;
+  };
+
   struct Step {
     // Counts the fixes that have had survivors.
     uint32_t generation = 0;
@@ -34,6 +44,10 @@ class Lineage {
     uint32_t parent = 0;
     uint32_t first_entered = 0;
     uint32_t entered_count = 0;
+    // From the first fix.
+    float driven_m = 0;
+    // The weightiest on the way from the parent.
+    Contest contest;
   };
 
   // The search calls these. `rank` is the parent's place among the survivors, which are kept best first.
@@ -44,7 +58,15 @@ class Lineage {
     return links_.size() - 1;
   }
   void start_generation();
-  void keep(Way way, Spot spot);
+  void keep(Way way, Spot spot, float driven_m);
+  // Of the parent of that rank.
+  float driven_m(size_t rank) const { return best_step_ == kNoStep ? 0 : steps_[best_step_ + rank].driven_m; }
+  void note(Way winner, const Contest& contest) {
+    constexpr float kLeastChangeM = 50;
+    constexpr float kMostCost = 4;
+    if (contest.change_m < kLeastChangeM || contest.cost > kMostCost) return;
+    if (Contest& noted = links_[winner].contest; contest.weight() > noted.weight()) noted = contest;
+  }
 
   // The next fix follows on from an earlier one, whose best hypothesis had this step, or else from none.
   void resume(uint32_t best_step) {
@@ -68,6 +90,7 @@ class Lineage {
     SegmentId segment;
     uint32_t from = 0;
     Account account = Account::kDrivesOn;
+    Contest contest;
   };
 
   std::vector<Link> links_;

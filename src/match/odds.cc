@@ -11,7 +11,7 @@ namespace {
 // What each fault costs to begin with. Phones have more strays as they start or stop than on the way.
 constexpr float kStraysCost = 6;
 constexpr float kEndStraysCost = 3;
-constexpr float kClockSkipCost = 14;
+constexpr float kClockSkipCost = 17;
 constexpr float kMissingRoadCost = 9;
 // Strays also cost by how long they go on, and so does a freeze, up to a limit.
 constexpr float kStrayCostPerS = 0.15F;
@@ -27,6 +27,12 @@ float scatter_cost(float step_m) {
   constexpr float kCostPerLog = 3;
   constexpr float kNearM = 30;
   return kCostPerLog * std::log1p(step_m / kNearM);
+}
+
+// That of a step to strays or back from them. A fix that lies nearer to its car is no stray, but has an ordinary error.
+float leap_cost(float step_cost) {
+  constexpr float kLeastLeapCost = 3;
+  return std::max(step_cost, kLeastLeapCost);
 }
 
 }  // namespace
@@ -60,7 +66,9 @@ float Odds::passing_so_far(size_t from, size_t next) const {
   const bool freezes = first > from + 1 && next > from + 1;
   const float cost = freezes ? std::min(kMostFreezeCost, kFreezeCostPerS * seconds(from, from + 1)) : 0;
   if (first >= next) return cost;
-  return cost + kEndStraysCost + static_cast<float>(steps_[next - 1].strays_cost - steps_[first - 1].strays_cost);
+  const float out = steps_[first].scatter_cost;
+  return cost + kEndStraysCost + leap_cost(out) - out +
+         static_cast<float>(steps_[next - 1].strays_cost - steps_[first - 1].strays_cost);
 }
 
 float Odds::passing(size_t from, size_t to) const {
@@ -68,7 +76,7 @@ float Odds::passing(size_t from, size_t to) const {
   if (!has_strays(from, to)) return cost;
   if (to == steps_.size()) return cost + long_end_cost(first_stray(from), to);
   // The step out is paid for already.
-  const float out = steps_[first_stray(from)].scatter_cost, back = steps_[to].scatter_cost;
+  const float out = leap_cost(steps_[first_stray(from)].scatter_cost), back = leap_cost(steps_[to].scatter_cost);
   return cost + kStraysCost - kEndStraysCost + std::max(back - out, 0.F) + kShorterStepShare * std::min(out, back);
 }
 
@@ -77,7 +85,7 @@ float Odds::starting_so_far(size_t next) const {
 }
 
 float Odds::starting(size_t first) const {
-  return first == 0 ? 0 : starting_so_far(first) + steps_[first].scatter_cost + long_end_cost(0, first);
+  return first == 0 ? 0 : starting_so_far(first) + leap_cost(steps_[first].scatter_cost) + long_end_cost(0, first);
 }
 
 // Only a brief run is likelier at an end than elsewhere. A longer one may well be true, beyond a skip of the clock.

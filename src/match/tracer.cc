@@ -100,6 +100,18 @@ Trip Tracer::trip_through(std::span<const Sighted> fixes) const {
   return trip;
 }
 
+std::vector<Lineage::Contest> Tracer::contests(const Trace& trace, const Sighted& last) const {
+  std::vector<Lineage::Contest> lost;
+  for (size_t rank = 1; rank < trace.hypotheses().size(); ++rank) {
+    const float change_m = std::abs(lineage_[last.step + rank].driven_m - lineage_[last.step].driven_m);
+    lost.push_back({trace.hypotheses()[rank].cost, change_m});
+  }
+  for (const Lineage::Step* step = &lineage_[last.step]; step->generation > 0; step = &lineage_[step->parent]) {
+    if (step->contest.change_m > 0) lost.push_back(step->contest);
+  }
+  return lost;
+}
+
 // Takes steps that roads join.
 void Tracer::add_run(std::span<const Lineage::Step> steps, std::span<const Sighted> fixes, Trip& trip) const {
   const auto generation_of = [&](const Sighted& fix) { return lineage_[fix.step].generation; };

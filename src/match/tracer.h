@@ -59,6 +59,8 @@ class Tracer {
 
   // The path through fixes of which each was followed from the one before. It has no lengths yet.
   Trip trip_through(std::span<const Sighted> fixes) const;
+  // The other roads that lost narrowly to that path, given its last fix and the trace that has got there.
+  std::vector<Lineage::Contest> contests(const Trace& trace, const Sighted& last) const;
 
  private:
   void add_run(std::span<const Lineage::Step> steps, std::span<const Sighted> fixes, Trip& trip) const;

@@ -25,8 +25,10 @@ constexpr int64_t kOffRoadMs = 10'000;
 constexpr uint64_t kUntimedGapCm = 50'000;
 // In this long, a car can leave a place that its phone repeats, drive some way and come back.
 constexpr int64_t kLongRepeatMs = 120'000;
-// A rival with a lesser chance only lowers the confidence.
-constexpr float kDisputingChance = 0.1F;
+// A rival with a lesser chance, or a lesser change of the length, only lowers the confidence. From this chance on, that
+// falls below 0.8.
+constexpr float kDisputingChance = 0.2F;
+constexpr float kDisputedM = 300;
 
 // The standard deviation of a length grows with the metres to an end that was left out, with those that a step leads
 // and leads off its straight line, and with the seconds in which a car turns round or is on no road. Each end adds
@@ -206,9 +208,11 @@ void judge(const map::Map& map, const Readings& trace, Trip& trip) {
     variance += square(std::max<double>(fixes[end.fix].accuracy_m, kDoubtPerLeftOutM * off_m));
   }
   double far_count = 0;
+  Coordinate place = pose_at(map, trip.marks.front().position).place;
   for (size_t at = 1; at < trip.marks.size(); ++at) {
     const Mark& from = trip.marks[at - 1];
     Mark& to = trip.marks[at];
+    const Coordinate before = std::exchange(place, pose_at(map, to.position).place);
     const uint64_t step_cm = to.driven_cm - from.driven_cm;
     const int64_t step_ms = fixes[to.fix].unix_ms - fixes[from.fix].unix_ms;
     const FarFixes far = far_fixes(map, trace, trip, at);
@@ -216,7 +220,7 @@ void judge(const map::Map& map, const Readings& trace, Trip& trip) {
     far_count += far.count;
     if (!jumps_to(to)) to.way = far.make_a_gap() ? Mark::Way::kOffRoad : way_by_road(trace, from, to);
     const double step_m = static_cast<double>(step_cm) / 100;
-    const double bent_m = jumps_to(to) ? step_m : step_m - chord_m(map, from, to);
+    const double bent_m = jumps_to(to) ? step_m : step_m - distance_m(before, place);
     const double unseen_m = from.turns_round || jumps_to(to) ? kUnseenSpeed * std::min(step_ms, kSilenceMs) / 1000 : 0;
     variance += square(kDoubtPerBentM * bent_m + kDoubtPerM * step_m + unseen_m);
     if (trace.is_timed && step_cm > kGapCm)
@@ -264,7 +268,8 @@ void weigh_rivals(std::span<const Rival> rivals, Trip& trip) {
   for (const Rival& rival : rivals) {
     if (rival.change_m <= fair_within_m(trip)) continue;
     trip.confidence *= 1 - rival.chance;
-    if (rival.chance > kDisputingChance) list_as(Mark::Way::kDisputed, rival.from_fix, rival.to_fix, trip);
+    if (rival.chance > kDisputingChance && rival.change_m > kDisputedM)
+      list_as(Mark::Way::kDisputed, rival.from_fix, rival.to_fix, trip);
   }
 }
 

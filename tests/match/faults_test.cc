@@ -51,9 +51,59 @@ KnownDrive drive_in(const map::Map& map, uint64_t seed) {
   return drive;
 }
 
-TEST(PhoneFaults, LeaveFewFaresFarOffAndNoneOfThoseUnmarked) {
+int drives_or(int usual) {
   const char* wanted = std::getenv("KESTREL_DRIVES");  // NOLINT(concurrency-mt-unsafe)
-  const int count = wanted == nullptr ? 100 : parse_number<int>(wanted).value();
+  return wanted == nullptr ? usual : parse_number<int>(wanted).value();
+}
+
+bool has_gap(const Trip& trip) {
+  return trip.lacks_start || trip.lacks_end ||
+         std::ranges::count(trip.marks, Mark::Way::kFollowed, &Mark::way) < std::ssize(trip.marks);
+}
+
+TEST(PhoneFaults, AreHardlyEverSeenInASoundDriveThatTurnsRound) {
+  const int count = drives_or(400);
+  const map::Map map = test::make_map(test::grid_network(40, 40, 170));
+  int gaps = 0;
+  for (int seed = 0; seed < count; ++seed) {
+    Random random{static_cast<uint64_t>(seed), 2};
+    std::vector<SegmentId> out = staircase(map, random), back;
+    out.resize(std::min<size_t>(out.size(), 8));
+    for (const SegmentId id : out | std::views::reverse) back.push_back(map::opposite_of(map, id));
+    const std::array paths{map::Path{out, 20'000, 40'000}, map::Path{back, map::Position::kEnd - 40'000, 40'000}};
+    const std::vector<test::Moment> moments = test::drive(map, paths, random);
+    test::Gps gps{random.uniform(4, 15), test::Gps::Gives::kPlace, random};
+    std::vector<Fix> fixes;
+    for (size_t second = 0; second < moments.size(); second += seed % 2 == 0 ? 4 : 15) {
+      const auto unix_ms = static_cast<int64_t>(1'700'000'000'000 + 1000 * second);
+      fixes.push_back(gps.read(map::pose_at(map, moments[second].position), 0, unix_ms));
+    }
+    gaps += has_gap(value_or_fail(match_trip(map, fixes))) ? 1 : 0;
+  }
+  EXPECT_LE(100 * gaps, count) << gaps;
+}
+
+TEST(PhoneFaults, HardlyEverDriveAParkedCarWhoseErrorIsNewInEveryFix) {
+  const int count = drives_or(200);
+  const map::Map map = test::make_map(test::grid_network(10, 10, 170));
+  int driven = 0;
+  for (int seed = 0; seed < count; ++seed) {
+    Random random{static_cast<uint64_t>(seed), 3};
+    const map::Position spot{SegmentId{random.below(map.segments().size())}, static_cast<uint16_t>(random())};
+    const Plane plane{map::pose_at(map, spot).place};
+    const double error_m = random.uniform(4, 20);
+    std::vector<Fix> fixes;
+    for (int64_t second = 0; second < 1800; second += 4) {
+      fixes.push_back({1'700'000'000'000 + 1000 * second,
+                       plane.to_coordinate({error_m * random.normal(), error_m * random.normal()})});
+    }
+    driven += value_or_fail(match_trip(map, fixes)).length_cm() > 50'00 ? 1 : 0;
+  }
+  EXPECT_LE(100 * driven, 5 * count) << driven;
+}
+
+TEST(PhoneFaults, LeaveFewFaresFarOffAndNoneOfThoseUnmarked) {
+  const int count = drives_or(100);
   const map::Map map = test::make_map(test::grid_network(40, 40, 170));
   std::vector<KnownDrive> drives;
   while (std::ssize(drives) < count) drives.push_back(drive_in(map, drives.size()));
@@ -69,8 +119,7 @@ TEST(PhoneFaults, LeaveFewFaresFarOffAndNoneOfThoseUnmarked) {
       sure_and_fair += trip.confidence >= 0.8 && off_m <= std::max(50.0, 0.02 * drive.length_m) ? 1 : 0;
       if (off_m <= 500) continue;
       ++far_off;
-      const bool has_gap = std::ranges::count(trip.marks, Mark::Way::kFollowed, &Mark::way) < std::ssize(trip.marks);
-      EXPECT_TRUE(has_gap || trip.lacks_start || trip.lacks_end || trip.confidence < 0.5) << name << ", " << seed - 1;
+      EXPECT_TRUE(has_gap(trip) || trip.confidence < 0.5) << name << ", " << seed - 1;
     }
     EXPECT_LT(100 * far_off, 3 * count) << name;
   }

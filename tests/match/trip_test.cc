@@ -57,6 +57,21 @@ TEST_F(Trips, ATraceNeedsNoTimes) {
   EXPECT_NEAR(metres(), 800, 15);
 }
 
+// No fix shows whether the car went round the block to the north, or to the south, which is 80 m longer.
+TEST(RivalRoads, LowerTheConfidenceIfTheyChangeTheLength) {
+  const auto confidence_in = [](const std::string& south) {
+    const test::Town town{"\n  C-D\n  | |\nA-B E-H" + south, {.column_m = 100, .row_m = 20}};
+    test::Drive car{town};
+    car.along("AB").unix_ms += 28'000;
+    car.add(map::pose_at(town.map(), town.position("EH", 0.1)));
+    const Trip trip = value_or_fail(match_trip(town.map(), car.along("EH", 0.1).fixes));
+    EXPECT_NEAR(trip.length_cm() / 100.0, 680, 20);
+    return trip.confidence;
+  };
+  EXPECT_GT(confidence_in(""), 0.9);
+  EXPECT_LT(confidence_in("\n  | |\n  | |\n  | |\n  F-G"), 0.8);
+}
+
 Plane from_south_west(const map::Map& map) {
   std::vector<Coordinate> junctions;
   for (const SegmentId id : map.segments()) junctions.push_back(map.junction(map.segment(id).tail));
