@@ -211,12 +211,9 @@ class MapParts(PartsCluster):
         self.assertEqual(reply["durationsMs"], self.times_to_first)
         self.assertEqual([file for name in self.queries for file in self.maps_of(name).glob("*.map")], [])
 
-        # A node answers other_map until it has fetched the new map's roads along the route.
-        def carried():
-            current = self.answer("Navigate", trip)["current"]
-            return current.get("problem") != "other_map" and current
-
-        current = wait_for("the route to be carried over", carried)
+        # The very first call waits for the new map's roads along the route.
+        current = self.answer("Navigate", trip)["current"]
+        self.assertNotIn("problem", current)
         self.assertEqual((current["distanceM"], current["durationMs"]), (route["distanceM"], route["durationMs"]))
         self.assertIn("segments", current)
 

@@ -15,20 +15,10 @@ void follow_as_sent(const Ground& ground, const v1::NavigateRequest& request, Tr
   trip.progress = find_progress(ground, request, trip.segments, remembered ? &*remembered : nullptr);
 }
 
-// A node that has a map only in parts must not wait for them here. They are asked for, so that a later call has them.
-bool has_roads_along(const map::Map& map, const map::Map& old, std::span<const SegmentId> route) {
-  if (map.pager() == nullptr || map.pager()->has_all()) return true;
-  bool has_all = true;
-  for (const SegmentId id : route) {
-    for (const Coordinate point : old.points(old.segment(id).road)) has_all &= map.pager()->ask(map, point);
-  }
-  return has_all;
-}
-
 // The driver is found on the old map, where the token holds. What is left of the route then starts afresh on the new.
 void carry_over(const map::Map& old, const Ground& ground, const v1::NavigateRequest& request,
                 const map::SnapRule& rule, Trip& trip) {
-  if (!old.has(old.profile()) || !RoadsNeeded::ask(old, request)) return;
+  if (!old.has(old.profile()) || !RoadsNeeded::ask_to_carry(old, ground.map, request)) return;
   // The old map's closures are gone with its snapshots.
   const map::MapBarriers none;
   const auto pin_of = [&](const v1::Point& point, Role role) {
@@ -41,7 +31,7 @@ void carry_over(const map::Map& old, const Ground& ground, const v1::NavigateReq
   before.segments = closures::all_on_map(old, request.segments());
   follow_as_sent({old, none, pin_of, true}, request, before);
   trip.continue_straight = before.continue_straight;
-  if (before.progress.problem != "" || !has_roads_along(ground.map, old, before.progress.segments_left())) return;
+  if (before.progress.problem != "") return;
   std::vector legs{before.progress.remainder};
   legs.insert(legs.end(), before.progress.later_legs.begin(), before.progress.later_legs.end());
   std::optional<CarriedRoute> carried = carry_route(old, legs, ground.map);

@@ -105,7 +105,33 @@ bool only_places(const v1::MatrixRequest& request) {
          request.sources(0).lon() == request.targets(0).lon() && request.sources(0).lat() == request.targets(0).lat();
 }
 
+// True also if there is no route to carry over. If the roads are not there, they have been asked for.
+bool has_roads_to_carry(const v1::NavigateRequest& request, const Staged& staged) {
+  const map::Map& map = staged.costs.map().of(profile_in(request));
+  if (staged.maps == nullptr || request.map() == map.id()) return true;
+  const Result<map::Map> old = staged.maps->find(request.map());
+  return !old || !old->has(map.profile()) || RoadsNeeded::ask_to_carry(old->of(map.profile()), map, request);
+}
+
 }  // namespace
+
+bool is_placeable(const v1::NavigateRequest& request, const Staged& staged) {
+  return RoadsNeeded::are_there(staged.costs.map(), request) && can_move_points(request, staged) &&
+         has_roads_to_carry(request, staged);
+}
+
+// No node may have the earlier map any more. The call then goes on in good time, and is answered with `other_map`.
+net::Task<Result<>> place_far_points(v1::NavigateRequest& request, const Staged& staged, client::Balancer& replicas,
+                                     Instant deadline) {
+  constexpr Duration kLongestWait = 1s;
+  const Instant now = replicas.scope().now();
+  const std::function<bool()> ask = [&] {
+    const bool has_points = RoadsNeeded::ask(staged.costs.map(), request);
+    return has_roads_to_carry(request, staged) && has_points;
+  };
+  std::ignore = co_await RoadsNeeded::wait(replicas.scope(), now + std::min((deadline - now) / 2, kLongestWait), ask);
+  co_return co_await RoadsNeeded::wait(replicas.scope(), deadline, staged.costs.map(), request);
+}
 
 // Roads that are avoided may move a point, and a mixed fleet's pickup is placed in several graphs.
 net::Task<Result<>> place_far_points(v1::MatrixRequest& request, const Staged& staged, client::Balancer& replicas,

@@ -20,6 +20,9 @@ bool is_placeable(const auto& request, const Staged& staged) {
   return RoadsNeeded::are_there(staged.costs.map(), request) && can_move_points(request, staged);
 }
 
+// A route of an earlier map also needs the roads along it, on both maps.
+bool is_placeable(const v1::NavigateRequest& request, const Staged& staged);
+
 // For a request that was placeable on the map `before`, and goes on under other costs. Borrows its arguments.
 template <typename Request>
 net::Task<Result<>> keep_placeable(const Request& request, MapKey before, const Staged& staged, const net::Scope& scope,
@@ -35,6 +38,8 @@ net::Task<Result<>> keep_placeable(const Request& request, MapKey before, const 
 net::Task<Result<>> place_far_points(v1::MatrixRequest& request, const Staged& staged, client::Balancer& replicas,
                                      Instant deadline);
 net::Task<Result<>> place_far_points(v1::RouteRequest& request, const Staged& staged, client::Balancer& replicas,
+                                     Instant deadline);
+net::Task<Result<>> place_far_points(v1::NavigateRequest& request, const Staged& staged, client::Balancer& replicas,
                                      Instant deadline);
 net::Task<Result<>> place_far_points(auto& request, const Staged& staged, client::Balancer& replicas,
                                      Instant deadline) {

@@ -1,6 +1,7 @@
 #include "query/regions/roads_needed.h"
 
 #include "client/fixes.h"
+#include "closures/arrival_copies.h"
 #include "map/open_turns.h"
 #include "map/paging/pager.h"
 
@@ -8,6 +9,18 @@ namespace kestrel::query {
 
 bool RoadsNeeded::ask(const map::Map& map, const std::vector<SegmentId>& segments) {
   return map.pager() == nullptr || map.pager()->ask(segments);
+}
+
+bool RoadsNeeded::ask_to_carry(const map::Map& old, const map::Map& map, const v1::NavigateRequest& request) {
+  const std::vector<SegmentId> route = closures::all_on_map(old, request.segments());
+  if (!ask(old, request) || !ask(old, route)) return false;
+  if (map.pager() == nullptr || map.pager()->has_all()) return true;
+  bool has_all = true;
+  for (const SegmentId id : route) {
+    if (!old.segments().contains(id)) continue;
+    for (const Coordinate point : old.points(old.segment(id).road)) has_all &= map.pager()->ask(map, point);
+  }
+  return has_all;
 }
 
 bool RoadsNeeded::ask_for_lines(const map::Map& map, std::span<const SegmentId> segments) {

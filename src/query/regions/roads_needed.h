@@ -29,6 +29,8 @@ class RoadsNeeded {
   }
   static bool are_there(const map::Map& map, const auto& message) { return ask(map, message, false); }
   static bool ask(const map::Map& map, const std::vector<SegmentId>& segments);
+  // For carrying the request's route over from the map that it is of.
+  static bool ask_to_carry(const map::Map& old, const map::Map& map, const v1::NavigateRequest& request);
   // Only for their lengths and points.
   static bool ask_for_lines(const map::Map& map, std::span<const SegmentId> segments);
 
