@@ -460,6 +460,12 @@ constexpr std::array kHardDrives{
     // The route turns round at the stop that is dropped.
     HardDrive{"porto", Scene::kEarlyStops, 100008, false, "too long"},
     HardDrive{"porto", Scene::kEarlyStops, 100254, false, "closed"},
+    // Only the heading at a walking pace tells the way back from the way out.
+    HardDrive{"malta", Scene::kClean, 503317, false, "too long"},
+    HardDrive{"porto", Scene::kClean, 502697, false, "too long"},
+    // The spur to a stop that has been made passes junctions at which a route without it would have turned round.
+    HardDrive{"malta", Scene::kClean, 500790, false, "too long"},
+    HardDrive{"porto", Scene::kClean, 501899, false, "too long"},
 };
 
 void expect_hard_drives_right(World& world, std::string_view map) {

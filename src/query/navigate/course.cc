@@ -1,6 +1,7 @@
 #include "query/navigate/course.h"
 
-#include <map>
+#include <memory_resource>
+#include <unordered_map>
 
 #include "closures/open_places.h"
 #include "map/geometry.h"
@@ -90,12 +91,16 @@ std::optional<size_t> foot_of_spur(const Ground& ground, std::span<const Segment
   size_t depth = 0;
   while (depth < at && at + depth < route.size() && turns_round(ground.map, route[at - 1 - depth], route[at + depth]))
     ++depth;
-  if (depth == 0 || depth == at) return std::nullopt;
-  const size_t foot = at - 1 - depth;
-  const bool is_needless = at + depth == route.size()
-                               ? may_end_either_way && map::turn_cost_ms(ground.map, route[at - 1], route[at]) != 0U
-                               : has_quicker_turn(ground, route.subspan(foot, 2 * depth + 2));
-  return is_needless ? std::optional{foot} : std::nullopt;
+  // Where the whole spur shows nothing, it may still pass a junction at which the route could have turned round.
+  for (; depth > 0; --depth) {
+    if (depth == at) continue;
+    const size_t foot = at - 1 - depth;
+    const bool is_needless = at + depth == route.size()
+                                 ? may_end_either_way && map::turn_cost_ms(ground.map, route[at - 1], route[at]) != 0U
+                                 : has_quicker_turn(ground, route.subspan(foot, 2 * depth + 2));
+    if (is_needless) return foot;
+  }
+  return std::nullopt;
 }
 
 // Without a token, nothing names the start or the stops that have been made. They show where the first leg does what no
@@ -104,7 +109,9 @@ void add_signs_in_first_leg(const Ground& ground, Course& course) {
   const map::Map& map = ground.map;
   const map::Path& leg = course.legs.front();
   const std::span<const SegmentId> segments = leg.segments;
-  std::map<SegmentId, size_t> seen{{segments.front(), 0}};
+  std::pmr::monotonic_buffer_resource memory;
+  std::pmr::unordered_map<uint32_t, size_t> seen(segments.size(), &memory);
+  seen.emplace(segments.front().value, 0);
   std::optional<size_t> last_repeated;
   for (size_t at = 1; at < segments.size(); ++at) {
     if (!ground.barriers.has_turn(map, {segments[at], segments[at - 1]})) {
@@ -112,7 +119,7 @@ void add_signs_in_first_leg(const Ground& ground, Course& course) {
     } else if (foot_of_spur(ground, segments, at, course.may_end_either_way && course.legs.size() == 1)) {
       course.signs.push_back({at, 0, kNeedlessWay, true, true});
     }
-    const size_t before = std::exchange(seen.try_emplace(segments[at], at).first->second, at);
+    const size_t before = std::exchange(seen.try_emplace(segments[at].value, at).first->second, at);
     const bool is_round_block =
         at + 1 == segments.size() && (before == 0 || turns_round(map, segments[before - 1], segments[before]));
     if (before != at && !is_round_block) last_repeated = std::max(before, last_repeated.value_or(0));

@@ -37,10 +37,10 @@ struct Split {
 class Splitter {
  public:
   Splitter(const map::Map& map, const map::Path& route) : map_(map), route_(route), breaks_(route.segments.size()) {
-    for (size_t at = 1; at < route.segments.size(); ++at) {
+    for (size_t at = 1; at < route.segments.size(); ++at)
       breaks_[at] = breaks_[at - 1] + (route.turn_ms(map, at - 1) ? 0 : 1);
-      indexes_.emplace(map.original_of(route.segments[at]), at);
-    }
+    originals_.reserve(route.segments.size());
+    for (const SegmentId id : route.segments) originals_.push_back(map.original_of(id));
   }
 
   void add_stop(std::span<const map::Position> positions) {
@@ -48,9 +48,11 @@ class Splitter {
     for (const map::Position at : positions) places.emplace(at.segment, at.offset);
     std::vector<Split> splits;
     for (const auto& [segment, offset] : places) {
-      for (auto [at, end] = indexes_.equal_range(segment); at != end && splits.size() < kMostSplits; ++at) {
-        const auto arrival = places.find(map_.original_of(route_.segments[at->second - 1]));
-        if (arrival != places.end()) splits.push_back(linked({at->second, arrival->second, offset}));
+      auto at = originals_.begin();
+      while ((at = std::find(at + 1, originals_.end(), segment)) != originals_.end() && splits.size() < kMostSplits) {
+        const auto index = static_cast<size_t>(at - originals_.begin());
+        const auto arrival = places.find(originals_[index - 1]);
+        if (arrival != places.end()) splits.push_back(linked({index, arrival->second, offset}));
       }
     }
     by_stop_.push_back(std::move(splits));
@@ -92,8 +94,8 @@ class Splitter {
   const map::Path route_;
   // For each segment, how many up to it no turn leads onto.
   std::vector<uint32_t> breaks_;
-  // Of each original but the first.
-  std::multimap<SegmentId, size_t> indexes_;
+  // Of the route's segments.
+  std::vector<SegmentId> originals_;
   std::vector<std::vector<Split>> by_stop_;
 };
 

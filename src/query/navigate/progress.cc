@@ -12,7 +12,7 @@ namespace {
 // A driver who has come so far along the route has left the place where it was asked for.
 constexpr double kUnderWayM = 100;
 // Earlier fixes of a trail cost time, and hardly change where the last one is put.
-constexpr ptrdiff_t kMostFixes = 8;
+constexpr ptrdiff_t kMostFixes = 5;
 
 Coordinate coordinate_of(const pb::Token::Spot& spot) { return {spot.x(), spot.y()}; }
 

@@ -25,6 +25,9 @@ constexpr double kAtEdge = 4;
 constexpr double kSureHeading = 8;
 constexpr double kUnsureHeading = 3;
 constexpr double kStandingHeading = 1.5;
+// At a walking pace, from this many m/s on, a heading only chooses among passes that fit about equally well.
+constexpr double kSlowHeading = 0.6;
+constexpr double kLeastHeadingSpeed = 0.5;
 // A fix that costs less than this lies on the route and faces along it.
 constexpr double kFits = 3;
 // Of each fix off the route, of leaving it, and of coming back.
@@ -213,11 +216,16 @@ bool RouteFilter::is_out_of_reach(const Step& step, const Hypothesis& from) cons
 void RouteFilter::step(const match::Fix& given, std::span<const Start> starts) {
   match::Fix fix = given;
   if (is_too_slow_for_heading(fix)) fix.heading = match::Fix::kUnknown;
-  const Step step = step_for(fix);
+  Step step = step_for(fix);
   if (fix.heading < 0) fix.heading = step.bearing;
+  const bool is_believed = fix.heading >= 0;
+  if (!is_believed && given.speed_m_s >= kLeastHeadingSpeed) {
+    fix.heading = given.heading;
+    step.most_heading_cost = kSlowHeading;
+  }
   line_.find_near(fix, step.reach_m, sightings_);
   // With no movement to hold it against, a heading is believed. At a junction it may be that of the road across.
-  if (!step.elapsed_s) {
+  if (!step.elapsed_s && is_believed) {
     std::erase_if(sightings_,
                   [](const Sighting& seen) { return seen.facing < (seen.distance_m < kSamePlaceM ? -0.35 : 0); });
   }

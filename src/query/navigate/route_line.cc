@@ -10,6 +10,7 @@ namespace {
 
 // Where the map expects less, as in a yard or where a bicycle must be pushed, drivers still go this fast.
 constexpr double kLeastFreeFlowMS = 7;
+constexpr size_t kUsualPieces = 128;
 
 }  // namespace
 
@@ -22,6 +23,7 @@ RouteLine::RouteLine(const map::Map& map, std::span<const map::Path> legs, std::
     most_ = {std::max(most_.east, at.east + radius_m), std::max(most_.north, at.north + radius_m)};
   }
   stretches_.reserve(legs.back().segments.data() + legs.back().segments.size() - legs.front().segments.data());
+  pieces_.reserve(kUsualPieces);
   double along_m = 0, along_s = 0;
   for (const map::Path& leg : legs) {
     for (size_t at = 0; at < leg.segments.size(); ++at) {
@@ -108,6 +110,9 @@ void RouteLine::find_near(const match::Fix& fix, double radius_m, std::vector<Si
   const Metres place = to_metres(fix.place);
   const Metres facing{map::cos_degrees(fix.heading - 90), map::cos_degrees(fix.heading)};
   for (const Piece& piece : pieces_) {
+    const double reach_m = piece.length_m + radius_m;
+    if (std::abs(place.east - piece.start.east) > reach_m || std::abs(place.north - piece.start.north) > reach_m)
+      continue;
     const double on_m = std::clamp(
         (place.east - piece.start.east) * piece.way.east + (place.north - piece.start.north) * piece.way.north, 0.0,
         piece.length_m);
