@@ -25,8 +25,8 @@ receiver. The lineage forks, so any chain can be followed on. What a chain passe
 - **A stand** is a running model of GPS error around a middle, in `match/stand.h`. It gains on driving at each fix, as it allows for fewer places.
 - **A skip of the clock** and **a missing road** are links with their own costs. A drive pays for a speed that its roads do not allow.
 
-The invariant: a rival chain that costs under 3 more, and changes the length by over 2% and 50 m, lowers the confidence and is listed as `disputed`.
-Rivals between roads within one chain are not weighed. They are covered only by the older sum of doubts.
+The invariant: a rival that changes the length by over 2% and 50 m lowers the confidence by its chance, and so to under 0.8 if that is one in five. It may be another chain, or other roads within the chain.
+Such a chain is also listed as `disputed` if it changes the length by over 300 m.
 
 `leaps.cc`, both spike rules and `fold_stands` are gone from `Match`. Version 5 of placing used two of them, so `fifth_rule.cc` keeps those for old snapshots.
 
@@ -110,6 +110,49 @@ What failed:
 - **More time for a skip, or no vague fixes after one,** seemed the likely cure, and took only 3 of the 61 away. The first is kept.
 - **A discount for any lone skip** let eight near strays pose as a skip and a drive back: 207 fares were off, against 148. The car must now be seen to drive on both sides.
 - **Judging a stand by its own chain's GPS error** let that error grow, so parked cars wandered.
+
+## Sound drives, parked cars and rival roads
+
+The second form still did worse than 0.10.0 where nothing was wrong: it listed needless gaps, drove parked cars about, and took more CPU at 4 s. Printing each option's cost for the failing traces showed these causes.
+
+| Cause | Cure |
+|---|---|
+| While the empty chain led, as it does when the first fixes scatter widely, the known GPS error was 0. Every stand then cost infinitely much, and died without a sign | The claimed error stands in. This alone took parked cars with fresh error from 22 of 600 over 50 m to 6 |
+| A stand knew only error that drifts, and paid for ever for an error above the one that it began with | It weighs fresh error too, and that charge fades after 90 s. A stand from the first fix starts at its middle |
+| Stands swallowed slow driving at 4 s. The way out of one then seemed too fast, and true fixes were passed over | A stand costs 9, not 6 |
+| The search's costs for turns were weighed in full against those of faults, so strays beat a turn in the road | They count by 0.85, and turning round costs 7, not 8. From 8 s between fixes, one may be vague again |
+| A brisk start from lights passed for a skip of the clock | A skip costs 17, not 14, and needs a line of 350 m |
+| Any rival with a chance of 0.1 was listed, though four in five of those fares were right | It needs 0.2 and 300 m. The others only lower the confidence |
+
+Two ways that meet on a piece or a segment now leave a *contest* on the winner: the differences in cost and in length since the first fix. The contests along the final path are rivals like any other.
+At 30 s between fixes, a confidence of 0.8 is now right in 90% of trips, against 85% in 0.10.0. Fewer trips have it: 58% for 88%.
+
+The costs were set on seeds 11 and 4242. The figures below are of seed 8080 on three maps, with both versions linked into one program, on the same traces. Each pair is 0.10.0 and now.
+
+| Trips | At 4 s | At 15 s | At 30 s | At 60 s |
+|---|---|---|---|---|
+| No fault, of 3,600: not within 2% or 50 m | 41, 41 | 201, 191 | 626, 629 | 1,304, 1,342 |
+| The same: with a gap | 13, 14 | 8, 4 | 266, 271 | All |
+| Outliers or a tunnel, of 2,400: not within 2% or 50 m | 108, 104 | 338, 313 | 526, 518 | 1,037, 1,041 |
+| Parked with fresh error, of 600: over 50 m | 52, 5 | 53, 1 | | |
+| Parked with drifting error | 36, 19 | 29, 7 | | |
+
+On seed 31337, 10 and 16 of the 7,200 faultless trips at 4 and 15 s list a gap, so over both seeds it is 31 and 34. On the tuning seed the second form had 100 of 3,600. At 60 s two other seeds gave 1 fewer and 16 more unfair trips than 0.10.0.
+Of 3,000 real fares in San Francisco, 51 differ by over 500 m between the versions, and 26 of those are now nearer to 1.12 times the line through their fixes. Of the 496 real trips in Porto, 163 list a gap (0.10.0: 136), of which about 27 are for a skip of the clock or a silence.
+
+In three runs by turns at 4 s, a fix took 4.34 to 4.43 µs (0.10.0: 4.34 to 4.80). A car whose fix lies ahead no longer tries to turn round, and a stand opens only before a short step. Sparser fixes take 7% to 25% less than in 0.10.0.
+A parked car takes more: 2 µs a fix at 4 s, against 0.8, which is still half of what a moving one takes.
+
+What failed:
+
+- **Dearer strays** did not remove the needless gaps (73 for 69), and lost a third more of the trips with outliers.
+- **Fresh error that costs nothing for its size** swallowed short drives at 15 s: 160 unfair trips for 108.
+- **Listing a dispute only where the winner leaves a fix out** hid a doubtful start that is billed, which is where a rider most needs the gap.
+- **A cost for slow roads across a long gap,** to favour the fastest way, made it cheaper not to drive at all. With that offset, it gained nothing: 3.9% over 500 m off after eight strays, for 3.7%.
+- **Dearer vague fixes after a long gap** helped simulated trips (a new place every 90 s: 8.9% for 10.6%), and harmed San Francisco's real ones (10.3% far from their line, for 9.1%). The real ones decided.
+
+The target of 3% is missed on simulated trips where a fault hides minutes of the way. An oracle that knows the car's true places on both sides, and the very traffic by which its driver chose, is over 500 m off for 2.6% of the trips with eight fixes hidden,
+and for 3.9% with a freeze of 1 to 3 minutes. `Match` knows neither, and has 4.7% and 5.4%. So over half of that error cannot be mended, and the rest is open.
 
 ## What cannot be told apart
 

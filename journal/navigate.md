@@ -6,7 +6,7 @@
 
 - **The token** (`token.proto`) holds the legs, `continueStraight`, the way out of a closure, the last fix and up to eight hypotheses. Segments are counted from the route's end, and hashes of its tails tie the token to it, so a caller may leave out what is passed. It is about 100 characters. Its checksum is no secret, so its legs are held against the stops and the map at each call.
 - **The filter** (`route_filter.h`) takes one Viterbi step for each fix, over the nearest places on the route's straight pieces. No hypothesis moves back by more than a fix's error, or further than a car drives at the roads' free flow. Being off the route, a stray fix and a fix from before the route are states of the same search.
-- **A caller without a token** gets the same filter over the last eight fixes of its trail. Nothing names its start or its made stops, so `course.cc` still reads signs of those from the route's shape: a needless spur, a turn that is not in use, a segment driven twice. That is what remains of `stops_made.cc`. The signs are costs that the filter weighs once, and no longer rules that overrule it.
+- **A caller without a token** gets the same filter over the last five fixes of its trail. Nothing names its start or its made stops, so `course.cc` still reads signs of those from the route's shape: a needless spur, a turn that is not in use, a segment driven twice. That is what remains of `stops_made.cc`. The signs are costs that the filter weighs once, and no longer rules that overrule it.
 - **A map update.** The driver is found on the old map. What is left of the route is found road by road with `find_road`, joined by the new map's own turns, and starts afresh with a new token. `segmentsPassed` is then 0, so a caller of 0.10.0, which goes on sending the old segments, is still answered rightly.
 - Tokens, `legs` and carrying over wait for feature level 3, as a node of 0.10.0 refuses fields that it does not know. The filter does not wait.
 
@@ -24,12 +24,12 @@
 | Fixes with no times | 43, 0.6 | 12, 11 | 73, 72 |
 | One fix in 23 a stray | 62, 7 | 40, 24 | 84, 73 |
 
-The trail column uses eight fixes, as the code does. With 16, its first two rows were 15 and 13.
+The trail column used eight fixes. With 16, its first two rows were 15 and 13.
 
 - With a token, false `off_route` went from 62 to 0 in the clean scene and from 34,029 to 189 among strays, and false `closed` from 5 to 0 under closures.
 - Closures ahead that were missed went from 16 to 0 with a token and from 14 to 0 with a lone fix. With a trail there are 2, as before.
 - Under closures, calls that failed with `not_found` went from 172 to 0 with a token, from 43 to 0 with a trail and from 129 to 3 with a lone fix. Those three are not traced.
-- With a lone fix, all wrong answers together are 1% more than before in two scenes: roads closed after planning, and lost replies.
+- With a lone fix, all wrong answers together were 1% more than before in two scenes. [Lone fixes](#lone-fixes) has what became of that.
 - A wrong turn shows after 8 s in the median on Porto and Malta, and 16 s on Monaco, as before.
 - What is left with a token is mostly a driver who waits at the start, with 10 m of error, beside a later part of the route.
 - CPU for a call, in µs before and after, on a busy machine: 60 and 52 with a token, 47 and 41 with a lone fix, and 71 and 74 with a trail.
@@ -50,6 +50,36 @@ The first version was worse than 0.10.0 for a caller with a trail and no token i
 On 1,000 fresh seeds on all three maps, with a trail, the first filter and the present one give 780 and 436 calls too long at early stops, 21 and 0 false `closed` there, and 6 and 0 fresh routes `off_route`. Both miss a closure in 3 of 148,177 calls, so the margin gained nothing on those seeds.
 
 The margin for closures has a price that the drives do not score: a driver who is past a road that has since closed, and beside an earlier pass, can be told `closed`. That is the safe side, as the reply has the best route.
+
+## Lone fixes
+
+Wrong answers come in runs, so the drive is the unit of chance, and not the call. On 6,000 fresh seeds on each of three maps, the two scenes had 82 ± 93 and 45 ± 56 more wrong answers than 0.10.0's 4,683 and 7,463. So the 1% was chance.
+Nearly all errors of both versions put the driver on the first pass over a road that is driven both ways. Two kinds of evidence had gone unused:
+
+- **A spur shows a made stop if the route could have turned round at any junction on it,** and not only at its foot. Alone, this removes 11% of the wrong answers.
+- **A heading at a walking pace,** from 0.5 m/s on, now chooses among passes that fit about equally well. Alone, it removes 14%. The simulated headings are as good at that pace as at any other, so real phones will gain less.
+
+These are of 2,000 other seeds on each map, from 900000 on, and 1,000 for the trail's last five rows. Each pair is the wrong answers of 0.10.0 and now, without 0.10.0's needless changes of straight routes.
+
+| Scene | A lone fix | With a trail |
+|---|---|---|
+| Clean | 2,677, 2,080 | 608, 406 |
+| Closed before planning | 2,789, 1,965 | 640, 381 |
+| A call every 32 s | 320, 248 | 69, 51 |
+| Lost replies | 2,424, 1,933 | |
+| Closed after planning | 1,718, 1,229 | 277, 188 |
+| Strays | 20,603, 17,229 | 10,036, 2,854 |
+| Wrong headings | 3,586, 2,954 | 423, 223 |
+| Early stops | 3,918, 3,075 | 1,193, 591 |
+| Before a wrong turn | 148, 89 | 6, 9 |
+
+With a lone fix, none of the 13 scenes is worse. Among the kinds of error, *too short* rose in some, as from 337 to 376 in the clean scene, where *too long* fell from 2,307 to 1,675.
+With a token, 14 of 626,585 clean calls are wrong, and 48 of 607,878 under closures.
+
+A call with a trail took 7% more instructions than in 0.10.0. It now follows five fixes, not eight, and builds no trees of segments, so it takes 2% fewer. That costs 5% more wrong answers in the clean scene, and 42% more among strays.
+A call with a token takes 12% fewer instructions than in 0.10.0, and one with a lone fix about 5% less time.
+
+On a map in parts, the call waits for the roads along the route on both maps, as it does for those at its points. No node may have the old map any more, so it waits for at most a second or half of its deadline, and then answers `other_map`.
 
 ## Tried, and wrong guesses
 
