@@ -1,6 +1,8 @@
 // Random drives of a known length, with each fault of a phone. KESTREL_DRIVES sets how many.
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "base/text.h"
 #include "match/trip.h"
 #include "support/drives.h"
