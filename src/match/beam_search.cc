@@ -244,12 +244,11 @@ void BeamSearch::offer(const Reach& reach, const Piece& piece, const Correction&
     cost += std::max(0.F, travel_m - chord_m) * cost_per_detour_m_;
   }
   if (sighting_.has_halted) cost += halt_cost(piece, along_m, correction.along_variance());
-  if (cost > limit_ || std::isnan(cost)) return;
   const Arrival arrival{reach.way, cost, origin.driven_m + travel_m};
-  if (kGrows && lineage_ != nullptr) {
+  if (kGrows && lineage_ != nullptr && cost <= limit_) {
     if (const size_t slot = slot_of(piece.segment); slot < candidate_count_) meet(candidate_arrivals_[slot], arrival);
   }
-  Hypothesis* const candidate = claim(piece.segment, cost);
+  Hypothesis* const candidate = cost <= limit_ ? claim(piece.segment, cost) : nullptr;
   if (candidate == nullptr) return;
 
   if (kGrows) candidate_arrivals_[candidate - candidates_.data()] = arrival;
