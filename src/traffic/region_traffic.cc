@@ -297,7 +297,8 @@ class RegionTraffic::Parts {
   }
 
   void add_passages(std::vector<Passage>& passages) {
-    std::erase_if(passages, [this](const Passage& passage) { return jams_->is_on_ramp(passage); });
+    std::erase_if(passages,
+                  [this](const Passage& passage) { return jams_->is_on_ramp(passage) || floor_->is_aside(passage); });
     flow_.add(passages);
     lessons_.add(passages);
   }
