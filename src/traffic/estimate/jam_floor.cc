@@ -47,8 +47,8 @@ constexpr float kAtJunctionM = 18;
 // A car that has lost this much is also followed on a road beside it, if its fixes lie within that distance of it.
 constexpr float kTwinLostS = 50;
 constexpr float kTwinWithinM = 20;
-// Its place on either is a guess if they lie over this share of the way to the other.
-constexpr float kGuessShare = 0.67F;
+// Once they lie over this share of the way there, that is its place, and the matched one is only a guess.
+constexpr float kGuessShare = 0.6F;
 // Each report has this weight in the mean of where they lie.
 constexpr float kSideWeight = 0.3F;
 // Passers who may have been on the road beside count once the log of the odds against that has reached the first
@@ -231,7 +231,7 @@ void JamFloor::place_twins() {
     twin.last_slow = car.last_slow;
     twin.since = car.since;
     twin.counts_since = car.counts_since;
-    twin.is_guess = 1 - share > kGuessShare;
+    twin.is_guess = !car.is_guess;
   }
 }
 
