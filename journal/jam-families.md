@@ -55,3 +55,43 @@ A bold figure is worse than the one before it by over two standard errors of the
 The floor is worse than 0.10.0 by at most 0.2 points at ranks, and 0.6 in the error under sparse fixes. That is the price of the guarantee.
 
 `one-liar` is the same for all three, so its 13% does not come from any estimator of jams. By reading, the mean speed of ordinary traffic believes a lone car up to 2.5 times free flow, which is over 30 s on a long, slow street.
+
+## After the floor was rebuilt
+
+[The second floor](jam-floor.md#on-any-way-that-a-car-can-drive) came with three small changes to the estimator that pay for it. These are 600 worlds of each family from seed 2,000,000. The changes were chosen on seeds from 500,000.
+Each cell has 0.10.0's rate, and the paired change with its standard error. A bold one is worse by over two of those.
+
+| Family | Shown | Missed | Overstated | Error |
+|---|---|---|---|---|
+| `crawl` | 100.00, +0.00 ±0.00 | 0.01, -0.01 ±0.01 | 0.72, -0.01 ±0.00 | 31.35, -0.02 ±0.01 |
+| `standstill` | 100.00, +0.00 ±0.00 | 0.00, +0.00 ±0.00 | 4.52, -0.07 ±0.01 | 55.99, -0.27 ±0.01 |
+| `stop-and-go` | 99.50, +0.00 ±0.00 | 0.39, -0.36 ±0.11 | 1.61, -0.03 ±0.01 | 44.11, -0.03 ±0.02 |
+| `long-waves` | 67.00, +12.63 ±1.36 | 15.66, -5.24 ±0.62 | 1.86, -0.02 ±0.01 | 45.69, -0.56 ±0.06 |
+| `red-light` |  |  | 0.01, +0.00 ±0.00 | 12.74, -0.00 ±0.00 |
+| `unmapped-light` |  |  | 0.04, +0.00 ±0.00 | 15.28, -0.04 ±0.02 |
+| `rank` |  |  | 9.46, -5.46 ±0.55 | 10.14, -2.72 ±0.14 |
+| `kerb-stops` |  |  | 0.38, +0.01 ±0.00 | **4.71, +0.00 ±0.00** |
+| `parked` |  |  | 1.64, -0.01 ±0.04 | 5.11, -0.35 ±0.03 |
+| `one-liar` |  |  | 12.48, -0.24 ±0.10 | 8.92, -0.15 ±0.03 |
+| `ramp-queue` |  |  | 1.28, -0.06 ±0.01 | 12.35, -0.02 ±0.01 |
+| `ramp-shoulder` |  |  | 16.84, -0.57 ±0.02 | 34.84, -1.02 ±0.03 |
+| `ramp-free` | 100.00, +0.00 ±0.00 | 0.00, +0.00 ±0.00 | 2.94, -0.01 ±0.00 | 58.63, -0.12 ±0.01 |
+| `ramp-both` | 100.00, +0.00 ±0.00 | 0.00, +0.00 ±0.00 | 2.91, -0.00 ±0.00 | 59.17, -0.10 ±0.01 |
+| `blocked-tunnel` | 6.24, +0.00 ±0.00 | 25.57, +0.00 ±0.00 | 1.28, -0.00 ±0.00 | 53.93, -0.01 ±0.01 |
+| `slow-tunnel` | 15.49, +0.00 ±0.00 | 26.49, +0.01 ±0.00 | 0.46, +0.00 ±0.00 | 30.11, -0.01 ±0.00 |
+| `tunnel-garage` |  |  | 0.11, -0.00 ±0.00 | 3.29, -0.00 ±0.00 |
+| `frozen-no-speed` |  |  | 9.64, -0.07 ±0.02 | 20.71, -0.05 ±0.02 |
+| `frozen-zero-speed` |  |  | 9.12, -0.07 ±0.09 | 19.71, -0.11 ±0.13 |
+| `poor-gps-jam` | 92.11, +0.00 ±0.00 | 2.61, -0.28 ±0.12 | 2.20, -0.06 ±0.01 | 47.24, -0.10 ±0.02 |
+| `poor-gps-light` |  |  | 0.02, +0.00 ±0.00 | 12.80, -0.00 ±0.00 |
+| `vague-places` |  |  | 0.00, +0.00 ±0.00 | 6.15, -0.00 ±0.00 |
+| `sparse-fixes` | 76.94, +0.00 ±0.00 | 1.30, +0.01 ±0.00 | 2.63, -0.04 ±0.01 | 51.72, -0.19 ±0.01 |
+| `very-sparse-fixes` | 26.77, +0.00 ±0.00 | 19.96, +0.03 ±0.03 | 9.83, -0.15 ±0.01 | 74.21, -0.28 ±0.01 |
+| `out-of-order` | 92.76, +2.02 ±0.58 | 0.25, -0.13 ±0.04 | 2.73, -0.03 ±0.01 | 48.07, -0.11 ±0.02 |
+| `moved-10-50-m` | 67.57, +0.00 ±0.00 | 9.20, +0.01 ±0.01 | 1.46, -0.04 ±0.01 | 47.12, -0.11 ±0.01 |
+| `moved-100-200-m` | 31.54, +0.00 ±0.00 | **39.51, +0.02 ±0.01** | 1.09, -0.02 ±0.01 | 55.68, -0.10 ±0.01 |
+| `new-owners-jam` | 100.00, +0.00 ±0.00 | 0.21, -0.12 ±0.08 | 2.31, -0.03 ±0.01 | 43.31, -0.13 ±0.02 |
+| `new-owners-rank` |  |  | 4.12, -0.02 ±0.11 | 8.25, -1.14 ±0.09 |
+
+Two cells are bold, of 88. One is worse by 0.02 points and the other by under 0.005, and the first table's rule asks for 0.05.
+The floor no longer takes fixes that are over 19 s apart, so `sparse-fixes` has lost the 12 points that the first floor gained, along with the 0.6 of error that it cost.

@@ -7,7 +7,7 @@ An offline prototype with additive sums and one network showed more, but was onl
 
 The aim was 96% on maps and seeds that nothing was fitted on, with no more false jams than the served one has with [the floor](jam-floor.md). It ships if it shows more jams, and no [family](jam-families.md), nor the error of trips, nor a probe's CPU is worse beyond chance.
 
-**It does not ship yet.** It shows more jams and times trips better, but makes more false jams, is worse in some measure of 11 of the 29 families, and takes more CPU.
+**It does not ship in 0.11.0,** which keeps the served estimator with the floor. It shows more jams and times trips better, but makes more false jams, is worse in some measure of 11 of the 29 families, and takes more CPU.
 
 ## The design
 
@@ -59,6 +59,11 @@ It is worse beyond chance in overstated answers at kerb stops, a ramp's queue, a
 
 In one profile of a replay of Porto, its functions took 1.9 times as long as those that it would replace. That is from one run on a busy machine. Taking logarithms from a float's bits had brought its share down from about 10.5% of that profile to 7.1%.
 The real cabs were not tried.
+
+## The decision
+
+It shows 94.9% of jams for 90.4%, and 88.4% for 84.5% in the worst run, and its trips are no worse. But it has 0.197% of false jams for 0.145%, is worse in 11 families, and takes 1.9 times the CPU.
+Its figures are from before the floor was rebuilt, and it was not run again. Both stay short of the target of 96%.
 
 ## What is left
 

@@ -290,7 +290,7 @@ TEST(JamFloor, HoldsAtRoundaboutsBendsAndFrontageRoads) {
 TEST(JamFloor, HoldsAnywhereOnAGeneratedMap) {
   const test::TempDir folder;
   generate::generate_map({.segments = 10'000, .metros = 1}, folder / "town.osm.pbf");
-  const map::Map map = test::make_map(import::read_osm(folder / "town.osm.pbf").network, {.region_segments = 2000});
+  map::Map map = test::make_map(import::read_osm(folder / "town.osm.pbf").network, {.region_segments = 2000});
   expect_guarantee(seed_count(50), [&](uint64_t) { return map; });
 }
 
@@ -299,7 +299,7 @@ class JamFloorOnRealMaps : public testing::TestWithParam<const char*> {};
 TEST_P(JamFloorOnRealMaps, HoldsAnywhere) {
   const auto file = test::real_data(fmt::format("maps/{}.osm.pbf", GetParam()));
   if (!file) GTEST_SKIP() << "KESTREL_REAL_DATA is not set";
-  const map::Map map = test::make_map(import::read_osm(*file).network, {.region_segments = 5000});
+  map::Map map = test::make_map(import::read_osm(*file).network, {.region_segments = 5000});
   expect_guarantee(seed_count(20), [&](uint64_t) { return map; });
 }
 
