@@ -34,6 +34,7 @@ class OrderBook {
             const snapshot::Calendar& calendar, const snapshot::Bulletin& bulletin, const cluster::ViewSource& views,
             OwnPlace own_place);
 
+  bool has_place() const { return own_place_().has_value(); }
   // Fails while the store knows that it lacks orders.
   Result<> check_whole() const { return replica_.status()->check_whole(); }
   // Fails while this node cannot take orders. The other calls need it to have succeeded.

@@ -161,7 +161,12 @@ void Pipeline::add_to(cluster::pb::Report& report) const {
   }
   std::erase(warnings, "");
   if (!warnings.empty()) report.set_warning(fmt::format("{}", fmt::join(warnings, ". ")));
-  if (!status->counts || !status->hears_majority) report.set_problem(status->state);
+  if (!status->counts || !status->hears_majority) {
+    report.set_problem(status->state);
+  } else if (!orders_.has_place()) {
+    // It cannot publish, so it must not pass for a fit leader.
+    report.set_problem("being added to the store; if no `kestrel members set` is under way, run that again");
+  }
 }
 
 }  // namespace kestrel::ingest

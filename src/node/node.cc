@@ -142,7 +142,7 @@ void Node::start_role(NodeOptions& options) {
     options.query.credentials = credentials;
     options.query.voter = this_voter_.voter();
     options.query.witnessed = read_witnessed(options.ingest.data);
-    options.query.last_order = read_last_order(options.ingest.data);
+    options.query.witnessed_orders = read_witnessed_orders(options.ingest.data);
     query_.emplace(maps, loops_, router_, directory_, options.query);
     witness_.emplace(options.ingest.data, router_, query_->lease(), *cluster_);
   }

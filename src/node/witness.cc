@@ -16,17 +16,17 @@ namespace fs = std::filesystem;
 using snapshot::pb::StoredOrder;
 using snapshot::pb::Witnessed;
 
-// Each has one line: the cluster's id, a snapshot's, the order's receipt or a dash, the snapshot's era, the order's
-// era, and a checksum. An era is two numbers. Release 0.10.0 wrote no eras and no dash.
+// A line has the cluster's id, a snapshot's, the order's receipt or a dash, the snapshot's era, the order's era, and a
+// checksum. An era is two numbers. The second file has a line for each order. Release 0.10.0 wrote one line, with no
+// eras and no dash.
 constexpr std::string_view kSnapshotFile = "last-snapshot";
 constexpr std::string_view kOrderFile = "last-order";
 constexpr Duration kWitnessEvery = 50ms;
 
 std::string with_checksum(const std::string& words) { return fmt::format("{} {}", words, hash64(words)); }
 
-StoredOrder read(const fs::path& file) {
-  std::string line;
-  std::getline(std::ifstream{file}, line);
+// Gives a blank claim if the line is damaged.
+StoredOrder claim_in(const std::string& line) {
   const std::string words = line.substr(0, line.rfind(' '));
   StoredOrder found;
   if (line != with_checksum(words)) return found;
@@ -41,10 +41,18 @@ StoredOrder read(const fs::path& file) {
   return found;
 }
 
+std::string line_of(const StoredOrder& claim) {
+  return with_checksum(fmt::format("{} {} {} {} {} {} {}", claim.cluster(), claim.snapshot(), claim.receipt(),
+                                   claim.snapshot_era().cluster(), claim.snapshot_era().id(), claim.era().cluster(),
+                                   claim.era().id()));
+}
+
 }  // namespace
 
 Witnessed read_witnessed(const fs::path& folder) {
-  const StoredOrder found = read(folder / kSnapshotFile);
+  std::string line;
+  std::getline(std::ifstream{folder / kSnapshotFile}, line);
+  const StoredOrder found = claim_in(line);
   Witnessed witnessed;
   witnessed.set_cluster(found.cluster());
   witnessed.set_snapshot(found.snapshot());
@@ -52,14 +60,25 @@ Witnessed read_witnessed(const fs::path& folder) {
   return witnessed;
 }
 
-StoredOrder read_last_order(const fs::path& folder) { return read(folder / kOrderFile); }
+snapshot::WitnessedOrders read_witnessed_orders(const fs::path& folder) {
+  snapshot::WitnessedOrders orders;
+  std::ifstream file{folder / kOrderFile};
+  for (std::string line; std::getline(file, line);) {
+    if (StoredOrder order = claim_in(line); order.cluster() != 0) orders.push_back(std::move(order));
+  }
+  return orders;
+}
 
 Witness::Witness(fs::path folder, net::Router& router, snapshot::LeaseHolder& lease, const net::ClusterId& cluster)
-    : folder_(std::move(folder)), lease_(lease), cluster_(cluster), stored_(read_witnessed(folder_)) {
+    : folder_(std::move(folder)),
+      lease_(lease),
+      cluster_(cluster),
+      stored_(read_witnessed(folder_)),
+      orders_(read_witnessed_orders(folder_)) {
   for (const std::string_view file : {kSnapshotFile, kOrderFile}) DraftFile::remove_abandoned(folder_, file);
   scope_.every(kWitnessEvery, [this] { keep_snapshot(); });
   scope_.serve(router, snapshot::kWitnessOrder, [this](const OrderCall& call) {
-    if (waiting_.empty()) scope_.post([this] { keep_order(); });
+    if (waiting_.empty()) scope_.post([this] { keep_orders(); });
     waiting_.push_back(call);
   });
 }
@@ -75,25 +94,23 @@ void Witness::keep_snapshot() {
   claim.set_snapshot(named);
   claim.set_receipt("-");
   *claim.mutable_snapshot_era() = target.era();
-  std::ignore = write(kSnapshotFile, claim);
+  std::ignore = write(kSnapshotFile, {claim});
 }
 
-void Witness::keep_order() {
+void Witness::keep_orders() {
   const std::vector<OrderCall> calls = std::exchange(waiting_, {});
-  const StoredOrder& order = calls.back().request();
-  lease_.set_last_order(order);
-  const Result<> kept = write(kOrderFile, order);
+  for (const OrderCall& call : calls) snapshot::add_order(orders_, call.request());
+  lease_.set_orders(orders_);
+  const Result<> kept = write(kOrderFile, orders_);
   for (const OrderCall& call : calls) call.reply(kept.map([] { return snapshot::pb::WitnessOrderResponse{}; }));
 }
 
-Result<> Witness::write(std::string_view file, const StoredOrder& claim) {
-  const std::string words =
-      fmt::format("{} {} {} {} {} {} {}", claim.cluster(), claim.snapshot(), claim.receipt(),
-                  claim.snapshot_era().cluster(), claim.snapshot_era().id(), claim.era().cluster(), claim.era().id());
+Result<> Witness::write(std::string_view file, const std::vector<StoredOrder>& claims) {
   try {
     const DraftFile draft{folder_ / file};
     std::ofstream out{draft.path()};
-    if (!(out << with_checksum(words) << '\n' << std::flush)) draft.fail_to_write();
+    for (const StoredOrder& claim : claims) out << line_of(claim) << '\n';
+    if (!out.flush()) draft.fail_to_write();
     draft.put_in_place(DraftFile::kSynced);
   } catch (const Failure& failure) {
     if (!std::exchange(has_failed_, true)) spdlog::warn("{}", failure.what());

@@ -23,7 +23,7 @@ struct QueryOptions {
   Duration degraded_after = snapshot::kDegradedAfter;
   snapshot::pb::Voter voter;
   snapshot::pb::Witnessed witnessed;
-  snapshot::pb::StoredOrder last_order;
+  snapshot::WitnessedOrders witnessed_orders;
   // Whether a call with no floor gets a marked answer, rather than a refusal, once the node's lease has lapsed.
   bool answers_without_lease = false;
   // For the metrics that are not live. 0 stands for an eighth of the node's memory.

@@ -17,6 +17,8 @@ constexpr Duration kTimeout = 2s;
 // Once a majority knows of no run, the other nodes have this long to say that they do.
 constexpr Duration kAwaitMinority = 300ms;
 constexpr Duration kAwayAfter = 5s;
+// Two nodes' readings of the calendar differ by less.
+constexpr Duration kLeastStep = 1s;
 constexpr int64_t kAgreeWithinMs = to_ms(1min);
 constexpr int64_t kKeepAwayWithinMs = to_ms(10s);
 
@@ -32,7 +34,7 @@ Calendar::Calendar(net::Loop& loop, net::Router& router, std::string self_url,
     reply.set_unix_ms(scope_.loop().unix_ms());
     const std::optional<Timekeeper::Run> run = timekeeper_.run();
     reply.set_resumed_stamp_ms(run ? to_ms(run->resumed) : -1);
-    if (run && !timekeeper_.follows_calendar()) reply.set_stamp_ms(to_ms(run->at(scope_.now())));
+    if (run && timekeeper_.has_dates()) reply.set_stamp_ms(to_ms(run->at(scope_.now())));
     call.reply(reply);
   });
   scope_.spawn(keep_asking());
@@ -62,8 +64,12 @@ Result<Calendar::Now> Calendar::now() const {
   const std::lock_guard lock{mutex_};
   const std::optional<Timekeeper::Run> run = timekeeper_.run();
   if (!run) return tl::unexpected{Error{Code::kUnavailable, "this node has yet to learn the cluster's time", 200ms}};
-  if (timekeeper_.follows_calendar()) return Now{unix_ms(), run->resumed};
   const Instant instant = scope_.now();
+  if (timekeeper_.follows_calendar()) {
+    const Moment moment{unix_ms()};
+    const auto set_back = run->at(instant) - moment.stamp;
+    return Now{moment, run->resumed, set_back > kLeastStep ? set_back : 0ms};
+  }
   return Now{{run->at(instant), to_ms(instant.time_since_epoch()) + offset_ms_, tag_of_run(run->resumed)},
              run->resumed};
 }
@@ -77,14 +83,19 @@ void Calendar::note_committed(const pb::Manifest& manifest) {
     // What peers said before the store was known may have been passed over.
     if (!timekeeper_.knows_store()) timeless_since_ = scope_.now();
     timekeeper_.note(manifest);
-    timekeeper_.follow_calendar(unix_ms(), scope_.now());
+    follow_calendar();
   }
   count_votes();
 }
 
+// Until a majority has been read, unix_ms() is by this node's clock alone, which may be far ahead.
+void Calendar::follow_calendar() {
+  if (dispute_ms_ != kUnread || !timekeeper_.has_dates()) timekeeper_.follow_calendar(unix_ms(), scope_.now());
+}
+
 void Calendar::keep_time() {
   const std::lock_guard lock{mutex_};
-  timekeeper_.follow_calendar(unix_ms(), scope_.now());
+  follow_calendar();
   if (!timekeeper_.run() && !timeless_since_) timeless_since_ = scope_.now();
   if (!timekeeper_.run() && may_resume()) timekeeper_.resume(unix_ms(), scope_.now());
   if (timekeeper_.run()) timeless_since_.reset();
@@ -141,7 +152,7 @@ void Calendar::ask(const std::string& url) {
     if (reply->resumed_stamp_ms() >= 0 && (reply->stamp_ms() != 0 || shares_calendar)) {
       const std::lock_guard lock{mutex_};
       timekeeper_.hear(stamp_from_ms(reply->resumed_stamp_ms()), stamp_from_ms(reply->stamp_ms()), scope_.now());
-      timekeeper_.follow_calendar(unix_ms(), scope_.now());
+      follow_calendar();
     }
     count_votes();
   };

@@ -42,6 +42,9 @@ class Calendar {
     Moment moment;
     // When this run of the cluster's time began.
     Stamp resumed;
+    // Below feature level 3 the moment is by the calendar, and a date may be too late by so much, as that has stepped
+    // back. It is 0 from then on.
+    std::chrono::milliseconds set_back{0};
   };
   // Fails with `unavailable` in a node's first moments.
   Result<Now> now() const;
@@ -78,6 +81,7 @@ class Calendar {
   void ask(const std::string& url);
   void count_votes();
   void forget_outvoted();
+  void follow_calendar();
   void keep_time();
   bool may_resume() const;
 

@@ -21,7 +21,10 @@ void Timekeeper::note(const pb::Manifest& manifest) {
   follows_calendar_ = level_of(manifest) < kClusterTimeLevel;
   // A new cluster has nothing from an earlier run, so all its nodes can begin the same one without waiting.
   if (manifest.id() == 0) offsets_ms_.try_emplace(Stamp{}, 0);
-  if (follows_calendar_) return;
+  if (follows_calendar_) {
+    for (const pb::Seal& seal : manifest.seals()) latest_ = std::max(latest_, made_at(seal));
+    return;
+  }
   const pb::Timeline& timeline = manifest.timeline();
   // This node has been away while the two times parted.
   if (followed_calendar && !timeline.periods().empty()) offsets_ms_.clear();
@@ -40,7 +43,8 @@ void Timekeeper::hear(Stamp resumed, Stamp reached, Instant now) {
 
 void Timekeeper::follow_calendar(int64_t unix_ms, Instant now) {
   if (!knows_store() || !follows_calendar_) return;
-  for (auto& [resumed, offset_ms] : offsets_ms_) offset_ms = offset_of(stamp_from_ms(unix_ms), now);
+  const int64_t least_ms = offset_of(std::max(stamp_from_ms(unix_ms), latest_), now);
+  for (auto& [resumed, offset_ms] : offsets_ms_) offset_ms = has_dates() ? std::max(offset_ms, least_ms) : least_ms;
 }
 
 void Timekeeper::resume(int64_t unix_ms, Instant now) {

@@ -14,6 +14,10 @@ namespace kestrel::snapshot {
 //
 // The invariant is that a run's time never falls, and that a new run begins after every stamp in the newest manifest.
 // Nodes that resume at once begin different runs. All then follow the one that the manifest names, or else the oldest.
+//
+// Below feature level 3 all is stored by the calendar. The cluster's time then follows that forward, but never back.
+// So it is at least as far ahead as the calendar that any stored date is from, and no age by it is too low.
+//
 // It does no I/O and reads no clock.
 class Timekeeper {
  public:
@@ -27,14 +31,16 @@ class Timekeeper {
   // Empty until this node has heard of a run that can follow the newest manifest, or has begun one.
   std::optional<Run> run() const;
   bool knows_store() const { return id_.has_value(); }
-  // Whether the cluster's time is still just the calendar. See kClusterTimeLevel.
+  // Nothing is dated before the first snapshot.
+  bool has_dates() const { return id_ > 0U; }
+  // Whether new dates are still by the calendar. See kClusterTimeLevel.
   bool follows_calendar() const { return follows_calendar_; }
 
   // Takes committed manifests in any order. A blank one says that there is none.
   void note(const pb::Manifest& manifest);
   // A peer's time had reached that stamp by `now`.
   void hear(Stamp resumed, Stamp reached, Instant now);
-  // Call it often, as the calendar may step.
+  // Call it often, as the calendar may step. It takes only a time that a majority of the clocks bears out.
   void follow_calendar(int64_t unix_ms, Instant now);
   // Begins a run, for which the calendar tells how long all nodes were down.
   void resume(int64_t unix_ms, Instant now);

@@ -103,6 +103,17 @@ class Disks(Nodes):
             self.start("i2")
             self.return_with(self.folder / "q0")
 
+    def test_a_query_node_keeps_the_last_change_of_each_ingest_node_across_a_restart(self):
+        self.found(("i0", "i1", "i2"), "q0")
+        notes = self.folder / "q0/last-order"
+        for count, name in enumerate(("i0", "i1", "i2"), 1):
+            self.kill("q0")
+            self.start("q0")
+            wait_for("answers", lambda: self.trip_ms("q0"))
+            for _ in range(2):
+                self.slow_all_roads(name)
+            wait_for("the note", lambda n=count: notes.exists() and len(notes.read_text().splitlines()) == n)
+
     def test_a_stopped_store_goes_on_with_its_members_once_the_loss_is_accepted(self):
         usual, _ = self.lose_an_override()
         done = succeed("members", "salvage", "--url", self.url("i1"), "--accept-data-loss", "--json")

@@ -66,7 +66,8 @@ class Fork {
   }
 
   auto accept_loss() { return cluster.call(lagging, store::wire::kSalvage, {}); }
-  bool close(Machine& node, const std::string& name, size_t block = 3) {
+  bool close(Machine& node, const std::string& name, size_t block = 3) { return close(cluster, node, name, block); }
+  static bool close(SimulatedCluster& cluster, Machine& node, const std::string& name, size_t block) {
     const map::Map& map = SimulatedCluster::map();
     v1::SetOverrideRequest request;
     request.set_name(name);

@@ -3,6 +3,7 @@
 
 #include "cluster/methods.h"
 #include "ingest/simulated_cluster.h"
+#include "store/wire.h"
 
 namespace kestrel::ingest {
 namespace {
@@ -179,6 +180,32 @@ TEST_P(Leader, AfterAPowerCutSlowOwnersSealsAreCommittedAsSoonAsTheyCome) {
   const Instant start = world_.now();
   EXPECT_TRUE(world_.run_until([&] { return cluster_.degraded_reason().empty(); }, 10s));
   fmt::print("fresh after {} ms\n", to_ms(world_.now() - start));
+}
+
+// A change of members that fails leaves the new nodes in the store, but with no vote. They cannot publish.
+TEST_P(Leader, IsNoNodeThatAnUnfinishedChangeOfMembersHasLeftWithoutAVote) {
+  Machine& voter = *cluster_.ingest[1 + GetParam() % 2];
+  store::pb::Members wanted;
+  wanted.add_urls(voter.url());
+  ASSERT_TRUE(cluster_.call(voter, store::wire::kChangeMembers, wanted));
+  for (Machine* node : cluster_.ingest) {
+    if (node == &voter) continue;
+    node->cut_power();
+    wanted.add_urls(node->url());
+  }
+  world_.run_for(5s);
+  ASSERT_FALSE(cluster_.call(voter, store::wire::kChangeMembers, wanted));
+  voter.cut_power();
+  for (Machine* node : cluster_.ingest) {
+    if (node != &voter) node->start();
+  }
+  world_.run_for(10s);
+  ASSERT_EQ(cluster_.leaders().size(), 1);
+  voter.start();
+  world_.run_for(6s);
+  EXPECT_THAT(cluster_.leaders(), ElementsAre(&voter));
+  EXPECT_TRUE(next_snapshot_comes());
+  EXPECT_THAT(status().problems(), testing::Contains(testing::HasSubstr("kestrel members set")));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Leader, testing::ValuesIn(simulation::seeds(3)), testing::PrintToStringParamName());

@@ -26,9 +26,16 @@ enum class Guard {
   kCautiousRestart,
 };
 
+enum class Faults {
+  kUsual,
+  // Restores follow each other closely, the nodes that had the data are often lost for good, and losses are accepted.
+  kHarsh,
+};
+
 class LedgerRun {
  public:
-  LedgerRun(uint64_t seed, Guard guard) : guard_(guard), cluster_(seed, seed % 4 == 0 ? 5 : 3) {
+  LedgerRun(uint64_t seed, Guard guard, Faults faults)
+      : guard_(guard), is_harsh_(faults == Faults::kHarsh), cluster_(seed, seed % (is_harsh_ ? 2 : 4) == 0 ? 5 : 3) {
     cluster_.history.allow_fork();
     cluster_.drivers.sending = false;
     cluster_.query->kill();
@@ -46,6 +53,7 @@ class LedgerRun {
   std::map<std::string, size_t> run() {
     for (size_t episodes = 2 + random_.below(3); episodes > 0; --episodes) {
       random_.chance(0.7) ? restore_amid_faults() : lose_most_disks();
+      while (is_harsh_ && random_.chance(0.4)) restore_amid_faults();
       for (size_t steps = random_.below(5); steps > 0; --steps) take_any_step();
       if (episodes > 1 && random_.chance(0.4)) continue;
       heal();
@@ -88,6 +96,11 @@ class LedgerRun {
     }
   }
 
+  std::string last_noted() const {
+    const snapshot::WitnessedOrders& orders = cluster_.query_folders[0].orders;
+    return orders.empty() ? "" : orders.front().receipt();
+  }
+
   bool close_through(size_t node) {
     const map::Map& map = SimulatedCluster::map();
     v1::SetOverrideRequest request;
@@ -95,10 +108,10 @@ class LedgerRun {
     request.set_duration_s(6 * 3600);
     request.set_speed_kmh(10);
     request.mutable_roads()->add_ways(map.road(map.segment(SimulatedCluster::street(3)).road).osm_way);
-    const std::string noted = cluster_.query_folders[0].last_order.receipt();
+    const std::string noted = last_noted();
     if (!cluster_.call(machine(node), client::kSetOverride, request)) return false;
     spdlog::info("ledger: {} confirmed {}", machine(node).url(), request.name());
-    ledger_.push_back({request.name(), cluster_.query_folders[0].last_order.receipt() != noted});
+    ledger_.push_back({request.name(), last_noted() != noted});
     ++counts_["confirmed"];
     return true;
   }
@@ -180,6 +193,7 @@ class LedgerRun {
     close_through(random_.chance(0.5) ? restored : other(size() - 1));
     for (size_t steps = random_.chance(0.6) ? 0 : random_.below(4); steps > 0; --steps) take_any_step();
     if (random_.chance(0.5)) close_through(restored);
+    if (is_harsh_) confirm_amid_cuts();
     // A cluster of one has nobody to ask.
     if (guard_ == Guard::kCautiousRestart && voters_of(restored).size() <= 1) return;
     if (salvages != counts_["accepted loss"]) note("restore to an earlier era");
@@ -190,6 +204,31 @@ class LedgerRun {
     for (size_t step = 0; step <= size() / 2; ++step) machine(other(step)).start();
     note("restore");
     wait(world_.between(2s, 20s));
+    if (is_harsh_) go_on_after_restore(restored);
+  }
+
+  // The orders then lie in several logs, and on different majorities.
+  void confirm_amid_cuts() {
+    for (size_t orders = random_.below(4); orders > 0; --orders) {
+      const bool cuts = random_.chance(0.4);
+      if (cuts) cut_off(any_node());
+      if (const size_t node = any_node(); machine(node).is_up()) close_through(node);
+      if (cuts && random_.chance(0.7)) world_.network().mend_all();
+    }
+  }
+
+  void go_on_after_restore(size_t restored) {
+    // The restored node is a voter with a disk, so this never takes the last one.
+    const bool may_lose_one = voters_of(restored).size() == size();
+    if (const size_t node = any_node(); may_lose_one && !machine(node).is_up() && random_.chance(0.5)) {
+      wipe(node);
+      note("holder lost");
+    }
+    if (random_.chance(0.3)) close_through(restored);
+    if (random_.chance(0.6)) witness_.start();
+    if (random_.chance(0.5)) machine(any_node()).start();
+    wait(world_.between(0s, 5s));
+    if (random_.chance(0.6) && is_stopped(restored) && salvage(restored)) note("accepted loss");
   }
 
   // The operator salvages one node and empties the others. But one that is cut off may be salvaged by mistake too.
@@ -325,6 +364,7 @@ class LedgerRun {
   }
 
   const Guard guard_;
+  const bool is_harsh_;
   SimulatedCluster cluster_;
   simulation::World& world_ = cluster_.world;
   Random& random_ = world_.random();
@@ -338,11 +378,11 @@ class LedgerRun {
   std::map<std::string, size_t> counts_;
 };
 
-void run_ledger(Guard guard) {
+void run_ledger(Guard guard, Faults faults = Faults::kUsual) {
   std::map<std::string, size_t> totals;
   for (const uint64_t seed : simulation::seeds(4)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    for (const auto& [what, count] : LedgerRun{seed, guard}.run()) totals[what] += count;
+    for (const auto& [what, count] : LedgerRun{seed, guard, faults}.run()) totals[what] += count;
   }
   fmt::print("{}\n", totals);
   EXPECT_GT(totals["served"], 0);
@@ -351,6 +391,8 @@ void run_ledger(Guard guard) {
 TEST(Ledger, AgreesWhenVolumesAreRestored) { run_ledger(Guard::kAnchor); }
 TEST(Ledger, AgreesInAllThatWasWitnessedWhenMachinesAreRestored) { run_ledger(Guard::kWitness); }
 TEST(Ledger, AgreesWhenMachinesAreRestoredAndRestartCautiously) { run_ledger(Guard::kCautiousRestart); }
+TEST(Ledger, AgreesUnderHarshFaultsWithAnchors) { run_ledger(Guard::kAnchor, Faults::kHarsh); }
+TEST(Ledger, AgreesUnderHarshFaultsWithOnlyAQueryNode) { run_ledger(Guard::kWitness, Faults::kHarsh); }
 
 }  // namespace
 }  // namespace kestrel::ingest

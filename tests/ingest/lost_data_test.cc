@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "ingest/fork.h"
+#include "snapshot/service/lease_holder.h"
 #include "store/replica/storage.h"
 #include "store/wire.h"
 #include "support/known_bug.h"
@@ -327,6 +328,29 @@ TEST_P(UnseenLostOrder, ComesBackWithAHolderThatIsAddedAgain) {
   expect_only_closed_snapshots();
 }
 
+class OvertakenOrder : public UnseenLostOrder {
+ protected:
+  void SetUp() override {
+    cluster.query_folders.front().is_kept = true;
+    lose_order(true);
+  }
+};
+
+// The witness starts, and is told of a new order before any of its notes has arrived.
+TEST_P(OvertakenOrder, StillStopsTheStore) {
+  witness_.cut_power();
+  cluster.add_voting_query_node(/*keeps_folder=*/true);
+  world.run_for(5s);
+  ASSERT_TRUE(close(restored, "new", 7));
+  for (const Machine* node : cluster.ingest) world.network().block_calls(witness_, *node);
+  witness_.start();
+  ASSERT_TRUE(cluster.call(witness_, snapshot::kWitnessOrder, cluster.query_folders.back().orders.at(0)));
+  world.run_for(1ms);
+  world.network().mend_all();
+  world.run_for(5s);
+  expect_stopped();
+}
+
 class LostOrder : public UnseenLostOrder {
  protected:
   void SetUp() override {
@@ -536,6 +560,115 @@ TEST_P(StaleTarget, IsNotServedAfterTheStop) {
   expect_only_closed_snapshots();
 }
 
+// The holder of a lost order is back, and is still giving its orders again when the same volume goes back once more.
+class SecondFork : public testing::TestWithParam<uint64_t>, protected Fork {
+ protected:
+  SecondFork() : Fork(GetParam()) { world.run_for(5s); }
+
+  Machine& witness_ = cluster.add_voting_query_node(/*keeps_folder=*/true);
+};
+
+TEST_P(SecondFork, LosesNoOrderThatOnlyItsSnapshotsHad) {
+  begin_lost_side();
+  ASSERT_TRUE(close(returning, "bridge"));
+  const store::Receipt order = store::Receipt::parse(cluster.query_folders[0].orders.at(0).receipt()).value();
+  witness_.cut_power();
+  begin_other_side();
+
+  begin_lost_side();
+  returning.start();
+  const auto is_giving_orders_again = [&] { return SimulatedCluster::store_status(returning)->left_behind != nullptr; };
+  const auto is_in_a_snapshot = [&] {
+    const store::ManifestPtr newest = SimulatedCluster::store_status(returning)->newest_on_disk;
+    return newest && newest->covered_everywhere().covers(order);
+  };
+  ASSERT_TRUE(world.run_until(is_in_a_snapshot, 20s));
+  world.run_for(200ms);
+  ASSERT_TRUE(is_giving_orders_again());
+  begin_other_side();
+  ASSERT_THAT(closures(), ElementsAre());
+
+  // A node that cannot join drops from its logs all that its snapshot covers.
+  for (const Machine* other : {&restored, &lagging}) {
+    world.network().block_calls(returning, *other);
+    world.network().block_calls(*other, returning);
+  }
+  returning.start();
+  world.run_for(1min);
+  world.network().mend_all();
+  world.run_for(1min);
+  EXPECT_THAT(closures(), ElementsAre("bridge"));
+  EXPECT_FALSE(is_giving_orders_again());
+}
+
+// Two of five machines go back. One node has the order, and another has only the snapshot before it.
+TEST(PartlyRescuedFork, StaysStoppedUntilTheHolderOfTheOrderIsBack) {
+  SimulatedCluster cluster{1, 5};
+  simulation::World& world = cluster.world;
+  const std::vector<Machine*>& nodes = cluster.ingest;
+  Machine &holder = *nodes[2], &rescuer = *nodes[3], &lagging = *nodes[4];
+  cluster.history.allow_fork();
+  cluster.add_voting_query_node();
+  world.run_for(20s);
+  lagging.cut_power();
+  world.run_for(10s);
+  const SnapshotId before = cluster.newest()->id();
+  ASSERT_TRUE(world.run_until([&] { return cluster.newest()->id() > before; }, 10s));
+  world.run_for(500ms);
+  const std::array volumes{cluster.disks[0].contents(), cluster.disks[1].contents()};
+  world.run_for(1s);
+  rescuer.cut_power();
+  ASSERT_TRUE(Fork::close(cluster, holder, "bridge", 3));
+
+  for (Machine* node : nodes) node->cut_power();
+  for (const size_t node : {0, 1}) cluster.disks[node].contents() = volumes[node];
+  for (Machine* node : {nodes[0], nodes[1], &lagging}) node->start();
+  world.run_for(20s);
+  rescuer.start();
+  world.run_for(1min);
+  EXPECT_TRUE(tells_of_loss(cluster.call(lagging, client::kListOverrides, {})));
+  holder.start();
+  world.run_for(1min);
+  EXPECT_EQ(value_or_fail(cluster.call(lagging, client::kListOverrides, {})).overrides_size(), 1);
+}
+
+// A query node of release 0.10.0 names its target with neither an era nor a cluster.
+class NoteWithNoEra : public FormerWriter {
+ protected:
+  void name_target(SnapshotId target) {
+    snapshot::pb::Note note;
+    note.mutable_sender()->set_url("http://old:1");
+    note.set_target(target);
+    for (Machine* node : {&restored, &lagging}) ASSERT_TRUE(cluster.call(*node, snapshot::kExchangeNotes, note));
+  }
+  // As after a salvage, the earlier cluster's ids are far ahead of the calendar.
+  SnapshotId far_ahead() const { return cluster.newest()->id() + (SnapshotId{1} << 30); }
+};
+
+TEST_P(NoteWithNoEra, FromBeforeInitStopsNoStoreAndLiftsItsIds) {
+  lost_ = far_ahead();
+  name_target(lost_);
+  expect_no_stop(20s);
+  for (Machine* node : cluster.ingest) restart(*node, 5s);
+  name_target(lost_);
+  expect_no_stop(5s);
+  expect_to_go_on();
+}
+
+TEST_P(NoteWithNoEra, StopsAStoreThatHasLostThatSnapshot) {
+  if (GetParam() % 2 == 0) name_target(far_ahead());
+  world.run_for(20s);
+  witness_.cut_power();
+  begin_lost_side();
+  lose_data();
+  name_target(lost_);
+  world.run_for(2s);
+  expect_stopped();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NoteWithNoEra, testing::ValuesIn(simulation::seeds(2)));
+INSTANTIATE_TEST_SUITE_P(Seeds, OvertakenOrder, testing::ValuesIn(simulation::seeds(2)));
+INSTANTIATE_TEST_SUITE_P(Seeds, SecondFork, testing::ValuesIn(simulation::seeds(3)));
 INSTANTIATE_TEST_SUITE_P(Seeds, StaleTarget, testing::ValuesIn(simulation::seeds(4)));
 INSTANTIATE_TEST_SUITE_P(Seeds, AnchoredVolume, testing::ValuesIn(simulation::seeds(3)));
 INSTANTIATE_TEST_SUITE_P(Seeds, SecondLoss, testing::ValuesIn(simulation::seeds(6)));

@@ -4,6 +4,7 @@
 
 #include "client/methods.h"
 #include "ingest/simulated_cluster.h"
+#include "snapshot/format.h"
 #include "snapshot/methods.h"
 
 namespace kestrel::ingest {
@@ -13,6 +14,9 @@ using simulation::Machine;
 
 class OneTime : public testing::TestWithParam<uint64_t> {
  protected:
+  explicit OneTime(FeatureLevel level = kOwnFeatureLevel)
+      : cluster_(GetParam(), 3, timers::kSnapshotPeriod, {}, level) {}
+
   // Batches go out each second, and nodes compare calendars over the network.
   static constexpr Duration kTolerance = 2s;
 
@@ -121,8 +125,25 @@ class OneTime : public testing::TestWithParam<uint64_t> {
     }
   }
 
+  void do_many_things(int events) {
+    for (int event = 0; event < events && !HasFailure(); ++event) {
+      do_anything();
+      watch(below(2) == 0 ? world_.between(0s, 6s) : world_.between(6s, 40s));
+    }
+  }
+
+  void expect_fresh_once_clocks_are_right() {
+    step_all(-error_);
+    cluster_.drivers.sending = true;
+    watch(90s);
+    for (const Profile profile : {Profile::kCar, Profile::kTaxi, Profile::kMotorbike}) {
+      ASSERT_TRUE(claimed(profile)) << name_of(profile);
+      EXPECT_LT(to_seconds(world_.now() - *claimed(profile)), 20) << name_of(profile);
+    }
+  }
+
   const SimulatedCluster::AllProfiles all_profiles_;
-  SimulatedCluster cluster_{GetParam()};
+  SimulatedCluster cluster_;
   simulation::World& world_ = cluster_.world;
   // How far the ingest nodes' calendars are ahead.
   Duration error_{0};
@@ -133,17 +154,8 @@ TEST_P(OneTime, NoAgeIsTooLowAndAllAreFreshOnceTheClocksAreRight) {
   cluster_.assign(cluster_.traffic);
   cluster_.place_both_maps(true);
   watch(30s);
-  for (int event = 0; event < 14 && !HasFailure(); ++event) {
-    do_anything();
-    watch(below(2) == 0 ? world_.between(0s, 6s) : world_.between(6s, 40s));
-  }
-  step_all(-error_);
-  cluster_.drivers.sending = true;
-  watch(90s);
-  for (const Profile profile : {Profile::kCar, Profile::kTaxi, Profile::kMotorbike}) {
-    ASSERT_TRUE(claimed(profile)) << name_of(profile);
-    EXPECT_LT(to_seconds(world_.now() - *claimed(profile)), 20) << name_of(profile);
-  }
+  do_many_things(14);
+  expect_fresh_once_clocks_are_right();
 }
 
 // The next map has other regions, which inherit from several. A step of 4 s is too small to be taken for a restart.
@@ -184,6 +196,55 @@ TEST_P(OneTime, AVendorGoesOnDatingItsPlacesIfTheirOwnersOutliveEveryIngestNode)
   }
 }
 
+// The cluster is still at the last release's level, where all that is stored is dated by the calendar.
+class OneTimeInAnUpgrade : public OneTime {
+ protected:
+  OneTimeInAnUpgrade() : OneTime(kOwnFeatureLevel - 1) {
+    cluster_.assign(cluster_.traffic);
+    cluster_.place_both_maps(true);
+    watch(30s);
+  }
+
+  void end_upgrade() {
+    ASSERT_EQ(snapshot::level_of(cluster_.newest()->manifest), kOwnFeatureLevel - 1);
+    cluster_.level = kOwnFeatureLevel;
+    for (const std::vector<Machine*>& role : {cluster_.ingest, cluster_.traffic}) {
+      for (Machine* machine : role) {
+        machine->kill();
+        machine->start();
+        watch(3s);
+      }
+    }
+    cluster_.add_voting_query_node();
+    watch(40s);
+    ASSERT_EQ(snapshot::level_of(cluster_.newest()->manifest), kOwnFeatureLevel);
+  }
+};
+
+// The step is no longer than the owners' absence, so they cannot see it.
+TEST_P(OneTimeInAnUpgrade, AStepBackMakesNeitherAQuietStreetNorAVendorYounger) {
+  cluster_.drivers.sending = false;
+  if (GetParam() % 2 == 0) send_vendors_file();
+  watch(20s);
+  for (Machine* owner : cluster_.traffic) owner->kill();
+  step_all(-20s);
+  watch(25s);
+  for (Machine* owner : cluster_.traffic) owner->start();
+  watch(30s);
+  end_upgrade();
+  expect_fresh_once_clocks_are_right();
+}
+
+TEST_P(OneTimeInAnUpgrade, NoAgeIsTooLowBeforeOrAfterItEnds) {
+  do_many_things(8);
+  watch(10s);
+  end_upgrade();
+  do_many_things(2);
+  expect_fresh_once_clocks_are_right();
+}
+
+INSTANTIATE_TEST_SUITE_P(, OneTimeInAnUpgrade, testing::ValuesIn(simulation::seeds(4)),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(, OneTime, testing::ValuesIn(simulation::seeds(8)), testing::PrintToStringParamName());
 
 }  // namespace

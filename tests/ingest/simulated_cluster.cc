@@ -144,10 +144,12 @@ struct SimulatedCluster::VotingNode {
       : directory(machine, machine.router(), cluster.directory_options(machine, cluster::pb::QUERY)),
         lease(
             machine, machine.router(), voter_on(machine, folder), [&] { return cluster.ingest_urls_; },
-            folder.witnessed, folder.last_order) {
+            folder.witnessed, folder.orders),
+        orders(folder.orders) {
     machine.router().handle(snapshot::kWitnessOrder, [this, &folder](const auto& call) {
-      if (folder.is_kept) folder.last_order = call.request();
-      lease.set_last_order(call.request());
+      snapshot::add_order(orders, call.request());
+      if (folder.is_kept) folder.orders = orders;
+      lease.set_orders(orders);
       call.reply(snapshot::pb::WitnessOrderResponse{});
     });
     lease.on_change([this, &cluster, &folder, target = SnapshotId{0}](const snapshot::Timetable& table) mutable {
@@ -171,6 +173,7 @@ struct SimulatedCluster::VotingNode {
 
   cluster::Directory directory;
   snapshot::LeaseHolder lease;
+  snapshot::WitnessedOrders orders;
 };
 
 class SimulatedCluster::Sender {
@@ -226,8 +229,8 @@ class SimulatedCluster::Sender {
 };
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, size_t ingest_count, Duration period,
-                                   std::optional<uint64_t> backup_hash)
-    : world(seed), period_(period) {
+                                   std::optional<uint64_t> backup_hash, FeatureLevel first_level)
+    : world(seed), level(first_level), period_(period) {
   for (size_t i = 0; i < ingest_count; ++i) ingest_urls_.push_back(fmt::format("http://ingest-{}:1", i));
   for (const std::string& url : ingest_urls_) {
     ingest.push_back(&add<IngestNode>(world, url, *this, disks.emplace_back(world)));
@@ -264,6 +267,7 @@ cluster::DirectoryOptions SimulatedCluster::directory_options(const Machine& mac
   options.self.set_url(machine.url());
   options.self.set_role(role);
   options.snapshot_period = period_;
+  options.level = level;
   for (const RegionId region : map().regions()) options.region_segments.push_back(map().region(region).segments.size());
   return options;
 }

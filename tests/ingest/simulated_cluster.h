@@ -9,7 +9,7 @@
 #include "ingest/workers.h"
 #include "map/map.h"
 #include "simulation/world/faulty_disk.h"
-#include "snapshot/service/service.pb.h"
+#include "snapshot/service/witnessed_orders.h"
 #include "store/replica.h"
 
 namespace kestrel::ingest {
@@ -52,7 +52,7 @@ class SimulatedCluster {
 
   // Returns once the cluster is initialized. With `backup_hash`, it then waits to be sent that backup.
   explicit SimulatedCluster(uint64_t seed, size_t ingest_count = 3, Duration period = timers::kSnapshotPeriod,
-                            std::optional<uint64_t> backup_hash = {});
+                            std::optional<uint64_t> backup_hash = {}, FeatureLevel first_level = kOwnFeatureLevel);
   ~SimulatedCluster() { world.shut_down(); }
 
   static const map::Map& map();
@@ -117,11 +117,13 @@ class SimulatedCluster {
   bool holds_up_staging = false;
   // For the ingest nodes' next starts.
   bool restarts_cautiously = false;
+  // What nodes report from their next starts on. The cluster's level follows only if it has a voting query node.
+  FeatureLevel level;
   // What a voting query node has in its data folder.
   struct QueryFolder {
     bool is_kept = false;
     snapshot::pb::Witnessed witnessed;
-    snapshot::pb::StoredOrder last_order;
+    snapshot::WitnessedOrders orders;
   };
   std::deque<QueryFolder> query_folders;
   Traffic drivers;

@@ -9,23 +9,26 @@ namespace {
 
 // Time for the leader's own announcement, which alone has the new ages.
 constexpr Duration kAnnounceWithin = 1s;
-// Below feature level 3, a date further ahead than this is by a calendar that has been set back since.
+// Below feature level 3, a date further ahead than this is by a calendar that no running node has seen.
 constexpr Duration kMostAhead = 5s;
 
 // Nothing shows how long ago a seal of an earlier run was made, and its successors keep its places undated.
 std::optional<Duration> age_of_fixes(const pb::Seal& seal, const Timeline& timeline, const Calendar::Now& now) {
   const Stamp fixes = stamp_from_ms(seal.fixes_stamp_ms());
-  if (fixes == Stamp{} || made_at(seal) < now.resumed || fixes > now.moment.stamp + kMostAhead ||
+  const Stamp latest_now = now.moment.stamp + now.set_back;
+  if (fixes == Stamp{} || made_at(seal) < now.resumed || fixes > latest_now + kMostAhead ||
       std::ranges::all_of(places_of(seal), &SquareFeed::undated)) {
     return std::nullopt;
   }
-  return std::max(now.moment.stamp - timeline.earliest(fixes), 0ms);
+  return std::max(latest_now - timeline.earliest(fixes), 0ms);
 }
 
 // An owner follows the agreed time only after a seal or two, and a late region keeps its last.
 bool is_still_misdated(const Snapshot& earlier, const Snapshot& later, RegionId region, int64_t unix_ms) {
   return earlier.manifest.map() == later.manifest.map() && earlier.freshness[region].clocks_disagree &&
-         std::abs(later.seal(region).made_unix_ms() - unix_ms) > to_ms(1min);
+         (std::abs(later.seal(region).made_unix_ms() - unix_ms) > to_ms(1min) ||
+          (!later.seal(region).vendors().empty() &&
+           later.seal(region).made_unix_ms() == earlier.seal(region).made_unix_ms()));
 }
 
 }  // namespace
@@ -40,8 +43,10 @@ void Announcer::announce(Snapshot snapshot) {
   const Result<Calendar::Now> now = calendar_.now();
   for (const RegionId region : snapshot.freshness.ids()) {
     Freshness& freshness = snapshot.freshness[region] = {.complete_as_of = snapshot.freshness[region].complete_as_of};
-    freshness.clocks_disagree =
-        !is_agreed || (earlier && is_still_misdated(*earlier, snapshot, region, calendar_.unix_ms()));
+    // A seal gives its vendors' ages by its own dates, which readers cannot correct.
+    const bool misdates_vendors = now && now->set_back > 0ms && !snapshot.seal(region).vendors().empty();
+    freshness.clocks_disagree = !is_agreed || misdates_vendors ||
+                                (earlier && is_still_misdated(*earlier, snapshot, region, calendar_.unix_ms()));
     if (freshness.clocks_disagree || !now) continue;
     if (const auto age = age_of_fixes(snapshot.seal(region), timeline, *now)) freshness.fixes_as_of = instant - *age;
   }

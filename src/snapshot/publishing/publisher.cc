@@ -56,6 +56,16 @@ void keep_probes_for(const SealOrders& next, store::Manifest& stored) {
   stored.replayed_from = std::move(dispensable);
 }
 
+// Below feature level 3 no timeline says that the calendar cannot date the vendors' files that came before this time.
+// So they are given a tag that no run has, and date no place.
+void undate_vendors(Stamp before, pb::OverrideTable& table) {
+  for (pb::Override& entry : *table.mutable_overrides()) {
+    const Moment received = received_at(entry);
+    if (entry.about().action() == kVendorAction && received.stamp < before)
+      set_received({received.stamp, received.unix_ms, RunTag{1 << kRunTagBits}}, entry);
+  }
+}
+
 }  // namespace
 
 Publisher::Publisher(net::Loop& loop, store::StoreClient& store, Bulletin& bulletin, Calendar& calendar,
@@ -181,6 +191,8 @@ net::Task<Result<>> Publisher::publish(const cluster::Mandate& mandate, Kind kin
     extend_timeline(time->moment, time->resumed, *manifest.mutable_timeline());
   const Result<> entered = co_await enter_orders(round.basis, manifest);
   if (!entered) co_return entered;
+  if (level_of(manifest) < kClusterTimeLevel)
+    undate_vendors(time->set_back > 0ms ? Stamp::max() : time->resumed, *manifest.mutable_overrides());
   if (kind == Kind::kRegular) co_return co_await seal_and_commit(round, manifest);
   if (!orders_->are_for(manifest.map()) || !switcher_.may_put_off(round.basis, manifest)) {
     co_return error(Code::kAborted, "the map is being switched");

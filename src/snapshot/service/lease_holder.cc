@@ -19,11 +19,11 @@ pb::Voter new_life(pb::Voter node, const net::Loop& loop) {
 
 LeaseHolder::LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& self,
                          std::function<std::vector<std::string>()> ingest_urls, pb::Witnessed witnessed,
-                         pb::StoredOrder last_order)
+                         WitnessedOrders orders)
     : ingest_urls_(std::move(ingest_urls)),
       witnessed_(std::move(witnessed)),
       leases_(new_life(self, loop), true, loop.now()),
-      last_order_(std::move(last_order)),
+      orders_(std::move(orders)),
       voters_seen_(loop.now()),
       counted_on_(loop.now()),
       scope_(loop) {
@@ -66,12 +66,8 @@ void LeaseHolder::set_failed(SnapshotId id) {
   scope_.post([this, id] { staging_.set_failed(id); });
 }
 
-void LeaseHolder::set_last_order(pb::StoredOrder order) {
-  scope_.post([this, order = std::move(order)] {
-    // A later order vouches only for earlier ones of its own store, so any other must hear of the last one first.
-    if (last_order_.cluster() != 0 && last_order_.era().id() != order.era().id()) renew();
-    last_order_ = order;
-  });
+void LeaseHolder::set_orders(WitnessedOrders orders) {
+  scope_.post([this, orders = std::move(orders)] { orders_ = orders; });
 }
 
 void LeaseHolder::resign() {
@@ -134,7 +130,9 @@ void LeaseHolder::ask(const std::string& url, pb::Note& note) {
 
 pb::Note LeaseHolder::with_witnessed(pb::Note note) const {
   if (timetable().current.snapshot < witnessed_.snapshot()) *note.mutable_witnessed() = witnessed_;
-  if (last_order_.cluster() != 0) *note.mutable_last_order() = last_order_;
+  if (orders_.empty()) return note;
+  *note.mutable_last_order() = orders_.front();
+  note.mutable_earlier_orders()->Add(orders_.begin() + 1, orders_.end());
   return note;
 }
 

@@ -5,6 +5,7 @@
 
 #include "net/scope.h"
 #include "snapshot/service/leases.h"
+#include "snapshot/service/witnessed_orders.h"
 
 namespace kestrel::snapshot {
 
@@ -45,7 +46,7 @@ class LeaseHolder {
   // `ingest_urls` is called on the loop. The last two are from the data folder, and are in its very first note.
   LeaseHolder(net::Loop& loop, net::Router& router, const pb::Voter& self,
               std::function<std::vector<std::string>()> ingest_urls, pb::Witnessed witnessed = {},
-              pb::StoredOrder last_order = {});
+              WitnessedOrders orders = {});
 
   // `listener` runs on the loop when the timetable may have changed, as when its next snapshot has become current.
   void on_change(std::function<void(const Timetable&)> listener) {
@@ -64,8 +65,8 @@ class LeaseHolder {
   void set_staging(pb::Staging staging);
   // Tells them that it has tried to stage this snapshot, and could not.
   void set_failed(SnapshotId id);
-  // Tells them from now on that the store must have this.
-  void set_last_order(pb::StoredOrder order);
+  // Tells them from now on that the store must have these.
+  void set_orders(WitnessedOrders orders);
 
   // For a node that is leaving. It stops granting for good and says so, but goes on renewing its own lease.
   void resign();
@@ -88,7 +89,7 @@ class LeaseHolder {
   std::function<void(const Timetable&)> on_change_ = [](const Timetable&) {};
   Leases leases_;
   pb::Staging staging_;
-  pb::StoredOrder last_order_;
+  WitnessedOrders orders_;
   // When each node last replied.
   std::map<std::string, Instant> replied_;
   // When each member of the store last called.

@@ -211,8 +211,12 @@ void Switcher::send_notes(const std::set<std::string>& urls) {
 void Switcher::tell_store_of(const pb::Note& note) {
   hooks_.hear_of(note.target(), note.target_era());
   hooks_.hear_of(note.newest().snapshot(), note.newest().era());
-  if (note.has_last_order() && note.last_order().cluster() == hooks_.cluster()) hooks_.hear_of_order(note.last_order());
-  if (note.witnessed().cluster() != hooks_.cluster()) {
+  const uint64_t cluster = hooks_.cluster();
+  if (note.has_last_order() && note.last_order().cluster() == cluster) hooks_.hear_of_order(note.last_order());
+  for (const pb::StoredOrder& order : note.earlier_orders()) {
+    if (order.cluster() == cluster) hooks_.hear_of_order(order);
+  }
+  if (note.witnessed().cluster() != cluster) {
     foreign_ = std::max(foreign_, note.witnessed().snapshot());
     return;
   }

@@ -40,8 +40,10 @@ Forks::Forks(net::Scope& scope, Storage& storage, Roster& roster, Logs& logs, Ca
 
 net::Task<> Forks::load() {
   const Storage::Rows rows = co_await storage_.scan_all(keys::kLeftBehind);
-  if (pb::Manifest stored; !rows.empty() && stored.ParseFromString(rows[0].value))
-    left_behind_ = std::make_shared<const Manifest>(Manifest::from(stored));
+  for (const Disk::Row& row : rows) {
+    if (pb::Manifest stored; stored.ParseFromString(row.value))
+      left_behind_[stored.id()] = std::make_shared<const Manifest>(Manifest::from(stored));
+  }
   for (const auto& [writer, epoch] : roster_.forks()) scope_.spawn(put_by(writer));
 }
 
@@ -50,10 +52,14 @@ void Forks::start(Append append) {
   scope_.spawn(write_off_floors());
 }
 
-void Forks::forget_left_behind() {
-  left_behind_ = nullptr;
-  const std::string row = keys::make(keys::kLeftBehind);
+ManifestPtr Forks::forget_left_behind(SnapshotId id) {
+  const auto kept = left_behind_.extract(id);
+  if (!kept) return nullptr;
+  const std::string row = keys::make(keys::kLeftBehind, {id});
   storage_.erase(row, keys::after(row));
+  // Release 0.10.0 kept one, under a key with no id.
+  if (left_behind_.empty()) storage_.erase(keys::make(keys::kLeftBehind), row);
+  return kept.mapped();
 }
 
 std::string Forks::warning() const { return scope_.now() - warned_ < kWarnFor ? warning_ : ""; }
@@ -74,11 +80,10 @@ void Forks::note(MemberId member) {
 void Forks::keep_newest_manifest() {
   logs_.uncover();
   const ManifestPtr newest = catalog_.newest(pb::STAGE_DECIDED);
-  if (!newest || left_behind_) return;
-  left_behind_ = newest;
+  if (!newest || !left_behind_.emplace(newest->id, newest).second) return;
   pb::Manifest stored;
   newest->save(stored);
-  storage_.put(keys::make(keys::kLeftBehind), stored.SerializeAsString());
+  storage_.put(keys::make(keys::kLeftBehind, {newest->id}), stored.SerializeAsString());
 }
 
 void Forks::warn(std::string words) {

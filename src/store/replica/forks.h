@@ -31,9 +31,10 @@ class Forks {
   // Once the node takes batches.
   void start(Append append);
 
-  // Null if there is none.
-  const ManifestPtr& left_behind() const { return left_behind_; }
-  void forget_left_behind();
+  // By id. There are several if the store forked again before the orders of the first had been given again.
+  const std::map<SnapshotId, ManifestPtr>& left_behind() const { return left_behind_; }
+  // Gives that manifest, or null if there is none.
+  ManifestPtr forget_left_behind(SnapshotId id);
   // For the operator. Empty unless this start has noticed a fork in the last hour.
   std::string warning() const;
 
@@ -53,7 +54,7 @@ class Forks {
   const Catalog& catalog_;
   Snapshots& snapshots_;
   const MissingSnapshots& missing_;
-  ManifestPtr left_behind_;
+  std::map<SnapshotId, ManifestPtr> left_behind_;
   // An earlier start may have put some by.
   bool may_have_entries_ = true;
   std::string warning_;

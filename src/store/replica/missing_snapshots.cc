@@ -67,6 +67,9 @@ void MissingSnapshots::look_for_snapshot(const Named& named) {
   pb::Missing news;
   if (roster_.excuses(named.era)) {
     if (id > catalog_.newest_id()) news.set_skipped(id);
+  } else if (is_from_before_init(named)) {
+    news.set_before_init(id);
+    if (id > catalog_.newest_id()) news.set_skipped(id);
   } else if (id > catalog_.newest_id()) {
     news.set_ahead(id);
   } else if (catalog_.passing_over(id)) {
@@ -75,10 +78,18 @@ void MissingSnapshots::look_for_snapshot(const Named& named) {
   roster_.note_missing(news);
 }
 
+bool MissingSnapshots::is_from_before_init(const Named& named) const {
+  const bool is_absent = named.snapshot > catalog_.newest_id() || catalog_.passing_over(named.snapshot);
+  return named.era.cluster == 0 && is_absent &&
+         (named.snapshot <= roster_.missing().before_init() || !roster_.has_seen_restart());
+}
+
 bool MissingSnapshots::lacks_order(const Named& named, const Coverage& held) const {
   const Receipt order = named.order.value_or(Receipt{});
-  // Within an era, only a rescue settles snapshots, and then their orders are back.
-  const bool is_back = roster_.eras().began_after() < named.snapshot && named.snapshot <= roster_.missing().settled();
+  // Within an era, only a rescue settles snapshots, and then the orders that they had are back.
+  const pb::Missing& missing = roster_.missing();
+  const bool is_back = roster_.eras().began_after() < named.snapshot && named.snapshot <= missing.settled() &&
+                       (!missing.has_brought_back() || Coverage{missing.brought_back()}.covers(order));
   if (is_back || roster_.excuses(named.era)) return false;
 
   std::vector<Rescue> rescues = roster_.rescues();
@@ -121,9 +132,10 @@ void MissingSnapshots::look_again() {
   roster_.note_missing(news);
 }
 
-void MissingSnapshots::settle(SnapshotId through, SnapshotId back_in) {
+void MissingSnapshots::settle(const Manifest& through, SnapshotId back_in) {
   pb::Missing news;
-  news.set_settled(through);
+  news.set_settled(through.id);
+  through.covered_everywhere().save(*news.mutable_brought_back());
   news.set_least_target(back_in);
   roster_.note_missing(news);
 }

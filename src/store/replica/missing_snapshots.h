@@ -35,7 +35,7 @@ class MissingSnapshots {
   void look_again();
 
   // The snapshot `back_in` has all orders of the lost ones up to `through`.
-  void settle(SnapshotId through, SnapshotId back_in);
+  void settle(const Manifest& through, SnapshotId back_in);
   // Begins an era, which gives up all that is missing and whatever else is not in the store.
   void give_up(uint64_t era);
 
@@ -45,6 +45,9 @@ class MissingSnapshots {
   bool is_being_passed_over() const;
   // Needs to have learnt all that a majority knows, unless the claim's snapshot and era are both here.
   void look_for_snapshot(const Named& named);
+  // Below feature level 3, a node that runs on beside a new `init` names its snapshots with no era and no cluster. One
+  // that is absent from a store which cannot have lost anything is from the cluster before.
+  bool is_from_before_init(const Named& named) const;
   // An order counts as there if it is within `held`, or a published snapshot has it.
   bool lacks_order(const Named& named, const Coverage& held) const;
   void note_order(const Named& named, SnapshotId back_in);

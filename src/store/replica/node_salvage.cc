@@ -67,9 +67,7 @@ void Node::write_off_lost_batches() {
 }
 
 void Node::forget_left_behind(SnapshotId id, SnapshotId back_in) {
-  if (!forks_.left_behind() || forks_.left_behind()->id != id) return;
-  forks_.forget_left_behind();
-  missing_.settle(id, back_in);
+  if (const ManifestPtr kept = forks_.forget_left_behind(id)) missing_.settle(*kept, back_in);
 }
 
 net::Task<Result<std::vector<Result<pb::HelloReply>>>> Node::ask_for_salvage() {

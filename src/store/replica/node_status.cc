@@ -108,7 +108,7 @@ void Node::report_status() {
       .log_ends = logs_.synced_ends(),
       .open_logs = phase_ == Phase::kCounting ? roster_.open_logs() : std::nullopt,
       .open_logs_until = std::min(scope_.now(), peers_.quorum_heard()) + 3 * kStatusPeriod,
-      .left_behind = forks_.left_behind(),
+      .left_behind = forks_.left_behind().empty() ? nullptr : forks_.left_behind().begin()->second,
       .fork_warning = forks_.warning(),
       .missing = phase_ == Phase::kCounting ? missing_.id() : 0,
       .has_rival = roster_.eras().has_rival(),

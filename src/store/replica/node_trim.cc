@@ -1,4 +1,6 @@
 // What a Node deletes: old probes, snapshots and blobs, also from tables that it has set aside.
+#include <ranges>
+
 #include "store/hello.h"
 #include "store/origin.h"
 #include "store/replica/node.h"
@@ -72,7 +74,7 @@ void Node::trim() {
   // Only the first snapshot names a backup's blobs, however long they take to arrive.
   if (origin_of(roster_.cluster()) == Origin::kBackup && !catalog_.newest(pb::STAGE_DECIDED)) return;
   std::vector<BlobHash> named = catalog_.named_blobs();
-  if (const ManifestPtr& kept = forks_.left_behind()) {
+  for (const ManifestPtr& kept : forks_.left_behind() | std::views::values) {
     named.insert(named.end(), kept->blobs.begin(), kept->blobs.end());
     std::ranges::copy_if(kept->recent_blobs, std::back_inserter(named),
                          [&](BlobHash blob) { return !kept->is_fleeting(blob); });

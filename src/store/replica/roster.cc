@@ -188,6 +188,10 @@ bool Roster::is_of_rival(const pb::Roster& theirs) const {
          !(membership_.lists(member_at(theirs.url())) && Membership::from(theirs.membership()).lists(self_.id));
 }
 
+bool Roster::has_seen_restart() const {
+  return std::ranges::any_of(starts_, [](const auto& member) { return member.second.size() > 1; });
+}
+
 void Roster::begin_epoch(uint64_t epoch) {
   starts_[self_.id].begin(epoch, trusted_ ? std::optional{seen(self_.id)} : std::nullopt);
   seen_[self_.id].epoch = epoch;
@@ -354,10 +358,18 @@ bool Roster::merge_missing(const pb::Missing& other) {
   if (missing_.has_order() && eras_.is_given_up(missing_.order().era())) missing_.clear_order();
   const bool has_later_order = !eras_.is_given_up(other.order().era()) && rank(other.order()) > rank(missing_.order());
   if (has_later_order) *missing_.mutable_order() = other.order();
-  const bool has_news = has_later_order || other.ahead() > missing_.ahead() ||
+  Coverage brought_back{missing_.brought_back()};
+  const bool has_more_back = !brought_back.covers(Coverage{other.brought_back()});
+  if (has_more_back) {
+    brought_back.extend(Coverage{other.brought_back()});
+    missing_.clear_brought_back();
+    brought_back.save(*missing_.mutable_brought_back());
+  }
+  const bool has_news = has_later_order || has_more_back || other.ahead() > missing_.ahead() ||
                         other.passed_over() > missing_.passed_over() || other.settled() > missing_.settled() ||
                         (other.accepted() && !missing_.accepted()) || other.skipped() > missing_.skipped() ||
-                        other.least_target() > missing_.least_target();
+                        other.least_target() > missing_.least_target() || other.before_init() > missing_.before_init();
+  missing_.set_before_init(std::max(missing_.before_init(), other.before_init()));
   missing_.set_skipped(std::max(missing_.skipped(), other.skipped()));
   missing_.set_least_target(std::max(missing_.least_target(), other.least_target()));
   missing_.set_accepted(missing_.accepted() || other.accepted());

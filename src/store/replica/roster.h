@@ -96,6 +96,8 @@ class Roster {
   // Whether that node is in another store of this cluster, as after two salvages. Such rosters must never merge.
   bool is_of_rival(const pb::Roster& theirs) const;
 
+  // A disk can go back only between two starts of its node. Until this holds, the store has lost nothing.
+  bool has_seen_restart() const;
   void begin_epoch(uint64_t epoch);
   void note_heard_by_all() { starts_[self_.id].note_heard_by_all(epoch()); }
   // Of this node's own log, for this start.

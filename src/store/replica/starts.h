@@ -35,6 +35,7 @@ class Starts {
   };
 
   void describe(pb::Progress& entry) const;
+  size_t size() const { return by_epoch_.size(); }
   // Oldest first.
   std::vector<Cutoff> cutoffs_before(uint64_t epoch) const;
   // `remembered` is how far this node has seen the member get while it trusted its disk.

@@ -1,0 +1,46 @@
+"""A cluster is made anew while a query node of the last release runs on, and names snapshots that the store never had."""
+
+import shutil
+import unittest
+from pathlib import Path
+from unittest import mock
+
+from harness import run, succeed, wait_for
+from ingest_nodes import Nodes
+from two_releases_test import OLD
+
+ALL = ("i0", "i1", "i2")
+
+
+@unittest.skipUnless(Path(OLD).exists(), "the last release has not been built")
+class InitBesideAnOldQueryNode(Nodes):
+    def make_anew(self, *origin):
+        self.kill(*ALL)
+        for name in ALL:
+            shutil.rmtree(self.folder / name)
+        self.start(*ALL)
+        succeed("init", "--ingest", self.urls(*ALL), *origin)
+        self.await_snapshot_of_a_new_batch("i0")
+        self.assertNotIn("is stopped", run("status", "--url", self.url("i0")).stdout)
+
+    def overrides(self):
+        def listing():
+            reply = self.ask("i0", "ListOverrides", {})
+            return None if "code" in reply else reply
+
+        return [entry["name"] for entry in wait_for("a list", listing).get("overrides", [])]
+
+    def test_the_new_store_works(self):
+        with mock.patch("harness.KESTREL", OLD):
+            self.found(ALL, "q0")
+            self.slow_all_roads("i0")
+            succeed("backup", "--url", self.url("i0"), "--out", self.folder / "saved")
+
+        self.make_anew("--from", self.folder / "saved")
+        self.assertEqual(self.overrides(), ["all"])
+        self.make_anew()
+        self.assertEqual(self.overrides(), [])
+
+
+if __name__ == "__main__":
+    unittest.main()
