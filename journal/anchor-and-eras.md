@@ -15,7 +15,7 @@ So there are now two invariants. A disk that is behind what its node once confir
 | Option | Outcome |
 |---|---|
 | Hear a peer of every majority after each start | Safe with no outside state. But with one of three down, any crash needs an operator. Offered as `--cautious-restart` |
-| Sync an anchor before every vote | Exact, but adds a second sync in series to every push, and a second volume that can hang the store |
+| Sync an anchor before every vote | Exact, but adds a second sync in series to every push |
 | Sync it beside the store's write | After a power cut the anchor may then be one write ahead of a sound disk, which looks just like a roll-back |
 | Write it after the store's sync and before the vote, and sync it five times a second and before an order is confirmed | Chosen |
 | Map the file into memory | A page fault can wait for the file system's journal on the replica's loop, and a full disk gives SIGBUS. One `pwrite` on the thread that has just synced the table has neither fault |
@@ -54,6 +54,10 @@ If query nodes have served both, both stop, as each lacks confirmed data, and th
 What 0.10.0 confirmed names no era. It counts as given up once any loss has been accepted, and as live until then. Manifests and orders name eras from feature level 3 on. The roster's and the notes' new fields need no level,
 as 0.10.0 drops them and still gets `settled`.
 
+A query node of 0.10.0 that runs on beside a new `init` names a target with no era and no cluster, which at first stopped the new store. That release's rule is back for such claims alone:
+a disk can go back only between two starts, so a store in which no node has restarted has lost nothing. The roster keeps the highest id that was excused so, in a field of its own.
+The old rule used `settled`, which would now excuse every later claim with no era in a store that was made from a backup. `NoteWithNoEra.*` tests both sides.
+
 One cost is new. A salvage gives up only the eras that the survivors know. If a query node names another, the store stops, and needs the command once more.
 
 ## Ids
@@ -71,7 +75,7 @@ so a holder that was paused through the stop cannot begin one. A query node's fi
 ## What the tests found
 
 - A round that was under way as the store stopped took the newest id beyond the missing one, and the stop lapsed until that manifest was decided and looked at. On crowded cores a salvage fell into that gap, and was refused. The gap is in 0.10.0 too.
-- A query node that two stores told of orders within 250 ms passed on only the second. It now sends its notes before it takes an order of another era.
+- A query node that two stores told of orders within 250 ms passed on only the second. It now keeps [an order for each log and era](bugs/ledger-seeds-205-and-339.md).
 - At first a salvage also gave up the eras that query nodes were naming to it, to spare the operator that second command. So a second salvage gave up a store that still ran, with all that it confirmed afterwards.
 - A query node that starts in a stopped store does answer if the store still has the snapshot in service, under the grants that members lend. Those are the running nodes' answers, so the runbook was wrong, not the product.
 - The first test of a stale target passed without the fix. Its holder restarted, and a target that names a member's last life is replaced anyway. With a holder that is only paused, 10 seeds of 10 fail without the fix, and 16 of 16 pass with it.

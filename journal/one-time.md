@@ -60,8 +60,24 @@ Probes got no `sequence`, as a stored fix has no bit to spare, and the marks nee
   0.10.0 went on dating by the calendar, which is too young after a slow boot.
 - A phone that is put back is unheard for 15 to 35 s. A summary has no marks, so after a takeover from one it is unheard until its clock reaches the time of the takeover.
 - If the cluster's clocks and the senders' are equally slow after a power cut, nothing shows it until they are corrected. A feed that is as late as the cluster's clocks are slow looks the same.
-- Below feature level 3 the cluster's time is the calendar, and the old handling of steps is gone. A step of most clocks during an upgrade can make ages too low by that step.
-  That is by reading. In four runs on real processes with steps back of 30 or 45 s, each age stayed right or became unknown and was marked.
+
+## A step back during an upgrade
+
+Below feature level 3 all is stored by the calendar, as nodes of 0.10.0 know nothing else, and that release's handling of steps is gone. Four runs on real processes had shown no age that was too low,
+because an owner that sees the step starts again with undated places. The simulation showed two ways round that: a vendor's file was 20 s too young after a step of 20 s, and probes were 30 s too young in a random run.
+
+| Option | Outcome |
+|---|---|
+| Ignore steps back until level 3 | A blip of a day forward would then reject every probe, and nodes of 0.10.0 would not take part |
+| Write the timeline below level 3 | A date from the stretch that the calendar passes twice cannot say which pass it is from, so a large step would degrade answers for as long, even after the upgrade |
+| Store by the calendar, but count ages by a time that follows it only forward | Chosen |
+
+The invariant is that the cluster's time is at least as far ahead as any calendar by which a stored date was made. Ingest nodes pass it to each other, as they do at level 3. So after a step back every age is too high by that step.
+At level 3 that same time goes on as the stamp, so old dates keep their ages and new ones are exact. A seal gives its vendors' ages by its own dates, which the leader cannot correct. So such a region's age is called unknown,
+and the leader marks the files as from another run. It does that after a restart of all ingest nodes too.
+
+`OneTimeInAnUpgrade` runs the random events at level 2, then upgrades, and compares ages with the true time. Its two tests failed on 6 of 16 runs before, and passed 24 of 24 after.
+Its nodes are of this release, and report level 2. A node that really is of 0.10.0 has [that release's bugs](#the-problem), and a leader of 0.10.0 tells owners of a step in a field that new owners ignore. So the runbook upgrades ingest nodes first.
 
 ## Tests
 
