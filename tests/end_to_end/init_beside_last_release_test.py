@@ -1,4 +1,4 @@
-"""A cluster is made anew while a query node of the last release runs on, and names snapshots that the store never had."""
+"""A cluster is made anew beside a query node of the last release, which names snapshots of the old one."""
 
 import shutil
 import unittest
