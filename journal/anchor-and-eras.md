@@ -83,6 +83,21 @@ so a holder that was paused through the stop cannot begin one. A query node's fi
 ## How far it is tested
 
 `Ledger.*` passed 57 seeds under each of its three guards, and the store's random run with restored volumes passed 20. A tester then ran 344 further seeds of the ledger, of which [two fail](bugs/ledger-seeds-205-and-339.md), and 918 of the random run, which all pass.
-Four planted bugs were caught: an ignored anchor, every era excused, ignored rivals and no least target. The cost of the anchor's write and syncs has not been measured.
+Those are mended. The ledger then got two harsher mixes, in which holders are lost for good and losses are accepted. All five passed 704 runs, with 1,813 restores, 578 salvages, 126 accepted losses and 93 changes of members.
+The harsh ones had passed 807 more before the last fix. The stories catch the planted bugs. The ledger alone needs many seeds for that, and missed an ignored anchor in 4 and ignored rivals in 8.
+
+## What the anchor costs
+
+Three ingest nodes and a query node ran on four cores and one virtual disk with no journal, on a busy machine. One caller sent 200 batches of 50 probes, and then 30 overrides of the whole map, one after another.
+Each variant ran three times, in turn. Bytes are those that the kernel counts as written, for one ingest node.
+
+| | Push, median | Push, p90 | KiB a push | Override, median | KiB an override |
+|---|---|---|---|---|---|
+| 0.10.0 | 3.8 ms | 5.2 to 5.3 ms | 4.0 to 4.3 | 327 to 346 ms | 33 to 36 |
+| No anchor | 3.8 ms | 5.3 to 6.1 ms | 3.9 to 4.0 | 330 to 345 ms | 32 to 35 |
+| With an anchor | 3.8 ms | 6.0 to 6.5 ms | 4.0 to 4.1 | 305 to 346 ms | 38 to 41 |
+
+Both calls wait for timers, which hide a short sync. A disk that syncs slowly, or a full load, was not measured.
+
 
 Seed 93000 of the check of the promises was run for its first 245 s, which hold the restored volume, on crowded cores and with anchors. A2 and B4 held, and no receipt broke S6. L3 and L7 still broke.
