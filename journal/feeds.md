@@ -67,6 +67,8 @@ It checks the usual drivers, that no age is too low, and that a loss of 80% is m
 
 Three failures were the test's own. A third fleet drove off the end of the road. Senders that were cut at one moment of arrival were cut 40 minutes apart by their own times, which is a gradual fall. And a jam of nine minutes rightly dated its place.
 
+`TripsOnSeeds` found a real fault. A driver's record keeps 21 minutes, and the clamp had kept every fix within it. Without that, fixes just beyond its end each filled the same gap, and 120 cars counted as 1,800. Such a fix now fills none.
+
 ## Measurements
 
 `kestrel_bench feed-loss` ran on San Francisco's cabs just before and after this change, by cab and with an id for each fare. The healthy feed and both losses gave the same figures to the last digit.

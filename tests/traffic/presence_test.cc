@@ -54,6 +54,14 @@ TEST(Presence, CountsEachTickOfADriveOnceInAnyOrderAndWithRepeats) {
   }
 }
 
+TEST(Presence, CountsNoTickTwiceForFixesThatAreFarBehindTheNewest) {
+  std::vector<int64_t> times_ms{kEndMs};
+  for (int64_t unix_ms = kEndMs - 1'800'000; unix_ms < kEndMs; unix_ms += 4000) times_ms.push_back(unix_ms);
+  const std::multiset<int64_t> ticks = ticks_of(times_ms);
+  EXPECT_GT(ticks.size(), 100);
+  for (const int64_t tick : ticks) ASSERT_EQ(ticks.count(tick), 1) << tick;
+}
+
 TEST(Presence, CountsNothingAgainThatAnEarlierOwnerHad) { EXPECT_TRUE(ticks_of(fixes_every(4000), kEndMs).empty()); }
 
 }  // namespace

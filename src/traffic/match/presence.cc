@@ -1,6 +1,7 @@
 #include "traffic/match/presence.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "match/follower.h"
 
@@ -22,7 +23,8 @@ UnderWay Presence::add(int64_t fix_unix_ms, int64_t received_unix_ms, int64_t le
     counted_ <<= tick - newest_;
     newest_ = static_cast<int32_t>(tick);
   }
-  const bool fills_gap = mark(heard_, tick) && drove_on;
+  // A fix that is too old to be kept would fill the same gap as each of its neighbours.
+  const bool fills_gap = mark(heard_, tick) && drove_on && std::cmp_less(newest_ - tick, heard_.size());
   const int64_t earliest = std::min((fix_unix_ms - leg_ms) / kTickMs, fills_gap ? neighbour(tick, -1) : tick);
   const int64_t latest = fills_gap ? neighbour(tick, 1) : tick;
   int64_t from = tick;
