@@ -16,6 +16,7 @@ struct FamilyOptions {
   uint64_t seed = 1'000'000;
   size_t worlds = 300;
   bool lists_worlds = false;
+  bool loses_owners = false;
 };
 
 constexpr std::array kMarks{&JamMarks::shown, &JamMarks::missed, &JamMarks::overstated, &JamMarks::error};
@@ -34,11 +35,12 @@ std::string pooled(std::span<const JamMarks> worlds, std::pair<double, double> J
   return fmt::format("{:.1f} ±{:.1f}", 100 * hits / all, 100 * std::sqrt(variance) / all);
 }
 
-JamMarks try_world(const JamFamily& family, uint64_t seed, const traffic::MakeJamEstimator& estimator) {
+JamMarks try_world(const JamFamily& family, uint64_t seed, const traffic::MakeJamEstimator& estimator,
+                   bool loses_owners) {
   const JamWorld world = family.world(seed);
   check::Solver solver{world.map()};
   check::LocalEngine engine{world.map(), solver, nullptr, estimator};
-  if (family.loses_owners) engine.keep_losing_owners();
+  if (family.loses_owners || loses_owners) engine.keep_losing_owners();
   return mark_answers(label_world(world), play_world(world, engine));
 }
 
@@ -61,8 +63,9 @@ int score_families(const FamilyOptions& options) {
   for (const JamFamily& family : jam_families()) {
     if (!options.only.empty() && std::ranges::count(options.only, family.name) == 0) continue;
     std::vector<JamMarks> worlds(options.worlds);
-    tbb::parallel_for(size_t{0}, worlds.size(),
-                      [&](size_t at) { worlds[at] = try_world(family, options.seed + at, estimator); });
+    tbb::parallel_for(size_t{0}, worlds.size(), [&](size_t at) {
+      worlds[at] = try_world(family, options.seed + at, estimator, options.loses_owners);
+    });
     if (options.lists_worlds) {
       list_worlds(family, options.seed, worlds);
     } else {
@@ -80,6 +83,7 @@ void add_family_options(CLI::App& app, FamilyOptions& options) {
   app.add_option("--worlds", options.worlds, "How many of each family")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  app.add_flag("--lose-owners", options.loses_owners, "Give every world a new owner, from a summary, every 100 s");
   // Gives each world's counts, by which two estimators are compared in pairs. Off, as the list is long. Turn it on in a
   // script, or to find a wrong world's seed. See journal/jam-families.md.
   app.add_flag("--list", options.lists_worlds, "Print each world's family, seed, and both counts of each column");

@@ -9,6 +9,14 @@
 
 namespace kestrel::match {
 
+// All that has been learned of a device, and nothing of where it is. Receiver, Credit and Repeats explain the members.
+struct Trust {
+  float error_scale = 1;
+  uint8_t speed_doubt = 0;
+  uint8_t heading_doubt = 0;
+  uint8_t old_for_s = 0;
+};
+
 // Whether to believe a device's speeds, and whether its headings. Each is believed at first. The metres by which the
 // positions contradict it add up to a doubt, and those by which they agree wear that down.
 class Credit {
@@ -30,6 +38,8 @@ class Credit {
   }
 
  private:
+  friend class Trace;
+
   // A doubt of kDisbelief is a contradiction of so many GPS errors.
   static constexpr uint8_t kDisbelief = 80;
   static constexpr float kDisbeliefErrors = 4;
@@ -84,6 +94,8 @@ class Repeats {
   void moves_on(float step_m, float elapsed_s);
 
  private:
+  friend class Trace;
+
   static constexpr uint8_t kUntried = UINT8_MAX;
 
   // From the first fix at this place until the latest that was believed, and until the latest of all.

@@ -66,6 +66,13 @@ bool Trace::is_news(const Fix& fix) {
   return true;
 }
 
+void Trace::set_trust(const Trust& trust) {
+  receiver_.expect_scale(trust.error_scale);
+  credit_.speed_doubt_ = trust.speed_doubt;
+  credit_.heading_doubt_ = trust.heading_doubt;
+  repeats_.old_for_s_ = trust.old_for_s;
+}
+
 void Trace::restart() {
   hypotheses_.clear();
   motion_ = {};
@@ -75,7 +82,8 @@ void Trace::restart() {
 }
 
 KESTREL_HOT_PATH std::optional<Move> Follower::follow(Trace& trace, const Fix& fix, bool has_long_stood) {
-  if (!trace.reaches(fix.unix_ms) && lineage_ == nullptr) trace.restart();
+  // A trace that has heard nothing keeps the trust that it was given.
+  if (!trace.reaches(fix.unix_ms) && lineage_ == nullptr && trace.receiver_.claimed_m() != 0) trace.restart();
   Motion& motion = trace.motion_;
   Sighting sighting{.frame = motion.frame_at(fix.place),
                     .previous_error_m = trace.receiver_.error_m(),

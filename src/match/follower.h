@@ -61,6 +61,9 @@ class Trace {
   // Forgets where the car was, but not how far its device can be believed.
   void restart();
   void expect_error_scale(float scale) { receiver_.expect_scale(scale); }
+  // A new trace of the same device can start from what an earlier one had learned.
+  Trust trust() const { return {receiver_.scale(), credit_.speed_doubt_, credit_.heading_doubt_, repeats_.old_for_s_}; }
+  void set_trust(const Trust& trust);
   // Takes the car to stand, whatever its speed was.
   void halt() { motion_.correct_speed(0); }
   // Forgets only from where it came to its latest fix.

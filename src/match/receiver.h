@@ -20,6 +20,7 @@ class Receiver {
 
   // Starts as if it had learned that fixes err so many times as much as they claim.
   void expect_scale(float scale) { scale_ = scale; }
+  float scale() const { return scale_; }
   // The standard deviation that a fix claims, on each axis.
   static float claim_of(const Fix& fix) {
     return fix.accuracy_m >= 0 ? std::max(fix.accuracy_m * kAccuracyToError, 1.F) : kDefaultErrorM;

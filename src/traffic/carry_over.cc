@@ -70,6 +70,12 @@ void CarryOver::carry_cars(const Estimate& estimate, IdRange<SegmentId> source, 
     saved.gate.shift(-age_s);
     carry(saved, source);
   }
+  for (DelayedCar car : estimate.delayed) {
+    car.heard_s += age_s;
+    car.since_s += age_s;
+    if (car.passed_s >= 0) car.passed_s += age_s;
+    carry(car, source);
+  }
   for (AwaitedCar car : estimate.awaited) {
     car.heard -= age_s;
     carry(car, source);
@@ -210,6 +216,18 @@ void CarryOver::carry(SavedGate gate, IdRange<SegmentId> source) {
   }
 }
 
+// Of a car that two regions know, the one that heard it last counts.
+void CarryOver::carry(DelayedCar car, IdRange<SegmentId> source) {
+  const std::vector<Stretch> parts =
+      carry(Stretch{source[car.index], std::min(car.since_offset, car.offset), car.offset});
+  if (parts.empty() || !watched_.contains(parts.back().segment)) return;
+  car.index = watched_.index_of(parts.back().segment);
+  car.since_offset = parts.back().from;
+  car.offset = parts.back().to;
+  DelayedCar& kept = delayed_.try_emplace(car.driver, car).first->second;
+  if (car.heard_s < kept.heard_s) kept = car;
+}
+
 // It has no name by which copies could be merged. So only the region with the tunnel's first part takes it.
 void CarryOver::carry(AwaitedCar car, IdRange<SegmentId> source) {
   const SegmentId id = source[car.index];
@@ -243,6 +261,7 @@ Estimate CarryOver::estimate() const {
       estimate.lasting.push_back({row, column, group, lasting.pace.sum / lasting.pace.weight, lasting.most_weight});
   }
   std::ranges::copy(gates_ | std::views::values, std::back_inserter(estimate.gates));
+  std::ranges::copy(delayed_ | std::views::values, std::back_inserter(estimate.delayed));
   estimate.awaited = awaited_;
   estimate.ended = ended_;
   estimate.drivers = drivers_;

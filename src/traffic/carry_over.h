@@ -77,6 +77,7 @@ class CarryOver {
   void carry(Spell spell, IdRange<SegmentId> source);
   void keep(Spell spell);
   void carry(SavedGate gate, IdRange<SegmentId> source);
+  void carry(DelayedCar car, IdRange<SegmentId> source);
   void carry(AwaitedCar car, IdRange<SegmentId> source);
   void carry(const history::Lesson& lesson, IdRange<SegmentId> source);
 
@@ -94,6 +95,8 @@ class CarryOver {
   std::unordered_map<uint32_t, std::vector<size_t>> spells_of_;
   std::map<uint32_t, SavedGate> gates_;
   std::vector<AwaitedCar> awaited_;
+  // By driver.
+  std::map<uint32_t, DelayedCar> delayed_;
   std::vector<EndedSpell> ended_;
   std::vector<KnownDriver> drivers_;
   std::vector<HeardTimes::Slots> heard_;

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "traffic/fix.h"
+#include "traffic/track_summary.h"
 
 namespace kestrel::traffic {
 
@@ -63,8 +64,11 @@ struct KnownDriver {
   bool has_driven = false;
   // Whether it stood when it was last heard.
   bool stood = false;
-  // If it was slow then, the point of the compass that it faced: from 1 for north-east to 8 for north. 0 if unknown.
+  // The point of the compass that it faced then, from 1 for north-east to 8 for north, or 0 if that is unknown. It is
+  // soon forgotten unless the car was slow.
   uint8_t facing = 0;
+  // It is filled in only for a seal, and only if the driver has a track.
+  TrackSummary track;
 };
 
 }  // namespace kestrel::traffic

@@ -64,7 +64,7 @@ class RegionTraffic::Parts {
     if (!knows_of_cars(estimate)) return {};
     wake();
     jams_->restore(estimate);
-    floor_->restore(estimate.spells, jams_->now());
+    floor_->restore(estimate.delayed, jams_->now());
     held_jams_.restore(estimate, jams_->now());
     for (const KnownDriver& known : estimate.drivers) drivers_->restore(known);
     return {};
@@ -145,6 +145,7 @@ class RegionTraffic::Parts {
     if (!drivers_) return;
     for (const Shard& shard : drivers_->shards()) shard.list_drivers(now().unix_ms, estimate.drivers);
     jams_->summarize(silent_cars(), estimate);
+    estimate.delayed = floor_->summary(jams_->now());
   }
 
   const Places& places() const { return places_; }

@@ -69,6 +69,9 @@ struct Estimate {
   Places::Memory places;
   // What the week has yet to learn.
   std::vector<history::Lesson> lessons;
+  // In order of their segments. A jam that is not listed is taken to have lasted for a minute.
+  std::vector<SavedJam> jams;
+  std::vector<DelayedCar> delayed;
 };
 
 // Totals since construction.

@@ -164,6 +164,31 @@ struct SavedGate {
   Gate gate;
 };
 
+// What a segment's speed does not tell of its jam, as in Jams::Jammed.
+struct SavedJam {
+  bool operator==(const SavedJam&) const = default;
+
+  uint32_t index = 0;
+  float delay_s = 0;
+  float worst_pace = 0;
+  float lasted_s = 0;
+};
+
+// A car that has lost time, as in JamFloor::Car. Its places are offsets on its segment, as in a map::Position.
+struct DelayedCar {
+  bool operator==(const DelayedCar&) const = default;
+
+  uint32_t driver = 0;
+  uint32_t index = 0;
+  uint16_t offset = 0;
+  uint16_t since_offset = 0;
+  int32_t lost_s = 0;
+  // Each of these times is so many seconds ago. The last is negative if nobody has passed the car.
+  int32_t heard_s = 0;
+  int32_t since_s = 0;
+  int32_t passed_s = -1;
+};
+
 // A car that has long been silent in a tunnel. It has no name.
 struct AwaitedCar {
   bool operator==(const AwaitedCar&) const = default;

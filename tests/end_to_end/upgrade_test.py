@@ -108,6 +108,15 @@ class Upgrade(OldCluster):
         self.assertEqual([(one["name"], one["segments"], one["inEffect"]) for one in listed], expected)
         self.assertNotIn("starts from free flow", (self.folder / "ingest.log").read_text())
 
+    def check_its_traffic_is_undated(self):
+        probes = self.folder / "out.csv"
+        succeed("probes", "generate", "--map", self.folder / "first.map", "--days", 0.001, "--out", probes)
+        with open(probes) as rows:
+            ends = [{"lon": float(row["lon"]), "lat": float(row["lat"])} for row in list(csv.DictReader(rows))[:2]]
+        snapshot = post(self.url, "Route", {"points": ends})[1]["snapshot"]
+        self.assertGreater(int(snapshot["id"]), int(self.facts["snapshot"]))
+        self.assertTrue(snapshot.get("degraded"), snapshot)
+
     def tolls(self):
         """Those of a route's bare line, of the same with its segments, and of a trace along it."""
         with open(self.folder / "out.csv") as probes:
@@ -134,6 +143,7 @@ class Upgrade(OldCluster):
     def check_all_outlasts_the_upgrade_and_a_switch(self, archive, unpublished_segments):
         self.start(archive)
         self.check_nothing_is_lost(unpublished_segments)
+        self.check_its_traffic_is_undated()
         succeed("map", "build", self.folder / "first.osm.pbf", "--out", self.folder / "next.map")
         self.tool("map", "stage", self.folder / "next.map")
         self.assertIn("since snapshot", self.tool("map", "switch"))

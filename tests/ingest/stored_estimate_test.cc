@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "ingest/owner/evidence.pb.h"
 #include "snapshot/format.h"
 #include "support/town.h"
@@ -84,6 +85,34 @@ TEST_F(StoredEstimateTest, KeepsWhenDriversAndSquaresWereHeard) {
   EXPECT_EQ(open("KEV4" + damaged.SerializeAsString()).error().code, Code::kDataLoss);
 }
 
+TEST_F(StoredEstimateTest, KeepsTheDriversTracksTheirLossesAndTheJamsAges) {
+  Random random{1};
+  for (traffic::DriverHash driver = 1; driver <= 50; ++driver) {
+    std::array<uint8_t, sizeof(traffic::TrackSummary)> bytes{};
+    std::ranges::generate(bytes, [&] { return static_cast<uint8_t>(random.below(256)); });
+    auto track = std::bit_cast<traffic::TrackSummary>(bytes);
+    if (!track.device.has(traffic::DeviceSummary::kIsSlowed)) track.slowing = {};
+    estimate_.drivers.push_back({.driver = driver, .times = {kMadeMs}, .track = track});
+  }
+  estimate_.delayed = {{4'000'000'000, 3, 100, 65'535, 95, 2, 130, -1}, {7, 0, 60'000, 0, 900, -1, 20, 300}};
+  estimate_.jams = {{1, 80.5F, 7.25F, 15}, {3, 200, 30, 120}};
+  const traffic::Estimate opened = open(encode_evidence(estimate_).whole()).value();
+  EXPECT_EQ(opened.drivers, estimate_.drivers);
+  EXPECT_EQ(opened.delayed, estimate_.delayed);
+  EXPECT_EQ(opened.jams, estimate_.jams);
+
+  pb::Evidence stored;
+  ASSERT_TRUE(stored.ParseFromString(encode_evidence(estimate_).whole().substr(4)));
+  pb::KnownDrivers& drivers = *stored.mutable_drivers();
+  drivers.mutable_slowings()->RemoveLast();
+  EXPECT_EQ(open("KEV4" + stored.SerializeAsString()).error().code, Code::kDataLoss);
+  drivers.clear_devices();
+  drivers.clear_slowings();
+  drivers.clear_rhythms();
+  for (traffic::KnownDriver& known : estimate_.drivers) known.track = {};
+  EXPECT_EQ(open("KEV4" + stored.SerializeAsString()).value().drivers, estimate_.drivers) << "as 0.10.0 wrote it";
+}
+
 TEST_F(StoredEstimateTest, KeepsTheCarsThatAreOverdueInATunnel) {
   estimate_.awaited = {{3, -400}, {3, -130, 95, true}};
   EXPECT_EQ(open(encode_evidence(estimate_).whole()).value().awaited, estimate_.awaited);
@@ -118,6 +147,8 @@ TEST_F(StoredEstimateTest, AStandstillInTheSecondOrThirdFormatGoesOn) {
                                 .drove_in = true,
                                 .marks = {{ab_, offset, offset, -290, 0}}});
   }
+  estimate_.speeds[ab_] = map::Speed::from_kmh(3);
+  estimate_.evidence[ab_] = traffic::kJamEvidence;
   pb::Evidence third;
   ASSERT_TRUE(third.ParseFromString(encode_evidence(estimate_).whole().substr(4)));
   third.clear_drivers();
@@ -125,19 +156,19 @@ TEST_F(StoredEstimateTest, AStandstillInTheSecondOrThirdFormatGoesOn) {
   EXPECT_EQ(open("KEV4" + third.SerializeAsString()).value().spells, estimate_.spells) << "as 0.6.0 wrote it";
   third.clear_ended();
   third.mutable_spells()->clear_first_received();
-  third.mutable_spells()->clear_received();
   third.mutable_spells()->clear_passable();
-  third.mutable_spells()->clear_silent_s();
-  third.mutable_spells()->clear_overtaking_s();
-  EXPECT_EQ(open("KEV3" + third.SerializeAsString()).value().spells, estimate_.spells);
-  pb::Evidence second = third;
-  second.clear_gates();
-  second.mutable_spells()->clear_moved();
-  second.mutable_spells()->clear_error_m();
-  const traffic::Estimate opened = open("KEV2" + second.SerializeAsString()).value();
-  EXPECT_EQ(opened.spells, estimate_.spells);
-  ASSERT_TRUE(traffic_.restore(opened, kMadeMs));
-  EXPECT_LT(traffic_.estimate().speeds[ab_].kmh(), 5);
+  for (const std::string magic : {"KEV3", "KEV2"}) {
+    const traffic::Estimate opened = open(magic + third.SerializeAsString()).value();
+    EXPECT_EQ(opened.evidence, estimate_.evidence);
+    traffic::RegionTraffic traffic{town_.map(), RegionId{0}, {}};
+    ASSERT_TRUE(traffic.restore(opened, kMadeMs));
+    for (int64_t later_ms = 0; later_ms < 100'000; later_ms += 5000) {
+      traffic.advance(kMadeMs + later_ms);
+      EXPECT_EQ(traffic.estimate().speeds[ab_], estimate_.speeds[ab_]) << magic << later_ms;
+    }
+    third.clear_gates();
+    third.mutable_spells()->clear_moved();
+  }
 }
 
 TEST_F(StoredEstimateTest, AJamInTheFirstFormatIsKeptForAWhile) {

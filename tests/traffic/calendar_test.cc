@@ -69,7 +69,8 @@ TEST(Calendar, NoWaitIsTooLongWhateverItDoesAndWhoeverOwnsTheRegion) {
 }
 
 // Each car has long been parked well off the road, so the times after the step are ones that its phone has sent.
-Street::Range delays_after_phones_step(const Car& phone, int64_t ahead_ms, double step_s, int64_t step_ms) {
+Street::Range delays_after_phones_step(const Car& phone, int64_t ahead_ms, double step_s, int64_t step_ms,
+                                       int changes_owner_s = 0) {
   Street street{kMain};
   for (int place = 0; place < 10; ++place) street.halt(place, 560 + 6 * place, phone);
   std::map<DriverHash, std::pair<double, Fix>> first;
@@ -83,6 +84,10 @@ Street::Range delays_after_phones_step(const Car& phone, int64_t ahead_ms, doubl
   }
   for (auto& [at_s, fix] : street.uploads()) fix.unix_ms += ahead_ms - (at_s < step_s ? 0 : step_ms);
   for (int second = 480; second < 560; second += 6) street.pass_at(second);
+  if (changes_owner_s != 0) {
+    street.run_until(changes_owner_s);
+    street.take_over();
+  }
   const Street::Range delays = street.delays(820, 900);
   EXPECT_LE(longest_wait_s(street), 900 - 560 + kBrakingS);
   return delays;
@@ -102,6 +107,20 @@ TEST(PhonesClocks, ThatArePutBackNeitherHideAStandstillNorAddToItsWaits) {
     const Street::Range delays = delays_after_phones_step(phone, ahead_ms, step_s, step_ms);
     ASSERT_GT(right.least_s, 200);
     EXPECT_GT(delays.least_s, 0.5 * right.least_s);
+  }
+}
+
+// A summary has times and no places, so the step must not be a whole number of the phone's intervals.
+TEST(PhonesClocks, NorJustBeforeOrAfterATakeoverWithOnlyASummary) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    Random random{test::shifted_seed(seed)};
+    const auto step_ms = static_cast<int64_t>(1000 * (5 + random.below(400)) + 100 * (2 + random.below(7)));
+    const int changes_owner_s = 490 + 5 * static_cast<int>(random.below(10));
+    const double step_s = changes_owner_s + random.uniform(-10, 15);
+    const Car phone{.every_s = std::array{1.0, 4.0, 10.0}[random.below(3)], .has_sensors = random.below(2) == 0};
+    EXPECT_GT(delays_after_phones_step(phone, 0, step_s, step_ms, changes_owner_s).least_s,
+              0.5 * delays_after_phones_step(phone, 0, 0, 0).least_s)
+        << "seed " << seed << ": " << step_ms << " ms back at " << step_s << " s, every " << phone.every_s << " s";
   }
 }
 

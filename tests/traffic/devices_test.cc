@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "support/known_bug.h"
+#include "traffic/seeds.h"
 #include "traffic/street.h"
 
 namespace kestrel::traffic {
@@ -243,16 +244,25 @@ TEST(Devices, AFrozenGatewayThatGivesItsRepeatsASpeedOfZeroMakesNoJam) {
 }
 
 TEST(Devices, NorDoesItMakeOneForANewOwnerThatHasOnlyASummary) {
-  const auto delay_s = [](bool changes_owner) {
-    Street street{kMain};
-    street.drive_every(3, street.free_flow(), 0, 400);
+  const auto delay_s = [](uint64_t seed, bool changes_owner) {
+    Random random{seed};
+    Street street{kRoads[random.below(4)]};
+    street.drive_every(random.uniform(1.5, 4), street.free_flow(), 0, 400, {.has_sensors = random.chance(0.8)});
     send_through(frozen_with_speeds_of_zero, street);
-    street.run_until(450);
-    if (changes_owner) street.take_over();
-    return street.delays(455, 900).most_s;
+    // The owner changes before the gateway freezes, just as it does, or later.
+    const int changes_s = std::array{395, 400, 405, 450, 600}[seed % 5];
+    street.run_until(changes_s);
+    if (changes_owner) seed % 2 == 0 ? street.take_over() : street.switch_maps();
+    return street.delays(changes_s + 5, 900).most_s;
   };
-  EXPECT_LT(delay_s(false), 30);
-  test::expect_known_bug("traffic-frozen-gateway-makes-jam", delay_s(true) < 30);
+  uint64_t judged = 0;
+  for (uint64_t seed = 0; seed < seed_count(20); ++seed) {
+    // With few drivers, any owner takes the repeats for a jam.
+    if (delay_s(seed, false) >= 30) continue;
+    ++judged;
+    EXPECT_LT(delay_s(seed, true), 30) << "seed " << seed;
+  }
+  EXPECT_GT(judged, seed_count(20) / 2);
 }
 
 TEST(Devices, SlowTrafficTakesItsTimeThoughPlacesAreRoundedOrVague) {

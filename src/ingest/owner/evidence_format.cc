@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "ingest/owner/evidence.pb.h"
+#include "ingest/owner/evidence_tracks.h"
 #include "ingest/owner/lesson_format.h"
 #include "ingest/owner/places_format.h"
 #include "snapshot/format.h"
@@ -17,8 +18,6 @@ namespace {
 using traffic::Spell;
 
 constexpr std::string_view kMagic = "KEV4";
-constexpr std::string_view kThirdMagic = "KEV3";
-constexpr std::string_view kSecondMagic = "KEV2";
 constexpr std::string_view kBeneathMagic = "KBN1";
 constexpr float kSixteenths = 16;
 constexpr float kHundredths = 100;
@@ -108,27 +107,6 @@ std::vector<Spell> decode(const pb::Spells& in) {
   return spells;
 }
 
-// A car that has not moved up has been still throughout.
-void upgrade_second_format(pb::Spells& spells) {
-  if (!all_have(spells.since_size(), spells.heard(), spells.moved_up())) return;
-  for (int i = 0; i < spells.since_size(); ++i) {
-    spells.add_moved(spells.moved_up(i) == 0 ? spells.since(i) : spells.heard(i));
-    spells.add_error_m(0);
-  }
-}
-
-// Its fixes were on time, and its overtakers have come throughout.
-void upgrade_third_format(pb::Spells& spells) {
-  if (!all_have(spells.since_size(), spells.heard(), spells.overtakers(), spells.overtaken())) return;
-  for (int i = 0; i < spells.since_size(); ++i) {
-    spells.add_first_received(spells.since(i));
-    spells.add_received(spells.heard(i));
-    spells.add_silent_s(std::max(spells.heard(i), 0));
-    spells.add_passable(spells.since(i));
-    spells.add_overtaking_s(spells.overtakers(i) < 2 ? 0 : std::max(spells.since(i) - spells.overtaken(i), 0));
-  }
-}
-
 void encode(std::span<const traffic::EndedSpell> all, pb::EndedSpells& out) {
   for (const traffic::EndedSpell& ended : all) {
     out.add_driver(ended.driver);
@@ -207,6 +185,36 @@ std::vector<traffic::SavedGate> decode(const pb::Gates& in) {
   return all;
 }
 
+void encode(std::span<const traffic::DelayedCar> all, pb::DelayedCars& out) {
+  for (const traffic::DelayedCar& car : all) {
+    out.add_driver(car.driver);
+    out.add_index(car.index);
+    out.add_offset(car.offset);
+    out.add_since_offset(car.since_offset - car.offset);
+    out.add_lost_s(car.lost_s);
+    out.add_heard_s(car.heard_s);
+    out.add_since_s(car.since_s);
+    out.add_passed_s(car.passed_s);
+  }
+}
+
+bool is_whole(const pb::DelayedCars& in, size_t segments) {
+  return all_have(in.driver_size(), in.index(), in.offset(), in.since_offset(), in.lost_s(), in.heard_s(), in.since_s(),
+                  in.passed_s()) &&
+         std::ranges::all_of(in.index(), [&](uint32_t index) { return index < segments; });
+}
+
+std::vector<traffic::DelayedCar> decode(const pb::DelayedCars& in) {
+  std::vector<traffic::DelayedCar> all;
+  all.reserve(in.driver_size());
+  for (int i = 0; i < in.driver_size(); ++i) {
+    all.push_back({in.driver(i), in.index(i), static_cast<uint16_t>(in.offset(i)),
+                   static_cast<uint16_t>(in.offset(i) + in.since_offset(i)), in.lost_s(i), in.heard_s(i), in.since_s(i),
+                   in.passed_s(i)});
+  }
+  return all;
+}
+
 void encode(std::span<const traffic::LastingPace> all, pb::LastingPaces& out) {
   traffic::LastingPace last;
   for (const traffic::LastingPace& one : all) {
@@ -242,8 +250,9 @@ void encode(std::vector<traffic::KnownDriver> all, pb::KnownDrivers& out) {
   const auto middle = seen_ms.begin() + std::ssize(seen_ms) / 2;
   std::ranges::nth_element(seen_ms, middle);
   out.set_seen_unix_ds(*middle / kMsPerTenth);
+  encode_tracks(all, out);
   traffic::DriverHash last = 0;
-  for (const auto& [driver, times, age, has_driven, stood, facing] : all) {
+  for (const auto& [driver, times, age, has_driven, stood, facing, track] : all) {
     const bool has_gap = times.gap_until_unix_ms > times.seen_unix_ms - kOldestGapMs;
     out.add_driver_steps(driver - std::exchange(last, driver));
     out.add_flags(has_driven * kHasDriven | stood * kStood | has_gap * kHasGap | age * kAgeUnit |
@@ -315,19 +324,19 @@ std::vector<traffic::AwaitedCar> decode(const google::protobuf::RepeatedPtrField
 
 Result<pb::Evidence> parse(const std::string& blob, size_t segments) {
   pb::Evidence held;
-  const bool is_second_format = blob.starts_with(kSecondMagic);
-  const bool is_older_format = is_second_format || blob.starts_with(kThirdMagic);
+  const bool is_older_format = blob.starts_with("KEV2") || blob.starts_with("KEV3");
   if (!is_older_format && !blob.starts_with(kMagic)) {
     held.set_segments(blob);
     return held;
   }
   const bool is_parsed = held.ParseFromString(blob.substr(kMagic.size()));
-  if (is_second_format) upgrade_second_format(*held.mutable_spells());
-  if (is_older_format) upgrade_third_format(*held.mutable_spells());
+  // Their jams stand as any do whose cars are unknown.
+  if (is_older_format) held.clear_spells();
   upgrade(*held.mutable_gates());
   const auto is_inside = [segments](const pb::AwaitedCar& car) { return car.index() < segments; };
   if (is_parsed && std::ranges::all_of(held.awaited(), is_inside) && is_whole(held.drivers()) &&
-      is_whole(held.ended()) && is_whole(held.spells(), segments) && is_whole(held.gates(), segments))
+      is_whole(held.ended()) && is_whole(held.spells(), segments) && is_whole(held.gates(), segments) &&
+      is_whole(held.delayed(), segments))
     return held;
   return error(Code::kDataLoss, "a {} blob is damaged", blob.substr(0, kMagic.size()));
 }
@@ -368,6 +377,7 @@ EvidenceParts encode_evidence(const traffic::Estimate& estimate, std::vector<uin
   }
   encode(estimate.lasting, *evidence.mutable_lasting());
   encode(estimate.gates, *evidence.mutable_gates());
+  encode(estimate.delayed, *evidence.mutable_delayed());
   encode(estimate.ended, *evidence.mutable_ended());
   encode(estimate.drivers, *evidence.mutable_drivers());
   for (const traffic::HeardTimes::Slots& heard : estimate.heard) encode(heard, *evidence.add_heard());
@@ -377,6 +387,13 @@ EvidenceParts encode_evidence(const traffic::Estimate& estimate, std::vector<uin
     out.set_heard(-car.heard);
     out.set_crossing_s(car.crossing_s);
     out.set_is_cut_off(car.is_cut_off);
+  }
+  for (const traffic::SavedJam& jam : estimate.jams) {
+    pb::SavedJam& out = *evidence.add_jams();
+    out.set_index(jam.index);
+    out.set_delay_s(jam.delay_s);
+    out.set_worst_pace(jam.worst_pace);
+    out.set_lasted_s(std::lround(jam.lasted_s));
   }
   evidence.set_places(encode_places(estimate.places));
   for (const history::Lesson& lesson : estimate.lessons) *evidence.add_lessons() = encode_lesson(lesson);
@@ -394,6 +411,10 @@ Result<traffic::Estimate> decode_estimate(const map::Map& map, const StoredEstim
                              std::move(speeds->waits),  decode(held->lasting()), decode(held->gates()),
                              decode(held->ended()),     decode(held->drivers()), decode(held->heard()),
                              decode(held->awaited())};
+  estimate.delayed = decode(held->delayed());
+  for (const pb::SavedJam& jam : held->jams())
+    estimate.jams.push_back({jam.index(), jam.delay_s(), jam.worst_pace(), static_cast<float>(jam.lasted_s())});
+  if (const Result<> decoded = decode_tracks(held->drivers(), estimate.drivers); !decoded) return error_of(decoded);
   Result<traffic::Places::Memory> places = decode_places(held->places());
   if (!places) return error_of(places);
   estimate.places = std::move(*places);

@@ -34,8 +34,7 @@ void HeldJams::remember(const Estimate& estimate, int32_t now, const auto& news_
 void HeldJams::restore(const Estimate& estimate, int32_t now) {
   remember(estimate, now,
            [&](uint32_t index) { return News{now - static_cast<int32_t>(places_.jam_age_s(square_of(index)))}; });
-  // A seal of the first format does not say who is in its jams.
-  if (estimate.spells.empty()) grace_until_ = now + kGraceS;
+  if (estimate.spells.empty()) bridged_until_ = kNotBegun;
 }
 
 void HeldJams::bridge_gap(const Places::Times& sealed, int32_t sealed_at) {
@@ -92,8 +91,7 @@ bool HeldJams::stands(const Jam& jam, int32_t heard, int32_t now, const Estimate
   const bool is_renamed = is_from_before_renaming(heard, now);
   if (!is_renamed && has_outlived(jam.index, now - heard)) return false;
   const bool is_starved = places_.is_starved(square) && !places_.goes_on_after(square, int64_t{now} - heard);
-  const bool is_unheard =
-      is_renamed || now < std::max(bridged_until_, grace_until_) || (heard == jam.heard && is_starved);
+  const bool is_unheard = is_renamed || now < bridged_until_ || (heard == jam.heard && is_starved);
   if (estimate.evidence[jam.index] != kJamEvidence)
     return is_unheard && estimate.evidence[jam.index] < jam.earlier_evidence + kDrivenEvidence;
   if (jam.since == kWithdrawn) return false;

@@ -20,7 +20,7 @@ class HeldJams {
 
   Square square_of(uint32_t index) const { return Square::at(map_.junction(map_.segment(segments_[index]).tail)); }
 
-  // Call it first, once the places are restored.
+  // Call it first, once the places are restored. If the estimate has no held car, its jams stand as after `bridge_gap`.
   void restore(const Estimate& estimate, int32_t now);
   // The jams are those of a later seal, made at `sealed_at`, and it is not known who is in them. They stand until that
   // can be known again, which counts from the next estimate, since an outage lies before that.
@@ -38,7 +38,7 @@ class HeldJams {
   // For Places::note_jams.
   std::map<Square, int64_t> ages_s(int32_t now) const;
 
-  void keep(auto& keeper) { keeper(jams_, grace_until_, bridged_until_); }
+  void keep(auto& keeper) { keeper(jams_, bridged_until_); }
 
  private:
   static constexpr int32_t kNotBegun = INT32_MAX;
@@ -70,7 +70,6 @@ class HeldJams {
   const Places& places_;
   // By index.
   std::vector<Jam> jams_;
-  int32_t grace_until_ = INT32_MIN;
   int32_t bridged_until_ = INT32_MIN;
   int64_t renamed_ago_s_ = INT32_MAX;
 };

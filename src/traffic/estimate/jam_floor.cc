@@ -72,29 +72,39 @@ JamFloor::JamFloor(const map::Map& map, const Corridors& corridors)
       ways_(corridors),
       is_watched_(segments_.size()) {}
 
-void JamFloor::restore(std::span<const Spell> spells, int32_t now) {
-  for (const Spell& spell : spells) {
-    if (spell.got_away || !spell.drove_in || spell.is_off_road) continue;
-    Car& car =
-        cars_.emplace_back(Car{.driver = spell.driver, .heard = now + spell.heard, .last_slow = now + spell.heard});
-    car.is_restored = true;
-    car.received = now + spell.received;
-    if (spell.is_pulling_away) --car.last_slow;
-    if (spell.overtakers != 0) car.passed = now + spell.overtaken;
-    if (spell.marks.empty()) continue;
-    const Spell::Mark& last = spell.marks.back();
-    car.index = last.index;
-    car.at_m = corridors_.metres_at(last.index, last.to);
-    car.since = now + spell.began(last);
-    car.since_m = corridors_.metres_at(last.index, last.from);
-    // A spell begins a fix after its car has slowed. It does not tell where its time went, so that is spread evenly.
-    float way_m = 0;
-    for (const Spell::Mark& mark : spell.marks) way_m += corridors_.metres_of(mark);
-    const float way_s = way_m / metres_per_second(map_.segment(segments_[last.index]).free_flow);
-    car.lost_s = (static_cast<float>(spell.heard - spell.since) + kLongestUnheardS - way_s) * kFloorStretchM /
-                 std::max(way_m, kFloorStretchM);
+void JamFloor::restore(std::span<const DelayedCar> cars, int32_t now) {
+  for (const DelayedCar& car : cars) {
+    cars_.push_back({.driver = car.driver,
+                     .index = car.index,
+                     .at_m = corridors_.metres_at(car.index, car.offset),
+                     .lost_s = static_cast<float>(car.lost_s),
+                     .heard = now - car.heard_s,
+                     .last_slow = now - car.heard_s,
+                     .since = now - car.since_s,
+                     .since_m = corridors_.metres_at(car.index, car.since_offset),
+                     // A summary does not tell who has overtaken whom, apart from `passed`.
+                     .drove_on = false,
+                     .passed = car.passed_s < 0 ? kNeverPassed : now - car.passed_s,
+                     .is_slow = true,
+                     .is_restored = true,
+                     .received = now});
   }
   watch_segments();
+}
+
+std::vector<DelayedCar> JamFloor::summary(int32_t now) const {
+  std::vector<DelayedCar> all;
+  for (const Car& car : cars_) {
+    if (!segments_.is_own(car.index) || has_driven_off(car, now)) continue;
+    const int32_t passed = std::max(car.passed, car.perhaps_passed);
+    const Corridors::Link link = corridors_[car.index];
+    const auto offset_of = [&](float at_m) {
+      return static_cast<uint16_t>(ramp(at_m, link.start_m, link.end_m() + 0.01F) * map::Position::kEnd);
+    };
+    all.push_back({car.driver, car.index, offset_of(car.at_m), offset_of(car.since_m), summarized(car.lost_s),
+                   now - car.heard, now - car.since, passed == kNeverPassed ? -1 : std::max(now - passed, 0)});
+  }
+  return all;
 }
 
 void JamFloor::add(std::span<const Loss> losses, int32_t now) {

@@ -23,8 +23,10 @@ class JamFloor {
  public:
   JamFloor(const map::Map& map, const Corridors& corridors);
 
-  // Goes on from an earlier owner's summary, whose times count from `now`. Call it first.
-  void restore(std::span<const Spell> spells, int32_t now);
+  // Goes on from an earlier owner's summary. Call it first.
+  void restore(std::span<const DelayedCar> cars, int32_t now);
+  // The cars on the region's own segments, as of the last `apply`.
+  std::vector<DelayedCar> summary(int32_t now) const;
 
   // Both take observations on any segments. Give all of a round's losses before its passes.
   void add(std::span<const Loss> losses, int32_t now);

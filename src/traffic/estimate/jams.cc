@@ -64,6 +64,11 @@ void Jams::restore(const Estimate& estimate) {
       spells_.presume_passers(index, static_cast<float>(evidence) / kEvidencePerPassage);
     } else if (!estimate.speeds[index].is_closed()) {
       spells_.presume_queue(index);
+      const auto saved = std::ranges::lower_bound(estimate.jams, index, {}, &SavedJam::index);
+      if (saved != estimate.jams.end() && saved->index == index) {
+        last_.push_back({index, saved->delay_s, saved->worst_pace, false, saved->lasted_s});
+        continue;
+      }
       const float pace = free_m_s(index) / metres_per_second(estimate.speeds[index]);
       const float wait_s = estimate.waits.empty() ? 0 : static_cast<float>(estimate.waits[index].seconds);
       const float delay_s = (pace - 1) * corridors_[index].length_m / free_m_s(index) + wait_s;
@@ -120,14 +125,25 @@ std::vector<Jams::Jammed> Jams::find(const Places& places, std::span<const Vanis
 void Jams::summarize(std::span<const Vanished> silent, Estimate& out) const {
   out.spells = spells_.all();
   out.ended = spells_.ended();
+  out.jams.clear();
+  for (const Jammed& jam : last_) {
+    if (segments_.is_own(jam.index)) out.jams.push_back({jam.index, jam.delay_s, jam.worst_pace, jam.lasted_s});
+  }
   out.awaited = tunnels_.awaited(silent);
   // A gate that is listed again later is restored from there.
   out.gates = tunnels_.used_gates();
   const auto save_gate = [&](uint32_t index) {
     if (out.gates.empty() || out.gates.back().index != index) out.gates.push_back({index, spells_.gate(index)});
   };
-  std::ranges::for_each(survey_.all_cells(), save_gate, &Survey::Cell::index);
-  std::ranges::for_each(out.awaited, save_gate, &AwaitedCar::index);
+  std::vector<uint32_t> watched;
+  for (const Survey::Cell& cell : survey_.all_cells()) watched.push_back(cell.index);
+  for (const AwaitedCar& car : out.awaited) watched.push_back(car.index);
+  // A line of cars that is too young to be surveyed may already have been passed.
+  for (const Spell& spell : out.spells) {
+    if (spell.drove_in && !spell.marks.empty()) watched.push_back(spell.marks.back().index);
+  }
+  std::ranges::sort(watched);
+  std::ranges::for_each(watched, save_gate);
 
   const auto is_on_rim = [this](const auto& one) { return !segments_.is_own(one.index); };
   std::erase_if(out.gates, is_on_rim);

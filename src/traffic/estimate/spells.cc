@@ -347,6 +347,12 @@ void Spells::close(Entry& entry) {
 void Spells::restore(Spell spell) {
   spell.shift(now());
   if (!spell.got_away && !spell.marks.empty()) gates_.edit(spell.marks.back().index).lead = spell.lead;
+  // A passer who is only presumed has overtaken nobody.
+  for (const Spell::Mark& mark : spell.marks) {
+    const Passer last = gates_[mark.index].passers[0];
+    if (last.driver == kNameless && last.took_s == 0 && last.entered > spell.since)
+      gates_.edit(mark.index).passers[0].entered = spell.since;
+  }
   if (spell.crossed_gap && !spell.marks.empty()) inherited_gaps_.push_back(spell.marks);
   // Of a driver's two spells, the present one comes first.
   uint32_t key = spell.driver;

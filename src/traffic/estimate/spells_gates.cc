@@ -101,6 +101,9 @@ void Spells::presume_passers(uint32_t index, float passages) {
                         .just_now = passages * kJustNowS / kLatelyS,
                         .lately = passages,
                         .earlier = passages * Gate::kEarlierS / kLatelyS};
+  // This is about when the latest came, if they come at random. With none, any halt there would look more like a jam.
+  const auto ago_s = static_cast<int32_t>(kLatelyS * std::log(1 + 1 / passages));
+  gates_.edit(index).passers[0] = {now() - ago_s, kNameless, 0};
   gates_.edit(index).lead = static_cast<uint8_t>(kMostLead * std::min(passages, 1.F));
 }
 

@@ -16,6 +16,12 @@ int64_t ms_since(uint32_t earlier_ms, int64_t later_ms) {
   return static_cast<int32_t>(static_cast<uint32_t>(later_ms) - earlier_ms);
 }
 
+// When the minute began that lies so many before that of a fix.
+int64_t minute_before(int64_t unix_ms, size_t minutes) {
+  constexpr int64_t kMinuteMs = 60'000;
+  return (unix_ms / kMinuteMs - static_cast<int64_t>(minutes)) * kMinuteMs;
+}
+
 }  // namespace
 
 FixMarks::Mark FixMarks::mark_of(const Fix& fix, int64_t seen_unix_ms) {
@@ -35,6 +41,28 @@ void FixMarks::mark(const Fix& fix, int64_t seen_unix_ms) {
 
 void FixMarks::forget_places() {
   for (Mark& mark : marks_) mark.hash = 0;
+}
+
+RhythmSummary FixMarks::summary(int64_t seen_unix_ms) const {
+  RhythmSummary rhythm;
+  for (size_t back = 0; back < RhythmSummary::kMinutes; ++back) {
+    const int64_t start_ms = minute_before(seen_unix_ms, back);
+    const Mark mark = marks_[slot_of(start_ms)];
+    const auto offset = static_cast<uint16_t>(mark.time - start_ms / kTenthMs);
+    if (mark.silence == 0 || offset >= kPeriodMs / kTenthMs) continue;
+    rhythm.offsets[back] = static_cast<uint8_t>(offset);
+    rhythm.silences[back] = mark.silence;
+  }
+  return rhythm;
+}
+
+void FixMarks::take_up(const RhythmSummary& rhythm, int64_t seen_unix_ms) {
+  for (size_t back = 0; back < RhythmSummary::kMinutes; ++back) {
+    const int64_t start_ms = minute_before(seen_unix_ms, back);
+    Mark& mark = marks_[slot_of(start_ms)];
+    if (mark.silence == 0)
+      mark = {static_cast<uint16_t>(start_ms / kTenthMs + rhythm.offsets[back]), rhythm.silences[back]};
+  }
 }
 
 bool FixMarks::contradicts(const Fix& fix) const {

@@ -6,6 +6,7 @@
 
 #include "base/stamp.h"
 #include "traffic/fix.h"
+#include "traffic/track_summary.h"
 
 namespace kestrel::traffic {
 
@@ -24,6 +25,9 @@ class FixMarks {
   std::optional<int64_t> put_back_ms(const Fix& fix, Stamp received, int64_t seen_unix_ms);
   // A hash would bear out a guess at where the driver was, so a checkpoint has none.
   void forget_places();
+  // A summary has every third mark, without its hash. Both take the time of the driver's latest fix as of the summary.
+  RhythmSummary summary(int64_t seen_unix_ms) const;
+  void take_up(const RhythmSummary& rhythm, int64_t seen_unix_ms);
 
  private:
   struct Mark {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "traffic/match/leg.h"
+#include "traffic/track_summary.h"
 
 namespace kestrel::traffic {
 
@@ -30,6 +31,9 @@ class HoldMeter {
   void forget_way() {
     if (!spell_.is_reported) spell_.shift = {};
   }
+  void summarize(TrackSummary& out) const;
+  // Goes on from another owner's meter.
+  void take_up(const TrackSummary& summary);
 
  private:
   struct Spell {

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "traffic/match/leg.h"
+#include "traffic/track_summary.h"
 
 namespace kestrel::traffic {
 
@@ -16,6 +17,11 @@ class LossMeter {
 
   // Over at least the last 200 m, and at most the last 250.
   float lost_s() const;
+
+  // Call it after the HoldMeter's.
+  void summarize(TrackSummary& out) const;
+  // Goes on from another owner's meter.
+  void take_up(const TrackSummary& summary);
 
  private:
   static constexpr float kStretchM = 50;

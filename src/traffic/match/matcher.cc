@@ -16,6 +16,8 @@ using match::kLongestMoveMs;
 constexpr int64_t kLongestGapMs = 600'000;
 // After this, nor does it matter that the car drove before.
 constexpr int64_t kLongestSilenceMs = 1'800'000;
+// A summary tells how a car was moving only while its next fix, which may be late, could go on from that.
+constexpr float kMotionKeptS = 65;
 constexpr size_t kFewDrivers = 1000;
 // A car has driven during a gap if it is this far away after it, plus so many GPS errors.
 constexpr float kHasDrivenM = 40;
@@ -85,7 +87,7 @@ match::Vec direction_of(uint8_t facing) {
 }
 
 uint8_t facing_of(const PieceGraph& graph, const Track& track) {
-  if (track.trace.motion().speed_m_s() >= kHaltingSpeed || !track.holds.has_driven()) return 0;
+  if (!track.holds.has_driven()) return 0;
   const match::Vec direction = graph[track.spot().piece].direction();
   // The next owner must not take a guess for a fact.
   const auto raises_doubt = [&](const match::Hypothesis& other) {
@@ -95,6 +97,12 @@ uint8_t facing_of(const PieceGraph& graph, const Track& track) {
   if (std::ranges::any_of(track.trace.hypotheses(), raises_doubt)) return 0;
   return std::ranges::max(std::views::iota(1, KnownDriver::kCompassPoints + 1), {},
                           [&](int facing) { return direction_of(facing).dot(direction); });
+}
+
+void forget_motion(KnownDriver& known) {
+  if (!known.stood && !known.track.slowing.has(SlowingSummary::kIsOn)) known.facing = 0;
+  known.track.slowing = {};
+  known.track.device.flags &= ~(DeviceSummary::kIsSlowed | DeviceSummary::kHasDrivenUp);
 }
 
 void doubt(Track& track) { track.doubts += track.doubts < kMostDoubts; }
@@ -154,7 +162,7 @@ KnownDriver Matcher::known_of(const Track& track) const {
           .times = track.times,
           .has_driven = track.holds.has_driven(),
           .stood = stood,
-          .facing = facing_of(graph_, track)};
+          .facing = track.trace.motion().speed_m_s() < kHaltingSpeed ? facing_of(graph_, track) : uint8_t{0}};
 }
 
 std::optional<Matcher::Parting> Matcher::parting_of(const Track& track) const {
@@ -178,7 +186,12 @@ void Matcher::recall(Track& track) {
   track.has_recalled = true;
   if (!track.is_on_road()) return;
   const auto replaced = partings_.extract(track.driver);
-  if (replaced && replaced.mapped().known.has_driven) track.holds.resume(false);
+  if (!replaced) return;
+  const KnownDriver& known = replaced.mapped().known;
+  if (known.has_driven) track.holds.resume(false);
+  if (!known.track.device.is_known() || known.times.seen_unix_ms != times.seen_unix_ms) return;
+  track.take_up(known.track.device);
+  track.take_up_meters(known.track);
 }
 
 bool Matcher::was_put_right(const Track& track, const Fix& fix, int64_t upload_late_ms) const {
@@ -252,21 +265,35 @@ void Matcher::age_partings() {
 }
 
 // A broken feed may have a new driver for each fix. Such drivers have made no evidence, and are then left out.
-void Matcher::list_drivers(std::span<const Track> tracks, int64_t now_unix_ms, std::vector<KnownDriver>& out) const {
+void Matcher::list_drivers(std::span<const Track> tracks, std::span<const FixMarks> marks, int64_t now_unix_ms,
+                           std::vector<KnownDriver>& out) const {
   const size_t first = out.size();
   std::vector<KnownDriver> heard_once;
-  const auto add = [&](const KnownDriver& known) {
+  const auto add = [&](KnownDriver known) {
     const FixTimes& times = known.times;
+    if (known.track.device.is_known() && times.age_s(times.seen_unix_ms, now_unix_ms) > kMotionKeptS)
+      forget_motion(known);
     (times.gap_from_unix_ms == 0 && times.gap_until_unix_ms == times.seen_unix_ms ? heard_once : out).push_back(known);
   };
   for (const Track& track : tracks) {
-    if (track.is_on_road() && (track.has_recalled || !partings_.contains(track.driver))) add(known_of(track));
+    if (!track.is_on_road() || (!track.has_recalled && partings_.contains(track.driver))) continue;
+    KnownDriver known = known_of(track);
+    // A fast car may have halted by its next fix, and that one does not tell which way it faces.
+    if (known.facing == 0) known.facing = facing_of(graph_, track);
+    known.track = track.summary();
+    known.track.rhythm = marks[&track - tracks.data()].summary(track.times.seen_unix_ms);
+    add(known);
   }
   for (const auto& [driver, parting] : partings_) {
     if (parting.unix_ms > now_unix_ms - kLongestSilenceMs - kLongestGapMs) add(parting.known);
   }
   if (heard_once.size() <= out.size() - first + kFewDrivers)
     out.insert(out.end(), heard_once.begin(), heard_once.end());
+}
+
+const KnownDriver* Matcher::parted(DriverHash driver) const {
+  const auto found = partings_.find(driver);
+  return found == partings_.end() ? nullptr : &found->second.known;
 }
 
 // After a switch of maps, several regions may have known the driver.
@@ -318,6 +345,8 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, Moment rece
       is_stranger || (parting && (!parting->spot.piece.valid() || fix.unix_ms > parting->unix_ms + kLongestGapMs));
   track.times.note(fix.unix_ms);
   if (!goes_on) track.restart();
+  const bool is_inherited = use != Use::kTracksOnly && parting && parting->known.track.device.is_known();
+  if (is_inherited) track.take_up(parting->known.track.device);
 
   const float before_m_s = track.trace.motion().speed_m_s();
   const Spot last_end = track.is_on_road() ? track.spot() : Spot{};
@@ -328,9 +357,11 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, Moment rece
     list(fix, std::nullopt);
     return Worth::kNone;
   }
-  // Another owner heard it drive up. Now that it stands, its fixes fit either side of the road.
+  // Another owner heard it drive up. Now that it stands or creeps, its fixes fit either side of the road.
   if (parting && !parting->spot.piece.valid() && parting->known.facing != 0 &&
-      fix.unix_ms <= parting->unix_ms + kLongestMoveMs && (move->to_m_s < 0 || move->is_standstill(move->to_m_s)))
+      fix.unix_ms <= parting->unix_ms + kLongestMoveMs &&
+      (move->to_m_s < match::kMovingSpeed || move->is_standstill(move->to_m_s) ||
+       parting->known.track.slowing.has(SlowingSummary::kIsCrawling)))
     follower_.face(direction_of(parting->known.facing), track.trace, *move);
   Leg leg = leg_of(graph_, track, *move);
   leg.last_end = last_end;
@@ -339,6 +370,12 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, Moment rece
   leg.late_s = std::max(late_s + static_cast<float>(track.times.lead_s), 0.F);
   report(track, leg, use);
   if (parting) bridge(track, *parting, fix, leg, received, use);
+  // After a longer silence, a slow car may be in another queue.
+  if (is_inherited && !parting->has_jumped && fix.unix_ms <= parting->unix_ms + FixTimes::kGapMs) {
+    track.take_up_meters(parting->known.track);
+    report_unseen_leg(track, parting->known.track.slowing, static_cast<float>(fix.unix_ms - parting->unix_ms) * 1e-3F,
+                      leg);
+  }
   if (is_first && use != Use::kTracksOnly && !leg.is_off_road)
     output_.observations.first_fixes.push_back({gap_until(track, fix, leg)});
   note_halting(track, leg, before_m_s);
@@ -383,8 +420,7 @@ Gap Matcher::gap_until(const Track& track, const Fix& fix, const Leg& leg) const
           .stood = leg.is_standstill(leg.to_m_s)};
 }
 
-void Matcher::report(Track& track, const Leg& leg, Use use) {
-  Observations& out = use == Use::kTracksOnly ? unused_ : output_.observations;
+void Matcher::report_slowing(Track& track, const Leg& leg, Observations& out) {
   const size_t reported = out.held.size();
   track.holds.add(graph_, leg, static_cast<uint32_t>(track.driver), out);
   for (auto& report : out.held | std::views::drop(reported)) {
@@ -392,6 +428,11 @@ void Matcher::report(Track& track, const Leg& leg, Use use) {
       hold->device_now_s = (track.unix_ms() + std::llround(1000 * leg.age_s)) / 1000;
   }
   track.losses.add(graph_, leg, static_cast<uint32_t>(track.driver), track.holds.has_driven(), out);
+}
+
+void Matcher::report(Track& track, const Leg& leg, Use use) {
+  Observations& out = use == Use::kTracksOnly ? unused_ : output_.observations;
+  report_slowing(track, leg, out);
   track.headway.add(leg);
   if (leg.is_first && track.holds.has_driven()) track.headway.note_progress();
   track.meter.add(graph_, leg, track.holds, out.passages);

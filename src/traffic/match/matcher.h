@@ -6,6 +6,7 @@
 
 #include "base/keeper.h"
 #include "match/follower.h"
+#include "traffic/match/fix_marks.h"
 #include "traffic/match/headway.h"
 #include "traffic/match/hold_meter.h"
 #include "traffic/match/loss_meter.h"
@@ -38,6 +39,11 @@ struct Track {
   // Leaves no place but its latest matched fix, and the segment that it was then on.
   void forget_way();
   void keep(Keeper& keeper);
+  // All but the rhythm, which its shard knows.
+  TrackSummary summary() const;
+  // These two go on from another owner's track.
+  void take_up(const DeviceSummary& device);
+  void take_up_meters(const TrackSummary& summary);
 
   DriverHash driver = 0;
   FixTimes times;
@@ -95,7 +101,10 @@ class Matcher {
   void list_halted(std::span<const Track* const> tracks, Stamp now, std::vector<SilentCar>& out) const;
 
   // Adds the drivers of these tracks, and those who have none and could still come back.
-  void list_drivers(std::span<const Track> tracks, int64_t now_unix_ms, std::vector<KnownDriver>& out) const;
+  void list_drivers(std::span<const Track> tracks, std::span<const FixMarks> marks, int64_t now_unix_ms,
+                    std::vector<KnownDriver>& out) const;
+  // What is known of a driver who has no track, if anything.
+  const KnownDriver* parted(DriverHash driver) const;
   // Takes one that an earlier owner listed.
   void restore(const KnownDriver& known);
 
@@ -133,6 +142,10 @@ class Matcher {
   // With no start and no length.
   Gap gap_until(const Track& track, const Fix& fix, const Leg& leg) const;
   void report(Track& track, const Leg& leg, Use use);
+  // The part of that which tells of hold-ups and lost time.
+  void report_slowing(Track& track, const Leg& leg, Observations& out);
+  // Takes the first leg of a track that goes on from another owner's, whose last fix was so long before.
+  void report_unseen_leg(Track& track, const SlowingSummary& slowing, float unseen_s, Leg leg);
   void list(const Fix& fix, std::optional<Spot> spot);
 
   const PieceGraph& graph_;

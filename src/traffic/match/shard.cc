@@ -114,6 +114,10 @@ bool Shard::note_clock_put_right(const Queued& one, uint32_t track, int64_t uplo
 
 void Shard::note_clock_put_back(const Queued& one, uint32_t track) {
   const FixTimes times = matcher_.times_of(tracks_[track], one.use);
+  if (!tracks_[track].has_recalled && one.use != Use::kTracksOnly) {
+    if (const KnownDriver* const known = matcher_.parted(one.fix.driver))
+      marks_[track].take_up(known->track.rhythm, known->times.seen_unix_ms);
+  }
   if (one.fix.unix_ms > times.seen_unix_ms) return marks_[track].note_new(one.fix, times.seen_unix_ms);
   std::optional<int64_t> step_ms = marks_[track].put_back_ms(one.fix, one.received.stamp, times.seen_unix_ms);
   if (!step_ms) step_ms = numbered_step_ms(one.fix, track, times.seen_unix_ms);

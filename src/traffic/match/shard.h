@@ -50,7 +50,7 @@ class Shard {
   void drop_spare_room();
 
   void list_drivers(int64_t now_unix_ms, std::vector<KnownDriver>& out) const {
-    matcher_.list_drivers(tracks_, now_unix_ms, out);
+    matcher_.list_drivers(tracks_, marks_, now_unix_ms, out);
   }
   // Adds the cars under way of which nothing has come for too long to follow them, though their tracks are still here.
   void list_silent(int64_t now_unix_ms, std::vector<Vanished>& out) const;
