@@ -58,7 +58,7 @@ Probes got no `sequence`, as a stored fix has no bit to spare, and the marks nee
 - A batch takes 16 bytes more for each region once the calendar has stepped or drifted by 50 ms. An owner keeps 112 bytes more for each driver.
 - After every ingest node has restarted, a vendor dates no place until its next file, unless the place's owner kept running and its clock bears out the new run.
   0.10.0 went on dating by the calendar, which is too young after a slow boot.
-- A phone that is put back is unheard for 15 to 35 s. A summary has no marks, so after a takeover from one it is unheard until its clock reaches the time of the takeover.
+- A phone that is put back is unheard for 15 to 35 s. A summary has [some of its marks](summary-takeovers.md#a-phones-clock-that-is-put-back).
 - If the cluster's clocks and the senders' are equally slow after a power cut, nothing shows it until they are corrected. A feed that is as late as the cluster's clocks are slow looks the same.
 
 ## A step back during an upgrade

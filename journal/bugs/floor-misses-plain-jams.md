@@ -17,3 +17,5 @@ All but the living street fail alike in 0.10.0, which was not tried with a switc
 random scenes, with and without killed traffic nodes. With 0.10.0 it held in 105.
 
 Three standing motorbikes give cars and taxis no delay, in both releases. The manual now says so.
+
+The floor's cars now [cross a map switch whole](../summary-takeovers.md#the-floor), which settles the living street.

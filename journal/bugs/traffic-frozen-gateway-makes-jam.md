@@ -1,6 +1,6 @@
 # A frozen gateway can make a false jam
 
-Status: open. Found by reading the design (a model), and then shown by a test.
+Status: [the summary now has that note](../summary-takeovers.md), and the test below passes on random streets. The rest is the record from before. Found by reading the design (a model), and then shown by a test.
 
 **Seen.** A gateway repeats drivers' last places with new times and a speed of 0. The road stays free until a takeover with only a summary, and is then slowed.
 

@@ -1,6 +1,7 @@
 # A new owner dropped a tunnel's queue, and jammed a free road at a kerb
 
 Status: fixed where [checkpoints have the whole state](../checkpoints.md). What follows holds where they have only a summary.
+[A summary now has each driver's track too](../summary-takeovers.md), and what is left is scored there.
 Found by a tester (a model) while restarting the traffic node under queues in tunnels and gaps in the feed.
 
 **How it showed.** A lasting queue of 185 s in a tunnel was answered as 0 s from two to three minutes after a restart. With

@@ -1,0 +1,76 @@
+# Takeovers with only a summary
+
+## The problem
+
+A region's new owner has only a summary if it has no follower and no whole state: under a large fleet after a power cut, across builds, and
+in a map switch. In a replay of 0.10.0 it lost 48% of the jammed segments and invented as many. That replay had no planted jams.
+
+## The score
+
+`kestrel_bench takeovers MAP` drives a simulated fleet for 750 s, with jams planted from 300 to 630 s. At 340, 450 and 600 s each region's owner is
+both copied whole and restarted from its stored summary, and the two get the same fixes. By default nothing is replayed first, as in the busiest
+regions. The same file was compiled against 0.10.0. All tuning was on Malta.
+
+**Most of the disagreement is about false jams.** With none planted, both owners call about 450 segments of Porto jammed, and those come and go.
+As a control, a new owner got the whole state and missed one fix of each driver. On Malta it lost 9% of the jams after 30 s and invented 7%.
+
+## What was missing
+
+Malta, 0.3 drivers a segment, seed 1. These are the shares of jammed segments that were lost and invented after 30 s.
+
+| The new owner has | Lost | Invented |
+|---|---|---|
+| 0.10.0's summary | 20% | 25% |
+| That, and the whole estimator of jams | 20% | 21% |
+| That summary, and all tracks | 2% | 7% |
+| Everything but the tracks' meters of hold-ups | 16% | 19% |
+| Everything but each device's learned error | 6% | 13% |
+
+So the fault lay in the tracks, and not in the jams. A track's sums hold no place, so a summary can have them (`traffic/track_summary.h`).
+
+| Step | Lost | Invented | Kept |
+|---|---|---|---|
+| Each device's trust, and each slow car's meters | 14.3% | 22.3% | Yes |
+| Each jam's age | 14.5% | 21.5% | Yes |
+| The leg between the two owners' fixes, guessed from their speeds | 12.5% | 21.5% | Yes |
+| A road with ordinary evidence is presumed to have had a passer | 14.2% | 16.9% | Yes |
+| The floor's cars, the passers of every held car's segment, and the way that fast cars face | 12.4% | 17.0% | Yes |
+| Holding every jam for 11 s, or allowing no new one for 10 s | No change | No change | No |
+| Both for 20 s | No change | No change | No. At 15 s it lacked 54 planted segments, against 12 |
+| Starting a held car's track at its place in the queue | 1.7 points less | 0.6 less | No. It took 45 lines, and gained nothing at 60 s |
+| Saving every road's passers | 0.4 less | 3.8 less | No. The presumed passer does as well, with no bytes |
+
+**The plan was one rule: hold the last seal's jams until there is evidence, and invent none.** It changes nothing once its time is up, and meanwhile hides
+jams that are forming. So jams are held only where their cars are unknown: after probes were lost, or from evidence with no held cars. Those were two
+timers, and are now one. The spells of `KEV2` and `KEV3` are no longer read, as that rule covers their jams. Guessing jams from a seal's speeds stays,
+since a seal between two checkpoints does not list its jams.
+
+## On other maps
+
+These have 0.2 drivers a segment, and are one world each. Each cell has 0.10.0 and then this design, 30 s after the takeover. They are from before the floor followed turns.
+
+| | Lost | Invented | Planted segments lost | Off by a factor of two | Trips' error, less the old owner's |
+|---|---|---|---|---|---|
+| San Francisco, seed 9001 | 18.5, 12.4% | 24.9, 18.4% | 5.7, 3.1% | 1,105, 763 | -0.3, -0.7 points |
+| The same, with 8 s replayed | 16.7, 10.7% | 21.1, 13.3% | 5.5, 2.8% | 963, 603 | 0.3, -0.3 |
+| Porto, seed 9002 | 18.1, 9.0% | 20.1, 13.7% | 5.1, 2.5% | 395, 241 | 0.2, 0.4 |
+| Porto with no jams, seed 9003 | 45.3, 25.9% | 60.6, 42.0% | | 280, 169 | 0.0, 0.0 |
+
+**One measure is worse.** After 60 s, the segments that are over twice as slow as the truth exceeded the old owner's by 190, 97, 69 and 48 in those rows. For
+0.10.0 that was 133, 144, -5 and 33, as it lost false jams about as often as it invented them. The excess is 5 to 14% of the old owner's count with planted jams, and 19% with none.
+It comes from cars that were driving at the takeover and must be found anew, since it goes when only their tracks are kept. Making those under poor
+GPS drive 60 or 160 m before they count as traffic did not help, nor did telling every moving car which way it faced. A driver's last place would, but a summary may not have that.
+
+**Cost.** A summary is 54 to 63% larger, which is about 16 bytes a driver every 30 s. The time to make it was not measured.
+
+## The floor
+
+A summary has the floor's own cars, and each driver's meter of lost time. Both cross a map switch. The floor had rebuilt its cars from the spells, which a
+car on a very slow street may not have. A car that halted between two owners' fixes was often put on the other side of its road, so a summary now tells
+which way a fast car faced, for 65 s.
+
+## A phone's clock that is put back
+
+A summary has every third of a driver's marks, without the hash of the place. So a new owner hears such a phone again within about 75 s. If the step is a whole
+number of the phone's intervals, its fixes have exactly the times of a batch that is sent again, and only an earlier place could tell the two apart.
+A summary may have none. The owner then takes them for repeats, which is the safe side: they make no place fresh.
