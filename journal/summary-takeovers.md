@@ -69,6 +69,9 @@ A summary has the floor's own cars, and each driver's meter of lost time. Both c
 car on a very slow street may not have. A car that halted between two owners' fixes was often put on the other side of its road, so a summary now tells
 which way a fast car faced, for 65 s.
 
+`SummaryTakeover.ThreeCarsThatHaveStoodForNinetySecondsMakeSixtyOfDelay` changes owners and maps while three cars halt, and again afterwards. Of 1,200 seeds, 357 and 361 get
+no delay. They were not examined, so the guarantee still leaves out a driver who slows in the very seconds of such a takeover.
+
 ## A phone's clock that is put back
 
 A summary has every third of a driver's marks, without the hash of the place. So a new owner hears such a phone again within about 75 s. If the step is a whole
