@@ -19,3 +19,4 @@ random scenes, with and without killed traffic nodes. With 0.10.0 it held in 105
 Three standing motorbikes give cars and taxis no delay, in both releases. The manual now says so.
 
 The floor's cars now [cross a map switch whole](../summary-takeovers.md#the-floor), which settles the living street.
+[The second floor](../jam-floor.md#on-any-way-that-a-car-can-drive) mends the roundabout, the bend and the frontage road. It still misses 3 of 1,170 random scenes, which the manual reports.
