@@ -24,13 +24,13 @@ def with_nodes(settings, addresses):
     return EXAMPLE_NODE.sub(list_all, settings)
 
 
-def start_haproxy(programs, folder, port, addresses, settings=None, deploy=DEPLOY):
+def start_haproxy(programs, folder, port, addresses, settings=None, deploy=DEPLOY, env=None):
     """The process, and the URL for each way of calling."""
     settings = with_nodes(settings or (deploy / "haproxy/haproxy.cfg").read_text(), addresses)
     file = folder / f"haproxy-{port}.cfg"
     file.write_text(settings.replace(":8480", f"127.0.0.1:{port}").replace("abns@kestrel", f"abns@kestrel-{port}"))
     url = f"http://127.0.0.1:{port}"
-    return subprocess.Popen([programs / "haproxy", "-f", file]), {"http": url, "grpc": url}
+    return subprocess.Popen([programs / "haproxy", "-f", file], env=env), {"http": url, "grpc": url}
 
 
 def start_nginx(programs, folder, port, addresses, deploy=DEPLOY):

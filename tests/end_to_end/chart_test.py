@@ -3,19 +3,23 @@
 import base64
 import itertools
 import json
+import os
 import re
 import subprocess
 import sys
 from pathlib import Path
+from unittest import mock
 
 from containers import HOST, ROOT, TOOLS, ContainerTest, main, output_of
-from harness import KESTREL, PATIENCE_S, get, post, succeed, wait_for
+from harness import KESTREL, PATIENCE_S, get, make_certificate, post, succeed, wait_for
 
 CHART = ROOT / "deploy/helm/kestrel"
 ZONE = "topology.kubernetes.io/zone"
 TOKENS = {name: f"{name}-of-this-test" for name in ("secret", "query-token", "ingest-token", "admin-token")}
 VALUES = f"image=kestrel:test,zones={{a,b,c}},mapUrl=http://{HOST}:8000/town.map,secretName=tokens"
-BALANCER = f"http://{HOST}:8480"
+DNS_CACHE_S = 30
+# The names that docs/kubernetes.md asks of a certificate.
+TLS_NAMES = ["eta.rides.svc", "*.eta-ingest.rides.svc", "*.rides.pod.cluster.local"]
 
 
 def role_of(pod):
@@ -79,11 +83,16 @@ class Chart(ContainerTest):
             for entry in container.get("env", []):
                 env[entry["name"]] = entry.get("value") or fields[entry["valueFrom"]["fieldRef"]["fieldPath"]]
             words = [re.sub(r"\$\((\w+)\)", lambda found: env[found[1]], word) for word in container.get("args", [])]
+            # A real pod has a network of its own. These share one, so each must keep to its address.
+            words = [word.replace("--listen=0.0.0.0:", f"--listen={address}:") for word in words]
             mounts = {mount["mountPath"]: volumes[mount["name"]] for mount in container["volumeMounts"]}
             if container["image"] == "kestrel:test":
                 return self.start_container(name, container.get("command"), words, mounts, env)
-            [(path, folder)] = mounts.items()
-            here = ["bwrap", "--die-with-parent", "--dev-bind", "/", "/", "--bind", folder, path]
+            here = ["bwrap", "--die-with-parent", "--dev-bind", "/", "/", "--tmpfs", "/run"]
+            for path, folder in mounts.items():
+                here += ["--bind", folder, path]
+            for setting in env.items():
+                here += ["--setenv", *setting]
             here += ["--bind", self.folder / "root/etc/resolv.conf", Path("/etc/resolv.conf").resolve()]
             return self.start(name, *here, Path(KESTREL).with_name("haproxy"), *container["command"][1:])
 
@@ -104,6 +113,7 @@ class Chart(ContainerTest):
                     self.names.add((f"{service['metadata']['name']}.rides.svc", address))
             if "subdomain" in pod["spec"]:
                 self.names.add((f"{pod['spec']['hostname']}.{pod['spec']['subdomain']}.rides.svc", address))
+            self.names.add((f"{address.replace('.', '-')}.rides.pod", address))
             self.publish_names()
             self.running[pod["metadata"]["name"]] = pod
             pod |= {"address": address, "process": self.run_pod(pod, address)}
@@ -112,26 +122,42 @@ class Chart(ContainerTest):
     def is_ready(self, pod):
         if pod["process"].poll() is not None:
             pod["process"] = self.run_pod(pod, pod["address"])
-        return get(f"http://{pod['address']}:8470/ready")[0] == 200
+        probe = pod["spec"]["containers"][0]["readinessProbe"]["httpGet"]
+        return get(f"{probe['scheme'].lower()}://{pod['address']}:8470{probe['path']}")[0] == 200
 
     def test_its_pods_match_drivers_outlive_the_query_pods_and_back_up(self):
+        self.start_kubernetes()
+        self.check_release("http", "trustedNetwork=true")
+
+    def test_they_do_so_with_tls(self):
+        self.start_kubernetes()
+        # The test's own `status` knows no pod's name, and calls the twelfth pod by its address.
+        make_certificate(self.folder, "IP:10.1.0.21", *(f"DNS:{name}" for name in TLS_NAMES))
+        files = [f"--from-file={self.folder / name}" for name in ("tls.crt", "tls.key", "ca.crt")]
+        self.kubectl("create", "secret", "generic", "tls", *files)
+        self.enterContext(mock.patch.dict(os.environ, KESTREL_CA_FILE=str(self.folder / "ca.crt")))
+        self.check_release("https", "tlsSecretName=tls")
+
+    def check_release(self, scheme, security):
+        balancer = f"{scheme}://{HOST}:8480"
         osm, town, admin = self.folder / "town.osm.pbf", self.folder / "town.map", self.folder / "admin-token"
         admin.write_text(TOKENS["admin-token"])
         succeed("map", "generate", "--segments", 20000, "--metros", 1, "--out", osm)
         succeed("map", "build", osm, "--out", town)
         self.start("maps", sys.executable, "-m", "http.server", "--directory", self.folder, "--bind", HOST, 8000)
-        self.start_kubernetes()
         helm = [TOOLS / "helm", self.config]
-        output_of(*helm, "install", "eta", CHART, "--set", f"{VALUES},trustedNetwork=true,balancer.replicas=1")
+        output_of(*helm, "install", "eta", CHART, "--set", f"{VALUES},{security},balancer.replicas=1")
 
         first = self.run_new_pods(11)
         self.assertEqual([pod["process"].wait(PATIENCE_S) for pod in first if role_of(pod) == "init"], [0])
         nodes = [pod for pod in first if role_of(pod) in ("ingest", "traffic", "query")]
+        for pod in nodes:
+            self.assertGreater(pod["spec"]["containers"][0]["readinessProbe"]["initialDelaySeconds"], DNS_CACHE_S)
         wait_for("the nodes", lambda: all([self.is_ready(pod) for pod in nodes]))
-        wait_for("the balancer", lambda: get(f"{BALANCER}/ready")[0] == 200)
+        wait_for("the balancer", lambda: get(f"{balancer}/ready")[0] == 200)
 
         def call(method, token, body):
-            status, reply = post(BALANCER, method, body, headers={"Authorization": f"Bearer {TOKENS[token]}"})
+            status, reply = post(balancer, method, body, headers={"Authorization": f"Bearer {TOKENS[token]}"})
             self.assertEqual(status, 200, reply)
             return reply
 
@@ -147,13 +173,14 @@ class Chart(ContainerTest):
         # Nothing but the new pod is left to answer.
         self.kubectl("scale", "deployment", "eta-query-1", "--replicas=2")
         [added] = self.run_new_pods(1)
-        url = f"http://{added['address']}:8470"
+        url = f"{scheme}://{added['address']}:8470"
         wait_for("the new pod", lambda: self.is_ready(added))
         known = json.loads(succeed("status", "--json", "--url", url, "--token-file", admin))["nodes"]
         zones = {node["node"]["name"]: node["node"].get("zone") for node in known}
         self.assertEqual((zones["eta-ingest-0"], zones[added["metadata"]["name"]]), ("a", "b"))
         scaled_on = self.read("hpa", "eta-query-1")["spec"]["metrics"][0]["pods"]["metric"]["name"]
-        self.assertIn(f"\n{scaled_on} ", output_of("curl", "--oauth2-bearer", TOKENS["query-token"], f"{url}/metrics"))
+        metrics = output_of("curl", "--insecure", "--oauth2-bearer", TOKENS["query-token"], f"{url}/metrics")
+        self.assertIn(f"\n{scaled_on} ", metrics)
         [log] = self.folder.glob("eta-balancer-*.log")
 
         def pods_up():
@@ -163,7 +190,7 @@ class Chart(ContainerTest):
         wait_for("the balancer to find it", lambda: pods_up() == 4)
         for pod in (pod for pod in nodes if role_of(pod) == "query"):
             pod["process"].kill()
-            wait_for("its end", lambda: get(f"http://{pod['address']}:8470/live")[0] == 0)
+            wait_for("its end", lambda: get(f"{scheme}://{pod['address']}:8470/live")[0] == 0)
             self.names.remove(("eta-query.rides.svc", pod["address"]))
         self.publish_names()
         # A call has three tries, which may all meet dead pods until the checks have found those.
@@ -177,6 +204,10 @@ class Chart(ContainerTest):
 
         output_of(*helm, "upgrade", "eta", CHART, "--reuse-values", "--set", "query.cores=2")
         self.assertNotIn("eta-init", self.kubectl("get", "jobs"))
+
+    def test_a_node_listens_on_its_pods_loopback_too(self):
+        text = output_of(TOOLS / "helm", "template", CHART, "--set", f"{VALUES},trustedNetwork=true")
+        self.assertEqual(set(re.findall(r"--listen=(.*)", text)), {"0.0.0.0:8470"})
 
     def test_it_refuses_values_that_are_missing_or_misspelt(self):
         for values, named in (VALUES, "trustedNetwork"), (f"{VALUES},trustedNetwork=true,zone=a", "'zone'"):

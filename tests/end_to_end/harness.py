@@ -8,6 +8,7 @@ import json
 import os
 import random
 import socket
+import ssl
 import subprocess
 import tempfile
 import time
@@ -69,9 +70,28 @@ def as_admin():
     return {"Authorization": f"Bearer {LOCAL_SECRET.read_text().strip()}"}
 
 
+def connect(url):
+    """For https it trusts the authority in $KESTREL_CA_FILE, as the commands do, but checks no name."""
+    parts = urlsplit(url)
+    if parts.scheme == "http":
+        return http.client.HTTPConnection(parts.netloc, timeout=PATIENCE_S)
+    trust = ssl.create_default_context(cafile=os.environ["KESTREL_CA_FILE"])
+    trust.check_hostname = False
+    return http.client.HTTPSConnection(parts.netloc, timeout=PATIENCE_S, context=trust)
+
+
+def make_certificate(folder, *names):
+    """Writes ca.crt, and tls.crt and tls.key, which that authority has signed for the names."""
+    new = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"]
+    signed = ["-CA", "ca.crt", "-CAkey", "ca.key", "-addext", "basicConstraints=CA:FALSE"]
+    for name, more in ("ca", []), ("tls", [*signed, "-addext", f"subjectAltName={','.join(names)}"]):
+        files = ["-subj", f"/CN=test-{name}", "-keyout", f"{name}.key", "-out", f"{name}.crt"]
+        subprocess.run([*new, *files, *more], cwd=folder, check=True, capture_output=True)
+
+
 def post(url, method, body, service="kestrel.v1.Kestrel", headers=None):
     """The status and the reply of one JSON call. The body is a dict, or bytes to send as they are."""
-    with contextlib.closing(http.client.HTTPConnection(urlsplit(url).netloc, timeout=PATIENCE_S)) as connection:
+    with contextlib.closing(connect(url)) as connection:
         data = body if isinstance(body, bytes) else json.dumps(body).encode()
         # A node may refuse a body before it has all been sent.
         with contextlib.suppress(ConnectionError):
@@ -84,8 +104,8 @@ def post(url, method, body, service="kestrel.v1.Kestrel", headers=None):
 def get(url):
     """The status and the text of a page. The status is 0 if the server cannot be reached."""
     parts = urlsplit(url)
-    with contextlib.closing(http.client.HTTPConnection(parts.netloc, timeout=PATIENCE_S)) as connection:
-        with contextlib.suppress(ConnectionError):
+    with contextlib.closing(connect(url)) as connection:
+        with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
             connection.request("GET", f"{parts.path}?{parts.query}")
             reply = connection.getresponse()
             return reply.status, reply.read().decode()

@@ -1,4 +1,4 @@
-# These five have no default. See docs/kubernetes.md.
+# The first four have no default, and one of the next two is needed. See docs/kubernetes.md.
 
 # Where you have put the image from scripts/image, with its tag.
 image: ""
@@ -8,7 +8,9 @@ zones: []
 mapUrl: ""
 # A Secret with the keys secret, query-token, ingest-token and admin-token.
 secretName: ""
-# Pods call each other without TLS. Say true if others cannot tap their network, or if it encrypts.
+# A Secret with the keys tls.crt, tls.key and ca.crt, as cert-manager makes it. All calls then use TLS.
+tlsSecretName: ""
+# Without one, say true if others cannot tap the pods' network, or if it encrypts.
 # Off, as probes and tokens would cross that network in clear. See journal/containers.md.
 trustedNetwork: false
 
@@ -53,3 +55,5 @@ backup:
   schedule: "17 * * * *"
   disk: 50Gi
 clusterDomain: cluster.local
+# How long a pod's name may give an old answer. A new pod is ready no sooner. CoreDNS as Kubernetes ships it has 30.
+dnsCacheSeconds: 30

@@ -6,9 +6,11 @@ app.kubernetes.io/instance: {{ (first .).Release.Name }}
 app.kubernetes.io/component: {{ index . 1 }}
 {{- end }}
 
+{{- define "scheme" }}{{ if .Values.tlsSecretName }}https{{ else }}http{{ end }}{{ end }}
+
 {{- define "ingestUrls" -}}
 {{- $name := printf "%s-ingest" .Release.Name -}}
-{{- range until 3 }}{{ if . }},{{ end }}http://{{ $name }}-{{ . }}.{{ $name }}.{{ $.Release.Namespace }}.svc:8470{{ end -}}
+{{- range until 3 }}{{ if . }},{{ end }}{{ include "scheme" $ }}://{{ $name }}-{{ . }}.{{ $name }}.{{ $.Release.Namespace }}.svc:8470{{ end -}}
 {{- end }}
 
 {{/* There is no limit on CPU, as being throttled would stall calls. */}}
@@ -54,6 +56,19 @@ storageClassName: {{ . }}
 {{- end }}
 {{- end }}
 
+{{- define "tlsVolume" -}}
+{{- with .Values.tlsSecretName }}- {name: tls, secret: {secretName: {{ . }}, defaultMode: 0440}}{{ end -}}
+{{- end }}
+
+{{- define "tlsMount" -}}
+{{- if .Values.tlsSecretName }}- {name: tls, mountPath: /run/tls, readOnly: true}{{ end -}}
+{{- end }}
+
+{{/* A probe's request. The second in the list is its path. */}}
+{{- define "httpGet" -}}
+httpGet: {path: {{ last . }}, port: http, scheme: {{ include "scheme" (first .) | upper }}}
+{{- end }}
+
 {{/* The pod of a node. The third in the list is its zone, or empty to ask Kubernetes. */}}
 {{- define "node" -}}
 {{- $root := first . }}{{ $role := index . 1 }}{{ $zone := toString (last .) }}{{ $size := get $root.Values $role -}}
@@ -66,6 +81,7 @@ spec:
   tolerations: {{ toJson ($size.tolerations | default list) }}
   volumes:
     - {name: secrets, secret: {secretName: {{ $root.Values.secretName }}, defaultMode: 0440}}
+    {{- include "tlsVolume" $root | nindent 4 }}
   {{- if $zone }}
     - {name: data, emptyDir: {}}
   nodeSelector: {{ toJson (merge (dict "topology.kubernetes.io/zone" $zone) ($size.nodeSelector | default dict)) }}
@@ -82,6 +98,11 @@ spec:
   containers:
     - name: node
       image: {{ $root.Values.image }}
+      {{- $tls := $root.Values.tlsSecretName }}{{ $namespace := $root.Release.Namespace }}
+      {{- if and $tls $zone }}
+      # A certificate cannot list the addresses of all future pods, but a wildcard covers the names that DNS makes of them.
+      command: [sh, -c, 'exec kestrel "$@" --advertise=https://`echo $ADDRESS | tr . -`.{{ $namespace }}.pod.{{ $root.Values.clusterDomain }}:8470', sh]
+      {{- end }}
       args:
         - node
         - --role={{ $role }}
@@ -95,10 +116,21 @@ spec:
         {{- if not $zone }}
         - --anchor=/anchor/node
         {{- end }}
-        - --listen=$(ADDRESS):8470
-        - --advertise=http://{{ if $zone }}$(ADDRESS){{ else }}$(POD).{{ $root.Release.Name }}-ingest.{{ $root.Release.Namespace }}.svc{{ end }}:8470
+        # `kubectl port-forward` calls the pod's loopback.
+        - --listen=0.0.0.0:8470
+        {{- if not $zone }}
+        - --advertise={{ include "scheme" $root }}://$(POD).{{ $root.Release.Name }}-ingest.{{ $namespace }}.svc:8470
+        {{- else if not $tls }}
+        - --advertise=http://$(ADDRESS):8470
+        {{- end }}
         - --ingest={{ include "ingestUrls" $root }}
+        {{- if $tls }}
+        - --tls-cert=/run/tls/tls.crt
+        - --tls-key=/run/tls/tls.key
+        - --ca-file=/run/tls/ca.crt
+        {{- else }}
         - --trusted-network
+        {{- end }}
         {{- range list "secret" "query-token" "ingest-token" "admin-token" }}
         - --{{ . }}-file=/run/secrets/{{ . }}
         {{- end }}
@@ -114,12 +146,15 @@ spec:
       volumeMounts:
         - {name: data, mountPath: /data}
         - {name: secrets, mountPath: /run/secrets, readOnly: true}
+        {{- include "tlsMount" $root | nindent 8 }}
         {{- if not $zone }}
         - {name: anchor, mountPath: /anchor}
         {{- end }}
-      startupProbe: {httpGet: {path: /live, port: http}, periodSeconds: 2, failureThreshold: 900}
-      livenessProbe: {httpGet: {path: /live, port: http}, timeoutSeconds: 5, failureThreshold: 6}
-      readinessProbe: {httpGet: {path: /ready, port: http}, periodSeconds: 2, timeoutSeconds: 2}
+      startupProbe: { {{- include "httpGet" (list $root "/live") }}, periodSeconds: 2, failureThreshold: 900}
+      livenessProbe: { {{- include "httpGet" (list $root "/live") }}, timeoutSeconds: 5, failureThreshold: 6}
+      # A rollout or an eviction takes the next pod once this one is ready, so by then every cache of DNS must know it.
+      # minReadySeconds would hold back only rollouts.
+      readinessProbe: { {{- include "httpGet" (list $root "/ready") }}, periodSeconds: 2, timeoutSeconds: 2, initialDelaySeconds: {{ add $root.Values.dnsCacheSeconds 5 }}}
       {{- include "confinedContainer" $size | nindent 6 }}
 {{- end }}
 
@@ -135,10 +170,19 @@ spec:
     - name: secrets
       secret: {secretName: {{ $root.Values.secretName }}, defaultMode: 0440, items: [{key: admin-token, path: admin-token}]}
     - {{ toJson (merge (dict "name" "data") (index . 2)) }}
+    {{- with $root.Values.tlsSecretName }}
+    - {name: tls, secret: {secretName: {{ . }}, defaultMode: 0440, items: [{key: ca.crt, path: ca.crt}]}}
+    {{- end }}
   containers:
     - name: {{ index . 1 }}
       image: {{ $root.Values.image }}
       args: {{ toJson (append (last .) "--token-file=/run/secrets/admin-token") }}
-      volumeMounts: [{name: data, mountPath: /data}, {name: secrets, mountPath: /run/secrets, readOnly: true}]
+      {{- if $root.Values.tlsSecretName }}
+      env: [{name: KESTREL_CA_FILE, value: /run/tls/ca.crt}]
+      {{- end }}
+      volumeMounts:
+        - {name: data, mountPath: /data}
+        - {name: secrets, mountPath: /run/secrets, readOnly: true}
+        {{- include "tlsMount" $root | nindent 8 }}
       {{- include "confinedContainer" (dict "cores" "500m" "memory" "2Gi") | nindent 6 }}
 {{- end }}

@@ -13,7 +13,7 @@ The backend `tries` holds only a table.
 {{- $text := regexReplaceAllLiteral `(    server query-.* track .*\n)+` $shipped (print (required "no checks in haproxy.cfg" $checks) $pods) -}}
 {{- range without (regexFindAll `(?m)^backend \w+` $shipped -1) "backend tries" -}}
 {{- $rule := printf "    http-request return status 503 if { path /ready } { be_conn_free(%s) ge 0 }\n" (trimPrefix "backend " .) -}}
-{{- $text = replace "bind :8480\n" (print "bind :8480\n" $rule) $text -}}
+{{- $text = replace "frontend callers\n" (print "frontend callers\n" $rule) $text -}}
 {{- end -}}
 {{ regexReplaceAllLiteral `(    server query-.*\n)+` $text $pods }}
 global
@@ -52,14 +52,24 @@ spec:
       {{- include "confinedPod" . | nindent 6 }}
       {{- include "acrossZones" (list . "balancer" "ScheduleAnyway") | nindent 6 }}
       terminationGracePeriodSeconds: 60
-      volumes: [{name: settings, configMap: {name: {{ .Release.Name }}-balancer}}]
+      volumes:
+        - {name: settings, configMap: {name: {{ .Release.Name }}-balancer}}
+        {{- include "tlsVolume" . | nindent 8 }}
       containers:
         - name: haproxy
           image: {{ .Values.balancer.image }}
           command: [haproxy, -W, -db, -f, /mnt/haproxy.cfg]
           ports: [{name: http, containerPort: 8480}]
-          volumeMounts: [{name: settings, mountPath: /mnt, readOnly: true}]
-          startupProbe: {httpGet: {path: /ready, port: http}, periodSeconds: 2, failureThreshold: 900}
+          {{- if .Values.tlsSecretName }}
+          env:
+            - {name: KESTREL_TLS_CERT, value: /run/tls/tls.crt}
+            - {name: KESTREL_CA_FILE, value: /run/tls/ca.crt}
+            - {name: KESTREL_TLS_NAME, value: {{ .Release.Name }}.{{ .Release.Namespace }}.svc}
+          {{- end }}
+          volumeMounts:
+            - {name: settings, mountPath: /mnt, readOnly: true}
+            {{- include "tlsMount" . | nindent 12 }}
+          startupProbe: { {{- include "httpGet" (list . "/ready") }}, periodSeconds: 2, failureThreshold: 900}
           # Nodes that are not ready still answer calls with a floor.
           readinessProbe: {tcpSocket: {port: http}, periodSeconds: 2}
           # Calls still come until every machine has heard that the pod is going.
