@@ -67,6 +67,23 @@ std::set<Square> SourceDates::kept_by_probes() const {
   return squares;
 }
 
+void set_vendors(std::span<const pb::VendorPlaces> vendors, std::set<Square> yielded, pb::Seal& seal) {
+  if (vendors.empty() && yielded.empty()) return;
+  const SourceDates dates = SourceDates::of(seal);
+  const auto may_have_speeds = [&](Square square) {
+    const auto found = dates.probes.find(square);
+    return found != dates.probes.end() && found->second.place.undated &&
+           dates.made - found->second.heard <= timers::kOldestUnmarked;
+  };
+  for (const pb::VendorPlaces& vendor : vendors) {
+    std::set<Square> squares = squares_in(vendor.square_steps());
+    std::erase_if(squares, may_have_speeds);
+    set_squares(squares, *(*seal.add_vendors() = vendor).mutable_square_steps());
+  }
+  std::erase_if(yielded, may_have_speeds);
+  set_squares(yielded, *seal.mutable_yielded_square_steps());
+}
+
 void share_vendors_squares(std::span<pb::SealRequest> requests) {
   ByProfile<std::set<Square>> all;
   for (const pb::SealRequest& request : requests) {

@@ -52,6 +52,10 @@ struct SourceDates {
   std::set<Square> yielded;
 };
 
+// Lists the vendors in a draft's seal, which has only its own probes' places so far. An undated place keeps its probes'
+// speeds for as long as any other does, so no vendor is listed there until its last time is that old.
+void set_vendors(std::span<const pb::VendorPlaces> vendors, std::set<Square> yielded, pb::Seal& seal);
+
 // Tells each region of a map in which of its places the last seals had a vendor's speeds.
 void share_vendors_squares(std::span<pb::SealRequest> requests);
 // Likewise for a region of another map, from the seals that it overlaps.

@@ -2,6 +2,7 @@
 
 #include "ingest/owner/places_format.h"
 #include "snapshot/overrides/overrides.h"
+#include "snapshot/source_dates.h"
 #include "traffic/carry_over.h"
 
 namespace kestrel::ingest {
@@ -53,7 +54,7 @@ void FedTowns::make_seal() {
   if (update.expected) tracker_->expect(std::move(*update.expected));
   Draft draft = tracker_->draft(now());
   seal_ = std::move(draft.seal);
-  seal_.mutable_vendors()->Assign(update.vendors.begin(), update.vendors.end());
+  snapshot::set_vendors(update.vendors, update.yielded, seal_);
   estimate_ = std::move(draft.estimate);
 }
 

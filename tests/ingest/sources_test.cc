@@ -264,6 +264,7 @@ TEST_P(SourcesOnSeeds, NoAnswerIsYoungerThanWhatItsSpeedsRestOn) {
   }
   step_clocks(-error_);
   set_fleets(true, true);
+  cluster_->drivers.kmh = 24;
   EXPECT_TRUE(watch(90s)) << last_mark_;
 }
 

@@ -24,6 +24,20 @@ TEST_F(VendorAges, APlaceThatAVendorDatesOwesNothingToItsDeadProbes) {
   EXPECT_NEAR(kmh("EF"), 9, 0.5);
 }
 
+TEST_F(VendorAges, NorToThoseFromJustBeforeARestart) {
+  fleets_ = {{'E', {.cars = 40, .speed_m_s = 6}}};
+  run_for(3min);
+  fleets_.clear();
+  take_over(true);
+  vendors_ = {{"FE", 9}};
+  run_for(20s);
+  ASSERT_LT(kmh("EF"), 30);
+  EXPECT_EQ(age_s('E'), kUnknown);
+  run_for(10min);
+  EXPECT_LT(age_s('E'), 1);
+  EXPECT_NEAR(kmh("EF"), 36, 1);
+}
+
 TEST_F(VendorAges, APlaceThatAVendorDatesOwesNothingToALateFeed) {
   fleets_ = {{'E', {.cars = 200, .late_s = 660, .trip_s = 120}}};
   vendors_ = {{"EF", 9}};

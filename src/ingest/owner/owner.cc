@@ -304,8 +304,7 @@ net::Task<> Owner::start_seal() {
 net::Task<> Owner::finish_seal(SealCall call, Draft draft, WeekKeeper::Update week) {
   const net::Future<Result<>> storing_week = start(scope_, store_blobs(call.request(), std::move(week.new_blobs)));
   sealing_overrides_.emplace(call.request().overrides().begin(), call.request().overrides().end());
-  draft.seal.mutable_vendors()->Assign(week.vendors.begin(), week.vendors.end());
-  snapshot::set_squares(week.yielded, *draft.seal.mutable_yielded_square_steps());
+  snapshot::set_vendors(week.vendors, std::move(week.yielded), draft.seal);
   draft.needs_no_loan = std::move(week.needs_no_loan);
   std::map<RegionId, std::string> news = std::move(draft.news);
   if (!call.request().lenders().empty() || traffic::is_lender(map_, region_)) {
