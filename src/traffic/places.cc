@@ -380,8 +380,7 @@ const Places::Place& Places::place_at(Square square) const {
 
 bool Places::is_left_to_vendor(Square square) const {
   if (!std::ranges::binary_search(vendor_squares_, square)) return false;
-  const Place& place = place_at(square);
-  return place.undated || place.time < now() - kOldJamS;
+  return place_at(square).time < now() - kOldJamS;
 }
 
 bool Places::is_fed(Square square) const { return place_at(square).fed >= now() - kFedForS; }

@@ -23,6 +23,7 @@ class SourcesOnSeeds : public testing::TestWithParam<uint64_t> {
   static constexpr Duration kSlack = 2s;
   static constexpr std::array kMotorProfiles{Profile::kCar, Profile::kTaxi, Profile::kMotorbike};
   static constexpr std::array<size_t, 4> kBlocks{1, 5, 9, 13};
+  static constexpr double kJamKmh = 5;
   static constexpr int kFirstFileKmh = 50;
 
   simulation::World& world() { return cluster_->world; }
@@ -135,11 +136,13 @@ class SourcesOnSeeds : public testing::TestWithParam<uint64_t> {
 
   void note_fleets() {
     if (cluster_->drivers.sending) cars_heard_ = world().now();
+    if (cluster_->drivers.sending && cluster_->drivers.kmh == kJamKmh) jam_heard_ = world().now();
     if (cluster_->riders.sending) riders_heard_ = world().now();
   }
   void set_fleets(bool cars, bool riders) {
     note_fleets();
-    cluster_->drivers = {.sending = cars, .kmh = below(2) == 0 ? 5.0 : 24.0, .vehicle = below(2) == 0 ? "car" : "taxi"};
+    cluster_->drivers = {
+        .sending = cars, .kmh = below(2) == 0 ? kJamKmh : 24, .vehicle = below(2) == 0 ? "car" : "taxi"};
     cluster_->riders = {.sending = riders, .kmh = 28, .vehicle = "motorbike"};
   }
 
@@ -214,15 +217,14 @@ class SourcesOnSeeds : public testing::TestWithParam<uint64_t> {
       EXPECT_LE(to_seconds(now - file->second), to_seconds(10min + kSlack)) << "an old file is in an unmarked answer";
       EXPECT_FALSE(is_beyond_probes && claimed > file->second) << "the answer is younger than the file that it uses";
     }
-    const bool is_jammed = *east_kmh < 12;
     if (is_beyond_probes) {
       EXPECT_TRUE(std::ranges::any_of(measured_, [&](const auto& file) { return claimed <= file.second; }))
           << "the answer is younger than every source";
-      // A jam may stay beside a vendor's speeds for as long as the next check allows.
-      EXPECT_TRUE(is_jammed || *east_kmh > SimulatedCluster::kFreeFlowKmh - 1) << "a vendor dates dead probes' speeds";
+      // Only a jam of the last ten minutes may stay beside a vendor's speeds.
+      EXPECT_TRUE(*east_kmh > SimulatedCluster::kFreeFlowKmh - 1 || jam_heard_ > now - 10min - kSlack)
+          << "a vendor dates dead probes' speeds";
     }
-    const Duration oldest_jam = is_beyond_probes ? 10min + kSlack : 11min;
-    EXPECT_FALSE(is_jammed && cars_heard < now - oldest_jam) << "the cars' old jam is in an unmarked answer";
+    EXPECT_FALSE(*east_kmh < 12 && cars_heard < now - 11min) << "the cars' old jam is in an unmarked answer";
     return true;
   }
 
@@ -245,6 +247,7 @@ class SourcesOnSeeds : public testing::TestWithParam<uint64_t> {
   // The truth: when each file was measured, by its speed, and when each fleet last sent.
   std::map<int, Instant> measured_;
   Instant cars_heard_ = Instant{} - 24h;
+  Instant jam_heard_ = Instant{} - 24h;
   Instant riders_heard_ = Instant{} - 24h;
   // How far the ingest nodes' calendars are ahead.
   Duration error_{0};

@@ -203,6 +203,9 @@ Estimate Flow::estimate(const Places& places) {
     if (zone.is_left_to_vendor) {
       zone.unfaded_s = 0;
       if (was_left) return elapsed_s;
+      // This estimate would else go by the paces from before, under the vendor's age.
+      zone.pace = {1, 1, 1};
+      zone.wait_share = {};
       const auto is_dead = [&](Square square) { return places.was_still(square, kLongStillS); };
       return std::ranges::any_of(zone.squares, is_dead) ? kForeverS : std::max(zone.unfed_s, elapsed_s);
     }
