@@ -268,7 +268,10 @@ TEST_P(SourcesOnSeeds, NoAnswerIsYoungerThanWhatItsSpeedsRestOn) {
   step_clocks(-error_);
   set_fleets(true, true);
   cluster_->drivers.kmh = 24;
-  EXPECT_TRUE(watch(90s)) << last_mark_;
+  // A jam that a step of the clocks has aged marks its place until it is ten minutes old.
+  const Instant healed = world().now();
+  watch(60s);
+  while (!watch(10s) && !HasFailure()) ASSERT_LT(world().now(), healed + 11min) << last_mark_;
 }
 
 TEST_P(SourcesOnSeeds, ARestoredFileIsUsedOnlyInMarkedAnswersAndUntilThereIsBetter) {
