@@ -285,14 +285,16 @@ void PlaceIndex::add_vendors(const pb::Manifest& manifest, std::span<const std::
         const uint32_t lag_ms = slot_of(slots_, square).lag_ms;
         const bool has_probes = lag_ms != kUndated && newest_ - std::chrono::milliseconds{lag_ms} >
                                                           std::min(as_of, sealed - timers::kOldestUnmarked);
-        if (has_probes || kept.contains(square)) continue;
+        // The oldest file in use dates a square, so if the probes prevail over one, they prevail over all.
+        if (has_probes) kept.insert(square);
         Vendor& known = vendors_[square];
         known.as_of = std::min(known.as_of, as_of);
         known.names.push_back(vendor.name);
-        newest_of_all_ = std::max(newest_of_all_, as_of);
       }
     }
   }
+  std::erase_if(vendors_, [&](const auto& one) { return kept.contains(one.first); });
+  for (const auto& [square, vendor] : vendors_) newest_of_all_ = std::max(newest_of_all_, vendor.as_of);
   if (has_vendors()) list_stale();
 }
 

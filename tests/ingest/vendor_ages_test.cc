@@ -106,6 +106,12 @@ TEST_F(VendorAgesAtABorder, ARegionThatStoppedSealingBeforeItsProbesGaveWayKeeps
   EXPECT_EQ(age(), 20min);
 }
 
+TEST_F(VendorAgesAtABorder, ANewFileDoesNotHideOneThatIsOlderThanTheProbes) {
+  cover(seals()[1]);
+  seals()[1].mutable_vendors(0)->set_stamp_ms(seals()[1].made_unix_ms() - to_ms(21min));
+  EXPECT_EQ(age(), 20min);
+}
+
 TEST_F(VendorAgesAtABorder, ARegionThatNeverHadProbesThereIsNoObstacle) {
   dead_.lag_ms = SquareFeed::kNeverMs;
   dead_.undated = true;
