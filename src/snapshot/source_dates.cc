@@ -43,7 +43,8 @@ void SourceDates::store_in(pb::Seal& seal) const {
 
 void SourceDates::undate() {
   for (auto& [square, one] : probes) one.place.undated = true;
-  vendors.clear();
+  for (Vendor& vendor : vendors) vendor = {vendor.name, kUnknownAge};
+  is_of_earlier_run = true;
 }
 
 bool SourceDates::has_dated_probes() const {

@@ -42,6 +42,7 @@ struct SourceDates {
   std::set<Square> kept_by_probes() const;
 
   Stamp made;
+  bool is_of_earlier_run = false;
   // Every batch that was acknowledged before this is counted.
   Stamp complete;
   std::map<Square, Probes> probes;

@@ -255,6 +255,7 @@ TEST_F(Borrowing, AVendorsDateIsNotTakenFromASealOfAnEarlierRun) {
   cars.is_undated = true;
   const Draft own = borrow(kMotorbike, {.age = 20min, .vendors_age = 0s}, cars);
   EXPECT_FALSE(std::ranges::any_of(own.seal.vendors(), &snapshot::pb::VendorPlaces::square_steps_size));
+  EXPECT_EQ(snapshot::SourceDates::of(own.seal).vendors.back().measured, snapshot::SourceDates::kUnknownAge);
 }
 
 TEST_F(Borrowing, NoOverrideIsLentButASpeedFileOfTheLastFormat) {

@@ -161,11 +161,11 @@ void join_vendors(const SharedRoads& shared, const std::set<Square>& apart, Cars
   std::set<Square> kept = dates.kept_by_probes();
   std::erase_if(kept, [&](Square square) { return own.contains(square); });
   for (const TrafficOfRegion* region : cars) {
-    // A file that dates no square here still says how old the cars' speeds may be. One of unknown age can reach
-    // a dated square only beside the cars' own dated probes.
+    // A file that dates no square here still says how old the cars' speeds may be. But if the cars have nothing of
+    // known age in this run, their speeds are dropped wherever this region has.
+    const bool passes_on_unknown = region->dates.is_of_earlier_run || region->dates.has_dated_probes();
     std::ranges::copy_if(region->dates.vendors, std::back_inserter(dates.vendors), [&](const SourceDates::Vendor& one) {
-      return one.measured == SourceDates::kUnknownAge ? region->dates.has_dated_probes()
-                                                      : std::ranges::any_of(one.squares, is_shared);
+      return one.measured == SourceDates::kUnknownAge ? passes_on_unknown : std::ranges::any_of(one.squares, is_shared);
     });
     with_speeds.merge(region->dates.vendors_squares());
     kept.merge(region->dates.kept_by_probes());

@@ -207,7 +207,7 @@ Estimate Flow::estimate(const Places& places) {
       zone.pace = {1, 1, 1};
       zone.wait_share = {};
       const auto is_dead = [&](Square square) { return places.was_still(square, kLongStillS); };
-      return std::ranges::any_of(zone.squares, is_dead) ? kForeverS : std::max(zone.unfed_s, elapsed_s);
+      return !is_fed || std::ranges::any_of(zone.squares, is_dead) ? kForeverS : elapsed_s;
     }
     if (!is_fed) return zone.unfed_s > kDeadAfterS && !expected_.roads.empty() ? elapsed_s : 0.F;
     const float seconds = std::min((zone.unfaded_s + elapsed_s) / 2, zone.unfaded_s);
