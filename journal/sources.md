@@ -69,8 +69,7 @@ A zone that nobody is driving now forgets all its evidence when a vendor takes o
 
 Two failures were the oracle's. A jam may stay beside a vendor for nine minutes, as the manual says. And a road belongs to the place where it begins, so its last metres can keep old probes' speeds in a place that a vendor dates. The test asks for whole roads.
 
-PLANTED
-
 ## Lines
 
-LINES
+In `src`, about 760 lines went and 1,010 came, so **the code did not shrink** by the 1,000 that were estimated. The rules of composition were restated and not deleted, and the table and the files of unknown age are new.
+Outside the table, the lines that name a profile other than the cars fell from 18 in 14 files to none. 56 lines name the cars, nearly all as the default or as the source for others.
