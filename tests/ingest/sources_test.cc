@@ -44,7 +44,7 @@ class SourcesOnSeeds : public testing::TestWithParam<uint64_t> {
   void begin_from_backup() {
     cluster_.emplace(GetParam());
     world().run_for(15s);
-    send_file("restored", {}, true, 0s);
+    send_file("restored", true, 0s);
     world().run_for(15s);
     const int64_t taken_unix_ms = cluster_->query->unix_ms();
     const auto backup = value_or_fail(cluster_->call(*cluster_->ingest[0], snapshot::kTakeBackup, {}));
@@ -69,14 +69,13 @@ class SourcesOnSeeds : public testing::TestWithParam<uint64_t> {
   }
 
   // It is timed by the vendor's right clock. The call may fail, and the file may count even then.
-  void send_file(const std::string& name, const std::vector<std::string>& profiles, bool is_whole, Duration age) {
+  void send_file(const std::string& name, bool is_whole, Duration age) {
     const int kmh = kFirstFileKmh + 2 * static_cast<int>(measured_.size());
     measured_[kmh] = world().now() - age;
     const map::Map& map = SimulatedCluster::map();
     v1::SetOverrideRequest request;
     request.set_name(name);
     request.set_duration_s(3600);
-    request.mutable_profiles()->Add(profiles.begin(), profiles.end());
     const size_t surely = kBlocks[below(kBlocks.size())];
     for (const size_t block : kBlocks) {
       if (!is_whole && block != surely && below(2) == 0) continue;
@@ -91,10 +90,9 @@ class SourcesOnSeeds : public testing::TestWithParam<uint64_t> {
   }
 
   void send_any_file() {
-    const std::vector<std::vector<std::string>> profiles{{}, {}, {"car"}, {"taxi", "motorbike"}};
     // Nothing can show a slow calendar how late a file is.
     const Duration age = error_ < 0s || below(2) == 0 ? 0s : world().between(0s, 400s);
-    send_file(below(2) == 0 ? "acme" : "zenith", profiles[below(profiles.size())], false, age);
+    send_file(below(2) == 0 ? "acme" : "zenith", false, age);
   }
 
   Duration any_step() { return std::array<Duration, 4>{3s, 20s, 200s, 700s}[below(4)] * (below(2) == 0 ? 1 : -1); }
@@ -274,6 +272,24 @@ TEST_P(SourcesOnSeeds, NoAnswerIsYoungerThanWhatItsSpeedsRestOn) {
   while (!watch(10s) && !HasFailure()) ASSERT_LT(world().now(), healed + 11min) << last_mark_;
 }
 
+// Few of those stories stay long where vendors date the place, so these begin there, or just before.
+TEST_P(SourcesOnSeeds, NorInATownThatLivesOnVendors) {
+  cluster_.emplace(GetParam());
+  cluster_->assign(cluster_->traffic);
+  cluster_->place_both_maps(true);
+  has_lost_feed_ = true;
+  cluster_->drivers = {.sending = GetParam() % 3 == 0, .kmh = 24};
+  watch(40s);
+  set_fleets(false, false);
+  // Such slow seals leave the other profiles a snapshot behind the cars.
+  for (auto& [machine, jobs] : cluster_->jobs) jobs.delay = GetParam() % 2 * 600ms;
+  if (GetParam() % 3 == 0) cut_power();
+  for (int event = 0; event < 12 && !HasFailure(); ++event) {
+    below(5) == 0 ? do_anything() : send_any_file();
+    watch(world().between(5s, 20s));
+  }
+}
+
 TEST_P(SourcesOnSeeds, ARestoredFileIsUsedOnlyInMarkedAnswersAndUntilThereIsBetter) {
   begin_from_backup();
   watch(20s);
@@ -282,7 +298,7 @@ TEST_P(SourcesOnSeeds, ARestoredFileIsUsedOnlyInMarkedAnswersAndUntilThereIsBett
   if (GetParam() % 2 == 0) {
     cluster_->drivers.sending = true;
   } else {
-    send_file("acme", {}, true, 0s);
+    send_file("acme", true, 0s);
   }
   EXPECT_TRUE(watch(20s)) << last_mark_;
 }
