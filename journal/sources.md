@@ -55,19 +55,29 @@ A region with no probes of its own, whose places its neighbours date, is marked 
 
 ## The test
 
-`SourcesOnSeeds` draws two vendors' files for various profiles, two fleets, lost feeds, pauses, power cuts with stopped clocks, map switches and steps of the calendar. Every file has its own speed, so the oracle
-reads from each road which file it came from, and compares each unmarked answer with the simulator's true time. It found these, which the composition had taken over from the old rules:
+`SourcesOnSeeds` draws two vendors' files, slow seals, two fleets, lost feeds, pauses, power cuts with stopped clocks, map switches and steps of the calendar. Every file has its own speed, so the oracle
+reads from each road which file it came from, and compares each unmarked answer with the simulator's true time. It found these:
 
 | Fault | Fix |
 |---|---|
 | After a restart, a vendor dated a place at once, though its probes' speeds from seconds before the restart had not gone | An undated place gives way only once its last time is old, as any other does |
 | The first seal under a vendor still had the zone's old pace, as each estimate goes by the paces of the one before | The pace is reset with the evidence |
 | A motorbike region used an old file of the cars from before a power cut, while a neighbour that had kept running dated the square | The cars' files from an earlier run are passed on as of unknown age |
+| With slow seals, a taxi region used the cars' file of unknown age in a square that a newer file dated | That mark is passed on, unless only the region's own probes date anything |
 | A motorbike's answer was younger than a file that it used. One seed showed it, and stopped doing so when other changes shifted its draws | By reading, a newer file could date a square where the probes had prevailed over an older one. The oldest now decides. That case has its own test |
 
 A zone that nobody is driving now forgets all its evidence when a vendor takes over, also if its feed was too small to count as lost. So a few rural probes are forgotten under a vendor when a region starts from a summary.
 
 Two failures were the oracle's. A jam may stay beside a vendor for nine minutes, as the manual says. And a road belongs to the place where it begins, so its last metres can keep old probes' speeds in a place that a vendor dates. The test asks for whole roads.
+
+| Planted bug | Caught by |
+|---|---|
+| The newest file in use dates a square | 6 of 6 seeds |
+| The cars' files are left out of a taxi's dates | The 3 of 6 seeds with slow seals |
+| A restored file is dated by the calendar | 6 of 6 seeds |
+| The cars' old speeds are never dropped | None of 12. No age is then too low, as their old jam dates its square |
+
+The second was not caught at first. Half of the test's files named profiles, which a vendor's may not, and it ignored the refusals. Nor did it have slow seals.
 
 ## Lines
 

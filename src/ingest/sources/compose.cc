@@ -157,15 +157,20 @@ void join_vendors(const SharedRoads& shared, const std::set<Square>& apart, Cars
   if (!knows_of_vendors(dates) && std::ranges::none_of(cars, knows_of_vendors, &TrafficOfRegion::dates)) return;
   const auto is_shared = [&](Square square) { return shared.shared_squares.contains(square); };
   const std::set<Square> own = dates.vendors_squares();
+  // If only the region's own probes date any square, the cars' speeds are dropped there, whatever file they are from.
+  const auto can_date = [](const SourceDates& one) {
+    return one.is_of_earlier_run || one.has_dated_probes() || !one.vendors_squares().empty();
+  };
+  const bool rests_on_own_probes = dates.has_dated_probes() && own.empty() && dates.yielded.empty() &&
+                                   std::ranges::none_of(cars, can_date, &TrafficOfRegion::dates);
   std::set<Square> with_speeds = apart;
   std::set<Square> kept = dates.kept_by_probes();
   std::erase_if(kept, [&](Square square) { return own.contains(square); });
   for (const TrafficOfRegion* region : cars) {
-    // A file that dates no square here still says how old the cars' speeds may be. But if the cars have nothing of
-    // known age in this run, their speeds are dropped wherever this region has.
-    const bool passes_on_unknown = region->dates.is_of_earlier_run || region->dates.has_dated_probes();
+    // A file that dates no square here still says how old the cars' speeds may be.
     std::ranges::copy_if(region->dates.vendors, std::back_inserter(dates.vendors), [&](const SourceDates::Vendor& one) {
-      return one.measured == SourceDates::kUnknownAge ? passes_on_unknown : std::ranges::any_of(one.squares, is_shared);
+      return one.measured == SourceDates::kUnknownAge ? !rests_on_own_probes
+                                                      : std::ranges::any_of(one.squares, is_shared);
     });
     with_speeds.merge(region->dates.vendors_squares());
     kept.merge(region->dates.kept_by_probes());
