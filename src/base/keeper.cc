@@ -6,7 +6,10 @@
 namespace kestrel {
 namespace {
 
-// Each table is stored as this, and then its columns of bytes.
+constexpr size_t kPieceBytes = size_t{1} << 20;
+constexpr size_t kPartBytes = size_t{8} << 20;
+
+// Each piece is stored as this, and then its columns of bytes.
 struct Header {
   uint32_t width = 0;
   uint32_t rows = 0;
@@ -29,44 +32,96 @@ void transpose(const uint8_t* from, size_t rows, size_t columns, uint8_t* to) {
 
 Keeper Keeper::loading(std::span<const uint8_t> bytes) {
   Keeper keeper{Mode::kLoading};
-  for (Header header; bytes.size() >= sizeof header;) {
-    std::memcpy(&header, bytes.data(), sizeof header);
-    const size_t size = size_t{header.width} * header.rows;
-    if (size > bytes.size() - sizeof header) break;
-    std::vector<uint8_t>& rows = keeper.tables_[header.width].rows;
-    rows.resize(size);
-    transpose(bytes.data() + sizeof header, header.width, header.rows, rows.data());
-    keeper.loadable_ += size;
-    bytes = bytes.subspan(sizeof header + size);
-  }
-  keeper.has_run_out_ = !bytes.empty();
+  keeper.add_part(bytes);
   return keeper;
 }
 
-std::vector<uint8_t> Keeper::bytes() const {
-  std::vector<uint8_t> bytes(size_ + tables_.size() * sizeof(Header));
-  uint8_t* next = bytes.data();
-  for (const auto& [width, table] : tables_) {
-    const Header header{width, static_cast<uint32_t>(table.rows.size() / width)};
+void Keeper::add_part(std::span<const uint8_t> bytes) {
+  for (Header header; bytes.size() >= sizeof header;) {
+    std::memcpy(&header, bytes.data(), sizeof header);
+    const size_t size = size_t{header.width} * header.rows;
+    if (size == 0 || size > bytes.size() - sizeof header || header.width > kPieceBytes) break;
+    table_of(header.width).pieces.push_back(pieces_.size());
+    pieces_.push_back({header.width, std::vector<uint8_t>(size)});
+    transpose(bytes.data() + sizeof header, header.width, header.rows, pieces_.back().rows.data());
+    loadable_ += size;
+    bytes = bytes.subspan(sizeof header + size);
+  }
+  has_run_out_ |= !bytes.empty();
+}
+
+std::vector<std::span<const Keeper::Piece>> Keeper::pieces_by_part() const {
+  std::vector<std::span<const Piece>> parts;
+  for (size_t first = 0, end = 0; first < pieces_.size(); first = end) {
+    for (size_t size = 0; end < pieces_.size() && size < kPartBytes;) size += pieces_[end++].rows.size();
+    parts.push_back(std::span{pieces_}.subspan(first, end - first));
+  }
+  return parts;
+}
+
+std::vector<uint8_t> Keeper::part(size_t index) const {
+  const std::span<const Piece> pieces = pieces_by_part().at(index);
+  size_t size = 0;
+  for (const Piece& piece : pieces) size += sizeof(Header) + piece.rows.size();
+  std::vector<uint8_t> bytes(size);
+  for (uint8_t* next = bytes.data(); const Piece& piece : pieces) {
+    const Header header{piece.width, static_cast<uint32_t>(piece.rows.size() / piece.width)};
     std::memcpy(next, &header, sizeof header);
-    transpose(table.rows.data(), header.rows, width, next + sizeof header);
-    next += sizeof header + table.rows.size();
+    transpose(piece.rows.data(), header.rows, header.width, next + sizeof header);
+    next += sizeof header + piece.rows.size();
+  }
+  return bytes;
+}
+
+std::vector<uint8_t> Keeper::bytes() const {
+  std::vector<uint8_t> bytes;
+  for (size_t index = 0; index < parts(); ++index) {
+    const std::vector<uint8_t> more = part(index);
+    bytes.insert(bytes.end(), more.begin(), more.end());
   }
   return bytes;
 }
 
 bool Keeper::has_loaded_all() const { return !has_run_out_ && size_ == loadable_; }
 
-void Keeper::copy(std::span<uint8_t> bytes, size_t width) {
-  Table& table = tables_[width];
-  if (mode_ == Mode::kSaving) {
-    table.rows.insert(table.rows.end(), bytes.begin(), bytes.end());
-  } else if (bytes.size() <= table.rows.size() - table.loaded) {
-    std::memcpy(bytes.data(), &table.rows[table.loaded], bytes.size());
-    table.loaded += bytes.size();
-  } else {
-    has_run_out_ = true;
+Keeper::Table& Keeper::table_of(size_t width) {
+  if (width >= tables_.size()) tables_.resize(width + 1);
+  return tables_[width];
+}
+
+void Keeper::copy(std::span<uint8_t> bytes, size_t width) { is_loading() ? load(bytes, width) : save(bytes, width); }
+
+void Keeper::save(std::span<const uint8_t> bytes, size_t width) {
+  Table& table = table_of(width);
+  while (!bytes.empty()) {
+    if (table.pieces.empty() || pieces_[table.pieces.back()].rows.size() + width > kPieceBytes) {
+      pieces_.push_back({static_cast<uint32_t>(width)});
+      // Most tables are small, but one that has filled a piece will probably fill the next.
+      if (!table.pieces.empty()) pieces_.back().rows.reserve(kPieceBytes);
+      table.pieces.push_back(pieces_.size() - 1);
+    }
+    std::vector<uint8_t>& rows = pieces_[table.pieces.back()].rows;
+    const size_t room = kPieceBytes - rows.size();
+    const std::span taken = bytes.size() <= room ? bytes : bytes.first(room - room % width);
+    rows.insert(rows.end(), taken.begin(), taken.end());
+    bytes = bytes.subspan(taken.size());
   }
+}
+
+// Each piece is freed once it has been loaded, so that the state is not in memory twice.
+void Keeper::load(std::span<uint8_t> bytes, size_t width) {
+  Table& table = table_of(width);
+  while (!bytes.empty() && table.pieces_loaded < table.pieces.size()) {
+    std::vector<uint8_t>& rows = pieces_[table.pieces[table.pieces_loaded]].rows;
+    const size_t size = std::min(bytes.size(), rows.size() - table.bytes_loaded);
+    std::memcpy(bytes.data(), rows.data() + table.bytes_loaded, size);
+    bytes = bytes.subspan(size);
+    if ((table.bytes_loaded += size) < rows.size()) break;
+    rows = std::vector<uint8_t>{};
+    table.bytes_loaded = 0;
+    ++table.pieces_loaded;
+  }
+  has_run_out_ |= !bytes.empty();
 }
 
 size_t Keeper::count(size_t items) {

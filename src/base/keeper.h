@@ -7,9 +7,9 @@
 // The bytes mirror the classes, so only a build of the sources that saved them may load them.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <cstring>
-#include <map>
 #include <span>
 #include <vector>
 
@@ -19,10 +19,11 @@ class Keeper {
  public:
   static Keeper measuring() { return Keeper{Mode::kMeasuring}; }
   static Keeper saving() { return Keeper{Mode::kSaving, true}; }
-  // Saves even what must not be stored, so that a test can tell whether a `keep` lists every member.
+  // Saves even what must not be stored. Such bytes may go from one node's memory to another's, but never to a disk.
   static Keeper saving_unredacted() { return Keeper{Mode::kSaving}; }
-  // Takes what `bytes` gave.
-  static Keeper loading(std::span<const uint8_t> bytes);
+  // Takes what `bytes` gave, or with `add_part` each `part` in turn.
+  static Keeper loading(std::span<const uint8_t> bytes = {});
+  void add_part(std::span<const uint8_t> bytes);
 
   // Takes objects with a `keep`, plain values with no pointers, and pairs, vectors, sets and maps of any of these.
   void operator()(auto&... values) { (visit(values), ...); }
@@ -43,17 +44,25 @@ class Keeper {
   // For one that leaves something out of what is stored.
   bool redacts() const { return redacts_; }
   size_t size() const { return size_; }
-  // What was saved, in an order that compresses well.
+  // What was saved, in an order that compresses well. Its parts have under 10 MiB each, and threads may share the work.
+  size_t parts() const { return pieces_by_part().size(); }
+  std::vector<uint8_t> part(size_t index) const;
   std::vector<uint8_t> bytes() const;
   // Whether loading took all the bytes, and wanted no more. If not, the objects are of no use.
   bool has_loaded_all() const;
 
  private:
   enum class Mode : uint8_t { kMeasuring, kSaving, kLoading };
-  // Plain values of one size, end to end.
-  struct Table {
+  // Plain values of one size, end to end. A table grows by pieces, so that saving moves no large array twice.
+  struct Piece {
+    uint32_t width = 0;
     std::vector<uint8_t> rows;
-    size_t loaded = 0;
+  };
+  struct Table {
+    std::vector<size_t> pieces;
+    // How many of those have been loaded whole, and how many bytes of the next.
+    size_t pieces_loaded = 0;
+    size_t bytes_loaded = 0;
   };
 
   explicit Keeper(Mode mode, bool redacts = false) : mode_(mode), redacts_(redacts) {}
@@ -63,6 +72,10 @@ class Keeper {
     if (mode_ != Mode::kMeasuring && count != 0) copy({static_cast<uint8_t*>(values), width * count}, width);
   }
   void copy(std::span<uint8_t> bytes, size_t width);
+  Table& table_of(size_t width);
+  std::vector<std::span<const Piece>> pieces_by_part() const;
+  void save(std::span<const uint8_t> bytes, size_t width);
+  void load(std::span<uint8_t> bytes, size_t width);
   size_t count(size_t items);
   template <typename T>
   void visit(T& value);
@@ -74,7 +87,8 @@ class Keeper {
   Mode mode_;
   bool redacts_;
   // By the size of their values.
-  std::map<uint32_t, Table> tables_;
+  std::vector<Table> tables_;
+  std::vector<Piece> pieces_;
   size_t size_ = 0;
   size_t loadable_ = 0;
   bool has_run_out_ = false;
@@ -138,12 +152,20 @@ void Keeper::visit_plain(std::span<T> values) {
   }
 }
 
-// A hashed one may come back in another order.
+// A hashed one is saved in the order of its keys, so that equal contents give equal bytes. It may come back in another
+// order, apart from items with one key: a hashed table puts each of those before the others.
 template <typename Item, typename Set>
 void Keeper::visit_keyed(Set& items) {
+  constexpr bool kIsHashed = requires { typename Set::hasher; };
   std::vector<Item> listed(items.begin(), items.end());
+  if constexpr (kIsHashed && requires { typename Set::mapped_type; }) {
+    if (mode_ == Mode::kSaving) std::ranges::stable_sort(listed, {}, &Item::first);
+  } else if constexpr (kIsHashed) {
+    std::ranges::sort(listed);
+  }
   visit(listed);
   if (!is_loading()) return;
+  if (kIsHashed) std::ranges::reverse(listed);
   items.clear();
   items.insert(std::make_move_iterator(listed.begin()), std::make_move_iterator(listed.end()));
 }

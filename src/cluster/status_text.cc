@@ -9,6 +9,8 @@
 
 #include "base/printable.h"
 
+#include "cluster/view.h"
+
 namespace kestrel::cluster {
 namespace {
 
@@ -62,6 +64,26 @@ std::string node_table(const pb::Status& status) {
   return table(rows);
 }
 
+// A follower hears of each step within about a second.
+bool is_followed(const pb::RegionStatus& region) {
+  constexpr uint64_t kMostLagMs = 10'000;
+  return region.has_follower_lag_ms() && region.follower_lag_ms() <= kMostLagMs;
+}
+
+std::string follower_of(const pb::RegionStatus& region) {
+  if (region.follower().empty()) return "-";
+  if (is_followed(region)) return region.follower();
+  return fmt::format("{} ({})", region.follower(), region.has_follower_lag_ms() ? "behind" : "copying");
+}
+
+std::string followers_text(const pb::Status& status) {
+  const auto followed = std::ranges::count_if(status.regions(), is_followed);
+  const std::string count = fmt::format("{} of {} regions have one", followed, status.regions_size());
+  const auto lacks_one = [](const pb::RegionStatus& one) { return one.follower().empty(); };
+  if (std::ranges::none_of(status.regions(), lacks_one)) return count;
+  return count + "; each needs another traffic node of the same build, with memory to spare";
+}
+
 std::string region_table(const pb::Status& status, size_t most_regions) {
   std::vector<pb::RegionStatus> regions{status.regions().begin(), status.regions().end()};
   std::ranges::stable_sort(regions, std::greater{},
@@ -69,7 +91,7 @@ std::string region_table(const pb::Status& status, size_t most_regions) {
   const size_t left_out = regions.size() - std::min(regions.size(), most_regions);
   regions.resize(regions.size() - left_out);
 
-  std::vector<Row> rows{{"REGION", "SEGMENTS", "CORES", "OWNER", "BACKLOG", "BEHIND", "REPLICAS"}};
+  std::vector<Row> rows{{"REGION", "SEGMENTS", "CORES", "OWNER", "BACKLOG", "BEHIND", "FOLLOWER", "REPLICAS"}};
   for (const pb::RegionStatus& one : regions) {
     std::string replicas = fmt::to_string(fmt::join(one.replicas(), " "));
     if (!one.out_of_rotation().empty())
@@ -78,7 +100,7 @@ std::string region_table(const pb::Status& status, size_t most_regions) {
                     one.lacks_room()      ? "no room"
                     : one.owner().empty() ? "-"
                                           : one.owner(),
-                    std::to_string(one.backlog()), age(one.has_age_ms(), one.age_ms()), replicas});
+                    std::to_string(one.backlog()), age(one.has_age_ms(), one.age_ms()), follower_of(one), replicas});
   }
   return table(rows) + (left_out > 0 ? fmt::format("and {} more; --regions lists all\n", left_out) : "");
 }
@@ -142,6 +164,7 @@ std::string status_text(const pb::Status& status, size_t most_regions) {
       {"Backlog", fmt::format("{} probes", status.backlog())},
       {"Leader", status.controller()},
       {"Features", level_text(status)}};
+  if (status.level() >= kFollowersLevel) summary.push_back({"Followers", followers_text(status)});
   std::ranges::copy(map_rows(status), std::inserter(summary, summary.begin() + 1));
   std::ranges::copy(disk_rows(status), std::back_inserter(summary));
   for (const std::string& warning : status.warnings()) summary.push_back({"WARNING", warning});

@@ -9,7 +9,7 @@ bool names_only_its_nodes(const pb::Layout& layout) {
   const auto is_node = [&](NodeIndex index) { return index < static_cast<NodeIndex>(layout.nodes_size()); };
   const auto is_sound = [&](const pb::RegionPlacement& region) {
     return std::ranges::all_of(region.holders(), is_node) && std::ranges::all_of(region.replicas(), is_node) &&
-           (!region.has_owner() || is_node(region.owner()));
+           (!region.has_owner() || is_node(region.owner())) && (!region.has_follower() || is_node(region.follower()));
   };
   return std::ranges::all_of(layout.regions(), is_sound) &&
          std::ranges::all_of(layout.other_maps(),
@@ -94,6 +94,11 @@ bool ClusterView::is_replica(std::string_view name, RegionId region) const {
 const pb::Node* ClusterView::owner(RegionId region, MapKey map) const {
   const pb::RegionPlacement& placed = placement(region, map);
   return placed.has_owner() ? &node(placed.owner()) : nullptr;
+}
+
+const pb::Node* ClusterView::follower(RegionId region, MapKey map) const {
+  const pb::RegionPlacement& placed = placement(region, map);
+  return placed.has_follower() ? &node(placed.follower()) : nullptr;
 }
 
 const pb::Node* ClusterView::stand_in(RegionId region, MapKey map) const {

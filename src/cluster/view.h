@@ -17,6 +17,9 @@ using NodeIndex = uint32_t;
 // As in pb::Node. It is the same across views.
 using TeamId = uint32_t;
 
+// Below this feature level, no node follows a region's owner or copies its state.
+constexpr FeatureLevel kFollowersLevel = 3;
+
 // Whether a caller in `zone` should prefer the node. One with no zone prefers none.
 inline bool is_near(const pb::Node& node, std::string_view zone) { return !zone.empty() && node.zone() == zone; }
 
@@ -64,7 +67,9 @@ class ClusterView {
   bool is_replica(std::string_view name, RegionId region) const;
   // The traffic node that should work on a region, or null.
   const pb::Node* owner(RegionId region, MapKey map = {}) const;
-  // While there is none: an ingest node with room for it, or null.
+  // The one that should follow it, or null.
+  const pb::Node* follower(RegionId region, MapKey map = {}) const;
+  // While there is no owner: an ingest node with room for it, or null.
   const pb::Node* stand_in(RegionId region, MapKey map) const;
   // Whether no node should work on it for now.
   bool lacks_room(RegionId region, MapKey map) const { return placement(region, map).lacks_room(); }

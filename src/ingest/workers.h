@@ -30,9 +30,9 @@ class Workers {
   // Gives what `job` returns to a coroutine on `loop`. The job may outlive the coroutine, so it must own what it uses.
   // It must change nothing else, and returns a Result, which is an error if it throws.
   template <typename Job>
-  net::Future<std::invoke_result_t<Job&>> run(net::Loop& loop, Job job) {
+  net::Future<std::invoke_result_t<Job&>> run(net::Loop& loop, Job job, Pace pace = Pace::kLive) {
     net::Future<std::invoke_result_t<Job&>> future;
-    run(loop, std::move(job), Pace::kLive, future, [future](Error why) { future.set(tl::unexpected{std::move(why)}); });
+    run(loop, std::move(job), pace, future, [future](Error why) { future.set(tl::unexpected{std::move(why)}); });
     return future;
   }
 

@@ -151,12 +151,27 @@ void add_own_regions(Page& page, const cluster::pb::Report& report, const cluste
   for (const auto& [region, counted] : busiest) page.add(counted->matched(), of_region(region));
   page.family(MetricType::Counter, "kestrel_probes_unmatched_total", "Probes that fitted no road");
   for (const auto& [region, counted] : busiest) page.add(counted->unmatched(), of_region(region));
+  page.gauge("kestrel_region_copied", "1 if the owner went on from the last one's memory, and not from a checkpoint");
+  for (const auto& [region, counted] : busiest) page.add(counted->is_copied(), of_region(region));
+  std::map<uint32_t, const cluster::pb::FollowerReport*> followed;
+  for (const auto& one : report.followed()) followed[one.region()] = &one;
+  page.gauge("kestrel_follower_busy_threads", "Threads that following a region's owner keeps busy on this node");
+  for (const auto& [region, one] : followed) page.add(one->load(), of_region(region));
+  page.gauge("kestrel_follower_lag_seconds", "How far a follower that has a copy is behind its region's owner");
+  for (const auto& [region, one] : followed) {
+    if (one->has_lag_ms()) page.add(static_cast<double>(one->lag_ms()) / 1000, of_region(region));
+  }
+  page.family(MetricType::Counter, "kestrel_follower_copies_total", "Copies that a follower has taken from owners");
+  for (const auto& [region, one] : followed) page.add(one->copies(), of_region(region));
 }
 
 void add_placement(Page& page, const Vitals& vitals) {
   const cluster::ClusterView& view = *vitals.view;
   page.gauge("kestrel_controller", "1 if this node is the controller").add(view.controller() == vitals.self.url());
   if (view.empty()) return;
+  const auto unfollowed =
+      std::ranges::count(view.layout().regions(), false, &cluster::pb::RegionPlacement::has_follower);
+  page.gauge("kestrel_regions_without_follower", "Regions for which no other traffic node has room").add(unfollowed);
   page.gauge("kestrel_nodes", "Live nodes");
   for (const auto role : {cluster::pb::INGEST, cluster::pb::TRAFFIC, cluster::pb::QUERY}) {
     page.add(view.urls_of(role).size(), {{"role", role_name(role)}});

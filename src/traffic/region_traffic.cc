@@ -48,6 +48,7 @@ class RegionTraffic::Parts {
     if (jams_) held_jams_.note_change(flow_.expected(), expected, jams_->now());
     flow_.expect(std::move(expected));
   }
+  const Expected& expected() const { return flow_.expected(); }
   std::span<const history::Lesson> ended_lessons() const { return lessons_.ended(); }
 
   Result<> restore(const Estimate& estimate, Moment made) {
@@ -86,13 +87,18 @@ class RegionTraffic::Parts {
   void note_renaming(Stamp renamed) { renamed_ = renamed; }
 
   void keep(Keeper& keeper) {
-    wake();
-    drivers_->keep(keeper, now().stamp);
-    const Whereabouts present = keeper.redacts() ? drivers_->whereabouts(now().stamp) : Whereabouts{};
+    bool is_awake = drivers_ != nullptr;
+    keeper(is_awake);
+    if (is_awake) {
+      wake();
+      drivers_->keep(keeper, now().stamp);
+      keeper(*jams_, *floor_);
+    }
+    const Whereabouts present = is_awake && keeper.redacts() ? drivers_->whereabouts(now().stamp) : Whereabouts{};
     flow_.keep(keeper, present);
     lessons_.keep(keeper, present);
     heard_.keep(keeper, now().unix_ms);
-    keeper(*jams_, *floor_, places_, held_jams_, now_, since_drop_ms_);
+    keeper(places_, held_jams_, now_, since_drop_ms_);
   }
 
   void undate() { places_.undate(); }
@@ -346,6 +352,7 @@ RegionTraffic& RegionTraffic::operator=(RegionTraffic&&) noexcept = default;
 RegionTraffic::~RegionTraffic() = default;
 
 void RegionTraffic::expect(Expected expected) { parts_->expect(std::move(expected)); }
+const Expected& RegionTraffic::expected() const { return parts_->expected(); }
 std::span<const history::Lesson> RegionTraffic::ended_lessons() const { return parts_->ended_lessons(); }
 Result<> RegionTraffic::restore(const Estimate& estimate, Moment made) { return parts_->restore(estimate, made); }
 void RegionTraffic::restore(const Places::Times& places, Moment made) { parts_->restore(places, made); }

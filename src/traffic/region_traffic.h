@@ -114,6 +114,7 @@ class RegionTraffic {
 
   // Holds from the next estimate on. Before a `restore` or a load, give it what the last owner had.
   void expect(Expected expected);
+  const Expected& expected() const;
   // Those of the half hours that have lately ended. Read them before each estimate, as each is kept for two at least.
   std::span<const history::Lesson> ended_lessons() const;
 

@@ -82,8 +82,9 @@ class SparseArray {
   // Calls redact(index, item) with a copy of each item that is to be saved.
   void keep(auto& keeper, auto redact) {
     for (uint32_t first = 0; first < blocks_.size() * kBlockItems; first += kBlockItems) {
-      uint64_t used = 0;
-      for_each_bit(block_of(first).present, [&](uint32_t at) { used |= (*this)[first + at] != T{} ? bit_of(at) : 0; });
+      uint64_t used = block_of(first).present;
+      if (keeper.redacts())
+        for_each_bit(used, [&](uint32_t at) { used &= (*this)[first + at] == T{} ? ~bit_of(at) : used; });
       keeper(used);
       for_each_bit(used,
                    [&](uint32_t at) { keeper.redacted(edit(first + at), [&](T& item) { redact(first + at, item); }); });

@@ -81,6 +81,20 @@ class SimulatedCluster::Program {
     }
     if (directory.self().role() != pb::QUERY && cluster_.shape_.owner_bytes > 0)
       measure(*report.mutable_owner_memory());
+    if (cluster_.shape_.has_followers) play_followers(report);
+  }
+
+  void play_followers(pb::Report& report) const {
+    report.set_cluster_level(kFollowersLevel);
+    report.set_state_format(conditions_.state_format);
+    const ViewPtr view = directory.view();
+    for (const RegionId region : IdRange<RegionId>{RegionId{0}, RegionId{view->region_count()}}) {
+      if (view->follower(region) == nullptr || view->follower(region)->name() != directory.self().name()) continue;
+      pb::FollowerReport& one = *report.add_followed();
+      one.set_map(key_of_map(view->layout().map()).value);
+      one.set_region(region.value);
+      one.set_lag_ms(0);
+    }
   }
 
   void measure(pb::OwnerMemory& memory) const {

@@ -30,6 +30,8 @@ struct Shape {
   std::optional<uint64_t> ingest_bytes;
   // If set, a query node loads its regions in turn, at this pace.
   Duration loading_a_segment{};
+  // The cluster is at the feature level of followers, which have their copies at once.
+  bool has_followers = false;
 };
 
 // What a test can set on a node, and what callers have put on it.
@@ -42,6 +44,7 @@ struct Conditions {
   std::string problem;
   bool stopping = false;
   std::string warning;
+  std::string state_format;
   std::map<RegionId, double> load;
   enum class Disk { kOpening, kUnconfirmed, kConfirmed } disk = Disk::kConfirmed;
 };

@@ -17,7 +17,6 @@ ROOT = HERE.parents[1]
 RENAMED = {
     ("kestrel.ingest.pb.PlacesMemory", "unix_ms"): "made_stamp_ms",
     ("kestrel.ingest.pb.PlacesMemory.Jam", "heard_unix_s"): "heard_stamp_s",
-    ("kestrel.ingest.pb.Step", "unix_ms"): "stamp_ms",
     ("kestrel.snapshot.pb.Checkpoint", "made_unix_ms"): "made_stamp_ms",
     ("kestrel.snapshot.pb.Inheritance.Source", "made_unix_ms"): "made_stamp_ms",
     ("kestrel.snapshot.pb.Manifest", "renamed_unix_ms"): "renamed_stamp_ms",

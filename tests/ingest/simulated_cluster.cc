@@ -297,6 +297,9 @@ cluster::ClusterView SimulatedCluster::with_assignments(const cluster::ClusterVi
       cluster::pb::RegionPlacement& placement = *into.add_regions();
       placement.set_lacks_room(region == unplaced);
       if (!owners.empty() && region != unplaced) placement.set_owner(owners[region.value % owners.size()]);
+      if (placement.has_owner() && owners.size() > 1 && &placed == &newest_map() &&
+          view.level() >= cluster::kFollowersLevel)
+        placement.set_follower(owners[(region.value + 1) % owners.size()]);
     }
   };
   place(newest_map(), layout);
@@ -384,6 +387,8 @@ std::vector<Machine*> SimulatedCluster::leaders() const {
 std::string SimulatedCluster::leader_of(Machine& traffic_node) {
   return traffic_node.program<TrafficNode>()->directory.view()->controller();
 }
+
+const Owners& SimulatedCluster::owners_on(Machine& traffic_node) { return traffic_node.program<TrafficNode>()->owners; }
 
 size_t SimulatedCluster::regions_owned_by(Machine& traffic_node) {
   cluster::pb::Report report;

@@ -14,6 +14,8 @@
 
 namespace kestrel::ingest {
 
+class Owners;
+
 // The production pipeline in a simulated world: ingest nodes, two traffic nodes, a query node's feed, and a sender
 // whose drivers go east along one street through every region. The leader places the regions, until the test does.
 class SimulatedCluster {
@@ -63,7 +65,8 @@ class SimulatedCluster {
   // An eastbound segment of the street.
   static SegmentId street(size_t block, const map::Map& on = map());
 
-  // From now on, spreads the regions over those of these traffic nodes that the leader takes to be alive.
+  // From now on, spreads the regions over those of these traffic nodes that the leader takes to be alive. Each is
+  // followed by the next of them.
   void assign(const std::vector<simulation::Machine*>& owners);
   // From now on, places both maps and says whether the query nodes are ready for the one that is not served.
   void place_both_maps(bool ready);
@@ -92,6 +95,7 @@ class SimulatedCluster {
   std::vector<simulation::Machine*> leaders() const;
   // The URL of the one whose view a traffic node has.
   static std::string leader_of(simulation::Machine& traffic_node);
+  static const Owners& owners_on(simulation::Machine& traffic_node);
   static size_t regions_owned_by(simulation::Machine& traffic_node);
   Duration longest_wait(Instant since) const { return history.longest_wait(since, world.now()); }
 

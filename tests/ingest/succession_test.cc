@@ -7,6 +7,7 @@
 #include "ingest/owner/checkpoint_format.h"
 #include "ingest/owner/evidence.pb.h"
 #include "ingest/owner/evidence_format.h"
+#include "ingest/same_state.h"
 #include "map/geometry.h"
 #include "snapshot/format.h"
 #include "snapshot/spreading/private_blobs.h"
@@ -68,6 +69,16 @@ class Region {
     const int from = static_cast<int>(store::Coverage{seal().replay_from()}.of(store::MemberId{0}).index);
     for (int read = from; read < second_; read += 7) take(read, std::min(read + 7, second_));
     if (from == second_ && from > 0) take(from, from);
+  }
+
+  // The new owner takes a copy from the old one's memory.
+  void move_owner() {
+    request.set_unix_ms(unix_ms(second_));
+    sealer_.emplace(city(), kRegion);
+    tracker_ =
+        Succession{
+            .request = request, .map = city(), .from = city(), .blobs = blobs, .copied = copy_of(*tracker_, city(), 2)}
+            .start(*sealer_);
   }
 
   // Rewrites the last seal as 0.9.0 stored it, with its evidence in one blob.
@@ -193,6 +204,20 @@ TEST(Succession, ANewOwnerSealsTheSameBytesAsTheOldOneWouldHave) {
     ASSERT_EQ(changing.seal().fixes_stamp_ms(), steady.seal().fixes_stamp_ms());
     ASSERT_TRUE(second % 30 != 0 || changing.seal().evidence() == steady.seal().evidence());
     if (std::ranges::count(std::array{25, 60, 75, 80, 85, 145, 160, 175}, second) != 0) changing.change_owner();
+  }
+  EXPECT_GT(steady.jammed(), 10);
+}
+
+TEST(Succession, APlannedMoveChangesNoSpeedThoughCheckpointsHaveOnlyASummary) {
+  Region steady{0};
+  Region moving{0};
+  for (int second = 5; second <= kSeconds; second += 5) {
+    SCOPED_TRACE(second);
+    steady.run_until(second);
+    moving.run_until(second);
+    ASSERT_EQ(snapshot::blobs_for_answers(moving.seal()), snapshot::blobs_for_answers(steady.seal()));
+    ASSERT_EQ(moving.seal().places().SerializeAsString(), steady.seal().places().SerializeAsString());
+    if (second % 15 == 0) moving.move_owner();
   }
   EXPECT_GT(steady.jammed(), 10);
 }

@@ -43,6 +43,28 @@ TEST(Privacy, ACheckpointDoesNotTellByWhichRoadsADriverCame) {
   EXPECT_FALSE(tells_who_drove_where(Keeper::saving(), 150, 145));
 }
 
+// The test above shows that these two pasts leave the same bytes on disk. So no owner that starts from the disk can
+// match a steady one after both. See journal/followers.md.
+TEST(Privacy, YetWhatASteadyOwnerLearnsDependsOnWhoDroveWhere) {
+  const auto lone_roads = [](std::array<std::string_view, 2> streets) {
+    Scene scene{kStreets, main_roads()};
+    for (const DriverHash driver : {1, 2}) {
+      for (int at = 0; at <= kDrivenS; at += 4)
+        scene.upload(fix_on(scene.town(), driver, streets[driver - 1], 10 * at, at), at);
+      scene.upload(fix_on(scene.town(), driver, "KLMNO", 100, 145), 145);
+    }
+    for (int at = 0; at <= kDrivenS; at += 4)
+      scene.upload(fix_on(scene.town(), 1, "ABCDE", 10 * at, 220 + at), 220 + at);
+    scene.run_until(290);
+    // The week trusts a road less if one driver made all of its passages.
+    ptrdiff_t lone = 0;
+    for (const Estimate estimate = scene.traffic().estimate(); const history::Lesson& lesson : estimate.lessons)
+      lone += std::ranges::count(lesson.roads, 1U, &history::Lesson::Road::is_lone);
+    return lone;
+  };
+  EXPECT_GT(lone_roads({"ABCDE", "FGHIJ"}), lone_roads({"FGHIJ", "ABCDE"}));
+}
+
 TEST(Privacy, NorItsLastFixAfterEightMinutesThoughTheFeedIsDown) {
   EXPECT_TRUE(tells_who_drove_where(Keeper::saving(), kDrivenS + 470));
   EXPECT_FALSE(tells_who_drove_where(Keeper::saving(), kDrivenS + 485));

@@ -32,6 +32,12 @@ const pb::RegionReport* Member::report_on(MapKey map, RegionId region) const {
   return found != regions.end() && key_of(*found) == key ? &*found : nullptr;
 }
 
+const pb::FollowerReport* Member::following(MapKey map, RegionId region) const {
+  const auto found = std::ranges::find_if(
+      report.followed(), [&](const auto& one) { return one.map() == map.value && one.region() == region.value; });
+  return found == report.followed().end() ? nullptr : &*found;
+}
+
 SnapshotId Member::staged(MapKey map, RegionId region) const {
   const pb::RegionReport* own = report_on(map, region);
   return own != nullptr && own->snapshot() != 0 ? own->snapshot() : report.snapshot();

@@ -17,6 +17,8 @@ namespace kestrel::cluster {
 struct Member {
   // Null if the node does not report the region.
   const pb::RegionReport* report_on(MapKey map, RegionId region) const;
+  // Null unless it follows the region's owner.
+  const pb::FollowerReport* following(MapKey map, RegionId region) const;
   // The newest snapshot that a query node has staged for a region that it reports.
   SnapshotId staged(MapKey map, RegionId region) const;
   bool has(MapKey map) const { return std::ranges::count(node.maps(), map.value) != 0; }

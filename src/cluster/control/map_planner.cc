@@ -70,7 +70,7 @@ void MapPlanner::plan(Members living, SnapshotId in_service, bool is_cut_off, In
   plan_owners(living, now);
 }
 
-// The map that is being sealed has the first claim on the owners' memory.
+// The map that is being sealed has the first claim on the owners' memory, and its followers the last.
 void MapPlanner::plan_owners(Members living, Instant now) {
   OwnerRoom room{roster_};
   for (const bool is_committed : {true, false}) {
@@ -78,6 +78,10 @@ void MapPlanner::plan_owners(Members living, Instant now) {
       if (is_committed == (id == roster_.maps().committed()))
         placed.placement.plan_owners(living, room, is_committed, now);
     }
+  }
+  for (auto& [id, placed] : placed_) {
+    const bool are_wanted = roster_.level() >= kFollowersLevel && id == roster_.maps().committed();
+    placed.placement.plan_followers(living, room, are_wanted, now);
   }
 }
 

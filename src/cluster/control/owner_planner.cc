@@ -14,7 +14,7 @@ using Ownership = OwnerPlanner::Ownership;
 constexpr Duration kLoadSmoothing = 30s;
 // After all owners have been slow at once, how long it is before any of them loses a region.
 constexpr Duration kRecoveryTime = 15s;
-// A new owner replays half a minute of probes, so moves for the sake of balance are few and far apart.
+// A new owner copies the region's state, so moves for the sake of balance are few and far apart.
 constexpr Duration kMovePeriod = 2s;
 constexpr Duration kLeastTenure = 20s;
 // A region that lacks room waits this long, and then takes the place of one that has caught up, or has long tried to.
@@ -86,7 +86,8 @@ class Round {
         [&](const Ownership& one) { return taker_of(one) == nullptr || (is_stalled(one) && takes_from_stalled); });
     std::ranges::stable_sort(needy, std::greater{}, [](const Ownership* one) { return weight(*one); });
     for (Ownership* one : needy) {
-      Taker* taker = lightest_for(*one);
+      Taker* taker = heir_of(*one);
+      if (taker == nullptr) taker = lightest_for(*one);
       const Taker* stalled = taker_of(*one);
       if (taker == nullptr && one->owner == nullptr && !one->lacks_room && !takers_.empty()) leave_waiting(*one);
       if (taker == nullptr || (stalled != nullptr && taker->stalling)) continue;
@@ -167,6 +168,16 @@ class Round {
   Taker* taker_of(const Ownership& one) {
     const auto found = one.owner != nullptr ? takers_.find(one.owner->index) : takers_.end();
     return found == takers_.end() ? nullptr : &found->second;
+  }
+
+  // The node that has the owner's state already, if it can take the region. Balance comes later, by a planned move.
+  Taker* heir_of(const Ownership& one) {
+    for (auto& [index, taker] : takers_) {
+      const pb::FollowerReport* report = taker.member->following(one.map, one.region);
+      const bool has_state = report != nullptr && report->has_lag_ms();
+      if (has_state && taker.member != one.owner && !taker.stalling && taker.has_room_for(one)) return &taker;
+    }
+    return nullptr;
   }
 
   Taker* lightest_for(const Ownership& one) {

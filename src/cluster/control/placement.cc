@@ -39,6 +39,10 @@ void Placement::plan_owners(Members living, OwnerRoom& room, bool takes_turns, I
   }
 }
 
+void Placement::plan_followers(Members living, OwnerRoom& room, bool are_wanted, Instant now) {
+  followers_.plan(owners(), workers_among(are_wanted ? living : Members{}, pb::TRAFFIC, map_), room, now);
+}
+
 void Placement::judge_readiness(Instant now) {
   unsettled_ = std::ranges::count_if(
       replicas(), [](const ReplicaSet& set) { return !set.is_settled() || set.serving() < set.replicas_due; });
@@ -62,6 +66,7 @@ void Placement::write(google::protobuf::RepeatedPtrField<pb::RegionPlacement>& r
     const OwnerPlanner::Ownership& owned = owners()[set.region];
     if (owned.owner != nullptr)
       owned.traffic_node() != nullptr ? region.set_owner(owned.owner->index) : region.set_stand_in(owned.owner->index);
+    if (const Member* member = follower(set.region)) region.set_follower(member->index);
     region.set_lacks_room(owned.lacks_room);
   }
 }

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "cluster/control/owner_planner.h"
+#include "cluster/control/follower_planner.h"
 #include "cluster/control/replica_planner.h"
 
 namespace kestrel::cluster {
@@ -19,6 +19,9 @@ class Placement {
   void plan(Members living, const Teams& teams, SnapshotId due, Instant now);
   // Likewise OwnerPlanner::plan. It leaves the room that another map may have.
   void plan_owners(Members living, OwnerRoom& room, bool takes_turns, Instant now);
+  // Call it once every map's owners are planned. Unless they are wanted, it has none.
+  void plan_followers(Members living, OwnerRoom& room, bool are_wanted, Instant now);
+  const Member* follower(RegionId region) const { return followers_.of(region); }
 
   const IdVector<RegionId, ReplicaSet>& replicas() const { return replicas_.regions(); }
   const IdVector<RegionId, OwnerPlanner::Ownership>& owners() const { return owners_.regions(); }
@@ -35,6 +38,7 @@ class Placement {
   MapKey map_;
   ReplicaPlanner replicas_;
   OwnerPlanner owners_;
+  FollowerPlanner followers_;
   size_t unsettled_ = 0;
   std::optional<Instant> answerable_since_;
   bool ready_ = false;

@@ -53,7 +53,12 @@ pb::RegionStatus describe_region(const ReplicaSet& set, const OwnerPlanner::Owne
 
 void add_regions(pb::Status& status, const Placement& served, NodesByName& nodes) {
   for (const ReplicaSet& set : served.replicas()) {
-    const auto& region = *status.add_regions() = describe_region(set, served.owners()[set.region], nodes);
+    pb::RegionStatus& region = *status.add_regions() = describe_region(set, served.owners()[set.region], nodes);
+    if (const Member* follower = served.follower(set.region)) {
+      region.set_follower(follower->node.name());
+      const pb::FollowerReport* report = follower->following(set.map, set.region);
+      if (report != nullptr && report->has_lag_ms()) region.set_follower_lag_ms(report->lag_ms());
+    }
     status.set_backlog(status.backlog() + region.backlog());
   }
 }

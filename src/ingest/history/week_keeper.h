@@ -50,6 +50,8 @@ class WeekKeeper {
 
   // It passes over the lessons that the last update had too.
   Update update(const snapshot::pb::SealRequest& request, std::span<const history::Lesson> lessons, int64_t unix_ms);
+  // The next update gives an expectation even if that is only free flow, as for a tracker that had another keeper's.
+  void forget_expected() { expected_from_ = {UINT64_MAX}; }
   // They include those of the last update's week.
   const snapshot::Blobs& blobs() const { return blobs_; }
 

@@ -1,5 +1,6 @@
 #include "ingest/owner/checkpoint_format.h"
 
+#include "base/hash.h"
 #include "snapshot/packed_bytes.h"
 #include "snapshot/spreading/private_blobs.h"
 
@@ -11,7 +12,6 @@ using snapshot::kStateMagic;
 using snapshot::kStepsMagic;
 
 constexpr std::string_view kEvidenceMagic = "KEZ1";
-constexpr size_t kStateBytesPerBlob = size_t{16} << 20;
 
 std::string pack(std::string_view magic, std::string_view bytes) {
   return snapshot::pack_bytes(magic, {reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()});
@@ -23,6 +23,13 @@ Result<std::string> unpack(std::string_view magic, std::string_view blob) {
 
 }  // namespace
 
+std::string state_format_for(const traffic::UsualSettings& usual) {
+  uint64_t hash = 0;
+  for (const auto& [drivers, centre, within_m] : usual)
+    hash = hash64(fmt::format("{} {} {} {}", drivers, centre.x, centre.y, within_m), hash);
+  return fmt::format("{}/{:x}", own_release(), hash);
+}
+
 std::string pack_evidence(std::string_view evidence) { return pack(kEvidenceMagic, evidence); }
 
 Result<std::string> unpack_evidence(std::string_view blob) {
@@ -33,24 +40,24 @@ std::string pack_private_evidence(std::string_view part) { return pack(kPrivateE
 
 Result<std::string> unpack_private_evidence(std::string_view blob) { return unpack(kPrivateEvidenceMagic, blob); }
 
+std::string encode_part(const Keeper& saved, size_t part) {
+  return snapshot::pack_bytes(kStateMagic, saved.part(part));
+}
+
 std::vector<std::string> encode_state(const Keeper& saved) {
-  const std::vector<uint8_t> bytes = saved.bytes();
-  std::vector<std::string> blobs;
-  for (size_t first = 0; first < bytes.size(); first += kStateBytesPerBlob) {
-    const size_t size = std::min(kStateBytesPerBlob, bytes.size() - first);
-    blobs.push_back(snapshot::pack_bytes(kStateMagic, std::span{bytes}.subspan(first, size)));
-  }
+  std::vector<std::string> blobs(saved.parts());
+  for (size_t part = 0; part < blobs.size(); ++part) blobs[part] = encode_part(saved, part);
   return blobs;
 }
 
 Result<Keeper> decode_state(std::span<const std::string_view> blobs) {
-  std::vector<uint8_t> bytes;
+  Keeper loading = Keeper::loading();
   for (const std::string_view blob : blobs) {
     const Result<std::vector<uint8_t>> part = snapshot::unpack_bytes(kStateMagic, blob);
     if (!part) return error_of(part);
-    bytes.insert(bytes.end(), part->begin(), part->end());
+    loading.add_part(*part);
   }
-  return Keeper::loading(bytes);
+  return loading;
 }
 
 std::string encode_steps(const pb::Steps& steps) { return pack(kStepsMagic, steps.SerializeAsString()); }

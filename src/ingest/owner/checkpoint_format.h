@@ -9,12 +9,15 @@
 #include "base/keeper.h"
 #include "ingest/owner/steps.pb.h"
 #include "snapshot/snapshot.pb.h"
+#include "traffic/usual_setting.h"
 
 namespace kestrel::ingest {
 
 // For Checkpoint::release: the version, "+", and a hash of the sources that lay a whole state out in memory.
 std::string own_release();
 inline bool has_own_state(const snapshot::pb::Checkpoint& checkpoint) { return checkpoint.release() == own_release(); }
+// Nodes can repeat each other's steps only if this is the same. It names the release and the settings that steps obey.
+std::string state_format_for(const traffic::UsualSettings& usual);
 
 // Compresses a blob of evidence_format.h. Unpacking takes one that was not compressed too.
 std::string pack_evidence(std::string_view evidence);
@@ -22,6 +25,7 @@ Result<std::string> unpack_evidence(std::string_view blob);
 std::string pack_private_evidence(std::string_view part);
 Result<std::string> unpack_private_evidence(std::string_view blob);
 
+std::string encode_part(const Keeper& saved, size_t part);
 std::vector<std::string> encode_state(const Keeper& saved);
 Result<Keeper> decode_state(std::span<const std::string_view> blobs);
 

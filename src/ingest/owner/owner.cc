@@ -58,19 +58,20 @@ WeekKeeper::Beside beside_seals(Workers& workers, const map::Map& map, RegionId 
 
 }  // namespace
 
-Owner::Owner(Workshop& shop, map::Map map, const SealCall& first)
+Owner::Owner(Workshop& shop, map::Map map, const SealCall& first, std::unique_ptr<Follower> follower)
     : shop_(shop),
       map_(std::move(map)),
       region_(first.request().region()),
       sealer_(std::make_shared<Sealer>(map_, region_)),
       week_(std::make_shared<WeekKeeper>(map_, region_, std::bind_front(&CarsSeals::twins, cars_), &shop.maps,
                                          beside_seals(shop.workers, map_, region_))),
+      follower_(std::move(follower)),
       clock_(first.request(), first.exchange().arrived()),
       last_report_(shop.loop.now()),
       scope_(shop.loop, [this](const std::exception& problem) { break_off({Code::kUnavailable, problem.what()}); }) {
   read_from(first.request());
   ask(first);
-  scope_.spawn(run(first.request()));
+  scope_.spawn(run(first.request(), first.exchange().arrived()));
 }
 
 void Owner::read_from(const snapshot::pb::SealRequest& first) {
@@ -86,11 +87,18 @@ void Owner::ask(const SealCall& call) {
   if (waiting_) waiting_->reply(error(Code::kAborted, "a later request has taken its place"));
   waiting_ = call;
   reader_->select(call.request().selection());
+  log_.set_present(call.request(), call.exchange().arrived());
   hold_ = std::chrono::milliseconds{call.request().hold_ms()};
   asked_ = scope_.now();
   // The leader waits nearly a whole hold for an answer before it asks again, and inheriting can take longer.
   wanted_until_ = asked_ + hold_ * (call.request().has_inheritance() ? 2 : 1);
   shop_.lanes.live.hurry();
+}
+
+void Owner::serve(const FollowCall& call) {
+  if (!has_sealed_ || gave_up_) return call.reply(error(Code::kUnavailable, "the region's owner is starting"));
+  log_.follow(call);
+  if (call.request().to_own()) shop_.lanes.live.hurry();
 }
 
 bool Owner::has_been_passed_over() const {
@@ -106,6 +114,7 @@ void Owner::add_to(cluster::pb::Report& all) {
   report.set_load(static_cast<float>(busy_s_->exchange(0) / std::max(to_seconds(elapsed), 0.1)));
   report.set_backlog(reader_->backlog());
   if (complete_as_of_) report.set_age_ms(to_ms(scope_.now() - *complete_as_of_));
+  report.set_is_copied(is_copied_);
   report.set_matched(counts_.matched);
   report.set_unmatched(counts_.unmatched);
   if (const auto percent = unmatched_.look(counts_.matched, counts_.unmatched, scope_.now())) {
@@ -139,22 +148,67 @@ void Owner::break_off(const Error& why) {
   if (const std::optional<SealCall> call = std::exchange(waiting_, std::nullopt)) call->reply(tl::unexpected{why});
 }
 
-net::Task<> Owner::run(snapshot::pb::SealRequest first) {
+net::Task<> Owner::run(snapshot::pb::SealRequest first, Instant arrived) {
+  std::shared_ptr<Tracker> copied = co_await take_copy(first, arrived);
   traffic::Expected expected;
   // Carrying a week over can take longer than probes are kept, so the traffic is inherited afterwards.
-  if (!snapshot::blobs_of_weeks_to_inherit(first).empty()) {
+  if (!copied && !snapshot::blobs_of_weeks_to_inherit(first).empty()) {
     expected = co_await inherit_week(first);
     first = waiting_->request();
     read_from(first);
   }
-  Result<> going = co_await start_from(first, std::move(expected));
+  Result<> going = co_await start_from(first, std::move(expected), std::move(copied));
   while (going) {
     going = co_await match_next();
+    log_.add(tracker_->take_recorded());
     if (going && can_seal()) co_await start_seal();
+    if (going && log_.wants_copy() && !waiting_ && tracker_->can_copy()) co_await give_copy();
   }
   spdlog::info("region {} starts again at the next request: {}", region_, going.error().message);
   if (waiting_) waiting_->reply(error_of(going));
   gave_up_ = true;
+}
+
+// From this node's follower, or else from the node that made the last seal, or from the follower on another. If there
+// is a copy, the reader has then begun where its reads ended.
+net::Task<std::shared_ptr<Tracker>> Owner::take_copy(const snapshot::pb::SealRequest& first, Instant arrived) {
+  const std::unique_ptr<Follower> follower =
+      follower_ ? std::move(follower_) : std::make_unique<Follower>(shop_, map_, region_);
+  if (first.level() < cluster::kFollowersLevel || snapshot::is_blank(first.previous())) co_return nullptr;
+  // A node that has just been restarted may be asked before its first heartbeat has been answered.
+  while (shop_.views.view()->empty() && scope_.now() - started_ < timers::kHeartbeatRound)
+    co_await scope_.sleep(timers::kLeaderTick);
+  std::vector<std::string> urls;
+  const cluster::ViewPtr view = shop_.views.view();
+  for (const cluster::pb::Node& node : view->nodes()) {
+    if (snapshot::owner_at(node.url()) == first.previous().owner()) urls.push_back(node.url());
+  }
+  if (const auto* other = view->follower(region_, key_of_map(map_.id()))) urls.push_back(other->url());
+  std::erase_if(urls, [this](const std::string& url) { return snapshot::owner_at(url) == shop_.node_hash; });
+  const std::shared_ptr<Tracker> copied = co_await follower->hand_over(first, arrived, std::move(urls));
+  if (!copied) co_return nullptr;
+
+  reader_.emplace(shop_.loop, shop_.lanes, region_, start_after(copied->taken(), first.previous()));
+  reader_->select(first.selection());
+  const Result<> reading = co_await reader_->read(true);
+  if (reading && !reader_->has_gap()) {
+    is_copied_ = true;
+    spdlog::info("region {} goes on from its last owner's state in memory", region_);
+    co_return copied;
+  }
+  read_from(first);
+  co_return nullptr;
+}
+
+// Matching stops while the state is copied in memory, and not while that is packed and sent.
+net::Task<> Owner::give_copy() {
+  auto job = [tracker = tracker_] {
+    tracker->record_copy();
+    return Result<>{};
+  };
+  const Result<> made = co_await shop_.workers.run(shop_.loop, std::move(job));
+  if (!made) spdlog::warn("region {} cannot be copied: {}", region_, made.error().message);
+  log_.add(tracker_->take_recorded());
 }
 
 net::Task<traffic::Expected> Owner::inherit_week(const snapshot::pb::SealRequest& request) {
@@ -170,13 +224,15 @@ net::Task<traffic::Expected> Owner::inherit_week(const snapshot::pb::SealRequest
 }
 
 // The blobs are fetched before any work, which may have to queue: evidence is kept for only a few snapshots.
-net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first, traffic::Expected expected) {
+net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first, traffic::Expected expected,
+                                      std::shared_ptr<Tracker> copied) {
   const bool inherits = snapshot::is_blank(first.previous()) && first.has_inheritance();
   const Result<map::Map> from = inherits ? shop_.maps.find(first.inheritance().map()) : map_;
   if (!from) co_return error_of(from);
   // The largest region is the last to be ready, so it takes more than its share of the threads.
   Succession succession{first, map_, *from, shop_.workers.threads(), shop_.usual};
   succession.timeline = clock_.timeline();
+  succession.copied = std::move(copied);
   std::map<store::BlobHash, net::Future<Result<std::string>>> gets;
   for (const store::BlobHash hash : succession.wanted()) {
     if (!gets.contains(hash)) gets[hash] = start(scope_, shop_.store.get_blob(hash));
@@ -195,6 +251,7 @@ net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first, tr
   // fast, so that read does not wait for the restore.
   const Result<> reading = co_await reader_->read(true);
   if (!reading) co_return reading;
+  if (reader_->has_gap() && succession.copied) co_return error(Code::kAborted, "the probes since its copy are trimmed");
   if (reader_->has_gap() && inherits) co_return error(Code::kAborted, "the probes since its inheritance are trimmed");
   if (reader_->has_gap() && !snapshot::is_blank(first.previous())) {
     const Result<> bridged = co_await bridge_gap(succession);
@@ -204,6 +261,10 @@ net::Task<Result<>> Owner::start_from(const snapshot::pb::SealRequest& first, tr
   co_await week_fetcher_.supply(*week_, first);
   succession.expected = std::move(expected);
   auto job = [succession = std::move(succession), sealer = sealer_, week = week_]() mutable {
+    if (succession.copied) {
+      week->forget_expected();
+      return succession.start(*sealer);
+    }
     const int64_t checked_unix_ms = checked_at(succession.request.previous()).unix_ms;
     WeekKeeper::Update update = week->update(succession.request, {}, checked_unix_ms);
     if (update.expected) succession.expected = std::move(*update.expected);
@@ -298,6 +359,7 @@ net::Task<> Owner::start_seal() {
     return std::pair{tracker->draft(now, news, sealer->keeping_for(request)), std::move(update)};
   };
   std::pair<Draft, WeekKeeper::Update> made = co_await work(std::move(job));
+  log_.add(tracker_->take_recorded());
   scope_.spawn(finish_seal(std::move(call), std::move(made.first), std::move(made.second)));
 }
 

@@ -8,44 +8,29 @@
 #include "cluster/cluster.pb.h"
 #include "ingest/history/week_fetcher.h"
 #include "ingest/loss_watch.h"
+#include "ingest/owner/follower.h"
 #include "ingest/owner/owner_clock.h"
 #include "ingest/owner/recent_puts.h"
 #include "ingest/owner/region_reader.h"
 #include "ingest/owner/sealer.h"
 #include "ingest/owner/slices.h"
 #include "ingest/owner/succession.h"
-#include "ingest/owner/throughput.h"
 #include "ingest/owner/tracker.h"
 #include "ingest/sources/cars_seals.h"
-#include "ingest/workers.h"
-#include "map/library.h"
 
 namespace kestrel::ingest {
 
-// What the owners on one node share.
-struct Workshop {
-  const map::Library& maps;
-  net::Loop& loop;
-  store::StoreClient& store;
-  Workers& workers;
-  // For Seal::owner.
-  uint32_t node_hash = 0;
-  traffic::UsualSettings usual;
-  ReadLanes lanes{loop, store};
-  Throughput throughput{workers.threads()};
-  // The overrides that some owner is using.
-  std::map<store::BlobHash, OverrideSpeeds::weak_type> overrides;
-};
-
 using SealCall = net::Call<snapshot::pb::SealRequest, snapshot::pb::SealReply>;
 
-// Works on one region: restores the last seal or inherits from another map's, then reads and matches without pause, and
-// seals when asked. Any number of nodes may own a region at once, since a seal states what it covers.
+// Works on one region: takes the last owner's state from memory, or else restores the last seal or inherits from
+// another map's. Then it reads and matches without pause, and seals when asked. Any number of nodes may own a region at
+// once, since a seal states what it covers.
 //
 // Belongs to the workshop's loop, and borrows the workshop.
 class Owner {
  public:
-  Owner(Workshop& shop, map::Map map, const SealCall& first);
+  // `follower` is the node's for that region, or null.
+  Owner(Workshop& shop, map::Map map, const SealCall& first, std::unique_ptr<Follower> follower);
 
   // Takes the request's time, and returns whether this owner can meet the request. If not, a new one must.
   bool can_go_on(const SealCall& call);
@@ -53,6 +38,8 @@ class Owner {
   void ask(const SealCall& call);
   // Likewise, but with the last seal's traffic, so that it waits for no matching.
   void reseal(const SealCall& call);
+  void serve(const FollowCall& call);
+  StepLog& log() { return log_; }
   // True once nobody has asked for a while although the store was up, or once it has fallen so far behind that it must
   // start again.
   bool is_finished() const { return gave_up_ || scope_.now() > wanted_until_; }
@@ -60,6 +47,8 @@ class Owner {
   const std::optional<Error>& broken_by() const { return broken_by_; }
   bool has_sealed() const { return has_sealed_; }
   const map::Map& map() const { return map_; }
+  // Null while it starts.
+  const std::shared_ptr<Tracker>& tracker() const { return tracker_; }
   RegionId region() const { return region_; }
   bool has_been_complete() const { return complete_as_of_.has_value(); }
   Duration unasked_for() const { return scope_.now() - asked_; }
@@ -77,10 +66,13 @@ class Owner {
   uint64_t fixes_read() const { return counts_.matched + counts_.unmatched; }
 
  private:
-  net::Task<> run(snapshot::pb::SealRequest first);
+  net::Task<> run(snapshot::pb::SealRequest first, Instant arrived);
+  net::Task<std::shared_ptr<Tracker>> take_copy(const snapshot::pb::SealRequest& first, Instant arrived);
+  net::Task<> give_copy();
   void read_from(const snapshot::pb::SealRequest& first);
   net::Task<traffic::Expected> inherit_week(const snapshot::pb::SealRequest& request);
-  net::Task<Result<>> start_from(const snapshot::pb::SealRequest& first, traffic::Expected expected);
+  net::Task<Result<>> start_from(const snapshot::pb::SealRequest& first, traffic::Expected expected,
+                                 std::shared_ptr<Tracker> copied);
   net::Task<Result<>> bridge_gap(Succession& succession);
   net::Task<Result<>> match_next();
   void break_off(const Error& why);
@@ -113,6 +105,9 @@ class Owner {
   std::shared_ptr<WeekKeeper> week_;
   WeekFetcher week_fetcher_{shop_.loop, shop_.store};
   RecentPuts recent_puts_;
+  // Only until it has handed over.
+  std::unique_ptr<Follower> follower_;
+  StepLog log_{shop_.loop, shop_.workers};
 
   std::optional<SealCall> waiting_;
   Duration hold_{};
@@ -127,6 +122,7 @@ class Owner {
   Instant restored_;
   // When it was last short of the seal that it started from.
   Instant replayed_;
+  bool is_copied_ = false;
   bool has_sealed_ = false;
   bool sealing_ = false;
   // Those of the seal that is being made from its draft.

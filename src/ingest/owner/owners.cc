@@ -9,6 +9,8 @@ namespace kestrel::ingest {
 namespace {
 
 constexpr Duration kTidyEvery = 1s;
+// A follower outlasts its place in the view by so long, in case the region's new owner asks it for a copy.
+constexpr Duration kFollowerLingers = 2s;
 
 }  // namespace
 
@@ -18,11 +20,13 @@ Owners::Owners(net::Loop& loop, net::Router& router, const map::Library& maps, s
     : views_(views),
       self_url_(std::move(self_url)),
       max_memory_(max_memory),
-      shop_{maps, loop, store, workers, snapshot::owner_at(self_url_), std::move(usual)},
+      shop_{maps, loop, store, workers, views, snapshot::owner_at(self_url_), std::move(usual)},
       scope_(loop) {
   if (max_memory_) *reports_.mutable_owner_memory() = measure_memory();
   scope_.serve(router, snapshot::kSeal, [this](const SealCall& call) { on_request(call); });
   scope_.serve(router, snapshot::kReseal, [this](const SealCall& call) { on_reseal(call); });
+  scope_.serve(router, kFollow, [this](const FollowCall& call) { on_follow(call); });
+  scope_.serve(router, kGetPart, [this](const GetPartCall& call) { on_get_part(call); });
   scope_.every(timers::kLeaderTick, [this] { leave_lost_ingest_nodes(); });
   scope_.every(kTidyEvery, [this] { tidy_and_report(); });
 }
@@ -50,7 +54,46 @@ void Owners::on_request(const SealCall& call) {
   }
   note_breakdowns();
   owners_.erase(key);
-  owners_.try_emplace(key, shop_, *map, call);
+  auto following = followers_.extract(key);
+  owners_.try_emplace(key, shop_, *map, call, following ? std::move(following.mapped().follower) : nullptr);
+}
+
+void Owners::on_follow(const FollowCall& call) {
+  if (call.request().state_format() != shop_.state_format)
+    return call.reply(error(Code::kFailedPrecondition, "it runs another build, or has other --usual-drivers"));
+  const Key key{call.request().map(), RegionId{call.request().region()}};
+  if (const auto owner = owners_.find(key); owner != owners_.end()) return owner->second.serve(call);
+  if (const auto one = followers_.find(key); one != followers_.end()) return one->second.follower->serve(call);
+  call.reply(error(Code::kNotFound, "this node does not work on that region"));
+}
+
+void Owners::on_get_part(const GetPartCall& call) {
+  const Key key{call.request().map(), RegionId{call.request().region()}};
+  if (const auto owner = owners_.find(key); owner != owners_.end()) return owner->second.log().get_part(call);
+  if (const auto one = followers_.find(key); one != followers_.end()) return one->second.follower->log().get_part(call);
+  call.reply(error(Code::kNotFound, "this node does not work on that region"));
+}
+
+// A follower that the view names as the owner stays until the first request for a seal promotes it.
+void Owners::tend_followers() {
+  const cluster::ViewPtr view = views_.view();
+  const auto is_self = [this](const cluster::pb::Node* node) { return node != nullptr && node->url() == self_url_; };
+  for (const std::string& map_id : view->placed_maps()) {
+    const Result<map::Map> map = shop_.maps.find(map_id);
+    if (!map) continue;
+    for (const RegionId region : map->regions()) {
+      const Key key{map_id, region};
+      const cluster::pb::Node* owner = view->owner(region, key_of_map(map_id));
+      const bool follows = is_self(view->follower(region, key_of_map(map_id))) && !owners_.contains(key);
+      if (!follows && !(is_self(owner) && followers_.contains(key))) continue;
+      Following& one = followers_[key];
+      if (!one.follower) one.follower = std::make_unique<Follower>(shop_, *map, region);
+      one.named = scope_.now();
+      if (follows && owner != nullptr) one.follower->follow(owner->url());
+    }
+  }
+  std::erase_if(followers_,
+                [this](const auto& entry) { return scope_.now() - entry.second.named >= kFollowerLingers; });
 }
 
 void Owners::on_reseal(const SealCall& call) {
@@ -74,6 +117,12 @@ uint64_t Owners::fixes_read() const {
   return fixes;
 }
 
+std::shared_ptr<Tracker> Owners::tracker_of(const std::string& map, RegionId region) const {
+  if (const auto owner = owners_.find({map, region}); owner != owners_.end()) return owner->second.tracker();
+  const auto one = followers_.find({map, region});
+  return one == followers_.end() ? nullptr : one->second.follower->tracker();
+}
+
 void Owners::note_breakdowns() {
   // By then the region has gone to another node.
   constexpr Duration kForgottenAfter = 1min;
@@ -89,10 +138,13 @@ void Owners::tidy_and_report() {
   for (auto& [region, owner] : owners_) owner.wait_out_outage();
   std::erase_if(owners_,
                 [this](const auto& entry) { return entry.second.is_finished() || is_dismissed(entry.second); });
+  tend_followers();
   const auto is_behind = [](const auto& entry) { return entry.second.is_behind_for(kTidyEvery); };
   shop_.throughput.end_window(scope_.now(), std::ranges::any_of(owners_, is_behind));
   cluster::pb::Report reports;
   for (auto& [region, owner] : owners_) owner.add_to(reports);
+  for (auto& [region, one] : followers_) one.follower->add_to(reports);
+  reports.set_state_format(shop_.state_format);
   for (const auto& [key, breakdown] : breakdowns_)
     reports.add_feed_problems(fmt::format("region {} could not be sealed: {}", key.second, breakdown.reason));
   if (max_memory_) *reports.mutable_owner_memory() = measure_memory();
@@ -114,13 +166,14 @@ bool Owners::is_dismissed(const Owner& owner) const {
 
 cluster::pb::OwnerMemory Owners::measure_memory() {
   Holdings held;
-  for (const auto& [key, owner] : owners_) {
-    const map::Map& map = owner.map();
-    const uint64_t segments = map.region(owner.region()).segments.size();
+  const auto hold = [&](const map::Map& map, RegionId region, bool has_grown) {
+    const uint64_t segments = map.region(region).segments.size();
     held.segments += segments;
-    held.grown_segments += owner.has_been_complete() ? segments : 0;
+    held.grown_segments += has_grown ? segments : 0;
     held.map_bytes += segments * (map.file_bytes().size() / map.segments().size());
-  }
+  };
+  for (const auto& [key, owner] : owners_) hold(owner.map(), key.second, owner.has_been_complete());
+  for (const auto& [key, one] : followers_) hold(one.follower->map(), key.second, one.follower->tracker() != nullptr);
   MemoryUse use = memory_use();
   use.limit = std::min(use.limit, max_memory_.value_or(use.limit));
   cluster::pb::OwnerMemory memory = gauge_.measure(held, use);

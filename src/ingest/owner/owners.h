@@ -10,7 +10,8 @@
 
 namespace kestrel::ingest {
 
-// The regions that one node works on: those that a publisher has lately asked it to seal.
+// The regions that one node works on: those that a publisher has lately asked it to seal, and those that the view has
+// it follow.
 //
 // Belongs to its loop, apart from the constructor and add_to(). Borrows its arguments.
 class Owners {
@@ -23,6 +24,8 @@ class Owners {
   void add_to(cluster::pb::Report& report) const;
   // On its own loop. Unlike a report, which is made now and then, it is never behind.
   uint64_t fixes_read() const;
+  // The owner's or the follower's, or null. Workers use it, so this is only for a simulation, which has no threads.
+  std::shared_ptr<Tracker> tracker_of(const std::string& map, RegionId region) const;
 
  private:
   // A map's id and a region.
@@ -31,9 +34,17 @@ class Owners {
     std::string reason;
     Instant seen;
   };
+  struct Following {
+    std::unique_ptr<Follower> follower;
+    // When a view last named this node for the region.
+    Instant named;
+  };
 
   void on_request(const SealCall& call);
   void on_reseal(const SealCall& call);
+  void on_follow(const FollowCall& call);
+  void on_get_part(const GetPartCall& call);
+  void tend_followers();
   void leave_lost_ingest_nodes();
   void note_breakdowns();
   void tidy_and_report();
@@ -49,6 +60,7 @@ class Owners {
   std::vector<std::string> ingest_urls_;
   Workshop shop_;
   std::map<Key, Owner> owners_;
+  std::map<Key, Following> followers_;
   // They outlast their owners, until the next has made a seal.
   std::map<Key, Breakdown> breakdowns_;
   mutable std::mutex reports_mutex_;

@@ -19,6 +19,14 @@ size_t bytes_in(const store::RegionRead& read) { return fixes_in(read) * traffic
 
 }  // namespace
 
+snapshot::pb::Seal start_after(const store::Coverage& taken, const snapshot::pb::Seal& last) {
+  snapshot::pb::Seal start;
+  *start.mutable_coverage() = last.coverage();
+  taken.save(*start.mutable_replay_from());
+  taken.save(*start.mutable_checkpoint()->mutable_coverage());
+  return start;
+}
+
 RegionReader::RegionReader(net::Loop& loop, ReadLanes& lanes, RegionId region, const snapshot::pb::Seal& start)
     : lanes_(lanes),
       region_(region),

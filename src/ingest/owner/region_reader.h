@@ -21,6 +21,9 @@ struct ReadLanes {
   std::array<SharedReads, 2> behind;
 };
 
+// A start for a reader that goes on where a tracker's reads ended, and can do without no batch after that.
+snapshot::pb::Seal start_after(const store::Coverage& taken, const snapshot::pb::Seal& last);
+
 // Reads one region's probes, from where a seal says to replay, into a short queue.
 //
 // Belongs to its loop. Borrows the lanes.

@@ -13,29 +13,33 @@ namespace kestrel::ingest {
 // In an order that does not depend on where the reads ended. They borrow the reads' storage.
 std::vector<store::RegionRead::Item> items_by_receipt(std::span<const store::RegionRead> reads);
 
-// Cuts a new owner's reads into the steps that the last one took.
+// Cuts a tracker's reads into the steps that another one took.
 class Replay {
  public:
   struct Turn {
     pb::Step step;
-    // They last as long as the replay.
+    // The blobs of its parcel, if it has one.
+    std::vector<std::string> parcel;
     std::vector<store::RegionRead::Item> items;
+    // Keeps their bytes alive.
+    std::vector<store::Bytes> storage;
   };
 
-  // `start` is the coverage before the first step.
-  Replay(const pb::Steps& steps, store::Coverage start)
-      : steps_(steps.steps().begin(), steps.steps().end()), read_(std::move(start)) {}
+  // `start` is what had been read before the first step.
+  explicit Replay(store::Coverage start) : read_(std::move(start)) {}
 
+  void add(pb::Step step, std::vector<std::string> parcel = {}) {
+    turns_.push_back({std::move(step), std::move(parcel)});
+  }
   void add(std::span<const store::RegionRead> reads);
   // Nothing until all of the next step has been read.
   std::optional<Turn> next();
-  void give_up() { steps_.clear(); }
-  bool is_over() const { return steps_.empty(); }
+  size_t steps_left() const { return turns_.size(); }
   // The reads, less what the steps took.
   std::span<const store::RegionRead> rest() const { return reads_; }
 
  private:
-  std::deque<pb::Step> steps_;
+  std::deque<Turn> turns_;
   store::Coverage read_;
   std::vector<store::RegionRead> reads_;
 };

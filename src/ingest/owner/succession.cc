@@ -139,6 +139,7 @@ Result<> load_state(const Succession& start, Tracker& tracker) {
 }
 
 std::shared_ptr<Tracker> start_tracker(const Succession& start) {
+  if (start.copied) return start.copied;
   const snapshot::pb::SealRequest& request = start.request;
   const RegionId region{request.region()};
   const auto make = [&] {
@@ -170,6 +171,7 @@ std::shared_ptr<Tracker> start_tracker(const Succession& start) {
 std::vector<store::BlobHash> Succession::wanted() const {
   std::vector<store::BlobHash> hashes;
   const auto add = [&](const auto& more) { hashes.insert(hashes.end(), more.begin(), more.end()); };
+  if (copied) return snapshot::speed_blobs(request.previous());
   for (const Source& source : sources_for(request)) {
     add(snapshot::speed_blobs(source));
     hashes.push_back(source.evidence());

@@ -36,6 +36,8 @@ struct Succession {
   // Set if probes between the checkpoint and the last seal are gone. What they did to that seal's speeds is kept.
   std::optional<Gap> gap;
   Timeline timeline;
+  // The last owner's tracker, if it has come from memory. Only the sealer then needs the last seal.
+  std::shared_ptr<Tracker> copied;
 };
 
 }  // namespace kestrel::ingest

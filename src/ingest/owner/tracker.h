@@ -55,8 +55,18 @@ snapshot::pb::Seal start_at(snapshot::pb::Seal seal, Stamp now);
 // When its checkpoint was made.
 Moment checked_at(const snapshot::pb::Seal& seal);
 
+// A step as a tracker records it.
+struct Recorded {
+  pb::Step step;
+  // Null unless the step has one. It may tell who drove where, so it must reach no disk.
+  std::shared_ptr<const Keeper> parcel;
+};
+
 // Feeds one region's reads to the matcher, and keeps track of what its speeds cover. It does no I/O and reads no
 // clock. Use it from one thread at a time.
+//
+// Once it has been restored, its state changes only by the steps of steps.proto. Another tracker that takes a copy and
+// repeats the steps since then has the same state, on any number of threads. See journal/followers.md.
 class Tracker {
  public:
   // Goes on from the checkpoint of `start`, which may be blank. Reading begins at its `replay_from`. Only
@@ -73,18 +83,33 @@ class Tracker {
 
   // Call one of these first, or neither. This takes the checkpoint's speeds and evidence.
   Result<> restore(const traffic::Estimate& estimate);
-  // This takes its whole state. Once it has read as far as `start`, it is then just as the last owner was. If it
-  // fails, the tracker is of no use.
+  // This takes its whole state. Once it has read as far as `start`, it is then just as the last owner was, apart from
+  // what traffic/privacy.h keeps off the disk. If it fails, the tracker is of no use.
   Result<> load(Keeper state, const pb::Steps& steps);
   // As in RegionTraffic.
   void hold_jams(const snapshot::pb::Seal& last);
-  void note_renaming(Stamp renamed) { traffic_.note_renaming(renamed); }
+  void note_renaming(Stamp renamed) { traffic_.note_renaming(progress_.renamed = renamed); }
 
   // Matches one or more successive reads, and returns how many of their fixes were not replayed.
   size_t take(std::span<const store::RegionRead> reads, Moment now);
 
+  // Not while it holds fixes that it has yet to match, or steps that it has yet to repeat.
+  bool can_copy() const { return !replay_ && fixes_queued_ == 0; }
+  // All of its state, with who drove where.
+  std::shared_ptr<const Keeper> copy();
+  // Records that as a step, and from then on every step that it takes.
+  void record_copy();
+  std::vector<Recorded> take_recorded() { return recorded_ ? std::exchange(*recorded_, {}) : std::vector<Recorded>{}; }
+  // Takes another tracker's step, of which a new tracker's first must be a copy. It fails with `aborted`, and changes
+  // nothing, if the batches are not the other's. After any other error the tracker is of no use.
+  Result<> repeat(const Replay::Turn& turn);
+  // Where its next read begins.
+  const store::Coverage& taken() const { return progress_.taken; }
+  // The matcher's present.
+  Stamp reached() const { return progress_.input.stamp; }
+
   // What a seal made now would cover.
-  const store::Coverage& covered() const { return covered_; }
+  const store::Coverage& covered() const { return progress_.covered; }
   // Everything acknowledged before this is covered.
   std::optional<Instant> complete_as_of() const { return complete_as_of_; }
 
@@ -97,64 +122,87 @@ class Tracker {
   Draft draft(Moment now, std::span<const std::string> news = {}, Keeping keeping = {});
 
  private:
+  using Items = std::span<const store::RegionRead::Item>;
+
   // A place that a later owner could replay from, to rebuild tracks.
   struct Milestone {
+    void keep(Keeper& keeper);
+
     store::Coverage coverage;
     Stamp made;
     uint64_t fixes_taken = 0;
   };
 
+  // All that steps change, apart from the traffic itself.
+  struct Progress {
+    void keep(Keeper& keeper);
+
+    // What the estimate that it started from counts already.
+    store::Coverage sealed;
+    store::Coverage covered;
+    store::Coverage taken;
+    // The matcher's present for its next run, and when it last ran.
+    Moment input;
+    Stamp matched;
+    // The cluster's time has reached this, as a batch shows that was stamped so.
+    Stamp latest;
+    Timeline timeline;
+    Stamp renamed;
+    std::deque<Milestone> milestones;
+    uint64_t fixes_taken = 0;
+    bool has_new_fixes = false;
+    // In the last estimate.
+    std::vector<uint32_t> jammed;
+  };
+
+  void keep(Keeper& keeper);
+  void keep_copy(Keeper& keeper);
+  void record(pb::Step step, std::shared_ptr<const Keeper> parcel = {});
+  Result<> repeat_parcel(const Replay::Turn& turn);
   size_t match(std::span<const store::RegionRead> reads, Moment now);
-  void repeat(const Replay::Turn& turn);
+  size_t match(Items items, const pb::Step::Match& step);
   // Leaves the region's fixes in `unpacked_`, and returns when they were received if there are any.
   std::optional<Moment> unpack(const store::RegionRead::Item& item);
   size_t add(const store::RegionRead::Item& item, Moment& now);
   void undate_if_resumed();
   void advance();
-  traffic::Estimate end_round(const auto& news);
+  traffic::Estimate end_round(const pb::Step::Round& step);
+  uint64_t hash_of(const traffic::Estimate& estimate) const;
   void keep_for_next_owner(Draft& draft, Keeping keeping);
   void save_state(Draft& draft, uint64_t room);
-  // For what no step can tell the next owner.
-  void call_for_checkpoint();
   void note_horizon(const std::optional<store::Horizon>& horizon);
-  const store::Coverage& replay_from(Stamp now);
+  void pass_milestone(Stamp now);
 
   const map::Map map_;
   const RegionId region_;
   const Moment started_from_;
-  const store::Coverage sealed_;
   traffic::RegionTraffic traffic_;
+  Progress progress_;
 
-  store::Coverage covered_;
-  // The matcher's present for its next run, and when it last ran.
-  Moment input_;
-  Stamp matched_;
-  // The cluster's time has reached this, as a batch shows that was stamped so.
-  Stamp latest_;
+  // The rest is this node's own, and changes no estimate.
   std::optional<Instant> complete_as_of_;
   // Where the logs ended at earlier reads, oldest first, as far as that is not yet covered.
   std::deque<store::Horizon> horizons_;
-  std::deque<Milestone> milestones_;
-  uint64_t fixes_taken_ = 0;
   size_t fixes_queued_ = 0;
+  std::vector<traffic::Fix> unpacked_;
+  const bool started_undated_;
+  bool has_new_batch_ = false;
 
-  bool has_loaded_ = false;
+  // What a whole state had taken in when it was saved.
+  store::Coverage loaded_;
+  // The last owner's steps since then, and the timeline that holds after them.
   std::optional<Replay> replay_;
-  // In the last estimate.
-  std::vector<uint32_t> jammed_;
+  Timeline timeline_after_replay_;
+
   // The period in which the last checkpoint was made, unless the next is called for.
   std::optional<int64_t> checked_period_;
   // As last measured, so many checkpoints ago.
   uint64_t state_bytes_ = 0;
   int unmeasured_ = 0;
+  // Since the last checkpoint, if that had the state.
   std::optional<pb::Steps> steps_;
-
-  std::vector<traffic::Fix> unpacked_;
-  bool has_new_fixes_ = false;
-
-  Timeline timeline_;
-  const bool started_undated_;
-  bool has_new_batch_ = false;
+  // Since they were last taken, once a copy has been made.
+  std::optional<std::vector<Recorded>> recorded_;
 };
 
 }  // namespace kestrel::ingest

@@ -1,0 +1,58 @@
+# Followers: a takeover that changes no verdict
+
+## The problem
+
+A new owner started from a checkpoint. Under a large fleet that was only a summary, and in a replay at 4 M segments the new owner
+lost 48% of the jammed segments and invented as many. Under a small fleet it was the whole state, less who drove where, which
+[may not be stored](checkpoints.md#what-a-checkpoint-tells-of-drivers). Every drain, rebalancing and rolling restart paid the same price as a crash.
+
+## The invariant
+
+**Once a tracker has been restored, its state changes only by recorded steps**, of which there are four kinds: match the batches up
+to a coverage at a given time, end a round with the neighbours' news, take a new timeline, and take a new expectation.
+The owner builds each step and then carries it out with the same function that a follower calls, so there is no second way to match.
+A checkpoint's steps are the same messages. A copy is one more step, which changes nothing.
+
+A follower therefore only ever has a state that an owner has had. That makes the rest simple:
+
+- Steps that are lost with the owner need no care. Going on from an earlier step is what a steady owner does when its reads end elsewhere.
+- A follower that cannot go on keeps its state until a new copy is ready, and may still be promoted.
+- A planned move needs only the copy. The publisher did not change, as the last seal names the node that made it, and the view names the follower.
+- An owner that is restarted before it is missed copies from its follower.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A second owner that reads by itself | [Tried earlier](checkpoints.md#measured). It is not identical, and tripled the seals' bytes |
+| Whole checkpoints for every fleet | 100 to 200 MB/s at 6 M drivers, a replay of up to 30 s, and still without who drove where |
+| The owner sends the fixes with each step | Simplest, but all probes would cross zones once more. Not built |
+| The follower works out the week and vendors by itself | That depends on when blobs arrive, so it is not a function of steps. The expectation is sent in place of that, as a parcel |
+| A second, flatter format for copies, as in the prototype | Not needed. `Keeper`'s tables now grow by pieces of 1 MiB, and are turned into columns and compressed after the pause, part by part. A checkpoint has the same parts, redacted |
+| **One copy, and then the steps** | Chosen |
+
+The stored whole state stays for small fleets. Without it they would lose today's exactness after a power cut.
+
+## Finding out
+
+Each match names a hash of its batches, and each round a hash of all speeds, waits, evidence and places' dates. Other batches, as after a fork of the store, stop the
+follower before it changes anything. Another estimate makes it drop its state. Either way it copies again, at pauses that double up to 2 minutes, as each copy pauses the owner.
+The owner keeps steps for 45 s and knows nothing of its followers.
+
+Three things keep a new member of the state from being left out. Plain structs are listed by a structured binding, which stops compiling.
+`kept_members_test.py` fails if a class with a `keep` has a member that this does not name, unless the test says why. And `TrackerCopy` replaces the owner at every step.
+Hashed tables are saved in the order of their keys, so that tests can compare states byte for byte.
+
+## Who drove where, after a power cut
+
+With a copy in memory, nothing is left out. If every holder of the state is lost, exactness is **impossible** within [the limits on stored fixes](../docs/security.md#what-is-kept-about-drivers).
+Let two drivers swap their streets, and meet afterwards. The disk must then hold the same bytes for both pasts (`Privacy.ACheckpointDoesNotTellByWhichRoadsADriverCame`).
+Yet if one of them drives the first street afterwards, a steady owner counts one driver there in one past and two in the other (`Privacy.YetWhatASteadyOwnerLearnsDependsOnWhoDroveWhere`).
+No owner that starts from the disk can match both. A steady owner could forget as much every 30 s, but a car that circles would then count as many drivers in all estimates, and not just once after a power cut.
+On 90 random streets, three such starts moved no delay by a second. `kestrel_region_copied` says how an owner started.
+
+## What is left
+
+- `SteadySpeeds` is no part of the copy. It resumes from the last seal, which fails in a region of over 65,536 segments with overrides. The first seal there passes all small changes that were held back, up to 30 s early.
+- A follower does not lay out the border's overlay ahead, so a promotion still does that.
+- A map switch hands on only summaries, and the next map has no followers until it is committed.

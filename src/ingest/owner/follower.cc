@@ -1,0 +1,278 @@
+#include "ingest/owner/follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/scope_exit.h"
+#include "base/timers.h"
+#include "snapshot/dates.h"
+
+namespace kestrel::ingest {
+namespace {
+
+constexpr Duration kFollowTimeout = 10s;
+constexpr Duration kFollowPause = 200ms;
+// How long a new owner waits for a copy from a node that has stopped sealing.
+constexpr Duration kStuckSourcePatience = 1500ms;
+constexpr uint32_t kPartsAtOnce = 4;
+// A takeover waits for the job under way, so that stays short.
+constexpr size_t kMostTurnsInJob = 4;
+// The store would soon drop the batches that it has yet to read.
+constexpr Duration kMostBehind = 30s;
+// Each copy pauses the owner, so a follower that keeps losing track asks less and less often.
+constexpr Duration kLeastCopyPause = 2s;
+constexpr Duration kMostCopyPause = 2min;
+
+}  // namespace
+
+Follower::Follower(Workshop& shop, map::Map map, RegionId region)
+    : shop_(shop), map_(std::move(map)), region_(region) {}
+
+void Follower::follow(const std::string& url) {
+  if (std::exchange(url_, url) == url) return;
+  copy_pause_ = {};
+  listening_.emplace(shop_.loop);
+  if (!url.empty()) listening_->spawn(listen(url));
+}
+
+void Follower::add_to(cluster::pb::Report& all) {
+  const Duration elapsed = scope_.now() - std::exchange(last_report_, scope_.now());
+  cluster::pb::FollowerReport& report = *all.add_followed();
+  report.set_map(key_of_map(map_.id()).value);
+  report.set_region(region_.value);
+  report.set_load(static_cast<float>(busy_s_->exchange(0) / std::max(to_seconds(elapsed), 0.1)));
+  if (tracker_) report.set_lag_ms(to_ms(scope_.now() - as_of_));
+  report.set_copies(copies_);
+}
+
+net::Task<> Follower::listen(std::string url) {
+  while (true) {
+    Result<> going = error(Code::kUnavailable, "it waits for its turn to copy");
+    if (lineage_ != 0) {
+      going = co_await fetch_steps(url);
+      if (!going && going.error().code == Code::kOutOfRange) lose_track(going.error());
+    } else if (!shop_.is_copying && scope_.now() >= copied_ + copy_pause_) {
+      // A copy is in both nodes' memory twice for a moment, so a node takes one at a time.
+      shop_.is_copying = true;
+      const ScopeExit done{[&shop = shop_] { shop.is_copying = false; }};
+      going = co_await copy_from(url, kFollowTimeout);
+    }
+    if (!going) co_await listening_->sleep(kFollowPause);
+  }
+}
+
+pb::FollowRequest Follower::request_for(uint64_t lineage) const {
+  pb::FollowRequest request;
+  request.set_map(map_.id());
+  request.set_region(region_.value);
+  request.set_state_format(shop_.state_format);
+  request.set_lineage(lineage);
+  request.set_next(next_);
+  request.set_to_own(is_handing_over_);
+  return request;
+}
+
+net::Task<Result<>> Follower::copy_from(std::string url, Duration patience) {
+  const pb::FollowRequest request = request_for(0);
+  const Result<pb::FollowReply> reply = co_await listening_->call(url, kFollow, request, patience);
+  if (!reply) co_return error_of(reply);
+  if (reply->steps().empty()) co_return error(Code::kInternal, "its reply has no copy");
+  const Instant copied = scope_.now();
+  const bool is_soon = copied - copied_ < 2 * kMostCopyPause;
+  copy_pause_ = is_soon ? std::clamp(2 * copy_pause_, kLeastCopyPause, kMostCopyPause) : kLeastCopyPause;
+  copied_ = copied;
+  hear(*reply);
+  // The node has room for only one state of the region.
+  repeating_.reset();
+  reader_.reset();
+  job_.reset();
+  tracker_.reset();
+
+  Result<Parcel> parcel = co_await fetch_parcel(url, reply->lineage(), reply->first(), reply->steps(0).copy_parts());
+  if (!parcel) co_return error_of(parcel);
+  const auto loaded = std::make_shared<std::optional<Tracker>>();
+  auto job = [loaded, map = map_, region = region_, threads = shop_.workers.threads(), usual = shop_.usual,
+              turn = Replay::Turn{reply->steps(0), std::move(*parcel)}] {
+    return loaded->emplace(map, region, threads, snapshot::pb::Seal{}, Timeline{}, usual).repeat(turn);
+  };
+  is_loading_ = true;
+  const ScopeExit done{[this] { is_loading_ = false; }};
+  const Workers::Pace pace = is_handing_over_ ? Workers::Pace::kStarting : Workers::Pace::kOverdue;
+  const Result<> loading = co_await shop_.workers.run(shop_.loop, std::move(job), pace);
+  if (!loading) co_return loading;
+  tracker_ = {loaded, &**loaded};
+  as_of_ = copied;
+  ++copies_;
+  spdlog::info("region {} is copied from {} in {:.1f} s", region_, url, to_seconds(scope_.now() - copied));
+  if (is_handing_over_) co_return Result<>{};
+
+  lineage_ = reply->lineage();
+  next_ = reply->first() + 1;
+  replay_.emplace(tracker_->taken());
+  heard_.clear();
+  reader_.emplace(shop_.loop, shop_.lanes, region_, start_after(tracker_->taken(), {}));
+  repeating_.emplace(shop_.loop).spawn(repeat_steps());
+  co_return Result<>{};
+}
+
+net::Task<Result<>> Follower::fetch_steps(const std::string& url) {
+  const pb::FollowRequest request = request_for(lineage_);
+  const Result<pb::FollowReply> reply = co_await listening_->call(url, kFollow, request, kFollowTimeout);
+  if (!reply) co_return error_of(reply);
+  if (lineage_ == 0) co_return Result<>{};
+  hear(*reply);
+  reader_->select(reply->present().selection());
+  if (heard_.empty() && reply->steps().empty()) as_of_ = scope_.now();
+  if (!heard_.empty() && scope_.now() - heard_.front() > kMostBehind)
+    co_return error(Code::kOutOfRange, "it has fallen too far behind");
+  const Result<> taken = co_await take_steps(url, *reply);
+  has_work_.set({});
+  co_return taken;
+}
+
+net::Task<Result<>> Follower::take_steps(const std::string& url, const pb::FollowReply& reply) {
+  const Instant heard = scope_.now();
+  for (const pb::Step& step : reply.steps()) {
+    // Another node's copy changes nothing.
+    if (!step.has_copy_parts()) {
+      const uint32_t parts = step.timeline_parts() + step.expected_parts();
+      Result<Parcel> parcel = co_await fetch_parcel(url, reply.lineage(), next_, parts);
+      if (!parcel) co_return error_of(parcel);
+      replay_->add(step, std::move(*parcel));
+      heard_.push_back(heard);
+    }
+    ++next_;
+  }
+  co_return Result<>{};
+}
+
+net::Task<Result<Follower::Parcel>> Follower::fetch_parcel(const std::string& url, uint64_t lineage, uint64_t step,
+                                                           uint32_t parts) {
+  pb::GetPartRequest request;
+  request.set_map(map_.id());
+  request.set_region(region_.value);
+  request.set_lineage(lineage);
+  request.set_step(step);
+  std::deque<net::Future<Result<pb::GetPartReply>>> gets;
+  Parcel parcel;
+  while (parcel.size() < parts) {
+    for (; request.part() < parts && gets.size() < kPartsAtOnce; request.set_part(request.part() + 1))
+      gets.push_back(listening_->call(url, kGetPart, request, kFollowTimeout));
+    const net::Future<Result<pb::GetPartReply>> get = gets.front();
+    gets.pop_front();
+    Result<pb::GetPartReply> part = co_await get;
+    if (!part) co_return error_of(part);
+    parcel.push_back(std::move(*part->mutable_blob()));
+  }
+  co_return parcel;
+}
+
+void Follower::hear(const pb::FollowReply& reply) {
+  clock_.emplace(reply.present(), scope_.now());
+  log_.set_present(reply.present(), scope_.now());
+}
+
+void Follower::serve(const FollowCall& call) {
+  if (!tracker_ || !call.request().to_own()) return call.reply(error(Code::kNotFound, "the node is not the owner"));
+  log_.follow(call);
+  has_work_.set({});
+}
+
+net::Task<> Follower::repeat_steps() {
+  while (tracker_) {
+    std::vector<Replay::Turn> turns;
+    for (std::optional<Replay::Turn> turn; lineage_ != 0 && turns.size() < kMostTurnsInJob && (turn = replay_->next());)
+      turns.push_back(std::move(*turn));
+    const bool copies = turns.empty() && log_.wants_copy() && tracker_->can_copy();
+    if (!turns.empty() || copies) {
+      co_await run_job(std::move(turns), copies);
+    } else if (lineage_ != 0 && replay_->steps_left() > 0) {
+      co_await read_on();
+    } else {
+      has_work_ = {};
+      co_await has_work_;
+    }
+  }
+}
+
+net::Task<> Follower::read_on() {
+  const Result<> read = co_await reader_->read(log_.wants_copy());
+  if (!read || reader_->has_gap()) co_return lose_track({Code::kOutOfRange, "the probes that it needs are trimmed"});
+  replay_->add(reader_->take_reads(SIZE_MAX));
+}
+
+net::Task<> Follower::run_job(std::vector<Replay::Turn> turns, bool copies) {
+  const auto count = std::ssize(turns);
+  auto job = [&loop = shop_.loop, busy_s = busy_s_, tracker = tracker_, turns = std::move(turns), copies] {
+    const ScopeExit charge{[&, started = loop.now()] { *busy_s += to_seconds(loop.now() - started); }};
+    Result<> going;
+    for (auto turn = turns.begin(); going && turn != turns.end(); ++turn) going = tracker->repeat(*turn);
+    if (copies) tracker->record_copy();
+    return going;
+  };
+  // It yields to the node's owners, until it is overdue.
+  const Workers::Pace pace = copies ? Workers::Pace::kStarting : Workers::pace_at(scope_.now() - as_of_);
+  job_ = shop_.workers.run(shop_.loop, std::move(job), pace);
+  const Result<> outcome = co_await *job_;
+  note_outcome(outcome);
+  if (!outcome) co_return;
+  log_.add(tracker_->take_recorded());
+  if (count > 0) as_of_ = heard_[count - 1];
+  heard_.erase(heard_.begin(), heard_.begin() + count);
+}
+
+void Follower::note_outcome(const Result<>& outcome) {
+  job_.reset();
+  if (outcome) return;
+  if (outcome.error().code != Code::kAborted) tracker_.reset();
+  lose_track(outcome.error());
+}
+
+void Follower::lose_track(const Error& why) {
+  const auto level = tracker_ ? spdlog::level::info : spdlog::level::warn;
+  spdlog::log(level, "the follower of region {} needs a new copy: {}", region_, why.message);
+  lineage_ = 0;
+}
+
+net::Task<std::shared_ptr<Tracker>> Follower::hand_over(snapshot::pb::SealRequest request, Instant arrived,
+                                                        std::vector<std::string> urls) {
+  is_handing_over_ = true;
+  listening_.reset();
+  // The last owner may have sealed a round that this has yet to repeat.
+  const auto is_catching_up = [this] { return tracker_ && lineage_ != 0 && !heard_.empty(); };
+  for (const Instant until = scope_.now() + kStuckSourcePatience; is_catching_up() && scope_.now() < until;) {
+    shop_.lanes.live.hurry();
+    co_await scope_.sleep(timers::kLeaderTick);
+  }
+  repeating_.reset();
+  if (job_) {
+    const Result<> outcome = co_await *job_;
+    note_outcome(outcome);
+  }
+  const Duration period = std::chrono::milliseconds{request.hold_ms()} - timers::kOwnersHold;
+  const bool is_sealing = snapshot::moment_of(request).stamp - snapshot::made_at(request.previous()) < 2 * period;
+  for (auto url = urls.begin(); !can_meet(request, arrived) && url != urls.end(); ++url) {
+    const net::Future<Result<>> done;
+    listening_.emplace(shop_.loop).spawn(copy_to_own(*url, is_sealing ? kFollowTimeout : kStuckSourcePatience, done));
+    const auto is_alive = [&] {
+      const cluster::ViewPtr view = shop_.views.view();
+      return std::ranges::count(view->nodes(), *url, &cluster::pb::Node::url) != 0;
+    };
+    while (!done.ready() && (is_loading_ || is_alive())) co_await scope_.sleep(timers::kLeaderTick);
+    listening_.reset();
+  }
+  co_return can_meet(request, arrived) ? std::move(tracker_) : nullptr;
+}
+
+net::Task<> Follower::copy_to_own(std::string url, Duration patience, net::Future<Result<>> done) {
+  const Result<> copied = co_await copy_from(url, patience);
+  if (!copied) spdlog::info("region {} gets no copy from {}: {}", region_, url, copied.error().message);
+  done.set(copied);
+}
+
+// The state's dates must be of the request's time. And while it was cut off, others may have sealed for long.
+bool Follower::can_meet(const snapshot::pb::SealRequest& request, Instant arrived) {
+  return tracker_ && clock_->hear(request, arrived) &&
+         tracker_->reached() + kMostBehind >= checked_at(request.previous()).stamp;
+}
+
+}  // namespace kestrel::ingest

@@ -1,0 +1,98 @@
+#include "ingest/owner/step_log.h"
+
+#include "base/hash.h"
+#include "ingest/owner/checkpoint_format.h"
+
+namespace kestrel::ingest {
+namespace {
+
+// The store keeps the batches that they name for no longer.
+constexpr Duration kStepsKept = 45s;
+// From its last fetch.
+constexpr Duration kParcelKept = 10s;
+constexpr Duration kStepLogTick = 1s;
+
+net::Task<> reply_when_done(GetPartCall call, net::Future<Result<pb::GetPartReply>> packing) {
+  const Result<pb::GetPartReply> packed = co_await packing;
+  call.reply(packed);
+}
+
+}  // namespace
+
+StepLog::StepLog(net::Loop& loop, Workers& workers) : workers_(workers), scope_(loop) {
+  scope_.every(kStepLogTick, [this] { tidy(); });
+}
+
+StepLog::~StepLog() {
+  waiting_.insert(waiting_.end(), copiers_.begin(), copiers_.end());
+  for (const FollowCall& call : waiting_) call.reply(error(Code::kNotFound, "the node has given up the region"));
+}
+
+void StepLog::set_present(const snapshot::pb::SealRequest& request, Instant arrived) {
+  present_.set_stamp_ms(request.stamp_ms());
+  present_.set_unix_ms(request.unix_ms());
+  *present_.mutable_timeline() = request.timeline();
+  *present_.mutable_selection() = request.selection();
+  present_at_ = arrived;
+}
+
+void StepLog::add(std::vector<Recorded> steps) {
+  if (steps.empty()) return;
+  if (lineage_ == 0) lineage_ = hash64(present_.SerializeAsString(), scope_.now().time_since_epoch().count()) | 1;
+  for (Recorded& step : steps) {
+    const bool is_copy = step.step.has_copy_parts();
+    entries_.push_back({std::move(step), scope_.now(), scope_.now()});
+    if (!is_copy || copiers_.empty()) continue;
+    reply(copiers_.front(), end() - 1);
+    copiers_.pop_front();
+  }
+  for (const FollowCall& call : std::exchange(waiting_, {})) reply(call, call.request().next());
+}
+
+void StepLog::follow(const FollowCall& call) {
+  const pb::FollowRequest& request = call.request();
+  if (request.lineage() == 0) return copiers_.push_back(call);
+  if (request.lineage() != lineage_ || request.next() < first_ || request.next() > end())
+    return call.reply(error(Code::kOutOfRange, "the owner no longer has the steps since its copy"));
+  request.next() < end() ? reply(call, request.next()) : waiting_.push_back(call);
+}
+
+void StepLog::reply(const FollowCall& call, uint64_t from) const {
+  pb::FollowReply reply;
+  reply.set_lineage(lineage_);
+  reply.set_first(from);
+  for (uint64_t step = from; step < end(); ++step) *reply.add_steps() = entries_[step - first_].recorded.step;
+  snapshot::pb::SealRequest& present = *reply.mutable_present() = present_;
+  present.set_stamp_ms(present.stamp_ms() + to_ms(scope_.now() - present_at_));
+  present.set_unix_ms(present.unix_ms() + to_ms(scope_.now() - present_at_));
+  call.reply(reply);
+}
+
+void StepLog::get_part(const GetPartCall& call) {
+  const pb::GetPartRequest& request = call.request();
+  const bool is_kept = request.lineage() == lineage_ && request.step() >= first_ && request.step() < end();
+  Entry* const entry = is_kept ? &entries_[request.step() - first_] : nullptr;
+  const std::shared_ptr<const Keeper> parcel = is_kept ? entry->recorded.parcel : nullptr;
+  if (!parcel || request.part() >= parcel->parts())
+    return call.reply(error(Code::kOutOfRange, "the owner no longer has that part of its state"));
+  entry->fetched = scope_.now();
+  // A copy is as large as the state, and only the caller who asked for it fetches it.
+  if (++entry->parts_fetched == entry->recorded.step.copy_parts()) entry->recorded.parcel.reset();
+  auto job = [parcel, part = request.part()]() -> Result<pb::GetPartReply> {
+    pb::GetPartReply reply;
+    reply.set_blob(encode_part(*parcel, part));
+    return reply;
+  };
+  scope_.spawn(reply_when_done(call, workers_.run(scope_.loop(), std::move(job), Workers::Pace::kStarting)));
+}
+
+void StepLog::tidy() {
+  std::erase_if(copiers_, [this](const FollowCall& call) { return call.deadline() <= scope_.now(); });
+  for (const FollowCall& call : std::exchange(waiting_, {})) reply(call, call.request().next());
+  for (; !entries_.empty() && scope_.now() - entries_.front().made > kStepsKept; ++first_) entries_.pop_front();
+  for (Entry& entry : entries_) {
+    if (scope_.now() - entry.fetched > kParcelKept) entry.recorded.parcel.reset();
+  }
+}
+
+}  // namespace kestrel::ingest

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cluster/view_source.h"
+#include "ingest/owner/barrier_keeper.h"
+#include "ingest/owner/checkpoint_format.h"
+#include "ingest/owner/region_reader.h"
+#include "ingest/owner/throughput.h"
+#include "ingest/workers.h"
+#include "map/library.h"
+
+namespace kestrel::ingest {
+
+// What the owners and followers on one node share.
+struct Workshop {
+  const map::Library& maps;
+  net::Loop& loop;
+  store::StoreClient& store;
+  Workers& workers;
+  const cluster::ViewSource& views;
+  // For Seal::owner.
+  uint32_t node_hash = 0;
+  traffic::UsualSettings usual;
+  // As in cluster::pb::Report.
+  std::string state_format = state_format_for(usual);
+  ReadLanes lanes{loop, store};
+  Throughput throughput{workers.threads()};
+  // Whether a follower is taking a copy.
+  bool is_copying = false;
+  // The overrides that some owner is using.
+  std::map<store::BlobHash, OverrideSpeeds::weak_type> overrides;
+};
+
+}  // namespace kestrel::ingest

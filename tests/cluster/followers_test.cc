@@ -1,0 +1,91 @@
+// Which nodes follow the owners. All times are simulated.
+#include <gmock/gmock.h>
+
+#include "cluster/methods.h"
+#include "cluster/simulated_cluster.h"
+#include "cluster/status_text.h"
+
+namespace kestrel::cluster {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr int kRegionCount = 24;
+constexpr uint32_t kRegionSegments = 4'000'000;
+constexpr IdRange<RegionId> kEveryRegion{RegionId{0}, RegionId{kRegionCount}};
+
+// Six traffic nodes in three zones, each with the memory for so many regions.
+struct FollowedCluster : SimulatedCluster {
+  explicit FollowedCluster(uint64_t regions_in_memory, uint64_t seed = 1, bool has_followers = true)
+      : SimulatedCluster(seed, {.traffic = 6,
+                                .query = 3,
+                                .regions = kRegionCount,
+                                .largest_metro = kRegionCount * kRegionSegments,
+                                .largest_region = kRegionSegments,
+                                .zones = "abc",
+                                .owner_bytes = regions_in_memory * kRegionSegments * 100,
+                                .has_followers = has_followers}) {
+    world.run_for(40s);
+  }
+
+  std::string status() { return status_text(call("query-0", kStatus, {}).value(), kRegionCount); }
+  ptrdiff_t followed() const {
+    return std::ranges::count(view().layout().regions(), true, &pb::RegionPlacement::has_follower);
+  }
+  int most_on_a_node() const {
+    std::map<const pb::Node*, int> counts;
+    for (const RegionId region : kEveryRegion) {
+      for (const pb::Node* node : {view().owner(region), view().follower(region)}) counts[node] += node != nullptr;
+    }
+    return std::ranges::max(counts | std::views::values);
+  }
+};
+
+TEST(FollowerPlacement, TheFollowersOfALostZoneBecomeItsRegionsOwners) {
+  for (const uint64_t seed : simulation::seeds(3)) {
+    FollowedCluster cluster{20, seed};
+    EXPECT_THAT(cluster.status(), HasSubstr("24 of 24 regions have one\n"));
+    // The leader goes with it.
+    const std::string zone =
+        std::ranges::find(cluster.view().nodes(), cluster.view().controller(), &pb::Node::url)->zone();
+    std::vector<std::string> heirs;
+    for (const RegionId region : kEveryRegion) {
+      const pb::Node& owner = *cluster.view().owner(region);
+      const pb::Node& follower = *cluster.view().follower(region);
+      EXPECT_NE(owner.zone(), follower.zone());
+      heirs.push_back(owner.zone() == zone ? follower.name() : owner.name());
+    }
+    for (const pb::Node& node : cluster.view().nodes()) {
+      if (node.zone() == zone && node.role() != pb::QUERY) cluster.machine(node.name()).cut_power();
+    }
+    cluster.world.run_for(6s);
+    for (const RegionId region : kEveryRegion) EXPECT_EQ(cluster.view().owner(region)->name(), heirs[region.value]);
+    EXPECT_EQ(cluster.followed(), kRegionCount);
+  }
+}
+
+TEST(FollowerPlacement, FollowersHaveOnlyTheMemoryThatOwnersLeave) {
+  FollowedCluster cluster{7};
+  EXPECT_EQ(cluster.followed(), 12);
+  EXPECT_THAT(cluster.status(), HasSubstr("12 of 24 regions have one; each needs another traffic node"));
+  for (const char* name : {"traffic-0", "traffic-3"}) cluster.machine(name).cut_power();
+  cluster.world.run_for(5s);
+  for (const RegionId region : kEveryRegion) EXPECT_NE(cluster.view().owner(region), nullptr);
+  EXPECT_LE(cluster.most_on_a_node(), 7);
+}
+
+TEST(FollowerPlacement, ANodeOfAnotherBuildFollowsNoneAndIsFollowedByNone) {
+  FollowedCluster cluster{20};
+  cluster.conditions["traffic-0"].state_format = "another";
+  cluster.world.run_for(3s);
+  for (const RegionId region : kEveryRegion) {
+    const pb::Node* follower = cluster.view().follower(region);
+    EXPECT_EQ(follower == nullptr, cluster.view().owner(region)->name() == "traffic-0");
+    EXPECT_TRUE(follower == nullptr || follower->name() != "traffic-0");
+  }
+}
+
+TEST(FollowerPlacement, ThereAreNoneBelowTheirFeatureLevel) { EXPECT_EQ(FollowedCluster(20, 1, false).followed(), 0); }
+
+}  // namespace
+}  // namespace kestrel::cluster
