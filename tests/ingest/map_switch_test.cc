@@ -107,8 +107,9 @@ TEST_P(MapSwitch, AStandstillOutlastsARestartOfItsOwnersAndASwitch) {
   order(switch_order());
   ASSERT_TRUE(comes_to(new_));
   // Longer than any evidence stands, so the new owners must know these cars for the same ones.
-  world_.run_for(6min);
-  EXPECT_THAT(kmh_along_street(), testing::Each(testing::Lt(4)));
+  // Their speed falls in steps of two minutes, so this looks between two steps.
+  world_.run_for(7min);
+  EXPECT_THAT(kmh_along_street(), testing::Each(testing::Lt(3.5)));
 }
 
 // Cars that seem to have stopped later than those behind them look like a rank.
