@@ -491,14 +491,15 @@ class SecondLoss : public UnseenLostOrder {
 TEST_P(SecondLoss, StopsTheStoreThoughItsHolderHadRestartedAndWasRemoved) {
   lagging.cut_power();
   simulation::FaultyDisk::Contents volume;
-  // Until a restart falls between two snapshots, so that the volume lacks none.
+  // Until a restart and the closure both fall between two snapshots, so that the volume lacks none.
   for (int tries = 0; cluster.newest()->id() != lost_; ++tries) {
     ASSERT_LT(tries, 10);
+    ASSERT_TRUE(tries == 0 || remove(returning, "tunnel"));
     world.run_for(20s);
     volume = copy_volume_after_a_snapshot();
     restart(returning, 2s);
+    ASSERT_TRUE(close(returning, "tunnel", 7));
   }
-  ASSERT_TRUE(close(returning, "tunnel", 7));
   go_back_to(volume, true);
   remove_holder();
   EXPECT_THAT(closures(), ElementsAre("old"));
