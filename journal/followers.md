@@ -51,6 +51,26 @@ Yet if one of them drives the first street afterwards, a steady owner counts one
 No owner that starts from the disk can match both. A steady owner could forget as much every 30 s, but a car that circles would then count as many drivers in all estimates, and not just once after a power cut.
 On 90 random streets, three such starts moved no delay by a second. `kestrel_region_copied` says how an owner started.
 
+## Measured
+
+`bench/freshness --drivers 400000 --lead 75 --steady 30 --fault 28 --verdicts` on 3.9 M segments in 32 regions, with two traffic nodes. **This is one run each.**
+Both clusters ran at once on four cores of a machine with a load average of about 100, so trust only the ratios. The second column has the release's other changes too.
+
+| | 0.10.0 | With followers |
+|---|---|---|
+| From a kill until every region has a new seal on the query node, s | 10.5 | 6.8 |
+| Oldest answer then, s | 15.0 | 11.4 |
+| Traffic nodes' CPU, cores | 0.30 | 0.63 |
+| Their memory, GB | 1.25 | 2.59 |
+| Jams that went in 30 s with no fault | 212 of 284 | 202 of 282 |
+| Jams that went in the 30 s across the kill | 309 of 572 | 382 of 562 |
+
+So a follower costs about as much as its owner, and the aim of 3.5 s to the first seal was not shown.
+
+**The count of jams failed as a measure.** No jams were planted, and with no fault at all nearly three quarters of these marginal ones go in 30 s, which hides any effect of a takeover.
+Only an owner that stays, on the same steps, is a fair control. The tests have that, on small maps, and there no byte differs.
+`kestrel_follower_busy_threads` read 2.1, as it counts the time for which a yielding thread waits for a core.
+
 ## What is left
 
 - `SteadySpeeds` is no part of the copy. It resumes from the last seal, which fails in a region of over 65,536 segments with overrides. The first seal there passes all small changes that were held back, up to 30 s early.
