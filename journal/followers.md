@@ -41,6 +41,7 @@ The owner keeps steps for 45 s and knows nothing of its followers.
 
 Three things keep a new member of the state from being left out. Plain structs are listed by a structured binding, which stops compiling.
 `kept_members_test.py` fails if a class with a `keep` has a member that this does not name, unless the test says why. And `TrackerCopy` replaces the owner at every step.
+With `since_drop_ms_` taken out of the region's `keep`, that test, `TrackerCopy` and the simulated kills all failed.
 Hashed tables are saved in the order of their keys, so that tests can compare states byte for byte.
 
 ## Who drove where, after a power cut

@@ -116,7 +116,8 @@ void Keeper::load(std::span<uint8_t> bytes, size_t width) {
     const size_t size = std::min(bytes.size(), rows.size() - table.bytes_loaded);
     std::memcpy(bytes.data(), rows.data() + table.bytes_loaded, size);
     bytes = bytes.subspan(size);
-    if ((table.bytes_loaded += size) < rows.size()) break;
+    table.bytes_loaded += size;
+    if (table.bytes_loaded < rows.size()) break;
     rows = std::vector<uint8_t>{};
     table.bytes_loaded = 0;
     ++table.pieces_loaded;

@@ -78,7 +78,7 @@ std::string follower_of(const pb::RegionStatus& region) {
 
 std::string followers_text(const pb::Status& status) {
   const auto followed = std::ranges::count_if(status.regions(), is_followed);
-  const std::string count = fmt::format("{} of {} regions have one", followed, status.regions_size());
+  std::string count = fmt::format("{} of {} regions have one", followed, status.regions_size());
   const auto lacks_one = [](const pb::RegionStatus& one) { return one.follower().empty(); };
   if (std::ranges::none_of(status.regions(), lacks_one)) return count;
   return count + "; each needs another traffic node of the same build, with memory to spare";

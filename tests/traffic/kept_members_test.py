@@ -119,7 +119,8 @@ class KeptMembers(unittest.TestCase):
         self.assertEqual(sorted(found - known), [], "name these in their class's `keep`, or list them in this file")
 
     def test_a_new_member_is_noticed(self):
-        text = """class Gates { public: Gates(int n) : n_(n) {} int size() const { return n_; } void keep(Keeper& keeper);
+        text = """class Gates { public: Gates(int n) : n_(n) {} int size() const { return n_; }
+                  void keep(Keeper& keeper);
                   private: const Map& map_; int n_ = 0; std::map<int, std::pair<int, int>> passers_; float since_{}; };
                   void Gates::keep(Keeper& keeper) { keeper(n_); }"""
         self.assertEqual(list(left_out([text])), ["Gates::passers_", "Gates::since_"])
