@@ -37,7 +37,7 @@ struct FollowedCluster : SimulatedCluster {
     for (const RegionId region : kEveryRegion) {
       for (const pb::Node* node : {view().owner(region), view().follower(region)}) counts[node] += node != nullptr;
     }
-    return std::ranges::max(counts, {}, [](const auto& entry) { return entry.second; }).second;
+    return std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; })->second;
   }
 };
 
