@@ -144,6 +144,41 @@ TEST_F(ProgressRoundABlock, AStrayFixMovesNobodyAndAWrongTurnShows) {
   EXPECT_EQ(drive_to(at("BD", 0.4, 24)).current().problem(), "off_route");
 }
 
+// The way from a stray back to the road may point anywhere, so it must not be taken for the car's heading.
+TEST(Progress, TheFixAfterAStrayIsOnTheRouteWhereverThatLay) {
+  const test::Town town{"A---------B---------------------------------------C"};
+  Closures open{town.map(), {}};
+  const auto past_b = [&](double metres) { return point_on(town.map(), town.position("BC", metres / 2000), false); };
+  const v1::RouteRequest asked = asking_for({point_on(town.map(), town.position("AB", 0.1), false), past_b(1900)});
+  const v1::RouteResponse route = value_or_fail(open.solve<RouteJob>(asked));
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    Random random{seed};
+    const int step_s = 1 + static_cast<int>(random.below(8));
+    const double speed_m_s = random.chance(0.3) ? 0 : random.uniform(1, 10);
+    const Metres stray{random.uniform(-300, 300), random.uniform(100, 300)};
+    const bool has_token = seed % 2 == 0;
+    client::Journey journey = journey_on(town.map(), asked, route);
+    v1::Point with_trail;
+    v1::NavigateResponse reply;
+    constexpr int kStray = 4;
+    for (int fix = 0; fix <= kStray + 1; ++fix) {
+      const Plane plane{client::place_of(past_b(500 + fix * step_s * speed_m_s))};
+      // A phone that repeats its place exactly counts as frozen.
+      const Metres off = fix == kStray ? stray : Metres{0, random.uniform(-3, 3)};
+      const match::Fix now{kSetsOffMs + int64_t{1000} * fix * step_s, plane.to_coordinate(off)};
+      client::write_fix(now, with_trail);
+      v1::NavigateRequest request = journey.request_at(with_trail);
+      has_token ? request.mutable_position()->clear_trail() : request.clear_progress();
+      reply = value_or_fail(open.navigate(request));
+      if (has_token) journey.take(reply);
+      client::write_fix(now, *with_trail.add_trail());
+    }
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    ASSERT_EQ(reply.current().problem(), "");
+    EXPECT_NEAR(reply.current().distance_m(), 1400 - (kStray + 1) * step_s * speed_m_s, 2);
+  }
+}
+
 TEST(Progress, ADamagedOrForeignTokenIsAsGoodAsNone) {
   const map::Map map = test::make_map(test::grid_network(8, 8)), other_map = test::make_map(test::grid_network(8, 9));
   Closures town{map, {}};

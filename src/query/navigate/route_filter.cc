@@ -144,7 +144,10 @@ RouteFilter::Step RouteFilter::step_for(const match::Fix& fix) {
   const double moved_m = distance_between(before, step.at);
   const double bearing = std::atan2(before.east - step.at.east, before.north - step.at.north) / kRadiansPerDegree + 180;
   if (fix.heading < 0) {
-    if (moved_m > 2 * step.error_m && *step.elapsed_s <= kLongestStraightS) step.bearing = static_cast<float>(bearing);
+    // The way from a stray back to the road is not one that the car drove.
+    const bool may_follow_stray = !state_.on_route.empty() && state_.on_route.front().held_s > 0;
+    if (moved_m > 2 * step.error_m && *step.elapsed_s <= kLongestStraightS && !may_follow_stray)
+      step.bearing = static_cast<float>(bearing);
     step.most_heading_cost = kUnsureHeading;
   } else if (moved_m < std::min(step.error_m, kCreepingMS * *step.elapsed_s)) {
     step.most_heading_cost = kStandingHeading;
