@@ -75,6 +75,21 @@ TEST_P(WeekStudy, NoSealWaitsForALessonAndTheWeekIsThatOfAKeeperThatWaits) {
   }
 }
 
+// What the keeper has noticed of a road's change is in no week, so the study must hand it back.
+TEST_P(WeekStudy, RoadWorksThatOnlyLoneCarsShowAreNoticedAsByAKeeperThatWaits) {
+  pb::Week expected;
+  pb::Week week;
+  const Slot works_from = kMonday + 20 + static_cast<Slot>(random_() % 10);
+  for (Slot slot = kMonday; slot < works_from + 20; ++slot) {
+    const Lesson heard{{slot}, {{0, {slot < works_from ? 1.F : 4.F}, 1, 1}, {1, {1}, 1, 1}}};
+    expected = seal(at_once_, expected, {heard});
+    seal(beside_, week, {heard});
+    run_jobs();
+    week = seal(beside_, week, {});
+    ASSERT_EQ(week.SerializeAsString(), expected.SerializeAsString()) << slot - works_from;
+  }
+}
+
 TEST(EndedLesson, ItStaysInCheckpointsForSomeMinutesAndUntilTheOwnerHasReadIt) {
   const map::Map map = test::make_map(test::grid_network(3, 3));
   constexpr int64_t kEndMs = (kMonday + 1) * kSlotMs;

@@ -41,11 +41,27 @@ TEST(Glance, AgreesWithTheDecodedRequestAloneAndInABatch) {
          {in_both_encodings(client::kMatrix.path, matrix), in_both_encodings(client::kBatch.path, batch)}) {
       for (net::Request request : requests) {
         EXPECT_EQ(urgency_at_a_glance(request), right) << "seed " << seed;
-        // A body that is cut short may have any rank, but must not be read past its end.
+        // A body that is cut short may have any rank, but must not be read past its end. The sanitizers see that only
+        // if its memory ends there too.
         request.body.resize(random.below(request.body.size() + 1));
+        request.body.shrink_to_fit();
         EXPECT_NE(urgency_at_a_glance(request), Urgency::kExempt);
       }
     }
+  }
+}
+
+TEST(Glance, ARouteIsOrdinaryAloneAndInABatch) {
+  v1::RouteRequest route;
+  route.add_points()->set_lon(1);
+  route.add_points()->set_lon(2);
+  // In protobuf its fields then have the numbers of two sources and a target.
+  route.set_min_snapshot(10);
+  v1::BatchRequest batch;
+  *batch.add_calls()->mutable_route() = route;
+  for (const auto& requests :
+       {in_both_encodings(client::kRoute.path, route), in_both_encodings(client::kBatch.path, batch)}) {
+    for (const net::Request& request : requests) EXPECT_EQ(urgency_at_a_glance(request), Urgency::kOrdinary);
   }
 }
 
