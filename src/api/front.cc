@@ -107,7 +107,7 @@ template <typename In, typename Out>
 void relay(client::Balancer& balancer, const client::Destination& to, const net::Method<In, Out>& method,
            const In& request, const query::Context& context, const client::Effort& effort, query::Done<Out> done) {
   net::Request encoded = net::encode_request(method.path, request);
-  context.pass_on_in(encoded.headers);
+  context.pass_on_in(encoded.headers, effort.work > 0);
   balancer.send(to, std::move(encoded), effort, [done = std::move(done)](const Result<net::Response>& reply) {
     done(net::decode_response<Out>(reply));
   });
@@ -119,11 +119,13 @@ Instant ingest_deadline(const net::Exchange& exchange) {
   return std::min(exchange.deadline(), exchange.arrived() + kIngestPatience);
 }
 
-net::Request copy_of(const net::Request& original) {
+net::Request copy_of(const net::Exchange& exchange) {
+  const net::Request& original = exchange.request();
   net::Request request{.target = std::string{original.path()}, .body = original.body};
   for (const std::string_view name : {"Content-Type", "Content-Encoding"}) {
     if (const auto value = original.headers.find(name)) request.headers.add(name, *value);
   }
+  query::Context::of(exchange, query::Urgency::kOrdinary).pass_on_in(request.headers, false);
   return request;
 }
 
@@ -235,9 +237,10 @@ void Front::wait_for_lease(const net::Method<In, Out>& method, net::Exchange& ex
     const Instant now = own.scope.now();
     if (const Duration more = pause_of(own, context, now); more > 0ms)
       return wait_for_lease(method, exchange, request, std::move(context), std::move(done), more);
+    exchange.note_wait(now - context.admitted);
     context.arrived = now;
     queries_->admit(
-        exchange.loop(), context,
+        exchange, context,
         [this, &method, &exchange, &request, context, done = std::move(done)](const Result<Instant>& start) mutable {
           if (!start) return done(error_of(start));
           context.admitted = *start;
@@ -329,7 +332,7 @@ void Front::send_on(const net::Method<In, Out>& method, net::Exchange& exchange,
   if (!passes_as_it_is) return relay(own.balancer, replicas, method, request, context, effort, std::move(done));
   net::Request same{.target = original.target, .body = original.body};
   same.headers.add("Content-Type", net::kProtoType);
-  context.pass_on_in(same.headers);
+  context.pass_on_in(same.headers, effort.work > 0);
   own.balancer.send(replicas, std::move(same), effort,
                     [&exchange, done = std::move(done)](Result<net::Response> reply) mutable {
                       if (!reply || reply->headers.find("Content-Type") != net::kProtoType)
@@ -382,7 +385,7 @@ void Front::count(const net::Exchange& exchange, const v1::BatchRequest& batch,
       if (code == Code::kAborted) continue;  // It comes again, alone.
       status = status_of(code);
     }
-    counter.count(batch.calls(call).has_route() ? 1 : 0, status, took);
+    counter.count(batch.calls(call).has_route() ? 1 : 0, status, took, &exchange.caller());
   }
 }
 
@@ -403,7 +406,7 @@ void Front::forward_to_ingest(const net::ExchangePtr& exchange) {
   // A node or the client library tries the others itself, so no call goes round in a circle.
   const bool relays =
       queries_ != nullptr && (!exchange->session().multiplexed || original.headers.find(client::kPassOnHeader));
-  net::Request request = copy_of(original);
+  net::Request request = copy_of(*exchange);
   if (relays) request.headers.add(client::kRelayedHeader, "1");
   per_loop_.at(&exchange->loop())
       .to_ingest.send(relays ? client::Destination::ingest_or_relay() : client::Destination::ingest(),
@@ -447,7 +450,7 @@ void Front::forward_piece(const net::ExchangePtr& exchange) {
   if (!holders) return exchange->fail(holders.error());
   const client::Effort effort{
       .deadline = exchange->deadline(), .lane = query::lane_of_piece(exchange->request()), .persist = false};
-  net::Request piece = copy_of(exchange->request());
+  net::Request piece = copy_of(*exchange);
   piece.target = exchange->request().target;
   piece.headers.add(client::kRelayedHeader, "1");
   PerLoop& own = per_loop_.at(&exchange->loop());

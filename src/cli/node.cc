@@ -95,6 +95,7 @@ void add_timing(CLI::App& app, node::NodeOptions& node) {
               timers::kMaxSnapshotPeriod);
   add_seconds(app, "--stop-delay", node.stop_delay,
               "Seconds between failing /ready and closing the port, when stopping");
+  add_seconds(app, "--slow-call", node.server.slow_call, "Log queries and pushes that take this many seconds");
   add_seconds(app, "--degraded-after", node.query.degraded_after, "Query: the age in seconds that degrades an answer",
               snapshot::kDegradedAfter);
   // `answer` keeps calls with no floor going through any loss of the ingest majority. It is off, as those answers can
@@ -147,6 +148,7 @@ int run(const Options& options) {
   options.security.check_private(options.node.server.listen, node_urls);
   options.security.check_queries_guarded(options.node.server.listen);
   node::NodeOptions settings = options.node;
+  settings.callers_file = options.security.callers_file;
   settings.server.security = options.security.security();
   if (!advertised.empty())
     settings.server.security.allowed_hosts.push_back(value_or_fail(net::Address::parse(advertised)).host);

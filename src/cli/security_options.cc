@@ -21,13 +21,15 @@ struct FileOption {
 // positions and the secret from others on the network, so turn them on for any node beyond loopback. That gain is not
 // measured. TLS took a matching call's transport from 4.8 to 8.0 µs of a server's CPU. See journal/defaults.md and
 // journal/transport.md.
-constexpr std::array<FileOption, 8> kFileOptions{{
+constexpr std::array<FileOption, 9> kFileOptions{{
     {"--secret-file", &SecurityOptions::secret_file, "The secret that all nodes share; needed beyond loopback"},
     {"--previous-secret-file", &SecurityOptions::previous_secret_file, "After a change of the secret: the one before"},
     {"--query-token-file", &SecurityOptions::query_token_file, "A token that queries must present"},
     {"--ingest-token-file", &SecurityOptions::ingest_token_file,
      "A token for senders of probes, in place of the secret"},
     {"--admin-token-file", &SecurityOptions::admin_token_file, "A token for operators, in place of the secret"},
+    {"--callers-file", &SecurityOptions::callers_file,
+     "TOML that names callers, with their tokens and shares; changes need no restart"},
     {"--tls-cert", &SecurityOptions::certificate_file, "Speak only TLS, with this PEM certificate chain"},
     {"--tls-key", &SecurityOptions::key_file, "The certificate's PEM key"},
     {"--ca-file", &SecurityOptions::ca_file, "PEM certificates to check other nodes against; the system's by default"},
@@ -124,9 +126,9 @@ void SecurityOptions::check_private(const std::string& listen, const std::vector
 }
 
 void SecurityOptions::check_queries_guarded(const std::string& listen) const {
-  if (trusted_network || !query_token_file.empty() || address_of(listen).is_loopback()) return;
+  if (trusted_network || !query_token_file.empty() || !callers_file.empty() || address_of(listen).is_loopback()) return;
   refuse(fmt::format("listening on {} would show anyone on the network where drivers have just been", listen),
-         "give --query-token-file");
+         "give --query-token-file or --callers-file");
 }
 
 net::Security SecurityOptions::security() const {

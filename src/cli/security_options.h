@@ -45,6 +45,7 @@ struct SecurityOptions {
   std::string query_token_file;
   std::string ingest_token_file;
   std::string admin_token_file;
+  std::string callers_file;
   std::string certificate_file;
   std::string key_file;
   std::string ca_file;

@@ -7,6 +7,7 @@
 #include "cli/output.h"
 #include "cli/security_options.h"
 #include "cluster/launch/launcher.h"
+#include "node/callers_file.h"
 #include "prepare/build_map.h"
 #include "query/staging/label_keeper.h"
 #include "store/admin.h"
@@ -31,6 +32,8 @@ net::Task<Result<std::vector<std::string>>> list_members(net::Scope& scope, std:
 int up(const Options& options) {
   options.security.check_private(options.launch.host, {});
   options.security.check_queries_guarded(options.launch.host);
+  // Each node would refuse a broken file, but only in its own log.
+  if (!options.security.callers_file.empty()) const node::CallersFile checked{options.security.callers_file};
   StopSignals signals;
   cluster::LaunchOptions launch = options.launch;
   launch.program = this_program();

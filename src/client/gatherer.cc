@@ -49,9 +49,10 @@ Error decode_error(protozero::data_view message) {
 
 }  // namespace
 
-bool Gatherer::Group::takes(const Peer& to, const Effort& effort) const {
+bool Gatherer::Group::takes(const Peer& to, const net::Request& request, const Effort& effort) const {
   return peer == &to && work + effort.work <= kMostWork && effort.is_urgent() == first.is_urgent() &&
-         effort.floor == first.floor && std::chrono::abs(effort.deadline - first.deadline) <= kSameDeadline;
+         effort.floor == first.floor && std::chrono::abs(effort.deadline - first.deadline) <= kSameDeadline &&
+         request.headers.text() == attempts.front().request.headers.text();
 }
 
 void Gatherer::send(Peer& peer, net::Request request, const Effort& effort, Done done) {
@@ -59,7 +60,8 @@ void Gatherer::send(Peer& peer, net::Request request, const Effort& effort, Done
   // A burst makes many groups, of which only the last few can have room.
   constexpr ptrdiff_t kLookedAt = 64;
   const auto last = groups_.rbegin() + std::min(std::ssize(groups_), kLookedAt);
-  const auto found = std::find_if(groups_.rbegin(), last, [&](const Group& open) { return open.takes(peer, effort); });
+  const auto found =
+      std::find_if(groups_.rbegin(), last, [&](const Group& open) { return open.takes(peer, request, effort); });
   Group& group = found != last ? *found : groups_.emplace_back(Group{&peer, effort});
   group.work += effort.work;
   group.attempts.push_back({std::move(request), effort.deadline, std::move(done)});

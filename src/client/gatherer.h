@@ -12,8 +12,9 @@ namespace kestrel::client {
 // have got alone. It lies under the Balancer, so each call is still held back, hedged and retried by itself. Nothing
 // waits for company: requests leave at the end of their turn anyway. Belongs to one loop.
 //
-// Calls travel together only if they have the same urgency and floor, and the same deadline to a millisecond. One that
-// needs a second node, or whose batch is turned down for what it is, is sent again alone.
+// Calls travel together only if they have the same urgency, floor and headers, which name a relayed call's caller, and
+// the same deadline to a millisecond. One that needs a second node, or whose batch is turned down for what it is, is
+// sent again alone.
 class Gatherer {
  public:
   using Done = Callback<void(Result<net::Response>)>;
@@ -33,7 +34,7 @@ class Gatherer {
     Done done;
   };
   struct Group {
-    bool takes(const Peer& to, const Effort& effort) const;
+    bool takes(const Peer& to, const net::Request& request, const Effort& effort) const;
 
     Peer* peer = nullptr;
     Effort first;

@@ -11,6 +11,8 @@
 
 namespace kestrel::net {
 
+class Caller;
+
 // The calls to one route. A call's time runs from the arrival of its last byte to the queueing of its response.
 struct CallCounts {
   // The status under which a query is counted if its caller had gone before the response, whatever that was.
@@ -21,7 +23,9 @@ struct CallCounts {
 
   void add(const CallCounts& other);
 
+  // The unnamed caller's, and the others'.
   std::map<int, uint64_t> by_status;
+  std::map<std::pair<const Caller*, int>, uint64_t> by_caller_and_status;
   // Calls that took longer than the bound before, and no longer than their own. The last have no bound.
   std::array<uint64_t, kBounds.size() + 1> by_time{};
   double seconds = 0;
@@ -33,7 +37,7 @@ using CallCountsByRoute = std::map<std::string, CallCounts>;
 class CallCounter {
  public:
   // `route` is a small number, such as Router::Route::number.
-  void count(size_t route, int status, Duration took);
+  void count(size_t route, int status, Duration took, const Caller* caller = nullptr);
   // By route.
   std::vector<CallCounts> read() const;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "net/broken_off.h"
+#include "net/callers.h"
 #include "net/item_limit.h"
 #include "net/json.h"
 #include "net/unknown_fields.h"
@@ -40,6 +41,7 @@ Exchange::Exchange(Loop& loop, Request request, std::shared_ptr<Session> session
       call_(call),
       arrived_(arrived),
       timeout_(timeout_of(request_)),
+      caller_(&Caller::unnamed()),
       deliver_(std::move(deliver)) {}
 
 Exchange::~Exchange() {
@@ -53,7 +55,9 @@ Result<> Exchange::check_timeout() const {
 }
 
 void Exchange::respond(Response response) {
-  if (!answered_.exchange(true)) deliver_(std::move(response));
+  if (answered_.exchange(true)) return;
+  response.waited = waited_;
+  deliver_(std::move(response));
 }
 
 void Exchange::confirm_caller(Confirmed done) {

@@ -15,6 +15,8 @@
 
 namespace kestrel::net {
 
+class Caller;
+
 // May be kept, and answered later from any thread. Only the first answer counts, and an exchange that is dropped
 // unanswered answers `unavailable`.
 class Exchange {
@@ -36,6 +38,12 @@ class Exchange {
   Instant deadline() const { return arrived_ + timeout_.value_or(0s); }
   // Fails if that header is malformed. No handler gets such a request.
   Result<> check_timeout() const;
+
+  // The unnamed one, unless a server has set another.
+  Caller& caller() const { return *caller_; }
+  void set_caller(Caller& caller) { caller_ = &caller; }
+  // Adds to the time that the call has spent in queues. Only for the thread that has the call in hand.
+  void note_wait(Duration wait) { waited_ += wait; }
 
   void respond(Response response);
   void fail(const Error& error) { respond(error_response(error)); }
@@ -71,6 +79,8 @@ class Exchange {
   uint64_t call_;
   Instant arrived_;
   std::optional<Duration> timeout_;
+  Caller* caller_;
+  Duration waited_{};
   Callback<void(Response)> deliver_;
   Callback<void(Confirmed)> ask_caller_;
   std::optional<ByteBudget::Share> decoded_;

@@ -62,6 +62,8 @@ struct Response {
   int status = 200;
   Headers headers;
   std::string body;
+  // On a server, how long the call has spent in queues. See Tracing.
+  Duration waited{};
 };
 
 Response make_response(int status, std::string_view content_type, std::string body);

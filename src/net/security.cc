@@ -6,12 +6,12 @@
 #include <fstream>
 
 #include "base/line_reader.h"
+#include "net/callers.h"
 #include "net/excerpt.h"
 
 namespace kestrel::net {
 namespace {
 
-constexpr size_t kShortestToken = 16;
 constexpr std::string_view kLocalSecret = "the secret in ~/.local/state/kestrel/secret of the user who runs the node";
 
 std::string_view token_in(const Request& request) {
@@ -30,10 +30,14 @@ bool is_class_token(std::string_view presented, std::string_view token) {
   return is_token(without_mark(presented), without_mark(token));
 }
 
+std::optional<Callers::Grant> grant_for(std::string_view token, const Security& security) {
+  return security.callers ? security.callers->find_by_token(without_mark(token)) : std::nullopt;
+}
+
 bool has_any_token(const Request& request, const Security& security) {
   const std::string_view token = token_in(request);
   return is_class_token(token, security.query_token) || is_class_token(token, security.ingest_token) ||
-         is_class_token(token, security.admin_token) || is_token(token, security.secret);
+         is_class_token(token, security.admin_token) || is_token(token, security.secret) || grant_for(token, security);
 }
 
 // Nobody can register such a name on the internet.
@@ -86,9 +90,15 @@ bool is_token(std::string_view presented, std::string_view token) {
 Result<> Security::check(const Request& request, Access access) const {
   const std::string_view token = token_in(request);
   if (is_token(token, secret) || (access != Access::kNode && is_class_token(token, admin_token))) return {};
+  const std::optional<Callers::Grant> grant = grant_for(token, *this);
+  if (grant && grant->allows(access)) return {};
 
   const auto demand = [&](bool demanded, const std::string& own_token, std::string_view what) -> Result<> {
     if (is_class_token(token, own_token)) return {};
+    if (grant) {
+      return error(Code::kPermissionDenied, "the callers file does not let '{}' call {}", grant->caller->name(),
+                   excerpt(request.path()));
+    }
     const bool known = has_any_token(request, *this);
     if (!demanded) return known ? Result<>{} : check_not_from_another_site(request, access, *this);
     return error(known ? Code::kPermissionDenied : Code::kUnauthenticated,
@@ -101,10 +111,11 @@ Result<> Security::check(const Request& request, Access access) const {
       if (is_class_token(token, ingest_token)) return {};
       [[fallthrough]];
     case Access::kQuery:
-      return demand(!query_token.empty(), query_token, "the query token");
+      return demand(callers || !query_token.empty(), query_token,
+                    callers ? "a token that may query" : "the query token");
     case Access::kIngest:
-      return demand((!secret.empty() && !is_secret_local) || !ingest_token.empty(), ingest_token,
-                    "the ingest token or the cluster's secret");
+      return demand(callers || (!secret.empty() && !is_secret_local) || !ingest_token.empty(), ingest_token,
+                    callers ? "a token that may push" : "the ingest token or the cluster's secret");
     case Access::kAdmin:
       return demand(!secret.empty() || !admin_token.empty(), admin_token,
                     is_secret_local ? kLocalSecret : "the admin token or the cluster's secret");
@@ -115,7 +126,15 @@ Result<> Security::check(const Request& request, Access access) const {
 }
 
 bool Security::knows_caller(const Request& request) const {
-  return query_token.empty() || has_any_token(request, *this);
+  return (query_token.empty() && !callers) || has_any_token(request, *this);
+}
+
+Caller& Security::caller_of(const Request& request) const {
+  if (!callers) return Caller::unnamed();
+  const std::string_view token = token_in(request);
+  if (is_token(token, secret)) return callers->find_by_name(request.headers.find(kCallerHeader).value_or(""));
+  const std::optional<Callers::Grant> grant = grant_for(token, *this);
+  return grant ? *grant->caller : Caller::unnamed();
 }
 
 bool Security::presents_secret(const Request& request) const { return is_token(token_in(request), secret); }

@@ -11,6 +11,11 @@
 
 namespace kestrel::net {
 
+class Caller;
+class Callers;
+
+constexpr size_t kShortestToken = 16;
+
 enum class Access {
   kOpen,    // Anyone: health checks and static pages.
   kView,    // Where the nodes are: for those who may query, and for holders of the ingest token.
@@ -38,6 +43,8 @@ struct Credentials {
 struct Security {
   // Fails with `unauthenticated` or `permission_denied`.
   Result<> check(const Request& request, Access access) const;
+  // Whose call it is. A holder of the secret may name the caller for whom it passes a call on.
+  Caller& caller_of(const Request& request) const;
   bool presents_secret(const Request& request) const;
   // Whether the caller has any of the tokens, or needs none to query. Other callers are strangers.
   bool knows_caller(const Request& request) const;
@@ -54,6 +61,8 @@ struct Security {
   std::string query_token;
   // If empty, kIngest needs the admin token or the secret, because probes decide every answer.
   std::string ingest_token;
+  // If set, their tokens count too, and queries and pushes need some token.
+  std::shared_ptr<const Callers> callers;
   // A Server sets this. On loopback every caller without a token must use a name that no web site can point at the
   // server. Beyond it, only those must who may be a page.
   bool is_on_loopback = true;

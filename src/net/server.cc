@@ -144,6 +144,11 @@ class Listener : public std::enable_shared_from_this<Listener> {
     return service_.router->access_of(verb, path).value_or(Access::kQuery) != Access::kQuery;
   }
 
+  bool is_of_modest_caller(const Request& request) const {
+    const Caller& caller = service_.options.security.caller_of(request);
+    return caller.is_named() && !caller.is_pressing(loop_.now());
+  }
+
   bool has_room(Lobby::Rank rank) const {
     if (rank != Lobby::Rank::kMatching) return freest_worker().has_room();
     return std::ranges::any_of(
@@ -181,7 +186,8 @@ class Listener : public std::enable_shared_from_this<Listener> {
   Lobby lobby_{tcp::lobby_sockets(),
                {.is_exempt = std::bind_front(&Listener::is_exempt, this),
                 .has_room = std::bind_front(&Listener::has_room, this),
-                .let_in = std::bind_front(&Listener::hand_over, this)}};
+                .let_in = std::bind_front(&Listener::hand_over, this),
+                .is_of_modest_caller = std::bind_front(&Listener::is_of_modest_caller, this)}};
 };
 
 }  // namespace
@@ -236,7 +242,8 @@ CallCountsByRoute Server::calls() const {
   for (const Worker& worker : parts_->workers) {
     const std::vector<CallCounts> routes = worker.census.calls.read();
     for (size_t route = 0; route < routes.size(); ++route) {
-      if (!routes[route].by_status.empty()) sum[parts_->service.router->paths()[route]].add(routes[route]);
+      if (!routes[route].by_status.empty() || !routes[route].by_caller_and_status.empty())
+        sum[parts_->service.router->paths()[route]].add(routes[route]);
     }
   }
   return sum;

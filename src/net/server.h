@@ -36,6 +36,8 @@ struct ServerOptions {
   std::vector<std::string> monitoring_paths{"/live", "/metrics", std::string{kHealthCheckPath}};
   // How long a connection may go without sending a whole request or taking a response.
   Duration idle_timeout = 120s;
+  // A query or a push that takes this long is logged. It is a matching call's limit.
+  Duration slow_call = 300ms;
 };
 
 // A server of HTTP/1.1, HTTP/2 and gRPC on one port, with one loop for each thread.

@@ -93,12 +93,27 @@ void add_calls(Page& page, const net::CallCountsByRoute& calls) {
     for (const auto& [status, count] : counts.by_status) {
       page.add(count, {{"method", method_name(route)}, {"status", std::to_string(status)}});
     }
+    for (const auto& [key, count] : counts.by_caller_and_status) {
+      page.add(count,
+               {{"caller", key.first->name()}, {"method", method_name(route)}, {"status", std::to_string(key.second)}});
+    }
   }
   page.family(MetricType::Histogram, "kestrel_call_seconds",
               "From the arrival of a call to the queueing of its response");
   for (const auto& [route, counts] : calls) {
     page.add(0, {{"method", method_name(route)}}).histogram = histogram_of(counts);
   }
+}
+
+void add_callers(Page& page, const Vitals& vitals) {
+  if (vitals.is_callers_file_broken) {
+    page.gauge("kestrel_callers_file_broken", "1 while the callers file is broken, and the node keeps its old callers")
+        .add(*vitals.is_callers_file_broken);
+  }
+  if (vitals.self.role() != cluster::pb::QUERY) return;
+  page.family(MetricType::Counter, "kestrel_caller_cpu_seconds_total", "Time that threads have spent on queries");
+  page.add(to_seconds(net::Caller::unnamed().work()));
+  for (const net::Caller* caller : vitals.callers) page.add(to_seconds(caller->work()), {{"caller", caller->name()}});
 }
 
 void add_snapshot(Page& page, const Vitals& vitals, Instant now) {
@@ -209,6 +224,7 @@ std::string metrics_text(const Vitals& vitals, const net::CallCountsByRoute& cal
   Page page;
   add_process(page, vitals);
   add_calls(page, calls);
+  add_callers(page, vitals);
   if (vitals.snapshot) add_snapshot(page, vitals, now);
   if (vitals.report) {
     page.family(MetricType::Counter, "kestrel_starved_seconds_total", "Serving threads' wait for others' cores")

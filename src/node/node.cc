@@ -52,8 +52,9 @@ LargeMapOptions large_map_options(const NodeOptions& options) {
   return {options.whole_map_bytes, options.role != cluster::pb::INGEST, normal_urls(options.ingest_urls), as_a_tool};
 }
 
-net::ServerOptions server_options(const NodeOptions& options) {
+net::ServerOptions server_options(const NodeOptions& options, const CallersFile* callers_file) {
   net::ServerOptions server = options.server;
+  if (callers_file != nullptr) server.security.callers = callers_file->callers();
   // A traffic node's work is not on the server's threads.
   server.threads = options.role == cluster::pb::TRAFFIC ? 1 : options.threads;
   return server;
@@ -80,7 +81,8 @@ Node::Node(NodeOptions options)
     : cluster_(name_cluster_in(options.server.credentials)),
       stop_delay_(options.stop_delay),
       degraded_after_(options.query.degraded_after),
-      server_(server_options(options)),
+      callers_file_(options.callers_file.empty() ? nullptr : std::make_unique<CallersFile>(options.callers_file)),
+      server_(server_options(options, callers_file_.get())),
       map_folder_(options.map, options.ingest.data / "maps",
                   options.role == cluster::pb::INGEST ? options.ingest.budgets.reserve_bytes : 0,
                   large_map_options(options)),
@@ -173,6 +175,8 @@ void Node::complete_report(cluster::pb::Report& report) {
   report.set_stopping(stopping_);
   *report.mutable_symptoms() = symptoms_.totals();
   map_keeper_->add_to(report);
+  if (const std::string problem = callers_file_ ? callers_file_->problem() : ""; !problem.empty())
+    report.set_warning(report.warning().empty() ? problem : fmt::format("{}. Also, {}", report.warning(), problem));
   const std::lock_guard lock{report_mutex_};
   last_report_ = report;
   if (query_) arrival_.observe(*directory_.view(), directory_.self().name(), BootClock::now());
@@ -182,6 +186,10 @@ Vitals Node::vitals() const {
   Vitals vitals{
       .self = directory_.self(), .stopping = stopping_, .view = directory_.view(), .degraded_after = degraded_after_};
   vitals.map_pages = status_of_maps(map_folder_.library());
+  if (callers_file_) {
+    vitals.callers = callers_file_->callers()->all();
+    vitals.is_callers_file_broken = !callers_file_->problem().empty();
+  }
   if (query_) vitals.metric_bytes = query_->metric_bytes();
   if (query_) vitals.snapshot = query_->newest_snapshot();
   if (ingest_) {

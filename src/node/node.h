@@ -11,6 +11,7 @@
 #include "ingest/traffic_role.h"
 #include "net/server.h"
 #include "node/arrival.h"
+#include "node/callers_file.h"
 #include "node/drain_mark.h"
 #include "node/map_keeper.h"
 #include "node/map_server.h"
@@ -44,6 +45,8 @@ struct NodeOptions {
   // How long a node that is leaving fails /ready before it closes its port, for load balancers to notice.
   // HAProxy's stock checks take 6 s.
   Duration stop_delay = 10s;
+  // If set, it names the server's callers.
+  std::filesystem::path callers_file;
   net::ServerOptions server;
   // Only the role's own are used, and their credentials, threads and voter come from above.
   ingest::IngestOptions ingest;
@@ -80,6 +83,8 @@ class Node {
   Arrival arrival_;
   SymptomCounter symptoms_;
 
+  // May be null.
+  const std::unique_ptr<CallersFile> callers_file_;
   net::Router router_;
   net::Server server_;
   std::vector<net::Loop*> loops_;

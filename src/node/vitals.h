@@ -9,6 +9,7 @@
 #include "cluster/view.h"
 #include "ingest/intake/probe_counts.h"
 #include "map/paging/paged_file.h"
+#include "net/callers.h"
 #include "snapshot/snapshot.h"
 #include "store/replica.h"
 
@@ -33,6 +34,10 @@ struct Vitals {
   Duration degraded_after = snapshot::kDegradedAfter;
   // Of a query node: what its metrics take, besides the live one.
   std::optional<uint64_t> metric_bytes;
+  // The named ones.
+  std::vector<const net::Caller*> callers;
+  // Empty if the node has no such file.
+  std::optional<bool> is_callers_file_broken;
   // Null unless it is an ingest node.
   std::shared_ptr<const store::ReplicaStatus> store;
   ingest::ProbeCounts probes;

@@ -117,18 +117,19 @@ QueryRole::Worker& QueryRole::worker_on(const net::Loop& loop) const {
   return **std::ranges::find(workers_, &loop, [](const auto& worker) { return &worker->engine.loop(); });
 }
 
-void QueryRole::note_work(Worker& worker, const Context& context) {
+Duration QueryRole::note_work(Worker& worker, const Context& context) {
   const Duration cost = BootClock::now() - context.admitted + kTransportCost;
   worker.usual_cost += (cost - worker.usual_cost) / 64;
   worker.last_region = context.home.region;
   meter_.add(context.home.region, cost);
+  return cost;
 }
 
-void QueryRole::run_in_bulk(const net::Exchange& exchange, Context context, const Workload& workload, LargeWork work) {
+void QueryRole::run_in_bulk(net::Exchange& exchange, Context context, const Workload& workload, LargeWork work) {
   const BulkLane lane = costs_.lane_of(workload);
   const bool is_urgent = context.urgency >= Urgency::kMatching;
   // Their threads would take a third of the cores from the small calls.
-  if (!is_urgent && lane != BulkLane::kShort && worker_on(exchange.loop()).queue.is_overloaded()) {
+  if (!is_urgent && lane != BulkLane::kShort && worker_on(exchange.loop()).queue.is_overloaded_for(*context.caller)) {
     work(CallLine::overloaded(), context);
     return;
   }
@@ -137,14 +138,19 @@ void QueryRole::run_in_bulk(const net::Exchange& exchange, Context context, cons
                                                                : kBatchesGiveWayFor;
   if (!context.caller_gone) context.caller_gone = exchange.watch_caller();
   Pool& pool = pools_.at(static_cast<size_t>(lane));
-  pool.queue.add(context, std::chrono::duration_cast<Duration>(gives_way_for / context.caller->share),
-                 [this, &pool, context, workload, work = std::move(work)](const Result<size_t>& thread) mutable {
+  pool.queue.add(context, gives_way_for,
+                 [this, &pool, &exchange, since = BootClock::now(), context, workload,
+                  work = std::move(work)](const Result<size_t>& thread) mutable {
+                   context.admitted = BootClock::now();
+                   exchange.note_wait(context.admitted - since);
                    if (!thread) return void(work(error_of(thread), context));
                    Worker& worker = *pool.workers[*thread];
-                   context.admitted = BootClock::now();
                    run(worker, context, [&] {
                      const Duration start = processor_time_of_thread();
-                     if (work(&worker.engine, context)) costs_.note(workload, processor_time_of_thread() - start);
+                     const bool is_whole = work(&worker.engine, context);
+                     const Duration spent = processor_time_of_thread() - start;
+                     context.caller->add_work(spent);
+                     if (is_whole) costs_.note(workload, spent);
                    });
                  });
 }
@@ -154,12 +160,12 @@ template <typename In, typename Out, typename F>
 void QueryRole::take_piece(const net::Call<In, Out>& call, Home home, const Workload& workload, F work) {
   Context context = Context::of(call.exchange(), Urgency::kExempt);
   context.home = home;
-  admit(call.loop(), context, [this, call, context, workload, work](const Result<Instant>& start) mutable {
+  admit(call.exchange(), context, [this, call, context, workload, work](const Result<Instant>& start) mutable {
     if (!start) return call.reply(error_of(start));
     context.admitted = *start;
     if (!is_bulk(call.request())) {
       Worker& here = worker_on(call.loop());
-      return run(here, context, [&] { work(here.engine, context); });
+      return run_here(here, context, [&] { work(here.engine, context); });
     }
     run_in_bulk(call.exchange(), context, workload, [call, work](const Result<Engine*>& engine, const Context& own) {
       engine ? work(**engine, own) : call.reply(error_of(engine));

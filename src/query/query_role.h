@@ -59,14 +59,17 @@ class QueryRole {
     return answering ? answering->snapshot : nullptr;
   }
 
-  // The one step of admission, for a call that `loop` has read and has yet to decode. Calls `work(Result<Instant>)` on
-  // that loop, with the present time or with the reason why the call is refused. See CallQueue.
+  // The one step of admission, for a call that has been read but not decoded. Calls `work(Result<Instant>)` on its
+  // loop, with the present time or with the reason why the call is refused. See CallQueue. Here and below, the work
+  // must keep the exchange alive.
   template <typename F>
-  void admit(const net::Loop& loop, const Context& context, F work) {
-    Worker& here = worker_on(loop);
-    here.queue.add(context, [this, &here, work = std::move(work)](const Result<Instant>& start) mutable {
+  void admit(net::Exchange& exchange, const Context& context, F work) {
+    Worker& here = worker_on(exchange.loop());
+    here.queue.add(context, [this, &here, &exchange, arrived = context.arrived,
+                             work = std::move(work)](const Result<Instant>& start) mutable {
       // Placement must see the demand. A refused call's region is unknown, and the last answer's is a fair sample.
       if (!start) meter_.add(here.last_region, here.usual_cost);
+      exchange.note_wait((start ? *start : exchange.loop().now()) - arrived);
       work(start);
     });
   }
@@ -74,10 +77,10 @@ class QueryRole {
   // The rest is for a call that has been admitted, on the exchange's loop. `done` may be called on another thread.
   // See Engine::answer.
   template <typename In, typename Out>
-  void answer(const net::Exchange& exchange, const In& request, const Context& context, Done<Out> done) {
+  void answer(net::Exchange& exchange, const In& request, const Context& context, Done<Out> done) {
     if (!context.is_part && !client::is_bulk(request)) {
       Worker& here = worker_on(exchange.loop());
-      return run(here, context, [&] { here.engine.answer(request, context, std::move(done)); });
+      return run_here(here, context, [&] { here.engine.answer(request, context, std::move(done)); });
     }
     run_in_bulk(exchange, context, workload_of(request),
                 [&request, done = std::move(done)](const Result<Engine*>& engine, const Context& own) mutable {
@@ -91,7 +94,7 @@ class QueryRole {
   // the work, whose cost is then learned from.
   using LargeWork = Callback<bool(Result<Engine*>, const Context&)>;
   // For any large step of a call, such as decoding it or passing it on.
-  void run_in_bulk(const net::Exchange& exchange, Context context, const Workload& workload, LargeWork work);
+  void run_in_bulk(net::Exchange& exchange, Context context, const Workload& workload, LargeWork work);
 
  private:
   struct Worker {
@@ -109,16 +112,20 @@ class QueryRole {
   };
 
   Worker& worker_on(const net::Loop& loop) const;
-  // Dropping the call's `done` answers its caller if the work throws.
-  void run(Worker& worker, const Context& context, std::invocable auto work) {
+  // Dropping the call's `done` answers its caller if the work throws. Returns the time since it was admitted.
+  Duration run(Worker& worker, const Context& context, std::invocable auto work) {
     try {
       work();
     } catch (const std::exception& problem) {
       recover_from(problem, worker.engine.search());
     }
-    note_work(worker, context);
+    return note_work(worker, context);
   }
-  void note_work(Worker& worker, const Context& context);
+  // A serving thread gives way to no other, so the time that passes stands for its CPU time, which is dear to read.
+  void run_here(Worker& worker, const Context& context, std::invocable auto work) {
+    context.caller->add_work(run(worker, context, work));
+  }
+  Duration note_work(Worker& worker, const Context& context);
   template <typename In, typename Out, typename F>
   void take_piece(const net::Call<In, Out>& call, Home home, const Workload& workload, F work);
   template <typename In, typename Out>

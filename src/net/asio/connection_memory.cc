@@ -46,11 +46,16 @@ Result<> ConnectionMemory::hold_input(size_t bytes, Access access) {
 }
 
 // Nodes' calls go free, or clients could use up the nodes' allowance through the work that they cause.
-Result<ByteBudget::Share> ConnectionMemory::charge_call(const Request& request, Access access) const {
+Result<ByteBudget::Share> ConnectionMemory::charge_call(const Request& request, const Ticket& ticket) const {
+  const Access access = ticket.granted;
   const size_t bytes = kCallBytes + request.target.size() + request.headers.text().size() + request.body.capacity();
   const bool is_large = bytes > kFreeBytes;
   ByteBudget::Share share{is_large ? service_.allowances.from_clients : census_.small_calls, 0};
   if (access == Access::kNode || is_stranger() || share.try_set(bytes)) return share;
+  if (ticket.caller->is_named()) {
+    ByteBudget::Share own{ticket.caller->reserve(), 0};
+    if (own.try_set(bytes)) return own;
+  }
   if (is_large) return no_room_for_large_request();
   // Health checks, operators, and the calls with which nodes follow the view.
   const bool is_vital = access == Access::kOpen || access == Access::kAdmin ||

@@ -26,7 +26,7 @@ class ConnectionMemory {
   bool is_input_crowding() const { return input_ && input_access_ != Access::kNode && input_->is_crowded(); }
 
   // For a whole request, for as long as its handler keeps it.
-  Result<ByteBudget::Share> charge_call(const Request& request, Access access) const;
+  Result<ByteBudget::Share> charge_call(const Request& request, const Ticket& ticket) const;
   // For what a query takes once it is decoded. A small call of the usual shape takes nothing from it.
   ByteBudget::Share share_for_decoding(const Request& request) const;
 

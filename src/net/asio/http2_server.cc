@@ -228,7 +228,7 @@ void Http2Server::on_data(int32_t id, std::string_view bytes) {
 bool Http2Server::turn_away(Stream& stream) {
   const auto& ask = connection_.restraints().turn_away;
   const bool is_readable_query = stream.ticket.granted == Access::kQuery && !stream.ticket.is_compressed;
-  const Response* refusal = ask && is_readable_query ? ask(stream.request) : nullptr;
+  const Response* refusal = ask && is_readable_query ? ask(stream.request, *stream.ticket.caller) : nullptr;
   if (refusal == nullptr) return false;
   refuse(stream, *refusal);
   return has_turned_away_ = true;

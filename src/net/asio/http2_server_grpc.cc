@@ -27,7 +27,8 @@ const Headers& trailers_of(const Response& failed, std::optional<uint64_t> timeo
     last.trailers = grpc::trailers_of({last.error.code, last.error.message, wait, last.error.details});
     // "No route" is an answer, and names its snapshot in a field.
     failed.headers.for_each([](std::string_view name, std::string_view value) {
-      if (name.starts_with("Kestrel-") && !name.starts_with("Kestrel-Retry")) last.trailers.add(name, value);
+      if ((name.starts_with("Kestrel-") && !name.starts_with("Kestrel-Retry")) || Tracing::has_field(name))
+        last.trailers.add(name, value);
     });
   }
   return last.trailers;

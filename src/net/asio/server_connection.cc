@@ -183,6 +183,8 @@ void ServerConnection::fill_outbox(std::string& out) {
 std::optional<Response> ServerConnection::admit(const Request& request, Ticket& ticket, bool is_multiplexed) {
   session_->multiplexed.store(is_multiplexed, std::memory_order_relaxed);
   ticket.origin = origin_to_share_with(request, *service_.router, service_.options.security);
+  ticket.caller = &service_.options.security.caller_of(request);
+  ticket.tracing = Tracing::asked_by(request);
   if (ticket.origin != nullptr && is_preflight(request)) return preflight_response();
   recognize_caller(request);
   const ServerOptions& options = service_.options;
@@ -223,8 +225,11 @@ void ServerConnection::dispatch(Ticket ticket, Request request) {
     if (!body) return answer(ticket, error_response(body.error()));
     request.body = std::move(*body);
   }
-  Result<ByteBudget::Share> charge = memory_.charge_call(request, ticket.granted);
+  Result<ByteBudget::Share> charge = memory_.charge_call(request, ticket);
   if (!charge) return answer(ticket, error_response(charge.error()));
+  const Result<bool> is_counted = ticket.is_query_or_push() ? ticket.caller->begin_call() : false;
+  if (!is_counted) return answer(ticket, error_response(is_counted.error()));
+  ticket.is_counted = *is_counted;
   if (last_read() > last_progress_) loop().napper().note_read(last_progress_, last_read());
   ++unanswered_;
   last_progress_ = last_read();
@@ -236,6 +241,7 @@ void ServerConnection::dispatch(Ticket ticket, Request request) {
   has_queries_ |= is_query;
   const auto exchange = std::make_shared<Exchange>(loop(), std::move(request), session_, ticket.arrived,
                                                    way_back(ticket, std::move(*charge)), ticket.call);
+  exchange->set_caller(*ticket.caller);
   if (ticket.route->access == Access::kQuery) exchange->charge_to(memory_.share_for_decoding(exchange->request()));
   if (ticket.granted == Access::kAdmin) {
     exchange->confirm_caller_by([this, ticket, weak = weak_from_this()](Exchange::Confirmed done) {
@@ -243,6 +249,7 @@ void ServerConnection::dispatch(Ticket ticket, Request request) {
       self ? confirm_caller(loop(), self, *protocol_, ticket, std::move(done)) : done(caller_gone());
     });
   }
+  if (is_query && last_read() > exchange->deadline()) exchange->note_wait(last_read() - ticket.arrived);
   // A node that wakes from a pause finds thousands of these, and would pass them on for lack of a lease.
   if (is_query && last_read() > exchange->deadline() && exchange->check_timeout())
     return exchange->fail({Code::kDeadlineExceeded, "the call lay unread on this node until its deadline"});
@@ -255,9 +262,10 @@ void ServerConnection::dispatch(Ticket ticket, Request request) {
 Callback<void(Response)> ServerConnection::way_back(const Ticket& ticket, ByteBudget::Share charge) {
   // It runs only on the loop's thread, which the census outlives.
   auto deliver = [this, &calls = census_.calls, ticket, weak = weak_from_this()](Response response) {
+    if (ticket.is_counted) ticket.caller->end_call();
     if (const auto self = weak.lock()) return respond(ticket, std::move(response));
     if (ticket.granted == Access::kQuery)
-      calls.count(ticket.route->number, CallCounts::kAbandoned, BootClock::now() - ticket.arrived);
+      calls.count(ticket.route->number, CallCounts::kAbandoned, BootClock::now() - ticket.arrived, ticket.caller);
   };
   return [deliver = std::move(deliver), takes_gzip = ticket.takes_gzip, mailbox = loop().mailbox(),
           charge = std::move(charge)](Response response) mutable {
@@ -294,9 +302,15 @@ void ServerConnection::respond(const Ticket& ticket, Response response) {
     response = error_response({Code::kResourceExhausted, "too many large answers are waiting to be read", 1s});
   }
   const Duration took = now - ticket.arrived;
-  census_.calls.count(ticket.route != nullptr ? ticket.route->number : 0,
-                      is_abandoned(ticket, took) ? CallCounts::kAbandoned : response.status, took);
+  const size_t route = ticket.route != nullptr ? ticket.route->number : 0;
+  const int status = is_abandoned(ticket, took) ? CallCounts::kAbandoned : response.status;
+  census_.calls.count(route, status, took, ticket.caller);
+  if (took >= service_.options.slow_call && ticket.is_query_or_push()) {
+    service_.slow_calls.note(
+        {service_.router->paths()[route], *ticket.caller, status, took, response.waited, ticket.tracing.get()}, now);
+  }
   if (is_closed()) return;
+  if (ticket.tracing) ticket.tracing->add_to(response, took);
   has_last_answers_ |= service_.is_port_closed.load(std::memory_order_relaxed);
   attempt([&] { protocol_->write(ticket, std::move(response)); });
   if (is_closed()) return;

@@ -25,6 +25,7 @@ struct Service {
   const Router* router = nullptr;
   std::unique_ptr<asio::ssl::context> tls;
   Allowances allowances{options.max_receiving_bytes, options.max_unsent_bytes};
+  SlowCallLog slow_calls;
   // For each loop. See Overflow.
   size_t most_beyond_limit = 0;
   std::atomic<bool> leaving{false};

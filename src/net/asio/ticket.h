@@ -1,6 +1,8 @@
 #pragma once
 
+#include "net/callers.h"
 #include "net/router.h"
+#include "net/tracing.h"
 
 namespace kestrel::net {
 
@@ -15,6 +17,7 @@ struct Ticket {
                  max_body_bytes);
   }
   size_t max_inflated_bytes() const { return granted == Access::kOpen ? kLargestOpenBodyBytes : max_body_bytes; }
+  bool is_query_or_push() const { return granted == Access::kQuery || granted == Access::kIngest; }
 
   // The request's kCallHeader, or its HTTP/2 stream.
   uint64_t call = 0;
@@ -23,6 +26,10 @@ struct Ticket {
   bool is_paced = false;
   bool is_compressed = false;
   bool takes_gzip = false;
+  // It counts against its caller's max_in_flight.
+  bool is_counted = false;
+  Caller* caller = &Caller::unnamed();
+  std::shared_ptr<const Tracing> tracing;
   // The web site that may read the response.
   const std::string* origin = nullptr;
   const Router::Route* route = nullptr;

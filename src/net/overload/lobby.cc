@@ -3,22 +3,30 @@
 #include <algorithm>
 #include <utility>
 
-#include "net/http.h"
-
 namespace kestrel::net {
 namespace {
+
+// `name` is the field's name with the line break before it and the space after it. Gives nothing if it is absent.
+std::string_view field_in(std::string_view start, std::string_view name) {
+  for (size_t at = start.find('\r'); at != std::string_view::npos; at = start.find('\r', at + 1)) {
+    if (!equal_ignoring_case(start.substr(at, name.size()), name)) continue;
+    const std::string_view rest = start.substr(at + name.size());
+    return rest.substr(0, rest.find('\r'));
+  }
+  return {};
+}
+
+Request with_token_of(std::string_view start) {
+  Request request;
+  request.headers.add("Authorization", field_in(start, "\r\nauthorization: "));
+  return request;
+}
 
 // The body may be yet to come, so this goes by the size that the header announces, or by the points in a URL.
 bool may_be_matching_call(std::string_view start) {
   constexpr size_t kLargestTripBytes = 255;
-  constexpr std::string_view kLengthField = "\r\ncontent-length: ";
   if (start.starts_with("GET /")) return std::ranges::count(start.substr(0, start.find_first_of("?\r")), ';') > 1;
-  for (size_t at = start.find('\r'); at != std::string_view::npos; at = start.find('\r', at + 1)) {
-    if (!equal_ignoring_case(start.substr(at, kLengthField.size()), kLengthField)) continue;
-    const std::string_view rest = start.substr(at + kLengthField.size());
-    return parse_unsigned(rest.substr(0, rest.find('\r'))).value_or(0) > kLargestTripBytes;
-  }
-  return false;
+  return parse_unsigned(field_in(start, "\r\ncontent-length: ")).value_or(0) > kLargestTripBytes;
 }
 
 }  // namespace
@@ -68,12 +76,13 @@ bool Lobby::close_oldest() {
 
 // Connections that carry many calls are few, and are held back by other means.
 void Lobby::take_first_look(const Waiting& one) {
-  std::array<char, 1024> buffer;
+  std::array<char, 4096> buffer;
   const std::string_view start{buffer.data(), sockets_.peek(one.socket, buffer)};
   const std::string_view verb = start.substr(0, start.find(' '));
   const std::string_view target = start.substr(start.find(' ') + 1);
   if (verb == "PRI" || start.find(kCallHeader) != std::string_view::npos ||
-      host_.is_exempt(verb, target.substr(0, target.find_first_of(" ?")))) {
+      host_.is_exempt(verb, target.substr(0, target.find_first_of(" ?"))) ||
+      host_.is_of_modest_caller(with_token_of(start))) {
     return host_.let_in(one.socket);
   }
   const bool is_plain = verb == "POST" || verb == "GET";

@@ -6,7 +6,7 @@
 #include <span>
 #include <string_view>
 
-#include "base/clock.h"
+#include "net/http.h"
 
 namespace kestrel::net {
 
@@ -15,6 +15,7 @@ namespace kestrel::net {
 // An HTTP/1.1 caller that times out connects again. In an overload a loop would do nothing but start and close such
 // connections, and every call on it would time out. Here a caller that gives up costs the loops nothing.
 // Only queries are kept waiting, each rank for as long as the loops have no room for it, and the newest goes first.
+// Those of a named caller that keeps within its share are not, unless TLS hides its token.
 class Lobby {
  public:
   // By then a caller has sent its first bytes, which give its rank.
@@ -48,6 +49,8 @@ class Lobby {
     std::function<bool(Rank)> has_room;
     // Takes the socket over.
     std::function<void(int)> let_in;
+    // Whether a request, of which only the token is known, is from a named caller that has no part in the overload.
+    std::function<bool(const Request&)> is_of_modest_caller = [](const Request&) { return false; };
   };
 
   Lobby(Sockets sockets, Host host) : sockets_(std::move(sockets)), host_(std::move(host)) {}

@@ -7,6 +7,8 @@
 
 namespace kestrel::net {
 
+class Caller;
+
 // Of which kinds of query a loop has all the plain HTTP/1.1 callers that it can use. New ones wait in the Lobby.
 enum class Crowding : uint8_t { kNone, kOfTrips, kOfAllQueries };
 
@@ -31,9 +33,14 @@ struct Restraints {
   // In an overload, its plain calls are answered only when no others wait.
   bool is_benched = false;
 
+  // Whose call it brought last. For a while after that has changed, as on a balancer's connection, it is not held back,
+  // since that would make one caller pay for another's excess.
+  const Caller* last_caller = nullptr;
+  Instant has_several_callers_until;
+
   // The rest is for HTTP/2.
   // If set, it is asked before a query is decoded, and gives its refusal or null.
-  Callback<const Response*(const Request&)> turn_away;
+  Callback<const Response*(const Request&, Caller&)> turn_away;
   bool has_brought_trips = false;
   bool has_brought_matching = false;
   // About how many trips it brings in Channels::kReactionTime, as of the last one.

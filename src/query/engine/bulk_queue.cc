@@ -18,6 +18,7 @@ void BulkQueue::add_thread(net::Loop& loop) {
 }
 
 bool BulkQueue::goes_before(const Waiting& one, const Waiting& other, Instant now) const {
+  if (one.account->used != other.account->used) return one.account->used < other.account->used;
   const Duration later_by = one.since - other.since;
   return (now < losing_until_ ? -later_by : later_by) + one.gives_way_for < other.gives_way_for;
 }
@@ -29,16 +30,26 @@ BulkQueue::Waiting BulkQueue::take(std::vector<Waiting>::iterator call) {
   return taken;
 }
 
+BulkQueue::Waiting BulkQueue::take_last_of_greediest(Instant now) {
+  std::map<const net::Caller*, double> greed;
+  for (const Waiting& call : line_) greed[call.context.caller] += 1 / call.context.caller->share();
+  const net::Caller* const greediest = std::ranges::max_element(greed, {}, [](auto& one) { return one.second; })->first;
+  return take(std::ranges::max_element(line_, [&](const Waiting& a, const Waiting& b) {
+    return b.context.caller == greediest && (a.context.caller != greediest || goes_before(a, b, now));
+  }));
+}
+
 void BulkQueue::add(const Context& context, Duration gives_way_for, Work work) {
   std::unique_lock lock{mutex_};
   const Instant now = BootClock::now();
   const auto is_overdue = [now](const Waiting& call) { return now - call.since - call.gives_way_for > kSlowAfter; };
   const bool is_full = line_.size() >= loops_.size() * kMostInQuickLine ||
                        (line_.size() >= loops_.size() * kMostInSlowLine && std::ranges::any_of(line_, is_overdue));
-  line_.push_back({context, now, gives_way_for, std::move(work)});
+  FairTime::Account& account = accounts_[context.caller];
+  fair_time_.note_arrival(account, *context.caller);
+  line_.push_back({context, now, gives_way_for, std::move(work), &account});
   if (is_full) {
-    const Waiting last =
-        take(std::ranges::max_element(line_, [&](const auto& a, const auto& b) { return goes_before(a, b, now); }));
+    const Waiting last = take_last_of_greediest(now);
     lock.unlock();
     return last.work(
         tl::unexpected{Error{Code::kResourceExhausted, "too many large calls are waiting on this node", 1s}});
@@ -71,6 +82,7 @@ void BulkQueue::run_next(size_t thread) {
     idle_.push_back(thread);
   } else {
     next = take(std::ranges::min_element(line_, [&](const auto& a, const auto& b) { return goes_before(a, b, now); }));
+    fair_time_.note_lowest(*next->account);
   }
   lock.unlock();
   for (const Waiting& call : unwanted) {
@@ -80,6 +92,9 @@ void BulkQueue::run_next(size_t thread) {
   }
   if (!next) return;
   next->work(thread);
+  lock.lock();
+  FairTime::charge(*next->account, *next->context.caller, BootClock::now() - now);
+  lock.unlock();
   let_calls_in();
   loops_[thread]->post([this, thread] { run_next(thread); });
 }

@@ -1,18 +1,21 @@
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <vector>
 
 #include "query/engine/context.h"
+#include "query/engine/fair_time.h"
 
 namespace kestrel::query {
 
 // One line of large calls for several threads, so that none waits while a thread is free. A thread turns its loop
 // between two calls. Safe to share between threads. It must outlive the loops' runs.
 //
-// A call gives way to those that come within a time of its own, so cheap calls pass dear ones and yet every call's turn
-// comes. A call whose time is up or whose caller has gone is not run. While that keeps happening the newest goes first,
-// since each call would otherwise start just before it is given up.
+// Callers take turns by their shares (FairTime). Among one caller's, a call gives way to those that come within a time
+// of its own, so cheap calls pass dear ones and yet every call's turn comes. A call whose time is up or whose caller
+// has gone is not run. While that keeps happening the newest goes first, since each call would otherwise start just
+// before it is given up.
 class BulkQueue {
  public:
   // Gets the index of the loop that it runs on, or the reason why it is refused.
@@ -25,7 +28,8 @@ class BulkQueue {
 
   // Not once calls come.
   void add_thread(net::Loop& loop);
-  // Calls `work` once. If the line is full, the call that would run last is refused, which need not be this one.
+  // Calls `work` once. If the line is full, the last call of the caller with the most in it for its share is refused,
+  // which need not be this one.
   void add(const Context& context, Duration gives_way_for, Work work);
 
  private:
@@ -34,10 +38,12 @@ class BulkQueue {
     Instant since;
     Duration gives_way_for;
     Work work;
+    FairTime::Account* account;
   };
 
   bool goes_before(const Waiting& one, const Waiting& other, Instant now) const;
   Waiting take(std::vector<Waiting>::iterator call);
+  Waiting take_last_of_greediest(Instant now);
   std::vector<Waiting> take_unwanted(Instant now);
   void run_next(size_t thread);
 
@@ -45,6 +51,8 @@ class BulkQueue {
   std::mutex mutex_;
   // In no order.
   std::vector<Waiting> line_;
+  FairTime fair_time_;
+  std::map<const net::Caller*, FairTime::Account> accounts_;
   Instant last_loss_ = Instant::min();
   Instant losing_until_ = Instant::min();
   // The last has the warmest cache.

@@ -99,6 +99,15 @@ bool CallLine::is_plain_refusal_due(Instant now) const {
   return plain_.size() > kMostPlainCalls || wait_in(plain_, now) > (may_be_early ? kEarlyRefusalAfter : kLongestWait);
 }
 
+// For calls that are not benched. They hold no connection up, so while the line is calm they also wait out the matching
+// calls that a stall has left.
+Duration CallLine::longest_wait() const { return is_calm() ? kLongestWait + kLittleWork : kLongestWait; }
+
+bool CallLine::is_refusal_due(Instant now) const {
+  return limits_waits() &&
+         (is_plain_refusal_due(now) || std::max(wait_in(sharing_, now), wait_in(prompt_, now)) > longest_wait());
+}
+
 bool CallLine::refuse_one_if_due(Instant now) {
   if (!limits_waits()) return false;
   if (is_plain_refusal_due(now)) {
@@ -107,10 +116,8 @@ bool CallLine::refuse_one_if_due(Instant now) {
     take_first(plain_).work(overloaded());
     return true;
   }
-  // These hold no connection up, so while the line is calm they also wait out the matching calls that a stall has left.
-  const Duration longest = is_calm() ? kLongestWait + kLittleWork : kLongestWait;
   for (Calls* calls : {&sharing_, &prompt_}) {
-    if (wait_in(*calls, now) <= longest) continue;
+    if (wait_in(*calls, now) <= longest_wait()) continue;
     const Waiting call = take_first(*calls);
     call.work(now >= call.deadline ? expired() : overloaded());
     return true;

@@ -6,8 +6,8 @@
 
 namespace kestrel::query {
 
-// The calls of one urgency that wait on one loop. It decides which is answered next and which are refused, and does no
-// I/O. Its invariant is that the node's time goes to calls whose answers will still be of use.
+// One caller's calls of one urgency that wait on one loop. It decides which is answered next and which are refused, and
+// does no I/O. Its invariant is that the node's time goes to calls whose answers will still be of use.
 //
 // - It is *calm* while every call can be served in turn. A burst or a stall then costs no call that can wait.
 // - It is *losing* once callers keep giving up, or the measured cost of the waiting calls exceeds a newcomer's
@@ -60,6 +60,7 @@ class CallLine {
   // Call it in each turn, with the wait that calls have had where the line cannot see them. While it `holds`, an
   // overload does not end.
   void review(Duration unseen_wait, bool holds, Instant now);
+  bool is_refusal_due(Instant now) const;
   // Each of these ends one call. The first does so only if one has waited too long, and returns whether it did.
   bool refuse_one_if_due(Instant now);
   // Returns whether the call was worked on. The line must not be empty.
@@ -88,6 +89,7 @@ class CallLine {
   bool limits_waits() const { return !rules_.is_patient || !is_calm(); }
   Calls& place_for(net::Session& caller, Instant now);
   bool is_plain_refusal_due(Instant now) const;
+  Duration longest_wait() const;
   Waiting take_next(Instant now);
   Result<> check_is_wanted(const Waiting& call, Instant now) const;
   void note_loss(Instant now);

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <algorithm>
+
 #include "net/overload/channels.h"
 #include "query/engine/call_line.h"
+#include "query/engine/fair_time.h"
 
 namespace kestrel::query {
 
@@ -12,6 +15,9 @@ namespace kestrel::query {
 // CallLine of their urgency, and between slices the loop reads all that has come. So calls wait where they can be
 // ranked, dropped and counted, and not in their sockets, and pushes, leases and health checks are never far behind.
 // Matching calls go first, and leave the others 3% of the time.
+//
+// Each caller has lines of its own, and callers take turns by their shares (FairTime). So an overload is one caller's:
+// its calls are refused and its connections held back, while the lines of a caller within its share stay calm.
 //
 // A node that is behind cannot spare a packet for each slice. So answers leave with the next matching call's, or when
 // they have been held for a small share of the line's wait.
@@ -28,13 +34,16 @@ class CallQueue {
   template <typename F>
   void add(const Context& context, F work) {
     const Instant now = loop_.now();
-    const Result<bool> runs_at_once = admit(context, now);
+    Lines& lines = lines_of(*context.caller);
+    const Result<bool> runs_at_once = admit(lines, context, now);
     if (!runs_at_once) return work(error_of(runs_at_once));
     if (*runs_at_once) return work(now);
-    line_of(context.urgency).push(context, std::move(work), now);
+    fair_time_.note_arrival(lines.account, lines.caller);
+    lines.of(context.urgency).push(context, std::move(work), now);
   }
 
-  bool is_overloaded() const { return matching_.is_overloaded() || ordinary_.is_overloaded(); }
+  // Whether this caller's large calls must give way: to its own small calls, or to those of one with a greater share.
+  bool is_overloaded_for(const net::Caller& caller) const;
 
  private:
   // See Loop::end_round.
@@ -43,33 +52,73 @@ class CallQueue {
     size_t calls = 0;
   };
 
-  CallLine& line_of(Urgency urgency) { return urgency == Urgency::kMatching ? matching_ : ordinary_; }
-  bool is_empty() const { return matching_.is_empty() && ordinary_.is_empty(); }
+  // What is kept for one caller.
+  struct Lines {
+    explicit Lines(net::Caller& owner) : caller(owner) {}
+
+    CallLine& of(Urgency urgency) { return urgency == Urgency::kMatching ? matching : ordinary; }
+    bool is_empty() const { return matching.is_empty() && ordinary.is_empty(); }
+    bool is_calm() const { return matching.is_calm() && ordinary.is_calm(); }
+    bool is_overloaded() const { return matching.is_overloaded() || ordinary.is_overloaded(); }
+
+    net::Caller& caller;
+    FairTime::Account account;
+    // HAProxy gives a matching call 80 ms, and stock HTTP/1.1 pools have connections for about 100 ms of trips.
+    CallLine matching{{.long_wait = 50ms, .wait_in_overload = 25ms, .is_patient = true}};
+    CallLine ordinary{{.long_wait = 50ms, .wait_in_overload = 50ms, .is_patient = false}};
+    net::Channels channels;
+    // How long a call that may be held back waits at present, in its socket and here.
+    Duration wait{};
+    Instant last_matching_refusal;
+    Instant last_arrival;
+    bool is_active = false;
+  };
+
+  // A stretch of work between two readings.
+  struct Slice {
+    Urgency urgency;
+    // For lines that are calm, for the others, and for refusals.
+    Instant calm_end;
+    Instant end;
+    Instant end_of_refusals;
+  };
+
+  bool any_lines(auto holds) const {
+    return std::ranges::any_of(active_, [&](const Lines* lines) { return holds(*lines); });
+  }
+  bool is_empty() const {
+    return !any_lines([](const Lines& lines) { return !lines.is_empty(); });
+  }
+  bool has_matching_calls() const {
+    return any_lines([](const Lines& lines) { return !lines.matching.is_empty(); });
+  }
+  Lines& lines_of(net::Caller& caller);
   // Returns whether the call runs at once, unless it is refused.
-  Result<bool> admit(const Context& context, Instant now);
+  Result<bool> admit(Lines& lines, const Context& context, Instant now);
   // Returns whether there is room for the call.
-  bool note_arrival(net::Session& caller, Urgency urgency, Instant deadline, Instant now);
-  bool has_room_for(const net::Session& caller, Urgency urgency);
-  const net::Response* turn_away(net::Session& channel, const net::Request& request);
-  void hold_back(net::Session& caller, Urgency urgency, bool is_refused, Instant deadline, Instant now);
-  void review_channels();
+  bool note_arrival(Lines& lines, net::Session& session, Urgency urgency, Instant deadline, Instant now);
+  bool has_room_for(Lines& lines, const net::Session& session, Urgency urgency) const;
+  const net::Response* turn_away(Lines& lines, net::Session& channel, const net::Request& request);
+  void hold_back(Lines& lines, net::Restraints& channel, Urgency urgency, bool is_refused, Instant deadline,
+                 Instant now);
+  void review_channels(Lines& lines);
   void review_lines(Instant now);
   void start_turn(Instant now);
   void end_turn();
-  Duration matching_slice(Duration reading, bool is_round_over);
+  Slice matching_slice(Duration reading, bool is_round_over, Instant now);
   Duration ordinary_slice(const Round& round, size_t reads, Instant now) const;
+  // Gives the line that has the next turn in the slice, and its caller's lines. Gives nulls once the slice is over.
+  std::pair<Lines*, CallLine*> next_in(const Slice& slice, Instant now);
   // Returns the time at its end.
-  Instant run_slice(CallLine& line, Instant now, Duration length);
+  Instant run_slice(const Slice& slice, Instant now);
   void send_if_due(Instant now);
 
   net::Loop& loop_;
-  // HAProxy gives a matching call 80 ms, and stock HTTP/1.1 pools have connections for about 100 ms of trips.
-  CallLine matching_{{.long_wait = 50ms, .wait_in_overload = 25ms, .is_patient = true}};
-  CallLine ordinary_{{.long_wait = 50ms, .wait_in_overload = 50ms, .is_patient = false}};
-  net::Channels channels_;
-  // How long a call that may be held back waits at present, in its socket and here.
-  Duration wait_{};
-  Instant last_matching_refusal_;
+  // By the caller's number. Null for one that has not called.
+  std::vector<std::unique_ptr<Lines>> by_caller_;
+  // All that have calls waiting, are not calm, or have lately had a call.
+  std::vector<Lines*> active_;
+  FairTime fair_time_;
   // In a turn the loop does all that is ready.
   bool is_in_turn_ = false;
   Instant turn_start_;

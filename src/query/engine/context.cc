@@ -2,6 +2,7 @@
 
 #include "client/batches.h"
 #include "client/methods.h"
+#include "net/tracing.h"
 
 namespace kestrel::query {
 
@@ -13,15 +14,19 @@ Context Context::of(const net::Exchange& exchange, Urgency urgency) {
   context.is_gathered = is_batch && request.headers.find(client::kGatheredHeader);
   context.is_part = is_batch && request.headers.find(client::kPartHeader);
   context.urgency = urgency;
+  context.caller = &exchange.caller();
+  context.headers = &request.headers;
   context.arrived = context.admitted = exchange.arrived();
   context.session = &exchange.session();
   context.call = exchange.call();
   return context;
 }
 
-void Context::pass_on_in(net::Headers& headers) const {
-  if (is_gathered) headers.add(client::kGatheredHeader, "1");
-  if (is_part) headers.add(client::kPartHeader, "1");
+void Context::pass_on_in(net::Headers& passed, bool may_be_gathered) const {
+  if (caller->is_named()) passed.add(net::kCallerHeader, caller->name());
+  if (headers != nullptr && !may_be_gathered) net::Tracing::copy_ids(*headers, passed);
+  if (is_gathered) passed.add(client::kGatheredHeader, "1");
+  if (is_part) passed.add(client::kPartHeader, "1");
 }
 
 tl::unexpected<Error> abandoned() { return error(Code::kCanceled, "the caller is no longer waiting for this call"); }

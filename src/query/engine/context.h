@@ -5,6 +5,7 @@
 #include <atomic>
 #include <memory>
 
+#include "net/callers.h"
 #include "net/exchange.h"
 #include "query/staging/shelf.h"
 
@@ -22,20 +23,13 @@ enum class Urgency : uint8_t {
   kExempt,
 };
 
-// Whose call it is. So far every call is the unnamed caller's.
-struct Caller {
-  // While large calls wait, those of a caller with twice the share give way for half as long.
-  double share = 1;
-};
-inline constexpr Caller kUnnamedCaller;
-
 // The floor and the home region are known only once the request has been decoded.
 struct Context : Terms {
   static Context of(const net::Exchange& exchange, Urgency urgency);
 
   // Adds what another node needs to make the same context, besides the floor and the deadline, which have their own
-  // ways to travel.
-  void pass_on_in(net::Headers& headers) const;
+  // ways to travel. A call that may be gathered with others leaves its ids behind, as they would keep it apart.
+  void pass_on_in(net::Headers& passed, bool may_be_gathered) const;
   bool has_caller_gone() const { return caller_gone && caller_gone->load(std::memory_order_relaxed); }
 
   // A batch of calls that were made apart. One that needs another node gets `aborted`, and so holds up no other.
@@ -43,7 +37,9 @@ struct Context : Terms {
   // A part of a large batch. However small, it waits with the large calls, so that a burst holds up no single call.
   bool is_part = false;
   Urgency urgency = Urgency::kOrdinary;
-  const Caller* caller = &kUnnamedCaller;
+  net::Caller* caller = &net::Caller::unnamed();
+  // Those of its request, which lasts until it is answered. May be null.
+  const net::Headers* headers = nullptr;
   // When its last byte reached this machine, and when it was last admitted.
   Instant arrived;
   Instant admitted;
