@@ -95,7 +95,10 @@ void add_timing(CLI::App& app, node::NodeOptions& node) {
               timers::kMaxSnapshotPeriod);
   add_seconds(app, "--stop-delay", node.stop_delay,
               "Seconds between failing /ready and closing the port, when stopping");
-  add_seconds(app, "--slow-call", node.server.slow_call, "Log queries and pushes that take this many seconds");
+  app.add_option_function<uint32_t>(
+         "--slow-call-ms", [&node](uint32_t ms) { node.server.slow_call = ms * 1ms; },
+         "Log queries and pushes that take this long")
+      ->default_str(std::to_string(to_ms(node.server.slow_call)));
   add_seconds(app, "--degraded-after", node.query.degraded_after, "Query: the age in seconds that degrades an answer",
               snapshot::kDegradedAfter);
   // `answer` keeps calls with no floor going through any loss of the ingest majority. It is off, as those answers can

@@ -5,6 +5,7 @@
 #include "client/batches.h"
 #include "client/error_details.h"
 #include "client/methods.h"
+#include "net/callers.h"
 #include "simulation/world/world.h"
 #include "support/views.h"
 
@@ -103,6 +104,19 @@ TEST_F(Gathering, ALoneCallGoesAloneAndABurstGoesInSmallBatches) {
   call_together({2, 3, kHasNoRoute, 5, 6, 7, 8});
   EXPECT_THAT(singles, ElementsAre(1));
   EXPECT_THAT(batches, UnorderedElementsAre(ElementsAre(2, 3, kHasNoRoute, 5, 6), ElementsAre(7, 8)));
+}
+
+TEST_F(Gathering, RelayedCallsOfDifferentCallersStayApart) {
+  for (const int number : {1, 2, 3, 4}) {
+    v1::MatrixRequest request;
+    request.add_sources()->set_lon(number);
+    net::Request encoded = net::encode_request(kMatrix.path, request);
+    encoded.headers.add(net::kCallerHeader, number % 2 == 0 ? "even" : "odd");
+    client->program<Balancer>()->send(Destination::near(RegionId{0}, RegionId{0}), encoded, matching(),
+                                      [](const auto&) {});
+  }
+  world.run_for(300ms);
+  EXPECT_THAT(batches, UnorderedElementsAre(ElementsAre(1, 3), ElementsAre(2, 4)));
 }
 
 TEST_F(Gathering, CallsOfAnotherUrgencyFloorDeadlineOrRegionStayApart) {

@@ -58,7 +58,9 @@ struct LobbyTest : testing::Test {
            [this](int socket) {
              let_in.push_back(socket);
              open.push_back(socket);
-           }}};
+           },
+       .is_of_modest_caller =
+           [](const Request& request) { return request.headers.find("Authorization") == "Bearer modest"; }}};
 };
 
 TEST_F(LobbyTest, LetsTheNewestInWhileThereIsRoom) {
@@ -69,6 +71,13 @@ TEST_F(LobbyTest, LetsTheNewestInWhileThereIsRoom) {
   room = 1;
   lobby.review(kStart);
   EXPECT_THAT(let_in, ElementsAre(newest));
+}
+
+TEST_F(LobbyTest, ACallerWithNoPartInTheOverloadWaitsOnlyForTheFirstLook) {
+  arrive("POST /test/Echo HTTP/1.1\r\nAuthorization: Bearer greedy\r\n\r\n");
+  const int modest = arrive("POST /test/Echo HTTP/1.1\r\nAUTHORIZATION: Bearer modest\r\n\r\n");
+  lobby.review(kStart + Lobby::kFirstLook);
+  EXPECT_THAT(let_in, ElementsAre(modest));
 }
 
 TEST_F(LobbyTest, OnlyPlainCallsWaitLongAndNoneForEver) {

@@ -31,6 +31,30 @@ class BulkLine : public testing::Test {
   net::LoopThread first_{"first"};
 };
 
+TEST_F(BulkLine, ACallerThatFillsTheLineLosesItsOwnCallsAndAnothersGoesAlmostFirst) {
+  net::Caller modest{"modest", 1};
+  Context context = kPatient;
+  context.caller = &modest;
+  std::atomic<size_t> run = 0, refused = 0;
+  std::latch done{BulkQueue::kMostInQuickLine + 1};
+  for (size_t call = 0; call < BulkQueue::kMostInQuickLine; ++call) {
+    queue_.add(kPatient, 0s, [&](const Result<size_t>& thread) {
+      ++(thread ? run : refused);
+      done.count_down();
+    });
+  }
+  size_t run_before = SIZE_MAX;
+  queue_.add(context, 1h, [&](const Result<size_t>& thread) {
+    if (thread) run_before = run;
+    done.count_down();
+  });
+  free_.count_down();
+  done.wait();
+  first_.stop();
+  EXPECT_GE(refused, 1);
+  EXPECT_LE(run_before, 1);
+}
+
 TEST_F(BulkLine, ACallGivesWayOnlyToThoseThatComeInItsTime) {
   std::string order;
   std::latch done{4};

@@ -43,6 +43,7 @@ class CrowdedNode final : public net::Loop {
     Instant ended = Instant::max();
     bool is_answered = false;
     size_t number = 0;
+    net::Caller* caller = nullptr;
 
     bool is_served() const { return is_answered && ended <= made + kPatience; }
   };
@@ -58,11 +59,12 @@ class CrowdedNode final : public net::Loop {
   }
 
   // At random moments. A load of 1 is the node's capacity.
-  void offer(size_t crowd, Urgency urgency, double load, Duration start, Duration end) {
+  void offer(size_t crowd, Urgency urgency, double load, Duration start, Duration end,
+             net::Caller* caller = &net::Caller::unnamed()) {
     const double gap_s = to_seconds(answer_cost()) / load;
     for (Duration at = start; at < end; at += from_seconds(-std::log(1 - random_.uniform()) * gap_s)) {
       Client& client = crowds_[crowd][random_.below(crowds_[crowd].size())];
-      make(client, urgency, kStart + at, client.kind.retries);
+      make(client, urgency, kStart + at, client.kind.retries, caller);
     }
   }
 
@@ -140,15 +142,15 @@ class CrowdedNode final : public net::Loop {
     bool is_shut = false;
   };
 
-  void make(Client& client, Urgency urgency, Instant at, int retries) {
-    Call& call = calls.emplace_back(Call{.urgency = urgency, .made = at, .number = calls.size()});
+  void make(Client& client, Urgency urgency, Instant at, int retries, net::Caller* caller) {
+    Call& call = calls.emplace_back(Call{.urgency = urgency, .made = at, .number = calls.size(), .caller = caller});
     events_.emplace(call.made, [this, &client, &call] {
       client.unsent.push_back(&call);
       send_what_fits(client, call.made);
     });
     if (retries == 0) return;
     events_.emplace(at + kPatience, [=, this, &client, &call] {
-      if (call.ended > at + kPatience) make(client, urgency, at + kPatience, retries - 1);
+      if (call.ended > at + kPatience) make(client, urgency, at + kPatience, retries - 1, caller);
     });
   }
 
@@ -194,6 +196,7 @@ class CrowdedNode final : public net::Loop {
       now_ += kParseCost;
       Context context{{.deadline = arrived + (connection.client.kind.names_deadline ? kPatience : 1min)}};
       context.urgency = call->urgency;
+      context.caller = call->caller;
       context.arrived = arrived;
       context.session = &connection.session;
       context.call = call->number;

@@ -201,5 +201,58 @@ TEST(Overload, AllIsNormalTwoSecondsAfterAStallThoughCallersRetry) {
   }
 }
 
+struct TwoCallers {
+  explicit TwoCallers(double modest_share) { modest.set_limits({.share = modest_share}); }
+
+  net::Caller modest{"modest", 1};
+  net::Caller greedy{"greedy", 2};
+};
+
+std::vector<Call> calls_of(const net::Caller& caller, const CrowdedNode& node, Urgency urgency, Duration start = 0s) {
+  std::vector<Call> calls = node.made(urgency, start, kLength);
+  std::erase_if(calls, [&](const Call& call) { return call.caller != &caller; });
+  return calls;
+}
+
+double time_served(const std::vector<Call>& calls, const CrowdedNode& node) {
+  return to_seconds(std::ranges::count_if(calls, &Call::is_served) * node.answer_cost());
+}
+
+TEST(Shares, ACallerWithinItsShareLosesNoCallToAFloodWhichGetsTheRest) {
+  for (uint64_t seed = 0; seed < 2 * seeds(); ++seed) {
+    RandomCallers run{seed};
+    Random& random = run.random;
+    const double share = std::array{0.5, 1.0, 4.0, 400.0}[random.below(4)];
+    TwoCallers two{share};
+    const double load = 0.7 * share / (share + 1);
+    const auto any_urgency = [&] { return random.chance(0.7) ? Urgency::kMatching : Urgency::kOrdinary; };
+    const Urgency of_modest = any_urgency(), of_flood = any_urgency();
+    const size_t crowd = run.node.add(run.callers);
+    run.node.offer(crowd, of_flood, 1.2 + 4 * random.uniform(), 0s, kLength + 1s, &two.greedy);
+    // A balancer brings both callers' calls on the same connections.
+    const bool is_behind_balancer = run.callers.is_http2 && run.callers.count < 10 && random.chance(0.5);
+    const CrowdedNode::Callers own = random.chance(0.5) ? CrowdedNode::channels(4) : CrowdedNode::pools(4, 64);
+    run.node.offer(is_behind_balancer ? crowd : run.node.add(own), of_modest, load, 0s, kLength, &two.modest);
+    run.node.run();
+    EXPECT_LT(slowest_ms(calls_of(two.modest, run.node, of_modest)), 300) << "seed " << seed;
+    EXPECT_GT(time_served(calls_of(two.greedy, run.node, of_flood, kSettled), run.node),
+              0.5 * (1 - load) * to_seconds(kLength - kSettled))
+        << "seed " << seed;
+  }
+}
+
+TEST(Shares, TwoFloodsAreServedInProportion) {
+  CrowdedNode node{1ms};
+  TwoCallers two{3};
+  for (net::Caller* caller : {&two.modest, &two.greedy})
+    node.offer(node.add(CrowdedNode::pools(100, SIZE_MAX)), Urgency::kMatching, 2, 0s, kLength + 1s, caller);
+  node.run();
+  const auto time_of = [&](const net::Caller& caller) {
+    return time_served(calls_of(caller, node, Urgency::kMatching, kSettled), node) / to_seconds(kLength - kSettled);
+  };
+  EXPECT_NEAR(time_of(two.modest), 0.72, 0.06);
+  EXPECT_NEAR(time_of(two.greedy), 0.23, 0.06);
+}
+
 }  // namespace
 }  // namespace kestrel::query

@@ -14,6 +14,8 @@ tlsSecretName: ""
 # Off, as probes and tokens would cross that network in clear. See journal/containers.md.
 trustedNetwork: false
 
+# A further key of the first Secret, such as callers.toml, which holds a callers file. See docs/security.md.
+callersKey: ""
 # Makes a new cluster on install. Turn it off to restore a backup.
 init: true
 # Further flags for every `kestrel node`.

@@ -134,6 +134,9 @@ spec:
         {{- range list "secret" "query-token" "ingest-token" "admin-token" }}
         - --{{ . }}-file=/run/secrets/{{ . }}
         {{- end }}
+        {{- with $root.Values.callersKey }}
+        - --callers-file=/run/secrets/{{ . }}
+        {{- end }}
         {{- range $root.Values.nodeFlags }}
         - {{ quote . }}
         {{- end }}

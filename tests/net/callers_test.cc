@@ -1,0 +1,84 @@
+#include "net/callers.h"
+
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
+
+#include <sstream>
+
+#include "net/echo_server.h"
+#include "net/tracing.h"
+
+namespace kestrel::net {
+namespace {
+
+std::shared_ptr<Callers> two_callers(int64_t max_in_flight = 0) {
+  const auto callers = std::make_shared<Callers>();
+  callers->set(std::array{CallerSettings{"dispatch", {"one"}, {Access::kQuery}, 1, max_in_flight},
+                          CallerSettings{"desk", {"two"}, {Access::kAdmin, Access::kQuery}}});
+  return callers;
+}
+
+Request sent_with(const std::string& token, std::string_view claimed = "") {
+  Request request;
+  request.headers.add("Authorization", "Bearer " + token);
+  if (!claimed.empty()) request.headers.add(kCallerHeader, claimed);
+  return request;
+}
+
+TEST(Callers, TokenFilesStillWorkAsTheUnnamedCallerAndOnlyTheSecretNamesAnother) {
+  const Security security{.secret = "secret", .admin_token = "admin", .query_token = "query", .callers = two_callers()};
+  EXPECT_TRUE(security.check(sent_with("query"), Access::kQuery));
+  EXPECT_THAT(security.check(sent_with("two"), Access::kIngest), FailsWith(Code::kPermissionDenied, "'desk'"));
+  EXPECT_THAT(security.check(sent_with("two"), Access::kNode), FailsWith(Code::kPermissionDenied, "'desk'"));
+  EXPECT_THAT(security.check(sent_with("", "desk"), Access::kView), FailsWith(Code::kUnauthenticated, ""));
+  for (const auto& [token, name] : {std::pair{"secret", "desk"}, {"one", "dispatch"}, {"admin", ""}, {"query", ""}})
+    EXPECT_EQ(security.caller_of(sent_with(token, "desk")).name(), name) << token;
+  EXPECT_FALSE(security.caller_of(sent_with("secret", "not in this node's file")).is_named());
+}
+
+TEST(Callers, ACallerThatIsRemovedAndNamedAgainKeepsItsCallsInFlight) {
+  const auto callers = two_callers(1);
+  Caller& before = callers->find_by_name("dispatch");
+  EXPECT_TRUE(before.begin_call().value());
+  callers->set({});
+  EXPECT_FALSE(callers->find_by_token("one"));
+  callers->set(std::array{CallerSettings{"dispatch", {"new"}, {Access::kQuery}, 1, 1}});
+  EXPECT_FALSE(callers->find_by_token("new").value().caller->begin_call());
+  before.end_call();
+  EXPECT_TRUE(callers->find_by_name("dispatch").begin_call());
+}
+
+TEST(Callers, OneWhoseCallsFillTheMemoryLeavesRoomForAnothers) {
+  EchoServer echo{
+      {.security = {.secret = "secret", .query_token = "query", .callers = two_callers()}, .max_small_calls_bytes = 0}};
+  const std::string& url = echo.start();
+  EXPECT_THAT(LoopThread("unnamed", {"query"}).call(url, kEcho, text("a"), kPatience),
+              FailsWith(Code::kResourceExhausted, "too many calls"));
+  EXPECT_TRUE(LoopThread("named", {"one"}).call(url, kEcho, text("a"), kPatience));
+}
+
+TEST(Tracing, TheWaitIsToldApartFromTheWorkAndALongIdIsIgnored) {
+  Request request;
+  EXPECT_EQ(Tracing::asked_by(request), nullptr);
+  request.headers.add("kestrel-timing", "1");
+  request.headers.add("x-request-id", std::string(300, 'x'));
+  Response response{.waited = 1500us};
+  Tracing::asked_by(request)->add_to(response, 4ms);
+  EXPECT_EQ(response.headers.text(), "Server-Timing: queue;dur=1.500, work;dur=2.500\r\n");
+}
+
+TEST(SlowCallLog, KeepsToItsRateAndSaysHowManyItLeftOut) {
+  std::ostringstream lines;
+  const auto usual = spdlog::default_logger();
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("test", std::make_shared<spdlog::sinks::ostream_sink_mt>(lines)));
+  SlowCallLog log;
+  for (int call = 0; call < 10'000; ++call)
+    log.note({"/table/*", Caller::unnamed(), 200, 1s, 0s, nullptr}, Instant{1h} + call * 1ms);
+  spdlog::set_default_logger(usual);
+  EXPECT_EQ(std::ranges::count(lines.str(), '\n'), SlowCallLog::kLinesInABurst + 9);
+  EXPECT_THAT(lines.str(), testing::HasSubstr("999 slow calls before it"));
+}
+
+}  // namespace
+}  // namespace kestrel::net
