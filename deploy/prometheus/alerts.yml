@@ -126,6 +126,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or not ready"
 
+      - alert: KestrelCallersFileBroken
+        expr: kestrel_callers_file_broken == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps its old callers, and would not start again, as its callers file is broken"
+
       - alert: KestrelMapMissing
         expr: kestrel_map_held{state!="previous"} == 0
         for: 10m

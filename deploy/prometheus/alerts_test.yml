@@ -154,6 +154,16 @@ tests:
           - {labels: '{alertname="KestrelMatrixSlow"}', value: 1}
           - {labels: '{alertname="KestrelRegionUnserved"}', value: 1}
 
+  - name: a callers file is saved with a mistake
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_callers_file_broken{instance="a"}', values: 0x5 1x9}
+    promql_expr_test:
+      - {eval_time: 5m, expr: *firing}
+      - eval_time: 10m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="KestrelCallersFileBroken"}', value: 1}]
+
   - name: a node loses its core to its neighbours, and its callers give up
     interval: 1m
     input_series:

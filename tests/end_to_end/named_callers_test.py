@@ -15,7 +15,7 @@ from urllib.parse import urlsplit
 
 import grpc
 from balancers import start_haproxy, start_nginx
-from harness import KESTREL, PATIENCE_S, ClusterTest, as_admin, connect, free_ports, post, run, stop, wait_for
+from harness import KESTREL, PATIENCE_S, ClusterTest, as_admin, connect, free_ports, get, post, run, stop, wait_for
 
 CALLERS = """
 [[caller]]
@@ -162,12 +162,7 @@ class NamedCallers(ClusterTest):
         for offset, start in enumerate([start_haproxy, start_nginx]):
             process, urls = start(Path(KESTREL).parent, self.folder, port + offset, [urlsplit(self.url).netloc])
             self.addCleanup(stop, process)
-
-            def is_up():
-                with contextlib.suppress(ConnectionError):
-                    return post(urls["http"], "Route", self.trip, headers=bearer(DISPATCH))[0] == 200
-
-            wait_for("the balancer", is_up)
+            wait_for("the balancer", lambda: get(urls["http"] + "/ready")[0] == 200)
             yield urls
 
     def assert_traced(self, fields):
