@@ -106,10 +106,8 @@ void add_calls(Page& page, const net::CallCountsByRoute& calls) {
 }
 
 void add_callers(Page& page, const Vitals& vitals) {
-  if (vitals.is_callers_file_broken) {
-    page.gauge("kestrel_callers_file_broken", "1 while the callers file is broken, and the node keeps its old callers")
-        .add(*vitals.is_callers_file_broken);
-  }
+  page.gauge("kestrel_callers_file_broken", "1 while the callers file is broken, and the node keeps its old callers")
+      .add(vitals.is_callers_file_broken);
   if (vitals.self.role() != cluster::pb::QUERY) return;
   page.family(MetricType::Counter, "kestrel_caller_cpu_seconds_total", "Time that threads have spent on queries");
   page.add(to_seconds(net::Caller::unnamed().work()));

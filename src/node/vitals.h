@@ -36,8 +36,7 @@ struct Vitals {
   std::optional<uint64_t> metric_bytes;
   // The named ones.
   std::vector<const net::Caller*> callers;
-  // Empty if the node has no such file.
-  std::optional<bool> is_callers_file_broken;
+  bool is_callers_file_broken = false;
   // Null unless it is an ingest node.
   std::shared_ptr<const store::ReplicaStatus> store;
   ingest::ProbeCounts probes;
