@@ -66,6 +66,8 @@ class Trace {
   void set_trust(const Trust& trust);
   // Takes the car to stand, whatever its speed was.
   void halt() { motion_.correct_speed(0); }
+  // Call it after a trace's first move, if that gave no speed and one is known from elsewhere.
+  void expect_speed(float m_s) { motion_.correct_speed(m_s); }
   // Forgets only from where it came to its latest fix.
   void forget_way() { credit_.forget_way(); }
 

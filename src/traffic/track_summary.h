@@ -12,7 +12,15 @@ namespace kestrel::traffic {
 
 // How far a driver's device can be believed, and whether its car was driving.
 struct DeviceSummary {
-  enum Flag : uint8_t { kIsSlowed = 1, kHasDrivenUp = 2, kIsHeardStanding = 4, kHaltedOnTheSpot = 8 };
+  enum Flag : uint8_t {
+    kIsSlowed = 1,
+    kHasDrivenUp = 2,
+    kIsHeardStanding = 4,
+    kHaltedOnTheSpot = 8,
+    // The car will have passed through its segment when it leaves it, and surely so if it was seen to enter.
+    kIsPassing = 16,
+    kSawEntry = 32
+  };
   bool operator==(const DeviceSummary&) const = default;
   // Releases up to 0.10.0 stored nothing of this.
   bool is_known() const { return error_eighths != 0; }
@@ -25,6 +33,10 @@ struct DeviceSummary {
   int16_t heading_doubt = 0;
   int16_t old_for_s = 0;
   int16_t flags = 0;
+  // With kIsPassing, how long the car has been on its segment.
+  int16_t entered_s = 0;
+  // As best known, from its fixes' own speeds or else from their places.
+  int16_t speed_m_s = 0;
 };
 
 // The sums of the HoldMeter and the LossMeter of a car that is slow, or has lately lost time. Those classes explain

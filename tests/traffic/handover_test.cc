@@ -232,7 +232,7 @@ TEST(Handover, ANewOwnerChangesNoVerdict) {
 }
 
 TEST(Handover, NorInTunnelsOrKerbLanesOrAfterAMinuteWithNone) {
-  constexpr std::array<uint64_t, 3> kStillChanged{17, 101, 143};
+  constexpr std::array<uint64_t, 2> kStillChanged{17, 101};
   for (uint64_t seed = 0; seed < kSeeds; ++seed) {
     SCOPED_TRACE(seed);
     const std::string changed = changed_verdicts(seed, false);

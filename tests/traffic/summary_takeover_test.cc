@@ -78,5 +78,44 @@ TEST(SummaryTakeover, ACreepingCarsSpellGoesOnAsIfNothingHadHappened) {
   }
 }
 
+// The owner changes as the passer comes onto the held car's segment, while it is on it, or as it leaves. GPS error
+// makes even a steady owner miss one passer in 200.
+TEST(SummaryTakeover, ACarThatIsPassingAnotherStillOvertakesIt) {
+  uint64_t missed = 0;
+  for (uint64_t seed = 0; seed < seed_count(100); ++seed) {
+    Random random{seed};
+    const Road road = random.chance(0.5) ? kMain : kSideStreet;
+    Street street{road};
+    street.halt(0, 200);
+    constexpr int kChangesS = 300;
+    const Car phone{.every_s = random.uniform(1, 6), .has_sensors = random.chance(0.7)};
+    street.drive(street.free_flow(), kChangesS - random.uniform(950, 1250) / road.m_s(), phone);
+    street.run_until(kChangesS);
+    random.chance(0.5) ? street.take_over() : street.switch_maps();
+    street.run_until(kChangesS + 60);
+    missed += street.estimate().spells.at(0).overtakers == 1 ? 0 : 1;
+  }
+  EXPECT_LE(missed, seed_count(100) / 20);
+}
+
+// The other car joins from a side street, just ahead of the one that stands.
+TEST(SummaryTakeover, ACarThatIsFirstHeardBeyondAStandstillHasNotPassedIt) {
+  for (uint64_t seed = 0; seed < seed_count(40); ++seed) {
+    Random random{seed};
+    Scene scene{
+        "A---B---C---D\n"
+        "        |\n"
+        "        E",
+        main_roads()};
+    scene.add({.route = "ABCD", .phases = {{15, 46}, {0, 300}}});
+    constexpr int kChangesS = 200;
+    scene.add({.route = "ECD", .start_s = kChangesS - random.uniform(8, 18), .every_s = random.uniform(1, 8)});
+    scene.run_until(kChangesS);
+    scene.take_over();
+    scene.run_until(kChangesS + 30);
+    EXPECT_EQ(scene.estimate().spells.at(0).overtakers, 0) << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::traffic

@@ -11,7 +11,7 @@ using traffic::DeviceSummary;
 using traffic::KnownDriver;
 
 // The sizes are part of the format, and `bit_cast` checks them.
-using DeviceRow = std::array<int16_t, 5>;
+using DeviceRow = std::array<int16_t, 7>;
 using SlowingRow = std::array<int16_t, 22>;
 using RhythmRow = std::array<uint8_t, 16>;
 

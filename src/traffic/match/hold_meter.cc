@@ -9,8 +9,6 @@
 namespace kestrel::traffic {
 namespace {
 
-// A leg is slow at this pace, beyond doubt in its speed.
-constexpr float kSlowPace = 3;
 // A car moves up in a queue by rolling up to the first distance, plus some GPS errors if it reports no speed. Past that
 // it has got away if it has run a light, or has brought its spell's pace below a queue's. Past the last it surely has.
 constexpr float kRollM = 40;
@@ -42,8 +40,7 @@ constexpr float kDrivingSpeed = 1.5F;
 // A car that has driven this far beside its road is in no car park.
 constexpr uint8_t kMisplacedRoadM = 200;
 
-// With more error, a car may be in the next street. With more still, positions cannot tell a queue from driving.
-constexpr float kCertainErrorM = 16;
+// With more error, positions cannot tell a queue from driving.
 constexpr float kBlindErrorM = 20;
 // Such a car stands once it has stayed within so many errors for this long. It may have arrived for all but the last.
 constexpr float kStayErrors = 3.5F;
@@ -77,7 +74,8 @@ constexpr float kOneStopM = 6;
 
 // Under poor GPS, the speeds reported at the ends of a short leg beat the positions, even where they disagree.
 bool goes_by_speeds(const Leg& leg) {
-  return leg.error_m >= kCertainErrorM && leg.from_m_s >= 0 && leg.to_m_s >= 0 && leg.elapsed_s <= kShortLegS;
+  return leg.error_m >= HoldMeter::kCertainErrorM && leg.from_m_s >= 0 && leg.to_m_s >= 0 &&
+         leg.elapsed_s <= kShortLegS;
 }
 
 bool is_blind(const Leg& leg) { return leg.to_m_s < 0 && leg.error_m > kBlindErrorM; }

@@ -10,6 +10,11 @@ namespace kestrel::traffic {
 // which sees all the drivers.
 class HoldMeter {
  public:
+  // A leg is slow at this pace, beyond doubt in its speed.
+  static constexpr float kSlowPace = 3;
+  // With more error, a car may be in the next street.
+  static constexpr float kCertainErrorM = 16;
+
   void add(const PieceGraph& graph, const Leg& leg, uint32_t driver, Observations& out);
 
   bool is_in_spell() const { return spell_.is_on; }
@@ -34,6 +39,9 @@ class HoldMeter {
   void summarize(TrackSummary& out) const;
   // Goes on from another owner's meter.
   void take_up(const TrackSummary& summary);
+  // Call it after the first leg of a track that goes on from another owner's, if the car is taken to have come onto its
+  // segment so long ago.
+  void take_up_pass(SegmentId segment, float entered_s, bool saw_entry);
 
  private:
   struct Spell {

@@ -102,7 +102,9 @@ uint8_t facing_of(const PieceGraph& graph, const Track& track) {
 void forget_motion(KnownDriver& known) {
   if (!known.stood && !known.track.slowing.has(SlowingSummary::kIsOn)) known.facing = 0;
   known.track.slowing = {};
-  known.track.device.flags &= ~(DeviceSummary::kIsSlowed | DeviceSummary::kHasDrivenUp);
+  DeviceSummary& device = known.track.device;
+  device.flags &= DeviceSummary::kIsHeardStanding | DeviceSummary::kHaltedOnTheSpot;
+  device.entered_s = device.speed_m_s = 0;
 }
 
 void doubt(Track& track) { track.doubts += track.doubts < kMostDoubts; }
@@ -372,9 +374,13 @@ KESTREL_HOT_PATH Worth Matcher::follow(Track& track, const Fix& fix, Moment rece
   if (parting) bridge(track, *parting, fix, leg, received, use);
   // After a longer silence, a slow car may be in another queue.
   if (is_inherited && !parting->has_jumped && fix.unix_ms <= parting->unix_ms + FixTimes::kGapMs) {
-    track.take_up_meters(parting->known.track);
-    report_unseen_leg(track, parting->known.track.slowing, static_cast<float>(fix.unix_ms - parting->unix_ms) * 1e-3F,
-                      leg);
+    const KnownDriver& known = parting->known;
+    const float unseen_s = static_cast<float>(fix.unix_ms - parting->unix_ms) * 1e-3F;
+    track.take_up_meters(known.track);
+    report_unseen_leg(track, known.track.slowing, unseen_s, leg);
+    report_unseen_passes(track, known.track, known.facing == 0 ? match::Vec{} : direction_of(known.facing), unseen_s,
+                         leg);
+    if (leg.to_m_s < 0) track.trace.expect_speed(known.track.device.speed_m_s);
   }
   if (is_first && use != Use::kTracksOnly && !leg.is_off_road)
     output_.observations.first_fixes.push_back({gap_until(track, fix, leg)});

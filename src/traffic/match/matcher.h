@@ -146,6 +146,9 @@ class Matcher {
   void report_slowing(Track& track, const Leg& leg, Observations& out);
   // Takes the first leg of a track that goes on from another owner's, whose last fix was so long before.
   void report_unseen_leg(Track& track, const SlowingSummary& slowing, float unseen_s, Leg leg);
+  // Takes the same, and goes on with the car's passes.
+  void report_unseen_passes(Track& track, const TrackSummary& summary, match::Vec faced, float unseen_s,
+                            const Leg& leg);
   void list(const Fix& fix, std::optional<Spot> spot);
 
   const PieceGraph& graph_;

@@ -1,4 +1,5 @@
 // How each part of a track is put into a TrackSummary, and taken up again by the region's next owner.
+#include "map/placing/snap.h"
 #include "traffic/match/matcher.h"
 
 namespace kestrel::traffic {
@@ -9,11 +10,34 @@ constexpr float kCreepSteps = 4;
 constexpr float kSpeedSteps = 10;
 // A smaller loss cannot bring the floor's 90 s much nearer.
 constexpr float kSummarizedLossS = 10;
+// Over a longer time between two owners' fixes, the way that a car faced does not tell which road it came along.
+constexpr float kLongestUnseenPassS = 10;
+// No car has driven a whole segment so many times faster than it leaves it.
+constexpr float kFastestPassRatio = 2;
+
+// The segment that leads onto this one for a car that was facing that way. It is not valid unless there is just one.
+SegmentId segment_before(const map::Map& map, SegmentId segment, match::Vec faced) {
+  constexpr float kAlongCosine = 0.7F;
+  const JunctionId junction = map.segment(segment).tail;
+  std::array<map::NearRoad, 8> nearest;
+  SegmentId found;
+  for (const map::NearRoad& road : map::roads_near(map, map.junction(junction), 1, nearest)) {
+    const float cosine = faced.dot({road.east, road.north});
+    const SegmentId id = cosine > 0 ? road.forward : road.backward;
+    if (std::abs(cosine) < kAlongCosine || !id.valid() || map.segment(id).head != junction) continue;
+    if (std::exchange(found, id).valid()) return {};
+  }
+  return found;
+}
 
 }  // namespace
 
 void HoldMeter::summarize(TrackSummary& out) const {
   if (halted_on_the_spot_) out.device.flags |= DeviceSummary::kHaltedOnTheSpot;
+  if (entered_.valid()) {
+    out.device.flags |= DeviceSummary::kIsPassing | saw_entry_ * DeviceSummary::kSawEntry;
+    out.device.entered_s = summarized(entered_s_);
+  }
   // The sums of a car that has been parked all along change no verdict.
   if (!spell_.is_on || (!has_driven_ && spell_.is_settled)) return;
   out.device.flags |= DeviceSummary::kIsSlowed;
@@ -66,6 +90,12 @@ void HoldMeter::take_up(const TrackSummary& summary) {
   run_m_ = real(slowing.run_m);
 }
 
+void HoldMeter::take_up_pass(SegmentId segment, float entered_s, bool saw_entry) {
+  entered_ = segment;
+  entered_s_ = entered_s;
+  saw_entry_ = saw_entry;
+}
+
 void LossMeter::summarize(TrackSummary& out) const {
   if (!has_driven_up_) return;
   out.device.flags |= DeviceSummary::kHasDrivenUp;
@@ -92,6 +122,7 @@ TrackSummary Track::summary() const {
   TrackSummary out{
       {summarized(trust.error_scale * kErrorSteps), trust.speed_doubt, trust.heading_doubt, trust.old_for_s}};
   if (is_heard_standing) out.device.flags |= DeviceSummary::kIsHeardStanding;
+  out.device.speed_m_s = summarized(trace.motion().speed_m_s());
   const float m_s = trace.motion().reported_m_s();
   holds.summarize(out);
   losses.summarize(out);
@@ -129,6 +160,43 @@ void Matcher::report_unseen_leg(Track& track, const SlowingSummary& slowing, flo
   leg.elapsed_s = unseen_s;
   leg.jitter_m = track.trace.receiver().jitter_m(unseen_s);
   report_slowing(track, leg, output_.observations);
+}
+
+// Passers are what disproves a jam. An owner that took up the slow cars alone would lack some 17 s of them, and would
+// invent jams for minutes. So a car is on the segment where it was, unless its speed has taken it past a junction.
+void Matcher::report_unseen_passes(Track& track, const TrackSummary& summary, match::Vec faced, float unseen_s,
+                                   const Leg& leg) {
+  const map::Map& map = graph_.map();
+  const auto length_m = [&](SegmentId id) { return static_cast<float>(map.segment(id).length_cm) / 100; };
+  const DeviceSummary& device = summary.device;
+  const Piece piece = graph_[leg.path.to.piece];
+  const auto before_m_s = static_cast<float>(device.speed_m_s);
+  const float m_s = leg.to_m_s < 0 ? before_m_s : (before_m_s + leg.to_m_s) / 2;
+  const float along_m = std::max(length_m(piece.segment) - graph_.to_head_m(leg.path.to), 0.F);
+  const float passing_s = static_cast<float>(device.entered_s) + unseen_s;
+  const bool was_passing = device.has(DeviceSummary::kIsPassing);
+  const bool saw_entry = device.has(DeviceSummary::kSawEntry);
+  if (m_s * HoldMeter::kSlowPace <= piece.free_flow_m_s() || along_m >= m_s * unseen_s) {
+    if (was_passing) track.holds.take_up_pass(piece.segment, passing_s, saw_entry);
+    return;
+  }
+  const float entered_s = along_m / m_s;
+  track.holds.take_up_pass(piece.segment, entered_s, true);
+  // A car that comes out of a queue has got past nobody.
+  if (!was_passing || summary.slowing.has(SlowingSummary::kIsReported) || unseen_s > kLongestUnseenPassS) return;
+  const SegmentId before = segment_before(map, piece.segment, faced);
+  if (!before.valid()) return;
+  const bool was_on_it = length_m(before) + along_m > m_s * unseen_s;
+  const float took_s = was_on_it ? passing_s - entered_s : length_m(before) / m_s;
+  // Then its last junction was this one, and it may have come from any side.
+  if (took_s * kFastestPassRatio * m_s < length_m(before)) return;
+  output_.observations.passes.push_back({.segment = before,
+                                         .driver = static_cast<uint32_t>(track.driver),
+                                         .seconds = took_s,
+                                         .age_s = leg.age_s + entered_s,
+                                         .is_certain = saw_entry && leg.error_m < HoldMeter::kCertainErrorM,
+                                         .is_on_highway = map.segment(before).road_class <= map::RoadClass::kTrunk,
+                                         .error_m = leg.error_m});
 }
 
 }  // namespace kestrel::traffic
