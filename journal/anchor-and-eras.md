@@ -85,6 +85,7 @@ so a holder that was paused through the stop cannot begin one. A query node's fi
 `Ledger.*` passed 57 seeds under each of its three guards, and the store's random run with restored volumes passed 20. A tester then ran 344 further seeds of the ledger, of which [two fail](bugs/ledger-seeds-205-and-339.md), and 918 of the random run, which all pass.
 Those are mended. The ledger then got two harsher mixes, in which holders are lost for good and losses are accepted. All five passed 704 runs, with 1,813 restores, 578 salvages, 126 accepted losses and 93 changes of members.
 The harsh ones had passed 807 more before the last fix. The stories catch the planted bugs. The ledger alone needs many seeds for that, and missed an ignored anchor in 4 and ignored rivals in 8.
+A tester (a model) then ran seeds 400 to 618: 1,092 runs passed and none failed, with 2,797 restores. `DiskStory.OfTwoSalvagedStoresOneStopsWhenTheyMeet` catches ignored rivals.
 
 ## What the anchor costs
 

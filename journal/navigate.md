@@ -81,6 +81,22 @@ A call with a token takes 12% fewer instructions than in 0.10.0, and one with a 
 
 On a map in parts, the call waits for the roads along the route on both maps, as it does for those at its points. No node may have the old map any more, so it waits for at most a second or half of its deadline, and then answers `other_map`.
 
+## The fix after a stray
+
+A tester (a model) drove 200 routes in San Francisco for each interval, with 4% of the fixes about 200 m off in half of them. A sound fix just after such a stray was often called `off_route`, which 0.10.0 did not do.
+The filter took the way from the stray back to the road for the car's heading, so the fix did not face along the route. The strays of `Drives` lie so far off that they mostly hid this.
+Now the movement gives no heading while the likeliest place on the route holds the last fix for a stray.
+
+| False `off_route` at sound fixes | 0.10.0 | Before | Now |
+|---|---|---|---|
+| With a trail, a fix every 2 s, of 1,440 | 0 | 21 | 0 |
+| Every 5 s, of 1,437 | 0 | 11 | 4 |
+| With a token, every 2 s, of 21,289 | | 73 | 11 |
+| Every 5 s, of 8,969 | | 22 | 8 |
+
+On 1,000 seeds from 700000 in Porto and Malta, wrong answers with a trail among strays fell from 1,573 to 1,394. The clean scene, closures, wrong headings and wrong turns did not change.
+One kind is left. Within 100 m of a route's start, a stray whose nearest road is the route's first segment is taken for a driver who sets off from there.
+
 ## Tried, and wrong guesses
 
 | Idea | Result |

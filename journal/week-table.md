@@ -148,6 +148,24 @@ The cause was that a busy road's mean leans on its lone passages, which are quic
 With all cabs, trips that leave now are 13.67% off and those an hour ahead 13.34%, for 13.66% and 13.34% with 0.10.0. With a tenth they are 13.85% and 13.52%, for 13.85% and 13.62%.
 So the cabs' small gain over 0.10.0 has been spent on the single jam. The last change was made after seeing these days' scores.
 
+### Is that price necessary?
+
+A tester (a model) added scenes of two and six weeks. The price outlasts the third week where each car is alone: 38% for 34% after six. A live table fades, so it never counts for more than 4.3 weeks, and never believes a weekday in full.
+An import counts all its weeks, and so errs the other way: a single jam in six imported weeks is 27% off, for 20%.
+
+Seven other settings were scored on seeds 200 to 213. Each cell has the points by which the live error exceeds 0.10.0's after one, two, three and six weeks.
+
+| A weekday's share | Single, in company | Weekly, in company | Single, alone | Weekly, alone |
+|---|---|---|---|---|
+| **As it is** | −24, −18, −11, −3 | +7, +8, +8, −2 | −23, −21, −17, −7 | +7, +10, +12, +6 |
+| Half believed a quarter sooner | −17, −9, −4, 0 | +5, +3, +1, −7 | −19, −15, −12, −5 | +6, +7, +7, +2 |
+| 40% sooner | −9, −2, +1, +2 | +3, −1, −4, −10 | −14, −9, −8, −3 | +4, +4, +3, −1 |
+| Rising with the weeks and not their square, and 30% later | −5, −7, −6, −3 | +2, +2, +3, −2 | −12, −15, −14, −8 | +4, +7, +10, +7 |
+
+The other four lay among these. None is as good as 0.10.0 on both, and in the first weeks each point gained on the weekly jam costs one to four on the single one. So the fit was left alone.
+After one week the price is necessary, as both jams give the same probes. Later it is the price of plain sums, which forget whether a delay came in one week or in each.
+A second sum for each hour, such as of squares, could tell them apart. That is a new stored form, and was not tried.
+
 ## What could not be deleted
 
 We looked for code that only the old design needs, and found none that may go yet. `history/old` and `old_format` explain old snapshots and open stored weeks.

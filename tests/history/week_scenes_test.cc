@@ -99,7 +99,9 @@ class Scene {
     return kind_ == Kind::kLanesRush ? map_.segment(SegmentId{road}).has_own_lane : road < others_;
   }
   bool has_jam() const { return kind_ == Kind::kSingleJam || kind_ == Kind::kWeeklyJam; }
-  bool is_jams_hour(Slot slot) const { return (slot - jam_from_ + kLearned) % kSlotsInWeek < jam_slots_; }
+  bool is_jams_hour(Slot slot) const {
+    return (slot + kSlotsInWeek - jam_from_ % kSlotsInWeek) % kSlotsInWeek < jam_slots_;
+  }
   bool is_rush(Slot slot, int later) const {
     const Slot into = slot % kSlotsInDay - rush_from_ - later;
     return slot / kSlotsInDay % 7 < 5 && into >= 0 && into < 6;
@@ -228,7 +230,11 @@ INSTANTIATE_TEST_SUITE_P(, WeekScores,
                                          Family{"single_jam_in_7_days", Kind::kSingleJam, 7},
                                          Family{"single_jam_in_21_days", Kind::kSingleJam, 21, 1.1F},
                                          Family{"weekly_jam_in_7_days", Kind::kWeeklyJam, 7, 1.25F},
-                                         Family{"weekly_jam_in_21_days", Kind::kWeeklyJam, 21, 1.25F}));
+                                         Family{"weekly_jam_in_21_days", Kind::kWeeklyJam, 21, 1.25F},
+                                         Family{"single_jam_in_14_days", Kind::kSingleJam, 14, 1.25F},
+                                         Family{"weekly_jam_in_14_days", Kind::kWeeklyJam, 14, 1.25F},
+                                         Family{"single_jam_in_42_days", Kind::kSingleJam, 42, 1.4F},
+                                         Family{"weekly_jam_in_42_days", Kind::kWeeklyJam, 42, 1.25F}));
 
 TEST_P(WeekScores, AreComparedWithThoseOfTheLastRelease) {
   const int first = number_in("KESTREL_WEEK_FIRST_SEED", 0);
