@@ -1,6 +1,7 @@
 // What senders' names and fixes' numbers tell apart.
 #include <gtest/gtest.h>
 
+#include "support/shifted_seed.h"
 #include "traffic/street.h"
 
 namespace kestrel::traffic {
@@ -102,6 +103,47 @@ TEST(Senders, NumbersTellAClockThatIsPutBackFromAResendAtOnce) {
   EXPECT_GT(stale_fixes({}, false), 5);
   EXPECT_EQ(stale_fixes({.numbers = true}, false), 0);
   EXPECT_EQ(stale_fixes({.numbers = true}, true), 30);
+}
+
+// Gives the number of a phone's fix from how many it has taken before. No fix is stamped anew, and no clock is put
+// back.
+std::function<uint64_t(uint64_t)> odd_numbering(uint64_t kind, Random& random) {
+  const uint64_t period = std::array{8, 16, 50, 100}[random.below(4)];
+  const uint64_t stride = std::array{100, 5461, 13'108}[random.below(3)];
+  const std::array<std::function<uint64_t(uint64_t)>, 5> kinds{
+      [=](uint64_t taken) { return taken % period; },
+      [=](uint64_t taken) { return 1000 - taken; },
+      [=](uint64_t taken) { return taken / (20 * period); },
+      [=](uint64_t taken) { return taken * stride; },
+      [=](uint64_t taken) { return mix64(taken + period) % 1000; },
+  };
+  return kinds[kind % kinds.size()];
+}
+
+Coordinate off_road(Coordinate place) { return Coordinate::from_degrees(place.lon() - 0.002, place.lat() - 0.001); }
+
+// Cars meet a queue. Some phones begin with a fix that fits no road, and at second 300 two minutes are sent again.
+std::tuple<uint64_t, uint64_t, double> matched_stale_and_delay_s(uint64_t seed, bool is_numbered) {
+  Random random{seed};
+  const auto number_of = odd_numbering(seed, random);
+  Street street{kMain};
+  const Car phone{.every_s = std::array{1.0, 2.0, 4.0}[random.below(3)]};
+  street.drive_every(10, street.queue(800, 300, 1.5), 0, 400, phone);
+  for (auto [driver, fixes] : take_cars(street, {})) {
+    if (random.below(2) == 0) fixes.front().place = off_road(fixes.front().place);
+    for (uint64_t taken = 0; Fix fix : fixes) {
+      if (is_numbered) fix.sequence = sequence_of(number_of(taken++));
+      street.upload(fix, second_of(fix));
+      if (second_of(fix) > 170 && second_of(fix) < 290) street.upload(fix, 300);
+    }
+  }
+  street.run_until(400);
+  return {street.traffic().counts().matched, street.traffic().counts().stale, street.delay_s()};
+}
+
+TEST(Senders, NumbersThatWrapFallLeapOrStayLoseNoFixAndReviveNoResend) {
+  for (uint64_t seed = test::shifted_seed(0); seed < test::shifted_seed(20); ++seed)
+    EXPECT_EQ(matched_stale_and_delay_s(seed, true), matched_stale_and_delay_s(seed, false)) << "seed " << seed;
 }
 
 }  // namespace

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <bit>
+
+#include "base/hash.h"
 #include "traffic/fix.h"
 
 namespace kestrel::traffic {
@@ -9,23 +12,42 @@ namespace kestrel::traffic {
 class FixNumbers {
  public:
   // Call it for each numbered fix with a new time. Returns whether it is the last fix again, stamped anew.
-  bool is_restamped(uint16_t sequence, bool has_same_place) {
-    const bool has_same_number = sequence == last_;
-    last_ = sequence;
-    is_doubted_ |= has_same_number && !has_same_place;
+  bool is_restamped(const Fix& fix) {
+    const int step = step_to(fix);
+    const bool has_same_number = fix.sequence == last_;
+    const auto place = static_cast<uint16_t>(1 + mix64(fix.driver + std::bit_cast<uint64_t>(fix.place)) % UINT16_MAX);
+    is_doubted_ |= has_same_number && place_ != 0 && place != place_;
+    if (last_ == 0 || step > kLongestStep || risen_ + step >= kSequences - kLongestStep) {
+      rising_since_unix_s_ = static_cast<uint32_t>(fix.unix_ms / 1000);
+      risen_ = 0;
+    } else {
+      risen_ = static_cast<uint16_t>(risen_ + step);
+    }
+    last_ = fix.sequence;
+    place_ = place;
     return has_same_number && !is_doubted_;
   }
-  // Whether a fix with an old time was taken just after the newest one, so that it cannot be a repeat.
-  bool comes_next(uint16_t sequence) const {
-    const int step = (sequence - last_ + kSequences) % kSequences;
-    return last_ != 0 && !is_doubted_ && step >= 1 && step <= kLongestStep;
+  // Whether a fix with an old time was taken just after the newest one, so that it cannot be a repeat. That is known
+  // only if the counter has done nothing but rise since that time, as a fix from before may have had any number.
+  bool comes_next(const Fix& fix) const {
+    const int step = step_to(fix);
+    return last_ != 0 && !is_doubted_ && step >= 1 && step <= kLongestStep && fix.unix_ms / 1000 > rising_since_unix_s_;
   }
+  // A hash would bear out a guess at where the driver was, so a checkpoint has none.
+  void forget_place() { place_ = 0; }
 
  private:
   // A phone may number its fixes each second, and send one a minute.
   static constexpr int kLongestStep = 75;
 
+  int step_to(const Fix& fix) const { return (fix.sequence - last_ + kSequences) % kSequences; }
+
+  // Since then the counter has risen by `risen_` in short steps, and has not come round to any number again.
+  uint32_t rising_since_unix_s_ = 0;
+  uint16_t risen_ = 0;
   uint16_t last_ = 0;
+  // A hash of the last fix's place, or 0 if it has been forgotten. The track has no place if no road fitted that fix.
+  uint16_t place_ = 0;
   // Two different places have had the same number.
   bool is_doubted_ = false;
 };

@@ -66,11 +66,10 @@ bool Shard::is_echo(const Queued& one, uint32_t track, const Senders& senders) {
   const Fix& fix = one.fix;
   const Track& known = tracks_[track];
   if (fix.unix_ms <= known.times.seen_unix_ms) return false;
-  const match::Motion& motion = known.trace.motion();
-  const bool has_same_place = known.is_on_road() && fix.place == motion.place();
-  if (fix.sequence != 0 && numbers_[track].is_restamped(fix.sequence, has_same_place || !known.is_on_road()))
-    return true;
+  if (fix.sequence != 0 && numbers_[track].is_restamped(fix)) return true;
   if (fix.sender == 0 || fix.is_backfill || !known.is_on_road()) return false;
+  const match::Motion& motion = known.trace.motion();
+  const bool has_same_place = fix.place == motion.place();
   const bool stops_dead = has_same_place && was_driving_[track];
   was_driving_[track] = !has_same_place && is_driving(fix, motion);
   if (stops_dead || !has_same_place)
@@ -80,11 +79,11 @@ bool Shard::is_echo(const Queued& one, uint32_t track, const Senders& senders) {
 }
 
 std::optional<int64_t> Shard::numbered_step_ms(const Fix& fix, uint32_t track, int64_t seen_unix_ms) const {
-  // A resend from before the counter began again may have the next number, but hardly a place so near as well.
+  // A sender may number an old fix anew when it sends it again, but that has hardly a place so near as well.
   constexpr double kNearM = 500;
   const int64_t step_ms = seen_unix_ms - fix.unix_ms;
   const bool is_next = fix.sequence != 0 && step_ms >= int64_t{1000} * FixTimes::kOnTimeS &&
-                       numbers_[track].comes_next(fix.sequence) && tracks_[track].is_on_road() &&
+                       numbers_[track].comes_next(fix) && tracks_[track].is_on_road() &&
                        distance_m(fix.place, tracks_[track].trace.motion().place()) < kNearM;
   return is_next ? std::optional{step_ms} : std::nullopt;
 }
@@ -344,7 +343,8 @@ void Shard::keep(Keeper& keeper, Stamp now) {
     }
   });
   keeper.redacted(marks_, [](HugeVector<FixMarks>& marks) { std::ranges::for_each(marks, &FixMarks::forget_places); });
-  keeper(presences_, numbers_, was_heard_, is_halting_, was_driving_, put_back_);
+  keeper.redacted(numbers_, [](auto& numbers) { std::ranges::for_each(numbers, &FixNumbers::forget_place); });
+  keeper(presences_, was_heard_, is_halting_, was_driving_, put_back_);
   if (keeper.is_loading()) rebuild_index(std::bit_ceil(2 * tracks_.size() + index_.size()));
 }
 
