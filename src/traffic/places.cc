@@ -71,6 +71,16 @@ DriversByTick total_in(std::span<const Square> squares, const BySquare<DriversBy
   return total;
 }
 
+// Counting by lateness costs three times as much, and only a place's first minutes need it.
+void learn_open_minutes(const DriversByTick& under_way, int64_t minute, std::optional<uint32_t> set,
+                        UsualDrivers& usual) {
+  if (usual.is_opening()) {
+    for (const MinuteDrivers one : under_way.by_minute_and_lateness()) usual.learn_opening(minute++, one.all, one, set);
+  } else {
+    for (const uint32_t drivers : under_way.by_minute()) usual.learn(minute++, drivers, set);
+  }
+}
+
 std::optional<uint32_t> drivers_set_at(Square square, const UsualSettings& settings) {
   const UsualSetting* best = nullptr;
   for (const UsualSetting& one : settings) {
@@ -283,8 +293,7 @@ void Places::learn_earlier_minutes() {
   for (auto& [square, place] : places_) {
     const DriversByTick under_way = total_in(squares_near(square), ticks);
     place.earlier = place.settled;
-    for (int64_t minute = first_open_minute(); const uint32_t drivers : under_way.by_minute())
-      place.earlier.learn(minute++, drivers, place.set_drivers);
+    learn_open_minutes(under_way, first_open_minute(), place.set_drivers, place.earlier);
     place.earlier_overdue = under_way.most_overdue();
   }
 }
@@ -293,8 +302,7 @@ void Places::learn_earlier_minutes() {
 // And an overdue sender is always missing from the latest minutes, which could outvote its own for good.
 void Places::find_usual(const DriversByTick& under_way, Place& place) const {
   UsualDrivers usual = place.earlier;
-  for (int64_t minute = first_recent_minute(); const uint32_t drivers : under_way.by_minute())
-    usual.learn(minute++, drivers, place.set_drivers);
+  learn_open_minutes(under_way, first_recent_minute(), place.set_drivers, usual);
   uint32_t drivers = std::max({usual.at(now() / 60), place.earlier_overdue, under_way.most_overdue()});
   place.can_starve = place.set_drivers.value_or(drivers) >= SquareFeed::kSeveralDrivers;
   if (place.earlier.minutes_learned == 0) drivers = std::max(drivers, under_way.at_opening(kLeastQuorum));

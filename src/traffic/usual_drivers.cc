@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kDays = 7;
 constexpr int64_t kMinutesInDay = 24 * 60;
 constexpr size_t kMinutesInHour = 60;
+// An upload with no overdue fix covers less than this, with the leg before its first fix.
+constexpr uint32_t kLongestTimelyUpload = SquareCensus::kOverdueAfterS / 60 + 2;
 
 // Of two in the middle it is the greater, by which a place is sooner old.
 uint32_t median_of(auto values) {
@@ -52,8 +54,6 @@ bool are_few(uint32_t drivers, const UsualDrivers& usual, int64_t minute) {
 uint32_t UsualDrivers::at(int64_t minute) const { return median_of_days(week, minute, median_of(hour)); }
 
 void UsualDrivers::settle(int64_t minute, std::span<const MinuteDrivers> minutes, std::optional<uint32_t> set) {
-  // An upload with no overdue fix covers less than this, with the leg before its first fix.
-  constexpr size_t kLongestTimelyUpload = SquareCensus::kOverdueAfterS / 60 + 2;
   constexpr int64_t kLongestPause = 15;
   if (minute <= last_minute) return;
   const auto [all, timely, prompt] = minutes.front();
@@ -62,11 +62,28 @@ void UsualDrivers::settle(int64_t minute, std::span<const MinuteDrivers> minutes
     overdue_minutes = step >= 0 && step <= kLongestPause ? overdue_minutes + step : 1;
   }
   // No upload covers more than an hour, as older fixes are rejected.
-  if (overdue_minutes > kMinutesInHour && minute - overdue_until <= kLongestPause) return learn(minute, all, set);
+  if (overdue_minutes > kMinutesInHour && minute - overdue_until <= kLongestPause) {
+    opening_minutes = 0;
+    return learn(minute, all, set);
+  }
   uint32_t borne_out = std::max(prompt, hour.empty() ? 0 : std::ranges::max(hour));
   for (const MinuteDrivers later : minutes | std::views::drop(kLongestTimelyUpload))
     borne_out = std::max(borne_out, later.timely);
-  learn(minute, std::min(timely, borne_out), set);
+  learn_opening(minute, std::min(timely, borne_out), minutes.front(), set);
+}
+
+void UsualDrivers::learn_opening(int64_t minute, uint32_t drivers, MinuteDrivers lateness,
+                                 std::optional<uint32_t> set) {
+  // An upload's last fixes may be prompt. They fall in two minutes at most, and the feed's first comes next.
+  constexpr uint32_t kFromFirstPrompt = 3;
+  if (minute <= last_minute || drivers == 0) return;
+  if (minutes_learned == 0 && lateness.prompt == 0) opening_minutes = kLongestTimelyUpload + 1;
+  if (opening_minutes != 0) {
+    if (!hour.empty() && drivers > std::ranges::max(hour)) hour.clear();
+    if (lateness.prompt != 0) opening_minutes = std::min(opening_minutes, kFromFirstPrompt);
+    if (lateness.timely != 0) --opening_minutes;
+  }
+  learn(minute, drivers, set);
 }
 
 void UsualDrivers::learn(int64_t minute, uint32_t drivers, std::optional<uint32_t> set) {

@@ -32,6 +32,10 @@ struct UsualDrivers {
   uint32_t at(int64_t minute) const;
   // Takes each minute once, in order. `set` is the operator's number, if there is one.
   void learn(int64_t minute, uint32_t drivers, std::optional<uint32_t> set);
+  // The same, but what one upload could have brought before a larger feed began does not outvote that feed, or its
+  // loss would pass as usual. `lateness` is that minute's, and matters only while `is_opening`.
+  void learn_opening(int64_t minute, uint32_t drivers, MinuteDrivers lateness, std::optional<uint32_t> set);
+  bool is_opening() const { return minutes_learned == 0 || opening_minutes != 0; }
   // Learns the first of these minutes for good, once no fix can add to it. The rest are those that follow it.
   //
   // One upload looks like a sender that joined and failed. But what it brings cannot last for longer than it was late.
@@ -39,7 +43,7 @@ struct UsualDrivers {
   void settle(int64_t minute, std::span<const MinuteDrivers> minutes, std::optional<uint32_t> set);
   void keep(auto& keeper) {
     keeper(minutes_learned, last_minute, hour, week, pending_drivers, pending_minutes, overdue_minutes, overdue_until);
-    keeper(old_fixes);
+    keeper(old_fixes, opening_minutes);
   }
 
   uint32_t minutes_learned = 0;
@@ -56,6 +60,8 @@ struct UsualDrivers {
   int64_t overdue_until = 0;
   // The usual fixes a minute of a place whose feed had failed under 0.8.0, until it is known how many one driver sends.
   uint32_t old_fixes = 0;
+  // While all that is learned could be one upload, how many more minutes with timely drivers that can stay true for.
+  uint32_t opening_minutes = 0;
 };
 
 constexpr uint32_t quarter_of(uint32_t drivers) { return (drivers + 3) / 4; }
