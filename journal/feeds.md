@@ -69,6 +69,19 @@ Three failures were the test's own. A third fleet drove off the end of the road.
 
 `TripsOnSeeds` found a real fault. A driver's record keeps 21 minutes, and the clamp had kept every fix within it. Without that, fixes just beyond its end each filled the same gap, and 120 cars counted as 1,800. Such a fix now fills none.
 
+## What a tester found
+
+| Fault | Cause | Fix |
+|---|---|---|
+| One car's last ten minutes, uploaded undeclared beside a young feed, hid that feed's loss of 88% for good. Real processes gave 7 s for an age of 196 s | Only uploads that raise the usual drivers had been thought of. Minutes from before the feed began outvoted the feed's own | While all that is learned could be one upload, a larger minute replaces it. `SmallUploadInAYoungPlace` failed on 12 of 16 seeds |
+| A driver with a constant `sequence`, whose first fix fitted no road, was never heard | A track with no place counted as having the same place | The counter keeps a hash of its own last place, which no checkpoint holds |
+| With a counter that wraps or restarts, a resend passed for a clock that was put back, and was counted again | 500 m does not tell them apart in a queue, or where one trip ends and the next begins | The next number is believed only for times since which the count has only risen |
+
+For the first fault, a second median of the prompt fixes alone was not built. It doubles the stored week, and does nothing for a feed that is always 45 s late.
+The chosen rule costs a false mark: where every fix is over 30 s late, a burst in the first 13 minutes is taken for the feed, as one in the first two minutes is anywhere.
+
+The tests of uploads that now declare a backfill were run again undeclared, and all of them failed, so none had been declared without need. `UndeclaredUploads` repeats their scenes, and checks that no trace is left after 65 minutes.
+
 ## Measurements
 
 `kestrel_bench feed-loss` ran on San Francisco's cabs just before and after this change, by cab and with an id for each fare. The healthy feed and both losses gave the same figures to the last digit.

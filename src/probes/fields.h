@@ -27,6 +27,10 @@ inline std::vector<TextTable::Column> probe_columns() {
 }
 
 // A column of that name may mean something else, so what is no count is left out, and is no error.
-inline std::optional<uint64_t> sequence_in(std::string_view text) { return parse_number<uint64_t>(text); }
+inline std::optional<uint64_t> sequence_in(std::string_view text) {
+  // Data frames save whole numbers in this way if their column has gaps.
+  if (text.ends_with(".0") || text.ends_with(",0")) text.remove_suffix(2);
+  return parse_number<uint64_t>(text);
+}
 
 }  // namespace kestrel::probes

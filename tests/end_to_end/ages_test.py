@@ -2,11 +2,13 @@
 
 import json
 import re
+import subprocess
 import threading
 import time
 import unittest
 
-from harness import ClusterTest, get, run, succeed, wait_for
+from harness import PATIENCE_S, ClusterTest, command, get, run, succeed, wait_for
+from kafka_broker import Broker
 
 
 class Feed(ClusterTest):
@@ -125,11 +127,26 @@ class Backfills(Feed):
         self.assertEqual(totals["accepted"], len(rows))
         return totals["receipt"]
 
+    def push_topic(self, fleet):
+        broker = self.enterContext(Broker())
+        self.addCleanup(broker.shutdown)
+        broker.logs[0] = [json.dumps(probe).encode() for probe in self.old_trips(fleet)]
+        topic = ["--kafka", "%s:%d" % broker.server_address, "--topic", "fixes", "--group", "kestrel"]
+        words = command("probes", "push", *topic, "--url", self.url, "--sender", "depot", "--json")
+        consumer = subprocess.Popen(words, stdout=subprocess.PIPE, text=True)
+        self.addCleanup(consumer.kill)
+        wait_for("the commit", lambda: broker.committed.get(0) == len(broker.logs[0]))
+        consumer.terminate()
+        totals = json.loads(consumer.communicate(timeout=PATIENCE_S)[0].splitlines()[-1])
+        self.assertEqual(totals["accepted"], len(broker.logs[0]))
+        return totals["receipt"]
+
     def test_only_an_undeclared_one_marks_a_whole_feed(self):
         self.start_feed()
         reply = self.call("PushProbes", {"probes": self.old_trips("json"), "backfill": True, "sender": "depot"})
         self.assertEqual(self.reason_once_covered(reply["receipt"]), "")
         self.assertEqual(self.reason_once_covered(self.push_file("file")), "")
+        self.assertEqual(self.reason_once_covered(self.push_topic("topic")), "")
         self.assertNotEqual(self.reason_once_covered(self.push_file("late", "--no-backfill")), "")
 
 

@@ -71,6 +71,7 @@ TEST(Sequence, InJsonIsACountOrElseLeftOut) {
   };
   EXPECT_EQ(sequence_in("0"), 0);
   EXPECT_EQ(sequence_in(R"("17")"), 17);
+  for (const char* saved : {"17.0", R"("17.0")", R"("17,0")"}) EXPECT_EQ(sequence_in(saved), 17) << saved;
   EXPECT_EQ(sequence_in("18446744073709551615"), UINT64_MAX);
   for (const char* other : {"-1", "1.5", R"("A-B")", "null", "[1]"})
     EXPECT_EQ(sequence_in(other), std::nullopt) << other;
