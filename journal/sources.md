@@ -68,7 +68,9 @@ reads from each road which file it came from, and compares each unmarked answer 
 
 A zone that nobody is driving now forgets all its evidence when a vendor takes over, also if its feed was too small to count as lost. So a few rural probes are forgotten under a vendor when a region starts from a summary.
 
-Two failures were the oracle's. A jam may stay beside a vendor for nine minutes, as the manual says. And a road belongs to the place where it begins, so its last metres can keep old probes' speeds in a place that a vendor dates. The test asks for whole roads.
+One failure was the oracle's: a jam may stay beside a vendor for nine minutes, as the manual says.
+Another was at first taken for that too. A road that began in another place kept its old probes' speed in a place that a vendor dated. But a road can be kilometres long, and `VendorBorder` showed 22 km/h for 36 under the vendor's age.
+A zone now gives way to a vendor in any place that its roads touch, as an old jam already did.
 
 | Planted bug | Caught by |
 |---|---|

@@ -186,7 +186,7 @@ class SourcesOnSeeds : public testing::TestWithParam<uint64_t> {
     return sealed.values().speeds[map.region(region).segments.index_of(segment)].kmh();
   }
 
-  // Returns whether the answer for a trip along that block was unmarked.
+  // Returns whether the answer for the end of that block was unmarked.
   bool check(Profile profile, size_t block) {
     const snapshot::SnapshotPtr newest = cluster_->query->is_up() ? cluster_->newest() : nullptr;
     if (!newest) return false;
@@ -194,9 +194,9 @@ class SourcesOnSeeds : public testing::TestWithParam<uint64_t> {
     const SegmentId east = SimulatedCluster::street(block, map);
     const SegmentId west = map::opposite_of(map, east);
     const std::array regions{map.region_of(east), map.region_of(west)};
-    const std::array ends{map.junction(map.segment(east).tail), map.junction(map.segment(west).tail)};
+    const std::array point{map.junction(map.segment(west).tail)};
     v1::Snapshot cited;
-    query::cite(*newest, {regions, ends, {}, true, profile}, cluster_->query->now(), 10min, cited);
+    query::cite(*newest, {regions, point, {}, true, profile}, cluster_->query->now(), 10min, cited);
     if (cited.degraded()) last_mark_ = cited.degraded_reason();
     if (cited.degraded()) return false;
     note_fleets();

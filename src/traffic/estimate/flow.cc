@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/hot_path.h"
+#include "map/road_squares.h"
 #include "traffic/threads.h"
 
 namespace kestrel::traffic {
@@ -43,6 +44,13 @@ constexpr auto kOldS = static_cast<float>(to_ms(Places::kOldAfter)) / 1000;
 constexpr auto kOldestS = static_cast<float>(KnownDriver::kRememberedMs) / 1000;
 
 float weight_of(uint8_t evidence) { return static_cast<float>(evidence) / Road::kEvidencePerWeight; }
+
+std::vector<Square> squares_touched_by(const Zones::Zone& zone, const map::Map& map, IdRange<SegmentId> segments) {
+  std::set<Square> squares{zone.squares.begin(), zone.squares.end()};
+  for (uint32_t index = zone.first_segment; index < zone.end_segment; ++index)
+    map::add_squares_of(map, segments[index], squares);
+  return {squares.begin(), squares.end()};
+}
 
 }  // namespace
 
@@ -198,8 +206,10 @@ Estimate Flow::estimate(const Places& places) {
     zone.unfaded_s = std::min(zone.unfaded_s + elapsed_s, kLongestPauseS);
     const bool is_fed = std::ranges::any_of(zone.squares, [&](Square square) { return places.is_fed(square); });
     zone.unfed_s = is_fed ? 0 : zone.unfed_s + elapsed_s;
+    if (!expected_.vendor_squares.empty() && zone.touched_squares.empty())
+      zone.touched_squares = squares_touched_by(zone, map_, segments_);
     const auto is_left = [&](Square square) { return places.is_left_to_vendor(square); };
-    const bool was_left = std::exchange(zone.is_left_to_vendor, std::ranges::any_of(zone.squares, is_left));
+    const bool was_left = std::exchange(zone.is_left_to_vendor, std::ranges::any_of(zone.touched_squares, is_left));
     if (zone.is_left_to_vendor) {
       zone.unfaded_s = 0;
       if (was_left) return elapsed_s;

@@ -82,6 +82,8 @@ class Zones {
     float unfed_s = 0;
     // It then has only its own recent evidence, as that of the patches may be as old as the feed.
     bool is_left_to_vendor = false;
+    // All that its roads touch, as a vendor may date any of them. They are listed once the region has a vendor.
+    std::vector<Square> touched_squares;
   };
 
   Zones(const map::Map& map, RegionId region);
