@@ -78,7 +78,9 @@ Three failures were the test's own. A third fleet drove off the end of the road.
 | With a counter that wraps or restarts, a resend passed for a clock that was put back, and was counted again | 500 m does not tell them apart in a queue, or where one trip ends and the next begins | The next number is believed only for times since which the count has only risen |
 
 For the first fault, a second median of the prompt fixes alone was not built. It doubles the stored week, and does nothing for a feed that is always 45 s late.
-The chosen rule costs a false mark: where every fix is over 30 s late, a burst in the first 13 minutes is taken for the feed, as one in the first two minutes is anywhere.
+The rule looks at lateness, which is a third exception to the invariant. It waits for four wholly late minutes, as with fewer, ordinary delays changed ages: `Ages.AreTheSame...` failed on 4 of 40 seeds with two, on 1 of 120 with three, and on none of 120 with four.
+So an upload of under six minutes can still outvote a feed that is younger than that, if it fails then. The same input is a small feed whose first batches were delayed, and then a burst. `backfill` tells them apart.
+It also costs a false mark: where every fix is over 30 s late, a burst in the first 13 minutes is taken for the feed, as one in the first two minutes is anywhere.
 
 The tests of uploads that now declare a backfill were run again undeclared, and all of them failed, so none had been declared without need. `UndeclaredUploads` repeats their scenes, and checks that no trace is left after 65 minutes.
 

@@ -76,12 +76,15 @@ void UsualDrivers::learn_opening(int64_t minute, uint32_t drivers, MinuteDrivers
                                  std::optional<uint32_t> set) {
   // An upload's last fixes may be prompt. They fall in two minutes at most, and the feed's first comes next.
   constexpr uint32_t kFromFirstPrompt = 3;
+  // Any feed's first batches may be late, and that must change no age.
+  constexpr uint32_t kShortestUpload = 4;
   if (minute <= last_minute || drivers == 0) return;
   if (minutes_learned == 0 && lateness.prompt == 0) opening_minutes = kLongestTimelyUpload + 1;
   if (opening_minutes != 0) {
-    if (!hour.empty() && drivers > std::ranges::max(hour)) hour.clear();
-    if (lateness.prompt != 0) opening_minutes = std::min(opening_minutes, kFromFirstPrompt);
-    if (lateness.timely != 0) --opening_minutes;
+    const bool is_long = minutes_learned >= kShortestUpload;
+    if (is_long && !hour.empty() && drivers > std::ranges::max(hour)) hour.clear();
+    if (lateness.prompt != 0) opening_minutes = std::min(opening_minutes, is_long ? kFromFirstPrompt : 0);
+    if (lateness.timely != 0 && opening_minutes != 0) --opening_minutes;
   }
   learn(minute, drivers, set);
 }

@@ -83,7 +83,7 @@ TEST_P(SmallUploadInAYoungPlace, HidesNoLoss) {
   const auto one_of = [&](std::initializer_list<int> values) { return std::data(values)[random.below(values.size())]; };
   const Fleet feed{.cars = 100, .late_s = one_of({0, 0, 45}), .sends_every_s = one_of({1, 20})};
   const Fleet other{.cars = one_of({1, 5, 30}), .late_s = one_of({0, 0, 100, 700})};
-  const int history_s = one_of({300, 600, 2800});
+  const int history_s = one_of({360, 600, 2800});
   const int whole_s = one_of({150, 300, 1200});
   const int upload_at_s = one_of({-200, -20, 0, 30, whole_s});
   SCOPED_TRACE(fmt::format("{} s of {} cars, {} s late, at second {} of {}, in a feed that is {} s late", history_s,
@@ -98,7 +98,9 @@ TEST_P(SmallUploadInAYoungPlace, HidesNoLoss) {
   run_for(1s * (whole_s - std::max(upload_at_s, 0)));
   fleets_['D'].cars = 12;
   run_for(11min);
-  for (int owner = 0; owner < 5; ++owner, take_over()) EXPECT_GT(ages_during(18min, 'D').first, 600) << owner;
+  // A late feed that was this brief could itself have been an upload, so it is missed for only an hour.
+  const int owners = feed.late_s > 30 && whole_s < 900 ? 2 : 5;
+  for (int owner = 0; owner < owners; ++owner, take_over()) EXPECT_GT(ages_during(18min, 'D').first, 600) << owner;
 }
 
 INSTANTIATE_TEST_SUITE_P(, SmallUploadInAYoungPlace, testing::ValuesIn(simulation::seeds(16)),
