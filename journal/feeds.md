@@ -73,7 +73,7 @@ Three failures were the test's own. A third fleet drove off the end of the road.
 
 | Fault | Cause | Fix |
 |---|---|---|
-| One car's last ten minutes, uploaded undeclared beside a young feed, hid that feed's loss of 88% for good. Real processes gave 7 s for an age of 196 s | Only uploads that raise the usual drivers had been thought of. Minutes from before the feed began outvoted the feed's own | While all that is learned could be one upload, a larger minute replaces it. `SmallUploadInAYoungPlace` failed on 12 of 16 seeds |
+| One car's last ten minutes, uploaded undeclared beside a young feed, hid that feed's loss of 88% for good. Real processes gave 7 s for an age of 196 s | Only uploads that raise the usual drivers had been thought of. Minutes from before the feed began outvoted the feed's own | While all that is learned could be one upload, a feed that is over a fifth larger replaces it. Without that margin, an upload as large as the feed doubled its quorum. `SmallUploadInAYoungPlace` failed on 12 of 16 seeds |
 | A driver with a constant `sequence`, whose first fix fitted no road, was never heard | A track with no place counted as having the same place | The counter keeps a hash of its own last place, which no checkpoint holds |
 | With a counter that wraps or restarts, a resend passed for a clock that was put back, and was counted again | 500 m does not tell them apart in a queue, or where one trip ends and the next begins | The next number is believed only for times since which the count has only risen |
 

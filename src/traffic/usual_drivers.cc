@@ -49,6 +49,15 @@ bool are_few(uint32_t drivers, const UsualDrivers& usual, int64_t minute) {
   return drivers < quarter_of(median_of_days(usual.week, minute, most)) && drivers < quarter_of(usual.at(minute));
 }
 
+// Puts a minute's feed in place of the upload before it, if it is over a fifth larger. Beside prompt drivers, the
+// late ones may still be that upload's. A few of its minutes are kept, to outvote those that have both.
+void outgrow(uint32_t drivers, uint32_t prompt, std::vector<uint32_t>& hour) {
+  constexpr size_t kMostKept = 6;
+  const uint32_t upload = std::ranges::max(hour);
+  const uint32_t feed = prompt == 0 ? drivers : std::max(prompt, drivers - std::min(drivers, upload));
+  if (5 * feed > 6 * upload) hour.assign(std::min(hour.size(), kMostKept), feed);
+}
+
 }  // namespace
 
 uint32_t UsualDrivers::at(int64_t minute) const { return median_of_days(week, minute, median_of(hour)); }
@@ -81,8 +90,10 @@ void UsualDrivers::learn_opening(int64_t minute, uint32_t drivers, MinuteDrivers
   if (minute <= last_minute || drivers == 0) return;
   if (minutes_learned == 0 && lateness.prompt == 0) opening_minutes = kLongestTimelyUpload + 1;
   if (opening_minutes != 0) {
-    const bool is_long = minutes_learned >= kShortestUpload;
-    if (is_long && !hour.empty() && drivers > std::ranges::max(hour)) hour.clear();
+    // One overdue minute is enough, as the others may have left the open hour.
+    const uint32_t timely_minutes = kLongestTimelyUpload + 1 - opening_minutes;
+    const bool is_long = timely_minutes >= kShortestUpload || minutes_learned > timely_minutes;
+    if (is_long && !hour.empty()) outgrow(drivers, lateness.prompt, hour);
     if (lateness.prompt != 0) opening_minutes = std::min(opening_minutes, is_long ? kFromFirstPrompt : 0);
     if (lateness.timely != 0 && opening_minutes != 0) --opening_minutes;
   }
