@@ -38,6 +38,8 @@ class Story(Record):
         self.overrides()
         self.closures()
         self.metrics()
+        self.gateways()
+        self.trips()
 
     def add(self, label, e, t, **fields):
         self.named[label] = Event(dict(e=e, t=t, t0=t, t1=t + 0.01, node="q0", status=200), **fields)
@@ -56,6 +58,9 @@ class Story(Record):
 
     def isolate(self, node, t0, t1):
         return self.fault("cut", t0, t1, cuts=[(node, other) for other in self.run.urls if other != node], dropped=9)
+
+    def step(self, t0, t1, **what):
+        return self.fault("step", t0, t1, clocks={"i0": 600}, **what)
 
     def answer_without_lease(self):
         self.run["without_lease"] = "answer"
@@ -131,7 +136,8 @@ class Story(Record):
         self.answer("parked", "visit", 130, town="parked", **MARKED)
 
     def hold_batch_up(self, seconds):
-        for label in "not yet", "lacking", "covered", "later", "covered 0", "covered 1", "later 0", "later 1":
+        looks = "lacking", "covered 0", "covered 1", "later 0", "later 1", "taxi lacking", "taxi later"
+        for label in "not yet", "covered", "later", *looks:
             event = self.named[label]
             id = snapshot_at(event.t0 + seconds)
             event.update(under(id) | MARKED if event.id else {}, covered=event.covered and id)
@@ -182,6 +188,17 @@ class Story(Record):
                 seen = dict(kind=kind, number=0, applies=True, shows=True, vendors=["vendor-0"], age=25_000)
                 self.answer(f"{kind} {t}", "sight", t, **seen)
 
+    def gateways(self):
+        for town in "backfilled", "uploaded", "frozen", "stuck":
+            self.add("", "gateway", 100, town=town, newest=128 if town == "uploaded" else 100)
+            self.answer(town, "survey", 130, town=town, age=30_000, ms=FREE_FLOW_MS)
+
+    def trips(self):
+        self.answer("journey", "journey", 30, true=500, left=510, route_map="first")
+        self.add("three metrics", "by-metric", 310, closed=[True, True, True])
+        self.answer("taxi lacking", "borrowed", 207, mark=0, street=0, ms=FREE_FLOW_MS, age=8000)
+        self.answer("taxi later", "borrowed", 281, mark=0, street=0, ms=JAM_MS)
+
     def follow_old_week(self):
         self.run["world"] = {"has_old_weeks": True}
         for kind, t in ("switch", 550), ("rollback", 600):
@@ -201,6 +218,8 @@ FLAWS = [
     ("A8", ["parked"], dict(degraded=None)),
     ("A9", ["long thin"], dict(degraded=None)),
     ("A9", ["after the outage"], dict(ms=JAM_MS)),
+    ("A12", ["backfilled"], dict(age=6000)),
+    ("A12", ["uploaded"], MARKED),
     ("B1", ["call 10"], dict(header="2")),
     ("B1", ["osrm"], dict(version="2")),
     ("B2", ["matrix"], dict(got=[6, -1])),
@@ -236,6 +255,8 @@ FLAWS = [
     ("H3", ["vendor 520"], dict(vendors=None)),
     ("P1", ["fleet"], dict(alone=[1, 3])),
     ("P2", ["profile 520"], dict(shows=False)),
+    ("P3", ["taxi lacking"], dict(age=6000)),
+    ("P3", ["taxi later"], dict(ms=FREE_FLOW_MS, **MARKED)),
     ("C2", ["python"], FAIL),
     ("C2", ["python"], dict(next_floor=22)),
     ("E1", ["call 10"], dict(FAIL, status=500, code="internal")),
@@ -253,6 +274,8 @@ FLAWS = [
     ("G4", ["trail and heading"], dict(ms=30_000)),
     ("G4", ["trail and heading"], dict(heeded=None)),
     ("G5", ["trace"], dict(metres=300)),
+    ("G6", ["journey"], dict(left=2600)),
+    ("G6", ["journey"], dict(problem="off_route")),
     ("L5", ["call 10"], FAIL),
     ("L5", ["push"], FAIL),
     ("L5", ["library"], dict(name="route", failed=1)),
@@ -265,6 +288,7 @@ FLAWS = [
     ("M3", ["command"], dict(code=1)),
     ("M4", ["later 0"], dict(ms=FREE_FLOW_MS, map="second")),
     ("M5", ["navigate"], dict(route_map="second")),
+    ("M5", ["journey"], dict(problem="other_map")),
     ("N1", ["grpc"], under(2)),
     ("N1", ["floor"], under(22)),
     ("N1", ["later"], dict(covered=999)),
@@ -296,6 +320,7 @@ FLAWS = [
     ("O10", ["matrix"], dict(listed=[])),
     ("O11", ["route"], dict(entered=[7])),
     ("O11", ["network"], dict(entered=[7])),
+    ("O14", ["three metrics"], dict(closed=[True, True, False])),
     ("R2", ["stopped"], dict(code=-9)),
     ("R3", ["command"], dict(name="drain", code=1)),
     ("S1", ["later"], dict(covered=None)),
@@ -311,6 +336,8 @@ FLAWS = [
     ("S16", ["restored"], dict(kept=[])),
     ("S16", ["restored"], dict(times=[FREE_FLOW_MS])),
     ("S16", ["restored"], dict(of=63)),
+    ("S17", ["frozen"], dict(ms=JAM_MS)),
+    ("S17", ["stuck"], dict(age=6000)),
     ("V1", ["explained"], dict(ms=None)),
     ("V2", ["explained"], dict(ms=701)),
     ("X1", ["stranger"], dict(status=200)),
@@ -321,6 +348,11 @@ FLAWS = [
 # The same for flaws that take a fault, or several steps.
 STORIES = [
     ("A5", lambda s: s.fault("silence", 100, 130, silence=True)),
+    ("A7", lambda s: s.step(100, 130, routine=True).change("call 110", **MARKED)),
+    ("A7", lambda s: s.step(100, 130, routine=True).change("push", **FAIL)),
+    ("A7", lambda s: s.step(100, 130, undated=True)),
+    ("A7", lambda s: s.step(150, 180, undated=True)),
+    ("A8", lambda s: s.step(100, 140, ahead=-20).change("thin", age=10_000)),
     ("B5", lambda s: s.hold_batch_up(125).fault("kill", 210, 240, down=["i1"])),
     ("B6", lambda s: s.hold_batch_up(200).change("covered 0", "later 0", ms=FREE_FLOW_MS)),
     ("B10", lambda s: s.change("batch", status=0).change("covered 1", "later 1", ms=FREE_FLOW_MS)),
@@ -347,6 +379,7 @@ STORIES = [
     ("S4", lambda s: s.fault("kill", 100, 130, down=INGEST[1:])),
     ("S6", lambda s: s.fault("restored_volume", 195, 230).change("later", status=500, code="data_loss")),
     ("S7", lambda s: s.fault("full_disk", 100, 130, down=["i1"]).change("push", **FAIL)),
+    ("S18", lambda s: s.fault("restored_unseen", 100, 130, down=INGEST, running=True)),
     ("Z1", lambda s: s.fault("kill_zone", 100, 130, down=["i1", "q1"]).change("balanced", failed=1)),
     ("check", lambda s: s.fault("kill", 100, 130, down=["q0"])),
     ("check", lambda s: s.isolate("q1", 500, 530).change("cut", dropped=0)),
@@ -431,6 +464,14 @@ class CheckerTest(unittest.TestCase):
         self.assertNotIn("L9", broken("q0", 104))
         self.assertIn("L9", broken("q1", 104))
         self.assertIn("L9", broken("q0", 99))
+
+    def test_a_push_may_be_refused_only_while_no_majority_of_clocks_agrees(self):
+        self.assertEqual(Story().step(100, 111, undated=True).change("push", **FAIL).broken(), set())
+        self.assertEqual(Story().step(100, 111, ahead=90).change("push", **FAIL).broken(), {"L1"})
+
+    def test_a_step_of_most_clocks_moves_an_overrides_end_by_no_more_than_the_step(self):
+        for ahead, broken in (-20, set()), (-3, {"O6"}):
+            self.assertEqual(Story().step(441, 445, ahead=ahead).change("expired", value=32).broken(), broken)
 
     def test_a_node_that_has_left_may_be_silent_but_not_wrong(self):
         for fields, broken in (FAIL, set()), (dict(digest=2), {"N2"}):

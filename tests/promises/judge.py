@@ -14,7 +14,7 @@ LASTING = 15  # seconds of nothing but misses, which no slow machine explains
 # Time limits that a moment's stall of the machine does not explain.
 IN_SECONDS = "B3 B13 L6 L15 M3 N8 R2 R3 S8".split()
 # The events that are replies to queries, and to any call.
-QUERIES = "call", "look", "register", "visit", "site", "sight"
+QUERIES = "call", "look", "register", "visit", "site", "sight", "survey", "journey", "borrowed"
 REPLIES = *QUERIES, "receipt", "change", "entry", "list", "closing"
 
 
@@ -37,6 +37,7 @@ class State:
         self.query, self.several, self.member_sets = record.run.query, record.run.teams == "several", member_sets
         self.faults = [f for f in faults if not f.routine]
         self.calm, self.seats_lapsed = not self.faults, seats_lapsed
+        self.undated = any(f.undated for f in faults)
         self.loaded = any(f.load for f in faults)
         self.down = {node for f in faults for node in f.down or []}
         self.lost = {node for f in self.faults for node in f.down or []}
@@ -49,7 +50,7 @@ class State:
             for q in self.query
             if self.reaches_majority(q) or self.is_majority(self.reached(q, self.query), self.query)
         }
-        self.majority = any(self.reaches_majority(node) for node in member_sets[0])
+        self.majority = not self.undated and any(self.reaches_majority(node) for node in member_sets[0])
         self.servable = {node for node in record.run.urls if self.can_serve(node, self.leased)}
         # With no majority of ingest nodes, a call with no floor needs every voting query node, and their seats.
         self.sure = {
@@ -138,6 +139,11 @@ class Judge:
 
     def onset(self, event):
         return any(f.t0 <= event.t1 and event.t0 <= f.begun + ONSET for f in self.at(event).faults)
+
+    def leads(self, t0, t1):
+        """The most seconds by which most clocks were behind, and ahead, at any moment of that time."""
+        leads = [0] + [f.ahead for f in self.faults if f.ahead and f.t0 <= t1 and t0 <= f.t1 + ONSET]
+        return -min(leads), max(leads)
 
     def may_lag(self, reply):
         """Whether it may be from an old snapshot, as its node answers without a lease. An error's mark is not read."""

@@ -13,10 +13,9 @@ import threading
 import time
 
 from connection import once
-from nodes import Nodes, isolate
+from nodes import Nodes, can_narrow_links, isolate, narrow, widen
 from programs import KESTREL, PATIENCE_S, SKIPPED, in_background, sh
 
-LINK = "tbf rate 4mbit burst 64k latency 100ms"
 # With their replication, they take about two thirds of each link.
 BATCHES_PER_S, PROBES = 20, 400
 MOST_PROBES = 100_000
@@ -36,16 +35,6 @@ def await_a_push_to_each(nodes, place):
         while not (reply := push(nodes, node, place)).ok:
             assert time.time() < end, f"{node} takes no push: {reply.status} {reply.body}"
             time.sleep(0.5)
-
-
-def narrow(names):
-    for node in names:
-        sh(f"tc qdisc add dev v{node} root {LINK}")
-
-
-def widen(names):
-    for node in names:
-        sh(f"tc qdisc del dev v{node} root")
 
 
 def backlog(nodes, place):
@@ -111,7 +100,7 @@ def main():
     parser.add_argument("case", choices=cases)
     case = cases[parser.parse_args().case]
     isolate()
-    if not sh(f"unshare --net tc qdisc add dev lo root {LINK} && echo yes", check=False):
+    if not can_narrow_links():
         print("A narrow link needs a kernel with the tbf queue. (skipped=1)")
         return SKIPPED
     # Each waiting caller holds a socket.

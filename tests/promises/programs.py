@@ -9,7 +9,7 @@ from pathlib import Path
 
 PROJECT = Path(__file__).resolve().parents[2]
 KESTREL = os.path.abspath(os.environ.get("KESTREL", PROJECT / "build/release/kestrel"))
-# Has HAProxy and the two oracles.
+# Has HAProxy, the two oracles and the library that shifts a calendar.
 BUILD = Path(os.environ.get("KESTREL_BUILD", PROJECT / "build/release")).resolve()
 # CTest's code for a test that cannot run here.
 SKIPPED = 77

@@ -23,7 +23,7 @@ class Recorder:
         self.folder, self.urls, self.world, self.options = folder, urls, world, options
         self.query = [node for node in urls if node[0] == "q"]
         self.log, self.tools, self.rnd = Log(folder, "faults"), Tools(folder), random.Random(options.seed)
-        asked = {name: getattr(options, name) for name in ("seed", "seconds", "feeds_fail", "timing", "load")}
+        asked = {name: getattr(options, name) for name in ("seed", "seconds", "feeds_fail", "timing", "load", "trips")}
         Path(folder, "run.json").write_text(
             json.dumps(dict(urls=urls, query=self.query, world=world, **asked, **shape))
         )
@@ -81,6 +81,7 @@ class Recorder:
         if has_profiles := self.world.get("has_profiles", False):
             self.start_tool("riders", "simulate", self.url_list(running), "--drivers", 3000, "--profile", "motorbike")
         more = {"metrics": has_profiles, "facts": "yard" in self.world, "batches": self.options.batches}
+        more |= {"gateways": "gateways" in self.world, "trips": self.options.trips}
         for group in GROUPS + list(filter(more.get, more)):
             self.tools.start(f"clients-{group}", "-B", "-m", "clients", self.folder, group, program=sys.executable)
         time.sleep(3)
@@ -157,6 +158,9 @@ def add_options(parser):
     # This judges how the library splits batches, which it does in teams of several. It is off so that old seeds keep
     # their load. Turn it on in the runs before a release. See journal/audit.md.
     add("--batches", action="store_true", help="adds large batches through the C++ library")
+    # This judges `progress`, and that all metrics have the same closures and jams. It is off for the same reason. See
+    # journal/promises-of-0.11.md.
+    add("--trips", action="store_true", help="adds drivers who navigate, and calls that compare metrics")
     # Anything but strict keeps a slow machine from failing the run. It is off, as time limits are promises too. Turn it
     # on beside other work, as in CI. See journal/one-harness.md.
     add("--timing", choices=("strict", "loose", "none"), default="strict", help="which time limits can fail the run")

@@ -5,13 +5,15 @@ import re
 from pathlib import Path
 
 from judge import RECOVERY, Judge
-from rules import answers, metrics, overrides, service, traffic
+from rules import answers, metrics, overrides, service, traffic, trips
 
 RULES = [answers.snapshots, answers.exactness, answers.batches_and_trails]
 RULES += [traffic.ages, traffic.feeds, traffic.standstills, traffic.marked_batches]
+RULES += [traffic.gateways, traffic.borrowed_jams, trips.journeys, trips.closures_by_metric]
 RULES += [overrides.overrides, overrides.ledger, overrides.closures]
 RULES += [metrics.choices, metrics.facts, metrics.old_weeks]
-RULES += [service.errors, service.availability, service.tools, service.operations, service.meaningful]
+RULES += [service.errors, service.availability, service.clocks, service.anchors]
+RULES += [service.tools, service.operations, service.meaningful]
 PROMISES = dict(
     re.findall(r"^\| ([A-Z]\d+|check) \| (.*?) \|", Path(__file__).with_name("promises.md").read_text(), re.M)
 )
@@ -34,7 +36,7 @@ def print_faults(judge):
     }
     print("Seconds from each fault's end to the last trouble of each kind, before the next fault:")
     print("second    for", *(f"{title:>8}" for title in troubles))
-    faults = sorted((f for f in judge.faults if not f.routine), key=lambda f: f.t0)
+    faults = sorted((f for f in judge.faults if not f.routine or f.clocks), key=lambda f: f.t0)
     for f in faults:
         until = min((other.t0 for other in faults if other.t0 > f.t1), default=f.t1 + 10 * RECOVERY)
         lasts = [

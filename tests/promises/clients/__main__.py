@@ -3,11 +3,13 @@ from clients.batches import batches
 from clients.callers import libraries, plain, racers
 from clients.common import GROUP
 from clients.facts import facts
+from clients.gateways import gateways
 from clients.metrics import metrics
 from clients.overrides import closures, overrides
 from clients.probes import feeds, marks, standstills
 from clients.sampler import exact
 from clients.trails import trails
+from clients.trips import closures_by_metric, journeys
 from clients.watch import watch
 
 GROUPS = {
@@ -20,6 +22,8 @@ GROUPS = {
     "exact": [exact, trails],
     "metrics": [metrics],
     "facts": [facts],
+    "gateways": [gateways],
+    "trips": [journeys, closures_by_metric],
     "watch": [watch],
 }
 for thread in [thread for start in GROUPS[GROUP] for thread in start()]:

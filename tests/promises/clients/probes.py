@@ -24,6 +24,10 @@ SIDE_STREET = 2 * ROWS - 4
 def look(roamer, where, floor=0, **more):
     node, r = roamer.call("Matrix", {**along(where), "minSnapshot": str(floor)})
     note("look", node, r, floor=floor or None, ms=r.ms[0] if r.ok else None, **more)
+    if RUN["trips"] and WORLD.get("has_profiles") and "mark" in more:
+        profile = random.choice(("taxi", "motorbike"))
+        node, other = roamer.call("Matrix", {**along(where), "minSnapshot": str(floor), "profile": profile})
+        note("borrowed", node, other, floor=floor or None, ms=other.ms[0] if other.ok else None, profile=profile, **more)
     return r
 
 

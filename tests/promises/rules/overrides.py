@@ -6,6 +6,10 @@ from judge import Highest
 
 
 def overrides(judge):
+    def slack(change, look):
+        """An override ends by most clocks, so their steps since it was set move its end by as much."""
+        return sum(judge.leads(change.t0, look.t1)) if change.lasts < 100 else 0
+
     for register in range(4):
         changes = [c for c in judge.record.events["change"] if c.register == register]
         looks = [x for x in judge.record.of("register") if x.register == register and x.id and not judge.may_lag(x)]
@@ -16,7 +20,7 @@ def overrides(judge):
             fits = [
                 c.step
                 for c in changes
-                if c.t0 < x.t1 and (c.value == x.value or x.value == "free" and x.t1 > c.t0 + c.lasts - 1)
+                if c.t0 < x.t1 and (c.value == x.value or x.value == "free" and x.t1 > c.t0 + c.lasts - 1 - slack(c, x))
             ]
             return max(fits, default=-1 if x.value == "free" else None)
 
@@ -65,7 +69,7 @@ def overrides(judge):
                     x,
                     f"it shows change {step}, and {due.step} ({due.value}) was confirmed {x.t0 - due.t1:.1f} s before",
                 )
-            if (c := by_step.get(step)) and c.lasts < 100 and x.t0 > c.t1 + c.lasts + 10 and judge.at(x).calm:
+            if (c := by_step.get(step)) and c.lasts < 100 and x.t0 > c.t1 + c.lasts + 10 + slack(c, x) and judge.at(x).calm:
                 judge.timely("O6", x.value == "free", x, f"it ended {x.t0 - c.t1 - c.lasts:.1f} s before")
             if due and due.step == step and x.map != looks[0].map:
                 judge.judged["O5"] += 1

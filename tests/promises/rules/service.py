@@ -7,7 +7,7 @@ from rules.traffic import JAMMED
 
 CODES = {404: "not_found", 429: "resource_exhausted", 503: "unavailable", 504: "deadline_exceeded"}
 IN_EVERY_RUN = "A1 A8 B1 B2 B4 B5 B7 B9 B12 C2 E6 L5 L6 N1 N2 N5 O1 O4 O10 S2 S12 X1".split()
-IN_SOME_RUNS = {"has_profiles": "D1 D2 D3 D4 D5 H1 H2 H3 P1 P2".split(), "has_old_weeks": "D4 H1 H7 M2".split()}
+IN_SOME_RUNS = {"has_profiles": "D1 D2 D3 D4 D5 H1 H2 H3 P1 P2".split(), "has_old_weeks": "D4 H1 H7 M2".split(), "gateways": "A12 S17".split()}
 
 
 def waits_long(call):
@@ -105,7 +105,7 @@ def availability(judge):
         state, ok = judge.at(p), p.status == 200 or p.status == 429 and p.retry_after
         if state.calm and p.node not in state.down:
             judge.timely("L5", p.status == 200, p, ample=waits_long(p))
-        elif state.callable(p.node) and state.reaches_majority(p.node):
+        elif state.callable(p.node) and state.reaches_majority(p.node) and not state.undated:
             if not judge.onset(p) or p.node[0] == "i" and waits_long(p):
                 judge.timely("S7" if "full_disk" in state.kinds else "L1", ok, p)
             elif not ok:
@@ -116,6 +116,31 @@ def availability(judge):
                 sure.is_majority(sure.reached(n, members), members) for members in sure.member_sets for n in members
             ):
                 judge.holds("S4", p.status != 200, p)
+
+
+def clocks(judge):
+    """Every other rule holds while clocks are wrong, and takes a wrong minority for calm."""
+    for f in (f for f in judge.faults if f.clocks):
+        # The nodes need a moment to hear of each other's clocks, and answers follow with the next snapshot.
+        during = [x for x in judge.record.of("call", "push", "change") if f.begun + ONSET < x.t0 and x.t1 < f.ending]
+        for x in (x for x in during if x.node not in judge.at(x).down and x.name in (None, "near", "matching")):
+            if f.routine and judge.at(x).calm and not x.refuse and (x.id or waits_long(x)):
+                judge.timely("A7", x.status == 200 and not x.degraded, x, "most clocks are right", ample=True)
+            # A node that is away counts with its last reading, so other faults may leave a majority that agrees.
+            elif f.undated and judge.at(x).faults == [f]:
+                if x.e == "push" or x.e == "change" and x.value != "free":
+                    judge.timely("A7", x.status != 200, x, "no two clocks agree", ample=True)
+                elif x.id and x.t0 > f.begun + 3 * ONSET:
+                    judge.timely("A7", x.degraded, x, "no two clocks agree", ample=True)
+
+
+def anchors(judge):
+    """The only ingest nodes that run are one whose volume was restored, and those that had missed the same writes."""
+    for f in (f for f in judge.faults if f.kind in ("restored_volume", "restored_unseen")):
+        for p in judge.record.of("push"):
+            if f.begun < p.t0 and p.t1 < f.ending and judge.at(p).faults == [f]:
+                if all(node in (f.down or []) for members in judge.at(p).member_sets for node in members):
+                    judge.holds("S18", p.status != 200, p, "the restored node has voted")
 
 
 def tools(judge):
@@ -147,7 +172,8 @@ def tools(judge):
             if state.calm:
                 none_failed("R1" if "restart" in state.kinds else "L5")
             elif not state.loaded and state.reaches_majority("clients") and "silence" not in state.kinds:
-                none_failed("L2")
+                if not state.undated:
+                    none_failed("L2")
         elif x.name not in ("matching", "travel time", "route"):
             continue
         elif state.calm and (x.tool in ("library", "balanced") or not state.down & set(state.query)):
@@ -219,12 +245,15 @@ def meaningful(judge):
         if f.dropped is not None and not f.dialling and f.ending > f.begun + 5 and len(judge.at(f).faults) == 1:
             judge.holds("check", f.dropped, f, "it dropped no packet")
     world = record.run.world or {}
-    for kind in [kind for kind in (*QUERIES, "push") if kind != "sight" or "yard" in world]:
+    is_asked = {"sight": "yard" in world, "survey": "gateways" in world, "journey": record.run.trips}
+    is_asked["borrowed"] = record.run.trips and world.get("has_profiles")
+    for kind in [kind for kind in (*QUERIES, "push") if is_asked.get(kind, True)]:
         good, calls = sum(x.status == 200 for x in record.events[kind]), len(record.events[kind])
         judge.holds("check", good > calls / 4, whole, f"only {good} of {calls} of the kind {kind} succeeded")
     before = [x.ms >= JAMMED for x in judge.answers if x.before]
     judge.holds(
         "check", sum(before) <= len(before) / 10, whole, f"{sum(before)} streets were jammed before their batch"
     )
-    for id in IN_EVERY_RUN + [id for feature, ids in IN_SOME_RUNS.items() if world.get(feature) for id in ids]:
+    expected = IN_EVERY_RUN + [id for feature, ids in IN_SOME_RUNS.items() if world.get(feature) for id in ids]
+    for id in expected + ["G6", "O14"] * bool(record.run.trips) + ["P3"] * bool(is_asked["borrowed"]):
         judge.holds("check", judge.judged[id], whole, f"{id} was never put to the test")

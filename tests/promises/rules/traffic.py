@@ -2,7 +2,7 @@
 import collections
 
 from judge import RECOVERY, Highest
-from world import CLEAN_MS, FREE_FLOW_MS, TOWNS
+from world import CLEAN_MS, FREE_FLOW_MS, GATEWAYS, TOWNS
 
 # The brief's two minutes and ten minutes. No slow machine excuses a miss of either.
 FRESH, STALE = 120, 600
@@ -66,6 +66,33 @@ def feeds(judge):
         elif a.town != "parked" and least > STALE:
             judge.holds("A9", a.degraded, a, f"95% of its cars were last heard of {least:.0f} s before")
         showed |= a.town == "outage" and shows(a)
+
+
+def gateways(judge):
+    sent = judge.record.events["gateway"]
+    newest = {town: Highest((x.t, x.newest) for x in sent if x.town == town and x.newest) for town in GATEWAYS}
+    for a in (a for a in judge.answers if a.e == "survey"):
+        if (least := a.t0 - newest[a.town].before(a.t1)) > 10:
+            id, why = "A12" if a.town == "backfilled" else "S17", f"its cars were last heard of {least:.0f} s before"
+            judge.holds(id, a.degraded or a.age / 1000 >= least - 1.5, a, why)
+            judge.holds(id, not shows(a), a, why)
+        elif a.town == "uploaded" and judge.at(a).calm and a.t0 > judge.record.begin + RECOVERY:
+            judge.timely("A12", not a.degraded, a, "its own feed is whole", ample=True)
+
+
+def borrowed_jams(judge):
+    """Taxis and motorbikes get the cars' jam under the same snapshot or the next, and their ages own up to a lag."""
+    pushes, first = {p.mark: p for p in judge.record.of("push") if p.receipt and not p.lone}, {}
+    ids = sorted({a.id for a in judge.answers})
+    for x in sorted((a for a in judge.answers if a.e == "look" and not a.before and shows(a)), key=lambda a: a.id):
+        first.setdefault((x.mark, x.street), x)
+    for x in (a for a in judge.answers if a.e == "borrowed" and not a.before):
+        if (push := pushes.get(x.mark)) and (shown := first.get((x.mark, x.street))) and x.t1 < push.t0 + 240:
+            why = f"it lacks a batch of {x.t0 - push.t1:.1f} s before, which cars had under {shown.id}"
+            is_honest = x.degraded or x.age + 5 >= (x.t0 - push.t1) * 998
+            judge.holds("P3", x.ms > CLEAN_MS or is_honest, x, why)
+            if ids.index(x.id) > ids.index(shown.id) + 1 and judge.state(push.t0, x.t1).calm:
+                judge.timely("P3", x.ms > CLEAN_MS, x, why)
 
 
 def standstills(judge):
