@@ -40,6 +40,7 @@ class Story(Record):
         self.metrics()
         self.gateways()
         self.trips()
+        self.named_callers()
 
     def add(self, label, e, t, **fields):
         self.named[label] = Event(dict(e=e, t=t, t0=t, t1=t + 0.01, node="q0", status=200), **fields)
@@ -199,6 +200,14 @@ class Story(Record):
         self.answer("taxi lacking", "borrowed", 207, mark=0, street=0, ms=FREE_FLOW_MS, age=8000)
         self.answer("taxi later", "borrowed", 281, mark=0, street=0, ms=JAM_MS)
 
+    def named_callers(self):
+        self.call("dispatch", 171, client="dispatch-q0")
+        self.add("", "tokens", 20, generation=1)
+        self.add("old token", "token", 26, generation=0, method="Matrix", status=401)
+        self.add("new token", "token", 26, generation=2, method="Matrix")
+        self.add("", "token", 22, generation=0, method="Matrix")
+        self.add("push by a caller", "token", 26, generation=1, method="PushProbes", status=403)
+
     def follow_old_week(self):
         self.run["world"] = {"has_old_weeks": True}
         for kind, t in ("switch", 550), ("rollback", 600):
@@ -342,6 +351,9 @@ FLAWS = [
     ("V2", ["explained"], dict(ms=701)),
     ("X1", ["stranger"], dict(status=200)),
     ("X4", ["log"], dict(lines=["planted-driver-1"])),
+    ("X8", ["old token"], dict(status=200)),
+    ("X8", ["new token"], dict(status=401)),
+    ("X8", ["push by a caller"], dict(status=200)),
     ("check", ["before"], dict(ms=JAM_MS)),
     ("check", ["placed"], dict(points=0)),
 ]
@@ -380,6 +392,7 @@ STORIES = [
     ("S6", lambda s: s.fault("restored_volume", 195, 230).change("later", status=500, code="data_loss")),
     ("S7", lambda s: s.fault("full_disk", 100, 130, down=["i1"]).change("push", **FAIL)),
     ("S18", lambda s: s.fault("restored_unseen", 100, 130, down=INGEST, running=True)),
+    ("X7", lambda s: s.fault("greedy", 160, 180, load=True, greedy=True).change("dispatch", **FAIL)),
     ("Z1", lambda s: s.fault("kill_zone", 100, 130, down=["i1", "q1"]).change("balanced", failed=1)),
     ("check", lambda s: s.fault("kill", 100, 130, down=["q0"])),
     ("check", lambda s: s.isolate("q1", 500, 530).change("cut", dropped=0)),
@@ -472,6 +485,11 @@ class CheckerTest(unittest.TestCase):
     def test_a_step_of_most_clocks_moves_an_overrides_end_by_no_more_than_the_step(self):
         for ahead, broken in (-20, set()), (-3, {"O6"}):
             self.assertEqual(Story().step(441, 445, ahead=ahead).change("expired", value=32).broken(), broken)
+
+    def test_slow_clocks_may_hide_no_more_of_a_feeds_lateness_than_they_are_slow(self):
+        for age, broken in (10_000, set()), (8000, {"A8"}):
+            story = Story().step(100, 140, ahead=-20).add("", "feed", 100, town="late", newest=100)
+            self.assertEqual(story.answer("", "visit", 130, town="late", age=age).broken(), broken)
 
     def test_a_node_that_has_left_may_be_silent_but_not_wrong(self):
         for fields, broken in (FAIL, set()), (dict(digest=2), {"N2"}):

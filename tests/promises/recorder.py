@@ -82,6 +82,7 @@ class Recorder:
             self.start_tool("riders", "simulate", self.url_list(running), "--drivers", 3000, "--profile", "motorbike")
         more = {"metrics": has_profiles, "facts": "yard" in self.world, "batches": self.options.batches}
         more |= {"gateways": "gateways" in self.world, "trips": self.options.trips}
+        more["named"] = os.path.exists(f"{self.folder}/callers.toml")
         for group in GROUPS + list(filter(more.get, more)):
             self.tools.start(f"clients-{group}", "-B", "-m", "clients", self.folder, group, program=sys.executable)
         time.sleep(3)

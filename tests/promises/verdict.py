@@ -5,13 +5,14 @@ import re
 from pathlib import Path
 
 from judge import RECOVERY, Judge
-from rules import answers, metrics, overrides, service, traffic, trips
+from rules import answers, metrics, named, overrides, service, traffic, trips
 
 RULES = [answers.snapshots, answers.exactness, answers.batches_and_trails]
 RULES += [traffic.ages, traffic.feeds, traffic.standstills, traffic.marked_batches]
 RULES += [traffic.gateways, traffic.borrowed_jams, trips.journeys, trips.closures_by_metric]
 RULES += [overrides.overrides, overrides.ledger, overrides.closures]
 RULES += [metrics.choices, metrics.facts, metrics.old_weeks]
+RULES += [named.shares, named.tokens]
 RULES += [service.errors, service.availability, service.clocks, service.anchors]
 RULES += [service.tools, service.operations, service.meaningful]
 PROMISES = dict(

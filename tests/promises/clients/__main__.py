@@ -5,6 +5,7 @@ from clients.common import GROUP
 from clients.facts import facts
 from clients.gateways import gateways
 from clients.metrics import metrics
+from clients.named import named
 from clients.overrides import closures, overrides
 from clients.probes import feeds, marks, standstills
 from clients.sampler import exact
@@ -24,6 +25,7 @@ GROUPS = {
     "facts": [facts],
     "gateways": [gateways],
     "trips": [journeys, closures_by_metric],
+    "named": [named],
     "watch": [watch],
 }
 for thread in [thread for start in GROUPS[GROUP] for thread in start()]:

@@ -27,7 +27,9 @@ def look(roamer, where, floor=0, **more):
     if RUN["trips"] and WORLD.get("has_profiles") and "mark" in more:
         profile = random.choice(("taxi", "motorbike"))
         node, other = roamer.call("Matrix", {**along(where), "minSnapshot": str(floor), "profile": profile})
-        note("borrowed", node, other, floor=floor or None, ms=other.ms[0] if other.ok else None, profile=profile, **more)
+        note(
+            "borrowed", node, other, floor=floor or None, ms=other.ms[0] if other.ok else None, profile=profile, **more
+        )
     return r
 
 

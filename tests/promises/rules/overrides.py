@@ -69,7 +69,12 @@ def overrides(judge):
                     x,
                     f"it shows change {step}, and {due.step} ({due.value}) was confirmed {x.t0 - due.t1:.1f} s before",
                 )
-            if (c := by_step.get(step)) and c.lasts < 100 and x.t0 > c.t1 + c.lasts + 10 + slack(c, x) and judge.at(x).calm:
+            if (
+                (c := by_step.get(step))
+                and c.lasts < 100
+                and x.t0 > c.t1 + c.lasts + 10 + slack(c, x)
+                and judge.at(x).calm
+            ):
                 judge.timely("O6", x.value == "free", x, f"it ended {x.t0 - c.t1 - c.lasts:.1f} s before")
             if due and due.step == step and x.map != looks[0].map:
                 judge.judged["O5"] += 1

@@ -7,7 +7,11 @@ from rules.traffic import JAMMED
 
 CODES = {404: "not_found", 429: "resource_exhausted", 503: "unavailable", 504: "deadline_exceeded"}
 IN_EVERY_RUN = "A1 A8 B1 B2 B4 B5 B7 B9 B12 C2 E6 L5 L6 N1 N2 N5 O1 O4 O10 S2 S12 X1".split()
-IN_SOME_RUNS = {"has_profiles": "D1 D2 D3 D4 D5 H1 H2 H3 P1 P2".split(), "has_old_weeks": "D4 H1 H7 M2".split(), "gateways": "A12 S17".split()}
+IN_SOME_RUNS = {
+    "has_profiles": "D1 D2 D3 D4 D5 H1 H2 H3 P1 P2".split(),
+    "has_old_weeks": "D4 H1 H7 M2".split(),
+    "gateways": "A12 S17".split(),
+}
 
 
 def waits_long(call):

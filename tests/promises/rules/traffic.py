@@ -58,7 +58,11 @@ def feeds(judge):
             judge.holds("A8", a.degraded, a, "no car has ever moved there")
         elif least > 10:
             why = f"95% of its cars were last heard of {least:.0f} s before"
-            judge.holds("A8", a.degraded or a.age / 1000 >= least - 1.5, a, why)
+            # A feed that is as late as most clocks are slow looks prompt. That is a known issue, with this bound.
+            hidden = judge.leads(a.t0 - judge.record.run.degraded_after, a.t1)[0] * (a.town in ("late", "later"))
+            judge.holds("A8", a.degraded or a.age / 1000 >= least - hidden - 1.5, a, why)
+            if hidden and not a.degraded and a.age / 1000 < least - 1.5:
+                judge.note("ages of a late feed that slow clocks made too low, which is a known issue", a, why)
         elif a.town == "healthy" and judge.at(a).calm and a.t0 > judge.record.begin + RECOVERY:
             judge.timely("L6", not a.degraded, a, ample=True)
         if a.town == "outage" and (unheard := a.t0 - last_jam.before(a.t1)) > STALE and showed:
@@ -149,7 +153,7 @@ def marked_batches(judge):
             if looks and push.status not in (0, 504):
                 judge.holds("S3", not any(map(shows, looks)), push, "it was refused, and shows")
             continue
-        if push.mark in lost and "restored_volume" in judge.at(push).kinds:
+        if push.mark in lost and "restored_" in judge.at(push).kinds:
             judge.holds("S6", False, push, "its receipt says that it is lost, though a node that had it is back")
             if any(judge.at(x).calm for x in looks):
                 judge.holds("B4", {x.street for x in looks if shows(x)} == {0, 1}, push, "it never showed")
