@@ -1,0 +1,12 @@
+# A map switch forgets that a named gateway is frozen
+
+Status: open. Found by a tester (a model), with `tests/promises`.
+
+**Seen.** A gateway with a `sender` name froze, and repeated its 100 cars' last places with new times and a speed of 0. For five minutes its street rightly kept 54 s, also through a power cut and the loss of both traffic nodes.
+About a minute after a map switch, the street had 288 s, and later 370 s. Those answers were marked degraded, as the town had no other feed. A gateway whose probes had a `sequence` made no jam.
+
+    tests/promises/run.py --seed 10 --ingest 3 --query 3 --gateways --feeds-fail 45 --faults none:70,switch,none:150
+
+**Cause.** `Senders` knows a frozen gateway by the cars that it saw stop dead. A checkpoint and a follower have that count, but a summary does not, and the cars never stop again. [The design](../feeds.md) knew of this, but the manual did not say so.
+
+**Fix.** A summary could list the tags of the senders that are frozen. The promise is S17.
