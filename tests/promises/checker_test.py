@@ -205,7 +205,7 @@ class Story(Record):
         self.add("", "tokens", 20, generation=1)
         self.add("old token", "token", 26, generation=0, method="Matrix", status=401)
         self.add("new token", "token", 26, generation=2, method="Matrix")
-        self.add("", "token", 22, generation=0, method="Matrix")
+        self.add("", "token", 21, generation=0, method="Matrix")
         self.add("push by a caller", "token", 26, generation=1, method="PushProbes", status=403)
 
     def follow_old_week(self):

@@ -35,9 +35,13 @@ def cli(*words):
 
 
 @functools.cache
+def flag_if_known(command, flag, value):
+    """Empty for a release that lacks the flag, so that any release can be checked."""
+    return (flag, value) * (f"{flag} " in cli(command, "--help").stdout)
+
+
 def zone_flag(command, zone):
-    """Empty for a release that knows no zones, so that any release can be checked."""
-    return ("--zone", zone) * ("--zone " in cli(command, "--help").stdout)
+    return flag_if_known(command, "--zone", zone)
 
 
 def wait_until(is_met, limit=PATIENCE_S):

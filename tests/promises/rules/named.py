@@ -2,7 +2,7 @@
 from judge import Highest
 
 # Nodes read their file of callers again within this time.
-READ_AGAIN_S = 5
+READ_AGAIN_S = 2
 
 
 def shares(judge):
