@@ -7,6 +7,6 @@ About a minute after a map switch, the street had 288 s, and later 370 s. Those 
 
 Two runs showed it, of which one is that of [the late feed](promises-slow-clocks-hide-a-late-feed.md). In both, other faults came near the switch. To isolate it, use `--gateways --feeds-fail 45 --faults none:70,switch,none:150`.
 
-**Cause.** `Senders` knows a frozen gateway by the cars that it saw stop dead. A checkpoint and a follower have that count, but a summary does not, and the cars never stop again. [The design](../feeds.md) knew of this, but the manual did not say so.
+**Cause.** `Senders` knows a frozen gateway by the cars that it saw stop dead. A checkpoint and a follower have that count, but a summary does not, and the cars never stop again. [The design](../feeds.md) knew of this, and the manual now says so too.
 
 **Fix.** A summary could list the tags of the senders that are frozen. The promise is S17.

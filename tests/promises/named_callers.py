@@ -1,4 +1,4 @@
-"""The file of named callers that the nodes get in a run with the fault `greedy`. Only its turning caller ever changes."""
+"""The file of named callers that nodes get in a run with the fault `greedy`. Only its turning caller changes."""
 import os
 from pathlib import Path
 

@@ -4,16 +4,17 @@ import time
 
 from clients.common import WORLD, Roamer, batch, going, log, note, pause, thread
 from clients.probes import FIX_EVERY_S
-from world import COLUMNS, FREE_KMH, LENGTH, PROFILES, ROWS, along, point_on
+from world import COLUMNS, FREE_KMH, LENGTH, NORTH, PROFILES, ROWS, along, point_on
 
 HOUR_MS = 3_600_000
 # From 20 m along a ladder's first street to 20 m before the end of its row.
 ONE_WAY_M = COLUMNS * LENGTH - 40
+STRAY_EVERY, STRAY_M = 10, 1300
 
 
 def journeys():
     """A driver goes along a street and back. Its fixes have no heading, and it leaves out no segment that it has
-    passed, so only `progress` tells the way back from the way out. Any node gets the next call."""
+    passed. Some are strays, after which only `progress` tells where it is. Any node gets the next call."""
     street = WORLD["towns"]["parked"][ROWS // 2]
 
     def place(metres):
@@ -32,6 +33,7 @@ def journeys():
         for step in range(1, int(2 * ONE_WAY_M / step_m)):
             driven = step * step_m
             position = place(driven) | {"unixMs": start_ms + step * FIX_EVERY_S * 1000}
+            position["lat"] += STRAY_M * NORTH * (step % STRAY_EVERY == 0)
             request = {"position": position, "destination": home, "stops": [stop] * (driven < ONE_WAY_M)}
             while pause(0.1):
                 node, r = roamer.call("Navigate", request | route)
