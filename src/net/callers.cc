@@ -74,6 +74,7 @@ Caller& Callers::find_by_name(std::string_view name) const {
 std::vector<const Caller*> Callers::all() const {
   std::vector<const Caller*> listed;
   const std::lock_guard lock{mutex_};
+  listed.reserve(callers_.size());
   for (const Caller& caller : callers_) listed.push_back(&caller);
   return listed;
 }

@@ -53,7 +53,12 @@ class Caller {
 
   // Whether it has lately brought more calls than some thread could answer.
   bool is_pressing(Instant now) const { return now < presses_until_.load(std::memory_order_relaxed); }
-  void note_pressing(Instant now) { presses_until_.store(now + 1s, std::memory_order_relaxed); }
+  // Whether that thread also had a named caller that kept within its share.
+  bool is_greedy(Instant now) const { return now < greedy_until_.load(std::memory_order_relaxed); }
+  void note_pressing(Instant now, bool is_beside_modest_caller) {
+    presses_until_.store(now + 1s, std::memory_order_relaxed);
+    if (is_beside_modest_caller) greedy_until_.store(now + 1s, std::memory_order_relaxed);
+  }
 
  private:
   static constexpr size_t kReserveBytes = size_t{16} << 20;
@@ -67,6 +72,7 @@ class Caller {
   alignas(64) std::atomic<int64_t> in_flight_{0};
   std::atomic<int64_t> work_ns_{0};
   std::atomic<Instant> presses_until_{Instant::min()};
+  std::atomic<Instant> greedy_until_{Instant::min()};
 };
 
 // The named callers of one node. Any thread may use it, and a look-up takes a lock only after a change.

@@ -144,9 +144,11 @@ class Listener : public std::enable_shared_from_this<Listener> {
     return service_.router->access_of(verb, path).value_or(Access::kQuery) != Access::kQuery;
   }
 
-  bool is_of_modest_caller(const Request& request) const {
+  Lobby::Standing standing_of(const Request& request) const {
     const Caller& caller = service_.options.security.caller_of(request);
-    return caller.is_named() && !caller.is_pressing(loop_.now());
+    const Instant now = loop_.now();
+    if (caller.is_greedy(now)) return Lobby::Standing::kGreedy;
+    return caller.is_named() && !caller.is_pressing(now) ? Lobby::Standing::kModest : Lobby::Standing::kUsual;
   }
 
   bool has_room(Lobby::Rank rank) const {
@@ -187,7 +189,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
                {.is_exempt = std::bind_front(&Listener::is_exempt, this),
                 .has_room = std::bind_front(&Listener::has_room, this),
                 .let_in = std::bind_front(&Listener::hand_over, this),
-                .is_of_modest_caller = std::bind_front(&Listener::is_of_modest_caller, this)}};
+                .standing_of = std::bind_front(&Listener::standing_of, this)}};
 };
 
 }  // namespace

@@ -212,7 +212,9 @@ class Chart(ContainerTest):
     def test_every_node_gets_the_callers_file_if_there_is_one(self):
         for more, has_file in ("", False), (",callersKey=callers.toml", True):
             text = output_of(TOOLS / "helm", "template", CHART, "--set", f"{VALUES},trustedNetwork=true{more}")
-            self.assertEqual(text.count("- --callers-file=/run/secrets/callers.toml\n"), has_file * text.count("--role="))
+            self.assertEqual(
+                text.count("- --callers-file=/run/secrets/callers.toml\n"), has_file * text.count("--role=")
+            )
 
     def test_it_refuses_values_that_are_missing_or_misspelt(self):
         for values, named in (VALUES, "trustedNetwork"), (f"{VALUES},trustedNetwork=true,zone=a", "'zone'"):

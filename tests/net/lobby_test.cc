@@ -59,8 +59,12 @@ struct LobbyTest : testing::Test {
              let_in.push_back(socket);
              open.push_back(socket);
            },
-       .is_of_modest_caller =
-           [](const Request& request) { return request.headers.find("Authorization") == "Bearer modest"; }}};
+       .standing_of =
+           [](const Request& request) {
+             const auto token = request.headers.find("Authorization");
+             if (token == "Bearer greedy") return Lobby::Standing::kGreedy;
+             return token == "Bearer modest" ? Lobby::Standing::kModest : Lobby::Standing::kUsual;
+           }}};
 };
 
 TEST_F(LobbyTest, LetsTheNewestInWhileThereIsRoom) {
@@ -73,8 +77,8 @@ TEST_F(LobbyTest, LetsTheNewestInWhileThereIsRoom) {
   EXPECT_THAT(let_in, ElementsAre(newest));
 }
 
-TEST_F(LobbyTest, ACallerWithNoPartInTheOverloadWaitsOnlyForTheFirstLook) {
-  arrive("POST /test/Echo HTTP/1.1\r\nAuthorization: Bearer greedy\r\n\r\n");
+TEST_F(LobbyTest, AModestCallerWaitsOnlyForTheFirstLookAndAGreedyOnesMatchingCallsForRoom) {
+  arrive("POST /test/Echo HTTP/1.1\r\nAuthorization: Bearer greedy\r\nContent-Length: 900\r\n\r\n");
   const int modest = arrive("POST /test/Echo HTTP/1.1\r\nAUTHORIZATION: Bearer modest\r\n\r\n");
   lobby.review(kStart + Lobby::kFirstLook);
   EXPECT_THAT(let_in, ElementsAre(modest));

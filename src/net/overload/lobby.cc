@@ -80,13 +80,14 @@ void Lobby::take_first_look(const Waiting& one) {
   const std::string_view start{buffer.data(), sockets_.peek(one.socket, buffer)};
   const std::string_view verb = start.substr(0, start.find(' '));
   const std::string_view target = start.substr(start.find(' ') + 1);
+  const Standing standing = host_.standing_of(with_token_of(start));
   if (verb == "PRI" || start.find(kCallHeader) != std::string_view::npos ||
-      host_.is_exempt(verb, target.substr(0, target.find_first_of(" ?"))) ||
-      host_.is_of_modest_caller(with_token_of(start))) {
+      host_.is_exempt(verb, target.substr(0, target.find_first_of(" ?"))) || standing == Standing::kModest) {
     return host_.let_in(one.socket);
   }
   const bool is_plain = verb == "POST" || verb == "GET";
-  line_of(!is_plain ? Rank::kUnknown : may_be_matching_call(start) ? Rank::kMatching : Rank::kPlain).push_back(one);
+  const bool goes_first = standing != Standing::kGreedy && may_be_matching_call(start);
+  line_of(!is_plain ? Rank::kUnknown : goes_first ? Rank::kMatching : Rank::kPlain).push_back(one);
 }
 
 void Lobby::let_in_unless_gone(int socket) {

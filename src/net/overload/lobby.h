@@ -42,6 +42,10 @@ class Lobby {
   // The ranks that wait, with the first to be let in first. All but matching calls need the same room.
   enum class Rank : uint8_t { kMatching, kUnknown, kPlain };
 
+  // A modest caller has no part in the overload. A greedy one overloads a loop that a modest one uses, so even its
+  // matching calls connect only as fast as the loops have room.
+  enum class Standing : uint8_t { kUsual, kModest, kGreedy };
+
   // What it needs of the server.
   struct Host {
     // Whether a request is for some other route than a query's, such as a push or a health check.
@@ -49,8 +53,8 @@ class Lobby {
     std::function<bool(Rank)> has_room;
     // Takes the socket over.
     std::function<void(int)> let_in;
-    // Whether a request, of which only the token is known, is from a named caller that has no part in the overload.
-    std::function<bool(const Request&)> is_of_modest_caller = [](const Request&) { return false; };
+    // Of the caller of a request, of which only the token is known.
+    std::function<Standing(const Request&)> standing_of = [](const Request&) { return Standing::kUsual; };
   };
 
   Lobby(Sockets sockets, Host host) : sockets_(std::move(sockets)), host_(std::move(host)) {}

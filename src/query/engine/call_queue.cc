@@ -71,7 +71,8 @@ bool CallQueue::note_arrival(Lines& lines, net::Session& session, Urgency urgenc
   has_unread_matching_ |= urgency == Urgency::kMatching && restraints.has_more_to_read;
   const bool is_shared = note_caller_of(restraints, lines.caller, now) && session.is_http2;
   const bool may_be_held_back = !is_urgent || (urgency == Urgency::kMatching && lines.matching.is_overloaded());
-  restraints.yields = may_be_held_back && !is_shared && !session.multiplexed.load(std::memory_order_relaxed);
+  restraints.yields =
+      (may_be_held_back || lines.is_greedy) && !is_shared && !session.multiplexed.load(std::memory_order_relaxed);
   restraints.crowding = lines.matching.is_crowded()   ? net::Crowding::kOfAllQueries
                         : lines.ordinary.is_crowded() ? net::Crowding::kOfTrips
                                                       : net::Crowding::kNone;
@@ -133,11 +134,13 @@ void CallQueue::review_channels(Lines& lines) {
 // Calls have waited in the sockets, where a connection that carries many does not show it, for as long as the turn
 // took. An overload is not over while callers are shut out.
 void CallQueue::review_lines(Instant now) {
+  const auto is_modest = [](const Lines& lines) { return lines.caller.is_named() && !lines.is_pressing(); };
   for (Lines* lines : active_) {
     lines->matching.review(0s, now - lines->last_matching_refusal < kMatchingOverloadLingers, now);
     lines->ordinary.review(last_turn_, lines->channels.has_shut_some(), now);
     const bool is_calm = lines->is_calm();
-    if (!is_calm || lines->matching.is_crowded() || lines->ordinary.is_crowded()) lines->caller.note_pressing(now);
+    lines->is_greedy = lines->is_pressing() && any_lines(is_modest);
+    if (lines->is_pressing()) lines->caller.note_pressing(now, lines->is_greedy);
     lines->is_active = now - lines->last_arrival < kIdleCallerKeptFor || !is_calm || !lines->is_empty() ||
                        lines->channels.has_shut_some();
   }

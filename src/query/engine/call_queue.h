@@ -60,6 +60,7 @@ class CallQueue {
     bool is_empty() const { return matching.is_empty() && ordinary.is_empty(); }
     bool is_calm() const { return matching.is_calm() && ordinary.is_calm(); }
     bool is_overloaded() const { return matching.is_overloaded() || ordinary.is_overloaded(); }
+    bool is_pressing() const { return !is_calm() || matching.is_crowded() || ordinary.is_crowded(); }
 
     net::Caller& caller;
     FairTime::Account account;
@@ -72,6 +73,8 @@ class CallQueue {
     Instant last_matching_refusal;
     Instant last_arrival;
     bool is_active = false;
+    // As Caller::is_greedy, for this loop.
+    bool is_greedy = false;
   };
 
   // A stretch of work between two readings.
