@@ -85,7 +85,7 @@ and 7,100 to 15,200 without (0.10.0: 11,200 to 15,000). Misses are bold.
 
 ## Not done
 
-- Callers have no names yet. `Context::caller` and its share only order large calls, so a flood of matching calls costs all callers alike.
+- Callers got their names and shares later, in [a design of their own](callers.md).
 - A running isochrone or matrix is not broken off when its caller goes. A batch is, between its calls.
 - A batch still paces its metric calls in three states, as metrics are not granted all at once.
 - The lobby still tells a matching call from a trip by its size, as the body may not have come. Callers that give up there are not counted.
