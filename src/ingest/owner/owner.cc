@@ -206,7 +206,9 @@ net::Task<> Owner::give_copy() {
     tracker->record_copy();
     return Result<>{};
   };
+  const Instant paused = scope_.now();
   const Result<> made = co_await shop_.workers.run(shop_.loop, std::move(job));
+  if (made) spdlog::info("region {} paused for {:.2f} s to be copied", region_, to_seconds(scope_.now() - paused));
   if (!made) spdlog::warn("region {} cannot be copied: {}", region_, made.error().message);
   log_.add(tracker_->take_recorded());
 }
