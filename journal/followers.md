@@ -72,8 +72,30 @@ So a follower costs about as much as its owner, and the aim of 3.5 s to the firs
 Only an owner that stays, on the same steps, is a fair control. The tests have that, on small maps, and there no byte differs.
 `kestrel_follower_busy_threads` read 2.1, as it counts the time for which a yielding thread waits for a core.
 
+## A second look, on real processes
+
+A follower compares a hash of every estimate with its owner's, so it is the control that the count of jams lacked. No estimate differed in any of these runs.
+
+| Run | What it had |
+|---|---|
+| One region of 3.1 M segments, for 8 minutes | 250,000 drivers, so too many for a whole checkpoint, and planted jams. The two nodes had 1 and 2 threads |
+| Cars and taxis on 147,000 segments, for 6 and for 20 minutes | Planted jams, vendors' files that came and expired, an imported week, the end of a half hour, and TLS. One feed had `sender`, `sequence`, `backfill`, repeats and clocks that were put back. The nodes had 1, 2 and 5 threads |
+| Faults | Kills and pauses of the owner, the follower, both and a zone, a drain, a rolling restart, a map switch and its roll-back, and an upgrade from 0.10.0 |
+
+In the large region, on four cores that were shared with much else, the owner paused for 0.5 to 1.0 s for each copy. The copy then took 5 to 7 s to arrive and load, and up to 20 s when the machine was saturated. One start from the summary took 4.3 s.
+The oldest answer was 9.5 s across a kill, against 8.5 to 9.1 s in calm, and 14.8 s across a rebalancing, which waits for a copy.
+
+**Why a standstill's test began to fail.** It asked for under 4 km/h after six minutes, and failed on seeds 2, 3 and 10 of the first ten. Those seeds give 4.0 km/h with no restart and no switch too.
+The set-up waits for a random time of up to 5 s, and the result depends on the moment at which the cars then stop. Just those three seeds stop them at 34.3 s or later. With one owner, no follower and no fault, stops at 30.6 to 33.6 s give 3.0 km/h, and one at 34.6 s gives 4.0.
+So the old limit lay within what a steady owner does, and followers only changed what each seed draws. Cars that were taken for new ones at the switch would have stood for seven minutes at the new test's look, when these ten seeds show 3.5 to 4.5 km/h, so it would still fail.
+
+**Why seals grew.** With 400,000 drivers on 3.9 M segments, in the third half minute after the start and the two that follow, seals were 1.9, 2.1 and 2.3 MB a snapshot in 0.10.0, and are now 3.0, 3.1 and 3.2. Followers add nothing. All of it is in the summary's private part, which went from 1.6 to 2.6 MB.
+In the largest region that blob grew from 2.0 to 3.4 MB: by 0.90 for what is known of each device (`slowings` 0.50, `rhythms` 0.26 and `devices` 0.14), by 0.26 for `delayed`, and by 0.09 each for gates and lessons.
+
 ## What is left
 
 - `SteadySpeeds` is no part of the copy. It resumes from the last seal, which fails in a region of over 65,536 segments with overrides. The first seal there passes all small changes that were held back, up to 30 s early.
 - A follower does not lay out the border's overlay ahead, so a promotion still does that.
 - A map switch hands on only summaries, and the next map has no followers until it is committed.
+- A rebalancing moves a region before its new owner has a copy, so the region has no new seal meanwhile. If that node had just begun to copy as the follower, it starts again, and the owner pauses twice. It would be better to make the node the follower first, and move the region once it has caught up.
+- A node does not follow a region until its own former owner of it has ended, so with two traffic nodes a region has no follower for about 20 s after a planned move.
