@@ -99,3 +99,4 @@ In the largest region that blob grew from 2.0 to 3.4 MB: by 0.90 for what is kno
 - A map switch hands on only summaries, and the next map has no followers until it is committed.
 - A rebalancing moves a region before its new owner has a copy, so the region has no new seal meanwhile. If that node had just begun to copy as the follower, it starts again, and the owner pauses twice. It would be better to make the node the follower first, and move the region once it has caught up.
 - A node does not follow a region until its own former owner of it has ended, so with two traffic nodes a region has no follower for about 20 s after a planned move.
+- With `--owner-memory 90MB` on a small map, all regions had followers before a map switch and none 40 s after it, and later one region was left to an ingest node. Nodes then held more memory without followers than they had with them. The cause was not found. With 200 MB the followers came back.
