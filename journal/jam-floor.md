@@ -85,7 +85,7 @@ No rule can always tell them apart, and the floor takes the side of the jam unti
 
 `JamFloor.Holds*` halts three cars on a random way, amid other cars that drive all around them and pass none. The oracle knows their true places, and adds up the weights of their own way, over all regions.
 The maps are drawn towns with roundabouts and frontage roads, a generated map, and real ones. The first floor fails 23 of the 153 promised scenes that the test draws by default. Of 1,200 scenes, the first search by turns failed 35. Of 1,170 promised scenes, the last form fails 3: two in Monaco and one on the generated map.
-In Monaco's two, the matcher had the cars far from their places on the right road, or all on a neighbouring one. Those are errors in following cars. The third was not examined.
+In Monaco's two, the matcher had the cars far from their places on the right road, or all on a neighbouring one. Those are errors in following cars. In the third, a car stood 21 m past a hairpin, and so 16 m from the road before it. The matcher put it there, where others drove past it, and another of the three was at that junction already.
 
 The oracle was eased twice while the floor was built, and the manual has both changes. A segment that is faster than free flow now counts as no delay, and scenes with two cars at junctions are held to a rate.
 

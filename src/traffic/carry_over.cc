@@ -51,6 +51,7 @@ void CarryOver::add(RegionId source, const Estimate& estimate, int64_t age_ms) {
     lasting.most_weight = std::max(lasting.most_weight, one.weight);
   }
   drivers_.insert(drivers_.end(), estimate.drivers.begin(), estimate.drivers.end());
+  frozen_.insert(frozen_.end(), estimate.frozen.begin(), estimate.frozen.end());
   for (const HeardTimes::Slots& heard : estimate.heard) {
     if (heard.square == Square{} || is_near(map::RegionGrid::corners_in(heard.square))) heard_.push_back(heard);
   }
@@ -265,6 +266,7 @@ Estimate CarryOver::estimate() const {
   estimate.awaited = awaited_;
   estimate.ended = ended_;
   estimate.drivers = drivers_;
+  estimate.frozen = frozen_;
   estimate.heard = heard_;
   estimate.places = places_;
   estimate.lessons = lessons_;

@@ -99,6 +99,7 @@ class CarryOver {
   std::map<uint32_t, DelayedCar> delayed_;
   std::vector<EndedSpell> ended_;
   std::vector<KnownDriver> drivers_;
+  std::vector<FrozenSender> frozen_;
   std::vector<HeardTimes::Slots> heard_;
   Places::Memory places_;
   std::vector<history::Lesson> lessons_;

@@ -71,4 +71,13 @@ struct KnownDriver {
   TrackSummary track;
 };
 
+// A named gateway that has lost its phones, as in Senders.
+struct FrozenSender {
+  bool operator==(const FrozenSender&) const = default;
+
+  SenderTag sender = 0;
+  // When one of its places last changed.
+  Stamp moved;
+};
+
 }  // namespace kestrel::traffic

@@ -68,6 +68,7 @@ class RegionTraffic::Parts {
     floor_->restore(estimate.delayed, jams_->now());
     held_jams_.restore(estimate, jams_->now());
     for (const KnownDriver& known : estimate.drivers) drivers_->restore(known);
+    for (const FrozenSender& sender : estimate.frozen) drivers_->senders().restore(sender);
     return {};
   }
 
@@ -149,7 +150,8 @@ class RegionTraffic::Parts {
     estimate.places = places_.memory();
     estimate.lessons = lessons_.memory();
     if (!drivers_) return;
-    for (const Shard& shard : drivers_->shards()) shard.list_drivers(now().unix_ms, estimate.drivers);
+    estimate.drivers = drivers_->list(now().unix_ms);
+    estimate.frozen = drivers_->senders().frozen();
     jams_->summarize(silent_cars(), estimate);
     estimate.delayed = floor_->summary(jams_->now());
   }

@@ -72,6 +72,7 @@ struct Estimate {
   // In order of their segments. A jam that is not listed is taken to have lasted for a minute.
   std::vector<SavedJam> jams;
   std::vector<DelayedCar> delayed;
+  std::vector<FrozenSender> frozen;
 };
 
 // Totals since construction.

@@ -95,11 +95,13 @@ TEST_F(StoredEstimateTest, KeepsTheDriversTracksTheirLossesAndTheJamsAges) {
     estimate_.drivers.push_back({.driver = driver, .times = {kMadeMs}, .track = track});
   }
   estimate_.delayed = {{4'000'000'000, 3, 100, 65'535, 95, 2, 130, -1}, {7, 0, 60'000, 0, 900, -1, 20, 300}};
+  estimate_.frozen = {{255, stamp_from_ms(kMadeMs)}};
   estimate_.jams = {{1, 80.5F, 7.25F, 15}, {3, 200, 30, 120}};
   const traffic::Estimate opened = open(encode_evidence(estimate_).whole()).value();
   EXPECT_EQ(opened.drivers, estimate_.drivers);
   EXPECT_EQ(opened.delayed, estimate_.delayed);
   EXPECT_EQ(opened.jams, estimate_.jams);
+  EXPECT_EQ(opened.frozen, estimate_.frozen);
 
   pb::Evidence stored;
   ASSERT_TRUE(stored.ParseFromString(encode_evidence(estimate_).whole().substr(4)));

@@ -45,7 +45,7 @@ double delay_from_frozen_gateway_s(Told told, uint64_t seed, bool changes_owner 
     for (const Fix& fix : fixes) street.upload(fix, second_of(fix));
   }
   street.run_until(450);
-  changes_owner ? street.take_over() : street.take_over_exactly();
+  !changes_owner ? street.take_over_exactly() : seed % 2 == 0 ? street.take_over() : street.switch_maps();
   return street.delays(455, 900).most_s;
 }
 
@@ -54,6 +54,7 @@ TEST(Senders, ANameOrNumbersTellAFrozenGatewayFromStandingCarsThoughOthersMoveNe
   for (uint64_t seed = 0; seed < 10; ++seed) {
     untold_jams += delay_from_frozen_gateway_s({}, seed) > 100;
     EXPECT_LT(delay_from_frozen_gateway_s({.name = true}, seed), 30) << "seed " << seed;
+    EXPECT_LT(delay_from_frozen_gateway_s({.name = true}, seed, true), 30) << "seed " << seed;
     EXPECT_LT(delay_from_frozen_gateway_s({.numbers = true}, seed), 30) << "seed " << seed;
     EXPECT_LT(delay_from_frozen_gateway_s({.numbers = true}, seed, true), 30) << "seed " << seed;
   }

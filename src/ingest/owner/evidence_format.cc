@@ -395,6 +395,11 @@ EvidenceParts encode_evidence(const traffic::Estimate& estimate, std::vector<uin
     out.set_worst_pace(jam.worst_pace);
     out.set_lasted_s(std::lround(jam.lasted_s));
   }
+  for (const auto& [sender, moved] : estimate.frozen) {
+    pb::FrozenSender& out = *evidence.add_frozen();
+    out.set_sender(sender);
+    out.set_moved_stamp_ms(to_ms(moved));
+  }
   evidence.set_places(encode_places(estimate.places));
   for (const history::Lesson& lesson : estimate.lessons) *evidence.add_lessons() = encode_lesson(lesson);
   return {std::string{kMagic} + of_roads.SerializeAsString(), evidence.SerializeAsString()};
@@ -414,6 +419,8 @@ Result<traffic::Estimate> decode_estimate(const map::Map& map, const StoredEstim
   estimate.delayed = decode(held->delayed());
   for (const pb::SavedJam& jam : held->jams())
     estimate.jams.push_back({jam.index(), jam.delay_s(), jam.worst_pace(), static_cast<float>(jam.lasted_s())});
+  for (const pb::FrozenSender& one : held->frozen())
+    estimate.frozen.push_back({static_cast<traffic::SenderTag>(one.sender()), stamp_from_ms(one.moved_stamp_ms())});
   if (const Result<> decoded = decode_tracks(held->drivers(), estimate.drivers); !decoded) return error_of(decoded);
   Result<traffic::Places::Memory> places = decode_places(held->places());
   if (!places) return error_of(places);

@@ -45,6 +45,15 @@ Observations Drivers::review_silence(Stamp now) {
   return silent_lines_.review(halted);
 }
 
+std::vector<KnownDriver> Drivers::list(int64_t now_unix_ms) const {
+  size_t most = 0;
+  for (const Shard& shard : shards_) most += shard.most_drivers();
+  std::vector<KnownDriver> all;
+  all.reserve(most);
+  for (const Shard& shard : shards_) shard.list_drivers(now_unix_ms, all);
+  return all;
+}
+
 void Drivers::keep(Keeper& keeper, Stamp now) {
   for (Shard& shard : shards_) shard.keep(keeper, now);
   keeper(silent_lines_, senders_);

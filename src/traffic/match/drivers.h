@@ -29,6 +29,9 @@ class Drivers {
   // The standing that silent cars have borne out since the last call.
   Observations review_silence(Stamp now);
 
+  // Those of all the shards, for a summary.
+  std::vector<KnownDriver> list(int64_t now_unix_ms) const;
+  Senders& senders() { return senders_; }
   void restore(const KnownDriver& known) { shards_[shard_of(known.driver)].restore(known); }
   void keep(Keeper& keeper, Stamp now);
   // In order.

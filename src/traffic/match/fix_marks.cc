@@ -16,9 +16,10 @@ int64_t ms_since(uint32_t earlier_ms, int64_t later_ms) {
   return static_cast<int32_t>(static_cast<uint32_t>(later_ms) - earlier_ms);
 }
 
+constexpr int64_t kMinuteMs = 60'000;
+
 // When the minute began that lies so many before that of a fix.
 int64_t minute_before(int64_t unix_ms, size_t minutes) {
-  constexpr int64_t kMinuteMs = 60'000;
   return (unix_ms / kMinuteMs - static_cast<int64_t>(minutes)) * kMinuteMs;
 }
 
@@ -45,10 +46,16 @@ void FixMarks::forget_places() {
 
 RhythmSummary FixMarks::summary(int64_t seen_unix_ms) const {
   RhythmSummary rhythm;
+  // This runs for every driver of a checkpoint, so only the latest minute is found by division.
+  constexpr size_t kSlotsPerMinute = kMinuteMs / kPeriodMs;
+  const int64_t latest_ms = minute_before(seen_unix_ms, 0);
+  size_t slot = slot_of(latest_ms);
+  auto start = static_cast<uint16_t>(latest_ms / kTenthMs);
   for (size_t back = 0; back < RhythmSummary::kMinutes; ++back) {
-    const int64_t start_ms = minute_before(seen_unix_ms, back);
-    const Mark mark = marks_[slot_of(start_ms)];
-    const auto offset = static_cast<uint16_t>(mark.time - start_ms / kTenthMs);
+    const Mark mark = marks_[slot];
+    const auto offset = static_cast<uint16_t>(mark.time - start);
+    slot += (slot < kSlotsPerMinute ? kMarks : 0) - kSlotsPerMinute;
+    start -= kMinuteMs / kTenthMs;
     if (mark.silence == 0 || offset >= kPeriodMs / kTenthMs) continue;
     rhythm.offsets[back] = static_cast<uint8_t>(offset);
     rhythm.silences[back] = mark.silence;

@@ -95,8 +95,11 @@ uint8_t facing_of(const PieceGraph& graph, const Track& track) {
     return other.cost < kUnlikelyCost && graph[other.spot.piece].direction().dot(direction) < 0;
   };
   if (std::ranges::any_of(track.trace.hypotheses(), raises_doubt)) return 0;
-  return std::ranges::max(std::views::iota(1, KnownDriver::kCompassPoints + 1), {},
-                          [&](int facing) { return direction_of(facing).dot(direction); });
+  // This is the sine of half the angle between two points. The rows go from south to north, each from west to east.
+  constexpr float kAside = 0.38268F;
+  constexpr std::array<std::array<uint8_t, 3>, 3> kPoints{{{5, 4, 3}, {6, 0, 2}, {7, 8, 1}}};
+  const auto side = [](float part) { return part < -kAside ? 0 : part > kAside ? 2 : 1; };
+  return kPoints[side(direction.y)][side(direction.x)];
 }
 
 void forget_motion(KnownDriver& known) {

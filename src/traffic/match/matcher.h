@@ -103,6 +103,7 @@ class Matcher {
   // Adds the drivers of these tracks, and those who have none and could still come back.
   void list_drivers(std::span<const Track> tracks, std::span<const FixMarks> marks, int64_t now_unix_ms,
                     std::vector<KnownDriver>& out) const;
+  size_t parting_count() const { return partings_.size(); }
   // What is known of a driver who has no track, if anything.
   const KnownDriver* parted(DriverHash driver) const;
   // Takes one that an earlier owner listed.

@@ -2,8 +2,9 @@
 
 #include <array>
 #include <span>
+#include <vector>
 
-#include "traffic/fix.h"
+#include "traffic/known_driver.h"
 
 namespace kestrel::traffic {
 
@@ -24,6 +25,10 @@ class Senders {
   void add(std::span<const Report> reports);
   // Its repeated places are then no fixes. That ends with the first place that changes.
   bool is_frozen(SenderTag sender) const { return senders_[sender].dead_stops >= kLeastDeadStops; }
+
+  // A new owner has seen no car stop dead, so a summary lists these. Several regions may have listed one sender.
+  std::vector<FrozenSender> frozen() const;
+  void restore(const FrozenSender& frozen);
 
  private:
   static constexpr int64_t kLeastDeadStops = 8;

@@ -58,6 +58,8 @@ class Shard {
   void list_whereabouts(Stamp now, Whereabouts& out) const;
   void restore(const KnownDriver& known) { matcher_.restore(known); }
 
+  // No more are listed than this.
+  size_t most_drivers() const { return tracks_.size() + matcher_.parting_count(); }
   size_t track_count() const { return tracks_.size(); }
   Matcher::Output& output() { return matcher_.output(); }
 
