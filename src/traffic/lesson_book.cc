@@ -57,7 +57,7 @@ KESTREL_HOT_PATH void LessonBook::add(const std::vector<Passage>& passages) {
   });
 }
 
-std::vector<history::Lesson::Road> LessonBook::roads() const {
+KESTREL_HOT_PATH std::vector<history::Lesson::Road> LessonBook::roads() const {
   std::vector<history::Lesson::Road> roads;
   sums_.for_each([&](uint32_t index, Sums sums) {
     if (!sums.crawl.is_borne_out) {

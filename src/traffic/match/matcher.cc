@@ -270,27 +270,31 @@ void Matcher::age_partings() {
 }
 
 // A broken feed may have a new driver for each fix. Such drivers have made no evidence, and are then left out.
-void Matcher::list_drivers(std::span<const Track> tracks, std::span<const FixMarks> marks, int64_t now_unix_ms,
-                           std::vector<KnownDriver>& out) const {
+KESTREL_HOT_PATH void Matcher::list_drivers(std::span<const Track> tracks, std::span<const FixMarks> marks,
+                                            int64_t now_unix_ms, std::vector<KnownDriver>& out) const {
   const size_t first = out.size();
   std::vector<KnownDriver> heard_once;
-  const auto add = [&](KnownDriver known) {
+  // A summary is made of every driver at each checkpoint, so each is filled in where it will stay.
+  const auto add = [&](const KnownDriver& known) -> KnownDriver& {
     const FixTimes& times = known.times;
-    if (known.track.device.is_known() && times.age_s(times.seen_unix_ms, now_unix_ms) > kMotionKeptS)
+    const bool is_heard_once = times.gap_from_unix_ms == 0 && times.gap_until_unix_ms == times.seen_unix_ms;
+    return (is_heard_once ? heard_once : out).emplace_back(known);
+  };
+  const auto forget_if_old = [=](KnownDriver& known) {
+    if (known.times.age_s(known.times.seen_unix_ms, now_unix_ms) > kMotionKeptS && known.track.device.is_known())
       forget_motion(known);
-    (times.gap_from_unix_ms == 0 && times.gap_until_unix_ms == times.seen_unix_ms ? heard_once : out).push_back(known);
   };
   for (const Track& track : tracks) {
     if (!track.is_on_road() || (!track.has_recalled && partings_.contains(track.driver))) continue;
-    KnownDriver known = known_of(track);
+    KnownDriver& known = add(known_of(track));
     // A fast car may have halted by its next fix, and that one does not tell which way it faces.
     if (known.facing == 0) known.facing = facing_of(graph_, track);
-    known.track = track.summary();
+    track.summarize(known.track);
     known.track.rhythm = marks[&track - tracks.data()].summary(track.times.seen_unix_ms);
-    add(known);
+    forget_if_old(known);
   }
   for (const auto& [driver, parting] : partings_) {
-    if (parting.unix_ms > now_unix_ms - kLongestSilenceMs - kLongestGapMs) add(parting.known);
+    if (parting.unix_ms > now_unix_ms - kLongestSilenceMs - kLongestGapMs) forget_if_old(add(parting.known));
   }
   if (heard_once.size() <= out.size() - first + kFewDrivers)
     out.insert(out.end(), heard_once.begin(), heard_once.end());

@@ -39,8 +39,8 @@ struct Track {
   // Leaves no place but its latest matched fix, and the segment that it was then on.
   void forget_way();
   void keep(Keeper& keeper);
-  // All but the rhythm, which its shard knows.
-  TrackSummary summary() const;
+  // Fills in a blank summary, all but the rhythm, which its shard knows.
+  void summarize(TrackSummary& out) const;
   // These two go on from another owner's track.
   void take_up(const DeviceSummary& device);
   void take_up_meters(const TrackSummary& summary);

@@ -1,4 +1,5 @@
 // How each part of a track is put into a TrackSummary, and taken up again by the region's next owner.
+#include "base/hot_path.h"
 #include "map/placing/snap.h"
 #include "traffic/match/matcher.h"
 
@@ -117,17 +118,15 @@ void LossMeter::take_up(const TrackSummary& summary) {
   into_cm_ = summarized(static_cast<float>(summary.slowing.into_m) * 100);
 }
 
-TrackSummary Track::summary() const {
+KESTREL_HOT_PATH void Track::summarize(TrackSummary& out) const {
   const match::Trust trust = trace.trust();
-  TrackSummary out{
-      {summarized(trust.error_scale * kErrorSteps), trust.speed_doubt, trust.heading_doubt, trust.old_for_s}};
+  out.device = {summarized(trust.error_scale * kErrorSteps), trust.speed_doubt, trust.heading_doubt, trust.old_for_s};
   if (is_heard_standing) out.device.flags |= DeviceSummary::kIsHeardStanding;
   out.device.speed_m_s = summarized(trace.motion().speed_m_s());
   const float m_s = trace.motion().reported_m_s();
   holds.summarize(out);
   losses.summarize(out);
   if (out.device.has(DeviceSummary::kIsSlowed)) out.slowing.speed_tenths = summarized(m_s * kSpeedSteps);
-  return out;
 }
 
 void Track::take_up(const DeviceSummary& device) {
