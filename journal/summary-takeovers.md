@@ -104,7 +104,8 @@ Those for a frozen gateway with a speed of 0 fell from 31% to 12%.
 In one world it had 1,461, or 1,421 with no roads beside, 1,325 with no guesses at junctions, and 1,212 with no floor. Trips' error was 24.1 to 24.2% in all four.
 
 **Time.** Making, encoding and packing Porto's summaries for 36,700 drivers took 38 to 49 ms of CPU in 0.10.0, and 76 to 85 ms with the tracks. Following those drivers for the 30 s between two checkpoints takes about 500 ms.
-COUNTS
+`bench/counts` makes a summary every 5 s, six times as often as a node, and a probe there rose to 11,763 instructions and 79.8 misses. Reserving the list of drivers, and finding the minutes and the compass point without division or search, gave 11,614 and 76.8.
+Filling each driver in place gained nothing that showed. Two shortcuts in the matcher, for a search's survivors and a spot's position, took off 75 more. It is now 11,546 and 77.2, which is 4.7% and 4.5% over the budget, where 5% is allowed.
 
 A summary also lists the named gateways that are frozen, since a new owner has seen none of their cars stop dead.
 

@@ -390,8 +390,7 @@ KESTREL_HOT_PATH void BeamSearch::finish(Hypotheses& survivors) {
   count = std::min(count, breadth_.hypotheses);
   // Blocks of few sizes pass from one driver to the next.
   if (count > survivors.capacity()) survivors.reserve((count + kRoomStep - 1) / kRoomStep * kRoomStep);
-  survivors.resize(count);
-  for (size_t i = 0; i < survivors.size(); ++i) survivors[i] = candidates_[order[i]];
+  for (size_t i = 0; i < count; ++i) survivors.push_back(candidates_[order[i]]);
   if (copies_ != nullptr) {
     copies_->resize(count);
     for (size_t i = 0; i < count; ++i) (*copies_)[i] = SegmentId{candidate_arrivals_[order[i]].way};

@@ -237,9 +237,12 @@ Spot PieceGraph::spot_at(map::Position position) const {
   return spot;
 }
 
-map::Position PieceGraph::position_of(Spot spot) const {
+[[gnu::flatten]] map::Position PieceGraph::position_of(Spot spot) const {
   const SegmentId segment = (*this)[spot.piece].segment;
-  const float share = std::clamp(1 - to_head_m(spot) / length_m(first_piece(segment)), 0.F, 1.F);
+  const PieceId first = first_piece(segment);
+  const float rest_m = length_m(spot.piece);
+  const float whole_m = first == spot.piece ? rest_m : length_m(first);
+  const float share = std::clamp(1 - (rest_m - spot.along_m) / whole_m, 0.F, 1.F);
   return {segment, static_cast<uint16_t>(share * map::Position::kEnd)};
 }
 
