@@ -24,15 +24,30 @@ constexpr double kMatrixPairsPerThread = 1'000'000;
 constexpr double kMostHintedCalls = 20'000;
 constexpr int kContinentMovesEveryS = 60;
 constexpr double kMostCallsPerSecond = 1e8;
+constexpr double kUsualScale = 0.1;
+// The continent's, whose drivers send 2 M probes a second.
+constexpr double kPlatformSegments = 120e6;
+constexpr double kPlatformDrivers = 8e6;
+constexpr double kLeastPlatformDrivers = 1000;
+constexpr double kMostPlatformDrivers = 200e6;
+// Three tries in all.
+constexpr unsigned kPlatformRetries = 2;
+
+const std::map<std::string, sim::Placing> kPlacings{{"plain", sim::Placing::kPlain}, {"trails", sim::Placing::kTrails}};
 
 struct Options {
-  std::vector<std::string> profiles{"car"};
+  std::vector<std::string> profiles;
   std::filesystem::path map;
   ClusterOptions cluster;
   sim::SessionOptions session;
   sim::LoadOptions load;
-  double scale = 0.1;
+  std::optional<double> scale;
   bool continent = false;
+  bool platform = false;
+  std::optional<uint64_t> drivers;
+  std::string placing = "plain";
+  std::optional<double> rounds;
+  std::optional<unsigned> retries;
   bool hints = false;
   std::optional<double> matching;
   std::optional<double> travel_times;
@@ -49,8 +64,29 @@ struct Options {
   bool osrm = false;
 };
 
+// Fills in the options whose defaults depend on --platform.
+Options with_defaults(Options options, const map::Map& map) {
+  if (!options.platform) {
+    if (options.profiles.empty()) options.profiles = {"car"};
+    options.scale = options.scale.value_or(kUsualScale);
+    options.clients.retries = options.retries.value_or(0);
+    return options;
+  }
+  if (options.profiles.empty()) {
+    for (const Profile profile : map.profiles()) options.profiles.emplace_back(name_of(profile));
+  }
+  const double scale = options.scale.value_or(map.segments_of(map.profiles().front()).size() / kPlatformSegments);
+  options.scale = scale;
+  options.continent = true;
+  options.drivers = options.drivers.value_or(
+      std::llround(std::clamp(scale * kPlatformDrivers, kLeastPlatformDrivers, kMostPlatformDrivers)));
+  options.clients.retries = options.retries.value_or(kPlatformRetries);
+  return options;
+}
+
 sim::Rates rates_of(const Options& options) {
-  sim::Rates rates = (options.continent ? sim::Rates::continent() : sim::Rates{}).times(options.scale);
+  sim::Rates rates = (options.continent ? sim::Rates::continent() : sim::Rates{}).times(options.scale.value_or(0));
+  rates.burst_matching = options.rounds.value_or(rates.burst_matching);
   rates.matching = options.matching.value_or(rates.matching);
   rates.travel_times = options.travel_times.value_or(rates.travel_times);
   rates.routes = options.routes.value_or(rates.routes);
@@ -121,12 +157,13 @@ Result<> obey(const sim::Order& order, const sim::Places& places, sim::Demand& d
   return order.place ? demand.move_hot_spot(*order.place) : Result<>{};
 }
 
-int run_load(const Options& options) {
+int run_load(const Options& given) {
   // What an order leaves out stays as it is.
   const sim::Grammar grammar{{"hot", {{"metro", 0, 1, 1000}, {"share", -1, 0, 1}}},
                              {"rate", {{"times", 1, 0.01, 100}}}};
+  const map::Map map = map::Map::open(given.map);
+  const Options options = with_defaults(given, map);
   sim::LoadOptions settings = settings_of(options);
-  const map::Map map = map::Map::open(options.map);
   std::vector<Profile> fleet(options.profiles.size());
   std::ranges::transform(options.profiles, fleet.begin(),
                          [&](const auto& name) { return value_or_fail(map.profile_named(name)); });
@@ -140,9 +177,18 @@ int run_load(const Options& options) {
   demand.set_fleet(fleet);
   if (!options.hot_place.empty()) value_or_fail(demand.move_hot_spot(value_or_fail(parse_place(options.hot_place))));
 
-  sim::Load load{demand, connect(options, settings), settings};
+  std::unique_ptr<sim::Service> service = connect(options, settings);
+  std::optional<sim::Platform> platform;
+  if (options.platform) {
+    demand.add_venues(settings.seed);
+    const sim::PlatformOptions fleet_options{options.drivers.value_or(0), fleet, kPlacings.at(options.placing),
+                                             settings.seed};
+    settings.platform = &platform.emplace(map, demand, options.cluster.for_client(), fleet_options);
+  }
+  sim::Load load{demand, std::move(service), settings};
   const Duration ran = session.run(load.meter(), [&](const auto& order) { return obey(order, places, demand, load); });
   load.finish();
+  if (platform) platform->finish([&] { return session.interrupted(); });
   const sim::pb::Report summary = load.meter().summary(ran);
   session.print(summary);
   if (record) value_or_fail(record->close());
@@ -151,18 +197,17 @@ int run_load(const Options& options) {
 
 void add_mix_options(CLI::App& app, Options& options) {
   const CLI::Validator rate = between(0, kMostCallsPerSecond);
-  app.add_option("--scale", options.scale, "Share of the mission's 145,200 calls a second, or of the continent's")
-      ->check(between(0, 1000))
-      ->capture_default_str();
+  app.add_option("--scale", options.scale,
+                 "Share of the mission's 145,200 calls a second, or of the continent's. By default 0.1, or with "
+                 "--platform the map's share of 120 M segments")
+      ->check(between(0, 1000));
   // Measures ten times the mission's travel times. Off, as that takes a large cluster. Turn it on to size one. See
   // journal/batches.md, also for the next three.
-  CLI::Option* continent =
-      app.add_flag("--continent", options.continent,
-                   "4 M travel times a second, with bursts and matrices every 2 s, batches, and a hot spot that moves");
-  app.add_option("--bulk-batch", options.load.bulk_batch, "Calls in each Batch of its bursts and batched trips")
+  app.add_flag("--continent", options.continent,
+               "4 M travel times a second, with bursts and matrices every 2 s, batches, and a hot spot that moves");
+  app.add_option("--bulk-batch", options.load.bulk_batch, "Calls in each Batch of bursts, rounds and batched trips")
       ->check(between(1, 2'000))
-      ->capture_default_str()
-      ->needs(continent);
+      ->capture_default_str();
   app.add_option("--batch", options.load.batch, "Send the single calls in batches of this many")
       ->check(between(1, 2'000));
   // Saves the node placing the drivers. Off, as calls are then drawn from at most 20,000. Turn it on if your callers
@@ -194,6 +239,26 @@ void add_mix_options(CLI::App& app, Options& options) {
   app.add_option("--seed", options.load.seed, "Decides the calls")->capture_default_str();
 }
 
+void add_platform_options(CLI::App& app, Options& options) {
+  // Measures the matching call as dispatch sends it. Off, as it also feeds the cluster probes, which one with real
+  // traffic must not get. Turn it on to size a test cluster for dispatch. See journal/platform-load.md.
+  CLI::Option* platform =
+      app.add_flag("--platform", options.platform,
+                   "The continent's load, with a fleet that pushes its probes. Matching calls have its 50 nearest "
+                   "drivers, and ask for distances")
+          ->excludes("--hints", "--trails");
+  app.add_option("--drivers", options.drivers, "In its fleet; by default 8 M times the scale, and at least 1,000")
+      ->check(between(100, kMostPlatformDrivers))
+      ->needs(platform);
+  app.add_option("--placing", options.placing, "Its drivers are sent as lone fixes, or with a minute's trail")
+      ->check(CLI::IsMember(kPlacings))
+      ->capture_default_str()
+      ->needs(platform);
+  app.add_option("--rounds", options.rounds, "Matching calls a second in its rounds, whatever the scale")
+      ->check(between(0, kMostCallsPerSecond))
+      ->needs(platform);
+}
+
 CLI::Option* add_client_options(CLI::App& app, Options& options) {
   CLI::Option* via =
       app.add_option("--via", options.via, "The C++ library, or stock clients that each keep to one --url")
@@ -209,9 +274,10 @@ CLI::Option* add_client_options(CLI::App& app, Options& options) {
       ->needs(via);
   // Shows what retries do to an overload: they multiply it. Off, as stock clients do not retry unless told to. Turn it
   // on if yours are. See journal/overload.md.
-  app.add_option("--retries", options.clients.retries, "How often a stock client sends a refused call again")
+  app.add_option(
+         "--retries", options.retries,
+         "How often a stock client sends a refused or unavailable call again. By default 0, or 2 with --platform")
       ->check(between(0, 10))
-      ->capture_default_str()
       ->needs(via);
   return via;
 }
@@ -223,12 +289,13 @@ void add_options(CLI::App& app, Options& options) {
       "--depart", [&options](const std::string& text) { options.load.metric.depart_unix_ms = parse_time(text); },
       "When the trips start, such as 2027-01-09T08:00:00+01:00; by default now");
   app.add_option("--profile", options.profiles,
-                 "Of the calls. With a list such as car,bicycle, a matrix's drivers have each in turn")
-      ->delimiter(',')
-      ->capture_default_str();
+                 "Of the calls. With a list such as car,bicycle, a matrix's drivers have each in turn. By default car, "
+                 "or with --platform all of the map's")
+      ->delimiter(',');
   options.cluster.add_to(app)->required();
   options.cluster.add_zone_to(app);
   add_mix_options(app, options);
+  add_platform_options(app, options);
   CLI::Option* via = add_client_options(app, options);
   add_session_options(app, options.session);
   // Lets `verify` check the answers. Off, as it writes a file. Turn it on when a run must show exactness too. The gain
@@ -243,7 +310,7 @@ void add_options(CLI::App& app, Options& options) {
   // Sends the same load to OSRM's API. Off, as such answers cannot be recorded for `verify`. Turn it on to compare
   // with OSRM. The gain is not measured. See journal/load-and-verify.md.
   app.add_flag("--osrm", options.osrm, "The URL serves OSRM's /table and /route")
-      ->excludes(record, via, "--continent", "--batch", "--hints", "--trails", "--avoid", "--depart");
+      ->excludes(record, via, "--continent", "--platform", "--batch", "--hints", "--trails", "--avoid", "--depart");
   app.add_option("--deadline-ms", options.deadline_ms, "After which a call has failed")
       ->check(between(1, 600'000))
       ->capture_default_str();

@@ -19,6 +19,9 @@ constexpr double kOtherMetroShare = 0.01;
 constexpr double kDriverErrorM = 7;  // At most, on each axis.
 constexpr double kPinErrorM = 15;
 constexpr int kTries = 16;
+constexpr double kVenueShare = 0.15;
+constexpr double kVenueRadiusM = 400;
+constexpr int kVenues = 8;
 
 Coordinate blur(Coordinate place, double most_m, Random& random) {
   return Plane{place}.to_coordinate({random.uniform(-most_m, most_m), random.uniform(-most_m, most_m)});
@@ -29,11 +32,6 @@ map::Pose driver_at(const map::Pose& pose, Random& random) {
 }
 
 Coordinate pin_at(const map::Pose& pose, Random& random) { return blur(pose.place, kPinErrorM, random); }
-
-void write_pin(Coordinate pin, v1::Point& point) {
-  point.set_lon(pin.lon());
-  point.set_lat(pin.lat());
-}
 
 Ring end_of_trip(Coordinate from, Random& random) {
   const double trip_m = kShortestTripM * std::pow(kLongestTripM / kShortestTripM, random.uniform());
@@ -63,6 +61,21 @@ Result<> Demand::move_hot_spot(Coordinate centre) {
   }
   hot_centre_ = centre;
   return {};
+}
+
+void Demand::add_venues(uint64_t seed) {
+  Random random{seed, hash64("venues")};
+  for (int venue = 0; venue < kVenues; ++venue) venues_.push_back(places_.anywhere(random));
+}
+
+Coordinate Demand::pickup(Random& random) const {
+  const auto at_venue = [&] {
+    // Each doubling of the rank has the same share.
+    const auto rank = static_cast<size_t>(std::pow(venues_.size() + 1, random.uniform()));
+    return near(venues_[std::min(rank, venues_.size()) - 1], kVenueRadiusM, 1, random).front();
+  };
+  const map::Position on_road = !venues_.empty() && random.chance(kVenueShare) ? at_venue() : origin(random);
+  return pin_at(map::pose_at(places_.map(), on_road), random);
 }
 
 Coordinate Demand::start_of(map::Position position) const {

@@ -35,7 +35,12 @@ class Demand {
   void set_hot_share(double share) { hot_share_ = share; }
   // The drivers of a matrix then have these in turn. Call it before any is drawn.
   void set_fleet(std::vector<Profile> fleet) { fleet_ = std::move(fleet); }
+  // Eight small places, like stations and stadiums, then have 15% of the pickups, and the busiest a third of those.
+  // Call it before any is drawn.
+  void add_venues(uint64_t seed);
 
+  // The pin of a rider who is at a venue, or else at an origin.
+  Coordinate pickup(Random& random) const;
   // 50 drivers within 3 km of a pickup, or in a tenth of the calls within 8 km.
   v1::MatrixRequest matching(Random& random) const;
   // Trips of 1 to 30 km as the crow flies, each doubling as likely as the next; 1% go to another metro. Drawing a few
@@ -68,6 +73,7 @@ class Demand {
 
   const Places& places_;
   std::vector<Profile> fleet_;
+  Positions venues_;
   std::atomic<Coordinate> hot_centre_;
   std::atomic<double> hot_share_ = kMissionHotShare;
 };

@@ -42,6 +42,9 @@ class Fleet {
   // Shifts the fleet's clock without moving anyone, as when making the fleet took a while.
   void skip(int64_t ms) { start_ms_ += ms; }
 
+  // A member's number in the whole population.
+  uint64_t number_of(size_t member) const { return member * options_.shares + options_.share; }
+
   // With `keep_trails`. An invalid id marks where one driver went off shift and another took over.
   const Trail& trail(uint32_t member) const { return trails_[member]; }
 
@@ -52,7 +55,6 @@ class Fleet {
     Phone phone;
   };
 
-  uint64_t number_of(size_t member) const { return member * options_.shares + options_.share; }
   int64_t time_of(uint64_t fix) const;
   // A crowd on a stretch starts `share` of the way along it.
   void start_shift(size_t member, Random& random, double share = 0);

@@ -147,8 +147,11 @@ class Load::Ticks {
 
   void await_next() {
     due_ += kTick;
-    caller_.loop().at(due_ - kTick / 2,
-                      [this] { draw_burst(calls_at(load_.options_.rates.burst_matching, owed_calls_)); });
+    caller_.loop().at(due_ - kTick / 2, [this] {
+      const int calls = calls_at(load_.options_.rates.burst_matching, owed_calls_);
+      undrawn_ = load_.matching_.plan_burst(calls, load_.options_.bulk_batch, random_);
+      draw_burst();
+    });
   }
 
   // How many calls this tick has of a kind, of which a fraction may be owed from earlier ones.
@@ -159,22 +162,24 @@ class Load::Ticks {
   }
 
   // A request at a time, as the thread's other calls would else be late, and come in a burst of their own.
-  void draw_burst(int calls) {
+  void draw_burst() {
     if (load_.stopping_) return;
-    if (calls == 0) {
+    if (undrawn_.empty()) {
       draw_matrices();
       caller_.loop().at(due_, [this] { send_some(); });
       return;
     }
-    const int together = std::min(calls, static_cast<int>(load_.options_.bulk_batch));
+    const MatchingCalls::Group& group = undrawn_.back();
     if (load_.options_.bulk_batch == 1) {
-      drawn_.push_back({kBurst, load_.matching_.draw(random_)});
+      drawn_.push_back({kBurst, load_.matching_.draw(group, 0, random_)});
     } else {
       v1::BatchRequest batch;
-      while (batch.calls_size() < together) *batch.add_calls()->mutable_matrix() = load_.matching_.draw(random_);
+      for (size_t call = 0; call < group.calls; ++call)
+        *batch.add_calls()->mutable_matrix() = load_.matching_.draw(group, call, random_);
       drawn_.push_back({kBurst, std::move(batch)});
     }
-    caller_.loop().post([this, left = calls - together] { draw_burst(left); });
+    undrawn_.pop_back();
+    caller_.loop().post([this] { draw_burst(); });
   }
 
   void draw_matrices() {
@@ -207,19 +212,21 @@ class Load::Ticks {
   Random random_;
   double owed_calls_ = random_.uniform();
   std::array<double, kMatrixSizes.size()> owed_matrices_{random_.uniform(), random_.uniform(), random_.uniform()};
+  std::vector<MatchingCalls::Group> undrawn_;
   std::deque<Drawn> drawn_;
 };
 
 Load::Load(const Demand& demand, std::unique_ptr<Service> service, const LoadOptions& options)
     : demand_(demand),
       options_(options),
-      matching_(demand, options.with_distances),
+      matching_(demand, options.platform, options.with_distances),
       meter_(kTolerableLateness),
       results_(meter_, options.record, options.recorded_per_second / 3),
       service_(std::move(service)) {
   service_->count_in(meter_);
   matching_.fetch_hints(*service_, options.hinted_calls, options.seed);
   matching_.fetch_trails(*service_, options.calls_with_trails, options.seed);
+  if (options.platform != nullptr) meter_.add_to_reports(std::bind_front(&Platform::add_to, options.platform));
   meter_.start();
   const unsigned for_bulk = std::min(options.bulk_threads, service_->threads() - 1);
   const unsigned for_matching = std::min(options.matching_threads, service_->threads() - 1 - for_bulk);

@@ -37,6 +37,8 @@ struct LoadOptions {
   AskedMetric metric;
   // Also sends one matrix of each dispatch size, all together, every 2 s.
   bool dispatch = false;
+  // If set, matching calls are about its drivers, and the bursts are its rounds. It must outlive the load.
+  Platform* platform = nullptr;
   // Matching calls ask for distances too.
   bool with_distances = false;
   // If not 0, matching calls are drawn from so many, whose drivers have hints.

@@ -87,10 +87,30 @@ void MatchingCalls::fetch_trails(Service& service, size_t calls, uint64_t seed) 
 }
 
 v1::MatrixRequest MatchingCalls::draw(Random& random) const {
+  if (platform_ != nullptr) return platform_->matching_call(platform_->pickup(random), random);
   if (!prepared_.empty()) return prepared_[random.below(prepared_.size())];
   v1::MatrixRequest request = demand_.matching(random);
   request.set_with_distances(with_distances_);
   return request;
+}
+
+std::vector<MatchingCalls::Group> MatchingCalls::plan_burst(size_t calls, size_t most_in_group, Random& random) const {
+  std::vector<Group> groups;
+  if (platform_ == nullptr) {
+    for (size_t left = calls; left > 0; left -= groups.back().calls) groups.push_back({std::min(left, most_in_group)});
+    return groups;
+  }
+  for (const std::vector<Coordinate>& city : platform_->round(calls, random)) {
+    for (std::span<const Coordinate> left = city; !left.empty(); left = left.subspan(groups.back().calls)) {
+      const auto some = left.first(std::min(left.size(), most_in_group));
+      groups.push_back({some.size(), {some.begin(), some.end()}});
+    }
+  }
+  return groups;
+}
+
+v1::MatrixRequest MatchingCalls::draw(const Group& group, size_t call, Random& random) const {
+  return platform_ != nullptr ? platform_->matching_call(group.pickups[call], random) : draw(random);
 }
 
 }  // namespace kestrel::sim

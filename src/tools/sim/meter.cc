@@ -143,6 +143,7 @@ pb::Report Meter::close_window() {
   for (Gauge& gauge : gauges_) close(gauge);
   report.set_tool_is_limit(close(lateness_) > to_seconds(tolerable_lateness_) * 1000);
   ever_late_ |= report.tool_is_limit();
+  if (addition_) addition_(report);
   return report;
 }
 
@@ -160,6 +161,7 @@ pb::Report Meter::summary(Duration sent_for) {
   };
   std::ranges::for_each(gauges_, sum_up);
   sum_up(lateness_);
+  if (addition_) addition_(report);
   return report;
 }
 
@@ -168,9 +170,11 @@ std::string to_text(const pb::Report& report, std::string_view items) {
       fmt::format("{} {:.0f} s: {:.0f} {}/s, using {:.2f} cores here{}\n", report.summary() ? "Whole run of" : "At",
                   report.second(), report.items_per_second(), items, report.busy_cores(),
                   report.tool_is_limit() ? ". THIS TOOL FELL BEHIND: give it more threads or cores" : "");
+  size_t width = 16;
+  for (const pb::Timing& timing : report.timings()) width = std::max(width, timing.name().size());
   for (const pb::Timing& timing : report.timings()) {
-    text += fmt::format("  {:<16}{:>9.0f}/s {:>6.0f} failed   p50 {:>6}  p99 {:>6}  p99.9 {:>6}  max {:>6} ms",
-                        timing.name(), timing.per_second(), timing.failed(), milliseconds(timing.p50_ms()),
+    text += fmt::format("  {:<{}}{:>9.0f}/s {:>6.0f} failed   p50 {:>6}  p99 {:>6}  p99.9 {:>6}  max {:>6} ms",
+                        timing.name(), width, timing.per_second(), timing.failed(), milliseconds(timing.p50_ms()),
                         milliseconds(timing.p99_ms()), milliseconds(timing.p999_ms()), milliseconds(timing.max_ms()));
     if (report.summary()) {
       text += fmt::format("   worst window: p99 {} at {:.0f} s", milliseconds(timing.worst_window_p99_ms()),
@@ -178,6 +182,13 @@ std::string to_text(const pb::Report& report, std::string_view items) {
     }
     text += '\n';
     for (const std::string& error : timing.errors()) text += fmt::format("    {}\n", error);
+  }
+  if (const pb::PlatformReport& platform = report.platform(); report.has_platform()) {
+    text += fmt::format(
+        "  {:.0f} probes/s. {:.0f}% of candidates' fixes were used, {:.2f} times each. A call had {:.1f} drivers, of "
+        "whom {:.0f}% were finishing\n",
+        platform.probes_per_second(), 100 * platform.used_share(), platform.uses_per_fix(), platform.drivers_per_call(),
+        100 * platform.finishing_share());
   }
   if (report.went_back() > 0) {
     text += fmt::format("  {:.0f} answers had an older snapshot than their client had seen\n", report.went_back());

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <string>
@@ -85,6 +86,8 @@ class Meter {
 
   // These are for one thread. The run's clock starts at `start`.
   void start();
+  // `addition` completes each report from now on.
+  void add_to_reports(std::function<void(pb::Report&)> addition) { addition_ = std::move(addition); }
   pb::Report close_window();
   // Closes the last window, whose length is the time that calls were sent for and not the wait for their replies.
   pb::Report summary(Duration sent_for);
@@ -113,6 +116,7 @@ class Meter {
   Mark run_start_;
   Mark window_start_;
   bool ever_late_ = false;
+  std::function<void(pb::Report&)> addition_;
 };
 
 // A table for people. `items` says what the report's items are.

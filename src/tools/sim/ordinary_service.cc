@@ -20,6 +20,11 @@ namespace {
 constexpr Duration kConnectPatience = 5s;
 constexpr Duration kRetryPause = 10ms;
 
+// A stock retry policy names `resource_exhausted` and `unavailable`, which is also what a broken connection gives.
+bool is_retried(const Result<net::Response>& response) {
+  return response ? response->status == 429 || response->status == 503 : response.error().code == Code::kUnavailable;
+}
+
 // What one process of a dispatch service has.
 struct Client {
   template <typename Transport, typename... Args>
@@ -35,7 +40,7 @@ struct Client {
     const Instant deadline = loop.now() + timeout;
     send(request, timeout, [=, this, &loop, done = std::move(done)](Result<net::Response> response) mutable {
       const Duration left = deadline - loop.now() - kRetryPause;
-      if (!response || response->status != 429 || left <= 0s) return done(std::move(response));
+      if (!is_retried(response) || left <= 0s) return done(std::move(response));
       loop.after(kRetryPause, [=, this, &loop, request = std::move(request), done = std::move(done)]() mutable {
         send_and_retry(loop, retries - 1, std::move(request), left, std::move(done));
       });

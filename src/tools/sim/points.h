@@ -7,9 +7,13 @@
 
 namespace kestrel::sim {
 
+inline void write_pin(Coordinate pin, v1::Point& point) {
+  point.set_lon(pin.lon());
+  point.set_lat(pin.lat());
+}
+
 inline void write_point(const map::Pose& pose, v1::Point& point) {
-  point.set_lon(pose.place.lon());
-  point.set_lat(pose.place.lat());
+  write_pin(pose.place, point);
   point.set_heading(pose.heading);
 }
 

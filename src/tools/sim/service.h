@@ -39,7 +39,7 @@ struct OrdinaryClients {
   unsigned count = 1000;
   // The most that one client opens for HTTP/1.1. A gRPC client has one.
   unsigned connections = 16;
-  // How often a refused call is sent again, each time after 10 ms.
+  // How often a call that is refused or unavailable is sent again, each time after 10 ms and within its deadline.
   unsigned retries = 0;
 };
 

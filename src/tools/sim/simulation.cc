@@ -1,6 +1,7 @@
 #include "tools/sim/simulation.h"
 
 #include <spdlog/spdlog.h>
+#include <tbb/parallel_for_each.h>
 
 #include <algorithm>
 #include <cmath>
@@ -73,6 +74,11 @@ Simulation::Simulation(World& world, client::Options client, const PopulationOpt
     fleets.emplace_back();
     for (const FleetOptions& options : of_thread) fleets.back().emplace_back(world, options, 0);
   }
+  if (population.lead_in_ms > 0) {
+    tbb::parallel_for_each(fleets, [this, now_ms = unix_now_ms()](std::vector<Fleet>& of_thread) {
+      for (Fleet& fleet : of_thread) lead_in(fleet, now_ms);
+    });
+  }
   meter_.start();
   for (std::vector<Fleet>& of_thread : fleets) {
     fleet_threads_.emplace_back(std::bind_front(&Simulation::drive, this), std::move(of_thread));
@@ -81,6 +87,19 @@ Simulation::Simulation(World& world, client::Options client, const PopulationOpt
 }
 
 Simulation::~Simulation() = default;
+
+// Leaves the fleet with its next fix due at time 0, like a new one.
+void Simulation::lead_in(Fleet& fleet, int64_t until_ms) const {
+  const int64_t from_ms = until_ms - population_.lead_in_ms;
+  fleet.skip(from_ms);
+  std::vector<Upload> uploads;
+  for (int64_t ms = from_ms; ms < until_ms; uploads.clear()) {
+    ms = std::min(ms + kLongestBatchingMs, until_ms);
+    fleet.advance(ms, uploads);
+    population_.listener(fleet, uploads);
+  }
+  fleet.skip(-until_ms);
+}
 
 void Simulation::drive(const std::stop_token& stop, std::vector<Fleet> fleets) {
   const Instant start = BootClock::now();
@@ -91,7 +110,11 @@ void Simulation::drive(const std::stop_token& stop, std::vector<Fleet> fleets) {
     const Instant due = start + std::chrono::milliseconds{ms};
     std::this_thread::sleep_until(due);
     meter_.lateness().add(BootClock::now() - due);
-    for (Fleet& fleet : fleets) fleet.advance(start_ms + ms, outbox.uploads());
+    for (Fleet& fleet : fleets) {
+      const size_t earlier = outbox.uploads().size();
+      fleet.advance(start_ms + ms, outbox.uploads());
+      if (population_.listener) population_.listener(fleet, std::span{outbox.uploads()}.subspan(earlier));
+    }
     outbox.send(ms % kLongestBatchingMs == 0);
   }
 }
@@ -179,12 +202,14 @@ void Simulation::watch(const std::stop_token& stop) {
   }
 }
 
+void Simulation::stop_drivers() {
+  const std::lock_guard lock{thread_mutex_};
+  fleet_threads_.clear();
+  crowd_threads_.clear();
+}
+
 void Simulation::finish(const std::function<bool()>& give_up) {
-  {
-    const std::lock_guard lock{thread_mutex_};
-    fleet_threads_.clear();
-    crowd_threads_.clear();
-  }
+  stop_drivers();
   // Bounded, as every call has a deadline and a receipt is given up after kFreshnessPromise.
   while (!(steady_.idle() && bursts_.idle()) && !give_up()) std::this_thread::sleep_for(20ms);
 }

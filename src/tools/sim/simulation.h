@@ -29,6 +29,10 @@ struct PopulationOptions {
   // 0 takes one for every 500,000 fixes a second.
   unsigned threads = 0;
   Quirks quirks;
+  // Hears of the uploads of the population's own drivers as they are sent, on the thread that drives their fleet.
+  std::function<void(const Fleet&, std::span<const Upload>)> listener;
+  // The drivers have been on the road for so long when the simulation starts. Only the listener hears of that.
+  int64_t lead_in_ms = 0;
 };
 
 // Splits a shard into fleets: for each thread, one for each interval.
@@ -68,6 +72,7 @@ class Simulation {
   // Returns at once. Fails while the last burst is still being sent, and far from any road.
   Result<> burst(const BurstOptions& options);
 
+  void stop_drivers();
   // Stops the drivers, and then waits for replies and sampled receipts until `give_up` says so.
   void finish(const std::function<bool()>& give_up);
 
@@ -76,6 +81,7 @@ class Simulation {
   std::vector<pb::JamTiming> jam_timings();
 
  private:
+  void lead_in(Fleet& fleet, int64_t until_ms) const;
   void drive(const std::stop_token& stop, std::vector<Fleet> fleets);
   void send_crowd(const std::stop_token& stop, const FleetOptions& crowd, Duration within);
   void drive_through_jams();

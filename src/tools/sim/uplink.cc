@@ -15,13 +15,7 @@ void write_probe(const Upload& upload, v1::Probe& probe) {
   std::string& id = *probe.mutable_driver();
   id.resize(16);
   for (size_t digit = 0; digit < id.size(); ++digit) id[digit] = "0123456789abcdef"[upload.driver >> (4 * digit) & 15];
-  const Reading& reading = upload.reading;
-  probe.set_unix_ms(reading.unix_ms);
-  probe.set_lon(reading.place.lon());
-  probe.set_lat(reading.place.lat());
-  if (reading.heading) probe.set_heading(*reading.heading);
-  if (reading.speed_mps) probe.set_speed(*reading.speed_mps);
-  if (reading.accuracy_m) probe.set_accuracy(*reading.accuracy_m);
+  write_reading(upload.reading, probe);
 }
 
 void Uplink::transmit(const Upload& upload, Random& random, std::vector<Upload>& arrived) {

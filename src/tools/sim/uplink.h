@@ -28,6 +28,16 @@ struct Upload {
   Truth truth;
 };
 
+// Into a probe, a point or a fix of a trail.
+void write_reading(const Reading& reading, auto& message) {
+  message.set_unix_ms(reading.unix_ms);
+  message.set_lon(reading.place.lon());
+  message.set_lat(reading.place.lat());
+  if (reading.heading) message.set_heading(*reading.heading);
+  if (reading.speed_mps) message.set_speed(*reading.speed_mps);
+  if (reading.accuracy_m) message.set_accuracy(*reading.accuracy_m);
+}
+
 void write_probe(const Upload& upload, v1::Probe& probe);
 
 // Loses, repeats and delays a few uploads.

@@ -1,0 +1,56 @@
+// A ride or delivery platform: a fleet that drives and sends its probes, and the matching calls that are made about it.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "tools/sim/demand.h"
+#include "tools/sim/roster.h"
+#include "tools/sim/simulation.h"
+
+namespace kestrel::sim {
+
+struct PlatformOptions {
+  uint64_t drivers = 0;
+  // The drivers are split evenly between these. Pickups are placed for the first.
+  std::vector<Profile> profiles;
+  Placing placing = Placing::kPlain;
+  uint64_t seed = 1;
+};
+
+// Safe to share between threads. Borrows the map and the demand.
+class Platform {
+ public:
+  // Returns once every driver has a fix, and a trail if calls send those. The fleet drives and pushes from then on.
+  Platform(const map::Map& map, const Demand& demand, const client::Options& cluster, const PlatformOptions& options);
+
+  Coordinate pickup(Random& random) const { return demand_.pickup(random); }
+  // The pickups of one round of matching, in a list for each city that has any.
+  std::vector<std::vector<Coordinate>> round(size_t pickups, Random& random) const;
+  // A pickup that has no driver within reach is replaced by another.
+  v1::MatrixRequest matching_call(Coordinate pickup, Random& random);
+
+  // Adds the probes' timings and the use of fixes to the report of a window, or to the summary. For one thread.
+  void add_to(pb::Report& report);
+  // As Simulation::finish.
+  void finish(const std::function<bool()>& give_up);
+
+ private:
+  // The drivers of one profile.
+  struct Vehicles {
+    Vehicles(const map::Map& map, uint64_t seed) : places(map), world(places, seed) {}
+
+    Places places;
+    World world;
+    std::optional<Simulation> simulation;
+  };
+
+  const Demand& demand_;
+  Roster roster_;
+  Roster::Counts at_start_;
+  Roster::Counts at_window_start_;
+  // Last, so that their threads end before the roster.
+  std::deque<Vehicles> vehicles_;
+};
+
+}  // namespace kestrel::sim

@@ -1,0 +1,93 @@
+"""`load --platform` feeds a cluster, calls it about the same drivers, and records answers that can be verified."""
+
+import collections
+import http.server
+import json
+import threading
+import unittest
+
+from harness import ClusterTest, run, succeed
+
+
+class Unwell(http.server.BaseHTTPRequestHandler):
+    """Counts the tries of each call, none of which it answers."""
+
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self):
+        self.reply(200)
+
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        if self.path.endswith("/Route"):
+            self.server.tries[body] += 1
+        self.reply(503 if self.server.tries[body] == 1 else 429)
+
+    def reply(self, status):
+        self.send_response(status)
+        self.send_header("Content-Length", 0)
+        self.end_headers()
+
+    def log_message(self, *_):
+        pass
+
+
+class PlatformLoad(ClusterTest):
+    build_flags = ("--profiles", "car,bicycle")
+    node_flags = ("--snapshot-period", 2)
+
+    def load(self, *flags):
+        """Returns the summary, its timings by name, and the recorded matching calls, which have been verified."""
+        record = self.folder / "record"
+        urls = ",".join(node["url"] for node in self.nodes if node["role"] == "query")
+        rates = ["--scale", 0, "--matching", 10, "--rounds", 10, "--drivers", 2000, "--seconds", 5]
+        words = ["load", "--platform", "--map", self.map, "--url", urls, "--deadline-ms", 60000, "--json", *rates]
+        summary = json.loads(succeed(*words, "--record", record, *flags).splitlines()[-1])
+        succeed("verify", "--map", self.map, "--url", self.url, "--record", record)
+        calls = [json.loads(line)["matrix"] for line in record.read_text().splitlines()]
+        self.assertGreater(len(calls), 5)
+        return summary, {timing["name"]: timing for timing in summary["timings"]}, calls
+
+    def test_each_way_of_calling_sends_a_mixed_fleet_and_its_probes(self):
+        for via in ("library", "http", "grpc"):
+            with self.subTest(via=via):
+                summary, timings, calls = self.load("--via", via, "--clients", 10)
+                for name in ("matching", "burst", "car probes to snap", "bicycle probes to snap"):
+                    self.assertGreater(timings[name]["count"], 0, name)
+                platform = summary["platform"]
+                self.assertGreater(platform["usesPerFix"], 1.5)
+                self.assertGreater(platform["driversPerCall"], 45)
+                self.assertAlmostEqual(platform["finishingShare"], 0.18, delta=0.12)
+                self.assertAlmostEqual(platform["probesPerSecond"], 2000 / 4, delta=250)
+                sources = [source for call in calls for source in call["request"]["sources"]]
+                self.assertEqual({source.get("profile") for source in sources}, {None, "bicycle"})
+                self.assertFalse(any("trail" in source for source in sources))
+                for call in calls:
+                    self.assertEqual(len(call["answer"]["distancesM"]), len(call["request"]["sources"]))
+
+    def test_drivers_have_their_trails_from_the_first_call(self):
+        _, _, calls = self.load("--placing", "trails", "--profile", "car")
+        self.assertGreater(sum(len(source.get("trail", [])) > 10 for source in calls[0]["request"]["sources"]), 25)
+        self.assertTrue(all(call["answer"]["snapshot"]["withTrails"] for call in calls))
+
+    def test_stock_clients_try_three_times(self):
+        server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Unwell))
+        server.tries = collections.Counter()
+        server.handle_error = lambda *_: None  # The probes' connections are abandoned.
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        # The probes find the cluster by the second URL. The only client keeps to the first.
+        urls = f"http://127.0.0.1:{server.server_port},{self.url}"
+        flags = ["--via", "http", "--clients", 1, "--scale", 0, "--routes", 20, "--seconds", 1, "--deadline-ms", 60000]
+        done = run("load", "--platform", "--map", self.map, "--url", urls, *flags)
+        self.assertEqual(done.returncode, 1, done.stderr)
+        self.assertEqual({count for count in server.tries.values() if count}, {3})
+
+    def test_options_that_do_not_fit_are_refused(self):
+        for flags in (["--drivers", 1000], ["--platform", "--trails"], ["--platform", "--placing", "none"]):
+            done = run("load", "--map", self.map, "--url", self.url, "--seconds", 1, *flags)
+            self.assertEqual(done.returncode, 2, flags)
+
+
+if __name__ == "__main__":
+    unittest.main()
