@@ -44,7 +44,7 @@ class PlatformLoad(ClusterTest):
         words = ["load", "--platform", "--map", self.map, "--url", urls, "--deadline-ms", 60000, "--json", *rates]
         summary = json.loads(succeed(*words, "--record", record, *flags).splitlines()[-1])
         succeed("verify", "--map", self.map, "--url", self.url, "--record", record)
-        calls = [json.loads(line)["matrix"] for line in record.read_text().splitlines()]
+        calls = [line["matrix"] for line in map(json.loads, record.read_text().splitlines()) if "matrix" in line]
         self.assertGreater(len(calls), 5)
         return summary, {timing["name"]: timing for timing in summary["timings"]}, calls
 

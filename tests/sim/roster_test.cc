@@ -47,6 +47,7 @@ TEST(Nearby, FindsWhatBruteForceFindsWhileThingsComeMoveAndGo) {
 
       const Coordinate place = anywhere();
       std::vector<double> expected;
+      expected.reserve(things.size());
       for (const auto& [number, at] : things) expected.push_back(flat_metres(place, at));
       std::erase_if(expected, [](double metres) { return metres > Nearby::kReachM; });
       std::ranges::sort(expected);
