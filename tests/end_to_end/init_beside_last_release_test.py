@@ -28,7 +28,13 @@ class InitBesideAnOldQueryNode(Nodes):
             reply = self.ask("i0", "ListOverrides", {})
             return None if "code" in reply else reply
 
-        return [entry["name"] for entry in wait_for("a list", listing).get("overrides", [])]
+        # A list needs a snapshot in service. The old node serves none if the first one was made before it was heard.
+        self.start("q1")
+        self.await_start("q1")
+        listed = wait_for("a list", listing).get("overrides", [])
+        self.kill("q1")
+        shutil.rmtree(self.folder / "q1")
+        return [entry["name"] for entry in listed]
 
     def test_the_new_store_works(self):
         with mock.patch("harness.KESTREL", OLD):
