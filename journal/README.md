@@ -50,7 +50,9 @@ untuned study that came before this code.
 | [One switch](one-switch.md), [one leader](one-leader.md), [etcd](etcd.md) | Snapshots that never go back for any client; who decides, and why etcd went |
 | [Lost data](lost-data.md), [clocks](clocks.md), [expiring seats](expiring-seats.md) | When the store stops; no guesses at the time of day; voters that can vanish |
 | [Anchors and eras](anchor-and-eras.md), [one time](one-time.md) | Restored volumes and salvages; dates that no step of a clock shifts |
-| [One door](one-door.md) | One path for every call, and admission by cost and by waiting |
+| [Sources](sources.md), [feeds](feeds.md) | Speeds and ages from one function; each fix at its own time, and what a sender declares |
+| [Followers](followers.md), [takeovers from a summary](summary-takeovers.md) | An exact copy of each owner; what a new owner knows without one |
+| [One door](one-door.md), [callers](callers.md) | One path for every call, and admission by cost and by waiting; names, shares and tracing |
 | [Feature levels](feature-levels.md) | Two releases in one cluster, and what a node does not understand |
 | [Teams](teams.md), [placement](placement.md), [zones](zones.md) | Whole copies and a home for each caller, against regions spread thin; what stays in a zone, and when it leaves |
 | [Copies by demand](copies-by-demand.md), [many regions](many-regions.md), [the second hop](second-hop.md) | How many teams; wide borders and a thousand regions; calls that a node passes on |
@@ -74,7 +76,7 @@ untuned study that came before this code.
 | [Independent tests](independent-tests.md) | Other feeds, devices, closures and calendars on 0.9.0: what held, and what broke |
 | [The fixes of 0.10.0](fixes-of-0.10.md) | What was tested, what the fixes broke, and what is left |
 | [The gate](gate.md), [many seeds](many-seeds.md) | How each known loss and wrong answer is settled; tests on seeds that they were not written for |
-| [The first stage of 0.11.0](first-stage.md) | Its targets, what the tests of the whole found, and what comes next |
+| [The first stage of 0.11.0](first-stage.md), [the second](second-stage.md), [its promises](promises-of-0.11.md) | Their targets, what the tests of the whole found, and what comes next |
 | [The build's time](build-time.md) | Grouped units, precompiled headers, and a miscompiled coroutine |
 | [Bugs](bugs) | One file for each bug since 0.5.0: how it showed, its cause, its fix, its test and its cost |
 | [Assumptions](assumptions.md), [structure](structure.md) | The code against what it relies on, and as a newcomer reads it |

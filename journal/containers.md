@@ -18,3 +18,26 @@ were a moment behind. `/ready` now needs a pod in every backend.
 
 The test kills three of four query pods, and calls once the balancer has noticed. Its wait for that could match a line from the balancer's start, and so did not wait,
 which failed a full run. It now goes by each pod's last state: four must be up before the kill, and one after it.
+
+## Rollouts, DNS and TLS
+
+With DNS cached for 30 s, an upgrade of the chart failed every matching call for 15 s, and lost the ingest majority. A new pod was ready long before its name led to it, so the next old pod was stopped.
+
+| Option | Outcome |
+|---|---|
+| `minReadySeconds: 35` | It mends a rollout. But a budget for disruption counts ready pods, so draining two machines in turn would still lose the majority |
+| `/ready` asks whether peers can call the node | It needs a new protocol, and says nothing of the balancer's cache |
+| A readiness probe that begins after 35 s | Chosen. Rollouts and evictions both wait for it. The services list pods that are not ready, so a new pod takes calls meanwhile |
+
+In the two cases, which mock the kubelet and DNS, none of 471 and none of 1,196 calls then failed. No eviction was run. A first install takes 35 s longer.
+
+For TLS, a certificate cannot list the addresses of pods that do not exist yet.
+
+| Option | Outcome |
+|---|---|
+| A flag that names what every node's certificate must say | Every caller that follows the cluster's view would need it: nodes, commands and the library |
+| A certificate for each pod, from a driver | It needs more than the chart can install |
+| Pods advertise the name that DNS makes of their address, under a wildcard | Chosen, as it changes no program. It needs DNS to have such names, and a shell to write the address with dashes |
+
+HAProxy's settings take their files from the environment, so one file serves with and without TLS. nginx has no conditions, so the manual gives a `sed` command, which `balancer_tls_test.py` reads from there and runs.
+Neither balancer's cost under TLS was measured.
