@@ -104,4 +104,4 @@ Testers found these after the redesigns. The README has each that is still true.
 | `Navigate` took a sound fix after a stray for `off_route` | Fixed. Near a route's start a stray can still mislead it, which is an estimate's error with no rate |
 | [Slow ingest clocks hide a late feed](bugs/promises-slow-clocks-hide-a-late-feed.md), as in 0.10.0 | Impossible for a lone feed. Beside other senders, their common lead could show it, and **that is not built** |
 | [A map switch forgets a frozen sender](bugs/promises-switch-forgets-frozen-sender.md) | FROZENSENDER |
-| On seed 1035 of `SourcesOnSeeds`, a region's date is 1,132 ms too new, where the test allows 1,100 | SEED1035 |
+| On seed 1035 of `SourcesOnSeeds`, a region's date is 1,132 ms too new, where the test allows 1,100 | **Untraced.** It did not repeat on another build. The limit allows for calendars that are compared over a slow network |
