@@ -87,7 +87,7 @@ An estimate must be no worse than 0.10.0's. Each kind above is better as a whole
 | Figure | 0.10.0 | Now | Why it was accepted |
 |---|---|---|---|
 | False jams in the simulated San Francisco | 0.135% | 0.145% | It is the price of the floor, which the guarantee needs. In the bench of takeovers the floor also gives a steady owner 7% to 19% more segments that are too slow. Trips' error is the same |
-| Extra segments that are too slow, 60 s after a takeover from a summary, with planted jams | 14 and 44 | 44 and 98 | The other 13 of 15 cells are better, and so are the jams that are lost or invented |
+| Extra segments that are too slow, 60 s after a takeover from a summary, with planted jams | 14 and 44 | 44 and 101 | The other 13 of 15 cells are better, and so are the jams that are lost or invented |
 | A jam that returns every week, in its first six weeks | | 5 to 12 points further off | After one week it looks like a single jam, which is now believed less. Later it is the price of plain sums, and a second sum for each hour might mend it. A single jam in six imported weeks is also 27% off, for 20% |
 | Real cabs asked a day ahead, with a tenth of them sending | 13.77% | 13.88% | The other five figures are level or better |
 
@@ -103,5 +103,5 @@ Testers found these after the redesigns. The README has each that is still true.
 | A `sequence` that is constant, or that wraps | Fixed |
 | `Navigate` took a sound fix after a stray for `off_route` | Fixed. Near a route's start a stray can still mislead it, which is an estimate's error with no rate |
 | [Slow ingest clocks hide a late feed](bugs/promises-slow-clocks-hide-a-late-feed.md), as in 0.10.0 | Impossible for a lone feed. Beside other senders, their common lead could show it, and **that is not built** |
-| [A map switch forgets a frozen sender](bugs/promises-switch-forgets-frozen-sender.md) | FROZENSENDER |
+| [A map switch forgets a frozen sender](bugs/promises-switch-forgets-frozen-sender.md) | Fixed, as summaries now carry it. Only unit tests have tried that |
 | On seed 1035 of `SourcesOnSeeds`, a region's date is 1,132 ms too new, where the test allows 1,100 | **Untraced.** It did not repeat on another build. The limit allows for calendars that are compared over a slow network |
