@@ -1,6 +1,6 @@
 # A map switch forgets that a named gateway is frozen
 
-Status: open. Found by a tester (a model), with `tests/promises`.
+Status: fixed, as a summary now carries which gateways are frozen. Only `Senders.*` has tried that, and the run below was not repeated. Found by a tester (a model), with `tests/promises`.
 
 **Seen.** A gateway with a `sender` name froze, and repeated its 100 cars' last places with new times and a speed of 0. For five minutes its street rightly kept 54 s, also through a power cut and the loss of both traffic nodes.
 About a minute after a map switch, the street had 288 s, and later 370 s. Those answers were marked degraded, as the town had no other feed. A gateway whose probes had a `sequence` made no jam.
